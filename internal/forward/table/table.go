@@ -1,0 +1,43 @@
+// Package table defines the forwarding table: the complete, immutable description of one room's
+// media that its owner hands to the forwarding engine. It has no dependencies, so that the pure
+// packages can build it.
+package table
+
+// Table lists the transports of one room. A transport that the next table omits is closed.
+type Table struct {
+	Transports []Transport
+}
+
+// Transport is one client's ICE, DTLS and SRTP association and its negotiated streams.
+type Transport struct {
+	// ID is unique within the room. The ICE credentials under one ID change on an ICE restart,
+	// which keeps DTLS and SRTP.
+	ID uint64
+	// LocalUfrag is random, and therefore unique on the node.
+	LocalUfrag    string
+	LocalPassword string
+	RemoteUfrag   string
+	// RemoteFingerprint has the form of the SDP attribute: "sha-256 AB:CD:...".
+	RemoteFingerprint string
+
+	// Uplinks are the streams from the client whose tracks are committed.
+	Uplinks []Uplink
+	// Downlinks are the streams to the client whose subscriptions are committed. A downlink's track
+	// may have no uplink yet, and its uplink may move to another transport and SSRC.
+	Downlinks []Stream
+}
+
+// Stream is one track's RTP stream on one transport.
+type Stream struct {
+	TrackID string
+	// Video is true for VP8 and false for Opus.
+	Video       bool
+	SSRC        uint32
+	PayloadType uint8
+}
+
+// Uplink is a stream from a publisher. Nothing is forwarded from a muted one.
+type Uplink struct {
+	Stream
+	Muted bool
+}

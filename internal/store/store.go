@@ -1,0 +1,168 @@
+// Package store defines the cluster's durable, strictly serializable storage: owner records, fenced
+// room logs, leases and node records. Batches and snapshots are opaque bytes here.
+//
+// Every method makes one bounded attempt. An error other than ErrFenced and ErrStoreLost means that
+// the outcome is unknown: the write may have committed, or may still commit later.
+package store
+
+import (
+	"context"
+	"errors"
+
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+var (
+	// ErrFenced means that the Fence does not hold and never will again. The writer has lost
+	// the room.
+	ErrFenced = errors.New("write refused by the room's fence")
+	// ErrStoreLost means that the store's id changed or its revision went backward. Nothing that
+	// was read from it earlier is valid.
+	ErrStoreLost = errors.New("store was replaced or rolled back")
+)
+
+// Store is implemented by etcdstore and, for simulation, memstore. It is safe for concurrent use.
+type Store interface {
+	// Claim writes the owner record and loads the room in one transaction, if the conditions of
+	// the claim hold.
+	Claim(ctx context.Context, claim Claim) (ClaimResult, error)
+	// Commit appends a batch. Repeating a commit that was saved returns nil and writes nothing, as
+	// long as the batch at that index exists and carries the fence's epoch.
+	Commit(ctx context.Context, commit Commit) error
+	// DeleteRoom deletes the owner record and the log. Repeating it returns ErrFenced.
+	DeleteRoom(ctx context.Context, fence Fence) error
+	// GetOwnership reads a room's owner record, linearizably.
+	GetOwnership(ctx context.Context, room string) (Ownership, error)
+	// ReadLog reads a room's log without claiming it.
+	ReadLog(ctx context.Context, room string) (Log, error)
+
+	// RenewLease writes the lease of an incarnation and returns the revision of that write.
+	RenewLease(ctx context.Context, incarnation string) (revision int64, err error)
+	// ListLeases returns the revision of each incarnation's last renewal, linearizably.
+	ListLeases(ctx context.Context) (map[string]int64, error)
+	// PutNode writes the record of an incarnation.
+	PutNode(ctx context.Context, record NodeRecord) error
+	// RemoveNode deletes the record and the lease of an incarnation if lapse holds, and otherwise
+	// does nothing.
+	RemoveNode(ctx context.Context, lapse Lapse) error
+
+	// Watch calls handle with a Reset update and then with every change of the owner and node
+	// records, in revision order. It survives outages, with a new Reset where it cannot continue,
+	// and returns only ctx.Err() or ErrStoreLost.
+	Watch(ctx context.Context, handle func(Update)) error
+}
+
+// Node identifies an incarnation and its advertised addresses.
+type Node struct {
+	protocol.Node
+	// PeerURL is the base URL of the node-to-node API.
+	PeerURL string
+}
+
+// NodeRecord is what placement knows about a node.
+type NodeRecord struct {
+	Node
+	Version  string
+	Draining bool
+	// Load is the expected forwarding cost of the node's rooms.
+	Load int64
+}
+
+// ClaimReason is the case of the ownership rules under which a room was claimed.
+type ClaimReason string
+
+// Claim reasons.
+const (
+	ClaimCreate      ClaimReason = "create"
+	ClaimLapse       ClaimReason = "lease_lapsed"
+	ClaimCrash       ClaimReason = "crash"
+	ClaimUnreachable ClaimReason = "unreachable"
+	ClaimHandover    ClaimReason = "handover"
+	ClaimOrphan      ClaimReason = "orphan"
+)
+
+// Ownership is a room's owner record as of a store revision.
+type Ownership struct {
+	Room string
+	// Epoch is the revision of the claim that wrote the record, or 0 if the room does not exist.
+	Epoch  int64
+	Owner  Node
+	Reason ClaimReason
+	// Revision is a store revision at which this value held.
+	Revision int64
+}
+
+// Lapse is the condition that the lease of Incarnation is missing or was last renewed at a revision
+// below Revision.
+type Lapse struct {
+	Incarnation string
+	Revision    int64
+}
+
+// Claim asks to become a room's owner.
+type Claim struct {
+	Room string
+	// PreviousEpoch must equal the room's epoch; 0 requires that the room does not exist.
+	PreviousEpoch int64
+	// Lapse, if set, must hold too.
+	Lapse  *Lapse
+	Owner  Node
+	Reason ClaimReason
+}
+
+// ClaimResult is the outcome of a Claim.
+type ClaimResult struct {
+	Claimed bool
+	// Ownership is the record after the transaction, whether or not the claim succeeded.
+	Ownership Ownership
+	// Log is set if Claimed.
+	Log Log
+}
+
+// Log is a room's stored data. Both parts are empty before the first commit.
+type Log struct {
+	// Snapshot is the state after the batch at SnapshotIndex, or nil with SnapshotIndex 0.
+	Snapshot      []byte
+	SnapshotIndex uint64
+	// Batches have consecutive indexes, start at or below SnapshotIndex+1 and end with the last
+	// committed batch.
+	Batches []Batch
+}
+
+// Batch is one committed log entry.
+type Batch struct {
+	Index uint64
+	Epoch int64
+	Data  []byte
+}
+
+// Fence is the condition of every write to a room. An Epoch of 0 never holds.
+type Fence struct {
+	Room  string
+	Epoch int64
+	// NextIndex is the index that the room's next batch must have. The first is 1.
+	NextIndex uint64
+}
+
+// Commit appends Data as the batch at Fence.NextIndex.
+type Commit struct {
+	Fence
+	Data []byte
+	// Snapshot, if set, is the state after this batch and replaces the stored snapshot.
+	Snapshot []byte
+	// TrimBelow deletes the batches with a lower index. It requires Snapshot and is at most
+	// Fence.NextIndex.
+	TrimBelow uint64
+}
+
+// Update reports the owner and node records that changed up to Revision.
+type Update struct {
+	// Reset tells that the update lists every record and replaces all earlier knowledge.
+	Reset    bool
+	Revision int64
+	// Ownerships are in revision order. A deleted room has Epoch 0.
+	Ownerships []Ownership
+	// An incarnation appears in at most one of Nodes and RemovedNodes.
+	Nodes        []NodeRecord
+	RemovedNodes []string
+}

@@ -1,0 +1,56 @@
+package protocol
+
+import "fmt"
+
+// ErrorCode is the machine-readable cause of an Error or of the end of a session.
+type ErrorCode string
+
+// Codes after which the client tries again.
+const (
+	// CodeRetry means that the outcome is unknown: send the same Hello or request id again.
+	CodeRetry ErrorCode = "retry"
+	// CodeTransportFailed means that the node discarded the transport: resume with a new one.
+	CodeTransportFailed ErrorCode = "transport_failed"
+)
+
+// Final refusals of a message, a Hello or a Request. The refused operation has no effect.
+const (
+	CodeInvalidMessage   ErrorCode = "invalid_message"
+	CodeInvalidToken     ErrorCode = "invalid_token"
+	CodeTokenExpired     ErrorCode = "token_expired"
+	CodePermissionDenied ErrorCode = "permission_denied"
+	CodeRoomFull         ErrorCode = "room_full"
+	CodeTooManyTracks    ErrorCode = "too_many_tracks"
+	CodeTrackExists      ErrorCode = "track_exists"
+	CodeTrackNotFound    ErrorCode = "track_not_found"
+	CodeSessionNotFound  ErrorCode = "session_not_found"
+)
+
+// Reasons for which a session ends. All are final.
+const (
+	CodeSessionLeft     ErrorCode = "session_left"
+	CodeSessionExpired  ErrorCode = "session_expired"
+	CodeSessionReplaced ErrorCode = "session_replaced"
+	CodeSessionLagging  ErrorCode = "session_lagging"
+	CodeStoreLost       ErrorCode = "store_lost"
+)
+
+// Error is a refusal. Message is for people and may change between versions.
+type Error struct {
+	Code    ErrorCode `json:"code"`
+	Message string    `json:"message,omitempty"`
+}
+
+// Errorf returns an Error with a formatted message.
+func Errorf(code ErrorCode, format string, args ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+func (e *Error) Error() string {
+	return string(e.Code) + ": " + e.Message
+}
+
+// IsFinal reports whether repeating the operation is pointless.
+func (e *Error) IsFinal() bool {
+	return e.Code != CodeRetry && e.Code != CodeTransportFailed
+}

@@ -1,0 +1,114 @@
+package protocol
+
+// TrackKind is the source of a track. It determines the codec: Opus for audio, else VP8.
+type TrackKind string
+
+// Track kinds.
+const (
+	KindAudio  TrackKind = "audio"
+	KindVideo  TrackKind = "video"
+	KindScreen TrackKind = "screen"
+)
+
+// Track is one published media source. The publisher chooses its ID, which is unique in the room.
+type Track struct {
+	ID    string    `json:"id"`
+	Kind  TrackKind `json:"kind"`
+	Muted bool      `json:"muted,omitempty"`
+}
+
+// Presence tells whether a live session has a connection.
+type Presence string
+
+// Presence values.
+const (
+	PresenceConnected    Presence = "connected"
+	PresenceReconnecting Presence = "reconnecting"
+)
+
+// Participant is the part of a session that every member of the room sees.
+type Participant struct {
+	Identity  string   `json:"identity"`
+	SessionID string   `json:"session_id"`
+	Name      string   `json:"name,omitempty"`
+	Presence  Presence `json:"presence"`
+	// Tracks are in publication order.
+	Tracks []Track `json:"tracks,omitempty"`
+	// AutoSubscribe is the subscription rule for the tracks of other participants.
+	AutoSubscribe bool `json:"auto_subscribe,omitempty"`
+	// Exceptions are the ids of the live tracks for which the rule is inverted, oldest first.
+	Exceptions []string `json:"exceptions,omitempty"`
+}
+
+// Action is the change that a Request asks for.
+type Action string
+
+// Actions.
+const (
+	ActionPublish     Action = "publish"
+	ActionUnpublish   Action = "unpublish"
+	ActionMute        Action = "mute"
+	ActionUnmute      Action = "unmute"
+	ActionSubscribe   Action = "subscribe"
+	ActionUnsubscribe Action = "unsubscribe"
+	ActionLeave       Action = "leave"
+)
+
+// Request asks for one change. It takes effect at most once, however often it is sent. An accepted
+// request produces exactly one event, even if that event leaves the state as it was.
+type Request struct {
+	// ID counts the session's requests from 1, without gaps.
+	ID     uint64 `json:"id"`
+	Action Action `json:"action"`
+	// Track is set for ActionPublish.
+	Track *Track `json:"track,omitempty"`
+	// TrackID is set for every other action except ActionLeave.
+	TrackID string `json:"track_id,omitempty"`
+}
+
+// Outcome answers a Request. Without Error it is an acknowledgement and follows its event.
+type Outcome struct {
+	RequestID uint64 `json:"request_id"`
+	// Sequence is the event that the request produced.
+	Sequence uint64 `json:"sequence,omitempty"`
+	// Error is a final rejection, or CodeRetry while the outcome is unknown.
+	Error *Error `json:"error,omitempty"`
+}
+
+// EventType names a change of room state.
+type EventType string
+
+// Event types.
+const (
+	EventJoined EventType = "joined"
+	// EventReplaced is a join by an identity that had a session. The old session ends and its
+	// tracks are removed.
+	EventReplaced     EventType = "replaced"
+	EventLeft         EventType = "left"
+	EventPresence     EventType = "presence"
+	EventPublished    EventType = "published"
+	EventUnpublished  EventType = "unpublished"
+	EventMuted        EventType = "muted"
+	EventUnmuted      EventType = "unmuted"
+	EventSubscribed   EventType = "subscribed"
+	EventUnsubscribed EventType = "unsubscribed"
+)
+
+// Event is one committed change with all its consequences: removing a track also removes it from
+// every participant's Exceptions.
+type Event struct {
+	Sequence uint64 `json:"sequence"`
+	// Epoch is the epoch of the owner that committed the event.
+	Epoch int64     `json:"epoch"`
+	Type  EventType `json:"type"`
+	// Identity is the participant that changed.
+	Identity string `json:"identity"`
+	// RequestID is that participant's request, or 0 if no request caused the event.
+	RequestID uint64 `json:"request_id,omitempty"`
+
+	Participant *Participant `json:"participant,omitempty"` // joined, replaced
+	Reason      ErrorCode    `json:"reason,omitempty"`      // left
+	Presence    Presence     `json:"presence,omitempty"`    // presence
+	Track       *Track       `json:"track,omitempty"`       // published
+	TrackID     string       `json:"track_id,omitempty"`    // all other types
+}

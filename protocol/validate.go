@@ -1,0 +1,152 @@
+package protocol
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// Limits of the protocol.
+const (
+	// MaxMessageBytes limits one message after decompression. Chromium's offer in a room of 40
+	// reaches 202 KB.
+	MaxMessageBytes = 1 << 20
+	// MaxNameBytes limits a room name, an identity and a display name.
+	MaxNameBytes = 256
+	// MaxPendingRequests is how many requests a client may have sent without a final outcome,
+	// and how many outcomes a session stores.
+	MaxPendingRequests = 32
+	// MaxParticipants limits the live sessions of a room.
+	MaxParticipants = 100
+	// MaxTracksPerParticipant limits the live tracks of a session.
+	MaxTracksPerParticipant = 8
+	// MaxSuspects limits Hello.Suspects.
+	MaxSuspects = 16
+	// MinSecretBytes is the length of 128 random bits in base64.
+	MinSecretBytes = 22
+	// MaxSecretBytes limits Hello.Secret.
+	MaxSecretBytes = 128
+)
+
+// trackIDPattern admits only characters that are valid in an SDP msid.
+var trackIDPattern = regexp.MustCompile(`^[A-Za-z0-9_.-]{1,64}$`)
+
+// ParseClientMessage decodes and validates one message. It ignores unknown fields, so that a newer
+// client can talk to an older node.
+func ParseClientMessage(data []byte) (ClientMessage, error) {
+	var message ClientMessage
+	if err := json.Unmarshal(data, &message); err != nil {
+		return ClientMessage{}, fmt.Errorf("decode JSON: %w", err)
+	}
+	return message, message.validate()
+}
+
+// ValidateName checks a room name, an identity or a display name. field names it in the error.
+func ValidateName(field, value string) error {
+	if value == "" || len(value) > MaxNameBytes {
+		return fmt.Errorf("%s has %d bytes, expected 1 to %d", field, len(value), MaxNameBytes)
+	}
+	if !utf8.ValidString(value) || strings.ContainsFunc(value, unicode.IsControl) {
+		return fmt.Errorf("%s %q must be UTF-8 without control characters", field, value)
+	}
+	return nil
+}
+
+// ValidateTrackID checks the syntax of a track id.
+func ValidateTrackID(id string) error {
+	if !trackIDPattern.MatchString(id) {
+		return fmt.Errorf("track id %.80q does not match %s", id, trackIDPattern)
+	}
+	return nil
+}
+
+// Validate checks that k is a known kind.
+func (k TrackKind) Validate() error {
+	if k != KindAudio && k != KindVideo && k != KindScreen {
+		return fmt.Errorf("track kind %.80q is not audio, video or screen", k)
+	}
+	return nil
+}
+
+// Validate checks the track's id and kind.
+func (t Track) Validate() error {
+	return errors.Join(ValidateTrackID(t.ID), t.Kind.Validate())
+}
+
+// Validate checks that the request has the fields that its action needs.
+func (r Request) Validate() error {
+	if r.ID == 0 {
+		return errors.New("request id must be at least 1")
+	}
+	switch r.Action {
+	case ActionPublish:
+		if r.Track == nil {
+			return fmt.Errorf("publish request %d has no track", r.ID)
+		}
+		return r.Track.Validate()
+	case ActionUnpublish, ActionMute, ActionUnmute, ActionSubscribe, ActionUnsubscribe:
+		return ValidateTrackID(r.TrackID)
+	case ActionLeave:
+		return nil
+	default:
+		return fmt.Errorf("request %d has unknown action %.80q", r.ID, r.Action)
+	}
+}
+
+func (m ClientMessage) validate() error {
+	switch {
+	case countTrue(m.Hello != nil, m.Request != nil, m.Negotiation != nil, m.Ping != nil) != 1:
+		return errors.New("message must have exactly one of hello, request, negotiation and ping")
+	case m.Hello != nil:
+		return m.Hello.validate()
+	case m.Request != nil:
+		return m.Request.Validate()
+	case m.Negotiation != nil && m.Negotiation.Reply == nil && m.Negotiation.Offer == nil:
+		return errors.New("negotiation has neither reply nor offer")
+	default:
+		return nil
+	}
+}
+
+func (h *Hello) validate() error {
+	switch {
+	case len(h.Secret) < MinSecretBytes || len(h.Secret) > MaxSecretBytes:
+		return fmt.Errorf("secret has %d bytes, expected %d to %d", len(h.Secret), MinSecretBytes, MaxSecretBytes)
+	case h.Generation == 0:
+		return errors.New("generation must be at least 1")
+	case len(h.Suspects) > MaxSuspects:
+		return fmt.Errorf("hello has %d suspects, the limit is %d", len(h.Suspects), MaxSuspects)
+	case countTrue(h.Join != nil, h.Resume != nil) != 1:
+		return errors.New("hello must have exactly one of join and resume")
+	case h.Join != nil:
+		return validateList("tracks", h.Join.Tracks, MaxTracksPerParticipant)
+	default:
+		return errors.Join(ValidateName("room", h.Resume.Room),
+			validateList("requests", h.Resume.Requests, MaxPendingRequests))
+	}
+}
+
+func validateList[T interface{ Validate() error }](field string, items []T, limit int) error {
+	if len(items) > limit {
+		return fmt.Errorf("hello has %d %s, the limit is %d", len(items), field, limit)
+	}
+	for _, item := range items {
+		if err := item.Validate(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func countTrue(conditions ...bool) (count int) {
+	for _, condition := range conditions {
+		if condition {
+			count++
+		}
+	}
+	return count
+}
