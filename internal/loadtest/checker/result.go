@@ -1,0 +1,87 @@
+// Package checker judges a recorded history against the 20 checks of docs/checks.md and derives the
+// measurements of a run from it. It shares no logic with the server or the SDK.
+package checker
+
+import "time"
+
+// CheckCount is the number of checks. They are numbered from 1.
+const CheckCount = 20
+
+// Result is the verdict on one history.
+type Result struct {
+	// Violations has at most maxViolations entries per check and room, ordered by check.
+	Violations []Violation
+	// Checks[i] describes check i+1.
+	Checks       [CheckCount]CheckResult
+	Measurements Measurements
+}
+
+// Violation is one failure of a check.
+type Violation struct {
+	Check int    `json:"check"`
+	Room  string `json:"room"`
+	// Participant is an identity, or empty if the violation concerns the whole room.
+	Participant string `json:"participant"`
+	Detail      string `json:"detail"`
+	// Timeline has one line for each record or fault that shows the violation, in time order.
+	Timeline []string `json:"timeline,omitempty"`
+}
+
+// CheckResult tells how much one check examined. A check with no cases has tested nothing.
+type CheckResult struct {
+	Check     int    `json:"check"`
+	Title     string `json:"title"`
+	CaseCount int    `json:"cases"`
+	// ViolationCount includes the violations that Result.Violations omits.
+	ViolationCount int `json:"violations"`
+}
+
+// Measurements are the raw samples and counts that derive from a history. Observers are excluded.
+// The packet counts cover the packets sent in the measured phase, and all else covers the whole run.
+type Measurements struct {
+	Participants            int
+	UnrecoveredParticipants int
+	// Restore has one sample per fault and affected participant, keyed by the fault's action.
+	Restore map[string][]time.Duration
+	Join    []time.Duration
+	Ack     []time.Duration
+	// CollisionSettle omits the collisions that span an outage. Those are in CollisionSettleAcrossOutage.
+	CollisionSettle             []time.Duration
+	CollisionSettleAcrossOutage []time.Duration
+
+	Resumes           int
+	Collisions        int
+	Rollbacks         int
+	TransportRebuilds int
+
+	PacketsDelivered  uint64
+	PacketsLost       uint64
+	PacketsDuplicated uint64
+}
+
+// PromiseResult is the verdict on one of the system's five promises.
+type PromiseResult struct {
+	Promise string `json:"promise"`
+	// Checks are the numbers of the checks that test the promise. The counts are their sums.
+	Checks         []int `json:"checks"`
+	CaseCount      int   `json:"cases"`
+	ViolationCount int   `json:"violations"`
+}
+
+// SummarizePromises groups the checks by promise. Each check belongs to exactly one.
+func (r *Result) SummarizePromises() []PromiseResult {
+	promises := []PromiseResult{
+		{Promise: "A session resumes within 30 s with nothing dropped or duplicated", Checks: []int{1, 2, 3, 4, 5, 6, 7, 8, 20}},
+		{Promise: "Acknowledged changes survive a crash and everyone sees one order", Checks: []int{9, 10, 11, 12}},
+		{Promise: "One owner at a time: a stale owner's writes are refused", Checks: []int{13, 14}},
+		{Promise: "Every collision settles within 5 s and no offer is lost", Checks: []int{15, 16, 17}},
+		{Promise: "Joins and changes are never half-applied", Checks: []int{18, 19}},
+	}
+	for i := range promises {
+		for _, check := range promises[i].Checks {
+			promises[i].CaseCount += r.Checks[check-1].CaseCount
+			promises[i].ViolationCount += r.Checks[check-1].ViolationCount
+		}
+	}
+	return promises
+}

@@ -1,0 +1,159 @@
+package history
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// Client records one SDK session. Call each Record method synchronously from the SDK callback that
+// its comment names, so that the records are in causal order.
+type Client struct {
+	recorder *Recorder
+	room     *roomBuffer
+	number   int
+	// boundary is the last start or end of a fault of this client. Packet runs break there.
+	boundary atomic.Int64
+	degraded atomic.Bool
+
+	sent, received streamSet
+}
+
+func (c *Client) record(record Record) {
+	record.Client = c.number
+	c.room.appendRecord(c.recorder.clock, record)
+}
+
+// StartFault records SwitchNetwork or DisconnectClients. Call it immediately before the client's
+// traffic stops, and call end immediately before its network works again.
+func (c *Client) StartFault(action string) (end func()) {
+	return c.recorder.startFault(Fault{Action: action, Room: c.room.name, Client: c.number}, &c.boundary)
+}
+
+// RecordJoinCall precedes the call of Join.
+func (c *Client) RecordJoinCall() {
+	c.record(Record{Kind: KindJoinCall})
+}
+
+// RecordJoinReturn takes the error that Join returned, or nil. Any error but a final refusal is a
+// violation, so a runner that cancels a join for its own reasons calls RecordClose first.
+func (c *Client) RecordJoinReturn(err error) {
+	c.record(Record{Kind: KindJoinReturn, Error: convertError(err)})
+}
+
+// RecordLeaveCall precedes the call of Session.Leave.
+func (c *Client) RecordLeaveCall() {
+	c.record(Record{Kind: KindLeaveCall})
+}
+
+// RecordClose precedes the call of Session.Close. Nothing is expected of the client afterwards.
+func (c *Client) RecordClose() {
+	c.record(Record{Kind: KindClose})
+}
+
+// RecordSent is Trace.Sent. It drops pings, removes the token and the secret, and summarizes SDP.
+func (c *Client) RecordSent(generation uint64, url string, message protocol.ClientMessage) {
+	if message.Ping != nil {
+		return
+	}
+	reduced := protocol.ClientMessage{Request: message.Request, Negotiation: reduceNegotiation(message.Negotiation)}
+	record := Record{Kind: KindSent, Generation: generation, Sent: &reduced}
+	if message.Hello != nil {
+		reduced.Hello, record.URL = reduceHello(*message.Hello), url
+	}
+	c.record(record)
+}
+
+// RecordReceived is Trace.Received. It summarizes SDP and keeps a heartbeat only if its degraded
+// flag differs from that of the previous one. The hello's record has the connection's URL.
+func (c *Client) RecordReceived(generation uint64, _ string, message protocol.ServerMessage) {
+	if heartbeat := message.Heartbeat; heartbeat != nil && c.degraded.Swap(heartbeat.Degraded) == heartbeat.Degraded {
+		return
+	}
+	reduced := message
+	reduced.Negotiation = reduceNegotiation(message.Negotiation)
+	c.record(Record{Kind: KindReceived, Generation: generation, Received: &reduced})
+}
+
+// RecordDisconnected is Trace.Closed.
+func (c *Client) RecordDisconnected(generation uint64) {
+	c.record(Record{Kind: KindDisconnected, Generation: generation})
+}
+
+// RecordAttached is Trace.Attached. RecordReceived has already recorded the epoch and the welcome.
+func (c *Client) RecordAttached(generation uint64, _ int64, _ protocol.Welcome) {
+	c.record(Record{Kind: KindAttached, Generation: generation})
+}
+
+// RecordRequested is Trace.Requested.
+func (c *Client) RecordRequested(request protocol.Request) {
+	c.record(Record{Kind: KindRequested, Request: &request})
+}
+
+// RecordCompleted is Trace.Completed.
+func (c *Client) RecordCompleted(outcome protocol.Outcome) {
+	c.record(Record{Kind: KindCompleted, Outcome: &outcome})
+}
+
+// RecordTransition is called from Trace.Transition.
+func (c *Client) RecordTransition(transition Transition) {
+	c.record(Record{Kind: KindTransition, Transition: &transition})
+}
+
+// RecordApplied is called from OnEvent.
+func (c *Client) RecordApplied(event protocol.Event) {
+	c.record(Record{Kind: KindApplied, Event: &event})
+}
+
+// RecordState is called from OnStateChange. With StateEnded, err is Session.Err if that is
+// available; it is nil otherwise.
+func (c *Client) RecordState(state State, err error) {
+	c.record(Record{Kind: KindState, State: state, Error: convertError(err)})
+}
+
+// RecordRoster takes Session.Participants of a live client or an observer, once, after QuietEnd.
+func (c *Client) RecordRoster(participants []protocol.Participant) {
+	c.record(Record{Kind: KindRoster, Roster: participants})
+}
+
+func convertError(err error) *protocol.Error {
+	if err == nil {
+		return nil
+	}
+	if refusal, ok := errors.AsType[*protocol.Error](err); ok {
+		return refusal
+	}
+	return &protocol.Error{Message: err.Error()}
+}
+
+func reduceHello(hello protocol.Hello) *protocol.Hello {
+	hello.Secret = ""
+	hello.Offer = reduceOffer(hello.Offer)
+	if hello.Join != nil {
+		join := *hello.Join
+		join.Token = ""
+		hello.Join = &join
+	}
+	return &hello
+}
+
+func reduceNegotiation(negotiation *protocol.Negotiation) *protocol.Negotiation {
+	if negotiation == nil {
+		return nil
+	}
+	reduced := &protocol.Negotiation{Offer: reduceOffer(negotiation.Offer)}
+	if negotiation.Reply != nil {
+		reply := *negotiation.Reply
+		reply.SDP = SummarizeSDP(reply.SDP, nil)
+		reduced.Reply = &reply
+	}
+	return reduced
+}
+
+func reduceOffer(offer *protocol.Offer) *protocol.Offer {
+	if offer == nil {
+		return nil
+	}
+	return &protocol.Offer{ID: offer.ID, SDP: SummarizeSDP(offer.SDP, offer.Tracks)}
+}

@@ -1,0 +1,201 @@
+// Package history records what the clients of a load run send and receive, and reads it back for
+// the checker. docs/checks.md describes the directory format.
+//
+// A runner records a run in this order:
+//
+//  1. Create the Recorder. Every time, including those inside packets, comes from Recorder.Now.
+//  2. For each SDK session: Recorder.AddClient, then the Client methods as their comments say.
+//  3. Mark MeasureStart, record each fault with StartFault, and mark MeasureEnd.
+//  4. Stop making changes, end every pause, partition and client fault, and keep the media flowing.
+//     Wait until every live client is connected and every call has returned, or a timeout of at
+//     least 20 s passes. Mark QuietStart, wait at least MinQuietPeriod, and mark QuietEnd.
+//  5. Call RecordRoster for every live client. In each room, join a fresh observer without
+//     subscriptions and call its RecordRoster. Then read the store and call RecordAudit for each room.
+//  6. Call RecordClose for every session that is still open, stop the media, and Close the Recorder.
+package history
+
+import (
+	"time"
+
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+const (
+	// Version is the version of the directory format.
+	Version = 1
+	// MinQuietPeriod is the shortest time from QuietStart to QuietEnd.
+	MinQuietPeriod = 2 * time.Second
+
+	runFileName       = "run.json"
+	roomDirectoryName = "rooms"
+)
+
+// Time is the monotonic time since the recorder was created. Zero means "never".
+type Time = time.Duration
+
+// Settings are the parameters of a run.
+type Settings struct {
+	Scenario string `json:"scenario"`
+	Seed     int64  `json:"seed"`
+	// ResumeWindow is the nodes' --resume-window. It must be positive.
+	ResumeWindow time.Duration `json:"resume_window"`
+}
+
+// Phase names an instant of a run.
+type Phase string
+
+// The phases in their order. A complete history has all four.
+const (
+	MeasureStart Phase = "measure_start"
+	MeasureEnd   Phase = "measure_end"
+	QuietStart   Phase = "quiet_start"
+	QuietEnd     Phase = "quiet_end"
+)
+
+// Run is the content of the run file, which is written last.
+type Run struct {
+	Version  int            `json:"version"`
+	Settings Settings       `json:"settings"`
+	Phases   map[Phase]Time `json:"phases"`
+	End      Time           `json:"end"`
+	Faults   []Fault        `json:"faults"`
+	Rooms    []RoomFile     `json:"rooms"`
+}
+
+// RoomFile describes the file of the room with the same index in Run.Rooms.
+type RoomFile struct {
+	Name        string `json:"name"`
+	RecordCount int    `json:"record_count"`
+}
+
+// Fault actions. They are the action names of a scenario file.
+const (
+	KillNode          = "kill_node"
+	RestartNode       = "restart_node"
+	RollingRestart    = "rolling_restart"
+	PauseNode         = "pause_node"
+	PartitionNode     = "partition_node"
+	KillStoreMember   = "kill_store_member"
+	PauseStoreMember  = "pause_store_member"
+	SwitchNetwork     = "switch_network"
+	DisconnectClients = "disconnect_clients"
+)
+
+// The values of Fault.From.
+const (
+	FromStore   = "store"
+	FromPeers   = "peers"
+	FromClients = "clients"
+)
+
+// Fault is one injected fault with one target: Node, StoreMember, or Room and Client. An action on
+// several targets, such as a rolling restart, is one Fault per target.
+type Fault struct {
+	Action string `json:"action"`
+	// Node is the node's name, as in a welcome.
+	Node string `json:"node,omitempty"`
+	// From lists what a partitioned Node cannot reach.
+	From        []string `json:"from,omitempty"`
+	StoreMember string   `json:"store_member,omitempty"`
+
+	// The recorder sets the remaining fields.
+
+	Room   string `json:"room,omitempty"`
+	Client int    `json:"client,omitempty"`
+	Start  Time   `json:"start"`
+	// End is Run.End for a fault that never ended.
+	End Time `json:"end"`
+}
+
+// ClientInfo describes one SDK session.
+type ClientInfo struct {
+	Identity string `json:"identity"`
+	// Observer marks the fresh observer that joins after the quiet period.
+	Observer bool `json:"observer,omitempty"`
+	// Lossy tells that the link may drop packets, by a loss rate or a bandwidth limit.
+	Lossy bool `json:"lossy,omitempty"`
+	// RTT is the link's emulated round-trip time plus its jitter.
+	RTT time.Duration `json:"rtt,omitempty"`
+}
+
+// State is the connection state that the SDK reports.
+type State string
+
+// SDK states.
+const (
+	StateConnected    State = "connected"
+	StateReconnecting State = "reconnecting"
+	StateEnded        State = "ended"
+)
+
+// Transition is one step of the client's signaling state machine. It has the fields of the SDK's
+// SignalingTransition.
+type Transition struct {
+	TransportID uint64                `json:"transport_id"`
+	Operation   string                `json:"operation"`
+	From        string                `json:"from"`
+	To          string                `json:"to"`
+	OfferID     uint64                `json:"offer_id,omitempty"`
+	Cause       protocol.OfferOutcome `json:"cause,omitempty"`
+}
+
+// Audit is a room's state as read from the store. The zero value means that the store has no such
+// room.
+type Audit struct {
+	Instance     int64                  `json:"instance,omitempty"`
+	Sequence     uint64                 `json:"sequence,omitempty"`
+	Participants []protocol.Participant `json:"participants,omitempty"`
+	// Events is the untrimmed tail of the log.
+	Events []protocol.Event `json:"events,omitempty"`
+}
+
+// Kind tells which fields of a Record are set.
+type Kind string
+
+// Record kinds, each with the fields that it uses.
+const (
+	KindClient          Kind = "client"           // Info; the first record of a client
+	KindJoinCall        Kind = "join_call"        // none
+	KindJoinReturn      Kind = "join_return"      // Error, if it failed
+	KindLeaveCall       Kind = "leave_call"       // none
+	KindClose           Kind = "close"            // none
+	KindSent            Kind = "sent"             // Generation, Sent; URL with a hello
+	KindReceived        Kind = "received"         // Generation, Received
+	KindDisconnected    Kind = "disconnected"     // Generation
+	KindAttached        Kind = "attached"         // Generation
+	KindRequested       Kind = "requested"        // Request
+	KindCompleted       Kind = "completed"        // Outcome
+	KindTransition      Kind = "transition"       // Transition
+	KindApplied         Kind = "applied"          // Event
+	KindState           Kind = "state"            // State; Error with StateEnded
+	KindRoster          Kind = "roster"           // Roster
+	KindPacketsSent     Kind = "packets_sent"     // TrackID, Packets
+	KindPacketsReceived Kind = "packets_received" // TrackID, Packets
+	KindCorruptPacket   Kind = "corrupt_packet"   // TrackID, Error
+	KindAudit           Kind = "audit"            // Audit; Client is 0
+)
+
+// Record is one line of a room's file. The records of a file are in time order.
+type Record struct {
+	Time Time `json:"time"`
+	// Client counts the room's clients from 1.
+	Client int  `json:"client,omitempty"`
+	Kind   Kind `json:"kind"`
+
+	Info       *ClientInfo             `json:"info,omitempty"`
+	Generation uint64                  `json:"generation,omitempty"`
+	URL        string                  `json:"url,omitempty"`
+	Sent       *protocol.ClientMessage `json:"sent,omitempty"`
+	Received   *protocol.ServerMessage `json:"received,omitempty"`
+	Request    *protocol.Request       `json:"request,omitempty"`
+	Outcome    *protocol.Outcome       `json:"outcome,omitempty"`
+	Transition *Transition             `json:"transition,omitempty"`
+	Event      *protocol.Event         `json:"event,omitempty"`
+	State      State                   `json:"state,omitempty"`
+	// Error has no code if the error was not a *protocol.Error.
+	Error   *protocol.Error        `json:"error,omitempty"`
+	Roster  []protocol.Participant `json:"roster,omitempty"`
+	TrackID string                 `json:"track_id,omitempty"`
+	Packets *PacketRun             `json:"packets,omitempty"`
+	Audit   *Audit                 `json:"audit,omitempty"`
+}

@@ -1,0 +1,162 @@
+package history
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// MaxPacketGap is the longest time between the sends, or the arrivals, of two consecutive packets
+// of one PacketRun.
+const MaxPacketGap = 500 * time.Millisecond
+
+// Packet is the content of one synthetic packet.
+type Packet struct {
+	// Number is consecutive over the packets that the publisher generated for the track while it
+	// was unmuted, whether or not a transport was up.
+	Number uint64
+	// Sent is Recorder.Now when the packet or its frame was generated.
+	Sent Time
+	// Keyframe marks a packet of a video keyframe. It is packet Index, from 0, of the frame's Count.
+	Keyframe     bool
+	Index, Count int
+}
+
+// PacketRun stands for the packets First to Last of one track, sent or received in that order.
+// A run also ends at a change of Node, at MaxPacketGap, and before the first packet that was sent
+// after a phase or after the start or end of a fault.
+type PacketRun struct {
+	First     uint64 `json:"first"`
+	Last      uint64 `json:"last"`
+	FirstSent Time   `json:"first_sent"`
+	LastSent  Time   `json:"last_sent"`
+
+	// The remaining fields are set for received packets only.
+
+	FirstArrival Time   `json:"first_arrival,omitempty"`
+	LastArrival  Time   `json:"last_arrival,omitempty"`
+	Node         string `json:"node,omitempty"`
+	// KeyframeArrival is the arrival of the run's first packet that completed a keyframe.
+	KeyframeArrival Time `json:"keyframe_arrival,omitempty"`
+}
+
+// RecordPacketSent precedes WriteRTP for every generated packet, whatever WriteRTP then returns.
+// It allocates only when a run ends, and takes only a lock of this client.
+func (c *Client) RecordPacketSent(trackID string, packet Packet) {
+	c.sent.addPacket(c, trackID, "", packet, 0)
+}
+
+// RecordPacketReceived is called from OnPacket for every intact packet, with the SDK's track id and
+// source node and with Recorder.Now as arrival. It costs the same as RecordPacketSent.
+func (c *Client) RecordPacketReceived(trackID, node string, packet Packet, arrival Time) {
+	c.received.addPacket(c, trackID, node, packet, arrival)
+}
+
+// RecordCorruptPacket is called from OnPacket, instead of RecordPacketReceived, if the payload is
+// damaged or names another track than the SDK does. Only the first of each track is stored.
+func (c *Client) RecordCorruptPacket(trackID string, err error) {
+	c.received.mutex.Lock()
+	defer c.received.mutex.Unlock()
+	if stream := c.received.getStream(trackID); !stream.corrupt {
+		stream.corrupt = true
+		c.record(Record{Kind: KindCorruptPacket, TrackID: trackID, Error: convertError(err)})
+	}
+}
+
+// streamSet holds the open runs of one client in one direction.
+type streamSet struct {
+	kind    Kind
+	mutex   sync.Mutex
+	streams map[string]*stream
+	closed  bool
+}
+
+type stream struct {
+	run      PacketRun
+	open     bool
+	corrupt  bool
+	keyframe keyframeAssembler
+}
+
+func (s *streamSet) getStream(trackID string) *stream {
+	found := s.streams[trackID]
+	if found == nil {
+		if s.streams == nil {
+			s.streams = map[string]*stream{}
+		}
+		found = &stream{}
+		s.streams[trackID] = found
+	}
+	return found
+}
+
+func (s *streamSet) addPacket(client *Client, trackID, node string, packet Packet, arrival Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.closed {
+		return
+	}
+	stream := s.getStream(trackID)
+	run := &stream.run
+	if !stream.open || !run.isContinuedBy(packet, node, arrival) ||
+		run.isSplitAt(Time(client.boundary.Load()), packet) ||
+		run.isSplitAt(Time(client.recorder.boundary.Load()), packet) {
+		s.recordRun(client, trackID, stream)
+		*run = PacketRun{First: packet.Number, FirstSent: packet.Sent, FirstArrival: arrival, Node: node}
+		stream.open = true
+	}
+	run.Last, run.LastSent, run.LastArrival = packet.Number, packet.Sent, arrival
+	if packet.Keyframe && stream.keyframe.addPacket(packet) && run.KeyframeArrival == 0 {
+		run.KeyframeArrival = arrival
+	}
+}
+
+func (s *streamSet) recordRun(client *Client, trackID string, stream *stream) {
+	if stream.open {
+		client.record(Record{Kind: s.kind, TrackID: trackID, Packets: &stream.run})
+	}
+}
+
+func (s *streamSet) close(client *Client) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.closed = true
+	for trackID, stream := range s.streams {
+		s.recordRun(client, trackID, stream)
+	}
+}
+
+func (r *PacketRun) isContinuedBy(packet Packet, node string, arrival Time) bool {
+	return packet.Number == r.Last+1 && node == r.Node && packet.Sent >= r.LastSent &&
+		packet.Sent-r.LastSent <= MaxPacketGap && arrival-r.LastArrival <= MaxPacketGap
+}
+
+func (r *PacketRun) isSplitAt(boundary Time, packet Packet) bool {
+	return r.FirstSent < boundary && boundary <= packet.Sent
+}
+
+// keyframeAssembler tracks the packets of a stream's newest keyframe, in any arrival order.
+type keyframeAssembler struct {
+	firstNumber  uint64
+	arrived      []bool
+	missingCount int
+}
+
+// addPacket reports whether packet completes the keyframe.
+func (a *keyframeAssembler) addPacket(packet Packet) bool {
+	if packet.Index < 0 || packet.Index >= packet.Count {
+		return false
+	}
+	firstNumber := packet.Number - uint64(packet.Index)
+	if a.arrived == nil || firstNumber > a.firstNumber {
+		a.firstNumber, a.missingCount = firstNumber, packet.Count
+		a.arrived = slices.Grow(a.arrived[:0], packet.Count)[:packet.Count]
+		clear(a.arrived)
+	}
+	if firstNumber != a.firstNumber || packet.Count != len(a.arrived) || a.arrived[packet.Index] {
+		return false
+	}
+	a.arrived[packet.Index] = true
+	a.missingCount--
+	return a.missingCount == 0
+}
