@@ -1,0 +1,32 @@
+package negotiation
+
+import "math/rand/v2"
+
+// maxSSRCs limits the streams over the lifetime of a transport, and so the size of its registry.
+// A transport that exceeds it is discarded.
+const maxSSRCs = 100_000
+
+// ssrcRegistry maps every SSRC that a transport has used to the mid on which the peer sent it, or
+// to localOwner. Reusing an SSRC could repeat an SRTP nonce, and moving one breaks Chromium's demuxer.
+type ssrcRegistry map[uint32]string
+
+// localOwner is not a valid mid.
+const localOwner = ""
+
+// allocateLocal registers and returns an unused, nonzero SSRC.
+func (r ssrcRegistry) allocateLocal(random *rand.Rand) uint32 {
+	for {
+		ssrc := random.Uint32()
+		if _, used := r[ssrc]; !used && ssrc != 0 {
+			r[ssrc] = localOwner
+			return ssrc
+		}
+	}
+}
+
+// allowsRemote reports whether the peer may send ssrc on mid. It may do so again on the same mid,
+// where a browser continues one RTP stream from track to track.
+func (r ssrcRegistry) allowsRemote(ssrc uint32, mid string) bool {
+	owner, used := r[ssrc]
+	return !used || owner == mid
+}

@@ -1,0 +1,124 @@
+package sdp
+
+import (
+	"net/netip"
+	"strconv"
+	"strings"
+)
+
+const (
+	// hostPriority is the highest priority of a host candidate for RTP, and priorityStep is one
+	// unit of local preference (RFC 8445, section 5.1.2.1).
+	hostPriority = 126<<24 | 65535<<8 | 255
+	priorityStep = 1 << 8
+
+	// Typical sizes, for preallocation.
+	sessionBytes = 512
+	sectionBytes = 256
+)
+
+// Marshal returns the SDP text. Mids, kinds and protocols must come from Parse or from the program,
+// and track ids must satisfy protocol.ValidateTrackID: they are written without escaping.
+func (d Description) Marshal() string {
+	var w writer
+	w.Grow(sessionBytes + sectionBytes*len(d.Sections))
+	w.writeSession(d)
+	for _, section := range d.Sections {
+		if section.Rejected {
+			w.writeRejectedSection(section)
+			continue
+		}
+		w.writeSection(section)
+		if section.Mid == d.BundleTag {
+			// pion does not read a=setup at the session level.
+			w.writeLine("a=setup:", string(d.Setup))
+			w.writeCandidates(d.Endpoint.Candidates)
+		}
+	}
+	return w.String()
+}
+
+type writer struct{ strings.Builder }
+
+func (w *writer) writeLine(parts ...string) {
+	for _, part := range parts {
+		w.WriteString(part)
+	}
+	w.WriteString("\r\n")
+}
+
+// writeSession writes the transport attributes once, for every section to inherit.
+func (w *writer) writeSession(d Description) {
+	w.writeLine("v=0")
+	w.writeLine("o=- ", formatDecimal(d.SessionID), " ", formatDecimal(d.Version), " IN IP4 0.0.0.0")
+	w.writeLine("s=-")
+	w.writeLine("c=IN IP4 0.0.0.0")
+	w.writeLine("t=0 0")
+	if d.BundleTag != "" {
+		w.writeBundleGroup(d)
+	}
+	if d.ICELite {
+		w.writeLine("a=ice-lite")
+	}
+	w.writeLine("a=ice-ufrag:", d.Endpoint.Ufrag)
+	w.writeLine("a=ice-pwd:", d.Endpoint.Password)
+	w.writeLine("a=fingerprint:", d.Endpoint.Fingerprint)
+	w.writeLine("a=setup:", string(d.Setup))
+}
+
+func (w *writer) writeBundleGroup(d Description) {
+	w.WriteString("a=group:BUNDLE ")
+	w.WriteString(d.BundleTag)
+	for _, section := range d.Sections {
+		if !section.Rejected && section.Mid != d.BundleTag {
+			w.WriteString(" ")
+			w.WriteString(section.Mid)
+		}
+	}
+	w.writeLine()
+}
+
+func (w *writer) writeSection(s Section) {
+	payloadType := formatDecimal(s.PayloadType)
+	w.writeLine("m=", string(s.Kind), " 9 ", s.Protocol, " ", payloadType)
+	w.writeLine("a=mid:", s.Mid)
+	w.writeLine("a=", s.Direction())
+	w.writeLine("a=rtcp-mux")
+	w.writeLine("a=rtpmap:", payloadType, " ", encodings[s.Kind])
+	if s.Kind == Video {
+		w.writeLine("a=rtcp-fb:", payloadType, " nack")
+		w.writeLine("a=rtcp-fb:", payloadType, " nack pli")
+	} else {
+		w.writeLine("a=fmtp:", payloadType, " minptime=10;useinbandfec=1")
+	}
+	if s.TrackID != "" {
+		// The stream id is the track id too: on a reused section a browser updates only the former.
+		w.writeLine("a=msid:", s.TrackID, " ", s.TrackID)
+		w.writeLine("a=ssrc:", formatDecimal(s.SSRC), " cname:", s.TrackID)
+	}
+}
+
+// writeRejectedSection writes a placeholder format, which the grammar requires and receivers ignore.
+func (w *writer) writeRejectedSection(s Section) {
+	format := "0"
+	if s.Kind == Application {
+		format = "webrtc-datachannel"
+	}
+	w.writeLine("m=", string(s.Kind), " 0 ", s.Protocol, " ", format)
+	w.writeLine("a=mid:", s.Mid)
+}
+
+// writeCandidates writes a complete candidate list, in descending priority.
+func (w *writer) writeCandidates(candidates []netip.AddrPort) {
+	for index, candidate := range candidates {
+		w.writeLine("a=candidate:", strconv.Itoa(index+1), " 1 udp ", strconv.Itoa(hostPriority-index*priorityStep),
+			" ", candidate.Addr().Unmap().String(), " ", formatDecimal(candidate.Port()), " typ host")
+	}
+	if len(candidates) > 0 {
+		w.writeLine("a=end-of-candidates")
+	}
+}
+
+func formatDecimal[T uint8 | uint16 | uint32 | uint64](number T) string {
+	return strconv.FormatUint(uint64(number), 10)
+}
