@@ -117,10 +117,18 @@ type Redirect struct {
 type Ping struct {
 	// Sequence is the last event that the client applied.
 	Sequence uint64 `json:"sequence"`
+	// ReachedURL answers Heartbeat.ProbeURL.
+	ReachedURL string `json:"reached_url,omitempty"`
 }
 
-// Heartbeat proves that the owner is alive when it has nothing else to send.
+// Heartbeat proves that a node is alive when it has nothing else to send. A node that holds a Hello
+// sends empty ones.
 type Heartbeat struct {
 	// Degraded tells that the owner cannot commit. It holds until a heartbeat without it.
 	Degraded bool `json:"degraded,omitempty"`
+	// FallbackURLs, if not empty, replace those of the Welcome.
+	FallbackURLs []string `json:"fallback_urls,omitempty"`
+	// ProbeURL names a node to which the owner considers moving the room. The client opens and
+	// closes a WebSocket to it, and reports success in a Ping.
+	ProbeURL string `json:"probe_url,omitempty"`
 }

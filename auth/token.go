@@ -1,0 +1,129 @@
+package auth
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+const (
+	// MaxTokenLifetime limits how far in the future a token may expire. A room remembers an ended
+	// session until its token expires, so this also bounds how long an empty room is stored.
+	MaxTokenLifetime = 48 * time.Hour
+	// MaxTokenBytes limits an encoded token.
+	MaxTokenBytes = 8 << 10
+)
+
+// ErrTokenExpired is returned by Verify for a token that is valid except for its expiry.
+var ErrTokenExpired = errors.New("token has expired")
+
+var errZeroKey = errors.New("key is not set")
+
+// Grants are what a participant may do.
+type Grants struct {
+	// Publish lists the kinds of track that the participant may publish.
+	Publish   []protocol.TrackKind `json:"publish,omitempty"`
+	Subscribe bool                 `json:"subscribe,omitempty"`
+}
+
+// AllGrants allows publishing every kind of track, and subscribing.
+func AllGrants() Grants {
+	return Grants{
+		Publish:   []protocol.TrackKind{protocol.KindAudio, protocol.KindVideo, protocol.KindScreen},
+		Subscribe: true,
+	}
+}
+
+// Claims are the content of a token.
+type Claims struct {
+	Room     string
+	Identity string
+	// Name is an optional display name.
+	Name   string
+	Grants Grants
+	// Node optionally names the node on which the room is placed if it does not exist yet.
+	Node string
+	// ExpiresAt is the end of the time in which the token can join. It does not end a session.
+	ExpiresAt time.Time
+}
+
+type jwtClaims struct {
+	jwt.RegisteredClaims
+	Room   string `json:"room"`
+	Name   string `json:"name,omitempty"`
+	Grants Grants `json:"grants"`
+	Node   string `json:"node,omitempty"`
+}
+
+// Sign returns a token for claims.
+func (k Key) Sign(claims Claims) (string, error) {
+	secret, err := k.getSecret()
+	if err := errors.Join(err, claims.validate(time.Now())); err != nil {
+		return "", err
+	}
+	return jwt.NewWithClaims(jwt.SigningMethodHS256, jwtClaims{
+		RegisteredClaims: jwt.RegisteredClaims{Subject: claims.Identity, ExpiresAt: jwt.NewNumericDate(claims.ExpiresAt)},
+		Room:             claims.Room,
+		Name:             claims.Name,
+		Grants:           claims.Grants,
+		Node:             claims.Node,
+	}).SignedString(secret)
+}
+
+// Verify checks token at the time now. With ErrTokenExpired it also returns the authentic claims,
+// which still identify the session of a join that is being retried.
+func (k Key) Verify(token string, now time.Time) (Claims, error) {
+	if len(token) > MaxTokenBytes {
+		return Claims{}, fmt.Errorf("token has %d bytes, the limit is %d", len(token), MaxTokenBytes)
+	}
+	var parsed jwtClaims
+	_, err := jwt.ParseWithClaims(token, &parsed, func(*jwt.Token) (any, error) { return k.getSecret() },
+		jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Name}),
+		jwt.WithExpirationRequired(),
+		jwt.WithTimeFunc(func() time.Time { return now }))
+	// The parser validates the expiry only after the signature.
+	expired := errors.Is(err, jwt.ErrTokenExpired)
+	if err != nil && !expired {
+		return Claims{}, err
+	}
+	claims := Claims{
+		Room: parsed.Room, Identity: parsed.Subject, Name: parsed.Name,
+		Grants: parsed.Grants, Node: parsed.Node, ExpiresAt: parsed.ExpiresAt.Time,
+	}
+	if err := claims.validate(now); err != nil {
+		return Claims{}, err
+	}
+	if expired {
+		return claims, ErrTokenExpired
+	}
+	return claims, nil
+}
+
+func (c Claims) validate(now time.Time) error {
+	errs := []error{protocol.ValidateName("room", c.Room), protocol.ValidateName("identity", c.Identity)}
+	if c.Name != "" {
+		errs = append(errs, protocol.ValidateName("name", c.Name))
+	}
+	if c.ExpiresAt.IsZero() || c.ExpiresAt.Sub(now) > MaxTokenLifetime {
+		errs = append(errs, fmt.Errorf("expiry %s must be set and at most %s from now",
+			c.ExpiresAt.UTC().Format(time.RFC3339), MaxTokenLifetime))
+	}
+	return errors.Join(append(errs, c.Grants.validate())...)
+}
+
+func (g Grants) validate() error {
+	for index, kind := range g.Publish {
+		if err := kind.Validate(); err != nil {
+			return fmt.Errorf("publish grant: %w", err)
+		}
+		if slices.Contains(g.Publish[:index], kind) {
+			return fmt.Errorf("publish grant lists %s twice", kind)
+		}
+	}
+	return nil
+}

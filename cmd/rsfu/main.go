@@ -1,0 +1,48 @@
+// Command rsfu runs the nodes and store members of a cluster, and the tools that test one.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// exitFailure is the status of a command that could not do its work. Status 1 is left for a load
+// run that found a violation.
+const exitFailure = 2
+
+type commandLine struct {
+	Token tokenCommand `cmd:"" help:"Print a token that admits one identity to one room."`
+}
+
+func main() {
+	err := runCommand(os.Args[1:])
+	if err == nil {
+		return
+	}
+	fmt.Fprintln(os.Stderr, "rsfu:", err)
+	// Only the command's own error sets the status; a wrapped one may be that of a child process.
+	if coder, ok := err.(kong.ExitCoder); ok {
+		os.Exit(coder.ExitCode())
+	}
+	os.Exit(exitFailure)
+}
+
+func runCommand(arguments []string) error {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	parser := kong.Must(&commandLine{},
+		kong.Name("rsfu"),
+		kong.Description("A cluster of WebRTC forwarding servers whose calls survive network switches, crashes and upgrades."),
+		kong.BindTo(ctx, (*context.Context)(nil)))
+	command, err := parser.Parse(arguments)
+	if err != nil {
+		return errors.Join(err, errors.New(`run "rsfu --help" for usage`))
+	}
+	return command.Run()
+}

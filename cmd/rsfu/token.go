@@ -1,0 +1,39 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+type tokenCommand struct {
+	Room      string               `required:"" help:"Room to admit to."`
+	Identity  string               `required:"" help:"Identity of the participant, unique in the room."`
+	Name      string               `help:"Display name."`
+	Publish   []protocol.TrackKind `default:"audio,video,screen" help:"Kinds of track that may be published; empty for none."`
+	Subscribe bool                 `default:"true" negatable:"" help:"Allow subscribing."`
+	ValidFor  time.Duration        `default:"1h" help:"Time in which the token can join. A session outlives it."`
+	KeyFile   string               `env:"RSFU_KEY_FILE" default:".rsfu-dev/key" help:"File with the cluster's key."`
+}
+
+func (c *tokenCommand) Run() error {
+	if c.ValidFor <= 0 {
+		return fmt.Errorf("--valid-for is %s, expected a positive duration", c.ValidFor)
+	}
+	key, err := auth.ReadKeyFile(c.KeyFile)
+	if err != nil {
+		return fmt.Errorf("--key-file: %w", err)
+	}
+	token, err := key.Sign(auth.Claims{
+		Room: c.Room, Identity: c.Identity, Name: c.Name,
+		Grants:    auth.Grants{Publish: c.Publish, Subscribe: c.Subscribe},
+		ExpiresAt: time.Now().Add(c.ValidFor),
+	})
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Println(token)
+	return err
+}

@@ -1,0 +1,183 @@
+package room
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/room/roompb"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// Restored is a room as read from its log.
+type Restored struct {
+	State State
+	// Events are the untrimmed events, which end at State.Sequence.
+	Events []protocol.Event
+	// EventCounts has the number of events in each untrimmed batch.
+	EventCounts []int
+	// LastIndex is the index of the last batch, and SnapshotIndex that of the stored snapshot.
+	LastIndex, SnapshotIndex uint64
+}
+
+// Restore replays log.
+func Restore(log store.Log) (*Restored, error) {
+	restored := &Restored{LastIndex: log.SnapshotIndex, SnapshotIndex: log.SnapshotIndex}
+	if log.SnapshotIndex != 0 {
+		var err error
+		if restored.State, err = decodeSnapshot(log.Snapshot); err != nil {
+			return nil, fmt.Errorf("snapshot at index %d: %w", log.SnapshotIndex, err)
+		}
+	}
+	for _, stored := range log.Batches {
+		if err := restored.replayBatch(stored); err != nil {
+			return nil, fmt.Errorf("batch %d: %w", stored.Index, err)
+		}
+	}
+	return restored, nil
+}
+
+func (r *Restored) replayBatch(stored store.Batch) error {
+	var message roompb.Batch
+	if err := unmarshal(stored.Data, &message); err != nil {
+		return err
+	}
+	batch := Batch{Epoch: stored.Epoch, Time: time.UnixMilli(message.TimeUnixMs), Records: convertAll(message.Records, decodeRecord)}
+	events := batch.Events()
+	r.Events = append(r.Events, events...)
+	r.EventCounts = append(r.EventCounts, len(events))
+	if stored.Index <= r.SnapshotIndex {
+		return nil
+	}
+	if stored.Index != r.LastIndex+1 {
+		return fmt.Errorf("expected index %d", r.LastIndex+1)
+	}
+	var err error
+	r.State, err = r.State.ApplyBatch(batch)
+	r.LastIndex = stored.Index
+	return err
+}
+
+type versionedMessage interface {
+	proto.Message
+	GetFormatVersion() uint32
+}
+
+func unmarshal(data []byte, message versionedMessage) error {
+	if err := proto.Unmarshal(data, message); err != nil {
+		return err
+	}
+	if version := message.GetFormatVersion(); version != formatVersion {
+		return fmt.Errorf("format version is %d, but this release reads version %d", version, formatVersion)
+	}
+	return nil
+}
+
+func decodeSnapshot(data []byte) (State, error) {
+	var snapshot roompb.Snapshot
+	if err := unmarshal(data, &snapshot); err != nil {
+		return State{}, err
+	}
+	var tracks []*roompb.Track
+	for _, session := range snapshot.Sessions {
+		tracks = append(tracks, session.GetParticipant().GetTracks()...)
+	}
+	state := State{Instance: snapshot.Instance, ended: convertAll(snapshot.EndedSessions, decodeEndedSession)}
+	state.Sequence = snapshot.Sequence
+	for _, session := range snapshot.Sessions {
+		participant := decodeParticipant(session.Participant)
+		if index, _ := state.searchIdentity(participant.Identity); index != len(state.participants) {
+			return State{}, fmt.Errorf("identity %q is out of order", participant.Identity)
+		}
+		for _, index := range session.ExceptionIndexes {
+			if uint64(index) >= uint64(len(tracks)) {
+				return State{}, fmt.Errorf("exception index %d exceeds the %d tracks", index, len(tracks))
+			}
+			participant.Exceptions = append(participant.Exceptions, tracks[index].Id)
+		}
+		state.participants = append(state.participants, participant)
+		state.sessions = append(state.sessions, &Session{
+			Credentials: *decodeCredentials(session.Credentials),
+			Identity:    participant.Identity,
+			Outcomes:    convertAll(session.Outcomes, decodeOutcome),
+		})
+	}
+	return state, nil
+}
+
+func decodeRecord(stored *roompb.Record) Record {
+	record := Record{
+		Event:       convertOptional(stored.Event, decodeEvent),
+		Credentials: convertOptional(stored.Credentials, decodeCredentials),
+		Refusal:     convertOptional(stored.Refusal, decodeEndedSession),
+	}
+	if stored.Rejection != nil {
+		record.Rejection = &Rejection{Identity: stored.Rejection.Identity, Outcome: decodeOutcome(stored.Rejection.Outcome)}
+	}
+	return record
+}
+
+func decodeEvent(stored *roompb.Event) *protocol.Event {
+	event := &protocol.Event{
+		Sequence:    stored.Sequence,
+		Type:        protocol.EventType(stored.Type),
+		Identity:    stored.Identity,
+		RequestID:   stored.RequestId,
+		Participant: convertOptional(stored.Participant, decodeParticipant),
+		Reason:      protocol.ErrorCode(stored.Reason),
+		Presence:    protocol.Presence(stored.Presence),
+		TrackID:     stored.TrackId,
+	}
+	if stored.Track != nil {
+		event.Track = new(decodeTrack(stored.Track))
+	}
+	return event
+}
+
+func decodeParticipant(stored *roompb.Participant) *protocol.Participant {
+	return &protocol.Participant{
+		Identity:      stored.GetIdentity(),
+		SessionID:     stored.GetSessionId(),
+		Name:          stored.GetName(),
+		Presence:      protocol.Presence(stored.GetPresence()),
+		Tracks:        convertAll(stored.GetTracks(), decodeTrack),
+		AutoSubscribe: stored.GetAutoSubscribe(),
+	}
+}
+
+func decodeTrack(stored *roompb.Track) protocol.Track {
+	return protocol.Track{ID: stored.Id, Kind: protocol.TrackKind(stored.Kind), Muted: stored.Muted}
+}
+
+func decodeCredentials(stored *roompb.Credentials) *Credentials {
+	credentials := &Credentials{
+		Grants: auth.Grants{
+			Publish:   convertAll(stored.GetPublishKinds(), func(kind string) protocol.TrackKind { return protocol.TrackKind(kind) }),
+			Subscribe: stored.GetSubscribe(),
+		},
+		TokenExpiry: time.UnixMilli(stored.GetTokenExpiryUnixMs()),
+	}
+	copy(credentials.SecretHash[:], stored.GetSecretHash())
+	return credentials
+}
+
+func decodeOutcome(stored *roompb.Outcome) protocol.Outcome {
+	outcome := protocol.Outcome{RequestID: stored.GetRequestId(), Sequence: stored.GetSequence()}
+	if stored.GetErrorCode() != "" {
+		outcome.Error = &protocol.Error{Code: protocol.ErrorCode(stored.ErrorCode), Message: stored.ErrorMessage}
+	}
+	return outcome
+}
+
+func decodeEndedSession(stored *roompb.EndedSession) *EndedSession {
+	ended := &EndedSession{
+		Reason:       protocol.Error{Code: protocol.ErrorCode(stored.ErrorCode), Message: stored.ErrorMessage},
+		LastSequence: stored.LastSequence,
+		ExpiresAt:    time.UnixMilli(stored.ExpiryUnixMs),
+	}
+	copy(ended.SecretHash[:], stored.SecretHash)
+	return ended
+}

@@ -1,0 +1,145 @@
+package room
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wovenleaf/rsfu/internal/room/roompb"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// formatVersion is written into every batch and snapshot. It rises when an older reader would
+// misread the data; adding a field that an older reader may ignore does not change it.
+const formatVersion = 1
+
+// Encode returns the stored form of the batch, without its epoch, which the store keeps.
+func (b Batch) Encode() []byte {
+	return marshal(&roompb.Batch{
+		FormatVersion: formatVersion,
+		TimeUnixMs:    b.Time.UnixMilli(),
+		Records:       convertAll(b.Records, encodeRecord),
+	})
+}
+
+// EncodeSnapshot returns the stored form of the state.
+func (s State) EncodeSnapshot() []byte {
+	trackIndexes := map[string]uint32{}
+	for _, participant := range s.participants {
+		for _, track := range participant.Tracks {
+			trackIndexes[track.ID] = uint32(len(trackIndexes))
+		}
+	}
+	snapshot := &roompb.Snapshot{
+		FormatVersion: formatVersion,
+		Instance:      s.Instance,
+		Sequence:      s.Sequence,
+		EndedSessions: convertAll(s.ended, encodeEndedSession),
+	}
+	for index, participant := range s.participants {
+		snapshot.Sessions = append(snapshot.Sessions, &roompb.Session{
+			Participant:      encodeParticipant(participant),
+			Credentials:      encodeCredentials(&s.sessions[index].Credentials),
+			Outcomes:         convertAll(s.sessions[index].Outcomes, encodeOutcome),
+			ExceptionIndexes: convertAll(participant.Exceptions, func(trackID string) uint32 { return trackIndexes[trackID] }),
+		})
+	}
+	return marshal(snapshot)
+}
+
+func marshal(message proto.Message) []byte {
+	data, err := proto.Marshal(message)
+	if err != nil {
+		// Only invalid UTF-8 fails, and every string was validated on entry.
+		panic(fmt.Sprintf("room: encode %T: %v", message, err))
+	}
+	return data
+}
+
+func encodeRecord(record Record) *roompb.Record {
+	stored := &roompb.Record{
+		Event:       convertOptional(record.Event, encodeEvent),
+		Credentials: convertOptional(record.Credentials, encodeCredentials),
+		Refusal:     convertOptional(record.Refusal, encodeEndedSession),
+	}
+	if record.Rejection != nil {
+		stored.Rejection = &roompb.Rejection{Identity: record.Rejection.Identity, Outcome: encodeOutcome(record.Rejection.Outcome)}
+	}
+	return stored
+}
+
+func encodeEvent(event *protocol.Event) *roompb.Event {
+	stored := &roompb.Event{
+		Sequence:    event.Sequence,
+		Type:        string(event.Type),
+		Identity:    event.Identity,
+		RequestId:   event.RequestID,
+		Participant: convertOptional(event.Participant, encodeParticipant),
+		Reason:      string(event.Reason),
+		Presence:    string(event.Presence),
+		TrackId:     event.TrackID,
+	}
+	if event.Track != nil {
+		stored.Track = encodeTrack(*event.Track)
+	}
+	return stored
+}
+
+// encodeParticipant leaves out the exceptions: a new participant has none.
+func encodeParticipant(participant *protocol.Participant) *roompb.Participant {
+	return &roompb.Participant{
+		Identity:      participant.Identity,
+		SessionId:     participant.SessionID,
+		Name:          participant.Name,
+		Presence:      string(participant.Presence),
+		Tracks:        convertAll(participant.Tracks, encodeTrack),
+		AutoSubscribe: participant.AutoSubscribe,
+	}
+}
+
+func encodeTrack(track protocol.Track) *roompb.Track {
+	return &roompb.Track{Id: track.ID, Kind: string(track.Kind), Muted: track.Muted}
+}
+
+func encodeCredentials(credentials *Credentials) *roompb.Credentials {
+	return &roompb.Credentials{
+		SecretHash:        credentials.SecretHash[:],
+		PublishKinds:      convertAll(credentials.Grants.Publish, func(kind protocol.TrackKind) string { return string(kind) }),
+		Subscribe:         credentials.Grants.Subscribe,
+		TokenExpiryUnixMs: credentials.TokenExpiry.UnixMilli(),
+	}
+}
+
+func encodeOutcome(outcome protocol.Outcome) *roompb.Outcome {
+	stored := &roompb.Outcome{RequestId: outcome.RequestID, Sequence: outcome.Sequence}
+	if outcome.Error != nil {
+		stored.ErrorCode, stored.ErrorMessage = string(outcome.Error.Code), outcome.Error.Message
+	}
+	return stored
+}
+
+func encodeEndedSession(ended *EndedSession) *roompb.EndedSession {
+	return &roompb.EndedSession{
+		SecretHash:   ended.SecretHash[:],
+		ErrorCode:    string(ended.Reason.Code),
+		ErrorMessage: ended.Reason.Message,
+		LastSequence: ended.LastSequence,
+		ExpiryUnixMs: ended.ExpiresAt.UnixMilli(),
+	}
+}
+
+// convertAll maps items through convert. It returns nil for no items.
+func convertAll[From, To any](items []From, convert func(From) To) []To {
+	var converted []To
+	for _, item := range items {
+		converted = append(converted, convert(item))
+	}
+	return converted
+}
+
+func convertOptional[From, To any](item *From, convert func(*From) *To) *To {
+	if item == nil {
+		return nil
+	}
+	return convert(item)
+}

@@ -1,0 +1,180 @@
+// Package room is the deterministic state machine of one room.
+//
+// A Roster is what every participant sees, and its Apply method is the one reducer that the server
+// and the Go client share. A State adds what only the server knows. A BatchBuilder decides commands
+// against a State and yields the Batch to commit. Rosters and States are immutable values, so a
+// batch that fails to commit leaves no trace.
+package room
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// Roster is the public state of a room after the event Sequence. The slices inside the participants
+// that it returns are shared and must not be modified.
+type Roster struct {
+	Sequence     uint64
+	participants []*protocol.Participant // sorted by identity
+}
+
+// NewRoster returns the roster that has participants after the event sequence.
+func NewRoster(sequence uint64, participants []protocol.Participant) Roster {
+	roster := Roster{Sequence: sequence}
+	for _, participant := range participants {
+		index, _ := roster.searchIdentity(participant.Identity)
+		roster.participants = slices.Insert(roster.participants, index, &participant)
+	}
+	return roster
+}
+
+// Participants returns the participants sorted by identity.
+func (r Roster) Participants() []protocol.Participant {
+	participants := make([]protocol.Participant, len(r.participants))
+	for index, participant := range r.participants {
+		participants[index] = *participant
+	}
+	return participants
+}
+
+// FindParticipant returns the participant with identity.
+func (r Roster) FindParticipant(identity string) (protocol.Participant, bool) {
+	index, found := r.searchIdentity(identity)
+	if !found {
+		return protocol.Participant{}, false
+	}
+	return *r.participants[index], true
+}
+
+// FindTrack returns the track with trackID and the identity that publishes it.
+func (r Roster) FindTrack(trackID string) (track protocol.Track, publisher string, found bool) {
+	for _, participant := range r.participants {
+		if index := indexTrack(participant.Tracks, trackID); index >= 0 {
+			return participant.Tracks[index], participant.Identity, true
+		}
+	}
+	return protocol.Track{}, "", false
+}
+
+// Subscriptions yields the tracks that identity subscribes to, muted ones included.
+func (r Roster) Subscriptions(identity string) iter.Seq[protocol.Track] {
+	subscriber, _ := r.FindParticipant(identity)
+	return func(yield func(protocol.Track) bool) {
+		exceptions := make(map[string]bool, len(subscriber.Exceptions))
+		for _, trackID := range subscriber.Exceptions {
+			exceptions[trackID] = true
+		}
+		for _, publisher := range r.participants {
+			if publisher.Identity == identity {
+				continue
+			}
+			for _, track := range publisher.Tracks {
+				if subscriber.AutoSubscribe != exceptions[track.ID] && !yield(track) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Apply returns the roster after event, or an error if event cannot follow r.
+func (r Roster) Apply(event protocol.Event) (Roster, error) {
+	if event.Sequence != r.Sequence+1 {
+		return r, fmt.Errorf("event has sequence %d, expected %d", event.Sequence, r.Sequence+1)
+	}
+	next := Roster{Sequence: event.Sequence, participants: slices.Clone(r.participants)}
+	if !next.applyInPlace(event) {
+		return r, fmt.Errorf("%s event %d for identity %q does not fit the roster", event.Type, event.Sequence, event.Identity)
+	}
+	return next, nil
+}
+
+// applyInPlace modifies r.participants, but never a participant that it points to.
+func (r *Roster) applyInPlace(event protocol.Event) (valid bool) {
+	index, found := r.searchIdentity(event.Identity)
+	hasParticipant := event.Participant != nil && event.Participant.Identity == event.Identity
+	switch {
+	case event.Type == protocol.EventJoined && !found && hasParticipant:
+		r.participants = slices.Insert(r.participants, index, event.Participant)
+	case !found:
+		return false
+	case event.Type == protocol.EventReplaced && hasParticipant:
+		r.removeExceptions(r.participants[index].Tracks)
+		r.participants[index] = event.Participant
+	case event.Type == protocol.EventLeft:
+		r.removeExceptions(r.participants[index].Tracks)
+		r.participants = slices.Delete(r.participants, index, index+1)
+	default:
+		if event.Type == protocol.EventUnpublished {
+			r.removeExceptions([]protocol.Track{{ID: event.TrackID}})
+		}
+		r.participants[index] = new(*r.participants[index])
+		return updateParticipant(r.participants[index], event)
+	}
+	return true
+}
+
+func updateParticipant(participant *protocol.Participant, event protocol.Event) (valid bool) {
+	switch event.Type {
+	case protocol.EventPresence:
+		participant.Presence = event.Presence
+	case protocol.EventPublished:
+		if event.Track == nil {
+			return false
+		}
+		participant.Tracks = append(slices.Clip(participant.Tracks), *event.Track)
+	case protocol.EventUnpublished:
+		participant.Tracks = copyWithout(participant.Tracks, func(track protocol.Track) bool { return track.ID == event.TrackID })
+	case protocol.EventMuted, protocol.EventUnmuted:
+		index := indexTrack(participant.Tracks, event.TrackID)
+		if index < 0 {
+			return false
+		}
+		participant.Tracks = slices.Clone(participant.Tracks)
+		participant.Tracks[index].Muted = event.Type == protocol.EventMuted
+	case protocol.EventSubscribed, protocol.EventUnsubscribed:
+		if participant.AutoSubscribe == (event.Type == protocol.EventSubscribed) {
+			participant.Exceptions = copyWithout(participant.Exceptions, func(id string) bool { return id == event.TrackID })
+		} else if !slices.Contains(participant.Exceptions, event.TrackID) {
+			participant.Exceptions = append(slices.Clip(participant.Exceptions), event.TrackID)
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+func (r *Roster) removeExceptions(tracks []protocol.Track) {
+	isRemoved := func(trackID string) bool { return indexTrack(tracks, trackID) >= 0 }
+	for index, participant := range r.participants {
+		if slices.ContainsFunc(participant.Exceptions, isRemoved) {
+			r.participants[index] = new(*participant)
+			r.participants[index].Exceptions = copyWithout(participant.Exceptions, isRemoved)
+		}
+	}
+}
+
+func (r Roster) searchIdentity(identity string) (index int, found bool) {
+	return slices.BinarySearchFunc(r.participants, identity, func(participant *protocol.Participant, identity string) int {
+		return strings.Compare(participant.Identity, identity)
+	})
+}
+
+func indexTrack(tracks []protocol.Track, trackID string) int {
+	return slices.IndexFunc(tracks, func(track protocol.Track) bool { return track.ID == trackID })
+}
+
+// copyWithout returns a copy of items without those that match, or nil if none remain.
+func copyWithout[T any](items []T, matches func(T) bool) []T {
+	var remaining []T
+	for _, item := range items {
+		if !matches(item) {
+			remaining = append(remaining, item)
+		}
+	}
+	return remaining
+}

@@ -1,0 +1,222 @@
+package room
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+const (
+	// minEndedRetention is how long an ended session is remembered at least. It exceeds the time
+	// for which a duplicate of its join can be in transit.
+	minEndedRetention = time.Minute
+	// maxEndedSessions bounds a snapshot. Beyond it, the oldest ended session is forgotten early.
+	maxEndedSessions = 1024
+)
+
+// SecretHash identifies a session. The secret itself is never stored.
+type SecretHash [sha256.Size]byte
+
+// HashSecret returns the hash of a client's resume secret.
+func HashSecret(secret string) SecretHash {
+	return sha256.Sum256([]byte(secret))
+}
+
+// Credentials are the private facts of a join.
+type Credentials struct {
+	SecretHash  SecretHash
+	Grants      auth.Grants
+	TokenExpiry time.Time
+}
+
+// Session is the private part of a live session.
+type Session struct {
+	Credentials
+	Identity string
+	// Outcomes are those of the last protocol.MaxPendingRequests requests, oldest first.
+	Outcomes []protocol.Outcome
+}
+
+// LastRequestID returns the id of the last request that has an outcome, or 0.
+func (s *Session) LastRequestID() uint64 {
+	if len(s.Outcomes) == 0 {
+		return 0
+	}
+	return s.Outcomes[len(s.Outcomes)-1].RequestID
+}
+
+// FindOutcome returns the stored outcome of requestID.
+func (s *Session) FindOutcome(requestID uint64) (protocol.Outcome, bool) {
+	return findFirst(s.Outcomes, func(outcome protocol.Outcome) bool { return outcome.RequestID == requestID })
+}
+
+// EndedSession remembers why a secret is no longer valid, so that a retried join cannot revive it.
+type EndedSession struct {
+	SecretHash SecretHash
+	Reason     protocol.Error
+	// LastSequence is the event that ended the session, or 0 if its join was refused.
+	LastSequence uint64
+	ExpiresAt    time.Time
+}
+
+// Batch is the unit of commit.
+type Batch struct {
+	Epoch int64
+	// Time is the owner's wall clock. It decides only when ended sessions are forgotten.
+	Time    time.Time
+	Records []Record
+}
+
+// Events returns the events of the batch, with its epoch.
+func (b Batch) Events() []protocol.Event {
+	var events []protocol.Event
+	for _, record := range b.Records {
+		if record.Event != nil {
+			event := *record.Event
+			event.Epoch = b.Epoch
+			events = append(events, event)
+		}
+	}
+	return events
+}
+
+// Record is one atomic change. Exactly one of Event, Rejection and Refusal is set.
+type Record struct {
+	Event *protocol.Event
+	// Credentials accompany a joined or replaced event.
+	Credentials *Credentials
+	// Rejection is a rejected request.
+	Rejection *Rejection
+	// Refusal is a refused join.
+	Refusal *EndedSession
+}
+
+// Rejection stores the final outcome of a request that produced no event.
+type Rejection struct {
+	Identity string
+	Outcome  protocol.Outcome
+}
+
+// State is everything that is stored about a room. The zero State is a room before its first batch.
+type State struct {
+	Roster
+	// Instance is the epoch of the room's first batch.
+	Instance int64
+	sessions []*Session // parallel to Roster.participants
+	ended    []*EndedSession
+}
+
+// Sessions returns the live sessions sorted by identity. They must not be modified.
+func (s State) Sessions() []*Session {
+	return s.sessions
+}
+
+// FindSession returns the live session with hash. It must not be modified.
+func (s State) FindSession(hash SecretHash) (*Session, bool) {
+	return findFirst(s.sessions, func(session *Session) bool { return session.SecretHash == hash })
+}
+
+// FindEndedSession returns the ended session or refused join with hash. It must not be modified.
+func (s State) FindEndedSession(hash SecretHash) (*EndedSession, bool) {
+	return findFirst(s.ended, func(ended *EndedSession) bool { return ended.SecretHash == hash })
+}
+
+// IsClosed reports whether the room has nothing left to remember at the time now.
+func (s State) IsClosed(now time.Time) bool {
+	return len(s.sessions) == 0 &&
+		!slices.ContainsFunc(s.ended, func(ended *EndedSession) bool { return ended.ExpiresAt.After(now) })
+}
+
+// ApplyBatch returns the state after batch, or an error if batch cannot follow s.
+func (s State) ApplyBatch(batch Batch) (State, error) {
+	s.startBatch(batch)
+	for _, record := range batch.Records {
+		if err := s.applyRecord(batch.Time, record); err != nil {
+			return State{}, err
+		}
+	}
+	return s, nil
+}
+
+func (s *State) startBatch(batch Batch) {
+	s.Instance = cmp.Or(s.Instance, batch.Epoch)
+	s.ended = copyWithout(s.ended, func(ended *EndedSession) bool { return !ended.ExpiresAt.After(batch.Time) })
+}
+
+// applyRecord replaces the slices of s that change, and never modifies their elements.
+func (s *State) applyRecord(now time.Time, record Record) error {
+	switch {
+	case record.Event != nil:
+		return s.applyEvent(now, *record.Event, record.Credentials)
+	case record.Rejection != nil:
+		return s.storeOutcome(record.Rejection.Identity, record.Rejection.Outcome)
+	case record.Refusal != nil:
+		s.storeEnded(now, *record.Refusal)
+		return nil
+	default:
+		return errors.New("record is empty")
+	}
+}
+
+func (s *State) applyEvent(now time.Time, event protocol.Event, credentials *Credentials) (err error) {
+	index, _ := s.searchIdentity(event.Identity)
+	if s.Roster, err = s.Apply(event); err != nil {
+		return err
+	}
+	if event.Type == protocol.EventLeft || event.Type == protocol.EventReplaced {
+		s.storeEnded(now, EndedSession{
+			SecretHash:   s.sessions[index].SecretHash,
+			Reason:       *protocol.Errorf(cmp.Or(event.Reason, protocol.CodeSessionReplaced), "session ended at event %d", event.Sequence),
+			LastSequence: event.Sequence,
+			ExpiresAt:    s.sessions[index].TokenExpiry,
+		})
+		s.sessions = slices.Concat(s.sessions[:index], s.sessions[index+1:])
+	}
+	switch {
+	case event.Type == protocol.EventJoined || event.Type == protocol.EventReplaced:
+		if credentials == nil {
+			return fmt.Errorf("%s event %d has no credentials", event.Type, event.Sequence)
+		}
+		s.sessions = slices.Insert(slices.Clip(s.sessions), index, &Session{Credentials: *credentials, Identity: event.Identity})
+	case event.Type != protocol.EventLeft && event.RequestID != 0:
+		return s.storeOutcome(event.Identity, protocol.Outcome{RequestID: event.RequestID, Sequence: event.Sequence})
+	}
+	return nil
+}
+
+func (s *State) storeOutcome(identity string, outcome protocol.Outcome) error {
+	index, found := s.searchIdentity(identity)
+	if !found {
+		return fmt.Errorf("outcome of request %d is for absent identity %q", outcome.RequestID, identity)
+	}
+	session := *s.sessions[index]
+	session.Outcomes = appendBounded(session.Outcomes, outcome, protocol.MaxPendingRequests)
+	s.sessions = slices.Clone(s.sessions)
+	s.sessions[index] = &session
+	return nil
+}
+
+func (s *State) storeEnded(now time.Time, ended EndedSession) {
+	if earliest := now.Add(minEndedRetention); ended.ExpiresAt.Before(earliest) {
+		ended.ExpiresAt = earliest
+	}
+	s.ended = appendBounded(s.ended, &ended, maxEndedSessions)
+}
+
+// appendBounded returns a copy of items that ends with item and has at most limit elements.
+func appendBounded[T any](items []T, item T, limit int) []T {
+	return slices.Concat(items[max(len(items)+1-limit, 0):], []T{item})
+}
+
+func findFirst[T any](items []T, matches func(T) bool) (item T, found bool) {
+	if index := slices.IndexFunc(items, matches); index >= 0 {
+		return items[index], true
+	}
+	return item, false
+}
