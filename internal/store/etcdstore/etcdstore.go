@@ -1,0 +1,243 @@
+// Package etcdstore implements store.Store on etcd.
+//
+// Every operation is one linearizable transaction, conditional on the store id. A transaction may be
+// sent more than once and to several members (see hedger), so each is written to be harmless when a
+// duplicate executes late, and to give the original's result when a duplicate answers first.
+package etcdstore
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/internal/store/etcdstore/recordpb"
+)
+
+const (
+	// requestTimeout bounds an operation. It exceeds a leader election of `rsfu store`.
+	requestTimeout = 2 * time.Second
+	// bulkTimeout bounds an operation that reads a whole log or every record.
+	bulkTimeout = 4 * time.Second
+	// retryInterval separates the attempts of Open and of Watch.
+	retryInterval = 50 * time.Millisecond
+)
+
+// Config configures a Store.
+type Config struct {
+	// Endpoints lists the client address of each member as HOST:PORT.
+	Endpoints []string
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// Store is a connection to one etcd cluster. After one method has returned store.ErrStoreLost, all
+// do; open another Store to use the replacement.
+type Store struct {
+	pool   *pool
+	logger *slog.Logger
+	// identity is the value of identityKey that Open found or created.
+	identity string
+
+	mutex sync.Mutex
+	// knownRevision is the highest revision that any response has shown to be committed.
+	knownRevision int64
+	lossError     error
+}
+
+var _ store.Store = (*Store)(nil)
+
+// Open connects to the store, waiting for it until ctx ends. It gives an empty store a random id.
+func Open(ctx context.Context, config Config) (*Store, error) {
+	members, err := newPool(config.Endpoints)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{pool: members, logger: cmp.Or(config.Logger, slog.Default())}
+	if err := s.loadIdentity(ctx); err != nil {
+		_ = s.Close()
+		return nil, fmt.Errorf("open the store at %v: %w", config.Endpoints, err)
+	}
+	return s, nil
+}
+
+// Close closes the connections. End the contexts of Watch and RunCompaction first.
+func (s *Store) Close() error {
+	return s.pool.close()
+}
+
+func (s *Store) loadIdentity(ctx context.Context) error {
+	candidate, err := encodeRecord(&recordpb.Identity{Format: formatVersion, StoreId: rand.Text()})
+	if err != nil {
+		return err
+	}
+	read := clientv3.OpGet(identityKey)
+	create := transaction{
+		conditions: []clientv3.Cmp{requireMissing(identityKey)},
+		onSuccess:  []clientv3.Op{clientv3.OpPut(identityKey, candidate), read},
+		onFailure:  []clientv3.Op{read},
+	}
+	for {
+		response, err := s.send(ctx, create)
+		if err == nil {
+			entry := response.Responses[len(response.Responses)-1].GetResponseRange().Kvs[0]
+			s.identity, s.knownRevision = string(entry.Value), response.Header.Revision
+			return decodeRecord(entry, &recordpb.Identity{})
+		}
+		if !sleep(ctx, retryInterval) {
+			return err
+		}
+		s.logger.Warn("waiting for the store", "error", err)
+	}
+}
+
+// transaction is an etcd transaction.
+type transaction struct {
+	conditions           []clientv3.Cmp
+	onSuccess, onFailure []clientv3.Op
+	// timeout defaults to requestTimeout.
+	timeout time.Duration
+}
+
+func (t transaction) toOperation() clientv3.Op {
+	return clientv3.OpTxn(t.conditions, t.onSuccess, t.onFailure)
+}
+
+// outcome is the result of a transaction.
+type outcome struct {
+	succeeded bool
+	// revision is the store's revision after the transaction.
+	revision int64
+	// responses has one element for each operation of the branch that ran.
+	responses []*etcdserverpb.ResponseOp
+}
+
+// getEntries returns what the operation at index read.
+func (o outcome) getEntries(index int) []*mvccpb.KeyValue {
+	return o.responses[index].GetResponseRange().GetKvs()
+}
+
+// hasValue reports whether the operation at index read one key that holds value.
+func (o outcome) hasValue(index int, value string) bool {
+	entries := o.getEntries(index)
+	return len(entries) == 1 && string(entries[0].Value) == value
+}
+
+// getNested returns the outcome of the nested transaction at index.
+func (o outcome) getNested(index int) outcome {
+	nested := o.responses[index].GetResponseTxn()
+	return outcome{succeeded: nested.Succeeded, revision: o.revision, responses: nested.Responses}
+}
+
+// send runs t without checking the store id.
+func (s *Store) send(ctx context.Context, t transaction) (*clientv3.TxnResponse, error) {
+	return callHedged(ctx, s.pool, cmp.Or(t.timeout, requestTimeout),
+		func(ctx context.Context, member clientv3.KV) (*clientv3.TxnResponse, error) {
+			response, err := member.Do(ctx, t.toOperation())
+			return response.Txn(), err
+		})
+}
+
+// execute runs t as a nested transaction of executeOperations. etcd appends every nested
+// transaction to its Raft log, so plain reads do not use it.
+func (s *Store) execute(ctx context.Context, t transaction) (outcome, error) {
+	result, err := s.executeOperations(ctx, t.timeout, t.toOperation())
+	if err != nil {
+		return outcome{}, err
+	}
+	return result.getNested(0), nil
+}
+
+// executeOperations runs operations atomically if the store is still the one that Open found.
+func (s *Store) executeOperations(ctx context.Context, timeout time.Duration, operations ...clientv3.Op) (outcome, error) {
+	// Linearizability orders this request after the responses that preceded it, on any member. It
+	// says nothing about concurrent responses, so the minimum is read before sending.
+	minimumRevision, err := s.getKnownRevision()
+	if err != nil {
+		return outcome{}, err
+	}
+	response, err := s.send(ctx, transaction{
+		conditions: []clientv3.Cmp{requireValue(identityKey, s.identity)},
+		onSuccess:  operations,
+		timeout:    timeout,
+	})
+	if err != nil {
+		return outcome{}, err
+	}
+	revision := response.Header.Revision
+	if !response.Succeeded {
+		return outcome{}, s.recordLoss("the store id changed")
+	}
+	if revision < minimumRevision {
+		return outcome{}, s.recordLoss(fmt.Sprintf("the revision fell from %d to %d", minimumRevision, revision))
+	}
+	s.recordRevision(revision)
+	return outcome{succeeded: true, revision: revision, responses: response.Responses}, nil
+}
+
+// readPrefix returns the entries under prefix in key order, and the revision of the read.
+func (s *Store) readPrefix(ctx context.Context, prefix string, timeout time.Duration) ([]*mvccpb.KeyValue, int64, error) {
+	result, err := s.executeOperations(ctx, timeout, clientv3.OpGet(prefix, clientv3.WithPrefix()))
+	if err != nil {
+		return nil, 0, err
+	}
+	return result.getEntries(0), result.revision, nil
+}
+
+// readRevision reads the current revision, linearizably.
+func (s *Store) readRevision(ctx context.Context) (int64, error) {
+	// etcd answers a transaction with no operations from the member's local, possibly stale state.
+	result, err := s.executeOperations(ctx, requestTimeout, clientv3.OpGet(identityKey, clientv3.WithCountOnly()))
+	return result.revision, err
+}
+
+// getKnownRevision fails only with store.ErrStoreLost.
+func (s *Store) getKnownRevision() (int64, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.knownRevision, s.lossError
+}
+
+func (s *Store) recordRevision(revision int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.knownRevision = max(s.knownRevision, revision)
+}
+
+func (s *Store) recordLoss(cause string) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lossError = fmt.Errorf("%w: %s", store.ErrStoreLost, cause)
+	return s.lossError
+}
+
+func requireValue(key, value string) clientv3.Cmp {
+	return clientv3.Compare(clientv3.Value(key), "=", value)
+}
+
+// requireRevision compares the revision of the last write of key, which is 0 for a missing key.
+func requireRevision(key, operator string, revision int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(key), operator, revision)
+}
+
+func requireMissing(key string) clientv3.Cmp {
+	return requireRevision(key, "=", 0)
+}
+
+// sleep reports whether duration passed before ctx ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,45 @@
+package etcdstore
+
+import (
+	"fmt"
+	"net/url"
+)
+
+// The key layout, which docs/store.md describes for operators.
+const (
+	identityKey   = "rsfu/identity"
+	compactionKey = "rsfu/compaction"
+	// recordPrefix is the only watched range.
+	recordPrefix   = "rsfu/records/"
+	ownerPrefix    = recordPrefix + "owners/"
+	nodePrefix     = recordPrefix + "nodes/"
+	leasePrefix    = "rsfu/leases/"
+	logPrefix      = "rsfu/logs/"
+	deletionPrefix = "rsfu/deletions/"
+)
+
+// roomKeys holds the keys of one room.
+type roomKeys struct {
+	owner string
+	// logPrefix covers snapshot and batchPrefix.
+	logPrefix   string
+	snapshot    string
+	batchPrefix string
+}
+
+// newRoomKeys escapes room wherever it is part of a prefix, so that no room's range contains a key
+// of another. The owner key is only ever matched exactly.
+func newRoomKeys(room string) roomKeys {
+	prefix := logPrefix + url.PathEscape(room) + "/"
+	return roomKeys{
+		owner:       ownerPrefix + room,
+		logPrefix:   prefix,
+		snapshot:    prefix + "snapshot",
+		batchPrefix: prefix + "batches/",
+	}
+}
+
+// formatBatchKey returns keys that sort in the order of index.
+func (k roomKeys) formatBatchKey(index uint64) string {
+	return fmt.Sprintf("%s%016x", k.batchPrefix, index)
+}

@@ -1,0 +1,76 @@
+package etcdstore
+
+import (
+	"context"
+	"strings"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/internal/store/etcdstore/recordpb"
+)
+
+// RenewLease implements store.Store.
+func (s *Store) RenewLease(ctx context.Context, incarnation string) (int64, error) {
+	result, err := s.executeOperations(ctx, requestTimeout, clientv3.OpPut(leasePrefix+incarnation, ""))
+	return result.revision, err
+}
+
+// ListLeases implements store.Store.
+func (s *Store) ListLeases(ctx context.Context) (map[string]int64, error) {
+	entries, _, err := s.readPrefix(ctx, leasePrefix, requestTimeout)
+	if err != nil {
+		return nil, err
+	}
+	leases := make(map[string]int64, len(entries))
+	for _, entry := range entries {
+		leases[strings.TrimPrefix(string(entry.Key), leasePrefix)] = entry.ModRevision
+	}
+	return leases, nil
+}
+
+// PutNode implements store.Store. The write requires that the record has not changed since the call
+// began, so a late duplicate cannot overwrite the record of a later call.
+func (s *Store) PutNode(ctx context.Context, record store.NodeRecord) error {
+	value, err := encodeRecord(&recordpb.Node{
+		Format: formatVersion, Incarnation: encodeIncarnation(record.Node),
+		Version: record.Version, Draining: record.Draining, Load: record.Load,
+	})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	key := nodePrefix + record.Incarnation
+	for {
+		revision, err := s.getKnownRevision()
+		if err != nil {
+			return err
+		}
+		result, err := s.execute(ctx, transaction{
+			conditions: []clientv3.Cmp{requireRevision(key, "<", revision+1)},
+			onSuccess:  []clientv3.Op{clientv3.OpPut(key, value)},
+			onFailure:  []clientv3.Op{clientv3.OpGet(key)},
+		})
+		if err != nil || result.succeeded || result.hasValue(0, value) {
+			return err
+		}
+	}
+}
+
+// RemoveNode implements store.Store.
+func (s *Store) RemoveNode(ctx context.Context, lapse store.Lapse) error {
+	_, err := s.execute(ctx, transaction{
+		conditions: []clientv3.Cmp{requireLapse(lapse)},
+		onSuccess: []clientv3.Op{
+			clientv3.OpDelete(nodePrefix + lapse.Incarnation),
+			clientv3.OpDelete(leasePrefix + lapse.Incarnation),
+		},
+	})
+	return err
+}
+
+// requireLapse holds for a missing lease whatever lapse.Revision is.
+func requireLapse(lapse store.Lapse) clientv3.Cmp {
+	return requireRevision(leasePrefix+lapse.Incarnation, "<", max(lapse.Revision, 1))
+}

@@ -1,0 +1,197 @@
+package etcdstore
+
+import (
+	"context"
+	"crypto/rand"
+	"strings"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/internal/store/etcdstore/recordpb"
+)
+
+// Claim implements store.Store.
+func (s *Store) Claim(ctx context.Context, claim store.Claim) (store.ClaimResult, error) {
+	record, err := encodeRecord(&recordpb.Owner{
+		Format: formatVersion, Incarnation: encodeIncarnation(claim.Owner), Reason: string(claim.Reason), CallId: rand.Text(),
+	})
+	if err != nil {
+		return store.ClaimResult{}, err
+	}
+	keys := newRoomKeys(claim.Room)
+	write := transaction{
+		conditions: []clientv3.Cmp{requireRevision(keys.owner, "=", claim.PreviousEpoch)},
+	}
+	if claim.Lapse != nil {
+		write.conditions = append(write.conditions, requireLapse(*claim.Lapse))
+	}
+	// Both branches end with the owner record and a nested transaction that succeeds and reads the
+	// log if the record is this call's. In the failure branch, a duplicate of this call wrote it.
+	readLog := []clientv3.Op{clientv3.OpGet(keys.logPrefix, clientv3.WithPrefix())}
+	readOwner := clientv3.OpGet(keys.owner)
+	write.onSuccess = []clientv3.Op{clientv3.OpPut(keys.owner, record), readOwner, clientv3.OpTxn(nil, readLog, nil)}
+	write.onFailure = []clientv3.Op{readOwner, clientv3.OpTxn([]clientv3.Cmp{requireValue(keys.owner, record)}, readLog, nil)}
+	write.timeout = bulkTimeout
+	result, err := s.execute(ctx, write)
+	if err != nil {
+		return store.ClaimResult{}, err
+	}
+	return decodeClaimResult(claim.Room, keys, result)
+}
+
+func decodeClaimResult(room string, keys roomKeys, result outcome) (store.ClaimResult, error) {
+	lastIndex := len(result.responses) - 1
+	ownership, err := decodeOptionalOwnership(room, result.getEntries(lastIndex-1), result.revision)
+	if err != nil {
+		return store.ClaimResult{}, err
+	}
+	logResult := result.getNested(lastIndex)
+	if !logResult.succeeded {
+		return store.ClaimResult{Ownership: ownership}, nil
+	}
+	log, err := decodeLog(keys, logResult.getEntries(0))
+	if err != nil {
+		return store.ClaimResult{}, err
+	}
+	return store.ClaimResult{Claimed: true, Ownership: ownership, Log: log}, nil
+}
+
+// Commit implements store.Store.
+func (s *Store) Commit(ctx context.Context, commit store.Commit) error {
+	write, err := buildCommit(commit)
+	if err != nil {
+		return err
+	}
+	result, err := s.execute(ctx, write)
+	if err != nil {
+		return err
+	}
+	return resolveCommit(commit.Fence, result)
+}
+
+// buildCommit returns a transaction that touches only the commit's room, so those of several rooms
+// can be operations of one executeOperations.
+func buildCommit(commit store.Commit) (transaction, error) {
+	if err := commit.Validate(); err != nil {
+		return transaction{}, err
+	}
+	batch, err := encodeRecord(&recordpb.Batch{Format: formatVersion, Index: commit.NextIndex, Epoch: commit.Epoch, Data: commit.Data})
+	if err != nil {
+		return transaction{}, err
+	}
+	keys := newRoomKeys(commit.Room)
+	batchKey := keys.formatBatchKey(commit.NextIndex)
+	writes := []clientv3.Op{clientv3.OpPut(batchKey, batch)}
+	if len(commit.Snapshot) > 0 {
+		snapshot, err := encodeRecord(&recordpb.Snapshot{Format: formatVersion, Index: commit.NextIndex, Data: commit.Snapshot})
+		if err != nil {
+			return transaction{}, err
+		}
+		writes = append(writes, clientv3.OpPut(keys.snapshot, snapshot))
+	}
+	if commit.TrimBelow > 0 {
+		writes = append(writes, clientv3.OpDelete(keys.batchPrefix, clientv3.WithRange(keys.formatBatchKey(commit.TrimBelow))))
+	}
+	return transaction{
+		conditions: requireFence(keys, commit.Fence),
+		onSuccess:  writes,
+		onFailure:  []clientv3.Op{clientv3.OpGet(batchKey)},
+	}, nil
+}
+
+// resolveCommit interprets the outcome of a transaction from buildCommit.
+func resolveCommit(fence store.Fence, result outcome) error {
+	if result.succeeded {
+		return nil
+	}
+	entries := result.getEntries(0)
+	if len(entries) == 0 {
+		return store.ErrFenced
+	}
+	var batch recordpb.Batch
+	if err := decodeRecord(entries[0], &batch); err != nil {
+		return err
+	}
+	if batch.Epoch != fence.Epoch {
+		return store.ErrFenced
+	}
+	return nil
+}
+
+// requireFence needs no key for the next index. Batches are consecutive and trimming keeps the last,
+// so an index is next if its batch is missing and its predecessor exists. Index 1 is next if its
+// batch is missing and was not trimmed, which would have left a snapshot.
+func requireFence(keys roomKeys, fence store.Fence) []clientv3.Cmp {
+	if fence.Epoch == 0 {
+		// A missing owner key has revision 0, so equality would hold. No revision is negative.
+		return []clientv3.Cmp{requireRevision(keys.owner, "<", 0)}
+	}
+	predecessor := requireMissing(keys.snapshot)
+	if fence.NextIndex != 1 {
+		predecessor = requireRevision(keys.formatBatchKey(fence.NextIndex-1), ">", 0)
+	}
+	return []clientv3.Cmp{
+		requireRevision(keys.owner, "=", fence.Epoch),
+		requireMissing(keys.formatBatchKey(fence.NextIndex)),
+		predecessor,
+	}
+}
+
+// DeleteRoom implements store.Store.
+func (s *Store) DeleteRoom(ctx context.Context, fence store.Fence) error {
+	// A deleted room keeps no key in which a duplicate could recognize its original, so the call id
+	// goes to one of 32 shared keys. If another deletion overwrites it first, the duplicate returns
+	// ErrFenced like any repetition.
+	callID := rand.Text()
+	deletionKey := deletionPrefix + callID[:1]
+	keys := newRoomKeys(fence.Room)
+	result, err := s.execute(ctx, transaction{
+		conditions: requireFence(keys, fence),
+		onSuccess: []clientv3.Op{
+			clientv3.OpDelete(keys.owner),
+			clientv3.OpDelete(keys.logPrefix, clientv3.WithPrefix()),
+			clientv3.OpPut(deletionKey, callID),
+		},
+		onFailure: []clientv3.Op{clientv3.OpGet(deletionKey)},
+	})
+	if err != nil {
+		return err
+	}
+	if !result.succeeded && !result.hasValue(0, callID) {
+		return store.ErrFenced
+	}
+	return nil
+}
+
+// GetOwnership implements store.Store.
+func (s *Store) GetOwnership(ctx context.Context, room string) (store.Ownership, error) {
+	result, err := s.executeOperations(ctx, requestTimeout, clientv3.OpGet(newRoomKeys(room).owner))
+	if err != nil {
+		return store.Ownership{}, err
+	}
+	return decodeOptionalOwnership(room, result.getEntries(0), result.revision)
+}
+
+// ReadLog implements store.Store.
+func (s *Store) ReadLog(ctx context.Context, room string) (store.Log, error) {
+	keys := newRoomKeys(room)
+	entries, _, err := s.readPrefix(ctx, keys.logPrefix, bulkTimeout)
+	if err != nil {
+		return store.Log{}, err
+	}
+	return decodeLog(keys, entries)
+}
+
+// ListRooms returns the names of all rooms, sorted.
+func (s *Store) ListRooms(ctx context.Context) ([]string, error) {
+	entries, _, err := s.readPrefix(ctx, ownerPrefix, bulkTimeout)
+	if err != nil {
+		return nil, err
+	}
+	rooms := make([]string, len(entries))
+	for i, entry := range entries {
+		rooms[i] = strings.TrimPrefix(string(entry.Key), ownerPrefix)
+	}
+	return rooms, nil
+}
