@@ -1,0 +1,103 @@
+package forward
+
+import (
+	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/forward/table"
+	"github.com/wovenleaf/rsfu/internal/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/udp"
+)
+
+// maxBackfillCount bounds the cached packets that follow a late first packet. The subscriber can NACK the rest.
+const maxBackfillCount = 64
+
+// downlink is a stream to a subscriber.
+type downlink struct {
+	*rtpstream.Sender
+	peer  *peer
+	track *track
+	lane  udp.Lane
+}
+
+func (p *peer) reconcileDownlinks(streams []table.Stream) {
+	if !slices.Equal(p.entry.Downlinks, streams) {
+		rtpstream.ReconcileStreams(p.downlinks, streams, p.openDownlink, p.closeDownlink)
+	}
+}
+
+func (p *peer) openDownlink(stream table.Stream) *downlink {
+	d := &downlink{Sender: p.session.OpenSender(stream), peer: p, track: p.router.getTrack(stream), lane: udp.SmallLane}
+	if stream.Video {
+		d.lane = udp.LargeLane
+	}
+	d.track.downlinks = append(d.track.downlinks, d)
+	d.restartFromSource()
+	return d
+}
+
+func (p *peer) closeDownlink(d *downlink) {
+	d.track.downlinks = slices.DeleteFunc(d.track.downlinks, func(other *downlink) bool { return other == d })
+	p.session.CloseSender(d.Sender)
+}
+
+// restartFromSource makes d continue at the source's next random access point. Packets that the source
+// received earlier, for example while it was muted, are never sent.
+func (d *downlink) restartFromSource() {
+	if d.track.source == nil {
+		return
+	}
+	d.Restart(d.track.source.NextIndex())
+	if d.peer.isActive {
+		d.track.requestKeyframe()
+	}
+}
+
+// forwardPacket sends a packet that the track's source just received.
+func (d *downlink) forwardPacket(source rtpstream.Packet) {
+	wasWaiting := d.IsWaiting()
+	packet, ok := d.Rewrite(d.peer.worker.now, source)
+	if !ok {
+		if d.IsWaiting() {
+			d.track.requestKeyframe()
+		}
+		return
+	}
+	d.sendPacket(packet)
+	if wasWaiting {
+		d.backfillPackets(source.Index + 1)
+	}
+}
+
+// backfillPackets sends the source packets from firstIndex on, which were dropped because they arrived
+// before the reordered or retransmitted packet that started the stream.
+func (d *downlink) backfillPackets(firstIndex uint64) {
+	now, u := d.peer.worker.now, d.track.source
+	for index := firstIndex; index < min(u.NextIndex(), firstIndex+maxBackfillCount); index++ {
+		if source, found := u.cache.Find(now, index); found {
+			if packet, ok := d.Rewrite(now, source); ok {
+				d.sendPacket(packet)
+			}
+		}
+	}
+}
+
+func (d *downlink) retransmitPacket(sequenceNumber uint16) {
+	p := d.peer
+	if d.track.source == nil {
+		return
+	}
+	if packet, ok := d.Retransmit(p.worker.now, sequenceNumber, &d.track.source.cache, &p.session.RetransmissionBudget); ok {
+		p.worker.incrementCounter(retransmissions)
+		d.sendPacket(packet)
+	}
+}
+
+func (d *downlink) sendPacket(packet rtpstream.Packet) {
+	w := d.peer.worker
+	datagram, err := d.peer.session.EncryptRTP(w.batch.Reserve(), d.Sender, packet)
+	if err != nil {
+		w.incrementCounter(sendFailures)
+		return
+	}
+	w.batch.Add(&d.peer.destination, d.lane, datagram)
+}

@@ -1,0 +1,82 @@
+package forward
+
+import (
+	"github.com/pion/rtcp"
+
+	"github.com/wovenleaf/rsfu/internal/transport"
+	"github.com/wovenleaf/rsfu/internal/udp"
+)
+
+func (p *peer) receiveRTCP(datagram udp.Datagram) error {
+	feedback, err := p.session.ReceiveRTCP(datagram.Data)
+	if err != nil {
+		return err
+	}
+	if p.feedbackSSRC == nil {
+		p.feedbackSSRC = new(transport.ReadSSRC(datagram.Data))
+		p.worker.peers.addSSRC(*p.feedbackSSRC, p)
+	}
+	if feedback.IsNewest {
+		p.applyPathUpdate(datagram.Source, p.path.ReceiveMedia(p.worker.now, datagram.Source))
+	}
+	p.receiveReports(feedback)
+	if p.isActive {
+		p.serveRequests(feedback)
+	}
+	return nil
+}
+
+func (p *peer) receiveReports(feedback transport.Feedback) {
+	for _, report := range feedback.SenderReports {
+		if u := p.uplinks[report.SSRC]; u != nil {
+			u.ReceiveSenderReport(p.worker.now, report)
+		}
+	}
+	for _, report := range feedback.ReceptionReports {
+		if d := p.downlinks[report.SSRC]; d != nil {
+			if roundTripTime, ok := d.MeasureRoundTrip(p.worker.now, report); ok {
+				p.session.RoundTripTime = roundTripTime
+			}
+		}
+	}
+}
+
+// serveRequests handles the NACKs and keyframe requests that name p's own downlinks.
+func (p *peer) serveRequests(feedback transport.Feedback) {
+	for ssrc, sequenceNumber := range feedback.LostPackets {
+		if d := p.downlinks[ssrc]; d != nil {
+			d.retransmitPacket(sequenceNumber)
+		}
+	}
+	for _, ssrc := range feedback.KeyframeSSRCs {
+		if d := p.downlinks[ssrc]; d != nil && d.AllowKeyframeRequest(p.worker.now) {
+			d.track.requestKeyframe()
+		}
+	}
+}
+
+// sendReports sends a report for each stream that carried packets since its last one.
+func (p *peer) sendReports() {
+	now := p.worker.now
+	var receptionReports []rtcp.ReceptionReport
+	for _, u := range p.uplinks {
+		receptionReports = u.AppendReport(receptionReports, now)
+	}
+	packets := p.session.AppendReceiverReports(nil, receptionReports)
+	for _, d := range p.downlinks {
+		if d.track.source == nil {
+			continue
+		}
+		if report := d.BuildReport(now, d.track.source.ClockReference()); report != nil {
+			packets = append(packets, report)
+		}
+	}
+	p.sendRTCP(packets)
+}
+
+func (p *peer) sendRTCP(packets []rtcp.Packet) {
+	send := func(datagram []byte) { p.worker.batch.Add(&p.destination, udp.SmallLane, datagram) }
+	if p.session.SendRTCP(packets, send) != nil {
+		p.worker.incrementCounter(sendFailures)
+	}
+}

@@ -1,0 +1,152 @@
+package mediaclient
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/transport"
+)
+
+const (
+	// consentInterval is the time from an answered check to the next one.
+	consentInterval = time.Second
+	// An unanswered check is repeated after the round-trip time plus checkTimeoutMargin, and then with
+	// exponential backoff. On a new socket the round-trip time counts as zero.
+	checkTimeoutMargin = 25 * time.Millisecond
+	maxCheckTimeout    = 200 * time.Millisecond
+	// rebindTimeout is how long a socket may stay silent before it is replaced. It exceeds
+	// consentInterval by several retransmissions.
+	rebindTimeout = 2 * time.Second
+	// redialInterval is the time from a failed dial to the next one.
+	redialInterval = 50 * time.Millisecond
+	// readBufferBytes holds simultaneous keyframes from every camera in a large room.
+	readBufferBytes = 1 << 20
+)
+
+// path is the socket to the server and its connectivity checks. Conn.mutex guards it.
+type path struct {
+	// socket is nil until the first dial succeeds.
+	socket net.Conn
+	// newSockets passes the latest socket to the read goroutine.
+	newSockets chan net.Conn
+	boundAt    time.Time
+	// dialAt is when a new socket is due regardless of silence, or zero.
+	dialAt time.Time
+	// candidateIndex is the remote candidate of the last dial, modulo their count, or -1.
+	candidateIndex int
+
+	checker      *transport.Checker
+	checkAt      time.Time
+	checkTimeout time.Duration
+	// isValidated is true if a check was answered since the socket was bound.
+	isValidated bool
+}
+
+func newPath(config Config) path {
+	return path{
+		newSockets: make(chan net.Conn, 1), dialAt: time.Now(), candidateIndex: -1,
+		checker: transport.NewChecker(config.Local, config.Remote), checkTimeout: checkTimeoutMargin,
+	}
+}
+
+// sendDatagram treats a write error as packet loss: the checks detect a path that stays broken.
+func (p *path) sendDatagram(datagram []byte) {
+	if p.socket != nil {
+		_, _ = p.socket.Write(datagram)
+	}
+}
+
+func (p *path) closeSocket() {
+	if p.socket != nil {
+		_ = p.socket.Close()
+		p.socket = nil
+	}
+	select {
+	case <-p.newSockets:
+	default:
+	}
+}
+
+// computeDialTime returns when the socket must be replaced. The caller holds the mutex.
+func (c *Conn) computeDialTime() time.Time {
+	switch {
+	case !c.path.dialAt.IsZero():
+		return c.path.dialAt
+	case c.receivedAt.After(c.path.boundAt):
+		return c.receivedAt.Add(rebindTimeout)
+	default:
+		return c.path.boundAt.Add(rebindTimeout)
+	}
+}
+
+// dialIfDue replaces the socket after Rebind, a failed dial or silence. The caller does not hold the mutex.
+func (c *Conn) dialIfDue(ctx context.Context) {
+	address, isDue := c.selectCandidate()
+	if !isDue {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, rebindTimeout)
+	defer cancel()
+	socket, err := c.config.Dial(ctx, "udp", address)
+	if udpSocket, ok := socket.(*net.UDPConn); ok && err == nil {
+		_ = udpSocket.SetReadBuffer(readBufferBytes) // NACKs repair what a smaller buffer loses.
+	}
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	p, now := &c.path, time.Now()
+	p.isValidated = false
+	if err != nil {
+		p.dialAt = now.Add(redialInterval)
+		return
+	}
+	p.closeSocket()
+	p.socket, p.boundAt, p.checkAt, p.checkTimeout = socket, now, now, checkTimeoutMargin
+	p.newSockets <- socket
+}
+
+// selectCandidate returns the address to dial, if a dial is due. It keeps a candidate that has answered.
+func (c *Conn) selectCandidate() (address string, isDue bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	p, candidates := &c.path, c.config.Remote.Candidates
+	if len(candidates) == 0 {
+		c.state = Failed
+	}
+	if c.state == Failed || time.Now().Before(c.computeDialTime()) {
+		return "", false
+	}
+	if !p.isValidated {
+		p.candidateIndex++
+	}
+	p.dialAt = time.Time{}
+	return candidates[p.candidateIndex%len(candidates)].String(), true
+}
+
+// sendCheck sends a connectivity check and schedules its retransmission. The caller holds the mutex.
+func (c *Conn) sendCheck(now time.Time) {
+	p := &c.path
+	request, err := p.checker.BuildRequest(now)
+	if err != nil {
+		c.state = Failed
+		return
+	}
+	p.sendDatagram(request)
+	p.checkAt = now.Add(p.checkTimeout)
+	p.checkTimeout = min(2*p.checkTimeout, maxCheckTimeout)
+}
+
+func (c *Conn) receiveSTUN(datagram []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	p, now := &c.path, time.Now()
+	roundTripTime, err := p.checker.ReceiveResponse(now, datagram)
+	if err != nil {
+		return
+	}
+	p.isValidated, p.checkAt, p.checkTimeout = true, now.Add(consentInterval-roundTripTime), roundTripTime+checkTimeoutMargin
+	c.session.RoundTripTime = roundTripTime
+	c.handshake.SetRoundTripTime(roundTripTime)
+	c.recordActivity(now)
+}

@@ -1,0 +1,139 @@
+package mediaclient
+
+import (
+	"bytes"
+	"errors"
+	"net"
+	"syscall"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/transport"
+	"github.com/wovenleaf/rsfu/internal/udp"
+)
+
+const (
+	// maxDeferredDatagrams holds one keyframe of every camera in a large room.
+	maxDeferredDatagrams = 512
+	// keyDerivationTimeout is how long reading pauses for the keys after the server's last flight.
+	keyDerivationTimeout = 100 * time.Millisecond
+)
+
+// reader is the state of the read goroutine.
+type reader struct {
+	conn *Conn
+	// deferred holds the SRTP and SRTCP datagrams that arrived before isHandshakeDone. The server
+	// finishes the handshake first, and its last flight may be lost or overtaken.
+	deferred        [][]byte
+	isHandshakeDone bool
+	plaintext       transport.Plaintext
+	buffer          [udp.MaxDatagramBytes]byte
+}
+
+func (r *reader) run() {
+	for socket := range r.conn.path.newSockets {
+		r.readSocket(socket)
+	}
+}
+
+// readSocket returns when socket is closed or broken. A connected socket reports each ICMP error once,
+// and remains usable.
+func (r *reader) readSocket(socket net.Conn) {
+	for {
+		byteCount, err := socket.Read(r.buffer[:])
+		if err == nil {
+			r.receiveDatagram(r.buffer[:byteCount])
+		} else if !isICMPError(err) {
+			return
+		}
+	}
+}
+
+func isICMPError(err error) bool {
+	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.EHOSTUNREACH) ||
+		errors.Is(err, syscall.ENETUNREACH) || errors.Is(err, syscall.EMSGSIZE)
+}
+
+func (r *reader) receiveDatagram(datagram []byte) {
+	if !r.isHandshakeDone {
+		r.pollHandshake()
+	}
+	switch protocol := transport.Classify(datagram); {
+	case protocol == transport.Unknown:
+	case protocol == transport.STUN:
+		r.conn.receiveSTUN(datagram)
+	case protocol == transport.DTLS:
+		r.receiveDTLS(datagram)
+	case !r.isHandshakeDone:
+		if len(r.deferred) < maxDeferredDatagrams {
+			r.deferred = append(r.deferred, bytes.Clone(datagram))
+		}
+	case protocol == transport.SRTCP:
+		r.conn.receiveRTCP(datagram)
+	default:
+		if trackID, ok := r.conn.receiveRTP(datagram, &r.plaintext); ok && r.conn.config.OnPacket != nil {
+			r.conn.config.OnPacket(trackID, &r.plaintext.RTP)
+		}
+	}
+}
+
+func (r *reader) receiveDTLS(datagram []byte) {
+	r.conn.handshake.Deliver(datagram)
+	if !r.isHandshakeDone && transport.StartsLastFlight(datagram) {
+		select {
+		case <-r.conn.handshakeDone:
+			r.pollHandshake()
+		case <-time.After(keyDerivationTimeout):
+		}
+	}
+}
+
+// pollHandshake handles the deferred datagrams if the handshake has ended.
+func (r *reader) pollHandshake() {
+	select {
+	case <-r.conn.handshakeDone:
+		r.isHandshakeDone = true
+		for _, datagram := range r.deferred {
+			r.receiveDatagram(datagram)
+		}
+		r.deferred = nil
+	default:
+	}
+}
+
+// receiveRTP decrypts datagram into plaintext, and reports whether it must be delivered.
+func (c *Conn) receiveRTP(datagram []byte, plaintext *transport.Plaintext) (trackID string, ok bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	inbound := c.receivers[transport.ReadSSRC(datagram)]
+	if inbound == nil || c.state == Failed || c.session.ReceiveRTP(now, datagram, inbound, plaintext) != nil {
+		return "", false
+	}
+	c.recordActivity(now)
+	if inbound.NeedsFeedback() && c.feedbackAt.IsZero() {
+		c.feedbackAt = now.Add(rtpstream.FeedbackInterval)
+		c.wakeControlLoop()
+	}
+	return inbound.Stream().TrackID, true
+}
+
+func (c *Conn) receiveRTCP(datagram []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.state == Failed {
+		return
+	}
+	feedback, err := c.session.ReceiveRTCP(datagram)
+	if err != nil {
+		return
+	}
+	now := time.Now()
+	c.recordActivity(now)
+	c.serveRequests(now, feedback)
+	for _, report := range feedback.SenderReports {
+		if inbound := c.receivers[report.SSRC]; inbound != nil {
+			inbound.ReceiveSenderReport(now, report)
+		}
+	}
+}

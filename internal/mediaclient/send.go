@@ -1,0 +1,92 @@
+package mediaclient
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pion/rtp"
+
+	"github.com/wovenleaf/rsfu/internal/forward/table"
+	"github.com/wovenleaf/rsfu/internal/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/transport"
+)
+
+// sender is one outgoing stream. Its source is the application's packets, numbered in call order.
+type sender struct {
+	*rtpstream.Sender
+	nextSourceIndex uint64
+	cache           rtpstream.Cache
+	clock           rtpstream.ClockReference
+}
+
+// WriteRTP sends the payload, timestamp and marker of packet, which it neither modifies nor retains. The
+// SSRC, payload type and sequence number are the stream's own. It returns ErrNotSending unless c is
+// connected and trackID is negotiated.
+func (c *Conn) WriteRTP(trackID string, packet *rtp.Packet) error {
+	if len(packet.Payload) > transport.MaxPayloadBytes {
+		return fmt.Errorf("the RTP payload has %d bytes, expected at most %d", len(packet.Payload), transport.MaxPayloadBytes)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	s := c.sendersByTrack[trackID]
+	if s == nil || c.state != Connected {
+		return ErrNotSending
+	}
+	now := time.Now()
+	// An uplink may start on any packet, so Rewrite drops none. The server waits for the keyframe.
+	source := rtpstream.Packet{
+		Index: s.nextSourceIndex, Timestamp: packet.Timestamp, Marker: packet.Marker, RandomAccess: true, Payload: packet.Payload,
+	}
+	s.nextSourceIndex++
+	s.cache.Add(now, source)
+	s.clock = rtpstream.NewClockReference(now, packet.Timestamp)
+	outgoing, _ := s.Rewrite(now, source)
+	return c.sendPacket(s, outgoing)
+}
+
+// The callers of the following methods hold the mutex.
+
+func (c *Conn) sendPacket(s *sender, packet rtpstream.Packet) error {
+	datagram, err := c.session.EncryptRTP(c.sendBuffer, s.Sender, packet)
+	if err == nil {
+		c.path.sendDatagram(datagram)
+	}
+	return err
+}
+
+func (c *Conn) openSender(stream table.Stream) *sender {
+	s := &sender{Sender: c.session.OpenSender(stream)}
+	c.sendersByTrack[stream.TrackID] = s
+	c.requestKeyframe(s)
+	return s
+}
+
+func (c *Conn) closeSender(s *sender) {
+	delete(c.sendersByTrack, s.Stream().TrackID)
+	c.session.CloseSender(s.Sender)
+}
+
+// requestKeyframe schedules OnKeyframeRequest if s is a video stream that can send.
+func (c *Conn) requestKeyframe(s *sender) {
+	if stream := s.Stream(); stream.Video && c.state == Connected && !slices.Contains(c.keyframeTrackIDs, stream.TrackID) {
+		c.keyframeTrackIDs = append(c.keyframeTrackIDs, stream.TrackID)
+		c.wakeControlLoop()
+	}
+}
+
+// serveRequests handles the server's NACKs and keyframe requests.
+func (c *Conn) serveRequests(now time.Time, feedback transport.Feedback) {
+	for ssrc, sequenceNumber := range feedback.LostPackets {
+		if s := c.senders[ssrc]; s != nil {
+			if packet, ok := s.Retransmit(now, sequenceNumber, &s.cache, &c.session.RetransmissionBudget); ok {
+				_ = c.sendPacket(s, packet) // WriteRTP has returned the result of encrypting this packet.
+			}
+		}
+	}
+	for _, ssrc := range feedback.KeyframeSSRCs {
+		if s := c.senders[ssrc]; s != nil {
+			c.requestKeyframe(s)
+		}
+	}
+}

@@ -1,0 +1,40 @@
+package rtpstream
+
+import "time"
+
+// rateLimit allows one event per interval on average, and burst events at once.
+type rateLimit struct {
+	interval time.Duration
+	burst    int
+}
+
+var (
+	// retransmissionLimit covers a third of the packets that a member of a 40-person room receives.
+	retransmissionLimit = rateLimit{interval: 2 * time.Millisecond, burst: 256}
+	// skippedIndexLimit bounds the gaps that a source can cause in a Sender's output to about 6,300
+	// indexes in 30 s. A receiver loses its rollover counter only after missing 32,768.
+	skippedIndexLimit = rateLimit{interval: 5 * time.Millisecond, burst: 256}
+	// keyframeRequestLimit keeps one subscriber from turning a shared track into keyframes only.
+	keyframeRequestLimit = rateLimit{interval: 500 * time.Millisecond, burst: 3}
+)
+
+// tokenBucket is the state of a rateLimit. The zero value is full.
+type tokenBucket struct {
+	fullAt time.Time
+}
+
+// takeTokens removes count tokens, or none if there are fewer.
+func (b *tokenBucket) takeTokens(now time.Time, limit rateLimit, count int) bool {
+	refillTime := max(b.fullAt.Sub(now), 0) + time.Duration(count)*limit.interval
+	if refillTime > time.Duration(limit.burst)*limit.interval {
+		return false
+	}
+	b.fullAt = now.Add(refillTime)
+	return true
+}
+
+// RetransmissionBudget limits the retransmission rate of all Senders of one transport. The zero value
+// is ready to use.
+type RetransmissionBudget struct {
+	bucket tokenBucket
+}

@@ -1,0 +1,54 @@
+package transport
+
+import (
+	"bytes"
+	"net/netip"
+
+	"github.com/pion/stun/v4"
+)
+
+type transactionID = [stun.TransactionIDSize]byte
+
+// Check is an authenticated ICE connectivity check.
+type Check struct {
+	id transactionID
+	// isNomination is true if the check has the USE-CANDIDATE attribute.
+	isNomination bool
+}
+
+// Responder is the ICE-lite side of connectivity checks. It holds only buffers, so one Responder
+// serves any number of transports. The zero value is ready to use.
+type Responder struct {
+	request, response stun.Message
+}
+
+// ParseRequest decodes a STUN binding request. The results are valid until the next call.
+func (r *Responder) ParseRequest(datagram []byte) (localUfrag, remoteUfrag []byte, err error) {
+	if !decodeSTUN(datagram, stun.BindingRequest, &r.request) {
+		return nil, nil, ErrMalformed
+	}
+	username, _ := r.request.Attributes.Get(stun.AttrUsername)
+	localUfrag, remoteUfrag, found := bytes.Cut(username.Value, []byte(":"))
+	if !found {
+		return nil, nil, ErrMalformed
+	}
+	return localUfrag, remoteUfrag, nil
+}
+
+// AnswerRequest authenticates the request that ParseRequest just accepted. The response is for source,
+// and is valid until the next call.
+func (r *Responder) AnswerRequest(localPassword string, source netip.AddrPort) (check Check, response []byte, err error) {
+	integrity := stun.NewShortTermIntegrity(localPassword)
+	if integrity.Check(&r.request) != nil {
+		return Check{}, nil, ErrUnauthenticated
+	}
+	check = Check{id: r.request.TransactionID, isNomination: r.request.Contains(stun.AttrUseCandidate)}
+	mappedAddress := &stun.XORMappedAddress{IP: source.Addr().AsSlice(), Port: int(source.Port())}
+	err = r.response.Build(stun.BindingSuccess, stun.NewTransactionIDSetter(check.id), mappedAddress, integrity, stun.Fingerprint)
+	return check, r.response.Raw, err
+}
+
+// decodeSTUN reports whether datagram is a STUN message of expectedType with a valid FINGERPRINT.
+func decodeSTUN(datagram []byte, expectedType stun.MessageType, message *stun.Message) bool {
+	return stun.Decode(datagram, message) == nil && message.Type == expectedType && stun.Fingerprint.Check(message) == nil
+}
