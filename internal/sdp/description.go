@@ -45,8 +45,7 @@ type Section struct {
 	PayloadType uint8
 	// SSRC is the author's primary stream, or 0 if it declares none.
 	SSRC uint32
-	// TrackID is written as the msid and CNAME of SSRC. Parse leaves it empty, because a browser
-	// cannot choose its msid.
+	// TrackID is written as the msid. Parse leaves it empty, because a browser cannot choose its msid.
 	TrackID string
 }
 

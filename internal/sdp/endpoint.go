@@ -84,7 +84,7 @@ func parseHostCandidate(value string) (address netip.AddrPort, ok bool) {
 	}
 	ip, ipErr := netip.ParseAddr(fields[4])
 	port, portErr := strconv.ParseUint(fields[5], 10, 16)
-	return netip.AddrPortFrom(ip, uint16(port)), ipErr == nil && portErr == nil && ip.Zone() == ""
+	return netip.AddrPortFrom(ip.Unmap(), uint16(port)), ipErr == nil && portErr == nil && ip.Zone() == ""
 }
 
 func parseSetup(attributes attributeList) (Setup, error) {

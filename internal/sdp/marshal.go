@@ -94,7 +94,10 @@ func (w *writer) writeSection(s Section) {
 	if s.TrackID != "" {
 		// The stream id is the track id too: on a reused section a browser updates only the former.
 		w.writeLine("a=msid:", s.TrackID, " ", s.TrackID)
-		w.writeLine("a=ssrc:", formatDecimal(s.SSRC), " cname:", s.TrackID)
+	}
+	if s.SSRC != 0 {
+		// Each section has its own CNAME, because forwarded streams do not share a clock.
+		w.writeLine("a=ssrc:", formatDecimal(s.SSRC), " cname:", s.Mid)
 	}
 }
 
