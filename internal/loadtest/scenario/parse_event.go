@@ -1,0 +1,115 @@
+package scenario
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	maxBurstChanges = 1000
+	minMeanInterval = 100 * time.Millisecond
+)
+
+// basicActions are all actions except RandomFaults.
+var basicActions = []Action{
+	KillNode, RestartNode, RollingRestart, PauseNode, PartitionNode,
+	KillStoreMember, PauseStoreMember, SwitchNetwork, DisconnectClients, ChangeBurst,
+}
+
+var allSides = []Side{SideStore, SidePeers, SideClients}
+
+// actionKeys lists the parameters of each action.
+var actionKeys = map[Action]struct{ required, optional []string }{
+	KillNode:          {[]string{"node"}, []string{"restart_after"}},
+	RestartNode:       {[]string{"node"}, []string{"restart_after"}},
+	RollingRestart:    {[]string{"interval"}, nil},
+	PauseNode:         {[]string{"node", "for"}, nil},
+	PartitionNode:     {[]string{"node", "for", "from"}, nil},
+	KillStoreMember:   {[]string{"member"}, []string{"restart_after", "wipe"}},
+	PauseStoreMember:  {[]string{"member", "for"}, nil},
+	SwitchNetwork:     {[]string{"fraction"}, []string{"rooms", "gap", "over", "notify"}},
+	DisconnectClients: {[]string{"fraction", "for"}, []string{"rooms", "over"}},
+	ChangeBurst:       {[]string{"fraction", "changes"}, []string{"rooms", "over"}},
+	RandomFaults:      {[]string{"for", "mean_interval"}, []string{"actions"}},
+}
+
+func (s *Scenario) parseEvents(v value) {
+	eventCount := 0
+	for _, item := range v.parseList(0) {
+		event := s.parseEvent(item)
+		if *v.firstError != nil {
+			return
+		}
+		s.validateEvent(item, event)
+		eventCount++
+		if event.Action == RandomFaults {
+			eventCount += int(event.For / event.Interval)
+		}
+		if eventCount > MaxListItems {
+			item.failf("the events up to this one expand to about %d, the limit is %d", eventCount, MaxListItems)
+		}
+		s.Events = append(s.Events, event)
+	}
+}
+
+func (s *Scenario) parseEvent(v value) Event {
+	action, found := v.parseMapping()["action"]
+	if !found {
+		v.failf("key action is required")
+		return Event{}
+	}
+	event := Event{Action: parseChoice(action, append(slices.Clone(basicActions), RandomFaults))}
+	event.Notify = event.Action == SwitchNetwork
+	if event.Action == KillNode || event.Action == KillStoreMember {
+		event.RestartAfter = MaxDuration
+	}
+	parsers := s.newParameterParsers(&event)
+	fields := []field{required("at", parsers["at"]), required("action", func(value) {})}
+	for _, key := range actionKeys[event.Action].required {
+		fields = append(fields, required(key, parsers[key]))
+	}
+	for _, key := range actionKeys[event.Action].optional {
+		fields = append(fields, optional(key, parsers[key]))
+	}
+	v.parseFields(fields...)
+	return event
+}
+
+func (s *Scenario) newParameterParsers(e *Event) map[string]func(value) {
+	nodeKeywords := map[string]int{"busiest": BusiestNode}
+	memberKeywords := map[string]int{"leader": LeaderMember}
+	if e.Action == PauseStoreMember {
+		memberKeywords["all"] = AllMembers
+	}
+	return map[string]func(value){
+		"at":            func(v value) { e.At = v.parseDuration(0, s.Duration) },
+		"node":          func(v value) { e.Node = v.parseIndex(s.Cluster.NodeCount, nodeKeywords) },
+		"member":        func(v value) { e.Member = v.parseIndex(s.Cluster.StoreMemberCount, memberKeywords) },
+		"restart_after": func(v value) { e.RestartAfter = v.parseDuration(0, MaxDuration) },
+		"for":           func(v value) { e.For = v.parseDuration(0, MaxDuration) },
+		"interval":      func(v value) { e.Interval = v.parseDuration(0, MaxDuration) },
+		"mean_interval": func(v value) { e.Interval = v.parseDuration(minMeanInterval, MaxDuration) },
+		"from":          func(v value) { e.From = parseChoices(v, allSides) },
+		"wipe":          func(v value) { e.Wipe = v.parseBool() },
+		"fraction":      func(v value) { e.Fraction = v.parseFraction() },
+		"rooms":         func(v value) { e.Group = parseChoice(v, s.listGroupNames()) },
+		"gap":           func(v value) { e.Gap = v.parseDuration(0, MaxDuration) },
+		"over":          func(v value) { e.Over = v.parseDuration(0, MaxDuration) },
+		"notify":        func(v value) { e.Notify = v.parseBool() },
+		"changes":       func(v value) { e.ChangeCount = v.parseInteger(1, maxBurstChanges) },
+		"actions":       func(v value) { e.Actions = parseChoices(v, s.Cluster.listRecoverableActions()) },
+	}
+}
+
+func (s *Scenario) validateEvent(v value, event Event) {
+	if event.Wipe && !s.Cluster.toleratesMemberLoss() {
+		v.failf("wipe needs a quorum of other members, but store_members is %d", s.Cluster.StoreMemberCount)
+	}
+}
+
+func (s *Scenario) listGroupNames() (names []string) {
+	for _, group := range s.Groups {
+		names = append(names, group.Name)
+	}
+	return names
+}

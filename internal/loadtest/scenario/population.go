@@ -1,0 +1,117 @@
+package scenario
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// Participant is one simulated user.
+type Participant struct {
+	Group *Group
+	Room  string
+	// Identity is unique in the scenario.
+	Identity string
+	// Kinds are the kinds of track that it publishes.
+	Kinds        []protocol.TrackKind
+	IsAudioMuted bool
+	// RemoteVideoCount and RemoteTrackCount are the cameras, and the tracks of all kinds, that
+	// the others in its room publish.
+	RemoteVideoCount, RemoteTrackCount int
+	// Offset delays its join from the group's start, and its leave from the group's end.
+	Offset time.Duration
+	// ChangesPerMinute is the group's rate, weighted by the room's Zipf rank.
+	ChangesPerMinute float64
+	// IsObserver marks a participant that only reads the roster.
+	IsObserver bool
+}
+
+// NewObserver returns a participant of room with a perfect link, no tracks and no subscriptions.
+func NewObserver(room string) Participant {
+	return Participant{Group: &Group{Node: AnyNode}, Room: room, Identity: room + ".observer", IsObserver: true}
+}
+
+// ExpandParticipants returns the participants of every group, room by room.
+func (s *Scenario) ExpandParticipants() (participants []Participant) {
+	for index := range s.Groups {
+		participants = append(participants, s.expandGroup(&s.Groups[index])...)
+	}
+	return participants
+}
+
+func (s *Scenario) expandGroup(group *Group) (participants []Participant) {
+	random := s.NewRandom("group/" + group.Name)
+	totalWeight := 0.0
+	for roomIndex := range group.RoomCount {
+		room := fmt.Sprintf("%s-%d", group.Name, roomIndex)
+		weight := math.Pow(float64(roomIndex+1), -group.ChangeSkew)
+		for index := range group.MinSize + random.IntN(group.MaxSize-group.MinSize+1) {
+			totalWeight += weight
+			participants = append(participants, Participant{
+				Group: group, Room: room, Identity: fmt.Sprintf("%s.user-%d", room, index),
+				ChangesPerMinute: group.ChangesPerMinute * weight,
+			})
+		}
+	}
+	count := float64(len(participants))
+	for index, joinRank := range random.Perm(len(participants)) {
+		participants[index].Offset = time.Duration(float64(group.JoinOver) * float64(joinRank) / count)
+		participants[index].ChangesPerMinute *= count / totalWeight
+	}
+	assignTracks(participants, group)
+	countRemoteTracks(participants)
+	return participants
+}
+
+func assignTracks(participants []Participant, group *Group) {
+	audioCount := 0
+	for index := range participants {
+		p := &participants[index]
+		if isSelected(index, group.Publish.Audio) {
+			p.Kinds = append(p.Kinds, protocol.KindAudio)
+			p.IsAudioMuted = isSelected(audioCount, group.MutedAudio)
+			audioCount++
+		}
+		if isSelected(index, group.Publish.Video) {
+			p.Kinds = append(p.Kinds, protocol.KindVideo)
+		}
+		if isSelected(index, group.Publish.Screen) {
+			p.Kinds = append(p.Kinds, protocol.KindScreen)
+		}
+	}
+}
+
+func countRemoteTracks(participants []Participant) {
+	videoCounts, trackCounts := map[string]int{}, map[string]int{}
+	for _, p := range participants {
+		videoCounts[p.Room] += p.countVideoTracks()
+		trackCounts[p.Room] += len(p.Kinds)
+	}
+	for index, p := range participants {
+		participants[index].RemoteVideoCount = videoCounts[p.Room] - p.countVideoTracks()
+		participants[index].RemoteTrackCount = trackCounts[p.Room] - len(p.Kinds)
+	}
+}
+
+func (p Participant) countVideoTracks() int {
+	if slices.Contains(p.Kinds, protocol.KindVideo) {
+		return 1
+	}
+	return 0
+}
+
+// isSelected spreads fraction evenly over consecutive indexes: of the first n, it selects
+// n × fraction, rounded.
+func isSelected(index int, fraction float64) bool {
+	return math.Round(float64(index+1)*fraction) > math.Round(float64(index)*fraction)
+}
+
+// CountSelected returns the event's fraction of candidateCount, rounded up.
+func (e Event) CountSelected(candidateCount int) int {
+	// Without the tolerance, 0.07 × 100 would round up to 8 in binary floating point.
+	const tolerance = 1e-12
+	return int(math.Ceil(e.Fraction * float64(candidateCount) * (1 - tolerance)))
+}

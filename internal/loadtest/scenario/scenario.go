@@ -1,0 +1,170 @@
+// Package scenario parses load-test scenarios and expands them into participants and events.
+// docs/load-testing.md specifies the format. Every random choice derives from Scenario.Seed.
+package scenario
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"time"
+)
+
+// Limits of a scenario.
+const (
+	MaxFileBytes    = 1 << 20
+	MaxParticipants = 100_000
+	MaxDuration     = 24 * time.Hour
+	MaxNodes        = 100
+	MaxStoreMembers = 7
+	// MaxListItems limits each list in a file, and the events after random_faults is expanded.
+	MaxListItems = 10_000
+)
+
+// Scenario describes a cluster, its users and its faults, with all defaults applied.
+type Scenario struct {
+	Name string
+	Seed int64
+	// Duration is the length of the measured phase.
+	Duration time.Duration
+	Cluster  Cluster
+	Groups   []Group
+	Events   []Event
+}
+
+// Cluster is the number of processes of each type.
+type Cluster struct {
+	NodeCount        int
+	StoreMemberCount int
+}
+
+// Media is the payload that each track kind carries.
+type Media struct {
+	Audio, Video, Screen Rate
+	// SizeVariation is the fraction of the mean within which frame sizes are uniform.
+	SizeVariation float64
+}
+
+// Rate is the payload rate of one track. An audio frame is one packet.
+type Rate struct {
+	Kbps            float64
+	FramesPerSecond float64
+}
+
+// Group describes rooms that share their settings.
+type Group struct {
+	Name             string
+	RoomCount        int
+	MinSize, MaxSize int
+	// Node is the index of the initial owner, or AnyNode.
+	Node int
+	// StartAt is the offset of the first join in the measured phase. With nil, the group joins
+	// before that phase.
+	StartAt *time.Duration
+	// EndAt is the offset of the first leave in the measured phase. With nil, nobody leaves.
+	EndAt    *time.Duration
+	JoinOver time.Duration
+	Publish  Publish
+	// MutedAudio is the fraction of audio tracks that start muted.
+	MutedAudio float64
+	// VideoSubscriptions caps each participant's camera subscriptions, or is Unlimited.
+	VideoSubscriptions int
+	ChangesPerMinute   float64
+	// ChangeSkew is the Zipf exponent of the change rate across the group's rooms.
+	ChangeSkew float64
+	Media      Media
+	Network    Network
+	// Standby asks for a warm standby connection. It has no effect, because the SDK has none.
+	Standby bool
+}
+
+// Publish is the fraction of participants that publish each track kind.
+type Publish struct {
+	Audio, Video, Screen float64
+}
+
+// Network describes a client link. The zero value is a perfect link.
+type Network struct {
+	RTT, Jitter time.Duration
+	// Loss is the fraction of packets lost in each direction.
+	Loss float64
+	// DownKbps limits the rate toward the client, unless it is 0.
+	DownKbps float64
+}
+
+// Values that stand in for an index or a count.
+const (
+	// AnyNode lets the cluster place a room.
+	AnyNode = -1
+	// BusiestNode selects the node with the most participants when the event fires.
+	BusiestNode = -2
+	// LeaderMember selects the store's leader when the event fires.
+	LeaderMember = -3
+	// AllMembers selects every store member.
+	AllMembers = -4
+	// Unlimited subscribes to every video track.
+	Unlimited = -5
+)
+
+// Action is the type of an Event.
+type Action string
+
+// Actions.
+const (
+	KillNode          Action = "kill_node"
+	RestartNode       Action = "restart_node"
+	RollingRestart    Action = "rolling_restart"
+	PauseNode         Action = "pause_node"
+	PartitionNode     Action = "partition_node"
+	KillStoreMember   Action = "kill_store_member"
+	PauseStoreMember  Action = "pause_store_member"
+	SwitchNetwork     Action = "switch_network"
+	DisconnectClients Action = "disconnect_clients"
+	ChangeBurst       Action = "change_burst"
+	// RandomFaults stands for events of the other actions. See Scenario.ExpandEvents.
+	RandomFaults Action = "random_faults"
+)
+
+// Side is what a partition separates a node from.
+type Side string
+
+// Sides.
+const (
+	SideStore   Side = "store"
+	SidePeers   Side = "peers"
+	SideClients Side = "clients"
+)
+
+// Event is one action in the measured phase. Only the parameters of its Action are set.
+type Event struct {
+	At     time.Duration
+	Action Action
+	// Node is an index or BusiestNode.
+	Node int
+	// Member is an index, LeaderMember or AllMembers.
+	Member int
+	// RestartAfter is the time from the exit to the next start. It is MaxDuration for a process
+	// that stays dead until the measured phase ends.
+	RestartAfter time.Duration
+	For          time.Duration
+	// Interval is the interval of a RollingRestart, or the mean interval of RandomFaults.
+	Interval time.Duration
+	From     []Side
+	Wipe     bool
+	Fraction float64
+	// Group limits a client action to one group, unless it is empty.
+	Group       string
+	Gap, Over   time.Duration
+	Notify      bool
+	ChangeCount int
+	// Actions are those from which RandomFaults draws.
+	Actions []Action
+	// IsRandom marks an event that RandomFaults drew. Such a KillStoreMember must wait until
+	// every member is ready, because a recovery can take longer than the generator assumed.
+	IsRandom bool
+}
+
+// NewRandom returns the generator for one purpose. Generators of different purposes are
+// independent, so one consumer's draws never shift those of another.
+func (s *Scenario) NewRandom(purpose string) *rand.Rand {
+	return rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "%d/%s", s.Seed, purpose))))
+}

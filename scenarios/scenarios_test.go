@@ -1,0 +1,52 @@
+package scenarios
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+func TestBuiltInScenariosLoadByName(t *testing.T) {
+	t.Chdir(t.TempDir())
+	require.Contains(t, ListNames(), "demo")
+	for _, name := range ListNames() {
+		loaded, err := Load(name)
+		require.NoError(t, err)
+		assert.Equal(t, name, loaded.Name)
+	}
+}
+
+func TestLoadNamesInvalidAndMissingFiles(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "custom.yaml")
+	_, err := Load(path)
+	require.ErrorContains(t, err, "neither a file nor one of class-storm, demo")
+	require.NoError(t, os.WriteFile(path, []byte("duration: long"), 0o600))
+	_, err = Load(path)
+	assert.ErrorContains(t, err, path+`: line 1: duration: got "long"`)
+}
+
+func TestReferenceScenariosCarryReferenceLoad(t *testing.T) {
+	for _, name := range []string{"reference-crash", "reference-pause", "reference-restart", "reference-steady"} {
+		loaded, err := Load(name)
+		require.NoError(t, err)
+		participantCounts, packetRates := make([]int, loaded.Cluster.NodeCount), make([]int, loaded.Cluster.NodeCount)
+		for _, participant := range loaded.ExpandParticipants() {
+			node, subscriberCount := participant.Group.Node, participant.Group.MaxSize-1
+			participantCounts[node]++
+			if !participant.IsAudioMuted {
+				packetRates[node] += 50 * subscriberCount
+			}
+			if slices.Contains(participant.Kinds, protocol.KindVideo) {
+				packetRates[node] += 30 * subscriberCount
+			}
+		}
+		assert.Equal(t, []int{800, 269, 269, 269}[:loaded.Cluster.NodeCount], participantCounts, name)
+		assert.InDelta(t, 426_000, packetRates[0], 500, name)
+	}
+}
