@@ -1,0 +1,190 @@
+package netem
+
+import (
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/pion/transport/v5/deadline"
+)
+
+const (
+	maxDatagramBytes = 2048
+	// maxQueuedDatagrams limits the packets in transit in one direction of one socket.
+	maxQueuedDatagrams = 4096
+)
+
+// gatedDatagramConn is a UDP socket that drops packets while its route is blocked. It costs one
+// atomic load per gate and packet.
+type gatedDatagramConn struct {
+	net.Conn
+	route path
+}
+
+func (c *gatedDatagramConn) Read(buffer []byte) (int, error) {
+	for {
+		size, err := c.Conn.Read(buffer)
+		if c.route.isOpen() || isLocalError(err) {
+			return size, err
+		}
+	}
+}
+
+func (c *gatedDatagramConn) Write(payload []byte) (int, error) {
+	if !c.route.isOpen() {
+		return len(payload), nil
+	}
+	return c.Conn.Write(payload)
+}
+
+// isLocalError excludes ECONNREFUSED, which is an ICMP packet and must cross the link.
+func isLocalError(err error) bool {
+	return err != nil && !errors.Is(err, syscall.ECONNREFUSED)
+}
+
+// datagram is a UDP payload or an ICMP error in transit.
+type datagram struct {
+	payload []byte
+	err     error
+	arrival time.Time
+}
+
+var datagramPool = sync.Pool{New: func() any { return new(datagram) }}
+
+// delayQueue holds one direction's datagrams until they are due, in first-in, first-out order.
+type delayQueue struct {
+	shaper    *shaper
+	datagrams chan *datagram
+	closed    <-chan struct{}
+
+	popMutex sync.Mutex
+	timer    *time.Timer
+	// head is the datagram for which an interrupted pop was waiting.
+	head *datagram
+}
+
+func newDelayQueue(shaper *shaper, closed <-chan struct{}) *delayQueue {
+	return &delayQueue{
+		shaper: shaper, datagrams: make(chan *datagram, maxQueuedDatagrams), closed: closed, timer: time.NewTimer(0),
+	}
+}
+
+func (q *delayQueue) push(payload []byte, err error) {
+	arrival, isDelivered := q.shaper.scheduleDatagram(time.Now(), len(payload))
+	if !isDelivered {
+		return
+	}
+	next := datagramPool.Get().(*datagram)
+	*next = datagram{payload: append(next.payload[:0], payload...), err: err, arrival: arrival}
+	select {
+	case q.datagrams <- next:
+	default:
+		datagramPool.Put(next)
+	}
+}
+
+// pop waits for the next due datagram, which the caller returns to datagramPool.
+func (q *delayQueue) pop(timeout <-chan struct{}) (*datagram, error) {
+	q.popMutex.Lock()
+	defer q.popMutex.Unlock()
+	for {
+		incoming := q.datagrams
+		if head := q.head; head != nil {
+			delay := time.Until(head.arrival)
+			if delay <= 0 {
+				q.head = nil
+				return head, nil
+			}
+			incoming = nil
+			q.timer.Reset(delay)
+		}
+		select {
+		case q.head = <-incoming:
+		case <-q.timer.C:
+		case <-timeout:
+			return nil, os.ErrDeadlineExceeded
+		case <-q.closed:
+			return nil, net.ErrClosed
+		}
+	}
+}
+
+// shapedDatagramConn is a UDP socket behind a link with delay, loss or a rate limit.
+type shapedDatagramConn struct {
+	net.Conn
+	outbound, inbound *delayQueue
+	readDeadline      *deadline.Deadline
+	closed            chan struct{}
+	closeOnce         sync.Once
+}
+
+func newShapedDatagramConn(socket net.Conn, uplink, downlink *shaper) *shapedDatagramConn {
+	closed := make(chan struct{})
+	c := &shapedDatagramConn{
+		Conn: socket, readDeadline: deadline.New(), closed: closed,
+		outbound: newDelayQueue(uplink, closed), inbound: newDelayQueue(downlink, closed),
+	}
+	go c.sendDatagrams()
+	go c.receiveDatagrams()
+	return c
+}
+
+func (c *shapedDatagramConn) sendDatagrams() {
+	for {
+		next, err := c.outbound.pop(nil)
+		if err != nil {
+			return
+		}
+		_, _ = c.Conn.Write(next.payload) // to the sender, a failure in transit is a lost packet
+		datagramPool.Put(next)
+	}
+}
+
+func (c *shapedDatagramConn) receiveDatagrams() {
+	defer c.Close()
+	buffer := make([]byte, maxDatagramBytes)
+	for {
+		size, err := c.Conn.Read(buffer)
+		if isLocalError(err) {
+			return
+		}
+		c.inbound.push(buffer[:size], err)
+	}
+}
+
+func (c *shapedDatagramConn) Read(buffer []byte) (int, error) {
+	next, err := c.inbound.pop(c.readDeadline.Done())
+	if err != nil {
+		return 0, err
+	}
+	defer datagramPool.Put(next)
+	return copy(buffer, next.payload), next.err
+}
+
+func (c *shapedDatagramConn) Write(payload []byte) (int, error) {
+	select {
+	case <-c.closed:
+		return 0, net.ErrClosed
+	default:
+		c.outbound.push(payload, nil)
+		return len(payload), nil
+	}
+}
+
+func (c *shapedDatagramConn) Close() error {
+	c.closeOnce.Do(func() { close(c.closed) })
+	return c.Conn.Close()
+}
+
+func (c *shapedDatagramConn) SetDeadline(t time.Time) error { return c.SetReadDeadline(t) }
+
+func (c *shapedDatagramConn) SetReadDeadline(t time.Time) error {
+	c.readDeadline.Set(t)
+	return nil
+}
+
+// SetWriteDeadline has no effect, because Write never blocks.
+func (c *shapedDatagramConn) SetWriteDeadline(time.Time) error { return nil }

@@ -1,0 +1,113 @@
+package netem
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// Profile describes a client link. The zero value is a perfect link.
+type Profile struct {
+	// Each direction adds RTT/2 plus up to Jitter/2, and keeps each socket's packets in order.
+	RTT, Jitter time.Duration
+	// Loss is the fraction of packets lost in each direction.
+	Loss float64
+	// DownKbps limits the rate toward the client, unless it is 0.
+	DownKbps float64
+}
+
+// GateFinder returns the gate in front of a destination, or nil if it has none.
+type GateFinder func(network, address string) *Gate
+
+// Link is one client's access network. Blocking its Gate disconnects the client.
+type Link struct {
+	Gate
+	isPerfect        bool
+	uplink, downlink *shaper
+	findGate         GateFinder
+	lifetime         context.Context
+	cancel           context.CancelFunc
+
+	mutex sync.Mutex
+	// source is crossed by every socket of the current source address.
+	source *Gate
+	// detachCount is the number of network switches that are in their gap.
+	detachCount int
+}
+
+// NewLink returns a connected link. It seeds its own generators from random.
+func NewLink(profile Profile, random *rand.Rand, findGate GateFinder) *Link {
+	link := &Link{
+		isPerfect: profile == Profile{}, findGate: findGate, source: &Gate{},
+		uplink: newShaper(profile, 0, random), downlink: newShaper(profile, profile.DownKbps, random),
+	}
+	link.lifetime, link.cancel = context.WithCancel(context.Background())
+	return link
+}
+
+// Detach removes the client's source address: its sockets go silent forever without closing, and
+// Dial fails until the matching Attach. Calls nest.
+func (l *Link) Detach() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.source.Block()
+	l.source = &Gate{}
+	l.detachCount++
+}
+
+// Attach ends one Detach. Only sockets that are dialed afterward work.
+func (l *Link) Attach() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.detachCount--
+}
+
+// Close releases the TCP sockets, including those whose close could not be delivered.
+func (l *Link) Close() {
+	l.cancel()
+}
+
+// Dial opens a TCP or UDP socket across the link.
+func (l *Link) Dial(ctx context.Context, network, address string) (net.Conn, error) {
+	l.mutex.Lock()
+	route, isDetached := path{&l.Gate, l.source}, l.detachCount > 0
+	l.mutex.Unlock()
+	if isDetached {
+		return nil, &net.OpError{Op: "dial", Net: network, Err: syscall.ENETUNREACH}
+	}
+	if gate := l.findGate(network, address); gate != nil {
+		route = append(route, gate)
+	}
+	if strings.HasPrefix(network, "tcp") {
+		return l.dialStream(ctx, network, address, route)
+	}
+	socket, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	gated := &gatedDatagramConn{Conn: socket, route: route}
+	if l.isPerfect {
+		return gated, nil
+	}
+	return newShapedDatagramConn(gated, l.uplink, l.downlink), nil
+}
+
+// dialStream spends the handshake's round trip before it connects, so a refusal takes one too.
+func (l *Link) dialStream(ctx context.Context, network, address string, route path) (net.Conn, error) {
+	for _, direction := range []*shaper{l.uplink, l.downlink} {
+		if err := waitForArrival(ctx, direction.scheduleSegment(time.Now(), 0), route, direction); err != nil {
+			return nil, &net.OpError{Op: "dial", Net: network, Err: err}
+		}
+	}
+	socket, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	clientEnd, relayEnd := net.Pipe()
+	go relayStreams(l.lifetime, route, readStream(relayEnd, relayEnd, l.uplink), readStream(socket, socket, l.downlink))
+	return clientEnd, nil
+}

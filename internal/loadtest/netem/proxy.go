@@ -1,0 +1,97 @@
+package netem
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+)
+
+// ProxyConfig describes a Proxy.
+type ProxyConfig struct {
+	// Target is the TCP address to which connections are relayed.
+	Target string
+	// Gate is crossed by every connection.
+	Gate *Gate
+	// SourceGates, if set, makes the proxy expect HTTP. A connection also crosses the gate that
+	// the User-Agent of its first request selects.
+	SourceGates map[string]*Gate
+}
+
+// Proxy relays TCP connections from a loopback port. A connection hangs while one of its gates is
+// blocked, and is reset if the target refuses it.
+type Proxy struct {
+	config     ProxyConfig
+	listener   net.Listener
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// StartProxy listens on a free loopback port.
+func StartProxy(config ProxyConfig) (*Proxy, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, fmt.Errorf("start proxy for %s: %w", config.Target, err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	p := &Proxy{config: config, listener: listener, cancel: cancel}
+	p.goroutines.Go(func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			p.goroutines.Go(func() { p.serveConn(ctx, conn) })
+		}
+	})
+	return p, nil
+}
+
+// Address returns the address to dial instead of the target.
+func (p *Proxy) Address() string {
+	return p.listener.Addr().String()
+}
+
+// Close closes the listener and every connection.
+func (p *Proxy) Close() {
+	p.cancel()
+	p.listener.Close()
+	p.goroutines.Wait()
+}
+
+func (p *Proxy) serveConn(ctx context.Context, conn net.Conn) {
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	route, reader := p.selectRoute(conn)
+	source := readStream(conn, reader, &shaper{})
+	defer source.close()
+	defer context.AfterFunc(ctx, source.close)()
+	// A source that gives up during a partition never reaches the target, as with a lost SYN.
+	if route.waitUntilOpen(source.reading, minRetransmissionTimeout) != nil {
+		return
+	}
+	target, err := new(net.Dialer).DialContext(ctx, "tcp", p.config.Target)
+	if err != nil {
+		resetConn(conn)
+		return
+	}
+	relayStreams(ctx, route, source, readStream(target, target, &shaper{}))
+}
+
+// selectRoute returns the gates of conn, and a reader of all its data, including what was inspected.
+func (p *Proxy) selectRoute(conn net.Conn) (path, io.Reader) {
+	route := path{p.config.Gate}
+	if p.config.SourceGates == nil {
+		return route, conn
+	}
+	var inspected bytes.Buffer
+	if request, err := http.ReadRequest(bufio.NewReader(io.TeeReader(conn, &inspected))); err == nil {
+		if gate := p.config.SourceGates[request.UserAgent()]; gate != nil {
+			route = append(route, gate)
+		}
+	}
+	return route, io.MultiReader(&inspected, conn)
+}
