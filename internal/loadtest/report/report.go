@@ -1,0 +1,126 @@
+// Package report defines the result of a load run and prints it. docs/load-testing.md describes
+// the JSON keys.
+package report
+
+import (
+	"github.com/wovenleaf/rsfu/internal/loadtest/checker"
+	"github.com/wovenleaf/rsfu/internal/loadtest/distribution"
+	"github.com/wovenleaf/rsfu/internal/loadtest/history"
+)
+
+// Verdict is the part of a Report that derives from the history alone.
+type Verdict struct {
+	Scenario   string                  `json:"scenario"`
+	Seed       int64                   `json:"seed"`
+	Violations []checker.Violation     `json:"violations"`
+	Promises   []checker.PromiseResult `json:"promises"`
+	Checks     []checker.CheckResult   `json:"checks"`
+
+	Participants            int `json:"participants"`
+	UnrecoveredParticipants int `json:"unrecovered_participants"`
+
+	// Restore has an entry for the action of every recorded fault.
+	Restore                     map[string]distribution.Summary `json:"restore_ms"`
+	Join                        distribution.Summary            `json:"join_ms"`
+	Ack                         distribution.Summary            `json:"ack_ms"`
+	CollisionSettle             distribution.Summary            `json:"collision_settle_ms"`
+	CollisionSettleAcrossOutage distribution.Summary            `json:"collision_settle_across_outage_ms"`
+
+	Resumes           int `json:"resumes"`
+	Collisions        int `json:"collisions"`
+	Rollbacks         int `json:"rollbacks"`
+	TransportRebuilds int `json:"transport_rebuilds"`
+
+	PacketsDelivered  uint64 `json:"packets_delivered"`
+	PacketsLost       uint64 `json:"packets_lost"`
+	PacketsDuplicated uint64 `json:"packets_duplicated"`
+}
+
+// Report is the result of one run.
+type Report struct {
+	Verdict
+	Ownership
+	Usage
+
+	AddedGap distribution.Summary `json:"added_gap_ms"`
+	Delay    distribution.Summary `json:"delay_ms"`
+	// PacingLag is how late the load generator produced its frames.
+	PacingLag           distribution.Summary `json:"pacing_lag_ms"`
+	GeneratorFellBehind bool                 `json:"generator_fell_behind"`
+
+	// FaultsInjected counts the events that reached a target, except change bursts.
+	FaultsInjected int            `json:"faults_injected"`
+	FaultsByAction map[string]int `json:"faults_by_action"`
+	// Warnings are conditions that limit what the run shows.
+	Warnings []string `json:"warnings,omitempty"`
+}
+
+// Ownership is what the nodes logged about the owners of rooms.
+type Ownership struct {
+	Takeovers          int `json:"takeovers"`
+	Handovers          int `json:"handovers"`
+	StaleWritesRefused int `json:"stale_writes_refused"`
+}
+
+// Usage is the resources that the measured phase took.
+type Usage struct {
+	MeasuredSeconds         float64     `json:"measured_seconds"`
+	NodeCPUSeconds          float64     `json:"node_cpu_seconds"`
+	StoreCPUSeconds         float64     `json:"store_cpu_seconds"`
+	ClientCPUSeconds        float64     `json:"client_cpu_seconds"`
+	NodePeakRSSBytes        int64       `json:"node_peak_rss_bytes"`
+	PacketsPerNodeCPUSecond float64     `json:"packets_per_node_cpu_second"`
+	Nodes                   []NodeUsage `json:"nodes"`
+}
+
+// NodeUsage is one node's share of Usage.
+type NodeUsage struct {
+	Name         string  `json:"name"`
+	CPUSeconds   float64 `json:"cpu_seconds"`
+	PeakRSSBytes int64   `json:"peak_rss_bytes"`
+}
+
+// NewVerdict summarizes the checker's result for run.
+func NewVerdict(run *history.Run, result *checker.Result) Verdict {
+	measured := result.Measurements
+	restore := map[string]distribution.Summary{}
+	for _, fault := range run.Faults {
+		restore[fault.Action] = distribution.Summary{}
+	}
+	for action, samples := range measured.Restore {
+		restore[action] = distribution.Summarize(samples)
+	}
+	return Verdict{
+		Scenario:   run.Settings.Scenario,
+		Seed:       run.Settings.Seed,
+		Violations: append([]checker.Violation{}, result.Violations...), // [] in JSON, never null
+		Promises:   result.SummarizePromises(),
+		Checks:     result.Checks[:],
+
+		Participants:            measured.Participants,
+		UnrecoveredParticipants: measured.UnrecoveredParticipants,
+
+		Restore:                     restore,
+		Join:                        distribution.Summarize(measured.Join),
+		Ack:                         distribution.Summarize(measured.Ack),
+		CollisionSettle:             distribution.Summarize(measured.CollisionSettle),
+		CollisionSettleAcrossOutage: distribution.Summarize(measured.CollisionSettleAcrossOutage),
+
+		Resumes:           measured.Resumes,
+		Collisions:        measured.Collisions,
+		Rollbacks:         measured.Rollbacks,
+		TransportRebuilds: measured.TransportRebuilds,
+
+		PacketsDelivered:  measured.PacketsDelivered,
+		PacketsLost:       measured.PacketsLost,
+		PacketsDuplicated: measured.PacketsDuplicated,
+	}
+}
+
+// CountViolations includes those that Violations omits.
+func (v *Verdict) CountViolations() (count int) {
+	for _, check := range v.Checks {
+		count += check.ViolationCount
+	}
+	return count
+}

@@ -1,0 +1,50 @@
+package report
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/loadtest/checker"
+	"github.com/wovenleaf/rsfu/internal/loadtest/history"
+)
+
+func TestJSONHasDocumentedKeys(t *testing.T) {
+	run := &history.Run{Faults: []history.Fault{{Action: history.KillNode}, {Action: history.PauseNode}}}
+	result := &checker.Result{Measurements: checker.Measurements{
+		Restore: map[string][]time.Duration{history.KillNode: {1500 * time.Microsecond, time.Second}},
+	}}
+	data, err := json.Marshal(Report{Verdict: NewVerdict(run, result)})
+	require.NoError(t, err)
+	var fields map[string]json.RawMessage
+	require.NoError(t, json.Unmarshal(data, &fields))
+
+	for key := range strings.FieldsSeq(`participants unrecovered_participants added_gap_ms join_ms ack_ms
+		collision_settle_ms delay_ms resumes takeovers handovers collisions rollbacks transport_rebuilds
+		stale_writes_refused packets_delivered packets_lost packets_duplicated node_cpu_seconds
+		store_cpu_seconds client_cpu_seconds node_peak_rss_bytes`) {
+		assert.Contains(t, fields, key)
+	}
+	assert.JSONEq(t, `[]`, string(fields["violations"]))
+	assert.JSONEq(t, `{"kill_node": {"count": 2, "p50": 1.5, "p99": 1000, "max": 1000},
+		"pause_node": {"count": 0, "p50": 0, "p99": 0, "max": 0}}`, string(fields["restore_ms"]))
+}
+
+func TestSummaryEndsWithRestoreTimesAndVerdicts(t *testing.T) {
+	result := &checker.Result{Measurements: checker.Measurements{
+		Restore: map[string][]time.Duration{history.KillNode: {250 * time.Millisecond}},
+	}}
+	result.Checks[0] = checker.CheckResult{Check: 1, CaseCount: 100, ViolationCount: 100}
+	result.Checks[8] = checker.CheckResult{Check: 9, CaseCount: 1}
+	for range 100 {
+		result.Violations = append(result.Violations, checker.Violation{Check: 1, Room: "class", Detail: "session changed"})
+	}
+	summary := (&Report{Verdict: NewVerdict(&history.Run{}, result)}).FormatSummary()
+
+	assert.Equal(t, maxPrintedViolations, strings.Count(summary, "Violation of check 1 (room class): session changed"))
+	assert.Regexp(t, `(?s)kill_node +1 +250\.0.*VIOLATED A session.*HELD +Acknowledged.*UNTESTED One owner.* 100 violations\n$`, summary)
+}

@@ -1,0 +1,124 @@
+package report
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/wovenleaf/rsfu/internal/loadtest/checker"
+	"github.com/wovenleaf/rsfu/internal/loadtest/distribution"
+)
+
+const (
+	// maxPrintedViolations limits the violations of one check in a summary.
+	maxPrintedViolations = 3
+	bytesPerMiB          = 1 << 20
+)
+
+// FormatSummary returns the verdict as text.
+func (v *Verdict) FormatSummary() string {
+	var text strings.Builder
+	v.writeViolations(&text)
+	v.writeChecks(&text)
+	v.writeLatencies(&text)
+	v.writeCounts(&text)
+	v.writeConclusion(&text)
+	return text.String()
+}
+
+// FormatSummary returns the report as text, with the most important figures last.
+func (r *Report) FormatSummary() string {
+	var text strings.Builder
+	r.writeViolations(&text)
+	text.WriteString("\n")
+	for _, node := range r.Nodes {
+		fmt.Fprintf(&text, "%s: %.2f CPU-s, peak RSS %d MiB\n", node.Name, node.CPUSeconds, node.PeakRSSBytes/bytesPerMiB)
+	}
+	r.writeLatencies(&text)
+	writeRow(&text, "added gap", r.AddedGap)
+	writeRow(&text, "packet delay", r.Delay)
+	writeRow(&text, "generator lag", r.PacingLag)
+	r.writeCounts(&text)
+	fmt.Fprintf(&text, "%d faults, %d takeovers, %d handovers, %d stale writes refused\n",
+		r.FaultsInjected, r.Takeovers, r.Handovers, r.StaleWritesRefused)
+	fmt.Fprintf(&text, "CPU-s in %.0f s: nodes %.1f, store %.1f, clients %.1f; %.0f packets per node CPU-s\n",
+		r.MeasuredSeconds, r.NodeCPUSeconds, r.StoreCPUSeconds, r.ClientCPUSeconds, r.PacketsPerNodeCPUSecond)
+	for _, warning := range r.Warnings {
+		fmt.Fprintf(&text, "Warning: %s\n", warning)
+	}
+	r.writeConclusion(&text)
+	return text.String()
+}
+
+func (v *Verdict) writeViolations(text *strings.Builder) {
+	countsByCheck := map[int]int{}
+	for _, violation := range v.Violations {
+		if countsByCheck[violation.Check]++; countsByCheck[violation.Check] > maxPrintedViolations {
+			continue
+		}
+		subject := strings.TrimSuffix("room "+violation.Room+", "+violation.Participant, ", ")
+		fmt.Fprintf(text, "\nViolation of check %d (%s): %s\n", violation.Check, subject, violation.Detail)
+		for _, line := range violation.Timeline {
+			fmt.Fprintf(text, "    %s\n", line)
+		}
+	}
+}
+
+func (v *Verdict) writeChecks(text *strings.Builder) {
+	fmt.Fprintf(text, "\n%5s %9s %10s\n", "Check", "cases", "violations")
+	for _, check := range v.Checks {
+		fmt.Fprintf(text, "%5d %9d %10d  %s\n", check.Check, check.CaseCount, check.ViolationCount, check.Title)
+	}
+}
+
+func (v *Verdict) writeLatencies(text *strings.Builder) {
+	writeHeading(text, "Latency (ms)")
+	writeRow(text, "join", v.Join)
+	writeRow(text, "acknowledgement", v.Ack)
+	writeRow(text, "collision settle", v.CollisionSettle)
+}
+
+func (v *Verdict) writeCounts(text *strings.Builder) {
+	fmt.Fprintf(text, "\n%d packets delivered, %d lost, %d duplicated\n", v.PacketsDelivered, v.PacketsLost, v.PacketsDuplicated)
+	fmt.Fprintf(text, "%d resumes, %d collisions, %d rollbacks, %d transport rebuilds\n",
+		v.Resumes, v.Collisions, v.Rollbacks, v.TransportRebuilds)
+}
+
+func (v *Verdict) writeConclusion(text *strings.Builder) {
+	var rows strings.Builder
+	for _, action := range slices.Sorted(maps.Keys(v.Restore)) {
+		writeRow(&rows, action, v.Restore[action])
+	}
+	if rows.Len() > 0 {
+		writeHeading(text, "Restore time (ms)")
+	}
+	text.WriteString(rows.String() + "\n")
+	for _, promise := range v.Promises {
+		fmt.Fprintf(text, "%-8s %s\n", formatOutcome(promise), promise.Promise)
+	}
+	fmt.Fprintf(text, "\n%s, seed %d: %d participants, %d unrecovered, %d violations\n",
+		v.Scenario, v.Seed, v.Participants, v.UnrecoveredParticipants, v.CountViolations())
+}
+
+func formatOutcome(promise checker.PromiseResult) string {
+	switch {
+	case promise.ViolationCount > 0:
+		return "VIOLATED"
+	case promise.CaseCount == 0:
+		return "UNTESTED"
+	default:
+		return "HELD"
+	}
+}
+
+func writeHeading(text *strings.Builder, title string) {
+	fmt.Fprintf(text, "\n%-20s %8s %7s %7s %7s\n", title, "count", "p50", "p99", "max")
+}
+
+// writeRow omits a distribution without samples.
+func writeRow(text *strings.Builder, name string, summary distribution.Summary) {
+	if summary.Count > 0 {
+		fmt.Fprintf(text, "  %-18s %8d %7.1f %7.1f %7.1f\n", name, summary.Count, summary.P50, summary.P99, summary.Max)
+	}
+}
