@@ -23,8 +23,9 @@ import (
 const (
 	// Version is the version of the directory format.
 	Version = 1
-	// MinQuietPeriod is the shortest time from QuietStart to QuietEnd.
-	MinQuietPeriod = 2 * time.Second
+	// MinQuietPeriod is the shortest time from QuietStart to QuietEnd. It is the time that the
+	// system has to settle a negotiation.
+	MinQuietPeriod = 5 * time.Second
 
 	runFileName       = "run.json"
 	roomDirectoryName = "rooms"

@@ -1,0 +1,140 @@
+package checker
+
+import (
+	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/loadtest/history"
+)
+
+// findOutages sets the outage sets of a client that has joined.
+func (r *room) findOutages(c *client) {
+	var offline []interval
+	for _, fault := range r.faults {
+		if fault.Client == c.number {
+			offline = append(offline, interval{fault.Start, fault.End})
+		}
+	}
+	reconnecting := c.findReconnectingStates()
+	reconnects, rebuilds := r.findReconnects(c, reconnecting)
+	nodeFaults := r.findNodeFaults(c, func(history.Fault) bool { return true })
+	c.offline = mergeIntervals(offline...)
+	c.signalingOutages = mergeIntervals(slices.Concat(offline, nodeFaults, reconnects)...)
+	c.outages = mergeIntervals(slices.Concat(c.signalingOutages, rebuilds, reconnecting)...)
+}
+
+// findReconnectingStates returns the periods in which the SDK reported "reconnecting".
+func (c *client) findReconnectingStates() intervalSet {
+	var periods []interval
+	end := never
+	for _, record := range slices.Backward(c.states) {
+		switch record.State {
+		case history.StateConnected:
+			end = record.Time
+		case history.StateReconnecting:
+			periods = append(periods, interval{record.Time, end})
+		}
+	}
+	return mergeIntervals(periods...)
+}
+
+// findReconnects returns the periods from the loss of each attachment to the next one. An attachment
+// is lost when its socket closes, any client sees a later epoch, or the next one's hello is sent.
+func (r *room) findReconnects(c *client, reconnecting intervalSet) (reconnects, rebuilds []interval) {
+	for i, previous := range c.attachments {
+		lost := max(previous.attached.Time, min(getTime(previous.closed), getTime(r.findLaterEpoch(previous.getEpoch()))))
+		if i+1 == len(c.attachments) {
+			if lost != never {
+				reconnects = append(reconnects, interval{lost, never})
+			}
+			break
+		}
+		next := c.attachments[i+1]
+		period := interval{min(lost, next.hello.Time), next.attached.Time}
+		next.reconnectStart = period.start
+		for _, state := range reconnecting {
+			if state.overlaps(period) {
+				next.reconnectStart = min(next.reconnectStart, state.start)
+			}
+		}
+		if next.isRebuildOf(previous) {
+			rebuilds = append(rebuilds, period)
+		} else {
+			reconnects = append(reconnects, period)
+		}
+	}
+	return reconnects, rebuilds
+}
+
+// findNodeFaults returns the periods in which the node of c had a fault that matches.
+func (r *room) findNodeFaults(c *client, matches func(history.Fault) bool) []interval {
+	var periods []interval
+	end := never
+	for _, attachment := range slices.Backward(c.attachments) {
+		attached := interval{attachment.attached.Time, end}
+		for _, fault := range r.faults {
+			period := attached.intersect(interval{fault.Start, fault.End})
+			if fault.Node == attachment.getWelcome().Node.Name && period.duration() >= 0 && matches(fault) {
+				periods = append(periods, period)
+			}
+		}
+		end = attached.start
+	}
+	return periods
+}
+
+// findUnstablePeriods returns the store faults, the faults of the room's nodes, the changes of owner
+// and the periods in which an owner said that it could not commit.
+func (r *room) findUnstablePeriods() intervalSet {
+	var periods []interval
+	for _, fault := range r.faults {
+		if fault.StoreMember != "" {
+			periods = append(periods, interval{fault.Start, fault.End})
+		}
+	}
+	for _, record := range r.epochRises {
+		periods = append(periods, interval{record.Time, record.Time})
+	}
+	for _, c := range r.clients {
+		for _, attachment := range c.attachments {
+			owned := interval{attachment.attached.Time, getTime(r.findLaterEpoch(attachment.getEpoch()))}
+			for _, fault := range r.faults {
+				if fault.Node == attachment.getWelcome().Node.Name {
+					periods = append(periods, owned.intersect(interval{fault.Start, fault.End}))
+				}
+			}
+		}
+		periods = append(periods, r.findDegradedPeriods(c)...)
+	}
+	return mergeIntervals(periods...)
+}
+
+func (r *room) findDegradedPeriods(c *client) []interval {
+	var periods []interval
+	end := c.end
+	for _, record := range slices.Backward(c.received) {
+		switch message := record.Received; {
+		case message.Heartbeat == nil:
+		case message.Heartbeat.Degraded:
+			periods = append(periods, interval{record.Time, min(end, getTime(r.findLaterEpoch(message.Epoch)))})
+		default:
+			end = record.Time
+		}
+	}
+	return periods
+}
+
+// findAbsences returns the periods after its join in which c certainly sent nothing.
+func (r *room) findAbsences(c *client) intervalSet {
+	absences := slices.Clone(c.offline)
+	if c.closed != nil {
+		absences = append(absences, interval{c.closed.Time, never})
+	}
+	return mergeIntervals(absences...).intersect(interval{c.attachments[0].attached.Time, r.audit.Time})
+}
+
+// hasWitness reports whether another client of the same log was connected throughout period.
+func (c *client) hasWitness(period interval) bool {
+	return slices.ContainsFunc(c.log.clients, func(other *client) bool {
+		return other != c && other.getLifetime().contains(period) && !other.outages.overlaps(period)
+	})
+}
