@@ -2,11 +2,19 @@
 // WebSocket. docs/protocol.md specifies their order, the retry rules and the timers.
 package protocol
 
+import "time"
+
 const (
 	// Path is the HTTP path of a node's signaling WebSocket.
 	Path = "/signal"
 	// Subprotocol is the WebSocket subprotocol of this protocol version.
 	Subprotocol = "rsfu.v1"
+
+	// PingInterval is the time between two Pings of a client.
+	PingInterval = 500 * time.Millisecond
+	// NegotiationTimeout is how long an offer may be unanswered on a working connection before its
+	// sender discards the transport.
+	NegotiationTimeout = 3 * time.Second
 )
 
 // ClientMessage is one message from a client. Exactly one field is set. The first message of a
@@ -30,6 +38,11 @@ type ServerMessage struct {
 	// Redirect and Error are the last message of a connection.
 	Redirect *Redirect `json:"redirect,omitempty"`
 	Error    *Error    `json:"error,omitempty"`
+}
+
+// IsLast reports whether the node closes the connection after m.
+func (m ServerMessage) IsLast() bool {
+	return m.Redirect != nil || m.Error != nil
 }
 
 // Hello attaches a connection to a session. Exactly one of Join and Resume is set.

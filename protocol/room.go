@@ -10,6 +10,11 @@ const (
 	KindScreen TrackKind = "screen"
 )
 
+// IsVideo reports whether tracks of this kind carry video.
+func (k TrackKind) IsVideo() bool {
+	return k != KindAudio
+}
+
 // Track is one published media source. The publisher chooses its ID, which is unique in the room.
 type Track struct {
 	ID    string    `json:"id"`

@@ -77,11 +77,16 @@ func (t Track) Validate() error {
 	return errors.Join(ValidateTrackID(t.ID), t.Kind.Validate())
 }
 
-// Validate checks that the request has the fields that its action needs.
+// Validate checks the request's id and change.
 func (r Request) Validate() error {
 	if r.ID == 0 {
 		return errors.New("request id must be at least 1")
 	}
+	return r.ValidateChange()
+}
+
+// ValidateChange checks that the request has the fields that its action needs.
+func (r Request) ValidateChange() error {
 	switch r.Action {
 	case ActionPublish:
 		if r.Track == nil {

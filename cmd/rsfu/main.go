@@ -17,7 +17,8 @@ import (
 const exitFailure = 2
 
 type commandLine struct {
-	Token tokenCommand `cmd:"" help:"Print a token that admits one identity to one room."`
+	Server serverCommand `cmd:"" help:"Run a node."`
+	Token  tokenCommand  `cmd:"" help:"Print a token that admits one identity to one room."`
 }
 
 func main() {

@@ -60,7 +60,7 @@ func (b *BatchBuilder) checkJoin(claims auth.Claims, join protocol.Join) *protoc
 		return protocol.Errorf(protocol.CodeRoomFull, "room has %d participants", protocol.MaxParticipants)
 	}
 	for index, track := range join.Tracks {
-		if err := b.checkNewTrack(claims.Grants, join.Tracks[:index], track); err != nil {
+		if err := b.checkNewTrack(claims.Identity, claims.Grants, join.Tracks[:index], track); err != nil {
 			return err
 		}
 	}
@@ -72,12 +72,13 @@ func NewTokenExpiredError(claims auth.Claims) *protocol.Error {
 	return protocol.Errorf(protocol.CodeTokenExpired, "token expired at %s", claims.ExpiresAt.UTC().Format(time.RFC3339))
 }
 
-func (b *BatchBuilder) checkNewTrack(grants auth.Grants, ownTracks []protocol.Track, track protocol.Track) *protocol.Error {
-	_, _, exists := b.State.FindTrack(track.ID)
+// checkNewTrack lets a join reuse the track ids of the session that it replaces.
+func (b *BatchBuilder) checkNewTrack(identity string, grants auth.Grants, ownTracks []protocol.Track, track protocol.Track) *protocol.Error {
+	_, publisher, exists := b.State.FindTrack(track.ID)
 	switch {
 	case !slices.Contains(grants.Publish, track.Kind):
 		return protocol.Errorf(protocol.CodePermissionDenied, "token does not grant publishing %s", track.Kind)
-	case exists || indexTrack(ownTracks, track.ID) >= 0:
+	case exists && publisher != identity || indexTrack(ownTracks, track.ID) >= 0:
 		return protocol.Errorf(protocol.CodeTrackExists, "track id %s is in use", track.ID)
 	case len(ownTracks) >= protocol.MaxTracksPerParticipant:
 		return protocol.Errorf(protocol.CodeTooManyTracks, "session has %d tracks", len(ownTracks))
@@ -126,7 +127,7 @@ func (b *BatchBuilder) checkRequest(session *Session, request protocol.Request) 
 	switch request.Action {
 	case protocol.ActionPublish:
 		participant, _ := b.State.FindParticipant(session.Identity)
-		return b.checkNewTrack(session.Grants, participant.Tracks, *request.Track)
+		return b.checkNewTrack(session.Identity, session.Grants, participant.Tracks, *request.Track)
 	case protocol.ActionUnpublish, protocol.ActionMute, protocol.ActionUnmute:
 		if publisher != session.Identity {
 			return protocol.Errorf(protocol.CodeTrackNotFound, "session has no track %s", request.TrackID)

@@ -1,0 +1,127 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/wovenleaf/rsfu/internal/clientstate"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// ErrOutcomeUnknown is the error of a Call whose session ended before the outcome arrived.
+var ErrOutcomeUnknown = errors.New("session ended before the outcome arrived")
+
+// Call is a change on its way to the room.
+type Call struct {
+	request protocol.Request
+	done    chan struct{}
+
+	sequence uint64
+	err      error
+}
+
+// Wait returns the sequence of the change's event once it is saved. A *protocol.Error is a rejection:
+// the change has no effect. If ctx ends first, the change stays queued.
+func (c *Call) Wait(ctx context.Context) (sequence uint64, err error) {
+	select {
+	case <-c.done:
+		return c.sequence, c.err
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+}
+
+func newFailedCall(err error) *Call {
+	call := &Call{done: make(chan struct{}), err: err}
+	close(call.done)
+	return call
+}
+
+// Publish adds track to the session.
+func (s *Session) Publish(track *LocalTrack) *Call {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.addTrack(track); err != nil {
+		return newFailedCall(err)
+	}
+	return s.submitRequestLocked(protocol.Request{Action: protocol.ActionPublish, Track: new(track.describe())})
+}
+
+// Unpublish removes one of the session's tracks. It stops sending at once.
+func (s *Session) Unpublish(trackID string) *Call {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.removeTrack(trackID)
+	return s.submitRequestLocked(protocol.Request{Action: protocol.ActionUnpublish, TrackID: trackID})
+}
+
+// SetMuted mutes or unmutes one of the session's tracks. No packet that is written after a mute
+// leaves the device, whether or not the session is connected.
+func (s *Session) SetMuted(trackID string, muted bool) *Call {
+	request := protocol.Request{Action: protocol.ActionUnmute, TrackID: trackID}
+	if muted {
+		request.Action = protocol.ActionMute
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if track := s.tracks[trackID]; track != nil {
+		track.muted.Store(muted)
+	}
+	return s.submitRequestLocked(request)
+}
+
+// SetSubscribed starts or stops receiving another participant's track.
+func (s *Session) SetSubscribed(trackID string, subscribed bool) *Call {
+	if subscribed {
+		return s.submitRequest(protocol.Request{Action: protocol.ActionSubscribe, TrackID: trackID})
+	}
+	return s.submitRequest(protocol.Request{Action: protocol.ActionUnsubscribe, TrackID: trackID})
+}
+
+func (s *Session) submitRequest(request protocol.Request) *Call {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.submitRequestLocked(request)
+}
+
+// submitRequestLocked validates request, because the server closes a connection on an invalid one.
+func (s *Session) submitRequestLocked(request protocol.Request) *Call {
+	if s.state == StateEnded {
+		return newFailedCall(fmt.Errorf("session has ended: %w", s.err))
+	}
+	if err := request.ValidateChange(); err != nil {
+		return newFailedCall(err)
+	}
+	call := &Call{request: request, done: make(chan struct{})}
+	s.calls[call] = true
+	s.sendInput(clientstate.Submit{Request: request, Tag: call})
+	return call
+}
+
+func (s *Session) completeCall(call *Call, outcome protocol.Outcome) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.calls, call)
+	call.sequence = outcome.Sequence
+	if outcome.Error != nil {
+		call.err = outcome.Error
+		if call.request.Action == protocol.ActionPublish {
+			s.removeTrack(call.request.Track.ID)
+		}
+	}
+	close(call.done)
+}
+
+// markEnded records why the session ended and fails the calls that have no outcome.
+func (s *Session) markEnded(reason error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.state, s.err = StateEnded, reason
+	for call := range s.calls {
+		// The reason is not wrapped, so that the error cannot pass for a rejection.
+		call.err = fmt.Errorf("%w (%s)", ErrOutcomeUnknown, reason.Error())
+		close(call.done)
+	}
+	s.calls = nil
+}

@@ -1,0 +1,80 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+
+	"github.com/pion/rtp"
+
+	"github.com/wovenleaf/rsfu/internal/clientstate"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// Config describes a session. Only URLs and Token are required.
+//
+// OnEvent, OnStateChange, OnTrackRejected and the Trace run one at a time on the session's goroutine,
+// possibly before Join returns. They must not block, and may call any method that does not wait.
+type Config struct {
+	// URLs are the ws:// or wss:// URLs of any nodes of the cluster, or of its load balancer.
+	URLs []string
+	// Token is a JWT from the application's backend; see package auth.
+	Token string
+	// Tracks are published together with the join.
+	Tracks []*LocalTrack
+	// ManualSubscribe receives only the tracks named in SetSubscribed, instead of all.
+	ManualSubscribe bool
+
+	// OnEvent receives every change of the room after the join, once and in the room's order.
+	OnEvent       func(protocol.Event)
+	OnStateChange func(State)
+	// OnTrackRejected reports a track that the server refused to negotiate. It is unpublished.
+	OnTrackRejected func(trackID string, err error)
+	// OnPacket receives the packets of subscribed tracks as they arrive, on a media goroutine. Calls
+	// for an old and a new transport can overlap.
+	OnPacket func(Packet)
+
+	// Dial opens "tcp" connections for signaling and "udp" ones for media. The default is a net.Dialer.
+	Dial  func(ctx context.Context, network, address string) (net.Conn, error)
+	Trace *Trace
+}
+
+// State tells whether a session can send and receive.
+type State string
+
+// States.
+const (
+	// StateConnecting lasts until the first StateConnected.
+	StateConnecting = State(clientstate.StateConnecting)
+	// StateConnected means that signaling works, and media too if there is any to carry.
+	StateConnected = State(clientstate.StateConnected)
+	// StateReconnecting means that the SDK is resuming the session. It tries until the cluster
+	// accepts or refuses it.
+	StateReconnecting = State(clientstate.StateReconnecting)
+	// StateEnded is final; Session.Err has the reason.
+	StateEnded = State(clientstate.StateEnded)
+)
+
+// Packet is one received RTP packet.
+type Packet struct {
+	TrackID string
+	// Node is the name of the node that forwarded it.
+	Node string
+	// RTP is valid only during the call of OnPacket. Its SSRC and sequence numbers start anew when
+	// the room moves to another node.
+	RTP *rtp.Packet
+}
+
+func (c *Config) validate() error {
+	if len(c.URLs) == 0 {
+		return errors.New("URLs is empty")
+	}
+	for _, rawURL := range c.URLs {
+		if parsed, err := url.Parse(rawURL); err != nil || parsed.Host == "" || parsed.Scheme != "ws" && parsed.Scheme != "wss" {
+			return fmt.Errorf("URL %q is not of the form ws://HOST:PORT or wss://HOST:PORT", rawURL)
+		}
+	}
+	return nil
+}

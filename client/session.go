@@ -1,0 +1,160 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/wovenleaf/rsfu/internal/clientstate"
+	"github.com/wovenleaf/rsfu/internal/mailbox"
+	"github.com/wovenleaf/rsfu/internal/mediaclient"
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/securerand"
+	"github.com/wovenleaf/rsfu/internal/transport"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// ErrClosed is the reason of a session that Close ended.
+var ErrClosed = errors.New("session was closed")
+
+// Session is one participant's presence in a room. Its methods are safe for concurrent use.
+type Session struct {
+	config Config
+	inbox  *mailbox.Mailbox[driverInput]
+	media  atomic.Pointer[mediaclient.Conn]
+	joined chan struct{}
+	done   chan struct{}
+
+	mutex  sync.Mutex
+	state  State
+	roster room.Roster
+	tracks map[string]*LocalTrack
+	calls  map[*Call]bool
+	// err is the last connection error until the session ends, and then the reason.
+	err error
+}
+
+// Join enters the room that config.Token names. It returns once the join is saved, and retries until
+// ctx ends. If the cluster refuses it, the error is a *protocol.Error.
+func Join(ctx context.Context, config Config) (*Session, error) {
+	session, err := startSession(config)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case <-session.joined:
+		return session, nil
+	case <-session.done:
+		err = session.Err()
+	case <-ctx.Done():
+		session.mutex.Lock()
+		err = errors.Join(ctx.Err(), session.err)
+		session.mutex.Unlock()
+		session.Close()
+		<-session.done
+	}
+	session.releaseTracks(config.Tracks)
+	return nil, fmt.Errorf("join: %w", err)
+}
+
+func startSession(config Config) (*Session, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	if config.Dial == nil {
+		config.Dial = new(net.Dialer).DialContext
+	}
+	certificate, err := transport.NewCertificate()
+	if err != nil {
+		return nil, err
+	}
+	session := &Session{
+		config: config, state: StateConnecting, inbox: mailbox.New[driverInput](),
+		joined: make(chan struct{}), done: make(chan struct{}),
+		tracks: map[string]*LocalTrack{}, calls: map[*Call]bool{},
+	}
+	machineConfig := clientstate.Config{
+		Join:   protocol.Join{Token: strings.TrimSpace(config.Token), AutoSubscribe: !config.ManualSubscribe},
+		Secret: rand.Text(), Fingerprint: certificate.Fingerprint(), Random: securerand.New(),
+	}
+	for _, url := range config.URLs {
+		machineConfig.URLs = append(machineConfig.URLs, strings.TrimSuffix(url, "/"))
+	}
+	for _, track := range config.Tracks {
+		if err := session.addTrack(track); err != nil {
+			session.releaseTracks(config.Tracks)
+			return nil, err
+		}
+		machineConfig.Join.Tracks = append(machineConfig.Join.Tracks, track.describe())
+	}
+	go newDriver(session, certificate).run(clientstate.New(machineConfig))
+	return session, nil
+}
+
+// Participants returns everyone in the room, this session included, sorted by identity. The result
+// can be ahead of the events that OnEvent has received. Its Tracks and Exceptions must not be modified.
+func (s *Session) Participants() []protocol.Participant {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.roster.Participants()
+}
+
+// State returns the current state.
+func (s *Session) State() State {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.state
+}
+
+// NotifyNetworkChange tells the session that the device has a new address. Without it the session
+// finds out by itself, half a second later.
+func (s *Session) NotifyNetworkChange() {
+	s.sendInput(clientstate.NetworkChanged{})
+}
+
+// Leave ends the session after its earlier changes. If ctx ends first, Leave closes the session, which
+// then expires.
+func (s *Session) Leave(ctx context.Context) error {
+	s.submitRequest(protocol.Request{Action: protocol.ActionLeave})
+	select {
+	case <-ctx.Done():
+		s.Close()
+		return ctx.Err()
+	case <-s.done:
+	}
+	if reason, isRefusal := errors.AsType[*protocol.Error](s.Err()); isRefusal && reason.Code == protocol.CodeSessionLeft {
+		return nil
+	}
+	return s.Err()
+}
+
+// Close drops the session's sockets without leaving. Others see it reconnecting until it expires.
+func (s *Session) Close() {
+	s.sendInput(clientstate.Abort{Err: ErrClosed})
+}
+
+// Done is closed when the session has ended and its last callback has returned. The SDK never
+// rejoins by itself.
+func (s *Session) Done() <-chan struct{} {
+	return s.done
+}
+
+// Err returns nil while the session is live, and then why it ended: ErrClosed, or a *protocol.Error
+// such as protocol.CodeSessionLeft or protocol.CodeSessionExpired.
+func (s *Session) Err() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.state != StateEnded {
+		return nil
+	}
+	return s.err
+}
+
+func (s *Session) sendInput(input clientstate.Input) {
+	s.inbox.Put(driverInput{Input: input})
+}

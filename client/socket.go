@@ -1,0 +1,80 @@
+package client
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
+
+	"github.com/wovenleaf/rsfu/internal/clientstate"
+	"github.com/wovenleaf/rsfu/internal/mailbox"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// maxServerMessageBytes holds the welcome of a room that is at every limit.
+const maxServerMessageBytes = 16 << 20
+
+// socket is one WebSocket, from its dial to its close.
+type socket struct {
+	clientstate.Dial
+	inbox    *mailbox.Mailbox[driverInput]
+	outbound *mailbox.Mailbox[protocol.ClientMessage]
+	close    context.CancelFunc
+}
+
+func (d *driver) openSocket(dial clientstate.Dial) *socket {
+	ctx, cancel := context.WithCancel(context.Background())
+	opened := &socket{Dial: dial, inbox: d.session.inbox, outbound: mailbox.New[protocol.ClientMessage](), close: cancel}
+	go func() {
+		defer cancel()
+		// A transport per socket keeps a connection from before a network switch out of a later
+		// dial. Closing it also cancels a dial that the request has abandoned.
+		httpTransport := &http.Transport{DialContext: d.session.config.Dial}
+		defer httpTransport.CloseIdleConnections()
+		err := opened.dialAndRead(ctx, &http.Client{Transport: httpTransport})
+		if ctx.Err() != nil {
+			err = nil
+		}
+		opened.inbox.Put(driverInput{Input: clientstate.Closed{Generation: dial.Generation}, err: err})
+	}()
+	return opened
+}
+
+func (s *socket) dialAndRead(ctx context.Context, httpClient *http.Client) error {
+	connection, _, err := websocket.Dial(ctx, s.URL+protocol.Path, &websocket.DialOptions{ //nolint:bodyclose // Dial owns the body.
+		HTTPClient:      httpClient,
+		Subprotocols:    []string{protocol.Subprotocol},
+		CompressionMode: websocket.CompressionNoContextTakeover,
+	})
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { _ = connection.CloseNow() })
+	connection.SetReadLimit(maxServerMessageBytes)
+	go s.writeMessages(ctx, connection)
+	s.inbox.Put(driverInput{Input: clientstate.Opened{Generation: s.Generation}})
+	for {
+		received := clientstate.Received{Generation: s.Generation}
+		if err := wsjson.Read(context.Background(), connection, &received.Message); err != nil {
+			return err
+		}
+		s.inbox.Put(driverInput{Input: received, url: s.URL})
+	}
+}
+
+// writeMessages leaves a failure to the reader, which first gets what the node has already sent.
+func (s *socket) writeMessages(ctx context.Context, connection *websocket.Conn) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.outbound.Ready():
+		}
+		for _, message := range s.outbound.TakeAll() {
+			if wsjson.Write(context.Background(), connection, message) != nil {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,84 @@
+package client
+
+import (
+	"github.com/wovenleaf/rsfu/internal/clientstate"
+	"github.com/wovenleaf/rsfu/internal/negotiation"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// Trace observes a session's signaling, for debugging and testing. Each function may be nil. A
+// connection is identified by its generation. Messages include the token and the secret.
+type Trace struct {
+	// Sent is called before a message is written.
+	Sent func(generation uint64, url string, message protocol.ClientMessage)
+	// Received is called for every message, also those that the SDK then ignores.
+	Received func(generation uint64, url string, message protocol.ServerMessage)
+	Closed   func(generation uint64)
+	// Attached is called when the SDK accepts a welcome.
+	Attached func(generation uint64, epoch int64, welcome protocol.Welcome)
+	// Requested is called when a change gets its request id, and Completed with its final outcome.
+	Requested func(protocol.Request)
+	Completed func(protocol.Outcome)
+	// Transition is called for the transport in use.
+	Transition func(SignalingTransition)
+}
+
+// SignalingTransition is one step of the JSEP state machine.
+type SignalingTransition struct {
+	TransportID uint64
+	// Operation is local-offer, remote-offer, local-answer, remote-answer, rollback or supersede.
+	// From and To are stable, have-local-offer, have-remote-offer or closed.
+	Operation, From, To string
+	OfferID             uint64
+	// Cause is the reason for a rollback.
+	Cause protocol.OfferOutcome
+}
+
+func (t *Trace) reportReceived(url string, received clientstate.Received) {
+	if t != nil && t.Received != nil {
+		t.Received(received.Generation, url, received.Message)
+	}
+}
+
+func (t *Trace) reportSent(url string, send clientstate.Send) {
+	if t != nil && t.Sent != nil {
+		t.Sent(send.Generation, url, send.Message)
+	}
+}
+
+func (t *Trace) reportEffect(effect clientstate.Effect) {
+	if t == nil {
+		return
+	}
+	switch effect := effect.(type) {
+	case clientstate.Close:
+		callIfSet(t.Closed, effect.Generation)
+	case clientstate.Attached:
+		if t.Attached != nil {
+			t.Attached(effect.Generation, effect.Epoch, effect.Welcome)
+		}
+	case clientstate.Requested:
+		callIfSet(t.Requested, effect.Request)
+	case clientstate.Completed:
+		callIfSet(t.Completed, effect.Outcome)
+	case clientstate.Transitioned:
+		callIfSet(t.Transition, SignalingTransition{
+			TransportID: effect.TransportID, OfferID: effect.OfferID, Cause: effect.Cause,
+			Operation: string(effect.Operation), From: string(effect.From), To: string(effect.To),
+		})
+	case clientstate.CloseTransport:
+		from := negotiation.Stable
+		if effect.OfferID != 0 {
+			from = negotiation.HaveLocalOffer
+		}
+		callIfSet(t.Transition, SignalingTransition{
+			TransportID: effect.TransportID, OfferID: effect.OfferID, Operation: "supersede", From: string(from), To: "closed",
+		})
+	}
+}
+
+func callIfSet[T any](callback func(T), value T) {
+	if callback != nil {
+		callback(value)
+	}
+}

@@ -1,0 +1,103 @@
+package client
+
+import (
+	"crypto/rand"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/pion/rtp"
+
+	"github.com/wovenleaf/rsfu/internal/mediaclient"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// trackIDLength gives a track id 80 random bits.
+const trackIDLength = 16
+
+// ErrNotSending is returned for a packet that was dropped because its track is muted or not
+// published, or the session has no media path. Keep writing: sending continues by itself.
+var ErrNotSending = mediaclient.ErrNotSending
+
+// TrackConfig describes a LocalTrack.
+type TrackConfig struct {
+	Kind protocol.TrackKind
+	// Muted publishes the track muted.
+	Muted bool
+	// OnKeyframeRequest asks a video encoder to make its next frame a keyframe. It runs on a media
+	// goroutine and must not block.
+	OnKeyframeRequest func()
+}
+
+// LocalTrack is a source of media. It can be published once, and stays valid across reconnects.
+type LocalTrack struct {
+	id     string
+	config TrackConfig
+
+	session            atomic.Pointer[Session]
+	muted, unpublished atomic.Bool
+}
+
+// NewLocalTrack returns an unpublished track with a random id.
+func NewLocalTrack(config TrackConfig) *LocalTrack {
+	track := &LocalTrack{id: rand.Text()[:trackIDLength], config: config}
+	track.muted.Store(config.Muted)
+	return track
+}
+
+// ID returns the id under which other participants see the track.
+func (t *LocalTrack) ID() string {
+	return t.id
+}
+
+// WriteRTP sends the payload, timestamp and marker of packet: Opus for an audio track, else VP8. The
+// SDK assigns the SSRC, payload type and sequence number.
+func (t *LocalTrack) WriteRTP(packet *rtp.Packet) error {
+	session := t.session.Load()
+	if session == nil || t.muted.Load() || t.unpublished.Load() {
+		return ErrNotSending
+	}
+	media := session.media.Load()
+	if media == nil {
+		return ErrNotSending
+	}
+	return media.WriteRTP(t.id, packet)
+}
+
+func (t *LocalTrack) describe() protocol.Track {
+	return protocol.Track{ID: t.id, Kind: t.config.Kind, Muted: t.muted.Load()}
+}
+
+// addTrack and removeTrack require s.mutex once the session has started.
+func (s *Session) addTrack(track *LocalTrack) error {
+	if err := track.describe().Validate(); err != nil {
+		return err
+	}
+	if !track.session.CompareAndSwap(nil, s) {
+		return fmt.Errorf("track %s has been published before; create a new LocalTrack", track.id)
+	}
+	s.tracks[track.id] = track
+	return nil
+}
+
+func (s *Session) removeTrack(trackID string) {
+	if track := s.tracks[trackID]; track != nil {
+		track.unpublished.Store(true)
+		delete(s.tracks, trackID)
+	}
+}
+
+// releaseTracks lets another Join use the tracks of one that failed.
+func (s *Session) releaseTracks(tracks []*LocalTrack) {
+	for _, track := range tracks {
+		track.session.CompareAndSwap(s, nil)
+	}
+}
+
+func (s *Session) requestKeyframe(trackID string) {
+	s.mutex.Lock()
+	track := s.tracks[trackID]
+	s.mutex.Unlock()
+	if track != nil && track.config.OnKeyframeRequest != nil {
+		track.config.OnKeyframeRequest()
+	}
+}

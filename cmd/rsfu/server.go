@@ -1,0 +1,57 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/forward"
+	"github.com/wovenleaf/rsfu/internal/node"
+)
+
+type serverCommand struct {
+	Name    string   `required:"" help:"Name of this node, for logs and placement."`
+	Store   []string `required:"" placeholder:"HOST:PORT" help:"Client addresses of the store members, or of a dedicated etcd cluster."`
+	KeyFile string   `required:"" env:"RSFU_KEY_FILE" help:"File with the cluster's key: at least 32 bytes of random text."`
+
+	Listen           netip.AddrPort `default:"127.0.0.1:7880" help:"Address that serves clients."`
+	AdvertiseURL     string         `placeholder:"URL" help:"ws:// or wss:// URL at which clients reach this node. Default: the --listen address."`
+	PeerListen       netip.AddrPort `default:"127.0.0.1:7881" help:"Address that serves other nodes."`
+	AdvertisePeerURL string         `placeholder:"URL" help:"http:// URL at which other nodes reach this one. Default: the --peer-listen address."`
+
+	MediaIP          netip.Addr `default:"127.0.0.1" help:"Address that the media sockets bind."`
+	AdvertiseMediaIP netip.Addr `placeholder:"IP" help:"Address to which clients send media. Default: --media-ip."`
+	MediaPort        uint16     `default:"7900" help:"First UDP port; each worker uses the next one. 0 picks free ports."`
+	MediaWorkers     uint16     `placeholder:"COUNT" help:"Number of forwarding workers. Default: half the cores."`
+
+	ResumeWindow time.Duration `default:"30s" help:"How long a participant may be away and keep its session."`
+	LogLevel     slog.Level    `default:"info" help:"debug, info, warn or error."`
+}
+
+func (c *serverCommand) Run(ctx context.Context) error {
+	key, err := auth.ReadKeyFile(c.KeyFile)
+	if err != nil {
+		return fmt.Errorf("--key-file: %w", err)
+	}
+	workerCount := int(c.MediaWorkers)
+	if workerCount == 0 {
+		workerCount = max(runtime.GOMAXPROCS(0)/2, 1)
+	}
+	return node.Run(ctx, node.Config{
+		Name:              c.Name,
+		ListenAddress:     c.Listen,
+		AdvertisedURL:     c.AdvertiseURL,
+		PeerListenAddress: c.PeerListen,
+		AdvertisedPeerURL: c.AdvertisePeerURL,
+		StoreEndpoints:    c.Store,
+		Key:               key,
+		Media:             forward.Config{BindIP: c.MediaIP, AdvertisedIP: c.AdvertiseMediaIP, FirstPort: int(c.MediaPort), WorkerCount: workerCount},
+		ResumeWindow:      c.ResumeWindow,
+		Logger:            slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})),
+	})
+}

@@ -1,0 +1,142 @@
+package clientstate
+
+import (
+	"github.com/wovenleaf/rsfu/internal/forward/table"
+	"github.com/wovenleaf/rsfu/internal/negotiation"
+	"github.com/wovenleaf/rsfu/internal/sdp"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// Input is one of the types below. A connection is identified by its generation.
+type Input interface{ applyTo(*Client) }
+
+// Opened reports that a Dial succeeded.
+type Opened struct{ Generation uint64 }
+
+// Received delivers a message.
+type Received struct {
+	Generation uint64
+	Message    protocol.ServerMessage
+}
+
+// Closed reports that a Dial failed or a connection closed.
+type Closed struct{ Generation uint64 }
+
+// Submit queues a valid request, whose ID the client assigns. Tag is returned in Completed.
+type Submit struct {
+	Request protocol.Request
+	Tag     any
+}
+
+// NetworkChanged reports that the device has a new address, so that its sockets are useless.
+type NetworkChanged struct{}
+
+// PathState tells whether a transport carries packets.
+type PathState int
+
+// Path states.
+const (
+	PathConnected PathState = iota
+	// PathDisconnected may recover; PathFailed does not.
+	PathDisconnected
+	PathFailed
+)
+
+// PathChanged reports the state of a transport.
+type PathChanged struct {
+	TransportID uint64
+	State       PathState
+}
+
+// Abort ends the client with Err, without leaving the room.
+type Abort struct{ Err error }
+
+func (input Opened) applyTo(c *Client)      { c.handleOpened(input.Generation) }
+func (input Received) applyTo(c *Client)    { c.handleReceived(input.Generation, input.Message) }
+func (input Closed) applyTo(c *Client)      { c.handleClosed(input.Generation) }
+func (input Submit) applyTo(c *Client)      { c.handleSubmit(input) }
+func (NetworkChanged) applyTo(c *Client)    { c.handleNetworkChanged() }
+func (input PathChanged) applyTo(c *Client) { c.handlePathChanged(input) }
+func (input Abort) applyTo(c *Client)       { c.end(input.Err) }
+
+// Effect is one of the types below.
+type Effect interface{ isEffect() }
+
+// Dial opens a WebSocket to the node at URL, and needs an Opened or a Closed.
+type Dial struct {
+	Generation uint64
+	URL        string
+}
+
+// Send writes a message.
+type Send struct {
+	Generation uint64
+	Message    protocol.ClientMessage
+}
+
+// Close closes a connection or cancels its Dial. Every Dial is followed by exactly one.
+type Close struct{ Generation uint64 }
+
+// ConfigureTransport connects the transport, the first time, and sets its streams.
+type ConfigureTransport struct {
+	TransportID        uint64
+	Node               protocol.Node
+	Local, Remote      sdp.Endpoint
+	Sending, Receiving []table.Stream
+}
+
+// RebindTransport moves the configured transport to a new socket. With IfSilent, it does so only if
+// the current one has stopped receiving.
+type RebindTransport struct{ IfSilent bool }
+
+// CloseTransport ends a transport, configured or not. OfferID is its superseded offer, or 0.
+type CloseTransport struct{ TransportID, OfferID uint64 }
+
+// Attached reports an accepted Welcome.
+type Attached struct {
+	Generation uint64
+	Epoch      int64
+	Welcome    protocol.Welcome
+}
+
+// Applied reports the next event of the room.
+type Applied struct{ Event protocol.Event }
+
+// Requested reports the id that a request was given.
+type Requested struct{ Request protocol.Request }
+
+// Completed reports the final outcome of a request.
+type Completed struct {
+	Outcome protocol.Outcome
+	Tag     any
+}
+
+// Transitioned reports a change of signaling state.
+type Transitioned struct {
+	TransportID uint64
+	negotiation.Transition
+}
+
+// TrackRejected reports that the owner refused to negotiate a track, which is being unpublished.
+type TrackRejected struct{ TrackID, Reason string }
+
+// StateChanged reports a State other than StateEnded.
+type StateChanged struct{ State State }
+
+// Ended is the last effect. Requests that are not Completed have an unknown outcome.
+type Ended struct{ Err error }
+
+func (Dial) isEffect()               {}
+func (Send) isEffect()               {}
+func (Close) isEffect()              {}
+func (ConfigureTransport) isEffect() {}
+func (RebindTransport) isEffect()    {}
+func (CloseTransport) isEffect()     {}
+func (Attached) isEffect()           {}
+func (Applied) isEffect()            {}
+func (Requested) isEffect()          {}
+func (Completed) isEffect()          {}
+func (Transitioned) isEffect()       {}
+func (TrackRejected) isEffect()      {}
+func (StateChanged) isEffect()       {}
+func (Ended) isEffect()              {}

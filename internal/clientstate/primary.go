@@ -1,0 +1,136 @@
+package clientstate
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// primaryConnection is the connection on which the session is attached.
+type primaryConnection struct {
+	generation          uint64
+	epoch               int64
+	degraded            bool
+	heardAt, nextPingAt time.Duration
+	// lastSentID is the last request sent on this connection.
+	lastSentID uint64
+	// resendAt, if not 0, is when the pending requests are sent again after a retry outcome.
+	resendAt time.Duration
+}
+
+func (c *Client) handleReceived(generation uint64, message protocol.ServerMessage) {
+	attempt := c.findAttempt(generation)
+	switch {
+	case attempt == nil && !c.isPrimary(generation):
+	case message.Error != nil && message.Error.IsFinal():
+		c.end(message.Error)
+	case attempt != nil:
+		c.handleAttemptMessage(attempt, message)
+	default:
+		c.handlePrimaryMessage(message)
+	}
+}
+
+func (c *Client) handleClosed(generation uint64) {
+	if attempt := c.findAttempt(generation); attempt != nil {
+		c.failAttempt(attempt)
+	} else if c.isPrimary(generation) {
+		c.closePrimary()
+	}
+}
+
+func (c *Client) isPrimary(generation uint64) bool {
+	return c.primary != nil && c.primary.generation == generation
+}
+
+// observeEpoch closes the connection to an owner that is known to be stale. Its messages are thereby
+// ignored, and its media is kept until there is a new transport.
+func (c *Client) observeEpoch(epoch int64) {
+	c.epoch = max(c.epoch, epoch)
+	if c.primary != nil && c.primary.epoch < c.epoch {
+		c.closePrimary()
+	}
+}
+
+func (c *Client) handlePrimaryMessage(message protocol.ServerMessage) {
+	c.primary.heardAt = c.uptime
+	switch {
+	case message.Events != nil:
+		c.applyEvents(message.Events)
+	case message.Outcome != nil:
+		c.handleOutcome(*message.Outcome)
+	case message.Negotiation != nil:
+		c.handleNegotiation(*message.Negotiation)
+	case message.Heartbeat != nil:
+		c.handleHeartbeat(*message.Heartbeat)
+	case message.Redirect != nil:
+		c.closePrimary()
+		c.followRedirect(*message.Redirect)
+	case message.Error != nil && message.Error.Code == protocol.CodeTransportFailed:
+		c.rebuildTransport()
+	case message.Error != nil:
+		c.closePrimary()
+	}
+}
+
+func (c *Client) applyEvents(events []protocol.Event) {
+	for _, event := range events {
+		if event.Sequence <= c.roster.Sequence {
+			continue
+		}
+		var err error
+		if c.roster, err = c.roster.Apply(event); err != nil {
+			c.end(fmt.Errorf("node %s broke the protocol: %w", c.welcome.Node.Name, err))
+			return
+		}
+		c.emit(Applied{Event: event})
+	}
+}
+
+func (c *Client) handleHeartbeat(heartbeat protocol.Heartbeat) {
+	c.primary.degraded = heartbeat.Degraded
+	if len(heartbeat.FallbackURLs) > 0 {
+		c.welcome.FallbackURLs = heartbeat.FallbackURLs
+	}
+	if heartbeat.ProbeURL != "" {
+		c.dial(heartbeat.ProbeURL).isProbe = true
+	}
+}
+
+// advancePrimary sends what is due. Requests precede the offer that reflects them.
+func (c *Client) advancePrimary() {
+	if c.primary == nil {
+		return
+	}
+	if c.uptime-c.primary.heardAt >= abandonTimeout {
+		c.closePrimary()
+		return
+	}
+	if c.uptime >= c.primary.nextPingAt {
+		c.sendPing("")
+	}
+	c.sendRequests()
+	c.advanceNegotiation()
+}
+
+func (c *Client) sendPing(reachedURL string) {
+	c.primary.nextPingAt = c.uptime + protocol.PingInterval
+	c.sendOnPrimary(protocol.ClientMessage{Ping: &protocol.Ping{Sequence: c.roster.Sequence, ReachedURL: reachedURL}})
+}
+
+func (c *Client) sendOnPrimary(message protocol.ClientMessage) {
+	c.emit(Send{Generation: c.primary.generation, Message: message})
+}
+
+func (c *Client) closePrimary() {
+	if c.primary != nil {
+		c.emit(Close{Generation: c.primary.generation})
+		c.primary = nil
+	}
+}
+
+// isOwnerHeard reports whether the primary connection works, even if the owner cannot commit.
+func (c *Client) isOwnerHeard() bool {
+	return c.primary != nil && c.uptime-c.primary.heardAt < silenceTimeout
+}

@@ -1,0 +1,156 @@
+package clientstate
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+const (
+	// raceDelay is the head start of the nodes that are most likely to have the room.
+	raceDelay = 300 * time.Millisecond
+	// raceWidth is how many more nodes join the race after each raceDelay.
+	raceWidth = 3
+	// redialInterval separates the dials of one node. They overlap, so that a slow handshake can
+	// finish and yet a network that has just come back is noticed at once.
+	redialInterval = 500 * time.Millisecond
+	// firstRetryDelay doubles with each failure of a node, up to redialInterval.
+	firstRetryDelay = 50 * time.Millisecond
+)
+
+// search looks for the room's owner while the client has none that it hears and that can commit.
+type search struct {
+	targets []*target
+	// suspects are the incarnations that failed the client, oldest first.
+	suspects []string
+}
+
+// target is a node, or a load balancer, to which the search sends Hellos.
+type target struct {
+	url        string
+	nextDialAt time.Duration
+	retryDelay time.Duration
+	dialed     bool
+	// incarnation and redirectedAt are set when a redirect names the target.
+	incarnation  string
+	redirectedAt time.Duration
+}
+
+// startSearch schedules the first dials: firstURLs now, and every other known node in waves.
+func (c *Client) startSearch(firstURLs ...string) {
+	c.search = &search{}
+	otherURLs := slices.Clone(c.config.URLs)
+	c.config.Random.Shuffle(len(otherURLs), func(i, j int) { otherURLs[i], otherURLs[j] = otherURLs[j], otherURLs[i] })
+	if c.welcome != nil {
+		c.search.addSuspect(c.welcome.Node.Incarnation)
+		otherURLs = slices.Concat(c.welcome.FallbackURLs, []string{c.welcome.Node.URL}, otherURLs)
+	}
+	if len(firstURLs) == 0 {
+		firstURLs = otherURLs[:1]
+	}
+	for _, url := range firstURLs {
+		c.search.addTarget(url, c.uptime)
+	}
+	for index, url := range otherURLs {
+		c.search.addTarget(url, c.uptime+time.Duration(1+index/raceWidth)*raceDelay)
+	}
+}
+
+func (s *search) findTarget(url string) *target {
+	for _, target := range s.targets {
+		if target.url == url {
+			return target
+		}
+	}
+	return nil
+}
+
+// addTarget returns the target with url, which it creates if there is none.
+func (s *search) addTarget(url string, firstDialAt time.Duration) *target {
+	found := s.findTarget(url)
+	if found == nil {
+		found = &target{url: url, nextDialAt: firstDialAt, retryDelay: firstRetryDelay}
+		s.targets = append(s.targets, found)
+	}
+	return found
+}
+
+func (s *search) addSuspect(incarnation string) {
+	if incarnation != "" && !slices.Contains(s.suspects, incarnation) {
+		s.suspects = append(s.suspects[max(len(s.suspects)+1-protocol.MaxSuspects, 0):], incarnation)
+	}
+}
+
+func (c *Client) advanceSearch() {
+	c.expireAttempts()
+	if c.isOwnerHeard() && !c.primary.degraded {
+		c.cancelSearch()
+		return
+	}
+	switch {
+	case c.search != nil:
+	case c.welcome == nil:
+		c.startSearch()
+	default:
+		// The client cannot tell whether the owner failed or its own address changed.
+		fallbacks := c.welcome.FallbackURLs
+		c.startSearch(append([]string{c.welcome.Node.URL}, fallbacks[:min(len(fallbacks), 1)]...)...)
+	}
+	for _, target := range c.search.targets {
+		if c.hasHelloAt(target.url) || c.isOwnerHeard() && target.url == c.welcome.Node.URL {
+			continue
+		}
+		if c.uptime-target.redirectedAt >= silenceTimeout {
+			c.search.addSuspect(target.incarnation)
+		}
+		if c.uptime >= target.nextDialAt {
+			target.dialed, target.nextDialAt = true, c.uptime+redialInterval
+			c.dial(target.url)
+		}
+	}
+}
+
+// cancelSearch withdraws the Hellos at other nodes. One that was sent to the owner may have
+// displaced the primary connection already, so it runs to its end.
+func (c *Client) cancelSearch() {
+	if c.search != nil {
+		c.search = nil
+		c.closeAttempts(func(attempt *attempt) bool { return !attempt.sentHello() || attempt.url != c.welcome.Node.URL })
+	}
+}
+
+func (c *Client) followRedirect(redirect protocol.Redirect) {
+	isNews := redirect.Epoch > c.epoch
+	c.observeEpoch(redirect.Epoch)
+	if c.search == nil {
+		c.startSearch(redirect.Node.URL)
+	}
+	// A repeated redirect keeps the schedule, so that nodes with outdated caches cause no tight loop.
+	if target := c.search.addTarget(redirect.Node.URL, c.uptime); isNews || target.incarnation != redirect.Node.Incarnation {
+		target.incarnation, target.redirectedAt, target.nextDialAt = redirect.Node.Incarnation, c.uptime, c.uptime
+	}
+}
+
+// recordFailure schedules the next dial of the node at url, and suspects it if a redirect named it.
+func (c *Client) recordFailure(url string) {
+	if c.search == nil {
+		return
+	}
+	if target := c.search.findTarget(url); target != nil {
+		c.search.addSuspect(target.incarnation)
+		jitter := time.Duration(c.config.Random.Int64N(int64(target.retryDelay / 2)))
+		target.nextDialAt, target.retryDelay = c.uptime+target.retryDelay+jitter, min(2*target.retryDelay, redialInterval)
+	}
+	// With nothing else under way, the next node does not wait for its turn.
+	if index := slices.IndexFunc(c.search.targets, func(target *target) bool { return !target.dialed }); index >= 0 && len(c.attempts) == 0 {
+		c.search.targets[index].nextDialAt = c.uptime
+	}
+}
+
+func (c *Client) handleNetworkChanged() {
+	c.closePrimary()
+	c.closeAttempts(func(*attempt) bool { return true })
+	c.search = nil
+	c.emit(RebindTransport{})
+}

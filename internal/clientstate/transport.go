@@ -1,0 +1,131 @@
+package clientstate
+
+import (
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/negotiation"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// transport is the signaling side of the media transport in use. There is one whenever there is a
+// primary connection, and it outlives that connection.
+type transport struct {
+	id             uint64
+	negotiator     *negotiation.Negotiator
+	intentOutdated bool
+	offeredAt      time.Duration
+	ready          bool
+}
+
+func (c *Client) newNegotiator() *negotiation.Negotiator {
+	negotiator := negotiation.New(negotiation.Config{Role: negotiation.Polite, Fingerprint: c.config.Fingerprint, Random: c.config.Random})
+	c.setIntent(negotiator)
+	return negotiator
+}
+
+func (c *Client) setIntent(negotiator *negotiation.Negotiator) {
+	var intent []negotiation.Track
+	for _, track := range c.listIntendedTracks() {
+		intent = append(intent, negotiation.Track{ID: track.ID, Video: track.Kind.IsVideo()})
+	}
+	negotiator.SetIntent(intent)
+}
+
+// replaceTransport puts in use the transport whose first offer was in the welcomed Hello.
+func (c *Client) replaceTransport(welcomed *attempt) {
+	c.closeTransport()
+	c.transport = &transport{id: welcomed.generation, negotiator: welcomed.negotiator, intentOutdated: true, offeredAt: c.uptime}
+	c.applyNegotiation(negotiation.Output{Transitions: welcomed.transitions})
+}
+
+// continueTransport repeats what may have been lost with the previous connection, whose loss may
+// also mean that the client's address has changed.
+func (c *Client) continueTransport() {
+	c.emit(RebindTransport{IfSilent: true})
+	c.setIntent(c.transport.negotiator)
+	c.applyNegotiation(c.transport.negotiator.Resend())
+}
+
+func (c *Client) handleNegotiation(message protocol.Negotiation) {
+	c.sendRequests()
+	c.setIntent(c.transport.negotiator)
+	output, err := c.transport.negotiator.Receive(message)
+	if err != nil {
+		c.rebuildTransport()
+		return
+	}
+	c.applyNegotiation(output)
+}
+
+// advanceNegotiation offers a changed intent, once per Step, and detects a stuck negotiation.
+func (c *Client) advanceNegotiation() {
+	transport := c.transport
+	if transport.intentOutdated {
+		transport.intentOutdated = false
+		c.setIntent(transport.negotiator)
+		c.applyNegotiation(transport.negotiator.Negotiate())
+	}
+	if transport.negotiator.PendingOfferID() != 0 && c.primary.heardAt-transport.offeredAt >= protocol.NegotiationTimeout {
+		c.rebuildTransport()
+	}
+}
+
+func (c *Client) applyNegotiation(output negotiation.Output) {
+	transport := c.transport
+	for _, transition := range output.Transitions {
+		c.emit(Transitioned{TransportID: transport.id, Transition: transition})
+	}
+	// The streams are set before the answer is sent, which makes the owner start forwarding.
+	if remote, negotiated := transport.negotiator.Remote(); negotiated && output.StreamsChanged {
+		c.emit(ConfigureTransport{
+			TransportID: transport.id, Node: c.welcome.Node,
+			Local: transport.negotiator.Local(), Remote: remote,
+			Sending: transport.negotiator.Sending(), Receiving: transport.negotiator.Receiving(),
+		})
+	}
+	if output.Message != nil {
+		if output.Message.Offer != nil {
+			transport.offeredAt = c.uptime
+		}
+		c.sendOnPrimary(protocol.ClientMessage{Negotiation: output.Message})
+	}
+	for _, trackID := range output.RejectedTrackIDs {
+		c.emit(TrackRejected{TrackID: trackID, Reason: output.RejectionReason})
+		c.handleSubmit(Submit{Request: protocol.Request{Action: protocol.ActionUnpublish, TrackID: trackID}})
+	}
+}
+
+func (c *Client) handlePathChanged(change PathChanged) {
+	switch {
+	case c.transport == nil || c.transport.id != change.TransportID:
+	case change.State == PathFailed:
+		c.rebuildTransport()
+	default:
+		c.transport.ready = change.State == PathConnected
+	}
+}
+
+// isMediaReady reports whether the transport carries packets or has none to carry. A transport that
+// had none stays ready during its first handshake, which is not a reconnect.
+func (c *Client) isMediaReady() bool {
+	if !c.transport.ready && c.roster.Sequence >= c.welcome.Sequence && len(c.listIntendedTracks()) == 0 {
+		for range c.roster.Subscriptions(c.welcome.Identity) {
+			return false
+		}
+		c.transport.ready = true
+	}
+	return c.transport.ready
+}
+
+// rebuildTransport discards the transport. Only a Hello creates one, so the connection goes too.
+func (c *Client) rebuildTransport() {
+	c.closeTransport()
+	c.closePrimary()
+}
+
+func (c *Client) closeTransport() {
+	if c.transport != nil {
+		c.emit(CloseTransport{TransportID: c.transport.id, OfferID: c.transport.negotiator.PendingOfferID()})
+		c.transport = nil
+	}
+}

@@ -1,0 +1,112 @@
+// Package cluster is the state machine that represents one node in the cluster. It renews the node's
+// lease, routes each client's Hello to the room's owner, and decides when to claim a room, hand one
+// over or give one up.
+//
+// Its timers decide only when a takeover may start. A wrong guess costs a move and never a saved
+// change, because the store's fence refuses the previous owner's writes.
+//
+// It is pure. A driver calls Step with the time and the inputs that have arrived, at least every
+// TickInterval, and carries out the returned effects in order.
+package cluster
+
+import (
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/runclock"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+// TickInterval is the longest time between two calls of Step.
+const TickInterval = 50 * time.Millisecond
+
+// Config is fixed for the life of an Agent.
+type Config struct {
+	Node    store.Node
+	Version string
+}
+
+// Agent acts for one node incarnation. Its times are on its run clock.
+type Agent struct {
+	self    store.Node
+	version string
+	clock   runclock.Clock
+	now     time.Time
+	uptime  time.Duration
+
+	lease       ownLease
+	leases      leaseList
+	directory   directory
+	record      poll // writes of the node's own record
+	nextSweepAt time.Duration
+
+	running  map[string]*runningRoom
+	load     int64 // of the running rooms
+	routes   map[string]*route
+	suspects map[string]*suspect // by incarnation
+	// degraded and membersChanged track what the running rooms have been told.
+	degraded, membersChanged bool
+
+	draining       bool
+	drainStartedAt time.Duration
+
+	effects []Effect
+}
+
+// New returns the agent of a node that has just started.
+func New(config Config) *Agent {
+	return &Agent{
+		self: config.Node, version: config.Version, directory: newDirectory(),
+		running: map[string]*runningRoom{}, routes: map[string]*route{}, suspects: map[string]*suspect{},
+	}
+}
+
+// Step handles inputs in order, and then whatever is due at the time now.
+func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
+	a.now = now
+	a.uptime, _ = a.clock.Advance(now)
+	for _, input := range inputs {
+		input.applyTo(a)
+	}
+	a.renewLease()
+	if a.directory.isLoaded() {
+		a.publishRecord()
+		a.sweepOrphans()
+		a.advanceRoutes()
+		a.investigateSuspects()
+		a.publishStatus()
+		a.drainRooms()
+	}
+	effects := a.effects
+	a.effects = nil
+	return effects
+}
+
+// IsReady reports whether the node can take new rooms.
+func (a *Agent) IsReady() bool {
+	_, registered := a.directory.nodes[a.self.Incarnation]
+	return registered && !a.draining && !a.degraded
+}
+
+func (a *Agent) emit(effect Effect) {
+	a.effects = append(a.effects, effect)
+}
+
+// poll paces an operation of which at most one is in flight.
+type poll struct {
+	inFlight bool
+	nextAt   time.Duration
+}
+
+// tryStart reports whether the operation may start now. If so, the next may start interval later,
+// once this one has finished.
+func (p *poll) tryStart(now, interval time.Duration) bool {
+	if p.inFlight || now < p.nextAt {
+		return false
+	}
+	p.inFlight, p.nextAt = true, now+interval
+	return true
+}
+
+func (p *poll) finish() {
+	p.inFlight = false
+}

@@ -1,0 +1,197 @@
+package cluster
+
+import (
+	"github.com/wovenleaf/rsfu/internal/owner"
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+// RoomID identifies one run of a room on this node.
+type RoomID struct {
+	Name  string `json:"name"`
+	Epoch int64  `json:"epoch"`
+}
+
+// Probe asks a node for its incarnation, and reports the sessions that wait for it at the sender.
+type Probe struct {
+	Sender  store.Node    `json:"sender"`
+	Waiting []WaitingRoom `json:"waiting"`
+}
+
+// WaitingRoom lists the sessions of one room whose Hellos a node holds.
+type WaitingRoom struct {
+	Room     string            `json:"room"`
+	Sessions []room.SecretHash `json:"sessions"`
+}
+
+// Handover asks a node to claim rooms. It has no reply: the sender sees the claims in the store.
+type Handover struct {
+	Rooms  []RoomID          `json:"rooms"`
+	Reason store.ClaimReason `json:"reason"`
+}
+
+// Input is a Probe or Handover from a peer, or one of the types below.
+type Input interface{ applyTo(*Agent) }
+
+// Route delivers a new connection and its Hello.
+type Route struct {
+	Room   string
+	Attach owner.Attach
+}
+
+// Disconnect reports that a connection closed before it was delivered to a room.
+type Disconnect struct {
+	Room       string
+	Connection owner.ConnectionID
+}
+
+// RoomSize reports the number of participants of a running room.
+type RoomSize struct {
+	Room             RoomID
+	ParticipantCount int
+}
+
+// RoomUnreachable carries a room's owner.Effects.Handover.
+type RoomUnreachable struct {
+	Room   RoomID
+	Target store.Node
+}
+
+// RoomStopped reports that a room's owner has stopped. Failed tells that it could not run.
+type RoomStopped struct {
+	Room   RoomID
+	Failed bool
+}
+
+// Drain starts handing over every room. Agent.IsDrained tells when the node may exit.
+type Drain struct{}
+
+// WatchResult delivers one update of the store's watch.
+type WatchResult struct{ Update store.Update }
+
+// RenewLeaseResult reports a renewal that committed. One that failed is not reported.
+type RenewLeaseResult struct{ Revision int64 }
+
+// ListLeasesResult answers ListLeases.
+type ListLeasesResult struct {
+	Leases map[string]int64
+	Err    error
+}
+
+// PutNodeResult answers PutNode, whatever its outcome.
+type PutNodeResult struct{}
+
+// GetOwnershipResult answers GetOwnership.
+type GetOwnershipResult struct {
+	Room      string
+	Ownership store.Ownership
+	Err       error
+}
+
+// ClaimResult answers Claim.
+type ClaimResult struct {
+	Room   string
+	Result store.ClaimResult
+	Err    error
+}
+
+// ProbeOutcome is what a Probe found.
+type ProbeOutcome int
+
+// Probe outcomes.
+const (
+	// ProbeSilent is a timeout, or any other result that proves nothing.
+	ProbeSilent ProbeOutcome = iota
+	// ProbeAlive is a reply from the target incarnation.
+	ProbeAlive
+	// ProbeCrashed is a refused connection, or a reply from another incarnation.
+	ProbeCrashed
+)
+
+// ProbeResult answers SendProbe.
+type ProbeResult struct {
+	Incarnation string
+	Outcome     ProbeOutcome
+}
+
+func (input Probe) applyTo(a *Agent)           { a.handleProbe(input) }
+func (input Handover) applyTo(a *Agent)        { a.handleHandover(input) }
+func (input Route) applyTo(a *Agent)           { a.handleRoute(input) }
+func (input Disconnect) applyTo(a *Agent)      { a.handleDisconnect(input) }
+func (input RoomSize) applyTo(a *Agent)        { a.handleRoomSize(input) }
+func (input RoomUnreachable) applyTo(a *Agent) { a.handleRoomUnreachable(input) }
+func (input RoomStopped) applyTo(a *Agent)     { a.handleRoomStopped(input) }
+func (Drain) applyTo(a *Agent)                 { a.startDrain() }
+func (input WatchResult) applyTo(a *Agent)     { a.handleWatchResult(input.Update) }
+func (input RenewLeaseResult) applyTo(a *Agent) {
+	a.lease.recordRenewal(a.now, a.uptime, input.Revision)
+}
+func (input ListLeasesResult) applyTo(a *Agent)   { a.handleListLeasesResult(input) }
+func (PutNodeResult) applyTo(a *Agent)            { a.record.finish() }
+func (input GetOwnershipResult) applyTo(a *Agent) { a.handleGetOwnershipResult(input) }
+func (input ClaimResult) applyTo(a *Agent)        { a.handleClaimResult(input) }
+func (input ProbeResult) applyTo(a *Agent)        { a.handleProbeResult(input) }
+
+// Effect is one of the types below. Those named after a method of store.Store call it, and need the
+// input of the same name with the suffix Result, where there is one.
+type Effect interface{ isEffect() }
+
+// RenewLease renews the node's lease.
+type RenewLease struct{ Incarnation string }
+
+// ListLeases reads every lease.
+type ListLeases struct{}
+
+// PutNode writes the node's record.
+type PutNode struct{ Record store.NodeRecord }
+
+// RemoveNode removes a node whose lease has lapsed.
+type RemoveNode struct{ Lapse store.Lapse }
+
+// GetOwnership reads a room's owner record.
+type GetOwnership struct{ Room string }
+
+// Claim claims a room.
+type Claim struct{ Claim store.Claim }
+
+// SendProbe calls a peer, and needs a ProbeResult within ProbeTimeout.
+type SendProbe struct {
+	Target store.Node
+	Probe  Probe
+}
+
+// SendHandover calls a peer. It may be lost.
+type SendHandover struct {
+	Target   store.Node
+	Handover Handover
+}
+
+// StartRoom starts an owner.Owner for a claimed room. It needs a RoomStopped when that has stopped.
+type StartRoom struct {
+	Room   RoomID
+	Reason store.ClaimReason
+	Log    store.Log
+}
+
+// SendToRoom passes an input to a started room. If that has stopped, the connection of an
+// owner.Attach must be closed with a retry error.
+type SendToRoom struct {
+	Room  RoomID
+	Input owner.Input
+}
+
+// SendToClient sends a message on a connection that has not been delivered to a room. A redirect or
+// an error closes it.
+type SendToClient owner.Send
+
+func (RenewLease) isEffect()   {}
+func (ListLeases) isEffect()   {}
+func (PutNode) isEffect()      {}
+func (RemoveNode) isEffect()   {}
+func (GetOwnership) isEffect() {}
+func (Claim) isEffect()        {}
+func (SendProbe) isEffect()    {}
+func (SendHandover) isEffect() {}
+func (StartRoom) isEffect()    {}
+func (SendToRoom) isEffect()   {}
+func (SendToClient) isEffect() {}

@@ -1,0 +1,123 @@
+package cluster
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/owner"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// failedRoomDelay separates the claims of a room whose owner fails to run.
+const failedRoomDelay = time.Second
+
+// runningRoom is a room whose record, as far as this node knows, carries the epoch that it runs.
+type runningRoom struct {
+	id     RoomID
+	load   int64
+	status owner.Status
+	// triedTargets are the incarnations that a drain has asked to take the room.
+	triedTargets   []string
+	nextHandoverAt time.Duration
+}
+
+func (a *Agent) startRoom(name string, claim store.ClaimResult) {
+	running := &runningRoom{id: RoomID{Name: name, Epoch: claim.Ownership.Epoch}}
+	a.running[name] = running
+	a.emit(StartRoom{Room: running.id, Reason: claim.Ownership.Reason, Log: claim.Log})
+	a.sendStatus(running)
+	// The watch may have delivered a later claim before the reply to this one arrived.
+	a.stopRoomIfLost(name)
+}
+
+// findRunning returns the room if it runs under the epoch of id.
+func (a *Agent) findRunning(id RoomID) *runningRoom {
+	if running := a.running[id.Name]; running != nil && running.id == id {
+		return running
+	}
+	return nil
+}
+
+func (a *Agent) listRunning() []*runningRoom {
+	rooms := make([]*runningRoom, 0, len(a.running))
+	for _, name := range slices.Sorted(maps.Keys(a.running)) {
+		rooms = append(rooms, a.running[name])
+	}
+	return rooms
+}
+
+func (a *Agent) removeRunning(running *runningRoom) {
+	a.load -= running.load
+	delete(a.running, running.id.Name)
+}
+
+func (a *Agent) handleWatchResult(update store.Update) {
+	a.membersChanged = a.directory.applyUpdate(a.uptime, update) || a.membersChanged
+	if update.Reset {
+		for _, running := range a.listRunning() {
+			a.stopRoomIfLost(running.id.Name)
+		}
+	}
+	for _, ownership := range update.Ownerships {
+		a.stopRoomIfLost(ownership.Room)
+	}
+}
+
+func (a *Agent) stopRoomIfLost(name string) {
+	running, entry := a.running[name], a.directory.getOwner(name)
+	if running == nil || running.id.Epoch == entry.Epoch {
+		return
+	}
+	message := buildRedirect(entry.Ownership)
+	if entry.Epoch == 0 {
+		message = protocol.ServerMessage{Error: protocol.Errorf(protocol.CodeRetry, "room was deleted")}
+	}
+	a.emit(SendToRoom{Room: running.id, Input: owner.Stop{Message: message}})
+	a.removeRunning(running)
+}
+
+func (a *Agent) handleRoomStopped(stopped RoomStopped) {
+	if running := a.findRunning(stopped.Room); running != nil {
+		a.removeRunning(running)
+	}
+	if stopped.Failed {
+		a.getRoute(stopped.Room.Name).operation.nextAt = a.uptime + failedRoomDelay
+	}
+}
+
+func (a *Agent) handleRoomSize(size RoomSize) {
+	if running := a.findRunning(size.Room); running != nil {
+		load := estimateLoad(size.ParticipantCount)
+		a.load, running.load = a.load+load-running.load, load
+	}
+}
+
+func (a *Agent) handleProbe(probe Probe) {
+	for _, waiting := range probe.Waiting {
+		if running := a.running[waiting.Room]; running != nil {
+			a.emit(SendToRoom{Room: running.id, Input: owner.Waiting{Node: probe.Sender, Sessions: waiting.Sessions}})
+		}
+	}
+}
+
+// publishStatus tells the rooms when the lease starts or stops failing, or their fallbacks change.
+func (a *Agent) publishStatus() {
+	degraded := a.isLeaseFailing()
+	if degraded == a.degraded && !a.membersChanged {
+		return
+	}
+	a.degraded, a.membersChanged = degraded, false
+	for _, running := range a.listRunning() {
+		a.sendStatus(running)
+	}
+}
+
+func (a *Agent) sendStatus(running *runningRoom) {
+	status := owner.Status{Degraded: a.degraded, FallbackURLs: a.listFallbackURLs(running.id.Name)}
+	if status.Degraded != running.status.Degraded || !slices.Equal(status.FallbackURLs, running.status.FallbackURLs) {
+		running.status = status
+		a.emit(SendToRoom{Room: running.id, Input: status})
+	}
+}

@@ -1,0 +1,38 @@
+// Package storecall carries out the store effects of a cluster.Agent, for the node and the simulator.
+package storecall
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+// Execute makes the call that effect names. It returns the input for the agent, which is nil if the
+// agent expects none, and the store's error.
+func Execute(ctx context.Context, target store.Store, effect cluster.Effect) (cluster.Input, error) {
+	switch effect := effect.(type) {
+	case cluster.RenewLease:
+		revision, err := target.RenewLease(ctx, effect.Incarnation)
+		if err != nil {
+			return nil, err
+		}
+		return cluster.RenewLeaseResult{Revision: revision}, nil
+	case cluster.ListLeases:
+		leases, err := target.ListLeases(ctx)
+		return cluster.ListLeasesResult{Leases: leases, Err: err}, err
+	case cluster.PutNode:
+		return cluster.PutNodeResult{}, target.PutNode(ctx, effect.Record)
+	case cluster.RemoveNode:
+		return nil, target.RemoveNode(ctx, effect.Lapse)
+	case cluster.GetOwnership:
+		ownership, err := target.GetOwnership(ctx, effect.Room)
+		return cluster.GetOwnershipResult{Room: effect.Room, Ownership: ownership, Err: err}, err
+	case cluster.Claim:
+		result, err := target.Claim(ctx, effect.Claim)
+		return cluster.ClaimResult{Room: effect.Claim.Room, Result: result, Err: err}, err
+	default:
+		panic(fmt.Sprintf("storecall: %T is not a store effect", effect))
+	}
+}

@@ -1,0 +1,90 @@
+package node
+
+import (
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/cluster/storecall"
+	"github.com/wovenleaf/rsfu/internal/owner"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+func (n *node) sendToAgent(input cluster.Input) {
+	n.agentInbox.Put(input)
+}
+
+func (n *node) watchStore() {
+	n.checkStoreError(n.store.Watch(n.ctx, func(update store.Update) { n.sendToAgent(cluster.WatchResult{Update: update}) }))
+}
+
+// runAgent drives the cluster.Agent until the incarnation ends or the drain, which starts when
+// drainSignal closes, is complete.
+func (n *node) runAgent(drainSignal <-chan struct{}) {
+	agent := cluster.New(cluster.Config{Node: n.self, Version: readVersion()})
+	rooms := map[cluster.RoomID]*roomDriver{}
+	ticker := time.NewTicker(cluster.TickInterval)
+	defer ticker.Stop()
+	for !agent.IsDrained() {
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-drainSignal:
+			drainSignal = nil
+			n.logger.Info("node draining", "rooms", len(rooms))
+			n.sendToAgent(cluster.Drain{})
+		case <-n.agentInbox.Ready():
+		case <-ticker.C:
+		}
+		inputs := n.agentInbox.TakeAll()
+		for _, effect := range agent.Step(time.Now(), inputs...) {
+			n.executeAgentEffect(effect, rooms)
+		}
+		for _, input := range inputs {
+			if stopped, isStopped := input.(cluster.RoomStopped); isStopped {
+				delete(rooms, stopped.Room)
+			}
+		}
+		n.roomCount.Store(int64(len(rooms)))
+		n.setReady(agent.IsReady())
+	}
+}
+
+func (n *node) executeAgentEffect(effect cluster.Effect, rooms map[cluster.RoomID]*roomDriver) {
+	switch effect := effect.(type) {
+	case cluster.StartRoom:
+		rooms[effect.Room] = n.startRoom(effect)
+	case cluster.SendToRoom:
+		rooms[effect.Room].deliver(effect.Input)
+	case cluster.SendToClient:
+		n.signaling.Send(owner.Send(effect))
+	case cluster.SendProbe:
+		n.tasks.Go(func() {
+			n.sendToAgent(cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: n.peers.SendProbe(n.ctx, effect)})
+		})
+	case cluster.SendHandover:
+		n.tasks.Go(func() {
+			if err := n.peers.SendHandover(n.ctx, effect); err != nil && n.ctx.Err() == nil {
+				n.logger.Warn("handover request failed", "target", effect.Target.Name, "error", err)
+			}
+		})
+	default:
+		n.tasks.Go(func() {
+			result, err := storecall.Execute(n.ctx, n.store, effect)
+			n.checkStoreError(err)
+			if result != nil {
+				n.sendToAgent(result)
+			}
+		})
+	}
+}
+
+func (n *node) setReady(ready bool) {
+	switch {
+	case ready == n.ready.Load():
+	case ready:
+		n.logger.Info("node ready", "url", n.self.URL, "incarnation", n.self.Incarnation, "media_addresses", n.engine.Addresses())
+	default:
+		n.logger.Warn("node not ready")
+	}
+	n.ready.Store(ready)
+}

@@ -1,0 +1,69 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/forward"
+)
+
+// namePattern admits host names.
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9_.-]{1,253}$`)
+
+// Config describes one node.
+type Config struct {
+	Name string
+	// ListenAddress serves clients. AdvertisedURL is where they reach it, by default at that address.
+	ListenAddress netip.AddrPort
+	AdvertisedURL string
+	// PeerListenAddress and AdvertisedPeerURL are the same for other nodes.
+	PeerListenAddress netip.AddrPort
+	AdvertisedPeerURL string
+
+	StoreEndpoints []string
+	Key            auth.Key
+	Media          forward.Config
+	ResumeWindow   time.Duration
+	Logger         *slog.Logger
+}
+
+// resolve validates c and fills in the advertised addresses.
+func (c *Config) resolve() error {
+	if !namePattern.MatchString(c.Name) {
+		return fmt.Errorf("name %q does not match %s", c.Name, namePattern)
+	}
+	if c.ResumeWindow <= 0 {
+		return fmt.Errorf("resume-window is %s, expected a positive duration", c.ResumeWindow)
+	}
+	c.Media.Logger = c.Logger
+	if c.Media.AdvertisedIP = cmp.Or(c.Media.AdvertisedIP, c.Media.BindIP); c.Media.AdvertisedIP.IsUnspecified() {
+		return fmt.Errorf("advertise-media-ip is required, because clients cannot send to %s", c.Media.AdvertisedIP)
+	}
+	var clientErr, peerErr error
+	c.AdvertisedURL, clientErr = resolveURL("advertise-url", c.AdvertisedURL, c.ListenAddress, "ws", "wss")
+	c.AdvertisedPeerURL, peerErr = resolveURL("advertise-peer-url", c.AdvertisedPeerURL, c.PeerListenAddress, "http", "https")
+	return errors.Join(clientErr, peerErr)
+}
+
+func resolveURL(setting, advertised string, listenAddress netip.AddrPort, schemes ...string) (string, error) {
+	if advertised == "" {
+		if listenAddress.Addr().IsUnspecified() || listenAddress.Port() == 0 {
+			return "", fmt.Errorf("%s is required, because nobody can dial %s", setting, listenAddress)
+		}
+		return schemes[0] + "://" + listenAddress.String(), nil
+	}
+	parsed, err := url.Parse(advertised)
+	if err != nil || !slices.Contains(schemes, parsed.Scheme) || parsed.Hostname() == "" {
+		return "", fmt.Errorf("%s is %q, expected %s://HOST:PORT", setting, advertised, strings.Join(schemes, " or "))
+	}
+	return strings.TrimSuffix(advertised, "/"), nil
+}

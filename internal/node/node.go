@@ -1,0 +1,152 @@
+// Package node is a server process. It connects the pure state machines, cluster.Agent and one
+// owner.Owner per room, to the store, the sockets and the clock, and makes no decisions itself.
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/forward"
+	"github.com/wovenleaf/rsfu/internal/mailbox"
+	"github.com/wovenleaf/rsfu/internal/peer"
+	"github.com/wovenleaf/rsfu/internal/signaling"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/internal/store/etcdstore"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// shutdownTimeout bounds the removal of the node's lease and the closing of its connections.
+const shutdownTimeout = time.Second
+
+// node is one incarnation.
+type node struct {
+	config    Config
+	self      store.Node
+	logger    *slog.Logger
+	store     store.Store
+	engine    *forward.Engine
+	signaling *signaling.Server
+	peers     *peer.Client
+
+	agentInbox *mailbox.Mailbox[cluster.Input]
+	ready      atomic.Bool
+	roomCount  atomic.Int64
+
+	// ctx ends when the incarnation does, after a drain or with store.ErrStoreLost as its cause.
+	ctx   context.Context
+	stop  context.CancelCauseFunc
+	tasks sync.WaitGroup
+}
+
+// Run serves until ctx ends, then hands its rooms over and returns. If the store is lost, it drops
+// its rooms and continues as a new incarnation.
+func Run(ctx context.Context, config Config) error {
+	if err := config.resolve(); err != nil {
+		return err
+	}
+	for ctx.Err() == nil {
+		err := runIncarnation(ctx, config)
+		if errors.Is(err, store.ErrStoreLost) {
+			config.Logger.Error("store lost; all rooms dropped", "error", err)
+		} else if !errors.Is(err, context.Canceled) {
+			return err
+		}
+	}
+	return nil
+}
+
+func runIncarnation(ctx context.Context, config Config) error {
+	clientListener, err := net.Listen("tcp", config.ListenAddress.String())
+	if err != nil {
+		return fmt.Errorf("open the client port: %w", err)
+	}
+	defer clientListener.Close()
+	peerListener, err := net.Listen("tcp", config.PeerListenAddress.String())
+	if err != nil {
+		return fmt.Errorf("open the peer port: %w", err)
+	}
+	defer peerListener.Close()
+	engine, err := forward.Start(config.Media)
+	if err != nil {
+		return fmt.Errorf("open the media ports: %w", err)
+	}
+	defer engine.Close()
+	etcd, err := etcdstore.Open(ctx, etcdstore.Config{Endpoints: config.StoreEndpoints, Logger: config.Logger})
+	if err != nil {
+		return fmt.Errorf("open the store: %w", err)
+	}
+	defer etcd.Close()
+
+	n, err := newNode(config, etcd, engine)
+	if err != nil {
+		return err
+	}
+	peerHandler, err := peer.NewHandler(config.Key, n.self.Incarnation, n.sendToAgent, n.getStatus)
+	if err != nil {
+		return err
+	}
+	defer n.startHTTPServer(peerListener, peerHandler).Close()
+	defer n.startHTTPServer(clientListener, n.newClientHandler()).Close()
+	n.tasks.Go(func() { etcd.RunCompaction(n.ctx) })
+	n.tasks.Go(n.watchStore)
+	n.runAgent(ctx.Done())
+	n.shutDown()
+	return context.Cause(n.ctx)
+}
+
+func newNode(config Config, roomStore store.Store, engine *forward.Engine) (n *node, err error) {
+	n = &node{
+		config: config, logger: config.Logger, store: roomStore, engine: engine,
+		self: store.Node{
+			Node:    protocol.Node{Name: config.Name, Incarnation: rand.Text(), URL: config.AdvertisedURL},
+			PeerURL: config.AdvertisedPeerURL,
+		},
+		agentInbox: mailbox.New[cluster.Input](),
+	}
+	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	n.signaling = signaling.NewServer(config.Key, n.sendToAgent)
+	n.peers, err = peer.NewClient(config.Key, config.Name)
+	return n, err
+}
+
+// shutDown stops the rooms that remain, and removes the lease so that they can be claimed at once.
+func (n *node) shutDown() {
+	n.stop(nil)
+	n.tasks.Wait()
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	if errors.Is(context.Cause(n.ctx), store.ErrStoreLost) {
+		n.signaling.Shutdown(ctx, protocol.Errorf(protocol.CodeStoreLost, "cluster lost its store"))
+		return
+	}
+	n.tasks.Go(func() { n.signaling.Shutdown(ctx, protocol.Errorf(protocol.CodeRetry, "node is stopping")) })
+	if err := n.store.RemoveNode(ctx, store.Lapse{Incarnation: n.self.Incarnation, Revision: math.MaxInt64}); err != nil {
+		n.logger.Warn("lease not removed; another node's sweep will remove it", "error", err)
+	}
+	n.tasks.Wait()
+	n.logger.Info("node stopped")
+}
+
+// checkStoreError ends the incarnation if err tells that the store was lost.
+func (n *node) checkStoreError(err error) {
+	if errors.Is(err, store.ErrStoreLost) {
+		n.stop(err)
+	}
+}
+
+func readVersion() string {
+	if info, found := debug.ReadBuildInfo(); found {
+		return info.Main.Version
+	}
+	return ""
+}

@@ -1,0 +1,169 @@
+package node
+
+import (
+	"fmt"
+	"log/slog"
+	"runtime/debug"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/forward"
+	"github.com/wovenleaf/rsfu/internal/mailbox"
+	"github.com/wovenleaf/rsfu/internal/owner"
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/securerand"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// roomDriver is the goroutine that drives one owner.Owner.
+type roomDriver struct {
+	node   *node
+	id     cluster.RoomID
+	logger *slog.Logger
+	inbox  *mailbox.Mailbox[owner.Input]
+	// connections are those that deliver to the inbox, and must be closed if the owner fails.
+	connections map[owner.ConnectionID]bool
+}
+
+func (n *node) startRoom(start cluster.StartRoom) *roomDriver {
+	driver := &roomDriver{
+		node: n, id: start.Room, logger: n.logger.With("room", start.Room.Name, "epoch", start.Room.Epoch),
+		inbox: mailbox.New[owner.Input](), connections: map[owner.ConnectionID]bool{},
+	}
+	n.tasks.Go(func() {
+		driver.logger.Info("room claimed", "reason", start.Reason)
+		err := driver.runOwner(start.Log)
+		if err != nil {
+			driver.logger.Error("room failed", "error", err)
+		}
+		if n.ctx.Err() == nil {
+			driver.closeConnections()
+		}
+		n.sendToAgent(cluster.RoomStopped{Room: driver.id, Failed: err != nil})
+	})
+	return driver
+}
+
+// deliver passes input to the owner. It is safe for concurrent use.
+func (d *roomDriver) deliver(input owner.Input) {
+	if attach, isAttach := input.(owner.Attach); d.inbox.Put(input) == 0 && isAttach {
+		d.closeConnection(attach.Connection)
+	}
+}
+
+// runOwner confines a failure to this room: it is claimed again and restored from its log.
+func (d *roomDriver) runOwner(log store.Log) (err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("panic: %v\n%s", value, debug.Stack())
+		}
+	}()
+	restored, err := room.Restore(log)
+	if err != nil {
+		return fmt.Errorf("restore the log: %w", err)
+	}
+	media := d.node.engine.OpenRoom(countSubscriptions(restored.State))
+	defer media.Close()
+	d.stepUntilStopped(media, owner.New(owner.Config{
+		Room: d.id.Name, Epoch: d.id.Epoch, Node: d.node.self.Node, ResumeWindow: d.node.config.ResumeWindow,
+		Fingerprint: media.Fingerprint(), Candidates: media.Candidates(), Random: securerand.New(),
+	}, restored))
+	return nil
+}
+
+func countSubscriptions(state room.State) (count int) {
+	for _, session := range state.Sessions() {
+		for range state.Subscriptions(session.Identity) {
+			count++
+		}
+	}
+	return count
+}
+
+func (d *roomDriver) stepUntilStopped(media *forward.Room, machine *owner.Owner) {
+	ticker := time.NewTicker(owner.TickInterval)
+	defer ticker.Stop()
+	for reportedCount := 0; ; {
+		select {
+		case <-d.node.ctx.Done():
+			return
+		case <-d.inbox.Ready():
+		case <-ticker.C:
+		}
+		effects := machine.Step(time.Now(), d.takeInputs()...)
+		if effects.Table != nil {
+			media.Update(*effects.Table)
+		}
+		d.executeEffects(effects)
+		if effects.Stopped {
+			return
+		}
+		if count := machine.ParticipantCount(); count != reportedCount {
+			reportedCount = count
+			d.node.sendToAgent(cluster.RoomSize{Room: d.id, ParticipantCount: count})
+		}
+	}
+}
+
+// takeInputs empties the inbox, and binds each new connection before the owner can welcome it.
+func (d *roomDriver) takeInputs() []owner.Input {
+	inputs := d.inbox.TakeAll()
+	for _, input := range inputs {
+		switch input := input.(type) {
+		case owner.Attach:
+			d.connections[input.Connection] = true
+			d.node.signaling.Bind(input.Connection, d.deliver)
+		case owner.Detach:
+			delete(d.connections, input.Connection)
+		}
+	}
+	return inputs
+}
+
+func (d *roomDriver) executeEffects(effects owner.Effects) {
+	n := d.node
+	if effects.Commit != nil {
+		d.startWrite(func() error { return n.store.Commit(n.ctx, *effects.Commit) })
+	}
+	if effects.Delete != nil {
+		d.startWrite(func() error { return n.store.DeleteRoom(n.ctx, *effects.Delete) })
+	}
+	for _, send := range effects.Sends {
+		n.signaling.Send(send)
+	}
+	if effects.Handover != nil {
+		n.sendToAgent(cluster.RoomUnreachable{Room: d.id, Target: *effects.Handover})
+	}
+	for _, notice := range effects.Notices {
+		var attributes []any
+		if notice.Identity != "" {
+			attributes = append(attributes, "identity", notice.Identity)
+		}
+		if notice.Reason != "" {
+			attributes = append(attributes, "reason", notice.Reason)
+		}
+		d.logger.Info(string(notice.Kind), attributes...)
+	}
+}
+
+func (d *roomDriver) startWrite(write func() error) {
+	d.node.tasks.Go(func() {
+		err := write()
+		d.node.checkStoreError(err)
+		d.deliver(owner.WriteResult{Err: err})
+	})
+}
+
+func (d *roomDriver) closeConnections() {
+	d.inbox.Close()
+	d.takeInputs()
+	for id := range d.connections {
+		d.closeConnection(id)
+	}
+}
+
+func (d *roomDriver) closeConnection(id owner.ConnectionID) {
+	err := protocol.Errorf(protocol.CodeRetry, "room has stopped on this node")
+	d.node.signaling.Send(owner.Send{Connection: id, Message: protocol.ServerMessage{Error: err}})
+}

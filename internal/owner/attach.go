@@ -1,0 +1,111 @@
+package owner
+
+import (
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+func (o *Owner) handleAttach(attach Attach) {
+	if o.finalMessage != nil {
+		o.sendFinalMessage(attach.Connection)
+		return
+	}
+	hash := room.HashSecret(attach.Hello.Secret)
+	session := o.findSession(hash)
+	ended, hasEnded := o.state.FindEndedSession(hash)
+	switch {
+	case session != nil:
+		if err := o.checkAttach(session, attach.Hello); err != nil {
+			o.sendError(attach.Connection, err)
+			return
+		}
+		o.attachSession(session, attach.Connection, attach.Hello)
+	case hasEnded:
+		o.sendError(attach.Connection, &ended.Reason)
+	case attach.Hello.Join != nil:
+		o.queue = append(o.queue, command{hash: hash, join: &attach})
+	default:
+		// This needs no commit: the client was welcomed under this epoch or an earlier one, so its
+		// join is part of the state.
+		o.sendError(attach.Connection, protocol.Errorf(protocol.CodeSessionNotFound, "room has no session with this secret"))
+	}
+}
+
+func (o *Owner) checkAttach(session *session, hello protocol.Hello) *protocol.Error {
+	switch {
+	case hello.Generation <= session.generation:
+		return protocol.Errorf(protocol.CodeRetry, "generation %d is not above %d", hello.Generation, session.generation)
+	case o.write != nil && o.write.endsSession(session.hash):
+		return protocol.Errorf(protocol.CodeRetry, "a commit that ends the session is unresolved")
+	case hello.Resume != nil && hello.Resume.Sequence > o.state.Sequence:
+		return protocol.Errorf(protocol.CodeInvalidMessage, "sequence %d is beyond the last event, %d", hello.Resume.Sequence, o.state.Sequence)
+	default:
+		return nil
+	}
+}
+
+func (o *Owner) attachSession(session *session, id ConnectionID, hello protocol.Hello) {
+	o.closeConnection(session, protocol.Errorf(protocol.CodeRetry, "displaced by generation %d", hello.Generation))
+	session.generation, session.absentFor, session.waiting = hello.Generation, 0, nil
+	session.connection = &connection{id: id, heardAt: o.uptime}
+	o.attached[id] = session
+	o.addNotice(Notice{Kind: NoticeSessionAttached, Identity: session.identity})
+
+	resume := hello.Resume
+	keepsTransport := resume != nil && session.transport != nil && session.transport.generation == resume.TransportID
+	if !keepsTransport {
+		o.replaceTransport(session)
+	}
+	o.sendToSession(session, protocol.ServerMessage{Welcome: o.buildWelcome(session, hello)})
+	if o.status.Degraded {
+		o.sendHeartbeat(session, protocol.Heartbeat{})
+	}
+	if resume != nil {
+		session.appliedSequence = max(session.appliedSequence, resume.Sequence)
+		o.sendEvents(session, o.log.getEventsAfter(session.appliedSequence))
+		for _, request := range resume.Requests {
+			o.handleRequest(session, request)
+		}
+	}
+	o.startNegotiation(session, keepsTransport, hello.Offer)
+}
+
+func (o *Owner) buildWelcome(session *session, hello protocol.Hello) *protocol.Welcome {
+	participant, _ := o.state.FindParticipant(session.identity)
+	welcome := &protocol.Welcome{
+		Room:         o.config.Room,
+		RoomInstance: o.state.Instance,
+		Identity:     session.identity,
+		SessionID:    participant.SessionID,
+		TransportID:  session.transport.generation,
+		Node:         o.config.Node,
+		FallbackURLs: o.status.FallbackURLs,
+		Sequence:     o.state.Sequence,
+	}
+	if hello.Join != nil {
+		welcome.Participants = o.state.Participants()
+	}
+	return welcome
+}
+
+func (o *Owner) handleDetach(id ConnectionID) {
+	if session := o.attached[id]; session != nil {
+		o.detachSession(session, "socket closed")
+		return
+	}
+	o.takeJoins(func(join *Attach) bool { return join.Connection == id })
+}
+
+// closeConnection ends the session's connection, if it has one, with err.
+func (o *Owner) closeConnection(session *session, err *protocol.Error) {
+	if session.connection != nil {
+		o.sendError(session.connection.id, err)
+		o.detachSession(session, err.Error())
+	}
+}
+
+func (o *Owner) detachSession(session *session, reason string) {
+	delete(o.attached, session.connection.id)
+	session.connection = nil
+	o.addNotice(Notice{Kind: NoticeSessionDetached, Identity: session.identity, Reason: reason})
+}

@@ -1,0 +1,103 @@
+package owner
+
+import (
+	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/forward/table"
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// ConnectionID identifies a client's WebSocket on this node.
+type ConnectionID uint64
+
+// Input is one of the types below.
+type Input interface{ applyTo(*Owner) }
+
+// Attach delivers a connection and its validated Hello.
+type Attach struct {
+	Connection ConnectionID
+	Hello      protocol.Hello
+	// Claims are those of a join's authentic token, which may have expired.
+	Claims auth.Claims
+}
+
+// Receive delivers a validated message that followed the Hello.
+type Receive struct {
+	Connection ConnectionID
+	Message    protocol.ClientMessage
+}
+
+// Detach reports that a connection closed.
+type Detach struct{ Connection ConnectionID }
+
+// WriteResult reports what the store returned for Effects.Commit or Effects.Delete.
+type WriteResult struct{ Err error }
+
+// Status is the part of the node's state that clients are told.
+type Status struct {
+	// Degraded tells that the node's lease renewals are not committing.
+	Degraded     bool
+	FallbackURLs []string
+}
+
+// Waiting reports that another node holds resumes of these sessions because they cannot reach this one.
+type Waiting struct {
+	Node     store.Node
+	Sessions []room.SecretHash
+}
+
+// Stop reports that the node no longer owns the room. Message, a redirect or an error, is sent to
+// every client.
+type Stop struct{ Message protocol.ServerMessage }
+
+func (input Attach) applyTo(o *Owner)      { o.handleAttach(input) }
+func (input Receive) applyTo(o *Owner)     { o.handleMessage(input.Connection, input.Message) }
+func (input Detach) applyTo(o *Owner)      { o.handleDetach(input.Connection) }
+func (input WriteResult) applyTo(o *Owner) { o.handleWriteResult(input.Err) }
+func (input Status) applyTo(o *Owner)      { o.handleStatus(input) }
+func (input Waiting) applyTo(o *Owner)     { o.handleWaiting(input) }
+func (input Stop) applyTo(o *Owner)        { o.stop(input.Message) }
+
+// Effects are what the driver must do after a Step.
+type Effects struct {
+	// Table, if set, must be installed before Sends go out: a client starts ICE as soon as it has
+	// an answer, and relies on an acknowledged mute.
+	Table *table.Table
+	// Sends must go out in order. A redirect or an error closes its connection.
+	Sends []Send
+	// At most one of Commit and Delete is set. Each needs exactly one WriteResult.
+	Commit *store.Commit
+	Delete *store.Fence
+	// Handover, if set, is a node that serves the room's clients better than this one.
+	Handover *store.Node
+	Notices  []Notice
+	// Stopped tells that the owner has nothing left to do, except to refuse an Attach.
+	Stopped bool
+}
+
+// Send is one message for one connection.
+type Send struct {
+	Connection ConnectionID
+	Message    protocol.ServerMessage
+}
+
+// NoticeKind is the log message of a Notice.
+type NoticeKind string
+
+// Notice kinds.
+const (
+	NoticeSessionAttached    NoticeKind = "session attached"
+	NoticeSessionDetached    NoticeKind = "session detached"
+	NoticeSessionEnded       NoticeKind = "session ended"
+	NoticeTransportDiscarded NoticeKind = "transport discarded"
+	NoticeStaleWriteRefused  NoticeKind = "stale write refused"
+	NoticeRoomDeleted        NoticeKind = "room deleted"
+)
+
+// Notice is a transition that operators may need to know about. Identity and Reason may be empty.
+type Notice struct {
+	Kind     NoticeKind
+	Identity string
+	Reason   string
+}

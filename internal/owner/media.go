@@ -1,0 +1,173 @@
+package owner
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/forward/table"
+	"github.com/wovenleaf/rsfu/internal/negotiation"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+var errOfferUnanswered = errors.New("offer was not answered within " + protocol.NegotiationTimeout.String())
+
+// transport is the signaling side of a session's media transport. It outlives a connection, so that
+// a network switch needs no new handshake.
+type transport struct {
+	// id is unique in the room; generation is the transport id that the client knows.
+	id, generation uint64
+	negotiator     *negotiation.Negotiator
+	// subscriptions are the committed ones, which the negotiated streams follow with a delay.
+	subscriptions []negotiation.Track
+	needsOffer    bool
+	offeredAt     time.Duration
+	// entry caches this transport's part of the forwarding table; nil means outdated.
+	entry *table.Transport
+}
+
+func (o *Owner) replaceTransport(session *session) {
+	o.lastTransportID++
+	session.transport = &transport{
+		id:         o.lastTransportID,
+		generation: session.generation,
+		negotiator: negotiation.New(negotiation.Config{
+			Role: negotiation.Impolite, Fingerprint: o.config.Fingerprint, Candidates: o.config.Candidates, Random: o.config.Random,
+		}),
+	}
+	o.refreshSubscriptions(session)
+}
+
+// refreshMedia derives what committed events change in SDP intent and forwarding.
+func (o *Owner) refreshMedia(events []protocol.Event) {
+	for _, session := range o.sessions {
+		affectsSession := func(event protocol.Event) bool {
+			switch event.Type {
+			case protocol.EventPresence:
+				return false
+			case protocol.EventMuted, protocol.EventUnmuted, protocol.EventSubscribed, protocol.EventUnsubscribed:
+				return event.Identity == session.identity
+			default:
+				return true
+			}
+		}
+		if session.transport != nil && slices.ContainsFunc(events, affectsSession) {
+			o.refreshSubscriptions(session)
+		}
+	}
+}
+
+func (o *Owner) refreshSubscriptions(session *session) {
+	transport := session.transport
+	transport.subscriptions = nil
+	for track := range o.state.Subscriptions(session.identity) {
+		transport.subscriptions = append(transport.subscriptions, negotiation.Track{ID: track.ID, Video: track.Kind.IsVideo()})
+	}
+	transport.negotiator.SetIntent(transport.subscriptions)
+	transport.needsOffer, transport.entry, o.tableChanged = true, nil, true
+}
+
+// startNegotiation continues or begins negotiation on a connection that was just welcomed.
+func (o *Owner) startNegotiation(session *session, keptTransport bool, firstOffer *protocol.Offer) {
+	switch {
+	case session.connection == nil:
+	case keptTransport:
+		o.applyNegotiation(session, session.transport.negotiator.Resend())
+	case firstOffer != nil:
+		o.handleNegotiation(session, protocol.Negotiation{Offer: firstOffer})
+	}
+}
+
+func (o *Owner) handleNegotiation(session *session, message protocol.Negotiation) {
+	output, err := session.transport.negotiator.Receive(message)
+	if err != nil {
+		o.discardTransport(session, err)
+		return
+	}
+	o.applyNegotiation(session, output)
+}
+
+// advanceNegotiation offers a changed intent, once per Step, and detects a stuck negotiation.
+func (o *Owner) advanceNegotiation(session *session) {
+	transport := session.transport
+	if transport.needsOffer {
+		transport.needsOffer = false
+		o.applyNegotiation(session, transport.negotiator.Negotiate())
+	}
+	// A silent client is not stuck: it may come back and answer.
+	if transport.negotiator.PendingOfferID() != 0 && session.connection.heardAt-transport.offeredAt >= protocol.NegotiationTimeout {
+		o.discardTransport(session, errOfferUnanswered)
+	}
+}
+
+func (o *Owner) applyNegotiation(session *session, output negotiation.Output) {
+	if output.StreamsChanged {
+		session.transport.entry, o.tableChanged = nil, true
+	}
+	if output.Message == nil {
+		return
+	}
+	if output.Message.Offer != nil {
+		session.transport.offeredAt = o.uptime
+	}
+	o.sendToSession(session, protocol.ServerMessage{Negotiation: output.Message})
+}
+
+func (o *Owner) discardTransport(session *session, cause error) {
+	session.transport, o.tableChanged = nil, true
+	o.addNotice(Notice{Kind: NoticeTransportDiscarded, Identity: session.identity, Reason: cause.Error()})
+	o.closeConnection(session, protocol.Errorf(protocol.CodeTransportFailed, "%v", cause))
+}
+
+func (o *Owner) publishTable() {
+	if !o.tableChanged {
+		return
+	}
+	o.tableChanged = false
+	o.effects.Table = &table.Table{}
+	for _, session := range o.sessions {
+		if session.transport == nil {
+			continue
+		}
+		if session.transport.entry == nil {
+			session.transport.entry = o.buildTableEntry(session)
+		}
+		if entry := session.transport.entry; entry != nil {
+			o.effects.Table.Transports = append(o.effects.Table.Transports, *entry)
+		}
+	}
+}
+
+// buildTableEntry returns the streams that are both negotiated and committed, or nil before the
+// transport's first exchange.
+func (o *Owner) buildTableEntry(session *session) *table.Transport {
+	negotiator := session.transport.negotiator
+	remote, negotiated := negotiator.Remote()
+	if !negotiated {
+		return nil
+	}
+	local := negotiator.Local()
+	entry := &table.Transport{
+		ID:         session.transport.id,
+		LocalUfrag: local.Ufrag, LocalPassword: local.Password,
+		RemoteUfrag: remote.Ufrag, RemoteFingerprint: remote.Fingerprint,
+	}
+	participant, _ := o.state.FindParticipant(session.identity)
+	for _, stream := range negotiator.Receiving() {
+		for _, track := range participant.Tracks {
+			if track.ID == stream.TrackID && track.Kind.IsVideo() == stream.Video {
+				entry.Uplinks = append(entry.Uplinks, table.Uplink{Stream: stream, Muted: track.Muted})
+			}
+		}
+	}
+	subscribed := make(map[negotiation.Track]bool, len(session.transport.subscriptions))
+	for _, track := range session.transport.subscriptions {
+		subscribed[track] = true
+	}
+	for _, stream := range negotiator.Sending() {
+		if subscribed[negotiation.Track{ID: stream.TrackID, Video: stream.Video}] {
+			entry.Downlinks = append(entry.Downlinks, stream)
+		}
+	}
+	return entry
+}

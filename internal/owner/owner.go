@@ -1,0 +1,127 @@
+// Package owner is the state machine that runs one room for one epoch: it attaches connections to
+// sessions, commits their changes, and derives their SDP and the forwarding table from what has
+// committed.
+//
+// It is pure. A driver calls Step with the time and the inputs that have arrived, at least every
+// TickInterval, and carries out the returned Effects.
+package owner
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/runclock"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// TickInterval is the longest time between two calls of Step.
+const TickInterval = 100 * time.Millisecond
+
+// Config is fixed for the life of an Owner.
+type Config struct {
+	Room  string
+	Epoch int64
+	Node  protocol.Node
+	// ResumeWindow is how long a client may be away and still resume.
+	ResumeWindow time.Duration
+	// Fingerprint and Candidates are the room's media endpoint.
+	Fingerprint string
+	Candidates  []netip.AddrPort
+	// Random generates ICE credentials, so outside a simulation it must be unpredictable.
+	Random *rand.Rand
+}
+
+// Owner runs one room from its claim until it is lost or deleted.
+type Owner struct {
+	config Config
+	status Status
+	clock  runclock.Clock
+	now    time.Time
+	uptime time.Duration
+
+	state room.State // committed
+	log   eventLog
+	queue []command // not yet decided
+	write *write    // the one store write in flight
+
+	sessions        []*session
+	attached        map[ConnectionID]*session
+	lastTransportID uint64
+	tableChanged    bool
+	// finalMessage is set once the room is lost or deleted, and answers every later Attach.
+	finalMessage *protocol.ServerMessage
+
+	effects Effects
+}
+
+// New returns the owner of a room that was just claimed.
+func New(config Config, restored *room.Restored) *Owner {
+	owner := &Owner{config: config, state: restored.State, log: newEventLog(restored), attached: map[ConnectionID]*session{}}
+	owner.addNewSessions()
+	return owner
+}
+
+// Step handles inputs in order, and then whatever is due at the time now.
+func (o *Owner) Step(now time.Time, inputs ...Input) Effects {
+	var elapsed time.Duration
+	o.now = now
+	o.uptime, elapsed = o.clock.Advance(now)
+	for _, input := range inputs {
+		input.applyTo(o)
+	}
+	if o.finalMessage == nil {
+		o.advanceSessions(elapsed)
+		o.startWrite()
+		o.publishTable()
+	}
+	o.retryWrite()
+
+	effects := o.effects
+	o.effects = Effects{}
+	effects.Stopped = o.finalMessage != nil && o.write == nil
+	return effects
+}
+
+// ParticipantCount returns the number of live sessions.
+func (o *Owner) ParticipantCount() int {
+	return len(o.state.Sessions())
+}
+
+// stop ends every connection with message. A write in flight is still resolved, so that a refusal by
+// the fence is reported, but nothing is acknowledged any more.
+func (o *Owner) stop(message protocol.ServerMessage) {
+	if o.finalMessage != nil {
+		return
+	}
+	o.finalMessage = &message
+	for _, session := range o.sessions {
+		if session.connection != nil {
+			o.sendFinalMessage(session.connection.id)
+		}
+	}
+	for _, join := range o.takeWaitingJoins() {
+		o.sendFinalMessage(join.Connection)
+	}
+	o.sessions, o.queue, o.attached = nil, nil, nil
+	o.tableChanged = true
+	o.publishTable()
+}
+
+func (o *Owner) sendFinalMessage(id ConnectionID) {
+	o.effects.Sends = append(o.effects.Sends, Send{Connection: id, Message: *o.finalMessage})
+}
+
+func (o *Owner) sendMessage(id ConnectionID, message protocol.ServerMessage) {
+	message.Epoch = o.config.Epoch
+	o.effects.Sends = append(o.effects.Sends, Send{Connection: id, Message: message})
+}
+
+func (o *Owner) sendError(id ConnectionID, err *protocol.Error) {
+	o.sendMessage(id, protocol.ServerMessage{Error: err})
+}
+
+func (o *Owner) addNotice(notice Notice) {
+	o.effects.Notices = append(o.effects.Notices, notice)
+}

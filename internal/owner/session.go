@@ -1,0 +1,166 @@
+package owner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+const (
+	// heartbeatIdle is half a tick below the heartbeat interval of 200 ms, so that timer jitter
+	// cannot delay a heartbeat by a whole tick.
+	heartbeatIdle = 200*time.Millisecond - TickInterval/2
+	// silenceTimeout closes a connection whose client has missed six pings.
+	silenceTimeout = 3 * time.Second
+	// claimGrace is how long after a claim a session may be unattached and still be shown as connected.
+	claimGrace = time.Second
+	// reconnectAllowance extends the resume window by the time that the reconnect itself may take.
+	reconnectAllowance = 3 * time.Second
+	// maxEventsPerMessage splits a long replay.
+	maxEventsPerMessage = 256
+)
+
+// session is the volatile state of a live session. Its times are on the owner's run clock.
+type session struct {
+	hash     room.SecretHash
+	identity string
+	// generation is the highest one attached under this epoch, or 0.
+	generation uint64
+	connection *connection
+	transport  *transport
+	// appliedSequence is the last event that the client has reported as applied.
+	appliedSequence uint64
+	// lastQueuedID is the last request that is queued, in flight or committed.
+	lastQueuedID uint64
+	// absentFor is the used part of the resume window.
+	absentFor time.Duration
+	waiting   *waitingPeriod
+}
+
+type connection struct {
+	id              ConnectionID
+	heardAt, sentAt time.Duration
+	// probedAt and reachedAt have, per node URL, the last request to dial it and the last success.
+	probedAt, reachedAt map[string]time.Duration
+}
+
+func (o *Owner) findSession(hash room.SecretHash) *session {
+	for _, session := range o.sessions {
+		if session.hash == hash {
+			return session
+		}
+	}
+	return nil
+}
+
+// addNewSessions creates the volatile state of each stored session that has none.
+func (o *Owner) addNewSessions() {
+	if len(o.sessions) == len(o.state.Sessions()) {
+		return
+	}
+	for _, stored := range o.state.Sessions() {
+		if o.findSession(stored.SecretHash) == nil {
+			o.sessions = append(o.sessions, &session{hash: stored.SecretHash, identity: stored.Identity, lastQueuedID: stored.LastRequestID()})
+		}
+	}
+}
+
+// removeEndedSessions tells each session that is no longer stored why it ended.
+func (o *Owner) removeEndedSessions() {
+	o.sessions = slices.DeleteFunc(o.sessions, func(session *session) bool {
+		ended, hasEnded := o.state.FindEndedSession(session.hash)
+		if hasEnded {
+			o.closeConnection(session, &ended.Reason)
+			o.addNotice(Notice{Kind: NoticeSessionEnded, Identity: session.identity, Reason: string(ended.Reason.Code)})
+			o.tableChanged = true
+		}
+		return hasEnded
+	})
+}
+
+func (o *Owner) handleMessage(id ConnectionID, message protocol.ClientMessage) {
+	session := o.attached[id]
+	if session == nil {
+		return
+	}
+	session.connection.heardAt, session.waiting = o.uptime, nil
+	switch {
+	case message.Request != nil:
+		o.handleRequest(session, *message.Request)
+	case message.Negotiation != nil:
+		o.handleNegotiation(session, *message.Negotiation)
+	case message.Ping != nil:
+		session.appliedSequence = max(session.appliedSequence, min(message.Ping.Sequence, o.state.Sequence))
+		o.recordReachedNode(session.connection, message.Ping.ReachedURL)
+	default:
+		o.closeConnection(session, protocol.Errorf(protocol.CodeInvalidMessage, "a connection carries only one hello"))
+	}
+}
+
+func (o *Owner) handleStatus(status Status) {
+	o.status = status
+	for _, session := range o.sessions {
+		o.sendHeartbeat(session, protocol.Heartbeat{FallbackURLs: status.FallbackURLs})
+	}
+}
+
+// advanceSessions runs the timers of every session.
+func (o *Owner) advanceSessions(elapsed time.Duration) {
+	canCommit := !o.status.Degraded && !o.isWriteStalled()
+	for _, session := range o.sessions {
+		switch {
+		case session.connection == nil:
+			if canCommit && !o.isWaitingElsewhere(session) {
+				session.absentFor += elapsed
+			}
+		case o.uptime-session.connection.heardAt >= silenceTimeout:
+			o.closeConnection(session, protocol.Errorf(protocol.CodeRetry, "no message for %s", silenceTimeout))
+		default:
+			o.advanceNegotiation(session)
+			if session.connection != nil && o.uptime-session.connection.sentAt >= heartbeatIdle {
+				o.sendHeartbeat(session, protocol.Heartbeat{})
+			}
+		}
+	}
+}
+
+// decideSessionChanges adds the events that reconcile stored sessions with actual attachment.
+func (o *Owner) decideSessionChanges(builder *room.BatchBuilder) {
+	for _, session := range o.sessions {
+		switch {
+		case session.absentFor >= o.config.ResumeWindow+reconnectAllowance:
+			builder.EndSession(session.hash, protocol.CodeSessionExpired)
+		case len(o.log.getEventsAfter(session.appliedSequence)) > maxEventLag:
+			builder.EndSession(session.hash, protocol.CodeSessionLagging)
+		case session.connection != nil:
+			builder.SetPresence(session.hash, protocol.PresenceConnected)
+		case session.generation != 0 || o.uptime >= claimGrace:
+			builder.SetPresence(session.hash, protocol.PresenceReconnecting)
+		}
+	}
+}
+
+// sendToSession sends message if the session has a connection. A resume recovers what is not sent.
+func (o *Owner) sendToSession(session *session, message protocol.ServerMessage) {
+	if session.connection != nil {
+		session.connection.sentAt = o.uptime
+		o.sendMessage(session.connection.id, message)
+	}
+}
+
+func (o *Owner) sendEvents(session *session, events []protocol.Event) {
+	for chunk := range slices.Chunk(events, maxEventsPerMessage) {
+		o.sendToSession(session, protocol.ServerMessage{Events: chunk})
+	}
+}
+
+func (o *Owner) sendOutcome(session *session, outcome protocol.Outcome) {
+	o.sendToSession(session, protocol.ServerMessage{Outcome: &outcome})
+}
+
+func (o *Owner) sendHeartbeat(session *session, heartbeat protocol.Heartbeat) {
+	heartbeat.Degraded = o.status.Degraded
+	o.sendToSession(session, protocol.ServerMessage{Heartbeat: &heartbeat})
+}

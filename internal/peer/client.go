@@ -1,0 +1,90 @@
+package peer
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"syscall"
+	"time"
+
+	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/cluster"
+)
+
+// idleTimeout closes connections that are not in use. Nodes call each other only around a failure.
+const idleTimeout = 10 * time.Second
+
+// Client calls the peer API of other nodes. Each call takes at most cluster.ProbeTimeout.
+type Client struct {
+	http   *http.Client
+	header http.Header
+}
+
+// NewClient returns a client that identifies itself as the node name.
+func NewClient(key auth.Key, name string) (*Client, error) {
+	authorization, err := deriveAuthorization(key)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{
+		http:   &http.Client{Timeout: cluster.ProbeTimeout, Transport: &http.Transport{IdleConnTimeout: idleTimeout}},
+		header: http.Header{"Authorization": {authorization}, "User-Agent": {"rsfu/" + name}},
+	}, nil
+}
+
+// SendProbe finds out whether the target incarnation is running.
+func (c *Client) SendProbe(ctx context.Context, send cluster.SendProbe) cluster.ProbeOutcome {
+	incarnation, err := c.call(ctx, http.MethodPost, send.Target.PeerURL+probePath, send.Probe, nil)
+	switch {
+	case err == nil && incarnation == send.Target.Incarnation:
+		return cluster.ProbeAlive
+	case err == nil, errors.Is(err, syscall.ECONNREFUSED), errors.Is(err, syscall.ECONNRESET):
+		// A reset comes from a process whose listener the kernel is still closing.
+		return cluster.ProbeCrashed
+	default:
+		return cluster.ProbeSilent
+	}
+}
+
+// SendHandover asks the target to claim rooms.
+func (c *Client) SendHandover(ctx context.Context, send cluster.SendHandover) error {
+	_, err := c.call(ctx, http.MethodPost, send.Target.PeerURL+handoverPath, send.Handover, nil)
+	return err
+}
+
+// GetStatus decodes the status document of the node at peerURL into status.
+func (c *Client) GetStatus(ctx context.Context, peerURL string, status any) error {
+	_, err := c.call(ctx, http.MethodGet, peerURL+statusPath, nil, status)
+	return err
+}
+
+func (c *Client) call(ctx context.Context, method, url string, input, output any) (incarnation string, err error) {
+	var body bytes.Buffer
+	if input != nil {
+		if err := json.NewEncoder(&body).Encode(input); err != nil {
+			return "", err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, url, &body)
+	if err != nil {
+		return "", err
+	}
+	request.Header = c.header.Clone()
+	response, err := c.http.Do(request)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	if response.StatusCode >= http.StatusMultipleChoices {
+		text, _ := io.ReadAll(io.LimitReader(response.Body, 256))
+		return "", fmt.Errorf("%s returned %s: %s", url, response.Status, bytes.TrimSpace(text))
+	}
+	if output != nil {
+		err = json.NewDecoder(response.Body).Decode(output)
+	}
+	return response.Header.Get(incarnationHeader), err
+}

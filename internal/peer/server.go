@@ -1,0 +1,63 @@
+// Package peer is the HTTP API between nodes: probes, handover requests and a status document.
+// Every request carries a bearer token that is derived from the cluster's key.
+package peer
+
+import (
+	"crypto/subtle"
+	"encoding/json"
+	"net/http"
+
+	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/cluster"
+)
+
+const (
+	probePath    = "/v1/probe"
+	handoverPath = "/v1/handover"
+	statusPath   = "/status"
+	// incarnationHeader names the incarnation that wrote a response.
+	incarnationHeader = "Rsfu-Incarnation"
+	// maxRequestBytes holds a probe with 30,000 waiting sessions.
+	maxRequestBytes = 4 << 20
+)
+
+func deriveAuthorization(key auth.Key) (string, error) {
+	secret, err := key.DeriveSecret("peer")
+	return "Bearer " + secret, err
+}
+
+// NewHandler returns the peer API of incarnation. It passes requests to deliver, which must not
+// block, and serves the result of getStatus as JSON.
+func NewHandler(key auth.Key, incarnation string, deliver func(cluster.Input), getStatus func() any) (http.Handler, error) {
+	authorization, err := deriveAuthorization(key)
+	if err != nil {
+		return nil, err
+	}
+	mux := http.NewServeMux()
+	mux.Handle("POST "+probePath, newInputHandler[cluster.Probe](deliver))
+	mux.Handle("POST "+handoverPath, newInputHandler[cluster.Handover](deliver))
+	mux.HandleFunc("GET "+statusPath, func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(response).Encode(getStatus())
+	})
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte(authorization)) != 1 {
+			http.Error(response, "bearer token does not match this node's key", http.StatusUnauthorized)
+			return
+		}
+		response.Header().Set(incarnationHeader, incarnation)
+		mux.ServeHTTP(response, request)
+	}), nil
+}
+
+func newInputHandler[T cluster.Input](deliver func(cluster.Input)) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		var input T
+		if err := json.NewDecoder(http.MaxBytesReader(response, request.Body, maxRequestBytes)).Decode(&input); err != nil {
+			http.Error(response, "decode request: "+err.Error(), http.StatusBadRequest)
+			return
+		}
+		deliver(input)
+		response.WriteHeader(http.StatusNoContent)
+	}
+}

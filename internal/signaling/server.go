@@ -1,0 +1,173 @@
+// Package signaling serves the clients' WebSockets. It validates every message, authenticates joins
+// and enforces the per-connection limits, so that its receivers see only well-formed input and never
+// wait for a client.
+package signaling
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/owner"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// helloTimeout closes a connection that does not send its Hello.
+const helloTimeout = 5 * time.Second
+
+// Server is the HTTP handler of protocol.Path.
+type Server struct {
+	key   auth.Key
+	route func(cluster.Input)
+
+	invalidMessageCount, invalidTokenCount, overflowCount atomic.Int64
+
+	mutex       sync.RWMutex
+	lastID      owner.ConnectionID
+	connections map[owner.ConnectionID]*connection
+}
+
+// Stats are the counters of a Server.
+type Stats struct {
+	Connections     int   `json:"connections"`
+	InvalidMessages int64 `json:"invalid_messages"`
+	InvalidTokens   int64 `json:"invalid_tokens"`
+	QueueOverflows  int64 `json:"queue_overflows"`
+}
+
+// NewServer returns a server that verifies tokens with key. It passes each Hello to route as a
+// cluster.Route, and the close of a connection that is not bound yet as a cluster.Disconnect.
+func NewServer(key auth.Key, route func(cluster.Input)) *Server {
+	return &Server{key: key, route: route, connections: map[owner.ConnectionID]*connection{}}
+}
+
+func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	socket, err := websocket.Accept(response, request, &websocket.AcceptOptions{
+		Subprotocols:    []string{protocol.Subprotocol},
+		CompressionMode: websocket.CompressionNoContextTakeover,
+	})
+	if err != nil {
+		return // Accept has written the error response.
+	}
+	if socket.Subprotocol() != protocol.Subprotocol {
+		_ = socket.Close(websocket.StatusPolicyViolation, "subprotocol "+protocol.Subprotocol+" is required")
+		return
+	}
+
+	connection := newConnection(socket)
+	s.mutex.Lock()
+	s.lastID++
+	id := s.lastID
+	s.connections[id] = connection
+	s.mutex.Unlock()
+
+	go s.readMessages(id, connection)
+	connection.writeMessages()
+
+	s.mutex.Lock()
+	delete(s.connections, id)
+	s.mutex.Unlock()
+}
+
+// readMessages runs until the connection closes or breaks the protocol.
+func (s *Server) readMessages(id owner.ConnectionID, connection *connection) {
+	route, err := s.readHello(id, connection)
+	if err == nil {
+		s.route(route)
+		err = connection.forwardMessages(id)
+		if !connection.reportClosed(id) {
+			s.route(cluster.Disconnect{Room: route.Room, Connection: id})
+		}
+	}
+	refusal, isRefusal := errors.AsType[*protocol.Error](err)
+	switch {
+	case !isRefusal:
+		connection.abort()
+		return
+	case refusal.Code == protocol.CodeInvalidToken:
+		s.invalidTokenCount.Add(1)
+	default:
+		s.invalidMessageCount.Add(1)
+	}
+	s.Send(owner.Send{Connection: id, Message: protocol.ServerMessage{Error: refusal}})
+}
+
+func (s *Server) readHello(id owner.ConnectionID, connection *connection) (cluster.Route, error) {
+	timer := time.AfterFunc(helloTimeout, connection.abort)
+	message, err := connection.readMessage()
+	timer.Stop()
+	if err != nil {
+		return cluster.Route{}, err
+	}
+	if message.Hello == nil {
+		return cluster.Route{}, protocol.Errorf(protocol.CodeInvalidMessage, "first message must be a hello")
+	}
+	attach := owner.Attach{Connection: id, Hello: *message.Hello}
+	if resume := message.Hello.Resume; resume != nil {
+		return cluster.Route{Room: resume.Room, Attach: attach}, nil
+	}
+	// An expired token may belong to a join that has committed. Only the room's owner can tell.
+	attach.Claims, err = s.key.Verify(message.Hello.Join.Token, time.Now())
+	if err != nil && !errors.Is(err, auth.ErrTokenExpired) {
+		return cluster.Route{}, protocol.Errorf(protocol.CodeInvalidToken, "%v", err)
+	}
+	return cluster.Route{Room: attach.Claims.Room, Attach: attach}, nil
+}
+
+// Bind passes the later messages of a connection to deliver, and finally an owner.Detach, also if
+// the connection has already closed. deliver must not block.
+func (s *Server) Bind(id owner.ConnectionID, deliver func(owner.Input)) {
+	if connection := s.findConnection(id); connection == nil || !connection.bind(deliver) {
+		deliver(owner.Detach{Connection: id})
+	}
+}
+
+// Send queues a message without blocking. A redirect or an error closes the connection once it is
+// written. A message for a closed connection is dropped.
+func (s *Server) Send(send owner.Send) {
+	if connection := s.findConnection(send.Connection); connection != nil && !connection.enqueue(send.Message) {
+		s.overflowCount.Add(1)
+	}
+}
+
+// Shutdown sends err on every open connection, and waits until they have closed or ctx ends.
+func (s *Server) Shutdown(ctx context.Context, err *protocol.Error) {
+	var closed []<-chan struct{}
+	s.mutex.RLock()
+	for _, connection := range s.connections {
+		connection.enqueue(protocol.ServerMessage{Error: err})
+		closed = append(closed, connection.ctx.Done())
+	}
+	s.mutex.RUnlock()
+	for _, done := range closed {
+		select {
+		case <-done:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Stats returns the current counters.
+func (s *Server) Stats() Stats {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return Stats{
+		Connections:     len(s.connections),
+		InvalidMessages: s.invalidMessageCount.Load(),
+		InvalidTokens:   s.invalidTokenCount.Load(),
+		QueueOverflows:  s.overflowCount.Load(),
+	}
+}
+
+func (s *Server) findConnection(id owner.ConnectionID) *connection {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.connections[id]
+}
