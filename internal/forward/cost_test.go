@@ -1,0 +1,194 @@
+package forward
+
+import (
+	"fmt"
+	"net/netip"
+	"runtime"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/pion/srtp/v3"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/forward/table"
+	"github.com/wovenleaf/rsfu/internal/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/transport"
+	"github.com/wovenleaf/rsfu/internal/udp"
+)
+
+const (
+	packetsPerFrame = 2
+	frameInterval   = time.Second / 15
+)
+
+// steppedRoom drives a worker that is not running, on a virtual clock. Every participant publishes a
+// camera at 150 kbit/s and subscribes to all others. Output goes to real sockets.
+type steppedRoom struct {
+	*Room
+	t            testing.TB
+	entries      []table.Transport
+	participants []*steppedParticipant
+	now          time.Time
+	frameCount   int
+	payload      []byte
+	datagrams    []udp.Datagram
+}
+
+type steppedParticipant struct {
+	socket    *udp.Socket
+	session   *transport.Session
+	sender    *rtpstream.Sender
+	nextIndex uint64
+	buffers   [packetsPerFrame][udp.MaxDatagramBytes]byte
+}
+
+func createKeys(t testing.TB) *transport.Keys {
+	key, salt := make([]byte, 16), make([]byte, 12)
+	keys, err := transport.NewKeys(srtp.SessionKeys{LocalMasterKey: key, LocalMasterSalt: salt, RemoteMasterKey: key, RemoteMasterSalt: salt})
+	require.NoError(t, err)
+	return keys
+}
+
+func newSteppedRoom(t testing.TB, participantCount int) *steppedRoom {
+	engine, err := newEngine(Config{BindIP: loopbackIP, WorkerCount: 1}, udp.Listen)
+	require.NoError(t, err)
+	t.Cleanup(func() { engine.Close() })
+	r := &steppedRoom{Room: engine.OpenRoom(0), t: t, now: time.Now(), payload: append([]byte{0x10}, make([]byte, 624)...)}
+	var streams []table.Stream
+	for i := range participantCount {
+		streams = append(streams, table.Stream{TrackID: fmt.Sprint(camera, i), Video: true, SSRC: uint32(i), PayloadType: 96})
+	}
+	for i, stream := range streams {
+		r.entries = append(r.entries, table.Transport{
+			ID: uint64(i), Uplinks: []table.Uplink{{Stream: stream}}, Downlinks: slices.Concat(streams[:i], streams[i+1:]),
+		})
+		socket, err := udp.Listen(netip.AddrPortFrom(loopbackIP, 0))
+		require.NoError(t, err)
+		t.Cleanup(func() { socket.Close() })
+		session := transport.NewSession()
+		session.SetKeys(createKeys(t))
+		r.participants = append(r.participants, &steppedParticipant{socket: socket, session: session, sender: session.OpenSender(stream)})
+	}
+	return r
+}
+
+// connectPeers installs keys without handshakes, and forwards frames until the caches have their final size.
+func (r *steppedRoom) connectPeers() {
+	r.router.applyTable(table.Table{Transports: r.entries})
+	for _, p := range r.router.peers {
+		p.session.SetKeys(createKeys(r.t))
+	}
+	for range 40 {
+		r.forwardFrames(len(r.participants))
+	}
+}
+
+// forwardFrames processes one batch with a frame from each of the next frameCount participants.
+func (r *steppedRoom) forwardFrames(frameCount int) {
+	r.datagrams = r.datagrams[:0]
+	for range frameCount {
+		p := r.participants[r.frameCount%len(r.participants)]
+		for i := range p.buffers {
+			data, err := p.session.EncryptRTP(p.buffers[i][:0], p.sender, rtpstream.Packet{Index: p.nextIndex, Payload: r.payload})
+			require.NoError(r.t, err)
+			p.nextIndex++
+			r.datagrams = append(r.datagrams, udp.Datagram{Source: p.socket.LocalAddress(), Data: data})
+		}
+		r.frameCount++
+		r.now = r.now.Add(frameInterval / time.Duration(len(r.participants)))
+	}
+	r.worker.processBatch(r.now, r.datagrams)
+}
+
+func measureHeapBytes() int {
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.GC() // The second collection empties sync.Pools.
+	runtime.ReadMemStats(&memory)
+	return int(memory.HeapAlloc)
+}
+
+func TestForwardingDoesNotAllocate(t *testing.T) {
+	room := newSteppedRoom(t, 4)
+	room.connectPeers()
+	room.worker.nextMaintenanceAt = room.now.Add(time.Hour) // Reports allocate, once per second.
+	packetCount := room.engine.Stats().PacketsOut
+	require.Zero(t, testing.AllocsPerRun(99, func() { room.forwardFrames(4) }))
+	require.EqualValues(t, 100*4*packetsPerFrame*3, room.engine.Stats().PacketsOut-packetCount)
+}
+
+func TestMemoryPerTransportIsSmall(t *testing.T) {
+	const participantCount = 40
+	room := newSteppedRoom(t, participantCount)
+	heapBytes := measureHeapBytes()
+	room.connectPeers()
+	bytesPerTransport := (measureHeapBytes() - heapBytes) / participantCount
+	runtime.KeepAlive(room)
+	t.Logf("%d bytes per transport", bytesPerTransport)
+	require.Less(t, bytesPerTransport, 100_000)
+}
+
+func TestPublishCyclesDoNotGrowMemory(t *testing.T) {
+	room := newSteppedRoom(t, 2)
+	room.connectPeers()
+	publisher, ssrc := room.participants[0], uint32(1000)
+	runCycles := func(cycleCount int) (heapBytes int) {
+		for range cycleCount {
+			ssrc++
+			stream := table.Stream{TrackID: fmt.Sprint("screen", ssrc), Video: true, SSRC: ssrc, PayloadType: 96}
+			publisher.session.CloseSender(publisher.sender)
+			publisher.sender, publisher.nextIndex = publisher.session.OpenSender(stream), 0
+			room.entries[0].Uplinks, room.entries[1].Downlinks = []table.Uplink{{Stream: stream}}, []table.Stream{stream}
+			room.Update(table.Table{Transports: slices.Clone(room.entries)})
+			room.forwardFrames(2)
+		}
+		return measureHeapBytes()
+	}
+	heapBytes := runCycles(300)
+	require.Less(t, runCycles(5000)-heapBytes, 50_000)
+	require.Greater(t, room.engine.Stats().PacketsOut, uint64(5300*2*packetsPerFrame))
+}
+
+func measureCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// drainSockets reads what the subscribers' sockets hold, up to a marker datagram.
+func (r *steppedRoom) drainSockets() {
+	for _, p := range r.participants {
+		require.NoError(r.t, p.socket.SetReadDeadline(time.Now().Add(100*time.Millisecond)))
+		require.NoError(r.t, p.socket.WriteTo([]byte{0}, p.socket.LocalAddress()))
+		for {
+			// A full socket drops the marker, and the deadline ends the loop instead.
+			if datagrams, err := p.socket.ReadBatch(); err != nil || len(datagrams[len(datagrams)-1].Data) == 1 {
+				break
+			}
+		}
+	}
+}
+
+// BenchmarkForwarding measures a 40-person room from decryption to delivery on loopback sockets. It
+// leaves out recvmmsg, the wakeup of the worker, and the wakeups and reads of the subscribers.
+func BenchmarkForwarding(b *testing.B) {
+	const participantCount = 40
+	for _, framesPerBatch := range []int{1, 4, 20} {
+		b.Run(fmt.Sprint("frames_per_batch=", framesPerBatch), func(b *testing.B) {
+			room := newSteppedRoom(b, participantCount)
+			room.connectPeers()
+			packetCount, cpuTime := room.engine.Stats().PacketsOut, time.Duration(0)
+			for b.Loop() {
+				room.drainSockets()
+				cpuTime -= measureCPUTime(b)
+				for range participantCount / framesPerBatch {
+					room.forwardFrames(framesPerBatch)
+				}
+				cpuTime += measureCPUTime(b)
+			}
+			b.ReportMetric(float64(room.engine.Stats().PacketsOut-packetCount)/cpuTime.Seconds(), "packets/cpu-s")
+		})
+	}
+}

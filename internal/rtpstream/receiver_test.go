@@ -1,0 +1,146 @@
+package rtpstream
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/pion/rtcp"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+const testRoundTripTime = 20 * time.Millisecond
+
+// arrival is a packet, or a call of RequestKeyframe if isRequest is set.
+type arrival struct {
+	index                 uint64
+	isKeyframe, isRequest bool
+}
+
+// simulateFeedback returns the feedback that arrivals, which are keyed by millisecond, cause in duration.
+func simulateFeedback(receiver Receiver, arrivals map[int]arrival, duration time.Duration) (feedback []string) {
+	for milliseconds := range int(duration.Milliseconds()) {
+		now := addMilliseconds(milliseconds)
+		if a, exists := arrivals[milliseconds]; a.isRequest {
+			receiver.RequestKeyframe()
+		} else if exists {
+			receiver.Receive(now, Packet{Index: a.index, RandomAccess: a.isKeyframe})
+		}
+		if !receiver.NeedsFeedback() {
+			continue
+		}
+		for _, packet := range receiver.AppendFeedback(nil, now, testRoundTripTime, 1) {
+			if nack, ok := packet.(*rtcp.TransportLayerNack); ok {
+				feedback = append(feedback, fmt.Sprint(milliseconds, " NACK ", nack.Nacks[0].PacketList()))
+			} else {
+				feedback = append(feedback, fmt.Sprint(milliseconds, " PLI"))
+			}
+		}
+	}
+	return feedback
+}
+
+func TestReceiverFeedback(t *testing.T) {
+	keyframe := func(index uint64) arrival { return arrival{index: index, isKeyframe: true} }
+	request := arrival{isRequest: true}
+	for name, test := range map[string]struct {
+		arrivals map[int]arrival
+		expected []string
+	}{
+		"reordering":         {map[int]arrival{0: keyframe(0), 1: {index: 2}, 6: {index: 1}}, nil},
+		"random first index": {map[int]arrival{0: keyframe(20_000)}, nil},
+		"repaired loss":      {map[int]arrival{0: keyframe(0), 10: {index: 3}, 40: {index: 1}, 90: {index: 2}}, []string{"20 NACK [1 2]", "70 NACK [2]"}},
+		"lost first packet":  {map[int]arrival{0: {index: 1}, 30: keyframe(0)}, []string{"0 PLI", "10 NACK [0]"}},
+		"lost first PLI":     {map[int]arrival{0: {index: 900}, 200: keyframe(901)}, []string{"0 PLI", "120 PLI"}},
+		"outage":             {map[int]arrival{0: keyframe(0), 500: {index: 20}, 510: keyframe(5), 650: keyframe(21)}, []string{"500 PLI", "620 PLI"}},
+		"large gap":          {map[int]arrival{0: keyframe(0), 10: {index: 500}, 50: keyframe(501)}, []string{"10 PLI"}},
+		"loss after idling":  {map[int]arrival{0: keyframe(0), 900: {index: 2}, 930: {index: 1}}, []string{"910 NACK [1]"}},
+		"merged requests":    {map[int]arrival{0: request, 10: request, 30: keyframe(0), 35: request, 40: request, 96: keyframe(1)}, []string{"0 PLI", "50 PLI"}},
+		"unrepairable loss": {map[int]arrival{0: keyframe(0), 10: {index: 2}, 350: keyframe(3)}, []string{
+			"20 NACK [1]", "70 NACK [1]", "120 NACK [1]", "170 NACK [1]", "220 NACK [1]", "270 NACK [1]", "320 PLI",
+		}},
+		"unrepairable loss before a keyframe": {map[int]arrival{0: keyframe(0), 10: keyframe(2)}, []string{
+			"20 NACK [1]", "70 NACK [1]", "120 NACK [1]", "170 NACK [1]", "220 NACK [1]", "270 NACK [1]",
+		}},
+	} {
+		require.Equal(t, test.expected, simulateFeedback(NewReceiver(videoStream), test.arrivals, 2*time.Second), name)
+	}
+}
+
+func TestUnansweredKeyframeRequestSlowsDown(t *testing.T) {
+	arrivals := map[int]arrival{0: {isRequest: true}}
+	feedback := simulateFeedback(NewReceiver(videoStream), arrivals, 3*time.Second)
+	require.Equal(t, []string{"840 PLI", "1840 PLI", "2840 PLI"}, feedback[fastKeyframeAttempts-1:])
+	require.Empty(t, simulateFeedback(NewReceiver(audioStream), arrivals, time.Second))
+}
+
+func TestReportsCarryLossClocksAndRoundTrip(t *testing.T) {
+	sender, receiver := new(SenderRegistry).OpenSender(audioStream), NewReceiver(audioStream)
+	for i := range 4 {
+		packet, _ := sender.Rewrite(addMilliseconds(20*i), Packet{Index: uint64(i), Timestamp: uint32(960 * i), RandomAccess: true, Payload: []byte("ab")})
+		if i != 1 {
+			receiver.Receive(addMilliseconds(20*i+max(i-2, 0)*10), packet)
+		}
+	}
+	sender.Restart(0)
+	sender.Rewrite(addMilliseconds(1000), Packet{Timestamp: 5, RandomAccess: true})
+	require.Nil(t, sender.BuildReport(addMilliseconds(1500), ClockReference{}))
+	clock := NewClockReference(addMilliseconds(1000), 5)
+	report := sender.BuildReport(addMilliseconds(1500), clock)
+	expectedTime := uint64(startTime.Unix()+1+ntpEpochOffset)<<32 | 1<<31
+	require.Equal(t, &rtcp.SenderReport{SSRC: 8, NTPTime: expectedTime, RTPTime: 72_000, PacketCount: 5, OctetCount: 8}, report)
+	require.Nil(t, sender.BuildReport(addMilliseconds(1500), clock))
+
+	receiver.ReceiveSenderReport(addMilliseconds(1540), report)
+	reports := receiver.AppendReport(nil, addMilliseconds(1790))
+	require.Equal(t, []rtcp.ReceptionReport{{
+		SSRC: 8, FractionLost: 64, TotalLost: 1, LastSequenceNumber: 3, Jitter: 480 / jitterGainDivisor,
+		LastSenderReport: uint32(expectedTime >> 16), Delay: 1 << 14,
+	}}, reports)
+	require.Empty(t, receiver.AppendReport(nil, addMilliseconds(1800)))
+	roundTripTime, ok := sender.MeasureRoundTrip(addMilliseconds(1830), reports[0])
+	require.True(t, ok)
+	require.Equal(t, 80*time.Millisecond, roundTripTime)
+}
+
+func TestReplayWindowMatchesSet(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var window ReplayWindow
+		accepted := map[uint64]bool{}
+		steps := []int{0, 1, 63, -1, -2, -64, -replayWindowSize, -replayWindowSize - 1, replayWindowSize - 1, replayWindowSize, 32_000}
+		for _, step := range rapid.SliceOfN(rapid.SampledFrom(steps), 30, 100).Draw(t, "steps") {
+			index := uint64(max(int(window.NextIndex())+step, 0))
+			require.Equal(t, index, window.EstimateIndex(uint16(index)))
+			expected := !accepted[index] && index+replayWindowSize >= window.NextIndex()
+			require.Equal(t, expected, window.Accept(index))
+			accepted[index] = true
+		}
+	})
+}
+
+func TestStartsVP8Keyframe(t *testing.T) {
+	for payload, expected := range map[string]bool{
+		"":                             false,
+		"\x10":                         false,
+		"\x10\x00":                     true,
+		"\x10\x01":                     false,
+		"\x00\x00":                     false,
+		"\x11\x00":                     false,
+		"\x90\x80\x01\x00":             true,
+		"\x90\xf0\x81\x01\x01\x01\x00": true,
+		"\x90\xf0\x80\x00\x00\x00\x01": false,
+		"\x90\xf0\x80\x00":             false,
+	} {
+		require.Equal(t, expected, StartsVP8Keyframe([]byte(payload)), "payload %x", payload)
+	}
+}
+
+func FuzzStartsVP8Keyframe(f *testing.F) {
+	f.Add([]byte("\x90\xf0\x81\x01\x01\x01\x00"))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		if StartsVP8Keyframe(payload) {
+			require.EqualValues(t, 0x10, payload[0]&0x17, "the packet does not start partition 0")
+		}
+	})
+}

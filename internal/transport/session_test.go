@@ -1,0 +1,140 @@
+package transport
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/pion/rtcp"
+	"github.com/pion/srtp/v3"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/forward/table"
+	"github.com/wovenleaf/rsfu/internal/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/udp"
+)
+
+var (
+	audioStream           = table.Stream{TrackID: "microphone", SSRC: 8, PayloadType: 111}
+	masterKey, masterSalt = []byte("0123456789abcdef"), []byte("0123456789ab")
+)
+
+// newLoopbackSession returns a Session that can decrypt its own output.
+func newLoopbackSession(t testing.TB) *Session {
+	keys, err := NewKeys(srtp.SessionKeys{LocalMasterKey: masterKey, LocalMasterSalt: masterSalt, RemoteMasterKey: masterKey, RemoteMasterSalt: masterSalt})
+	require.NoError(t, err)
+	session := NewSession()
+	session.SetKeys(keys)
+	return session
+}
+
+func encryptIndex(t testing.TB, session *Session, index uint64) []byte {
+	packet := rtpstream.Packet{Index: index, Payload: []byte("audio")}
+	datagram, err := session.EncryptRTP(make([]byte, 0, udp.MaxDatagramBytes), session.OpenSender(audioStream), packet)
+	require.NoError(t, err)
+	return datagram
+}
+
+func TestStandardReceiverDecryptsAcrossRolloverAndContextReplacement(t *testing.T) {
+	session := newLoopbackSession(t)
+	receiver, err := srtp.CreateContext(masterKey, masterSalt, srtpProfile)
+	require.NoError(t, err)
+	firstContext := session.keys.local.Context
+	for index := uint64(0); index < 200_000; index += 1000 {
+		session.CloseSender(session.OpenSender(table.Stream{SSRC: uint32(index)}))
+		_, err := receiver.DecryptRTP(nil, encryptIndex(t, session, index), nil)
+		require.NoError(t, err, "index %d", index)
+	}
+	require.NotSame(t, firstContext, session.keys.local.Context)
+}
+
+func TestReceiveRTPRejectsForgeriesAndReplays(t *testing.T) {
+	session := newLoopbackSession(t)
+	var plaintext Plaintext
+	inbound, datagram := session.OpenInbound(audioStream), encryptIndex(t, session, 900)
+	forged := bytes.Clone(datagram)
+	forged[rtpHeaderBytes]++
+	require.ErrorIs(t, session.ReceiveRTP(startTime, forged, inbound, &plaintext), ErrUnauthenticated)
+	require.NoError(t, session.ReceiveRTP(startTime, datagram, inbound, &plaintext))
+	require.True(t, plaintext.IsNewest)
+	require.NoError(t, session.ReceiveRTP(startTime, encryptIndex(t, session, 1), inbound, &plaintext))
+	require.False(t, plaintext.IsNewest)
+	require.ErrorIs(t, session.ReceiveRTP(startTime, datagram, inbound, &plaintext), ErrReplayed)
+	session.CloseInbound(inbound)
+	require.ErrorIs(t, session.ReceiveRTP(startTime, datagram, session.OpenInbound(audioStream), &plaintext), ErrReplayed)
+}
+
+func TestReceiveRTPResynchronizesRolloverCounter(t *testing.T) {
+	session := newLoopbackSession(t)
+	var plaintext Plaintext
+	inbound := session.OpenInbound(audioStream)
+	for _, firstIndex := range []uint64{70_000, 110_000, 500_000} {
+		for index := firstIndex; index < firstIndex+maxRolloverSearch; index++ {
+			_ = session.ReceiveRTP(startTime, encryptIndex(t, session, index), inbound, &plaintext)
+		}
+		require.Equal(t, firstIndex+maxRolloverSearch, inbound.NextIndex())
+	}
+}
+
+func TestRTCPIsSplitAuthenticatedAndParsed(t *testing.T) {
+	session := newLoopbackSession(t)
+	packets := append(session.AppendReceiverReports(nil, make([]rtcp.ReceptionReport, 62)),
+		&rtcp.PictureLossIndication{MediaSSRC: 1},
+		&rtcp.FullIntraRequest{FIR: []rtcp.FIREntry{{SSRC: 2}}},
+		&rtcp.TransportLayerNack{MediaSSRC: 3, Nacks: rtcp.NackPairsFromSequenceNumbers([]uint16{65535, 1})})
+	var datagrams [][]byte
+	require.NoError(t, session.SendRTCP(packets, func(datagram []byte) { datagrams = append(datagrams, datagram) }))
+	require.Len(t, datagrams, 2)
+	require.Equal(t, SRTCP, Classify(datagrams[0]))
+
+	feedback, err := session.ReceiveRTCP(datagrams[0])
+	require.NoError(t, err)
+	require.False(t, feedback.IsNewest, "the first packet of an SSRC might be a replay")
+	feedback, err = session.ReceiveRTCP(datagrams[1])
+	require.NoError(t, err)
+	require.True(t, feedback.IsNewest)
+	require.Len(t, feedback.ReceptionReports, 31)
+	require.Equal(t, []uint32{1, 2}, feedback.KeyframeSSRCs)
+	lost := map[uint16]uint32{}
+	for ssrc, sequenceNumber := range feedback.LostPackets {
+		lost[sequenceNumber] = ssrc
+	}
+	require.Equal(t, map[uint16]uint32{65535: 3, 1: 3}, lost)
+
+	_, err = session.ReceiveRTCP(datagrams[0])
+	require.ErrorIs(t, err, ErrReplayed)
+	datagrams[0][len(datagrams[0])-1] = 99
+	_, err = session.ReceiveRTCP(datagrams[0])
+	require.ErrorIs(t, err, ErrUnauthenticated)
+}
+
+// FuzzReceive passes its input both as a datagram and as the plaintext of an authenticated peer.
+func FuzzReceive(f *testing.F) {
+	f.Add([]byte("\x80\x60\x00\x01\x00\x00\x00\x02\x00\x00\x00\x08\x10\x00"))
+	f.Add([]byte("\xb0\x60\x00\x01\x00\x00\x00\x02\x00\x00\x00\x08\xbe\xde\x00\x01\x10\x00\x00\x00\x10\x00\x01"))
+	compound, err := rtcp.Marshal([]rtcp.Packet{&rtcp.SenderReport{}, &rtcp.TransportLayerNack{Nacks: []rtcp.NackPair{{}}}, &rtcp.PictureLossIndication{}})
+	require.NoError(f, err)
+	f.Add(compound)
+	f.Fuzz(func(t *testing.T, input []byte) {
+		session := newLoopbackSession(t)
+		inbound := session.OpenInbound(table.Stream{Video: true, PayloadType: 96})
+		receiveDatagram := func(datagram []byte) error {
+			switch Classify(datagram) {
+			case SRTP:
+				return session.ReceiveRTP(startTime, datagram, inbound, &Plaintext{})
+			case SRTCP:
+				_, err := session.ReceiveRTCP(datagram)
+				return err
+			default:
+				return ErrMalformed
+			}
+		}
+		require.Error(t, receiveDatagram(input))
+		asRTP, _ := session.keys.local.EncryptRTP(nil, input, nil)
+		asRTCP, _ := session.keys.local.EncryptRTCP(nil, input, nil)
+		for _, datagram := range [][]byte{asRTP, asRTCP} {
+			if receiveDatagram(datagram) == nil {
+				require.ErrorIs(t, receiveDatagram(datagram), ErrReplayed)
+			}
+		}
+	})
+}
