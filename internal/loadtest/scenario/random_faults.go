@@ -135,7 +135,7 @@ func (g *faultGenerator) drawFault(at time.Duration, action Action) Event {
 
 // admitFault records e and returns true if the cluster can recover from it and all earlier faults.
 func (g *faultGenerator) admitFault(e Event) bool {
-	recoveredAt := e.At + e.Over + max(e.For, e.Gap, e.RestartAfter) + recoveryMargin
+	recoveredAt := e.At + e.Over + e.getOutage() + recoveryMargin
 	switch e.Action {
 	case KillNode, RestartNode, PauseNode, PartitionNode:
 		otherNodes := slices.Delete(slices.Clone(g.nodeRecoveredAt), e.Node, e.Node+1)

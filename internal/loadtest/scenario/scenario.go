@@ -168,3 +168,16 @@ type Event struct {
 func (s *Scenario) NewRandom(purpose string) *rand.Rand {
 	return rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "%d/%s", s.Seed, purpose))))
 }
+
+// FindLongestFault returns the duration of the longest single fault in the measured phase.
+func (s *Scenario) FindLongestFault() (longest time.Duration) {
+	for _, event := range s.ExpandEvents() {
+		longest = max(longest, min(event.getOutage(), s.Duration-event.At))
+	}
+	return longest
+}
+
+// getOutage returns how long the event's target is out of service.
+func (e Event) getOutage() time.Duration {
+	return max(e.For, e.Gap, e.RestartAfter)
+}

@@ -1,0 +1,74 @@
+package participant
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/pion/rtp"
+
+	"github.com/wovenleaf/rsfu/client"
+	"github.com/wovenleaf/rsfu/internal/loadtest/history"
+	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
+	"github.com/wovenleaf/rsfu/internal/loadtest/synthetic"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// publication is a local track and its media source. Participant.mutex guards it.
+type publication struct {
+	track   *client.LocalTrack
+	source  *synthetic.Source
+	isMuted bool
+	cancel  context.CancelFunc
+	pacer   sync.WaitGroup
+}
+
+// addPublication creates a track in its initial mute state. It sends nothing until it is started.
+func (p *Participant) addPublication(kind protocol.TrackKind) *publication {
+	published := &publication{isMuted: kind == protocol.KindAudio && p.Plan.IsAudioMuted}
+	track := client.NewLocalTrack(client.TrackConfig{
+		Kind: kind, Muted: published.isMuted, OnKeyframeRequest: func() { published.source.RequestKeyframe() },
+	})
+	rate := selectRate(p.Plan.Group.Media, kind)
+	published.track = track
+	published.source = synthetic.NewSource(synthetic.Config{
+		TrackID: track.ID(), IsVideo: kind != protocol.KindAudio,
+		Kbps: rate.Kbps, FramesPerSecond: rate.FramesPerSecond, SizeVariation: p.Plan.Group.Media.SizeVariation,
+		Random: rand.New(rand.NewPCG(p.trackRandom.Uint64(), p.trackRandom.Uint64())),
+		Now:    p.environment.Recorder.Now, RecordLag: p.Meter.recordPacingLag,
+		Send: func(packet *rtp.Packet, content history.Packet) bool {
+			p.record.RecordPacketSent(track.ID(), content)
+			return track.WriteRTP(packet) == nil
+		},
+	})
+	p.publications[kind] = published
+	return published
+}
+
+func selectRate(media scenario.Media, kind protocol.TrackKind) scenario.Rate {
+	switch kind {
+	case protocol.KindAudio:
+		return media.Audio
+	case protocol.KindVideo:
+		return media.Video
+	default:
+		return media.Screen
+	}
+}
+
+func (p *publication) startUnlessMuted() {
+	if p.isMuted {
+		return
+	}
+	var ctx context.Context
+	ctx, p.cancel = context.WithCancel(context.Background())
+	p.pacer.Go(func() { p.source.Run(ctx) })
+}
+
+// stop returns after the last packet is written.
+func (p *publication) stop() {
+	if p.cancel != nil {
+		p.cancel()
+		p.pacer.Wait()
+	}
+}
