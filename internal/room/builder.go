@@ -1,7 +1,6 @@
 package room
 
 import (
-	"encoding/hex"
 	"fmt"
 	"slices"
 	"time"
@@ -9,9 +8,6 @@ import (
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/protocol"
 )
-
-// sessionIDBytes is the length of the prefix of a SecretHash that serves as the public session id.
-const sessionIDBytes = 10
 
 // BatchBuilder decides commands one after another, each against the state that the earlier ones
 // produced. Nothing that it returns may be revealed before its Batch has committed.
@@ -40,7 +36,7 @@ func (b *BatchBuilder) Join(hash SecretHash, claims auth.Claims, join protocol.J
 	}
 	event := protocol.Event{Type: protocol.EventJoined, Identity: claims.Identity, Participant: &protocol.Participant{
 		Identity:      claims.Identity,
-		SessionID:     hex.EncodeToString(hash[:sessionIDBytes]),
+		SessionID:     hash.DeriveSessionID(),
 		Name:          claims.Name,
 		Presence:      protocol.PresenceConnected,
 		Tracks:        append([]protocol.Track(nil), join.Tracks...),

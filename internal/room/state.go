@@ -3,6 +3,7 @@ package room
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,6 +19,7 @@ const (
 	minEndedRetention = time.Minute
 	// maxEndedSessions bounds a snapshot. Beyond it, the oldest ended session is forgotten early.
 	maxEndedSessions = 1024
+	sessionIDBytes   = 10
 )
 
 // SecretHash identifies a session. The secret itself is never stored.
@@ -26,6 +28,11 @@ type SecretHash [sha256.Size]byte
 // HashSecret returns the hash of a client's resume secret.
 func HashSecret(secret string) SecretHash {
 	return sha256.Sum256([]byte(secret))
+}
+
+// DeriveSessionID returns the session's public id.
+func (h SecretHash) DeriveSessionID() string {
+	return hex.EncodeToString(h[:sessionIDBytes])
 }
 
 // Credentials are the private facts of a join.
