@@ -1,0 +1,40 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/store/member"
+)
+
+type storeCommand struct {
+	Name             string            `default:"store-0" help:"Name of this member."`
+	DataDirectory    string            `required:"" placeholder:"DIRECTORY" help:"Directory for this member's data."`
+	Members          map[string]string `mapsep:"," placeholder:"NAME=HOST:PORT,..." help:"Advertised peer address of every member, this one included (default: only this one, at --peer-listen)."`
+	Listen           string            `default:"127.0.0.1:2379" help:"IP:PORT on which to serve nodes."`
+	AdvertiseAddress string            `placeholder:"HOST:PORT" help:"Address at which others reach --listen (default: --listen)."`
+	PeerListen       string            `default:"127.0.0.1:2380" help:"IP:PORT on which to serve the other members."`
+	ElectionTimeout  time.Duration     `default:"500ms" help:"Silence of the leader after which an election may begin. Use the same value on all members."`
+	HistoryRetention time.Duration     `default:"30s" help:"Age after which overwritten values are compacted."`
+}
+
+func (c *storeCommand) Run(ctx context.Context) error {
+	members := c.Members
+	if len(members) == 0 {
+		members = map[string]string{c.Name: c.PeerListen}
+	}
+	return member.Run(ctx, member.Config{
+		Name:              c.Name,
+		DataDirectory:     c.DataDirectory,
+		Members:           members,
+		ListenAddress:     c.Listen,
+		AdvertisedAddress: cmp.Or(c.AdvertiseAddress, c.Listen),
+		PeerListenAddress: c.PeerListen,
+		ElectionTimeout:   c.ElectionTimeout,
+		HistoryRetention:  c.HistoryRetention,
+		Logger:            slog.New(slog.NewJSONHandler(os.Stderr, nil)),
+	})
+}

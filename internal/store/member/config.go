@@ -1,0 +1,92 @@
+package member
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Limits of Config.ElectionTimeout. The upper one is etcd's.
+const (
+	minElectionTimeout = 100 * time.Millisecond
+	maxElectionTimeout = 50 * time.Second
+)
+
+// Config configures a member. Addresses are HOST:PORT.
+type Config struct {
+	// Name is this member's key in Members.
+	Name          string
+	DataDirectory string
+	// Members maps the name of every member, this one included, to its advertised peer address.
+	Members map[string]string
+	// ListenAddress and AdvertisedAddress are those of the client port, which nodes dial.
+	ListenAddress     string
+	AdvertisedAddress string
+	PeerListenAddress string
+	// ElectionTimeout is how long a follower waits for its leader. Raft adds up to as much at random.
+	ElectionTimeout time.Duration
+	// HistoryRetention is both the period of compaction and the minimum history that it keeps.
+	HistoryRetention time.Duration
+	Logger           *slog.Logger
+}
+
+func (c Config) validate() error {
+	if err := c.checkName(c.Name); err != nil {
+		return err
+	}
+	if c.ElectionTimeout < minElectionTimeout || c.ElectionTimeout > maxElectionTimeout {
+		return fmt.Errorf("election timeout %v must be between %v and %v", c.ElectionTimeout, minElectionTimeout, maxElectionTimeout)
+	}
+	if c.HistoryRetention < time.Second {
+		return fmt.Errorf("history retention %v must be at least 1s", c.HistoryRetention)
+	}
+	if err := validateAdvertisedAddress(c.AdvertisedAddress); err != nil {
+		return fmt.Errorf("advertised client address %q: %w", c.AdvertisedAddress, err)
+	}
+	return validateMembers(c.Members)
+}
+
+func (c Config) checkName(name string) error {
+	if _, ok := c.Members[name]; !ok {
+		return fmt.Errorf("member name %q is not among the members %q", name, slices.Sorted(maps.Keys(c.Members)))
+	}
+	return nil
+}
+
+func validateMembers(members map[string]string) error {
+	namesByAddress := make(map[string]string)
+	for _, name := range slices.Sorted(maps.Keys(members)) {
+		address := members[name]
+		if name == "" || strings.ContainsAny(name, "=,&;+% ") {
+			return fmt.Errorf("member name %q must not be empty or contain a space or any of =,&;+%%", name)
+		}
+		if err := validateAdvertisedAddress(address); err != nil {
+			return fmt.Errorf("peer address %q of member %q: %w", address, name, err)
+		}
+		if other, ok := namesByAddress[address]; ok {
+			return fmt.Errorf("members %q and %q have the same peer address %q", other, name, address)
+		}
+		namesByAddress[address] = name
+	}
+	return nil
+}
+
+func validateAdvertisedAddress(address string) error {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return err
+	}
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
+		return errors.New("the port must be between 1 and 65535")
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		return errors.New("an advertised address needs a host that others can dial")
+	}
+	return nil
+}

@@ -1,0 +1,120 @@
+package member
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"expvar"
+	"fmt"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/raft/v3"
+)
+
+// barrierKey never exists. Deleting it commits a Raft entry and changes nothing.
+const barrierKey = "rsfu/barrier"
+
+// applicant is a member that is not running etcd and asks the leader how to proceed.
+type applicant struct {
+	Name        string `json:"name"`
+	PeerAddress string `json:"peer_address"`
+	Nonce       string `json:"nonce"`
+	// The remaining fields describe its disk, if that is not empty.
+	MemberID  uint64      `json:"member_id,string"`
+	LastEntry LogPosition `json:"last_entry"`
+	Copied    bool        `json:"copied"`
+}
+
+// verdict is the leader's judgement of an applicant's disk.
+type verdict struct {
+	// StaleReason is empty if the applicant may vote with its disk.
+	StaleReason string `json:"stale_reason,omitempty"`
+}
+
+// invitation tells an applicant that it has been added as a learner.
+type invitation struct {
+	MemberID uint64            `json:"member_id,string"`
+	Members  map[string]string `json:"members"`
+}
+
+// commitBarrier commits an entry and returns the leader's Raft status. The applicant is not running,
+// so afterward every committed entry is on a majority that excludes it, and its disk is redundant.
+func (s *server) commitBarrier(ctx context.Context) (raft.Status, error) {
+	// A leader without a majority steps down within two election timeouts and never commits.
+	ctx, cancel := context.WithTimeout(ctx, 2*s.Server.Cfg.ElectionTimeout())
+	defer cancel()
+	if _, err := s.Server.DeleteRange(ctx, &etcdserverpb.DeleteRangeRequest{Key: []byte(barrierKey)}); err != nil {
+		return raft.Status{}, fmt.Errorf("commit without the applicant: %w", err)
+	}
+	// etcd exports the progress of followers only through this process-wide variable.
+	status := expvar.Get("raft.status").(expvar.Func).Value().(raft.Status)
+	if status.RaftState != raft.StateLeader {
+		return raft.Status{}, errors.New("this member is no longer the leader")
+	}
+	return status, nil
+}
+
+// verifyDisk compares the applicant's disk with what the leader knows about that member.
+func (s *server) verifyDisk(ctx context.Context, a applicant) (verdict, error) {
+	status, err := s.commitBarrier(ctx)
+	if err != nil {
+		return verdict{}, err
+	}
+	registered := s.Server.Cluster().Member(types.ID(a.MemberID))
+	// acknowledgedIndex is 0 if the applicant has not run under this leader.
+	acknowledgedIndex := status.Progress[a.MemberID].Match
+	switch {
+	case registered == nil || getPeerAddress(registered) != a.PeerAddress:
+		return verdict{fmt.Sprintf("the cluster has no member %x at %s", a.MemberID, a.PeerAddress)}, nil
+	case acknowledgedIndex > a.LastEntry.Index:
+		return verdict{fmt.Sprintf("the member acknowledged Raft index %d, and its log ends at %d", acknowledgedIndex, a.LastEntry.Index)}, nil
+	case a.Copied:
+		return verdict{"the data directory is a copy"}, nil
+	}
+	return verdict{}, nil
+}
+
+// replaceMember removes the member that has the applicant's name, if any, and adds the applicant as a
+// learner under a new Raft id, to which no earlier vote or acknowledgement applies.
+func (s *server) replaceMember(ctx context.Context, a applicant) (invitation, error) {
+	s.membershipMutex.Lock()
+	defer s.membershipMutex.Unlock()
+	if _, err := s.commitBarrier(ctx); err != nil {
+		return invitation{}, err
+	}
+	// This refuses a request that was delayed until after its sender had joined.
+	current, err := FetchStatus(ctx, a.PeerAddress)
+	if err != nil {
+		return invitation{}, fmt.Errorf("reach member %q: %w", a.Name, err)
+	}
+	if current.Phase != PhaseEmpty || current.Nonce != a.Nonce {
+		return invitation{}, fmt.Errorf("the member at %s is not the one that asked to join", a.PeerAddress)
+	}
+	if err := s.removePredecessor(ctx, a); err != nil {
+		return invitation{}, err
+	}
+	learner := membership.NewMemberAsLearner(a.Name, toURLs(a.PeerAddress), rand.Text(), nil)
+	if _, err := s.Server.AddMember(ctx, *learner); err != nil {
+		return invitation{}, fmt.Errorf("add member %q as a learner: %w", a.Name, err)
+	}
+	return invitation{MemberID: uint64(learner.ID), Members: s.listMembers()}, nil
+}
+
+func (s *server) removePredecessor(ctx context.Context, a applicant) error {
+	for _, predecessor := range s.Server.Cluster().Members() {
+		if predecessor.Name != a.Name {
+			continue
+		}
+		if address := getPeerAddress(predecessor); address != a.PeerAddress {
+			if _, err := FetchStatus(ctx, address); err == nil {
+				return fmt.Errorf("member %q is still running at %s", a.Name, address)
+			}
+		}
+		if _, err := s.Server.RemoveMember(ctx, uint64(predecessor.ID)); err != nil {
+			return fmt.Errorf("remove member %q: %w", a.Name, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,122 @@
+package member
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+)
+
+// Paths of the API that members serve on their peer port, beside etcd's.
+const (
+	statusPath = "/rsfu/status"
+	verifyPath = "/rsfu/verify"
+	joinPath   = "/rsfu/join"
+)
+
+const (
+	statusTimeout = time.Second
+	// leaderTimeout bounds a request that the leader answers after up to three Raft commits.
+	leaderTimeout = 5 * time.Second
+	maxBodySize   = 64 << 10
+)
+
+// Phase is how far a member has come in joining the cluster.
+type Phase string
+
+// The phases of a member. etcd runs only in the last two.
+const (
+	// PhaseEmpty has no Raft state.
+	PhaseEmpty Phase = "empty"
+	// PhaseWaiting has Raft state on disk that it may not use yet.
+	PhaseWaiting Phase = "waiting"
+	PhaseLearner Phase = "learner"
+	PhaseVoter   Phase = "voter"
+)
+
+// Status is what a member reports about itself.
+type Status struct {
+	Name  string `json:"name"`
+	Phase Phase  `json:"phase"`
+	// Ready tells that the member is a voter that has caught up and serves clients.
+	Ready bool `json:"ready"`
+	// MemberID, LeaderID and Term are Raft's. They are 0 while etcd is not running.
+	MemberID uint64 `json:"member_id,string"`
+	LeaderID uint64 `json:"leader_id,string"`
+	Term     uint64 `json:"term"`
+	// Members maps member names to peer addresses.
+	Members map[string]string `json:"members"`
+
+	// Nonce is random, and is replaced before each start of etcd but the first. A member that
+	// finds its Nonce in another's Founders therefore knows that it has never voted in that cluster.
+	Nonce string `json:"nonce"`
+	// Founders maps member names to the nonces with which the cluster was created.
+	Founders map[string]string `json:"founders,omitempty"`
+
+	// LastEntry and Copied describe the disk in PhaseWaiting.
+	LastEntry LogPosition `json:"last_entry"`
+	Copied    bool        `json:"copied"`
+}
+
+// IsLeader reports whether the member believes that it leads.
+func (s Status) IsLeader() bool {
+	return s.LeaderID != 0 && s.LeaderID == s.MemberID
+}
+
+// LogPosition identifies a Raft log entry.
+type LogPosition struct {
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+}
+
+// compare orders the last entries of two logs by Raft's "more up to date" relation.
+func (p LogPosition) compare(other LogPosition) int {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
+}
+
+// FetchStatus asks the member at peerAddress for its status.
+func FetchStatus(ctx context.Context, peerAddress string) (Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	return callPeer[Status](ctx, http.MethodGet, peerAddress, statusPath, nil)
+}
+
+// callLeader posts self to path on the leader's peer port.
+func callLeader[T any](ctx context.Context, leader Status, path string, self applicant) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	body, err := json.Marshal(self)
+	if err != nil {
+		var none T
+		return none, err
+	}
+	return callPeer[T](ctx, http.MethodPost, leader.Members[leader.Name], path, body)
+}
+
+// peerClient ignores proxy settings and leaves no idle connection.
+var peerClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+
+func callPeer[T any](ctx context.Context, method, peerAddress, path string, body []byte) (result T, err error) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+peerAddress+path, bytes.NewReader(body))
+	if err != nil {
+		return result, err
+	}
+	response, err := peerClient.Do(request)
+	if err != nil {
+		return result, err
+	}
+	defer response.Body.Close()
+	content, err := io.ReadAll(io.LimitReader(response.Body, maxBodySize))
+	if err != nil {
+		return result, err
+	}
+	if response.StatusCode != http.StatusOK {
+		return result, fmt.Errorf("%s returned %s: %s", request.URL, response.Status, bytes.TrimSpace(content))
+	}
+	err = json.Unmarshal(content, &result)
+	return result, err
+}
