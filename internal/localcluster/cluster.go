@@ -1,0 +1,197 @@
+// Package localcluster runs nodes and store members as child processes on loopback, and kills, pauses
+// and restarts them.
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wovenleaf/rsfu/auth"
+)
+
+// maxProcessCount limits the number of nodes, and that of members.
+const maxProcessCount = 500
+
+// Config describes a cluster.
+type Config struct {
+	// Binary is the path of the rsfu executable.
+	Binary string
+	// Directory holds the key, the logs and the members' data. Start keeps the key of an earlier
+	// cluster and deletes its logs and data.
+	Directory string
+	// NodeCount may be 0, for a store alone.
+	NodeCount        int
+	StoreMemberCount int
+	// FirstPort is the first of two consecutive TCP ports for each process, beginning with the client
+	// ports of the nodes. 0 chooses free ports.
+	FirstPort int
+	// NodeArguments and MemberArguments are appended to `rsfu server` and `rsfu store`.
+	NodeArguments   []string
+	MemberArguments []string
+	// Router is optional.
+	Router Router
+}
+
+// Router lets the caller put proxies on a node's links. Start calls it once for each link.
+type Router interface {
+	// RouteStore returns the address that the node dials instead of memberAddress.
+	RouteStore(nodeIndex int, memberAddress string) (address string, err error)
+	// RoutePeer returns the address that the node advertises instead of peerAddress.
+	RoutePeer(nodeIndex int, peerAddress string) (address string, err error)
+}
+
+// Cluster is a set of running processes. Its methods, and theirs, are safe for concurrent use.
+type Cluster struct {
+	Key     auth.Key
+	KeyPath string
+	Nodes   []*Node
+	Members []*Member
+
+	ports         portAllocator
+	directoryLock *fileutil.LockedFile
+	closeOnce     sync.Once
+}
+
+// Start starts a new cluster and returns when every process is ready. ctx bounds only the start.
+func Start(ctx context.Context, config Config) (*Cluster, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(config.Directory, 0o700); err != nil {
+		return nil, fmt.Errorf("create cluster directory %q: %w", config.Directory, err)
+	}
+	lock, err := fileutil.TryLockFile(filepath.Join(config.Directory, "lock"), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("lock cluster directory %q: %w", config.Directory, err)
+	}
+	c := &Cluster{
+		KeyPath:       filepath.Join(config.Directory, "key"),
+		ports:         portAllocator{nextPort: config.FirstPort},
+		directoryLock: lock,
+	}
+	if err := c.startProcesses(ctx, config); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+func (c Config) validate() error {
+	if c.NodeCount < 0 || c.NodeCount > maxProcessCount {
+		return fmt.Errorf("node count %d must be between 0 and %d", c.NodeCount, maxProcessCount)
+	}
+	if c.StoreMemberCount < 1 || c.StoreMemberCount > maxProcessCount {
+		return fmt.Errorf("store member count %d must be between 1 and %d", c.StoreMemberCount, maxProcessCount)
+	}
+	return nil
+}
+
+func (c *Cluster) startProcesses(ctx context.Context, config Config) error {
+	if err := c.loadKey(); err != nil {
+		return err
+	}
+	nodeAddresses, err := c.ports.allocateAddresses(config.NodeCount)
+	if err != nil {
+		return err
+	}
+	memberAddresses, err := c.ports.allocateAddresses(config.StoreMemberCount)
+	if err != nil {
+		return err
+	}
+	c.Members = newMembers(config, memberAddresses)
+	for index, addresses := range nodeAddresses {
+		node, err := c.newNode(config, index, addresses)
+		if err != nil {
+			return err
+		}
+		c.Nodes = append(c.Nodes, node)
+	}
+	if err := c.deleteEarlierRun(); err != nil {
+		return err
+	}
+	if err := startAll(ctx, c.listMemberProcesses()); err != nil {
+		return err
+	}
+	return startAll(ctx, c.listNodeProcesses())
+}
+
+func (c *Cluster) loadKey() (err error) {
+	c.Key, err = auth.ReadKeyFile(c.KeyPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		c.Key = auth.GenerateKey()
+		return auth.WriteKeyFile(c.KeyPath, c.Key)
+	}
+	return err
+}
+
+func (c *Cluster) deleteEarlierRun() error {
+	var err error
+	for _, m := range c.Members {
+		err = errors.Join(err, m.Wipe(), os.RemoveAll(m.LogPath))
+	}
+	for _, node := range c.Nodes {
+		err = errors.Join(err, os.RemoveAll(node.LogPath))
+	}
+	return err
+}
+
+func startAll(ctx context.Context, processes []*Process) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, process := range processes {
+		group.Go(func() error { return process.Start(ctx) })
+	}
+	return group.Wait()
+}
+
+// ListProcesses returns the nodes and then the members.
+func (c *Cluster) ListProcesses() []*Process {
+	return append(c.listNodeProcesses(), c.listMemberProcesses()...)
+}
+
+func (c *Cluster) listNodeProcesses() []*Process {
+	return mapSlice(c.Nodes, func(node *Node) *Process { return node.Process })
+}
+
+func (c *Cluster) listMemberProcesses() []*Process {
+	return mapSlice(c.Members, func(m *Member) *Process { return m.Process })
+}
+
+// URLs returns the ws:// URL of each node.
+func (c *Cluster) URLs() []string {
+	return mapSlice(c.Nodes, func(node *Node) string { return node.URL })
+}
+
+// StoreEndpoints returns the client address of each member.
+func (c *Cluster) StoreEndpoints() []string {
+	return mapSlice(c.Members, func(m *Member) string { return m.Address })
+}
+
+// Close kills every process, paused or not, and waits for it. No process can be started afterward.
+// Repeating Close does nothing.
+func (c *Cluster) Close() (err error) {
+	c.closeOnce.Do(func() {
+		// Killing them together leaves the survivors no time to log takeovers.
+		var kills sync.WaitGroup
+		for _, process := range c.ListProcesses() {
+			kills.Go(process.close)
+		}
+		kills.Wait()
+		err = errors.Join(c.ports.releasePorts(), c.directoryLock.Close())
+	})
+	return err
+}
+
+func mapSlice[T, U any](elements []T, convert func(T) U) []U {
+	results := make([]U, len(elements))
+	for i, element := range elements {
+		results[i] = convert(element)
+	}
+	return results
+}

@@ -1,0 +1,72 @@
+package localcluster
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+)
+
+// Node is an `rsfu server` process.
+type Node struct {
+	*Process
+	// URL is the ws:// base URL for clients.
+	URL string
+	// PeerAddress is the IP:PORT on which the node serves its peers, without any Router's proxy.
+	PeerAddress string
+}
+
+// directRouter is the Router that adds no proxy.
+type directRouter struct{}
+
+func (directRouter) RouteStore(_ int, address string) (string, error) { return address, nil }
+func (directRouter) RoutePeer(_ int, address string) (string, error)  { return address, nil }
+
+func (c *Cluster) newNode(config Config, index int, addresses listenAddresses) (*Node, error) {
+	name := fmt.Sprintf("node-%d", index)
+	router := config.Router
+	if router == nil {
+		router = directRouter{}
+	}
+	advertisedPeerAddress, err := router.RoutePeer(index, addresses.peer)
+	if err != nil {
+		return nil, fmt.Errorf("route the peer port of %s: %w", name, err)
+	}
+	endpoints := make([]string, len(c.Members))
+	for i, m := range c.Members {
+		if endpoints[i], err = router.RouteStore(index, m.Address); err != nil {
+			return nil, fmt.Errorf("route %s to %s: %w", name, m.Name, err)
+		}
+	}
+	arguments := append([]string{
+		"server", "--name", name,
+		"--listen", addresses.client,
+		"--peer-listen", addresses.peer,
+		"--advertise-peer-url", "http://" + advertisedPeerAddress,
+		"--store", strings.Join(endpoints, ","),
+		"--key-file", c.KeyPath,
+		"--media-port", "0",
+	}, config.NodeArguments...)
+	isReady := func(ctx context.Context) bool { return isNodeReady(ctx, addresses.client) }
+	return &Node{
+		Process:     newProcess(config, name, arguments, isReady),
+		URL:         "ws://" + addresses.client,
+		PeerAddress: addresses.peer,
+	}, nil
+}
+
+var readinessClient = &http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+
+func isNodeReady(ctx context.Context, address string) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/readyz", nil)
+	if err != nil {
+		return false
+	}
+	response, err := readinessClient.Do(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}

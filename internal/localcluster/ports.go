@@ -1,0 +1,80 @@
+package localcluster
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+)
+
+// Random ports lie below the default ephemeral ranges of Linux (from 32768) and macOS (from 49152), so
+// no client socket takes the port of a process while it is down.
+const (
+	minRandomPort      = 10000
+	maxRandomPort      = 32767
+	maxRandomPortTries = 100
+)
+
+// listenAddresses holds the two TCP addresses of a process.
+type listenAddresses struct {
+	client, peer string
+}
+
+// portAllocator chooses loopback TCP ports. It reserves each by binding the UDP port of the same number,
+// which keeps the allocators of other processes away from it even while nothing listens there.
+type portAllocator struct {
+	// nextPort is 0 to choose at random.
+	nextPort     int
+	reservations []net.PacketConn
+}
+
+// allocateAddresses allocates the client ports of processCount processes, and then their peer ports.
+func (a *portAllocator) allocateAddresses(processCount int) ([]listenAddresses, error) {
+	addresses := make([]string, 2*processCount)
+	for i := range addresses {
+		var err error
+		if addresses[i], err = a.allocateAddress(); err != nil {
+			return nil, fmt.Errorf("allocate a port: %w", err)
+		}
+	}
+	pairs := make([]listenAddresses, processCount)
+	for i := range pairs {
+		pairs[i] = listenAddresses{client: addresses[i], peer: addresses[processCount+i]}
+	}
+	return pairs, nil
+}
+
+func (a *portAllocator) allocateAddress() (address string, err error) {
+	if a.nextPort != 0 {
+		a.nextPort++
+		return a.reservePort(a.nextPort - 1)
+	}
+	for range maxRandomPortTries {
+		if address, err = a.reservePort(minRandomPort + rand.IntN(maxRandomPort-minRandomPort+1)); err == nil {
+			break
+		}
+	}
+	return address, err
+}
+
+func (a *portAllocator) reservePort(port int) (string, error) {
+	address := fmt.Sprintf("127.0.0.1:%d", port)
+	reservation, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return "", err
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return "", errors.Join(err, reservation.Close())
+	}
+	a.reservations = append(a.reservations, reservation)
+	return address, listener.Close()
+}
+
+func (a *portAllocator) releasePorts() error {
+	var err error
+	for _, reservation := range a.reservations {
+		err = errors.Join(err, reservation.Close())
+	}
+	return err
+}

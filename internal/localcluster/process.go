@@ -1,0 +1,263 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/shirou/gopsutil/v4/process"
+)
+
+const (
+	// startTimeout bounds the wait for readiness, on a heavily loaded machine too.
+	startTimeout     = 2 * time.Minute
+	pollInterval     = 25 * time.Millisecond
+	logTailLineCount = 30
+)
+
+// Process is a node or a member, across all its runs. A signal to a dead process does nothing.
+type Process struct {
+	Name string
+	// LogPath receives the standard output and error of every run.
+	LogPath string
+
+	binary    string
+	arguments []string
+	isReady   func(context.Context) bool
+
+	mutex sync.Mutex
+	// current is nil while the process is dead.
+	current         *processRun
+	closed          bool
+	finishedCPUTime time.Duration
+	peakRSS         int64
+	unexpectedExits []error
+}
+
+// processRun is one run of a Process, whose mutex guards it.
+type processRun struct {
+	command    *exec.Cmd
+	paused     bool
+	killed     bool
+	terminated bool
+	cpuTime    time.Duration
+	// exited is closed after exitError has been set.
+	exited chan struct{}
+	// exitError is nil after a kill, or after a clean exit on SIGTERM.
+	exitError error
+}
+
+func newProcess(config Config, name string, arguments []string, isReady func(context.Context) bool) *Process {
+	return &Process{
+		Name:      name,
+		LogPath:   filepath.Join(config.Directory, name+".log"),
+		binary:    config.Binary,
+		arguments: arguments,
+		isReady:   isReady,
+	}
+}
+
+// Start starts a dead process on its ports and waits until it is ready. If ctx ends first, the
+// process keeps running.
+func (p *Process) Start(ctx context.Context) error {
+	return p.startAndWait(ctx, p.isReady)
+}
+
+func (p *Process) startAndWait(ctx context.Context, isReady func(context.Context) bool) error {
+	run, err := p.launchRun()
+	if err != nil {
+		return fmt.Errorf("start %s: %w", p.Name, err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	for !isReady(ctx) {
+		select {
+		case <-time.After(pollInterval):
+		case <-run.exited:
+			return fmt.Errorf("%s exited before it was ready: %v\n%s", p.Name, run.command.ProcessState, p.FormatLogTail())
+		case <-ctx.Done():
+			return fmt.Errorf("%s did not become ready: %w\n%s", p.Name, ctx.Err(), p.FormatLogTail())
+		}
+	}
+	return nil
+}
+
+func (p *Process) launchRun() (*processRun, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.closed {
+		return nil, errors.New("the cluster is closed")
+	}
+	if p.current != nil {
+		return nil, errors.New("the process is already running")
+	}
+	log, err := os.OpenFile(p.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	command := exec.Command(p.binary, p.arguments...)
+	command.Stdout, command.Stderr, command.SysProcAttr = log, log, newProcessAttributes()
+	run := &processRun{command: command, exited: make(chan struct{})}
+	started := make(chan error)
+	go p.superviseRun(run, started)
+	if err := <-started; err != nil {
+		return nil, err
+	}
+	p.current = run
+	return run, nil
+}
+
+func (p *Process) superviseRun(run *processRun, started chan<- error) {
+	// Linux sends the parent-death signal when the thread that forked exits, so that thread is
+	// held until the child has exited.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	err := run.command.Start()
+	started <- err
+	if err == nil {
+		p.recordExit(run, run.command.Wait() == nil)
+	}
+}
+
+func (p *Process) recordExit(run *processRun, succeeded bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	state := run.command.ProcessState
+	p.finishedCPUTime += state.UserTime() + state.SystemTime()
+	if expected := run.killed || (run.terminated && succeeded); !expected {
+		run.exitError = fmt.Errorf("%s exited unexpectedly: %v\n%s", p.Name, state, p.FormatLogTail())
+		p.unexpectedExits = append(p.unexpectedExits, run.exitError)
+	}
+	p.current = nil
+	close(run.exited)
+}
+
+// sendSignal returns the run that it signaled, or nil if the process is dead.
+func (p *Process) sendSignal(signal syscall.Signal) *processRun {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	run := p.current
+	if run == nil {
+		return nil
+	}
+	p.samplePeakRSS()
+	run.paused = signal == syscall.SIGSTOP
+	run.killed = run.killed || signal == syscall.SIGKILL
+	run.terminated = run.terminated || signal == syscall.SIGTERM
+	// Signaling a child fails only if it has exited.
+	_ = run.command.Process.Signal(signal)
+	return run
+}
+
+// Kill sends SIGKILL and waits for the exit.
+func (p *Process) Kill() {
+	if run := p.sendSignal(syscall.SIGKILL); run != nil {
+		<-run.exited
+	}
+}
+
+// Terminate sends SIGTERM, resumes a paused process and waits for the exit. It returns an error unless
+// the exit status is 0. If ctx ends first, it kills the process.
+func (p *Process) Terminate(ctx context.Context) error {
+	run := p.sendSignal(syscall.SIGTERM)
+	if run == nil {
+		return nil
+	}
+	p.Resume()
+	select {
+	case <-run.exited:
+		return run.exitError
+	case <-ctx.Done():
+		p.Kill()
+		return fmt.Errorf("%s did not exit on SIGTERM and was killed: %w", p.Name, ctx.Err())
+	}
+}
+
+// Pause sends SIGSTOP.
+func (p *Process) Pause() {
+	p.sendSignal(syscall.SIGSTOP)
+}
+
+// Resume sends SIGCONT.
+func (p *Process) Resume() {
+	p.sendSignal(syscall.SIGCONT)
+}
+
+func (p *Process) close() {
+	p.mutex.Lock()
+	p.closed = true
+	p.mutex.Unlock()
+	p.Kill()
+}
+
+// IsRunning reports whether the process exists, paused or not.
+func (p *Process) IsRunning() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.current != nil
+}
+
+// isActive reports whether the process exists and is not paused.
+func (p *Process) isActive() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.current != nil && !p.current.paused
+}
+
+// UnexpectedExits returns an error for each run that ended neither by Kill nor cleanly by Terminate.
+func (p *Process) UnexpectedExits() []error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.Clone(p.unexpectedExits)
+}
+
+// CPUTime returns the user and system time of all runs so far.
+func (p *Process) CPUTime() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.current == nil {
+		return p.finishedCPUTime
+	}
+	running := process.Process{Pid: int32(p.current.command.Process.Pid)}
+	// Reading fails between the exit and recordExit; the previous sample then stands.
+	if times, err := running.Times(); err == nil {
+		p.current.cpuTime = time.Duration((times.User + times.System) * float64(time.Second))
+	}
+	return p.finishedCPUTime + p.current.cpuTime
+}
+
+// PeakRSS returns the largest resident set size of any run, in bytes.
+func (p *Process) PeakRSS() int64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.current != nil {
+		p.samplePeakRSS()
+	}
+	return p.peakRSS
+}
+
+// samplePeakRSS reads the live process, because the ru_maxrss that Linux reports at its exit includes
+// the memory of the parent at the time of the fork.
+func (p *Process) samplePeakRSS() {
+	p.peakRSS = max(p.peakRSS, readPeakRSS(p.current.command.Process.Pid))
+}
+
+// FormatLogTail returns the path and the last lines of the log, for an error message.
+func (p *Process) FormatLogTail() string {
+	content, err := os.ReadFile(p.LogPath)
+	if err != nil {
+		return err.Error()
+	}
+	lines := strings.Split(strings.TrimSpace(string(content)), "\n")
+	return "end of " + p.LogPath + ":\n" + strings.Join(lines[max(0, len(lines)-logTailLineCount):], "\n")
+}
