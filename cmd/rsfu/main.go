@@ -17,8 +17,12 @@ import (
 const exitFailure = 2
 
 type commandLine struct {
+	Demo   demoCommand   `cmd:"" help:"Start a cluster, put classes through every kind of fault, and check the promises."`
+	Dev    devCommand    `cmd:"" help:"Run a local cluster for development."`
 	Server serverCommand `cmd:"" help:"Run a node."`
+	Store  storeCommand  `cmd:"" help:"Run a member of the store."`
 	Token  tokenCommand  `cmd:"" help:"Print a token that admits one identity to one room."`
+	Load   loadCommand   `cmd:"" help:"Run fault scenarios and check their histories."`
 }
 
 func main() {
