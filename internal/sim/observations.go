@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/clientstate"
+	"github.com/wovenleaf/rsfu/internal/negotiation"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+const (
+	collisionTimeout = 5 * time.Second
+	// minOnlineTime is how long a client's network must work for it to count as having been back.
+	minOnlineTime = 3 * time.Second
+)
+
+// observations are what the oracle knows about one client.
+type observations struct {
+	joined    bool
+	endReason protocol.ErrorCode
+	requests  map[uint64]*observedRequest
+
+	attachedEpoch   int64
+	appliedSequence uint64
+	// collidedAt is when a rollback happened whose intent has not been answered since, or 0.
+	collidedAt   time.Duration
+	offerPending bool
+	stableAt     time.Duration
+
+	outageStart, outageEnd time.Duration
+	longestPastOutage      time.Duration
+}
+
+type observedRequest struct {
+	sent             bool
+	epochAtFirstSend int64
+	// sequence is its event in the log, or 0.
+	sequence            uint64
+	rejected, completed bool
+}
+
+func (c *client) recordOutage(duration time.Duration) {
+	if now := c.world.now; now >= c.outageEnd+minOnlineTime {
+		c.longestPastOutage = max(c.longestPastOutage, c.outageEnd-c.outageStart)
+		c.outageStart = now
+	}
+	c.outageEnd = max(c.outageEnd, c.world.now+duration)
+}
+
+func (c *client) hasBeenAwayFor(duration time.Duration) bool {
+	return max(c.longestPastOutage, min(c.outageEnd, c.world.now)-c.outageStart) >= duration
+}
+
+func (o *oracle) checkClientEffect(c *client, effect clientstate.Effect) {
+	history := o.getRoom(c.claims.Room)
+	switch effect := effect.(type) {
+	case clientstate.Attached:
+		if effect.Epoch < c.attachedEpoch || effect.Welcome.SessionID != c.secretHash.DeriveSessionID() {
+			failf("%s, last at epoch %d, accepted %+v", c, c.attachedEpoch, effect)
+		}
+		if c.attachedEpoch == 0 {
+			c.appliedSequence = effect.Welcome.Sequence
+		} else {
+			o.world.counts["resume"]++
+		}
+		c.attachedEpoch, history.seenEpoch = effect.Epoch, max(history.seenEpoch, effect.Epoch)
+	case clientstate.Applied:
+		if c.appliedSequence++; effect.Event.Sequence != c.appliedSequence {
+			failf("%s applied event %d, expected %d", c, effect.Event.Sequence, c.appliedSequence)
+		}
+	case clientstate.Requested:
+		c.requests[effect.Request.ID] = &observedRequest{}
+	case clientstate.Send:
+		o.recordSend(c, effect.Message)
+	case clientstate.Completed:
+		request := c.requests[effect.Outcome.RequestID]
+		if request.completed {
+			failf("request %d of %s completed twice", effect.Outcome.RequestID, c)
+		}
+		request.completed = true
+	case clientstate.Transitioned:
+		o.checkTransition(c, effect.Transition)
+	case clientstate.CloseTransport:
+		c.collidedAt = 0
+	case clientstate.TrackRejected:
+		failf("%s had track %s rejected: %s", c, effect.TrackID, effect.Reason)
+	}
+}
+
+func (o *oracle) recordSend(c *client, message protocol.ClientMessage) {
+	var requests []protocol.Request
+	if message.Request != nil {
+		requests = append(requests, *message.Request)
+	} else if message.Hello != nil && message.Hello.Resume != nil {
+		requests = message.Hello.Resume.Requests
+	}
+	for _, request := range requests {
+		if observed := c.requests[request.ID]; !observed.sent {
+			observed.sent, observed.epochAtFirstSend = true, o.getRoom(c.claims.Room).seenEpoch
+		}
+	}
+	if c.collidedAt != 0 && c.offerPending && o.world.now-max(c.collidedAt, o.lastFaultEnd) > collisionTimeout {
+		failf("collision of %s at %s has not settled", c, c.collidedAt)
+	}
+}
+
+func (o *oracle) checkTransition(c *client, transition negotiation.Transition) {
+	switch {
+	case transition.Operation == negotiation.Rollback:
+		o.world.counts["rollback"]++
+		c.collidedAt = cmp.Or(c.collidedAt, o.world.now)
+	case !c.offerPending && c.stableAt < o.world.now:
+		// The client has been stable for longer than the one Step between an answer and its next offer.
+		c.collidedAt = 0
+	}
+	c.offerPending, c.stableAt = transition.To == negotiation.HaveLocalOffer, o.world.now
+}
+
+// checkEndReason runs when a client is told that its session is over.
+func (o *oracle) checkEndReason(c *client, reason *protocol.Error) {
+	switch {
+	case reason.Code == c.endReason:
+	case reason.Code == protocol.CodeSessionNotFound && c.endReason != "":
+	case reason.Code == protocol.CodeTokenExpired && !c.joined:
+	default:
+		failf("%s was ended with %v, but the log has %q", c, reason, c.endReason)
+	}
+}

@@ -1,0 +1,120 @@
+package sim
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/forward/table"
+	"github.com/wovenleaf/rsfu/internal/owner"
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+// maxSchedulingDelay lets inputs accumulate into one Step, as they do on a busy node.
+const maxSchedulingDelay = 2 * time.Millisecond
+
+var (
+	fingerprint = "sha-256 " + strings.Repeat("AB:", 31) + "AB"
+	candidates  = []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7900")}
+)
+
+// runningRoom drives one owner.Owner.
+type runningRoom struct {
+	node    *node
+	id      cluster.RoomID
+	owner   *owner.Owner
+	inbox   []owner.Input
+	table   table.Table
+	stopped bool
+	// reportedCount is the number of participants that the agent knows of.
+	reportedCount int
+}
+
+func (n *node) startRoom(start cluster.StartRoom) {
+	n.world.logf("%s claims %v: %s", n.self.Incarnation, start.Room, start.Reason)
+	n.world.counts["claim: "+string(start.Reason)]++
+	restored, err := room.Restore(start.Log)
+	if err != nil {
+		failf("claimed log of %v does not restore: %v", start.Room, err)
+	}
+	running := &runningRoom{node: n, id: start.Room, owner: owner.New(owner.Config{
+		Room: start.Room.Name, Epoch: start.Room.Epoch, Node: n.self.Node, ResumeWindow: resumeWindow,
+		Fingerprint: fingerprint, Candidates: candidates, Random: n.world.forkRandom(),
+	}, restored)}
+	n.rooms = append(n.rooms, running)
+	n.startTicker(owner.TickInterval, func() bool {
+		running.step()
+		return !running.stopped
+	})
+}
+
+func (n *node) findRoom(id cluster.RoomID) *runningRoom {
+	return n.rooms[slices.IndexFunc(n.rooms, func(running *runningRoom) bool { return running.id == id })]
+}
+
+func (r *runningRoom) deliver(input owner.Input) {
+	n := r.node
+	if r.inbox = append(r.inbox, input); len(r.inbox) == 1 {
+		n.world.schedule(n.world.drawDuration(0, maxSchedulingDelay), func() { n.execute(r.step) })
+	}
+	if attach, isAttach := input.(owner.Attach); isAttach {
+		conn := n.connections[attach.Connection]
+		if conn.room = r; conn.serverClosed {
+			r.deliver(owner.Detach{Connection: conn.id})
+		}
+	}
+}
+
+func (r *runningRoom) step() {
+	n, inputs := r.node, r.inbox
+	r.inbox = nil
+	effects := r.owner.Step(n.readClock(), inputs...)
+	if effects.Table != nil {
+		n.execute(func() { r.table = *effects.Table })
+	}
+	if effects.Commit != nil {
+		r.startWrite(func(target store.Store) error { return target.Commit(context.Background(), *effects.Commit) })
+	}
+	if effects.Delete != nil {
+		r.startWrite(func(target store.Store) error { return target.DeleteRoom(context.Background(), *effects.Delete) })
+	}
+	for _, send := range effects.Sends {
+		n.execute(func() { n.connections[send.Connection].sendToClient(send.Message) })
+	}
+	for _, notice := range effects.Notices {
+		n.world.logf("%s %v: %v", n.self.Incarnation, r.id, notice)
+		n.world.counts[string(notice.Kind)]++
+		if notice.Kind == owner.NoticeTransportDiscarded {
+			failf("%s discarded the transport of %s: %s", n.self.Incarnation, notice.Identity, notice.Reason)
+		}
+	}
+	r.reportToAgent(effects)
+}
+
+func (r *runningRoom) startWrite(write func(store.Store) error) {
+	r.node.execute(func() {
+		r.node.world.store.call(r.node, func(target store.Store) func() {
+			result := owner.WriteResult{Err: write(target)}
+			return func() { r.deliver(result) }
+		})
+	})
+}
+
+func (r *runningRoom) reportToAgent(effects owner.Effects) {
+	if effects.Handover != nil {
+		r.node.world.counts["handover to a reachable node"]++
+		r.node.sendToAgent(cluster.RoomUnreachable{Room: r.id, Target: *effects.Handover})
+	}
+	if count := r.owner.ParticipantCount(); count != r.reportedCount {
+		r.reportedCount = count
+		r.node.sendToAgent(cluster.RoomSize{Room: r.id, ParticipantCount: count})
+	}
+	if effects.Stopped && !r.stopped {
+		r.stopped = true
+		r.node.sendToAgent(cluster.RoomStopped{Room: r.id})
+	}
+}

@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/internal/store/memstore"
+)
+
+const (
+	storeTimeout = time.Second
+	// maxLateDelay is how long after its timeout a write may still commit.
+	maxLateDelay = 6 * time.Second
+)
+
+var errStoreTimeout = errors.New("store request timed out")
+
+// simulatedStore puts latency and failures in front of a memstore.
+type simulatedStore struct {
+	*memstore.Store
+	world *world
+	// While there are flaky faults, a third of the requests time out.
+	outages, flakyFaults faultCount
+}
+
+// call runs request against the store, and then the function that it returns on the node. If the
+// request times out, it runs against a timeoutStore instead, and the store itself executes it at
+// once, later or never.
+func (s *simulatedStore) call(n *node, request func(store.Store) (deliver func())) {
+	w := s.world
+	execute := func() (deliver func()) {
+		defer s.notifyWatchers()
+		return request(s)
+	}
+	w.schedule(w.drawDuration(0, clusterLatency), func() {
+		if !s.isUnreachable(n) && (s.flakyFaults == 0 || w.random.IntN(3) > 0) {
+			deliver := execute()
+			w.schedule(w.drawDuration(0, clusterLatency), func() { n.execute(deliver) })
+			return
+		}
+		w.schedule(storeTimeout, func() { n.execute(request(timeoutStore{})) })
+		switch choice := w.random.IntN(3); {
+		case choice == 0 && !s.isUnreachable(n):
+			w.counts["store: reply lost"]++
+			execute()
+		case choice == 1:
+			w.schedule(storeTimeout+w.drawDuration(0, maxLateDelay), func() {
+				if !s.isUnreachable(n) {
+					w.counts["store: request landed late"]++
+					execute()
+				}
+			})
+		}
+	})
+}
+
+func (s *simulatedStore) isUnreachable(n *node) bool {
+	return s.outages > 0 || n.host.storePartitions > 0
+}
+
+// Commit shows every saved batch to the oracle.
+func (s *simulatedStore) Commit(ctx context.Context, commit store.Commit) error {
+	err := s.Store.Commit(ctx, commit)
+	if err == nil {
+		s.world.oracle.recordCommit(commit)
+	}
+	return err
+}
+
+func (s *simulatedStore) notifyWatchers() {
+	for _, host := range s.world.hosts {
+		n := host.node
+		if n.dead {
+			continue
+		}
+		update := s.ReadUpdates(n.watchRevision)
+		if len(update.Ownerships)+len(update.Nodes)+len(update.RemovedNodes) == 0 {
+			continue
+		}
+		if s.world.random.IntN(10) == 0 {
+			update = s.ListRecords()
+		}
+		n.sendWatchUpdate(update)
+	}
+}
+
+func (n *node) sendWatchUpdate(update store.Update) {
+	n.watchRevision = update.Revision
+	n.watch.send(func() { n.sendToAgent(cluster.WatchResult{Update: update}) })
+}
+
+// timeoutStore fails every call that a node makes with an unknown outcome.
+type timeoutStore struct{ store.Store }
+
+func (timeoutStore) Commit(context.Context, store.Commit) error      { return errStoreTimeout }
+func (timeoutStore) DeleteRoom(context.Context, store.Fence) error   { return errStoreTimeout }
+func (timeoutStore) PutNode(context.Context, store.NodeRecord) error { return errStoreTimeout }
+func (timeoutStore) RemoveNode(context.Context, store.Lapse) error   { return errStoreTimeout }
+
+func (timeoutStore) Claim(context.Context, store.Claim) (store.ClaimResult, error) {
+	return store.ClaimResult{}, errStoreTimeout
+}
+
+func (timeoutStore) GetOwnership(context.Context, string) (store.Ownership, error) {
+	return store.Ownership{}, errStoreTimeout
+}
+
+func (timeoutStore) RenewLease(context.Context, string) (int64, error) {
+	return 0, errStoreTimeout
+}
+
+func (timeoutStore) ListLeases(context.Context) (map[string]int64, error) {
+	return nil, errStoreTimeout
+}
