@@ -95,7 +95,7 @@ func (s *Session) submitRequestLocked(request protocol.Request) *Call {
 	}
 	call := &Call{request: request, done: make(chan struct{})}
 	s.calls[call] = true
-	s.sendInput(clientstate.Submit{Request: request, Tag: call})
+	s.inbox.Put(clientstate.Submit{Request: request, Tag: call})
 	return call
 }
 

@@ -12,13 +12,6 @@ import (
 	"github.com/wovenleaf/rsfu/internal/transport"
 )
 
-// driverInput is an input of the state machine, with what only the driver needs to know about it.
-type driverInput struct {
-	clientstate.Input
-	url string // of a Received
-	err error  // of a Closed
-}
-
 // driver is the session's goroutine. It connects the state machine to sockets and callbacks.
 type driver struct {
 	session      *Session
@@ -44,7 +37,7 @@ func (d *driver) run(machine *clientstate.Client) {
 		case <-s.inbox.Ready():
 		case <-timer.C:
 		}
-		effects := machine.Step(time.Now(), d.takeInputs()...)
+		effects := machine.Step(time.Now(), s.inbox.TakeAll()...)
 		s.mutex.Lock()
 		s.roster = machine.Roster()
 		s.mutex.Unlock()
@@ -55,23 +48,6 @@ func (d *driver) run(machine *clientstate.Client) {
 			d.notifyApplication(effect)
 		}
 	}
-}
-
-func (d *driver) takeInputs() []clientstate.Input {
-	s := d.session
-	var inputs []clientstate.Input
-	for _, input := range s.inbox.TakeAll() {
-		if received, isReceived := input.Input.(clientstate.Received); isReceived {
-			s.config.Trace.reportReceived(input.url, received)
-		}
-		if input.err != nil {
-			s.mutex.Lock()
-			s.err = input.err
-			s.mutex.Unlock()
-		}
-		inputs = append(inputs, input.Input)
-	}
-	return inputs
 }
 
 func (d *driver) executeSocketEffect(effect clientstate.Effect) {
@@ -126,7 +102,7 @@ func (d *driver) connectMedia(configure clientstate.ConfigureTransport) *mediacl
 		},
 		OnKeyframeRequest: s.requestKeyframe,
 		OnStateChange: func(state mediaclient.State) {
-			s.sendInput(clientstate.PathChanged{TransportID: transportID, State: pathStates[state]})
+			s.inbox.Put(clientstate.PathChanged{TransportID: transportID, State: pathStates[state]})
 		},
 	})
 }

@@ -25,7 +25,7 @@ var ErrClosed = errors.New("session was closed")
 // Session is one participant's presence in a room. Its methods are safe for concurrent use.
 type Session struct {
 	config Config
-	inbox  *mailbox.Mailbox[driverInput]
+	inbox  *mailbox.Mailbox[clientstate.Input]
 	media  atomic.Pointer[mediaclient.Conn]
 	joined chan struct{}
 	done   chan struct{}
@@ -74,7 +74,7 @@ func startSession(config Config) (*Session, error) {
 		return nil, err
 	}
 	session := &Session{
-		config: config, state: StateConnecting, inbox: mailbox.New[driverInput](),
+		config: config, state: StateConnecting, inbox: mailbox.New[clientstate.Input](),
 		joined: make(chan struct{}), done: make(chan struct{}),
 		tracks: map[string]*LocalTrack{}, calls: map[*Call]bool{},
 	}
@@ -114,7 +114,7 @@ func (s *Session) State() State {
 // NotifyNetworkChange tells the session that the device has a new address. Without it the session
 // finds out by itself, half a second later.
 func (s *Session) NotifyNetworkChange() {
-	s.sendInput(clientstate.NetworkChanged{})
+	s.inbox.Put(clientstate.NetworkChanged{})
 }
 
 // Leave ends the session after its earlier changes. If ctx ends first, Leave closes the session, which
@@ -135,7 +135,7 @@ func (s *Session) Leave(ctx context.Context) error {
 
 // Close drops the session's sockets without leaving. Others see it reconnecting until it expires.
 func (s *Session) Close() {
-	s.sendInput(clientstate.Abort{Err: ErrClosed})
+	s.inbox.Put(clientstate.Abort{Err: ErrClosed})
 }
 
 // Done is closed when the session has ended and its last callback has returned. The SDK never
@@ -155,6 +155,10 @@ func (s *Session) Err() error {
 	return s.err
 }
 
-func (s *Session) sendInput(input clientstate.Input) {
-	s.inbox.Put(driverInput{Input: input})
+func (s *Session) recordSocketError(err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.state != StateEnded {
+		s.err = err
+	}
 }

@@ -18,25 +18,24 @@ const maxServerMessageBytes = 16 << 20
 // socket is one WebSocket, from its dial to its close.
 type socket struct {
 	clientstate.Dial
-	inbox    *mailbox.Mailbox[driverInput]
+	session  *Session
 	outbound *mailbox.Mailbox[protocol.ClientMessage]
 	close    context.CancelFunc
 }
 
 func (d *driver) openSocket(dial clientstate.Dial) *socket {
 	ctx, cancel := context.WithCancel(context.Background())
-	opened := &socket{Dial: dial, inbox: d.session.inbox, outbound: mailbox.New[protocol.ClientMessage](), close: cancel}
+	opened := &socket{Dial: dial, session: d.session, outbound: mailbox.New[protocol.ClientMessage](), close: cancel}
 	go func() {
 		defer cancel()
 		// A transport per socket keeps a connection from before a network switch out of a later
 		// dial. Closing it also cancels a dial that the request has abandoned.
 		httpTransport := &http.Transport{DialContext: d.session.config.Dial}
 		defer httpTransport.CloseIdleConnections()
-		err := opened.dialAndRead(ctx, &http.Client{Transport: httpTransport})
-		if ctx.Err() != nil {
-			err = nil
+		if err := opened.dialAndRead(ctx, &http.Client{Transport: httpTransport}); ctx.Err() == nil {
+			d.session.recordSocketError(err)
 		}
-		opened.inbox.Put(driverInput{Input: clientstate.Closed{Generation: dial.Generation}, err: err})
+		d.session.inbox.Put(clientstate.Closed{Generation: dial.Generation})
 	}()
 	return opened
 }
@@ -53,13 +52,13 @@ func (s *socket) dialAndRead(ctx context.Context, httpClient *http.Client) error
 	context.AfterFunc(ctx, func() { _ = connection.CloseNow() })
 	connection.SetReadLimit(maxServerMessageBytes)
 	go s.writeMessages(ctx, connection)
-	s.inbox.Put(driverInput{Input: clientstate.Opened{Generation: s.Generation}})
+	s.session.inbox.Put(clientstate.Opened{Generation: s.Generation})
 	for {
-		received := clientstate.Received{Generation: s.Generation}
+		received := clientstate.Received{Generation: s.Generation, URL: s.URL}
 		if err := wsjson.Read(context.Background(), connection, &received.Message); err != nil {
 			return err
 		}
-		s.inbox.Put(driverInput{Input: received, url: s.URL})
+		s.session.inbox.Put(received)
 	}
 }
 

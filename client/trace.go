@@ -34,12 +34,6 @@ type SignalingTransition struct {
 	Cause protocol.OfferOutcome
 }
 
-func (t *Trace) reportReceived(url string, received clientstate.Received) {
-	if t != nil && t.Received != nil {
-		t.Received(received.Generation, url, received.Message)
-	}
-}
-
 func (t *Trace) reportSent(url string, send clientstate.Send) {
 	if t != nil && t.Sent != nil {
 		t.Sent(send.Generation, url, send.Message)
@@ -51,6 +45,10 @@ func (t *Trace) reportEffect(effect clientstate.Effect) {
 		return
 	}
 	switch effect := effect.(type) {
+	case clientstate.Received:
+		if t.Received != nil {
+			t.Received(effect.Generation, effect.URL, effect.Message)
+		}
 	case clientstate.Close:
 		callIfSet(t.Closed, effect.Generation)
 	case clientstate.Attached:

@@ -13,9 +13,11 @@ type Input interface{ applyTo(*Client) }
 // Opened reports that a Dial succeeded.
 type Opened struct{ Generation uint64 }
 
-// Received delivers a message.
+// Received delivers a message from the node at URL. It is also returned as an effect, ahead of those
+// that it causes, so that a trace is in causal order.
 type Received struct {
 	Generation uint64
+	URL        string
 	Message    protocol.ServerMessage
 }
 
@@ -52,7 +54,7 @@ type PathChanged struct {
 type Abort struct{ Err error }
 
 func (input Opened) applyTo(c *Client)      { c.handleOpened(input.Generation) }
-func (input Received) applyTo(c *Client)    { c.handleReceived(input.Generation, input.Message) }
+func (input Received) applyTo(c *Client)    { c.handleReceived(input) }
 func (input Closed) applyTo(c *Client)      { c.handleClosed(input.Generation) }
 func (input Submit) applyTo(c *Client)      { c.handleSubmit(input) }
 func (NetworkChanged) applyTo(c *Client)    { c.handleNetworkChanged() }
@@ -126,6 +128,7 @@ type StateChanged struct{ State State }
 // Ended is the last effect. Requests that are not Completed have an unknown outcome.
 type Ended struct{ Err error }
 
+func (Received) isEffect()           {}
 func (Dial) isEffect()               {}
 func (Send) isEffect()               {}
 func (Close) isEffect()              {}

@@ -19,10 +19,11 @@ type primaryConnection struct {
 	resendAt time.Duration
 }
 
-func (c *Client) handleReceived(generation uint64, message protocol.ServerMessage) {
-	attempt := c.findAttempt(generation)
+func (c *Client) handleReceived(received Received) {
+	c.emit(received)
+	attempt, message := c.findAttempt(received.Generation), received.Message
 	switch {
-	case attempt == nil && !c.isPrimary(generation):
+	case attempt == nil && !c.isPrimary(received.Generation):
 	case message.Error != nil && message.Error.IsFinal():
 		c.end(message.Error)
 	case attempt != nil:

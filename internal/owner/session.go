@@ -74,6 +74,7 @@ func (o *Owner) removeEndedSessions() {
 		if hasEnded {
 			o.closeConnection(session, &ended.Reason)
 			o.addNotice(Notice{Kind: NoticeSessionEnded, Identity: session.identity, Reason: string(ended.Reason.Code)})
+			o.queue = slices.DeleteFunc(o.queue, func(queued command) bool { return queued.request != nil && queued.hash == session.hash })
 			o.tableChanged = true
 		}
 		return hasEnded
