@@ -55,6 +55,9 @@ type Cluster struct {
 	Nodes   []*Node
 	Members []*Member
 
+	config Config
+	// memberList has the NAME=ADDRESS entries of `rsfu store --members`.
+	memberList    []string
 	ports         portAllocator
 	directoryLock *fileutil.LockedFile
 	closeOnce     sync.Once
@@ -74,10 +77,11 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	}
 	c := &Cluster{
 		KeyPath:       filepath.Join(config.Directory, "key"),
+		config:        config,
 		ports:         portAllocator{nextPort: config.FirstPort},
 		directoryLock: lock,
 	}
-	if err := c.startProcesses(ctx, config); err != nil {
+	if err := c.startProcesses(ctx); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil
@@ -93,21 +97,21 @@ func (c Config) validate() error {
 	return nil
 }
 
-func (c *Cluster) startProcesses(ctx context.Context, config Config) error {
+func (c *Cluster) startProcesses(ctx context.Context) error {
 	if err := c.loadKey(); err != nil {
 		return err
 	}
-	nodeAddresses, err := c.ports.allocateAddresses(config.NodeCount)
+	nodeAddresses, err := c.ports.allocateAddresses(c.config.NodeCount)
 	if err != nil {
 		return err
 	}
-	memberAddresses, err := c.ports.allocateAddresses(config.StoreMemberCount)
+	memberAddresses, err := c.ports.allocateAddresses(c.config.StoreMemberCount)
 	if err != nil {
 		return err
 	}
-	c.Members = newMembers(config, memberAddresses)
+	c.createMembers(memberAddresses)
 	for index, addresses := range nodeAddresses {
-		node, err := c.newNode(config, index, addresses)
+		node, err := c.newNode(index, addresses)
 		if err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -20,35 +21,50 @@ type Member struct {
 	PeerAddress   string
 	DataDirectory string
 
-	// members has every member of the cluster, this one included.
-	members []*Member
+	cluster *Cluster
 }
 
-func newMembers(config Config, addresses []listenAddresses) []*Member {
+func (c *Cluster) createMembers(addresses []listenAddresses) {
 	names := make([]string, len(addresses))
-	entries := make([]string, len(addresses))
 	for i := range addresses {
 		names[i] = fmt.Sprintf("store-%d", i)
-		entries[i] = names[i] + "=" + addresses[i].peer
+		c.memberList = append(c.memberList, names[i]+"="+addresses[i].peer)
 	}
-	members := make([]*Member, len(addresses))
 	for i, name := range names {
-		m := &Member{
-			Address:       addresses[i].client,
-			PeerAddress:   addresses[i].peer,
-			DataDirectory: filepath.Join(config.Directory, name),
-			members:       members,
-		}
-		m.Process = newProcess(config, name, append([]string{
-			"store", "--name", name,
-			"--data-directory", m.DataDirectory,
-			"--listen", m.Address,
-			"--peer-listen", m.PeerAddress,
-			"--members", strings.Join(entries, ","),
-		}, config.MemberArguments...), m.isServing)
-		members[i] = m
+		c.Members = append(c.Members, c.newMember(name, name, addresses[i], c.memberList))
 	}
-	return members
+}
+
+func (c *Cluster) newMember(processName, memberName string, addresses listenAddresses, memberList []string) *Member {
+	m := &Member{
+		Address:       addresses.client,
+		PeerAddress:   addresses.peer,
+		DataDirectory: filepath.Join(c.config.Directory, processName),
+		cluster:       c,
+	}
+	m.Process = newProcess(c.config, processName, append([]string{
+		"store", "--name", memberName,
+		"--data-directory", m.DataDirectory,
+		"--listen", m.Address,
+		"--peer-listen", m.PeerAddress,
+		"--members", strings.Join(memberList, ","),
+	}, c.config.MemberArguments...), m.isServing)
+	return m
+}
+
+// AddReplacement appends to Members, without starting it, a process that stands for a new machine for
+// one of the original members: it has that member's name, new ports and an empty disk. It must not be
+// called concurrently with other methods.
+func (c *Cluster) AddReplacement(predecessor *Member) (*Member, error) {
+	addresses, err := c.ports.allocateAddresses(1)
+	if err != nil {
+		return nil, err
+	}
+	memberList := slices.Clone(c.memberList)
+	memberList[slices.Index(c.Members, predecessor)] = predecessor.Name + "=" + addresses[0].peer
+	replacement := c.newMember(predecessor.Name+"-replacement", predecessor.Name, addresses[0], memberList)
+	c.Members = append(c.Members, replacement)
+	return replacement, nil
 }
 
 // Start is Process.Start, except that a member cannot become ready while a majority is dead or paused.
@@ -67,12 +83,12 @@ func (m *Member) isServing(ctx context.Context) bool {
 
 func (m *Member) isMajorityActive() bool {
 	activeCount := 0
-	for _, other := range m.members {
+	for _, other := range m.cluster.Members {
 		if other.isActive() {
 			activeCount++
 		}
 	}
-	return activeCount > len(m.members)/2
+	return activeCount > len(m.cluster.memberList)/2
 }
 
 // Wipe kills the member if it is running, and deletes its data. It can rejoin only while the other

@@ -23,9 +23,9 @@ type directRouter struct{}
 func (directRouter) RouteStore(_ int, address string) (string, error) { return address, nil }
 func (directRouter) RoutePeer(_ int, address string) (string, error)  { return address, nil }
 
-func (c *Cluster) newNode(config Config, index int, addresses listenAddresses) (*Node, error) {
+func (c *Cluster) newNode(index int, addresses listenAddresses) (*Node, error) {
 	name := fmt.Sprintf("node-%d", index)
-	router := config.Router
+	router := c.config.Router
 	if router == nil {
 		router = directRouter{}
 	}
@@ -47,10 +47,10 @@ func (c *Cluster) newNode(config Config, index int, addresses listenAddresses) (
 		"--store", strings.Join(endpoints, ","),
 		"--key-file", c.KeyPath,
 		"--media-port", "0",
-	}, config.NodeArguments...)
+	}, c.config.NodeArguments...)
 	isReady := func(ctx context.Context) bool { return isNodeReady(ctx, addresses.client) }
 	return &Node{
-		Process:     newProcess(config, name, arguments, isReady),
+		Process:     newProcess(c.config, name, arguments, isReady),
 		URL:         "ws://" + addresses.client,
 		PeerAddress: addresses.peer,
 	}, nil

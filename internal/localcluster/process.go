@@ -72,6 +72,12 @@ func (p *Process) Start(ctx context.Context) error {
 	return p.startAndWait(ctx, p.isReady)
 }
 
+// Launch is Start without the wait.
+func (p *Process) Launch() error {
+	_, err := p.launchRun()
+	return err
+}
+
 func (p *Process) startAndWait(ctx context.Context, isReady func(context.Context) bool) error {
 	run, err := p.launchRun()
 	if err != nil {

@@ -97,3 +97,17 @@ func startCluster(t testing.TB, config localcluster.Config) *localcluster.Cluste
 	})
 	return cluster
 }
+
+// BackUpDisk stops member, copies its data directory and starts it again. The returned function kills
+// the member and replaces its data directory with that copy.
+func BackUpDisk(t testing.TB, member *localcluster.Member) (restoreDisk func()) {
+	t.Helper()
+	backupDirectory := member.DataDirectory + ".backup"
+	require.NoError(t, member.Terminate(t.Context()))
+	require.NoError(t, os.CopyFS(backupDirectory, os.DirFS(member.DataDirectory)))
+	require.NoError(t, member.Start(t.Context()))
+	return func() {
+		require.NoError(t, member.Wipe())
+		require.NoError(t, os.Rename(backupDirectory, member.DataDirectory))
+	}
+}

@@ -50,8 +50,8 @@ func (s *Store) compactHistory(ctx context.Context, previousRevision int64) (int
 	if err != nil || (!election.succeeded && !election.hasValue(0, callID)) {
 		return election.revision, err
 	}
-	_, err = callHedged(ctx, s.pool, bulkTimeout, func(ctx context.Context, member clientv3.KV) (*clientv3.CompactResponse, error) {
-		return member.Compact(ctx, previousRevision)
+	_, err = callHedged(ctx, &s.pool.hedger, bulkTimeout, func(ctx context.Context, memberIndex int) (*clientv3.CompactResponse, error) {
+		return s.pool.newKVClient(memberIndex).Compact(ctx, previousRevision)
 	})
 	if errors.Is(err, rpctypes.ErrCompacted) {
 		return election.revision, nil

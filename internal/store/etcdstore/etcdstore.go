@@ -139,9 +139,9 @@ func (o outcome) getNested(index int) outcome {
 
 // send runs t without checking the store id.
 func (s *Store) send(ctx context.Context, t transaction) (*clientv3.TxnResponse, error) {
-	return callHedged(ctx, s.pool, cmp.Or(t.timeout, requestTimeout),
-		func(ctx context.Context, member clientv3.KV) (*clientv3.TxnResponse, error) {
-			response, err := member.Do(ctx, t.toOperation())
+	return callHedged(ctx, &s.pool.hedger, cmp.Or(t.timeout, requestTimeout),
+		func(ctx context.Context, memberIndex int) (*clientv3.TxnResponse, error) {
+			response, err := s.pool.newKVClient(memberIndex).Do(ctx, t.toOperation())
 			return response.Txn(), err
 		})
 }

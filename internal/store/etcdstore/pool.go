@@ -1,7 +1,6 @@
 package etcdstore
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -9,22 +8,17 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/status"
 )
 
 const (
-	// hedgeCheckInterval is how often a pending request consults the hedger.
-	hedgeCheckInterval = hedgeDelay / 2
-	minReconnectDelay  = 20 * time.Millisecond
-	maxReconnectDelay  = 100 * time.Millisecond
-	connectTimeout     = 2 * time.Second
+	minReconnectDelay = 20 * time.Millisecond
+	maxReconnectDelay = 100 * time.Millisecond
+	connectTimeout    = 2 * time.Second
 	// keepaliveInterval is gRPC's minimum. Keepalives only replace dead TCP connections; requests
 	// have moved to another member long before.
 	keepaliveInterval = 10 * time.Second
@@ -80,101 +74,14 @@ func connectMember(endpoint string) (*grpc.ClientConn, error) {
 	return connection, nil
 }
 
+func (p *pool) newKVClient(memberIndex int) clientv3.KV {
+	return clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(p.connections[memberIndex]), nil)
+}
+
 func (p *pool) close() error {
 	var err error
 	for _, connection := range p.connections {
 		err = errors.Join(err, connection.Close())
 	}
 	return err
-}
-
-// callHedged returns the first answer of any member to request, which may run several times, also
-// concurrently.
-func callHedged[T any](ctx context.Context, p *pool, timeout time.Duration, request func(context.Context, clientv3.KV) (T, error)) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	call := hedgedCall[T]{pool: p, request: request, replies: make(chan reply[T])}
-	memberIndex, _ := p.hedger.getPreferredMember()
-	call.startAttempt(ctx, attempt{memberIndex: memberIndex, sentAt: time.Now()})
-	ticker := time.NewTicker(hedgeCheckInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case r := <-call.replies:
-			if r.err == nil {
-				p.hedger.recordAnswer(time.Now(), r.attempt)
-				return r.response, nil
-			}
-			if isClusterError(r.err) {
-				return r.response, r.err
-			}
-			call.handleRefusal(ctx, r)
-		case <-ticker.C:
-			call.handleTick(ctx)
-		case <-ctx.Done():
-			var none T
-			return none, errors.Join(fmt.Errorf("no store member answered: %w", ctx.Err()), call.lastError)
-		}
-	}
-}
-
-type reply[T any] struct {
-	attempt  attempt
-	response T
-	err      error
-}
-
-// hedgedCall is the state of one callHedged.
-type hedgedCall[T any] struct {
-	pool    *pool
-	request func(context.Context, clientv3.KV) (T, error)
-	replies chan reply[T]
-
-	last         attempt
-	lastRefused  bool
-	refusalCount int
-	lastError    error
-}
-
-func (c *hedgedCall[T]) startAttempt(ctx context.Context, next attempt) {
-	c.last, c.lastRefused = next, false
-	member := clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(c.pool.connections[next.memberIndex]), nil)
-	go func() {
-		response, err := c.request(ctx, member)
-		select {
-		case c.replies <- reply[T]{attempt: next, response: response, err: err}:
-		case <-ctx.Done():
-		}
-	}()
-}
-
-// handleRefusal tries each other member at once. After that, attempts are paced by handleTick.
-func (c *hedgedCall[T]) handleRefusal(ctx context.Context, r reply[T]) {
-	c.lastError = r.err
-	if r.attempt != c.last {
-		return
-	}
-	c.lastRefused = true
-	c.refusalCount++
-	if c.refusalCount < len(c.pool.connections) {
-		c.handleTick(ctx)
-	}
-}
-
-func (c *hedgedCall[T]) handleTick(ctx context.Context) {
-	if c.lastRefused {
-		c.startAttempt(ctx, c.pool.hedger.planFailover(time.Now(), c.last))
-	} else if next, due := c.pool.hedger.planHedge(time.Now(), c.last); due {
-		c.startAttempt(ctx, next)
-	}
-}
-
-// isClusterError reports whether every member would return err: the request is invalid or too
-// large, its revision is compacted, or the store is full or overloaded.
-func isClusterError(err error) bool {
-	code := status.Code(err)
-	if etcdError, ok := errors.AsType[rpctypes.EtcdError](err); ok {
-		code = etcdError.Code()
-	}
-	return code == codes.InvalidArgument || code == codes.OutOfRange || code == codes.ResourceExhausted
 }

@@ -167,7 +167,10 @@ func (m *member) advancePhase(ctx context.Context, running *server) error {
 
 // promoteSelf reports whether the learner has become a voter.
 func (m *member) promoteSelf(ctx context.Context, running *server) bool {
-	if running.hasCaughtUp() && !running.isVoter() {
+	if !running.hasCaughtUp() {
+		return false
+	}
+	if !running.isVoter() {
 		ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 		defer cancel()
 		if _, err := running.Server.PromoteMember(ctx, uint64(running.Server.MemberID())); err != nil {

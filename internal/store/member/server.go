@@ -96,7 +96,8 @@ func (s *server) listMembers() map[string]string {
 	return members
 }
 
-// isVoter is false for a new learner until it has applied its own promotion.
+// isVoter is valid only after hasCaughtUp: a new learner lists itself as a voter until it has applied
+// the entry that added it.
 func (s *server) isVoter() bool {
 	self := s.Server.Cluster().Member(s.Server.MemberID())
 	return self != nil && !self.IsLearner

@@ -35,7 +35,12 @@ func ClaimRoom(t *testing.T, s store.Store, room string, previousEpoch int64) st
 	result, err := s.Claim(t.Context(), store.Claim{Room: room, PreviousEpoch: previousEpoch, Owner: NewNode("owner"), Reason: store.ClaimCreate})
 	require.NoError(t, err)
 	require.True(t, result.Claimed)
-	fence := store.Fence{Room: room, Epoch: result.Ownership.Epoch, NextIndex: 1}
+	return GetNextFence(result)
+}
+
+// GetNextFence returns the fence of the first commit after a successful claim.
+func GetNextFence(result store.ClaimResult) store.Fence {
+	fence := store.Fence{Room: result.Ownership.Room, Epoch: result.Ownership.Epoch, NextIndex: 1}
 	if batches := result.Log.Batches; len(batches) > 0 {
 		fence.NextIndex = batches[len(batches)-1].Index + 1
 	}
