@@ -54,6 +54,7 @@ func (w *world) startClient(roomName, identity string) {
 	w.clients = append(w.clients, c)
 	c.step()
 	c.scheduleChanges()
+	c.observeReachability()
 }
 
 func (c *client) String() string {

@@ -41,7 +41,7 @@ var faultKinds = []faultKind{
 	{"watch stall", func(f fault) { f.apply(&f.host.watchStalls) }},
 	{"store outage", func(f fault) { f.apply(&f.store.outages) }},
 	{"flaky store", func(f fault) { f.apply(&f.store.flakyFaults) }},
-	{"client outage", fault.disconnectClient},
+	{"client outage", func(f fault) { f.apply(&f.client.outages) }},
 	{"network switch", fault.switchNetwork},
 	{"socket reset", fault.resetSockets},
 	{"change burst", fault.startChangeBurst},
@@ -99,14 +99,9 @@ func (f fault) setTrap(trap func()) {
 	f.host.node.trap, f.host.node.trapCountdown = trap, 1+f.random.IntN(30)
 }
 
-func (f fault) disconnectClient() {
-	f.apply(&f.client.outages)
-	f.client.recordOutage(f.duration)
-}
-
 func (f fault) switchNetwork() {
 	f.client.severSockets()
-	f.disconnectClient()
+	f.apply(&f.client.outages)
 	if f.random.IntN(2) == 0 {
 		f.schedule(f.duration, func() { f.client.step(clientstate.NetworkChanged{}) })
 	}
@@ -135,7 +130,6 @@ func (f fault) startChangeBurst() {
 func (f fault) killClient() {
 	f.client.dead = true
 	f.client.severSockets()
-	f.client.recordOutage(time.Hour)
 }
 
 func (f fault) reloadClient() {

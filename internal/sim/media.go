@@ -31,7 +31,7 @@ func (c *client) configurePath(configure clientstate.ConfigureTransport) {
 // findTableEntry returns the server's end of the client's transport, or nil if packets get no reply.
 func (c *client) findTableEntry() *table.Transport {
 	host := c.world.findHost(c.path.Node.URL)
-	if !c.canReach(host) || host.node.dead || host.node.pauses > 0 {
+	if !c.canReach(host) || !host.isRunning() {
 		return nil
 	}
 	for _, running := range host.node.rooms {

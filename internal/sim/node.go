@@ -37,6 +37,10 @@ func (w *world) findHost(url string) *host {
 	panic("unknown URL " + url)
 }
 
+func (h *host) isRunning() bool {
+	return !h.node.dead && h.node.pauses == 0
+}
+
 // node does what package node does for one incarnation.
 type node struct {
 	*process

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/clientstate"
@@ -12,7 +13,8 @@ import (
 const (
 	collisionTimeout = 5 * time.Second
 	// minOnlineTime is how long a client's network must work for it to count as having been back.
-	minOnlineTime = 3 * time.Second
+	minOnlineTime        = 3 * time.Second
+	reachabilityInterval = 100 * time.Millisecond
 )
 
 // observations are what the oracle knows about one client.
@@ -28,8 +30,7 @@ type observations struct {
 	offerPending bool
 	stableAt     time.Duration
 
-	outageStart, outageEnd time.Duration
-	longestPastOutage      time.Duration
+	awayFor, onlineFor, longestAbsence time.Duration
 }
 
 type observedRequest struct {
@@ -40,16 +41,27 @@ type observedRequest struct {
 	rejected, completed bool
 }
 
-func (c *client) recordOutage(duration time.Duration) {
-	if now := c.world.now; now >= c.outageEnd+minOnlineTime {
-		c.longestPastOutage = max(c.longestPastOutage, c.outageEnd-c.outageStart)
-		c.outageStart = now
+// observeReachability measures how long the client is away. The cluster's own downtime does not count.
+func (c *client) observeReachability() {
+	w := c.world
+	anyRunning := slices.ContainsFunc(w.hosts, (*host).isRunning)
+	reachesCluster := slices.ContainsFunc(w.hosts, func(h *host) bool { return h.isRunning() && c.canReach(h) && h.storePartitions == 0 })
+	blocked := slices.ContainsFunc(w.hosts, func(h *host) bool { return !c.canReach(h) })
+	switch {
+	case reachesCluster && !c.dead:
+		if c.onlineFor += reachabilityInterval; c.onlineFor >= minOnlineTime {
+			c.awayFor = 0
+		}
+	case anyRunning && (blocked || c.dead):
+		if c.awayFor > 0 {
+			c.awayFor += c.onlineFor
+		}
+		c.awayFor, c.onlineFor = c.awayFor+reachabilityInterval, 0
+		c.longestAbsence = max(c.longestAbsence, c.awayFor)
 	}
-	c.outageEnd = max(c.outageEnd, c.world.now+duration)
-}
-
-func (c *client) hasBeenAwayFor(duration time.Duration) bool {
-	return max(c.longestPastOutage, min(c.outageEnd, c.world.now)-c.outageStart) >= duration
+	if c.endReason == "" {
+		w.schedule(reachabilityInterval, c.observeReachability)
+	}
 }
 
 func (o *oracle) checkClientEffect(c *client, effect clientstate.Effect) {

@@ -90,7 +90,7 @@ func (o *oracle) checkNewEvent(history *roomHistory, event protocol.Event) {
 	if event.Type == protocol.EventLeft {
 		c.endReason = event.Reason
 		o.world.counts["left: "+string(event.Reason)]++
-		if event.Reason != protocol.CodeSessionLeft && !c.hasBeenAwayFor(resumeWindow) {
+		if event.Reason != protocol.CodeSessionLeft && c.longestAbsence < resumeWindow {
 			failf("%s was removed (%s) without having been away for %s", c, event.Reason, resumeWindow)
 		}
 	}
