@@ -16,7 +16,7 @@ import (
 // barrierKey never exists. Deleting it commits a Raft entry and changes nothing.
 const barrierKey = "rsfu/barrier"
 
-// applicant is a member that is not running etcd and asks the leader how to proceed.
+// applicant is a starting member that makes a request of the leader.
 type applicant struct {
 	Name        string `json:"name"`
 	PeerAddress string `json:"peer_address"`
@@ -39,8 +39,8 @@ type invitation struct {
 	Members  map[string]string `json:"members"`
 }
 
-// commitBarrier commits an entry and returns the leader's Raft status. The applicant is not running,
-// so afterward every committed entry is on a majority that excludes it, and its disk is redundant.
+// commitBarrier commits an entry and returns the leader's Raft status. If the applicant is not
+// running, every committed entry is then on a majority that excludes it, and its disk is redundant.
 func (s *server) commitBarrier(ctx context.Context) (raft.Status, error) {
 	// A leader without a majority steps down within two election timeouts and never commits.
 	ctx, cancel := context.WithTimeout(ctx, 2*s.Server.Cfg.ElectionTimeout())
@@ -54,6 +54,12 @@ func (s *server) commitBarrier(ctx context.Context) (raft.Status, error) {
 		return raft.Status{}, errors.New("this member is no longer the leader")
 	}
 	return status, nil
+}
+
+// appendEntry serves requestEntry.
+func (s *server) appendEntry(ctx context.Context, _ applicant) (struct{}, error) {
+	_, err := s.commitBarrier(ctx)
+	return struct{}{}, err
 }
 
 // verifyDisk compares the applicant's disk with what the leader knows about that member.

@@ -125,6 +125,7 @@ func (m *member) superviseServer(ctx context.Context, running *server) error {
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
 	for {
+		m.requestEntry(ctx, running)
 		if err := m.advancePhase(ctx, running); err != nil {
 			return err
 		}
@@ -142,6 +143,19 @@ func (m *member) superviseServer(ctx context.Context, running *server) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+	}
+}
+
+// requestEntry has the leader commit an entry while this member is catching up. etcd 3.7 does not
+// advance its applied index when it installs a snapshot, and refuses its own proposals as "too many
+// requests" until the next entry arrives, which on an idle store is never.
+func (m *member) requestEntry(ctx context.Context, running *server) {
+	if running.hasCaughtUp() || running.Server.AppliedIndex() >= running.Server.CommittedIndex() {
+		return
+	}
+	if leader := running.Server.Cluster().Member(running.Server.Leader()); leader != nil {
+		// After a failure the next poll repeats the request.
+		_, _ = callLeader[struct{}](ctx, getPeerAddress(leader), barrierPath, m.describeApplicant())
 	}
 }
 

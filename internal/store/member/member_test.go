@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -140,6 +141,27 @@ func TestEachMemberRejoinsAfterWipe(t *testing.T) {
 	f.requireRecovery(f.Members...)
 }
 
+func TestRejoinFromSnapshotOfIdleStore(t *testing.T) {
+	f := newFixture(t)
+	// etcd keeps 5,000 entries for followers, and refuses proposals when it is that far behind.
+	var writers sync.WaitGroup
+	for range 64 {
+		writers.Go(func() {
+			for successCount := 0; successCount < 100 && f.ctx.Err() == nil; {
+				if _, err := f.store.RenewLease(f.ctx, "node"); err == nil {
+					successCount++
+				}
+			}
+		})
+	}
+	writers.Wait()
+	leader, _, _ := f.listByRole()
+	require.NoError(t, leader.Wipe())
+	f.commitBatch()
+	f.startMembers(leader)
+	f.requireRecovery(f.Members...)
+}
+
 func TestWholeClusterRestarts(t *testing.T) {
 	f := newFixture(t)
 	f.Members[0].Kill()
@@ -207,7 +229,7 @@ func TestBlockLevelRollbackLosesNothing(t *testing.T) {
 	f.requireRecovery(f.Members...)
 }
 
-// Plain etcd loses the batch here: the stale and the lagging member are a majority, and neither has it.
+// The stale and the lagging member are a majority, and neither has the last batch.
 func TestOldCopyDoesNotElectLaggingMember(t *testing.T) {
 	f := newFixture(t)
 	leader, stale, lagging := f.listByRole()

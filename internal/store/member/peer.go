@@ -27,6 +27,7 @@ func (m *member) servePeerPort() (*http.Server, error) {
 	mux.HandleFunc("GET "+statusPath, func(w http.ResponseWriter, _ *http.Request) { writeResult(w, m.getStatus(), nil) })
 	mux.Handle("POST "+verifyPath, newLeaderHandler(m, (*server).verifyDisk))
 	mux.Handle("POST "+joinPath, newLeaderHandler(m, (*server).replaceMember))
+	mux.Handle("POST "+barrierPath, newLeaderHandler(m, (*server).appendEntry))
 	mux.HandleFunc("/", m.handleRaft)
 	httpServer := &http.Server{Handler: mux}
 	go func() { _ = httpServer.Serve(listener) }()

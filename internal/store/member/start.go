@@ -99,7 +99,7 @@ func (m *member) restartVoter() (*server, error) {
 }
 
 func (m *member) restartIfVerified(ctx context.Context, leader Status) (*server, error) {
-	result, err := callLeader[verdict](ctx, leader, verifyPath, m.describeApplicant())
+	result, err := callLeader[verdict](ctx, leader.Members[leader.Name], verifyPath, m.describeApplicant())
 	if err != nil {
 		return postponeStart(err)
 	}
@@ -114,7 +114,7 @@ func (m *member) restartIfVerified(ctx context.Context, leader Status) (*server,
 }
 
 func (m *member) joinAsLearner(ctx context.Context, leader Status) (*server, error) {
-	invited, err := callLeader[invitation](ctx, leader, joinPath, m.describeApplicant())
+	invited, err := callLeader[invitation](ctx, leader.Members[leader.Name], joinPath, m.describeApplicant())
 	if err != nil {
 		return postponeStart(err)
 	}

@@ -13,9 +13,10 @@ import (
 
 // Paths of the API that members serve on their peer port, beside etcd's.
 const (
-	statusPath = "/rsfu/status"
-	verifyPath = "/rsfu/verify"
-	joinPath   = "/rsfu/join"
+	statusPath  = "/rsfu/status"
+	verifyPath  = "/rsfu/verify"
+	joinPath    = "/rsfu/join"
+	barrierPath = "/rsfu/barrier"
 )
 
 const (
@@ -86,7 +87,7 @@ func FetchStatus(ctx context.Context, peerAddress string) (Status, error) {
 }
 
 // callLeader posts self to path on the leader's peer port.
-func callLeader[T any](ctx context.Context, leader Status, path string, self applicant) (T, error) {
+func callLeader[T any](ctx context.Context, leaderAddress, path string, self applicant) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
 	body, err := json.Marshal(self)
@@ -94,7 +95,7 @@ func callLeader[T any](ctx context.Context, leader Status, path string, self app
 		var none T
 		return none, err
 	}
-	return callPeer[T](ctx, http.MethodPost, leader.Members[leader.Name], path, body)
+	return callPeer[T](ctx, http.MethodPost, leaderAddress, path, body)
 }
 
 // peerClient ignores proxy settings and leaves no idle connection.
