@@ -92,6 +92,7 @@ const (
 	NoticeSessionEnded       NoticeKind = "session ended"
 	NoticeTransportDiscarded NoticeKind = "transport discarded"
 	NoticeStaleWriteRefused  NoticeKind = "stale write refused"
+	NoticeRoomMoved          NoticeKind = "room moved"
 	NoticeRoomDeleted        NoticeKind = "room deleted"
 )
 

@@ -96,6 +96,9 @@ func (o *Owner) stop(message protocol.ServerMessage) {
 		return
 	}
 	o.finalMessage = &message
+	if message.Redirect != nil {
+		o.addNotice(Notice{Kind: NoticeRoomMoved, Reason: "claimed by " + message.Redirect.Node.Name})
+	}
 	for _, session := range o.sessions {
 		if session.connection != nil {
 			o.sendFinalMessage(session.connection.id)
