@@ -77,7 +77,7 @@ type quietView struct {
 }
 
 // listQuietViews returns the roster and the negotiated tracks of each live client. checkSession
-// reports a client that was disconnected for the whole quiet period.
+// reports a client that was disconnected for the whole quiet period, and checkSnapshot the observer.
 func (r *room) listQuietViews(log *eventLog) []*quietView {
 	var committed uint64
 	for _, c := range log.clients {
@@ -87,7 +87,7 @@ func (r *room) listQuietViews(log *eventLog) []*quietView {
 	}
 	var views []*quietView
 	for _, c := range log.clients {
-		if c.roster == nil || c.end < c.roster.Time || c.outages.contains(r.quiet) {
+		if c.Observer || c.roster == nil || c.end < c.roster.Time || c.outages.contains(r.quiet) {
 			continue
 		}
 		first, last := committed, max(committed, c.getAppliedSequence(never))
@@ -95,12 +95,11 @@ func (r *room) listQuietViews(log *eventLog) []*quietView {
 		if c.outages.overlaps(r.quiet) {
 			first, since = c.getAppliedSequence(r.quiet.start), r.quiet.start
 		}
-		views = append(views, &quietView{client: c, record: c.roster, first: first, last: last, describeMismatch: c.describeRosterMismatch})
-		if !c.Observer {
-			descriptions := c.signaling.listDescriptions(interval{since, c.end})
-			views = append(views, &quietView{client: c, record: descriptions[0].record, first: first, last: last,
-				describeMismatch: func(state roster) string { return describeTrackMismatch(descriptions, state.listTracks(c.Identity)) }})
-		}
+		descriptions := c.signaling.listDescriptions(interval{since, c.end})
+		describeTracks := func(state roster) string { return describeTrackMismatch(descriptions, state.listTracks(c.Identity)) }
+		views = append(views,
+			&quietView{client: c, record: c.roster, first: first, last: last, describeMismatch: c.describeRosterMismatch},
+			&quietView{client: c, record: descriptions[0].record, first: first, last: last, describeMismatch: describeTracks})
 	}
 	return views
 }
