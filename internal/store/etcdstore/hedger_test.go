@@ -31,13 +31,13 @@ func runModel(t *testing.T, model memberModel) (attemptCount int64, maxLatency t
 		h := &hedger{memberCount: 3}
 		start := time.Now()
 		var attempts atomic.Int64
-		request := func(ctx context.Context, memberIndex int) (struct{}, error) {
+		request := func(ctx context.Context, memberIndex int) (int, error) {
 			attempts.Add(1)
 			latency, err := model(memberIndex, time.Since(start))
 			if !sleep(ctx, latency) {
 				err = ctx.Err()
 			}
-			return struct{}{}, err
+			return memberIndex, err
 		}
 		latencies := make([]time.Duration, modelRequestCount)
 		var calls sync.WaitGroup
