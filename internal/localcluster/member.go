@@ -67,12 +67,12 @@ func (c *Cluster) AddReplacement(predecessor *Member) (*Member, error) {
 	return replacement, nil
 }
 
-// Start is Process.Start, except that a member cannot become ready while a majority is dead or paused.
+// Start is Process.Start, except that a member cannot become ready while too many are dead or paused.
 // In that case Start returns once the process answers, so members can be restarted one after another.
 func (m *Member) Start(ctx context.Context) error {
 	return m.startAndWait(ctx, func(ctx context.Context) bool {
 		status, err := member.FetchStatus(ctx, m.PeerAddress)
-		return err == nil && (status.Ready || !m.isMajorityActive())
+		return err == nil && (status.Ready || !m.canBecomeReady(status))
 	})
 }
 
@@ -81,14 +81,19 @@ func (m *Member) isServing(ctx context.Context) bool {
 	return err == nil && status.Ready
 }
 
-func (m *Member) isMajorityActive() bool {
+func (m *Member) canBecomeReady(status member.Status) bool {
 	activeCount := 0
 	for _, other := range m.cluster.Members {
 		if other.isActive() {
 			activeCount++
 		}
 	}
-	return activeCount > len(m.cluster.memberList)/2
+	memberCount := len(m.cluster.memberList)
+	if memberCount > 1 && (status.Phase == member.PhaseEmpty || status.Copied) {
+		// Such a member needs a majority that excludes it.
+		activeCount--
+	}
+	return activeCount > memberCount/2
 }
 
 // Wipe kills the member if it is running, and deletes its data. It can rejoin only while the other
