@@ -12,9 +12,10 @@ func (r *room) checkPresence(c *client) {
 	var shown []interval // when the room saw c as reconnecting or ended
 	cleared := never
 	for _, entry := range slices.Backward(c.lifecycle) {
-		if entry.Presence == protocol.PresenceConnected {
+		switch entry.Presence {
+		case protocol.PresenceConnected:
 			cleared = entry.seen.Time
-		} else if entry.Presence == protocol.PresenceReconnecting {
+		case protocol.PresenceReconnecting:
 			period := interval{entry.seen.Time, cleared}
 			shown = append(shown, period)
 			r.checkPresenceCleared(c, entry, period)
