@@ -31,6 +31,8 @@ events:
   - {at: 2s, action: switch_network, fraction: 0.25, gap: 500ms, over: 1s}
   - {at: 7s, action: change_burst, rooms: class, fraction: 1, changes: 3, over: 500ms}
   - {at: 13s, action: kill_node, node: 0, restart_after: 4s}
+  # A woken owner usually learns of the takeover before it reads a request. The partition holds its
+  # last commits in transit until the rooms have moved, so the store has stale writes to refuse.
+  - {at: 20800ms, action: partition_node, node: 1, for: 3s, from: [store]}
+  - {at: 20820ms, action: change_burst, rooms: seminar, fraction: 1, changes: 2, over: 400ms}
   - {at: 21s, action: pause_node, node: 1, for: 3s}
-  # These requests wait in the paused owner's sockets. It wakes up stale and tries to commit them.
-  - {at: 21100ms, action: change_burst, rooms: seminar, fraction: 1, changes: 2}
