@@ -55,6 +55,10 @@ func (c *Client) observeEpoch(epoch int64) {
 }
 
 func (c *Client) handlePrimaryMessage(message protocol.ServerMessage) {
+	if !c.isOwnerHeard() {
+		// The answer may be queued behind this message.
+		c.transport.offeredAt = c.uptime
+	}
 	c.primary.heardAt = c.uptime
 	switch {
 	case message.Events != nil:

@@ -62,7 +62,7 @@ func (o *Owner) attachSession(session *session, id ConnectionID, hello protocol.
 	}
 	if resume != nil {
 		session.appliedSequence = max(session.appliedSequence, resume.Sequence)
-		o.sendEvents(session, o.log.getEventsAfter(session.appliedSequence))
+		o.sendEvents(session, o.log.getEventsAfter(resume.Sequence))
 		for _, request := range resume.Requests {
 			o.handleRequest(session, request)
 		}

@@ -86,6 +86,10 @@ func (o *Owner) handleMessage(id ConnectionID, message protocol.ClientMessage) {
 	if session == nil {
 		return
 	}
+	if !o.isHeard(session) {
+		// The answer may be queued behind this message.
+		session.transport.offeredAt = o.uptime
+	}
 	session.connection.heardAt, session.waiting = o.uptime, nil
 	switch {
 	case message.Request != nil:

@@ -82,7 +82,11 @@ func (n *node) exit() {
 	for _, conn := range n.connections {
 		conn.closeAtServer()
 	}
-	n.world.schedule(n.world.drawFaultDuration(), n.host.startNode)
+	if n.world.quiet {
+		n.world.schedule(0, n.host.startNode)
+	} else {
+		n.world.schedule(n.world.drawFaultDuration(), n.host.startNode)
+	}
 }
 
 func (n *node) sendToAgent(input cluster.Input) {

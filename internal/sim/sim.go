@@ -92,6 +92,10 @@ func (w *world) runPhases() {
 
 	w.quiet = true
 	w.logf("quiet period starts")
+	for _, host := range w.hosts {
+		host.node.trapCountdown = 0
+		host.startNode()
+	}
 	w.runUntil("converge", convergenceTimeout, w.oracle.findDivergence)
 	if isLong {
 		for _, client := range w.clients {
