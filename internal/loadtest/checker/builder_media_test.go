@@ -175,11 +175,23 @@ func (m *member) receiveCollided() {
 	m.receive(protocol.ServerMessage{Negotiation: &protocol.Negotiation{Reply: reply}})
 }
 
-// resolveCollision rolls back and answers. The server answers the next offer after delay.
-func (m *member) resolveCollision(delay time.Duration) {
+func (m *member) rollBackOffer() {
 	m.recordTransition("have-local-offer", "rollback", "stable")
 	m.receiveCollided()
+}
+
+// resolveCollision rolls back and answers. The server answers the next offer after delay.
+func (m *member) resolveCollision(delay time.Duration) {
+	m.rollBackOffer()
 	m.sendAnswer()
 	m.advance(delay)
 	m.receiveAnswer()
+}
+
+// delayNextOffer rolls back and answers, but offers its intent again only after delay.
+func (m *member) delayNextOffer(delay time.Duration) {
+	m.rollBackOffer()
+	m.send(protocol.ClientMessage{Negotiation: m.createAnswer(clientSide)})
+	m.advance(delay)
+	m.negotiateAll()
 }

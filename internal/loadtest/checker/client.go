@@ -157,6 +157,10 @@ func (c *client) addSent(record *history.Record) (err error) {
 func (c *client) addReceived(record *history.Record) error {
 	connection := c.connections[record.Generation]
 	if connection == nil {
+		// A stopping node sends retry without waiting for the hello.
+		if err := record.Received.Error; err != nil && !err.IsFinal() {
+			return nil
+		}
 		return fmt.Errorf("generation %d has no hello", record.Generation)
 	}
 	c.received = append(c.received, record)

@@ -77,6 +77,11 @@ var restoreCases = []struct {
 		b.advance(2 * time.Second)
 		b.bob.resume()
 	}},
+	{"an expired session gives no sample", history.DisconnectClients, nil, func(b *builder) {
+		b.bob.expire(33*time.Second, 42*time.Second)
+		b.advance(time.Second)
+		b.bob.refuseResume(protocol.CodeSessionExpired)
+	}},
 	{"a fault of another node affects nobody", history.KillNode, nil, func(b *builder) {
 		b.recorder.StartFault(history.Fault{Action: history.KillNode, Node: "node-9"})
 	}},

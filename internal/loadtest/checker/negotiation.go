@@ -92,24 +92,46 @@ func (r *room) checkOfferOutcome(c *client, o *offer) {
 	}
 }
 
-// checkIntentCarried checks that each track of a rolled-back or superseded offer is offered again,
-// unless the application withdraws it.
+// checkIntentCarried checks that each change of a rolled-back or superseded offer is offered again,
+// unless the application withdraws it. A rollback keeps the negotiated tracks; a new transport does not.
 func (r *room) checkIntentCarried(c *client, o *offer, laterOffers []*offer) {
 	discarded := cmp.Or(o.rollback, o.reply, o.transport.superseded)
 	if discarded == nil {
 		return
 	}
 	for _, trackID := range o.trackIDs {
-		var carried *history.Record
-		if i := slices.IndexFunc(laterOffers, func(later *offer) bool { return slices.Contains(later.trackIDs, trackID) }); i >= 0 {
-			carried = laterOffers[i].sent
+		if discarded != o.transport.superseded && slices.Contains(o.negotiatedTrackIDs, trackID) {
+			continue
 		}
+		carried := findClientOffer(laterOffers, func(trackIDs []string) bool { return slices.Contains(trackIDs, trackID) })
 		pending := interval{discarded.Time, min(getTime(carried), c.findWithdrawal(trackID), c.end)}
 		if pending.subtract(c.signalingOutages).reachesSettleTimeout() {
 			r.reportViolation(checkOffers, c, evidence{o.sent, discarded, carried},
 				"track %s of the discarded offer %d was not offered again for %v", trackID, o.id, pending.duration())
 		}
 	}
+	for _, trackID := range o.negotiatedTrackIDs {
+		omitsTrack := func(trackIDs []string) bool { return !slices.Contains(trackIDs, trackID) }
+		if !omitsTrack(o.trackIDs) {
+			continue
+		}
+		carried := findClientOffer(laterOffers, omitsTrack)
+		pending := interval{discarded.Time, min(getTime(carried), getTime(o.transport.superseded), c.end)}
+		if pending.subtract(c.signalingOutages).reachesSettleTimeout() {
+			r.reportViolation(checkOffers, c, evidence{o.sent, discarded, carried},
+				"the removal of track %s by the discarded offer %d was not offered again for %v", trackID, o.id, pending.duration())
+		}
+	}
+}
+
+// findClientOffer returns the record of the client's first offer whose tracks match, or nil.
+func findClientOffer(offers []*offer, matches func(trackIDs []string) bool) *history.Record {
+	for _, o := range offers {
+		if o.side == clientSide && matches(o.trackIDs) {
+			return o.sent
+		}
+	}
+	return nil
 }
 
 // findWithdrawal returns when c unpublished the track or learned that its publish failed, or never.

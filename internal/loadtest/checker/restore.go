@@ -23,7 +23,8 @@ type recovery struct {
 func (r *room) checkRestores(c *client) {
 	for _, fault := range r.faults {
 		recovered, found := c.findRecovery(fault)
-		if !found || recovered.resumed >= c.end {
+		neverResumed := recovered.attachment == nil && c.outages.contains(interval{fault.End, c.end})
+		if !found || neverResumed || recovered.resumed >= c.end {
 			continue
 		}
 		restored := recovered.resumed

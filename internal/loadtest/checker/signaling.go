@@ -54,8 +54,10 @@ type offer struct {
 	transport *transport
 	// sections is released when the offer has its reply.
 	sections []history.Section
-	// trackIDs are the tracks of a client's offer.
-	trackIDs              []string
+	// trackIDs are the tracks of a client's offer, and negotiatedTrackIDs those that the transport
+	// carried from the client when the offer was sent.
+	trackIDs, negotiatedTrackIDs []string
+
 	sent, reply, rollback *history.Record
 	outcome               protocol.OfferOutcome
 	// overtaken is the same side's previous offer, if that was still outstanding.
@@ -128,9 +130,12 @@ func (s *signaling) addOffer(record *history.Record, sender side, message *proto
 	}
 	t := s.transport
 	added := &offer{id: message.ID, side: sender, transport: t, sections: sections, sent: record}
-	for _, section := range sections {
-		if sender == clientSide && section.Sends() && section.TrackID != "" {
-			added.trackIDs = append(added.trackIDs, section.TrackID)
+	if sender == clientSide {
+		added.negotiatedTrackIDs = s.descriptions[len(s.descriptions)-1].tracks[clientSide]
+		for _, section := range sections {
+			if section.Sends() && section.TrackID != "" {
+				added.trackIDs = append(added.trackIDs, section.TrackID)
+			}
 		}
 	}
 	if previous := t.lastOffers[sender]; previous.isOutstanding() {

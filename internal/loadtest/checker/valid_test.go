@@ -133,6 +133,19 @@ var validHistories = map[string]func(b *builder){
 		b.alice.completeRequest(b.alice.commitRequest(unpublish))
 		b.negotiateAll()
 	},
+	"a stopping node sends retry before the hello": func(b *builder) {
+		b.moveRoom()
+		b.bob.generation++
+		b.bob.receive(protocol.ServerMessage{Error: &protocol.Error{Code: protocol.CodeRetry}})
+		b.resumeAll()
+	},
+	"the only new track of a rolled-back offer is unpublished": func(b *builder) {
+		b.crossOffers()
+		b.alice.saveChange(protocol.ActionUnpublish, "music")
+		b.alice.rollBackOffer()
+		b.alice.sendAnswer()
+		b.negotiateAll()
+	},
 	"a join is refused": func(b *builder) {
 		b.startJoin(history.ClientInfo{Identity: "carol"}).refuseJoin()
 	},

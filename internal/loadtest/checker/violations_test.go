@@ -191,6 +191,27 @@ var singleCheckHistories = []invalidHistory{
 	}},
 	{checks: []int{17}, detail: "the client's offer 2 had no outcome", build: func(b *builder) { b.alice.sendOffer() }},
 	{checks: []int{17}, detail: "the server's offer 2 had no outcome", build: func(b *builder) { b.alice.receiveOffer() }},
+	{checks: []int{17}, detail: "track music of the discarded offer 2", build: func(b *builder) {
+		b.crossOffers()
+		b.alice.delayNextOffer(6 * time.Second)
+	}},
+	{checks: []int{17}, detail: "the removal of track camera by the discarded offer 2", build: func(b *builder) {
+		b.alice.saveChange(protocol.ActionUnpublish, "camera")
+		stable := slices.Clone(b.alice.sections)
+		b.alice.updateSections(clientSide)
+		b.alice.sendOffer()
+		b.alice.sections = stable
+		b.alice.receiveOffer()
+		b.alice.delayNextOffer(6 * time.Second)
+	}},
+	{checks: []int{17}, detail: "track camera of the discarded offer 2", build: func(b *builder) {
+		b.alice.sendOffer()
+		b.alice.transportEpoch = 0
+		b.alice.sendResume()
+		b.alice.attach(nil)
+		b.advance(6 * time.Second)
+		b.negotiateAll()
+	}},
 	{checks: []int{18}, detail: "has no final outcome", build: func(b *builder) { b.bob.sendRequest(protocol.ActionMute, "voice") }},
 	{checks: []int{18}, detail: "request 1 was refused with permission_denied but took effect", build: func(b *builder) {
 		request := b.bob.sendRequest(protocol.ActionMute, "voice")
