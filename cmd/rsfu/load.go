@@ -14,9 +14,6 @@ import (
 	"github.com/wovenleaf/rsfu/scenarios"
 )
 
-// exitViolation is the status of a run or a history in which a promise was broken.
-const exitViolation = 1
-
 type loadCommand struct {
 	Run   loadRunCommand   `cmd:"" help:"Run a scenario on a local cluster and check every promise."`
 	Check loadCheckCommand `cmd:"" help:"Check every promise on a saved history."`
@@ -133,4 +130,3 @@ func (f reportFlag) writeResult(result loadResult) error {
 type violationError struct{ count int }
 
 func (e violationError) Error() string { return fmt.Sprintf("found %d violations", e.count) }
-func (violationError) ExitCode() int   { return exitViolation }

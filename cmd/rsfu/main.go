@@ -12,9 +12,12 @@ import (
 	"github.com/alecthomas/kong"
 )
 
-// exitFailure is the status of a command that could not do its work. Status 1 is left for a load
-// run that found a violation.
-const exitFailure = 2
+const (
+	// exitViolation is the status of a run or a history in which a promise was broken.
+	exitViolation = 1
+	// exitFailure is the status of a command that could not do its work.
+	exitFailure = 2
+)
 
 type commandLine struct {
 	Demo   demoCommand   `cmd:"" help:"Start a cluster, put classes through every kind of fault, and check the promises."`
@@ -31,11 +34,15 @@ func main() {
 		return
 	}
 	fmt.Fprintln(os.Stderr, "rsfu:", err)
-	// Only the command's own error sets the status; a wrapped one may be that of a child process.
-	if coder, ok := err.(kong.ExitCoder); ok {
-		os.Exit(coder.ExitCode())
+	os.Exit(getExitStatus(err))
+}
+
+// getExitStatus does not use kong.ExitCoder, which a child process's *exec.ExitError also implements.
+func getExitStatus(err error) int {
+	if _, ok := errors.AsType[violationError](err); ok {
+		return exitViolation
 	}
-	os.Exit(exitFailure)
+	return exitFailure
 }
 
 func runCommand(arguments []string) error {
