@@ -31,9 +31,6 @@ type observations struct {
 	stableAt     time.Duration
 
 	awayFor, onlineFor, longestAbsence time.Duration
-	// unreportedFor is how long the client has waited at a node that could not tell the owner. It
-	// counts as absence only if the client goes away before it is served.
-	unreportedFor time.Duration
 }
 
 type observedRequest struct {
@@ -50,21 +47,20 @@ func (c *client) observeReachability() {
 	anyRunning := slices.ContainsFunc(w.hosts, (*host).isRunning)
 	reachesCluster := slices.ContainsFunc(w.hosts, func(h *host) bool { return h.isRunning() && c.canReach(h) && h.storePartitions == 0 })
 	blocked := slices.ContainsFunc(w.hosts, func(h *host) bool { return !c.canReach(h) })
+	peersPartitioned := slices.ContainsFunc(w.hosts, func(h *host) bool { return h.peerPartitions > 0 })
 	switch {
+	case reachesCluster && !c.dead && c.state != clientstate.StateConnected && peersPartitioned:
+		// The client waits at a node that cannot tell the owner. That counts only if it then goes away.
+		c.awayFor += reachabilityInterval
 	case reachesCluster && !c.dead:
 		if c.onlineFor += reachabilityInterval; c.onlineFor >= minOnlineTime {
 			c.awayFor = 0
-		}
-		if c.state == clientstate.StateConnected {
-			c.unreportedFor = 0
-		} else if slices.ContainsFunc(w.hosts, func(h *host) bool { return h.peerPartitions > 0 }) {
-			c.unreportedFor += reachabilityInterval
 		}
 	case anyRunning && (blocked || c.dead):
 		if c.awayFor > 0 {
 			c.awayFor += c.onlineFor
 		}
-		c.awayFor, c.onlineFor, c.unreportedFor = c.awayFor+c.unreportedFor+reachabilityInterval, 0, 0
+		c.awayFor, c.onlineFor = c.awayFor+reachabilityInterval, 0
 		c.longestAbsence = max(c.longestAbsence, c.awayFor)
 	}
 	if c.endReason == "" {
