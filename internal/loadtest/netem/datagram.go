@@ -17,16 +17,22 @@ const (
 	maxQueuedDatagrams = 4096
 )
 
+// datagramConn is a connected UDP socket. The SDK sizes the kernel's receive buffer through it.
+type datagramConn interface {
+	net.Conn
+	SetReadBuffer(bytes int) error
+}
+
 // gatedDatagramConn is a UDP socket that drops packets while its route is blocked. It costs one
 // atomic load per gate and packet.
 type gatedDatagramConn struct {
-	net.Conn
+	datagramConn
 	route path
 }
 
 func (c *gatedDatagramConn) Read(buffer []byte) (int, error) {
 	for {
-		size, err := c.Conn.Read(buffer)
+		size, err := c.datagramConn.Read(buffer)
 		if c.route.isOpen() || isLocalError(err) {
 			return size, err
 		}
@@ -37,7 +43,7 @@ func (c *gatedDatagramConn) Write(payload []byte) (int, error) {
 	if !c.route.isOpen() {
 		return len(payload), nil
 	}
-	return c.Conn.Write(payload)
+	return c.datagramConn.Write(payload)
 }
 
 // isLocalError excludes ECONNREFUSED, which is an ICMP packet and must cross the link.
@@ -114,17 +120,17 @@ func (q *delayQueue) pop(timeout <-chan struct{}) (*datagram, error) {
 
 // shapedDatagramConn is a UDP socket behind a link with delay, loss or a rate limit.
 type shapedDatagramConn struct {
-	net.Conn
+	datagramConn
 	outbound, inbound *delayQueue
 	readDeadline      *deadline.Deadline
 	closed            chan struct{}
 	closeOnce         sync.Once
 }
 
-func newShapedDatagramConn(socket net.Conn, uplink, downlink *shaper) *shapedDatagramConn {
+func newShapedDatagramConn(socket datagramConn, uplink, downlink *shaper) *shapedDatagramConn {
 	closed := make(chan struct{})
 	c := &shapedDatagramConn{
-		Conn: socket, readDeadline: deadline.New(), closed: closed,
+		datagramConn: socket, readDeadline: deadline.New(), closed: closed,
 		outbound: newDelayQueue(uplink, closed), inbound: newDelayQueue(downlink, closed),
 	}
 	go c.sendDatagrams()
@@ -138,7 +144,7 @@ func (c *shapedDatagramConn) sendDatagrams() {
 		if err != nil {
 			return
 		}
-		_, _ = c.Conn.Write(next.payload) // to the sender, a failure in transit is a lost packet
+		_, _ = c.datagramConn.Write(next.payload) // to the sender, a failure in transit is a lost packet
 		datagramPool.Put(next)
 	}
 }
@@ -147,7 +153,7 @@ func (c *shapedDatagramConn) receiveDatagrams() {
 	defer c.Close()
 	buffer := make([]byte, maxDatagramBytes)
 	for {
-		size, err := c.Conn.Read(buffer)
+		size, err := c.datagramConn.Read(buffer)
 		if isLocalError(err) {
 			return
 		}
@@ -176,7 +182,7 @@ func (c *shapedDatagramConn) Write(payload []byte) (int, error) {
 
 func (c *shapedDatagramConn) Close() error {
 	c.closeOnce.Do(func() { close(c.closed) })
-	return c.Conn.Close()
+	return c.datagramConn.Close()
 }
 
 func (c *shapedDatagramConn) SetDeadline(t time.Time) error { return c.SetReadDeadline(t) }

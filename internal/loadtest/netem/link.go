@@ -89,7 +89,7 @@ func (l *Link) Dial(ctx context.Context, network, address string) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
-	gated := &gatedDatagramConn{Conn: socket, route: route}
+	gated := &gatedDatagramConn{datagramConn: socket.(datagramConn), route: route}
 	if l.isPerfect {
 		return gated, nil
 	}

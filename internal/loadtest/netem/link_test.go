@@ -178,7 +178,7 @@ func BenchmarkReceiveDatagram(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			client, server := connectPair(b, newTestLink(b, profile, &Gate{}), "udp")
 			if name == "bare" {
-				client = client.(*gatedDatagramConn).Conn
+				client = client.(*gatedDatagramConn).datagramConn
 			}
 			buffer := make([]byte, 600)
 			b.ReportAllocs()
