@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -58,6 +59,15 @@ func Parse(reader io.Reader) (*Scenario, error) {
 	return s, nil
 }
 
+// addFirstLineNumber names line 1, which the YAML library omits, if that line of data alone causes err.
+func addFirstLineNumber(err error, data []byte) error {
+	firstLine, _, _ := bytes.Cut(data, []byte("\n"))
+	if lineErr := yaml.Unmarshal(firstLine, new(yaml.Node)); lineErr != nil && lineErr.Error() == err.Error() && !strings.Contains(err.Error(), "line ") {
+		return fmt.Errorf("line 1: %w", err)
+	}
+	return err
+}
+
 func decodeDocument(reader io.Reader) (*yaml.Node, error) {
 	data, err := io.ReadAll(io.LimitReader(reader, MaxFileBytes+1))
 	if err != nil {
@@ -71,7 +81,7 @@ func decodeDocument(reader io.Reader) (*yaml.Node, error) {
 	if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
 		return nil, errors.New("file is empty, expected at least the keys duration and rooms")
 	} else if err != nil {
-		return nil, err
+		return nil, addFirstLineNumber(err, data)
 	}
 	if err := decoder.Decode(&extra); err == nil {
 		return nil, fmt.Errorf("line %d: got a second YAML document, expected one", extra.Line)

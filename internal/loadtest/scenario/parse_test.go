@@ -100,6 +100,17 @@ func TestParseNamesLineKeyAndValue(t *testing.T) {
 	}
 }
 
+func TestParseNamesLineOfSyntaxError(t *testing.T) {
+	for text, expected := range map[string]string{
+		"name: a: b\nseed: 1": "line 1: yaml: mapping values are not allowed in this context",
+		"seed: 1\nname: a: b": "yaml: line 2: mapping values are not allowed in this context",
+		"seed: 1\nname: *a":   "yaml: unknown anchor 'a' referenced",
+	} {
+		_, err := Parse(strings.NewReader(text))
+		assert.EqualError(t, err, expected)
+	}
+}
+
 func TestParseRejectsExponentialAliasExpansion(t *testing.T) {
 	anchors := []string{"&a0 {size: 2}"}
 	for level := range 60 {
