@@ -57,7 +57,7 @@ type member struct {
 func newBuilder(t testing.TB) *builder {
 	b := &builder{t: t, directory: t.TempDir(), state: roster{}, sources: map[string]*source{}}
 	var err error
-	b.recorder, err = history.CreateWithClock(b.directory, history.Settings{ResumeWindow: 30 * time.Second}, func() history.Time {
+	b.recorder, err = history.CreateWithClock(b.directory, history.Settings{ResumeWindow: 30 * time.Second, StoreMemberCount: 3}, func() history.Time {
 		b.now += time.Microsecond
 		return b.now
 	})
@@ -80,6 +80,10 @@ func (b *builder) changeOwner() {
 func (b *builder) killOwner() {
 	b.recorder.StartFault(history.Fault{Action: history.KillNode, Node: b.node.Name})
 	b.moveRoom()
+}
+
+func (b *builder) pauseStoreMember(name string) (end func()) {
+	return b.recorder.StartFault(history.Fault{Action: history.PauseStoreMember, StoreMember: name})
 }
 
 func (b *builder) moveRoom() {

@@ -6,6 +6,9 @@ import (
 	"github.com/wovenleaf/rsfu/internal/loadtest/history"
 )
 
+// minRedundantMembers is the smallest store that has a quorum without one member.
+const minRedundantMembers = 3
+
 // findOutages sets the outage sets of a client that has joined.
 func (r *room) findOutages(c *client) {
 	var offline []interval
@@ -82,15 +85,31 @@ func (r *room) findNodeFaults(c *client, matches func(history.Fault) bool) []int
 	return periods
 }
 
-// findUnstablePeriods returns the store faults, the faults of the room's nodes, the changes of owner
+// findStoreOutages returns the periods in which a fault may have kept the store from committing. A
+// fault that certainly left a quorum counts only for settleTimeout, which covers an election. A
+// member may need as long after its fault to catch up.
+func (r *room) findStoreOutages() (periods []interval) {
+	for _, fault := range r.faults {
+		if fault.StoreMember == "" {
+			continue
+		}
+		period := interval{fault.Start, fault.End}
+		overlapsOtherMember := slices.ContainsFunc(r.faults, func(other history.Fault) bool {
+			return other.StoreMember != "" && other.StoreMember != fault.StoreMember &&
+				period.expand(settleTimeout).overlaps(interval{other.Start, other.End})
+		})
+		if r.run.Settings.StoreMemberCount >= minRedundantMembers && !overlapsOtherMember {
+			period.end = min(period.end, period.start+settleTimeout)
+		}
+		periods = append(periods, period)
+	}
+	return periods
+}
+
+// findUnstablePeriods returns the store outages, the faults of the room's nodes, the changes of owner
 // and the periods in which an owner said that it could not commit.
 func (r *room) findUnstablePeriods() intervalSet {
-	var periods []interval
-	for _, fault := range r.faults {
-		if fault.StoreMember != "" {
-			periods = append(periods, interval{fault.Start, fault.End})
-		}
-	}
+	periods := r.findStoreOutages()
 	for _, record := range r.epochRises {
 		periods = append(periods, interval{record.Time, record.Time})
 	}

@@ -70,11 +70,19 @@ var validHistories = map[string]func(b *builder){
 		b.bob.refuseResume(protocol.CodeSessionNotFound)
 	},
 	"a store outage delays presence and expiry": func(b *builder) {
-		endStoreFault := b.recorder.StartFault(history.Fault{Action: history.PauseStoreMember, StoreMember: "store-0"})
+		defer b.pauseStoreMember("store-0")()
+		endStoreFault := b.pauseStoreMember("store-1")
 		end := b.bob.goOffline()
 		b.advance(time.Minute)
 		end()
 		endStoreFault()
+		b.bob.resume()
+	},
+	"a store election delays presence": func(b *builder) {
+		defer b.pauseStoreMember("store-0")()
+		end := b.bob.goOffline()
+		b.advance(9 * time.Second)
+		end()
 		b.bob.resume()
 	},
 	"a degraded owner delays presence": func(b *builder) {

@@ -83,6 +83,13 @@ var singleCheckHistories = []invalidHistory{
 		end()
 		b.bob.resume()
 	}},
+	{checks: []int{5}, detail: "during its absence from 3s to 14s", build: func(b *builder) {
+		defer b.pauseStoreMember("store-0")()
+		end := b.bob.goOffline()
+		b.advance(11 * time.Second)
+		end()
+		b.bob.resume()
+	}},
 	{checks: []int{5}, detail: "shown as reconnecting while it was connected", build: func(b *builder) {
 		b.bob.stayOffline(6 * time.Second)
 		b.bob.reattach()
@@ -253,6 +260,11 @@ var singleCheckHistories = []invalidHistory{
 		b.alice.leave()
 		b.bob.stayOffline(50 * time.Second)
 		b.bob.resume()
+	}},
+	{checks: []int{20}, detail: "the session was absent from 8s", build: func(b *builder) {
+		defer b.pauseStoreMember("store-0")()
+		b.bob.expire(51*time.Second, 55*time.Second)
+		b.bob.refuseResume(protocol.CodeSessionExpired)
 	}},
 	{checks: []int{20}, detail: "the identity is not in the room", build: func(b *builder) {
 		b.bob.expire(33*time.Second, 40*time.Second)

@@ -40,6 +40,8 @@ type Settings struct {
 	Seed     int64  `json:"seed"`
 	// ResumeWindow is the nodes' --resume-window. It must be positive.
 	ResumeWindow time.Duration `json:"resume_window"`
+	// StoreMemberCount tells whether a fault of one member leaves a quorum.
+	StoreMemberCount int `json:"store_members"`
 }
 
 // Phase names an instant of a run.

@@ -72,7 +72,9 @@ func recordRun(ctx context.Context, s *scenario.Scenario, options Options, clust
 		return report.Report{}, fmt.Errorf("start cluster: %w", err)
 	}
 	var result report.Report
-	recorder, err := history.Create(options.HistoryDirectory, history.Settings{Scenario: s.Name, Seed: s.Seed, ResumeWindow: resumeWindow})
+	recorder, err := history.Create(options.HistoryDirectory, history.Settings{
+		Scenario: s.Name, Seed: s.Seed, ResumeWindow: resumeWindow, StoreMemberCount: s.Cluster.StoreMemberCount,
+	})
 	if err == nil {
 		result, err = newRun(s, cluster, recorder, progress).executePhases(ctx)
 		err = errors.Join(err, recorder.Close())
