@@ -51,3 +51,15 @@ These are synthetic histories in `defects_test.go`, not runs of a modified serve
 | Skip a rollback | 15, 17, 19 if the client waits; 16 if it answers anyway |
 | Drop the intent after a rollback | 17, 19 |
 | Replay with a gap | 6, which also examines the wire, because an SDK can hide a gap by resuming again |
+
+## Wrong assumptions that real runs exposed
+
+| Assumption | Evidence | Rule now |
+| --- | --- | --- |
+| A node sends nothing before the hello | A soak history was rejected as malformed: a stopping node had sent `retry` first | Only `retry` may precede the hello |
+| Every track of a rolled-back offer needs another offer | 3 false violations of check 17 in 2 runs: the only new track had been unpublished | Only additions and removals do. Exempting the negotiated tracks alone would have hidden a lost removal |
+| A client fault without a later welcome left the connection intact | An expired session gave a restore time of 0 ms | No sample if the outage lasts until the session ends |
+
+Checks 5 and 20 were at first suspended for the whole of any store fault, so a member that stayed dead disabled their deadlines for
+the rest of the run. Counting live members against the quorum would be exact only if the history told when a member has caught up,
+so a fault counts in full only if another member has one within 5 s.
