@@ -7,11 +7,11 @@ import (
 	"net"
 )
 
-// Random ports lie below the default ephemeral ranges of Linux (from 32768) and macOS (from 49152), so
-// no client socket takes the port of a process while it is down.
+// Random ports lie below the ephemeral ranges of Linux (from 32768, often widened to 16384) and macOS,
+// so no client socket takes the port of a process while it is down.
 const (
 	minRandomPort      = 10000
-	maxRandomPort      = 32767
+	maxRandomPort      = 16383
 	maxRandomPortTries = 100
 )
 
