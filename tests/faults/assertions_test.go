@@ -1,0 +1,141 @@
+package faults_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/loadtest/history"
+	"github.com/wovenleaf/rsfu/internal/loadtest/report"
+	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// Check numbers of docs/checks.md.
+const (
+	presenceCheck   = 5
+	durabilityCheck = 10
+	expiryCheck     = 20
+)
+
+type completedRun struct {
+	report.Report
+	input            *scenario.Scenario
+	historyDirectory string
+}
+
+func (r *completedRun) countCases(check int) int {
+	return r.Checks[check-1].CaseCount
+}
+
+func (r *completedRun) countRestoreSamples(action string) int {
+	return int(r.Restore[action].Count)
+}
+
+type assertion func(*testing.T, *completedRun)
+
+func assertPromisesHeld(t *testing.T, run *completedRun) {
+	assert.Zero(t, run.CountViolations(), "violations")
+	assert.Zero(t, run.UnrecoveredParticipants, "unrecovered participants")
+	assert.Positive(t, run.PacketsDelivered, "packets delivered")
+	assert.Positive(t, run.Ack.Count, "acknowledged requests")
+}
+
+func assertFaultsInjected(t *testing.T, run *completedRun) {
+	expectedCount := 0
+	for _, event := range run.input.Events {
+		if event.Action != scenario.ChangeBurst {
+			expectedCount++
+		}
+	}
+	assert.Equal(t, expectedCount, run.FaultsInjected, "faults injected: %v", run.FaultsByAction)
+}
+
+func assertTakeover(t *testing.T, run *completedRun) {
+	assert.Positive(t, run.Takeovers, "takeovers")
+}
+
+func assertHandover(t *testing.T, run *completedRun) {
+	assert.Positive(t, run.Handovers, "handovers")
+}
+
+func assertStaleWritesRefused(t *testing.T, run *completedRun) {
+	assert.Positive(t, run.StaleWritesRefused, "stale writes refused")
+}
+
+func assertDurabilityChecked(t *testing.T, run *completedRun) {
+	assert.Positive(t, run.countCases(durabilityCheck), "changes acknowledged before the kill")
+}
+
+// assertAllRestored applies to a scenario whose only fault with that action affects every participant.
+func assertAllRestored(action scenario.Action) assertion {
+	return func(t *testing.T, run *completedRun) {
+		assert.Equal(t, run.Participants, run.countRestoreSamples(string(action)), "restore samples of %s", action)
+		assert.GreaterOrEqual(t, run.Resumes, run.Participants, "resumes")
+	}
+}
+
+// assertRestoreSamplesCoverFaults applies to faults of the busiest node, which has at least the mean
+// number of participants.
+func assertRestoreSamplesCoverFaults(t *testing.T, run *completedRun) {
+	participantsPerNode := run.Participants / run.input.Cluster.NodeCount
+	for action, faultCount := range run.FaultsByAction {
+		assert.GreaterOrEqual(t, run.countRestoreSamples(action), faultCount*participantsPerNode, "restore samples of %s", action)
+	}
+}
+
+// assertSwitchesResumed applies to a scenario in which each event switches one participant's network.
+func assertSwitchesResumed(t *testing.T, run *completedRun) {
+	switchCount := len(run.input.Events)
+	assert.Equal(t, switchCount, run.countRestoreSamples(history.SwitchNetwork), "restore samples")
+	assert.GreaterOrEqual(t, run.Resumes, switchCount, "resumes")
+	assert.Positive(t, run.countCases(presenceCheck), "cases of the presence check")
+}
+
+func assertCollisionsSettled(t *testing.T, run *completedRun) {
+	assert.Positive(t, run.Collisions, "collisions")
+	assert.Positive(t, run.CollisionSettle.Count, "collisions settled outside an outage")
+	assert.Positive(t, run.Rollbacks, "rollbacks")
+	assert.Zero(t, run.TransportRebuilds, "transport rebuilds")
+}
+
+func assertNoInterruption(t *testing.T, run *completedRun) {
+	assert.Zero(t, run.PacketsLost, "packets lost")
+	assert.Zero(t, run.Takeovers, "takeovers")
+	assert.Zero(t, run.Handovers, "handovers")
+}
+
+// assertSingleLeftEvent applies to one room whose first fault disconnects a client. Each other client
+// must apply one left event, for that client, committed by a later owner than that of its first event.
+func assertSingleLeftEvent(t *testing.T, run *completedRun) {
+	assert.Positive(t, run.countCases(expiryCheck), "cases of the expiry check")
+	recorded, err := history.ReadRun(run.historyDirectory)
+	require.NoError(t, err)
+	records, err := history.ReadRoom(run.historyDirectory, recorded, 0)
+	require.NoError(t, err)
+
+	var absentIdentity string
+	var connectedClients []int
+	appliedEvents := map[int][]protocol.Event{}
+	for _, record := range records {
+		switch {
+		case record.Kind == history.KindApplied:
+			appliedEvents[record.Client] = append(appliedEvents[record.Client], *record.Event)
+		case record.Kind == history.KindClient && record.Client == recorded.Faults[0].Client:
+			absentIdentity = record.Info.Identity
+		case record.Kind == history.KindClient && !record.Info.Observer:
+			connectedClients = append(connectedClients, record.Client)
+		}
+	}
+	require.Len(t, connectedClients, run.Participants-1)
+	for _, client := range connectedClients {
+		events := appliedEvents[client]
+		leftEvents := slices.DeleteFunc(slices.Clone(events), func(event protocol.Event) bool { return event.Type != protocol.EventLeft })
+		require.Len(t, leftEvents, 1, "left events applied by client %d", client)
+		assert.Equal(t, absentIdentity, leftEvents[0].Identity)
+		assert.Equal(t, protocol.CodeSessionExpired, leftEvents[0].Reason)
+		assert.Greater(t, leftEvents[0].Epoch, events[0].Epoch, "epoch of the left event")
+	}
+}

@@ -1,0 +1,116 @@
+// Package faults_test runs the scenarios in testdata against clusters of real processes.
+//
+// The long forms of two scenarios take about 25 minutes:
+//
+//	go test ./tests/faults -count=1 -timeout 40m -full
+package faults_test
+
+import (
+	"flag"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wovenleaf/rsfu/internal/loadtest/runner"
+	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
+	"github.com/wovenleaf/rsfu/internal/localcluster/clustertest"
+)
+
+const (
+	maxConcurrentScenarios = 3
+	fullRestartCount       = 200
+	fullStoreOutage        = 7 * time.Minute
+)
+
+var full = flag.Bool("full", false, "run 200 restarts and a store outage of 7 minutes")
+
+type testCase struct {
+	// name selects testdata/<name>.yaml.
+	name string
+	// assertions apply in addition to assertPromisesHeld and assertFaultsInjected.
+	assertions []assertion
+	// extend, if set, converts the scenario to its form for -full.
+	extend func(*scenario.Scenario)
+}
+
+// testCases start in this order. The longest come first, which minimizes the total time.
+var testCases = []testCase{
+	{name: "session-expiry", assertions: []assertion{assertTakeover, assertSingleLeftEvent}},
+	{name: "store-outage", assertions: []assertion{assertNoInterruption}, extend: extendStoreOutage},
+	{name: "repeated-restarts", assertions: []assertion{assertTakeover, assertHandover, assertRestoreSamplesCoverFaults}, extend: repeatRestarts},
+	{name: "network-switches", assertions: []assertion{assertSwitchesResumed}},
+	{name: "paused-store-members"},
+	{name: "owner-unreachable-by-clients", assertions: []assertion{assertTakeover, assertAllRestored(scenario.PartitionNode)}},
+	{name: "continuous-renegotiation", assertions: []assertion{assertCollisionsSettled}},
+	{name: "change-storm", assertions: []assertion{assertCollisionsSettled}},
+	{name: "paused-owner", assertions: []assertion{assertTakeover, assertStaleWritesRefused, assertAllRestored(scenario.PauseNode)}},
+	{name: "owner-partitioned-from-store", assertions: []assertion{assertTakeover, assertAllRestored(scenario.PartitionNode)}},
+	{name: "full-partition", assertions: []assertion{assertTakeover, assertAllRestored(scenario.PartitionNode)}},
+	{name: "owner-crash", assertions: []assertion{assertTakeover, assertDurabilityChecked, assertAllRestored(scenario.KillNode)}},
+	{name: "wiped-store-member", assertions: []assertion{assertDurabilityChecked}},
+	{name: "killed-store-leader", assertions: []assertion{assertDurabilityChecked}},
+	{name: "owner-restart", assertions: []assertion{assertHandover, assertAllRestored(scenario.RestartNode)}},
+}
+
+func TestScenarios(t *testing.T) {
+	binary := clustertest.BuildBinary(t)
+	// t.Parallel would tie the concurrency to the core count and leave the start order undefined.
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentScenarios)
+	for _, test := range testCases {
+		group.Go(func() error {
+			t.Run(test.name, func(t *testing.T) { runTestCase(t, test, binary) })
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+}
+
+func runTestCase(t *testing.T, test testCase, binary string) {
+	run := &completedRun{input: loadScenario(t, test.name), historyDirectory: t.TempDir()}
+	if *full && test.extend != nil {
+		test.extend(run.input)
+	}
+	var err error
+	run.Report, err = runner.Run(t.Context(), run.input, runner.Options{
+		ServerBinary: binary, HistoryDirectory: run.historyDirectory, Progress: t.Output(),
+	})
+	require.NoError(t, err)
+	t.Log(run.FormatSummary())
+
+	assertPromisesHeld(t, run)
+	assertFaultsInjected(t, run)
+	for _, assertProperty := range test.assertions {
+		assertProperty(t, run)
+	}
+}
+
+func loadScenario(t *testing.T, name string) *scenario.Scenario {
+	file, err := os.Open(filepath.Join("testdata", name+".yaml"))
+	require.NoError(t, err)
+	defer file.Close()
+	parsed, err := scenario.Parse(file)
+	require.NoError(t, err)
+	return parsed
+}
+
+// extendStoreOutage makes the scenario's first event last fullStoreOutage.
+func extendStoreOutage(s *scenario.Scenario) {
+	s.Duration += fullStoreOutage - s.Events[0].For
+	s.Events[0].For = fullStoreOutage
+}
+
+// repeatRestarts cycles through the scenario's evenly spaced events until there are fullRestartCount.
+func repeatRestarts(s *scenario.Scenario) {
+	cycleLength := len(s.Events)
+	for len(s.Events) < fullRestartCount {
+		event := s.Events[len(s.Events)-cycleLength]
+		event.At += s.Duration
+		s.Events = append(s.Events, event)
+	}
+	s.Duration = s.Duration * fullRestartCount / time.Duration(cycleLength)
+}

@@ -1,0 +1,11 @@
+# The store's leader is killed and restarts from its disk.
+name: killed-store-leader
+duration: 6s
+media:
+  audio: {kbps: 8, packets_per_second: 10}
+  video: {kbps: 20, fps: 5}
+rooms:
+  - {name: seminar, count: 3, size: 4, node: 0, join_over: 200ms, publish: {audio: 1, video: 0.5}, changes_per_minute: 60}
+  - {name: steady, size: 2, node: 0, join_over: 200ms, publish: {audio: 1, video: 1}, network: {rtt: 80ms}}
+events:
+  - {at: 1s, action: kill_store_member, member: leader, restart_after: 3s}
