@@ -1,0 +1,57 @@
+package node
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/forward"
+)
+
+func newValidConfig() Config {
+	return Config{
+		Name:              "node-1.example",
+		ListenAddress:     netip.MustParseAddrPort("127.0.0.1:7000"),
+		PeerListenAddress: netip.MustParseAddrPort("[::1]:7001"),
+		Media:             forward.Config{BindIP: netip.MustParseAddr("127.0.0.1")},
+		ResumeWindow:      time.Second,
+	}
+}
+
+func TestAdvertisedAddressesDefaultToListenAddresses(t *testing.T) {
+	config := newValidConfig()
+	require.NoError(t, config.resolve())
+	require.Equal(t, "ws://127.0.0.1:7000", config.AdvertisedURL)
+	require.Equal(t, "http://[::1]:7001", config.AdvertisedPeerURL)
+	require.Equal(t, "127.0.0.1", config.Media.AdvertisedIP.String())
+}
+
+func TestAdvertisedAddressesAllowWildcardListenAddresses(t *testing.T) {
+	config := newValidConfig()
+	config.ListenAddress, config.AdvertisedURL = netip.MustParseAddrPort("0.0.0.0:7000"), "wss://node.example/"
+	config.Media = forward.Config{BindIP: netip.IPv4Unspecified(), AdvertisedIP: netip.MustParseAddr("127.0.0.2")}
+	require.NoError(t, config.resolve())
+	require.Equal(t, "wss://node.example", config.AdvertisedURL)
+	require.Equal(t, "127.0.0.2", config.Media.AdvertisedIP.String())
+}
+
+func TestInvalidConfigNamesTheSetting(t *testing.T) {
+	for expected, modifyConfig := range map[string]func(*Config){
+		`name ""`:                           func(c *Config) { c.Name = "" },
+		`name "a/b"`:                        func(c *Config) { c.Name = "a/b" },
+		"resume-window is 0s":               func(c *Config) { c.ResumeWindow = 0 },
+		"advertise-media-ip is required":    func(c *Config) { c.Media.BindIP = netip.IPv4Unspecified() },
+		"advertise-url is required":         func(c *Config) { c.ListenAddress = netip.MustParseAddrPort("[::]:7000") },
+		"advertise-peer-url is required":    func(c *Config) { c.PeerListenAddress = netip.MustParseAddrPort("127.0.0.1:0") },
+		`advertise-url is "http://node"`:    func(c *Config) { c.AdvertisedURL = "http://node" },
+		`advertise-url is "ws://:7000"`:     func(c *Config) { c.AdvertisedURL = "ws://:7000" },
+		`advertise-url is "127.0.0.1:7000"`: func(c *Config) { c.AdvertisedURL = "127.0.0.1:7000" },
+		`advertise-peer-url is "ws://node"`: func(c *Config) { c.AdvertisedPeerURL = "ws://node" },
+	} {
+		config := newValidConfig()
+		modifyConfig(&config)
+		require.ErrorContains(t, config.resolve(), expected)
+	}
+}
