@@ -130,6 +130,19 @@ func TestFailuresAreCounted(t *testing.T) {
 	assert.Equal(t, 1, measurements.UnrecoveredParticipants)
 }
 
+func TestFilteredDuplicatesAreCountedInTheMeasuredPhase(t *testing.T) {
+	b := newBuilder(t)
+	b.recorder.RecordFilteredDuplicate("voice")
+	b.runQuietPeriod()
+	b.recorder.RecordFilteredDuplicate("voice")
+	b.auditAndClose()
+	run, err := history.ReadRun(b.directory)
+	require.NoError(t, err)
+
+	assert.EqualValues(t, 1, run.FilteredDuplicateCount)
+	assert.Empty(t, b.checkHistory().Violations)
+}
+
 func TestSignalingMeasurements(t *testing.T) {
 	b := newBuilder(t)
 	b.crossOffers()

@@ -63,6 +63,8 @@ type Run struct {
 	End      Time           `json:"end"`
 	Faults   []Fault        `json:"faults"`
 	Rooms    []RoomFile     `json:"rooms"`
+	// FilteredDuplicateCount is the number of duplicate packets that the SDKs dropped in the measured phase.
+	FilteredDuplicateCount uint64 `json:"filtered_duplicates"`
 }
 
 // RoomFile describes the file of the room with the same index in Run.Rooms.

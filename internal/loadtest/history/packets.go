@@ -63,6 +63,15 @@ func (c *Client) RecordCorruptPacket(trackID string, err error) {
 	}
 }
 
+// RecordFilteredDuplicate is Trace.Duplicate. It counts only in the measured phase.
+func (r *Recorder) RecordFilteredDuplicate(string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.run.Phases[MeasureStart] != 0 && r.run.Phases[MeasureEnd] == 0 {
+		r.run.FilteredDuplicateCount++
+	}
+}
+
 // streamSet holds the open runs of one client in one direction.
 type streamSet struct {
 	kind    Kind

@@ -31,9 +31,11 @@ type Verdict struct {
 	Rollbacks         int `json:"rollbacks"`
 	TransportRebuilds int `json:"transport_rebuilds"`
 
-	PacketsDelivered  uint64 `json:"packets_delivered"`
-	PacketsLost       uint64 `json:"packets_lost"`
-	PacketsDuplicated uint64 `json:"packets_duplicated"`
+	PacketsDelivered uint64 `json:"packets_delivered"`
+	PacketsLost      uint64 `json:"packets_lost"`
+	// PacketsDuplicated includes DuplicatesFiltered, which the SDK dropped and which are no violation.
+	PacketsDuplicated  uint64 `json:"packets_duplicated"`
+	DuplicatesFiltered uint64 `json:"duplicates_filtered"`
 }
 
 // Report is the result of one run.
@@ -111,9 +113,10 @@ func NewVerdict(run *history.Run, result *checker.Result) Verdict {
 		Rollbacks:         measured.Rollbacks,
 		TransportRebuilds: measured.TransportRebuilds,
 
-		PacketsDelivered:  measured.PacketsDelivered,
-		PacketsLost:       measured.PacketsLost,
-		PacketsDuplicated: measured.PacketsDuplicated,
+		PacketsDelivered:   measured.PacketsDelivered,
+		PacketsLost:        measured.PacketsLost,
+		PacketsDuplicated:  measured.PacketsDuplicated + run.FilteredDuplicateCount,
+		DuplicatesFiltered: run.FilteredDuplicateCount,
 	}
 }
 

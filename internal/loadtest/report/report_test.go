@@ -34,6 +34,11 @@ func TestJSONHasDocumentedKeys(t *testing.T) {
 		"pause_node": {"count": 0, "p50": 0, "p99": 0, "max": 0}}`, string(fields["restore_ms"]))
 }
 
+func TestDuplicatesIncludeFilteredOnes(t *testing.T) {
+	verdict := NewVerdict(&history.Run{FilteredDuplicateCount: 5}, &checker.Result{Measurements: checker.Measurements{PacketsDuplicated: 2}})
+	assert.Contains(t, verdict.FormatSummary(), "7 duplicated (5 filtered by the SDK)")
+}
+
 func TestSummaryEndsWithRestoreTimesAndVerdicts(t *testing.T) {
 	result := &checker.Result{Measurements: checker.Measurements{
 		Restore: map[string][]time.Duration{history.KillNode: {250 * time.Millisecond}},
