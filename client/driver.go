@@ -100,6 +100,7 @@ func (d *driver) connectMedia(configure clientstate.ConfigureTransport) *mediacl
 		OnPacket: func(trackID string, packet *rtp.Packet) {
 			callIfSet(s.config.OnPacket, Packet{TrackID: trackID, Node: nodeName, RTP: packet})
 		},
+		OnDuplicate:       s.config.Trace.reportDuplicate,
 		OnKeyframeRequest: s.requestKeyframe,
 		OnStateChange: func(state mediaclient.State) {
 			s.inbox.Put(clientstate.PathChanged{TransportID: transportID, State: pathStates[state]})

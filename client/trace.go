@@ -21,6 +21,9 @@ type Trace struct {
 	Completed func(protocol.Outcome)
 	// Transition is called for the transport in use.
 	Transition func(SignalingTransition)
+	// Duplicate is called for a packet that is dropped because it arrived before. Unlike the others,
+	// it runs on a media goroutine.
+	Duplicate func(trackID string)
 }
 
 // SignalingTransition is one step of the JSEP state machine.
@@ -37,6 +40,12 @@ type SignalingTransition struct {
 func (t *Trace) reportSent(url string, send clientstate.Send) {
 	if t != nil && t.Sent != nil {
 		t.Sent(send.Generation, url, send.Message)
+	}
+}
+
+func (t *Trace) reportDuplicate(trackID string) {
+	if t != nil {
+		callIfSet(t.Duplicate, trackID)
 	}
 }
 

@@ -31,3 +31,10 @@ because it is below one frame interval, so merging never makes a subscriber miss
 
 **Not built: starting a downlink from a cached keyframe.** It would save a round trip to the publisher, but a subscriber that changes
 transport or resubscribes would get packets twice, and packets from before its subscription.
+
+## Replacing the socket on a false suspicion
+
+The first 32-core crash run had 1,758 violations of check 8, from before the crash. The machine stalled while 1,607 participants joined, about 100
+clients suspected their owner, resumed on it, and replaced their UDP sockets. Closing the old socket discarded up to 0.9 s of packets that were queued
+there or on their way, and the gap then counted as an outage, which is not repaired. The old socket is now read for 3 s more. The load tool's
+emulated sockets had also hidden `SetReadBuffer`, so they ran with the kernel's 208 KiB.

@@ -48,6 +48,27 @@ func TestRebindKeepsDTLSAndYieldsKeyframe(t *testing.T) {
 	require.EqualValues(t, 2, room.engine.Stats().Handshakes)
 }
 
+func TestRebindDeliversPacketsQueuedAtReplacedSocket(t *testing.T) {
+	room := startRoom(t)
+	publisher, subscriber := room.startTrack(microphone)
+	stallEnded := make(chan struct{})
+	subscriber.setFilter(func(_ net.Conn, _ bool, datagram []byte) bool {
+		if transport.Classify(datagram) == transport.SRTP {
+			<-stallEnded
+		}
+		return false
+	})
+	for range 5 {
+		publisher.sendPacket(false)
+	}
+	room.waitForStats("the packets are forwarded", func(s Stats) bool { return s.PacketsOut >= 6 })
+	subscriber.conn.Rebind()
+	room.waitForStats("the address changes", func(s Stats) bool { return s.AddressChanges > 0 })
+	close(stallEnded)
+	subscriber.waitForPackets(6)
+	require.Zero(t, room.engine.Stats().Retransmissions)
+}
+
 func TestClientRebindsWhenSocketStaysSilent(t *testing.T) {
 	t.Parallel()
 	room := startRoom(t)

@@ -42,9 +42,11 @@ type Config struct {
 	Local, Remote sdp.Endpoint
 	// Dial returns a connected socket for the network "udp". The default is a net.Dialer.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
-	// OnPacket gets each packet at most once, in arrival order, on the read goroutine. packet is valid
+	// OnPacket gets each packet at most once, in arrival order, one call at a time. packet is valid
 	// only during the call.
 	OnPacket func(trackID string, packet *rtp.Packet)
+	// OnDuplicate is called instead of OnPacket for an authentic packet that has arrived before.
+	OnDuplicate func(trackID string)
 	// OnKeyframeRequest and OnStateChange are invoked one at a time, on the control goroutine.
 	OnKeyframeRequest func(trackID string)
 	OnStateChange     func(State)
@@ -52,7 +54,7 @@ type Config struct {
 
 // Conn is one transport. It is safe for concurrent use.
 //
-// A read goroutine handles incoming datagrams, and a control goroutine dials and runs the timers.
+// A goroutine per socket handles incoming datagrams, and a control goroutine dials and runs the timers.
 type Conn struct {
 	config    Config
 	cancel    context.CancelFunc
@@ -61,6 +63,7 @@ type Conn struct {
 	handshakeDone chan struct{}
 	// wakeup makes the control goroutine run before its timer expires.
 	wakeup chan struct{}
+	reader reader
 
 	mutex   sync.Mutex
 	state   State
@@ -100,9 +103,9 @@ func Connect(config Config) *Conn {
 			c.path.sendDatagram(datagram)
 		},
 	})
+	c.reader.conn = c
 	go c.runHandshake(ctx)
 	go c.runControlLoop(ctx)
-	go (&reader{conn: c}).run()
 	return c
 }
 

@@ -30,7 +30,7 @@ type controlEffects struct {
 
 // runControlLoop returns when c has failed or is closed, and then ends the other goroutines.
 func (c *Conn) runControlLoop(ctx context.Context) {
-	defer c.releaseResources()
+	defer c.cancel()
 	timer := time.NewTimer(consentInterval)
 	defer timer.Stop()
 	for reportedState := Connecting; ; {
@@ -51,14 +51,6 @@ func (c *Conn) runControlLoop(ctx context.Context) {
 			return
 		}
 	}
-}
-
-func (c *Conn) releaseResources() {
-	c.cancel()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.path.closeSocket()
-	close(c.path.newSockets)
 }
 
 func (c *Conn) applyEffects(effects controlEffects, reportedState State) {

@@ -20,6 +20,9 @@ const (
 	rebindTimeout = 2 * time.Second
 	// redialInterval is the time from a failed dial to the next one.
 	redialInterval = 50 * time.Millisecond
+	// replacedSocketLifetime is how long a replaced socket is still read. If the old address works
+	// after all, it receives what the server sent before it saw the new one.
+	replacedSocketLifetime = 3 * time.Second
 	// readBufferBytes holds simultaneous keyframes from every camera in a large room.
 	readBufferBytes = 1 << 20
 )
@@ -28,9 +31,9 @@ const (
 type path struct {
 	// socket is nil until the first dial succeeds.
 	socket net.Conn
-	// newSockets passes the latest socket to the read goroutine.
-	newSockets chan net.Conn
-	boundAt    time.Time
+	// closeSocket closes socket, which the end of the Conn does too.
+	closeSocket context.CancelFunc
+	boundAt     time.Time
 	// dialAt is when a new socket is due regardless of silence, or zero.
 	dialAt time.Time
 	// candidateIndex is the remote candidate of the last dial, modulo their count, or -1.
@@ -45,7 +48,7 @@ type path struct {
 
 func newPath(config Config) path {
 	return path{
-		newSockets: make(chan net.Conn, 1), dialAt: time.Now(), candidateIndex: -1,
+		dialAt: time.Now(), candidateIndex: -1,
 		checker: transport.NewChecker(config.Local, config.Remote), checkTimeout: checkTimeoutMargin,
 	}
 }
@@ -54,17 +57,6 @@ func newPath(config Config) path {
 func (p *path) sendDatagram(datagram []byte) {
 	if p.socket != nil {
 		_, _ = p.socket.Write(datagram)
-	}
-}
-
-func (p *path) closeSocket() {
-	if p.socket != nil {
-		_ = p.socket.Close()
-		p.socket = nil
-	}
-	select {
-	case <-p.newSockets:
-	default:
 	}
 }
 
@@ -86,10 +78,10 @@ func (c *Conn) dialIfDue(ctx context.Context) {
 	if !isDue {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, rebindTimeout)
+	dialContext, cancel := context.WithTimeout(ctx, rebindTimeout)
 	defer cancel()
-	socket, err := c.config.Dial(ctx, "udp", address)
-	if udpSocket, ok := socket.(*net.UDPConn); ok && err == nil {
+	socket, err := c.config.Dial(dialContext, "udp", address)
+	if udpSocket, ok := socket.(interface{ SetReadBuffer(int) error }); ok && err == nil {
 		_ = udpSocket.SetReadBuffer(readBufferBytes) // NACKs repair what a smaller buffer loses.
 	}
 
@@ -101,9 +93,13 @@ func (c *Conn) dialIfDue(ctx context.Context) {
 		p.dialAt = now.Add(redialInterval)
 		return
 	}
-	p.closeSocket()
+	if p.socket != nil {
+		time.AfterFunc(replacedSocketLifetime, p.closeSocket)
+	}
 	p.socket, p.boundAt, p.checkAt, p.checkTimeout = socket, now, now, checkTimeoutMargin
-	p.newSockets <- socket
+	ctx, p.closeSocket = context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	go c.reader.readSocket(socket)
 }
 
 // selectCandidate returns the address to dial, if a dial is due. It keeps a candidate that has answered.

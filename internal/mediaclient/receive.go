@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"net"
+	"sync"
 	"syscall"
 	"time"
 
@@ -19,30 +20,27 @@ const (
 	keyDerivationTimeout = 100 * time.Millisecond
 )
 
-// reader is the state of the read goroutine.
+// reader handles the datagrams of all sockets, one at a time.
 type reader struct {
-	conn *Conn
+	conn  *Conn
+	mutex sync.Mutex
 	// deferred holds the SRTP and SRTCP datagrams that arrived before isHandshakeDone. The server
 	// finishes the handshake first, and its last flight may be lost or overtaken.
 	deferred        [][]byte
 	isHandshakeDone bool
 	plaintext       transport.Plaintext
-	buffer          [udp.MaxDatagramBytes]byte
-}
-
-func (r *reader) run() {
-	for socket := range r.conn.path.newSockets {
-		r.readSocket(socket)
-	}
 }
 
 // readSocket returns when socket is closed or broken. A connected socket reports each ICMP error once,
 // and remains usable.
 func (r *reader) readSocket(socket net.Conn) {
+	buffer := make([]byte, udp.MaxDatagramBytes)
 	for {
-		byteCount, err := socket.Read(r.buffer[:])
+		byteCount, err := socket.Read(buffer)
 		if err == nil {
-			r.receiveDatagram(r.buffer[:byteCount])
+			r.mutex.Lock()
+			r.receiveDatagram(buffer[:byteCount])
+			r.mutex.Unlock()
 		} else if !isICMPError(err) {
 			return
 		}
@@ -71,9 +69,17 @@ func (r *reader) receiveDatagram(datagram []byte) {
 	case protocol == transport.SRTCP:
 		r.conn.receiveRTCP(datagram)
 	default:
-		if trackID, ok := r.conn.receiveRTP(datagram, &r.plaintext); ok && r.conn.config.OnPacket != nil {
-			r.conn.config.OnPacket(trackID, &r.plaintext.RTP)
-		}
+		r.deliverRTP(datagram)
+	}
+}
+
+func (r *reader) deliverRTP(datagram []byte) {
+	config := &r.conn.config
+	switch trackID, err := r.conn.receiveRTP(datagram, &r.plaintext); {
+	case err == nil && config.OnPacket != nil:
+		config.OnPacket(trackID, &r.plaintext.RTP)
+	case errors.Is(err, transport.ErrReplayed) && config.OnDuplicate != nil:
+		config.OnDuplicate(trackID)
 	}
 }
 
@@ -101,21 +107,24 @@ func (r *reader) pollHandshake() {
 	}
 }
 
-// receiveRTP decrypts datagram into plaintext, and reports whether it must be delivered.
-func (c *Conn) receiveRTP(datagram []byte, plaintext *transport.Plaintext) (trackID string, ok bool) {
+// receiveRTP decrypts datagram into plaintext.
+func (c *Conn) receiveRTP(datagram []byte, plaintext *transport.Plaintext) (trackID string, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
 	inbound := c.receivers[transport.ReadSSRC(datagram)]
-	if inbound == nil || c.state == Failed || c.session.ReceiveRTP(now, datagram, inbound, plaintext) != nil {
-		return "", false
+	if inbound == nil || c.state == Failed {
+		return "", transport.ErrUnauthenticated
+	}
+	if err := c.session.ReceiveRTP(now, datagram, inbound, plaintext); err != nil {
+		return inbound.Stream().TrackID, err
 	}
 	c.recordActivity(now)
 	if inbound.NeedsFeedback() && c.feedbackAt.IsZero() {
 		c.feedbackAt = now.Add(rtpstream.FeedbackInterval)
 		c.wakeControlLoop()
 	}
-	return inbound.Stream().TrackID, true
+	return inbound.Stream().TrackID, nil
 }
 
 func (c *Conn) receiveRTCP(datagram []byte) {
