@@ -42,8 +42,11 @@ func newFailedCall(err error) *Call {
 func (s *Session) Publish(track *LocalTrack) *Call {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err := s.addTrack(track); err != nil {
-		return newFailedCall(err)
+	// An ended session fails the call below, and leaves the track for another session.
+	if s.state != StateEnded {
+		if err := s.addTrack(track); err != nil {
+			return newFailedCall(err)
+		}
 	}
 	return s.submitRequestLocked(protocol.Request{Action: protocol.ActionPublish, Track: new(track.describe())})
 }
