@@ -54,7 +54,10 @@ func TestRebindDeliversPacketsQueuedAtReplacedSocket(t *testing.T) {
 	stallEnded := make(chan struct{})
 	subscriber.setFilter(func(_ net.Conn, _ bool, datagram []byte) bool {
 		if transport.Classify(datagram) == transport.SRTP {
+			// The filter runs under the mutex, which the check on the new socket needs.
+			subscriber.mutex.Unlock()
 			<-stallEnded
+			subscriber.mutex.Lock()
 		}
 		return false
 	})
