@@ -18,6 +18,7 @@ func (p *Participant) newTrace() *client.Trace {
 		Sent: p.record.RecordSent, Received: p.record.RecordReceived, Closed: p.record.RecordDisconnected,
 		Requested: p.record.RecordRequested, Completed: p.record.RecordCompleted,
 		Attached: p.handleAttached, Transition: p.handleTransition,
+		Duplicate: p.environment.Recorder.RecordFilteredDuplicate,
 	}
 }
 
