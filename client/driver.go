@@ -74,10 +74,12 @@ func (d *driver) executeMediaEffect(effect clientstate.Effect) {
 		}
 		media.SetStreams(effect.Sending, effect.Receiving)
 	case clientstate.RebindTransport:
-		if media != nil && effect.IfSilent {
-			media.RebindIfSilent()
-		} else if media != nil {
+		if media != nil {
 			media.Rebind()
+		}
+	case clientstate.VerifyTransport:
+		if media != nil {
+			media.VerifyPath()
 		}
 	case clientstate.CloseTransport:
 		if media != nil {

@@ -87,9 +87,12 @@ type ConfigureTransport struct {
 	Sending, Receiving []table.Stream
 }
 
-// RebindTransport moves the configured transport to a new socket. With IfSilent, it does so only if
-// the current one has stopped receiving.
-type RebindTransport struct{ IfSilent bool }
+// RebindTransport moves the current transport to a new socket.
+type RebindTransport struct{}
+
+// VerifyTransport needs a PathChanged once the current transport is seen to work, from a new socket
+// if necessary.
+type VerifyTransport struct{}
 
 // CloseTransport ends a transport, configured or not. OfferID is its superseded offer, or 0.
 type CloseTransport struct{ TransportID, OfferID uint64 }
@@ -134,6 +137,7 @@ func (Send) isEffect()               {}
 func (Close) isEffect()              {}
 func (ConfigureTransport) isEffect() {}
 func (RebindTransport) isEffect()    {}
+func (VerifyTransport) isEffect()    {}
 func (CloseTransport) isEffect()     {}
 func (Attached) isEffect()           {}
 func (Applied) isEffect()            {}

@@ -41,7 +41,8 @@ func (c *Client) replaceTransport(welcomed *attempt) {
 // continueTransport repeats what may have been lost with the previous connection, whose loss may
 // also mean that the client's address has changed.
 func (c *Client) continueTransport() {
-	c.emit(RebindTransport{IfSilent: true})
+	c.transport.ready = false
+	c.emit(VerifyTransport{})
 	c.setIntent(c.transport.negotiator)
 	c.applyNegotiation(c.transport.negotiator.Resend())
 }

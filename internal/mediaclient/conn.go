@@ -69,6 +69,8 @@ type Conn struct {
 	state   State
 	path    path
 	session *transport.Session
+	// isVerifying lasts from VerifyPath to the next authenticated packet, which sets repeatsState.
+	isVerifying, repeatsState bool
 	// receivedAt is the time of the last authenticated packet.
 	receivedAt time.Time
 	// feedbackAt is when the receivers are polled next, or zero if none needs feedback.
@@ -153,6 +155,10 @@ func (c *Conn) runHandshake(ctx context.Context) {
 // recordActivity notes that an authenticated packet arrived. The caller holds the mutex.
 func (c *Conn) recordActivity(now time.Time) {
 	c.receivedAt = now
+	if c.isVerifying && c.session.HasKeys() {
+		c.isVerifying, c.repeatsState = false, true
+		c.wakeControlLoop()
+	}
 	if c.state == Connected || c.state == Failed || !c.session.HasKeys() {
 		return
 	}

@@ -22,6 +22,7 @@ const (
 // controlEffects is what the control goroutine must do after it has released the mutex.
 type controlEffects struct {
 	state            State
+	repeatsState     bool
 	keyframeTrackIDs []string
 	retransmitFlight bool
 	// timeout is the time until the next timer expires.
@@ -57,7 +58,7 @@ func (c *Conn) applyEffects(effects controlEffects, reportedState State) {
 	if effects.retransmitFlight {
 		c.handshake.Retransmit()
 	}
-	if effects.state != reportedState && c.config.OnStateChange != nil {
+	if (effects.state != reportedState || effects.repeatsState) && c.config.OnStateChange != nil {
 		c.config.OnStateChange(effects.state)
 	}
 	if c.config.OnKeyframeRequest != nil {
@@ -91,6 +92,7 @@ func (c *Conn) runTimers() controlEffects {
 	if !c.feedbackAt.IsZero() {
 		effects.timeout = min(effects.timeout, c.feedbackAt.Sub(now))
 	}
+	effects.repeatsState, c.repeatsState = c.repeatsState, false
 	effects.state, effects.keyframeTrackIDs, c.keyframeTrackIDs = c.state, c.keyframeTrackIDs, nil
 	return effects
 }

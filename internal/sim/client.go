@@ -106,6 +106,10 @@ func (c *client) executeEffect(effect clientstate.Effect) {
 		c.connections[effect.Generation-1].closeAtClient()
 	case clientstate.ConfigureTransport:
 		c.configurePath(effect)
+	case clientstate.VerifyTransport:
+		if c.path != nil {
+			c.path.connected = false
+		}
 	case clientstate.CloseTransport:
 		c.path = nil
 	case clientstate.StateChanged:

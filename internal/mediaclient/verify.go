@@ -1,0 +1,20 @@
+package mediaclient
+
+import "time"
+
+// streamSilenceTimeout exceeds the frame interval of a screen share. A socket that has been silent
+// this long is dead, or has so little to receive that replacing it loses nothing.
+const streamSilenceTimeout = 250 * time.Millisecond
+
+// VerifyPath is for a caller that suspects a change of address. It sends a check, from a new socket if
+// the current one is silent, and reports Connected again when the next authenticated packet arrives.
+func (c *Conn) VerifyPath() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	if min(now.Sub(c.receivedAt), now.Sub(c.path.boundAt)-c.session.RoundTripTime) >= streamSilenceTimeout {
+		c.path.dialAt = now
+	}
+	c.path.checkAt, c.isVerifying = now, true
+	c.wakeControlLoop()
+}

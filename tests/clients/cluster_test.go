@@ -1,0 +1,116 @@
+// Package clients_test runs single clients against real node and store processes.
+package clients_test
+
+import (
+	"context"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/loadtest/netem"
+	"github.com/wovenleaf/rsfu/internal/localcluster"
+	"github.com/wovenleaf/rsfu/internal/localcluster/clustertest"
+	"github.com/wovenleaf/rsfu/internal/node"
+	"github.com/wovenleaf/rsfu/internal/peer"
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/store/etcdstore"
+)
+
+const (
+	// roomName has characters that are special in store keys, URLs and markup.
+	roomName    = "algebra/7b <ü> 100%"
+	waitTimeout = 40 * time.Second
+)
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "timed out waiting until %s", description)
+	}
+}
+
+func newContext(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// testCluster has three nodes and one store member. Its room starts on node 0.
+type testCluster struct {
+	*localcluster.Cluster
+	t *testing.T
+	// storeGate is between node 0 and the store.
+	storeGate netem.Gate
+}
+
+func startCluster(t *testing.T, nodeArguments ...string) *testCluster {
+	t.Parallel()
+	c := &testCluster{t: t}
+	c.Cluster = clustertest.Start(t, localcluster.Config{StoreMemberCount: 1, NodeArguments: nodeArguments, Router: c})
+	return c
+}
+
+func (c *testCluster) RouteStore(nodeIndex int, memberAddress string) (string, error) {
+	if nodeIndex != 0 {
+		return memberAddress, nil
+	}
+	proxy, err := netem.StartProxy(netem.ProxyConfig{Target: memberAddress, Gate: &c.storeGate})
+	if err != nil {
+		return "", err
+	}
+	c.t.Cleanup(proxy.Close)
+	return proxy.Address(), nil
+}
+
+func (c *testCluster) RoutePeer(_ int, peerAddress string) (string, error) {
+	return peerAddress, nil
+}
+
+func (c *testCluster) signToken(identity string, lifetime time.Duration) string {
+	token, err := c.Key.Sign(auth.Claims{
+		Room: roomName, Identity: identity, Grants: auth.AllGrants(), Node: c.Nodes[0].Name, ExpiresAt: time.Now().Add(lifetime),
+	})
+	require.NoError(c.t, err)
+	return token
+}
+
+// readRoom returns the room as stored.
+func (c *testCluster) readRoom() *room.Restored {
+	etcd, err := etcdstore.Open(newContext(c.t), etcdstore.Config{Endpoints: c.StoreEndpoints()})
+	require.NoError(c.t, err)
+	defer etcd.Close()
+	log, err := etcd.ReadLog(newContext(c.t), roomName)
+	require.NoError(c.t, err)
+	restored, err := room.Restore(log)
+	require.NoError(c.t, err)
+	return restored
+}
+
+func (c *testCluster) getStatus(nodeIndex int) (status node.Status) {
+	peers, err := peer.NewClient(c.Key, "test")
+	require.NoError(c.t, err)
+	waitUntil(c.t, "the node reports its status", func() bool {
+		return peers.GetStatus(c.t.Context(), "http://"+c.Nodes[nodeIndex].PeerAddress, &status) == nil
+	})
+	return status
+}
+
+// waitForLog returns the first of nodes whose log contains text.
+func (c *testCluster) waitForLog(text string, nodes ...*localcluster.Node) (found *localcluster.Node) {
+	c.t.Helper()
+	waitUntil(c.t, "a node logs "+text, func() bool {
+		for _, found = range nodes {
+			log, err := os.ReadFile(found.LogPath)
+			require.NoError(c.t, err)
+			if strings.Contains(string(log), text) {
+				return true
+			}
+		}
+		return false
+	})
+	return found
+}

@@ -1,0 +1,93 @@
+package clients_test
+
+import (
+	"testing"
+
+	"github.com/pion/rtp"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/client"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+func TestKeyframeArrivesAlthoughRequestsAreLost(t *testing.T) {
+	c := startCluster(t)
+	tutor, student := c.joinParticipant("tutor"), c.joinParticipant("student")
+	camera := tutor.camera.ID()
+	expectKeyframe := func(description string, cause func()) {
+		student.waitForPackets(tutor.microphone.ID())
+		count := student.getCount(student.keyframeCounts, camera)
+		tutor.ignoredRequests.Store(2)
+		cause()
+		waitUntil(t, "a keyframe follows "+description, func() bool { return student.getCount(student.keyframeCounts, camera) > count })
+	}
+
+	student.waitForCall(student.SetSubscribed(camera, false))
+	expectKeyframe("a subscription", func() { student.SetSubscribed(camera, true) })
+	tutor.waitForCall(tutor.SetMuted(camera, true))
+	expectKeyframe("an unmute", func() { tutor.SetMuted(camera, false) })
+	expectKeyframe("a resume", func() { student.disconnect()() })
+	expectKeyframe("a takeover", c.Nodes[0].Kill)
+}
+
+func TestStreamsDecryptAfterSequenceNumberWrap(t *testing.T) {
+	c := startCluster(t)
+	tutor, student := c.joinParticipant("tutor"), c.joinParticipant("student")
+	student.waitForMediaFrom(tutor)
+	const packetCount, burstSize, maxInFlight = 70_000, 100, 500
+	packet := &rtp.Packet{Payload: interframePayload}
+	waitForCount := func(count int) {
+		waitUntil(t, "the packets arrive", func() bool { return student.getCount(student.packetCounts, tutor.microphone.ID()) >= count })
+	}
+	for sentCount := 0; sentCount < packetCount; sentCount += burstSize {
+		for range burstSize {
+			require.NoError(t, tutor.microphone.WriteRTP(packet))
+		}
+		waitForCount(sentCount - maxInFlight)
+	}
+	waitForCount(packetCount)
+
+	latecomer := c.joinParticipant("latecomer")
+	latecomer.waitForMediaFrom(tutor)
+	student.disconnect()()
+	student.waitForMediaFrom(tutor)
+	c.Nodes[0].Kill()
+	for _, subscriber := range []*participant{student, latecomer} {
+		subscriber.waitForMove(c.Nodes[0])
+		subscriber.waitForMediaFrom(tutor)
+	}
+}
+
+func TestLastOfflineMuteChoiceWins(t *testing.T) {
+	c := startCluster(t)
+	tutor, student := c.joinParticipant("tutor"), c.joinParticipant("student")
+	microphone := student.microphone.ID()
+	tutor.waitForMediaFrom(student)
+	reconnect := student.disconnect()
+	student.SetMuted(microphone, true)
+	student.SetMuted(microphone, false)
+	lastChoice := student.SetMuted(microphone, true)
+	count := tutor.getCount(tutor.packetCounts, microphone)
+	reconnect()
+
+	student.waitForCall(lastChoice)
+	tutor.waitForPackets(student.camera.ID())
+	require.ErrorIs(t, student.microphone.WriteRTP(&rtp.Packet{Payload: interframePayload}), client.ErrNotSending)
+	track, _, _ := c.readRoom().State.FindTrack(microphone)
+	assert.True(t, track.Muted)
+	assert.Equal(t, count, tutor.getCount(tutor.packetCounts, microphone))
+	assert.Zero(t, c.getStatus(0).Media.Drops.Muted, "packets that left the client while muted")
+}
+
+func TestAcknowledgedMuteSurvivesAnImmediateCrash(t *testing.T) {
+	c := startCluster(t)
+	tutor, student := c.joinParticipant("tutor"), c.newParticipant("student")
+	student.config.Trace.Completed = func(protocol.Outcome) { c.Nodes[0].Kill() }
+	student.joinRoom().waitForCall(student.SetMuted(student.microphone.ID(), true))
+
+	tutor.waitForMove(c.Nodes[0])
+	tutor.waitForPackets(student.camera.ID())
+	assert.Equal(t, []protocol.EventType{protocol.EventJoined, protocol.EventMuted}, tutor.listEventTypes("student"))
+	assert.True(t, c.joinParticipant("observer").findParticipant("student").Tracks[0].Muted)
+}

@@ -1,0 +1,133 @@
+package clients_test
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wovenleaf/rsfu/client"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// wakeStaleOwner moves the room away from a paused node 0, and wakes that without its link to the store.
+func (c *testCluster) wakeStaleOwner(member *participant) {
+	c.Nodes[0].Pause()
+	c.storeGate.Block()
+	member.waitForMove(c.Nodes[0])
+	c.Nodes[0].Resume()
+}
+
+func TestWokenOwnerAcknowledgesNoTrackChange(t *testing.T) {
+	c := startCluster(t)
+	tutor := c.joinParticipant("tutor")
+	hello := c.buildJoin("student")
+	require.NoError(t, c.joinSocket(hello).CloseNow())
+	waitUntil(t, "the disconnect is saved", func() bool { return tutor.findParticipant("student").Presence == protocol.PresenceReconnecting })
+	c.wakeStaleOwner(tutor)
+
+	publish := func(id uint64) protocol.Request {
+		return protocol.Request{ID: id, Action: protocol.ActionPublish, Track: &protocol.Track{ID: fmt.Sprint("stale-", id), Kind: protocol.KindAudio}}
+	}
+	student := c.joinSocket(&protocol.Hello{
+		Resume: &protocol.Resume{Room: roomName, Sequence: 2, Requests: []protocol.Request{publish(1)}}, Secret: hello.Secret, Generation: 2,
+	})
+	isRetry := func(message protocol.ServerMessage) bool {
+		if message.Outcome != nil {
+			require.NotNil(t, message.Outcome.Error, "request %d was acknowledged", message.Outcome.RequestID)
+			require.Equal(t, protocol.CodeRetry, message.Outcome.Error.Code)
+		}
+		return message.Outcome != nil
+	}
+	for id := uint64(2); id <= 4; id++ {
+		student.sendMessage(protocol.ClientMessage{Request: new(publish(id))})
+		student.readUntil(func(message protocol.ServerMessage) bool { return isRetry(message) && message.Outcome.RequestID == id })
+	}
+	c.storeGate.Unblock()
+
+	student.readUntil(func(message protocol.ServerMessage) bool { return !isRetry(message) && message.IsLast() })
+	c.waitForLog("stale write refused", c.Nodes[0])
+	stored, found := c.readRoom().State.FindParticipant("student")
+	require.True(t, found)
+	assert.Empty(t, stored.Tracks)
+	assert.Equal(t, []protocol.EventType{protocol.EventJoined}, tutor.listEventTypes("student"))
+}
+
+func TestOwnerThatSleptPastItsTimersEndsNoSession(t *testing.T) {
+	c := startCluster(t, "--resume-window", "2s")
+	tutor, absentee := c.joinParticipant("tutor"), c.joinParticipant("absentee")
+	c.Nodes[0].Pause()
+	absentee.Close()
+	waitUntil(t, "the new owner expires the absent session", func() bool { return len(tutor.Participants()) == 1 })
+
+	c.Nodes[0].Resume()
+	waitUntil(t, "the old owner has dropped the room", func() bool { return c.getStatus(0).Rooms == 0 })
+	tutor.waitForCall(tutor.SetMuted(tutor.microphone.ID(), true))
+	assert.Equal(t, tutor.Participants(), c.readRoom().State.Participants())
+	assert.Equal(t, []protocol.EventType{protocol.EventJoined, protocol.EventLeft}, tutor.listEventTypes("absentee"))
+}
+
+func TestFirstJoinsThroughEveryNodeGiveOneHistory(t *testing.T) {
+	c := startCluster(t)
+	c.Nodes[0].Pause()
+	var students []*participant
+	var joins errgroup.Group
+	for index := range 9 {
+		student := c.newParticipant(fmt.Sprint("student-", index))
+		student.config.URLs, student.config.Tracks = []string{c.Nodes[index%3].URL}, nil
+		students = append(students, student)
+		joins.Go(student.startSession)
+	}
+	c.waitForLog("session attached", c.Nodes[1:]...)
+	c.Nodes[0].Resume()
+	require.NoError(t, joins.Wait())
+
+	for _, student := range students {
+		waitUntil(t, "the roster equals the stored one", func() bool {
+			return reflect.DeepEqual(student.Participants(), c.readRoom().State.Participants())
+		})
+		assert.Len(t, student.Participants(), len(students))
+		assert.Equal(t, students[0].getWelcomes()[0].RoomInstance, student.getWelcomes()[0].RoomInstance)
+	}
+}
+
+func TestRoomMovesForOneClientThatCannotReachItsOwner(t *testing.T) {
+	c := startCluster(t)
+	tutor, student := c.joinParticipant("tutor"), c.joinParticipant("student")
+	student.getNodeGate(c.Nodes[0]).Block()
+
+	student.waitForMove(c.Nodes[0])
+	tutor.waitForMove(c.Nodes[0])
+	c.waitForLog(`"reason":"unreachable"`, c.Nodes[1:]...)
+	tutor.waitForMediaFrom(student)
+	assert.Equal(t, []protocol.EventType{protocol.EventJoined}, tutor.listEventTypes("student"))
+}
+
+func TestSweepExpiresTheSessionsOfAnOrphanedRoom(t *testing.T) {
+	c := startCluster(t, "--resume-window", "1s")
+	c.joinSocket(c.buildJoin("student"))
+	c.Nodes[0].Kill()
+
+	c.waitForLog(string(protocol.CodeSessionExpired), c.waitForLog(`"reason":"orphan"`, c.Nodes[1:]...))
+	assert.Empty(t, c.readRoom().State.Participants())
+}
+
+func TestLostStoreEndsSessionsAndNodesServeAgain(t *testing.T) {
+	c := startCluster(t)
+	tutor := c.joinParticipant("tutor")
+	require.NoError(t, c.Members[0].Wipe())
+	require.NoError(t, c.Members[0].Start(newContext(t)))
+
+	tutor.waitForState(client.StateEnded)
+	var reason *protocol.Error
+	require.ErrorAs(t, tutor.Err(), &reason)
+	// The client may first hear from a node that already serves the new store.
+	assert.Contains(t, []protocol.ErrorCode{protocol.CodeStoreLost, protocol.CodeSessionNotFound}, reason.Code)
+	for _, node := range c.Nodes {
+		c.waitForLog("store lost", node)
+	}
+	c.joinParticipant("tutor").waitForMediaFrom(c.joinParticipant("student"))
+}
