@@ -90,11 +90,12 @@ func (c *testCluster) readRoom() *room.Restored {
 	return restored
 }
 
-func (c *testCluster) getStatus(nodeIndex int) (status node.Status) {
+// getStatus returns that of node 0.
+func (c *testCluster) getStatus() (status node.Status) {
 	peers, err := peer.NewClient(c.Key, "test")
 	require.NoError(c.t, err)
 	waitUntil(c.t, "the node reports its status", func() bool {
-		return peers.GetStatus(c.t.Context(), "http://"+c.Nodes[nodeIndex].PeerAddress, &status) == nil
+		return peers.GetStatus(c.t.Context(), "http://"+c.Nodes[0].PeerAddress, &status) == nil
 	})
 	return status
 }

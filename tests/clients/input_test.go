@@ -78,7 +78,7 @@ func TestInvalidDatagramsAreDroppedAndCounted(t *testing.T) {
 	}
 
 	waitUntil(t, "every datagram is counted", func() bool {
-		drops := c.getStatus(0).Media.Drops
+		drops := c.getStatus().Media.Drops
 		return drops.Malformed+drops.Unauthenticated >= datagramCount
 	})
 	student.waitForMediaFrom(tutor)
@@ -106,7 +106,7 @@ func TestClientThatStopsReadingIsDisconnected(t *testing.T) {
 	waitUntil(t, "the queue overflows", func() bool {
 		student.waitForCall(student.SetMuted(student.microphone.ID(), false))
 		tutor.waitForMediaFrom(student)
-		return c.getStatus(0).Signaling.QueueOverflows == 1
+		return c.getStatus().Signaling.QueueOverflows == 1
 	})
 	waitUntil(t, "the client is shown as reconnecting", func() bool {
 		return tutor.findParticipant("stalled").Presence == protocol.PresenceReconnecting

@@ -77,7 +77,7 @@ func TestLastOfflineMuteChoiceWins(t *testing.T) {
 	track, _, _ := c.readRoom().State.FindTrack(microphone)
 	assert.True(t, track.Muted)
 	assert.Equal(t, count, tutor.getCount(tutor.packetCounts, microphone))
-	assert.Zero(t, c.getStatus(0).Media.Drops.Muted, "packets that left the client while muted")
+	assert.Zero(t, c.getStatus().Media.Drops.Muted, "packets that left the client while muted")
 }
 
 func TestAcknowledgedMuteSurvivesAnImmediateCrash(t *testing.T) {

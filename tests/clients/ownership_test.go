@@ -64,7 +64,7 @@ func TestOwnerThatSleptPastItsTimersEndsNoSession(t *testing.T) {
 	waitUntil(t, "the new owner expires the absent session", func() bool { return len(tutor.Participants()) == 1 })
 
 	c.Nodes[0].Resume()
-	waitUntil(t, "the old owner has dropped the room", func() bool { return c.getStatus(0).Rooms == 0 })
+	waitUntil(t, "the old owner has dropped the room", func() bool { return c.getStatus().Rooms == 0 })
 	tutor.waitForCall(tutor.SetMuted(tutor.microphone.ID(), true))
 	assert.Equal(t, tutor.Participants(), c.readRoom().State.Participants())
 	assert.Equal(t, []protocol.EventType{protocol.EventJoined, protocol.EventLeft}, tutor.listEventTypes("absentee"))

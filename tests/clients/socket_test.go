@@ -20,7 +20,7 @@ type rawSocket struct {
 
 func (c *testCluster) dialSocket() *rawSocket {
 	options := &websocket.DialOptions{Subprotocols: []string{protocol.Subprotocol}}
-	conn, _, err := websocket.Dial(newContext(c.t), c.Nodes[0].URL+protocol.Path, options) //nolint:bodyclose // Dial owns the body.
+	conn, _, err := websocket.Dial(newContext(c.t), c.Nodes[0].URL+protocol.Path, options)
 	require.NoError(c.t, err)
 	conn.SetReadLimit(protocol.MaxMessageBytes)
 	c.t.Cleanup(func() { _ = conn.CloseNow() })
