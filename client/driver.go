@@ -5,10 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pion/rtp"
-
 	"github.com/wovenleaf/rsfu/internal/clientstate"
-	"github.com/wovenleaf/rsfu/internal/mediaclient"
 	"github.com/wovenleaf/rsfu/internal/transport"
 )
 
@@ -17,13 +14,15 @@ type driver struct {
 	session      *Session
 	certificate  *transport.Certificate
 	sockets      map[uint64]*socket
+	transports   map[uint64]*mediaTransport
+	selection    clientstate.SelectTransports
 	reportJoined func()
 	ended        bool
 }
 
 func newDriver(session *Session, certificate *transport.Certificate) *driver {
 	return &driver{
-		session: session, certificate: certificate, sockets: map[uint64]*socket{},
+		session: session, certificate: certificate, sockets: map[uint64]*socket{}, transports: map[uint64]*mediaTransport{},
 		reportJoined: sync.OnceFunc(func() { close(session.joined) }),
 	}
 }
@@ -62,52 +61,6 @@ func (d *driver) executeSocketEffect(effect clientstate.Effect) {
 		d.sockets[effect.Generation].close()
 		delete(d.sockets, effect.Generation)
 	}
-}
-
-func (d *driver) executeMediaEffect(effect clientstate.Effect) {
-	media := d.session.media.Load()
-	switch effect := effect.(type) {
-	case clientstate.ConfigureTransport:
-		if media == nil {
-			media = d.connectMedia(effect)
-			d.session.media.Store(media)
-		}
-		media.SetStreams(effect.Sending, effect.Receiving)
-	case clientstate.RebindTransport:
-		if media != nil {
-			media.Rebind()
-		}
-	case clientstate.VerifyTransport:
-		if media != nil {
-			media.VerifyPath()
-		}
-	case clientstate.CloseTransport:
-		if media != nil {
-			d.session.media.Store(nil)
-			media.Close()
-		}
-	}
-}
-
-var pathStates = map[mediaclient.State]clientstate.PathState{
-	mediaclient.Connected:    clientstate.PathConnected,
-	mediaclient.Disconnected: clientstate.PathDisconnected,
-	mediaclient.Failed:       clientstate.PathFailed,
-}
-
-func (d *driver) connectMedia(configure clientstate.ConfigureTransport) *mediaclient.Conn {
-	s, nodeName, transportID := d.session, configure.Node.Name, configure.TransportID
-	return mediaclient.Connect(mediaclient.Config{
-		Certificate: d.certificate, Local: configure.Local, Remote: configure.Remote, Dial: s.config.Dial,
-		OnPacket: func(trackID string, packet *rtp.Packet) {
-			callIfSet(s.config.OnPacket, Packet{TrackID: trackID, Node: nodeName, RTP: packet})
-		},
-		OnDuplicate:       s.config.Trace.reportDuplicate,
-		OnKeyframeRequest: s.requestKeyframe,
-		OnStateChange: func(state mediaclient.State) {
-			s.inbox.Put(clientstate.PathChanged{TransportID: transportID, State: pathStates[state]})
-		},
-	})
 }
 
 func (d *driver) notifyApplication(effect clientstate.Effect) {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/clientstate"
 	"github.com/wovenleaf/rsfu/internal/mailbox"
-	"github.com/wovenleaf/rsfu/internal/mediaclient"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/securerand"
 	"github.com/wovenleaf/rsfu/internal/transport"
@@ -26,7 +25,7 @@ var ErrClosed = errors.New("session was closed")
 type Session struct {
 	config Config
 	inbox  *mailbox.Mailbox[clientstate.Input]
-	media  atomic.Pointer[mediaclient.Conn]
+	route  atomic.Pointer[sendRoute]
 	joined chan struct{}
 	done   chan struct{}
 
@@ -78,9 +77,10 @@ func startSession(config Config) (*Session, error) {
 		joined: make(chan struct{}), done: make(chan struct{}),
 		tracks: map[string]*LocalTrack{}, calls: map[*Call]bool{},
 	}
+	session.route.Store(&sendRoute{})
 	machineConfig := clientstate.Config{
 		Join:   protocol.Join{Token: strings.TrimSpace(config.Token), AutoSubscribe: !config.ManualSubscribe},
-		Secret: rand.Text(), Fingerprint: certificate.Fingerprint(), Random: securerand.New(),
+		Secret: rand.Text(), NoStandby: config.NoStandby, Fingerprint: certificate.Fingerprint(), Random: securerand.New(),
 	}
 	for _, url := range config.URLs {
 		machineConfig.URLs = append(machineConfig.URLs, strings.TrimSuffix(url, "/"))

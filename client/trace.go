@@ -2,7 +2,6 @@ package client
 
 import (
 	"github.com/wovenleaf/rsfu/internal/clientstate"
-	"github.com/wovenleaf/rsfu/internal/negotiation"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -72,14 +71,6 @@ func (t *Trace) reportEffect(effect clientstate.Effect) {
 		callIfSet(t.Transition, SignalingTransition{
 			TransportID: effect.TransportID, OfferID: effect.OfferID, Cause: effect.Cause,
 			Operation: string(effect.Operation), From: string(effect.From), To: string(effect.To),
-		})
-	case clientstate.CloseTransport:
-		from := negotiation.Stable
-		if effect.OfferID != 0 {
-			from = negotiation.HaveLocalOffer
-		}
-		callIfSet(t.Transition, SignalingTransition{
-			TransportID: effect.TransportID, OfferID: effect.OfferID, Operation: "supersede", From: string(from), To: "closed",
 		})
 	}
 }

@@ -35,6 +35,8 @@ type LocalTrack struct {
 
 	session            atomic.Pointer[Session]
 	muted, unpublished atomic.Bool
+	// switchedTo is the transport to which the track has moved during a planned handover.
+	switchedTo atomic.Pointer[mediaTransport]
 }
 
 // NewLocalTrack returns an unpublished track with a random id.
@@ -56,11 +58,7 @@ func (t *LocalTrack) WriteRTP(packet *rtp.Packet) error {
 	if session == nil || t.muted.Load() || t.unpublished.Load() {
 		return ErrNotSending
 	}
-	media := session.media.Load()
-	if media == nil {
-		return ErrNotSending
-	}
-	return media.WriteRTP(t.id, packet)
+	return session.route.Load().writeRTP(t, packet)
 }
 
 func (t *LocalTrack) describe() protocol.Track {
@@ -97,7 +95,7 @@ func (s *Session) requestKeyframe(trackID string) {
 	s.mutex.Lock()
 	track := s.tracks[trackID]
 	s.mutex.Unlock()
-	if track != nil && track.config.OnKeyframeRequest != nil {
+	if track != nil && track.config.Kind.IsVideo() && track.config.OnKeyframeRequest != nil {
 		track.config.OnKeyframeRequest()
 	}
 }

@@ -9,35 +9,54 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// attemptTimeout ends a dial, or a Hello whose node has gone silent. It allows four round trips of
-// 700 ms for DNS, TCP, TLS and the upgrade.
-const attemptTimeout = 3 * time.Second
+const (
+	// dialTimeout allows four round trips of 700 ms, for DNS, TCP, TLS and the upgrade.
+	dialTimeout = 3 * time.Second
+	// helloTimeout is three heartbeats of a node that holds the Hello.
+	helloTimeout = 1500 * time.Millisecond
+)
 
 // attempt is a connection that has not been welcomed.
 type attempt struct {
 	generation uint64
 	url        string
 	heardAt    time.Duration
-	// isProbe marks a connection that only tests whether the node can be reached.
-	isProbe bool
+	// replied is set by any message from the node.
+	replied bool
 
 	// The remaining fields are set with the Hello. negotiator holds the first offer of the
 	// transport that a Welcome may put in use.
-	negotiator  *negotiation.Negotiator
-	transitions []negotiation.Transition
-	lastSentID  uint64
+	negotiator *negotiation.Negotiator
+	firstOffer negotiation.Output
+	lastSentID uint64
 }
 
 func (a *attempt) sentHello() bool {
 	return a.negotiator != nil
 }
 
-func (c *Client) dial(url string) *attempt {
+func (c *Client) dial(url string) (generation uint64) {
 	c.lastGeneration++
-	dialed := &attempt{generation: c.lastGeneration, url: url, heardAt: c.uptime}
-	c.attempts = append(c.attempts, dialed)
-	c.emit(Dial{Generation: dialed.generation, URL: url})
-	return dialed
+	c.emit(Dial{Generation: c.lastGeneration, URL: url})
+	return c.lastGeneration
+}
+
+// startAttempt uses the standby connection if it leads to url.
+func (c *Client) startAttempt(url string) {
+	started := &attempt{url: url, heardAt: c.uptime}
+	c.attempts = append(c.attempts, started)
+	standby := c.standby
+	if standby == nil || !standby.answered || standby.url != url {
+		started.generation = c.dial(url)
+		return
+	}
+	// Every resume on this connection has the same offer, because the node may answer one that was withdrawn.
+	if standby.firstOffer == nil {
+		c.setIntent(standby.negotiator)
+		standby.firstOffer = new(standby.negotiator.Negotiate())
+	}
+	started.generation, started.negotiator, started.firstOffer = standby.generation, standby.negotiator, *standby.firstOffer
+	c.sendHello(started)
 }
 
 func (c *Client) findAttempt(generation uint64) *attempt {
@@ -58,7 +77,11 @@ func (c *Client) closeAttempts(matches func(*attempt) bool) {
 		if !matches(attempt) {
 			return false
 		}
-		c.emit(Close{Generation: attempt.generation})
+		if c.isStandby(attempt.generation) {
+			c.closeStandby()
+		} else {
+			c.emit(Close{Generation: attempt.generation})
+		}
 		return true
 	})
 }
@@ -73,24 +96,27 @@ func (c *Client) failAttempt(failed *attempt) {
 }
 
 func (c *Client) expireAttempts() {
-	c.closeAttempts(func(attempt *attempt) bool { return c.uptime-attempt.heardAt >= attemptTimeout })
+	c.closeAttempts(func(attempt *attempt) bool {
+		silence := c.uptime - attempt.heardAt
+		return silence >= dialTimeout || attempt.sentHello() && silence >= helloTimeout
+	})
 }
 
 func (c *Client) handleOpened(generation uint64) {
-	opened := c.findAttempt(generation)
-	switch {
-	case opened == nil:
-	case opened.isProbe:
-		c.closeAttempt(opened)
-		if c.primary != nil {
-			c.sendPing(opened.url)
-		}
-	default:
-		// One node has at most one Hello, so the client never gets a Welcome that it has superseded.
-		c.closeAttempts(func(other *attempt) bool { return other != opened && other.url == opened.url })
-		opened.heardAt = c.uptime
-		c.emit(Send{Generation: generation, Message: protocol.ClientMessage{Hello: c.buildHello(opened)}})
+	if c.isStandby(generation) {
+		c.sendStandbyHello()
+	} else if opened := c.findAttempt(generation); opened != nil {
+		opened.heardAt, opened.negotiator = c.uptime, c.newNegotiator()
+		c.setIntent(opened.negotiator)
+		opened.firstOffer = opened.negotiator.Negotiate()
+		c.sendHello(opened)
 	}
+}
+
+func (c *Client) sendHello(opened *attempt) {
+	// One node has at most one Hello, so the client never gets a Welcome that it has superseded.
+	c.closeAttempts(func(other *attempt) bool { return other != opened && other.url == opened.url })
+	c.emit(Send{Generation: opened.generation, Message: protocol.ClientMessage{Hello: c.buildHello(opened)}})
 }
 
 func (c *Client) buildHello(opened *attempt) *protocol.Hello {
@@ -99,11 +125,8 @@ func (c *Client) buildHello(opened *attempt) *protocol.Hello {
 		hello.Suspects = slices.Clone(c.search.suspects)
 		hello.Redirected = c.search.addTarget(opened.url, c.uptime).incarnation != ""
 	}
-
-	opened.negotiator = c.newNegotiator()
-	output := opened.negotiator.Negotiate()
-	if opened.transitions = output.Transitions; output.Message != nil {
-		hello.Offer = output.Message.Offer
+	if message := opened.firstOffer.Message; message != nil {
+		hello.Offer = message.Offer
 	}
 
 	if c.welcome == nil {
@@ -122,8 +145,10 @@ func (c *Client) buildHello(opened *attempt) *protocol.Hello {
 }
 
 func (c *Client) handleAttemptMessage(attempt *attempt, message protocol.ServerMessage) {
-	attempt.heardAt = c.uptime
+	attempt.heardAt, attempt.replied = c.uptime, true
 	switch {
+	case message.Promotion:
+		c.observeEpoch(message.Epoch)
 	case message.Redirect != nil:
 		c.closeAttempt(attempt)
 		c.followRedirect(*message.Redirect)
@@ -143,6 +168,8 @@ func (c *Client) canAcceptWelcome(welcomed *attempt, message protocol.ServerMess
 
 func (c *Client) acceptWelcome(welcomed *attempt, epoch int64, welcome protocol.Welcome) {
 	c.closePrimary()
+	// A standby that has not replied was lost together with the client's previous address.
+	c.withdrawFromStandby(func(other *attempt) bool { return other != welcomed && other.replied })
 	c.closeAttempts(func(other *attempt) bool { return other != welcomed })
 	c.attempts, c.search = nil, nil
 	if c.welcome == nil {
@@ -160,4 +187,6 @@ func (c *Client) acceptWelcome(welcomed *attempt, epoch int64, welcome protocol.
 	} else {
 		c.continueTransport()
 	}
+	c.setHandoverPhase(welcome.Handover)
+	c.nameStandby(welcome.Standby)
 }

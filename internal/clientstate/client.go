@@ -45,6 +45,8 @@ type Config struct {
 	URLs   []string
 	Join   protocol.Join
 	Secret string
+	// NoStandby keeps a standby only for the moment of a planned handover.
+	NoStandby bool
 	// Fingerprint is that of the client's DTLS certificate.
 	Fingerprint string
 	// Random generates ICE credentials, so outside a simulation it must be unpredictable.
@@ -73,6 +75,10 @@ type Client struct {
 	pending       []pendingRequest // in id order
 	transport     *transport
 
+	standby       *standby
+	nextStandbyAt time.Duration
+	handover      handover
+
 	effects []Effect
 }
 
@@ -93,6 +99,8 @@ func (c *Client) Step(now time.Time, inputs ...Input) []Effect {
 	if c.state != StateEnded {
 		c.advancePrimary()
 		c.advanceSearch()
+		c.advanceStandby()
+		c.advanceHandover()
 		c.publishState()
 	}
 	effects := c.effects
@@ -117,7 +125,7 @@ func (c *Client) publishState() {
 	state := c.state
 	if c.primary != nil && c.uptime-c.primary.heardAt < reconnectingTimeout && c.isMediaReady() {
 		state = StateConnected
-	} else if state == StateConnected {
+	} else if state == StateConnected && !c.isMovingAsPlanned() {
 		state = StateReconnecting
 	}
 	if state != c.state {
@@ -129,6 +137,8 @@ func (c *Client) publishState() {
 func (c *Client) end(err error) {
 	c.closePrimary()
 	c.closeAttempts(func(*attempt) bool { return true })
+	c.closeStandby()
+	c.closePreviousTransport()
 	c.closeTransport()
 	c.state = StateEnded
 	c.emit(Ended{Err: err})

@@ -94,8 +94,17 @@ type RebindTransport struct{}
 // if necessary.
 type VerifyTransport struct{}
 
-// CloseTransport ends a transport, configured or not. OfferID is its superseded offer, or 0.
-type CloseTransport struct{ TransportID, OfferID uint64 }
+// CloseTransport ends a transport, configured or not.
+type CloseTransport struct{ TransportID uint64 }
+
+// SelectTransports names the transports to send on, which may not be configured yet. An id of 0 is none.
+type SelectTransports struct {
+	CurrentID uint64
+	// PreviousID is set during a planned handover. Each track stays on it until Switching is set,
+	// and a video track until its next keyframe after that.
+	PreviousID uint64
+	Switching  bool
+}
 
 // Attached reports an accepted Welcome.
 type Attached struct {
@@ -139,6 +148,7 @@ func (ConfigureTransport) isEffect() {}
 func (RebindTransport) isEffect()    {}
 func (VerifyTransport) isEffect()    {}
 func (CloseTransport) isEffect()     {}
+func (SelectTransports) isEffect()   {}
 func (Attached) isEffect()           {}
 func (Applied) isEffect()            {}
 func (Requested) isEffect()          {}

@@ -13,6 +13,8 @@ type primaryConnection struct {
 	epoch               int64
 	degraded            bool
 	heardAt, nextPingAt time.Duration
+	// reported is the last ping, without its sequence.
+	reported protocol.Ping
 	// lastSentID is the last request sent on this connection.
 	lastSentID uint64
 	// resendAt, if not 0, is when the pending requests are sent again after a retry outcome.
@@ -23,6 +25,8 @@ func (c *Client) handleReceived(received Received) {
 	c.emit(received)
 	attempt, message := c.findAttempt(received.Generation), received.Message
 	switch {
+	case attempt == nil && c.isStandby(received.Generation):
+		c.handleStandbyMessage(message)
 	case attempt == nil && !c.isPrimary(received.Generation):
 	case message.Error != nil && message.Error.IsFinal():
 		c.end(message.Error)
@@ -38,6 +42,8 @@ func (c *Client) handleClosed(generation uint64) {
 		c.failAttempt(attempt)
 	} else if c.isPrimary(generation) {
 		c.closePrimary()
+	} else if c.isStandby(generation) {
+		c.closeStandby()
 	}
 }
 
@@ -98,9 +104,10 @@ func (c *Client) handleHeartbeat(heartbeat protocol.Heartbeat) {
 	if len(heartbeat.FallbackURLs) > 0 {
 		c.welcome.FallbackURLs = heartbeat.FallbackURLs
 	}
-	if heartbeat.ProbeURL != "" {
-		c.dial(heartbeat.ProbeURL).isProbe = true
+	if heartbeat.Standby != nil {
+		c.nameStandby(heartbeat.Standby)
 	}
+	c.setHandoverPhase(heartbeat.Handover)
 }
 
 // advancePrimary sends what is due. Requests precede the offer that reflects them.
@@ -112,16 +119,21 @@ func (c *Client) advancePrimary() {
 		c.closePrimary()
 		return
 	}
-	if c.uptime >= c.primary.nextPingAt {
-		c.sendPing("")
-	}
 	c.sendRequests()
 	c.advanceNegotiation()
+	if c.primary != nil {
+		c.sendPingIfDue()
+	}
 }
 
-func (c *Client) sendPing(reachedURL string) {
-	c.primary.nextPingAt = c.uptime + protocol.PingInterval
-	c.sendOnPrimary(protocol.ClientMessage{Ping: &protocol.Ping{Sequence: c.roster.Sequence, ReachedURL: reachedURL}})
+// sendPingIfDue does not wait for the interval with news that a handover is waiting for.
+func (c *Client) sendPingIfDue() {
+	ping := protocol.Ping{StandbyURL: c.getReadyStandbyURL(), MediaReady: c.isPreparedForHandover()}
+	if ping != c.primary.reported || c.uptime >= c.primary.nextPingAt {
+		c.primary.reported, c.primary.nextPingAt = ping, c.uptime+protocol.PingInterval
+		ping.Sequence = c.roster.Sequence
+		c.sendOnPrimary(protocol.ClientMessage{Ping: &ping})
+	}
 }
 
 func (c *Client) sendOnPrimary(message protocol.ClientMessage) {

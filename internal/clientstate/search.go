@@ -92,10 +92,13 @@ func (c *Client) advanceSearch() {
 	case c.search != nil:
 	case c.welcome == nil:
 		c.startSearch()
+	case c.standby != nil && c.standby.promoted:
+		c.startSearch(c.standby.url)
+	// The client cannot tell whether the owner failed or its own address changed, so it asks two nodes.
+	case c.welcome.Standby != nil:
+		c.startSearch(c.welcome.Standby.URL, c.welcome.Node.URL)
 	default:
-		// The client cannot tell whether the owner failed or its own address changed.
-		fallbacks := c.welcome.FallbackURLs
-		c.startSearch(append([]string{c.welcome.Node.URL}, fallbacks[:min(len(fallbacks), 1)]...)...)
+		c.startSearch(c.welcome.Node.URL)
 	}
 	for _, target := range c.search.targets {
 		if c.hasHelloAt(target.url) || c.isOwnerHeard() && target.url == c.welcome.Node.URL {
@@ -106,7 +109,7 @@ func (c *Client) advanceSearch() {
 		}
 		if c.uptime >= target.nextDialAt {
 			target.dialed, target.nextDialAt = true, c.uptime+redialInterval
-			c.dial(target.url)
+			c.startAttempt(target.url)
 		}
 	}
 }
@@ -116,6 +119,7 @@ func (c *Client) advanceSearch() {
 func (c *Client) cancelSearch() {
 	if c.search != nil {
 		c.search = nil
+		c.withdrawFromStandby(func(*attempt) bool { return true })
 		c.closeAttempts(func(attempt *attempt) bool { return !attempt.sentHello() || attempt.url != c.welcome.Node.URL })
 	}
 }
@@ -151,6 +155,8 @@ func (c *Client) recordFailure(url string) {
 func (c *Client) handleNetworkChanged() {
 	c.closePrimary()
 	c.closeAttempts(func(*attempt) bool { return true })
+	c.closeStandby()
+	c.closePreviousTransport()
 	c.search = nil
 	c.emit(RebindTransport{})
 }

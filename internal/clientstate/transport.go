@@ -18,9 +18,7 @@ type transport struct {
 }
 
 func (c *Client) newNegotiator() *negotiation.Negotiator {
-	negotiator := negotiation.New(negotiation.Config{Role: negotiation.Polite, Fingerprint: c.config.Fingerprint, Random: c.config.Random})
-	c.setIntent(negotiator)
-	return negotiator
+	return negotiation.New(negotiation.Config{Role: negotiation.Polite, Fingerprint: c.config.Fingerprint, Random: c.config.Random})
 }
 
 func (c *Client) setIntent(negotiator *negotiation.Negotiator) {
@@ -33,9 +31,16 @@ func (c *Client) setIntent(negotiator *negotiation.Negotiator) {
 
 // replaceTransport puts in use the transport whose first offer was in the welcomed Hello.
 func (c *Client) replaceTransport(welcomed *attempt) {
+	c.closePreviousTransport()
+	if c.transport != nil && c.transport.ready && c.welcome.Handover != protocol.HandoverNone {
+		c.handover.previousID, c.handover.startedAt = c.supersedeTransport(), c.uptime
+	}
 	c.closeTransport()
 	c.transport = &transport{id: welcomed.generation, negotiator: welcomed.negotiator, intentOutdated: true, offeredAt: c.uptime}
-	c.applyNegotiation(negotiation.Output{Transitions: welcomed.transitions})
+	if c.isStandby(welcomed.generation) {
+		c.transport.ready, c.standby = c.standby.ready, nil
+	}
+	c.applyNegotiation(negotiation.Output{Transitions: welcomed.firstOffer.Transitions})
 }
 
 // continueTransport repeats what may have been lost with the previous connection, whose loss may
@@ -77,12 +82,8 @@ func (c *Client) applyNegotiation(output negotiation.Output) {
 		c.emit(Transitioned{TransportID: transport.id, Transition: transition})
 	}
 	// The streams are set before the answer is sent, which makes the owner start forwarding.
-	if remote, negotiated := transport.negotiator.Remote(); negotiated && output.StreamsChanged {
-		c.emit(ConfigureTransport{
-			TransportID: transport.id, Node: c.welcome.Node,
-			Local: transport.negotiator.Local(), Remote: remote,
-			Sending: transport.negotiator.Sending(), Receiving: transport.negotiator.Receiving(),
-		})
+	if output.StreamsChanged {
+		c.configureTransport(transport.id, transport.negotiator, c.welcome.Node)
 	}
 	if output.Message != nil {
 		if output.Message.Offer != nil {
@@ -96,8 +97,19 @@ func (c *Client) applyNegotiation(output negotiation.Output) {
 	}
 }
 
+func (c *Client) configureTransport(id uint64, negotiator *negotiation.Negotiator, node protocol.Node) {
+	if remote, negotiated := negotiator.Remote(); negotiated {
+		c.emit(ConfigureTransport{
+			TransportID: id, Node: node, Local: negotiator.Local(), Remote: remote,
+			Sending: negotiator.Sending(), Receiving: negotiator.Receiving(),
+		})
+	}
+}
+
 func (c *Client) handlePathChanged(change PathChanged) {
 	switch {
+	case c.isStandby(change.TransportID):
+		c.handleStandbyPath(change.State)
 	case c.transport == nil || c.transport.id != change.TransportID:
 	case change.State == PathFailed:
 		c.rebuildTransport()
@@ -126,7 +138,17 @@ func (c *Client) rebuildTransport() {
 
 func (c *Client) closeTransport() {
 	if c.transport != nil {
-		c.emit(CloseTransport{TransportID: c.transport.id, OfferID: c.transport.negotiator.PendingOfferID()})
-		c.transport = nil
+		c.emit(CloseTransport{TransportID: c.supersedeTransport()})
 	}
+}
+
+// supersedeTransport ends the signaling of the transport in use, and with it an outstanding offer.
+func (c *Client) supersedeTransport() (id uint64) {
+	transition := negotiation.Transition{Operation: "supersede", From: negotiation.Stable, To: "closed"}
+	if transition.OfferID = c.transport.negotiator.PendingOfferID(); transition.OfferID != 0 {
+		transition.From = negotiation.HaveLocalOffer
+	}
+	id, c.transport = c.transport.id, nil
+	c.emit(Transitioned{TransportID: id, Transition: transition})
+	return id
 }

@@ -10,8 +10,10 @@
 package cluster
 
 import (
+	"math/rand/v2"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/owner"
 	"github.com/wovenleaf/rsfu/internal/runclock"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
@@ -23,15 +25,19 @@ const TickInterval = 50 * time.Millisecond
 type Config struct {
 	Node    store.Node
 	Version string
+	// TicketKey verifies standby tickets.
+	TicketKey owner.TicketKey
+	// Random generates ICE credentials, so outside a simulation it must be unpredictable.
+	Random *rand.Rand
 }
 
 // Agent acts for one node incarnation. Its times are on its run clock.
 type Agent struct {
-	self    store.Node
-	version string
-	clock   runclock.Clock
-	now     time.Time
-	uptime  time.Duration
+	self   store.Node
+	config Config
+	clock  runclock.Clock
+	now    time.Time
+	uptime time.Duration
 
 	lease       ownLease
 	leases      leaseList
@@ -42,10 +48,15 @@ type Agent struct {
 	running  map[string]*runningRoom
 	load     int64 // of the running rooms
 	routes   map[string]*route
+	standbys map[string]*standbyRoom
 	suspects map[string]*suspect // by incarnation
+	// ownerCount includes the owners that have lost their room and not stopped yet.
+	ownerCount int
 	// degraded and membersChanged track what the running rooms have been told.
 	degraded, membersChanged bool
 
+	// handovers are the requests of this Step, one per target and reason.
+	handovers      []SendHandover
 	draining       bool
 	drainStartedAt time.Duration
 
@@ -55,7 +66,7 @@ type Agent struct {
 // New returns the agent of a node that has just started.
 func New(config Config) *Agent {
 	return &Agent{
-		self: config.Node, version: config.Version, directory: newDirectory(),
+		self: config.Node, config: config, directory: newDirectory(), standbys: map[string]*standbyRoom{},
 		running: map[string]*runningRoom{}, routes: map[string]*route{}, suspects: map[string]*suspect{},
 	}
 }
@@ -75,6 +86,7 @@ func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 		a.investigateSuspects()
 		a.publishStatus()
 		a.drainRooms()
+		a.sendHandovers()
 	}
 	effects := a.effects
 	a.effects = nil

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"github.com/wovenleaf/rsfu/internal/forward/table"
 	"github.com/wovenleaf/rsfu/internal/owner"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -33,7 +34,7 @@ type Handover struct {
 // Input is a Probe or Handover from a peer, or one of the types below.
 type Input interface{ applyTo(*Agent) }
 
-// Route delivers a new connection and its Hello.
+// Route delivers a Hello.
 type Route struct {
 	Room   string
 	Attach owner.Attach
@@ -45,14 +46,23 @@ type Disconnect struct {
 	Connection owner.ConnectionID
 }
 
+// Withdraw reports that a client has canceled the resume on its standby connection.
+type Withdraw Disconnect
+
+// StandbyMediaOpened answers OpenStandbyMedia.
+type StandbyMediaOpened struct {
+	Room     string
+	Endpoint owner.MediaEndpoint
+}
+
 // RoomSize reports the number of participants of a running room.
 type RoomSize struct {
 	Room             RoomID
 	ParticipantCount int
 }
 
-// RoomUnreachable carries a room's owner.Effects.Handover.
-type RoomUnreachable struct {
+// RoomPrepared carries a room's owner.Effects.Handover.
+type RoomPrepared struct {
 	Room   RoomID
 	Target store.Node
 }
@@ -114,15 +124,17 @@ type ProbeResult struct {
 	Outcome     ProbeOutcome
 }
 
-func (input Probe) applyTo(a *Agent)           { a.handleProbe(input) }
-func (input Handover) applyTo(a *Agent)        { a.handleHandover(input) }
-func (input Route) applyTo(a *Agent)           { a.handleRoute(input) }
-func (input Disconnect) applyTo(a *Agent)      { a.handleDisconnect(input) }
-func (input RoomSize) applyTo(a *Agent)        { a.handleRoomSize(input) }
-func (input RoomUnreachable) applyTo(a *Agent) { a.handleRoomUnreachable(input) }
-func (input RoomStopped) applyTo(a *Agent)     { a.handleRoomStopped(input) }
-func (Drain) applyTo(a *Agent)                 { a.startDrain() }
-func (input WatchResult) applyTo(a *Agent)     { a.handleWatchResult(input.Update) }
+func (input Probe) applyTo(a *Agent)              { a.handleProbe(input) }
+func (input Handover) applyTo(a *Agent)           { a.handleHandover(input) }
+func (input Route) applyTo(a *Agent)              { a.handleRoute(input) }
+func (input Disconnect) applyTo(a *Agent)         { a.handleDisconnect(input) }
+func (input Withdraw) applyTo(a *Agent)           { a.withdrawHello(input.Room, input.Connection) }
+func (input StandbyMediaOpened) applyTo(a *Agent) { a.handleStandbyMediaOpened(input) }
+func (input RoomSize) applyTo(a *Agent)           { a.handleRoomSize(input) }
+func (input RoomPrepared) applyTo(a *Agent)       { a.handleRoomPrepared(input) }
+func (input RoomStopped) applyTo(a *Agent)        { a.handleRoomStopped(input) }
+func (Drain) applyTo(a *Agent)                    { a.startDrain() }
+func (input WatchResult) applyTo(a *Agent)        { a.handleWatchResult(input.Update) }
 func (input RenewLeaseResult) applyTo(a *Agent) {
 	a.lease.recordRenewal(a.now, a.uptime, input.Revision)
 }
@@ -171,7 +183,22 @@ type StartRoom struct {
 	Room   RoomID
 	Reason store.ClaimReason
 	Log    store.Log
+	// Standbys and Planned are for the owner.Config. The owner takes over the room's standby media, if open.
+	Standbys []owner.Standby
+	Planned  bool
 }
+
+// OpenStandbyMedia opens a room in the forwarding engine before it is claimed. It needs a StandbyMediaOpened.
+type OpenStandbyMedia struct{ Room string }
+
+// UpdateStandbyMedia installs the table of a room's standby transports.
+type UpdateStandbyMedia struct {
+	Room  string
+	Table table.Table
+}
+
+// CloseStandbyMedia closes a room's standby media.
+type CloseStandbyMedia struct{ Room string }
 
 // SendToRoom passes an input to a started room. If that has stopped, the connection of an
 // owner.Attach must be closed with a retry error.
@@ -184,14 +211,17 @@ type SendToRoom struct {
 // an error closes it.
 type SendToClient owner.Send
 
-func (RenewLease) isEffect()   {}
-func (ListLeases) isEffect()   {}
-func (PutNode) isEffect()      {}
-func (RemoveNode) isEffect()   {}
-func (GetOwnership) isEffect() {}
-func (Claim) isEffect()        {}
-func (SendProbe) isEffect()    {}
-func (SendHandover) isEffect() {}
-func (StartRoom) isEffect()    {}
-func (SendToRoom) isEffect()   {}
-func (SendToClient) isEffect() {}
+func (RenewLease) isEffect()         {}
+func (ListLeases) isEffect()         {}
+func (PutNode) isEffect()            {}
+func (RemoveNode) isEffect()         {}
+func (GetOwnership) isEffect()       {}
+func (Claim) isEffect()              {}
+func (SendProbe) isEffect()          {}
+func (SendHandover) isEffect()       {}
+func (StartRoom) isEffect()          {}
+func (OpenStandbyMedia) isEffect()   {}
+func (UpdateStandbyMedia) isEffect() {}
+func (CloseStandbyMedia) isEffect()  {}
+func (SendToRoom) isEffect()         {}
+func (SendToClient) isEffect()       {}

@@ -23,7 +23,7 @@ func estimateLoad(participantCount int) int64 {
 }
 
 func (a *Agent) buildRecord() store.NodeRecord {
-	return store.NodeRecord{Node: a.self, Version: a.version, Draining: a.draining, Load: a.load}
+	return store.NodeRecord{Node: a.self, Version: a.config.Version, Draining: a.draining, Load: a.load}
 }
 
 // publishRecord writes the node's record if the stored one is outdated, or was removed by a sweep
@@ -32,6 +32,11 @@ func (a *Agent) publishRecord() {
 	if record := a.buildRecord(); a.directory.nodes[a.self.Incarnation] != record && a.record.tryStart(a.uptime, recordInterval) {
 		a.emit(PutNode{Record: record})
 	}
+}
+
+func (a *Agent) canTakeRooms(incarnation string) bool {
+	record, found := a.directory.nodes[incarnation]
+	return found && !record.Draining && !a.leases.lapsedNodes[incarnation]
 }
 
 // rankNodes returns the nodes that can take rooms, in a pseudo-random order that depends only on
@@ -43,7 +48,7 @@ func (a *Agent) rankNodes(room string) []store.NodeRecord {
 		nodes = append(nodes, a.buildRecord())
 	}
 	for incarnation, record := range a.directory.nodes {
-		if incarnation != a.self.Incarnation && record.URL != a.self.URL && !record.Draining && !a.leases.lapsedNodes[incarnation] {
+		if record.URL != a.self.URL && a.canTakeRooms(incarnation) {
 			nodes = append(nodes, record)
 		}
 	}

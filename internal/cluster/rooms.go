@@ -15,18 +15,17 @@ const failedRoomDelay = time.Second
 
 // runningRoom is a room whose record, as far as this node knows, carries the epoch that it runs.
 type runningRoom struct {
-	id     RoomID
-	load   int64
-	status owner.Status
-	// triedTargets are the incarnations that a drain has asked to take the room.
-	triedTargets   []string
-	nextHandoverAt time.Duration
+	id       RoomID
+	load     int64
+	status   owner.Status
+	handover handoverProgress
 }
 
-func (a *Agent) startRoom(name string, claim store.ClaimResult) {
+func (a *Agent) startRoom(name string, claim store.ClaimResult, planned bool) {
 	running := &runningRoom{id: RoomID{Name: name, Epoch: claim.Ownership.Epoch}}
 	a.running[name] = running
-	a.emit(StartRoom{Room: running.id, Reason: claim.Ownership.Reason, Log: claim.Log})
+	a.ownerCount++
+	a.emit(StartRoom{Room: running.id, Reason: claim.Ownership.Reason, Log: claim.Log, Standbys: a.takeStandbys(name), Planned: planned})
 	a.sendStatus(running)
 	// The watch may have delivered a later claim before the reply to this one arrived.
 	a.stopRoomIfLost(name)
@@ -62,6 +61,9 @@ func (a *Agent) handleWatchResult(update store.Update) {
 	}
 	for _, ownership := range update.Ownerships {
 		a.stopRoomIfLost(ownership.Room)
+		if ownership.Epoch == 0 {
+			a.closeStandbys(ownership.Room, "room was deleted", matchAnyStandby)
+		}
 	}
 }
 
@@ -79,6 +81,7 @@ func (a *Agent) stopRoomIfLost(name string) {
 }
 
 func (a *Agent) handleRoomStopped(stopped RoomStopped) {
+	a.ownerCount--
 	if running := a.findRunning(stopped.Room); running != nil {
 		a.removeRunning(running)
 	}

@@ -25,15 +25,17 @@ type route struct {
 	hellos []*heldHello
 	// requestedClaim is a handover or an orphan claim, which needs no client.
 	requestedClaim *store.Claim
-	operation      poll
+	// handedOverEpoch is the epoch whose owner asked this node to claim.
+	handedOverEpoch int64
+	operation       poll
 	// operationEpoch is the epoch that the directory had when the operation started.
 	operationEpoch int64
 }
 
 type heldHello struct {
 	owner.Attach
-	secretHash             room.SecretHash
-	arrivedAt, heartbeatAt time.Duration
+	secretHash                 room.SecretHash
+	arrivedAt, nextHeartbeatAt time.Duration
 	// verifying tells that a store operation started after the Hello arrived, and verified that it
 	// finished: the directory is then at least as new as anything that the client has seen.
 	verifying, verified bool
@@ -53,15 +55,25 @@ func (a *Agent) getRoute(room string) *route {
 }
 
 func (a *Agent) handleRoute(input Route) {
+	if input.Attach.Hello.Standby != nil {
+		a.admitStandby(input.Room, input.Attach)
+		return
+	}
+	a.withdrawHello(input.Room, input.Attach.Connection)
 	route := a.getRoute(input.Room)
 	route.hellos = append(route.hellos, &heldHello{
-		Attach: input.Attach, secretHash: room.HashSecret(input.Attach.Hello.Secret), arrivedAt: a.uptime, heartbeatAt: a.uptime,
+		Attach: input.Attach, secretHash: room.HashSecret(input.Attach.Hello.Secret), arrivedAt: a.uptime,
 	})
 }
 
 func (a *Agent) handleDisconnect(input Disconnect) {
-	if route := a.routes[input.Room]; route != nil {
-		route.hellos = slices.DeleteFunc(route.hellos, func(held *heldHello) bool { return held.Connection == input.Connection })
+	a.withdrawHello(input.Room, input.Connection)
+	a.closeStandbys(input.Room, "socket closed", func(entry *standbyEntry) bool { return entry.Connection == input.Connection })
+}
+
+func (a *Agent) withdrawHello(name string, id owner.ConnectionID) {
+	if route := a.routes[name]; route != nil {
+		route.hellos = slices.DeleteFunc(route.hellos, func(held *heldHello) bool { return held.Connection == id })
 	}
 }
 
@@ -142,8 +154,8 @@ func (a *Agent) keepHolding(held *heldHello) (holding bool) {
 		a.refuseHello(held, protocol.Errorf(protocol.CodeRetry, "room had no reachable owner for %s", holdTimeout))
 		return false
 	}
-	if a.uptime-held.heartbeatAt >= holdHeartbeatInterval {
-		held.heartbeatAt = a.uptime
+	if a.uptime >= held.nextHeartbeatAt {
+		held.nextHeartbeatAt = a.uptime + holdHeartbeatInterval
 		a.replyToHello(held, protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{}})
 	}
 	return true
@@ -183,7 +195,7 @@ func (a *Agent) handleClaimResult(result ClaimResult) {
 	switch {
 	case result.Err != nil:
 	case result.Result.Claimed:
-		a.startRoom(result.Room, result.Result)
+		a.startRoom(result.Room, result.Result, route.handedOverEpoch >= max(route.operationEpoch, 1))
 	case result.Result.Ownership.Epoch == route.operationEpoch:
 		// The owner renewed its lease after it was read.
 		route.operation.nextAt = a.uptime + routeRetryDelay

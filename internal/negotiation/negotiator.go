@@ -44,6 +44,14 @@ func New(config Config) *Negotiator {
 	return n
 }
 
+// Reset forgets every section, offer and intent, and keeps both endpoints. It turns a standby
+// transport, whose ICE and DTLS are established, into a new one.
+func (n *Negotiator) Reset() {
+	fresh := New(n.config)
+	fresh.local, fresh.remote, fresh.sessionID, fresh.version = n.local, n.remote, n.sessionID, n.version
+	*n = *fresh
+}
+
 // SetIntent records a copy of the tracks that this side wants to send. Of tracks with the same id,
 // the first counts. The next Negotiate, Receive or Resend in the stable state offers the change.
 func (n *Negotiator) SetIntent(tracks []Track) {

@@ -5,7 +5,9 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/cluster/storecall"
+	"github.com/wovenleaf/rsfu/internal/forward"
 	"github.com/wovenleaf/rsfu/internal/owner"
+	"github.com/wovenleaf/rsfu/internal/securerand"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -20,8 +22,8 @@ func (n *node) watchStore() {
 // runAgent drives the cluster.Agent until the incarnation ends or the drain, which starts when
 // drainSignal closes, is complete.
 func (n *node) runAgent(drainSignal <-chan struct{}) {
-	agent := cluster.New(cluster.Config{Node: n.self, Version: readVersion()})
-	rooms := map[cluster.RoomID]*roomDriver{}
+	agent := cluster.New(cluster.Config{Node: n.self, Version: readVersion(), TicketKey: n.ticketKey, Random: securerand.New()})
+	rooms, standbyMedia := map[cluster.RoomID]*roomDriver{}, map[string]*forward.Room{}
 	ticker := time.NewTicker(cluster.TickInterval)
 	defer ticker.Stop()
 	for !agent.IsDrained() {
@@ -37,7 +39,7 @@ func (n *node) runAgent(drainSignal <-chan struct{}) {
 		}
 		inputs := n.agentInbox.TakeAll()
 		for _, effect := range agent.Step(time.Now(), inputs...) {
-			n.executeAgentEffect(effect, rooms)
+			n.executeAgentEffect(effect, rooms, standbyMedia)
 		}
 		for _, input := range inputs {
 			if stopped, isStopped := input.(cluster.RoomStopped); isStopped {
@@ -49,10 +51,19 @@ func (n *node) runAgent(drainSignal <-chan struct{}) {
 	}
 }
 
-func (n *node) executeAgentEffect(effect cluster.Effect, rooms map[cluster.RoomID]*roomDriver) {
+func (n *node) executeAgentEffect(effect cluster.Effect, rooms map[cluster.RoomID]*roomDriver, standbyMedia map[string]*forward.Room) {
 	switch effect := effect.(type) {
 	case cluster.StartRoom:
-		rooms[effect.Room] = n.startRoom(effect)
+		rooms[effect.Room] = n.startRoom(effect, standbyMedia[effect.Room.Name])
+		delete(standbyMedia, effect.Room.Name)
+	case cluster.OpenStandbyMedia:
+		standbyMedia[effect.Room] = n.engine.OpenRoom(0)
+		n.sendToAgent(cluster.StandbyMediaOpened{Room: effect.Room, Endpoint: getEndpoint(standbyMedia[effect.Room])})
+	case cluster.UpdateStandbyMedia:
+		standbyMedia[effect.Room].Update(effect.Table)
+	case cluster.CloseStandbyMedia:
+		standbyMedia[effect.Room].Close()
+		delete(standbyMedia, effect.Room)
 	case cluster.SendToRoom:
 		rooms[effect.Room].deliver(effect.Input)
 	case cluster.SendToClient:

@@ -18,6 +18,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/forward"
 	"github.com/wovenleaf/rsfu/internal/mailbox"
+	"github.com/wovenleaf/rsfu/internal/owner"
 	"github.com/wovenleaf/rsfu/internal/peer"
 	"github.com/wovenleaf/rsfu/internal/signaling"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -37,6 +38,7 @@ type node struct {
 	engine    *forward.Engine
 	signaling *signaling.Server
 	peers     *peer.Client
+	ticketKey owner.TicketKey
 
 	agentInbox *mailbox.Mailbox[cluster.Input]
 	ready      atomic.Bool
@@ -115,6 +117,11 @@ func newNode(config Config, roomStore store.Store, engine *forward.Engine) (n *n
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.signaling = signaling.NewServer(config.Key, n.sendToAgent)
+	ticketKey, err := config.Key.DeriveSecret("standby ticket")
+	if err != nil {
+		return nil, err
+	}
+	n.ticketKey = owner.TicketKey(ticketKey)
 	n.peers, err = peer.NewClient(config.Key, config.Name)
 	return n, err
 }

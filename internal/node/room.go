@@ -12,7 +12,6 @@ import (
 	"github.com/wovenleaf/rsfu/internal/owner"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/securerand"
-	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -22,18 +21,22 @@ type roomDriver struct {
 	id     cluster.RoomID
 	logger *slog.Logger
 	inbox  *mailbox.Mailbox[owner.Input]
-	// connections are those that deliver to the inbox, and must be closed if the owner fails.
+	// connections are those that the owner was given, and must be closed if the owner fails.
 	connections map[owner.ConnectionID]bool
 }
 
-func (n *node) startRoom(start cluster.StartRoom) *roomDriver {
+// startRoom takes over standbyMedia, which may be nil.
+func (n *node) startRoom(start cluster.StartRoom, standbyMedia *forward.Room) *roomDriver {
 	driver := &roomDriver{
 		node: n, id: start.Room, logger: n.logger.With("room", start.Room.Name, "epoch", start.Room.Epoch),
 		inbox: mailbox.New[owner.Input](), connections: map[owner.ConnectionID]bool{},
 	}
+	for _, standby := range start.Standbys {
+		driver.connections[standby.Connection] = true
+	}
 	n.tasks.Go(func() {
 		driver.logger.Info("room claimed", "reason", start.Reason)
-		err := driver.runOwner(start.Log)
+		err := driver.runOwner(start, standbyMedia)
 		if err != nil {
 			driver.logger.Error("room failed", "error", err)
 		}
@@ -53,23 +56,31 @@ func (d *roomDriver) deliver(input owner.Input) {
 }
 
 // runOwner confines a failure to this room: it is claimed again and restored from its log.
-func (d *roomDriver) runOwner(log store.Log) (err error) {
+func (d *roomDriver) runOwner(start cluster.StartRoom, media *forward.Room) (err error) {
 	defer func() {
+		if media != nil {
+			media.Close()
+		}
 		if value := recover(); value != nil {
 			err = fmt.Errorf("panic: %v\n%s", value, debug.Stack())
 		}
 	}()
-	restored, err := room.Restore(log)
+	restored, err := room.Restore(start.Log)
 	if err != nil {
 		return fmt.Errorf("restore the log: %w", err)
 	}
-	media := d.node.engine.OpenRoom(countSubscriptions(restored.State))
-	defer media.Close()
+	if media == nil {
+		media = d.node.engine.OpenRoom(countSubscriptions(restored.State))
+	}
 	d.stepUntilStopped(media, owner.New(owner.Config{
 		Room: d.id.Name, Epoch: d.id.Epoch, Node: d.node.self.Node, ResumeWindow: d.node.config.ResumeWindow,
-		Fingerprint: media.Fingerprint(), Candidates: media.Candidates(), Random: securerand.New(),
+		Endpoint: getEndpoint(media), Standbys: start.Standbys, Planned: start.Planned, TicketKey: d.node.ticketKey, Random: securerand.New(),
 	}, restored))
 	return nil
+}
+
+func getEndpoint(media *forward.Room) owner.MediaEndpoint {
+	return owner.MediaEndpoint{Fingerprint: media.Fingerprint(), Candidates: media.Candidates()}
 }
 
 func countSubscriptions(state room.State) (count int) {
@@ -133,7 +144,7 @@ func (d *roomDriver) executeEffects(effects owner.Effects) {
 		n.signaling.Send(send)
 	}
 	if effects.Handover != nil {
-		n.sendToAgent(cluster.RoomUnreachable{Room: d.id, Target: *effects.Handover})
+		n.sendToAgent(cluster.RoomPrepared{Room: d.id, Target: *effects.Handover})
 	}
 	for _, notice := range effects.Notices {
 		var attributes []any

@@ -80,6 +80,8 @@ func (o *Owner) buildWelcome(session *session, hello protocol.Hello) *protocol.W
 		TransportID:  session.transport.generation,
 		Node:         o.config.Node,
 		FallbackURLs: o.status.FallbackURLs,
+		Standby:      o.nameStandby(session),
+		Handover:     o.incoming.phase,
 		Sequence:     o.state.Sequence,
 	}
 	if hello.Join != nil {

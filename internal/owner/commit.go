@@ -71,7 +71,7 @@ func (o *Owner) handleRequest(session *session, request protocol.Request) {
 
 // startWrite commits whatever has accumulated while the previous write was in flight.
 func (o *Owner) startWrite() {
-	if o.write != nil {
+	if o.write != nil || o.incoming.holdsChanges {
 		return
 	}
 	commit := store.Commit{Fence: store.Fence{Room: o.config.Room, Epoch: o.config.Epoch, NextIndex: o.log.lastIndex + 1}}

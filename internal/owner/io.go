@@ -37,7 +37,8 @@ type WriteResult struct{ Err error }
 // Status is the part of the node's state that clients are told.
 type Status struct {
 	// Degraded tells that the node's lease renewals are not committing.
-	Degraded     bool
+	Degraded bool
+	// FallbackURLs start with the room's standby.
 	FallbackURLs []string
 }
 
@@ -46,6 +47,9 @@ type Waiting struct {
 	Node     store.Node
 	Sessions []room.SecretHash
 }
+
+// Drain asks to prepare a handover to Target, instead of any earlier target.
+type Drain struct{ Target store.Node }
 
 // Stop reports that the node no longer owns the room. Message, a redirect or an error, is sent to
 // every client.
@@ -57,6 +61,7 @@ func (input Detach) applyTo(o *Owner)      { o.handleDetach(input.Connection) }
 func (input WriteResult) applyTo(o *Owner) { o.handleWriteResult(input.Err) }
 func (input Status) applyTo(o *Owner)      { o.handleStatus(input) }
 func (input Waiting) applyTo(o *Owner)     { o.handleWaiting(input) }
+func (input Drain) applyTo(o *Owner)       { o.handleDrain(input.Target) }
 func (input Stop) applyTo(o *Owner)        { o.stop(input.Message) }
 
 // Effects are what the driver must do after a Step.
@@ -69,7 +74,8 @@ type Effects struct {
 	// At most one of Commit and Delete is set. Each needs exactly one WriteResult.
 	Commit *store.Commit
 	Delete *store.Fence
-	// Handover, if set, is a node that serves the room's clients better than this one.
+	// Handover, if set, is a node that should be asked to claim the room now. It is repeated until the
+	// room has moved.
 	Handover *store.Node
 	Notices  []Notice
 	// Stopped tells that the owner has nothing left to do, except to refuse an Attach.

@@ -2,6 +2,8 @@ package owner
 
 import (
 	"errors"
+	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -15,9 +17,10 @@ var errOfferUnanswered = errors.New("offer was not answered within " + protocol.
 // transport is the signaling side of a session's media transport. It outlives a connection, so that
 // a network switch needs no new handshake.
 type transport struct {
-	// id is unique in the room; generation is the transport id that the client knows.
-	id, generation uint64
-	negotiator     *negotiation.Negotiator
+	// The transport was created by this connection, whose generation is the id that the client knows.
+	connection ConnectionID
+	generation uint64
+	negotiator *negotiation.Negotiator
 	// subscriptions are the committed ones, which the negotiated streams follow with a delay.
 	subscriptions []negotiation.Track
 	needsOffer    bool
@@ -26,15 +29,25 @@ type transport struct {
 	entry *table.Transport
 }
 
+// MediaEndpoint is where a room's clients send media on this node.
+type MediaEndpoint struct {
+	Fingerprint string
+	Candidates  []netip.AddrPort
+}
+
+// NewNegotiator returns the server's side of a new transport.
+func NewNegotiator(endpoint MediaEndpoint, random *rand.Rand) *negotiation.Negotiator {
+	return negotiation.New(negotiation.Config{
+		Role: negotiation.Impolite, Fingerprint: endpoint.Fingerprint, Candidates: endpoint.Candidates, Random: random,
+	})
+}
+
 func (o *Owner) replaceTransport(session *session) {
-	o.lastTransportID++
-	session.transport = &transport{
-		id:         o.lastTransportID,
-		generation: session.generation,
-		negotiator: negotiation.New(negotiation.Config{
-			Role: negotiation.Impolite, Fingerprint: o.config.Fingerprint, Candidates: o.config.Candidates, Random: o.config.Random,
-		}),
+	negotiator := o.takeStandby(session.connection.id)
+	if negotiator == nil {
+		negotiator = NewNegotiator(o.config.Endpoint, o.config.Random)
 	}
+	session.transport = &transport{connection: session.connection.id, generation: session.generation, negotiator: negotiator}
 	o.refreshSubscriptions(session)
 }
 
@@ -124,7 +137,7 @@ func (o *Owner) publishTable() {
 		return
 	}
 	o.tableChanged = false
-	o.effects.Table = &table.Table{}
+	o.effects.Table = new(BuildStandbyTable(o.standbys))
 	for _, session := range o.sessions {
 		if session.transport == nil {
 			continue
@@ -142,15 +155,9 @@ func (o *Owner) publishTable() {
 // transport's first exchange.
 func (o *Owner) buildTableEntry(session *session) *table.Transport {
 	negotiator := session.transport.negotiator
-	remote, negotiated := negotiator.Remote()
-	if !negotiated {
+	entry := buildIdleEntry(session.transport.connection, negotiator)
+	if entry == nil {
 		return nil
-	}
-	local := negotiator.Local()
-	entry := &table.Transport{
-		ID:         session.transport.id,
-		LocalUfrag: local.Ufrag, LocalPassword: local.Password,
-		RemoteUfrag: remote.Ufrag, RemoteFingerprint: remote.Fingerprint,
 	}
 	participant, _ := o.state.FindParticipant(session.identity)
 	for _, stream := range negotiator.Receiving() {
@@ -170,4 +177,18 @@ func (o *Owner) buildTableEntry(session *session) *table.Transport {
 		}
 	}
 	return entry
+}
+
+// buildIdleEntry returns the transport without streams, or nil before its first exchange.
+func buildIdleEntry(id ConnectionID, negotiator *negotiation.Negotiator) *table.Transport {
+	remote, negotiated := negotiator.Remote()
+	if !negotiated {
+		return nil
+	}
+	local := negotiator.Local()
+	return &table.Transport{
+		ID:         uint64(id),
+		LocalUfrag: local.Ufrag, LocalPassword: local.Password,
+		RemoteUfrag: remote.Ufrag, RemoteFingerprint: remote.Fingerprint,
+	}
 }

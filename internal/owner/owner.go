@@ -8,7 +8,6 @@ package owner
 
 import (
 	"math/rand/v2"
-	"net/netip"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/room"
@@ -26,9 +25,13 @@ type Config struct {
 	Node  protocol.Node
 	// ResumeWindow is how long a client may be away and still resume.
 	ResumeWindow time.Duration
-	// Fingerprint and Candidates are the room's media endpoint.
-	Fingerprint string
-	Candidates  []netip.AddrPort
+	Endpoint     MediaEndpoint
+	// Standbys are the idle transports that the room's clients had at this node before the claim.
+	Standbys []Standby
+	// Planned tells that the previous owner handed the room over and is still forwarding.
+	Planned bool
+	// TicketKey signs standby tickets.
+	TicketKey TicketKey
 	// Random generates ICE credentials, so outside a simulation it must be unpredictable.
 	Random *rand.Rand
 }
@@ -46,10 +49,13 @@ type Owner struct {
 	queue []command // not yet decided
 	write *write    // the one store write in flight
 
-	sessions        []*session
-	attached        map[ConnectionID]*session
-	lastTransportID uint64
-	tableChanged    bool
+	sessions []*session
+	attached map[ConnectionID]*session
+	// standbys are those of the Config on which no resume has arrived.
+	standbys     []Standby
+	incoming     incomingHandover
+	outgoing     outgoingHandover
+	tableChanged bool
 	// finalMessage is set once the room is lost or deleted, and answers every later Attach.
 	finalMessage *protocol.ServerMessage
 
@@ -60,6 +66,10 @@ type Owner struct {
 func New(config Config, restored *room.Restored) *Owner {
 	owner := &Owner{config: config, state: restored.State, log: newEventLog(restored), attached: map[ConnectionID]*session{}}
 	owner.addNewSessions()
+	owner.promoteStandbys()
+	if config.Planned {
+		owner.incoming = incomingHandover{phase: protocol.HandoverPrepare, holdsChanges: true}
+	}
 	return owner
 }
 
@@ -73,14 +83,19 @@ func (o *Owner) Step(now time.Time, inputs ...Input) Effects {
 	}
 	if o.finalMessage == nil {
 		o.advanceSessions(elapsed)
+		o.expireStandbys()
+		o.advanceIncomingHandover()
+		o.advanceOutgoingHandover()
 		o.startWrite()
+	}
+	if !o.isTableFrozen() {
 		o.publishTable()
 	}
 	o.retryWrite()
 
 	effects := o.effects
 	o.effects = Effects{}
-	effects.Stopped = o.finalMessage != nil && o.write == nil
+	effects.Stopped = o.finalMessage != nil && o.write == nil && !o.isTableFrozen()
 	return effects
 }
 
@@ -107,9 +122,12 @@ func (o *Owner) stop(message protocol.ServerMessage) {
 	for _, join := range o.takeWaitingJoins() {
 		o.sendFinalMessage(join.Connection)
 	}
-	o.sessions, o.queue, o.attached = nil, nil, nil
+	for _, standby := range o.standbys {
+		o.sendFinalMessage(standby.Connection)
+	}
+	o.freezeTableIfHandedOver()
+	o.sessions, o.standbys, o.queue, o.attached = nil, nil, nil, nil
 	o.tableChanged = true
-	o.publishTable()
 }
 
 func (o *Owner) sendFinalMessage(id ConnectionID) {

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/protocol"
@@ -15,8 +16,6 @@ const (
 	// when some are.
 	isolatedHandoverDelay = 500 * time.Millisecond
 	partialHandoverDelay  = 3 * time.Second
-	// reachabilityProbeInterval separates requests to dial one node. A success counts for three of them.
-	reachabilityProbeInterval = time.Second
 )
 
 // waitingPeriod is the time during which other nodes have reported a session as waiting.
@@ -49,37 +48,17 @@ func (o *Owner) handleWaiting(report Waiting) {
 		session.waiting.reportedAt = o.uptime
 		longestWait = max(longestWait, o.uptime-session.waiting.startedAt)
 	}
-	if longestWait < isolatedHandoverDelay {
+	if longestWait < isolatedHandoverDelay || o.outgoing.isDrain {
 		return
 	}
-	canMove := true
-	for _, session := range o.sessions {
-		if o.isHeard(session) {
-			reaches := o.probeNode(session, report.Node.URL)
-			canMove = canMove && reaches && longestWait >= partialHandoverDelay
-		}
+	if o.outgoing.target == nil {
+		o.setHandoverTarget(&report.Node)
 	}
-	if canMove {
-		o.effects.Handover = &report.Node
+	if *o.outgoing.target != report.Node {
+		return
 	}
-}
-
-// probeNode asks the session's client to dial url, and reports whether it has recently succeeded.
-func (o *Owner) probeNode(session *session, url string) (reaches bool) {
-	connection := session.connection
-	if connection.probedAt == nil {
-		connection.probedAt, connection.reachedAt = map[string]time.Duration{}, map[string]time.Duration{}
-	}
-	if probedAt, probed := connection.probedAt[url]; !probed || o.uptime-probedAt >= reachabilityProbeInterval {
-		connection.probedAt[url] = o.uptime
-		o.sendHeartbeat(session, protocol.Heartbeat{ProbeURL: url})
-	}
-	reachedAt, reached := connection.reachedAt[url]
-	return reached && o.uptime-reachedAt < 3*reachabilityProbeInterval
-}
-
-func (o *Owner) recordReachedNode(connection *connection, url string) {
-	if _, probed := connection.probedAt[url]; probed {
-		connection.reachedAt[url] = o.uptime
+	o.outgoing.reportedAt = o.uptime
+	if !slices.ContainsFunc(o.sessions, o.isHeard) || longestWait >= partialHandoverDelay && o.areStandbysConnected() {
+		o.requestHandover()
 	}
 }

@@ -42,8 +42,7 @@ type session struct {
 type connection struct {
 	id              ConnectionID
 	heardAt, sentAt time.Duration
-	// probedAt and reachedAt have, per node URL, the last request to dial it and the last success.
-	probedAt, reachedAt map[string]time.Duration
+	lastPing        protocol.Ping
 }
 
 func (o *Owner) findSession(hash room.SecretHash) *session {
@@ -98,16 +97,19 @@ func (o *Owner) handleMessage(id ConnectionID, message protocol.ClientMessage) {
 		o.handleNegotiation(session, *message.Negotiation)
 	case message.Ping != nil:
 		session.appliedSequence = max(session.appliedSequence, min(message.Ping.Sequence, o.state.Sequence))
-		o.recordReachedNode(session.connection, message.Ping.ReachedURL)
+		session.connection.lastPing = *message.Ping
+	case message.Withdraw:
+		// It crossed the Welcome, which the client answers by closing the connection.
 	default:
-		o.closeConnection(session, protocol.Errorf(protocol.CodeInvalidMessage, "a connection carries only one hello"))
+		// On a standby connection, a second resume can cross the Welcome of the first.
+		o.closeConnection(session, protocol.Errorf(protocol.CodeRetry, "connection is already attached"))
 	}
 }
 
 func (o *Owner) handleStatus(status Status) {
 	o.status = status
 	for _, session := range o.sessions {
-		o.sendHeartbeat(session, protocol.Heartbeat{FallbackURLs: status.FallbackURLs})
+		o.sendHeartbeat(session, protocol.Heartbeat{FallbackURLs: status.FallbackURLs, Standby: o.nameStandby(session)})
 	}
 }
 
@@ -141,6 +143,8 @@ func (o *Owner) decideSessionChanges(builder *room.BatchBuilder) {
 			builder.EndSession(session.hash, protocol.CodeSessionLagging)
 		case session.connection != nil:
 			builder.SetPresence(session.hash, protocol.PresenceConnected)
+		case o.outgoing.isDrain && o.isHandoverImminent():
+			// The client may have left for the new owner.
 		case session.generation != 0 || o.uptime >= claimGrace:
 			builder.SetPresence(session.hash, protocol.PresenceReconnecting)
 		}
@@ -166,6 +170,6 @@ func (o *Owner) sendOutcome(session *session, outcome protocol.Outcome) {
 }
 
 func (o *Owner) sendHeartbeat(session *session, heartbeat protocol.Heartbeat) {
-	heartbeat.Degraded = o.status.Degraded
+	heartbeat.Degraded, heartbeat.Handover = o.status.Degraded, o.incoming.phase
 	o.sendToSession(session, protocol.ServerMessage{Heartbeat: &heartbeat})
 }

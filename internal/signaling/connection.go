@@ -76,21 +76,11 @@ func (c *connection) readMessage() (protocol.ClientMessage, error) {
 	return message, nil
 }
 
-// forwardMessages delivers messages until one cannot be read.
-func (c *connection) forwardMessages(id owner.ConnectionID) error {
-	for {
-		message, err := c.readMessage()
-		if err != nil {
-			return err
-		}
-		c.mutex.Lock()
-		deliver := c.deliver
-		c.mutex.Unlock()
-		if deliver == nil {
-			return protocol.Errorf(protocol.CodeInvalidMessage, "no message may follow the hello before the welcome")
-		}
-		deliver(owner.Receive{Connection: id, Message: message})
-	}
+// getReceiver returns the bound receiver, or nil.
+func (c *connection) getReceiver() func(owner.Input) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.deliver
 }
 
 func (c *connection) bind(deliver func(owner.Input)) (open bool) {

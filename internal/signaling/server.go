@@ -81,7 +81,7 @@ func (s *Server) readMessages(id owner.ConnectionID, connection *connection) {
 	route, err := s.readHello(id, connection)
 	if err == nil {
 		s.route(route)
-		err = connection.forwardMessages(id)
+		err = s.forwardMessages(route, connection)
 		if !connection.reportClosed(id) {
 			s.route(cluster.Disconnect{Room: route.Room, Connection: id})
 		}
@@ -99,6 +99,29 @@ func (s *Server) readMessages(id owner.ConnectionID, connection *connection) {
 	s.Send(owner.Send{Connection: id, Message: protocol.ServerMessage{Error: refusal}})
 }
 
+// forwardMessages passes on the messages that follow the first Hello, until one cannot be read.
+func (s *Server) forwardMessages(first cluster.Route, connection *connection) error {
+	id, isStandby := first.Attach.Connection, first.Attach.Hello.Standby != nil
+	for {
+		message, err := connection.readMessage()
+		if err != nil {
+			return err
+		}
+		switch deliver, hello := connection.getReceiver(), message.Hello; {
+		case deliver != nil:
+			deliver(owner.Receive{Connection: id, Message: message})
+		case isStandby && hello != nil && hello.Resume != nil && hello.Resume.Room == first.Room:
+			s.route(cluster.Route{Room: first.Room, Attach: owner.Attach{Connection: id, Hello: *hello}})
+		case isStandby && message.Withdraw:
+			s.route(cluster.Withdraw{Room: first.Room, Connection: id})
+		case isStandby && message.Ping != nil:
+			// It only keeps proxies from closing the connection.
+		default:
+			return protocol.Errorf(protocol.CodeInvalidMessage, "message is not allowed before the welcome")
+		}
+	}
+}
+
 func (s *Server) readHello(id owner.ConnectionID, connection *connection) (cluster.Route, error) {
 	timer := time.AfterFunc(helloTimeout, connection.abort)
 	message, err := connection.readMessage()
@@ -112,6 +135,9 @@ func (s *Server) readHello(id owner.ConnectionID, connection *connection) (clust
 	attach := owner.Attach{Connection: id, Hello: *message.Hello}
 	if resume := message.Hello.Resume; resume != nil {
 		return cluster.Route{Room: resume.Room, Attach: attach}, nil
+	}
+	if standby := message.Hello.Standby; standby != nil {
+		return cluster.Route{Room: standby.Room, Attach: attach}, nil
 	}
 	// An expired token may belong to a join that has committed. Only the room's owner can tell.
 	attach.Claims, err = s.key.Verify(message.Hello.Join.Token, time.Now())

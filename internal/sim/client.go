@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/auth"
@@ -25,7 +26,8 @@ type client struct {
 	outages     faultCount
 	partitions  map[*host]*faultCount
 	connections []*connection // indexed by generation - 1
-	path        *mediaPath
+	paths       []*mediaPath
+	selection   clientstate.SelectTransports
 
 	application
 	observations
@@ -42,7 +44,7 @@ func (w *world) startClient(roomName, identity string) {
 	}
 	config := clientstate.Config{
 		Secret: fmt.Sprint("secret-", c.index), Fingerprint: fingerprint, Random: w.forkRandom(),
-		Join: protocol.Join{AutoSubscribe: w.random.IntN(4) > 0},
+		Join: protocol.Join{AutoSubscribe: w.random.IntN(4) > 0}, NoStandby: w.random.IntN(5) == 0,
 	}
 	for range w.random.IntN(3) {
 		config.Join.Tracks = append(config.Join.Tracks, c.createTrack())
@@ -74,7 +76,7 @@ func (c *client) severSockets() {
 
 func (c *client) step(inputs ...clientstate.Input) {
 	c.execute(func() {
-		for _, effect := range c.machine.Step(c.readClock(), c.appendPathChange(inputs)...) {
+		for _, effect := range c.machine.Step(c.readClock(), c.appendPathChanges(inputs)...) {
 			c.world.oracle.checkClientEffect(c, effect)
 			c.executeEffect(effect)
 		}
@@ -107,11 +109,13 @@ func (c *client) executeEffect(effect clientstate.Effect) {
 	case clientstate.ConfigureTransport:
 		c.configurePath(effect)
 	case clientstate.VerifyTransport:
-		if c.path != nil {
-			c.path.connected = false
+		if path := c.findPath(c.selection.CurrentID); path != nil {
+			path.connected = false
 		}
 	case clientstate.CloseTransport:
-		c.path = nil
+		c.paths = slices.DeleteFunc(c.paths, func(path *mediaPath) bool { return path.TransportID == effect.TransportID })
+	case clientstate.SelectTransports:
+		c.selection = effect
 	case clientstate.StateChanged:
 		c.world.logf("%s is %s", c, effect.State)
 		c.state = effect.State

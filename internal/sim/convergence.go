@@ -48,13 +48,14 @@ func compareClient(c *client, state room.State) error {
 }
 
 func compareMedia(c *client, tracks, subscriptions []protocol.Track) error {
-	if c.path == nil && len(tracks)+len(subscriptions) == 0 {
+	path := c.findPath(c.selection.CurrentID)
+	if path == nil && len(tracks)+len(subscriptions) == 0 {
 		return nil
 	}
-	if c.path == nil || c.findTableEntry() == nil || c.offerPending {
+	_, entry := c.findServerEnd(path)
+	if entry == nil || c.offerPending {
 		return errors.New("transport is not connected and stable")
 	}
-	entry := c.findTableEntry()
 	var uplinks []table.Stream
 	for _, uplink := range entry.Uplinks {
 		if !slices.ContainsFunc(tracks, func(track protocol.Track) bool { return track.ID == uplink.TrackID && track.Muted == uplink.Muted }) {
@@ -62,7 +63,7 @@ func compareMedia(c *client, tracks, subscriptions []protocol.Track) error {
 		}
 		uplinks = append(uplinks, uplink.Stream)
 	}
-	return errors.Join(compareStreams(tracks, c.path.Sending, uplinks), compareStreams(subscriptions, c.path.Receiving, entry.Downlinks))
+	return errors.Join(compareStreams(tracks, path.Sending, uplinks), compareStreams(subscriptions, path.Receiving, entry.Downlinks))
 }
 
 func compareStreams(tracks []protocol.Track, atClient, atServer []table.Stream) error {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/clientstate"
@@ -31,7 +32,7 @@ type faultKind struct {
 var faultKinds = []faultKind{
 	{"crash", func(f fault) { f.setTrap(f.host.node.exit) }},
 	{"pause", func(f fault) { n := f.host.node; f.setTrap(func() { n.pause(f.duration) }) }},
-	{"drain", func(f fault) { f.host.node.sendToAgent(cluster.Drain{}) }},
+	{"drain", fault.drainNode},
 	{"store partition", func(f fault) { f.apply(&f.host.storePartitions) }},
 	{"peer partition", func(f fault) { f.apply(&f.host.peerPartitions) }},
 	{"client partition", func(f fault) { f.apply(&f.host.clientPartitions) }},
@@ -68,17 +69,27 @@ func (w *world) scheduleFaults(phase time.Duration) {
 	}
 	maxInterval := w.drawDuration(500*time.Millisecond, 6*time.Second)
 	for at := w.drawDuration(0, 4*time.Second); at < phase; at += w.drawDuration(0, maxInterval) {
-		w.schedule(at, func() {
-			if len(w.clients) == 0 {
-				return
-			}
-			kind := drawItem(w, kinds)
-			f := fault{world: w, host: drawItem(w, w.hosts), client: drawItem(w, w.clients), duration: min(w.drawFaultDuration(), phase-at)}
-			w.logf("FAULT %s (%s, %s, %s)", kind.name, f.host.name, f.client, f.duration)
-			w.counts["fault: "+kind.name]++
-			w.oracle.lastFaultEnd = max(w.oracle.lastFaultEnd, at+f.duration)
-			kind.inject(f)
-		})
+		w.schedule(at, func() { w.injectFault(drawItem(w, kinds), phase) })
+	}
+}
+
+// injectFault sometimes adds a fault of any kind at the same instant or during the move that this one
+// causes: the standby fails with the owner, or the target, the store or a client in mid-handover.
+func (w *world) injectFault(kind faultKind, phase time.Duration) {
+	if len(w.clients) == 0 || w.now >= phase {
+		return
+	}
+	f := fault{world: w, host: drawItem(w, w.hosts), client: drawItem(w, w.clients), duration: min(w.drawFaultDuration(), phase-w.now)}
+	w.logf("FAULT %s (%s, %s, %s)", kind.name, f.host.name, f.client, f.duration)
+	w.counts["fault: "+kind.name]++
+	if slices.ContainsFunc(w.clients, func(c *client) bool { return !c.dead && c.selection.PreviousID != 0 }) {
+		w.counts["fault during a handover"]++
+	}
+	w.oracle.lastFaultEnd = max(w.oracle.lastFaultEnd, w.now+f.duration)
+	kind.inject(f)
+	if w.random.IntN(4) == 0 {
+		delay := w.drawDuration(0, drawItem(w, []time.Duration{0, 200 * time.Millisecond, 2 * time.Second}))
+		w.schedule(delay, func() { w.injectFault(drawItem(w, faultKinds), phase) })
 	}
 }
 
@@ -93,6 +104,11 @@ func (f fault) apply(counts ...*faultCount) {
 	for _, count := range counts {
 		f.applyFault(count, f.duration)
 	}
+}
+
+func (f fault) drainNode() {
+	f.logf("%s drains", f.host.node.self.Incarnation)
+	f.host.node.sendToAgent(cluster.Drain{})
 }
 
 func (f fault) setTrap(trap func()) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/clientstate"
@@ -21,49 +22,71 @@ type mediaPath struct {
 	heardAt   time.Duration
 }
 
-func (c *client) configurePath(configure clientstate.ConfigureTransport) {
-	if c.path == nil {
-		c.path = &mediaPath{heardAt: c.world.now}
-	}
-	c.path.ConfigureTransport = configure
-}
-
-// findTableEntry returns the server's end of the client's transport, or nil if packets get no reply.
-func (c *client) findTableEntry() *table.Transport {
-	host := c.world.findHost(c.path.Node.URL)
-	if !c.canReach(host) || !host.isRunning() {
-		return nil
-	}
-	for _, running := range host.node.rooms {
-		for index, entry := range running.table.Transports {
-			if entry.LocalUfrag == c.path.Remote.Ufrag && entry.RemoteUfrag == c.path.Local.Ufrag {
-				return &running.table.Transports[index]
-			}
+func (c *client) findPath(transportID uint64) *mediaPath {
+	for _, path := range c.paths {
+		if path.TransportID == transportID {
+			return path
 		}
 	}
 	return nil
 }
 
-func (c *client) appendPathChange(inputs []clientstate.Input) []clientstate.Input {
-	path := c.path
+func (c *client) configurePath(configure clientstate.ConfigureTransport) {
+	if path := c.findPath(configure.TransportID); path == nil {
+		c.paths = append(c.paths, &mediaPath{ConfigureTransport: configure, heardAt: c.world.now})
+	} else {
+		// A connected transport keeps its endpoints.
+		path.Sending, path.Receiving = configure.Sending, configure.Receiving
+	}
+}
+
+// findServerEnd returns the table that has path and its entry, or a nil entry if packets get no reply.
+func (c *client) findServerEnd(path *mediaPath) (table.Table, *table.Transport) {
 	if path == nil {
-		return inputs
+		return table.Table{}, nil
 	}
-	works := c.findTableEntry() != nil
-	if works {
-		path.heardAt = c.world.now
+	host := c.world.findHost(path.Node.URL)
+	if !c.canReach(host) || !host.isRunning() {
+		return table.Table{}, nil
 	}
-	change := clientstate.PathChanged{TransportID: path.TransportID}
-	switch silence := c.world.now - path.heardAt; {
-	case works && !path.connected:
-		change.State = clientstate.PathConnected
-	case silence >= pathFailureTimeout:
-		change.State = clientstate.PathFailed
-	case silence >= pathDisconnectTimeout && path.connected:
-		change.State = clientstate.PathDisconnected
-	default:
-		return inputs
+	for _, running := range host.node.rooms {
+		if entry := path.findEntry(running.table); entry != nil {
+			return running.table, entry
+		}
 	}
-	path.connected = works
-	return append(inputs, change)
+	standbyTable := host.node.standbyTables[c.claims.Room]
+	return standbyTable, path.findEntry(standbyTable)
+}
+
+func (p *mediaPath) findEntry(forwarding table.Table) *table.Transport {
+	index := slices.IndexFunc(forwarding.Transports, func(entry table.Transport) bool {
+		return entry.LocalUfrag == p.Remote.Ufrag && entry.RemoteUfrag == p.Local.Ufrag
+	})
+	if index < 0 {
+		return nil
+	}
+	return &forwarding.Transports[index]
+}
+
+func (c *client) appendPathChanges(inputs []clientstate.Input) []clientstate.Input {
+	for _, path := range c.paths {
+		_, entry := c.findServerEnd(path)
+		if entry != nil {
+			path.heardAt = c.world.now
+		}
+		change := clientstate.PathChanged{TransportID: path.TransportID}
+		switch silence := c.world.now - path.heardAt; {
+		case entry != nil && !path.connected:
+			change.State = clientstate.PathConnected
+		case silence >= pathFailureTimeout:
+			change.State = clientstate.PathFailed
+		case silence >= pathDisconnectTimeout && path.connected:
+			change.State = clientstate.PathDisconnected
+		default:
+			continue
+		}
+		path.connected = entry != nil
+		inputs = append(inputs, change)
+	}
+	return inputs
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/cluster/storecall"
+	"github.com/wovenleaf/rsfu/internal/forward/table"
 	"github.com/wovenleaf/rsfu/internal/owner"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -44,10 +45,11 @@ func (h *host) isRunning() bool {
 // node does what package node does for one incarnation.
 type node struct {
 	*process
-	host  *host
-	self  store.Node
-	agent *cluster.Agent
-	rooms []*runningRoom
+	host          *host
+	self          store.Node
+	agent         *cluster.Agent
+	rooms         []*runningRoom
+	standbyTables map[string]table.Table
 	// connections are indexed by their id.
 	connections   []*connection
 	watch         pipe
@@ -61,7 +63,10 @@ func (h *host) startNode() {
 	}
 	h.startCount++
 	self := store.Node{Node: protocol.Node{Name: h.name, Incarnation: fmt.Sprint(h.name, ".", h.startCount), URL: h.url}, PeerURL: h.url}
-	n := &node{process: newProcess(w), host: h, self: self, agent: cluster.New(cluster.Config{Node: self})}
+	n := &node{
+		process: newProcess(w), host: h, self: self, standbyTables: map[string]table.Table{},
+		agent: cluster.New(cluster.Config{Node: self, Random: w.forkRandom()}),
+	}
 	n.watch = pipe{world: w, maxLatency: clusterLatency, isBlocked: func() bool { return w.store.isUnreachable(n) || h.watchStalls > 0 }}
 	h.node = n
 	w.logf("%s starts", self.Incarnation)
@@ -82,7 +87,7 @@ func (n *node) exit() {
 	for _, conn := range n.connections {
 		conn.closeAtServer()
 	}
-	if n.world.quiet {
+	if n.world.restartsAtOnce {
 		n.world.schedule(0, n.host.startNode)
 	} else {
 		n.world.schedule(n.world.drawFaultDuration(), n.host.startNode)
@@ -109,6 +114,12 @@ func (n *node) executeAgentEffect(effect cluster.Effect) {
 	switch effect := effect.(type) {
 	case cluster.StartRoom:
 		n.startRoom(effect)
+	case cluster.OpenStandbyMedia:
+		n.sendToAgent(cluster.StandbyMediaOpened{Room: effect.Room, Endpoint: mediaEndpoint})
+	case cluster.UpdateStandbyMedia:
+		n.standbyTables[effect.Room] = effect.Table
+	case cluster.CloseStandbyMedia:
+		delete(n.standbyTables, effect.Room)
 	case cluster.SendToRoom:
 		n.findRoom(effect.Room).deliver(effect.Input)
 	case cluster.SendToClient:
@@ -162,16 +173,18 @@ func (n *node) callPeer(target store.Node, input cluster.Input, report func(clus
 func (n *node) receiveMessage(conn *connection, message protocol.ClientMessage) {
 	switch {
 	case conn.serverClosed:
+	case conn.room != nil:
+		conn.room.deliver(owner.Receive{Connection: conn.id, Message: message})
+	case message.Withdraw:
+		n.sendToAgent(cluster.Withdraw{Room: conn.client.claims.Room, Connection: conn.id})
 	case message.Hello != nil:
 		attach := owner.Attach{Connection: conn.id, Hello: *message.Hello}
 		if message.Hello.Join != nil {
 			attach.Claims = conn.client.claims
 		}
 		n.sendToAgent(cluster.Route{Room: conn.client.claims.Room, Attach: attach})
-	case conn.room == nil:
+	case message.Ping == nil:
 		failf("%s sent %+v before its welcome", conn.client, message)
-	default:
-		conn.room.deliver(owner.Receive{Connection: conn.id, Message: message})
 	}
 }
 

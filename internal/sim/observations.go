@@ -111,6 +111,9 @@ func (o *oracle) recordSend(c *client, message protocol.ClientMessage) {
 	} else if message.Hello != nil && message.Hello.Resume != nil {
 		requests = message.Hello.Resume.Requests
 	}
+	if message.Withdraw {
+		o.world.counts["standby resume withdrawn"]++
+	}
 	for _, request := range requests {
 		if observed := c.requests[request.ID]; !observed.sent {
 			observed.sent, observed.epochAtFirstSend = true, o.getRoom(c.claims.Room).seenEpoch

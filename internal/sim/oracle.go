@@ -24,14 +24,15 @@ type roomHistory struct {
 	// clients has the client of each identity's last join.
 	clients map[string]*client
 	// owners has the incarnation that spoke under each epoch.
-	owners map[int64]string
+	owners         map[int64]string
+	trackChangedAt map[string]time.Duration
 	// seenEpoch is the highest epoch under which a client has attached.
 	seenEpoch int64
 }
 
 func (o *oracle) getRoom(name string) *roomHistory {
 	if o.rooms[name] == nil {
-		o.rooms[name] = &roomHistory{clients: map[string]*client{}, owners: map[int64]string{}}
+		o.rooms[name] = &roomHistory{clients: map[string]*client{}, owners: map[int64]string{}, trackChangedAt: map[string]time.Duration{}}
 	}
 	return o.rooms[name]
 }
@@ -79,6 +80,7 @@ func (o *oracle) checkNewEvent(history *roomHistory, event protocol.Event) {
 		}
 		joiner.joined, history.clients[event.Identity] = true, joiner
 	}
+	history.trackChangedAt[event.TrackID] = o.world.now
 	c := history.clients[event.Identity]
 	if event.RequestID != 0 {
 		request := c.requests[event.RequestID]
@@ -86,6 +88,9 @@ func (o *oracle) checkNewEvent(history *roomHistory, event protocol.Event) {
 			failf("request %d of %s took effect after its outcome %+v", event.RequestID, c, *request)
 		}
 		request.sequence = event.Sequence
+	}
+	if event.Type == protocol.EventPresence && o.lastFaultEnd == 0 {
+		failf("%s changed presence without a fault", c)
 	}
 	if event.Type == protocol.EventLeft {
 		c.endReason = event.Reason

@@ -18,8 +18,8 @@ import (
 const maxSchedulingDelay = 2 * time.Millisecond
 
 var (
-	fingerprint = "sha-256 " + strings.Repeat("AB:", 31) + "AB"
-	candidates  = []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7900")}
+	fingerprint   = "sha-256 " + strings.Repeat("AB:", 31) + "AB"
+	mediaEndpoint = owner.MediaEndpoint{Fingerprint: fingerprint, Candidates: []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7900")}}
 )
 
 // runningRoom drives one owner.Owner.
@@ -37,14 +37,20 @@ type runningRoom struct {
 func (n *node) startRoom(start cluster.StartRoom) {
 	n.world.logf("%s claims %v: %s", n.self.Incarnation, start.Room, start.Reason)
 	n.world.counts["claim: "+string(start.Reason)]++
+	n.world.counts["standby promoted"] += len(start.Standbys)
+	if start.Planned {
+		n.world.counts["planned claim: "+string(start.Reason)]++
+	}
 	restored, err := room.Restore(start.Log)
 	if err != nil {
 		failf("claimed log of %v does not restore: %v", start.Room, err)
 	}
 	running := &runningRoom{node: n, id: start.Room, owner: owner.New(owner.Config{
 		Room: start.Room.Name, Epoch: start.Room.Epoch, Node: n.self.Node, ResumeWindow: resumeWindow,
-		Fingerprint: fingerprint, Candidates: candidates, Random: n.world.forkRandom(),
+		Endpoint: mediaEndpoint, Standbys: start.Standbys, Planned: start.Planned, Random: n.world.forkRandom(),
 	}, restored)}
+	running.table = n.standbyTables[start.Room.Name]
+	delete(n.standbyTables, start.Room.Name)
 	n.rooms = append(n.rooms, running)
 	n.startTicker(owner.TickInterval, func() bool {
 		running.step()
@@ -106,8 +112,7 @@ func (r *runningRoom) startWrite(write func(store.Store) error) {
 
 func (r *runningRoom) reportToAgent(effects owner.Effects) {
 	if effects.Handover != nil {
-		r.node.world.counts["handover to a reachable node"]++
-		r.node.sendToAgent(cluster.RoomUnreachable{Room: r.id, Target: *effects.Handover})
+		r.node.sendToAgent(cluster.RoomPrepared{Room: r.id, Target: *effects.Handover})
 	}
 	if count := r.owner.ParticipantCount(); count != r.reportedCount {
 		r.reportedCount = count

@@ -45,7 +45,8 @@ type world struct {
 	clients []*client
 	oracle  *oracle
 	// quiet is set when faults and changes have ended.
-	quiet bool
+	quiet          bool
+	restartsAtOnce bool
 }
 
 // Run simulates seed. If trace is not nil, it receives a line for every fault and message.
@@ -87,10 +88,14 @@ func (w *world) runPhases() {
 			})
 		}
 	}
-	w.scheduleFaults(faultPhase)
+	if w.random.IntN(10) == 0 {
+		w.scheduleRollingRestart(faultPhase)
+	} else {
+		w.scheduleFaults(faultPhase)
+	}
 	w.runFor(faultPhase)
 
-	w.quiet = true
+	w.quiet, w.restartsAtOnce = true, true
 	w.logf("quiet period starts")
 	for _, host := range w.hosts {
 		host.node.trapCountdown = 0

@@ -111,7 +111,7 @@ func (p *Participant) prepareJoin() (client.Config, error) {
 	firstURL := p.newRandom("first node").IntN(len(p.environment.URLs))
 	config := client.Config{
 		URLs:  slices.Concat(p.environment.URLs[firstURL:], p.environment.URLs[:firstURL]),
-		Token: token, ManualSubscribe: !p.subscriptions.isAutomatic, Dial: p.link.Dial,
+		Token: token, ManualSubscribe: !p.subscriptions.isAutomatic, NoStandby: !p.Plan.Group.Standby, Dial: p.link.Dial,
 		OnEvent: p.handleEvent, OnStateChange: p.handleStateChange, OnPacket: p.handlePacket, Trace: p.newTrace(),
 	}
 	for _, kind := range p.Plan.Kinds {

@@ -73,7 +73,7 @@ type Group struct {
 	ChangeSkew float64
 	Media      Media
 	Network    Network
-	// Standby asks for a warm standby connection. It has no effect, because the SDK has none.
+	// Standby asks for a warm standby connection.
 	Standby bool
 }
 

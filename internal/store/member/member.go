@@ -72,7 +72,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 	case <-ctx.Done():
 		select {
-		case <-finished:
+		case <-finished: //nolint:errcheck // The error of an interrupted run is no failure.
 		case <-time.After(shutdownTimeout):
 		}
 	}

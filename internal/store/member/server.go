@@ -79,7 +79,7 @@ func (s *server) stop() {
 	transferred := make(chan error, 1)
 	go func() { transferred <- s.Server.TryTransferLeadershipOnShutdown() }()
 	select {
-	case <-transferred:
+	case <-transferred: //nolint:errcheck // Without a transfer the others elect a leader.
 	case <-time.After(transferTimeout):
 	}
 	s.disconnectClients()

@@ -1,0 +1,138 @@
+package owner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// A planned handover loses no packet, because each one travels through exactly one of the two nodes
+// while every subscriber listens to both.
+const (
+	// standbyWaitTimeout is how long a drain waits for clients to connect to the target: six round
+	// trips of 250 ms.
+	standbyWaitTimeout = 1500 * time.Millisecond
+	// prepareTimeout is how long the new owner waits for clients to negotiate.
+	prepareTimeout = time.Second
+	// switchDuration covers a round trip, the wait for a keyframe at 5 frames a second, and 500 ms of
+	// retransmissions through the old owner.
+	switchDuration = 800 * time.Millisecond
+	// frozenTableDuration is how long the old owner keeps forwarding, and maxHoldDuration how long
+	// the new one holds changes that the frozen table could bypass.
+	frozenTableDuration = prepareTimeout + switchDuration
+	maxHoldDuration     = frozenTableDuration + 2*TickInterval
+)
+
+// outgoingHandover is the old owner's side.
+type outgoingHandover struct {
+	// target is nil while no handover is prepared.
+	target *store.Node
+	// isDrain is set by a drain, which starts at drainStartedAt. Otherwise the target was chosen
+	// for clients that cannot reach this node, and last reported them at reportedAt.
+	isDrain                    bool
+	drainStartedAt, reportedAt time.Duration
+	// requestedAt is when the target was last asked to claim, if requested is set.
+	requested   bool
+	requestedAt time.Duration
+	frozenUntil time.Duration
+}
+
+func (o *Owner) handleDrain(target store.Node) {
+	if !o.outgoing.isDrain {
+		o.outgoing.isDrain, o.outgoing.drainStartedAt = true, o.uptime
+	}
+	o.setHandoverTarget(&target)
+}
+
+func (o *Owner) setHandoverTarget(target *store.Node) {
+	o.outgoing.target = target
+	for _, session := range o.sessions {
+		o.sendHeartbeat(session, protocol.Heartbeat{Standby: o.nameStandby(session)})
+	}
+}
+
+func (o *Owner) advanceOutgoingHandover() {
+	switch {
+	case o.outgoing.target == nil:
+	case !o.outgoing.isDrain:
+		if o.uptime-o.outgoing.reportedAt >= waitingReportTimeout {
+			o.setHandoverTarget(nil)
+		}
+	case o.uptime-o.outgoing.drainStartedAt >= standbyWaitTimeout,
+		o.areStandbysConnected() && o.incoming.phase == protocol.HandoverNone:
+		o.requestHandover()
+	}
+}
+
+// areStandbysConnected reports whether every client that is heard has a transport to the target.
+func (o *Owner) areStandbysConnected() bool {
+	return !slices.ContainsFunc(o.sessions, func(session *session) bool {
+		return o.isHeard(session) && session.connection.lastPing.StandbyURL != o.outgoing.target.URL
+	})
+}
+
+func (o *Owner) requestHandover() {
+	if !o.outgoing.requested || o.uptime-o.outgoing.requestedAt >= TickInterval/2 {
+		o.outgoing.requested, o.outgoing.requestedAt = true, o.uptime
+		o.effects.Handover = o.outgoing.target
+	}
+}
+
+func (o *Owner) isHandoverImminent() bool {
+	return o.outgoing.requested && o.uptime-o.outgoing.requestedAt < claimGrace
+}
+
+func (o *Owner) freezeTableIfHandedOver() {
+	if o.isHandoverImminent() && len(o.sessions) > 0 {
+		o.outgoing.frozenUntil = o.uptime + frozenTableDuration
+	}
+}
+
+func (o *Owner) isTableFrozen() bool {
+	return o.uptime < o.outgoing.frozenUntil
+}
+
+// incomingHandover is the new owner's side.
+type incomingHandover struct {
+	phase      protocol.HandoverPhase
+	switchedAt time.Duration
+	// holdsChanges is set while a client may receive through the old owner, which would not enforce them.
+	holdsChanges bool
+}
+
+func (o *Owner) advanceIncomingHandover() {
+	switch o.incoming.phase {
+	case protocol.HandoverPrepare:
+		if o.uptime >= prepareTimeout || !slices.ContainsFunc(o.sessions, o.isPreparing) {
+			o.incoming.switchedAt = o.uptime
+			o.setHandoverPhase(protocol.HandoverSwitch)
+		}
+	case protocol.HandoverSwitch:
+		if o.uptime-o.incoming.switchedAt >= switchDuration {
+			o.setHandoverPhase(protocol.HandoverNone)
+		}
+	}
+	if o.incoming.holdsChanges && o.incoming.phase == protocol.HandoverNone {
+		// An attached client closes its previous transport before it sees a later event.
+		isAnyDetached := slices.ContainsFunc(o.sessions, func(session *session) bool { return session.connection == nil })
+		o.incoming.holdsChanges = isAnyDetached && o.uptime < maxHoldDuration
+	}
+}
+
+// isPreparing reports whether the session was connected to the old owner and cannot receive from this one yet.
+func (o *Owner) isPreparing(session *session) bool {
+	if session.connection != nil {
+		return !session.connection.lastPing.MediaReady
+	}
+	participant, _ := o.state.FindParticipant(session.identity)
+	return participant.Presence == protocol.PresenceConnected
+}
+
+func (o *Owner) setHandoverPhase(phase protocol.HandoverPhase) {
+	o.incoming.phase = phase
+	for _, session := range o.sessions {
+		o.sendHeartbeat(session, protocol.Heartbeat{})
+	}
+}
