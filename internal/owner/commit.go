@@ -171,7 +171,7 @@ func (o *Owner) publishCommit(saved *write) {
 		}
 	}
 	o.removeEndedSessions()
-	o.addNewSessions()
+	o.addNewSessions(o.state.Sequence - uint64(len(events)))
 	o.refreshMedia(events)
 	o.attachJoins(saved.commands)
 }

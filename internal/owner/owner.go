@@ -65,7 +65,7 @@ type Owner struct {
 // New returns the owner of a room that was just claimed.
 func New(config Config, restored *room.Restored) *Owner {
 	owner := &Owner{config: config, state: restored.State, log: newEventLog(restored), attached: map[ConnectionID]*session{}}
-	owner.addNewSessions()
+	owner.addNewSessions(0)
 	owner.promoteStandbys()
 	if config.Planned {
 		owner.incoming = incomingHandover{phase: protocol.HandoverPrepare, holdsChanges: true}

@@ -54,14 +54,17 @@ func (o *Owner) findSession(hash room.SecretHash) *session {
 	return nil
 }
 
-// addNewSessions creates the volatile state of each stored session that has none.
-func (o *Owner) addNewSessions() {
+// addNewSessions creates the volatile state of each stored session that has none. Such a session needs
+// no event up to appliedSequence.
+func (o *Owner) addNewSessions(appliedSequence uint64) {
 	if len(o.sessions) == len(o.state.Sessions()) {
 		return
 	}
 	for _, stored := range o.state.Sessions() {
 		if o.findSession(stored.SecretHash) == nil {
-			o.sessions = append(o.sessions, &session{hash: stored.SecretHash, identity: stored.Identity, lastQueuedID: stored.LastRequestID()})
+			o.sessions = append(o.sessions, &session{
+				hash: stored.SecretHash, identity: stored.Identity, lastQueuedID: stored.LastRequestID(), appliedSequence: appliedSequence,
+			})
 		}
 	}
 }
@@ -139,7 +142,7 @@ func (o *Owner) decideSessionChanges(builder *room.BatchBuilder) {
 		switch {
 		case session.absentFor >= o.config.ResumeWindow+reconnectAllowance:
 			builder.EndSession(session.hash, protocol.CodeSessionExpired)
-		case len(o.log.getEventsAfter(session.appliedSequence)) > maxEventLag:
+		case session.generation != 0 && len(o.log.getEventsAfter(session.appliedSequence)) > maxEventLag:
 			builder.EndSession(session.hash, protocol.CodeSessionLagging)
 		case session.connection != nil:
 			builder.SetPresence(session.hash, protocol.PresenceConnected)

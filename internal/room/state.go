@@ -17,7 +17,8 @@ const (
 	// minEndedRetention is how long an ended session is remembered at least. It exceeds the time
 	// for which a duplicate of its join can be in transit.
 	minEndedRetention = time.Minute
-	// maxEndedSessions bounds a snapshot. Beyond it, the oldest ended session is forgotten early.
+	// maxEndedSessions bounds a snapshot. Beyond it, the oldest refused join is forgotten early, or else
+	// the oldest ended session.
 	maxEndedSessions = 1024
 	sessionIDBytes   = 10
 )
@@ -203,7 +204,7 @@ func (s *State) storeOutcome(identity string, outcome protocol.Outcome) error {
 		return fmt.Errorf("outcome of request %d is for absent identity %q", outcome.RequestID, identity)
 	}
 	session := *s.sessions[index]
-	session.Outcomes = appendBounded(session.Outcomes, outcome, protocol.MaxPendingRequests)
+	session.Outcomes = append(slices.Clip(session.Outcomes[max(len(session.Outcomes)+1-protocol.MaxPendingRequests, 0):]), outcome)
 	s.sessions = slices.Clone(s.sessions)
 	s.sessions[index] = &session
 	return nil
@@ -213,12 +214,11 @@ func (s *State) storeEnded(now time.Time, ended EndedSession) {
 	if earliest := now.Add(minEndedRetention); ended.ExpiresAt.Before(earliest) {
 		ended.ExpiresAt = earliest
 	}
-	s.ended = appendBounded(s.ended, &ended, maxEndedSessions)
-}
-
-// appendBounded returns a copy of items that ends with item and has at most limit elements.
-func appendBounded[T any](items []T, item T, limit int) []T {
-	return slices.Concat(items[max(len(items)+1-limit, 0):], []T{item})
+	s.ended = append(slices.Clip(s.ended), &ended)
+	if len(s.ended) > maxEndedSessions {
+		index := max(slices.IndexFunc(s.ended, func(other *EndedSession) bool { return other.LastSequence == 0 && other != &ended }), 0)
+		s.ended = slices.Delete(s.ended, index, index+1)
+	}
 }
 
 func findFirst[T any](items []T, matches func(T) bool) (item T, found bool) {
