@@ -97,7 +97,7 @@ func (r *room) runChecks() Result {
 }
 
 func mergeResults(results []Result) Result {
-	total := Result{Violations: []Violation{}, Measurements: Measurements{Restore: map[string][]time.Duration{}}}
+	total := Result{Violations: []Violation{}}
 	for i := range total.Checks {
 		total.Checks[i] = CheckResult{Check: i + 1, Title: checkTitles[i+1]}
 	}
@@ -116,9 +116,10 @@ func mergeResults(results []Result) Result {
 func (m *Measurements) add(other Measurements) {
 	m.Participants += other.Participants
 	m.UnrecoveredParticipants += other.UnrecoveredParticipants
-	for action, samples := range other.Restore {
-		m.Restore[action] = append(m.Restore[action], samples...)
-	}
+	m.Restore.merge(other.Restore)
+	m.RestorePhases.merge(other.RestorePhases)
+	m.RestoreSignaling.merge(other.RestoreSignaling)
+	m.RestoreMedia.merge(other.RestoreMedia)
 	m.Join = append(m.Join, other.Join...)
 	m.Ack = append(m.Ack, other.Ack...)
 	m.CollisionSettle = append(m.CollisionSettle, other.CollisionSettle...)

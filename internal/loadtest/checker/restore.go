@@ -27,19 +27,14 @@ func (r *room) checkRestores(c *client) {
 		if !found || neverResumed || recovered.resumed >= c.end {
 			continue
 		}
-		restored := recovered.resumed
+		var usable history.Time
 		for _, s := range c.listStreams() {
-			restored = max(restored, r.checkStreamRestored(s, fault, recovered))
+			usable = max(usable, r.checkStreamRestored(s, fault, recovered))
 		}
-		origin := fault.Start
 		if fault.Client != 0 {
-			origin = fault.End
 			r.checkPublicationsRestored(c, fault, recovered)
 		}
-		if restored < c.end {
-			samples := r.result.Measurements.Restore
-			samples[fault.Action] = append(samples[fault.Action], restored-origin)
-		}
+		r.measureRestore(c, fault, recovered, usable)
 	}
 }
 

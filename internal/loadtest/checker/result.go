@@ -42,9 +42,15 @@ type Measurements struct {
 	Participants            int
 	UnrecoveredParticipants int
 	// Restore has one sample per fault and affected participant, keyed by the fault's action.
-	Restore map[string][]time.Duration
-	Join    []time.Duration
-	Ack     []time.Duration
+	Restore SamplesByAction[time.Duration]
+	// RestorePhases splits the samples of node faults.
+	RestorePhases SamplesByAction[RestorePhases]
+	// RestoreSignaling and RestoreMedia run from the end of a client fault until the resume, and until
+	// usable media. A client that waited for no media has no sample in RestoreMedia.
+	RestoreSignaling, RestoreMedia SamplesByAction[time.Duration]
+
+	Join []time.Duration
+	Ack  []time.Duration
 	// CollisionSettle omits the collisions that span an outage. Those are in CollisionSettleAcrossOutage.
 	CollisionSettle             []time.Duration
 	CollisionSettleAcrossOutage []time.Duration
@@ -57,6 +63,22 @@ type Measurements struct {
 	PacketsDelivered  uint64
 	PacketsLost       uint64
 	PacketsDuplicated uint64
+}
+
+// SamplesByAction has the samples of each fault action.
+type SamplesByAction[T any] map[string][]T
+
+func (s *SamplesByAction[T]) add(action string, samples ...T) {
+	if *s == nil {
+		*s = SamplesByAction[T]{}
+	}
+	(*s)[action] = append((*s)[action], samples...)
+}
+
+func (s *SamplesByAction[T]) merge(other SamplesByAction[T]) {
+	for action, samples := range other {
+		s.add(action, samples...)
+	}
 }
 
 // PromiseResult is the verdict on one of the system's five promises.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/wovenleaf/rsfu/internal/loadtest/history"
 )
@@ -42,7 +41,6 @@ func buildRoom(name string, run *history.Run, faults []history.Fault, records []
 		faults:   faults,
 		sessions: map[string]*client{},
 		tracks:   map[string]*track{},
-		result:   Result{Measurements: Measurements{Restore: map[string][]time.Duration{}}},
 	}
 	for i := range records {
 		if err := r.addRecord(&records[i]); err != nil {

@@ -21,13 +21,18 @@ func Summarize(samples []time.Duration) Summary {
 	return summarizeRanks(uint64(len(sorted)), func(rank uint64) time.Duration { return sorted[rank-1] })
 }
 
+// ConvertToMilliseconds truncates duration to whole microseconds.
+func ConvertToMilliseconds(duration time.Duration) float64 {
+	return float64(duration.Microseconds()) / 1000
+}
+
 // summarizeRanks calls findSample with ranks from 1 to count.
 func summarizeRanks(count uint64, findSample func(rank uint64) time.Duration) Summary {
 	if count == 0 {
 		return Summary{}
 	}
 	findPercentile := func(percent uint64) float64 {
-		return float64(findSample((count*percent+99)/100).Microseconds()) / 1000
+		return ConvertToMilliseconds(findSample((count*percent + 99) / 100))
 	}
 	return Summary{Count: count, P50: findPercentile(50), P99: findPercentile(99), Max: findPercentile(100)}
 }

@@ -19,6 +19,10 @@ type Verdict struct {
 	Participants            int `json:"participants"`
 	UnrecoveredParticipants int `json:"unrecovered_participants"`
 
+	// RestorePhases and ClientRestore have an entry for each node action and client action with samples.
+	RestorePhases map[string][]Phase       `json:"restore_phases_ms"`
+	ClientRestore map[string]ClientRestore `json:"client_restore_ms"`
+
 	// Restore has an entry for the action of every recorded fault.
 	Restore                     map[string]distribution.Summary `json:"restore_ms"`
 	Join                        distribution.Summary            `json:"join_ms"`
@@ -101,6 +105,9 @@ func NewVerdict(run *history.Run, result *checker.Result) Verdict {
 
 		Participants:            measured.Participants,
 		UnrecoveredParticipants: measured.UnrecoveredParticipants,
+
+		RestorePhases: summarizeNodeRestores(&measured),
+		ClientRestore: summarizeClientRestores(&measured),
 
 		Restore:                     restore,
 		Join:                        distribution.Summarize(measured.Join),

@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -26,7 +27,7 @@ func TestJSONHasDocumentedKeys(t *testing.T) {
 	for key := range strings.FieldsSeq(`participants unrecovered_participants added_gap_ms join_ms ack_ms
 		collision_settle_ms delay_ms resumes takeovers handovers collisions rollbacks transport_rebuilds
 		stale_writes_refused packets_delivered packets_lost packets_duplicated node_cpu_seconds
-		store_cpu_seconds client_cpu_seconds node_peak_rss_bytes`) {
+		store_cpu_seconds restore_phases_ms client_restore_ms client_cpu_seconds node_peak_rss_bytes`) {
 		assert.Contains(t, fields, key)
 	}
 	assert.JSONEq(t, `[]`, string(fields["violations"]))
@@ -52,4 +53,18 @@ func TestSummaryEndsWithRestoreTimesAndVerdicts(t *testing.T) {
 
 	assert.Equal(t, maxPrintedViolations, strings.Count(summary, "Violation of check 1 (room class): session changed"))
 	assert.Regexp(t, `(?s)kill_node +1 +250\.0.*VIOLATED A session.*HELD +Acknowledged.*UNTESTED One owner.* 100 violations\n$`, summary)
+}
+
+func TestPhasesOfSlowestRestoresAreAveraged(t *testing.T) {
+	const ms = time.Millisecond
+	restores := append(slices.Repeat([]checker.RestorePhases{{50 * ms}}, 198),
+		checker.RestorePhases{10 * ms, 100 * ms}, checker.RestorePhases{20 * ms, 300 * ms})
+	verdict := NewVerdict(&history.Run{}, &checker.Result{Measurements: checker.Measurements{
+		RestorePhases:    map[string][]checker.RestorePhases{history.KillNode: restores},
+		RestoreSignaling: map[string][]time.Duration{history.SwitchNetwork: {7 * ms}},
+		RestoreMedia:     map[string][]time.Duration{history.SwitchNetwork: {3 * ms}},
+	}})
+
+	assert.Regexp(t, `detection +200 +50.0 +50.0 +50.0 +15.0\s+claim +200 +0.0 +0.0 +300.0 +200.0`, verdict.FormatSummary())
+	assert.Regexp(t, `switch_network.*\s+signaling +1 +7.0.*\s+media +1 +3.0`, verdict.FormatSummary())
 }

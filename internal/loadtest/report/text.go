@@ -86,7 +86,22 @@ func (v *Verdict) writeCounts(text *strings.Builder) {
 		v.Resumes, v.Collisions, v.Rollbacks, v.TransportRebuilds)
 }
 
+func (v *Verdict) writePhases(text *strings.Builder) {
+	for _, action := range slices.Sorted(maps.Keys(v.RestorePhases)) {
+		fmt.Fprintf(text, "\n%s %19s\n", formatHeading(action+" (ms)"), "mean of slowest 1%")
+		for _, phase := range v.RestorePhases[action] {
+			fmt.Fprintf(text, "%s %19.1f\n", formatRow(phase.Name, phase.Summary), phase.SlowestMean)
+		}
+	}
+	for _, action := range slices.Sorted(maps.Keys(v.ClientRestore)) {
+		writeHeading(text, action+" (ms)")
+		writeRow(text, "signaling", v.ClientRestore[action].Signaling)
+		writeRow(text, "media", v.ClientRestore[action].Media)
+	}
+}
+
 func (v *Verdict) writeConclusion(text *strings.Builder) {
+	v.writePhases(text)
 	var rows strings.Builder
 	for _, action := range slices.Sorted(maps.Keys(v.Restore)) {
 		writeRow(&rows, action, v.Restore[action])
@@ -114,12 +129,20 @@ func formatOutcome(promise checker.PromiseResult) string {
 }
 
 func writeHeading(text *strings.Builder, title string) {
-	fmt.Fprintf(text, "\n%-20s %8s %7s %7s %7s\n", title, "count", "p50", "p99", "max")
+	fmt.Fprintf(text, "\n%s\n", formatHeading(title))
+}
+
+func formatHeading(title string) string {
+	return fmt.Sprintf("%-24s %8s %7s %7s %7s", title, "count", "p50", "p99", "max")
 }
 
 // writeRow omits a distribution without samples.
 func writeRow(text *strings.Builder, name string, summary distribution.Summary) {
 	if summary.Count > 0 {
-		fmt.Fprintf(text, "  %-18s %8d %7.1f %7.1f %7.1f\n", name, summary.Count, summary.P50, summary.P99, summary.Max)
+		fmt.Fprintln(text, formatRow(name, summary))
 	}
+}
+
+func formatRow(name string, summary distribution.Summary) string {
+	return fmt.Sprintf("  %-22s %8d %7.1f %7.1f %7.1f", name, summary.Count, summary.P50, summary.P99, summary.Max)
 }

@@ -1,0 +1,43 @@
+package checker
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/loadtest/history"
+)
+
+func TestNodeFaultRestoreIsSplitIntoPhases(t *testing.T) {
+	b := newBuilder(t)
+	b.killOwner()
+	b.advance(200 * time.Millisecond)
+	b.bob.sendResume()
+	b.advance(300 * time.Millisecond)
+	b.alice.resume()
+	b.advance(400 * time.Millisecond)
+	b.bob.attach(nil)
+	b.now += 500 * time.Millisecond
+	b.negotiateAll()
+	measurements := measureRun(b)
+
+	samples := measurements.RestorePhases[history.KillNode]
+	require.Len(t, samples, 2)
+	assert.Equal(t, []int64{500, 0, 0, 0, 1000}, convertToMilliseconds(samples[0][:]))
+	assert.Equal(t, []int64{200, 300, 400, 500, 100}, convertToMilliseconds(samples[1][:]))
+	assert.Equal(t, measurements.Restore[history.KillNode][1], samples[1].Sum())
+}
+
+func TestClientFaultMediaIsTimedIndependentlyOfTheResume(t *testing.T) {
+	b := newBuilder(t)
+	b.bob.record.StartFault(history.SwitchNetwork)()
+	b.advance(2 * time.Second)
+	b.bob.resume()
+	measurements := measureRun(b)
+
+	assert.Equal(t, []int64{2000}, convertToMilliseconds(measurements.RestoreSignaling[history.SwitchNetwork]))
+	assert.Equal(t, []int64{100}, convertToMilliseconds(measurements.RestoreMedia[history.SwitchNetwork]))
+	assert.Empty(t, measurements.RestorePhases)
+}
