@@ -24,6 +24,7 @@ type loadRunCommand struct {
 	Output       reportFlag `embed:""`
 	History      string     `placeholder:"DIRECTORY" help:"Keep the history and the process logs in this directory."`
 	Seed         *int64     `placeholder:"N" help:"Override the scenario's seed."`
+	Runs         int        `placeholder:"N" default:"1" help:"Make this many runs with consecutive seeds and pool their samples."`
 	ServerBinary string     `placeholder:"FILE" type:"existingfile" help:"Run the nodes and the store from this rsfu binary."`
 	CPUProfile   string     `placeholder:"FILE" name:"cpu-profile" help:"Write a CPU profile of the load generator."`
 }
@@ -34,6 +35,9 @@ func (c *loadRunCommand) Help() string {
 }
 
 func (c *loadRunCommand) Run(ctx context.Context) error {
+	if c.Runs < 1 {
+		return fmt.Errorf("--runs is %d, expected at least 1", c.Runs)
+	}
 	scenario, err := scenarios.Load(c.Scenario)
 	if err != nil {
 		return err
@@ -51,7 +55,8 @@ func (c *loadRunCommand) Run(ctx context.Context) error {
 		}
 		defer stopProfile()
 	}
-	result, err := runner.Run(ctx, scenario, runner.Options{ServerBinary: c.ServerBinary, HistoryDirectory: c.History, Progress: os.Stderr})
+	options := runner.Options{ServerBinary: c.ServerBinary, HistoryDirectory: c.History, Progress: os.Stderr}
+	result, err := runner.RunSeries(ctx, scenario, options, c.Runs, os.Stdout)
 	if err != nil {
 		return err
 	}

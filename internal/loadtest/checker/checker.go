@@ -58,7 +58,7 @@ func Check(directory string) (Result, error) {
 	if err := group.Wait(); err != nil {
 		return Result{}, err
 	}
-	return mergeResults(results), nil
+	return MergeResults(results), nil
 }
 
 // runChecks replays the logs first, because that links events, tracks and streams to the clients.
@@ -96,7 +96,8 @@ func (r *room) runChecks() Result {
 	return r.result
 }
 
-func mergeResults(results []Result) Result {
+// MergeResults concatenates the violations and samples of results, and sums their counts.
+func MergeResults(results []Result) Result {
 	total := Result{Violations: []Violation{}}
 	for i := range total.Checks {
 		total.Checks[i] = CheckResult{Check: i + 1, Title: checkTitles[i+1]}

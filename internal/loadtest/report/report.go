@@ -3,6 +3,8 @@
 package report
 
 import (
+	"time"
+
 	"github.com/wovenleaf/rsfu/internal/loadtest/checker"
 	"github.com/wovenleaf/rsfu/internal/loadtest/distribution"
 	"github.com/wovenleaf/rsfu/internal/loadtest/history"
@@ -10,8 +12,10 @@ import (
 
 // Verdict is the part of a Report that derives from the history alone.
 type Verdict struct {
-	Scenario   string                  `json:"scenario"`
-	Seed       int64                   `json:"seed"`
+	Scenario string `json:"scenario"`
+	Seed     int64  `json:"seed"`
+	// RunCount exceeds 1 in a pooled report, whose Seed is the first one.
+	RunCount   int                     `json:"runs"`
 	Violations []checker.Violation     `json:"violations"`
 	Promises   []checker.PromiseResult `json:"promises"`
 	Checks     []checker.CheckResult   `json:"checks"`
@@ -40,6 +44,10 @@ type Verdict struct {
 	// PacketsDuplicated includes DuplicatesFiltered, which the SDK dropped and which are no violation.
 	PacketsDuplicated  uint64 `json:"packets_duplicated"`
 	DuplicatesFiltered uint64 `json:"duplicates_filtered"`
+
+	// run and result are the arguments of NewVerdict.
+	run    *history.Run
+	result *checker.Result
 }
 
 // Report is the result of one run.
@@ -47,6 +55,7 @@ type Report struct {
 	Verdict
 	Ownership
 	Usage
+	Samples Samples `json:"-"`
 
 	AddedGap distribution.Summary `json:"added_gap_ms"`
 	Delay    distribution.Summary `json:"delay_ms"`
@@ -59,6 +68,21 @@ type Report struct {
 	FaultsByAction map[string]int `json:"faults_by_action"`
 	// Warnings are conditions that limit what the run shows.
 	Warnings []string `json:"warnings,omitempty"`
+}
+
+// Samples are the raw measurements of a live run.
+type Samples struct {
+	AddedGaps        []time.Duration
+	Delay, PacingLag distribution.Histogram
+}
+
+// SummarizeSamples sets the fields that derive from Samples, Verdict and Usage.
+func (r *Report) SummarizeSamples() {
+	r.AddedGap = distribution.Summarize(r.Samples.AddedGaps)
+	r.Delay, r.PacingLag = r.Samples.Delay.Summarize(), r.Samples.PacingLag.Summarize()
+	if r.NodeCPUSeconds > 0 {
+		r.PacketsPerNodeCPUSecond = float64(r.PacketsDelivered) / r.NodeCPUSeconds
+	}
 }
 
 // Ownership is what the nodes logged about the owners of rooms.
@@ -97,8 +121,12 @@ func NewVerdict(run *history.Run, result *checker.Result) Verdict {
 		restore[action] = distribution.Summarize(samples)
 	}
 	return Verdict{
+		run:    run,
+		result: result,
+
 		Scenario:   run.Settings.Scenario,
 		Seed:       run.Settings.Seed,
+		RunCount:   1,
 		Violations: append([]checker.Violation{}, result.Violations...), // [] in JSON, never null
 		Promises:   result.SummarizePromises(),
 		Checks:     result.Checks[:],

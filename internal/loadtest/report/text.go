@@ -51,6 +51,26 @@ func (r *Report) FormatSummary() string {
 	return text.String()
 }
 
+// FormatLine returns the restore times, losses and violations in one line.
+func (v *Verdict) FormatLine() string {
+	var text strings.Builder
+	for _, action := range slices.Sorted(maps.Keys(v.Restore)) {
+		if summary := v.Restore[action]; summary.Count > 0 {
+			fmt.Fprintf(&text, "%s p50/p99/max %.1f/%.1f/%.1f ms, ", action, summary.P50, summary.P99, summary.Max)
+		}
+	}
+	fmt.Fprintf(&text, "%d packets lost, %d violations", v.PacketsLost, v.CountViolations())
+	return v.prefixSeed(text.String())
+}
+
+// FormatSeeds names the seed, or the range of seeds of a pooled report.
+func (v *Verdict) FormatSeeds() string {
+	if v.RunCount > 1 {
+		return fmt.Sprintf("seeds %d to %d", v.Seed, v.Seed+int64(v.RunCount)-1)
+	}
+	return fmt.Sprintf("seed %d", v.Seed)
+}
+
 func (v *Verdict) writeViolations(text *strings.Builder) {
 	countsByCheck := map[int]int{}
 	for _, violation := range v.Violations {
@@ -113,8 +133,8 @@ func (v *Verdict) writeConclusion(text *strings.Builder) {
 	for _, promise := range v.Promises {
 		fmt.Fprintf(text, "%-8s %s\n", formatOutcome(promise), promise.Promise)
 	}
-	fmt.Fprintf(text, "\n%s, seed %d: %d participants, %d unrecovered, %d violations\n",
-		v.Scenario, v.Seed, v.Participants, v.UnrecoveredParticipants, v.CountViolations())
+	fmt.Fprintf(text, "\n%s, %s: %d participants, %d unrecovered, %d violations\n",
+		v.Scenario, v.FormatSeeds(), v.Participants, v.UnrecoveredParticipants, v.CountViolations())
 }
 
 func formatOutcome(promise checker.PromiseResult) string {

@@ -31,16 +31,17 @@ func (r *run) startMeasurement() (finish func()) {
 			usage.StoreCPUSeconds += (member.CPUTime() - initialCPU[member]).Seconds()
 		}
 		r.result.Usage = usage
-		r.summarizeTimings()
+		r.collectTimings()
 	}
 }
 
-func (r *run) summarizeTimings() {
+func (r *run) collectTimings() {
 	timings := r.takeTimings()
-	r.result.Delay, r.result.PacingLag = timings.Delay.Summarize(), timings.PacingLag.Summarize()
-	r.result.GeneratorFellBehind = r.result.PacingLag.P99 > maxPacingLagMilliseconds
+	r.result.Samples.Delay, r.result.Samples.PacingLag = timings.Delay, timings.PacingLag
+	pacingLag := timings.PacingLag.Summarize().P99
+	r.result.GeneratorFellBehind = pacingLag > maxPacingLagMilliseconds
 	if r.result.GeneratorFellBehind {
-		r.warnf("the load generator fell behind by %.0f ms (p99), which inflates all times", r.result.PacingLag.P99)
+		r.warnf("the load generator fell behind by %.0f ms (p99), which inflates all times", pacingLag)
 	}
 }
 

@@ -58,9 +58,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (_ report.R
 	if result.Verdict, err = CheckHistory(options.HistoryDirectory); err != nil {
 		return report.Report{}, err
 	}
-	if result.NodeCPUSeconds > 0 {
-		result.PacketsPerNodeCPUSecond = float64(result.PacketsDelivered) / result.NodeCPUSeconds
-	}
+	result.SummarizeSamples()
 	return result, nil
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wovenleaf/rsfu/internal/loadtest/distribution"
 	"github.com/wovenleaf/rsfu/internal/loadtest/participant"
 )
 
@@ -75,7 +74,7 @@ func (t *timeline) finish() error {
 	defer t.endRecovery()
 	t.endPhase()
 	err := t.tasks.Wait()
-	t.result.AddedGap = distribution.Summarize(t.addedGaps)
+	t.result.Samples.AddedGaps = t.addedGaps
 	t.result.FaultsByAction = t.faultsByAction
 	for _, count := range t.faultsByAction {
 		t.result.FaultsInjected += count

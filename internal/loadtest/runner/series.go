@@ -1,0 +1,35 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/wovenleaf/rsfu/internal/loadtest/report"
+	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
+)
+
+// RunSeries makes runCount runs with consecutive seeds from s.Seed, writes one line per run to output,
+// and returns the pooled report. Each history is in a subdirectory seed-N. runCount must be positive,
+// and with 1 the call equals Run.
+func RunSeries(ctx context.Context, s *scenario.Scenario, options Options, runCount int, output io.Writer) (report.Report, error) {
+	if runCount == 1 {
+		return Run(ctx, s, options)
+	}
+	var reports []report.Report
+	for index := range int64(runCount) {
+		seeded, runOptions := *s, options
+		seeded.Seed += index
+		if options.HistoryDirectory != "" {
+			runOptions.HistoryDirectory = filepath.Join(options.HistoryDirectory, fmt.Sprintf("seed-%d", seeded.Seed))
+		}
+		result, err := Run(ctx, &seeded, runOptions)
+		if err != nil {
+			return report.Report{}, fmt.Errorf("seed %d: %w", seeded.Seed, err)
+		}
+		fmt.Fprintln(output, result.FormatLine())
+		reports = append(reports, result)
+	}
+	return report.PoolReports(reports), nil
+}
