@@ -93,6 +93,7 @@ func (r *room) runChecks() Result {
 			r.result.Measurements.UnrecoveredParticipants++
 		}
 	}
+	r.measureIfUnaffected()
 	return r.result
 }
 
@@ -132,4 +133,7 @@ func (m *Measurements) add(other Measurements) {
 	m.PacketsDelivered += other.PacketsDelivered
 	m.PacketsLost += other.PacketsLost
 	m.PacketsDuplicated += other.PacketsDuplicated
+	m.Unaffected.RoomCount += other.Unaffected.RoomCount
+	m.Unaffected.Ack = append(m.Unaffected.Ack, other.Unaffected.Ack...)
+	m.Unaffected.PacketsLost += other.Unaffected.PacketsLost
 }

@@ -1,6 +1,13 @@
 package checker
 
-import "github.com/wovenleaf/rsfu/internal/loadtest/history"
+import (
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/loadtest/history"
+)
+
+// UnaffectedAckWindow is how long after the start of a node fault a request counts in UnaffectedRooms.Ack.
+const UnaffectedAckWindow = 2 * time.Second
 
 // measureClient adds the measurements of c that no check produces.
 func (r *room) measureClient(c *client) {
@@ -12,14 +19,38 @@ func (r *room) measureClient(c *client) {
 			measurements.TransportRebuilds++
 		}
 	}
-	for _, q := range c.listRequests() {
-		if q.completed != nil && q.completed.Outcome.Error == nil {
-			measurements.Ack = append(measurements.Ack, q.completed.Time-q.requested.Time)
-		}
-	}
+	measurements.Ack = append(measurements.Ack, c.listAckTimes(intervalSet{{0, never}})...)
 	if joined := c.findJoinEnd(); joined < c.end {
 		measurements.Join = append(measurements.Join, joined-c.joinCall.Time)
 	}
+}
+
+// listAckTimes returns the durations of the successful requests that c made within periods.
+func (c *client) listAckTimes(periods intervalSet) (samples []time.Duration) {
+	for _, q := range c.listRequests() {
+		if q.completed != nil && q.completed.Outcome.Error == nil && periods.contains(interval{q.requested.Time, q.requested.Time}) {
+			samples = append(samples, q.completed.Time-q.requested.Time)
+		}
+	}
+	return samples
+}
+
+// measureIfUnaffected counts the room if nodes had faults but its owner never did. It follows checkStreams.
+func (r *room) measureIfUnaffected() {
+	var windows intervalSet
+	for _, fault := range r.faults {
+		if fault.Node != "" {
+			windows = append(windows, interval{fault.Start, fault.Start + UnaffectedAckWindow})
+		}
+	}
+	if windows = mergeIntervals(windows...); len(windows) == 0 || len(r.findOwnerFaults()) > 0 {
+		return
+	}
+	unaffected := UnaffectedRooms{RoomCount: 1, PacketsLost: r.result.Measurements.PacketsLost}
+	for _, c := range r.clients {
+		unaffected.Ack = append(unaffected.Ack, c.listAckTimes(windows)...)
+	}
+	r.result.Measurements.Unaffected = unaffected
 }
 
 // findJoinEnd returns when the transport was up and every track that was live at the join call had

@@ -177,3 +177,21 @@ func TestCollisionAcrossOutageIsReportedApart(t *testing.T) {
 	assert.Empty(t, measurements.CollisionSettle)
 	assert.Equal(t, []int64{21000}, convertToMilliseconds(measurements.CollisionSettleAcrossOutage))
 }
+
+func TestOnlyRoomsWithoutOwnerFaultAreUnaffected(t *testing.T) {
+	measureWithFaultOf := func(node string) UnaffectedRooms {
+		b := newBuilder(t)
+		b.recorder.StartFault(history.Fault{Action: history.PauseNode, Node: node})()
+		request := b.bob.sendRequest(protocol.ActionMute, "voice")
+		b.advance(3 * time.Second)
+		b.bob.completeRequest(b.bob.commitRequest(request))
+		b.alice.makeChange(protocol.ActionMute, "camera")
+		b.bob.dropPackets("microphone")
+		return b.finishRun().Measurements.Unaffected
+	}
+	assert.Zero(t, measureWithFaultOf("node-0"))
+	unaffected := measureWithFaultOf("node-9")
+	assert.Equal(t, 1, unaffected.RoomCount)
+	assert.Equal(t, []int64{3000}, convertToMilliseconds(unaffected.Ack))
+	assert.EqualValues(t, 2, unaffected.PacketsLost)
+}

@@ -109,10 +109,19 @@ func (r *room) findStoreOutages() (periods []interval) {
 // findUnstablePeriods returns the store outages, the faults of the room's nodes, the changes of owner
 // and the periods in which an owner said that it could not commit.
 func (r *room) findUnstablePeriods() intervalSet {
-	periods := r.findStoreOutages()
+	periods := append(r.findStoreOutages(), r.findOwnerFaults()...)
 	for _, record := range r.epochRises {
 		periods = append(periods, interval{record.Time, record.Time})
 	}
+	for _, c := range r.clients {
+		periods = append(periods, r.findDegradedPeriods(c)...)
+	}
+	return mergeIntervals(periods...)
+}
+
+// findOwnerFaults returns the periods in which the room's owner had a fault.
+func (r *room) findOwnerFaults() intervalSet {
+	var periods []interval
 	for _, c := range r.clients {
 		for _, attachment := range c.attachments {
 			owned := interval{attachment.attached.Time, getTime(r.findLaterEpoch(attachment.getEpoch()))}
@@ -122,7 +131,6 @@ func (r *room) findUnstablePeriods() intervalSet {
 				}
 			}
 		}
-		periods = append(periods, r.findDegradedPeriods(c)...)
 	}
 	return mergeIntervals(periods...)
 }

@@ -63,6 +63,16 @@ type Measurements struct {
 	PacketsDelivered  uint64
 	PacketsLost       uint64
 	PacketsDuplicated uint64
+
+	Unaffected UnaffectedRooms
+}
+
+// UnaffectedRooms covers the rooms whose owner had no fault, in a run with node faults.
+type UnaffectedRooms struct {
+	RoomCount int
+	// Ack covers the requests made within UnaffectedAckWindow.
+	Ack         []time.Duration
+	PacketsLost uint64
 }
 
 // SamplesByAction has the samples of each fault action.

@@ -45,9 +45,18 @@ type Verdict struct {
 	PacketsDuplicated  uint64 `json:"packets_duplicated"`
 	DuplicatesFiltered uint64 `json:"duplicates_filtered"`
 
+	Unaffected UnaffectedRooms `json:"unaffected_rooms"`
+
 	// run and result are the arguments of NewVerdict.
 	run    *history.Run
 	result *checker.Result
+}
+
+// UnaffectedRooms summarizes checker.UnaffectedRooms.
+type UnaffectedRooms struct {
+	RoomCount   int                  `json:"rooms"`
+	Ack         distribution.Summary `json:"ack_ms"`
+	PacketsLost uint64               `json:"packets_lost"`
 }
 
 // Report is the result of one run.
@@ -152,6 +161,12 @@ func NewVerdict(run *history.Run, result *checker.Result) Verdict {
 		PacketsLost:        measured.PacketsLost,
 		PacketsDuplicated:  measured.PacketsDuplicated + run.FilteredDuplicateCount,
 		DuplicatesFiltered: run.FilteredDuplicateCount,
+
+		Unaffected: UnaffectedRooms{
+			RoomCount:   measured.Unaffected.RoomCount,
+			Ack:         distribution.Summarize(measured.Unaffected.Ack),
+			PacketsLost: measured.Unaffected.PacketsLost,
+		},
 	}
 }
 

@@ -27,7 +27,7 @@ func TestJSONHasDocumentedKeys(t *testing.T) {
 	for key := range strings.FieldsSeq(`participants unrecovered_participants added_gap_ms join_ms ack_ms
 		collision_settle_ms delay_ms resumes takeovers handovers collisions rollbacks transport_rebuilds
 		stale_writes_refused packets_delivered packets_lost packets_duplicated node_cpu_seconds
-		store_cpu_seconds restore_phases_ms client_restore_ms client_cpu_seconds node_peak_rss_bytes`) {
+		store_cpu_seconds unaffected_rooms restore_phases_ms client_restore_ms client_cpu_seconds node_peak_rss_bytes`) {
 		assert.Contains(t, fields, key)
 	}
 	assert.JSONEq(t, `[]`, string(fields["violations"]))

@@ -56,7 +56,7 @@ func (v *Verdict) FormatLine() string {
 	var text strings.Builder
 	for _, action := range slices.Sorted(maps.Keys(v.Restore)) {
 		if summary := v.Restore[action]; summary.Count > 0 {
-			fmt.Fprintf(&text, "%s p50/p99/max %.1f/%.1f/%.1f ms, ", action, summary.P50, summary.P99, summary.Max)
+			fmt.Fprintf(&text, "%s %s, ", action, formatPercentiles(summary))
 		}
 	}
 	fmt.Fprintf(&text, "%d packets lost, %d violations", v.PacketsLost, v.CountViolations())
@@ -104,6 +104,19 @@ func (v *Verdict) writeCounts(text *strings.Builder) {
 		v.PacketsDelivered, v.PacketsLost, v.PacketsDuplicated, v.DuplicatesFiltered)
 	fmt.Fprintf(text, "%d resumes, %d collisions, %d rollbacks, %d transport rebuilds\n",
 		v.Resumes, v.Collisions, v.Rollbacks, v.TransportRebuilds)
+	if v.Unaffected.RoomCount > 0 {
+		fmt.Fprintln(text, v.Unaffected.FormatLine())
+	}
+}
+
+// FormatLine returns all figures in one line.
+func (u UnaffectedRooms) FormatLine() string {
+	return fmt.Sprintf("%d unaffected rooms: %d packets lost; %d requests within %v after a node fault, acknowledged in %s",
+		u.RoomCount, u.PacketsLost, u.Ack.Count, checker.UnaffectedAckWindow, formatPercentiles(u.Ack))
+}
+
+func formatPercentiles(summary distribution.Summary) string {
+	return fmt.Sprintf("p50/p99/max %.1f/%.1f/%.1f ms", summary.P50, summary.P99, summary.Max)
 }
 
 func (v *Verdict) writePhases(text *strings.Builder) {
