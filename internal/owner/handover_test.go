@@ -1,0 +1,123 @@
+package owner_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/owner"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+var redirectMessage = protocol.ServerMessage{Redirect: &protocol.Redirect{Node: otherNode.Node}}
+
+// startPlannedHandover returns the new owner of a room in which alice has resumed and bob has not.
+func startPlannedHandover(t *testing.T) (f *fixture, alice *connection) {
+	f = newFixture(t)
+	f.joinRoom("alice")
+	f.joinRoom("bob")
+	f.startOwner(owner.Config{Planned: true})
+	f.commits = nil
+	return f, f.resumeSession("alice", 2, protocol.Resume{Sequence: 2})
+}
+
+func TestPlannedHandoverHoldsChangesThroughBothPhases(t *testing.T) {
+	f, alice := startPlannedHandover(t)
+	bob := f.resumeSession("bob", 2, protocol.Resume{Sequence: 2})
+	require.Equal(t, protocol.HandoverPrepare, bob.welcome.Handover)
+	f.stepOwner(alice.buildMute(1))
+	alice.ping.MediaReady = true
+	f.advanceTime(300 * time.Millisecond)
+	require.Equal(t, protocol.HandoverPrepare, bob.heartbeat.Handover)
+
+	bob.ping.MediaReady = true
+	f.stepOwner(bob.buildPing())
+	require.Equal(t, protocol.HandoverSwitch, bob.heartbeat.Handover)
+	f.advanceTime(800*time.Millisecond - tick)
+	require.Empty(t, f.commits)
+
+	f.advanceTime(tick)
+	require.Len(t, bob.events, 1)
+	require.Equal(t, &protocol.Heartbeat{Handover: protocol.HandoverNone}, bob.messages[len(bob.messages)-2].Heartbeat, "the phase ends before the event")
+}
+
+func TestPlannedHandoverTimesOutForAnAbsentSession(t *testing.T) {
+	f, alice := startPlannedHandover(t)
+	alice.ping.MediaReady = true
+	f.stepOwner(alice.buildMute(1))
+	f.advanceTime(time.Second - tick)
+	require.Equal(t, protocol.HandoverPrepare, alice.heartbeat.Handover)
+	f.advanceTime(tick)
+	require.Equal(t, protocol.HandoverSwitch, alice.heartbeat.Handover)
+
+	f.advanceTime(time.Second - tick)
+	require.Equal(t, protocol.HandoverNone, alice.heartbeat.Handover)
+	require.Empty(t, f.commits)
+	f.advanceTime(tick)
+	require.Len(t, alice.outcomes, 1)
+}
+
+func TestDrainWaitsForEveryStandby(t *testing.T) {
+	f := newFixture(t)
+	alice, bob := f.joinRoom("alice"), f.joinRoom("bob")
+	f.stepOwner(owner.Drain{Target: otherNode})
+	require.Equal(t, otherNode.URL, alice.heartbeat.Standby.URL)
+	require.True(t, alice.heartbeat.Standby.Urgent)
+
+	alice.ping.StandbyURL, bob.ping.StandbyURL = otherNode.URL, "ws://third"
+	f.advanceTime(tick)
+	require.Nil(t, f.handover)
+	bob.ping.StandbyURL = otherNode.URL
+	f.advanceTime(tick)
+	require.Equal(t, &otherNode, f.handover)
+}
+
+func TestDrainProceedsWithoutStandbysAfterATimeout(t *testing.T) {
+	f := newFixture(t)
+	f.joinRoom("alice")
+	f.stepOwner(owner.Drain{Target: otherNode})
+	f.advanceTime(1500*time.Millisecond - tick)
+	require.Nil(t, f.handover)
+	f.advanceTime(tick)
+	require.Equal(t, &otherNode, f.handover)
+}
+
+func TestPartlyUnreachableRoomMovesOnlyWhenConnectedClientsHaveAStandby(t *testing.T) {
+	f := newFixture(t)
+	alice := f.joinRoom("alice")
+	f.closeSocket(f.joinRoom("bob"))
+	f.reportWaiting("bob", 5*time.Second)
+	require.Nil(t, f.handover)
+
+	alice.ping.StandbyURL = otherNode.URL
+	f.reportWaiting("bob", 2*tick)
+	require.Equal(t, &otherNode, f.handover)
+}
+
+func TestTableIsFrozenAfterAHandover(t *testing.T) {
+	f := newFixture(t)
+	alice := f.joinRoom("alice")
+	alice.ping.StandbyURL = otherNode.URL
+	f.stepOwner(owner.Drain{Target: otherNode}, alice.buildPing())
+	expectedTable := f.table
+
+	f.stepOwner(owner.Stop{Message: redirectMessage})
+	require.Contains(t, alice.messages, redirectMessage)
+	f.advanceTime(1800*time.Millisecond - tick)
+	require.Equal(t, expectedTable, f.table)
+	require.False(t, f.stopped)
+
+	f.advanceTime(tick)
+	require.Empty(t, f.table.Transports)
+	require.True(t, f.stopped)
+}
+
+func TestTableIsClearedAfterAnUnplannedTakeover(t *testing.T) {
+	f := newFixture(t)
+	f.joinRoom("alice")
+	require.Len(t, f.table.Transports, 1)
+	f.stepOwner(owner.Stop{Message: redirectMessage})
+	require.Empty(t, f.table.Transports)
+	require.True(t, f.stopped)
+}
