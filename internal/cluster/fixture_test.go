@@ -1,0 +1,190 @@
+package cluster_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/cluster/storecall"
+	"github.com/wovenleaf/rsfu/internal/owner"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/internal/store/memstore"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+const (
+	roomName  = "algebra"
+	secret    = "secret"
+	ticketKey = owner.TicketKey("ticket key")
+	tick      = cluster.TickInterval
+)
+
+var localNode, peerA, peerB = buildNode("local"), buildNode("peer-a"), buildNode("peer-b")
+
+func buildNode(name string) store.Node {
+	return store.Node{Node: protocol.Node{Name: name, Incarnation: name + "-1", URL: "ws://" + name}}
+}
+
+// fixture drives the Agent of localNode on a virtual clock. Its peers are only records and leases in
+// an in-memory store.
+type fixture struct {
+	t             *testing.T
+	now           time.Time
+	store         *memstore.Store
+	agent         *cluster.Agent
+	watchRevision int64
+
+	renewingPeers []store.Node
+	probeOutcome  cluster.ProbeOutcome
+	// renewalsFail drops the renewals of localNode.
+	renewalsFail bool
+
+	lastConnectionID owner.ConnectionID
+	effects          []cluster.Effect
+}
+
+// newFixture returns an agent whose renewals have been stable for long enough to judge other leases.
+func newFixture(t *testing.T, peers ...store.Node) *fixture {
+	f := &fixture{
+		t: t, now: time.Unix(1_800_000_000, 0), store: memstore.New(), renewingPeers: peers, probeOutcome: cluster.ProbeAlive,
+		agent: cluster.New(cluster.Config{Node: localNode, TicketKey: ticketKey, Random: rand.New(rand.NewPCG(1, 1))}),
+	}
+	for _, peer := range peers {
+		f.putNode(store.NodeRecord{Node: peer})
+	}
+	f.advanceTime(3 * time.Second)
+	require.True(t, f.agent.IsReady())
+	return f
+}
+
+// stepAgent delivers inputs, and then the results of the effects and the watch until there are none.
+func (f *fixture) stepAgent(inputs ...cluster.Input) {
+	var results []cluster.Input
+	for _, effect := range f.agent.Step(f.now, inputs...) {
+		f.effects = append(f.effects, effect)
+		if result := f.executeEffect(effect); result != nil {
+			results = append(results, result)
+		}
+	}
+	if update := f.store.ReadUpdates(f.watchRevision); update.Revision > f.watchRevision {
+		f.watchRevision = update.Revision
+		results = append(results, cluster.WatchResult{Update: update})
+	}
+	if len(results) > 0 {
+		f.stepAgent(results...)
+	}
+}
+
+func (f *fixture) executeEffect(effect cluster.Effect) cluster.Input {
+	if _, isRenewal := effect.(cluster.RenewLease); isRenewal && f.renewalsFail {
+		return nil
+	}
+	switch effect := effect.(type) {
+	case cluster.RenewLease, cluster.ListLeases, cluster.PutNode, cluster.RemoveNode, cluster.GetOwnership, cluster.Claim:
+		result, err := storecall.Execute(f.t.Context(), f.store, effect)
+		require.NoError(f.t, err)
+		return result
+	case cluster.SendProbe:
+		return cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: f.probeOutcome}
+	default:
+		return nil
+	}
+}
+
+func (f *fixture) advanceTime(duration time.Duration) {
+	for range duration / tick {
+		f.now = f.now.Add(tick)
+		for _, peer := range f.renewingPeers {
+			_, err := f.store.RenewLease(f.t.Context(), peer.Incarnation)
+			require.NoError(f.t, err)
+		}
+		f.stepAgent()
+	}
+}
+
+func (f *fixture) putNode(record store.NodeRecord) {
+	require.NoError(f.t, f.store.PutNode(f.t.Context(), record))
+	f.stepAgent()
+}
+
+func (f *fixture) readOwnership() store.Ownership {
+	ownership, err := f.store.GetOwnership(f.t.Context(), roomName)
+	require.NoError(f.t, err)
+	return ownership
+}
+
+// setOwner writes an owner record for node.
+func (f *fixture) setOwner(node store.Node, reason store.ClaimReason) cluster.RoomID {
+	result, err := f.store.Claim(f.t.Context(), store.Claim{Room: roomName, PreviousEpoch: f.readOwnership().Epoch, Owner: node, Reason: reason})
+	require.NoError(f.t, err)
+	f.stepAgent()
+	return cluster.RoomID{Name: roomName, Epoch: result.Ownership.Epoch}
+}
+
+func (f *fixture) sendHello(hello protocol.Hello, claims auth.Claims) owner.ConnectionID {
+	f.lastConnectionID++
+	hello.Secret, claims.ExpiresAt = secret, f.now.Add(time.Hour)
+	f.stepAgent(cluster.Route{Room: claims.Room, Attach: owner.Attach{Connection: f.lastConnectionID, Hello: hello, Claims: claims}})
+	return f.lastConnectionID
+}
+
+func (f *fixture) sendJoin(name, preferredNode string) owner.ConnectionID {
+	return f.sendHello(protocol.Hello{Join: &protocol.Join{}}, auth.Claims{Room: name, Node: preferredNode})
+}
+
+func (f *fixture) sendResume(suspects ...string) owner.ConnectionID {
+	return f.sendHello(protocol.Hello{Resume: &protocol.Resume{Room: roomName}, Suspects: suspects}, auth.Claims{Room: roomName})
+}
+
+func (f *fixture) getLastMessage(id owner.ConnectionID) (message protocol.ServerMessage) {
+	for _, send := range filterEffects[cluster.SendToClient](f) {
+		if send.Connection == id {
+			message = send.Message
+		}
+	}
+	return message
+}
+
+// requireClaim asserts that the agent has claimed and started the room exactly once, for reason.
+func (f *fixture) requireClaim(reason store.ClaimReason) cluster.StartRoom {
+	f.t.Helper()
+	starts := filterEffects[cluster.StartRoom](f)
+	require.Len(f.t, starts, 1)
+	require.Equal(f.t, reason, starts[0].Reason)
+	require.Equal(f.t, localNode, f.readOwnership().Owner)
+	return starts[0]
+}
+
+func (f *fixture) requireNoClaim() {
+	f.t.Helper()
+	require.Empty(f.t, filterEffects[cluster.Claim](f))
+}
+
+func (f *fixture) requireError(id owner.ConnectionID, code protocol.ErrorCode) {
+	f.t.Helper()
+	err := f.getLastMessage(id).Error
+	require.NotNil(f.t, err)
+	require.Equal(f.t, code, err.Code)
+}
+
+func filterEffects[T cluster.Effect](f *fixture) (matches []T) {
+	for _, effect := range f.effects {
+		if match, ok := effect.(T); ok {
+			matches = append(matches, match)
+		}
+	}
+	return matches
+}
+
+func filterRoomInputs[T owner.Input](f *fixture) (matches []T) {
+	for _, send := range filterEffects[cluster.SendToRoom](f) {
+		if match, ok := send.Input.(T); ok {
+			matches = append(matches, match)
+		}
+	}
+	return matches
+}

@@ -1,0 +1,99 @@
+package cluster_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/owner"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+func TestCrashedOwnerIsReplacedImmediately(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.setOwner(peerA, store.ClaimCreate)
+	f.probeOutcome = cluster.ProbeCrashed
+	f.sendResume(peerA.Incarnation)
+	require.False(t, f.requireClaim(store.ClaimCrash).Planned)
+	require.Len(t, filterRoomInputs[owner.Attach](f), 1)
+}
+
+func TestLapsedLeaseIsClaimedUnderAStoreCondition(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.setOwner(peerA, store.ClaimCreate)
+	f.renewingPeers = nil
+	f.sendResume(peerA.Incarnation)
+	f.advanceTime(400*time.Millisecond - tick)
+	f.requireNoClaim()
+
+	f.advanceTime(250 * time.Millisecond) // includes one renewal interval and one read interval
+	f.requireClaim(store.ClaimLapse)
+	require.Equal(t, peerA.Incarnation, filterEffects[cluster.Claim](f)[0].Claim.Lapse.Incarnation)
+}
+
+func TestNoLeaseLapsesUntilOwnRenewalsAreStable(t *testing.T) {
+	for name, interruptRenewals := range map[string]func(*fixture){
+		"store stall": func(f *fixture) {
+			f.renewalsFail = true
+			f.advanceTime(10 * time.Second)
+			f.renewalsFail = false
+		},
+		"own pause": func(f *fixture) { f.now = f.now.Add(10 * time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, peerA)
+			f.setOwner(peerA, store.ClaimCreate)
+			f.renewingPeers = nil
+			f.advanceTime(200 * time.Millisecond) // The last renewal in the store is now this node's.
+			interruptRenewals(f)
+			f.sendResume(peerA.Incarnation)
+			f.advanceTime(2*time.Second - tick)
+			f.requireNoClaim()
+
+			f.advanceTime(250 * time.Millisecond)
+			f.requireClaim(store.ClaimLapse)
+		})
+	}
+}
+
+func TestUnreachableOwnerIsReplacedAfterATimeout(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.setOwner(peerA, store.ClaimCreate)
+	f.probeOutcome = cluster.ProbeSilent
+	f.sendResume(peerA.Incarnation)
+	f.advanceTime(1500*time.Millisecond - tick)
+	f.requireNoClaim()
+	f.advanceTime(tick)
+	f.requireClaim(store.ClaimUnreachable)
+}
+
+func TestUnreachableClaimsAreRateLimited(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.setOwner(peerA, store.ClaimUnreachable)
+	f.probeOutcome = cluster.ProbeSilent
+	f.advanceTime(26 * time.Second)
+	f.sendResume(peerA.Incarnation)
+	f.advanceTime(4*time.Second - tick)
+	f.requireNoClaim()
+	f.advanceTime(tick)
+	f.requireClaim(store.ClaimUnreachable)
+}
+
+func TestSweepClaimsTheRoomOfALapsedNode(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.setOwner(peerA, store.ClaimCreate)
+	f.renewingPeers = nil
+	f.advanceTime(5*time.Second - tick)
+	f.requireNoClaim()
+	f.advanceTime(2500 * time.Millisecond) // One sweep reads the leases, and the next one claims.
+	f.requireClaim(store.ClaimOrphan)
+}
+
+func TestSweepClaimsAnOwnRoomThatIsNotRunning(t *testing.T) {
+	f := newFixture(t, peerA)
+	previous := f.setOwner(localNode, store.ClaimCreate) // as after a claim whose result was lost
+	f.advanceTime(time.Second)
+	require.Greater(t, f.requireClaim(store.ClaimOrphan).Room.Epoch, previous.Epoch)
+}
