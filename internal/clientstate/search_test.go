@@ -1,0 +1,74 @@
+package clientstate_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/clientstate"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+const silenceTimeout = 500 * time.Millisecond
+
+func TestSilentOwnerIsSuspected(t *testing.T) {
+	f := newFixture(t)
+	f.advanceTime(silenceTimeout - tick)
+	require.Empty(t, f.listDialedURLs())
+
+	f.advanceTime(tick)
+	require.ElementsMatch(t, []string{ownerURL, standbyURL}, f.listDialedURLs())
+	hello := f.completeDial(standbyURL)
+	require.Equal(t, []string{buildNode(ownerURL).Incarnation}, hello.Suspects)
+	require.Equal(t, &protocol.Resume{Room: "algebra", Sequence: 1, TransportID: joinGeneration}, hello.Resume)
+
+	f.advanceTime(300 * time.Millisecond)
+	require.Contains(t, f.listDialedURLs(), thirdURL)
+}
+
+func TestOwnPauseDoesNotCountAsSilence(t *testing.T) {
+	f := newFixture(t)
+	f.now = f.now.Add(time.Minute)
+	f.stepClient()
+	require.Empty(t, f.listDialedURLs())
+}
+
+func TestMessageFromTheOwnerCancelsTheSearch(t *testing.T) {
+	f := newFixture(t)
+	f.advanceTime(silenceTimeout)
+	f.completeDial(standbyURL)
+	f.stepClient(buildOwnerHeartbeat())
+	require.ElementsMatch(t, []clientstate.Close{{Generation: 2}, {Generation: 3}}, filterEffects[clientstate.Close](f))
+	require.Empty(t, filterEffects[clientstate.CloseTransport](f))
+	require.Empty(t, filterEffects[clientstate.StateChanged](f))
+}
+
+func TestDegradedOwnerIsSuspectedWithoutARedial(t *testing.T) {
+	f := newFixture(t)
+	f.receiveFromOwner(protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{Degraded: true}})
+	require.Equal(t, []string{standbyURL}, f.listDialedURLs())
+}
+
+func TestWelcomeWithAStaleEpochIsIgnored(t *testing.T) {
+	f := newFixture(t)
+	f.advanceTime(silenceTimeout)
+	ownerHello, standbyHello := f.completeDial(ownerURL), f.completeDial(standbyURL)
+	redirect := protocol.Redirect{Node: buildNode(thirdURL), Epoch: nextEpoch}
+	f.stepClient(buildReceived(standbyHello.Generation, 0, protocol.ServerMessage{Redirect: &redirect}))
+	f.receiveWelcome(ownerHello.Generation, firstEpoch, protocol.Welcome{Node: buildNode(ownerURL)})
+	require.Empty(t, filterEffects[clientstate.Attached](f))
+
+	f.receiveWelcome(f.completeDial(thirdURL).Generation, nextEpoch, protocol.Welcome{Node: redirect.Node})
+	require.Len(t, filterEffects[clientstate.Attached](f), 1)
+}
+
+func TestEventsAndOutcomesWithAStaleEpochAreIgnored(t *testing.T) {
+	f := newFixture(t)
+	f.submitMutes(1)
+	f.stepClient(buildReceived(f.connectStandby(), nextEpoch, protocol.ServerMessage{Promotion: true}))
+	f.receiveFromOwner(protocol.ServerMessage{Events: []protocol.Event{buildMuteEvent(2)}})
+	f.receiveOutcome(1, nil)
+	require.Empty(t, filterEffects[clientstate.Applied](f))
+	require.Empty(t, filterEffects[clientstate.Completed](f))
+}
