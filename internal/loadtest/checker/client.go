@@ -40,7 +40,8 @@ type client struct {
 	unrecovered bool
 }
 
-// connection is one WebSocket. Only hello is never nil.
+// connection is one WebSocket. Only hello is never nil. Of the hellos of a standby connection it is
+// the last, so the idle time and the withdrawn resumes are not part of an outage.
 type connection struct {
 	hello, welcome, attached, closed *history.Record
 	// reconnectStart is the first sign of the outage that this connection ended.
@@ -162,6 +163,9 @@ func (c *client) addReceived(record *history.Record) error {
 			return nil
 		}
 		return fmt.Errorf("generation %d has no hello", record.Generation)
+	}
+	if record.Received.Error != nil && connection.hello.Sent.Hello.Standby != nil {
+		return nil // the refusal of a standby does not concern the session
 	}
 	c.received = append(c.received, record)
 	switch message := record.Received; {

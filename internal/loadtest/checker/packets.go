@@ -97,7 +97,7 @@ func (r *room) checkGap(s *stream, missing gap, active, connected intervalSet) {
 	subscriber, publisher := s.subscriber, s.track.publisher
 	vicinity := missing.dropped.expand(observationMargin + subscriber.RTT + publisher.RTT)
 	// A gap before the first packet is the edge of the subscription, however late the publisher began.
-	isInterior := missing.previous != nil && connected.contains(vicinity) && subscriber.signaling.isReceiving(s.track.id, vicinity)
+	isInterior := missing.previous != nil && active.contains(vicinity) && r.isUninterrupted(s, vicinity)
 	isTooLong := connected.intersect(missing.sent).intersect(s.track.sending...).reachesSettleTimeout()
 	if (isInterior || isTooLong) && !subscriber.Lossy && !publisher.Lossy {
 		r.reportViolation(checkPackets, subscriber, evidence{missing.previous, missing.next},

@@ -45,7 +45,7 @@ func (r *room) measureRestore(c *client, fault history.Fault, recovered recovery
 func (r *room) splitRestore(c *client, recovered recovery, restored history.Time) (phases RestorePhases) {
 	ends := [len(phases)]history.Time{recovered.resumed, 0, 0, 0, restored}
 	if attachment := recovered.attachment; attachment != nil {
-		claimed := r.findLaterEpoch(attachment.getEpoch() - 1).Time
+		claimed := r.findClaim(attachment)
 		answered := c.signaling.findFirstAnswer(attachment.getWelcome().TransportID, restored)
 		ends = [...]history.Time{attachment.hello.Time, claimed, recovered.resumed, answered, restored}
 	}
@@ -55,6 +55,11 @@ func (r *room) splitRestore(c *client, recovered recovery, restored history.Time
 		start += phases[i]
 	}
 	return phases
+}
+
+// findClaim returns when any client first saw the epoch of attachment.
+func (r *room) findClaim(attachment *connection) history.Time {
+	return getTime(r.findLaterEpoch(attachment.getEpoch() - 1))
 }
 
 // findFirstAnswer returns when the client sent its first answer on the transport, or 0 if it sent

@@ -24,6 +24,8 @@ type room struct {
 	epochRises []*history.Record
 	// unstable is when the owner may have been unable to commit.
 	unstable intervalSet
+	// losslessHandovers are the periods whose outages permit no packet loss.
+	losslessHandovers []interval
 	// unclaimedJoins are the join events of sessions that no client holds. replayLog sets them.
 	unclaimedJoins []*logEntry
 
@@ -57,6 +59,7 @@ func buildRoom(name string, run *history.Run, faults []history.Fault, records []
 		}
 	}
 	r.unstable = r.findUnstablePeriods()
+	r.losslessHandovers = r.findLosslessHandovers()
 	return r, nil
 }
 

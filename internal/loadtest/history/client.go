@@ -57,7 +57,7 @@ func (c *Client) RecordSent(generation uint64, url string, message protocol.Clie
 	if message.Ping != nil {
 		return
 	}
-	reduced := protocol.ClientMessage{Request: message.Request, Negotiation: reduceNegotiation(message.Negotiation)}
+	reduced := protocol.ClientMessage{Request: message.Request, Negotiation: reduceNegotiation(message.Negotiation), Withdraw: message.Withdraw}
 	record := Record{Kind: KindSent, Generation: generation, Sent: &reduced}
 	if message.Hello != nil {
 		reduced.Hello, record.URL = reduceHello(*message.Hello), url
@@ -66,9 +66,10 @@ func (c *Client) RecordSent(generation uint64, url string, message protocol.Clie
 }
 
 // RecordReceived is Trace.Received. It summarizes SDP and keeps a heartbeat only if its degraded
-// flag differs from that of the previous one. The hello's record has the connection's URL.
+// flag differs from that of the previous one. A heartbeat with epoch 0 is not from an owner and is dropped.
+// The hello's record has the connection's URL.
 func (c *Client) RecordReceived(generation uint64, _ string, message protocol.ServerMessage) {
-	if heartbeat := message.Heartbeat; heartbeat != nil && c.degraded.Swap(heartbeat.Degraded) == heartbeat.Degraded {
+	if heartbeat := message.Heartbeat; heartbeat != nil && (message.Epoch == 0 || c.degraded.Swap(heartbeat.Degraded) == heartbeat.Degraded) {
 		return
 	}
 	reduced := message

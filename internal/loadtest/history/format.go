@@ -86,6 +86,11 @@ const (
 	DisconnectClients = "disconnect_clients"
 )
 
+// IsPlannedRestart reports whether action lets the node hand its rooms over.
+func IsPlannedRestart(action string) bool {
+	return action == RestartNode || action == RollingRestart
+}
+
 // The values of Fault.From.
 const (
 	FromStore   = "store"

@@ -67,12 +67,13 @@ func TestRecorderRemovesSecretsWithoutModifyingTheMessage(t *testing.T) {
 	assert.Equal(t, expected, records[1].Sent.Hello)
 }
 
-func TestRecorderKeepsOnlyHeartbeatsThatChange(t *testing.T) {
+func TestRecorderKeepsOnlyOwnerHeartbeatsThatChange(t *testing.T) {
 	recorder := newTestRecorder(t, t.TempDir())
 	client := recorder.AddClient("room", ClientInfo{})
 	for _, degraded := range []bool{false, true, true, false, false} {
 		client.RecordSent(1, "", protocol.ClientMessage{Ping: &protocol.Ping{}})
-		client.RecordReceived(1, "", protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{Degraded: degraded}})
+		client.RecordReceived(1, "", protocol.ServerMessage{Epoch: 1, Heartbeat: &protocol.Heartbeat{Degraded: degraded}})
+		client.RecordReceived(2, "", protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{}})
 	}
 	_, records := recorder.finishRun(t)
 

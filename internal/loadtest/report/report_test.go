@@ -68,3 +68,11 @@ func TestPhasesOfSlowestRestoresAreAveraged(t *testing.T) {
 	assert.Regexp(t, `detection +200 +50.0 +50.0 +50.0 +15.0\s+claim +200 +0.0 +0.0 +300.0 +200.0`, verdict.FormatSummary())
 	assert.Regexp(t, `switch_network.*\s+signaling +1 +7.0.*\s+media +1 +3.0`, verdict.FormatSummary())
 }
+
+func TestPlannedRestartIsNotListedAsARestoreTime(t *testing.T) {
+	verdict := NewVerdict(&history.Run{}, &checker.Result{Measurements: checker.Measurements{
+		Restore: map[string][]time.Duration{history.RestartNode: {time.Second}},
+	}})
+	assert.Regexp(t, `Until move complete.*\s+restart_node +1 +1000.0`, verdict.FormatSummary())
+	assert.NotContains(t, verdict.FormatSummary(), "Restore time")
+}

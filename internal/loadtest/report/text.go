@@ -8,6 +8,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/loadtest/checker"
 	"github.com/wovenleaf/rsfu/internal/loadtest/distribution"
+	"github.com/wovenleaf/rsfu/internal/loadtest/history"
 )
 
 const (
@@ -56,7 +57,7 @@ func (v *Verdict) FormatLine() string {
 	var text strings.Builder
 	for _, action := range slices.Sorted(maps.Keys(v.Restore)) {
 		if summary := v.Restore[action]; summary.Count > 0 {
-			fmt.Fprintf(&text, "%s %s, ", action, formatPercentiles(summary))
+			fmt.Fprintf(&text, "%s %s, ", formatAction(action), formatPercentiles(summary))
 		}
 	}
 	fmt.Fprintf(&text, "%d packets lost, %d violations", v.PacketsLost, v.CountViolations())
@@ -121,7 +122,7 @@ func formatPercentiles(summary distribution.Summary) string {
 
 func (v *Verdict) writePhases(text *strings.Builder) {
 	for _, action := range slices.Sorted(maps.Keys(v.RestorePhases)) {
-		fmt.Fprintf(text, "\n%s %19s\n", formatHeading(action+" (ms)"), "mean of slowest 1%")
+		fmt.Fprintf(text, "\n%s %19s\n", formatHeading(formatAction(action)+" (ms)"), "mean of slowest 1%")
 		for _, phase := range v.RestorePhases[action] {
 			fmt.Fprintf(text, "%s %19.1f\n", formatRow(phase.Name, phase.Summary), phase.SlowestMean)
 		}
@@ -135,19 +136,36 @@ func (v *Verdict) writePhases(text *strings.Builder) {
 
 func (v *Verdict) writeConclusion(text *strings.Builder) {
 	v.writePhases(text)
-	var rows strings.Builder
-	for _, action := range slices.Sorted(maps.Keys(v.Restore)) {
-		writeRow(&rows, action, v.Restore[action])
-	}
-	if rows.Len() > 0 {
-		writeHeading(text, "Restore time (ms)")
-	}
-	text.WriteString(rows.String() + "\n")
+	v.writeRestoreTimes(text, "Until move complete (ms)", true)
+	v.writeRestoreTimes(text, "Restore time (ms)", false)
+	text.WriteString("\n")
 	for _, promise := range v.Promises {
 		fmt.Fprintf(text, "%-8s %s\n", formatOutcome(promise), promise.Promise)
 	}
 	fmt.Fprintf(text, "\n%s, %s: %d participants, %d unrecovered, %d violations\n",
 		v.Scenario, v.FormatSeeds(), v.Participants, v.UnrecoveredParticipants, v.CountViolations())
+}
+
+// writeRestoreTimes covers either the planned restarts, which interrupt nothing, or all other actions.
+func (v *Verdict) writeRestoreTimes(text *strings.Builder, title string, isPlanned bool) {
+	var rows strings.Builder
+	for _, action := range slices.Sorted(maps.Keys(v.Restore)) {
+		if history.IsPlannedRestart(action) == isPlanned {
+			writeRow(&rows, action, v.Restore[action])
+		}
+	}
+	if rows.Len() > 0 {
+		writeHeading(text, title)
+		text.WriteString(rows.String())
+	}
+}
+
+// formatAction labels the samples of action.
+func formatAction(action string) string {
+	if history.IsPlannedRestart(action) {
+		return action + " move"
+	}
+	return action
 }
 
 func formatOutcome(promise checker.PromiseResult) string {
@@ -166,7 +184,7 @@ func writeHeading(text *strings.Builder, title string) {
 }
 
 func formatHeading(title string) string {
-	return fmt.Sprintf("%-24s %8s %7s %7s %7s", title, "count", "p50", "p99", "max")
+	return fmt.Sprintf("%-25s %8s %7s %7s %7s", title, "count", "p50", "p99", "max")
 }
 
 // writeRow omits a distribution without samples.
@@ -177,5 +195,5 @@ func writeRow(text *strings.Builder, name string, summary distribution.Summary) 
 }
 
 func formatRow(name string, summary distribution.Summary) string {
-	return fmt.Sprintf("  %-22s %8d %7.1f %7.1f %7.1f", name, summary.Count, summary.P50, summary.P99, summary.Max)
+	return fmt.Sprintf("  %-23s %8d %7.1f %7.1f %7.1f", name, summary.Count, summary.P50, summary.P99, summary.Max)
 }
