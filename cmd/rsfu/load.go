@@ -10,6 +10,7 @@ import (
 	"runtime/pprof"
 	"strings"
 
+	"github.com/wovenleaf/rsfu/internal/loadtest/report"
 	"github.com/wovenleaf/rsfu/internal/loadtest/runner"
 	"github.com/wovenleaf/rsfu/scenarios"
 )
@@ -22,6 +23,7 @@ type loadCommand struct {
 type loadRunCommand struct {
 	Scenario     string     `arg:"" help:"A scenario file, or the name of a built-in scenario."`
 	Output       reportFlag `embed:""`
+	HTML         string     `placeholder:"FILE" help:"Also write the result to this file as a self-contained page with plots."`
 	History      string     `placeholder:"DIRECTORY" help:"Keep the history and the process logs in this directory."`
 	Seed         *int64     `placeholder:"N" help:"Override the scenario's seed."`
 	Runs         int        `placeholder:"N" default:"1" help:"Make this many runs with consecutive seeds and pool their samples."`
@@ -45,7 +47,7 @@ func (c *loadRunCommand) Run(ctx context.Context) error {
 	if c.Seed != nil {
 		scenario.Seed = *c.Seed
 	}
-	if err := c.Output.createDirectory(); err != nil {
+	if err := errors.Join(prepareOutputPath("--report", c.Output.Report), prepareOutputPath("--html", c.HTML)); err != nil {
 		return err
 	}
 	if c.CPUProfile != "" {
@@ -60,7 +62,21 @@ func (c *loadRunCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.Output.writeResult(&result)
+	return errors.Join(c.Output.writeResult(&result), c.writeHTML(&result))
+}
+
+func (c *loadRunCommand) writeHTML(result *report.Report) error {
+	if c.HTML == "" {
+		return nil
+	}
+	page, err := result.FormatHTML()
+	if err == nil {
+		err = os.WriteFile(c.HTML, page, 0o644)
+	}
+	if err != nil {
+		return fmt.Errorf("--html: %w", err)
+	}
+	return nil
 }
 
 func startGeneratorProfile(path string) (stop func(), err error) {
@@ -83,7 +99,7 @@ type loadCheckCommand struct {
 }
 
 func (c *loadCheckCommand) Run() error {
-	if err := c.Output.createDirectory(); err != nil {
+	if err := prepareOutputPath("--report", c.Output.Report); err != nil {
 		return err
 	}
 	verdict, err := runner.CheckHistory(c.Directory)
@@ -103,13 +119,13 @@ type reportFlag struct {
 	Report string `placeholder:"FILE" help:"Also write the result to this file as JSON."`
 }
 
-// createDirectory finds an unusable path before the work whose result would be lost.
-func (f reportFlag) createDirectory() error {
-	if info, err := os.Stat(f.Report); err == nil && info.IsDir() {
-		return fmt.Errorf("--report: %s is a directory, expected a file", f.Report)
+// prepareOutputPath creates the parent directory. It finds an unusable path before the work whose result would be lost.
+func prepareOutputPath(flagName, path string) error {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return fmt.Errorf("%s: %s is a directory, expected a file", flagName, path)
 	}
-	if err := os.MkdirAll(filepath.Dir(f.Report), 0o755); err != nil {
-		return fmt.Errorf("--report: %w", err)
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return fmt.Errorf("%s: %w", flagName, err)
 	}
 	return nil
 }

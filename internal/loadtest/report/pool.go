@@ -11,7 +11,7 @@ import (
 // PoolReports combines one or more runs of one scenario with consecutive seeds. Distributions cover
 // all raw samples, counts are summed, and peak memory is the maximum.
 func PoolReports(reports []Report) Report {
-	pooled := Report{Verdict: poolVerdicts(reports), FaultsByAction: map[string]int{}}
+	pooled := Report{Verdict: poolVerdicts(reports), FaultsByAction: map[string]int{}, firstRun: &reports[0]}
 	pooled.Nodes = make([]NodeUsage, len(reports[0].Nodes))
 	for i := range reports {
 		pooled.addLiveResults(&reports[i])

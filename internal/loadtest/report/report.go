@@ -77,12 +77,25 @@ type Report struct {
 	FaultsByAction map[string]int `json:"faults_by_action"`
 	// Warnings are conditions that limit what the run shows.
 	Warnings []string `json:"warnings,omitempty"`
+
+	// firstRun is set in a pooled report.
+	firstRun *Report
 }
 
 // Samples are the raw measurements of a live run.
 type Samples struct {
 	AddedGaps        []time.Duration
 	Delay, PacingLag distribution.Histogram
+	PacketCounts     []PacketCount
+}
+
+// PacketCountInterval is the time between the elements of Samples.PacketCounts.
+const PacketCountInterval = 50 * time.Millisecond
+
+// PacketCount is the number of packets that all participants had received until Time.
+type PacketCount struct {
+	Time  history.Time
+	Count uint64
 }
 
 // SummarizeSamples sets the fields that derive from Samples, Verdict and Usage.

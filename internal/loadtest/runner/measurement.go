@@ -54,6 +54,14 @@ func (r *run) takeTimings() (total participant.Timings) {
 	return total
 }
 
+// samplePacketCounts waits a full interval after a late sample, so that no rate covers a shorter time.
+func (t *timeline) samplePacketCounts() {
+	for t.phase.Err() == nil && time.Since(t.start) < t.scenario.Duration {
+		t.packetCounts = append(t.packetCounts, report.PacketCount{Time: t.recorder.Now(), Count: t.countPackets()})
+		sleepFor(t.phase, report.PacketCountInterval)
+	}
+}
+
 func readOwnCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for invalid arguments

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wovenleaf/rsfu/internal/loadtest/participant"
+	"github.com/wovenleaf/rsfu/internal/loadtest/report"
 )
 
 // timeline runs all that a scenario schedules in the measured phase, each item as its own task.
@@ -25,6 +26,8 @@ type timeline struct {
 	endRecovery context.CancelFunc
 	// randomKillMutex is held from a random kill of a store member until that member is ready.
 	randomKillMutex sync.Mutex
+	// packetCounts is written only by samplePacketCounts.
+	packetCounts []report.PacketCount
 
 	mutex          sync.Mutex
 	faultsByAction map[string]int
@@ -38,6 +41,7 @@ func startTimeline(ctx context.Context, r *run) *timeline {
 	t.tasks, t.recovery = errgroup.WithContext(ctx)
 	t.phase, t.endPhase = context.WithCancel(t.recovery)
 	t.startTask(t.printStatusPeriodically)
+	t.startTask(t.samplePacketCounts)
 	for _, p := range r.participants {
 		t.startTask(func() { t.driveParticipant(p) })
 		t.startTask(func() { p.MakeRandomChanges(t.phase) })
@@ -75,6 +79,7 @@ func (t *timeline) finish() error {
 	t.endPhase()
 	err := t.tasks.Wait()
 	t.result.Samples.AddedGaps = t.addedGaps
+	t.result.Samples.PacketCounts = t.packetCounts
 	t.result.FaultsByAction = t.faultsByAction
 	for _, count := range t.faultsByAction {
 		t.result.FaultsInjected += count
