@@ -17,6 +17,8 @@ type downlink struct {
 	peer  *peer
 	track *track
 	lane  udp.Lane
+	// mayStartFromCache holds for the first downlinks of a resumed transport, until they can send.
+	mayStartFromCache bool
 }
 
 func (p *peer) reconcileDownlinks(streams []table.Stream) {
@@ -30,6 +32,7 @@ func (p *peer) openDownlink(stream table.Stream) *downlink {
 	if stream.Video {
 		d.lane = udp.LargeLane
 	}
+	d.mayStartFromCache = p.isResuming && stream.Video
 	d.track.downlinks = append(d.track.downlinks, d)
 	d.restartFromSource()
 	return d
@@ -43,13 +46,29 @@ func (p *peer) closeDownlink(d *downlink) {
 // restartFromSource makes d continue at the source's next random access point. Packets that the source
 // received earlier, for example while it was muted, are never sent.
 func (d *downlink) restartFromSource() {
+	useCache := d.mayStartFromCache
+	d.mayStartFromCache = useCache && !d.peer.isActive
 	if d.track.source == nil {
 		return
 	}
 	d.Restart(d.track.source.NextIndex())
-	if d.peer.isActive {
+	if d.peer.isActive && (!useCache || !d.startFromCache()) {
 		d.track.requestKeyframe()
 	}
+}
+
+// startFromCache sends the source's last keyframe and what has followed it, if that is recent. After a
+// takeover, one keyframe thus serves all subscribers, however far apart their answers arrive.
+func (d *downlink) startFromCache() (started bool) {
+	source := d.track.source
+	index := source.RandomAccessIndex()
+	first, found := source.cache.Find(d.peer.worker.now, index)
+	if !found || !first.RandomAccess || index < d.track.firstIndex || source.NextIndex()-index > maxBackfillCount {
+		return false
+	}
+	d.Restart(index)
+	d.backfillPackets(index)
+	return true
 }
 
 // forwardPacket sends a packet that the track's source just received.
@@ -68,8 +87,7 @@ func (d *downlink) forwardPacket(source rtpstream.Packet) {
 	}
 }
 
-// backfillPackets sends the source packets from firstIndex on, which were dropped because they arrived
-// before the reordered or retransmitted packet that started the stream.
+// backfillPackets sends the source packets from firstIndex on, which arrived before the stream started.
 func (d *downlink) backfillPackets(firstIndex uint64) {
 	now, u := d.peer.worker.now, d.track.source
 	for index := firstIndex; index < min(u.NextIndex(), firstIndex+maxBackfillCount); index++ {

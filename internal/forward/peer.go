@@ -28,6 +28,8 @@ type peer struct {
 
 	router *router
 	entry  table.Transport
+	// isResuming lasts from when entry.Resumed is set until the first downlinks have opened.
+	isResuming bool
 	// uplinks and downlinks are keyed by SSRC.
 	uplinks   map[uint32]*uplink
 	downlinks map[uint32]*downlink
@@ -55,7 +57,9 @@ func (p *peer) applyEntry(entry table.Transport) {
 	removeKey(p.worker.peers.byUfrag, p.entry.LocalUfrag, p)
 	p.worker.peers.byUfrag[entry.LocalUfrag] = p
 	p.reconcileUplinks(entry.Uplinks)
+	p.isResuming = p.isResuming || entry.Resumed && !p.entry.Resumed
 	p.reconcileDownlinks(entry.Downlinks)
+	p.isResuming = p.isResuming && len(entry.Downlinks) == 0
 	p.entry = entry
 }
 

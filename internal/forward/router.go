@@ -26,8 +26,10 @@ type trackKey struct {
 // track connects a publisher's uplink to its subscribers' downlinks.
 type track struct {
 	// source is nil while the track has no uplink or is muted.
-	source    *uplink
-	downlinks []*downlink
+	source *uplink
+	// firstIndex is the first packet of source since the track was last unmuted.
+	firstIndex uint64
+	downlinks  []*downlink
 	// uplinkCount includes muted uplinks.
 	uplinkCount int
 }
@@ -85,7 +87,9 @@ func (t *track) setSource(source *uplink) {
 	if t.source == source {
 		return
 	}
-	t.source = source
+	if t.source = source; source != nil {
+		t.firstIndex = source.NextIndex()
+	}
 	for _, d := range t.downlinks {
 		d.restartFromSource()
 	}

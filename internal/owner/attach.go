@@ -46,6 +46,7 @@ func (o *Owner) checkAttach(session *session, hello protocol.Hello) *protocol.Er
 
 func (o *Owner) attachSession(session *session, id ConnectionID, hello protocol.Hello) {
 	o.closeConnection(session, protocol.Errorf(protocol.CodeRetry, "displaced by generation %d", hello.Generation))
+	isFirstAttach := session.generation == 0
 	session.generation, session.absentFor, session.waiting = hello.Generation, 0, nil
 	session.connection = &connection{id: id, heardAt: o.uptime}
 	o.attached[id] = session
@@ -54,7 +55,7 @@ func (o *Owner) attachSession(session *session, id ConnectionID, hello protocol.
 	resume := hello.Resume
 	keepsTransport := resume != nil && session.transport != nil && session.transport.generation == resume.TransportID
 	if !keepsTransport {
-		o.replaceTransport(session)
+		o.replaceTransport(session, isFirstAttach && resume != nil)
 	}
 	o.sendToSession(session, protocol.ServerMessage{Welcome: o.buildWelcome(session, hello)})
 	if o.status.Degraded {

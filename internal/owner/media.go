@@ -20,6 +20,8 @@ type transport struct {
 	// The transport was created by this connection, whose generation is the id that the client knows.
 	connection ConnectionID
 	generation uint64
+	// resumed is table.Transport.Resumed.
+	resumed    bool
 	negotiator *negotiation.Negotiator
 	// subscriptions are the committed ones, which the negotiated streams follow with a delay.
 	subscriptions []negotiation.Track
@@ -42,13 +44,14 @@ func NewNegotiator(endpoint MediaEndpoint, random *rand.Rand) *negotiation.Negot
 	})
 }
 
-func (o *Owner) replaceTransport(session *session) {
+func (o *Owner) replaceTransport(session *session, resumed bool) {
 	negotiator := o.takeStandby(session.connection.id)
 	if negotiator == nil {
 		negotiator = NewNegotiator(o.config.Endpoint, o.config.Random)
 	}
 	session.transport = &transport{connection: session.connection.id, generation: session.generation, negotiator: negotiator}
 	o.refreshSubscriptions(session)
+	session.transport.resumed = resumed && len(session.transport.subscriptions) > 0
 }
 
 // refreshMedia derives what committed events change in SDP intent and forwarding.
@@ -159,6 +162,7 @@ func (o *Owner) buildTableEntry(session *session) *table.Transport {
 	if entry == nil {
 		return nil
 	}
+	entry.Resumed = session.transport.resumed
 	participant, _ := o.state.FindParticipant(session.identity)
 	for _, stream := range negotiator.Receiving() {
 		for _, track := range participant.Tracks {

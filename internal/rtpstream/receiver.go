@@ -60,11 +60,14 @@ func (r *Receiver) Stream() table.Stream { return r.stream }
 // NextIndex returns the lowest index above all received ones.
 func (r *Receiver) NextIndex() uint64 { return r.nextIndex }
 
+// RandomAccessIndex returns the index of the newest random access point, or 0.
+func (r *Receiver) RandomAccessIndex() uint64 { return r.randomAccessIndex }
+
 // Receive records a packet. The caller filters duplicates with a ReplayWindow.
 func (r *Receiver) Receive(now time.Time, packet Packet) {
 	r.updateStatistics(now, packet)
 	if r.nextIndex == 0 && !packet.RandomAccess {
-		r.RequestKeyframe()
+		r.RestartKeyframeRequest()
 	}
 	if packet.Index > r.nextIndex {
 		r.recordGap(now, packet.Index)
@@ -107,7 +110,9 @@ func (r *Receiver) AppendFeedback(packets []rtcp.Packet, now time.Time, roundTri
 			SenderSSRC: senderSSRC, MediaSSRC: r.stream.SSRC, Nacks: rtcp.NackPairsFromSequenceNumbers(sequenceNumbers),
 		})
 	}
-	if r.keyframes.pollRequest(now, roundTripTime) {
+	// An encoder starts a stream with a keyframe, so the first request would only cause a second one.
+	isImplied := r.nextIndex == 0 && r.keyframes.attemptCount == 0
+	if r.keyframes.pollRequest(now, roundTripTime) && !isImplied {
 		packets = append(packets, &rtcp.PictureLossIndication{SenderSSRC: senderSSRC, MediaSSRC: r.stream.SSRC})
 	}
 	return packets

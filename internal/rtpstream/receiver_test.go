@@ -48,15 +48,17 @@ func TestReceiverFeedback(t *testing.T) {
 		arrivals map[int]arrival
 		expected []string
 	}{
-		"reordering":         {map[int]arrival{0: keyframe(0), 1: {index: 2}, 6: {index: 1}}, nil},
-		"random first index": {map[int]arrival{0: keyframe(20_000)}, nil},
-		"repaired loss":      {map[int]arrival{0: keyframe(0), 10: {index: 3}, 40: {index: 1}, 90: {index: 2}}, []string{"20 NACK [1 2]", "70 NACK [2]"}},
-		"lost first packet":  {map[int]arrival{0: {index: 1}, 30: keyframe(0)}, []string{"0 PLI", "10 NACK [0]"}},
-		"lost first PLI":     {map[int]arrival{0: {index: 900}, 200: keyframe(901)}, []string{"0 PLI", "120 PLI"}},
-		"outage":             {map[int]arrival{0: keyframe(0), 500: {index: 20}, 510: keyframe(5), 650: keyframe(21)}, []string{"500 PLI", "620 PLI"}},
-		"large gap":          {map[int]arrival{0: keyframe(0), 10: {index: 500}, 50: keyframe(501)}, []string{"10 PLI"}},
-		"loss after idling":  {map[int]arrival{0: keyframe(0), 900: {index: 2}, 930: {index: 1}}, []string{"910 NACK [1]"}},
-		"merged requests":    {map[int]arrival{0: request, 10: request, 30: keyframe(0), 35: request, 40: request, 96: keyframe(1)}, []string{"0 PLI", "50 PLI"}},
+		"reordering":                      {map[int]arrival{0: keyframe(0), 1: {index: 2}, 6: {index: 1}}, nil},
+		"random first index":              {map[int]arrival{0: keyframe(20_000)}, nil},
+		"repaired loss":                   {map[int]arrival{0: keyframe(0), 10: {index: 3}, 40: {index: 1}, 90: {index: 2}}, []string{"20 NACK [1 2]", "70 NACK [2]"}},
+		"lost first packet":               {map[int]arrival{0: {index: 1}, 30: keyframe(0)}, []string{"0 PLI", "10 NACK [0]"}},
+		"lost first PLI":                  {map[int]arrival{0: {index: 900}, 200: keyframe(901)}, []string{"0 PLI", "120 PLI"}},
+		"outage":                          {map[int]arrival{0: keyframe(0), 500: {index: 20}, 510: keyframe(5), 650: keyframe(21)}, []string{"500 PLI", "620 PLI"}},
+		"large gap":                       {map[int]arrival{0: keyframe(0), 10: {index: 500}, 50: keyframe(501)}, []string{"10 PLI"}},
+		"loss after idling":               {map[int]arrival{0: keyframe(0), 900: {index: 2}, 930: {index: 1}}, []string{"910 NACK [1]"}},
+		"merged requests":                 {map[int]arrival{0: keyframe(0), 1: request, 10: request, 30: keyframe(1), 35: request, 40: request, 96: keyframe(2)}, []string{"1 PLI", "51 PLI"}},
+		"request before the first packet": {map[int]arrival{0: request, 30: keyframe(0)}, nil},
+		"silent new stream":               {map[int]arrival{0: request, 130: keyframe(0)}, []string{"120 PLI"}},
 		"unrepairable loss": {map[int]arrival{0: keyframe(0), 10: {index: 2}, 350: keyframe(3)}, []string{
 			"20 NACK [1]", "70 NACK [1]", "120 NACK [1]", "170 NACK [1]", "220 NACK [1]", "270 NACK [1]", "320 PLI",
 		}},
@@ -71,7 +73,7 @@ func TestReceiverFeedback(t *testing.T) {
 func TestUnansweredKeyframeRequestSlowsDown(t *testing.T) {
 	arrivals := map[int]arrival{0: {isRequest: true}}
 	feedback := simulateFeedback(NewReceiver(videoStream), arrivals, 3*time.Second)
-	require.Equal(t, []string{"840 PLI", "1840 PLI", "2840 PLI"}, feedback[fastKeyframeAttempts-1:])
+	require.Equal(t, []string{"840 PLI", "1840 PLI", "2840 PLI"}, feedback[fastKeyframeAttempts-2:])
 	require.Empty(t, simulateFeedback(NewReceiver(audioStream), arrivals, time.Second))
 }
 

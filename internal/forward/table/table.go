@@ -19,6 +19,9 @@ type Transport struct {
 	RemoteUfrag   string
 	// RemoteFingerprint has the form of the SDP attribute: "sha-256 AB:CD:...".
 	RemoteFingerprint string
+	// Resumed tells that the client had its first downlinks at the room's previous owner and has
+	// received nothing here. They may therefore start from a keyframe that has already arrived.
+	Resumed bool
 
 	// Uplinks are the streams from the client whose tracks are committed.
 	Uplinks []Uplink
