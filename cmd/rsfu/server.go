@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net/netip"
 	"os"
-	"runtime"
 	"time"
 
 	"github.com/wovenleaf/rsfu/auth"
@@ -38,10 +37,8 @@ func (c *serverCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("--key-file: %w", err)
 	}
-	workerCount := int(c.MediaWorkers)
-	if workerCount == 0 {
-		workerCount = max(runtime.GOMAXPROCS(0)/2, 1)
-	}
+	logWriter := newQueuedWriter(os.Stderr)
+	defer logWriter.Flush()
 	return node.Run(ctx, node.Config{
 		Name:              c.Name,
 		ListenAddress:     c.Listen,
@@ -50,8 +47,8 @@ func (c *serverCommand) Run(ctx context.Context) error {
 		AdvertisedPeerURL: c.AdvertisePeerURL,
 		StoreEndpoints:    c.Store,
 		Key:               key,
-		Media:             forward.Config{BindIP: c.MediaIP, AdvertisedIP: c.AdvertiseMediaIP, FirstPort: int(c.MediaPort), WorkerCount: workerCount},
+		Media:             forward.Config{BindIP: c.MediaIP, AdvertisedIP: c.AdvertiseMediaIP, FirstPort: int(c.MediaPort), WorkerCount: int(c.MediaWorkers)},
 		ResumeWindow:      c.ResumeWindow,
-		Logger:            slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})),
+		Logger:            slog.New(slog.NewJSONHandler(logWriter, &slog.HandlerOptions{Level: c.LogLevel})),
 	})
 }

@@ -2,6 +2,7 @@ package forward
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wovenleaf/rsfu/internal/forward/table"
 	"github.com/wovenleaf/rsfu/internal/rtpstream"
@@ -10,6 +11,9 @@ import (
 
 // maxBackfillCount bounds the cached packets that follow a late first packet. The subscriber can NACK the rest.
 const maxBackfillCount = 64
+
+// maxCachedKeyframeAge bounds the age of the keyframe from which a resumed downlink starts.
+const maxCachedKeyframeAge = time.Second
 
 // downlink is a stream to a subscriber.
 type downlink struct {
@@ -62,7 +66,7 @@ func (d *downlink) restartFromSource() {
 func (d *downlink) startFromCache() (started bool) {
 	source := d.track.source
 	index := source.RandomAccessIndex()
-	first, found := source.cache.Find(d.peer.worker.now, index)
+	first, found := source.cache.FindRecent(d.peer.worker.now, index, maxCachedKeyframeAge)
 	if !found || !first.RandomAccess || index < d.track.firstIndex || source.NextIndex()-index > maxBackfillCount {
 		return false
 	}

@@ -23,8 +23,8 @@ const (
 	// replacedSocketLifetime is how long a replaced socket is still read. If the old address works
 	// after all, it receives what the server sent before it saw the new one.
 	replacedSocketLifetime = 3 * time.Second
-	// readBufferBytes holds simultaneous keyframes from every camera in a large room.
-	readBufferBytes = 1 << 20
+	// readBufferBytes holds what a member of a 40-person room receives during a process stall of 2 s.
+	readBufferBytes = 4 << 20
 )
 
 // path is the socket to the server and its connectivity checks. Conn.mutex guards it.

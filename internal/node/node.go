@@ -73,11 +73,16 @@ func runIncarnation(ctx context.Context, config Config) error {
 		return fmt.Errorf("open the client port: %w", err)
 	}
 	defer clientListener.Close()
-	peerListener, err := net.Listen("tcp", config.PeerListenAddress.String())
+	peerListener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(config.PeerListenAddress))
 	if err != nil {
 		return fmt.Errorf("open the peer port: %w", err)
 	}
 	defer peerListener.Close()
+	release, err := closeFirstOnCrash(peerListener)
+	if err != nil {
+		return fmt.Errorf("duplicate the peer port's descriptor: %w", err)
+	}
+	defer release()
 	engine, err := forward.Start(config.Media)
 	if err != nil {
 		return fmt.Errorf("open the media ports: %w", err)

@@ -6,12 +6,14 @@ import (
 )
 
 const (
-	// maxRepairAge is the age from which a packet is neither requested nor retransmitted.
-	maxRepairAge = time.Second
+	// maxRepairAge is the age from which a packet is not retransmitted.
+	maxRepairAge = generationCount * maxGenerationAge
+	// generationCount makes the completed generations span more than a process stall of 2 s.
+	generationCount = 4
 
 	// A cache generation ends at the first of these limits.
 	maxGenerationAge     = 750 * time.Millisecond
-	maxGenerationPackets = 512
+	maxGenerationPackets = 256
 
 	// A generation's buffer is released if it is above minShrinkBytes and shrinkFactor times its content.
 	minShrinkBytes = 16 << 10
@@ -19,10 +21,11 @@ const (
 )
 
 // Cache keeps the recent packets of one stream for retransmission. It fills one generation while it
-// retains the previous one, and reuses their buffers, so its size follows the stream's bitrate and a
+// retains the previous ones, and reuses their buffers, so its size follows the stream's bitrate and a
 // steady stream causes no allocation. The zero value is empty.
 type Cache struct {
-	current, previous generation
+	// generations is ordered newest first.
+	generations [generationCount]generation
 }
 
 type generation struct {
@@ -40,12 +43,13 @@ type cacheEntry struct {
 
 // Add stores a copy of packet.
 func (c *Cache) Add(now time.Time, packet Packet) {
-	entries := c.current.entries
-	if len(entries) == maxGenerationPackets || len(entries) > 0 && now.Sub(entries[0].addedAt) > maxGenerationAge {
-		c.current, c.previous = c.previous, c.current
-		c.current.reset()
+	g := &c.generations[0]
+	if len(g.entries) == maxGenerationPackets || len(g.entries) > 0 && now.Sub(g.entries[0].addedAt) > maxGenerationAge {
+		oldest := c.generations[generationCount-1]
+		copy(c.generations[1:], c.generations[:])
+		*g = oldest
+		g.reset()
 	}
-	g := &c.current
 	g.entries = append(g.entries, cacheEntry{
 		addedAt: now, index: packet.Index, timestamp: packet.Timestamp, marker: packet.Marker, randomAccess: packet.RandomAccess,
 		payloadStart: uint32(len(g.payloads)), payloadEnd: uint32(len(g.payloads) + len(packet.Payload)),
@@ -55,9 +59,14 @@ func (c *Cache) Add(now time.Time, packet Packet) {
 
 // Find returns the packet with this index unless it is too old. Its payload is valid until the next Add.
 func (c *Cache) Find(now time.Time, index uint64) (packet Packet, found bool) {
-	for _, g := range [...]*generation{&c.current, &c.previous} {
+	return c.FindRecent(now, index, maxRepairAge)
+}
+
+// FindRecent is Find for a packet that was added less than maxAge ago.
+func (c *Cache) FindRecent(now time.Time, index uint64, maxAge time.Duration) (packet Packet, found bool) {
+	for _, g := range &c.generations {
 		for _, entry := range slices.Backward(g.entries) {
-			if entry.index == index && now.Sub(entry.addedAt) < maxRepairAge {
+			if entry.index == index && now.Sub(entry.addedAt) < maxAge {
 				return Packet{
 					Index: index, Timestamp: entry.timestamp, Marker: entry.marker, RandomAccess: entry.randomAccess,
 					Payload: g.payloads[entry.payloadStart:entry.payloadEnd],

@@ -16,6 +16,9 @@ const (
 
 	// nackRetryMargin is added to the round-trip time between two NACKs for one packet.
 	nackRetryMargin = 30 * time.Millisecond
+	// maxNACKInterval applies when a process stall has inflated the measured round-trip time.
+	maxNACKInterval = 300 * time.Millisecond
+	// maxNACKAttempts is the only limit on a repair. A timeout could expire during a stall, before any NACK.
 	maxNACKAttempts = 6
 	maxMissingCount = 128
 
@@ -46,9 +49,9 @@ type Receiver struct {
 }
 
 type missingPacket struct {
-	index             uint64
-	detectedAt, dueAt time.Time
-	attemptCount      int
+	index        uint64
+	dueAt        time.Time
+	attemptCount int
 }
 
 // NewReceiver returns a Receiver that has seen no packet of stream.
@@ -131,22 +134,22 @@ func (r *Receiver) recordGap(now time.Time, endIndex uint64) {
 		return
 	}
 	for index := r.nextIndex; index < endIndex; index++ {
-		r.missing = append(r.missing, missingPacket{index: index, detectedAt: now, dueAt: now.Add(FeedbackInterval)})
+		r.missing = append(r.missing, missingPacket{index: index, dueAt: now.Add(FeedbackInterval)})
 	}
 }
 
-// pollMissing returns the sequence numbers to request now, and abandons the packets that have timed out.
+// pollMissing returns the sequence numbers to request now, and abandons the packets whose last NACK has timed out.
 func (r *Receiver) pollMissing(now time.Time, roundTripTime time.Duration) (sequenceNumbers []uint16) {
 	remaining := r.missing[:0]
 	for _, m := range r.missing {
 		isDue := !now.Before(m.dueAt)
-		if isDue && m.attemptCount == maxNACKAttempts || now.Sub(m.detectedAt) >= maxRepairAge {
+		if isDue && m.attemptCount == maxNACKAttempts {
 			r.abandonPacket(m.index)
 			continue
 		}
 		if isDue {
 			m.attemptCount++
-			m.dueAt = now.Add(roundTripTime + nackRetryMargin)
+			m.dueAt = now.Add(min(roundTripTime+nackRetryMargin, maxNACKInterval))
 			sequenceNumbers = append(sequenceNumbers, uint16(m.index))
 		}
 		remaining = append(remaining, m)

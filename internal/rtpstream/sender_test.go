@@ -167,14 +167,16 @@ func TestCacheIsBoundedAndShrinks(t *testing.T) {
 	for index := range uint64(5000) {
 		cache.Add(startTime, Packet{Index: index, Payload: payload})
 	}
-	_, found := cache.Find(startTime, 4999-maxGenerationPackets)
+	_, found := cache.Find(startTime, 4999-(generationCount-1)*maxGenerationPackets)
 	require.True(t, found)
-	_, found = cache.Find(startTime, 4999-2*maxGenerationPackets)
+	_, found = cache.Find(startTime, 4999-generationCount*maxGenerationPackets)
 	require.False(t, found)
-	for i := range 60 {
+	for i := range 30 * generationCount {
 		cache.Add(addMilliseconds(66*i), Packet{Index: 5000 + uint64(i), Payload: payload})
 	}
-	require.Less(t, cap(cache.current.payloads)+cap(cache.previous.payloads), 50_000)
+	for _, g := range cache.generations {
+		require.Less(t, cap(g.payloads), 25_000)
+	}
 }
 
 func TestReconcileStreamsReplacesOnlyChangedStreams(t *testing.T) {
