@@ -18,6 +18,9 @@ import (
 const (
 	// maintenanceInterval is the resolution of the report and consent timers.
 	maintenanceInterval = 100 * time.Millisecond
+	// minBatchInterval lets datagrams accumulate on a busy worker, so that they share wakeups and GSO
+	// messages. It adds half of itself to the median delay; see journal/restore-time.md.
+	minBatchInterval = 2 * time.Millisecond
 	// maxSendThreadCount is how many threads send for a worker that has a backlog. The kernel's send
 	// path is most of a packet's cost, so this absorbs several large rooms on one worker.
 	maxSendThreadCount = 4
@@ -89,7 +92,11 @@ func (w *worker) run() {
 		case err != nil:
 			w.engine.config.Logger.Warn("media socket read failed", "address", w.advertisedAddress, "error", err)
 		}
+		isBusy := len(datagrams) > 0 && time.Since(w.now) < 2*minBatchInterval
 		w.processBatch(time.Now(), datagrams)
+		if isBusy && !w.socket.IsFullBatch(datagrams) {
+			time.Sleep(minBatchInterval - time.Since(w.now))
+		}
 	}
 }
 

@@ -57,7 +57,7 @@ func (s *Socket) enableBatching() error {
 	// A kernel without GSO ignores UDP_SEGMENT control messages and would send one oversized datagram.
 	var optionErr error
 	err = rawConn.Control(func(fd uintptr) { _, optionErr = unix.GetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_SEGMENT) })
-	s.reader = newBatchReader(rawConn)
+	s.reader, s.maxBatchSize = newBatchReader(rawConn), messagesPerCall
 	s.newWriter = func() writer { return newBatchWriter(rawConn, plainWriter{s.conn}, optionErr == nil) }
 	return err
 }

@@ -34,9 +34,10 @@ type writer interface {
 
 // Socket is an unconnected UDP socket. Only ReadBatch is limited to one goroutine.
 type Socket struct {
-	conn      *net.UDPConn
-	reader    reader
-	newWriter func() writer
+	conn         *net.UDPConn
+	reader       reader
+	maxBatchSize int
+	newWriter    func() writer
 }
 
 // Listen binds a socket that uses the system's batched I/O, if it has any.
@@ -64,7 +65,7 @@ func ListenPlain(address netip.AddrPort) (*Socket, error) {
 	if err := errors.Join(conn.SetReadBuffer(socketBufferBytes), conn.SetWriteBuffer(socketBufferBytes)); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	return &Socket{conn: conn, reader: &plainReader{conn: conn}, newWriter: func() writer { return plainWriter{conn} }}, nil
+	return &Socket{conn: conn, reader: &plainReader{conn: conn}, maxBatchSize: 1, newWriter: func() writer { return plainWriter{conn} }}, nil
 }
 
 // LocalAddress returns the bound address.
@@ -74,6 +75,9 @@ func (s *Socket) LocalAddress() netip.AddrPort {
 
 // ReadBatch waits for at least one datagram. The result is valid until the next call.
 func (s *Socket) ReadBatch() ([]Datagram, error) { return s.reader.readBatch() }
+
+// IsFullBatch reports whether more datagrams may be waiting behind a result of ReadBatch.
+func (s *Socket) IsFullBatch(datagrams []Datagram) bool { return len(datagrams) == s.maxBatchSize }
 
 // SetReadDeadline makes current and future ReadBatch calls fail with os.ErrDeadlineExceeded from deadline on.
 func (s *Socket) SetReadDeadline(deadline time.Time) error { return s.conn.SetReadDeadline(deadline) }
