@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync"
 	"time"
 
@@ -47,6 +48,7 @@ func startTimeline(ctx context.Context, r *run) *timeline {
 		t.startTask(func() { p.MakeRandomChanges(t.phase) })
 	}
 	for index, event := range r.scenario.ExpandEvents() {
+		t.startTask(func() { t.collectGarbageBefore(event.At) })
 		t.tasks.Go(func() error {
 			if !t.waitUntil(event.At) {
 				return nil
@@ -66,6 +68,14 @@ func (t *timeline) startTask(task func()) {
 		task()
 		return nil
 	})
+}
+
+// collectGarbageBefore makes it unlikely that a collection of the load generator's heap, which delays
+// all clients at once, falls into the restore that follows an event. Real clients share no heap.
+func (t *timeline) collectGarbageBefore(offset time.Duration) {
+	if t.waitUntil(offset - time.Second) {
+		runtime.GC()
+	}
 }
 
 // waitUntil reports whether the phase has reached offset before it ended.
