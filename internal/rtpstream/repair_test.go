@@ -111,8 +111,8 @@ func TestRandomLossOnBothLegsIsRepaired(t *testing.T) {
 		{legConditions{0.05, normal, stalled}, 0},
 		{legConditions{0.01, overloaded, normal}, 0},
 		{legConditions{0.01, overloaded, overloaded}, 0},
-		{legConditions{0.05, overloaded, overloaded}, 10},
-		{legConditions{0.01, stalled, stalled}, 10},
+		{legConditions{0.05, overloaded, overloaded}, 0},
+		{legConditions{0.01, 2 * time.Second, stalled}, 10},
 	} {
 		missingCount := countUnrepairedPackets(test.conditions)
 		t.Logf("%+v: %d packets missing", test.conditions, missingCount)
