@@ -91,9 +91,22 @@ func (a *Agent) investigateSuspects() {
 func (a *Agent) handleProbeResult(result ProbeResult) {
 	suspect := a.suspects[result.Incarnation]
 	suspect.probe.finish()
-	suspect.crashed = result.Outcome == ProbeCrashed
-	if result.Outcome == ProbeAlive {
+	switch result.Outcome {
+	case ProbeAlive:
 		suspect.aliveAt = a.uptime
+	case ProbeCrashed:
+		suspect.crashed = true
+		a.claimStandbyRooms(result.Incarnation)
+	}
+}
+
+// claimStandbyRooms claims every room of a crashed incarnation whose clients have standbys here. They are
+// about to ask, and a claim is faster before the first rooms' keyframes load the machine.
+func (a *Agent) claimStandbyRooms(incarnation string) {
+	for name := range a.standbys {
+		if entry := a.directory.getOwner(name); entry.Owner.Incarnation == incarnation {
+			a.getRoute(name).requestedClaim = a.buildClaim(RoomID{Name: name, Epoch: entry.Epoch}, store.ClaimCrash, nil)
+		}
 	}
 }
 

@@ -39,11 +39,15 @@ func NewClient(key auth.Key, name string) (*Client, error) {
 // SendProbe finds out whether the target incarnation is running.
 func (c *Client) SendProbe(ctx context.Context, send cluster.SendProbe) cluster.ProbeOutcome {
 	incarnation, err := c.call(ctx, http.MethodPost, send.Target.PeerURL+probePath, send.Probe, nil)
+	if errors.Is(err, syscall.ECONNRESET) {
+		// One reset may come from a firewall that forgot an idle connection.
+		incarnation, err = c.call(ctx, http.MethodPost, send.Target.PeerURL+probePath, send.Probe, nil)
+	}
 	switch {
 	case err == nil && incarnation == send.Target.Incarnation:
 		return cluster.ProbeAlive
 	case err == nil, errors.Is(err, syscall.ECONNREFUSED), errors.Is(err, syscall.ECONNRESET):
-		// A reset comes from a process whose listener the kernel is still closing.
+		// A second reset comes from a proxy in front of a closed port.
 		return cluster.ProbeCrashed
 	default:
 		return cluster.ProbeSilent
