@@ -10,6 +10,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/forward"
+	"github.com/wovenleaf/rsfu/internal/hugepage"
 	"github.com/wovenleaf/rsfu/internal/node"
 )
 
@@ -37,6 +38,7 @@ func (c *serverCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("--key-file: %w", err)
 	}
+	hugepage.AdviseHeap()
 	logWriter := newQueuedWriter(os.Stderr)
 	defer logWriter.Flush()
 	return node.Run(ctx, node.Config{

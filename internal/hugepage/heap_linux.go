@@ -1,0 +1,32 @@
+package hugepage
+
+import (
+	"runtime"
+	"runtime/debug"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// blockBytes is small because the runtime clears a block that overlaps memory used before.
+	blockBytes = 4 << 20
+	// blocksPerCore covers the heap of a fully loaded node. A larger heap continues on ordinary pages.
+	blocksPerCore = 16
+)
+
+// AdviseHeap marks the address range in which the heap will grow. It uses no memory: the blocks are never
+// touched, and the runtime reuses their mapping, which keeps the advice. Call it once, at startup.
+func AdviseHeap() {
+	adviseBlocks()
+	debug.FreeOSMemory()
+}
+
+func adviseBlocks() {
+	blocks := make([][]byte, runtime.GOMAXPROCS(0)*blocksPerCore)
+	for index := range blocks {
+		blocks[index] = make([]byte, blockBytes)
+		// This fails only on a kernel without transparent huge pages, where there is nothing to gain.
+		_ = unix.Madvise(blocks[index], unix.MADV_HUGEPAGE)
+	}
+	runtime.KeepAlive(blocks)
+}

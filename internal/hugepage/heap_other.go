@@ -1,0 +1,6 @@
+//go:build !linux
+
+package hugepage
+
+// AdviseHeap does nothing on this system.
+func AdviseHeap() {}
