@@ -102,6 +102,16 @@ func (c *Conn) dialIfDue(ctx context.Context) {
 	go c.reader.readSocket(socket)
 }
 
+// replaceBrokenSocket dials again if socket is still the current one, as when the system has closed it.
+func (c *Conn) replaceBrokenSocket(socket net.Conn) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.path.socket == socket {
+		c.path.dialAt = c.path.boundAt.Add(redialInterval)
+		c.wakeControlLoop()
+	}
+}
+
 // selectCandidate returns the address to dial, if a dial is due. It keeps a candidate that has answered.
 func (c *Conn) selectCandidate() (address string, isDue bool) {
 	c.mutex.Lock()

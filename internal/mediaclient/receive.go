@@ -42,6 +42,7 @@ func (r *reader) readSocket(socket net.Conn) {
 			r.receiveDatagram(buffer[:byteCount])
 			r.mutex.Unlock()
 		} else if !isICMPError(err) {
+			r.conn.replaceBrokenSocket(socket)
 			return
 		}
 	}

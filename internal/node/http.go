@@ -38,6 +38,7 @@ func (n *node) getStatus() any {
 func (n *node) newClientHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+protocol.Path, n.signaling)
+	mux.HandleFunc("GET /livez", func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {
 		if !n.ready.Load() {
 			http.Error(response, "node is starting, draining or cannot reach the store", http.StatusServiceUnavailable)

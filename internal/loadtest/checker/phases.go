@@ -22,7 +22,8 @@ func (p RestorePhases) Sum() (total time.Duration) {
 }
 
 // measureRestore adds the samples of one recovery. usable is when c stopped waiting for media.
-func (r *room) measureRestore(c *client, fault history.Fault, recovered recovery, usable history.Time) {
+// ownUsable is usable without the time for which a stream's publisher was offline too.
+func (r *room) measureRestore(c *client, fault history.Fault, recovered recovery, usable, ownUsable history.Time) {
 	restored := max(recovered.resumed, usable)
 	if restored >= c.end {
 		return
@@ -36,7 +37,7 @@ func (r *room) measureRestore(c *client, fault history.Fault, recovered recovery
 	m.Restore.add(fault.Action, restored-fault.End)
 	m.RestoreSignaling.add(fault.Action, recovered.resumed-fault.End)
 	if usable >= fault.End {
-		m.RestoreMedia.add(fault.Action, usable-fault.End)
+		m.RestoreMedia.add(fault.Action, ownUsable-fault.End)
 	}
 }
 

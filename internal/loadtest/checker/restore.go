@@ -27,15 +27,27 @@ func (r *room) checkRestores(c *client) {
 		if !found || neverResumed || recovered.resumed >= c.end {
 			continue
 		}
-		var usable history.Time
+		var usable, ownUsable history.Time
 		for _, s := range c.listStreams() {
-			usable = max(usable, r.checkStreamRestored(s, fault, recovered))
+			restored := r.checkStreamRestored(s, fault, recovered)
+			usable, ownUsable = max(usable, restored), max(ownUsable, restored-s.measurePublisherAbsence(fault.End, restored))
 		}
 		if fault.Client != 0 {
 			r.checkPublicationsRestored(c, fault, recovered)
 		}
-		r.measureRestore(c, fault, recovered, usable)
+		r.measureRestore(c, fault, recovered, usable, ownUsable)
 	}
+}
+
+// measurePublisherAbsence returns how long after start the publisher's own network came back, or 0 if
+// that did not happen before end.
+func (s *stream) measurePublisherAbsence(start, end history.Time) (absence history.Time) {
+	for _, offline := range s.track.publisher.offline {
+		if start < offline.end && offline.end < end {
+			absence = offline.end - start
+		}
+	}
+	return absence
 }
 
 // checkPublicationsRestored covers the subscribers of c, which a fault of c alone does not affect.
