@@ -129,7 +129,9 @@ func (r *room) checkNotWithdrawn(c *client, connection *connection) {
 	if next == nil || c.Observer || welcome.RoomInstance != c.log.instance {
 		return
 	}
-	if next.Epoch < epoch || next.Epoch == epoch && next.seen.Time < connection.hello.Time {
+	// An owner whose commit has an unknown outcome does not know an event that only its successor has sent.
+	isSentByOwner := next.seen.Received != nil && next.seen.Received.Epoch == epoch
+	if next.Epoch < epoch || isSentByOwner && next.seen.Time < connection.hello.Time {
 		r.reportViolation(checkOneOrder, c, evidence{next.seen, connection.hello, connection.welcome},
 			"event %d of epoch %d was withdrawn: the log of epoch %d ends at %d", next.Sequence, next.Epoch, epoch, welcome.Sequence)
 	}
