@@ -187,6 +187,6 @@ func (c *Client) acceptWelcome(welcomed *attempt, epoch int64, welcome protocol.
 	} else {
 		c.continueTransport()
 	}
-	c.setHandoverPhase(welcome.Handover)
+	c.handover.phase = welcome.Handover
 	c.nameStandby(welcome.Standby)
 }

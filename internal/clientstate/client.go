@@ -58,6 +58,7 @@ type Client struct {
 	config Config
 	state  State
 	clock  runclock.Clock
+	now    time.Time
 	uptime time.Duration
 
 	// welcome is the last accepted one, with its fallback URLs kept up to date; nil before the join.
@@ -90,6 +91,7 @@ func New(config Config) *Client {
 // Step handles inputs in order, and then whatever is due at the time now. After the effect Ended it
 // does nothing.
 func (c *Client) Step(now time.Time, inputs ...Input) []Effect {
+	c.now = now
 	c.uptime, _ = c.clock.Advance(now)
 	for _, input := range inputs {
 		if c.state != StateEnded {

@@ -6,8 +6,13 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// previousTransportTimeout is the time after which the old owner has stopped forwarding.
-const previousTransportTimeout = 2 * time.Second
+const (
+	// switchTimeout is how long after leaving the old owner a publisher switches without being told
+	// to. The new owner's own timeout is shorter, unless it is starved; the old one forwards for 1.8 s.
+	switchTimeout = 1200 * time.Millisecond
+	// previousTransportTimeout also lets the old owner's last packets arrive.
+	previousTransportTimeout = 3 * time.Second
+)
 
 // handover is the client's side of a planned move.
 type handover struct {
@@ -15,22 +20,26 @@ type handover struct {
 	// previousID is the transport to the old owner, or 0.
 	previousID uint64
 	startedAt  time.Duration
-	// announcedAt is the last time at which the owner was heard while it planned a move.
-	announcedAt time.Duration
-	selection   SelectTransports
+	// announcedTime is when the owner was last heard while it planned a move. It is not on the run
+	// clock, because the old owner's timer does not wait for a starved client.
+	announcedTime time.Time
+	selection     SelectTransports
 }
 
-// setHandoverPhase closes the previous transport at once when the handover is over, because the next
-// event may be a mute that the old owner does not enforce.
-func (c *Client) setHandoverPhase(phase protocol.HandoverPhase) {
-	if c.handover.phase = phase; phase == protocol.HandoverNone {
-		c.closePreviousTransport()
+// closePreviousTransportBefore keeps the old owner, whose table is frozen, from bypassing event.
+func (c *Client) closePreviousTransportBefore(event protocol.Event) {
+	switch event.Type {
+	case protocol.EventMuted, protocol.EventUnpublished, protocol.EventUnsubscribed, protocol.EventLeft, protocol.EventReplaced:
+		// The old owner enforces its own events.
+		if event.Sequence > c.welcome.Sequence || event.Epoch == c.primary.epoch {
+			c.closePreviousTransport()
+		}
 	}
 }
 
 func (c *Client) advanceHandover() {
 	if c.isStandbyUrgent() && c.isOwnerHeard() {
-		c.handover.announcedAt = c.uptime
+		c.handover.announcedTime = c.now
 	}
 	if c.uptime-c.handover.startedAt >= previousTransportTimeout {
 		c.closePreviousTransport()
@@ -39,7 +48,11 @@ func (c *Client) advanceHandover() {
 }
 
 func (c *Client) selectTransports() {
-	selection := SelectTransports{PreviousID: c.handover.previousID, Switching: c.handover.phase == protocol.HandoverSwitch}
+	var selection SelectTransports
+	if c.handover.previousID != 0 && c.handover.phase != protocol.HandoverNone {
+		selection.PreviousID = c.handover.previousID
+		selection.Switching = c.handover.phase == protocol.HandoverSwitch || c.now.Sub(c.handover.announcedTime) >= switchTimeout
+	}
 	if c.transport != nil {
 		selection.CurrentID = c.transport.id
 	}
@@ -53,7 +66,7 @@ func (c *Client) selectTransports() {
 // application need not know.
 func (c *Client) isMovingAsPlanned() bool {
 	isMediaFlowing := c.handover.previousID != 0 || c.transport != nil && c.transport.ready
-	return isMediaFlowing && c.handover.announcedAt != 0 && c.uptime-c.handover.announcedAt < reconnectingTimeout
+	return isMediaFlowing && c.now.Sub(c.handover.announcedTime) < reconnectingTimeout
 }
 
 // isPreparedForHandover returns the value of Ping.MediaReady.

@@ -95,6 +95,7 @@ func (c *Client) applyEvents(events []protocol.Event) {
 			c.end(fmt.Errorf("node %s broke the protocol: %w", c.welcome.Node.Name, err))
 			return
 		}
+		c.closePreviousTransportBefore(event)
 		c.emit(Applied{Event: event})
 	}
 }
@@ -107,7 +108,7 @@ func (c *Client) handleHeartbeat(heartbeat protocol.Heartbeat) {
 	if heartbeat.Standby != nil {
 		c.nameStandby(heartbeat.Standby)
 	}
-	c.setHandoverPhase(heartbeat.Handover)
+	c.handover.phase = heartbeat.Handover
 }
 
 // advancePrimary sends what is due. Requests precede the offer that reflects them.

@@ -42,6 +42,9 @@ func (c *Client) isStandby(generation uint64) bool {
 func (c *Client) nameStandby(named *protocol.Standby) {
 	c.welcome.Standby = named
 	c.scheduleStandby(0)
+	if c.isStandbyUrgent() {
+		c.handover.announcedTime = c.now
+	}
 }
 
 func (c *Client) isStandbyUrgent() bool {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/forward/table"
+	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -85,9 +87,37 @@ func (o *Owner) isHandoverImminent() bool {
 }
 
 func (o *Owner) freezeTableIfHandedOver() {
-	if o.isHandoverImminent() && len(o.sessions) > 0 {
-		o.outgoing.frozenUntil = o.uptime + frozenTableDuration
+	if !o.isHandoverImminent() || len(o.sessions) == 0 {
+		return
 	}
+	o.outgoing.frozenUntil = o.uptime + frozenTableDuration
+	// The batch in flight may have been saved before the claim, so the table omits what that removes.
+	if o.write != nil && o.write.batch != nil {
+		for _, session := range o.sessions {
+			if session.transport != nil {
+				session.transport.entry = restrictEntry(o.buildTableEntry(session), session, o.write.batch.State)
+			}
+		}
+	}
+	o.tableChanged = true
+	o.publishTable()
+}
+
+// restrictEntry removes the streams of entry, which may be nil, that state does not allow.
+func restrictEntry(entry *table.Transport, session *session, state room.State) *table.Transport {
+	if entry == nil {
+		return nil
+	}
+	entry.Uplinks = slices.DeleteFunc(entry.Uplinks, func(uplink table.Uplink) bool {
+		track, _, exists := state.FindTrack(uplink.TrackID)
+		return !exists || track.Muted
+	})
+	_, live := state.FindSession(session.hash)
+	subscriptions := slices.Collect(state.Subscriptions(session.identity))
+	entry.Downlinks = slices.DeleteFunc(entry.Downlinks, func(stream table.Stream) bool {
+		return !live || !slices.ContainsFunc(subscriptions, func(track protocol.Track) bool { return track.ID == stream.TrackID })
+	})
+	return entry
 }
 
 func (o *Owner) isTableFrozen() bool {
