@@ -41,3 +41,19 @@ func TestClientFaultMediaIsTimedIndependentlyOfTheResume(t *testing.T) {
 	assert.Equal(t, []int64{100}, convertToMilliseconds(measurements.RestoreMedia[history.SwitchNetwork]))
 	assert.Empty(t, measurements.RestorePhases)
 }
+
+func TestPublisherAbsenceIsExcludedOnlyFromTheMediaTime(t *testing.T) {
+	b := newBuilder(t)
+	endPublisherFault := b.alice.goOffline()
+	b.bob.record.StartFault(history.SwitchNetwork)()
+	b.advance(time.Second)
+	endPublisherFault()
+	b.advance(200 * time.Millisecond)
+	b.bob.resume()
+	b.advance(300 * time.Millisecond)
+	b.alice.resume()
+	measurements := measureRun(b)
+
+	assert.Equal(t, []int64{1600}, convertToMilliseconds(measurements.Restore[history.SwitchNetwork]))
+	assert.Equal(t, []int64{600}, convertToMilliseconds(measurements.RestoreMedia[history.SwitchNetwork]))
+}
