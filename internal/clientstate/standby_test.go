@@ -103,3 +103,16 @@ func TestPreviousTransportIsClosedBeforeALaterEventIsApplied(t *testing.T) {
 	require.Positive(t, eventIndex)
 	require.Contains(t, effects[:eventIndex], clientstate.CloseTransport{TransportID: joinGeneration})
 }
+
+func TestPublisherSwitchesAfterATimeoutWithoutTheSwitchPhase(t *testing.T) {
+	f := newFixture(t)
+	generation := f.startPlannedHandover()
+	heartbeat := buildReceived(generation, nextEpoch, protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{Handover: protocol.HandoverPrepare}})
+	switching := clientstate.SelectTransports{CurrentID: generation, PreviousID: joinGeneration, Switching: true}
+	f.advanceTime(1200*time.Millisecond-tick, heartbeat)
+	require.NotContains(t, f.effects, switching)
+
+	f.advanceTime(tick, heartbeat)
+	require.Contains(t, f.effects, switching)
+	require.Empty(t, filterEffects[clientstate.CloseTransport](f))
+}
