@@ -121,3 +121,20 @@ func TestTableIsClearedAfterAnUnplannedTakeover(t *testing.T) {
 	require.Empty(t, f.table.Transports)
 	require.True(t, f.stopped)
 }
+
+func TestFrozenTableOmitsATrackMutedByACommitInFlight(t *testing.T) {
+	f := newFixture(t)
+	alice, bob := f.joinRoom("alice"), f.joinRoom("bob")
+	f.writesBlocked = true
+	f.stepOwner(alice.buildMute(1))
+	require.NoError(t, f.executeWrite())
+	alice.ping.StandbyURL, bob.ping.StandbyURL = otherNode.URL, otherNode.URL
+	f.stepOwner(owner.Drain{Target: otherNode}, alice.buildPing(), bob.buildPing())
+	require.False(t, f.table.Transports[0].Uplinks[0].Muted)
+
+	f.stepOwner(owner.Stop{Message: redirectMessage})
+	require.Len(t, f.table.Transports, 2)
+	require.Empty(t, f.table.Transports[0].Uplinks)
+	require.Len(t, f.table.Transports[1].Uplinks, 1)
+	require.Equal(t, "bob", f.table.Transports[1].Uplinks[0].TrackID)
+}
