@@ -22,16 +22,20 @@ func signTicket(id cluster.RoomID) string {
 	return ticketKey.SignTicket(id.Name, id.Epoch, room.HashSecret(secret))
 }
 
-// openStandby sends a standby Hello, and opens the standby media if the agent requests it.
 func (f *fixture) openStandby(ticket string) owner.ConnectionID {
+	return f.openStandbyInRoom(roomName, ticket)
+}
+
+// openStandbyInRoom sends a standby Hello, and opens the standby media if the agent requests it.
+func (f *fixture) openStandbyInRoom(name, ticket string) owner.ConnectionID {
 	fingerprint := "sha-256 AB" + strings.Repeat(":AB", 31)
 	negotiator := negotiation.New(negotiation.Config{Fingerprint: fingerprint, Random: rand.New(rand.NewPCG(2, 2))})
 	negotiator.SetIntent([]negotiation.Track{{ID: "microphone"}})
-	hello := protocol.Hello{Standby: &protocol.StandbyRequest{Room: roomName, Ticket: ticket}, Offer: negotiator.Negotiate().Message.Offer}
-	connection := f.sendHello(hello, auth.Claims{Room: roomName})
+	hello := protocol.Hello{Standby: &protocol.StandbyRequest{Room: name, Ticket: ticket}, Offer: negotiator.Negotiate().Message.Offer}
+	connection := f.sendHello(hello, auth.Claims{Room: name})
 	if len(filterEffects[cluster.OpenStandbyMedia](f)) > 0 {
 		endpoint := owner.MediaEndpoint{Fingerprint: fingerprint, Candidates: []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:5000")}}
-		f.stepAgent(cluster.StandbyMediaOpened{Room: roomName, Endpoint: endpoint})
+		f.stepAgent(cluster.StandbyMediaOpened{Room: name, Endpoint: endpoint})
 	}
 	return connection
 }
@@ -51,6 +55,31 @@ func TestStandbyIsPassedToTheOwnerOfAClaimedRoom(t *testing.T) {
 	roomOwner := owner.New(owner.Config{Epoch: start.Room.Epoch, Standbys: start.Standbys}, &room.Restored{})
 	promotion := protocol.ServerMessage{Epoch: start.Room.Epoch, Promotion: true}
 	require.Equal(t, []owner.Send{{Connection: connection, Message: promotion}}, roomOwner.Step(f.now).Sends)
+}
+
+func TestCrashClaimsEveryStandbyRoomOfTheCrashedOwner(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	createRoom := func(name string, node store.Node) (ticket string) {
+		result, err := f.store.Claim(t.Context(), store.Claim{Room: name, Owner: node, Reason: store.ClaimCreate})
+		require.NoError(t, err)
+		f.stepAgent()
+		return signTicket(cluster.RoomID{Name: name, Epoch: result.Ownership.Epoch})
+	}
+	createRoom(roomName, peerA)
+	createRoom("no standby", peerA)
+	f.openStandbyInRoom("biology", createRoom("biology", peerA))
+	f.openStandbyInRoom("chemistry", createRoom("chemistry", peerA))
+	f.openStandbyInRoom("other owner", createRoom("other owner", peerB))
+	f.requireNoClaim()
+
+	f.probeOutcome = cluster.ProbeCrashed
+	f.sendResume(peerA.Incarnation)
+	var startedRooms []string
+	for _, start := range filterEffects[cluster.StartRoom](f) {
+		require.Equal(t, store.ClaimCrash, start.Reason)
+		startedRooms = append(startedRooms, start.Room.Name)
+	}
+	require.ElementsMatch(t, []string{roomName, "biology", "chemistry"}, startedRooms)
 }
 
 func TestStandbyWithAnInvalidTicketIsRefused(t *testing.T) {
