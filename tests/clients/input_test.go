@@ -8,12 +8,14 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 	"github.com/coder/websocket/wsjson"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/negotiation"
 	"github.com/wovenleaf/rsfu/internal/securerand"
 	"github.com/wovenleaf/rsfu/internal/transport"
@@ -29,6 +31,10 @@ func TestInvalidMessagesAffectNobodyElse(t *testing.T) {
 		require.NoError(t, err)
 		return string(text)
 	}
+	foreignToken, err := auth.GenerateKey().Sign(auth.Claims{
+		Room: roomName, Identity: "unauthorized", Grants: auth.AllGrants(), ExpiresAt: time.Now().Add(time.Minute),
+	})
+	require.NoError(t, err)
 	for _, test := range []struct {
 		afterJoin bool
 		text      string
@@ -37,6 +43,7 @@ func TestInvalidMessagesAffectNobodyElse(t *testing.T) {
 		{false, `{"hello":`, "invalid_message: decode JSON"},
 		{false, `{"ping":{}}`, "invalid_message: first message must be a hello"},
 		{false, encodeHello(protocol.Hello{Join: &protocol.Join{Token: "a.b.c"}}), "invalid_token"},
+		{false, encodeHello(protocol.Hello{Join: &protocol.Join{Token: foreignToken}}), "invalid_token"},
 		{false, encodeHello(protocol.Hello{Resume: &protocol.Resume{Room: roomName}}), "session_not_found"},
 		{false, encodeHello(protocol.Hello{Resume: &protocol.Resume{Room: "absent"}}), "session_not_found"},
 		{true, string(bytes.Repeat([]byte(" "), protocol.MaxMessageBytes+1)), "invalid_message: message exceeds"},

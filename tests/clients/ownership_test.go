@@ -3,6 +3,7 @@ package clients_test
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -14,10 +15,14 @@ import (
 )
 
 // wakeStaleOwner moves the room away from a paused node 0, and wakes that without its link to the store.
-func (c *testCluster) wakeStaleOwner(member *participant) {
+// The functions in beforeWake run after the move.
+func (c *testCluster) wakeStaleOwner(member *participant, beforeWake ...func()) {
 	c.Nodes[0].Pause()
 	c.storeGate.Block()
 	member.waitForMove(c.Nodes[0])
+	for _, runStep := range beforeWake {
+		runStep()
+	}
 	c.Nodes[0].Resume()
 }
 
@@ -59,12 +64,17 @@ func TestWokenOwnerAcknowledgesNoTrackChange(t *testing.T) {
 func TestOwnerThatSleptPastItsTimersEndsNoSession(t *testing.T) {
 	c := startCluster(t, "--resume-window", "2s")
 	tutor, absentee := c.joinParticipant("tutor"), c.joinParticipant("absentee")
-	c.Nodes[0].Pause()
-	absentee.Close()
-	waitUntil(t, "the new owner expires the absent session", func() bool { return len(tutor.Participants()) == 1 })
+	c.wakeStaleOwner(tutor, absentee.Close, func() {
+		waitUntil(t, "the new owner expires the absent session", func() bool { return len(tutor.Participants()) == 1 })
+	})
+	expected := c.readRoom()
+	// A detached session makes the old owner start a commit, which storeGate delays.
+	c.waitForLog("session detached", c.Nodes[0])
+	c.storeGate.Unblock()
 
-	c.Nodes[0].Resume()
+	c.waitForLog("stale write refused", c.Nodes[0])
 	waitUntil(t, "the old owner has dropped the room", func() bool { return c.getStatus().Rooms == 0 })
+	assert.Equal(t, expected, c.readRoom())
 	tutor.waitForCall(tutor.SetMuted(tutor.microphone.ID(), true))
 	assert.Equal(t, tutor.Participants(), c.readRoom().State.Participants())
 	assert.Equal(t, []protocol.EventType{protocol.EventJoined, protocol.EventLeft}, tutor.listEventTypes("absentee"))
@@ -72,6 +82,8 @@ func TestOwnerThatSleptPastItsTimersEndsNoSession(t *testing.T) {
 
 func TestFirstJoinsThroughEveryNodeGiveOneHistory(t *testing.T) {
 	c := startCluster(t)
+	tutor := c.joinParticipant("tutor")
+	require.Equal(t, c.Nodes[0].Name, tutor.getOwnerName())
 	c.Nodes[0].Pause()
 	var students []*participant
 	var joins errgroup.Group
@@ -84,14 +96,28 @@ func TestFirstJoinsThroughEveryNodeGiveOneHistory(t *testing.T) {
 	c.waitForLog("session attached", c.Nodes[1:]...)
 	c.Nodes[0].Resume()
 	require.NoError(t, joins.Wait())
+	// Every student applies this event, including the last one to join.
+	tutor.waitForCall(tutor.SetMuted(tutor.microphone.ID(), true))
 
 	for _, student := range students {
 		waitUntil(t, "the roster equals the stored one", func() bool {
 			return reflect.DeepEqual(student.Participants(), c.readRoom().State.Participants())
 		})
-		assert.Len(t, student.Participants(), len(students))
-		assert.Equal(t, students[0].getWelcomes()[0].RoomInstance, student.getWelcomes()[0].RoomInstance)
+		assert.Len(t, student.Participants(), len(students)+1)
+		assert.Equal(t, tutor.getWelcomes()[0].RoomInstance, student.getWelcomes()[0].RoomInstance)
+		waitUntil(t, "the mute is applied", func() bool { return slices.Contains(student.listEventTypes("tutor"), protocol.EventMuted) })
+		student.assertSameEvents(tutor)
 	}
+}
+
+// assertSameEvents asserts that p has applied the same event as reference, which joined earlier, at
+// each sequence since p's join.
+func (p *participant) assertSameEvents(reference *participant) {
+	p.t.Helper()
+	events := p.getEvents()
+	offset := int(p.getWelcomes()[0].Sequence - reference.getWelcomes()[0].Sequence)
+	waitUntil(p.t, "reference has applied the same sequences", func() bool { return len(reference.getEvents()) >= offset+len(events) })
+	assert.Equal(p.t, reference.getEvents()[offset:offset+len(events)], events)
 }
 
 func TestRoomMovesForOneClientThatCannotReachItsOwner(t *testing.T) {
@@ -118,9 +144,11 @@ func TestSweepExpiresTheSessionsOfAnOrphanedRoom(t *testing.T) {
 func TestLostStoreEndsSessionsAndNodesServeAgain(t *testing.T) {
 	c := startCluster(t)
 	tutor := c.joinParticipant("tutor")
+	socket := c.joinSocket(c.buildJoin("observer"))
 	require.NoError(t, c.Members[0].Wipe())
 	require.NoError(t, c.Members[0].Start(newContext(t)))
 
+	assert.Equal(t, protocol.CodeStoreLost, socket.readError().Code)
 	tutor.waitForState(client.StateEnded)
 	var reason *protocol.Error
 	require.ErrorAs(t, tutor.Err(), &reason)

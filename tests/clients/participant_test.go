@@ -137,6 +137,11 @@ func (p *participant) getWelcomes() (welcomes []protocol.Welcome) {
 	return welcomes
 }
 
+func (p *participant) getEvents() (events []protocol.Event) {
+	p.update(func() { events = slices.Clone(p.events) })
+	return events
+}
+
 func (p *participant) getOwnerName() string {
 	welcomes := p.getWelcomes()
 	return welcomes[len(welcomes)-1].Node.Name
@@ -144,13 +149,11 @@ func (p *participant) getOwnerName() string {
 
 // listEventTypes returns the types of the applied events of identity, other than presence.
 func (p *participant) listEventTypes(identity string) (types []protocol.EventType) {
-	p.update(func() {
-		for _, event := range p.events {
-			if event.Identity == identity && event.Type != protocol.EventPresence {
-				types = append(types, event.Type)
-			}
+	for _, event := range p.getEvents() {
+		if event.Identity == identity && event.Type != protocol.EventPresence {
+			types = append(types, event.Type)
 		}
-	})
+	}
 	return types
 }
 

@@ -74,6 +74,7 @@ func TestJoinWithLostReplyGivesOneParticipant(t *testing.T) {
 	}
 	tutor.waitForMediaFrom(student.joinRoom())
 
+	require.Positive(t, lostCount.Load(), "no reply was lost")
 	c.waitForLog("session detached", c.Nodes[0])
 	assert.Equal(t, []protocol.EventType{protocol.EventJoined}, tutor.listEventTypes("student"))
 }
