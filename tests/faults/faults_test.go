@@ -7,7 +7,6 @@ package faults_test
 
 import (
 	"flag"
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -18,6 +17,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/loadtest/runner"
 	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
 	"github.com/wovenleaf/rsfu/internal/localcluster/clustertest"
+	"github.com/wovenleaf/rsfu/scenarios"
 )
 
 const (
@@ -29,8 +29,9 @@ const (
 var full = flag.Bool("full", false, "run 200 restarts and a store outage of 7 minutes")
 
 type testCase struct {
-	// name selects testdata/<name>.yaml.
-	name string
+	// name selects testdata/<name>.yaml, or a built-in scenario if isBuiltIn is set.
+	name      string
+	isBuiltIn bool
 	// assertions apply in addition to assertPromisesHeld and assertFaultsInjected.
 	assertions []assertion
 	// extend, if set, converts the scenario to its form for -full.
@@ -39,6 +40,7 @@ type testCase struct {
 
 // testCases start in this order. The longest come first, which minimizes the total time.
 var testCases = []testCase{
+	{name: "interrupted-moves", isBuiltIn: true, assertions: []assertion{assertTakeover, assertHandover, assertDurabilityChecked}},
 	{name: "session-expiry", assertions: []assertion{assertTakeover, assertSingleLeftEvent}},
 	{name: "store-outage", assertions: []assertion{assertNoInterruption}, extend: extendStoreOutage},
 	{name: "repeated-restarts", assertions: []assertion{assertTakeover, assertHandover, assertRestoreSamplesCoverFaults}, extend: repeatRestarts},
@@ -71,7 +73,7 @@ func TestScenarios(t *testing.T) {
 }
 
 func runTestCase(t *testing.T, test testCase, binary string) {
-	run := &completedRun{input: loadScenario(t, test.name), historyDirectory: t.TempDir()}
+	run := &completedRun{input: loadScenario(t, test), historyDirectory: t.TempDir()}
 	if *full && test.extend != nil {
 		test.extend(run.input)
 	}
@@ -89,11 +91,12 @@ func runTestCase(t *testing.T, test testCase, binary string) {
 	}
 }
 
-func loadScenario(t *testing.T, name string) *scenario.Scenario {
-	file, err := os.Open(filepath.Join("testdata", name+".yaml"))
-	require.NoError(t, err)
-	defer file.Close()
-	parsed, err := scenario.Parse(file)
+func loadScenario(t *testing.T, test testCase) *scenario.Scenario {
+	nameOrPath := test.name
+	if !test.isBuiltIn {
+		nameOrPath = filepath.Join("testdata", test.name+".yaml")
+	}
+	parsed, err := scenarios.Load(nameOrPath)
 	require.NoError(t, err)
 	return parsed
 }
