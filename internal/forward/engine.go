@@ -36,8 +36,9 @@ type Engine struct {
 	workers          []*worker
 	// goroutines counts the workers and their handshakes.
 	goroutines sync.WaitGroup
-	// placementMutex guards worker.load, Room.load and Room.isClosed.
+	// placementMutex guards placementCount, worker.load, worker.lastPlacement, Room.load and Room.isClosed.
 	placementMutex sync.Mutex
+	placementCount uint64
 }
 
 // Start generates a certificate, binds the sockets and starts the workers.

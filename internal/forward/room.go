@@ -9,10 +9,6 @@ import (
 	"github.com/wovenleaf/rsfu/internal/forward/table"
 )
 
-// minRoomLoad is the load of an empty room, in streams. It stands for the growth of a typical room, so
-// that a burst of new rooms spreads over the workers.
-const minRoomLoad = 32
-
 // Room is the handle of one room on its worker. It is safe for concurrent use, and no method waits for
 // the worker.
 type Room struct {
@@ -27,7 +23,7 @@ type Room struct {
 	router *router
 }
 
-// OpenRoom places an empty room on the least loaded worker, where it stays.
+// OpenRoom places an empty room on a worker, where it stays.
 //
 // expectedStreamCount is the number of uplinks plus downlinks that the room is expected to reach, which
 // is tracks times participants if everyone subscribes to everything, or 0 if unknown. A room's load is
@@ -35,10 +31,24 @@ type Room struct {
 func (e *Engine) OpenRoom(expectedStreamCount int) *Room {
 	e.placementMutex.Lock()
 	defer e.placementMutex.Unlock()
-	w := slices.MinFunc(e.workers, func(a, b *worker) int { return cmp.Compare(a.load, b.load) })
-	room := &Room{engine: e, worker: w, minLoad: max(expectedStreamCount, minRoomLoad), router: newRouter(w)}
+	w := e.selectWorker(expectedStreamCount > 0)
+	room := &Room{engine: e, worker: w, minLoad: max(expectedStreamCount, 1), router: newRouter(w)}
 	room.setLoad(room.minLoad)
 	return room
+}
+
+// selectWorker returns the least loaded worker for a room of known size. Rooms of unknown size take
+// turns over the less loaded three quarters: large rooms tend to open together, and would otherwise
+// all get the same worker before any of them has grown.
+func (e *Engine) selectWorker(isSizeKnown bool) *worker {
+	candidates := slices.SortedStableFunc(slices.Values(e.workers), func(a, b *worker) int { return cmp.Compare(a.load, b.load) })
+	selected := candidates[0]
+	if !isSizeKnown {
+		selected = slices.MinFunc(candidates[:max(len(candidates)*3/4, 1)], func(a, b *worker) int { return cmp.Compare(a.lastPlacement, b.lastPlacement) })
+	}
+	e.placementCount++
+	selected.lastPlacement = e.placementCount
+	return selected
 }
 
 // Fingerprint returns the SDP fingerprint of the engine's certificate.
@@ -63,13 +73,15 @@ func (r *Room) Update(next table.Table) {
 	for _, transport := range next.Transports {
 		streamCount += len(transport.Uplinks) + len(transport.Downlinks)
 	}
+	// Standby transports have no streams until they all get them at once.
+	streamCount = max(streamCount, len(next.Transports)*len(next.Transports))
 	r.engine.placementMutex.Lock()
 	defer r.engine.placementMutex.Unlock()
 	if r.isClosed {
 		return
 	}
 	if streamCount >= r.minLoad {
-		r.minLoad = minRoomLoad
+		r.minLoad = 1
 	}
 	r.setLoad(max(streamCount, r.minLoad))
 	r.submitTable(next)

@@ -35,6 +35,8 @@ type worker struct {
 	counters          [counterCount]atomic.Int64
 	// load is the sum of the rooms' loads.
 	load int
+	// lastPlacement is Engine.placementCount when the worker last got a room.
+	lastPlacement uint64
 
 	taskMutex sync.Mutex
 	tasks     []func()
