@@ -10,6 +10,10 @@ func (o *Owner) handleAttach(attach Attach) {
 		o.sendFinalMessage(attach.Connection)
 		return
 	}
+	if o.attached[attach.Connection] != nil {
+		o.handleMessage(attach.Connection, protocol.ClientMessage{Hello: &attach.Hello})
+		return
+	}
 	hash := room.HashSecret(attach.Hello.Secret)
 	session := o.findSession(hash)
 	ended, hasEnded := o.state.FindEndedSession(hash)

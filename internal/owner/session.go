@@ -103,9 +103,14 @@ func (o *Owner) handleMessage(id ConnectionID, message protocol.ClientMessage) {
 		session.connection.lastPing = *message.Ping
 	case message.Withdraw:
 		// It crossed the Welcome, which the client answers by closing the connection.
+	case message.Hello.Resume != nil && message.Hello.Generation == session.generation:
+		// On a standby connection, a second resume crossed the Welcome of a withdrawn one. The client
+		// takes that Welcome as the reply, and only the requests differ.
+		for _, request := range message.Hello.Resume.Requests {
+			o.handleRequest(session, request)
+		}
 	default:
-		// On a standby connection, a second resume can cross the Welcome of the first.
-		o.closeConnection(session, protocol.Errorf(protocol.CodeRetry, "connection is already attached"))
+		o.closeConnection(session, protocol.Errorf(protocol.CodeInvalidMessage, "connection is already attached"))
 	}
 }
 
