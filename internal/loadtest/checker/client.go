@@ -44,6 +44,8 @@ type client struct {
 // the last, so the idle time and the withdrawn resumes are not part of an outage.
 type connection struct {
 	hello, welcome, attached, closed *history.Record
+	// firstAttempt is the earliest hello that welcome may answer: a standby can carry several resumes.
+	firstAttempt *history.Record
 	// reconnectStart is the first sign of the outage that this connection ended.
 	reconnectStart history.Time
 }
@@ -140,7 +142,11 @@ func (c *client) addSent(record *history.Record) (err error) {
 	markSent := func(q *request) { q.firstSent = cmp.Or(q.firstSent, record) }
 	switch message := record.Sent; {
 	case message.Hello != nil:
-		c.connections[record.Generation] = &connection{hello: record}
+		opened := &connection{hello: record, firstAttempt: record}
+		if previous := c.connections[record.Generation]; previous != nil && previous.hello.Sent.Hello.Resume != nil {
+			opened.firstAttempt = previous.firstAttempt
+		}
+		c.connections[record.Generation] = opened
 		c.firstHello = cmp.Or(c.firstHello, record)
 		if resume := message.Hello.Resume; resume != nil {
 			for _, pending := range resume.Requests {

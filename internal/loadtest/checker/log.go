@@ -22,6 +22,8 @@ type logEntry struct {
 	*protocol.Event
 	// seen is the first record that has the event.
 	seen *history.Record
+	// sentByCommitter is the first that came from the owner that committed it, or nil.
+	sentByCommitter *history.Record
 	// replayLog sets these. client is nil if no client holds the event's session.
 	client  *client
 	request *request
@@ -63,8 +65,15 @@ func (r *room) addEvents(log *eventLog, receiver *client, record *history.Record
 	for i := range events {
 		event := &events[i]
 		entry := log.entries[event.Sequence]
-		if entry == nil {
-			log.entries[event.Sequence] = &logEntry{Event: event, seen: record}
+		isFirstCopy := entry == nil
+		if isFirstCopy {
+			entry = &logEntry{Event: event, seen: record}
+			log.entries[event.Sequence] = entry
+		}
+		if record.Received != nil && record.Received.Epoch == event.Epoch && record.Time < getTime(entry.sentByCommitter) {
+			entry.sentByCommitter = record
+		}
+		if isFirstCopy {
 			continue
 		}
 		r.countCase(checkOneOrder)
@@ -130,8 +139,7 @@ func (r *room) checkNotWithdrawn(c *client, connection *connection) {
 		return
 	}
 	// An owner whose commit has an unknown outcome does not know an event that only its successor has sent.
-	isSentByOwner := next.seen.Received != nil && next.seen.Received.Epoch == epoch
-	if next.Epoch < epoch || isSentByOwner && next.seen.Time < connection.hello.Time {
+	if next.Epoch < epoch || next.Epoch == epoch && getTime(next.sentByCommitter) < connection.firstAttempt.Time {
 		r.reportViolation(checkOneOrder, c, evidence{next.seen, connection.hello, connection.welcome},
 			"event %d of epoch %d was withdrawn: the log of epoch %d ends at %d", next.Sequence, next.Epoch, epoch, welcome.Sequence)
 	}

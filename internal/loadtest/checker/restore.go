@@ -39,13 +39,10 @@ func (r *room) checkRestores(c *client) {
 	}
 }
 
-// measurePublisherAbsence returns how long after start the publisher's own network came back, or 0 if
-// that did not happen before end.
+// measurePublisherAbsence returns how long the publisher's own network was down between start and end.
 func (s *stream) measurePublisherAbsence(start, end history.Time) (absence history.Time) {
 	for _, offline := range s.track.publisher.offline {
-		if start < offline.end && offline.end < end {
-			absence = offline.end - start
-		}
+		absence += max(min(offline.end, end)-max(offline.start, start), 0)
 	}
 	return absence
 }
