@@ -9,6 +9,9 @@ import (
 	"github.com/wovenleaf/rsfu/internal/forward/table"
 )
 
+// largeRoomLoad is the least load of a 40-person room. A worker that far above the least loaded gets no new room.
+const largeRoomLoad = 40 * 40
+
 // Room is the handle of one room on its worker. It is safe for concurrent use, and no method waits for
 // the worker.
 type Room struct {
@@ -44,7 +47,8 @@ func (e *Engine) selectWorker(isSizeKnown bool) *worker {
 	candidates := slices.SortedStableFunc(slices.Values(e.workers), func(a, b *worker) int { return cmp.Compare(a.load, b.load) })
 	selected := candidates[0]
 	if !isSizeKnown {
-		selected = slices.MinFunc(candidates[:max(len(candidates)*3/4, 1)], func(a, b *worker) int { return cmp.Compare(a.lastPlacement, b.lastPlacement) })
+		candidates = slices.DeleteFunc(candidates[:max(len(candidates)*3/4, 1)], func(w *worker) bool { return w.load >= selected.load+largeRoomLoad })
+		selected = slices.MinFunc(candidates, func(a, b *worker) int { return cmp.Compare(a.lastPlacement, b.lastPlacement) })
 	}
 	e.placementCount++
 	selected.lastPlacement = e.placementCount

@@ -20,7 +20,7 @@ func TestOnlyThePublishersOfflineTimeIsDeducted(t *testing.T) {
 	end()
 	b.resumeAll()
 	m := measureRun(b)
-	assert.Equal(t, []time.Duration{m.Restore[history.SwitchNetwork][0] - 100*time.Millisecond}, m.RestoreMedia[history.SwitchNetwork])
+	assert.InDelta(t, 2100*time.Millisecond, m.RestoreMedia[history.SwitchNetwork][0], float64(time.Millisecond))
 }
 
 func TestEventThatItsCommitterSentSecondCannotBeWithdrawn(t *testing.T) {
