@@ -59,6 +59,7 @@ type Agent struct {
 	handovers      []SendHandover
 	draining       bool
 	drainStartedAt time.Duration
+	drainedLoad    int64
 
 	effects []Effect
 }

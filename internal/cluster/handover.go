@@ -12,6 +12,10 @@ import (
 const (
 	// handoverTimeout is how long a node waits for a target to claim before it asks again, or another.
 	handoverTimeout = 500 * time.Millisecond
+	// A drain moves one 40-person room's worth of load every 160 ms, so that the keyframes of the
+	// switch do not delay media. A node with more load than fits in maxDrainSpread moves the rest at once.
+	drainTimePerLoad = 100 * time.Microsecond
+	maxDrainSpread   = 1500 * time.Millisecond
 	// drainTimeout ends a drain that cannot hand over every room. The rest move as after a crash.
 	drainTimeout = 4 * time.Second
 )
@@ -72,10 +76,13 @@ func (a *Agent) handleRoomPrepared(prepared RoomPrepared) {
 	if running == nil || a.uptime < running.handover.deadline || a.draining && running.handover.deadline != 0 {
 		return
 	}
-	if !a.draining {
-		if reason = store.ClaimUnreachable; !a.canMoveUnreachable(a.directory.getOwner(prepared.Room.Name)) {
+	if a.draining {
+		if a.uptime-a.drainStartedAt < min(time.Duration(a.drainedLoad)*drainTimePerLoad, maxDrainSpread) {
 			return
 		}
+		a.drainedLoad += running.load
+	} else if reason = store.ClaimUnreachable; !a.canMoveUnreachable(a.directory.getOwner(prepared.Room.Name)) {
+		return
 	}
 	running.handover.deadline = a.uptime + handoverTimeout
 	index := slices.IndexFunc(a.handovers, func(send SendHandover) bool {

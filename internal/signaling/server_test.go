@@ -198,7 +198,7 @@ func TestClientThatDoesNotReadIsClosedAtTheQueueLimit(t *testing.T) {
 	f := connectClient(t)
 	id := f.sendResume()
 	// This message exceeds the TCP buffers, so the writer blocks in it once its header has arrived.
-	heartbeat := &protocol.Heartbeat{ProbeURL: strings.Repeat("x", 32<<20)}
+	heartbeat := &protocol.Heartbeat{FallbackURLs: []string{strings.Repeat("x", 32<<20)}}
 	send := owner.Send{Connection: id, Message: protocol.ServerMessage{Heartbeat: heartbeat}}
 	f.server.Send(send)
 	_, _, err := f.socket.Reader(t.Context())
