@@ -1,0 +1,46 @@
+# Restoring 800 participants in 250 ms
+
+## Floors
+With R the round-trip time, C a commit (2.5 ms alone, 22 ms for 128 claims) and F a frame interval (67 ms):
+
+| Case | Steps | Loopback | R = 80 ms |
+| --- | --- | --- | --- |
+| Crash | reset ½R, resume ½R, claim C, offer ½R, wait for a frame F, keyframe R | 89 ms | 289 ms |
+| Silent failure | the same, plus 500 ms of silence | 589 ms | 789 ms |
+| No standby | plus TCP R, upgrade R, DTLS 2R, and 2 ms of CPU per client | | 609 ms |
+| Network switch, media | check ½R, keyframe request ½R, F, keyframe R | | 227 ms |
+| Network switch, signaling | TCP R, upgrade R, resume R | | 240 ms |
+| Collision | crossing ½R, answer with the new offer ½R, answer ½R | | 120 ms |
+
+## Steps
+`reference-crash` on 32 cores. The machine is about 72% busy before the fault, two thirds of that in the load generator, so single runs vary by
+100 ms. Each row adds one change to the previous one, and lists the p99 of each run.
+
+| Change | p99, ms | What it did by itself |
+| --- | --- | --- |
+| `baseline` | 508 to 626 (10 runs) | |
+| Warm standby | 490, 454, 378 | About 120 ms |
+| Start from the cached keyframe, and no request for a stream's first one | 271; later 395, 287 | About 120 ms. Each late answer had caused another keyframe for everyone |
+| Busy workers read every 2 ms | 299, 290, 316 | Nothing measurable here; 80,100 to 89,600 packets per CPU-second, for 0.9 ms of median delay |
+| The same with 4 ms (not kept) | 375; 344 with `GOGC=400` | 95,700 packets per CPU-second, for 2.1 ms |
+| The load generator collects garbage 1 s before an event | (included from the second and third figures above) | Nothing measurable, although a profile had 27% of its time in the collector |
+| Probe every 10 ms instead of 100 (not kept) | (included in 290, 316) | Nothing: the first probe already succeeds |
+| The peer port closes first, and logs are queued | 276, 302, 284 | The first promotion came 9 to 22 ms after the first resume, instead of 27 to 39. The queue showed no effect |
+| Claim all standby rooms at the first proof of a crash | 327, 283, 305 | Nothing measurable. Kept, because it also serves rooms whose clients miss the reset |
+| Huge pages for the node's heap | 260, 216, 186; 253, 279, 225, 230; 293 over 10 runs | Median detection fell from about 85 to 33 ms |
+| Huge pages for the load generator too (not kept) | 242, 225, 277 | Nothing |
+| Rooms of unknown size take turns over the workers | **233 over 10 runs** | About 60 ms; packet delay p99 fell from 447 to 23 ms |
+
+## What the time was
+- **The kernel frees a dead process's memory before it closes its sockets.** In a small test, the socket closed 2 ms after SIGKILL at 10 MiB, 18 ms at
+  100 MiB, 40 to 54 ms at 340 MiB, and 3 to 5 ms at 340 MiB in huge pages. We had assumed that a reset is instant. Many distributions grant huge pages
+  only on request, so the node advises its future heap at startup. Peak memory rose from about 345 to 420 to 460 MiB, part of which is a longer packet cache
+  that was added at the same time. Advising one 2 GiB block was a mistake: once in about 24 starts the runtime cleared it, and the node used 2 GiB.
+- **The listener closed last**, 35 ms after the first client's socket, so the probe hung until then. A duplicate at a high descriptor closes first.
+- **Three 40-person standbys shared one worker.** We blamed the store's disk and then the load generator. Putting the store and the history in memory
+  changed nothing (282, 320). Listing the slowest rooms showed that they were always on one node, with 100 to 140 ms from sending a keyframe to its arrival.
+
+## What remains
+Above the floor of 89 ms are 30 ms of closing 800 sockets, claims that take 41 ms at the median, and the burst of keyframes on a machine with little idle time.
+A room still cannot leave its worker. With 4 workers per node (`GOMAXPROCS=8`), before the last change, one run in four put more on a worker than it could
+send: delay reached 2.4 s and check 8 failed. That was not measured again.

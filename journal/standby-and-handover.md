@@ -1,0 +1,37 @@
+# What a standby holds, and how a handover ends
+
+## Problem
+A cold resume needs a TCP connection, a WebSocket upgrade, ICE and DTLS before media flows: p99 508 to 626 ms for 800 participants on loopback,
+much of it handshake CPU, and about 690 ms for one class at 80 ms RTT. On SIGTERM it also lost packets.
+
+## What a standby holds
+| Option | Cost | Gain at a takeover | Verdict |
+| --- | --- | --- | --- |
+| A WebSocket only | Least | 2 round trips; 800 DTLS handshakes remain | Not built |
+| WebSocket, ICE and DTLS; SDP starts anew at the resume | One handshake per move; independent of the room's changes | 4 to 5 round trips and the handshakes | **Built** |
+| Also the uplink sections | An SDP exchange per publish | None: the answer arrives with the welcome anyway | Not built |
+| A replica of the room, with all downlinks | Doubles negotiation, and the standby must follow the log | 1 more round trip | Not built |
+
+A promotion is therefore an ordinary resume whose offer reuses the ICE credentials. The owner, the checker and the history format needed no second path.
+
+- **The resume reuses the standby's generation**, although later connections have higher ones. A new owner has seen none of them. If one does get there
+  first, the standby is refused and the client resumes cold.
+- **A false suspicion is withdrawn** instead of closing the standby. Closing would answer overload with 800 new handshakes.
+- **Wrong guess:** a second resume that crossed the welcome of a withdrawn one was first refused with a final error, then with `retry`. An independent
+  review of a soak history showed that the `retry` cost 1.8 s on an overloaded machine. Both resumes carry the same offer, so it is now accepted.
+
+## How a handover ends
+The paper design has the old owner confirm that it has stopped. That needs two more peer calls and still needs a timeout. Instead, a client closes its
+previous transport before it applies an event that stops a stream, and the new owner holds changes until every session is attached and has been
+told, or for 2 s.
+
+Found by running 31 clusters at once on 32 cores, with the load generator 300 ms late at p99:
+
+| Failure | Fix |
+| --- | --- |
+| A subscriber closed its previous transport when the handover ended, with packets 600 ms late still on their way | It stays open until an event needs it closed, or 3 s |
+| A starved new owner sent `switch` after the old one had stopped, so publishers sent to nobody for 0.9 s | A publisher switches by itself 1.2 s after leaving the old owner, on the wall clock |
+
+Found by reading: a commit in flight at the claim may have been saved without the old owner knowing. Its frozen table now omits what that commit removes.
+
+**Cost:** changes in a moving room wait for the handover, about 0.9 s on loopback.
