@@ -35,4 +35,4 @@ Neither choice affects safety, which comes from comparing the epoch in every wri
 - **One peer call is both the crash probe and the report of waiting sessions.** A handover request has no reply: the owner sees the claim in its watch.
 - **Rendezvous hashing instead of two random nodes.** It is as uniform, needs no randomness in the pure package, makes racing first joins pick
   the same two candidates, and gives all clients of a room the same first fallback.
-- **Whether the other clients reach a node** is asked with `probe_url`, since a client need not have a connection there.
+- **Whether the other clients reach a node** is asked by naming it as their urgent standby, which clients without a standby obey too.

@@ -50,7 +50,7 @@ var validMessages = []string{
 	`{"request":{"id":1,"action":"publish","track":{"id":"t","kind":"screen","muted":true}}}`,
 	`{"negotiation":{"offer":{"id":1,"sdp":"v=0","tracks":{"0":"t"}}}}`,
 	`{"negotiation":{"reply":{"offer_id":1,"outcome":"answered","sdp":"v=0"}}}`,
-	`{"ping":{"sequence":0,"reached_url":"ws://127.0.0.1"}}`,
+	`{"ping":{"sequence":0,"media_ready":true,"standby_url":"ws://127.0.0.1"}}`,
 }
 
 // invalidMessages is keyed by a substring of the expected error.
@@ -72,7 +72,7 @@ var invalidMessages = map[string]string{
 	"generation must be at least 1":  strings.Replace(formatHello(22, joinField), ":1,", ":0,", 1),
 	"17 suspects":                    formatHello(22, joinField+`,"suspects":`+formatList(`"i"`, 17)),
 	"hello must have exactly one":    formatHello(22, `"epoch":1`),
-	"exactly one of join and resume": formatHello(22, joinField+`,"resume":{"room":"r"}`),
+	"exactly one of join, resume and standby": formatHello(22, joinField+`,"resume":{"room":"r"}`),
 	"9 tracks":                       formatJoin(trackJSON, 9),
 	`track id "a b"`:                 formatJoin(`{"id":"a b","kind":"video"}`, 1),
 	"33 requests":                    formatResume("r", requestJSON, 33),

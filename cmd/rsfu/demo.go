@@ -5,5 +5,5 @@ import "context"
 type demoCommand struct{}
 
 func (demoCommand) Run(ctx context.Context) error {
-	return (&loadRunCommand{Scenario: "demo"}).Run(ctx)
+	return (&loadRunCommand{Runs: 1, Scenario: "demo"}).Run(ctx)
 }
