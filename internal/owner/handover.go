@@ -103,7 +103,8 @@ func (o *Owner) freezeTableIfHandedOver() {
 	o.publishTable()
 }
 
-// restrictEntry removes the streams of entry, which may be nil, that state does not allow.
+// restrictEntry removes the streams of entry, which may be nil, that state mutes or whose track or
+// session it removes. An unsubscribe protects nobody, so it waits for its commit.
 func restrictEntry(entry *table.Transport, session *session, state room.State) *table.Transport {
 	if entry == nil {
 		return nil
@@ -112,11 +113,9 @@ func restrictEntry(entry *table.Transport, session *session, state room.State) *
 		track, _, exists := state.FindTrack(uplink.TrackID)
 		return !exists || track.Muted
 	})
-	_, live := state.FindSession(session.hash)
-	subscriptions := slices.Collect(state.Subscriptions(session.identity))
-	entry.Downlinks = slices.DeleteFunc(entry.Downlinks, func(stream table.Stream) bool {
-		return !live || !slices.ContainsFunc(subscriptions, func(track protocol.Track) bool { return track.ID == stream.TrackID })
-	})
+	if _, live := state.FindSession(session.hash); !live {
+		entry.Downlinks = nil
+	}
 	return entry
 }
 
