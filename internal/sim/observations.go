@@ -34,6 +34,7 @@ type observations struct {
 }
 
 type observedRequest struct {
+	protocol.Request
 	sent             bool
 	epochAtFirstSend int64
 	// sequence is its event in the log, or 0.
@@ -86,7 +87,7 @@ func (o *oracle) checkClientEffect(c *client, effect clientstate.Effect) {
 			failf("%s applied event %d, expected %d", c, effect.Event.Sequence, c.appliedSequence)
 		}
 	case clientstate.Requested:
-		c.requests[effect.Request.ID] = &observedRequest{}
+		c.requests[effect.Request.ID] = &observedRequest{Request: effect.Request}
 	case clientstate.Send:
 		o.recordSend(c, effect.Message)
 	case clientstate.Completed:

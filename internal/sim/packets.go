@@ -69,9 +69,21 @@ func (o *oracle) checkPacket(key flow, track protocol.Track, wasDelivered, isDel
 	if !wasDelivered || o.world.now-history.trackChangedAt[key.trackID] < renegotiationTime {
 		return
 	}
-	if !isDelivered || key.subscriber.state == clientstate.StateReconnecting {
+	_, publisher, _ := history.state.FindTrack(key.trackID)
+	if !isDelivered && !history.clients[publisher].isMutePending(key.trackID) || key.subscriber.state == clientstate.StateReconnecting {
 		failf("%s (%s) lost a packet of %s", key.subscriber, key.subscriber.state, key.trackID)
 	}
+}
+
+// isMutePending reports whether c has asked for a mute that has not committed. Its SDK has stopped
+// sending, and an old owner that cannot tell whether the mute was saved stops forwarding.
+func (c *client) isMutePending(trackID string) bool {
+	for _, request := range c.requests {
+		if request.Action == protocol.ActionMute && request.TrackID == trackID && request.sequence == 0 && !request.rejected {
+			return true
+		}
+	}
+	return false
 }
 
 // isDelivered reports whether a packet that c writes now reaches the subscriber. It ignores the
