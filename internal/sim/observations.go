@@ -35,6 +35,7 @@ type observations struct {
 
 type observedRequest struct {
 	protocol.Request
+	requestedAt      time.Duration
 	sent             bool
 	epochAtFirstSend int64
 	// sequence is its event in the log, or 0.
@@ -87,7 +88,7 @@ func (o *oracle) checkClientEffect(c *client, effect clientstate.Effect) {
 			failf("%s applied event %d, expected %d", c, effect.Event.Sequence, c.appliedSequence)
 		}
 	case clientstate.Requested:
-		c.requests[effect.Request.ID] = &observedRequest{Request: effect.Request}
+		c.requests[effect.Request.ID] = &observedRequest{Request: effect.Request, requestedAt: o.world.now}
 	case clientstate.Send:
 		o.recordSend(c, effect.Message)
 	case clientstate.Completed:

@@ -13,6 +13,8 @@ const (
 	packetInterval = 20 * time.Millisecond
 	// renegotiationTime is how long after a change a track may still be interrupted by it.
 	renegotiationTime = time.Second
+	// maxHeldRequestTime covers the 2 s for which a new owner may hold a change.
+	maxHeldRequestTime = 2500 * time.Millisecond
 	// rollingRestartInterval lets one drain end before the next starts.
 	rollingRestartInterval = 6 * time.Second
 )
@@ -47,6 +49,10 @@ func (o *oracle) samplePackets(lastDelivered map[flow]bool) {
 				continue // It is being unpublished.
 			}
 			delivered[key] = publisher.isDelivered(key)
+			if !delivered[key] && publisher.isMutePending(track.ID) {
+				delivered[key] = lastDelivered[key]
+				continue
+			}
 			o.checkPacket(key, track, lastDelivered[key], delivered[key])
 		}
 	}
@@ -69,8 +75,7 @@ func (o *oracle) checkPacket(key flow, track protocol.Track, wasDelivered, isDel
 	if !wasDelivered || o.world.now-history.trackChangedAt[key.trackID] < renegotiationTime {
 		return
 	}
-	_, publisher, _ := history.state.FindTrack(key.trackID)
-	if !isDelivered && !history.clients[publisher].isMutePending(key.trackID) || key.subscriber.state == clientstate.StateReconnecting {
+	if !isDelivered || key.subscriber.state == clientstate.StateReconnecting {
 		failf("%s (%s) lost a packet of %s", key.subscriber, key.subscriber.state, key.trackID)
 	}
 }
@@ -79,7 +84,8 @@ func (o *oracle) checkPacket(key flow, track protocol.Track, wasDelivered, isDel
 // sending, and an old owner that cannot tell whether the mute was saved stops forwarding.
 func (c *client) isMutePending(trackID string) bool {
 	for _, request := range c.requests {
-		if request.Action == protocol.ActionMute && request.TrackID == trackID && request.sequence == 0 && !request.rejected {
+		isPending := request.sequence == 0 && !request.rejected && c.world.now-request.requestedAt < maxHeldRequestTime
+		if isPending && request.Action == protocol.ActionMute && request.TrackID == trackID {
 			return true
 		}
 	}
