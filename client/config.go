@@ -27,7 +27,7 @@ type Config struct {
 	// ManualSubscribe receives only the tracks named in SetSubscribed, instead of all.
 	ManualSubscribe bool
 	// NoStandby saves the idle connection to a second node. Restoring the call after a server's
-	// crash then takes five more round trips; see docs/performance.md.
+	// crash then takes about four more round trips; see docs/performance.md.
 	NoStandby bool
 
 	// OnEvent receives every change of the room after the join, once and in the room's order.

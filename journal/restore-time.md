@@ -40,6 +40,13 @@ With R the round-trip time, C a commit (2.5 ms alone, 22 ms for 128 claims) and 
 - **Three 40-person standbys shared one worker.** We blamed the store's disk and then the load generator. Putting the store and the history in memory
   changed nothing (282, 320). Listing the slowest rooms showed that they were always on one node, with 100 to 140 ms from sending a keyframe to its arrival.
 
+## The gap in a planned restart
+No packet is lost, but the largest delay of a stream rose by 38 ms at the median, 109 ms at p99 and 202 ms at most. We blamed 480 simultaneous keyframes and
+spread the handovers over 1.5 s: 31, 113 and 196 ms, with the exit at 3.3 s instead of 2.0 s. So that guess explains the median at most. In the same runs the
+load generator produced frames up to 177 ms late, which suggests stalls of the whole machine or of its garbage collector; that is not confirmed.
+
+No run on several machines was made. Whether these tails remain when the clients have their own cores is the first question for one.
+
 ## What remains
 Above the floor of 89 ms are 30 ms of closing 800 sockets, claims that take 41 ms at the median, and the burst of keyframes on a machine with little idle time.
 A room still cannot leave its worker. With 4 workers per node (`GOMAXPROCS=8`), before the last change, one run in four put more on a worker than it could

@@ -20,7 +20,7 @@ const (
 )
 
 type commandLine struct {
-	Demo   demoCommand   `cmd:"" help:"Start a cluster, put classes through every kind of fault, and check the promises."`
+	Demo   demoCommand   `cmd:"" help:"Start a cluster, put classes through failures, and check the promises."`
 	Dev    devCommand    `cmd:"" help:"Run a local cluster for development."`
 	Server serverCommand `cmd:"" help:"Run a node."`
 	Store  storeCommand  `cmd:"" help:"Run a member of the store."`
