@@ -29,8 +29,9 @@ func (r *room) checkRestores(c *client) {
 		}
 		var usable, ownUsable history.Time
 		for _, s := range c.listStreams() {
-			restored := r.checkStreamRestored(s, fault, recovered)
-			usable, ownUsable = max(usable, restored), max(ownUsable, restored-s.measurePublisherAbsence(fault.End, restored))
+			if restored := r.checkStreamRestored(s, fault, recovered); restored != 0 {
+				usable, ownUsable = max(usable, restored), max(ownUsable, restored-s.measurePublisherAbsence(fault.End, restored))
+			}
 		}
 		if fault.Client != 0 {
 			r.checkPublicationsRestored(c, fault, recovered)
