@@ -27,6 +27,7 @@ Each was compiled into a separate binary, and run through 1,000 seeds and throug
 | A test of blocked UDP | The SDK reported a resume as connected before its media path had answered |
 | Review | A claim of a log above the lag limit ended every session. Refused joins evicted ended sessions. One TCP reset counted as a crash |
 | 32-core load | A false suspicion closed a working UDP socket; see [media-restore-time.md](media-restore-time.md) |
+| Fuzzing | The checker dereferenced the missing track of a stream without a subscription |
 | Overloaded soak | Two ways to lose packets in a handover; see [standby-and-handover.md](standby-and-handover.md) |
 | An independent harness, written from the docs alone | A UDP socket closed by the system was replaced only after 2 s |
 
@@ -38,3 +39,22 @@ Each was compiled into a separate binary, and run through 1,000 seeds and throug
   A second review notes what it still allows: the welcome of a standby's later resume is compared with that standby's first resume.
 - In 3 of 100,000 seeds the oracle expected packets from a track whose publisher had just asked to mute it. A review found the first exemption too broad, so
   it now lasts 2.5 s and does not reset the flow's state.
+
+## Results
+| Run | Result |
+| --- | --- |
+| 100,000 seeds, 191 s on 32 cores | No violation. About 69,000 of each of the 19 faults. Claims: 149,716 `create`, 33,695 `crash`, 28,417 `handover`, 27,624 `lease_lapsed`, 17,299 `unreachable`, 2,623 `orphan` |
+| `soak` cut to 100 s, seeds 11 to 30, ten at a time on 32 cores | No violation in 521 faults, with 1,143 takeovers, 1,655 handovers, 387 rollbacks and 299 refused stale writes |
+| `tests/faults -full`: 200 restarts, and 7 minutes without the store | No violation |
+| The independent harness, 4 runs of 90 s | No violation |
+
+## Open
+The same soak with seeds 11 to 38 **all at once** overloads the machine: the load generator is about 300 ms late at p99 and up to 2.8 s. In its 742 faults, two of the 28 runs failed
+check 8. No other check was reported.
+
+| Seed | Missing packets were sent | Circumstances |
+| --- | --- | --- |
+| 28 | 41.6 to 42.6 s, and 41.3 to 42.1 s | Their node was killed at 42.57 s, while one-way delay was up to 1.5 s |
+| 36 | 27.8 to 28.1 s, two packets | During a handover, with a store member paused, a second node starting to drain, and a delay of 450 ms |
+
+They look like packets that were still queued when their room moved, in which case the check's fixed margin is too small for such delays. That is a guess: neither has been traced.
