@@ -75,11 +75,7 @@ func (c *Client) isPreparedForHandover() bool {
 	if c.handover.phase != protocol.HandoverPrepare || c.roster.Sequence < c.welcome.Sequence || !c.isMediaReady() {
 		return false
 	}
-	subscriptionCount := 0
-	for range c.roster.Subscriptions(c.welcome.Identity) {
-		subscriptionCount++
-	}
-	return len(negotiator.Receiving()) == subscriptionCount
+	return len(negotiator.Receiving()) == c.roster.CountSubscriptions(c.welcome.Identity)
 }
 
 func (c *Client) closePreviousTransport() {

@@ -12,8 +12,8 @@ import (
 const (
 	// handoverTimeout is how long a node waits for a target to claim before it asks again, or another.
 	handoverTimeout = 500 * time.Millisecond
-	// A drain moves one 40-person room's worth of load every 160 ms, so that the keyframes of the
-	// switch do not delay media. A node with more load than fits in maxDrainSpread moves the rest at once.
+	// A drain moves one 40-person room's worth of load every 160 ms, which spreads the keyframes of the
+	// switch. A node with more load than fits in maxDrainSpread moves the rest at once.
 	drainTimePerLoad = 100 * time.Microsecond
 	maxDrainSpread   = 1500 * time.Millisecond
 	// drainTimeout ends a drain that cannot hand over every room. The rest move as after a crash.

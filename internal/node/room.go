@@ -85,9 +85,7 @@ func getEndpoint(media *forward.Room) owner.MediaEndpoint {
 
 func countSubscriptions(state room.State) (count int) {
 	for _, session := range state.Sessions() {
-		for range state.Subscriptions(session.Identity) {
-			count++
-		}
+		count += state.CountSubscriptions(session.Identity)
 	}
 	return count
 }

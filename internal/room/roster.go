@@ -81,6 +81,14 @@ func (r Roster) Subscriptions(identity string) iter.Seq[protocol.Track] {
 	}
 }
 
+// CountSubscriptions returns the number of tracks that Subscriptions yields.
+func (r Roster) CountSubscriptions(identity string) (count int) {
+	for range r.Subscriptions(identity) {
+		count++
+	}
+	return count
+}
+
 // Apply returns the roster after event, or an error if event cannot follow r.
 func (r Roster) Apply(event protocol.Event) (Roster, error) {
 	if event.Sequence != r.Sequence+1 {
