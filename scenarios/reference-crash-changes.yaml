@@ -1,6 +1,6 @@
 # reference-crash while the survivors' participants make changes, to time their acknowledgements. Needs 32 cores.
 name: reference-crash-changes
-duration: 7s
+duration: 15s
 cluster: {nodes: 4, store_members: 3}
 media:
   audio: {kbps: 32, packets_per_second: 50}
@@ -26,4 +26,4 @@ rooms:
   - {<<: *common, name: survivor3-12, count: 7, size: 12, node: 3, changes_per_minute: 2}
   - {<<: *common, name: survivor3-40, count: 2, size: 40, node: 3, changes_per_minute: 2}
 events:
-  - {at: 3s, action: kill_node, node: 0}
+  - {at: 5s, action: kill_node, node: 0}

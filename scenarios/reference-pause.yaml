@@ -1,6 +1,6 @@
 # A node with 800 participants stalls and wakes beside three loaded survivors. Needs 32 cores.
 name: reference-pause
-duration: 7s
+duration: 15s
 cluster: {nodes: 4, store_members: 3}
 media:
   audio: {kbps: 32, packets_per_second: 50}
@@ -26,4 +26,4 @@ rooms:
   - {<<: *common, name: survivor3-12, count: 7, size: 12, node: 3}
   - {<<: *common, name: survivor3-40, count: 2, size: 40, node: 3}
 events:
-  - {at: 3s, action: pause_node, node: 0, for: 3s}
+  - {at: 5s, action: pause_node, node: 0, for: 5s}
