@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -35,6 +36,9 @@ const (
 type Config struct {
 	// Endpoints lists the client address of each member as HOST:PORT.
 	Endpoints []string
+	// TLS holds the client certificate and the CA of the members, whose certificates must name the
+	// hosts in Endpoints. If it is nil, connections are plaintext.
+	TLS *tls.Config
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -57,7 +61,7 @@ var _ store.Store = (*Store)(nil)
 
 // Open connects to the store, waiting for it until ctx ends. It gives an empty store a random id.
 func Open(ctx context.Context, config Config) (*Store, error) {
-	members, err := newPool(config.Endpoints)
+	members, err := newPool(config.Endpoints, config.TLS)
 	if err != nil {
 		return nil, err
 	}

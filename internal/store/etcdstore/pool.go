@@ -1,6 +1,7 @@
 package etcdstore
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math"
@@ -11,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 )
@@ -32,13 +34,17 @@ type pool struct {
 	hedger      hedger
 }
 
-func newPool(endpoints []string) (*pool, error) {
+func newPool(endpoints []string, tlsConfig *tls.Config) (*pool, error) {
 	if len(endpoints) == 0 {
 		return nil, errors.New("the list of store endpoints is empty")
 	}
+	security := insecure.NewCredentials()
+	if tlsConfig != nil {
+		security = credentials.NewTLS(tlsConfig)
+	}
 	p := &pool{hedger: hedger{memberCount: len(endpoints)}}
 	for _, endpoint := range endpoints {
-		connection, err := connectMember(endpoint)
+		connection, err := connectMember(endpoint, security)
 		if err != nil {
 			_ = p.close()
 			return nil, fmt.Errorf("store endpoint %q must be HOST:PORT: %w", endpoint, err)
@@ -49,7 +55,7 @@ func newPool(endpoints []string) (*pool, error) {
 }
 
 // connectMember starts connecting in the background.
-func connectMember(endpoint string) (*grpc.ClientConn, error) {
+func connectMember(endpoint string, security credentials.TransportCredentials) (*grpc.ClientConn, error) {
 	_, port, err := net.SplitHostPort(endpoint)
 	if err != nil {
 		return nil, err
@@ -58,7 +64,7 @@ func connectMember(endpoint string) (*grpc.ClientConn, error) {
 		return nil, err
 	}
 	connection, err := grpc.NewClient("passthrough:///"+endpoint,
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithTransportCredentials(security),
 		grpc.WithNoProxy(),
 		grpc.WithIdleTimeout(0),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
