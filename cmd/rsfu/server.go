@@ -12,6 +12,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/forward"
 	"github.com/wovenleaf/rsfu/internal/hugepage"
 	"github.com/wovenleaf/rsfu/internal/node"
+	"github.com/wovenleaf/rsfu/internal/signaling"
 )
 
 type serverCommand struct {
@@ -19,10 +20,11 @@ type serverCommand struct {
 	Store   []string `required:"" placeholder:"HOST:PORT" help:"Client addresses of the store members, or of a dedicated etcd cluster."`
 	KeyFile string   `required:"" env:"RSFU_KEY_FILE" help:"File with the cluster's key: at least 32 bytes of random text."`
 
-	Listen           netip.AddrPort `default:"127.0.0.1:7880" help:"Address that serves clients."`
-	AdvertiseURL     string         `placeholder:"URL" help:"ws:// or wss:// URL at which clients reach this node. Default: the --listen address."`
-	PeerListen       netip.AddrPort `default:"127.0.0.1:7881" help:"Address that serves other nodes."`
-	AdvertisePeerURL string         `placeholder:"URL" help:"http:// URL at which other nodes reach this one. Default: the --peer-listen address."`
+	Listen           netip.AddrPort     `default:"127.0.0.1:7880" help:"Address that serves clients."`
+	AdvertiseURL     string             `placeholder:"URL" help:"ws:// or wss:// URL at which clients reach this node. Default: the --listen address."`
+	AllowedOrigins   []signaling.Origin `placeholder:"ORIGIN" help:"Origins of the pages that may connect, such as https://*.example.com. Default: loopback origins if --listen is on loopback."`
+	PeerListen       netip.AddrPort     `default:"127.0.0.1:7881" help:"Address that serves other nodes."`
+	AdvertisePeerURL string             `placeholder:"URL" help:"http:// URL at which other nodes reach this one. Default: the --peer-listen address."`
 
 	MediaIP          netip.Addr `default:"127.0.0.1" help:"Address that the media sockets bind."`
 	AdvertiseMediaIP netip.Addr `placeholder:"IP" help:"Address to which clients send media. Default: --media-ip."`
@@ -45,6 +47,7 @@ func (c *serverCommand) Run(ctx context.Context) error {
 		Name:              c.Name,
 		ListenAddress:     c.Listen,
 		AdvertisedURL:     c.AdvertiseURL,
+		AllowedOrigins:    c.AllowedOrigins,
 		PeerListenAddress: c.PeerListen,
 		AdvertisedPeerURL: c.AdvertisePeerURL,
 		StoreEndpoints:    c.Store,

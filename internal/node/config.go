@@ -14,6 +14,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/forward"
+	"github.com/wovenleaf/rsfu/internal/signaling"
 )
 
 // namePattern admits host names.
@@ -25,6 +26,8 @@ type Config struct {
 	// ListenAddress serves clients. AdvertisedURL is where they reach it, by default at that address.
 	ListenAddress netip.AddrPort
 	AdvertisedURL string
+	// AllowedOrigins are the pages that may connect. On loopback, the default is signaling.LoopbackOrigins.
+	AllowedOrigins []signaling.Origin
 	// PeerListenAddress and AdvertisedPeerURL are the same for other nodes.
 	PeerListenAddress netip.AddrPort
 	AdvertisedPeerURL string
@@ -43,6 +46,9 @@ func (c *Config) resolve() error {
 	}
 	if c.ResumeWindow <= 0 {
 		return fmt.Errorf("resume-window is %s, expected a positive duration", c.ResumeWindow)
+	}
+	if len(c.AllowedOrigins) == 0 && c.ListenAddress.Addr().IsLoopback() {
+		c.AllowedOrigins = signaling.LoopbackOrigins
 	}
 	c.Media.Logger = c.Logger
 	if c.Media.AdvertisedIP = cmp.Or(c.Media.AdvertisedIP, c.Media.BindIP); c.Media.AdvertisedIP.IsUnspecified() {

@@ -121,7 +121,7 @@ func newNode(config Config, roomStore store.Store, engine *forward.Engine) (n *n
 		agentInbox: mailbox.New[cluster.Input](),
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
-	n.signaling = signaling.NewServer(config.Key, n.sendToAgent)
+	n.signaling = signaling.NewServer(signaling.Config{VerifyToken: config.Key.Verify, Route: n.sendToAgent, AllowedOrigins: config.AllowedOrigins})
 	ticketKey, err := config.Key.DeriveSecret("standby ticket")
 	if err != nil {
 		return nil, err

@@ -22,10 +22,22 @@ import (
 // helloTimeout closes a connection that does not send its Hello.
 const helloTimeout = 5 * time.Second
 
+// Config describes a Server.
+type Config struct {
+	// VerifyToken has the contract of auth.Key.Verify.
+	VerifyToken func(token string, now time.Time) (auth.Claims, error)
+	// Route receives each Hello as a cluster.Route, and the close of a connection that is not bound
+	// yet as a cluster.Disconnect.
+	Route func(cluster.Input)
+	// AllowedOrigins may connect besides the node's own origin. So may a client that sends no Origin
+	// header, which is not a browser.
+	AllowedOrigins []Origin
+}
+
 // Server is the HTTP handler of protocol.Path.
 type Server struct {
-	key   auth.Key
-	route func(cluster.Input)
+	config        Config
+	acceptOptions *websocket.AcceptOptions
 
 	invalidMessageCount, invalidTokenCount, overflowCount atomic.Int64
 
@@ -42,17 +54,20 @@ type Stats struct {
 	QueueOverflows  int64 `json:"queue_overflows"`
 }
 
-// NewServer returns a server that verifies tokens with key. It passes each Hello to route as a
-// cluster.Route, and the close of a connection that is not bound yet as a cluster.Disconnect.
-func NewServer(key auth.Key, route func(cluster.Input)) *Server {
-	return &Server{key: key, route: route, connections: map[owner.ConnectionID]*connection{}}
+// NewServer returns a server without connections.
+func NewServer(config Config) *Server {
+	return &Server{
+		config: config, connections: map[owner.ConnectionID]*connection{},
+		acceptOptions: &websocket.AcceptOptions{
+			Subprotocols:    []string{protocol.Subprotocol},
+			CompressionMode: websocket.CompressionNoContextTakeover,
+			OriginPatterns:  buildOriginPatterns(config.AllowedOrigins),
+		},
+	}
 }
 
 func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	socket, err := websocket.Accept(response, request, &websocket.AcceptOptions{
-		Subprotocols:    []string{protocol.Subprotocol},
-		CompressionMode: websocket.CompressionNoContextTakeover,
-	})
+	socket, err := websocket.Accept(response, request, s.acceptOptions)
 	if err != nil {
 		return // Accept has written the error response.
 	}
@@ -80,10 +95,10 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 func (s *Server) readMessages(id owner.ConnectionID, connection *connection) {
 	route, err := s.readHello(id, connection)
 	if err == nil {
-		s.route(route)
+		s.config.Route(route)
 		err = s.forwardMessages(route, connection)
 		if !connection.reportClosed(id) {
-			s.route(cluster.Disconnect{Room: route.Room, Connection: id})
+			s.config.Route(cluster.Disconnect{Room: route.Room, Connection: id})
 		}
 	}
 	refusal, isRefusal := errors.AsType[*protocol.Error](err)
@@ -111,9 +126,9 @@ func (s *Server) forwardMessages(first cluster.Route, connection *connection) er
 		case deliver != nil:
 			deliver(owner.Receive{Connection: id, Message: message})
 		case isStandby && hello != nil && hello.Resume != nil && hello.Resume.Room == first.Room:
-			s.route(cluster.Route{Room: first.Room, Attach: owner.Attach{Connection: id, Hello: *hello}})
+			s.config.Route(cluster.Route{Room: first.Room, Attach: owner.Attach{Connection: id, Hello: *hello}})
 		case isStandby && message.Withdraw:
-			s.route(cluster.Withdraw{Room: first.Room, Connection: id})
+			s.config.Route(cluster.Withdraw{Room: first.Room, Connection: id})
 		case isStandby && message.Ping != nil:
 			// It only keeps proxies from closing the connection.
 		default:
@@ -140,7 +155,7 @@ func (s *Server) readHello(id owner.ConnectionID, connection *connection) (clust
 		return cluster.Route{Room: standby.Room, Attach: attach}, nil
 	}
 	// An expired token may belong to a join that has committed. Only the room's owner can tell.
-	attach.Claims, err = s.key.Verify(message.Hello.Join.Token, time.Now())
+	attach.Claims, err = s.config.VerifyToken(message.Hello.Join.Token, time.Now())
 	if err != nil && !errors.Is(err, auth.ErrTokenExpired) {
 		return cluster.Route{}, protocol.Errorf(protocol.CodeInvalidToken, "%v", err)
 	}

@@ -26,6 +26,8 @@ const (
 	pingJSON    = `{"ping":{"sequence":3}}`
 )
 
+var tokenKey = auth.GenerateKey()
+
 // fixture is a Server with one client socket.
 type fixture struct {
 	t      *testing.T
@@ -41,7 +43,7 @@ func newFixture(t *testing.T, subprotocol string, compression websocket.Compress
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	inputs := make(chan any, 16)
-	server := NewServer(auth.GenerateKey(), func(input cluster.Input) { inputs <- input })
+	server := NewServer(Config{VerifyToken: tokenKey.Verify, Route: func(input cluster.Input) { inputs <- input }})
 	httpServer := httptest.NewServer(server)
 	t.Cleanup(httpServer.Close)
 	options := &websocket.DialOptions{Subprotocols: []string{subprotocol}, CompressionMode: compression}
@@ -162,7 +164,7 @@ func TestTokenOfAnotherKeyIsNotRouted(t *testing.T) {
 func TestAuthenticTokenIsRoutedEvenIfExpired(t *testing.T) {
 	for _, tokenLifetime := range []time.Duration{time.Hour, -time.Hour} {
 		f := connectClient(t)
-		f.sendJoin(f.server.key, tokenLifetime)
+		f.sendJoin(tokenKey, tokenLifetime)
 		route := receiveInput[cluster.Route](f)
 		require.Equal(t, "algebra", route.Room)
 		require.Equal(t, "alice", route.Attach.Claims.Identity)
