@@ -1,9 +1,9 @@
 package auth
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -25,11 +25,7 @@ var ErrTokenExpired = errors.New("token has expired")
 var errZeroKey = errors.New("key is not set")
 
 // Grants are what a participant may do.
-type Grants struct {
-	// Publish lists the kinds of track that the participant may publish.
-	Publish   []protocol.TrackKind `json:"publish,omitempty"`
-	Subscribe bool                 `json:"subscribe,omitempty"`
-}
+type Grants = protocol.Grants
 
 // AllGrants allows publishing every kind of track, and subscribing.
 func AllGrants() Grants {
@@ -50,6 +46,9 @@ type Claims struct {
 	Node string
 	// ExpiresAt is the end of the time in which the token can join. It does not end a session.
 	ExpiresAt time.Time
+	// IssuedAt tells whether the token predates a removal or a closing of the room, which revoke it.
+	// Sign defaults it to the current time, and Verify leaves it zero for a token without an iat claim.
+	IssuedAt time.Time
 }
 
 type jwtClaims struct {
@@ -67,11 +66,14 @@ func (k Key) Sign(claims Claims) (string, error) {
 		return "", err
 	}
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, jwtClaims{
-		RegisteredClaims: jwt.RegisteredClaims{Subject: claims.Identity, ExpiresAt: jwt.NewNumericDate(claims.ExpiresAt)},
-		Room:             claims.Room,
-		Name:             claims.Name,
-		Grants:           claims.Grants,
-		Node:             claims.Node,
+		RegisteredClaims: jwt.RegisteredClaims{
+			Subject: claims.Identity, ExpiresAt: jwt.NewNumericDate(claims.ExpiresAt),
+			IssuedAt: jwt.NewNumericDate(cmp.Or(claims.IssuedAt, time.Now())),
+		},
+		Room:   claims.Room,
+		Name:   claims.Name,
+		Grants: claims.Grants,
+		Node:   claims.Node,
 	}).SignedString(secret)
 }
 
@@ -95,6 +97,9 @@ func (k Key) Verify(token string, now time.Time) (Claims, error) {
 		Room: parsed.Room, Identity: parsed.Subject, Name: parsed.Name,
 		Grants: parsed.Grants, Node: parsed.Node, ExpiresAt: parsed.ExpiresAt.Time,
 	}
+	if parsed.IssuedAt != nil {
+		claims.IssuedAt = parsed.IssuedAt.Time
+	}
 	if err := claims.validate(now); err != nil {
 		return Claims{}, err
 	}
@@ -113,17 +118,5 @@ func (c Claims) validate(now time.Time) error {
 		errs = append(errs, fmt.Errorf("expiry %s must be set and at most %s from now",
 			c.ExpiresAt.UTC().Format(time.RFC3339), MaxTokenLifetime))
 	}
-	return errors.Join(append(errs, c.Grants.validate())...)
-}
-
-func (g Grants) validate() error {
-	for index, kind := range g.Publish {
-		if err := kind.Validate(); err != nil {
-			return fmt.Errorf("publish grant: %w", err)
-		}
-		if slices.Contains(g.Publish[:index], kind) {
-			return fmt.Errorf("publish grant lists %s twice", kind)
-		}
-	}
-	return nil
+	return errors.Join(append(errs, c.Grants.Validate())...)
 }

@@ -24,6 +24,10 @@ const (
 	CodeTrackExists      ErrorCode = "track_exists"
 	CodeTrackNotFound    ErrorCode = "track_not_found"
 	CodeSessionNotFound  ErrorCode = "session_not_found"
+	// CodeTokenRevoked refuses a token that was issued before its identity was removed or its room closed.
+	CodeTokenRevoked ErrorCode = "token_revoked"
+	// CodeMutedByModerator rejects an unmute that was requested before the client applied a moderator's mute.
+	CodeMutedByModerator ErrorCode = "muted_by_moderator"
 )
 
 // Reasons for which a session ends. All are final.
@@ -33,6 +37,11 @@ const (
 	CodeSessionReplaced ErrorCode = "session_replaced"
 	CodeSessionLagging  ErrorCode = "session_lagging"
 	CodeStoreLost       ErrorCode = "store_lost"
+	CodeSessionTooOld   ErrorCode = "session_too_old"
+	CodeSessionRemoved  ErrorCode = "session_removed"
+	CodeRoomClosed      ErrorCode = "room_closed"
+	// CodeBanned also refuses the identity's later joins.
+	CodeBanned ErrorCode = "banned"
 )
 
 // Error is a refusal. Message is for people and may change between versions.

@@ -105,6 +105,8 @@ type Welcome struct {
 	RoomInstance int64  `json:"room_instance"`
 	Identity     string `json:"identity"`
 	SessionID    string `json:"session_id"`
+	// Grants are those of the session at Sequence: its token's, unless a moderator has replaced them.
+	Grants Grants `json:"grants"`
 	// TransportID is the generation of the Hello that created the connection's transport: either
 	// Resume.TransportID or the generation of the accepted Hello.
 	TransportID uint64 `json:"transport_id"`

@@ -69,6 +69,9 @@ type Request struct {
 	Track *Track `json:"track,omitempty"`
 	// TrackID is set for every other action except ActionLeave.
 	TrackID string `json:"track_id,omitempty"`
+	// Sequence is set for ActionUnmute: the last event that the client had applied when its user asked.
+	// A request that is sent again keeps it.
+	Sequence uint64 `json:"sequence,omitempty"`
 }
 
 // Outcome answers a Request. Without Error it is an acknowledgement and follows its event.
@@ -97,6 +100,11 @@ const (
 	EventUnmuted      EventType = "unmuted"
 	EventSubscribed   EventType = "subscribed"
 	EventUnsubscribed EventType = "unsubscribed"
+	// EventModeratorMuted mutes every track of the participant whose kind is in Kinds.
+	EventModeratorMuted EventType = "moderator_muted"
+	// EventGrantsChanged removes the participant's tracks that Grants does not allow and sets its
+	// AutoSubscribe. Without Grants.Subscribe it also clears the participant's Exceptions.
+	EventGrantsChanged EventType = "grants_changed"
 )
 
 // Event is one committed change with all its consequences: removing a track also removes it from
@@ -111,9 +119,12 @@ type Event struct {
 	// RequestID is that participant's request, or 0 if no request caused the event.
 	RequestID uint64 `json:"request_id,omitempty"`
 
-	Participant *Participant `json:"participant,omitempty"` // joined, replaced
-	Reason      ErrorCode    `json:"reason,omitempty"`      // left
-	Presence    Presence     `json:"presence,omitempty"`    // presence
-	Track       *Track       `json:"track,omitempty"`       // published
-	TrackID     string       `json:"track_id,omitempty"`    // all other types
+	Participant   *Participant `json:"participant,omitempty"`    // joined, replaced
+	Reason        ErrorCode    `json:"reason,omitempty"`         // left
+	Presence      Presence     `json:"presence,omitempty"`       // presence
+	Track         *Track       `json:"track,omitempty"`          // published
+	Kinds         []TrackKind  `json:"kinds,omitempty"`          // moderator_muted
+	Grants        *Grants      `json:"grants,omitempty"`         // grants_changed
+	AutoSubscribe bool         `json:"auto_subscribe,omitempty"` // grants_changed
+	TrackID       string       `json:"track_id,omitempty"`       // all other types
 }
