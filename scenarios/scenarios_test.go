@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -25,7 +26,7 @@ func TestBuiltInScenariosLoadByName(t *testing.T) {
 func TestLoadNamesInvalidAndMissingFiles(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "custom.yaml")
 	_, err := Load(path)
-	require.ErrorContains(t, err, "neither a file nor one of class-storm, demo")
+	require.ErrorContains(t, err, "neither a file nor one of "+strings.Join(ListNames(), ", "))
 	require.NoError(t, os.WriteFile(path, []byte("duration: long"), 0o600))
 	_, err = Load(path)
 	assert.ErrorContains(t, err, path+`: line 1: duration: got "long"`)
