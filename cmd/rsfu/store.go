@@ -17,6 +17,7 @@ type storeCommand struct {
 	Listen           string            `default:"127.0.0.1:2379" help:"IP:PORT on which to serve nodes."`
 	AdvertiseAddress string            `placeholder:"HOST:PORT" help:"Address at which others reach --listen (default: --listen)."`
 	PeerListen       string            `default:"127.0.0.1:2380" help:"IP:PORT on which to serve the other members."`
+	TLSDirectory     string            `placeholder:"DIRECTORY" help:"Directory with ca.pem, cert.pem and key.pem for mutual TLS on both ports. Required off loopback."`
 	ElectionTimeout  time.Duration     `default:"500ms" help:"Silence of the leader after which an election may begin. Use the same value on all members."`
 	HistoryRetention time.Duration     `default:"30s" help:"Age after which overwritten values are compacted."`
 }
@@ -33,6 +34,7 @@ func (c *storeCommand) Run(ctx context.Context) error {
 		ListenAddress:     c.Listen,
 		AdvertisedAddress: cmp.Or(c.AdvertiseAddress, c.Listen),
 		PeerListenAddress: c.PeerListen,
+		TLSDirectory:      c.TLSDirectory,
 		ElectionTimeout:   c.ElectionTimeout,
 		HistoryRetention:  c.HistoryRetention,
 		Logger:            slog.New(slog.NewJSONHandler(os.Stderr, nil)),

@@ -29,6 +29,9 @@ type Config struct {
 	ListenAddress     string
 	AdvertisedAddress string
 	PeerListenAddress string
+	// TLSDirectory holds ca.pem, cert.pem and key.pem for mutual TLS on both ports. It may be empty
+	// only if every address is on loopback.
+	TLSDirectory string
 	// ElectionTimeout is how long a follower waits for its leader. Raft adds up to as much at random.
 	ElectionTimeout time.Duration
 	// HistoryRetention is both the period of compaction and the minimum history that it keeps.
@@ -49,7 +52,10 @@ func (c Config) validate() error {
 	if err := validateAdvertisedAddress(c.AdvertisedAddress); err != nil {
 		return fmt.Errorf("advertised client address %q: %w", c.AdvertisedAddress, err)
 	}
-	return validateMembers(c.Members)
+	if err := validateMembers(c.Members); err != nil {
+		return err
+	}
+	return c.checkPlaintextAddresses()
 }
 
 func (c Config) checkName(name string) error {

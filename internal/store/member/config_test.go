@@ -19,11 +19,31 @@ func TestValidateNamesTheInvalidValue(t *testing.T) {
 		"history retention 0s":         func(c *Config) { c.HistoryRetention = 0 },
 	} {
 		config := Config{
-			Name: "a", Members: map[string]string{"a": "a:1"}, AdvertisedAddress: "a:2",
+			Name: "a", Members: map[string]string{"a": "a:1"}, AdvertisedAddress: "a:2", TLSDirectory: "tls",
 			ElectionTimeout: time.Second, HistoryRetention: time.Second,
 		}
 		require.NoError(t, config.validate())
 		invalidate(&config)
 		require.ErrorContains(t, config.validate(), expectedError)
+	}
+}
+
+func TestPlaintextRequiresLoopback(t *testing.T) {
+	for address, apply := range map[string]func(*Config, string){
+		"0.0.0.0:1":       func(c *Config, address string) { c.ListenAddress = address },
+		":2":              func(c *Config, address string) { c.PeerListenAddress = address },
+		"192.0.2.1:1":     func(c *Config, address string) { c.AdvertisedAddress = address },
+		"store.example:2": func(c *Config, address string) { c.Members["b"] = address },
+	} {
+		config := Config{
+			Name: "a", Members: map[string]string{"a": "localhost:2"},
+			ListenAddress: "[::1]:1", AdvertisedAddress: "[::1]:1", PeerListenAddress: "127.0.0.1:2",
+			ElectionTimeout: time.Second, HistoryRetention: time.Second,
+		}
+		require.NoError(t, config.validate())
+		apply(&config, address)
+		require.ErrorContains(t, config.validate(), address+`" is not on loopback`)
+		config.TLSDirectory = "tls"
+		require.NoError(t, config.validate())
 	}
 }

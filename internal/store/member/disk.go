@@ -35,6 +35,8 @@ type manifest struct {
 	Members        map[string]string `json:"members"`
 	Founders       map[string]string `json:"founders,omitempty"`
 	SealChangeTime int64             `json:"seal_change_time"`
+	// TLS is fixed when the cluster is created, because the Raft log holds the scheme of each peer URL.
+	TLS bool `json:"tls"`
 }
 
 // savedState describes a disk that is not empty.

@@ -91,7 +91,7 @@ func (s *server) replaceMember(ctx context.Context, a applicant) (invitation, er
 		return invitation{}, err
 	}
 	// This refuses a request that was delayed until after its sender had joined.
-	current, err := FetchStatus(ctx, a.PeerAddress)
+	current, err := s.security.fetchStatus(ctx, a.PeerAddress)
 	if err != nil {
 		return invitation{}, fmt.Errorf("reach member %q: %w", a.Name, err)
 	}
@@ -101,7 +101,7 @@ func (s *server) replaceMember(ctx context.Context, a applicant) (invitation, er
 	if err := s.removePredecessor(ctx, a); err != nil {
 		return invitation{}, err
 	}
-	learner := membership.NewMemberAsLearner(a.Name, toURLs(a.PeerAddress), rand.Text(), nil)
+	learner := membership.NewMemberAsLearner(a.Name, s.security.toURLs(a.PeerAddress), rand.Text(), nil)
 	if _, err := s.Server.AddMember(ctx, *learner); err != nil {
 		return invitation{}, fmt.Errorf("add member %q as a learner: %w", a.Name, err)
 	}
@@ -114,7 +114,7 @@ func (s *server) removePredecessor(ctx context.Context, a applicant) error {
 			continue
 		}
 		if address := getPeerAddress(predecessor); address != a.PeerAddress {
-			if _, err := FetchStatus(ctx, address); err == nil {
+			if _, err := s.security.fetchStatus(ctx, address); err == nil {
 				return fmt.Errorf("member %q is still running at %s", a.Name, address)
 			}
 		}

@@ -30,9 +30,10 @@ const (
 )
 
 type member struct {
-	config Config
-	logger *slog.Logger
-	disk   *disk
+	config   Config
+	security security
+	logger   *slog.Logger
+	disk     *disk
 	// saved and knownAddresses belong to the goroutine of run. saved is zero while the disk is empty.
 	saved          savedState
 	knownAddresses map[string]bool
@@ -52,12 +53,17 @@ func Run(ctx context.Context, config Config) error {
 	if err := checkListenAddress(config.ListenAddress); err != nil {
 		return fmt.Errorf("client listen address %q: %w", config.ListenAddress, err)
 	}
+	connectionSecurity, err := loadSecurity(config.TLSDirectory)
+	if err != nil {
+		return err
+	}
 	storage, err := openDisk(config.DataDirectory)
 	if err != nil {
 		return err
 	}
 	m := &member{
 		config:         config,
+		security:       connectionSecurity,
 		logger:         cmp.Or(config.Logger, slog.Default()).With("member", config.Name),
 		disk:           storage,
 		knownAddresses: make(map[string]bool),
@@ -155,7 +161,7 @@ func (m *member) requestEntry(ctx context.Context, running *server) {
 	}
 	if leader := running.Server.Cluster().Member(running.Server.Leader()); leader != nil {
 		// After a failure the next poll repeats the request.
-		_, _ = callLeader[struct{}](ctx, getPeerAddress(leader), barrierPath, m.describeApplicant())
+		_, _ = callLeader[struct{}](ctx, m.security, getPeerAddress(leader), barrierPath, m.describeApplicant())
 	}
 }
 
@@ -202,7 +208,10 @@ func (m *member) saveManifest(status Status) error {
 		if err != nil {
 			return err
 		}
-		next = manifest{Name: status.Name, Members: m.config.Members, Founders: status.Founders, SealChangeTime: changeTime}
+		next = manifest{
+			Name: status.Name, Members: m.config.Members, Founders: status.Founders,
+			TLS: m.config.TLSDirectory != "", SealChangeTime: changeTime,
+		}
 	}
 	// A member that is being replaced is absent from status.Members, and still counts for a majority.
 	next.Members = maps.Clone(next.Members)

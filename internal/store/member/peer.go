@@ -10,16 +10,16 @@ import (
 	"slices"
 	"sync"
 
-	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 )
 
 var errNotRunning = errors.New("etcd is not running on this member")
 
-// servePeerPort serves the member API and, while etcd runs, Raft.
+// servePeerPort serves the member API, etcd's metrics and, while etcd runs, Raft.
 func (m *member) servePeerPort() (*http.Server, error) {
 	// etcd's listener has the I/O timeouts that Raft streams rely on.
-	listener, err := rafthttp.NewListener(toURLs(m.config.PeerListenAddress)[0], &transport.TLSInfo{})
+	listener, err := rafthttp.NewListener(*m.security.toURL(m.config.PeerListenAddress), &m.security.files)
 	if err != nil {
 		return nil, fmt.Errorf("peer listen address %q: %w", m.config.PeerListenAddress, err)
 	}
@@ -28,6 +28,7 @@ func (m *member) servePeerPort() (*http.Server, error) {
 	mux.Handle("POST "+verifyPath, newLeaderHandler(m, (*server).verifyDisk))
 	mux.Handle("POST "+joinPath, newLeaderHandler(m, (*server).replaceMember))
 	mux.Handle("POST "+barrierPath, newLeaderHandler(m, (*server).appendEntry))
+	etcdhttp.HandleMetrics(mux)
 	mux.HandleFunc("/", m.handleRaft)
 	httpServer := &http.Server{Handler: mux}
 	go func() { _ = httpServer.Serve(listener) }()
@@ -85,7 +86,7 @@ func (m *member) pollPeers(ctx context.Context) view {
 	peers := make(map[string]Status)
 	for address := range m.knownAddresses {
 		requests.Go(func() {
-			peer, err := FetchStatus(ctx, address)
+			peer, err := m.security.fetchStatus(ctx, address)
 			if err != nil || peer.Name == self.Name || m.config.checkName(peer.Name) != nil {
 				return
 			}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -27,6 +26,7 @@ const (
 type server struct {
 	*embed.Etcd
 	peerHandler http.Handler
+	security    security
 	// disconnectClients closes the client connections, whose watches would delay Etcd.Close.
 	disconnectClients context.CancelFunc
 	// membershipMutex serializes replaceMember.
@@ -34,17 +34,24 @@ type server struct {
 }
 
 // newEtcdConfig returns the configuration of a member of an existing cluster. etcd reads members only
-// if directory is empty.
-func newEtcdConfig(config Config, directory string, members map[string]string) *embed.Config {
+// if its directory is empty.
+func (m *member) newEtcdConfig(members map[string]string) *embed.Config {
+	config := m.config
 	etcd := embed.NewConfig()
-	etcd.Name, etcd.Dir = config.Name, directory
-	etcd.ListenClientUrls = toURLs(config.ListenAddress)
-	etcd.AdvertiseClientUrls = toURLs(config.AdvertisedAddress)
+	etcd.Name, etcd.Dir = config.Name, m.disk.etcdDirectory
+	etcd.ListenClientUrls = m.security.toURLs(config.ListenAddress)
+	etcd.AdvertiseClientUrls = m.security.toURLs(config.AdvertisedAddress)
 	// The member owns the peer port, because it must answer before etcd starts.
 	etcd.ListenPeerUrls = nil
-	etcd.AdvertisePeerUrls = toURLs(config.Members[config.Name])
+	etcd.AdvertisePeerUrls = m.security.toURLs(config.Members[config.Name])
 	etcd.ClusterState = embed.ClusterStateFlagExisting
-	etcd.InitialCluster = formatInitialCluster(members)
+	etcd.InitialCluster = m.formatInitialCluster(members)
+	etcd.ClientTLSInfo, etcd.PeerTLSInfo = m.security.files, m.security.files
+	if config.TLSDirectory != "" {
+		// If one TLS port carries both HTTP and gRPC, etcd serves gRPC through net/http, which has
+		// no gRPC keepalives and which etcd warns against. This moves HTTP to an unused port.
+		etcd.ListenClientHttpUrls = m.security.toURLs("127.0.0.1:0")
+	}
 
 	etcd.ElectionMs = uint(config.ElectionTimeout.Milliseconds())
 	etcd.TickMs = etcd.ElectionMs / heartbeatsPerElectionTimeout
@@ -59,7 +66,7 @@ func newEtcdConfig(config Config, directory string, members map[string]string) *
 	return etcd
 }
 
-func startServer(config *embed.Config) (*server, error) {
+func (m *member) startServer(config *embed.Config) (*server, error) {
 	clients, disconnectClients := context.WithCancel(context.Background())
 	config.ServiceRegister = func(s *grpc.Server) { context.AfterFunc(clients, s.Stop) }
 	etcd, err := embed.StartEtcd(config)
@@ -70,6 +77,7 @@ func startServer(config *embed.Config) (*server, error) {
 	return &server{
 		Etcd:              etcd,
 		peerHandler:       etcdhttp.NewPeerHandler(etcd.GetLogger(), etcd.Server),
+		security:          m.security,
 		disconnectClients: disconnectClients,
 	}, nil
 }
@@ -114,17 +122,14 @@ func (s *server) hasCaughtUp() bool {
 }
 
 func getPeerAddress(m *membership.Member) string {
-	return strings.TrimPrefix(m.PeerURLs[0], "http://")
+	_, address, _ := strings.Cut(m.PeerURLs[0], "://")
+	return address
 }
 
-func toURLs(address string) []url.URL {
-	return []url.URL{{Scheme: "http", Host: address}}
-}
-
-func formatInitialCluster(members map[string]string) string {
+func (m *member) formatInitialCluster(members map[string]string) string {
 	var entries []string
 	for _, name := range slices.Sorted(maps.Keys(members)) {
-		entries = append(entries, name+"=http://"+members[name])
+		entries = append(entries, name+"="+m.security.toURL(members[name]).String())
 	}
 	return strings.Join(entries, ",")
 }

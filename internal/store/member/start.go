@@ -29,6 +29,10 @@ func (m *member) loadDisk() error {
 		if state.Name != m.config.Name {
 			return fmt.Errorf("data directory %q belongs to member %q, not %q", m.config.DataDirectory, state.Name, m.config.Name)
 		}
+		if state.TLS != (m.config.TLSDirectory != "") {
+			return fmt.Errorf("data directory %q was created with TLS set to %t, which cannot change, and --tls-directory is %q",
+				m.config.DataDirectory, state.TLS, m.config.TLSDirectory)
+		}
 		m.saved = *state
 		status.Phase, status.Members, status.Founders = PhaseWaiting, state.Members, state.Founders
 		status.LastEntry, status.Copied = state.lastEntry, state.copied
@@ -85,21 +89,21 @@ func (m *member) createCluster(founders map[string]string) (*server, error) {
 	if err := m.disk.erase(); err != nil {
 		return nil, err
 	}
-	config := newEtcdConfig(m.config, m.disk.etcdDirectory, m.config.Members)
+	config := m.newEtcdConfig(m.config.Members)
 	config.ClusterState = embed.ClusterStateFlagNew
 	// etcd derives the cluster id and the member ids from the token, so none repeats those of an
 	// earlier cluster at these addresses. fmt prints a map in key order.
 	config.InitialClusterToken = fmt.Sprint(founders)
-	return startServer(config)
+	return m.startServer(config)
 }
 
 func (m *member) restartVoter() (*server, error) {
 	m.updateStatus(func(s *Status) { s.Phase = PhaseVoter })
-	return startServer(newEtcdConfig(m.config, m.disk.etcdDirectory, m.config.Members))
+	return m.startServer(m.newEtcdConfig(m.config.Members))
 }
 
 func (m *member) restartIfVerified(ctx context.Context, leader Status) (*server, error) {
-	result, err := callLeader[verdict](ctx, leader.Members[leader.Name], verifyPath, m.describeApplicant())
+	result, err := callLeader[verdict](ctx, m.security, leader.Members[leader.Name], verifyPath, m.describeApplicant())
 	if err != nil {
 		return postponeStart(err)
 	}
@@ -114,7 +118,7 @@ func (m *member) restartIfVerified(ctx context.Context, leader Status) (*server,
 }
 
 func (m *member) joinAsLearner(ctx context.Context, leader Status) (*server, error) {
-	invited, err := callLeader[invitation](ctx, leader.Members[leader.Name], joinPath, m.describeApplicant())
+	invited, err := callLeader[invitation](ctx, m.security, leader.Members[leader.Name], joinPath, m.describeApplicant())
 	if err != nil {
 		return postponeStart(err)
 	}
@@ -136,7 +140,7 @@ func (m *member) joinAsLearner(ctx context.Context, leader Status) (*server, err
 // startLearner can fail transiently, because etcd fetches the membership from any one peer, which may
 // be down or may not have applied the invitation yet.
 func (m *member) startLearner(invited invitation) (*server, error) {
-	running, err := startServer(newEtcdConfig(m.config, m.disk.etcdDirectory, invited.Members))
+	running, err := m.startServer(m.newEtcdConfig(invited.Members))
 	if err != nil {
 		return nil, err
 	}

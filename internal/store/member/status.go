@@ -79,15 +79,19 @@ func (p LogPosition) compare(other LogPosition) int {
 	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
 }
 
-// FetchStatus asks the member at peerAddress for its status.
+// FetchStatus asks the member at peerAddress for its status. The member must run without TLS.
 func FetchStatus(ctx context.Context, peerAddress string) (Status, error) {
+	return security{}.fetchStatus(ctx, peerAddress)
+}
+
+func (s security) fetchStatus(ctx context.Context, peerAddress string) (Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	return callPeer[Status](ctx, http.MethodGet, peerAddress, statusPath, nil)
+	return callPeer[Status](ctx, s, http.MethodGet, peerAddress, statusPath, nil)
 }
 
 // callLeader posts self to path on the leader's peer port.
-func callLeader[T any](ctx context.Context, leaderAddress, path string, self applicant) (T, error) {
+func callLeader[T any](ctx context.Context, s security, leaderAddress, path string, self applicant) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
 	body, err := json.Marshal(self)
@@ -95,18 +99,17 @@ func callLeader[T any](ctx context.Context, leaderAddress, path string, self app
 		var none T
 		return none, err
 	}
-	return callPeer[T](ctx, http.MethodPost, leaderAddress, path, body)
+	return callPeer[T](ctx, s, http.MethodPost, leaderAddress, path, body)
 }
 
-// peerClient ignores proxy settings and leaves no idle connection.
-var peerClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
-
-func callPeer[T any](ctx context.Context, method, peerAddress, path string, body []byte) (result T, err error) {
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+peerAddress+path, bytes.NewReader(body))
+func callPeer[T any](ctx context.Context, s security, method, peerAddress, path string, body []byte) (result T, err error) {
+	request, err := http.NewRequestWithContext(ctx, method, s.toURL(peerAddress).String()+path, bytes.NewReader(body))
 	if err != nil {
 		return result, err
 	}
-	response, err := peerClient.Do(request)
+	// This client ignores proxy settings and leaves no idle connection.
+	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: s.client}}
+	response, err := client.Do(request)
 	if err != nil {
 		return result, err
 	}

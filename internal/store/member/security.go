@@ -1,0 +1,73 @@
+package member
+
+import (
+	"crypto/tls"
+	"fmt"
+	"maps"
+	"net"
+	"net/url"
+	"path/filepath"
+	"slices"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+)
+
+// security selects mutual TLS for every connection of a member. The zero value selects plaintext.
+type security struct {
+	// files configures etcd and the peer listener. They read the certificate and its key at each
+	// handshake, and the CA only when they start.
+	files transport.TLSInfo
+	// client configures the requests of the member API.
+	client *tls.Config
+}
+
+// loadSecurity reads Config.TLSDirectory, which may be empty.
+func loadSecurity(directory string) (security, error) {
+	if directory == "" {
+		return security{}, nil
+	}
+	files := transport.TLSInfo{
+		CertFile:       filepath.Join(directory, "cert.pem"),
+		KeyFile:        filepath.Join(directory, "key.pem"),
+		TrustedCAFile:  filepath.Join(directory, "ca.pem"),
+		ClientCertAuth: true,
+		// etcd would also match a peer's certificate with its source address, which NAT changes.
+		SkipClientSANVerify: true,
+		MinVersion:          tls.VersionTLS13,
+	}
+	client, err := files.ClientConfig()
+	if err != nil {
+		return security{}, fmt.Errorf("TLS directory %q: %w", directory, err)
+	}
+	return security{files: files, client: client}, nil
+}
+
+func (s security) toURL(address string) *url.URL {
+	if s.client == nil {
+		return &url.URL{Scheme: "http", Host: address}
+	}
+	return &url.URL{Scheme: "https", Host: address}
+}
+
+func (s security) toURLs(address string) []url.URL {
+	return []url.URL{*s.toURL(address)}
+}
+
+// checkPlaintextAddresses fails if a member without TLS would be reachable from another machine, or
+// would connect to one.
+func (c Config) checkPlaintextAddresses() error {
+	if c.TLSDirectory != "" {
+		return nil
+	}
+	own := []string{c.ListenAddress, c.PeerListenAddress, c.AdvertisedAddress}
+	for _, address := range slices.Concat(own, slices.Sorted(maps.Values(c.Members))) {
+		host, _, err := net.SplitHostPort(address)
+		if err != nil {
+			return err
+		}
+		if host != "localhost" && !net.ParseIP(host).IsLoopback() {
+			return fmt.Errorf("address %q is not on loopback, so --tls-directory is required", address)
+		}
+	}
+	return nil
+}
