@@ -101,9 +101,13 @@ func (c *hedgedCall[T]) handleTick(ctx context.Context) {
 // isClusterError reports whether every member would return err: the request is invalid or too
 // large, its revision is compacted, or the store is full or overloaded.
 func isClusterError(err error) bool {
-	code := status.Code(err)
-	if etcdError, ok := errors.AsType[rpctypes.EtcdError](err); ok {
-		code = etcdError.Code()
-	}
+	code := getErrorCode(err)
 	return code == codes.InvalidArgument || code == codes.OutOfRange || code == codes.ResourceExhausted
+}
+
+func getErrorCode(err error) codes.Code {
+	if etcdError, ok := errors.AsType[rpctypes.EtcdError](err); ok {
+		return etcdError.Code()
+	}
+	return status.Code(err)
 }

@@ -1,8 +1,10 @@
 // Package etcdstore implements store.Store on etcd.
 //
-// Every operation is one linearizable transaction, conditional on the store id. A transaction may be
-// sent more than once and to several members (see hedger), so each is written to be harmless when a
-// duplicate executes late, and to give the original's result when a duplicate answers first.
+// Every operation runs in one linearizable transaction, conditional on the store id. The commits of
+// several rooms may share one (see groupCommitter).
+//
+// A transaction may be sent more than once and to several members (see hedger), so each is written to be
+// harmless when a duplicate executes late, and to give the original's result when a duplicate answers first.
 package etcdstore
 
 import (
@@ -46,8 +48,11 @@ type Config struct {
 // Store is a connection to one etcd cluster. After one method has returned store.ErrStoreLost, all
 // do; open another Store to use the replacement.
 type Store struct {
-	pool   *pool
-	logger *slog.Logger
+	pool      *pool
+	committer groupCommitter
+	// cancelGroups ends the requests of committer, which belong to no single caller.
+	cancelGroups context.CancelFunc
+	logger       *slog.Logger
 	// identity is the value of identityKey that Open found or created.
 	identity string
 
@@ -65,7 +70,13 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{pool: members, logger: cmp.Or(config.Logger, slog.Default())}
+	groupContext, cancelGroups := context.WithCancel(context.Background())
+	s := &Store{pool: members, cancelGroups: cancelGroups, logger: cmp.Or(config.Logger, slog.Default())}
+	s.committer = groupCommitter{
+		execute: func(operations []clientv3.Op) (outcome, error) {
+			return s.executeOperations(groupContext, requestTimeout, operations...)
+		},
+	}
 	if err := s.loadIdentity(ctx); err != nil {
 		_ = s.Close()
 		return nil, fmt.Errorf("open the store at %v: %w", config.Endpoints, err)
@@ -75,6 +86,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 
 // Close closes the connections. End the contexts of Watch and RunCompaction first.
 func (s *Store) Close() error {
+	s.cancelGroups()
 	return s.pool.close()
 }
 

@@ -11,6 +11,12 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store/etcdstore/recordpb"
 )
 
+// A commit names at most maxCommitKeyCount keys, each with less than maxKeyOverhead bytes of framing.
+const (
+	maxCommitKeyCount = 8
+	maxKeyOverhead    = 48
+)
+
 // Claim implements store.Store.
 func (s *Store) Claim(ctx context.Context, claim store.Claim) (store.ClaimResult, error) {
 	record, err := encodeRecord(&recordpb.Owner{
@@ -63,22 +69,20 @@ func (s *Store) Commit(ctx context.Context, commit store.Commit) error {
 	if err != nil {
 		return err
 	}
-	result, err := s.execute(ctx, write)
+	result, err := s.committer.commit(ctx, write)
 	if err != nil {
 		return err
 	}
 	return resolveCommit(commit.Fence, result)
 }
 
-// buildCommit returns a transaction that touches only the commit's room, so those of several rooms
-// can be operations of one executeOperations.
-func buildCommit(commit store.Commit) (transaction, error) {
+func buildCommit(commit store.Commit) (roomTransaction, error) {
 	if err := commit.Validate(); err != nil {
-		return transaction{}, err
+		return roomTransaction{}, err
 	}
 	batch, err := encodeRecord(&recordpb.Batch{Format: formatVersion, Index: commit.NextIndex, Epoch: commit.Epoch, Data: commit.Data})
 	if err != nil {
-		return transaction{}, err
+		return roomTransaction{}, err
 	}
 	keys := newRoomKeys(commit.Room)
 	batchKey := keys.formatBatchKey(commit.NextIndex)
@@ -86,17 +90,21 @@ func buildCommit(commit store.Commit) (transaction, error) {
 	if len(commit.Snapshot) > 0 {
 		snapshot, err := encodeRecord(&recordpb.Snapshot{Format: formatVersion, Index: commit.NextIndex, Data: commit.Snapshot})
 		if err != nil {
-			return transaction{}, err
+			return roomTransaction{}, err
 		}
 		writes = append(writes, clientv3.OpPut(keys.snapshot, snapshot))
 	}
 	if commit.TrimBelow > 0 {
 		writes = append(writes, clientv3.OpDelete(keys.batchPrefix, clientv3.WithRange(keys.formatBatchKey(commit.TrimBelow))))
 	}
-	return transaction{
-		conditions: requireFence(keys, commit.Fence),
-		onSuccess:  writes,
-		onFailure:  []clientv3.Op{clientv3.OpGet(batchKey)},
+	return roomTransaction{
+		transaction: transaction{
+			conditions: requireFence(keys, commit.Fence),
+			onSuccess:  writes,
+			onFailure:  []clientv3.Op{clientv3.OpGet(batchKey)},
+		},
+		room: commit.Room,
+		size: len(commit.Data) + len(commit.Snapshot) + maxCommitKeyCount*(len(batchKey)+maxKeyOverhead),
 	}, nil
 }
 
