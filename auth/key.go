@@ -1,7 +1,7 @@
 // Package auth signs and verifies the tokens that admit a participant to a room.
 //
-// A token is an HS256 JWT, so a backend in any language can sign one with the text of the key file
-// as the secret. docs/protocol.md lists the claims.
+// A token is a JWT, so a backend in any language can sign one: with the text of a key file as the
+// HS256 secret, or with a private key. docs/protocol.md lists the claims.
 package auth
 
 import (
@@ -9,16 +9,21 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/wovenleaf/rsfu/internal/textfile"
 )
 
 // MinKeyBytes is the key length that RFC 7518 section 3.2 requires for HS256.
 const MinKeyBytes = 32
 
-// Key is the secret that the nodes of a cluster share with the application's backend. The zero Key
-// signs and verifies nothing.
+// Key is a shared secret: a cluster's key, or one that only signs tokens. The zero Key signs and
+// verifies nothing.
 type Key struct {
 	// secret is a pointer so that printing a struct that contains a Key shows only an address.
 	secret *string
@@ -31,7 +36,10 @@ func GenerateKey() Key {
 
 // ParseKey returns the key whose secret is text without surrounding white space or byte order mark.
 func ParseKey(text string) (Key, error) {
-	secret := strings.TrimSpace(strings.TrimPrefix(text, "\uFEFF"))
+	secret := textfile.Trim(text)
+	if strings.Contains(secret, pemMarker) {
+		return Key{}, errors.New("key is in PEM format, expected a secret of random text")
+	}
 	if len(secret) < MinKeyBytes {
 		return Key{}, fmt.Errorf("key has %d bytes, expected at least %d", len(secret), MinKeyBytes)
 	}
@@ -51,13 +59,13 @@ func ReadKeyFile(path string) (Key, error) {
 	return key, nil
 }
 
-// WriteKeyFile writes key to path. A new file is readable only by its owner.
+// WriteKeyFile writes key to a new file at path, which only its owner can read.
 func WriteKeyFile(path string, key Key) error {
 	secret, err := key.getSecret()
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, append(secret, '\n'), 0o600)
+	return textfile.Create(path, append(secret, '\n'))
 }
 
 // DeriveSecret returns a secret for one purpose, from which the key cannot be recovered.
@@ -70,6 +78,10 @@ func (k Key) DeriveSecret(purpose string) (string, error) {
 	// The signing input of a JWT has no space, so the result is never a token's signature.
 	mac.Write([]byte("rsfu " + purpose))
 	return hex.EncodeToString(mac.Sum(nil)), nil
+}
+
+func (k Key) toTokenKey() tokenKey {
+	return tokenKey{method: jwt.SigningMethodHS256, getMaterial: func() (any, error) { return k.getSecret() }}
 }
 
 func (k Key) getSecret() ([]byte, error) {

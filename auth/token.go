@@ -59,13 +59,18 @@ type jwtClaims struct {
 	Node   string `json:"node,omitempty"`
 }
 
-// Sign returns a token for claims.
+// Sign returns an HS256 token for claims, without a kid header.
 func (k Key) Sign(claims Claims) (string, error) {
-	secret, err := k.getSecret()
+	return (&Signer{key: k.toTokenKey()}).Sign(claims)
+}
+
+// Sign returns a token for claims.
+func (s *Signer) Sign(claims Claims) (string, error) {
+	material, err := s.key.getMaterial()
 	if err := errors.Join(err, claims.validate(time.Now())); err != nil {
 		return "", err
 	}
-	return jwt.NewWithClaims(jwt.SigningMethodHS256, jwtClaims{
+	token := jwt.NewWithClaims(s.key.method, jwtClaims{
 		RegisteredClaims: jwt.RegisteredClaims{
 			Subject: claims.Identity, ExpiresAt: jwt.NewNumericDate(claims.ExpiresAt),
 			IssuedAt: jwt.NewNumericDate(cmp.Or(claims.IssuedAt, time.Now())),
@@ -74,18 +79,26 @@ func (k Key) Sign(claims Claims) (string, error) {
 		Name:   claims.Name,
 		Grants: claims.Grants,
 		Node:   claims.Node,
-	}).SignedString(secret)
+	})
+	if s.keyID != "" {
+		token.Header["kid"] = s.keyID
+	}
+	return token.SignedString(material)
 }
 
 // Verify checks token at the time now. With ErrTokenExpired it also returns the authentic claims,
 // which still identify the session of a join that is being retried.
 func (k Key) Verify(token string, now time.Time) (Claims, error) {
+	return verifyToken(token, now, k.toTokenKey().getVerificationMaterial)
+}
+
+// verifyToken leaves it to findKey to pin the algorithm.
+func verifyToken(token string, now time.Time, findKey jwt.Keyfunc) (Claims, error) {
 	if len(token) > MaxTokenBytes {
 		return Claims{}, fmt.Errorf("token has %d bytes, the limit is %d", len(token), MaxTokenBytes)
 	}
 	var parsed jwtClaims
-	_, err := jwt.ParseWithClaims(token, &parsed, func(*jwt.Token) (any, error) { return k.getSecret() },
-		jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Name}),
+	_, err := jwt.ParseWithClaims(token, &parsed, findKey,
 		jwt.WithExpirationRequired(),
 		jwt.WithTimeFunc(func() time.Time { return now }))
 	// The parser validates the expiry only after the signature.

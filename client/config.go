@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -40,7 +41,9 @@ type Config struct {
 	OnPacket func(Packet)
 
 	// Dial opens "tcp" connections for signaling and "udp" ones for media. The default is a net.Dialer.
-	Dial  func(ctx context.Context, network, address string) (net.Conn, error)
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// TLS configures wss:// connections, such as to trust a private CA. The default trusts the system's CAs.
+	TLS   *tls.Config
 	Trace *Trace
 }
 

@@ -30,7 +30,7 @@ func (d *driver) openSocket(dial clientstate.Dial) *socket {
 		defer cancel()
 		// A transport per socket keeps a connection from before a network switch out of a later
 		// dial. Closing it also cancels a dial that the request has abandoned.
-		httpTransport := &http.Transport{DialContext: d.session.config.Dial}
+		httpTransport := &http.Transport{DialContext: d.session.config.Dial, TLSClientConfig: d.session.config.TLS}
 		defer httpTransport.CloseIdleConnections()
 		if err := opened.dialAndRead(ctx, &http.Client{Transport: httpTransport}); ctx.Err() == nil {
 			d.session.recordSocketError(err)

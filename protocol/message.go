@@ -121,6 +121,15 @@ type Welcome struct {
 	Sequence uint64 `json:"sequence"`
 	// Participants is the roster at Sequence, the receiver included. Only a join gets it.
 	Participants []Participant `json:"participants,omitempty"`
+	// ICEServers relay media for a client that cannot reach the nodes. They replace those of an earlier Welcome.
+	ICEServers []ICEServer `json:"ice_servers,omitempty"`
+}
+
+// ICEServer is a TURN server with expiring credentials, in the form of a browser's RTCIceServer.
+type ICEServer struct {
+	URLs       []string `json:"urls"`
+	Username   string   `json:"username"`
+	Credential string   `json:"credential"`
 }
 
 // Node identifies one run of a server process.

@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/wovenleaf/rsfu/internal/config"
 )
 
 const (
@@ -24,6 +26,7 @@ type commandLine struct {
 	Dev    devCommand    `cmd:"" help:"Run a local cluster for development."`
 	Server serverCommand `cmd:"" help:"Run a node."`
 	Store  storeCommand  `cmd:"" help:"Run a member of the store."`
+	Keygen keygenCommand `cmd:"" help:"Generate the keys and certificates of a cluster."`
 	Token  tokenCommand  `cmd:"" help:"Print a token that admits one identity to one room."`
 	Load   loadCommand   `cmd:"" help:"Run fault scenarios and check their histories."`
 }
@@ -51,6 +54,7 @@ func runCommand(arguments []string) error {
 	parser := kong.Must(&commandLine{},
 		kong.Name("rsfu"),
 		kong.Description("A cluster of WebRTC forwarding servers whose calls survive network switches, crashes and upgrades."),
+		config.BindEnvironment(),
 		kong.BindTo(ctx, (*context.Context)(nil)))
 	command, err := parser.Parse(arguments)
 	if err != nil {

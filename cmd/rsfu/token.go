@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/wovenleaf/rsfu/auth"
@@ -15,18 +16,23 @@ type tokenCommand struct {
 	Publish   []protocol.TrackKind `default:"audio,video,screen" help:"Kinds of track that may be published; empty for none."`
 	Subscribe bool                 `default:"true" negatable:"" help:"Allow subscribing."`
 	ValidFor  time.Duration        `default:"1h" help:"Time in which the token can join. A session outlives it."`
-	KeyFile   string               `env:"RSFU_KEY_FILE" default:".rsfu-dev/key" help:"File with the cluster's key."`
+	KeyFile   string               `env:"RSFU_KEY_FILE" default:".rsfu-dev/key" help:"File with an HS256 secret or a PEM private key."`
+	KeyID     string               `placeholder:"KID" help:"Name of that key in the nodes' --token-keys directory."`
 }
 
 func (c *tokenCommand) Run() error {
 	if c.ValidFor <= 0 {
 		return fmt.Errorf("--valid-for is %s, expected a positive duration", c.ValidFor)
 	}
-	key, err := auth.ReadKeyFile(c.KeyFile)
+	keyText, err := os.ReadFile(c.KeyFile)
 	if err != nil {
 		return fmt.Errorf("--key-file: %w", err)
 	}
-	token, err := key.Sign(auth.Claims{
+	signer, err := auth.NewSigner(c.KeyID, string(keyText))
+	if err != nil {
+		return fmt.Errorf("--key-file: %s: %w", c.KeyFile, err)
+	}
+	token, err := signer.Sign(auth.Claims{
 		Room: c.Room, Identity: c.Identity, Name: c.Name,
 		Grants:    auth.Grants{Publish: c.Publish, Subscribe: c.Subscribe},
 		ExpiresAt: time.Now().Add(c.ValidFor),
