@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/store/member"
 )
 
 // maxProcessCount limits the number of nodes, and that of members.
@@ -38,6 +39,12 @@ type Config struct {
 	MemberArguments []string
 	// Router is optional.
 	Router Router
+	// RouteMember, if set, returns the address that a member advertises instead of peerAddress.
+	RouteMember func(peerAddress string) (address string, err error)
+	// MemberWrapper, if set, precedes the command line of each member, and must exec it.
+	MemberWrapper []string
+	// MemberTLSDirectory, if set, is the --tls-directory of every member.
+	MemberTLSDirectory string
 }
 
 // Router lets the caller put proxies on a node's links. Start calls it once for each link.
@@ -57,10 +64,11 @@ type Cluster struct {
 
 	config Config
 	// memberList has the NAME=ADDRESS entries of `rsfu store --members`.
-	memberList    []string
-	ports         portAllocator
-	directoryLock *fileutil.LockedFile
-	closeOnce     sync.Once
+	memberList     []string
+	memberSecurity member.Security
+	ports          portAllocator
+	directoryLock  *fileutil.LockedFile
+	closeOnce      sync.Once
 }
 
 // Start starts a new cluster and returns when every process is ready. ctx bounds only the start.
@@ -109,7 +117,9 @@ func (c *Cluster) startProcesses(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.createMembers(memberAddresses)
+	if err := c.createMembers(memberAddresses); err != nil {
+		return err
+	}
 	for index, addresses := range nodeAddresses {
 		node, err := c.newNode(index, addresses)
 		if err != nil {

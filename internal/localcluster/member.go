@@ -24,15 +24,25 @@ type Member struct {
 	cluster *Cluster
 }
 
-func (c *Cluster) createMembers(addresses []listenAddresses) {
+func (c *Cluster) createMembers(addresses []listenAddresses) (err error) {
+	if c.memberSecurity, err = member.LoadSecurity(c.config.MemberTLSDirectory); err != nil {
+		return err
+	}
 	names := make([]string, len(addresses))
 	for i := range addresses {
 		names[i] = fmt.Sprintf("store-%d", i)
-		c.memberList = append(c.memberList, names[i]+"="+addresses[i].peer)
+		address := addresses[i].peer
+		if c.config.RouteMember != nil {
+			if address, err = c.config.RouteMember(address); err != nil {
+				return err
+			}
+		}
+		c.memberList = append(c.memberList, names[i]+"="+address)
 	}
 	for i, name := range names {
 		c.Members = append(c.Members, c.newMember(name, name, addresses[i], c.memberList))
 	}
+	return nil
 }
 
 func (c *Cluster) newMember(processName, memberName string, addresses listenAddresses, memberList []string) *Member {
@@ -42,13 +52,17 @@ func (c *Cluster) newMember(processName, memberName string, addresses listenAddr
 		DataDirectory: filepath.Join(c.config.Directory, processName),
 		cluster:       c,
 	}
-	m.Process = newProcess(c.config, processName, append([]string{
-		"store", "--name", memberName,
+	command := slices.Concat(c.config.MemberWrapper, []string{
+		c.config.Binary, "store", "--name", memberName,
 		"--data-directory", m.DataDirectory,
 		"--listen", m.Address,
 		"--peer-listen", m.PeerAddress,
 		"--members", strings.Join(memberList, ","),
-	}, c.config.MemberArguments...), m.isServing)
+		"--tls-directory", c.config.MemberTLSDirectory,
+	}, c.config.MemberArguments)
+	config := c.config
+	config.Binary = command[0]
+	m.Process = newProcess(config, processName, command[1:], m.isServing)
 	return m
 }
 
@@ -71,13 +85,13 @@ func (c *Cluster) AddReplacement(predecessor *Member) (*Member, error) {
 // In that case Start returns once the process answers, so members can be restarted one after another.
 func (m *Member) Start(ctx context.Context) error {
 	return m.startAndWait(ctx, func(ctx context.Context) bool {
-		status, err := member.FetchStatus(ctx, m.PeerAddress)
+		status, err := m.cluster.memberSecurity.FetchStatus(ctx, m.PeerAddress)
 		return err == nil && (status.Ready || !m.canBecomeReady(status))
 	})
 }
 
 func (m *Member) isServing(ctx context.Context) bool {
-	status, err := member.FetchStatus(ctx, m.PeerAddress)
+	status, err := m.cluster.memberSecurity.FetchStatus(ctx, m.PeerAddress)
 	return err == nil && status.Ready
 }
 
@@ -131,7 +145,7 @@ func (c *Cluster) fetchMemberStatuses(ctx context.Context) []member.Status {
 	var requests sync.WaitGroup
 	for index, m := range c.Members {
 		if m.isActive() {
-			requests.Go(func() { statuses[index], _ = member.FetchStatus(ctx, m.PeerAddress) })
+			requests.Go(func() { statuses[index], _ = c.memberSecurity.FetchStatus(ctx, m.PeerAddress) })
 		}
 	}
 	requests.Wait()

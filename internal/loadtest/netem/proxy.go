@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 )
 
 // ProxyConfig describes a Proxy.
@@ -17,6 +18,8 @@ type ProxyConfig struct {
 	Target string
 	// Gate is crossed by every connection.
 	Gate *Gate
+	// RTT is added to every round trip, half in each direction.
+	RTT time.Duration
 	// SourceGates, if set, makes the proxy expect HTTP. A connection also crosses the gate that
 	// the User-Agent of its first request selects.
 	SourceGates map[string]*Gate
@@ -66,7 +69,7 @@ func (p *Proxy) Close() {
 func (p *Proxy) serveConn(ctx context.Context, conn net.Conn) {
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	route, reader := p.selectRoute(conn)
-	source := readStream(conn, reader, &shaper{})
+	source := readStream(conn, reader, &shaper{delay: p.config.RTT / 2})
 	defer source.close()
 	defer context.AfterFunc(ctx, source.close)()
 	// A source that gives up during a partition never reaches the target, as with a lost SYN.
@@ -78,7 +81,7 @@ func (p *Proxy) serveConn(ctx context.Context, conn net.Conn) {
 		resetConn(conn)
 		return
 	}
-	relayStreams(ctx, route, source, readStream(target, target, &shaper{}))
+	relayStreams(ctx, route, source, readStream(target, target, &shaper{delay: p.config.RTT / 2}))
 }
 
 // selectRoute returns the gates of conn, and a reader of all its data, including what was inspected.

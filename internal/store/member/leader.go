@@ -91,7 +91,7 @@ func (s *server) replaceMember(ctx context.Context, a applicant) (invitation, er
 		return invitation{}, err
 	}
 	// This refuses a request that was delayed until after its sender had joined.
-	current, err := s.security.fetchStatus(ctx, a.PeerAddress)
+	current, err := s.security.FetchStatus(ctx, a.PeerAddress)
 	if err != nil {
 		return invitation{}, fmt.Errorf("reach member %q: %w", a.Name, err)
 	}
@@ -114,7 +114,7 @@ func (s *server) removePredecessor(ctx context.Context, a applicant) error {
 			continue
 		}
 		if address := getPeerAddress(predecessor); address != a.PeerAddress {
-			if _, err := s.security.fetchStatus(ctx, address); err == nil {
+			if _, err := s.security.FetchStatus(ctx, address); err == nil {
 				return fmt.Errorf("member %q is still running at %s", a.Name, address)
 			}
 		}

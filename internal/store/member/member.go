@@ -31,7 +31,7 @@ const (
 
 type member struct {
 	config   Config
-	security security
+	security Security
 	logger   *slog.Logger
 	disk     *disk
 	// saved and knownAddresses belong to the goroutine of run. saved is zero while the disk is empty.
@@ -53,7 +53,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := checkListenAddress(config.ListenAddress); err != nil {
 		return fmt.Errorf("client listen address %q: %w", config.ListenAddress, err)
 	}
-	connectionSecurity, err := loadSecurity(config.TLSDirectory)
+	connectionSecurity, err := LoadSecurity(config.TLSDirectory)
 	if err != nil {
 		return err
 	}

@@ -86,7 +86,7 @@ func (m *member) pollPeers(ctx context.Context) view {
 	peers := make(map[string]Status)
 	for address := range m.knownAddresses {
 		requests.Go(func() {
-			peer, err := m.security.fetchStatus(ctx, address)
+			peer, err := m.security.FetchStatus(ctx, address)
 			if err != nil || peer.Name == self.Name || m.config.checkName(peer.Name) != nil {
 				return
 			}

@@ -12,8 +12,8 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 )
 
-// security selects mutual TLS for every connection of a member. The zero value selects plaintext.
-type security struct {
+// Security selects mutual TLS for every connection of a member. The zero value selects plaintext.
+type Security struct {
 	// files configures etcd and the peer listener. They read the certificate and its key at each
 	// handshake, and the CA only when they start.
 	files transport.TLSInfo
@@ -21,10 +21,10 @@ type security struct {
 	client *tls.Config
 }
 
-// loadSecurity reads Config.TLSDirectory, which may be empty.
-func loadSecurity(directory string) (security, error) {
+// LoadSecurity reads Config.TLSDirectory, which may be empty.
+func LoadSecurity(directory string) (Security, error) {
 	if directory == "" {
-		return security{}, nil
+		return Security{}, nil
 	}
 	files := transport.TLSInfo{
 		CertFile:       filepath.Join(directory, "cert.pem"),
@@ -37,19 +37,19 @@ func loadSecurity(directory string) (security, error) {
 	}
 	client, err := files.ClientConfig()
 	if err != nil {
-		return security{}, fmt.Errorf("TLS directory %q: %w", directory, err)
+		return Security{}, fmt.Errorf("TLS directory %q: %w", directory, err)
 	}
-	return security{files: files, client: client}, nil
+	return Security{files: files, client: client}, nil
 }
 
-func (s security) toURL(address string) *url.URL {
+func (s Security) toURL(address string) *url.URL {
 	if s.client == nil {
 		return &url.URL{Scheme: "http", Host: address}
 	}
 	return &url.URL{Scheme: "https", Host: address}
 }
 
-func (s security) toURLs(address string) []url.URL {
+func (s Security) toURLs(address string) []url.URL {
 	return []url.URL{*s.toURL(address)}
 }
 

@@ -26,7 +26,7 @@ const (
 type server struct {
 	*embed.Etcd
 	peerHandler http.Handler
-	security    security
+	security    Security
 	// disconnectClients closes the client connections, whose watches would delay Etcd.Close.
 	disconnectClients context.CancelFunc
 	// membershipMutex serializes replaceMember.

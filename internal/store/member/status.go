@@ -79,19 +79,20 @@ func (p LogPosition) compare(other LogPosition) int {
 	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
 }
 
-// FetchStatus asks the member at peerAddress for its status. The member must run without TLS.
+// FetchStatus is Security.FetchStatus for a member without TLS.
 func FetchStatus(ctx context.Context, peerAddress string) (Status, error) {
-	return security{}.fetchStatus(ctx, peerAddress)
+	return Security{}.FetchStatus(ctx, peerAddress)
 }
 
-func (s security) fetchStatus(ctx context.Context, peerAddress string) (Status, error) {
+// FetchStatus asks the member at peerAddress for its status.
+func (s Security) FetchStatus(ctx context.Context, peerAddress string) (Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	return callPeer[Status](ctx, s, http.MethodGet, peerAddress, statusPath, nil)
 }
 
 // callLeader posts self to path on the leader's peer port.
-func callLeader[T any](ctx context.Context, s security, leaderAddress, path string, self applicant) (T, error) {
+func callLeader[T any](ctx context.Context, s Security, leaderAddress, path string, self applicant) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
 	body, err := json.Marshal(self)
@@ -102,7 +103,7 @@ func callLeader[T any](ctx context.Context, s security, leaderAddress, path stri
 	return callPeer[T](ctx, s, http.MethodPost, leaderAddress, path, body)
 }
 
-func callPeer[T any](ctx context.Context, s security, method, peerAddress, path string, body []byte) (result T, err error) {
+func callPeer[T any](ctx context.Context, s Security, method, peerAddress, path string, body []byte) (result T, err error) {
 	request, err := http.NewRequestWithContext(ctx, method, s.toURL(peerAddress).String()+path, bytes.NewReader(body))
 	if err != nil {
 		return result, err
