@@ -31,6 +31,7 @@ type serverCommand struct {
 	MediaPort        uint16     `default:"7900" help:"First UDP port; each worker uses the next one. 0 picks free ports."`
 	MediaWorkers     uint16     `placeholder:"COUNT" help:"Number of forwarding workers. Default: half the cores."`
 
+	Capacity     int64         `placeholder:"LOAD" help:"Load that this node can carry: its subscriptions plus 2 per participant. Default: 3000 per core, at least 12000."`
 	ResumeWindow time.Duration `default:"30s" help:"How long a participant may be away and keep its session."`
 	LogLevel     slog.Level    `default:"info" help:"debug, info, warn or error."`
 }
@@ -53,6 +54,7 @@ func (c *serverCommand) Run(ctx context.Context) error {
 		StoreEndpoints:    c.Store,
 		Key:               key,
 		Media:             forward.Config{BindIP: c.MediaIP, AdvertisedIP: c.AdvertiseMediaIP, FirstPort: int(c.MediaPort), WorkerCount: int(c.MediaWorkers)},
+		Capacity:          c.Capacity,
 		ResumeWindow:      c.ResumeWindow,
 		Logger:            slog.New(slog.NewJSONHandler(logWriter, &slog.HandlerOptions{Level: c.LogLevel})),
 	})

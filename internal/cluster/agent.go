@@ -25,6 +25,8 @@ const TickInterval = 50 * time.Millisecond
 type Config struct {
 	Node    store.Node
 	Version string
+	// Capacity is the load that the node can carry, in the unit of EstimateLoad.
+	Capacity int64
 	// TicketKey verifies standby tickets.
 	TicketKey owner.TicketKey
 	// Random generates ICE credentials, so outside a simulation it must be unpredictable.
@@ -39,14 +41,16 @@ type Agent struct {
 	now    time.Time
 	uptime time.Duration
 
-	lease       ownLease
-	leases      leaseList
-	directory   directory
-	record      poll // writes of the node's own record
-	nextSweepAt time.Duration
+	lease     ownLease
+	leases    leaseList
+	directory directory
+	// peers are the other nodes that can take rooms, sorted by incarnation.
+	peers           []*member
+	record          poll // writes of the node's own record
+	recordWrittenAt time.Duration
+	nextSweepAt     time.Duration
 
 	running  map[string]*runningRoom
-	load     int64 // of the running rooms
 	routes   map[string]*route
 	standbys map[string]*standbyRoom
 	suspects map[string]*suspect // by incarnation
@@ -55,11 +59,19 @@ type Agent struct {
 	// degraded and membersChanged track what the running rooms have been told.
 	degraded, membersChanged bool
 
+	// load, participantCount and standbyShares, which is keyed by URL, are sums over the running rooms.
+	load             int64
+	participantCount int
+	standbyShares    map[string]standbyShare
+	overloaded       bool
+
+	moves map[string]*move // by the name of a running room
 	// handovers are the requests of this Step, one per target and reason.
-	handovers      []SendHandover
-	draining       bool
-	drainStartedAt time.Duration
-	drainedLoad    int64
+	handovers []SendHandover
+	draining  bool
+	drain     drainProgress
+	// exitDeadline is 0 until a Drain with Exit.
+	exitDeadline time.Duration
 
 	effects []Effect
 }
@@ -68,6 +80,7 @@ type Agent struct {
 func New(config Config) *Agent {
 	return &Agent{
 		self: config.Node, config: config, directory: newDirectory(), standbys: map[string]*standbyRoom{},
+		moves: map[string]*move{}, standbyShares: map[string]standbyShare{},
 		running: map[string]*runningRoom{}, routes: map[string]*route{}, suspects: map[string]*suspect{},
 	}
 }
@@ -87,6 +100,7 @@ func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 		a.investigateSuspects()
 		a.publishStatus()
 		a.drainRooms()
+		a.expireMoves()
 		a.sendHandovers()
 	}
 	effects := a.effects
@@ -94,10 +108,30 @@ func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 	return effects
 }
 
-// IsReady reports whether the node can take new rooms.
+// IsReady reports whether the node can serve clients.
 func (a *Agent) IsReady() bool {
 	_, registered := a.directory.nodes[a.self.Incarnation]
 	return registered && !a.draining && !a.degraded
+}
+
+// Status is a snapshot of an Agent, for operators.
+type Status struct {
+	Ready      bool `json:"ready"`
+	Draining   bool `json:"draining"`
+	Overloaded bool `json:"overloaded"`
+	// Rooms includes those that have been handed over and still forward. A drain is complete at 0.
+	Rooms        int64 `json:"rooms"`
+	Participants int64 `json:"participants"`
+	Load         int64 `json:"load"`
+	Capacity     int64 `json:"capacity"`
+}
+
+// Status returns the agent's current state.
+func (a *Agent) Status() Status {
+	return Status{
+		Ready: a.IsReady(), Draining: a.draining, Overloaded: a.overloaded,
+		Rooms: int64(a.ownerCount), Participants: int64(a.participantCount), Load: a.load, Capacity: a.config.Capacity,
+	}
 }
 
 func (a *Agent) emit(effect Effect) {

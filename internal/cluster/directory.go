@@ -9,9 +9,11 @@ import (
 
 // directory is the node's cache of the owner and node records.
 type directory struct {
-	revision int64 // of the watch
-	nodes    map[string]store.NodeRecord
+	revision int64              // of the watch
+	nodes    map[string]*member // by incarnation
 	watched  map[string]ownerEntry
+	// roomsByOwner indexes watched by incarnation.
+	roomsByOwner map[string]map[string]struct{}
 	// ahead has the results of reads and claims that the watch has not delivered yet.
 	ahead map[string]ownerEntry
 }
@@ -23,7 +25,10 @@ type ownerEntry struct {
 }
 
 func newDirectory() directory {
-	return directory{nodes: map[string]store.NodeRecord{}, watched: map[string]ownerEntry{}, ahead: map[string]ownerEntry{}}
+	return directory{
+		nodes: map[string]*member{}, watched: map[string]ownerEntry{}, ahead: map[string]ownerEntry{},
+		roomsByOwner: map[string]map[string]struct{}{},
+	}
 }
 
 func (d *directory) isLoaded() bool {
@@ -46,33 +51,63 @@ func (d *directory) applyRead(now time.Duration, room string, ownership store.Ow
 	d.ahead[room] = ownerEntry{Ownership: ownership, seenAt: now}
 }
 
-// applyUpdate merges an update of the watch, and reports whether a node came, left or began to drain.
+// applyUpdate merges an update of the watch, and reports whether a node came, left, or began or ended a drain.
 func (d *directory) applyUpdate(now time.Duration, update store.Update) (membersChanged bool) {
-	previous := d.watched
-	if update.Reset {
-		d.nodes, d.watched = map[string]store.NodeRecord{}, map[string]ownerEntry{}
-	}
-	for _, ownership := range update.Ownerships {
-		switch entry := previous[ownership.Room]; ownership.Epoch {
-		case 0:
-			delete(d.watched, ownership.Room)
-		case entry.Epoch:
-			d.watched[ownership.Room] = entry
-		default:
-			d.watched[ownership.Room] = ownerEntry{Ownership: ownership, seenAt: now}
-		}
-	}
+	d.applyOwnerships(now, update)
 	d.revision = update.Revision
 	maps.DeleteFunc(d.ahead, func(_ string, entry ownerEntry) bool { return entry.Revision <= d.revision })
+	return d.applyNodes(now, update)
+}
 
-	membersChanged = update.Reset || len(update.RemovedNodes) > 0
+func (d *directory) applyOwnerships(now time.Duration, update store.Update) {
+	previous := d.watched
+	if update.Reset {
+		d.watched, d.roomsByOwner = map[string]ownerEntry{}, map[string]map[string]struct{}{}
+	}
+	for _, ownership := range update.Ownerships {
+		entry := previous[ownership.Room]
+		if entry.Epoch != ownership.Epoch {
+			entry = ownerEntry{Ownership: ownership, seenAt: now}
+		}
+		d.removeWatched(ownership.Room)
+		if entry.Epoch != 0 {
+			d.addWatched(entry)
+		}
+	}
+}
+
+func (d *directory) addWatched(entry ownerEntry) {
+	incarnation := entry.Owner.Incarnation
+	if d.roomsByOwner[incarnation] == nil {
+		d.roomsByOwner[incarnation] = map[string]struct{}{}
+	}
+	d.watched[entry.Room], d.roomsByOwner[incarnation][entry.Room] = entry, struct{}{}
+}
+
+func (d *directory) removeWatched(room string) {
+	incarnation := d.watched[room].Owner.Incarnation
+	delete(d.watched, room)
+	if delete(d.roomsByOwner[incarnation], room); len(d.roomsByOwner[incarnation]) == 0 {
+		delete(d.roomsByOwner, incarnation)
+	}
+}
+
+// applyNodes updates known members in place, so that pointers to them stay current.
+func (d *directory) applyNodes(now time.Duration, update store.Update) (membersChanged bool) {
+	previous, previousCount := d.nodes, len(d.nodes)
+	if update.Reset {
+		d.nodes = map[string]*member{}
+	}
 	for _, incarnation := range update.RemovedNodes {
 		delete(d.nodes, incarnation)
 	}
 	for _, record := range update.Nodes {
-		known, found := d.nodes[record.Incarnation]
-		membersChanged = membersChanged || !found || known.Draining != record.Draining
-		d.nodes[record.Incarnation] = record
+		node := previous[record.Incarnation]
+		membersChanged = membersChanged || node == nil || node.Draining != record.Draining
+		if node == nil {
+			node = newMember(record, now)
+		}
+		node.NodeRecord, d.nodes[record.Incarnation] = record, node
 	}
-	return membersChanged
+	return membersChanged || len(d.nodes) != previousCount
 }

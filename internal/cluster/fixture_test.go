@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -20,6 +21,7 @@ const (
 	roomName  = "algebra"
 	secret    = "secret"
 	ticketKey = owner.TicketKey("ticket key")
+	capacity  = 30_000
 	tick      = cluster.TickInterval
 )
 
@@ -51,7 +53,7 @@ type fixture struct {
 func newFixture(t *testing.T, peers ...store.Node) *fixture {
 	f := &fixture{
 		t: t, now: time.Unix(1_800_000_000, 0), store: memstore.New(), renewingPeers: peers, probeOutcome: cluster.ProbeAlive,
-		agent: cluster.New(cluster.Config{Node: localNode, TicketKey: ticketKey, Random: rand.New(rand.NewPCG(1, 1))}),
+		agent: cluster.New(cluster.Config{Node: localNode, Version: "v1.9.0", Capacity: capacity, TicketKey: ticketKey, Random: rand.New(rand.NewPCG(1, 1))}),
 	}
 	for _, peer := range peers {
 		f.putNode(store.NodeRecord{Node: peer})
@@ -107,6 +109,7 @@ func (f *fixture) advanceTime(duration time.Duration) {
 }
 
 func (f *fixture) putNode(record store.NodeRecord) {
+	record.Capacity = cmp.Or(record.Capacity, capacity)
 	require.NoError(f.t, f.store.PutNode(f.t.Context(), record))
 	f.stepAgent()
 }

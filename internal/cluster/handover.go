@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -12,85 +14,131 @@ import (
 const (
 	// handoverTimeout is how long a node waits for a target to claim before it asks again, or another.
 	handoverTimeout = 500 * time.Millisecond
-	// A drain moves one 40-person room's worth of load every 160 ms, which spreads the keyframes of the
-	// switch. A node with more load than fits in maxDrainSpread moves the rest at once.
-	drainTimePerLoad = 100 * time.Microsecond
-	maxDrainSpread   = 1500 * time.Millisecond
-	// drainTimeout ends a drain that cannot hand over every room. The rest move as after a crash.
-	drainTimeout = 4 * time.Second
+	// moveTimeout ends a move that is not part of a drain. The room then stays.
+	moveTimeout = 4 * time.Second
 )
 
-// handoverProgress is the agent's part of moving a running room away.
-type handoverProgress struct {
+// The errors of a MoveFinished.
+var (
+	ErrNotOwner       = errors.New("node does not own the room")
+	ErrNoTarget       = errors.New("no target can take the room")
+	ErrMoveInProgress = errors.New("room is already moving")
+	ErrMoveFailed     = errors.New("room was not handed over")
+)
+
+// move is the agent's part of handing a running room over, for a drain, a MoveRoom or rebalancing.
+type move struct {
+	target store.Node
+	reason store.ClaimReason
+	// deadline applies unless the node is draining.
+	deadline time.Duration
 	// drainTargets are the incarnations that a drain has chosen, the current one last.
 	drainTargets []string
-	// deadline is when the last request to claim counts as failed, or 0.
-	deadline time.Duration
+	// request is the MoveRoom that awaits the result, if any.
+	request *MoveRoom
 }
 
-func (a *Agent) startDrain() {
-	if a.draining {
+func (a *Agent) handleMoveRoom(request MoveRoom) {
+	result, running := MoveFinished{RequestID: request.RequestID}, a.running[request.Room]
+	switch {
+	case running == nil:
+		result.Err = fmt.Errorf("%w: node %q, room %q", ErrNotOwner, a.self.Name, request.Room)
+	case a.moves[request.Room] != nil:
+		result.Err = fmt.Errorf("%w to node %q", ErrMoveInProgress, a.moves[request.Room].target.Name)
+	case request.TargetName == a.self.Name:
+		result.Ownership = a.directory.getOwner(request.Room).Ownership
+	default:
+		var target *member
+		if target, result.Err = a.findMoveTarget(request.TargetName); result.Err == nil {
+			a.startMove(running, target.Node, store.ClaimHandover).request = &request
+			return
+		}
+	}
+	a.emit(result)
+}
+
+// findMoveTarget returns the peer with the given name or, if name is empty, the least utilized one.
+func (a *Agent) findMoveTarget(name string) (*member, error) {
+	if name != "" {
+		if target := findNode(a.peers, func(node *member) bool { return node.Name == name }); target != nil {
+			return target, nil
+		}
+		return nil, fmt.Errorf("%w: node %q is unknown, draining or not renewing its lease", ErrNoTarget, name)
+	}
+	if nodes := filterNodes(a.peers, hasSpareCapacity); len(nodes) > 0 {
+		return slices.MinFunc(nodes, compareUtilization), nil
+	}
+	return nil, fmt.Errorf("%w: no other node has spare capacity", ErrNoTarget)
+}
+
+// startMove starts a handover that takes place only if the room's clients can connect to target.
+func (a *Agent) startMove(running *runningRoom, target store.Node, reason store.ClaimReason) *move {
+	started := &move{target: target, reason: reason, deadline: a.uptime + moveTimeout}
+	a.moves[running.id.Name] = started
+	a.emit(SendToRoom{Room: running.id, Input: owner.Drain{Target: target, Optional: true}})
+	return started
+}
+
+// expireMoves cancels the moves that cannot complete. It lets a requested claim time out first, because
+// only an owner that still expects the claim keeps forwarding.
+func (a *Agent) expireMoves() {
+	if len(a.moves) == 0 || a.draining {
 		return
 	}
-	a.draining, a.drainStartedAt, a.record.nextAt = true, a.uptime, 0
-	for _, name := range slices.Sorted(maps.Keys(a.standbys)) {
-		a.closeStandbys(name, "node is draining", matchAnyStandby)
+	for _, name := range slices.Sorted(maps.Keys(a.moves)) {
+		switch running, move := a.running[name], a.moves[name]; {
+		case a.uptime < running.claimDeadline:
+		case !a.canTakeRooms(move.target.Incarnation):
+			a.cancelMove(running, "is draining or not renewing its lease")
+		case a.uptime >= move.deadline:
+			a.cancelMove(running, fmt.Sprint("was not reached by every client, or did not claim, within ", moveTimeout))
+		}
 	}
 }
 
-// IsDrained reports whether a drain has done what it can.
-func (a *Agent) IsDrained() bool {
-	if !a.draining {
-		return false
-	}
-	isIdle := a.ownerCount == 0 && len(a.routes) == 0
-	hasNoTarget := a.ownerCount == len(a.running) && len(a.rankNodes("")) == 0
-	return isIdle || hasNoTarget || a.uptime-a.drainStartedAt >= drainTimeout
+func (a *Agent) cancelMove(running *runningRoom, targetProblem string) {
+	a.emit(SendToRoom{Room: running.id, Input: owner.CancelDrain{}})
+	// A RoomPrepared that crosses the cancellation must not start a handover for unreachable clients.
+	running.claimDeadline = a.uptime + handoverTimeout
+	a.finishMove(running.id.Name, targetProblem)
 }
 
-// drainRooms gives each running room a target: first its standby, then the next in its order.
-func (a *Agent) drainRooms() {
-	if !a.draining {
+// finishMove ends the room's move, if it has one. It has succeeded if the target owns the room.
+func (a *Agent) finishMove(name, targetProblem string) {
+	move := a.moves[name]
+	delete(a.moves, name)
+	if move == nil || move.request == nil {
 		return
 	}
-	a.readLeases()
-	for _, running := range a.listRunning() {
-		progress := &running.handover
-		hasFailed := progress.deadline != 0 && a.uptime >= progress.deadline
-		if count := len(progress.drainTargets); count > 0 && !hasFailed && a.canTakeRooms(progress.drainTargets[count-1]) {
-			continue
-		}
-		nodes := a.rankNodes(running.id.Name)
-		if len(nodes) == 0 {
-			continue
-		}
-		index := slices.IndexFunc(nodes, func(node store.NodeRecord) bool { return !slices.Contains(progress.drainTargets, node.Incarnation) })
-		target := nodes[max(index, 0)].Node
-		*progress = handoverProgress{drainTargets: append(progress.drainTargets, target.Incarnation)}
-		a.emit(SendToRoom{Room: running.id, Input: owner.Drain{Target: target}})
+	result := MoveFinished{RequestID: move.request.RequestID}
+	if entry := a.directory.getOwner(name); entry.Owner == move.target {
+		result.Ownership = entry.Ownership
+	} else {
+		result.Err = fmt.Errorf("%w: node %q %s", ErrMoveFailed, move.target.Name, targetProblem)
 	}
+	a.emit(result)
 }
 
 func (a *Agent) handleRoomPrepared(prepared RoomPrepared) {
-	running, reason := a.findRunning(prepared.Room), store.ClaimHandover
-	if running == nil || a.uptime < running.handover.deadline || a.draining && running.handover.deadline != 0 {
-		return
-	}
-	if a.draining {
-		if a.uptime-a.drainStartedAt < min(time.Duration(a.drainedLoad)*drainTimePerLoad, maxDrainSpread) {
-			return
+	running, move := a.findRunning(prepared.Room), a.moves[prepared.Room.Name]
+	switch {
+	case running == nil || a.uptime < running.claimDeadline:
+	case move == nil:
+		if a.canMoveUnreachable(a.directory.getOwner(prepared.Room.Name)) {
+			a.requestClaim(running, prepared.Target, store.ClaimUnreachable)
 		}
-		a.drainedLoad += running.load
-	} else if reason = store.ClaimUnreachable; !a.canMoveUnreachable(a.directory.getOwner(prepared.Room.Name)) {
-		return
+	case prepared.Target != move.target:
+	case a.draining && a.tryStartDrainClaim(running), !a.draining && a.uptime < move.deadline:
+		a.requestClaim(running, move.target, move.reason)
 	}
-	running.handover.deadline = a.uptime + handoverTimeout
-	index := slices.IndexFunc(a.handovers, func(send SendHandover) bool {
-		return send.Target == prepared.Target && send.Handover.Reason == reason
-	})
+}
+
+func (a *Agent) requestClaim(running *runningRoom, target store.Node, reason store.ClaimReason) {
+	running.claimDeadline = a.uptime + handoverTimeout
+	index := slices.IndexFunc(a.handovers, func(send SendHandover) bool { return send.Target == target && send.Handover.Reason == reason })
 	if index < 0 {
 		index = len(a.handovers)
-		a.handovers = append(a.handovers, SendHandover{Target: prepared.Target, Handover: Handover{Reason: reason}})
+		a.handovers = append(a.handovers, SendHandover{Target: target, Handover: Handover{Reason: reason}})
 	}
 	a.handovers[index].Handover.Rooms = append(a.handovers[index].Handover.Rooms, running.id)
 }

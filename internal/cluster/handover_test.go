@@ -42,7 +42,7 @@ func TestDrainTriesTheStandbyAndThenTheNextTarget(t *testing.T) {
 	f := newFixture(t, peerA, peerB)
 	f.sendJoin(roomName, localNode.Name)
 	id := f.requireClaim(store.ClaimCreate).Room
-	f.stepAgent(cluster.Drain{})
+	f.stepAgent(cluster.Drain{Exit: true})
 	firstTarget := filterRoomInputs[owner.Drain](f)[0].Target
 	require.Equal(t, filterRoomInputs[owner.Status](f)[0].FallbackURLs[0], firstTarget.URL)
 	f.stepAgent(cluster.RoomPrepared{Room: id, Target: firstTarget})
@@ -57,7 +57,7 @@ func TestDrainTriesTheStandbyAndThenTheNextTarget(t *testing.T) {
 	f.requireHandoverRequest(id, secondTarget, store.ClaimHandover)
 
 	f.setOwner(secondTarget, store.ClaimHandover)
-	require.False(t, f.agent.IsDrained(), "the owner still forwards from its frozen table")
+	require.False(t, f.agent.CanExit(), "the owner still forwards from its frozen table")
 	f.stepAgent(cluster.RoomStopped{Room: id})
-	require.True(t, f.agent.IsDrained())
+	require.True(t, f.agent.CanExit())
 }

@@ -55,10 +55,10 @@ type StandbyMediaOpened struct {
 	Endpoint owner.MediaEndpoint
 }
 
-// RoomSize reports the number of participants of a running room.
+// RoomSize reports that the size of a running room has changed.
 type RoomSize struct {
-	Room             RoomID
-	ParticipantCount int
+	Room RoomID
+	Size owner.Size
 }
 
 // RoomPrepared carries a room's owner.Effects.Handover.
@@ -73,8 +73,23 @@ type RoomStopped struct {
 	Failed bool
 }
 
-// Drain starts handing over every room. Agent.IsDrained tells when the node may exit.
-type Drain struct{}
+// Drain makes the node hand over every room and take no others. With Exit it cannot be undone, and
+// Agent.CanExit tells when the node may exit.
+type Drain struct{ Exit bool }
+
+// Undrain ends a Drain without Exit. The rooms that have not moved yet stay.
+type Undrain struct{}
+
+// MoveRoom asks to hand one of this node's rooms over. It gets exactly one MoveFinished.
+type MoveRoom struct {
+	RequestID uint64
+	Room      string
+	// TargetName is a node's name, or empty for the least utilized other node.
+	TargetName string
+}
+
+// MediaOverload reports whether the node's measured utilization is too high for more rooms.
+type MediaOverload struct{ Overloaded bool }
 
 // WatchResult delivers one update of the store's watch.
 type WatchResult struct{ Update store.Update }
@@ -133,7 +148,10 @@ func (input StandbyMediaOpened) applyTo(a *Agent) { a.handleStandbyMediaOpened(i
 func (input RoomSize) applyTo(a *Agent)           { a.handleRoomSize(input) }
 func (input RoomPrepared) applyTo(a *Agent)       { a.handleRoomPrepared(input) }
 func (input RoomStopped) applyTo(a *Agent)        { a.handleRoomStopped(input) }
-func (Drain) applyTo(a *Agent)                    { a.startDrain() }
+func (input Drain) applyTo(a *Agent)              { a.handleDrain(input) }
+func (Undrain) applyTo(a *Agent)                  { a.handleUndrain() }
+func (input MoveRoom) applyTo(a *Agent)           { a.handleMoveRoom(input) }
+func (input MediaOverload) applyTo(a *Agent)      { a.overloaded = input.Overloaded }
 func (input WatchResult) applyTo(a *Agent)        { a.handleWatchResult(input.Update) }
 func (input RenewLeaseResult) applyTo(a *Agent) {
 	a.lease.recordRenewal(a.now, a.uptime, input.Revision)
@@ -211,6 +229,14 @@ type SendToRoom struct {
 // an error closes it.
 type SendToClient owner.Send
 
+// MoveFinished answers MoveRoom with the room's new owner record, or an error.
+type MoveFinished struct {
+	RequestID uint64
+	Ownership store.Ownership
+	Err       error
+}
+
+func (MoveFinished) isEffect()       {}
 func (RenewLease) isEffect()         {}
 func (ListLeases) isEffect()         {}
 func (PutNode) isEffect()            {}

@@ -113,8 +113,10 @@ func (a *Agent) handleListLeasesResult(result ListLeasesResult) {
 			lapsedNodes[incarnation] = true
 		}
 	}
-	a.membersChanged = a.membersChanged || !maps.Equal(lapsedNodes, a.leases.lapsedNodes)
-	a.leases.lapsedNodes = lapsedNodes
+	if !maps.Equal(lapsedNodes, a.leases.lapsedNodes) {
+		a.leases.lapsedNodes = lapsedNodes
+		a.handleMembersChange()
+	}
 }
 
 // findLapse returns the condition under which to act against an incarnation whose lease was below

@@ -1,89 +1,74 @@
 package cluster
 
 import (
-	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"slices"
-	"time"
 
+	"github.com/wovenleaf/rsfu/internal/owner"
 	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
-const (
-	// recordInterval limits how often a node publishes its load, which every other node watches.
-	recordInterval = time.Second
-	// fallbackCount is how many other nodes a room's clients are told about.
-	fallbackCount = 3
-)
+// placementChoiceCount is how many nodes are compared for a new room. Published loads are a second
+// old, so a comparison of all nodes would send a second's new rooms to the same one.
+const placementChoiceCount = 2
 
-// estimateLoad returns the expected forwarding cost of a room: everyone receives everyone.
-func estimateLoad(participantCount int) int64 {
-	return int64(participantCount) * int64(participantCount)
-}
-
-func (a *Agent) buildRecord() store.NodeRecord {
-	return store.NodeRecord{Node: a.self, Version: a.config.Version, Draining: a.draining, Load: a.load}
-}
-
-// publishRecord writes the node's record if the stored one is outdated, or was removed by a sweep
-// while the node was paused.
-func (a *Agent) publishRecord() {
-	if record := a.buildRecord(); a.directory.nodes[a.self.Incarnation] != record && a.record.tryStart(a.uptime, recordInterval) {
-		a.emit(PutNode{Record: record})
-	}
-}
-
-func (a *Agent) canTakeRooms(incarnation string) bool {
-	record, found := a.directory.nodes[incarnation]
-	return found && !record.Draining && !a.leases.lapsedNodes[incarnation]
-}
-
-// rankNodes returns the nodes that can take rooms, in a pseudo-random order that depends only on
-// room (rendezvous hashing). Nodes thus agree on it without coordination, and one node's rooms
-// spread over all others.
-func (a *Agent) rankNodes(room string) []store.NodeRecord {
-	var nodes []store.NodeRecord
-	if !a.draining {
-		nodes = append(nodes, a.buildRecord())
-	}
-	for incarnation, record := range a.directory.nodes {
-		if record.URL != a.self.URL && a.canTakeRooms(incarnation) {
-			nodes = append(nodes, record)
-		}
-	}
-	scores := make(map[string]uint64, len(nodes))
-	for _, node := range nodes {
-		digest := sha256.Sum256([]byte(node.Incarnation + room))
-		scores[node.Incarnation] = binary.BigEndian.Uint64(digest[:])
-	}
-	slices.SortFunc(nodes, func(x, y store.NodeRecord) int { return cmp.Compare(scores[x.Incarnation], scores[y.Incarnation]) })
-	return nodes
-}
-
-// placeRoom returns the node named preferredName or else the less loaded of the room's first two,
-// leaving out the excluded incarnations.
-func (a *Agent) placeRoom(room, preferredName string, excluded []string) (node store.Node, found bool) {
-	nodes := slices.DeleteFunc(a.rankNodes(room), func(node store.NodeRecord) bool {
-		return node.Node != a.self && slices.Contains(excluded, node.Incarnation)
+// placeRoom returns the node that is to create the room for its first join, or the reason to refuse it.
+func (a *Agent) placeRoom(name string, join owner.Attach) (store.Node, *protocol.Error) {
+	active := a.listActiveNodes()
+	nodes := filterNodes(active, func(node *member) bool {
+		return node.Node == a.self || !slices.Contains(join.Hello.Suspects, node.Incarnation)
 	})
-	if len(nodes) == 0 {
-		return store.Node{}, false
+	pinned := findNode(nodes, func(node *member) bool { return node.Name == join.Claims.Node })
+	if pinned == nil {
+		if err := a.checkAdmission(active); err != nil {
+			return store.Node{}, err
+		}
+		nodes = filterNodes(nodes, hasSpareCapacity)
 	}
-	if index := slices.IndexFunc(nodes, func(node store.NodeRecord) bool { return node.Name == preferredName }); index >= 0 {
-		return nodes[index].Node, true
+	switch {
+	case join.Hello.Redirected && slices.ContainsFunc(nodes, a.isSelf):
+		return a.self, nil
+	case pinned != nil:
+		return pinned.Node, nil
+	case len(nodes) == 0:
+		return store.Node{}, protocol.Errorf(protocol.CodeRetry, "no node can take a new room: each is draining, unreachable, full or overloaded")
+	default:
+		return slices.MinFunc(selectFirst(nodes, placementChoiceCount, orderByHash(name)), compareUtilization).Node, nil
 	}
-	return slices.MinFunc(nodes[:min(len(nodes), 2)], func(x, y store.NodeRecord) int { return cmp.Compare(x.Load, y.Load) }).Node, true
 }
 
-// listFallbackURLs returns the nodes at which the clients of room resume if this one fails. They all
-// try the same one first, so that it claims the room and nobody is redirected.
-func (a *Agent) listFallbackURLs(room string) []string {
-	var urls []string
-	for _, node := range a.rankNodes(room) {
-		if node.Node != a.self && len(urls) < fallbackCount && !slices.Contains(urls, node.URL) {
-			urls = append(urls, node.URL)
+func (a *Agent) isSelf(node *member) bool {
+	return node.Incarnation == a.self.Incarnation
+}
+
+func hasSpareCapacity(node *member) bool {
+	return !node.Overloaded && node.Load < node.Capacity
+}
+
+// checkAdmission refuses a new room if the cluster's load would not fit after the failure of one of the
+// active nodes. A single node has no failover to reserve capacity for.
+func (a *Agent) checkAdmission(active []*member) *protocol.Error {
+	if len(active) < 2 {
+		return nil
+	}
+	// The rooms of draining and lapsed nodes count, because they are about to arrive at the others.
+	load := a.load
+	for _, node := range a.directory.nodes {
+		if !a.isSelf(node) {
+			load += node.Load
 		}
 	}
-	return urls
+	var capacity, reserve int64
+	for _, node := range active {
+		usable := node.Capacity
+		if node.Overloaded {
+			usable = min(usable, node.Load)
+		}
+		capacity, reserve = capacity+usable, max(reserve, usable)
+	}
+	if load < capacity-reserve {
+		return nil
+	}
+	return protocol.Errorf(protocol.CodeRetry,
+		"cluster has no capacity for a new room: load is %d, capacity is %d, of which %d is reserved for a node failure", load, capacity, reserve)
 }

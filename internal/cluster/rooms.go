@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -15,10 +16,14 @@ const failedRoomDelay = time.Second
 
 // runningRoom is a room whose record, as far as this node knows, carries the epoch that it runs.
 type runningRoom struct {
-	id       RoomID
-	load     int64
-	status   owner.Status
-	handover handoverProgress
+	id               RoomID
+	load             int64
+	participantCount int
+	// standbyURL is empty while no other node can take rooms.
+	standbyURL string
+	status     owner.Status
+	// claimDeadline is when the last request to claim the room counts as failed, or 0.
+	claimDeadline time.Duration
 }
 
 func (a *Agent) startRoom(name string, claim store.ClaimResult, planned bool) {
@@ -26,6 +31,7 @@ func (a *Agent) startRoom(name string, claim store.ClaimResult, planned bool) {
 	a.running[name] = running
 	a.ownerCount++
 	a.emit(StartRoom{Room: running.id, Reason: claim.Ownership.Reason, Log: claim.Log, Standbys: a.takeStandbys(name), Planned: planned})
+	a.assignStandby(running)
 	a.sendStatus(running)
 	// The watch may have delivered a later claim before the reply to this one arrived.
 	a.stopRoomIfLost(name)
@@ -47,13 +53,30 @@ func (a *Agent) listRunning() []*runningRoom {
 	return rooms
 }
 
+// listLargestRooms returns the running rooms that match, in descending order of load.
+func (a *Agent) listLargestRooms(matches func(*runningRoom) bool) (rooms []*runningRoom) {
+	for _, running := range a.running {
+		if matches(running) {
+			rooms = append(rooms, running)
+		}
+	}
+	slices.SortFunc(rooms, func(x, y *runningRoom) int {
+		return cmp.Or(cmp.Compare(y.load, x.load), cmp.Compare(x.id.Name, y.id.Name))
+	})
+	return rooms
+}
+
 func (a *Agent) removeRunning(running *runningRoom) {
-	a.load -= running.load
+	a.finishMove(running.id.Name, "had not claimed when the room stopped or moved elsewhere")
+	a.setRoomSize(running, owner.Size{})
+	a.setStandby(running, "")
 	delete(a.running, running.id.Name)
 }
 
 func (a *Agent) handleWatchResult(update store.Update) {
-	a.membersChanged = a.directory.applyUpdate(a.uptime, update) || a.membersChanged
+	if a.directory.applyUpdate(a.uptime, update) {
+		a.handleMembersChange()
+	}
 	if update.Reset {
 		for _, running := range a.listRunning() {
 			a.stopRoomIfLost(running.id.Name)
@@ -90,13 +113,6 @@ func (a *Agent) handleRoomStopped(stopped RoomStopped) {
 	}
 }
 
-func (a *Agent) handleRoomSize(size RoomSize) {
-	if running := a.findRunning(size.Room); running != nil {
-		load := estimateLoad(size.ParticipantCount)
-		a.load, running.load = a.load+load-running.load, load
-	}
-}
-
 func (a *Agent) handleProbe(probe Probe) {
 	for _, waiting := range probe.Waiting {
 		if running := a.running[waiting.Room]; running != nil {
@@ -113,12 +129,13 @@ func (a *Agent) publishStatus() {
 	}
 	a.degraded, a.membersChanged = degraded, false
 	for _, running := range a.listRunning() {
+		a.assignStandby(running)
 		a.sendStatus(running)
 	}
 }
 
 func (a *Agent) sendStatus(running *runningRoom) {
-	status := owner.Status{Degraded: a.degraded, FallbackURLs: a.listFallbackURLs(running.id.Name)}
+	status := owner.Status{Degraded: a.degraded, FallbackURLs: a.listFallbackURLs(running)}
 	if status.Degraded != running.status.Degraded || !slices.Equal(status.FallbackURLs, running.status.FallbackURLs) {
 		running.status = status
 		a.emit(SendToRoom{Room: running.id, Input: status})

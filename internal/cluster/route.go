@@ -92,7 +92,7 @@ func (a *Agent) advanceRoutes() {
 		}
 		route.requestedClaim = nil
 		switch {
-		case needs.claim != nil && !a.draining:
+		case needs.claim != nil && a.canClaim(a.directory.getOwner(name)):
 			a.startOperation(route, Claim{Claim: *needs.claim})
 		case needs.read:
 			a.startOperation(route, GetOwnership{Room: name})
@@ -120,7 +120,7 @@ func (a *Agent) routeHello(name string, held *heldHello, needs *routeNeeds) (don
 		a.refuseHello(held, protocol.Errorf(protocol.CodeSessionNotFound, "room does not exist"))
 	case entry.Owner.URL != a.self.URL && !slices.Contains(held.Hello.Suspects, entry.Owner.Incarnation):
 		a.replyToHello(held, buildRedirect(entry.Ownership))
-	case a.draining:
+	case !a.canClaim(entry):
 		a.refuseHello(held, protocol.Errorf(protocol.CodeRetry, "node is draining"))
 	default:
 		if claim := a.decideTakeover(entry, held); claim != nil {
@@ -132,13 +132,9 @@ func (a *Agent) routeHello(name string, held *heldHello, needs *routeNeeds) (don
 }
 
 func (a *Agent) routeFirstJoin(name string, held *heldHello, needs *routeNeeds) (done bool) {
-	target, found := a.self, true
-	if !held.Hello.Redirected || a.draining {
-		target, found = a.placeRoom(name, held.Claims.Node, held.Hello.Suspects)
-	}
-	switch {
-	case !found:
-		a.refuseHello(held, protocol.Errorf(protocol.CodeRetry, "no node can take a new room"))
+	switch target, err := a.placeRoom(name, held.Attach); {
+	case err != nil:
+		a.refuseHello(held, err)
 	case target != a.self:
 		a.replyToHello(held, buildRedirect(store.Ownership{Owner: target}))
 	default:

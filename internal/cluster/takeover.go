@@ -113,26 +113,43 @@ func (a *Agent) claimStandbyRooms(incarnation string) {
 // sweepOrphans claims the rooms that nobody runs and no client asks for, so that their sessions
 // expire and they are deleted. It also removes the records of dead nodes.
 func (a *Agent) sweepOrphans() {
-	if a.uptime < a.nextSweepAt || a.draining {
+	if a.uptime < a.nextSweepAt || a.isExiting() {
 		return
 	}
 	a.nextSweepAt = a.uptime + sweepInterval
 	a.readLeases()
-	for name := range a.directory.watched {
-		entry := a.directory.getOwner(name)
-		if entry.Epoch == 0 || a.running[name] != nil || a.routes[name] != nil {
-			continue
-		}
-		lapse := a.leases.findLapse(entry.Owner.Incarnation, a.leases.limits.orphan)
-		if entry.Owner == a.self || lapse != nil && a.rankNodes(name)[0].Node == a.self {
-			a.getRoute(name).requestedClaim = a.buildClaim(RoomID{Name: name, Epoch: entry.Epoch}, store.ClaimOrphan, lapse)
+	for incarnation, rooms := range a.directory.roomsByOwner {
+		if incarnation == a.self.Incarnation || a.leases.findLapse(incarnation, a.leases.limits.orphan) != nil {
+			for name := range rooms {
+				a.claimIfOrphaned(name)
+			}
 		}
 	}
+	a.removeDeadNodes()
+}
+
+func (a *Agent) claimIfOrphaned(name string) {
+	if a.running[name] != nil || a.routes[name] != nil {
+		return
+	}
+	entry := a.directory.getOwner(name)
+	lapse := a.leases.findLapse(entry.Owner.Incarnation, a.leases.limits.orphan)
+	if entry.Epoch != 0 && (entry.Owner == a.self || lapse != nil && a.isSweeperOf(name)) {
+		a.getRoute(name).requestedClaim = a.buildClaim(RoomID{Name: name, Epoch: entry.Epoch}, store.ClaimOrphan, lapse)
+	}
+}
+
+func (a *Agent) removeDeadNodes() {
 	incarnations := slices.AppendSeq(slices.Collect(maps.Keys(a.directory.nodes)), maps.Keys(a.leases.revisions))
 	slices.Sort(incarnations)
 	for _, incarnation := range slices.Compact(incarnations) {
-		if lapse := a.leases.findLapse(incarnation, a.leases.limits.orphan); lapse != nil && a.rankNodes(incarnation)[0].Node == a.self {
+		if lapse := a.leases.findLapse(incarnation, a.leases.limits.orphan); lapse != nil && a.isSweeperOf(incarnation) {
 			a.emit(RemoveNode{Lapse: *lapse})
 		}
 	}
+}
+
+// isSweeperOf reports whether this is the one node that sweeps key, a room's name or an incarnation.
+func (a *Agent) isSweeperOf(key string) bool {
+	return !a.draining && a.isSelf(slices.MinFunc(a.listActiveNodes(), orderByHash(key)))
 }

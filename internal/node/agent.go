@@ -22,18 +22,20 @@ func (n *node) watchStore() {
 // runAgent drives the cluster.Agent until the incarnation ends or the drain, which starts when
 // drainSignal closes, is complete.
 func (n *node) runAgent(drainSignal <-chan struct{}) {
-	agent := cluster.New(cluster.Config{Node: n.self, Version: readVersion(), TicketKey: n.ticketKey, Random: securerand.New()})
+	agent := cluster.New(cluster.Config{
+		Node: n.self, Version: readVersion(), Capacity: n.config.Capacity, TicketKey: n.ticketKey, Random: securerand.New(),
+	})
 	rooms, standbyMedia := map[cluster.RoomID]*roomDriver{}, map[string]*forward.Room{}
 	ticker := time.NewTicker(cluster.TickInterval)
 	defer ticker.Stop()
-	for !agent.IsDrained() {
+	for !agent.CanExit() {
 		select {
 		case <-n.ctx.Done():
 			return
 		case <-drainSignal:
 			drainSignal = nil
 			n.logger.Info("node draining", "rooms", len(rooms))
-			n.sendToAgent(cluster.Drain{})
+			n.sendToAgent(cluster.Drain{Exit: true})
 		case <-n.agentInbox.Ready():
 		case <-ticker.C:
 		}
@@ -46,8 +48,9 @@ func (n *node) runAgent(drainSignal <-chan struct{}) {
 				delete(rooms, stopped.Room)
 			}
 		}
-		n.roomCount.Store(int64(len(rooms)))
-		n.setReady(agent.IsReady())
+		if status := agent.Status(); status != *n.agentStatus.Load() {
+			n.setAgentStatus(status)
+		}
 	}
 }
 
@@ -68,6 +71,8 @@ func (n *node) executeAgentEffect(effect cluster.Effect, rooms map[cluster.RoomI
 		rooms[effect.Room].deliver(effect.Input)
 	case cluster.SendToClient:
 		n.signaling.Send(owner.Send(effect))
+	case cluster.MoveFinished:
+		n.moves.deliverResult(effect)
 	case cluster.SendProbe:
 		n.tasks.Go(func() {
 			n.sendToAgent(cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: n.peers.SendProbe(n.ctx, effect)})
@@ -89,13 +94,13 @@ func (n *node) executeAgentEffect(effect cluster.Effect, rooms map[cluster.RoomI
 	}
 }
 
-func (n *node) setReady(ready bool) {
+func (n *node) setAgentStatus(status cluster.Status) {
 	switch {
-	case ready == n.ready.Load():
-	case ready:
+	case status.Ready == n.agentStatus.Load().Ready:
+	case status.Ready:
 		n.logger.Info("node ready", "url", n.self.URL, "incarnation", n.self.Incarnation, "media_addresses", n.engine.Addresses())
 	default:
 		n.logger.Warn("node not ready")
 	}
-	n.ready.Store(ready)
+	n.agentStatus.Store(&status)
 }

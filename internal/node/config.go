@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"net/url"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -15,6 +16,14 @@ import (
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/forward"
 	"github.com/wovenleaf/rsfu/internal/signaling"
+)
+
+const (
+	// capacityPerCore leaves a third of each core free at the reference load's cost per subscription.
+	capacityPerCore = 3000
+	// minDefaultCapacity keeps a small development machine from refusing rooms.
+	minDefaultCapacity = 12_000
+	maxCapacity        = 1_000_000_000
 )
 
 // namePattern admits host names.
@@ -32,6 +41,9 @@ type Config struct {
 	PeerListenAddress netip.AddrPort
 	AdvertisedPeerURL string
 
+	// Capacity is the load that the node can carry, in subscriptions. If 0, it is derived from the cores.
+	Capacity int64
+
 	StoreEndpoints []string
 	Key            auth.Key
 	Media          forward.Config
@@ -39,7 +51,7 @@ type Config struct {
 	Logger         *slog.Logger
 }
 
-// resolve validates c and fills in the advertised addresses.
+// resolve validates c and fills in the defaults.
 func (c *Config) resolve() error {
 	if !namePattern.MatchString(c.Name) {
 		return fmt.Errorf("name %q does not match %s", c.Name, namePattern)
@@ -50,6 +62,10 @@ func (c *Config) resolve() error {
 	if len(c.AllowedOrigins) == 0 && c.ListenAddress.Addr().IsLoopback() {
 		c.AllowedOrigins = signaling.LoopbackOrigins
 	}
+	if c.Capacity < 0 || c.Capacity > maxCapacity {
+		return fmt.Errorf("capacity is %d, expected 1 to %d, or 0 for the default", c.Capacity, maxCapacity)
+	}
+	c.Capacity = cmp.Or(c.Capacity, max(capacityPerCore*int64(runtime.GOMAXPROCS(0)), minDefaultCapacity))
 	c.Media.Logger = c.Logger
 	if c.Media.AdvertisedIP = cmp.Or(c.Media.AdvertisedIP, c.Media.BindIP); c.Media.AdvertisedIP.IsUnspecified() {
 		return fmt.Errorf("advertise-media-ip is required, because clients cannot send to %s", c.Media.AdvertisedIP)

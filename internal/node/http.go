@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/forward"
 	"github.com/wovenleaf/rsfu/internal/signaling"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -21,16 +22,15 @@ const (
 
 // Status is the document that the peer port serves.
 type Status struct {
-	Node      protocol.Node   `json:"node"`
-	Ready     bool            `json:"ready"`
-	Rooms     int64           `json:"rooms"`
+	Node protocol.Node `json:"node"`
+	cluster.Status
 	Signaling signaling.Stats `json:"signaling"`
 	Media     forward.Stats   `json:"media"`
 }
 
 func (n *node) getStatus() any {
 	return Status{
-		Node: n.self.Node, Ready: n.ready.Load(), Rooms: n.roomCount.Load(),
+		Node: n.self.Node, Status: *n.agentStatus.Load(),
 		Signaling: n.signaling.Stats(), Media: n.engine.Stats(),
 	}
 }
@@ -40,7 +40,7 @@ func (n *node) newClientHandler() http.Handler {
 	mux.Handle("GET "+protocol.Path, n.signaling)
 	mux.HandleFunc("GET /livez", func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {
-		if !n.ready.Load() {
+		if !n.agentStatus.Load().Ready {
 			http.Error(response, "node is starting, draining or cannot reach the store", http.StatusServiceUnavailable)
 		}
 	})

@@ -40,9 +40,9 @@ type node struct {
 	peers     *peer.Client
 	ticketKey owner.TicketKey
 
-	agentInbox *mailbox.Mailbox[cluster.Input]
-	ready      atomic.Bool
-	roomCount  atomic.Int64
+	agentInbox  *mailbox.Mailbox[cluster.Input]
+	agentStatus atomic.Pointer[cluster.Status]
+	moves       pendingMoves
 
 	// ctx ends when the incarnation does, after a drain or with store.ErrStoreLost as its cause.
 	ctx   context.Context
@@ -120,6 +120,7 @@ func newNode(config Config, roomStore store.Store, engine *forward.Engine) (n *n
 		},
 		agentInbox: mailbox.New[cluster.Input](),
 	}
+	n.agentStatus.Store(&cluster.Status{Capacity: config.Capacity})
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.signaling = signaling.NewServer(signaling.Config{VerifyToken: config.Key.Verify, Route: n.sendToAgent, AllowedOrigins: config.AllowedOrigins})
 	ticketKey, err := config.Key.DeriveSecret("standby ticket")

@@ -70,7 +70,7 @@ func (d *roomDriver) runOwner(start cluster.StartRoom, media *forward.Room) (err
 		return fmt.Errorf("restore the log: %w", err)
 	}
 	if media == nil {
-		media = d.node.engine.OpenRoom(countSubscriptions(restored.State))
+		media = d.node.engine.OpenRoom(owner.MeasureSize(restored.State).SubscriptionCount)
 	}
 	d.stepUntilStopped(media, owner.New(owner.Config{
 		Room: d.id.Name, Epoch: d.id.Epoch, Node: d.node.self.Node, ResumeWindow: d.node.config.ResumeWindow,
@@ -83,17 +83,11 @@ func getEndpoint(media *forward.Room) owner.MediaEndpoint {
 	return owner.MediaEndpoint{Fingerprint: media.Fingerprint(), Candidates: media.Candidates()}
 }
 
-func countSubscriptions(state room.State) (count int) {
-	for _, session := range state.Sessions() {
-		count += state.CountSubscriptions(session.Identity)
-	}
-	return count
-}
-
 func (d *roomDriver) stepUntilStopped(media *forward.Room, machine *owner.Owner) {
 	ticker := time.NewTicker(owner.TickInterval)
 	defer ticker.Stop()
-	for reportedCount := 0; ; {
+	var reportedSize owner.Size
+	for {
 		select {
 		case <-d.node.ctx.Done():
 			return
@@ -108,9 +102,9 @@ func (d *roomDriver) stepUntilStopped(media *forward.Room, machine *owner.Owner)
 		if effects.Stopped {
 			return
 		}
-		if count := machine.ParticipantCount(); count != reportedCount {
-			reportedCount = count
-			d.node.sendToAgent(cluster.RoomSize{Room: d.id, ParticipantCount: count})
+		if size := machine.Size(); size != reportedSize {
+			reportedSize = size
+			d.node.sendToAgent(cluster.RoomSize{Room: d.id, Size: size})
 		}
 	}
 }

@@ -118,7 +118,7 @@ func TestGapInRequestIDsClosesTheConnection(t *testing.T) {
 	alice := f.joinRoom("alice")
 	f.stepOwner(alice.buildMute(2))
 	require.Equal(t, protocol.CodeInvalidMessage, alice.errorCode)
-	require.Equal(t, 1, f.owner.ParticipantCount())
+	require.Equal(t, 1, f.owner.Size().ParticipantCount)
 }
 
 func TestEmptyRoomIsDeletedWhenItsLastTokenExpires(t *testing.T) {

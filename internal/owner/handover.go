@@ -33,7 +33,7 @@ type outgoingHandover struct {
 	target *store.Node
 	// isDrain is set by a drain, which starts at drainStartedAt. Otherwise the target was chosen
 	// for clients that cannot reach this node, and last reported them at reportedAt.
-	isDrain                    bool
+	isDrain, isOptional        bool
 	drainStartedAt, reportedAt time.Duration
 	// requestedAt is when the target was last asked to claim, if requested is set.
 	requested   bool
@@ -41,11 +41,17 @@ type outgoingHandover struct {
 	frozenUntil time.Duration
 }
 
-func (o *Owner) handleDrain(target store.Node) {
-	if !o.outgoing.isDrain {
-		o.outgoing.isDrain, o.outgoing.drainStartedAt = true, o.uptime
+func (o *Owner) handleDrain(drain Drain) {
+	if !o.outgoing.isDrain || o.outgoing.isOptional {
+		o.outgoing.drainStartedAt = o.uptime
 	}
-	o.setHandoverTarget(&target)
+	o.outgoing.isDrain, o.outgoing.isOptional = true, drain.Optional
+	o.setHandoverTarget(&drain.Target)
+}
+
+func (o *Owner) cancelDrain() {
+	o.outgoing.isDrain = false
+	o.setHandoverTarget(nil)
 }
 
 func (o *Owner) setHandoverTarget(target *store.Node) {
@@ -62,7 +68,7 @@ func (o *Owner) advanceOutgoingHandover() {
 		if o.uptime-o.outgoing.reportedAt >= waitingReportTimeout {
 			o.setHandoverTarget(nil)
 		}
-	case o.uptime-o.outgoing.drainStartedAt >= standbyWaitTimeout,
+	case !o.outgoing.isOptional && o.uptime-o.outgoing.drainStartedAt >= standbyWaitTimeout,
 		o.areStandbysConnected() && o.incoming.phase == protocol.HandoverNone:
 		o.requestHandover()
 	}

@@ -49,7 +49,14 @@ type Waiting struct {
 }
 
 // Drain asks to prepare a handover to Target, instead of any earlier target.
-type Drain struct{ Target store.Node }
+type Drain struct {
+	Target store.Node
+	// Optional makes the handover wait, without a timeout, until every client has connected to Target.
+	Optional bool
+}
+
+// CancelDrain ends the preparation that a Drain started.
+type CancelDrain struct{}
 
 // Stop reports that the node no longer owns the room. Message, a redirect or an error, is sent to
 // every client.
@@ -61,7 +68,8 @@ func (input Detach) applyTo(o *Owner)      { o.handleDetach(input.Connection) }
 func (input WriteResult) applyTo(o *Owner) { o.handleWriteResult(input.Err) }
 func (input Status) applyTo(o *Owner)      { o.handleStatus(input) }
 func (input Waiting) applyTo(o *Owner)     { o.handleWaiting(input) }
-func (input Drain) applyTo(o *Owner)       { o.handleDrain(input.Target) }
+func (input Drain) applyTo(o *Owner)       { o.handleDrain(input) }
+func (CancelDrain) applyTo(o *Owner)       { o.cancelDrain() }
 func (input Stop) applyTo(o *Owner)        { o.stop(input.Message) }
 
 // Effects are what the driver must do after a Step.

@@ -48,6 +48,9 @@ type Owner struct {
 	log   eventLog
 	queue []command // not yet decided
 	write *write    // the one store write in flight
+	// size is that of the state at sizeSequence.
+	size         Size
+	sizeSequence uint64
 
 	sessions []*session
 	attached map[ConnectionID]*session
@@ -97,11 +100,6 @@ func (o *Owner) Step(now time.Time, inputs ...Input) Effects {
 	o.effects = Effects{}
 	effects.Stopped = o.finalMessage != nil && o.write == nil && !o.isTableFrozen()
 	return effects
-}
-
-// ParticipantCount returns the number of live sessions.
-func (o *Owner) ParticipantCount() int {
-	return len(o.state.Sessions())
 }
 
 // stop ends every connection with message. A write in flight is still resolved, so that a refusal by

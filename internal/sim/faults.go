@@ -108,7 +108,7 @@ func (f fault) apply(counts ...*faultCount) {
 
 func (f fault) drainNode() {
 	f.logf("%s drains", f.host.node.self.Incarnation)
-	f.host.node.sendToAgent(cluster.Drain{})
+	f.host.node.sendToAgent(cluster.Drain{Exit: true})
 }
 
 func (f fault) setTrap(trap func()) {

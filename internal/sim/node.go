@@ -13,6 +13,9 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
+// nodeCapacity is high enough that no room is refused.
+const nodeCapacity = 1_000_000
+
 // host is a machine on which nodes run, one after another.
 type host struct {
 	world *world
@@ -65,7 +68,7 @@ func (h *host) startNode() {
 	self := store.Node{Node: protocol.Node{Name: h.name, Incarnation: fmt.Sprint(h.name, ".", h.startCount), URL: h.url}, PeerURL: h.url}
 	n := &node{
 		process: newProcess(w), host: h, self: self, standbyTables: map[string]table.Table{},
-		agent: cluster.New(cluster.Config{Node: self, Random: w.forkRandom()}),
+		agent: cluster.New(cluster.Config{Node: self, Capacity: nodeCapacity, Random: w.forkRandom()}),
 	}
 	n.watch = pipe{world: w, maxLatency: clusterLatency, isBlocked: func() bool { return w.store.isUnreachable(n) || h.watchStalls > 0 }}
 	h.node = n
@@ -102,7 +105,7 @@ func (n *node) stepAgent(inputs ...cluster.Input) {
 	for _, effect := range n.agent.Step(n.readClock(), inputs...) {
 		n.execute(func() { n.executeAgentEffect(effect) })
 	}
-	if n.agent.IsDrained() {
+	if n.agent.CanExit() {
 		n.execute(func() {
 			n.executeAgentEffect(cluster.RemoveNode{Lapse: store.Lapse{Incarnation: n.self.Incarnation, Revision: math.MaxInt64}})
 			n.exit()

@@ -30,8 +30,8 @@ type runningRoom struct {
 	inbox   []owner.Input
 	table   table.Table
 	stopped bool
-	// reportedCount is the number of participants that the agent knows of.
-	reportedCount int
+	// reportedSize is the size that the agent knows.
+	reportedSize owner.Size
 }
 
 func (n *node) startRoom(start cluster.StartRoom) {
@@ -114,9 +114,9 @@ func (r *runningRoom) reportToAgent(effects owner.Effects) {
 	if effects.Handover != nil {
 		r.node.sendToAgent(cluster.RoomPrepared{Room: r.id, Target: *effects.Handover})
 	}
-	if count := r.owner.ParticipantCount(); count != r.reportedCount {
-		r.reportedCount = count
-		r.node.sendToAgent(cluster.RoomSize{Room: r.id, ParticipantCount: count})
+	if size := r.owner.Size(); size != r.reportedSize {
+		r.reportedSize = size
+		r.node.sendToAgent(cluster.RoomSize{Room: r.id, Size: size})
 	}
 	if effects.Stopped && !r.stopped {
 		r.stopped = true

@@ -64,8 +64,10 @@ type NodeRecord struct {
 	Node
 	Version  string
 	Draining bool
-	// Load is the expected forwarding cost of the node's rooms.
-	Load int64
+	// Load is the expected forwarding cost of the node's rooms, and Capacity the load that it can carry.
+	Load, Capacity int64
+	// Overloaded tells that the node's measured utilization is too high for more rooms.
+	Overloaded bool
 }
 
 // ClaimReason is the case of the ownership rules under which a room was claimed.
@@ -78,6 +80,7 @@ const (
 	ClaimCrash       ClaimReason = "crash"
 	ClaimUnreachable ClaimReason = "unreachable"
 	ClaimHandover    ClaimReason = "handover"
+	ClaimRebalance   ClaimReason = "rebalance"
 	ClaimOrphan      ClaimReason = "orphan"
 )
 

@@ -34,7 +34,7 @@ func (s *Store) ListLeases(ctx context.Context) (map[string]int64, error) {
 func (s *Store) PutNode(ctx context.Context, record store.NodeRecord) error {
 	value, err := encodeRecord(&recordpb.Node{
 		Format: formatVersion, Incarnation: encodeIncarnation(record.Node),
-		Version: record.Version, Draining: record.Draining, Load: record.Load,
+		Version: record.Version, Draining: record.Draining, Load: record.Load, Capacity: record.Capacity, Overloaded: record.Overloaded,
 	})
 	if err != nil {
 		return err

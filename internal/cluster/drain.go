@@ -1,0 +1,164 @@
+package cluster
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/mod/semver"
+
+	"github.com/wovenleaf/rsfu/internal/owner"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+const (
+	// A drain moves one 40-person room's worth of load about every 160 ms, which spreads the keyframes of
+	// the switch. A node with more load than fits in maxDrainSpread moves the rest at once.
+	drainTimePerLoad = 62 * time.Microsecond
+	maxDrainSpread   = 1500 * time.Millisecond
+	// exitTimeout ends a drain that cannot hand over every room. The rest move as after a crash.
+	exitTimeout = 4 * time.Second
+	// drainFillRatio is the multiple of the mean utilization up to which a drain fills a preferred target.
+	drainFillRatio = 1.1
+)
+
+// drainProgress is the state of the current drain.
+type drainProgress struct {
+	startedAt time.Duration
+	// requestedLoad is that of the rooms whose targets have been asked to claim.
+	requestedLoad int64
+}
+
+func (a *Agent) handleDrain(drain Drain) {
+	if drain.Exit && a.exitDeadline == 0 {
+		a.exitDeadline = a.uptime + exitTimeout
+	}
+	if a.draining {
+		return
+	}
+	a.draining, a.drain, a.record.nextAt = true, drainProgress{startedAt: a.uptime}, 0
+	for _, name := range slices.Sorted(maps.Keys(a.standbys)) {
+		a.closeStandbys(name, "node is draining", matchAnyStandby)
+	}
+}
+
+// handleUndrain leaves the drain's moves, which have no time left, to expireMoves.
+func (a *Agent) handleUndrain() {
+	if a.draining && !a.isExiting() {
+		a.draining, a.record.nextAt = false, 0
+	}
+}
+
+func (a *Agent) isExiting() bool {
+	return a.exitDeadline != 0
+}
+
+// CanExit reports whether a Drain with Exit has done what it can.
+func (a *Agent) CanExit() bool {
+	isIdle := a.ownerCount == 0 && len(a.routes) == 0
+	hasNoTarget := a.ownerCount == len(a.running) && len(a.peers) == 0
+	return a.isExiting() && (isIdle || hasNoTarget || a.uptime >= a.exitDeadline)
+}
+
+// canClaim reports whether the node's drain, if any, allows a claim of the room in entry. A node that
+// stays must recover its own orphans, because no other node takes them while its lease is renewed.
+func (a *Agent) canClaim(entry ownerEntry) bool {
+	return !a.draining || entry.Owner == a.self && !a.isExiting()
+}
+
+// drainRooms gives a target to each room that needs one, the largest room first.
+func (a *Agent) drainRooms() {
+	if !a.draining || len(a.running) == 0 {
+		return
+	}
+	a.readLeases()
+	rooms := a.listLargestRooms(a.needsDrainTarget)
+	if len(rooms) == 0 {
+		return
+	}
+	peerLoad, peerCapacity := sumLoadAndCapacity(a.peers)
+	plan := drainPlan{addedLoad: map[*member]int64{}, meanUtilization: float64(peerLoad+a.load) / float64(max(peerCapacity, 1))}
+	for _, running := range rooms {
+		if len(a.peers) == 0 {
+			a.cancelMove(running, "is draining or not renewing its lease")
+		} else {
+			a.assignDrainTarget(running, plan)
+		}
+	}
+}
+
+func (a *Agent) needsDrainTarget(running *runningRoom) bool {
+	move := a.moves[running.id.Name]
+	switch {
+	case move == nil:
+		return len(a.peers) > 0
+	case !a.canTakeRooms(move.target.Incarnation):
+		return true
+	case running.claimDeadline != 0:
+		return a.uptime >= running.claimDeadline
+	default:
+		// A move from before the drain would wait for every client.
+		return len(move.drainTargets) == 0
+	}
+}
+
+// drainPlan has the load that the rooms assigned in one Step will add to their targets.
+type drainPlan struct {
+	addedLoad       map[*member]int64
+	meanUtilization float64
+}
+
+func (p drainPlan) predictUtilization(node *member, roomLoad int64) float64 {
+	return node.getUtilization(node.Load + p.addedLoad[node] + roomLoad)
+}
+
+func (p drainPlan) staysBalanced(node *member, roomLoad int64) bool {
+	limit := max(drainFillRatio*p.meanUtilization, p.meanUtilization+node.getUtilization(significantLoad))
+	return p.predictUtilization(node, roomLoad) <= min(limit, 1)
+}
+
+// assignDrainTarget chooses among the nodes that stay balanced: first one that has already been
+// restarted, then the room's standby, which saves a handshake. Otherwise it takes the least utilized.
+func (a *Agent) assignDrainTarget(running *runningRoom, plan drainPlan) {
+	var failedTargets []string
+	if previous := a.moves[running.id.Name]; previous != nil {
+		failedTargets = previous.drainTargets
+	}
+	isUntried := func(node *member) bool { return !slices.Contains(failedTargets, node.Incarnation) }
+	if !slices.ContainsFunc(a.peers, isUntried) {
+		failedTargets = nil
+	}
+	nodes := preferNodes(a.peers, isUntried, func(node *member) bool { return !node.Overloaded })
+	if balanced := filterNodes(nodes, func(node *member) bool { return plan.staysBalanced(node, running.load) }); len(balanced) > 0 {
+		nodes = preferNodes(balanced, a.hasNewerVersion, a.hasStartedRecently, func(node *member) bool { return node.URL == running.standbyURL })
+	}
+	target := slices.MinFunc(nodes, func(x, y *member) int {
+		return cmp.Compare(plan.predictUtilization(x, running.load), plan.predictUtilization(y, running.load))
+	})
+	plan.addedLoad[target] += running.load
+
+	a.finishMove(running.id.Name, "had not claimed when the owner's drain took over")
+	a.moves[running.id.Name] = &move{target: target.Node, reason: store.ClaimHandover, drainTargets: append(failedTargets, target.Incarnation)}
+	running.claimDeadline = 0
+	a.emit(SendToRoom{Room: running.id, Input: owner.Drain{Target: target.Node}})
+}
+
+func (a *Agent) hasNewerVersion(node *member) bool {
+	return semver.Compare(node.Version, a.config.Version) > 0
+}
+
+// hasStartedRecently reports whether node is less than half as old as this one. In a rolling restart,
+// in any order, those are the nodes that will not drain again.
+func (a *Agent) hasStartedRecently(node *member) bool {
+	return node.firstSeenAt > a.uptime/2
+}
+
+// tryStartDrainClaim paces the claims of a drain. Each target is asked once.
+func (a *Agent) tryStartDrainClaim(running *runningRoom) bool {
+	if running.claimDeadline != 0 || a.uptime-a.drain.startedAt < min(time.Duration(a.drain.requestedLoad)*drainTimePerLoad, maxDrainSpread) {
+		return false
+	}
+	a.drain.requestedLoad += running.load
+	return true
+}

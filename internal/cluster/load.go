@@ -1,0 +1,72 @@
+package cluster
+
+import (
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/owner"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+const (
+	// participantLoad is the cost of an idle session. The unit of load is one subscription.
+	participantLoad = 2
+	// significantLoad is about a tenth of a core. A smaller imbalance justifies no move and no handshake.
+	significantLoad = 500
+
+	// Every node watches every record, so the deliveries grow with the square of the node count. A node
+	// writes its record at most once per recordInterval, and once per minorChangeInterval while its
+	// load is within minorLoadChange of the published one.
+	recordInterval      = time.Second
+	minorChangeInterval = 30 * time.Second
+	minorLoadChange     = 0.03
+)
+
+// EstimateLoad returns the expected forwarding cost of a room.
+func EstimateLoad(size owner.Size) int64 {
+	return int64(size.SubscriptionCount + participantLoad*size.ParticipantCount)
+}
+
+func (a *Agent) handleRoomSize(report RoomSize) {
+	if running := a.findRunning(report.Room); running != nil {
+		a.setRoomSize(running, report.Size)
+		if running.load >= significantLoad && a.assignStandby(running) {
+			a.sendStatus(running)
+		}
+	}
+}
+
+func (a *Agent) setRoomSize(running *runningRoom, size owner.Size) {
+	load := EstimateLoad(size)
+	a.load += load - running.load
+	a.addToShare(running.standbyURL, 0, load-running.load)
+	a.participantCount += size.ParticipantCount - running.participantCount
+	running.load, running.participantCount = load, size.ParticipantCount
+}
+
+func (a *Agent) buildRecord() store.NodeRecord {
+	return store.NodeRecord{
+		Node: a.self, Version: a.config.Version, Draining: a.draining,
+		Load: a.load, Capacity: a.config.Capacity, Overloaded: a.overloaded,
+	}
+}
+
+// publishRecord writes the node's record if the stored one is outdated, or was removed by a sweep
+// while the node was paused.
+func (a *Agent) publishRecord() {
+	if a.isRecordOutdated() && a.record.tryStart(a.uptime, recordInterval) {
+		a.recordWrittenAt = a.uptime
+		a.emit(PutNode{Record: a.buildRecord()})
+	}
+}
+
+func (a *Agent) isRecordOutdated() bool {
+	stored, current := a.directory.nodes[a.self.Incarnation], a.buildRecord()
+	if stored == nil {
+		return true
+	}
+	loadChange := max(current.Load-stored.Load, stored.Load-current.Load)
+	if float64(loadChange) < minorLoadChange*float64(stored.Load) && a.uptime-a.recordWrittenAt < minorChangeInterval {
+		current.Load = stored.Load
+	}
+	return current != stored.NodeRecord
+}

@@ -1,0 +1,114 @@
+package cluster
+
+import (
+	"cmp"
+	"hash/fnv"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+// member is a node's record, with what this node derives from it.
+type member struct {
+	store.NodeRecord
+	incarnationHash uint64
+	// firstSeenAt is when this node learned of the incarnation.
+	firstSeenAt time.Duration
+}
+
+func newMember(record store.NodeRecord, now time.Duration) *member {
+	return &member{NodeRecord: record, incarnationHash: hashString(record.Incarnation), firstSeenAt: now}
+}
+
+func hashString(text string) uint64 {
+	hash := fnv.New64a()
+	_, _ = hash.Write([]byte(text))
+	return hash.Sum64()
+}
+
+// getUtilization returns load as a fraction of the node's capacity.
+func (m *member) getUtilization(load int64) float64 {
+	return float64(load) / float64(max(m.Capacity, 1))
+}
+
+func compareUtilization(x, y *member) int {
+	return cmp.Compare(x.getUtilization(x.Load), y.getUtilization(y.Load))
+}
+
+// orderByHash returns a pseudo-random order of nodes that depends only on key (rendezvous hashing),
+// so all nodes agree on it without coordination.
+func orderByHash(key string) func(x, y *member) int {
+	keyHash := hashString(key)
+	return func(x, y *member) int {
+		return cmp.Compare(rand.NewPCG(keyHash, x.incarnationHash).Uint64(), rand.NewPCG(keyHash, y.incarnationHash).Uint64())
+	}
+}
+
+// selectFirst returns the first count nodes in the order compare, without sorting the rest.
+func selectFirst(nodes []*member, count int, compare func(x, y *member) int) []*member {
+	first := make([]*member, 0, count+1)
+	for _, node := range nodes {
+		if len(first) < count || compare(node, first[count-1]) < 0 {
+			index, _ := slices.BinarySearchFunc(first, node, compare)
+			first = slices.Insert(first, index, node)
+			first = first[:min(len(first), count)]
+		}
+	}
+	return first
+}
+
+func filterNodes(nodes []*member, matches func(*member) bool) []*member {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node *member) bool { return !matches(node) })
+}
+
+// preferNodes applies each filter in turn, except those that would leave no node.
+func preferNodes(nodes []*member, filters ...func(*member) bool) []*member {
+	for _, matches := range filters {
+		if preferred := filterNodes(nodes, matches); len(preferred) > 0 {
+			nodes = preferred
+		}
+	}
+	return nodes
+}
+
+// findNode returns the first node that matches, or nil.
+func findNode(nodes []*member, matches func(*member) bool) *member {
+	if index := slices.IndexFunc(nodes, matches); index >= 0 {
+		return nodes[index]
+	}
+	return nil
+}
+
+func sumLoadAndCapacity(nodes []*member) (load, capacity int64) {
+	for _, node := range nodes {
+		load, capacity = load+node.Load, capacity+node.Capacity
+	}
+	return load, capacity
+}
+
+func (a *Agent) canTakeRooms(incarnation string) bool {
+	node := a.directory.nodes[incarnation]
+	return node != nil && !node.Draining && !a.leases.lapsedNodes[incarnation]
+}
+
+// handleMembersChange runs when a node has come, left, lapsed, recovered, or begun or ended a drain.
+func (a *Agent) handleMembersChange() {
+	a.membersChanged, a.peers = true, nil
+	for incarnation, node := range a.directory.nodes {
+		if node.URL != a.self.URL && a.canTakeRooms(incarnation) {
+			a.peers = append(a.peers, node)
+		}
+	}
+	slices.SortFunc(a.peers, func(x, y *member) int { return cmp.Compare(x.Incarnation, y.Incarnation) })
+}
+
+// listActiveNodes returns the nodes that can take rooms. It has this node's current record instead of
+// the published one.
+func (a *Agent) listActiveNodes() []*member {
+	if a.draining {
+		return a.peers
+	}
+	return append(slices.Clip(a.peers), newMember(a.buildRecord(), 0))
+}
