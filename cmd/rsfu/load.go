@@ -1,23 +1,31 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime/pprof"
 	"strings"
 
 	"github.com/wovenleaf/rsfu/internal/loadtest/report"
 	"github.com/wovenleaf/rsfu/internal/loadtest/runner"
+	"github.com/wovenleaf/rsfu/internal/loadtest/worker"
 	"github.com/wovenleaf/rsfu/scenarios"
 )
 
 type loadCommand struct {
-	Run   loadRunCommand   `cmd:"" help:"Run a scenario on a local cluster and check every promise."`
-	Check loadCheckCommand `cmd:"" help:"Check every promise on a saved history."`
+	Run    loadRunCommand    `cmd:"" help:"Run a scenario on a local cluster and check every promise."`
+	Check  loadCheckCommand  `cmd:"" help:"Check every promise on a saved history."`
+	Worker loadWorkerCommand `cmd:"" hidden:"" help:"Run participants for load run, which starts this command."`
+}
+
+type loadWorkerCommand struct{}
+
+func (loadWorkerCommand) Run() error {
+	return worker.Serve()
 }
 
 type loadRunCommand struct {
@@ -28,7 +36,9 @@ type loadRunCommand struct {
 	Seed         *int64     `placeholder:"N" help:"Override the scenario's seed."`
 	Runs         int        `placeholder:"N" default:"1" help:"Make this many runs with consecutive seeds and pool their samples."`
 	ServerBinary string     `placeholder:"FILE" type:"existingfile" help:"Run the nodes and the store from this rsfu binary."`
-	CPUProfile   string     `placeholder:"FILE" name:"cpu-profile" help:"Write a CPU profile of the load generator."`
+	Workers      uint16     `placeholder:"N" help:"Spread the participants over this many processes. The default follows from the load and the cores."`
+	WorkerCores  uint16     `placeholder:"N" help:"Let each of these processes use this many cores. The default is 2 to 4."`
+	CPUProfile   string     `placeholder:"FILE" name:"cpu-profile" help:"Write a CPU profile of the first worker process."`
 }
 
 func (c *loadRunCommand) Help() string {
@@ -47,17 +57,13 @@ func (c *loadRunCommand) Run(ctx context.Context) error {
 	if c.Seed != nil {
 		scenario.Seed = *c.Seed
 	}
-	if err := errors.Join(prepareOutputPath("--report", c.Output.Report), prepareOutputPath("--html", c.HTML)); err != nil {
+	if err := errors.Join(prepareOutputPath("--report", c.Output.Report), prepareOutputPath("--html", c.HTML), prepareOutputPath("--cpu-profile", c.CPUProfile)); err != nil {
 		return err
 	}
-	if c.CPUProfile != "" {
-		stopProfile, err := startGeneratorProfile(c.CPUProfile)
-		if err != nil {
-			return fmt.Errorf("--cpu-profile: %w", err)
-		}
-		defer stopProfile()
+	options, err := c.buildOptions()
+	if err != nil {
+		return err
 	}
-	options := runner.Options{ServerBinary: c.ServerBinary, HistoryDirectory: c.History, Progress: os.Stderr}
 	result, err := runner.RunSeries(ctx, scenario, options, c.Runs, os.Stdout)
 	if err != nil {
 		return err
@@ -79,18 +85,15 @@ func (c *loadRunCommand) writeHTML(result *report.Report) error {
 	return nil
 }
 
-func startGeneratorProfile(path string) (stop func(), err error) {
-	file, err := os.Create(path)
-	if err != nil {
-		return nil, err
-	}
-	if err := pprof.StartCPUProfile(file); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return func() {
-		pprof.StopCPUProfile()
-		file.Close()
-	}, nil
+func (c *loadRunCommand) buildOptions() (runner.Options, error) {
+	executable, err := os.Executable()
+	return runner.Options{
+		ServerBinary: cmp.Or(c.ServerBinary, executable), HistoryDirectory: c.History, Progress: os.Stderr,
+		Workers: worker.Options{
+			Command: []string{executable, "load", "worker"},
+			Count:   int(c.Workers), CoreCount: int(c.WorkerCores), CPUProfilePath: c.CPUProfile,
+		},
+	}, err
 }
 
 type loadCheckCommand struct {

@@ -16,12 +16,14 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/loadtest/runner"
 	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
+	"github.com/wovenleaf/rsfu/internal/loadtest/worker"
 	"github.com/wovenleaf/rsfu/internal/localcluster/clustertest"
 	"github.com/wovenleaf/rsfu/scenarios"
 )
 
 const (
 	maxConcurrentScenarios = 3
+	workerCount            = 2
 	fullRestartCount       = 200
 	fullStoreOutage        = 7 * time.Minute
 )
@@ -80,6 +82,7 @@ func runTestCase(t *testing.T, test testCase, binary string) {
 	var err error
 	run.Report, err = runner.Run(t.Context(), run.input, runner.Options{
 		ServerBinary: binary, HistoryDirectory: run.historyDirectory, Progress: t.Output(),
+		Workers: worker.Options{Command: []string{binary, "load", "worker"}, Count: workerCount},
 	})
 	require.NoError(t, err)
 	t.Log(run.FormatSummary())

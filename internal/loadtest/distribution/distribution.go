@@ -2,6 +2,7 @@
 package distribution
 
 import (
+	"encoding/json"
 	"math/bits"
 	"slices"
 	"time"
@@ -68,6 +69,28 @@ func (h *Histogram) Merge(other *Histogram) {
 // Summarize returns the summary of the samples.
 func (h *Histogram) Summarize() Summary {
 	return summarizeRanks(h.count, h.findSample)
+}
+
+// encodedHistogram is the JSON form of a Histogram.
+type encodedHistogram struct {
+	Buckets []uint64
+	Maximum time.Duration
+}
+
+// MarshalJSON encodes all samples.
+func (h Histogram) MarshalJSON() ([]byte, error) {
+	return json.Marshal(encodedHistogram{h.buckets, h.maximum})
+}
+
+// UnmarshalJSON replaces the samples with those that MarshalJSON encoded.
+func (h *Histogram) UnmarshalJSON(data []byte) error {
+	var encoded encodedHistogram
+	if err := json.Unmarshal(data, &encoded); err != nil {
+		return err
+	}
+	*h = Histogram{}
+	h.Merge(&Histogram{buckets: encoded.Buckets, maximum: encoded.Maximum})
+	return nil
 }
 
 func (h *Histogram) addToBucket(index int, count uint64) {

@@ -67,7 +67,7 @@ func (c *Client) RecordCorruptPacket(trackID string, err error) {
 func (r *Recorder) RecordFilteredDuplicate(string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.run.Phases[MeasureStart] != 0 && r.run.Phases[MeasureEnd] == 0 {
+	if r.marks.isMeasuring.Load() {
 		r.run.FilteredDuplicateCount++
 	}
 }
@@ -109,7 +109,7 @@ func (s *streamSet) addPacket(client *Client, trackID, node string, packet Packe
 	run := &stream.run
 	if !stream.open || !run.isContinuedBy(packet, node, arrival) ||
 		run.isSplitAt(Time(client.boundary.Load()), packet) ||
-		run.isSplitAt(Time(client.recorder.boundary.Load()), packet) {
+		run.isSplitAt(Time(client.recorder.marks.boundary.Load()), packet) {
 		s.recordRun(client, trackID, stream)
 		*run = PacketRun{First: packet.Number, FirstSent: packet.Sent, FirstArrival: arrival, Node: node}
 		stream.open = true

@@ -2,11 +2,13 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +19,8 @@ const (
 	// flushInterval, so recording never waits for the disk and one file is open at a time.
 	flushInterval = 250 * time.Millisecond
 	flushBytes    = 8 << 10
+	// ownPartIndex is the part that holds what the result of Create records itself.
+	ownPartIndex = -1
 )
 
 // Recorder writes one history. It and its Clients are safe for concurrent use, and none of their
@@ -24,10 +28,10 @@ const (
 type Recorder struct {
 	directory string
 	clock     func() Time
-	// boundary is the time of the last phase or node fault. Packet runs break there.
-	boundary atomic.Int64
-	stop     chan struct{}
-	stopped  chan error
+	marks     *Marks
+	partIndex int
+	stop      chan struct{}
+	stopped   chan error
 
 	mutex       sync.Mutex
 	run         Run
@@ -38,13 +42,17 @@ type Recorder struct {
 
 // Create starts a history in directory, which it creates if necessary. It replaces a history that
 // is already there.
-func Create(directory string, settings Settings) (*Recorder, error) {
-	start := time.Now()
-	return CreateWithClock(directory, settings, func() Time { return time.Since(start) })
+func Create(directory string, settings Settings, marks *Marks) (*Recorder, error) {
+	marks.origin.Store(readSystemClock())
+	return createHistory(directory, settings, marks, marks.newClock())
 }
 
 // CreateWithClock is Create with a caller-supplied clock, which must never go backward.
 func CreateWithClock(directory string, settings Settings, clock func() Time) (*Recorder, error) {
+	return createHistory(directory, settings, &Marks{}, clock)
+}
+
+func createHistory(directory string, settings Settings, marks *Marks, clock func() Time) (*Recorder, error) {
 	if err := os.MkdirAll(filepath.Join(directory, roomDirectoryName), 0o755); err != nil {
 		return nil, fmt.Errorf("create history directory: %w", err)
 	}
@@ -52,16 +60,23 @@ func CreateWithClock(directory string, settings Settings, clock func() Time) (*R
 	if err := os.WriteFile(filepath.Join(directory, runFileName), nil, 0o644); err != nil {
 		return nil, fmt.Errorf("create run file: %w", err)
 	}
+	recorder := startRecorder(directory, marks, clock)
+	recorder.partIndex = ownPartIndex
+	recorder.run = Run{Settings: settings, Phases: map[Phase]Time{}}
+	return recorder, nil
+}
+
+func startRecorder(directory string, marks *Marks, clock func() Time) *Recorder {
 	recorder := &Recorder{
 		directory:   directory,
 		clock:       clock,
 		stop:        make(chan struct{}),
 		stopped:     make(chan error, 1),
-		run:         Run{Version: Version, Settings: settings, Phases: map[Phase]Time{}},
+		marks:       marks,
 		roomsByName: map[string]*roomBuffer{},
 	}
 	go func() { recorder.stopped <- recorder.flushPeriodically() }()
-	return recorder, nil
+	return recorder
 }
 
 // Now returns the time on the history's clock.
@@ -73,14 +88,15 @@ func (r *Recorder) Now() Time {
 func (r *Recorder) MarkPhase(phase Phase) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.run.Phases[phase] = r.advanceBoundary(&r.boundary)
+	r.run.Phases[phase] = r.advanceBoundary(&r.marks.boundary)
+	r.marks.isMeasuring.Store(phase == MeasureStart)
 }
 
 // StartFault records a fault of a node or a store member. Call it immediately before injecting the
 // fault, and not for a signal to a dead process. Call end once the fault is undone: after SIGCONT,
 // after the partition heals, or when the restarted process is ready.
 func (r *Recorder) StartFault(fault Fault) (end func()) {
-	return r.startFault(fault, &r.boundary)
+	return r.startFault(fault, &r.marks.boundary)
 }
 
 func (r *Recorder) startFault(fault Fault, boundary *atomic.Int64) (end func()) {
@@ -129,46 +145,37 @@ func (r *Recorder) RecordAudit(room string, audit Audit) {
 func (r *Recorder) getRoom(name string) *roomBuffer {
 	room := r.roomsByName[name]
 	if room == nil {
-		room = &roomBuffer{name: name, path: getRoomPath(r.directory, len(r.rooms)), openMode: os.O_TRUNC}
+		room = &roomBuffer{name: name, path: getPartRoomPath(r.directory, r.partIndex, len(r.rooms)), openMode: os.O_TRUNC}
 		r.roomsByName[name] = room
 		r.rooms = append(r.rooms, room)
 	}
 	return room
 }
 
-// Close completes the history and returns the first error of the recording. Call it once. Whatever
-// is recorded afterwards is discarded.
-func (r *Recorder) Close() error {
-	close(r.stop)
-	if err := <-r.stopped; err != nil {
+// Close completes the history, with the parts that other processes recorded, and returns the first error
+// of the recording. Call it once. Whatever is recorded afterwards is discarded.
+func (r *Recorder) Close(parts ...Part) error {
+	ownPart, err := r.ClosePart()
+	if err != nil {
 		return err
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	// Receivers come first, so that every packet in a received run is also in a sent run.
-	for _, client := range r.clients {
-		client.received.close(client)
-	}
-	for _, client := range r.clients {
-		client.sent.close(client)
-	}
-	for _, room := range r.rooms {
-		if err := room.flush(1); err != nil {
+	run := Run{Version: Version, Settings: r.run.Settings, Phases: r.run.Phases, End: r.Now()}
+	for _, part := range append([]Part{ownPart}, parts...) {
+		if err := run.addPart(r.directory, part); err != nil {
 			return err
 		}
-		r.run.Rooms = append(r.run.Rooms, RoomFile{Name: room.name, RecordCount: room.writtenCount})
 	}
-	return r.writeRunFile()
+	return r.writeRunFile(run)
 }
 
-func (r *Recorder) writeRunFile() error {
-	r.run.End = r.Now()
-	for i := range r.run.Faults {
-		if r.run.Faults[i].End == 0 {
-			r.run.Faults[i].End = r.run.End
-		}
+func (r *Recorder) writeRunFile(run Run) error {
+	slices.SortStableFunc(run.Faults, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) })
+	for i := range run.Faults {
+		run.Faults[i].End = cmp.Or(run.Faults[i].End, run.End)
 	}
-	data, err := json.MarshalIndent(r.run, "", " ")
+	data, err := json.MarshalIndent(run, "", " ")
 	if err != nil {
 		return fmt.Errorf("encode run file: %w", err)
 	}

@@ -118,7 +118,7 @@ func TestConcurrentRecordingSurvivesFlushesAndReplacesAnOldHistory(t *testing.T)
 	}
 	writers.Wait()
 	require.Eventually(t, func() bool {
-		info, err := os.Stat(getRoomPath(directory, 0))
+		info, err := os.Stat(getPartRoomPath(directory, ownPartIndex, 0))
 		return err == nil && info.Size() >= flushBytes
 	}, time.Minute, 10*time.Millisecond)
 	recorder.RecordAudit("room", Audit{})

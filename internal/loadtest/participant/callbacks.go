@@ -62,4 +62,5 @@ func (p *Participant) handlePacket(packet client.Packet) {
 	}
 	p.record.RecordPacketReceived(packet.TrackID, packet.Node, content, arrival)
 	p.Meter.recordPacket(packet.TrackID, content.Sent, arrival)
+	p.environment.PacketCount.Add(1)
 }

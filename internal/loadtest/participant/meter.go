@@ -17,11 +17,16 @@ type Timings struct {
 	PacingLag distribution.Histogram
 }
 
+// Merge adds the samples of other.
+func (t *Timings) Merge(other Timings) {
+	t.Delay.Merge(&other.Delay)
+	t.PacingLag.Merge(&other.PacingLag)
+}
+
 // Meter measures one participant's packets. Participants share no lock.
 type Meter struct {
-	mutex       sync.Mutex
-	timings     Timings
-	packetCount uint64
+	mutex   sync.Mutex
+	timings Timings
 	// lastSent is the send time of the last packet received from each track.
 	lastSent map[string]history.Time
 	windows  []*delayWindow
@@ -39,7 +44,6 @@ func (m *Meter) recordPacket(trackID string, sent, arrival history.Time) {
 		m.lastSent = map[string]history.Time{}
 	}
 	m.lastSent[trackID] = sent
-	m.packetCount++
 	m.timings.Delay.Add(arrival - sent)
 	for _, window := range m.windows {
 		window.delaysByTrack[trackID] = append(window.delaysByTrack[trackID], arrival-sent)
@@ -56,13 +60,6 @@ func (m *Meter) hasPacketSentAfter(trackID string, since history.Time) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.lastSent[trackID] > since
-}
-
-// CountPackets returns the number of packets received so far.
-func (m *Meter) CountPackets() uint64 {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.packetCount
 }
 
 // TakeTimings returns the samples since the previous call.

@@ -19,7 +19,7 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// Environment is what all participants of a run share.
+// Environment is what all participants of a process share.
 type Environment struct {
 	URLs          []string
 	Key           auth.Key
@@ -28,6 +28,8 @@ type Environment struct {
 	NodeNames []string
 	FindGate  netem.GateFinder
 	Recorder  *history.Recorder
+	// PacketCount counts the packets that the participants receive.
+	PacketCount *atomic.Uint64
 	// NewRandom returns an independent generator for each purpose.
 	NewRandom func(purpose string) *rand.Rand
 }

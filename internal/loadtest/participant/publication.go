@@ -9,7 +9,6 @@ import (
 
 	"github.com/wovenleaf/rsfu/client"
 	"github.com/wovenleaf/rsfu/internal/loadtest/history"
-	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
 	"github.com/wovenleaf/rsfu/internal/loadtest/synthetic"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -29,7 +28,7 @@ func (p *Participant) addPublication(kind protocol.TrackKind) *publication {
 	track := client.NewLocalTrack(client.TrackConfig{
 		Kind: kind, Muted: published.isMuted, OnKeyframeRequest: func() { published.source.RequestKeyframe() },
 	})
-	rate := selectRate(p.Plan.Group.Media, kind)
+	rate := p.Plan.Group.Media.GetRate(kind)
 	published.track = track
 	published.source = synthetic.NewSource(synthetic.Config{
 		TrackID: track.ID(), IsVideo: kind != protocol.KindAudio,
@@ -43,17 +42,6 @@ func (p *Participant) addPublication(kind protocol.TrackKind) *publication {
 	})
 	p.publications[kind] = published
 	return published
-}
-
-func selectRate(media scenario.Media, kind protocol.TrackKind) scenario.Rate {
-	switch kind {
-	case protocol.KindAudio:
-		return media.Audio
-	case protocol.KindVideo:
-		return media.Video
-	default:
-		return media.Screen
-	}
 }
 
 func (p *publication) startUnlessMuted() {

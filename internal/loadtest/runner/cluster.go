@@ -5,8 +5,9 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/wovenleaf/rsfu/internal/loadtest/netem"
+	"github.com/wovenleaf/rsfu/internal/loadtest/nodelog"
 	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
+	"github.com/wovenleaf/rsfu/internal/loadtest/worker"
 	"github.com/wovenleaf/rsfu/internal/localcluster"
 )
 
@@ -15,11 +16,11 @@ type cluster struct {
 	*localcluster.Cluster
 	nodes, members []*target
 	router         *router
-	logs           *logScanner
+	logs           *nodelog.Scanner
 }
 
-func startCluster(ctx context.Context, s *scenario.Scenario, binary, directory string) (*cluster, error) {
-	router := newRouter(s.Cluster.NodeCount, s.ExpandEvents())
+func startCluster(ctx context.Context, s *scenario.Scenario, binary, directory string, shared *worker.SharedState) (*cluster, error) {
+	router := newRouter(s.Cluster.NodeCount, s.ExpandEvents(), shared.ClientGates[:])
 	processes, err := localcluster.Start(ctx, localcluster.Config{
 		Binary: binary, Directory: directory, Router: router,
 		NodeCount: s.Cluster.NodeCount, StoreMemberCount: s.Cluster.StoreMemberCount,
@@ -37,7 +38,7 @@ func startCluster(ctx context.Context, s *scenario.Scenario, binary, directory s
 	for _, member := range processes.Members {
 		c.members = append(c.members, &target{process: member, name: member.Name, logPath: member.LogPath})
 	}
-	c.logs = newLogScanner(logPaths)
+	c.logs = nodelog.NewScanner(logPaths)
 	return c, nil
 }
 
@@ -50,11 +51,23 @@ func (c *cluster) listTargets() []*target {
 	return slices.Concat(c.nodes, c.members)
 }
 
-func (c *cluster) listNodeNames() (names []string) {
+func (c *cluster) describeTarget() worker.Target {
+	description := worker.Target{URLs: c.URLs(), KeyPath: c.KeyPath, StoreEndpoints: c.StoreEndpoints()}
 	for _, node := range c.nodes {
-		names = append(names, node.name)
+		description.NodeNames = append(description.NodeNames, node.name)
+		if c.router.gates[scenario.SideClients] != nil {
+			description.NodeLogPaths = append(description.NodeLogPaths, node.logPath)
+		}
 	}
-	return names
+	return description
+}
+
+// orderByNode converts counts by node name to counts by node index.
+func (c *cluster) orderByNode(countsByName map[string]int) (counts []int) {
+	for _, node := range c.nodes {
+		counts = append(counts, countsByName[node.name])
+	}
+	return counts
 }
 
 // checkExits returns an error if a process has exited without a fault that caused it.
@@ -64,22 +77,4 @@ func (c *cluster) checkExits() error {
 		exits = append(exits, target.UnexpectedExits()...)
 	}
 	return errors.Join(exits...)
-}
-
-// findClientGate is the netem.GateFinder for the nodes' signaling and media addresses.
-func (c *cluster) findClientGate(network, address string) *netem.Gate {
-	gates := c.router.gates[scenario.SideClients]
-	if gates == nil {
-		return nil
-	}
-	var index int
-	if network == "tcp" {
-		index = slices.Index(c.URLs(), "ws://"+address)
-	} else {
-		index = c.logs.findMediaNode(address)
-	}
-	if index < 0 {
-		return nil
-	}
-	return &gates[index]
 }

@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/loadtest/history"
-	"github.com/wovenleaf/rsfu/internal/loadtest/participant"
 	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
+	"github.com/wovenleaf/rsfu/internal/loadtest/wait"
+	"github.com/wovenleaf/rsfu/internal/loadtest/worker"
 )
 
 // injection is one event in progress.
@@ -23,29 +24,27 @@ type injection struct {
 func (i *injection) execute() error {
 	switch i.Action {
 	case scenario.KillNode:
-		return i.killNode(i.selectNode())
+		return i.applyToNode(i.Node, i.killNode)
 	case scenario.RestartNode:
-		return i.restartNode(i.selectNode())
+		return i.applyToNode(i.Node, i.restartNode)
 	case scenario.RollingRestart:
 		return i.restartAllNodes()
 	case scenario.PauseNode:
-		i.pauseNode(i.selectNode())
+		return i.applyToNode(i.Node, i.pauseNode)
 	case scenario.PartitionNode:
-		i.partitionNode(i.selectNode())
+		return i.applyToNode(i.Node, i.partitionNode)
 	case scenario.KillStoreMember:
 		return i.killMember()
 	case scenario.PauseStoreMember:
 		i.pauseMembers(i.selectMembers())
-	case scenario.SwitchNetwork:
-		i.interruptParticipants(i.Gap, func(p *participant.Participant) func() { return p.SwitchNetwork(i.Notify) })
-	case scenario.DisconnectClients:
-		i.interruptParticipants(i.For, (*participant.Participant).Disconnect)
+		return nil
+	case scenario.SwitchNetwork, scenario.DisconnectClients:
+		return i.applyToParticipants(fmt.Sprintf("offline for %s", max(i.Gap, i.For)))
 	case scenario.ChangeBurst:
-		i.scheduleParticipants(fmt.Sprintf("%d changes each", i.ChangeCount), func(p *participant.Participant) { p.ChangeTracks(i.ChangeCount) })
+		return i.applyToParticipants(fmt.Sprintf("%d changes each", i.ChangeCount))
 	default:
 		return fmt.Errorf("action %q is unknown", i.Action)
 	}
-	return nil
 }
 
 // countFault counts the event once, however many targets it has.
@@ -71,7 +70,7 @@ func (i *injection) newFaultStarter(fault history.Fault, description string) fau
 }
 
 func (i *injection) restartAfterDelay(process *target) error {
-	sleepFor(i.phase, i.RestartAfter)
+	wait.For(i.phase, i.RestartAfter)
 	if err := process.ensureRunning(i.recovery); err != nil {
 		return err
 	}
@@ -81,39 +80,26 @@ func (i *injection) restartAfterDelay(process *target) error {
 
 func (i *injection) pauseProcess(process *target, startFault faultStarter) {
 	resume := process.pause(startFault)
-	sleepFor(i.phase, i.For)
+	wait.For(i.phase, i.For)
 	resume()
 	i.progress.printf("< the pause of %s has ended", process.name)
 }
 
-func (i *injection) interruptParticipants(outage time.Duration, interrupt func(*participant.Participant) (end func())) {
-	i.scheduleParticipants(fmt.Sprintf("offline for %s", outage), func(p *participant.Participant) {
+// applyToParticipants selects the participants and spreads their start times evenly over Event.Over.
+func (i *injection) applyToParticipants(description string) error {
+	candidates, err := i.workers.ListPresent(i.recovery, i.Group)
+	if err != nil {
+		return err
+	}
+	selectedCount := i.CountSelected(len(candidates))
+	event := worker.ClientEvent{Event: i.Event, Offsets: map[int]time.Duration{}}
+	for rank, index := range i.random.Perm(len(candidates))[:selectedCount] {
+		event.Offsets[candidates[index]] = i.At + i.Over/time.Duration(selectedCount)*time.Duration(rank)
+	}
+	i.progress.printf("> %s: %d participants, %s", i.Action, selectedCount, description)
+	isApplied, err := i.workers.ApplyClientEvent(i.recovery, event)
+	if isApplied && i.Action != scenario.ChangeBurst {
 		i.countFault()
-		end := interrupt(p)
-		sleepFor(i.phase, outage)
-		end()
-	})
-}
-
-// scheduleParticipants applies action to the selected participants, spread evenly over Event.Over.
-func (i *injection) scheduleParticipants(description string, action func(*participant.Participant)) {
-	selected := i.selectParticipants()
-	i.progress.printf("> %s: %d participants, %s", i.Action, len(selected), description)
-	for rank, p := range selected {
-		i.startTask(func() {
-			if i.waitUntil(i.At + i.Over/time.Duration(len(selected))*time.Duration(rank)) {
-				action(p)
-			}
-		})
 	}
-}
-
-func (i *injection) selectParticipants() []*participant.Participant {
-	var candidates []*participant.Participant
-	for _, index := range i.random.Perm(len(i.participants)) {
-		if p := i.participants[index]; (i.Group == "" || i.Group == p.Plan.Group.Name) && p.GetStatus().IsPresent() {
-			candidates = append(candidates, p)
-		}
-	}
-	return candidates[:i.CountSelected(len(candidates))]
+	return err
 }

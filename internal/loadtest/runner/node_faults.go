@@ -7,36 +7,29 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/loadtest/history"
-	"github.com/wovenleaf/rsfu/internal/loadtest/participant"
 	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
+	"github.com/wovenleaf/rsfu/internal/loadtest/wait"
 )
 
 // handoverTail is how long after a node's exit the added gap of its streams is still measured.
 const handoverTail = 2 * time.Second
 
-func (i *injection) selectNode() int {
-	if i.Node != scenario.BusiestNode {
-		return i.Node
+// applyToNode resolves selector, an index or scenario.BusiestNode, and runs action on that node.
+func (i *injection) applyToNode(selector int, action func(index int, startFault faultStarter) error) error {
+	census, err := i.workers.CountParticipants(i.recovery)
+	if err != nil {
+		return err
 	}
-	counts := make([]int, len(i.cluster.nodes))
-	for index := range counts {
-		counts[index] = len(i.listParticipantsOfNode(index))
+	index, counts := selector, i.cluster.orderByNode(census.Present)
+	if selector == scenario.BusiestNode {
+		index = slices.Index(counts, slices.Max(counts))
 	}
-	return slices.Index(counts, slices.Max(counts))
+	return action(index, i.newNodeFaultStarter(index, counts[index]))
 }
 
-func (r *run) listParticipantsOfNode(index int) (attached []*participant.Participant) {
-	for _, p := range r.participants {
-		if status := p.GetStatus(); status.IsPresent() && status.Node == r.cluster.nodes[index].name {
-			attached = append(attached, p)
-		}
-	}
-	return attached
-}
-
-func (i *injection) newNodeFaultStarter(index int) faultStarter {
+func (i *injection) newNodeFaultStarter(index, participantCount int) faultStarter {
 	fault := history.Fault{Node: i.cluster.nodes[index].name}
-	description := fmt.Sprintf("%s with %d participants", fault.Node, len(i.listParticipantsOfNode(index)))
+	description := fmt.Sprintf("%s with %d participants", fault.Node, participantCount)
 	for _, side := range i.From {
 		fault.From = append(fault.From, string(side))
 	}
@@ -46,57 +39,60 @@ func (i *injection) newNodeFaultStarter(index int) faultStarter {
 	return i.newFaultStarter(fault, description)
 }
 
-func (i *injection) killNode(index int) error {
-	i.cluster.nodes[index].kill(i.newNodeFaultStarter(index))
+func (i *injection) killNode(index int, startFault faultStarter) error {
+	i.cluster.nodes[index].kill(startFault)
 	return i.restartAfterDelay(i.cluster.nodes[index])
 }
 
-func (i *injection) restartNode(index int) error {
-	var finishers []func() []time.Duration
-	for _, p := range i.listParticipantsOfNode(index) {
-		finishers = append(finishers, p.Meter.MeasureAddedGaps())
-	}
-	if err := i.cluster.nodes[index].terminate(i.recovery, i.newNodeFaultStarter(index)); err != nil {
+func (i *injection) restartNode(index int, startFault faultStarter) error {
+	node := i.cluster.nodes[index]
+	measurement, err := i.workers.StartGapMeasurement(i.recovery, node.name)
+	if err != nil {
 		return err
 	}
-	i.startTask(func() {
-		sleepFor(i.recovery, handoverTail)
+	if err := node.terminate(i.recovery, startFault); err != nil {
+		return err
+	}
+	i.tasks.Go(func() error {
+		wait.For(i.recovery, handoverTail)
+		gaps, err := i.workers.FinishGapMeasurement(i.recovery, measurement)
 		i.mutex.Lock()
 		defer i.mutex.Unlock()
-		for _, finish := range finishers {
-			i.addedGaps = append(i.addedGaps, finish()...)
-		}
+		i.addedGaps = append(i.addedGaps, gaps...)
+		return err
 	})
-	return i.restartAfterDelay(i.cluster.nodes[index])
+	return i.restartAfterDelay(node)
 }
 
 func (i *injection) restartAllNodes() error {
 	nextStart := time.Now()
 	for index := range i.cluster.nodes {
-		if !sleepFor(i.phase, time.Until(nextStart)) {
+		if !wait.For(i.phase, time.Until(nextStart)) {
 			return nil
 		}
 		nextStart = time.Now().Add(i.Interval)
-		if err := i.restartNode(index); err != nil {
+		if err := i.applyToNode(index, i.restartNode); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (i *injection) pauseNode(index int) {
-	i.pauseProcess(i.cluster.nodes[index], i.newNodeFaultStarter(index))
+func (i *injection) pauseNode(index int, startFault faultStarter) error {
+	i.pauseProcess(i.cluster.nodes[index], startFault)
+	return nil
 }
 
-func (i *injection) partitionNode(index int) {
-	endFault := i.newNodeFaultStarter(index)()
+func (i *injection) partitionNode(index int, startFault faultStarter) error {
+	endFault := startFault()
 	for _, side := range i.From {
 		i.cluster.router.gates[side][index].Block()
 	}
-	sleepFor(i.phase, i.For)
+	wait.For(i.phase, i.For)
 	for _, side := range i.From {
 		i.cluster.router.gates[side][index].Unblock()
 	}
 	endFault()
 	i.progress.printf("< the partition of %s has ended", i.cluster.nodes[index].name)
+	return nil
 }

@@ -4,8 +4,12 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"slices"
 	"strings"
 	"time"
+
+	"github.com/wovenleaf/rsfu/internal/loadtest/wait"
+	"github.com/wovenleaf/rsfu/internal/loadtest/worker"
 )
 
 // The status interval grows with the duration, so that a long run prints at most maxStatusLines.
@@ -13,6 +17,9 @@ const (
 	minStatusInterval = 2 * time.Second
 	maxStatusLines    = 120
 )
+
+// maxListedNodes is the largest cluster for which a status line has each node's count.
+const maxListedNodes = 10
 
 // progressLog writes whole lines with the elapsed time. It is safe for concurrent use.
 type progressLog struct {
@@ -31,36 +38,30 @@ func (p *progressLog) printf(format string, args ...any) {
 	p.logger.Printf("%6.1fs  %s", time.Since(p.start).Seconds(), fmt.Sprintf(format, args...))
 }
 
-func (t *timeline) printStatusPeriodically() {
-	previousCount, previousTime := t.countPackets(), time.Now()
-	for sleepFor(t.phase, max(minStatusInterval, t.scenario.Duration/maxStatusLines)) {
-		count, now := t.countPackets(), time.Now()
-		t.progress.printf("    %s, %.0f packets/s", t.describeConnections(), float64(count-previousCount)/now.Sub(previousTime).Seconds())
+func (t *timeline) printStatusPeriodically() error {
+	previousCount, previousTime := t.workers.Shared.CountPackets(), time.Now()
+	for wait.For(t.phase, max(minStatusInterval, t.scenario.Duration/maxStatusLines)) {
+		count, now := t.workers.Shared.CountPackets(), time.Now()
+		census, err := t.workers.CountParticipants(t.recovery)
+		if err != nil {
+			return err
+		}
+		t.progress.printf("    %s, %.0f packets/s", t.describeConnections(census), float64(count-previousCount)/now.Sub(previousTime).Seconds())
 		previousCount, previousTime = count, now
 	}
+	return nil
 }
 
-func (r *run) countPackets() (count uint64) {
-	for _, p := range r.participants {
-		count += p.Meter.CountPackets()
+func (r *run) describeConnections(census worker.Census) string {
+	presentCount, connectedCount := 0, 0
+	for node, count := range census.Present {
+		presentCount += count
+		connectedCount += census.Connected[node]
 	}
-	return count
-}
-
-func (r *run) describeConnections() string {
-	presentCount, connectedCount, countsByNode := 0, 0, map[string]int{}
-	for _, p := range r.participants {
-		if status := p.GetStatus(); status.IsPresent() {
-			presentCount++
-			if status.IsConnected {
-				connectedCount++
-				countsByNode[status.Node]++
-			}
-		}
+	counts := r.cluster.orderByNode(census.Connected)
+	byNode := strings.Trim(fmt.Sprint(counts), "[]")
+	if len(counts) > maxListedNodes {
+		byNode = fmt.Sprintf("%d to %d", slices.Min(counts), slices.Max(counts))
 	}
-	var counts []string
-	for _, node := range r.cluster.nodes {
-		counts = append(counts, fmt.Sprint(countsByNode[node.name]))
-	}
-	return fmt.Sprintf("%d of %d connected (by node: %s)", connectedCount, presentCount, strings.Join(counts, " "))
+	return fmt.Sprintf("%d of %d connected (by node: %s)", connectedCount, presentCount, byNode)
 }

@@ -18,11 +18,16 @@ type router struct {
 	proxies []*netem.Proxy
 }
 
-func newRouter(nodeCount int, events []scenario.Event) *router {
+// newRouter takes the gates that the workers apply for scenario.SideClients.
+func newRouter(nodeCount int, events []scenario.Event, clientGates []netem.Gate) *router {
 	r := &router{gates: map[scenario.Side][]netem.Gate{}}
 	for _, event := range events {
 		for _, side := range event.From {
-			r.gates[side] = make([]netem.Gate, nodeCount)
+			if side == scenario.SideClients {
+				r.gates[side] = clientGates
+			} else {
+				r.gates[side] = make([]netem.Gate, nodeCount)
+			}
 		}
 	}
 	return r

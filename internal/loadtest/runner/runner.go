@@ -15,6 +15,8 @@ import (
 	"github.com/wovenleaf/rsfu/internal/loadtest/history"
 	"github.com/wovenleaf/rsfu/internal/loadtest/report"
 	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
+	"github.com/wovenleaf/rsfu/internal/loadtest/wait"
+	"github.com/wovenleaf/rsfu/internal/loadtest/worker"
 )
 
 // resumeWindow is the default of `rsfu server --resume-window`.
@@ -22,8 +24,10 @@ const resumeWindow = 30 * time.Second
 
 // Options are the settings of a run that are not part of its scenario.
 type Options struct {
-	// ServerBinary runs the nodes and store members. The default is this process's executable.
+	// ServerBinary runs the nodes and store members.
 	ServerBinary string
+	// Workers run the participants.
+	Workers worker.Options
 	// HistoryDirectory, if set, receives the history and the process logs.
 	HistoryDirectory string
 	// Progress, if set, receives a line for each step, event and status sample.
@@ -33,12 +37,7 @@ type Options struct {
 // Run returns the report of one run, violations included. An error means that the run could not be
 // made, or that a node or store member exited by itself. Run leaves no process and no temporary
 // file behind, also when ctx ends.
-func Run(ctx context.Context, s *scenario.Scenario, options Options) (_ report.Report, err error) {
-	if options.ServerBinary == "" {
-		if options.ServerBinary, err = os.Executable(); err != nil {
-			return report.Report{}, err
-		}
-	}
+func Run(ctx context.Context, s *scenario.Scenario, options Options) (report.Report, error) {
 	temporaryDirectory, err := os.MkdirTemp("", "rsfu-load-")
 	if err != nil {
 		return report.Report{}, err
@@ -50,7 +49,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (_ report.R
 	}
 
 	progress := newProgressLog(options.Progress)
-	result, err := recordRun(ctx, s, options, filepath.Join(temporaryDirectory, "cluster"), progress)
+	result, err := recordRun(ctx, s, options, temporaryDirectory, progress)
 	if err != nil {
 		return report.Report{}, err
 	}
@@ -63,21 +62,40 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (_ report.R
 }
 
 // recordRun writes the history and returns the report without its verdict.
-func recordRun(ctx context.Context, s *scenario.Scenario, options Options, clusterDirectory string, progress *progressLog) (report.Report, error) {
+func recordRun(ctx context.Context, s *scenario.Scenario, options Options, temporaryDirectory string, progress *progressLog) (_ report.Report, err error) {
+	r := &run{scenario: s, progress: progress}
+	if r.workers, err = worker.StartPool(s, options.Workers, temporaryDirectory); err != nil {
+		return report.Report{}, err
+	}
+	defer func() { err = errors.Join(err, r.workers.Close()) }()
+
 	progress.printf("Starting the cluster: %d node and %d store processes", s.Cluster.NodeCount, s.Cluster.StoreMemberCount)
-	cluster, err := startCluster(ctx, s, options.ServerBinary, clusterDirectory)
-	if err != nil {
+	if r.cluster, err = startCluster(ctx, s, options.ServerBinary, filepath.Join(temporaryDirectory, "cluster"), r.workers.Shared); err != nil {
 		return report.Report{}, fmt.Errorf("start cluster: %w", err)
 	}
-	var result report.Report
-	recorder, err := history.Create(options.HistoryDirectory, history.Settings{
-		Scenario: s.Name, Seed: s.Seed, ResumeWindow: resumeWindow, StoreMemberCount: s.Cluster.StoreMemberCount,
-	})
-	if err == nil {
-		result, err = newRun(s, cluster, recorder, progress).executePhases(ctx)
-		err = errors.Join(err, recorder.Close())
+	defer func() {
+		err = errors.Join(err, r.cluster.close(), saveLogs(options.HistoryDirectory, r.cluster.listTargets()))
+	}()
+	err = r.recordHistory(ctx, options.HistoryDirectory)
+	return r.result, err
+}
+
+func (r *run) recordHistory(ctx context.Context, directory string) (err error) {
+	settings := history.Settings{
+		Scenario: r.scenario.Name, Seed: r.scenario.Seed, ResumeWindow: resumeWindow, StoreMemberCount: r.scenario.Cluster.StoreMemberCount,
 	}
-	return result, errors.Join(err, cluster.close(), saveLogs(options.HistoryDirectory, cluster.listTargets()))
+	if r.recorder, err = history.Create(directory, settings, &r.workers.Shared.Marks); err != nil {
+		return err
+	}
+	if err := r.workers.Configure(ctx, r.cluster.describeTarget(), directory); err != nil {
+		return errors.Join(err, r.recorder.Close())
+	}
+	err = r.executePhases(ctx)
+	// What a failed run has recorded is kept too.
+	finishContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), wait.SettleTimeout)
+	defer cancel()
+	parts, finishErr := r.workers.FinishHistory(finishContext)
+	return errors.Join(cmp.Or(err, finishErr), r.recorder.Close(parts...))
 }
 
 // CheckHistory applies every check to the history in directory.

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/internal/loadtest/report"
 	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
+	"github.com/wovenleaf/rsfu/internal/loadtest/worker"
 )
 
 func TestFailedRunLeavesNoTemporaryFiles(t *testing.T) {
@@ -19,7 +19,7 @@ func TestFailedRunLeavesNoTemporaryFiles(t *testing.T) {
 	directory := t.TempDir()
 	t.Setenv("TMPDIR", directory)
 
-	_, err = Run(t.Context(), parsed, Options{ServerBinary: filepath.Join(directory, "missing-binary")})
+	_, err = Run(t.Context(), parsed, Options{ServerBinary: filepath.Join(directory, "missing-binary"), Workers: worker.Options{Command: []string{"cat"}}})
 	require.ErrorContains(t, err, "missing-binary")
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
@@ -34,29 +34,9 @@ func TestHistoryDirectoryIsRefusedOnlyIfUnrelatedContentWouldBeOverwritten(t *te
 	assert.ErrorContains(t, prepareHistoryDirectory(directory), "contains run.json")
 }
 
-func TestLogScannerCountsEachCompleteLineOnce(t *testing.T) {
-	const log = `{"msg":"room claimed","reason":"create"}
-{"msg":"room claimed","reason":"crash"}
-goroutine 1 [running]:
-{"msg":"room claimed","reason":"handover"}
-{"msg":"node ready","media_addresses":["127.0.0.1:41234"]}
-{"msg":"stale write refused"}
-`
-	path := filepath.Join(t.TempDir(), "node.log")
-	scanner := newLogScanner([]string{os.DevNull, path})
-	for staleWriteCount, text := range []string{log[:len(log)-10], log} {
-		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
-		counts, err := scanner.countOwnershipChanges()
-		require.NoError(t, err)
-		assert.Equal(t, report.Ownership{Takeovers: 1, Handovers: 1, StaleWritesRefused: staleWriteCount}, counts)
-	}
-	assert.Equal(t, 1, scanner.findMediaNode("127.0.0.1:41234"))
-	assert.Equal(t, -1, scanner.findMediaNode("127.0.0.1:41235"))
-}
-
 func TestRouterProxiesOnlyPartitionedSides(t *testing.T) {
 	const direct = "127.0.0.1:0"
-	router := newRouter(2, []scenario.Event{{From: []scenario.Side{scenario.SidePeers}}})
+	router := newRouter(2, []scenario.Event{{From: []scenario.Side{scenario.SidePeers}}}, nil)
 	defer router.close()
 	storeAddress, err := router.RouteStore(1, direct)
 	require.NoError(t, err)

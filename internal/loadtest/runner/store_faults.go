@@ -6,6 +6,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/loadtest/history"
 	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
+	"github.com/wovenleaf/rsfu/internal/loadtest/wait"
 	"github.com/wovenleaf/rsfu/internal/localcluster"
 	storemember "github.com/wovenleaf/rsfu/internal/store/member"
 )
@@ -64,7 +65,7 @@ func waitUntilServing(ctx context.Context, member *localcluster.Member) error {
 		if status, err := storemember.FetchStatus(ctx, member.PeerAddress); err == nil && status.Ready {
 			return nil
 		}
-		if !sleepFor(ctx, pollInterval) {
+		if !wait.For(ctx, wait.PollInterval) {
 			return fmt.Errorf("%s did not rejoin the store: %w\n%s", member.Name, ctx.Err(), member.FormatLogTail())
 		}
 	}

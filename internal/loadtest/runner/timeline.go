@@ -1,19 +1,19 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"runtime"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wovenleaf/rsfu/internal/loadtest/participant"
 	"github.com/wovenleaf/rsfu/internal/loadtest/report"
+	"github.com/wovenleaf/rsfu/internal/loadtest/wait"
 )
 
-// timeline runs all that a scenario schedules in the measured phase, each item as its own task.
+// timeline runs the events and the sampling of the measured phase, each as its own task.
 // Every task undoes its own fault, so ending the phase cuts the waits short and heals everything.
 type timeline struct {
 	*run
@@ -33,22 +33,16 @@ type timeline struct {
 	mutex          sync.Mutex
 	faultsByAction map[string]int
 	addedGaps      []time.Duration
-	failedCalls    []error
 }
 
-func startTimeline(ctx context.Context, r *run) *timeline {
-	t := &timeline{run: r, start: time.Now(), faultsByAction: map[string]int{}}
-	ctx, t.endRecovery = context.WithTimeout(ctx, r.scenario.Duration+settleTimeout)
+func startTimeline(ctx context.Context, r *run, start time.Time) *timeline {
+	t := &timeline{run: r, start: start, faultsByAction: map[string]int{}}
+	ctx, t.endRecovery = context.WithTimeout(ctx, r.scenario.Duration+wait.SettleTimeout)
 	t.tasks, t.recovery = errgroup.WithContext(ctx)
 	t.phase, t.endPhase = context.WithCancel(t.recovery)
-	t.startTask(t.printStatusPeriodically)
+	t.tasks.Go(t.printStatusPeriodically)
 	t.startTask(t.samplePacketCounts)
-	for _, p := range r.participants {
-		t.startTask(func() { t.driveParticipant(p) })
-		t.startTask(func() { p.MakeRandomChanges(t.phase) })
-	}
 	for index, event := range r.scenario.ExpandEvents() {
-		t.startTask(func() { t.collectGarbageBefore(event.At) })
 		t.tasks.Go(func() error {
 			if !t.waitUntil(event.At) {
 				return nil
@@ -70,50 +64,25 @@ func (t *timeline) startTask(task func()) {
 	})
 }
 
-// collectGarbageBefore makes it unlikely that a collection of the load generator's heap, which delays
-// all clients at once, falls into the restore that follows an event. Real clients share no heap.
-func (t *timeline) collectGarbageBefore(offset time.Duration) {
-	if t.waitUntil(offset - time.Second) {
-		runtime.GC()
-	}
-}
-
 // waitUntil reports whether the phase has reached offset before it ended.
 func (t *timeline) waitUntil(offset time.Duration) bool {
-	return sleepFor(t.phase, offset-time.Since(t.start))
+	return wait.For(t.phase, offset-time.Since(t.start))
 }
 
 // finish ends the phase, waits until every fault is undone, and adds the counts to the result.
-func (t *timeline) finish() error {
+func (t *timeline) finish(ctx context.Context) error {
 	defer t.endRecovery()
 	t.endPhase()
-	err := t.tasks.Wait()
+	failedCalls, endErr := t.workers.EndMeasuredPhase(ctx)
+	err := cmp.Or(t.tasks.Wait(), endErr)
 	t.result.Samples.AddedGaps = t.addedGaps
 	t.result.Samples.PacketCounts = t.packetCounts
 	t.result.FaultsByAction = t.faultsByAction
 	for _, count := range t.faultsByAction {
 		t.result.FaultsInjected += count
 	}
-	if len(t.failedCalls) > 0 {
-		t.warnf("%d joins and leaves failed, first the %v", len(t.failedCalls), t.failedCalls[0])
+	if len(failedCalls) > 0 {
+		t.warnf("%d joins and leaves failed, first the %v", len(failedCalls), failedCalls[0])
 	}
 	return err
-}
-
-func (t *timeline) driveParticipant(p *participant.Participant) {
-	if startAt := p.Plan.Group.StartAt; startAt != nil && t.waitUntil(*startAt+p.Plan.Offset) {
-		t.recordCallResult(p.Join(t.recovery))
-	}
-	if endAt := p.Plan.Group.EndAt; endAt != nil && t.waitUntil(*endAt+p.Plan.Offset) {
-		t.recordCallResult(p.Leave(t.recovery))
-	}
-}
-
-// recordCallResult keeps the run going after a failed join or leave, which the checker judges.
-func (t *timeline) recordCallResult(err error) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if err != nil {
-		t.failedCalls = append(t.failedCalls, err)
-	}
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"time"
+
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 // Limits of a scenario.
@@ -42,6 +44,18 @@ type Media struct {
 	Audio, Video, Screen Rate
 	// SizeVariation is the fraction of the mean within which frame sizes are uniform.
 	SizeVariation float64
+}
+
+// GetRate returns the rate of a track of that kind.
+func (m Media) GetRate(kind protocol.TrackKind) Rate {
+	switch kind {
+	case protocol.KindAudio:
+		return m.Audio
+	case protocol.KindVideo:
+		return m.Video
+	default:
+		return m.Screen
+	}
 }
 
 // Rate is the payload rate of one track. An audio frame is one packet.

@@ -94,7 +94,7 @@ func (s *Source) Run(ctx context.Context) {
 func (s *Source) sendFrame(now history.Time) {
 	isKeyframe := s.config.IsVideo && (s.isKeyframeRequested.Swap(false) || !s.hasStarted)
 	frameBytes := s.drawFrameBytes(isKeyframe)
-	packetCount := max((frameBytes+maxPayloadBytes-1)/maxPayloadBytes, 1)
+	packetCount := CountPackets(frameBytes)
 	for index := range packetCount {
 		content := history.Packet{Number: s.nextNumber, Sent: now, Keyframe: isKeyframe, Index: index, Count: packetCount}
 		s.nextNumber++
@@ -102,6 +102,11 @@ func (s *Source) sendFrame(now history.Time) {
 			s.hasStarted = true
 		}
 	}
+}
+
+// CountPackets returns the number of packets into which a frame is split.
+func CountPackets(frameBytes int) int {
+	return max((frameBytes+maxPayloadBytes-1)/maxPayloadBytes, 1)
 }
 
 func (s *Source) drawFrameBytes(isKeyframe bool) int {

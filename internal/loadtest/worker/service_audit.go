@@ -1,4 +1,4 @@
-package runner
+package worker
 
 import (
 	"context"
@@ -10,29 +10,31 @@ import (
 	"github.com/wovenleaf/rsfu/internal/loadtest/history"
 	"github.com/wovenleaf/rsfu/internal/loadtest/participant"
 	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
+	"github.com/wovenleaf/rsfu/internal/loadtest/wait"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/internal/store/etcdstore"
 )
 
-// maxConcurrentAudits keeps the observers' joins from overloading the cluster.
-const maxConcurrentAudits = 16
+// The workers share maxConcurrentAudits, which keeps the observers' joins from overloading the cluster.
+const (
+	maxConcurrentAudits          = 16
+	minConcurrentAuditsPerWorker = 2
+)
 
-// auditRooms records each room as a fresh observer sees it and as the store holds it.
-func (r *run) auditRooms(ctx context.Context) error {
-	observers := r.addObservers()
-	r.progress.printf("Auditing %d rooms", len(observers))
-	joinContext, cancel := context.WithTimeout(ctx, settleTimeout)
+func (s *service) AuditRooms(concurrency int, _ *none) error {
+	s.observers = s.newObservers()
+	joinContext, cancel := context.WithTimeout(context.Background(), wait.SettleTimeout)
 	defer cancel()
-	etcd, err := etcdstore.Open(joinContext, etcdstore.Config{Endpoints: r.cluster.StoreEndpoints(), Logger: slog.New(slog.DiscardHandler)})
+	etcd, err := etcdstore.Open(joinContext, etcdstore.Config{Endpoints: s.target.StoreEndpoints, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return fmt.Errorf("open store for the audit: %w", err)
 	}
 	defer etcd.Close()
 
-	audits, ctx := errgroup.WithContext(ctx)
-	audits.SetLimit(maxConcurrentAudits)
-	for _, observer := range observers {
+	audits, ctx := errgroup.WithContext(context.Background())
+	audits.SetLimit(concurrency)
+	for _, observer := range s.observers {
 		audits.Go(func() error {
 			_ = observer.Join(joinContext) // the history records a failure, which is a violation
 			observer.RecordRoster()
@@ -40,31 +42,30 @@ func (r *run) auditRooms(ctx context.Context) error {
 			if err != nil {
 				return fmt.Errorf("audit room %s: %w", observer.Plan.Room, err)
 			}
-			r.recorder.RecordAudit(observer.Plan.Room, audit)
+			s.recorder.RecordAudit(observer.Plan.Room, audit)
 			return nil
 		})
 	}
 	return audits.Wait()
 }
 
-// addObservers adds one participant to each room that somebody tried to join.
-func (r *run) addObservers() (observers []*participant.Participant) {
+// newObservers returns one participant for each room that somebody tried to join.
+func (s *service) newObservers() (observers []*participant.Participant) {
 	isObserved := map[string]bool{}
-	for _, p := range r.participants {
+	for _, p := range s.participants {
 		if !isObserved[p.Plan.Room] && p.GetStatus().Stage != participant.StageNew {
 			isObserved[p.Plan.Room] = true
-			observers = append(observers, participant.New(scenario.NewObserver(p.Plan.Room), r.environment))
+			observers = append(observers, participant.New(scenario.NewObserver(p.Plan.Room), s.environment))
 		}
 	}
-	r.participants = append(r.participants, observers...)
 	return observers
 }
 
 func readAudit(ctx context.Context, source store.Store, roomName string) (history.Audit, error) {
-	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	ctx, cancel := context.WithTimeout(ctx, wait.SettleTimeout)
 	defer cancel()
 	log, err := source.ReadLog(ctx, roomName)
-	for err != nil && sleepFor(ctx, pollInterval) {
+	for err != nil && wait.For(ctx, wait.PollInterval) {
 		log, err = source.ReadLog(ctx, roomName)
 	}
 	if err != nil || len(log.Batches) == 0 {

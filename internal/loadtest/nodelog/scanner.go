@@ -1,4 +1,5 @@
-package runner
+// Package nodelog reads what the nodes of a local cluster log about rooms and addresses.
+package nodelog
 
 import (
 	"bufio"
@@ -13,9 +14,9 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
-// logScanner follows the nodes' JSON logs. Each query first reads the lines added since the last
+// Scanner follows the nodes' JSON logs. Each query first reads the lines added since the last
 // one. It is safe for concurrent use.
-type logScanner struct {
+type Scanner struct {
 	paths []string
 
 	mutex     sync.Mutex
@@ -26,20 +27,21 @@ type logScanner struct {
 	err        error
 }
 
-func newLogScanner(paths []string) *logScanner {
-	return &logScanner{paths: paths, offsets: make([]int64, len(paths)), mediaNodes: map[string]int{}}
+// NewScanner takes the path of each node's log, by index.
+func NewScanner(paths []string) *Scanner {
+	return &Scanner{paths: paths, offsets: make([]int64, len(paths)), mediaNodes: map[string]int{}}
 }
 
-// countOwnershipChanges also returns any error of an earlier query.
-func (s *logScanner) countOwnershipChanges() (report.Ownership, error) {
+// CountOwnershipChanges also returns any error of an earlier query.
+func (s *Scanner) CountOwnershipChanges() (report.Ownership, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.scanFiles()
 	return s.ownership, s.err
 }
 
-// findMediaNode returns the index of the node with that UDP address, or -1.
-func (s *logScanner) findMediaNode(address string) int {
+// FindMediaNode returns the index of the node with that UDP address, or -1.
+func (s *Scanner) FindMediaNode(address string) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.scanFiles()
@@ -49,7 +51,7 @@ func (s *logScanner) findMediaNode(address string) int {
 	return -1
 }
 
-func (s *logScanner) scanFiles() {
+func (s *Scanner) scanFiles() {
 	for nodeIndex := range s.paths {
 		if err := s.scanFile(nodeIndex); err != nil {
 			s.err = fmt.Errorf("read node log: %w", err)
@@ -58,7 +60,7 @@ func (s *logScanner) scanFiles() {
 }
 
 // scanFile leaves an unterminated last line for the next call.
-func (s *logScanner) scanFile(nodeIndex int) error {
+func (s *Scanner) scanFile(nodeIndex int) error {
 	file, err := os.Open(s.paths[nodeIndex])
 	if err != nil {
 		return err
@@ -80,7 +82,7 @@ func (s *logScanner) scanFile(nodeIndex int) error {
 }
 
 // scanLine ignores lines that are not JSON, such as those of the Go runtime.
-func (s *logScanner) scanLine(nodeIndex int, line []byte) {
+func (s *Scanner) scanLine(nodeIndex int, line []byte) {
 	var entry struct {
 		Message        string            `json:"msg"`
 		Reason         store.ClaimReason `json:"reason"`

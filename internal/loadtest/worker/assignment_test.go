@@ -1,0 +1,57 @@
+package worker
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
+)
+
+func expandParticipants(t *testing.T, groups string) []scenario.Participant {
+	t.Helper()
+	parsed, err := scenario.Parse(strings.NewReader("{duration: 1h, rooms: [" + groups + "]}"))
+	require.NoError(t, err)
+	return parsed.ExpandParticipants()
+}
+
+func TestRoomsAreAssignedOnceAndBalancedByPacketRate(t *testing.T) {
+	participants := expandParticipants(t, "{count: 2, size: 20, publish: {audio: 1}}, {count: 200, size: 2, publish: {audio: 1}}")
+	shares, err := assignRooms(participants, 4, 32)
+	require.NoError(t, err)
+	var rooms []string
+	for _, assigned := range shares {
+		assert.InDelta(t, 22_200, assigned.packetRate, 240)
+		rooms = append(rooms, assigned.rooms...)
+	}
+	assert.Len(t, rooms, 202)
+	assert.Len(t, slices.Compact(slices.Sorted(slices.Values(rooms))), 202)
+}
+
+func TestDefaultWorkerCountFollowsLoadAndCores(t *testing.T) {
+	for groups, expectedCount := range map[string]int{
+		"{size: 3, publish: {audio: 1}}":              1,
+		"{size: 90, publish: {audio: 1}}":             1,
+		"{count: 10, size: 10, publish: {audio: 1}}":  3,
+		"{count: 200, size: 10, publish: {audio: 1}}": 4,
+		"{count: 2000, size: 10}":                     9,
+	} {
+		shares, err := assignRooms(expandParticipants(t, groups), 0, 8)
+		require.NoError(t, err)
+		assert.Len(t, shares, expectedCount, groups)
+	}
+}
+
+func TestDescriptorLimitOverridesBalance(t *testing.T) {
+	participants := expandParticipants(t, "{size: 90, publish: {audio: 1, video: 1}}, {count: 2000, size: 2}")
+	shares, err := assignRooms(participants, 2, 8)
+	require.NoError(t, err)
+	for _, assigned := range shares {
+		assert.LessOrEqual(t, assigned.clientCount, float64(maxClients))
+	}
+	_, err = assignRooms(participants, 1, 8)
+	assert.EqualError(t, err, "worker count is 1, expected 2 to 256 for 4090 clients")
+}
