@@ -2,6 +2,7 @@ package member_test
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"os"
 	"path/filepath"
@@ -24,6 +25,7 @@ type fixture struct {
 	*localcluster.Cluster
 	t       *testing.T
 	ctx     context.Context
+	tls     *tls.Config
 	store   *etcdstore.Store
 	fence   store.Fence
 	batches []store.Batch
@@ -42,7 +44,7 @@ func newFixture(t *testing.T) *fixture {
 }
 
 func (f *fixture) openStore(endpoints ...string) *etcdstore.Store {
-	s, err := etcdstore.Open(f.ctx, etcdstore.Config{Endpoints: endpoints})
+	s, err := etcdstore.Open(f.ctx, etcdstore.Config{Endpoints: endpoints, TLS: f.tls})
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { require.NoError(f.t, s.Close()) })
 	return s

@@ -10,6 +10,8 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
+
+	"github.com/wovenleaf/rsfu/internal/certificate"
 )
 
 // Security selects mutual TLS for every connection of a member. The zero value selects plaintext.
@@ -27,9 +29,9 @@ func LoadSecurity(directory string) (Security, error) {
 		return Security{}, nil
 	}
 	files := transport.TLSInfo{
-		CertFile:       filepath.Join(directory, "cert.pem"),
-		KeyFile:        filepath.Join(directory, "key.pem"),
-		TrustedCAFile:  filepath.Join(directory, "ca.pem"),
+		CertFile:       filepath.Join(directory, certificate.CertFile),
+		KeyFile:        filepath.Join(directory, certificate.KeyFile),
+		TrustedCAFile:  filepath.Join(directory, certificate.CAFile),
 		ClientCertAuth: true,
 		// etcd would also match a peer's certificate with its source address, which NAT changes.
 		SkipClientSANVerify: true,
@@ -40,6 +42,11 @@ func LoadSecurity(directory string) (Security, error) {
 		return Security{}, fmt.Errorf("TLS directory %q: %w", directory, err)
 	}
 	return Security{files: files, client: client}, nil
+}
+
+// GetClientConfig returns the configuration for connecting to either port, or nil for plaintext.
+func (s Security) GetClientConfig() *tls.Config {
+	return s.client.Clone()
 }
 
 func (s Security) toURL(address string) *url.URL {

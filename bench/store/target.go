@@ -1,0 +1,102 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/wovenleaf/rsfu/internal/loadtest/netem"
+	"github.com/wovenleaf/rsfu/internal/localcluster"
+	"github.com/wovenleaf/rsfu/internal/store/etcdstore"
+	"github.com/wovenleaf/rsfu/internal/store/member"
+)
+
+const memberCount = 3
+
+// targetStore is the store under measurement.
+type targetStore struct {
+	config etcdstore.Config
+	// inspector reads the counters of a storeSample.
+	inspector *clientv3.Client
+	// members is empty with --store.
+	members  []*localcluster.Member
+	cleanups []func()
+}
+
+// open must be followed by close, also if it fails.
+func (t *targetStore) open(ctx context.Context, o options) error {
+	security, err := member.LoadSecurity(o.TLSDirectory)
+	if err != nil {
+		return err
+	}
+	t.config.TLS = security.GetClientConfig()
+	if t.config.Endpoints = o.Store; len(o.Store) == 0 {
+		if err := t.startMembers(ctx, o); err != nil {
+			return err
+		}
+	}
+	if t.inspector, err = clientv3.New(clientv3.Config{Endpoints: t.config.Endpoints, TLS: t.config.TLS}); err != nil {
+		return err
+	}
+	t.cleanups = append(t.cleanups, func() { t.inspector.Close() })
+	return nil
+}
+
+func (t *targetStore) close() {
+	for _, cleanup := range slices.Backward(t.cleanups) {
+		cleanup()
+	}
+}
+
+func (t *targetStore) startMembers(ctx context.Context, o options) error {
+	directory, err := os.MkdirTemp(o.Directory, "rsfu-store-bench-")
+	if err != nil {
+		return err
+	}
+	t.cleanups = append(t.cleanups, func() { os.RemoveAll(directory) })
+	config := localcluster.Config{Binary: o.Binary, Directory: directory, StoreMemberCount: memberCount, MemberTLSDirectory: o.TLSDirectory}
+	if o.Binary == "" {
+		config.Binary = filepath.Join(directory, "rsfu")
+		output, err := exec.CommandContext(ctx, "go", "build", "-o", config.Binary, "github.com/wovenleaf/rsfu/cmd/rsfu").CombinedOutput()
+		if err != nil {
+			return fmt.Errorf("build rsfu, because --binary is not set: %w\n%s", err, output)
+		}
+	}
+	if o.FsyncDelay > 0 {
+		config.MemberWrapper = buildFsyncWrapper(o.FsyncDelay)
+	}
+	if o.MemberRTT > 0 {
+		config.RouteMember = func(peerAddress string) (string, error) { return t.startProxy(peerAddress, o.MemberRTT) }
+	}
+	cluster, err := localcluster.Start(ctx, config)
+	if err != nil {
+		return err
+	}
+	t.cleanups = append(t.cleanups, func() { cluster.Close() })
+	t.members, t.config.Endpoints = cluster.Members, cluster.StoreEndpoints()
+	return nil
+}
+
+func (t *targetStore) startProxy(target string, rtt time.Duration) (address string, err error) {
+	proxy, err := netem.StartProxy(netem.ProxyConfig{Target: target, Gate: &netem.Gate{}, RTT: rtt})
+	if err != nil {
+		return "", err
+	}
+	t.cleanups = append(t.cleanups, proxy.Close)
+	return proxy.Address(), nil
+}
+
+// buildFsyncWrapper returns a command prefix that delays the return of each fsync. With --daemonize the
+// member keeps the process id, and with --seccomp-bpf no other system call stops it.
+func buildFsyncWrapper(delay time.Duration) []string {
+	return []string{
+		"strace", "--daemonize", "--follow-forks", "--seccomp-bpf", "--output=" + os.DevNull, "--signal=none",
+		"--trace=fsync,fdatasync", fmt.Sprintf("--inject=fsync,fdatasync:delay_exit=%dus", delay.Microseconds()),
+	}
+}
