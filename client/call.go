@@ -60,7 +60,8 @@ func (s *Session) Unpublish(trackID string) *Call {
 }
 
 // SetMuted mutes or unmutes one of the session's tracks. No packet that is written after a mute
-// leaves the device, whether or not the session is connected.
+// leaves the device, whether or not the session is connected. An unmute also lifts a moderator's mute, but
+// only one whose event has arrived; otherwise it is rejected with protocol.CodeMutedByModerator.
 func (s *Session) SetMuted(trackID string, muted bool) *Call {
 	request := protocol.Request{Action: protocol.ActionUnmute, TrackID: trackID}
 	if muted {

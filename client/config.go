@@ -34,7 +34,8 @@ type Config struct {
 	// OnEvent receives every change of the room after the join, once and in the room's order.
 	OnEvent       func(protocol.Event)
 	OnStateChange func(State)
-	// OnTrackRejected reports a track that the server refused to negotiate. It is unpublished.
+	// OnTrackRejected reports a track that the server refused to negotiate, or whose grant a moderator
+	// withdrew. It is unpublished.
 	OnTrackRejected func(trackID string, err error)
 	// OnPacket receives the packets of subscribed tracks as they arrive, on a media goroutine. Calls
 	// for an old and a new transport can overlap.

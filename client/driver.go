@@ -74,6 +74,8 @@ func (d *driver) notifyApplication(effect clientstate.Effect) {
 		if call, hasCall := effect.Tag.(*Call); hasCall {
 			s.completeCall(call, effect.Outcome)
 		}
+	case clientstate.ModeratorMuteChanged:
+		s.setModeratorMute(effect.TrackID, effect.Muted)
 	case clientstate.TrackRejected:
 		s.mutex.Lock()
 		s.removeTrack(effect.TrackID)

@@ -33,8 +33,8 @@ type LocalTrack struct {
 	id     string
 	config TrackConfig
 
-	session            atomic.Pointer[Session]
-	muted, unpublished atomic.Bool
+	session                              atomic.Pointer[Session]
+	muted, mutedByModerator, unpublished atomic.Bool
 	// switchedTo is the transport to which the track has moved during a planned handover.
 	switchedTo atomic.Pointer[mediaTransport]
 }
@@ -55,7 +55,7 @@ func (t *LocalTrack) ID() string {
 // SDK assigns the SSRC, payload type and sequence number.
 func (t *LocalTrack) WriteRTP(packet *rtp.Packet) error {
 	session := t.session.Load()
-	if session == nil || t.muted.Load() || t.unpublished.Load() {
+	if session == nil || t.muted.Load() || t.mutedByModerator.Load() || t.unpublished.Load() {
 		return ErrNotSending
 	}
 	return session.route.Load().writeRTP(t, packet)
@@ -81,6 +81,14 @@ func (s *Session) removeTrack(trackID string) {
 	if track := s.tracks[trackID]; track != nil {
 		track.unpublished.Store(true)
 		delete(s.tracks, trackID)
+	}
+}
+
+func (s *Session) setModeratorMute(trackID string, muted bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if track := s.tracks[trackID]; track != nil {
+		track.mutedByModerator.Store(muted)
 	}
 }
 

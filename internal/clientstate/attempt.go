@@ -174,6 +174,7 @@ func (c *Client) acceptWelcome(welcomed *attempt, epoch int64, welcome protocol.
 	c.attempts, c.search = nil, nil
 	if c.welcome == nil {
 		c.roster = room.NewRoster(welcome.Sequence, welcome.Participants)
+		c.reportModeratedJoin()
 	}
 	c.welcome, c.epoch = &welcome, epoch
 	c.primary = &primaryConnection{

@@ -29,7 +29,8 @@ type handover struct {
 // closePreviousTransportBefore keeps the old owner, whose table is frozen, from bypassing event.
 func (c *Client) closePreviousTransportBefore(event protocol.Event) {
 	switch event.Type {
-	case protocol.EventMuted, protocol.EventUnpublished, protocol.EventUnsubscribed, protocol.EventLeft, protocol.EventReplaced:
+	case protocol.EventMuted, protocol.EventUnpublished, protocol.EventUnsubscribed, protocol.EventLeft, protocol.EventReplaced,
+		protocol.EventModeratorMuted, protocol.EventGrantsChanged:
 		// The old owner enforces its own events.
 		if event.Sequence > c.welcome.Sequence || event.Epoch == c.primary.epoch {
 			c.closePreviousTransport()

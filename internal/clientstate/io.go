@@ -61,7 +61,7 @@ func (NetworkChanged) applyTo(c *Client)    { c.handleNetworkChanged() }
 func (input PathChanged) applyTo(c *Client) { c.handlePathChanged(input) }
 func (input Abort) applyTo(c *Client)       { c.end(input.Err) }
 
-// Effect is one of the types below.
+// Effect is a ModeratorMuteChanged or one of the types below.
 type Effect interface{ isEffect() }
 
 // Dial opens a WebSocket to the node at URL, and needs an Opened or a Closed.
@@ -131,7 +131,8 @@ type Transitioned struct {
 	negotiation.Transition
 }
 
-// TrackRejected reports that the owner refused to negotiate a track, which is being unpublished.
+// TrackRejected reports that the owner refused to negotiate a track, which is being unpublished, or that
+// a moderator has removed it.
 type TrackRejected struct{ TrackID, Reason string }
 
 // StateChanged reports a State other than StateEnded.

@@ -91,11 +91,13 @@ func (c *Client) applyEvents(events []protocol.Event) {
 			continue
 		}
 		var err error
-		if c.roster, err = c.roster.Apply(event); err != nil {
+		before := c.roster
+		if c.roster, err = before.Apply(event); err != nil {
 			c.end(fmt.Errorf("node %s broke the protocol: %w", c.welcome.Node.Name, err))
 			return
 		}
 		c.closePreviousTransportBefore(event)
+		c.reportModeration(before, event)
 		c.emit(Applied{Event: event})
 	}
 }

@@ -19,6 +19,9 @@ type pendingRequest struct {
 func (c *Client) handleSubmit(submit Submit) {
 	c.lastRequestID++
 	submit.Request.ID = c.lastRequestID
+	if submit.Request.Action == protocol.ActionUnmute {
+		submit.Request.Sequence = c.roster.Sequence
+	}
 	c.pending = append(c.pending, pendingRequest{Request: submit.Request, tag: submit.Tag})
 	c.emit(Requested{Request: submit.Request})
 }

@@ -1,6 +1,7 @@
 package clientstate_test
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -99,7 +100,9 @@ func TestPreviousTransportIsClosedBeforeALaterEventIsApplied(t *testing.T) {
 		buildReceived(generation, nextEpoch, protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{Handover: protocol.HandoverNone}}),
 		buildReceived(generation, nextEpoch, protocol.ServerMessage{Events: []protocol.Event{buildMuteEvent(2)}}),
 	)
-	eventIndex := slices.Index(effects, clientstate.Effect(clientstate.Applied{Event: buildMuteEvent(2)}))
+	eventIndex := slices.IndexFunc(effects, func(effect clientstate.Effect) bool {
+		return reflect.DeepEqual(effect, clientstate.Applied{Event: buildMuteEvent(2)})
+	})
 	require.Positive(t, eventIndex)
 	require.Contains(t, effects[:eventIndex], clientstate.CloseTransport{TransportID: joinGeneration})
 }

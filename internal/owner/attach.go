@@ -25,14 +25,22 @@ func (o *Owner) handleAttach(attach Attach) {
 		}
 		o.attachSession(session, attach.Connection, attach.Hello)
 	case hasEnded:
-		o.sendError(attach.Connection, &ended.Reason)
+		o.refuseHello(attach, hash, &ended.Reason)
 	case attach.Hello.Join != nil:
-		o.queue = append(o.queue, command{hash: hash, join: &attach})
+		o.queue = append(o.queue, command{hash: hash, identity: attach.Claims.Identity, join: &attach})
 	default:
 		// This needs no commit: the client was welcomed under this epoch or an earlier one, so its
 		// join is part of the state.
-		o.sendError(attach.Connection, protocol.Errorf(protocol.CodeSessionNotFound, "room has no session with this secret"))
+		o.refuseHello(attach, hash, protocol.Errorf(protocol.CodeSessionNotFound, "room has no session with this secret"))
 	}
+}
+
+func (o *Owner) refuseHello(attach Attach, hash room.SecretHash, err *protocol.Error) {
+	o.sendError(attach.Connection, err)
+	o.addNotice(Notice{
+		Kind: NoticeSessionRefused, Identity: attach.Claims.Identity, SessionID: hash.DeriveSessionID(),
+		Reason: string(err.Code), Detail: err.Message,
+	})
 }
 
 func (o *Owner) checkAttach(session *session, hello protocol.Hello) *protocol.Error {
@@ -49,12 +57,16 @@ func (o *Owner) checkAttach(session *session, hello protocol.Hello) *protocol.Er
 }
 
 func (o *Owner) attachSession(session *session, id ConnectionID, hello protocol.Hello) {
-	o.closeConnection(session, protocol.Errorf(protocol.CodeRetry, "displaced by generation %d", hello.Generation))
+	o.closeConnectionForReason(session, reasonDisplaced, protocol.Errorf(protocol.CodeRetry, "displaced by generation %d", hello.Generation))
 	isFirstAttach := session.generation == 0
 	session.generation, session.absentFor, session.waiting = hello.Generation, 0, nil
 	session.connection = &connection{id: id, heardAt: o.uptime}
 	o.attached[id] = session
-	o.addNotice(Notice{Kind: NoticeSessionAttached, Identity: session.identity})
+	reason := reasonResumed
+	if hello.Join != nil {
+		reason = reasonJoined
+	}
+	o.addSessionNotice(session, NoticeSessionAttached, reason, "")
 
 	resume := hello.Resume
 	keepsTransport := resume != nil && session.transport != nil && session.transport.generation == resume.TransportID
@@ -97,22 +109,30 @@ func (o *Owner) buildWelcome(session *session, hello protocol.Hello) *protocol.W
 
 func (o *Owner) handleDetach(id ConnectionID) {
 	if session := o.attached[id]; session != nil {
-		o.detachSession(session, "socket closed")
+		o.detachSession(session)
+		o.addSessionNotice(session, NoticeSessionDetached, reasonSocketClosed, "")
 		return
 	}
-	o.takeJoins(func(join *Attach) bool { return join.Connection == id })
+	o.takeCommands(func(command command) bool { return command.join != nil && command.join.Connection == id })
 }
 
 // closeConnection ends the session's connection, if it has one, with err.
 func (o *Owner) closeConnection(session *session, err *protocol.Error) {
+	o.closeConnectionForReason(session, string(err.Code), err)
+}
+
+// closeConnectionForReason is closeConnection for an err whose code does not tell operators the cause.
+func (o *Owner) closeConnectionForReason(session *session, reason string, err *protocol.Error) {
 	if session.connection != nil {
 		o.sendError(session.connection.id, err)
-		o.detachSession(session, err.Error())
+		o.detachSession(session)
+		o.addSessionNotice(session, NoticeSessionDetached, reason, err.Message)
 	}
 }
 
-func (o *Owner) detachSession(session *session, reason string) {
-	delete(o.attached, session.connection.id)
-	session.connection = nil
-	o.addNotice(Notice{Kind: NoticeSessionDetached, Identity: session.identity, Reason: reason})
+func (o *Owner) detachSession(session *session) {
+	if session.connection != nil {
+		delete(o.attached, session.connection.id)
+		session.connection = nil
+	}
 }

@@ -51,6 +51,11 @@ type fixture struct {
 	table    table.Table
 	handover *store.Node
 	stopped  bool
+
+	// sessionNotices have the form "kind: reason".
+	sessionNotices    []string
+	moderationResults []room.ModerationResult
+	deliveries        []owner.Delivery
 }
 
 // connection records what one client received. It sends ping on every tick unless it is silent.
@@ -106,6 +111,15 @@ func (f *fixture) stepOwner(inputs ...owner.Input) {
 	}
 	for _, notice := range effects.Notices {
 		f.notices = append(f.notices, notice.Kind)
+		if notice.SessionID != "" {
+			f.sessionNotices = append(f.sessionNotices, string(notice.Kind)+": "+notice.Reason)
+		}
+	}
+	for _, reply := range effects.ModerationReplies {
+		f.moderationResults = append(f.moderationResults, reply.Result)
+	}
+	if effects.Delivery != nil {
+		f.deliveries = append(f.deliveries, *effects.Delivery)
 	}
 	for _, send := range effects.Sends {
 		f.deliverMessage(send)

@@ -11,7 +11,7 @@ import (
 // ConnectionID identifies a client's WebSocket on this node.
 type ConnectionID uint64
 
-// Input is one of the types below.
+// Input is a Moderate, a DeliveryResult or one of the types below.
 type Input interface{ applyTo(*Owner) }
 
 // Attach delivers a connection and its validated Hello.
@@ -85,6 +85,10 @@ type Effects struct {
 	// Handover, if set, is a node that should be asked to claim the room now. It is repeated until the
 	// room has moved.
 	Handover *store.Node
+	// ModerationReplies must go out after Table is installed.
+	ModerationReplies []ModerationReply
+	// Delivery, if set, is a webhook to send. It needs exactly one DeliveryResult.
+	Delivery *Delivery
 	Notices  []Notice
 	// Stopped tells that the owner has nothing left to do, except to refuse an Attach.
 	Stopped bool
@@ -94,25 +98,4 @@ type Effects struct {
 type Send struct {
 	Connection ConnectionID
 	Message    protocol.ServerMessage
-}
-
-// NoticeKind is the log message of a Notice.
-type NoticeKind string
-
-// Notice kinds.
-const (
-	NoticeSessionAttached    NoticeKind = "session attached"
-	NoticeSessionDetached    NoticeKind = "session detached"
-	NoticeSessionEnded       NoticeKind = "session ended"
-	NoticeTransportDiscarded NoticeKind = "transport discarded"
-	NoticeStaleWriteRefused  NoticeKind = "stale write refused"
-	NoticeRoomMoved          NoticeKind = "room moved"
-	NoticeRoomDeleted        NoticeKind = "room deleted"
-)
-
-// Notice is a transition that operators may need to know about. Identity and Reason may be empty.
-type Notice struct {
-	Kind     NoticeKind
-	Identity string
-	Reason   string
 }

@@ -25,7 +25,13 @@ type Config struct {
 	Node  protocol.Node
 	// ResumeWindow is how long a client may be away and still resume.
 	ResumeWindow time.Duration
-	Endpoint     MediaEndpoint
+	// MaxSessionAge limits the time since a session's join, and ChangeRate the cost units that one identity
+	// may spend a second. 0 disables either limit.
+	MaxSessionAge time.Duration
+	ChangeRate    int
+	// Webhooks enables recording and delivering notifications.
+	Webhooks bool
+	Endpoint MediaEndpoint
 	// Standbys are the idle transports that the room's clients had at this node before the claim.
 	Standbys []Standby
 	// Planned tells that the previous owner handed the room over and is still forwarding.
@@ -44,10 +50,12 @@ type Owner struct {
 	now    time.Time
 	uptime time.Duration
 
-	state room.State // committed
-	log   eventLog
-	queue []command // not yet decided
-	write *write    // the one store write in flight
+	state   room.State // committed
+	log     eventLog
+	queue   []command // not yet decided
+	write   *write    // the one store write in flight
+	limiter changeLimiter
+	outbox  outbox
 	// size is that of the state at sizeSequence.
 	size         Size
 	sizeSequence uint64
@@ -67,7 +75,10 @@ type Owner struct {
 
 // New returns the owner of a room that was just claimed.
 func New(config Config, restored *room.Restored) *Owner {
-	owner := &Owner{config: config, state: restored.State, log: newEventLog(restored), attached: map[ConnectionID]*session{}}
+	owner := &Owner{
+		config: config, state: restored.State, log: newEventLog(restored), attached: map[ConnectionID]*session{},
+		limiter: newChangeLimiter(config.ChangeRate), outbox: outbox{pending: restored.Notifications},
+	}
 	owner.addNewSessions(0)
 	owner.promoteStandbys()
 	if config.Planned {
@@ -89,6 +100,7 @@ func (o *Owner) Step(now time.Time, inputs ...Input) Effects {
 		o.expireStandbys()
 		o.advanceIncomingHandover()
 		o.advanceOutgoingHandover()
+		o.advanceOutbox()
 		o.startWrite()
 	}
 	if !o.isTableFrozen() {
@@ -110,11 +122,12 @@ func (o *Owner) stop(message protocol.ServerMessage) {
 	}
 	o.finalMessage = &message
 	if message.Redirect != nil {
-		o.addNotice(Notice{Kind: NoticeRoomMoved, Reason: "claimed by " + message.Redirect.Node.Name})
+		o.addNotice(Notice{Kind: NoticeRoomMoved, Detail: "claimed by " + message.Redirect.Node.Name})
 	}
 	for _, session := range o.sessions {
 		if session.connection != nil {
 			o.sendFinalMessage(session.connection.id)
+			o.addSessionNotice(session, NoticeSessionDetached, reasonRoomMoved, "")
 		}
 	}
 	for _, join := range o.takeWaitingJoins() {
@@ -123,6 +136,7 @@ func (o *Owner) stop(message protocol.ServerMessage) {
 	for _, standby := range o.standbys {
 		o.sendFinalMessage(standby.Connection)
 	}
+	o.abandonModerations(errStopped)
 	o.freezeTableIfHandedOver()
 	o.sessions, o.standbys, o.queue, o.attached = nil, nil, nil, nil
 	o.tableChanged = true
@@ -139,8 +153,4 @@ func (o *Owner) sendMessage(id ConnectionID, message protocol.ServerMessage) {
 
 func (o *Owner) sendError(id ConnectionID, err *protocol.Error) {
 	o.sendMessage(id, protocol.ServerMessage{Error: err})
-}
-
-func (o *Owner) addNotice(notice Notice) {
-	o.effects.Notices = append(o.effects.Notices, notice)
 }

@@ -22,10 +22,11 @@ const (
 	maxEventsPerMessage = 256
 )
 
-// session is the volatile state of a live session. Its times are on the owner's run clock.
+// session is the volatile state of a live session. Its durations are on the owner's run clock.
 type session struct {
 	hash     room.SecretHash
 	identity string
+	joinedAt time.Time
 	// generation is the highest one attached under this epoch, or 0.
 	generation uint64
 	connection *connection
@@ -64,6 +65,7 @@ func (o *Owner) addNewSessions(appliedSequence uint64) {
 		if o.findSession(stored.SecretHash) == nil {
 			o.sessions = append(o.sessions, &session{
 				hash: stored.SecretHash, identity: stored.Identity, lastQueuedID: stored.LastRequestID(), appliedSequence: appliedSequence,
+				joinedAt: stored.JoinedAt,
 			})
 		}
 	}
@@ -74,8 +76,9 @@ func (o *Owner) removeEndedSessions() {
 	o.sessions = slices.DeleteFunc(o.sessions, func(session *session) bool {
 		ended, hasEnded := o.state.FindEndedSession(session.hash)
 		if hasEnded {
-			o.closeConnection(session, &ended.Reason)
-			o.addNotice(Notice{Kind: NoticeSessionEnded, Identity: session.identity, Reason: string(ended.Reason.Code)})
+			o.sendToSession(session, protocol.ServerMessage{Error: &ended.Reason})
+			o.detachSession(session)
+			o.addSessionNotice(session, NoticeSessionEnded, string(ended.Reason.Code), "")
 			o.queue = slices.DeleteFunc(o.queue, func(queued command) bool { return queued.request != nil && queued.hash == session.hash })
 			o.tableChanged = true
 		}
@@ -131,7 +134,7 @@ func (o *Owner) advanceSessions(elapsed time.Duration) {
 				session.absentFor += elapsed
 			}
 		case o.uptime-session.connection.heardAt >= silenceTimeout:
-			o.closeConnection(session, protocol.Errorf(protocol.CodeRetry, "no message for %s", silenceTimeout))
+			o.closeConnectionForReason(session, reasonSilenceTimeout, protocol.Errorf(protocol.CodeRetry, "no message for %s", silenceTimeout))
 		default:
 			o.advanceNegotiation(session)
 			if session.connection != nil && o.uptime-session.connection.sentAt >= heartbeatIdle {
@@ -149,13 +152,25 @@ func (o *Owner) decideSessionChanges(builder *room.BatchBuilder) {
 			builder.EndSession(session.hash, protocol.CodeSessionExpired)
 		case session.generation != 0 && len(o.log.getEventsAfter(session.appliedSequence)) > maxEventLag:
 			builder.EndSession(session.hash, protocol.CodeSessionLagging)
+		case o.isTooOld(session):
+			builder.EndSession(session.hash, protocol.CodeSessionTooOld)
 		case session.connection != nil:
-			builder.SetPresence(session.hash, protocol.PresenceConnected)
+			o.decidePresence(builder, session, protocol.PresenceConnected)
 		case o.outgoing.isDrain && o.isHandoverImminent():
 			// The client may have left for the new owner.
 		case session.generation != 0 || o.uptime >= claimGrace:
-			builder.SetPresence(session.hash, protocol.PresenceReconnecting)
+			o.decidePresence(builder, session, protocol.PresenceReconnecting)
 		}
+	}
+}
+
+func (o *Owner) isTooOld(session *session) bool {
+	return o.config.MaxSessionAge > 0 && !session.joinedAt.IsZero() && o.now.Sub(session.joinedAt) >= o.config.MaxSessionAge
+}
+
+func (o *Owner) decidePresence(builder *room.BatchBuilder, session *session, presence protocol.Presence) {
+	if !o.limiter.isExhausted(session.identity, o.uptime) && builder.SetPresence(session.hash, presence) {
+		o.limiter.chargeCost(session.identity, presenceCost, o.uptime)
 	}
 }
 

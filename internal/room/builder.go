@@ -1,8 +1,8 @@
 package room
 
 import (
+	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/auth"
@@ -15,6 +15,8 @@ type BatchBuilder struct {
 	// Batch has the records so far, and State is the state after them.
 	Batch Batch
 	State State
+	// changes are the events that have no notifications yet.
+	changes []rosterChange
 }
 
 // BeginBatch starts the batch that follows s.
@@ -25,38 +27,51 @@ func (s State) BeginBatch(epoch int64, now time.Time) *BatchBuilder {
 }
 
 // Join creates a session or records why it is refused. It does nothing if hash is known.
-func (b *BatchBuilder) Join(hash SecretHash, claims auth.Claims, join protocol.Join) {
+func (b *BatchBuilder) Join(hash SecretHash, claims auth.Claims, join protocol.Join) (created bool) {
 	_, live := b.State.FindSession(hash)
 	if _, ended := b.State.FindEndedSession(hash); live || ended {
-		return
+		return false
 	}
-	if err := b.checkJoin(claims, join); err != nil {
+	restriction, _ := b.State.findRestriction(claims.Identity)
+	grants := *cmp.Or(restriction.Grants, &claims.Grants)
+	// A client cannot know that a moderator has withdrawn a grant of its token, so that does not refuse it.
+	join.Tracks = copyWithout(join.Tracks, func(track protocol.Track) bool {
+		return claims.Grants.CanPublish(track.Kind) && !grants.CanPublish(track.Kind)
+	})
+	if err := b.checkJoin(claims, grants, join); err != nil {
 		b.appendRecord(Record{Refusal: &EndedSession{SecretHash: hash, Reason: *err, ExpiresAt: b.Batch.Time}})
-		return
+		return false
 	}
 	event := protocol.Event{Type: protocol.EventJoined, Identity: claims.Identity, Participant: &protocol.Participant{
 		Identity:      claims.Identity,
 		SessionID:     hash.DeriveSessionID(),
 		Name:          claims.Name,
 		Presence:      protocol.PresenceConnected,
-		Tracks:        append([]protocol.Track(nil), join.Tracks...),
-		AutoSubscribe: join.AutoSubscribe && claims.Grants.Subscribe,
+		Tracks:        convertAll(join.Tracks, restriction.applyMutes),
+		AutoSubscribe: join.AutoSubscribe && grants.Subscribe,
 	}}
 	if _, exists := b.State.FindParticipant(claims.Identity); exists {
 		event.Type = protocol.EventReplaced
 	}
-	b.appendEvent(event, &Credentials{SecretHash: hash, Grants: claims.Grants, TokenExpiry: roundToStored(claims.ExpiresAt)})
+	b.appendEvent(event, &Credentials{
+		SecretHash: hash, Grants: grants, TokenExpiry: roundToStored(claims.ExpiresAt),
+		JoinedAt: b.Batch.Time, RequestedAutoSubscribe: join.AutoSubscribe,
+	})
+	return true
 }
 
-func (b *BatchBuilder) checkJoin(claims auth.Claims, join protocol.Join) *protocol.Error {
+func (b *BatchBuilder) checkJoin(claims auth.Claims, grants auth.Grants, join protocol.Join) *protocol.Error {
 	if !claims.ExpiresAt.After(b.Batch.Time) {
 		return NewTokenExpiredError(claims)
+	}
+	if err := b.State.checkAdmission(claims); err != nil {
+		return err
 	}
 	if _, replaces := b.State.FindParticipant(claims.Identity); !replaces && len(b.State.sessions) >= protocol.MaxParticipants {
 		return protocol.Errorf(protocol.CodeRoomFull, "room has %d participants", protocol.MaxParticipants)
 	}
 	for index, track := range join.Tracks {
-		if err := b.checkNewTrack(claims.Identity, claims.Grants, join.Tracks[:index], track); err != nil {
+		if err := b.checkNewTrack(claims.Identity, grants, join.Tracks[:index], track); err != nil {
 			return err
 		}
 	}
@@ -72,8 +87,8 @@ func NewTokenExpiredError(claims auth.Claims) *protocol.Error {
 func (b *BatchBuilder) checkNewTrack(identity string, grants auth.Grants, ownTracks []protocol.Track, track protocol.Track) *protocol.Error {
 	_, publisher, exists := b.State.FindTrack(track.ID)
 	switch {
-	case !slices.Contains(grants.Publish, track.Kind):
-		return protocol.Errorf(protocol.CodePermissionDenied, "token does not grant publishing %s", track.Kind)
+	case !grants.CanPublish(track.Kind):
+		return protocol.Errorf(protocol.CodePermissionDenied, "grants do not allow publishing %s", track.Kind)
 	case exists && publisher != identity || indexTrack(ownTracks, track.ID) >= 0:
 		return protocol.Errorf(protocol.CodeTrackExists, "track id %s is in use", track.ID)
 	case len(ownTracks) >= protocol.MaxTracksPerParticipant:
@@ -108,9 +123,13 @@ func (b *BatchBuilder) Request(hash SecretHash, request protocol.Request) (outco
 	event := protocol.Event{Type: eventTypeByAction[request.Action], Identity: session.Identity, RequestID: request.ID}
 	switch request.Action {
 	case protocol.ActionPublish:
-		event.Track = request.Track
+		restriction, _ := b.State.findRestriction(session.Identity)
+		event.Track = new(restriction.applyMutes(*request.Track))
 	case protocol.ActionLeave:
 		event.Reason = protocol.CodeSessionLeft
+	case protocol.ActionUnmute:
+		event.TrackID = request.TrackID
+		b.liftMute(request.TrackID)
 	default:
 		event.TrackID = request.TrackID
 	}
@@ -119,7 +138,7 @@ func (b *BatchBuilder) Request(hash SecretHash, request protocol.Request) (outco
 }
 
 func (b *BatchBuilder) checkRequest(session *Session, request protocol.Request) *protocol.Error {
-	_, publisher, exists := b.State.FindTrack(request.TrackID)
+	track, publisher, exists := b.State.FindTrack(request.TrackID)
 	switch request.Action {
 	case protocol.ActionPublish:
 		participant, _ := b.State.FindParticipant(session.Identity)
@@ -128,9 +147,13 @@ func (b *BatchBuilder) checkRequest(session *Session, request protocol.Request) 
 		if publisher != session.Identity {
 			return protocol.Errorf(protocol.CodeTrackNotFound, "session has no track %s", request.TrackID)
 		}
+		restriction, _ := b.State.findRestriction(publisher)
+		if mute, _ := restriction.findMute(track.Kind); request.Action == protocol.ActionUnmute && request.Sequence < mute.Sequence {
+			return protocol.Errorf(protocol.CodeMutedByModerator, "unmute predates the mute at event %d", mute.Sequence)
+		}
 	case protocol.ActionSubscribe, protocol.ActionUnsubscribe:
 		if !session.Grants.Subscribe {
-			return protocol.Errorf(protocol.CodePermissionDenied, "token does not grant subscribing")
+			return protocol.Errorf(protocol.CodePermissionDenied, "grants do not allow subscribing")
 		}
 		if !exists || publisher == session.Identity {
 			return protocol.Errorf(protocol.CodeTrackNotFound, "no other participant has track %s", request.TrackID)
@@ -140,26 +163,36 @@ func (b *BatchBuilder) checkRequest(session *Session, request protocol.Request) 
 }
 
 // SetPresence records the presence of a live session if it differs from the stored one.
-func (b *BatchBuilder) SetPresence(hash SecretHash, presence protocol.Presence) {
+func (b *BatchBuilder) SetPresence(hash SecretHash, presence protocol.Presence) (changed bool) {
 	session, live := b.State.FindSession(hash)
 	if !live {
-		return
+		return false
 	}
-	if participant, _ := b.State.FindParticipant(session.Identity); participant.Presence != presence {
-		b.appendEvent(protocol.Event{Type: protocol.EventPresence, Identity: session.Identity, Presence: presence}, nil)
+	if participant, _ := b.State.FindParticipant(session.Identity); participant.Presence == presence {
+		return false
 	}
+	b.appendEvent(protocol.Event{Type: protocol.EventPresence, Identity: session.Identity, Presence: presence}, nil)
+	return true
 }
 
 // EndSession removes a session, if it is live, for reason.
 func (b *BatchBuilder) EndSession(hash SecretHash, reason protocol.ErrorCode) {
 	if session, live := b.State.FindSession(hash); live {
-		b.appendEvent(protocol.Event{Type: protocol.EventLeft, Identity: session.Identity, Reason: reason}, nil)
+		b.removeParticipant(session.Identity, reason)
+	}
+}
+
+func (b *BatchBuilder) removeParticipant(identity string, reason protocol.ErrorCode) {
+	if _, live := b.State.FindParticipant(identity); live {
+		b.appendEvent(protocol.Event{Type: protocol.EventLeft, Identity: identity, Reason: reason}, nil)
 	}
 }
 
 func (b *BatchBuilder) appendEvent(event protocol.Event, credentials *Credentials) {
-	event.Sequence = b.State.Sequence + 1
+	before := b.State.Roster
+	event.Sequence = before.Sequence + 1
 	b.appendRecord(Record{Event: &event, Credentials: credentials})
+	b.changes = append(b.changes, rosterChange{event: &event, before: before, after: b.State.Roster})
 }
 
 func (b *BatchBuilder) appendRecord(record Record) {

@@ -17,6 +17,8 @@ type Restored struct {
 	State State
 	// Events are the untrimmed events, which end at State.Sequence.
 	Events []protocol.Event
+	// Notifications are those after State.DeliveryCursor.
+	Notifications []Notification
 	// EventCounts has the number of events in each untrimmed batch.
 	EventCounts []int
 	// LastIndex is the index of the last batch, and SnapshotIndex that of the stored snapshot.
@@ -37,6 +39,9 @@ func Restore(log store.Log) (*Restored, error) {
 			return nil, fmt.Errorf("batch %d: %w", stored.Index, err)
 		}
 	}
+	restored.Notifications = copyWithout(restored.Notifications, func(notification Notification) bool {
+		return notification.Number <= restored.State.DeliveryCursor
+	})
 	return restored, nil
 }
 
@@ -48,6 +53,7 @@ func (r *Restored) replayBatch(stored store.Batch) error {
 	batch := Batch{Epoch: stored.Epoch, Time: time.UnixMilli(message.TimeUnixMs), Records: convertAll(message.Records, decodeRecord)}
 	events := batch.Events()
 	r.Events = append(r.Events, events...)
+	r.Notifications = append(r.Notifications, batch.Notifications()...)
 	r.EventCounts = append(r.EventCounts, len(events))
 	if stored.Index <= r.SnapshotIndex {
 		return nil
@@ -85,7 +91,15 @@ func decodeSnapshot(data []byte) (State, error) {
 	for _, session := range snapshot.Sessions {
 		tracks = append(tracks, session.GetParticipant().GetTracks()...)
 	}
-	state := State{Instance: snapshot.Instance, ended: convertAll(snapshot.EndedSessions, decodeEndedSession)}
+	state := State{
+		Instance:         snapshot.Instance,
+		LastNotification: snapshot.LastNotification,
+		DeliveryCursor:   snapshot.DeliveryCursor,
+		ended:            convertAll(snapshot.EndedSessions, decodeEndedSession),
+		restrictions:     convertAll(snapshot.Restrictions, decodeRestriction),
+		closure:          *decodeClosure(snapshot.Closure),
+		receipts:         convertAll(snapshot.Receipts, decodeReceipt),
+	}
 	state.Sequence = snapshot.Sequence
 	for _, session := range snapshot.Sessions {
 		participant := decodeParticipant(session.Participant)
@@ -110,9 +124,14 @@ func decodeSnapshot(data []byte) (State, error) {
 
 func decodeRecord(stored *roompb.Record) Record {
 	record := Record{
-		Event:       convertOptional(stored.Event, decodeEvent),
-		Credentials: convertOptional(stored.Credentials, decodeCredentials),
-		Refusal:     convertOptional(stored.Refusal, decodeEndedSession),
+		Event:          convertOptional(stored.Event, decodeEvent),
+		Credentials:    convertOptional(stored.Credentials, decodeCredentials),
+		Refusal:        convertOptional(stored.Refusal, decodeEndedSession),
+		Restriction:    convertOptional(stored.Restriction, decodeRestriction),
+		Closure:        convertOptional(stored.Closure, decodeClosure),
+		Receipt:        convertOptional(stored.Receipt, decodeReceipt),
+		Notification:   convertOptional(stored.Notification, decodeNotification),
+		DeliveryCursor: stored.DeliveryCursor,
 	}
 	if stored.Rejection != nil {
 		record.Rejection = &Rejection{Identity: stored.Rejection.Identity, Outcome: decodeOutcome(stored.Rejection.Outcome)}
@@ -122,14 +141,17 @@ func decodeRecord(stored *roompb.Record) Record {
 
 func decodeEvent(stored *roompb.Event) *protocol.Event {
 	event := &protocol.Event{
-		Sequence:    stored.Sequence,
-		Type:        protocol.EventType(stored.Type),
-		Identity:    stored.Identity,
-		RequestID:   stored.RequestId,
-		Participant: convertOptional(stored.Participant, decodeParticipant),
-		Reason:      protocol.ErrorCode(stored.Reason),
-		Presence:    protocol.Presence(stored.Presence),
-		TrackID:     stored.TrackId,
+		Sequence:      stored.Sequence,
+		Type:          protocol.EventType(stored.Type),
+		Identity:      stored.Identity,
+		RequestID:     stored.RequestId,
+		Participant:   convertOptional(stored.Participant, decodeParticipant),
+		Reason:        protocol.ErrorCode(stored.Reason),
+		Presence:      protocol.Presence(stored.Presence),
+		TrackID:       stored.TrackId,
+		Kinds:         convertStrings[protocol.TrackKind](stored.Kinds),
+		Grants:        convertOptional(stored.Grants, decodeGrants),
+		AutoSubscribe: stored.AutoSubscribe,
 	}
 	if stored.Track != nil {
 		event.Track = new(decodeTrack(stored.Track))
@@ -155,10 +177,12 @@ func decodeTrack(stored *roompb.Track) protocol.Track {
 func decodeCredentials(stored *roompb.Credentials) *Credentials {
 	credentials := &Credentials{
 		Grants: auth.Grants{
-			Publish:   convertAll(stored.GetPublishKinds(), func(kind string) protocol.TrackKind { return protocol.TrackKind(kind) }),
+			Publish:   convertStrings[protocol.TrackKind](stored.GetPublishKinds()),
 			Subscribe: stored.GetSubscribe(),
 		},
-		TokenExpiry: time.UnixMilli(stored.GetTokenExpiryUnixMs()),
+		TokenExpiry:            time.UnixMilli(stored.GetTokenExpiryUnixMs()),
+		JoinedAt:               decodeTime(stored.GetJoinedUnixMs()),
+		RequestedAutoSubscribe: stored.GetRequestedAutoSubscribe(),
 	}
 	copy(credentials.SecretHash[:], stored.GetSecretHash())
 	return credentials
@@ -180,4 +204,11 @@ func decodeEndedSession(stored *roompb.EndedSession) *EndedSession {
 	}
 	copy(ended.SecretHash[:], stored.SecretHash)
 	return ended
+}
+
+func decodeTime(unixMs int64) time.Time {
+	if unixMs == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(unixMs)
 }

@@ -2,6 +2,7 @@ package room
 
 import (
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -31,10 +32,15 @@ func (s State) EncodeSnapshot() []byte {
 		}
 	}
 	snapshot := &roompb.Snapshot{
-		FormatVersion: formatVersion,
-		Instance:      s.Instance,
-		Sequence:      s.Sequence,
-		EndedSessions: convertAll(s.ended, encodeEndedSession),
+		FormatVersion:    formatVersion,
+		Instance:         s.Instance,
+		Sequence:         s.Sequence,
+		EndedSessions:    convertAll(s.ended, encodeEndedSession),
+		Restrictions:     convertAll(s.restrictions, encodeRestriction),
+		Closure:          encodeClosure(&s.closure),
+		Receipts:         convertAll(s.receipts, encodeReceipt),
+		LastNotification: s.LastNotification,
+		DeliveryCursor:   s.DeliveryCursor,
 	}
 	for index, participant := range s.participants {
 		snapshot.Sessions = append(snapshot.Sessions, &roompb.Session{
@@ -58,9 +64,14 @@ func marshal(message proto.Message) []byte {
 
 func encodeRecord(record Record) *roompb.Record {
 	stored := &roompb.Record{
-		Event:       convertOptional(record.Event, encodeEvent),
-		Credentials: convertOptional(record.Credentials, encodeCredentials),
-		Refusal:     convertOptional(record.Refusal, encodeEndedSession),
+		Event:          convertOptional(record.Event, encodeEvent),
+		Credentials:    convertOptional(record.Credentials, encodeCredentials),
+		Refusal:        convertOptional(record.Refusal, encodeEndedSession),
+		Restriction:    convertOptional(record.Restriction, encodeRestriction),
+		Closure:        convertOptional(record.Closure, encodeClosure),
+		Receipt:        convertOptional(record.Receipt, encodeReceipt),
+		Notification:   convertOptional(record.Notification, encodeNotification),
+		DeliveryCursor: record.DeliveryCursor,
 	}
 	if record.Rejection != nil {
 		stored.Rejection = &roompb.Rejection{Identity: record.Rejection.Identity, Outcome: encodeOutcome(record.Rejection.Outcome)}
@@ -70,14 +81,17 @@ func encodeRecord(record Record) *roompb.Record {
 
 func encodeEvent(event *protocol.Event) *roompb.Event {
 	stored := &roompb.Event{
-		Sequence:    event.Sequence,
-		Type:        string(event.Type),
-		Identity:    event.Identity,
-		RequestId:   event.RequestID,
-		Participant: convertOptional(event.Participant, encodeParticipant),
-		Reason:      string(event.Reason),
-		Presence:    string(event.Presence),
-		TrackId:     event.TrackID,
+		Sequence:      event.Sequence,
+		Type:          string(event.Type),
+		Identity:      event.Identity,
+		RequestId:     event.RequestID,
+		Participant:   convertOptional(event.Participant, encodeParticipant),
+		Reason:        string(event.Reason),
+		Presence:      string(event.Presence),
+		TrackId:       event.TrackID,
+		Kinds:         convertStrings[string](event.Kinds),
+		Grants:        convertOptional(event.Grants, encodeGrants),
+		AutoSubscribe: event.AutoSubscribe,
 	}
 	if event.Track != nil {
 		stored.Track = encodeTrack(*event.Track)
@@ -103,10 +117,12 @@ func encodeTrack(track protocol.Track) *roompb.Track {
 
 func encodeCredentials(credentials *Credentials) *roompb.Credentials {
 	return &roompb.Credentials{
-		SecretHash:        credentials.SecretHash[:],
-		PublishKinds:      convertAll(credentials.Grants.Publish, func(kind protocol.TrackKind) string { return string(kind) }),
-		Subscribe:         credentials.Grants.Subscribe,
-		TokenExpiryUnixMs: credentials.TokenExpiry.UnixMilli(),
+		SecretHash:             credentials.SecretHash[:],
+		PublishKinds:           convertStrings[string](credentials.Grants.Publish),
+		Subscribe:              credentials.Grants.Subscribe,
+		TokenExpiryUnixMs:      credentials.TokenExpiry.UnixMilli(),
+		JoinedUnixMs:           encodeTime(credentials.JoinedAt),
+		RequestedAutoSubscribe: credentials.RequestedAutoSubscribe,
 	}
 }
 
@@ -126,6 +142,18 @@ func encodeEndedSession(ended *EndedSession) *roompb.EndedSession {
 		LastSequence: ended.LastSequence,
 		ExpiryUnixMs: ended.ExpiresAt.UnixMilli(),
 	}
+}
+
+// encodeTime returns Unix milliseconds, or 0 for the zero time.
+func encodeTime(t time.Time) int64 {
+	if t.IsZero() {
+		return 0
+	}
+	return t.UnixMilli()
+}
+
+func convertStrings[To, From ~string](items []From) []To {
+	return convertAll(items, func(item From) To { return To(item) })
 }
 
 // convertAll maps items through convert. It returns nil for no items.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/room/roompb"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -29,8 +30,25 @@ func appendBatch(log *store.Log, batch Batch) {
 	log.Batches = append(log.Batches, store.Batch{Index: uint64(len(log.Batches) + 1), Epoch: batch.Epoch, Data: batch.Encode()})
 }
 
+func applyRandomModeration(t *rapid.T, builder *BatchBuilder) {
+	kinds := rapid.SliceOfNDistinct(rapid.SampledFrom(auth.AllGrants().Publish), 1, 3, rapid.ID).Draw(t, "kinds")
+	builder.Moderate(Moderation{
+		IdempotencyKey: rapid.StringMatching(`[a-z]`).Draw(t, "key"),
+		Action:         rapid.SampledFrom([]ModerationAction{"mute", "set_grants", "remove", "ban", "unban", "close"}).Draw(t, "action"),
+		Identity:       rapid.SampledFrom([]string{"alice", "anna", "bob"}).Draw(t, "identity"),
+		Kinds:          kinds,
+		Grants:         protocol.Grants{Publish: kinds[1:], Subscribe: rapid.Bool().Draw(t, "subscribe")},
+	})
+	builder.AdvanceDeliveryCursor(builder.State.LastNotification)
+}
+
 func applyRandomCommand(t *rapid.T, builder *BatchBuilder) {
-	command := rapid.IntRange(0, 11).Draw(t, "command")
+	defer builder.AppendNotifications()
+	command := rapid.IntRange(0, 14).Draw(t, "command")
+	if command >= 12 {
+		applyRandomModeration(t, builder)
+		return
+	}
 	if command >= 10 || len(builder.State.Sessions()) == 0 {
 		claims := newClaims(rapid.SampledFrom([]string{"alice", "anna", "bob", "carol"}).Draw(t, "identity"))
 		claims.ExpiresAt = builder.Batch.Time.Add(time.Duration(rapid.Int64Range(0, int64(time.Hour)).Draw(t, "lifetime")))
@@ -103,7 +121,7 @@ func joinAtLimits(builder *BatchBuilder, hash SecretHash, index int) {
 }
 
 func TestLargestCommitFitsTheStoreRequestLimit(t *testing.T) {
-	const maxRequestBytes, maxBatchCommands = 3 << 19, 128
+	const maxRequestBytes, maxBatchRecords = 3 << 19, 128
 	builder := State{Roster: Roster{Sequence: 1 << 40}}.BeginBatch(1<<40, startTime)
 	for index := range protocol.MaxParticipants {
 		hash := HashSecret(strconv.Itoa(index))
@@ -117,15 +135,22 @@ func TestLargestCommitFitsTheStoreRequestLimit(t *testing.T) {
 	for index := range maxEndedSessions + 1 {
 		builder.Join(HashSecret(fmt.Sprint("ended", index)), expiredClaims, protocol.Join{})
 	}
+	for index := range MaxRestrictions {
+		for _, action := range []ModerationAction{ModerationMute, ModerationSetGrants, ModerationRemove} {
+			moderateIdentity(builder, fmt.Sprintf("x%0*d", protocol.MaxNameBytes-1, index), action, auth.AllGrants().Publish...)
+		}
+	}
 	state := builder.State
+	require.Len(t, state.restrictions, MaxRestrictions)
+	require.Len(t, state.receipts, maxReceipts)
 	require.Len(t, state.sessions, protocol.MaxParticipants)
 	require.Len(t, state.ended, maxEndedSessions)
 
 	builder = state.BeginBatch(1<<40, startTime)
-	for index := range maxBatchCommands {
+	for index := range maxBatchRecords {
 		joinAtLimits(builder, HashSecret(fmt.Sprint("replacement", index)), 0) // the largest record
 	}
-	require.Len(t, builder.Batch.Events(), maxBatchCommands)
+	require.Len(t, builder.Batch.Events(), maxBatchRecords)
 
 	// Setting the exceptions directly saves 79,200 unsubscribe requests.
 	for _, participant := range state.participants {
@@ -172,6 +197,10 @@ func TestFormat1RemainsReadable(t *testing.T) {
 		log.SnapshotIndex = snapshotIndex
 		restored, err := Restore(log)
 		require.NoError(t, err)
+		for index, session := range restored.State.sessions {
+			// The fixture has neither of these optional fields.
+			session.JoinedAt, session.RequestedAutoSubscribe = startTime, expected.State.sessions[index].RequestedAutoSubscribe
+		}
 		require.Equal(t, expected.State, restored.State)
 		require.Equal(t, append(newRoom().Batch.Events(), expected.Batch.Events()...), restored.Events)
 		require.Equal(t, []int{3, 9}, restored.EventCounts)

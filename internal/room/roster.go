@@ -116,6 +116,8 @@ func (r *Roster) applyInPlace(event protocol.Event) (valid bool) {
 	case event.Type == protocol.EventLeft:
 		r.removeExceptions(r.participants[index].Tracks)
 		r.participants = slices.Delete(r.participants, index, index+1)
+	case event.Type == protocol.EventGrantsChanged && event.Grants != nil:
+		r.applyGrants(index, *event.Grants, event.AutoSubscribe)
 	default:
 		if event.Type == protocol.EventUnpublished {
 			r.removeExceptions([]protocol.Track{{ID: event.TrackID}})
@@ -124,6 +126,17 @@ func (r *Roster) applyInPlace(event protocol.Event) (valid bool) {
 		return updateParticipant(r.participants[index], event)
 	}
 	return true
+}
+
+func (r *Roster) applyGrants(index int, grants protocol.Grants, autoSubscribe bool) {
+	participant := *r.participants[index]
+	r.removeExceptions(copyWithout(participant.Tracks, func(track protocol.Track) bool { return grants.CanPublish(track.Kind) }))
+	participant.Tracks = copyWithout(participant.Tracks, func(track protocol.Track) bool { return !grants.CanPublish(track.Kind) })
+	participant.AutoSubscribe = autoSubscribe
+	if !grants.Subscribe {
+		participant.Exceptions = nil
+	}
+	r.participants[index] = &participant
 }
 
 func updateParticipant(participant *protocol.Participant, event protocol.Event) (valid bool) {
@@ -144,6 +157,11 @@ func updateParticipant(participant *protocol.Participant, event protocol.Event) 
 		}
 		participant.Tracks = slices.Clone(participant.Tracks)
 		participant.Tracks[index].Muted = event.Type == protocol.EventMuted
+	case protocol.EventModeratorMuted:
+		participant.Tracks = convertAll(participant.Tracks, func(track protocol.Track) protocol.Track {
+			track.Muted = track.Muted || slices.Contains(event.Kinds, track.Kind)
+			return track
+		})
 	case protocol.EventSubscribed, protocol.EventUnsubscribed:
 		if participant.AutoSubscribe == (event.Type == protocol.EventSubscribed) {
 			participant.Exceptions = copyWithout(participant.Exceptions, func(id string) bool { return id == event.TrackID })

@@ -41,6 +41,9 @@ type Credentials struct {
 	SecretHash  SecretHash
 	Grants      auth.Grants
 	TokenExpiry time.Time
+	JoinedAt    time.Time
+	// RequestedAutoSubscribe is the join's subscription rule, which applies while Grants allow subscribing.
+	RequestedAutoSubscribe bool
 }
 
 // Session is the private part of a live session.
@@ -76,7 +79,7 @@ type EndedSession struct {
 // Batch is the unit of commit.
 type Batch struct {
 	Epoch int64
-	// Time is the owner's wall clock. It decides only when ended sessions are forgotten.
+	// Time is the owner's wall clock. It is compared with tokens, and decides what is forgotten.
 	Time    time.Time
 	Records []Record
 }
@@ -94,7 +97,7 @@ func (b Batch) Events() []protocol.Event {
 	return events
 }
 
-// Record is one atomic change. Exactly one of Event, Rejection and Refusal is set.
+// Record is one change of the State. Exactly one field besides Credentials is set.
 type Record struct {
 	Event *protocol.Event
 	// Credentials accompany a joined or replaced event.
@@ -103,6 +106,12 @@ type Record struct {
 	Rejection *Rejection
 	// Refusal is a refused join.
 	Refusal *EndedSession
+	// Restriction replaces the one of its identity.
+	Restriction    *Restriction
+	Closure        *Closure
+	Receipt        *Receipt
+	Notification   *Notification
+	DeliveryCursor uint64
 }
 
 // Rejection stores the final outcome of a request that produced no event.
@@ -116,8 +125,14 @@ type State struct {
 	Roster
 	// Instance is the epoch of the room's first batch.
 	Instance int64
-	sessions []*Session // parallel to Roster.participants
-	ended    []*EndedSession
+	// LastNotification is the number of the last Notification. Those up to DeliveryCursor are delivered or dropped.
+	LastNotification, DeliveryCursor uint64
+
+	sessions     []*Session // parallel to Roster.participants
+	ended        []*EndedSession
+	restrictions []*Restriction
+	closure      Closure
+	receipts     []*Receipt // oldest first
 }
 
 // Sessions returns the live sessions sorted by identity. They must not be modified.
@@ -137,8 +152,9 @@ func (s State) FindEndedSession(hash SecretHash) (*EndedSession, bool) {
 
 // IsClosed reports whether the room has nothing left to remember at the time now.
 func (s State) IsClosed(now time.Time) bool {
-	return len(s.sessions) == 0 &&
-		!slices.ContainsFunc(s.ended, func(ended *EndedSession) bool { return ended.ExpiresAt.After(now) })
+	return len(s.sessions) == 0 && !s.closure.ExpiresAt.After(now) &&
+		!slices.ContainsFunc(s.ended, func(ended *EndedSession) bool { return ended.ExpiresAt.After(now) }) &&
+		!slices.ContainsFunc(s.Restrictions(now), (*Restriction).limitsTokens)
 }
 
 // ApplyBatch returns the state after batch, or an error if batch cannot follow s.
@@ -155,6 +171,7 @@ func (s State) ApplyBatch(batch Batch) (State, error) {
 func (s *State) startBatch(batch Batch) {
 	s.Instance = cmp.Or(s.Instance, batch.Epoch)
 	s.ended = copyWithout(s.ended, func(ended *EndedSession) bool { return !ended.ExpiresAt.After(batch.Time) })
+	s.forgetExpiredModeration(batch.Time)
 }
 
 // applyRecord replaces the slices of s that change, and never modifies their elements.
@@ -166,10 +183,20 @@ func (s *State) applyRecord(now time.Time, record Record) error {
 		return s.storeOutcome(record.Rejection.Identity, record.Rejection.Outcome)
 	case record.Refusal != nil:
 		s.storeEnded(now, *record.Refusal)
-		return nil
+	case record.Restriction != nil:
+		s.storeRestriction(record.Restriction)
+	case record.Closure != nil:
+		s.storeClosure(*record.Closure)
+	case record.Receipt != nil:
+		s.receipts = appendBounded(s.receipts, record.Receipt, maxReceipts)
+	case record.Notification != nil:
+		s.LastNotification = record.Notification.Number
+	case record.DeliveryCursor != 0:
+		s.DeliveryCursor = record.DeliveryCursor
 	default:
 		return errors.New("record is empty")
 	}
+	return nil
 }
 
 func (s *State) applyEvent(now time.Time, event protocol.Event, credentials *Credentials) (err error) {
@@ -192,6 +219,8 @@ func (s *State) applyEvent(now time.Time, event protocol.Event, credentials *Cre
 			return fmt.Errorf("%s event %d has no credentials", event.Type, event.Sequence)
 		}
 		s.sessions = slices.Insert(slices.Clip(s.sessions), index, &Session{Credentials: *credentials, Identity: event.Identity})
+	case event.Type == protocol.EventGrantsChanged:
+		s.copySession(index).Grants = *event.Grants
 	case event.Type != protocol.EventLeft && event.RequestID != 0:
 		return s.storeOutcome(event.Identity, protocol.Outcome{RequestID: event.RequestID, Sequence: event.Sequence})
 	}
@@ -203,11 +232,16 @@ func (s *State) storeOutcome(identity string, outcome protocol.Outcome) error {
 	if !found {
 		return fmt.Errorf("outcome of request %d is for absent identity %q", outcome.RequestID, identity)
 	}
-	session := *s.sessions[index]
-	session.Outcomes = append(slices.Clip(session.Outcomes[max(len(session.Outcomes)+1-protocol.MaxPendingRequests, 0):]), outcome)
-	s.sessions = slices.Clone(s.sessions)
-	s.sessions[index] = &session
+	session := s.copySession(index)
+	session.Outcomes = appendBounded(session.Outcomes, outcome, protocol.MaxPendingRequests)
 	return nil
+}
+
+// copySession replaces the session at index with a copy, which the caller may modify.
+func (s *State) copySession(index int) *Session {
+	s.sessions = slices.Clone(s.sessions)
+	s.sessions[index] = new(*s.sessions[index])
+	return s.sessions[index]
 }
 
 func (s *State) storeEnded(now time.Time, ended EndedSession) {
@@ -219,6 +253,11 @@ func (s *State) storeEnded(now time.Time, ended EndedSession) {
 		index := max(slices.IndexFunc(s.ended, func(other *EndedSession) bool { return other.LastSequence == 0 && other != &ended }), 0)
 		s.ended = slices.Delete(s.ended, index, index+1)
 	}
+}
+
+// appendBounded returns a copy of items that ends with item and keeps the last limit elements.
+func appendBounded[T any](items []T, item T, limit int) []T {
+	return append(slices.Clip(items[max(len(items)+1-limit, 0):]), item)
 }
 
 func findFirst[T any](items []T, matches func(T) bool) (item T, found bool) {

@@ -84,16 +84,21 @@ func (x *Batch) GetRecords() []*Record {
 	return nil
 }
 
-// Record is one atomic change. Exactly one of event, rejection and refusal is set.
+// Record is one change of the state. Exactly one field besides credentials is set.
 type Record struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Event *Event                 `protobuf:"bytes,1,opt,name=event,proto3" json:"event,omitempty"`
 	// Set with a joined or replaced event.
-	Credentials   *Credentials  `protobuf:"bytes,2,opt,name=credentials,proto3" json:"credentials,omitempty"`
-	Rejection     *Rejection    `protobuf:"bytes,3,opt,name=rejection,proto3" json:"rejection,omitempty"`
-	Refusal       *EndedSession `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Credentials    *Credentials  `protobuf:"bytes,2,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	Rejection      *Rejection    `protobuf:"bytes,3,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	Refusal        *EndedSession `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Restriction    *Restriction  `protobuf:"bytes,5,opt,name=restriction,proto3" json:"restriction,omitempty"`
+	Closure        *Closure      `protobuf:"bytes,6,opt,name=closure,proto3" json:"closure,omitempty"`
+	Receipt        *Receipt      `protobuf:"bytes,7,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Notification   *Notification `protobuf:"bytes,8,opt,name=notification,proto3" json:"notification,omitempty"`
+	DeliveryCursor uint64        `protobuf:"varint,9,opt,name=delivery_cursor,json=deliveryCursor,proto3" json:"delivery_cursor,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -154,6 +159,41 @@ func (x *Record) GetRefusal() *EndedSession {
 	return nil
 }
 
+func (x *Record) GetRestriction() *Restriction {
+	if x != nil {
+		return x.Restriction
+	}
+	return nil
+}
+
+func (x *Record) GetClosure() *Closure {
+	if x != nil {
+		return x.Closure
+	}
+	return nil
+}
+
+func (x *Record) GetReceipt() *Receipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *Record) GetNotification() *Notification {
+	if x != nil {
+		return x.Notification
+	}
+	return nil
+}
+
+func (x *Record) GetDeliveryCursor() uint64 {
+	if x != nil {
+		return x.DeliveryCursor
+	}
+	return 0
+}
+
 // Event takes its epoch from the batch.
 type Event struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -166,6 +206,9 @@ type Event struct {
 	Presence      string                 `protobuf:"bytes,7,opt,name=presence,proto3" json:"presence,omitempty"`
 	Track         *Track                 `protobuf:"bytes,8,opt,name=track,proto3" json:"track,omitempty"`
 	TrackId       string                 `protobuf:"bytes,9,opt,name=track_id,json=trackId,proto3" json:"track_id,omitempty"`
+	Kinds         []string               `protobuf:"bytes,10,rep,name=kinds,proto3" json:"kinds,omitempty"`
+	Grants        *Grants                `protobuf:"bytes,11,opt,name=grants,proto3" json:"grants,omitempty"`
+	AutoSubscribe bool                   `protobuf:"varint,12,opt,name=auto_subscribe,json=autoSubscribe,proto3" json:"auto_subscribe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +306,27 @@ func (x *Event) GetTrackId() string {
 	return ""
 }
 
+func (x *Event) GetKinds() []string {
+	if x != nil {
+		return x.Kinds
+	}
+	return nil
+}
+
+func (x *Event) GetGrants() *Grants {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *Event) GetAutoSubscribe() bool {
+	if x != nil {
+		return x.AutoSubscribe
+	}
+	return false
+}
+
 type Rejection struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Identity      string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
@@ -322,10 +386,15 @@ type Snapshot struct {
 	Instance      int64                  `protobuf:"varint,2,opt,name=instance,proto3" json:"instance,omitempty"`
 	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Sorted by identity.
-	Sessions      []*Session      `protobuf:"bytes,4,rep,name=sessions,proto3" json:"sessions,omitempty"`
-	EndedSessions []*EndedSession `protobuf:"bytes,5,rep,name=ended_sessions,json=endedSessions,proto3" json:"ended_sessions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sessions         []*Session      `protobuf:"bytes,4,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	EndedSessions    []*EndedSession `protobuf:"bytes,5,rep,name=ended_sessions,json=endedSessions,proto3" json:"ended_sessions,omitempty"`
+	Restrictions     []*Restriction  `protobuf:"bytes,6,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
+	Closure          *Closure        `protobuf:"bytes,7,opt,name=closure,proto3" json:"closure,omitempty"`
+	Receipts         []*Receipt      `protobuf:"bytes,8,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	LastNotification uint64          `protobuf:"varint,9,opt,name=last_notification,json=lastNotification,proto3" json:"last_notification,omitempty"`
+	DeliveryCursor   uint64          `protobuf:"varint,10,opt,name=delivery_cursor,json=deliveryCursor,proto3" json:"delivery_cursor,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -391,6 +460,41 @@ func (x *Snapshot) GetEndedSessions() []*EndedSession {
 		return x.EndedSessions
 	}
 	return nil
+}
+
+func (x *Snapshot) GetRestrictions() []*Restriction {
+	if x != nil {
+		return x.Restrictions
+	}
+	return nil
+}
+
+func (x *Snapshot) GetClosure() *Closure {
+	if x != nil {
+		return x.Closure
+	}
+	return nil
+}
+
+func (x *Snapshot) GetReceipts() []*Receipt {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+func (x *Snapshot) GetLastNotification() uint64 {
+	if x != nil {
+		return x.LastNotification
+	}
+	return 0
+}
+
+func (x *Snapshot) GetDeliveryCursor() uint64 {
+	if x != nil {
+		return x.DeliveryCursor
+	}
+	return 0
 }
 
 type Session struct {
@@ -608,13 +712,15 @@ func (x *Track) GetMuted() bool {
 }
 
 type Credentials struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	SecretHash        []byte                 `protobuf:"bytes,1,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
-	PublishKinds      []string               `protobuf:"bytes,2,rep,name=publish_kinds,json=publishKinds,proto3" json:"publish_kinds,omitempty"`
-	Subscribe         bool                   `protobuf:"varint,3,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
-	TokenExpiryUnixMs int64                  `protobuf:"varint,4,opt,name=token_expiry_unix_ms,json=tokenExpiryUnixMs,proto3" json:"token_expiry_unix_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	SecretHash             []byte                 `protobuf:"bytes,1,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
+	PublishKinds           []string               `protobuf:"bytes,2,rep,name=publish_kinds,json=publishKinds,proto3" json:"publish_kinds,omitempty"`
+	Subscribe              bool                   `protobuf:"varint,3,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
+	TokenExpiryUnixMs      int64                  `protobuf:"varint,4,opt,name=token_expiry_unix_ms,json=tokenExpiryUnixMs,proto3" json:"token_expiry_unix_ms,omitempty"`
+	JoinedUnixMs           int64                  `protobuf:"varint,5,opt,name=joined_unix_ms,json=joinedUnixMs,proto3" json:"joined_unix_ms,omitempty"`
+	RequestedAutoSubscribe bool                   `protobuf:"varint,6,opt,name=requested_auto_subscribe,json=requestedAutoSubscribe,proto3" json:"requested_auto_subscribe,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Credentials) Reset() {
@@ -673,6 +779,20 @@ func (x *Credentials) GetTokenExpiryUnixMs() int64 {
 		return x.TokenExpiryUnixMs
 	}
 	return 0
+}
+
+func (x *Credentials) GetJoinedUnixMs() int64 {
+	if x != nil {
+		return x.JoinedUnixMs
+	}
+	return 0
+}
+
+func (x *Credentials) GetRequestedAutoSubscribe() bool {
+	if x != nil {
+		return x.RequestedAutoSubscribe
+	}
+	return false
 }
 
 type Outcome struct {
@@ -819,6 +939,422 @@ func (x *EndedSession) GetExpiryUnixMs() int64 {
 	return 0
 }
 
+type Grants struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PublishKinds  []string               `protobuf:"bytes,1,rep,name=publish_kinds,json=publishKinds,proto3" json:"publish_kinds,omitempty"`
+	Subscribe     bool                   `protobuf:"varint,2,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Grants) Reset() {
+	*x = Grants{}
+	mi := &file_room_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grants) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grants) ProtoMessage() {}
+
+func (x *Grants) ProtoReflect() protoreflect.Message {
+	mi := &file_room_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grants.ProtoReflect.Descriptor instead.
+func (*Grants) Descriptor() ([]byte, []int) {
+	return file_room_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Grants) GetPublishKinds() []string {
+	if x != nil {
+		return x.PublishKinds
+	}
+	return nil
+}
+
+func (x *Grants) GetSubscribe() bool {
+	if x != nil {
+		return x.Subscribe
+	}
+	return false
+}
+
+type Restriction struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Identity      string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	Mutes         []*Mute                `protobuf:"bytes,2,rep,name=mutes,proto3" json:"mutes,omitempty"`
+	Grants        *Grants                `protobuf:"bytes,3,opt,name=grants,proto3" json:"grants,omitempty"`
+	Banned        bool                   `protobuf:"varint,4,opt,name=banned,proto3" json:"banned,omitempty"`
+	RemovedUnixMs int64                  `protobuf:"varint,5,opt,name=removed_unix_ms,json=removedUnixMs,proto3" json:"removed_unix_ms,omitempty"`
+	ExpiryUnixMs  int64                  `protobuf:"varint,6,opt,name=expiry_unix_ms,json=expiryUnixMs,proto3" json:"expiry_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restriction) Reset() {
+	*x = Restriction{}
+	mi := &file_room_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restriction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restriction) ProtoMessage() {}
+
+func (x *Restriction) ProtoReflect() protoreflect.Message {
+	mi := &file_room_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restriction.ProtoReflect.Descriptor instead.
+func (*Restriction) Descriptor() ([]byte, []int) {
+	return file_room_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Restriction) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *Restriction) GetMutes() []*Mute {
+	if x != nil {
+		return x.Mutes
+	}
+	return nil
+}
+
+func (x *Restriction) GetGrants() *Grants {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *Restriction) GetBanned() bool {
+	if x != nil {
+		return x.Banned
+	}
+	return false
+}
+
+func (x *Restriction) GetRemovedUnixMs() int64 {
+	if x != nil {
+		return x.RemovedUnixMs
+	}
+	return 0
+}
+
+func (x *Restriction) GetExpiryUnixMs() int64 {
+	if x != nil {
+		return x.ExpiryUnixMs
+	}
+	return 0
+}
+
+type Mute struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mute) Reset() {
+	*x = Mute{}
+	mi := &file_room_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mute) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mute) ProtoMessage() {}
+
+func (x *Mute) ProtoReflect() protoreflect.Message {
+	mi := &file_room_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mute.ProtoReflect.Descriptor instead.
+func (*Mute) Descriptor() ([]byte, []int) {
+	return file_room_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Mute) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Mute) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+type Closure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClosedUnixMs  int64                  `protobuf:"varint,1,opt,name=closed_unix_ms,json=closedUnixMs,proto3" json:"closed_unix_ms,omitempty"`
+	ExpiryUnixMs  int64                  `protobuf:"varint,2,opt,name=expiry_unix_ms,json=expiryUnixMs,proto3" json:"expiry_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Closure) Reset() {
+	*x = Closure{}
+	mi := &file_room_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Closure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Closure) ProtoMessage() {}
+
+func (x *Closure) ProtoReflect() protoreflect.Message {
+	mi := &file_room_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Closure.ProtoReflect.Descriptor instead.
+func (*Closure) Descriptor() ([]byte, []int) {
+	return file_room_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Closure) GetClosedUnixMs() int64 {
+	if x != nil {
+		return x.ClosedUnixMs
+	}
+	return 0
+}
+
+func (x *Closure) GetExpiryUnixMs() int64 {
+	if x != nil {
+		return x.ExpiryUnixMs
+	}
+	return 0
+}
+
+type Receipt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	KeyDigest     []byte                 `protobuf:"bytes,1,opt,name=key_digest,json=keyDigest,proto3" json:"key_digest,omitempty"`
+	CommandDigest []byte                 `protobuf:"bytes,2,opt,name=command_digest,json=commandDigest,proto3" json:"command_digest,omitempty"`
+	Outcome       *Outcome               `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	SessionCount  uint64                 `protobuf:"varint,4,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipt) Reset() {
+	*x = Receipt{}
+	mi := &file_room_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipt) ProtoMessage() {}
+
+func (x *Receipt) ProtoReflect() protoreflect.Message {
+	mi := &file_room_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
+func (*Receipt) Descriptor() ([]byte, []int) {
+	return file_room_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Receipt) GetKeyDigest() []byte {
+	if x != nil {
+		return x.KeyDigest
+	}
+	return nil
+}
+
+func (x *Receipt) GetCommandDigest() []byte {
+	if x != nil {
+		return x.CommandDigest
+	}
+	return nil
+}
+
+func (x *Receipt) GetOutcome() *Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return nil
+}
+
+func (x *Receipt) GetSessionCount() uint64 {
+	if x != nil {
+		return x.SessionCount
+	}
+	return 0
+}
+
+type Notification struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	TimeUnixMs    int64                  `protobuf:"varint,3,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	Type          string                 `protobuf:"bytes,4,opt,name=type,proto3" json:"type,omitempty"`
+	Identity      string                 `protobuf:"bytes,5,opt,name=identity,proto3" json:"identity,omitempty"`
+	SessionId     string                 `protobuf:"bytes,6,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	Name          string                 `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`
+	Reason        string                 `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
+	Track         *Track                 `protobuf:"bytes,9,opt,name=track,proto3" json:"track,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Notification) Reset() {
+	*x = Notification{}
+	mi := &file_room_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Notification) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Notification) ProtoMessage() {}
+
+func (x *Notification) ProtoReflect() protoreflect.Message {
+	mi := &file_room_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Notification.ProtoReflect.Descriptor instead.
+func (*Notification) Descriptor() ([]byte, []int) {
+	return file_room_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Notification) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Notification) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Notification) GetTimeUnixMs() int64 {
+	if x != nil {
+		return x.TimeUnixMs
+	}
+	return 0
+}
+
+func (x *Notification) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *Notification) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *Notification) GetSessionId() string {
+	if x != nil {
+		return x.SessionId
+	}
+	return ""
+}
+
+func (x *Notification) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Notification) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Notification) GetTrack() *Track {
+	if x != nil {
+		return x.Track
+	}
+	return nil
+}
+
 var File_room_proto protoreflect.FileDescriptor
 
 const file_room_proto_rawDesc = "" +
@@ -829,12 +1365,17 @@ const file_room_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
 	"timeUnixMs\x12+\n" +
-	"\arecords\x18\x03 \x03(\v2\x11.rsfu.room.RecordR\arecords\"\xd1\x01\n" +
+	"\arecords\x18\x03 \x03(\v2\x11.rsfu.room.RecordR\arecords\"\xcd\x03\n" +
 	"\x06Record\x12&\n" +
 	"\x05event\x18\x01 \x01(\v2\x10.rsfu.room.EventR\x05event\x128\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x16.rsfu.room.CredentialsR\vcredentials\x122\n" +
 	"\trejection\x18\x03 \x01(\v2\x14.rsfu.room.RejectionR\trejection\x121\n" +
-	"\arefusal\x18\x04 \x01(\v2\x17.rsfu.room.EndedSessionR\arefusal\"\xa3\x02\n" +
+	"\arefusal\x18\x04 \x01(\v2\x17.rsfu.room.EndedSessionR\arefusal\x128\n" +
+	"\vrestriction\x18\x05 \x01(\v2\x16.rsfu.room.RestrictionR\vrestriction\x12,\n" +
+	"\aclosure\x18\x06 \x01(\v2\x12.rsfu.room.ClosureR\aclosure\x12,\n" +
+	"\areceipt\x18\a \x01(\v2\x12.rsfu.room.ReceiptR\areceipt\x12;\n" +
+	"\fnotification\x18\b \x01(\v2\x17.rsfu.room.NotificationR\fnotification\x12'\n" +
+	"\x0fdelivery_cursor\x18\t \x01(\x04R\x0edeliveryCursor\"\x8b\x03\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x1a\n" +
@@ -845,16 +1386,26 @@ const file_room_proto_rawDesc = "" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x1a\n" +
 	"\bpresence\x18\a \x01(\tR\bpresence\x12&\n" +
 	"\x05track\x18\b \x01(\v2\x10.rsfu.room.TrackR\x05track\x12\x19\n" +
-	"\btrack_id\x18\t \x01(\tR\atrackId\"U\n" +
+	"\btrack_id\x18\t \x01(\tR\atrackId\x12\x14\n" +
+	"\x05kinds\x18\n" +
+	" \x03(\tR\x05kinds\x12)\n" +
+	"\x06grants\x18\v \x01(\v2\x11.rsfu.room.GrantsR\x06grants\x12%\n" +
+	"\x0eauto_subscribe\x18\f \x01(\bR\rautoSubscribe\"U\n" +
 	"\tRejection\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12,\n" +
-	"\aoutcome\x18\x02 \x01(\v2\x12.rsfu.room.OutcomeR\aoutcome\"\xd9\x01\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x12.rsfu.room.OutcomeR\aoutcome\"\xc9\x03\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\x03R\binstance\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12.\n" +
 	"\bsessions\x18\x04 \x03(\v2\x12.rsfu.room.SessionR\bsessions\x12>\n" +
-	"\x0eended_sessions\x18\x05 \x03(\v2\x17.rsfu.room.EndedSessionR\rendedSessions\"\xda\x01\n" +
+	"\x0eended_sessions\x18\x05 \x03(\v2\x17.rsfu.room.EndedSessionR\rendedSessions\x12:\n" +
+	"\frestrictions\x18\x06 \x03(\v2\x16.rsfu.room.RestrictionR\frestrictions\x12,\n" +
+	"\aclosure\x18\a \x01(\v2\x12.rsfu.room.ClosureR\aclosure\x12.\n" +
+	"\breceipts\x18\b \x03(\v2\x12.rsfu.room.ReceiptR\breceipts\x12+\n" +
+	"\x11last_notification\x18\t \x01(\x04R\x10lastNotification\x12'\n" +
+	"\x0fdelivery_cursor\x18\n" +
+	" \x01(\x04R\x0edeliveryCursor\"\xda\x01\n" +
 	"\aSession\x128\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x16.rsfu.room.ParticipantR\vparticipant\x128\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x16.rsfu.room.CredentialsR\vcredentials\x12.\n" +
@@ -871,13 +1422,15 @@ const file_room_proto_rawDesc = "" +
 	"\x05Track\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
-	"\x05muted\x18\x03 \x01(\bR\x05muted\"\xa2\x01\n" +
+	"\x05muted\x18\x03 \x01(\bR\x05muted\"\x82\x02\n" +
 	"\vCredentials\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12#\n" +
 	"\rpublish_kinds\x18\x02 \x03(\tR\fpublishKinds\x12\x1c\n" +
 	"\tsubscribe\x18\x03 \x01(\bR\tsubscribe\x12/\n" +
-	"\x14token_expiry_unix_ms\x18\x04 \x01(\x03R\x11tokenExpiryUnixMs\"\x88\x01\n" +
+	"\x14token_expiry_unix_ms\x18\x04 \x01(\x03R\x11tokenExpiryUnixMs\x12$\n" +
+	"\x0ejoined_unix_ms\x18\x05 \x01(\x03R\fjoinedUnixMs\x128\n" +
+	"\x18requested_auto_subscribe\x18\x06 \x01(\bR\x16requestedAutoSubscribe\"\x88\x01\n" +
 	"\aOutcome\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1a\n" +
@@ -892,7 +1445,41 @@ const file_room_proto_rawDesc = "" +
 	"error_code\x18\x02 \x01(\tR\terrorCode\x12#\n" +
 	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\x12#\n" +
 	"\rlast_sequence\x18\x04 \x01(\x04R\flastSequence\x12$\n" +
-	"\x0eexpiry_unix_ms\x18\x05 \x01(\x03R\fexpiryUnixMsB0Z.github.com/wovenleaf/rsfu/internal/room/roompbb\x06proto3"
+	"\x0eexpiry_unix_ms\x18\x05 \x01(\x03R\fexpiryUnixMs\"K\n" +
+	"\x06Grants\x12#\n" +
+	"\rpublish_kinds\x18\x01 \x03(\tR\fpublishKinds\x12\x1c\n" +
+	"\tsubscribe\x18\x02 \x01(\bR\tsubscribe\"\xe1\x01\n" +
+	"\vRestriction\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\x12%\n" +
+	"\x05mutes\x18\x02 \x03(\v2\x0f.rsfu.room.MuteR\x05mutes\x12)\n" +
+	"\x06grants\x18\x03 \x01(\v2\x11.rsfu.room.GrantsR\x06grants\x12\x16\n" +
+	"\x06banned\x18\x04 \x01(\bR\x06banned\x12&\n" +
+	"\x0fremoved_unix_ms\x18\x05 \x01(\x03R\rremovedUnixMs\x12$\n" +
+	"\x0eexpiry_unix_ms\x18\x06 \x01(\x03R\fexpiryUnixMs\"6\n" +
+	"\x04Mute\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"U\n" +
+	"\aClosure\x12$\n" +
+	"\x0eclosed_unix_ms\x18\x01 \x01(\x03R\fclosedUnixMs\x12$\n" +
+	"\x0eexpiry_unix_ms\x18\x02 \x01(\x03R\fexpiryUnixMs\"\xa2\x01\n" +
+	"\aReceipt\x12\x1d\n" +
+	"\n" +
+	"key_digest\x18\x01 \x01(\fR\tkeyDigest\x12%\n" +
+	"\x0ecommand_digest\x18\x02 \x01(\fR\rcommandDigest\x12,\n" +
+	"\aoutcome\x18\x03 \x01(\v2\x12.rsfu.room.OutcomeR\aoutcome\x12#\n" +
+	"\rsession_count\x18\x04 \x01(\x04R\fsessionCount\"\x87\x02\n" +
+	"\fNotification\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12 \n" +
+	"\ftime_unix_ms\x18\x03 \x01(\x03R\n" +
+	"timeUnixMs\x12\x12\n" +
+	"\x04type\x18\x04 \x01(\tR\x04type\x12\x1a\n" +
+	"\bidentity\x18\x05 \x01(\tR\bidentity\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x06 \x01(\tR\tsessionId\x12\x12\n" +
+	"\x04name\x18\a \x01(\tR\x04name\x12\x16\n" +
+	"\x06reason\x18\b \x01(\tR\x06reason\x12&\n" +
+	"\x05track\x18\t \x01(\v2\x10.rsfu.room.TrackR\x05trackB0Z.github.com/wovenleaf/rsfu/internal/room/roompbb\x06proto3"
 
 var (
 	file_room_proto_rawDescOnce sync.Once
@@ -906,7 +1493,7 @@ func file_room_proto_rawDescGZIP() []byte {
 	return file_room_proto_rawDescData
 }
 
-var file_room_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_room_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_room_proto_goTypes = []any{
 	(*Batch)(nil),        // 0: rsfu.room.Batch
 	(*Record)(nil),       // 1: rsfu.room.Record
@@ -919,6 +1506,12 @@ var file_room_proto_goTypes = []any{
 	(*Credentials)(nil),  // 8: rsfu.room.Credentials
 	(*Outcome)(nil),      // 9: rsfu.room.Outcome
 	(*EndedSession)(nil), // 10: rsfu.room.EndedSession
+	(*Grants)(nil),       // 11: rsfu.room.Grants
+	(*Restriction)(nil),  // 12: rsfu.room.Restriction
+	(*Mute)(nil),         // 13: rsfu.room.Mute
+	(*Closure)(nil),      // 14: rsfu.room.Closure
+	(*Receipt)(nil),      // 15: rsfu.room.Receipt
+	(*Notification)(nil), // 16: rsfu.room.Notification
 }
 var file_room_proto_depIdxs = []int32{
 	1,  // 0: rsfu.room.Batch.records:type_name -> rsfu.room.Record
@@ -926,20 +1519,32 @@ var file_room_proto_depIdxs = []int32{
 	8,  // 2: rsfu.room.Record.credentials:type_name -> rsfu.room.Credentials
 	3,  // 3: rsfu.room.Record.rejection:type_name -> rsfu.room.Rejection
 	10, // 4: rsfu.room.Record.refusal:type_name -> rsfu.room.EndedSession
-	6,  // 5: rsfu.room.Event.participant:type_name -> rsfu.room.Participant
-	7,  // 6: rsfu.room.Event.track:type_name -> rsfu.room.Track
-	9,  // 7: rsfu.room.Rejection.outcome:type_name -> rsfu.room.Outcome
-	5,  // 8: rsfu.room.Snapshot.sessions:type_name -> rsfu.room.Session
-	10, // 9: rsfu.room.Snapshot.ended_sessions:type_name -> rsfu.room.EndedSession
-	6,  // 10: rsfu.room.Session.participant:type_name -> rsfu.room.Participant
-	8,  // 11: rsfu.room.Session.credentials:type_name -> rsfu.room.Credentials
-	9,  // 12: rsfu.room.Session.outcomes:type_name -> rsfu.room.Outcome
-	7,  // 13: rsfu.room.Participant.tracks:type_name -> rsfu.room.Track
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	12, // 5: rsfu.room.Record.restriction:type_name -> rsfu.room.Restriction
+	14, // 6: rsfu.room.Record.closure:type_name -> rsfu.room.Closure
+	15, // 7: rsfu.room.Record.receipt:type_name -> rsfu.room.Receipt
+	16, // 8: rsfu.room.Record.notification:type_name -> rsfu.room.Notification
+	6,  // 9: rsfu.room.Event.participant:type_name -> rsfu.room.Participant
+	7,  // 10: rsfu.room.Event.track:type_name -> rsfu.room.Track
+	11, // 11: rsfu.room.Event.grants:type_name -> rsfu.room.Grants
+	9,  // 12: rsfu.room.Rejection.outcome:type_name -> rsfu.room.Outcome
+	5,  // 13: rsfu.room.Snapshot.sessions:type_name -> rsfu.room.Session
+	10, // 14: rsfu.room.Snapshot.ended_sessions:type_name -> rsfu.room.EndedSession
+	12, // 15: rsfu.room.Snapshot.restrictions:type_name -> rsfu.room.Restriction
+	14, // 16: rsfu.room.Snapshot.closure:type_name -> rsfu.room.Closure
+	15, // 17: rsfu.room.Snapshot.receipts:type_name -> rsfu.room.Receipt
+	6,  // 18: rsfu.room.Session.participant:type_name -> rsfu.room.Participant
+	8,  // 19: rsfu.room.Session.credentials:type_name -> rsfu.room.Credentials
+	9,  // 20: rsfu.room.Session.outcomes:type_name -> rsfu.room.Outcome
+	7,  // 21: rsfu.room.Participant.tracks:type_name -> rsfu.room.Track
+	13, // 22: rsfu.room.Restriction.mutes:type_name -> rsfu.room.Mute
+	11, // 23: rsfu.room.Restriction.grants:type_name -> rsfu.room.Grants
+	9,  // 24: rsfu.room.Receipt.outcome:type_name -> rsfu.room.Outcome
+	7,  // 25: rsfu.room.Notification.track:type_name -> rsfu.room.Track
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_room_proto_init() }
@@ -953,7 +1558,7 @@ func file_room_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_room_proto_rawDesc), len(file_room_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,39 @@
+package owner
+
+import (
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// Moderate is the Input that queues a valid command. It gets exactly one ModerationReply with its Tag.
+type Moderate struct {
+	Command room.Moderation
+	Tag     any
+}
+
+// ModerationReply answers a Moderate once its result has committed and the forwarding table enforces
+// it. With protocol.CodeRetry the outcome is unknown, and the same command may be sent to any later owner.
+type ModerationReply struct {
+	Result room.ModerationResult
+	Tag    any
+}
+
+func (input Moderate) applyTo(o *Owner) {
+	o.queue = append(o.queue, command{moderation: &input})
+	if o.finalMessage != nil {
+		o.abandonModerations(errStopped)
+	}
+}
+
+var errStopped = protocol.Errorf(protocol.CodeRetry, "node no longer owns the room")
+
+// abandonModerations answers every waiting command with err. Those in flight may still commit.
+func (o *Owner) abandonModerations(err *protocol.Error) {
+	for _, command := range o.takeCommands(func(command command) bool { return command.moderation != nil }) {
+		o.replyToModeration(command.moderation, room.ModerationResult{Error: err})
+	}
+}
+
+func (o *Owner) replyToModeration(input *Moderate, result room.ModerationResult) {
+	o.effects.ModerationReplies = append(o.effects.ModerationReplies, ModerationReply{Result: result, Tag: input.Tag})
+}

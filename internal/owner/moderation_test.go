@@ -1,0 +1,118 @@
+package owner_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/owner"
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// buildModeration returns a command about alice's audio whose idempotency key is its action.
+func buildModeration(action room.ModerationAction) owner.Moderate {
+	return owner.Moderate{Command: room.Moderation{
+		IdempotencyKey: string(action), Action: action, Identity: "alice", Kinds: []protocol.TrackKind{protocol.KindAudio},
+	}}
+}
+
+func TestMuteOfAnOfflineParticipantOverrulesItsQueuedUnmute(t *testing.T) {
+	f := newFixture(t)
+	f.closeSocket(f.joinRoom("alice"))
+	f.stepOwner(buildModeration(room.ModerationMute))
+
+	f.startOwner(owner.Config{})
+	unmute := protocol.Request{ID: 1, Action: protocol.ActionUnmute, TrackID: "alice", Sequence: 1}
+	alice := f.resumeSession("alice", 2, protocol.Resume{Sequence: 1, Requests: []protocol.Request{unmute}})
+	require.Equal(t, protocol.CodeMutedByModerator, alice.outcomes[0].Error.Code)
+	require.True(t, f.table.Transports[0].Uplinks[0].Muted)
+}
+
+func TestModerationIsAnsweredOnceItIsSavedAndEnforced(t *testing.T) {
+	f := newFixture(t)
+	f.joinRoom("alice")
+	f.writesBlocked = true
+	f.stepOwner(buildModeration(room.ModerationSetGrants))
+	f.stepOwner(buildModeration(room.ModerationSetGrants))
+	require.Empty(t, f.moderationResults)
+	require.Len(t, f.table.Transports[0].Uplinks, 1)
+
+	f.unblockWrites()
+	expected := room.ModerationResult{Sequence: 2, SessionCount: 1}
+	require.Equal(t, []room.ModerationResult{expected, expected}, f.moderationResults)
+	require.Empty(t, f.table.Transports[0].Uplinks)
+}
+
+func TestModerationWithAnUnknownOutcomeAppliesOnceAcrossOwners(t *testing.T) {
+	f := newFixture(t)
+	f.joinRoom("alice")
+	f.writesBlocked = true
+	f.stepOwner(buildModeration(room.ModerationMute))
+	require.NoError(t, f.executeWrite())
+	f.advanceTime(time.Second)
+	require.Equal(t, protocol.CodeRetry, f.moderationResults[0].Error.Code)
+
+	f.startOwner(owner.Config{})
+	f.stepOwner(buildModeration(room.ModerationMute))
+	require.Equal(t, room.ModerationResult{Sequence: 2, SessionCount: 1}, f.moderationResults[1])
+	require.Len(t, f.readStoredRoom().Events, 2)
+}
+
+func TestFencedOwnerAnswersEveryModerationWithRetry(t *testing.T) {
+	f := newFixture(t)
+	f.joinRoom("alice")
+	f.claimRoom()
+	for index := range 2 {
+		f.stepOwner(buildModeration(room.ModerationBan))
+		require.Equal(t, protocol.CodeRetry, f.moderationResults[index].Error.Code)
+	}
+	require.Len(t, f.readStoredRoom().State.Sessions(), 1)
+}
+
+func TestModerationIsHeldWhileThePreviousOwnerForwards(t *testing.T) {
+	f := newFixture(t)
+	f.joinRoom("alice")
+	f.stepOwner(buildModeration(room.ModerationMute))
+	f.startOwner(owner.Config{Planned: true})
+	f.stepOwner(buildModeration(room.ModerationMute), buildModeration(room.ModerationRemove))
+	f.advanceTime(1900 * time.Millisecond)
+	require.Len(t, f.moderationResults, 1)
+	f.advanceTime(tick)
+	require.Len(t, f.moderationResults, 3)
+}
+
+func TestMaximumAgeCountsFromTheJoinAcrossOwners(t *testing.T) {
+	f := newFixture(t)
+	f.joinRoom("alice")
+	f.advanceTime(6 * time.Second)
+	f.startOwner(owner.Config{MaxSessionAge: 10 * time.Second})
+	alice := f.resumeSession("alice", 2, protocol.Resume{Sequence: 1})
+	f.advanceTime(4*time.Second - tick)
+	require.Empty(t, alice.errorCode)
+	f.advanceTime(tick)
+	require.Equal(t, protocol.CodeSessionTooOld, alice.errorCode)
+}
+
+func TestEverySessionTransitionHasOneNoticeWithAReasonCode(t *testing.T) {
+	f := newFixture(t)
+	f.closeSocket(f.joinRoom("alice"))
+	f.resumeSession("alice", 2, protocol.Resume{})
+	f.resumeSession("alice", 3, protocol.Resume{}).silent = true
+	f.advanceTime(3 * time.Second)
+	f.stepOwner(f.resumeSession("alice", 4, protocol.Resume{}).buildMute(9))
+	f.resumeSession("alice", 5, protocol.Resume{})
+	f.stepOwner(buildModeration(room.ModerationBan))
+	f.resumeSession("alice", 6, protocol.Resume{})
+	f.joinRoom("bob")
+	f.stepOwner(owner.Stop{Message: protocol.ServerMessage{Redirect: &protocol.Redirect{Node: otherNode.Node}}})
+	require.Equal(t, []string{
+		"session attached: joined", "session detached: socket_closed",
+		"session attached: resumed", "session detached: displaced",
+		"session attached: resumed", "session detached: silence_timeout",
+		"session attached: resumed", "session detached: invalid_message",
+		"session attached: resumed", "session ended: banned", "session refused: banned",
+		"session attached: joined", "session detached: room_moved",
+	}, f.sessionNotices)
+}

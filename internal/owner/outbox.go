@@ -1,0 +1,106 @@
+package owner
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+)
+
+// An undelivered notification keeps its batch, and every later one, in the store. These limits bound
+// what a dead receiver costs: beyond any of them the oldest notifications are dropped.
+const (
+	maxPendingNotifications = 2000
+	maxNotificationEventLag = 10_000
+	maxNotificationAge      = time.Hour
+)
+
+const (
+	// The delay after a failed delivery doubles from minDeliveryBackoff to maxDeliveryBackoff.
+	minDeliveryBackoff = 500 * time.Millisecond
+	maxDeliveryBackoff = time.Minute
+	// cursorSaveDelay is how long the delivery cursor waits for another change before it gets its own commit.
+	cursorSaveDelay = time.Minute
+)
+
+// Delivery is a notification of the room's instance RoomInstance.
+type Delivery struct {
+	RoomInstance int64
+	room.Notification
+}
+
+// DeliveryResult is the Input that answers Effects.Delivery.
+type DeliveryResult struct{ Err error }
+
+// outbox sends the committed notifications in order, one at a time.
+type outbox struct {
+	// pending ends with the room's last committed notification.
+	pending []room.Notification
+	// inFlightNumber is the notification that is being sent, or 0.
+	inFlightNumber                  uint64
+	backoff, retryAt, cursorSavedAt time.Duration
+}
+
+func (input DeliveryResult) applyTo(o *Owner) {
+	number := o.outbox.inFlightNumber
+	o.outbox.inFlightNumber = 0
+	if input.Err != nil {
+		o.delayDelivery(input.Err)
+		return
+	}
+	o.outbox.backoff = 0
+	if number > o.getDeliveryCursor() {
+		o.outbox.pending = o.outbox.pending[1:]
+	}
+}
+
+// delayDelivery reports only the first of consecutive failures.
+func (o *Owner) delayDelivery(cause error) {
+	if o.outbox.backoff == 0 {
+		o.addNotice(Notice{Kind: NoticeWebhookFailed, Detail: cause.Error()})
+	}
+	o.outbox.backoff = min(max(2*o.outbox.backoff, minDeliveryBackoff), maxDeliveryBackoff)
+	jitter := time.Duration(o.config.Random.Int64N(int64(o.outbox.backoff / 2)))
+	o.outbox.retryAt = o.uptime + o.outbox.backoff - jitter
+}
+
+// getDeliveryCursor returns the number up to which notifications are delivered or dropped.
+func (o *Owner) getDeliveryCursor() uint64 {
+	return o.state.LastNotification - uint64(len(o.outbox.pending))
+}
+
+func (o *Owner) advanceOutbox() {
+	o.dropOldNotifications()
+	if o.config.Webhooks && len(o.outbox.pending) > 0 && o.outbox.inFlightNumber == 0 && o.uptime >= o.outbox.retryAt {
+		o.effects.Delivery = &Delivery{RoomInstance: o.state.Instance, Notification: o.outbox.pending[0]}
+		o.outbox.inFlightNumber = o.effects.Delivery.Number
+	}
+}
+
+func (o *Owner) dropOldNotifications() {
+	previousCursor := o.getDeliveryCursor()
+	for _, oldest := range o.outbox.pending {
+		if len(o.outbox.pending) <= maxPendingNotifications && o.state.Sequence-oldest.Sequence <= maxNotificationEventLag &&
+			o.now.Sub(oldest.Time) <= maxNotificationAge {
+			break
+		}
+		o.outbox.pending = o.outbox.pending[1:]
+	}
+	if cursor := o.getDeliveryCursor(); cursor > previousCursor {
+		o.addNotice(Notice{Kind: NoticeWebhooksDropped, Detail: fmt.Sprintf("numbers %d to %d", previousCursor+1, cursor)})
+	}
+}
+
+// saveDeliveryCursor adds the cursor to every batch that commits anyway, so also to one that trims the log.
+func (o *Owner) saveDeliveryCursor(batch *room.BatchBuilder) {
+	if len(batch.Batch.Records) > 0 || o.uptime-o.outbox.cursorSavedAt >= cursorSaveDelay {
+		o.outbox.cursorSavedAt = o.uptime
+		batch.AdvanceDeliveryCursor(o.getDeliveryCursor())
+	}
+}
+
+func (o *Owner) appendNotifications(batch *room.BatchBuilder) {
+	if o.config.Webhooks {
+		batch.AppendNotifications()
+	}
+}

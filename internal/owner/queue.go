@@ -1,0 +1,118 @@
+package owner
+
+import (
+	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// maxBatchRecords is the size at which a batch takes no further command. It keeps a batch and a
+// snapshot together below the store's request size.
+const maxBatchRecords = 128
+
+// command is a join, a request or a moderation that has not committed.
+type command struct {
+	// hash and identity are those of a join or a request.
+	hash     room.SecretHash
+	identity string
+
+	join       *Attach
+	request    *protocol.Request
+	moderation *Moderate
+
+	// outcome is set once the request is decided, and result once the moderation is.
+	outcome *protocol.Outcome
+	result  room.ModerationResult
+}
+
+func (o *Owner) handleRequest(session *session, request protocol.Request) {
+	stored, _ := o.state.FindSession(session.hash)
+	switch {
+	case session.connection == nil:
+		// An earlier request of the same Hello was invalid.
+	case request.ID <= session.lastQueuedID:
+		// Without a stored outcome the request is uncommitted, or a copy so old that the client
+		// has had the outcome.
+		if outcome, found := stored.FindOutcome(request.ID); found {
+			o.sendOutcome(session, outcome)
+		}
+	case request.ID != session.lastQueuedID+1:
+		o.closeConnection(session, protocol.Errorf(protocol.CodeInvalidMessage,
+			"request id is %d, expected %d", request.ID, session.lastQueuedID+1))
+	case request.ID > stored.LastRequestID()+protocol.MaxPendingRequests:
+		o.closeConnection(session, protocol.Errorf(protocol.CodeInvalidMessage,
+			"more than %d requests are without an outcome", protocol.MaxPendingRequests))
+	default:
+		session.lastQueuedID = request.ID
+		o.queue = append(o.queue, command{hash: session.hash, identity: session.identity, request: &request})
+	}
+}
+
+// decideCommands moves commands from the queue into batch. Those of an identity that has exceeded
+// its rate stay queued, in their order.
+func (o *Owner) decideCommands(batch *room.BatchBuilder) (decided []command) {
+	o.queue = slices.DeleteFunc(o.queue, func(command command) bool {
+		if len(batch.Batch.Records) >= maxBatchRecords || o.limiter.isExhausted(command.identity, o.uptime) {
+			return false
+		}
+		o.decideCommand(batch, &command)
+		o.appendNotifications(batch)
+		decided = append(decided, command)
+		return true
+	})
+	return decided
+}
+
+func (o *Owner) decideCommand(batch *room.BatchBuilder, command *command) {
+	switch {
+	case command.moderation != nil:
+		command.result = batch.Moderate(command.moderation.Command)
+	case command.join != nil:
+		// A refused join is free, so that an expired token cannot delay its identity's session.
+		if batch.Join(command.hash, command.join.Claims, *command.join.Hello.Join) {
+			o.limiter.chargeCost(command.identity, joinCost, o.uptime)
+		}
+	default:
+		if outcome, decided := batch.Request(command.hash, *command.request); decided {
+			command.outcome = &outcome
+			o.limiter.chargeCost(command.identity, getRequestCost(command.request.Action), o.uptime)
+		}
+	}
+}
+
+// answerCommands answers the joins and moderations among commands, whose results are now in the state.
+func (o *Owner) answerCommands(commands []command) {
+	for _, command := range commands {
+		if command.join != nil {
+			o.handleAttach(*command.join)
+		} else if command.moderation != nil {
+			o.replyToModeration(command.moderation, command.result)
+		}
+	}
+}
+
+// takeWaitingJoins returns the joins whose connections have not been answered, and leaves answering
+// them to the caller. Those in flight may still commit, and a retry then finds the session.
+func (o *Owner) takeWaitingJoins() (joins []*Attach) {
+	for _, command := range o.takeCommands(func(command command) bool { return command.join != nil }) {
+		joins = append(joins, command.join)
+	}
+	return joins
+}
+
+// takeCommands removes and returns the commands that match, whether in flight or queued.
+func (o *Owner) takeCommands(matches func(command) bool) (taken []command) {
+	take := func(command command) bool {
+		if !matches(command) {
+			return false
+		}
+		taken = append(taken, command)
+		return true
+	}
+	if o.write != nil {
+		o.write.commands = slices.DeleteFunc(o.write.commands, take)
+	}
+	o.queue = slices.DeleteFunc(o.queue, take)
+	return taken
+}

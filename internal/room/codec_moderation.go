@@ -1,0 +1,63 @@
+package room
+
+import (
+	"github.com/wovenleaf/rsfu/internal/room/roompb"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+func encodeGrants(grants *protocol.Grants) *roompb.Grants {
+	return &roompb.Grants{PublishKinds: convertStrings[string](grants.Publish), Subscribe: grants.Subscribe}
+}
+
+func decodeGrants(stored *roompb.Grants) *protocol.Grants {
+	return &protocol.Grants{Publish: convertStrings[protocol.TrackKind](stored.PublishKinds), Subscribe: stored.Subscribe}
+}
+
+func encodeRestriction(restriction *Restriction) *roompb.Restriction {
+	return &roompb.Restriction{
+		Identity:      restriction.Identity,
+		Mutes:         convertAll(restriction.Mutes, func(mute Mute) *roompb.Mute { return &roompb.Mute{Kind: string(mute.Kind), Sequence: mute.Sequence} }),
+		Grants:        convertOptional(restriction.Grants, encodeGrants),
+		Banned:        restriction.Banned,
+		RemovedUnixMs: encodeTime(restriction.RemovedAt),
+		ExpiryUnixMs:  encodeTime(restriction.ExpiresAt),
+	}
+}
+
+func decodeRestriction(stored *roompb.Restriction) *Restriction {
+	return &Restriction{
+		Identity: stored.Identity,
+		Mutes: convertAll(stored.Mutes, func(mute *roompb.Mute) Mute {
+			return Mute{Kind: protocol.TrackKind(mute.Kind), Sequence: mute.Sequence}
+		}),
+		Grants:    convertOptional(stored.Grants, decodeGrants),
+		Banned:    stored.Banned,
+		RemovedAt: decodeTime(stored.RemovedUnixMs),
+		ExpiresAt: decodeTime(stored.ExpiryUnixMs),
+	}
+}
+
+func encodeClosure(closure *Closure) *roompb.Closure {
+	return &roompb.Closure{ClosedUnixMs: encodeTime(closure.ClosedAt), ExpiryUnixMs: encodeTime(closure.ExpiresAt)}
+}
+
+func decodeClosure(stored *roompb.Closure) *Closure {
+	return &Closure{ClosedAt: decodeTime(stored.GetClosedUnixMs()), ExpiresAt: decodeTime(stored.GetExpiryUnixMs())}
+}
+
+func encodeReceipt(receipt *Receipt) *roompb.Receipt {
+	return &roompb.Receipt{
+		KeyDigest:     receipt.keyDigest[:],
+		CommandDigest: receipt.commandDigest[:],
+		Outcome:       encodeOutcome(protocol.Outcome{Sequence: receipt.result.Sequence, Error: receipt.result.Error}),
+		SessionCount:  receipt.result.SessionCount,
+	}
+}
+
+func decodeReceipt(stored *roompb.Receipt) *Receipt {
+	outcome := decodeOutcome(stored.Outcome)
+	receipt := &Receipt{result: ModerationResult{Sequence: outcome.Sequence, SessionCount: stored.SessionCount, Error: outcome.Error}}
+	copy(receipt.keyDigest[:], stored.KeyDigest)
+	copy(receipt.commandDigest[:], stored.CommandDigest)
+	return receipt
+}

@@ -1,0 +1,180 @@
+package room
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// maxReceipts is the number of idempotency keys that a room remembers.
+const maxReceipts = 1000
+
+// Rejections of a Moderation.
+const (
+	CodeIdempotencyKeyReused protocol.ErrorCode = "idempotency_key_reused"
+	CodeTooManyRestrictions  protocol.ErrorCode = "too_many_restrictions"
+)
+
+// ModerationAction is the change that a Moderation asks for.
+type ModerationAction string
+
+// Moderation actions. None unmutes a track.
+const (
+	ModerationMute      ModerationAction = "mute"
+	ModerationSetGrants ModerationAction = "set_grants"
+	ModerationRemove    ModerationAction = "remove"
+	ModerationBan       ModerationAction = "ban"
+	ModerationUnban     ModerationAction = "unban"
+	ModerationClose     ModerationAction = "close"
+)
+
+// Moderation is a command of the application's backend. Its identity need not have a session.
+type Moderation struct {
+	// IdempotencyKey makes a repetition return the first result and change nothing.
+	IdempotencyKey string           `json:"idempotency_key"`
+	Action         ModerationAction `json:"action"`
+	// Identity is set for every action except ModerationClose.
+	Identity string               `json:"identity,omitempty"`
+	Kinds    []protocol.TrackKind `json:"kinds,omitempty"` // ModerationMute
+	Grants   protocol.Grants      `json:"grants,omitzero"` // ModerationSetGrants
+}
+
+// Validate checks that m has the fields that its action needs.
+func (m Moderation) Validate() error {
+	identityErr := protocol.ValidateName("identity", m.Identity)
+	switch m.Action {
+	case ModerationMute:
+		if len(m.Kinds) == 0 {
+			return errors.New("kinds is empty, expected at least one of audio, video and screen")
+		}
+		return errors.Join(identityErr, protocol.ValidateKinds("kinds", m.Kinds))
+	case ModerationSetGrants:
+		return errors.Join(identityErr, m.Grants.Validate())
+	case ModerationRemove, ModerationBan, ModerationUnban:
+		return identityErr
+	case ModerationClose:
+		return nil
+	default:
+		return fmt.Errorf("moderation has unknown action %.80q", m.Action)
+	}
+}
+
+// ModerationResult is the final outcome of a Moderation.
+type ModerationResult struct {
+	// Sequence is the room's last event after the command.
+	Sequence uint64 `json:"sequence"`
+	// SessionCount is the number of live sessions that the command changed or ended.
+	SessionCount uint64 `json:"session_count"`
+	// Error, if set, is a rejection: the command has no effect.
+	Error *protocol.Error `json:"error,omitempty"`
+}
+
+// digest is a truncated SHA-256 hash.
+type digest [16]byte
+
+func computeDigest(text string) digest {
+	sum := sha256.Sum256([]byte(text))
+	return digest(sum[:])
+}
+
+// Receipt stores the result of a Moderation under its idempotency key.
+type Receipt struct {
+	keyDigest, commandDigest digest
+	result                   ModerationResult
+}
+
+// Moderate accepts or rejects a valid command. For a known idempotency key it records nothing.
+func (b *BatchBuilder) Moderate(command Moderation) ModerationResult {
+	receipt := &Receipt{
+		keyDigest: computeDigest(command.IdempotencyKey),
+		commandDigest: computeDigest(fmt.Sprintf("%s\n%s\n%s\n%s\n%t",
+			command.Action, command.Identity, command.Kinds, command.Grants.Publish, command.Grants.Subscribe)),
+	}
+	if stored, found := findFirst(b.State.receipts, func(other *Receipt) bool { return other.keyDigest == receipt.keyDigest }); found {
+		if stored.commandDigest != receipt.commandDigest {
+			return ModerationResult{Error: protocol.Errorf(CodeIdempotencyKeyReused, "idempotency key was used for a different command")}
+		}
+		return stored.result
+	}
+	previousSequence := b.State.Sequence
+	if command.Action == ModerationClose {
+		b.closeRoom()
+	} else {
+		receipt.result.Error = b.moderateIdentity(command)
+	}
+	receipt.result.Sequence, receipt.result.SessionCount = b.State.Sequence, b.State.Sequence-previousSequence
+	b.appendRecord(Record{Receipt: receipt})
+	return receipt.result
+}
+
+// moderateIdentity updates the identity's restriction, and its session, if it has one, with one event.
+func (b *BatchBuilder) moderateIdentity(command Moderation) *protocol.Error {
+	restriction, exists := b.State.findRestriction(command.Identity)
+	if !exists && command.Action != ModerationUnban && len(b.State.restrictions) >= MaxRestrictions {
+		return protocol.Errorf(CodeTooManyRestrictions, "room has %d restrictions", MaxRestrictions)
+	}
+	switch command.Action {
+	case ModerationMute:
+		b.muteKinds(&restriction, command.Kinds)
+	case ModerationSetGrants:
+		restriction.Grants = &protocol.Grants{Publish: append([]protocol.TrackKind(nil), command.Grants.Publish...), Subscribe: command.Grants.Subscribe}
+		b.changeGrants(command.Identity, restriction.Grants)
+	case ModerationRemove:
+		restriction.RemovedAt = b.Batch.Time
+		b.removeParticipant(command.Identity, protocol.CodeSessionRemoved)
+	case ModerationBan:
+		restriction.Banned = true
+		b.removeParticipant(command.Identity, protocol.CodeBanned)
+	case ModerationUnban:
+		restriction.Banned = false
+	}
+	restriction.ExpiresAt = b.Batch.Time.Add(auth.MaxTokenLifetime)
+	b.appendRecord(Record{Restriction: &restriction})
+	return nil
+}
+
+func (b *BatchBuilder) muteKinds(restriction *Restriction, kinds []protocol.TrackKind) {
+	if _, live := b.State.FindParticipant(restriction.Identity); live {
+		b.appendEvent(protocol.Event{Type: protocol.EventModeratorMuted, Identity: restriction.Identity, Kinds: kinds}, nil)
+	}
+	for _, kind := range kinds {
+		restriction.removeMute(kind)
+		restriction.Mutes = append(restriction.Mutes, Mute{Kind: kind, Sequence: b.State.Sequence})
+	}
+}
+
+// liftMute ends the moderator's mute, if any, on the kind of a track that its publisher unmutes.
+func (b *BatchBuilder) liftMute(trackID string) {
+	track, publisher, _ := b.State.FindTrack(trackID)
+	restriction, _ := b.State.findRestriction(publisher)
+	if _, muted := restriction.findMute(track.Kind); muted {
+		restriction.removeMute(track.Kind)
+		b.appendRecord(Record{Restriction: &restriction})
+	}
+}
+
+func (b *BatchBuilder) changeGrants(identity string, grants *protocol.Grants) {
+	if index, live := b.State.searchIdentity(identity); live {
+		b.appendEvent(protocol.Event{
+			Type: protocol.EventGrantsChanged, Identity: identity, Grants: grants,
+			AutoSubscribe: grants.Subscribe && b.State.sessions[index].RequestedAutoSubscribe,
+		}, nil)
+	}
+}
+
+// closeRoom ends every session. The closure lasts as long as any token that has joined the room.
+func (b *BatchBuilder) closeRoom() {
+	for _, session := range b.State.sessions {
+		b.removeParticipant(session.Identity, protocol.CodeRoomClosed)
+	}
+	closure := Closure{ClosedAt: b.Batch.Time, ExpiresAt: b.Batch.Time.Add(minEndedRetention)}
+	for _, ended := range b.State.ended {
+		if ended.ExpiresAt.After(closure.ExpiresAt) {
+			closure.ExpiresAt = ended.ExpiresAt
+		}
+	}
+	b.appendRecord(Record{Closure: &closure})
+}

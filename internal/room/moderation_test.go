@@ -1,0 +1,176 @@
+package room
+
+import (
+	"crypto/rand"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// moderateIdentity submits a command under a new key. kinds are the ones to mute, or to allow publishing.
+func moderateIdentity(builder *BatchBuilder, identity string, action ModerationAction, kinds ...protocol.TrackKind) ModerationResult {
+	return builder.Moderate(Moderation{IdempotencyKey: rand.Text(), Action: action, Identity: identity, Kinds: kinds, Grants: protocol.Grants{Publish: kinds}})
+}
+
+// sendUnmute submits the session's next request as a client that has applied the event sequence.
+func sendUnmute(builder *BatchBuilder, hash SecretHash, trackID string, sequence uint64) *protocol.Error {
+	session, _ := builder.State.FindSession(hash)
+	outcome, _ := builder.Request(hash, protocol.Request{ID: session.LastRequestID() + 1, Action: protocol.ActionUnmute, TrackID: trackID, Sequence: sequence})
+	return outcome.Error
+}
+
+func isTrackMuted(t *testing.T, builder *BatchBuilder, trackID string) bool {
+	t.Helper()
+	track, _, found := builder.State.FindTrack(trackID)
+	require.True(t, found, "track %s", trackID)
+	return track.Muted
+}
+
+// attemptJoin joins with a token that was issued at startTime plus issueDelay, and returns the code of a refusal.
+func attemptJoin(builder *BatchBuilder, identity string, issueDelay time.Duration) protocol.ErrorCode {
+	claims, hash := newClaims(identity), HashSecret(rand.Text())
+	claims.IssuedAt, claims.ExpiresAt = startTime.Add(issueDelay), builder.Batch.Time.Add(time.Hour)
+	builder.Join(hash, claims, protocol.Join{})
+	if ended, refused := builder.State.FindEndedSession(hash); refused {
+		return ended.Reason.Code
+	}
+	return ""
+}
+
+func TestModeratorMuteYieldsOnlyToALaterUnmute(t *testing.T) {
+	builder := newRoom()
+	sendRequest(builder, alice, "publish", "camera")
+	require.Equal(t, ModerationResult{Sequence: 5, SessionCount: 1}, moderateIdentity(builder, "alice", ModerationMute, protocol.KindScreen))
+	require.False(t, isTrackMuted(t, builder, "camera"))
+	require.False(t, isTrackMuted(t, builder, "b0"))
+
+	require.Nil(t, sendUnmute(builder, alice, "camera", 4))
+	require.Equal(t, protocol.CodeMutedByModerator, sendUnmute(builder, alice, "a0", 4).Code)
+	require.True(t, isTrackMuted(t, builder, "a0"))
+	require.Nil(t, sendUnmute(builder, alice, "a0", 5))
+	require.False(t, isTrackMuted(t, builder, "a0"))
+	require.Empty(t, builder.State.Restrictions(startTime))
+}
+
+func TestModeratorMuteAppliesToNewTracksAndSessions(t *testing.T) {
+	builder, carol := newRoom(), HashSecret("carol")
+	require.Zero(t, moderateIdentity(builder, "carol", ModerationMute, protocol.KindScreen, protocol.KindVideo).SessionCount)
+	builder.Join(carol, newClaims("carol"), protocol.Join{Tracks: newTracks("c", 1)})
+	sendRequest(builder, carol, "publish", "camera")
+	require.True(t, isTrackMuted(t, builder, "c0"))
+	require.True(t, isTrackMuted(t, builder, "camera"))
+
+	require.Nil(t, sendUnmute(builder, carol, "camera", builder.State.Sequence))
+	builder.Join(HashSecret("reload"), newClaims("carol"), protocol.Join{Tracks: append(newTracks("c", 1), protocol.Track{ID: "camera", Kind: "video"})})
+	require.True(t, isTrackMuted(t, builder, "c0"))
+	require.False(t, isTrackMuted(t, builder, "camera"))
+}
+
+func TestChangedGrantsRemoveTracksAndSubscriptionsInOneEvent(t *testing.T) {
+	builder := newRoom()
+	sendRequest(builder, bob, "unpublish", "b7")
+	sendRequest(builder, bob, "publish", "camera")
+	sendRequest(builder, bob, "unsubscribe", "a0")
+	sendRequest(builder, alice, "subscribe", "b0")
+	sendRequest(builder, alice, "subscribe", "camera")
+
+	require.Equal(t, ModerationResult{Sequence: 9, SessionCount: 1}, moderateIdentity(builder, "bob", ModerationSetGrants, protocol.KindVideo))
+	participants := builder.State.Participants()
+	require.Equal(t, []string{"camera"}, participants[0].Exceptions)
+	require.Equal(t, []protocol.Track{{ID: "camera", Kind: "video"}}, participants[1].Tracks)
+	require.Zero(t, builder.State.CountSubscriptions("bob"))
+	require.Equal(t, protocol.CodePermissionDenied, sendRequest(builder, bob, "subscribe", "a0").Error.Code)
+}
+
+func TestChangedGrantsOverrideTheTokenOfALaterJoin(t *testing.T) {
+	builder, reloaded := newRoom(), HashSecret("reload")
+	moderateIdentity(builder, "bob", ModerationSetGrants)
+	builder.Join(reloaded, newClaims("bob"), protocol.Join{AutoSubscribe: true, Tracks: newTracks("b", 1)})
+	require.Empty(t, builder.State.Participants()[1].Tracks)
+	require.Zero(t, builder.State.CountSubscriptions("bob"))
+	require.Equal(t, protocol.CodePermissionDenied, sendRequest(builder, reloaded, "publish", "camera").Error.Code)
+
+	builder.Moderate(Moderation{Action: ModerationSetGrants, Identity: "bob", Grants: auth.AllGrants()})
+	require.Equal(t, newTracks("a", 1), slices.Collect(builder.State.Subscriptions("bob")), "the join's rule applies again")
+	require.Nil(t, sendRequest(builder, reloaded, "publish", "camera").Error)
+}
+
+func TestRemovalRevokesOnlyOlderTokens(t *testing.T) {
+	builder := newRoom()
+	moderateIdentity(builder, "alice", ModerationRemove)
+	requireEnded(t, builder.State, alice, protocol.CodeSessionRemoved, 4)
+	require.Equal(t, protocol.CodeTokenRevoked, attemptJoin(builder, "alice", 0))
+	builder.Join(HashSecret("no iat"), newClaims("alice"), protocol.Join{})
+	requireEnded(t, builder.State, HashSecret("no iat"), protocol.CodeTokenRevoked, 0)
+	require.Empty(t, attemptJoin(builder, "carol", 0))
+	require.Empty(t, attemptJoin(builder, "alice", time.Second))
+	require.Equal(t, protocol.CodeTokenRevoked, attemptJoin(builder, "alice", 0))
+}
+
+func TestBanRefusesEveryTokenUntilItIsLifted(t *testing.T) {
+	builder := newRoom()
+	moderateIdentity(builder, "alice", ModerationBan)
+	requireEnded(t, builder.State, alice, protocol.CodeBanned, 4)
+	require.Equal(t, protocol.CodeBanned, attemptJoin(builder, "alice", time.Second))
+	moderateIdentity(builder, "alice", ModerationUnban)
+	require.Empty(t, attemptJoin(builder, "alice", 0))
+}
+
+func TestCloseEndsEverySessionAndKeepsOnlyBans(t *testing.T) {
+	builder := newRoom()
+	moderateIdentity(builder, "alice", ModerationSetGrants)
+	moderateIdentity(builder, "carol", ModerationBan)
+	require.Equal(t, ModerationResult{Sequence: 7, SessionCount: 3}, moderateIdentity(builder, "", ModerationClose))
+	requireEnded(t, builder.State, guest, protocol.CodeRoomClosed, 7)
+	require.Len(t, builder.State.Restrictions(startTime), 1)
+	require.Equal(t, protocol.CodeTokenRevoked, attemptJoin(builder, "dave", 0))
+	require.Equal(t, protocol.CodeBanned, attemptJoin(builder, "carol", time.Second))
+	require.Empty(t, attemptJoin(builder, "alice", time.Second))
+}
+
+func TestEmptyRoomIsKeptWhileItLimitsValidTokens(t *testing.T) {
+	for action, retention := range map[ModerationAction]time.Duration{
+		ModerationMute: time.Hour, ModerationClose: time.Hour, // the lifetime of the sessions' tokens
+		ModerationSetGrants: auth.MaxTokenLifetime, ModerationRemove: auth.MaxTokenLifetime, ModerationBan: auth.MaxTokenLifetime,
+	} {
+		builder, expiry := newRoom(), startTime.Add(retention)
+		moderateIdentity(builder, "alice", action, protocol.KindAudio)
+		for _, hash := range []SecretHash{alice, bob, guest} {
+			builder.EndSession(hash, protocol.CodeSessionExpired)
+		}
+		require.False(t, builder.State.IsClosed(expiry.Add(-1)), action)
+		require.True(t, builder.State.IsClosed(expiry), action)
+		require.Empty(t, attemptJoin(builder.State.BeginBatch(7, expiry), "alice", 0), action)
+	}
+}
+
+func TestRepeatedIdempotencyKeyRecordsNothing(t *testing.T) {
+	builder := newRoom()
+	mute := Moderation{IdempotencyKey: "key", Action: ModerationMute, Identity: "alice", Kinds: []protocol.TrackKind{"screen"}}
+	expected := builder.Moderate(mute)
+	require.Nil(t, sendUnmute(builder, alice, "a0", expected.Sequence))
+
+	builder = builder.State.BeginBatch(9, startTime)
+	require.Equal(t, expected, builder.Moderate(mute))
+	mute.Identity = "bob"
+	require.Equal(t, CodeIdempotencyKeyReused, builder.Moderate(mute).Error.Code)
+	require.Empty(t, builder.Batch.Records)
+}
+
+func TestRestrictionLimitRejectsOnlyNewIdentities(t *testing.T) {
+	builder := newRoom()
+	for index := range MaxRestrictions {
+		require.Nil(t, moderateIdentity(builder, strconv.Itoa(index), ModerationBan).Error)
+	}
+	require.Equal(t, CodeTooManyRestrictions, moderateIdentity(builder, "alice", ModerationBan).Error.Code)
+	require.Equal(t, newRoom().State.Roster, builder.State.Roster)
+	require.Nil(t, moderateIdentity(builder, "1", ModerationRemove).Error)
+	require.Nil(t, moderateIdentity(builder, "0", ModerationUnban).Error)
+	require.Nil(t, moderateIdentity(builder, "alice", ModerationBan).Error)
+}
