@@ -9,10 +9,9 @@ import (
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/certificate"
+	"github.com/wovenleaf/rsfu/internal/node"
+	"github.com/wovenleaf/rsfu/internal/textfile"
 )
-
-// sharedKeyFiles are the secrets that all nodes have in common.
-var sharedKeyFiles = []string{"cluster.key", "metrics.key", "token-keys/" + auth.DefaultKeyID + ".key"}
 
 type keygenCommand struct {
 	Directory string   `default:"rsfu-secrets" help:"Output directory. Run the command on it again to add hosts."`
@@ -67,13 +66,21 @@ func (c *keygenCommand) getHostDirectory(names certificate.Names) string {
 	return filepath.Join(c.Directory, "hosts", names[0])
 }
 
+// createSharedKeys writes the secrets that all nodes have in common, and the bearer tokens that follow from them.
 func createSharedKeys(directory string) error {
-	for _, name := range sharedKeyFiles {
-		if err := auth.WriteKeyFile(filepath.Join(directory, name), auth.GenerateKey()); err != nil {
-			return err
-		}
+	clusterKey := auth.GenerateKey()
+	return errors.Join(
+		auth.WriteKeyFile(filepath.Join(directory, "cluster.key"), clusterKey),
+		auth.WriteKeyFile(filepath.Join(directory, "token-keys", auth.DefaultKeyID+".key"), auth.GenerateKey()),
+		createBearerToken(directory, clusterKey, node.MetricsPurpose))
+}
+
+func createBearerToken(directory string, clusterKey auth.Key, purpose string) error {
+	token, err := clusterKey.DeriveSecret(purpose)
+	if err != nil {
+		return err
 	}
-	return nil
+	return textfile.Create(filepath.Join(directory, purpose+".token"), []byte(token+"\n"))
 }
 
 func isMissing(path string) bool {

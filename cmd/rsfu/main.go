@@ -12,6 +12,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/wovenleaf/rsfu/internal/config"
+	"github.com/wovenleaf/rsfu/internal/node"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 )
 
 type commandLine struct {
+	Version kong.VersionFlag `help:"Print the version and exit."`
+
 	Demo   demoCommand   `cmd:"" help:"Start a cluster, put classes through failures, and check the promises."`
 	Dev    devCommand    `cmd:"" help:"Run a local cluster for development."`
 	Server serverCommand `cmd:"" help:"Run a node."`
@@ -54,6 +57,7 @@ func runCommand(arguments []string) error {
 	parser := kong.Must(&commandLine{},
 		kong.Name("rsfu"),
 		kong.Description("A cluster of WebRTC forwarding servers whose calls survive network switches, crashes and upgrades."),
+		kong.Vars{"version": "rsfu " + node.ReadVersion()},
 		config.BindEnvironment(),
 		kong.BindTo(ctx, (*context.Context)(nil)))
 	command, err := parser.Parse(arguments)

@@ -9,22 +9,26 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/config"
 	"github.com/wovenleaf/rsfu/internal/forward"
 	"github.com/wovenleaf/rsfu/internal/hugepage"
 	"github.com/wovenleaf/rsfu/internal/node"
-	"github.com/wovenleaf/rsfu/internal/signaling"
 )
 
 type serverCommand struct {
+	File config.File `embed:""`
+
 	Name    string   `required:"" help:"Name of this node, for logs and placement."`
 	Store   []string `required:"" placeholder:"HOST:PORT" help:"Client addresses of the store members, or of a dedicated etcd cluster."`
-	KeyFile string   `required:"" env:"RSFU_KEY_FILE" help:"File with the cluster's key: at least 32 bytes of random text."`
+	KeyFile string   `required:"" help:"File with the cluster's key: at least 32 bytes of random text."`
 
-	Listen           netip.AddrPort     `default:"127.0.0.1:7880" help:"Address that serves clients."`
-	AdvertiseURL     string             `placeholder:"URL" help:"ws:// or wss:// URL at which clients reach this node. Default: the --listen address."`
-	AllowedOrigins   []signaling.Origin `placeholder:"ORIGIN" help:"Origins of the pages that may connect, such as https://*.example.com. Default: loopback origins if --listen is on loopback."`
-	PeerListen       netip.AddrPort     `default:"127.0.0.1:7881" help:"Address that serves other nodes."`
-	AdvertisePeerURL string             `placeholder:"URL" help:"http:// URL at which other nodes reach this one. Default: the --peer-listen address."`
+	Listen           netip.AddrPort `default:"127.0.0.1:7880" help:"Address that serves clients."`
+	AdvertiseURL     string         `placeholder:"URL" help:"ws:// or wss:// URL at which clients reach this node. Default: the --listen address."`
+	PeerListen       netip.AddrPort `default:"127.0.0.1:7881" help:"Address that serves other nodes."`
+	AdvertisePeerURL string         `placeholder:"URL" help:"URL at which other nodes reach this one. Default: the --peer-listen address."`
+	AdminListen      netip.AddrPort `placeholder:"IP:PORT" help:"Private address that serves the admin API, metrics and profiles. Default: none."`
+
+	Security node.Security `embed:"" group:"Security"`
 
 	MediaIP          netip.Addr `default:"127.0.0.1" help:"Address that the media sockets bind."`
 	AdvertiseMediaIP netip.Addr `placeholder:"IP" help:"Address to which clients send media. Default: --media-ip."`
@@ -45,17 +49,18 @@ func (c *serverCommand) Run(ctx context.Context) error {
 	logWriter := newQueuedWriter(os.Stderr)
 	defer logWriter.Flush()
 	return node.Run(ctx, node.Config{
-		Name:              c.Name,
-		ListenAddress:     c.Listen,
-		AdvertisedURL:     c.AdvertiseURL,
-		AllowedOrigins:    c.AllowedOrigins,
-		PeerListenAddress: c.PeerListen,
-		AdvertisedPeerURL: c.AdvertisePeerURL,
-		StoreEndpoints:    c.Store,
-		Key:               key,
-		Media:             forward.Config{BindIP: c.MediaIP, AdvertisedIP: c.AdvertiseMediaIP, FirstPort: int(c.MediaPort), WorkerCount: int(c.MediaWorkers)},
-		Capacity:          c.Capacity,
-		ResumeWindow:      c.ResumeWindow,
-		Logger:            slog.New(slog.NewJSONHandler(logWriter, &slog.HandlerOptions{Level: c.LogLevel})),
+		Name:               c.Name,
+		ListenAddress:      c.Listen,
+		AdvertisedURL:      c.AdvertiseURL,
+		PeerListenAddress:  c.PeerListen,
+		AdvertisedPeerURL:  c.AdvertisePeerURL,
+		AdminListenAddress: c.AdminListen,
+		Security:           c.Security,
+		StoreEndpoints:     c.Store,
+		Key:                key,
+		Media:              forward.Config{BindIP: c.MediaIP, AdvertisedIP: c.AdvertiseMediaIP, FirstPort: int(c.MediaPort), WorkerCount: int(c.MediaWorkers)},
+		Capacity:           c.Capacity,
+		ResumeWindow:       c.ResumeWindow,
+		Logger:             slog.New(slog.NewJSONHandler(logWriter, &slog.HandlerOptions{Level: c.LogLevel})),
 	})
 }

@@ -7,10 +7,13 @@ import (
 	"os"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/config"
 	"github.com/wovenleaf/rsfu/internal/store/member"
 )
 
 type storeCommand struct {
+	File config.File `embed:""`
+
 	Name             string            `default:"store-0" help:"Name of this member."`
 	DataDirectory    string            `required:"" placeholder:"DIRECTORY" help:"Directory for this member's data."`
 	Members          map[string]string `mapsep:"," placeholder:"NAME=HOST:PORT,..." help:"Advertised peer address of every member, this one included (default: only this one, at --peer-listen)."`

@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/wovenleaf/rsfu/internal/reload"
 	"github.com/wovenleaf/rsfu/internal/textfile"
@@ -26,19 +27,37 @@ type Host struct {
 	authorities    *x509.CertPool
 }
 
-// LoadHost reads a host's directory. The certificate and its key reload with group; CAFile does not.
-func LoadHost(group *reload.Group, setting, directory string) (*Host, error) {
+// LoadHost reads a host's directory, and checks that others would accept the certificate for hostName.
+// The certificate and its key reload with group; CAFile does not.
+func LoadHost(group *reload.Group, setting, directory, hostName string) (*Host, error) {
 	authorities, err := ReadAuthorities(filepath.Join(directory, CAFile))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", setting, err)
 	}
 	getCertificate, err := reload.Add(group, setting, func() (*tls.Certificate, error) {
-		return ReadPair(filepath.Join(directory, CertFile), filepath.Join(directory, KeyFile))
+		pair, err := ReadPair(filepath.Join(directory, CertFile), filepath.Join(directory, KeyFile))
+		if err != nil {
+			return nil, err
+		}
+		return pair, verifyChain(pair, authorities, hostName)
 	})
 	if err != nil {
 		return nil, err
 	}
 	return &Host{GetCertificate: getCertificate, authorities: authorities}, nil
+}
+
+func verifyChain(pair *tls.Certificate, authorities *x509.CertPool, hostName string) error {
+	intermediates, err := x509.ParseCertificates(slices.Concat(pair.Certificate[1:]...))
+	if err != nil {
+		return err
+	}
+	options := x509.VerifyOptions{DNSName: hostName, Roots: authorities, Intermediates: x509.NewCertPool()}
+	for _, intermediate := range intermediates {
+		options.Intermediates.AddCert(intermediate)
+	}
+	_, err = pair.Leaf.Verify(options)
+	return err
 }
 
 // NewServerConfig returns the configuration of a server that requires a client certificate.

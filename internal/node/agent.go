@@ -23,7 +23,7 @@ func (n *node) watchStore() {
 // drainSignal closes, is complete.
 func (n *node) runAgent(drainSignal <-chan struct{}) {
 	agent := cluster.New(cluster.Config{
-		Node: n.self, Version: readVersion(), Capacity: n.config.Capacity, TicketKey: n.ticketKey, Random: securerand.New(),
+		Node: n.self, Version: ReadVersion(), Capacity: n.config.Capacity, TicketKey: n.ticketKey, Random: securerand.New(),
 	})
 	rooms, standbyMedia := map[cluster.RoomID]*roomDriver{}, map[string]*forward.Room{}
 	ticker := time.NewTicker(cluster.TickInterval)

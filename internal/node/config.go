@@ -15,7 +15,6 @@ import (
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/forward"
-	"github.com/wovenleaf/rsfu/internal/signaling"
 )
 
 const (
@@ -35,11 +34,12 @@ type Config struct {
 	// ListenAddress serves clients. AdvertisedURL is where they reach it, by default at that address.
 	ListenAddress netip.AddrPort
 	AdvertisedURL string
-	// AllowedOrigins are the pages that may connect. On loopback, the default is signaling.LoopbackOrigins.
-	AllowedOrigins []signaling.Origin
 	// PeerListenAddress and AdvertisedPeerURL are the same for other nodes.
 	PeerListenAddress netip.AddrPort
 	AdvertisedPeerURL string
+	// AdminListenAddress, if set, serves operators and the application's backend.
+	AdminListenAddress netip.AddrPort
+	Security
 
 	// Capacity is the load that the node can carry, in subscriptions. If 0, it is derived from the cores.
 	Capacity int64
@@ -59,8 +59,8 @@ func (c *Config) resolve() error {
 	if c.ResumeWindow <= 0 {
 		return fmt.Errorf("resume-window is %s, expected a positive duration", c.ResumeWindow)
 	}
-	if len(c.AllowedOrigins) == 0 && c.ListenAddress.Addr().IsLoopback() {
-		c.AllowedOrigins = signaling.LoopbackOrigins
+	if err := c.resolveSecurity(); err != nil {
+		return err
 	}
 	if c.Capacity < 0 || c.Capacity > maxCapacity {
 		return fmt.Errorf("capacity is %d, expected 1 to %d, or 0 for the default", c.Capacity, maxCapacity)
@@ -70,9 +70,20 @@ func (c *Config) resolve() error {
 	if c.Media.AdvertisedIP = cmp.Or(c.Media.AdvertisedIP, c.Media.BindIP); c.Media.AdvertisedIP.IsUnspecified() {
 		return fmt.Errorf("advertise-media-ip is required, because clients cannot send to %s", c.Media.AdvertisedIP)
 	}
+	return c.resolveURLs()
+}
+
+func (c *Config) resolveURLs() error {
+	clientSchemes, peerScheme := []string{"ws", "wss"}, "http"
+	if c.SignalingCertificateFile != "" {
+		clientSchemes = []string{"wss"}
+	}
+	if c.TLSDirectory != "" {
+		peerScheme = "https"
+	}
 	var clientErr, peerErr error
-	c.AdvertisedURL, clientErr = resolveURL("advertise-url", c.AdvertisedURL, c.ListenAddress, "ws", "wss")
-	c.AdvertisedPeerURL, peerErr = resolveURL("advertise-peer-url", c.AdvertisedPeerURL, c.PeerListenAddress, "http", "https")
+	c.AdvertisedURL, clientErr = resolveURL("advertise-url", c.AdvertisedURL, c.ListenAddress, clientSchemes...)
+	c.AdvertisedPeerURL, peerErr = resolveURL("advertise-peer-url", c.AdvertisedPeerURL, c.PeerListenAddress, peerScheme)
 	return errors.Join(clientErr, peerErr)
 }
 

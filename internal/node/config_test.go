@@ -31,6 +31,7 @@ func TestAdvertisedAddressesDefaultToListenAddresses(t *testing.T) {
 func TestAdvertisedAddressesAllowWildcardListenAddresses(t *testing.T) {
 	config := newValidConfig()
 	config.ListenAddress, config.AdvertisedURL = netip.MustParseAddrPort("0.0.0.0:7000"), "wss://node.example/"
+	config.TrustedProxies = testProxies
 	config.Media = forward.Config{BindIP: netip.IPv4Unspecified(), AdvertisedIP: netip.MustParseAddr("127.0.0.2")}
 	require.NoError(t, config.resolve())
 	require.Equal(t, "wss://node.example", config.AdvertisedURL)
@@ -43,7 +44,7 @@ func TestInvalidConfigNamesTheSetting(t *testing.T) {
 		`name "a/b"`:                        func(c *Config) { c.Name = "a/b" },
 		"resume-window is 0s":               func(c *Config) { c.ResumeWindow = 0 },
 		"advertise-media-ip is required":    func(c *Config) { c.Media.BindIP = netip.IPv4Unspecified() },
-		"advertise-url is required":         func(c *Config) { c.ListenAddress = netip.MustParseAddrPort("[::]:7000") },
+		"advertise-url is required":         func(c *Config) { c.ListenAddress = netip.MustParseAddrPort("[::1]:0") },
 		"advertise-peer-url is required":    func(c *Config) { c.PeerListenAddress = netip.MustParseAddrPort("127.0.0.1:0") },
 		`advertise-url is "http://node"`:    func(c *Config) { c.AdvertisedURL = "http://node" },
 		`advertise-url is "ws://:7000"`:     func(c *Config) { c.AdvertisedURL = "ws://:7000" },

@@ -10,12 +10,16 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/forward"
+	"github.com/wovenleaf/rsfu/internal/peer"
 	"github.com/wovenleaf/rsfu/internal/signaling"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
 const (
-	readHeaderTimeout = 5 * time.Second
+	// maxHeaderBytes leaves room for the cookies of a parent domain.
+	maxHeaderBytes = 32 << 10
+	// readTimeout bounds a TLS handshake and the reading of a request, but not a WebSocket.
+	readTimeout = 5 * time.Second
 	// idleTimeout exceeds that of the peer client, which takes a reset connection for a crash.
 	idleTimeout = time.Minute
 )
@@ -47,11 +51,34 @@ func (n *node) newClientHandler() http.Handler {
 	return mux
 }
 
-func (n *node) startHTTPServer(listener net.Listener, handler http.Handler) *http.Server {
-	server := &http.Server{
-		Handler: handler, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout,
-		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn),
+// servePorts serves each listener of ports until stop is called.
+func (n *node) servePorts(ports ports) (stop func(), err error) {
+	peerHandler, err := peer.NewHandler(n.config.Key, n.self.Incarnation, n.sendToAgent, n.getStatus)
+	if err != nil {
+		return nil, err
 	}
+	privateHandler, err := n.newPrivateHandler()
+	if err != nil {
+		return nil, err
+	}
+	servers := []*http.Server{
+		n.startHTTPServer(ports.peer, &http.Server{Handler: peerHandler}, slog.LevelWarn),
+		// Anyone can fail a TLS handshake on the client port, which must not fill the log.
+		n.startHTTPServer(ports.client, &http.Server{Handler: n.newClientHandler(), ConnState: n.signaling.TrackConnection}, slog.LevelDebug),
+	}
+	if ports.admin != nil {
+		servers = append(servers, n.startHTTPServer(ports.admin, &http.Server{Handler: privateHandler}, slog.LevelWarn))
+	}
+	return func() {
+		for _, server := range servers {
+			_ = server.Close()
+		}
+	}, nil
+}
+
+func (n *node) startHTTPServer(listener net.Listener, server *http.Server, errorLevel slog.Level) *http.Server {
+	server.ReadTimeout, server.IdleTimeout, server.MaxHeaderBytes = readTimeout, idleTimeout, maxHeaderBytes
+	server.ErrorLog = slog.NewLogLogger(n.logger.Handler(), errorLevel)
 	go func() {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			n.stop(fmt.Errorf("serve %s: %w", listener.Addr(), err))

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"net"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -18,6 +17,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/forward"
 	"github.com/wovenleaf/rsfu/internal/mailbox"
+	"github.com/wovenleaf/rsfu/internal/metrics"
 	"github.com/wovenleaf/rsfu/internal/owner"
 	"github.com/wovenleaf/rsfu/internal/peer"
 	"github.com/wovenleaf/rsfu/internal/signaling"
@@ -31,14 +31,16 @@ const shutdownTimeout = time.Second
 
 // node is one incarnation.
 type node struct {
-	config    Config
-	self      store.Node
-	logger    *slog.Logger
-	store     store.Store
-	engine    *forward.Engine
-	signaling *signaling.Server
-	peers     *peer.Client
-	ticketKey owner.TicketKey
+	config      Config
+	credentials *credentials
+	metrics     *metrics.Metrics
+	self        store.Node
+	logger      *slog.Logger
+	store       store.Store
+	engine      *forward.Engine
+	signaling   *signaling.Server
+	peers       *peer.Client
+	ticketKey   owner.TicketKey
 
 	agentInbox  *mailbox.Mailbox[cluster.Input]
 	agentStatus atomic.Pointer[cluster.Status]
@@ -56,8 +58,15 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.resolve(); err != nil {
 		return err
 	}
+	credentials, err := loadCredentials(config)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go credentials.files.Run(ctx, config.Logger)
 	for ctx.Err() == nil {
-		err := runIncarnation(ctx, config)
+		err := runIncarnation(ctx, config, credentials)
 		if errors.Is(err, store.ErrStoreLost) {
 			config.Logger.Error("store lost; all rooms dropped", "error", err)
 		} else if !errors.Is(err, context.Canceled) {
@@ -67,43 +76,32 @@ func Run(ctx context.Context, config Config) error {
 	return nil
 }
 
-func runIncarnation(ctx context.Context, config Config) error {
-	clientListener, err := net.Listen("tcp", config.ListenAddress.String())
-	if err != nil {
-		return fmt.Errorf("open the client port: %w", err)
+func runIncarnation(ctx context.Context, config Config, credentials *credentials) error {
+	var ports ports
+	defer ports.close()
+	if err := ports.open(config, credentials); err != nil {
+		return err
 	}
-	defer clientListener.Close()
-	peerListener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(config.PeerListenAddress))
-	if err != nil {
-		return fmt.Errorf("open the peer port: %w", err)
-	}
-	defer peerListener.Close()
-	release, err := closeFirstOnCrash(peerListener)
-	if err != nil {
-		return fmt.Errorf("duplicate the peer port's descriptor: %w", err)
-	}
-	defer release()
 	engine, err := forward.Start(config.Media)
 	if err != nil {
 		return fmt.Errorf("open the media ports: %w", err)
 	}
 	defer engine.Close()
-	etcd, err := etcdstore.Open(ctx, etcdstore.Config{Endpoints: config.StoreEndpoints, Logger: config.Logger})
+	etcd, err := etcdstore.Open(ctx, etcdstore.Config{Endpoints: config.StoreEndpoints, TLS: credentials.dialTLS, Logger: config.Logger})
 	if err != nil {
 		return fmt.Errorf("open the store: %w", err)
 	}
 	defer etcd.Close()
 
-	n, err := newNode(config, etcd, engine)
+	n, err := newNode(config, credentials, etcd, engine)
 	if err != nil {
 		return err
 	}
-	peerHandler, err := peer.NewHandler(config.Key, n.self.Incarnation, n.sendToAgent, n.getStatus)
+	stopServing, err := n.servePorts(ports)
 	if err != nil {
 		return err
 	}
-	defer n.startHTTPServer(peerListener, peerHandler).Close()
-	defer n.startHTTPServer(clientListener, n.newClientHandler()).Close()
+	defer stopServing()
 	n.tasks.Go(func() { etcd.RunCompaction(n.ctx) })
 	n.tasks.Go(n.watchStore)
 	n.runAgent(ctx.Done())
@@ -111,9 +109,9 @@ func runIncarnation(ctx context.Context, config Config) error {
 	return context.Cause(n.ctx)
 }
 
-func newNode(config Config, roomStore store.Store, engine *forward.Engine) (n *node, err error) {
+func newNode(config Config, credentials *credentials, roomStore store.Store, engine *forward.Engine) (n *node, err error) {
 	n = &node{
-		config: config, logger: config.Logger, store: roomStore, engine: engine,
+		config: config, logger: config.Logger, credentials: credentials, engine: engine,
 		self: store.Node{
 			Node:    protocol.Node{Name: config.Name, Incarnation: rand.Text(), URL: config.AdvertisedURL},
 			PeerURL: config.AdvertisedPeerURL,
@@ -122,13 +120,18 @@ func newNode(config Config, roomStore store.Store, engine *forward.Engine) (n *n
 	}
 	n.agentStatus.Store(&cluster.Status{Capacity: config.Capacity})
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
-	n.signaling = signaling.NewServer(signaling.Config{VerifyToken: config.Key.Verify, Route: n.sendToAgent, AllowedOrigins: config.AllowedOrigins})
+	n.metrics = metrics.New(n.takeSnapshot)
+	n.store = n.metrics.MeasureStore(roomStore)
+	n.signaling = signaling.NewServer(signaling.Config{
+		VerifyToken: credentials.verifyToken, Route: n.sendToAgent,
+		AllowedOrigins: config.AllowedOrigins, TrustedProxies: config.TrustedProxies, Limits: signaling.DefaultLimits,
+	})
 	ticketKey, err := config.Key.DeriveSecret("standby ticket")
 	if err != nil {
 		return nil, err
 	}
 	n.ticketKey = owner.TicketKey(ticketKey)
-	n.peers, err = peer.NewClient(config.Key, config.Name)
+	n.peers, err = peer.NewClient(config.Key, config.Name, credentials.dialTLS)
 	return n, err
 }
 
@@ -157,7 +160,8 @@ func (n *node) checkStoreError(err error) {
 	}
 }
 
-func readVersion() string {
+// ReadVersion returns the version that the Go toolchain stamped into this binary.
+func ReadVersion() string {
 	if info, found := debug.ReadBuildInfo(); found {
 		return info.Main.Version
 	}

@@ -36,9 +36,11 @@ func (n *node) startRoom(start cluster.StartRoom, standbyMedia *forward.Room) *r
 	}
 	n.tasks.Go(func() {
 		driver.logger.Info("room claimed", "reason", start.Reason)
+		n.metrics.CountClaim(start.Reason)
 		err := driver.runOwner(start, standbyMedia)
 		if err != nil {
 			driver.logger.Error("room failed", "error", err)
+			n.metrics.CountRoomFailure()
 		}
 		if n.ctx.Err() == nil {
 			driver.closeConnections()
@@ -133,12 +135,16 @@ func (d *roomDriver) executeEffects(effects owner.Effects) {
 		d.startWrite(func() error { return n.store.DeleteRoom(n.ctx, *effects.Delete) })
 	}
 	for _, send := range effects.Sends {
+		if welcome := send.Message.Welcome; welcome != nil {
+			welcome.ICEServers = n.credentials.issueICEServers(welcome.SessionID)
+		}
 		n.signaling.Send(send)
 	}
 	if effects.Handover != nil {
 		n.sendToAgent(cluster.RoomPrepared{Room: d.id, Target: *effects.Handover})
 	}
 	for _, notice := range effects.Notices {
+		n.metrics.CountTransition(notice)
 		var attributes []any
 		if notice.Identity != "" {
 			attributes = append(attributes, "identity", notice.Identity)

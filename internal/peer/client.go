@@ -3,6 +3,7 @@ package peer
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -24,15 +25,17 @@ type Client struct {
 	header http.Header
 }
 
-// NewClient returns a client that identifies itself as the node name.
-func NewClient(key auth.Key, name string) (*Client, error) {
-	authorization, err := deriveAuthorization(key)
+// NewClient returns a client that identifies itself as the node name. It uses tlsConfig for https URLs.
+func NewClient(key auth.Key, name string, tlsConfig *tls.Config) (*Client, error) {
+	token, err := key.DeriveSecret(tokenPurpose)
 	if err != nil {
 		return nil, err
 	}
 	return &Client{
-		http:   &http.Client{Timeout: cluster.ProbeTimeout, Transport: &http.Transport{IdleConnTimeout: idleTimeout}},
-		header: http.Header{"Authorization": {authorization}, "User-Agent": {"rsfu/" + name}},
+		http: &http.Client{Timeout: cluster.ProbeTimeout, Transport: &http.Transport{
+			IdleConnTimeout: idleTimeout, TLSClientConfig: tlsConfig, TLSHandshakeTimeout: cluster.ProbeTimeout,
+		}},
+		header: http.Header{"Authorization": {"Bearer " + token}, "User-Agent": {"rsfu/" + name}},
 	}, nil
 }
 

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"crypto/tls"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -29,12 +30,18 @@ func startPeer(t *testing.T) (*httptest.Server, *mailbox.Mailbox[cluster.Input])
 	return server, inputs
 }
 
-// newTestClient returns a client whose timeout does not expire on a loaded machine.
 func newTestClient(t *testing.T, key auth.Key) *Client {
 	t.Helper()
-	client, err := NewClient(key, "node-1")
+	return newTLSClient(t, key, nil)
+}
+
+// newTLSClient returns a client whose timeouts do not expire on a loaded machine.
+func newTLSClient(t *testing.T, key auth.Key, config *tls.Config) *Client {
+	t.Helper()
+	client, err := NewClient(key, "node-1", config)
 	require.NoError(t, err)
 	client.http.Timeout = 30 * time.Second
+	client.http.Transport.(*http.Transport).TLSHandshakeTimeout = 0
 	return client
 }
 
@@ -62,7 +69,7 @@ func TestProbeOfClosedPortIsCrashed(t *testing.T) {
 func TestProbeThatTimesOutIsSilent(t *testing.T) {
 	server := httptest.NewUnstartedServer(nil) // listens but never accepts, like a paused process
 	defer server.Close()
-	client, err := NewClient(clusterKey, "node-1")
+	client, err := NewClient(clusterKey, "node-1", nil)
 	require.NoError(t, err)
 	require.Equal(t, cluster.ProbeSilent, client.SendProbe(t.Context(), newProbe("http://"+server.Listener.Addr().String(), "current")))
 }

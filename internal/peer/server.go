@@ -3,11 +3,11 @@
 package peer
 
 import (
-	"crypto/subtle"
 	"encoding/json"
 	"net/http"
 
 	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/bearer"
 	"github.com/wovenleaf/rsfu/internal/cluster"
 )
 
@@ -15,21 +15,18 @@ const (
 	probePath    = "/v1/probe"
 	handoverPath = "/v1/handover"
 	statusPath   = "/status"
+	// tokenPurpose derives the bearer token from the cluster's key.
+	tokenPurpose = "peer"
 	// incarnationHeader names the incarnation that wrote a response.
 	incarnationHeader = "Rsfu-Incarnation"
 	// maxRequestBytes holds a probe with 30,000 waiting sessions.
 	maxRequestBytes = 4 << 20
 )
 
-func deriveAuthorization(key auth.Key) (string, error) {
-	secret, err := key.DeriveSecret("peer")
-	return "Bearer " + secret, err
-}
-
 // NewHandler returns the peer API of incarnation. It passes requests to deliver, which must not
 // block, and serves the result of getStatus as JSON.
 func NewHandler(key auth.Key, incarnation string, deliver func(cluster.Input), getStatus func() any) (http.Handler, error) {
-	authorization, err := deriveAuthorization(key)
+	token, err := key.DeriveSecret(tokenPurpose)
 	if err != nil {
 		return nil, err
 	}
@@ -40,14 +37,10 @@ func NewHandler(key auth.Key, incarnation string, deliver func(cluster.Input), g
 		response.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(response).Encode(getStatus())
 	})
-	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte(authorization)) != 1 {
-			http.Error(response, "bearer token does not match this node's key", http.StatusUnauthorized)
-			return
-		}
+	return bearer.RequireToken(token, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		response.Header().Set(incarnationHeader, incarnation)
 		mux.ServeHTTP(response, request)
-	}), nil
+	})), nil
 }
 
 func newInputHandler[T cluster.Input](deliver func(cluster.Input)) http.HandlerFunc {

@@ -10,6 +10,7 @@ import (
 	"github.com/coder/websocket/wsjson"
 	"golang.org/x/time/rate"
 
+	"github.com/wovenleaf/rsfu/internal/admission"
 	"github.com/wovenleaf/rsfu/internal/mailbox"
 	"github.com/wovenleaf/rsfu/internal/owner"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -31,6 +32,7 @@ const (
 type connection struct {
 	socket   *websocket.Conn
 	limiter  *rate.Limiter
+	reader   meteredReader
 	outbound *mailbox.Mailbox[protocol.ServerMessage]
 	// ctx ends when the connection has closed, and abort closes it without a handshake.
 	ctx   context.Context
@@ -41,25 +43,26 @@ type connection struct {
 	readClosed bool
 }
 
-func newConnection(socket *websocket.Conn) *connection {
+func newConnection(socket *websocket.Conn, permit *admission.Permit) *connection {
 	// readMessage applies the limit, because the library would close without a protocol error.
 	socket.SetReadLimit(-1)
 	ctx, abort := context.WithCancel(context.Background())
 	context.AfterFunc(ctx, func() { _ = socket.CloseNow() })
 	return &connection{
-		socket: socket, ctx: ctx, abort: abort,
+		socket: socket, ctx: ctx, abort: abort, reader: meteredReader{permit: permit},
 		limiter:  rate.NewLimiter(messagesPerSecond, messagesPerSecond),
 		outbound: mailbox.New[protocol.ServerMessage](),
 	}
 }
 
-// readMessage returns the next message. The error is a *protocol.Error if it is invalid.
+// readMessage returns the next message. The error is a *protocol.Error if it is refused.
 func (c *connection) readMessage() (protocol.ClientMessage, error) {
 	_, reader, err := c.socket.Reader(context.Background())
 	if err != nil {
 		return protocol.ClientMessage{}, err
 	}
-	data, err := io.ReadAll(io.LimitReader(reader, protocol.MaxMessageBytes+1))
+	c.reader.Reader = reader
+	data, err := io.ReadAll(io.LimitReader(&c.reader, protocol.MaxMessageBytes+1))
 	if err == nil {
 		err = c.limiter.WaitN(c.ctx, 1+len(data)/bytesPerExtraMessage)
 	}
@@ -103,6 +106,9 @@ func (c *connection) reportClosed(id owner.ConnectionID) (bound bool) {
 
 // enqueue returns false if message overflowed the queue, which closes the connection.
 func (c *connection) enqueue(message protocol.ServerMessage) (withinLimit bool) {
+	if message.Welcome != nil || message.StandbyAnswer != nil {
+		c.reader.permit.Release()
+	}
 	if c.outbound.Put(message) > maxQueuedMessages {
 		c.outbound.Close()
 		c.abort()

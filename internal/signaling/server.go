@@ -14,6 +14,7 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/admission"
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/owner"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -32,6 +33,10 @@ type Config struct {
 	// AllowedOrigins may connect besides the node's own origin. So may a client that sends no Origin
 	// header, which is not a browser.
 	AllowedOrigins []Origin
+	// TrustedProxies may connect without TLS, as loopback clients may.
+	TrustedProxies Proxies
+	// Limits apply to a connection until a Welcome or a StandbyAnswer is sent on it.
+	Limits admission.Limits
 }
 
 // Server is the HTTP handler of protocol.Path.
@@ -39,7 +44,11 @@ type Server struct {
 	config        Config
 	acceptOptions *websocket.AcceptOptions
 
-	invalidMessageCount, invalidTokenCount, overflowCount atomic.Int64
+	tcpLimiter, webSocketLimiter *admission.Limiter
+	// tcpPermits maps each net.Conn that is not a WebSocket yet to its *admission.Permit.
+	tcpPermits sync.Map
+
+	refusedUpgradeCount, invalidMessageCount, invalidTokenCount, overflowCount atomic.Int64
 
 	mutex       sync.RWMutex
 	lastID      owner.ConnectionID
@@ -49,6 +58,7 @@ type Server struct {
 // Stats are the counters of a Server.
 type Stats struct {
 	Connections     int   `json:"connections"`
+	RefusedUpgrades int64 `json:"refused_upgrades"`
 	InvalidMessages int64 `json:"invalid_messages"`
 	InvalidTokens   int64 `json:"invalid_tokens"`
 	QueueOverflows  int64 `json:"queue_overflows"`
@@ -58,6 +68,7 @@ type Stats struct {
 func NewServer(config Config) *Server {
 	return &Server{
 		config: config, connections: map[owner.ConnectionID]*connection{},
+		tcpLimiter: admission.NewLimiter(config.Limits), webSocketLimiter: admission.NewLimiter(config.Limits),
 		acceptOptions: &websocket.AcceptOptions{
 			Subprotocols:    []string{protocol.Subprotocol},
 			CompressionMode: websocket.CompressionNoContextTakeover,
@@ -67,16 +78,23 @@ func NewServer(config Config) *Server {
 }
 
 func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	permit := s.admitRequest(response, request)
+	if permit == nil {
+		return
+	}
+	defer permit.Release()
 	socket, err := websocket.Accept(response, request, s.acceptOptions)
 	if err != nil {
+		s.refusedUpgradeCount.Add(1)
 		return // Accept has written the error response.
 	}
 	if socket.Subprotocol() != protocol.Subprotocol {
+		s.refusedUpgradeCount.Add(1)
 		_ = socket.Close(websocket.StatusPolicyViolation, "subprotocol "+protocol.Subprotocol+" is required")
 		return
 	}
 
-	connection := newConnection(socket)
+	connection := newConnection(socket, permit)
 	s.mutex.Lock()
 	s.lastID++
 	id := s.lastID
@@ -108,7 +126,7 @@ func (s *Server) readMessages(id owner.ConnectionID, connection *connection) {
 		return
 	case refusal.Code == protocol.CodeInvalidToken:
 		s.invalidTokenCount.Add(1)
-	default:
+	case refusal.Code == protocol.CodeInvalidMessage:
 		s.invalidMessageCount.Add(1)
 	}
 	s.Send(owner.Send{Connection: id, Message: protocol.ServerMessage{Error: refusal}})
@@ -201,6 +219,7 @@ func (s *Server) Stats() Stats {
 	defer s.mutex.RUnlock()
 	return Stats{
 		Connections:     len(s.connections),
+		RefusedUpgrades: s.refusedUpgradeCount.Load(),
 		InvalidMessages: s.invalidMessageCount.Load(),
 		InvalidTokens:   s.invalidTokenCount.Load(),
 		QueueOverflows:  s.overflowCount.Load(),

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/admission"
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/owner"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -33,30 +34,35 @@ type fixture struct {
 	t      *testing.T
 	ctx    context.Context
 	server *Server
+	url    string
 	socket *websocket.Conn
 	// inputs receives what the server routes and what it delivers to a bound receiver.
 	inputs chan any
 }
 
-func newFixture(t *testing.T, subprotocol string, compression websocket.CompressionMode) *fixture {
+func newFixture(t *testing.T, subprotocol string, compression websocket.CompressionMode, limits admission.Limits) *fixture {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	inputs := make(chan any, 16)
-	server := NewServer(Config{VerifyToken: tokenKey.Verify, Route: func(input cluster.Input) { inputs <- input }})
-	httpServer := httptest.NewServer(server)
+	server := NewServer(Config{
+		VerifyToken: tokenKey.Verify, Route: func(input cluster.Input) { inputs <- input }, TrustedProxies: testProxies, Limits: limits,
+	})
+	httpServer := httptest.NewUnstartedServer(server)
+	httpServer.Config.ConnState = server.TrackConnection
+	httpServer.Start()
 	t.Cleanup(httpServer.Close)
 	options := &websocket.DialOptions{Subprotocols: []string{subprotocol}, CompressionMode: compression}
 	socket, response, err := websocket.Dial(ctx, httpServer.URL, options) //nolint:bodyclose // Dial owns the body.
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.CloseNow() })
 	require.Equal(t, compression == websocket.CompressionDisabled, response.Header.Get("Sec-WebSocket-Extensions") == "")
-	return &fixture{t: t, ctx: ctx, server: server, socket: socket, inputs: inputs}
+	return &fixture{t: t, ctx: ctx, server: server, url: httpServer.URL, socket: socket, inputs: inputs}
 }
 
 func connectClient(t *testing.T) *fixture {
 	t.Helper()
-	return newFixture(t, protocol.Subprotocol, websocket.CompressionDisabled)
+	return newFixture(t, protocol.Subprotocol, websocket.CompressionDisabled, DefaultLimits)
 }
 
 func receiveInput[T any](f *fixture) T {
@@ -116,7 +122,7 @@ func (f *fixture) sendJoin(key auth.Key, tokenLifetime time.Duration) {
 }
 
 func TestSubprotocolIsRequired(t *testing.T) {
-	f := newFixture(t, "rsfu.v2", websocket.CompressionDisabled)
+	f := newFixture(t, "rsfu.v2", websocket.CompressionDisabled, DefaultLimits)
 	_, _, err := f.socket.Read(f.ctx)
 	require.Equal(t, websocket.StatusPolicyViolation, websocket.CloseStatus(err))
 	require.ErrorContains(t, err, "subprotocol rsfu.v1 is required")
@@ -144,7 +150,7 @@ func TestSizeLimitAppliesAfterDecompression(t *testing.T) {
 	largestHello := resumeJSON + strings.Repeat(" ", protocol.MaxMessageBytes-len(resumeJSON))
 	for _, compression := range []websocket.CompressionMode{websocket.CompressionDisabled, websocket.CompressionNoContextTakeover} {
 		for _, excessBytes := range []int{1, protocol.MaxMessageBytes} {
-			f := newFixture(t, protocol.Subprotocol, compression)
+			f := newFixture(t, protocol.Subprotocol, compression, DefaultLimits)
 			f.writeText(largestHello)
 			require.Equal(t, "algebra", receiveInput[cluster.Route](f).Room)
 			f.writeText(largestHello + strings.Repeat(" ", excessBytes))

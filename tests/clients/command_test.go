@@ -36,7 +36,7 @@ func TestInvalidArgumentsGiveStatus2AndNameTheCause(t *testing.T) {
 		"token --room r --identity i": "--key-file",
 		"token --room r --identity i --key-file key --publish smell": `"smell"`,
 		server + "--listen nowhere":                                  "--listen",
-		server + "--listen 0.0.0.0:7880":                             "advertise-url is required",
+		server + "--listen 0.0.0.0:7880":                             "signaling-certificate-file or trusted-proxies is required",
 		"load run typo.yaml":                                         "duraton",
 		"load run absent.yaml":                                       "absent.yaml",
 		"load check absent":                                          "absent",

@@ -1,0 +1,21 @@
+// Package bearer authenticates HTTP requests by a shared secret.
+package bearer
+
+import (
+	"crypto/subtle"
+	"net/http"
+	"strings"
+)
+
+// RequireToken passes to next only the requests that have the header "Authorization: Bearer token".
+func RequireToken(token string, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		scheme, presented, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+		if !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare([]byte(presented), []byte(token)) != 1 {
+			response.Header().Set("WWW-Authenticate", "Bearer")
+			http.Error(response, "bearer token does not match this node's key", http.StatusUnauthorized)
+			return
+		}
+		next.ServeHTTP(response, request)
+	})
+}

@@ -1,0 +1,63 @@
+package node
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+)
+
+// ports are the TCP listeners of an incarnation. admin is nil unless it is configured.
+type ports struct {
+	client, peer, admin net.Listener
+	cleanups            []func()
+}
+
+// open binds the listeners. The caller must call close, also after an error.
+func (p *ports) open(config Config, credentials *credentials) error {
+	client, err := p.listen("client", config.ListenAddress)
+	if err != nil {
+		return err
+	}
+	peer, err := p.listen("peer", config.PeerListenAddress)
+	if err != nil {
+		return err
+	}
+	release, err := closeFirstOnCrash(peer)
+	if err != nil {
+		return fmt.Errorf("duplicate the peer port's descriptor: %w", err)
+	}
+	p.cleanups = append(p.cleanups, release)
+	p.client, p.peer = wrapWithTLS(client, credentials.signalingTLS), wrapWithTLS(peer, credentials.peerTLS)
+	if config.AdminListenAddress.IsValid() {
+		admin, err := p.listen("admin", config.AdminListenAddress)
+		if err != nil {
+			return err
+		}
+		p.admin = wrapWithTLS(admin, credentials.adminTLS)
+	}
+	return nil
+}
+
+func (p *ports) listen(name string, address netip.AddrPort) (*net.TCPListener, error) {
+	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
+	if err != nil {
+		return nil, fmt.Errorf("open the %s port: %w", name, err)
+	}
+	p.cleanups = append(p.cleanups, func() { _ = listener.Close() })
+	return listener, nil
+}
+
+func (p *ports) close() {
+	for _, cleanup := range slices.Backward(p.cleanups) {
+		cleanup()
+	}
+}
+
+func wrapWithTLS(listener net.Listener, config *tls.Config) net.Listener {
+	if config == nil {
+		return listener
+	}
+	return tls.NewListener(listener, config)
+}
