@@ -98,7 +98,7 @@ func (m *Member) isServing(ctx context.Context) bool {
 func (m *Member) canBecomeReady(status member.Status) bool {
 	activeCount := 0
 	for _, other := range m.cluster.Members {
-		if other.isActive() {
+		if other.IsActive() {
 			activeCount++
 		}
 	}
@@ -144,7 +144,7 @@ func (c *Cluster) fetchMemberStatuses(ctx context.Context) []member.Status {
 	statuses := make([]member.Status, len(c.Members))
 	var requests sync.WaitGroup
 	for index, m := range c.Members {
-		if m.isActive() {
+		if m.IsActive() {
 			requests.Go(func() { statuses[index], _ = c.memberSecurity.FetchStatus(ctx, m.PeerAddress) })
 		}
 	}

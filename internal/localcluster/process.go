@@ -13,8 +13,6 @@ import (
 	"sync"
 	"syscall"
 	"time"
-
-	"github.com/shirou/gopsutil/v4/process"
 )
 
 const (
@@ -213,8 +211,8 @@ func (p *Process) IsRunning() bool {
 	return p.current != nil
 }
 
-// isActive reports whether the process exists and is not paused.
-func (p *Process) isActive() bool {
+// IsActive reports whether the process exists and is not paused.
+func (p *Process) IsActive() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.current != nil && !p.current.paused
@@ -225,37 +223,6 @@ func (p *Process) UnexpectedExits() []error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return slices.Clone(p.unexpectedExits)
-}
-
-// CPUTime returns the user and system time of all runs so far.
-func (p *Process) CPUTime() time.Duration {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.current == nil {
-		return p.finishedCPUTime
-	}
-	running := process.Process{Pid: int32(p.current.command.Process.Pid)}
-	// Reading fails between the exit and recordExit; the previous sample then stands.
-	if times, err := running.Times(); err == nil {
-		p.current.cpuTime = time.Duration((times.User + times.System) * float64(time.Second))
-	}
-	return p.finishedCPUTime + p.current.cpuTime
-}
-
-// PeakRSS returns the largest resident set size of any run, in bytes.
-func (p *Process) PeakRSS() int64 {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.current != nil {
-		p.samplePeakRSS()
-	}
-	return p.peakRSS
-}
-
-// samplePeakRSS reads the live process, because the ru_maxrss that Linux reports at its exit includes
-// the memory of the parent at the time of the fork.
-func (p *Process) samplePeakRSS() {
-	p.peakRSS = max(p.peakRSS, readPeakRSS(p.current.command.Process.Pid))
 }
 
 // FormatLogTail returns the path and the last lines of the log, for an error message.

@@ -94,6 +94,7 @@ func (r *room) runChecks() Result {
 		}
 	}
 	r.measureIfUnaffected()
+	r.measureGroup()
 	return r.result
 }
 
@@ -136,4 +137,7 @@ func (m *Measurements) add(other Measurements) {
 	m.Unaffected.RoomCount += other.Unaffected.RoomCount
 	m.Unaffected.Ack = append(m.Unaffected.Ack, other.Unaffected.Ack...)
 	m.Unaffected.PacketsLost += other.Unaffected.PacketsLost
+	for name, group := range other.Groups {
+		m.addGroup(name, group)
+	}
 }

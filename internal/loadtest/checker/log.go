@@ -175,7 +175,9 @@ func (r *room) checkDurability(log *eventLog) {
 			checkView(c.attachments[0].welcome, c.getJoinWelcome().RoomInstance, c.getJoinWelcome().Sequence)
 		}
 	}
-	checkView(r.audit, r.audit.Audit.Instance, r.audit.Audit.Sequence)
+	if audit := r.audit.Audit; !audit.Skipped {
+		checkView(r.audit, audit.Instance, audit.Sequence)
+	}
 }
 
 // selectDurabilityCheck returns the check that covers a change saved at the given time.

@@ -55,7 +55,7 @@ func (r *room) checkDuplicates(s *stream) {
 			highest = record
 		}
 		if r.isMeasured(run) {
-			r.result.Measurements.PacketsDelivered += run.Last - run.First + 1 - duplicateCount
+			r.countPackets(s.track, run.Last-run.First+1-duplicateCount, 0)
 			r.result.Measurements.PacketsDuplicated += duplicateCount
 		}
 	}
@@ -105,13 +105,13 @@ func (r *room) checkGap(s *stream, missing gap, active, connected intervalSet) {
 			missing.first, missing.last, s.track.id, publisher.Identity, missing.sent.start, missing.sent.end)
 	}
 	if isInterior || isTooLong {
-		r.result.Measurements.PacketsLost += r.countMissing(s.track, missing, active)
+		r.countPackets(s.track, 0, r.countMissing(s.track, missing, active))
 		return
 	}
 	for _, period := range active.intersect(vicinity) {
 		// The outage that a join or a leave causes only touches an active period.
 		if inner := period.expand(-1); subscriber.outages.overlaps(inner) || publisher.outages.overlaps(inner) {
-			r.result.Measurements.PacketsLost += r.countMissing(s.track, missing, intervalSet{period})
+			r.countPackets(s.track, 0, r.countMissing(s.track, missing, intervalSet{period}))
 		}
 	}
 }

@@ -63,8 +63,11 @@ type Measurements struct {
 	PacketsDelivered  uint64
 	PacketsLost       uint64
 	PacketsDuplicated uint64
+	// The audio counts are kept only for a single room, and reported in Groups.
+	audioPacketsDelivered, audioPacketsLost uint64
 
 	Unaffected UnaffectedRooms
+	Groups     map[string]GroupMeasurements
 }
 
 // UnaffectedRooms covers the rooms whose owner had no fault, in a run with node faults.

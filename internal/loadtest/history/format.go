@@ -120,6 +120,8 @@ type Fault struct {
 // ClientInfo describes one SDK session.
 type ClientInfo struct {
 	Identity string `json:"identity"`
+	// Group is the scenario's name for the rooms that are like this client's.
+	Group string `json:"group,omitempty"`
 	// Observer marks the fresh observer that joins after the quiet period.
 	Observer bool `json:"observer,omitempty"`
 	// Lossy tells that the link may drop packets, by a loss rate or a bandwidth limit.
@@ -152,6 +154,8 @@ type Transition struct {
 // Audit is a room's state as read from the store. The zero value means that the store has no such
 // room.
 type Audit struct {
+	// Skipped tells that the run had no access to the store. The other fields are then unset.
+	Skipped      bool                   `json:"skipped,omitempty"`
 	Instance     int64                  `json:"instance,omitempty"`
 	Sequence     uint64                 `json:"sequence,omitempty"`
 	Participants []protocol.Participant `json:"participants,omitempty"`

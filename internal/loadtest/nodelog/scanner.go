@@ -102,6 +102,8 @@ func (s *Scanner) scanLine(nodeIndex int, line []byte) {
 		switch entry.Reason {
 		case store.ClaimLapse, store.ClaimCrash, store.ClaimUnreachable, store.ClaimOrphan:
 			s.ownership.Takeovers++
+		case store.ClaimRebalance:
+			s.ownership.Rebalances++
 		case store.ClaimHandover:
 			s.ownership.Handovers++
 		}

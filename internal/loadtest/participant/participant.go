@@ -107,7 +107,7 @@ func (p *Participant) prepareJoin() (client.Config, error) {
 	defer p.mutex.Unlock()
 	network := p.Plan.Group.Network
 	p.record = p.environment.Recorder.AddClient(p.Plan.Room, history.ClientInfo{
-		Identity: p.Plan.Identity, Observer: p.Plan.IsObserver,
+		Identity: p.Plan.Identity, Group: p.Plan.Group.Name, Observer: p.Plan.IsObserver,
 		Lossy: network.Loss > 0 || network.DownKbps > 0, RTT: network.RTT + network.Jitter,
 	})
 	firstURL := p.newRandom("first node").IntN(len(p.environment.URLs))

@@ -11,7 +11,7 @@ import (
 // PoolReports combines one or more runs of one scenario with consecutive seeds. Distributions cover
 // all raw samples, counts are summed, and peak memory is the maximum.
 func PoolReports(reports []Report) Report {
-	pooled := Report{Verdict: poolVerdicts(reports), FaultsByAction: map[string]int{}, firstRun: &reports[0]}
+	pooled := Report{Verdict: poolVerdicts(reports), FaultsByAction: map[string]int{}, Series: reports[0].Series, firstRun: &reports[0]}
 	pooled.Nodes = make([]NodeUsage, len(reports[0].Nodes))
 	for i := range reports {
 		pooled.addLiveResults(&reports[i])
@@ -46,11 +46,15 @@ func (v *Verdict) prefixSeed(text string) string {
 
 func (r *Report) addLiveResults(other *Report) {
 	r.Samples.AddedGaps = append(r.Samples.AddedGaps, other.Samples.AddedGaps...)
-	r.Samples.Delay.Merge(&other.Samples.Delay)
+	for name, delays := range other.Samples.delaysByGroup {
+		r.Samples.AddDelays(name, delays)
+	}
+	r.LoadImbalance = max(r.LoadImbalance, other.LoadImbalance)
 	r.Samples.PacingLag.Merge(&other.Samples.PacingLag)
 	r.GeneratorFellBehind = r.GeneratorFellBehind || other.GeneratorFellBehind
 	r.Takeovers += other.Takeovers
 	r.Handovers += other.Handovers
+	r.Rebalances += other.Rebalances
 	r.StaleWritesRefused += other.StaleWritesRefused
 	r.FaultsInjected += other.FaultsInjected
 	for action, count := range other.FaultsByAction {
@@ -68,6 +72,7 @@ func (u *Usage) addUsage(other Usage) {
 	u.StoreCPUSeconds += other.StoreCPUSeconds
 	u.ClientCPUSeconds += other.ClientCPUSeconds
 	u.NodePeakRSSBytes = max(u.NodePeakRSSBytes, other.NodePeakRSSBytes)
+	u.ClientRSSBytes = max(u.ClientRSSBytes, other.ClientRSSBytes)
 	for i, node := range other.Nodes {
 		node.CPUSeconds += u.Nodes[i].CPUSeconds
 		node.PeakRSSBytes = max(node.PeakRSSBytes, u.Nodes[i].PeakRSSBytes)

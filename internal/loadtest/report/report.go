@@ -45,7 +45,8 @@ type Verdict struct {
 	PacketsDuplicated  uint64 `json:"packets_duplicated"`
 	DuplicatesFiltered uint64 `json:"duplicates_filtered"`
 
-	Unaffected UnaffectedRooms `json:"unaffected_rooms"`
+	Unaffected UnaffectedRooms  `json:"unaffected_rooms"`
+	Groups     map[string]Group `json:"groups"`
 
 	// run and result are the arguments of NewVerdict.
 	run    *history.Run
@@ -78,15 +79,21 @@ type Report struct {
 	// Warnings are conditions that limit what the run shows.
 	Warnings []string `json:"warnings,omitempty"`
 
+	// LoadImbalance is the busiest node's load divided by the mean, in the last element of Series. A pooled
+	// report has the highest value, and the Series of the first run.
+	LoadImbalance float64         `json:"load_imbalance"`
+	Series        []ClusterSample `json:"series"`
+
 	// firstRun is set in a pooled report.
 	firstRun *Report
 }
 
 // Samples are the raw measurements of a live run.
 type Samples struct {
-	AddedGaps        []time.Duration
-	Delay, PacingLag distribution.Histogram
-	PacketCounts     []PacketCount
+	AddedGaps     []time.Duration
+	PacingLag     distribution.Histogram
+	PacketCounts  []PacketCount
+	delaysByGroup map[string]distribution.Histogram
 }
 
 // PacketCountInterval is the time between the elements of Samples.PacketCounts.
@@ -98,10 +105,14 @@ type PacketCount struct {
 	Count uint64
 }
 
-// SummarizeSamples sets the fields that derive from Samples, Verdict and Usage.
+// SummarizeSamples sets the fields that derive from Samples, Series, Verdict and Usage.
 func (r *Report) SummarizeSamples() {
 	r.AddedGap = distribution.Summarize(r.Samples.AddedGaps)
-	r.Delay, r.PacingLag = r.Samples.Delay.Summarize(), r.Samples.PacingLag.Summarize()
+	r.PacingLag = r.Samples.PacingLag.Summarize()
+	r.summarizeDelays()
+	if len(r.Series) > 0 {
+		r.LoadImbalance = max(r.LoadImbalance, r.Series[len(r.Series)-1].computeImbalance())
+	}
 	if r.NodeCPUSeconds > 0 {
 		r.PacketsPerNodeCPUSecond = float64(r.PacketsDelivered) / r.NodeCPUSeconds
 	}
@@ -111,6 +122,7 @@ func (r *Report) SummarizeSamples() {
 type Ownership struct {
 	Takeovers          int `json:"takeovers"`
 	Handovers          int `json:"handovers"`
+	Rebalances         int `json:"rebalances"`
 	StaleWritesRefused int `json:"stale_writes_refused"`
 }
 
@@ -121,6 +133,7 @@ type Usage struct {
 	StoreCPUSeconds         float64     `json:"store_cpu_seconds"`
 	ClientCPUSeconds        float64     `json:"client_cpu_seconds"`
 	NodePeakRSSBytes        int64       `json:"node_peak_rss_bytes"`
+	ClientRSSBytes          int64       `json:"client_rss_bytes"`
 	PacketsPerNodeCPUSecond float64     `json:"packets_per_node_cpu_second"`
 	Nodes                   []NodeUsage `json:"nodes"`
 }
@@ -175,6 +188,7 @@ func NewVerdict(run *history.Run, result *checker.Result) Verdict {
 		PacketsDuplicated:  measured.PacketsDuplicated + run.FilteredDuplicateCount,
 		DuplicatesFiltered: run.FilteredDuplicateCount,
 
+		Groups: summarizeGroups(measured.Groups),
 		Unaffected: UnaffectedRooms{
 			RoomCount:   measured.Unaffected.RoomCount,
 			Ack:         distribution.Summarize(measured.Unaffected.Ack),

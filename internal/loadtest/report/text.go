@@ -22,6 +22,7 @@ func (v *Verdict) FormatSummary() string {
 	var text strings.Builder
 	v.writeViolations(&text)
 	v.writeChecks(&text)
+	v.writeGroups(&text)
 	v.writeLatencies(&text)
 	v.writeCounts(&text)
 	v.writeConclusion(&text)
@@ -32,19 +33,18 @@ func (v *Verdict) FormatSummary() string {
 func (r *Report) FormatSummary() string {
 	var text strings.Builder
 	r.writeViolations(&text)
-	text.WriteString("\n")
-	for _, node := range r.Nodes {
-		fmt.Fprintf(&text, "%s: %.2f CPU-s, peak RSS %d MiB\n", node.Name, node.CPUSeconds, node.PeakRSSBytes/bytesPerMiB)
-	}
+	r.writeNodes(&text)
+	r.writeTrend(&text)
+	r.writeGroups(&text)
 	r.writeLatencies(&text)
 	writeRow(&text, "added gap", r.AddedGap)
 	writeRow(&text, "packet delay", r.Delay)
 	writeRow(&text, "generator lag", r.PacingLag)
 	r.writeCounts(&text)
-	fmt.Fprintf(&text, "%d faults, %d takeovers, %d handovers, %d stale writes refused\n",
-		r.FaultsInjected, r.Takeovers, r.Handovers, r.StaleWritesRefused)
-	fmt.Fprintf(&text, "CPU-s in %.0f s: nodes %.1f, store %.1f, clients %.1f; %.0f packets per node CPU-s\n",
-		r.MeasuredSeconds, r.NodeCPUSeconds, r.StoreCPUSeconds, r.ClientCPUSeconds, r.PacketsPerNodeCPUSecond)
+	fmt.Fprintf(&text, "%d faults, %d takeovers, %d handovers, %d rebalances, %d stale writes refused\n",
+		r.FaultsInjected, r.Takeovers, r.Handovers, r.Rebalances, r.StaleWritesRefused)
+	fmt.Fprintf(&text, "CPU-s in %.0f s: nodes %.1f, store %.1f, clients %.1f (in %d MiB); %.0f packets per node CPU-s\n",
+		r.MeasuredSeconds, r.NodeCPUSeconds, r.StoreCPUSeconds, r.ClientCPUSeconds, r.ClientRSSBytes/bytesPerMiB, r.PacketsPerNodeCPUSecond)
 	for _, warning := range r.Warnings {
 		fmt.Fprintf(&text, "Warning: %s\n", warning)
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/loadtest/participant"
 	"github.com/wovenleaf/rsfu/internal/loadtest/report"
-	"github.com/wovenleaf/rsfu/internal/loadtest/wait"
 	"github.com/wovenleaf/rsfu/internal/loadtest/worker"
 )
 
@@ -38,6 +37,7 @@ func (r *run) finishMeasurement(ctx context.Context, baseline reading) error {
 	usage := &r.result.Usage
 	usage.MeasuredSeconds = final.time.Sub(baseline.time).Seconds()
 	usage.ClientCPUSeconds = (final.generator.CPUTime - baseline.generator.CPUTime).Seconds()
+	usage.ClientRSSBytes = final.generator.RSSBytes
 	for _, node := range r.cluster.nodes {
 		share := report.NodeUsage{Name: node.name, CPUSeconds: (final.cpuTimes[node] - baseline.cpuTimes[node]).Seconds(), PeakRSSBytes: node.PeakRSS()}
 		usage.Nodes = append(usage.Nodes, share)
@@ -52,22 +52,13 @@ func (r *run) finishMeasurement(ctx context.Context, baseline reading) error {
 }
 
 func (r *run) recordTimings(timingsByGroup map[string]participant.Timings) {
-	var total participant.Timings
-	for _, timings := range timingsByGroup {
-		total.Merge(timings)
+	for groupName, timings := range timingsByGroup {
+		r.result.Samples.AddDelays(groupName, timings.Delay)
+		r.result.Samples.PacingLag.Merge(&timings.PacingLag)
 	}
-	r.result.Samples.Delay, r.result.Samples.PacingLag = total.Delay, total.PacingLag
-	pacingLag := total.PacingLag.Summarize().P99
+	pacingLag := r.result.Samples.PacingLag.Summarize().P99
 	r.result.GeneratorFellBehind = pacingLag > maxPacingLagMilliseconds
 	if r.result.GeneratorFellBehind {
 		r.warnf("the load generator fell behind by %.0f ms (p99), which inflates all times", pacingLag)
-	}
-}
-
-// samplePacketCounts waits a full interval after a late sample, so that no rate covers a shorter time.
-func (t *timeline) samplePacketCounts() {
-	for t.phase.Err() == nil && time.Since(t.start) < t.scenario.Duration {
-		t.packetCounts = append(t.packetCounts, report.PacketCount{Time: t.recorder.Now(), Count: t.workers.Shared.CountPackets()})
-		wait.For(t.phase, report.PacketCountInterval)
 	}
 }

@@ -29,6 +29,8 @@ type timeline struct {
 	randomKillMutex sync.Mutex
 	// packetCounts is written only by samplePacketCounts.
 	packetCounts []report.PacketCount
+	// series is written only by sampleClusterPeriodically.
+	series []report.ClusterSample
 
 	mutex          sync.Mutex
 	faultsByAction map[string]int
@@ -41,6 +43,7 @@ func startTimeline(ctx context.Context, r *run, start time.Time) *timeline {
 	t.tasks, t.recovery = errgroup.WithContext(ctx)
 	t.phase, t.endPhase = context.WithCancel(t.recovery)
 	t.tasks.Go(t.printStatusPeriodically)
+	t.tasks.Go(t.sampleClusterPeriodically)
 	t.startTask(t.samplePacketCounts)
 	for index, event := range r.scenario.ExpandEvents() {
 		t.tasks.Go(func() error {
@@ -77,6 +80,7 @@ func (t *timeline) finish(ctx context.Context) error {
 	err := cmp.Or(t.tasks.Wait(), endErr)
 	t.result.Samples.AddedGaps = t.addedGaps
 	t.result.Samples.PacketCounts = t.packetCounts
+	t.result.Series = t.series
 	t.result.FaultsByAction = t.faultsByAction
 	for _, count := range t.faultsByAction {
 		t.result.FaultsInjected += count

@@ -88,12 +88,13 @@ func (p *Pool) ListPresent(ctx context.Context, groupName string) ([]int, error)
 	return slices.Sorted(slices.Values(slices.Concat(results...))), err
 }
 
-// TakeMeasurement returns the sum over the workers. Its CPU time includes that of this process.
+// TakeMeasurement returns the sum over the workers. Its usage includes that of this process.
 func (p *Pool) TakeMeasurement(ctx context.Context) (Measurement, error) {
 	results, err := callAll[Measurement](ctx, p, "TakeMeasurement", none{})
 	total := newMeasurement()
 	for _, measurement := range results {
 		total.CPUTime += measurement.CPUTime
+		total.RSSBytes += measurement.RSSBytes
 		for groupName, timings := range measurement.TimingsByGroup {
 			total.addTimings(groupName, timings)
 		}

@@ -1,9 +1,12 @@
 package worker
 
 import (
+	"os"
 	"sync"
 	"syscall"
 	"time"
+
+	systemprocess "github.com/shirou/gopsutil/v4/process"
 
 	"github.com/wovenleaf/rsfu/internal/loadtest/participant"
 )
@@ -43,16 +46,21 @@ func (s *service) ListPresent(groupName string, indexes *[]int) error {
 // Measurement is what workers have measured.
 type Measurement struct {
 	// CPUTime is the user and system time since the start of the processes.
-	CPUTime time.Duration
+	CPUTime  time.Duration
+	RSSBytes int64
 	// TimingsByGroup has the samples since the previous Measurement.
 	TimingsByGroup map[string]participant.Timings
 }
 
-// newMeasurement starts with the CPU time of this process.
+// newMeasurement starts with the usage of this process.
 func newMeasurement() Measurement {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for invalid arguments
-	return Measurement{CPUTime: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), TimingsByGroup: map[string]participant.Timings{}}
+	measurement := Measurement{CPUTime: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), TimingsByGroup: map[string]participant.Timings{}}
+	if memory, err := (&systemprocess.Process{Pid: int32(os.Getpid())}).MemoryInfo(); err == nil {
+		measurement.RSSBytes = int64(memory.RSS)
+	}
+	return measurement
 }
 
 func (m *Measurement) addTimings(groupName string, timings participant.Timings) {

@@ -1,0 +1,56 @@
+package checker
+
+import "time"
+
+// PacketCounts are per subscriber, of the packets sent in the measured phase.
+type PacketCounts struct {
+	PacketsDelivered uint64 `json:"packets_delivered"`
+	PacketsLost      uint64 `json:"packets_lost"`
+	// The audio counts are part of those above.
+	AudioPacketsDelivered uint64 `json:"audio_packets_delivered"`
+	AudioPacketsLost      uint64 `json:"audio_packets_lost"`
+}
+
+// GroupMeasurements covers the rooms of one group of the scenario.
+type GroupMeasurements struct {
+	PacketCounts
+	Participants int
+	Join, Ack    []time.Duration
+}
+
+func (r *room) countPackets(t *track, deliveredCount, lostCount uint64) {
+	measured := &r.result.Measurements
+	measured.PacketsDelivered += deliveredCount
+	measured.PacketsLost += lostCount
+	if !t.isVideo {
+		measured.audioPacketsDelivered += deliveredCount
+		measured.audioPacketsLost += lostCount
+	}
+}
+
+// measureGroup attributes the room's measurements to its group. It follows all checks.
+func (r *room) measureGroup() {
+	if len(r.clients) == 0 || r.clients[0].Group == "" {
+		return
+	}
+	m := &r.result.Measurements
+	m.addGroup(r.clients[0].Group, GroupMeasurements{
+		PacketCounts: PacketCounts{m.PacketsDelivered, m.PacketsLost, m.audioPacketsDelivered, m.audioPacketsLost},
+		Participants: m.Participants, Join: m.Join, Ack: m.Ack,
+	})
+}
+
+func (m *Measurements) addGroup(name string, other GroupMeasurements) {
+	if m.Groups == nil {
+		m.Groups = map[string]GroupMeasurements{}
+	}
+	total := m.Groups[name]
+	total.PacketsDelivered += other.PacketsDelivered
+	total.PacketsLost += other.PacketsLost
+	total.AudioPacketsDelivered += other.AudioPacketsDelivered
+	total.AudioPacketsLost += other.AudioPacketsLost
+	total.Participants += other.Participants
+	total.Join = append(total.Join, other.Join...)
+	total.Ack = append(total.Ack, other.Ack...)
+	m.Groups[name] = total
+}
