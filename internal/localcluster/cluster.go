@@ -37,6 +37,9 @@ type Config struct {
 	// NodeArguments and MemberArguments are appended to `rsfu server` and `rsfu store`.
 	NodeArguments   []string
 	MemberArguments []string
+	// NodeCoreCount, unless it is 0, is the GOMAXPROCS of each node. By default, a few nodes may each
+	// use every core, and many get a share.
+	NodeCoreCount int
 	// Router is optional.
 	Router Router
 	// RouteMember, if set, returns the address that a member advertises instead of peerAddress.

@@ -1,9 +1,11 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
+	"runtime"
 	"strings"
 	"time"
 )
@@ -49,11 +51,21 @@ func (c *Cluster) newNode(index int, addresses listenAddresses) (*Node, error) {
 		"--media-port", "0",
 	}, c.config.NodeArguments...)
 	isReady := func(ctx context.Context) bool { return isNodeReady(ctx, addresses.client) }
+	process := newProcess(c.config, name, arguments, isReady)
+	coreCount := cmp.Or(c.config.NodeCoreCount, computeFairCoreCount(runtime.GOMAXPROCS(0), c.config.NodeCount))
+	process.environment = append(process.environment, fmt.Sprintf("GOMAXPROCS=%d", coreCount))
 	return &Node{
-		Process:     newProcess(c.config, name, arguments, isReady),
+		Process:     process,
 		URL:         "ws://" + addresses.client,
 		PeerAddress: addresses.peer,
 	}, nil
+}
+
+// computeFairCoreCount oversubscribes the machine, because the nodes' loads are uneven. Without a
+// limit, each node would run a scheduler and a garbage collector thread on every core.
+func computeFairCoreCount(machineCoreCount, nodeCount int) int {
+	const oversubscription, minCoreCount = 4, 4
+	return min(max(machineCoreCount*oversubscription/nodeCount, minCoreCount), machineCoreCount)
 }
 
 var readinessClient = &http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}

@@ -28,11 +28,12 @@ type Process struct {
 	// LogPath receives the standard output and error of every run.
 	LogPath string
 
-	binary    string
-	arguments []string
-	isReady   func(context.Context) bool
+	environment []string
+	arguments   []string
+	isReady     func(context.Context) bool
 
-	mutex sync.Mutex
+	mutex  sync.Mutex
+	binary string
 	// current is nil while the process is dead.
 	current         *processRun
 	closed          bool
@@ -60,7 +61,9 @@ func newProcess(config Config, name string, arguments []string, isReady func(con
 		LogPath:   filepath.Join(config.Directory, name+".log"),
 		binary:    config.Binary,
 		arguments: arguments,
-		isReady:   isReady,
+		// The variables that configure a deployed process must not apply to a local one.
+		environment: slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "RSFU_") }),
+		isReady:     isReady,
 	}
 }
 
@@ -68,6 +71,13 @@ func newProcess(config Config, name string, arguments []string, isReady func(con
 // process keeps running.
 func (p *Process) Start(ctx context.Context) error {
 	return p.startAndWait(ctx, p.isReady)
+}
+
+// SetBinary selects the executable of the following runs.
+func (p *Process) SetBinary(path string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.binary = path
 }
 
 // Launch is Start without the wait.
@@ -110,6 +120,7 @@ func (p *Process) launchRun() (*processRun, error) {
 	}
 	defer log.Close()
 	command := exec.Command(p.binary, p.arguments...)
+	command.Env = p.environment
 	command.Stdout, command.Stderr, command.SysProcAttr = log, log, newProcessAttributes()
 	run := &processRun{command: command, exited: make(chan struct{})}
 	started := make(chan error)

@@ -18,6 +18,10 @@ type Profile struct {
 	Loss float64
 	// DownKbps limits the rate toward the client, unless it is 0.
 	DownKbps float64
+	// IsRateVariable allows Link.LimitDownlink.
+	IsRateVariable bool
+	// IsUDPBlocked drops all UDP packets of the first network.
+	IsUDPBlocked bool
 }
 
 // GateFinder returns the gate in front of a destination, or nil if it has none.
@@ -32,30 +36,31 @@ type Link struct {
 	lifetime         context.Context
 	cancel           context.CancelFunc
 
-	mutex sync.Mutex
-	// source is crossed by every socket of the current source address.
-	source *Gate
+	mutex  sync.Mutex
+	random *rand.Rand
+	source *source
 	// detachCount is the number of network switches that are in their gap.
 	detachCount int
 }
 
-// NewLink returns a connected link. It seeds its own generators from random.
+// NewLink returns a connected link. It takes ownership of random.
 func NewLink(profile Profile, random *rand.Rand, findGate GateFinder) *Link {
 	link := &Link{
-		isPerfect: profile == Profile{}, findGate: findGate, source: &Gate{},
+		isPerfect: profile == Profile{IsUDPBlocked: profile.IsUDPBlocked}, findGate: findGate, random: random,
 		uplink: newShaper(profile, 0, random), downlink: newShaper(profile, profile.DownKbps, random),
 	}
+	link.source = newSource(random, profile.IsUDPBlocked)
 	link.lifetime, link.cancel = context.WithCancel(context.Background())
 	return link
 }
 
 // Detach removes the client's source address: its sockets go silent forever without closing, and
-// Dial fails until the matching Attach. Calls nest.
-func (l *Link) Detach() {
+// Dial fails until the matching Attach. Calls nest. isUDPBlocked describes the next network.
+func (l *Link) Detach(isUDPBlocked bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.source.Block()
-	l.source = &Gate{}
+	l.source.gate.Block()
+	l.source = newSource(l.random, isUDPBlocked)
 	l.detachCount++
 }
 
@@ -66,6 +71,12 @@ func (l *Link) Attach() {
 	l.detachCount--
 }
 
+// LimitDownlink limits the rate toward the client until end is called. Of overlapping limits, the
+// lowest applies. It requires Profile.IsRateVariable.
+func (l *Link) LimitDownlink(kbps float64) (end func()) {
+	return l.downlink.addRateLimit(kbps)
+}
+
 // Close releases the TCP sockets, including those whose close could not be delivered.
 func (l *Link) Close() {
 	l.cancel()
@@ -74,22 +85,23 @@ func (l *Link) Close() {
 // Dial opens a TCP or UDP socket across the link.
 func (l *Link) Dial(ctx context.Context, network, address string) (net.Conn, error) {
 	l.mutex.Lock()
-	route, isDetached := path{&l.Gate, l.source}, l.detachCount > 0
+	current, isDetached := l.source, l.detachCount > 0
 	l.mutex.Unlock()
 	if isDetached {
 		return nil, &net.OpError{Op: "dial", Net: network, Err: syscall.ENETUNREACH}
 	}
+	route := path{&l.Gate, &current.gate}
 	if gate := l.findGate(network, address); gate != nil {
 		route = append(route, gate)
 	}
 	if strings.HasPrefix(network, "tcp") {
 		return l.dialStream(ctx, network, address, route)
 	}
-	socket, err := new(net.Dialer).DialContext(ctx, network, address)
+	socket, err := current.dialDatagram(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
-	gated := &gatedDatagramConn{datagramConn: socket.(datagramConn), route: route}
+	gated := &gatedDatagramConn{datagramConn: socket.(datagramConn), route: append(route, &current.datagramGate)}
 	if l.isPerfect {
 		return gated, nil
 	}

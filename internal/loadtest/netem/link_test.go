@@ -115,7 +115,7 @@ func TestNetworkSwitchSilencesOldSocketsForever(t *testing.T) {
 	runForEachSocketType(t, func(t *testing.T, profile Profile, network string) {
 		link := newTestLink(t, profile, nil)
 		client, server := connectPair(t, link, network)
-		link.Detach()
+		link.Detach(false)
 		_, err := link.Dial(t.Context(), network, server.LocalAddr().String())
 		require.ErrorIs(t, err, syscall.ENETUNREACH)
 		link.Attach()

@@ -3,6 +3,7 @@ package netem
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 )
@@ -23,18 +24,35 @@ const (
 type shaper struct {
 	delay, jitter time.Duration
 	loss          float64
-	kbps          float64
 
 	mutex  sync.Mutex
 	random *rand.Rand
+	// rateLimits are in kbps. The lowest applies.
+	rateLimits []float64
 	// idleAt is when the rate limiter has sent all that is queued.
 	idleAt time.Time
 }
 
 func newShaper(profile Profile, kbps float64, random *rand.Rand) *shaper {
-	return &shaper{
-		delay: profile.RTT / 2, jitter: profile.Jitter / 2, loss: profile.Loss, kbps: kbps,
+	s := &shaper{
+		delay: profile.RTT / 2, jitter: profile.Jitter / 2, loss: profile.Loss,
 		random: rand.New(rand.NewPCG(random.Uint64(), random.Uint64())),
+	}
+	if kbps > 0 {
+		s.rateLimits = []float64{kbps}
+	}
+	return s
+}
+
+func (s *shaper) addRateLimit(kbps float64) (remove func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.rateLimits = append(s.rateLimits, kbps)
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		index := slices.Index(s.rateLimits, kbps)
+		s.rateLimits = slices.Delete(s.rateLimits, index, index+1)
 	}
 }
 
@@ -69,11 +87,11 @@ func (s *shaper) drawLoss(packetCount int) bool {
 }
 
 func (s *shaper) transmitBytes(now time.Time, size int) time.Time {
-	if s.kbps > 0 {
+	if len(s.rateLimits) > 0 {
 		if s.idleAt.After(now) {
 			now = s.idleAt
 		}
-		now = now.Add(time.Duration(float64(size*8) / s.kbps * float64(time.Millisecond)))
+		now = now.Add(time.Duration(float64(size*8) / slices.Min(s.rateLimits) * float64(time.Millisecond)))
 		s.idleAt = now
 	}
 	if s.jitter > 0 {

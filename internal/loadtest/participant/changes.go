@@ -54,6 +54,9 @@ func (p *Participant) changeTrack(kind protocol.TrackKind) {
 		published.stop()
 		delete(p.publications, kind)
 		p.watchCall(session.Unpublish(published.track.ID()))
+	case p.Plan.IsSilent:
+		p.watchCall(session.SetMuted(published.track.ID(), false))
+		p.watchCall(session.SetMuted(published.track.ID(), true))
 	default:
 		published.stop()
 		published.isMuted = !published.isMuted

@@ -62,7 +62,7 @@ func New(plan scenario.Participant, environment *Environment) *Participant {
 		Plan: plan, environment: environment,
 		remoteTracksChanged: make(chan struct{}, 1), publications: map[protocol.TrackKind]*publication{},
 	}
-	p.link = netem.NewLink(netem.Profile(plan.Group.Network), p.newRandom("link"), environment.FindGate)
+	p.link = netem.NewLink(newLinkProfile(plan), p.newRandom("link"), environment.FindGate)
 	p.subscriptions = newSubscriptionSet(plan, p.newRandom("subscriptions"))
 	p.trackRandom = p.newRandom("tracks")
 	return p
@@ -108,7 +108,7 @@ func (p *Participant) prepareJoin() (client.Config, error) {
 	network := p.Plan.Group.Network
 	p.record = p.environment.Recorder.AddClient(p.Plan.Room, history.ClientInfo{
 		Identity: p.Plan.Identity, Group: p.Plan.Group.Name, Observer: p.Plan.IsObserver,
-		Lossy: network.Loss > 0 || network.DownKbps > 0, RTT: network.RTT + network.Jitter,
+		Lossy: network.Loss > 0 || network.DownKbps > 0 || p.Plan.IsRateLimited, RTT: network.RTT + network.Jitter,
 	})
 	firstURL := p.newRandom("first node").IntN(len(p.environment.URLs))
 	config := client.Config{
@@ -189,28 +189,4 @@ func (p *Participant) runIfJoined(action func()) (hasRun bool) {
 	}
 	action()
 	return true
-}
-
-// Disconnect drops all traffic of the participant until end is called. Join must have been called.
-func (p *Participant) Disconnect() (end func()) {
-	endFault := p.record.StartFault(history.DisconnectClients)
-	p.link.Block()
-	return func() {
-		endFault()
-		p.link.Unblock()
-	}
-}
-
-// SwitchNetwork silences the participant's sockets. end gives it a new source address and, with
-// notify, tells the SDK. Join must have been called.
-func (p *Participant) SwitchNetwork(notify bool) (end func()) {
-	endFault := p.record.StartFault(history.SwitchNetwork)
-	p.link.Detach()
-	return func() {
-		endFault()
-		p.link.Attach()
-		if session := p.session.Load(); notify && session != nil {
-			session.NotifyNetworkChange()
-		}
-	}
 }

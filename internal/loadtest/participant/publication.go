@@ -24,7 +24,7 @@ type publication struct {
 
 // addPublication creates a track in its initial mute state. It sends nothing until it is started.
 func (p *Participant) addPublication(kind protocol.TrackKind) *publication {
-	published := &publication{isMuted: kind == protocol.KindAudio && p.Plan.IsAudioMuted}
+	published := &publication{isMuted: p.Plan.IsSilent || kind == protocol.KindAudio && p.Plan.IsAudioMuted}
 	track := client.NewLocalTrack(client.TrackConfig{
 		Kind: kind, Muted: published.isMuted, OnKeyframeRequest: func() { published.source.RequestKeyframe() },
 	})

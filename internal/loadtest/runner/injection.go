@@ -42,6 +42,8 @@ func (i *injection) execute() error {
 		return i.applyToParticipants(fmt.Sprintf("offline for %s", max(i.Gap, i.For)))
 	case scenario.ChangeBurst:
 		return i.applyToParticipants(fmt.Sprintf("%d changes each", i.ChangeCount))
+	case scenario.LimitBandwidth:
+		return i.applyToParticipants(fmt.Sprintf("%.0f kbps for %s", i.DownKbps, i.For))
 	default:
 		return fmt.Errorf("action %q is unknown", i.Action)
 	}
@@ -87,19 +89,28 @@ func (i *injection) pauseProcess(process *target, startFault faultStarter) {
 
 // applyToParticipants selects the participants and spreads their start times evenly over Event.Over.
 func (i *injection) applyToParticipants(description string) error {
-	candidates, err := i.workers.ListPresent(i.recovery, i.Group)
+	selected, err := i.selectParticipants()
 	if err != nil {
 		return err
 	}
-	selectedCount := i.CountSelected(len(candidates))
 	event := worker.ClientEvent{Event: i.Event, Offsets: map[int]time.Duration{}}
-	for rank, index := range i.random.Perm(len(candidates))[:selectedCount] {
-		event.Offsets[candidates[index]] = i.At + i.Over/time.Duration(selectedCount)*time.Duration(rank)
+	for rank, index := range selected {
+		event.Offsets[index] = i.At + i.Over/time.Duration(len(selected))*time.Duration(rank)
 	}
-	i.progress.printf("> %s: %d participants, %s", i.Action, selectedCount, description)
+	i.progress.printf("> %s: %d participants, %s", i.Action, len(selected), description)
 	isApplied, err := i.workers.ApplyClientEvent(i.recovery, event)
 	if isApplied && i.Action != scenario.ChangeBurst {
 		i.countFault()
 	}
 	return err
+}
+
+// selectParticipants returns indexes into Scenario.ExpandParticipants.
+func (i *injection) selectParticipants() ([]int, error) {
+	if i.Action == scenario.LimitBandwidth {
+		return i.SelectRateLimited(i.scenario.ExpandParticipants()), nil
+	}
+	candidates, err := i.workers.ListPresent(i.recovery, i.Group)
+	i.random.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
+	return candidates[:i.CountSelected(len(candidates))], err
 }

@@ -25,6 +25,8 @@ const (
 	maxAudioPacketBytes = 1200
 	maxChangesPerMinute = 6000
 	maxChangeSkew       = 10
+	maxNodeCores        = 1024
+	minRepeatInterval   = time.Second
 	maxLinkDelay        = 5 * time.Second
 	defaultJoinOver     = 2 * time.Second
 )
@@ -102,6 +104,8 @@ func (c *Cluster) parse(v value) {
 	v.parseFields(
 		optional("nodes", func(v value) { c.NodeCount = v.parseInteger(1, MaxNodes) }),
 		optional("store_members", func(v value) { c.StoreMemberCount = v.parseInteger(1, MaxStoreMembers) }),
+		optional("node_cores", func(v value) { c.NodeCoreCount = v.parseInteger(1, maxNodeCores) }),
+		optional("node_capacity", func(v value) { c.NodeCapacity = v.parseInteger(1, math.MaxInt32) }),
 	)
 }
 
@@ -137,7 +141,7 @@ func (s *Scenario) parseGroups(v value, media Media) {
 		if slices.ContainsFunc(s.Groups, func(other Group) bool { return other.Name == group.Name }) {
 			item.failf("name %q is used by an earlier group", group.Name)
 		}
-		if participantCount += group.RoomCount * group.MaxSize; participantCount > MaxParticipants {
+		if participantCount += s.countMaxParticipants(&group); participantCount > MaxParticipants {
 			item.failf("the groups up to this one have %d participants, the limit is %d", participantCount, MaxParticipants)
 		}
 		s.Groups = append(s.Groups, group)
@@ -154,8 +158,10 @@ func (g *Group) parse(v value, s *Scenario) {
 		optional("start_at", func(v value) { startAt, g.StartAt = v.parseDuration(0, s.Duration), &startAt }),
 		optional("join_over", func(v value) { g.JoinOver = v.parseDuration(0, MaxDuration) }),
 		optional("end_at", func(v value) { g.EndAt = new(v.parseDuration(startAt, s.Duration)) }),
+		optional("repeat_every", g.parseRepeatInterval),
 		optional("publish", g.Publish.parse),
 		optional("muted_audio", func(v value) { g.MutedAudio = v.parseFraction() }),
+		optional("silent", func(v value) { g.Silent = v.parseFraction() }),
 		optional("video_subscriptions", func(v value) { g.VideoSubscriptions = v.parseInteger(0, protocol.MaxParticipants) }),
 		optional("changes_per_minute", func(v value) { g.ChangesPerMinute = v.parseNumber(0, maxChangesPerMinute) }),
 		optional("change_skew", func(v value) { g.ChangeSkew = v.parseNumber(0, maxChangeSkew) }),
@@ -163,6 +169,13 @@ func (g *Group) parse(v value, s *Scenario) {
 		optional("network", g.Network.parse),
 		optional("standby", func(v value) { g.Standby = v.parseBool() }),
 	)
+}
+
+func (g *Group) parseRepeatInterval(v value) {
+	g.RepeatEvery = v.parseDuration(minRepeatInterval, MaxDuration)
+	if g.StartAt == nil {
+		v.failf("key start_at is required with it")
+	}
 }
 
 func (g *Group) parseSize(v value) {
@@ -193,5 +206,6 @@ func (n *Network) parse(v value) {
 		optional("jitter", func(v value) { n.Jitter = v.parseDuration(0, maxLinkDelay) }),
 		optional("loss", func(v value) { n.Loss = v.parseFraction() }),
 		optional("down_kbps", func(v value) { n.DownKbps = float64(v.parseInteger(0, maxDownKbps)) }),
+		optional("udp_blocked", func(v value) { n.UDPBlocked = v.parseBool() }),
 	)
 }

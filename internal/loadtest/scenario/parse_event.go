@@ -10,7 +10,7 @@ const (
 	minMeanInterval = 100 * time.Millisecond
 )
 
-// basicActions are all actions except RandomFaults.
+// basicActions are those that RandomFaults can draw.
 var basicActions = []Action{
 	KillNode, RestartNode, RollingRestart, PauseNode, PartitionNode,
 	KillStoreMember, PauseStoreMember, SwitchNetwork, DisconnectClients, ChangeBurst,
@@ -21,15 +21,16 @@ var allSides = []Side{SideStore, SidePeers, SideClients}
 // actionKeys lists the parameters of each action.
 var actionKeys = map[Action]struct{ required, optional []string }{
 	KillNode:          {[]string{"node"}, []string{"restart_after"}},
-	RestartNode:       {[]string{"node"}, []string{"restart_after"}},
-	RollingRestart:    {[]string{"interval"}, nil},
+	RestartNode:       {[]string{"node"}, []string{"restart_after", "rollback"}},
+	RollingRestart:    {[]string{"interval"}, []string{"rollback"}},
 	PauseNode:         {[]string{"node", "for"}, nil},
 	PartitionNode:     {[]string{"node", "for", "from"}, nil},
 	KillStoreMember:   {[]string{"member"}, []string{"restart_after", "wipe"}},
 	PauseStoreMember:  {[]string{"member", "for"}, nil},
-	SwitchNetwork:     {[]string{"fraction"}, []string{"rooms", "gap", "over", "notify"}},
+	SwitchNetwork:     {[]string{"fraction"}, []string{"rooms", "gap", "over", "notify", "udp_blocked"}},
 	DisconnectClients: {[]string{"fraction", "for"}, []string{"rooms", "over"}},
 	ChangeBurst:       {[]string{"fraction", "changes"}, []string{"rooms", "over"}},
+	LimitBandwidth:    {[]string{"fraction", "down_kbps", "for"}, []string{"rooms", "over"}},
 	RandomFaults:      {[]string{"for", "mean_interval"}, []string{"actions"}},
 }
 
@@ -58,7 +59,7 @@ func (s *Scenario) parseEvent(v value) Event {
 		v.failf("key action is required")
 		return Event{}
 	}
-	event := Event{Action: parseChoice(action, append(slices.Clone(basicActions), RandomFaults))}
+	event := Event{Action: parseChoice(action, append(slices.Clone(basicActions), LimitBandwidth, RandomFaults))}
 	event.Notify = event.Action == SwitchNetwork
 	if event.Action == KillNode || event.Action == KillStoreMember {
 		event.RestartAfter = MaxDuration
@@ -96,6 +97,9 @@ func (s *Scenario) newParameterParsers(e *Event) map[string]func(value) {
 		"gap":           func(v value) { e.Gap = v.parseDuration(0, MaxDuration) },
 		"over":          func(v value) { e.Over = v.parseDuration(0, MaxDuration) },
 		"notify":        func(v value) { e.Notify = v.parseBool() },
+		"udp_blocked":   func(v value) { e.UDPBlocked = new(v.parseBool()) },
+		"down_kbps":     func(v value) { e.DownKbps = float64(v.parseInteger(1, maxDownKbps)) },
+		"rollback":      func(v value) { e.IsRollback = v.parseBool() },
 		"changes":       func(v value) { e.ChangeCount = v.parseInteger(1, maxBurstChanges) },
 		"actions":       func(v value) { e.Actions = parseChoices(v, s.Cluster.listRecoverableActions()) },
 	}

@@ -3,6 +3,7 @@ package scenario
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -18,10 +19,15 @@ type Participant struct {
 	// Kinds are the kinds of track that it publishes.
 	Kinds        []protocol.TrackKind
 	IsAudioMuted bool
+	// IsSilent marks a participant whose tracks stay muted.
+	IsSilent bool
+	// IsRateLimited marks a participant that some LimitBandwidth event selects.
+	IsRateLimited bool
 	// RemoteVideoCount and RemoteTrackCount are the cameras, and the tracks of all kinds, that
 	// the others in its room publish.
 	RemoteVideoCount, RemoteTrackCount int
-	// Offset delays its join from the group's start, and its leave from the group's end.
+	// Offset delays its join from the group's start, and its leave from the group's end. It
+	// includes the start of its wave.
 	Offset time.Duration
 	// ChangesPerMinute is the group's rate, weighted by the room's Zipf rank.
 	ChangesPerMinute float64
@@ -37,28 +43,50 @@ func NewObserver(room string) Participant {
 // ExpandParticipants returns the participants of every group, room by room.
 func (s *Scenario) ExpandParticipants() (participants []Participant) {
 	for index := range s.Groups {
-		participants = append(participants, s.expandGroup(&s.Groups[index])...)
+		group := &s.Groups[index]
+		random := s.NewRandom("group/" + group.Name)
+		for waveIndex := range s.countWaves(group) {
+			participants = append(participants, s.expandWave(group, waveIndex, random)...)
+		}
+	}
+	for _, event := range s.Events {
+		if event.Action == LimitBandwidth {
+			for _, index := range event.SelectRateLimited(participants) {
+				participants[index].IsRateLimited = true
+			}
+		}
 	}
 	return participants
 }
 
-func (s *Scenario) expandGroup(group *Group) (participants []Participant) {
-	random := s.NewRandom("group/" + group.Name)
+// countWaves returns how often group starts.
+func (s *Scenario) countWaves(group *Group) int {
+	if group.RepeatEvery == 0 || group.StartAt == nil {
+		return 1
+	}
+	return 1 + int((s.Duration-*group.StartAt-1)/group.RepeatEvery)
+}
+
+func (s *Scenario) countMaxParticipants(group *Group) int {
+	return s.countWaves(group) * group.RoomCount * group.MaxSize
+}
+
+func (s *Scenario) expandWave(group *Group, waveIndex int, random *rand.Rand) (participants []Participant) {
 	totalWeight := 0.0
 	for roomIndex := range group.RoomCount {
-		room := fmt.Sprintf("%s-%d", group.Name, roomIndex)
+		room := fmt.Sprintf("%s-%d", group.Name, waveIndex*group.RoomCount+roomIndex)
 		weight := math.Pow(float64(roomIndex+1), -group.ChangeSkew)
 		for index := range group.MinSize + random.IntN(group.MaxSize-group.MinSize+1) {
 			totalWeight += weight
 			participants = append(participants, Participant{
-				Group: group, Room: room, Identity: fmt.Sprintf("%s.user-%d", room, index),
-				ChangesPerMinute: group.ChangesPerMinute * weight,
+				Group: group, Room: s.RoomPrefix + room, Identity: fmt.Sprintf("%s.user-%d", room, index),
+				ChangesPerMinute: group.ChangesPerMinute * weight, Offset: time.Duration(waveIndex) * group.RepeatEvery,
 			})
 		}
 	}
 	count := float64(len(participants))
 	for index, joinRank := range random.Perm(len(participants)) {
-		participants[index].Offset = time.Duration(float64(group.JoinOver) * float64(joinRank) / count)
+		participants[index].Offset += time.Duration(float64(group.JoinOver) * float64(joinRank) / count)
 		participants[index].ChangesPerMinute *= count / totalWeight
 	}
 	assignTracks(participants, group)
@@ -70,6 +98,7 @@ func assignTracks(participants []Participant, group *Group) {
 	audioCount := 0
 	for index := range participants {
 		p := &participants[index]
+		p.IsSilent = isSelected(index, group.Silent)
 		if isSelected(index, group.Publish.Audio) {
 			p.Kinds = append(p.Kinds, protocol.KindAudio)
 			p.IsAudioMuted = isSelected(audioCount, group.MutedAudio)
@@ -107,6 +136,22 @@ func (p Participant) countVideoTracks() int {
 // n × fraction, rounded.
 func isSelected(index int, fraction float64) bool {
 	return math.Round(float64(index+1)*fraction) > math.Round(float64(index)*fraction)
+}
+
+// SelectRateLimited returns the indexes of the participants to which a LimitBandwidth event applies,
+// spread evenly over the rooms. They are fixed in advance, because their links are lossy from the join.
+func (e Event) SelectRateLimited(participants []Participant) []int {
+	var candidates []int
+	for index, p := range participants {
+		if e.Group == "" || e.Group == p.Group.Name {
+			candidates = append(candidates, index)
+		}
+	}
+	selected := make([]int, e.CountSelected(len(candidates)))
+	for rank := range selected {
+		selected[rank] = candidates[rank*len(candidates)/len(selected)]
+	}
+	return selected
 }
 
 // CountSelected returns the event's fraction of candidateCount, rounded up.

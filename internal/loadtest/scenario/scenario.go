@@ -31,12 +31,16 @@ type Scenario struct {
 	Cluster  Cluster
 	Groups   []Group
 	Events   []Event
+	// RoomPrefix precedes every room's name. It is not part of the file.
+	RoomPrefix string
 }
 
-// Cluster is the number of processes of each type.
+// Cluster describes the processes under test.
 type Cluster struct {
 	NodeCount        int
 	StoreMemberCount int
+	// NodeCoreCount and NodeCapacity are each node's GOMAXPROCS and --capacity, or 0 for the default.
+	NodeCoreCount, NodeCapacity int
 }
 
 // Media is the payload that each track kind carries.
@@ -75,11 +79,15 @@ type Group struct {
 	// before that phase.
 	StartAt *time.Duration
 	// EndAt is the offset of the first leave in the measured phase. With nil, nobody leaves.
-	EndAt    *time.Duration
-	JoinOver time.Duration
-	Publish  Publish
+	EndAt *time.Duration
+	// RepeatEvery, unless it is 0, is the interval between waves: copies of the group with rooms of their own.
+	RepeatEvery time.Duration
+	JoinOver    time.Duration
+	Publish     Publish
 	// MutedAudio is the fraction of audio tracks that start muted.
 	MutedAudio float64
+	// Silent is the fraction of participants whose tracks stay muted.
+	Silent float64
 	// VideoSubscriptions caps each participant's camera subscriptions, or is Unlimited.
 	VideoSubscriptions int
 	ChangesPerMinute   float64
@@ -103,6 +111,8 @@ type Network struct {
 	Loss float64
 	// DownKbps limits the rate toward the client, unless it is 0.
 	DownKbps float64
+	// UDPBlocked drops every UDP packet.
+	UDPBlocked bool
 }
 
 // Values that stand in for an index or a count.
@@ -134,9 +144,15 @@ const (
 	SwitchNetwork     Action = "switch_network"
 	DisconnectClients Action = "disconnect_clients"
 	ChangeBurst       Action = "change_burst"
+	LimitBandwidth    Action = "limit_bandwidth"
 	// RandomFaults stands for events of the other actions. See Scenario.ExpandEvents.
 	RandomFaults Action = "random_faults"
 )
+
+// IsClientAction reports whether the action needs no control over the cluster's processes.
+func (a Action) IsClientAction() bool {
+	return a == SwitchNetwork || a == DisconnectClients || a == ChangeBurst || a == LimitBandwidth
+}
 
 // Side is what a partition separates a node from.
 type Side string
@@ -170,6 +186,11 @@ type Event struct {
 	Gap, Over   time.Duration
 	Notify      bool
 	ChangeCount int
+	DownKbps    float64
+	// UDPBlocked describes the network after a SwitchNetwork. With nil, it is like the group's.
+	UDPBlocked *bool
+	// IsRollback makes a planned restart start the original binary instead of the upgrade.
+	IsRollback bool
 	// Actions are those from which RandomFaults draws.
 	Actions []Action
 	// IsRandom marks an event that RandomFaults drew. Such a KillStoreMember must wait until

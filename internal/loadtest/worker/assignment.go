@@ -28,7 +28,7 @@ const (
 // share is a set of rooms with their expected load.
 type share struct {
 	rooms       []string
-	clientCount float64
+	clientCount int
 	packetRate  float64
 }
 
@@ -47,12 +47,12 @@ func assignRooms(participants []scenario.Participant, workerCount, coreCount int
 		total.add(room)
 	}
 	// The margin of one room guarantees that each room finds a worker with space for it.
-	minCount := int(math.Ceil(total.clientCount / (maxClients - protocol.MaxParticipants)))
+	minCount := int(math.Ceil(float64(total.clientCount) / (maxClients - protocol.MaxParticipants)))
 	if workerCount == 0 {
 		workerCount = max(minCount, min(int(math.Ceil(total.packetRate/targetPacketRate)), coreCount/minCoreCount, MaxCount))
 	}
 	if workerCount < minCount || workerCount > MaxCount {
-		return nil, fmt.Errorf("worker count is %d, expected %d to %d for %.0f clients", workerCount, minCount, MaxCount, total.clientCount)
+		return nil, fmt.Errorf("worker count is %d, expected %d to %d for %d clients", workerCount, minCount, MaxCount, total.clientCount)
 	}
 	shares := make([]share, min(workerCount, len(rooms)))
 	slices.SortStableFunc(rooms, func(a, b share) int { return cmp.Compare(b.packetRate, a.packetRate) })

@@ -50,7 +50,7 @@ func TestDescriptorLimitOverridesBalance(t *testing.T) {
 	shares, err := assignRooms(participants, 2, 8)
 	require.NoError(t, err)
 	for _, assigned := range shares {
-		assert.LessOrEqual(t, assigned.clientCount, float64(maxClients))
+		assert.LessOrEqual(t, assigned.clientCount, maxClients)
 	}
 	_, err = assignRooms(participants, 1, 8)
 	assert.EqualError(t, err, "worker count is 1, expected 2 to 256 for 4090 clients")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,9 +23,12 @@ const (
 	minConcurrentAuditsPerWorker = 2
 )
 
+// timeoutPerAudit extends the common deadline of the observers' joins.
+const timeoutPerAudit = time.Second
+
 func (s *service) AuditRooms(concurrency int, _ *none) error {
 	s.observers = s.newObservers()
-	joinContext, cancel := context.WithTimeout(context.Background(), wait.SettleTimeout)
+	joinContext, cancel := context.WithTimeout(context.Background(), wait.SettleTimeout+timeoutPerAudit*time.Duration(len(s.observers)/concurrency))
 	defer cancel()
 	etcd, err := etcdstore.Open(joinContext, etcdstore.Config{Endpoints: s.target.StoreEndpoints, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -128,10 +129,13 @@ func (s *service) ApplyClientEvent(event ClientEvent, isApplied *bool) error {
 func (m *measuredPhase) applyAction(event scenario.Event, p *participant.Participant) {
 	switch event.Action {
 	case scenario.SwitchNetwork:
-		defer p.SwitchNetwork(event.Notify)()
+		defer p.SwitchNetwork(event.Notify, *cmp.Or(event.UDPBlocked, &p.Plan.Group.Network.UDPBlocked))()
 		wait.For(m.active, event.Gap)
 	case scenario.DisconnectClients:
 		defer p.Disconnect()()
+		wait.For(m.active, event.For)
+	case scenario.LimitBandwidth:
+		defer p.LimitBandwidth(event.DownKbps)()
 		wait.For(m.active, event.For)
 	case scenario.ChangeBurst:
 		p.ChangeTracks(event.ChangeCount)
