@@ -1,0 +1,306 @@
+openapi: 3.0.3
+info:
+  title: rsfu admin API
+  version: "1"
+  description: Any node answers any request. A write has been saved when it returns 200. After a 503 its outcome is unknown.
+servers:
+  - url: /
+security:
+  - bearer: []
+
+paths:
+  /v1/rooms:
+    get:
+      operationId: listRooms
+      summary: List the stored rooms, empty ones included, sorted by name.
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/after"
+      responses:
+        "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/RoomPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}:
+    get:
+      operationId: getRoom
+      summary: Get a room.
+      parameters:
+        - $ref: "#/components/parameters/room"
+      responses:
+        "200": {$ref: "#/components/responses/Room"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}/close:
+    post:
+      operationId: closeRoom
+      summary: End every session, revoke the tokens issued so far, and forget every restriction except bans.
+      parameters:
+        - $ref: "#/components/parameters/room"
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "200": {$ref: "#/components/responses/ModerationResult"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}/move:
+    post:
+      operationId: moveRoom
+      summary: Hand the room over to another node. Repeating a move to a named node changes nothing.
+      parameters:
+        - $ref: "#/components/parameters/room"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/MoveRequest"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Room"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}/participants:
+    get:
+      operationId: listParticipants
+      summary: List the live sessions, sorted by identity.
+      parameters:
+        - $ref: "#/components/parameters/room"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/after"
+      responses:
+        "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/ParticipantPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}/participants/{identity}:
+    get:
+      operationId: getParticipant
+      summary: Get a live session.
+      parameters:
+        - $ref: "#/components/parameters/room"
+        - $ref: "#/components/parameters/identity"
+      responses:
+        "200": {$ref: "#/components/responses/Participant"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removeParticipant
+      summary: End the identity's session and revoke the tokens issued to it so far.
+      parameters:
+        - $ref: "#/components/parameters/room"
+        - $ref: "#/components/parameters/identity"
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "200": {$ref: "#/components/responses/ModerationResult"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}/participants/{identity}/mute:
+    post:
+      operationId: muteParticipant
+      summary: Mute the identity's current and new tracks of some kinds, until its user unmutes one.
+      parameters:
+        - $ref: "#/components/parameters/room"
+        - $ref: "#/components/parameters/identity"
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/MuteRequest"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/ModerationResult"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}/participants/{identity}/grants:
+    put:
+      operationId: setGrants
+      summary: Replace the grants of the identity's session and tokens, and remove what they no longer allow.
+      parameters:
+        - $ref: "#/components/parameters/room"
+        - $ref: "#/components/parameters/identity"
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Grants"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/ModerationResult"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}/restrictions:
+    get:
+      operationId: listRestrictions
+      summary: List what moderators have decided, sorted by identity.
+      parameters:
+        - $ref: "#/components/parameters/room"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/after"
+      responses:
+        "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/RestrictionPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}/bans/{identity}:
+    put:
+      operationId: banIdentity
+      summary: End the identity's session and refuse its joins for 48 hours.
+      parameters:
+        - $ref: "#/components/parameters/room"
+        - $ref: "#/components/parameters/identity"
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "200": {$ref: "#/components/responses/ModerationResult"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: unbanIdentity
+      summary: Lift a ban.
+      parameters:
+        - $ref: "#/components/parameters/room"
+        - $ref: "#/components/parameters/identity"
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "200": {$ref: "#/components/responses/ModerationResult"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      summary: List the nodes, sorted by name.
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/after"
+      responses:
+        "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/NodePage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{node}:
+    get:
+      operationId: getNode
+      summary: Get a node.
+      parameters:
+        - $ref: "#/components/parameters/node"
+      responses:
+        "200": {$ref: "#/components/responses/Node"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{node}/drain:
+    put:
+      operationId: drainNode
+      summary: Start handing over the node's rooms. The drain is complete when room_count is 0.
+      parameters:
+        - $ref: "#/components/parameters/node"
+      responses:
+        "200": {$ref: "#/components/responses/Node"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: undrainNode
+      summary: Let the node take rooms again.
+      parameters:
+        - $ref: "#/components/parameters/node"
+      responses:
+        "200": {$ref: "#/components/responses/Node"}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer, description: The output of `rsfu secret admin`.}
+
+  parameters:
+    room: {name: room, in: path, required: true, schema: {type: string}}
+    identity: {name: identity, in: path, required: true, schema: {type: string}}
+    node: {name: node, in: path, required: true, schema: {type: string}}
+    limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+    after: {name: after, in: query, schema: {type: string}, description: The `next` of the previous page.}
+    idempotencyKey:
+      name: Idempotency-Key
+      in: header
+      schema: {type: string, maxLength: 256}
+      description: A repeated key returns the first result and changes nothing. A room remembers its last 1,000 keys.
+
+  responses:
+    Room: {description: The room., content: {application/json: {schema: {$ref: "#/components/schemas/Room"}}}}
+    Participant: {description: The participant., content: {application/json: {schema: {$ref: "#/components/schemas/Participant"}}}}
+    Node: {description: The node., content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}}
+    ModerationResult: {description: The command is saved and enforced., content: {application/json: {schema: {$ref: "#/components/schemas/ModerationResult"}}}}
+    Error: {description: A refusal or a failure., content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
+
+  schemas:
+    TrackKind: {type: string, enum: [audio, video, screen]}
+    Track:
+      type: object
+      required: [id, kind]
+      properties:
+        id: {type: string}
+        kind: {$ref: "#/components/schemas/TrackKind"}
+        muted: {type: boolean, default: false}
+    Grants:
+      type: object
+      description: What is omitted is denied.
+      properties:
+        publish: {type: array, uniqueItems: true, items: {$ref: "#/components/schemas/TrackKind"}}
+        subscribe: {type: boolean, default: false}
+    Room:
+      type: object
+      required: [name, instance, node, epoch, claim_reason, sequence, participant_count]
+      properties:
+        name: {type: string}
+        instance: {type: integer, format: int64, description: Distinguishes rooms that had the same name at different times.}
+        node: {type: string, description: The owner.}
+        epoch: {type: integer, format: int64, description: Rises with every change of owner.}
+        claim_reason: {type: string, description: Why the owner claimed the room.}
+        sequence: {type: integer, format: int64, description: The last event.}
+        participant_count: {type: integer}
+    Participant:
+      type: object
+      required: [identity, session_id, presence, grants, joined_at]
+      properties:
+        identity: {type: string}
+        session_id: {type: string}
+        name: {type: string}
+        presence: {type: string, enum: [connected, reconnecting]}
+        tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
+        auto_subscribe: {type: boolean, default: false}
+        exceptions: {type: array, items: {type: string}, description: The ids of the tracks for which auto_subscribe is inverted.}
+        grants: {$ref: "#/components/schemas/Grants"}
+        joined_at: {type: string, format: date-time}
+    Restriction:
+      type: object
+      required: [identity, banned, expires_at]
+      properties:
+        identity: {type: string}
+        muted_kinds: {type: array, items: {$ref: "#/components/schemas/TrackKind"}}
+        grants: {$ref: "#/components/schemas/Grants"}
+        banned: {type: boolean}
+        removed_at: {type: string, format: date-time, description: A token needs a later iat.}
+        expires_at: {type: string, format: date-time}
+    Node:
+      type: object
+      required: [name, incarnation, url, version, draining, overloaded, load, capacity, room_count]
+      properties:
+        name: {type: string}
+        incarnation: {type: string, description: Changes at every start.}
+        url: {type: string}
+        version: {type: string}
+        draining: {type: boolean}
+        overloaded: {type: boolean}
+        load: {type: integer, format: int64, description: "The expected forwarding cost of its rooms, in the unit of capacity."}
+        capacity: {type: integer, format: int64}
+        room_count: {type: integer}
+    MuteRequest:
+      type: object
+      required: [kinds]
+      properties:
+        kinds: {type: array, minItems: 1, uniqueItems: true, items: {$ref: "#/components/schemas/TrackKind"}}
+    MoveRequest:
+      type: object
+      properties:
+        node: {type: string, description: The target. By default the owner chooses one.}
+    ModerationResult:
+      type: object
+      required: [sequence, session_count]
+      properties:
+        sequence: {type: integer, format: int64, description: The room's last event after the command.}
+        session_count: {type: integer, description: The live sessions that the command changed or ended.}
+    Error:
+      type: object
+      required: [code]
+      properties:
+        code:
+          type: string
+          enum: [invalid_request, unauthorized, not_found, no_target, too_many_restrictions, idempotency_key_reused, unreadable_room, retry]
+        message: {type: string}
+    RoomPage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Room"}}
+        next: {type: string, description: Absent on the last page.}
+    ParticipantPage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Participant"}}
+        next: {type: string, description: Absent on the last page.}
+    RestrictionPage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Restriction"}}
+        next: {type: string, description: Absent on the last page.}
+    NodePage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        next: {type: string, description: Absent on the last page.}

@@ -1,0 +1,144 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// maxConcurrentReads keeps a page of rooms from crowding out commits and lease renewals.
+const maxConcurrentReads = 8
+
+func (s *Server) listRooms(request *http.Request) (any, error) {
+	records, err := s.readRecords(request.Context())
+	if err != nil {
+		return nil, err
+	}
+	ownerships := make(map[string]store.Ownership, len(records.Ownerships))
+	for _, ownership := range records.Ownerships {
+		ownerships[ownership.Room] = ownership
+	}
+	page, err := selectPage(request, ownerships)
+	if err != nil {
+		return nil, err
+	}
+	rooms := make([]Room, len(page.Items))
+	group, ctx := errgroup.WithContext(request.Context())
+	group.SetLimit(maxConcurrentReads)
+	for index, ownership := range page.Items {
+		group.Go(func() error {
+			state, err := s.readState(ctx, ownership.Room)
+			rooms[index] = describeRoom(ownership, state)
+			return err
+		})
+	}
+	return Page[Room]{Items: rooms, Next: page.Next}, group.Wait()
+}
+
+func (s *Server) getRoom(request *http.Request) (any, error) {
+	ownership, state, err := s.readRoom(request)
+	return describeRoom(ownership, state), err
+}
+
+func (s *Server) listParticipants(request *http.Request) (any, error) {
+	_, state, err := s.readRoom(request)
+	if err != nil {
+		return nil, err
+	}
+	return selectPage(request, describeParticipants(state))
+}
+
+func (s *Server) getParticipant(request *http.Request) (any, error) {
+	_, state, err := s.readRoom(request)
+	if err != nil {
+		return nil, err
+	}
+	return selectItem(request, "identity", describeParticipants(state))
+}
+
+func (s *Server) listRestrictions(request *http.Request) (any, error) {
+	_, state, err := s.readRoom(request)
+	if err != nil {
+		return nil, err
+	}
+	return selectPage(request, describeRestrictions(state))
+}
+
+func (s *Server) listNodes(request *http.Request) (any, error) {
+	records, err := s.readRecords(request.Context())
+	if err != nil {
+		return nil, err
+	}
+	return selectPage(request, describeNodes(records))
+}
+
+func (s *Server) getNode(request *http.Request) (any, error) {
+	records, err := s.readRecords(request.Context())
+	if err != nil {
+		return nil, err
+	}
+	return selectItem(request, "node", describeNodes(records))
+}
+
+// selectItem returns the item that a parameter of the request's path names.
+func selectItem[T any](request *http.Request, parameter string, items map[string]T) (T, error) {
+	item, found := items[request.PathValue(parameter)]
+	if !found {
+		return item, protocol.Errorf(CodeNotFound, "%s %q was not found", parameter, request.PathValue(parameter))
+	}
+	return item, nil
+}
+
+// readRecords returns every owner and node record, as the first update of a watch lists them.
+func (s *Server) readRecords(ctx context.Context) (records store.Update, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	err = s.store.Watch(ctx, func(update store.Update) {
+		if update.Reset {
+			records = update
+			cancel()
+		}
+	})
+	if !records.Reset {
+		return records, fmt.Errorf("read the store: %w", err)
+	}
+	return records, nil
+}
+
+func (s *Server) readRoom(request *http.Request) (store.Ownership, room.State, error) {
+	ownership, err := s.readOwnership(request.Context(), request.PathValue("room"))
+	if err != nil {
+		return ownership, room.State{}, err
+	}
+	state, err := s.readState(request.Context(), ownership.Room)
+	return ownership, state, err
+}
+
+func (s *Server) readOwnership(ctx context.Context, roomName string) (store.Ownership, error) {
+	ownership, err := retryUntilFinal(ctx, func() (store.Ownership, error) { return s.store.GetOwnership(ctx, roomName) })
+	if err != nil {
+		return ownership, fmt.Errorf("read the store: %w", err)
+	}
+	if ownership.Epoch == 0 {
+		return ownership, protocol.Errorf(CodeNotFound, "room %q was not found", roomName)
+	}
+	return ownership, nil
+}
+
+func (s *Server) readState(ctx context.Context, roomName string) (room.State, error) {
+	log, err := retryUntilFinal(ctx, func() (store.Log, error) { return s.store.ReadLog(ctx, roomName) })
+	if err != nil {
+		return room.State{}, fmt.Errorf("read the store: %w", err)
+	}
+	restored, err := room.Restore(log)
+	if err != nil {
+		return room.State{}, protocol.Errorf(CodeUnreadableRoom, "log of room %q: %v", roomName, err)
+	}
+	return restored.State, nil
+}

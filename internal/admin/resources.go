@@ -1,0 +1,117 @@
+package admin
+
+import (
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// Room summarizes a stored room, which may be empty.
+type Room struct {
+	Name     string `json:"name"`
+	Instance int64  `json:"instance"`
+	// Node is the name of the owner, which claimed the room under Epoch for ClaimReason.
+	Node             string            `json:"node"`
+	Epoch            int64             `json:"epoch"`
+	ClaimReason      store.ClaimReason `json:"claim_reason"`
+	Sequence         uint64            `json:"sequence"`
+	ParticipantCount int               `json:"participant_count"`
+}
+
+// Participant is a live session.
+type Participant struct {
+	protocol.Participant
+	Grants   protocol.Grants `json:"grants"`
+	JoinedAt time.Time       `json:"joined_at"`
+}
+
+// Restriction is the public form of a room.Restriction.
+type Restriction struct {
+	Identity   string               `json:"identity"`
+	MutedKinds []protocol.TrackKind `json:"muted_kinds,omitempty"`
+	Grants     *protocol.Grants     `json:"grants,omitempty"`
+	Banned     bool                 `json:"banned"`
+	RemovedAt  time.Time            `json:"removed_at,omitzero"`
+	ExpiresAt  time.Time            `json:"expires_at"`
+}
+
+// Node is the latest incarnation of a node.
+type Node struct {
+	protocol.Node
+	Version    string `json:"version"`
+	Draining   bool   `json:"draining"`
+	Overloaded bool   `json:"overloaded"`
+	Load       int64  `json:"load"`
+	Capacity   int64  `json:"capacity"`
+	RoomCount  int    `json:"room_count"`
+}
+
+// MuteRequest is the body of a mute.
+type MuteRequest struct {
+	Kinds []protocol.TrackKind `json:"kinds"`
+}
+
+// MoveRequest is the body of a move. Without Node, the owner chooses the target.
+type MoveRequest struct {
+	Node string `json:"node,omitempty"`
+}
+
+func describeRoom(ownership store.Ownership, state room.State) Room {
+	return Room{
+		Name: ownership.Room, Instance: state.Instance, Node: ownership.Owner.Name, Epoch: ownership.Epoch,
+		ClaimReason: ownership.Reason, Sequence: state.Sequence, ParticipantCount: len(state.Sessions()),
+	}
+}
+
+// describeParticipants returns the participants by identity.
+func describeParticipants(state room.State) map[string]Participant {
+	participants := map[string]Participant{}
+	for _, session := range state.Sessions() {
+		participant, _ := state.FindParticipant(session.Identity)
+		participants[session.Identity] = Participant{Participant: participant, Grants: session.Grants, JoinedAt: session.JoinedAt.UTC()}
+	}
+	return participants
+}
+
+// describeRestrictions returns the restrictions by identity.
+func describeRestrictions(state room.State) map[string]Restriction {
+	restrictions := map[string]Restriction{}
+	for _, stored := range state.Restrictions(time.Now()) {
+		restriction := Restriction{
+			Identity: stored.Identity, Grants: stored.Grants, Banned: stored.Banned,
+			RemovedAt: stored.RemovedAt.UTC(), ExpiresAt: stored.ExpiresAt.UTC(),
+		}
+		for _, mute := range stored.Mutes {
+			restriction.MutedKinds = append(restriction.MutedKinds, mute.Kind)
+		}
+		restrictions[stored.Identity] = restriction
+	}
+	return restrictions
+}
+
+// indexNodes returns the records by name. A crashed incarnation's record remains for a few seconds, and
+// precedes that of its successor.
+func indexNodes(records store.Update) map[string]store.NodeRecord {
+	nodes := map[string]store.NodeRecord{}
+	for _, record := range records.Nodes {
+		nodes[record.Name] = record
+	}
+	return nodes
+}
+
+// describeNodes returns the nodes by name.
+func describeNodes(records store.Update) map[string]Node {
+	nodes, roomCounts := map[string]Node{}, map[string]int{}
+	for _, ownership := range records.Ownerships {
+		roomCounts[ownership.Owner.Incarnation]++
+	}
+	for name, record := range indexNodes(records) {
+		nodes[name] = Node{
+			Node: record.Node.Node, Version: record.Version, Draining: record.Draining, Overloaded: record.Overloaded,
+			Load: record.Load, Capacity: record.Capacity, RoomCount: roomCounts[record.Incarnation],
+		}
+	}
+	return nodes
+}

@@ -1,0 +1,117 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// Command is a write that one node has to carry out. Exactly one of the pointers is set. Its result has
+// an Error if it failed, and the other fields only for a Moderation.
+type Command struct {
+	// Room is set with Moderation and Move, which go to its owner.
+	Room       string           `json:"room,omitempty"`
+	Moderation *room.Moderation `json:"moderation,omitempty"`
+	Move       *MoveRequest     `json:"move,omitempty"`
+	Draining   *bool            `json:"draining,omitempty"`
+}
+
+func (s *Server) newModerationHandler(action room.ModerationAction) handler {
+	return func(request *http.Request) (any, error) {
+		moderation, err := parseModeration(action, request)
+		if err != nil {
+			return nil, err
+		}
+		ctx, command := request.Context(), Command{Room: request.PathValue("room"), Moderation: &moderation}
+		return retryUntilFinal(ctx, func() (room.ModerationResult, error) {
+			ownership, err := s.readOwnership(ctx, command.Room)
+			if err != nil {
+				return room.ModerationResult{}, err
+			}
+			return s.sendCommand(ctx, ownership.Owner, command)
+		})
+	}
+}
+
+// parseModeration generates an idempotency key if the request has none, because the server retries too.
+func parseModeration(action room.ModerationAction, request *http.Request) (moderation room.Moderation, err error) {
+	moderation = room.Moderation{
+		IdempotencyKey: cmp.Or(request.Header.Get(idempotencyKeyHeader), rand.Text()),
+		Action:         action, Identity: request.PathValue("identity"),
+	}
+	switch action {
+	case room.ModerationMute:
+		var body MuteRequest
+		err = decodeBody(request, &body)
+		moderation.Kinds = body.Kinds
+	case room.ModerationSetGrants:
+		err = decodeBody(request, &moderation.Grants)
+	}
+	if err != nil {
+		return moderation, err
+	}
+	if err := errors.Join(moderation.Validate(), protocol.ValidateName(idempotencyKeyHeader, moderation.IdempotencyKey)); err != nil {
+		return moderation, protocol.Errorf(CodeInvalidRequest, "%v", err)
+	}
+	return moderation, nil
+}
+
+// moveRoom succeeds once the owner is the requested node or, without one, any other than at the start.
+func (s *Server) moveRoom(request *http.Request) (any, error) {
+	ctx, command := request.Context(), Command{Room: request.PathValue("room"), Move: &MoveRequest{}}
+	if err := decodeBody(request, command.Move); err != nil {
+		return nil, err
+	}
+	var firstOwner store.Node
+	_, err := retryUntilFinal(ctx, func() (room.ModerationResult, error) {
+		ownership, err := s.readOwnership(ctx, command.Room)
+		firstOwner = cmp.Or(firstOwner, ownership.Owner)
+		if err != nil || ownership.Owner.Name == command.Move.Node || command.Move.Node == "" && ownership.Owner != firstOwner {
+			return room.ModerationResult{}, err
+		}
+		return s.sendCommand(ctx, ownership.Owner, command)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s.getRoom(request)
+}
+
+// newDrainHandler returns a handler that succeeds once the node's record has the requested state, so
+// that placement on every node takes it into account.
+func (s *Server) newDrainHandler(draining bool) handler {
+	return func(request *http.Request) (any, error) {
+		ctx := request.Context()
+		return retryUntilFinal(ctx, func() (Node, error) {
+			records, err := s.readRecords(ctx)
+			if err != nil {
+				return Node{}, err
+			}
+			node, err := selectItem(request, "node", describeNodes(records))
+			if err != nil || node.Draining == draining {
+				return node, err
+			}
+			_, err = s.sendCommand(ctx, indexNodes(records)[node.Name].Node, Command{Draining: &draining})
+			return node, cmp.Or(err, fmt.Errorf("node %q has not updated its record", node.Name))
+		})
+	}
+}
+
+func (s *Server) sendCommand(ctx context.Context, target store.Node, command Command) (room.ModerationResult, error) {
+	result, err := s.peers.SendCommand(ctx, target, command)
+	switch {
+	case err != nil:
+		return result, fmt.Errorf("call node %q: %w", target.Name, err)
+	case result.Error != nil:
+		return result, result.Error
+	default:
+		return result, nil
+	}
+}
