@@ -6,25 +6,34 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/clientstate"
+	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
 // application is the user of a client: it makes random changes, valid or not.
 type application struct {
-	trackIDs   []string
-	trackCount int
+	trackIDs []string
+	// trackKinds has every track that was ever created, by id.
+	trackKinds map[string]protocol.TrackKind
 	leaving    bool
 }
 
 func (c *client) createTrack() protocol.Track {
-	c.trackCount++
 	track := protocol.Track{
-		ID:    fmt.Sprintf("track-%d-%d", c.index, c.trackCount),
+		ID:    fmt.Sprintf("track-%d-%d", c.index, len(c.trackKinds)+1),
 		Kind:  drawItem(c.world, c.claims.Grants.Publish),
 		Muted: c.world.random.IntN(4) == 0,
 	}
-	c.trackIDs = append(c.trackIDs, track.ID)
+	c.trackIDs, c.trackKinds[track.ID] = append(c.trackIDs, track.ID), track.Kind
 	return track
+}
+
+// forgetDeniedTrack gives up a track that the owner refused, which only changed grants may cause.
+func (c *client) forgetDeniedTrack(trackID, reason string) {
+	if !c.world.wasModerated(c.claims.Room, c.claims.Identity, room.ModerationSetGrants) {
+		failf("%s had track %s rejected: %s", c, trackID, reason)
+	}
+	c.trackIDs = slices.DeleteFunc(c.trackIDs, func(id string) bool { return id == trackID })
 }
 
 func (c *client) scheduleChanges() {

@@ -40,6 +40,7 @@ func (w *world) startClient(roomName, identity string) {
 		claims: auth.Claims{
 			Room: roomName, Identity: identity, Grants: auth.AllGrants(), ExpiresAt: wallClockStart.Add(w.now + tokenLifetime),
 		},
+		application:  application{trackKinds: map[string]protocol.TrackKind{}},
 		observations: observations{requests: map[uint64]*observedRequest{}},
 	}
 	config := clientstate.Config{

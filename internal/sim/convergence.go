@@ -19,8 +19,11 @@ func (o *oracle) findDivergence() error {
 		if err := compareClient(c, o.getRoom(c.claims.Room).state); err != nil {
 			return fmt.Errorf("%s: %w", c, err)
 		}
+		if err := o.findMissingWebhook(c.claims.Room); err != nil {
+			return err
+		}
 	}
-	return nil
+	return o.world.findModerationDivergence()
 }
 
 func compareClient(c *client, state room.State) error {

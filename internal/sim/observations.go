@@ -7,6 +7,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/clientstate"
 	"github.com/wovenleaf/rsfu/internal/negotiation"
+	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -35,6 +36,8 @@ type observations struct {
 
 type observedRequest struct {
 	protocol.Request
+	// appliedAtRequest is the last event that the client had applied at requestedAt.
+	appliedAtRequest uint64
 	requestedAt      time.Duration
 	sent             bool
 	epochAtFirstSend int64
@@ -88,7 +91,7 @@ func (o *oracle) checkClientEffect(c *client, effect clientstate.Effect) {
 			failf("%s applied event %d, expected %d", c, effect.Event.Sequence, c.appliedSequence)
 		}
 	case clientstate.Requested:
-		c.requests[effect.Request.ID] = &observedRequest{Request: effect.Request, requestedAt: o.world.now}
+		c.requests[effect.Request.ID] = &observedRequest{Request: effect.Request, requestedAt: o.world.now, appliedAtRequest: c.appliedSequence}
 	case clientstate.Send:
 		o.recordSend(c, effect.Message)
 	case clientstate.Completed:
@@ -97,12 +100,18 @@ func (o *oracle) checkClientEffect(c *client, effect clientstate.Effect) {
 			failf("request %d of %s completed twice", effect.Outcome.RequestID, c)
 		}
 		request.completed = true
+		if err := effect.Outcome.Error; err != nil {
+			o.world.counts["rejected: "+string(err.Code)]++
+			if request.Track != nil && err.Code == protocol.CodePermissionDenied {
+				c.forgetDeniedTrack(request.Track.ID, err.Message)
+			}
+		}
 	case clientstate.Transitioned:
 		o.checkTransition(c, effect.Transition)
 	case clientstate.CloseTransport:
 		c.collidedAt = 0
 	case clientstate.TrackRejected:
-		failf("%s had track %s rejected: %s", c, effect.TrackID, effect.Reason)
+		c.forgetDeniedTrack(effect.TrackID, effect.Reason)
 	}
 }
 
@@ -144,6 +153,7 @@ func (o *oracle) checkEndReason(c *client, reason *protocol.Error) {
 	case reason.Code == c.endReason:
 	case reason.Code == protocol.CodeSessionNotFound && c.endReason != "":
 	case reason.Code == protocol.CodeTokenExpired && !c.joined:
+	case reason.Code == protocol.CodeTokenRevoked && o.world.wasModerated(c.claims.Room, c.claims.Identity, room.ModerationRemove):
 	default:
 		failf("%s was ended with %v, but the log has %q", c, reason, c.endReason)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/owner"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -16,6 +17,8 @@ type oracle struct {
 	world        *world
 	rooms        map[string]*roomHistory
 	lastFaultEnd time.Duration
+	// webhooks has what the receiver has processed, by room instance.
+	webhooks map[int64][]owner.Delivery
 }
 
 type roomHistory struct {
@@ -27,7 +30,8 @@ type roomHistory struct {
 	owners         map[int64]string
 	trackChangedAt map[string]time.Duration
 	// seenEpoch is the highest epoch under which a client has attached.
-	seenEpoch int64
+	seenEpoch    int64
+	restrictions []restriction
 }
 
 func (o *oracle) getRoom(name string) *roomHistory {
@@ -51,7 +55,7 @@ func (o *oracle) recordCommit(commit store.Commit) {
 		if len(history.state.Sessions()) > 0 {
 			failf("%s was deleted with live sessions", commit.Room)
 		}
-		history.events = nil
+		history.events, history.restrictions = nil, nil
 	}
 	history.state = restored.State
 	ownership, _ := o.world.store.GetOwnership(context.Background(), commit.Room)
@@ -82,6 +86,7 @@ func (o *oracle) checkNewEvent(history *roomHistory, event protocol.Event) {
 	}
 	history.trackChangedAt[event.TrackID] = o.world.now
 	c := history.clients[event.Identity]
+	o.updateRestrictions(history, c, event)
 	if event.RequestID != 0 {
 		request := c.requests[event.RequestID]
 		if request.sequence != 0 || request.rejected {
@@ -95,7 +100,7 @@ func (o *oracle) checkNewEvent(history *roomHistory, event protocol.Event) {
 	if event.Type == protocol.EventLeft {
 		c.endReason = event.Reason
 		o.world.counts["left: "+string(event.Reason)]++
-		if event.Reason != protocol.CodeSessionLeft && c.longestAbsence < resumeWindow {
+		if event.Reason != protocol.CodeSessionLeft && !isModeratorRemoval(event) && c.longestAbsence < resumeWindow {
 			failf("%s was removed (%s) without having been away for %s", c, event.Reason, resumeWindow)
 		}
 	}

@@ -30,6 +30,8 @@ type runningRoom struct {
 	inbox   []owner.Input
 	table   table.Table
 	stopped bool
+	// confirmedSequence is the last event in the result of any moderation that this owner has answered.
+	confirmedSequence uint64
 	// reportedSize is the size that the agent knows.
 	reportedSize owner.Size
 }
@@ -48,6 +50,7 @@ func (n *node) startRoom(start cluster.StartRoom) {
 	running := &runningRoom{node: n, id: start.Room, owner: owner.New(owner.Config{
 		Room: start.Room.Name, Epoch: start.Room.Epoch, Node: n.self.Node, ResumeWindow: resumeWindow,
 		Endpoint: mediaEndpoint, Standbys: start.Standbys, Planned: start.Planned, Random: n.world.forkRandom(),
+		ChangeRate: owner.DefaultChangeRate, Webhooks: n.world.hasBackend,
 	}, restored)}
 	running.table = n.standbyTables[start.Room.Name]
 	delete(n.standbyTables, start.Room.Name)
@@ -80,7 +83,16 @@ func (r *runningRoom) step() {
 	r.inbox = nil
 	effects := r.owner.Step(n.readClock(), inputs...)
 	if effects.Table != nil {
-		n.execute(func() { r.table = *effects.Table })
+		n.execute(func() {
+			r.table = *effects.Table
+			n.world.oracle.checkTable(r)
+		})
+	}
+	for _, reply := range effects.ModerationReplies {
+		n.execute(func() { r.handleModerationReply(reply) })
+	}
+	if effects.Delivery != nil {
+		n.execute(func() { r.sendWebhook(*effects.Delivery) })
 	}
 	if effects.Commit != nil {
 		r.startWrite(func(target store.Store) error { return target.Commit(context.Background(), *effects.Commit) })

@@ -11,6 +11,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/owner"
 	"github.com/wovenleaf/rsfu/internal/store/memstore"
 )
 
@@ -47,13 +48,16 @@ type world struct {
 	// quiet is set when faults and changes have ended.
 	quiet          bool
 	restartsAtOnce bool
+	// hasBackend adds a moderator and a webhook receiver.
+	hasBackend      bool
+	moderationCalls []*moderationCall
 }
 
 // Run simulates seed. If trace is not nil, it receives a line for every fault and message.
 func Run(seed uint64, trace io.Writer) (result Result) {
-	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}}
+	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}, hasBackend: seed%3 == 0}
 	w.store = &simulatedStore{world: w, Store: memstore.New()}
-	w.oracle = &oracle{world: w, rooms: map[string]*roomHistory{}}
+	w.oracle = &oracle{world: w, rooms: map[string]*roomHistory{}, webhooks: map[int64][]owner.Delivery{}}
 	defer func() {
 		switch value := recover().(type) {
 		case nil:
@@ -92,6 +96,9 @@ func (w *world) runPhases() {
 		w.scheduleRollingRestart(faultPhase)
 	} else {
 		w.scheduleFaults(faultPhase)
+		if w.hasBackend {
+			w.scheduleModeration()
+		}
 	}
 	w.runFor(faultPhase)
 
@@ -106,6 +113,7 @@ func (w *world) runPhases() {
 		for _, client := range w.clients {
 			client.leaveRoom()
 		}
+		w.closeModeratedRooms()
 		w.runUntil("clean up", tokenLifetime+convergenceTimeout, w.oracle.findLeftover)
 	}
 }

@@ -30,6 +30,7 @@ var expectedCounts = append(sim.ListFaultNames(),
 	"planned claim: unreachable", "standby promoted", "standby resume withdrawn", "packet checked during a handover",
 	"fault during a handover", "packet checked after a mute", "stale write refused", "store: reply lost", "store: request landed late",
 	"resume", "rollback", "log trimmed", "left: session_expired", "left: session_left", "room deleted",
+	"left: session_removed", "rejected: muted_by_moderator", "moderation: retry", "transport checked against a restriction", "webhook repeated",
 )
 
 func TestSeedsKeepPromises(t *testing.T) {
