@@ -25,13 +25,14 @@ const (
 type commandLine struct {
 	Version kong.VersionFlag `help:"Print the version and exit."`
 
-	Demo   demoCommand   `cmd:"" help:"Start a cluster, put classes through failures, and check the promises."`
-	Dev    devCommand    `cmd:"" help:"Run a local cluster for development."`
-	Server serverCommand `cmd:"" help:"Run a node."`
-	Store  storeCommand  `cmd:"" help:"Run a member of the store."`
-	Keygen keygenCommand `cmd:"" help:"Generate the keys and certificates of a cluster."`
-	Token  tokenCommand  `cmd:"" help:"Print a token that admits one identity to one room."`
-	Load   loadCommand   `cmd:"" help:"Run fault scenarios and check their histories."`
+	Demo        demoCommand        `cmd:"" help:"Start a cluster, put classes through failures, and check the promises."`
+	Dev         devCommand         `cmd:"" help:"Run a local cluster for development."`
+	Server      serverCommand      `cmd:"" help:"Run a node."`
+	Store       storeCommand       `cmd:"" help:"Run a member of the store."`
+	StoreStatus storeStatusCommand `cmd:"" help:"Print the status of a store member, or fail if it is not ready."`
+	Keygen      keygenCommand      `cmd:"" help:"Generate the keys and certificates of a cluster."`
+	Token       tokenCommand       `cmd:"" help:"Print a token that admits one identity to one room."`
+	Load        loadCommand        `cmd:"" help:"Run fault scenarios and check their histories."`
 }
 
 func main() {

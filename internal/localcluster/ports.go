@@ -78,3 +78,11 @@ func (a *portAllocator) releasePorts() error {
 	}
 	return err
 }
+
+// ReserveAddress returns a loopback address for a process outside any Cluster. No Cluster takes its
+// port until release is called.
+func ReserveAddress() (address string, release func() error, err error) {
+	var allocator portAllocator
+	address, err = allocator.allocateAddress()
+	return address, allocator.releasePorts, err
+}

@@ -54,6 +54,7 @@ func (m *Metrics) createSeries() {
 		m.claims.WithLabelValues(string(reason))
 	}
 	m.transitions.WithLabelValues(string(owner.NoticeSessionEnded), string(protocol.CodeSessionExpired))
+	m.transitions.WithLabelValues(string(owner.NoticeWebhooksDropped), "")
 	for _, operation := range []string{operationClaim, operationCommit, operationRenewal} {
 		m.storeErrors.WithLabelValues(operation)
 		m.storeDurations.WithLabelValues(operation)
@@ -75,10 +76,7 @@ func (m *Metrics) CountRoomFailure() {
 	m.roomFailures.Inc()
 }
 
-// CountTransition records notice. Only the reason of an ended session is a code, and so a label.
+// CountTransition records notice.
 func (m *Metrics) CountTransition(notice owner.Notice) {
-	if notice.Kind != owner.NoticeSessionEnded {
-		notice.Reason = ""
-	}
 	m.transitions.WithLabelValues(string(notice.Kind), notice.Reason).Inc()
 }

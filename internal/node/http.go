@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
@@ -28,13 +29,14 @@ const (
 type Status struct {
 	Node protocol.Node `json:"node"`
 	cluster.Status
-	Signaling signaling.Stats `json:"signaling"`
-	Media     forward.Stats   `json:"media"`
+	Goroutines int             `json:"goroutines"`
+	Signaling  signaling.Stats `json:"signaling"`
+	Media      forward.Stats   `json:"media"`
 }
 
 func (n *node) getStatus() any {
 	return Status{
-		Node: n.self.Node, Status: *n.agentStatus.Load(),
+		Node: n.self.Node, Status: *n.agentStatus.Load(), Goroutines: runtime.NumGoroutine(),
 		Signaling: n.signaling.Stats(), Media: n.engine.Stats(),
 	}
 }

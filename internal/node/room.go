@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
@@ -145,15 +146,16 @@ func (d *roomDriver) executeEffects(effects owner.Effects) {
 	}
 	for _, notice := range effects.Notices {
 		n.metrics.CountTransition(notice)
-		var attributes []any
-		if notice.Identity != "" {
-			attributes = append(attributes, "identity", notice.Identity)
-		}
-		if notice.Reason != "" {
-			attributes = append(attributes, "reason", notice.Reason)
-		}
-		d.logger.Info(string(notice.Kind), attributes...)
+		d.logNotice(notice)
 	}
+}
+
+func (d *roomDriver) logNotice(notice owner.Notice) {
+	attributes := slices.DeleteFunc([]slog.Attr{
+		slog.String("identity", notice.Identity), slog.String("session_id", notice.SessionID),
+		slog.String("reason", notice.Reason), slog.String("detail", notice.Detail),
+	}, func(attribute slog.Attr) bool { return attribute.Value.String() == "" })
+	d.logger.LogAttrs(d.node.ctx, slog.LevelInfo, string(notice.Kind), attributes...)
 }
 
 func (d *roomDriver) startWrite(write func() error) {

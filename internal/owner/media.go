@@ -131,7 +131,7 @@ func (o *Owner) applyNegotiation(session *session, output negotiation.Output) {
 
 func (o *Owner) discardTransport(session *session, cause error) {
 	session.transport, o.tableChanged = nil, true
-	o.addNotice(Notice{Kind: NoticeTransportDiscarded, Identity: session.identity, Reason: cause.Error()})
+	o.addSessionNotice(session, NoticeTransportDiscarded, string(protocol.CodeTransportFailed), cause.Error())
 	o.closeConnection(session, protocol.Errorf(protocol.CodeTransportFailed, "%v", cause))
 }
 
