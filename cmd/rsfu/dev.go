@@ -2,11 +2,15 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"strings"
 
+	"github.com/wovenleaf/rsfu/internal/devserver"
 	"github.com/wovenleaf/rsfu/internal/localcluster"
+	"github.com/wovenleaf/rsfu/internal/store/etcdstore"
 )
 
 // defaultDevDirectory holds the key file that `rsfu token` reads by default.
@@ -16,7 +20,7 @@ type devCommand struct {
 	Nodes        int    `default:"3" help:"Number of nodes."`
 	StoreMembers int    `default:"3" help:"Number of store members."`
 	Directory    string `default:".rsfu-dev" help:"Directory for the key, which is kept across runs, and for the logs and store data, which are not."`
-	FirstPort    int    `default:"7880" help:"First of the consecutive TCP ports, two for each process; 0 chooses free ports."`
+	FirstPort    int    `default:"7880" help:"First of the consecutive TCP ports, two for each process. The classroom uses the port below it. 0 chooses free ports."`
 }
 
 func (c *devCommand) Run(ctx context.Context) error {
@@ -34,14 +38,31 @@ func (c *devCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.printSummary(cluster)
-	<-ctx.Done()
-	return cluster.Close()
+	return errors.Join(c.serveClassroom(ctx, cluster), cluster.Close())
 }
 
-func (c *devCommand) printSummary(cluster *localcluster.Cluster) {
+func (c *devCommand) serveClassroom(ctx context.Context, cluster *localcluster.Cluster) error {
+	etcd, err := etcdstore.Open(ctx, etcdstore.Config{Endpoints: cluster.StoreEndpoints(), Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		return err
+	}
+	defer etcd.Close()
+	config := devserver.Config{Key: cluster.Key, WatchStore: etcd.Watch}
+	for _, node := range cluster.Nodes {
+		config.Nodes = append(config.Nodes, devserver.Node{Name: node.Name, URL: node.URL, Process: node})
+	}
+	server, err := devserver.Listen(max(c.FirstPort-1, 0), config)
+	if err != nil {
+		return err
+	}
+	c.printSummary(cluster, server.URL())
+	return server.Serve(ctx)
+}
+
+func (c *devCommand) printSummary(cluster *localcluster.Cluster, classroomURL string) {
 	const row = "  %-8s %s\n"
 	fmt.Println("The cluster is ready. Press Ctrl-C to stop it.")
+	fmt.Println("Open the example classroom at", classroomURL)
 	for _, node := range cluster.Nodes {
 		fmt.Printf(row, node.Name, node.URL)
 	}

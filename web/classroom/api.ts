@@ -1,0 +1,37 @@
+/** The API of `rsfu dev`. A real application gets its tokens from its own backend. */
+
+export interface Login {
+  room: string;
+  identity: string;
+  name: string;
+}
+
+export interface NodeStatus {
+  name: string;
+  state: "running" | "paused" | "stopped";
+}
+
+export interface RoomStatus {
+  name: string;
+  owner: string;
+  epoch: number;
+  reason: string;
+}
+
+export function fetchToken(login: Login): Promise<{ token: string; urls: string[] }> {
+  return callApi("token", { method: "POST", body: JSON.stringify(login) }).then((response) => response.json());
+}
+
+export function fetchCluster(): Promise<{ nodes: NodeStatus[]; rooms: RoomStatus[] }> {
+  return callApi("cluster").then((response) => response.json());
+}
+
+export async function runNodeAction(node: string, action: string): Promise<void> {
+  await callApi(`nodes/${node}/${action}`, { method: "POST" });
+}
+
+async function callApi(path: string, options?: RequestInit): Promise<Response> {
+  const response = await fetch(`/api/${path}`, options);
+  if (!response.ok) throw new Error(await response.text());
+  return response;
+}

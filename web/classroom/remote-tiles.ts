@@ -1,0 +1,55 @@
+/** The other participants. Nothing here handles a reconnect: the SDK keeps the same elements playing. */
+
+import type { RemoteParticipant, RemoteTrack, Session } from "../src/index.js";
+import { Tile } from "./tile.js";
+
+const tiles = new Map<RemoteParticipant | RemoteTrack, Tile>();
+
+export function showRemoteParticipants(session: Session): void {
+  session.on("participantJoined", (participant) => {
+    tiles.set(participant, new Tile("camera"));
+    renderParticipant(participant);
+  });
+  session.on("participantUpdated", renderParticipant);
+  session.on("participantLeft", removeTile);
+  session.on("trackPublished", (track) => {
+    attachTrack(track);
+    renderParticipant(track.participant);
+  });
+  session.on("trackUpdated", (track) => renderParticipant(track.participant));
+  session.on("trackUnpublished", (track) => {
+    removeTile(track);
+    document.getElementById(`audio-${track.id}`)?.remove();
+    renderParticipant(track.participant);
+  });
+}
+
+function attachTrack(track: RemoteTrack): void {
+  if (track.kind === "screen") tiles.set(track, new Tile("screen"));
+  const tile = tiles.get(track) ?? tiles.get(track.participant);
+  if (track.kind === "audio") tile?.element.append(Object.assign(track.attach(), { id: `audio-${track.id}` }));
+  else track.attach(tile?.video);
+}
+
+function renderParticipant(participant: RemoteParticipant): void {
+  const { name } = participant;
+  const tracks = [...participant.tracks.values()];
+  const showsVideo = tracks.some((track) => track.kind === "video" && isPlaying(track));
+  tiles.get(participant)?.renderState({ name, badge: chooseBadge(participant, tracks), showsVideo });
+  for (const track of tracks) tiles.get(track)?.renderState({ name: `${name} (screen)`, badge: "", showsVideo: isPlaying(track) });
+}
+
+function chooseBadge(participant: RemoteParticipant, tracks: RemoteTrack[]): string {
+  if (participant.presence === "reconnecting") return "reconnecting";
+  if (tracks.some((track) => track.paused)) return "video paused: low bandwidth";
+  return tracks.some((track) => track.kind === "audio" && !track.muted) ? "" : "muted";
+}
+
+function isPlaying(track: RemoteTrack): boolean {
+  return !track.muted && !track.paused;
+}
+
+function removeTile(subject: RemoteParticipant | RemoteTrack): void {
+  tiles.get(subject)?.remove();
+  tiles.delete(subject);
+}

@@ -1,0 +1,31 @@
+import { RsfuError } from "./error.js";
+import type { Outcome } from "./protocol.js";
+
+interface Call {
+  resolve: () => void;
+  reject: (error: RsfuError) => void;
+}
+
+/** The promises of the requests that have no final outcome. */
+export class PendingCalls {
+  #lastRequestId = 0;
+  readonly #calls = new Map<number, Call>();
+
+  /** Returns the promise of the session's next request. */
+  addCall(): Promise<void> {
+    return new Promise((resolve, reject) => this.#calls.set(++this.#lastRequestId, { resolve, reject }));
+  }
+
+  completeCall({ request_id: requestId, error }: Outcome): void {
+    const call = this.#calls.get(requestId);
+    this.#calls.delete(requestId);
+    if (error) call?.reject(new RsfuError(error));
+    else call?.resolve();
+  }
+
+  failAllCalls(cause: RsfuError): void {
+    const error = new RsfuError({ code: "outcome_unknown", message: `session ended before the outcome arrived (${cause.message})` });
+    for (const call of this.#calls.values()) call.reject(error);
+    this.#calls.clear();
+  }
+}

@@ -1,0 +1,56 @@
+/** Runs the state machine on the page's clock, sockets and peer connections. */
+
+import { MediaDriver, type MediaHost } from "./media.js";
+import { SocketDriver } from "./sockets.js";
+import { type Client, type ClientConfig, createClient, getNextTimeout, stepClient } from "./state/client.js";
+import type { Input, SessionEffect } from "./state/io.js";
+
+export interface DriverHost extends Omit<MediaHost, "handleInput"> {
+  handleEffect: (effect: SessionEffect) => void;
+}
+
+export class Driver {
+  readonly media: MediaDriver;
+  readonly #client: Client;
+  readonly #host: DriverHost;
+  readonly #sockets = new SocketDriver((input) => this.queueInput(input));
+  readonly #inputs: Input[] = [];
+  readonly #listeners = new AbortController();
+  #timer?: number;
+
+  constructor(config: ClientConfig, host: DriverHost, iceTransportPolicy?: RTCIceTransportPolicy) {
+    this.media = new MediaDriver({ ...host, handleInput: (input) => this.queueInput(input) }, iceTransportPolicy);
+    this.#client = createClient(config, performance.now());
+    this.#host = host;
+    const { signal } = this.#listeners;
+    addEventListener("online", () => this.queueInput({ type: "networkChanged" }), { signal });
+    // A tab that wakes up acts at once on what became due while its timers were throttled.
+    document.addEventListener("visibilitychange", this.#runStep, { signal });
+    queueMicrotask(this.#runStep);
+  }
+
+  /**
+   * Steps in a microtask, so a listener of an effect may call it. Because every heartbeat causes a step,
+   * pings stay on schedule in a background tab whose timers are throttled.
+   */
+  queueInput(input: Input): void {
+    if (this.#inputs.push(input) === 1) queueMicrotask(this.#runStep);
+  }
+
+  readonly #runStep = (): void => {
+    const effects = stepClient(this.#client, performance.now(), this.#inputs.splice(0));
+    clearTimeout(this.#timer);
+    if (this.#client.state === "ended") this.#listeners.abort();
+    else this.#timer = setTimeout(this.#runStep, Math.ceil(getNextTimeout(this.#client)));
+    for (const effect of effects) {
+      try {
+        if ("socket" in effect) this.#sockets.applyEffect(effect.socket);
+        else if ("media" in effect) this.media.applyEffect(effect.media);
+        else this.#host.handleEffect(effect.session);
+      } catch (error) {
+        // For example, the WebSocket constructor refuses a ws:// URL on an HTTPS page.
+        this.queueInput({ type: "abort", error: { code: "browser_error", message: String(error) } });
+      }
+    }
+  };
+}

@@ -1,0 +1,106 @@
+/** Carries out the media effects of the state machine, and routes tracks to and from the selected transports. */
+
+import { type NegotiationOutput, Negotiator } from "./negotiator.js";
+import { Peer } from "./peer.js";
+import type { Input, MediaEffect, TransportSelection } from "./state/io.js";
+
+export interface MediaHost {
+  handleInput: (input: Input) => void;
+  /** Called when a result of `findReceiver` may have changed. */
+  handleReceiversChanged: () => void;
+  /** Called with the failure of a browser operation, for which a transport is being replaced. */
+  handleError: (error: unknown) => void;
+}
+
+export class MediaDriver {
+  readonly #host: MediaHost;
+  readonly #iceTransportPolicy: RTCIceTransportPolicy | undefined;
+  readonly #transports = new Map<number | undefined, { id: number; peer: Peer; negotiator: Negotiator }>();
+  #selection: TransportSelection = { isSwitching: false };
+  #sources: ReadonlyMap<string, MediaStreamTrack> = new Map();
+
+  constructor(host: MediaHost, iceTransportPolicy?: RTCIceTransportPolicy) {
+    this.#host = host;
+    this.#iceTransportPolicy = iceTransportPolicy;
+  }
+
+  applyEffect(effect: MediaEffect): void {
+    if (effect.type === "openTransport") return this.#openTransport(effect.transportId, effect.iceServers);
+    if (effect.type === "selectTransports") {
+      this.#selection = effect.selection;
+      return this.#routeMedia();
+    }
+    const transport = this.#transports.get(effect.transportId);
+    // A standby can be closed before its transport is opened.
+    if (!transport) return;
+    const { id, peer, negotiator } = transport;
+    switch (effect.type) {
+      case "setIntent":
+        return this.#reportOutput(id, negotiator.setIntent(effect.tracks));
+      case "negotiate":
+        return this.#reportOutput(id, negotiator.receiveMessage(effect.message));
+      case "continueTransport":
+        peer.setIceServers(effect.iceServers);
+        return this.#reportOutput(id, negotiator.resumeNegotiation());
+      case "closeTransport":
+        this.#transports.delete(id);
+        return peer.close();
+    }
+  }
+
+  /** Sets the media to send, by track id. */
+  setSources(sources: ReadonlyMap<string, MediaStreamTrack>): void {
+    this.#sources = sources;
+    this.#routeSources();
+  }
+
+  /** Returns the receiver to play. During a planned handover it is the previous one until the current one has media. */
+  findReceiver(trackId: string): RTCRtpReceiver | undefined {
+    const current = this.#transports.get(this.#selection.currentId)?.peer.findReceiver(trackId);
+    const previous = this.#transports.get(this.#selection.previousId)?.peer.findReceiver(trackId);
+    return current && !current.track.muted ? current : (previous ?? current);
+  }
+
+  getStats(): Promise<RTCStatsReport> | undefined {
+    return this.#transports.get(this.#selection.currentId)?.peer.getStats();
+  }
+
+  #openTransport(id: number, iceServers: RTCIceServer[]): void {
+    const peer = new Peer(
+      { iceServers, iceTransportPolicy: this.#iceTransportPolicy },
+      (state) => this.#host.handleInput({ type: "pathChanged", transportId: id, state }),
+      this.#host.handleReceiversChanged,
+    );
+    this.#transports.set(id, { id, peer, negotiator: new Negotiator(peer) });
+  }
+
+  #reportOutput(transportId: number, operation: Promise<NegotiationOutput>): void {
+    operation.then(
+      (output) => {
+        this.#host.handleInput({ type: "negotiated", transportId, output });
+        this.#routeMedia();
+      },
+      (error: unknown) => this.#failTransport(transportId, error),
+    );
+  }
+
+  #failTransport(transportId: number, error: unknown): void {
+    if (!this.#transports.has(transportId)) return;
+    this.#host.handleInput({ type: "pathChanged", transportId, state: "failed" });
+    this.#host.handleError(error);
+  }
+
+  #routeMedia(): void {
+    this.#routeSources();
+    this.#host.handleReceiversChanged();
+  }
+
+  /** An encoder starts with a keyframe, so a video track can switch transports at any time. */
+  #routeSources(): void {
+    const { currentId, previousId, isSwitching } = this.#selection;
+    const sendingId = isSwitching ? currentId : (previousId ?? currentId);
+    for (const { id, peer } of this.#transports.values()) {
+      peer.setSources(id === sendingId ? this.#sources : new Map()).catch((error: unknown) => this.#failTransport(id, error));
+    }
+  }
+}

@@ -1,0 +1,128 @@
+/** The polite side of one transport's offers and answers. It has no I/O or timers of its own. */
+
+import type { Negotiation, Offer, OfferReply, TrackInfo } from "./protocol.js";
+
+/** The SDP operations that a `Negotiator` needs. It never overlaps two calls. */
+export interface SdpEndpoint {
+  createOffer(tracks: readonly TrackInfo[], restartsIce: boolean): Promise<Omit<Offer, "id">>;
+  applyAnswer(sdp: string): Promise<void>;
+  /** Applies `offer` and returns the SDP of its answer. */
+  answerOffer(offer: Offer): Promise<string>;
+  rollBackOffer(): Promise<void>;
+}
+
+export interface NegotiationOutput {
+  /** What to send to the node. */
+  message?: Negotiation;
+  /** The tracks that the node refused. They are not offered again. */
+  rejection?: { track_ids: string[]; reason: string };
+  hasPendingOffer: boolean;
+  receivingCount: number;
+}
+
+interface PendingOffer {
+  offer: Offer;
+  tracks: readonly TrackInfo[];
+  /** The value of `#requestedRestartCount` that the offer satisfies. */
+  restartCount: number;
+}
+
+/** Runs its operations in the order of the calls. After one has failed, all fail and the transport must be discarded. */
+export class Negotiator {
+  readonly #endpoint: SdpEndpoint;
+  readonly #rejectedTrackIds = new Set<string>();
+  #lastOperation: Promise<unknown> = Promise.resolve();
+  #intendedTracks: readonly TrackInfo[] = [];
+  #negotiatedTracks: readonly TrackInfo[] = [];
+  #requestedRestartCount = 0;
+  #negotiatedRestartCount = 0;
+  #receivingCount = 0;
+  #lastOfferId = 0;
+  #pending?: PendingOffer;
+  #lastReply?: OfferReply;
+
+  constructor(endpoint: SdpEndpoint) {
+    this.#endpoint = endpoint;
+  }
+
+  /** Sets the tracks to send. Changes merge into the next offer while one is outstanding. */
+  setIntent(tracks: readonly TrackInfo[]): Promise<NegotiationOutput> {
+    this.#intendedTracks = tracks;
+    return this.#enqueueOperation(async () => this.#buildOutput(undefined, await this.#createOfferIfNeeded()));
+  }
+
+  /** Handles the reply, then the offer, and only then makes the next local offer, so that neither side can starve. */
+  receiveMessage({ reply, offer }: Negotiation): Promise<NegotiationOutput> {
+    return this.#enqueueOperation(async () => {
+      const rejection = reply && (await this.#receiveReply(reply));
+      const ownReply = offer && (await this.#receiveOffer(offer));
+      return { ...this.#buildOutput(ownReply, await this.#createOfferIfNeeded()), rejection };
+    });
+  }
+
+  /** Repeats the last reply and the outstanding offer for a new connection, and restarts ICE with the next offer. */
+  resumeNegotiation(): Promise<NegotiationOutput> {
+    return this.#enqueueOperation(async () => {
+      this.#requestedRestartCount++;
+      return this.#buildOutput(this.#lastReply, this.#pending?.offer ?? (await this.#createOfferIfNeeded()));
+    });
+  }
+
+  #enqueueOperation(operation: () => Promise<NegotiationOutput>): Promise<NegotiationOutput> {
+    const output = this.#lastOperation.then(operation);
+    this.#lastOperation = output;
+    return output;
+  }
+
+  #buildOutput(reply: OfferReply | undefined, offer: Offer | undefined): NegotiationOutput {
+    return { message: (reply ?? offer) && { reply, offer }, hasPendingOffer: this.#pending !== undefined, receivingCount: this.#receivingCount };
+  }
+
+  /** Ends the outstanding offer. It ignores a reply to an offer that has already ended. */
+  async #receiveReply(reply: OfferReply): Promise<NegotiationOutput["rejection"]> {
+    const pending = this.#pending;
+    if (pending?.offer.id !== reply.offer_id) return undefined;
+    if (reply.outcome === "answered") {
+      await this.#endpoint.applyAnswer(reply.sdp);
+      this.#pending = undefined;
+      this.#negotiatedTracks = pending.tracks;
+      this.#negotiatedRestartCount = pending.restartCount;
+      return undefined;
+    }
+    await this.#rollBackOffer();
+    if (reply.outcome === "collided") return undefined;
+    for (const trackId of reply.track_ids) this.#rejectedTrackIds.add(trackId);
+    return reply;
+  }
+
+  /** A repeated offer is not a collision: an outstanding local offer was made after its reply. */
+  async #receiveOffer(offer: Offer): Promise<OfferReply> {
+    if (this.#lastReply?.offer_id === offer.id) return this.#lastReply;
+    if (this.#pending) await this.#rollBackOffer();
+    this.#lastReply = { offer_id: offer.id, outcome: "answered", sdp: await this.#endpoint.answerOffer(offer) };
+    this.#receivingCount = Object.keys(offer.tracks ?? {}).length;
+    return this.#lastReply;
+  }
+
+  /** Discards the description and keeps the intent, which a later offer carries. */
+  #rollBackOffer(): Promise<void> {
+    this.#pending = undefined;
+    return this.#endpoint.rollBackOffer();
+  }
+
+  async #createOfferIfNeeded(): Promise<Offer | undefined> {
+    const tracks = this.#intendedTracks.filter(({ id }) => !this.#rejectedTrackIds.has(id));
+    const restartCount = this.#requestedRestartCount;
+    const restartsIce = restartCount > this.#negotiatedRestartCount;
+    // A transport without a section has no ICE session to restart.
+    const needsRestart = restartsIce && (this.#lastOfferId > 0 || this.#lastReply !== undefined);
+    if (this.#pending || (!needsRestart && haveSameIds(tracks, this.#negotiatedTracks))) return undefined;
+    const offer = { id: ++this.#lastOfferId, ...(await this.#endpoint.createOffer(tracks, restartsIce)) };
+    this.#pending = { offer, tracks, restartCount };
+    return offer;
+  }
+}
+
+function haveSameIds(first: readonly TrackInfo[], second: readonly TrackInfo[]): boolean {
+  return first.length === second.length && first.every(({ id }) => second.some((track) => track.id === id));
+}

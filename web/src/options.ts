@@ -1,0 +1,33 @@
+import type { LocalTrack } from "./local-track.js";
+
+export interface JoinOptions {
+  /** The ws:// or wss:// URLs of any nodes, or of a load balancer. */
+  urls: string[];
+  /** A JWT from the application's backend. */
+  token: string;
+  /** Tracks to publish together with the join. */
+  tracks?: LocalTrack[];
+  /** Subscribes to every track that is not explicitly unsubscribed. Default: true. */
+  autoSubscribe?: boolean;
+  /** Keeps an idle connection to the node that takes the room next. Default: true. */
+  standby?: boolean;
+  /** `relay` sends media only through the cluster's TURN servers. Default: `all`. */
+  iceTransportPolicy?: RTCIceTransportPolicy;
+  /** How long to try until a node accepts the join. Default: 15,000. */
+  timeoutMs?: number;
+}
+
+const DEFAULT_JOIN_TIMEOUT_MS = 15_000;
+/** A longer delay overflows `setTimeout`. */
+const MAX_TIMEOUT_MS = 2 ** 31 - 1;
+
+/** Returns `options` with the defaults filled in, or throws a TypeError. */
+export function resolveJoinOptions(options: JoinOptions): Required<JoinOptions> {
+  const { urls, token, tracks = [], autoSubscribe = true, standby = true, iceTransportPolicy = "all", timeoutMs = DEFAULT_JOIN_TIMEOUT_MS } = options;
+  if (!Array.isArray(urls) || urls.length === 0 || !urls.every((url) => /^wss?:\/\//.test(url) && URL.canParse(url))) {
+    throw new TypeError(`urls is ${JSON.stringify(urls)}, expected an array of one or more ws:// or wss:// URLs`);
+  }
+  if (typeof token !== "string") throw new TypeError(`token has the type ${typeof token}, expected a string`);
+  if (!(timeoutMs > 0 && timeoutMs <= MAX_TIMEOUT_MS)) throw new TypeError(`timeoutMs is ${timeoutMs}, expected 1 to ${MAX_TIMEOUT_MS}`);
+  return { urls, token: token.trim(), tracks, autoSubscribe, standby, iceTransportPolicy, timeoutMs };
+}

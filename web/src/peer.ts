@@ -1,0 +1,127 @@
+/** The driver of one RTCPeerConnection. */
+
+import type { SdpEndpoint } from "./negotiator.js";
+import type { Offer, TrackInfo } from "./protocol.js";
+import type { PathState } from "./state/io.js";
+
+/** The codecs of a node. Offering only these keeps the SDP of a large room small. */
+const MIME_TYPES = ["audio/opus", "video/VP8"];
+
+/** A sending section. It is reused for another track and never stopped: stopping the first one stops the bundle. */
+interface Uplink {
+  readonly transceiver: RTCRtpTransceiver;
+  /** The track in the last offer, which may have been rolled back. */
+  offeredTrackId?: string;
+  /** The track that the node attributes this section's packets to. */
+  negotiatedTrackId?: string;
+  source: MediaStreamTrack | null;
+}
+
+export class Peer implements SdpEndpoint {
+  readonly #connection: RTCPeerConnection;
+  readonly #uplinks: Uplink[] = [];
+  #receivers = new Map<string, RTCRtpReceiver>();
+
+  /** `onMediaArrived` is called when a receiver gets its first packet. */
+  constructor(configuration: RTCConfiguration, onPathChanged: (state: PathState) => void, onMediaArrived: () => void) {
+    const connection = new RTCPeerConnection({ ...configuration, bundlePolicy: "max-bundle" });
+    connection.onconnectionstatechange = () => {
+      const state = connection.connectionState;
+      if (state === "connected" || state === "disconnected" || state === "failed") onPathChanged(state);
+    };
+    connection.ontrack = ({ track, transceiver }) => {
+      track.onunmute = onMediaArrived;
+      restrictCodecs(transceiver);
+    };
+    this.#connection = connection;
+  }
+
+  async createOffer(tracks: readonly TrackInfo[], restartsIce: boolean): Promise<Omit<Offer, "id">> {
+    this.#assignUplinks(tracks);
+    const sdp = await this.#applyLocalDescription(await this.#connection.createOffer({ iceRestart: restartsIce }));
+    const trackIds: Record<string, string> = {};
+    for (const { transceiver, offeredTrackId } of this.#uplinks) {
+      if (transceiver.mid !== null && offeredTrackId) trackIds[transceiver.mid] = offeredTrackId;
+    }
+    return { sdp, tracks: trackIds };
+  }
+
+  async applyAnswer(sdp: string): Promise<void> {
+    await this.#connection.setRemoteDescription({ type: "answer", sdp });
+    for (const uplink of this.#uplinks) uplink.negotiatedTrackId = uplink.offeredTrackId;
+  }
+
+  async answerOffer({ sdp, tracks = {} }: Offer): Promise<string> {
+    await this.#connection.setRemoteDescription({ type: "offer", sdp });
+    this.#receivers = new Map();
+    for (const { mid, receiver } of this.#connection.getTransceivers()) {
+      const trackId = mid === null ? undefined : tracks[mid];
+      if (trackId) this.#receivers.set(trackId, receiver);
+    }
+    return this.#applyLocalDescription(await this.#connection.createAnswer());
+  }
+
+  rollBackOffer(): Promise<void> {
+    return this.#connection.setLocalDescription({ type: "rollback" });
+  }
+
+  /** Sends those of `sources`, by track id, that are negotiated, and stops sending everything else. */
+  async setSources(sources: ReadonlyMap<string, MediaStreamTrack>): Promise<void> {
+    await Promise.all(
+      this.#uplinks.map(async (uplink) => {
+        const source = sources.get(uplink.negotiatedTrackId ?? "") ?? null;
+        if (source === uplink.source) return;
+        uplink.source = source;
+        await uplink.transceiver.sender.replaceTrack(source);
+      }),
+    );
+  }
+
+  findReceiver(trackId: string): RTCRtpReceiver | undefined {
+    return this.#receivers.get(trackId);
+  }
+
+  /** Takes effect with the next ICE restart. */
+  setIceServers(iceServers: RTCIceServer[]): void {
+    this.#connection.setConfiguration({ ...this.#connection.getConfiguration(), iceServers });
+  }
+
+  getStats(): Promise<RTCStatsReport> {
+    return this.#connection.getStats();
+  }
+
+  close(): void {
+    this.#connection.close();
+  }
+
+  async #applyLocalDescription(description: RTCSessionDescriptionInit): Promise<string> {
+    await this.#connection.setLocalDescription(description);
+    return description.sdp ?? "";
+  }
+
+  #assignUplinks(tracks: readonly TrackInfo[]): void {
+    for (const uplink of this.#uplinks) {
+      if (!tracks.some(({ id }) => id === uplink.offeredTrackId)) uplink.offeredTrackId = undefined;
+    }
+    for (const { id, kind } of tracks) {
+      if (this.#uplinks.some((uplink) => uplink.offeredTrackId === id)) continue;
+      this.#allocateUplink(kind === "audio" ? "audio" : "video").offeredTrackId = id;
+    }
+    for (const { transceiver, offeredTrackId } of this.#uplinks) transceiver.direction = offeredTrackId ? "sendonly" : "inactive";
+  }
+
+  /** Uses `addTransceiver`, because `addTrack` would take one of the node's sections. */
+  #allocateUplink(kind: string): Uplink {
+    const idle = this.#uplinks.find((uplink) => !uplink.offeredTrackId && uplink.transceiver.receiver.track.kind === kind);
+    if (idle) return idle;
+    const uplink = { transceiver: this.#connection.addTransceiver(kind, { direction: "sendonly" }), source: null };
+    restrictCodecs(uplink.transceiver);
+    this.#uplinks.push(uplink);
+    return uplink;
+  }
+}
+
+function restrictCodecs(transceiver: RTCRtpTransceiver): void {
+  const codecs = RTCRtpReceiver.getCapabilities(transceiver.receiver.track.kind)?.codecs ?? [];
+  transceiver.setCodecPreferences(codecs.filter((codec) => MIME_TYPES.includes(codec.mimeType)));
+}

@@ -1,0 +1,160 @@
+/** The signaling messages of docs/protocol.md. Field names are those on the wire. */
+
+export const SIGNAL_PATH = "/signal";
+export const SUBPROTOCOL = "rsfu.v1";
+export const PING_INTERVAL_MS = 500;
+export const NEGOTIATION_TIMEOUT_MS = 3000;
+export const MAX_PENDING_REQUESTS = 32;
+export const MAX_TRACKS_PER_PARTICIPANT = 8;
+export const MAX_SUSPECTS = 16;
+
+export type TrackKind = "audio" | "video" | "screen";
+export type Presence = "connected" | "reconnecting";
+export type HandoverPhase = "prepare" | "switch";
+
+export interface TrackInfo {
+  id: string;
+  kind: TrackKind;
+  muted?: boolean;
+}
+
+export interface ParticipantInfo {
+  identity: string;
+  session_id: string;
+  name?: string;
+  presence: Presence;
+  tracks?: TrackInfo[];
+  auto_subscribe?: boolean;
+  /** The ids of the tracks for which `auto_subscribe` is inverted. */
+  exceptions?: string[];
+}
+
+/** One committed change of the room. */
+export type RoomEvent = { sequence: number; epoch: number; identity: string; request_id?: number } & (
+  | { type: "joined" | "replaced"; participant: ParticipantInfo }
+  | { type: "left"; reason: string }
+  | { type: "presence"; presence: Presence }
+  | { type: "published"; track: TrackInfo }
+  | { type: "unpublished" | "muted" | "unmuted" | "subscribed" | "unsubscribed"; track_id: string }
+);
+
+export type Change =
+  | { action: "publish"; track: TrackInfo }
+  | { action: "unpublish" | "mute" | "unmute" | "subscribe" | "unsubscribe"; track_id: string }
+  | { action: "leave" };
+
+export type Request = Change & { id: number };
+
+export interface ErrorInfo {
+  code: string;
+  message?: string;
+}
+
+export interface Outcome {
+  request_id: number;
+  sequence?: number;
+  error?: ErrorInfo;
+}
+
+export interface Offer {
+  id: number;
+  sdp: string;
+  /** Maps the mid of each section on which the offerer sends to its track id. */
+  tracks?: Record<string, string>;
+}
+
+export type OfferReply = { offer_id: number } & (
+  | { outcome: "answered"; sdp: string }
+  | { outcome: "collided" }
+  | { outcome: "rejected"; track_ids: string[]; reason: string }
+);
+
+export interface Negotiation {
+  reply?: OfferReply;
+  offer?: Offer;
+}
+
+export interface Hello {
+  join?: Join;
+  resume?: { room: string; sequence: number; transport_id?: number; requests: Request[] };
+  standby?: { room: string; ticket: string };
+  secret: string;
+  generation: number;
+  epoch?: number;
+  suspects?: string[];
+  redirected?: boolean;
+  offer?: Offer;
+}
+
+export interface Join {
+  token: string;
+  auto_subscribe: boolean;
+  tracks: TrackInfo[];
+}
+
+export interface Ping {
+  sequence: number;
+  standby_url?: string;
+  media_ready?: boolean;
+}
+
+export type ClientMessage =
+  { hello: Hello } | { request: Request } | { negotiation: Negotiation } | { ping: Ping } | { withdraw: true };
+
+export interface NodeInfo {
+  name: string;
+  incarnation: string;
+  url: string;
+}
+
+export interface StandbyInfo {
+  url: string;
+  ticket: string;
+  urgent?: boolean;
+}
+
+export interface Heartbeat {
+  degraded?: boolean;
+  fallback_urls?: string[];
+  standby?: StandbyInfo;
+  handover?: HandoverPhase;
+}
+
+export interface Welcome {
+  room: string;
+  identity: string;
+  session_id: string;
+  transport_id: number;
+  node: NodeInfo;
+  fallback_urls?: string[];
+  standby?: StandbyInfo;
+  handover?: HandoverPhase;
+  ice_servers?: RTCIceServer[];
+  sequence: number;
+  participants?: ParticipantInfo[];
+}
+
+export interface Redirect {
+  node: NodeInfo;
+  epoch?: number;
+}
+
+/** Exactly one field besides `epoch` is set. */
+export interface ServerMessage {
+  epoch?: number;
+  welcome?: Welcome;
+  events?: RoomEvent[];
+  outcome?: Outcome;
+  negotiation?: Negotiation;
+  heartbeat?: Heartbeat;
+  paused?: { track_ids?: string[] };
+  standby_answer?: OfferReply;
+  promotion?: boolean;
+  redirect?: Redirect;
+  error?: ErrorInfo;
+}
+
+/** Reports whether repeating the refused operation is pointless. */
+export function isFinalError(error: ErrorInfo): boolean {
+  return error.code !== "retry" && error.code !== "transport_failed";
+}

@@ -1,0 +1,73 @@
+import type { Presence, TrackKind } from "./protocol.js";
+
+/** Another member of the room. The object stays the same from `participantJoined` to `participantLeft`. */
+export interface RemoteParticipant {
+  readonly identity: string;
+  /** The display name, or the identity if the token has none. It is untrusted text. */
+  readonly name: string;
+  /** Changes when the participant joins again, as after a page reload. */
+  readonly sessionId: string;
+  readonly presence: Presence;
+  readonly tracks: ReadonlyMap<string, RemoteTrack>;
+}
+
+/** Another participant's track. The object stays the same from `trackPublished` to `trackUnpublished`. */
+export interface RemoteTrack {
+  readonly id: string;
+  readonly kind: TrackKind;
+  readonly participant: RemoteParticipant;
+  readonly muted: boolean;
+  readonly subscribed: boolean;
+  /** The node withholds this video because the client's link is congested. It resumes by itself. */
+  readonly paused: boolean;
+  /** Plays the track in `element`, or in a new one, across every reconnect. Returns the element. */
+  attach(element?: HTMLMediaElement): HTMLMediaElement;
+  detach(element: HTMLMediaElement): void;
+  /** Returns the statistics of the current receiver, if there is one. They restart with every new transport. */
+  getStats(): Promise<RTCStatsReport | undefined>;
+}
+
+export class RemoteTrackHandle implements RemoteTrack {
+  muted = false;
+  subscribed = false;
+  paused = false;
+  readonly #stream = new MediaStream();
+  readonly #elements = new Set<HTMLMediaElement>();
+  #receiver?: RTCRtpReceiver;
+
+  constructor(
+    readonly id: string,
+    readonly kind: TrackKind,
+    readonly participant: RemoteParticipant,
+  ) {}
+
+  attach(element: HTMLMediaElement = document.createElement(this.kind === "audio" ? "audio" : "video")): HTMLMediaElement {
+    element.autoplay = true;
+    element.setAttribute("playsinline", "");
+    element.srcObject = this.#stream;
+    this.#elements.add(element);
+    return element;
+  }
+
+  detach(element: HTMLMediaElement): void {
+    this.#elements.delete(element);
+    if (element.srcObject === this.#stream) element.srcObject = null;
+  }
+
+  async getStats(): Promise<RTCStatsReport | undefined> {
+    return this.#receiver?.getStats();
+  }
+
+  /** Swaps the track inside the one stream, so that an element keeps its last frame instead of reloading. */
+  setReceiver(receiver: RTCRtpReceiver | undefined): void {
+    if (receiver === this.#receiver) return;
+    if (receiver) this.#stream.addTrack(receiver.track);
+    if (this.#receiver) this.#stream.removeTrack(this.#receiver.track);
+    this.#receiver = receiver;
+  }
+
+  dispose(): void {
+    this.setReceiver(undefined);
+    for (const element of this.#elements) this.detach(element);
+  }
+}

@@ -1,0 +1,100 @@
+/** Keeps the application's participant and track objects in step with the roster. */
+
+import type { Emit } from "./emitter.js";
+import type { ParticipantInfo, Presence, RoomEvent, TrackInfo } from "./protocol.js";
+import { type RemoteParticipant, type RemoteTrack, RemoteTrackHandle } from "./remote-track.js";
+import { isSubscribed, type Roster } from "./state/roster.js";
+
+export interface RoomEvents {
+  /** Also emitted for each participant that is in the room at the join. */
+  participantJoined: [participant: RemoteParticipant];
+  /** The presence has changed, or a new session has replaced the previous one. */
+  participantUpdated: [participant: RemoteParticipant];
+  participantLeft: [participant: RemoteParticipant, reason: string];
+  trackPublished: [track: RemoteTrack];
+  /** `muted`, `subscribed` or `paused` has changed. */
+  trackUpdated: [track: RemoteTrack];
+  trackUnpublished: [track: RemoteTrack];
+}
+
+interface ParticipantHandle extends RemoteParticipant {
+  name: string;
+  sessionId: string;
+  presence: Presence;
+  readonly tracks: Map<string, RemoteTrackHandle>;
+}
+
+export class RoomView {
+  readonly participants = new Map<string, ParticipantHandle>();
+  readonly tracks = new Map<string, RemoteTrackHandle>();
+  readonly #emit: Emit<RoomEvents>;
+  #localIdentity = "";
+
+  constructor(emit: Emit<RoomEvents>) {
+    this.#emit = emit;
+  }
+
+  loadRoster(roster: Roster, localIdentity: string): void {
+    this.#localIdentity = localIdentity;
+    for (const info of roster.participants.values()) {
+      if (info.identity !== localIdentity) this.#reconcileParticipant(info, roster);
+    }
+  }
+
+  /** `roster` is the state after `event`. */
+  applyEvent(event: RoomEvent, roster: Roster): void {
+    const info = roster.participants.get(event.identity);
+    const participant = this.participants.get(event.identity);
+    if (event.identity === this.#localIdentity) {
+      // A subscription change updates another participant's track.
+      if (info) this.loadRoster(roster, event.identity);
+    } else if (info) {
+      this.#reconcileParticipant(info, roster);
+    } else if (participant && event.type === "left") {
+      this.#removeTracksExcept(participant, []);
+      this.participants.delete(event.identity);
+      this.#emit("participantLeft", participant, event.reason);
+    }
+  }
+
+  setPausedTracks(trackIds: readonly string[]): void {
+    for (const track of this.tracks.values()) {
+      if (track.paused === trackIds.includes(track.id)) continue;
+      track.paused = !track.paused;
+      this.#emit("trackUpdated", track);
+    }
+  }
+
+  #reconcileParticipant(info: ParticipantInfo, roster: Roster): void {
+    const { identity, name = identity, session_id: sessionId, presence, tracks = [] } = info;
+    let participant = this.participants.get(identity);
+    if (!participant) {
+      participant = { identity, name, sessionId, presence, tracks: new Map() };
+      this.participants.set(identity, participant);
+      this.#emit("participantJoined", participant);
+    } else if (participant.sessionId !== sessionId || participant.presence !== presence) {
+      this.#emit("participantUpdated", Object.assign(participant, { name, sessionId, presence }));
+    }
+    this.#removeTracksExcept(participant, tracks);
+    for (const track of tracks) this.#reconcileTrack(participant, track, isSubscribed(roster.participants.get(this.#localIdentity), track.id));
+  }
+
+  #reconcileTrack(participant: ParticipantHandle, { id, kind, muted = false }: TrackInfo, subscribed: boolean): void {
+    const existing = participant.tracks.get(id);
+    if (existing?.muted === muted && existing.subscribed === subscribed) return;
+    const track = Object.assign(existing ?? new RemoteTrackHandle(id, kind, participant), { muted, subscribed });
+    participant.tracks.set(id, track);
+    this.tracks.set(id, track);
+    this.#emit(existing ? "trackUpdated" : "trackPublished", track);
+  }
+
+  #removeTracksExcept(participant: ParticipantHandle, keptTracks: readonly TrackInfo[]): void {
+    for (const track of participant.tracks.values()) {
+      if (keptTracks.some(({ id }) => id === track.id)) continue;
+      participant.tracks.delete(track.id);
+      this.tracks.delete(track.id);
+      track.dispose();
+      this.#emit("trackUnpublished", track);
+    }
+  }
+}

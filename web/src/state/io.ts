@@ -1,0 +1,56 @@
+/** The inputs and effects of the state machine. A connection is identified by its generation. */
+
+import type { NegotiationOutput } from "../negotiator.js";
+import type { Change, ClientMessage, ErrorInfo, Negotiation, Outcome, RoomEvent, ServerMessage, TrackInfo, Welcome } from "../protocol.js";
+import type { Roster } from "./roster.js";
+
+/** `connected` means that signaling works, and media too if there is any to carry. */
+export type ConnectionState = "connecting" | "connected" | "reconnecting" | "ended";
+
+/** A `disconnected` transport may recover; a `failed` one does not. */
+export type PathState = "connected" | "disconnected" | "failed";
+
+/** The transports to send on. `previousId` is set during a planned handover, and is used until `isSwitching`. */
+export interface TransportSelection {
+  currentId?: number;
+  previousId?: number;
+  isSwitching: boolean;
+}
+
+export type Input =
+  | { type: "opened"; generation: number }
+  | { type: "received"; generation: number; message: ServerMessage }
+  | { type: "closed"; generation: number }
+  // Requests get the ids 1, 2, 3 and so on, in the order of these inputs.
+  | { type: "submit"; change: Change }
+  | { type: "networkChanged" }
+  | { type: "negotiated"; transportId: number; output: NegotiationOutput }
+  | { type: "pathChanged"; transportId: number; state: PathState }
+  | { type: "abort"; error: ErrorInfo };
+
+/** A `dial` needs an `opened` or a `closed` input, and is followed by exactly one `close`. */
+export type SocketEffect =
+  | { type: "dial"; generation: number; url: string }
+  | { type: "send"; generation: number; message: ClientMessage }
+  | { type: "close"; generation: number };
+
+/** A transport responds with `negotiated` and `pathChanged` inputs. */
+export type MediaEffect =
+  | { type: "openTransport"; transportId: number; iceServers: RTCIceServer[] }
+  | { type: "setIntent"; transportId: number; tracks: TrackInfo[] }
+  | { type: "negotiate"; transportId: number; message: Negotiation }
+  | { type: "continueTransport"; transportId: number; iceServers: RTCIceServer[] }
+  | { type: "closeTransport"; transportId: number }
+  | { type: "selectTransports"; selection: TransportSelection };
+
+/** `ended` is the last effect. Requests that are not `completed` by then have an unknown outcome. */
+export type SessionEffect =
+  | { type: "attached"; epoch: number; welcome: Welcome; roster: Roster }
+  | { type: "applied"; event: RoomEvent; roster: Roster }
+  | { type: "completed"; outcome: Outcome }
+  | { type: "paused"; trackIds: string[] }
+  | { type: "trackRejected"; trackId: string; reason: string }
+  | { type: "stateChanged"; state: Exclude<ConnectionState, "ended"> }
+  | { type: "ended"; error: ErrorInfo };
+
+export type Effect = { socket: SocketEffect } | { media: MediaEffect } | { session: SessionEffect };

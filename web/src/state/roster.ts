@@ -1,0 +1,72 @@
+import type { ParticipantInfo, RoomEvent } from "../protocol.js";
+
+/** The immutable state of a room after the event `sequence`. */
+export interface Roster {
+  readonly sequence: number;
+  readonly participants: ReadonlyMap<string, ParticipantInfo>;
+}
+
+export function createRoster(sequence: number, participants: readonly ParticipantInfo[]): Roster {
+  return { sequence, participants: new Map(participants.map((participant) => [participant.identity, participant])) };
+}
+
+/** Returns the roster after `event`, or undefined if `event` cannot follow `roster`. */
+export function applyEvent(roster: Roster, event: RoomEvent): Roster | undefined {
+  const previous = roster.participants.get(event.identity);
+  if (event.sequence !== roster.sequence + 1 || (event.type === "joined") !== (previous === undefined)) return undefined;
+  const participants = new Map(roster.participants);
+  if (event.type === "joined" || event.type === "replaced") participants.set(event.identity, event.participant);
+  else if (event.type === "left") participants.delete(event.identity);
+  else if (previous) participants.set(event.identity, updateParticipant(previous, event));
+
+  const remainingTracks = event.type === "replaced" ? [] : (participants.get(event.identity)?.tracks ?? []);
+  for (const { id } of previous?.tracks ?? []) {
+    if (!remainingTracks.some((track) => track.id === id)) removeException(participants, id);
+  }
+  return { sequence: event.sequence, participants };
+}
+
+export function isSubscribed(subscriber: ParticipantInfo | undefined, trackId: string): boolean {
+  return (subscriber?.auto_subscribe ?? false) !== (subscriber?.exceptions ?? []).includes(trackId);
+}
+
+/** Returns the number of tracks that `identity` subscribes to, muted ones included. */
+export function countSubscriptions(roster: Roster, identity: string): number {
+  const subscriber = roster.participants.get(identity);
+  return [...roster.participants.values()]
+    .flatMap((publisher) => (publisher === subscriber ? [] : (publisher.tracks ?? [])))
+    .filter((track) => isSubscribed(subscriber, track.id)).length;
+}
+
+function updateParticipant(participant: ParticipantInfo, event: RoomEvent): ParticipantInfo {
+  const { tracks = [], exceptions = [], auto_subscribe: autoSubscribe = false } = participant;
+  switch (event.type) {
+    case "presence":
+      return { ...participant, presence: event.presence };
+    case "published":
+      return { ...participant, tracks: [...tracks, event.track] };
+    case "unpublished":
+      return { ...participant, tracks: tracks.filter((track) => track.id !== event.track_id) };
+    case "muted":
+    case "unmuted": {
+      const muted = event.type === "muted";
+      return { ...participant, tracks: tracks.map((track) => (track.id === event.track_id ? { ...track, muted } : track)) };
+    }
+    case "subscribed":
+    case "unsubscribed": {
+      const otherIds = exceptions.filter((id) => id !== event.track_id);
+      const isException = autoSubscribe !== (event.type === "subscribed");
+      return { ...participant, exceptions: isException ? [...otherIds, event.track_id] : otherIds };
+    }
+    default:
+      return participant;
+  }
+}
+
+function removeException(participants: Map<string, ParticipantInfo>, trackId: string): void {
+  for (const [identity, participant] of participants) {
+    if (participant.exceptions?.includes(trackId)) {
+      participants.set(identity, { ...participant, exceptions: participant.exceptions.filter((id) => id !== trackId) });
+    }
+  }
+}

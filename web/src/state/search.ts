@@ -1,0 +1,114 @@
+/** Looks for the room's owner while the client has none that it hears and that can commit. */
+
+import { MAX_SUSPECTS, type Redirect } from "../protocol.js";
+import { expireAttempts, closeAttempts, startAttempt } from "./attempt.js";
+import type { Client } from "./client.js";
+import { isOwnerHeard, observeEpoch } from "./primary.js";
+import { withdrawFromStandby } from "./standby.js";
+import { FIRST_RETRY_DELAY_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
+
+/** The head start of the nodes that are most likely to have the room. */
+const RACE_DELAY_MS = 300;
+/** How many more nodes join the race after each `RACE_DELAY_MS`. */
+const RACE_WIDTH = 3;
+/** Separates the dials of one node. They overlap, so that a slow handshake can finish. */
+const REDIAL_INTERVAL_MS = 500;
+
+export interface Search {
+  /** The nodes or load balancers to which hellos are sent, by URL. */
+  readonly targets: Map<string, Target>;
+  /** The incarnations that failed the client, oldest first. */
+  suspects: string[];
+}
+
+interface Target {
+  nextDialAt: number;
+  /** Doubles with each failure, up to `REDIAL_INTERVAL_MS`. */
+  retryDelay: number;
+  isDialed: boolean;
+  /** Set, with `redirectedAt`, when a redirect names the target. */
+  incarnation?: string;
+  redirectedAt: number;
+}
+
+export function advanceSearch(client: Client): void {
+  expireAttempts(client);
+  if (isOwnerHeard(client) && !client.primary?.isDegraded) return cancelSearch(client);
+  const search = (client.search ??= createSearch(client, listFirstUrls(client)));
+  for (const [url, target] of search.targets) {
+    const hasHello = client.attempts.some((attempt) => attempt.url === url && attempt.hasSentHello);
+    if (hasHello || (isOwnerHeard(client) && url === client.welcome?.node.url)) continue;
+    if (client.uptime - target.redirectedAt >= SILENCE_TIMEOUT_MS) addSuspect(search, target.incarnation);
+    if (client.uptime >= target.nextDialAt) {
+      target.isDialed = true;
+      target.nextDialAt = client.uptime + REDIAL_INTERVAL_MS;
+      startAttempt(client, url);
+    }
+  }
+}
+
+export function followRedirect(client: Client, { node, epoch = 0 }: Redirect): void {
+  const isNewEpoch = epoch > client.epoch;
+  observeEpoch(client, epoch);
+  client.search ??= createSearch(client, [node.url]);
+  const target = addTarget(client.search, node.url, client.uptime);
+  // A repeated redirect keeps the schedule, so that nodes with outdated caches cause no tight loop.
+  if (isNewEpoch || target.incarnation !== node.incarnation) {
+    target.incarnation = node.incarnation;
+    target.redirectedAt = target.nextDialAt = client.uptime;
+  }
+}
+
+/** Schedules the next dial of the node at `url`, and suspects it if a redirect named it. */
+export function recordFailure(client: Client, url: string): void {
+  const { search, uptime } = client;
+  if (!search) return;
+  const target = search.targets.get(url);
+  if (target) {
+    addSuspect(search, target.incarnation);
+    target.nextDialAt = uptime + target.retryDelay * (1 + client.config.getRandom() / 2);
+    target.retryDelay = Math.min(2 * target.retryDelay, REDIAL_INTERVAL_MS);
+  }
+  // With no other attempt pending, the next node does not wait for its turn.
+  const nextTarget = [...search.targets.values()].find(({ isDialed }) => !isDialed);
+  if (nextTarget && client.attempts.length === 0) nextTarget.nextDialAt = uptime;
+}
+
+function listFirstUrls({ welcome, standby }: Client): string[] {
+  if (!welcome) return [];
+  if (standby?.isPromoted) return [standby.url];
+  // The client cannot tell whether the owner failed or its own address changed, so it asks two nodes.
+  return welcome.standby ? [welcome.standby.url, welcome.node.url] : [welcome.node.url];
+}
+
+/** Schedules the first dials: `firstUrls` now, and every other known node in waves. */
+function createSearch({ config, uptime, welcome }: Client, firstUrls: string[]): Search {
+  const search: Search = { targets: new Map(), suspects: welcome ? [welcome.node.incarnation] : [] };
+  const shuffledSeeds = config.urls
+    .map((url) => ({ url, rank: config.getRandom() }))
+    .sort((first, second) => first.rank - second.rank)
+    .map(({ url }) => url);
+  const otherUrls = welcome ? [...(welcome.fallback_urls ?? []), welcome.node.url, ...shuffledSeeds] : shuffledSeeds;
+  for (const url of firstUrls.length > 0 ? firstUrls : otherUrls.slice(0, 1)) addTarget(search, url, uptime);
+  otherUrls.forEach((url, index) => addTarget(search, url, uptime + (1 + Math.floor(index / RACE_WIDTH)) * RACE_DELAY_MS));
+  return search;
+}
+
+/** Returns the target with `url`, which it creates if there is none. */
+function addTarget(search: Search, url: string, firstDialAt: number): Target {
+  const target = search.targets.get(url) ?? { nextDialAt: firstDialAt, retryDelay: FIRST_RETRY_DELAY_MS, isDialed: false, redirectedAt: 0 };
+  search.targets.set(url, target);
+  return target;
+}
+
+function addSuspect(search: Search, incarnation: string | undefined): void {
+  if (incarnation && !search.suspects.includes(incarnation)) search.suspects = [...search.suspects, incarnation].slice(-MAX_SUSPECTS);
+}
+
+/** A hello that was sent to the owner may have displaced the primary connection already, so it runs to its end. */
+function cancelSearch(client: Client): void {
+  if (!client.search) return;
+  client.search = undefined;
+  withdrawFromStandby(client, () => true);
+  closeAttempts(client, (attempt) => !attempt.hasSentHello || attempt.url !== client.welcome?.node.url);
+}

@@ -1,0 +1,12 @@
+/** The timers that more than one part of the state machine uses. */
+
+/** Two and a half heartbeat intervals. After it the client looks for another owner. */
+export const SILENCE_TIMEOUT_MS = 500;
+/** The silence after which the application is told, so that a false suspicion shows nothing. */
+export const RECONNECTING_TIMEOUT_MS = 1000;
+/** The most that one step adds to the run clock. A page that did not run must not blame the owner for the silence. */
+export const MAX_CLOCK_STEP_MS = 250;
+/** The resolution of the timers of a search. */
+export const SEARCH_TICK_INTERVAL_MS = 50;
+/** The delay after the first failure of a node. */
+export const FIRST_RETRY_DELAY_MS = 50;

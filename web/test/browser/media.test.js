@@ -1,0 +1,74 @@
+/* global application */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { useFixture } from "../support/fixture.js";
+import { waitUntil } from "../support/wait.js";
+
+const fixture = useFixture();
+
+/** Waits until the participant's video packets have stopped for as long as its audio takes to make progress. */
+function waitForVideoToStop(participant) {
+  return waitUntil("video packets stop", async () => {
+    const { packetsReceived } = await participant.getInboundStats("video");
+    await participant.waitForPlayback(1);
+    return (await participant.getInboundStats("video")).packetsReceived === packetsReceived;
+  });
+}
+
+test("two browsers decode each other's video and audio", async () => {
+  for (const participant of await fixture.joinPair()) {
+    const { framesDecoded, frameWidth, frameHeight } = await participant.getInboundStats("video");
+    assert.ok(framesDecoded > 0);
+    assert.equal(frameWidth / frameHeight, 4 / 3);
+    await waitUntil("the audio is not silent", async () => (await participant.getInboundStats("audio")).totalAudioEnergy > 0.001);
+    await participant.assertContinuity();
+  }
+});
+
+test("mute and unsubscribe stop a track, and their opposites restart it in the same element", async () => {
+  const [tutor, student] = await fixture.joinPair();
+  const setMuted = (muted) => tutor.page.evaluate((muted) => application.session.setMuted(application.localTracks.video, muted), muted);
+  const setUnsubscribed = (unsubscribed) =>
+    student.page.evaluate((subscribed) => application.session.setSubscribed(application.findPlayer("video").track, subscribed), !unsubscribed);
+  for (const setStopped of [setMuted, setUnsubscribed]) {
+    await setStopped(true);
+    await waitForVideoToStop(student);
+    await setStopped(false);
+    await student.waitForPlayback(2);
+  }
+  await student.assertContinuity();
+});
+
+test("a participant without tracks shares a screen twice and leaves", async () => {
+  const tutor = await fixture.joinRoom("tutor", { kinds: [] });
+  const student = await fixture.joinRoom("student", { kinds: [] });
+  for (let shareCount = 0; shareCount < 2; shareCount++) {
+    await tutor.page.evaluate(async () => application.session.publish(await application.captureTrack("screen")));
+    await student.waitForPlayback(1);
+    await tutor.page.evaluate(() => application.session.unpublish(application.localTracks.screen));
+    await student.waitForPlayback(0);
+  }
+  await tutor.page.evaluate(() => application.session.leave());
+  await student.waitForEvent({ type: "left", identity: "tutor", reason: "session_left" });
+  assert.equal((await tutor.getRecord()).endCode, "session_left");
+});
+
+test("a rejected change has the server's error code and no effect", async () => {
+  const tutor = await fixture.joinRoom("tutor", { kinds: [] });
+  const student = await fixture.joinRoom("student", { kinds: [] });
+  const codes = await tutor.page.evaluate(async () => {
+    const tracks = await Promise.all(Array.from({ length: 9 }, () => application.captureTrack("audio")));
+    const results = await Promise.allSettled(tracks.map((track) => application.session.publish(track)));
+    return results.map(({ reason }) => reason?.code ?? "saved");
+  });
+  assert.deepEqual(codes, [...Array(8).fill("saved"), "too_many_tracks"]);
+  await student.waitForPlayback(8);
+});
+
+test("a join fails with the cause", async () => {
+  await assert.rejects(fixture.joinRoom("tutor", { kinds: [], token: "not-a-jwt" }), /invalid_token/);
+  const urlsWithoutNode = [fixture.site.url.replace("http:", "ws:")];
+  await assert.rejects(fixture.joinRoom("tutor", { kinds: [], urls: urlsWithoutNode, timeoutMs: 200 }), /join_timeout.* 200 ms/);
+});

@@ -1,0 +1,93 @@
+// Runs in the page: an application without reconnect code, which records what its user would see and hear.
+
+import { LocalTrack, Session } from "@wovenleaf/rsfu";
+
+const AUDIO_POLL_INTERVAL_MS = 50;
+const CONSTRAINTS = {
+  audio: { echoCancellation: false, noiseSuppression: false, autoGainControl: false },
+  video: { width: 160, height: 120, frameRate: 30 },
+};
+
+/** One element, attached once. `progressTimes` has the times at which it played new media. */
+class Player {
+  progressTimes = [];
+
+  constructor(track) {
+    this.track = track;
+    this.element = document.body.appendChild(track.attach());
+    if (track.kind === "audio") this.#recordAudio();
+    else this.#recordFrames();
+  }
+
+  async getInboundStats() {
+    return [...((await this.track.getStats())?.values() ?? [])].find(({ type }) => type === "inbound-rtp") ?? {};
+  }
+
+  #recordFrames() {
+    this.element.requestVideoFrameCallback((_, { rtpTimestamp }) => {
+      // The black frame of a track that has ended has no RTP timestamp.
+      if (rtpTimestamp !== undefined) this.progressTimes.push(Date.now());
+      this.#recordFrames();
+    });
+  }
+
+  async #recordAudio() {
+    let previousCount = 0;
+    while (this.element.isConnected) {
+      const { totalSamplesReceived = 0, concealedSamples = 0 } = await this.getInboundStats();
+      const decodedCount = totalSamplesReceived - concealedSamples;
+      if (decodedCount > previousCount && !this.element.paused) this.progressTimes.push(Date.now());
+      previousCount = decodedCount;
+      await new Promise((resolve) => setTimeout(resolve, AUDIO_POLL_INTERVAL_MS * document.querySelectorAll("audio").length));
+    }
+  }
+}
+
+export class Application {
+  session = new Session();
+  players = new Map();
+  localTracks = {};
+  record = { states: [], events: [], attachments: [], warnings: [], publishedTrackIds: [] };
+
+  constructor() {
+    const { session, players, record } = this;
+    session.on("stateChanged", (state) => record.states.push(state));
+    session.on("roomEvent", (event) => record.events.push(event));
+    session.on("attached", (attachment) => record.attachments.push(attachment));
+    session.on("warning", (error) => record.warnings.push(String(error)));
+    session.on("ended", (reason) => (record.endCode = reason.code));
+    session.on("trackPublished", (track) => {
+      record.publishedTrackIds.push(track.id);
+      players.set(track.id, new Player(track));
+    });
+    session.on("trackUnpublished", (track) => {
+      players.get(track.id).element.remove();
+      players.delete(track.id);
+    });
+  }
+
+  async join({ kinds, ...options }) {
+    await this.session.join({ ...options, tracks: await Promise.all(kinds.map((kind) => this.captureTrack(kind))) });
+  }
+
+  async captureTrack(kind) {
+    const device = kind === "audio" ? "audio" : "video";
+    const stream = await navigator.mediaDevices.getUserMedia({ [device]: CONSTRAINTS[device] });
+    return (this.localTracks[kind] = new LocalTrack(stream.getTracks()[0], { kind }));
+  }
+
+  findPlayer(kind) {
+    return [...this.players.values()].find(({ track }) => track.kind === kind);
+  }
+
+  /** Describes each track that should be playing, from `startTime` on. */
+  describePlayback(startTime) {
+    const activePlayers = [...this.players.values()].filter(({ track }) => track.subscribed && !track.muted && !track.paused);
+    return activePlayers.map(({ track, progressTimes }) => {
+      const times = progressTimes.filter((time) => time > startTime);
+      const previousTimes = [progressTimes.findLast((time) => time <= startTime) ?? startTime, ...times];
+      const longestGapMs = Math.max(0, ...times.map((time, index) => time - previousTimes[index]));
+      return { kind: track.kind, progressCount: times.length, longestGapMs };
+    });
+  }
+}

@@ -1,0 +1,47 @@
+import { execFileSync } from "node:child_process";
+
+import puppeteer from "puppeteer-core";
+
+/** The name or path of a Chromium or Firefox executable. */
+const BROWSER_COMMAND = process.env.RSFU_BROWSER ?? "chromium";
+export const IS_FIREFOX = /firefox/i.test(BROWSER_COMMAND);
+
+const CHROMIUM_OPTIONS = {
+  args: [
+    "--use-fake-device-for-media-stream=fps=30",
+    "--use-fake-ui-for-media-stream",
+    "--autoplay-policy=no-user-gesture-required",
+    "--allow-loopback-in-peer-connection",
+    "--disable-features=WebRtcHideLocalIpsWithMdns",
+    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE localhost, EXCLUDE 127.0.0.1",
+    "--disable-component-update",
+    "--disable-gpu",
+    ...(process.getuid?.() === 0 ? ["--no-sandbox"] : []),
+  ],
+};
+
+const FIREFOX_OPTIONS = {
+  browser: "firefox",
+  extraPrefsFirefox: {
+    "media.navigator.streams.fake": true,
+    "media.navigator.permission.disabled": true,
+    "media.autoplay.default": 0,
+    "media.peerconnection.ice.loopback": true,
+    "media.peerconnection.ice.obfuscate_host_addresses": false,
+  },
+};
+
+/** Starts a headless browser with a fake camera and microphone. */
+export function launchBrowser() {
+  const executablePath = execFileSync("which", [BROWSER_COMMAND], { encoding: "utf8" }).trim();
+  return puppeteer.launch({ executablePath, ...(IS_FIREFOX ? FIREFOX_OPTIONS : CHROMIUM_OPTIONS) });
+}
+
+/** Opens `url` in a window of its own, so that the page is visible. It collects uncaught errors in `page.errors`. */
+export async function openPage(browser, url) {
+  const page = await (await browser.createBrowserContext()).newPage();
+  page.errors = [];
+  page.on("pageerror", (error) => page.errors.push(error.message));
+  await page.goto(url);
+  return page;
+}

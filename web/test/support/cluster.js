@@ -1,0 +1,53 @@
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+
+import { waitUntil } from "./wait.js";
+
+export const RSFU_BINARY = join(import.meta.dirname, "../../../bin/rsfu");
+
+/** An `rsfu dev` process, controlled through the API of its classroom. */
+export class DevCluster {
+  static async start(...extraArguments) {
+    const directory = await mkdtemp(join(tmpdir(), "rsfu-browser-"));
+    const commandArguments = ["dev", "--first-port=0", "--store-members=1", `--directory=${directory}`, ...extraArguments];
+    const child = spawn(RSFU_BINARY, commandArguments, { stdio: ["ignore", "pipe", "inherit"] });
+    const exited = once(child, "exit");
+    for await (const line of createInterface(child.stdout)) {
+      const [url] = line.match(/http:\/\/localhost:\d+/) ?? [];
+      if (url) return Object.assign(new DevCluster(), { child, exited, directory, url });
+    }
+    throw new Error("rsfu dev exited before it printed the classroom URL");
+  }
+
+  async stop() {
+    this.child.kill("SIGINT");
+    await this.exited;
+    await rm(this.directory, { recursive: true });
+  }
+
+  async fetchCredentials(room, identity) {
+    return JSON.parse(await this.#callApi("token", { method: "POST", body: JSON.stringify({ room, identity }) }));
+  }
+
+  /** Returns the room's owner, epoch and claim reason. */
+  getRoom(name) {
+    const findRoom = async () => JSON.parse(await this.#callApi("cluster")).rooms.find((room) => room.name === name);
+    return waitUntil(`room ${name} exists`, findRoom);
+  }
+
+  runNodeAction(node, action) {
+    return this.#callApi(`nodes/${node}/${action}`, { method: "POST" });
+  }
+
+  async #callApi(path, options) {
+    const response = await fetch(`${this.url}/api/${path}`, options);
+    const body = await response.text();
+    assert.ok(response.ok, body);
+    return body;
+  }
+}

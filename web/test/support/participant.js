@@ -1,0 +1,63 @@
+/* global application */
+
+import assert from "node:assert/strict";
+
+import { waitUntil } from "./wait.js";
+
+/** More frames, or polls of audio, than a jitter buffer could still hold from before the wait. */
+const MIN_PROGRESS_COUNT = 10;
+
+/** Drives one page that runs application.js. */
+export class Participant {
+  constructor(page) {
+    this.page = page;
+  }
+
+  async loadApplication() {
+    await this.page.evaluate(async () => {
+      globalThis.application = new (await import("/test/support/application.js")).Application();
+    });
+  }
+
+  join(options) {
+    return this.page.evaluate((options) => application.join(options), { kinds: ["audio", "video"], timeoutMs: 60_000, ...options });
+  }
+
+  getRecord() {
+    return this.page.evaluate(() => application.record);
+  }
+
+  getInboundStats(kind) {
+    return this.page.evaluate((kind) => application.findPlayer(kind).getInboundStats(), kind);
+  }
+
+  describePlayback(startTime) {
+    return this.page.evaluate((startTime) => application.describePlayback(startTime), startTime);
+  }
+
+  /** Waits until the session is connected and exactly `trackCount` elements play new media. */
+  async waitForPlayback(trackCount) {
+    const startTime = Date.now();
+    let playback, record;
+    await waitUntil(`${trackCount} tracks play`, async () => {
+      [playback, record] = [await this.describePlayback(startTime), await this.getRecord()];
+      const isPlaying = playback.length === trackCount && playback.every((track) => track.progressCount >= MIN_PROGRESS_COUNT);
+      return isPlaying && record.states.at(-1) === "connected";
+    }).catch((error) => assert.fail(`${error.message}: ${JSON.stringify({ playback, record, errors: this.page.errors })}`));
+  }
+
+  /** Waits for a room event that has every field of `expectedFields`. */
+  waitForEvent(expectedFields) {
+    const matches = (event) => Object.entries(expectedFields).every(([name, value]) => event[name] === value);
+    return waitUntil(`an event has ${JSON.stringify(expectedFields)}`, async () => (await this.getRecord()).events.some(matches));
+  }
+
+  /** Asserts that the page kept its session and its track objects, had no error, and saw nobody leave. */
+  async assertContinuity() {
+    const { attachments, events, warnings, publishedTrackIds } = await this.getRecord();
+    const removals = events.filter(({ type }) => ["left", "replaced", "unpublished"].includes(type));
+    assert.deepEqual([...this.page.errors, ...warnings, ...removals], []);
+    assert.equal(new Set(attachments.map(({ sessionId }) => sessionId)).size, 1);
+    assert.equal(new Set(publishedTrackIds).size, publishedTrackIds.length);
+  }
+}
