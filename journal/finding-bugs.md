@@ -48,7 +48,7 @@ Each was compiled into a separate binary, and run through 1,000 seeds and throug
 | `tests/faults -full`: 200 restarts, and 7 minutes without the store | No violation |
 | The independent harness, 4 runs of 90 s | No violation |
 
-## Open
+## Handovers that time out
 The same soak with seeds 11 to 38 **all at once** overloads the machine: the load generator is about 300 ms late at p99 and up to 2.8 s. In its 742 faults, two of the 28 runs failed
 check 8. No other check was reported.
 
@@ -57,4 +57,17 @@ check 8. No other check was reported.
 | 28 | 41.6 to 42.6 s, and 41.3 to 42.1 s | Their node was killed at 42.57 s, while one-way delay was up to 1.5 s |
 | 36 | 27.8 to 28.1 s, two packets | During a handover, with a store member paused, a second node starting to drain, and a delay of 450 ms |
 
-They look like packets that were still queued when their room moved, in which case the check's fixed margin is too small for such delays. That is a guess: neither has been traced.
+We guessed that the packets were queued when the node died, and that the check's fixed margin was too small for such delays. That was wrong. All three gaps
+lie in a planned handover whose first offer and answer took longer than the new owner's timeout of 1 s:
+
+- Seed 28, twice: the publisher's offer was answered 2.2 s or more after the claim. The old owner had stopped at 1.8 s, so neither node carried the track.
+- Seed 36: the publisher's answer arrived 1.3 s after the claim, when it switched at once. One subscriber's downlink was not open yet.
+
+That is the documented fallback to a lossy move. The check allowed the loss, but only around the client's reconnect, whereas a fallback loses media at the
+timeout, 1 to 1.8 s later. It now also allows a gap that includes the timeout, if either end's first offer was unanswered then. The packets still count as lost.
+
+| Option | Verdict |
+| --- | --- |
+| Widen the margin | No: it would hide loss everywhere |
+| Let the old owner forward until it is told to stop | No: its table is frozen, so it would bypass a saved mute, or changes would wait without a bound |
+| Raise both timeouts | No: a more overloaded machine exceeds any value, and changes wait as long |

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/loadtest/history"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 // A planned handover falls back to a lossy move if a client exceeds one of these.
@@ -51,6 +52,19 @@ func (r *room) findTimelyHandover(fault history.Fault) (period interval, found b
 		}
 	}
 	return period, found
+}
+
+// isLateInHandover reports whether a handover timed out within period while the first offer on the new
+// transport of c had no reply. Its streams are then interrupted at the timeout, not at its reconnect.
+func (r *room) isLateInHandover(c *client, period interval) bool {
+	return slices.ContainsFunc(c.attachments, func(attachment *connection) bool {
+		if attachment.getWelcome().Handover == protocol.HandoverNone {
+			return false
+		}
+		deadline := r.findClaim(attachment) + handoverNegotiationTimeout
+		firstExchange := interval{attachment.hello.Time, attachment.attached.Time + handoverSchedulingMargin}
+		return period.contains(interval{deadline, deadline}) && c.signaling.findLastReply(firstExchange) > deadline
+	})
 }
 
 // findLastReply returns when every offer sent within period had its reply, or never.

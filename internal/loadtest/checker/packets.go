@@ -99,7 +99,8 @@ func (r *room) checkGap(s *stream, missing gap, active, connected intervalSet) {
 	// A gap before the first packet is the edge of the subscription, however late the publisher began.
 	isInterior := missing.previous != nil && active.contains(vicinity) && r.isUninterrupted(s, vicinity)
 	isTooLong := connected.intersect(missing.sent).intersect(s.track.sending...).reachesSettleTimeout()
-	if (isInterior || isTooLong) && !subscriber.Lossy && !publisher.Lossy {
+	isExplained := r.isLateInHandover(subscriber, vicinity) || r.isLateInHandover(publisher, vicinity)
+	if (isInterior && !isExplained || isTooLong) && !subscriber.Lossy && !publisher.Lossy {
 		r.reportViolation(checkPackets, subscriber, evidence{missing.previous, missing.next},
 			"numbers %d to %d of track %s from %s, sent between %v and %v, are missing on a lossless link",
 			missing.first, missing.last, s.track.id, publisher.Identity, missing.sent.start, missing.sent.end)
