@@ -6,7 +6,6 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/forward/table"
 	"github.com/wovenleaf/rsfu/internal/rtpstream"
-	"github.com/wovenleaf/rsfu/internal/udp"
 )
 
 // maxBackfillCount bounds the cached packets that follow a late first packet. The subscriber can NACK the rest.
@@ -20,7 +19,8 @@ type downlink struct {
 	*rtpstream.Sender
 	peer  *peer
 	track *track
-	lane  udp.Lane
+	// isPaused withholds a video stream for which the subscriber's link or this node has no capacity.
+	isPaused bool
 	// mayStartFromCache holds for the first downlinks of a resumed transport, until they can send.
 	mayStartFromCache bool
 }
@@ -32,10 +32,7 @@ func (p *peer) reconcileDownlinks(streams []table.Stream) {
 }
 
 func (p *peer) openDownlink(stream table.Stream) *downlink {
-	d := &downlink{Sender: p.session.OpenSender(stream), peer: p, track: p.router.getTrack(stream), lane: udp.SmallLane}
-	if stream.Video {
-		d.lane = udp.LargeLane
-	}
+	d := &downlink{Sender: p.session.OpenSender(stream), peer: p, track: p.router.getTrack(stream)}
 	d.mayStartFromCache = p.isResuming && stream.Video
 	d.track.downlinks = append(d.track.downlinks, d)
 	d.restartFromSource()
@@ -47,6 +44,8 @@ func (p *peer) closeDownlink(d *downlink) {
 	p.session.CloseSender(d.Sender)
 }
 
+func (d *downlink) canSend() bool { return d.peer.isActive && !d.isPaused }
+
 // restartFromSource makes d continue at the source's next random access point. Packets that the source
 // received earlier, for example while it was muted, are never sent.
 func (d *downlink) restartFromSource() {
@@ -56,7 +55,7 @@ func (d *downlink) restartFromSource() {
 		return
 	}
 	d.Restart(d.track.source.NextIndex())
-	if d.peer.isActive && (!useCache || !d.startFromCache()) {
+	if d.canSend() && (!useCache || !d.startFromCache()) {
 		d.track.requestKeyframe()
 	}
 }
@@ -66,7 +65,7 @@ func (d *downlink) restartFromSource() {
 func (d *downlink) startFromCache() (started bool) {
 	source := d.track.source
 	index := source.RandomAccessIndex()
-	first, found := source.cache.FindRecent(d.peer.worker.now, index, maxCachedKeyframeAge)
+	first, found := source.cache.FindRecent(d.peer.router.now, index, maxCachedKeyframeAge)
 	if !found || !first.RandomAccess || index < d.track.firstIndex || source.NextIndex()-index > maxBackfillCount {
 		return false
 	}
@@ -78,14 +77,14 @@ func (d *downlink) startFromCache() (started bool) {
 // forwardPacket sends a packet that the track's source just received.
 func (d *downlink) forwardPacket(source rtpstream.Packet) {
 	wasWaiting := d.IsWaiting()
-	packet, ok := d.Rewrite(d.peer.worker.now, source)
+	packet, ok := d.Rewrite(d.peer.router.now, source)
 	if !ok {
 		if d.IsWaiting() {
 			d.track.requestKeyframe()
 		}
 		return
 	}
-	d.sendPacket(packet)
+	d.peer.queueRTP(d.Sender, packet)
 	if wasWaiting {
 		d.backfillPackets(source.Index + 1)
 	}
@@ -93,11 +92,11 @@ func (d *downlink) forwardPacket(source rtpstream.Packet) {
 
 // backfillPackets sends the source packets from firstIndex on, which arrived before the stream started.
 func (d *downlink) backfillPackets(firstIndex uint64) {
-	now, u := d.peer.worker.now, d.track.source
+	now, u := d.peer.router.now, d.track.source
 	for index := firstIndex; index < min(u.NextIndex(), firstIndex+maxBackfillCount); index++ {
 		if source, found := u.cache.Find(now, index); found {
 			if packet, ok := d.Rewrite(now, source); ok {
-				d.sendPacket(packet)
+				d.queueCachedPacket(packet)
 			}
 		}
 	}
@@ -105,21 +104,15 @@ func (d *downlink) backfillPackets(firstIndex uint64) {
 
 func (d *downlink) retransmitPacket(sequenceNumber uint16) {
 	p := d.peer
-	if d.track.source == nil {
+	if d.track.source == nil || p.session.Estimator.IsQueueing() {
 		return
 	}
-	if packet, ok := d.Retransmit(p.worker.now, sequenceNumber, &d.track.source.cache, &p.session.RetransmissionBudget); ok {
-		p.worker.incrementCounter(retransmissions)
-		d.sendPacket(packet)
+	if packet, ok := d.Retransmit(p.router.now, sequenceNumber, &d.track.source.cache, &p.session.RetransmissionBudget); ok {
+		p.engine.incrementCounter(retransmissions)
+		d.queueCachedPacket(packet)
 	}
 }
 
-func (d *downlink) sendPacket(packet rtpstream.Packet) {
-	w := d.peer.worker
-	datagram, err := d.peer.session.EncryptRTP(w.batch.Reserve(), d.Sender, packet)
-	if err != nil {
-		w.incrementCounter(sendFailures)
-		return
-	}
-	w.batch.Add(&d.peer.destination, d.lane, datagram)
+func (d *downlink) queueCachedPacket(packet rtpstream.Packet) {
+	d.peer.queueRTP(d.Sender, d.peer.router.worker.retainPacket(packet))
 }

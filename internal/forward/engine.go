@@ -1,110 +1,91 @@
-// Package forward is the server's media plane. An Engine runs workers that each own one UDP socket
-// and whole rooms, and forwards SRTP within each room according to its latest table.
+// Package forward is the server's media plane. An Engine forwards SRTP within each room according to
+// that room's latest table.
+//
+// A dispatcher reads the node's one port and sorts the datagrams by room. A pool of workers runs the
+// rooms that have input, one batch at a time, and shares the subscribers of a large batch.
 package forward
 
 import (
-	"cmp"
+	"context"
 	"errors"
-	"fmt"
-	"log/slog"
-	"math"
 	"net/netip"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"github.com/wovenleaf/rsfu/internal/transport"
 	"github.com/wovenleaf/rsfu/internal/udp"
 )
-
-// Config configures an Engine.
-type Config struct {
-	// BindIP is the address of the sockets. Clients send to AdvertisedIP, which defaults to BindIP.
-	BindIP, AdvertisedIP netip.Addr
-	// Worker i binds FirstPort+i. If FirstPort is 0, the system chooses the ports.
-	FirstPort int
-	// WorkerCount defaults to half the cores.
-	WorkerCount int
-	// Logger is optional.
-	Logger *slog.Logger
-}
 
 // Engine forwards the media of many rooms. It is safe for concurrent use.
 type Engine struct {
 	config           Config
 	certificate      *transport.Certificate
 	handshakeLimiter transport.HandshakeLimiter
-	workers          []*worker
-	// goroutines counts the workers and their handshakes.
+	port             *port
+	poller           *udp.Poller
+	index            index
+	pool             pool
+	overload         overloadMonitor
+	counters         [counterCount]atomic.Int64
+
+	// ctx ends in Close, and with it the handshakes and TCP connections.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// goroutines counts all but the workers.
 	goroutines sync.WaitGroup
-	// placementMutex guards placementCount, worker.load, worker.lastPlacement, Room.load and Room.isClosed.
-	placementMutex sync.Mutex
-	placementCount uint64
 }
 
-// Start generates a certificate, binds the sockets and starts the workers.
+// Start generates a certificate, binds the port and starts forwarding.
 func Start(config Config) (*Engine, error) {
 	engine, err := newEngine(config, udp.Listen)
 	if err != nil {
 		return nil, err
 	}
-	engine.startWorkers()
+	engine.startReading()
 	return engine, nil
+}
+
+// Addresses returns the advertised addresses, each of which serves UDP and TCP.
+func (e *Engine) Addresses() (addresses []netip.AddrPort) {
+	for _, ip := range e.config.AdvertisedIPs {
+		addresses = append(addresses, netip.AddrPortFrom(ip, e.port.number))
+	}
+	return addresses
 }
 
 // Close stops all forwarding, and returns when every goroutine has ended. It sends nothing to clients.
 func (e *Engine) Close() error {
-	var err error
-	for _, w := range e.workers {
-		err = errors.Join(err, w.socket.Close())
-	}
+	e.cancel()
+	err := errors.Join(e.poller.Interrupt(), e.port.closeListeners())
+	e.pool.close()
 	e.goroutines.Wait()
-	return err
+	return errors.Join(err, e.poller.Close(), e.port.closeSockets())
 }
 
-func newEngine(config Config, listen func(netip.AddrPort) (*udp.Socket, error)) (*Engine, error) {
-	config.AdvertisedIP = cmp.Or(config.AdvertisedIP, config.BindIP)
-	config.WorkerCount = cmp.Or(config.WorkerCount, countHalfOfCores())
-	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	if err := config.validate(); err != nil {
+func newEngine(config Config, listen listenFunc) (e *Engine, err error) {
+	if err := config.resolve(); err != nil {
 		return nil, err
 	}
-	certificate, err := transport.NewCertificate()
-	if err != nil {
+	e = &Engine{config: config, handshakeLimiter: transport.NewHandshakeLimiter(max(runtime.GOMAXPROCS(0)/2, 1))}
+	e.index.initialize()
+	e.pool.engine = e
+	if e.certificate, err = transport.NewCertificate(); err != nil {
 		return nil, err
 	}
-	e := &Engine{config: config, certificate: certificate, handshakeLimiter: transport.NewHandshakeLimiter(countHalfOfCores())}
-	for index := range config.WorkerCount {
-		port := 0
-		if config.FirstPort != 0 {
-			port = config.FirstPort + index
-		}
-		socket, err := listen(netip.AddrPortFrom(config.BindIP, uint16(port)))
-		if err != nil {
-			return nil, errors.Join(fmt.Errorf("start media worker %d: %w", index, err), e.Close())
-		}
-		e.workers = append(e.workers, newWorker(e, socket))
+	if e.port, err = openPort(config, listen); err != nil {
+		return nil, err
 	}
+	if e.poller, err = udp.NewPoller(e.port.sockets); err != nil {
+		return nil, errors.Join(err, e.port.closeListeners(), e.port.closeSockets())
+	}
+	e.ctx, e.cancel = context.WithCancel(context.Background())
 	return e, nil
 }
 
-func (e *Engine) startWorkers() {
-	for _, w := range e.workers {
-		e.goroutines.Go(w.run)
+func (e *Engine) startReading() {
+	e.goroutines.Go((&dispatcher{engine: e}).run)
+	for _, listener := range e.port.listeners {
+		e.goroutines.Go(func() { e.acceptConnections(listener) })
 	}
 }
-
-func (c Config) validate() error {
-	switch {
-	case !c.BindIP.IsValid():
-		return errors.New("the media bind IP is not set")
-	case c.AdvertisedIP.IsUnspecified():
-		return fmt.Errorf("the advertised media IP is %s, expected an address that clients can reach", c.AdvertisedIP)
-	case c.WorkerCount < 0:
-		return fmt.Errorf("the media worker count is %d, expected at least 1", c.WorkerCount)
-	case c.FirstPort < 0 || c.FirstPort > math.MaxUint16-c.WorkerCount+1:
-		return fmt.Errorf("the first media port is %d, expected the ports of all %d workers in 0 to %d", c.FirstPort, c.WorkerCount, math.MaxUint16)
-	}
-	return nil
-}
-
-func countHalfOfCores() int { return max(runtime.GOMAXPROCS(0)/2, 1) }

@@ -2,12 +2,11 @@ package forward
 
 import (
 	"math/rand/v2"
-	"net/netip"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/forward/table"
+	"github.com/wovenleaf/rsfu/internal/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/transport"
-	"github.com/wovenleaf/rsfu/internal/udp"
 )
 
 const (
@@ -21,20 +20,31 @@ const (
 // peer is the server's end of one transport.
 type peer struct {
 	// isActive is true while the peer has keys and consent. Nothing encrypted is sent otherwise.
-	isActive    bool
-	session     *transport.Session
-	worker      *worker
-	destination udp.Destination
+	isActive bool
+	isClosed bool
+	session  *transport.Session
+	address  clientAddress
+	queue    sendQueue
 
+	// engine and router do not change, so any goroutine may read them.
+	engine *Engine
 	router *router
-	entry  table.Transport
+	// inputCount is the number of its datagrams in the room's next batch. Room.mutex guards it.
+	inputCount int
+
+	entry table.Transport
 	// isResuming lasts from when entry.Resumed is set until the first downlinks have opened.
 	isResuming bool
 	// uplinks and downlinks are keyed by SSRC.
 	uplinks   map[uint32]*uplink
 	downlinks map[uint32]*downlink
 
-	path transport.Path
+	// pausedTrackIDs are the tracks that were last announced as paused, in sorted order.
+	pausedTrackIDs           []string
+	spokeAt                  time.Time
+	audioBudget, videoBudget rtpstream.BitrateBudget
+
+	path transport.Path[clientAddress]
 	// handshake is nil until the first DTLS datagram.
 	handshake *peerHandshake
 	// feedbackSSRC is the sender of the client's first SRTCP packet, or nil.
@@ -44,18 +54,15 @@ type peer struct {
 
 func newPeer(r *router) *peer {
 	p := &peer{
-		session: transport.NewSession(), worker: r.worker, router: r,
+		session: transport.NewSession(), engine: r.engine, router: r,
 		uplinks: map[uint32]*uplink{}, downlinks: map[uint32]*downlink{},
 	}
-	p.worker.peers.all[p] = struct{}{}
-	p.worker.incrementCounter(openTransports)
+	p.engine.incrementCounter(openTransports)
 	return p
 }
 
 // applyEntry adopts the credentials and streams of entry.
 func (p *peer) applyEntry(entry table.Transport) {
-	removeKey(p.worker.peers.byUfrag, p.entry.LocalUfrag, p)
-	p.worker.peers.byUfrag[entry.LocalUfrag] = p
 	p.reconcileUplinks(entry.Uplinks)
 	p.isResuming = p.isResuming || entry.Resumed && !p.entry.Resumed
 	p.reconcileDownlinks(entry.Downlinks)
@@ -63,35 +70,37 @@ func (p *peer) applyEntry(entry table.Transport) {
 	p.entry = entry
 }
 
-// close removes every reference to p from its worker and its room's subscriber lists.
+// close removes every reference to p from the engine's index and its room's subscriber lists.
 func (p *peer) close() {
-	p.isActive = false
+	p.isActive, p.isClosed = false, true
 	p.reconcileUplinks(nil)
 	p.reconcileDownlinks(nil)
 	if p.handshake != nil {
 		p.handshake.cancel()
 	}
-	index := &p.worker.peers
-	delete(index.all, p)
-	removeKey(index.byUfrag, p.entry.LocalUfrag, p)
 	for _, address := range p.path.Addresses() {
-		removeKey(index.byAddress, address, p)
+		p.releaseAddress(address)
 	}
 	if p.feedbackSSRC != nil {
-		index.removeSSRC(*p.feedbackSSRC, p)
+		p.engine.index.removeSSRC(*p.feedbackSSRC, p)
 	}
-	p.worker.counters[openTransports].Add(-1)
+	p.engine.counters[openTransports].Add(-1)
+}
+
+func (p *peer) releaseAddress(address clientAddress) {
+	if p.engine.index.removeAddress(address, p) && address.tcp != nil {
+		_ = address.tcp.Close() // Its reader may have closed it.
+	}
 }
 
 // applyPathUpdate handles the effect of an authenticated packet from source.
-func (p *peer) applyPathUpdate(source netip.AddrPort, update transport.PathUpdate) {
+func (p *peer) applyPathUpdate(source clientAddress, update transport.PathUpdate[clientAddress]) {
 	if !update.Accepted {
 		return
 	}
-	p.receivedAt = p.worker.now
-	p.worker.peers.byAddress[source] = p
+	p.receivedAt = p.router.now
 	if update.Evicted.IsValid() {
-		removeKey(p.worker.peers.byAddress, update.Evicted, p)
+		p.releaseAddress(update.Evicted)
 	}
 	if update.Moved {
 		p.changeAddress(source)
@@ -101,11 +110,13 @@ func (p *peer) applyPathUpdate(source netip.AddrPort, update transport.PathUpdat
 	}
 }
 
-func (p *peer) changeAddress(address netip.AddrPort) {
-	if p.destination.Address.IsValid() {
-		p.worker.incrementCounter(addressChanges)
+func (p *peer) changeAddress(address clientAddress) {
+	if p.address.IsValid() {
+		p.engine.incrementCounter(addressChanges)
 	}
-	p.destination.Address = address
+	p.address = address
+	p.engine.index.addAddress(address, p)
+	p.session.Estimator.Reset()
 	if p.handshake != nil {
 		p.handshake.address.Store(&address)
 	}
@@ -130,16 +141,21 @@ func (p *peer) requestKeyframes() {
 		u.scheduleFeedback()
 	}
 	for _, d := range p.downlinks {
-		d.track.requestKeyframe()
+		if !d.isPaused {
+			d.track.requestKeyframe()
+		}
 	}
 }
 
 func (p *peer) runTimers() {
-	now := p.worker.now
+	now := p.router.now
 	p.isActive = p.isActive && now.Sub(p.receivedAt) < consentTimeout
 	if p.isActive && !now.Before(p.nextReportAt) {
 		// The random interval (RFC 3550, section 6.2) spreads the reports of peers that connected together.
 		p.nextReportAt = now.Add(reportInterval/2 + rand.N(reportInterval))
 		p.sendReports()
+	}
+	if p.isActive {
+		p.allocateBandwidth()
 	}
 }

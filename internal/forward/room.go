@@ -1,112 +1,184 @@
 package forward
 
 import (
-	"cmp"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/wovenleaf/rsfu/internal/forward/table"
+	"github.com/wovenleaf/rsfu/internal/rtpstream"
 )
 
-// largeRoomLoad is the least load of a 40-person room. A worker that far above the least loaded gets no new room.
-const largeRoomLoad = 40 * 40
+const (
+	// maxInputCount bounds the datagrams in one batch from each peer's addresses, and from all others together.
+	maxInputCount = 1024
+	// maxRetainedBytes is the largest buffer that an inputBatch keeps for reuse.
+	maxRetainedBytes = 128 << 10
+)
 
-// Room is the handle of one room on its worker. It is safe for concurrent use, and no method waits for
-// the worker.
+// PauseHandler takes the complete, sorted set of a transport's paused video tracks whenever it changes.
+// It must not block or modify trackIDs.
+type PauseHandler func(transportID uint64, trackIDs []string)
+
+// Room is the handle of one room. It is safe for concurrent use, and no method waits for a worker.
 type Room struct {
-	engine *Engine
-	worker *worker
-	// minLoad and load are in streams. load is this room's part of worker.load.
-	minLoad, load int
-	isClosed      bool
-	// pendingTable is the latest table if the worker has yet to apply it.
-	pendingTable atomic.Pointer[table.Table]
-	// router belongs to the worker's goroutine.
-	router *router
+	engine         *Engine
+	pauseHandler   atomic.Pointer[PauseHandler]
+	transportCount atomic.Int64
+	dispatch       dispatchState
+
+	mutex      sync.Mutex
+	transports []table.Transport
+	next       inputBatch
+	// isScheduled lasts from the submission of the room's job to its end. isRepeated makes another one follow.
+	isScheduled, isRepeated, isClosed bool
+
+	// The remaining fields belong to the worker that runs the room.
+	current       inputBatch
+	router        *router
+	feedbackTimer *time.Timer
 }
 
-// OpenRoom places an empty room on a worker, where it stays.
-//
-// expectedStreamCount is the number of uplinks plus downlinks that the room is expected to reach, which
-// is tracks times participants if everyone subscribes to everything, or 0 if unknown. A room's load is
-// the number of streams in its table, but at least expectedStreamCount until it has reached that.
-func (e *Engine) OpenRoom(expectedStreamCount int) *Room {
-	e.placementMutex.Lock()
-	defer e.placementMutex.Unlock()
-	w := e.selectWorker(expectedStreamCount > 0)
-	room := &Room{engine: e, worker: w, minLoad: max(expectedStreamCount, 1), router: newRouter(w)}
-	room.setLoad(room.minLoad)
+// inputBatch is what a router handles at once, in the order of the fields.
+type inputBatch struct {
+	table     *table.Table
+	tasks     []func()
+	datagrams []datagram
+	// data holds the bytes of datagrams.
+	data               []byte
+	unknownSourceCount int
+}
+
+// OpenRoom returns an empty room.
+func (e *Engine) OpenRoom() *Room {
+	room := &Room{engine: e}
+	room.router = newRouter(room)
 	return room
-}
-
-// selectWorker returns the least loaded worker for a room of known size. Rooms of unknown size take
-// turns over the less loaded three quarters: large rooms tend to open together, and would otherwise
-// all get the same worker before any of them has grown.
-func (e *Engine) selectWorker(isSizeKnown bool) *worker {
-	candidates := slices.SortedStableFunc(slices.Values(e.workers), func(a, b *worker) int { return cmp.Compare(a.load, b.load) })
-	selected := candidates[0]
-	if !isSizeKnown {
-		candidates = slices.DeleteFunc(candidates[:max(len(candidates)*3/4, 1)], func(w *worker) bool { return w.load >= selected.load+largeRoomLoad })
-		selected = slices.MinFunc(candidates, func(a, b *worker) int { return cmp.Compare(a.lastPlacement, b.lastPlacement) })
-	}
-	e.placementCount++
-	selected.lastPlacement = e.placementCount
-	return selected
 }
 
 // Fingerprint returns the SDP fingerprint of the engine's certificate.
 func (r *Room) Fingerprint() string { return r.engine.certificate.Fingerprint() }
 
 // Candidates returns the addresses to which the room's clients send.
-func (r *Room) Candidates() []netip.AddrPort { return []netip.AddrPort{r.worker.advertisedAddress} }
+func (r *Room) Candidates() []netip.AddrPort { return r.engine.Addresses() }
 
-// Addresses returns the advertised address of every worker.
-func (e *Engine) Addresses() []netip.AddrPort {
-	addresses := make([]netip.AddrPort, len(e.workers))
-	for i, w := range e.workers {
-		addresses[i] = w.advertisedAddress
-	}
-	return addresses
-}
+// SetPauseHandler must precede the first table with downlinks.
+func (r *Room) SetPauseHandler(handle PauseHandler) { r.pauseHandler.Store(&handle) }
 
 // Update replaces the room's table. Any packet that arrives after it returns is handled under next or
 // a later table. The caller must not modify next afterward. Update does nothing after Close.
-func (r *Room) Update(next table.Table) {
-	streamCount := 0
-	for _, transport := range next.Transports {
-		streamCount += len(transport.Uplinks) + len(transport.Downlinks)
-	}
-	// Standby transports have no streams until they all get them at once.
-	streamCount = max(streamCount, len(next.Transports)*len(next.Transports))
-	r.engine.placementMutex.Lock()
-	defer r.engine.placementMutex.Unlock()
-	if r.isClosed {
-		return
-	}
-	if streamCount >= r.minLoad {
-		r.minLoad = 1
-	}
-	r.setLoad(max(streamCount, r.minLoad))
-	r.submitTable(next)
-}
+func (r *Room) Update(next table.Table) { r.submitTable(next, false) }
 
 // Close closes all of the room's transports.
-func (r *Room) Close() {
-	r.engine.placementMutex.Lock()
-	defer r.engine.placementMutex.Unlock()
-	r.isClosed = true
-	r.setLoad(0)
-	r.submitTable(table.Table{})
-}
+func (r *Room) Close() { r.submitTable(table.Table{}, true) }
 
-func (r *Room) setLoad(load int) {
-	r.worker.load += load - r.load
-	r.load = load
-}
-
-func (r *Room) submitTable(next table.Table) {
-	if r.pendingTable.Swap(&next) == nil {
-		r.worker.submitTask(func() { r.router.applyTable(*r.pendingTable.Swap(nil)) })
+func (r *Room) submitTable(next table.Table, isLast bool) {
+	defer r.schedule()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.isClosed {
+		r.engine.index.replaceUfrags(r, r.transports, next.Transports)
+		r.transportCount.Store(int64(len(next.Transports)))
+		r.transports, r.next.table, r.isClosed = next.Transports, &next, isLast
 	}
+}
+
+// submitTask makes the router run task promptly, and before it handles any datagram that arrives later.
+func (r *Room) submitTask(task func()) {
+	defer r.schedule()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.next.tasks = append(r.next.tasks, task)
+}
+
+// queueDatagram adds a copy of d to the next batch, unless its sender has filled its share.
+func (r *Room) queueDatagram(d datagram) (isQueued bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	count := &r.next.unknownSourceCount
+	if d.peer != nil && !d.isTrial {
+		count = &d.peer.inputCount
+	}
+	if *count == maxInputCount {
+		return false
+	}
+	*count++
+	start := len(r.next.data)
+	r.next.data = append(r.next.data, d.data...)
+	d.data = r.next.data[start:]
+	r.next.datagrams = append(r.next.datagrams, d)
+	return true
+}
+
+// schedule makes a worker run the room as soon as possible.
+func (r *Room) schedule() {
+	if r.markScheduled() {
+		r.engine.pool.submitJobs(1, r)
+	}
+}
+
+// markScheduled reports whether the caller must submit the room to the pool.
+func (r *Room) markScheduled() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isScheduled, r.isRepeated = true, r.isScheduled
+	return !r.isRepeated
+}
+
+func (r *Room) run(w *worker) {
+	batch := r.takeBatch()
+	r.router.processBatch(w, time.Now(), batch)
+	r.recordDelay(batch)
+	batch.reset()
+	if len(r.router.feedbackQueue) > 0 {
+		r.startFeedbackTimer()
+	}
+
+	r.mutex.Lock()
+	isRepeated := r.isRepeated
+	r.isScheduled = isRepeated
+	r.mutex.Unlock()
+	if isRepeated {
+		// This worker is about to take the next job, so no other needs to wake.
+		r.engine.pool.submitJobs(0, r)
+	}
+}
+
+func (r *Room) takeBatch() *inputBatch {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.current, r.next, r.isRepeated = r.next, r.current, false
+	for i := range r.current.datagrams {
+		if p := r.current.datagrams[i].peer; p != nil {
+			p.inputCount = 0
+		}
+	}
+	return &r.current
+}
+
+func (r *Room) recordDelay(batch *inputBatch) {
+	if len(batch.datagrams) == 0 {
+		return
+	}
+	now, shedder := time.Now(), &r.router.shedder
+	if shedder.RecordBatch(now, now.Sub(batch.datagrams[0].arrivedAt)); shedder.IsShedding() {
+		r.engine.overload.hasShedVideo.Store(true)
+	}
+}
+
+func (r *Room) startFeedbackTimer() {
+	if r.feedbackTimer == nil {
+		r.feedbackTimer = time.AfterFunc(rtpstream.FeedbackInterval, r.schedule)
+	} else {
+		r.feedbackTimer.Reset(rtpstream.FeedbackInterval)
+	}
+}
+
+func (b *inputBatch) reset() {
+	if cap(b.data) > maxRetainedBytes {
+		*b = inputBatch{}
+	}
+	*b = inputBatch{datagrams: slices.Delete(b.datagrams, 0, len(b.datagrams)), data: b.data[:0]}
 }

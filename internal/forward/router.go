@@ -1,14 +1,34 @@
 package forward
 
 import (
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/congestion"
 	"github.com/wovenleaf/rsfu/internal/forward/table"
 )
 
-// router is the worker's state of one room: its peers, and the tracks that connect them.
+// maintenanceInterval is the resolution of the report, consent and congestion timers. They run only while
+// datagrams arrive, because nothing is forwarded otherwise.
+const maintenanceInterval = 100 * time.Millisecond
+
+// router is the media state of one room: its peers, and the tracks that connect them. One worker at a
+// time runs it.
 type router struct {
+	engine       *Engine
+	room         *Room
+	peers        map[peerKey]*peer
+	peersByUfrag map[string]*peer
+	tracks       map[trackKey]*track
+	// feedbackQueue holds the uplinks that may have a NACK or keyframe request pending.
+	feedbackQueue     []*uplink
+	output            output
+	shedder           congestion.Shedder
+	nextMaintenanceAt time.Time
+
+	// worker runs the current batch, which started at now.
 	worker *worker
-	peers  map[peerKey]*peer
-	tracks map[trackKey]*track
+	now    time.Time
 }
 
 // peerKey includes the fingerprint, because another certificate needs another handshake.
@@ -34,14 +54,35 @@ type track struct {
 	uplinkCount int
 }
 
-func newRouter(w *worker) *router {
-	return &router{worker: w, tracks: map[trackKey]*track{}}
+func newRouter(room *Room) *router {
+	return &router{engine: room.engine, room: room, tracks: map[trackKey]*track{}}
+}
+
+// processBatch handles all that has arrived since the last batch, and sends the result.
+func (r *router) processBatch(w *worker, now time.Time, batch *inputBatch) {
+	r.worker, r.now, w.payloads = w, now, w.payloads[:0]
+	if batch.table != nil {
+		r.applyTable(*batch.table)
+	}
+	for _, task := range batch.tasks {
+		task()
+	}
+	if !now.Before(r.nextMaintenanceAt) {
+		r.nextMaintenanceAt = now.Add(maintenanceInterval)
+		for _, p := range r.peers {
+			p.runTimers()
+		}
+	}
+	r.receiveDatagrams(batch.datagrams)
+	r.feedbackQueue = slices.DeleteFunc(r.feedbackQueue, (*uplink).sendFeedback)
+	r.output.flush(w)
 }
 
 // applyTable makes the room match next. Streams that did not change keep their state.
 func (r *router) applyTable(next table.Table) {
 	previousPeers := r.peers
 	r.peers = make(map[peerKey]*peer, len(next.Transports))
+	r.peersByUfrag = make(map[string]*peer, len(next.Transports))
 	sources := make(map[*track]*uplink, len(r.tracks))
 	for _, entry := range next.Transports {
 		key := peerKey{entry.ID, entry.RemoteFingerprint}
@@ -50,11 +91,11 @@ func (r *router) applyTable(next table.Table) {
 			p = newPeer(r)
 		}
 		delete(previousPeers, key)
-		r.peers[key] = p
+		r.peers[key], r.peersByUfrag[entry.LocalUfrag] = p, p
 		p.applyEntry(entry)
 		for _, stream := range entry.Uplinks {
 			if u := p.uplinks[stream.SSRC]; !stream.Muted && u.Stream() == stream.Stream {
-				sources[u.track] = u
+				sources[u.track], u.isScreen = u, stream.Screen
 			}
 		}
 	}

@@ -4,20 +4,19 @@ import (
 	"github.com/pion/rtcp"
 
 	"github.com/wovenleaf/rsfu/internal/transport"
-	"github.com/wovenleaf/rsfu/internal/udp"
 )
 
-func (p *peer) receiveRTCP(datagram udp.Datagram) error {
-	feedback, err := p.session.ReceiveRTCP(datagram.Data)
+func (p *peer) receiveRTCP(datagram *datagram) error {
+	feedback, err := p.session.ReceiveRTCP(p.router.now, datagram.data, &p.router.worker.plaintext)
 	if err != nil {
 		return err
 	}
 	if p.feedbackSSRC == nil {
-		p.feedbackSSRC = new(transport.ReadSSRC(datagram.Data))
-		p.worker.peers.addSSRC(*p.feedbackSSRC, p)
+		p.feedbackSSRC = new(transport.ReadSSRC(datagram.data))
+		p.engine.index.addSSRC(*p.feedbackSSRC, p)
 	}
 	if feedback.IsNewest {
-		p.applyPathUpdate(datagram.Source, p.path.ReceiveMedia(p.worker.now, datagram.Source))
+		p.applyPathUpdate(datagram.source, p.path.ReceiveMedia(p.router.now, datagram.source))
 	}
 	p.receiveReports(feedback)
 	if p.isActive {
@@ -29,12 +28,12 @@ func (p *peer) receiveRTCP(datagram udp.Datagram) error {
 func (p *peer) receiveReports(feedback transport.Feedback) {
 	for _, report := range feedback.SenderReports {
 		if u := p.uplinks[report.SSRC]; u != nil {
-			u.ReceiveSenderReport(p.worker.now, report)
+			u.ReceiveSenderReport(p.router.now, report)
 		}
 	}
 	for _, report := range feedback.ReceptionReports {
 		if d := p.downlinks[report.SSRC]; d != nil {
-			if roundTripTime, ok := d.MeasureRoundTrip(p.worker.now, report); ok {
+			if roundTripTime, ok := d.MeasureRoundTrip(p.router.now, report); ok {
 				p.session.RoundTripTime = roundTripTime
 			}
 		}
@@ -49,7 +48,7 @@ func (p *peer) serveRequests(feedback transport.Feedback) {
 		}
 	}
 	for _, ssrc := range feedback.KeyframeSSRCs {
-		if d := p.downlinks[ssrc]; d != nil && d.AllowKeyframeRequest(p.worker.now) {
+		if d := p.downlinks[ssrc]; d != nil && !d.isPaused && d.AllowKeyframeRequest(p.router.now) {
 			d.track.requestKeyframe()
 		}
 	}
@@ -57,7 +56,7 @@ func (p *peer) serveRequests(feedback transport.Feedback) {
 
 // sendReports sends a report for each stream that carried packets since its last one.
 func (p *peer) sendReports() {
-	now := p.worker.now
+	now := p.router.now
 	var receptionReports []rtcp.ReceptionReport
 	for _, u := range p.uplinks {
 		receptionReports = u.AppendReport(receptionReports, now)
@@ -71,12 +70,5 @@ func (p *peer) sendReports() {
 			packets = append(packets, report)
 		}
 	}
-	p.sendRTCP(packets)
-}
-
-func (p *peer) sendRTCP(packets []rtcp.Packet) {
-	send := func(datagram []byte) { p.worker.batch.Add(&p.destination, udp.SmallLane, datagram) }
-	if p.session.SendRTCP(packets, send) != nil {
-		p.worker.incrementCounter(sendFailures)
-	}
+	p.queueRTCP(packets)
 }

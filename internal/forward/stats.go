@@ -21,7 +21,9 @@ type Stats struct {
 	Handshakes        uint64 `json:"handshakes"`
 	HandshakeFailures uint64 `json:"handshake_failures"`
 	AddressChanges    uint64 `json:"address_changes"`
-	Drops             Drops  `json:"drops"`
+	// VideoPauses counts the video streams paused for a congested link or an overloaded node.
+	VideoPauses uint64 `json:"video_pauses"`
+	Drops       Drops  `json:"drops"`
 }
 
 // Drops counts dropped datagrams by cause.
@@ -34,75 +36,83 @@ type Drops struct {
 	// UnknownSSRC datagrams come from a client's address but belong to none of its uplinks.
 	UnknownSSRC uint64 `json:"unknown_ssrc"`
 	Muted       uint64 `json:"muted"`
+	// RateLimited datagrams exceed their publisher's bitrate limit or its share of the room's queue.
+	RateLimited uint64 `json:"rate_limited"`
 	// SendFailed datagrams could not be encrypted, or the system refused them.
 	SendFailed uint64 `json:"send_failed"`
 }
 
-// counter indexes worker.counters.
+// counter indexes Engine.counters.
 type counter int
 
 const (
 	openTransports counter = iota
 	packetsIn
+	packetsOut
 	retransmissions
 	nacks
 	keyframeRequests
 	handshakes
 	handshakeFailures
 	addressChanges
+	videoPauses
 	malformedDrops
 	unauthenticatedDrops
 	replayedDrops
 	unknownSSRCDrops
 	mutedDrops
+	rateLimitedDrops
 	sendFailures
 	counterCount
 )
 
-var errUnknownSSRC = errors.New("the SSRC is not an uplink of the transport")
+var (
+	errUnknownSSRC = errors.New("the SSRC is not an uplink of the transport")
+	errQueueFull   = errors.New("the sender has too many datagrams in the queue")
+)
 
-// Stats returns the sums over all workers.
+// Stats returns the current counters.
 func (e *Engine) Stats() Stats {
 	var stats Stats
 	fields := [counterCount]*uint64{
 		openTransports:       &stats.Transports,
 		packetsIn:            &stats.PacketsIn,
+		packetsOut:           &stats.PacketsOut,
 		retransmissions:      &stats.Retransmissions,
 		nacks:                &stats.NACKs,
 		keyframeRequests:     &stats.KeyframeRequests,
 		handshakes:           &stats.Handshakes,
 		handshakeFailures:    &stats.HandshakeFailures,
 		addressChanges:       &stats.AddressChanges,
+		videoPauses:          &stats.VideoPauses,
 		malformedDrops:       &stats.Drops.Malformed,
 		unauthenticatedDrops: &stats.Drops.Unauthenticated,
 		replayedDrops:        &stats.Drops.Replayed,
 		unknownSSRCDrops:     &stats.Drops.UnknownSSRC,
 		mutedDrops:           &stats.Drops.Muted,
+		rateLimitedDrops:     &stats.Drops.RateLimited,
 		sendFailures:         &stats.Drops.SendFailed,
 	}
-	for _, w := range e.workers {
-		for i, field := range fields {
-			*field += uint64(w.counters[i].Load())
-		}
-		flushedCount, failedCount := w.batch.Counts()
-		stats.PacketsOut += flushedCount
-		stats.Drops.SendFailed += failedCount
+	for i, field := range fields {
+		*field = uint64(e.counters[i].Load())
 	}
 	return stats
 }
 
-func (w *worker) incrementCounter(c counter) { w.counters[c].Add(1) }
+func (e *Engine) incrementCounter(c counter) { e.counters[c].Add(1) }
 
 // countDrop counts an incoming datagram that was rejected with err.
-func (w *worker) countDrop(err error) {
+func (e *Engine) countDrop(err error) {
 	switch {
 	case errors.Is(err, transport.ErrUnauthenticated):
-		w.incrementCounter(unauthenticatedDrops)
+		e.incrementCounter(unauthenticatedDrops)
 	case errors.Is(err, transport.ErrReplayed):
-		w.incrementCounter(replayedDrops)
+		e.incrementCounter(replayedDrops)
 	case errors.Is(err, errUnknownSSRC):
-		w.incrementCounter(unknownSSRCDrops)
+		e.incrementCounter(unknownSSRCDrops)
+	case errors.Is(err, errQueueFull):
+		e.incrementCounter(rateLimitedDrops)
 	default:
-		w.incrementCounter(malformedDrops)
+		e.incrementCounter(malformedDrops)
 	}
 }

@@ -4,20 +4,29 @@ import (
 	"slices"
 
 	"github.com/pion/rtcp"
+	"github.com/pion/rtp"
 
+	"github.com/wovenleaf/rsfu/internal/congestion"
 	"github.com/wovenleaf/rsfu/internal/forward/table"
 	"github.com/wovenleaf/rsfu/internal/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/transport"
-	"github.com/wovenleaf/rsfu/internal/udp"
+)
+
+const (
+	// maxSpeechLevel is the quietest audio level that counts as speech, in -dBov (RFC 6464).
+	maxSpeechLevel = 50
+	audioLevelMask = 0x7f
 )
 
 // uplink is a stream from a publisher. Its cache serves all of the track's downlinks.
 type uplink struct {
 	*transport.Inbound
-	peer  *peer
-	track *track
-	cache rtpstream.Cache
-	// isQueued is true while the uplink is in worker.feedbackQueue.
+	peer     *peer
+	track    *track
+	cache    rtpstream.Cache
+	meter    congestion.RateMeter
+	isScreen bool
+	// isQueued is true while the uplink is in router.feedbackQueue.
 	isQueued bool
 }
 
@@ -35,50 +44,77 @@ func (p *peer) reconcileUplinks(entries []table.Uplink) {
 func (p *peer) openUplink(stream table.Stream) *uplink {
 	u := &uplink{Inbound: p.session.OpenInbound(stream), peer: p, track: p.router.getTrack(stream)}
 	u.track.uplinkCount++
-	p.worker.peers.addSSRC(stream.SSRC, p)
+	p.engine.index.addSSRC(stream.SSRC, p)
 	return u
 }
 
 func (p *peer) closeUplink(u *uplink) {
-	p.worker.peers.removeSSRC(u.Stream().SSRC, p)
+	p.engine.index.removeSSRC(u.Stream().SSRC, p)
 	u.track.uplinkCount--
 	p.session.CloseInbound(u.Inbound)
 }
 
 // receiveRTP decrypts datagram and forwards it. A muted uplink is decrypted too, which keeps its
 // rollover counter and the client's address current.
-func (p *peer) receiveRTP(datagram udp.Datagram) error {
-	w := p.worker
-	u := p.uplinks[transport.ReadSSRC(datagram.Data)]
+func (p *peer) receiveRTP(datagram *datagram) error {
+	u, plaintext := p.uplinks[transport.ReadSSRC(datagram.data)], &p.router.worker.plaintext
 	if u == nil {
 		return errUnknownSSRC
 	}
-	if err := p.session.ReceiveRTP(w.now, datagram.Data, u.Inbound, &w.plaintext); err != nil {
+	if err := p.session.ReceiveRTP(datagram.arrivedAt, datagram.data, u.Inbound, plaintext); err != nil {
 		return err
 	}
-	if w.plaintext.IsNewest {
-		p.applyPathUpdate(datagram.Source, p.path.ReceiveMedia(w.now, datagram.Source))
+	if plaintext.IsNewest {
+		p.applyPathUpdate(datagram.source, p.path.ReceiveMedia(p.router.now, datagram.source))
 	}
-	if u.track.source != u {
-		w.incrementCounter(mutedDrops)
+	if p.isActive && p.session.IsTransportFeedbackDue() {
+		p.scheduleSend()
+	}
+	switch {
+	case u.track.source != u:
+		p.engine.incrementCounter(mutedDrops)
 		u.CancelFeedback()
-		return nil
+	case !p.allowDatagram(u, len(datagram.data)):
+		p.engine.incrementCounter(rateLimitedDrops)
+	default:
+		u.meter.AddDatagram(p.router.now, len(datagram.data))
+		u.detectSpeech(&plaintext.RTP.Header)
+		u.forwardPacket(p.router.worker.retainPacket(plaintext.Packet))
 	}
-	u.cache.Add(w.now, w.plaintext.Packet)
-	for _, d := range u.track.downlinks {
-		if d.peer.isActive {
-			d.forwardPacket(w.plaintext.Packet)
-		}
-	}
-	u.scheduleFeedback()
 	return nil
 }
 
-// scheduleFeedback makes the worker call sendFeedback after each batch while feedback is pending.
+func (p *peer) allowDatagram(u *uplink, byteCount int) bool {
+	if u.Stream().Video {
+		return p.videoBudget.AllowDatagram(p.router.now, byteCount, p.engine.config.MaxVideoKbps)
+	}
+	return p.audioBudget.AllowDatagram(p.router.now, byteCount, p.engine.config.MaxAudioKbps)
+}
+
+// detectSpeech counts audio without a level as speech.
+func (u *uplink) detectSpeech(header *rtp.Header) {
+	if stream := u.Stream(); !stream.Video {
+		if level := header.GetExtension(stream.Extensions.AudioLevel); len(level) == 0 || level[0]&audioLevelMask <= maxSpeechLevel {
+			u.peer.spokeAt = u.peer.router.now
+		}
+	}
+}
+
+func (u *uplink) forwardPacket(packet rtpstream.Packet) {
+	u.cache.Add(u.peer.router.now, packet)
+	for _, d := range u.track.downlinks {
+		if d.canSend() {
+			d.forwardPacket(packet)
+		}
+	}
+	u.scheduleFeedback()
+}
+
+// scheduleFeedback makes the router call sendFeedback after each batch while feedback is pending.
 func (u *uplink) scheduleFeedback() {
 	if !u.isQueued && u.NeedsFeedback() {
 		u.isQueued = true
-		u.peer.worker.feedbackQueue = append(u.peer.worker.feedbackQueue, u)
+		u.peer.router.feedbackQueue = append(u.peer.router.feedbackQueue, u)
 	}
 }
 
@@ -88,15 +124,15 @@ func (u *uplink) sendFeedback() (isDone bool) {
 	if !p.isActive || u.track.source != u {
 		u.CancelFeedback()
 	}
-	packets := p.session.AppendFeedback(nil, p.worker.now, u.Inbound)
+	packets := p.session.AppendFeedback(nil, p.router.now, u.Inbound)
 	for _, packet := range packets {
 		if _, isNACK := packet.(*rtcp.TransportLayerNack); isNACK {
-			p.worker.incrementCounter(nacks)
+			p.engine.incrementCounter(nacks)
 		} else {
-			p.worker.incrementCounter(keyframeRequests)
+			p.engine.incrementCounter(keyframeRequests)
 		}
 	}
-	p.sendRTCP(packets)
+	p.queueRTCP(packets)
 	u.isQueued = u.NeedsFeedback()
 	return !u.isQueued
 }

@@ -1,156 +1,68 @@
 package forward
 
 import (
-	"errors"
-	"net"
-	"net/netip"
-	"os"
-	"slices"
-	"sync"
-	"sync/atomic"
-	"time"
-
+	"github.com/wovenleaf/rsfu/internal/congestion"
 	"github.com/wovenleaf/rsfu/internal/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/transport"
 	"github.com/wovenleaf/rsfu/internal/udp"
 )
 
-const (
-	// maintenanceInterval is the resolution of the report and consent timers.
-	maintenanceInterval = 100 * time.Millisecond
-	// minBatchInterval lets datagrams accumulate on a busy worker, so that they share wakeups and GSO
-	// messages. It adds half of itself to the median delay; see journal/restore-time.md.
-	minBatchInterval = 2 * time.Millisecond
-	// maxSendThreadCount is how many threads send for a worker that has a backlog. The kernel's send
-	// path is most of a packet's cost, so this absorbs several large rooms on one worker.
-	maxSendThreadCount = 4
-)
-
-// worker runs the rooms of one socket. Its goroutine owns all of their state; other goroutines reach
-// it through submitTask.
+// worker holds the buffers of one goroutine of the pool. It keeps no room's state between jobs.
 type worker struct {
-	engine            *Engine
-	socket            *udp.Socket
-	advertisedAddress netip.AddrPort
-	counters          [counterCount]atomic.Int64
-	// load is the sum of the rooms' loads.
-	load int
-	// lastPlacement is Engine.placementCount when the worker last got a room.
-	lastPlacement uint64
+	engine *Engine
+	jobs   chan job
 
-	taskMutex sync.Mutex
-	tasks     []func()
-	hasTasks  atomic.Bool
-
-	// now is when the current batch was read.
-	now                             time.Time
-	readDeadline, nextMaintenanceAt time.Time
-	batch                           *udp.Batch
-	peers                           peerIndex
-	// feedbackQueue holds the uplinks that may have a NACK or keyframe request pending.
-	feedbackQueue []*uplink
-	responder     transport.Responder
-	plaintext     transport.Plaintext
+	batches [familyCount]*udp.Batch
+	// destination is where WriteDatagram sends, and sentCount how often it did since the last flush.
+	destination clientAddress
+	sentCount   int
+	// payloads holds the payloads of the current batch's queued packets.
+	payloads     []byte
+	videoStreams []congestion.VideoStream
+	responder    transport.Responder
+	plaintext    transport.Plaintext
 }
 
-func newWorker(engine *Engine, socket *udp.Socket) *worker {
-	return &worker{
-		engine:            engine,
-		socket:            socket,
-		advertisedAddress: netip.AddrPortFrom(engine.config.AdvertisedIP, socket.LocalAddress().Port()),
-		batch:             socket.NewBatch(min(maxSendThreadCount, countHalfOfCores())),
-		peers:             newPeerIndex(),
-		nextMaintenanceAt: time.Now(),
+func newWorker(engine *Engine) *worker {
+	w := &worker{engine: engine, jobs: make(chan job, 1)}
+	for _, socket := range engine.port.sockets {
+		w.batches[getFamily(socket.LocalAddress().Addr())] = socket.NewBatch()
+	}
+	return w
+}
+
+// retainPacket returns packet with a payload that is valid until the end of the batch.
+func (w *worker) retainPacket(packet rtpstream.Packet) rtpstream.Packet {
+	start := len(w.payloads)
+	w.payloads = append(w.payloads, packet.Payload...)
+	packet.Payload = w.payloads[start:]
+	return packet
+}
+
+// Reserve implements transport.DatagramWriter.
+func (w *worker) Reserve() []byte { return w.batches[getFamily(w.destination.Addr())].Reserve() }
+
+// WriteDatagram implements transport.DatagramWriter.
+func (w *worker) WriteDatagram(datagram []byte) {
+	w.sentCount++
+	w.sendDatagram(datagram, w.destination)
+}
+
+// sendDatagram sends a copy of datagram by the next flushDatagrams.
+func (w *worker) sendDatagram(datagram []byte, address clientAddress) {
+	if address.tcp != nil {
+		address.tcp.WriteDatagram(datagram)
+	} else {
+		w.batches[getFamily(address.Addr())].Add(address.AddrPort, datagram)
 	}
 }
 
-// submitTask makes the worker run task promptly, and before it handles any datagram that arrives later.
-func (w *worker) submitTask(task func()) {
-	w.taskMutex.Lock()
-	defer w.taskMutex.Unlock()
-	w.tasks = append(w.tasks, task)
-	if !w.hasTasks.Swap(true) {
-		w.interruptRead()
-	}
-}
-
-func (w *worker) interruptRead() {
-	_ = w.socket.SetReadDeadline(time.Unix(1, 0)) // Fails only on a closed socket, which ends run.
-}
-
-// run returns when the socket is closed.
-func (w *worker) run() {
-	for {
-		w.updateReadDeadline()
-		datagrams, err := w.socket.ReadBatch()
-		switch {
-		case errors.Is(err, net.ErrClosed):
-			for p := range w.peers.all {
-				p.close()
-			}
-			return
-		case errors.Is(err, os.ErrDeadlineExceeded):
-			w.readDeadline = time.Time{}
-		case err != nil:
-			w.engine.config.Logger.Warn("media socket read failed", "address", w.advertisedAddress, "error", err)
+func (w *worker) flushDatagrams() {
+	w.engine.counters[packetsOut].Add(int64(w.sentCount))
+	w.sentCount = 0
+	for _, batch := range w.batches {
+		if batch != nil {
+			w.engine.counters[sendFailures].Add(int64(batch.Flush()))
 		}
-		isBusy := len(datagrams) > 0 && time.Since(w.now) < 2*minBatchInterval
-		w.processBatch(time.Now(), datagrams)
-		if isBusy && !w.socket.IsFullBatch(datagrams) {
-			time.Sleep(minBatchInterval - time.Since(w.now))
-		}
-	}
-}
-
-// updateReadDeadline makes the next read end in time for the timers. It keeps an earlier deadline,
-// so that most batches do not modify a runtime timer.
-func (w *worker) updateReadDeadline() {
-	deadline := w.nextMaintenanceAt
-	if len(w.feedbackQueue) > 0 {
-		deadline = w.now.Add(rtpstream.FeedbackInterval)
-	}
-	if !w.readDeadline.IsZero() && !deadline.Before(w.readDeadline) {
-		return
-	}
-	w.readDeadline = deadline
-	_ = w.socket.SetReadDeadline(deadline) // Fails only on a closed socket, which ends run.
-	// The new deadline may have overwritten the interrupt of a concurrent submitTask.
-	if w.hasTasks.Load() {
-		w.interruptRead()
-	}
-}
-
-func (w *worker) processBatch(now time.Time, datagrams []udp.Datagram) {
-	w.now = now
-	if w.hasTasks.Load() {
-		w.runTasks()
-	}
-	w.counters[packetsIn].Add(int64(len(datagrams)))
-	w.receiveDatagrams(datagrams)
-	w.feedbackQueue = slices.DeleteFunc(w.feedbackQueue, (*uplink).sendFeedback)
-	if !now.Before(w.nextMaintenanceAt) {
-		w.nextMaintenanceAt = now.Add(maintenanceInterval)
-		for p := range w.peers.all {
-			p.runTimers()
-		}
-	}
-	w.batch.Flush()
-}
-
-func (w *worker) runTasks() {
-	w.taskMutex.Lock()
-	tasks := w.tasks
-	w.tasks = nil
-	w.hasTasks.Store(false)
-	w.taskMutex.Unlock()
-	for _, task := range tasks {
-		task()
-	}
-}
-
-// sendUnbatched sends a STUN or DTLS datagram. It may be called from any goroutine.
-func (w *worker) sendUnbatched(datagram []byte, address netip.AddrPort) {
-	if w.socket.WriteTo(datagram, address) != nil {
-		w.incrementCounter(sendFailures)
 	}
 }

@@ -11,11 +11,11 @@ import (
 
 	"github.com/pion/rtp"
 
+	"github.com/wovenleaf/rsfu/internal/congestion"
 	"github.com/wovenleaf/rsfu/internal/forward/table"
 	"github.com/wovenleaf/rsfu/internal/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/sdp"
 	"github.com/wovenleaf/rsfu/internal/transport"
-	"github.com/wovenleaf/rsfu/internal/udp"
 )
 
 // ErrNotSending means that the transport is not connected or the track is not negotiated.
@@ -40,7 +40,7 @@ const (
 type Config struct {
 	Certificate   *transport.Certificate
 	Local, Remote sdp.Endpoint
-	// Dial returns a connected socket for the network "udp". The default is a net.Dialer.
+	// Dial returns a connected socket for the network "udp" or "tcp". The default is a net.Dialer.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// OnPacket gets each packet at most once, in arrival order, one call at a time. packet is valid
 	// only during the call.
@@ -82,7 +82,7 @@ type Conn struct {
 	sendersByTrack map[string]*sender
 	// keyframeTrackIDs are the tracks for which OnKeyframeRequest is due.
 	keyframeTrackIDs []string
-	sendBuffer       []byte
+	sendMeter        congestion.RateMeter
 }
 
 // Connect returns at once, and runs ICE and DTLS in the background.
@@ -95,14 +95,13 @@ func Connect(config Config) *Conn {
 		config: config, cancel: cancel, handshakeDone: make(chan struct{}), wakeup: make(chan struct{}, 1),
 		state: Connecting, path: newPath(config), session: transport.NewSession(), receivedAt: time.Now(),
 		receivers: map[uint32]*transport.Inbound{}, senders: map[uint32]*sender{}, sendersByTrack: map[string]*sender{},
-		sendBuffer: make([]byte, 0, udp.MaxDatagramBytes),
 	}
 	c.handshake = transport.NewHandshake(transport.HandshakeConfig{
 		IsClient: true, Certificate: config.Certificate, RemoteFingerprint: config.Remote.Fingerprint,
 		Send: func(datagram []byte) {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			c.path.sendDatagram(datagram)
+			c.path.WriteDatagram(datagram)
 		},
 	})
 	c.reader.conn = c

@@ -36,6 +36,7 @@ func (c *Conn) runControlLoop(ctx context.Context) {
 	defer timer.Stop()
 	for reportedState := Connecting; ; {
 		c.dialIfDue(ctx)
+		c.searchIfDue(ctx)
 		effects := c.runTimers()
 		if ctx.Err() != nil {
 			return
@@ -85,7 +86,8 @@ func (c *Conn) runTimers() controlEffects {
 		// instead of after the response, saves a round trip.
 		effects.retransmitFlight = c.state == Connecting && !c.path.isValidated
 	}
-	if c.session.HasKeys() && c.session.SendRTCP(c.appendFeedback(c.buildReports(now), now), c.path.sendDatagram) != nil {
+	c.session.Estimator.ProbeIfDue(now, 0, c.sendMeter.GetBitrate(now))
+	if c.session.HasKeys() && c.session.SendRTCP(c.appendFeedback(c.buildReports(now), now), &c.path) != nil {
 		c.state = Failed
 	}
 	effects.timeout = min(c.path.checkAt.Sub(now), c.computeDialTime().Sub(now))

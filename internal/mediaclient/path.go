@@ -3,9 +3,12 @@ package mediaclient
 import (
 	"context"
 	"net"
+	"net/netip"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/icetcp"
 	"github.com/wovenleaf/rsfu/internal/transport"
+	"github.com/wovenleaf/rsfu/internal/udp"
 )
 
 const (
@@ -36,8 +39,12 @@ type path struct {
 	boundAt     time.Time
 	// dialAt is when a new socket is due regardless of silence, or zero.
 	dialAt time.Time
-	// candidateIndex is the remote candidate of the last dial, modulo their count, or -1.
+	// candidateIndex is the remote candidate of socket, which isTCP tells apart from the UDP one.
 	candidateIndex int
+	isTCP          bool
+	// searchAt is the earliest time of the next search for another path.
+	searchAt time.Time
+	buffer   []byte
 
 	checker      *transport.Checker
 	checkAt      time.Time
@@ -48,13 +55,16 @@ type path struct {
 
 func newPath(config Config) path {
 	return path{
-		dialAt: time.Now(), candidateIndex: -1,
+		dialAt: time.Now(), buffer: make([]byte, 0, udp.MaxDatagramBytes),
 		checker: transport.NewChecker(config.Local, config.Remote), checkTimeout: checkTimeoutMargin,
 	}
 }
 
-// sendDatagram treats a write error as packet loss: the checks detect a path that stays broken.
-func (p *path) sendDatagram(datagram []byte) {
+// Reserve implements transport.DatagramWriter.
+func (p *path) Reserve() []byte { return p.buffer }
+
+// WriteDatagram treats a write error as packet loss: the checks detect a path that stays broken.
+func (p *path) WriteDatagram(datagram []byte) {
 	if p.socket != nil {
 		_, _ = p.socket.Write(datagram)
 	}
@@ -78,21 +88,40 @@ func (c *Conn) dialIfDue(ctx context.Context) {
 	if !isDue {
 		return
 	}
-	dialContext, cancel := context.WithTimeout(ctx, rebindTimeout)
-	defer cancel()
-	socket, err := c.config.Dial(dialContext, "udp", address)
-	if udpSocket, ok := socket.(interface{ SetReadBuffer(int) error }); ok && err == nil {
-		_ = udpSocket.SetReadBuffer(readBufferBytes) // NACKs repair what a smaller buffer loses.
-	}
-
+	socket, err := c.dialCandidate(ctx, "udp", address)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	p, now := &c.path, time.Now()
 	p.isValidated = false
 	if err != nil {
 		p.dialAt = now.Add(redialInterval)
+		p.candidateIndex = (p.candidateIndex + 1) % len(c.config.Remote.Candidates)
 		return
 	}
+	c.replaceSocket(ctx, socket)
+}
+
+func (c *Conn) dialCandidate(ctx context.Context, network string, address netip.AddrPort) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, rebindTimeout)
+	defer cancel()
+	socket, err := c.config.Dial(ctx, network, address.String())
+	if err != nil {
+		return nil, err
+	}
+	if network == "tcp" {
+		return icetcp.NewConn(socket), nil
+	}
+	if udpSocket, ok := socket.(interface{ SetReadBuffer(int) error }); ok {
+		_ = udpSocket.SetReadBuffer(readBufferBytes) // NACKs repair what a smaller buffer loses.
+	}
+	return socket, nil
+}
+
+// replaceSocket makes the transport send on socket. The caller holds the mutex.
+func (c *Conn) replaceSocket(ctx context.Context, socket net.Conn) {
+	p, now := &c.path, time.Now()
+	_, p.isTCP = socket.(*icetcp.Conn)
+	p.isValidated, p.searchAt = false, now.Add(searchTimeout)
 	if p.socket != nil {
 		time.AfterFunc(replacedSocketLifetime, p.closeSocket)
 	}
@@ -112,8 +141,8 @@ func (c *Conn) replaceBrokenSocket(socket net.Conn) {
 	}
 }
 
-// selectCandidate returns the address to dial, if a dial is due. It keeps a candidate that has answered.
-func (c *Conn) selectCandidate() (address string, isDue bool) {
+// selectCandidate returns the address to dial, if a dial is due.
+func (c *Conn) selectCandidate() (address netip.AddrPort, isDue bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	p, candidates := &c.path, c.config.Remote.Candidates
@@ -121,13 +150,10 @@ func (c *Conn) selectCandidate() (address string, isDue bool) {
 		c.state = Failed
 	}
 	if c.state == Failed || time.Now().Before(c.computeDialTime()) {
-		return "", false
-	}
-	if !p.isValidated {
-		p.candidateIndex++
+		return netip.AddrPort{}, false
 	}
 	p.dialAt = time.Time{}
-	return candidates[p.candidateIndex%len(candidates)].String(), true
+	return candidates[p.candidateIndex], true
 }
 
 // sendCheck sends a connectivity check and schedules its retransmission. The caller holds the mutex.
@@ -138,7 +164,7 @@ func (c *Conn) sendCheck(now time.Time) {
 		c.state = Failed
 		return
 	}
-	p.sendDatagram(request)
+	p.WriteDatagram(request)
 	p.checkAt = now.Add(p.checkTimeout)
 	p.checkTimeout = min(2*p.checkTimeout, maxCheckTimeout)
 }

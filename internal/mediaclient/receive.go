@@ -68,7 +68,7 @@ func (r *reader) receiveDatagram(datagram []byte) {
 			r.deferred = append(r.deferred, bytes.Clone(datagram))
 		}
 	case protocol == transport.SRTCP:
-		r.conn.receiveRTCP(datagram)
+		r.conn.receiveRTCP(datagram, &r.plaintext)
 	default:
 		r.deliverRTP(datagram)
 	}
@@ -121,6 +121,9 @@ func (c *Conn) receiveRTP(datagram []byte, plaintext *transport.Plaintext) (trac
 		return inbound.Stream().TrackID, err
 	}
 	c.recordActivity(now)
+	if c.session.SendRTCP(nil, &c.path) != nil {
+		c.state = Failed
+	}
 	if inbound.NeedsFeedback() && c.feedbackAt.IsZero() {
 		c.feedbackAt = now.Add(rtpstream.FeedbackInterval)
 		c.wakeControlLoop()
@@ -128,17 +131,17 @@ func (c *Conn) receiveRTP(datagram []byte, plaintext *transport.Plaintext) (trac
 	return inbound.Stream().TrackID, nil
 }
 
-func (c *Conn) receiveRTCP(datagram []byte) {
+func (c *Conn) receiveRTCP(datagram []byte, plaintext *transport.Plaintext) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.state == Failed {
 		return
 	}
-	feedback, err := c.session.ReceiveRTCP(datagram)
+	now := time.Now()
+	feedback, err := c.session.ReceiveRTCP(now, datagram, plaintext)
 	if err != nil {
 		return
 	}
-	now := time.Now()
 	c.recordActivity(now)
 	c.serveRequests(now, feedback)
 	for _, report := range feedback.SenderReports {

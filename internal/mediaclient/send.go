@@ -42,17 +42,23 @@ func (c *Conn) WriteRTP(trackID string, packet *rtp.Packet) error {
 	s.cache.Add(now, source)
 	s.clock = rtpstream.NewClockReference(now, packet.Timestamp)
 	outgoing, _ := s.Rewrite(now, source)
-	return c.sendPacket(s, outgoing)
+	c.sendPacket(now, s, outgoing)
+	c.sendMeter.AddDatagram(now, len(packet.Payload))
+	return nil
+}
+
+// GetSendLimit returns the rate that the path to the server carries, in bits per second, or +Inf if it
+// shows no congestion.
+func (c *Conn) GetSendLimit() float64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.session.Estimator.Limit()
 }
 
 // The callers of the following methods hold the mutex.
 
-func (c *Conn) sendPacket(s *sender, packet rtpstream.Packet) error {
-	datagram, err := c.session.EncryptRTP(c.sendBuffer, s.Sender, packet)
-	if err == nil {
-		c.path.sendDatagram(datagram)
-	}
-	return err
+func (c *Conn) sendPacket(now time.Time, s *sender, packet rtpstream.Packet) {
+	c.path.WriteDatagram(c.session.EncryptRTP(now, c.path.Reserve(), s.Sender, packet))
 }
 
 func (c *Conn) openSender(stream table.Stream) *sender {
@@ -80,7 +86,7 @@ func (c *Conn) serveRequests(now time.Time, feedback transport.Feedback) {
 	for ssrc, sequenceNumber := range feedback.LostPackets {
 		if s := c.senders[ssrc]; s != nil {
 			if packet, ok := s.Retransmit(now, sequenceNumber, &s.cache, &c.session.RetransmissionBudget); ok {
-				_ = c.sendPacket(s, packet) // WriteRTP has returned the result of encrypting this packet.
+				c.sendPacket(now, s, packet)
 			}
 		}
 	}

@@ -65,7 +65,7 @@ func (e *exchange) mergeSection(s section, remote sdp.Section, trackIDs map[stri
 		return s, nil
 	}
 	s.rejected, s.remoteSends, s.remotePayloadType = remote.Rejected, remote.Sends, remote.PayloadType
-	s.remote.ssrc = 0
+	s.extensions, s.remote.ssrc = remote.Extensions, 0
 	if s.hasRemoteTrack() {
 		s.remote.ssrc = remote.SSRC
 	}

@@ -1,9 +1,11 @@
 package negotiation
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 
+	"github.com/wovenleaf/rsfu/internal/forward/table"
 	"github.com/wovenleaf/rsfu/internal/sdp"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -81,6 +83,8 @@ type layout struct {
 	recyclable        []int
 	remoteMids        map[string]bool
 	kindByPayloadType map[uint8]sdp.Kind
+	// extensions has the ids that any section uses.
+	extensions table.Extensions
 }
 
 func newLayout(sections []section) *layout {
@@ -92,6 +96,8 @@ func newLayout(sections []section) *layout {
 	}
 	for index, s := range sections {
 		l.kindByPayloadType[s.localPayloadType] = s.kind
+		l.extensions.TransportSequence = cmp.Or(l.extensions.TransportSequence, s.extensions.TransportSequence)
+		l.extensions.AudioLevel = cmp.Or(l.extensions.AudioLevel, s.extensions.AudioLevel)
 		switch {
 		case !s.owned:
 			l.remoteMids[s.mid] = true
@@ -127,6 +133,7 @@ func (n *Negotiator) allocateSection(l *layout, track Track) (index int) {
 		protocol:         sdp.ProtocolSRTP,
 		owned:            true,
 		localPayloadType: l.allocatePayloadType(kind, payloadType),
+		extensions:       l.allocateExtensions(kind),
 	}
 	return index
 }
@@ -142,6 +149,22 @@ func (l *layout) allocatePayloadType(kind sdp.Kind, preferred uint8) uint8 {
 	}
 	l.kindByPayloadType[payloadType] = kind
 	return payloadType
+}
+
+// allocateExtensions returns the ids that are in use, or else the default ones if they are free. Within a
+// BUNDLE group an extension has one id, and an id names one extension.
+func (l *layout) allocateExtensions(kind sdp.Kind) table.Extensions {
+	extensions := l.extensions
+	if extensions.AudioLevel != sdp.TransportSequenceID {
+		extensions.TransportSequence = cmp.Or(extensions.TransportSequence, sdp.TransportSequenceID)
+	}
+	if extensions.TransportSequence != sdp.AudioLevelID {
+		extensions.AudioLevel = cmp.Or(extensions.AudioLevel, sdp.AudioLevelID)
+	}
+	if kind != sdp.Audio {
+		extensions.AudioLevel = 0
+	}
+	return extensions
 }
 
 // allocateMid returns a mid that this side has never used and that is not in remoteMids.

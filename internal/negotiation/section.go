@@ -18,6 +18,8 @@ type section struct {
 	rejected bool
 	// Each description names the payload type that its author expects to receive.
 	localPayloadType, remotePayloadType uint8
+	// extensions are those of the latest description, which an answer repeats or omits.
+	extensions table.Extensions
 	// remoteSends is the direction of the peer's latest description.
 	remoteSends bool
 	// local is zero unless this side sends. remote has the track id from the peer's latest offer,
@@ -47,6 +49,7 @@ func (s *section) describe(operation Operation) sdp.Section {
 		// to send there again, the browser would not repeat that offer.
 		Receives:    s.remoteSends || (operation == LocalOffer && !s.owned),
 		PayloadType: s.localPayloadType,
+		Extensions:  s.extensions,
 		SSRC:        s.local.ssrc,
 		TrackID:     s.local.trackID,
 	}
@@ -78,10 +81,10 @@ func (n *Negotiator) setStableSections(sections []section, output *Output) {
 	var sending, receiving []table.Stream
 	for _, s := range sections {
 		if s.local.ssrc != 0 {
-			sending = append(sending, s.local.toStream(s.kind, s.remotePayloadType))
+			sending = append(sending, s.buildStream(s.local, s.remotePayloadType))
 		}
 		if s.remote.ssrc != 0 {
-			receiving = append(receiving, s.remote.toStream(s.kind, s.localPayloadType))
+			receiving = append(receiving, s.buildStream(s.remote, s.localPayloadType))
 			n.ssrcs[s.remote.ssrc] = s.mid
 		}
 	}
@@ -92,8 +95,8 @@ func (n *Negotiator) setStableSections(sections []section, output *Output) {
 	n.sections = sections
 }
 
-func (s source) toStream(kind sdp.Kind, payloadType uint8) table.Stream {
-	return table.Stream{TrackID: s.trackID, Video: kind == sdp.Video, SSRC: s.ssrc, PayloadType: payloadType}
+func (s *section) buildStream(from source, payloadType uint8) table.Stream {
+	return table.Stream{TrackID: from.trackID, Video: s.kind == sdp.Video, SSRC: from.ssrc, PayloadType: payloadType, Extensions: s.extensions}
 }
 
 // getSection returns sections[index], or the zero section if index is beyond the end.

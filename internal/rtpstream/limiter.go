@@ -38,3 +38,21 @@ func (b *tokenBucket) takeTokens(now time.Time, limit rateLimit, count int) bool
 type RetransmissionBudget struct {
 	bucket tokenBucket
 }
+
+const (
+	// minChargedBytes makes a bitrate limit a limit on small packets too.
+	minChargedBytes = 250
+	// maxBitrateBurst is the time for which a BitrateBudget saves what is not used.
+	maxBitrateBurst = 2 * time.Second
+)
+
+// BitrateBudget limits the bitrate of a publisher. The zero value is full.
+type BitrateBudget struct {
+	bucket tokenBucket
+}
+
+// AllowDatagram reports whether a datagram is within a limit of kbps, which must be from 1 to 8,000,000.
+func (b *BitrateBudget) AllowDatagram(now time.Time, datagramBytes, kbps int) bool {
+	byteInterval := 8 * time.Millisecond / time.Duration(kbps)
+	return b.bucket.takeTokens(now, rateLimit{byteInterval, int(maxBitrateBurst / byteInterval)}, max(datagramBytes, minChargedBytes))
+}

@@ -1,9 +1,12 @@
 // Package sdp reads and writes the subset of SDP that a bundled Opus and VP8 transport needs.
-// Streams are identified by SSRC, so no header extension, RTX or simulcast is negotiated.
+// Streams are identified by SSRC, so no mid extension, RTX or simulcast is negotiated.
 // The package is pure.
 package sdp
 
-import "github.com/wovenleaf/rsfu/protocol"
+import (
+	"github.com/wovenleaf/rsfu/internal/forward/table"
+	"github.com/wovenleaf/rsfu/protocol"
+)
 
 // MaxSections limits the sections of a parsed description. A section keeps its kind, so a full
 // room can need one audio and one video section per track. The rest is for rejected sections.
@@ -43,6 +46,7 @@ type Section struct {
 	Sends, Receives bool
 	// PayloadType is that of Opus in an audio section and of VP8 in a video section.
 	PayloadType uint8
+	Extensions  table.Extensions
 	// SSRC is the author's primary stream, or 0 if it declares none.
 	SSRC uint32
 	// TrackID is written as the msid. Parse leaves it empty, because a browser cannot choose its msid.

@@ -31,7 +31,7 @@ type Endpoint struct {
 	Ufrag, Password string
 	// Fingerprint identifies the DTLS certificate, as in "sha-256 AB:CD:...".
 	Fingerprint string
-	// Candidates are the UDP host candidates.
+	// Candidates are the UDP host candidates. Marshal also writes a passive TCP candidate for each.
 	Candidates []netip.AddrPort
 }
 

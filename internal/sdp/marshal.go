@@ -7,14 +7,15 @@ import (
 )
 
 const (
-	// hostPriority is the highest priority of a host candidate for RTP, and priorityStep is one
-	// unit of local preference (RFC 8445, section 5.1.2.1).
-	hostPriority = 126<<24 | 65535<<8 | 255
+	// These are the highest priorities of a host candidate for RTP, and priorityStep is one unit of local
+	// preference (RFC 8445, section 5.1.2.1). TCP has a lower type preference (RFC 6544, section 4.2).
+	udpPriority  = 126<<24 | 65535<<8 | 255
+	tcpPriority  = 90<<24 | 65535<<8 | 255
 	priorityStep = 1 << 8
 
 	// Typical sizes, for preallocation.
 	sessionBytes = 512
-	sectionBytes = 256
+	sectionBytes = 400
 )
 
 // Marshal returns the SDP text. Mids, kinds and protocols must come from Parse or from the program,
@@ -85,6 +86,7 @@ func (w *writer) writeSection(s Section) {
 	w.writeLine("a=", s.Direction())
 	w.writeLine("a=rtcp-mux")
 	w.writeLine("a=rtpmap:", payloadType, " ", encodings[s.Kind])
+	w.writeExtensions(s.Extensions, payloadType)
 	if s.Kind == Video {
 		w.writeLine("a=rtcp-fb:", payloadType, " nack")
 		w.writeLine("a=rtcp-fb:", payloadType, " nack pli")
@@ -114,8 +116,9 @@ func (w *writer) writeRejectedSection(s Section) {
 // writeCandidates writes a complete candidate list, in descending priority.
 func (w *writer) writeCandidates(candidates []netip.AddrPort) {
 	for index, candidate := range candidates {
-		w.writeLine("a=candidate:", strconv.Itoa(index+1), " 1 udp ", strconv.Itoa(hostPriority-index*priorityStep),
-			" ", candidate.Addr().Unmap().String(), " ", formatDecimal(candidate.Port()), " typ host")
+		address := candidate.Addr().Unmap().String() + " " + formatDecimal(candidate.Port())
+		w.writeLine("a=candidate:", strconv.Itoa(2*index+1), " 1 udp ", strconv.Itoa(udpPriority-index*priorityStep), " ", address, " typ host")
+		w.writeLine("a=candidate:", strconv.Itoa(2*index+2), " 1 tcp ", strconv.Itoa(tcpPriority-index*priorityStep), " ", address, " typ host tcptype passive")
 	}
 	if len(candidates) > 0 {
 		w.writeLine("a=end-of-candidates")

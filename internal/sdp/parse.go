@@ -135,6 +135,7 @@ func (s *Section) parseMedia(media *pionsdp.MediaDescription, defaultDirection s
 	direction := attributeList(media.Attributes).findDirection(defaultDirection)
 	s.Rejected = false
 	s.PayloadType = payloadType
+	s.Extensions = parseExtensions(media.Attributes)
 	s.Sends = direction == "sendrecv" || direction == "sendonly"
 	s.Receives = direction == "sendrecv" || direction == "recvonly"
 	s.SSRC, err = parsePrimarySSRC(media.Attributes)

@@ -18,8 +18,8 @@ const (
 	maxPendingChecks = 32
 )
 
-// Checker is the controlling side of connectivity checks. Every request nominates its path and has
-// its own transaction id, so every response measures the round trip.
+// Checker is the controlling side of connectivity checks. Every request has its
+// own transaction id, so every response measures the round trip.
 type Checker struct {
 	attributes []stun.Setter
 	integrity  stun.MessageIntegrity
@@ -33,8 +33,16 @@ type pendingCheck struct {
 	sentAt time.Time
 }
 
-// NewChecker returns a Checker for the ICE credentials of local and remote.
+// NewChecker returns a Checker for the ICE credentials of local and remote, whose requests nominate their path.
 func NewChecker(local, remote sdp.Endpoint) *Checker {
+	checker := NewProber(local, remote)
+	// MESSAGE-INTEGRITY and FINGERPRINT must be last.
+	checker.attributes = slices.Insert[[]stun.Setter, stun.Setter](checker.attributes, len(checker.attributes)-2, stun.RawAttribute{Type: stun.AttrUseCandidate})
+	return checker
+}
+
+// NewProber returns a Checker whose requests do not take the server away from a working path.
+func NewProber(local, remote sdp.Endpoint) *Checker {
 	integrity := stun.NewShortTermIntegrity(remote.Password)
 	return &Checker{integrity: integrity, attributes: []stun.Setter{
 		stun.BindingRequest,
@@ -42,7 +50,6 @@ func NewChecker(local, remote sdp.Endpoint) *Checker {
 		stun.NewUsername(remote.Ufrag + ":" + local.Ufrag),
 		stun.RawAttribute{Type: stun.AttrICEControlling, Value: binary.BigEndian.AppendUint64(nil, rand.Uint64())},
 		stun.RawAttribute{Type: stun.AttrPriority, Value: binary.BigEndian.AppendUint32(nil, checkPriority)},
-		stun.RawAttribute{Type: stun.AttrUseCandidate},
 		integrity,
 		stun.Fingerprint,
 	}}

@@ -1,6 +1,10 @@
 package transport
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/subtle"
+	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -9,46 +13,67 @@ import (
 
 const (
 	srtpProfile = srtp.ProtectionProfileAeadAes128Gcm
-	// maxStaleSSRCCount is how many unused SSRCs an srtp.Context may accumulate.
-	maxStaleSSRCCount = 32
+	nonceBytes  = 12
+
+	// The key derivation labels of RFC 3711, section 4.3. A salt's label follows its key's by saltLabelOffset.
+	rtpKeyLabel     = 0
+	rtcpKeyLabel    = 3
+	saltLabelOffset = 2
+	// labelByteIndex is where the label enters the master salt.
+	labelByteIndex = 7
 )
 
-// Keys holds the SRTP ciphers of both directions. Only one Session may use them.
+// Keys holds the SRTP and SRTCP ciphers of both directions. Only one Session may use them.
 type Keys struct {
-	local, remote cipher
+	localRTP, remoteRTP, localRTCP, remoteRTCP packetCipher
 }
 
 // NewKeys derives AEAD_AES_128_GCM ciphers from master keys and salts.
 func NewKeys(master srtp.SessionKeys) (*Keys, error) {
-	keys := &Keys{
-		local:  cipher{masterKey: master.LocalMasterKey, masterSalt: master.LocalMasterSalt},
-		remote: cipher{masterKey: master.RemoteMasterKey, masterSalt: master.RemoteMasterSalt},
-	}
-	if err := errors.Join(keys.local.createContext(), keys.remote.createContext()); err != nil {
+	keys := &Keys{}
+	err := errors.Join(
+		keys.localRTP.deriveKey(master.LocalMasterKey, master.LocalMasterSalt, rtpKeyLabel),
+		keys.localRTCP.deriveKey(master.LocalMasterKey, master.LocalMasterSalt, rtcpKeyLabel),
+		keys.remoteRTP.deriveKey(master.RemoteMasterKey, master.RemoteMasterSalt, rtpKeyLabel),
+		keys.remoteRTCP.deriveKey(master.RemoteMasterKey, master.RemoteMasterSalt, rtcpKeyLabel))
+	if err != nil {
 		return nil, fmt.Errorf("derive SRTP session keys: %w", err)
 	}
 	return keys, nil
 }
 
-// cipher is an srtp.Context whose per-SSRC state is disposable: Session sets the index before every
-// operation and detects replays itself. A Context cannot delete an SSRC, so it is replaced instead.
-type cipher struct {
-	*srtp.Context
-	masterKey, masterSalt []byte
-	staleSSRCCount        int
+// packetCipher is AES-GCM with the nonces of RFC 7714. Unlike an srtp.Context it keeps no state per
+// SSRC, because a Session knows every packet's index; see journal/forwarding-cost.md.
+type packetCipher struct {
+	cipher.AEAD
+	salt, nonce [nonceBytes]byte
 }
 
-func (c *cipher) createContext() error {
-	context, err := srtp.CreateContext(c.masterKey, c.masterSalt, srtpProfile)
+func (c *packetCipher) deriveKey(masterKey, masterSalt []byte, keyLabel byte) error {
+	masterBlock, err := aes.NewCipher(masterKey)
+	if err != nil {
+		return err
+	}
+	deriveBytes := func(output []byte, label byte) []byte {
+		var counter [aes.BlockSize]byte
+		copy(counter[:], masterSalt)
+		counter[labelByteIndex] ^= label
+		cipher.NewCTR(masterBlock, counter[:]).XORKeyStream(output, output)
+		return output
+	}
+	deriveBytes(c.salt[:], keyLabel+saltLabelOffset)
+	block, err := aes.NewCipher(deriveBytes(make([]byte, len(masterKey)), keyLabel))
 	if err == nil {
-		c.Context, c.staleSSRCCount = context, 0
+		c.AEAD, err = cipher.NewGCM(block)
 	}
 	return err
 }
 
-// releaseSSRC records that one SSRC is no longer in use.
-func (c *cipher) releaseSSRC() {
-	if c.staleSSRCCount++; c.staleSSRCCount > maxStaleSSRCCount {
-		_ = c.createContext() // NewKeys succeeded with the same arguments.
-	}
+// buildNonce returns the nonce of an SRTP or SRTCP packet, which is valid until the next call.
+func (c *packetCipher) buildNonce(ssrc uint32, index uint64) []byte {
+	// Two zero bytes, the SSRC and the 48-bit index.
+	binary.BigEndian.PutUint32(c.nonce[:], ssrc>>16)
+	binary.BigEndian.PutUint64(c.nonce[4:], uint64(ssrc)<<48|index)
+	subtle.XORBytes(c.nonce[:], c.nonce[:], c.salt[:])
+	return c.nonce[:]
 }

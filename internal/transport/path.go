@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 )
@@ -23,36 +22,36 @@ const (
 // It follows the newest authenticated packet, except for a replayed check, a packet from an address
 // that was deselected within addressHoldDown, and a check without USE-CANDIDATE while the selected
 // address is in use: full ICE agents send those on their backup pairs.
-type Path struct {
-	selected netip.AddrPort
+type Path[Address comparable] struct {
+	selected Address
 	// receivedAt is the time of the last packet from selected.
 	receivedAt time.Time
 	// alternates are the other authenticated addresses, oldest first.
-	alternates   []alternateAddress
+	alternates   []alternate[Address]
 	recentChecks []transactionID
 }
 
-type alternateAddress struct {
-	address      netip.AddrPort
+type alternate[Address comparable] struct {
+	address      Address
 	deselectedAt time.Time
 }
 
 // PathUpdate is the effect of one packet on a Path.
-type PathUpdate struct {
+type PathUpdate[Address comparable] struct {
 	// Accepted is true if the packet is no replay. Its source is then one of Addresses.
 	Accepted bool
 	// Moved is true if the source became the selected address.
 	Moved bool
-	// Evicted, if valid, is no longer one of Addresses.
-	Evicted netip.AddrPort
+	// Evicted, unless it is the zero value, is no longer one of Addresses.
+	Evicted Address
 }
 
 // Addresses returns the authenticated addresses.
-func (p *Path) Addresses() []netip.AddrPort {
-	if !p.selected.IsValid() {
+func (p *Path[Address]) Addresses() []Address {
+	if p.receivedAt.IsZero() {
 		return nil
 	}
-	addresses := []netip.AddrPort{p.selected}
+	addresses := []Address{p.selected}
 	for _, alternate := range p.alternates {
 		addresses = append(addresses, alternate.address)
 	}
@@ -60,36 +59,36 @@ func (p *Path) Addresses() []netip.AddrPort {
 }
 
 // ReceiveCheck records a connectivity check from source.
-func (p *Path) ReceiveCheck(now time.Time, source netip.AddrPort, check Check) PathUpdate {
+func (p *Path[Address]) ReceiveCheck(now time.Time, source Address, check Check) PathUpdate[Address] {
 	if slices.Contains(p.recentChecks, check.id) {
-		return PathUpdate{}
+		return PathUpdate[Address]{}
 	}
 	p.recentChecks = appendBounded(p.recentChecks, check.id, rememberedCheckCount)
 	return p.receivePacket(now, source, check.isNomination || now.Sub(p.receivedAt) > selectionTimeout)
 }
 
 // ReceiveMedia records an authenticated SRTP or SRTCP packet that is the newest of its SSRC.
-func (p *Path) ReceiveMedia(now time.Time, source netip.AddrPort) PathUpdate {
+func (p *Path[Address]) ReceiveMedia(now time.Time, source Address) PathUpdate[Address] {
 	return p.receivePacket(now, source, true)
 }
 
-func (p *Path) receivePacket(now time.Time, source netip.AddrPort, maySelect bool) PathUpdate {
-	update := PathUpdate{Accepted: true}
-	if source == p.selected || !p.selected.IsValid() {
+func (p *Path[Address]) receivePacket(now time.Time, source Address, maySelect bool) PathUpdate[Address] {
+	update := PathUpdate[Address]{Accepted: true}
+	if source == p.selected || p.receivedAt.IsZero() {
 		update.Moved = source != p.selected
 		p.selected, p.receivedAt = source, now
 		return update
 	}
-	i := slices.IndexFunc(p.alternates, func(a alternateAddress) bool { return a.address == source })
+	i := slices.IndexFunc(p.alternates, func(a alternate[Address]) bool { return a.address == source })
 	if i < 0 {
 		if len(p.alternates) == maxAddressCount-1 {
 			update.Evicted = p.alternates[0].address
 		}
-		p.alternates = appendBounded(p.alternates, alternateAddress{address: source}, maxAddressCount-1)
+		p.alternates = appendBounded(p.alternates, alternate[Address]{address: source}, maxAddressCount-1)
 		i = len(p.alternates) - 1
 	}
 	if maySelect && now.Sub(p.alternates[i].deselectedAt) >= addressHoldDown {
-		p.alternates = append(slices.Delete(p.alternates, i, i+1), alternateAddress{p.selected, now})
+		p.alternates = append(slices.Delete(p.alternates, i, i+1), alternate[Address]{p.selected, now})
 		p.selected, p.receivedAt, update.Moved = source, now, true
 	}
 	return update

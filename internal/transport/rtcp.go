@@ -2,12 +2,12 @@ package transport
 
 import (
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/pion/rtcp"
 
+	"github.com/wovenleaf/rsfu/internal/congestion"
 	"github.com/wovenleaf/rsfu/internal/rtpstream"
 )
 
@@ -16,6 +16,8 @@ const (
 	maxCompoundBytes = 1160
 	// maxReportsPerPacket is the limit of the 5-bit count in an RTCP header.
 	maxReportsPerPacket = 31
+	// rtcpClearBytes is the header and the sender SSRC, which are not encrypted.
+	rtcpClearBytes = 8
 	// srtcpEncryptionFlag shares a word with the SRTCP index.
 	srtcpEncryptionFlag = 1 << 31
 )
@@ -44,49 +46,63 @@ func (f Feedback) LostPackets(yield func(ssrc uint32, sequenceNumber uint16) boo
 	}
 }
 
-// ReceiveRTCP decrypts and parses an SRTCP datagram without modifying it.
-func (s *Session) ReceiveRTCP(datagram []byte) (Feedback, error) {
-	decrypted, err := s.keys.remote.DecryptRTCP(nil, datagram, nil)
+// ReceiveRTCP decrypts an SRTCP datagram into the buffer of plaintext and parses it. It does not modify datagram.
+func (s *Session) ReceiveRTCP(now time.Time, datagram []byte, plaintext *Plaintext) (Feedback, error) {
+	header, trailer := datagram[:rtcpClearBytes], datagram[len(datagram)-srtcpIndexBytes:]
+	ssrc, index := ReadSSRC(datagram), uint64(binary.BigEndian.Uint32(trailer)&^srtcpEncryptionFlag)
+	key := &s.keys.remoteRTCP
+	decrypted, err := key.Open(append(plaintext.buffer[:0], header...), key.buildNonce(ssrc, index),
+		datagram[len(header):len(datagram)-len(trailer)], append(append(s.rtcpAssociatedData[:0], header...), trailer...))
 	if err != nil {
 		return Feedback{}, ErrUnauthenticated
 	}
-	ssrc := ReadSSRC(datagram)
-	index := uint64(binary.BigEndian.Uint32(datagram[len(datagram)-srtcpIndexBytes:]) &^ srtcpEncryptionFlag)
 	window := s.remoteRTCP.findWindow(ssrc)
 	isKnownSender := window != nil
 	if !isKnownSender {
 		window = s.remoteRTCP.addWindow(ssrc, rtpstream.ReplayWindow{})
-		// The peer chooses its RTCP sender SSRCs and never closes them, so each counts as stale at once.
-		s.keys.remote.releaseSSRC()
 	}
 	if !window.Accept(index) {
 		return Feedback{}, ErrReplayed
 	}
-	feedback, err := parseFeedback(decrypted)
+	feedback, err := s.parseCompound(now, decrypted)
 	feedback.IsNewest = isKnownSender && index+1 == window.NextIndex()
 	return feedback, err
 }
 
-func parseFeedback(compound []byte) (Feedback, error) {
-	packets, err := rtcp.Unmarshal(compound)
-	if err != nil {
-		return Feedback{}, ErrMalformed
-	}
-	var feedback Feedback
-	for _, packet := range packets {
-		switch packet := packet.(type) {
-		case *rtcp.TransportLayerNack:
-			feedback.nacks = append(feedback.nacks, packet)
-		case *rtcp.PictureLossIndication, *rtcp.FullIntraRequest:
-			feedback.KeyframeSSRCs = append(feedback.KeyframeSSRCs, packet.DestinationSSRC()...)
-		case *rtcp.SenderReport:
-			feedback.SenderReports = append(feedback.SenderReports, packet)
-			feedback.ReceptionReports = append(feedback.ReceptionReports, packet.Reports...)
-		case *rtcp.ReceiverReport:
-			feedback.ReceptionReports = append(feedback.ReceptionReports, packet.Reports...)
+// parseCompound passes transport-wide feedback to the Estimator itself, because pion/rtcp would allocate
+// for every packet that it covers.
+func (s *Session) parseCompound(now time.Time, compound []byte) (feedback Feedback, err error) {
+	for len(compound) > 0 {
+		var header rtcp.Header
+		if header.Unmarshal(compound) != nil || 4*(int(header.Length)+1) > len(compound) {
+			return Feedback{}, ErrMalformed
 		}
+		data := compound[:4*(int(header.Length)+1)]
+		if compound = compound[len(data):]; congestion.IsFeedback(data) {
+			s.Estimator.ReceiveFeedback(now, data)
+			continue
+		}
+		packets, err := rtcp.Unmarshal(data)
+		if err != nil {
+			return Feedback{}, ErrMalformed
+		}
+		feedback.addPacket(packets[0])
 	}
 	return feedback, nil
+}
+
+func (f *Feedback) addPacket(packet rtcp.Packet) {
+	switch packet := packet.(type) {
+	case *rtcp.TransportLayerNack:
+		f.nacks = append(f.nacks, packet)
+	case *rtcp.PictureLossIndication, *rtcp.FullIntraRequest:
+		f.KeyframeSSRCs = append(f.KeyframeSSRCs, packet.DestinationSSRC()...)
+	case *rtcp.SenderReport:
+		f.SenderReports = append(f.SenderReports, packet)
+		f.ReceptionReports = append(f.ReceptionReports, packet.Reports...)
+	case *rtcp.ReceiverReport:
+		f.ReceptionReports = append(f.ReceptionReports, packet.Reports...)
+	}
 }
 
 // AppendFeedback appends the NACK and the keyframe request that are due for inbound, if any.
@@ -100,37 +116,4 @@ func (s *Session) AppendReceiverReports(packets []rtcp.Packet, reports []rtcp.Re
 		packets = append(packets, &rtcp.ReceiverReport{SSRC: s.feedbackSSRC, Reports: chunk})
 	}
 	return packets
-}
-
-// SendRTCP packs packets, in order, into SRTCP datagrams and calls send for each.
-func (s *Session) SendRTCP(packets []rtcp.Packet, send func(datagram []byte)) error {
-	for len(packets) > 0 {
-		// A compound packet must start with a report. An empty one also gives all datagrams one SSRC.
-		compound := []rtcp.Packet{&rtcp.ReceiverReport{SSRC: s.feedbackSSRC}, packets[0]}
-		byteCount := compound[0].MarshalSize() + compound[1].MarshalSize()
-		for packets = packets[1:]; len(packets) > 0 && byteCount+packets[0].MarshalSize() <= maxCompoundBytes; packets = packets[1:] {
-			byteCount += packets[0].MarshalSize()
-			compound = append(compound, packets[0])
-		}
-		datagram, err := s.encryptRTCP(compound)
-		if err != nil {
-			return err
-		}
-		send(datagram)
-	}
-	return nil
-}
-
-func (s *Session) encryptRTCP(compound []rtcp.Packet) ([]byte, error) {
-	plaintext, err := rtcp.Marshal(compound)
-	if err != nil {
-		return nil, fmt.Errorf("marshal RTCP: %w", err)
-	}
-	s.keys.local.SetIndex(s.feedbackSSRC, s.rtcpIndex)
-	datagram, err := s.keys.local.EncryptRTCP(nil, plaintext, nil)
-	if err != nil {
-		return nil, fmt.Errorf("encrypt RTCP after index %d: %w", s.rtcpIndex, err)
-	}
-	s.rtcpIndex++
-	return datagram, nil
 }

@@ -1,152 +1,78 @@
+//go:build unix
+
 package udp
 
-import (
-	"net/netip"
-	"sync"
-	"sync/atomic"
-)
+import "net/netip"
 
 const (
-	// arenaBytes is how much a Batch queues before it flushes by itself.
-	arenaBytes = 1 << 20
-	// maxSegmentCount keeps a GSO message within the kernel's limits of 64 segments and 64 KiB.
-	maxSegmentCount = 40
-	// messagesPerShard is about 1 ms of kernel time. A flush with more messages uses more threads.
-	messagesPerShard = 128
+	// A Batch flushes by itself at either of these. Its data thus stays in the processor's cache,
+	// and a message stays below the kernel's limit of 64 KiB.
+	arenaBytes       = 60 << 10
+	messagesPerFlush = 32
+	// maxSegmentCount is the kernel's limit for a GSO message.
+	maxSegmentCount = 64
 )
 
-// Lane is an ordering class. Datagrams to one Destination keep their order within a lane. Separating
-// sizes into lanes makes longer runs of equal sizes, which GSO sends as one message.
-type Lane int
-
-// The lanes, in sending order.
-const (
-	LargeLane Lane = iota
-	SmallLane
-	laneCount
-)
-
-// Destination is the queue for one remote address. It may be used with only one Batch.
-type Destination struct {
-	// Address is read when the batch is flushed.
-	Address netip.AddrPort
-	lanes   [laneCount][][]byte
-}
-
-// message is a run of datagrams of equal size, except that the last may be shorter.
+// message is a run of datagrams of segmentBytes each, except that the last may be shorter.
 type message struct {
-	address   netip.AddrPort
-	datagrams [][]byte
+	address      netip.AddrPort
+	data         []byte
+	segmentBytes int
 }
 
-// shard is the part of a flush that one thread sends.
-type shard struct {
-	messages []message
-	// write sends messages. It is a field so that starting it as a goroutine does not allocate.
-	write func()
-}
-
-// Batch queues outgoing datagrams and sends them grouped by destination. Only Counts is safe for
-// concurrent use.
+// Batch queues outgoing datagrams and sends them in order. Consecutive datagrams to one address cost
+// much less if they have one size, or only the last is shorter. It is not safe for concurrent use.
 type Batch struct {
-	arena        []byte
-	destinations []*Destination
-	datagrams    [][]byte
-	shards       []shard
-	activeShards sync.WaitGroup
-
-	flushedCount, failedCount atomic.Uint64
+	writer      writer
+	arena       []byte
+	messages    []message
+	failedCount int
 }
 
-// NewBatch returns a batch that sends a large flush on up to maxThreadCount threads.
-func (s *Socket) NewBatch(maxThreadCount int) *Batch {
-	b := &Batch{arena: make([]byte, 0, arenaBytes), shards: make([]shard, maxThreadCount)}
-	for i := range b.shards {
-		shard, shardWriter := &b.shards[i], s.newWriter()
-		shard.write = func() {
-			defer b.activeShards.Done()
-			b.failedCount.Add(uint64(shardWriter.writeMessages(shard.messages)))
-			shard.messages = shard.messages[:0]
-		}
-	}
-	return b
+// NewBatch returns an empty batch. Several batches of one socket may be used concurrently.
+func (s *Socket) NewBatch() *Batch {
+	return &Batch{writer: s.newWriter(), arena: make([]byte, 0, arenaBytes)}
 }
 
 // Reserve returns an empty buffer with a capacity of MaxDatagramBytes. A datagram that is built in it
 // and passed to the next Add is not copied.
 func (b *Batch) Reserve() []byte {
-	if cap(b.arena)-len(b.arena) < MaxDatagramBytes {
-		b.Flush()
+	if cap(b.arena)-len(b.arena) < MaxDatagramBytes || len(b.messages) == messagesPerFlush {
+		b.writeMessages()
 	}
 	end := len(b.arena)
 	return b.arena[end : end : end+MaxDatagramBytes]
 }
 
 // Add queues a datagram of 1 to MaxDatagramBytes bytes. It does not retain the caller's buffer.
-func (b *Batch) Add(destination *Destination, lane Lane, datagram []byte) {
-	queued := b.Reserve()[:len(datagram)]
-	if &queued[0] != &datagram[0] {
+func (b *Batch) Add(address netip.AddrPort, datagram []byte) {
+	if queued := b.Reserve()[:len(datagram)]; &queued[0] != &datagram[0] {
 		copy(queued, datagram)
 	}
-	b.arena = b.arena[:len(b.arena)+len(queued)]
-	if len(destination.lanes[LargeLane])+len(destination.lanes[SmallLane]) == 0 {
-		b.destinations = append(b.destinations, destination)
-	}
-	destination.lanes[lane] = append(destination.lanes[lane], queued)
-}
-
-// Flush returns when every queued datagram is sent or has failed. A failure affects no other datagram.
-func (b *Batch) Flush() {
-	if len(b.destinations) == 0 {
+	start := len(b.arena)
+	b.arena = b.arena[:start+len(datagram)]
+	if count := len(b.messages); count > 0 && b.messages[count-1].canAppend(address, len(datagram)) {
+		last := &b.messages[count-1]
+		last.data = last.data[:len(last.data)+len(datagram)]
 		return
 	}
-	messageCount := 0
-	for _, destination := range b.destinations {
-		messageCount += b.moveToShard(destination, &b.shards[messageCount/messagesPerShard%len(b.shards)])
-	}
-	b.flushedCount.Add(uint64(len(b.datagrams)))
-	for i := 1; i < len(b.shards); i++ {
-		if len(b.shards[i].messages) > 0 {
-			b.activeShards.Add(1)
-			go b.shards[i].write()
-		}
-	}
-	b.activeShards.Add(1)
-	b.shards[0].write()
-	b.activeShards.Wait()
-	clear(b.destinations)
-	b.arena, b.destinations, b.datagrams = b.arena[:0], b.destinations[:0], b.datagrams[:0]
+	b.messages = append(b.messages, message{address, b.arena[start:], len(datagram)})
 }
 
-// Counts returns how many datagrams were flushed, and how many of those the system refused.
-func (b *Batch) Counts() (flushedCount, failedCount uint64) {
-	return b.flushedCount.Load(), b.failedCount.Load()
+// Flush sends every queued datagram, and returns how many the system has refused since the last call.
+// A failure affects no other datagram.
+func (b *Batch) Flush() (failedCount int) {
+	b.writeMessages()
+	failedCount, b.failedCount = b.failedCount, 0
+	return failedCount
 }
 
-// moveToShard empties destination's lanes into messages of target.
-func (b *Batch) moveToShard(destination *Destination, target *shard) (messageCount int) {
-	start := len(b.datagrams)
-	for lane, datagrams := range destination.lanes {
-		b.datagrams = append(b.datagrams, datagrams...)
-		destination.lanes[lane] = datagrams[:0]
-	}
-	for datagrams := b.datagrams[start:]; len(datagrams) > 0; messageCount++ {
-		segmentCount := countSegments(datagrams)
-		target.messages = append(target.messages, message{destination.Address, datagrams[:segmentCount]})
-		datagrams = datagrams[segmentCount:]
-	}
-	return messageCount
+func (b *Batch) writeMessages() {
+	b.failedCount += b.writer.writeMessages(b.messages)
+	b.arena, b.messages = b.arena[:0], b.messages[:0]
 }
 
-// countSegments returns how many leading datagrams fit in one message.
-func countSegments(datagrams [][]byte) int {
-	segmentBytes, limit := len(datagrams[0]), min(len(datagrams), maxSegmentCount)
-	count := 1
-	for count < limit && len(datagrams[count]) == segmentBytes {
-		count++
-	}
-	if count < limit && len(datagrams[count]) < segmentBytes {
-		count++
-	}
-	return count
+func (m *message) canAppend(address netip.AddrPort, byteCount int) bool {
+	return m.address == address && byteCount <= m.segmentBytes &&
+		len(m.data)%m.segmentBytes == 0 && len(m.data) < maxSegmentCount*m.segmentBytes
 }

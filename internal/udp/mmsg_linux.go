@@ -4,14 +4,15 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"os"
+	"slices"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// messagesPerCall is the most messages in one recvmmsg or sendmmsg call.
-const messagesPerCall = 128
+// datagramsPerRead is the most datagrams in one recvmmsg call.
+const datagramsPerRead = 128
 
 // messageHeader is struct mmsghdr.
 type messageHeader struct {
@@ -33,10 +34,9 @@ func (a *socketAddress) decode() netip.AddrPort {
 	if binary.NativeEndian.Uint16(a[:]) == unix.AF_INET {
 		return netip.AddrPortFrom(netip.AddrFrom4([4]byte(a[4:8])), port)
 	}
-	return netip.AddrPortFrom(netip.AddrFrom16([16]byte(a[8:24])).Unmap(), port)
+	return netip.AddrPortFrom(netip.AddrFrom16([16]byte(a[8:24])), port)
 }
 
-// encode stores address in its own family. A dual-stack Linux socket accepts either one.
 func (a *socketAddress) encode(address netip.AddrPort) {
 	*a = socketAddress{}
 	binary.BigEndian.PutUint16(a[2:], address.Port())
@@ -50,82 +50,89 @@ func (a *socketAddress) encode(address netip.AddrPort) {
 }
 
 func (s *Socket) enableBatching() error {
-	rawConn, err := s.conn.SyscallConn()
-	if err != nil {
-		return err
-	}
 	// A kernel without GSO ignores UDP_SEGMENT control messages and would send one oversized datagram.
 	var optionErr error
-	err = rawConn.Control(func(fd uintptr) { _, optionErr = unix.GetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_SEGMENT) })
-	s.reader, s.maxBatchSize = newBatchReader(rawConn), messagesPerCall
-	s.newWriter = func() writer { return newBatchWriter(rawConn, plainWriter{s.conn}, optionErr == nil) }
+	err := s.rawConn.Control(func(fd uintptr) { _, optionErr = unix.GetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_SEGMENT) })
+	s.reader = newBatchReader(s.rawConn)
+	s.newWriter = func() writer { return newBatchWriter(s, optionErr == nil) }
 	return err
 }
 
+// messageCall is a recvmmsg or sendmmsg call that does not block, and therefore bypasses the scheduler.
+type messageCall struct {
+	rawConn syscall.RawConn
+	// invoke is a field so that it is allocated once. It uses the fields below.
+	invoke                    func(fd uintptr)
+	headerCount, messageCount uintptr
+	errno                     syscall.Errno
+}
+
+func newMessageCall(rawConn syscall.RawConn, number uintptr, headers *messageHeader) *messageCall {
+	c := &messageCall{rawConn: rawConn}
+	c.invoke = func(fd uintptr) {
+		c.messageCount, _, c.errno = unix.RawSyscall6(number, fd, uintptr(unsafe.Pointer(headers)), c.headerCount, unix.MSG_DONTWAIT, 0, 0)
+	}
+	return c
+}
+
+// transferMessages returns how many of the first headerCount messages were transferred.
+func (c *messageCall) transferMessages(headerCount int) (messageCount int, errno syscall.Errno) {
+	c.headerCount = uintptr(headerCount)
+	// Control takes no lock, so several writers can be in the kernel at once.
+	if c.rawConn.Control(c.invoke) != nil {
+		return 0, unix.EBADF
+	}
+	if c.errno != 0 {
+		return 0, c.errno
+	}
+	return int(c.messageCount), 0
+}
+
 type batchReader struct {
-	rawConn   syscall.RawConn
-	headers   [messagesPerCall]messageHeader
-	vectors   [messagesPerCall]unix.Iovec
-	addresses [messagesPerCall]socketAddress
-	datagrams [messagesPerCall]Datagram
-
-	// receive calls recvmmsg and sets messageCount and errno. It is a field so that it is allocated once.
-	receive      func(fd uintptr) (done bool)
-	messageCount uintptr
-	errno        syscall.Errno
-
-	buffers [messagesPerCall][MaxDatagramBytes]byte
+	call      *messageCall
+	headers   [datagramsPerRead]messageHeader
+	vectors   [datagramsPerRead]unix.Iovec
+	addresses [datagramsPerRead]socketAddress
+	datagrams [datagramsPerRead]Datagram
+	buffers   [datagramsPerRead][MaxDatagramBytes]byte
 }
 
 func newBatchReader(rawConn syscall.RawConn) *batchReader {
-	r := &batchReader{rawConn: rawConn}
+	r := &batchReader{}
+	r.call = newMessageCall(rawConn, unix.SYS_RECVMMSG, &r.headers[0])
 	for i := range r.headers {
 		r.vectors[i] = unix.Iovec{Base: &r.buffers[i][0], Len: MaxDatagramBytes}
 		r.headers[i].Msghdr = unix.Msghdr{Name: &r.addresses[i][0], Namelen: unix.SizeofSockaddrInet6, Iov: &r.vectors[i], Iovlen: 1}
 	}
-	r.receive = func(fd uintptr) bool {
-		r.messageCount, _, r.errno = unix.Syscall6(unix.SYS_RECVMMSG, fd, uintptr(unsafe.Pointer(&r.headers)), messagesPerCall, 0, 0, 0)
-		return r.errno != unix.EAGAIN
-	}
 	return r
 }
 
-func (r *batchReader) readBatch() ([]Datagram, error) {
-	if err := r.rawConn.Read(r.receive); err != nil {
-		return nil, err
+func (r *batchReader) readBatch() (datagrams []Datagram, hasMore bool, err error) {
+	count, errno := r.call.transferMessages(datagramsPerRead)
+	if errno != 0 && errno != unix.EAGAIN {
+		return nil, false, os.NewSyscallError("recvmmsg", errno)
 	}
-	if r.errno != 0 {
-		return nil, os.NewSyscallError("recvmmsg", r.errno)
-	}
-	for i := range r.messageCount {
+	for i := range count {
 		r.datagrams[i] = Datagram{Source: r.addresses[i].decode(), Data: r.buffers[i][:r.headers[i].byteCount]}
 	}
-	return r.datagrams[:r.messageCount], nil
+	return r.datagrams[:count], count == datagramsPerRead, nil
 }
 
 type batchWriter struct {
-	rawConn   syscall.RawConn
+	call      *messageCall
 	plain     plainWriter
 	useGSO    bool
-	headers   [messagesPerCall]messageHeader
-	addresses [messagesPerCall]socketAddress
-	controls  [messagesPerCall]segmentControl
-	vectors   [messagesPerCall * maxSegmentCount]unix.Iovec
+	headers   [messagesPerFlush]messageHeader
+	addresses [messagesPerFlush]socketAddress
+	controls  [messagesPerFlush]segmentControl
+	vectors   [messagesPerFlush]unix.Iovec
 	// unsegmented is the buffer of splitMessages.
 	unsegmented []message
-
-	// send calls sendmmsg on headerCount headers and sets sentCount and errno. It is a field so that
-	// it is allocated once.
-	send                   func(fd uintptr)
-	headerCount, sentCount uintptr
-	errno                  syscall.Errno
 }
 
-func newBatchWriter(rawConn syscall.RawConn, plain plainWriter, useGSO bool) *batchWriter {
-	w := &batchWriter{rawConn: rawConn, plain: plain, useGSO: useGSO}
-	w.send = func(fd uintptr) {
-		w.sentCount, _, w.errno = unix.Syscall6(unix.SYS_SENDMMSG, fd, uintptr(unsafe.Pointer(&w.headers)), w.headerCount, 0, 0, 0)
-	}
+func newBatchWriter(socket *Socket, useGSO bool) *batchWriter {
+	w := &batchWriter{plain: plainWriter{socket}, useGSO: useGSO}
+	w.call = newMessageCall(socket.rawConn, unix.SYS_SENDMMSG, &w.headers[0])
 	return w
 }
 
@@ -134,18 +141,15 @@ func (w *batchWriter) writeMessages(messages []message) (failedDatagramCount int
 		messages = w.splitMessages(messages)
 	}
 	for len(messages) > 0 {
-		w.encodeHeaders(messages[:min(len(messages), messagesPerCall)])
-		// Control, unlike Write, takes no lock, so several writers can be in the kernel at once.
-		if err := w.rawConn.Control(w.send); err == nil && w.errno == 0 {
-			messages = messages[w.sentCount:]
-			continue
+		sentCount, errno := w.call.transferMessages(w.encodeHeaders(messages))
+		if errno != 0 {
+			// sendmmsg reports an error only for its first message. The plain writer waits for buffer
+			// space (EAGAIN) and works where GSO does not: above the path MTU (EINVAL, EMSGSIZE) and on a
+			// device without checksum offload (EIO).
+			w.useGSO, sentCount = w.useGSO && errno != unix.EIO, 1
+			failedDatagramCount += w.plain.writeMessages(messages[:1])
 		}
-		// sendmmsg reports an error only for its first message. The plain writer waits for buffer
-		// space (EAGAIN) and works where GSO does not: above the path MTU (EINVAL, EMSGSIZE) and on a
-		// device without checksum offload (EIO).
-		w.useGSO = w.useGSO && w.errno != unix.EIO
-		failedDatagramCount += w.plain.writeMessages(messages[:1])
-		messages = messages[1:]
+		messages = messages[sentCount:]
 	}
 	return failedDatagramCount
 }
@@ -154,32 +158,29 @@ func (w *batchWriter) writeMessages(messages []message) (failedDatagramCount int
 func (w *batchWriter) splitMessages(messages []message) []message {
 	w.unsegmented = w.unsegmented[:0]
 	for _, m := range messages {
-		for i := range m.datagrams {
-			w.unsegmented = append(w.unsegmented, message{m.address, m.datagrams[i : i+1]})
+		for datagram := range slices.Chunk(m.data, m.segmentBytes) {
+			w.unsegmented = append(w.unsegmented, message{m.address, datagram, len(datagram)})
 		}
 	}
 	return w.unsegmented
 }
 
-func (w *batchWriter) encodeHeaders(messages []message) {
-	w.headerCount = uintptr(len(messages))
-	vectors := w.vectors[:]
-	for i, m := range messages {
+// encodeHeaders encodes as many leading messages as fit.
+func (w *batchWriter) encodeHeaders(messages []message) (headerCount int) {
+	headerCount = min(len(messages), messagesPerFlush)
+	for i, m := range messages[:headerCount] {
 		w.addresses[i].encode(m.address)
+		w.vectors[i].Base = &m.data[0]
+		w.vectors[i].SetLen(len(m.data))
 		header := &w.headers[i].Msghdr
-		*header = unix.Msghdr{Name: &w.addresses[i][0], Namelen: unix.SizeofSockaddrInet6, Iov: &vectors[0]}
-		header.SetIovlen(len(m.datagrams))
-		for j, datagram := range m.datagrams {
-			vectors[j].Base = &datagram[0]
-			vectors[j].SetLen(len(datagram))
-		}
-		vectors = vectors[len(m.datagrams):]
-		if len(m.datagrams) > 1 {
+		*header = unix.Msghdr{Name: &w.addresses[i][0], Namelen: unix.SizeofSockaddrInet6, Iov: &w.vectors[i], Iovlen: 1}
+		if len(m.data) > m.segmentBytes {
 			control := &w.controls[i]
-			control.Level, control.Type, control.segmentBytes = unix.SOL_UDP, unix.UDP_SEGMENT, uint16(len(m.datagrams[0]))
+			control.Level, control.Type, control.segmentBytes = unix.SOL_UDP, unix.UDP_SEGMENT, uint16(m.segmentBytes)
 			control.SetLen(unix.CmsgLen(int(unsafe.Sizeof(control.segmentBytes))))
 			header.Control = (*byte)(unsafe.Pointer(control))
 			header.SetControllen(int(unsafe.Sizeof(*control)))
 		}
 	}
+	return headerCount
 }

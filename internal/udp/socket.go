@@ -1,5 +1,5 @@
-// Package udp sends and receives datagrams in batches, without allocating per datagram. On Linux it
-// uses recvmmsg, sendmmsg and generic segmentation offload (GSO). Other systems get a plain socket loop.
+//go:build unix
+
 package udp
 
 import (
@@ -7,24 +7,18 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"time"
-)
+	"os"
+	"syscall"
 
-// MaxDatagramBytes is the size of the largest datagram. A longer one is received truncated.
-const MaxDatagramBytes = 1500
+	"golang.org/x/sys/unix"
+)
 
 // socketBufferBytes is the requested size of each kernel buffer. Linux caps it at net.core.rmem_max
 // and net.core.wmem_max, and macOS refuses much larger values.
 const socketBufferBytes = 4 << 20
 
-// Datagram is one received datagram. An IPv4 Source is never in IPv4-mapped form.
-type Datagram struct {
-	Source netip.AddrPort
-	Data   []byte
-}
-
 type reader interface {
-	readBatch() ([]Datagram, error)
+	readBatch() (datagrams []Datagram, hasMore bool, err error)
 }
 
 // A writer sends messages in order and skips those that fail. One socket's writers may run concurrently.
@@ -32,12 +26,16 @@ type writer interface {
 	writeMessages(messages []message) (failedDatagramCount int)
 }
 
-// Socket is an unconnected UDP socket. Only ReadBatch is limited to one goroutine.
+// Socket is an unconnected UDP socket of one IP family. Only ReadBatch is limited to one goroutine.
+//
+// It is not registered with the Go runtime's poller, which the kernel would wake for every datagram
+// that arrives or leaves; see journal/forwarding-cost.md. A Poller waits for it instead.
 type Socket struct {
-	conn         *net.UDPConn
-	reader       reader
-	maxBatchSize int
-	newWriter    func() writer
+	file      *os.File
+	rawConn   syscall.RawConn
+	address   netip.AddrPort
+	reader    reader
+	newWriter func() writer
 }
 
 // Listen binds a socket that uses the system's batched I/O, if it has any.
@@ -54,7 +52,7 @@ func Listen(address netip.AddrPort) (*Socket, error) {
 
 // ListenPlain binds a socket that makes one system call per datagram.
 func ListenPlain(address netip.AddrPort) (*Socket, error) {
-	network := "udp"
+	network := "udp6"
 	if address.Addr().Is4() {
 		network = "udp4"
 	}
@@ -62,35 +60,51 @@ func ListenPlain(address netip.AddrPort) (*Socket, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer conn.Close()
 	if err := errors.Join(conn.SetReadBuffer(socketBufferBytes), conn.SetWriteBuffer(socketBufferBytes)); err != nil {
-		return nil, errors.Join(err, conn.Close())
+		return nil, err
 	}
-	return &Socket{conn: conn, reader: &plainReader{conn: conn}, maxBatchSize: 1, newWriter: func() writer { return plainWriter{conn} }}, nil
+	s := &Socket{address: conn.LocalAddr().(*net.UDPAddr).AddrPort()}
+	if s.file, err = duplicateAsBlocking(conn); err != nil {
+		return nil, fmt.Errorf("duplicate the socket on %s: %w", address, err)
+	}
+	s.rawConn, err = s.file.SyscallConn()
+	s.reader, s.newWriter = &plainReader{rawConn: s.rawConn}, func() writer { return plainWriter{s} }
+	return s, err
 }
 
-// LocalAddress returns the bound address.
-func (s *Socket) LocalAddress() netip.AddrPort {
-	return unmapAddress(s.conn.LocalAddr().(*net.UDPAddr).AddrPort())
+// duplicateAsBlocking relies on os.NewFile not registering a blocking descriptor with the poller.
+func duplicateAsBlocking(conn *net.UDPConn) (file *os.File, err error) {
+	rawConn, err := conn.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	err = callWithDescriptor(rawConn, func(descriptor int) error {
+		if err := unix.SetNonblock(descriptor, false); err != nil {
+			return err
+		}
+		duplicate, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
+		file = os.NewFile(uintptr(duplicate), "udp")
+		return err
+	})
+	return file, err
 }
 
-// ReadBatch waits for at least one datagram. The result is valid until the next call.
-func (s *Socket) ReadBatch() ([]Datagram, error) { return s.reader.readBatch() }
-
-// IsFullBatch reports whether more datagrams may be waiting behind a result of ReadBatch.
-func (s *Socket) IsFullBatch(datagrams []Datagram) bool { return len(datagrams) == s.maxBatchSize }
-
-// SetReadDeadline makes current and future ReadBatch calls fail with os.ErrDeadlineExceeded from deadline on.
-func (s *Socket) SetReadDeadline(deadline time.Time) error { return s.conn.SetReadDeadline(deadline) }
-
-// WriteTo sends one datagram immediately.
-func (s *Socket) WriteTo(datagram []byte, address netip.AddrPort) error {
-	_, err := s.conn.WriteToUDPAddrPort(datagram, address)
+func callWithDescriptor(rawConn syscall.RawConn, call func(descriptor int) error) (err error) {
+	if controlErr := rawConn.Control(func(descriptor uintptr) { err = call(int(descriptor)) }); controlErr != nil {
+		return controlErr
+	}
 	return err
 }
 
-// Close makes current and future ReadBatch calls fail with net.ErrClosed.
-func (s *Socket) Close() error { return s.conn.Close() }
+// LocalAddress returns the bound address.
+func (s *Socket) LocalAddress() netip.AddrPort { return s.address }
 
-func unmapAddress(address netip.AddrPort) netip.AddrPort {
-	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
+// ReadBatch returns the datagrams that are waiting, which are valid until the next call. It does not
+// block. If hasMore is false, the socket was empty afterward.
+func (s *Socket) ReadBatch() (datagrams []Datagram, hasMore bool, err error) {
+	return s.reader.readBatch()
 }
+
+// Close must not be called while a Poller waits for s.
+func (s *Socket) Close() error { return s.file.Close() }

@@ -37,10 +37,18 @@ type Stream struct {
 	Video       bool
 	SSRC        uint32
 	PayloadType uint8
+	Extensions  Extensions
+}
+
+// Extensions holds the ids of the negotiated RTP header extensions, from 1 to 14, or 0 for an absent one.
+type Extensions struct {
+	TransportSequence, AudioLevel uint8
 }
 
 // Uplink is a stream from a publisher. Nothing is forwarded from a muted one.
 type Uplink struct {
 	Stream
 	Muted bool
+	// Screen gives a video stream priority over cameras on a congested downlink.
+	Screen bool
 }

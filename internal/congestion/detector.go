@@ -1,0 +1,94 @@
+package congestion
+
+import "time"
+
+const (
+	// A window ends after minWindowDuration once it has minWindowPackets, and otherwise after maxWindowDuration.
+	minWindowDuration = 100 * time.Millisecond
+	minWindowPackets  = 30
+	maxWindowDuration = 500 * time.Millisecond
+
+	// A window is congested if all of its packets waited maxQueueDelay, and the queue grew or overflowed.
+	maxQueueDelay = 50 * time.Millisecond
+	// It is also congested, as behind a policer, if it lost both this many packets and this fraction.
+	// A random loss of 5% does that in fewer than 1 of 100 windows.
+	minCongestionLossCount    = 8
+	minCongestionLossFraction = 0.15
+	// One congested window may be a keyframe, an outage or a stall of the receiver.
+	minCongestedWindowCount = 2
+
+	// baseDelayPeriod makes the base delay follow clock drift and longer routes within twice its value.
+	baseDelayPeriod = 10 * time.Second
+)
+
+// detector finds congestion in windows of consecutive packets.
+type detector struct {
+	window               window
+	congestedWindowCount int
+	queueDelay           time.Duration
+	// baseDelays are the least one-way delays, which include the clock offset, of this period and the previous one.
+	baseDelays   [2]wrappedTime
+	periodEndsAt time.Time
+}
+
+// window starts at the arrival of a packet, whose size it does not count.
+type window struct {
+	firstArrival, minDelay              wrappedTime
+	receivedCount, lostCount, byteCount int
+}
+
+// addReport returns the rate at which the path delivers, in bits per second, if report completes
+// the evidence that it is congested.
+func (d *detector) addReport(now time.Time, sent sentPacket, report packetReport) (capacity float64, isCongested bool) {
+	w := &d.window
+	if report.isLost {
+		w.lostCount++
+		return 0, false
+	}
+	arrival := wrapTime(report.arrivalTime)
+	delay := arrival - sent.sentAt
+	if w.receivedCount++; w.receivedCount == 1 {
+		w.firstArrival, w.minDelay = arrival, delay
+		return 0, false
+	}
+	w.byteCount += int(sent.byteCount)
+	w.minDelay = selectEarlier(w.minDelay, delay)
+	// The duration wraps to a negative value after a long silence.
+	duration := arrival.subtract(w.firstArrival).Abs()
+	if duration < minWindowDuration || w.receivedCount+w.lostCount < minWindowPackets && duration < maxWindowDuration {
+		return 0, false
+	}
+	capacity = float64(8*w.byteCount) / duration.Seconds()
+	d.endWindow(now)
+	return capacity, d.congestedWindowCount >= minCongestedWindowCount
+}
+
+func (d *detector) endWindow(now time.Time) {
+	w := d.window
+	queueDelay := w.minDelay.subtract(d.updateBaseDelay(now, w.minDelay))
+	isQueueing := queueDelay >= maxQueueDelay && (queueDelay > d.queueDelay || w.lostCount > 0)
+	isDropping := w.lostCount >= minCongestionLossCount && float64(w.lostCount) > minCongestionLossFraction*float64(w.lostCount+w.receivedCount)
+	if d.congestedWindowCount++; !isQueueing && !isDropping {
+		d.congestedWindowCount = 0
+	}
+	d.window, d.queueDelay = window{}, queueDelay
+}
+
+func (d *detector) updateBaseDelay(now time.Time, delay wrappedTime) (baseDelay wrappedTime) {
+	switch overdue := now.Sub(d.periodEndsAt); {
+	case overdue >= baseDelayPeriod:
+		d.baseDelays, d.periodEndsAt = [2]wrappedTime{delay, delay}, now.Add(baseDelayPeriod)
+	case overdue >= 0:
+		d.baseDelays, d.periodEndsAt = [2]wrappedTime{delay, d.baseDelays[0]}, now.Add(baseDelayPeriod)
+	default:
+		d.baseDelays[0] = selectEarlier(d.baseDelays[0], delay)
+	}
+	return selectEarlier(d.baseDelays[0], d.baseDelays[1])
+}
+
+func selectEarlier(a, b wrappedTime) wrappedTime {
+	if a.subtract(b) < 0 {
+		return a
+	}
+	return b
+}

@@ -1,0 +1,106 @@
+package congestion
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// PacketOverheadBytes is the size of the IPv4 and UDP headers, which all bitrates here include.
+	PacketOverheadBytes = 28
+
+	// capacityFraction leaves room for keyframes, retransmissions and signaling, and drains the queue.
+	capacityFraction = 0.9
+
+	// The limit is raised minProbeTimeout after congestion. That time doubles up to maxProbeTimeout
+	// with each probe that causes congestion.
+	minProbeTimeout = 2 * time.Second
+	maxProbeTimeout = 8 * time.Second
+	// A probe succeeds after probeDuration. The next one starts then, and raises the limit by probeGain or more.
+	probeDuration = time.Second
+	probeGain     = 1.25
+)
+
+// Estimator derives a limit on a transport's send rate from the receiver's feedback. There is none until
+// the path shows congestion. The zero value is ready to use.
+type Estimator struct {
+	epoch    time.Time
+	history  sendHistory
+	detector detector
+
+	isLimited, isProbing bool
+	// capacity is the path's rate at the last congestion. Both are in bits per second.
+	limit, capacity float64
+	probeAt         time.Time
+	probeTimeout    time.Duration
+}
+
+// RecordSend returns the transport-wide sequence number of a datagram that is about to be sent.
+func (e *Estimator) RecordSend(now time.Time, datagramBytes int) (sequenceNumber uint16) {
+	if e.epoch.IsZero() {
+		e.epoch = now
+	}
+	return e.history.addPacket(sentPacket{wrapTime(now.Sub(e.epoch)), uint16(datagramBytes + PacketOverheadBytes)})
+}
+
+// ReceiveFeedback takes an RTCP packet for which IsFeedback holds.
+func (e *Estimator) ReceiveFeedback(now time.Time, message []byte) {
+	parseFeedback(message, func(report packetReport) {
+		if sent, found := e.history.takePacket(report.sequenceNumber); found {
+			if capacity, isCongested := e.detector.addReport(now, sent, report); isCongested {
+				e.lowerLimit(now, capacity)
+			}
+		}
+	})
+}
+
+// Limit returns the rate not to exceed, in bits per second, which may be infinite.
+func (e *Estimator) Limit() float64 {
+	if !e.isLimited {
+		return math.Inf(1)
+	}
+	return e.limit
+}
+
+// IsLimited reports whether Limit is finite.
+func (e *Estimator) IsLimited() bool { return e.isLimited }
+
+// IsQueueing reports whether a limited path has a queue, to which retransmissions would add.
+func (e *Estimator) IsQueueing() bool { return e.isLimited && e.detector.queueDelay >= maxQueueDelay }
+
+// ProbeIfDue raises the limit after a time without congestion. nextBitrate is the least rate at which
+// the sender can send more than now, and demand is the rate at which it can send everything.
+func (e *Estimator) ProbeIfDue(now time.Time, nextBitrate, demand float64) {
+	if !e.isLimited || now.Before(e.probeAt) {
+		return
+	}
+	if e.limit > probeGain*e.capacity {
+		e.probeTimeout = minProbeTimeout / 2
+		if e.limit > probeGain*demand {
+			e.isLimited = false
+			return
+		}
+	}
+	if e.isProbing {
+		e.limit *= probeGain
+	}
+	e.limit, e.isProbing, e.probeAt = max(e.limit, nextBitrate), true, now.Add(probeDuration)
+}
+
+// Reset forgets all that is known about the path.
+func (e *Estimator) Reset() {
+	e.history.discardPackets()
+	*e = Estimator{epoch: e.epoch, history: e.history}
+}
+
+func (e *Estimator) lowerLimit(now time.Time, capacity float64) {
+	if e.isProbing {
+		e.probeTimeout *= 2
+	}
+	e.probeTimeout = min(max(e.probeTimeout, minProbeTimeout), maxProbeTimeout)
+	e.limit, e.capacity = min(e.Limit(), capacityFraction*capacity), capacity
+	e.isLimited, e.isProbing, e.probeAt = true, false, now.Add(e.probeTimeout)
+	// The packets in flight tell nothing about the new limit.
+	e.history.discardPackets()
+	e.detector.congestedWindowCount = 0
+}

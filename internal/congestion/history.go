@@ -1,0 +1,63 @@
+package congestion
+
+import "time"
+
+// A sendHistory grows between these powers of two. The larger covers 1.6 s of a 40-person class with
+// every camera on.
+const (
+	minHistorySize = 64
+	maxHistorySize = 8192
+)
+
+// wrappedTime is a time or a clock offset in milliseconds, modulo 65.536 s.
+type wrappedTime uint16
+
+func wrapTime(sinceEpoch time.Duration) wrappedTime { return wrappedTime(sinceEpoch.Milliseconds()) }
+
+func (t wrappedTime) subtract(other wrappedTime) time.Duration {
+	return time.Duration(int16(t-other)) * time.Millisecond
+}
+
+type sentPacket struct {
+	sentAt    wrappedTime
+	byteCount uint16
+}
+
+// sendHistory numbers a transport's packets, and holds those that feedback has not covered yet.
+type sendHistory struct {
+	// ring holds the packets from firstIndex up to nextIndex.
+	ring                  []sentPacket
+	firstIndex, nextIndex uint64
+}
+
+func (h *sendHistory) addPacket(packet sentPacket) (sequenceNumber uint16) {
+	if size := len(h.ring); h.nextIndex-h.firstIndex == uint64(size) {
+		switch size {
+		case 0:
+			h.ring = make([]sentPacket, minHistorySize)
+		case maxHistorySize:
+			h.firstIndex++
+		default:
+			h.ring = append(h.ring, h.ring...)
+		}
+	}
+	*h.locatePacket(h.nextIndex) = packet
+	h.nextIndex++
+	return uint16(h.nextIndex - 1)
+}
+
+// takePacket removes the packet with sequenceNumber and all earlier ones.
+func (h *sendHistory) takePacket(sequenceNumber uint16) (packet sentPacket, found bool) {
+	index := h.firstIndex + uint64(sequenceNumber-uint16(h.firstIndex))
+	if index >= h.nextIndex {
+		return sentPacket{}, false
+	}
+	h.firstIndex = index + 1
+	return *h.locatePacket(index), true
+}
+
+func (h *sendHistory) discardPackets() { h.firstIndex = h.nextIndex }
+
+func (h *sendHistory) locatePacket(index uint64) *sentPacket {
+	return &h.ring[index&uint64(len(h.ring)-1)]
+}

@@ -1,0 +1,35 @@
+package congestion
+
+import "time"
+
+const (
+	// meterPeriod makes a RateMeter average over 1 to 2 s, which spreads a keyframe.
+	meterPeriod = time.Second
+	// minMeterDuration keeps the first frame of a stream from counting as a high rate.
+	minMeterDuration = 300 * time.Millisecond
+)
+
+// RateMeter measures the bitrate of a stream. The zero value is ready to use.
+type RateMeter struct {
+	// The current period started at startedAt. previousDuration is 0 if none directly precedes it.
+	startedAt                    time.Time
+	previousDuration             time.Duration
+	byteCount, previousByteCount int
+}
+
+// AddDatagram records a datagram of the stream.
+func (m *RateMeter) AddDatagram(now time.Time, datagramBytes int) {
+	switch elapsed := now.Sub(m.startedAt); {
+	case elapsed >= 2*meterPeriod:
+		*m = RateMeter{startedAt: now}
+	case elapsed >= meterPeriod:
+		*m = RateMeter{startedAt: now, previousDuration: elapsed, previousByteCount: m.byteCount}
+	}
+	m.byteCount += datagramBytes + PacketOverheadBytes
+}
+
+// GetBitrate returns the recent rate in bits per second.
+func (m *RateMeter) GetBitrate(now time.Time) float64 {
+	duration := max(m.previousDuration+min(now.Sub(m.startedAt), time.Hour), minMeterDuration)
+	return float64(8*(m.previousByteCount+m.byteCount)) / duration.Seconds()
+}

@@ -1,0 +1,53 @@
+package congestion
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// A room sheds video when even its fastest batch of a period, which has at least minShedBatchCount,
+	// took maxBatchDelay. One stall of the process therefore sheds nothing.
+	shedPeriod        = time.Second
+	minShedBatchCount = 4
+	maxBatchDelay     = 40 * time.Millisecond
+	// The share of video that plays falls by shedFactor, and rises by recoveryStep in a period with a
+	// batch within half of maxBatchDelay.
+	shedFactor   = 0.6
+	recoveryStep = 0.05
+)
+
+// Shedder limits the video of a room whose packets wait for the server's processors. The zero value
+// sheds nothing.
+type Shedder struct {
+	shedShare float64
+
+	periodEndsAt time.Time
+	batchCount   int
+	minDelay     time.Duration
+}
+
+// RecordBatch takes the time that the oldest packet of a batch has spent in the server.
+func (s *Shedder) RecordBatch(now time.Time, delay time.Duration) {
+	if s.batchCount++; s.batchCount == 1 {
+		s.periodEndsAt, s.minDelay = now.Add(shedPeriod), delay
+	}
+	s.minDelay = min(s.minDelay, delay)
+	if s.batchCount < minShedBatchCount || now.Before(s.periodEndsAt) {
+		return
+	}
+	s.batchCount = 0
+	if s.minDelay >= maxBatchDelay {
+		s.shedShare = 1 - (1-s.shedShare)*shedFactor
+	} else if s.minDelay < maxBatchDelay/2 {
+		s.shedShare = max(s.shedShare-recoveryStep, 0)
+	}
+}
+
+// IsShedding reports whether LimitCount may reduce a count.
+func (s *Shedder) IsShedding() bool { return s.shedShare > 0 }
+
+// LimitCount returns how many of a subscriber's streamCount video streams may play.
+func (s *Shedder) LimitCount(streamCount int) int {
+	return int(math.Round((1 - s.shedShare) * float64(streamCount)))
+}

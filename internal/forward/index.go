@@ -1,0 +1,156 @@
+package forward
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/wovenleaf/rsfu/internal/forward/table"
+	"github.com/wovenleaf/rsfu/internal/transport"
+)
+
+const (
+	// maxTrialPeerCount bounds the keys tried on one datagram from an unknown address. Clients choose their
+	// SSRCs, so several may share one. The others change their address by STUN.
+	maxTrialPeerCount = 4
+	// maxUnverifiedCount bounds index.unverified.
+	maxUnverifiedCount = 4096
+)
+
+// index finds the room, and if possible the peer, for a datagram. It is safe for concurrent use.
+type index struct {
+	mutex     sync.Mutex
+	byUfrag   map[string]*Room
+	byAddress map[clientAddress]*peer
+	// bySSRC has one element per addSSRC call.
+	bySSRC map[uint32][]*peer
+	// unverified has the sources of checks that a room has yet to authenticate. A client sends its first
+	// DTLS flight directly behind its first check.
+	unverified map[clientAddress]*Room
+	responder  transport.Responder
+}
+
+func (x *index) initialize() {
+	x.byUfrag, x.byAddress, x.bySSRC = map[string]*Room{}, map[clientAddress]*peer{}, map[uint32][]*peer{}
+	x.unverified = map[clientAddress]*Room{}
+}
+
+// routeDatagram queues a copy of d in its room, and passes that room to notify.
+func (e *Engine) routeDatagram(d datagram, notify func(*Room)) {
+	e.incrementCounter(packetsIn)
+	d.protocol = transport.Classify(d.data)
+	var buffer [maxTrialPeerCount]recipient
+	recipients, err := e.index.appendRecipients(buffer[:0], &d)
+	if err != nil {
+		e.countDrop(err)
+	}
+	for _, recipient := range recipients {
+		if d.peer = recipient.peer; recipient.room.queueDatagram(d) {
+			notify(recipient.room)
+		} else {
+			e.countDrop(errQueueFull)
+		}
+	}
+}
+
+// recipient has no peer if the room must find it.
+type recipient struct {
+	room *Room
+	peer *peer
+}
+
+func (x *index) appendRecipients(recipients []recipient, d *datagram) ([]recipient, error) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	switch p := x.byAddress[d.source]; {
+	case d.protocol == transport.Unknown:
+		return nil, transport.ErrMalformed
+	case d.protocol == transport.STUN:
+		return x.appendCheckRecipient(recipients, d, p)
+	case p != nil:
+		return append(recipients, recipient{p.router.room, p}), nil
+	case d.protocol == transport.DTLS:
+		if room := x.unverified[d.source]; room != nil {
+			recipients = append(recipients, recipient{room: room})
+		}
+	case d.source.tcp == nil:
+		// The sender's address may have changed.
+		candidates := x.bySSRC[transport.ReadSSRC(d.data)]
+		for _, p := range candidates[:min(len(candidates), maxTrialPeerCount)] {
+			recipients = append(recipients, recipient{p.router.room, p})
+		}
+		d.isTrial = true
+	}
+	if len(recipients) == 0 {
+		return nil, transport.ErrUnauthenticated
+	}
+	return recipients, nil
+}
+
+func (x *index) appendCheckRecipient(recipients []recipient, d *datagram, peerAtSource *peer) ([]recipient, error) {
+	localUfrag, _, err := x.responder.ParseRequest(d.data)
+	if err != nil {
+		return nil, err
+	}
+	room := x.byUfrag[string(localUfrag)]
+	if room == nil {
+		return nil, transport.ErrUnauthenticated
+	}
+	if peerAtSource != nil && peerAtSource.router.room == room {
+		return append(recipients, recipient{room, peerAtSource}), nil
+	}
+	if len(x.unverified) == maxUnverifiedCount {
+		clear(x.unverified)
+	}
+	x.unverified[d.source] = room
+	return append(recipients, recipient{room: room}), nil
+}
+
+// replaceUfrags routes the checks of next to room, instead of those of previous.
+func (x *index) replaceUfrags(room *Room, previous, next []table.Transport) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for i := range previous {
+		delete(x.byUfrag, previous[i].LocalUfrag)
+	}
+	for i := range next {
+		x.byUfrag[next[i].LocalUfrag] = room
+	}
+}
+
+func (x *index) findPeer(address clientAddress) *peer {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.byAddress[address]
+}
+
+func (x *index) addAddress(address clientAddress, p *peer) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.byAddress[address] = p
+	delete(x.unverified, address)
+}
+
+// removeAddress does nothing if another peer has taken address over from p.
+func (x *index) removeAddress(address clientAddress, p *peer) (isRemoved bool) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if isRemoved = x.byAddress[address] == p; isRemoved {
+		delete(x.byAddress, address)
+	}
+	return isRemoved
+}
+
+func (x *index) addSSRC(ssrc uint32, p *peer) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.bySSRC[ssrc] = append(x.bySSRC[ssrc], p)
+}
+
+func (x *index) removeSSRC(ssrc uint32, p *peer) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	i := slices.Index(x.bySSRC[ssrc], p)
+	if x.bySSRC[ssrc] = slices.Delete(x.bySSRC[ssrc], i, i+1); len(x.bySSRC[ssrc]) == 0 {
+		delete(x.bySSRC, ssrc)
+	}
+}

@@ -1,0 +1,107 @@
+package forward
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/pion/rtcp"
+
+	"github.com/wovenleaf/rsfu/internal/rtpstream"
+)
+
+// sendQueue is what the current batch sends to one peer. It is encrypted at the end of the batch, peer
+// by peer, so that each key is loaded once and several workers can share the peers.
+type sendQueue struct {
+	video, audio []queuedPacket
+	rtcp         []rtcp.Packet
+	isScheduled  bool
+}
+
+type queuedPacket struct {
+	sender *rtpstream.Sender
+	packet rtpstream.Packet
+}
+
+// output is the job that empties the send queues of a room.
+type output struct {
+	peers       []*peer
+	packetCount int
+	// takenCount is the number of peers that workers have taken.
+	takenCount   atomic.Int64
+	extraWorkers sync.WaitGroup
+}
+
+// queueRTP needs a payload that is valid until the end of the batch.
+func (p *peer) queueRTP(sender *rtpstream.Sender, packet rtpstream.Packet) {
+	queue := &p.queue.audio
+	if sender.Stream().Video {
+		queue = &p.queue.video
+	}
+	*queue = append(*queue, queuedPacket{sender, packet})
+	p.scheduleSend()
+}
+
+func (p *peer) queueRTCP(packets []rtcp.Packet) {
+	if len(packets) > 0 {
+		p.queue.rtcp = append(p.queue.rtcp, packets...)
+		p.scheduleSend()
+	}
+}
+
+func (p *peer) scheduleSend() {
+	o := &p.router.output
+	o.packetCount++
+	if !p.queue.isScheduled {
+		p.queue.isScheduled, o.peers = true, append(o.peers, p)
+	}
+}
+
+// flush returns when every queue is sent. Idle workers share a large output.
+func (o *output) flush(w *worker) {
+	for range min(o.packetCount/packetsPerWorker, len(o.peers)) - 1 {
+		if o.extraWorkers.Add(1); !w.engine.pool.tryStartJob(o) {
+			o.extraWorkers.Done()
+			break
+		}
+	}
+	o.sendQueues(w)
+	o.extraWorkers.Wait()
+	o.peers, o.packetCount = slices.Delete(o.peers, 0, len(o.peers)), 0
+	o.takenCount.Store(0)
+}
+
+func (o *output) run(w *worker) {
+	defer o.extraWorkers.Done()
+	o.sendQueues(w)
+}
+
+func (o *output) sendQueues(w *worker) {
+	for count := int(o.takenCount.Add(1)); count <= len(o.peers); count = int(o.takenCount.Add(1)) {
+		o.peers[count-1].sendQueue(w)
+	}
+	w.flushDatagrams()
+}
+
+// sendQueue sends in descending size, which makes the fewest GSO messages. On a congested link audio
+// goes first, because the end of a burst is what overflows.
+func (p *peer) sendQueue(w *worker) {
+	w.destination = p.address
+	first, second := &p.queue.video, &p.queue.audio
+	if p.session.Estimator.IsLimited() {
+		first, second = second, first
+	}
+	p.sendPackets(w, first)
+	p.sendPackets(w, second)
+	if p.session.SendRTCP(p.queue.rtcp, w) != nil {
+		p.engine.incrementCounter(sendFailures)
+	}
+	p.queue.rtcp, p.queue.isScheduled = nil, false
+}
+
+func (p *peer) sendPackets(w *worker, queue *[]queuedPacket) {
+	for _, queued := range *queue {
+		w.WriteDatagram(p.session.EncryptRTP(p.router.now, w.Reserve(), queued.sender, queued.packet))
+	}
+	*queue = slices.Delete(*queue, 0, len(*queue))
+}

@@ -1,0 +1,42 @@
+package forward
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxUtilization is the share of the workers' time above which the engine is overloaded. It is
+	// reached before packets wait, so a node refuses new rooms before it sheds video.
+	maxUtilization = 0.8
+	// minUtilizationPeriod is longer than the burst of a takeover.
+	minUtilizationPeriod = 2 * time.Second
+)
+
+// overloadMonitor measures the engine's load between calls of IsOverloaded.
+type overloadMonitor struct {
+	// busyTime is the sum over the workers, in nanoseconds.
+	busyTime     atomic.Int64
+	hasShedVideo atomic.Bool
+
+	mutex        sync.Mutex
+	measuredAt   time.Time
+	isOverloaded bool
+}
+
+// IsOverloaded reports whether the workers were nearly saturated, or a room shed video, in the last
+// period between calls. The caller polls it.
+func (e *Engine) IsOverloaded() bool {
+	return e.overload.update(time.Now(), e.config.MaxWorkerCount)
+}
+
+func (m *overloadMonitor) update(now time.Time, workerCount int) (isOverloaded bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if elapsed := now.Sub(m.measuredAt); elapsed >= minUtilizationPeriod {
+		utilization := float64(m.busyTime.Swap(0)) / float64(elapsed) / float64(workerCount)
+		m.measuredAt, m.isOverloaded = now, m.hasShedVideo.Swap(false) || utilization > maxUtilization
+	}
+	return m.isOverloaded
+}
