@@ -10,7 +10,11 @@ const (
 
 	// A window is congested if all of its packets waited maxQueueDelay, and the queue grew or overflowed.
 	maxQueueDelay = 50 * time.Millisecond
-	// It is also congested, as behind a policer, if it lost both this many packets and this fraction.
+	// On a path that has been congested, a queue of shallowQueueDelay with this much loss is a small
+	// buffer that overflows.
+	shallowQueueDelay    = 5 * time.Millisecond
+	minOverflowLossCount = 2
+	// A window is also congested, as behind a policer, if it lost both this many packets and this fraction.
 	// A random loss of 5% does that in fewer than 1 of 100 windows.
 	minCongestionLossCount    = 8
 	minCongestionLossFraction = 0.15
@@ -39,7 +43,7 @@ type window struct {
 
 // addReport returns the rate at which the path delivers, in bits per second, if report completes
 // the evidence that it is congested.
-func (d *detector) addReport(now time.Time, sent sentPacket, report packetReport) (capacity float64, isCongested bool) {
+func (d *detector) addReport(now time.Time, sent sentPacket, report packetReport, isLimited bool) (capacity float64, isCongested bool) {
 	w := &d.window
 	if report.isLost {
 		w.lostCount++
@@ -59,14 +63,15 @@ func (d *detector) addReport(now time.Time, sent sentPacket, report packetReport
 		return 0, false
 	}
 	capacity = float64(8*w.byteCount) / duration.Seconds()
-	d.endWindow(now)
+	d.endWindow(now, isLimited)
 	return capacity, d.congestedWindowCount >= minCongestedWindowCount
 }
 
-func (d *detector) endWindow(now time.Time) {
+func (d *detector) endWindow(now time.Time, isLimited bool) {
 	w := d.window
 	queueDelay := w.minDelay.subtract(d.updateBaseDelay(now, w.minDelay))
-	isQueueing := queueDelay >= maxQueueDelay && (queueDelay > d.queueDelay || w.lostCount > 0)
+	isQueueing := queueDelay >= maxQueueDelay && (queueDelay > d.queueDelay || w.lostCount > 0) ||
+		isLimited && queueDelay >= shallowQueueDelay && w.lostCount >= minOverflowLossCount
 	isDropping := w.lostCount >= minCongestionLossCount && float64(w.lostCount) > minCongestionLossFraction*float64(w.lostCount+w.receivedCount)
 	if d.congestedWindowCount++; !isQueueing && !isDropping {
 		d.congestedWindowCount = 0

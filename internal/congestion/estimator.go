@@ -47,7 +47,7 @@ func (e *Estimator) RecordSend(now time.Time, datagramBytes int) (sequenceNumber
 func (e *Estimator) ReceiveFeedback(now time.Time, message []byte) {
 	parseFeedback(message, func(report packetReport) {
 		if sent, found := e.history.takePacket(report.sequenceNumber); found {
-			if capacity, isCongested := e.detector.addReport(now, sent, report); isCongested {
+			if capacity, isCongested := e.detector.addReport(now, sent, report, e.isLimited); isCongested {
 				e.lowerLimit(now, capacity)
 			}
 		}

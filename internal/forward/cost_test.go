@@ -23,17 +23,17 @@ const (
 	frameInterval   = time.Second / 15
 )
 
-// steppedRoom drives a worker that is not running, on a virtual clock. Every participant publishes a
+// steppedRoom drives a room without the dispatcher, on a virtual clock. Every participant publishes a
 // camera at 150 kbit/s and subscribes to all others. Output goes to real sockets.
 type steppedRoom struct {
 	*Room
 	t            testing.TB
+	worker       *worker
 	entries      []table.Transport
 	participants []*steppedParticipant
 	now          time.Time
 	frameCount   int
 	payload      []byte
-	datagrams    []udp.Datagram
 }
 
 type steppedParticipant struct {
@@ -52,13 +52,13 @@ func createKeys(t testing.TB) *transport.Keys {
 }
 
 func newSteppedRoom(t testing.TB, participantCount int) *steppedRoom {
-	engine, err := newEngine(Config{BindIP: loopbackIP, WorkerCount: 1}, udp.Listen)
+	engine, err := newEngine(Config{BindIPs: []netip.Addr{loopbackIP}, MaxWorkerCount: 3}, udp.Listen)
 	require.NoError(t, err)
 	t.Cleanup(func() { engine.Close() })
-	r := &steppedRoom{Room: engine.OpenRoom(0), t: t, now: time.Now(), payload: append([]byte{0x10}, make([]byte, 624)...)}
+	r := &steppedRoom{Room: engine.OpenRoom(), t: t, worker: newWorker(engine), now: time.Now(), payload: append([]byte{0x10}, make([]byte, 624)...)}
 	var streams []table.Stream
 	for i := range participantCount {
-		streams = append(streams, table.Stream{TrackID: fmt.Sprint(camera, i), Video: true, SSRC: uint32(i), PayloadType: 96})
+		streams = append(streams, table.Stream{TrackID: fmt.Sprint(camera, i), Video: true, SSRC: uint32(i), PayloadType: 96, Extensions: table.Extensions{TransportSequence: 3}})
 	}
 	for i, stream := range streams {
 		r.entries = append(r.entries, table.Transport{
@@ -76,9 +76,10 @@ func newSteppedRoom(t testing.TB, participantCount int) *steppedRoom {
 
 // connectPeers installs keys without handshakes, and forwards frames until the caches have their final size.
 func (r *steppedRoom) connectPeers() {
-	r.router.applyTable(table.Table{Transports: r.entries})
-	for _, p := range r.router.peers {
+	r.router.processBatch(r.worker, r.now, &inputBatch{table: &table.Table{Transports: r.entries}})
+	for key, p := range r.router.peers {
 		p.session.SetKeys(createKeys(r.t))
+		p.changeAddress(clientAddress{AddrPort: r.participants[key.transportID].socket.LocalAddress()})
 	}
 	for range 40 {
 		r.forwardFrames(len(r.participants))
@@ -87,19 +88,19 @@ func (r *steppedRoom) connectPeers() {
 
 // forwardFrames processes one batch with a frame from each of the next frameCount participants.
 func (r *steppedRoom) forwardFrames(frameCount int) {
-	r.datagrams = r.datagrams[:0]
 	for range frameCount {
 		p := r.participants[r.frameCount%len(r.participants)]
 		for i := range p.buffers {
-			data, err := p.session.EncryptRTP(p.buffers[i][:0], p.sender, rtpstream.Packet{Index: p.nextIndex, Payload: r.payload})
-			require.NoError(r.t, err)
+			data := p.session.EncryptRTP(r.now, p.buffers[i][:0], p.sender, rtpstream.Packet{Index: p.nextIndex, Payload: r.payload})
 			p.nextIndex++
-			r.datagrams = append(r.datagrams, udp.Datagram{Source: p.socket.LocalAddress(), Data: data})
+			r.engine.routeDatagram(datagram{source: clientAddress{AddrPort: p.socket.LocalAddress()}, data: data, arrivedAt: r.now}, func(*Room) {})
 		}
 		r.frameCount++
 		r.now = r.now.Add(frameInterval / time.Duration(len(r.participants)))
 	}
-	r.worker.processBatch(r.now, r.datagrams)
+	batch := r.takeBatch()
+	r.router.processBatch(r.worker, r.now, batch)
+	batch.reset()
 }
 
 func measureHeapBytes() int {
@@ -113,7 +114,7 @@ func measureHeapBytes() int {
 func TestForwardingDoesNotAllocate(t *testing.T) {
 	room := newSteppedRoom(t, 4)
 	room.connectPeers()
-	room.worker.nextMaintenanceAt = room.now.Add(time.Hour) // Reports allocate, once per second.
+	room.router.nextMaintenanceAt = room.now.Add(time.Hour) // Reports allocate, once per second.
 	packetCount := room.engine.Stats().PacketsOut
 	require.Zero(t, testing.AllocsPerRun(99, func() { room.forwardFrames(4) }))
 	require.EqualValues(t, 100*4*packetsPerFrame*3, room.engine.Stats().PacketsOut-packetCount)
@@ -141,7 +142,7 @@ func TestPublishCyclesDoNotGrowMemory(t *testing.T) {
 			publisher.session.CloseSender(publisher.sender)
 			publisher.sender, publisher.nextIndex = publisher.session.OpenSender(stream), 0
 			room.entries[0].Uplinks, room.entries[1].Downlinks = []table.Uplink{{Stream: stream}}, []table.Stream{stream}
-			room.Update(table.Table{Transports: slices.Clone(room.entries)})
+			room.next.table = &table.Table{Transports: slices.Clone(room.entries)}
 			room.forwardFrames(2)
 		}
 		return measureHeapBytes()
@@ -157,18 +158,34 @@ func measureCPUTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// drainSockets reads what the subscribers' sockets hold, up to a marker datagram.
-func (r *steppedRoom) drainSockets() {
+// drainSockets returns how many datagrams each subscriber's socket holds.
+func (r *steppedRoom) drainSockets() (datagramCounts []int) {
 	for _, p := range r.participants {
-		require.NoError(r.t, p.socket.SetReadDeadline(time.Now().Add(100*time.Millisecond)))
-		require.NoError(r.t, p.socket.WriteTo([]byte{0}, p.socket.LocalAddress()))
+		datagramCount := 0
 		for {
-			// A full socket drops the marker, and the deadline ends the loop instead.
-			if datagrams, err := p.socket.ReadBatch(); err != nil || len(datagrams[len(datagrams)-1].Data) == 1 {
+			datagrams, hasMore, err := p.socket.ReadBatch()
+			require.NoError(r.t, err)
+			if datagramCount += len(datagrams); !hasMore {
 				break
 			}
 		}
+		datagramCounts = append(datagramCounts, datagramCount)
 	}
+	return datagramCounts
+}
+
+func TestWorkersShareTheSubscribersOfALargeBatch(t *testing.T) {
+	const participantCount = 30
+	room := newSteppedRoom(t, participantCount)
+	for i := range room.entries {
+		room.entries[i].Uplinks[0].Extensions = table.Extensions{} // Feedback would change the counts.
+	}
+	room.connectPeers()
+	room.router.nextMaintenanceAt = room.now.Add(time.Hour)
+	room.drainSockets()
+	room.forwardFrames(participantCount)
+	require.Equal(t, slices.Repeat([]int{(participantCount - 1) * packetsPerFrame}, participantCount), room.drainSockets())
+	require.Greater(t, room.engine.pool.workerCount, 1)
 }
 
 // BenchmarkForwarding measures a 40-person room from decryption to delivery on loopback sockets. It

@@ -3,48 +3,38 @@ package forward
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/wovenleaf/rsfu/internal/forward/table"
 )
 
 func TestStartRejectsInvalidConfig(t *testing.T) {
-	usedPort := int(startRoom(t).Candidates()[0].Port())
+	loopback := []netip.Addr{loopbackIP}
 	for expected, config := range map[string]Config{
-		"bind IP is not set":             {},
-		"advertised media IP is 0.0.0.0": {BindIP: loopbackIP, AdvertisedIP: netip.IPv4Unspecified()},
-		"worker count is -1":             {BindIP: loopbackIP, WorkerCount: -1},
-		"first media port is 65535":      {BindIP: loopbackIP, FirstPort: 65535, WorkerCount: 2},
-		"start media worker 0":           {BindIP: loopbackIP, FirstPort: usedPort, WorkerCount: 1},
+		"media-ip is not set":            {},
+		"at most one IPv4":               {BindIPs: []netip.Addr{loopbackIP, loopbackIP.Next()}},
+		"advertise-media-ip is required": {BindIPs: loopback, AdvertisedIPs: []netip.Addr{netip.IPv4Unspecified()}},
+		"no address of that family":      {BindIPs: loopback, AdvertisedIPs: []netip.Addr{netip.IPv6Loopback()}},
+		"media-workers is -1":            {BindIPs: loopback, MaxWorkerCount: -1},
+		"max-audio-kbps is -1":           {BindIPs: loopback, MaxAudioKbps: -1},
+		"address already in use":         {BindIPs: loopback, Port: startRoom(t).Candidates()[0].Port()},
 	} {
 		_, err := Start(config)
 		require.ErrorContains(t, err, expected)
 	}
 }
 
-func TestPlacementUsesExpectedAndActualStreamCounts(t *testing.T) {
-	engine, err := Start(Config{BindIP: loopbackIP, WorkerCount: 3})
-	require.NoError(t, err)
-	defer engine.Close()
-	addresses := engine.Addresses()
-	requirePlacement := func(expectedStreamCount, workerIndex int) *Room {
-		t.Helper()
-		room := engine.OpenRoom(expectedStreamCount)
-		require.Equal(t, addresses[workerIndex:workerIndex+1], room.Candidates())
-		return room
+func TestOverloadFollowsUtilizationAndShedding(t *testing.T) {
+	now := time.Now()
+	monitor := overloadMonitor{measuredAt: now}
+	measurePeriod := func(utilization float64) bool {
+		monitor.busyTime.Add(int64(4 * utilization * float64(minUtilizationPeriod)))
+		now = now.Add(minUtilizationPeriod)
+		return monitor.update(now, 4)
 	}
-	largeTable := table.Table{Transports: []table.Transport{{Downlinks: make([]table.Stream, 2500)}}}
-
-	restored, grown := requirePlacement(2500, 0), requirePlacement(0, 1)
-	restored.Update(table.Table{})
-	grown.Update(largeTable)
-	for range 20 {
-		requirePlacement(0, 2)
-	}
-	grown.Close()
-	requirePlacement(2500, 1)
-	restored.Update(largeTable)
-	restored.Update(table.Table{})
-	requirePlacement(0, 0)
+	require.False(t, measurePeriod(0.7))
+	require.True(t, measurePeriod(0.9))
+	require.False(t, measurePeriod(0.1))
+	monitor.hasShedVideo.Store(true)
+	require.True(t, measurePeriod(0.1))
 }

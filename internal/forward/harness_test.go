@@ -3,6 +3,7 @@ package forward
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -51,17 +52,17 @@ type testRoom struct {
 	clients []*testClient
 }
 
-func startRoom(t testing.TB) *testRoom { return startRoomOn(t, loopbackIP, udp.Listen) }
+func startRoom(t testing.TB) *testRoom { return startRoomOn(t, udp.Listen, loopbackIP) }
 
-func startRoomOn(t testing.TB, bindIP netip.Addr, listen func(netip.AddrPort) (*udp.Socket, error)) *testRoom {
-	engine, err := newEngine(Config{BindIP: bindIP, WorkerCount: 1}, listen)
-	if err != nil && bindIP.Is6() {
+func startRoomOn(t testing.TB, listen listenFunc, bindIPs ...netip.Addr) *testRoom {
+	engine, err := newEngine(Config{BindIPs: bindIPs, MaxWorkerCount: 3, MaxAudioKbps: maxLimitKbps, MaxVideoKbps: maxLimitKbps}, listen)
+	if err != nil && containsFamily(bindIPs, netip.IPv6Loopback()) {
 		t.Skipf("no IPv6 loopback: %v", err)
 	}
 	require.NoError(t, err)
-	engine.startWorkers()
+	engine.startReading()
 	t.Cleanup(func() { require.NoError(t, engine.Close()) })
-	return &testRoom{Room: engine.OpenRoom(0), t: t}
+	return &testRoom{Room: engine.OpenRoom(), t: t}
 }
 
 func (r *testRoom) addClient() *testClient {
@@ -135,7 +136,7 @@ func (r *testRoom) waitForStats(description string, condition func(Stats) bool) 
 // runOnWorker runs task on the worker's goroutine and waits for it.
 func (r *testRoom) runOnWorker(task func()) {
 	done := make(chan struct{})
-	r.worker.submitTask(func() { task(); close(done) })
+	r.submitTask(func() { task(); close(done) })
 	<-done
 }
 
@@ -154,6 +155,7 @@ type testClient struct {
 	certificate *transport.Certificate
 	conn        *mediaclient.Conn
 	sentCount   uint32
+	allowsTCP   bool
 
 	state             atomic.Value
 	keyframeRequested atomic.Bool
@@ -169,7 +171,13 @@ func (c *testClient) startConn() {
 		Local:       sdp.Endpoint{Ufrag: c.entry.RemoteUfrag},
 		Remote:      c.getServerEndpoint(),
 		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			if network == "tcp" && !c.allowsTCP {
+				return nil, errors.New("TCP is blocked")
+			}
 			socket, err := new(net.Dialer).DialContext(ctx, network, address)
+			if network == "tcp" {
+				return socket, err
+			}
 			return &filteredSocket{socket, c}, err
 		},
 		OnPacket: func(_ string, packet *rtp.Packet) {

@@ -15,8 +15,8 @@ import (
 func TestForwarding(t *testing.T) {
 	for name, start := range map[string]func(testing.TB) *testRoom{
 		"batched": startRoom,
-		"plain":   func(t testing.TB) *testRoom { return startRoomOn(t, loopbackIP, udp.ListenPlain) },
-		"IPv6":    func(t testing.TB) *testRoom { return startRoomOn(t, netip.IPv6Loopback(), udp.Listen) },
+		"plain":   func(t testing.TB) *testRoom { return startRoomOn(t, udp.ListenPlain, loopbackIP) },
+		"IPv6":    func(t testing.TB) *testRoom { return startRoomOn(t, udp.Listen, netip.IPv6Loopback()) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			room := start(t)
@@ -147,7 +147,7 @@ func TestReportsMeasureRoundTrip(t *testing.T) {
 	waitUntil(t, "the round-trip time is measured", func() (isMeasured bool) {
 		publisher.sendPacket(false)
 		room.runOnWorker(func() {
-			p := room.worker.peers.byUfrag[subscriber.entry.LocalUfrag]
+			p := room.router.peersByUfrag[subscriber.entry.LocalUfrag]
 			isMeasured = p.session.RoundTripTime != transport.NewSession().RoundTripTime
 		})
 		return isMeasured

@@ -95,7 +95,7 @@ func TestDownlinkPausesWithoutConsentAndResumesOnKeyframe(t *testing.T) {
 	subscriber.setFilter(func(_ net.Conn, isOutgoing bool, _ []byte) bool { return isOutgoing })
 	waitUntil(t, "consent expires", func() (hasExpired bool) {
 		room.runOnWorker(func() {
-			p := room.worker.peers.byUfrag[subscriber.entry.LocalUfrag]
+			p := room.router.peersByUfrag[subscriber.entry.LocalUfrag]
 			p.receivedAt, hasExpired = time.Now().Add(-consentTimeout), !p.isActive
 		})
 		return hasExpired
@@ -229,8 +229,10 @@ func TestClosingRoomReleasesAllState(t *testing.T) {
 	room.applyEntries()
 	var entryCount int
 	room.runOnWorker(func() {
-		index := room.worker.peers
-		entryCount = len(index.all) + len(index.byUfrag) + len(index.byAddress) + len(index.bySSRC) + len(room.router.tracks)
+		index := &room.engine.index
+		index.mutex.Lock()
+		defer index.mutex.Unlock()
+		entryCount = len(room.router.peers) + len(index.byUfrag) + len(index.byAddress) + len(index.bySSRC) + len(room.router.tracks)
 	})
 	require.Zero(t, entryCount)
 	require.Zero(t, room.engine.Stats().Transports)

@@ -47,10 +47,10 @@ func (n *silentNetwork) connectTo(t *testing.T, candidates ...string) *Conn {
 	}})
 }
 
-func (n *silentNetwork) dialSocket(_ context.Context, _, address string) (net.Conn, error) {
+func (n *silentNetwork) dialSocket(_ context.Context, network, address string) (net.Conn, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.dialedAddresses = append(n.dialedAddresses, address); len(n.dialedAddresses) <= n.failingDialCount {
+	if n.dialedAddresses = append(n.dialedAddresses, network+" "+address); len(n.dialedAddresses) <= n.failingDialCount {
 		return nil, errors.New("network is unreachable")
 	}
 	local, remote := net.Pipe()
@@ -78,13 +78,14 @@ func advanceClock(duration time.Duration) {
 	synctest.Wait()
 }
 
-func TestUnansweredConnRetransmitsRotatesCandidatesAndFails(t *testing.T) {
+func TestUnansweredConnRetransmitsProbesOtherPathsAndFails(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var network silentNetwork
 		network.connectTo(t, "127.0.0.1:1", "[::1]:2")
-		advanceClock(handshakeTimeout)
+		advanceClock(handshakeTimeout + probeTimeout)
 		require.Equal(t, []int64{0, 25, 75, 175, 375, 575}, network.checkMilliseconds[:6])
-		require.Equal(t, []string{"127.0.0.1:1", "[::1]:2", "127.0.0.1:1"}, network.dialedAddresses[:3])
+		require.Equal(t, "udp 127.0.0.1:1", network.dialedAddresses[0])
+		require.ElementsMatch(t, []string{"tcp 127.0.0.1:1", "udp [::1]:2", "tcp [::1]:2"}, network.dialedAddresses[1:4])
 		require.Equal(t, []State{Failed}, network.states)
 	})
 }
@@ -117,5 +118,5 @@ func TestWriteRTPRejectsUnsendablePackets(t *testing.T) {
 	defer conn.Close()
 	conn.SetStreams([]table.Stream{{TrackID: "microphone", SSRC: 1}}, nil)
 	require.ErrorIs(t, conn.WriteRTP("microphone", &rtp.Packet{}), ErrNotSending)
-	require.ErrorContains(t, conn.WriteRTP("microphone", &rtp.Packet{Payload: make([]byte, 1473)}), "1473 bytes, expected at most 1472")
+	require.ErrorContains(t, conn.WriteRTP("microphone", &rtp.Packet{Payload: make([]byte, 1465)}), "1465 bytes, expected at most 1464")
 }

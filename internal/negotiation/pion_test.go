@@ -55,7 +55,8 @@ func (c *pionClient) publishTrack(id string, video bool) (*webrtc.RTPSender, tab
 	sender, err := c.AddTrack(track)
 	require.NoError(c.t, err)
 	ssrc := uint32(sender.GetParameters().Encodings[0].SSRC)
-	return sender, table.Stream{TrackID: id, Video: video, SSRC: ssrc, PayloadType: payloadType}
+	// pion offers transport-cc with the id 4.
+	return sender, table.Stream{TrackID: id, Video: video, SSRC: ssrc, PayloadType: payloadType, Extensions: table.Extensions{TransportSequence: 4}}
 }
 
 func (c *pionClient) applyLocalDescription(description webrtc.SessionDescription, err error) string {
@@ -129,6 +130,7 @@ func TestPionAnswersFirst(t *testing.T) {
 	c.exchangeClientOffer(nil)
 	c.exchangeServerOffer()
 	c.exchangeServerOffer("v2")
+	camera.Extensions.TransportSequence = sdp.TransportSequenceID
 	assert.Equal(t, []table.Stream{camera}, c.server.Receiving())
 	assert.Equal(t, []string{"s0", "0"}, c.server.listMids())
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/forward/table"
 )
 
 // buildDescription returns a server offer that sends on alternating audio and video sections.
@@ -73,8 +75,8 @@ func TestParseReadsChromiumOffer(t *testing.T) {
 	offer, err := Parse(readTestdata(t, "chromium-offer.sdp"))
 	require.NoError(t, err)
 	assert.Equal(t, []Section{
-		{Mid: "0", Kind: Audio, Protocol: ProtocolSRTP, Sends: true, PayloadType: 111, SSRC: 3944429383},
-		{Mid: "1", Kind: Video, Protocol: ProtocolSRTP, Sends: true, PayloadType: 96, SSRC: 3721254149},
+		{Mid: "0", Kind: Audio, Protocol: ProtocolSRTP, Sends: true, PayloadType: 111, SSRC: 3944429383, Extensions: table.Extensions{TransportSequence: 3, AudioLevel: 1}},
+		{Mid: "1", Kind: Video, Protocol: ProtocolSRTP, Sends: true, PayloadType: 96, SSRC: 3721254149, Extensions: table.Extensions{TransportSequence: 3}},
 	}, offer.Sections)
 	assert.Equal(t, SetupActpass, offer.Setup)
 	assert.Equal(t, "9Yby", offer.Endpoint.Ufrag)

@@ -71,7 +71,7 @@ func TestHandshakeRecoversEachLostFlight(t *testing.T) {
 				elapsed := pair.runHandshakes()
 				require.NoError(t, pair.clientErr)
 				require.NoError(t, pair.serverErr)
-				require.Equal(t, pair.clientKeys.local.masterKey, pair.serverKeys.remote.masterKey)
+				require.Equal(t, pair.clientKeys.localRTP, pair.serverKeys.remoteRTP)
 				require.Equal(t, expectedMilliseconds, elapsed.Milliseconds(), "virtual time")
 				require.Empty(t, limiter)
 			})

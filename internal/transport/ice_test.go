@@ -48,15 +48,15 @@ func TestCheckIsAuthenticatedInBothDirections(t *testing.T) {
 }
 
 func TestPathSelection(t *testing.T) {
-	var path Path
+	var path Path[netip.AddrPort]
 	wifi, cellular, other := createAddress(1), createAddress(2), createAddress(3)
-	kept, moved := PathUpdate{Accepted: true}, PathUpdate{Accepted: true, Moved: true}
+	kept, moved := PathUpdate[netip.AddrPort]{Accepted: true}, PathUpdate[netip.AddrPort]{Accepted: true, Moved: true}
 	nomination, now := Check{id: transactionID{3}, isNomination: true}, startTime
 
 	require.Equal(t, moved, path.ReceiveCheck(now, wifi, Check{id: transactionID{1}}), "first check")
 	require.Equal(t, kept, path.ReceiveCheck(now, cellular, Check{id: transactionID{2}}), "check of a backup pair")
 	require.Equal(t, moved, path.ReceiveCheck(now, cellular, nomination))
-	require.Equal(t, PathUpdate{}, path.ReceiveCheck(now, other, nomination), "replayed check")
+	require.Equal(t, PathUpdate[netip.AddrPort]{}, path.ReceiveCheck(now, other, nomination), "replayed check")
 	require.Equal(t, kept, path.ReceiveMedia(now, wifi), "delayed media")
 	require.Equal(t, kept, path.ReceiveCheck(now, wifi, Check{id: transactionID{4}, isNomination: true}), "delayed check")
 	require.Equal(t, []netip.AddrPort{cellular, wifi}, path.Addresses())
@@ -67,7 +67,7 @@ func TestPathSelection(t *testing.T) {
 }
 
 func TestPathEvictsOldestAddress(t *testing.T) {
-	var path Path
+	var path Path[netip.AddrPort]
 	for port := range uint16(maxAddressCount) {
 		require.Zero(t, path.ReceiveMedia(startTime, createAddress(port+1)).Evicted)
 	}

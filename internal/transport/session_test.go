@@ -3,8 +3,10 @@ package transport
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/pion/rtcp"
+	"github.com/pion/rtp"
 	"github.com/pion/srtp/v3"
 	"github.com/stretchr/testify/require"
 
@@ -14,7 +16,7 @@ import (
 )
 
 var (
-	audioStream           = table.Stream{TrackID: "microphone", SSRC: 8, PayloadType: 111}
+	audioStream           = table.Stream{TrackID: "microphone", SSRC: 8, PayloadType: 111, Extensions: table.Extensions{TransportSequence: 3}}
 	masterKey, masterSalt = []byte("0123456789abcdef"), []byte("0123456789ab")
 )
 
@@ -27,36 +29,76 @@ func newLoopbackSession(t testing.TB) *Session {
 	return session
 }
 
-func encryptIndex(t testing.TB, session *Session, index uint64) []byte {
+func encryptIndex(session *Session, index uint64) []byte {
 	packet := rtpstream.Packet{Index: index, Payload: []byte("audio")}
-	datagram, err := session.EncryptRTP(make([]byte, 0, udp.MaxDatagramBytes), session.OpenSender(audioStream), packet)
-	require.NoError(t, err)
-	return datagram
+	return session.EncryptRTP(startTime, make([]byte, 0, udp.MaxDatagramBytes), session.OpenSender(audioStream), packet)
 }
 
-func TestStandardReceiverDecryptsAcrossRolloverAndContextReplacement(t *testing.T) {
-	session := newLoopbackSession(t)
-	receiver, err := srtp.CreateContext(masterKey, masterSalt, srtpProfile)
+type datagramList [][]byte
+
+func (l *datagramList) Reserve() []byte { return make([]byte, 0, udp.MaxDatagramBytes) }
+
+func (l *datagramList) WriteDatagram(datagram []byte) { *l = append(*l, datagram) }
+
+func createStandardContext(t testing.TB) *srtp.Context {
+	context, err := srtp.CreateContext(masterKey, masterSalt, srtpProfile)
 	require.NoError(t, err)
-	firstContext := session.keys.local.Context
+	return context
+}
+
+func TestStandardPeerExchangesPaddedRTPAndTransportFeedback(t *testing.T) {
+	session, peer := newLoopbackSession(t), createStandardContext(t)
+	stream := audioStream
+	stream.SSRC = 0x89abcdef
+	inbound := session.OpenInbound(stream)
+	var plaintext Plaintext
+	for number := range byte(10) {
+		packet := rtp.Packet{Payload: []byte("audio"), Header: rtp.Header{
+			Version: 2, Padding: true, PaddingSize: 3, PayloadType: 111, SequenceNumber: uint16(number), SSRC: stream.SSRC,
+		}}
+		require.NoError(t, packet.SetExtension(3, []byte{0, number}))
+		data, err := packet.Marshal()
+		require.NoError(t, err)
+		data, err = peer.EncryptRTP(nil, data, nil)
+		require.NoError(t, err)
+		require.NoError(t, session.ReceiveRTP(startTime.Add(time.Duration(number)*20*time.Millisecond), data, inbound, &plaintext))
+		require.Equal(t, packet.Payload, plaintext.Packet.Payload)
+	}
+
+	var datagrams datagramList
+	require.NoError(t, session.SendRTCP(nil, &datagrams))
+	require.Len(t, datagrams, 1)
+	compound, err := peer.DecryptRTCP(nil, datagrams[0], nil)
+	require.NoError(t, err)
+	packets, err := rtcp.Unmarshal(compound)
+	require.NoError(t, err)
+	require.Len(t, packets[1].(*rtcp.TransportLayerCC).RecvDeltas, 10)
+
+	datagram, err := createStandardContext(t).EncryptRTCP(nil, compound, nil)
+	require.NoError(t, err)
+	_, err = session.ReceiveRTCP(startTime, datagram, &plaintext)
+	require.NoError(t, err)
+}
+
+func TestStandardReceiverDecryptsAcrossRollover(t *testing.T) {
+	session := newLoopbackSession(t)
+	receiver := createStandardContext(t)
 	for index := uint64(0); index < 200_000; index += 1000 {
-		session.CloseSender(session.OpenSender(table.Stream{SSRC: uint32(index)}))
-		_, err := receiver.DecryptRTP(nil, encryptIndex(t, session, index), nil)
+		_, err := receiver.DecryptRTP(nil, encryptIndex(session, index), nil)
 		require.NoError(t, err, "index %d", index)
 	}
-	require.NotSame(t, firstContext, session.keys.local.Context)
 }
 
 func TestReceiveRTPRejectsForgeriesAndReplays(t *testing.T) {
 	session := newLoopbackSession(t)
 	var plaintext Plaintext
-	inbound, datagram := session.OpenInbound(audioStream), encryptIndex(t, session, 900)
+	inbound, datagram := session.OpenInbound(audioStream), encryptIndex(session, 900)
 	forged := bytes.Clone(datagram)
 	forged[rtpHeaderBytes]++
 	require.ErrorIs(t, session.ReceiveRTP(startTime, forged, inbound, &plaintext), ErrUnauthenticated)
 	require.NoError(t, session.ReceiveRTP(startTime, datagram, inbound, &plaintext))
 	require.True(t, plaintext.IsNewest)
-	require.NoError(t, session.ReceiveRTP(startTime, encryptIndex(t, session, 1), inbound, &plaintext))
+	require.NoError(t, session.ReceiveRTP(startTime, encryptIndex(session, 1), inbound, &plaintext))
 	require.False(t, plaintext.IsNewest)
 	require.ErrorIs(t, session.ReceiveRTP(startTime, datagram, inbound, &plaintext), ErrReplayed)
 	session.CloseInbound(inbound)
@@ -69,7 +111,7 @@ func TestReceiveRTPResynchronizesRolloverCounter(t *testing.T) {
 	inbound := session.OpenInbound(audioStream)
 	for _, firstIndex := range []uint64{70_000, 110_000, 500_000} {
 		for index := firstIndex; index < firstIndex+maxRolloverSearch; index++ {
-			_ = session.ReceiveRTP(startTime, encryptIndex(t, session, index), inbound, &plaintext)
+			_ = session.ReceiveRTP(startTime, encryptIndex(session, index), inbound, &plaintext)
 		}
 		require.Equal(t, firstIndex+maxRolloverSearch, inbound.NextIndex())
 	}
@@ -81,15 +123,15 @@ func TestRTCPIsSplitAuthenticatedAndParsed(t *testing.T) {
 		&rtcp.PictureLossIndication{MediaSSRC: 1},
 		&rtcp.FullIntraRequest{FIR: []rtcp.FIREntry{{SSRC: 2}}},
 		&rtcp.TransportLayerNack{MediaSSRC: 3, Nacks: rtcp.NackPairsFromSequenceNumbers([]uint16{65535, 1})})
-	var datagrams [][]byte
-	require.NoError(t, session.SendRTCP(packets, func(datagram []byte) { datagrams = append(datagrams, datagram) }))
+	var datagrams datagramList
+	require.NoError(t, session.SendRTCP(packets, &datagrams))
 	require.Len(t, datagrams, 2)
 	require.Equal(t, SRTCP, Classify(datagrams[0]))
 
-	feedback, err := session.ReceiveRTCP(datagrams[0])
+	feedback, err := session.ReceiveRTCP(startTime, datagrams[0], &Plaintext{})
 	require.NoError(t, err)
 	require.False(t, feedback.IsNewest, "the first packet of an SSRC might be a replay")
-	feedback, err = session.ReceiveRTCP(datagrams[1])
+	feedback, err = session.ReceiveRTCP(startTime, datagrams[1], &Plaintext{})
 	require.NoError(t, err)
 	require.True(t, feedback.IsNewest)
 	require.Len(t, feedback.ReceptionReports, 31)
@@ -100,10 +142,10 @@ func TestRTCPIsSplitAuthenticatedAndParsed(t *testing.T) {
 	}
 	require.Equal(t, map[uint16]uint32{65535: 3, 1: 3}, lost)
 
-	_, err = session.ReceiveRTCP(datagrams[0])
+	_, err = session.ReceiveRTCP(startTime, datagrams[0], &Plaintext{})
 	require.ErrorIs(t, err, ErrReplayed)
 	datagrams[0][len(datagrams[0])-1] = 99
-	_, err = session.ReceiveRTCP(datagrams[0])
+	_, err = session.ReceiveRTCP(startTime, datagrams[0], &Plaintext{})
 	require.ErrorIs(t, err, ErrUnauthenticated)
 }
 
@@ -116,21 +158,22 @@ func FuzzReceive(f *testing.F) {
 	f.Add(compound)
 	f.Fuzz(func(t *testing.T, input []byte) {
 		session := newLoopbackSession(t)
-		inbound := session.OpenInbound(table.Stream{Video: true, PayloadType: 96})
+		inbound := session.OpenInbound(table.Stream{Video: true, PayloadType: 96, Extensions: table.Extensions{TransportSequence: 1}})
 		receiveDatagram := func(datagram []byte) error {
 			switch Classify(datagram) {
 			case SRTP:
 				return session.ReceiveRTP(startTime, datagram, inbound, &Plaintext{})
 			case SRTCP:
-				_, err := session.ReceiveRTCP(datagram)
+				_, err := session.ReceiveRTCP(startTime, datagram, &Plaintext{})
 				return err
 			default:
 				return ErrMalformed
 			}
 		}
 		require.Error(t, receiveDatagram(input))
-		asRTP, _ := session.keys.local.EncryptRTP(nil, input, nil)
-		asRTCP, _ := session.keys.local.EncryptRTCP(nil, input, nil)
+		sender := createStandardContext(t)
+		asRTP, _ := sender.EncryptRTP(nil, input, nil)
+		asRTCP, _ := sender.EncryptRTCP(nil, input, nil)
 		for _, datagram := range [][]byte{asRTP, asRTCP} {
 			if receiveDatagram(datagram) == nil {
 				require.ErrorIs(t, receiveDatagram(datagram), ErrReplayed)

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"net"
 	"net/netip"
-	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,7 +21,6 @@ func openSocket(t *testing.T, listen listenFunc, address string) *Socket {
 	}
 	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })
-	require.NoError(t, socket.SetReadDeadline(time.Now().Add(30*time.Second)))
 	return socket
 }
 
@@ -32,17 +31,23 @@ func createDatagrams(sizes ...int) (datagrams [][]byte) {
 	return datagrams
 }
 
-func addDatagrams(batch *Batch, destination *Destination, datagrams [][]byte) {
+func addDatagrams(batch *Batch, destination netip.AddrPort, datagrams [][]byte) {
 	for _, datagram := range datagrams {
-		batch.Add(destination, LargeLane, datagram)
+		batch.Add(destination, datagram)
 	}
 }
 
 func requireDatagrams(t *testing.T, receiver, sender *Socket, expected [][]byte) {
 	t.Helper()
 	var actual [][]byte
+	poller, err := NewPoller([]*Socket{receiver})
+	require.NoError(t, err)
+	defer poller.Close()
+	defer func() { _ = poller.Interrupt() }()
+	defer time.AfterFunc(30*time.Second, func() { _ = poller.Interrupt() }).Stop()
 	for len(actual) < len(expected) {
-		datagrams, err := receiver.ReadBatch()
+		require.NoError(t, poller.Wait())
+		datagrams, _, err := receiver.ReadBatch()
 		require.NoError(t, err)
 		for _, datagram := range datagrams {
 			require.Equal(t, sender.LocalAddress(), datagram.Source)
@@ -59,66 +64,60 @@ func TestFlushDeliversInOrderAroundFailingDestination(t *testing.T) {
 				sender, first, last := openSocket(t, listen, address), openSocket(t, listen, address), openSocket(t, listen, address)
 				portZero := netip.MustParseAddrPort(address)
 				datagrams := createDatagrams(1200, 1200, 300, 100, 100, MaxDatagramBytes, 1)
-				batch := sender.NewBatch(1)
+				batch := sender.NewBatch()
 				for _, target := range []netip.AddrPort{first.LocalAddress(), portZero, last.LocalAddress()} {
-					addDatagrams(batch, &Destination{Address: target}, datagrams)
+					addDatagrams(batch, target, datagrams)
 				}
-				batch.Flush()
+				require.Equal(t, len(datagrams), batch.Flush())
 
 				requireDatagrams(t, first, sender, datagrams)
 				requireDatagrams(t, last, sender, datagrams)
-				flushedCount, failedCount := batch.Counts()
-				require.EqualValues(t, 3*len(datagrams), flushedCount)
-				require.EqualValues(t, len(datagrams), failedCount)
 			})
 		}
 	}
 }
 
-func TestLargeBatchKeepsOrderAcrossShardsAndArenaFlushes(t *testing.T) {
-	sender := openSocket(t, Listen, "127.0.0.1:0")
-	var sizes []int
-	for i := range 60 {
-		sizes = append(sizes, 1400+max(i-maxSegmentCount-5, 0))
+func TestLargeBatchKeepsOrderAcrossEveryLimit(t *testing.T) {
+	sender, receiver := openSocket(t, Listen, "127.0.0.1:0"), openSocket(t, Listen, "127.0.0.1:0")
+	sizes := slices.Concat(slices.Repeat([]int{10}, maxSegmentCount+5), slices.Repeat([]int{1400}, arenaBytes/1400+5))
+	for size := range messagesPerFlush + 5 {
+		sizes = append(sizes, size+1)
 	}
-	datagrams, batch := createDatagrams(sizes...), sender.NewBatch(3)
-	var receivers []*Socket
-	for range 30 {
-		receiver := openSocket(t, Listen, "127.0.0.1:0")
-		receivers = append(receivers, receiver)
-		addDatagrams(batch, &Destination{Address: receiver.LocalAddress()}, datagrams)
-	}
-	batch.Flush()
-	require.NotZero(t, cap(batch.shards[1].messages), "the second shard was not used")
-	for _, receiver := range receivers {
-		requireDatagrams(t, receiver, sender, datagrams)
-	}
+	datagrams, batch := createDatagrams(sizes...), sender.NewBatch()
+	addDatagrams(batch, receiver.LocalAddress(), datagrams)
+	require.Zero(t, batch.Flush())
+	requireDatagrams(t, receiver, sender, datagrams)
 }
 
-func TestLanesSeparateSizes(t *testing.T) {
+func TestEqualSizesAndOneShorterShareAMessage(t *testing.T) {
 	socket := openSocket(t, Listen, "127.0.0.1:0")
-	datagrams, batch, destination := createDatagrams(50, 900, 50, 900), socket.NewBatch(1), &Destination{Address: socket.LocalAddress()}
-	for i, lane := range []Lane{SmallLane, LargeLane, SmallLane, LargeLane} {
-		batch.Add(destination, lane, append(batch.Reserve(), datagrams[i]...))
+	batch := socket.NewBatch()
+	addDatagrams(batch, socket.LocalAddress(), createDatagrams(5, 6, 6, 4, 4, 4))
+	addDatagrams(batch, netip.MustParseAddrPort("127.0.0.1:0"), createDatagrams(4))
+	var messageSizes []int
+	for _, m := range batch.messages {
+		messageSizes = append(messageSizes, len(m.data))
 	}
-	batch.Flush()
-	requireDatagrams(t, socket, socket, [][]byte{datagrams[1], datagrams[3], datagrams[0], datagrams[2]})
+	require.Equal(t, []int{5, 16, 8, 4}, messageSizes)
 }
 
-func TestCountSegments(t *testing.T) {
-	require.Equal(t, 1, countSegments(createDatagrams(5, 6)))
-	require.Equal(t, 2, countSegments(createDatagrams(5, 5, 6)))
-	require.Equal(t, 3, countSegments(createDatagrams(5, 5, 4, 4)))
-}
-
-func TestReadBatchReportsDeadlineAndClose(t *testing.T) {
+func TestReadBatchDoesNotBlockAndReportsClose(t *testing.T) {
 	for _, listen := range []listenFunc{Listen, ListenPlain} {
 		socket := openSocket(t, listen, "127.0.0.1:0")
-		require.NoError(t, socket.SetReadDeadline(time.Now()))
-		_, err := socket.ReadBatch()
-		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		datagrams, hasMore, err := socket.ReadBatch()
+		require.NoError(t, err)
+		require.Empty(t, datagrams)
+		require.False(t, hasMore)
 		require.NoError(t, socket.Close())
-		_, err = socket.ReadBatch()
-		require.ErrorIs(t, err, net.ErrClosed)
+		_, _, err = socket.ReadBatch()
+		require.Error(t, err)
 	}
+}
+
+func TestInterruptEndsWait(t *testing.T) {
+	poller, err := NewPoller([]*Socket{openSocket(t, Listen, "127.0.0.1:0")})
+	require.NoError(t, err)
+	defer poller.Close()
+	require.NoError(t, poller.Interrupt())
+	require.ErrorIs(t, poller.Wait(), net.ErrClosed)
 }

@@ -1,7 +1,7 @@
 package udp
 
 import (
-	"syscall"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,13 +12,17 @@ func TestBatchWriterDelivers(t *testing.T) {
 	// A closed fallback socket fails every datagram that sendmmsg did not send.
 	closedSocket := openSocket(t, Listen, "127.0.0.1:0")
 	require.NoError(t, closedSocket.Close())
-	noFallback := plainWriter{closedSocket.conn}
+	createWithoutFallback := func(socket *Socket, useGSO bool) writer {
+		w := newBatchWriter(socket, useGSO)
+		w.plain = plainWriter{closedSocket}
+		return w
+	}
 
-	for name, createWriter := range map[string]func(*Socket, syscall.RawConn) writer{
-		"with GSO":    func(_ *Socket, rawConn syscall.RawConn) writer { return newBatchWriter(rawConn, noFallback, true) },
-		"without GSO": func(_ *Socket, rawConn syscall.RawConn) writer { return newBatchWriter(rawConn, noFallback, false) },
-		"when the kernel refuses GSO": func(socket *Socket, rawConn syscall.RawConn) writer {
-			require.NoError(t, rawConn.Control(func(fd uintptr) {
+	for name, createWriter := range map[string]func(*Socket) writer{
+		"with GSO":    func(socket *Socket) writer { return createWithoutFallback(socket, true) },
+		"without GSO": func(socket *Socket) writer { return createWithoutFallback(socket, false) },
+		"when the kernel refuses GSO": func(socket *Socket) writer {
+			require.NoError(t, socket.rawConn.Control(func(fd uintptr) {
 				require.NoError(t, unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_NO_CHECK, 1))
 			}))
 			return socket.newWriter()
@@ -26,10 +30,8 @@ func TestBatchWriterDelivers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			socket := openSocket(t, Listen, "127.0.0.1:0")
-			rawConn, err := socket.conn.SyscallConn()
-			require.NoError(t, err)
 			datagrams := createDatagrams(700, 700, 20)
-			require.Zero(t, createWriter(socket, rawConn).writeMessages([]message{{socket.LocalAddress(), datagrams}}))
+			require.Zero(t, createWriter(socket).writeMessages([]message{{socket.LocalAddress(), slices.Concat(datagrams...), 700}}))
 			requireDatagrams(t, socket, socket, datagrams)
 		})
 	}

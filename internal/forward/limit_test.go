@@ -1,0 +1,79 @@
+package forward
+
+import (
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/forward/table"
+	"github.com/wovenleaf/rsfu/internal/transport"
+)
+
+func TestCongestionPausesOnlyVideoAndItReturnsOnAKeyframe(t *testing.T) {
+	t.Parallel()
+	room := startRoom(t)
+	var paused atomic.Pointer[[]string]
+	room.SetPauseHandler(func(_ uint64, trackIDs []string) { paused.Store(&trackIDs) })
+	tutor, speaker, student := room.addPublisher(camera), room.addPublisher(microphone), room.addClient()
+	student.entry.Downlinks = []table.Stream{createStream(camera, 200), createStream(microphone, 201)}
+	for i := range student.entry.Downlinks {
+		student.entry.Downlinks[i].Extensions.TransportSequence = 3
+	}
+	room.connectClients()
+
+	datagramCount := 0
+	student.setFilter(func(_ net.Conn, _ bool, datagram []byte) bool {
+		datagramCount++
+		return transport.Classify(datagram) == transport.SRTP && datagramCount%3 == 0
+	})
+	waitUntil(t, "a pause is announced", func() bool {
+		tutor.sendPacket(true)
+		speaker.sendPacket(false)
+		return paused.Load() != nil
+	})
+	require.Equal(t, []string{camera}, *paused.Load())
+
+	student.setFilter(nil)
+	tutor.sentCount += 1000 // The frames below differ from those in flight.
+	tutor.sendUntilKeyframe(student)
+	require.Empty(t, *paused.Load())
+}
+
+func TestDelayedRoomShedsVideo(t *testing.T) {
+	room := newSteppedRoom(t, 11)
+	room.connectPeers()
+	for range 5 {
+		room.now = room.now.Add(300 * time.Millisecond)
+		room.router.shedder.RecordBatch(room.now, 300*time.Millisecond)
+	}
+	room.forwardFrames(11)
+	require.EqualValues(t, 11*4, room.engine.Stats().VideoPauses)
+}
+
+func TestPublisherAboveItsBitrateLimitIsNotForwarded(t *testing.T) {
+	room := newSteppedRoom(t, 2)
+	room.connectPeers()
+	require.Zero(t, room.engine.Stats().Drops.RateLimited)
+	room.engine.config.MaxVideoKbps = 80
+	const frameCount = 15 * 60
+	for range frameCount {
+		room.forwardFrames(2)
+	}
+	require.InEpsilon(t, frameCount*packetsPerFrame, room.engine.Stats().Drops.RateLimited, 0.1, "half of two publishers' packets")
+}
+
+func TestFloodFromOnePeerDoesNotDisplaceTheOthers(t *testing.T) {
+	room := newSteppedRoom(t, 2)
+	room.connectPeers()
+	room.drainSockets()
+	flood := datagram{source: clientAddress{AddrPort: room.participants[1].socket.LocalAddress()}, data: append([]byte{0x80}, make([]byte, 99)...)}
+	for range maxInputCount + 7 {
+		room.engine.routeDatagram(flood, func(*Room) {})
+	}
+	room.forwardFrames(1)
+	require.EqualValues(t, 7, room.engine.Stats().Drops.RateLimited)
+	require.GreaterOrEqual(t, room.drainSockets()[1], packetsPerFrame)
+}
