@@ -16,7 +16,7 @@ import (
 
 // Config describes a session. Only URLs and Token are required.
 //
-// OnEvent, OnStateChange, OnTrackRejected and the Trace run one at a time on the session's goroutine,
+// The callbacks other than OnPacket, and the Trace, run one at a time on the session's goroutine,
 // possibly before Join returns. They must not block, and may call any method that does not wait.
 type Config struct {
 	// URLs are the ws:// or wss:// URLs of any nodes of the cluster, or of its load balancer.
@@ -37,6 +37,9 @@ type Config struct {
 	// OnTrackRejected reports a track that the server refused to negotiate, or whose grant a moderator
 	// withdrew. It is unpublished.
 	OnTrackRejected func(trackID string, err error)
+	// OnPausedChange receives the subscribed video tracks that the server does not send, because the link
+	// or the server lacks the capacity. They continue by themselves, at a keyframe.
+	OnPausedChange func(trackIDs []string)
 	// OnPacket receives the packets of subscribed tracks as they arrive, on a media goroutine. Calls
 	// for an old and a new transport can overlap.
 	OnPacket func(Packet)

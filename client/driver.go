@@ -83,6 +83,8 @@ func (d *driver) notifyApplication(effect clientstate.Effect) {
 		if s.config.OnTrackRejected != nil {
 			s.config.OnTrackRejected(effect.TrackID, errors.New(effect.Reason))
 		}
+	case clientstate.PausedChanged:
+		callIfSet(s.config.OnPausedChange, effect.TrackIDs)
 	case clientstate.StateChanged:
 		s.mutex.Lock()
 		s.state = State(effect.State)

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"strings"
 	"sync"
@@ -109,6 +110,15 @@ func (s *Session) State() State {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.state
+}
+
+// SendLimit returns the rate that the session's tracks together should not exceed, in bits per second
+// with packet headers, or +Inf if the path to the server shows no congestion. An encoder polls it.
+func (s *Session) SendLimit() float64 {
+	if current := s.route.Load().current; current != nil {
+		return current.GetSendLimit()
+	}
+	return math.Inf(1)
 }
 
 // NotifyNetworkChange tells the session that the device has a new address. Without it the session

@@ -37,6 +37,7 @@ type ServerMessage struct {
 	Outcome     *Outcome     `json:"outcome,omitempty"`
 	Negotiation *Negotiation `json:"negotiation,omitempty"`
 	Heartbeat   *Heartbeat   `json:"heartbeat,omitempty"`
+	Paused      *Paused      `json:"paused,omitempty"`
 	// StandbyAnswer accepts a standby Hello and answers its offer.
 	StandbyAnswer *OfferReply `json:"standby_answer,omitempty"`
 	// Promotion tells a standby connection that its node now owns the room.
@@ -169,4 +170,10 @@ type Heartbeat struct {
 	Standby *Standby `json:"standby,omitempty"`
 	// Handover holds until a heartbeat with another phase.
 	Handover HandoverPhase `json:"handover,omitempty"`
+}
+
+// Paused names the subscribed video tracks that the owner does not send, because the client's link or
+// the node lacks the capacity. It holds until the next Paused or Welcome.
+type Paused struct {
+	TrackIDs []string `json:"track_ids"`
 }

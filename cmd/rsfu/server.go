@@ -30,10 +30,12 @@ type serverCommand struct {
 
 	Security node.Security `embed:"" group:"Security"`
 
-	MediaIP          netip.Addr `default:"127.0.0.1" help:"Address that the media sockets bind."`
-	AdvertiseMediaIP netip.Addr `placeholder:"IP" help:"Address to which clients send media. Default: --media-ip."`
-	MediaPort        uint16     `default:"7900" help:"First UDP port; each worker uses the next one. 0 picks free ports."`
-	MediaWorkers     uint16     `placeholder:"COUNT" help:"Number of forwarding workers. Default: half the cores."`
+	MediaIP          []netip.Addr `default:"127.0.0.1" placeholder:"IP" help:"Addresses that the media port binds: IPv4, IPv6 or one of each. Default: 127.0.0.1."`
+	AdvertiseMediaIP []netip.Addr `placeholder:"IP" help:"Addresses to which clients send media, in order of preference. Default: --media-ip."`
+	MediaPort        uint16       `default:"7900" help:"UDP and TCP port for media. 0 picks a free one."`
+	MediaWorkers     uint16       `placeholder:"COUNT" help:"Most threads that forward at once. Default: three quarters of the cores."`
+	MaxAudioKbps     int          `placeholder:"KBPS" help:"Limit on the audio of one publisher. Default: 1000."`
+	MaxVideoKbps     int          `placeholder:"KBPS" help:"Limit on the video of one publisher. Default: 10000."`
 
 	Capacity     int64         `placeholder:"LOAD" help:"Load that this node can carry: its subscriptions plus 2 per participant. Default: 3000 per core, at least 12000."`
 	ResumeWindow time.Duration `default:"30s" help:"How long a participant may be away and keep its session."`
@@ -58,9 +60,12 @@ func (c *serverCommand) Run(ctx context.Context) error {
 		Security:           c.Security,
 		StoreEndpoints:     c.Store,
 		Key:                key,
-		Media:              forward.Config{BindIP: c.MediaIP, AdvertisedIP: c.AdvertiseMediaIP, FirstPort: int(c.MediaPort), WorkerCount: int(c.MediaWorkers)},
-		Capacity:           c.Capacity,
-		ResumeWindow:       c.ResumeWindow,
-		Logger:             slog.New(slog.NewJSONHandler(logWriter, &slog.HandlerOptions{Level: c.LogLevel})),
+		Media: forward.Config{
+			BindIPs: c.MediaIP, AdvertisedIPs: c.AdvertiseMediaIP, Port: c.MediaPort,
+			MaxWorkerCount: int(c.MediaWorkers), MaxAudioKbps: c.MaxAudioKbps, MaxVideoKbps: c.MaxVideoKbps,
+		},
+		Capacity:     c.Capacity,
+		ResumeWindow: c.ResumeWindow,
+		Logger:       slog.New(slog.NewJSONHandler(logWriter, &slog.HandlerOptions{Level: c.LogLevel})),
 	})
 }

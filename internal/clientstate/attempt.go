@@ -177,6 +177,7 @@ func (c *Client) acceptWelcome(welcomed *attempt, epoch int64, welcome protocol.
 		c.reportModeratedJoin()
 	}
 	c.welcome, c.epoch = &welcome, epoch
+	c.setPaused(nil)
 	c.primary = &primaryConnection{
 		generation: welcomed.generation, epoch: epoch, lastSentID: welcomed.lastSentID,
 		heardAt: c.uptime, nextPingAt: c.uptime + protocol.PingInterval,

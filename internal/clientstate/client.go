@@ -76,9 +76,10 @@ type Client struct {
 	pending       []pendingRequest // in id order
 	transport     *transport
 
-	standby       *standby
-	nextStandbyAt time.Duration
-	handover      handover
+	standby        *standby
+	nextStandbyAt  time.Duration
+	handover       handover
+	pausedTrackIDs []string
 
 	effects []Effect
 }

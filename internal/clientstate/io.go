@@ -135,6 +135,9 @@ type Transitioned struct {
 // a moderator has removed it.
 type TrackRejected struct{ TrackID, Reason string }
 
+// PausedChanged reports the video tracks that the owner now withholds for lack of capacity.
+type PausedChanged struct{ TrackIDs []string }
+
 // StateChanged reports a State other than StateEnded.
 type StateChanged struct{ State State }
 
@@ -156,5 +159,6 @@ func (Requested) isEffect()          {}
 func (Completed) isEffect()          {}
 func (Transitioned) isEffect()       {}
 func (TrackRejected) isEffect()      {}
+func (PausedChanged) isEffect()      {}
 func (StateChanged) isEffect()       {}
 func (Ended) isEffect()              {}

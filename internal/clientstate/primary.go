@@ -2,6 +2,7 @@ package clientstate
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/protocol"
@@ -75,6 +76,8 @@ func (c *Client) handlePrimaryMessage(message protocol.ServerMessage) {
 		c.handleNegotiation(*message.Negotiation)
 	case message.Heartbeat != nil:
 		c.handleHeartbeat(*message.Heartbeat)
+	case message.Paused != nil:
+		c.setPaused(message.Paused.TrackIDs)
 	case message.Redirect != nil:
 		c.closePrimary()
 		c.followRedirect(*message.Redirect)
@@ -111,6 +114,13 @@ func (c *Client) handleHeartbeat(heartbeat protocol.Heartbeat) {
 		c.nameStandby(heartbeat.Standby)
 	}
 	c.handover.phase = heartbeat.Handover
+}
+
+func (c *Client) setPaused(trackIDs []string) {
+	if !slices.Equal(trackIDs, c.pausedTrackIDs) {
+		c.pausedTrackIDs = trackIDs
+		c.emit(PausedChanged{TrackIDs: trackIDs})
+	}
 }
 
 // advancePrimary sends what is due. Requests precede the offer that reflects them.

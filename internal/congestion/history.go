@@ -9,6 +9,9 @@ const (
 	maxHistorySize = 8192
 )
 
+// maxHistoryAge is how long a packet waits for its feedback before the history grows no more.
+const maxHistoryAge = 2 * time.Second
+
 // wrappedTime is a time or a clock offset in milliseconds, modulo 65.536 s.
 type wrappedTime uint16
 
@@ -32,10 +35,10 @@ type sendHistory struct {
 
 func (h *sendHistory) addPacket(packet sentPacket) (sequenceNumber uint16) {
 	if size := len(h.ring); h.nextIndex-h.firstIndex == uint64(size) {
-		switch size {
-		case 0:
+		switch {
+		case size == 0:
 			h.ring = make([]sentPacket, minHistorySize)
-		case maxHistorySize:
+		case size == maxHistorySize || packet.sentAt.subtract(h.locatePacket(h.firstIndex).sentAt).Abs() > maxHistoryAge:
 			h.firstIndex++
 		default:
 			h.ring = append(h.ring, h.ring...)

@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// DefaultMaxAudioKbps is twice the highest rate of Opus.
-	DefaultMaxAudioKbps = 1000
-	// DefaultMaxVideoKbps holds a camera and a screen at 1080p.
-	DefaultMaxVideoKbps = 10_000
+	// defaultMaxAudioKbps is twice the highest rate of Opus.
+	defaultMaxAudioKbps = 1000
+	// defaultMaxVideoKbps holds a camera and a screen at 1080p.
+	defaultMaxVideoKbps = 10_000
 	maxLimitKbps        = 1_000_000
 )
 
@@ -39,8 +39,8 @@ func (c *Config) resolve() error {
 		c.AdvertisedIPs = c.BindIPs
 	}
 	c.MaxWorkerCount = cmp.Or(c.MaxWorkerCount, max(runtime.GOMAXPROCS(0)*3/4, 1))
-	c.MaxAudioKbps = cmp.Or(c.MaxAudioKbps, DefaultMaxAudioKbps)
-	c.MaxVideoKbps = cmp.Or(c.MaxVideoKbps, DefaultMaxVideoKbps)
+	c.MaxAudioKbps = cmp.Or(c.MaxAudioKbps, defaultMaxAudioKbps)
+	c.MaxVideoKbps = cmp.Or(c.MaxVideoKbps, defaultMaxVideoKbps)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	switch {
 	case c.MaxWorkerCount < 0:

@@ -117,7 +117,8 @@ func TestForwardingDoesNotAllocate(t *testing.T) {
 	room.router.nextMaintenanceAt = room.now.Add(time.Hour) // Reports allocate, once per second.
 	packetCount := room.engine.Stats().PacketsOut
 	require.Zero(t, testing.AllocsPerRun(99, func() { room.forwardFrames(4) }))
-	require.EqualValues(t, 100*4*packetsPerFrame*3, room.engine.Stats().PacketsOut-packetCount)
+	const feedbackCount = 100
+	require.EqualValues(t, 100*4*packetsPerFrame*3+feedbackCount, room.engine.Stats().PacketsOut-packetCount)
 }
 
 func TestMemoryPerTransportIsSmall(t *testing.T) {

@@ -96,7 +96,7 @@ func TestDownlinkPausesWithoutConsentAndResumesOnKeyframe(t *testing.T) {
 	waitUntil(t, "consent expires", func() (hasExpired bool) {
 		room.runOnWorker(func() {
 			p := room.router.peersByUfrag[subscriber.entry.LocalUfrag]
-			p.receivedAt, hasExpired = time.Now().Add(-consentTimeout), !p.isActive
+			p.receivedAt, hasExpired = room.router.now.Add(-consentTimeout), !p.isActive
 		})
 		return hasExpired
 	})

@@ -55,7 +55,7 @@ type path struct {
 
 func newPath(config Config) path {
 	return path{
-		dialAt: time.Now(), buffer: make([]byte, 0, udp.MaxDatagramBytes),
+		dialAt: time.Now(), searchAt: time.Now().Add(searchTimeout), buffer: make([]byte, 0, udp.MaxDatagramBytes),
 		checker: transport.NewChecker(config.Local, config.Remote), checkTimeout: checkTimeoutMargin,
 	}
 }

@@ -28,6 +28,7 @@ func (n *node) runAgent(drainSignal <-chan struct{}) {
 	rooms, standbyMedia := map[cluster.RoomID]*roomDriver{}, map[string]*forward.Room{}
 	ticker := time.NewTicker(cluster.TickInterval)
 	defer ticker.Stop()
+	isOverloaded := false
 	for !agent.CanExit() {
 		select {
 		case <-n.ctx.Done():
@@ -38,6 +39,11 @@ func (n *node) runAgent(drainSignal <-chan struct{}) {
 			n.sendToAgent(cluster.Drain{Exit: true})
 		case <-n.agentInbox.Ready():
 		case <-ticker.C:
+			if current := n.engine.IsOverloaded(); current != isOverloaded {
+				isOverloaded = current
+				n.logger.Info("media load changed", "overloaded", current)
+				n.sendToAgent(cluster.MediaOverload{Overloaded: current})
+			}
 		}
 		inputs := n.agentInbox.TakeAll()
 		for _, effect := range agent.Step(time.Now(), inputs...) {
@@ -60,7 +66,7 @@ func (n *node) executeAgentEffect(effect cluster.Effect, rooms map[cluster.RoomI
 		rooms[effect.Room] = n.startRoom(effect, standbyMedia[effect.Room.Name])
 		delete(standbyMedia, effect.Room.Name)
 	case cluster.OpenStandbyMedia:
-		standbyMedia[effect.Room] = n.engine.OpenRoom(0)
+		standbyMedia[effect.Room] = n.engine.OpenRoom()
 		n.sendToAgent(cluster.StandbyMediaOpened{Room: effect.Room, Endpoint: getEndpoint(standbyMedia[effect.Room])})
 	case cluster.UpdateStandbyMedia:
 		standbyMedia[effect.Room].Update(effect.Table)

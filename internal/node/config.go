@@ -67,9 +67,6 @@ func (c *Config) resolve() error {
 	}
 	c.Capacity = cmp.Or(c.Capacity, max(capacityPerCore*int64(runtime.GOMAXPROCS(0)), minDefaultCapacity))
 	c.Media.Logger = c.Logger
-	if c.Media.AdvertisedIP = cmp.Or(c.Media.AdvertisedIP, c.Media.BindIP); c.Media.AdvertisedIP.IsUnspecified() {
-		return fmt.Errorf("advertise-media-ip is required, because clients cannot send to %s", c.Media.AdvertisedIP)
-	}
 	return c.resolveURLs()
 }
 

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/wovenleaf/rsfu/internal/forward"
 )
 
 func newValidConfig() Config {
@@ -15,7 +13,6 @@ func newValidConfig() Config {
 		Name:              "node-1.example",
 		ListenAddress:     netip.MustParseAddrPort("127.0.0.1:7000"),
 		PeerListenAddress: netip.MustParseAddrPort("[::1]:7001"),
-		Media:             forward.Config{BindIP: netip.MustParseAddr("127.0.0.1")},
 		ResumeWindow:      time.Second,
 	}
 }
@@ -25,17 +22,14 @@ func TestAdvertisedAddressesDefaultToListenAddresses(t *testing.T) {
 	require.NoError(t, config.resolve())
 	require.Equal(t, "ws://127.0.0.1:7000", config.AdvertisedURL)
 	require.Equal(t, "http://[::1]:7001", config.AdvertisedPeerURL)
-	require.Equal(t, "127.0.0.1", config.Media.AdvertisedIP.String())
 }
 
 func TestAdvertisedAddressesAllowWildcardListenAddresses(t *testing.T) {
 	config := newValidConfig()
 	config.ListenAddress, config.AdvertisedURL = netip.MustParseAddrPort("0.0.0.0:7000"), "wss://node.example/"
 	config.TrustedProxies = testProxies
-	config.Media = forward.Config{BindIP: netip.IPv4Unspecified(), AdvertisedIP: netip.MustParseAddr("127.0.0.2")}
 	require.NoError(t, config.resolve())
 	require.Equal(t, "wss://node.example", config.AdvertisedURL)
-	require.Equal(t, "127.0.0.2", config.Media.AdvertisedIP.String())
 }
 
 func TestInvalidConfigNamesTheSetting(t *testing.T) {
@@ -43,7 +37,6 @@ func TestInvalidConfigNamesTheSetting(t *testing.T) {
 		`name ""`:                           func(c *Config) { c.Name = "" },
 		`name "a/b"`:                        func(c *Config) { c.Name = "a/b" },
 		"resume-window is 0s":               func(c *Config) { c.ResumeWindow = 0 },
-		"advertise-media-ip is required":    func(c *Config) { c.Media.BindIP = netip.IPv4Unspecified() },
 		"advertise-url is required":         func(c *Config) { c.ListenAddress = netip.MustParseAddrPort("[::1]:0") },
 		"advertise-peer-url is required":    func(c *Config) { c.PeerListenAddress = netip.MustParseAddrPort("127.0.0.1:0") },
 		`advertise-url is "http://node"`:    func(c *Config) { c.AdvertisedURL = "http://node" },

@@ -73,8 +73,11 @@ func (d *roomDriver) runOwner(start cluster.StartRoom, media *forward.Room) (err
 		return fmt.Errorf("restore the log: %w", err)
 	}
 	if media == nil {
-		media = d.node.engine.OpenRoom(owner.MeasureSize(restored.State).SubscriptionCount)
+		media = d.node.engine.OpenRoom()
 	}
+	media.SetPauseHandler(func(transportID uint64, trackIDs []string) {
+		d.deliver(owner.Paused{TransportID: transportID, TrackIDs: trackIDs})
+	})
 	d.stepUntilStopped(media, owner.New(owner.Config{
 		Room: d.id.Name, Epoch: d.id.Epoch, Node: d.node.self.Node, ResumeWindow: d.node.config.ResumeWindow,
 		Endpoint: getEndpoint(media), Standbys: start.Standbys, Planned: start.Planned, TicketKey: d.node.ticketKey, Random: securerand.New(),

@@ -58,6 +58,12 @@ type Drain struct {
 // CancelDrain ends the preparation that a Drain started.
 type CancelDrain struct{}
 
+// Paused reports the video tracks that the forwarding engine withholds from a table.Transport.
+type Paused struct {
+	TransportID uint64
+	TrackIDs    []string
+}
+
 // Stop reports that the node no longer owns the room. Message, a redirect or an error, is sent to
 // every client.
 type Stop struct{ Message protocol.ServerMessage }
@@ -70,6 +76,7 @@ func (input Status) applyTo(o *Owner)      { o.handleStatus(input) }
 func (input Waiting) applyTo(o *Owner)     { o.handleWaiting(input) }
 func (input Drain) applyTo(o *Owner)       { o.handleDrain(input) }
 func (CancelDrain) applyTo(o *Owner)       { o.cancelDrain() }
+func (input Paused) applyTo(o *Owner)      { o.handlePaused(input) }
 func (input Stop) applyTo(o *Owner)        { o.stop(input.Message) }
 
 // Effects are what the driver must do after a Step.

@@ -24,9 +24,10 @@ type transport struct {
 	resumed    bool
 	negotiator *negotiation.Negotiator
 	// subscriptions are the committed ones, which the negotiated streams follow with a delay.
-	subscriptions []negotiation.Track
-	needsOffer    bool
-	offeredAt     time.Duration
+	subscriptions  []negotiation.Track
+	pausedTrackIDs []string
+	needsOffer     bool
+	offeredAt      time.Duration
 	// entry caches this transport's part of the forwarding table; nil means outdated.
 	entry *table.Transport
 }
@@ -88,6 +89,9 @@ func (o *Owner) startNegotiation(session *session, keptTransport bool, firstOffe
 	switch {
 	case session.connection == nil:
 	case keptTransport:
+		if len(session.transport.pausedTrackIDs) > 0 {
+			o.sendPaused(session)
+		}
 		o.applyNegotiation(session, session.transport.negotiator.Resend())
 	case firstOffer != nil:
 		o.handleNegotiation(session, protocol.Negotiation{Offer: firstOffer})
@@ -167,7 +171,7 @@ func (o *Owner) buildTableEntry(session *session) *table.Transport {
 	for _, stream := range negotiator.Receiving() {
 		for _, track := range participant.Tracks {
 			if track.ID == stream.TrackID && track.Kind.IsVideo() == stream.Video {
-				entry.Uplinks = append(entry.Uplinks, table.Uplink{Stream: stream, Muted: track.Muted})
+				entry.Uplinks = append(entry.Uplinks, table.Uplink{Stream: stream, Muted: track.Muted, Screen: track.Kind == protocol.KindScreen})
 			}
 		}
 	}

@@ -32,7 +32,7 @@ func TestKeyframeArrivesAlthoughRequestsAreLost(t *testing.T) {
 }
 
 func TestStreamsDecryptAfterSequenceNumberWrap(t *testing.T) {
-	c := startCluster(t)
+	c := startCluster(t, "--max-audio-kbps=1000000") // It sends 23 minutes of audio at once.
 	tutor, student := c.joinParticipant("tutor"), c.joinParticipant("student")
 	student.waitForMediaFrom(tutor)
 	const packetCount, burstSize, maxInFlight = 70_000, 100, 500
