@@ -129,7 +129,7 @@ func TestMemoryPerTransportIsSmall(t *testing.T) {
 	bytesPerTransport := (measureHeapBytes() - heapBytes) / participantCount
 	runtime.KeepAlive(room)
 	t.Logf("%d bytes per transport", bytesPerTransport)
-	require.Less(t, bytesPerTransport, 100_000)
+	require.Less(t, bytesPerTransport, 120_000, "of which 16 KiB wait for feedback that these clients never send")
 }
 
 func TestPublishCyclesDoNotGrowMemory(t *testing.T) {

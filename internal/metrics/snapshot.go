@@ -83,12 +83,14 @@ func (s sink) addMedia(stats forward.Stats) {
 	s.addCounter("rsfu_media_handshakes_total", "Completed DTLS handshakes.", stats.Handshakes)
 	s.addCounter("rsfu_media_handshake_failures_total", "Failed DTLS handshakes.", stats.HandshakeFailures)
 	s.addCounter("rsfu_media_address_changes_total", "Transports that followed a client to a new address.", stats.AddressChanges)
+	s.addCounter("rsfu_media_video_pauses_total", "Video streams paused for a congested link or an overloaded node.", stats.VideoPauses)
 	for reason, count := range map[string]uint64{
 		"malformed":       stats.Drops.Malformed,
 		"unauthenticated": stats.Drops.Unauthenticated,
 		"replayed":        stats.Drops.Replayed,
 		"unknown_ssrc":    stats.Drops.UnknownSSRC,
 		"muted":           stats.Drops.Muted,
+		"rate_limited":    stats.Drops.RateLimited,
 		"send_failed":     stats.Drops.SendFailed,
 	} {
 		s.addCounter("rsfu_media_dropped_packets_total", "Packets dropped.", count, "reason", reason)

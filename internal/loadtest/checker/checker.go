@@ -130,6 +130,7 @@ func (m *Measurements) add(other Measurements) {
 	m.Resumes += other.Resumes
 	m.Collisions += other.Collisions
 	m.Rollbacks += other.Rollbacks
+	m.VideoPauses += other.VideoPauses
 	m.TransportRebuilds += other.TransportRebuilds
 	m.PacketsDelivered += other.PacketsDelivered
 	m.PacketsLost += other.PacketsLost

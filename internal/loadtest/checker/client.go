@@ -32,6 +32,9 @@ type client struct {
 	signalingOutages intervalSet // or its node had a fault, or it reconnected other than to rebuild a transport
 	outages          intervalSet // or it rebuilt a transport, or the SDK reported "reconnecting"
 
+	// pauseRecords are the welcomes and the announcements of paused tracks on its attachments.
+	pauseRecords []*history.Record
+
 	// buildLogs and replayLog set these.
 	log *eventLog
 	// lifecycle has the events that joined, replaced or removed the session or changed its presence.
@@ -177,6 +180,8 @@ func (c *client) addReceived(record *history.Record) error {
 	switch message := record.Received; {
 	case message.Welcome != nil:
 		connection.welcome = cmp.Or(connection.welcome, record)
+	case message.Paused != nil && c.isAttachedTo(record.Generation):
+		c.pauseRecords = append(c.pauseRecords, record)
 	case message.Outcome != nil && (message.Outcome.Error == nil || message.Outcome.Error.IsFinal()):
 		return c.updateRequest(message.Outcome.RequestID, func(q *request) { q.outcomes = append(q.outcomes, record) })
 	case message.Negotiation != nil && c.isAttachedTo(record.Generation):
@@ -191,6 +196,7 @@ func (c *client) addAttached(record *history.Record) error {
 		return fmt.Errorf("attached generation %d has no welcome", record.Generation)
 	}
 	connection.attached = record
+	c.pauseRecords = append(c.pauseRecords, connection.welcome)
 	c.attachments = append(c.attachments, connection)
 	return c.signaling.useTransport(record, connection.getWelcome().TransportID, connection.hello.Sent.Hello.Offer)
 }

@@ -59,6 +59,8 @@ type Measurements struct {
 	Collisions        int
 	Rollbacks         int
 	TransportRebuilds int
+	// VideoPauses counts the announced pauses of one track for one subscriber.
+	VideoPauses int
 
 	PacketsDelivered  uint64
 	PacketsLost       uint64

@@ -69,6 +69,8 @@ type stream struct {
 	// resolveStreams sets these.
 	track      *track
 	subscriber *client
+	// pauses is empty for audio, which no announcement excuses.
+	pauses intervalSet
 }
 
 // subscription is a part of the log in which the track is live, unmuted and subscribed.
@@ -119,6 +121,10 @@ func (r *room) resolveStreams(c *client) {
 	for trackID, s := range c.streams {
 		s.track, s.subscriber = r.getTrack(trackID), c
 		slices.SortStableFunc(s.runs, func(a, b *history.Record) int { return cmp.Compare(a.Packets.First, b.Packets.First) })
+		if s.track.isVideo {
+			s.pauses = c.findPauses(trackID)
+			r.result.Measurements.VideoPauses += len(s.pauses)
+		}
 		if s.track.publisher == nil {
 			s.subscriptions = nil // a client that never got its welcome has no transport
 		}
@@ -129,9 +135,9 @@ func (r *room) resolveStreams(c *client) {
 	}
 }
 
-// findConnectedPeriods returns the parts of period in which neither end of the stream had an outage.
+// findConnectedPeriods returns the parts of period in which the stream was not paused and neither end had an outage.
 func (s *stream) findConnectedPeriods(period interval) intervalSet {
-	return period.subtract(s.subscriber.outages, s.track.publisher.outages)
+	return period.subtract(s.subscriber.outages, s.track.publisher.outages, s.pauses)
 }
 
 // listGaps returns the gaps in number order.

@@ -53,6 +53,13 @@ func (p *Participant) handleStateChange(state client.State) {
 	p.status.update(func(status *Status) { status.IsConnected = state == client.StateConnected })
 }
 
+// handlePausedChange does not count as signaling activity, because a small link never stops changing.
+func (p *Participant) handlePausedChange(trackIDs []string) {
+	p.status.mutex.Lock()
+	defer p.status.mutex.Unlock()
+	p.status.status.pausedTrackIDs = trackIDs
+}
+
 func (p *Participant) handlePacket(packet client.Packet) {
 	arrival := p.environment.Recorder.Now()
 	content, err := synthetic.ParsePayload(packet.TrackID, packet.RTP.Payload)

@@ -114,7 +114,7 @@ func (p *Participant) prepareJoin() (client.Config, error) {
 	config := client.Config{
 		URLs:  slices.Concat(p.environment.URLs[firstURL:], p.environment.URLs[:firstURL]),
 		Token: token, ManualSubscribe: !p.subscriptions.isAutomatic, NoStandby: !p.Plan.Group.Standby, Dial: p.link.Dial,
-		OnEvent: p.handleEvent, OnStateChange: p.handleStateChange, OnPacket: p.handlePacket, Trace: p.newTrace(),
+		OnEvent: p.handleEvent, OnStateChange: p.handleStateChange, OnPausedChange: p.handlePausedChange, OnPacket: p.handlePacket, Trace: p.newTrace(),
 	}
 	for _, kind := range p.Plan.Kinds {
 		config.Tracks = append(config.Tracks, p.addPublication(kind).track)

@@ -36,6 +36,7 @@ type Status struct {
 	Node string
 
 	sequence         uint64
+	pausedTrackIDs   []string
 	isNegotiating    bool
 	pendingCallCount int
 	updatedAt        time.Time
@@ -85,11 +86,11 @@ func (p *Participant) CheckSettled(since history.Time) error {
 	case status.isNegotiating || time.Since(status.updatedAt) < minIdleTime+p.Plan.Group.Network.RTT:
 		return fmt.Errorf("signaling is active at sequence %d", status.sequence)
 	default:
-		return p.checkRoster(p.session.Load().Participants(), since)
+		return p.checkRoster(p.session.Load().Participants(), status.pausedTrackIDs, since)
 	}
 }
 
-func (p *Participant) checkRoster(roster []protocol.Participant, since history.Time) error {
+func (p *Participant) checkRoster(roster []protocol.Participant, pausedTrackIDs []string, since history.Time) error {
 	selfIndex := slices.IndexFunc(roster, func(member protocol.Participant) bool { return member.Identity == p.Plan.Identity })
 	if selfIndex < 0 {
 		return errors.New("it is missing from its own roster")
@@ -101,7 +102,7 @@ func (p *Participant) checkRoster(roster []protocol.Participant, since history.T
 		}
 		for _, track := range member.Tracks {
 			isSubscribed := index != selfIndex && self.AutoSubscribe != slices.Contains(self.Exceptions, track.ID)
-			if isSubscribed && !track.Muted && !p.Meter.hasPacketSentAfter(track.ID, since) {
+			if isSubscribed && !track.Muted && !slices.Contains(pausedTrackIDs, track.ID) && !p.Meter.hasPacketSentAfter(track.ID, since) {
 				return fmt.Errorf("%s track %s of %s delivers no packets", track.Kind, track.ID, member.Identity)
 			}
 		}

@@ -38,6 +38,7 @@ type Verdict struct {
 	Collisions        int `json:"collisions"`
 	Rollbacks         int `json:"rollbacks"`
 	TransportRebuilds int `json:"transport_rebuilds"`
+	VideoPauses       int `json:"video_pauses"`
 
 	PacketsDelivered uint64 `json:"packets_delivered"`
 	PacketsLost      uint64 `json:"packets_lost"`
@@ -182,6 +183,7 @@ func NewVerdict(run *history.Run, result *checker.Result) Verdict {
 		Collisions:        measured.Collisions,
 		Rollbacks:         measured.Rollbacks,
 		TransportRebuilds: measured.TransportRebuilds,
+		VideoPauses:       measured.VideoPauses,
 
 		PacketsDelivered:   measured.PacketsDelivered,
 		PacketsLost:        measured.PacketsLost,

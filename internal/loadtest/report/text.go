@@ -103,8 +103,8 @@ func (v *Verdict) writeLatencies(text *strings.Builder) {
 func (v *Verdict) writeCounts(text *strings.Builder) {
 	fmt.Fprintf(text, "\n%d packets delivered, %d lost, %d duplicated (%d filtered by the SDK)\n",
 		v.PacketsDelivered, v.PacketsLost, v.PacketsDuplicated, v.DuplicatesFiltered)
-	fmt.Fprintf(text, "%d resumes, %d collisions, %d rollbacks, %d transport rebuilds\n",
-		v.Resumes, v.Collisions, v.Rollbacks, v.TransportRebuilds)
+	fmt.Fprintf(text, "%d resumes, %d collisions, %d rollbacks, %d transport rebuilds, %d video pauses\n",
+		v.Resumes, v.Collisions, v.Rollbacks, v.TransportRebuilds, v.VideoPauses)
 	if v.Unaffected.RoomCount > 0 {
 		fmt.Fprintln(text, v.Unaffected.FormatLine())
 	}
