@@ -14,7 +14,7 @@ import (
 )
 
 type keygenCommand struct {
-	Directory string   `default:"rsfu-secrets" help:"Output directory. Run the command on it again to add hosts."`
+	Directory string   `default:"rsfu-secrets" help:"Output directory. Use the same one again to add hosts."`
 	Hosts     []string `arg:"" help:"For each host, the comma-separated DNS names and IP addresses at which other hosts reach it."`
 }
 

@@ -1,0 +1,59 @@
+groups:
+  - name: rsfu
+    rules:
+      - alert: RsfuNoReadyNode
+        expr: absent(rsfu_ready == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No node is ready, so nobody can join. Check the store, and do not restart nodes: they still forward."}
+      - alert: RsfuProcessDown
+        expr: up{job=~"rsfu|rsfu-store"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} of {{ $labels.job }} does not answer."}
+      - alert: RsfuNodeNotReady
+        expr: rsfu_ready == 0 unless rsfu_draining == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot renew its lease. Check its link to the store."}
+      - alert: RsfuNoFailoverCapacity
+        expr: sum(rsfu_load) > sum(rsfu_capacity * rsfu_ready) - max(rsfu_capacity * rsfu_ready)
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The other nodes could not carry the rooms of the largest one. Add a node."}
+      - alert: RsfuNodeOverloaded
+        expr: avg_over_time(rsfu_overloaded[5m]) > 0.25
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot keep up with its media. Lower its capacity setting or add a node."}
+      - alert: RsfuFailover
+        expr: sum by (reason) (increase(rsfu_room_claims_total{reason!~"create|handover"}[5m])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Rooms moved with the reason {{ $labels.reason }}."}
+      - alert: RsfuRoomFailed
+        expr: increase(rsfu_room_failures_total[5m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "A room failed on {{ $labels.instance }}. Its `room failed` log line has the cause."}
+      - alert: RsfuStoreSlow
+        # A lease lapses after 400 ms.
+        expr: histogram_quantile(0.99, rate(rsfu_store_duration_seconds_bucket{operation="renewal"}[5m])) > 0.128
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Lease renewals of {{ $labels.instance }} are slow. Check the store's disks."}
+      - alert: RsfuConnectionsLimited
+        expr: rate(rsfu_signaling_refusals_total{reason=~"handshake_rate|unauthenticated_.*"}[5m]) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} refuses connections at the limit {{ $labels.reason }}."}
+      - alert: RsfuWebhooksDropped
+        expr: increase(rsfu_transitions_total{kind="webhooks dropped"}[5m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} dropped webhooks that the receiver did not accept."}
+      - alert: RsfuCertificateExpiring
+        expr: rsfu_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 14 days."}
+      - alert: RsfuReloadFailing
+        expr: rsfu_failed_reloads > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} still uses its previous keys and would not start again. See its `reload failed` log line."}

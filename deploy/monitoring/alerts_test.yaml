@@ -1,0 +1,63 @@
+# promtool test rules deploy/monitoring/alerts_test.yaml
+rule_files: [alerts.yaml]
+tests:
+  - name: a healthy cluster with a draining node raises nothing
+    interval: 1m
+    input_series:
+      - {series: 'up{job="rsfu", instance="a"}', values: 1x15}
+      - {series: 'rsfu_ready{instance="a"}', values: 1x15}
+      - {series: 'rsfu_ready{instance="b"}', values: 1x15}
+      - {series: 'rsfu_ready{instance="c"}', values: 0x15}
+      - {series: 'rsfu_draining{instance="c"}', values: 1x15}
+      - {series: 'rsfu_capacity{instance="a"}', values: 100x15}
+      - {series: 'rsfu_capacity{instance="b"}', values: 100x15}
+      - {series: 'rsfu_load{instance="a"}', values: 100x15}
+      - {series: rsfu_overloaded, values: 0x14 1}
+      - {series: 'rsfu_room_claims_total{reason="handover"}', values: 0+1x15}
+      - {series: 'rsfu_room_claims_total{reason="crash"}', values: 3x15}
+      - {series: rsfu_room_failures_total, values: 1x15}
+      - {series: 'rsfu_store_duration_seconds_bucket{operation="renewal", le="0.128"}', values: 0+600x15}
+      - {series: 'rsfu_store_duration_seconds_bucket{operation="renewal", le="+Inf"}', values: 0+600x15}
+      - {series: 'rsfu_signaling_refusals_total{reason="invalid_token"}', values: 0+600x15}
+      - {series: 'rsfu_transitions_total{kind="session ended"}', values: 0+1x15}
+      - {series: rsfu_certificate_expiry_timestamp_seconds, values: 1296000x15}
+      - {series: rsfu_failed_reloads, values: 0x14 1}
+    promql_expr_test:
+      - expr: &firing count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: []
+
+  - name: each failure raises its alert
+    interval: 1m
+    input_series:
+      - {series: 'up{job="rsfu-store", instance="a"}', values: 0x15}
+      - {series: 'rsfu_ready{instance="a"}', values: 0x15}
+      - {series: 'rsfu_draining{instance="a"}', values: 0x15}
+      - {series: 'rsfu_capacity{instance="a"}', values: 100x15}
+      - {series: 'rsfu_load{instance="a"}', values: 1x15}
+      - {series: rsfu_overloaded, values: 1x15}
+      - {series: 'rsfu_room_claims_total{reason="crash"}', values: 0x14 1}
+      - {series: rsfu_room_failures_total, values: 0x14 1}
+      - {series: 'rsfu_store_duration_seconds_bucket{operation="renewal", le="0.128"}', values: 0+580x15}
+      - {series: 'rsfu_store_duration_seconds_bucket{operation="renewal", le="0.256"}', values: 0+600x15}
+      - {series: 'rsfu_store_duration_seconds_bucket{operation="renewal", le="+Inf"}', values: 0+600x15}
+      - {series: 'rsfu_signaling_refusals_total{reason="unauthenticated_total"}', values: 0+600x15}
+      - {series: 'rsfu_transitions_total{kind="webhooks dropped"}', values: 0x14 1}
+      - {series: rsfu_certificate_expiry_timestamp_seconds, values: 1123200x15}
+      - {series: rsfu_failed_reloads, values: 1x15}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="RsfuNoReadyNode"}', value: 1}
+          - {labels: '{alertname="RsfuProcessDown"}', value: 1}
+          - {labels: '{alertname="RsfuNodeNotReady"}', value: 1}
+          - {labels: '{alertname="RsfuNoFailoverCapacity"}', value: 1}
+          - {labels: '{alertname="RsfuNodeOverloaded"}', value: 1}
+          - {labels: '{alertname="RsfuFailover"}', value: 1}
+          - {labels: '{alertname="RsfuRoomFailed"}', value: 1}
+          - {labels: '{alertname="RsfuStoreSlow"}', value: 1}
+          - {labels: '{alertname="RsfuConnectionsLimited"}', value: 1}
+          - {labels: '{alertname="RsfuWebhooksDropped"}', value: 1}
+          - {labels: '{alertname="RsfuCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="RsfuReloadFailing"}', value: 1}
