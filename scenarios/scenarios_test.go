@@ -51,3 +51,20 @@ func TestReferenceScenariosCarryReferenceLoad(t *testing.T) {
 		assert.InDelta(t, 426_000, packetRates[0], 500, name)
 	}
 }
+
+func TestPeakScenariosStartWithTheWholePeak(t *testing.T) {
+	for _, name := range []string{"peak-join", "peak-faults", "peak-rolling"} {
+		loaded, err := Load(name)
+		require.NoError(t, err)
+		participantCount, roomsWithMedia := 0, map[string]bool{}
+		for _, participant := range loaded.ExpandParticipants() {
+			if startAt := participant.Group.StartAt; startAt == nil || *startAt == 0 {
+				participantCount++
+				if !participant.IsSilent {
+					roomsWithMedia[participant.Room] = true
+				}
+			}
+		}
+		assert.Equal(t, []int{60, 6000, 45_000}, []int{loaded.Cluster.NodeCount, len(roomsWithMedia), participantCount}, name)
+	}
+}

@@ -12,12 +12,13 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/loadtest/report"
 	"github.com/wovenleaf/rsfu/internal/loadtest/runner"
+	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
 	"github.com/wovenleaf/rsfu/internal/loadtest/worker"
 	"github.com/wovenleaf/rsfu/scenarios"
 )
 
 type loadCommand struct {
-	Run    loadRunCommand    `cmd:"" help:"Run a scenario on a local cluster and check every promise."`
+	Run    loadRunCommand    `cmd:"" help:"Run a scenario on a local or running cluster and check every promise."`
 	Check  loadCheckCommand  `cmd:"" help:"Check every promise on a saved history."`
 	Worker loadWorkerCommand `cmd:"" hidden:"" help:"Run participants for load run, which starts this command."`
 }
@@ -29,16 +30,20 @@ func (loadWorkerCommand) Run() error {
 }
 
 type loadRunCommand struct {
-	Scenario     string     `arg:"" help:"A scenario file, or the name of a built-in scenario."`
-	Output       reportFlag `embed:""`
-	HTML         string     `placeholder:"FILE" help:"Also write the result to this file as a self-contained page with plots."`
-	History      string     `placeholder:"DIRECTORY" help:"Keep the history and the process logs in this directory."`
-	Seed         *int64     `placeholder:"N" help:"Override the scenario's seed."`
-	Runs         int        `placeholder:"N" default:"1" help:"Make this many runs with consecutive seeds and pool their samples."`
-	ServerBinary string     `placeholder:"FILE" type:"existingfile" help:"Run the nodes and the store from this rsfu binary."`
-	Workers      uint16     `placeholder:"N" help:"Spread the participants over this many processes. The default follows from the load and the cores."`
-	WorkerCores  uint16     `placeholder:"N" help:"Let each of these processes use this many cores. The default is 2 to 4."`
-	CPUProfile   string     `placeholder:"FILE" name:"cpu-profile" help:"Write a CPU profile of the first worker process."`
+	Scenario      string     `arg:"" help:"A scenario file, or the name of a built-in scenario."`
+	Output        reportFlag `embed:""`
+	HTML          string     `placeholder:"FILE" help:"Also write the result to this file as a self-contained page with plots."`
+	History       string     `placeholder:"DIRECTORY" help:"Keep the history and the process logs in this directory."`
+	Seed          *int64     `placeholder:"N" help:"Override the scenario's seed."`
+	Runs          int        `placeholder:"N" default:"1" help:"Make this many runs with consecutive seeds and pool their samples."`
+	ServerBinary  string     `placeholder:"FILE" type:"existingfile" help:"Run the nodes and the store from this rsfu binary."`
+	UpgradeBinary string     `placeholder:"FILE" type:"existingfile" help:"Let restart_node and rolling_restart start this rsfu binary."`
+	ScaleTo       *int       `placeholder:"NODES" help:"Change the number of nodes, and the rooms with it, keeping the participants per node."`
+	Workers       uint16     `placeholder:"N" help:"Spread the participants over this many processes. The default follows from the load and the cores."`
+	WorkerCores   uint16     `placeholder:"N" help:"Let each of these processes use this many cores. The default is 2 to 4."`
+	CPUProfile    string     `placeholder:"FILE" name:"cpu-profile" help:"Write a CPU profile of the first worker process."`
+
+	Remote remoteFlags `embed:"" group:"Flags for a running cluster"`
 }
 
 func (c *loadRunCommand) Help() string {
@@ -50,12 +55,9 @@ func (c *loadRunCommand) Run(ctx context.Context) error {
 	if c.Runs < 1 {
 		return fmt.Errorf("--runs is %d, expected at least 1", c.Runs)
 	}
-	scenario, err := scenarios.Load(c.Scenario)
+	loaded, err := c.loadScenario()
 	if err != nil {
 		return err
-	}
-	if c.Seed != nil {
-		scenario.Seed = *c.Seed
 	}
 	if err := errors.Join(prepareOutputPath("--report", c.Output.Report), prepareOutputPath("--html", c.HTML), prepareOutputPath("--cpu-profile", c.CPUProfile)); err != nil {
 		return err
@@ -64,7 +66,7 @@ func (c *loadRunCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	result, err := runner.RunSeries(ctx, scenario, options, c.Runs, os.Stdout)
+	result, err := runner.RunSeries(ctx, loaded, options, c.Runs, os.Stdout)
 	if err != nil {
 		return err
 	}
@@ -85,10 +87,35 @@ func (c *loadRunCommand) writeHTML(result *report.Report) error {
 	return nil
 }
 
+func (c *loadRunCommand) loadScenario() (*scenario.Scenario, error) {
+	loaded, err := scenarios.Load(c.Scenario)
+	if err != nil {
+		return nil, err
+	}
+	if c.Seed != nil {
+		loaded.Seed = *c.Seed
+	}
+	loaded.RoomPrefix = c.Remote.chooseRoomPrefix()
+	if c.ScaleTo != nil {
+		if err := loaded.ScaleTo(*c.ScaleTo); err != nil {
+			return nil, fmt.Errorf("--scale-to: %w", err)
+		}
+	}
+	return loaded, nil
+}
+
 func (c *loadRunCommand) buildOptions() (runner.Options, error) {
+	remote, err := c.Remote.buildRemote()
+	if err != nil {
+		return runner.Options{}, err
+	}
+	if remote != nil && (c.ServerBinary != "" || c.UpgradeBinary != "") {
+		return runner.Options{}, errors.New("--server-binary and --upgrade-binary cannot be used with --url")
+	}
 	executable, err := os.Executable()
 	return runner.Options{
-		ServerBinary: cmp.Or(c.ServerBinary, executable), HistoryDirectory: c.History, Progress: os.Stderr,
+		ServerBinary: cmp.Or(c.ServerBinary, executable), UpgradeBinary: c.UpgradeBinary, Remote: remote,
+		HistoryDirectory: c.History, Progress: os.Stderr,
 		Workers: worker.Options{
 			Command: []string{executable, "load", "worker"},
 			Count:   int(c.Workers), CoreCount: int(c.WorkerCores), CPUProfilePath: c.CPUProfile,

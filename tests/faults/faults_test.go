@@ -82,7 +82,7 @@ func runTestCase(t *testing.T, test testCase, binary string) {
 	var err error
 	run.Report, err = runner.Run(t.Context(), run.input, runner.Options{
 		ServerBinary: binary, HistoryDirectory: run.historyDirectory, Progress: t.Output(),
-		Workers: worker.Options{Command: []string{binary, "load", "worker"}, Count: workerCount},
+		Workers: newWorkerOptions(binary),
 	})
 	require.NoError(t, err)
 	t.Log(run.FormatSummary())
@@ -92,6 +92,10 @@ func runTestCase(t *testing.T, test testCase, binary string) {
 	for _, assertProperty := range test.assertions {
 		assertProperty(t, run)
 	}
+}
+
+func newWorkerOptions(binary string) worker.Options {
+	return worker.Options{Command: []string{binary, "load", "worker"}, Count: workerCount}
 }
 
 func loadScenario(t *testing.T, test testCase) *scenario.Scenario {

@@ -44,3 +44,18 @@ func TestRateLimitQueuesAndThenDropsDatagrams(t *testing.T) {
 	assert.Equal(t, 10*time.Millisecond, delays[0])
 	assert.Equal(t, maxQueueDelay+10*time.Millisecond, slices.Max(delays))
 }
+
+func TestLowestActiveRateLimitApplies(t *testing.T) {
+	var link shaper
+	now := time.Now()
+	measureTransmission := func() time.Duration {
+		now = now.Add(time.Minute)
+		return link.scheduleSegment(now, 1000).Sub(now)
+	}
+	removeLow, removeHigh := link.addRateLimit(100), link.addRateLimit(800)
+	assert.Equal(t, 80*time.Millisecond, measureTransmission())
+	removeLow()
+	assert.Equal(t, 10*time.Millisecond, measureTransmission())
+	removeHigh()
+	assert.Zero(t, measureTransmission())
+}

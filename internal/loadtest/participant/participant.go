@@ -4,6 +4,7 @@ package participant
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -21,7 +22,9 @@ import (
 
 // Environment is what all participants of a process share.
 type Environment struct {
-	URLs          []string
+	URLs []string
+	// TLS is optional.
+	TLS           *tls.Config
 	Key           auth.Key
 	TokenLifetime time.Duration
 	// NodeNames are the nodes' names by index.
@@ -113,7 +116,7 @@ func (p *Participant) prepareJoin() (client.Config, error) {
 	firstURL := p.newRandom("first node").IntN(len(p.environment.URLs))
 	config := client.Config{
 		URLs:  slices.Concat(p.environment.URLs[firstURL:], p.environment.URLs[:firstURL]),
-		Token: token, ManualSubscribe: !p.subscriptions.isAutomatic, NoStandby: !p.Plan.Group.Standby, Dial: p.link.Dial,
+		Token: token, ManualSubscribe: !p.subscriptions.isAutomatic, NoStandby: !p.Plan.Group.Standby, Dial: p.link.Dial, TLS: p.environment.TLS,
 		OnEvent: p.handleEvent, OnStateChange: p.handleStateChange, OnPausedChange: p.handlePausedChange, OnPacket: p.handlePacket, Trace: p.newTrace(),
 	}
 	for _, kind := range p.Plan.Kinds {

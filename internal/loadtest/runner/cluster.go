@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 
 	"github.com/wovenleaf/rsfu/internal/loadtest/nodelog"
 	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
@@ -11,7 +12,8 @@ import (
 	"github.com/wovenleaf/rsfu/internal/localcluster"
 )
 
-// cluster is the system under test, with the means to inject faults into it.
+// cluster is the system under test, with the means to inject faults into it. That of a Remote has no
+// processes, and neither Cluster nor router.
 type cluster struct {
 	*localcluster.Cluster
 	nodes, members []*target
@@ -21,10 +23,14 @@ type cluster struct {
 
 func startCluster(ctx context.Context, s *scenario.Scenario, binary, directory string, shared *worker.SharedState) (*cluster, error) {
 	router := newRouter(s.Cluster.NodeCount, s.ExpandEvents(), shared.ClientGates[:])
-	processes, err := localcluster.Start(ctx, localcluster.Config{
+	config := localcluster.Config{
 		Binary: binary, Directory: directory, Router: router,
-		NodeCount: s.Cluster.NodeCount, StoreMemberCount: s.Cluster.StoreMemberCount,
-	})
+		NodeCount: s.Cluster.NodeCount, StoreMemberCount: s.Cluster.StoreMemberCount, NodeCoreCount: s.Cluster.NodeCoreCount,
+	}
+	if capacity := s.Cluster.NodeCapacity; capacity != 0 {
+		config.NodeArguments = []string{"--capacity", strconv.Itoa(capacity)}
+	}
+	processes, err := localcluster.Start(ctx, config)
 	if err != nil {
 		router.close()
 		return nil, err

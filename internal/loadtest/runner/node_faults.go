@@ -50,6 +50,9 @@ func (i *injection) restartNode(index int, startFault faultStarter) error {
 	if err != nil {
 		return err
 	}
+	if i.options.UpgradeBinary != "" {
+		i.replaceBinary(index)
+	}
 	if err := node.terminate(i.recovery, startFault); err != nil {
 		return err
 	}
@@ -64,10 +67,21 @@ func (i *injection) restartNode(index int, startFault faultStarter) error {
 	return i.restartAfterDelay(node)
 }
 
+func (i *injection) replaceBinary(index int) {
+	binary := i.options.UpgradeBinary
+	if i.IsRollback {
+		binary = i.options.ServerBinary
+	}
+	i.cluster.Nodes[index].SetBinary(binary)
+	i.progress.printf("  %s will run %s", i.cluster.nodes[index].name, binary)
+}
+
 func (i *injection) restartAllNodes() error {
-	nextStart := time.Now()
+	start := time.Now()
+	nextStart := start
 	for index := range i.cluster.nodes {
 		if !wait.For(i.phase, time.Until(nextStart)) {
+			i.warnf("the measured phase ended when %s had restarted %d of %d nodes", i.Action, index, len(i.cluster.nodes))
 			return nil
 		}
 		nextStart = time.Now().Add(i.Interval)
@@ -75,6 +89,7 @@ func (i *injection) restartAllNodes() error {
 			return err
 		}
 	}
+	i.progress.printf("< all %d nodes have restarted in %.1f s", len(i.cluster.nodes), time.Since(start).Seconds())
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/loadtest/history"
@@ -17,12 +18,14 @@ import (
 // run is one execution of a scenario on a started cluster.
 type run struct {
 	scenario *scenario.Scenario
+	options  Options
 	cluster  *cluster
 	recorder *history.Recorder
 	progress *progressLog
 	workers  *worker.Pool
-	// result is written only by the goroutine of executePhases.
-	result report.Report
+	// result is written only by the goroutine of executePhases, except for Warnings, which warningMutex guards.
+	result       report.Report
+	warningMutex sync.Mutex
 }
 
 // executePhases fills result, except for its verdict. An unexpected exit of a process aborts it.
@@ -116,6 +119,8 @@ func (r *run) waitUntilSettled(ctx context.Context, occasion string) error {
 }
 
 func (r *run) warnf(format string, args ...any) {
+	r.warningMutex.Lock()
+	defer r.warningMutex.Unlock()
 	r.result.Warnings = append(r.result.Warnings, fmt.Sprintf(format, args...))
 	r.progress.printf("Warning: "+format, args...)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -59,6 +60,13 @@ func (r *run) describeConnections(census worker.Census) string {
 		connectedCount += census.Connected[node]
 	}
 	counts := r.cluster.orderByNode(census.Connected)
+	if r.options.Remote != nil {
+		for _, node := range slices.Sorted(maps.Keys(census.Connected)) {
+			if node != "" {
+				counts = append(counts, census.Connected[node])
+			}
+		}
+	}
 	byNode := strings.Trim(fmt.Sprint(counts), "[]")
 	if len(counts) > maxListedNodes {
 		byNode = fmt.Sprintf("%d to %d", slices.Min(counts), slices.Max(counts))

@@ -19,13 +19,17 @@ import (
 	"github.com/wovenleaf/rsfu/internal/loadtest/worker"
 )
 
-// resumeWindow is the default of `rsfu server --resume-window`.
-const resumeWindow = 30 * time.Second
+// defaultResumeWindow is the default of `rsfu server --resume-window`.
+const defaultResumeWindow = 30 * time.Second
 
 // Options are the settings of a run that are not part of its scenario.
 type Options struct {
 	// ServerBinary runs the nodes and store members.
 	ServerBinary string
+	// UpgradeBinary, if set, is what a node runs after a planned restart.
+	UpgradeBinary string
+	// Remote, if set, replaces the cluster that the run would start.
+	Remote *Remote
 	// Workers run the participants.
 	Workers worker.Options
 	// HistoryDirectory, if set, receives the history and the process logs.
@@ -63,31 +67,39 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (report.Rep
 
 // recordRun writes the history and returns the report without its verdict.
 func recordRun(ctx context.Context, s *scenario.Scenario, options Options, temporaryDirectory string, progress *progressLog) (_ report.Report, err error) {
-	r := &run{scenario: s, progress: progress}
+	r := &run{scenario: s, options: options, progress: progress}
 	if r.workers, err = worker.StartPool(s, options.Workers, temporaryDirectory); err != nil {
 		return report.Report{}, err
 	}
 	defer func() { err = errors.Join(err, r.workers.Close()) }()
 
-	progress.printf("Starting the cluster: %d node and %d store processes", s.Cluster.NodeCount, s.Cluster.StoreMemberCount)
-	if r.cluster, err = startCluster(ctx, s, options.ServerBinary, filepath.Join(temporaryDirectory, "cluster"), r.workers.Shared); err != nil {
-		return report.Report{}, fmt.Errorf("start cluster: %w", err)
+	if options.Remote != nil {
+		err = r.recordRemoteCluster(ctx)
+	} else {
+		err = r.recordLocalCluster(ctx, filepath.Join(temporaryDirectory, "cluster"))
 	}
-	defer func() {
-		err = errors.Join(err, r.cluster.close(), saveLogs(options.HistoryDirectory, r.cluster.listTargets()))
-	}()
-	err = r.recordHistory(ctx, options.HistoryDirectory)
 	return r.result, err
 }
 
-func (r *run) recordHistory(ctx context.Context, directory string) (err error) {
+func (r *run) recordLocalCluster(ctx context.Context, directory string) (err error) {
+	s := r.scenario
+	r.progress.printf("Starting the cluster: %d node and %d store processes", s.Cluster.NodeCount, s.Cluster.StoreMemberCount)
+	if r.cluster, err = startCluster(ctx, s, r.options.ServerBinary, directory, r.workers.Shared); err != nil {
+		return fmt.Errorf("start cluster: %w", err)
+	}
+	err = r.recordHistory(ctx, r.cluster.describeTarget(), defaultResumeWindow)
+	return errors.Join(err, r.cluster.close(), saveLogs(r.options.HistoryDirectory, r.cluster.listTargets()))
+}
+
+func (r *run) recordHistory(ctx context.Context, target worker.Target, resumeWindow time.Duration) (err error) {
+	directory := r.options.HistoryDirectory
 	settings := history.Settings{
-		Scenario: r.scenario.Name, Seed: r.scenario.Seed, ResumeWindow: resumeWindow, StoreMemberCount: r.scenario.Cluster.StoreMemberCount,
+		Scenario: r.scenario.Name, Seed: r.scenario.Seed, ResumeWindow: resumeWindow, StoreMemberCount: len(r.cluster.members),
 	}
 	if r.recorder, err = history.Create(directory, settings, &r.workers.Shared.Marks); err != nil {
 		return err
 	}
-	if err := r.workers.Configure(ctx, r.cluster.describeTarget(), directory); err != nil {
+	if err := r.workers.Configure(ctx, target, directory); err != nil {
 		return errors.Join(err, r.recorder.Close())
 	}
 	err = r.executePhases(ctx)

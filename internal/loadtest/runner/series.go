@@ -21,6 +21,10 @@ func RunSeries(ctx context.Context, s *scenario.Scenario, options Options, runCo
 	for index := range int64(runCount) {
 		seeded, runOptions := *s, options
 		seeded.Seed += index
+		if options.Remote != nil {
+			// The sessions of the previous run have not expired yet.
+			seeded.RoomPrefix += fmt.Sprintf("run%d-", index+1)
+		}
 		if options.HistoryDirectory != "" {
 			runOptions.HistoryDirectory = filepath.Join(options.HistoryDirectory, fmt.Sprintf("seed-%d", seeded.Seed))
 		}

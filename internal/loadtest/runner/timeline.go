@@ -43,7 +43,9 @@ func startTimeline(ctx context.Context, r *run, start time.Time) *timeline {
 	t.tasks, t.recovery = errgroup.WithContext(ctx)
 	t.phase, t.endPhase = context.WithCancel(t.recovery)
 	t.tasks.Go(t.printStatusPeriodically)
-	t.tasks.Go(t.sampleClusterPeriodically)
+	if r.options.Remote == nil {
+		t.tasks.Go(t.sampleClusterPeriodically)
+	}
 	t.startTask(t.samplePacketCounts)
 	for index, event := range r.scenario.ExpandEvents() {
 		t.tasks.Go(func() error {

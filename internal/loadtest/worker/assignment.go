@@ -92,7 +92,7 @@ func estimateRoomLoads(participants []scenario.Participant) (rooms []share) {
 func estimatePacketRate(p scenario.Participant, roomSize int) float64 {
 	total := float64(idlePacketRate)
 	for _, kind := range p.Kinds {
-		if kind == protocol.KindAudio && p.IsAudioMuted {
+		if p.IsSilent || kind == protocol.KindAudio && p.IsAudioMuted {
 			continue
 		}
 		subscriberCount := float64(roomSize - 1)

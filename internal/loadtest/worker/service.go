@@ -16,8 +16,6 @@ import (
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/loadtest/history"
-	"github.com/wovenleaf/rsfu/internal/loadtest/netem"
-	"github.com/wovenleaf/rsfu/internal/loadtest/nodelog"
 	"github.com/wovenleaf/rsfu/internal/loadtest/participant"
 	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
 )
@@ -47,17 +45,6 @@ func Serve() error {
 type pipePair struct {
 	io.Reader
 	io.WriteCloser
-}
-
-// Target is the cluster as its clients see it.
-type Target struct {
-	URLs           []string
-	KeyPath        string
-	StoreEndpoints []string
-	// NodeNames has the order of URLs.
-	NodeNames []string
-	// NodeLogPaths has the order of URLs. It is set only if traffic must cross SharedState.ClientGates.
-	NodeLogPaths []string
 }
 
 // Setup is the argument of a worker's first call.
@@ -91,6 +78,10 @@ func (s *service) Configure(setup Setup, _ *none) error {
 	if err != nil {
 		return err
 	}
+	tlsConfig, err := setup.Target.loadSignalingTLS()
+	if err != nil {
+		return err
+	}
 	shared, err := mapSharedState(setup.SharedStatePath)
 	if err != nil {
 		return err
@@ -98,8 +89,8 @@ func (s *service) Configure(setup Setup, _ *none) error {
 	s.target = setup.Target
 	s.recorder = history.CreatePart(setup.HistoryDirectory, setup.Index, &shared.Marks)
 	s.environment = &participant.Environment{
-		URLs: s.target.URLs, Key: key, TokenLifetime: tokenLifetime + setup.Scenario.FindLongestFault(),
-		NodeNames: s.target.NodeNames, FindGate: newGateFinder(s.target, shared), Recorder: s.recorder,
+		URLs: s.target.URLs, TLS: tlsConfig, Key: key, TokenLifetime: tokenLifetime + setup.Scenario.FindLongestFault(),
+		NodeNames: s.target.NodeNames, FindGate: s.target.newGateFinder(shared), Recorder: s.recorder,
 		PacketCount: &shared.workers[setup.Index].packetCount, NewRandom: setup.Scenario.NewRandom,
 	}
 	s.participants = map[int]*participant.Participant{}
@@ -122,24 +113,6 @@ func startCPUProfile(path string) error {
 		return fmt.Errorf("create CPU profile: %w", err)
 	}
 	return pprof.StartCPUProfile(file)
-}
-
-// newGateFinder covers the nodes' signaling and media addresses.
-func newGateFinder(target Target, shared *SharedState) netem.GateFinder {
-	logs := nodelog.NewScanner(target.NodeLogPaths)
-	return func(network, address string) *netem.Gate {
-		if len(target.NodeLogPaths) == 0 {
-			return nil
-		}
-		index := slices.Index(target.URLs, "ws://"+address)
-		if network != "tcp" || index < 0 {
-			index = logs.FindMediaNode(address)
-		}
-		if index < 0 {
-			return nil
-		}
-		return &shared.ClientGates[index]
-	}
 }
 
 func (s *service) FinishHistory(_ none, part *history.Part) (err error) {

@@ -3,7 +3,6 @@ package worker
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,7 +13,6 @@ import (
 	"github.com/wovenleaf/rsfu/internal/loadtest/wait"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/store"
-	"github.com/wovenleaf/rsfu/internal/store/etcdstore"
 )
 
 // The workers share maxConcurrentAudits, which keeps the observers' joins from overloading the cluster.
@@ -30,11 +28,15 @@ func (s *service) AuditRooms(concurrency int, _ *none) error {
 	s.observers = s.newObservers()
 	joinContext, cancel := context.WithTimeout(context.Background(), wait.SettleTimeout+timeoutPerAudit*time.Duration(len(s.observers)/concurrency))
 	defer cancel()
-	etcd, err := etcdstore.Open(joinContext, etcdstore.Config{Endpoints: s.target.StoreEndpoints, Logger: slog.New(slog.DiscardHandler)})
-	if err != nil {
-		return fmt.Errorf("open store for the audit: %w", err)
+	var source store.Store
+	if len(s.target.StoreEndpoints) > 0 {
+		etcd, err := s.target.openStore(joinContext)
+		if err != nil {
+			return err
+		}
+		defer etcd.Close()
+		source = etcd
 	}
-	defer etcd.Close()
 
 	audits, ctx := errgroup.WithContext(context.Background())
 	audits.SetLimit(concurrency)
@@ -42,7 +44,7 @@ func (s *service) AuditRooms(concurrency int, _ *none) error {
 		audits.Go(func() error {
 			_ = observer.Join(joinContext) // the history records a failure, which is a violation
 			observer.RecordRoster()
-			audit, err := readAudit(ctx, etcd, observer.Plan.Room)
+			audit, err := readAudit(ctx, source, observer.Plan.Room)
 			if err != nil {
 				return fmt.Errorf("audit room %s: %w", observer.Plan.Room, err)
 			}
@@ -65,7 +67,11 @@ func (s *service) newObservers() (observers []*participant.Participant) {
 	return observers
 }
 
+// readAudit takes a nil source if the run has no access to the store.
 func readAudit(ctx context.Context, source store.Store, roomName string) (history.Audit, error) {
+	if source == nil {
+		return history.Audit{Skipped: true}, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, wait.SettleTimeout)
 	defer cancel()
 	log, err := source.ReadLog(ctx, roomName)

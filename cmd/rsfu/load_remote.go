@@ -1,0 +1,71 @@
+package main
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"reflect"
+	"strings"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/loadtest/runner"
+	"github.com/wovenleaf/rsfu/internal/loadtest/worker"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+const (
+	// maxRoomPrefixBytes leaves space for a scenario's longest room name.
+	maxRoomPrefixBytes = 64
+	// randomPrefixLength gives 40 random bits.
+	randomPrefixLength = 8
+)
+
+// remoteFlags direct `load run` at a cluster that is already running.
+type remoteFlags struct {
+	URL               []string      `name:"url" placeholder:"URL" help:"ws:// or wss:// URLs of its nodes or its load balancer. No cluster is started."`
+	KeyFile           string        `placeholder:"FILE" type:"existingfile" help:"File with its key. Required."`
+	CAFile            string        `name:"ca-file" placeholder:"FILE" type:"existingfile" help:"CA certificates for wss://. Default: the system's."`
+	Store             []string      `placeholder:"HOST:PORT" help:"Client addresses of its store, for a final read of each room."`
+	StoreTLSDirectory string        `name:"store-tls-directory" placeholder:"DIRECTORY" type:"existingdir" help:"A host's certificate directory, for --store."`
+	NodeNames         []string      `placeholder:"NAME" help:"The nodes that the scenario's node indexes stand for."`
+	RoomPrefix        string        `placeholder:"TEXT" help:"Precedes each room's name. Default: random, so that no two runs share a room."`
+	ResumeWindow      time.Duration `placeholder:"DURATION" help:"The nodes' --resume-window, unless it is the default."`
+}
+
+// buildRemote returns nil without --url.
+func (f remoteFlags) buildRemote() (*runner.Remote, error) {
+	if len(f.URL) == 0 {
+		if !reflect.ValueOf(f).IsZero() {
+			return nil, errors.New("--url is required with the other flags for a running cluster")
+		}
+		return nil, nil
+	}
+	return &runner.Remote{ResumeWindow: f.ResumeWindow, Target: worker.Target{
+		URLs: f.URL, KeyPath: f.KeyFile, CAPath: f.CAFile, NodeNames: f.NodeNames,
+		StoreEndpoints: f.Store, StoreTLSDirectory: f.StoreTLSDirectory,
+	}}, f.checkValues()
+}
+
+func (f remoteFlags) checkValues() error {
+	switch {
+	case f.KeyFile == "":
+		return errors.New("--key-file is required with --url")
+	case f.ResumeWindow < 0:
+		return fmt.Errorf("--resume-window is %s, expected a positive duration", f.ResumeWindow)
+	case len(f.RoomPrefix) > maxRoomPrefixBytes:
+		return fmt.Errorf("--room-prefix has %d bytes, expected at most %d", len(f.RoomPrefix), maxRoomPrefixBytes)
+	case f.RoomPrefix != "":
+		return protocol.ValidateName("--room-prefix", f.RoomPrefix)
+	default:
+		return nil
+	}
+}
+
+// chooseRoomPrefix returns "" without --url.
+func (f remoteFlags) chooseRoomPrefix() string {
+	if len(f.URL) == 0 {
+		return ""
+	}
+	return cmp.Or(f.RoomPrefix, "load-"+strings.ToLower(rand.Text()[:randomPrefixLength])+"-")
+}
