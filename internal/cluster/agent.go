@@ -45,10 +45,12 @@ type Agent struct {
 	leases    leaseList
 	directory directory
 	// peers are the other nodes that can take rooms, sorted by incarnation.
-	peers           []*member
-	record          poll // writes of the node's own record
-	recordWrittenAt time.Duration
-	nextSweepAt     time.Duration
+	peers            []*member
+	peersByURL       map[string]*member
+	membersChangedAt time.Duration
+	record           poll // writes of the node's own record
+	recordWrittenAt  time.Duration
+	nextSweepAt      time.Duration
 
 	running  map[string]*runningRoom
 	routes   map[string]*route
@@ -71,7 +73,8 @@ type Agent struct {
 	draining  bool
 	drain     drainProgress
 	// exitDeadline is 0 until a Drain with Exit.
-	exitDeadline time.Duration
+	exitDeadline   time.Duration
+	rebalanceRound int64
 
 	effects []Effect
 }
@@ -101,6 +104,7 @@ func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 		a.publishStatus()
 		a.drainRooms()
 		a.expireMoves()
+		a.rebalanceRooms()
 		a.sendHandovers()
 	}
 	effects := a.effects

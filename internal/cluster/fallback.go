@@ -24,7 +24,7 @@ type standbyShare struct {
 // large and shares it with too much other load.
 func (a *Agent) assignStandby(running *runningRoom) (changed bool) {
 	previousURL := running.standbyURL
-	current := findNode(a.peers, func(node *member) bool { return node.URL == previousURL })
+	current := a.peersByURL[previousURL]
 	if current != nil && running.load < significantLoad {
 		return false
 	}
@@ -78,14 +78,20 @@ func (a *Agent) addToShare(url string, roomCount int, load int64) {
 
 // listFallbackURLs returns the nodes at which the clients of a room resume if this one fails. They all
 // try the same one first, so that it claims the room and nobody is redirected.
-func (a *Agent) listFallbackURLs(running *runningRoom) []string {
-	var urls []string
-	if running.standbyURL != "" {
-		urls = append(urls, running.standbyURL)
+// The previous fallbacks stay, so a change of members costs work only in the rooms that it concerns.
+func (a *Agent) listFallbackURLs(running *runningRoom) (urls []string) {
+	addURL := func(url string) {
+		if len(urls) < fallbackCount && a.peersByURL[url] != nil && !slices.Contains(urls, url) {
+			urls = append(urls, url)
+		}
 	}
-	for _, node := range selectFirst(a.peers, fallbackCount, orderByHash(running.id.Name)) {
-		if len(urls) < fallbackCount && !slices.Contains(urls, node.URL) {
-			urls = append(urls, node.URL)
+	addURL(running.standbyURL)
+	for _, url := range running.status.FallbackURLs {
+		addURL(url)
+	}
+	if len(urls) < fallbackCount {
+		for _, node := range selectFirst(a.peers, fallbackCount, orderByHash(running.id.Name)) {
+			addURL(node.URL)
 		}
 	}
 	return urls

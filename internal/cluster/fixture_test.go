@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -34,7 +35,7 @@ func buildNode(name string) store.Node {
 // fixture drives the Agent of localNode on a virtual clock. Its peers are only records and leases in
 // an in-memory store.
 type fixture struct {
-	t             *testing.T
+	t             testing.TB
 	now           time.Time
 	store         *memstore.Store
 	agent         *cluster.Agent
@@ -50,11 +51,12 @@ type fixture struct {
 }
 
 // newFixture returns an agent whose renewals have been stable for long enough to judge other leases.
-func newFixture(t *testing.T, peers ...store.Node) *fixture {
+func newFixture(t testing.TB, peers ...store.Node) *fixture {
 	f := &fixture{
 		t: t, now: time.Unix(1_800_000_000, 0), store: memstore.New(), renewingPeers: peers, probeOutcome: cluster.ProbeAlive,
 		agent: cluster.New(cluster.Config{Node: localNode, Version: "v1.9.0", Capacity: capacity, TicketKey: ticketKey, Random: rand.New(rand.NewPCG(1, 1))}),
 	}
+	f.stepAgent(cluster.WatchResult{Update: f.store.ListRecords()})
 	for _, peer := range peers {
 		f.putNode(store.NodeRecord{Node: peer})
 	}
@@ -190,4 +192,47 @@ func filterRoomInputs[T owner.Input](f *fixture) (matches []T) {
 		}
 	}
 	return matches
+}
+
+// buildSize returns the size of a room in which everyone receives everyone's 1.6 tracks.
+func buildSize(participantCount int) owner.Size {
+	return owner.Size{ParticipantCount: participantCount, SubscriptionCount: participantCount * (participantCount - 1) * 8 / 5}
+}
+
+// createRooms starts unpinned rooms with the given loads on localNode.
+func (f *fixture) createRooms(loads ...int) (ids []cluster.RoomID) {
+	for _, load := range loads {
+		name := fmt.Sprint("room-", f.lastConnectionID)
+		f.sendHello(protocol.Hello{Join: &protocol.Join{}, Redirected: true}, auth.Claims{Room: name})
+		starts := filterEffects[cluster.StartRoom](f)
+		id := starts[len(starts)-1].Room
+		require.Equal(f.t, name, id.Name)
+		f.setRoomLoad(id, load)
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+func (f *fixture) setRoomLoad(id cluster.RoomID, load int) {
+	f.stepAgent(cluster.RoomSize{Room: id, Size: owner.Size{SubscriptionCount: load}})
+}
+
+// claimRoom writes the owner record with which node takes the room.
+func (f *fixture) claimRoom(id cluster.RoomID, node store.Node) store.Ownership {
+	result, err := f.store.Claim(f.t.Context(), store.Claim{Room: id.Name, PreviousEpoch: id.Epoch, Owner: node, Reason: store.ClaimHandover})
+	require.NoError(f.t, err)
+	require.True(f.t, result.Claimed)
+	f.stepAgent()
+	return result.Ownership
+}
+
+func (f *fixture) addPeer(peer store.Node) {
+	f.renewingPeers = append(f.renewingPeers, peer)
+	f.advanceTime(tick)
+	f.putNode(store.NodeRecord{Node: peer})
+}
+
+func (f *fixture) getPublishedRecord() store.NodeRecord {
+	writes := filterEffects[cluster.PutNode](f)
+	return writes[len(writes)-1].Record
 }

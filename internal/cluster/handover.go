@@ -74,7 +74,7 @@ func (a *Agent) findMoveTarget(name string) (*member, error) {
 // startMove starts a handover that takes place only if the room's clients can connect to target.
 func (a *Agent) startMove(running *runningRoom, target store.Node, reason store.ClaimReason) *move {
 	started := &move{target: target, reason: reason, deadline: a.uptime + moveTimeout}
-	a.moves[running.id.Name] = started
+	a.moves[running.id.Name], running.movableAt = started, a.uptime+roomMoveInterval
 	a.emit(SendToRoom{Room: running.id, Input: owner.Drain{Target: target, Optional: true}})
 	return started
 }

@@ -39,8 +39,8 @@ func (a *Agent) setRoomSize(running *runningRoom, size owner.Size) {
 	load := EstimateLoad(size)
 	a.load += load - running.load
 	a.addToShare(running.standbyURL, 0, load-running.load)
-	a.participantCount += size.ParticipantCount - running.participantCount
-	running.load, running.participantCount = load, size.ParticipantCount
+	a.participantCount += size.ParticipantCount - running.size.ParticipantCount
+	running.load, running.size = load, size
 }
 
 func (a *Agent) buildRecord() store.NodeRecord {

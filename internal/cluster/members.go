@@ -37,6 +37,14 @@ func compareUtilization(x, y *member) int {
 	return cmp.Compare(x.getUtilization(x.Load), y.getUtilization(y.Load))
 }
 
+func compareIncarnation(x, y *member) int {
+	return cmp.Compare(x.Incarnation, y.Incarnation)
+}
+
+func sortByUtilization(nodes []*member) {
+	slices.SortFunc(nodes, func(x, y *member) int { return cmp.Or(compareUtilization(x, y), compareIncarnation(x, y)) })
+}
+
 // orderByHash returns a pseudo-random order of nodes that depends only on key (rendezvous hashing),
 // so all nodes agree on it without coordination.
 func orderByHash(key string) func(x, y *member) int {
@@ -95,13 +103,17 @@ func (a *Agent) canTakeRooms(incarnation string) bool {
 
 // handleMembersChange runs when a node has come, left, lapsed, recovered, or begun or ended a drain.
 func (a *Agent) handleMembersChange() {
-	a.membersChanged, a.peers = true, nil
+	a.membersChanged, a.membersChangedAt = true, a.uptime
+	a.peers, a.peersByURL = nil, map[string]*member{}
 	for incarnation, node := range a.directory.nodes {
 		if node.URL != a.self.URL && a.canTakeRooms(incarnation) {
 			a.peers = append(a.peers, node)
 		}
 	}
-	slices.SortFunc(a.peers, func(x, y *member) int { return cmp.Compare(x.Incarnation, y.Incarnation) })
+	slices.SortFunc(a.peers, compareIncarnation)
+	for _, node := range a.peers {
+		a.peersByURL[node.URL] = node
+	}
 }
 
 // listActiveNodes returns the nodes that can take rooms. It has this node's current record instead of

@@ -16,18 +16,24 @@ const failedRoomDelay = time.Second
 
 // runningRoom is a room whose record, as far as this node knows, carries the epoch that it runs.
 type runningRoom struct {
-	id               RoomID
-	load             int64
-	participantCount int
+	id   RoomID
+	load int64
+	size owner.Size
 	// standbyURL is empty while no other node can take rooms.
 	standbyURL string
 	status     owner.Status
 	// claimDeadline is when the last request to claim the room counts as failed, or 0.
 	claimDeadline time.Duration
+	// Rebalancing skips a room before movableAt, or if a join's token has pinned it to this node.
+	movableAt time.Duration
+	pinned    bool
 }
 
 func (a *Agent) startRoom(name string, claim store.ClaimResult, planned bool) {
 	running := &runningRoom{id: RoomID{Name: name, Epoch: claim.Ownership.Epoch}}
+	if claim.Ownership.Reason != store.ClaimCreate {
+		running.movableAt = a.uptime + roomMoveInterval
+	}
 	a.running[name] = running
 	a.ownerCount++
 	a.emit(StartRoom{Room: running.id, Reason: claim.Ownership.Reason, Log: claim.Log, Standbys: a.takeStandbys(name), Planned: planned})

@@ -111,7 +111,7 @@ func (a *Agent) routeHello(name string, held *heldHello, needs *routeNeeds) (don
 		needs.read = true
 		return false
 	case a.running[name] != nil:
-		a.emit(SendToRoom{Room: a.running[name].id, Input: held.Attach})
+		a.deliverHello(a.running[name], held.Attach)
 	case entry.Epoch == 0 && canCreate:
 		return a.routeFirstJoin(name, held, needs)
 	case entry.Epoch == 0 && held.Hello.Join != nil:
@@ -129,6 +129,11 @@ func (a *Agent) routeHello(name string, held *heldHello, needs *routeNeeds) (don
 		return false
 	}
 	return true
+}
+
+func (a *Agent) deliverHello(running *runningRoom, attach owner.Attach) {
+	running.pinned = running.pinned || attach.Claims.Node == a.self.Name
+	a.emit(SendToRoom{Room: running.id, Input: attach})
 }
 
 func (a *Agent) routeFirstJoin(name string, held *heldHello, needs *routeNeeds) (done bool) {

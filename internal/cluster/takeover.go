@@ -141,11 +141,13 @@ func (a *Agent) claimIfOrphaned(name string) {
 
 func (a *Agent) removeDeadNodes() {
 	incarnations := slices.AppendSeq(slices.Collect(maps.Keys(a.directory.nodes)), maps.Keys(a.leases.revisions))
+	limit := a.leases.limits.orphan
+	incarnations = slices.DeleteFunc(incarnations, func(incarnation string) bool {
+		return a.leases.findLapse(incarnation, limit) == nil || !a.isSweeperOf(incarnation)
+	})
 	slices.Sort(incarnations)
 	for _, incarnation := range slices.Compact(incarnations) {
-		if lapse := a.leases.findLapse(incarnation, a.leases.limits.orphan); lapse != nil && a.isSweeperOf(incarnation) {
-			a.emit(RemoveNode{Lapse: *lapse})
-		}
+		a.emit(RemoveNode{Lapse: store.Lapse{Incarnation: incarnation, Revision: limit}})
 	}
 }
 

@@ -50,11 +50,15 @@ func (o *Owner) handleDrain(drain Drain) {
 }
 
 func (o *Owner) cancelDrain() {
-	o.outgoing.isDrain = false
+	o.outgoing.isDrain, o.outgoing.isOptional = false, false
 	o.setHandoverTarget(nil)
 }
 
 func (o *Owner) setHandoverTarget(target *store.Node) {
+	if target == nil && o.outgoing.target != nil && len(o.status.FallbackURLs) == 0 {
+		// A client keeps the last standby that was named, so that one must stop being urgent.
+		o.status.FallbackURLs = []string{o.outgoing.target.URL}
+	}
 	o.outgoing.target = target
 	for _, session := range o.sessions {
 		o.sendHeartbeat(session, protocol.Heartbeat{Standby: o.nameStandby(session)})
@@ -74,10 +78,12 @@ func (o *Owner) advanceOutgoingHandover() {
 	}
 }
 
-// areStandbysConnected reports whether every client that is heard has a transport to the target.
+// areStandbysConnected reports whether every client that is heard has a transport to the target. An
+// optional handover also waits for the attached clients that are silent.
 func (o *Owner) areStandbysConnected() bool {
 	return !slices.ContainsFunc(o.sessions, func(session *session) bool {
-		return o.isHeard(session) && session.connection.lastPing.StandbyURL != o.outgoing.target.URL
+		isRequired := o.isHeard(session) || o.outgoing.isOptional && session.connection != nil
+		return isRequired && session.connection.lastPing.StandbyURL != o.outgoing.target.URL
 	})
 }
 

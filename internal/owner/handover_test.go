@@ -83,6 +83,28 @@ func TestDrainProceedsWithoutStandbysAfterATimeout(t *testing.T) {
 	require.Equal(t, &otherNode, f.handover)
 }
 
+func TestOptionalDrainWaitsForStandbysUntilItIsCanceled(t *testing.T) {
+	f := newFixture(t)
+	alice := f.joinRoom("alice")
+	f.stepOwner(owner.Status{FallbackURLs: []string{"ws://third"}}, owner.Drain{Target: otherNode, Optional: true})
+	f.advanceTime(10 * time.Second)
+	require.Nil(t, f.handover)
+
+	f.stepOwner(owner.CancelDrain{})
+	require.Equal(t, "ws://third", alice.heartbeat.Standby.URL)
+	alice.ping.StandbyURL = otherNode.URL
+	f.advanceTime(time.Second)
+	require.Nil(t, f.handover)
+}
+
+func TestCanceledDrainEndsTheUrgencyWithoutAFallback(t *testing.T) {
+	f := newFixture(t)
+	alice := f.joinRoom("alice")
+	f.stepOwner(owner.Drain{Target: otherNode}, owner.Status{}, owner.CancelDrain{})
+	require.NotNil(t, alice.heartbeat.Standby)
+	require.False(t, alice.heartbeat.Standby.Urgent)
+}
+
 func TestPartlyUnreachableRoomMovesOnlyWhenConnectedClientsHaveAStandby(t *testing.T) {
 	f := newFixture(t)
 	alice := f.joinRoom("alice")

@@ -1,17 +1,25 @@
 package owner
 
-import "github.com/wovenleaf/rsfu/internal/room"
+import (
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/protocol"
+)
 
-// Size has the counts on which a room's forwarding cost depends.
+// Size has the counts on which a room's placement depends.
 type Size struct {
 	ParticipantCount, SubscriptionCount int
+	// ReconnectingCount is the number of participants within their resume window.
+	ReconnectingCount int
 }
 
 // MeasureSize takes time proportional to the number of subscriptions in state.
 func MeasureSize(state room.State) (size Size) {
-	for _, session := range state.Sessions() {
+	for _, participant := range state.Participants() {
 		size.ParticipantCount++
-		size.SubscriptionCount += state.CountSubscriptions(session.Identity)
+		size.SubscriptionCount += state.CountSubscriptions(participant.Identity)
+		if participant.Presence == protocol.PresenceReconnecting {
+			size.ReconnectingCount++
+		}
 	}
 	return size
 }

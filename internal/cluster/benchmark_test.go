@@ -1,0 +1,51 @@
+package cluster_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+// newPeakFixture returns one of 60 nodes, each with 100 rooms.
+func newPeakFixture(b *testing.B) *fixture {
+	var peers []store.Node
+	for index := range 59 {
+		peers = append(peers, buildNode(fmt.Sprint("peer-", index)))
+	}
+	f := newFixture(b, peers...)
+	for index := range 100 {
+		f.sendJoin(fmt.Sprint("local/", index), localNode.Name)
+		for _, peer := range peers {
+			_, err := f.store.Claim(b.Context(), store.Claim{Room: fmt.Sprint(peer.Name, "/", index), Owner: peer})
+			require.NoError(b, err)
+		}
+	}
+	f.advanceTime(20 * time.Second)
+	return f
+}
+
+// BenchmarkAgentAtPeak includes the in-memory store's time.
+func BenchmarkAgentAtPeak(b *testing.B) {
+	runOperation := func(name string, operation func(f *fixture, iteration int)) {
+		b.Run(name, func(b *testing.B) {
+			f := newPeakFixture(b)
+			b.ReportAllocs()
+			for iteration := 0; b.Loop(); iteration++ {
+				f.effects = f.effects[:0]
+				operation(f, iteration)
+			}
+		})
+	}
+	runOperation("IdleSecond", func(f *fixture, _ int) { f.advanceTime(time.Second) })
+	runOperation("PlaceRoom", func(f *fixture, _ int) { f.sendJoin(roomName, f.renewingPeers[0].Name) })
+	runOperation("LoadUpdate", func(f *fixture, iteration int) {
+		f.putNode(store.NodeRecord{Node: f.renewingPeers[0], Load: int64(iteration)})
+	})
+	runOperation("MembersChange", func(f *fixture, iteration int) {
+		f.putNode(store.NodeRecord{Node: f.renewingPeers[iteration/2%len(f.renewingPeers)], Draining: iteration%2 == 0})
+	})
+}

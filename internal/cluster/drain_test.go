@@ -1,0 +1,92 @@
+package cluster_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/owner"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+// countDrainTargets returns the number of handovers that were prepared, per target name.
+func (f *fixture) countDrainTargets() map[string]int {
+	counts := map[string]int{}
+	for _, drain := range filterRoomInputs[owner.Drain](f) {
+		counts[drain.Target.Name]++
+	}
+	return counts
+}
+
+func TestUndrainKeepsTheRoomsThatHaveNotMoved(t *testing.T) {
+	f := newFixture(t, peerA)
+	ids := f.createRooms(10, 10)
+	f.stepAgent(cluster.Drain{})
+	f.stepAgent(cluster.RoomPrepared{Room: ids[0], Target: peerA})
+	require.False(t, f.agent.IsReady())
+
+	f.stepAgent(cluster.Undrain{})
+	require.True(t, f.agent.IsReady())
+	require.False(t, f.getPublishedRecord().Draining)
+	require.Contains(t, f.effects, cluster.SendToRoom{Room: ids[1], Input: owner.CancelDrain{}})
+	require.Len(t, filterRoomInputs[owner.CancelDrain](f), 1, "the target may still claim the other room")
+	f.advanceTime(500 * time.Millisecond)
+	require.Len(t, filterRoomInputs[owner.CancelDrain](f), 2)
+}
+
+func TestOnlyADrainWithExitEndsTheNodeAndIsFinal(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.stepAgent(cluster.Drain{})
+	f.advanceTime(10 * time.Second)
+	require.False(t, f.agent.CanExit())
+	f.stepAgent(cluster.Drain{Exit: true}, cluster.Undrain{})
+	require.True(t, f.agent.Status().Draining)
+	require.True(t, f.agent.CanExit())
+}
+
+func TestDrainedNodeRecoversAndHandsOverItsOwnOrphan(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.stepAgent(cluster.Drain{})
+	f.setOwner(localNode, store.ClaimCreate)
+	f.advanceTime(time.Second)
+	f.requireClaim(store.ClaimOrphan)
+	require.Equal(t, []owner.Drain{{Target: peerA}}, filterRoomInputs[owner.Drain](f))
+}
+
+func TestDrainReplacesAnOptionalMove(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.stepAgent(cluster.MoveRoom{RequestID: 1, Room: f.createRooms(10)[0].Name})
+	f.stepAgent(cluster.Drain{})
+	require.Equal(t, []owner.Drain{{Target: peerA, Optional: true}, {Target: peerA}}, filterRoomInputs[owner.Drain](f))
+	f.requireMoveError(1, cluster.ErrMoveFailed)
+}
+
+func TestDrainPrefersANodeThatWillNotRestart(t *testing.T) {
+	for name, prepareFixture := range map[string]func(*testing.T) *fixture{
+		"newer version": func(t *testing.T) *fixture {
+			f := newFixture(t, peerA, peerB)
+			f.putNode(store.NodeRecord{Node: peerA, Version: "v1.9.0"})
+			f.putNode(store.NodeRecord{Node: peerB, Version: "v1.10.0"})
+			return f
+		},
+		"recent start": func(t *testing.T) *fixture {
+			f := newFixture(t, peerA)
+			f.addPeer(peerB)
+			return f
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := prepareFixture(t)
+			f.createRooms(10, 10, 10, 10)
+			f.stepAgent(cluster.Drain{})
+			require.Equal(t, map[string]int{peerB.Name: 4}, f.countDrainTargets())
+
+			f = prepareFixture(t)
+			f.createRooms(2000, 2000, 2000, 2000)
+			f.stepAgent(cluster.Drain{})
+			require.Equal(t, map[string]int{peerA.Name: 2, peerB.Name: 2}, f.countDrainTargets(), "balance comes first")
+		})
+	}
+}

@@ -1,0 +1,77 @@
+package cluster_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/owner"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+func (f *fixture) requireMoveError(requestID uint64, expected error) {
+	f.t.Helper()
+	results := filterEffects[cluster.MoveFinished](f)
+	require.NotEmpty(f.t, results)
+	require.Equal(f.t, requestID, results[len(results)-1].RequestID)
+	require.ErrorIs(f.t, results[len(results)-1].Err, expected)
+}
+
+func TestMoveHandsOneRoomOverAndReportsTheNewOwner(t *testing.T) {
+	for targetName, target := range map[string]store.Node{peerA.Name: peerA, "": peerB} {
+		f := newFixture(t, peerA, peerB)
+		f.putNode(store.NodeRecord{Node: peerA, Load: 100})
+		id := f.createRooms(10, 10)[0]
+		f.stepAgent(cluster.MoveRoom{RequestID: 7, Room: id.Name, TargetName: targetName})
+		require.Equal(t, []owner.Drain{{Target: target, Optional: true}}, filterRoomInputs[owner.Drain](f))
+		f.stepAgent(cluster.RoomPrepared{Room: id, Target: target})
+		f.requireHandoverRequest(id, target, store.ClaimHandover)
+		require.Empty(t, filterEffects[cluster.MoveFinished](f))
+
+		ownership := f.claimRoom(id, target)
+		require.Equal(t, []cluster.MoveFinished{{RequestID: 7, Ownership: ownership}}, filterEffects[cluster.MoveFinished](f))
+		require.True(t, f.agent.IsReady())
+	}
+}
+
+func TestInvalidMovesAreRefused(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.putNode(store.NodeRecord{Node: peerB, Draining: true})
+	name := f.createRooms(10)[0].Name
+	f.stepAgent(cluster.MoveRoom{RequestID: 1, Room: "unknown"})
+	f.requireMoveError(1, cluster.ErrNotOwner)
+	f.stepAgent(cluster.MoveRoom{RequestID: 2, Room: name, TargetName: "unknown"})
+	f.requireMoveError(2, cluster.ErrNoTarget)
+	f.stepAgent(cluster.MoveRoom{RequestID: 3, Room: name, TargetName: peerB.Name})
+	f.requireMoveError(3, cluster.ErrNoTarget)
+	f.stepAgent(cluster.MoveRoom{RequestID: 4, Room: name, TargetName: localNode.Name})
+	f.requireMoveError(4, nil)
+	require.Empty(t, filterRoomInputs[owner.Drain](f))
+
+	f.stepAgent(cluster.MoveRoom{RequestID: 5, Room: name}, cluster.MoveRoom{RequestID: 6, Room: name})
+	f.requireMoveError(6, cluster.ErrMoveInProgress)
+}
+
+func TestMoveIsCanceledAfterItsTimeout(t *testing.T) {
+	f := newFixture(t, peerA)
+	id := f.createRooms(10)[0]
+	f.stepAgent(cluster.MoveRoom{RequestID: 1, Room: id.Name})
+	f.advanceTime(4*time.Second - tick)
+	require.Empty(t, filterRoomInputs[owner.CancelDrain](f))
+
+	f.advanceTime(tick)
+	f.requireMoveError(1, cluster.ErrMoveFailed)
+	require.Len(t, filterRoomInputs[owner.CancelDrain](f), 1)
+	f.stepAgent(cluster.RoomPrepared{Room: id, Target: peerA})
+	require.Empty(t, filterEffects[cluster.SendHandover](f), "the report crossed the cancellation")
+}
+
+func TestMoveFailsIfAnotherNodeClaimsTheRoom(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	id := f.createRooms(10)[0]
+	f.stepAgent(cluster.MoveRoom{RequestID: 1, Room: id.Name, TargetName: peerA.Name})
+	f.claimRoom(id, peerB)
+	f.requireMoveError(1, cluster.ErrMoveFailed)
+}

@@ -1,0 +1,128 @@
+package cluster_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/owner"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+func TestAdmissionReservesCapacityForANodeFailure(t *testing.T) {
+	for name, test := range map[string]struct {
+		peerB store.NodeRecord
+		// limit is the load of peerA at which new rooms are refused.
+		limit int64
+	}{
+		"equal nodes":     {store.NodeRecord{Node: peerB, Load: 100}, 2*capacity - 100},
+		"larger node":     {store.NodeRecord{Node: peerB, Capacity: 5 * capacity}, 2 * capacity},
+		"draining node":   {store.NodeRecord{Node: peerB, Load: 100, Draining: true}, capacity - 100},
+		"overloaded node": {store.NodeRecord{Node: peerB, Load: 100, Overloaded: true}, capacity},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, peerA, peerB)
+			f.putNode(test.peerB)
+			f.putNode(store.NodeRecord{Node: peerA, Load: test.limit - 1})
+			require.Nil(t, f.getLastMessage(f.sendJoin("admitted", "")).Error)
+			f.putNode(store.NodeRecord{Node: peerA, Load: test.limit})
+			f.requireError(f.sendJoin("refused", ""), protocol.CodeRetry)
+		})
+	}
+}
+
+func TestSingleNodeAdmitsUpToItsCapacity(t *testing.T) {
+	f := newFixture(t)
+	f.createRooms(capacity-1, 1)
+	f.requireError(f.sendJoin(roomName, ""), protocol.CodeRetry)
+}
+
+func TestFullClusterRefusesOnlyUnpinnedNewRooms(t *testing.T) {
+	f := newFixture(t, peerA)
+	existing := f.createRooms(2 * capacity)[0]
+	f.stepAgent(cluster.MediaOverload{Overloaded: true})
+	f.requireError(f.sendHello(protocol.Hello{Join: &protocol.Join{}, Redirected: true}, auth.Claims{Room: "new"}), protocol.CodeRetry)
+
+	f.effects = nil
+	f.sendJoin(existing.Name, "")
+	f.sendJoin("pinned", localNode.Name)
+	f.setOwner(peerA, store.ClaimCreate)
+	f.probeOutcome = cluster.ProbeCrashed
+	f.sendResume(peerA.Incarnation)
+	require.Len(t, filterRoomInputs[owner.Attach](f), 3)
+}
+
+func TestOverloadedNodePublishesThatAndTakesNoNewRoom(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.stepAgent(cluster.MediaOverload{Overloaded: true})
+	require.True(t, f.getPublishedRecord().Overloaded)
+	require.NotContains(t, f.placeRooms(""), localNode.Name)
+	connection := f.sendHello(protocol.Hello{Join: &protocol.Join{}, Redirected: true}, auth.Claims{Room: roomName})
+	require.NotNil(t, f.getLastMessage(connection).Redirect)
+
+	f.stepAgent(cluster.MediaOverload{})
+	require.Contains(t, f.placeRooms(""), localNode.Name)
+}
+
+func TestMinorLoadChangesArePublishedRarely(t *testing.T) {
+	f := newFixture(t)
+	id := f.createRooms(1000)[0]
+	f.stepAgent(cluster.RoomSize{Room: id, Size: owner.Size{ParticipantCount: 10, SubscriptionCount: 1000}})
+	require.Equal(t, cluster.Status{Ready: true, Rooms: 1, Participants: 10, Load: 1020, Capacity: capacity}, f.agent.Status())
+	f.advanceTime(30*time.Second - tick)
+	require.EqualValues(t, 1000, f.getPublishedRecord().Load)
+	f.advanceTime(tick)
+	require.EqualValues(t, 1020, f.getPublishedRecord().Load)
+
+	f.setRoomLoad(id, 2000)
+	f.advanceTime(time.Second - tick)
+	require.EqualValues(t, 1020, f.getPublishedRecord().Load)
+	f.advanceTime(tick)
+	require.EqualValues(t, 2000, f.getPublishedRecord().Load)
+}
+
+// countStandbys returns how many of the rooms have their standby at each URL.
+func (f *fixture) countStandbys(ids []cluster.RoomID) map[string]int {
+	counts := map[string]int{}
+	for _, id := range ids {
+		counts[f.getStandbyURL(id)]++
+	}
+	return counts
+}
+
+func (f *fixture) getStandbyURL(id cluster.RoomID) (url string) {
+	for _, send := range filterEffects[cluster.SendToRoom](f) {
+		if status, isStatus := send.Input.(owner.Status); isStatus && send.Room == id {
+			url = status.FallbackURLs[0]
+		}
+	}
+	return url
+}
+
+func TestRoomsThatGrowLargeStopSharingAStandby(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	ids := slices.DeleteFunc(f.createRooms(2, 2, 2, 2), func(id cluster.RoomID) bool { return f.getStandbyURL(id) != peerA.URL })
+	for _, id := range ids {
+		f.setRoomLoad(id, 400)
+	}
+	require.Equal(t, map[string]int{peerA.URL: 2}, f.countStandbys(ids))
+	for _, id := range ids {
+		f.setRoomLoad(id, 2500)
+	}
+	require.Equal(t, map[string]int{peerA.URL: 1, peerB.URL: 1}, f.countStandbys(ids))
+}
+
+func TestStandbyIsRenamedOnlyWhenItsNodeCannotTakeRooms(t *testing.T) {
+	f := newFixture(t, peerA)
+	ids := f.createRooms(slices.Repeat([]int{100}, 10)...)
+	f.addPeer(peerB)
+	require.Equal(t, map[string]int{peerA.URL: 10}, f.countStandbys(ids))
+	f.putNode(store.NodeRecord{Node: peerA, Draining: true})
+	f.putNode(store.NodeRecord{Node: peerA})
+	require.Equal(t, map[string]int{peerB.URL: 10}, f.countStandbys(ids))
+}

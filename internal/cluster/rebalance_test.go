@@ -1,0 +1,81 @@
+package cluster_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/owner"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+const (
+	rebalanceDelay    = 15 * time.Second
+	rebalanceInterval = 4 * time.Second
+)
+
+func TestRebalancingStartsAfterADelayAtALimitedRate(t *testing.T) {
+	f := newFixture(t)
+	ids := f.createRooms(slices.Repeat([]int{100}, 100)...)
+	f.addPeer(peerA)
+	f.advanceTime(rebalanceDelay - tick)
+	require.Empty(t, f.countDrainTargets())
+
+	f.advanceTime(rebalanceInterval)
+	require.Equal(t, slices.Repeat([]owner.Drain{{Target: peerA, Optional: true}}, 4), filterRoomInputs[owner.Drain](f))
+	f.stepAgent(cluster.RoomPrepared{Room: ids[0], Target: peerA})
+	f.requireHandoverRequest(ids[0], peerA, store.ClaimRebalance)
+}
+
+func TestRebalancingConditions(t *testing.T) {
+	for name, test := range map[string]struct {
+		change            func(*fixture, []cluster.RoomID)
+		expectedMoveCount int
+	}{
+		"imbalance": {func(*fixture, []cluster.RoomID) {}, 1},
+		"small imbalance": {change: func(f *fixture, ids []cluster.RoomID) {
+			f.setRoomLoad(ids[0], 490)
+			f.setRoomLoad(ids[1], 490)
+		}},
+		"one large room": {change: func(f *fixture, ids []cluster.RoomID) { f.setRoomLoad(ids[0], 100) }},
+		"pinned rooms": {change: func(f *fixture, ids []cluster.RoomID) {
+			f.sendJoin(ids[0].Name, localNode.Name)
+			f.sendJoin(ids[1].Name, localNode.Name)
+		}},
+		"reconnecting participants": {change: func(f *fixture, ids []cluster.RoomID) {
+			for _, id := range ids {
+				f.stepAgent(cluster.RoomSize{Room: id, Size: owner.Size{SubscriptionCount: 2000, ReconnectingCount: 1}})
+			}
+		}},
+		"equal utilization": {change: func(f *fixture, _ []cluster.RoomID) {
+			f.putNode(store.NodeRecord{Node: peerA, Load: 1000, Capacity: capacity / 4})
+		}},
+		"overloaded target": {change: func(f *fixture, _ []cluster.RoomID) { f.putNode(store.NodeRecord{Node: peerA, Overloaded: true}) }},
+		"node failure":      {change: func(f *fixture, _ []cluster.RoomID) { f.renewingPeers = []store.Node{peerA} }},
+		"store stall": {change: func(f *fixture, _ []cluster.RoomID) {
+			f.renewalsFail = true
+			f.advanceTime(500 * time.Millisecond)
+			f.renewalsFail = false
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, peerA, peerB)
+			f.putNode(store.NodeRecord{Node: peerB, Draining: true})
+			f.advanceTime(17 * time.Second) // to the start of a round after rebalanceDelay
+			test.change(f, f.createRooms(2000, 2000))
+			f.advanceTime(2*rebalanceInterval - time.Second)
+			require.Len(t, filterRoomInputs[owner.Drain](f), test.expectedMoveCount)
+		})
+	}
+}
+
+func TestRebalancingIsNotBlockedByABusierNodeThatMovesNothing(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.putNode(store.NodeRecord{Node: peerB, Load: 5000})
+	f.createRooms(2000, 2000)
+	f.advanceTime(rebalanceDelay + 4*rebalanceInterval)
+	require.Positive(t, f.countDrainTargets()[peerA.Name])
+}
