@@ -1,0 +1,45 @@
+package driver
+
+import (
+	"fmt"
+
+	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
+)
+
+// CheckScenario returns an error if the driver would not give LiveKit the load and the fault that
+// s gives rsfu.
+func CheckScenario(s *scenario.Scenario) error {
+	for _, group := range s.Groups {
+		if group.Node != 0 {
+			return fmt.Errorf("group %q needs node: 0, because LiveKit runs as one node", group.Name)
+		}
+		if key := findUnsupportedKey(group); key != "" {
+			return fmt.Errorf("group %q sets %s, which the LiveKit driver does not support", group.Name, key)
+		}
+	}
+	for index, event := range s.Events {
+		if index > 0 || event.Action != scenario.KillNode || event.Node != 0 {
+			return fmt.Errorf("events has %s at %s, expected nothing but one kill_node with node: 0", event.Action, event.At)
+		}
+	}
+	return nil
+}
+
+func findUnsupportedKey(group scenario.Group) string {
+	switch {
+	case group.StartAt != nil:
+		return "start_at"
+	case group.EndAt != nil:
+		return "end_at"
+	case group.Publish.Screen > 0:
+		return "publish.screen"
+	case group.VideoSubscriptions != scenario.Unlimited:
+		return "video_subscriptions"
+	case group.ChangesPerMinute > 0:
+		return "changes_per_minute"
+	case group.Network != scenario.Network{}:
+		return "network"
+	default:
+		return ""
+	}
+}
