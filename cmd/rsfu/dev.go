@@ -20,7 +20,7 @@ type devCommand struct {
 	Nodes        int    `default:"3" help:"Number of nodes."`
 	StoreMembers int    `default:"3" help:"Number of store members."`
 	Directory    string `default:".rsfu-dev" help:"Directory for the key, which is kept across runs, and for the logs and store data, which are not."`
-	FirstPort    int    `default:"7880" help:"First of the consecutive TCP ports, two for each process. The classroom uses the port below it. 0 chooses free ports."`
+	FirstPort    int    `default:"7880" help:"First of the consecutive TCP ports, three for each node and two for each store member. The classroom uses the port below it. 0 chooses free ports."`
 }
 
 func (c *devCommand) Run(ctx context.Context) error {
@@ -64,7 +64,7 @@ func (c *devCommand) printSummary(cluster *localcluster.Cluster, classroomURL st
 	fmt.Println("The cluster is ready. Press Ctrl-C to stop it.")
 	fmt.Println("Open the example classroom at", classroomURL)
 	for _, node := range cluster.Nodes {
-		fmt.Printf(row, node.Name, node.URL)
+		fmt.Printf(row, node.Name, node.URL+"  admin API: "+node.AdminURL)
 	}
 	fmt.Printf(row, "store", strings.Join(cluster.StoreEndpoints(), ","))
 	fmt.Printf(row, "logs", c.Directory)

@@ -8,9 +8,11 @@ import (
 	"path/filepath"
 
 	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/admin"
 	"github.com/wovenleaf/rsfu/internal/certificate"
 	"github.com/wovenleaf/rsfu/internal/node"
 	"github.com/wovenleaf/rsfu/internal/textfile"
+	"github.com/wovenleaf/rsfu/internal/webhook"
 )
 
 type keygenCommand struct {
@@ -69,10 +71,16 @@ func (c *keygenCommand) getHostDirectory(names certificate.Names) string {
 // createSharedKeys writes the secrets that all nodes have in common, and the bearer tokens that follow from them.
 func createSharedKeys(directory string) error {
 	clusterKey := auth.GenerateKey()
+	webhookSecret, err := webhook.DeriveSecret(clusterKey)
+	if err != nil {
+		return err
+	}
 	return errors.Join(
 		auth.WriteKeyFile(filepath.Join(directory, "cluster.key"), clusterKey),
 		auth.WriteKeyFile(filepath.Join(directory, "token-keys", auth.DefaultKeyID+".key"), auth.GenerateKey()),
-		createBearerToken(directory, clusterKey, node.MetricsPurpose))
+		createBearerToken(directory, clusterKey, node.MetricsPurpose),
+		createBearerToken(directory, clusterKey, admin.TokenPurpose),
+		textfile.Create(filepath.Join(directory, "webhook.secret"), []byte(webhookSecret+"\n")))
 }
 
 func createBearerToken(directory string, clusterKey auth.Key, purpose string) error {

@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strconv"
 	"syscall"
 
 	"github.com/alecthomas/kong"
 
 	"github.com/wovenleaf/rsfu/internal/config"
 	"github.com/wovenleaf/rsfu/internal/node"
+	"github.com/wovenleaf/rsfu/internal/owner"
 )
 
 const (
@@ -32,6 +34,9 @@ type commandLine struct {
 	StoreStatus storeStatusCommand `cmd:"" help:"Print the status of a store member, or fail if it is not ready."`
 	Keygen      keygenCommand      `cmd:"" help:"Generate the keys and certificates of a cluster."`
 	Token       tokenCommand       `cmd:"" help:"Print a token that admits one identity to one room."`
+	Secret      secretCommand      `cmd:"" help:"Print a secret for the application's backend."`
+	Room        roomCommand        `cmd:"" help:"Inspect, moderate and move rooms."`
+	Node        nodeCommand        `cmd:"" help:"Inspect and drain nodes."`
 	Load        loadCommand        `cmd:"" help:"Run fault scenarios and check their histories."`
 }
 
@@ -58,7 +63,7 @@ func runCommand(arguments []string) error {
 	parser := kong.Must(&commandLine{},
 		kong.Name("rsfu"),
 		kong.Description("A cluster of WebRTC forwarding servers whose calls survive network switches, crashes and upgrades."),
-		kong.Vars{"version": "rsfu " + node.ReadVersion()},
+		kong.Vars{"version": "rsfu " + node.ReadVersion(), "change_rate": strconv.Itoa(owner.DefaultChangeRate)},
 		config.BindEnvironment(),
 		kong.BindTo(ctx, (*context.Context)(nil)))
 	command, err := parser.Parse(arguments)

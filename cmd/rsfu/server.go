@@ -28,7 +28,8 @@ type serverCommand struct {
 	AdvertisePeerURL string         `placeholder:"URL" help:"URL at which other nodes reach this one. Default: the --peer-listen address."`
 	AdminListen      netip.AddrPort `placeholder:"IP:PORT" help:"Private address that serves the admin API, metrics and profiles. Default: none."`
 
-	Security node.Security `embed:"" group:"Security"`
+	Security node.Security     `embed:"" group:"Security"`
+	Rooms    node.RoomSettings `embed:"" group:"Rooms"`
 
 	MediaIP          []netip.Addr `default:"127.0.0.1" placeholder:"IP" help:"Addresses that the media port binds: IPv4, IPv6 or one of each. Default: 127.0.0.1."`
 	AdvertiseMediaIP []netip.Addr `placeholder:"IP" help:"Addresses to which clients send media, in order of preference. Default: --media-ip."`
@@ -58,6 +59,7 @@ func (c *serverCommand) Run(ctx context.Context) error {
 		AdvertisedPeerURL:  c.AdvertisePeerURL,
 		AdminListenAddress: c.AdminListen,
 		Security:           c.Security,
+		RoomSettings:       c.Rooms,
 		StoreEndpoints:     c.Store,
 		Key:                key,
 		Media: forward.Config{

@@ -19,8 +19,9 @@ const clientTimeout = 2 * requestTimeout
 // Client calls the API of one node.
 type Client struct {
 	// URL is the http:// or https:// base URL of the node's admin listener.
-	URL    string
-	Secret string
+	URL   string
+	Token string
+	HTTP  *http.Client
 }
 
 // Call is one request.
@@ -41,7 +42,7 @@ func SendCall[T any](ctx context.Context, client Client, call Call) (output T, e
 	if err != nil {
 		return output, err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := client.HTTP.Do(request)
 	if err != nil {
 		return output, err
 	}
@@ -89,7 +90,7 @@ func (c Client) buildRequest(ctx context.Context, call Call) (*http.Request, err
 		return nil, err
 	}
 	request.URL.RawQuery = call.Query.Encode()
-	request.Header.Set("Authorization", "Bearer "+c.Secret)
+	request.Header.Set("Authorization", "Bearer "+c.Token)
 	request.Header.Set("Content-Type", "application/json")
 	if call.IdempotencyKey != "" {
 		request.Header.Set(idempotencyKeyHeader, call.IdempotencyKey)

@@ -18,7 +18,6 @@ const (
 // Error codes of the API, besides protocol.CodeRetry and the rejections of a room.Moderation.
 const (
 	CodeInvalidRequest protocol.ErrorCode = "invalid_request"
-	CodeUnauthorized   protocol.ErrorCode = "unauthorized"
 	CodeNotFound       protocol.ErrorCode = "not_found"
 	CodeNoTarget       protocol.ErrorCode = "no_target"
 	CodeUnreadableRoom protocol.ErrorCode = "unreadable_room"
@@ -28,8 +27,6 @@ func getStatus(code protocol.ErrorCode) int {
 	switch code {
 	case CodeInvalidRequest:
 		return http.StatusBadRequest
-	case CodeUnauthorized:
-		return http.StatusUnauthorized
 	case CodeNotFound:
 		return http.StatusNotFound
 	case CodeNoTarget, room.CodeTooManyRestrictions:

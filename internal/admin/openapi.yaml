@@ -174,7 +174,7 @@ paths:
 
 components:
   securitySchemes:
-    bearer: {type: http, scheme: bearer, description: The output of `rsfu secret admin`.}
+    bearer: {type: http, scheme: bearer, description: The output of `rsfu secret admin`. Any other token gets 401 with a plain-text body.}
 
   parameters:
     room: {name: room, in: path, required: true, schema: {type: string}}
@@ -278,7 +278,7 @@ components:
       properties:
         code:
           type: string
-          enum: [invalid_request, unauthorized, not_found, no_target, too_many_restrictions, idempotency_key_reused, unreadable_room, retry]
+          enum: [invalid_request, not_found, no_target, too_many_restrictions, idempotency_key_reused, unreadable_room, retry]
         message: {type: string}
     RoomPage:
       type: object

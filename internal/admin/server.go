@@ -6,16 +6,18 @@ package admin
 
 import (
 	"context"
-	"crypto/subtle"
 	_ "embed" // for openAPIDocument
 	"net/http"
 	"time"
 
 	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/bearer"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/store"
-	"github.com/wovenleaf/rsfu/protocol"
 )
+
+// TokenPurpose derives the bearer token from the cluster's key.
+const TokenPurpose = "admin"
 
 // requestTimeout outlasts the slowest failover: the orphan claim of a room that no client asks for.
 const requestTimeout = 15 * time.Second
@@ -37,29 +39,28 @@ type Peers interface {
 
 // Server serves the paths below /v1/.
 type Server struct {
-	store         Store
-	peers         Peers
-	authorization []byte
-	mux           *http.ServeMux
+	store Store
+	peers Peers
+	mux   *http.ServeMux
 }
 
 // handler returns the body of a 200 response, or an error for writeError.
 type handler func(*http.Request) (any, error)
 
-// DeriveSecret returns the bearer token of the cluster that has key.
-func DeriveSecret(key auth.Key) (string, error) {
-	return key.DeriveSecret("admin")
+// DeriveToken returns the bearer token of the cluster that has key.
+func DeriveToken(key auth.Key) (string, error) {
+	return key.DeriveSecret(TokenPurpose)
 }
 
-// NewServer returns a server that accepts the bearer token DeriveSecret(key).
+// NewServer returns a server that accepts the bearer token DeriveToken(key).
 func NewServer(key auth.Key, roomStore Store, peers Peers) (*Server, error) {
-	secret, err := DeriveSecret(key)
+	token, err := DeriveToken(key)
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{store: roomStore, peers: peers, authorization: []byte("Bearer " + secret), mux: http.NewServeMux()}
+	s := &Server{store: roomStore, peers: peers, mux: http.NewServeMux()}
 	for pattern, handle := range s.listRoutes() {
-		s.mux.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) { s.serveRoute(handle, response, request) })
+		s.mux.Handle(pattern, bearer.RequireToken(token, handle))
 	}
 	s.mux.HandleFunc("GET /v1/openapi.yaml", func(response http.ResponseWriter, _ *http.Request) {
 		response.Header().Set("Content-Type", "application/yaml")
@@ -93,12 +94,7 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 	s.mux.ServeHTTP(response, request)
 }
 
-func (s *Server) serveRoute(handle handler, response http.ResponseWriter, request *http.Request) {
-	if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), s.authorization) != 1 {
-		response.Header().Set("WWW-Authenticate", "Bearer")
-		writeError(response, protocol.Errorf(CodeUnauthorized, `Authorization is not "Bearer" and the output of "rsfu secret admin"`))
-		return
-	}
+func (handle handler) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	if err := validatePath(request); err != nil {
 		writeError(response, err)
 		return

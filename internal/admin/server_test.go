@@ -36,7 +36,7 @@ type fixture struct {
 func newFixture(t *testing.T, roomNames ...string) *fixture {
 	f, key := &fixture{t: t, store: memstore.New(), handleCommand: func(store.Node) error { return nil }}, auth.GenerateKey()
 	var err error
-	f.secret, err = admin.DeriveSecret(key)
+	f.secret, err = admin.DeriveToken(key)
 	require.NoError(t, err)
 	f.server, err = admin.NewServer(key, f.store, f)
 	require.NoError(t, err)
@@ -68,7 +68,7 @@ func (f *fixture) sendRequest(method, path, body string) *httptest.ResponseRecor
 func (f *fixture) startClient() admin.Client {
 	listener := httptest.NewServer(f.server)
 	f.t.Cleanup(listener.Close)
-	return admin.Client{URL: listener.URL, Secret: f.secret}
+	return admin.Client{URL: listener.URL, Token: f.secret, HTTP: listener.Client()}
 }
 
 func TestWriteIsRepeatedAtTheNextOwnerUnderOneKey(t *testing.T) {

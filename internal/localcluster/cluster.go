@@ -32,7 +32,7 @@ type Config struct {
 	NodeCount        int
 	StoreMemberCount int
 	// FirstPort is the first of two consecutive TCP ports for each process, beginning with the client
-	// ports of the nodes. 0 chooses free ports.
+	// ports of the nodes. Their admin ports follow. 0 chooses free ports.
 	FirstPort int
 	// NodeArguments and MemberArguments are appended to `rsfu server` and `rsfu store`.
 	NodeArguments   []string

@@ -17,6 +17,8 @@ type Node struct {
 	URL string
 	// PeerAddress is the IP:PORT on which the node serves its peers, without any Router's proxy.
 	PeerAddress string
+	// AdminURL is the http:// base URL of the admin API and the metrics.
+	AdminURL string
 }
 
 // directRouter is the Router that adds no proxy.
@@ -41,10 +43,15 @@ func (c *Cluster) newNode(index int, addresses listenAddresses) (*Node, error) {
 			return nil, fmt.Errorf("route %s to %s: %w", name, m.Name, err)
 		}
 	}
+	adminAddress, err := c.ports.allocateAddress()
+	if err != nil {
+		return nil, err
+	}
 	arguments := append([]string{
 		"server", "--name", name,
 		"--listen", addresses.client,
 		"--peer-listen", addresses.peer,
+		"--admin-listen", adminAddress,
 		"--advertise-peer-url", "http://" + advertisedPeerAddress,
 		"--store", strings.Join(endpoints, ","),
 		"--key-file", c.KeyPath,
@@ -58,6 +65,7 @@ func (c *Cluster) newNode(index int, addresses listenAddresses) (*Node, error) {
 		Process:     process,
 		URL:         "ws://" + addresses.client,
 		PeerAddress: addresses.peer,
+		AdminURL:    "http://" + adminAddress,
 	}, nil
 }
 

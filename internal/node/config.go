@@ -40,6 +40,7 @@ type Config struct {
 	// AdminListenAddress, if set, serves operators and the application's backend.
 	AdminListenAddress netip.AddrPort
 	Security
+	RoomSettings
 
 	// Capacity is the load that the node can carry, in subscriptions. If 0, it is derived from the cores.
 	Capacity int64
@@ -59,7 +60,7 @@ func (c *Config) resolve() error {
 	if c.ResumeWindow <= 0 {
 		return fmt.Errorf("resume-window is %s, expected a positive duration", c.ResumeWindow)
 	}
-	if err := c.resolveSecurity(); err != nil {
+	if err := errors.Join(c.resolveSecurity(), c.validateRoomSettings()); err != nil {
 		return err
 	}
 	if c.Capacity < 0 || c.Capacity > maxCapacity {

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 
+	"github.com/wovenleaf/rsfu/internal/admin"
 	"github.com/wovenleaf/rsfu/internal/bearer"
 	"github.com/wovenleaf/rsfu/internal/metrics"
 )
@@ -17,7 +18,12 @@ func (n *node) newPrivateHandler() (http.Handler, error) {
 	if err != nil {
 		return nil, err
 	}
+	api, err := admin.NewServer(n.config.Key, n.store, n.peers)
+	if err != nil {
+		return nil, err
+	}
 	mux := http.NewServeMux()
+	mux.Handle("/v1/", api)
 	mux.Handle("/", monitoring)
 	return mux, nil
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/signaling"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/internal/store/etcdstore"
+	"github.com/wovenleaf/rsfu/internal/webhook"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -40,11 +41,13 @@ type node struct {
 	engine      *forward.Engine
 	signaling   *signaling.Server
 	peers       *peer.Client
+	webhooks    *webhook.Sender
 	ticketKey   owner.TicketKey
 
 	agentInbox  *mailbox.Mailbox[cluster.Input]
 	agentStatus atomic.Pointer[cluster.Status]
 	moves       pendingMoves
+	roomDrivers sync.Map // from room name to the latest *roomDriver
 
 	// ctx ends when the incarnation does, after a drain or with store.ErrStoreLost as its cause.
 	ctx   context.Context
@@ -131,6 +134,9 @@ func newNode(config Config, credentials *credentials, roomStore store.Store, eng
 		return nil, err
 	}
 	n.ticketKey = owner.TicketKey(ticketKey)
+	if n.webhooks, err = webhook.NewSender(config.WebhookURL, config.Key); err != nil {
+		return nil, err
+	}
 	n.peers, err = peer.NewClient(config.Key, config.Name, credentials.dialTLS)
 	return n, err
 }

@@ -35,7 +35,9 @@ func (n *node) startRoom(start cluster.StartRoom, standbyMedia *forward.Room) *r
 	for _, standby := range start.Standbys {
 		driver.connections[standby.Connection] = true
 	}
+	n.roomDrivers.Store(start.Room.Name, driver)
 	n.tasks.Go(func() {
+		defer n.roomDrivers.CompareAndDelete(start.Room.Name, driver)
 		driver.logger.Info("room claimed", "reason", start.Reason)
 		n.metrics.CountClaim(start.Reason)
 		err := driver.runOwner(start, standbyMedia)
@@ -81,6 +83,7 @@ func (d *roomDriver) runOwner(start cluster.StartRoom, media *forward.Room) (err
 	d.stepUntilStopped(media, owner.New(owner.Config{
 		Room: d.id.Name, Epoch: d.id.Epoch, Node: d.node.self.Node, ResumeWindow: d.node.config.ResumeWindow,
 		Endpoint: getEndpoint(media), Standbys: start.Standbys, Planned: start.Planned, TicketKey: d.node.ticketKey, Random: securerand.New(),
+		MaxSessionAge: d.node.config.MaxSessionAge, ChangeRate: int(d.node.config.ChangeRate), Webhooks: d.node.config.WebhookURL != "",
 	}, restored))
 	return nil
 }
@@ -147,6 +150,7 @@ func (d *roomDriver) executeEffects(effects owner.Effects) {
 	if effects.Handover != nil {
 		n.sendToAgent(cluster.RoomPrepared{Room: d.id, Target: *effects.Handover})
 	}
+	d.executeBackendEffects(effects)
 	for _, notice := range effects.Notices {
 		n.metrics.CountTransition(notice)
 		d.logNotice(notice)

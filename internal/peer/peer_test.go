@@ -23,7 +23,7 @@ var clusterKey = auth.GenerateKey()
 func startPeer(t *testing.T) (*httptest.Server, *mailbox.Mailbox[cluster.Input]) {
 	t.Helper()
 	inputs := mailbox.New[cluster.Input]()
-	handler, err := NewHandler(clusterKey, "current", func(input cluster.Input) { inputs.Put(input) }, func() any { return "ready" })
+	handler, err := NewHandler(clusterKey, "current", func(input cluster.Input) { inputs.Put(input) }, func() any { return "ready" }, nil)
 	require.NoError(t, err)
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)

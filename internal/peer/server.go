@@ -1,4 +1,4 @@
-// Package peer is the HTTP API between nodes: probes, handover requests and a status document.
+// Package peer is the HTTP API between nodes: probes, handover requests, admin commands and a status document.
 // Every request carries a bearer token that is derived from the cluster's key.
 package peer
 
@@ -25,7 +25,7 @@ const (
 
 // NewHandler returns the peer API of incarnation. It passes requests to deliver, which must not
 // block, and serves the result of getStatus as JSON.
-func NewHandler(key auth.Key, incarnation string, deliver func(cluster.Input), getStatus func() any) (http.Handler, error) {
+func NewHandler(key auth.Key, incarnation string, deliver func(cluster.Input), getStatus func() any, execute CommandExecutor) (http.Handler, error) {
 	token, err := key.DeriveSecret(tokenPurpose)
 	if err != nil {
 		return nil, err
@@ -33,9 +33,9 @@ func NewHandler(key auth.Key, incarnation string, deliver func(cluster.Input), g
 	mux := http.NewServeMux()
 	mux.Handle("POST "+probePath, newInputHandler[cluster.Probe](deliver))
 	mux.Handle("POST "+handoverPath, newInputHandler[cluster.Handover](deliver))
+	mux.Handle("POST "+commandPath, execute)
 	mux.HandleFunc("GET "+statusPath, func(response http.ResponseWriter, _ *http.Request) {
-		response.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(response).Encode(getStatus())
+		writeJSON(response, getStatus())
 	})
 	return bearer.RequireToken(token, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		response.Header().Set(incarnationHeader, incarnation)
@@ -45,12 +45,23 @@ func NewHandler(key auth.Key, incarnation string, deliver func(cluster.Input), g
 
 func newInputHandler[T cluster.Input](deliver func(cluster.Input)) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
-		var input T
-		if err := json.NewDecoder(http.MaxBytesReader(response, request.Body, maxRequestBytes)).Decode(&input); err != nil {
-			http.Error(response, "decode request: "+err.Error(), http.StatusBadRequest)
-			return
+		if input, valid := decodeRequest[T](response, request); valid {
+			deliver(input)
+			response.WriteHeader(http.StatusNoContent)
 		}
-		deliver(input)
-		response.WriteHeader(http.StatusNoContent)
 	}
+}
+
+// decodeRequest answers a request that is not valid.
+func decodeRequest[T any](response http.ResponseWriter, request *http.Request) (input T, valid bool) {
+	err := json.NewDecoder(http.MaxBytesReader(response, request.Body, maxRequestBytes)).Decode(&input)
+	if err != nil {
+		http.Error(response, "decode request: "+err.Error(), http.StatusBadRequest)
+	}
+	return input, err == nil
+}
+
+func writeJSON(response http.ResponseWriter, body any) {
+	response.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(response).Encode(body)
 }

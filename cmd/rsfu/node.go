@@ -1,0 +1,44 @@
+package main
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/wovenleaf/rsfu/internal/admin"
+)
+
+type nodeCommand struct {
+	Flags adminFlags `embed:""`
+
+	List    nodeListCommand    `cmd:"" help:"List the nodes."`
+	Show    nodeShowCommand    `cmd:"" help:"Show one node."`
+	Drain   nodeDrainCommand   `cmd:"" help:"Start handing over a node's rooms. The node keeps running."`
+	Undrain nodeUndrainCommand `cmd:"" help:"Let a drained node take rooms again."`
+}
+
+type nodeArgument struct {
+	Node string `arg:"" help:"Name of the node."`
+}
+
+type (
+	nodeListCommand    struct{}
+	nodeShowCommand    nodeArgument
+	nodeDrainCommand   nodeArgument
+	nodeUndrainCommand nodeArgument
+)
+
+func (*nodeListCommand) Run(ctx context.Context, parent *nodeCommand) error {
+	return nodeView.printList(ctx, &parent.Flags, "nodes")
+}
+
+func (c *nodeShowCommand) Run(ctx context.Context, parent *nodeCommand) error {
+	return nodeView.printResponse(ctx, &parent.Flags, admin.Call{Method: http.MethodGet, Path: []string{"nodes", c.Node}})
+}
+
+func (c *nodeDrainCommand) Run(ctx context.Context, parent *nodeCommand) error {
+	return nodeView.printResponse(ctx, &parent.Flags, admin.Call{Method: http.MethodPut, Path: []string{"nodes", c.Node, "drain"}})
+}
+
+func (c *nodeUndrainCommand) Run(ctx context.Context, parent *nodeCommand) error {
+	return nodeView.printResponse(ctx, &parent.Flags, admin.Call{Method: http.MethodDelete, Path: []string{"nodes", c.Node, "drain"}})
+}

@@ -1,0 +1,114 @@
+package main
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/wovenleaf/rsfu/internal/admin"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+type roomCommand struct {
+	Flags          adminFlags `embed:""`
+	IdempotencyKey string     `placeholder:"KEY" help:"Makes a repetition of a moderation command change nothing."`
+
+	List         roomListCommand         `cmd:"" help:"List the rooms."`
+	Show         roomShowCommand         `cmd:"" help:"Show one room."`
+	Participants roomParticipantsCommand `cmd:"" help:"List a room's participants."`
+	Restrictions roomRestrictionsCommand `cmd:"" help:"List a room's mutes, changed grants, removals and bans."`
+	Mute         roomMuteCommand         `cmd:"" help:"Mute a participant's tracks. Only the participant can unmute them."`
+	Grant        roomGrantCommand        `cmd:"" help:"Replace a participant's grants."`
+	Remove       roomRemoveCommand       `cmd:"" help:"End a participant's session and revoke its tokens."`
+	Ban          roomBanCommand          `cmd:"" help:"End a participant's session and refuse its joins."`
+	Unban        roomUnbanCommand        `cmd:"" help:"Lift a ban."`
+	Close        roomCloseCommand        `cmd:"" help:"End every session of a room and revoke its tokens."`
+	Move         roomMoveCommand         `cmd:"" help:"Hand a room over to another node."`
+}
+
+type roomArgument struct {
+	Room string `arg:"" help:"Name of the room."`
+}
+
+type identityArguments struct {
+	roomArgument
+	Identity string `arg:"" help:"Identity of the participant, who need not be in the room."`
+}
+
+type (
+	roomListCommand         struct{}
+	roomShowCommand         roomArgument
+	roomParticipantsCommand roomArgument
+	roomRestrictionsCommand roomArgument
+	roomCloseCommand        roomArgument
+	roomRemoveCommand       identityArguments
+	roomBanCommand          identityArguments
+	roomUnbanCommand        identityArguments
+)
+
+type roomMuteCommand struct {
+	identityArguments
+	Kinds []protocol.TrackKind `default:"audio" help:"Kinds of track to mute: audio, video, screen."`
+}
+
+type roomGrantCommand struct {
+	identityArguments
+	Publish   []protocol.TrackKind `required:"" placeholder:"KIND" help:"Kinds of track that may be published; empty for none."`
+	Subscribe bool                 `default:"true" negatable:"" help:"Allow subscribing."`
+}
+
+type roomMoveCommand struct {
+	roomArgument
+	Node string `arg:"" optional:"" help:"Name of the target. Default: the owner chooses one."`
+}
+
+// sendModeration calls a path below /v1/rooms.
+func (c *roomCommand) sendModeration(ctx context.Context, method string, body any, path ...string) error {
+	call := admin.Call{Method: method, Path: append([]string{"rooms"}, path...), Body: body, IdempotencyKey: c.IdempotencyKey}
+	return moderationView.printResponse(ctx, &c.Flags, call)
+}
+
+func (*roomListCommand) Run(ctx context.Context, parent *roomCommand) error {
+	return roomView.printList(ctx, &parent.Flags, "rooms")
+}
+
+func (c *roomShowCommand) Run(ctx context.Context, parent *roomCommand) error {
+	return roomView.printResponse(ctx, &parent.Flags, admin.Call{Method: http.MethodGet, Path: []string{"rooms", c.Room}})
+}
+
+func (c *roomParticipantsCommand) Run(ctx context.Context, parent *roomCommand) error {
+	return participantView.printList(ctx, &parent.Flags, "rooms", c.Room, "participants")
+}
+
+func (c *roomRestrictionsCommand) Run(ctx context.Context, parent *roomCommand) error {
+	return restrictionView.printList(ctx, &parent.Flags, "rooms", c.Room, "restrictions")
+}
+
+func (c *roomMuteCommand) Run(ctx context.Context, parent *roomCommand) error {
+	return parent.sendModeration(ctx, http.MethodPost, admin.MuteRequest{Kinds: c.Kinds}, c.Room, "participants", c.Identity, "mute")
+}
+
+func (c *roomGrantCommand) Run(ctx context.Context, parent *roomCommand) error {
+	grants := protocol.Grants{Publish: c.Publish, Subscribe: c.Subscribe}
+	return parent.sendModeration(ctx, http.MethodPut, grants, c.Room, "participants", c.Identity, "grants")
+}
+
+func (c *roomRemoveCommand) Run(ctx context.Context, parent *roomCommand) error {
+	return parent.sendModeration(ctx, http.MethodDelete, nil, c.Room, "participants", c.Identity)
+}
+
+func (c *roomBanCommand) Run(ctx context.Context, parent *roomCommand) error {
+	return parent.sendModeration(ctx, http.MethodPut, nil, c.Room, "bans", c.Identity)
+}
+
+func (c *roomUnbanCommand) Run(ctx context.Context, parent *roomCommand) error {
+	return parent.sendModeration(ctx, http.MethodDelete, nil, c.Room, "bans", c.Identity)
+}
+
+func (c *roomCloseCommand) Run(ctx context.Context, parent *roomCommand) error {
+	return parent.sendModeration(ctx, http.MethodPost, nil, c.Room, "close")
+}
+
+func (c *roomMoveCommand) Run(ctx context.Context, parent *roomCommand) error {
+	call := admin.Call{Method: http.MethodPost, Path: []string{"rooms", c.Room, "move"}, Body: admin.MoveRequest{Node: c.Node}}
+	return roomView.printResponse(ctx, &parent.Flags, call)
+}

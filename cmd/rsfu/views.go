@@ -1,0 +1,78 @@
+package main
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/admin"
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+var nodeView = view[admin.Node]{
+	headings: []string{"NODE", "ROOMS", "LOAD", "CAPACITY", "DRAINING", "OVERLOADED", "VERSION", "URL"},
+	listCells: func(n admin.Node) []any {
+		return []any{n.Name, n.RoomCount, n.Load, n.Capacity, n.Draining, n.Overloaded, n.Version, n.URL}
+	},
+}
+
+var roomView = view[admin.Room]{
+	headings:  []string{"ROOM", "PARTICIPANTS", "NODE", "EPOCH", "CLAIM REASON"},
+	listCells: func(r admin.Room) []any { return []any{r.Name, r.ParticipantCount, r.Node, r.Epoch, r.ClaimReason} },
+}
+
+var participantView = view[admin.Participant]{
+	headings: []string{"IDENTITY", "NAME", "PRESENCE", "JOINED", "GRANTS", "TRACKS"},
+	listCells: func(p admin.Participant) []any {
+		return []any{p.Identity, p.Name, p.Presence, formatTime(p.JoinedAt), formatGrants(&p.Grants), formatTracks(p.Tracks)}
+	},
+}
+
+var restrictionView = view[admin.Restriction]{
+	headings: []string{"IDENTITY", "MUTED", "GRANTS", "BANNED", "REMOVED", "EXPIRES"},
+	listCells: func(r admin.Restriction) []any {
+		return []any{r.Identity, formatKinds(r.MutedKinds), formatGrants(r.Grants), r.Banned, formatTime(r.RemovedAt), formatTime(r.ExpiresAt)}
+	},
+}
+
+var moderationView = view[room.ModerationResult]{
+	headings:  []string{"SESSIONS AFFECTED", "SEQUENCE"},
+	listCells: func(r room.ModerationResult) []any { return []any{r.SessionCount, r.Sequence} },
+}
+
+func formatTime(t time.Time) string {
+	if t.IsZero() {
+		return ""
+	}
+	return t.Format(time.RFC3339)
+}
+
+func formatKinds(kinds []protocol.TrackKind, suffixes ...string) string {
+	var names []string
+	for _, kind := range kinds {
+		names = append(names, string(kind))
+	}
+	return strings.Join(append(names, suffixes...), ",")
+}
+
+func formatGrants(grants *protocol.Grants) string {
+	switch {
+	case grants == nil:
+		return ""
+	case grants.Subscribe:
+		return formatKinds(grants.Publish, "subscribe")
+	default:
+		return cmp.Or(formatKinds(grants.Publish), "none")
+	}
+}
+
+func formatTracks(tracks []protocol.Track) string {
+	names := make([]string, len(tracks))
+	for index, track := range tracks {
+		if names[index] = string(track.Kind); track.Muted {
+			names[index] += "(muted)"
+		}
+	}
+	return strings.Join(names, ",")
+}

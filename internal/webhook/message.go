@@ -1,0 +1,47 @@
+package webhook
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// Message is the body of a webhook. docs/webhooks.md describes its fields.
+type Message struct {
+	Type      room.NotificationType `json:"type"`
+	Timestamp time.Time             `json:"timestamp"`
+	Data      Data                  `json:"data"`
+}
+
+// Data has the fields of a room.Notification, and names its room.
+type Data struct {
+	Room         string `json:"room"`
+	RoomInstance int64  `json:"room_instance"`
+	Number       uint64 `json:"number"`
+	Sequence     uint64 `json:"sequence"`
+
+	Identity  string             `json:"identity,omitempty"`
+	SessionID string             `json:"session_id,omitempty"`
+	Name      string             `json:"name,omitempty"`
+	Reason    protocol.ErrorCode `json:"reason,omitempty"`
+	Track     *protocol.Track    `json:"track,omitempty"`
+}
+
+// NewMessage returns the message for a notification of one instance of a room.
+func NewMessage(roomName string, instance int64, notification room.Notification) Message {
+	return Message{Type: notification.Type, Timestamp: notification.Time.UTC(), Data: Data{
+		Room: roomName, RoomInstance: instance, Number: notification.Number, Sequence: notification.Sequence,
+		Identity: notification.Identity, SessionID: notification.SessionID, Name: notification.Name,
+		Reason: notification.Reason, Track: notification.Track,
+	}}
+}
+
+// deriveID depends only on stored values, so every owner sends the same id. The timestamp separates
+// the instances of two stores, whose revisions can coincide.
+func (m Message) deriveID() string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%d %d %d %s", m.Timestamp.UnixMilli(), m.Data.RoomInstance, m.Data.Number, m.Data.Room))
+	return fmt.Sprintf("msg_%x", sum[:16])
+}

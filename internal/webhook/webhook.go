@@ -1,0 +1,108 @@
+// Package webhook sends a room's notifications in the Standard Webhooks format. What to send, and when
+// to try again, is decided by package owner.
+package webhook
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	"github.com/wovenleaf/rsfu/auth"
+)
+
+const (
+	// requestTimeout is the lowest that the specification recommends.
+	requestTimeout = 15 * time.Second
+	// maxConnections bounds the sockets that a slow receiver can hold on one node.
+	maxConnections = 256
+	// maxDiscardedBytes is how much of a response is read so that its connection can be reused.
+	maxDiscardedBytes = 64 << 10
+)
+
+// DeriveSecret returns the secret with which a receiver verifies the webhooks of the cluster that has key.
+func DeriveSecret(key auth.Key) (string, error) {
+	secret, err := key.DeriveSecret("webhook")
+	return "whsec_" + base64.StdEncoding.EncodeToString([]byte(secret)), err
+}
+
+// Sender posts signed messages to one URL. It is safe for concurrent use.
+type Sender struct {
+	url    string
+	signer *standardwebhooks.Webhook
+	client *http.Client
+}
+
+// ValidateURL checks a receiver's URL. It may contain a credential, so no error of this package quotes it.
+func ValidateURL(receiverURL string) error {
+	if parsed, err := url.Parse(receiverURL); err != nil || parsed.Hostname() == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return errors.New("expected https://HOST/PATH or http://HOST/PATH")
+	}
+	return nil
+}
+
+// NewSender returns a sender to receiverURL, which must pass ValidateURL before Send is called.
+func NewSender(receiverURL string, key auth.Key) (*Sender, error) {
+	secret, err := DeriveSecret(key)
+	if err != nil {
+		return nil, err
+	}
+	signer, err := standardwebhooks.NewWebhook(secret)
+	if err != nil {
+		return nil, err
+	}
+	return &Sender{url: receiverURL, signer: signer, client: &http.Client{
+		Timeout:       requestTimeout,
+		Transport:     &http.Transport{MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, IdleConnTimeout: time.Minute},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}}, nil
+}
+
+// Send makes one attempt, which succeeds if the receiver answers with a 2xx status.
+func (s *Sender) Send(ctx context.Context, message Message) error {
+	request, err := s.buildRequest(ctx, message, time.Now())
+	if err != nil {
+		return err
+	}
+	response, err := s.client.Do(request)
+	if err != nil {
+		// The outer error is a *url.Error, which quotes the URL.
+		return errors.Unwrap(err)
+	}
+	defer response.Body.Close()
+	_, _ = io.CopyN(io.Discard, response.Body, maxDiscardedBytes)
+	if response.StatusCode < http.StatusOK || response.StatusCode >= http.StatusMultipleChoices {
+		return fmt.Errorf("receiver returned status %d", response.StatusCode)
+	}
+	return nil
+}
+
+func (s *Sender) buildRequest(ctx context.Context, message Message, now time.Time) (*http.Request, error) {
+	body, err := json.Marshal(message)
+	if err != nil {
+		return nil, err
+	}
+	id := message.deriveID()
+	signature, err := s.signer.Sign(id, now, body)
+	if err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set(standardwebhooks.HeaderWebhookID, id)
+	request.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
+	request.Header.Set(standardwebhooks.HeaderWebhookSignature, signature)
+	return request, nil
+}
