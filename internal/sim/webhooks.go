@@ -11,12 +11,16 @@ import (
 
 var errReceiverFailed = errors.New("receiver failed")
 
-// sendWebhook models a receiver that sometimes fails, before or after it has processed a webhook.
+// sendWebhook models a receiver that, until the faults end, is slow and sometimes fails before or after it
+// has processed a webhook.
 func (r *runningRoom) sendWebhook(delivery owner.Delivery) {
-	w := r.node.world
-	w.schedule(w.drawDuration(time.Millisecond, 200*time.Millisecond), func() {
+	w, maxLatency := r.node.world, 200*time.Millisecond
+	if w.quiet {
+		maxLatency = 20 * time.Millisecond
+	}
+	w.schedule(w.drawDuration(time.Millisecond, maxLatency), func() {
 		var result owner.DeliveryResult
-		if w.random.IntN(20) == 0 {
+		if !w.quiet && w.random.IntN(20) == 0 {
 			result.Err = errReceiverFailed
 		}
 		if result.Err == nil || w.random.IntN(2) == 0 {
