@@ -61,11 +61,12 @@ type Agent struct {
 	// degraded and membersChanged track what the running rooms have been told.
 	degraded, membersChanged bool
 
-	// load, participantCount and standbyShares, which is keyed by URL, are sums over the running rooms.
+	// load and participantCount are sums over the running rooms.
 	load             int64
 	participantCount int
-	standbyShares    map[string]standbyShare
-	overloaded       bool
+	// standbyShares has, by URL, the load that each other node inherits if this one fails.
+	standbyShares map[string]int64
+	overloaded    bool
 
 	moves map[string]*move // by the name of a running room
 	// handovers are the requests of this Step, one per target and reason.
@@ -83,7 +84,7 @@ type Agent struct {
 func New(config Config) *Agent {
 	return &Agent{
 		self: config.Node, config: config, directory: newDirectory(), standbys: map[string]*standbyRoom{},
-		moves: map[string]*move{}, standbyShares: map[string]standbyShare{},
+		moves: map[string]*move{}, standbyShares: map[string]int64{},
 		running: map[string]*runningRoom{}, routes: map[string]*route{}, suspects: map[string]*suspect{},
 	}
 }

@@ -11,13 +11,9 @@ const (
 	// standbyRenameRatio is the factor by which a rename must lower the load that the room's standby
 	// inherits when this node fails.
 	standbyRenameRatio = 1.25
+	// sharePerRoom is added to each room's load in a share, because a new room's size is still unknown.
+	sharePerRoom = 50
 )
-
-// standbyShare is the part of this node's rooms that one other node inherits if this one fails.
-type standbyShare struct {
-	roomCount int
-	load      int64
-}
 
 // assignStandby gives running the standby with the smallest share, and reports whether that changed it.
 // A rename costs every client a handshake, so a standby that can take rooms is kept, unless the room is
@@ -43,36 +39,27 @@ func (a *Agent) assignStandby(running *runningRoom) (changed bool) {
 func (a *Agent) findSmallestShare(roomName string) *member {
 	compareHash := orderByHash(roomName)
 	return slices.MinFunc(preferNodes(a.peers, hasSpareCapacity), func(x, y *member) int {
-		xShare, yShare := a.standbyShares[x.URL], a.standbyShares[y.URL]
-		return cmp.Or(
-			cmp.Compare(x.getUtilization(xShare.load), y.getUtilization(yShare.load)),
-			cmp.Compare(xShare.roomCount, yShare.roomCount),
-			compareHash(x, y),
-		)
+		return cmp.Or(cmp.Compare(x.getUtilization(a.standbyShares[x.URL]), y.getUtilization(a.standbyShares[y.URL])), compareHash(x, y))
 	})
 }
 
 // shouldRenameStandby expects that the room with roomLoad is in no share.
 func (a *Agent) shouldRenameStandby(roomLoad int64, current, best *member) bool {
-	atCurrent := current.getUtilization(a.standbyShares[current.URL].load + roomLoad)
-	atBest := best.getUtilization(a.standbyShares[best.URL].load + roomLoad)
+	atCurrent := current.getUtilization(a.standbyShares[current.URL] + roomLoad)
+	atBest := best.getUtilization(a.standbyShares[best.URL] + roomLoad)
 	return atCurrent >= max(standbyRenameRatio*atBest, atBest+current.getUtilization(significantLoad))
 }
 
 // setStandby moves running to the share of url, or to none if that is empty.
 func (a *Agent) setStandby(running *runningRoom, url string) {
-	a.addToShare(running.standbyURL, -1, -running.load)
-	a.addToShare(url, 1, running.load)
+	a.addToShare(running.standbyURL, -running.load-sharePerRoom)
+	a.addToShare(url, running.load+sharePerRoom)
 	running.standbyURL = url
 }
 
-func (a *Agent) addToShare(url string, roomCount int, load int64) {
-	share := a.standbyShares[url]
-	share.roomCount, share.load = share.roomCount+roomCount, share.load+load
-	if url == "" || share.roomCount == 0 {
+func (a *Agent) addToShare(url string, load int64) {
+	if a.standbyShares[url] += load; url == "" || a.standbyShares[url] == 0 {
 		delete(a.standbyShares, url)
-	} else {
-		a.standbyShares[url] = share
 	}
 }
 

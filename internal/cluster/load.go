@@ -38,7 +38,7 @@ func (a *Agent) handleRoomSize(report RoomSize) {
 func (a *Agent) setRoomSize(running *runningRoom, size owner.Size) {
 	load := EstimateLoad(size)
 	a.load += load - running.load
-	a.addToShare(running.standbyURL, 0, load-running.load)
+	a.addToShare(running.standbyURL, load-running.load)
 	a.participantCount += size.ParticipantCount - running.size.ParticipantCount
 	running.load, running.size = load, size
 }

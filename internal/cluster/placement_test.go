@@ -126,3 +126,20 @@ func TestStandbyIsRenamedOnlyWhenItsNodeCannotTakeRooms(t *testing.T) {
 	f.putNode(store.NodeRecord{Node: peerA})
 	require.Equal(t, map[string]int{peerB.URL: 10}, f.countStandbys(ids))
 }
+
+func TestStandbysSpreadRoomsWhoseSizesArriveLater(t *testing.T) {
+	f := newFixture(t, peerA, peerB, buildNode("peer-c"))
+	f.createRooms(100, 100)
+	sizes := slices.Concat(slices.Repeat([]int{2, 2, 2, 5, 5, 12}, 20), slices.Repeat([]int{40}, 6))
+	ids := f.createRooms(make([]int, len(sizes))...)
+	for index, id := range ids {
+		f.stepAgent(cluster.RoomSize{Room: id, Size: buildSize(sizes[index])})
+	}
+	inheritedLoads := map[string]int64{}
+	for index, id := range ids {
+		inheritedLoads[f.getStandbyURL(id)] += cluster.EstimateLoad(buildSize(sizes[index]))
+	}
+	for url, load := range inheritedLoads {
+		require.InEpsilon(t, f.agent.Status().Load/3, load, 0.1, "%s in %v", url, inheritedLoads)
+	}
+}
