@@ -14,6 +14,7 @@ tests:
       - {series: 'rsfu_load{instance="a"}', values: 100x15}
       - {series: rsfu_overloaded, values: 0x14 1}
       - {series: 'rsfu_room_claims_total{reason="handover"}', values: 0+1x15}
+      - {series: 'rsfu_room_claims_total{reason="rebalance"}', values: 0+1x15}
       - {series: 'rsfu_room_claims_total{reason="crash"}', values: 3x15}
       - {series: rsfu_room_failures_total, values: 1x15}
       - {series: 'rsfu_store_duration_seconds_bucket{operation="renewal", le="0.128"}', values: 0+600x15}

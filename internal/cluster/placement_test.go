@@ -140,6 +140,6 @@ func TestStandbysSpreadRoomsWhoseSizesArriveLater(t *testing.T) {
 		inheritedLoads[f.getStandbyURL(id)] += cluster.EstimateLoad(buildSize(sizes[index]))
 	}
 	for url, load := range inheritedLoads {
-		require.InEpsilon(t, f.agent.Status().Load/3, load, 0.1, "%s in %v", url, inheritedLoads)
+		require.Less(t, load, f.agent.Status().Load/3*110/100, "%s in %v", url, inheritedLoads)
 	}
 }

@@ -49,7 +49,7 @@ func New(takeSnapshot func() Snapshot) *Metrics {
 // createSeries starts the series of rare events at 0, because increase() misses the first sample.
 func (m *Metrics) createSeries() {
 	for _, reason := range []store.ClaimReason{
-		store.ClaimCreate, store.ClaimLapse, store.ClaimCrash, store.ClaimUnreachable, store.ClaimHandover, store.ClaimOrphan,
+		store.ClaimCreate, store.ClaimLapse, store.ClaimCrash, store.ClaimUnreachable, store.ClaimHandover, store.ClaimRebalance, store.ClaimOrphan,
 	} {
 		m.claims.WithLabelValues(string(reason))
 	}

@@ -206,7 +206,7 @@ func testRoomNamesAreIndependent(t *testing.T, s store.Store) {
 }
 
 func testNodeRemoval(t *testing.T, s store.Store) {
-	record := store.NodeRecord{Node: NewNode(t.Name()), Version: "v1", Draining: true, Load: 7}
+	record := store.NodeRecord{Node: NewNode(t.Name()), Version: "v1", Draining: true, Load: 7, Capacity: 9, Overloaded: true}
 	require.NoError(t, s.PutNode(t.Context(), record))
 	firstRevision := renewLease(t, s, t.Name())
 	revision := renewLease(t, s, t.Name())
