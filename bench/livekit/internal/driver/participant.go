@@ -112,10 +112,7 @@ func (p *participant) publishTrack(client *lksdk.Room, kind protocol.TrackKind) 
 
 func (p *participant) newSource(kind protocol.TrackKind, trackName string, track *lksdk.LocalTrack) *synthetic.Source {
 	media := p.plan.Group.Media
-	rate := media.Audio
-	if kind == protocol.KindVideo {
-		rate = media.Video
-	}
+	rate := media.GetRate(kind)
 	return synthetic.NewSource(synthetic.Config{
 		TrackID: trackName, IsVideo: kind == protocol.KindVideo,
 		Kbps: rate.Kbps, FramesPerSecond: rate.FramesPerSecond, SizeVariation: media.SizeVariation,

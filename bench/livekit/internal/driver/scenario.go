@@ -31,6 +31,10 @@ func findUnsupportedKey(group scenario.Group) string {
 		return "start_at"
 	case group.EndAt != nil:
 		return "end_at"
+	case group.RepeatEvery > 0:
+		return "repeat_every"
+	case group.Silent > 0:
+		return "silent"
 	case group.Publish.Screen > 0:
 		return "publish.screen"
 	case group.VideoSubscriptions != scenario.Unlimited:
