@@ -1,17 +1,20 @@
 package forward
 
 import (
-	"errors"
-	"net"
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/transport"
 	"github.com/wovenleaf/rsfu/internal/udp"
 )
 
 const (
-	// readInterval is the least time between two reads of the port, so that rooms share wakeups.
+	// readInterval is the time between two reads of the port. Reading on a timer lets all rooms share a
+	// wakeup, which costs more than the few packets that it would otherwise serve.
 	readInterval = 2 * time.Millisecond
+	// idleReadInterval applies after idleTimeout without media, a handshake or a new table.
+	idleReadInterval = 25 * time.Millisecond
+	idleTimeout      = 2 * time.Second
 	// minBatchInterval is the least time between two batches of a room, which in practice is rounded up to
 	// 3 reads. A busy room thus has several packets for each subscriber, which share a GSO message, and a
 	// quiet room is not delayed. journal/forwarding-cost.md compares other values.
@@ -24,8 +27,10 @@ const (
 type dispatcher struct {
 	engine *Engine
 	// waiting are the rooms with datagrams for which no batch is scheduled.
-	waiting []*Room
-	due     []job
+	waiting      []*Room
+	due          []job
+	activeAt     time.Time
+	tableChanged chan struct{}
 }
 
 // dispatchState is the part of a Room that belongs to the dispatcher.
@@ -35,25 +40,37 @@ type dispatchState struct {
 	nextBatchAt   time.Time
 }
 
-// run returns when the engine's poller is interrupted.
+// run returns when the engine closes.
 func (d *dispatcher) run() {
 	for d.engine.ctx.Err() == nil {
 		now, hasMore := time.Now(), false
 		for _, socket := range d.engine.port.sockets {
 			hasMore = d.readSocket(socket) || hasMore
 		}
-		isIdle := len(d.waiting) == 0
 		d.scheduleRooms(now)
-		switch {
-		case hasMore:
-		case !isIdle:
-			time.Sleep(readInterval - time.Since(now))
-		default:
-			if err := d.engine.poller.Wait(); err != nil && !errors.Is(err, net.ErrClosed) {
-				d.engine.config.Logger.Warn("media socket wait failed", "error", err)
-				time.Sleep(readInterval)
-			}
+		if !hasMore {
+			d.waitForNextRead(now)
 		}
+	}
+}
+
+func (d *dispatcher) waitForNextRead(readAt time.Time) {
+	if readAt.Sub(d.activeAt) < idleTimeout {
+		time.Sleep(readInterval - time.Since(readAt))
+		return
+	}
+	select {
+	case <-time.After(idleReadInterval):
+	case <-d.tableChanged:
+		d.activeAt = time.Now()
+	}
+}
+
+// reportTableChange may be called from any goroutine.
+func (d *dispatcher) reportTableChange() {
+	select {
+	case d.tableChanged <- struct{}{}:
+	default:
 	}
 }
 
@@ -65,6 +82,9 @@ func (d *dispatcher) readSocket(socket *udp.Socket) (hasMore bool) {
 			d.engine.config.Logger.Warn("media socket read failed", "address", socket.LocalAddress(), "error", err)
 		}
 		for _, received := range datagrams {
+			if protocol := transport.Classify(received.Data); protocol == transport.SRTP || protocol == transport.DTLS {
+				d.activeAt = now
+			}
 			d.engine.routeDatagram(datagram{source: clientAddress{AddrPort: received.Source}, data: received.Data, arrivedAt: now}, d.addWaiting)
 		}
 		if !hasMore {

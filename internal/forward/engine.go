@@ -23,7 +23,7 @@ type Engine struct {
 	certificate      *transport.Certificate
 	handshakeLimiter transport.HandshakeLimiter
 	port             *port
-	poller           *udp.Poller
+	dispatcher       dispatcher
 	index            index
 	pool             pool
 	overload         overloadMonitor
@@ -57,10 +57,10 @@ func (e *Engine) Addresses() (addresses []netip.AddrPort) {
 // Close stops all forwarding, and returns when every goroutine has ended. It sends nothing to clients.
 func (e *Engine) Close() error {
 	e.cancel()
-	err := errors.Join(e.poller.Interrupt(), e.port.closeListeners())
+	err := e.port.closeListeners()
 	e.pool.close()
 	e.goroutines.Wait()
-	return errors.Join(err, e.poller.Close(), e.port.closeSockets())
+	return errors.Join(err, e.port.closeSockets())
 }
 
 func newEngine(config Config, listen listenFunc) (e *Engine, err error) {
@@ -69,22 +69,19 @@ func newEngine(config Config, listen listenFunc) (e *Engine, err error) {
 	}
 	e = &Engine{config: config, handshakeLimiter: transport.NewHandshakeLimiter(max(runtime.GOMAXPROCS(0)/2, 1))}
 	e.index.initialize()
-	e.pool.engine = e
+	e.pool.engine, e.dispatcher = e, dispatcher{engine: e, tableChanged: make(chan struct{}, 1)}
 	if e.certificate, err = transport.NewCertificate(); err != nil {
 		return nil, err
 	}
 	if e.port, err = openPort(config, listen); err != nil {
 		return nil, err
 	}
-	if e.poller, err = udp.NewPoller(e.port.sockets); err != nil {
-		return nil, errors.Join(err, e.port.closeListeners(), e.port.closeSockets())
-	}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	return e, nil
 }
 
 func (e *Engine) startReading() {
-	e.goroutines.Go((&dispatcher{engine: e}).run)
+	e.goroutines.Go(e.dispatcher.run)
 	for _, listener := range e.port.listeners {
 		e.goroutines.Go(func() { e.acceptConnections(listener) })
 	}

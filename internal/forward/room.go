@@ -75,6 +75,7 @@ func (r *Room) Update(next table.Table) { r.submitTable(next, false) }
 func (r *Room) Close() { r.submitTable(table.Table{}, true) }
 
 func (r *Room) submitTable(next table.Table, isLast bool) {
+	defer r.engine.dispatcher.reportTableChange()
 	defer r.schedule()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -116,7 +116,14 @@ func (c *Conn) SetStreams(sending, receiving []table.Stream) {
 	defer c.mutex.Unlock()
 	rtpstream.ReconcileStreams(c.senders, sending, c.openSender, c.closeSender)
 	rtpstream.ReconcileStreams(c.receivers, receiving, c.session.OpenInbound, c.session.CloseInbound)
+	if c.path.extension != 0 && !c.isIdle() {
+		c.path.checkAt = time.Now()
+		c.wakeControlLoop()
+	}
 }
+
+// isIdle requires the mutex.
+func (c *Conn) isIdle() bool { return len(c.senders)+len(c.receivers) == 0 }
 
 // Rebind returns at once, and moves the transport to a new socket. DTLS and SRTP are kept.
 func (c *Conn) Rebind() {

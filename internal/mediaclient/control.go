@@ -75,7 +75,7 @@ func (c *Conn) runTimers() controlEffects {
 	now := time.Now()
 	var effects controlEffects
 	// Checks repeat within maxCheckTimeout on a silent path, so these timeouts need no timer.
-	if silence := now.Sub(c.receivedAt); silence >= failureTimeout {
+	if silence := now.Sub(c.receivedAt) - c.path.extension; silence >= failureTimeout {
 		c.state = Failed
 	} else if silence >= disconnectTimeout && c.state == Connected {
 		c.state = Disconnected

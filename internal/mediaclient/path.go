@@ -14,6 +14,9 @@ import (
 const (
 	// consentInterval is the time from an answered check to the next one.
 	consentInterval = time.Second
+	// idleExtension is added to consentInterval and the silence timeouts of a transport without streams,
+	// such as a standby. It then checks as often as Chromium does.
+	idleExtension = 1500 * time.Millisecond
 	// An unanswered check is repeated after the round-trip time plus checkTimeoutMargin, and then with
 	// exponential backoff. On a new socket the round-trip time counts as zero.
 	checkTimeoutMargin = 25 * time.Millisecond
@@ -49,6 +52,8 @@ type path struct {
 	checker      *transport.Checker
 	checkAt      time.Time
 	checkTimeout time.Duration
+	// extension is idleExtension or 0, as of the last answered check.
+	extension time.Duration
 	// isValidated is true if a check was answered since the socket was bound.
 	isValidated bool
 }
@@ -76,7 +81,7 @@ func (c *Conn) computeDialTime() time.Time {
 	case !c.path.dialAt.IsZero():
 		return c.path.dialAt
 	case c.receivedAt.After(c.path.boundAt):
-		return c.receivedAt.Add(rebindTimeout)
+		return c.receivedAt.Add(c.path.extension + rebindTimeout)
 	default:
 		return c.path.boundAt.Add(rebindTimeout)
 	}
@@ -177,7 +182,10 @@ func (c *Conn) receiveSTUN(datagram []byte) {
 	if err != nil {
 		return
 	}
-	p.isValidated, p.checkAt, p.checkTimeout = true, now.Add(consentInterval-roundTripTime), roundTripTime+checkTimeoutMargin
+	if p.extension = 0; c.isIdle() {
+		p.extension = idleExtension
+	}
+	p.isValidated, p.checkAt, p.checkTimeout = true, now.Add(p.extension+consentInterval-roundTripTime), roundTripTime+checkTimeoutMargin
 	c.session.RoundTripTime = roundTripTime
 	c.handshake.SetRoundTripTime(roundTripTime)
 	c.recordActivity(now)

@@ -93,7 +93,7 @@ func getEndpoint(media *forward.Room) owner.MediaEndpoint {
 }
 
 func (d *roomDriver) stepUntilStopped(media *forward.Room, machine *owner.Owner) {
-	ticker := time.NewTicker(owner.TickInterval)
+	ticker := time.NewTimer(getTickTimeout())
 	defer ticker.Stop()
 	var reportedSize owner.Size
 	for {
@@ -102,6 +102,7 @@ func (d *roomDriver) stepUntilStopped(media *forward.Room, machine *owner.Owner)
 			return
 		case <-d.inbox.Ready():
 		case <-ticker.C:
+			ticker.Reset(getTickTimeout())
 		}
 		effects := machine.Step(time.Now(), d.takeInputs()...)
 		if effects.Table != nil {
@@ -116,6 +117,13 @@ func (d *roomDriver) stepUntilStopped(media *forward.Room, machine *owner.Owner)
 			d.node.sendToAgent(cluster.RoomSize{Room: d.id, Size: size})
 		}
 	}
+}
+
+// tickEpoch is the phase of every room's ticks, so that their heartbeats share a wakeup.
+var tickEpoch = time.Now()
+
+func getTickTimeout() time.Duration {
+	return owner.TickInterval - time.Since(tickEpoch)%owner.TickInterval
 }
 
 // takeInputs empties the inbox, and binds each new connection before the owner can welcome it.

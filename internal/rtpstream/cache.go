@@ -6,55 +6,56 @@ import (
 )
 
 const (
-	// maxRepairAge is the age from which a packet is not retransmitted.
-	maxRepairAge = generationCount * maxGenerationAge
-	// generationCount makes the completed generations span more than a process stall of 2 s.
-	generationCount = 4
-
-	// A cache generation ends at the first of these limits.
-	maxGenerationAge     = 750 * time.Millisecond
-	maxGenerationPackets = 256
-
-	// A generation's buffer is released if it is above minShrinkBytes and shrinkFactor times its content.
-	minShrinkBytes = 16 << 10
-	shrinkFactor   = 3
+	// maxRepairAge is the age from which a packet is not retransmitted. It exceeds a process stall of 2 s.
+	maxRepairAge = 2250 * time.Millisecond
+	// maxCachedPackets bounds the cache of a stream with a high rate.
+	maxCachedPackets = 1024
+	// pageBytes holds three payloads of the usual size.
+	pageBytes = 4096
+	// maxSparePages is how many unused pages a Cache keeps, so that varying frame sizes cause no allocation.
+	maxSparePages = 2
 )
 
-// Cache keeps the recent packets of one stream for retransmission. It fills one generation while it
-// retains the previous ones, and reuses their buffers, so its size follows the stream's bitrate and a
-// steady stream causes no allocation. The zero value is empty.
+// Cache keeps the recent packets of one stream for retransmission. It reuses its oldest page for the
+// newest packets, so its size follows the stream's bitrate and a steady stream causes no allocation. The
+// zero value is empty.
 type Cache struct {
-	// generations is ordered newest first.
-	generations [generationCount]generation
+	// pages is ordered oldest first.
+	pages       []cachePage
+	packetCount int
+	epoch       time.Time
 }
 
-type generation struct {
+type cachePage struct {
 	entries  []cacheEntry
 	payloads []byte
 }
 
 type cacheEntry struct {
-	addedAt                  time.Time
+	// addedAt is the time since Cache.epoch.
+	addedAt                  time.Duration
 	index                    uint64
 	timestamp                uint32
-	payloadStart, payloadEnd uint32
+	payloadStart, payloadEnd uint16
 	marker, randomAccess     bool
 }
 
-// Add stores a copy of packet.
+// Add stores a copy of packet, whose payload must not exceed a datagram.
 func (c *Cache) Add(now time.Time, packet Packet) {
-	g := &c.generations[0]
-	if len(g.entries) == maxGenerationPackets || len(g.entries) > 0 && now.Sub(g.entries[0].addedAt) > maxGenerationAge {
-		oldest := c.generations[generationCount-1]
-		copy(c.generations[1:], c.generations[:])
-		*g = oldest
-		g.reset()
+	if len(c.pages) == 0 {
+		c.epoch = now
 	}
-	g.entries = append(g.entries, cacheEntry{
-		addedAt: now, index: packet.Index, timestamp: packet.Timestamp, marker: packet.Marker, randomAccess: packet.RandomAccess,
-		payloadStart: uint32(len(g.payloads)), payloadEnd: uint32(len(g.payloads) + len(packet.Payload)),
+	addedAt := now.Sub(c.epoch)
+	if len(c.pages) == 0 || !c.pages[len(c.pages)-1].hasSpace(len(packet.Payload)) {
+		c.appendPage(addedAt - maxRepairAge)
+	}
+	page := &c.pages[len(c.pages)-1]
+	page.entries = append(page.entries, cacheEntry{
+		addedAt: addedAt, index: packet.Index, timestamp: packet.Timestamp, marker: packet.Marker, randomAccess: packet.RandomAccess,
+		payloadStart: uint16(len(page.payloads)), payloadEnd: uint16(len(page.payloads) + len(packet.Payload)),
 	})
-	g.payloads = append(g.payloads, packet.Payload...)
+	page.payloads = append(page.payloads, packet.Payload...)
+	c.packetCount++
 }
 
 // Find returns the packet with this index unless it is too old. Its payload is valid until the next Add.
@@ -64,12 +65,12 @@ func (c *Cache) Find(now time.Time, index uint64) (packet Packet, found bool) {
 
 // FindRecent is Find for a packet that was added less than maxAge ago.
 func (c *Cache) FindRecent(now time.Time, index uint64, maxAge time.Duration) (packet Packet, found bool) {
-	for _, g := range &c.generations {
-		for _, entry := range slices.Backward(g.entries) {
-			if entry.index == index && now.Sub(entry.addedAt) < maxAge {
+	for _, page := range slices.Backward(c.pages) {
+		for _, entry := range page.entries {
+			if entry.index == index && now.Sub(c.epoch)-entry.addedAt < maxAge {
 				return Packet{
 					Index: index, Timestamp: entry.timestamp, Marker: entry.marker, RandomAccess: entry.randomAccess,
-					Payload: g.payloads[entry.payloadStart:entry.payloadEnd],
+					Payload: page.payloads[entry.payloadStart:entry.payloadEnd],
 				}, true
 			}
 		}
@@ -77,9 +78,27 @@ func (c *Cache) FindRecent(now time.Time, index uint64, maxAge time.Duration) (p
 	return Packet{}, false
 }
 
-func (g *generation) reset() {
-	if cap(g.payloads) > max(minShrinkBytes, shrinkFactor*len(g.payloads)) {
-		*g = generation{}
+// appendPage reuses a page that is not needed, and releases those beyond maxSparePages.
+func (c *Cache) appendPage(expiry time.Duration) {
+	unusedCount := 0
+	for packetCount := c.packetCount; unusedCount < len(c.pages); unusedCount++ {
+		entries := c.pages[unusedCount].entries
+		if packetCount -= len(entries); packetCount < maxCachedPackets && entries[len(entries)-1].addedAt > expiry {
+			break
+		}
 	}
-	g.entries, g.payloads = g.entries[:0], g.payloads[:0]
+	if unusedCount == 0 {
+		c.pages = append(c.pages, cachePage{payloads: make([]byte, 0, pageBytes)})
+		return
+	}
+	oldest, removedCount := c.pages[0], max(unusedCount-maxSparePages, 1)
+	for _, page := range c.pages[:removedCount] {
+		c.packetCount -= len(page.entries)
+	}
+	c.pages = append(slices.Delete(c.pages, 0, removedCount), cachePage{oldest.entries[:0], oldest.payloads[:0]})
+}
+
+func (p *cachePage) hasSpace(payloadBytes int) bool {
+	const maxEntryCount = 64
+	return len(p.entries) < maxEntryCount && len(p.payloads)+payloadBytes <= pageBytes
 }

@@ -2,7 +2,7 @@ package rtpstream
 
 // replayWindowSize is how far behind the newest packet a retransmission is still accepted. It is the
 // capacity of a Cache.
-const replayWindowSize = generationCount * maxGenerationPackets
+const replayWindowSize = maxCachedPackets
 
 // ReplayWindow records which packet indexes of one stream were accepted. The zero value has seen none.
 type ReplayWindow struct {

@@ -167,16 +167,14 @@ func TestCacheIsBoundedAndShrinks(t *testing.T) {
 	for index := range uint64(5000) {
 		cache.Add(startTime, Packet{Index: index, Payload: payload})
 	}
-	_, found := cache.Find(startTime, 4999-(generationCount-1)*maxGenerationPackets)
+	_, found := cache.Find(startTime, 4999-maxCachedPackets)
 	require.True(t, found)
-	_, found = cache.Find(startTime, 4999-generationCount*maxGenerationPackets)
+	_, found = cache.Find(startTime, 4999-maxCachedPackets-20)
 	require.False(t, found)
-	for i := range 30 * generationCount {
+	for i := range 120 {
 		cache.Add(addMilliseconds(66*i), Packet{Index: 5000 + uint64(i), Payload: payload})
 	}
-	for _, g := range cache.generations {
-		require.Less(t, cap(g.payloads), 25_000)
-	}
+	require.Less(t, len(cache.pages)*pageBytes, 64<<10)
 }
 
 func TestReconcileStreamsReplacesOnlyChangedStreams(t *testing.T) {

@@ -2,16 +2,15 @@ package signaling
 
 import (
 	"context"
+	"encoding/json"
 	"io"
 	"sync"
 	"time"
 
-	"github.com/coder/websocket"
-	"github.com/coder/websocket/wsjson"
+	"github.com/gobwas/ws"
 	"golang.org/x/time/rate"
 
 	"github.com/wovenleaf/rsfu/internal/admission"
-	"github.com/wovenleaf/rsfu/internal/mailbox"
 	"github.com/wovenleaf/rsfu/internal/owner"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -28,12 +27,11 @@ const (
 	bytesPerExtraMessage = 8 << 10
 )
 
-// connection is one WebSocket, with a goroutine that reads and one that writes.
+// connection is one WebSocket, with a goroutine that reads, and one that writes while there is output.
 type connection struct {
-	socket   *websocket.Conn
-	limiter  *rate.Limiter
-	reader   meteredReader
-	outbound *mailbox.Mailbox[protocol.ServerMessage]
+	socket  *socket
+	limiter *rate.Limiter
+	reader  meteredReader
 	// ctx ends when the connection has closed, and abort closes it without a handshake.
 	ctx   context.Context
 	abort func()
@@ -41,42 +39,47 @@ type connection struct {
 	mutex      sync.Mutex
 	deliver    func(owner.Input)
 	readClosed bool
+
+	outboundMutex          sync.Mutex
+	outbound               []protocol.ServerMessage
+	isWriting, writeClosed bool
 }
 
-func newConnection(socket *websocket.Conn, permit *admission.Permit) *connection {
-	// readMessage applies the limit, because the library would close without a protocol error.
-	socket.SetReadLimit(-1)
+func newConnection(socket *socket, permit *admission.Permit) *connection {
 	ctx, abort := context.WithCancel(context.Background())
-	context.AfterFunc(ctx, func() { _ = socket.CloseNow() })
-	return &connection{
-		socket: socket, ctx: ctx, abort: abort, reader: meteredReader{permit: permit},
-		limiter:  rate.NewLimiter(messagesPerSecond, messagesPerSecond),
-		outbound: mailbox.New[protocol.ServerMessage](),
-	}
+	context.AfterFunc(ctx, func() {
+		permit.Release()
+		_ = socket.conn.Close()
+	})
+	limiter := rate.NewLimiter(messagesPerSecond, messagesPerSecond)
+	socket.waitForFrame = func() error { return limiter.Wait(ctx) }
+	return &connection{socket: socket, ctx: ctx, abort: abort, reader: meteredReader{permit: permit}, limiter: limiter}
 }
 
 // readMessage returns the next message. The error is a *protocol.Error if it is refused.
 func (c *connection) readMessage() (protocol.ClientMessage, error) {
-	_, reader, err := c.socket.Reader(context.Background())
-	if err != nil {
-		return protocol.ClientMessage{}, err
-	}
-	c.reader.Reader = reader
-	data, err := io.ReadAll(io.LimitReader(&c.reader, protocol.MaxMessageBytes+1))
+	data, err := c.socket.readMessage(c.readAll)
 	if err == nil {
 		err = c.limiter.WaitN(c.ctx, 1+len(data)/bytesPerExtraMessage)
 	}
 	if err != nil {
 		return protocol.ClientMessage{}, err
 	}
-	if len(data) > protocol.MaxMessageBytes {
-		return protocol.ClientMessage{}, protocol.Errorf(protocol.CodeInvalidMessage, "message exceeds %d bytes", protocol.MaxMessageBytes)
-	}
 	message, err := protocol.ParseClientMessage(data)
 	if err != nil {
 		return protocol.ClientMessage{}, protocol.Errorf(protocol.CodeInvalidMessage, "%v", err)
 	}
 	return message, nil
+}
+
+func (c *connection) readAll(reader io.Reader) ([]byte, error) {
+	c.reader.Reader = reader
+	data, err := io.ReadAll(io.LimitReader(&c.reader, protocol.MaxMessageBytes+1))
+	c.reader.Reader = nil
+	if len(data) > protocol.MaxMessageBytes {
+		return nil, protocol.Errorf(protocol.CodeInvalidMessage, "message exceeds %d bytes", protocol.MaxMessageBytes)
+	}
+	return data, err
 }
 
 // getReceiver returns the bound receiver, or nil.
@@ -109,34 +112,43 @@ func (c *connection) enqueue(message protocol.ServerMessage) (withinLimit bool) 
 	if message.Welcome != nil || message.StandbyAnswer != nil {
 		c.reader.permit.Release()
 	}
-	if c.outbound.Put(message) > maxQueuedMessages {
-		c.outbound.Close()
+	c.outboundMutex.Lock()
+	defer c.outboundMutex.Unlock()
+	switch {
+	case c.writeClosed:
+		return true
+	case len(c.outbound) == maxQueuedMessages:
+		c.writeClosed = true
 		c.abort()
 		return false
-	}
-	if message.IsLast() {
-		c.outbound.Close()
+	case message.IsLast():
+		c.writeClosed = true
 		time.AfterFunc(closeTimeout, c.abort)
+	}
+	if c.outbound = append(c.outbound, message); !c.isWriting {
+		c.isWriting = true
+		go c.writeMessages()
 	}
 	return true
 }
 
-// writeMessages runs until the connection has closed.
+func (c *connection) takeMessages() (messages []protocol.ServerMessage) {
+	c.outboundMutex.Lock()
+	defer c.outboundMutex.Unlock()
+	messages, c.outbound, c.isWriting = c.outbound, nil, len(c.outbound) > 0
+	return messages
+}
+
+// writeMessages runs until the queue is empty.
 func (c *connection) writeMessages() {
-	defer c.abort()
-	for {
-		select {
-		case <-c.ctx.Done():
-			return
-		case <-c.outbound.Ready():
-		}
-		for _, message := range c.outbound.TakeAll() {
-			if wsjson.Write(context.Background(), c.socket, message) != nil {
+	for messages := c.takeMessages(); len(messages) > 0; messages = c.takeMessages() {
+		for _, message := range messages {
+			if text, err := json.Marshal(message); err != nil || c.socket.writeMessage(text) != nil {
+				c.abort()
 				return
 			}
 			if message.IsLast() {
-				_ = c.socket.Close(websocket.StatusNormalClosure, "")
-				return
+				c.socket.writeClose(ws.StatusNormalClosure, "")
 			}
 		}
 	}

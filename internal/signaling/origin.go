@@ -2,7 +2,9 @@ package signaling
 
 import (
 	"fmt"
+	"path"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -30,10 +32,11 @@ func (o *Origin) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// buildOriginPatterns converts origins to the syntax of path.Match, which the WebSocket library uses.
-func buildOriginPatterns(origins []Origin) (patterns []string) {
-	for _, origin := range origins {
-		patterns = append(patterns, strings.ReplaceAll(string(origin), "[", `\[`))
-	}
-	return patterns
+// isOriginAllowed takes the Origin header, which only a browser sends.
+func isOriginAllowed(origin string, allowed []Origin) bool {
+	return origin == "" || slices.ContainsFunc(allowed, func(pattern Origin) bool {
+		// originSyntax admits no malformed pattern.
+		isMatch, _ := path.Match(strings.ReplaceAll(string(pattern), "[", `\[`), strings.ToLower(origin))
+		return isMatch || pattern == "*"
+	})
 }

@@ -6,12 +6,13 @@ package signaling
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/coder/websocket"
+	"github.com/gobwas/ws"
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/admission"
@@ -41,8 +42,7 @@ type Config struct {
 
 // Server is the HTTP handler of protocol.Path.
 type Server struct {
-	config        Config
-	acceptOptions *websocket.AcceptOptions
+	config Config
 
 	tcpLimiter, webSocketLimiter *admission.Limiter
 	// tcpPermits maps each net.Conn that is not a WebSocket yet to its *admission.Permit.
@@ -69,11 +69,6 @@ func NewServer(config Config) *Server {
 	return &Server{
 		config: config, connections: map[owner.ConnectionID]*connection{},
 		tcpLimiter: admission.NewLimiter(config.Limits), webSocketLimiter: admission.NewLimiter(config.Limits),
-		acceptOptions: &websocket.AcceptOptions{
-			Subprotocols:    []string{protocol.Subprotocol},
-			CompressionMode: websocket.CompressionNoContextTakeover,
-			OriginPatterns:  buildOriginPatterns(config.AllowedOrigins),
-		},
 	}
 }
 
@@ -82,15 +77,10 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 	if permit == nil {
 		return
 	}
-	defer permit.Release()
-	socket, err := websocket.Accept(response, request, s.acceptOptions)
-	if err != nil {
+	socket := s.upgradeRequest(response, request)
+	if socket == nil {
 		s.refusedUpgradeCount.Add(1)
-		return // Accept has written the error response.
-	}
-	if socket.Subprotocol() != protocol.Subprotocol {
-		s.refusedUpgradeCount.Add(1)
-		_ = socket.Close(websocket.StatusPolicyViolation, "subprotocol "+protocol.Subprotocol+" is required")
+		permit.Release()
 		return
 	}
 
@@ -101,16 +91,33 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 	s.connections[id] = connection
 	s.mutex.Unlock()
 
+	context.AfterFunc(connection.ctx, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.connections, id)
+	})
+	// Returning releases the request, the HTTP server's buffers and the stack of the TLS handshake.
 	go s.readMessages(id, connection)
-	connection.writeMessages()
+}
 
-	s.mutex.Lock()
-	delete(s.connections, id)
-	s.mutex.Unlock()
+// upgradeRequest returns nil after it has refused the request.
+func (s *Server) upgradeRequest(response http.ResponseWriter, request *http.Request) *socket {
+	if origin := request.Header.Get("Origin"); !isOriginAllowed(origin, s.config.AllowedOrigins) {
+		http.Error(response, fmt.Sprintf("origin %q is not in allowed-origins", origin), http.StatusForbidden)
+		return nil
+	}
+	socket, err := acceptSocket(response, request)
+	if err == nil && !socket.hasSubprotocol {
+		socket.writeClose(ws.StatusPolicyViolation, "subprotocol "+protocol.Subprotocol+" is required")
+		_ = socket.conn.Close()
+		return nil
+	}
+	return socket
 }
 
 // readMessages runs until the connection closes or breaks the protocol.
 func (s *Server) readMessages(id owner.ConnectionID, connection *connection) {
+	defer connection.abort()
 	route, err := s.readHello(id, connection)
 	if err == nil {
 		s.config.Route(route)
@@ -122,7 +129,6 @@ func (s *Server) readMessages(id owner.ConnectionID, connection *connection) {
 	refusal, isRefusal := errors.AsType[*protocol.Error](err)
 	switch {
 	case !isRefusal:
-		connection.abort()
 		return
 	case refusal.Code == protocol.CodeInvalidToken:
 		s.invalidTokenCount.Add(1)
@@ -130,6 +136,7 @@ func (s *Server) readMessages(id owner.ConnectionID, connection *connection) {
 		s.invalidMessageCount.Add(1)
 	}
 	s.Send(owner.Send{Connection: id, Message: protocol.ServerMessage{Error: refusal}})
+	connection.socket.discardUntilClose()
 }
 
 // forwardMessages passes on the messages that follow the first Hello, until one cannot be read.

@@ -2,7 +2,6 @@ package udp
 
 import (
 	"bytes"
-	"net"
 	"net/netip"
 	"slices"
 	"testing"
@@ -40,13 +39,8 @@ func addDatagrams(batch *Batch, destination netip.AddrPort, datagrams [][]byte) 
 func requireDatagrams(t *testing.T, receiver, sender *Socket, expected [][]byte) {
 	t.Helper()
 	var actual [][]byte
-	poller, err := NewPoller([]*Socket{receiver})
-	require.NoError(t, err)
-	defer poller.Close()
-	defer func() { _ = poller.Interrupt() }()
-	defer time.AfterFunc(30*time.Second, func() { _ = poller.Interrupt() }).Stop()
-	for len(actual) < len(expected) {
-		require.NoError(t, poller.Wait())
+	for deadline := time.Now().Add(30 * time.Second); len(actual) < len(expected); {
+		require.True(t, time.Now().Before(deadline), "received %d of %d datagrams", len(actual), len(expected))
 		datagrams, _, err := receiver.ReadBatch()
 		require.NoError(t, err)
 		for _, datagram := range datagrams {
@@ -112,12 +106,4 @@ func TestReadBatchDoesNotBlockAndReportsClose(t *testing.T) {
 		_, _, err = socket.ReadBatch()
 		require.Error(t, err)
 	}
-}
-
-func TestInterruptEndsWait(t *testing.T) {
-	poller, err := NewPoller([]*Socket{openSocket(t, Listen, "127.0.0.1:0")})
-	require.NoError(t, err)
-	defer poller.Close()
-	require.NoError(t, poller.Interrupt())
-	require.ErrorIs(t, poller.Wait(), net.ErrClosed)
 }

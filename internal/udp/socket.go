@@ -29,7 +29,7 @@ type writer interface {
 // Socket is an unconnected UDP socket of one IP family. Only ReadBatch is limited to one goroutine.
 //
 // It is not registered with the Go runtime's poller, which the kernel would wake for every datagram
-// that arrives or leaves; see journal/forwarding-cost.md. A Poller waits for it instead.
+// that arrives or leaves; see journal/forwarding-cost.md. The caller polls it instead.
 type Socket struct {
 	file      *os.File
 	rawConn   syscall.RawConn
@@ -106,5 +106,5 @@ func (s *Socket) ReadBatch() (datagrams []Datagram, hasMore bool, err error) {
 	return s.reader.readBatch()
 }
 
-// Close must not be called while a Poller waits for s.
+// Close makes later calls fail.
 func (s *Socket) Close() error { return s.file.Close() }

@@ -1,0 +1,136 @@
+package signaling
+
+import (
+	"bufio"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsflate"
+	"github.com/gobwas/ws/wsutil"
+
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// readBufferBytes holds a ping or a request. A larger message is read without the buffer.
+const readBufferBytes = 256
+
+// socket is the server's end of a WebSocket. Between messages it holds no compressor and only a small
+// buffer; see journal/memory.md. One goroutine may read while others write.
+type socket struct {
+	conn                         net.Conn
+	hasSubprotocol, isCompressed bool
+
+	frames       wsutil.Reader
+	messageState wsflate.MessageState
+	// waitForFrame limits the rate of incoming frames.
+	waitForFrame func() error
+
+	writeMutex  sync.Mutex
+	isCloseSent bool
+}
+
+// acceptSocket writes the response, also if it returns an error.
+func acceptSocket(response http.ResponseWriter, request *http.Request) (*socket, error) {
+	compression := wsflate.Extension{Parameters: wsflate.DefaultParameters}
+	upgrader := ws.HTTPUpgrader{
+		Timeout: closeTimeout, Negotiate: compression.Negotiate,
+		Protocol: func(name string) bool { return name == protocol.Subprotocol },
+	}
+	// A client sends no frame before it has the response, so the HTTP server's buffers are empty.
+	conn, _, handshake, err := upgrader.Upgrade(request, response)
+	if err != nil {
+		if conn != nil {
+			_ = conn.Close()
+		}
+		return nil, err
+	}
+	s := &socket{conn: conn, hasSubprotocol: handshake.Protocol != ""}
+	s.frames = wsutil.Reader{
+		Source: bufio.NewReaderSize(conn, readBufferBytes), State: ws.StateServerSide,
+		OnIntermediate: s.handleControlFrame, OnContinuation: func(ws.Header, io.Reader) error { return s.waitForFrame() },
+	}
+	if _, s.isCompressed = compression.Accepted(); s.isCompressed {
+		s.frames.State |= ws.StateExtended
+		s.frames.Extensions = []wsutil.RecvExtension{&s.messageState}
+	}
+	return s, nil
+}
+
+// readMessage returns the next message. readAll gets its payload, and then its decompressed form if any.
+func (s *socket) readMessage(readAll func(io.Reader) ([]byte, error)) ([]byte, error) {
+	header, err := s.frames.NextFrame()
+	for err == nil && header.OpCode.IsControl() {
+		if err = s.handleControlFrame(header, &s.frames); err == nil {
+			header, err = s.frames.NextFrame()
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	payload, err := readAll(&s.frames)
+	if err != nil || !s.messageState.IsCompressed() {
+		return payload, err
+	}
+	return decompressPayload(payload, readAll)
+}
+
+// discardUntilClose reads up to the peer's close frame. Closing with unread input would reset the
+// connection, and the peer might lose the last message.
+func (s *socket) discardUntilClose() {
+	for s.frames.Discard() == nil {
+		if header, err := s.frames.NextFrame(); err != nil || header.OpCode == ws.OpClose {
+			return
+		}
+	}
+}
+
+func (s *socket) handleControlFrame(header ws.Header, frame io.Reader) error {
+	payload, err := io.ReadAll(frame)
+	if err == nil {
+		err = s.waitForFrame()
+	}
+	switch {
+	case err == nil && header.OpCode == ws.OpPing:
+		return s.writeFrame(ws.NewPongFrame(payload))
+	case err == nil && header.OpCode == ws.OpClose:
+		s.writeClose(ws.StatusNormalClosure, "")
+		return io.EOF
+	default:
+		return err
+	}
+}
+
+func (s *socket) writeMessage(text []byte) (err error) {
+	frame := ws.NewTextFrame(text)
+	if s.isCompressed && len(text) >= minCompressedBytes {
+		if frame, err = compressMessage(text); err != nil {
+			return err
+		}
+	}
+	return s.writeFrame(frame)
+}
+
+// writeClose sends the last frame, and gives the peer closeTimeout to reply.
+func (s *socket) writeClose(status ws.StatusCode, reason string) {
+	_ = s.conn.SetDeadline(time.Now().Add(closeTimeout))
+	_ = s.writeFrame(ws.NewCloseFrame(ws.NewCloseFrameBody(status, reason))) // The connection ends either way.
+}
+
+func (s *socket) writeFrame(frame ws.Frame) error {
+	data, err := ws.CompileFrame(frame)
+	if err != nil {
+		return err
+	}
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.isCloseSent {
+		return net.ErrClosed
+	}
+	s.isCloseSent = frame.Header.OpCode == ws.OpClose
+	_, err = s.conn.Write(data)
+	return err
+}
