@@ -20,6 +20,9 @@ const (
 	heartbeatsPerElectionTimeout = 10
 	// transferTimeout bounds the transfer of leadership at shutdown, whose target may be frozen.
 	transferTimeout = 500 * time.Millisecond
+	// compactionBatchLimit is the number of keys that compaction deletes for each two fsyncs and 10 ms
+	// of sleep. etcd's default of 1,000 barely matches 13,000 writes per second at 5 ms per fsync.
+	compactionBatchLimit = 4000
 )
 
 // server is one run of the embedded etcd.
@@ -57,6 +60,7 @@ func (m *member) newEtcdConfig(members map[string]string) *embed.Config {
 	etcd.TickMs = etcd.ElectionMs / heartbeatsPerElectionTimeout
 	etcd.AutoCompactionMode = embed.CompactorModePeriodic
 	etcd.AutoCompactionRetention = config.HistoryRetention.String()
+	etcd.CompactionBatchLimit = compactionBatchLimit
 	// The strict check refuses membership changes until peers have been connected for 5 s. The
 	// leader proves its majority with a commit instead (see commitBarrier).
 	etcd.StrictReconfigCheck = false
