@@ -26,6 +26,7 @@ export function showLocalParticipant(session: Session, name: string, tracks: Loc
       return change;
     });
   }
+  session.on("localTrackUpdated", renderState);
   renderState();
 }
 

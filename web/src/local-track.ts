@@ -3,6 +3,8 @@ import { generateRandomId } from "./random.js";
 
 const TRACK_ID_BYTES = 10;
 
+const tracksMutedByModerator = new WeakSet<LocalTrack>();
+
 export interface LocalTrackOptions {
   /** Defaults to the kind of the source. Use `screen` for the result of `getDisplayMedia`. */
   kind?: TrackKind;
@@ -25,9 +27,17 @@ export class LocalTrack {
     this.source = source;
   }
 
+  /** True if the user or a moderator has muted the track. */
   get muted(): boolean {
-    return !this.source.enabled;
+    return !this.source.enabled || tracksMutedByModerator.has(this);
   }
+}
+
+/** Reports whether the moderator's mute has changed. */
+export function setModeratorMute(track: LocalTrack, muted: boolean): boolean {
+  const wasMuted = tracksMutedByModerator.delete(track);
+  if (muted) tracksMutedByModerator.add(track);
+  return muted !== wasMuted;
 }
 
 export function describeTrack({ id, kind, muted }: LocalTrack): TrackInfo {

@@ -68,8 +68,10 @@ export class MediaDriver {
   #openTransport(id: number, iceServers: RTCIceServer[]): void {
     const peer = new Peer(
       { iceServers, iceTransportPolicy: this.#iceTransportPolicy },
-      (state) => this.#host.handleInput({ type: "pathChanged", transportId: id, state }),
-      this.#host.handleReceiversChanged,
+      {
+        handlePathChanged: (state) => this.#host.handleInput({ type: "pathChanged", transportId: id, state }),
+        handleMediaArrived: this.#host.handleReceiversChanged,
+      },
     );
     this.#transports.set(id, { id, peer, negotiator: new Negotiator(peer) });
   }

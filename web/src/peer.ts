@@ -17,23 +17,21 @@ interface Uplink {
   source: MediaStreamTrack | null;
 }
 
+export interface PeerListener {
+  handlePathChanged: (state: PathState) => void;
+  /** Called when a receiver gets its first packet. */
+  handleMediaArrived: () => void;
+}
+
 export class Peer implements SdpEndpoint {
-  readonly #connection: RTCPeerConnection;
+  #connection: RTCPeerConnection;
+  readonly #listener: PeerListener;
   readonly #uplinks: Uplink[] = [];
   #receivers = new Map<string, RTCRtpReceiver>();
 
-  /** `onMediaArrived` is called when a receiver gets its first packet. */
-  constructor(configuration: RTCConfiguration, onPathChanged: (state: PathState) => void, onMediaArrived: () => void) {
-    const connection = new RTCPeerConnection({ ...configuration, bundlePolicy: "max-bundle" });
-    connection.onconnectionstatechange = () => {
-      const state = connection.connectionState;
-      if (state === "connected" || state === "disconnected" || state === "failed") onPathChanged(state);
-    };
-    connection.ontrack = ({ track, transceiver }) => {
-      track.onunmute = onMediaArrived;
-      restrictCodecs(transceiver);
-    };
-    this.#connection = connection;
+  constructor(configuration: RTCConfiguration, listener: PeerListener) {
+    this.#listener = listener;
+    this.#connection = createConnection(configuration, listener);
   }
 
   async createOffer(tracks: readonly TrackInfo[], restartsIce: boolean): Promise<Omit<Offer, "id">> {
@@ -61,8 +59,14 @@ export class Peer implements SdpEndpoint {
     return this.#applyLocalDescription(await this.#connection.createAnswer());
   }
 
-  rollBackOffer(): Promise<void> {
-    return this.#connection.setLocalDescription({ type: "rollback" });
+  async rollBackOffer(): Promise<void> {
+    const isFirstOffer = this.#connection.signalingState === "have-local-offer" && !this.#connection.currentRemoteDescription;
+    if (!isFirstOffer) return this.#connection.setLocalDescription({ type: "rollback" });
+    // After a rollback of its first offer, Chromium may never start ICE. There is no state to keep yet.
+    const configuration = this.#connection.getConfiguration();
+    this.#connection.close();
+    this.#connection = createConnection(configuration, this.#listener);
+    this.#uplinks.length = 0;
   }
 
   /** Sends those of `sources`, by track id, that are negotiated, and stops sending everything else. */
@@ -119,6 +123,19 @@ export class Peer implements SdpEndpoint {
     this.#uplinks.push(uplink);
     return uplink;
   }
+}
+
+function createConnection(configuration: RTCConfiguration, listener: PeerListener): RTCPeerConnection {
+  const connection = new RTCPeerConnection({ ...configuration, bundlePolicy: "max-bundle" });
+  connection.onconnectionstatechange = () => {
+    const state = connection.connectionState;
+    if (state === "connected" || state === "disconnected" || state === "failed") listener.handlePathChanged(state);
+  };
+  connection.ontrack = ({ track, transceiver }) => {
+    track.onunmute = listener.handleMediaArrived;
+    restrictCodecs(transceiver);
+  };
+  return connection;
 }
 
 function restrictCodecs(transceiver: RTCRtpTransceiver): void {

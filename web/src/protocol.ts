@@ -35,6 +35,8 @@ export type RoomEvent = { sequence: number; epoch: number; identity: string; req
   | { type: "left"; reason: string }
   | { type: "presence"; presence: Presence }
   | { type: "published"; track: TrackInfo }
+  | { type: "moderator_muted"; kinds: TrackKind[] }
+  | { type: "grants_changed"; grants: { publish?: TrackKind[]; subscribe?: boolean }; auto_subscribe?: boolean }
   | { type: "unpublished" | "muted" | "unmuted" | "subscribed" | "unsubscribed"; track_id: string }
 );
 
@@ -43,7 +45,8 @@ export type Change =
   | { action: "unpublish" | "mute" | "unmute" | "subscribe" | "unsubscribe"; track_id: string }
   | { action: "leave" };
 
-export type Request = Change & { id: number };
+/** `sequence` is set for an unmute: the last event that the client had applied when its user asked. */
+export type Request = Change & { id: number; sequence?: number };
 
 export interface ErrorInfo {
   code: string;

@@ -42,10 +42,10 @@ export class RemoteTrackHandle implements RemoteTrack {
   ) {}
 
   attach(element: HTMLMediaElement = document.createElement(this.kind === "audio" ? "audio" : "video")): HTMLMediaElement {
-    element.autoplay = true;
     element.setAttribute("playsinline", "");
     element.srcObject = this.#stream;
     this.#elements.add(element);
+    this.#startPlayback();
     return element;
   }
 
@@ -64,10 +64,19 @@ export class RemoteTrackHandle implements RemoteTrack {
     if (receiver) this.#stream.addTrack(receiver.track);
     if (this.#receiver) this.#stream.removeTrack(this.#receiver.track);
     this.#receiver = receiver;
+    this.#startPlayback();
   }
 
   dispose(): void {
     this.setReceiver(undefined);
     for (const element of this.#elements) this.detach(element);
   }
+
+  readonly #startPlayback = (): void => {
+    if (!this.#receiver) return;
+    for (const element of this.#elements) {
+      // An autoplay policy refuses audio until the user has interacted with the page.
+      element.play().catch(() => addEventListener("click", this.#startPlayback, { once: true, capture: true }));
+    }
+  };
 }

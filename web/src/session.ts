@@ -2,7 +2,7 @@ import { PendingCalls } from "./calls.js";
 import { Driver } from "./driver.js";
 import { Emitter } from "./emitter.js";
 import { RsfuError } from "./error.js";
-import { describeTrack, type LocalTrack } from "./local-track.js";
+import { describeTrack, type LocalTrack, setModeratorMute } from "./local-track.js";
 import { type JoinOptions, resolveJoinOptions } from "./options.js";
 import type { Change, RoomEvent, Welcome } from "./protocol.js";
 import { generateRandomId } from "./random.js";
@@ -30,8 +30,10 @@ export interface SessionEvents extends RoomEvents {
   attached: [attachment: Attachment];
   /** Every committed change of the room, in order and exactly once. */
   roomEvent: [event: RoomEvent];
-  /** A local track was unpublished: by the application, because its source ended, or because a node refused it. */
+  /** A local track was unpublished: by the application, a moderator or a node, or because its source ended. */
   localTrackUnpublished: [track: LocalTrack];
+  /** A moderator has muted a local track, or an unmute has lifted that. */
+  localTrackUpdated: [track: LocalTrack];
   /** A failure that the session has handled by itself. */
   warning: [error: unknown];
   /** The last event. The session never rejoins by itself. */
@@ -96,14 +98,14 @@ export class Session extends Emitter<SessionEvents> {
     try {
       await this.#submitChange({ action: "publish", track: describeTrack(track) });
     } catch (error) {
-      this.#removeLocalTrack(track);
+      this.#removeLocalTrack(track.id);
       throw error;
     }
   }
 
   /** Stops sending at once. It does not stop the track's source. */
   unpublish(track: LocalTrack): Promise<void> {
-    this.#removeLocalTrack(track);
+    this.#removeLocalTrack(track.id);
     return this.#submitChange({ action: "unpublish", track_id: track.id });
   }
 
@@ -154,6 +156,10 @@ export class Session extends Emitter<SessionEvents> {
       case "trackRejected":
         this.emit("warning", new Error(`track ${effect.trackId} was rejected: ${effect.reason}`));
         return this.#withdrawLocalTrack(effect.trackId);
+      case "trackRevoked":
+        return this.#removeLocalTrack(effect.trackId);
+      case "moderatorMuteChanged":
+        return this.#handleModeratorMute(effect.trackId, effect.muted);
       case "stateChanged":
         return this.#setState(effect.state);
       case "ended":
@@ -171,6 +177,13 @@ export class Session extends Emitter<SessionEvents> {
     this.#room.loadRoster(roster, identity);
   }
 
+  #handleModeratorMute(trackId: string, muted: boolean): void {
+    const track = this.#localTracks.get(trackId);
+    if (!track || !setModeratorMute(track, muted)) return;
+    this.#routeSources();
+    this.emit("localTrackUpdated", track);
+  }
+
   #setState(state: ConnectionState): void {
     this.#state = state;
     this.emit("stateChanged", state);
@@ -182,8 +195,10 @@ export class Session extends Emitter<SessionEvents> {
     this.#routeSources();
   }
 
-  #removeLocalTrack(track: LocalTrack): void {
-    if (!this.#localTracks.delete(track.id)) return;
+  #removeLocalTrack(trackId: string): void {
+    const track = this.#localTracks.get(trackId);
+    if (!track) return;
+    this.#localTracks.delete(trackId);
     this.#routeSources();
     this.emit("localTrackUnpublished", track);
   }

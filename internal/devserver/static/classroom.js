@@ -134,6 +134,7 @@ function showLocalParticipant(session, name, tracks) {
       return change;
     });
   }
+  session.on("localTrackUpdated", renderState);
   renderState();
 }
 function enableScreenSharing(session) {

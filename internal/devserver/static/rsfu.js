@@ -18,6 +18,7 @@ function generateRandomId(byteCount) {
 
 // src/local-track.ts
 var TRACK_ID_BYTES = 10;
+var tracksMutedByModerator = /* @__PURE__ */ new WeakSet();
 var LocalTrack = class {
   /** The id under which other participants see the track. */
   id = generateRandomId(TRACK_ID_BYTES);
@@ -32,10 +33,16 @@ var LocalTrack = class {
     this.kind = kind;
     this.source = source;
   }
+  /** True if the user or a moderator has muted the track. */
   get muted() {
-    return !this.source.enabled;
+    return !this.source.enabled || tracksMutedByModerator.has(this);
   }
 };
+function setModeratorMute(track, muted) {
+  const wasMuted = tracksMutedByModerator.delete(track);
+  if (muted) tracksMutedByModerator.add(track);
+  return muted !== wasMuted;
+}
 function describeTrack({ id, kind, muted }) {
   return { id, kind, muted };
 }
@@ -153,20 +160,12 @@ function haveSameIds(first, second) {
 var MIME_TYPES = ["audio/opus", "video/VP8"];
 var Peer = class {
   #connection;
+  #listener;
   #uplinks = [];
   #receivers = /* @__PURE__ */ new Map();
-  /** `onMediaArrived` is called when a receiver gets its first packet. */
-  constructor(configuration, onPathChanged, onMediaArrived) {
-    const connection = new RTCPeerConnection({ ...configuration, bundlePolicy: "max-bundle" });
-    connection.onconnectionstatechange = () => {
-      const state = connection.connectionState;
-      if (state === "connected" || state === "disconnected" || state === "failed") onPathChanged(state);
-    };
-    connection.ontrack = ({ track, transceiver }) => {
-      track.onunmute = onMediaArrived;
-      restrictCodecs(transceiver);
-    };
-    this.#connection = connection;
+  constructor(configuration, listener) {
+    this.#listener = listener;
+    this.#connection = createConnection(configuration, listener);
   }
   async createOffer(tracks, restartsIce) {
     this.#assignUplinks(tracks);
@@ -190,8 +189,13 @@ var Peer = class {
     }
     return this.#applyLocalDescription(await this.#connection.createAnswer());
   }
-  rollBackOffer() {
-    return this.#connection.setLocalDescription({ type: "rollback" });
+  async rollBackOffer() {
+    const isFirstOffer = this.#connection.signalingState === "have-local-offer" && !this.#connection.currentRemoteDescription;
+    if (!isFirstOffer) return this.#connection.setLocalDescription({ type: "rollback" });
+    const configuration = this.#connection.getConfiguration();
+    this.#connection.close();
+    this.#connection = createConnection(configuration, this.#listener);
+    this.#uplinks.length = 0;
   }
   /** Sends those of `sources`, by track id, that are negotiated, and stops sending everything else. */
   async setSources(sources) {
@@ -241,6 +245,18 @@ var Peer = class {
     return uplink;
   }
 };
+function createConnection(configuration, listener) {
+  const connection = new RTCPeerConnection({ ...configuration, bundlePolicy: "max-bundle" });
+  connection.onconnectionstatechange = () => {
+    const state = connection.connectionState;
+    if (state === "connected" || state === "disconnected" || state === "failed") listener.handlePathChanged(state);
+  };
+  connection.ontrack = ({ track, transceiver }) => {
+    track.onunmute = listener.handleMediaArrived;
+    restrictCodecs(transceiver);
+  };
+  return connection;
+}
 function restrictCodecs(transceiver) {
   const codecs = RTCRtpReceiver.getCapabilities(transceiver.receiver.track.kind)?.codecs ?? [];
   transceiver.setCodecPreferences(codecs.filter((codec) => MIME_TYPES.includes(codec.mimeType)));
@@ -296,8 +312,10 @@ var MediaDriver = class {
   #openTransport(id, iceServers) {
     const peer = new Peer(
       { iceServers, iceTransportPolicy: this.#iceTransportPolicy },
-      (state) => this.#host.handleInput({ type: "pathChanged", transportId: id, state }),
-      this.#host.handleReceiversChanged
+      {
+        handlePathChanged: (state) => this.#host.handleInput({ type: "pathChanged", transportId: id, state }),
+        handleMediaArrived: this.#host.handleReceiversChanged
+      }
     );
     this.#transports.set(id, { id, peer, negotiator: new Negotiator(peer) });
   }
@@ -370,6 +388,32 @@ var SocketDriver = class {
   }
 };
 
+// src/state/moderation.ts
+function reportModeratedJoin(client, joinedTracks) {
+  for (const requested of client.config.join.tracks) {
+    const joined = joinedTracks.find(({ id }) => id === requested.id);
+    if (!joined) reportRevokedTrack(client, requested);
+    else if (joined.muted && !requested.muted) reportModeratorMute(client, joined.id, true);
+  }
+}
+function reportModeration(client, previousTracks, event) {
+  for (const track of previousTracks) {
+    if (event.type === "moderator_muted" && event.kinds.includes(track.kind)) reportModeratorMute(client, track.id, true);
+    if (event.type === "grants_changed" && !event.grants.publish?.includes(track.kind)) reportRevokedTrack(client, track);
+  }
+  if (event.type === "unmuted") reportModeratorMute(client, event.track_id, false);
+  if (event.type === "published" && event.track.muted) {
+    const request = client.requests.listSendable().find(({ id }) => id === event.request_id);
+    if (request?.action === "publish" && !request.track.muted) reportModeratorMute(client, event.track.id, true);
+  }
+}
+function reportModeratorMute(client, trackId, muted) {
+  client.effects.push({ session: { type: "moderatorMuteChanged", trackId, muted } });
+}
+function reportRevokedTrack(client, track) {
+  client.effects.push({ session: { type: "trackRevoked", trackId: track.id } });
+}
+
 // src/state/roster.ts
 function createRoster(sequence, participants) {
   return { sequence, participants: new Map(participants.map((participant) => [participant.identity, participant])) };
@@ -386,6 +430,9 @@ function applyEvent(roster, event) {
     if (!remainingTracks.some((track) => track.id === id)) removeException(participants, id);
   }
   return { sequence: event.sequence, participants };
+}
+function listTracks(roster, identity) {
+  return roster.participants.get(identity)?.tracks ?? [];
 }
 function isSubscribed(subscriber, trackId) {
   return (subscriber?.auto_subscribe ?? false) !== (subscriber?.exceptions ?? []).includes(trackId);
@@ -408,6 +455,15 @@ function updateParticipant(participant, event) {
       const muted = event.type === "muted";
       return { ...participant, tracks: tracks.map((track) => track.id === event.track_id ? { ...track, muted } : track) };
     }
+    case "moderator_muted":
+      return { ...participant, tracks: tracks.map((track) => event.kinds.includes(track.kind) ? { ...track, muted: true } : track) };
+    case "grants_changed":
+      return {
+        ...participant,
+        tracks: tracks.filter((track) => event.grants.publish?.includes(track.kind)),
+        auto_subscribe: event.auto_subscribe,
+        exceptions: event.grants.subscribe ? exceptions : []
+      };
     case "subscribed":
     case "unsubscribed": {
       const otherIds = exceptions.filter((id) => id !== event.track_id);
@@ -455,7 +511,7 @@ function continueTransport(client, transport, welcome) {
   client.effects.push({ media: { type: "continueTransport", transportId: transport.id, iceServers: welcome.ice_servers ?? [] } });
 }
 function listIntendedTracks({ requests, roster, welcome }) {
-  return requests.predictTracks((welcome && roster.participants.get(welcome.identity)?.tracks) ?? []);
+  return requests.predictTracks(welcome ? listTracks(roster, welcome.identity) : []);
 }
 function updateIntent(client) {
   const tracks = listIntendedTracks(client);
@@ -588,7 +644,7 @@ function sendOnStandby(client, { generation }, message) {
 // src/state/handover.ts
 var SWITCH_TIMEOUT_MS = 1200;
 var PREVIOUS_TRANSPORT_TIMEOUT_MS = 3e3;
-var STREAM_STOPPING_EVENTS = ["muted", "unpublished", "unsubscribed", "left", "replaced"];
+var STREAM_STOPPING_EVENTS = ["muted", "unpublished", "unsubscribed", "left", "replaced", "moderator_muted", "grants_changed"];
 function advanceHandover(client) {
   if (isStandbyUrgent(client) && isOwnerHeard(client)) client.handover.announcedTime = client.now;
   if (client.uptime - client.handover.startedAt >= PREVIOUS_TRANSPORT_TIMEOUT_MS) closePreviousTransport(client);
@@ -770,6 +826,7 @@ function applyEvents(client, events) {
       const message = `${event.type} event ${event.sequence} cannot follow the roster at sequence ${client.roster.sequence}`;
       return endClient(client, { code: "invalid_message", message });
     }
+    if (event.identity === client.welcome.identity) reportModeration(client, listTracks(client.roster, event.identity), event);
     client.roster = roster;
     closePreviousTransportBefore(client, event);
     client.effects.push({ session: { type: "applied", event, roster } });
@@ -892,7 +949,10 @@ function acceptWelcome(client, welcomed, epoch, welcome) {
   takeAttempts(client, (attempt) => attempt === welcomed);
   withdrawFromStandby(client, (attempt) => attempt.hasReplied);
   closeAttempts(client, () => true);
-  if (!client.welcome) client.roster = createRoster(welcome.sequence, welcome.participants ?? []);
+  if (!client.welcome) {
+    client.roster = createRoster(welcome.sequence, welcome.participants ?? []);
+    reportModeratedJoin(client, listTracks(client.roster, welcome.identity));
+  }
   const { generation, lastSentId } = welcomed;
   client.search = void 0;
   client.welcome = welcome;
@@ -909,8 +969,8 @@ function acceptWelcome(client, welcomed, epoch, welcome) {
 var RequestQueue = class {
   #lastId = 0;
   #pending = [];
-  addRequest(change) {
-    this.#pending.push({ ...change, id: ++this.#lastId });
+  addRequest(change, appliedSequence) {
+    this.#pending.push({ ...change, id: ++this.#lastId, sequence: change.action === "unmute" ? appliedSequence : void 0 });
   }
   removeRequest(request) {
     this.#pending.splice(this.#pending.indexOf(request), 1);
@@ -989,7 +1049,7 @@ function handleInput(client, input) {
     case "closed":
       return handleClosed(client, input.generation);
     case "submit":
-      return client.requests.addRequest(input.change);
+      return client.requests.addRequest(input.change, client.roster.sequence);
     case "networkChanged":
       return closeConnections(client);
     case "negotiated":
@@ -1107,10 +1167,10 @@ var RemoteTrackHandle = class {
   #elements = /* @__PURE__ */ new Set();
   #receiver;
   attach(element = document.createElement(this.kind === "audio" ? "audio" : "video")) {
-    element.autoplay = true;
     element.setAttribute("playsinline", "");
     element.srcObject = this.#stream;
     this.#elements.add(element);
+    this.#startPlayback();
     return element;
   }
   detach(element) {
@@ -1126,11 +1186,18 @@ var RemoteTrackHandle = class {
     if (receiver) this.#stream.addTrack(receiver.track);
     if (this.#receiver) this.#stream.removeTrack(this.#receiver.track);
     this.#receiver = receiver;
+    this.#startPlayback();
   }
   dispose() {
     this.setReceiver(void 0);
     for (const element of this.#elements) this.detach(element);
   }
+  #startPlayback = () => {
+    if (!this.#receiver) return;
+    for (const element of this.#elements) {
+      element.play().catch(() => addEventListener("click", this.#startPlayback, { once: true, capture: true }));
+    }
+  };
 };
 
 // src/room-view.ts
@@ -1250,13 +1317,13 @@ var Session = class extends Emitter {
     try {
       await this.#submitChange({ action: "publish", track: describeTrack(track) });
     } catch (error) {
-      this.#removeLocalTrack(track);
+      this.#removeLocalTrack(track.id);
       throw error;
     }
   }
   /** Stops sending at once. It does not stop the track's source. */
   unpublish(track) {
-    this.#removeLocalTrack(track);
+    this.#removeLocalTrack(track.id);
     return this.#submitChange({ action: "unpublish", track_id: track.id });
   }
   /** Nothing that is captured after a mute leaves the device, whether or not the session is connected. */
@@ -1301,6 +1368,10 @@ var Session = class extends Emitter {
       case "trackRejected":
         this.emit("warning", new Error(`track ${effect.trackId} was rejected: ${effect.reason}`));
         return this.#withdrawLocalTrack(effect.trackId);
+      case "trackRevoked":
+        return this.#removeLocalTrack(effect.trackId);
+      case "moderatorMuteChanged":
+        return this.#handleModeratorMute(effect.trackId, effect.muted);
       case "stateChanged":
         return this.#setState(effect.state);
       case "ended":
@@ -1316,6 +1387,12 @@ var Session = class extends Emitter {
     this.emit("attached", this.#attachment);
     this.#room.loadRoster(roster, identity);
   }
+  #handleModeratorMute(trackId, muted) {
+    const track = this.#localTracks.get(trackId);
+    if (!track || !setModeratorMute(track, muted)) return;
+    this.#routeSources();
+    this.emit("localTrackUpdated", track);
+  }
   #setState(state) {
     this.#state = state;
     this.emit("stateChanged", state);
@@ -1325,8 +1402,10 @@ var Session = class extends Emitter {
     this.#localTracks.set(track.id, track);
     this.#routeSources();
   }
-  #removeLocalTrack(track) {
-    if (!this.#localTracks.delete(track.id)) return;
+  #removeLocalTrack(trackId) {
+    const track = this.#localTracks.get(trackId);
+    if (!track) return;
+    this.#localTracks.delete(trackId);
     this.#routeSources();
     this.emit("localTrackUnpublished", track);
   }

@@ -2,8 +2,9 @@
 
 import { type Hello, type Offer, PING_INTERVAL_MS, type ServerMessage, type Welcome } from "../protocol.js";
 import type { Client } from "./client.js";
+import { reportModeratedJoin } from "./moderation.js";
 import { closePrimary, observeEpoch } from "./primary.js";
-import { createRoster } from "./roster.js";
+import { createRoster, listTracks } from "./roster.js";
 import { followRedirect, recordFailure } from "./search.js";
 import { closeStandby, isStandby, nameStandby, withdrawFromStandby } from "./standby.js";
 import { continueTransport, replaceTransport } from "./transport.js";
@@ -114,7 +115,10 @@ function acceptWelcome(client: Client, welcomed: Attempt, epoch: number, welcome
   // A standby that has not replied was lost together with the client's previous address.
   withdrawFromStandby(client, (attempt) => attempt.hasReplied);
   closeAttempts(client, () => true);
-  if (!client.welcome) client.roster = createRoster(welcome.sequence, welcome.participants ?? []);
+  if (!client.welcome) {
+    client.roster = createRoster(welcome.sequence, welcome.participants ?? []);
+    reportModeratedJoin(client, listTracks(client.roster, welcome.identity));
+  }
   const { generation, lastSentId } = welcomed;
   client.search = undefined;
   client.welcome = welcome;

@@ -116,7 +116,7 @@ function handleInput(client: Client, input: Input): void {
     case "closed":
       return handleClosed(client, input.generation);
     case "submit":
-      return client.requests.addRequest(input.change);
+      return client.requests.addRequest(input.change, client.roster.sequence);
     case "networkChanged":
       return closeConnections(client);
     case "negotiated":

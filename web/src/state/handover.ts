@@ -13,7 +13,7 @@ import { isMediaReady } from "./transport.js";
 const SWITCH_TIMEOUT_MS = 1200;
 /** Also lets the old owner's last packets arrive. */
 const PREVIOUS_TRANSPORT_TIMEOUT_MS = 3000;
-const STREAM_STOPPING_EVENTS: readonly RoomEvent["type"][] = ["muted", "unpublished", "unsubscribed", "left", "replaced"];
+const STREAM_STOPPING_EVENTS: readonly RoomEvent["type"][] = ["muted", "unpublished", "unsubscribed", "left", "replaced", "moderator_muted", "grants_changed"];
 
 export interface Handover {
   phase?: HandoverPhase;

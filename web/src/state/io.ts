@@ -50,6 +50,8 @@ export type SessionEffect =
   | { type: "completed"; outcome: Outcome }
   | { type: "paused"; trackIds: string[] }
   | { type: "trackRejected"; trackId: string; reason: string }
+  | { type: "trackRevoked"; trackId: string }
+  | { type: "moderatorMuteChanged"; trackId: string; muted: boolean }
   | { type: "stateChanged"; state: Exclude<ConnectionState, "ended"> }
   | { type: "ended"; error: ErrorInfo };
 

@@ -4,7 +4,8 @@ import { type ClientMessage, type Heartbeat, isFinalError, type Outcome, type Pi
 import { failAttempt, findAttempt, handleAttemptMessage, sendHello } from "./attempt.js";
 import { type AttachedClient, type Client, endClient, isAttached } from "./client.js";
 import { closePreviousTransportBefore, isPreparedForHandover } from "./handover.js";
-import { applyEvent } from "./roster.js";
+import { reportModeration } from "./moderation.js";
+import { applyEvent, listTracks } from "./roster.js";
 import { followRedirect } from "./search.js";
 import { closeStandby, getReadyStandbyUrl, handleStandbyMessage, isStandby, nameStandby, openStandbyTransport } from "./standby.js";
 import { SILENCE_TIMEOUT_MS } from "./timers.js";
@@ -116,6 +117,7 @@ function applyEvents(client: AttachedClient, events: RoomEvent[]): void {
       const message = `${event.type} event ${event.sequence} cannot follow the roster at sequence ${client.roster.sequence}`;
       return endClient(client, { code: "invalid_message", message });
     }
+    if (event.identity === client.welcome.identity) reportModeration(client, listTracks(client.roster, event.identity), event);
     client.roster = roster;
     closePreviousTransportBefore(client, event);
     client.effects.push({ session: { type: "applied", event, roster } });

@@ -5,8 +5,8 @@ export class RequestQueue {
   #lastId = 0;
   readonly #pending: Request[] = [];
 
-  addRequest(change: Change): void {
-    this.#pending.push({ ...change, id: ++this.#lastId });
+  addRequest(change: Change, appliedSequence: number): void {
+    this.#pending.push({ ...change, id: ++this.#lastId, sequence: change.action === "unmute" ? appliedSequence : undefined });
   }
 
   removeRequest(request: Request): void {

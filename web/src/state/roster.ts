@@ -1,4 +1,4 @@
-import type { ParticipantInfo, RoomEvent } from "../protocol.js";
+import type { ParticipantInfo, RoomEvent, TrackInfo } from "../protocol.js";
 
 /** The immutable state of a room after the event `sequence`. */
 export interface Roster {
@@ -24,6 +24,10 @@ export function applyEvent(roster: Roster, event: RoomEvent): Roster | undefined
     if (!remainingTracks.some((track) => track.id === id)) removeException(participants, id);
   }
   return { sequence: event.sequence, participants };
+}
+
+export function listTracks(roster: Roster, identity: string): TrackInfo[] {
+  return roster.participants.get(identity)?.tracks ?? [];
 }
 
 export function isSubscribed(subscriber: ParticipantInfo | undefined, trackId: string): boolean {
@@ -52,6 +56,15 @@ function updateParticipant(participant: ParticipantInfo, event: RoomEvent): Part
       const muted = event.type === "muted";
       return { ...participant, tracks: tracks.map((track) => (track.id === event.track_id ? { ...track, muted } : track)) };
     }
+    case "moderator_muted":
+      return { ...participant, tracks: tracks.map((track) => (event.kinds.includes(track.kind) ? { ...track, muted: true } : track)) };
+    case "grants_changed":
+      return {
+        ...participant,
+        tracks: tracks.filter((track) => event.grants.publish?.includes(track.kind)),
+        auto_subscribe: event.auto_subscribe,
+        exceptions: event.grants.subscribe ? exceptions : [],
+      };
     case "subscribed":
     case "unsubscribed": {
       const otherIds = exceptions.filter((id) => id !== event.track_id);

@@ -6,7 +6,7 @@ import { type AttachedClient, type Client, isAttached } from "./client.js";
 import { closePreviousTransport } from "./handover.js";
 import type { PathState } from "./io.js";
 import { closePrimary, sendOnPrimary } from "./primary.js";
-import { countSubscriptions } from "./roster.js";
+import { countSubscriptions, listTracks } from "./roster.js";
 import { handleStandbyPath, isStandby, sendStandbyHello } from "./standby.js";
 
 export interface Transport {
@@ -45,7 +45,7 @@ export function continueTransport(client: Client, transport: Transport, welcome:
 }
 
 export function listIntendedTracks({ requests, roster, welcome }: Client): TrackInfo[] {
-  return requests.predictTracks((welcome && roster.participants.get(welcome.identity)?.tracks) ?? []);
+  return requests.predictTracks(welcome ? listTracks(roster, welcome.identity) : []);
 }
 
 export function updateIntent(client: AttachedClient): void {

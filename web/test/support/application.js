@@ -49,8 +49,17 @@ export class Application {
   localTracks = {};
   record = { states: [], events: [], attachments: [], warnings: [], publishedTrackIds: [] };
 
+  /** Every RTCPeerConnection that the SDK has created. */
+  connections = [];
+
   constructor() {
-    const { session, players, record } = this;
+    const { session, players, record, connections } = this;
+    globalThis.RTCPeerConnection = class extends RTCPeerConnection {
+      constructor(configuration) {
+        super(configuration);
+        connections.push(this);
+      }
+    };
     session.on("stateChanged", (state) => record.states.push(state));
     session.on("roomEvent", (event) => record.events.push(event));
     session.on("attached", (attachment) => record.attachments.push(attachment));

@@ -3,7 +3,7 @@ import { execFileSync } from "node:child_process";
 import puppeteer from "puppeteer-core";
 
 /** The name or path of a Chromium or Firefox executable. */
-const BROWSER_COMMAND = process.env.RSFU_BROWSER ?? "chromium";
+const BROWSER_COMMAND = process.env.RSFU_BROWSER ?? "chromium-headless-shell";
 export const IS_FIREFOX = /firefox/i.test(BROWSER_COMMAND);
 
 const CHROMIUM_OPTIONS = {

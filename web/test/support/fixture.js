@@ -4,12 +4,14 @@ import { after, afterEach, before } from "node:test";
 import { launchBrowser, openPage } from "./browser.js";
 import { DevCluster } from "./cluster.js";
 import { Participant } from "./participant.js";
+import { Relay } from "./relay.js";
 import { startSite } from "./site.js";
 
 /** A cluster, a browser, and the pages of one room at a time. */
 export class Fixture {
   room = randomUUID();
   #pages = [];
+  #relays = [];
 
   async start(...devArguments) {
     this.site = await startSite();
@@ -21,10 +23,17 @@ export class Fixture {
     await Promise.all([this.browser?.close(), this.cluster?.stop(), this.site?.stop()]);
   }
 
-  /** Closes every page and continues with a new room. */
+  /** Closes every page and relay, and continues with a new room. */
   async resetRoom() {
     this.room = randomUUID();
     for (const page of this.#pages.splice(0)) await page.browserContext().close();
+    for (const relay of this.#relays.splice(0)) relay.stop();
+  }
+
+  async startRelay() {
+    const relay = await Relay.start((await this.cluster.fetchCredentials(this.room, "relay")).urls);
+    this.#relays.push(relay);
+    return relay;
   }
 
   async openPage(url) {

@@ -27,6 +27,11 @@ export class Participant {
     return this.page.evaluate(() => application.record);
   }
 
+  /** Returns how many transports the session has used. */
+  async countTransports() {
+    return new Set((await this.getRecord()).attachments.map(({ transportId }) => transportId)).size;
+  }
+
   getInboundStats(kind) {
     return this.page.evaluate((kind) => application.findPlayer(kind).getInboundStats(), kind);
   }
@@ -44,6 +49,11 @@ export class Participant {
       const isPlaying = playback.length === trackCount && playback.every((track) => track.progressCount >= MIN_PROGRESS_COUNT);
       return isPlaying && record.states.at(-1) === "connected";
     }).catch((error) => assert.fail(`${error.message}: ${JSON.stringify({ playback, record, errors: this.page.errors })}`));
+  }
+
+  waitForStandby() {
+    const hasStandby = () => application.connections.filter(({ connectionState }) => connectionState === "connected").length === 2;
+    return waitUntil("the standby is connected", () => this.page.evaluate(hasStandby));
   }
 
   /** Waits for a room event that has every field of `expectedFields`. */

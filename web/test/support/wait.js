@@ -1,7 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 const POLL_INTERVAL_MS = 50;
-const DEFAULT_TIMEOUT_MS = 60_000;
+const DEFAULT_TIMEOUT_MS = 30_000;
 
 /** Returns the first truthy result of `getResult`. */
 export async function waitUntil(description, getResult, timeoutMs = DEFAULT_TIMEOUT_MS) {

@@ -1,0 +1,101 @@
+import { once } from "node:events";
+import { createServer } from "node:http";
+
+import { WebSocket, WebSocketServer } from "ws";
+
+import { UdpRelay } from "./udp-relay.js";
+
+const NODE_URL_PATTERN = /ws:\/\/127\.0\.0\.1:\d+/g;
+const UDP_CANDIDATE_PORT_PATTERN = /(?<= udp \d+ 127\.0\.0\.1 )\d+/g;
+const TCP_CANDIDATE_PATTERN = /a=candidate:\S+ 1 tcp [^\\]*\\r\\n/g;
+
+/**
+ * The network of one browser. It carries signaling and UDP media, by rewriting the node URLs and the
+ * candidates in the messages, so the page runs the SDK unmodified.
+ */
+export class Relay {
+  /** Drops everything, without closing a connection. */
+  isDown = false;
+  /** Drops UDP, and reveals the nodes' TCP candidates, which would otherwise bypass the relay. */
+  isTcpOnly = false;
+  /** Is awaited before a message is forwarded, and thus delays the later ones in the same direction. */
+  inspectMessage = () => {};
+  #relayUrls = new Map();
+  #nodeUrls = new Map();
+  #udpRelays = new Map();
+  #cleanups = [];
+  #addressIndex = 0;
+
+  static async start(nodeUrls) {
+    const relay = new Relay();
+    for (const nodeUrl of nodeUrls) await relay.#listenForNode(nodeUrl);
+    return relay;
+  }
+
+  stop() {
+    for (const runCleanup of this.#cleanups) runCleanup();
+  }
+
+  rewriteUrls(text) {
+    return text.replace(NODE_URL_PATTERN, (url) => this.#relayUrls.get(url));
+  }
+
+  /** Makes every existing socket of the browser useless, without telling the browser. */
+  changeAddress() {
+    this.#addressIndex++;
+    for (const { udpRelay } of this.#udpRelays.values()) udpRelay.dropExistingFlows();
+  }
+
+  async #listenForNode(nodeUrl) {
+    const server = createServer((_, response) => this.isDown || response.end());
+    server.on("connection", (socket) => {
+      socket.on("error", () => socket.destroy());
+      this.#cleanups.push(() => socket.destroy());
+    });
+    server.on("upgrade", (...upgrade) => this.isDown || this.#connectToNode(nodeUrl, ...upgrade));
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    this.#cleanups.push(() => server.close());
+    const relayUrl = `ws://127.0.0.1:${server.address().port}`;
+    this.#relayUrls.set(nodeUrl, relayUrl);
+    this.#nodeUrls.set(relayUrl, nodeUrl);
+  }
+
+  #connectToNode(nodeUrl, request, socket, head) {
+    const node = new WebSocket(nodeUrl + request.url, request.headers["sec-websocket-protocol"]);
+    this.#cleanups.push(() => node.terminate());
+    node.on("error", () => socket.destroy());
+    node.on("open", () =>
+      new WebSocketServer({ noServer: true }).handleUpgrade(request, socket, head, (browser) => {
+        this.#forwardMessages("browser", browser, node, (text) => text.replace(NODE_URL_PATTERN, (url) => this.#nodeUrls.get(url)));
+        this.#forwardMessages("node", node, browser, (text) => this.#rewriteCandidates(this.rewriteUrls(text)));
+      }),
+    );
+  }
+
+  #forwardMessages(sender, source, destination, rewriteText) {
+    const addressIndex = this.#addressIndex;
+    let lastDelivery = Promise.resolve();
+    const queueDelivery = (deliver) => {
+      if (!this.isDown && addressIndex === this.#addressIndex) lastDelivery = lastDelivery.then(deliver);
+    };
+    source.on("close", () => queueDelivery(() => destination.close()));
+    source.on("message", (data) =>
+      queueDelivery(async () => {
+        await this.inspectMessage(sender, JSON.parse(data));
+        destination.send(await rewriteText(String(data)));
+      }),
+    );
+  }
+
+  async #rewriteCandidates(text) {
+    const [nodePort] = text.match(UDP_CANDIDATE_PORT_PATTERN) ?? [];
+    if (!nodePort) return text;
+    if (!this.#udpRelays.has(nodePort)) {
+      const udpRelay = new UdpRelay();
+      this.#udpRelays.set(nodePort, { udpRelay, port: udpRelay.listen(Number(nodePort), () => this.isDown || this.isTcpOnly) });
+      this.#cleanups.push(() => udpRelay.stop());
+    }
+    const rewrittenText = text.replace(UDP_CANDIDATE_PORT_PATTERN, await this.#udpRelays.get(nodePort).port);
+    return this.isTcpOnly ? rewrittenText : rewrittenText.replace(TCP_CANDIDATE_PATTERN, "");
+  }
+}

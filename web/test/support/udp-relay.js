@@ -1,0 +1,35 @@
+import { createSocket } from "node:dgram";
+import { once } from "node:events";
+
+const LOOPBACK = "127.0.0.1";
+
+/** A NAT in front of one UDP port of a node. */
+export class UdpRelay {
+  #listener = createSocket("udp4");
+  /** The socket toward the node, by the browser's source port. */
+  #mappings = new Map();
+  #deadPorts = new Set();
+
+  /** Returns the port that leads to `nodePort`. Packets are dropped while `isBlocked` returns true. */
+  async listen(nodePort, isBlocked) {
+    this.#listener.on("message", (packet, source) => {
+      const canPass = () => !isBlocked() && !this.#deadPorts.has(source.port);
+      if (!this.#mappings.has(source.port)) {
+        const sendReply = (reply) => canPass() && this.#listener.send(reply, source.port, source.address);
+        this.#mappings.set(source.port, createSocket("udp4", sendReply).bind(0, LOOPBACK));
+      }
+      if (canPass()) this.#mappings.get(source.port).send(packet, nodePort, LOOPBACK);
+    });
+    await once(this.#listener.bind(0, LOOPBACK), "listening");
+    return this.#listener.address().port;
+  }
+
+  /** Drops, from now on, the packets of every socket that the browser has used. */
+  dropExistingFlows() {
+    this.#deadPorts = new Set(this.#mappings.keys());
+  }
+
+  stop() {
+    for (const socket of [this.#listener, ...this.#mappings.values()]) socket.close();
+  }
+}
