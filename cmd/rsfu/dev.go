@@ -21,6 +21,8 @@ type devCommand struct {
 	StoreMembers int    `default:"3" help:"Number of store members."`
 	Directory    string `default:".rsfu-dev" help:"Directory for the key, which is kept across runs, and for the logs and store data, which are not."`
 	FirstPort    int    `default:"7880" help:"First of the consecutive TCP ports, three for each node and two for each store member. The classroom uses the port below it. 0 chooses free ports."`
+
+	NodeArguments []string `arg:"" optional:"" help:"Flags of rsfu server for every node, after --."`
 }
 
 func (c *devCommand) Run(ctx context.Context) error {
@@ -34,6 +36,7 @@ func (c *devCommand) Run(ctx context.Context) error {
 		NodeCount:        c.Nodes,
 		StoreMemberCount: c.StoreMembers,
 		FirstPort:        c.FirstPort,
+		NodeArguments:    c.NodeArguments,
 	})
 	if err != nil {
 		return err

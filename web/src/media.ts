@@ -61,10 +61,6 @@ export class MediaDriver {
     return current && !current.track.muted ? current : (previous ?? current);
   }
 
-  getStats(): Promise<RTCStatsReport> | undefined {
-    return this.#transports.get(this.#selection.currentId)?.peer.getStats();
-  }
-
   #openTransport(id: number, iceServers: RTCIceServer[]): void {
     const peer = new Peer(
       { iceServers, iceTransportPolicy: this.#iceTransportPolicy },

@@ -90,10 +90,6 @@ export class Peer implements SdpEndpoint {
     this.#connection.setConfiguration({ ...this.#connection.getConfiguration(), iceServers });
   }
 
-  getStats(): Promise<RTCStatsReport> {
-    return this.#connection.getStats();
-  }
-
   close(): void {
     this.#connection.close();
   }

@@ -171,7 +171,7 @@ export class Session extends Emitter<SessionEvents> {
   }
 
   #handleAttached({ room, identity, session_id: sessionId, node, transport_id: transportId }: Welcome, epoch: number, roster: Roster): void {
-    if (transportId !== this.#attachment?.transportId) this.#room.setPausedTracks([]);
+    this.#room.setPausedTracks([]);
     this.#attachment = { room, identity, sessionId, owner: node.name, epoch, transportId };
     this.emit("attached", this.#attachment);
     this.#room.loadRoster(roster, identity);

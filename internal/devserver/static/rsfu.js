@@ -215,9 +215,6 @@ var Peer = class {
   setIceServers(iceServers) {
     this.#connection.setConfiguration({ ...this.#connection.getConfiguration(), iceServers });
   }
-  getStats() {
-    return this.#connection.getStats();
-  }
   close() {
     this.#connection.close();
   }
@@ -305,9 +302,6 @@ var MediaDriver = class {
     const current = this.#transports.get(this.#selection.currentId)?.peer.findReceiver(trackId);
     const previous = this.#transports.get(this.#selection.previousId)?.peer.findReceiver(trackId);
     return current && !current.track.muted ? current : previous ?? current;
-  }
-  getStats() {
-    return this.#transports.get(this.#selection.currentId)?.peer.getStats();
   }
   #openTransport(id, iceServers) {
     const peer = new Peer(
@@ -1382,7 +1376,7 @@ var Session = class extends Emitter {
     }
   }
   #handleAttached({ room, identity, session_id: sessionId, node, transport_id: transportId }, epoch, roster) {
-    if (transportId !== this.#attachment?.transportId) this.#room.setPausedTracks([]);
+    this.#room.setPausedTracks([]);
     this.#attachment = { room, identity, sessionId, owner: node.name, epoch, transportId };
     this.emit("attached", this.#attachment);
     this.#room.loadRoster(roster, identity);

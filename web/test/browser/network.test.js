@@ -1,3 +1,5 @@
+/* global application */
+
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -7,6 +9,8 @@ import { useFixture, waitForPairPlayback } from "../support/fixture.js";
 import { assertRestoredInTime } from "../support/limits.js";
 
 const OUTAGE_MS = 25_000;
+/** Exceeds the 3 s of silence after which the owner marks a session as reconnecting. */
+const THROTTLING_MS = 5000;
 
 const fixture = useFixture();
 
@@ -37,3 +41,26 @@ test("the same elements play after an outage of 25 s", async (context) => {
   for (const participant of pair) await participant.assertContinuity();
   assertRestoredInTime(context, await measureGaps(pair, startTime), outageMs);
 });
+
+test("media flows over ICE-TCP when UDP is blocked", async () => {
+  const relay = await fixture.startRelay();
+  relay.isTcpOnly = true;
+  const [, student] = await fixture.joinPair({ relay });
+  assert.equal((await student.page.evaluate(() => application.getSelectedCandidate())).protocol, "tcp");
+});
+
+// A headless page is never in the background, so the test imposes Chromium's two wake-up intervals itself.
+for (const wakeUpIntervalMs of [1000, 60_000]) {
+  test(`timers that fire only every ${wakeUpIntervalMs} ms cause no reconnect`, async () => {
+    const tutor = await fixture.joinRoom("tutor", { kinds: [] });
+    const student = await fixture.joinRoom("student", { kinds: ["audio"] });
+    await student.page.evaluate((intervalMs) => {
+      const setExactTimeout = setTimeout;
+      globalThis.setTimeout = (callback, delayMs) => setExactTimeout(callback, delayMs + intervalMs - ((performance.now() + delayMs) % intervalMs));
+    }, wakeUpIntervalMs);
+    await sleep(THROTTLING_MS);
+    await tutor.waitForPlayback(1);
+    const { states, attachments, events } = await student.getRecord();
+    assert.deepEqual({ states, attachmentCount: attachments.length, events }, { states: ["connected"], attachmentCount: 1, events: [] });
+  });
+}

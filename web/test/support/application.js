@@ -85,6 +85,20 @@ export class Application {
     return (this.localTracks[kind] = new LocalTrack(stream.getTracks()[0], { kind }));
   }
 
+  /** Unpublishes the screen track if there is one, and otherwise publishes a copy of the camera as one. */
+  toggleScreen() {
+    const { screen, video } = this.localTracks;
+    this.localTracks.screen = screen ? undefined : new LocalTrack(video.source, { kind: "screen" });
+    return screen ? this.session.unpublish(screen) : this.session.publish(this.localTracks.screen);
+  }
+
+  /** Returns the local ICE candidate that carries the media. */
+  async getSelectedCandidate() {
+    const stats = await this.findPlayer("video").track.getStats();
+    const pairId = [...stats.values()].find(({ type }) => type === "transport").selectedCandidatePairId;
+    return stats.get(stats.get(pairId).localCandidateId);
+  }
+
   findPlayer(kind) {
     return [...this.players.values()].find(({ track }) => track.kind === kind);
   }

@@ -1,0 +1,44 @@
+// Measures the longest gap between two displayed video frames while the owner of a two-person room fails.
+
+import { setTimeout as sleep } from "node:timers/promises";
+import { parseArgs } from "node:util";
+
+import { measureGaps, measureOwnerFault } from "../test/support/faults.js";
+import { Fixture } from "../test/support/fixture.js";
+
+/** Also lets a restarted node renew its lease for the 2 s that a takeover needs. */
+const BASELINE_MS = 3000;
+
+const options = { runs: { type: "string", default: "10" }, cold: { type: "boolean", default: false } };
+const { runs, cold: isCold } = parseArgs({ options }).values;
+if (!/^[1-9]\d*$/.test(runs)) throw new RangeError(`--runs is "${runs}", expected a positive integer`);
+
+const freezesMs = { none: [], kill: [], pause: [], restart: [] };
+
+async function measureRun(fixture, action) {
+  const pair = [await fixture.joinRoom("tutor", { standby: !isCold }), await fixture.joinRoom("student", { standby: !isCold })];
+  for (const participant of pair) {
+    await participant.waitForPlayback(2);
+    if (!isCold) await participant.waitForStandby();
+  }
+  const startTime = Date.now();
+  await sleep(BASELINE_MS);
+  freezesMs.none.push((await measureGaps(pair, startTime)).videoMs);
+  freezesMs[action].push((await measureOwnerFault(fixture, pair, action)).videoMs);
+  await fixture.resetRoom();
+}
+
+const fixture = new Fixture();
+try {
+  await fixture.start();
+  console.log(`${await fixture.browser.version()}, 30 frames/s, the worse of both directions`);
+  for (let runIndex = 0; runIndex < Number(runs); runIndex++) {
+    for (const action of ["kill", "pause", "restart"]) await measureRun(fixture, action);
+  }
+} finally {
+  await fixture.stop();
+}
+for (const [fault, samples] of Object.entries(freezesMs)) {
+  const sorted = samples.toSorted((first, second) => first - second);
+  console.log(`${fault.padEnd(8)} median ${sorted[sorted.length >> 1]} ms, maximum ${sorted.at(-1)} ms (${sorted.join(" ")})`);
+}

@@ -1,0 +1,59 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { useFixture } from "../support/fixture.js";
+import { waitUntil } from "../support/wait.js";
+
+const NAME_WITH_MARKUP = `<img src=x onerror="alert(1)"><b>Ada</b> &amp;`;
+const ROOM_WITH_MARKUP = "<i>algebra</i>";
+
+const fixture = useFixture();
+
+async function joinClassroom(name, room) {
+  const page = await fixture.openPage(fixture.cluster.url);
+  await page.$eval("form", ({ elements }, name, room) => ([elements.name.value, elements.room.value] = [name, room]), name, room);
+  await page.click("form button");
+  await waitForText(page, "#connection-state", "connected");
+  return page;
+}
+
+function waitForText(page, selector, text) {
+  const hasText = (elements, text) => elements.some((element) => element.textContent.includes(text));
+  return waitUntil(`${selector} shows ${text}`, () => page.$$eval(selector, hasText, text));
+}
+
+async function waitForNewFrames(video) {
+  const countFrames = () => video.evaluate((element) => element.getVideoPlaybackQuality().totalVideoFrames);
+  const initialCount = await countFrames();
+  await waitUntil("the video plays", async () => (await countFrames()) > initialCount + 10);
+}
+
+test("markup in a display name or a room name is shown as text", async () => {
+  const pages = [await joinClassroom("Grace", ROOM_WITH_MARKUP), await joinClassroom(NAME_WITH_MARKUP, ROOM_WITH_MARKUP)];
+  for (const page of pages) {
+    await waitForText(page, ".tile .name", NAME_WITH_MARKUP);
+    await waitForText(page, "#rooms", ROOM_WITH_MARKUP);
+    assert.equal(await page.$("img, b, i"), null);
+  }
+});
+
+test("the buttons mute, kill the owner and leave, and a reload keeps the mute", async () => {
+  const [tutor, student] = [await joinClassroom("Grace", fixture.room), await joinClassroom("Ada", fixture.room)];
+  const video = await tutor.waitForSelector(".tile:nth-child(2) video");
+  await waitForNewFrames(video);
+  await student.click("#microphone");
+  await waitForText(tutor, ".tile:nth-child(2) .badge", "muted");
+
+  const { owner } = await fixture.cluster.getRoom(fixture.room);
+  await tutor.locator(`[aria-label="Kill ${owner}"]`).click();
+  await waitForText(tutor, "#nodes", "stopped");
+  await waitForText(tutor, "#rooms", "crash");
+  await waitForNewFrames(video);
+
+  await student.reload();
+  await waitForText(student, "#connection-state", "connected");
+  await waitForText(student, "#microphone", "Unmute");
+  await student.click("#leave");
+  await waitUntil("the student's tile is removed", async () => (await tutor.$$(".tile")).length === 1);
+  assert.deepEqual([...tutor.errors, ...student.errors], []);
+});

@@ -1,0 +1,86 @@
+/* global application */
+
+import assert from "node:assert/strict";
+import { EventEmitter, once } from "node:events";
+import { test } from "node:test";
+
+import { useFixture } from "../support/fixture.js";
+
+const COLLISION_COUNT = 200;
+const COLLISIONS_PER_ICE_RESTART = 10;
+const COLLISIONS_PER_PLAYBACK_CHECK = 25;
+const MESSAGE_TIMEOUT_MS = 30_000;
+
+const fixture = useFixture();
+
+/** Holds a browser's offer in its relay until the node has made an offer too. */
+class Collider {
+  /** The ICE username fragments of the offers that the node answered. */
+  #answeredUfrags = new Set();
+  #ufragsByOfferId = new Map();
+  #messages = new EventEmitter();
+  #provokeServerOffer;
+  collisionCount = 0;
+  iceRestartCollisionCount = 0;
+
+  inspectMessage = async (sender, { negotiation: { reply, offer } = {} }) => {
+    if (sender === "node") {
+      if (reply) this.#recordReply(reply);
+      if (offer) this.#messages.emit("offer");
+    } else if (offer) {
+      this.#ufragsByOfferId.set(offer.id, offer.sdp.match(/a=ice-ufrag:(\S+)/)[1]);
+      const provokeServerOffer = this.#provokeServerOffer;
+      this.#provokeServerOffer = undefined;
+      if (provokeServerOffer) await Promise.all([this.#waitForMessage("offer"), provokeServerOffer()]);
+    }
+  };
+
+  /** Resolves when the browser's next offer after the collision is answered. */
+  async forceCollision(provokeBrowserOffer, provokeServerOffer) {
+    this.#provokeServerOffer = provokeServerOffer;
+    await Promise.all([this.#waitForMessage("answered"), provokeBrowserOffer()]);
+  }
+
+  #waitForMessage(name) {
+    return once(this.#messages, name, { signal: AbortSignal.timeout(MESSAGE_TIMEOUT_MS) });
+  }
+
+  #recordReply({ offer_id: offerId, outcome }) {
+    const ufrag = this.#ufragsByOfferId.get(offerId);
+    // A resume repeats the last reply.
+    if (!this.#ufragsByOfferId.delete(offerId)) return;
+    if (outcome === "answered") this.#answeredUfrags.add(ufrag);
+    // The first offers of a transport can cross without being forced to.
+    if (outcome === "collided" && this.#answeredUfrags.size > 0) {
+      this.collisionCount++;
+      if (!this.#answeredUfrags.has(ufrag)) this.iceRestartCollisionCount++;
+    }
+    this.#messages.emit(outcome);
+  }
+}
+
+const toggleScreen = (participant) => participant.page.evaluate(() => application.toggleScreen());
+const countLocalTracks = (participant) => participant.page.evaluate(() => Object.values(application.localTracks).filter(Boolean).length);
+
+test(`${COLLISION_COUNT} forced collisions, some crossing an ICE restart, settle on one transport`, async () => {
+  const collider = new Collider();
+  const relay = await fixture.startRelay();
+  relay.inspectMessage = collider.inspectMessage;
+  const [tutor, student] = await fixture.joinPair({ relay });
+  const restartIce = () => student.page.evaluate(() => dispatchEvent(new Event("online")));
+
+  for (let count = 1; count <= COLLISION_COUNT; count++) {
+    const provokeBrowserOffer = count % COLLISIONS_PER_ICE_RESTART === 0 ? restartIce : () => toggleScreen(student);
+    await collider.forceCollision(provokeBrowserOffer, () => toggleScreen(tutor));
+    assert.equal(collider.collisionCount, count);
+    if (count % COLLISIONS_PER_PLAYBACK_CHECK === 0) {
+      await Promise.all([tutor.waitForPlayback(await countLocalTracks(student)), student.waitForPlayback(await countLocalTracks(tutor))]);
+    }
+  }
+
+  assert.ok(collider.iceRestartCollisionCount >= COLLISION_COUNT / COLLISIONS_PER_ICE_RESTART);
+  for (const participant of [tutor, student]) {
+    assert.equal(await participant.countTransports(), 1);
+    assert.deepEqual([...participant.page.errors, ...(await participant.getRecord()).warnings], []);
+  }
+});

@@ -1,0 +1,53 @@
+/* global application */
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { join } from "node:path";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+
+import { RSFU_BINARY } from "../support/cluster.js";
+import { useFixture } from "../support/fixture.js";
+import { waitUntil } from "../support/wait.js";
+
+const CLASSMATE_COUNT = 39;
+const CHANGE_COUNT = CLASSMATE_COUNT * 10;
+/** Two frame intervals of the scenario's video. */
+const PACKET_INTERVAL_MS = 1000;
+
+const fixture = useFixture();
+
+/** Returns the packet count of every unmuted track, by id. The simulated payloads cannot be decoded. */
+function countPackets(participant) {
+  return participant.page.evaluate(async () => {
+    const players = [...application.players.values()].filter(({ track }) => !track.muted);
+    const entries = players.map(async (player) => [player.track.id, (await player.getInboundStats()).packetsReceived ?? 0]);
+    return Object.fromEntries(await Promise.all(entries));
+  });
+}
+
+test("a browser in a room of 40 follows a change storm and then receives every track", async (context) => {
+  fixture.room = "storm-class-0";
+  const { urls } = await fixture.cluster.fetchCredentials(fixture.room, "student");
+  const flags = [`--url=${urls}`, `--key-file=${fixture.cluster.directory}/key`, "--room-prefix=storm-"];
+  const loadRun = promisify(execFile)(RSFU_BINARY, ["load", "run", join(import.meta.dirname, "storm.yaml"), ...flags]);
+  context.after(() => loadRun.child.kill());
+  await fixture.cluster.getRoom(fixture.room);
+  const student = await fixture.joinRoom("student", { kinds: [] });
+
+  const countChanges = () => application.record.events.filter((event) => event.request_id && event.type !== "left").length;
+  await waitUntil("every change has arrived", async () => (await student.page.evaluate(countChanges)) >= CHANGE_COUNT, 60_000);
+  await waitUntil("every unmuted track receives packets", async () => {
+    const earlierCounts = await countPackets(student);
+    await sleep(PACKET_INTERVAL_MS);
+    return Object.entries(await countPackets(student)).every(([trackId, count]) => count > earlierCounts[trackId]);
+  });
+  assert.equal(await student.page.evaluate(() => application.session.participants.size), CLASSMATE_COUNT);
+
+  assert.match((await loadRun).stdout, / 0 violations/);
+  const { warnings, states } = await student.getRecord();
+  assert.deepEqual([...student.page.errors, ...warnings], []);
+  assert.equal(states.at(-1), "connected");
+  assert.equal(await student.countTransports(), 1);
+});

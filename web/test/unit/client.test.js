@@ -1,0 +1,45 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { LocalTrack, Session } from "../../dist/src/index.js";
+import { stepClient } from "../../dist/src/state/client.js";
+import { TraceRunner } from "../support/trace-runner.js";
+
+async function createJoinedRunner() {
+  const runner = new TraceRunner();
+  const welcome = { identity: "alice", transport_id: 1, node: { url: "ws://owner" }, sequence: 1, participants: [{ identity: "alice" }] };
+  for (const step of [{}, { opened: 1 }, { received: 1, message: { epoch: 10, welcome } }]) await runner.runStep(step);
+  assert.equal(runner.client.state, "connected");
+  return runner;
+}
+
+test("a page that did not run for a minute does not suspect its owner", async () => {
+  const { client } = await createJoinedRunner();
+  assert.deepEqual(stepClient(client, 60_000, []), []);
+});
+
+test("the 33rd request waits for the outcome of the first", async () => {
+  const runner = await createJoinedRunner();
+  const submit = { action: "mute", track_id: "microphone" };
+  for (let count = 0; count < 32; count++) assert.equal((await runner.runStep({ submit })).length, 1);
+  assert.deepEqual(await runner.runStep({ submit }), []);
+  const effects = await runner.runStep({ received: 1, message: { outcome: { request_id: 1 } } });
+  assert.equal(effects.at(-1).message.request.id, 33);
+});
+
+test("a gap in the events ends the session", async () => {
+  const runner = await createJoinedRunner();
+  const effects = await runner.runStep({ received: 1, message: { events: [{ sequence: 3, type: "presence", identity: "alice" }] } });
+  assert.equal(effects.at(-1).ended.message, "presence event 3 cannot follow the roster at sequence 1");
+});
+
+test("invalid arguments are refused with their name and value", async () => {
+  const join = (options) => new Session().join({ urls: ["ws://localhost"], token: "token", ...options });
+  await assert.rejects(join({ urls: [] }), /urls is \[\]/);
+  await assert.rejects(join({ urls: "ws://localhost" }), /urls is "ws:\/\/localhost"/);
+  await assert.rejects(join({ urls: ["http://localhost"] }), /urls is \["http:\/\/localhost"\]/);
+  await assert.rejects(join({ token: undefined }), /token has the type undefined/);
+  await assert.rejects(join({ timeoutMs: Infinity }), /timeoutMs is Infinity/);
+  await assert.rejects(new Session().leave(), /leave was called before join/);
+  assert.throws(() => new LocalTrack({ kind: "audio" }, { kind: "screen" }), /kind is "screen" for a source of kind "audio"/);
+});
