@@ -35,9 +35,19 @@ function renderNode({ name, state }: NodeStatus, rooms: RoomStatus[]): HTMLEleme
     state === "paused" ? createButton("Resume", "resume") : createButton("Pause", "pause"),
     createButton(state === "stopped" ? "Start" : "Restart", "restart"),
   ];
-  return createElement("li", rooms.some((room) => room.owner === name) ? "owner" : "", heading, createElement("div", "", ...buttons));
+  return createElement(
+    "li",
+    rooms.some((room) => room.owner === name) ? "owner" : "",
+    heading,
+    createElement("div", "", ...buttons),
+  );
 }
 
 function renderRoom({ name, owner, epoch, reason }: RoomStatus): HTMLElement {
-  return createElement("li", "", createElement("strong", "", name), createElement("p", "", `${owner} · epoch ${epoch} · ${reason}`));
+  return createElement(
+    "li",
+    "",
+    createElement("strong", "", name),
+    createElement("p", "", `${owner} · epoch ${epoch} · ${reason}`),
+  );
 }

@@ -36,7 +36,8 @@ function renderParticipant(participant: RemoteParticipant): void {
   const tracks = [...participant.tracks.values()];
   const showsVideo = tracks.some((track) => track.kind === "video" && isPlaying(track));
   tiles.get(participant)?.renderState({ name, badge: chooseBadge(participant, tracks), showsVideo });
-  for (const track of tracks) tiles.get(track)?.renderState({ name: `${name} (screen)`, badge: "", showsVideo: isPlaying(track) });
+  for (const track of tracks)
+    tiles.get(track)?.renderState({ name: `${name} (screen)`, badge: "", showsVideo: isPlaying(track) });
 }
 
 function chooseBadge(participant: RemoteParticipant, tracks: RemoteTrack[]): string {

@@ -12,7 +12,13 @@ export class Tile {
   readonly #avatar = createElement("span", "avatar");
   readonly #name = createElement("bdi", "name");
   readonly #badge = createElement("span", "badge");
-  readonly element = createElement("figure", "tile", this.#avatar, this.video, createElement("figcaption", "", this.#name, this.#badge));
+  readonly element = createElement(
+    "figure",
+    "tile",
+    this.#avatar,
+    this.video,
+    createElement("figcaption", "", this.#name, this.#badge),
+  );
 
   constructor(kind: "camera" | "screen") {
     this.element.classList.add(kind);

@@ -24,7 +24,10 @@ export class PendingCalls {
   }
 
   failAllCalls(cause: RsfuError): void {
-    const error = new RsfuError({ code: "outcome_unknown", message: `session ended before the outcome arrived (${cause.message})` });
+    const error = new RsfuError({
+      code: "outcome_unknown",
+      message: `session ended before the outcome arrived (${cause.message})`,
+    });
     for (const call of this.#calls.values()) call.reject(error);
     this.#calls.clear();
   }

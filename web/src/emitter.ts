@@ -1,6 +1,9 @@
 type Listener<Arguments extends unknown[]> = (...values: Arguments) => void;
 
-export type Emit<Events extends Record<keyof Events, unknown[]>> = <Name extends keyof Events>(name: Name, ...values: Events[Name]) => void;
+export type Emit<Events extends Record<keyof Events, unknown[]>> = <Name extends keyof Events>(
+  name: Name,
+  ...values: Events[Name]
+) => void;
 
 /** A typed event emitter. `Events` maps each event name to its listener's parameters. */
 export class Emitter<Events extends Record<keyof Events, unknown[]>> {

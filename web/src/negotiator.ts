@@ -75,7 +75,11 @@ export class Negotiator {
   }
 
   #buildOutput(reply: OfferReply | undefined, offer: Offer | undefined): NegotiationOutput {
-    return { message: (reply ?? offer) && { reply, offer }, hasPendingOffer: this.#pending !== undefined, receivingCount: this.#receivingCount };
+    return {
+      message: (reply ?? offer) && { reply, offer },
+      hasPendingOffer: this.#pending !== undefined,
+      receivingCount: this.#receivingCount,
+    };
   }
 
   /** Ends the outstanding offer. It ignores a reply to an offer that has already ended. */

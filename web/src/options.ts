@@ -23,11 +23,20 @@ const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 
 /** Returns `options` with the defaults filled in, or throws a TypeError. */
 export function resolveJoinOptions(options: JoinOptions): Required<JoinOptions> {
-  const { urls, token, tracks = [], autoSubscribe = true, standby = true, iceTransportPolicy = "all", timeoutMs = DEFAULT_JOIN_TIMEOUT_MS } = options;
+  const {
+    urls,
+    token,
+    tracks = [],
+    autoSubscribe = true,
+    standby = true,
+    iceTransportPolicy = "all",
+    timeoutMs = DEFAULT_JOIN_TIMEOUT_MS,
+  } = options;
   if (!Array.isArray(urls) || urls.length === 0 || !urls.every((url) => /^wss?:\/\//.test(url) && URL.canParse(url))) {
     throw new TypeError(`urls is ${JSON.stringify(urls)}, expected an array of one or more ws:// or wss:// URLs`);
   }
   if (typeof token !== "string") throw new TypeError(`token has the type ${typeof token}, expected a string`);
-  if (!(timeoutMs > 0 && timeoutMs <= MAX_TIMEOUT_MS)) throw new TypeError(`timeoutMs is ${timeoutMs}, expected 1 to ${MAX_TIMEOUT_MS}`);
+  if (!(timeoutMs > 0 && timeoutMs <= MAX_TIMEOUT_MS))
+    throw new TypeError(`timeoutMs is ${timeoutMs}, expected 1 to ${MAX_TIMEOUT_MS}`);
   return { urls, token: token.trim(), tracks, autoSubscribe, standby, iceTransportPolicy, timeoutMs };
 }

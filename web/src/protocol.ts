@@ -67,9 +67,7 @@ export interface Offer {
 }
 
 export type OfferReply = { offer_id: number } & (
-  | { outcome: "answered"; sdp: string }
-  | { outcome: "collided" }
-  | { outcome: "rejected"; track_ids: string[]; reason: string }
+  { outcome: "answered"; sdp: string } | { outcome: "collided" } | { outcome: "rejected"; track_ids: string[]; reason: string }
 );
 
 export interface Negotiation {

@@ -76,7 +76,8 @@ export class RoomView {
       this.#emit("participantUpdated", Object.assign(participant, { name, sessionId, presence }));
     }
     this.#removeTracksExcept(participant, tracks);
-    for (const track of tracks) this.#reconcileTrack(participant, track, isSubscribed(roster.participants.get(this.#localIdentity), track.id));
+    for (const track of tracks)
+      this.#reconcileTrack(participant, track, isSubscribed(roster.participants.get(this.#localIdentity), track.id));
   }
 
   #reconcileTrack(participant: ParticipantHandle, { id, kind, muted = false }: TrackInfo, subscribed: boolean): void {

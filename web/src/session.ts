@@ -93,7 +93,8 @@ export class Session extends Emitter<SessionEvents> {
   }
 
   async publish(track: LocalTrack): Promise<void> {
-    if (this.#localTracks.has(track.id)) throw new RsfuError({ code: "track_exists", message: `track ${track.id} is already published` });
+    if (this.#localTracks.has(track.id))
+      throw new RsfuError({ code: "track_exists", message: `track ${track.id} is already published` });
     this.#addLocalTrack(track);
     try {
       await this.#submitChange({ action: "publish", track: describeTrack(track) });
@@ -170,7 +171,11 @@ export class Session extends Emitter<SessionEvents> {
     }
   }
 
-  #handleAttached({ room, identity, session_id: sessionId, node, transport_id: transportId }: Welcome, epoch: number, roster: Roster): void {
+  #handleAttached(
+    { room, identity, session_id: sessionId, node, transport_id: transportId }: Welcome,
+    epoch: number,
+    roster: Roster,
+  ): void {
     this.#room.setPausedTracks([]);
     this.#attachment = { room, identity, sessionId, owner: node.name, epoch, transportId };
     this.emit("attached", this.#attachment);

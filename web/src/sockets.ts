@@ -29,7 +29,8 @@ export class SocketDriver {
     const socket = new WebSocket(url.replace(/\/$/, "") + SIGNAL_PATH, SUBPROTOCOL);
     socket.onopen = () => this.#handleInput({ type: "opened", generation });
     socket.onclose = () => this.#handleInput({ type: "closed", generation });
-    socket.onmessage = ({ data }: MessageEvent<string>) => this.#handleInput({ type: "received", generation, message: JSON.parse(data) as ServerMessage });
+    socket.onmessage = ({ data }: MessageEvent<string>) =>
+      this.#handleInput({ type: "received", generation, message: JSON.parse(data) as ServerMessage });
     this.#sockets.set(generation, socket);
   }
 }

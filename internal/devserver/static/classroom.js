@@ -74,10 +74,20 @@ function renderNode({ name, state }, rooms) {
     state === "paused" ? createButton("Resume", "resume") : createButton("Pause", "pause"),
     createButton(state === "stopped" ? "Start" : "Restart", "restart")
   ];
-  return createElement("li", rooms.some((room) => room.owner === name) ? "owner" : "", heading, createElement("div", "", ...buttons));
+  return createElement(
+    "li",
+    rooms.some((room) => room.owner === name) ? "owner" : "",
+    heading,
+    createElement("div", "", ...buttons)
+  );
 }
 function renderRoom({ name, owner, epoch, reason }) {
-  return createElement("li", "", createElement("strong", "", name), createElement("p", "", `${owner} \xB7 epoch ${epoch} \xB7 ${reason}`));
+  return createElement(
+    "li",
+    "",
+    createElement("strong", "", name),
+    createElement("p", "", `${owner} \xB7 epoch ${epoch} \xB7 ${reason}`)
+  );
 }
 
 // classroom/controls.ts
@@ -89,7 +99,13 @@ var Tile = class {
   #avatar = createElement("span", "avatar");
   #name = createElement("bdi", "name");
   #badge = createElement("span", "badge");
-  element = createElement("figure", "tile", this.#avatar, this.video, createElement("figcaption", "", this.#name, this.#badge));
+  element = createElement(
+    "figure",
+    "tile",
+    this.#avatar,
+    this.video,
+    createElement("figcaption", "", this.#name, this.#badge)
+  );
   constructor(kind) {
     this.element.classList.add(kind);
     getElement("grid").append(this.element);
@@ -190,7 +206,8 @@ function renderParticipant(participant) {
   const tracks = [...participant.tracks.values()];
   const showsVideo = tracks.some((track) => track.kind === "video" && isPlaying(track));
   tiles.get(participant)?.renderState({ name, badge: chooseBadge(participant, tracks), showsVideo });
-  for (const track of tracks) tiles.get(track)?.renderState({ name: `${name} (screen)`, badge: "", showsVideo: isPlaying(track) });
+  for (const track of tracks)
+    tiles.get(track)?.renderState({ name: `${name} (screen)`, badge: "", showsVideo: isPlaying(track) });
 }
 function chooseBadge(participant, tracks) {
   if (participant.presence === "reconnecting") return "reconnecting";

@@ -62,7 +62,10 @@ var PendingCalls = class {
     else call?.resolve();
   }
   failAllCalls(cause) {
-    const error = new RsfuError({ code: "outcome_unknown", message: `session ended before the outcome arrived (${cause.message})` });
+    const error = new RsfuError({
+      code: "outcome_unknown",
+      message: `session ended before the outcome arrived (${cause.message})`
+    });
     for (const call of this.#calls.values()) call.reject(error);
     this.#calls.clear();
   }
@@ -110,7 +113,11 @@ var Negotiator = class {
     return output;
   }
   #buildOutput(reply, offer) {
-    return { message: (reply ?? offer) && { reply, offer }, hasPendingOffer: this.#pending !== void 0, receivingCount: this.#receivingCount };
+    return {
+      message: (reply ?? offer) && { reply, offer },
+      hasPendingOffer: this.#pending !== void 0,
+      receivingCount: this.#receivingCount
+    };
   }
   /** Ends the outstanding offer. It ignores a reply to an offer that has already ended. */
   async #receiveReply(reply) {
@@ -450,7 +457,10 @@ function updateParticipant(participant, event) {
       return { ...participant, tracks: tracks.map((track) => track.id === event.track_id ? { ...track, muted } : track) };
     }
     case "moderator_muted":
-      return { ...participant, tracks: tracks.map((track) => event.kinds.includes(track.kind) ? { ...track, muted: true } : track) };
+      return {
+        ...participant,
+        tracks: tracks.map((track) => event.kinds.includes(track.kind) ? { ...track, muted: true } : track)
+      };
     case "grants_changed":
       return {
         ...participant,
@@ -601,7 +611,9 @@ function handleStandbyMessage(client, message) {
     standby.isPromoted = true;
   } else if (message.standby_answer && standby.offer && !standby.isAnswered) {
     standby.isAnswered = true;
-    client.effects.push({ media: { type: "negotiate", transportId: standby.generation, message: { reply: message.standby_answer } } });
+    client.effects.push({
+      media: { type: "negotiate", transportId: standby.generation, message: { reply: message.standby_answer } }
+    });
   } else if (!message.heartbeat) {
     closeStandby(client);
   }
@@ -638,7 +650,15 @@ function sendOnStandby(client, { generation }, message) {
 // src/state/handover.ts
 var SWITCH_TIMEOUT_MS = 1200;
 var PREVIOUS_TRANSPORT_TIMEOUT_MS = 3e3;
-var STREAM_STOPPING_EVENTS = ["muted", "unpublished", "unsubscribed", "left", "replaced", "moderator_muted", "grants_changed"];
+var STREAM_STOPPING_EVENTS = [
+  "muted",
+  "unpublished",
+  "unsubscribed",
+  "left",
+  "replaced",
+  "moderator_muted",
+  "grants_changed"
+];
 function advanceHandover(client) {
   if (isStandbyUrgent(client) && isOwnerHeard(client)) client.handover.announcedTime = client.now;
   if (client.uptime - client.handover.startedAt >= PREVIOUS_TRANSPORT_TIMEOUT_MS) closePreviousTransport(client);
@@ -728,12 +748,18 @@ function createSearch({ config, uptime, welcome }, firstUrls) {
   return search;
 }
 function addTarget(search, url, firstDialAt) {
-  const target = search.targets.get(url) ?? { nextDialAt: firstDialAt, retryDelay: FIRST_RETRY_DELAY_MS, isDialed: false, redirectedAt: 0 };
+  const target = search.targets.get(url) ?? {
+    nextDialAt: firstDialAt,
+    retryDelay: FIRST_RETRY_DELAY_MS,
+    isDialed: false,
+    redirectedAt: 0
+  };
   search.targets.set(url, target);
   return target;
 }
 function addSuspect(search, incarnation) {
-  if (incarnation && !search.suspects.includes(incarnation)) search.suspects = [...search.suspects, incarnation].slice(-MAX_SUSPECTS);
+  if (incarnation && !search.suspects.includes(incarnation))
+    search.suspects = [...search.suspects, incarnation].slice(-MAX_SUSPECTS);
 }
 function cancelSearch(client) {
   if (!client.search) return;
@@ -902,7 +928,10 @@ function failAttempt(client, failed) {
   recordFailure(client, failed.url);
 }
 function expireAttempts(client) {
-  closeAttempts(client, (attempt) => client.uptime - attempt.heardAt >= (attempt.hasSentHello ? HELLO_TIMEOUT_MS : DIAL_TIMEOUT_MS));
+  closeAttempts(
+    client,
+    (attempt) => client.uptime - attempt.heardAt >= (attempt.hasSentHello ? HELLO_TIMEOUT_MS : DIAL_TIMEOUT_MS)
+  );
 }
 function sendHello(client, attempt, offer) {
   closeAttempts(client, (other) => other !== attempt && other.url === attempt.url);
@@ -933,7 +962,10 @@ function buildHello(client, { generation, url }) {
   const hello = { secret: config.secret, generation, epoch, suspects: search?.suspects, redirected };
   if (!welcome) return { ...hello, join: config.join };
   const requests = client.requests.listSendable();
-  return { ...hello, resume: { room: welcome.room, sequence: client.roster.sequence, transport_id: client.transport?.id, requests } };
+  return {
+    ...hello,
+    resume: { room: welcome.room, sequence: client.roster.sequence, transport_id: client.transport?.id, requests }
+  };
 }
 function canAcceptWelcome(client, attempt, welcome) {
   return attempt.hasSentHello && [attempt.generation, client.transport?.id].includes(welcome.transport_id);
@@ -1135,12 +1167,21 @@ var Emitter = class {
 var DEFAULT_JOIN_TIMEOUT_MS = 15e3;
 var MAX_TIMEOUT_MS = 2 ** 31 - 1;
 function resolveJoinOptions(options) {
-  const { urls, token, tracks = [], autoSubscribe = true, standby = true, iceTransportPolicy = "all", timeoutMs = DEFAULT_JOIN_TIMEOUT_MS } = options;
+  const {
+    urls,
+    token,
+    tracks = [],
+    autoSubscribe = true,
+    standby = true,
+    iceTransportPolicy = "all",
+    timeoutMs = DEFAULT_JOIN_TIMEOUT_MS
+  } = options;
   if (!Array.isArray(urls) || urls.length === 0 || !urls.every((url) => /^wss?:\/\//.test(url) && URL.canParse(url))) {
     throw new TypeError(`urls is ${JSON.stringify(urls)}, expected an array of one or more ws:// or wss:// URLs`);
   }
   if (typeof token !== "string") throw new TypeError(`token has the type ${typeof token}, expected a string`);
-  if (!(timeoutMs > 0 && timeoutMs <= MAX_TIMEOUT_MS)) throw new TypeError(`timeoutMs is ${timeoutMs}, expected 1 to ${MAX_TIMEOUT_MS}`);
+  if (!(timeoutMs > 0 && timeoutMs <= MAX_TIMEOUT_MS))
+    throw new TypeError(`timeoutMs is ${timeoutMs}, expected 1 to ${MAX_TIMEOUT_MS}`);
   return { urls, token: token.trim(), tracks, autoSubscribe, standby, iceTransportPolicy, timeoutMs };
 }
 
@@ -1241,7 +1282,8 @@ var RoomView = class {
       this.#emit("participantUpdated", Object.assign(participant, { name, sessionId, presence }));
     }
     this.#removeTracksExcept(participant, tracks);
-    for (const track of tracks) this.#reconcileTrack(participant, track, isSubscribed(roster.participants.get(this.#localIdentity), track.id));
+    for (const track of tracks)
+      this.#reconcileTrack(participant, track, isSubscribed(roster.participants.get(this.#localIdentity), track.id));
   }
   #reconcileTrack(participant, { id, kind, muted = false }, subscribed) {
     const existing = participant.tracks.get(id);
@@ -1306,7 +1348,8 @@ var Session = class extends Emitter {
     }).finally(() => clearTimeout(timer));
   }
   async publish(track) {
-    if (this.#localTracks.has(track.id)) throw new RsfuError({ code: "track_exists", message: `track ${track.id} is already published` });
+    if (this.#localTracks.has(track.id))
+      throw new RsfuError({ code: "track_exists", message: `track ${track.id} is already published` });
     this.#addLocalTrack(track);
     try {
       await this.#submitChange({ action: "publish", track: describeTrack(track) });

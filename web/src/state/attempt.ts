@@ -65,7 +65,10 @@ export function failAttempt(client: Client, failed: Attempt): void {
 }
 
 export function expireAttempts(client: Client): void {
-  closeAttempts(client, (attempt) => client.uptime - attempt.heardAt >= (attempt.hasSentHello ? HELLO_TIMEOUT_MS : DIAL_TIMEOUT_MS));
+  closeAttempts(
+    client,
+    (attempt) => client.uptime - attempt.heardAt >= (attempt.hasSentHello ? HELLO_TIMEOUT_MS : DIAL_TIMEOUT_MS),
+  );
 }
 
 /** The hello of a new connection has no offer, so that only the attempt that wins costs an RTCPeerConnection. */
@@ -101,7 +104,10 @@ function buildHello(client: Client, { generation, url }: Attempt): Hello {
   const hello = { secret: config.secret, generation, epoch, suspects: search?.suspects, redirected };
   if (!welcome) return { ...hello, join: config.join };
   const requests = client.requests.listSendable();
-  return { ...hello, resume: { room: welcome.room, sequence: client.roster.sequence, transport_id: client.transport?.id, requests } };
+  return {
+    ...hello,
+    resume: { room: welcome.room, sequence: client.roster.sequence, transport_id: client.transport?.id, requests },
+  };
 }
 
 function canAcceptWelcome(client: Client, attempt: Attempt, welcome: Welcome): boolean {

@@ -137,7 +137,8 @@ function closeConnections(client: Client): void {
 }
 
 function publishState(client: Client): void {
-  const isConnected = isAttached(client) && client.uptime - client.primary.heardAt < RECONNECTING_TIMEOUT_MS && isMediaReady(client);
+  const isConnected =
+    isAttached(client) && client.uptime - client.primary.heardAt < RECONNECTING_TIMEOUT_MS && isMediaReady(client);
   const wasConnected = client.state === "connected";
   if (isConnected === wasConnected || (wasConnected && isMovingAsPlanned(client))) return;
   client.state = isConnected ? "connected" : "reconnecting";

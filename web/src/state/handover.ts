@@ -13,7 +13,15 @@ import { isMediaReady } from "./transport.js";
 const SWITCH_TIMEOUT_MS = 1200;
 /** Also lets the old owner's last packets arrive. */
 const PREVIOUS_TRANSPORT_TIMEOUT_MS = 3000;
-const STREAM_STOPPING_EVENTS: readonly RoomEvent["type"][] = ["muted", "unpublished", "unsubscribed", "left", "replaced", "moderator_muted", "grants_changed"];
+const STREAM_STOPPING_EVENTS: readonly RoomEvent["type"][] = [
+  "muted",
+  "unpublished",
+  "unsubscribed",
+  "left",
+  "replaced",
+  "moderator_muted",
+  "grants_changed",
+];
 
 export interface Handover {
   phase?: HandoverPhase;
@@ -60,7 +68,8 @@ export function isPreparedForHandover(client: AttachedClient): boolean {
 
 function selectTransports({ effects, handover, now, transport }: Client): void {
   const previousId = handover.phase && handover.previousId;
-  const isSwitching = previousId !== undefined && (handover.phase === "switch" || now - handover.announcedTime >= SWITCH_TIMEOUT_MS);
+  const isSwitching =
+    previousId !== undefined && (handover.phase === "switch" || now - handover.announcedTime >= SWITCH_TIMEOUT_MS);
   const last = handover.selection;
   if (last.currentId === transport?.id && last.previousId === previousId && last.isSwitching === isSwitching) return;
   handover.selection = { currentId: transport?.id, previousId, isSwitching };

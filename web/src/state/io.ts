@@ -1,7 +1,17 @@
 /** The inputs and effects of the state machine. A connection is identified by its generation. */
 
 import type { NegotiationOutput } from "../negotiator.js";
-import type { Change, ClientMessage, ErrorInfo, Negotiation, Outcome, RoomEvent, ServerMessage, TrackInfo, Welcome } from "../protocol.js";
+import type {
+  Change,
+  ClientMessage,
+  ErrorInfo,
+  Negotiation,
+  Outcome,
+  RoomEvent,
+  ServerMessage,
+  TrackInfo,
+  Welcome,
+} from "../protocol.js";
 import type { Roster } from "./roster.js";
 
 /** `connected` means that signaling works, and media too if there is any to carry. */

@@ -1,13 +1,29 @@
 /** Dispatches socket inputs, and runs the connection on which the session is attached. */
 
-import { type ClientMessage, type Heartbeat, isFinalError, type Outcome, type Ping, PING_INTERVAL_MS, type RoomEvent, type ServerMessage } from "../protocol.js";
+import {
+  type ClientMessage,
+  type Heartbeat,
+  isFinalError,
+  type Outcome,
+  type Ping,
+  PING_INTERVAL_MS,
+  type RoomEvent,
+  type ServerMessage,
+} from "../protocol.js";
 import { failAttempt, findAttempt, handleAttemptMessage, sendHello } from "./attempt.js";
 import { type AttachedClient, type Client, endClient, isAttached } from "./client.js";
 import { closePreviousTransportBefore, isPreparedForHandover } from "./handover.js";
 import { reportModeration } from "./moderation.js";
 import { applyEvent, listTracks } from "./roster.js";
 import { followRedirect } from "./search.js";
-import { closeStandby, getReadyStandbyUrl, handleStandbyMessage, isStandby, nameStandby, openStandbyTransport } from "./standby.js";
+import {
+  closeStandby,
+  getReadyStandbyUrl,
+  handleStandbyMessage,
+  isStandby,
+  nameStandby,
+  openStandbyTransport,
+} from "./standby.js";
 import { SILENCE_TIMEOUT_MS } from "./timers.js";
 import { isNegotiationStuck, rebuildTransport, updateIntent } from "./transport.js";
 

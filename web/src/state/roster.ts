@@ -57,7 +57,10 @@ function updateParticipant(participant: ParticipantInfo, event: RoomEvent): Part
       return { ...participant, tracks: tracks.map((track) => (track.id === event.track_id ? { ...track, muted } : track)) };
     }
     case "moderator_muted":
-      return { ...participant, tracks: tracks.map((track) => (event.kinds.includes(track.kind) ? { ...track, muted: true } : track)) };
+      return {
+        ...participant,
+        tracks: tracks.map((track) => (event.kinds.includes(track.kind) ? { ...track, muted: true } : track)),
+      };
     case "grants_changed":
       return {
         ...participant,

@@ -96,13 +96,19 @@ function createSearch({ config, uptime, welcome }: Client, firstUrls: string[]):
 
 /** Returns the target with `url`, which it creates if there is none. */
 function addTarget(search: Search, url: string, firstDialAt: number): Target {
-  const target = search.targets.get(url) ?? { nextDialAt: firstDialAt, retryDelay: FIRST_RETRY_DELAY_MS, isDialed: false, redirectedAt: 0 };
+  const target = search.targets.get(url) ?? {
+    nextDialAt: firstDialAt,
+    retryDelay: FIRST_RETRY_DELAY_MS,
+    isDialed: false,
+    redirectedAt: 0,
+  };
   search.targets.set(url, target);
   return target;
 }
 
 function addSuspect(search: Search, incarnation: string | undefined): void {
-  if (incarnation && !search.suspects.includes(incarnation)) search.suspects = [...search.suspects, incarnation].slice(-MAX_SUSPECTS);
+  if (incarnation && !search.suspects.includes(incarnation))
+    search.suspects = [...search.suspects, incarnation].slice(-MAX_SUSPECTS);
 }
 
 /** A hello that was sent to the owner may have displaced the primary connection already, so it runs to its end. */

@@ -86,7 +86,9 @@ export function handleStandbyMessage(client: Client & { standby: Standby }, mess
     standby.isPromoted = true;
   } else if (message.standby_answer && standby.offer && !standby.isAnswered) {
     standby.isAnswered = true;
-    client.effects.push({ media: { type: "negotiate", transportId: standby.generation, message: { reply: message.standby_answer } } });
+    client.effects.push({
+      media: { type: "negotiate", transportId: standby.generation, message: { reply: message.standby_answer } },
+    });
   } else if (!message.heartbeat) {
     // An error, or the reply to a resume that was withdrawn.
     closeStandby(client);

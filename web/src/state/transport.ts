@@ -89,7 +89,9 @@ export function handlePathChanged(client: Client, transportId: number, state: Pa
 export function isMediaReady(client: AttachedClient): boolean {
   const { roster, transport, welcome } = client;
   transport.isReady ||=
-    roster.sequence >= welcome.sequence && listIntendedTracks(client).length === 0 && countSubscriptions(roster, welcome.identity) === 0;
+    roster.sequence >= welcome.sequence &&
+    listIntendedTracks(client).length === 0 &&
+    countSubscriptions(roster, welcome.identity) === 0;
   return transport.isReady;
 }
 

@@ -60,7 +60,8 @@ class Collider {
 }
 
 const toggleScreen = (participant) => participant.page.evaluate(() => application.toggleScreen());
-const countLocalTracks = (participant) => participant.page.evaluate(() => Object.values(application.localTracks).filter(Boolean).length);
+const countLocalTracks = (participant) =>
+  participant.page.evaluate(() => Object.values(application.localTracks).filter(Boolean).length);
 
 test(`${COLLISION_COUNT} forced collisions, some crossing an ICE restart, settle on one transport`, async () => {
   const collider = new Collider();
@@ -74,7 +75,10 @@ test(`${COLLISION_COUNT} forced collisions, some crossing an ICE restart, settle
     await collider.forceCollision(provokeBrowserOffer, () => toggleScreen(tutor));
     assert.equal(collider.collisionCount, count);
     if (count % COLLISIONS_PER_PLAYBACK_CHECK === 0) {
-      await Promise.all([tutor.waitForPlayback(await countLocalTracks(student)), student.waitForPlayback(await countLocalTracks(tutor))]);
+      await Promise.all([
+        tutor.waitForPlayback(await countLocalTracks(student)),
+        student.waitForPlayback(await countLocalTracks(tutor)),
+      ]);
     }
   }
 

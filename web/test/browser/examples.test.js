@@ -15,8 +15,13 @@ const fixture = useFixture();
 
 /** Asserts that the manual contains the file at `path` from `firstText` to its end. */
 async function assertDocumented(path, firstText) {
-  const [manual, source] = await Promise.all(["docs/sdk.md", path].map((name) => readFile(join(REPOSITORY_DIRECTORY, name), "utf8")));
-  assert.ok(source.includes(firstText) && manual.includes(source.slice(source.indexOf(firstText))), `docs/sdk.md differs from ${path}`);
+  const [manual, source] = await Promise.all(
+    ["docs/sdk.md", path].map((name) => readFile(join(REPOSITORY_DIRECTORY, name), "utf8")),
+  );
+  assert.ok(
+    source.includes(firstText) && manual.includes(source.slice(source.indexOf(firstText))),
+    `docs/sdk.md differs from ${path}`,
+  );
 }
 
 test("the manual's JavaScript example sends and plays media", async () => {
@@ -24,7 +29,10 @@ test("the manual's JavaScript example sends and plays media", async () => {
   const tutor = await fixture.joinRoom("tutor");
   const page = await fixture.openPage(fixture.site.url);
   const credentials = await fixture.cluster.fetchCredentials(fixture.room, "student");
-  await page.evaluate(async ({ urls, token }) => void (await (await import("/examples/call.js")).joinCall(urls, token)), credentials);
+  await page.evaluate(
+    async ({ urls, token }) => void (await (await import("/examples/call.js")).joinCall(urls, token)),
+    credentials,
+  );
   await tutor.waitForPlayback(2);
   const isPlaying = () => document.querySelector("video").videoWidth > 0 && document.querySelector("audio").currentTime > 0;
   await waitUntil("the example's elements play", () => page.evaluate(isPlaying));

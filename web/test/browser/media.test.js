@@ -29,9 +29,13 @@ test("two browsers decode each other's video and audio", async () => {
 
 test("mute and unsubscribe stop a track, and their opposites restart it in the same element", async () => {
   const [tutor, student] = await fixture.joinPair();
-  const setMuted = (muted) => tutor.page.evaluate((muted) => application.session.setMuted(application.localTracks.video, muted), muted);
+  const setMuted = (muted) =>
+    tutor.page.evaluate((muted) => application.session.setMuted(application.localTracks.video, muted), muted);
   const setUnsubscribed = (unsubscribed) =>
-    student.page.evaluate((subscribed) => application.session.setSubscribed(application.findPlayer("video").track, subscribed), !unsubscribed);
+    student.page.evaluate(
+      (subscribed) => application.session.setSubscribed(application.findPlayer("video").track, subscribed),
+      !unsubscribed,
+    );
   for (const setStopped of [setMuted, setUnsubscribed]) {
     await setStopped(true);
     await waitForVideoToStop(student);

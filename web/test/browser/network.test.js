@@ -56,11 +56,15 @@ for (const wakeUpIntervalMs of [1000, 60_000]) {
     const student = await fixture.joinRoom("student", { kinds: ["audio"] });
     await student.page.evaluate((intervalMs) => {
       const setExactTimeout = setTimeout;
-      globalThis.setTimeout = (callback, delayMs) => setExactTimeout(callback, delayMs + intervalMs - ((performance.now() + delayMs) % intervalMs));
+      globalThis.setTimeout = (callback, delayMs) =>
+        setExactTimeout(callback, delayMs + intervalMs - ((performance.now() + delayMs) % intervalMs));
     }, wakeUpIntervalMs);
     await sleep(THROTTLING_MS);
     await tutor.waitForPlayback(1);
     const { states, attachments, events } = await student.getRecord();
-    assert.deepEqual({ states, attachmentCount: attachments.length, events }, { states: ["connected"], attachmentCount: 1, events: [] });
+    assert.deepEqual(
+      { states, attachmentCount: attachments.length, events },
+      { states: ["connected"], attachmentCount: 1, events: [] },
+    );
   });
 }

@@ -20,7 +20,11 @@ export class Participant {
   }
 
   join(options) {
-    return this.page.evaluate((options) => application.join(options), { kinds: ["audio", "video"], timeoutMs: 60_000, ...options });
+    return this.page.evaluate((options) => application.join(options), {
+      kinds: ["audio", "video"],
+      timeoutMs: 60_000,
+      ...options,
+    });
   }
 
   getRecord() {
@@ -52,7 +56,8 @@ export class Participant {
   }
 
   waitForStandby() {
-    const hasStandby = () => application.connections.filter(({ connectionState }) => connectionState === "connected").length === 2;
+    const hasStandby = () =>
+      application.connections.filter(({ connectionState }) => connectionState === "connected").length === 2;
     return waitUntil("the standby is connected", () => this.page.evaluate(hasStandby));
   }
 

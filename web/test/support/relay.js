@@ -66,7 +66,9 @@ export class Relay {
     node.on("error", () => socket.destroy());
     node.on("open", () =>
       new WebSocketServer({ noServer: true }).handleUpgrade(request, socket, head, (browser) => {
-        this.#forwardMessages("browser", browser, node, (text) => text.replace(NODE_URL_PATTERN, (url) => this.#nodeUrls.get(url)));
+        this.#forwardMessages("browser", browser, node, (text) =>
+          text.replace(NODE_URL_PATTERN, (url) => this.#nodeUrls.get(url)),
+        );
         this.#forwardMessages("node", node, browser, (text) => this.#rewriteCandidates(this.rewriteUrls(text)));
       }),
     );

@@ -37,7 +37,8 @@ export class TraceRunner {
     const effects = stepClient(this.client, this.#now, inputs);
     for (const { media } of effects) {
       const output = media && (await this.#runNegotiator(media));
-      if (output) effects.push(...stepClient(this.client, this.#now, [{ type: "negotiated", transportId: media.transportId, output }]));
+      if (output)
+        effects.push(...stepClient(this.client, this.#now, [{ type: "negotiated", transportId: media.transportId, output }]));
     }
     return effects;
   }
@@ -76,7 +77,13 @@ function describeEffect(effect) {
     case "closeTransport":
       return { close_transport: effect.transportId };
     case "selectTransports":
-      return { select: { current: effect.selection.currentId, previous: effect.selection.previousId, switching: effect.selection.isSwitching } };
+      return {
+        select: {
+          current: effect.selection.currentId,
+          previous: effect.selection.previousId,
+          switching: effect.selection.isSwitching,
+        },
+      };
     case "applied":
       return { applied: effect.event.sequence };
     case "completed":

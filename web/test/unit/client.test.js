@@ -7,7 +7,13 @@ import { TraceRunner } from "../support/trace-runner.js";
 
 async function createJoinedRunner() {
   const runner = new TraceRunner();
-  const welcome = { identity: "alice", transport_id: 1, node: { url: "ws://owner" }, sequence: 1, participants: [{ identity: "alice" }] };
+  const welcome = {
+    identity: "alice",
+    transport_id: 1,
+    node: { url: "ws://owner" },
+    sequence: 1,
+    participants: [{ identity: "alice" }],
+  };
   for (const step of [{}, { opened: 1 }, { received: 1, message: { epoch: 10, welcome } }]) await runner.runStep(step);
   assert.equal(runner.client.state, "connected");
   return runner;
@@ -29,7 +35,10 @@ test("the 33rd request waits for the outcome of the first", async () => {
 
 test("a gap in the events ends the session", async () => {
   const runner = await createJoinedRunner();
-  const effects = await runner.runStep({ received: 1, message: { events: [{ sequence: 3, type: "presence", identity: "alice" }] } });
+  const effects = await runner.runStep({
+    received: 1,
+    message: { events: [{ sequence: 3, type: "presence", identity: "alice" }] },
+  });
   assert.equal(effects.at(-1).ended.message, "presence event 3 cannot follow the roster at sequence 1");
 });
 

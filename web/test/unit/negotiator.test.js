@@ -36,7 +36,10 @@ test("a resume repeats the last reply and the outstanding offer, and then restar
 test("an ICE restart is offered until it is answered", async () => {
   const negotiator = await createStableNegotiator();
   await negotiator.resumeNegotiation();
-  assert.deepEqual((await negotiator.receiveMessage({ offer: { id: 1 } })).message.offer, { id: 3, sdp: "microphone ice-restart" });
+  assert.deepEqual((await negotiator.receiveMessage({ offer: { id: 1 } })).message.offer, {
+    id: 3,
+    sdp: "microphone ice-restart",
+  });
   assert.equal((await negotiator.receiveMessage(buildAnswer(3))).message, undefined);
 });
 
@@ -47,12 +50,21 @@ test("a transport without a section makes no offer after a resume", async () => 
 test("a rejected track is reported and left out of the next offer", async () => {
   const negotiator = new Negotiator(new FakeEndpoint());
   await negotiator.setIntent([MICROPHONE, CAMERA]);
-  const output = await negotiator.receiveMessage({ reply: { offer_id: 1, outcome: "rejected", track_ids: ["camera"], reason: "no SSRC" } });
+  const output = await negotiator.receiveMessage({
+    reply: { offer_id: 1, outcome: "rejected", track_ids: ["camera"], reason: "no SSRC" },
+  });
   assert.deepEqual([output.rejection.track_ids, output.message.offer.sdp], [["camera"], "microphone"]);
 });
 
 test("operations that are requested together do not overlap", async () => {
   const negotiator = await createStableNegotiator();
-  const outputs = await Promise.all([negotiator.setIntent([CAMERA]), negotiator.receiveMessage({ offer: { id: 1 } }), negotiator.setIntent([CAMERA])]);
-  assert.deepEqual(outputs.map(({ message }) => message?.offer.id), [2, 3, undefined]);
+  const outputs = await Promise.all([
+    negotiator.setIntent([CAMERA]),
+    negotiator.receiveMessage({ offer: { id: 1 } }),
+    negotiator.setIntent([CAMERA]),
+  ]);
+  assert.deepEqual(
+    outputs.map(({ message }) => message?.offer.id),
+    [2, 3, undefined],
+  );
 });
