@@ -13,7 +13,8 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// findDivergence returns nil once the store, the forwarding tables and every client agree.
+// findDivergence returns nil once the store, the forwarding tables and every client agree, and every move
+// has a result.
 func (o *oracle) findDivergence() error {
 	for _, c := range o.world.clients {
 		if err := compareClient(c, o.getRoom(c.claims.Room).state); err != nil {
@@ -21,6 +22,11 @@ func (o *oracle) findDivergence() error {
 		}
 		if err := o.findMissingWebhook(c.claims.Room); err != nil {
 			return err
+		}
+	}
+	for _, host := range o.world.hosts {
+		if n := host.node; !n.dead && n.pendingMoveCount > 0 {
+			return fmt.Errorf("%s has not answered %d moves", n.self.Incarnation, n.pendingMoveCount)
 		}
 	}
 	return o.world.findModerationDivergence()

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/clientstate"
-	"github.com/wovenleaf/rsfu/internal/cluster"
 )
 
 // faultCount is the number of overlapping faults of one kind that are in force.
@@ -33,6 +32,8 @@ var faultKinds = []faultKind{
 	{"crash", func(f fault) { f.setTrap(f.host.node.exit) }},
 	{"pause", func(f fault) { n := f.host.node; f.setTrap(func() { n.pause(f.duration) }) }},
 	{"drain", fault.drainNode},
+	{"drain and undrain", fault.drainAndUndrain},
+	{"move", fault.moveRoom},
 	{"store partition", func(f fault) { f.apply(&f.host.storePartitions) }},
 	{"peer partition", func(f fault) { f.apply(&f.host.peerPartitions) }},
 	{"client partition", func(f fault) { f.apply(&f.host.clientPartitions) }},
@@ -79,7 +80,7 @@ func (w *world) injectFault(kind faultKind, phase time.Duration) {
 	if len(w.clients) == 0 || w.now >= phase {
 		return
 	}
-	f := fault{world: w, host: drawItem(w, w.hosts), client: drawItem(w, w.clients), duration: min(w.drawFaultDuration(), phase-w.now)}
+	f := w.drawFault(phase)
 	w.logf("FAULT %s (%s, %s, %s)", kind.name, f.host.name, f.client, f.duration)
 	w.counts["fault: "+kind.name]++
 	if slices.ContainsFunc(w.clients, func(c *client) bool { return !c.dead && c.selection.PreviousID != 0 }) {
@@ -93,6 +94,10 @@ func (w *world) injectFault(kind faultKind, phase time.Duration) {
 	}
 }
 
+func (w *world) drawFault(phase time.Duration) fault {
+	return fault{world: w, host: drawItem(w, w.hosts), client: drawItem(w, w.clients), duration: min(w.drawFaultDuration(), phase-w.now)}
+}
+
 // drawFaultDuration spreads durations around each of the system's timeouts.
 func (w *world) drawFaultDuration() time.Duration {
 	return w.drawDuration(0, drawItem(w, []time.Duration{
@@ -104,11 +109,6 @@ func (f fault) apply(counts ...*faultCount) {
 	for _, count := range counts {
 		f.applyFault(count, f.duration)
 	}
-}
-
-func (f fault) drainNode() {
-	f.logf("%s drains", f.host.node.self.Incarnation)
-	f.host.node.sendToAgent(cluster.Drain{Exit: true})
 }
 
 func (f fault) setTrap(trap func()) {

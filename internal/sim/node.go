@@ -57,6 +57,10 @@ type node struct {
 	connections   []*connection
 	watch         pipe
 	watchRevision int64
+
+	operatorDrains faultCount
+	// pendingMoveCount is the number of MoveRoom inputs without a result.
+	pendingMoveCount int
 }
 
 func (h *host) startNode() {
@@ -127,6 +131,8 @@ func (n *node) executeAgentEffect(effect cluster.Effect) {
 		n.findRoom(effect.Room).deliver(effect.Input)
 	case cluster.SendToClient:
 		n.connections[effect.Connection].sendToClient(effect.Message)
+	case cluster.MoveFinished:
+		n.recordMoveResult(effect)
 	case cluster.SendProbe:
 		n.callPeer(effect.Target, effect.Probe, func(outcome cluster.ProbeOutcome) {
 			n.sendToAgent(cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: outcome})

@@ -50,7 +50,9 @@ type observedRequest struct {
 func (c *client) observeReachability() {
 	w := c.world
 	anyRunning := slices.ContainsFunc(w.hosts, (*host).isRunning)
-	reachesCluster := slices.ContainsFunc(w.hosts, func(h *host) bool { return h.isRunning() && c.canReach(h) && h.storePartitions == 0 })
+	reachesCluster := slices.ContainsFunc(w.hosts, func(h *host) bool {
+		return h.isRunning() && h.node.operatorDrains == 0 && c.canReach(h) && h.storePartitions == 0
+	})
 	blocked := slices.ContainsFunc(w.hosts, func(h *host) bool { return !c.canReach(h) })
 	peersPartitioned := slices.ContainsFunc(w.hosts, func(h *host) bool { return h.peerPartitions > 0 })
 	switch {

@@ -15,23 +15,12 @@ const (
 	renegotiationTime = time.Second
 	// maxHeldRequestTime covers the 2 s for which a new owner may hold a change.
 	maxHeldRequestTime = 2500 * time.Millisecond
-	// rollingRestartInterval lets one drain end before the next starts.
-	rollingRestartInterval = 6 * time.Second
 )
 
 // flow is one subscriber's reception of one track.
 type flow struct {
 	subscriber *client
 	trackID    string
-}
-
-// scheduleRollingRestart drains the nodes in turn, with no other fault, and checks that no packet is lost.
-func (w *world) scheduleRollingRestart(phase time.Duration) {
-	w.restartsAtOnce = true
-	for index := 1; time.Duration(index)*rollingRestartInterval < phase; index++ {
-		w.schedule(time.Duration(index)*rollingRestartInterval, fault{world: w, host: w.hosts[index%len(w.hosts)]}.drainNode)
-	}
-	w.oracle.samplePackets(map[flow]bool{})
 }
 
 // samplePackets follows a packet of every track to every subscriber.

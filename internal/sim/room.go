@@ -17,6 +17,9 @@ import (
 // maxSchedulingDelay lets inputs accumulate into one Step, as they do on a busy node.
 const maxSchedulingDelay = 2 * time.Millisecond
 
+// subscriptionScale makes the few simulated subscriptions heavy enough for rebalancing.
+const subscriptionScale = 300
+
 var (
 	fingerprint   = "sha-256 " + strings.Repeat("AB:", 31) + "AB"
 	mediaEndpoint = owner.MediaEndpoint{Fingerprint: fingerprint, Candidates: []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7900")}}
@@ -107,7 +110,7 @@ func (r *runningRoom) step() {
 		n.world.logf("%s %v: %v", n.self.Incarnation, r.id, notice)
 		n.world.counts[string(notice.Kind)]++
 		if notice.Kind == owner.NoticeTransportDiscarded {
-			failf("%s discarded the transport of %s: %s", n.self.Incarnation, notice.Identity, notice.Reason)
+			failf("%s discarded the transport of %s: %s", n.self.Incarnation, notice.Identity, notice.Detail)
 		}
 	}
 	r.reportToAgent(effects)
@@ -128,6 +131,7 @@ func (r *runningRoom) reportToAgent(effects owner.Effects) {
 	}
 	if size := r.owner.Size(); size != r.reportedSize {
 		r.reportedSize = size
+		size.SubscriptionCount *= subscriptionScale
 		r.node.sendToAgent(cluster.RoomSize{Room: r.id, Size: size})
 	}
 	if effects.Stopped && !r.stopped {

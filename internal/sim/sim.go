@@ -16,6 +16,7 @@ import (
 )
 
 const (
+	joinDuration = 3 * time.Second
 	resumeWindow = 30 * time.Second
 	// convergenceTimeout covers the expiry of a session that vanished as the faults ended, under an
 	// owner that a sweep had to replace.
@@ -87,20 +88,12 @@ func (w *world) runPhases() {
 	}
 	for roomIndex := range 1 + w.random.IntN(2) {
 		for clientIndex := range 2 + w.random.IntN(3) {
-			w.schedule(w.drawDuration(0, 3*time.Second), func() {
+			w.schedule(w.drawDuration(0, joinDuration), func() {
 				w.startClient(fmt.Sprint("room-", roomIndex), fmt.Sprint("student-", clientIndex))
 			})
 		}
 	}
-	if w.random.IntN(10) == 0 {
-		w.scheduleRollingRestart(faultPhase)
-	} else {
-		w.scheduleFaults(faultPhase)
-		if w.hasBackend {
-			w.scheduleModeration()
-		}
-	}
-	w.runFor(faultPhase)
+	w.runFor(w.scheduleEvents(faultPhase))
 
 	w.quiet, w.restartsAtOnce = true, true
 	w.logf("quiet period starts")
@@ -116,6 +109,27 @@ func (w *world) runPhases() {
 		w.closeModeratedRooms()
 		w.runUntil("clean up", tokenLifetime+convergenceTimeout, w.oracle.findLeftover)
 	}
+}
+
+// scheduleEvents chooses between faults and a planned run, and returns phase or a longer duration.
+func (w *world) scheduleEvents(phase time.Duration) time.Duration {
+	switch w.random.IntN(20) {
+	case 0, 1:
+		w.scheduleRollingRestart(phase)
+	case 2, 3:
+		w.scheduleOperatorMoves(phase)
+	case 4:
+		w.scheduleScaleOut()
+		phase = max(phase, scaleOutDuration)
+	default:
+		w.scheduleFaults(phase)
+		if w.hasBackend {
+			w.scheduleModeration()
+		}
+		return phase
+	}
+	w.oracle.samplePackets(map[flow]bool{})
+	return phase
 }
 
 // runUntil runs until findProblem returns nil.

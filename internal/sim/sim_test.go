@@ -27,6 +27,7 @@ const maxReportedViolations = 10
 // expectedCounts must all occur, or the run has not tested what it is for.
 var expectedCounts = append(sim.ListFaultNames(),
 	"claim: create", "claim: crash", "claim: lease_lapsed", "claim: unreachable", "claim: handover", "claim: orphan",
+	"planned claim: rebalance", "move succeeded", "move failed",
 	"planned claim: unreachable", "standby promoted", "standby resume withdrawn", "packet checked during a handover",
 	"fault during a handover", "packet checked after a mute", "stale write refused", "store: reply lost", "store: request landed late",
 	"resume", "rollback", "log trimmed", "left: session_expired", "left: session_left", "room deleted",
