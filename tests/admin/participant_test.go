@@ -1,0 +1,112 @@
+package admin_test
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/pion/rtp"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/client"
+	"github.com/wovenleaf/rsfu/internal/loadtest/netem"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// participant is an SDK session whose application writes audio all the time.
+type participant struct {
+	*client.Session
+	t          *testing.T
+	token      string
+	link       *netem.Link
+	microphone *client.LocalTrack
+
+	packetCounts  sync.Map // from track id to *atomic.Int64
+	trackRejected atomic.Bool
+}
+
+func (c *testCluster) attemptJoin(token string) (p *participant, err error) {
+	p = &participant{t: c.t, token: token, microphone: client.NewLocalTrack(client.TrackConfig{Kind: protocol.KindAudio})}
+	p.link = netem.NewLink(netem.Profile{}, rand.New(rand.NewPCG(1, 1)), func(_, _ string) *netem.Gate { return &netem.Gate{} })
+	c.t.Cleanup(p.link.Close)
+	p.Session, err = client.Join(newContext(c.t), client.Config{
+		URLs: c.URLs(), Token: token, Dial: p.link.Dial, Tracks: []*client.LocalTrack{p.microphone},
+		OnPacket:        func(packet client.Packet) { p.getPacketCount(packet.TrackID).Add(1) },
+		OnTrackRejected: func(string, error) { p.trackRejected.Store(true) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.t.Cleanup(p.Close)
+	go func() {
+		for ; c.t.Context().Err() == nil; time.Sleep(20 * time.Millisecond) {
+			_ = p.writeAudio()
+		}
+	}()
+	return p, nil
+}
+
+func (c *testCluster) joinWithToken(token string) *participant {
+	c.t.Helper()
+	p, err := c.attemptJoin(token)
+	require.NoError(c.t, err)
+	p.waitForState(client.StateConnected)
+	return p
+}
+
+func (c *testCluster) joinParticipant(identity string) *participant {
+	c.t.Helper()
+	return c.joinWithToken(c.signToken(identity, time.Now()))
+}
+
+func (c *testCluster) requireRefusedJoin(token string, expected protocol.ErrorCode) {
+	c.t.Helper()
+	_, err := c.attemptJoin(token)
+	requireErrorCode(c.t, expected, err)
+}
+
+func requireErrorCode(t *testing.T, expected protocol.ErrorCode, err error) {
+	t.Helper()
+	var refusal *protocol.Error
+	require.ErrorAs(t, err, &refusal)
+	require.Equal(t, expected, refusal.Code)
+}
+
+func (p *participant) writeAudio() error {
+	return p.microphone.WriteRTP(&rtp.Packet{Payload: []byte{1}})
+}
+
+func (p *participant) getPacketCount(trackID string) *atomic.Int64 {
+	count, _ := p.packetCounts.LoadOrStore(trackID, &atomic.Int64{})
+	return count.(*atomic.Int64)
+}
+
+func (p *participant) countPacketsFrom(publisher *participant) int64 {
+	return p.getPacketCount(publisher.microphone.ID()).Load()
+}
+
+// waitForAudioFrom waits for 25 more packets, which is half a second of audio.
+func (p *participant) waitForAudioFrom(publisher *participant) {
+	p.t.Helper()
+	expected := p.countPacketsFrom(publisher) + 25
+	waitUntil(p.t, "audio arrives", func() bool { return p.countPacketsFrom(publisher) >= expected })
+}
+
+func (p *participant) waitForState(state client.State) {
+	p.t.Helper()
+	waitUntil(p.t, "the session is "+string(state), func() bool { return p.State() == state })
+}
+
+func (p *participant) waitForEnd(expected protocol.ErrorCode) {
+	p.t.Helper()
+	p.waitForState(client.StateEnded)
+	requireErrorCode(p.t, expected, p.Err())
+}
+
+func (p *participant) setMuted(muted bool) {
+	p.t.Helper()
+	_, err := p.SetMuted(p.microphone.ID(), muted).Wait(newContext(p.t))
+	require.NoError(p.t, err)
+}
