@@ -3,9 +3,12 @@ package admin
 import (
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
+	"strings"
 
 	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/textfile"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -61,7 +64,11 @@ func writeJSON(response http.ResponseWriter, status int, body any) {
 
 // decodeBody refuses unknown fields, because a misspelled grant would otherwise be withdrawn.
 func decodeBody(request *http.Request, body any) error {
-	decoder := json.NewDecoder(request.Body)
+	text, err := io.ReadAll(request.Body)
+	if err != nil {
+		return protocol.Errorf(CodeInvalidRequest, "read the body: %v", err)
+	}
+	decoder := json.NewDecoder(strings.NewReader(textfile.Trim(string(text))))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(body); err != nil {
 		return protocol.Errorf(CodeInvalidRequest, "body is not the expected JSON object: %v", err)

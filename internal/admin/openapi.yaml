@@ -44,7 +44,7 @@ paths:
       summary: Hand the room over to another node. Repeating a move to a named node changes nothing.
       parameters:
         - $ref: "#/components/parameters/room"
-      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/MoveRequest"}}}}
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/MoveRequest"}}}}
       responses:
         "200": {$ref: "#/components/responses/Room"}
         default: {$ref: "#/components/responses/Error"}

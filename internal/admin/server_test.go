@@ -120,7 +120,8 @@ func TestBadRequestsAreRefusedBeforeAnyCommand(t *testing.T) {
 		{"GET", "/v1/rooms?limit=0", ``, 400, "limit"},
 		{"GET", alice, ``, 404, "alice"},
 		{"POST", "/v1/rooms/absent/close", ``, 404, "absent"},
-		{"POST", "/v1/rooms/absent/move", `{}`, 404, "absent"},
+		{"POST", "/v1/rooms/absent/move", ``, 404, "absent"},
+		{"POST", "/v1/rooms/absent/move", "\uFEFF{}\r\n", 404, "absent"},
 		{"PUT", "/v1/nodes/absent/drain", ``, 404, "absent"},
 	} {
 		response := f.sendRequest(test.method, test.path, test.body)

@@ -66,7 +66,7 @@ func parseModeration(action room.ModerationAction, request *http.Request) (moder
 // moveRoom succeeds once the owner is the requested node or, without one, any other than at the start.
 func (s *Server) moveRoom(request *http.Request) (any, error) {
 	ctx, command := request.Context(), Command{Room: request.PathValue("room"), Move: &MoveRequest{}}
-	if err := decodeBody(request, command.Move); err != nil {
+	if err := decodeBody(request, command.Move); err != nil && request.ContentLength != 0 {
 		return nil, err
 	}
 	var firstOwner store.Node
