@@ -12,9 +12,10 @@ const (
 	// readInterval is the time between two reads of the port. Reading on a timer lets all rooms share a
 	// wakeup, which costs more than the few packets that it would otherwise serve.
 	readInterval = 2 * time.Millisecond
-	// idleReadInterval applies after idleTimeout without media, a handshake or a new table.
+	// idleReadInterval applies once both timeouts have passed.
 	idleReadInterval = 25 * time.Millisecond
-	idleTimeout      = 2 * time.Second
+	mediaIdleTimeout = 2 * time.Second
+	setupIdleTimeout = 200 * time.Millisecond
 	// minBatchInterval is the least time between two batches of a room, which in practice is rounded up to
 	// 3 reads. A busy room thus has several packets for each subscriber, which share a GSO message, and a
 	// quiet room is not delayed. journal/forwarding-cost.md compares other values.
@@ -27,17 +28,19 @@ const (
 type dispatcher struct {
 	engine *Engine
 	// waiting are the rooms with datagrams for which no batch is scheduled.
-	waiting      []*Room
-	due          []job
-	activeAt     time.Time
-	tableChanged chan struct{}
+	waiting             []*Room
+	worker              *worker
+	ownJobs, pooledJobs []job
+	// mediaAt is the time of the last SRTP datagram, and setupAt that of the last DTLS datagram or new table.
+	mediaAt, setupAt time.Time
+	tableChanged     chan struct{}
 }
 
 // dispatchState is the part of a Room that belongs to the dispatcher.
 type dispatchState struct {
-	// datagramCount is not 0 exactly if the room is in dispatcher.waiting.
-	datagramCount int
-	nextBatchAt   time.Time
+	// outputCount estimates the packets of the next batch. It is not 0 exactly if the room is waiting.
+	outputCount int
+	nextBatchAt time.Time
 }
 
 // run returns when the engine closes.
@@ -47,7 +50,7 @@ func (d *dispatcher) run() {
 		for _, socket := range d.engine.port.sockets {
 			hasMore = d.readSocket(socket) || hasMore
 		}
-		d.scheduleRooms(now)
+		d.runDueRooms(now)
 		if !hasMore {
 			d.waitForNextRead(now)
 		}
@@ -55,14 +58,14 @@ func (d *dispatcher) run() {
 }
 
 func (d *dispatcher) waitForNextRead(readAt time.Time) {
-	if readAt.Sub(d.activeAt) < idleTimeout {
+	if readAt.Sub(d.mediaAt) < mediaIdleTimeout || readAt.Sub(d.setupAt) < setupIdleTimeout {
 		time.Sleep(readInterval - time.Since(readAt))
 		return
 	}
 	select {
 	case <-time.After(idleReadInterval):
 	case <-d.tableChanged:
-		d.activeAt = time.Now()
+		d.setupAt = time.Now()
 	}
 }
 
@@ -82,10 +85,7 @@ func (d *dispatcher) readSocket(socket *udp.Socket) (hasMore bool) {
 			d.engine.config.Logger.Warn("media socket read failed", "address", socket.LocalAddress(), "error", err)
 		}
 		for _, received := range datagrams {
-			if protocol := transport.Classify(received.Data); protocol == transport.SRTP || protocol == transport.DTLS {
-				d.activeAt = now
-			}
-			d.engine.routeDatagram(datagram{source: clientAddress{AddrPort: received.Source}, data: received.Data, arrivedAt: now}, d.addWaiting)
+			d.dispatchDatagram(now, received)
 		}
 		if !hasMore {
 			return false
@@ -94,26 +94,45 @@ func (d *dispatcher) readSocket(socket *udp.Socket) (hasMore bool) {
 	return true
 }
 
-func (d *dispatcher) addWaiting(room *Room) {
-	if room.dispatch.datagramCount++; room.dispatch.datagramCount == 1 {
-		d.waiting = append(d.waiting, room)
+func (d *dispatcher) dispatchDatagram(now time.Time, received udp.Datagram) {
+	protocol := transport.Classify(received.Data)
+	switch protocol {
+	case transport.SRTP:
+		d.mediaAt = now
+	case transport.DTLS:
+		d.setupAt = now
 	}
+	d.engine.routeDatagram(datagram{source: clientAddress{AddrPort: received.Source}, data: received.Data, arrivedAt: now}, func(room *Room) {
+		if room.dispatch.outputCount == 0 {
+			d.waiting = append(d.waiting, room)
+		}
+		if room.dispatch.outputCount++; protocol == transport.SRTP {
+			room.dispatch.outputCount += int(room.transportCount.Load())
+		}
+	})
 }
 
-// scheduleRooms starts no more workers than the rooms that are due can keep busy.
-func (d *dispatcher) scheduleRooms(now time.Time) {
-	outputCount := 0
+// runDueRooms runs as many rooms as fit before the next read, which saves waking a worker, and gives
+// the others to as few workers as they can keep busy.
+func (d *dispatcher) runDueRooms(now time.Time) {
+	ownCount, pooledCount := 0, 0
 	d.waiting = slices.DeleteFunc(d.waiting, func(room *Room) bool {
 		if now.Before(room.dispatch.nextBatchAt) {
 			return false
 		}
-		if room.markScheduled() {
-			d.due = append(d.due, room)
-			outputCount += room.dispatch.datagramCount * int(room.transportCount.Load())
+		switch outputCount := room.dispatch.outputCount; {
+		case !room.markScheduled():
+		case ownCount+outputCount <= packetsPerWorker:
+			d.ownJobs, ownCount = append(d.ownJobs, room), ownCount+outputCount
+		default:
+			d.pooledJobs, pooledCount = append(d.pooledJobs, room), pooledCount+outputCount
 		}
 		room.dispatch = dispatchState{nextBatchAt: now.Add(minBatchInterval)}
 		return true
 	})
-	d.engine.pool.submitJobs(1+outputCount/packetsPerWorker, d.due...)
-	d.due = slices.Delete(d.due, 0, len(d.due))
+	d.engine.pool.submitJobs(1+pooledCount/packetsPerWorker, d.pooledJobs...)
+	for _, own := range d.ownJobs {
+		own.run(d.worker)
+	}
+	d.ownJobs, d.pooledJobs = slices.Delete(d.ownJobs, 0, len(d.ownJobs)), slices.Delete(d.pooledJobs, 0, len(d.pooledJobs))
 }

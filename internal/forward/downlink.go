@@ -16,13 +16,14 @@ const maxCachedKeyframeAge = time.Second
 
 // downlink is a stream to a subscriber.
 type downlink struct {
-	*rtpstream.Sender
 	peer  *peer
 	track *track
 	// isPaused withholds a video stream for which the subscriber's link or this node has no capacity.
 	isPaused bool
 	// mayStartFromCache holds for the first downlinks of a resumed transport, until they can send.
 	mayStartFromCache bool
+	// Sender is not a pointer, which saves a cache miss per packet.
+	rtpstream.Sender
 }
 
 func (p *peer) reconcileDownlinks(streams []table.Stream) {
@@ -32,7 +33,7 @@ func (p *peer) reconcileDownlinks(streams []table.Stream) {
 }
 
 func (p *peer) openDownlink(stream table.Stream) *downlink {
-	d := &downlink{Sender: p.session.OpenSender(stream), peer: p, track: p.router.getTrack(stream)}
+	d := &downlink{Sender: *p.session.OpenSender(stream), peer: p, track: p.router.getTrack(stream)}
 	d.mayStartFromCache = p.isResuming && stream.Video
 	d.track.downlinks = append(d.track.downlinks, d)
 	d.restartFromSource()
@@ -41,7 +42,7 @@ func (p *peer) openDownlink(stream table.Stream) *downlink {
 
 func (p *peer) closeDownlink(d *downlink) {
 	d.track.downlinks = slices.DeleteFunc(d.track.downlinks, func(other *downlink) bool { return other == d })
-	p.session.CloseSender(d.Sender)
+	p.session.CloseSender(&d.Sender)
 }
 
 func (d *downlink) canSend() bool { return d.peer.isActive && !d.isPaused }
@@ -84,7 +85,7 @@ func (d *downlink) forwardPacket(source rtpstream.Packet) {
 		}
 		return
 	}
-	d.peer.queueRTP(d.Sender, packet)
+	d.peer.queueRTP(&d.Sender, packet)
 	if wasWaiting {
 		d.backfillPackets(source.Index + 1)
 	}
@@ -114,5 +115,5 @@ func (d *downlink) retransmitPacket(sequenceNumber uint16) {
 }
 
 func (d *downlink) queueCachedPacket(packet rtpstream.Packet) {
-	d.peer.queueRTP(d.Sender, d.peer.router.worker.retainPacket(packet))
+	d.peer.queueRTP(&d.Sender, d.peer.router.worker.retainPacket(packet))
 }

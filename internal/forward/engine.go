@@ -69,13 +69,14 @@ func newEngine(config Config, listen listenFunc) (e *Engine, err error) {
 	}
 	e = &Engine{config: config, handshakeLimiter: transport.NewHandshakeLimiter(max(runtime.GOMAXPROCS(0)/2, 1))}
 	e.index.initialize()
-	e.pool.engine, e.dispatcher = e, dispatcher{engine: e, tableChanged: make(chan struct{}, 1)}
+	e.pool.engine = e
 	if e.certificate, err = transport.NewCertificate(); err != nil {
 		return nil, err
 	}
 	if e.port, err = openPort(config, listen); err != nil {
 		return nil, err
 	}
+	e.dispatcher = dispatcher{engine: e, worker: newWorker(e), tableChanged: make(chan struct{}, 1)}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	return e, nil
 }

@@ -142,8 +142,7 @@ func (r *Room) run(w *worker) {
 	r.isScheduled = isRepeated
 	r.mutex.Unlock()
 	if isRepeated {
-		// This worker is about to take the next job, so no other needs to wake.
-		r.engine.pool.submitJobs(0, r)
+		r.engine.pool.submitJobs(1, r)
 	}
 }
 

@@ -12,6 +12,9 @@ const (
 	blockBytes = 4 << 20
 	// blocksPerCore covers the heap of a fully loaded node. A larger heap continues on ordinary pages.
 	blocksPerCore = 16
+	// smallHeapBlocks stay on ordinary pages. The kernel frees that many in 8 ms, and huge pages would
+	// add a fifth to the memory of a lightly loaded node.
+	smallHeapBlocks = 16
 )
 
 // AdviseHeap marks the address range in which the heap will grow. It uses no memory: the blocks are never
@@ -25,8 +28,10 @@ func adviseBlocks() {
 	blocks := make([][]byte, runtime.GOMAXPROCS(0)*blocksPerCore)
 	for index := range blocks {
 		blocks[index] = make([]byte, blockBytes)
+	}
+	for _, block := range blocks[smallHeapBlocks:] {
 		// This fails only on a kernel without transparent huge pages, where there is nothing to gain.
-		_ = unix.Madvise(blocks[index], unix.MADV_HUGEPAGE)
+		_ = unix.Madvise(block, unix.MADV_HUGEPAGE)
 	}
 	runtime.KeepAlive(blocks)
 }

@@ -20,16 +20,22 @@ func New[T any]() *Mailbox[T] {
 
 // Put appends item and returns the new length, or 0 if the mailbox is closed.
 func (m *Mailbox[T]) Put(item T) (length int) {
+	length = m.Append(item)
+	select {
+	case m.ready <- struct{}{}:
+	default:
+	}
+	return length
+}
+
+// Append is Put without waking the receiver.
+func (m *Mailbox[T]) Append(item T) (length int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.closed {
 		return 0
 	}
 	m.items = append(m.items, item)
-	select {
-	case m.ready <- struct{}{}:
-	default:
-	}
 	return len(m.items)
 }
 

@@ -55,6 +55,10 @@ func (n *node) startRoom(start cluster.StartRoom, standbyMedia *forward.Room) *r
 
 // deliver passes input to the owner. It is safe for concurrent use.
 func (d *roomDriver) deliver(input owner.Input) {
+	if receive, isReceive := input.(owner.Receive); isReceive && receive.CanWaitForTick() {
+		d.inbox.Append(input)
+		return
+	}
 	if attach, isAttach := input.(owner.Attach); d.inbox.Put(input) == 0 && isAttach {
 		d.closeConnection(attach.Connection)
 	}

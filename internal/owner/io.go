@@ -28,6 +28,12 @@ type Receive struct {
 	Message    protocol.ClientMessage
 }
 
+// CanWaitForTick reports whether input is a ping for which no handover waits.
+func (input Receive) CanWaitForTick() bool {
+	ping := input.Message.Ping
+	return ping != nil && *ping == protocol.Ping{Sequence: ping.Sequence}
+}
+
 // Detach reports that a connection closed.
 type Detach struct{ Connection ConnectionID }
 

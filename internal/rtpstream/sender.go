@@ -33,8 +33,8 @@ type Sender struct {
 	indexOffset     uint64
 	timestampOffset uint32
 
-	statistics                       senderStatistics
 	stream                           table.Stream
+	statistics                       senderStatistics
 	skippedIndexes, keyframeRequests tokenBucket
 }
 
