@@ -3,10 +3,12 @@ package deployment_test
 import (
 	"crypto/tls"
 	"errors"
+	"net"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -44,6 +46,7 @@ func TestClassSurvivesAKillAndARollingRestart(t *testing.T) {
 func TestCredentialsAreEnforcedAndRotateWithoutARestart(t *testing.T) {
 	c := startCluster(t)
 	c.checkPrivatePagesAreNotPublic(c.hosts[0])
+	c.checkHTTPLimits(c.hosts[0])
 	c.renewCertificate(c.hosts[0])
 	c.rotateTokenKey()
 }
@@ -59,6 +62,18 @@ func (c *securedCluster) checkPrivatePagesAreNotPublic(h *host) {
 	withoutCertificate, err := peer.NewClient(key, "test", c.clientTLS)
 	require.NoError(c.t, err)
 	assert.Error(c.t, withoutCertificate.GetStatus(c.t.Context(), "https://"+h.peerAddress, new(any)))
+}
+
+func (c *securedCluster) checkHTTPLimits(h *host) {
+	_, succeeded := c.fetchPage("https://" + h.clientAddress + "/livez?" + strings.Repeat("x", 64<<10))
+	assert.False(c.t, succeeded, "a 64 KiB header must be refused")
+
+	silent, err := net.Dial("tcp", h.clientAddress)
+	require.NoError(c.t, err)
+	defer silent.Close()
+	require.NoError(c.t, silent.SetDeadline(time.Now().Add(waitTimeout)))
+	_, err = silent.Read(make([]byte, 1))
+	assert.ErrorIs(c.t, err, io.EOF, "a connection without a TLS handshake must be closed")
 }
 
 func (c *securedCluster) renewCertificate(h *host) {
