@@ -31,8 +31,7 @@ type Config struct {
 	// Route receives each Hello as a cluster.Route, and the close of a connection that is not bound
 	// yet as a cluster.Disconnect.
 	Route func(cluster.Input)
-	// AllowedOrigins may connect besides the node's own origin. So may a client that sends no Origin
-	// header, which is not a browser.
+	// AllowedOrigins may connect. So may a client that sends no Origin header, which is not a browser.
 	AllowedOrigins []Origin
 	// TrustedProxies may connect without TLS, as loopback clients may.
 	TrustedProxies Proxies
