@@ -10,6 +10,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
 
 	"github.com/wovenleaf/rsfu/internal/loadtest/netem"
 	"github.com/wovenleaf/rsfu/internal/localcluster"
@@ -35,13 +36,13 @@ func (t *targetStore) open(ctx context.Context, o options) error {
 	if err != nil {
 		return err
 	}
-	t.config.TLS = security.GetClientConfig()
+	t.config = etcdstore.Config{TLS: security.GetClientConfig(), ShuffleEndpoints: true}
 	if t.config.Endpoints = o.Store; len(o.Store) == 0 {
 		if err := t.startMembers(ctx, o); err != nil {
 			return err
 		}
 	}
-	if t.inspector, err = clientv3.New(clientv3.Config{Endpoints: t.config.Endpoints, TLS: t.config.TLS}); err != nil {
+	if t.inspector, err = clientv3.New(clientv3.Config{Endpoints: t.config.Endpoints, TLS: t.config.TLS, Logger: zap.NewNop()}); err != nil {
 		return err
 	}
 	t.cleanups = append(t.cleanups, func() { t.inspector.Close() })

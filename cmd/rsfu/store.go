@@ -5,11 +5,16 @@ import (
 	"context"
 	"log/slog"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/config"
+	"github.com/wovenleaf/rsfu/internal/hugepage"
 	"github.com/wovenleaf/rsfu/internal/store/member"
 )
+
+// storeGCPercent is the default GOGC of a member. etcd allocates 8 KB to apply a commit, on a small heap.
+const storeGCPercent = 400
 
 type storeCommand struct {
 	File config.File `embed:""`
@@ -22,10 +27,14 @@ type storeCommand struct {
 	PeerListen       string            `default:"127.0.0.1:2380" help:"IP:PORT on which to serve the other members."`
 	TLSDirectory     string            `placeholder:"DIRECTORY" help:"Directory with ca.pem, cert.pem and key.pem for mutual TLS on both ports. Required off loopback."`
 	ElectionTimeout  time.Duration     `default:"500ms" help:"Silence of the leader after which an election may begin. Use the same value on all members."`
-	HistoryRetention time.Duration     `default:"30s" help:"Age after which overwritten values are compacted."`
+	HistoryRetention time.Duration     `default:"10s" help:"Age after which overwritten values are compacted."`
 }
 
 func (c *storeCommand) Run(ctx context.Context) error {
+	hugepage.AdviseHeap()
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(storeGCPercent)
+	}
 	members := c.Members
 	if len(members) == 0 {
 		members = map[string]string{c.Name: c.PeerListen}

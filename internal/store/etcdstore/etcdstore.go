@@ -38,6 +38,9 @@ const (
 type Config struct {
 	// Endpoints lists the client address of each member as HOST:PORT.
 	Endpoints []string
+	// ShuffleEndpoints makes the Store begin with a random member instead of the first. Nodes set it,
+	// so that the members share their requests and watches.
+	ShuffleEndpoints bool
 	// TLS holds the client certificate and the CA of the members, whose certificates must name the
 	// hosts in Endpoints. If it is nil, connections are plaintext.
 	TLS *tls.Config
@@ -66,7 +69,7 @@ var _ store.Store = (*Store)(nil)
 
 // Open connects to the store, waiting for it until ctx ends. It gives an empty store a random id.
 func Open(ctx context.Context, config Config) (*Store, error) {
-	members, err := newPool(config.Endpoints, config.TLS)
+	members, err := newPool(config)
 	if err != nil {
 		return nil, err
 	}

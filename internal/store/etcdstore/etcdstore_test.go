@@ -48,6 +48,24 @@ func TestOpenRejectsInvalidEndpoints(t *testing.T) {
 	}
 }
 
+func TestShuffleEndpointsVariesTheFirstMember(t *testing.T) {
+	config := Config{ShuffleEndpoints: true}
+	for range 2 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		defer listener.Close()
+		config.Endpoints = append(config.Endpoints, listener.Addr().String())
+	}
+	firstTargets := make(map[string]bool)
+	for range 40 {
+		members, err := newPool(config)
+		require.NoError(t, err)
+		firstTargets[members.connections[0].Target()] = true
+		require.NoError(t, members.close())
+	}
+	require.Len(t, firstTargets, 2)
+}
+
 func TestNewerFormatIsAnError(t *testing.T) {
 	endpoints := clustertest.StartStore(t, 1).StoreEndpoints()
 	s := openStore(t, endpoints...)

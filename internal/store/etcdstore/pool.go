@@ -1,11 +1,12 @@
 package etcdstore
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"net"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -34,13 +35,17 @@ type pool struct {
 	hedger      hedger
 }
 
-func newPool(endpoints []string, tlsConfig *tls.Config) (*pool, error) {
+func newPool(config Config) (*pool, error) {
+	endpoints := slices.Clone(config.Endpoints)
 	if len(endpoints) == 0 {
 		return nil, errors.New("the list of store endpoints is empty")
 	}
+	if config.ShuffleEndpoints {
+		rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
+	}
 	security := insecure.NewCredentials()
-	if tlsConfig != nil {
-		security = credentials.NewTLS(tlsConfig)
+	if config.TLS != nil {
+		security = credentials.NewTLS(config.TLS)
 	}
 	p := &pool{hedger: hedger{memberCount: len(endpoints)}}
 	for _, endpoint := range endpoints {

@@ -20,9 +20,16 @@ const (
 	heartbeatsPerElectionTimeout = 10
 	// transferTimeout bounds the transfer of leadership at shutdown, whose target may be frozen.
 	transferTimeout = 500 * time.Millisecond
-	// compactionBatchLimit is the number of keys that compaction deletes for each two fsyncs and 10 ms
-	// of sleep. etcd's default of 1,000 barely matches 13,000 writes per second at 5 ms per fsync.
-	compactionBatchLimit = 4000
+)
+
+// etcd applies writes on one goroutine, which waits during each compaction batch and during the two
+// fsyncs of each database commit. journal/group-commit.md explains these values.
+const (
+	// Compaction scans at most 80,000 keys per second. Three times the peak load needs 34,000.
+	compactionBatchLimit    = 4000
+	compactionSleepInterval = 50 * time.Millisecond
+	// databaseCommitInterval does not affect durability, which comes from the Raft log.
+	databaseCommitInterval = 500 * time.Millisecond
 )
 
 // server is one run of the embedded etcd.
@@ -60,7 +67,8 @@ func (m *member) newEtcdConfig(members map[string]string) *embed.Config {
 	etcd.TickMs = etcd.ElectionMs / heartbeatsPerElectionTimeout
 	etcd.AutoCompactionMode = embed.CompactorModePeriodic
 	etcd.AutoCompactionRetention = config.HistoryRetention.String()
-	etcd.CompactionBatchLimit = compactionBatchLimit
+	etcd.CompactionBatchLimit, etcd.CompactionSleepInterval = compactionBatchLimit, compactionSleepInterval
+	etcd.BackendBatchInterval = databaseCommitInterval
 	// The strict check refuses membership changes until peers have been connected for 5 s. The
 	// leader proves its majority with a commit instead (see commitBarrier).
 	etcd.StrictReconfigCheck = false
