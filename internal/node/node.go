@@ -90,7 +90,9 @@ func runIncarnation(ctx context.Context, config Config, credentials *credentials
 		return fmt.Errorf("open the media ports: %w", err)
 	}
 	defer engine.Close()
-	etcd, err := etcdstore.Open(ctx, etcdstore.Config{Endpoints: config.StoreEndpoints, TLS: credentials.dialTLS, Logger: config.Logger})
+	etcd, err := etcdstore.Open(ctx, etcdstore.Config{
+		Endpoints: config.StoreEndpoints, ShuffleEndpoints: true, TLS: credentials.dialTLS, Logger: config.Logger,
+	})
 	if err != nil {
 		return fmt.Errorf("open the store: %w", err)
 	}
