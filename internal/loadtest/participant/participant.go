@@ -45,7 +45,7 @@ type Participant struct {
 	environment *Environment
 	link        *netem.Link
 	status      statusTracker
-	// record is set before StageJoining, and session before StageJoined.
+	// record is set before StageJoining, and session before StageJoined. session is nil again in StageEnded.
 	record  *history.Client
 	session atomic.Pointer[client.Session]
 	// remoteTracksChanged wakes maintainSubscriptions.
@@ -59,7 +59,7 @@ type Participant struct {
 	trackRandom *rand.Rand
 }
 
-// New returns a participant that has not joined yet. The caller must Close it.
+// New returns a participant that has not joined yet.
 func New(plan scenario.Participant, environment *Environment) *Participant {
 	p := &Participant{
 		Plan: plan, environment: environment,
@@ -84,7 +84,7 @@ func (p *Participant) Join(ctx context.Context) error {
 	session, err := client.Join(ctx, config)
 	p.record.RecordJoinReturn(err)
 	if err != nil {
-		p.status.advance(StageEnded)
+		p.releaseResources()
 		return fmt.Errorf("join of %s: %w", p.Plan.Identity, err)
 	}
 	p.mutex.Lock()
@@ -96,7 +96,7 @@ func (p *Participant) Join(ctx context.Context) error {
 	}
 	go func() {
 		p.maintainSubscriptions(session.Done())
-		p.stopMedia()
+		p.releaseResources()
 	}()
 	return nil
 }
@@ -140,13 +140,15 @@ func (p *Participant) signToken() (string, error) {
 
 // Leave ends the session. It does nothing unless the participant is in StageJoined.
 func (p *Participant) Leave(ctx context.Context) error {
+	var session *client.Session
 	if !p.runIfJoined(func() {
+		session = p.session.Load()
 		p.status.advance(StageLeaving)
 		p.record.RecordLeaveCall()
 	}) {
 		return nil
 	}
-	if err := p.session.Load().Leave(ctx); err != nil {
+	if err := session.Leave(ctx); err != nil {
 		return fmt.Errorf("leave of %s: %w", p.Plan.Identity, err)
 	}
 	return nil
@@ -157,30 +159,24 @@ func (p *Participant) RecordRoster() {
 	p.runIfJoined(func() { p.record.RecordRoster(p.session.Load().Participants()) })
 }
 
-// StopRecording tells the history to expect nothing more of the participant. Call it for everyone
-// before the first Close, which the others would observe.
+// StopRecording tells the history to expect nothing more of the participant. Its session stays open.
 func (p *Participant) StopRecording() {
 	if stage := p.GetStatus().Stage; stage != StageNew && stage != StageEnded {
 		p.record.RecordClose()
 	}
 }
 
-// Close drops the sockets without leaving. Join must have returned.
-func (p *Participant) Close() {
-	p.stopMedia()
-	if session := p.session.Load(); session != nil {
-		session.Close()
-	}
-	p.link.Close()
-}
-
-func (p *Participant) stopMedia() {
+// releaseResources follows the end of the session. A long run has many more ended participants than live ones.
+func (p *Participant) releaseResources() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.status.advance(StageEnded)
 	for _, published := range p.publications {
 		published.stop()
 	}
+	p.publications, p.subscriptions = nil, nil
+	p.session.Store(nil)
+	p.link.Close()
 }
 
 // runIfJoined runs action with the mutex held if the participant is in StageJoined.

@@ -74,10 +74,10 @@ func (p *Participant) GetStatus() Status {
 // has converged when it is connected and idle, sees everyone as connected, and has received from
 // each unmuted subscription a packet that was sent after since.
 func (p *Participant) CheckSettled(since history.Time) error {
-	switch status := p.GetStatus(); {
+	switch status, session := p.GetStatus(), p.session.Load(); {
 	case status.Stage == StageNew || status.Stage == StageEnded:
 		return nil
-	case status.Stage != StageJoined:
+	case status.Stage != StageJoined || session == nil:
 		return errors.New("its join or leave is pending")
 	case !status.IsConnected:
 		return errors.New("it is not connected")
@@ -86,7 +86,7 @@ func (p *Participant) CheckSettled(since history.Time) error {
 	case status.isNegotiating || time.Since(status.updatedAt) < minIdleTime+p.Plan.Group.Network.RTT:
 		return fmt.Errorf("signaling is active at sequence %d", status.sequence)
 	default:
-		return p.checkRoster(p.session.Load().Participants(), status.pausedTrackIDs, since)
+		return p.checkRoster(session.Participants(), status.pausedTrackIDs, since)
 	}
 }
 
