@@ -77,13 +77,12 @@ func (m *model) resetCounters() {
 	m.modelCounters = modelCounters{claimCounts: map[store.ClaimReason]int{}, moveCounts: map[string]int{}}
 }
 
-func (m *model) startNode(name string, nodeCapacity int64) *modelNode {
+func (m *model) startNode(name string, nodeCapacity int64) {
 	m.startCount++
 	node := &modelNode{Node: buildNode(name), inbox: []cluster.Input{cluster.WatchResult{Update: m.store.ListRecords()}}}
 	node.Incarnation = fmt.Sprint(name, ".", m.startCount)
 	node.agent = cluster.New(cluster.Config{Node: node.Node, Capacity: nodeCapacity})
 	m.nodes = append(m.nodes, node)
-	return node
 }
 
 func (m *model) stopNode(node *modelNode) {
