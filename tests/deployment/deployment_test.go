@@ -3,6 +3,7 @@ package deployment_test
 import (
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"path/filepath"
 	"strings"
