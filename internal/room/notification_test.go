@@ -20,7 +20,7 @@ func TestNotificationsDescribeEveryConsequenceOfAnEvent(t *testing.T) {
 	moderateIdentity(builder, "alice", ModerationMute, protocol.KindScreen)
 	builder.AppendNotifications()
 	sendRequest(builder, reloaded, "mute", "a0")
-	sendUnmute(builder, reloaded, "a0", 6)
+	require.Nil(t, sendUnmute(builder, reloaded, "a0", 6))
 	moderateIdentity(builder, "alice", ModerationSetGrants)
 	moderateIdentity(builder, "", ModerationClose)
 	builder.AppendNotifications()
