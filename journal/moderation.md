@@ -1,0 +1,36 @@
+# Moderation that a reconnect, a reload or a retry cannot undo
+
+## Problem
+Everything that makes a session survive works against a moderator. The SDK resends queued requests, a reload joins again with the same token, and
+the backend repeats a call whose reply was lost.
+
+## A mute against a queued unmute
+1. **Lock the track until a moderator unlocks it.** Simple, but a student could not answer the next question, and withdrawing the grant already does this.
+2. **Judge by the sequence in the resume or the last ping.** No protocol change, but the 33rd queued request is sent after the replay and would pass.
+3. **The unmute carries the last event that the client had applied when its user asked.** Chosen. The first two were not built.
+
+The mute is stored by identity and kind, not by track id, because a reload publishes new ids.
+
+## Removal against an old token
+If the same token could rejoin, a removal would last until the next reload. Comparing `exp` needs no new claim, but refuses a new token with a shorter life.
+So the room compares `iat`. The cost: a token without `iat` stays refused, and a new one must be from a later second.
+
+A restriction has to keep an empty room stored and running, for 48 hours at worst. Mutes and closings happen in most lessons, so they keep it only as long
+as the tokens that it has seen, which ended sessions already do. Grants, removals and bans keep it for the 48 hours, and closing clears the first two.
+
+## The API
+- **Reads go to the store, not to the owner.** They need no forwarding and work during a failover. Lists read all owner and node records once per page, as the
+  first update of a watch, instead of keeping a second copy of the routing cache. `go test ./tests/admin -run '^$' -bench Lists -benchtime 10x`, with 6,000 rooms of 5
+  in one store member, run once on 2 cores at a load average above 20: 390 ms for 100 rooms, 1,780 ms for 1,000, 88 ms for the nodes and 4 ms for a room's participants.
+  Most of a page's time is the one log read per room that yields `participant_count`.
+- **A request without an idempotency key gets a random one**, because the node's own retries could otherwise mute twice.
+- **A repeated key waits in the queue like a new command.** Answering it at once during a planned handover would confirm a change that the old owner's frozen table may not enforce.
+
+## The change rate
+Requests above the rate are delayed, not answered with `retry`: the window of 32 already bounds the queue, and `retry` would add traffic. The bucket belongs to the
+identity, so rejoining does not refill it. In one run each of `change-storm` and `class-storm`, no identity used more than 1 s of its 10 s burst. A new owner starts with full buckets.
+
+## Found by the tests
+- An owner whose commit was fenced forgot that batch's commands without answering them. Joins had hidden it, because the driver closes their sockets anyway.
+- `net/http`'s mux does not match the segment `%2F` to a wildcard, so the name `/` is not addressable.
+- Three defects were inserted to test the simulator: no sequence check on an unmute, no mute on new tracks, and no lookup of idempotency keys. Each failed within 90 seeds.
