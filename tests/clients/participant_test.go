@@ -199,7 +199,7 @@ func (p *participant) waitForMediaFrom(publisher *participant) {
 
 // disconnect drops all traffic until the returned function is called, and gives the client a new address.
 func (p *participant) disconnect() (reconnect func()) {
-	p.link.Detach()
+	p.link.Detach(false)
 	p.waitForState(client.StateReconnecting)
 	return func() {
 		p.link.Attach()

@@ -110,7 +110,7 @@ func (c *gatedStreamConn) sendBacklog() {
 			return
 		}
 		// The data has been accepted, so no deadline applies to it. A failed write also fails the next Read.
-		_ = c.Conn.SetWriteDeadline(time.Time{})
+		_ = c.SetWriteDeadline(time.Time{})
 		_, _ = c.Conn.Write(data)
 	}
 }
