@@ -5,7 +5,7 @@ The store must hold three times the peak: 11,200 commits and 1,800 lease renewal
 commit pays for a gRPC call, a Raft entry and an apply. The commits come from 60 processes, 190 a second from each, so at a latency of 3 ms a
 node has 0.6 in flight and there is nothing to group unless a policy makes commits wait.
 
-Everything here was measured on a 2-core machine at a load average of 20 to 45, unless it says otherwise. CPU times are usable; wall times are inflated.
+Figures for 32 cores come from `bench/store`. The others come from a 2-core machine at a load average of 20 to 45, which inflates wall times.
 
 ## When to send a group
 | Policy | Idle store | Saturated store |
@@ -16,6 +16,17 @@ Everything here was measured on a 2-core machine at a load average of 20 to 45, 
 
 K = 1 forms groups soonest, but a store that is slow without being busy (5 ms fsyncs) then makes most commits wait for the previous
 group, which doubles the worst latency. K = 4 forms no groups below 21 ms. K = 2 was chosen by this arithmetic.
+
+On 32 cores with TLS, before the tuning below, one run of 10 s each. Cells are commits and renewals a second, commit call p99, and mean group size:
+
+| Policy | 13,000 offered | The same with 5 ms fsyncs and 2 ms between members | 41,800 offered |
+| --- | --- | --- | --- |
+| No groups | 11,886; 231 ms | 8,037; 1,180 ms | 12,115; 2,327 ms; 48,821 unknown outcomes |
+| K = 1 | 12,922; 78 ms; 3.6 | 12,532; 156 ms; 8.2 | 22,754; 254 ms; 17.8 |
+| K = 2 | 12,918; 91 ms; 2.7 | 12,328; 188 ms; 4.6 | 20,699; 324 ms; 8.3 |
+| K = 4 | 12,911; 87 ms; 1.6 | 12,890; 123 ms; 2.1 | |
+
+Grouping matters, and K does much less: K = 2 won no column, and single runs do not separate the three.
 
 A group stops counting toward K after 50 ms, which is when the hedger may first resend it. Otherwise two groups that a frozen member
 holds would block every room of the node. Renewals are not grouped: they must not queue, and their revision is their value.
@@ -43,7 +54,7 @@ Seconds to compact, which must stay below 5:
 | 20 ms | 9.4 | | 3.2 |
 
 CPU time was 0.45 to 0.83 s. At 5 ms the default's sleeps and delays alone add up to 2.4 s. Members now use 4,000. The cost is fewer but longer pauses of
-writes: from these CPU times, up to 15 to 19 ms instead of 5 to 7, plus the two fsyncs. At 7.8 MB a second, 60 to 75 s of history should level off at 470 to 590 MB.
+writes: from these CPU times, up to 15 to 19 ms instead of 5 to 7, plus the two fsyncs.
 
 ## Growth with the node count
 docs/store.md has the table of requests.
@@ -51,11 +62,38 @@ docs/store.md has the table of requests.
 - **Three terms are quadratic**: each node reads all leases once a second, and watches all node and owner records. With node records alone, the
   benchmark counted 36 watched records a second at 6 nodes and 369 at 20. By arithmetic the three total 19,200 records a second at 60 nodes
   during the hourly change of rooms, and 5.3 million at 1,000, where cells are needed. They add no Raft entries, so they were left.
-- **Compaction** is elected: 2 small transactions a second at 60 nodes. With `rsfu store` the leader compacts too, so live keys are scanned twice in 30 s.
+- **Compaction** is elected: 2 small transactions a second at 60 nodes. With `rsfu store` the leader has compacted further already, so the request deletes nothing.
 - **The read of all records** is not paged. 6,000 owner records are 1.2 MB and cost a member 27 ms of CPU, once for each start of a node. A watch that
   moves to another member continues from its revision. Paging would save no bytes, and would fail if a compaction passed between two pages.
-- **Every node starts with its first endpoint**, so one member serves all of them until it is slow. In three small runs it used 1.2 to 2.9 times the CPU of the others.
+
+Before tuning, on 32 cores, with the peak's load on each node (62 commits a second, one lease, each room replaced once a minute):
+
+| Nodes | Cores of all members | Per 1,000 participants | Watched records/s | Commit call p99 |
+| --- | --- | --- | --- | --- |
+| 6 | 2.8 | 0.61 | 163 | 5.8 ms |
+| 20 | 5.4 | 0.36 | 1,687 | 7.9 ms |
+| 60 | 8.7 | 0.19 | 16,005 | 18 ms |
+| 180 | 13.7 | saturated | 120,343 | 950 ms, at 9,908 of 12,960 a second |
+
+180 nodes offer the same writes as 60 at three times the peak, which the store kept up with. The likely difference is the quadratic terms.
+
+## The limit is etcd's apply goroutine
+In the first measurement 13,000 a second had no slack. In a 90 s run the compaction at 60 s left a backlog of 10 s, renewal p99 was 803 ms, and the
+database reached 457 MiB. One member used 6.6 cores and the others 1.5 to 2.3, because every node began with its first endpoint.
+
+Two saturated runs (20,986 commits in 3,167 entries a second, and 10,109 in 12,173) fit 40 µs a commit plus 49 µs an entry on one goroutine. Grouping
+removes only the second term, so the ceiling was near 25,000 commits a second. A profile of `txn.Txn` on groups of 8 agrees: 52 µs and 7.7 KB
+allocated for each commit, of which the fence's three comparisons take 46%, the put 18% and the database commit 9%. Compaction adds 10 µs.
+
+| Change | Reason |
+| --- | --- |
+| Nodes begin with a random member | The apply goroutine notifies the member's watchers and wakes its callers |
+| GOGC 400 and huge pages | At 11,200 commits a second, applying alone allocates 86 MB a second, and it searches a large B-tree |
+| 10 s of history instead of 30 | A smaller index, and a shorter compaction |
+| 50 ms between compaction batches instead of 10 | At 10 ms, batches of 4,000 would block writes for two thirds of the time |
+| A database commit every 500 ms instead of 100 | Its two fsyncs block writes: 10% of the time at 5 ms each |
+| Not done: dropping the comparison of the previous batch | It is what refuses a gap in a log |
 
 ## What failed
-The loaded machine cannot run the benchmark. 60 nodes with TLS and no commits completed 30 of 600 renewals a second, on members that
-got 0.07 to 0.09 cores each. Throughput, latency, the choice of K and the size over minutes need the 32-core machine.
+The 2-core machine could not run the benchmark at scale: 60 nodes with TLS and no commits completed 30 of 600 renewals a second, on members that
+got 0.07 to 0.09 cores each. Profiling a member there gave 0.5 s of samples, hence the profile of the apply path alone.
