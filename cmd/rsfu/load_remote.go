@@ -24,7 +24,8 @@ const (
 // remoteFlags direct `load run` at a cluster that is already running.
 type remoteFlags struct {
 	URL               []string      `name:"url" placeholder:"URL" help:"ws:// or wss:// URLs of its nodes or its load balancer. No cluster is started."`
-	KeyFile           string        `placeholder:"FILE" type:"existingfile" help:"File with its key. Required."`
+	KeyFile           string        `placeholder:"FILE" type:"existingfile" help:"File with the HS256 secret or PEM private key that signs its tokens. Required."`
+	KeyID             string        `name:"key-id" placeholder:"KID" help:"Name of that key in the nodes' --token-keys directory."`
 	CAFile            string        `name:"ca-file" placeholder:"FILE" type:"existingfile" help:"CA certificates for wss://. Default: the system's."`
 	Store             []string      `placeholder:"HOST:PORT" help:"Client addresses of its store, for a final read of each room."`
 	StoreTLSDirectory string        `name:"store-tls-directory" placeholder:"DIRECTORY" type:"existingdir" help:"A host's certificate directory, for --store."`
@@ -42,7 +43,7 @@ func (f remoteFlags) buildRemote() (*runner.Remote, error) {
 		return nil, nil
 	}
 	return &runner.Remote{ResumeWindow: f.ResumeWindow, Target: worker.Target{
-		URLs: f.URL, KeyPath: f.KeyFile, CAPath: f.CAFile, NodeNames: f.NodeNames,
+		URLs: f.URL, KeyPath: f.KeyFile, KeyID: f.KeyID, CAPath: f.CAFile, NodeNames: f.NodeNames,
 		StoreEndpoints: f.Store, StoreTLSDirectory: f.StoreTLSDirectory,
 	}}, f.checkValues()
 }

@@ -25,7 +25,7 @@ type Environment struct {
 	URLs []string
 	// TLS is optional.
 	TLS           *tls.Config
-	Key           auth.Key
+	Signer        *auth.Signer
 	TokenLifetime time.Duration
 	// NodeNames are the nodes' names by index.
 	NodeNames []string
@@ -135,7 +135,7 @@ func (p *Participant) signToken() (string, error) {
 	if index := p.Plan.Group.Node; index != scenario.AnyNode {
 		claims.Node = p.environment.NodeNames[index]
 	}
-	return p.environment.Key.Sign(claims)
+	return p.environment.Signer.Sign(claims)
 }
 
 // Leave ends the session. It does nothing unless the participant is in StageJoined.

@@ -14,7 +14,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/loadtest/history"
 	"github.com/wovenleaf/rsfu/internal/loadtest/participant"
 	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
@@ -74,7 +73,7 @@ type service struct {
 }
 
 func (s *service) Configure(setup Setup, _ *none) error {
-	key, err := auth.ReadKeyFile(setup.Target.KeyPath)
+	signer, err := setup.Target.loadSigner()
 	if err != nil {
 		return err
 	}
@@ -89,7 +88,7 @@ func (s *service) Configure(setup Setup, _ *none) error {
 	s.target = setup.Target
 	s.recorder = history.CreatePart(setup.HistoryDirectory, setup.Index, &shared.Marks)
 	s.environment = &participant.Environment{
-		URLs: s.target.URLs, TLS: tlsConfig, Key: key, TokenLifetime: tokenLifetime + setup.Scenario.FindLongestFault(),
+		URLs: s.target.URLs, TLS: tlsConfig, Signer: signer, TokenLifetime: tokenLifetime + setup.Scenario.FindLongestFault(),
 		NodeNames: s.target.NodeNames, FindGate: s.target.newGateFinder(shared), Recorder: s.recorder,
 		PacketCount: &shared.workers[setup.Index].packetCount, NewRandom: setup.Scenario.NewRandom,
 	}
