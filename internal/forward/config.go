@@ -26,7 +26,7 @@ type Config struct {
 	AdvertisedIPs []netip.Addr
 	// Port serves UDP and TCP. If it is 0, the system chooses one.
 	Port uint16
-	// MaxWorkerCount defaults to three quarters of the cores, which leaves the rest to signaling and leases.
+	// MaxWorkerCount by default leaves one core to the dispatcher, and a quarter to signaling and leases.
 	MaxWorkerCount int
 	// MaxAudioKbps and MaxVideoKbps limit the sum of one publisher's tracks.
 	MaxAudioKbps, MaxVideoKbps int
@@ -38,7 +38,7 @@ func (c *Config) resolve() error {
 	if len(c.AdvertisedIPs) == 0 {
 		c.AdvertisedIPs = c.BindIPs
 	}
-	c.MaxWorkerCount = cmp.Or(c.MaxWorkerCount, max(runtime.GOMAXPROCS(0)*3/4, 1))
+	c.MaxWorkerCount = cmp.Or(c.MaxWorkerCount, max(runtime.GOMAXPROCS(0)*3/4-1, 1))
 	c.MaxAudioKbps = cmp.Or(c.MaxAudioKbps, defaultMaxAudioKbps)
 	c.MaxVideoKbps = cmp.Or(c.MaxVideoKbps, defaultMaxVideoKbps)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))

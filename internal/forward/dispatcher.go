@@ -11,17 +11,16 @@ import (
 const (
 	// readInterval is the time between two reads of the port. Reading on a timer lets all rooms share a
 	// wakeup, which costs more than the few packets that it would otherwise serve.
-	readInterval = 2 * time.Millisecond
+	readInterval = 2500 * time.Microsecond
 	// idleReadInterval applies once both timeouts have passed.
 	idleReadInterval = 25 * time.Millisecond
 	mediaIdleTimeout = 2 * time.Second
 	setupIdleTimeout = 200 * time.Millisecond
-	// minBatchInterval is the least time between two batches of a room, which in practice is rounded up to
-	// 3 reads. A busy room thus has several packets for each subscriber, which share a GSO message, and a
-	// quiet room is not delayed. journal/forwarding-cost.md compares other values.
-	minBatchInterval = 5 * time.Millisecond
+	// minBatchInterval is the least time between two batches of a room. A busy room thus has several packets
+	// for each subscriber, which share a GSO message. journal/forwarding-cost.md compares other values.
+	minBatchInterval = 2 * readInterval
 	// maxReadDuration keeps a flood on one socket from delaying the rooms.
-	maxReadDuration = readInterval
+	maxReadDuration = readInterval / 2
 )
 
 // dispatcher reads the UDP sockets and decides when their rooms run.
@@ -50,7 +49,7 @@ func (d *dispatcher) run() {
 		for _, socket := range d.engine.port.sockets {
 			hasMore = d.readSocket(socket) || hasMore
 		}
-		d.runDueRooms(now)
+		d.runDueRooms(now, hasMore)
 		if !hasMore {
 			d.waitForNextRead(now)
 		}
@@ -59,7 +58,9 @@ func (d *dispatcher) run() {
 
 func (d *dispatcher) waitForNextRead(readAt time.Time) {
 	if readAt.Sub(d.mediaAt) < mediaIdleTimeout || readAt.Sub(d.setupAt) < setupIdleTimeout {
-		time.Sleep(readInterval - time.Since(readAt))
+		for time.Since(readAt) < readInterval {
+			sleepBriefly(readInterval - time.Since(readAt))
+		}
 		return
 	}
 	select {
@@ -114,7 +115,7 @@ func (d *dispatcher) dispatchDatagram(now time.Time, received udp.Datagram) {
 
 // runDueRooms runs as many rooms as fit before the next read, which saves waking a worker, and gives
 // the others to as few workers as they can keep busy.
-func (d *dispatcher) runDueRooms(now time.Time) {
+func (d *dispatcher) runDueRooms(now time.Time, hasBacklog bool) {
 	ownCount, pooledCount := 0, 0
 	d.waiting = slices.DeleteFunc(d.waiting, func(room *Room) bool {
 		if now.Before(room.dispatch.nextBatchAt) {
@@ -122,7 +123,7 @@ func (d *dispatcher) runDueRooms(now time.Time) {
 		}
 		switch outputCount := room.dispatch.outputCount; {
 		case !room.markScheduled():
-		case ownCount+outputCount <= packetsPerWorker:
+		case !hasBacklog && ownCount+outputCount <= packetsPerWorker:
 			d.ownJobs, ownCount = append(d.ownJobs, room), ownCount+outputCount
 		default:
 			d.pooledJobs, pooledCount = append(d.pooledJobs, room), pooledCount+outputCount

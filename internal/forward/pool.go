@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// packetsPerWorker is the output that justifies waking one more worker: about 1.5 ms of work.
-const packetsPerWorker = 400
+// packetsPerWorker is the output that justifies waking one more worker: about 2 ms of work.
+const packetsPerWorker = 500
 
 // job is work for one worker.
 type job interface {

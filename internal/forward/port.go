@@ -12,13 +12,17 @@ import (
 // maxBindAttempts is how often the system may choose a port number that another protocol or family uses.
 const maxBindAttempts = 20
 
+// socketsPerAddress multiplies the kernel's buffer, which it limits per socket. With 4 MiB each, they
+// hold what 800 participants send in 2 s.
+const socketsPerAddress = 8
+
 type listenFunc func(netip.AddrPort) (*udp.Socket, error)
 
 // port is one port number, bound for UDP and TCP on each of the engine's addresses.
 type port struct {
 	number          uint16
 	sockets         []*udp.Socket
-	socketsByFamily [familyCount]*udp.Socket
+	socketsByFamily [familyCount][]*udp.Socket
 	listeners       []net.Listener
 }
 
@@ -43,18 +47,22 @@ func openPort(config Config, listen listenFunc) (*port, error) {
 	}
 }
 
+// bindAddresses binds TCP first, which fails if another node has the port. Its UDP sockets would be shared.
 func (p *port) bindAddresses(ips []netip.Addr, listen listenFunc) error {
 	for _, ip := range ips {
-		socket, err := listen(netip.AddrPortFrom(ip, p.number))
+		family := getFamily(ip)
+		listener, err := net.Listen([familyCount]string{ipv4: "tcp4", ipv6: "tcp6"}[family], netip.AddrPortFrom(ip, p.number).String())
 		if err != nil {
 			return err
 		}
-		p.number, p.sockets, p.socketsByFamily[getFamily(ip)] = socket.LocalAddress().Port(), append(p.sockets, socket), socket
-		listener, err := net.Listen([familyCount]string{ipv4: "tcp4", ipv6: "tcp6"}[getFamily(ip)], socket.LocalAddress().String())
-		if err != nil {
-			return err
+		p.number, p.listeners = listener.Addr().(*net.TCPAddr).AddrPort().Port(), append(p.listeners, listener)
+		for range socketsPerAddress {
+			socket, err := listen(netip.AddrPortFrom(ip, p.number))
+			if err != nil {
+				return err
+			}
+			p.sockets, p.socketsByFamily[family] = append(p.sockets, socket), append(p.socketsByFamily[family], socket)
 		}
-		p.listeners = append(p.listeners, listener)
 	}
 	return nil
 }
@@ -77,7 +85,7 @@ func (p *port) closeSockets() (err error) {
 func (e *Engine) sendUnbatched(datagram []byte, address clientAddress) {
 	if address.tcp != nil {
 		address.tcp.WriteDatagram(datagram)
-	} else if e.port.socketsByFamily[getFamily(address.Addr())].WriteTo(datagram, address.AddrPort) != nil {
+	} else if e.port.socketsByFamily[getFamily(address.Addr())][0].WriteTo(datagram, address.AddrPort) != nil {
 		e.incrementCounter(sendFailures)
 	}
 }

@@ -1,6 +1,8 @@
 package forward
 
 import (
+	"math/rand/v2"
+
 	"github.com/wovenleaf/rsfu/internal/congestion"
 	"github.com/wovenleaf/rsfu/internal/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/transport"
@@ -25,8 +27,10 @@ type worker struct {
 
 func newWorker(engine *Engine) *worker {
 	w := &worker{engine: engine, jobs: make(chan job, 1)}
-	for _, socket := range engine.port.sockets {
-		w.batches[getFamily(socket.LocalAddress().Addr())] = socket.NewBatch()
+	for family, sockets := range engine.port.socketsByFamily {
+		if len(sockets) > 0 {
+			w.batches[family] = sockets[rand.N(len(sockets))].NewBatch()
+		}
 	}
 	return w
 }

@@ -2,17 +2,17 @@ package sdp
 
 import (
 	"iter"
-
-	pionsdp "github.com/pion/sdp/v3"
 )
 
 // attributeList is the "a=" lines of a session or a section, in order.
-type attributeList []pionsdp.Attribute
+type attributeList []attribute
+
+type attribute struct{ key, value string }
 
 func (l attributeList) findAll(key string) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for _, attribute := range l {
-			if attribute.Key == key && !yield(attribute.Value) {
+			if attribute.key == key && !yield(attribute.value) {
 				return
 			}
 		}
@@ -34,9 +34,9 @@ func (l attributeList) contains(key string) bool {
 // findDirection returns the name of the direction attribute, or fallback if there is none.
 func (l attributeList) findDirection(fallback string) string {
 	for _, attribute := range l {
-		switch attribute.Key {
+		switch attribute.key {
 		case "sendrecv", "sendonly", "recvonly", "inactive":
-			return attribute.Key
+			return attribute.key
 		}
 	}
 	return fallback

@@ -3,34 +3,25 @@ package sdp
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-
-	pionsdp "github.com/pion/sdp/v3"
 )
-
-const maxMidBytes = 32
-
-// midPattern is an SDP token (RFC 8866, section 9), which is safe to write back.
-var midPattern = regexp.MustCompile("^[A-Za-z0-9!#$%&'*+.^_`{|}~-]+$")
 
 // Parse reads and validates an offer or an answer, in time linear in len(text). The result is safe
 // to pass to Marshal and shares no memory with text.
 func Parse(text string) (Description, error) {
-	var session pionsdp.SessionDescription
-	if err := session.UnmarshalString(text); err != nil {
-		// The library's message can quote a whole line of the input.
-		return Description{}, fmt.Errorf("invalid SDP syntax: %.200q", err.Error())
+	session, err := parseDocument(text)
+	if err != nil {
+		return Description{}, fmt.Errorf("invalid SDP syntax: %w", err)
 	}
-	if count := len(session.MediaDescriptions); count == 0 || count > MaxSections {
+	if count := len(session.media); count == 0 || count > MaxSections {
 		return Description{}, fmt.Errorf("SDP has %d sections, expected 1 to %d", count, MaxSections)
 	}
 	description := Description{
-		SessionID: session.Origin.SessionID,
-		Version:   session.Origin.SessionVersion,
-		ICELite:   attributeList(session.Attributes).contains("ice-lite"),
+		SessionID: session.sessionID,
+		Version:   session.version,
+		ICELite:   session.attributes.contains("ice-lite"),
 	}
 	indexByMid, err := description.parseSectionHeaders(&session)
 	if err != nil {
@@ -43,14 +34,13 @@ func Parse(text string) (Description, error) {
 }
 
 // parseSectionHeaders sets the mid, kind and protocol of every section and marks it rejected.
-// pion/sdp admits only registered kinds and protocols.
-func (d *Description) parseSectionHeaders(session *pionsdp.SessionDescription) (indexByMid map[string]int, err error) {
-	d.Sections = make([]Section, len(session.MediaDescriptions))
+func (d *Description) parseSectionHeaders(session *document) (indexByMid map[string]int, err error) {
+	d.Sections = make([]Section, len(session.media))
 	indexByMid = make(map[string]int, len(d.Sections))
-	for index, media := range session.MediaDescriptions {
-		mid, _ := media.Attribute("mid")
-		if len(mid) > maxMidBytes || !midPattern.MatchString(mid) {
-			return nil, fmt.Errorf("section %d has mid %.40q, expected a token of 1 to %d bytes", index, mid, maxMidBytes)
+	for index, media := range session.media {
+		mid, _ := media.attributes.find("mid")
+		if !isToken(mid) {
+			return nil, fmt.Errorf("section %d has mid %.40q, expected a token of 1 to %d bytes", index, mid, maxTokenBytes)
 		}
 		if previous, found := indexByMid[mid]; found {
 			return nil, fmt.Errorf("sections %d and %d both have mid %q", previous, index, mid)
@@ -58,8 +48,8 @@ func (d *Description) parseSectionHeaders(session *pionsdp.SessionDescription) (
 		indexByMid[mid] = index
 		d.Sections[index] = Section{
 			Mid:      strings.Clone(mid),
-			Kind:     Kind(internString(media.MediaName.Media, string(Audio), string(Video))),
-			Protocol: internString(strings.Join(media.MediaName.Protos, "/"), ProtocolSRTP),
+			Kind:     Kind(internString(media.kind, string(Audio), string(Video))),
+			Protocol: internString(media.protocol, ProtocolSRTP),
 			Rejected: true,
 		}
 	}
@@ -76,23 +66,23 @@ func internString(value string, constants ...string) string {
 
 // parseBundle reads the supported sections of the first BUNDLE group, and the transport of the
 // first of them. It consumes indexByMid.
-func (d *Description) parseBundle(session *pionsdp.SessionDescription, indexByMid map[string]int) error {
-	mids := findBundleMids(session.Attributes)
-	if len(mids) == 0 && slices.ContainsFunc(session.MediaDescriptions, isEnabled) {
+func (d *Description) parseBundle(session *document, indexByMid map[string]int) error {
+	mids := findBundleMids(session.attributes)
+	if len(mids) == 0 && slices.ContainsFunc(session.media, media.isEnabled) {
 		return errors.New("a=group:BUNDLE is missing")
 	}
-	defaultDirection := attributeList(session.Attributes).findDirection("sendrecv")
+	defaultDirection := session.attributes.findDirection("sendrecv")
 	for _, mid := range mids {
 		index, found := indexByMid[mid]
 		if !found {
 			return fmt.Errorf("a=group:BUNDLE has unknown or repeated mid %.40q", mid)
 		}
 		delete(indexByMid, mid)
-		section, media := &d.Sections[index], session.MediaDescriptions[index]
+		section, media := &d.Sections[index], session.media[index]
 		err := section.parseMedia(media, defaultDirection)
 		if err == nil && !section.Rejected && d.BundleTag == "" {
 			d.BundleTag = section.Mid
-			err = d.parseTransport(slices.Concat(media.Attributes, session.Attributes))
+			err = d.parseTransport(slices.Concat(media.attributes, session.attributes))
 		}
 		if err != nil {
 			return fmt.Errorf("section with mid %q: %w", mid, err)
@@ -110,11 +100,6 @@ func findBundleMids(attributes attributeList) []string {
 	return nil
 }
 
-// isEnabled reports whether the author uses the section. Port 0 does not disable a bundle-only one.
-func isEnabled(media *pionsdp.MediaDescription) bool {
-	return media.MediaName.Port.Value != 0 || attributeList(media.Attributes).contains("bundle-only")
-}
-
 func (d *Description) parseTransport(attributes attributeList) (err error) {
 	if !attributes.contains("rtcp-mux") {
 		return errors.New("a=rtcp-mux is missing")
@@ -127,32 +112,32 @@ func (d *Description) parseTransport(attributes attributeList) (err error) {
 }
 
 // parseMedia clears Rejected and sets the remaining fields, if media is enabled and supported.
-func (s *Section) parseMedia(media *pionsdp.MediaDescription, defaultDirection string) (err error) {
+func (s *Section) parseMedia(media media, defaultDirection string) (err error) {
 	payloadType, found := findPayloadType(media)
-	if !found || !isEnabled(media) {
+	if !found || !media.isEnabled() {
 		return nil
 	}
-	direction := attributeList(media.Attributes).findDirection(defaultDirection)
+	direction := media.attributes.findDirection(defaultDirection)
 	s.Rejected = false
 	s.PayloadType = payloadType
-	s.Extensions = parseExtensions(media.Attributes)
+	s.Extensions = parseExtensions(media.attributes)
 	s.Sends = direction == "sendrecv" || direction == "sendonly"
 	s.Receives = direction == "sendrecv" || direction == "recvonly"
-	s.SSRC, err = parsePrimarySSRC(media.Attributes)
+	s.SSRC, err = parsePrimarySSRC(media.attributes)
 	return err
 }
 
 // findPayloadType returns the payload type of the first rtpmap for the codec of media's kind,
 // provided that the "m=" line lists it.
-func findPayloadType(media *pionsdp.MediaDescription) (payloadType uint8, found bool) {
-	expected, supported := encodings[Kind(media.MediaName.Media)]
-	if !supported || !slices.Contains(media.MediaName.Protos, "RTP") {
+func findPayloadType(media media) (payloadType uint8, found bool) {
+	expected, supported := encodings[Kind(media.kind)]
+	if !supported || !strings.Contains(media.protocol, "RTP/") {
 		return 0, false
 	}
-	for value := range attributeList(media.Attributes).findAll("rtpmap") {
+	for value := range media.attributes.findAll("rtpmap") {
 		if format, encoding, _ := strings.Cut(value, " "); strings.EqualFold(encoding, expected) {
 			number, err := strconv.ParseUint(format, 10, 7)
-			return uint8(number), err == nil && slices.Contains(media.MediaName.Formats, format)
+			return uint8(number), err == nil && media.hasFormat(format)
 		}
 	}
 	return 0, false

@@ -133,7 +133,7 @@ func TestParseRefusesInvalidSDP(t *testing.T) {
 		{"a=mid:s1\r\n", "", `section 1 has mid ""`},
 		{"a=mid:s1", "a=mid:s1 s2", `section 1 has mid "s1 s2"`},
 		{"a=mid:s1", "a=mid:s1\ra=inactive", "section 1 has mid"},
-		{"s1", strings.Repeat("m", maxMidBytes+1), "section 1 has mid"},
+		{"s1", strings.Repeat("m", maxTokenBytes+1), "section 1 has mid"},
 		{"a=group:BUNDLE s0 s1\r\n", "", "a=group:BUNDLE is missing"},
 		{"BUNDLE s0 s1", "BUNDLE s0 s2", `unknown or repeated mid "s2"`},
 		{"BUNDLE s0 s1", "BUNDLE s0 s0", `unknown or repeated mid "s0"`},

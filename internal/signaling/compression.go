@@ -31,10 +31,12 @@ func compressMessage(text []byte) (frame ws.Frame, err error) {
 	return frame, err
 }
 
-func decompressPayload(payload []byte, readAll func(io.Reader) ([]byte, error)) ([]byte, error) {
+func decompressPayload(payload *bytes.Buffer, readAll readAllFunc) (*bytes.Buffer, error) {
+	defer releaseBuffer(payload)
+	payload.WriteString(flushMarker + finalBlock)
 	decompressor := decompressors.Get()
 	defer decompressors.Put(decompressor)
-	if err := decompressor.(flate.Resetter).Reset(bytes.NewReader(append(payload, flushMarker+finalBlock...)), nil); err != nil {
+	if err := decompressor.(flate.Resetter).Reset(payload, nil); err != nil {
 		return nil, err
 	}
 	return readAll(decompressor.(io.Reader))

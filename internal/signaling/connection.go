@@ -1,6 +1,7 @@
 package signaling
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"io"
@@ -58,28 +59,30 @@ func newConnection(socket *socket, permit *admission.Permit) *connection {
 
 // readMessage returns the next message. The error is a *protocol.Error if it is refused.
 func (c *connection) readMessage() (protocol.ClientMessage, error) {
-	data, err := c.socket.readMessage(c.readAll)
-	if err == nil {
-		err = c.limiter.WaitN(c.ctx, 1+len(data)/bytesPerExtraMessage)
-	}
+	buffer, err := c.socket.readMessage(c.readAll)
 	if err != nil {
 		return protocol.ClientMessage{}, err
 	}
-	message, err := protocol.ParseClientMessage(data)
+	defer releaseBuffer(buffer)
+	if err := c.limiter.WaitN(c.ctx, 1+buffer.Len()/bytesPerExtraMessage); err != nil {
+		return protocol.ClientMessage{}, err
+	}
+	message, err := protocol.ParseClientMessage(buffer.Bytes())
 	if err != nil {
 		return protocol.ClientMessage{}, protocol.Errorf(protocol.CodeInvalidMessage, "%v", err)
 	}
 	return message, nil
 }
 
-func (c *connection) readAll(reader io.Reader) ([]byte, error) {
+func (c *connection) readAll(reader io.Reader) (*bytes.Buffer, error) {
+	buffer := getBuffer()
 	c.reader.Reader = reader
-	data, err := io.ReadAll(io.LimitReader(&c.reader, protocol.MaxMessageBytes+1))
+	byteCount, err := buffer.ReadFrom(io.LimitReader(&c.reader, protocol.MaxMessageBytes+1))
 	c.reader.Reader = nil
-	if len(data) > protocol.MaxMessageBytes {
+	if byteCount > protocol.MaxMessageBytes {
 		return nil, protocol.Errorf(protocol.CodeInvalidMessage, "message exceeds %d bytes", protocol.MaxMessageBytes)
 	}
-	return data, err
+	return buffer, err
 }
 
 // getReceiver returns the bound receiver, or nil.
@@ -143,7 +146,7 @@ func (c *connection) takeMessages() (messages []protocol.ServerMessage) {
 func (c *connection) writeMessages() {
 	for messages := c.takeMessages(); len(messages) > 0; messages = c.takeMessages() {
 		for _, message := range messages {
-			if text, err := json.Marshal(message); err != nil || c.socket.writeMessage(text) != nil {
+			if json.NewEncoder(c.socket).Encode(message) != nil {
 				c.abort()
 				return
 			}

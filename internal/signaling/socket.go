@@ -2,6 +2,7 @@ package signaling
 
 import (
 	"bufio"
+	"bytes"
 	"io"
 	"net"
 	"net/http"
@@ -61,7 +62,7 @@ func acceptSocket(response http.ResponseWriter, request *http.Request) (*socket,
 }
 
 // readMessage returns the next message. readAll gets its payload, and then its decompressed form if any.
-func (s *socket) readMessage(readAll func(io.Reader) ([]byte, error)) ([]byte, error) {
+func (s *socket) readMessage(readAll readAllFunc) (*bytes.Buffer, error) {
 	header, err := s.frames.NextFrame()
 	for err == nil && header.OpCode.IsControl() {
 		if err = s.handleControlFrame(header, &s.frames); err == nil {
@@ -104,14 +105,15 @@ func (s *socket) handleControlFrame(header ws.Header, frame io.Reader) error {
 	}
 }
 
-func (s *socket) writeMessage(text []byte) (err error) {
+// Write sends text as one message. A json.Encoder calls it once per value.
+func (s *socket) Write(text []byte) (byteCount int, err error) {
 	frame := ws.NewTextFrame(text)
 	if s.isCompressed && len(text) >= minCompressedBytes {
 		if frame, err = compressMessage(text); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	return s.writeFrame(frame)
+	return len(text), s.writeFrame(frame)
 }
 
 // writeClose sends the last frame, and gives the peer closeTimeout to reply.

@@ -12,7 +12,7 @@ import (
 )
 
 // datagramsPerRead is the most datagrams in one recvmmsg call.
-const datagramsPerRead = 128
+const datagramsPerRead = 32
 
 // messageHeader is struct mmsghdr.
 type messageHeader struct {

@@ -3,6 +3,7 @@
 package udp
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -38,7 +39,8 @@ type Socket struct {
 	newWriter func() writer
 }
 
-// Listen binds a socket that uses the system's batched I/O, if it has any.
+// Listen binds a socket that uses the system's batched I/O, if it has any. Several sockets may bind one
+// nonzero port, and each source address then reaches one of them.
 func Listen(address netip.AddrPort) (*Socket, error) {
 	socket, err := ListenPlain(address)
 	if err != nil {
@@ -56,10 +58,15 @@ func ListenPlain(address netip.AddrPort) (*Socket, error) {
 	if address.Addr().Is4() {
 		network = "udp4"
 	}
-	conn, err := net.ListenUDP(network, net.UDPAddrFromAddrPort(address))
+	var config net.ListenConfig
+	if address.Port() != 0 {
+		config.Control = allowSharedPort
+	}
+	packetConn, err := config.ListenPacket(context.Background(), network, address.String())
 	if err != nil {
 		return nil, err
 	}
+	conn := packetConn.(*net.UDPConn)
 	defer conn.Close()
 	if err := errors.Join(conn.SetReadBuffer(socketBufferBytes), conn.SetWriteBuffer(socketBufferBytes)); err != nil {
 		return nil, err
@@ -71,6 +78,12 @@ func ListenPlain(address netip.AddrPort) (*Socket, error) {
 	s.rawConn, err = s.file.SyscallConn()
 	s.reader, s.newWriter = &plainReader{rawConn: s.rawConn}, func() writer { return plainWriter{s} }
 	return s, err
+}
+
+func allowSharedPort(_, _ string, rawConn syscall.RawConn) error {
+	return callWithDescriptor(rawConn, func(descriptor int) error {
+		return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
+	})
 }
 
 // duplicateAsBlocking relies on os.NewFile not registering a blocking descriptor with the poller.
