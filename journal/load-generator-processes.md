@@ -31,7 +31,7 @@ Measured on 2 cores at a load average of 15 to 25 from other work, with rooms of
 | 200, after 642 resumes caused by the overload | 1.8 s | 156 MiB | 58 + 20 MiB | 1,846 |
 
 The difference is 0.3 ms of CPU per second and 0.4 MiB per client. Extrapolated, 45,000 idle clients take 13 cores and 18 GiB. These are two noisy
-points, and the profile is flat: system calls are 22% and the scheduler 14%. An idle client has 5 heartbeats, 2 pings, and a consent check with
+points, and the profile is flat: system calls are 22% and the scheduler 14%. At the time, an idle client had 5 heartbeats, 2 pings, and a consent check with
 its response on each of two transports every second.
 
 Two costs were the generator's own:
