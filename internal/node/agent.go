@@ -63,6 +63,9 @@ func (n *node) runAgent(drainSignal <-chan struct{}) {
 func (n *node) executeAgentEffect(effect cluster.Effect, rooms map[cluster.RoomID]*roomDriver, standbyMedia map[string]*forward.Room) {
 	switch effect := effect.(type) {
 	case cluster.StartRoom:
+		if effect.Reason != store.ClaimCreate {
+			n.gcPolicy.ReportBurst()
+		}
 		rooms[effect.Room] = n.startRoom(effect, standbyMedia[effect.Room.Name])
 		delete(standbyMedia, effect.Room.Name)
 	case cluster.OpenStandbyMedia:
@@ -80,6 +83,7 @@ func (n *node) executeAgentEffect(effect cluster.Effect, rooms map[cluster.RoomI
 	case cluster.MoveFinished:
 		n.moves.deliverResult(effect)
 	case cluster.SendProbe:
+		n.gcPolicy.ReportBurst()
 		n.tasks.Go(func() {
 			n.sendToAgent(cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: n.peers.SendProbe(n.ctx, effect)})
 		})

@@ -16,6 +16,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/forward"
+	"github.com/wovenleaf/rsfu/internal/gcpolicy"
 	"github.com/wovenleaf/rsfu/internal/mailbox"
 	"github.com/wovenleaf/rsfu/internal/metrics"
 	"github.com/wovenleaf/rsfu/internal/owner"
@@ -42,6 +43,7 @@ type node struct {
 	signaling   *signaling.Server
 	peers       *peer.Client
 	webhooks    *webhook.Sender
+	gcPolicy    *gcpolicy.Policy
 	ticketKey   owner.TicketKey
 
 	agentInbox  *mailbox.Mailbox[cluster.Input]
@@ -109,6 +111,7 @@ func runIncarnation(ctx context.Context, config Config, credentials *credentials
 	defer stopServing()
 	n.tasks.Go(func() { etcd.RunCompaction(n.ctx) })
 	n.tasks.Go(n.watchStore)
+	n.tasks.Go(func() { n.gcPolicy.Run(n.ctx) })
 	n.runAgent(ctx.Done())
 	n.shutDown()
 	return context.Cause(n.ctx)
@@ -121,6 +124,7 @@ func newNode(config Config, credentials *credentials, roomStore store.Store, eng
 			Node:    protocol.Node{Name: config.Name, Incarnation: rand.Text(), URL: config.AdvertisedURL},
 			PeerURL: config.AdvertisedPeerURL,
 		},
+		gcPolicy:   gcpolicy.New(),
 		agentInbox: mailbox.New[cluster.Input](),
 	}
 	n.agentStatus.Store(&cluster.Status{Capacity: config.Capacity})

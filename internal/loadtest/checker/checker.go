@@ -123,6 +123,7 @@ func (m *Measurements) add(other Measurements) {
 	m.RestorePhases.merge(other.RestorePhases)
 	m.RestoreSignaling.merge(other.RestoreSignaling)
 	m.RestoreMedia.merge(other.RestoreMedia)
+	m.Publish = append(m.Publish, other.Publish...)
 	m.Join = append(m.Join, other.Join...)
 	m.Ack = append(m.Ack, other.Ack...)
 	m.CollisionSettle = append(m.CollisionSettle, other.CollisionSettle...)

@@ -50,7 +50,9 @@ type Measurements struct {
 	RestoreSignaling, RestoreMedia SamplesByAction[time.Duration]
 
 	Join []time.Duration
-	Ack  []time.Duration
+	// Publish has, per subscriber, the time from a publish call until the track delivered usable media.
+	Publish []time.Duration
+	Ack     []time.Duration
 	// CollisionSettle omits the collisions that span an outage. Those are in CollisionSettleAcrossOutage.
 	CollisionSettle             []time.Duration
 	CollisionSettleAcrossOutage []time.Duration

@@ -43,6 +43,17 @@ func (p *Participant) ChangeTracks(count int) {
 	})
 }
 
+// PublishTracks publishes every planned track that is absent.
+func (p *Participant) PublishTracks() {
+	p.runIfJoined(func() {
+		for _, kind := range p.Plan.Kinds {
+			if p.publications[kind] == nil {
+				p.changeTrack(kind)
+			}
+		}
+	})
+}
+
 func (p *Participant) changeTrack(kind protocol.TrackKind) {
 	session, published := p.session.Load(), p.publications[kind]
 	switch {

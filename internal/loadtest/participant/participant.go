@@ -120,7 +120,9 @@ func (p *Participant) prepareJoin() (client.Config, error) {
 		OnEvent: p.handleEvent, OnStateChange: p.handleStateChange, OnPausedChange: p.handlePausedChange, OnPacket: p.handlePacket, Trace: p.newTrace(),
 	}
 	for _, kind := range p.Plan.Kinds {
-		config.Tracks = append(config.Tracks, p.addPublication(kind).track)
+		if p.Plan.Group.PublishAt == nil {
+			config.Tracks = append(config.Tracks, p.addPublication(kind).track)
+		}
 	}
 	p.record.RecordJoinCall()
 	p.status.advance(StageJoining)

@@ -30,6 +30,7 @@ type Verdict struct {
 	// Restore has an entry for the action of every recorded fault.
 	Restore                     map[string]distribution.Summary `json:"restore_ms"`
 	Join                        distribution.Summary            `json:"join_ms"`
+	Publish                     distribution.Summary            `json:"publish_ms"`
 	Ack                         distribution.Summary            `json:"ack_ms"`
 	CollisionSettle             distribution.Summary            `json:"collision_settle_ms"`
 	CollisionSettleAcrossOutage distribution.Summary            `json:"collision_settle_across_outage_ms"`
@@ -175,6 +176,7 @@ func NewVerdict(run *history.Run, result *checker.Result) Verdict {
 
 		Restore:                     restore,
 		Join:                        distribution.Summarize(measured.Join),
+		Publish:                     distribution.Summarize(measured.Publish),
 		Ack:                         distribution.Summarize(measured.Ack),
 		CollisionSettle:             distribution.Summarize(measured.CollisionSettle),
 		CollisionSettleAcrossOutage: distribution.Summarize(measured.CollisionSettleAcrossOutage),

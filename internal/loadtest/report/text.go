@@ -96,6 +96,7 @@ func (v *Verdict) writeChecks(text *strings.Builder) {
 func (v *Verdict) writeLatencies(text *strings.Builder) {
 	writeHeading(text, "Latency (ms)")
 	writeRow(text, "join", v.Join)
+	writeRow(text, "publish", v.Publish)
 	writeRow(text, "acknowledgement", v.Ack)
 	writeRow(text, "collision settle", v.CollisionSettle)
 }

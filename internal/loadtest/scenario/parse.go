@@ -155,6 +155,7 @@ func (g *Group) parse(v value, s *Scenario) {
 		optional("count", func(v value) { g.RoomCount = v.parseInteger(1, MaxParticipants) }),
 		required("size", g.parseSize),
 		optional("node", func(v value) { g.Node = v.parseInteger(0, s.Cluster.NodeCount-1) }),
+		optional("publish_at", func(v value) { g.PublishAt = new(v.parseDuration(0, s.Duration)) }),
 		optional("start_at", func(v value) { startAt, g.StartAt = v.parseDuration(0, s.Duration), &startAt }),
 		optional("join_over", func(v value) { g.JoinOver = v.parseDuration(0, MaxDuration) }),
 		optional("end_at", func(v value) { g.EndAt = new(v.parseDuration(startAt, s.Duration)) }),

@@ -78,6 +78,8 @@ type Group struct {
 	// StartAt is the offset of the first join in the measured phase. With nil, the group joins
 	// before that phase.
 	StartAt *time.Duration
+	// PublishAt, if not nil, is the offset at which the whole group publishes. It joins without tracks.
+	PublishAt *time.Duration
 	// EndAt is the offset of the first leave in the measured phase. With nil, nobody leaves.
 	EndAt *time.Duration
 	// RepeatEvery, unless it is 0, is the interval between waves: copies of the group with rooms of their own.

@@ -72,6 +72,9 @@ func (m *measuredPhase) driveParticipant(p *participant.Participant, deadline ti
 	if group.StartAt != nil && m.waitUntil(*group.StartAt+p.Plan.Offset) {
 		m.runCall(p.Join, deadline)
 	}
+	if group.PublishAt != nil && m.waitUntil(*group.PublishAt) {
+		p.PublishTracks()
+	}
 	if group.EndAt == nil {
 		p.MakeRandomChanges(m.active)
 		return
