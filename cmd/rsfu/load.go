@@ -20,6 +20,7 @@ import (
 type loadCommand struct {
 	Run    loadRunCommand    `cmd:"" help:"Run a scenario on a local or running cluster and check every promise."`
 	Check  loadCheckCommand  `cmd:"" help:"Check every promise on a saved history."`
+	Merge  loadMergeCommand  `cmd:"" help:"Combine the results of generators that ran side by side."`
 	Worker loadWorkerCommand `cmd:"" hidden:"" help:"Run participants for load run, which starts this command."`
 }
 
@@ -59,7 +60,8 @@ func (c *loadRunCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(prepareOutputPath("--report", c.Output.Report), prepareOutputPath("--html", c.HTML), prepareOutputPath("--cpu-profile", c.CPUProfile)); err != nil {
+	if err := errors.Join(prepareOutputPath("--report", c.Output.Report), prepareOutputPath("--html", c.HTML),
+		prepareOutputPath("--cpu-profile", c.CPUProfile), prepareOutputPath("--samples", c.Remote.Samples)); err != nil {
 		return err
 	}
 	options, err := c.buildOptions()
@@ -70,7 +72,7 @@ func (c *loadRunCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(c.Output.writeResult(&result), c.writeHTML(&result))
+	return errors.Join(c.Output.writeResult(&result), c.writeHTML(&result), c.Remote.writeSamples(&result))
 }
 
 func (c *loadRunCommand) writeHTML(result *report.Report) error {
@@ -115,10 +117,10 @@ func (c *loadRunCommand) buildOptions() (runner.Options, error) {
 	executable, err := os.Executable()
 	return runner.Options{
 		ServerBinary: cmp.Or(c.ServerBinary, executable), UpgradeBinary: c.UpgradeBinary, Remote: remote,
-		HistoryDirectory: c.History, Progress: os.Stderr,
+		HistoryDirectory: c.History, Progress: os.Stderr, StartTime: c.Remote.StartTime,
 		Workers: worker.Options{
-			Command: []string{executable, "load", "worker"},
-			Count:   int(c.Workers), CoreCount: int(c.WorkerCores), CPUProfilePath: c.CPUProfile,
+			Command: []string{executable, "load", "worker"}, Shard: c.Remote.Shard,
+			Count: int(c.Workers), CoreCount: int(c.WorkerCores), CPUProfilePath: c.CPUProfile,
 		},
 	}, err
 }

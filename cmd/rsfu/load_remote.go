@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/loadtest/report"
 	"github.com/wovenleaf/rsfu/internal/loadtest/runner"
 	"github.com/wovenleaf/rsfu/internal/loadtest/worker"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -32,6 +33,10 @@ type remoteFlags struct {
 	NodeNames         []string      `placeholder:"NAME" help:"The nodes that the scenario's node indexes stand for."`
 	RoomPrefix        string        `placeholder:"TEXT" help:"Precedes each room's name. Default: random, so that no two runs share a room."`
 	ResumeWindow      time.Duration `placeholder:"DURATION" help:"The nodes' --resume-window, unless it is the default."`
+	Shard             worker.Shard  `placeholder:"INDEX/COUNT" help:"Run only this share of the rooms. INDEX counts from 0."`
+	StartTime         time.Time     `placeholder:"RFC3339" help:"Start the measured phase at this time."`
+	ExternalFaults    bool          `help:"Record the node and store events, which another program injects on the same schedule."`
+	Samples           string        `placeholder:"FILE" help:"Write the raw samples to this file, for load merge."`
 }
 
 // buildRemote returns nil without --url.
@@ -42,7 +47,7 @@ func (f remoteFlags) buildRemote() (*runner.Remote, error) {
 		}
 		return nil, nil
 	}
-	return &runner.Remote{ResumeWindow: f.ResumeWindow, Target: worker.Target{
+	return &runner.Remote{ResumeWindow: f.ResumeWindow, HasExternalFaults: f.ExternalFaults, Target: worker.Target{
 		URLs: f.URL, KeyPath: f.KeyFile, KeyID: f.KeyID, CAPath: f.CAFile, NodeNames: f.NodeNames,
 		StoreEndpoints: f.Store, StoreTLSDirectory: f.StoreTLSDirectory,
 	}}, f.checkValues()
@@ -52,6 +57,8 @@ func (f remoteFlags) checkValues() error {
 	switch {
 	case f.KeyFile == "":
 		return errors.New("--key-file is required with --url")
+	case f.ExternalFaults && (f.StartTime.IsZero() || len(f.NodeNames) == 0):
+		return errors.New("--start-time and --node-names are required with --external-faults")
 	case f.ResumeWindow < 0:
 		return fmt.Errorf("--resume-window is %s, expected a positive duration", f.ResumeWindow)
 	case len(f.RoomPrefix) > maxRoomPrefixBytes:
@@ -69,4 +76,30 @@ func (f remoteFlags) chooseRoomPrefix() string {
 		return ""
 	}
 	return cmp.Or(f.RoomPrefix, "load-"+strings.ToLower(rand.Text()[:randomPrefixLength])+"-")
+}
+
+func (f remoteFlags) writeSamples(result *report.Report) error {
+	if f.Samples == "" {
+		return nil
+	}
+	if err := result.WriteSamples(f.Samples); err != nil {
+		return fmt.Errorf("--samples: %w", err)
+	}
+	return nil
+}
+
+type loadMergeCommand struct {
+	Files  []string   `arg:"" help:"Files written by load run --samples."`
+	Output reportFlag `embed:""`
+}
+
+func (c *loadMergeCommand) Run() error {
+	if err := prepareOutputPath("--report", c.Output.Report); err != nil {
+		return err
+	}
+	merged, err := report.MergeShards(c.Files)
+	if err != nil {
+		return err
+	}
+	return c.Output.writeResult(&merged)
 }

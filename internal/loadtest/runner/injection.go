@@ -22,6 +22,10 @@ type injection struct {
 
 // execute returns when the event is undone, or has left that to tasks of its own.
 func (i *injection) execute() error {
+	if i.options.Remote != nil && !i.Action.IsClientAction() {
+		i.recordExternalFault()
+		return nil
+	}
 	switch i.Action {
 	case scenario.KillNode:
 		return i.applyToNode(i.Node, i.killNode)

@@ -27,12 +27,17 @@ func (i *injection) applyToNode(selector int, action func(index int, startFault 
 	return action(index, i.newNodeFaultStarter(index, counts[index]))
 }
 
-func (i *injection) newNodeFaultStarter(index, participantCount int) faultStarter {
-	fault := history.Fault{Node: i.cluster.nodes[index].name}
-	description := fmt.Sprintf("%s with %d participants", fault.Node, participantCount)
+func (i *injection) newNodeFault(name string) history.Fault {
+	fault := history.Fault{Node: name}
 	for _, side := range i.From {
 		fault.From = append(fault.From, string(side))
 	}
+	return fault
+}
+
+func (i *injection) newNodeFaultStarter(index, participantCount int) faultStarter {
+	fault := i.newNodeFault(i.cluster.nodes[index].name)
+	description := fmt.Sprintf("%s with %d participants", fault.Node, participantCount)
 	if fault.From != nil {
 		description += ", from " + strings.Join(fault.From, " and ")
 	}

@@ -52,14 +52,7 @@ func (r *run) executePhases(ctx context.Context) error {
 }
 
 func (r *run) joinInitialRooms(ctx context.Context) error {
-	rooms, participantCount := map[string]bool{}, 0
-	for _, plan := range r.scenario.ExpandParticipants() {
-		if plan.Group.StartAt == nil {
-			rooms[plan.Room] = true
-			participantCount++
-		}
-	}
-	r.progress.printf("Joining %d participants to %d rooms (worker processes: %d)", participantCount, len(rooms), r.workers.CountWorkers())
+	r.progress.printf("Simulating %s; the initial rooms are joining", r.workers.DescribeLoad())
 	if err := r.workers.JoinInitialRooms(ctx); err != nil {
 		return err
 	}
@@ -67,6 +60,9 @@ func (r *run) joinInitialRooms(ctx context.Context) error {
 }
 
 func (r *run) runMeasuredPhase(ctx context.Context) error {
+	if err := r.waitForStartTime(ctx); err != nil {
+		return err
+	}
 	r.progress.printf("Measuring for %s", r.scenario.Duration)
 	baseline, err := r.takeReading(ctx)
 	if err != nil {
@@ -74,7 +70,10 @@ func (r *run) runMeasuredPhase(ctx context.Context) error {
 	}
 	r.recorder.MarkPhase(history.MeasureStart)
 	start := time.Now()
-	if err := r.workers.StartMeasuredPhase(ctx, worker.Period{Start: r.recorder.Now(), Duration: r.scenario.Duration}); err != nil {
+	if !r.options.StartTime.IsZero() {
+		start = start.Add(r.options.StartTime.Sub(start)) // keeps the monotonic reading
+	}
+	if err := r.workers.StartMeasuredPhase(ctx, worker.Period{Start: r.recorder.Now() - time.Since(start), Duration: r.scenario.Duration}); err != nil {
 		return err
 	}
 	timeline := startTimeline(ctx, r, start)
@@ -84,6 +83,19 @@ func (r *run) runMeasuredPhase(ctx context.Context) error {
 
 	r.progress.printf("Ending all faults and waiting for the rooms to settle")
 	return cmp.Or(timeline.finish(ctx), err)
+}
+
+func (r *run) waitForStartTime(ctx context.Context) error {
+	if r.options.StartTime.IsZero() {
+		return nil
+	}
+	delay := time.Until(r.options.StartTime)
+	if delay < 0 {
+		return fmt.Errorf("the initial rooms were ready %s after the start time %s", -delay.Round(time.Millisecond), r.options.StartTime.Format(time.RFC3339))
+	}
+	r.progress.printf("Waiting %s for the start time", delay.Round(time.Second))
+	wait.For(ctx, delay)
+	return ctx.Err()
 }
 
 func (r *run) runQuietPeriod(ctx context.Context) error {

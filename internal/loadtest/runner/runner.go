@@ -30,6 +30,8 @@ type Options struct {
 	UpgradeBinary string
 	// Remote, if set, replaces the cluster that the run would start.
 	Remote *Remote
+	// StartTime, if set, is when the measured phase starts. The run fails if it is not ready by then.
+	StartTime time.Time
 	// Workers run the participants.
 	Workers worker.Options
 	// HistoryDirectory, if set, receives the history and the process logs.
@@ -94,7 +96,7 @@ func (r *run) recordLocalCluster(ctx context.Context, directory string) (err err
 func (r *run) recordHistory(ctx context.Context, target worker.Target, resumeWindow time.Duration) (err error) {
 	directory := r.options.HistoryDirectory
 	settings := history.Settings{
-		Scenario: r.scenario.Name, Seed: r.scenario.Seed, ResumeWindow: resumeWindow, StoreMemberCount: len(r.cluster.members),
+		Scenario: r.scenario.Name, Seed: r.scenario.Seed, ResumeWindow: resumeWindow, StoreMemberCount: r.scenario.Cluster.StoreMemberCount,
 	}
 	if r.recorder, err = history.Create(directory, settings, &r.workers.Shared.Marks); err != nil {
 		return err

@@ -38,24 +38,26 @@ func (s *share) add(other share) {
 	s.packetRate += other.packetRate
 }
 
-// assignRooms returns each worker's share. With a workerCount of 0, the number follows from the load
+// assignRooms returns each worker's share. With an options.Count of 0, the number follows from the load
 // and from coreCount. No share is empty.
-func assignRooms(participants []scenario.Participant, workerCount, coreCount int) ([]share, error) {
+func assignRooms(participants []scenario.Participant, options Options, coreCount int) ([]share, error) {
 	rooms := estimateRoomLoads(participants)
+	slices.SortStableFunc(rooms, func(a, b share) int { return cmp.Compare(b.packetRate, a.packetRate) })
+	rooms, err := options.Shard.selectRooms(rooms)
+	if err != nil {
+		return nil, err
+	}
 	var total share
 	for _, room := range rooms {
 		total.add(room)
 	}
 	// The margin of one room guarantees that each room finds a worker with space for it.
 	minCount := int(math.Ceil(float64(total.clientCount) / (maxClients - protocol.MaxParticipants)))
-	if workerCount == 0 {
-		workerCount = max(minCount, min(int(math.Ceil(total.packetRate/targetPacketRate)), coreCount/minCoreCount, MaxCount))
-	}
+	workerCount := cmp.Or(options.Count, max(minCount, min(int(math.Ceil(total.packetRate/targetPacketRate)), coreCount/minCoreCount, MaxCount)))
 	if workerCount < minCount || workerCount > MaxCount {
 		return nil, fmt.Errorf("worker count is %d, expected %d to %d for %d clients", workerCount, minCount, MaxCount, total.clientCount)
 	}
 	shares := make([]share, min(workerCount, len(rooms)))
-	slices.SortStableFunc(rooms, func(a, b share) int { return cmp.Compare(b.packetRate, a.packetRate) })
 	for _, room := range rooms {
 		findLeastLoaded(shares, room).add(room)
 	}

@@ -21,6 +21,8 @@ type Options struct {
 	// Count is the number of workers, and CoreCount the GOMAXPROCS of each. With 0, they follow from
 	// the load and from this machine's cores.
 	Count, CoreCount int
+	// Shard limits the workers to some of the rooms.
+	Shard Shard
 	// CPUProfilePath, if set, receives a profile of the first worker.
 	CPUProfilePath string
 }
@@ -45,7 +47,7 @@ func StartPool(s *scenario.Scenario, options Options, directory string) (*Pool, 
 		return nil, errors.New("worker command is empty")
 	}
 	machineCoreCount := runtime.GOMAXPROCS(0)
-	shares, err := assignRooms(s.ExpandParticipants(), options.Count, machineCoreCount)
+	shares, err := assignRooms(s.ExpandParticipants(), options, machineCoreCount)
 	if err != nil {
 		return nil, err
 	}
@@ -64,9 +66,13 @@ func StartPool(s *scenario.Scenario, options Options, directory string) (*Pool, 
 	return p, nil
 }
 
-// CountWorkers returns the number of processes.
-func (p *Pool) CountWorkers() int {
-	return len(p.processes)
+// DescribeLoad returns the numbers of participants, rooms and workers as text.
+func (p *Pool) DescribeLoad() string {
+	var total share
+	for _, assigned := range p.shares {
+		total.add(assigned)
+	}
+	return fmt.Sprintf("%d participants in %d rooms (worker processes: %d)", total.clientCount, len(total.rooms), len(p.processes))
 }
 
 // CheckExits returns an error if a worker has exited.
