@@ -94,6 +94,29 @@ allocated for each commit, of which the fence's three comparisons take 46%, the 
 | A database commit every 500 ms instead of 100 | Its two fsyncs block writes: 10% of the time at 5 ms each |
 | Not done: dropping the comparison of the previous batch | It is what refuses a gap in a log |
 
+After these changes, on 32 cores, one run each:
+
+| Run | Achieved a second | Commit call p50, p99 (ms) | Renewal p99, max (ms) | Group size | Cores: all members, busiest |
+| --- | --- | --- | --- | --- | --- |
+| 13,000 for 10 s, before | 12,918 | 39, 91 | 74, 122 | 2.7 | 10.4, 6.6 |
+| 13,000 for 10 s | 12,986 | 9.2, 50 | 44, 84 | 1.3 | 10.5, 3.6 |
+| The same with GOGC 100 | 12,976 | 9.9, 53 | 46, 75 | 1.3 | 11.6, 4.8 |
+| The same with all nodes on the first member | 13,038 | 9.2, 49 | 42, 76 | 1.3 | 10.3, 7.1 |
+| The same with K = 1 | 13,029 | 8.6, 48 | 35, 63 | 1.6 | 10.2, 3.9 |
+| 41,800 for 10 s | 29,033 | 77, 385 | 393, 462 | 9.4 | 10.1, 3.4 |
+| 4,320 for 25 s | 4,290 | 3.5, 16 | 18, 50 | 1.0 | 7.7, 2.7 |
+| 13,000 for 60 s | 12,988 | 11, 217 | 236, 367 | 1.4 | 10.7, 4.0 |
+| 13,000 for 65 s, 5 ms fsyncs, 2 ms between members | 12,884 | 69, 283 | 295, 385 | 3.9 | 7.6, 2.6 |
+
+- **Two wrong guesses.** Neither garbage collection nor the one busy member explains the latency. GOGC 400 saves 9% of the CPU time for 165 MiB
+  a member, and spreading the nodes halves the busiest member's cores. The gain in 10 s runs must come from huge pages, the commit interval or
+  a difference between the two rounds' machines, which no run separates.
+- **K = 1** was slightly better than 2 in all four comparisons. All were at or above three times the peak. K = 2 stays for the lightly loaded
+  store with slow disks, where K = 1 was not measured.
+- **The tail is four times longer in runs that include compactions.** The slowest renewal, 385 ms, is close to the lease timeout of 400 ms.
+- **The database file** grew by 64, 64, 51, 12, 6 and 3 MiB in successive 10 s, to 200 MiB. The part in use was still growing, as small rooms filled
+  their logs. No run was longer than 65 s.
+
 ## What failed
 The 2-core machine could not run the benchmark at scale: 60 nodes with TLS and no commits completed 30 of 600 renewals a second, on members that
 got 0.07 to 0.09 cores each. Profiling a member there gave 0.5 s of samples, hence the profile of the apply path alone.
