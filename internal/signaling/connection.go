@@ -7,6 +7,7 @@ import (
 	"io"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"github.com/gobwas/ws"
 	"golang.org/x/time/rate"
@@ -23,7 +24,8 @@ const (
 	// closeTimeout bounds the writing of the last message and the closing handshake.
 	closeTimeout = 2 * time.Second
 	// A client may send messagesPerSecond, where a message counts once more for each
-	// bytesPerExtraMessage. Above that the server reads more slowly, and nothing is lost.
+	// bytesPerExtraMessage, before and after decompression. Above that the server reads more slowly,
+	// and nothing is lost.
 	messagesPerSecond    = 500
 	bytesPerExtraMessage = 8 << 10
 )
@@ -64,8 +66,11 @@ func (c *connection) readMessage() (protocol.ClientMessage, error) {
 		return protocol.ClientMessage{}, err
 	}
 	defer releaseBuffer(buffer)
-	if err := c.limiter.WaitN(c.ctx, 1+buffer.Len()/bytesPerExtraMessage); err != nil {
+	if err := c.limiter.Wait(c.ctx); err != nil {
 		return protocol.ClientMessage{}, err
+	}
+	if !utf8.Valid(buffer.Bytes()) {
+		return protocol.ClientMessage{}, protocol.Errorf(protocol.CodeInvalidMessage, "message is not valid UTF-8")
 	}
 	message, err := protocol.ParseClientMessage(buffer.Bytes())
 	if err != nil {
@@ -81,6 +86,9 @@ func (c *connection) readAll(reader io.Reader) (*bytes.Buffer, error) {
 	c.reader.Reader = nil
 	if byteCount > protocol.MaxMessageBytes {
 		return nil, protocol.Errorf(protocol.CodeInvalidMessage, "message exceeds %d bytes", protocol.MaxMessageBytes)
+	}
+	if err == nil && byteCount >= bytesPerExtraMessage {
+		err = c.limiter.WaitN(c.ctx, int(byteCount/bytesPerExtraMessage))
 	}
 	return buffer, err
 }

@@ -3,12 +3,14 @@ package signaling
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"io"
 	"net"
 	"net/http"
 	"sync"
 	"time"
 
+	"github.com/gobwas/httphead"
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsflate"
 	"github.com/gobwas/ws/wsutil"
@@ -18,6 +20,9 @@ import (
 
 // readBufferBytes holds a ping or a request. A larger message is read without the buffer.
 const readBufferBytes = 256
+
+// errClosedByPeer is not io.EOF, which between two fragments would pass for the end of the message.
+var errClosedByPeer = errors.New("the peer sent a close frame")
 
 // socket is the server's end of a WebSocket. Between messages it holds no compressor and only a small
 // buffer; see journal/memory.md. One goroutine may read while others write.
@@ -38,7 +43,11 @@ type socket struct {
 func acceptSocket(response http.ResponseWriter, request *http.Request) (*socket, error) {
 	compression := wsflate.Extension{Parameters: wsflate.DefaultParameters}
 	upgrader := ws.HTTPUpgrader{
-		Timeout: closeTimeout, Negotiate: compression.Negotiate,
+		Timeout: closeTimeout,
+		Negotiate: func(offer httphead.Option) (httphead.Option, error) {
+			accepted, _ := compression.Negotiate(offer) // An invalid offer is declined (RFC 7692, section 7).
+			return accepted, nil
+		},
 		Protocol: func(name string) bool { return name == protocol.Subprotocol },
 	}
 	// A client sends no frame before it has the response, so the HTTP server's buffers are empty.
@@ -56,9 +65,17 @@ func acceptSocket(response http.ResponseWriter, request *http.Request) (*socket,
 	}
 	if _, s.isCompressed = compression.Accepted(); s.isCompressed {
 		s.frames.State |= ws.StateExtended
-		s.frames.Extensions = []wsutil.RecvExtension{&s.messageState}
+		s.frames.Extensions = []wsutil.RecvExtension{&s.messageState, wsutil.RecvExtensionFunc(rejectReservedBits)}
 	}
 	return s, nil
+}
+
+// rejectReservedBits restores the check that ws.StateExtended turns off.
+func rejectReservedBits(header ws.Header) (ws.Header, error) {
+	if header.Rsv != 0 {
+		return header, ws.ErrProtocolNonZeroRsv
+	}
+	return header, nil
 }
 
 // readMessage returns the next message. readAll gets its payload, and then its decompressed form if any.
@@ -99,7 +116,7 @@ func (s *socket) handleControlFrame(header ws.Header, frame io.Reader) error {
 		return s.writeFrame(ws.NewPongFrame(payload))
 	case err == nil && header.OpCode == ws.OpClose:
 		s.writeClose(ws.StatusNormalClosure, "")
-		return io.EOF
+		return errClosedByPeer
 	default:
 		return err
 	}
