@@ -43,10 +43,18 @@ func (e *Estimator) RecordSend(now time.Time, datagramBytes int) (sequenceNumber
 	return e.history.addPacket(sentPacket{wrapTime(now.Sub(e.epoch)), uint16(datagramBytes + PacketOverheadBytes)})
 }
 
+// RecordRetransmission makes a packet count as lost, even if feedback reports the arrival of its copy.
+func (e *Estimator) RecordRetransmission(sequenceNumber uint16) {
+	if index, found := e.history.findIndex(sequenceNumber); found {
+		e.history.locatePacket(index).byteCount = 0
+	}
+}
+
 // ReceiveFeedback takes an RTCP packet for which IsFeedback holds.
 func (e *Estimator) ReceiveFeedback(now time.Time, message []byte) {
 	parseFeedback(message, func(report packetReport) {
 		if sent, found := e.history.takePacket(report.sequenceNumber); found {
+			report.isLost = report.isLost || sent.byteCount == 0
 			if capacity, isCongested := e.detector.addReport(now, sent, report, e.isLimited); isCongested {
 				e.lowerLimit(now, capacity)
 			}

@@ -99,3 +99,19 @@ func FuzzReceiveFeedback(f *testing.F) {
 		require.Positive(t, estimator.Limit())
 	})
 }
+
+func TestRecorderIgnoresRepeatedAndOldNumbers(t *testing.T) {
+	var recorder Recorder
+	var expected []packetReport
+	for i := range uint16(minFeedbackPackets) {
+		report := packetReport{sequenceNumber: 5000 + i, arrivalTime: time.Duration(i) * minFeedbackInterval}
+		expected = append(expected, report)
+		for _, sequenceNumber := range []uint16{report.sequenceNumber, 5000, 1000} {
+			recorder.RecordArrival(startTime.Add(report.arrivalTime), sequenceNumber)
+		}
+	}
+	require.Equal(t, expected, appendReceived(nil, recorder.AppendFeedback(nil, 1, 2), 0))
+
+	recorder.RecordArrival(startTime.Add(time.Minute), 1000)
+	require.True(t, recorder.IsFeedbackDue(), "the numbers may have wrapped during the silence")
+}

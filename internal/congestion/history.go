@@ -22,7 +22,8 @@ func (t wrappedTime) subtract(other wrappedTime) time.Duration {
 }
 
 type sentPacket struct {
-	sentAt    wrappedTime
+	sentAt wrappedTime
+	// byteCount is 0 once the packet has been retransmitted.
 	byteCount uint16
 }
 
@@ -51,12 +52,17 @@ func (h *sendHistory) addPacket(packet sentPacket) (sequenceNumber uint16) {
 
 // takePacket removes the packet with sequenceNumber and all earlier ones.
 func (h *sendHistory) takePacket(sequenceNumber uint16) (packet sentPacket, found bool) {
-	index := h.firstIndex + uint64(sequenceNumber-uint16(h.firstIndex))
-	if index >= h.nextIndex {
+	index, found := h.findIndex(sequenceNumber)
+	if !found {
 		return sentPacket{}, false
 	}
 	h.firstIndex = index + 1
 	return *h.locatePacket(index), true
+}
+
+func (h *sendHistory) findIndex(sequenceNumber uint16) (index uint64, found bool) {
+	index = h.firstIndex + uint64(sequenceNumber-uint16(h.firstIndex))
+	return index, index < h.nextIndex
 }
 
 func (h *sendHistory) discardPackets() { h.firstIndex = h.nextIndex }

@@ -32,15 +32,17 @@ type Recorder struct {
 	messageCount        uint8
 }
 
-// RecordArrival ignores a packet that was already reported as lost.
+// RecordArrival ignores a sequence number that has arrived before or was already reported as lost.
 func (r *Recorder) RecordArrival(now time.Time, sequenceNumber uint16) {
 	if r.epoch.IsZero() {
 		r.epoch, r.reportedAt, r.firstSequenceNumber = now, now, sequenceNumber
 	}
 	index := int(int16(sequenceNumber - r.firstSequenceNumber))
-	if index < -maxStatusCount || index >= min(len(r.arrivals)+maxStatusCount, maxPendingCount) {
+	// Without a silence before it, an old number belongs to a retransmission.
+	hasWrapped := index < -maxStatusCount && now.Sub(r.arrivedAt) >= maxFeedbackInterval
+	if hasWrapped || index >= min(len(r.arrivals)+maxStatusCount, maxPendingCount) {
 		r.arrivals, r.firstSequenceNumber, index = r.arrivals[:0], sequenceNumber, 0
-	} else if index < 0 {
+	} else if index < 0 || index < len(r.arrivals) && r.arrivals[index] != notReceived {
 		return
 	}
 	for len(r.arrivals) <= index {

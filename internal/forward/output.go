@@ -101,7 +101,9 @@ func (p *peer) sendQueue(w *worker) {
 
 func (p *peer) sendPackets(w *worker, queue *[]queuedPacket) {
 	for _, queued := range *queue {
-		w.WriteDatagram(p.session.EncryptRTP(p.router.now, w.Reserve(), queued.sender, queued.packet))
+		if datagram := p.session.EncryptRTP(p.router.now, w.Reserve(), queued.sender, queued.packet); datagram != nil {
+			w.WriteDatagram(datagram)
+		}
 	}
 	*queue = slices.Delete(*queue, 0, len(*queue))
 }

@@ -58,7 +58,9 @@ func (c *Conn) GetSendLimit() float64 {
 // The callers of the following methods hold the mutex.
 
 func (c *Conn) sendPacket(now time.Time, s *sender, packet rtpstream.Packet) {
-	c.path.WriteDatagram(c.session.EncryptRTP(now, c.path.Reserve(), s.Sender, packet))
+	if datagram := c.session.EncryptRTP(now, c.path.Reserve(), s.Sender, packet); datagram != nil {
+		c.path.WriteDatagram(datagram)
+	}
 }
 
 func (c *Conn) openSender(stream table.Stream) *sender {

@@ -33,7 +33,9 @@ type Sender struct {
 	indexOffset     uint64
 	timestampOffset uint32
 
-	stream                           table.Stream
+	stream table.Stream
+	// TransportNumbers belongs to the caller that encrypts the output.
+	TransportNumbers                 NumberHistory
 	statistics                       senderStatistics
 	skippedIndexes, keyframeRequests tokenBucket
 }

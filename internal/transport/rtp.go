@@ -36,6 +36,7 @@ type Plaintext struct {
 
 // EncryptRTP builds an SRTP packet that is sent at now in buffer, which needs a capacity of
 // udp.MaxDatagramBytes. packet must be the output of sender, and its payload must not exceed MaxPayloadBytes.
+// One index always yields the same bytes, or nil once it is too old for that.
 func (s *Session) EncryptRTP(now time.Time, buffer []byte, sender *rtpstream.Sender, packet rtpstream.Packet) []byte {
 	stream := sender.Stream()
 	buffer = append(buffer[:0], versionBits, stream.PayloadType)
@@ -46,7 +47,10 @@ func (s *Session) EncryptRTP(now time.Time, buffer []byte, sender *rtpstream.Sen
 	buffer = binary.BigEndian.AppendUint32(buffer, packet.Timestamp)
 	buffer = binary.BigEndian.AppendUint32(buffer, stream.SSRC)
 	if id := stream.Extensions.TransportSequence; id != 0 {
-		number := s.Estimator.RecordSend(now, rtpHeaderBytes+sequenceExtensionBytes+len(packet.Payload)+authTagBytes)
+		number, found := s.assignTransportNumber(now, &sender.TransportNumbers, packet.Index, len(packet.Payload))
+		if !found {
+			return nil
+		}
 		buffer[0] |= extensionBit
 		// One word with one element of two bytes, and a byte of padding (RFC 8285, section 4.2).
 		buffer = binary.BigEndian.AppendUint16(buffer, rtp.ExtensionProfileOneByte)
@@ -55,6 +59,19 @@ func (s *Session) EncryptRTP(now time.Time, buffer []byte, sender *rtpstream.Sen
 	key := &s.keys.localRTP
 	sealed := key.Seal(buffer[len(buffer):], key.buildNonce(stream.SSRC, packet.Index), packet.Payload, buffer)
 	return buffer[:len(buffer)+len(sealed)]
+}
+
+func (s *Session) assignTransportNumber(now time.Time, history *rtpstream.NumberHistory, index uint64, payloadBytes int) (number uint16, found bool) {
+	if history.IsNew(index) {
+		number = s.Estimator.RecordSend(now, rtpHeaderBytes+sequenceExtensionBytes+payloadBytes+authTagBytes)
+		history.AddNumber(now, index, number)
+		return number, true
+	}
+	number, isShared, found := history.FindNumber(index)
+	if found && !isShared {
+		s.Estimator.RecordRetransmission(number)
+	}
+	return number, found
 }
 
 // ReceiveRTP decrypts an SRTP datagram that has inbound's SSRC and arrived at now into plaintext, and
