@@ -182,6 +182,10 @@ func TestShedderIgnoresAStallAndRecovers(t *testing.T) {
 	require.False(t, shedder.IsShedding())
 	runBatches(25, 100*time.Millisecond)
 	require.Less(t, shedder.LimitCount(24), 15)
+	require.False(t, shedder.IsTooLate(time.Second))
+	runBatches(10, time.Second)
+	require.Zero(t, shedder.LimitCount(24))
+	require.True(t, shedder.IsTooLate(time.Second))
 	runBatches(4000, 6*time.Millisecond)
 	require.Equal(t, 24, shedder.LimitCount(24))
 }

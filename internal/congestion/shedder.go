@@ -15,6 +15,8 @@ const (
 	// batch within half of maxBatchDelay.
 	shedFactor   = 0.6
 	recoveryStep = 0.05
+	// At maxMediaDelay all video is shed at once, and from then on audio that is this late.
+	maxMediaDelay = 250 * time.Millisecond
 )
 
 // Shedder limits the video of a room whose packets wait for the server's processors. The zero value
@@ -37,11 +39,20 @@ func (s *Shedder) RecordBatch(now time.Time, delay time.Duration) {
 		return
 	}
 	s.batchCount = 0
-	if s.minDelay >= maxBatchDelay {
+	switch {
+	case s.minDelay >= maxMediaDelay:
+		s.shedShare = 1
+	case s.minDelay >= maxBatchDelay:
 		s.shedShare = 1 - (1-s.shedShare)*shedFactor
-	} else if s.minDelay < maxBatchDelay/2 {
+	case s.minDelay < maxBatchDelay/2:
 		s.shedShare = max(s.shedShare-recoveryStep, 0)
 	}
+}
+
+// IsTooLate reports whether a packet that has spent delay in the server is to be dropped. That keeps a
+// node that cannot even carry the audio responsive to connectivity checks.
+func (s *Shedder) IsTooLate(delay time.Duration) bool {
+	return s.shedShare == 1 && delay >= maxMediaDelay
 }
 
 // IsShedding reports whether LimitCount may reduce a count.

@@ -131,6 +131,10 @@ func (t *track) setSource(source *uplink) {
 	if t.source = source; source != nil {
 		t.firstIndex = source.NextIndex()
 	}
+	t.restartDownlinks()
+}
+
+func (t *track) restartDownlinks() {
 	for _, d := range t.downlinks {
 		d.restartFromSource()
 	}

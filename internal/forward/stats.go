@@ -38,6 +38,8 @@ type Drops struct {
 	Muted       uint64 `json:"muted"`
 	// RateLimited datagrams exceed their publisher's bitrate limit or its share of the room's queue.
 	RateLimited uint64 `json:"rate_limited"`
+	// Overload datagrams waited too long in a room that has already shed all its video.
+	Overload uint64 `json:"overload"`
 	// SendFailed datagrams could not be encrypted, or the system refused them.
 	SendFailed uint64 `json:"send_failed"`
 }
@@ -62,6 +64,7 @@ const (
 	unknownSSRCDrops
 	mutedDrops
 	rateLimitedDrops
+	overloadDrops
 	sendFailures
 	counterCount
 )
@@ -91,6 +94,7 @@ func (e *Engine) Stats() Stats {
 		unknownSSRCDrops:     &stats.Drops.UnknownSSRC,
 		mutedDrops:           &stats.Drops.Muted,
 		rateLimitedDrops:     &stats.Drops.RateLimited,
+		overloadDrops:        &stats.Drops.Overload,
 		sendFailures:         &stats.Drops.SendFailed,
 	}
 	for i, field := range fields {

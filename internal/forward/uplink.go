@@ -76,6 +76,9 @@ func (p *peer) receiveRTP(datagram *datagram) error {
 		u.CancelFeedback()
 	case !p.allowDatagram(u, len(datagram.data)):
 		p.engine.incrementCounter(rateLimitedDrops)
+	case p.router.shedder.IsTooLate(p.router.now.Sub(datagram.arrivedAt)):
+		p.engine.incrementCounter(overloadDrops)
+		u.track.restartDownlinks() // A gap would make the subscribers ask for the packet.
 	default:
 		u.meter.AddDatagram(p.router.now, len(datagram.data))
 		u.detectSpeech(&plaintext.RTP.Header)

@@ -91,6 +91,7 @@ func (s sink) addMedia(stats forward.Stats) {
 		"unknown_ssrc":    stats.Drops.UnknownSSRC,
 		"muted":           stats.Drops.Muted,
 		"rate_limited":    stats.Drops.RateLimited,
+		"overload":        stats.Drops.Overload,
 		"send_failed":     stats.Drops.SendFailed,
 	} {
 		s.addCounter("rsfu_media_dropped_packets_total", "Packets dropped.", count, "reason", reason)
