@@ -15,8 +15,20 @@ The mute is stored by identity and kind, not by track id, because a reload publi
 If the same token could rejoin, a removal would last until the next reload. Comparing `exp` needs no new claim, but refuses a new token with a shorter life.
 So the room compares `iat`. The cost: a token without `iat` stays refused, and a new one must be from a later second.
 
-A restriction has to keep an empty room stored and running, for 48 hours at worst. Mutes and closings happen in most lessons, so they keep it only as long
+A restriction has to keep an empty room stored, for 48 hours at worst. Mutes and closings happen in most lessons, so they keep it only as long
 as the tokens that it has seen, which ended sessions already do. Grants, removals and bans keep it for the 48 hours, and closing clears the first two.
+
+## Empty rooms
+At first a stored room was always a running room, with a goroutine, 10 ticks a second, an owner record in every node's cache, and a handover in every drain.
+It showed in a trial upgrade, where 9 of the 11 rooms that moved were empty. At 6,000 lessons an hour, tokens of 24 hours would keep 144,000 such rooms, with no moderation at all.
+
+1. **Shorter retention.** A ban or a closing would end while the tokens that it refuses are valid.
+2. **An owner record that names no node.** It needs no new store operation, but every node would still cache each record, and every list would read them.
+3. **An etcd lease on the log.** A lease belongs to a key, so the next claim would have to rewrite the log to detach it.
+4. **Delete the owner record, keep the log, and index it by expiry.** Chosen; the others were not built. A claim already loads whatever log it finds.
+
+The cost: a resume in a released room gets `session_not_found` instead of the reason, because a request without a token must not cause a claim.
+The request that opens a released room for a command also lets a ban precede the first join.
 
 ## The API
 - **Reads go to the store, not to the owner.** They need no forwarding and work during a failover. Lists read all owner and node records once per page, as the

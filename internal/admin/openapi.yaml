@@ -216,7 +216,7 @@ components:
       properties:
         name: {type: string}
         instance: {type: integer, format: int64, description: Distinguishes rooms that had the same name at different times.}
-        node: {type: string, description: The owner.}
+        node: {type: string, description: "The owner, or empty if the room is idle and has been released."}
         epoch: {type: integer, format: int64, description: Rises with every change of owner.}
         claim_reason: {type: string, description: Why the owner claimed the room.}
         sequence: {type: integer, format: int64, description: The last event.}

@@ -24,7 +24,7 @@ type apiDocument struct {
 }
 
 func fetchDocument(t *testing.T) (server *Server, document apiDocument) {
-	server, err := NewServer(auth.GenerateKey(), nil, nil)
+	server, err := NewServer(auth.GenerateKey(), nil, nil, nil)
 	require.NoError(t, err)
 	response := httptest.NewRecorder()
 	server.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/v1/openapi.yaml", nil))
@@ -69,7 +69,7 @@ func TestEveryRouteNeedsTheAdminSecret(t *testing.T) {
 	const keyText = "0123456789abcdef0123456789abcdef"
 	key, err := auth.ParseKey(keyText)
 	require.NoError(t, err)
-	server, err := NewServer(key, nil, nil)
+	server, err := NewServer(key, nil, nil, nil)
 	require.NoError(t, err)
 	for pattern := range server.listRoutes() {
 		for _, authorization := range []string{"", "Bearer ", "Bearer " + keyText} {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -33,7 +34,7 @@ func (s *Server) listRooms(request *http.Request) (any, error) {
 	group.SetLimit(maxConcurrentReads)
 	for index, ownership := range page.Items {
 		group.Go(func() error {
-			state, err := s.readState(ctx, ownership.Room)
+			state, err := s.readState(ctx, ownership)
 			rooms[index] = describeRoom(ownership, state)
 			return err
 		})
@@ -116,7 +117,7 @@ func (s *Server) readRoom(request *http.Request) (store.Ownership, room.State, e
 	if err != nil {
 		return ownership, room.State{}, err
 	}
-	state, err := s.readState(request.Context(), ownership.Room)
+	state, err := s.readState(request.Context(), ownership)
 	return ownership, state, err
 }
 
@@ -125,20 +126,21 @@ func (s *Server) readOwnership(ctx context.Context, roomName string) (store.Owne
 	if err != nil {
 		return ownership, fmt.Errorf("read the store: %w", err)
 	}
-	if ownership.Epoch == 0 {
-		return ownership, protocol.Errorf(CodeNotFound, "room %q was not found", roomName)
-	}
 	return ownership, nil
 }
 
-func (s *Server) readState(ctx context.Context, roomName string) (room.State, error) {
-	log, err := retryUntilFinal(ctx, func() (store.Log, error) { return s.store.ReadLog(ctx, roomName) })
+// readState fails with CodeNotFound if the room has neither an owner nor an unexpired log.
+func (s *Server) readState(ctx context.Context, ownership store.Ownership) (room.State, error) {
+	log, err := retryUntilFinal(ctx, func() (store.Log, error) { return s.store.ReadLog(ctx, ownership.Room) })
 	if err != nil {
 		return room.State{}, fmt.Errorf("read the store: %w", err)
 	}
 	restored, err := room.Restore(log)
 	if err != nil {
-		return room.State{}, protocol.Errorf(CodeUnreadableRoom, "log of room %q: %v", roomName, err)
+		return room.State{}, protocol.Errorf(CodeUnreadableRoom, "log of room %q: %v", ownership.Room, err)
+	}
+	if ownership.Epoch == 0 && restored.State.IsClosed(time.Now()) {
+		return room.State{}, protocol.Errorf(CodeNotFound, "room %q was not found", ownership.Room)
 	}
 	return restored.State, nil
 }

@@ -39,9 +39,10 @@ type Peers interface {
 
 // Server serves the paths below /v1/.
 type Server struct {
-	store Store
-	peers Peers
-	mux   *http.ServeMux
+	store    Store
+	peers    Peers
+	openRoom func(roomName string)
+	mux      *http.ServeMux
 }
 
 // handler returns the body of a 200 response, or an error for writeError.
@@ -52,13 +53,14 @@ func DeriveToken(key auth.Key) (string, error) {
 	return key.DeriveSecret(TokenPurpose)
 }
 
-// NewServer returns a server that accepts the bearer token DeriveToken(key).
-func NewServer(key auth.Key, roomStore Store, peers Peers) (*Server, error) {
+// NewServer returns a server that accepts the bearer token DeriveToken(key). openRoom asks, without
+// waiting, that some node claim a room that has no owner.
+func NewServer(key auth.Key, roomStore Store, peers Peers, openRoom func(roomName string)) (*Server, error) {
 	token, err := DeriveToken(key)
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{store: roomStore, peers: peers, mux: http.NewServeMux()}
+	s := &Server{store: roomStore, peers: peers, openRoom: openRoom, mux: http.NewServeMux()}
 	for pattern, handle := range s.listRoutes() {
 		s.mux.Handle(pattern, bearer.RequireToken(token, handle))
 	}

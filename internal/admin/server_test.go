@@ -19,6 +19,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/internal/store/memstore"
+	"github.com/wovenleaf/rsfu/internal/store/storetest"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -38,7 +39,7 @@ func newFixture(t *testing.T, roomNames ...string) *fixture {
 	var err error
 	f.secret, err = admin.DeriveToken(key)
 	require.NoError(t, err)
-	f.server, err = admin.NewServer(key, f.store, f)
+	f.server, err = admin.NewServer(key, f.store, f, func(roomName string) { f.claimRoom(roomName, "first") })
 	require.NoError(t, err)
 	for _, name := range roomNames {
 		f.claimRoom(name, "first")
@@ -155,4 +156,25 @@ func TestAnyValidNameIsAddressable(t *testing.T) {
 			return command.Room == name && command.Moderation.Identity == name
 		}), name)
 	}
+}
+
+// storeReleasedRoom stores a room without an owner, in which alice was banned at bannedAt.
+func (f *fixture) storeReleasedRoom(roomName string, bannedAt time.Time) {
+	fence := storetest.ClaimRoom(f.t, f.store, roomName, 0)
+	batch := room.State{}.BeginBatch(fence.Epoch, bannedAt)
+	batch.Moderate(room.Moderation{Action: room.ModerationBan, Identity: "alice"})
+	require.NoError(f.t, f.store.Commit(f.t.Context(), store.Commit{Fence: fence, Data: batch.Batch.Encode()}))
+	fence.NextIndex++
+	require.NoError(f.t, f.store.ReleaseRoom(f.t.Context(), store.Release{Fence: fence}))
+}
+
+func TestReleasedRoomCanBeReadAndModeratedUntilItExpires(t *testing.T) {
+	f := newFixture(t)
+	f.storeReleasedRoom("algebra", time.Now())
+	f.storeReleasedRoom("expired", time.Now().Add(-auth.MaxTokenLifetime))
+	require.JSONEq(t, `{"items": []}`, f.sendRequest("GET", "/v1/rooms", "").Body.String())
+	require.Contains(t, f.sendRequest("GET", "/v1/rooms/algebra/restrictions", "").Body.String(), `"banned":true`)
+	require.Equal(t, http.StatusNotFound, f.sendRequest("DELETE", "/v1/rooms/expired/bans/alice", "").Code)
+	require.Equal(t, http.StatusOK, f.sendRequest("DELETE", "/v1/rooms/algebra/bans/alice", "").Code)
+	require.Len(t, f.commands, 1)
 }

@@ -30,14 +30,26 @@ func (s *Server) newModerationHandler(action room.ModerationAction) handler {
 			return nil, err
 		}
 		ctx, command := request.Context(), Command{Room: request.PathValue("room"), Moderation: &moderation}
-		return retryUntilFinal(ctx, func() (room.ModerationResult, error) {
-			ownership, err := s.readOwnership(ctx, command.Room)
-			if err != nil {
-				return room.ModerationResult{}, err
-			}
-			return s.sendCommand(ctx, ownership.Owner, command)
-		})
+		return retryUntilFinal(ctx, func() (room.ModerationResult, error) { return s.attemptModeration(ctx, command) })
 	}
+}
+
+// attemptModeration opens a room that has no owner if it is stored, or if command has to hold at its first join.
+func (s *Server) attemptModeration(ctx context.Context, command Command) (result room.ModerationResult, err error) {
+	ownership, err := s.readOwnership(ctx, command.Room)
+	if err != nil {
+		return result, err
+	}
+	if ownership.Epoch != 0 {
+		return s.sendCommand(ctx, ownership.Owner, command)
+	}
+	if !command.Moderation.Action.LimitsIdentity() {
+		if _, err := s.readState(ctx, ownership); err != nil {
+			return result, err
+		}
+	}
+	s.openRoom(command.Room)
+	return result, fmt.Errorf("no node has claimed room %q; each may be draining or full", command.Room)
 }
 
 // parseModeration generates an idempotency key if the request has none, because the server retries too.
@@ -72,6 +84,9 @@ func (s *Server) moveRoom(request *http.Request) (any, error) {
 	var firstOwner store.Node
 	_, err := retryUntilFinal(ctx, func() (room.ModerationResult, error) {
 		ownership, err := s.readOwnership(ctx, command.Room)
+		if err == nil && ownership.Epoch == 0 {
+			err = protocol.Errorf(CodeNotFound, "no node runs room %q", command.Room)
+		}
 		firstOwner = cmp.Or(firstOwner, ownership.Owner)
 		if err != nil || ownership.Owner.Name == command.Move.Node || command.Move.Node == "" && ownership.Owner != firstOwner {
 			return room.ModerationResult{}, err

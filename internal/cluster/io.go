@@ -88,6 +88,10 @@ type MoveRoom struct {
 	TargetName string
 }
 
+// OpenRoom asks that a room without an owner be claimed by the node that a join would get. It has no
+// result: the sender reads the owner record, and repeats the request if necessary.
+type OpenRoom struct{ Room string }
+
 // MediaOverload reports whether the node's measured utilization is too high for more rooms.
 type MediaOverload struct{ Overloaded bool }
 
@@ -151,6 +155,7 @@ func (input RoomStopped) applyTo(a *Agent)        { a.handleRoomStopped(input) }
 func (input Drain) applyTo(a *Agent)              { a.handleDrain(input) }
 func (Undrain) applyTo(a *Agent)                  { a.handleUndrain() }
 func (input MoveRoom) applyTo(a *Agent)           { a.handleMoveRoom(input) }
+func (input OpenRoom) applyTo(a *Agent)           { a.handleOpenRoom(input) }
 func (input MediaOverload) applyTo(a *Agent)      { a.overloaded = input.Overloaded }
 func (input WatchResult) applyTo(a *Agent)        { a.handleWatchResult(input.Update) }
 func (input RenewLeaseResult) applyTo(a *Agent) {

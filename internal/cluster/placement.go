@@ -37,6 +37,12 @@ func (a *Agent) placeRoom(name string, join owner.Attach) (store.Node, *protocol
 	}
 }
 
+func (a *Agent) handleOpenRoom(request OpenRoom) {
+	if target, err := a.placeRoom(request.Room, owner.Attach{}); err == nil {
+		a.emit(SendHandover{Target: target, Handover: Handover{Reason: store.ClaimCreate, Rooms: []RoomID{{Name: request.Room}}}})
+	}
+}
+
 func (a *Agent) isSelf(node *member) bool {
 	return node.Incarnation == a.self.Incarnation
 }

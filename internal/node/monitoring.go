@@ -6,6 +6,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/admin"
 	"github.com/wovenleaf/rsfu/internal/bearer"
+	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/metrics"
 )
 
@@ -18,7 +19,7 @@ func (n *node) newPrivateHandler() (http.Handler, error) {
 	if err != nil {
 		return nil, err
 	}
-	api, err := admin.NewServer(n.config.Key, n.store, n.peers)
+	api, err := admin.NewServer(n.config.Key, n.store, n.peers, func(roomName string) { n.sendToAgent(cluster.OpenRoom{Room: roomName}) })
 	if err != nil {
 		return nil, err
 	}

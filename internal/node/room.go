@@ -150,6 +150,9 @@ func (d *roomDriver) executeEffects(effects owner.Effects) {
 	if effects.Commit != nil {
 		d.startWrite(func() error { return n.store.Commit(n.ctx, *effects.Commit) })
 	}
+	if effects.Release != nil {
+		d.startWrite(func() error { return n.store.ReleaseRoom(n.ctx, *effects.Release) })
+	}
 	if effects.Delete != nil {
 		d.startWrite(func() error { return n.store.DeleteRoom(n.ctx, *effects.Delete) })
 	}

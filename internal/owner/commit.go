@@ -18,12 +18,13 @@ const (
 	stallTimeout = time.Second
 )
 
-// write is a commit or, without a batch, the deletion of the room. It is repeated unchanged until
-// the store has saved or refused it.
+// write is the commit of a batch, a release or, with neither, the deletion of the room. It is repeated
+// unchanged until the store has saved or refused it.
 type write struct {
 	commit   store.Commit
 	batch    *room.BatchBuilder
 	commands []command
+	release  *store.Release
 
 	startedAt, stallReportedAt time.Duration
 	failed                     bool
@@ -41,10 +42,7 @@ func (o *Owner) startWrite() {
 		return
 	}
 	commit := store.Commit{Fence: store.Fence{Room: o.config.Room, Epoch: o.config.Epoch, NextIndex: o.log.lastIndex + 1}}
-	// A new room is empty until the Hello for which it was claimed arrives.
-	if len(o.queue) == 0 && len(o.outbox.pending) == 0 && o.uptime >= claimGrace && o.state.IsClosed(o.now) {
-		o.write = &write{commit: commit, startedAt: o.uptime}
-		o.emitWrite()
+	if o.startIdleWrite(commit.Fence) {
 		return
 	}
 
@@ -82,10 +80,13 @@ func (o *Owner) getTrimmableSequence(next room.State) uint64 {
 }
 
 func (o *Owner) emitWrite() {
-	if o.write.batch == nil {
-		o.effects.Delete = &o.write.commit.Fence
-	} else {
+	switch {
+	case o.write.batch != nil:
 		o.effects.Commit = &o.write.commit
+	case o.write.release != nil:
+		o.effects.Release = o.write.release
+	default:
+		o.effects.Delete = &o.write.commit.Fence
 	}
 }
 
@@ -104,9 +105,10 @@ func (o *Owner) handleWriteResult(err error) {
 		// Stopping answers the refused commands together with the queued ones.
 		o.queue = append(o.queue, resolved.commands...)
 		o.stop(protocol.ServerMessage{Error: errStopped})
+	case resolved.release != nil:
+		o.stopIdleRoom(NoticeRoomReleased)
 	case resolved.batch == nil:
-		o.addNotice(Notice{Kind: NoticeRoomDeleted})
-		o.stop(protocol.ServerMessage{Error: protocol.Errorf(protocol.CodeRetry, "room was deleted")})
+		o.stopIdleRoom(NoticeRoomDeleted)
 	case o.finalMessage == nil:
 		o.publishCommit(resolved)
 	}

@@ -47,6 +47,7 @@ type fixture struct {
 	pendingWrite  func() error
 
 	commits  []store.Commit
+	releases []store.Release
 	notices  []owner.NoticeKind
 	table    table.Table
 	handover *store.Node
@@ -127,6 +128,10 @@ func (f *fixture) stepOwner(inputs ...owner.Input) {
 	if effects.Commit != nil {
 		f.commits = append(f.commits, *effects.Commit)
 		f.pendingWrite = func() error { return f.store.Commit(f.t.Context(), *effects.Commit) }
+	}
+	if effects.Release != nil {
+		f.releases = append(f.releases, *effects.Release)
+		f.pendingWrite = func() error { return f.store.ReleaseRoom(f.t.Context(), *effects.Release) }
 	}
 	if effects.Delete != nil {
 		f.pendingWrite = func() error { return f.store.DeleteRoom(f.t.Context(), *effects.Delete) }

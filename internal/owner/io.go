@@ -37,7 +37,7 @@ func (input Receive) CanWaitForTick() bool {
 // Detach reports that a connection closed.
 type Detach struct{ Connection ConnectionID }
 
-// WriteResult reports what the store returned for Effects.Commit or Effects.Delete.
+// WriteResult reports what the store returned for Effects.Commit, Effects.Release or Effects.Delete.
 type WriteResult struct{ Err error }
 
 // Status is the part of the node's state that clients are told.
@@ -92,9 +92,10 @@ type Effects struct {
 	Table *table.Table
 	// Sends must go out in order. A redirect or an error closes its connection.
 	Sends []Send
-	// At most one of Commit and Delete is set. Each needs exactly one WriteResult.
-	Commit *store.Commit
-	Delete *store.Fence
+	// At most one of Commit, Release and Delete is set. Each needs exactly one WriteResult.
+	Commit  *store.Commit
+	Release *store.Release
+	Delete  *store.Fence
 	// Handover, if set, is a node that should be asked to claim the room now. It is repeated until the
 	// room has moved.
 	Handover *store.Node

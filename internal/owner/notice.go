@@ -13,6 +13,7 @@ const (
 	NoticeStaleWriteRefused  NoticeKind = "stale write refused"
 	NoticeRoomMoved          NoticeKind = "room moved"
 	NoticeRoomDeleted        NoticeKind = "room deleted"
+	NoticeRoomReleased       NoticeKind = "room released"
 	NoticeModerationSaved    NoticeKind = "moderation saved"
 	NoticeWebhookFailed      NoticeKind = "webhook failed"
 	NoticeWebhooksDropped    NoticeKind = "webhooks dropped"

@@ -42,13 +42,15 @@ type Config struct {
 	Random *rand.Rand
 }
 
-// Owner runs one room from its claim until it is lost or deleted.
+// Owner runs one room from its claim until it is lost, released or deleted.
 type Owner struct {
 	config Config
 	status Status
 	clock  runclock.Clock
 	now    time.Time
 	uptime time.Duration
+	// busyAt is the last uptime at which the room was not idle.
+	busyAt time.Duration
 
 	state   room.State // committed
 	log     eventLog
@@ -67,7 +69,7 @@ type Owner struct {
 	incoming     incomingHandover
 	outgoing     outgoingHandover
 	tableChanged bool
-	// finalMessage is set once the room is lost or deleted, and answers every later Attach.
+	// finalMessage is set once the room is lost, released or deleted, and answers every later Attach.
 	finalMessage *protocol.ServerMessage
 
 	effects Effects

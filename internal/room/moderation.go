@@ -31,6 +31,11 @@ const (
 	ModerationClose     ModerationAction = "close"
 )
 
+// LimitsIdentity reports whether a restricts an identity's tokens, and therefore keeps even an empty room stored.
+func (a ModerationAction) LimitsIdentity() bool {
+	return a == ModerationSetGrants || a == ModerationRemove || a == ModerationBan
+}
+
 // Moderation is a command of the application's backend. Its identity need not have a session.
 type Moderation struct {
 	// IdempotencyKey makes a repetition return the first result and change nothing.

@@ -152,9 +152,21 @@ func (s State) FindEndedSession(hash SecretHash) (*EndedSession, bool) {
 
 // IsClosed reports whether the room has nothing left to remember at the time now.
 func (s State) IsClosed(now time.Time) bool {
-	return len(s.sessions) == 0 && !s.closure.ExpiresAt.After(now) &&
-		!slices.ContainsFunc(s.ended, func(ended *EndedSession) bool { return ended.ExpiresAt.After(now) }) &&
-		!slices.ContainsFunc(s.Restrictions(now), (*Restriction).limitsTokens)
+	return len(s.sessions) == 0 && !s.GetExpiry().After(now)
+}
+
+// GetExpiry returns the time until which the room must be stored once it has no session.
+func (s State) GetExpiry() time.Time {
+	expiries := []time.Time{s.closure.ExpiresAt}
+	for _, ended := range s.ended {
+		expiries = append(expiries, ended.ExpiresAt)
+	}
+	for _, restriction := range s.restrictions {
+		if restriction.limitsTokens() {
+			expiries = append(expiries, restriction.ExpiresAt)
+		}
+	}
+	return slices.MaxFunc(expiries, time.Time.Compare)
 }
 
 // ApplyBatch returns the state after batch, or an error if batch cannot follow s.

@@ -100,6 +100,9 @@ func (r *runningRoom) step() {
 	if effects.Commit != nil {
 		r.startWrite(func(target store.Store) error { return target.Commit(context.Background(), *effects.Commit) })
 	}
+	if effects.Release != nil {
+		r.startWrite(func(target store.Store) error { return target.ReleaseRoom(context.Background(), *effects.Release) })
+	}
 	if effects.Delete != nil {
 		r.startWrite(func(target store.Store) error { return target.DeleteRoom(context.Background(), *effects.Delete) })
 	}

@@ -95,10 +95,11 @@ func (n *node) sendWatchUpdate(update store.Update) {
 // timeoutStore fails every call that a node makes with an unknown outcome.
 type timeoutStore struct{ store.Store }
 
-func (timeoutStore) Commit(context.Context, store.Commit) error      { return errStoreTimeout }
-func (timeoutStore) DeleteRoom(context.Context, store.Fence) error   { return errStoreTimeout }
-func (timeoutStore) PutNode(context.Context, store.NodeRecord) error { return errStoreTimeout }
-func (timeoutStore) RemoveNode(context.Context, store.Lapse) error   { return errStoreTimeout }
+func (timeoutStore) Commit(context.Context, store.Commit) error       { return errStoreTimeout }
+func (timeoutStore) DeleteRoom(context.Context, store.Fence) error    { return errStoreTimeout }
+func (timeoutStore) ReleaseRoom(context.Context, store.Release) error { return errStoreTimeout }
+func (timeoutStore) PutNode(context.Context, store.NodeRecord) error  { return errStoreTimeout }
+func (timeoutStore) RemoveNode(context.Context, store.Lapse) error    { return errStoreTimeout }
 
 func (timeoutStore) Claim(context.Context, store.Claim) (store.ClaimResult, error) {
 	return store.ClaimResult{}, errStoreTimeout

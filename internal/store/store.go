@@ -8,6 +8,7 @@ package store
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -31,6 +32,8 @@ type Store interface {
 	Commit(ctx context.Context, commit Commit) error
 	// DeleteRoom deletes the owner record and the log. Repeating it returns ErrFenced.
 	DeleteRoom(ctx context.Context, fence Fence) error
+	// ReleaseRoom deletes the owner record and keeps the log for the next claim. Repeating it returns ErrFenced.
+	ReleaseRoom(ctx context.Context, release Release) error
 	// GetOwnership reads a room's owner record, linearizably.
 	GetOwnership(ctx context.Context, room string) (Ownership, error)
 	// ReadLog reads a room's log without claiming it.
@@ -87,7 +90,7 @@ const (
 // Ownership is a room's owner record as of a store revision.
 type Ownership struct {
 	Room string
-	// Epoch is the revision of the claim that wrote the record, or 0 if the room does not exist.
+	// Epoch is the revision of the claim that wrote the record, or 0 if the room has none.
 	Epoch  int64
 	Owner  Node
 	Reason ClaimReason
@@ -105,7 +108,7 @@ type Lapse struct {
 // Claim asks to become a room's owner.
 type Claim struct {
 	Room string
-	// PreviousEpoch must equal the room's epoch; 0 requires that the room does not exist.
+	// PreviousEpoch must equal the room's epoch; 0 requires that the room has no owner record.
 	PreviousEpoch int64
 	// Lapse, if set, must hold too.
 	Lapse  *Lapse
@@ -158,12 +161,19 @@ type Commit struct {
 	TrimBelow uint64
 }
 
+// Release leaves a room without an owner.
+type Release struct {
+	Fence
+	// ExpiresAt is when the store may delete the log, unless the room has been claimed again.
+	ExpiresAt time.Time
+}
+
 // Update reports the owner and node records that changed up to Revision.
 type Update struct {
 	// Reset tells that the update lists every record and replaces all earlier knowledge.
 	Reset    bool
 	Revision int64
-	// Ownerships are in revision order. A deleted room has Epoch 0.
+	// Ownerships are in revision order. A deleted or released room has Epoch 0.
 	Ownerships []Ownership
 	// An incarnation appears in at most one of Nodes and RemovedNodes.
 	Nodes        []NodeRecord

@@ -48,7 +48,7 @@ func startFilledServer(b *testing.B) admin.Client {
 		group.Go(func() error { return storeRoom(b, etcd, fmt.Sprint("room-", index)) })
 	}
 	require.NoError(b, group.Wait())
-	server, err := admin.NewServer(cluster.Key, etcd, nil)
+	server, err := admin.NewServer(cluster.Key, etcd, nil, nil)
 	require.NoError(b, err)
 	token, err := admin.DeriveToken(cluster.Key)
 	require.NoError(b, err)

@@ -103,6 +103,13 @@ func TestEmptyRoomOfACrashedOwnerCanBeModerated(t *testing.T) {
 	c.requireRefusedJoin(student.token, protocol.CodeBanned)
 }
 
+func TestBanBeforeTheRoomExistsHoldsAtItsFirstJoin(t *testing.T) {
+	c := startCluster(t)
+	c.runCommand("room", "ban", roomName, "student")
+	c.requireRefusedJoin(c.signToken("student", time.Now()), protocol.CodeBanned)
+	c.joinParticipant("tutor")
+}
+
 func TestSessionEndsAtItsMaximumAge(t *testing.T) {
 	c := startCluster(t, "--max-session-age=3s")
 	student, err := c.attemptJoin(c.signToken("student", time.Now()))

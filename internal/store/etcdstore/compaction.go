@@ -15,8 +15,9 @@ import (
 // compactionInterval is both the period of compaction and the minimum history that it keeps.
 const compactionInterval = 30 * time.Second
 
-// RunCompaction discards etcd's old revisions, of all keys, until ctx ends or the store is lost. Any
-// number of nodes may run it: each costs one small transaction per interval, and one of them compacts.
+// RunCompaction discards etcd's old revisions, of all keys, and the expired logs of released rooms, until
+// ctx ends or the store is lost. Any number of nodes may run it: each costs one small transaction per
+// interval, and one of them compacts.
 func (s *Store) RunCompaction(ctx context.Context) {
 	var previousRevision int64
 	for {
@@ -35,8 +36,8 @@ func (s *Store) RunCompaction(ctx context.Context) {
 	}
 }
 
-// compactHistory compacts up to previousRevision, unless it is 0 or a node has begun a compaction
-// since that revision. It returns the current revision.
+// compactHistory compacts up to previousRevision and deletes expired logs, unless previousRevision is 0 or
+// a node has begun a compaction since that revision. It returns the current revision.
 func (s *Store) compactHistory(ctx context.Context, previousRevision int64) (int64, error) {
 	if previousRevision == 0 {
 		return s.readRevision(ctx)
@@ -54,7 +55,7 @@ func (s *Store) compactHistory(ctx context.Context, previousRevision int64) (int
 		return s.pool.newKVClient(memberIndex).Compact(ctx, previousRevision)
 	})
 	if errors.Is(err, rpctypes.ErrCompacted) {
-		return election.revision, nil
+		err = nil
 	}
-	return election.revision, err
+	return election.revision, errors.Join(err, s.deleteExpiredLogs(ctx, time.Now()))
 }

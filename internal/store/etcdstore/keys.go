@@ -15,6 +15,7 @@ const (
 	nodePrefix     = recordPrefix + "nodes/"
 	leasePrefix    = "rsfu/leases/"
 	logPrefix      = "rsfu/logs/"
+	expiryPrefix   = "rsfu/expiries/"
 	deletionPrefix = "rsfu/deletions/"
 )
 

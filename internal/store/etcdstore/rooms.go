@@ -148,6 +148,11 @@ func requireFence(keys roomKeys, fence store.Fence) []clientv3.Cmp {
 
 // DeleteRoom implements store.Store.
 func (s *Store) DeleteRoom(ctx context.Context, fence store.Fence) error {
+	return s.deleteOwnership(ctx, fence, clientv3.OpDelete(newRoomKeys(fence.Room).logPrefix, clientv3.WithPrefix()))
+}
+
+// deleteOwnership deletes the owner record and runs logOperation, if fence holds.
+func (s *Store) deleteOwnership(ctx context.Context, fence store.Fence, logOperation clientv3.Op) error {
 	// A deleted room keeps no key in which a duplicate could recognize its original, so the call id
 	// goes to one of 32 shared keys. If another deletion overwrites it first, the duplicate returns
 	// ErrFenced like any repetition.
@@ -156,12 +161,8 @@ func (s *Store) DeleteRoom(ctx context.Context, fence store.Fence) error {
 	keys := newRoomKeys(fence.Room)
 	result, err := s.execute(ctx, transaction{
 		conditions: requireFence(keys, fence),
-		onSuccess: []clientv3.Op{
-			clientv3.OpDelete(keys.owner),
-			clientv3.OpDelete(keys.logPrefix, clientv3.WithPrefix()),
-			clientv3.OpPut(deletionKey, callID),
-		},
-		onFailure: []clientv3.Op{clientv3.OpGet(deletionKey)},
+		onSuccess:  []clientv3.Op{clientv3.OpDelete(keys.owner), logOperation, clientv3.OpPut(deletionKey, callID)},
+		onFailure:  []clientv3.Op{clientv3.OpGet(deletionKey)},
 	})
 	if err != nil {
 		return err

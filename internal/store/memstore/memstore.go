@@ -4,6 +4,7 @@ package memstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -17,6 +18,8 @@ type Store struct {
 	mutex    sync.Mutex
 	revision int64
 	rooms    map[string]*room
+	// released has the rooms without an owner. They never expire, because the store has no clock.
+	released map[string]*room
 	leases   map[string]int64
 	// nodes is in the order of each record's last write.
 	nodes []store.NodeRecord
@@ -36,7 +39,7 @@ type room struct {
 
 // New returns an empty store.
 func New() *Store {
-	return &Store{revision: 1, rooms: make(map[string]*room), leases: make(map[string]int64)}
+	return &Store{revision: 1, rooms: make(map[string]*room), released: make(map[string]*room), leases: make(map[string]int64)}
 }
 
 // Claim implements store.Store.
@@ -48,7 +51,8 @@ func (s *Store) Claim(_ context.Context, claim store.Claim) (store.ClaimResult, 
 		return store.ClaimResult{Ownership: current}, nil
 	}
 	if current.Epoch == 0 {
-		s.rooms[claim.Room] = &room{nextIndex: 1}
+		s.rooms[claim.Room] = cmp.Or(s.released[claim.Room], &room{nextIndex: 1})
+		delete(s.released, claim.Room)
 	}
 	s.revision++
 	ownership := store.Ownership{Room: claim.Room, Epoch: s.revision, Owner: claim.Owner, Reason: claim.Reason, Revision: s.revision}
@@ -97,6 +101,22 @@ func (r *room) applyCommit(commit store.Commit) {
 func (s *Store) DeleteRoom(_ context.Context, fence store.Fence) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.deleteOwnership(fence)
+}
+
+// ReleaseRoom implements store.Store.
+func (s *Store) ReleaseRoom(_ context.Context, release store.Release) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	r := s.rooms[release.Room]
+	if err := s.deleteOwnership(release.Fence); err != nil {
+		return err
+	}
+	s.released[release.Room] = r
+	return nil
+}
+
+func (s *Store) deleteOwnership(fence store.Fence) error {
 	if r, exists := s.rooms[fence.Room]; !exists || !r.matchesFence(fence) {
 		return store.ErrFenced
 	}
@@ -130,8 +150,8 @@ func (s *Store) ReadLog(_ context.Context, room string) (store.Log, error) {
 }
 
 func (s *Store) copyLog(room string) store.Log {
-	r, exists := s.rooms[room]
-	if !exists {
+	r := cmp.Or(s.rooms[room], s.released[room])
+	if r == nil {
 		return store.Log{}
 	}
 	log := r.log

@@ -29,6 +29,7 @@ func RunContract(t *testing.T, s store.Store) {
 		{"snapshot and trimming", testSnapshotAndTrimming},
 		{"invalid trimming", testInvalidTrimming},
 		{"deletion and re-creation", testDeletionAndRecreation},
+		{"release", testRelease},
 		{"room names are independent", testRoomNamesAreIndependent},
 		{"node removal", testNodeRemoval},
 		{"watch", testWatch},
