@@ -89,11 +89,13 @@ func (o *Owner) attachSession(session *session, id ConnectionID, hello protocol.
 
 func (o *Owner) buildWelcome(session *session, hello protocol.Hello) *protocol.Welcome {
 	participant, _ := o.state.FindParticipant(session.identity)
+	stored, _ := o.state.FindSession(session.hash)
 	welcome := &protocol.Welcome{
 		Room:         o.config.Room,
 		RoomInstance: o.state.Instance,
 		Identity:     session.identity,
 		SessionID:    participant.SessionID,
+		Grants:       stored.Grants,
 		TransportID:  session.transport.generation,
 		Node:         o.config.Node,
 		FallbackURLs: o.status.FallbackURLs,

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/owner"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -116,4 +117,14 @@ func TestEverySessionTransitionHasOneNoticeWithAReasonCode(t *testing.T) {
 		"session attached: resumed", "session ended: banned", "session refused: banned",
 		"session attached: joined", "session detached: room_moved",
 	}, f.sessionNotices)
+}
+
+func TestWelcomeHasTheCurrentGrants(t *testing.T) {
+	f := newFixture(t)
+	require.Equal(t, auth.AllGrants(), f.joinRoom("alice").welcome.Grants)
+
+	input := buildModeration(room.ModerationSetGrants)
+	input.Command.Grants.Subscribe = true
+	f.stepOwner(input)
+	require.Equal(t, input.Command.Grants, f.resumeSession("alice", 2, protocol.Resume{}).welcome.Grants)
 }
