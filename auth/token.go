@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -17,6 +18,8 @@ const (
 	MaxTokenLifetime = 48 * time.Hour
 	// MaxTokenBytes limits an encoded token.
 	MaxTokenBytes = 8 << 10
+	// maxClockSkew limits how far iat may be in the future, where no removal or closing revokes the token.
+	maxClockSkew = 5 * time.Minute
 )
 
 // ErrTokenExpired is returned by Verify for a token that is valid except for its expiry.
@@ -53,6 +56,9 @@ type Claims struct {
 
 type jwtClaims struct {
 	jwt.RegisteredClaims
+	// IssuedAtSeconds hides the iat of RegisteredClaims, which drops the fraction of a second.
+	IssuedAtSeconds float64 `json:"iat"`
+
 	Room   string `json:"room"`
 	Name   string `json:"name,omitempty"`
 	Grants Grants `json:"grants"`
@@ -71,14 +77,12 @@ func (s *Signer) Sign(claims Claims) (string, error) {
 		return "", err
 	}
 	token := jwt.NewWithClaims(s.key.method, jwtClaims{
-		RegisteredClaims: jwt.RegisteredClaims{
-			Subject: claims.Identity, ExpiresAt: jwt.NewNumericDate(claims.ExpiresAt),
-			IssuedAt: jwt.NewNumericDate(cmp.Or(claims.IssuedAt, time.Now())),
-		},
-		Room:   claims.Room,
-		Name:   claims.Name,
-		Grants: claims.Grants,
-		Node:   claims.Node,
+		RegisteredClaims: jwt.RegisteredClaims{Subject: claims.Identity, ExpiresAt: jwt.NewNumericDate(claims.ExpiresAt)},
+		IssuedAtSeconds:  float64(cmp.Or(claims.IssuedAt, time.Now()).UnixMilli()) / 1000,
+		Room:             claims.Room,
+		Name:             claims.Name,
+		Grants:           claims.Grants,
+		Node:             claims.Node,
 	})
 	if s.keyID != "" {
 		token.Header["kid"] = s.keyID
@@ -110,10 +114,8 @@ func verifyToken(token string, now time.Time, findKey jwt.Keyfunc) (Claims, erro
 		Room: parsed.Room, Identity: parsed.Subject, Name: parsed.Name,
 		Grants: parsed.Grants, Node: parsed.Node, ExpiresAt: parsed.ExpiresAt.Time,
 	}
-	if parsed.IssuedAt != nil {
-		claims.IssuedAt = parsed.IssuedAt.Time
-	}
-	if err := claims.validate(now); err != nil {
+	claims.IssuedAt, err = parseIssuedAt(parsed.IssuedAtSeconds, now)
+	if err := errors.Join(err, claims.validate(now)); err != nil {
 		return Claims{}, err
 	}
 	if expired {
@@ -122,8 +124,28 @@ func verifyToken(token string, now time.Time, findKey jwt.Keyfunc) (Claims, erro
 	return claims, nil
 }
 
+// parseIssuedAt keeps milliseconds, and returns the zero time for an absent claim.
+func parseIssuedAt(seconds float64, now time.Time) (time.Time, error) {
+	if seconds < 0 || seconds > float64(now.Add(maxClockSkew).Unix()) {
+		return time.Time{}, fmt.Errorf("iat is %.13g, expected Unix seconds at most %s after %d", seconds, maxClockSkew, now.Unix())
+	}
+	if seconds == 0 {
+		return time.Time{}, nil
+	}
+	return time.UnixMilli(int64(math.Round(seconds * 1000))), nil
+}
+
+// validatePathName also refuses the names that HTTP clients and routers remove from a path, even if they are
+// percent-encoded. The admin API could not moderate them.
+func validatePathName(field, value string) error {
+	if value == "/" || value == "." || value == ".." {
+		return fmt.Errorf("%s is %q, which cannot be a segment of a URL path", field, value)
+	}
+	return protocol.ValidateName(field, value)
+}
+
 func (c Claims) validate(now time.Time) error {
-	errs := []error{protocol.ValidateName("room", c.Room), protocol.ValidateName("identity", c.Identity)}
+	errs := []error{validatePathName("room", c.Room), validatePathName("identity", c.Identity)}
 	if c.Name != "" {
 		errs = append(errs, protocol.ValidateName("name", c.Name))
 	}

@@ -13,7 +13,8 @@ The mute is stored by identity and kind, not by track id, because a reload publi
 
 ## Removal against an old token
 If the same token could rejoin, a removal would last until the next reload. Comparing `exp` needs no new claim, but refuses a new token with a shorter life.
-So the room compares `iat`. The cost: a token without `iat` stays refused, and a new one must be from a later second.
+So the room compares `iat`. The cost: a token without `iat` stays refused, and one with whole seconds must be from a later second.
+A fraction avoids that. Accepting the same second would admit some revoked tokens, and delaying the response to the next second would limit a sequential backend to one command a second.
 
 A restriction has to keep an empty room stored, for 48 hours at worst. Mutes and closings happen in most lessons, so they keep it only as long
 as the tokens that it has seen, which ended sessions already do. Grants, removals and bans keep it for the 48 hours, and closing clears the first two.
@@ -44,5 +45,5 @@ identity, so rejoining does not refill it. In one run each of `change-storm` and
 
 ## Found by the tests
 - An owner whose commit was fenced forgot that batch's commands without answering them. Joins had hidden it, because the driver closes their sockets anyway.
-- `net/http`'s mux does not match the segment `%2F` to a wildcard, so the name `/` is not addressable.
+- `net/http`'s mux does not match the segment `%2F` to a wildcard, so the name `/` is not addressable. Tokens may not use it, nor `.` and `..`.
 - Three defects were inserted to test the simulator: no sequence check on an unmute, no mute on new tracks, and no lookup of idempotency keys. Each failed within 90 seeds.
