@@ -11,6 +11,8 @@ const (
 
 	// capacityFraction leaves room for keyframes, retransmissions and signaling, and drains the queue.
 	capacityFraction = 0.9
+	// backlogFraction applies instead behind a queue of seconds.
+	backlogFraction = 0.5
 
 	// The limit is raised minProbeTimeout after congestion. That time doubles up to maxProbeTimeout
 	// with each probe that causes congestion.
@@ -27,6 +29,7 @@ type Estimator struct {
 	epoch    time.Time
 	history  sendHistory
 	detector detector
+	backlog  backlogDetector
 
 	isLimited, isProbing bool
 	// capacity is the path's rate at the last congestion. Both are in bits per second.
@@ -52,14 +55,35 @@ func (e *Estimator) RecordRetransmission(sequenceNumber uint16) {
 
 // ReceiveFeedback takes an RTCP packet for which IsFeedback holds.
 func (e *Estimator) ReceiveFeedback(now time.Time, message []byte) {
+	var newest sentPacket
+	isStale, staleCount := true, 0
 	parseFeedback(message, func(report packetReport) {
 		if sent, found := e.history.takePacket(report.sequenceNumber); found {
-			report.isLost = report.isLost || sent.byteCount == 0
-			if capacity, isCongested := e.detector.addReport(now, sent, report, e.isLimited); isCongested {
-				e.lowerLimit(now, capacity)
-			}
+			newest, isStale = sent, false
+			e.addReport(now, sent, report)
+		} else if !report.isLost {
+			staleCount++
 		}
 	})
+	if !isStale {
+		e.backlog = backlogDetector{}
+	} else if packetsPerSecond, isCongested := e.backlog.addFeedback(now, staleCount); isCongested {
+		e.lowerLimit(now, 8*packetsPerSecond*e.history.computeMeanBytes(), backlogFraction)
+	}
+	// Behind a long queue, a probe would succeed before its feedback could arrive.
+	isLate := isStale || wrapTime(now.Sub(e.epoch)).subtract(newest.sentAt) > probeDuration
+	if earliest := now.Add(probeDuration); isLate && earliest.After(e.probeAt) {
+		e.probeAt = earliest
+	}
+}
+
+func (e *Estimator) addReport(now time.Time, sent sentPacket, report packetReport) {
+	report.isLost = report.isLost || sent.byteCount == 0
+	if capacity, isCongested := e.detector.addReport(now, sent, report, e.isLimited); isCongested {
+		e.lowerLimit(now, capacity, capacityFraction)
+		// The packets in flight tell nothing about the new limit.
+		e.history.discardPackets()
+	}
 }
 
 // Limit returns the rate not to exceed, in bits per second, which may be infinite.
@@ -101,14 +125,12 @@ func (e *Estimator) Reset() {
 	*e = Estimator{epoch: e.epoch, history: e.history}
 }
 
-func (e *Estimator) lowerLimit(now time.Time, capacity float64) {
+func (e *Estimator) lowerLimit(now time.Time, capacity, fraction float64) {
 	if e.isProbing {
 		e.probeTimeout *= 2
 	}
 	e.probeTimeout = min(max(e.probeTimeout, minProbeTimeout), maxProbeTimeout)
-	e.limit, e.capacity = min(e.Limit(), capacityFraction*capacity), capacity
+	e.limit, e.capacity = min(e.Limit(), fraction*capacity), capacity
 	e.isLimited, e.isProbing, e.probeAt = true, false, now.Add(e.probeTimeout)
-	// The packets in flight tell nothing about the new limit.
-	e.history.discardPackets()
 	e.detector.congestedWindowCount = 0
 }

@@ -129,9 +129,10 @@ func TestAudioSurvivesASmallLinkAndVideoReturnsWithCapacity(t *testing.T) {
 
 func TestNothingIsPausedWithoutCongestion(t *testing.T) {
 	for name, disturb := range map[string]func(*modelLink){
-		"random loss":    func(l *modelLink) { l.loss = 0.05 },
-		"longer route":   func(l *modelLink) { l.delay += 100 * time.Millisecond },
-		"receiver stall": func(l *modelLink) { l.stalledUntil = l.now.Add(700 * time.Millisecond) },
+		"random loss":         func(l *modelLink) { l.loss = 0.05 },
+		"longer route":        func(l *modelLink) { l.delay += 100 * time.Millisecond },
+		"receiver stall":      func(l *modelLink) { l.stalledUntil = l.now.Add(700 * time.Millisecond) },
+		"long receiver stall": func(l *modelLink) { l.stalledUntil = l.now.Add(5 * time.Second) },
 		"outage": func(l *modelLink) {
 			l.loss = 1
 			l.runFor(200 * time.Millisecond)
@@ -200,4 +201,19 @@ func TestRateMeterFollowsAStreamAndItsEnd(t *testing.T) {
 	}
 	require.InEpsilon(t, 40_000, meter.GetBitrate(now), 0.02)
 	require.Less(t, meter.GetBitrate(now.Add(time.Minute)), 1000.0)
+}
+
+func TestQueueThatOutlastsTheHistoryIsDrained(t *testing.T) {
+	for _, bitrate := range []float64{1e6, 2e6} {
+		for _, maxQueue := range []time.Duration{3 * time.Second, 10 * time.Second} {
+			link := newModelLink(20e6, maxQueue)
+			link.runFor(3 * time.Second)
+			link.bitrate, link.idleAt = bitrate, link.now.Add(3*time.Second)
+			link.runFor(40 * time.Second)
+			counts := link.runFor(10 * time.Second)
+			assert.Zero(t, counts.audioLost)
+			assert.Positive(t, counts.maxPlaying)
+			assert.Less(t, link.idleAt.Sub(link.now), time.Second)
+		}
+	}
 }
