@@ -61,8 +61,9 @@ export class RemoteTrackHandle implements RemoteTrack {
   /** Swaps the track inside the one stream, so that an element keeps its last frame instead of reloading. */
   setReceiver(receiver: RTCRtpReceiver | undefined): void {
     if (receiver === this.#receiver) return;
-    if (receiver) this.#stream.addTrack(receiver.track);
+    // Both tracks have the same id, and Chromium ignores an added track whose id is in the stream.
     if (this.#receiver) this.#stream.removeTrack(this.#receiver.track);
+    if (receiver) this.#stream.addTrack(receiver.track);
     this.#receiver = receiver;
     this.#startPlayback();
   }

@@ -1218,8 +1218,8 @@ var RemoteTrackHandle = class {
   /** Swaps the track inside the one stream, so that an element keeps its last frame instead of reloading. */
   setReceiver(receiver) {
     if (receiver === this.#receiver) return;
-    if (receiver) this.#stream.addTrack(receiver.track);
     if (this.#receiver) this.#stream.removeTrack(this.#receiver.track);
+    if (receiver) this.#stream.addTrack(receiver.track);
     this.#receiver = receiver;
     this.#startPlayback();
   }

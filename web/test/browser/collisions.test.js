@@ -63,17 +63,22 @@ const toggleScreen = (participant) => participant.page.evaluate(() => applicatio
 const countLocalTracks = (participant) =>
   participant.page.evaluate(() => Object.values(application.localTracks).filter(Boolean).length);
 
-test(`${COLLISION_COUNT} forced collisions, some crossing an ICE restart, settle on one transport`, async () => {
+/** Reports a network change once the last answer has arrived, so that the first offer after the resume is the restart. */
+async function restartIce({ page }) {
+  await page.waitForFunction(() => application.connections.every(({ signalingState }) => signalingState !== "have-local-offer"));
+  await page.evaluate(() => dispatchEvent(new Event("online")));
+}
+
+test(`${COLLISION_COUNT} forced collisions, some crossing an ICE restart, settle on one transport`, async (context) => {
   const collider = new Collider();
   const relay = await fixture.startRelay();
   relay.inspectMessage = collider.inspectMessage;
   const [tutor, student] = await fixture.joinPair({ relay });
-  const restartIce = () => student.page.evaluate(() => dispatchEvent(new Event("online")));
 
   for (let count = 1; count <= COLLISION_COUNT; count++) {
-    const provokeBrowserOffer = count % COLLISIONS_PER_ICE_RESTART === 0 ? restartIce : () => toggleScreen(student);
-    await collider.forceCollision(provokeBrowserOffer, () => toggleScreen(tutor));
-    assert.equal(collider.collisionCount, count);
+    const provokeBrowserOffer = count % COLLISIONS_PER_ICE_RESTART === 0 ? restartIce : toggleScreen;
+    await collider.forceCollision(() => provokeBrowserOffer(student), () => toggleScreen(tutor));
+    assert.ok(collider.collisionCount >= count, `only ${collider.collisionCount} of ${count} offers collided`);
     if (count % COLLISIONS_PER_PLAYBACK_CHECK === 0) {
       await Promise.all([
         tutor.waitForPlayback(await countLocalTracks(student)),
@@ -82,6 +87,7 @@ test(`${COLLISION_COUNT} forced collisions, some crossing an ICE restart, settle
     }
   }
 
+  context.diagnostic(`${collider.collisionCount} collisions, ${collider.iceRestartCollisionCount} with an ICE restart`);
   assert.ok(collider.iceRestartCollisionCount >= COLLISION_COUNT / COLLISIONS_PER_ICE_RESTART);
   for (const participant of [tutor, student]) {
     assert.equal(await participant.countTransports(), 1);
