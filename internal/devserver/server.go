@@ -23,7 +23,7 @@ import (
 const (
 	readHeaderTimeout = 5 * time.Second
 	// contentSecurityPolicy forbids inline scripts, and frames that could trick a user into a click.
-	contentSecurityPolicy = "default-src 'self'; connect-src 'self' ws://127.0.0.1:*; img-src data:; frame-ancestors 'none'"
+	contentSecurityPolicy = "default-src 'self'; connect-src 'self' ws://127.0.0.1:* http://127.0.0.1:*; img-src data:; frame-ancestors 'none'"
 )
 
 // The scripts in static are compiled from web/ by `npm run build`.

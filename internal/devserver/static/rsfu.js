@@ -361,31 +361,48 @@ function isFinalError(error) {
 }
 
 // src/sockets.ts
+var PROBING_PERIOD_MS = 5e3;
+var PROBE_PATH = "/livez";
 var SocketDriver = class {
   #handleInput;
+  #probes = /* @__PURE__ */ new Map();
   #sockets = /* @__PURE__ */ new Map();
+  #probingEndTimes = /* @__PURE__ */ new Map();
   constructor(handleInput2) {
     this.#handleInput = handleInput2;
   }
   applyEffect(effect) {
     const { generation } = effect;
-    const socket = this.#sockets.get(generation);
     switch (effect.type) {
       case "dial":
-        return this.#dialNode(generation, effect.url);
+        return this.#dialNode(generation, effect.url.replace(/\/$/, ""));
       case "send":
-        return socket?.send(JSON.stringify(effect.message));
+        return this.#sockets.get(generation)?.send(JSON.stringify(effect.message));
       case "close":
+        this.#probes.get(generation)?.abort();
+        this.#sockets.get(generation)?.close();
+        this.#probes.delete(generation);
         this.#sockets.delete(generation);
-        return socket?.close();
     }
   }
   #dialNode(generation, url) {
-    const socket = new WebSocket(url.replace(/\/$/, "") + SIGNAL_PATH, SUBPROTOCOL);
-    socket.onopen = () => this.#handleInput({ type: "opened", generation });
+    if (performance.now() >= (this.#probingEndTimes.get(url) ?? 0)) return this.#openSocket(generation, url);
+    const probe = new AbortController();
+    this.#probes.set(generation, probe);
+    fetch(url.replace(/^ws/, "http") + PROBE_PATH, { mode: "no-cors", cache: "no-store", credentials: "omit", signal: probe.signal }).then(() => {
+      if (!probe.signal.aborted) this.#openSocket(generation, url);
+    }).catch(() => this.#handleInput({ type: "closed", generation }));
+  }
+  #openSocket(generation, url) {
+    const socket = new WebSocket(url + SIGNAL_PATH, SUBPROTOCOL);
+    socket.onopen = () => {
+      this.#probingEndTimes.delete(url);
+      this.#handleInput({ type: "opened", generation });
+    };
     socket.onclose = () => this.#handleInput({ type: "closed", generation });
     socket.onmessage = ({ data }) => this.#handleInput({ type: "received", generation, message: JSON.parse(data) });
     this.#sockets.set(generation, socket);
+    this.#probingEndTimes.set(url, performance.now() + PROBING_PERIOD_MS);
   }
 };
 
