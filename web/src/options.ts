@@ -32,7 +32,7 @@ export function resolveJoinOptions(options: JoinOptions): Required<JoinOptions> 
     iceTransportPolicy = "all",
     timeoutMs = DEFAULT_JOIN_TIMEOUT_MS,
   } = options;
-  if (!Array.isArray(urls) || urls.length === 0 || !urls.every((url) => /^wss?:\/\//.test(url) && URL.canParse(url))) {
+  if (!Array.isArray(urls) || urls.length === 0 || !urls.every((url) => /^wss?:\/\//.test(url))) {
     throw new TypeError(`urls is ${JSON.stringify(urls)}, expected an array of one or more ws:// or wss:// URLs`);
   }
   if (typeof token !== "string") throw new TypeError(`token has the type ${typeof token}, expected a string`);

@@ -50,6 +50,7 @@ export class Session extends Emitter<SessionEvents> {
   readonly #calls = new PendingCalls();
   readonly #room = new RoomView(this.emit);
   readonly #localTracks = new Map<string, LocalTrack>();
+  readonly #usedTrackIds = new Set<string>();
   #state: ConnectionState = "connecting";
   #attachment?: Attachment;
   #driver?: Driver;
@@ -93,8 +94,9 @@ export class Session extends Emitter<SessionEvents> {
   }
 
   async publish(track: LocalTrack): Promise<void> {
-    if (this.#localTracks.has(track.id))
-      throw new RsfuError({ code: "track_exists", message: `track ${track.id} is already published` });
+    if (this.#usedTrackIds.has(track.id)) {
+      throw new RsfuError({ code: "track_exists", message: `track ${track.id} has been published before; create a new LocalTrack` });
+    }
     this.#addLocalTrack(track);
     try {
       await this.#submitChange({ action: "publish", track: describeTrack(track) });
@@ -197,6 +199,7 @@ export class Session extends Emitter<SessionEvents> {
   #addLocalTrack(track: LocalTrack): void {
     track.source.addEventListener("ended", () => this.#withdrawLocalTrack(track.id));
     this.#localTracks.set(track.id, track);
+    this.#usedTrackIds.add(track.id);
     this.#routeSources();
   }
 

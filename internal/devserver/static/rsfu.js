@@ -1193,7 +1193,7 @@ function resolveJoinOptions(options) {
     iceTransportPolicy = "all",
     timeoutMs = DEFAULT_JOIN_TIMEOUT_MS
   } = options;
-  if (!Array.isArray(urls) || urls.length === 0 || !urls.every((url) => /^wss?:\/\//.test(url) && URL.canParse(url))) {
+  if (!Array.isArray(urls) || urls.length === 0 || !urls.every((url) => /^wss?:\/\//.test(url))) {
     throw new TypeError(`urls is ${JSON.stringify(urls)}, expected an array of one or more ws:// or wss:// URLs`);
   }
   if (typeof token !== "string") throw new TypeError(`token has the type ${typeof token}, expected a string`);
@@ -1327,6 +1327,7 @@ var Session = class extends Emitter {
   #calls = new PendingCalls();
   #room = new RoomView(this.emit);
   #localTracks = /* @__PURE__ */ new Map();
+  #usedTrackIds = /* @__PURE__ */ new Set();
   #state = "connecting";
   #attachment;
   #driver;
@@ -1365,8 +1366,9 @@ var Session = class extends Emitter {
     }).finally(() => clearTimeout(timer));
   }
   async publish(track) {
-    if (this.#localTracks.has(track.id))
-      throw new RsfuError({ code: "track_exists", message: `track ${track.id} is already published` });
+    if (this.#usedTrackIds.has(track.id)) {
+      throw new RsfuError({ code: "track_exists", message: `track ${track.id} has been published before; create a new LocalTrack` });
+    }
     this.#addLocalTrack(track);
     try {
       await this.#submitChange({ action: "publish", track: describeTrack(track) });
@@ -1454,6 +1456,7 @@ var Session = class extends Emitter {
   #addLocalTrack(track) {
     track.source.addEventListener("ended", () => this.#withdrawLocalTrack(track.id));
     this.#localTracks.set(track.id, track);
+    this.#usedTrackIds.add(track.id);
     this.#routeSources();
   }
   #removeLocalTrack(trackId) {

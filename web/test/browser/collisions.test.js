@@ -12,7 +12,7 @@ const COLLISIONS_PER_PLAYBACK_CHECK = 25;
 const MESSAGE_TIMEOUT_MS = 30_000;
 
 // The default rate limit would only stretch the test.
-const fixture = useFixture("--", "--change-rate=10000");
+const fixture = useFixture("--change-rate=10000");
 
 /** Holds a browser's offer in its relay until the node has made an offer too. */
 class Collider {

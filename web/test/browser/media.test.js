@@ -71,6 +71,16 @@ test("a rejected change has the server's error code and no effect", async () => 
   await student.waitForPlayback(8);
 });
 
+test("a track shows that the node has paused it", async () => {
+  const relay = await fixture.startRelay();
+  const [, student] = await fixture.joinPair({ relay });
+  const videoId = await student.page.evaluate(() => application.findPlayer("video").track.id);
+  for (const trackIds of [[videoId], []]) {
+    relay.inspectMessage = (_, { heartbeat, epoch }) => heartbeat && { epoch, paused: { track_ids: trackIds } };
+    await student.page.waitForFunction((paused) => application.findPlayer("video").track.paused === paused, {}, trackIds.length > 0);
+  }
+});
+
 test("a join fails with the cause", async () => {
   await assert.rejects(fixture.joinRoom("tutor", { kinds: [], token: "not-a-jwt" }), /invalid_token/);
   const urlsWithoutNode = [fixture.site.url.replace("http:", "ws:")];

@@ -40,7 +40,7 @@ async function startCoturn(context) {
 test("media flows through coturn, with the credentials of the welcome", async (context) => {
   const fixture = new Fixture();
   context.after(() => fixture.stop());
-  await fixture.start("--", ...(await startCoturn(context)));
+  await fixture.start(...(await startCoturn(context)));
   const [, student] = await fixture.joinPair({ iceTransportPolicy: "relay" });
   assert.equal((await student.page.evaluate(() => application.getSelectedCandidate())).candidateType, "relay");
 });

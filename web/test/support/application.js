@@ -47,7 +47,7 @@ export class Application {
   session = new Session();
   players = new Map();
   localTracks = {};
-  record = { states: [], events: [], attachments: [], warnings: [], publishedTrackIds: [] };
+  record = { warnings: [], states: [], attachments: [], publishedTrackIds: [], events: [] };
 
   /** Every RTCPeerConnection that the SDK has created. */
   connections = [];

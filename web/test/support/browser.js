@@ -4,7 +4,7 @@ import puppeteer from "puppeteer-core";
 
 /** The name or path of a Chromium or Firefox executable. */
 const BROWSER_COMMAND = process.env.RSFU_BROWSER ?? "chromium-headless-shell";
-export const IS_FIREFOX = /firefox/i.test(BROWSER_COMMAND);
+const IS_FIREFOX = /firefox/i.test(BROWSER_COMMAND);
 
 const CHROMIUM_OPTIONS = {
   args: [
@@ -26,7 +26,6 @@ const FIREFOX_OPTIONS = {
     "media.navigator.streams.fake": true,
     "media.navigator.permission.disabled": true,
     "media.autoplay.default": 0,
-    "media.peerconnection.ice.loopback": true,
     "media.peerconnection.ice.obfuscate_host_addresses": false,
   },
 };
@@ -39,9 +38,12 @@ export function launchBrowser() {
 
 /** Opens `url` in a window of its own, so that the page is visible. It collects uncaught errors in `page.errors`. */
 export async function openPage(browser, url) {
-  const page = await (await browser.createBrowserContext()).newPage();
+  const page = await (await browser.createBrowserContext()).newPage({ type: "window" });
   page.errors = [];
-  page.on("pageerror", (error) => page.errors.push(error.message));
+  page.on("pageerror", ({ message }) => {
+    // Firefox reports a WebSocket that did not open as an error of the page.
+    if (!/connection to .*\/signal/.test(message)) page.errors.push(message);
+  });
   await page.goto(url);
   return page;
 }

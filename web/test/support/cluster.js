@@ -9,12 +9,15 @@ import { createInterface } from "node:readline";
 import { waitUntil } from "./wait.js";
 
 export const RSFU_BINARY = join(import.meta.dirname, "../../../bin/rsfu");
+/** Firefox sends no media to a loopback address. */
+export const MEDIA_IP = process.env.RSFU_TEST_MEDIA_IP ?? "127.0.0.1";
 
 /** An `rsfu dev` process, controlled through the API of its classroom. */
 export class DevCluster {
-  static async start(...extraArguments) {
+  static async start(...nodeArguments) {
     const directory = await mkdtemp(join(tmpdir(), "rsfu-browser-"));
-    const commandArguments = ["dev", "--first-port=0", "--store-members=1", `--directory=${directory}`, ...extraArguments];
+    const commandArguments = ["dev", "--first-port=0", "--store-members=1", `--directory=${directory}`];
+    commandArguments.push("--", `--media-ip=${MEDIA_IP}`, ...nodeArguments);
     const child = spawn(RSFU_BINARY, commandArguments, { stdio: ["ignore", "pipe", "inherit"] });
     const exited = once(child, "exit");
     for await (const line of createInterface(child.stdout)) {

@@ -13,9 +13,9 @@ export class Fixture {
   #pages = [];
   #relays = [];
 
-  async start(...devArguments) {
+  async start(...nodeArguments) {
     this.site = await startSite();
-    this.cluster = await DevCluster.start(...devArguments);
+    this.cluster = await DevCluster.start(...nodeArguments);
     this.browser = await launchBrowser();
   }
 
@@ -69,9 +69,9 @@ export function waitForPairPlayback(pair) {
 }
 
 /** Returns a fixture that runs for the tests of the calling file. */
-export function useFixture(...devArguments) {
+export function useFixture(...nodeArguments) {
   const fixture = new Fixture();
-  before(() => fixture.start(...devArguments));
+  before(() => fixture.start(...nodeArguments));
   afterEach(() => fixture.resetRoom());
   after(() => fixture.stop());
   return fixture;

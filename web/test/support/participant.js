@@ -52,7 +52,7 @@ export class Participant {
       [playback, record] = [await this.describePlayback(startTime), await this.getRecord()];
       const isPlaying = playback.length === trackCount && playback.every((track) => track.progressCount >= MIN_PROGRESS_COUNT);
       return isPlaying && record.states.at(-1) === "connected";
-    }).catch((error) => assert.fail(`${error.message}: ${JSON.stringify({ playback, record, errors: this.page.errors })}`));
+    }).catch((error) => assert.fail(`${error.message}: ${JSON.stringify({ playback, errors: this.page.errors, ...record })}`));
   }
 
   waitForStandby() {

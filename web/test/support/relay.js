@@ -6,7 +6,7 @@ import { WebSocket, WebSocketServer } from "ws";
 import { UdpRelay } from "./udp-relay.js";
 
 const NODE_URL_PATTERN = /ws:\/\/127\.0\.0\.1:\d+/g;
-const UDP_CANDIDATE_PORT_PATTERN = /(?<= udp \d+ 127\.0\.0\.1 )\d+/g;
+const UDP_CANDIDATE_PORT_PATTERN = /(?<= udp \d+ \S+ )\d+/g;
 const TCP_CANDIDATE_PATTERN = /a=candidate:\S+ 1 tcp [^\\]*\\r\\n/g;
 
 /**
@@ -18,7 +18,7 @@ export class Relay {
   isDown = false;
   /** Drops UDP, and reveals the nodes' TCP candidates, which would otherwise bypass the relay. */
   isTcpOnly = false;
-  /** Is awaited before a message is forwarded, and thus delays the later ones in the same direction. */
+  /** May return a replacement for a message. It is awaited, and thus delays the later ones in the same direction. */
   inspectMessage = () => {};
   #relayUrls = new Map();
   #nodeUrls = new Map();
@@ -83,8 +83,9 @@ export class Relay {
     source.on("close", () => queueDelivery(() => destination.close()));
     source.on("message", (data) =>
       queueDelivery(async () => {
-        await this.inspectMessage(sender, JSON.parse(data));
-        destination.send(await rewriteText(String(data)));
+        const message = JSON.parse(data);
+        const replacement = await this.inspectMessage(sender, message);
+        destination.send(await rewriteText(JSON.stringify(replacement ?? message)));
       }),
     );
   }

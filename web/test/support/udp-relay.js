@@ -1,7 +1,7 @@
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
 
-const LOOPBACK = "127.0.0.1";
+import { MEDIA_IP } from "./cluster.js";
 
 /** A NAT in front of one UDP port of a node. */
 export class UdpRelay {
@@ -16,11 +16,11 @@ export class UdpRelay {
       const canPass = () => !isBlocked() && !this.#deadPorts.has(source.port);
       if (!this.#mappings.has(source.port)) {
         const sendReply = (reply) => canPass() && this.#listener.send(reply, source.port, source.address);
-        this.#mappings.set(source.port, createSocket("udp4", sendReply).bind(0, LOOPBACK));
+        this.#mappings.set(source.port, createSocket("udp4", sendReply).bind(0, MEDIA_IP));
       }
-      if (canPass()) this.#mappings.get(source.port).send(packet, nodePort, LOOPBACK);
+      if (canPass()) this.#mappings.get(source.port).send(packet, nodePort, MEDIA_IP);
     });
-    await once(this.#listener.bind(0, LOOPBACK), "listening");
+    await once(this.#listener.bind(0, MEDIA_IP), "listening");
     return this.#listener.address().port;
   }
 
