@@ -40,8 +40,6 @@ export class Driver {
   readonly #runStep = (): void => {
     const effects = stepClient(this.#client, performance.now(), this.#inputs.splice(0));
     clearTimeout(this.#timer);
-    if (this.#client.state === "ended") this.#listeners.abort();
-    else this.#timer = setTimeout(this.#runStep, Math.ceil(getNextTimeout(this.#client)));
     for (const effect of effects) {
       try {
         if ("socket" in effect) this.#sockets.applyEffect(effect.socket);
@@ -51,6 +49,12 @@ export class Driver {
         // For example, the WebSocket constructor refuses a ws:// URL on an HTTPS page.
         this.queueInput({ type: "abort", error: { code: "browser_error", message: String(error) } });
       }
+    }
+    if (this.#client.state === "ended") {
+      this.#listeners.abort();
+      this.media.closeSupersededPeer();
+    } else {
+      this.#timer = setTimeout(this.#runStep, Math.ceil(getNextTimeout(this.#client)));
     }
   };
 }

@@ -4,6 +4,9 @@ import { type NegotiationOutput, Negotiator } from "./negotiator.js";
 import { Peer } from "./peer.js";
 import type { Input, MediaEffect, TransportSelection } from "./state/io.js";
 
+/** Bounds how long a superseded peer waits for the next transport's receivers. */
+const SUPERSEDED_PEER_TIMEOUT_MS = 2000;
+
 export interface MediaHost {
   handleInput: (input: Input) => void;
   /** Called when a result of `findReceiver` may have changed. */
@@ -16,6 +19,8 @@ export class MediaDriver {
   readonly #host: MediaHost;
   readonly #iceTransportPolicy: RTCIceTransportPolicy | undefined;
   readonly #transports = new Map<number | undefined, { id: number; peer: Peer; negotiator: Negotiator }>();
+  /** A closed transport that no longer sends. Closing its peer before there are new receivers would blank the videos. */
+  #superseded?: { peer: Peer; timer: number };
   #selection: TransportSelection = { isSwitching: false };
   #sources: ReadonlyMap<string, MediaStreamTrack> = new Map();
 
@@ -43,8 +48,7 @@ export class MediaDriver {
         peer.setIceServers(effect.iceServers);
         return this.#reportOutput(id, negotiator.resumeNegotiation());
       case "closeTransport":
-        this.#transports.delete(id);
-        return peer.close();
+        return this.#closeTransport(id, peer);
     }
   }
 
@@ -58,7 +62,21 @@ export class MediaDriver {
   findReceiver(trackId: string): RTCRtpReceiver | undefined {
     const current = this.#transports.get(this.#selection.currentId)?.peer.findReceiver(trackId);
     const previous = this.#transports.get(this.#selection.previousId)?.peer.findReceiver(trackId);
-    return current && !current.track.muted ? current : (previous ?? current);
+    return current && !current.track.muted ? current : (previous ?? current ?? this.#superseded?.peer.findReceiver(trackId));
+  }
+
+  readonly closeSupersededPeer = (): void => {
+    clearTimeout(this.#superseded?.timer);
+    this.#superseded?.peer.close();
+    this.#superseded = undefined;
+  };
+
+  #closeTransport(id: number, peer: Peer): void {
+    this.#transports.delete(id);
+    if (id !== this.#selection.currentId) return peer.close();
+    this.closeSupersededPeer();
+    this.#superseded = { peer, timer: setTimeout(this.closeSupersededPeer, SUPERSEDED_PEER_TIMEOUT_MS) };
+    peer.setSources(new Map()).catch(() => peer.close());
   }
 
   #openTransport(id: number, iceServers: RTCIceServer[]): void {
@@ -77,6 +95,7 @@ export class MediaDriver {
       (output) => {
         this.#host.handleInput({ type: "negotiated", transportId, output });
         this.#routeMedia();
+        if (output.message?.reply) this.closeSupersededPeer();
       },
       (error: unknown) => this.#failTransport(transportId, error),
     );

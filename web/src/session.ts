@@ -95,7 +95,10 @@ export class Session extends Emitter<SessionEvents> {
 
   async publish(track: LocalTrack): Promise<void> {
     if (this.#usedTrackIds.has(track.id)) {
-      throw new RsfuError({ code: "track_exists", message: `track ${track.id} has been published before; create a new LocalTrack` });
+      throw new RsfuError({
+        code: "track_exists",
+        message: `track ${track.id} has been published before; create a new LocalTrack`,
+      });
     }
     this.#addLocalTrack(track);
     try {

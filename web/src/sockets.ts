@@ -40,7 +40,12 @@ export class SocketDriver {
     if (performance.now() >= (this.#probingEndTimes.get(url) ?? 0)) return this.#openSocket(generation, url);
     const probe = new AbortController();
     this.#probes.set(generation, probe);
-    fetch(url.replace(/^ws/, "http") + PROBE_PATH, { mode: "no-cors", cache: "no-store", credentials: "omit", signal: probe.signal })
+    fetch(url.replace(/^ws/, "http") + PROBE_PATH, {
+      mode: "no-cors",
+      cache: "no-store",
+      credentials: "omit",
+      signal: probe.signal,
+    })
       .then(() => {
         if (!probe.signal.aborted) this.#openSocket(generation, url);
       })

@@ -267,10 +267,13 @@ function restrictCodecs(transceiver) {
 }
 
 // src/media.ts
+var SUPERSEDED_PEER_TIMEOUT_MS = 2e3;
 var MediaDriver = class {
   #host;
   #iceTransportPolicy;
   #transports = /* @__PURE__ */ new Map();
+  /** A closed transport that no longer sends. Closing its peer before there are new receivers would blank the videos. */
+  #superseded;
   #selection = { isSwitching: false };
   #sources = /* @__PURE__ */ new Map();
   constructor(host, iceTransportPolicy) {
@@ -295,8 +298,7 @@ var MediaDriver = class {
         peer.setIceServers(effect.iceServers);
         return this.#reportOutput(id, negotiator.resumeNegotiation());
       case "closeTransport":
-        this.#transports.delete(id);
-        return peer.close();
+        return this.#closeTransport(id, peer);
     }
   }
   /** Sets the media to send, by track id. */
@@ -308,7 +310,19 @@ var MediaDriver = class {
   findReceiver(trackId) {
     const current = this.#transports.get(this.#selection.currentId)?.peer.findReceiver(trackId);
     const previous = this.#transports.get(this.#selection.previousId)?.peer.findReceiver(trackId);
-    return current && !current.track.muted ? current : previous ?? current;
+    return current && !current.track.muted ? current : previous ?? current ?? this.#superseded?.peer.findReceiver(trackId);
+  }
+  closeSupersededPeer = () => {
+    clearTimeout(this.#superseded?.timer);
+    this.#superseded?.peer.close();
+    this.#superseded = void 0;
+  };
+  #closeTransport(id, peer) {
+    this.#transports.delete(id);
+    if (id !== this.#selection.currentId) return peer.close();
+    this.closeSupersededPeer();
+    this.#superseded = { peer, timer: setTimeout(this.closeSupersededPeer, SUPERSEDED_PEER_TIMEOUT_MS) };
+    peer.setSources(/* @__PURE__ */ new Map()).catch(() => peer.close());
   }
   #openTransport(id, iceServers) {
     const peer = new Peer(
@@ -325,6 +339,7 @@ var MediaDriver = class {
       (output) => {
         this.#host.handleInput({ type: "negotiated", transportId, output });
         this.#routeMedia();
+        if (output.message?.reply) this.closeSupersededPeer();
       },
       (error) => this.#failTransport(transportId, error)
     );
@@ -389,7 +404,12 @@ var SocketDriver = class {
     if (performance.now() >= (this.#probingEndTimes.get(url) ?? 0)) return this.#openSocket(generation, url);
     const probe = new AbortController();
     this.#probes.set(generation, probe);
-    fetch(url.replace(/^ws/, "http") + PROBE_PATH, { mode: "no-cors", cache: "no-store", credentials: "omit", signal: probe.signal }).then(() => {
+    fetch(url.replace(/^ws/, "http") + PROBE_PATH, {
+      mode: "no-cors",
+      cache: "no-store",
+      credentials: "omit",
+      signal: probe.signal
+    }).then(() => {
       if (!probe.signal.aborted) this.#openSocket(generation, url);
     }).catch(() => this.#handleInput({ type: "closed", generation }));
   }
@@ -1146,8 +1166,6 @@ var Driver = class {
   #runStep = () => {
     const effects = stepClient(this.#client, performance.now(), this.#inputs.splice(0));
     clearTimeout(this.#timer);
-    if (this.#client.state === "ended") this.#listeners.abort();
-    else this.#timer = setTimeout(this.#runStep, Math.ceil(getNextTimeout(this.#client)));
     for (const effect of effects) {
       try {
         if ("socket" in effect) this.#sockets.applyEffect(effect.socket);
@@ -1156,6 +1174,12 @@ var Driver = class {
       } catch (error) {
         this.queueInput({ type: "abort", error: { code: "browser_error", message: String(error) } });
       }
+    }
+    if (this.#client.state === "ended") {
+      this.#listeners.abort();
+      this.media.closeSupersededPeer();
+    } else {
+      this.#timer = setTimeout(this.#runStep, Math.ceil(getNextTimeout(this.#client)));
     }
   };
 };
@@ -1367,7 +1391,10 @@ var Session = class extends Emitter {
   }
   async publish(track) {
     if (this.#usedTrackIds.has(track.id)) {
-      throw new RsfuError({ code: "track_exists", message: `track ${track.id} has been published before; create a new LocalTrack` });
+      throw new RsfuError({
+        code: "track_exists",
+        message: `track ${track.id} has been published before; create a new LocalTrack`
+      });
     }
     this.#addLocalTrack(track);
     try {

@@ -37,12 +37,17 @@ test("markup in a display name or a room name is shown as text", async () => {
   }
 });
 
-test("the buttons mute, kill the owner and leave, and a reload keeps the mute", async () => {
+test("the buttons mute, share a screen, kill the owner and leave, and a reload keeps the mute", async () => {
   const [tutor, student] = [await joinClassroom("Grace", fixture.room), await joinClassroom("Ada", fixture.room)];
   const video = await tutor.waitForSelector(".tile:nth-child(2) video");
   await waitForNewFrames(video);
   await student.click("#microphone");
   await waitForText(tutor, ".tile:nth-child(2) .badge", "muted");
+
+  await student.click("#screen");
+  await waitForNewFrames(await tutor.waitForSelector(".tile.screen video"));
+  await student.click("#screen");
+  await tutor.waitForSelector(".tile.screen", { hidden: true });
 
   const { owner } = await fixture.cluster.getRoom(fixture.room);
   await tutor.locator(`[aria-label="Kill ${owner}"]`).click();

@@ -78,7 +78,10 @@ test(`${COLLISION_COUNT} forced collisions, some crossing an ICE restart, settle
 
   for (let count = 1; count <= COLLISION_COUNT; count++) {
     const provokeBrowserOffer = count % COLLISIONS_PER_ICE_RESTART === 0 ? restartIce : toggleScreen;
-    await collider.forceCollision(() => provokeBrowserOffer(student), () => toggleScreen(tutor));
+    await collider.forceCollision(
+      () => provokeBrowserOffer(student),
+      () => toggleScreen(tutor),
+    );
     assert.ok(collider.collisionCount >= count, `only ${collider.collisionCount} of ${count} offers collided`);
     if (count % COLLISIONS_PER_PLAYBACK_CHECK === 0) {
       await Promise.all([

@@ -77,7 +77,11 @@ test("a track shows that the node has paused it", async () => {
   const videoId = await student.page.evaluate(() => application.findPlayer("video").track.id);
   for (const trackIds of [[videoId], []]) {
     relay.inspectMessage = (_, { heartbeat, epoch }) => heartbeat && { epoch, paused: { track_ids: trackIds } };
-    await student.page.waitForFunction((paused) => application.findPlayer("video").track.paused === paused, {}, trackIds.length > 0);
+    await student.page.waitForFunction(
+      (paused) => application.findPlayer("video").track.paused === paused,
+      {},
+      trackIds.length > 0,
+    );
   }
 });
 

@@ -1,16 +1,19 @@
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, rm } from "node:fs/promises";
+import { mkdtemp, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { promisify } from "node:util";
 
 import { waitUntil } from "./wait.js";
 
 export const RSFU_BINARY = join(import.meta.dirname, "../../../bin/rsfu");
 /** Firefox sends no media to a loopback address. */
 export const MEDIA_IP = process.env.RSFU_TEST_MEDIA_IP ?? "127.0.0.1";
+
+const runCommand = promisify(execFile);
 
 /** An `rsfu dev` process, controlled through the API of its classroom. */
 export class DevCluster {
@@ -20,11 +23,13 @@ export class DevCluster {
     commandArguments.push("--", `--media-ip=${MEDIA_IP}`, ...nodeArguments);
     const child = spawn(RSFU_BINARY, commandArguments, { stdio: ["ignore", "pipe", "inherit"] });
     const exited = once(child, "exit");
+    let url;
     for await (const line of createInterface(child.stdout)) {
-      const [url] = line.match(/http:\/\/localhost:\d+/) ?? [];
-      if (url) return Object.assign(new DevCluster(), { child, exited, directory, url });
+      url ??= line.match(/classroom at (\S+)/)?.[1];
+      const adminUrl = line.match(/admin API: (\S+)/)?.[1];
+      if (adminUrl) return Object.assign(new DevCluster(), { child, exited, directory, url, adminUrl });
     }
-    throw new Error("rsfu dev exited before it printed the classroom URL");
+    throw new Error("rsfu dev exited before it printed its URLs");
   }
 
   async stop() {
@@ -45,6 +50,19 @@ export class DevCluster {
 
   runNodeAction(node, action) {
     return this.#callApi(`nodes/${node}/${action}`, { method: "POST" });
+  }
+
+  /** Runs `rsfu room` with `commandArguments`. */
+  async moderateRoom(...commandArguments) {
+    const tokenPath = join(this.directory, "admin.token");
+    const { stdout: token } = await runCommand(RSFU_BINARY, ["secret", "admin", `--key-file=${this.directory}/key`]);
+    await writeFile(tokenPath, token, { mode: 0o600 });
+    await runCommand(RSFU_BINARY, [
+      "room",
+      `--admin-url=${this.adminUrl}`,
+      `--admin-token-file=${tokenPath}`,
+      ...commandArguments,
+    ]);
   }
 
   async #callApi(path, options) {

@@ -1,0 +1,29 @@
+# Moving a browser between transports
+
+**Problem.** The Go client writes SDP synchronously, so every `hello` carries an offer and a standby can forget its SDP. In a browser an offer
+is asynchronous, needs an `RTCPeerConnection`, and can never drop a section. Media elements must also survive the change of connection.
+
+All numbers: Chromium 156, loopback, 2 cores that other jobs kept at a load average of 10 to 35, with the tests' scheduling weight raised.
+
+## Decisions
+
+- **A cold `hello` has no offer.** A search dials every known node twice a second, and a peer connection for each would be wasted. Only the
+  welcomed attempt gets one. The uplink pays one more round trip, which overlaps the DTLS handshake. The other design was not built.
+- **A standby offers the real tracks, and its resume repeats that same offer.** The node has reset its negotiator and answers again; the browser
+  is already stable and ignores that answer. The `hello` needs no SDP operation, and sending starts with `replaceTrack`. The server did not change.
+- **Every resume on the same owner restarts ICE.** A page cannot tell whether its address changed, and the restart keeps DTLS. The longest
+  video gap after an address change was 720 ms, of which up to 500 ms is detection.
+
+Two people, 5 runs: 150 to 199 ms of freeze on a crash, 79 to 103 ms on a planned restart, 493 to 669 ms on a pause. A browser that receives 65
+tracks in a room of 40, 2 runs each: 333 and 474 ms on a crash, 159 and 176 ms on a planned restart.
+
+## What failed
+
+| Attempt | Result | Now |
+| --- | --- | --- |
+| Rolling back a transport's first offer | The SDP exchange completes, which is all that the earlier SDP-only test checked. But ICE stayed `new`, without a candidate pair | The connection is replaced, as it has no state yet |
+| `addTrack(new)`, then `removeTrack(old)` on the element's stream | No media after a handover. Both tracks have the same id, so Chromium ignored the first call | Remove, then add |
+| The same with a clone, which has a new id | Works in Chromium. Firefox showed no more video | Remove, then add. Firefox fires `ended`, and `play()` continues |
+| Closing the old peer connection at the `welcome` | The video was blank in 3 to 7 samples taken 10 ms apart, and in 2 to 4 if the ended track stayed in the stream | It is closed once the new receivers exist: no blank sample |
+| Relying on `autoplay` | The audio element stayed paused in the headless shell | An explicit `play()` |
+| Firefox against 127.0.0.1 | It forms no candidate pair, even with `media.peerconnection.ice.loopback` or `force_interface` | A non-loopback `--media-ip`; tested in a network namespace |

@@ -1,0 +1,34 @@
+/* global application */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { useFixture } from "../support/fixture.js";
+import { waitUntil } from "../support/wait.js";
+
+const fixture = useFixture();
+
+function listSentKinds({ page }) {
+  return page.evaluate(() =>
+    application.connections.flatMap((connection) => connection.getSenders()).flatMap(({ track }) => track?.kind ?? []),
+  );
+}
+
+test("a moderator's mute, change of grants and ban stop the browser from sending", async () => {
+  const [tutor, student] = await fixture.joinPair();
+  const moderateStudent = (action, ...flags) => fixture.cluster.moderateRoom(action, fixture.room, "student", ...flags);
+
+  await moderateStudent("mute", "--kinds=audio");
+  await student.page.waitForFunction(() => application.localTracks.audio.muted);
+  assert.deepEqual(await listSentKinds(student), ["video"]);
+  await student.page.evaluate(() => application.session.setMuted(application.localTracks.audio, false));
+  await tutor.waitForPlayback(2);
+
+  await moderateStudent("grant", "--publish=audio");
+  await student.waitForEvent({ type: "grants_changed" });
+  assert.deepEqual(await listSentKinds(student), ["audio"]);
+  await tutor.waitForPlayback(1);
+
+  await moderateStudent("ban");
+  assert.equal(await waitUntil("the session ends", async () => (await student.getRecord()).endCode), "banned");
+});
