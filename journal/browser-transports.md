@@ -25,5 +25,5 @@ tracks in a room of 40, 2 runs each: 333 and 474 ms on a crash, 159 and 176 ms o
 | `addTrack(new)`, then `removeTrack(old)` on the element's stream | No media after a handover. Both tracks have the same id, so Chromium ignored the first call | Remove, then add |
 | The same with a clone, which has a new id | Works in Chromium. Firefox showed no more video | Remove, then add. Firefox fires `ended`, and `play()` continues |
 | Closing the old peer connection at the `welcome` | The video was blank in 3 to 7 samples taken 10 ms apart, and in 2 to 4 if the ended track stayed in the stream | It is closed once the new receivers exist: no blank sample |
-| Relying on `autoplay` | The audio element stayed paused in the headless shell | An explicit `play()` |
+| Attaching an empty stream, and adding the audio track later | The element stayed paused. The wrong guess was an autoplay policy: `play()` cleared `paused` and the statistics showed decoded audio, but the element never left `HAVE_NOTHING`. The test of the manual's example found it | `srcObject` is set again, and every test requires that `currentTime` advances |
 | Firefox against 127.0.0.1 | It forms no candidate pair, even with `media.peerconnection.ice.loopback` or `force_interface` | A non-loopback `--media-ip`; tested in a network namespace |

@@ -76,6 +76,9 @@ export class RemoteTrackHandle implements RemoteTrack {
   readonly #startPlayback = (): void => {
     if (!this.#receiver) return;
     for (const element of this.#elements) {
+      if (element.srcObject !== this.#stream) continue;
+      // In Chromium, an element that loaded an empty stream does not start when an audio track is added.
+      if (element.readyState === element.HAVE_NOTHING) element.srcObject = this.#stream;
       // An autoplay policy refuses audio until the user has interacted with the page.
       element.play().catch(() => addEventListener("click", this.#startPlayback, { once: true, capture: true }));
     }

@@ -1271,6 +1271,8 @@ var RemoteTrackHandle = class {
   #startPlayback = () => {
     if (!this.#receiver) return;
     for (const element of this.#elements) {
+      if (element.srcObject !== this.#stream) continue;
+      if (element.readyState === element.HAVE_NOTHING) element.srcObject = this.#stream;
       element.play().catch(() => addEventListener("click", this.#startPlayback, { once: true, capture: true }));
     }
   };

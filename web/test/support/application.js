@@ -33,11 +33,13 @@ class Player {
 
   async #recordAudio() {
     let previousCount = 0;
+    let previousPosition = 0;
     while (this.element.isConnected) {
       const { totalSamplesReceived = 0, concealedSamples = 0 } = await this.getInboundStats();
       const decodedCount = totalSamplesReceived - concealedSamples;
-      if (decodedCount > previousCount && !this.element.paused) this.progressTimes.push(Date.now());
+      if (decodedCount > previousCount && this.element.currentTime !== previousPosition) this.progressTimes.push(Date.now());
       previousCount = decodedCount;
+      previousPosition = this.element.currentTime;
       await new Promise((resolve) => setTimeout(resolve, AUDIO_POLL_INTERVAL_MS * document.querySelectorAll("audio").length));
     }
   }
