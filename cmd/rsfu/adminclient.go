@@ -14,20 +14,21 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/admin"
 	"github.com/wovenleaf/rsfu/internal/certificate"
+	"github.com/wovenleaf/rsfu/internal/node"
 	"github.com/wovenleaf/rsfu/internal/textfile"
 )
 
 // adminFlags are shared by the commands that call the admin API.
 type adminFlags struct {
-	AdminURL       *url.URL `required:"" env:"RSFU_ADMIN_URL" placeholder:"URL" help:"http:// or https:// URL of any node's --admin-listen address."`
-	AdminTokenFile string   `required:"" env:"RSFU_ADMIN_TOKEN_FILE" placeholder:"FILE" help:"File with the bearer token, from rsfu keygen or rsfu secret admin."`
-	CAFile         string   `name:"ca-file" env:"RSFU_CA_FILE" placeholder:"FILE" help:"PEM certificates that verify the node. Default: the system's."`
-	JSON           bool     `help:"Print JSON instead of a table."`
+	AdminURL       string `required:"" env:"RSFU_ADMIN_URL" placeholder:"URL" help:"http:// or https:// URL of any node's --admin-listen address."`
+	AdminTokenFile string `required:"" env:"RSFU_ADMIN_TOKEN_FILE" placeholder:"FILE" help:"File with the bearer token, from rsfu keygen or rsfu secret admin."`
+	CAFile         string `name:"ca-file" env:"RSFU_CA_FILE" placeholder:"FILE" help:"PEM certificates that verify the node. Default: the system's."`
+	JSON           bool   `help:"Print JSON instead of a table."`
 }
 
 func (f *adminFlags) newClient() (admin.Client, error) {
-	if f.AdminURL.Host == "" || f.AdminURL.Scheme != "http" && f.AdminURL.Scheme != "https" {
-		return admin.Client{}, fmt.Errorf("--admin-url is %q, expected http://HOST:PORT or https://HOST:PORT", f.AdminURL.Redacted())
+	if !isSecureURL(f.AdminURL) {
+		return admin.Client{}, fmt.Errorf("--admin-url is %q, expected https://HOST:PORT or, on loopback, http://HOST:PORT", f.AdminURL)
 	}
 	token, err := textfile.Read(f.AdminTokenFile)
 	if err != nil {
@@ -39,7 +40,13 @@ func (f *adminFlags) newClient() (admin.Client, error) {
 			return admin.Client{}, fmt.Errorf("--ca-file: %w", err)
 		}
 	}
-	return admin.Client{URL: f.AdminURL.String(), Token: token, HTTP: &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}}, nil
+	return admin.Client{URL: f.AdminURL, Token: token, HTTP: &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}}, nil
+}
+
+// isSecureURL reports whether a request to text keeps its bearer token off the network in plaintext.
+func isSecureURL(text string) bool {
+	parsed, err := url.Parse(text)
+	return err == nil && (parsed.Scheme == "https" && parsed.Host != "" || parsed.Scheme == "http" && node.IsLoopback(parsed.Host))
 }
 
 // view prints the resources of one type.

@@ -26,6 +26,15 @@ func TestAdminCommandVerifiesTheNodeWithTheCAFile(t *testing.T) {
 	arguments := []string{"node", "list", "--admin-url", server.URL, "--admin-token-file", tokenPath}
 	require.ErrorContains(t, runCommand(arguments), "certificate")
 	require.NoError(t, runCommand(append(arguments, "--ca-file", caPath)))
+	require.NoError(t, os.WriteFile(tokenPath, []byte("other"), 0o600))
+	require.ErrorContains(t, runCommand(append(arguments, "--ca-file", caPath)), "bearer token does not match")
+}
+
+func TestAdminURLNeedsTLSOffLoopback(t *testing.T) {
+	for _, adminURL := range []string{"http://192.0.2.1:7882", "192.0.2.1:7882", "https://"} {
+		_, err := (&adminFlags{AdminURL: adminURL}).newClient()
+		require.ErrorContains(t, err, "expected https://HOST:PORT")
+	}
 }
 
 func TestCellQuotesInvisibleCharacters(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -52,8 +53,9 @@ func SendCall[T any](ctx context.Context, client Client, call Call) (output T, e
 		return output, err
 	}
 	var refusal protocol.Error
-	if json.NewDecoder(response.Body).Decode(&refusal) != nil || refusal.Code == "" {
-		return output, fmt.Errorf("%s %s returned %s", call.Method, request.URL.Redacted(), response.Status)
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxBodyBytes))
+	if json.Unmarshal(body, &refusal) != nil || refusal.Code == "" {
+		return output, fmt.Errorf("%s %s returned %s: %.120q", call.Method, request.URL.Redacted(), response.Status, bytes.TrimSpace(body))
 	}
 	return output, &refusal
 }

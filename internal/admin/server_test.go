@@ -178,3 +178,9 @@ func TestReleasedRoomCanBeReadAndModeratedUntilItExpires(t *testing.T) {
 	require.Equal(t, http.StatusOK, f.sendRequest("DELETE", "/v1/rooms/algebra/bans/alice", "").Code)
 	require.Len(t, f.commands, 1)
 }
+
+func TestIdempotencyKeyIsLimitedInLength(t *testing.T) {
+	call := admin.Call{Method: "POST", Path: []string{"rooms", "algebra", "close"}, IdempotencyKey: strings.Repeat("k", 257)}
+	_, err := admin.SendCall[room.ModerationResult](t.Context(), newFixture(t, "algebra").startClient(), call)
+	require.ErrorContains(t, err, "Idempotency-Key has 257 bytes")
+}

@@ -44,7 +44,7 @@ func (a *Agent) handleMoveRoom(request MoveRoom) {
 	case running == nil:
 		result.Err = fmt.Errorf("%w: node %q, room %q", ErrNotOwner, a.self.Name, request.Room)
 	case a.moves[request.Room] != nil:
-		result.Err = fmt.Errorf("%w to node %q", ErrMoveInProgress, a.moves[request.Room].target.Name)
+		result.Err = fmt.Errorf("%w to node %q, and waits until every client has connected there", ErrMoveInProgress, a.moves[request.Room].target.Name)
 	case request.TargetName == a.self.Name:
 		result.Ownership = a.directory.getOwner(request.Room).Ownership
 	default:

@@ -49,7 +49,7 @@ func (c *Config) checkPrivateAddresses() error {
 	}
 	var errs []error
 	requireLoopback := func(setting, address string) {
-		if !isLoopback(address) {
+		if !IsLoopback(address) {
 			errs = append(errs, fmt.Errorf("%s %s is not on loopback, so tls-directory is required; see rsfu keygen", setting, address))
 		}
 	}
@@ -63,8 +63,8 @@ func (c *Config) checkPrivateAddresses() error {
 	return errors.Join(errs...)
 }
 
-// isLoopback tests a HOST:PORT without resolving it.
-func isLoopback(address string) bool {
+// IsLoopback tests a HOST:PORT without resolving it.
+func IsLoopback(address string) bool {
 	host, _, _ := net.SplitHostPort(address)
 	ip, _ := netip.ParseAddr(host)
 	return host == "localhost" || ip.IsLoopback()
