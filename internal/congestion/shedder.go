@@ -15,8 +15,9 @@ const (
 	// batch within half of maxBatchDelay.
 	shedFactor   = 0.6
 	recoveryStep = 0.05
-	// At maxMediaDelay all video is shed at once, and from then on audio that is this late.
-	maxMediaDelay = 250 * time.Millisecond
+	// At maxVideoDelay all video is shed at once, and from then on audio that has waited maxAudioDelay.
+	maxVideoDelay = 250 * time.Millisecond
+	maxAudioDelay = time.Second
 )
 
 // Shedder limits the video of a room whose packets wait for the server's processors. The zero value
@@ -40,7 +41,7 @@ func (s *Shedder) RecordBatch(now time.Time, delay time.Duration) {
 	}
 	s.batchCount = 0
 	switch {
-	case s.minDelay >= maxMediaDelay:
+	case s.minDelay >= maxVideoDelay:
 		s.shedShare = 1
 	case s.minDelay >= maxBatchDelay:
 		s.shedShare = 1 - (1-s.shedShare)*shedFactor
@@ -52,7 +53,7 @@ func (s *Shedder) RecordBatch(now time.Time, delay time.Duration) {
 // IsTooLate reports whether a packet that has spent delay in the server is to be dropped. That keeps a
 // node that cannot even carry the audio responsive to connectivity checks.
 func (s *Shedder) IsTooLate(delay time.Duration) bool {
-	return s.shedShare == 1 && delay >= maxMediaDelay
+	return s.shedShare == 1 && delay >= maxAudioDelay
 }
 
 // IsShedding reports whether LimitCount may reduce a count.
