@@ -44,6 +44,14 @@ func IsFeedback(packet []byte) bool {
 	return packet[0]&rtcpFormatMask == feedbackFormat && packet[1] == feedbackPacketType
 }
 
+// CountStatuses returns how many packets a feedback message claims to cover.
+func CountStatuses(message []byte) int {
+	if len(message) < chunksOffset {
+		return 0
+	}
+	return int(binary.BigEndian.Uint16(message[statusCountOffset:]))
+}
+
 // packetReport is what feedback tells about one packet.
 type packetReport struct {
 	sequenceNumber uint16
@@ -54,10 +62,10 @@ type packetReport struct {
 
 // parseFeedback calls visit for each packet that a feedback message covers, up to its first malformed part.
 func parseFeedback(message []byte, visit func(packetReport)) {
-	if len(message) < chunksOffset {
+	statusCount := CountStatuses(message)
+	if statusCount == 0 {
 		return
 	}
-	statusCount := int(binary.BigEndian.Uint16(message[statusCountOffset:]))
 	chunks, deltas := splitChunks(message[chunksOffset:], statusCount)
 	report := packetReport{
 		sequenceNumber: binary.BigEndian.Uint16(message[baseSequenceOffset:]),

@@ -77,3 +77,17 @@ func TestFloodFromOnePeerDoesNotDisplaceTheOthers(t *testing.T) {
 	require.EqualValues(t, 7, room.engine.Stats().Drops.RateLimited)
 	require.GreaterOrEqual(t, room.drainSockets()[1], packetsPerFrame)
 }
+
+func TestAddressChangesCannotForceAKeyframeForEveryFrame(t *testing.T) {
+	room := newSteppedRoom(t, 2)
+	room.entries[1].Uplinks, room.entries[0].Downlinks = nil, nil
+	room.connectPeers()
+	subscriber, requestCount := room.router.peers[peerKey{transportID: 1}], room.engine.Stats().KeyframeRequests
+	const frameCount = 150
+	for range frameCount {
+		subscriber.applyPathUpdate(subscriber.address, transport.PathUpdate[clientAddress]{Accepted: true, Moved: true})
+		room.forwardFrames(0)
+		room.forwardFrames(2)
+	}
+	require.InDelta(t, 22, room.engine.Stats().KeyframeRequests-requestCount, 2, "a burst of 3, and 2 per second")
+}

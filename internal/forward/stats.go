@@ -36,7 +36,7 @@ type Drops struct {
 	// UnknownSSRC datagrams come from a client's address but belong to none of its uplinks.
 	UnknownSSRC uint64 `json:"unknown_ssrc"`
 	Muted       uint64 `json:"muted"`
-	// RateLimited datagrams exceed their publisher's bitrate limit or its share of the room's queue.
+	// RateLimited datagrams exceed their sender's bitrate or feedback limit, or its share of the room's queue.
 	RateLimited uint64 `json:"rate_limited"`
 	// Overload datagrams waited too long in a room that has already shed all its video.
 	Overload uint64 `json:"overload"`
@@ -114,7 +114,7 @@ func (e *Engine) countDrop(err error) {
 		e.incrementCounter(replayedDrops)
 	case errors.Is(err, errUnknownSSRC):
 		e.incrementCounter(unknownSSRCDrops)
-	case errors.Is(err, errQueueFull):
+	case errors.Is(err, errQueueFull), errors.Is(err, transport.ErrRateLimited):
 		e.incrementCounter(rateLimitedDrops)
 	default:
 		e.incrementCounter(malformedDrops)

@@ -16,6 +16,8 @@ var (
 	skippedIndexLimit = rateLimit{interval: 5 * time.Millisecond, burst: 256}
 	// keyframeRequestLimit keeps one subscriber from turning a shared track into keyframes only.
 	keyframeRequestLimit = rateLimit{interval: 500 * time.Millisecond, burst: 3}
+	// feedbackLimit is about a hundred times the packet rate of a member of a 40-person room.
+	feedbackLimit = rateLimit{interval: 2 * time.Microsecond, burst: 250_000}
 )
 
 // tokenBucket is the state of a rateLimit. The zero value is full.
@@ -37,6 +39,16 @@ func (b *tokenBucket) takeTokens(now time.Time, limit rateLimit, count int) bool
 // is ready to use.
 type RetransmissionBudget struct {
 	bucket tokenBucket
+}
+
+// FeedbackBudget limits the work that one transport's RTCP causes. The zero value is full.
+type FeedbackBudget struct {
+	bucket tokenBucket
+}
+
+// AllowMessage reports whether a message of byteCount bytes that names packetCount packets is within the limit.
+func (b *FeedbackBudget) AllowMessage(now time.Time, byteCount, packetCount int) bool {
+	return b.bucket.takeTokens(now, feedbackLimit, byteCount+packetCount)
 }
 
 const (

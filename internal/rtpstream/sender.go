@@ -35,9 +35,9 @@ type Sender struct {
 
 	stream table.Stream
 	// TransportNumbers belongs to the caller that encrypts the output.
-	TransportNumbers                 NumberHistory
-	statistics                       senderStatistics
-	skippedIndexes, keyframeRequests tokenBucket
+	TransportNumbers                               NumberHistory
+	statistics                                     senderStatistics
+	skippedIndexes, keyframeRequests, cacheLookups tokenBucket
 }
 
 // Stream returns the outgoing stream.
@@ -75,15 +75,15 @@ func (s *Sender) Rewrite(now time.Time, source Packet) (Packet, bool) {
 }
 
 // Retransmit returns the packet that has sequenceNumber in the current segment, if the source's cache
-// has it and budget allows it.
+// has it and budget allows it. A packet that the source lost takes nothing from budget.
 func (s *Sender) Retransmit(now time.Time, sequenceNumber uint16, cache *Cache, budget *RetransmissionBudget) (Packet, bool) {
 	nextSourceIndex := s.nextIndex - s.indexOffset
 	distance := uint64(uint16(s.nextIndex-1)-sequenceNumber) + 1
-	if !s.hasSegment || distance > nextSourceIndex-s.minSourceIndex || !budget.bucket.takeTokens(now, retransmissionLimit, 1) {
+	if !s.hasSegment || distance > nextSourceIndex-s.minSourceIndex || !s.cacheLookups.takeTokens(now, retransmissionLimit, 1) {
 		return Packet{}, false
 	}
 	source, found := cache.Find(now, nextSourceIndex-distance)
-	if !found {
+	if !found || !budget.bucket.takeTokens(now, retransmissionLimit, 1) {
 		return Packet{}, false
 	}
 	return s.Rewrite(now, source)

@@ -188,3 +188,17 @@ func TestReconcileStreamsReplacesOnlyChangedStreams(t *testing.T) {
 	require.Same(t, audioSender, senders[audioStream.SSRC])
 	require.Equal(t, screenStream, senders[videoStream.SSRC].Stream())
 }
+
+func TestNACKsForMissingPacketsDoNotUseTheSharedBudget(t *testing.T) {
+	var cache Cache
+	var budget RetransmissionBudget
+	lossy, healthy := new(SenderRegistry).OpenSender(videoStream), new(SenderRegistry).OpenSender(audioStream)
+	rewriteIndex(t, lossy, 0)
+	for range 2 * retransmissionLimit.burst {
+		lossy.Retransmit(startTime, 0, &cache, &budget)
+	}
+	rewriteIndex(t, healthy, 0)
+	cache.Add(startTime, Packet{})
+	_, ok := healthy.Retransmit(startTime, 0, &cache, &budget)
+	require.True(t, ok)
+}

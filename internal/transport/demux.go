@@ -13,6 +13,7 @@ var (
 	ErrMalformed       = errors.New("malformed packet")
 	ErrUnauthenticated = errors.New("packet failed authentication")
 	ErrReplayed        = errors.New("packet index was already received")
+	ErrRateLimited     = errors.New("feedback exceeds its rate limit")
 )
 
 // Protocol identifies what a datagram carries.

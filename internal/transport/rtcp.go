@@ -20,6 +20,8 @@ const (
 	rtcpClearBytes = 8
 	// srtcpEncryptionFlag shares a word with the SRTCP index.
 	srtcpEncryptionFlag = 1 << 31
+	// An entry of a NACK has nackEntryBytes and names up to packetsPerNACKEntry.
+	nackEntryBytes, packetsPerNACKEntry = 4, 17
 )
 
 // Feedback is the content of an SRTCP packet, without the message types that rsfu ignores.
@@ -69,8 +71,6 @@ func (s *Session) ReceiveRTCP(now time.Time, datagram []byte, plaintext *Plainte
 	return feedback, err
 }
 
-// parseCompound passes transport-wide feedback to the Estimator itself, because pion/rtcp would allocate
-// for every packet that it covers.
 func (s *Session) parseCompound(now time.Time, compound []byte) (feedback Feedback, err error) {
 	for len(compound) > 0 {
 		var header rtcp.Header
@@ -78,17 +78,52 @@ func (s *Session) parseCompound(now time.Time, compound []byte) (feedback Feedba
 			return Feedback{}, ErrMalformed
 		}
 		data := compound[:4*(int(header.Length)+1)]
-		if compound = compound[len(data):]; congestion.IsFeedback(data) {
-			s.Estimator.ReceiveFeedback(now, data)
-			continue
+		if err := s.parseMessage(now, header, data, &feedback); err != nil {
+			return Feedback{}, err
 		}
-		packets, err := rtcp.Unmarshal(data)
-		if err != nil {
-			return Feedback{}, ErrMalformed
-		}
-		feedback.addPacket(packets[0])
+		compound = compound[len(data):]
 	}
 	return feedback, nil
+}
+
+// parseMessage passes transport-wide feedback to the Estimator itself, because pion/rtcp would allocate
+// for every packet that it covers.
+func (s *Session) parseMessage(now time.Time, header rtcp.Header, data []byte, feedback *Feedback) error {
+	packet, packetCount := newEmptyPacket(header), 0
+	if _, isNACK := packet.(*rtcp.TransportLayerNack); isNACK {
+		packetCount = len(data) / nackEntryBytes * packetsPerNACKEntry
+	} else if congestion.IsFeedback(data) {
+		packetCount = congestion.CountStatuses(data)
+	}
+	switch {
+	case !s.feedbackBudget.AllowMessage(now, len(data), packetCount):
+		return ErrRateLimited
+	case congestion.IsFeedback(data):
+		s.Estimator.ReceiveFeedback(now, data)
+	case packet != nil && packet.Unmarshal(data) != nil:
+		return ErrMalformed
+	default:
+		feedback.addPacket(packet)
+	}
+	return nil
+}
+
+// newEmptyPacket returns nil for a message type that is not part of Feedback.
+func newEmptyPacket(header rtcp.Header) rtcp.Packet {
+	switch {
+	case header.Type == rtcp.TypeSenderReport:
+		return &rtcp.SenderReport{}
+	case header.Type == rtcp.TypeReceiverReport && header.Count > 0:
+		return &rtcp.ReceiverReport{}
+	case header.Type == rtcp.TypeTransportSpecificFeedback && header.Count == rtcp.FormatTLN:
+		return &rtcp.TransportLayerNack{}
+	case header.Type == rtcp.TypePayloadSpecificFeedback && header.Count == rtcp.FormatPLI:
+		return &rtcp.PictureLossIndication{}
+	case header.Type == rtcp.TypePayloadSpecificFeedback && header.Count == rtcp.FormatFIR:
+		return &rtcp.FullIntraRequest{}
+	default:
+		return nil
+	}
 }
 
 func (f *Feedback) addPacket(packet rtcp.Packet) {

@@ -37,6 +37,7 @@ type Session struct {
 	// feedbackSSRC is the sender of all outgoing SRTCP packets, and rtcpIndex is the last one's index.
 	feedbackSSRC, rtcpIndex uint32
 	remoteRTCP              windowHistory
+	feedbackBudget          rtpstream.FeedbackBudget
 	// rtcpAssociatedData is a buffer. A local variable would escape to the heap.
 	rtcpAssociatedData [rtcpClearBytes + srtcpIndexBytes]byte
 }
