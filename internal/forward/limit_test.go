@@ -43,14 +43,16 @@ func TestCongestionPausesOnlyVideoAndItReturnsOnAKeyframe(t *testing.T) {
 }
 
 func TestDelayedRoomShedsVideo(t *testing.T) {
-	room := newSteppedRoom(t, 11)
-	room.connectPeers()
-	for range 5 {
-		room.now = room.now.Add(300 * time.Millisecond)
-		room.router.shedder.RecordBatch(room.now, 300*time.Millisecond)
+	for delay, pausesPerSubscriber := range map[time.Duration]int{200 * time.Millisecond: 4, 300 * time.Millisecond: 10} {
+		room := newSteppedRoom(t, 11)
+		room.connectPeers()
+		for range 5 {
+			room.now = room.now.Add(300 * time.Millisecond)
+			room.router.shedder.RecordBatch(room.now, delay)
+		}
+		room.forwardFrames(11)
+		require.EqualValues(t, 11*pausesPerSubscriber, room.engine.Stats().VideoPauses)
 	}
-	room.forwardFrames(11)
-	require.EqualValues(t, 11*4, room.engine.Stats().VideoPauses)
 }
 
 func TestPublisherAboveItsBitrateLimitIsNotForwarded(t *testing.T) {
