@@ -23,9 +23,16 @@ function waitForText(page, selector, text) {
 }
 
 async function waitForNewFrames(video) {
-  const countFrames = () => video.evaluate((element) => element.getVideoPlaybackQuality().totalVideoFrames);
-  const initialCount = await countFrames();
-  await waitUntil("the video plays", async () => (await countFrames()) > initialCount + 10);
+  const counter = await video.evaluateHandle((element) => {
+    const counter = { frameCount: 0 };
+    const countFrame = () => {
+      counter.frameCount++;
+      element.requestVideoFrameCallback(countFrame);
+    };
+    element.requestVideoFrameCallback(countFrame);
+    return counter;
+  });
+  await waitUntil("the video plays", () => counter.evaluate(({ frameCount }) => frameCount > 10));
 }
 
 test("markup in a display name or a room name is shown as text", async () => {
