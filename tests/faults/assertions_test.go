@@ -34,6 +34,17 @@ func (r *completedRun) countRestoreSamples(action string) int {
 	return int(r.Restore[action].Count)
 }
 
+// readFirstRoom returns the history of the first room of the scenario's first group.
+func (r *completedRun) readFirstRoom(t *testing.T) (*history.Run, []history.Record) {
+	recorded, err := history.ReadRun(r.historyDirectory)
+	require.NoError(t, err)
+	name := r.input.ExpandParticipants()[0].Room
+	index := slices.IndexFunc(recorded.Rooms, func(room history.RoomFile) bool { return room.Name == name })
+	records, err := history.ReadRoom(r.historyDirectory, recorded, index)
+	require.NoError(t, err)
+	return recorded, records
+}
+
 type assertion func(*testing.T, *completedRun)
 
 func assertPromisesHeld(t *testing.T, run *completedRun) {
@@ -111,10 +122,7 @@ func assertNoInterruption(t *testing.T, run *completedRun) {
 // must apply one left event, for that client, committed by a later owner than that of its first event.
 func assertSingleLeftEvent(t *testing.T, run *completedRun) {
 	assert.Positive(t, run.countCases(expiryCheck), "cases of the expiry check")
-	recorded, err := history.ReadRun(run.historyDirectory)
-	require.NoError(t, err)
-	records, err := history.ReadRoom(run.historyDirectory, recorded, 0)
-	require.NoError(t, err)
+	recorded, records := run.readFirstRoom(t)
 
 	var absentIdentity string
 	var connectedClients []int

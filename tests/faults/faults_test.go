@@ -47,6 +47,8 @@ var testCases = []testCase{
 	{name: "store-outage", assertions: []assertion{assertNoInterruption}, extend: extendStoreOutage},
 	{name: "repeated-restarts", assertions: []assertion{assertTakeover, assertHandover, assertRestoreSamplesCoverFaults}, extend: repeatRestarts},
 	{name: "network-switches", assertions: []assertion{assertSwitchesResumed}},
+	{name: "blocked-udp", assertions: []assertion{assertTakeover, assertAllRestored(scenario.KillNode), assertMediaWhileUDPBlocked}},
+	{name: "limited-bandwidth", assertions: []assertion{assertVideoPausedAndResumed, assertAllPublicationsTimed}},
 	{name: "paused-store-members"},
 	{name: "owner-unreachable-by-clients", assertions: []assertion{assertTakeover, assertAllRestored(scenario.PartitionNode)}},
 	{name: "continuous-renegotiation", assertions: []assertion{assertCollisionsSettled}},

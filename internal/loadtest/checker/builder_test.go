@@ -33,6 +33,8 @@ type builder struct {
 	state   roster
 	members []*member
 	sources map[string]*source
+	// handover is the phase that each welcome carries.
+	handover protocol.HandoverPhase
 
 	// alice publishes "microphone" and "camera", and bob publishes "voice".
 	alice, bob *member
@@ -209,7 +211,7 @@ func (m *member) attach(participants []protocol.Participant) {
 	}
 	welcome := protocol.Welcome{
 		Room: roomName, RoomInstance: roomInstance, Identity: m.identity, SessionID: m.sessionID,
-		TransportID: m.transportID, Node: m.node, Sequence: m.getSequence(), Participants: participants,
+		TransportID: m.transportID, Node: m.node, Sequence: m.getSequence(), Participants: participants, Handover: m.handover,
 	}
 	m.receive(protocol.ServerMessage{Welcome: &welcome})
 	m.record.RecordAttached(m.generation, m.epoch, welcome)

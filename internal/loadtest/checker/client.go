@@ -47,8 +47,8 @@ type client struct {
 // the last, so the idle time and the withdrawn resumes are not part of an outage.
 type connection struct {
 	hello, welcome, attached, closed *history.Record
-	// firstAttempt is the earliest hello that welcome may answer: a standby can carry several resumes.
-	firstAttempt *history.Record
+	// attempts are its resumes and their withdrawals, in order: a standby can carry several.
+	attempts []*history.Record
 	// reconnectStart is the first sign of the outage that this connection ended.
 	reconnectStart history.Time
 }
@@ -145,17 +145,21 @@ func (c *client) addSent(record *history.Record) (err error) {
 	markSent := func(q *request) { q.firstSent = cmp.Or(q.firstSent, record) }
 	switch message := record.Sent; {
 	case message.Hello != nil:
-		opened := &connection{hello: record, firstAttempt: record}
-		if previous := c.connections[record.Generation]; previous != nil && previous.hello.Sent.Hello.Resume != nil {
-			opened.firstAttempt = previous.firstAttempt
+		opened := &connection{hello: record}
+		if previous := c.connections[record.Generation]; previous != nil {
+			opened.attempts = previous.attempts
 		}
 		c.connections[record.Generation] = opened
 		c.firstHello = cmp.Or(c.firstHello, record)
 		if resume := message.Hello.Resume; resume != nil {
+			opened.attempts = append(opened.attempts, record)
 			for _, pending := range resume.Requests {
 				err = errors.Join(err, c.updateRequest(pending.ID, markSent))
 			}
 		}
+	case message.Withdraw && c.connections[record.Generation] != nil:
+		standby := c.connections[record.Generation]
+		standby.attempts = append(standby.attempts, record)
 	case message.Request != nil:
 		err = c.updateRequest(message.Request.ID, markSent)
 	case message.Negotiation != nil && c.isAttachedTo(record.Generation):

@@ -54,16 +54,20 @@ func (r *room) findTimelyHandover(fault history.Fault) (period interval, found b
 	return period, found
 }
 
-// isLateInHandover reports whether a handover timed out within period while the first offer on the new
-// transport of c had no reply. Its streams are then interrupted at the timeout, not at its reconnect.
-func (r *room) isLateInHandover(c *client, period interval) bool {
+// isLateInHandover reports whether c explains a gap: a handover timed out within tolerance of it while
+// the first offer on the new transport of c had no reply, and the gap ended with that negotiation.
+func (r *room) isLateInHandover(c *client, missing gap, tolerance time.Duration) bool {
+	vicinity := missing.dropped.expand(tolerance)
 	return slices.ContainsFunc(c.attachments, func(attachment *connection) bool {
-		if attachment.getWelcome().Handover == protocol.HandoverNone {
+		deadline := r.findClaim(attachment) + handoverNegotiationTimeout
+		if attachment.getWelcome().Handover == protocol.HandoverNone || !vicinity.contains(interval{deadline, deadline}) {
 			return false
 		}
-		deadline := r.findClaim(attachment) + handoverNegotiationTimeout
-		firstExchange := interval{attachment.hello.Time, attachment.attached.Time + handoverSchedulingMargin}
-		return period.contains(interval{deadline, deadline}) && c.signaling.findLastReply(firstExchange) > deadline
+		attached := attachment.attached.Time
+		replied := c.signaling.findLastReply(interval{attached, attached + handoverSchedulingMargin})
+		// The tracks of a collided or outdated first offer are in the next one.
+		settled := c.signaling.findLastReply(interval{attached, replied + handoverSchedulingMargin})
+		return replied > deadline && missing.sent.end <= settled+tolerance
 	})
 }
 

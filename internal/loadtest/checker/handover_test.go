@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -70,4 +71,92 @@ func TestRefusedStandbyDoesNotEndTheSession(t *testing.T) {
 	b.bob.sendStandbyHello(protocol.Hello{Standby: &protocol.StandbyRequest{Room: roomName}})
 	b.bob.record.RecordReceived(b.bob.generation+1, "", protocol.ServerMessage{Error: &protocol.Error{Code: protocol.CodeSessionNotFound}})
 	assert.Empty(t, b.finishRun().Violations)
+}
+
+// lateHandover is a move in which one client's first offer is answered late, and bob misses packets of
+// alice's microphone. Its times count packet intervals from the claim.
+type lateHandover struct {
+	phase                     protocol.HandoverPhase
+	lateIdentity              string
+	replyAt, gapStart, gapEnd int
+	expectedViolationCount    int
+}
+
+func (h lateHandover) runTest(t *testing.T) {
+	b := newBuilder(t)
+	b.join(history.ClientInfo{Identity: "carol"})
+	b.advance(3 * time.Second)
+	b.recorder.StartFault(history.Fault{Action: history.RestartNode, Node: b.node.Name})
+	b.moveRoom()
+	b.handover = h.phase
+	b.resumeAll()
+	late := b.members[slices.IndexFunc(b.members, func(m *member) bool { return m.identity == h.lateIdentity })]
+	late.sendOffer()
+	for step := range max(h.replyAt, h.gapEnd) + 1 {
+		if step == h.replyAt {
+			late.receiveAnswer()
+		}
+		switch step {
+		case h.gapStart:
+			b.bob.droppedTrackID = "microphone"
+		case h.gapEnd:
+			b.bob.droppedTrackID = ""
+		}
+		b.advance(packetInterval)
+	}
+	result := b.finishRun()
+
+	assert.Len(t, result.Violations, h.expectedViolationCount)
+	assert.Equal(t, h.expectedViolationCount, result.Checks[checkPackets-1].ViolationCount)
+	assert.EqualValues(t, h.gapEnd-h.gapStart, result.Measurements.PacketsLost)
+}
+
+func TestHandoverTimeoutExcusesOnlyTheGapOfALateNegotiation(t *testing.T) {
+	for name, h := range map[string]lateHandover{
+		"late publisher":         {protocol.HandoverPrepare, "alice", 22, 18, 24, 0},
+		"late subscriber":        {protocol.HandoverPrepare, "bob", 15, 13, 16, 0},
+		"late third client":      {protocol.HandoverPrepare, "carol", 22, 18, 24, 1},
+		"timely reply":           {protocol.HandoverPrepare, "alice", 9, 13, 15, 1},
+		"move without handover":  {protocol.HandoverNone, "alice", 22, 18, 24, 1},
+		"gap after the timeout":  {protocol.HandoverPrepare, "alice", 22, 22, 24, 1},
+		"gap outlasts the reply": {protocol.HandoverPrepare, "alice", 12, 18, 50, 1},
+	} {
+		t.Run(name, h.runTest)
+	}
+}
+
+func TestWelcomeMayAnswerAWithdrawnResumeOnlyIfItCanHaveCrossedTheWithdrawal(t *testing.T) {
+	const long = settleTimeout + time.Second
+	for name, test := range map[string]struct {
+		delay                                  time.Duration
+		isWithdrawn, isNodePaused, isViolation bool
+	}{
+		"recent withdrawal":             {delay: time.Second, isWithdrawn: true},
+		"old withdrawal":                {delay: long, isWithdrawn: true, isViolation: true},
+		"old withdrawal at paused node": {delay: long, isWithdrawn: true, isNodePaused: true},
+		"old resume without withdrawal": {delay: long},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBuilder(t)
+			b.bob.sendStandbyHello(protocol.Hello{Resume: &protocol.Resume{Room: roomName}})
+			if test.isWithdrawn {
+				b.bob.record.RecordSent(b.bob.generation+1, "", protocol.ClientMessage{Withdraw: true})
+			}
+			endPause := func() {}
+			if test.isNodePaused {
+				endPause = b.recorder.StartFault(history.Fault{Action: history.PauseNode, Node: "node-1"})
+			}
+			b.advance(test.delay)
+			endPause()
+			b.killOwner()
+			b.alice.resume()
+			b.alice.makeChange(protocol.ActionMute, "camera")
+			events := b.events
+			b.events = events[:len(events)-1]
+			b.bob.reattach()
+			b.events = events
+			b.bob.deliverEvents()
+			assert.Equal(t, test.isViolation, b.finishRun().Checks[checkOneOrder-1].ViolationCount > 0)
+		})
+	}
 }

@@ -94,6 +94,13 @@ func (s intervalSet) contains(other interval) bool {
 	return slices.ContainsFunc(s, func(element interval) bool { return element.contains(other) })
 }
 
+func (s intervalSet) sumDurations() (total time.Duration) {
+	for _, element := range s {
+		total += element.duration()
+	}
+	return total
+}
+
 // findLasting returns the first element that lasts at least minDuration.
 func (s intervalSet) findLasting(minDuration time.Duration) (interval, bool) {
 	for _, element := range s {

@@ -139,10 +139,30 @@ func (r *room) checkNotWithdrawn(c *client, connection *connection) {
 		return
 	}
 	// An owner whose commit has an unknown outcome does not know an event that only its successor has sent.
-	if next.Epoch < epoch || next.Epoch == epoch && getTime(next.sentByCommitter) < connection.firstAttempt.Time {
+	if next.Epoch < epoch || next.Epoch == epoch && getTime(next.sentByCommitter) < r.findEarliestHello(c, connection) {
 		r.reportViolation(checkOneOrder, c, evidence{next.seen, connection.hello, connection.welcome},
 			"event %d of epoch %d was withdrawn: the log of epoch %d ends at %d", next.Sequence, next.Epoch, epoch, welcome.Sequence)
 	}
+}
+
+// findEarliestHello returns the send time of the earliest hello that the welcome may answer. A welcome
+// can cross a withdrawal, but not after settleTimeout plus the RTT without a fault that delays either.
+func (r *room) findEarliestHello(c *client, connection *connection) history.Time {
+	delays := slices.Concat(c.offline, r.findStoreOutages())
+	for _, fault := range r.faults {
+		if fault.Node == connection.getWelcome().Node.Name {
+			delays = append(delays, interval{fault.Start, fault.End})
+		}
+	}
+	earliest := connection.hello.Time
+	for _, record := range slices.Backward(connection.attempts) {
+		if !record.Sent.Withdraw {
+			earliest = record.Time
+		} else if _, hasArrived := (interval{record.Time, connection.welcome.Time}).subtract(delays).findLasting(settleTimeout + c.RTT); hasArrived {
+			break
+		}
+	}
+	return earliest
 }
 
 // checkDurability checks that the observer and the store have every event that was seen before the

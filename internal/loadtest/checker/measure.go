@@ -23,15 +23,22 @@ func (r *room) measureClient(c *client) {
 	if joined := c.findJoinEnd(); joined < c.end {
 		measurements.Join = append(measurements.Join, joined-c.joinCall.Time)
 	}
+	measurements.Publish = append(measurements.Publish, c.listPublishTimes()...)
+}
+
+// listPublishTimes returns the times from a publish call to usable media at c. It covers the tracks that
+// were published unmuted after a join, and that c subscribed to by that event.
+func (c *client) listPublishTimes() (samples []time.Duration) {
 	for _, s := range c.listStreams() {
 		if len(s.subscriptions) == 0 || s.subscriptions[0].start.sequence != s.track.created.sequence ||
 			s.track.created.requested <= s.track.publisher.attachments[0].attached.Time {
 			continue
 		}
 		if usable := s.findUsableMedia(s.subscriptions[0], recovery{}); usable < s.subscriptions[0].active.end {
-			measurements.Publish = append(measurements.Publish, usable-s.track.created.requested)
+			samples = append(samples, usable-s.track.created.requested)
 		}
 	}
+	return samples
 }
 
 // listAckTimes returns the durations of the successful requests that c made within periods.

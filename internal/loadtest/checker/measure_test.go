@@ -195,3 +195,47 @@ func TestOnlyRoomsWithoutOwnerFaultAreUnaffected(t *testing.T) {
 	assert.Equal(t, []int64{3000}, convertToMilliseconds(unaffected.Ack))
 	assert.EqualValues(t, 2, unaffected.PacketsLost)
 }
+
+// publishTrack takes 300 ms to commit the track. It requests no keyframe.
+func (m *member) publishTrack(track protocol.Track) {
+	m.requestID++
+	request := protocol.Request{ID: m.requestID, Action: protocol.ActionPublish, Track: &track}
+	m.record.RecordRequested(request)
+	m.send(protocol.ClientMessage{Request: &request})
+	m.advance(300 * time.Millisecond)
+	m.sources[track.ID] = &source{}
+	m.completeRequest(m.commitRequest(request))
+	m.negotiateAll()
+}
+
+func TestPublishTimeRunsFromTheCallToUsableMediaAtEachPresentSubscriber(t *testing.T) {
+	for name, test := range map[string]struct {
+		track    protocol.Track
+		finish   func(b *builder)
+		expected []int64
+	}{
+		"later joiner": {protocol.Track{Kind: protocol.KindAudio}, func(b *builder) {
+			b.join(history.ClientInfo{Identity: "dave"})
+		}, []int64{400, 400}},
+		"late keyframe": {protocol.Track{Kind: protocol.KindVideo}, func(b *builder) {
+			b.setKeyframeRequests(true)
+		}, []int64{1400, 1400}},
+		"published muted": {protocol.Track{Kind: protocol.KindAudio, Muted: true}, func(b *builder) {
+			b.bob.makeChange(protocol.ActionUnmute, "new")
+		}, nil},
+		"muted before its keyframe": {protocol.Track{Kind: protocol.KindVideo}, func(b *builder) {
+			b.bob.makeChange(protocol.ActionMute, "new")
+			b.bob.makeChange(protocol.ActionUnmute, "new")
+		}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBuilder(t)
+			b.join(history.ClientInfo{Identity: "carol"}, protocol.Track{ID: "initial", Kind: protocol.KindAudio})
+			test.track.ID = "new"
+			b.bob.publishTrack(test.track)
+			b.advance(time.Second)
+			test.finish(b)
+			assert.Equal(t, test.expected, convertToMilliseconds(measureRun(b).Publish))
+		})
+	}
+}

@@ -30,7 +30,9 @@ func (r *room) checkStreams(c *client) {
 		for _, missing := range s.listGaps() {
 			r.checkGap(s, missing, active, connected)
 		}
-		if connected.contains(r.quiet) {
+		reachable := active.intersect(interval{0, never}.subtract(c.outages, s.track.publisher.outages)...)
+		r.checkPauseDuration(s, reachable)
+		if reachable.contains(r.quiet) && !r.isQuietPauseExcused(s) {
 			r.checkQuietDelivery(s)
 		}
 	}
@@ -92,14 +94,15 @@ func (c *client) findApplied(target commit) history.Time {
 }
 
 // checkGap judges and counts one gap. active is when the stream was subscribed, and connected is the
-// part of that without outages.
+// part of that without outages and pauses.
 func (r *room) checkGap(s *stream, missing gap, active, connected intervalSet) {
 	subscriber, publisher := s.subscriber, s.track.publisher
-	vicinity := missing.dropped.expand(observationMargin + subscriber.RTT + publisher.RTT)
+	tolerance := observationMargin + subscriber.RTT + publisher.RTT
+	vicinity := missing.dropped.expand(tolerance)
 	// A gap before the first packet is the edge of the subscription, however late the publisher began.
 	isInterior := missing.previous != nil && active.contains(vicinity) && r.isUninterrupted(s, vicinity)
 	isTooLong := connected.intersect(missing.sent).intersect(s.track.sending...).reachesSettleTimeout()
-	isExplained := r.isLateInHandover(subscriber, vicinity) || r.isLateInHandover(publisher, vicinity)
+	isExplained := r.isLateInHandover(subscriber, missing, tolerance) || r.isLateInHandover(publisher, missing, tolerance)
 	if (isInterior && !isExplained || isTooLong) && !subscriber.Lossy && !publisher.Lossy {
 		r.reportViolation(checkPackets, subscriber, evidence{missing.previous, missing.next},
 			"numbers %d to %d of track %s from %s, sent between %v and %v, are missing on a lossless link",

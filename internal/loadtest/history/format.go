@@ -126,6 +126,8 @@ type ClientInfo struct {
 	Observer bool `json:"observer,omitempty"`
 	// Lossy tells that the link may drop packets, by a loss rate or a bandwidth limit.
 	Lossy bool `json:"lossy,omitempty"`
+	// LosslessWhenQuiet tells that the link is Lossy only by a limit that ends with the measured phase.
+	LosslessWhenQuiet bool `json:"lossless_when_quiet,omitempty"`
 	// RTT is the link's emulated round-trip time plus its jitter.
 	RTT time.Duration `json:"rtt,omitempty"`
 }

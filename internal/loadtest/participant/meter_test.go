@@ -28,7 +28,7 @@ func TestAddedGapIsLargestDelayMinusMedianPerStream(t *testing.T) {
 }
 
 func TestRosterSettlesWhenUnmutedSubscriptionsDeliverNewPackets(t *testing.T) {
-	p := &Participant{Plan: scenario.Participant{Identity: "self"}}
+	p := &Participant{Plan: scenario.Participant{Identity: "self", Group: &scenario.Group{}}}
 	roster := []protocol.Participant{
 		{Identity: "self", Presence: protocol.PresenceConnected, Tracks: []protocol.Track{{ID: "own"}}, AutoSubscribe: true, Exceptions: []string{"declined"}},
 		{Identity: "other", Presence: protocol.PresenceReconnecting, Tracks: []protocol.Track{{ID: "declined"}, {ID: "muted", Muted: true}, {ID: "live"}}},
@@ -38,5 +38,9 @@ func TestRosterSettlesWhenUnmutedSubscriptionsDeliverNewPackets(t *testing.T) {
 	p.Meter.recordPacket("live", 99, 105)
 	require.ErrorContains(t, p.checkRoster(roster, nil, 100), "track live of other")
 	p.Meter.recordPacket("live", 101, 107)
-	assert.NoError(t, p.checkRoster(roster, nil, 100))
+	require.NoError(t, p.checkRoster(roster, nil, 100))
+
+	require.ErrorContains(t, p.checkRoster(roster, []string{"live"}, 100), "track live of other is paused")
+	p.Plan.Group.Network.DownKbps = 100
+	assert.NoError(t, p.checkRoster(roster, []string{"live"}, 200))
 }

@@ -111,7 +111,8 @@ func (p *Participant) prepareJoin() (client.Config, error) {
 	network := p.Plan.Group.Network
 	p.record = p.environment.Recorder.AddClient(p.Plan.Room, history.ClientInfo{
 		Identity: p.Plan.Identity, Group: p.Plan.Group.Name, Observer: p.Plan.IsObserver,
-		Lossy: network.Loss > 0 || network.DownKbps > 0 || p.Plan.IsRateLimited, RTT: network.RTT + network.Jitter,
+		Lossy: network.IsLossy() || p.Plan.IsRateLimited, LosslessWhenQuiet: !network.IsLossy() && p.Plan.IsRateLimited,
+		RTT: network.RTT + network.Jitter,
 	})
 	firstURL := p.newRandom("first node").IntN(len(p.environment.URLs))
 	config := client.Config{

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -155,10 +156,10 @@ func (g *Group) parse(v value, s *Scenario) {
 		optional("count", func(v value) { g.RoomCount = v.parseInteger(1, MaxParticipants) }),
 		required("size", g.parseSize),
 		optional("node", func(v value) { g.Node = v.parseInteger(0, s.Cluster.NodeCount-1) }),
-		optional("publish_at", func(v value) { g.PublishAt = new(v.parseDuration(0, s.Duration)) }),
 		optional("start_at", func(v value) { startAt, g.StartAt = v.parseDuration(0, s.Duration), &startAt }),
 		optional("join_over", func(v value) { g.JoinOver = v.parseDuration(0, MaxDuration) }),
 		optional("end_at", func(v value) { g.EndAt = new(v.parseDuration(startAt, s.Duration)) }),
+		optional("publish_at", func(v value) { g.PublishAt = new(v.parseDuration(startAt, *cmp.Or(g.EndAt, &s.Duration))) }),
 		optional("repeat_every", g.parseRepeatInterval),
 		optional("publish", g.Publish.parse),
 		optional("muted_audio", func(v value) { g.MutedAudio = v.parseFraction() }),

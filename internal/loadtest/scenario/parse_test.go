@@ -77,6 +77,7 @@ func TestParseNamesLineKeyAndValue(t *testing.T) {
 		{"max: 8", "max: 2", `line 12: rooms[0].size.max: got "2", expected an integer from 3 to 99`},
 		{"node: 0", "node: 4", `rooms[0].node: got "4"`},
 		{"end_at: 25s", "end_at: 4s", `rooms[0].end_at: got "4s", expected a duration from 5s to 30s`},
+		{"standby: false", "publish_at: 26s", `rooms[0].publish_at: got "26s", expected a duration from 5s to 25s`},
 		{"muted_audio: 0.7", "muted_audio: 70%", `muted_audio: got "70%", expected a number from 0 to 1`},
 		{"muted_audio: 0.7", "muted_audio: NaN", `muted_audio: got "NaN"`},
 		{"standby: false", "standby:", `standby: got "", expected true or false`},

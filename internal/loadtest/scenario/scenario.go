@@ -117,6 +117,11 @@ type Network struct {
 	UDPBlocked bool
 }
 
+// IsLossy reports whether the link may drop packets, by a loss rate or a bandwidth limit.
+func (n *Network) IsLossy() bool {
+	return n.Loss > 0 || n.DownKbps > 0
+}
+
 // Values that stand in for an index or a count.
 const (
 	// AnyNode lets the cluster place a room.

@@ -1,0 +1,56 @@
+package faults_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/wovenleaf/rsfu/internal/loadtest/history"
+)
+
+// assertMediaWhileUDPBlocked applies to a scenario whose first fault blocks UDP for a client of a room
+// of two, and whose last fault unblocks it. In between, the second owner must carry media both ways.
+func assertMediaWhileUDPBlocked(t *testing.T, run *completedRun) {
+	recorded, records := run.readFirstRoom(t)
+	kill := recorded.Faults[slices.IndexFunc(recorded.Faults, func(fault history.Fault) bool { return fault.Action == history.KillNode })]
+	var unblockedAt history.Time
+	for _, fault := range recorded.Faults {
+		unblockedAt = max(unblockedAt, fault.Start)
+	}
+	receivers := map[int]bool{}
+	for _, record := range records {
+		if record.Kind == history.KindPacketsReceived && record.Packets.Node != kill.Node && record.Packets.FirstArrival < unblockedAt {
+			receivers[record.Client] = true
+		}
+	}
+	assert.Len(t, receivers, 2, "clients that received through the second owner while UDP was blocked")
+}
+
+// assertVideoPausedAndResumed applies to one room with a temporary bandwidth limit. Each limited client
+// must have been told of a pause, and later that no track is paused. Check 19 covers the delivery.
+func assertVideoPausedAndResumed(t *testing.T, run *completedRun) {
+	assert.Positive(t, run.VideoPauses, "video pauses")
+	_, records := run.readFirstRoom(t)
+	var limitedClients []int
+	wasPaused, lastPausedTrackIDs := map[int]bool{}, map[int][]string{}
+	for _, record := range records {
+		switch {
+		case record.Kind == history.KindClient && record.Info.LosslessWhenQuiet:
+			limitedClients = append(limitedClients, record.Client)
+		case record.Kind == history.KindReceived && record.Received.Paused != nil:
+			lastPausedTrackIDs[record.Client] = record.Received.Paused.TrackIDs
+			wasPaused[record.Client] = wasPaused[record.Client] || len(record.Received.Paused.TrackIDs) > 0
+		}
+	}
+	assert.NotEmpty(t, limitedClients)
+	for _, client := range limitedClients {
+		assert.True(t, wasPaused[client], "client %d had video paused", client)
+		assert.Empty(t, lastPausedTrackIDs[client], "paused tracks of client %d at the end", client)
+	}
+}
+
+// assertAllPublicationsTimed applies to one room in which everyone publishes audio and video at publish_at.
+func assertAllPublicationsTimed(t *testing.T, run *completedRun) {
+	assert.EqualValues(t, 2*run.Participants*(run.Participants-1), run.Publish.Count, "publish samples")
+}
