@@ -28,9 +28,12 @@ func (c *client) createTrack() protocol.Track {
 	return track
 }
 
-// forgetDeniedTrack gives up a track that the owner refused, which only changed grants may cause.
+// forgetDeniedTrack gives up a track that the owner refused, which only grants without its kind may cause.
 func (c *client) forgetDeniedTrack(trackID, reason string) {
-	if !c.world.wasModerated(c.claims.Room, c.claims.Identity, room.ModerationSetGrants) {
+	if !slices.ContainsFunc(c.world.moderationCalls, func(call *moderationCall) bool {
+		return call.roomName == c.claims.Room && call.Identity == c.claims.Identity &&
+			call.Action == room.ModerationSetGrants && !slices.Contains(call.Grants.Publish, c.trackKinds[trackID])
+	}) {
 		failf("%s had track %s rejected: %s", c, trackID, reason)
 	}
 	c.trackIDs = slices.DeleteFunc(c.trackIDs, func(id string) bool { return id == trackID })

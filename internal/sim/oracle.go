@@ -100,7 +100,10 @@ func (o *oracle) checkNewEvent(history *roomHistory, event protocol.Event) {
 	if event.Type == protocol.EventLeft {
 		c.endReason = event.Reason
 		o.world.counts["left: "+string(event.Reason)]++
-		if event.Reason != protocol.CodeSessionLeft && !isModeratorRemoval(event) && c.longestAbsence < resumeWindow {
+		wasRequested := event.Reason == protocol.CodeSessionLeft ||
+			event.Reason == protocol.CodeSessionRemoved && o.world.wasModerated(c.claims.Room, event.Identity, room.ModerationRemove) ||
+			event.Reason == protocol.CodeRoomClosed && o.world.wasModerated(c.claims.Room, "", room.ModerationClose)
+		if !wasRequested && c.longestAbsence < resumeWindow {
 			failf("%s was removed (%s) without having been away for %s", c, event.Reason, resumeWindow)
 		}
 	}

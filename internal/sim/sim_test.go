@@ -18,7 +18,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestSeedsKeepPromises")
-	seedCount = flag.Uint64("seeds", 1000, "number of seeds of TestSeedsKeepPromises")
+	seedCount = flag.Uint64("seeds", 1200, "number of seeds of TestSeedsKeepPromises")
 	trace     = flag.Bool("trace-seed", false, "run only -first-seed, and print every fault and message")
 )
 
