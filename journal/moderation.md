@@ -35,7 +35,8 @@ The request that opens a released room for a command also lets a ban precede the
 - **Reads go to the store, not to the owner.** They need no forwarding and work during a failover. Lists read all owner and node records once per page, as the
   first update of a watch, instead of keeping a second copy of the routing cache. `go test ./tests/admin -run '^$' -bench Lists -benchtime 10x`, with 6,000 rooms of 5
   in one store member, run once on 2 cores at a load average above 20: 390 ms for 100 rooms, 1,780 ms for 1,000, 88 ms for the nodes and 4 ms for a room's participants.
-  Most of a page's time is the one log read per room that yields `participant_count`.
+  Most of a page's time is the one log read per room that yields `participant_count`. A profile of a second run (190 and 776 ms, at a load average of 15 to 19) showed
+  about 6 ms of the node's CPU time to decode the 6,000 records and 0.05 ms to read and restore a room, without gRPC's share, so the reads were not batched.
 - **A request without an idempotency key gets a random one**, because the node's own retries could otherwise mute twice.
 - **A repeated key waits in the queue like a new command.** Answering it at once during a planned handover would confirm a change that the old owner's frozen table may not enforce.
 
