@@ -39,10 +39,11 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 }
 
 func createStream(trackID string, ssrc uint32) table.Stream {
+	extensions := table.Extensions{TransportSequence: sdp.TransportSequenceID}
 	if trackID == camera {
-		return table.Stream{TrackID: trackID, Video: true, SSRC: ssrc, PayloadType: 96}
+		return table.Stream{TrackID: trackID, Video: true, SSRC: ssrc, PayloadType: 96, Extensions: extensions}
 	}
-	return table.Stream{TrackID: trackID, SSRC: ssrc, PayloadType: 111}
+	return table.Stream{TrackID: trackID, SSRC: ssrc, PayloadType: 111, Extensions: extensions}
 }
 
 // testRoom is one room of a running engine. Tests edit the clients' entries and call applyEntries.

@@ -19,9 +19,6 @@ func TestCongestionPausesOnlyVideoAndItReturnsOnAKeyframe(t *testing.T) {
 	room.SetPauseHandler(func(_ uint64, trackIDs []string) { paused.Store(&trackIDs) })
 	tutor, speaker, student := room.addPublisher(camera), room.addPublisher(microphone), room.addClient()
 	student.entry.Downlinks = []table.Stream{createStream(camera, 200), createStream(microphone, 201)}
-	for i := range student.entry.Downlinks {
-		student.entry.Downlinks[i].Extensions.TransportSequence = 3
-	}
 	room.connectClients()
 
 	datagramCount := 0
