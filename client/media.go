@@ -46,6 +46,14 @@ func (r *sendRoute) writeRTP(track *LocalTrack, packet *rtp.Packet) error {
 	return r.previous.writeRTP(track, packet)
 }
 
+func (r *sendRoute) recordDroppedPacket(track *LocalTrack) {
+	for _, selected := range []*mediaTransport{r.current, r.previous} {
+		if selected != nil {
+			selected.RecordDroppedPacket(track.id)
+		}
+	}
+}
+
 func (t *mediaTransport) writeRTP(track *LocalTrack, packet *rtp.Packet) error {
 	if t == nil {
 		return ErrNotSending

@@ -15,7 +15,8 @@ import (
 const trackIDLength = 16
 
 // ErrNotSending is returned for a packet that was dropped because its track is muted or not
-// published, or the session has no media path. Keep writing: sending continues by itself.
+// published, or the session has no media path. Keep writing: sending continues by itself, for video
+// at a keyframe.
 var ErrNotSending = mediaclient.ErrNotSending
 
 // TrackConfig describes a LocalTrack.
@@ -55,10 +56,15 @@ func (t *LocalTrack) ID() string {
 // SDK assigns the SSRC, payload type and sequence number.
 func (t *LocalTrack) WriteRTP(packet *rtp.Packet) error {
 	session := t.session.Load()
-	if session == nil || t.muted.Load() || t.mutedByModerator.Load() || t.unpublished.Load() {
+	if session == nil || t.unpublished.Load() {
 		return ErrNotSending
 	}
-	return session.route.Load().writeRTP(t, packet)
+	route := session.route.Load()
+	if t.muted.Load() || t.mutedByModerator.Load() {
+		route.recordDroppedPacket(t)
+		return ErrNotSending
+	}
+	return route.writeRTP(t, packet)
 }
 
 func (t *LocalTrack) describe() protocol.Track {

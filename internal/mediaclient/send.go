@@ -12,28 +12,47 @@ import (
 	"github.com/wovenleaf/rsfu/internal/transport"
 )
 
+// keyframeRequestInterval is the time between requests to an encoder whose stream waits for a keyframe.
+const keyframeRequestInterval = 200 * time.Millisecond
+
 // sender is one outgoing stream. Its source is the application's packets, numbered in call order.
 type sender struct {
 	*rtpstream.Sender
 	nextSourceIndex uint64
 	cache           rtpstream.Cache
 	clock           rtpstream.ClockReference
+	// needsKeyframe is set after a dropped video packet. That leaves no gap in the sequence numbers, so a
+	// subscriber would decode the following frames against the wrong reference.
+	needsKeyframe       bool
+	keyframeRequestedAt time.Time
+}
+
+func (s *sender) recordDroppedPacket() {
+	s.needsKeyframe = s.Stream().Video && s.nextSourceIndex > 0
+}
+
+// RecordDroppedPacket tells c that the caller withheld a packet of trackID, such as a muted one.
+func (c *Conn) RecordDroppedPacket(trackID string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if s := c.sendersByTrack[trackID]; s != nil {
+		s.recordDroppedPacket()
+	}
 }
 
 // WriteRTP sends the payload, timestamp and marker of packet, which it neither modifies nor retains. The
 // SSRC, payload type and sequence number are the stream's own. It returns ErrNotSending unless c is
-// connected and trackID is negotiated.
+// connected and trackID is negotiated, and for video from a dropped packet until the next keyframe.
 func (c *Conn) WriteRTP(trackID string, packet *rtp.Packet) error {
 	if len(packet.Payload) > transport.MaxPayloadBytes {
 		return fmt.Errorf("the RTP payload has %d bytes, expected at most %d", len(packet.Payload), transport.MaxPayloadBytes)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	s := c.sendersByTrack[trackID]
-	if s == nil || c.state != Connected {
+	s, now := c.sendersByTrack[trackID], time.Now()
+	if s == nil || !c.admitPacket(now, s, packet.Payload) {
 		return ErrNotSending
 	}
-	now := time.Now()
 	// An uplink may start on any packet, so Rewrite drops none. The server waits for the keyframe.
 	source := rtpstream.Packet{
 		Index: s.nextSourceIndex, Timestamp: packet.Timestamp, Marker: packet.Marker, RandomAccess: true, Payload: packet.Payload,
@@ -57,6 +76,19 @@ func (c *Conn) GetSendLimit() float64 {
 
 // The callers of the following methods hold the mutex.
 
+// admitPacket reports whether s can send payload now. It requests the keyframe that s needs.
+func (c *Conn) admitPacket(now time.Time, s *sender, payload []byte) bool {
+	if c.state != Connected {
+		s.recordDroppedPacket()
+		return false
+	}
+	s.needsKeyframe = s.needsKeyframe && !rtpstream.StartsVP8Keyframe(payload)
+	if s.needsKeyframe && now.Sub(s.keyframeRequestedAt) >= keyframeRequestInterval {
+		c.requestKeyframe(s)
+	}
+	return !s.needsKeyframe
+}
+
 func (c *Conn) sendPacket(now time.Time, s *sender, packet rtpstream.Packet) {
 	if datagram := c.session.EncryptRTP(now, c.path.Reserve(), s.Sender, packet); datagram != nil {
 		c.path.WriteDatagram(datagram)
@@ -79,6 +111,7 @@ func (c *Conn) closeSender(s *sender) {
 func (c *Conn) requestKeyframe(s *sender) {
 	if stream := s.Stream(); stream.Video && c.state == Connected && !slices.Contains(c.keyframeTrackIDs, stream.TrackID) {
 		c.keyframeTrackIDs = append(c.keyframeTrackIDs, stream.TrackID)
+		s.keyframeRequestedAt = time.Now()
 		c.wakeControlLoop()
 	}
 }

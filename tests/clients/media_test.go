@@ -1,6 +1,7 @@
 package clients_test
 
 import (
+	"math"
 	"testing"
 
 	"github.com/pion/rtp"
@@ -29,6 +30,25 @@ func TestKeyframeArrivesAlthoughRequestsAreLost(t *testing.T) {
 	expectKeyframe("an unmute", func() { tutor.SetMuted(camera, false) })
 	expectKeyframe("a resume", func() { student.disconnect()() })
 	expectKeyframe("a takeover", c.Nodes[0].Kill)
+}
+
+// An owner that commits a mute and an unmute together neither stops the stream nor requests a keyframe.
+func TestVideoRestartsOnAKeyframeAfterAMuteThatTheOwnerHasNotSeen(t *testing.T) {
+	c := startCluster(t)
+	tutor, student := c.joinParticipant("tutor"), c.joinParticipant("student")
+	camera := tutor.camera.ID()
+	student.waitForPackets(camera)
+	tutor.ignoredRequests.Store(math.MaxInt32)
+	waitUntil(t, "the camera has no pending keyframe", func() bool { return !tutor.keyframeRequested.Load() })
+	student.waitForPackets(camera)
+	count := student.getCount(student.keyframeCounts, camera)
+
+	for _, muted := range []bool{true, false} {
+		tutor.SetMuted(camera, muted)
+		require.ErrorIs(t, tutor.camera.WriteRTP(&rtp.Packet{Payload: interframePayload}), client.ErrNotSending, "muted=%t", muted)
+	}
+	tutor.ignoredRequests.Store(2)
+	waitUntil(t, "a keyframe arrives", func() bool { return student.getCount(student.keyframeCounts, camera) > count })
 }
 
 func TestStreamsDecryptAfterSequenceNumberWrap(t *testing.T) {
