@@ -15,8 +15,10 @@ type RoomID struct {
 
 // Probe asks a node for its incarnation, and reports the sessions that wait for it at the sender.
 type Probe struct {
-	Sender  store.Node    `json:"sender"`
-	Waiting []WaitingRoom `json:"waiting"`
+	Sender store.Node `json:"sender"`
+	// Draining tells that Sender claims no room.
+	Draining bool          `json:"draining"`
+	Waiting  []WaitingRoom `json:"waiting"`
 }
 
 // WaitingRoom lists the sessions of one room whose Hellos a node holds.

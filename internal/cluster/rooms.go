@@ -122,7 +122,7 @@ func (a *Agent) handleRoomStopped(stopped RoomStopped) {
 func (a *Agent) handleProbe(probe Probe) {
 	for _, waiting := range probe.Waiting {
 		if running := a.running[waiting.Room]; running != nil {
-			a.emit(SendToRoom{Room: running.id, Input: owner.Waiting{Node: probe.Sender, Sessions: waiting.Sessions}})
+			a.emit(SendToRoom{Room: running.id, Input: owner.Waiting{Node: probe.Sender, Draining: probe.Draining, Sessions: waiting.Sessions}})
 		}
 	}
 }

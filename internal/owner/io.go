@@ -50,7 +50,9 @@ type Status struct {
 
 // Waiting reports that another node holds resumes of these sessions because they cannot reach this one.
 type Waiting struct {
-	Node     store.Node
+	Node store.Node
+	// Draining tells that Node cannot take the room.
+	Draining bool
 	Sessions []room.SecretHash
 }
 

@@ -51,7 +51,7 @@ func (c *client) observeReachability() {
 	w := c.world
 	anyRunning := slices.ContainsFunc(w.hosts, (*host).isRunning)
 	reachesCluster := slices.ContainsFunc(w.hosts, func(h *host) bool {
-		return h.isRunning() && h.node.canServe(c.claims.Room) && c.canReach(h) && h.storePartitions == 0
+		return h.isRunning() && c.canReach(h) && h.storePartitions == 0
 	})
 	blocked := slices.ContainsFunc(w.hosts, func(h *host) bool { return !c.canReach(h) })
 	peersPartitioned := slices.ContainsFunc(w.hosts, func(h *host) bool { return h.peerPartitions > 0 })
@@ -73,11 +73,6 @@ func (c *client) observeReachability() {
 	if c.endReason == "" {
 		w.schedule(reachabilityInterval, c.observeReachability)
 	}
-}
-
-// canServe is false for a node that an operator has drained, unless it still owns the room.
-func (n *node) canServe(roomName string) bool {
-	return n.operatorDrains == 0 || slices.ContainsFunc(n.rooms, func(r *runningRoom) bool { return r.id.Name == roomName && !r.stopped })
 }
 
 func (o *oracle) checkClientEffect(c *client, effect clientstate.Effect) {
