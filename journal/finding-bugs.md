@@ -60,7 +60,7 @@ check 8. No other check was reported.
 We guessed that the packets were queued when the node died, and that the check's fixed margin was too small for such delays. That was wrong. All three gaps
 lie in a planned handover whose first offer and answer took longer than the new owner's timeout of 1 s:
 
-- Seed 28, twice: the publisher's offer was answered 2.2 s or more after the claim. The old owner had stopped at 1.8 s, so neither node carried the track.
+- Seed 28, twice: the publisher's first offer collided, and its second was answered 2.2 s or more after the claim. The old owner had stopped at 1.8 s, so neither node carried the track.
 - Seed 36: the publisher's answer arrived 1.3 s after the claim, when it switched at once. One subscriber's downlink was not open yet.
 
 That is the documented fallback to a lossy move. The check allowed the loss, but only around the client's reconnect, whereas a fallback loses media at the

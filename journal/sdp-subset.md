@@ -37,5 +37,8 @@ These tests stop at the SDP, so they do not show pion's handshake after a server
 The cost is linear. 800 clients with 80 sections each come to about 0.25 CPU-seconds, and most rooms are far smaller, so we
 kept pion/sdp and did not try a parser of our own. Parsing is where a gain would be.
 
+Header extensions later made each section about 60% longer, and pion/sdp allocated 81 MB for 269 joins. `syntax.go` replaces it: it keeps only the attributes that we
+read, as substrings, in one slice. We did not time that change by itself.
+
 **Open limit.** Chromium's offer was measured at 202 KB for 80 sections. By extrapolation it exceeds the 1 MiB message limit near
 400 sections, below the 800 that a full room allows.

@@ -23,7 +23,7 @@ Measured: 0 allocations per forwarded packet, 60 KB per transport with 39 downli
   renegotiation, and the same SSRC would restart at index 0. The last 128 closed SSRCs now continue exactly. Older ones are folded
   into a floor for new streams, and those that ended above 32,768 are kept, so that the floor stays in rollover counter 0.
 - First idea: queue plaintext from the cache and encrypt at flush, as the forwarding spike queued plaintext. Wrong: the cache can reuse
-  that buffer within the batch, and a retransmission would encrypt other bytes under an old index. Packets are encrypted when queued.
+  that buffer within the batch, and a retransmission would encrypt other bytes under an old index. A queued payload is a copy.
 - First idea: cap the size of one sequence jump. Not enough: 250 per packet passes 32,768 in under 3 s of audio while a subscriber is
   away. Skipped indexes have a rate limit instead, and the server stops sending to a client that has been silent for 6 s.
 - An uplink can be negotiated long before it is committed, so its first packet may not have rollover counter 0. After an
