@@ -37,23 +37,6 @@ type peerKey struct {
 	fingerprint string
 }
 
-// trackKey includes the kind, so that a reused track id never feeds one codec into another's stream.
-type trackKey struct {
-	id      string
-	isVideo bool
-}
-
-// track connects a publisher's uplink to its subscribers' downlinks.
-type track struct {
-	// source is nil while the track has no uplink or is muted.
-	source *uplink
-	// firstIndex is the first packet of source since the track was last unmuted.
-	firstIndex uint64
-	downlinks  []*downlink
-	// uplinkCount includes muted uplinks.
-	uplinkCount int
-}
-
 func newRouter(room *Room) *router {
 	return &router{engine: room.engine, room: room, tracks: map[trackKey]*track{}}
 }
@@ -122,27 +105,4 @@ func (r *router) getTrack(stream table.Stream) *track {
 		r.tracks[key] = &track{}
 	}
 	return r.tracks[key]
-}
-
-func (t *track) setSource(source *uplink) {
-	if t.source == source {
-		return
-	}
-	if t.source = source; source != nil {
-		t.firstIndex = source.NextIndex()
-	}
-	t.restartDownlinks()
-}
-
-func (t *track) restartDownlinks() {
-	for _, d := range t.downlinks {
-		d.restartFromSource()
-	}
-}
-
-func (t *track) requestKeyframe() {
-	if t.source != nil {
-		t.source.RequestKeyframe()
-		t.source.scheduleFeedback()
-	}
 }

@@ -25,8 +25,6 @@ func (input Moderate) applyTo(o *Owner) {
 	}
 }
 
-var errStopped = protocol.Errorf(protocol.CodeRetry, "node no longer owns the room")
-
 // abandonModerations answers every waiting command with err. Those in flight may still commit.
 func (o *Owner) abandonModerations(err *protocol.Error) {
 	for _, command := range o.takeCommands(func(command command) bool { return command.moderation != nil }) {

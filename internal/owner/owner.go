@@ -18,6 +18,8 @@ import (
 // TickInterval is the longest time between two calls of Step.
 const TickInterval = 100 * time.Millisecond
 
+var errStopped = protocol.Errorf(protocol.CodeRetry, "node no longer owns the room")
+
 // Config is fixed for the life of an Owner.
 type Config struct {
 	Room  string
@@ -142,17 +144,4 @@ func (o *Owner) stop(message protocol.ServerMessage) {
 	o.freezeTableIfHandedOver()
 	o.sessions, o.standbys, o.queue, o.attached = nil, nil, nil, nil
 	o.tableChanged = true
-}
-
-func (o *Owner) sendFinalMessage(id ConnectionID) {
-	o.effects.Sends = append(o.effects.Sends, Send{Connection: id, Message: *o.finalMessage})
-}
-
-func (o *Owner) sendMessage(id ConnectionID, message protocol.ServerMessage) {
-	message.Epoch = o.config.Epoch
-	o.effects.Sends = append(o.effects.Sends, Send{Connection: id, Message: message})
-}
-
-func (o *Owner) sendError(id ConnectionID, err *protocol.Error) {
-	o.sendMessage(id, protocol.ServerMessage{Error: err})
 }

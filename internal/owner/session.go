@@ -18,8 +18,6 @@ const (
 	claimGrace = time.Second
 	// reconnectAllowance extends the resume window by the time that the reconnect itself may take.
 	reconnectAllowance = 3 * time.Second
-	// maxEventsPerMessage splits a long replay.
-	maxEventsPerMessage = 256
 )
 
 // session is the volatile state of a live session. Its durations are on the owner's run clock.
@@ -172,27 +170,4 @@ func (o *Owner) decidePresence(builder *room.BatchBuilder, session *session, pre
 	if !o.limiter.isExhausted(session.identity, o.uptime) && builder.SetPresence(session.hash, presence) {
 		o.limiter.chargeCost(session.identity, presenceCost, o.uptime)
 	}
-}
-
-// sendToSession sends message if the session has a connection. A resume recovers what is not sent.
-func (o *Owner) sendToSession(session *session, message protocol.ServerMessage) {
-	if session.connection != nil {
-		session.connection.sentAt = o.uptime
-		o.sendMessage(session.connection.id, message)
-	}
-}
-
-func (o *Owner) sendEvents(session *session, events []protocol.Event) {
-	for chunk := range slices.Chunk(events, maxEventsPerMessage) {
-		o.sendToSession(session, protocol.ServerMessage{Events: chunk})
-	}
-}
-
-func (o *Owner) sendOutcome(session *session, outcome protocol.Outcome) {
-	o.sendToSession(session, protocol.ServerMessage{Outcome: &outcome})
-}
-
-func (o *Owner) sendHeartbeat(session *session, heartbeat protocol.Heartbeat) {
-	heartbeat.Degraded, heartbeat.Handover = o.status.Degraded, o.incoming.phase
-	o.sendToSession(session, protocol.ServerMessage{Heartbeat: &heartbeat})
 }

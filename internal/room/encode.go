@@ -156,15 +156,6 @@ func convertStrings[To, From ~string](items []From) []To {
 	return convertAll(items, func(item From) To { return To(item) })
 }
 
-// convertAll maps items through convert. It returns nil for no items.
-func convertAll[From, To any](items []From, convert func(From) To) []To {
-	var converted []To
-	for _, item := range items {
-		converted = append(converted, convert(item))
-	}
-	return converted
-}
-
 func convertOptional[From, To any](item *From, convert func(*From) *To) *To {
 	if item == nil {
 		return nil

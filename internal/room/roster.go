@@ -193,14 +193,3 @@ func (r Roster) searchIdentity(identity string) (index int, found bool) {
 func indexTrack(tracks []protocol.Track, trackID string) int {
 	return slices.IndexFunc(tracks, func(track protocol.Track) bool { return track.ID == trackID })
 }
-
-// copyWithout returns a copy of items without those that match, or nil if none remain.
-func copyWithout[T any](items []T, matches func(T) bool) []T {
-	var remaining []T
-	for _, item := range items {
-		if !matches(item) {
-			remaining = append(remaining, item)
-		}
-	}
-	return remaining
-}

@@ -2,14 +2,11 @@ package room
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -20,105 +17,7 @@ const (
 	// maxEndedSessions bounds a snapshot. Beyond it, the oldest refused join is forgotten early, or else
 	// the oldest ended session.
 	maxEndedSessions = 1024
-	sessionIDBytes   = 10
 )
-
-// SecretHash identifies a session. The secret itself is never stored.
-type SecretHash [sha256.Size]byte
-
-// HashSecret returns the hash of a client's resume secret.
-func HashSecret(secret string) SecretHash {
-	return sha256.Sum256([]byte(secret))
-}
-
-// DeriveSessionID returns the session's public id.
-func (h SecretHash) DeriveSessionID() string {
-	return hex.EncodeToString(h[:sessionIDBytes])
-}
-
-// Credentials are the private facts of a join.
-type Credentials struct {
-	SecretHash  SecretHash
-	Grants      auth.Grants
-	TokenExpiry time.Time
-	JoinedAt    time.Time
-	// RequestedAutoSubscribe is the join's subscription rule, which applies while Grants allow subscribing.
-	RequestedAutoSubscribe bool
-}
-
-// Session is the private part of a live session.
-type Session struct {
-	Credentials
-	Identity string
-	// Outcomes are those of the last protocol.MaxPendingRequests requests, oldest first.
-	Outcomes []protocol.Outcome
-}
-
-// LastRequestID returns the id of the last request that has an outcome, or 0.
-func (s *Session) LastRequestID() uint64 {
-	if len(s.Outcomes) == 0 {
-		return 0
-	}
-	return s.Outcomes[len(s.Outcomes)-1].RequestID
-}
-
-// FindOutcome returns the stored outcome of requestID.
-func (s *Session) FindOutcome(requestID uint64) (protocol.Outcome, bool) {
-	return findFirst(s.Outcomes, func(outcome protocol.Outcome) bool { return outcome.RequestID == requestID })
-}
-
-// EndedSession remembers why a secret is no longer valid, so that a retried join cannot revive it.
-type EndedSession struct {
-	SecretHash SecretHash
-	Reason     protocol.Error
-	// LastSequence is the event that ended the session, or 0 if its join was refused.
-	LastSequence uint64
-	ExpiresAt    time.Time
-}
-
-// Batch is the unit of commit.
-type Batch struct {
-	Epoch int64
-	// Time is the owner's wall clock. It is compared with tokens, and decides what is forgotten.
-	Time    time.Time
-	Records []Record
-}
-
-// Events returns the events of the batch, with its epoch.
-func (b Batch) Events() []protocol.Event {
-	var events []protocol.Event
-	for _, record := range b.Records {
-		if record.Event != nil {
-			event := *record.Event
-			event.Epoch = b.Epoch
-			events = append(events, event)
-		}
-	}
-	return events
-}
-
-// Record is one change of the State. Exactly one field besides Credentials is set.
-type Record struct {
-	Event *protocol.Event
-	// Credentials accompany a joined or replaced event.
-	Credentials *Credentials
-	// Rejection is a rejected request.
-	Rejection *Rejection
-	// Refusal is a refused join.
-	Refusal *EndedSession
-	// Restriction replaces the one of its identity.
-	Restriction    *Restriction
-	Closure        *Closure
-	Receipt        *Receipt
-	Notification   *Notification
-	DeliveryCursor uint64
-}
-
-// Rejection stores the final outcome of a request that produced no event.
-type Rejection struct {
-	Identity string
-	Outcome  protocol.Outcome
-}
 
 // State is everything that is stored about a room. The zero State is a room before its first batch.
 type State struct {
@@ -265,16 +164,4 @@ func (s *State) storeEnded(now time.Time, ended EndedSession) {
 		index := max(slices.IndexFunc(s.ended, func(other *EndedSession) bool { return other.LastSequence == 0 && other != &ended }), 0)
 		s.ended = slices.Delete(s.ended, index, index+1)
 	}
-}
-
-// appendBounded returns a copy of items that ends with item and keeps the last limit elements.
-func appendBounded[T any](items []T, item T, limit int) []T {
-	return append(slices.Clip(items[max(len(items)+1-limit, 0):]), item)
-}
-
-func findFirst[T any](items []T, matches func(T) bool) (item T, found bool) {
-	if index := slices.IndexFunc(items, matches); index >= 0 {
-		return items[index], true
-	}
-	return item, false
 }

@@ -1,0 +1,41 @@
+package forward
+
+// trackKey includes the kind, so that a reused track id never feeds one codec into another's stream.
+type trackKey struct {
+	id      string
+	isVideo bool
+}
+
+// track connects a publisher's uplink to its subscribers' downlinks.
+type track struct {
+	// source is nil while the track has no uplink or is muted.
+	source *uplink
+	// firstIndex is the first packet of source since the track was last unmuted.
+	firstIndex uint64
+	downlinks  []*downlink
+	// uplinkCount includes muted uplinks.
+	uplinkCount int
+}
+
+func (t *track) setSource(source *uplink) {
+	if t.source == source {
+		return
+	}
+	if t.source = source; source != nil {
+		t.firstIndex = source.NextIndex()
+	}
+	t.restartDownlinks()
+}
+
+func (t *track) restartDownlinks() {
+	for _, d := range t.downlinks {
+		d.restartFromSource()
+	}
+}
+
+func (t *track) requestKeyframe() {
+	if t.source != nil {
+		t.source.RequestKeyframe()
+		t.source.scheduleFeedback()
+	}
+}
