@@ -3,8 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
-	"time"
 
 	"github.com/wovenleaf/rsfu/internal/admin"
 	"github.com/wovenleaf/rsfu/internal/cluster"
@@ -14,30 +12,13 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// RoomSettings apply to every room that a node owns. Their tags define their flags.
-type RoomSettings struct {
-	MaxSessionAge time.Duration `default:"24h" help:"How long after its join a session is ended. 0 disables the limit."`
-	ChangeRate    uint16        `default:"${change_rate}" help:"Cost units a second that one participant may spend on changes; see docs/protocol.md. 0 disables the limit."`
-	WebhookURL    string        `placeholder:"URL" help:"URL to which webhooks are posted. Default: none are sent."`
-}
-
-func (s RoomSettings) validateRoomSettings() error {
-	if s.MaxSessionAge < 0 {
-		return fmt.Errorf("max-session-age is %s, expected a positive duration or 0", s.MaxSessionAge)
-	}
-	if err := webhook.ValidateURL(s.WebhookURL); s.WebhookURL != "" && err != nil {
-		return fmt.Errorf("webhook-url: %w", err)
-	}
-	return nil
-}
-
 // executeCommand carries out a write that the admin API of any node has sent to this one.
 func (n *node) executeCommand(ctx context.Context, command admin.Command) (result room.ModerationResult) {
 	switch {
 	case command.Moderation != nil && command.Moderation.Validate() == nil:
 		return n.moderateRoom(ctx, command.Room, *command.Moderation)
 	case command.Move != nil:
-		if _, err := n.moveRoom(ctx, command.Room, command.Move.Node); errors.Is(err, cluster.ErrNoTarget) {
+		if err := n.moveRoom(ctx, command.Room, command.Move.Node); errors.Is(err, cluster.ErrNoTarget) {
 			result.Error = protocol.Errorf(admin.CodeNoTarget, "%v", err)
 		} else if err != nil {
 			result.Error = protocol.Errorf(protocol.CodeRetry, "%v", err)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/forward"
+	"github.com/wovenleaf/rsfu/internal/webhook"
 )
 
 const (
@@ -97,4 +98,21 @@ func resolveURL(setting, advertised string, listenAddress netip.AddrPort, scheme
 		return "", fmt.Errorf("%s is %q, expected %s://HOST:PORT", setting, advertised, strings.Join(schemes, " or "))
 	}
 	return strings.TrimSuffix(advertised, "/"), nil
+}
+
+// RoomSettings apply to every room that a node owns. Their tags define their flags.
+type RoomSettings struct {
+	MaxSessionAge time.Duration `default:"24h" help:"How long after its join a session is ended. 0 disables the limit."`
+	ChangeRate    uint16        `default:"${change_rate}" help:"Cost units a second that one participant may spend on changes; see docs/protocol.md. 0 disables the limit."`
+	WebhookURL    string        `placeholder:"URL" help:"URL to which webhooks are posted. Default: none are sent."`
+}
+
+func (s RoomSettings) validateRoomSettings() error {
+	if s.MaxSessionAge < 0 {
+		return fmt.Errorf("max-session-age is %s, expected a positive duration or 0", s.MaxSessionAge)
+	}
+	if err := webhook.ValidateURL(s.WebhookURL); s.WebhookURL != "" && err != nil {
+		return fmt.Errorf("webhook-url: %w", err)
+	}
+	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/admin"
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/forward"
 	"github.com/wovenleaf/rsfu/internal/peer"
@@ -59,7 +60,7 @@ func (n *node) servePorts(ports ports) (stop func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	privateHandler, err := n.newPrivateHandler()
+	adminHandler, err := n.newAdminHandler()
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +70,7 @@ func (n *node) servePorts(ports ports) (stop func(), err error) {
 		n.startHTTPServer(ports.client, &http.Server{Handler: n.newClientHandler(), ConnState: n.signaling.TrackConnection}, slog.LevelDebug),
 	}
 	if ports.admin != nil {
-		servers = append(servers, n.startHTTPServer(ports.admin, &http.Server{Handler: privateHandler}, slog.LevelWarn))
+		servers = append(servers, n.startHTTPServer(ports.admin, &http.Server{Handler: adminHandler}, slog.LevelWarn))
 	}
 	return func() {
 		for _, server := range servers {
@@ -87,4 +88,20 @@ func (n *node) startHTTPServer(listener net.Listener, server *http.Server, error
 		}
 	}()
 	return server
+}
+
+// newAdminHandler returns the handler of Config.AdminListenAddress.
+func (n *node) newAdminHandler() (http.Handler, error) {
+	monitoring, err := n.newMonitoringHandler()
+	if err != nil {
+		return nil, err
+	}
+	api, err := admin.NewServer(n.config.Key, n.store, n.peers, func(roomName string) { n.sendToAgent(cluster.OpenRoom{Room: roomName}) })
+	if err != nil {
+		return nil, err
+	}
+	mux := http.NewServeMux()
+	mux.Handle("/v1/", api)
+	mux.Handle("/", monitoring)
+	return mux, nil
 }

@@ -4,30 +4,12 @@ import (
 	"net/http"
 	"net/http/pprof"
 
-	"github.com/wovenleaf/rsfu/internal/admin"
 	"github.com/wovenleaf/rsfu/internal/bearer"
-	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/metrics"
 )
 
 // MetricsPurpose derives the bearer token of /metrics and /debug/pprof/ from the cluster's key.
 const MetricsPurpose = "metrics"
-
-// newPrivateHandler returns the handler of Config.AdminListenAddress.
-func (n *node) newPrivateHandler() (http.Handler, error) {
-	monitoring, err := n.newMonitoringHandler()
-	if err != nil {
-		return nil, err
-	}
-	api, err := admin.NewServer(n.config.Key, n.store, n.peers, func(roomName string) { n.sendToAgent(cluster.OpenRoom{Room: roomName}) })
-	if err != nil {
-		return nil, err
-	}
-	mux := http.NewServeMux()
-	mux.Handle("/v1/", api)
-	mux.Handle("/", monitoring)
-	return mux, nil
-}
 
 // newMonitoringHandler serves metrics and profiles. Off loopback, it requires a bearer token.
 func (n *node) newMonitoringHandler() (http.Handler, error) {

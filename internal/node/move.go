@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
-	"github.com/wovenleaf/rsfu/internal/store"
 )
 
 // pendingMoves connects each cluster.MoveRoom to the caller that waits for its result.
@@ -22,17 +21,17 @@ func (p *pendingMoves) deliverResult(result cluster.MoveFinished) {
 }
 
 // moveRoom hands one of this node's rooms over to the node targetName, or to a chosen one if that is
-// empty, and returns the new owner record. The end of ctx does not cancel the move.
-func (n *node) moveRoom(ctx context.Context, roomName, targetName string) (store.Ownership, error) {
+// empty, and waits for the result. The end of ctx does not cancel the move.
+func (n *node) moveRoom(ctx context.Context, roomName, targetName string) error {
 	requestID, results := n.moves.lastRequestID.Add(1), make(chan cluster.MoveFinished, 1)
 	n.moves.results.Store(requestID, results)
 	n.sendToAgent(cluster.MoveRoom{RequestID: requestID, Room: roomName, TargetName: targetName})
 	select {
 	case result := <-results:
-		return result.Ownership, result.Err
+		return result.Err
 	case <-ctx.Done():
-		return store.Ownership{}, ctx.Err()
+		return ctx.Err()
 	case <-n.ctx.Done():
-		return store.Ownership{}, fmt.Errorf("%w: node %q has stopped", cluster.ErrMoveFailed, n.self.Name)
+		return fmt.Errorf("%w: node %q has stopped", cluster.ErrMoveFailed, n.self.Name)
 	}
 }

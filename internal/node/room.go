@@ -97,16 +97,16 @@ func getEndpoint(media *forward.Room) owner.MediaEndpoint {
 }
 
 func (d *roomDriver) stepUntilStopped(media *forward.Room, machine *owner.Owner) {
-	ticker := time.NewTimer(getTickTimeout())
-	defer ticker.Stop()
+	timer := time.NewTimer(getTickTimeout())
+	defer timer.Stop()
 	var reportedSize owner.Size
 	for {
 		select {
 		case <-d.node.ctx.Done():
 			return
 		case <-d.inbox.Ready():
-		case <-ticker.C:
-			ticker.Reset(getTickTimeout())
+		case <-timer.C:
+			timer.Reset(getTickTimeout())
 		}
 		effects := machine.Step(time.Now(), d.takeInputs()...)
 		if effects.Table != nil {
@@ -123,11 +123,11 @@ func (d *roomDriver) stepUntilStopped(media *forward.Room, machine *owner.Owner)
 	}
 }
 
-// tickEpoch is the phase of every room's ticks, so that their heartbeats share a wakeup.
-var tickEpoch = time.Now()
+// tickOrigin is the phase of every room's ticks, so that their heartbeats share a wakeup.
+var tickOrigin = time.Now()
 
 func getTickTimeout() time.Duration {
-	return owner.TickInterval - time.Since(tickEpoch)%owner.TickInterval
+	return owner.TickInterval - time.Since(tickOrigin)%owner.TickInterval
 }
 
 // takeInputs empties the inbox, and binds each new connection before the owner can welcome it.
