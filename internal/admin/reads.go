@@ -139,7 +139,7 @@ func (s *Server) readState(ctx context.Context, ownership store.Ownership) (room
 	if err != nil {
 		return room.State{}, protocol.Errorf(CodeUnreadableRoom, "log of room %q: %v", ownership.Room, err)
 	}
-	if ownership.Epoch == 0 && restored.State.IsClosed(time.Now()) {
+	if ownership.Epoch == 0 && restored.State.IsExpired(time.Now()) {
 		return room.State{}, protocol.Errorf(CodeNotFound, "room %q was not found", ownership.Room)
 	}
 	return restored.State, nil

@@ -24,7 +24,7 @@ func (o *Owner) startIdleWrite(fence store.Fence) (started bool) {
 		return false
 	}
 	switch {
-	case o.state.IsClosed(o.now):
+	case o.state.IsExpired(o.now):
 		o.write = &write{commit: store.Commit{Fence: fence}}
 	case o.uptime-o.busyAt < IdleTimeout:
 		return false

@@ -12,8 +12,8 @@ type Size struct {
 	ReconnectingCount int
 }
 
-// MeasureSize takes time proportional to the number of subscriptions in state.
-func MeasureSize(state room.State) (size Size) {
+// measureSize takes time proportional to the number of subscriptions in state.
+func measureSize(state room.State) (size Size) {
 	for _, participant := range state.Participants() {
 		size.ParticipantCount++
 		size.SubscriptionCount += state.CountSubscriptions(participant.Identity)
@@ -27,7 +27,7 @@ func MeasureSize(state room.State) (size Size) {
 // Size returns the size of the committed state. It counts again only after an event.
 func (o *Owner) Size() Size {
 	if o.sizeSequence != o.state.Sequence {
-		o.size, o.sizeSequence = MeasureSize(o.state), o.state.Sequence
+		o.size, o.sizeSequence = measureSize(o.state), o.state.Sequence
 	}
 	return o.size
 }

@@ -64,7 +64,7 @@ func (b *BatchBuilder) checkJoin(claims auth.Claims, grants auth.Grants, join pr
 	if !claims.ExpiresAt.After(b.Batch.Time) {
 		return NewTokenExpiredError(claims)
 	}
-	if err := b.State.checkAdmission(claims); err != nil {
+	if err := b.State.checkRestrictions(claims); err != nil {
 		return err
 	}
 	if _, replaces := b.State.FindParticipant(claims.Identity); !replaces && len(b.State.sessions) >= protocol.MaxParticipants {

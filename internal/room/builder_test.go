@@ -214,10 +214,10 @@ func TestRoomClosesWhenItsLastEndedSessionExpires(t *testing.T) {
 	for tokenLifetime, retention := range map[time.Duration]time.Duration{time.Second: time.Minute, time.Hour: time.Hour} {
 		builder, expiry := State{}.BeginBatch(7, startTime), startTime.Add(retention)
 		builder.Join(alice, auth.Claims{Identity: "alice", ExpiresAt: startTime.Add(tokenLifetime)}, protocol.Join{})
-		require.False(t, builder.State.IsClosed(expiry))
+		require.False(t, builder.State.IsExpired(expiry))
 		builder.EndSession(alice, protocol.CodeSessionExpired)
-		require.False(t, builder.State.IsClosed(expiry.Add(-1)))
-		require.True(t, builder.State.IsClosed(expiry))
+		require.False(t, builder.State.IsExpired(expiry.Add(-1)))
+		require.True(t, builder.State.IsExpired(expiry))
 		requireEnded(t, builder.State.BeginBatch(7, expiry.Add(-1)).State, alice, protocol.CodeSessionExpired, 2)
 		require.Empty(t, builder.State.BeginBatch(7, expiry).State.ended)
 	}

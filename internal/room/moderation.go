@@ -118,8 +118,8 @@ func (b *BatchBuilder) Moderate(command Moderation) ModerationResult {
 // moderateIdentity updates the identity's restriction, and its session, if it has one, with one event.
 func (b *BatchBuilder) moderateIdentity(command Moderation) *protocol.Error {
 	restriction, exists := b.State.findRestriction(command.Identity)
-	if !exists && command.Action != ModerationUnban && len(b.State.restrictions) >= MaxRestrictions {
-		return protocol.Errorf(CodeTooManyRestrictions, "room has %d restrictions", MaxRestrictions)
+	if !exists && command.Action != ModerationUnban && len(b.State.restrictions) >= maxRestrictions {
+		return protocol.Errorf(CodeTooManyRestrictions, "room has %d restrictions", maxRestrictions)
 	}
 	switch command.Action {
 	case ModerationMute:

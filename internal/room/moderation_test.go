@@ -144,8 +144,8 @@ func TestEmptyRoomIsKeptWhileItLimitsValidTokens(t *testing.T) {
 		for _, hash := range []SecretHash{alice, bob, guest} {
 			builder.EndSession(hash, protocol.CodeSessionExpired)
 		}
-		require.False(t, builder.State.IsClosed(expiry.Add(-1)), action)
-		require.True(t, builder.State.IsClosed(expiry), action)
+		require.False(t, builder.State.IsExpired(expiry.Add(-1)), action)
+		require.True(t, builder.State.IsExpired(expiry), action)
 		require.Empty(t, attemptJoin(builder.State.BeginBatch(7, expiry), "alice", 0), action)
 	}
 }
@@ -165,7 +165,7 @@ func TestRepeatedIdempotencyKeyRecordsNothing(t *testing.T) {
 
 func TestRestrictionLimitRejectsOnlyNewIdentities(t *testing.T) {
 	builder := newRoom()
-	for index := range MaxRestrictions {
+	for index := range maxRestrictions {
 		require.Nil(t, moderateIdentity(builder, strconv.Itoa(index), ModerationBan).Error)
 	}
 	require.Equal(t, CodeTooManyRestrictions, moderateIdentity(builder, "alice", ModerationBan).Error.Code)

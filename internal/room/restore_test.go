@@ -135,13 +135,13 @@ func TestLargestCommitFitsTheStoreRequestLimit(t *testing.T) {
 	for index := range maxEndedSessions + 1 {
 		builder.Join(HashSecret(fmt.Sprint("ended", index)), expiredClaims, protocol.Join{})
 	}
-	for index := range MaxRestrictions {
+	for index := range maxRestrictions {
 		for _, action := range []ModerationAction{ModerationMute, ModerationSetGrants, ModerationRemove} {
 			moderateIdentity(builder, fmt.Sprintf("x%0*d", protocol.MaxNameBytes-1, index), action, auth.AllGrants().Publish...)
 		}
 	}
 	state := builder.State
-	require.Len(t, state.restrictions, MaxRestrictions)
+	require.Len(t, state.restrictions, maxRestrictions)
 	require.Len(t, state.receipts, maxReceipts)
 	require.Len(t, state.sessions, protocol.MaxParticipants)
 	require.Len(t, state.ended, maxEndedSessions)

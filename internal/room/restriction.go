@@ -7,8 +7,8 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// MaxRestrictions limits the moderated identities of a room, which bounds a snapshot.
-const MaxRestrictions = 1000
+// maxRestrictions limits the moderated identities of a room, which bounds a snapshot.
+const maxRestrictions = 1000
 
 // Restriction is what moderators have decided about one identity. It outlives the identity's sessions.
 type Restriction struct {
@@ -69,8 +69,8 @@ func (s State) findRestriction(identity string) (Restriction, bool) {
 	return Restriction{Identity: identity}, false
 }
 
-// checkAdmission refuses a join that a ban, a removal or a closure forbids.
-func (s State) checkAdmission(claims auth.Claims) *protocol.Error {
+// checkRestrictions refuses a join that a ban, a removal or a closure forbids.
+func (s State) checkRestrictions(claims auth.Claims) *protocol.Error {
 	restriction, _ := s.findRestriction(claims.Identity)
 	if restriction.Banned {
 		return protocol.Errorf(protocol.CodeBanned, "identity is banned from the room")

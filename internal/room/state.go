@@ -49,8 +49,8 @@ func (s State) FindEndedSession(hash SecretHash) (*EndedSession, bool) {
 	return findFirst(s.ended, func(ended *EndedSession) bool { return ended.SecretHash == hash })
 }
 
-// IsClosed reports whether the room has nothing left to remember at the time now.
-func (s State) IsClosed(now time.Time) bool {
+// IsExpired reports whether the room has nothing left to remember at the time now.
+func (s State) IsExpired(now time.Time) bool {
 	return len(s.sessions) == 0 && !s.GetExpiry().After(now)
 }
 
