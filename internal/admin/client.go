@@ -78,7 +78,7 @@ func (c Client) buildRequest(ctx context.Context, call Call) (*http.Request, err
 		if segment == "" {
 			return nil, fmt.Errorf("path %q has an empty name", call.Path)
 		}
-		// PathEscape leaves the segments "." and "..", which are valid names.
+		// PathEscape leaves the segments "." and "..", which would address another resource.
 		segments = append(segments, strings.ReplaceAll(url.PathEscape(segment), ".", "%2E"))
 	}
 	var body bytes.Buffer

@@ -103,6 +103,13 @@ func (d *downlink) backfillPackets(firstIndex uint64) {
 	}
 }
 
+// requestKeyframe asks the source on the subscriber's behalf, unless d is paused or exceeds its rate limit.
+func (d *downlink) requestKeyframe() {
+	if !d.isPaused && d.AllowKeyframeRequest(d.peer.router.now) {
+		d.track.requestKeyframe()
+	}
+}
+
 func (d *downlink) retransmitPacket(sequenceNumber uint16) {
 	p := d.peer
 	if d.track.source == nil || p.session.Estimator.IsQueueing() {

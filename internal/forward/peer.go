@@ -141,9 +141,7 @@ func (p *peer) requestKeyframes() {
 		u.scheduleFeedback()
 	}
 	for _, d := range p.downlinks {
-		if !d.isPaused && d.AllowKeyframeRequest(p.router.now) {
-			d.track.requestKeyframe()
-		}
+		d.requestKeyframe()
 	}
 }
 

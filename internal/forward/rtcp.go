@@ -48,8 +48,8 @@ func (p *peer) serveRequests(feedback transport.Feedback) {
 		}
 	}
 	for _, ssrc := range feedback.KeyframeSSRCs {
-		if d := p.downlinks[ssrc]; d != nil && !d.isPaused && d.AllowKeyframeRequest(p.router.now) {
-			d.track.requestKeyframe()
+		if d := p.downlinks[ssrc]; d != nil {
+			d.requestKeyframe()
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // An undelivered notification keeps its batch, and every later one, in the store. These limits bound
-// what a dead receiver costs: beyond any of them the oldest notifications are dropped.
+// what an unavailable receiver costs: beyond any of them the oldest notifications are dropped.
 const (
 	maxPendingNotifications = 2000
 	maxNotificationEventLag = 10_000

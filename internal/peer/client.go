@@ -16,7 +16,8 @@ import (
 	"github.com/wovenleaf/rsfu/internal/cluster"
 )
 
-// idleTimeout closes connections that are not in use. Nodes call each other only around a failure.
+// idleTimeout closes connections that are not in use. Nodes call each other only for a failure, a
+// handover or an admin command.
 const idleTimeout = 10 * time.Second
 
 // Client calls the peer API of other nodes. Each call takes at most cluster.ProbeTimeout.

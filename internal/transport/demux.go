@@ -33,9 +33,8 @@ const (
 	authTagBytes    = 16
 	srtcpIndexBytes = 4
 
-	rtpSequenceNumberOffset = 2
-	rtpSSRCOffset           = 8
-	rtcpSSRCOffset          = 4
+	rtpSSRCOffset  = 8
+	rtcpSSRCOffset = 4
 )
 
 // Classify identifies datagram by the byte ranges of RFC 7983 and RFC 5761. An SRTP or SRTCP datagram

@@ -192,7 +192,7 @@ func (s *Store) ReadLog(ctx context.Context, room string) (store.Log, error) {
 	return decodeLog(keys, entries)
 }
 
-// ListRooms returns the names of all rooms, sorted.
+// ListRooms returns the names of the rooms that have an owner record, sorted.
 func (s *Store) ListRooms(ctx context.Context) ([]string, error) {
 	entries, _, err := s.readPrefix(ctx, ownerPrefix, bulkTimeout)
 	if err != nil {
