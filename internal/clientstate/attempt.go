@@ -20,7 +20,7 @@ const (
 type attempt struct {
 	generation uint64
 	url        string
-	heardAt    time.Duration
+	receivedAt time.Duration
 	// replied is set by any message from the node.
 	replied bool
 
@@ -43,7 +43,7 @@ func (c *Client) dial(url string) (generation uint64) {
 
 // startAttempt uses the standby connection if it leads to url.
 func (c *Client) startAttempt(url string) {
-	started := &attempt{url: url, heardAt: c.uptime}
+	started := &attempt{url: url, receivedAt: c.uptime}
 	c.attempts = append(c.attempts, started)
 	standby := c.standby
 	if standby == nil || !standby.answered || standby.url != url {
@@ -97,7 +97,7 @@ func (c *Client) failAttempt(failed *attempt) {
 
 func (c *Client) expireAttempts() {
 	c.closeAttempts(func(attempt *attempt) bool {
-		silence := c.uptime - attempt.heardAt
+		silence := c.uptime - attempt.receivedAt
 		return silence >= dialTimeout || attempt.sentHello() && silence >= helloTimeout
 	})
 }
@@ -106,7 +106,7 @@ func (c *Client) handleOpened(generation uint64) {
 	if c.isStandby(generation) {
 		c.sendStandbyHello()
 	} else if opened := c.findAttempt(generation); opened != nil {
-		opened.heardAt, opened.negotiator = c.uptime, c.newNegotiator()
+		opened.receivedAt, opened.negotiator = c.uptime, c.newNegotiator()
 		c.setIntent(opened.negotiator)
 		opened.firstOffer = opened.negotiator.Negotiate()
 		c.sendHello(opened)
@@ -145,7 +145,7 @@ func (c *Client) buildHello(opened *attempt) *protocol.Hello {
 }
 
 func (c *Client) handleAttemptMessage(attempt *attempt, message protocol.ServerMessage) {
-	attempt.heardAt, attempt.replied = c.uptime, true
+	attempt.receivedAt, attempt.replied = c.uptime, true
 	switch {
 	case message.Promotion:
 		c.observeEpoch(message.Epoch)
@@ -180,7 +180,7 @@ func (c *Client) acceptWelcome(welcomed *attempt, epoch int64, welcome protocol.
 	c.setPaused(nil)
 	c.primary = &primaryConnection{
 		generation: welcomed.generation, epoch: epoch, lastSentID: welcomed.lastSentID,
-		heardAt: c.uptime, nextPingAt: c.uptime + protocol.PingInterval,
+		receivedAt: c.uptime, nextPingAt: c.uptime + protocol.PingInterval,
 	}
 	c.emit(Attached{Generation: welcomed.generation, Epoch: epoch, Welcome: welcome})
 

@@ -116,7 +116,7 @@ func (c *Client) NextTimeout() time.Duration {
 	if c.primary == nil || c.search != nil {
 		return searchTickInterval
 	}
-	return min(runclock.MaxStep, c.primary.heardAt+silenceTimeout-c.uptime, c.primary.nextPingAt-c.uptime)
+	return min(runclock.MaxStep, c.primary.receivedAt+silenceTimeout-c.uptime, c.primary.nextPingAt-c.uptime)
 }
 
 // Roster returns the room as of the last applied event.
@@ -126,7 +126,7 @@ func (c *Client) Roster() room.Roster {
 
 func (c *Client) publishState() {
 	state := c.state
-	if c.primary != nil && c.uptime-c.primary.heardAt < reconnectingTimeout && c.isMediaReady() {
+	if c.primary != nil && c.uptime-c.primary.receivedAt < reconnectingTimeout && c.isMediaReady() {
 		state = StateConnected
 	} else if state == StateConnected && !c.isMovingAsPlanned() {
 		state = StateReconnecting

@@ -20,7 +20,7 @@ type handover struct {
 	// previousID is the transport to the old owner, or 0.
 	previousID uint64
 	startedAt  time.Duration
-	// announcedTime is when the owner was last heard while it planned a move. It is not on the run
+	// announcedTime is the time of the owner's last message while it planned a move. It is not on the run
 	// clock, because the old owner's timer does not wait for a starved client.
 	announcedTime time.Time
 	selection     SelectTransports
@@ -39,7 +39,7 @@ func (c *Client) closePreviousTransportBefore(event protocol.Event) {
 }
 
 func (c *Client) advanceHandover() {
-	if c.isStandbyUrgent() && c.isOwnerHeard() {
+	if c.isStandbyUrgent() && c.isOwnerResponsive() {
 		c.handover.announcedTime = c.now
 	}
 	if c.uptime-c.handover.startedAt >= previousTransportTimeout {

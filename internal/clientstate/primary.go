@@ -10,10 +10,10 @@ import (
 
 // primaryConnection is the connection on which the session is attached.
 type primaryConnection struct {
-	generation          uint64
-	epoch               int64
-	degraded            bool
-	heardAt, nextPingAt time.Duration
+	generation             uint64
+	epoch                  int64
+	degraded               bool
+	receivedAt, nextPingAt time.Duration
 	// reported is the last ping, without its sequence.
 	reported protocol.Ping
 	// lastSentID is the last request sent on this connection.
@@ -62,11 +62,11 @@ func (c *Client) observeEpoch(epoch int64) {
 }
 
 func (c *Client) handlePrimaryMessage(message protocol.ServerMessage) {
-	if !c.isOwnerHeard() {
+	if !c.isOwnerResponsive() {
 		// The answer may be queued behind this message.
 		c.transport.offeredAt = c.uptime
 	}
-	c.primary.heardAt = c.uptime
+	c.primary.receivedAt = c.uptime
 	switch {
 	case message.Events != nil:
 		c.applyEvents(message.Events)
@@ -128,7 +128,7 @@ func (c *Client) advancePrimary() {
 	if c.primary == nil {
 		return
 	}
-	if c.uptime-c.primary.heardAt >= abandonTimeout {
+	if c.uptime-c.primary.receivedAt >= abandonTimeout {
 		c.closePrimary()
 		return
 	}
@@ -160,7 +160,7 @@ func (c *Client) closePrimary() {
 	}
 }
 
-// isOwnerHeard reports whether the primary connection works, even if the owner cannot commit.
-func (c *Client) isOwnerHeard() bool {
-	return c.primary != nil && c.uptime-c.primary.heardAt < silenceTimeout
+// isOwnerResponsive reports whether the primary connection works, even if the owner cannot commit.
+func (c *Client) isOwnerResponsive() bool {
+	return c.primary != nil && c.uptime-c.primary.receivedAt < silenceTimeout
 }

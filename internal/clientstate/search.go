@@ -19,7 +19,7 @@ const (
 	firstRetryDelay = 50 * time.Millisecond
 )
 
-// search looks for the room's owner while the client has none that it hears and that can commit.
+// search looks for the room's owner while the client has none that responds and that can commit.
 type search struct {
 	targets []*target
 	// suspects are the incarnations that failed the client, oldest first.
@@ -84,7 +84,7 @@ func (s *search) addSuspect(incarnation string) {
 
 func (c *Client) advanceSearch() {
 	c.expireAttempts()
-	if c.isOwnerHeard() && !c.primary.degraded {
+	if c.isOwnerResponsive() && !c.primary.degraded {
 		c.cancelSearch()
 		return
 	}
@@ -101,7 +101,7 @@ func (c *Client) advanceSearch() {
 		c.startSearch(c.welcome.Node.URL)
 	}
 	for _, target := range c.search.targets {
-		if c.hasHelloAt(target.url) || c.isOwnerHeard() && target.url == c.welcome.Node.URL {
+		if c.hasHelloAt(target.url) || c.isOwnerResponsive() && target.url == c.welcome.Node.URL {
 			continue
 		}
 		if c.uptime-target.redirectedAt >= silenceTimeout {

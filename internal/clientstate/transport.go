@@ -71,7 +71,7 @@ func (c *Client) advanceNegotiation() {
 		c.setIntent(transport.negotiator)
 		c.applyNegotiation(transport.negotiator.Negotiate())
 	}
-	if transport.negotiator.PendingOfferID() != 0 && c.primary.heardAt-transport.offeredAt >= protocol.NegotiationTimeout {
+	if transport.negotiator.PendingOfferID() != 0 && c.primary.receivedAt-transport.offeredAt >= protocol.NegotiationTimeout {
 		c.rebuildTransport()
 	}
 }

@@ -60,7 +60,7 @@ func (o *Owner) attachSession(session *session, id ConnectionID, hello protocol.
 	o.closeConnectionForReason(session, reasonDisplaced, protocol.Errorf(protocol.CodeRetry, "displaced by generation %d", hello.Generation))
 	isFirstAttach := session.generation == 0
 	session.generation, session.absentFor, session.waiting = hello.Generation, 0, nil
-	session.connection = &connection{id: id, heardAt: o.uptime}
+	session.connection = &connection{id: id, receivedAt: o.uptime}
 	o.attached[id] = session
 	reason := reasonResumed
 	if hello.Join != nil {

@@ -78,11 +78,11 @@ func (o *Owner) advanceOutgoingHandover() {
 	}
 }
 
-// areStandbysConnected reports whether every client that is heard has a transport to the target. An
+// areStandbysConnected reports whether every responsive client has a transport to the target. An
 // optional handover also waits for the attached clients that are silent.
 func (o *Owner) areStandbysConnected() bool {
 	return !slices.ContainsFunc(o.sessions, func(session *session) bool {
-		isRequired := o.isHeard(session) || o.outgoing.isOptional && session.connection != nil
+		isRequired := o.isResponsive(session) || o.outgoing.isOptional && session.connection != nil
 		return isRequired && session.connection.lastPing.StandbyURL != o.outgoing.target.URL
 	})
 }

@@ -115,7 +115,7 @@ func (o *Owner) advanceNegotiation(session *session) {
 		o.applyNegotiation(session, transport.negotiator.Negotiate())
 	}
 	// A silent client is not stuck: it may come back and answer.
-	if transport.negotiator.PendingOfferID() != 0 && session.connection.heardAt-transport.offeredAt >= protocol.NegotiationTimeout {
+	if transport.negotiator.PendingOfferID() != 0 && session.connection.receivedAt-transport.offeredAt >= protocol.NegotiationTimeout {
 		o.discardTransport(session, errOfferUnanswered)
 	}
 }

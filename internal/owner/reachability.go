@@ -8,11 +8,11 @@ import (
 )
 
 const (
-	// unheardTimeout is the silence after which a client counts as unable to reach this node.
-	unheardTimeout = 2 * protocol.PingInterval
+	// unresponsiveTimeout is the silence after which a client counts as unable to reach this node.
+	unresponsiveTimeout = 2 * protocol.PingInterval
 	// waitingReportTimeout outlasts the gap in reports while a client replaces a held Hello.
 	waitingReportTimeout = 2 * time.Second
-	// isolatedHandoverDelay applies when no client of the room is heard, and partialHandoverDelay
+	// isolatedHandoverDelay applies when no client of the room is responsive, and partialHandoverDelay
 	// when some are.
 	isolatedHandoverDelay = 500 * time.Millisecond
 	partialHandoverDelay  = 3 * time.Second
@@ -29,8 +29,8 @@ func (o *Owner) isWaitingElsewhere(session *session) bool {
 	return session.waiting != nil && o.uptime-session.waiting.reportedAt < waitingReportTimeout
 }
 
-func (o *Owner) isHeard(session *session) bool {
-	return session.connection != nil && o.uptime-session.connection.heardAt < unheardTimeout
+func (o *Owner) isResponsive(session *session) bool {
+	return session.connection != nil && o.uptime-session.connection.receivedAt < unresponsiveTimeout
 }
 
 // handleWaiting moves the room to the reporting node if that connects the waiting clients without
@@ -39,7 +39,7 @@ func (o *Owner) handleWaiting(report Waiting) {
 	var longestWait time.Duration
 	for _, hash := range report.Sessions {
 		session := o.findSession(hash)
-		if session == nil || o.isHeard(session) {
+		if session == nil || o.isResponsive(session) {
 			continue
 		}
 		if !o.isWaitingElsewhere(session) {
@@ -58,7 +58,7 @@ func (o *Owner) handleWaiting(report Waiting) {
 		return
 	}
 	o.outgoing.reportedAt = o.uptime
-	if !slices.ContainsFunc(o.sessions, o.isHeard) || longestWait >= partialHandoverDelay && o.areStandbysConnected() {
+	if !slices.ContainsFunc(o.sessions, o.isResponsive) || longestWait >= partialHandoverDelay && o.areStandbysConnected() {
 		o.requestHandover()
 	}
 }

@@ -39,9 +39,9 @@ type session struct {
 }
 
 type connection struct {
-	id              ConnectionID
-	heardAt, sentAt time.Duration
-	lastPing        protocol.Ping
+	id                 ConnectionID
+	receivedAt, sentAt time.Duration
+	lastPing           protocol.Ping
 }
 
 func (o *Owner) findSession(hash room.SecretHash) *session {
@@ -89,11 +89,11 @@ func (o *Owner) handleMessage(id ConnectionID, message protocol.ClientMessage) {
 	if session == nil {
 		return
 	}
-	if !o.isHeard(session) {
+	if !o.isResponsive(session) {
 		// The answer may be queued behind this message.
 		session.transport.offeredAt = o.uptime
 	}
-	session.connection.heardAt, session.waiting = o.uptime, nil
+	session.connection.receivedAt, session.waiting = o.uptime, nil
 	switch {
 	case message.Request != nil:
 		o.handleRequest(session, *message.Request)
@@ -131,7 +131,7 @@ func (o *Owner) advanceSessions(elapsed time.Duration) {
 			if canCommit && !o.isWaitingElsewhere(session) {
 				session.absentFor += elapsed
 			}
-		case o.uptime-session.connection.heardAt >= silenceTimeout:
+		case o.uptime-session.connection.receivedAt >= silenceTimeout:
 			o.closeConnectionForReason(session, reasonSilenceTimeout, protocol.Errorf(protocol.CodeRetry, "no message for %s", silenceTimeout))
 		default:
 			o.advanceNegotiation(session)

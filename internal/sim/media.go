@@ -18,8 +18,8 @@ const (
 // in a forwarding table.
 type mediaPath struct {
 	clientstate.ConfigureTransport
-	connected bool
-	heardAt   time.Duration
+	connected  bool
+	receivedAt time.Duration
 }
 
 func (c *client) findPath(transportID uint64) *mediaPath {
@@ -33,7 +33,7 @@ func (c *client) findPath(transportID uint64) *mediaPath {
 
 func (c *client) configurePath(configure clientstate.ConfigureTransport) {
 	if path := c.findPath(configure.TransportID); path == nil {
-		c.paths = append(c.paths, &mediaPath{ConfigureTransport: configure, heardAt: c.world.now})
+		c.paths = append(c.paths, &mediaPath{ConfigureTransport: configure, receivedAt: c.world.now})
 	} else {
 		// A connected transport keeps its endpoints.
 		path.Sending, path.Receiving = configure.Sending, configure.Receiving
@@ -72,10 +72,10 @@ func (c *client) appendPathChanges(inputs []clientstate.Input) []clientstate.Inp
 	for _, path := range c.paths {
 		_, entry := c.findServerEnd(path)
 		if entry != nil {
-			path.heardAt = c.world.now
+			path.receivedAt = c.world.now
 		}
 		change := clientstate.PathChanged{TransportID: path.TransportID}
-		switch silence := c.world.now - path.heardAt; {
+		switch silence := c.world.now - path.receivedAt; {
 		case entry != nil && !path.connected:
 			change.State = clientstate.PathConnected
 		case silence >= pathFailureTimeout:
