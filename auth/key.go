@@ -48,13 +48,16 @@ func ParseKey(text string) (Key, error) {
 
 // ReadKeyFile parses the file at path with ParseKey.
 func ReadKeyFile(path string) (Key, error) {
+	return readKeyFile(path, ParseKey)
+}
+
+func readKeyFile[T any](path string, parseText func(string) (T, error)) (key T, err error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
-		return Key{}, fmt.Errorf("read key file: %w", err)
+		return key, fmt.Errorf("read key file: %w", err)
 	}
-	key, err := ParseKey(string(text))
-	if err != nil {
-		return Key{}, fmt.Errorf("key file %s: %w", path, err)
+	if key, err = parseText(string(text)); err != nil {
+		return key, fmt.Errorf("key file %s: %w", path, err)
 	}
 	return key, nil
 }

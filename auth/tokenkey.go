@@ -56,6 +56,11 @@ func NewSigner(keyID, keyText string) (*Signer, error) {
 	return &Signer{keyID: keyID, key: key}, nil
 }
 
+// ReadSigner passes the text of the file at path to NewSigner.
+func ReadSigner(keyID, path string) (*Signer, error) {
+	return readKeyFile(path, func(text string) (*Signer, error) { return NewSigner(keyID, text) })
+}
+
 func parseSigningKey(text string) (tokenKey, error) {
 	if !strings.Contains(text, pemMarker) {
 		key, err := ParseKey(text)

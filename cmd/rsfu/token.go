@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/wovenleaf/rsfu/auth"
@@ -24,13 +23,9 @@ func (c *tokenCommand) Run() error {
 	if c.ValidFor <= 0 {
 		return fmt.Errorf("--valid-for is %s, expected a positive duration", c.ValidFor)
 	}
-	keyText, err := os.ReadFile(c.KeyFile)
+	signer, err := auth.ReadSigner(c.KeyID, c.KeyFile)
 	if err != nil {
 		return fmt.Errorf("--key-file: %w", err)
-	}
-	signer, err := auth.NewSigner(c.KeyID, string(keyText))
-	if err != nil {
-		return fmt.Errorf("--key-file: %s: %w", c.KeyFile, err)
 	}
 	token, err := signer.Sign(auth.Claims{
 		Room: c.Room, Identity: c.Identity, Name: c.Name,

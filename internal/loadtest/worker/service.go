@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/loadtest/history"
 	"github.com/wovenleaf/rsfu/internal/loadtest/participant"
 	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
@@ -73,7 +74,7 @@ type service struct {
 }
 
 func (s *service) Configure(setup Setup, _ *none) error {
-	signer, err := setup.Target.loadSigner()
+	signer, err := auth.ReadSigner(setup.Target.KeyID, setup.Target.KeyPath)
 	if err != nil {
 		return err
 	}

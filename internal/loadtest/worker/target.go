@@ -5,12 +5,10 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
-	"os"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/certificate"
 	"github.com/wovenleaf/rsfu/internal/loadtest/netem"
 	"github.com/wovenleaf/rsfu/internal/loadtest/nodelog"
@@ -21,7 +19,7 @@ import (
 // Target is the cluster as its clients see it.
 type Target struct {
 	URLs []string
-	// KeyPath and KeyID give the arguments of auth.NewSigner.
+	// KeyPath and KeyID give the arguments of auth.ReadSigner.
 	KeyPath, KeyID string
 	// CAPath, if set, has the certificates that replace the system's CAs for wss:// URLs.
 	CAPath string
@@ -33,18 +31,6 @@ type Target struct {
 	NodeNames []string
 	// NodeLogPaths has the order of URLs. It is set only if traffic must cross SharedState.ClientGates.
 	NodeLogPaths []string
-}
-
-func (t Target) loadSigner() (*auth.Signer, error) {
-	keyText, err := os.ReadFile(t.KeyPath)
-	if err != nil {
-		return nil, fmt.Errorf("read key file: %w", err)
-	}
-	signer, err := auth.NewSigner(t.KeyID, string(keyText))
-	if err != nil {
-		return nil, fmt.Errorf("key file %s: %w", t.KeyPath, err)
-	}
-	return signer, nil
 }
 
 // loadSignalingTLS returns nil for the default configuration.
