@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// PacketOverheadBytes is the size of the IPv4 and UDP headers, which all bitrates here include.
-	PacketOverheadBytes = 28
+	// packetOverheadBytes is the size of the IPv4 and UDP headers, which all bitrates here include.
+	packetOverheadBytes = 28
 
 	// capacityFraction leaves room for keyframes, retransmissions and signaling, and drains the queue.
 	capacityFraction = 0.9
@@ -43,7 +43,7 @@ func (e *Estimator) RecordSend(now time.Time, datagramBytes int) (sequenceNumber
 	if e.epoch.IsZero() {
 		e.epoch = now
 	}
-	return e.history.addPacket(sentPacket{wrapTime(now.Sub(e.epoch)), uint16(datagramBytes + PacketOverheadBytes)})
+	return e.history.addPacket(sentPacket{wrapTime(now.Sub(e.epoch)), uint16(datagramBytes + packetOverheadBytes)})
 }
 
 // RecordRetransmission makes a packet count as lost, even if feedback reports the arrival of its copy.

@@ -65,13 +65,13 @@ func (h *sendHistory) findIndex(sequenceNumber uint16) (index uint64, found bool
 	return index, index < h.nextIndex
 }
 
-// computeMeanBytes returns the mean size of the recent packets, and at least PacketOverheadBytes.
+// computeMeanBytes returns the mean size of the recent packets, and at least packetOverheadBytes.
 func (h *sendHistory) computeMeanBytes() float64 {
 	byteCount := 0
 	for _, packet := range h.ring {
 		byteCount += int(packet.byteCount)
 	}
-	return float64(max(byteCount/max(len(h.ring), 1), PacketOverheadBytes))
+	return float64(max(byteCount/max(len(h.ring), 1), packetOverheadBytes))
 }
 
 func (h *sendHistory) discardPackets() { h.firstIndex = h.nextIndex }

@@ -12,8 +12,8 @@ import (
 const (
 	audioBytes, microphoneCount = 116, 12
 	videoBytes, cameraCount     = 661, 24
-	audioBitrate                = 8 * (audioBytes + PacketOverheadBytes) * 50 * microphoneCount
-	cameraBitrate               = 8 * (videoBytes + PacketOverheadBytes) * 30
+	audioBitrate                = 8 * (audioBytes + packetOverheadBytes) * 50 * microphoneCount
+	cameraBitrate               = 8 * (videoBytes + packetOverheadBytes) * 30
 )
 
 // modelLink sends a 40-person class to one subscriber through a drop-tail queue, on a virtual clock.
@@ -56,7 +56,7 @@ func (l *modelLink) sendPacket(byteCount int) (isDelivered bool) {
 	if queueDelay > l.maxQueue || l.random.Float64() < l.loss {
 		return false
 	}
-	l.idleAt = l.now.Add(queueDelay + time.Duration(float64(8*(byteCount+PacketOverheadBytes))/l.bitrate*float64(time.Second)))
+	l.idleAt = l.now.Add(queueDelay + time.Duration(float64(8*(byteCount+packetOverheadBytes))/l.bitrate*float64(time.Second)))
 	l.scheduleEvent(l.idleAt.Add(l.delay), func() {
 		for l.recorder.RecordArrival(l.now, sequenceNumber); l.recorder.IsFeedbackDue(); {
 			message := l.recorder.AppendFeedback(nil, 1, 2)
@@ -196,7 +196,7 @@ func TestRateMeterFollowsAStreamAndItsEnd(t *testing.T) {
 	now := startTime
 	require.Zero(t, meter.GetBitrate(now))
 	for range 170 {
-		meter.AddDatagram(now, 100-PacketOverheadBytes)
+		meter.AddDatagram(now, 100-packetOverheadBytes)
 		now = now.Add(20 * time.Millisecond)
 	}
 	require.InEpsilon(t, 40_000, meter.GetBitrate(now), 0.02)

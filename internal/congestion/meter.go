@@ -25,7 +25,7 @@ func (m *RateMeter) AddDatagram(now time.Time, datagramBytes int) {
 	case elapsed >= meterPeriod:
 		*m = RateMeter{startedAt: now, previousDuration: elapsed, previousByteCount: m.byteCount}
 	}
-	m.byteCount += datagramBytes + PacketOverheadBytes
+	m.byteCount += datagramBytes + packetOverheadBytes
 }
 
 // GetBitrate returns the recent rate in bits per second.

@@ -8,9 +8,9 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// MaxSections limits the sections of a parsed description. A section keeps its kind, so a full
+// maxSections limits the sections of a parsed description. A section keeps its kind, so a full
 // room can need one audio and one video section per track. The rest is for rejected sections.
-const MaxSections = 2*protocol.MaxParticipants*protocol.MaxTracksPerParticipant + 400
+const maxSections = 2*protocol.MaxParticipants*protocol.MaxTracksPerParticipant + 400
 
 // The payload types that Chromium and pion assign by default.
 const (

@@ -15,8 +15,8 @@ func Parse(text string) (Description, error) {
 	if err != nil {
 		return Description{}, fmt.Errorf("invalid SDP syntax: %w", err)
 	}
-	if count := len(session.media); count == 0 || count > MaxSections {
-		return Description{}, fmt.Errorf("SDP has %d sections, expected 1 to %d", count, MaxSections)
+	if count := len(session.media); count == 0 || count > maxSections {
+		return Description{}, fmt.Errorf("SDP has %d sections, expected 1 to %d", count, maxSections)
 	}
 	description := Description{
 		SessionID: session.sessionID,

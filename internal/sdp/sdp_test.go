@@ -60,7 +60,7 @@ func TestMarshalWritesCompactSDP(t *testing.T) {
 }
 
 func TestParseReadsMarshaledDescription(t *testing.T) {
-	expected := buildDescription(MaxSections)
+	expected := buildDescription(maxSections)
 	expected.Sections[1].Receives = true
 	expected.Sections[2].Sends = false
 	actual, err := Parse(expected.Marshal())
@@ -149,7 +149,7 @@ func TestParseRefusesInvalidSDP(t *testing.T) {
 		_, err := parseEdited(t, test.original, test.replacement)
 		assert.ErrorContains(t, err, test.expectedError)
 	}
-	for _, sectionCount := range []int{0, MaxSections + 1} {
+	for _, sectionCount := range []int{0, maxSections + 1} {
 		_, err := Parse(buildDescription(sectionCount).Marshal())
 		assert.ErrorContains(t, err, fmt.Sprintf("SDP has %d sections", sectionCount))
 	}

@@ -37,7 +37,7 @@ func parseDocument(text string) (d document, err error) {
 	}
 	// unused is the capacity that remains for the attributes of later sections.
 	unused, current := make(attributeList, 0, len(text)/64), &d.attributes
-	d.media = make([]media, 0, min(strings.Count(text, "\nm="), MaxSections))
+	d.media = make([]media, 0, min(strings.Count(text, "\nm="), maxSections))
 	for line := range strings.Lines(text) {
 		switch line = strings.TrimSpace(line); {
 		case line == "":

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// MaxCount limits the number of workers.
-	MaxCount = 256
+	// maxCount limits the number of workers.
+	maxCount = 256
 	// maxClients allows each client 8 of a process's 20,000 descriptors: it holds 4 with a standby, and
 	// more during a move.
 	maxClients = 2500
@@ -53,9 +53,9 @@ func assignRooms(participants []scenario.Participant, options Options, coreCount
 	}
 	// The margin of one room guarantees that each room finds a worker with space for it.
 	minCount := int(math.Ceil(float64(total.clientCount) / (maxClients - protocol.MaxParticipants)))
-	workerCount := cmp.Or(options.Count, max(minCount, min(int(math.Ceil(total.packetRate/targetPacketRate)), coreCount/minCoreCount, MaxCount)))
-	if workerCount < minCount || workerCount > MaxCount {
-		return nil, fmt.Errorf("worker count is %d, expected %d to %d for %d clients", workerCount, minCount, MaxCount, total.clientCount)
+	workerCount := cmp.Or(options.Count, max(minCount, min(int(math.Ceil(total.packetRate/targetPacketRate)), coreCount/minCoreCount, maxCount)))
+	if workerCount < minCount || workerCount > maxCount {
+		return nil, fmt.Errorf("worker count is %d, expected %d to %d for %d clients", workerCount, minCount, maxCount, total.clientCount)
 	}
 	shares := make([]share, min(workerCount, len(rooms)))
 	for _, room := range rooms {

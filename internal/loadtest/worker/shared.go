@@ -21,7 +21,7 @@ type SharedState struct {
 	// ClientGates[i] is crossed by all traffic between the clients and node i.
 	ClientGates [scenario.MaxNodes]netem.Gate
 
-	workers [MaxCount]struct {
+	workers [maxCount]struct {
 		_           cpu.CacheLinePad
 		packetCount atomic.Uint64
 	}
