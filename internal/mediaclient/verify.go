@@ -3,7 +3,7 @@ package mediaclient
 import "time"
 
 // streamSilenceTimeout exceeds the frame interval of a screen share. A socket that has been silent
-// this long is dead, or has so little to receive that replacing it loses nothing.
+// this long has failed, or has so little to receive that replacing it loses nothing.
 const streamSilenceTimeout = 250 * time.Millisecond
 
 // VerifyPath is for a caller that suspects a change of address. It sends a check, from a new socket if

@@ -96,8 +96,8 @@ func listTrackIDs(tracks []protocol.Track) []string {
 	return ids
 }
 
-// findLeftover returns nil once the store has no room, and no lease or record of a dead node.
-func (o *oracle) findLeftover() error {
+// findLeakedRecord returns nil once the store has no room, and no lease or record of a dead node.
+func (o *oracle) findLeakedRecord() error {
 	records := o.world.store.ListRecords()
 	leases, _ := o.world.store.ListLeases(context.Background())
 	liveCount := 0

@@ -94,7 +94,7 @@ func (n *node) exit() {
 	for _, conn := range n.connections {
 		conn.closeAtServer()
 	}
-	if n.world.restartsAtOnce {
+	if n.world.restartsImmediately {
 		n.world.schedule(0, n.host.startNode)
 	} else {
 		n.world.schedule(n.world.drawFaultDuration(), n.host.startNode)

@@ -17,7 +17,7 @@ const (
 
 // scheduleRollingRestart drains the nodes in turn.
 func (w *world) scheduleRollingRestart(phase time.Duration) {
-	w.restartsAtOnce = true
+	w.restartsImmediately = true
 	for index := 1; time.Duration(index)*rollingRestartInterval < phase; index++ {
 		w.schedule(time.Duration(index)*rollingRestartInterval, fault{world: w, host: w.hosts[index%len(w.hosts)]}.drainNode)
 	}

@@ -47,8 +47,8 @@ type world struct {
 	clients []*client
 	oracle  *oracle
 	// quiet is set when faults and changes have ended.
-	quiet          bool
-	restartsAtOnce bool
+	quiet               bool
+	restartsImmediately bool
 	// hasBackend adds a moderator and a webhook receiver.
 	hasBackend      bool
 	moderationCalls []*moderationCall
@@ -95,7 +95,7 @@ func (w *world) runPhases() {
 	}
 	w.runFor(w.scheduleEvents(faultPhase))
 
-	w.quiet, w.restartsAtOnce = true, true
+	w.quiet, w.restartsImmediately = true, true
 	w.logf("quiet period starts")
 	for _, host := range w.hosts {
 		host.node.trapCountdown = 0
@@ -107,7 +107,7 @@ func (w *world) runPhases() {
 			client.leaveRoom()
 		}
 		w.closeModeratedRooms()
-		w.runUntil("clean up", tokenLifetime+convergenceTimeout, w.oracle.findLeftover)
+		w.runUntil("clean up", tokenLifetime+convergenceTimeout, w.oracle.findLeakedRecord)
 	}
 }
 

@@ -14,13 +14,13 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// wakeStaleOwner moves the room away from a paused node 0, and wakes that without its link to the store.
-// The functions in beforeWake run after the move.
-func (c *testCluster) wakeStaleOwner(member *participant, beforeWake ...func()) {
+// continueStaleOwner moves the room away from a paused node 0, and continues that without its link to the store.
+// The functions in beforeContinue run after the move.
+func (c *testCluster) continueStaleOwner(member *participant, beforeContinue ...func()) {
 	c.Nodes[0].Pause()
 	c.storeGate.Block()
 	member.waitForMove(c.Nodes[0])
-	for _, runStep := range beforeWake {
+	for _, runStep := range beforeContinue {
 		runStep()
 	}
 	c.Nodes[0].Resume()
@@ -32,7 +32,7 @@ func TestWokenOwnerAcknowledgesNoTrackChange(t *testing.T) {
 	hello := c.buildJoin("student")
 	require.NoError(t, c.joinSocket(hello).CloseNow())
 	waitUntil(t, "the disconnect is saved", func() bool { return tutor.findParticipant("student").Presence == protocol.PresenceReconnecting })
-	c.wakeStaleOwner(tutor)
+	c.continueStaleOwner(tutor)
 
 	publish := func(id uint64) protocol.Request {
 		return protocol.Request{ID: id, Action: protocol.ActionPublish, Track: &protocol.Track{ID: fmt.Sprint("stale-", id), Kind: protocol.KindAudio}}
@@ -64,7 +64,7 @@ func TestWokenOwnerAcknowledgesNoTrackChange(t *testing.T) {
 func TestOwnerThatSleptPastItsTimersEndsNoSession(t *testing.T) {
 	c := startCluster(t, "--resume-window", "2s")
 	tutor, absentee := c.joinParticipant("tutor"), c.joinParticipant("absentee")
-	c.wakeStaleOwner(tutor, absentee.Close, func() {
+	c.continueStaleOwner(tutor, absentee.Close, func() {
 		waitUntil(t, "the new owner expires the absent session", func() bool { return len(tutor.Participants()) == 1 })
 	})
 	expected := c.readRoom()
@@ -152,7 +152,7 @@ func TestLostStoreEndsSessionsAndNodesServeAgain(t *testing.T) {
 	tutor.waitForState(client.StateEnded)
 	var reason *protocol.Error
 	require.ErrorAs(t, tutor.Err(), &reason)
-	// The client may first hear from a node that already serves the new store.
+	// The client may first reach a node that already serves the new store.
 	assert.Contains(t, []protocol.ErrorCode{protocol.CodeStoreLost, protocol.CodeSessionNotFound}, reason.Code)
 	for _, node := range c.Nodes {
 		c.waitForLog("store lost", node)

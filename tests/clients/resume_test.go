@@ -84,10 +84,10 @@ func TestRosterCatchesUpWithChangesDuringAnAbsence(t *testing.T) {
 	absentee, leaver := c.joinParticipant("absentee"), c.joinParticipant("leaver")
 	reconnect := absentee.disconnect()
 	require.NoError(t, leaver.Leave(newContext(t)))
-	newcomer := c.joinParticipant("newcomer")
+	lateJoiner := c.joinParticipant("newcomer")
 	reconnect()
 
-	absentee.waitForMediaFrom(newcomer)
+	absentee.waitForMediaFrom(lateJoiner)
 	waitUntil(t, "the rosters agree", func() bool { return reflect.DeepEqual(absentee.Participants(), c.readRoom().State.Participants()) })
 	assert.Equal(t, []protocol.EventType{protocol.EventJoined, protocol.EventLeft}, absentee.listEventTypes("leaver"))
 }

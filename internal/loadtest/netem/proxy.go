@@ -72,7 +72,7 @@ func (p *Proxy) serveConn(ctx context.Context, conn net.Conn) {
 	source := readStream(conn, reader, &shaper{delay: p.config.RTT / 2})
 	defer source.close()
 	defer context.AfterFunc(ctx, source.close)()
-	// A source that gives up during a partition never reaches the target, as with a lost SYN.
+	// A source that cancels its dial during a partition never reaches the target, as with a lost SYN.
 	if route.waitUntilOpen(source.reading, minRetransmissionTimeout) != nil {
 		return
 	}
