@@ -14,7 +14,7 @@ All numbers: Chromium 156, loopback, 2 cores that other jobs kept at a load aver
 - **Every resume on the same owner restarts ICE.** A page cannot tell whether its address changed, and the restart keeps DTLS. The longest
   video gap after an address change was 720 ms, of which up to 500 ms is detection.
 
-Two people, 5 runs: 150 to 199 ms of freeze on a crash, 79 to 103 ms on a planned restart, 493 to 669 ms on a pause. A browser that receives 65
+Two people, two series of 5 runs: 86 to 234 ms of freeze on a crash, 75 to 103 ms on a planned restart, 493 to 753 ms on a pause. A browser that receives 65
 tracks in a room of 40, 2 runs each: 333 and 474 ms on a crash, 159 and 176 ms on a planned restart.
 
 ## What failed
