@@ -562,7 +562,7 @@ function updateIntent(client) {
   client.effects.push({ media: { type: "setIntent", transportId: client.transport.id, tracks } });
 }
 function isNegotiationStuck({ primary, transport }) {
-  return transport.hasPendingOffer && primary.heardAt - transport.offeredAt >= NEGOTIATION_TIMEOUT_MS;
+  return transport.hasPendingOffer && primary.receivedAt - transport.offeredAt >= NEGOTIATION_TIMEOUT_MS;
 }
 function handleNegotiated(client, transportId, output) {
   const { transport } = client;
@@ -697,7 +697,7 @@ var STREAM_STOPPING_EVENTS = [
   "grants_changed"
 ];
 function advanceHandover(client) {
-  if (isStandbyUrgent(client) && isOwnerHeard(client)) client.handover.announcedTime = client.now;
+  if (isStandbyUrgent(client) && isOwnerResponsive(client)) client.handover.announcedTime = client.now;
   if (client.uptime - client.handover.startedAt >= PREVIOUS_TRANSPORT_TIMEOUT_MS) closePreviousTransport(client);
   selectTransports(client);
 }
@@ -736,11 +736,11 @@ var RACE_WIDTH = 3;
 var REDIAL_INTERVAL_MS = 500;
 function advanceSearch(client) {
   expireAttempts(client);
-  if (isOwnerHeard(client) && !client.primary?.isDegraded) return cancelSearch(client);
+  if (isOwnerResponsive(client) && !client.primary?.isDegraded) return cancelSearch(client);
   const search = client.search ??= createSearch(client, listFirstUrls(client));
   for (const [url, target] of search.targets) {
     const hasHello = client.attempts.some((attempt) => attempt.url === url && attempt.hasSentHello);
-    if (hasHello || isOwnerHeard(client) && url === client.welcome?.node.url) continue;
+    if (hasHello || isOwnerResponsive(client) && url === client.welcome?.node.url) continue;
     if (client.uptime - target.redirectedAt >= SILENCE_TIMEOUT_MS) addSuspect(search, target.incarnation);
     if (client.uptime >= target.nextDialAt) {
       target.isDialed = true;
@@ -837,7 +837,7 @@ function observeEpoch(client, epoch) {
 }
 function advancePrimary(client) {
   if (!isAttached(client)) return;
-  if (client.uptime - client.primary.heardAt >= ABANDON_TIMEOUT_MS) return closePrimary(client);
+  if (client.uptime - client.primary.receivedAt >= ABANDON_TIMEOUT_MS) return closePrimary(client);
   if (isNegotiationStuck(client)) return rebuildTransport(client);
   sendRequests(client);
   updateIntent(client);
@@ -850,12 +850,12 @@ function closePrimary(client) {
   if (client.primary) client.effects.push({ socket: { type: "close", generation: client.primary.generation } });
   client.primary = void 0;
 }
-function isOwnerHeard({ primary, uptime }) {
-  return primary !== void 0 && uptime - primary.heardAt < SILENCE_TIMEOUT_MS;
+function isOwnerResponsive({ primary, uptime }) {
+  return primary !== void 0 && uptime - primary.receivedAt < SILENCE_TIMEOUT_MS;
 }
 function handlePrimaryMessage(client, message) {
-  if (!isOwnerHeard(client)) client.transport.offeredAt = client.uptime;
-  client.primary.heardAt = client.uptime;
+  if (!isOwnerResponsive(client)) client.transport.offeredAt = client.uptime;
+  client.primary.receivedAt = client.uptime;
   if (message.events) {
     applyEvents(client, message.events);
   } else if (message.outcome) {
@@ -942,7 +942,7 @@ function dialNode(client, url) {
 function startAttempt(client, url) {
   const standby = client.standby?.isAnswered && client.standby.url === url ? client.standby : void 0;
   const generation = standby?.generation ?? dialNode(client, url);
-  const attempt = { generation, url, heardAt: client.uptime, hasSentHello: false, hasReplied: false, lastSentId: 0 };
+  const attempt = { generation, url, receivedAt: client.uptime, hasSentHello: false, hasReplied: false, lastSentId: 0 };
   client.attempts.push(attempt);
   if (standby) sendHello(client, attempt, standby.offer);
 }
@@ -967,20 +967,20 @@ function failAttempt(client, failed) {
 function expireAttempts(client) {
   closeAttempts(
     client,
-    (attempt) => client.uptime - attempt.heardAt >= (attempt.hasSentHello ? HELLO_TIMEOUT_MS : DIAL_TIMEOUT_MS)
+    (attempt) => client.uptime - attempt.receivedAt >= (attempt.hasSentHello ? HELLO_TIMEOUT_MS : DIAL_TIMEOUT_MS)
   );
 }
 function sendHello(client, attempt, offer) {
   closeAttempts(client, (other) => other !== attempt && other.url === attempt.url);
   const hello = { ...buildHello(client, attempt), offer };
-  attempt.heardAt = client.uptime;
+  attempt.receivedAt = client.uptime;
   attempt.hasSentHello = true;
   attempt.lastSentId = hello.resume?.requests.at(-1)?.id ?? 0;
   client.effects.push({ socket: { type: "send", generation: attempt.generation, message: { hello } } });
 }
 function handleAttemptMessage(client, attempt, message) {
   const { epoch = 0, welcome } = message;
-  attempt.heardAt = client.uptime;
+  attempt.receivedAt = client.uptime;
   attempt.hasReplied = true;
   if (message.promotion) {
     observeEpoch(client, epoch);
@@ -1020,7 +1020,7 @@ function acceptWelcome(client, welcomed, epoch, welcome) {
   client.search = void 0;
   client.welcome = welcome;
   client.epoch = epoch;
-  client.primary = { generation, epoch, lastSentId, heardAt: client.uptime, nextPingAt: client.uptime + PING_INTERVAL_MS };
+  client.primary = { generation, epoch, lastSentId, receivedAt: client.uptime, nextPingAt: client.uptime + PING_INTERVAL_MS };
   client.effects.push({ session: { type: "attached", epoch, welcome, roster: client.roster } });
   if (client.transport?.id === welcome.transport_id) continueTransport(client, client.transport, welcome);
   else replaceTransport(client, welcome);
@@ -1095,7 +1095,7 @@ function stepClient(client, now, inputs) {
 }
 function getNextTimeout({ primary, search, uptime }) {
   if (!primary || search) return SEARCH_TICK_INTERVAL_MS;
-  return Math.min(MAX_CLOCK_STEP_MS, primary.heardAt + SILENCE_TIMEOUT_MS - uptime, primary.nextPingAt - uptime);
+  return Math.min(MAX_CLOCK_STEP_MS, primary.receivedAt + SILENCE_TIMEOUT_MS - uptime, primary.nextPingAt - uptime);
 }
 function endClient(client, error) {
   closeConnections(client);
@@ -1131,7 +1131,7 @@ function closeConnections(client) {
   client.search = void 0;
 }
 function publishState(client) {
-  const isConnected = isAttached(client) && client.uptime - client.primary.heardAt < RECONNECTING_TIMEOUT_MS && isMediaReady(client);
+  const isConnected = isAttached(client) && client.uptime - client.primary.receivedAt < RECONNECTING_TIMEOUT_MS && isMediaReady(client);
   const wasConnected = client.state === "connected";
   if (isConnected === wasConnected || wasConnected && isMovingAsPlanned(client)) return;
   client.state = isConnected ? "connected" : "reconnecting";

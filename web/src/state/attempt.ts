@@ -17,7 +17,7 @@ const HELLO_TIMEOUT_MS = 1500;
 export interface Attempt {
   readonly generation: number;
   readonly url: string;
-  heardAt: number;
+  receivedAt: number;
   hasSentHello: boolean;
   /** Set by any message from the node. */
   hasReplied: boolean;
@@ -35,7 +35,7 @@ export function dialNode(client: Client, url: string): number {
 export function startAttempt(client: Client, url: string): void {
   const standby = client.standby?.isAnswered && client.standby.url === url ? client.standby : undefined;
   const generation = standby?.generation ?? dialNode(client, url);
-  const attempt = { generation, url, heardAt: client.uptime, hasSentHello: false, hasReplied: false, lastSentId: 0 };
+  const attempt = { generation, url, receivedAt: client.uptime, hasSentHello: false, hasReplied: false, lastSentId: 0 };
   client.attempts.push(attempt);
   // The node has forgotten the standby's SDP. Repeating that offer restores it without an operation in the browser.
   if (standby) sendHello(client, attempt, standby.offer);
@@ -67,7 +67,7 @@ export function failAttempt(client: Client, failed: Attempt): void {
 export function expireAttempts(client: Client): void {
   closeAttempts(
     client,
-    (attempt) => client.uptime - attempt.heardAt >= (attempt.hasSentHello ? HELLO_TIMEOUT_MS : DIAL_TIMEOUT_MS),
+    (attempt) => client.uptime - attempt.receivedAt >= (attempt.hasSentHello ? HELLO_TIMEOUT_MS : DIAL_TIMEOUT_MS),
   );
 }
 
@@ -76,7 +76,7 @@ export function sendHello(client: Client, attempt: Attempt, offer?: Offer): void
   // One node has at most one hello, so the client never gets a welcome that it has superseded.
   closeAttempts(client, (other) => other !== attempt && other.url === attempt.url);
   const hello = { ...buildHello(client, attempt), offer };
-  attempt.heardAt = client.uptime;
+  attempt.receivedAt = client.uptime;
   attempt.hasSentHello = true;
   attempt.lastSentId = hello.resume?.requests.at(-1)?.id ?? 0;
   client.effects.push({ socket: { type: "send", generation: attempt.generation, message: { hello } } });
@@ -84,7 +84,7 @@ export function sendHello(client: Client, attempt: Attempt, offer?: Offer): void
 
 export function handleAttemptMessage(client: Client, attempt: Attempt, message: ServerMessage): void {
   const { epoch = 0, welcome } = message;
-  attempt.heardAt = client.uptime;
+  attempt.receivedAt = client.uptime;
   attempt.hasReplied = true;
   if (message.promotion) {
     observeEpoch(client, epoch);
@@ -129,7 +129,7 @@ function acceptWelcome(client: Client, welcomed: Attempt, epoch: number, welcome
   client.search = undefined;
   client.welcome = welcome;
   client.epoch = epoch;
-  client.primary = { generation, epoch, lastSentId, heardAt: client.uptime, nextPingAt: client.uptime + PING_INTERVAL_MS };
+  client.primary = { generation, epoch, lastSentId, receivedAt: client.uptime, nextPingAt: client.uptime + PING_INTERVAL_MS };
   client.effects.push({ session: { type: "attached", epoch, welcome, roster: client.roster } });
 
   if (client.transport?.id === welcome.transport_id) continueTransport(client, client.transport, welcome);

@@ -97,7 +97,7 @@ export function stepClient(client: Client, now: number, inputs: readonly Input[]
 /** Returns how long the driver may wait for an input before the next step. */
 export function getNextTimeout({ primary, search, uptime }: Client): number {
   if (!primary || search) return SEARCH_TICK_INTERVAL_MS;
-  return Math.min(MAX_CLOCK_STEP_MS, primary.heardAt + SILENCE_TIMEOUT_MS - uptime, primary.nextPingAt - uptime);
+  return Math.min(MAX_CLOCK_STEP_MS, primary.receivedAt + SILENCE_TIMEOUT_MS - uptime, primary.nextPingAt - uptime);
 }
 
 export function endClient(client: Client, error: ErrorInfo): void {
@@ -138,7 +138,7 @@ function closeConnections(client: Client): void {
 
 function publishState(client: Client): void {
   const isConnected =
-    isAttached(client) && client.uptime - client.primary.heardAt < RECONNECTING_TIMEOUT_MS && isMediaReady(client);
+    isAttached(client) && client.uptime - client.primary.receivedAt < RECONNECTING_TIMEOUT_MS && isMediaReady(client);
   const wasConnected = client.state === "connected";
   if (isConnected === wasConnected || (wasConnected && isMovingAsPlanned(client))) return;
   client.state = isConnected ? "connected" : "reconnecting";

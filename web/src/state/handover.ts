@@ -3,7 +3,7 @@
 import type { HandoverPhase, RoomEvent } from "../protocol.js";
 import type { AttachedClient, Client } from "./client.js";
 import type { TransportSelection } from "./io.js";
-import { isOwnerHeard } from "./primary.js";
+import { isOwnerResponsive } from "./primary.js";
 import { countSubscriptions } from "./roster.js";
 import { isStandbyUrgent } from "./standby.js";
 import { RECONNECTING_TIMEOUT_MS } from "./timers.js";
@@ -28,13 +28,13 @@ export interface Handover {
   /** The transport to the old owner. */
   previousId?: number;
   startedAt: number;
-  /** When the owner was last heard while it planned a move. It is not on the run clock, because the owner's timer is not. */
+  /** When the owner was last responsive while it planned a move. It is not on the run clock, because the owner's timer is not. */
   announcedTime: number;
   selection: TransportSelection;
 }
 
 export function advanceHandover(client: Client): void {
-  if (isStandbyUrgent(client) && isOwnerHeard(client)) client.handover.announcedTime = client.now;
+  if (isStandbyUrgent(client) && isOwnerResponsive(client)) client.handover.announcedTime = client.now;
   if (client.uptime - client.handover.startedAt >= PREVIOUS_TRANSPORT_TIMEOUT_MS) closePreviousTransport(client);
   selectTransports(client);
 }

@@ -36,7 +36,7 @@ export interface PrimaryConnection {
   readonly generation: number;
   readonly epoch: number;
   isDegraded?: boolean;
-  heardAt: number;
+  receivedAt: number;
   nextPingAt: number;
   lastPing?: Ping;
   /** The last request sent on this connection. */
@@ -80,7 +80,7 @@ export function observeEpoch(client: Client, epoch: number): void {
 /** Sends what is due. Requests precede the offer that reflects them. */
 export function advancePrimary(client: Client): void {
   if (!isAttached(client)) return;
-  if (client.uptime - client.primary.heardAt >= ABANDON_TIMEOUT_MS) return closePrimary(client);
+  if (client.uptime - client.primary.receivedAt >= ABANDON_TIMEOUT_MS) return closePrimary(client);
   if (isNegotiationStuck(client)) return rebuildTransport(client);
   sendRequests(client);
   updateIntent(client);
@@ -97,14 +97,14 @@ export function closePrimary(client: Client): void {
 }
 
 /** Reports whether the primary connection works, even if the owner cannot commit. */
-export function isOwnerHeard({ primary, uptime }: Client): boolean {
-  return primary !== undefined && uptime - primary.heardAt < SILENCE_TIMEOUT_MS;
+export function isOwnerResponsive({ primary, uptime }: Client): boolean {
+  return primary !== undefined && uptime - primary.receivedAt < SILENCE_TIMEOUT_MS;
 }
 
 function handlePrimaryMessage(client: AttachedClient, message: ServerMessage): void {
   // The answer may be queued behind this message.
-  if (!isOwnerHeard(client)) client.transport.offeredAt = client.uptime;
-  client.primary.heardAt = client.uptime;
+  if (!isOwnerResponsive(client)) client.transport.offeredAt = client.uptime;
+  client.primary.receivedAt = client.uptime;
   if (message.events) {
     applyEvents(client, message.events);
   } else if (message.outcome) {

@@ -1,9 +1,9 @@
-/** Looks for the room's owner while the client has none that it hears and that can commit. */
+/** Looks for the room's owner while the client has none that responds and can commit. */
 
 import { MAX_SUSPECTS, type Redirect } from "../protocol.js";
 import { expireAttempts, closeAttempts, startAttempt } from "./attempt.js";
 import type { Client } from "./client.js";
-import { isOwnerHeard, observeEpoch } from "./primary.js";
+import { isOwnerResponsive, observeEpoch } from "./primary.js";
 import { withdrawFromStandby } from "./standby.js";
 import { FIRST_RETRY_DELAY_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
 
@@ -33,11 +33,11 @@ interface Target {
 
 export function advanceSearch(client: Client): void {
   expireAttempts(client);
-  if (isOwnerHeard(client) && !client.primary?.isDegraded) return cancelSearch(client);
+  if (isOwnerResponsive(client) && !client.primary?.isDegraded) return cancelSearch(client);
   const search = (client.search ??= createSearch(client, listFirstUrls(client)));
   for (const [url, target] of search.targets) {
     const hasHello = client.attempts.some((attempt) => attempt.url === url && attempt.hasSentHello);
-    if (hasHello || (isOwnerHeard(client) && url === client.welcome?.node.url)) continue;
+    if (hasHello || (isOwnerResponsive(client) && url === client.welcome?.node.url)) continue;
     if (client.uptime - target.redirectedAt >= SILENCE_TIMEOUT_MS) addSuspect(search, target.incarnation);
     if (client.uptime >= target.nextDialAt) {
       target.isDialed = true;

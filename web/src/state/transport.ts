@@ -57,7 +57,7 @@ export function updateIntent(client: AttachedClient): void {
 }
 
 export function isNegotiationStuck({ primary, transport }: AttachedClient): boolean {
-  return transport.hasPendingOffer && primary.heardAt - transport.offeredAt >= NEGOTIATION_TIMEOUT_MS;
+  return transport.hasPendingOffer && primary.receivedAt - transport.offeredAt >= NEGOTIATION_TIMEOUT_MS;
 }
 
 export function handleNegotiated(client: Client, transportId: number, output: NegotiationOutput): void {
