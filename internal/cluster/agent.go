@@ -58,6 +58,7 @@ type Agent struct {
 	suspects map[string]*suspect // by incarnation
 	// ownerCount includes the owners that have lost their room and not stopped yet.
 	ownerCount int
+	lostRooms  []lostRoom
 	// degraded and membersChanged track what the running rooms have been told.
 	degraded, membersChanged bool
 

@@ -38,6 +38,25 @@ func TestHandoverWithoutADrainHasTheReasonUnreachable(t *testing.T) {
 	f.requireHandoverRequest(id, peerA, store.ClaimUnreachable)
 }
 
+func TestOldOwnerForwardsOnlyWhileTheHandoverTargetOwnsTheRoom(t *testing.T) {
+	for name, reasons := range map[string][]store.ClaimReason{
+		"the target crashes":          {store.ClaimHandover, store.ClaimCrash},
+		"the target is unreachable":   {store.ClaimRebalance, store.ClaimUnreachable},
+		"another node claims instead": {store.ClaimLapse},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, peerA, peerB)
+			f.sendJoin(roomName, localNode.Name)
+			id := f.requireClaim(store.ClaimCreate).Room
+			for index, reason := range reasons {
+				require.Empty(t, filterRoomInputs[owner.StopForwarding](f))
+				f.setOwner([]store.Node{peerA, peerB}[index], reason)
+			}
+			require.Contains(t, filterEffects[cluster.SendToRoom](f), cluster.SendToRoom{Room: id, Input: owner.StopForwarding{}})
+		})
+	}
+}
+
 func TestDrainTriesTheStandbyAndThenTheNextTarget(t *testing.T) {
 	f := newFixture(t, peerA, peerB)
 	f.sendJoin(roomName, localNode.Name)

@@ -41,6 +41,7 @@ func (a *Agent) startRoom(name string, claim store.ClaimResult, planned bool) {
 	a.sendStatus(running)
 	// The watch may have delivered a later claim before the reply to this one arrived.
 	a.stopRoomIfLost(name)
+	a.stopUnsafeForwarding()
 }
 
 // findRunning returns the room if it runs under the epoch of id.
@@ -94,6 +95,7 @@ func (a *Agent) handleWatchResult(update store.Update) {
 			a.closeStandbys(ownership.Room, "room was deleted", matchAnyStandby)
 		}
 	}
+	a.stopUnsafeForwarding()
 }
 
 func (a *Agent) stopRoomIfLost(name string) {
@@ -107,10 +109,12 @@ func (a *Agent) stopRoomIfLost(name string) {
 	}
 	a.emit(SendToRoom{Room: running.id, Input: owner.Stop{Message: message}})
 	a.removeRunning(running)
+	a.lostRooms = append(a.lostRooms, lostRoom{id: running.id, successorEpoch: entry.Epoch})
 }
 
 func (a *Agent) handleRoomStopped(stopped RoomStopped) {
 	a.ownerCount--
+	a.lostRooms = slices.DeleteFunc(a.lostRooms, func(lost lostRoom) bool { return lost.id == stopped.Room })
 	if running := a.findRunning(stopped.Room); running != nil {
 		a.removeRunning(running)
 	}

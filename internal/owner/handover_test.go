@@ -135,6 +135,19 @@ func TestTableIsFrozenAfterAHandover(t *testing.T) {
 	require.True(t, f.stopped)
 }
 
+func TestStopForwardingClearsTheFrozenTable(t *testing.T) {
+	f := newFixture(t)
+	alice := f.joinRoom("alice")
+	alice.ping.StandbyURL = otherNode.URL
+	f.stepOwner(owner.Drain{Target: otherNode}, alice.buildPing())
+	f.stepOwner(owner.Stop{Message: redirectMessage})
+	require.NotEmpty(t, f.table.Transports)
+
+	f.stepOwner(owner.StopForwarding{})
+	require.Empty(t, f.table.Transports)
+	require.True(t, f.stopped)
+}
+
 func TestTableIsClearedAfterAnUnplannedTakeover(t *testing.T) {
 	f := newFixture(t)
 	f.joinRoom("alice")

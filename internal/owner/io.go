@@ -76,6 +76,9 @@ type Paused struct {
 // every client.
 type Stop struct{ Message protocol.ServerMessage }
 
+// StopForwarding follows a Stop, and ends the forwarding that a handover would continue.
+type StopForwarding struct{}
+
 func (input Attach) applyTo(o *Owner)      { o.handleAttach(input) }
 func (input Receive) applyTo(o *Owner)     { o.handleMessage(input.Connection, input.Message) }
 func (input Detach) applyTo(o *Owner)      { o.handleDetach(input.Connection) }
@@ -86,6 +89,7 @@ func (input Drain) applyTo(o *Owner)       { o.handleDrain(input) }
 func (CancelDrain) applyTo(o *Owner)       { o.cancelDrain() }
 func (input Paused) applyTo(o *Owner)      { o.handlePaused(input) }
 func (input Stop) applyTo(o *Owner)        { o.stop(input.Message) }
+func (StopForwarding) applyTo(o *Owner)    { o.outgoing.frozenUntil = 0 }
 
 // Effects are what the driver must do after a Step.
 type Effects struct {
