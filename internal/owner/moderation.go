@@ -25,6 +25,12 @@ func (input Moderate) applyTo(o *Owner) {
 	}
 }
 
+// holdsModerations reports whether the previous owner may still forward. A moderation must not depend
+// on the clients' leaving it, so it waits longer than their own changes do.
+func (o *Owner) holdsModerations() bool {
+	return o.config.Planned && o.uptime < maxHoldDuration
+}
+
 // abandonModerations answers every waiting command with err. Those in flight may still commit.
 func (o *Owner) abandonModerations(err *protocol.Error) {
 	for _, command := range o.takeCommands(func(command command) bool { return command.moderation != nil }) {

@@ -85,6 +85,18 @@ func TestModerationIsHeldWhileThePreviousOwnerForwards(t *testing.T) {
 	require.Len(t, f.moderationResults, 3)
 }
 
+func TestModerationIsHeldAlthoughEveryClientHasArrived(t *testing.T) {
+	f, alice := startPlannedHandover(t)
+	bob := f.resumeSession("bob", 2, protocol.Resume{Sequence: 2})
+	alice.ping.MediaReady, bob.ping.MediaReady = true, true
+	f.stepOwner(alice.buildPing(), bob.buildPing(), buildModeration(room.ModerationMute), bob.buildMute(1))
+	f.advanceTime(1900 * time.Millisecond)
+	require.Len(t, bob.outcomes, 1)
+	require.Empty(t, f.moderationResults)
+	f.advanceTime(tick)
+	require.Len(t, f.moderationResults, 1)
+}
+
 func TestMaximumAgeCountsFromTheJoinAcrossOwners(t *testing.T) {
 	f := newFixture(t)
 	f.joinRoom("alice")

@@ -50,10 +50,11 @@ func (o *Owner) handleRequest(session *session, request protocol.Request) {
 }
 
 // decideCommands moves commands from the queue into batch. Those of an identity that has exceeded
-// its rate stay queued, in their order.
+// its rate stay queued, in their order, as do held moderations.
 func (o *Owner) decideCommands(batch *room.BatchBuilder) (decided []command) {
 	o.queue = slices.DeleteFunc(o.queue, func(command command) bool {
-		if len(batch.Batch.Records) >= maxBatchRecords || o.limiter.isExhausted(command.identity, o.uptime) {
+		if len(batch.Batch.Records) >= maxBatchRecords || o.limiter.isExhausted(command.identity, o.uptime) ||
+			command.moderation != nil && o.holdsModerations() {
 			return false
 		}
 		o.decideCommand(batch, &command)
