@@ -141,7 +141,7 @@ func (a *Agent) assignDrainTarget(running *runningRoom, plan drainPlan) {
 	a.finishMove(running.id.Name, "had not claimed when the owner's drain took over")
 	a.moves[running.id.Name] = &move{target: target.Node, reason: store.ClaimHandover, drainTargets: append(failedTargets, target.Incarnation)}
 	running.claimDeadline = 0
-	a.emit(SendToRoom{Room: running.id, Input: owner.Drain{Target: target.Node}})
+	a.emit(SendToRoom{Room: running.id, Input: owner.PrepareHandover{Target: target.Node}})
 }
 
 func (a *Agent) hasNewerVersion(node *member) bool {

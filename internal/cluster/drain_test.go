@@ -14,7 +14,7 @@ import (
 // countDrainTargets returns the number of handovers that were prepared, per target name.
 func (f *fixture) countDrainTargets() map[string]int {
 	counts := map[string]int{}
-	for _, drain := range filterRoomInputs[owner.Drain](f) {
+	for _, drain := range filterRoomInputs[owner.PrepareHandover](f) {
 		counts[drain.Target.Name]++
 	}
 	return counts
@@ -30,10 +30,10 @@ func TestUndrainKeepsTheRoomsThatHaveNotMoved(t *testing.T) {
 	f.stepAgent(cluster.Undrain{})
 	require.True(t, f.agent.IsReady())
 	require.False(t, f.getPublishedRecord().Draining)
-	require.Contains(t, f.effects, cluster.SendToRoom{Room: ids[1], Input: owner.CancelDrain{}})
-	require.Len(t, filterRoomInputs[owner.CancelDrain](f), 1, "the target may still claim the other room")
+	require.Contains(t, f.effects, cluster.SendToRoom{Room: ids[1], Input: owner.CancelHandover{}})
+	require.Len(t, filterRoomInputs[owner.CancelHandover](f), 1, "the target may still claim the other room")
 	f.advanceTime(500 * time.Millisecond)
-	require.Len(t, filterRoomInputs[owner.CancelDrain](f), 2)
+	require.Len(t, filterRoomInputs[owner.CancelHandover](f), 2)
 }
 
 func TestOnlyADrainWithExitEndsTheNodeAndIsFinal(t *testing.T) {
@@ -52,14 +52,14 @@ func TestDrainedNodeRecoversAndHandsOverItsOwnOrphan(t *testing.T) {
 	f.setOwner(localNode, store.ClaimCreate)
 	f.advanceTime(time.Second)
 	f.requireClaim(store.ClaimOrphan)
-	require.Equal(t, []owner.Drain{{Target: peerA}}, filterRoomInputs[owner.Drain](f))
+	require.Equal(t, []owner.PrepareHandover{{Target: peerA}}, filterRoomInputs[owner.PrepareHandover](f))
 }
 
 func TestDrainReplacesAnOptionalMove(t *testing.T) {
 	f := newFixture(t, peerA)
 	f.stepAgent(cluster.MoveRoom{RequestID: 1, Room: f.createRooms(10)[0].Name})
 	f.stepAgent(cluster.Drain{})
-	require.Equal(t, []owner.Drain{{Target: peerA, Optional: true}, {Target: peerA}}, filterRoomInputs[owner.Drain](f))
+	require.Equal(t, []owner.PrepareHandover{{Target: peerA, Optional: true}, {Target: peerA}}, filterRoomInputs[owner.PrepareHandover](f))
 	f.requireMoveError(1, cluster.ErrMoveFailed)
 }
 

@@ -75,7 +75,7 @@ func (a *Agent) findMoveTarget(name string) (*member, error) {
 func (a *Agent) startMove(running *runningRoom, target store.Node, reason store.ClaimReason) *move {
 	started := &move{target: target, reason: reason, deadline: a.uptime + moveTimeout}
 	a.moves[running.id.Name], running.movableAt = started, a.uptime+roomMoveInterval
-	a.emit(SendToRoom{Room: running.id, Input: owner.Drain{Target: target, Optional: true}})
+	a.emit(SendToRoom{Room: running.id, Input: owner.PrepareHandover{Target: target, Optional: true}})
 	return started
 }
 
@@ -97,7 +97,7 @@ func (a *Agent) expireMoves() {
 }
 
 func (a *Agent) cancelMove(running *runningRoom, targetProblem string) {
-	a.emit(SendToRoom{Room: running.id, Input: owner.CancelDrain{}})
+	a.emit(SendToRoom{Room: running.id, Input: owner.CancelHandover{}})
 	// A RoomPrepared that crosses the cancellation must not start a handover for unreachable clients.
 	running.claimDeadline = a.uptime + handoverTimeout
 	a.finishMove(running.id.Name, targetProblem)

@@ -62,15 +62,15 @@ func TestDrainTriesTheStandbyAndThenTheNextTarget(t *testing.T) {
 	f.sendJoin(roomName, localNode.Name)
 	id := f.requireClaim(store.ClaimCreate).Room
 	f.stepAgent(cluster.Drain{Exit: true})
-	firstTarget := filterRoomInputs[owner.Drain](f)[0].Target
+	firstTarget := filterRoomInputs[owner.PrepareHandover](f)[0].Target
 	require.Equal(t, filterRoomInputs[owner.Status](f)[0].FallbackURLs[0], firstTarget.URL)
 	f.stepAgent(cluster.RoomPrepared{Room: id, Target: firstTarget})
 	f.requireHandoverRequest(id, firstTarget, store.ClaimHandover)
 	f.advanceTime(500*time.Millisecond - tick)
-	require.Len(t, filterRoomInputs[owner.Drain](f), 1)
+	require.Len(t, filterRoomInputs[owner.PrepareHandover](f), 1)
 
 	f.advanceTime(tick)
-	secondTarget := filterRoomInputs[owner.Drain](f)[1].Target
+	secondTarget := filterRoomInputs[owner.PrepareHandover](f)[1].Target
 	require.NotEqual(t, firstTarget, secondTarget)
 	f.stepAgent(cluster.RoomPrepared{Room: id, Target: secondTarget})
 	f.requireHandoverRequest(id, secondTarget, store.ClaimHandover)

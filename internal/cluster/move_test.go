@@ -25,7 +25,7 @@ func TestMoveHandsOneRoomOverAndReportsTheNewOwner(t *testing.T) {
 		f.putNode(store.NodeRecord{Node: peerA, Load: 100})
 		id := f.createRooms(10, 10)[0]
 		f.stepAgent(cluster.MoveRoom{RequestID: 7, Room: id.Name, TargetName: targetName})
-		require.Equal(t, []owner.Drain{{Target: target, Optional: true}}, filterRoomInputs[owner.Drain](f))
+		require.Equal(t, []owner.PrepareHandover{{Target: target, Optional: true}}, filterRoomInputs[owner.PrepareHandover](f))
 		f.stepAgent(cluster.RoomPrepared{Room: id, Target: target})
 		f.requireHandoverRequest(id, target, store.ClaimHandover)
 		require.Empty(t, filterEffects[cluster.MoveFinished](f))
@@ -48,7 +48,7 @@ func TestInvalidMovesAreRefused(t *testing.T) {
 	f.requireMoveError(3, cluster.ErrNoTarget)
 	f.stepAgent(cluster.MoveRoom{RequestID: 4, Room: name, TargetName: localNode.Name})
 	f.requireMoveError(4, nil)
-	require.Empty(t, filterRoomInputs[owner.Drain](f))
+	require.Empty(t, filterRoomInputs[owner.PrepareHandover](f))
 
 	f.stepAgent(cluster.MoveRoom{RequestID: 5, Room: name}, cluster.MoveRoom{RequestID: 6, Room: name})
 	f.requireMoveError(6, cluster.ErrMoveInProgress)
@@ -59,11 +59,11 @@ func TestMoveIsCanceledAfterItsTimeout(t *testing.T) {
 	id := f.createRooms(10)[0]
 	f.stepAgent(cluster.MoveRoom{RequestID: 1, Room: id.Name})
 	f.advanceTime(4*time.Second - tick)
-	require.Empty(t, filterRoomInputs[owner.CancelDrain](f))
+	require.Empty(t, filterRoomInputs[owner.CancelHandover](f))
 
 	f.advanceTime(tick)
 	f.requireMoveError(1, cluster.ErrMoveFailed)
-	require.Len(t, filterRoomInputs[owner.CancelDrain](f), 1)
+	require.Len(t, filterRoomInputs[owner.CancelHandover](f), 1)
 	f.stepAgent(cluster.RoomPrepared{Room: id, Target: peerA})
 	require.Empty(t, filterEffects[cluster.SendHandover](f), "the report crossed the cancellation")
 }

@@ -208,10 +208,10 @@ func (m *model) deliverToRoom(node *modelNode, send cluster.SendToRoom) {
 			m.renamedSessionCount += room.size.ParticipantCount
 		}
 		room.standbyURL = input.FallbackURLs[0]
-	case owner.Drain:
+	case owner.PrepareHandover:
 		room.target = &input.Target
 		m.scheduleCall(modelConnectTime, func() { m.reportPrepared(room, &input.Target) })
-	case owner.CancelDrain:
+	case owner.CancelHandover:
 		room.target = nil
 	}
 }

@@ -25,7 +25,7 @@ func TestRebalancingStartsAfterADelayAtALimitedRate(t *testing.T) {
 	require.Empty(t, f.countDrainTargets())
 
 	f.advanceTime(rebalanceInterval)
-	require.Equal(t, slices.Repeat([]owner.Drain{{Target: peerA, Optional: true}}, 4), filterRoomInputs[owner.Drain](f))
+	require.Equal(t, slices.Repeat([]owner.PrepareHandover{{Target: peerA, Optional: true}}, 4), filterRoomInputs[owner.PrepareHandover](f))
 	f.stepAgent(cluster.RoomPrepared{Room: ids[0], Target: peerA})
 	f.requireHandoverRequest(ids[0], peerA, store.ClaimRebalance)
 }
@@ -67,7 +67,7 @@ func TestRebalancingConditions(t *testing.T) {
 			f.advanceTime(17 * time.Second) // to the start of a round after rebalanceDelay
 			test.change(f, f.createRooms(2000, 2000))
 			f.advanceTime(2*rebalanceInterval - time.Second)
-			require.Len(t, filterRoomInputs[owner.Drain](f), test.expectedMoveCount)
+			require.Len(t, filterRoomInputs[owner.PrepareHandover](f), test.expectedMoveCount)
 		})
 	}
 }

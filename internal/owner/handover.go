@@ -13,7 +13,7 @@ import (
 // A planned handover loses no packet, because each one travels through exactly one of the two nodes
 // while every subscriber listens to both.
 const (
-	// standbyWaitTimeout is how long a drain waits for clients to connect to the target: six round
+	// standbyWaitTimeout is how long a mandatory handover waits for clients to connect to the target: six round
 	// trips of 250 ms.
 	standbyWaitTimeout = 1500 * time.Millisecond
 	// prepareTimeout is how long the new owner waits for clients to negotiate.
@@ -31,26 +31,26 @@ const (
 type outgoingHandover struct {
 	// target is nil while no handover is prepared.
 	target *store.Node
-	// isDrain is set by a drain, which starts at drainStartedAt. Otherwise the target was chosen
+	// isPlanned is set by a PrepareHandover, which arrived at plannedAt. Otherwise the target was chosen
 	// for clients that cannot reach this node, and last reported them at reportedAt.
-	isDrain, isOptional        bool
-	drainStartedAt, reportedAt time.Duration
+	isPlanned, isOptional bool
+	plannedAt, reportedAt time.Duration
 	// requestedAt is when the target was last asked to claim, if requested is set.
 	requested   bool
 	requestedAt time.Duration
 	frozenUntil time.Duration
 }
 
-func (o *Owner) handleDrain(drain Drain) {
-	if !o.outgoing.isDrain || o.outgoing.isOptional {
-		o.outgoing.drainStartedAt = o.uptime
+func (o *Owner) handlePrepareHandover(request PrepareHandover) {
+	if !o.outgoing.isPlanned || o.outgoing.isOptional {
+		o.outgoing.plannedAt = o.uptime
 	}
-	o.outgoing.isDrain, o.outgoing.isOptional = true, drain.Optional
-	o.setHandoverTarget(&drain.Target)
+	o.outgoing.isPlanned, o.outgoing.isOptional = true, request.Optional
+	o.setHandoverTarget(&request.Target)
 }
 
-func (o *Owner) cancelDrain() {
-	o.outgoing.isDrain, o.outgoing.isOptional = false, false
+func (o *Owner) cancelHandover() {
+	o.outgoing.isPlanned, o.outgoing.isOptional = false, false
 	o.setHandoverTarget(nil)
 }
 
@@ -68,11 +68,11 @@ func (o *Owner) setHandoverTarget(target *store.Node) {
 func (o *Owner) advanceOutgoingHandover() {
 	switch {
 	case o.outgoing.target == nil:
-	case !o.outgoing.isDrain:
+	case !o.outgoing.isPlanned:
 		if o.uptime-o.outgoing.reportedAt >= waitingReportTimeout {
 			o.setHandoverTarget(nil)
 		}
-	case !o.outgoing.isOptional && o.uptime-o.outgoing.drainStartedAt >= standbyWaitTimeout,
+	case !o.outgoing.isOptional && o.uptime-o.outgoing.plannedAt >= standbyWaitTimeout,
 		o.areStandbysConnected() && o.incoming.phase == protocol.HandoverNone:
 		o.requestHandover()
 	}

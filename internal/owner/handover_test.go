@@ -58,10 +58,10 @@ func TestPlannedHandoverTimesOutForAnAbsentSession(t *testing.T) {
 	require.Len(t, alice.outcomes, 1)
 }
 
-func TestDrainWaitsForEveryStandby(t *testing.T) {
+func TestHandoverWaitsForEveryStandby(t *testing.T) {
 	f := newFixture(t)
 	alice, bob := f.joinRoom("alice"), f.joinRoom("bob")
-	f.stepOwner(owner.Drain{Target: otherNode})
+	f.stepOwner(owner.PrepareHandover{Target: otherNode})
 	require.Equal(t, otherNode.URL, alice.heartbeat.Standby.URL)
 	require.True(t, alice.heartbeat.Standby.Urgent)
 
@@ -73,34 +73,34 @@ func TestDrainWaitsForEveryStandby(t *testing.T) {
 	require.Equal(t, &otherNode, f.handover)
 }
 
-func TestDrainProceedsWithoutStandbysAfterATimeout(t *testing.T) {
+func TestHandoverProceedsWithoutStandbysAfterATimeout(t *testing.T) {
 	f := newFixture(t)
 	f.joinRoom("alice")
-	f.stepOwner(owner.Drain{Target: otherNode})
+	f.stepOwner(owner.PrepareHandover{Target: otherNode})
 	f.advanceTime(1500*time.Millisecond - tick)
 	require.Nil(t, f.handover)
 	f.advanceTime(tick)
 	require.Equal(t, &otherNode, f.handover)
 }
 
-func TestOptionalDrainWaitsForStandbysUntilItIsCanceled(t *testing.T) {
+func TestOptionalHandoverWaitsForStandbysUntilItIsCanceled(t *testing.T) {
 	f := newFixture(t)
 	alice := f.joinRoom("alice")
-	f.stepOwner(owner.Status{FallbackURLs: []string{"ws://third"}}, owner.Drain{Target: otherNode, Optional: true})
+	f.stepOwner(owner.Status{FallbackURLs: []string{"ws://third"}}, owner.PrepareHandover{Target: otherNode, Optional: true})
 	f.advanceTime(10 * time.Second)
 	require.Nil(t, f.handover)
 
-	f.stepOwner(owner.CancelDrain{})
+	f.stepOwner(owner.CancelHandover{})
 	require.Equal(t, "ws://third", alice.heartbeat.Standby.URL)
 	alice.ping.StandbyURL = otherNode.URL
 	f.advanceTime(time.Second)
 	require.Nil(t, f.handover)
 }
 
-func TestCanceledDrainEndsTheUrgencyWithoutAFallback(t *testing.T) {
+func TestCanceledHandoverEndsTheUrgencyWithoutAFallback(t *testing.T) {
 	f := newFixture(t)
 	alice := f.joinRoom("alice")
-	f.stepOwner(owner.Drain{Target: otherNode}, owner.Status{}, owner.CancelDrain{})
+	f.stepOwner(owner.PrepareHandover{Target: otherNode}, owner.Status{}, owner.CancelHandover{})
 	require.NotNil(t, alice.heartbeat.Standby)
 	require.False(t, alice.heartbeat.Standby.Urgent)
 }
@@ -121,7 +121,7 @@ func TestTableIsFrozenAfterAHandover(t *testing.T) {
 	f := newFixture(t)
 	alice := f.joinRoom("alice")
 	alice.ping.StandbyURL = otherNode.URL
-	f.stepOwner(owner.Drain{Target: otherNode}, alice.buildPing())
+	f.stepOwner(owner.PrepareHandover{Target: otherNode}, alice.buildPing())
 	expectedTable := f.table
 
 	f.stepOwner(owner.Stop{Message: redirectMessage})
@@ -139,7 +139,7 @@ func TestStopForwardingClearsTheFrozenTable(t *testing.T) {
 	f := newFixture(t)
 	alice := f.joinRoom("alice")
 	alice.ping.StandbyURL = otherNode.URL
-	f.stepOwner(owner.Drain{Target: otherNode}, alice.buildPing())
+	f.stepOwner(owner.PrepareHandover{Target: otherNode}, alice.buildPing())
 	f.stepOwner(owner.Stop{Message: redirectMessage})
 	require.NotEmpty(t, f.table.Transports)
 
@@ -164,7 +164,7 @@ func TestFrozenTableOmitsATrackMutedByACommitInFlight(t *testing.T) {
 	f.stepOwner(alice.buildMute(1))
 	require.NoError(t, f.executeWrite())
 	alice.ping.StandbyURL, bob.ping.StandbyURL = otherNode.URL, otherNode.URL
-	f.stepOwner(owner.Drain{Target: otherNode}, alice.buildPing(), bob.buildPing())
+	f.stepOwner(owner.PrepareHandover{Target: otherNode}, alice.buildPing(), bob.buildPing())
 	require.False(t, f.table.Transports[0].Uplinks[0].Muted)
 
 	f.stepOwner(owner.Stop{Message: redirectMessage})

@@ -56,15 +56,15 @@ type Waiting struct {
 	Sessions []room.SecretHash
 }
 
-// Drain asks to prepare a handover to Target, instead of any earlier target.
-type Drain struct {
+// PrepareHandover asks to prepare a handover to Target, instead of any earlier target.
+type PrepareHandover struct {
 	Target store.Node
 	// Optional makes the handover wait, without a timeout, until every client has connected to Target.
 	Optional bool
 }
 
-// CancelDrain ends the preparation that a Drain started.
-type CancelDrain struct{}
+// CancelHandover ends the preparation that a PrepareHandover started.
+type CancelHandover struct{}
 
 // Paused reports the video tracks that the forwarding engine withholds from a table.Transport.
 type Paused struct {
@@ -79,17 +79,17 @@ type Stop struct{ Message protocol.ServerMessage }
 // StopForwarding follows a Stop, and ends the forwarding that a handover would continue.
 type StopForwarding struct{}
 
-func (input Attach) applyTo(o *Owner)      { o.handleAttach(input) }
-func (input Receive) applyTo(o *Owner)     { o.handleMessage(input.Connection, input.Message) }
-func (input Detach) applyTo(o *Owner)      { o.handleDetach(input.Connection) }
-func (input WriteResult) applyTo(o *Owner) { o.handleWriteResult(input.Err) }
-func (input Status) applyTo(o *Owner)      { o.handleStatus(input) }
-func (input Waiting) applyTo(o *Owner)     { o.handleWaiting(input) }
-func (input Drain) applyTo(o *Owner)       { o.handleDrain(input) }
-func (CancelDrain) applyTo(o *Owner)       { o.cancelDrain() }
-func (input Paused) applyTo(o *Owner)      { o.handlePaused(input) }
-func (input Stop) applyTo(o *Owner)        { o.stop(input.Message) }
-func (StopForwarding) applyTo(o *Owner)    { o.outgoing.frozenUntil = 0 }
+func (input Attach) applyTo(o *Owner)          { o.handleAttach(input) }
+func (input Receive) applyTo(o *Owner)         { o.handleMessage(input.Connection, input.Message) }
+func (input Detach) applyTo(o *Owner)          { o.handleDetach(input.Connection) }
+func (input WriteResult) applyTo(o *Owner)     { o.handleWriteResult(input.Err) }
+func (input Status) applyTo(o *Owner)          { o.handleStatus(input) }
+func (input Waiting) applyTo(o *Owner)         { o.handleWaiting(input) }
+func (input PrepareHandover) applyTo(o *Owner) { o.handlePrepareHandover(input) }
+func (CancelHandover) applyTo(o *Owner)        { o.cancelHandover() }
+func (input Paused) applyTo(o *Owner)          { o.handlePaused(input) }
+func (input Stop) applyTo(o *Owner)            { o.stop(input.Message) }
+func (StopForwarding) applyTo(o *Owner)        { o.outgoing.frozenUntil = 0 }
 
 // Effects are what the driver must do after a Step.
 type Effects struct {

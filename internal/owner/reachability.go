@@ -48,7 +48,7 @@ func (o *Owner) handleWaiting(report Waiting) {
 		session.waiting.reportedAt = o.uptime
 		longestWait = max(longestWait, o.uptime-session.waiting.startedAt)
 	}
-	if report.Draining || longestWait < isolatedHandoverDelay || o.outgoing.isDrain {
+	if report.Draining || longestWait < isolatedHandoverDelay || o.outgoing.isPlanned {
 		return
 	}
 	if o.outgoing.target == nil {

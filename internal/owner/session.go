@@ -154,7 +154,7 @@ func (o *Owner) decideSessionChanges(builder *room.BatchBuilder) {
 			builder.EndSession(session.hash, protocol.CodeSessionTooOld)
 		case session.connection != nil:
 			o.decidePresence(builder, session, protocol.PresenceConnected)
-		case o.outgoing.isDrain && o.isHandoverImminent():
+		case o.outgoing.isPlanned && o.isHandoverImminent():
 			// The client may have left for the new owner.
 		case session.generation != 0 || o.uptime >= claimGrace:
 			o.decidePresence(builder, session, protocol.PresenceReconnecting)
