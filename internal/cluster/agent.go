@@ -45,12 +45,12 @@ type Agent struct {
 	leases    leaseList
 	directory directory
 	// peers are the other nodes that can take rooms, sorted by incarnation.
-	peers            []*member
-	peersByURL       map[string]*member
-	membersChangedAt time.Duration
-	record           poll // writes of the node's own record
-	recordWrittenAt  time.Duration
-	nextSweepAt      time.Duration
+	peers           []*nodeEntry
+	peersByURL      map[string]*nodeEntry
+	nodesChangedAt  time.Duration
+	record          poll // writes of the node's own record
+	recordWrittenAt time.Duration
+	nextSweepAt     time.Duration
 
 	running  map[string]*runningRoom
 	routes   map[string]*route
@@ -59,8 +59,8 @@ type Agent struct {
 	// ownerCount includes the owners that have lost their room and not stopped yet.
 	ownerCount int
 	lostRooms  []lostRoom
-	// degraded and membersChanged track what the running rooms have been told.
-	degraded, membersChanged bool
+	// degraded and nodesChanged track what the running rooms have been told.
+	degraded, nodesChanged bool
 
 	// load and participantCount are sums over the running rooms.
 	load             int64

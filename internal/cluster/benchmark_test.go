@@ -45,7 +45,7 @@ func BenchmarkAgentAtPeak(b *testing.B) {
 	runOperation("LoadUpdate", func(f *fixture, iteration int) {
 		f.putNode(store.NodeRecord{Node: f.renewingPeers[0], Load: int64(iteration)})
 	})
-	runOperation("MembersChange", func(f *fixture, iteration int) {
+	runOperation("NodesChange", func(f *fixture, iteration int) {
 		f.putNode(store.NodeRecord{Node: f.renewingPeers[iteration/2%len(f.renewingPeers)], Draining: iteration%2 == 0})
 	})
 }

@@ -9,8 +9,8 @@ import (
 
 // directory is the node's cache of the owner and node records.
 type directory struct {
-	revision int64              // of the watch
-	nodes    map[string]*member // by incarnation
+	revision int64                 // of the watch
+	nodes    map[string]*nodeEntry // by incarnation
 	watched  map[string]ownerEntry
 	// roomsByOwner indexes watched by incarnation.
 	roomsByOwner map[string]map[string]struct{}
@@ -26,7 +26,7 @@ type ownerEntry struct {
 
 func newDirectory() directory {
 	return directory{
-		nodes: map[string]*member{}, watched: map[string]ownerEntry{}, ahead: map[string]ownerEntry{},
+		nodes: map[string]*nodeEntry{}, watched: map[string]ownerEntry{}, ahead: map[string]ownerEntry{},
 		roomsByOwner: map[string]map[string]struct{}{},
 	}
 }
@@ -52,7 +52,7 @@ func (d *directory) applyRead(now time.Duration, room string, ownership store.Ow
 }
 
 // applyUpdate merges an update of the watch, and reports whether a node came, left, or began or ended a drain.
-func (d *directory) applyUpdate(now time.Duration, update store.Update) (membersChanged bool) {
+func (d *directory) applyUpdate(now time.Duration, update store.Update) (nodesChanged bool) {
 	d.applyOwnerships(now, update)
 	d.revision = update.Revision
 	maps.DeleteFunc(d.ahead, func(_ string, entry ownerEntry) bool { return entry.Revision <= d.revision })
@@ -92,22 +92,22 @@ func (d *directory) removeWatched(room string) {
 	}
 }
 
-// applyNodes updates known members in place, so that pointers to them stay current.
-func (d *directory) applyNodes(now time.Duration, update store.Update) (membersChanged bool) {
+// applyNodes updates known entries in place, so that pointers to them stay current.
+func (d *directory) applyNodes(now time.Duration, update store.Update) (nodesChanged bool) {
 	previous, previousCount := d.nodes, len(d.nodes)
 	if update.Reset {
-		d.nodes = map[string]*member{}
+		d.nodes = map[string]*nodeEntry{}
 	}
 	for _, incarnation := range update.RemovedNodes {
 		delete(d.nodes, incarnation)
 	}
 	for _, record := range update.Nodes {
 		node := previous[record.Incarnation]
-		membersChanged = membersChanged || node == nil || node.Draining != record.Draining
+		nodesChanged = nodesChanged || node == nil || node.Draining != record.Draining
 		if node == nil {
-			node = newMember(record, now)
+			node = newNodeEntry(record, now)
 		}
 		node.NodeRecord, d.nodes[record.Incarnation] = record, node
 	}
-	return membersChanged || len(d.nodes) != previousCount
+	return nodesChanged || len(d.nodes) != previousCount
 }

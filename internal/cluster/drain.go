@@ -78,7 +78,7 @@ func (a *Agent) drainRooms() {
 		return
 	}
 	peerLoad, peerCapacity := sumLoadAndCapacity(a.peers)
-	plan := drainPlan{addedLoad: map[*member]int64{}, meanUtilization: float64(peerLoad+a.load) / float64(max(peerCapacity, 1))}
+	plan := drainPlan{addedLoad: map[*nodeEntry]int64{}, meanUtilization: float64(peerLoad+a.load) / float64(max(peerCapacity, 1))}
 	for _, running := range rooms {
 		if len(a.peers) == 0 {
 			a.cancelMove(running, "is draining or not renewing its lease")
@@ -105,15 +105,15 @@ func (a *Agent) needsDrainTarget(running *runningRoom) bool {
 
 // drainPlan has the load that the rooms assigned in one Step will add to their targets.
 type drainPlan struct {
-	addedLoad       map[*member]int64
+	addedLoad       map[*nodeEntry]int64
 	meanUtilization float64
 }
 
-func (p drainPlan) predictUtilization(node *member, roomLoad int64) float64 {
+func (p drainPlan) predictUtilization(node *nodeEntry, roomLoad int64) float64 {
 	return node.getUtilization(node.Load + p.addedLoad[node] + roomLoad)
 }
 
-func (p drainPlan) staysBalanced(node *member, roomLoad int64) bool {
+func (p drainPlan) staysBalanced(node *nodeEntry, roomLoad int64) bool {
 	limit := max(drainFillRatio*p.meanUtilization, p.meanUtilization+node.getUtilization(significantLoad))
 	return p.predictUtilization(node, roomLoad) <= min(limit, 1)
 }
@@ -125,15 +125,15 @@ func (a *Agent) assignDrainTarget(running *runningRoom, plan drainPlan) {
 	if previous := a.moves[running.id.Name]; previous != nil {
 		failedTargets = previous.drainTargets
 	}
-	isUntried := func(node *member) bool { return !slices.Contains(failedTargets, node.Incarnation) }
+	isUntried := func(node *nodeEntry) bool { return !slices.Contains(failedTargets, node.Incarnation) }
 	if !slices.ContainsFunc(a.peers, isUntried) {
 		failedTargets = nil
 	}
-	nodes := preferNodes(a.peers, isUntried, func(node *member) bool { return !node.Overloaded })
-	if balanced := filterNodes(nodes, func(node *member) bool { return plan.staysBalanced(node, running.load) }); len(balanced) > 0 {
-		nodes = preferNodes(balanced, a.hasNewerVersion, a.hasStartedRecently, func(node *member) bool { return node.URL == running.standbyURL })
+	nodes := preferNodes(a.peers, isUntried, func(node *nodeEntry) bool { return !node.Overloaded })
+	if balanced := filterNodes(nodes, func(node *nodeEntry) bool { return plan.staysBalanced(node, running.load) }); len(balanced) > 0 {
+		nodes = preferNodes(balanced, a.hasNewerVersion, a.hasStartedRecently, func(node *nodeEntry) bool { return node.URL == running.standbyURL })
 	}
-	target := slices.MinFunc(nodes, func(x, y *member) int {
+	target := slices.MinFunc(nodes, func(x, y *nodeEntry) int {
 		return cmp.Compare(plan.predictUtilization(x, running.load), plan.predictUtilization(y, running.load))
 	})
 	plan.addedLoad[target] += running.load
@@ -144,13 +144,13 @@ func (a *Agent) assignDrainTarget(running *runningRoom, plan drainPlan) {
 	a.emit(SendToRoom{Room: running.id, Input: owner.PrepareHandover{Target: target.Node}})
 }
 
-func (a *Agent) hasNewerVersion(node *member) bool {
+func (a *Agent) hasNewerVersion(node *nodeEntry) bool {
 	return semver.Compare(node.Version, a.config.Version) > 0
 }
 
 // hasStartedRecently reports whether node is less than half as old as this one. In a rolling restart,
 // in any order, those are the nodes that will not drain again.
-func (a *Agent) hasStartedRecently(node *member) bool {
+func (a *Agent) hasStartedRecently(node *nodeEntry) bool {
 	return node.firstSeenAt > a.uptime/2
 }
 

@@ -8,15 +8,15 @@ import (
 const (
 	// fallbackCount is how many other nodes a room's clients are told about.
 	fallbackCount = 3
-	// standbyRenameRatio is the factor by which a rename must lower the load that the room's standby
+	// standbyChangeRatio is the factor by which a change must lower the load that the room's standby
 	// inherits when this node fails.
-	standbyRenameRatio = 1.25
+	standbyChangeRatio = 1.25
 	// sharePerRoom is added to each room's load in a share, because a new room's size is still unknown.
 	sharePerRoom = 50
 )
 
 // assignStandby gives running the standby with the smallest share, and reports whether that changed it.
-// A rename costs every client a handshake, so a standby that can take rooms is kept, unless the room is
+// A change costs every client a handshake, so a standby that can take rooms is kept, unless the room is
 // large and shares it with too much other load.
 func (a *Agent) assignStandby(running *runningRoom) (changed bool) {
 	previousURL := running.standbyURL
@@ -27,7 +27,7 @@ func (a *Agent) assignStandby(running *runningRoom) (changed bool) {
 	a.setStandby(running, "")
 	if len(a.peers) > 0 {
 		best := a.findSmallestShare(running.id.Name)
-		if current != nil && !a.shouldRenameStandby(running.load, current, best) {
+		if current != nil && !a.shouldChangeStandby(running.load, current, best) {
 			best = current
 		}
 		a.setStandby(running, best.URL)
@@ -36,18 +36,18 @@ func (a *Agent) assignStandby(running *runningRoom) (changed bool) {
 }
 
 // findSmallestShare ignores the peers' own loads, or all nodes would name the same empty one.
-func (a *Agent) findSmallestShare(roomName string) *member {
+func (a *Agent) findSmallestShare(roomName string) *nodeEntry {
 	compareHash := orderByHash(roomName)
-	return slices.MinFunc(preferNodes(a.peers, hasSpareCapacity), func(x, y *member) int {
+	return slices.MinFunc(preferNodes(a.peers, hasSpareCapacity), func(x, y *nodeEntry) int {
 		return cmp.Or(cmp.Compare(x.getUtilization(a.standbyShares[x.URL]), y.getUtilization(a.standbyShares[y.URL])), compareHash(x, y))
 	})
 }
 
-// shouldRenameStandby expects that the room with roomLoad is in no share.
-func (a *Agent) shouldRenameStandby(roomLoad int64, current, best *member) bool {
+// shouldChangeStandby expects that the room with roomLoad is in no share.
+func (a *Agent) shouldChangeStandby(roomLoad int64, current, best *nodeEntry) bool {
 	atCurrent := current.getUtilization(a.standbyShares[current.URL] + roomLoad)
 	atBest := best.getUtilization(a.standbyShares[best.URL] + roomLoad)
-	return atCurrent >= max(standbyRenameRatio*atBest, atBest+current.getUtilization(significantLoad))
+	return atCurrent >= max(standbyChangeRatio*atBest, atBest+current.getUtilization(significantLoad))
 }
 
 // setStandby moves running to the share of url, or to none if that is empty.
@@ -65,7 +65,7 @@ func (a *Agent) addToShare(url string, load int64) {
 
 // listFallbackURLs returns the nodes at which the clients of a room resume if this one fails. They all
 // try the same one first, so that it claims the room and nobody is redirected.
-// The previous fallbacks stay, so a change of members costs work only in the rooms that it concerns.
+// The previous fallbacks stay, so a change of the node set costs work only in the rooms that it concerns.
 func (a *Agent) listFallbackURLs(running *runningRoom) (urls []string) {
 	addURL := func(url string) {
 		if len(urls) < fallbackCount && a.peersByURL[url] != nil && !slices.Contains(urls, url) {

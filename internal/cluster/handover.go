@@ -48,7 +48,7 @@ func (a *Agent) handleMoveRoom(request MoveRoom) {
 	case request.TargetName == a.self.Name:
 		result.Ownership = a.directory.getOwner(request.Room).Ownership
 	default:
-		var target *member
+		var target *nodeEntry
 		if target, result.Err = a.findMoveTarget(request.TargetName); result.Err == nil {
 			a.startMove(running, target.Node, store.ClaimHandover).request = &request
 			return
@@ -58,9 +58,9 @@ func (a *Agent) handleMoveRoom(request MoveRoom) {
 }
 
 // findMoveTarget returns the peer with the given name or, if name is empty, the least utilized one.
-func (a *Agent) findMoveTarget(name string) (*member, error) {
+func (a *Agent) findMoveTarget(name string) (*nodeEntry, error) {
 	if name != "" {
-		if target := findNode(a.peers, func(node *member) bool { return node.Name == name }); target != nil {
+		if target := findNode(a.peers, func(node *nodeEntry) bool { return node.Name == name }); target != nil {
 			return target, nil
 		}
 		return nil, fmt.Errorf("%w: node %q is unknown, draining or not renewing its lease", ErrNoTarget, name)

@@ -115,7 +115,7 @@ func (a *Agent) handleListLeasesResult(result ListLeasesResult) {
 	}
 	if !maps.Equal(lapsedNodes, a.leases.lapsedNodes) {
 		a.leases.lapsedNodes = lapsedNodes
-		a.handleMembersChange()
+		a.handleNodesChange()
 	}
 }
 

@@ -44,9 +44,9 @@ type modelCounters struct {
 	claimCounts map[store.ClaimReason]int
 	// moveCounts has the number of planned handovers of each room.
 	moveCounts map[string]int
-	// renamedSessionCount is the number of handshakes that a new standby under the same owner caused.
-	renamedSessionCount int
-	recordWriteCount    int
+	// reassignedSessionCount is the number of handshakes that a new standby under the same owner caused.
+	reassignedSessionCount int
+	recordWriteCount       int
 }
 
 type modelNode struct {
@@ -205,7 +205,7 @@ func (m *model) deliverToRoom(node *modelNode, send cluster.SendToRoom) {
 	switch input := send.Input.(type) {
 	case owner.Status:
 		if room.standbyURL != "" && room.standbyURL != input.FallbackURLs[0] {
-			m.renamedSessionCount += room.size.ParticipantCount
+			m.reassignedSessionCount += room.size.ParticipantCount
 		}
 		room.standbyURL = input.FallbackURLs[0]
 	case owner.PrepareHandover:

@@ -113,8 +113,8 @@ func (m *model) checkPhase(phase string, maxRebalanceCount int) modelCounters {
 	imbalance := m.advanceTime(45 * time.Second)
 	rebalanceCount := m.claimCounts[store.ClaimRebalance]
 	finalImbalance := m.advanceTime(15 * time.Second)
-	m.tb.Logf("%s: imbalance at most %.2f and finally %.2f, claims %v, %d sessions with a renamed standby, %d record writes",
-		phase, imbalance, finalImbalance, m.claimCounts, m.renamedSessionCount, m.recordWriteCount)
+	m.tb.Logf("%s: imbalance at most %.2f and finally %.2f, claims %v, %d sessions with a reassigned standby, %d record writes",
+		phase, imbalance, finalImbalance, m.claimCounts, m.reassignedSessionCount, m.recordWriteCount)
 	assert.LessOrEqual(m.tb, imbalance, maxImbalance, phase)
 	assert.LessOrEqual(m.tb, rebalanceCount, maxRebalanceCount, phase)
 	assert.Equal(m.tb, rebalanceCount, m.claimCounts[store.ClaimRebalance], "%s: rooms are still moving", phase)
@@ -130,12 +130,12 @@ func TestPeakStaysBalanced(t *testing.T) {
 	t.Logf("second half of the join wave: imbalance at most %.2f", m.advanceTime(joinWaveDuration/2))
 	counters := m.checkPhase("join wave", peakRoomCount/50)
 	assert.Equal(t, peakRoomCount, counters.claimCounts[store.ClaimCreate])
-	assert.Less(t, counters.renamedSessionCount, peakParticipantCount/100)
+	assert.Less(t, counters.reassignedSessionCount, peakParticipantCount/100)
 
 	m.startNode("added", peakNodeCapacity)
 	counters = m.checkPhase("new node", 10)
 	assert.Greater(t, m.listLoadRatios()[peakNodeCount], 0.6)
-	assert.Less(t, counters.renamedSessionCount, peakParticipantCount/1000)
+	assert.Less(t, counters.reassignedSessionCount, peakParticipantCount/1000)
 
 	imbalance := m.restartAllNodes()
 	t.Logf("during the rolling restart: imbalance at most %.2f", imbalance)

@@ -15,10 +15,10 @@ const placementChoiceCount = 2
 // placeRoom returns the node that is to create the room for its first join, or the reason to refuse it.
 func (a *Agent) placeRoom(name string, join owner.Attach) (store.Node, *protocol.Error) {
 	active := a.listActiveNodes()
-	nodes := filterNodes(active, func(node *member) bool {
+	nodes := filterNodes(active, func(node *nodeEntry) bool {
 		return node.Node == a.self || !slices.Contains(join.Hello.Suspects, node.Incarnation)
 	})
-	pinned := findNode(nodes, func(node *member) bool { return node.Name == join.Claims.Node })
+	pinned := findNode(nodes, func(node *nodeEntry) bool { return node.Name == join.Claims.Node })
 	if pinned == nil {
 		if err := a.checkAdmission(active); err != nil {
 			return store.Node{}, err
@@ -43,17 +43,17 @@ func (a *Agent) handleOpenRoom(request OpenRoom) {
 	}
 }
 
-func (a *Agent) isSelf(node *member) bool {
+func (a *Agent) isSelf(node *nodeEntry) bool {
 	return node.Incarnation == a.self.Incarnation
 }
 
-func hasSpareCapacity(node *member) bool {
+func hasSpareCapacity(node *nodeEntry) bool {
 	return !node.Overloaded && node.Load < node.Capacity
 }
 
 // checkAdmission refuses a new room if the cluster's load would not fit after the failure of one of the
 // active nodes. A single node has no failover to reserve capacity for.
-func (a *Agent) checkAdmission(active []*member) *protocol.Error {
+func (a *Agent) checkAdmission(active []*nodeEntry) *protocol.Error {
 	if len(active) < 2 {
 		return nil
 	}

@@ -117,7 +117,7 @@ func TestRoomsThatGrowLargeStopSharingAStandby(t *testing.T) {
 	require.Equal(t, map[string]int{peerA.URL: 1, peerB.URL: 1}, f.countStandbys(ids))
 }
 
-func TestStandbyIsRenamedOnlyWhenItsNodeCannotTakeRooms(t *testing.T) {
+func TestStandbyIsReassignedOnlyWhenItsNodeCannotTakeRooms(t *testing.T) {
 	f := newFixture(t, peerA)
 	ids := f.createRooms(slices.Repeat([]int{100}, 10)...)
 	f.addPeer(peerB)

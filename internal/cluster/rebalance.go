@@ -11,7 +11,7 @@ const (
 	// rebalanceInterval lets a round's handovers finish and show in the node records before the next.
 	rebalanceInterval = 4 * time.Second
 	maxMovesPerRound  = 4
-	// rebalanceDelay follows a change of members or a gap in the node's own renewals. It outlasts a
+	// rebalanceDelay follows a change of the node set or a gap in the node's own renewals. It outlasts a
 	// takeover and one step of a rolling restart.
 	rebalanceDelay = 15 * time.Second
 	// roomMoveInterval is the least time from a room's move, or an attempt, until it is rebalanced.
@@ -46,7 +46,7 @@ func (a *Agent) rebalanceRooms() {
 }
 
 func (a *Agent) canRebalance() bool {
-	isStable := a.getLapseRevision(leaseTimeout) != 0 && a.uptime-max(a.lease.stableSince, a.membersChangedAt) >= rebalanceDelay
+	isStable := a.getLapseRevision(leaseTimeout) != 0 && a.uptime-max(a.lease.stableSince, a.nodesChangedAt) >= rebalanceDelay
 	return isStable && len(a.leases.lapsedNodes) == 0 && len(a.moves) == 0 && !a.draining && a.canTakeRooms(a.self.Incarnation)
 }
 
@@ -59,8 +59,8 @@ func (a *Agent) canRebalanceRoom(running *runningRoom) bool {
 // findRebalanceTarget returns this node's target in round, or nil. Every node computes the same pairs
 // from the published records, the nth busiest node with the nth idlest, so a target has one source.
 // Odd rounds rotate the pairs, because a source's rooms may be pinned or too large for its target.
-func (a *Agent) findRebalanceTarget(round int64, meanUtilization float64) *member {
-	var sources, targets []*member
+func (a *Agent) findRebalanceTarget(round int64, meanUtilization float64) *nodeEntry {
+	var sources, targets []*nodeEntry
 	for _, node := range append(slices.Clip(a.peers), a.directory.nodes[a.self.Incarnation]) {
 		if node.getUtilization(node.Load) > meanUtilization {
 			sources = append(sources, node)
@@ -83,7 +83,7 @@ func (a *Agent) findRebalanceTarget(round int64, meanUtilization float64) *membe
 
 // nodePair has copies of two nodes, with the loads that they will have after the moves chosen so far.
 type nodePair struct {
-	source, target  member
+	source, target  nodeEntry
 	meanUtilization float64
 }
 

@@ -82,7 +82,7 @@ func (a *Agent) removeRunning(running *runningRoom) {
 
 func (a *Agent) handleWatchResult(update store.Update) {
 	if a.directory.applyUpdate(a.uptime, update) {
-		a.handleMembersChange()
+		a.handleNodesChange()
 	}
 	if update.Reset {
 		for _, running := range a.listRunning() {
@@ -134,10 +134,10 @@ func (a *Agent) handleProbe(probe Probe) {
 // publishStatus tells the rooms when the lease starts or stops failing, or their fallbacks change.
 func (a *Agent) publishStatus() {
 	degraded := a.isLeaseFailing()
-	if degraded == a.degraded && !a.membersChanged {
+	if degraded == a.degraded && !a.nodesChanged {
 		return
 	}
-	a.degraded, a.membersChanged = degraded, false
+	a.degraded, a.nodesChanged = degraded, false
 	for _, running := range a.listRunning() {
 		a.assignStandby(running)
 		a.sendStatus(running)

@@ -111,7 +111,7 @@ func (a *Agent) claimStandbyRooms(incarnation string) {
 }
 
 // sweepOrphans claims the rooms that nobody runs and no client asks for, so that their sessions
-// expire and they are deleted. It also removes the records of dead nodes.
+// expire and they are deleted. It also removes the records of nodes whose leases have lapsed.
 func (a *Agent) sweepOrphans() {
 	if a.uptime < a.nextSweepAt || a.isExiting() {
 		return
@@ -125,7 +125,7 @@ func (a *Agent) sweepOrphans() {
 			}
 		}
 	}
-	a.removeDeadNodes()
+	a.removeLapsedNodes()
 }
 
 func (a *Agent) claimIfOrphaned(name string) {
@@ -139,7 +139,7 @@ func (a *Agent) claimIfOrphaned(name string) {
 	}
 }
 
-func (a *Agent) removeDeadNodes() {
+func (a *Agent) removeLapsedNodes() {
 	incarnations := slices.AppendSeq(slices.Collect(maps.Keys(a.directory.nodes)), maps.Keys(a.leases.revisions))
 	limit := a.leases.limits.orphan
 	incarnations = slices.DeleteFunc(incarnations, func(incarnation string) bool {

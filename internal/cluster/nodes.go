@@ -10,16 +10,16 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
-// member is a node's record, with what this node derives from it.
-type member struct {
+// nodeEntry is a node's record, with what this node derives from it.
+type nodeEntry struct {
 	store.NodeRecord
 	incarnationHash uint64
 	// firstSeenAt is when this node learned of the incarnation.
 	firstSeenAt time.Duration
 }
 
-func newMember(record store.NodeRecord, now time.Duration) *member {
-	return &member{NodeRecord: record, incarnationHash: hashString(record.Incarnation), firstSeenAt: now}
+func newNodeEntry(record store.NodeRecord, now time.Duration) *nodeEntry {
+	return &nodeEntry{NodeRecord: record, incarnationHash: hashString(record.Incarnation), firstSeenAt: now}
 }
 
 func hashString(text string) uint64 {
@@ -29,34 +29,34 @@ func hashString(text string) uint64 {
 }
 
 // getUtilization returns load as a fraction of the node's capacity.
-func (m *member) getUtilization(load int64) float64 {
+func (m *nodeEntry) getUtilization(load int64) float64 {
 	return float64(load) / float64(max(m.Capacity, 1))
 }
 
-func compareUtilization(x, y *member) int {
+func compareUtilization(x, y *nodeEntry) int {
 	return cmp.Compare(x.getUtilization(x.Load), y.getUtilization(y.Load))
 }
 
-func compareIncarnation(x, y *member) int {
+func compareIncarnation(x, y *nodeEntry) int {
 	return cmp.Compare(x.Incarnation, y.Incarnation)
 }
 
-func sortByUtilization(nodes []*member) {
-	slices.SortFunc(nodes, func(x, y *member) int { return cmp.Or(compareUtilization(x, y), compareIncarnation(x, y)) })
+func sortByUtilization(nodes []*nodeEntry) {
+	slices.SortFunc(nodes, func(x, y *nodeEntry) int { return cmp.Or(compareUtilization(x, y), compareIncarnation(x, y)) })
 }
 
 // orderByHash returns a pseudo-random order of nodes that depends only on key (rendezvous hashing),
 // so all nodes agree on it without coordination.
-func orderByHash(key string) func(x, y *member) int {
+func orderByHash(key string) func(x, y *nodeEntry) int {
 	keyHash := hashString(key)
-	return func(x, y *member) int {
+	return func(x, y *nodeEntry) int {
 		return cmp.Compare(rand.NewPCG(keyHash, x.incarnationHash).Uint64(), rand.NewPCG(keyHash, y.incarnationHash).Uint64())
 	}
 }
 
 // selectFirst returns the first count nodes in the order compare, without sorting the rest.
-func selectFirst(nodes []*member, count int, compare func(x, y *member) int) []*member {
-	first := make([]*member, 0, count+1)
+func selectFirst(nodes []*nodeEntry, count int, compare func(x, y *nodeEntry) int) []*nodeEntry {
+	first := make([]*nodeEntry, 0, count+1)
 	for _, node := range nodes {
 		if len(first) < count || compare(node, first[count-1]) < 0 {
 			index, _ := slices.BinarySearchFunc(first, node, compare)
@@ -67,12 +67,12 @@ func selectFirst(nodes []*member, count int, compare func(x, y *member) int) []*
 	return first
 }
 
-func filterNodes(nodes []*member, matches func(*member) bool) []*member {
-	return slices.DeleteFunc(slices.Clone(nodes), func(node *member) bool { return !matches(node) })
+func filterNodes(nodes []*nodeEntry, matches func(*nodeEntry) bool) []*nodeEntry {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node *nodeEntry) bool { return !matches(node) })
 }
 
 // preferNodes applies each filter in turn, except those that would leave no node.
-func preferNodes(nodes []*member, filters ...func(*member) bool) []*member {
+func preferNodes(nodes []*nodeEntry, filters ...func(*nodeEntry) bool) []*nodeEntry {
 	for _, matches := range filters {
 		if preferred := filterNodes(nodes, matches); len(preferred) > 0 {
 			nodes = preferred
@@ -82,14 +82,14 @@ func preferNodes(nodes []*member, filters ...func(*member) bool) []*member {
 }
 
 // findNode returns the first node that matches, or nil.
-func findNode(nodes []*member, matches func(*member) bool) *member {
+func findNode(nodes []*nodeEntry, matches func(*nodeEntry) bool) *nodeEntry {
 	if index := slices.IndexFunc(nodes, matches); index >= 0 {
 		return nodes[index]
 	}
 	return nil
 }
 
-func sumLoadAndCapacity(nodes []*member) (load, capacity int64) {
+func sumLoadAndCapacity(nodes []*nodeEntry) (load, capacity int64) {
 	for _, node := range nodes {
 		load, capacity = load+node.Load, capacity+node.Capacity
 	}
@@ -101,10 +101,10 @@ func (a *Agent) canTakeRooms(incarnation string) bool {
 	return node != nil && !node.Draining && !a.leases.lapsedNodes[incarnation]
 }
 
-// handleMembersChange runs when a node has come, left, lapsed, recovered, or begun or ended a drain.
-func (a *Agent) handleMembersChange() {
-	a.membersChanged, a.membersChangedAt = true, a.uptime
-	a.peers, a.peersByURL = nil, map[string]*member{}
+// handleNodesChange runs when a node has come, left, lapsed, recovered, or begun or ended a drain.
+func (a *Agent) handleNodesChange() {
+	a.nodesChanged, a.nodesChangedAt = true, a.uptime
+	a.peers, a.peersByURL = nil, map[string]*nodeEntry{}
 	for incarnation, node := range a.directory.nodes {
 		if node.URL != a.self.URL && a.canTakeRooms(incarnation) {
 			a.peers = append(a.peers, node)
@@ -118,9 +118,9 @@ func (a *Agent) handleMembersChange() {
 
 // listActiveNodes returns the nodes that can take rooms. It has this node's current record instead of
 // the published one.
-func (a *Agent) listActiveNodes() []*member {
+func (a *Agent) listActiveNodes() []*nodeEntry {
 	if a.draining {
 		return a.peers
 	}
-	return append(slices.Clip(a.peers), newMember(a.buildRecord(), 0))
+	return append(slices.Clip(a.peers), newNodeEntry(a.buildRecord(), 0))
 }
