@@ -45,6 +45,7 @@ linters:
             - "**/internal/negotiation/**"
             - "**/internal/sdp/**"
             - "**/internal/rtpstream/**"
+            - "**/internal/congestion/**"
             - "!**/*.pb.go"
             - "!$test"
           deny:

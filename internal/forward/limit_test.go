@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"math"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -89,4 +90,33 @@ func TestAddressChangesCannotForceAKeyframeForEveryFrame(t *testing.T) {
 		room.forwardFrames(2)
 	}
 	require.InDelta(t, 22, room.engine.Stats().KeyframeRequests-requestCount, 2, "a burst of 3, and 2 per second")
+}
+
+func TestPublisherLearnsItsLimitFromTheServersFeedback(t *testing.T) {
+	t.Parallel()
+	room := startRoom(t)
+	publisher := room.addPublisher(camera)
+	publisher.entry.Uplinks[0].Extensions.TransportSequence = 3
+	room.connectClients()
+	require.True(t, math.IsInf(publisher.conn.GetSendLimit(), 1))
+
+	datagramCount := 0
+	publisher.setFilter(func(_ net.Conn, _ bool, datagram []byte) bool {
+		datagramCount++
+		return transport.Classify(datagram) == transport.SRTP && datagramCount%2 == 0
+	})
+	waitUntil(t, "the limit is finite", func() bool {
+		publisher.sendPacket(true)
+		return !math.IsInf(publisher.conn.GetSendLimit(), 1)
+	})
+}
+
+func TestAudioHasItsOwnBitrateLimit(t *testing.T) {
+	room := startRoom(t)
+	room.engine.config.MaxAudioKbps = 10
+	publisher, _ := room.startTrack(microphone)
+	room.waitForStats("audio is dropped", func(s Stats) bool {
+		publisher.sendPacket(false)
+		return s.Drops.RateLimited > 0
+	})
 }

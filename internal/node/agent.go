@@ -63,7 +63,7 @@ func (n *node) runAgent(drainSignal <-chan struct{}) {
 func (n *node) executeAgentEffect(effect cluster.Effect, rooms map[cluster.RoomID]*roomDriver, standbyMedia map[string]*forward.Room) {
 	switch effect := effect.(type) {
 	case cluster.StartRoom:
-		if effect.Reason != store.ClaimCreate {
+		if effect.Reason != store.ClaimCreate && effect.Reason != store.ClaimRebalance {
 			n.gcPolicy.ReportBurst()
 		}
 		rooms[effect.Room] = n.startRoom(effect, standbyMedia[effect.Room.Name])
