@@ -58,7 +58,7 @@ func TestDevClusterServesAJoinAndStopsEveryProcess(t *testing.T) {
 	for lines := bufio.NewScanner(stdout); lines.Scan() && !strings.Contains(lines.Text(), "rsfu token"); {
 		addresses = append(addresses, regexp.MustCompile(`127\.0\.0\.1:\d+`).FindAllString(lines.Text(), -1)...)
 	}
-	require.Len(t, addresses, 6, "three nodes and three store members")
+	require.Len(t, addresses, 9, "three nodes, their admin APIs and three store members")
 
 	token, err := newCommand(t, directory, "token --room algebra --identity tutor").Output()
 	require.NoError(t, err)

@@ -33,7 +33,7 @@ type participant struct {
 	t      *testing.T
 	config client.Config
 	link   *netem.Link
-	// gates has a *netem.Gate for "udp" and for each node's TCP address.
+	// gates has a *netem.Gate for "media", over UDP or TCP, and for each node's signaling address.
 	gates              sync.Map
 	microphone, camera *client.LocalTrack
 	keyframeRequested  atomic.Bool
@@ -49,8 +49,8 @@ type participant struct {
 func (c *testCluster) newParticipant(identity string) *participant {
 	p := &participant{t: c.t, packetCounts: map[string]int{}, keyframeCounts: map[string]int{}}
 	p.link = netem.NewLink(netem.Profile{}, rand.New(rand.NewPCG(1, 1)), func(network, address string) *netem.Gate {
-		if network == "udp" {
-			return p.getGate(network)
+		if network == "udp" || !slices.Contains(c.URLs(), "ws://"+address) {
+			return p.getGate("media")
 		}
 		return p.getGate(address)
 	})

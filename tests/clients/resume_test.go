@@ -19,13 +19,13 @@ import (
 func TestSignalingWithoutMediaIsNotReportedAsRecovery(t *testing.T) {
 	c := startCluster(t)
 	tutor, student := c.joinParticipant("tutor"), c.joinParticipant("student")
-	student.getGate("udp").Block()
+	student.getGate("media").Block()
 	student.disconnect()
 	student.link.Attach()
 
 	student.waitForCall(student.SetMuted(student.microphone.ID(), true))
 	assert.Never(t, func() bool { return student.State() != client.StateReconnecting }, time.Second, time.Millisecond)
-	student.getGate("udp").Unblock()
+	student.getGate("media").Unblock()
 	student.waitForState(client.StateConnected)
 	student.waitForMediaFrom(tutor)
 }
