@@ -44,7 +44,7 @@ type Config struct {
 	// for an old and a new transport can overlap.
 	OnPacket func(Packet)
 
-	// Dial opens "tcp" connections for signaling and "udp" ones for media. The default is a net.Dialer.
+	// Dial opens "tcp" connections for signaling, and "udp" or "tcp" ones for media. The default is a net.Dialer.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// TLS configures wss:// connections, such as to trust a private CA. The default trusts the system's CAs.
 	TLS   *tls.Config

@@ -115,3 +115,14 @@ func TestResumeKeepsOnlyTheTransportThatItNames(t *testing.T) {
 	require.EqualValues(t, 3, f.resumeSession("alice", 3, protocol.Resume{}).welcome.TransportID)
 	require.NotEqual(t, firstTable.Transports[0].ID, f.table.Transports[0].ID)
 }
+
+func TestDrainingNodeKeepsAWaitingSessionAliveWithoutGettingTheRoom(t *testing.T) {
+	f := newFixture(t)
+	f.closeSocket(f.joinRoom("alice"))
+	for range 2 * expiryTimeout / tick {
+		f.stepOwner(owner.Waiting{Node: otherNode, Draining: true, Sessions: []room.SecretHash{room.HashSecret("alice")}})
+		f.advanceTime(tick)
+	}
+	require.Equal(t, protocol.PresenceReconnecting, f.readPresence("alice"))
+	require.Nil(t, f.handover)
+}
