@@ -71,3 +71,13 @@ timeout, 1 to 1.8 s later. It now also allows a gap that includes the timeout, i
 | Widen the margin | No: it would hide loss everywhere |
 | Let the old owner forward until it is told to stop | No: its table is frozen, so it would bypass a saved mute, or changes would wait without a bound |
 | Raise both timeouts | No: a more overloaded machine exceeds any value, and changes wait as long |
+
+## Open
+With moderation, moves and the change rate limit in the simulator, 25 of 100,000 seeds fail. None is in the default sample. The log named ten, and we read the traces of three:
+
+| Seeds | Failure | Finding |
+| --- | --- | --- |
+| 14524, 16354, 21617, 27743, 40764, 41639, 46771 | No convergence within 50 s | Hundreds of requests or more. We suspect a backlog behind the rate limit |
+| 31471 | A collision is unsettled after 5 s | The rate limit releases a backlog request by request, and each causes another offer. The last offers were answered, but the client is never stable |
+| 34489 | `reconnecting` without a fault | A joining client closed the connection on which a late welcome was arriving |
+| 46896 | A change of grants is bypassed | Probably the oracle's fault: the grants were set again while the identity was absent, which makes no event |

@@ -4,3 +4,20 @@
 `peak-join --scale-to 6` on one 32-core machine cost 0.55 cores per node with thinned media, and about 1.5 ms of CPU per second for each
 thinned client, nearly all of it wakeups. The peak therefore needs up to 100 cores, and one machine cannot answer: **do 45,000 handshakes fit in 60 s,
 and do acknowledgements and restore times hold when 60 nodes share one store?** The smallest cluster that can is about 30 machines of 8 cores.
+
+## What happened
+A first run on 9 machines collapsed: each machine's traffic crosses a single-threaded tunnel, and the reference node's full media saturated it. We thinned that media
+too and used 74 smaller machines. docs/performance.md has the results.
+
+- Acknowledgement p99 was 44 ms at 6 nodes, where the store is nearly idle, so this network cannot show 25 ms. At 60 nodes it was 132 ms, but packet delay, which involves no
+  store, also rose from 16 to 76 ms, and the generators ran 18 ms late instead of 2. We could not separate the store's share.
+- In `peak-faults`, the two nodes of one machine lost 165 rooms without an injected fault. Both lost their leases together, so that machine probably stalled.
+- The rolling restart's 74 lost packets were not traced, because the histories were gone. In two runs on one machine, each of the six gaps that we listed began or ended its
+  stream, as a track change during a handover does.
+
+## Where one store ends
+It commits at most 29,000 writes a second, which is 400 nodes' worth, or 130 with the threefold slack. The watches bind sooner: every node receives every owner and node record,
+16,000 records a second at 60 nodes and 120,000 at 180, where the store saturated before it was tuned. We estimate the limit at about 100 nodes.
+
+1,000 nodes would be 17 cells of 60, each with its own store. A room never leaves its cell, so no commit crosses cells. The backend picks the cell when it signs the room's first
+token, and gives the client that cell's URL.
