@@ -81,3 +81,6 @@ With moderation, moves and the change rate limit in the simulator, 25 of 100,000
 | 31471 | A collision is unsettled after 5 s | The rate limit releases a backlog request by request, and each causes another offer. The last offers were answered, but the client is never stable |
 | 34489 | `reconnecting` without a fault | A joining client closed the connection on which a late welcome was arriving |
 | 46896 | A change of grants is bypassed | Probably the oracle's fault: the grants were set again while the identity was absent, which makes no event |
+
+With the rate limit off, the first two rows' seeds pass, and 4 of 80,000 fail: 34489, 46896, and two that we have not traced. 61911 fails the same check as 46896. In 68710 a session
+expires without having been away for 30 s.
