@@ -31,6 +31,8 @@ type client struct {
 	offline          intervalSet // its own network was down
 	signalingOutages intervalSet // or its node had a fault, or it reconnected other than to rebuild a transport
 	outages          intervalSet // or it rebuilt a transport, or the SDK reported "reconnecting"
+	// interruptions are the outages without the time for which a restarting node still served the client.
+	interruptions intervalSet
 
 	// pauseRecords are the welcomes and the announcements of paused tracks on its attachments.
 	pauseRecords []*history.Record

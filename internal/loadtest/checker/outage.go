@@ -23,6 +23,8 @@ func (r *room) findOutages(c *client) {
 	c.offline = mergeIntervals(offline...)
 	c.signalingOutages = mergeIntervals(slices.Concat(offline, nodeFaults, reconnects)...)
 	c.outages = mergeIntervals(slices.Concat(c.signalingOutages, rebuilds, reconnecting)...)
+	unplannedFaults := r.findNodeFaults(c, func(fault history.Fault) bool { return !history.IsPlannedRestart(fault.Action) })
+	c.interruptions = mergeIntervals(slices.Concat(offline, unplannedFaults, reconnects, rebuilds, reconnecting)...)
 }
 
 // findReconnectingStates returns the periods in which the SDK reported "reconnecting".

@@ -2,7 +2,6 @@ package checker
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/wovenleaf/rsfu/internal/loadtest/history"
@@ -110,13 +109,8 @@ func (r *room) checkGap(s *stream, missing gap, active, connected intervalSet) {
 	}
 	if isInterior || isTooLong {
 		r.countPackets(s.track, 0, r.countMissing(s.track, missing, active))
-		return
-	}
-	for _, period := range active.intersect(vicinity) {
-		// The outage that a join or a leave causes only touches an active period.
-		if inner := period.expand(-1); subscriber.outages.overlaps(inner) || publisher.outages.overlaps(inner) {
-			r.countPackets(s.track, 0, r.countMissing(s.track, missing, intervalSet{period}))
-		}
+	} else {
+		r.countPackets(s.track, 0, r.countOutageLoss(s, missing, vicinity))
 	}
 }
 
@@ -125,26 +119,6 @@ func (s *signaling) isReceiving(trackID string, period interval) bool {
 	return !slices.ContainsFunc(s.listDescriptions(period), func(d description) bool {
 		return !slices.Contains(d.tracks[serverSide], trackID)
 	})
-}
-
-// countMissing returns how many packets of the gap were sent in the measured phase and within periods.
-// It assumes a constant rate where a period starts or ends inside the gap.
-func (r *room) countMissing(t *track, missing gap, periods intervalSet) (count uint64) {
-	for _, run := range t.listSentRuns(missing.first, missing.last) {
-		if !r.isMeasured(run) {
-			continue
-		}
-		packetCount := min(run.Last, missing.last) - max(run.First, missing.first) + 1
-		sent := missing.sent.intersect(interval{run.FirstSent, run.LastSent})
-		if periods.contains(sent) {
-			count += packetCount
-			continue
-		}
-		for _, part := range periods.intersect(sent) {
-			count += uint64(math.Round(float64(packetCount) * float64(part.duration()) / float64(sent.duration())))
-		}
-	}
-	return count
 }
 
 func (r *room) checkQuietDelivery(s *stream) {
