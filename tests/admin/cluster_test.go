@@ -2,7 +2,6 @@
 package admin_test
 
 import (
-	"context"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -17,24 +16,12 @@ import (
 	"github.com/wovenleaf/rsfu/internal/localcluster/clustertest"
 )
 
-const (
-	// roomName has characters that are special in store keys, URLs and markup.
-	roomName    = "algebra/7b <ü> 100%"
-	waitTimeout = time.Minute
+const roomName = clustertest.RoomName
+
+var (
+	waiter                = clustertest.Waiter{Timeout: time.Minute, PollInterval: 20 * time.Millisecond}
+	waitUntil, newContext = waiter.WaitUntil, waiter.NewContext
 )
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(20 * time.Millisecond) {
-		require.True(t, time.Now().Before(deadline), "timed out waiting until %s", description)
-	}
-}
-
-func newContext(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
-	t.Cleanup(cancel)
-	return ctx
-}
 
 // testCluster has three nodes and one store member. Its room starts on node 0, and commands go to node 2.
 type testCluster struct {
@@ -44,9 +31,14 @@ type testCluster struct {
 }
 
 func startCluster(t *testing.T, nodeArguments ...string) *testCluster {
+	return startClusterWithConfig(t, localcluster.Config{NodeArguments: nodeArguments})
+}
+
+func startClusterWithConfig(t *testing.T, config localcluster.Config) *testCluster {
 	t.Parallel()
+	config.StoreMemberCount = 1
 	c := &testCluster{t: t, tokenPath: filepath.Join(t.TempDir(), "admin.token")}
-	c.Cluster = clustertest.Start(t, localcluster.Config{StoreMemberCount: 1, NodeArguments: nodeArguments})
+	c.Cluster = clustertest.Start(t, config)
 	require.NoError(t, os.WriteFile(c.tokenPath, []byte(c.runCommand("secret", "admin")), 0o600))
 	return c
 }

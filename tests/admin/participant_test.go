@@ -2,6 +2,7 @@ package admin_test
 
 import (
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/client"
 	"github.com/wovenleaf/rsfu/internal/loadtest/netem"
+	"github.com/wovenleaf/rsfu/internal/localcluster"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -24,12 +26,13 @@ type participant struct {
 	microphone *client.LocalTrack
 
 	packetCounts  sync.Map // from track id to *atomic.Int64
+	gates         sync.Map // from address to *netem.Gate
 	trackRejected atomic.Bool
 }
 
 func (c *testCluster) attemptJoin(token string) (p *participant, err error) {
 	p = &participant{t: c.t, token: token, microphone: client.NewLocalTrack(client.TrackConfig{Kind: protocol.KindAudio})}
-	p.link = netem.NewLink(netem.Profile{}, rand.New(rand.NewPCG(1, 1)), func(_, _ string) *netem.Gate { return &netem.Gate{} })
+	p.link = netem.NewLink(netem.Profile{}, rand.New(rand.NewPCG(1, 1)), func(_, address string) *netem.Gate { return p.getGate(address) })
 	c.t.Cleanup(p.link.Close)
 	p.Session, err = client.Join(newContext(c.t), client.Config{
 		URLs: c.URLs(), Token: token, Dial: p.link.Dial, Tracks: []*client.LocalTrack{p.microphone},
@@ -72,6 +75,17 @@ func requireErrorCode(t *testing.T, expected protocol.ErrorCode, err error) {
 	var refusal *protocol.Error
 	require.ErrorAs(t, err, &refusal)
 	require.Equal(t, expected, refusal.Code)
+}
+
+func (p *participant) getGate(address string) *netem.Gate {
+	gate, _ := p.gates.LoadOrStore(address, &netem.Gate{})
+	return gate.(*netem.Gate)
+}
+
+func (p *participant) blockSignaling(nodes ...*localcluster.Node) {
+	for _, node := range nodes {
+		p.getGate(strings.TrimPrefix(node.URL, "ws://")).Block()
+	}
 }
 
 func (p *participant) writeAudio() error {

@@ -2,7 +2,6 @@
 package clients_test
 
 import (
-	"context"
 	"os"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/auth"
-	"github.com/wovenleaf/rsfu/internal/loadtest/netem"
 	"github.com/wovenleaf/rsfu/internal/localcluster"
 	"github.com/wovenleaf/rsfu/internal/localcluster/clustertest"
 	"github.com/wovenleaf/rsfu/internal/node"
@@ -20,54 +18,25 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store/etcdstore"
 )
 
-const (
-	// roomName has characters that are special in store keys, URLs and markup.
-	roomName    = "algebra/7b <ü> 100%"
-	waitTimeout = 40 * time.Second
+const roomName = clustertest.RoomName
+
+var (
+	waiter                = clustertest.Waiter{Timeout: 40 * time.Second, PollInterval: 5 * time.Millisecond}
+	waitUntil, newContext = waiter.WaitUntil, waiter.NewContext
 )
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
-		require.True(t, time.Now().Before(deadline), "timed out waiting until %s", description)
-	}
-}
-
-func newContext(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
-	t.Cleanup(cancel)
-	return ctx
-}
 
 // testCluster has three nodes and one store member. Its room starts on node 0.
 type testCluster struct {
 	*localcluster.Cluster
-	t *testing.T
-	// storeGate is between node 0 and the store.
-	storeGate netem.Gate
+	t     *testing.T
+	gates *clustertest.Gates
 }
 
 func startCluster(t *testing.T, nodeArguments ...string) *testCluster {
 	t.Parallel()
-	c := &testCluster{t: t}
-	c.Cluster = clustertest.Start(t, localcluster.Config{StoreMemberCount: 1, NodeArguments: nodeArguments, Router: c})
+	c := &testCluster{t: t, gates: clustertest.NewGates(t)}
+	c.Cluster = clustertest.Start(t, localcluster.Config{StoreMemberCount: 1, NodeArguments: nodeArguments, Router: c.gates})
 	return c
-}
-
-func (c *testCluster) RouteStore(nodeIndex int, memberAddress string) (string, error) {
-	if nodeIndex != 0 {
-		return memberAddress, nil
-	}
-	proxy, err := netem.StartProxy(netem.ProxyConfig{Target: memberAddress, Gate: &c.storeGate})
-	if err != nil {
-		return "", err
-	}
-	c.t.Cleanup(proxy.Close)
-	return proxy.Address(), nil
-}
-
-func (c *testCluster) RoutePeer(_ int, peerAddress string) (string, error) {
-	return peerAddress, nil
 }
 
 func (c *testCluster) signToken(identity string, lifetime time.Duration) string {

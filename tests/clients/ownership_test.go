@@ -14,11 +14,13 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// continueStaleOwner moves the room away from a paused node 0, and continues that without its link to the store.
-// The functions in beforeContinue run after the move.
+// continueStaleOwner moves the room away from a paused node 0, and continues that without its links to the store
+// and its peers. The functions in beforeContinue run after the move.
 func (c *testCluster) continueStaleOwner(member *participant, beforeContinue ...func()) {
 	c.Nodes[0].Pause()
-	c.storeGate.Block()
+	c.gates.Store.Block()
+	c.gates.ToPeers.Block()
+	c.gates.FromPeers.Block()
 	member.waitForMove(c.Nodes[0])
 	for _, runStep := range beforeContinue {
 		runStep()
@@ -51,7 +53,7 @@ func TestWokenOwnerAcknowledgesNoTrackChange(t *testing.T) {
 		student.sendMessage(protocol.ClientMessage{Request: new(publish(id))})
 		student.readUntil(func(message protocol.ServerMessage) bool { return isRetry(message) && message.Outcome.RequestID == id })
 	}
-	c.storeGate.Unblock()
+	c.gates.Store.Unblock()
 
 	student.readUntil(func(message protocol.ServerMessage) bool { return !isRetry(message) && message.IsLast() })
 	c.waitForLog("stale write refused", c.Nodes[0])
@@ -68,9 +70,9 @@ func TestOwnerThatSleptPastItsTimersEndsNoSession(t *testing.T) {
 		waitUntil(t, "the new owner expires the absent session", func() bool { return len(tutor.Participants()) == 1 })
 	})
 	expected := c.readRoom()
-	// A detached session makes the old owner start a commit, which storeGate delays.
+	// A detached session makes the old owner start a commit, which gates.Store delays.
 	c.waitForLog("session detached", c.Nodes[0])
-	c.storeGate.Unblock()
+	c.gates.Store.Unblock()
 
 	c.waitForLog("stale write refused", c.Nodes[0])
 	waitUntil(t, "the old owner has dropped the room", func() bool { return c.getStatus().Rooms == 0 })

@@ -21,6 +21,9 @@ import (
 
 const defaultProcessCount = 3
 
+// RoomName has characters that are special in store keys, URLs and markup.
+const RoomName = "algebra/7b <ü> 100%"
+
 // BuildBinary returns $RSFU_TEST_BINARY if it is set. Otherwise it builds ./cmd/rsfu, once for each test
 // process, to bin/rsfu-test in the checkout, where `go build` skips linking if the file is up to date.
 //
