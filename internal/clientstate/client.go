@@ -92,8 +92,11 @@ func New(config Config) *Client {
 // Step handles inputs in order, and then whatever is due at the time now. After the effect Ended it
 // does nothing.
 func (c *Client) Step(now time.Time, inputs ...Input) []Effect {
+	var elapsed time.Duration
 	c.now = now
-	c.uptime, _ = c.clock.Advance(now)
+	if c.uptime, elapsed = c.clock.Advance(now); elapsed > 0 {
+		c.recordStableState()
+	}
 	for _, input := range inputs {
 		if c.state != StateEnded {
 			input.applyTo(c)
@@ -113,7 +116,7 @@ func (c *Client) Step(now time.Time, inputs ...Input) []Effect {
 
 // NextTimeout returns how long the driver may wait for an input before it calls Step.
 func (c *Client) NextTimeout() time.Duration {
-	if c.primary == nil || c.search != nil {
+	if c.primary == nil || c.search != nil || c.transport.intentOutdated {
 		return searchTickInterval
 	}
 	return min(runclock.MaxStep, c.primary.receivedAt+silenceTimeout-c.uptime, c.primary.nextPingAt-c.uptime)

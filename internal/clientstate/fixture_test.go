@@ -108,11 +108,15 @@ func (f *fixture) completeDial(url string) *protocol.Hello {
 	return f.getLastMessage(generation).Hello
 }
 
-func (f *fixture) answerOffer(offer *protocol.Offer) *protocol.OfferReply {
-	output, err := negotiation.New(negotiation.Config{
+func newServerNegotiator() *negotiation.Negotiator {
+	return negotiation.New(negotiation.Config{
 		Role: negotiation.Impolite, Fingerprint: fingerprint, Random: rand.New(rand.NewPCG(2, 2)),
 		Candidates: []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:5000")},
-	}).Receive(protocol.Negotiation{Offer: offer})
+	})
+}
+
+func (f *fixture) answerOffer(offer *protocol.Offer) *protocol.OfferReply {
+	output, err := newServerNegotiator().Receive(protocol.Negotiation{Offer: offer})
 	require.NoError(f.t, err)
 	return output.Message.Reply
 }

@@ -7,6 +7,10 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
+// maxOfferChainDuration is how long each answer may be followed by the next offer at once. After it the client
+// becomes stable before it offers again, so that a collision settles even if the application never stops changing tracks.
+const maxOfferChainDuration = time.Second
+
 // transport is the signaling side of the media transport in use. There is one whenever there is a
 // primary connection, and it outlives that connection.
 type transport struct {
@@ -14,7 +18,9 @@ type transport struct {
 	negotiator     *negotiation.Negotiator
 	intentOutdated bool
 	offeredAt      time.Duration
-	ready          bool
+	// stableAt is the last uptime at which a Step began without an outstanding offer.
+	stableAt time.Duration
+	ready    bool
 }
 
 func (c *Client) newNegotiator() *negotiation.Negotiator {
@@ -29,6 +35,20 @@ func (c *Client) setIntent(negotiator *negotiation.Negotiator) {
 	negotiator.SetIntent(intent)
 }
 
+// updateIntent passes the intent to the transport in use, unless its chain of offers must end first.
+func (c *Client) updateIntent() {
+	c.transport.intentOutdated = c.uptime-c.transport.stableAt >= maxOfferChainDuration
+	if !c.transport.intentOutdated {
+		c.setIntent(c.transport.negotiator)
+	}
+}
+
+func (c *Client) recordStableState() {
+	if c.transport != nil && c.transport.negotiator.PendingOfferID() == 0 {
+		c.transport.stableAt = c.uptime
+	}
+}
+
 // replaceTransport puts in use the transport whose first offer was in the welcomed Hello.
 func (c *Client) replaceTransport(welcomed *attempt) {
 	c.closePreviousTransport()
@@ -36,7 +56,7 @@ func (c *Client) replaceTransport(welcomed *attempt) {
 		c.handover.previousID, c.handover.startedAt = c.supersedeTransport(), c.uptime
 	}
 	c.closeTransport()
-	c.transport = &transport{id: welcomed.generation, negotiator: welcomed.negotiator, intentOutdated: true, offeredAt: c.uptime}
+	c.transport = &transport{id: welcomed.generation, negotiator: welcomed.negotiator, intentOutdated: true, offeredAt: c.uptime, stableAt: c.uptime}
 	if c.isStandby(welcomed.generation) {
 		c.transport.ready, c.standby = c.standby.ready, nil
 	}
@@ -54,7 +74,7 @@ func (c *Client) continueTransport() {
 
 func (c *Client) handleNegotiation(message protocol.Negotiation) {
 	c.sendRequests()
-	c.setIntent(c.transport.negotiator)
+	c.updateIntent()
 	output, err := c.transport.negotiator.Receive(message)
 	if err != nil {
 		c.rebuildTransport()
@@ -67,8 +87,7 @@ func (c *Client) handleNegotiation(message protocol.Negotiation) {
 func (c *Client) advanceNegotiation() {
 	transport := c.transport
 	if transport.intentOutdated {
-		transport.intentOutdated = false
-		c.setIntent(transport.negotiator)
+		c.updateIntent()
 		c.applyNegotiation(transport.negotiator.Negotiate())
 	}
 	if transport.negotiator.PendingOfferID() != 0 && c.primary.receivedAt-transport.offeredAt >= protocol.NegotiationTimeout {

@@ -27,7 +27,7 @@ func (o *Owner) handleAttach(attach Attach) {
 	case hasEnded:
 		o.refuseHello(attach, hash, &ended.Reason)
 	case attach.Hello.Join != nil:
-		o.queue = append(o.queue, command{hash: hash, identity: attach.Claims.Identity, join: &attach})
+		o.queue = append(o.queue, command{hash: hash, identity: attach.Claims.Identity, join: &attach, heartbeatAt: o.uptime})
 	default:
 		// This needs no commit: the client was welcomed under this epoch or an earlier one, so its
 		// join is part of the state.

@@ -101,6 +101,7 @@ func (o *Owner) Step(now time.Time, inputs ...Input) Effects {
 	}
 	if o.finalMessage == nil {
 		o.advanceSessions(elapsed)
+		o.sendJoinHeartbeats()
 		o.expireStandbys()
 		o.advanceIncomingHandover()
 		o.advanceOutgoingHandover()

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -10,6 +11,9 @@ import (
 // maxBatchRecords is the size at which a batch takes no further command. It keeps a batch and a
 // snapshot together below the store's request size.
 const maxBatchRecords = 128
+
+// joinHeartbeatInterval is a third of the time for which a client waits for a message after its Hello.
+const joinHeartbeatInterval = 500 * time.Millisecond
 
 // command is a join, a request or a moderation that has not committed.
 type command struct {
@@ -21,6 +25,8 @@ type command struct {
 	request    *protocol.Request
 	moderation *Moderate
 
+	// heartbeatAt is when a join arrived or was last sent a heartbeat.
+	heartbeatAt time.Duration
 	// outcome is set once the request is decided, and result once the moderation is.
 	outcome *protocol.Outcome
 	result  room.ModerationResult
@@ -75,10 +81,33 @@ func (o *Owner) decideCommand(batch *room.BatchBuilder, command *command) {
 			o.limiter.chargeCost(command.identity, joinCost, o.uptime)
 		}
 	default:
-		if outcome, decided := batch.Request(command.hash, *command.request); decided {
+		if outcome, decided := o.decideRequest(batch, command); decided {
 			command.outcome = &outcome
-			o.limiter.chargeCost(command.identity, getRequestCost(command.request.Action), o.uptime)
+			o.limiter.chargeCost(command.identity, getRequestCost(command.request.Action, outcome), o.uptime)
 		}
+	}
+}
+
+func (o *Owner) decideRequest(batch *room.BatchBuilder, command *command) (outcome protocol.Outcome, decided bool) {
+	if command.request.Action == protocol.ActionPublish && o.limiter.rejectsPublish(command.identity, o.uptime) {
+		return batch.RejectRequest(command.hash, command.request.ID, errRateLimited)
+	}
+	return batch.Request(command.hash, *command.request)
+}
+
+// sendJoinHeartbeats keeps the clients whose joins wait from timing out.
+func (o *Owner) sendJoinHeartbeats() {
+	send := func(commands []command) {
+		for index, command := range commands {
+			if command.join != nil && o.uptime-command.heartbeatAt >= joinHeartbeatInterval {
+				commands[index].heartbeatAt = o.uptime
+				o.sendMessage(command.join.Connection, protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{}})
+			}
+		}
+	}
+	send(o.queue)
+	if o.write != nil {
+		send(o.write.commands)
 	}
 }
 

@@ -10,8 +10,15 @@ import (
 // DefaultChangeRate allows an identity 5 publications, 25 mutes or 50 subscriptions a second.
 const DefaultChangeRate = 50
 
-// changeBurst is how far ahead of its rate an identity may be.
-const changeBurst = 10 * time.Second
+const (
+	// changeBurst is how far ahead of its rate an identity may be before its changes are delayed.
+	changeBurst = 10 * time.Second
+	// publishBurst is how far ahead it may be before its publishes are rejected. Delaying those instead would keep
+	// its mutes waiting behind them.
+	publishBurst = 8 * time.Second
+)
+
+var errRateLimited = protocol.Errorf(protocol.CodeRateLimited, "identity is %s ahead of its change rate", publishBurst)
 
 // The cost of a change, in units of Config.ChangeRate, follows the work that it causes for the other
 // participants. A join or a publication makes all of them renegotiate.
@@ -23,7 +30,10 @@ const (
 	minimumCost     = 1
 )
 
-func getRequestCost(action protocol.Action) int {
+func getRequestCost(action protocol.Action, outcome protocol.Outcome) int {
+	if outcome.Error != nil {
+		return minimumCost
+	}
 	switch action {
 	case protocol.ActionPublish, protocol.ActionUnpublish:
 		return publicationCost
@@ -49,6 +59,10 @@ func newChangeLimiter(rate int) changeLimiter {
 // isExhausted reports whether the identity's next change has to wait.
 func (l changeLimiter) isExhausted(identity string, uptime time.Duration) bool {
 	return l.fullAt[identity]-uptime >= changeBurst
+}
+
+func (l changeLimiter) rejectsPublish(identity string, uptime time.Duration) bool {
+	return l.fullAt[identity]-uptime >= publishBurst
 }
 
 func (l changeLimiter) chargeCost(identity string, cost int, uptime time.Duration) {

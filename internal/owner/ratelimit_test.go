@@ -62,3 +62,27 @@ func TestPresenceChangesAboveTheRateAreMerged(t *testing.T) {
 	require.Len(t, bob.events, 101)
 	require.Equal(t, protocol.PresenceReconnecting, bob.events[100].Presence)
 }
+
+func TestPublishesAboveTheRateAreRejectedAndDelayNoMute(t *testing.T) {
+	f := newLimitedFixture(t)
+	alice := f.joinRoom("alice")
+	publishAndUnpublish := func() protocol.Outcome {
+		requestID := uint64(len(alice.outcomes)) + 1
+		f.stepOwner(
+			alice.buildRequest(protocol.Request{ID: requestID, Action: protocol.ActionPublish, Track: &protocol.Track{ID: "camera", Kind: protocol.KindVideo}}),
+			alice.buildRequest(protocol.Request{ID: requestID + 1, Action: protocol.ActionUnpublish, TrackID: "camera"}))
+		return alice.outcomes[requestID-1]
+	}
+	f.advanceTime(time.Second)
+	for range 20 {
+		require.Nil(t, publishAndUnpublish().Error)
+	}
+	for range 30 {
+		require.Equal(t, protocol.CodeRateLimited, publishAndUnpublish().Error.Code)
+	}
+	f.stepOwner(alice.buildMute(101))
+	require.Len(t, alice.outcomes, 101)
+
+	f.advanceTime(2 * time.Second)
+	require.Nil(t, publishAndUnpublish().Error)
+}

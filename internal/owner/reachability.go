@@ -24,7 +24,7 @@ type waitingPeriod struct {
 }
 
 // isWaitingElsewhere reports whether the session's client has reached the cluster, but not this
-// node. Its resume window does not run meanwhile.
+// node. Its resume window starts anew afterward.
 func (o *Owner) isWaitingElsewhere(session *session) bool {
 	return session.waiting != nil && o.uptime-session.waiting.reportedAt < waitingReportTimeout
 }
@@ -45,7 +45,7 @@ func (o *Owner) handleWaiting(report Waiting) {
 		if !o.isWaitingElsewhere(session) {
 			session.waiting = &waitingPeriod{startedAt: o.uptime}
 		}
-		session.waiting.reportedAt = o.uptime
+		session.waiting.reportedAt, session.absentFor = o.uptime, 0
 		longestWait = max(longestWait, o.uptime-session.waiting.startedAt)
 	}
 	if report.Draining || longestWait < isolatedHandoverDelay || o.outgoing.isPlanned {

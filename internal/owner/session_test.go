@@ -71,10 +71,10 @@ func TestSessionExpiry(t *testing.T) {
 			f.advanceTime(time.Minute)
 			f.unblockWrites()
 		}, expiryTimeout - absence - (time.Second - tick)},
-		"is suspended until 2 s after another node reports a held resume": {func(f *fixture) {
+		"restarts 2 s after another node reports a held resume": {func(f *fixture) {
 			f.reportWaiting("alice", time.Minute)
 			f.advanceTime(2*time.Second - 2*tick)
-		}, expiryTimeout - absence},
+		}, expiryTimeout},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -125,4 +125,13 @@ func TestDrainingNodeKeepsAWaitingSessionAliveWithoutGettingTheRoom(t *testing.T
 	}
 	require.Equal(t, protocol.PresenceReconnecting, f.readPresence("alice"))
 	require.Nil(t, f.handover)
+}
+
+func TestJoinThatAHandoverHoldsGetsHeartbeats(t *testing.T) {
+	f := newFixture(t)
+	f.joinRoom("alice")
+	f.startOwner(owner.Config{Planned: true})
+	bob := f.joinRoom("bob")
+	f.advanceTime(900 * time.Millisecond)
+	require.Equal(t, []protocol.ServerMessage{{Epoch: f.epoch, Heartbeat: &protocol.Heartbeat{}}}, bob.messages)
 }

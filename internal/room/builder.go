@@ -111,14 +111,12 @@ var eventTypeByAction = map[protocol.Action]protocol.EventType{
 // Request accepts or rejects a valid request. It decides nothing if the session has ended or the
 // request is not its next one.
 func (b *BatchBuilder) Request(hash SecretHash, request protocol.Request) (outcome protocol.Outcome, decided bool) {
-	session, live := b.State.FindSession(hash)
-	if !live || request.ID != session.LastRequestID()+1 {
+	session, isNext := b.findRequester(hash, request.ID)
+	if !isNext {
 		return protocol.Outcome{}, false
 	}
 	if err := b.checkRequest(session, request); err != nil {
-		outcome = protocol.Outcome{RequestID: request.ID, Error: err}
-		b.appendRecord(Record{Rejection: &Rejection{Identity: session.Identity, Outcome: outcome}})
-		return outcome, true
+		return b.RejectRequest(hash, request.ID, err)
 	}
 	event := protocol.Event{Type: eventTypeByAction[request.Action], Identity: session.Identity, RequestID: request.ID}
 	switch request.Action {
@@ -135,6 +133,22 @@ func (b *BatchBuilder) Request(hash SecretHash, request protocol.Request) (outco
 	}
 	b.appendEvent(event, nil)
 	return protocol.Outcome{RequestID: request.ID, Sequence: b.State.Sequence}, true
+}
+
+// RejectRequest is Request with the outcome err.
+func (b *BatchBuilder) RejectRequest(hash SecretHash, requestID uint64, err *protocol.Error) (outcome protocol.Outcome, decided bool) {
+	session, isNext := b.findRequester(hash, requestID)
+	if isNext {
+		outcome = protocol.Outcome{RequestID: requestID, Error: err}
+		b.appendRecord(Record{Rejection: &Rejection{Identity: session.Identity, Outcome: outcome}})
+	}
+	return outcome, isNext
+}
+
+// findRequester returns the live session with hash, and whether requestID is its next one.
+func (b *BatchBuilder) findRequester(hash SecretHash, requestID uint64) (session *Session, isNext bool) {
+	session, live := b.State.FindSession(hash)
+	return session, live && requestID == session.LastRequestID()+1
 }
 
 func (b *BatchBuilder) checkRequest(session *Session, request protocol.Request) *protocol.Error {

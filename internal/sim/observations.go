@@ -24,8 +24,9 @@ type observations struct {
 	endReason protocol.ErrorCode
 	requests  map[uint64]*observedRequest
 
-	attachedEpoch   int64
-	appliedSequence uint64
+	presenceEventCount int
+	attachedEpoch      int64
+	appliedSequence    uint64
 	// collidedAt is when a rollback happened whose intent has not been answered since, or 0.
 	collidedAt   time.Duration
 	offerPending bool
@@ -106,6 +107,8 @@ func (o *oracle) checkClientEffect(c *client, effect clientstate.Effect) {
 			o.world.counts["rejected: "+string(err.Code)]++
 			if request.Track != nil && err.Code == protocol.CodePermissionDenied {
 				c.forgetDeniedTrack(request.Track.ID, err.Message)
+			} else if err.Code == protocol.CodeRateLimited {
+				c.forgetRateLimitedTrack(request.Track.ID)
 			}
 		}
 	case clientstate.Transitioned:

@@ -83,6 +83,7 @@ func (o *oracle) checkNewEvent(history *roomHistory, event protocol.Event) {
 			history.clients[event.Identity].endReason = protocol.CodeSessionReplaced
 		}
 		joiner.joined, history.clients[event.Identity] = true, joiner
+		o.adoptStoredGrants(history, joiner, event)
 	}
 	history.trackChangedAt[event.TrackID] = o.world.now
 	c := history.clients[event.Identity]
@@ -94,8 +95,10 @@ func (o *oracle) checkNewEvent(history *roomHistory, event protocol.Event) {
 		}
 		request.sequence = event.Sequence
 	}
-	if event.Type == protocol.EventPresence && o.lastFaultEnd == 0 {
-		failf("%s changed presence without a fault", c)
+	if event.Type == protocol.EventPresence {
+		if c.presenceEventCount++; o.lastFaultEnd == 0 {
+			failf("%s changed presence without a fault", c)
+		}
 	}
 	if event.Type == protocol.EventLeft {
 		c.endReason = event.Reason

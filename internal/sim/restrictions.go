@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"reflect"
 	"slices"
 
 	"github.com/wovenleaf/rsfu/internal/forward/table"
@@ -11,7 +12,7 @@ import (
 const moderationEventCount = "moderation event"
 
 // restriction is a saved moderation event that still holds. A mute has one for each kind. The oracle derives
-// them from the events alone, and checks that neither a later event nor a forwarding table bypasses one.
+// them from the events, and checks that neither a later event nor a forwarding table bypasses one.
 type restriction struct {
 	protocol.Event
 	mutedKind protocol.TrackKind
@@ -43,6 +44,29 @@ func (o *oracle) updateRestrictions(history *roomHistory, c *client, event proto
 	}
 	if event.Kinds == nil {
 		history.restrictions = append(history.restrictions, restriction{Event: event})
+	}
+}
+
+// adoptStoredGrants handles the join of c. Grants that were set while its identity was absent made no event, so they
+// are read from the store. They must be those of a call that the last known grants did not supersede.
+func (o *oracle) adoptStoredGrants(history *roomHistory, c *client, join protocol.Event) {
+	isGrants := func(r restriction) bool { return r.Identity == join.Identity && r.Grants != nil }
+	var known restriction
+	if index := slices.IndexFunc(history.restrictions, isGrants); index >= 0 {
+		known = history.restrictions[index]
+	}
+	for _, stored := range history.state.Restrictions(wallClockStart) {
+		if stored.Identity != join.Identity || stored.Grants == nil || reflect.DeepEqual(stored.Grants, known.Grants) {
+			continue
+		}
+		if !slices.ContainsFunc(o.world.moderationCalls, func(call *moderationCall) bool {
+			return call.roomName == c.claims.Room && call.Identity == join.Identity && reflect.DeepEqual(&call.Grants, stored.Grants) &&
+				(call.result == nil || call.result.Sequence >= known.Sequence)
+		}) {
+			failf("%s joined with the grants %+v, which no call set after event %d", c, *stored.Grants, known.Sequence)
+		}
+		join.Grants = stored.Grants
+		history.restrictions = append(slices.DeleteFunc(history.restrictions, isGrants), restriction{Event: join})
 	}
 }
 

@@ -22,7 +22,7 @@ var (
 	trace     = flag.Bool("trace-seed", false, "run only -first-seed, and print every fault and message")
 )
 
-const maxReportedViolations = 10
+const maxReportedViolations = 50
 
 // expectedCounts must all occur, or the run has not tested what it is for.
 var expectedCounts = append(sim.ListFaultNames(),
@@ -31,7 +31,8 @@ var expectedCounts = append(sim.ListFaultNames(),
 	"planned claim: unreachable", "standby promoted", "standby resume withdrawn", "packet checked during a handover",
 	"fault during a handover", "packet checked after a mute", "stale write refused", "store: reply lost", "store: request landed late",
 	"resume", "rollback", "log trimmed", "left: session_expired", "left: session_left", "room deleted",
-	"left: session_removed", "rejected: muted_by_moderator", "moderation: retry", "transport checked against a restriction", "webhook repeated",
+	"left: session_removed", "rejected: muted_by_moderator", "rejected: rate_limited",
+	"moderation: retry", "transport checked against a restriction", "webhook repeated",
 )
 
 func TestSeedsKeepPromises(t *testing.T) {
