@@ -120,7 +120,7 @@ func (m *Measurements) add(other Measurements) {
 	m.Participants += other.Participants
 	m.UnrecoveredParticipants += other.UnrecoveredParticipants
 	m.Restore.merge(other.Restore)
-	m.RestorePhases.merge(other.RestorePhases)
+	m.NodeRestores.merge(other.NodeRestores)
 	m.RestoreSignaling.merge(other.RestoreSignaling)
 	m.RestoreMedia.merge(other.RestoreMedia)
 	m.Publish = append(m.Publish, other.Publish...)

@@ -63,7 +63,7 @@ func TestStandbyWithWithdrawnResumesNeitherWidensAnOutageNorHidesALoss(t *testin
 	result := b.finishRun()
 
 	assert.Equal(t, 2, result.Checks[checkPackets-1].ViolationCount)
-	assert.Equal(t, []int64{300, 0, 0, 0, 100}, convertToMilliseconds(result.Measurements.RestorePhases[history.KillNode][1][:]))
+	assert.Equal(t, []int64{300, 0, 0, 0, 100}, convertToMilliseconds(result.Measurements.NodeRestores[history.KillNode][1].Phases[:]))
 }
 
 func TestRefusedStandbyDoesNotEndTheSession(t *testing.T) {

@@ -21,6 +21,19 @@ func (p RestorePhases) Sum() (total time.Duration) {
 	return total
 }
 
+// SumUntilNegotiated returns the restore time without the wait for media.
+func (p RestorePhases) SumUntilNegotiated() time.Duration {
+	return p.Sum() - p[len(p)-1]
+}
+
+// NodeRestore is one participant's restore after a node fault.
+type NodeRestore struct {
+	// ScheduledAt is that of the history.Fault, and Group that of the history.ClientInfo.
+	ScheduledAt time.Duration
+	Group       string
+	Phases      RestorePhases
+}
+
 // measureRestore adds the samples of one recovery. usable is when c stopped waiting for media.
 // ownUsable is usable without the time for which a stream's publisher was offline too.
 func (r *room) measureRestore(c *client, fault history.Fault, recovered recovery, usable, ownUsable history.Time) {
@@ -31,7 +44,7 @@ func (r *room) measureRestore(c *client, fault history.Fault, recovered recovery
 	m := &r.result.Measurements
 	if fault.Client == 0 {
 		m.Restore.add(fault.Action, restored-fault.Start)
-		m.RestorePhases.add(fault.Action, r.splitRestore(c, recovered, restored))
+		m.NodeRestores.add(fault.Action, NodeRestore{ScheduledAt: fault.ScheduledAt, Group: c.Group, Phases: r.splitRestore(c, recovered, restored)})
 		return
 	}
 	m.Restore.add(fault.Action, restored-fault.End)

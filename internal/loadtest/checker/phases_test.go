@@ -23,11 +23,24 @@ func TestNodeFaultRestoreIsSplitIntoPhases(t *testing.T) {
 	b.negotiateAll()
 	measurements := measureRun(b)
 
-	samples := measurements.RestorePhases[history.KillNode]
+	samples := measurements.NodeRestores[history.KillNode]
 	require.Len(t, samples, 2)
-	assert.Equal(t, []int64{500, 0, 0, 0, 1000}, convertToMilliseconds(samples[0][:]))
-	assert.Equal(t, []int64{200, 300, 400, 500, 100}, convertToMilliseconds(samples[1][:]))
-	assert.Equal(t, measurements.Restore[history.KillNode][1], samples[1].Sum())
+	assert.Equal(t, []int64{500, 0, 0, 0, 1000}, convertToMilliseconds(samples[0].Phases[:]))
+	assert.Equal(t, []int64{200, 300, 400, 500, 100}, convertToMilliseconds(samples[1].Phases[:]))
+	assert.Equal(t, measurements.Restore[history.KillNode][1], samples[1].Phases.Sum())
+	assert.Equal(t, 1400*time.Millisecond, samples[1].Phases.SumUntilNegotiated().Round(time.Millisecond))
+}
+
+func TestNodeRestoreNamesItsEventAndGroup(t *testing.T) {
+	b := newBuilder(t)
+	b.join(history.ClientInfo{Identity: "carol", Group: "class"})
+	b.recorder.StartFault(history.Fault{Action: history.KillNode, Node: b.node.Name, ScheduledAt: 3 * time.Second})
+	b.moveRoom()
+	b.resumeAll()
+
+	restore := measureRun(b).NodeRestores[history.KillNode][2]
+	assert.Equal(t, 3*time.Second, restore.ScheduledAt)
+	assert.Equal(t, "class", restore.Group)
 }
 
 func TestClientFaultMediaIsTimedIndependentlyOfTheResume(t *testing.T) {
@@ -39,7 +52,7 @@ func TestClientFaultMediaIsTimedIndependentlyOfTheResume(t *testing.T) {
 
 	assert.Equal(t, []int64{2000}, convertToMilliseconds(measurements.RestoreSignaling[history.SwitchNetwork]))
 	assert.Equal(t, []int64{100}, convertToMilliseconds(measurements.RestoreMedia[history.SwitchNetwork]))
-	assert.Empty(t, measurements.RestorePhases)
+	assert.Empty(t, measurements.NodeRestores)
 }
 
 func TestPublisherAbsenceIsExcludedOnlyFromTheMediaTime(t *testing.T) {

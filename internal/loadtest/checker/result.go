@@ -43,8 +43,8 @@ type Measurements struct {
 	UnrecoveredParticipants int
 	// Restore has one sample per fault and affected participant, keyed by the fault's action.
 	Restore SamplesByAction[time.Duration]
-	// RestorePhases splits the samples of node faults.
-	RestorePhases SamplesByAction[RestorePhases]
+	// NodeRestores has the details of the samples of node faults.
+	NodeRestores SamplesByAction[NodeRestore]
 	// RestoreSignaling and RestoreMedia run from the end of a client fault until the resume, and until
 	// usable media. A client that waited for no media has no sample in RestoreMedia.
 	RestoreSignaling, RestoreMedia SamplesByAction[time.Duration]

@@ -107,6 +107,9 @@ type Fault struct {
 	// From lists what a partitioned Node cannot reach.
 	From        []string `json:"from,omitempty"`
 	StoreMember string   `json:"store_member,omitempty"`
+	// ScheduledAt is the offset of the scenario's event in the measured phase, for a process fault. Unlike
+	// Start, it is the same in every generator and for all targets of simultaneous events.
+	ScheduledAt time.Duration `json:"scheduled_at,omitempty"`
 
 	// The recorder sets the remaining fields.
 

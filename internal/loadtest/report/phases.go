@@ -24,18 +24,18 @@ type ClientRestore struct {
 }
 
 // summarizePhases needs at least one element in restores.
-func summarizePhases(restores []checker.RestorePhases) (phases []Phase) {
-	slowestFirst := slices.SortedStableFunc(slices.Values(restores), func(a, b checker.RestorePhases) int {
-		return cmp.Compare(b.Sum(), a.Sum())
+func summarizePhases(restores []checker.NodeRestore) (phases []Phase) {
+	slowestFirst := slices.SortedStableFunc(slices.Values(restores), func(a, b checker.NodeRestore) int {
+		return cmp.Compare(b.Phases.Sum(), a.Phases.Sum())
 	})
 	slowestCount := (len(restores) + 99) / 100
 	for index, name := range checker.PhaseNames {
 		var samples []time.Duration
 		var slowestSum time.Duration
 		for rank, restore := range slowestFirst {
-			samples = append(samples, restore[index])
+			samples = append(samples, restore.Phases[index])
 			if rank < slowestCount {
-				slowestSum += restore[index]
+				slowestSum += restore.Phases[index]
 			}
 		}
 		slowestMean := distribution.ConvertToMilliseconds(slowestSum / time.Duration(slowestCount))
@@ -46,7 +46,7 @@ func summarizePhases(restores []checker.RestorePhases) (phases []Phase) {
 
 func summarizeNodeRestores(measured *checker.Measurements) map[string][]Phase {
 	summaries := map[string][]Phase{}
-	for action, restores := range measured.RestorePhases {
+	for action, restores := range measured.NodeRestores {
 		summaries[action] = summarizePhases(restores)
 	}
 	return summaries

@@ -26,6 +26,7 @@ type Verdict struct {
 	// RestorePhases and ClientRestore have an entry for each node action and client action with samples.
 	RestorePhases map[string][]Phase       `json:"restore_phases_ms"`
 	ClientRestore map[string]ClientRestore `json:"client_restore_ms"`
+	EventRestores []EventRestore           `json:"restore_by_event"`
 
 	// Restore has an entry for the action of every recorded fault.
 	Restore                     map[string]distribution.Summary `json:"restore_ms"`
@@ -173,6 +174,7 @@ func NewVerdict(run *history.Run, result *checker.Result) Verdict {
 
 		RestorePhases: summarizeNodeRestores(&measured),
 		ClientRestore: summarizeClientRestores(&measured),
+		EventRestores: summarizeEventRestores(&measured),
 
 		Restore:                     restore,
 		Join:                        distribution.Summarize(measured.Join),

@@ -27,7 +27,7 @@ func TestJSONHasDocumentedKeys(t *testing.T) {
 	for key := range strings.FieldsSeq(`participants unrecovered_participants added_gap_ms join_ms ack_ms
 		collision_settle_ms delay_ms resumes takeovers handovers collisions rollbacks transport_rebuilds
 		stale_writes_refused packets_delivered packets_lost packets_duplicated node_cpu_seconds
-		store_cpu_seconds unaffected_rooms restore_phases_ms client_restore_ms client_cpu_seconds node_peak_rss_bytes`) {
+		store_cpu_seconds unaffected_rooms restore_phases_ms restore_by_event client_restore_ms client_cpu_seconds node_peak_rss_bytes`) {
 		assert.Contains(t, fields, key)
 	}
 	assert.JSONEq(t, `[]`, string(fields["violations"]))
@@ -57,10 +57,10 @@ func TestSummaryEndsWithRestoreTimesAndVerdicts(t *testing.T) {
 
 func TestPhasesOfSlowestRestoresAreAveraged(t *testing.T) {
 	const ms = time.Millisecond
-	restores := append(slices.Repeat([]checker.RestorePhases{{50 * ms}}, 198),
-		checker.RestorePhases{10 * ms, 100 * ms}, checker.RestorePhases{20 * ms, 300 * ms})
+	restores := append(slices.Repeat([]checker.NodeRestore{{Phases: checker.RestorePhases{50 * ms}}}, 198),
+		checker.NodeRestore{Phases: checker.RestorePhases{10 * ms, 100 * ms}}, checker.NodeRestore{Phases: checker.RestorePhases{20 * ms, 300 * ms}})
 	verdict := NewVerdict(&history.Run{}, &checker.Result{Measurements: checker.Measurements{
-		RestorePhases:    map[string][]checker.RestorePhases{history.KillNode: restores},
+		NodeRestores:     map[string][]checker.NodeRestore{history.KillNode: restores},
 		RestoreSignaling: map[string][]time.Duration{history.SwitchNetwork: {7 * ms}},
 		RestoreMedia:     map[string][]time.Duration{history.SwitchNetwork: {3 * ms}},
 	}})

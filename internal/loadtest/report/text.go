@@ -122,16 +122,25 @@ func formatPercentiles(summary distribution.Summary) string {
 }
 
 func (v *Verdict) writePhases(text *strings.Builder) {
-	for _, action := range slices.Sorted(maps.Keys(v.RestorePhases)) {
-		fmt.Fprintf(text, "\n%s %19s\n", formatHeading(formatAction(action)+" (ms)"), "mean of slowest 1%")
-		for _, phase := range v.RestorePhases[action] {
-			fmt.Fprintf(text, "%s %19.1f\n", formatRow(phase.Name, phase.Summary), phase.SlowestMean)
+	for _, event := range v.EventRestores {
+		event.writeTable(text)
+	}
+	if len(v.EventRestores) == 0 {
+		for _, action := range slices.Sorted(maps.Keys(v.RestorePhases)) {
+			writePhaseTable(text, formatAction(action)+" (ms)", v.RestorePhases[action])
 		}
 	}
 	for _, action := range slices.Sorted(maps.Keys(v.ClientRestore)) {
 		writeHeading(text, action+" (ms)")
 		writeRow(text, "signaling", v.ClientRestore[action].Signaling)
 		writeRow(text, "media", v.ClientRestore[action].Media)
+	}
+}
+
+func writePhaseTable(text *strings.Builder, title string, phases []Phase) {
+	fmt.Fprintf(text, "\n%s %19s\n", formatHeading(title), "mean of slowest 1%")
+	for _, phase := range phases {
+		fmt.Fprintf(text, "%s %19.1f\n", formatRow(phase.Name, phase.Summary), phase.SlowestMean)
 	}
 }
 

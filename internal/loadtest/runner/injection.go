@@ -64,7 +64,7 @@ func (i *injection) countFault() {
 
 // newFaultStarter returns the starter of a process fault. description names its target.
 func (i *injection) newFaultStarter(fault history.Fault, description string) faultStarter {
-	fault.Action = string(i.Action)
+	fault.Action, fault.ScheduledAt = string(i.Action), i.At
 	if i.For > 0 {
 		description += fmt.Sprintf(", for %s", i.For)
 	}
