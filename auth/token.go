@@ -33,7 +33,7 @@ type Grants = protocol.Grants
 // AllGrants allows publishing every kind of track, and subscribing.
 func AllGrants() Grants {
 	return Grants{
-		Publish:   []protocol.TrackKind{protocol.KindAudio, protocol.KindVideo, protocol.KindScreen},
+		Publish:   []protocol.TrackKind{protocol.KindAudio, protocol.KindVideo, protocol.KindScreen, protocol.KindScreenAudio},
 		Subscribe: true,
 	}
 }

@@ -1,6 +1,6 @@
 package protocol
 
-// TrackKind is the source of a track. It determines the codec: Opus for audio, else VP8.
+// TrackKind is the source of a track. It determines the codec: VP8 if IsVideo, else Opus.
 type TrackKind string
 
 // Track kinds.
@@ -8,11 +8,13 @@ const (
 	KindAudio  TrackKind = "audio"
 	KindVideo  TrackKind = "video"
 	KindScreen TrackKind = "screen"
+	// KindScreenAudio is the sound of a screen share. It is synchronized with KindScreen.
+	KindScreenAudio TrackKind = "screen_audio"
 )
 
 // IsVideo reports whether tracks of this kind carry video.
 func (k TrackKind) IsVideo() bool {
-	return k != KindAudio
+	return k == KindVideo || k == KindScreen
 }
 
 // Track is one published media source. The publisher chooses its ID, which is unique in the room.

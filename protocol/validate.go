@@ -68,8 +68,8 @@ func ValidateTrackID(id string) error {
 
 // Validate checks that k is a known kind.
 func (k TrackKind) Validate() error {
-	if k != KindAudio && k != KindVideo && k != KindScreen {
-		return fmt.Errorf("track kind %.80q is not audio, video or screen", k)
+	if k != KindAudio && k != KindVideo && k != KindScreen && k != KindScreenAudio {
+		return fmt.Errorf("track kind %.80q is not audio, video, screen or screen_audio", k)
 	}
 	return nil
 }

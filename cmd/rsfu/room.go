@@ -47,7 +47,7 @@ type (
 
 type roomMuteCommand struct {
 	identityArguments
-	Kinds []protocol.TrackKind `default:"audio" help:"Kinds of track to mute: audio, video, screen."`
+	Kinds []protocol.TrackKind `default:"audio,screen_audio" help:"Kinds of track to mute: audio, video, screen, screen_audio."`
 }
 
 type roomGrantCommand struct {

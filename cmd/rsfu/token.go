@@ -12,7 +12,7 @@ type tokenCommand struct {
 	Room      string               `required:"" help:"Room to admit to."`
 	Identity  string               `required:"" help:"Identity of the participant, unique in the room."`
 	Name      string               `help:"Display name."`
-	Publish   []protocol.TrackKind `default:"audio,video,screen" help:"Kinds of track that may be published; empty for none."`
+	Publish   []protocol.TrackKind `default:"audio,video,screen,screen_audio" help:"Kinds of track that may be published; empty for none."`
 	Subscribe bool                 `default:"true" negatable:"" help:"Allow subscribing."`
 	ValidFor  time.Duration        `default:"1h" help:"Time in which the token can join. A session outlives it."`
 	KeyFile   string               `env:"RSFU_KEY_FILE" default:".rsfu-dev/key" help:"File with an HS256 secret or a PEM private key."`

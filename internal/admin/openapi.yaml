@@ -196,7 +196,7 @@ components:
     Error: {description: A refusal or a failure., content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
 
   schemas:
-    TrackKind: {type: string, enum: [audio, video, screen]}
+    TrackKind: {type: string, enum: [audio, video, screen, screen_audio]}
     Track:
       type: object
       required: [id, kind]

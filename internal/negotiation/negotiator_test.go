@@ -41,6 +41,21 @@ func TestTrackThatChangesKindMovesToAnotherSection(t *testing.T) {
 	assert.True(t, h.peers[Polite].Receiving()[0].Video)
 }
 
+func TestTrackThatChangesSyncGroupGetsFreshSSRC(t *testing.T) {
+	server, client := newPeer(Impolite), newPeer(Polite)
+	negotiateSSRC := func(tracks ...Track) uint32 {
+		server.SetIntent(tracks)
+		output, err := client.Receive(*server.Negotiate().Message)
+		require.NoError(t, err)
+		_, err = server.Receive(*output.Message)
+		require.NoError(t, err)
+		return client.Receiving()[0].SSRC
+	}
+	ssrc := negotiateSSRC(Track{ID: "a", SyncGroup: 1})
+	assert.Equal(t, ssrc, negotiateSSRC(Track{ID: "a", SyncGroup: 1}, Track{ID: "b", SyncGroup: 2}))
+	assert.NotEqual(t, ssrc, negotiateSSRC(Track{ID: "a", SyncGroup: 2}))
+}
+
 func TestPublishCyclesReuseSectionsWithFreshSSRCs(t *testing.T) {
 	// The origin version and the SSRCs vary in their digit count.
 	numberPattern := regexp.MustCompile(`[0-9]+`)

@@ -67,7 +67,7 @@ func (n *Negotiator) planSections() []section {
 	for _, track := range n.intent.tracks {
 		if unassigned[track] {
 			index := n.allocateSection(layout, track)
-			layout.sections[index].local = source{trackID: track.ID, ssrc: n.ssrcs.allocateLocal(n.config.Random)}
+			layout.sections[index].local = source{trackID: track.ID, ssrc: n.ssrcs.allocateLocal(n.config.Random), syncGroup: track.SyncGroup}
 		}
 	}
 	return layout.sections

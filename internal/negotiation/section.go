@@ -31,10 +31,12 @@ type section struct {
 type source struct {
 	trackID string
 	ssrc    uint32
+	// syncGroup is 0 in a remote source.
+	syncGroup uint32
 }
 
 func (s *section) getLocalTrack() Track {
-	return Track{ID: s.local.trackID, Video: s.kind == sdp.Video}
+	return Track{ID: s.local.trackID, Video: s.kind == sdp.Video, SyncGroup: s.local.syncGroup}
 }
 
 // describe returns the section as it appears in a LocalOffer or a LocalAnswer.
@@ -51,6 +53,7 @@ func (s *section) describe(operation Operation) sdp.Section {
 		PayloadType: s.localPayloadType,
 		Extensions:  s.extensions,
 		SSRC:        s.local.ssrc,
+		SyncGroup:   s.local.syncGroup,
 		TrackID:     s.local.trackID,
 	}
 }

@@ -52,6 +52,9 @@ const (
 type Track struct {
 	ID    string
 	Video bool
+	// SyncGroup is equal for the tracks that the peer is to play in synchronization. A track whose group
+	// changes gets a new SSRC, because Chromium reads the group only when it creates a receive stream.
+	SyncGroup uint32
 }
 
 // Config describes the local side of a transport.

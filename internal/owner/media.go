@@ -57,6 +57,7 @@ func (o *Owner) replaceTransport(session *session, resumed bool) {
 
 // refreshMedia derives what committed events change in SDP intent and forwarding.
 func (o *Owner) refreshMedia(events []protocol.Event) {
+	o.assignSyncGroups()
 	for _, session := range o.sessions {
 		affectsSession := func(event protocol.Event) bool {
 			switch event.Type {
@@ -78,7 +79,8 @@ func (o *Owner) refreshSubscriptions(session *session) {
 	transport := session.transport
 	transport.subscriptions = nil
 	for track := range o.state.Subscriptions(session.identity) {
-		transport.subscriptions = append(transport.subscriptions, negotiation.Track{ID: track.ID, Video: track.Kind.IsVideo()})
+		subscription := negotiation.Track{ID: track.ID, Video: track.Kind.IsVideo(), SyncGroup: o.syncGroups[track.ID]}
+		transport.subscriptions = append(transport.subscriptions, subscription)
 	}
 	transport.negotiator.SetIntent(transport.subscriptions)
 	transport.needsOffer, transport.entry, o.tableChanged = true, nil, true
@@ -177,7 +179,7 @@ func (o *Owner) buildTableEntry(session *session) *table.Transport {
 	}
 	subscribed := make(map[negotiation.Track]bool, len(session.transport.subscriptions))
 	for _, track := range session.transport.subscriptions {
-		subscribed[track] = true
+		subscribed[negotiation.Track{ID: track.ID, Video: track.Video}] = true
 	}
 	for _, stream := range negotiator.Sending() {
 		if subscribed[negotiation.Track{ID: stream.TrackID, Video: stream.Video}] {

@@ -64,6 +64,10 @@ type Owner struct {
 	size         Size
 	sizeSequence uint64
 
+	lastSessionNumber uint32
+	// syncGroups is keyed by track id.
+	syncGroups map[string]uint32
+
 	sessions []*session
 	attached map[ConnectionID]*session
 	// standbys are those of the Config on which no resume has arrived.
@@ -81,9 +85,10 @@ type Owner struct {
 func New(config Config, restored *room.Restored) *Owner {
 	owner := &Owner{
 		config: config, state: restored.State, log: newEventLog(restored), attached: map[ConnectionID]*session{},
-		limiter: newChangeLimiter(config.ChangeRate), outbox: outbox{pending: restored.Notifications},
+		limiter: newChangeLimiter(config.ChangeRate), outbox: outbox{pending: restored.Notifications}, syncGroups: map[string]uint32{},
 	}
 	owner.addNewSessions(0)
+	owner.assignSyncGroups()
 	owner.promoteStandbys()
 	if config.Planned {
 		owner.incoming = incomingHandover{phase: protocol.HandoverPrepare, holdsChanges: true}

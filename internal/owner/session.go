@@ -25,6 +25,8 @@ type session struct {
 	hash     room.SecretHash
 	identity string
 	joinedAt time.Time
+	// number is unique among the sessions that this Owner has had.
+	number uint32
 	// generation is the highest one attached under this epoch, or 0.
 	generation uint64
 	connection *connection
@@ -61,9 +63,10 @@ func (o *Owner) addNewSessions(appliedSequence uint64) {
 	}
 	for _, stored := range o.state.Sessions() {
 		if o.findSession(stored.SecretHash) == nil {
+			o.lastSessionNumber++
 			o.sessions = append(o.sessions, &session{
 				hash: stored.SecretHash, identity: stored.Identity, lastQueuedID: stored.LastRequestID(), appliedSequence: appliedSequence,
-				joinedAt: stored.JoinedAt,
+				joinedAt: stored.JoinedAt, number: o.lastSessionNumber,
 			})
 		}
 	}

@@ -53,7 +53,7 @@ func (m Moderation) Validate() error {
 	switch m.Action {
 	case ModerationMute:
 		if len(m.Kinds) == 0 {
-			return errors.New("kinds is empty, expected at least one of audio, video and screen")
+			return errors.New("kinds is empty, expected at least one of audio, video, screen and screen_audio")
 		}
 		return errors.Join(identityErr, protocol.ValidateKinds("kinds", m.Kinds))
 	case ModerationSetGrants:

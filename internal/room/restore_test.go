@@ -193,6 +193,10 @@ func buildFormat1Batch() *BatchBuilder {
 
 func TestFormat1RemainsReadable(t *testing.T) {
 	log, expected := readFormat1Log(t), buildFormat1Batch()
+	for _, session := range expected.State.sessions {
+		// These are the grants of the fixture's tokens.
+		session.Grants.Publish = []protocol.TrackKind{protocol.KindAudio, protocol.KindVideo, protocol.KindScreen}
+	}
 	for _, snapshotIndex := range []uint64{0, 2} {
 		log.SnapshotIndex = snapshotIndex
 		restored, err := Restore(log)

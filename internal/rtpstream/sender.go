@@ -6,8 +6,13 @@ import (
 	"github.com/wovenleaf/rsfu/internal/forward/table"
 )
 
-// maxTimestampStep keeps the timestamp after a pause of many hours from appearing to go backward.
-const maxTimestampStep = 1 << 30
+const (
+	// maxTimestampStep keeps the timestamp after a pause of many hours from appearing to go backward.
+	maxTimestampStep = 1 << 30
+	// maxDelayVariation is how far a source's timestamp step may differ from the time between the two
+	// packets. A larger difference means that the source has another RTP clock.
+	maxDelayVariation = 2 * time.Second
+)
 
 // position is the end of a Sender's output.
 type position struct {
@@ -106,11 +111,18 @@ func (s *Sender) limitGap(now time.Time, sourceIndex uint64) {
 	}
 }
 
-// startSegment maps first to the next index, and advances the timestamp by the time since the last packet.
+// startSegment maps first to the next index. It keeps the timestamp offset if the source's clock has
+// continued: a browser fits one line through 20 sender reports, so any new offset disturbs its
+// synchronization. Otherwise it advances the timestamp by the time since the last packet.
 func (s *Sender) startSegment(now time.Time, first Packet) {
 	s.hasSegment, s.minSourceIndex, s.indexOffset = true, first.Index, s.nextIndex-first.Index
-	if !s.sentAt.IsZero() {
-		step := min(max(countClockTicks(s.stream, now.Sub(s.sentAt)), 1), maxTimestampStep)
-		s.timestampOffset = s.timestamp + uint32(step) - first.Timestamp
+	if s.sentAt.IsZero() {
+		return
+	}
+	elapsedTicks := min(max(countClockTicks(s.stream, now.Sub(s.sentAt)), 1), maxTimestampStep)
+	sourceTicks := int64(int32(first.Timestamp + s.timestampOffset - s.timestamp))
+	deviation := max(sourceTicks-elapsedTicks, elapsedTicks-sourceTicks)
+	if sourceTicks <= 0 || deviation > countClockTicks(s.stream, maxDelayVariation) {
+		s.timestampOffset = s.timestamp + uint32(elapsedTicks) - first.Timestamp
 	}
 }

@@ -49,8 +49,10 @@ type Section struct {
 	Extensions  table.Extensions
 	// SSRC is the author's primary stream, or 0 if it declares none.
 	SSRC uint32
-	// TrackID is written as the msid. Parse leaves it empty, because a browser cannot choose its msid.
-	TrackID string
+	// SyncGroup is written as the msid's stream id and as the CNAME, and TrackID as the msid's track id.
+	// Parse leaves both zero, because a browser cannot choose its msid.
+	SyncGroup uint32
+	TrackID   string
 }
 
 // Kind is the media type of a section. A rejected section may have a kind that is not listed here.

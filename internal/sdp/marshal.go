@@ -93,13 +93,18 @@ func (w *writer) writeSection(s Section) {
 	} else {
 		w.writeLine("a=fmtp:", payloadType, " minptime=10;useinbandfec=1")
 	}
+	w.writeSource(s)
+}
+
+// writeSource names the synchronization group twice: browsers use the msid's stream id (RFC 8830), and
+// RTP defines the CNAME for that purpose (RFC 3550, section 6.5.1).
+func (w *writer) writeSource(s Section) {
+	syncGroup := formatDecimal(s.SyncGroup)
 	if s.TrackID != "" {
-		// The stream id is the track id too: on a reused section a browser updates only the former.
-		w.writeLine("a=msid:", s.TrackID, " ", s.TrackID)
+		w.writeLine("a=msid:", syncGroup, " ", s.TrackID)
 	}
 	if s.SSRC != 0 {
-		// Each section has its own CNAME, because forwarded streams do not share a clock.
-		w.writeLine("a=ssrc:", formatDecimal(s.SSRC), " cname:", s.Mid)
+		w.writeLine("a=ssrc:", formatDecimal(s.SSRC), " cname:", syncGroup)
 	}
 }
 

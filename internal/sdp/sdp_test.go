@@ -25,7 +25,7 @@ func buildDescription(sectionCount int) Description {
 	for index := range sectionCount {
 		section := Section{
 			Mid: fmt.Sprint("s", index), Kind: Audio, Protocol: ProtocolSRTP, Sends: true,
-			PayloadType: OpusPayloadType, SSRC: uint32(1000 + index), TrackID: fmt.Sprint("track", index),
+			PayloadType: OpusPayloadType, SSRC: uint32(1000 + index), SyncGroup: uint32(1 + index/2), TrackID: fmt.Sprint("track", index),
 		}
 		if index%2 == 1 {
 			section.Kind, section.PayloadType = Video, VP8PayloadType
@@ -66,7 +66,7 @@ func TestParseReadsMarshaledDescription(t *testing.T) {
 	actual, err := Parse(expected.Marshal())
 	require.NoError(t, err)
 	for index := range expected.Sections {
-		expected.Sections[index].TrackID = ""
+		expected.Sections[index].SyncGroup, expected.Sections[index].TrackID = 0, ""
 	}
 	assert.Equal(t, expected, actual)
 }
@@ -100,7 +100,7 @@ func TestParseReadsSectionVariants(t *testing.T) {
 		"other payload type":    {[]string{"96", "120"}, func(s *Section) { s.PayloadType = 120 }},
 		"default direction":     {[]string{"a=sendonly\r\n", ""}, func(s *Section) { s.Receives = true }},
 		"session direction":     {[]string{"a=sendonly\r\n", "", "a=ice-lite", "a=inactive"}, func(s *Section) { s.Sends = false }},
-		"repair SSRC first":     {[]string{"cname:s1", "cname:x\r\na=ssrc-group:FID 5 1001"}, func(s *Section) { s.SSRC = 5 }},
+		"repair SSRC first":     {[]string{"1001 cname:1", "1001 cname:x\r\na=ssrc-group:FID 5 1001"}, func(s *Section) { s.SSRC = 5 }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			expected := Section{Mid: "s1", Kind: Video, Protocol: ProtocolSRTP, Sends: true, PayloadType: 96, SSRC: 1001}

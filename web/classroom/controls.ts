@@ -4,6 +4,9 @@ import { LocalTrack, type Session } from "../src/index.js";
 import { getElement, setClickHandler } from "./dom.js";
 import { Tile } from "./tile.js";
 
+/** Offers the audio of a tab only: that of the whole system would send the call back to its participants. */
+const DISPLAY_OPTIONS = { audio: true, systemAudio: "exclude", windowAudio: "exclude" };
+
 export function showLocalParticipant(session: Session, name: string, tracks: LocalTrack[]): void {
   const microphone = tracks.find((track) => track.kind === "audio");
   const camera = tracks.find((track) => track.kind === "video");
@@ -31,20 +34,22 @@ export function showLocalParticipant(session: Session, name: string, tracks: Loc
 }
 
 export function enableScreenSharing(session: Session): void {
-  let screen: LocalTrack | undefined;
+  const tracks = new Set<LocalTrack>();
   session.on("localTrackUnpublished", (track) => {
-    if (track !== screen) return;
+    if (!tracks.delete(track)) return;
     track.source.stop();
-    screen = undefined;
-    renderToggle("screen", false, "Share screen");
+    if (tracks.size === 0) renderToggle("screen", false, "Share screen");
   });
   setClickHandler(getElement("screen"), async () => {
-    if (screen) return session.unpublish(screen);
-    const [source] = (await navigator.mediaDevices.getDisplayMedia()).getVideoTracks();
-    if (!source) return;
-    screen = new LocalTrack(source, { kind: "screen" });
+    if (tracks.size > 0) {
+      await Promise.all([...tracks].map((track) => session.unpublish(track)));
+      return;
+    }
+    for (const source of (await navigator.mediaDevices.getDisplayMedia(DISPLAY_OPTIONS)).getTracks()) {
+      tracks.add(new LocalTrack(source, { kind: source.kind === "audio" ? "screen_audio" : "screen" }));
+    }
     renderToggle("screen", true, "Stop sharing");
-    await session.publish(screen);
+    await Promise.all([...tracks].map((track) => session.publish(track)));
   });
 }
 

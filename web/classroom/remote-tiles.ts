@@ -27,7 +27,8 @@ export function showRemoteParticipants(session: Session): void {
 function attachTrack(track: RemoteTrack): void {
   if (track.kind === "screen") tiles.set(track, new Tile("screen"));
   const tile = tiles.get(track) ?? tiles.get(track.participant);
-  if (track.kind === "audio") tile?.element.append(Object.assign(track.attach(), { id: `audio-${track.id}` }));
+  const isAudio = track.kind === "audio" || track.kind === "screen_audio";
+  if (isAudio) tile?.element.append(Object.assign(track.attach(), { id: `audio-${track.id}` }));
   else track.attach(tile?.video);
 }
 

@@ -6,11 +6,11 @@ const TRACK_ID_BYTES = 10;
 const tracksMutedByModerator = new WeakSet<LocalTrack>();
 
 export interface LocalTrackOptions {
-  /** Defaults to the kind of the source. Use `screen` for the result of `getDisplayMedia`. */
+  /** Defaults to the kind of the source. Use `screen` and `screen_audio` for the tracks of `getDisplayMedia`. */
   kind?: TrackKind;
 }
 
-/** A microphone, camera or screen. It can be published once, and stays valid across reconnects. */
+/** A microphone, a camera, or the video or audio of a screen share. It can be published once, and stays valid across reconnects. */
 export class LocalTrack {
   /** The id under which other participants see the track. */
   readonly id = generateRandomId(TRACK_ID_BYTES);
@@ -19,7 +19,7 @@ export class LocalTrack {
   readonly source: MediaStreamTrack;
 
   constructor(source: MediaStreamTrack, { kind = source.kind as TrackKind }: LocalTrackOptions = {}) {
-    const allowedKinds = source.kind === "audio" ? ["audio"] : ["video", "screen"];
+    const allowedKinds = source.kind === "audio" ? ["audio", "screen_audio"] : ["video", "screen"];
     if (!allowedKinds.includes(kind)) {
       throw new TypeError(`kind is "${kind}" for a source of kind "${source.kind}", expected ${allowedKinds.join(" or ")}`);
     }

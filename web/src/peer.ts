@@ -1,7 +1,7 @@
 /** The driver of one RTCPeerConnection. */
 
 import type { SdpEndpoint } from "./negotiator.js";
-import type { Offer, TrackInfo } from "./protocol.js";
+import { getMediaKind, type Offer, type TrackInfo } from "./protocol.js";
 import type { PathState } from "./state/io.js";
 
 /** The codecs of a node. Offering only these keeps the SDP of a large room small. */
@@ -105,7 +105,7 @@ export class Peer implements SdpEndpoint {
     }
     for (const { id, kind } of tracks) {
       if (this.#uplinks.some((uplink) => uplink.offeredTrackId === id)) continue;
-      this.#allocateUplink(kind === "audio" ? "audio" : "video").offeredTrackId = id;
+      this.#allocateUplink(getMediaKind(kind)).offeredTrackId = id;
     }
     for (const { transceiver, offeredTrackId } of this.#uplinks) transceiver.direction = offeredTrackId ? "sendonly" : "inactive";
   }

@@ -8,7 +8,12 @@ export const MAX_PENDING_REQUESTS = 32;
 export const MAX_TRACKS_PER_PARTICIPANT = 8;
 export const MAX_SUSPECTS = 16;
 
-export type TrackKind = "audio" | "video" | "screen";
+export type TrackKind = "audio" | "video" | "screen" | "screen_audio";
+
+/** Returns the kind of the `MediaStreamTrack` that carries a track of `kind`. */
+export function getMediaKind(kind: TrackKind): "audio" | "video" {
+  return kind === "video" || kind === "screen" ? "video" : "audio";
+}
 export type Presence = "connected" | "reconnecting";
 export type HandoverPhase = "prepare" | "switch";
 

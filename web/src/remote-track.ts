@@ -1,4 +1,4 @@
-import type { Presence, TrackKind } from "./protocol.js";
+import { getMediaKind, type Presence, type TrackKind } from "./protocol.js";
 
 /** Another member of the room. The object stays the same from `participantJoined` to `participantLeft`. */
 export interface RemoteParticipant {
@@ -41,7 +41,7 @@ export class RemoteTrackHandle implements RemoteTrack {
     readonly participant: RemoteParticipant,
   ) {}
 
-  attach(element: HTMLMediaElement = document.createElement(this.kind === "audio" ? "audio" : "video")): HTMLMediaElement {
+  attach(element: HTMLMediaElement = document.createElement(getMediaKind(this.kind))): HTMLMediaElement {
     element.setAttribute("playsinline", "");
     element.srcObject = this.#stream;
     this.#elements.add(element);

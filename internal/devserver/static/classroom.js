@@ -129,6 +129,7 @@ function layOutGrid() {
 }
 
 // classroom/controls.ts
+var DISPLAY_OPTIONS = { audio: true, systemAudio: "exclude", windowAudio: "exclude" };
 function showLocalParticipant(session, name, tracks) {
   const microphone = tracks.find((track) => track.kind === "audio");
   const camera = tracks.find((track) => track.kind === "video");
@@ -154,20 +155,22 @@ function showLocalParticipant(session, name, tracks) {
   renderState();
 }
 function enableScreenSharing(session) {
-  let screen;
+  const tracks = /* @__PURE__ */ new Set();
   session.on("localTrackUnpublished", (track) => {
-    if (track !== screen) return;
+    if (!tracks.delete(track)) return;
     track.source.stop();
-    screen = void 0;
-    renderToggle("screen", false, "Share screen");
+    if (tracks.size === 0) renderToggle("screen", false, "Share screen");
   });
   setClickHandler(getElement("screen"), async () => {
-    if (screen) return session.unpublish(screen);
-    const [source] = (await navigator.mediaDevices.getDisplayMedia()).getVideoTracks();
-    if (!source) return;
-    screen = new LocalTrack(source, { kind: "screen" });
+    if (tracks.size > 0) {
+      await Promise.all([...tracks].map((track) => session.unpublish(track)));
+      return;
+    }
+    for (const source of (await navigator.mediaDevices.getDisplayMedia(DISPLAY_OPTIONS)).getTracks()) {
+      tracks.add(new LocalTrack(source, { kind: source.kind === "audio" ? "screen_audio" : "screen" }));
+    }
     renderToggle("screen", true, "Stop sharing");
-    await session.publish(screen);
+    await Promise.all([...tracks].map((track) => session.publish(track)));
   });
 }
 function renderToggle(id, isActive, label) {
@@ -198,7 +201,8 @@ function showRemoteParticipants(session) {
 function attachTrack(track) {
   if (track.kind === "screen") tiles.set(track, new Tile("screen"));
   const tile = tiles.get(track) ?? tiles.get(track.participant);
-  if (track.kind === "audio") tile?.element.append(Object.assign(track.attach(), { id: `audio-${track.id}` }));
+  const isAudio = track.kind === "audio" || track.kind === "screen_audio";
+  if (isAudio) tile?.element.append(Object.assign(track.attach(), { id: `audio-${track.id}` }));
   else track.attach(tile?.video);
 }
 function renderParticipant(participant) {

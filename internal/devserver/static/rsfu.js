@@ -26,7 +26,7 @@ var LocalTrack = class {
   /** The application owns the source and stops it. One that is not `enabled` is published muted. */
   source;
   constructor(source, { kind = source.kind } = {}) {
-    const allowedKinds = source.kind === "audio" ? ["audio"] : ["video", "screen"];
+    const allowedKinds = source.kind === "audio" ? ["audio", "screen_audio"] : ["video", "screen"];
     if (!allowedKinds.includes(kind)) {
       throw new TypeError(`kind is "${kind}" for a source of kind "${source.kind}", expected ${allowedKinds.join(" or ")}`);
     }
@@ -163,6 +163,21 @@ function haveSameIds(first, second) {
   return first.length === second.length && first.every(({ id }) => second.some((track) => track.id === id));
 }
 
+// src/protocol.ts
+var SIGNAL_PATH = "/signal";
+var SUBPROTOCOL = "rsfu.v1";
+var PING_INTERVAL_MS = 500;
+var NEGOTIATION_TIMEOUT_MS = 3e3;
+var MAX_PENDING_REQUESTS = 32;
+var MAX_TRACKS_PER_PARTICIPANT = 8;
+var MAX_SUSPECTS = 16;
+function getMediaKind(kind) {
+  return kind === "video" || kind === "screen" ? "video" : "audio";
+}
+function isFinalError(error) {
+  return error.code !== "retry" && error.code !== "transport_failed";
+}
+
 // src/peer.ts
 var MIME_TYPES = ["audio/opus", "video/VP8"];
 var Peer = class {
@@ -235,7 +250,7 @@ var Peer = class {
     }
     for (const { id, kind } of tracks) {
       if (this.#uplinks.some((uplink) => uplink.offeredTrackId === id)) continue;
-      this.#allocateUplink(kind === "audio" ? "audio" : "video").offeredTrackId = id;
+      this.#allocateUplink(getMediaKind(kind)).offeredTrackId = id;
     }
     for (const { transceiver, offeredTrackId } of this.#uplinks) transceiver.direction = offeredTrackId ? "sendonly" : "inactive";
   }
@@ -362,18 +377,6 @@ var MediaDriver = class {
     }
   }
 };
-
-// src/protocol.ts
-var SIGNAL_PATH = "/signal";
-var SUBPROTOCOL = "rsfu.v1";
-var PING_INTERVAL_MS = 500;
-var NEGOTIATION_TIMEOUT_MS = 3e3;
-var MAX_PENDING_REQUESTS = 32;
-var MAX_TRACKS_PER_PARTICIPANT = 8;
-var MAX_SUSPECTS = 16;
-function isFinalError(error) {
-  return error.code !== "retry" && error.code !== "transport_failed";
-}
 
 // src/sockets.ts
 var PROBING_PERIOD_MS = 5e3;
@@ -1242,7 +1245,7 @@ var RemoteTrackHandle = class {
   #stream = new MediaStream();
   #elements = /* @__PURE__ */ new Set();
   #receiver;
-  attach(element = document.createElement(this.kind === "audio" ? "audio" : "video")) {
+  attach(element = document.createElement(getMediaKind(this.kind))) {
     element.setAttribute("playsinline", "");
     element.srcObject = this.#stream;
     this.#elements.add(element);

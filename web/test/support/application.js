@@ -15,7 +15,7 @@ class Player {
   constructor(track) {
     this.track = track;
     this.element = document.body.appendChild(track.attach());
-    if (track.kind === "audio") this.#recordAudio();
+    if (this.element instanceof HTMLAudioElement) this.#recordAudio();
     else this.#recordFrames();
   }
 
@@ -82,7 +82,7 @@ export class Application {
   }
 
   async captureTrack(kind) {
-    const device = kind === "audio" ? "audio" : "video";
+    const device = kind.endsWith("audio") ? "audio" : "video";
     const stream = await navigator.mediaDevices.getUserMedia({ [device]: CONSTRAINTS[device] });
     return (this.localTracks[kind] = new LocalTrack(stream.getTracks()[0], { kind }));
   }

@@ -20,6 +20,8 @@ export class Relay {
   isTcpOnly = false;
   /** May return a replacement for a message. It is awaited, and thus delays the later ones in the same direction. */
   inspectMessage = () => {};
+  /** Returns the delay of a UDP packet from the browser. */
+  getUplinkDelayMs = () => 0;
   #relayUrls = new Map();
   #nodeUrls = new Map();
   #udpRelays = new Map();
@@ -95,7 +97,11 @@ export class Relay {
     if (!nodePort) return text;
     if (!this.#udpRelays.has(nodePort)) {
       const udpRelay = new UdpRelay();
-      this.#udpRelays.set(nodePort, { udpRelay, port: udpRelay.listen(Number(nodePort), () => this.isDown || this.isTcpOnly) });
+      const port = udpRelay.listen(Number(nodePort), {
+        isBlocked: () => this.isDown || this.isTcpOnly,
+        getUplinkDelayMs: (packet) => this.getUplinkDelayMs(packet),
+      });
+      this.#udpRelays.set(nodePort, { udpRelay, port });
       this.#cleanups.push(() => udpRelay.stop());
     }
     const rewrittenText = text.replace(UDP_CANDIDATE_PORT_PATTERN, await this.#udpRelays.get(nodePort).port);

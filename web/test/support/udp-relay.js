@@ -11,14 +11,17 @@ export class UdpRelay {
   #deadPorts = new Set();
 
   /** Returns the port that leads to `nodePort`. Packets are dropped while `isBlocked` returns true. */
-  async listen(nodePort, isBlocked) {
+  async listen(nodePort, { isBlocked, getUplinkDelayMs }) {
     this.#listener.on("message", (packet, source) => {
       const canPass = () => !isBlocked() && !this.#deadPorts.has(source.port);
       if (!this.#mappings.has(source.port)) {
         const sendReply = (reply) => canPass() && this.#listener.send(reply, source.port, source.address);
         this.#mappings.set(source.port, createSocket("udp4", sendReply).bind(0, MEDIA_IP));
       }
-      if (canPass()) this.#mappings.get(source.port).send(packet, nodePort, MEDIA_IP);
+      const sendPacket = () => canPass() && this.#mappings.get(source.port)?.send(packet, nodePort, MEDIA_IP);
+      const delayMs = getUplinkDelayMs(packet);
+      if (delayMs > 0) setTimeout(sendPacket, delayMs);
+      else sendPacket();
     });
     await once(this.#listener.bind(0, MEDIA_IP), "listening");
     return this.#listener.address().port;
@@ -31,5 +34,6 @@ export class UdpRelay {
 
   stop() {
     for (const socket of [this.#listener, ...this.#mappings.values()]) socket.close();
+    this.#mappings.clear();
   }
 }
