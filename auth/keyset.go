@@ -2,6 +2,7 @@ package auth
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -21,29 +22,33 @@ type KeySet struct {
 
 // ReadKeySet reads a directory with one file per key, whose name without the extension is the key id.
 // A file holds a PEM public key or an HS256 secret. Hidden files are ignored.
+//
+// With an error, the set still has the keys of the valid files.
 func ReadKeySet(directory string) (KeySet, error) {
 	entries, err := os.ReadDir(directory)
-	if err != nil {
-		return KeySet{}, err
-	}
-	keys := map[string]tokenKey{}
+	set := KeySet{keys: map[string]tokenKey{}}
 	for _, entry := range entries {
-		name := entry.Name()
-		if strings.HasPrefix(name, ".") {
-			continue
-		}
-		id := strings.TrimSuffix(name, filepath.Ext(name))
-		if _, exists := keys[id]; exists {
-			return KeySet{}, fmt.Errorf("%s has two files for the key id %q", directory, id)
-		}
-		if keys[id], err = readVerificationKey(filepath.Join(directory, name)); err != nil {
-			return KeySet{}, fmt.Errorf("key file %s: %w", filepath.Join(directory, name), err)
+		if !strings.HasPrefix(entry.Name(), ".") {
+			err = errors.Join(err, set.addKeyFile(directory, entry.Name()))
 		}
 	}
-	if len(keys) == 0 {
-		return KeySet{}, fmt.Errorf("%s has no key file", directory)
+	if err == nil && len(set.keys) == 0 {
+		err = fmt.Errorf("%s has no key file", directory)
 	}
-	return KeySet{keys}, nil
+	return set, err
+}
+
+func (s KeySet) addKeyFile(directory, name string) error {
+	id, path := strings.TrimSuffix(name, filepath.Ext(name)), filepath.Join(directory, name)
+	key, err := readVerificationKey(path)
+	if err != nil {
+		return fmt.Errorf("key file %s: %w", path, err)
+	}
+	if _, exists := s.keys[id]; exists {
+		return fmt.Errorf("%s has two files for the key id %q", directory, id)
+	}
+	s.keys[id] = key
+	return nil
 }
 
 // readVerificationKey decides by the extension, so that a damaged public key never becomes a secret.

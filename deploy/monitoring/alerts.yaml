@@ -56,4 +56,4 @@ groups:
         expr: rsfu_failed_reloads > 0
         for: 2m
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} still uses its previous keys and would not start again. See its `reload failed` log line."}
+        annotations: {summary: "{{ $labels.instance }} has an invalid key or certificate file and would not start again. See its `reload failed` log line."}

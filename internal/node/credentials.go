@@ -69,7 +69,8 @@ func (c *credentials) loadTokenKeys(config Config) error {
 	if config.TokenKeysDirectory == "" {
 		return nil
 	}
-	getKeys, err := reload.Add(&c.files, "token-keys", func() (auth.KeySet, error) { return auth.ReadKeySet(config.TokenKeysDirectory) })
+	// Keeping the previous set would keep a removed key valid.
+	getKeys, err := reload.AddPartial(&c.files, "token-keys", func() (auth.KeySet, error) { return auth.ReadKeySet(config.TokenKeysDirectory) })
 	c.verifyToken = func(token string, now time.Time) (auth.Claims, error) { return getKeys().Verify(token, now) }
 	return err
 }

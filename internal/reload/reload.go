@@ -28,10 +28,19 @@ type entry struct {
 // Add calls load, and returns a function that gives the result of its latest successful call. setting
 // names the value in errors and logs. Add must not be called after Run.
 func Add[T any](group *Group, setting string, load func() (T, error)) (getValue func() T, err error) {
+	return addEntry(group, setting, load, false)
+}
+
+// AddPartial is Add for a load whose result replaces the previous one also if it comes with an error.
+func AddPartial[T any](group *Group, setting string, load func() (T, error)) (getValue func() T, err error) {
+	return addEntry(group, setting, load, true)
+}
+
+func addEntry[T any](group *Group, setting string, load func() (T, error), acceptsPartial bool) (getValue func() T, err error) {
 	var current atomic.Pointer[T]
 	added := &entry{setting: setting, load: func() error {
 		value, err := load()
-		if err == nil {
+		if err == nil || acceptsPartial {
 			current.Store(&value)
 		}
 		return err
@@ -55,7 +64,7 @@ func (g *Group) Run(ctx context.Context, logger *slog.Logger) {
 			err := entry.load()
 			if err != nil && !entry.failed {
 				g.failedCount.Add(1)
-				logger.Error("reload failed; the previous value stays in use", "setting", entry.setting, "error", err)
+				logger.Error("reload failed", "setting", entry.setting, "error", err)
 			} else if err == nil && entry.failed {
 				g.failedCount.Add(-1)
 				logger.Info("reload recovered", "setting", entry.setting)
