@@ -4,6 +4,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/gobwas/ws"
+
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/owner"
@@ -23,6 +25,11 @@ func (s *Server) readMessages(id owner.ConnectionID, connection *connection) {
 		if !connection.reportClosed(id) {
 			s.config.Route(cluster.Disconnect{Room: route.Room, Connection: id})
 		}
+	}
+	if framingError, isFramingError := errors.AsType[ws.ProtocolError](err); isFramingError {
+		s.invalidMessageCount.Add(1)
+		connection.socket.failConnection(framingError)
+		return
 	}
 	refusal, isRefusal := errors.AsType[*protocol.Error](err)
 	switch {

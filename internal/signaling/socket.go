@@ -106,6 +106,13 @@ func (s *socket) discardUntilClose() {
 	}
 }
 
+// failConnection reports a framing error (RFC 6455, section 7.1.7). It discards the remaining input without
+// parsing it, for the same reason as discardUntilClose.
+func (s *socket) failConnection(err ws.ProtocolError) {
+	s.writeClose(ws.StatusProtocolError, err.Error())
+	_, _ = io.CopyN(io.Discard, s.conn, protocol.MaxMessageBytes)
+}
+
 func (s *socket) handleControlFrame(header ws.Header, frame io.Reader) error {
 	payload, err := io.ReadAll(frame)
 	if err == nil {

@@ -92,3 +92,16 @@ func TestCompressedBytesCountTowardTheRateLimit(t *testing.T) {
 	receiveInput[any](f)
 	require.Less(t, limiter.Tokens(), float64(messagesPerSecond-extraCount))
 }
+
+func TestFramingErrorClosesWithAProtocolError(t *testing.T) {
+	f := connectClient(t)
+	for expected, frame := range map[error]ws.Frame{
+		ws.ErrProtocolOpCodeReserved:         ws.NewFrame(3, true, nil),
+		ws.ErrProtocolContinuationUnexpected: ws.NewFrame(ws.OpContinuation, true, nil),
+		ws.ErrProtocolControlPayloadOverflow: ws.NewPingFrame(make([]byte, 10*readBufferBytes)),
+	} {
+		reply, err := ws.ReadFrame(f.sendFrames(frame))
+		require.NoError(t, err, expected)
+		require.Equal(t, ws.NewCloseFrame(ws.NewCloseFrameBody(ws.StatusProtocolError, expected.Error())), reply)
+	}
+}
