@@ -18,8 +18,14 @@ var nodeView = view[admin.Node]{
 }
 
 var roomView = view[admin.Room]{
-	headings:  []string{"ROOM", "PARTICIPANTS", "NODE", "EPOCH", "CLAIM REASON"},
-	listCells: func(r admin.Room) []any { return []any{r.Name, r.ParticipantCount, r.Node, r.Epoch, r.ClaimReason} },
+	headings: []string{"ROOM", "PARTICIPANTS", "NODE", "EPOCH", "CLAIM REASON"},
+	listCells: func(r admin.Room) []any {
+		var participants any = r.ParticipantCount
+		if r.Unreadable {
+			participants = "unreadable"
+		}
+		return []any{r.Name, participants, r.Node, r.Epoch, r.ClaimReason}
+	},
 }
 
 var participantView = view[admin.Participant]{

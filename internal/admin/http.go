@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/internal/textfile"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -47,6 +48,9 @@ func getStatus(code protocol.ErrorCode) int {
 func classifyError(err error) *protocol.Error {
 	if coded, hasCode := errors.AsType[*protocol.Error](err); hasCode {
 		return coded
+	}
+	if errors.Is(err, store.ErrUnreadableRecord) {
+		return protocol.Errorf(CodeUnreadableRoom, "%v", err)
 	}
 	return protocol.Errorf(protocol.CodeRetry, "%v", err)
 }

@@ -221,6 +221,7 @@ components:
         claim_reason: {type: string, description: Why the owner claimed the room.}
         sequence: {type: integer, format: int64, description: The last event.}
         participant_count: {type: integer}
+        unreadable: {type: boolean, default: false, description: "In a list, marks a room whose log cannot be read. Its instance, sequence and participant_count are 0."}
     Participant:
       type: object
       required: [identity, session_id, presence, grants, joined_at]

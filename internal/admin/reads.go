@@ -36,6 +36,10 @@ func (s *Server) listRooms(request *http.Request) (any, error) {
 		group.Go(func() error {
 			state, err := s.readState(ctx, ownership)
 			rooms[index] = describeRoom(ownership, state)
+			if err != nil && classifyError(err).Code == CodeUnreadableRoom {
+				rooms[index].Unreadable = true
+				return nil
+			}
 			return err
 		})
 	}

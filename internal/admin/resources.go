@@ -18,6 +18,8 @@ type Room struct {
 	ClaimReason      store.ClaimReason `json:"claim_reason"`
 	Sequence         uint64            `json:"sequence"`
 	ParticipantCount int               `json:"participant_count"`
+	// Unreadable marks a listed room whose log cannot be read. Its Instance, Sequence and ParticipantCount are 0.
+	Unreadable bool `json:"unreadable,omitempty"`
 }
 
 // Participant is a live session.

@@ -39,7 +39,7 @@ func newFixture(t *testing.T, roomNames ...string) *fixture {
 	var err error
 	f.secret, err = admin.DeriveToken(key)
 	require.NoError(t, err)
-	f.server, err = admin.NewServer(key, f.store, f, func(roomName string) { f.claimRoom(roomName, "first") })
+	f.server, err = admin.NewServer(key, newerFormatStore{f.store}, f, func(roomName string) { f.claimRoom(roomName, "first") })
 	require.NoError(t, err)
 	for _, name := range roomNames {
 		f.claimRoom(name, "first")
@@ -183,4 +183,28 @@ func TestIdempotencyKeyIsLimitedInLength(t *testing.T) {
 	call := admin.Call{Method: "POST", Path: []string{"rooms", "algebra", "close"}, IdempotencyKey: strings.Repeat("k", 257)}
 	_, err := admin.SendCall[room.ModerationResult](t.Context(), newFixture(t, "algebra").startClient(), call)
 	require.ErrorContains(t, err, "Idempotency-Key has 257 bytes")
+}
+
+// newerFormatStore fails to decode the log of the room "newer".
+type newerFormatStore struct{ *memstore.Store }
+
+func (s newerFormatStore) ReadLog(ctx context.Context, roomName string) (store.Log, error) {
+	if roomName == "newer" {
+		return store.Log{}, store.ErrUnreadableRecord
+	}
+	return s.Store.ReadLog(ctx, roomName)
+}
+
+func TestUnreadableRoomIsMarkedInItsPage(t *testing.T) {
+	f := newFixture(t, "algebra", "newer")
+	fence := storetest.ClaimRoom(t, f.store, "damaged", 0)
+	require.NoError(t, f.store.Commit(t.Context(), store.Commit{Fence: fence, Data: []byte{0xff}}))
+	page, err := admin.SendCall[admin.Page[map[string]any]](t.Context(), f.startClient(), admin.Call{Method: "GET", Path: []string{"rooms"}})
+	require.NoError(t, err)
+	require.Len(t, page.Items, 3)
+	require.NotContains(t, page.Items[0], "unreadable")
+	for _, item := range page.Items[1:] {
+		require.Equal(t, true, item["unreadable"])
+		require.Contains(t, f.sendRequest("GET", "/v1/rooms/"+item["name"].(string), "").Body.String(), "unreadable_room")
+	}
 }

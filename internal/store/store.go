@@ -20,6 +20,8 @@ var (
 	// ErrStoreLost means that the store's id changed or its revision went backward. Nothing that
 	// was read from it earlier is valid.
 	ErrStoreLost = errors.New("store was replaced or rolled back")
+	// ErrUnreadableRecord means that a stored record is damaged, or has a format that this release cannot read.
+	ErrUnreadableRecord = errors.New("unreadable record")
 )
 
 // Store is implemented by etcdstore and, for simulation, memstore. It is safe for concurrent use.

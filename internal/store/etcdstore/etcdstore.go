@@ -93,18 +93,8 @@ func (s *Store) Close() error {
 }
 
 func (s *Store) loadIdentity(ctx context.Context) error {
-	candidate, err := encodeRecord(&recordpb.Identity{Format: formatVersion, StoreId: rand.Text()})
-	if err != nil {
-		return err
-	}
-	read := clientv3.OpGet(identityKey)
-	create := transaction{
-		conditions: []clientv3.Cmp{requireMissing(identityKey)},
-		onSuccess:  []clientv3.Op{clientv3.OpPut(identityKey, candidate), read},
-		onFailure:  []clientv3.Op{read},
-	}
 	for {
-		response, err := s.send(ctx, create)
+		response, err := s.readOrCreateIdentity(ctx)
 		if err == nil {
 			entry := response.Responses[len(response.Responses)-1].GetResponseRange().Kvs[0]
 			s.identity, s.knownRevision = string(entry.Value), response.Header.Revision
@@ -115,6 +105,22 @@ func (s *Store) loadIdentity(ctx context.Context) error {
 		}
 		s.logger.Warn("waiting for the store", "error", err)
 	}
+}
+
+// readOrCreateIdentity returns a response whose last operation has read identityKey. It reads first, because
+// during a NOSPACE alarm etcd refuses a transaction with a put in either branch.
+func (s *Store) readOrCreateIdentity(ctx context.Context) (*clientv3.TxnResponse, error) {
+	read := clientv3.OpGet(identityKey)
+	request := transaction{conditions: []clientv3.Cmp{requireMissing(identityKey)}, onFailure: []clientv3.Op{read}}
+	if response, err := s.send(ctx, request); err != nil || !response.Succeeded {
+		return response, err
+	}
+	candidate, err := encodeRecord(&recordpb.Identity{Format: formatVersion, StoreId: rand.Text()})
+	if err != nil {
+		return nil, err
+	}
+	request.onSuccess = []clientv3.Op{clientv3.OpPut(identityKey, candidate), read}
+	return s.send(ctx, request)
 }
 
 // send runs t without checking the store id.

@@ -75,14 +75,14 @@ func TestNewerFormatIsAnError(t *testing.T) {
 	_, err = s.pool.newKVClient(0).Put(t.Context(), newRoomKeys("room").owner, newer)
 	require.NoError(t, err)
 	_, err = s.GetOwnership(t.Context(), "room")
-	require.ErrorIs(t, err, ErrUnknownFormat)
+	require.ErrorIs(t, err, store.ErrUnreadableRecord)
 	records := storetest.StartObserver(t, s).WaitForEpoch(storetest.ClaimRoom(t, s, "other", 0))
 	require.NotContains(t, records.Ownerships, "room")
 
 	_, err = s.pool.newKVClient(0).Put(t.Context(), identityKey, newer)
 	require.NoError(t, err)
 	_, err = Open(t.Context(), Config{Endpoints: endpoints})
-	require.ErrorIs(t, err, ErrUnknownFormat)
+	require.ErrorIs(t, err, store.ErrUnreadableRecord)
 }
 
 func TestLargeLog(t *testing.T) {
@@ -208,4 +208,23 @@ func TestWatchResetsAfterCompaction(t *testing.T) {
 	require.ErrorIs(t, err, context.Canceled)
 	require.True(t, updates[1].Reset)
 	require.Len(t, updates[1].Ownerships, 1)
+}
+
+func TestOpenSucceedsDuringANoSpaceAlarm(t *testing.T) {
+	endpoints := clustertest.StartStore(t, 1).StoreEndpoints()
+	first := openStore(t, endpoints...)
+	changeAlarm := func(action etcdserverpb.AlarmRequest_AlarmAction) {
+		request := &etcdserverpb.AlarmRequest{Action: action, Alarm: etcdserverpb.AlarmType_NOSPACE}
+		_, err := etcdserverpb.NewMaintenanceClient(first.pool.connections[0]).Alarm(t.Context(), request)
+		require.NoError(t, err)
+	}
+	changeAlarm(etcdserverpb.AlarmRequest_ACTIVATE)
+	second := openStore(t, endpoints...)
+	require.Equal(t, first.identity, second.identity)
+	_, err := second.RenewLease(t.Context(), "node")
+	require.ErrorIs(t, err, rpctypes.ErrNoSpace)
+
+	changeAlarm(etcdserverpb.AlarmRequest_DEACTIVATE)
+	_, err = second.RenewLease(t.Context(), "node")
+	require.NoError(t, err)
 }

@@ -1,7 +1,6 @@
 package etcdstore
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 
@@ -15,9 +14,6 @@ import (
 
 // formatVersion is the format of the records that this package writes and reads.
 const formatVersion = 1
-
-// ErrUnknownFormat means that a record has a format version that this release cannot read.
-var ErrUnknownFormat = errors.New("unknown record format")
 
 type versionedRecord interface {
 	proto.Message
@@ -35,11 +31,11 @@ func encodeRecord(record versionedRecord) (string, error) {
 
 func decodeRecord(entry *mvccpb.KeyValue, record versionedRecord) error {
 	if err := proto.Unmarshal(entry.Value, record); err != nil {
-		return fmt.Errorf("decode key %q: %w", entry.Key, err)
+		return fmt.Errorf("%w: decode key %q: %w", store.ErrUnreadableRecord, entry.Key, err)
 	}
 	if record.GetFormat() != formatVersion {
 		return fmt.Errorf("%w: key %q has format version %d, and this release of rsfu reads version %d",
-			ErrUnknownFormat, entry.Key, record.GetFormat(), formatVersion)
+			store.ErrUnreadableRecord, entry.Key, record.GetFormat(), formatVersion)
 	}
 	return nil
 }
