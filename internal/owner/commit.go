@@ -38,17 +38,19 @@ func (w *write) endsSession(hash room.SecretHash) bool {
 
 // startWrite commits whatever has accumulated while the previous write was in flight.
 func (o *Owner) startWrite() {
-	if o.write != nil || o.incoming.holdsChanges {
+	if o.write != nil || o.incoming.phase == protocol.HandoverPrepare {
 		return
 	}
 	commit := store.Commit{Fence: store.Fence{Room: o.config.Room, Epoch: o.config.Epoch, NextIndex: o.log.lastIndex + 1}}
-	if o.startIdleWrite(commit.Fence) {
+	if !o.incoming.holdsChanges && o.startIdleWrite(commit.Fence) {
 		return
 	}
 
 	batch := o.state.BeginBatch(o.config.Epoch, o.now)
 	commands := o.decideCommands(batch)
-	o.decideSessionChanges(batch)
+	if !o.incoming.holdsChanges {
+		o.decideSessionChanges(batch)
+	}
 	o.appendNotifications(batch)
 	o.saveDeliveryCursor(batch)
 	if len(batch.Batch.Records) == 0 {

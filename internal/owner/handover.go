@@ -162,6 +162,19 @@ func (o *Owner) advanceIncomingHandover() {
 	}
 }
 
+// holdsCommand reports whether command must wait for the end of the handover. One that only starts a
+// stream need not: the old owner cannot bypass it, and its packets would be dropped while it waits.
+func (o *Owner) holdsCommand(command command) bool {
+	if command.moderation != nil {
+		return o.holdsModerations()
+	}
+	return o.incoming.holdsChanges && (command.request == nil || !startsStream(command.request.Action))
+}
+
+func startsStream(action protocol.Action) bool {
+	return action == protocol.ActionPublish || action == protocol.ActionUnmute || action == protocol.ActionSubscribe
+}
+
 // isPreparing reports whether the session was connected to the old owner and cannot receive from this one yet.
 func (o *Owner) isPreparing(session *session) bool {
 	if session.connection != nil {

@@ -42,6 +42,30 @@ func TestPlannedHandoverHoldsChangesThroughBothPhases(t *testing.T) {
 	require.Equal(t, &protocol.Heartbeat{Handover: protocol.HandoverNone}, bob.messages[len(bob.messages)-2].Heartbeat, "the phase ends before the event")
 }
 
+func TestStreamStartsInTheSwitchPhaseUnlessAnEarlierRequestIsHeld(t *testing.T) {
+	f, alice := startPlannedHandover(t)
+	bob := f.resumeSession("bob", 2, protocol.Resume{Sequence: 2})
+	f.stepOwner(
+		bob.buildMute(1),
+		bob.buildRequest(protocol.Request{ID: 2, Action: protocol.ActionUnmute, TrackID: "bob"}),
+		alice.buildRequest(protocol.Request{ID: 1, Action: protocol.ActionPublish, Track: &protocol.Track{ID: "music", Kind: protocol.KindAudio, Muted: true}}),
+		alice.buildRequest(protocol.Request{ID: 2, Action: protocol.ActionUnmute, TrackID: "music"}),
+		alice.buildRequest(protocol.Request{ID: 3, Action: protocol.ActionSubscribe, TrackID: "bob"}),
+		alice.buildRequest(protocol.Request{ID: 4, Action: protocol.ActionUnpublish, TrackID: "music"}),
+	)
+	require.Empty(t, f.commits, "publishers still send to the old owner")
+
+	alice.ping.MediaReady, bob.ping.MediaReady = true, true
+	f.stepOwner(alice.buildPing(), bob.buildPing())
+	require.Equal(t, protocol.HandoverSwitch, alice.heartbeat.Handover)
+	require.Len(t, alice.outcomes, 3)
+	require.Empty(t, bob.outcomes)
+
+	f.advanceTime(800 * time.Millisecond)
+	require.Len(t, alice.outcomes, 4)
+	require.Len(t, bob.outcomes, 2)
+}
+
 func TestPlannedHandoverTimesOutForAnAbsentSession(t *testing.T) {
 	f, alice := startPlannedHandover(t)
 	alice.ping.MediaReady = true

@@ -56,11 +56,13 @@ func (o *Owner) handleRequest(session *session, request protocol.Request) {
 }
 
 // decideCommands moves commands from the queue into batch. Those of an identity that has exceeded
-// its rate stay queued, in their order, as do held moderations.
+// its rate stay queued, in their order, as do those that a handover holds.
 func (o *Owner) decideCommands(batch *room.BatchBuilder) (decided []command) {
+	blockedIdentities := map[string]bool{}
 	o.queue = slices.DeleteFunc(o.queue, func(command command) bool {
-		if len(batch.Batch.Records) >= maxBatchRecords || o.limiter.isExhausted(command.identity, o.uptime) ||
-			command.moderation != nil && o.holdsModerations() {
+		if len(batch.Batch.Records) >= maxBatchRecords || blockedIdentities[command.identity] ||
+			o.limiter.isExhausted(command.identity, o.uptime) || o.holdsCommand(command) {
+			blockedIdentities[command.identity] = true
 			return false
 		}
 		o.decideCommand(batch, &command)
