@@ -58,7 +58,10 @@ type Agent struct {
 	suspects map[string]*suspect // by incarnation
 	// ownerCount includes the owners that have lost their room and not stopped yet.
 	ownerCount int
-	lostRooms  []lostRoom
+	lostRooms  []*lostRoom
+	// exchangeTargets are indexed by incarnation.
+	exchangeTargets map[string]*exchangeTarget
+	exchangeRound   int
 	// degraded and nodesChanged track what the running rooms have been told.
 	degraded, nodesChanged bool
 
@@ -85,7 +88,7 @@ type Agent struct {
 func New(config Config) *Agent {
 	return &Agent{
 		self: config.Node, config: config, directory: newDirectory(), standbys: map[string]*standbyRoom{},
-		moves: map[string]*move{}, standbyShares: map[string]int64{},
+		moves: map[string]*move{}, standbyShares: map[string]int64{}, exchangeTargets: map[string]*exchangeTarget{},
 		running: map[string]*runningRoom{}, routes: map[string]*route{}, suspects: map[string]*suspect{},
 	}
 }
@@ -104,6 +107,8 @@ func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 		a.advanceRoutes()
 		a.investigateSuspects()
 		a.publishStatus()
+		a.verifyRoomsIfDegraded()
+		a.sendExchanges()
 		a.drainRooms()
 		a.expireMoves()
 		a.rebalanceRooms()

@@ -2,10 +2,14 @@ package cluster
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/store"
 )
+
+// maxPredecessors covers successive claimers that each failed before they could tell the previous owners.
+const maxPredecessors = 3
 
 // directory is the node's cache of the owner and node records.
 type directory struct {
@@ -14,7 +18,7 @@ type directory struct {
 	watched  map[string]ownerEntry
 	// roomsByOwner indexes watched by incarnation.
 	roomsByOwner map[string]map[string]struct{}
-	// ahead has the results of reads and claims that the watch has not delivered yet.
+	// ahead has the results of reads, claims and exchanges that the watch has not delivered yet.
 	ahead map[string]ownerEntry
 }
 
@@ -22,6 +26,21 @@ type ownerEntry struct {
 	store.Ownership
 	// seenAt is when this node learned of the epoch.
 	seenAt time.Duration
+	// predecessors are the last earlier owners that this node has seen, except those that crashed.
+	predecessors []store.Node
+}
+
+// buildSuccessor returns the entry with which ownership replaces e.
+func (e ownerEntry) buildSuccessor(now time.Duration, ownership store.Ownership) ownerEntry {
+	predecessors := excludeNode(e.predecessors, e.Owner)
+	if e.Epoch != 0 && ownership.Reason != store.ClaimCrash {
+		predecessors = append(predecessors, e.Owner)
+	}
+	return ownerEntry{Ownership: ownership, seenAt: now, predecessors: predecessors[max(len(predecessors)-maxPredecessors, 0):]}
+}
+
+func excludeNode(nodes []store.Node, excluded store.Node) []store.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node store.Node) bool { return node == excluded })
 }
 
 func newDirectory() directory {
@@ -43,12 +62,20 @@ func (d *directory) getOwner(room string) ownerEntry {
 	return d.watched[room]
 }
 
-// applyRead merges the result of a read or a claim.
-func (d *directory) applyRead(now time.Duration, room string, ownership store.Ownership) {
+// getOwnership returns the record of getOwner, at the highest revision at which it is known to hold.
+func (d *directory) getOwnership(room string) store.Ownership {
+	ownership := d.getOwner(room).Ownership
+	ownership.Room, ownership.Revision = room, max(ownership.Revision, d.revision)
+	return ownership
+}
+
+// applyRead merges the result of a read, a claim or an Exchange.
+func (d *directory) applyRead(now time.Duration, ownership store.Ownership) {
+	room := ownership.Room
 	if ownership.Revision <= max(d.revision, d.ahead[room].Revision) || ownership.Epoch == d.getOwner(room).Epoch {
 		return
 	}
-	d.ahead[room] = ownerEntry{Ownership: ownership, seenAt: now}
+	d.ahead[room] = d.getOwner(room).buildSuccessor(now, ownership)
 }
 
 // applyUpdate merges an update of the watch, and reports whether a node came, left, or began or ended a drain.
@@ -67,7 +94,7 @@ func (d *directory) applyOwnerships(now time.Duration, update store.Update) {
 	for _, ownership := range update.Ownerships {
 		entry := previous[ownership.Room]
 		if entry.Epoch != ownership.Epoch {
-			entry = ownerEntry{Ownership: ownership, seenAt: now}
+			entry = entry.buildSuccessor(now, ownership)
 		}
 		d.removeWatched(ownership.Room)
 		if entry.Epoch != 0 {

@@ -6,8 +6,8 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
-// Effect is one of the types below. Those named after a method of store.Store call it, and need the
-// input of the same name with the suffix Result, where there is one.
+// Effect is a SendExchange, a SendExchangeReply or one of the types below. Those named after a method of
+// store.Store call it, and need the input of the same name with the suffix Result, where there is one.
 type Effect interface{ isEffect() }
 
 // RenewLease renews the node's lease.
@@ -48,6 +48,8 @@ type StartRoom struct {
 	// Standbys and Planned are for the owner.Config. The owner takes over the room's standby media, if open.
 	Standbys []owner.Standby
 	Planned  bool
+	// HasPredecessors is for the owner.Config too.
+	HasPredecessors bool
 }
 
 // OpenStandbyMedia opens a room in the forwarding engine before it is claimed. It needs a StandbyMediaOpened.

@@ -32,7 +32,7 @@ type Handover struct {
 	Reason store.ClaimReason `json:"reason"`
 }
 
-// Input is a Probe or Handover from a peer, or one of the types below.
+// Input is a Probe, Handover or Exchange from a peer, an ExchangeResult, or one of the types below.
 type Input interface{ applyTo(*Agent) }
 
 // Route delivers a Hello.
@@ -67,6 +67,9 @@ type RoomPrepared struct {
 	Room   RoomID
 	Target store.Node
 }
+
+// ForwardingStopped carries a room's owner.Effects.ForwardingStopped.
+type ForwardingStopped struct{ Room RoomID }
 
 // RoomStopped reports that a room's owner has stopped. Failed tells that it could not run.
 type RoomStopped struct {
@@ -152,6 +155,7 @@ func (input Withdraw) applyTo(a *Agent)           { a.withdrawHello(input.Room, 
 func (input StandbyMediaOpened) applyTo(a *Agent) { a.handleStandbyMediaOpened(input) }
 func (input RoomSize) applyTo(a *Agent)           { a.handleRoomSize(input) }
 func (input RoomPrepared) applyTo(a *Agent)       { a.handleRoomPrepared(input) }
+func (input ForwardingStopped) applyTo(a *Agent)  { a.forgetRoom(input.Room) }
 func (input RoomStopped) applyTo(a *Agent)        { a.handleRoomStopped(input) }
 func (input Drain) applyTo(a *Agent)              { a.handleDrain(input) }
 func (Undrain) applyTo(a *Agent)                  { a.handleUndrain() }

@@ -162,6 +162,8 @@ func (m *model) executeEffect(node *modelNode, effect cluster.Effect) {
 	case cluster.SendProbe:
 		// Only the clients of a killed node suspect their owner.
 		node.sendInput(cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: cluster.ProbeCrashed})
+	case cluster.SendExchange:
+		node.sendInput(cluster.ExchangeResult{Request: effect})
 	case cluster.SendHandover:
 		if target := m.findNode(effect.Target.URL); target != nil {
 			target.sendInput(effect.Handover)

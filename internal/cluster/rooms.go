@@ -27,16 +27,25 @@ type runningRoom struct {
 	// Rebalancing skips a room before movableAt, or if a join's token has pinned it to this node.
 	movableAt time.Duration
 	pinned    bool
+	// predecessors are the earlier owners that have neither stopped forwarding nor failed to answer an Exchange.
+	predecessors []store.Node
 }
 
-func (a *Agent) startRoom(name string, claim store.ClaimResult, planned bool) {
+func (a *Agent) startRoom(name string, claim store.ClaimResult, previous ownerEntry, planned bool) {
 	running := &runningRoom{id: RoomID{Name: name, Epoch: claim.Ownership.Epoch}}
 	if claim.Ownership.Reason != store.ClaimCreate {
 		running.movableAt = a.uptime + roomMoveInterval
 	}
+	running.predecessors = previous.buildSuccessor(a.uptime, claim.Ownership).predecessors
+	for _, predecessor := range running.predecessors {
+		a.queueExchange(predecessor, name)
+	}
 	a.running[name] = running
 	a.ownerCount++
-	a.emit(StartRoom{Room: running.id, Reason: claim.Ownership.Reason, Log: claim.Log, Standbys: a.takeStandbys(name), Planned: planned})
+	a.emit(StartRoom{
+		Room: running.id, Reason: claim.Ownership.Reason, Log: claim.Log,
+		Standbys: a.takeStandbys(name), Planned: planned, HasPredecessors: len(running.predecessors) > 0,
+	})
 	a.assignStandby(running)
 	a.sendStatus(running)
 	// The watch may have delivered a later claim before the reply to this one arrived.
@@ -109,15 +118,12 @@ func (a *Agent) stopRoomIfLost(name string) {
 	}
 	a.emit(SendToRoom{Room: running.id, Input: owner.Stop{Message: message}})
 	a.removeRunning(running)
-	a.lostRooms = append(a.lostRooms, lostRoom{id: running.id, successorEpoch: entry.Epoch})
+	a.lostRooms = append(a.lostRooms, &lostRoom{id: running.id, successorEpoch: entry.Epoch})
 }
 
 func (a *Agent) handleRoomStopped(stopped RoomStopped) {
 	a.ownerCount--
-	a.lostRooms = slices.DeleteFunc(a.lostRooms, func(lost lostRoom) bool { return lost.id == stopped.Room })
-	if running := a.findRunning(stopped.Room); running != nil {
-		a.removeRunning(running)
-	}
+	a.forgetRoom(stopped.Room)
 	if stopped.Failed {
 		a.getRoute(stopped.Room.Name).operation.nextAt = a.uptime + failedRoomDelay
 	}

@@ -28,8 +28,8 @@ type route struct {
 	// handedOverEpoch is the epoch whose owner asked this node to claim.
 	handedOverEpoch int64
 	operation       poll
-	// operationEpoch is the epoch that the directory had when the operation started.
-	operationEpoch int64
+	// operationEntry is what the directory had when the operation started.
+	operationEntry ownerEntry
 }
 
 type heldHello struct {
@@ -87,10 +87,7 @@ func (a *Agent) advanceRoutes() {
 		if route.operation.inFlight || a.uptime < route.operation.nextAt {
 			continue
 		}
-		if requested := route.requestedClaim; requested != nil && requested.PreviousEpoch >= a.directory.getOwner(name).Epoch {
-			needs.claim = requested
-		}
-		route.requestedClaim = nil
+		a.takeRequestedClaim(route, &needs)
 		switch {
 		case needs.claim != nil && a.canClaim(a.directory.getOwner(name)):
 			a.startOperation(route, Claim{Claim: *needs.claim})
@@ -100,6 +97,19 @@ func (a *Agent) advanceRoutes() {
 			delete(a.routes, name)
 		}
 	}
+}
+
+// takeRequestedClaim claims only from an owner that the directory has, because that becomes a predecessor.
+// A sender that is ahead of the directory repeats its request.
+func (a *Agent) takeRequestedClaim(route *route, needs *routeNeeds) {
+	switch requested, epoch := route.requestedClaim, a.directory.getOwner(route.room).Epoch; {
+	case requested == nil:
+	case requested.PreviousEpoch == epoch:
+		needs.claim = requested
+	case requested.PreviousEpoch > epoch:
+		needs.read = true
+	}
+	route.requestedClaim = nil
 }
 
 // routeHello delivers, redirects or refuses held if it can, and otherwise adds to needs.
@@ -166,7 +176,7 @@ func (a *Agent) keepHolding(held *heldHello) (holding bool) {
 }
 
 func (a *Agent) startOperation(route *route, effect Effect) {
-	route.operation.inFlight, route.operationEpoch = true, a.directory.getOwner(route.room).Epoch
+	route.operation.inFlight, route.operationEntry = true, a.directory.getOwner(route.room)
 	for _, held := range route.hellos {
 		held.verifying = true
 	}
@@ -183,8 +193,7 @@ func (a *Agent) finishOperation(route *route, ownership store.Ownership, err err
 	for _, held := range route.hellos {
 		held.verified = held.verifying
 	}
-	a.directory.applyRead(a.uptime, route.room, ownership)
-	a.stopRoomIfLost(route.room)
+	a.mergeOwnerships(ownership)
 }
 
 func (a *Agent) handleGetOwnershipResult(result GetOwnershipResult) {
@@ -199,8 +208,8 @@ func (a *Agent) handleClaimResult(result ClaimResult) {
 	switch {
 	case result.Err != nil:
 	case result.Result.Claimed:
-		a.startRoom(result.Room, result.Result, route.handedOverEpoch >= max(route.operationEpoch, 1))
-	case result.Result.Ownership.Epoch == route.operationEpoch:
+		a.startRoom(result.Room, result.Result, route.operationEntry, route.handedOverEpoch >= max(route.operationEntry.Epoch, 1))
+	case result.Result.Ownership.Epoch == route.operationEntry.Epoch:
 		// The owner renewed its lease after it was read.
 		route.operation.nextAt = a.uptime + routeRetryDelay
 	}

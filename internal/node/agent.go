@@ -7,6 +7,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/cluster/storecall"
 	"github.com/wovenleaf/rsfu/internal/forward"
 	"github.com/wovenleaf/rsfu/internal/owner"
+	"github.com/wovenleaf/rsfu/internal/peer"
 	"github.com/wovenleaf/rsfu/internal/securerand"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
@@ -82,25 +83,35 @@ func (n *node) executeAgentEffect(effect cluster.Effect, rooms map[cluster.RoomI
 		n.signaling.Send(owner.Send(effect))
 	case cluster.MoveFinished:
 		n.moves.deliverResult(effect)
+	case cluster.SendExchangeReply:
+		peer.SendExchangeReply(effect)
+	default:
+		n.tasks.Go(func() { n.executeAgentCall(effect) })
+	}
+}
+
+// executeAgentCall carries out an effect that waits for a peer or the store.
+func (n *node) executeAgentCall(effect cluster.Effect) {
+	switch effect := effect.(type) {
 	case cluster.SendProbe:
 		n.gcPolicy.ReportBurst()
-		n.tasks.Go(func() {
-			n.sendToAgent(cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: n.peers.SendProbe(n.ctx, effect)})
-		})
+		n.sendToAgent(cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: n.peers.SendProbe(n.ctx, effect)})
+	case cluster.SendExchange:
+		reply, err := n.peers.SendExchange(n.ctx, effect)
+		if err != nil && n.ctx.Err() == nil {
+			n.logger.Info("exchange of owner records failed", "target", effect.Target.Name, "error", err)
+		}
+		n.sendToAgent(cluster.ExchangeResult{Request: effect, Reply: reply})
 	case cluster.SendHandover:
-		n.tasks.Go(func() {
-			if err := n.peers.SendHandover(n.ctx, effect); err != nil && n.ctx.Err() == nil {
-				n.logger.Warn("handover request failed", "target", effect.Target.Name, "error", err)
-			}
-		})
+		if err := n.peers.SendHandover(n.ctx, effect); err != nil && n.ctx.Err() == nil {
+			n.logger.Warn("handover request failed", "target", effect.Target.Name, "error", err)
+		}
 	default:
-		n.tasks.Go(func() {
-			result, err := storecall.Execute(n.ctx, n.store, effect)
-			n.checkStoreError(err)
-			if result != nil {
-				n.sendToAgent(result)
-			}
-		})
+		result, err := storecall.Execute(n.ctx, n.store, effect)
+		n.checkStoreError(err)
+		if result != nil {
+			n.sendToAgent(result)
+		}
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 // ConnectionID identifies a client's WebSocket on this node.
 type ConnectionID uint64
 
-// Input is a Moderate, a DeliveryResult or one of the types below.
+// Input is a Moderate, a PredecessorsStopped, a DeliveryResult or one of the types below.
 type Input interface{ applyTo(*Owner) }
 
 // Attach delivers a connection and its validated Hello.
@@ -110,6 +110,8 @@ type Effects struct {
 	// Delivery, if set, is a webhook to send. It needs exactly one DeliveryResult.
 	Delivery *Delivery
 	Notices  []Notice
+	// ForwardingStopped tells, once, that the last Table is empty. Without the store, Stopped may come much later.
+	ForwardingStopped bool
 	// Stopped tells that the owner has nothing left to do, except to refuse an Attach.
 	Stopped bool
 }

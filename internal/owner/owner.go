@@ -38,6 +38,8 @@ type Config struct {
 	Standbys []Standby
 	// Planned tells that the previous owner handed the room over and is still forwarding.
 	Planned bool
+	// HasPredecessors tells that an earlier owner may forward until a PredecessorsStopped arrives.
+	HasPredecessors bool
 	// TicketKey signs standby tickets.
 	TicketKey TicketKey
 	// Random generates ICE credentials, so outside a simulation it must be unpredictable.
@@ -77,6 +79,8 @@ type Owner struct {
 	tableChanged bool
 	// finalMessage is set once the room is lost, released or deleted, and answers every later Attach.
 	finalMessage *protocol.ServerMessage
+	// predecessorsStopped records the input of that name, and forwardingStopped the effect.
+	predecessorsStopped, forwardingStopped bool
 
 	effects Effects
 }
@@ -120,7 +124,10 @@ func (o *Owner) Step(now time.Time, inputs ...Input) Effects {
 
 	effects := o.effects
 	o.effects = Effects{}
-	effects.Stopped = o.finalMessage != nil && o.write == nil && !o.isTableFrozen()
+	if o.finalMessage != nil && !o.isTableFrozen() {
+		effects.ForwardingStopped, effects.Stopped = !o.forwardingStopped, o.write == nil
+		o.forwardingStopped = true
+	}
 	return effects
 }
 

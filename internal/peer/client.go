@@ -20,10 +20,12 @@ import (
 // handover or an admin command.
 const idleTimeout = 10 * time.Second
 
-// Client calls the peer API of other nodes. Each call takes at most cluster.ProbeTimeout.
+// Client calls the peer API of other nodes.
 type Client struct {
 	http   *http.Client
 	header http.Header
+	// timeout bounds a call that the target answers without waiting.
+	timeout time.Duration
 }
 
 // NewClient returns a client that identifies itself as the node name. It uses tlsConfig for https URLs.
@@ -33,19 +35,20 @@ func NewClient(key auth.Key, name string, tlsConfig *tls.Config) (*Client, error
 		return nil, err
 	}
 	return &Client{
-		http: &http.Client{Timeout: cluster.ProbeTimeout, Transport: &http.Transport{
+		http: &http.Client{Transport: &http.Transport{
 			IdleConnTimeout: idleTimeout, TLSClientConfig: tlsConfig, TLSHandshakeTimeout: cluster.ProbeTimeout,
 		}},
-		header: http.Header{"Authorization": {"Bearer " + token}, "User-Agent": {"rsfu/" + name}},
+		header:  http.Header{"Authorization": {"Bearer " + token}, "User-Agent": {"rsfu/" + name}},
+		timeout: cluster.ProbeTimeout,
 	}, nil
 }
 
 // SendProbe finds out whether the target incarnation is running.
 func (c *Client) SendProbe(ctx context.Context, send cluster.SendProbe) cluster.ProbeOutcome {
-	incarnation, err := c.call(ctx, http.MethodPost, send.Target.PeerURL+probePath, send.Probe, nil)
+	incarnation, err := c.call(ctx, c.timeout, http.MethodPost, send.Target.PeerURL+probePath, send.Probe, nil)
 	if errors.Is(err, syscall.ECONNRESET) {
 		// One reset may come from a firewall that forgot an idle connection.
-		incarnation, err = c.call(ctx, http.MethodPost, send.Target.PeerURL+probePath, send.Probe, nil)
+		incarnation, err = c.call(ctx, c.timeout, http.MethodPost, send.Target.PeerURL+probePath, send.Probe, nil)
 	}
 	switch {
 	case err == nil && incarnation == send.Target.Incarnation:
@@ -60,17 +63,19 @@ func (c *Client) SendProbe(ctx context.Context, send cluster.SendProbe) cluster.
 
 // SendHandover asks the target to claim rooms.
 func (c *Client) SendHandover(ctx context.Context, send cluster.SendHandover) error {
-	_, err := c.call(ctx, http.MethodPost, send.Target.PeerURL+handoverPath, send.Handover, nil)
+	_, err := c.call(ctx, c.timeout, http.MethodPost, send.Target.PeerURL+handoverPath, send.Handover, nil)
 	return err
 }
 
 // GetStatus decodes the status document of the node at peerURL into status.
 func (c *Client) GetStatus(ctx context.Context, peerURL string, status any) error {
-	_, err := c.call(ctx, http.MethodGet, peerURL+statusPath, nil, status)
+	_, err := c.call(ctx, c.timeout, http.MethodGet, peerURL+statusPath, nil, status)
 	return err
 }
 
-func (c *Client) call(ctx context.Context, method, url string, input, output any) (incarnation string, err error) {
+func (c *Client) call(ctx context.Context, timeout time.Duration, method, url string, input, output any) (incarnation string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	var body bytes.Buffer
 	if input != nil {
 		if err := json.NewEncoder(&body).Encode(input); err != nil {

@@ -22,6 +22,6 @@ func (execute CommandExecutor) ServeHTTP(response http.ResponseWriter, request *
 
 // SendCommand implements admin.Peers.
 func (c *Client) SendCommand(ctx context.Context, target store.Node, command admin.Command) (result room.ModerationResult, err error) {
-	_, err = c.call(ctx, http.MethodPost, target.PeerURL+commandPath, command, &result)
+	_, err = c.call(ctx, c.timeout, http.MethodPost, target.PeerURL+commandPath, command, &result)
 	return result, err
 }

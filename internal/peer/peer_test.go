@@ -40,7 +40,7 @@ func newTLSClient(t *testing.T, key auth.Key, config *tls.Config) *Client {
 	t.Helper()
 	client, err := NewClient(key, "node-1", config)
 	require.NoError(t, err)
-	client.http.Timeout = 30 * time.Second
+	client.timeout = 30 * time.Second
 	client.http.Transport.(*http.Transport).TLSHandshakeTimeout = 0
 	return client
 }

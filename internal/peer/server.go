@@ -1,4 +1,4 @@
-// Package peer is the HTTP API between nodes: probes, handover requests, admin commands and a status document.
+// Package peer is the HTTP API between nodes: probes, handover requests, owner records, admin commands and a status document.
 // Every request carries a bearer token that is derived from the cluster's key.
 package peer
 
@@ -33,6 +33,7 @@ func NewHandler(key auth.Key, incarnation string, deliver func(cluster.Input), g
 	mux := http.NewServeMux()
 	mux.Handle("POST "+probePath, newInputHandler[cluster.Probe](deliver))
 	mux.Handle("POST "+handoverPath, newInputHandler[cluster.Handover](deliver))
+	mux.Handle("POST "+exchangePath, newExchangeHandler(deliver))
 	mux.Handle("POST "+commandPath, execute)
 	mux.HandleFunc("GET "+statusPath, func(response http.ResponseWriter, _ *http.Request) {
 		writeJSON(response, getStatus())

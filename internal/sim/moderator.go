@@ -103,6 +103,7 @@ func (r *runningRoom) handleModerationReply(reply owner.ModerationReply) {
 	}
 	call.result, r.confirmedSequence = &reply.Result, max(r.confirmedSequence, reply.Result.Sequence)
 	w.oracle.checkTable(r)
+	r.checkPredecessors()
 }
 
 // findModerationDivergence returns nil once every call has a result, and has taken effect exactly once.

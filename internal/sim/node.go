@@ -57,6 +57,8 @@ type node struct {
 	connections   []*connection
 	watch         pipe
 	watchRevision int64
+	// firstEpochs has the epoch of each room when the node started.
+	firstEpochs map[string]int64
 
 	operatorDrains faultCount
 	// pendingMoveCount is the number of MoveRoom inputs without a result.
@@ -77,7 +79,12 @@ func (h *host) startNode() {
 	n.watch = pipe{world: w, maxLatency: clusterLatency, isBlocked: func() bool { return w.store.isUnreachable(n) || h.watchStalls > 0 }}
 	h.node = n
 	w.logf("%s starts", self.Incarnation)
-	n.sendWatchUpdate(w.store.ListRecords())
+	records := w.store.ListRecords()
+	n.firstEpochs = map[string]int64{}
+	for _, ownership := range records.Ownerships {
+		n.firstEpochs[ownership.Room] = ownership.Epoch
+	}
+	n.sendWatchUpdate(records)
 	n.startTicker(cluster.TickInterval, func() bool {
 		n.stepAgent()
 		return true
@@ -137,6 +144,10 @@ func (n *node) executeAgentEffect(effect cluster.Effect) {
 		n.callPeer(effect.Target, effect.Probe, func(outcome cluster.ProbeOutcome) {
 			n.sendToAgent(cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: outcome})
 		})
+	case cluster.SendExchange:
+		n.sendExchange(effect)
+	case cluster.SendExchangeReply:
+		effect.Tag.(func(cluster.ExchangeReply))(effect.Reply)
 	case cluster.SendHandover:
 		n.callPeer(effect.Target, effect.Handover, func(cluster.ProbeOutcome) {})
 	default:

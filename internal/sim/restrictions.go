@@ -91,11 +91,15 @@ func (o *oracle) checkTable(running *runningRoom) {
 		if r.Epoch >= running.id.Epoch && r.Sequence > running.confirmedSequence {
 			continue
 		}
-		for _, entry := range running.table.Transports {
-			if c := running.node.connections[owner.ConnectionID(entry.ID)].client; c.claims.Identity == r.Identity {
-				o.world.counts["transport checked against a restriction"]++
-				r.checkEntry(c, entry)
-			}
+		r.checkTable(running)
+	}
+}
+
+func (r restriction) checkTable(running *runningRoom) {
+	for _, entry := range running.table.Transports {
+		if c := running.node.connections[owner.ConnectionID(entry.ID)].client; c.claims.Identity == r.Identity {
+			c.world.counts["transport checked against a restriction"]++
+			r.checkEntry(c, entry)
 		}
 	}
 }

@@ -35,6 +35,8 @@ type runningRoom struct {
 	stopped bool
 	// confirmedSequence is the last event in the result of any moderation that this owner has answered.
 	confirmedSequence uint64
+	// silentNodes did not answer an exchange about this owner's claim in time.
+	silentNodes []store.Node
 	// reportedSize is the size that the agent knows.
 	reportedSize owner.Size
 }
@@ -54,6 +56,7 @@ func (n *node) startRoom(start cluster.StartRoom) {
 		Room: start.Room.Name, Epoch: start.Room.Epoch, Node: n.self.Node, ResumeWindow: resumeWindow,
 		Endpoint: mediaEndpoint, Standbys: start.Standbys, Planned: start.Planned, Random: n.world.forkRandom(),
 		ChangeRate: owner.DefaultChangeRate, Webhooks: n.world.hasBackend,
+		HasPredecessors: start.HasPredecessors,
 	}, restored)}
 	running.table = n.standbyTables[start.Room.Name]
 	delete(n.standbyTables, start.Room.Name)
@@ -136,6 +139,9 @@ func (r *runningRoom) reportToAgent(effects owner.Effects) {
 		r.reportedSize = size
 		size.SubscriptionCount *= subscriptionScale
 		r.node.sendToAgent(cluster.RoomSize{Room: r.id, Size: size})
+	}
+	if effects.ForwardingStopped {
+		r.node.sendToAgent(cluster.ForwardingStopped{Room: r.id})
 	}
 	if effects.Stopped && !r.stopped {
 		r.stopped = true

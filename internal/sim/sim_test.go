@@ -33,6 +33,7 @@ var expectedCounts = append(sim.ListFaultNames(),
 	"resume", "rollback", "log trimmed", "left: session_expired", "left: session_left", "room deleted",
 	"left: session_removed", "rejected: muted_by_moderator", "rejected: rate_limited",
 	"moderation: retry", "transport checked against a restriction", "webhook repeated",
+	"predecessor checked",
 )
 
 func TestSeedsKeepPromises(t *testing.T) {

@@ -1,0 +1,86 @@
+package cluster_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/owner"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+// buildLaterClaim returns a claim of peerA that the watch does not deliver.
+func (f *fixture) buildLaterClaim(id cluster.RoomID) []store.Ownership {
+	epoch := f.watchRevision + 1000
+	return []store.Ownership{{Room: id.Name, Epoch: epoch, Owner: peerA, Reason: store.ClaimLapse, Revision: epoch}}
+}
+
+func (f *fixture) deliverExchange(incarnation string, ownerships []store.Ownership) cluster.ExchangeReply {
+	f.stepAgent(cluster.Exchange{Incarnation: incarnation, Ownerships: ownerships})
+	replies := filterEffects[cluster.SendExchangeReply](f)
+	return replies[len(replies)-1].Reply
+}
+
+func TestClaimerWaitsForEveryPredecessorToStopForwarding(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.setOwner(peerA, store.ClaimCreate)
+	previous := f.setOwner(peerB, store.ClaimLapse)
+	f.stepAgent(cluster.Handover{Rooms: []cluster.RoomID{previous}, Reason: store.ClaimHandover})
+	require.True(t, f.requireClaim(store.ClaimHandover).HasPredecessors)
+	sends := filterEffects[cluster.SendExchange](f)
+	require.Len(t, sends, 2)
+
+	f.stepAgent(cluster.ExchangeResult{Request: sends[0]})
+	f.stepAgent(cluster.ExchangeResult{Request: sends[1], Reply: cluster.ExchangeReply{Forwarding: []cluster.RoomID{previous}}})
+	f.advanceTime(time.Second)
+	require.Empty(t, filterRoomInputs[owner.PredecessorsStopped](f))
+	repeated := filterEffects[cluster.SendExchange](f)[2]
+	require.Equal(t, peerB, repeated.Target)
+
+	f.stepAgent(cluster.ExchangeResult{Request: repeated})
+	f.advanceTime(time.Second)
+	require.Len(t, filterRoomInputs[owner.PredecessorsStopped](f), 1)
+	require.Len(t, filterEffects[cluster.SendExchange](f), 3)
+}
+
+func TestCrashedOwnerIsNotAPredecessor(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.setOwner(peerA, store.ClaimCreate)
+	f.probeOutcome = cluster.ProbeCrashed
+	f.sendResume(peerA.Incarnation)
+	require.False(t, f.requireClaim(store.ClaimCrash).HasPredecessors)
+	require.Empty(t, filterEffects[cluster.SendExchange](f))
+}
+
+func TestPredecessorReportsForwardingUntilItsOwnerHasStopped(t *testing.T) {
+	f := newFixture(t, peerA)
+	id := f.createRooms(1)[0]
+	claim := f.buildLaterClaim(id)
+	require.Empty(t, f.deliverExchange("earlier incarnation", claim).Forwarding)
+	require.Empty(t, filterRoomInputs[owner.Stop](f))
+
+	require.Equal(t, []cluster.RoomID{id}, f.deliverExchange(localNode.Incarnation, claim).Forwarding)
+	require.Equal(t, peerA.Node, filterRoomInputs[owner.Stop](f)[0].Message.Redirect.Node)
+	require.Len(t, filterRoomInputs[owner.StopForwarding](f), 1)
+	f.stepAgent(cluster.ForwardingStopped{Room: id})
+	require.Empty(t, f.deliverExchange(localNode.Incarnation, claim).Forwarding)
+}
+
+func TestDegradedOwnerStopsOnlyForANewerRecordOfAPeer(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	id := f.createRooms(1)[0]
+	f.advanceTime(time.Second)
+	require.Empty(t, filterEffects[cluster.SendExchange](f))
+	f.renewalsFail = true
+	f.advanceTime(2 * time.Second)
+	sends := filterEffects[cluster.SendExchange](f)
+	require.Len(t, sends, 2)
+
+	beforeCreation := []store.Ownership{{Room: id.Name, Revision: id.Epoch - 1}}
+	f.stepAgent(cluster.ExchangeResult{Request: sends[0], Reply: cluster.ExchangeReply{Ownerships: beforeCreation}})
+	require.Empty(t, filterRoomInputs[owner.Stop](f))
+	f.stepAgent(cluster.ExchangeResult{Request: sends[1], Reply: cluster.ExchangeReply{Ownerships: f.buildLaterClaim(id)}})
+	require.Len(t, filterRoomInputs[owner.Stop](f), 1)
+}
