@@ -22,8 +22,11 @@ type downlink struct {
 	isPaused bool
 	// mayStartFromCache holds for the first downlinks of a resumed transport, until they can send.
 	mayStartFromCache bool
+	// isStartLimited holds for a reopened downlink until keyframeBudget has allowed it a request.
+	isStartLimited bool
 	// Sender is not a pointer, which saves a cache miss per packet.
 	rtpstream.Sender
+	keyframeBudget rtpstream.KeyframeBudget
 }
 
 func (p *peer) reconcileDownlinks(streams []table.Stream) {
@@ -36,12 +39,14 @@ func (p *peer) openDownlink(stream table.Stream) *downlink {
 	d := &downlink{Sender: *p.session.OpenSender(stream), peer: p, track: p.router.getTrack(stream)}
 	d.mayStartFromCache = p.isResuming && stream.Video
 	d.track.downlinks = append(d.track.downlinks, d)
+	d.restoreKeyframeBudget()
 	d.restartFromSource()
 	return d
 }
 
 func (p *peer) closeDownlink(d *downlink) {
 	d.track.downlinks = slices.DeleteFunc(d.track.downlinks, func(other *downlink) bool { return other == d })
+	d.saveKeyframeBudget()
 	p.session.CloseSender(&d.Sender)
 }
 
@@ -57,7 +62,7 @@ func (d *downlink) restartFromSource() {
 	}
 	d.Restart(d.track.source.NextIndex())
 	if d.canSend() && (!useCache || !d.startFromCache()) {
-		d.track.requestKeyframe()
+		d.requestStartKeyframe()
 	}
 }
 
@@ -81,7 +86,7 @@ func (d *downlink) forwardPacket(source rtpstream.Packet) {
 	packet, ok := d.Rewrite(d.peer.router.now, source)
 	if !ok {
 		if d.IsWaiting() {
-			d.track.requestKeyframe()
+			d.requestStartKeyframe()
 		}
 		return
 	}
@@ -100,13 +105,6 @@ func (d *downlink) backfillPackets(firstIndex uint64) {
 				d.queueCachedPacket(packet)
 			}
 		}
-	}
-}
-
-// requestKeyframe asks the source on the subscriber's behalf, unless d is paused or exceeds its rate limit.
-func (d *downlink) requestKeyframe() {
-	if !d.isPaused && d.AllowKeyframeRequest(d.peer.router.now) {
-		d.track.requestKeyframe()
 	}
 }
 

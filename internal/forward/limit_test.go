@@ -3,6 +3,7 @@ package forward
 import (
 	"math"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -119,4 +120,30 @@ func TestAudioHasItsOwnBitrateLimit(t *testing.T) {
 		publisher.sendPacket(false)
 		return s.Drops.RateLimited > 0
 	})
+}
+
+func TestTogglingASubscriptionCannotForceAKeyframeForEveryFrame(t *testing.T) {
+	room := newSteppedRoom(t, 2)
+	room.entries[0].Downlinks = nil
+	room.connectPeers()
+	unsubscribed := slices.Clone(room.entries)
+	unsubscribed[1].Downlinks = nil
+	toggleSubscription := func() (requestCount uint64) {
+		for _, entries := range [][]table.Transport{unsubscribed, room.entries} {
+			room.next.table = &table.Table{Transports: entries}
+			room.forwardFrames(0)
+		}
+		return room.engine.Stats().KeyframeRequests
+	}
+	requestCount := room.engine.Stats().KeyframeRequests
+	for range 148 {
+		toggleSubscription()
+		room.forwardFrames(2)
+	}
+	require.LessOrEqual(t, room.engine.Stats().KeyframeRequests-requestCount, uint64(23), "a burst of 3, and 2 per second")
+
+	requestCount = toggleSubscription()
+	room.now = room.now.Add(time.Second)
+	room.forwardFrames(0)
+	require.Equal(t, requestCount+1, room.engine.Stats().KeyframeRequests, "the last request is only delayed, although the source is idle")
 }

@@ -38,6 +38,8 @@ type peer struct {
 	// uplinks and downlinks are keyed by SSRC.
 	uplinks   map[uint32]*uplink
 	downlinks map[uint32]*downlink
+	// closedDownlinks are keyed by track id.
+	closedDownlinks map[string]closedDownlink
 
 	// pausedTrackIDs are the tracks that were last announced as paused, in sorted order.
 	pausedTrackIDs           []string
@@ -55,7 +57,7 @@ type peer struct {
 func newPeer(r *router) *peer {
 	p := &peer{
 		session: transport.NewSession(), engine: r.engine, router: r,
-		uplinks: map[uint32]*uplink{}, downlinks: map[uint32]*downlink{},
+		uplinks: map[uint32]*uplink{}, downlinks: map[uint32]*downlink{}, closedDownlinks: map[string]closedDownlink{},
 	}
 	p.engine.incrementCounter(openTransports)
 	return p
@@ -156,4 +158,5 @@ func (p *peer) runTimers() {
 	if p.isActive {
 		p.allocateBandwidth()
 	}
+	p.retryLimitedStarts()
 }

@@ -41,6 +41,16 @@ type RetransmissionBudget struct {
 	bucket tokenBucket
 }
 
+// KeyframeBudget limits one subscriber's keyframe requests for one track. The zero value is full.
+type KeyframeBudget struct {
+	bucket tokenBucket
+}
+
+// AllowRequest reports whether one more request is within the limit.
+func (b *KeyframeBudget) AllowRequest(now time.Time) bool {
+	return b.bucket.takeTokens(now, keyframeRequestLimit, 1)
+}
+
 // FeedbackBudget limits the work that one transport's RTCP causes. The zero value is full.
 type FeedbackBudget struct {
 	bucket tokenBucket

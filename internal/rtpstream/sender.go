@@ -40,9 +40,9 @@ type Sender struct {
 
 	stream table.Stream
 	// TransportNumbers belongs to the caller that encrypts the output.
-	TransportNumbers                               NumberHistory
-	statistics                                     senderStatistics
-	skippedIndexes, keyframeRequests, cacheLookups tokenBucket
+	TransportNumbers             NumberHistory
+	statistics                   senderStatistics
+	skippedIndexes, cacheLookups tokenBucket
 }
 
 // Stream returns the outgoing stream.
@@ -92,11 +92,6 @@ func (s *Sender) Retransmit(now time.Time, sequenceNumber uint16, cache *Cache, 
 		return Packet{}, false
 	}
 	return s.Rewrite(now, source)
-}
-
-// AllowKeyframeRequest reports whether a keyframe request from the receiver is within its rate limit.
-func (s *Sender) AllowKeyframeRequest(now time.Time) bool {
-	return s.stream.Video && s.keyframeRequests.takeTokens(now, keyframeRequestLimit, 1)
 }
 
 // limitGap ends the segment if the gap before sourceIndex exceeds skippedIndexLimit.

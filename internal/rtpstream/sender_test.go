@@ -152,9 +152,9 @@ func TestRetransmissionIsIdenticalAndLimited(t *testing.T) {
 }
 
 func TestKeyframeRequestsOfOneSubscriberAreLimited(t *testing.T) {
-	sender, allowedCount := new(SenderRegistry).OpenSender(videoStream), 0
+	budget, allowedCount := KeyframeBudget{}, 0
 	for milliseconds := range 2001 {
-		if sender.AllowKeyframeRequest(addMilliseconds(milliseconds)) {
+		if budget.AllowRequest(addMilliseconds(milliseconds)) {
 			allowedCount++
 		}
 	}
