@@ -23,6 +23,8 @@ func (t *track) setSource(source *uplink) {
 	}
 	if t.source = source; source != nil {
 		t.firstIndex = source.NextIndex()
+		// Chromium stops the RTP clock of muted audio, so an earlier report is wrong by the duration of the mute.
+		source.DiscardSenderReport()
 	}
 	t.restartDownlinks()
 }

@@ -103,6 +103,9 @@ func (r *Receiver) ReceiveSenderReport(now time.Time, report *rtcp.SenderReport)
 	r.statistics.clock = ClockReference{ntpTime: report.NTPTime, timestamp: report.RTPTime, localTime: now}
 }
 
+// DiscardSenderReport makes the source's clocks unknown until its next sender report.
+func (r *Receiver) DiscardSenderReport() { r.statistics.clock = ClockReference{} }
+
 // ClockReference returns the content of the last sender report.
 func (r *Receiver) ClockReference() ClockReference { return r.statistics.clock }
 

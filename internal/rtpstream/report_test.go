@@ -26,18 +26,19 @@ func TestForwardedReportKeepsPublisherCaptureTime(t *testing.T) {
 }
 
 func TestRestartKeepsTimestampOffsetOfContinuingClock(t *testing.T) {
-	const pauseMs, ticksPerMs = 3000, vp8ClockRate / 1000
-	for name, test := range map[string]struct{ sourceStepMs, expectedStepMs int32 }{
-		"the delay grew":        {2700, 2700},
-		"the delay shrank":      {3300, 3300},
-		"the clock was stopped": {33, pauseMs},
-		"the clock is ahead":    {60_000, pauseMs},
-		"the clock is behind":   {-100, pauseMs},
+	const ticksPerMs = vp8ClockRate / 1000
+	for name, test := range map[string]struct{ pauseMs, sourceStepMs, expectedStepMs int }{
+		"the delay grew":          {3000, 2700, 2700},
+		"the delay shrank":        {20, 1000, 1000},
+		"the clock was stopped":   {500, 33, 500},
+		"the clock is ahead":      {3000, 60_000, 3000},
+		"the clock is behind":     {60_000, 50_000, 60_000},
+		"the clock went backward": {100, -100, 100},
 	} {
 		sender := new(SenderRegistry).OpenSender(videoStream)
 		sender.Rewrite(startTime, Packet{RandomAccess: true})
 		sender.Restart(1)
-		packet, _ := sender.Rewrite(addMilliseconds(pauseMs), Packet{Index: 1, Timestamp: uint32(test.sourceStepMs * ticksPerMs), RandomAccess: true})
+		packet, _ := sender.Rewrite(addMilliseconds(test.pauseMs), Packet{Index: 1, Timestamp: uint32(test.sourceStepMs * ticksPerMs), RandomAccess: true})
 		require.EqualValues(t, test.expectedStepMs*ticksPerMs, packet.Timestamp, name)
 	}
 }

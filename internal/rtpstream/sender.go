@@ -116,8 +116,9 @@ func (s *Sender) startSegment(now time.Time, first Packet) {
 	}
 	elapsedTicks := min(max(countClockTicks(s.stream, now.Sub(s.sentAt)), 1), maxTimestampStep)
 	sourceTicks := int64(int32(first.Timestamp + s.timestampOffset - s.timestamp))
+	wasClockStopped := sourceTicks <= elapsedTicks/2
 	deviation := max(sourceTicks-elapsedTicks, elapsedTicks-sourceTicks)
-	if sourceTicks <= 0 || deviation > countClockTicks(s.stream, maxDelayVariation) {
+	if wasClockStopped || deviation > countClockTicks(s.stream, maxDelayVariation) {
 		s.timestampOffset = s.timestamp + uint32(elapsedTicks) - first.Timestamp
 	}
 }
