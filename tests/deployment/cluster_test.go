@@ -20,17 +20,12 @@ import (
 	"github.com/wovenleaf/rsfu/internal/localcluster/clustertest"
 )
 
-const (
-	hostCount   = 3
-	waitTimeout = time.Minute
-)
+const hostCount = 3
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(50 * time.Millisecond) {
-		require.True(t, time.Now().Before(deadline), "timed out waiting until %s", description)
-	}
-}
+var (
+	waiter                = clustertest.Waiter{Timeout: time.Minute, PollInterval: 50 * time.Millisecond}
+	waitUntil, newContext = waiter.WaitUntil, waiter.NewContext
+)
 
 // securedCluster has TLS on every client, peer and store connection.
 type securedCluster struct {
@@ -46,8 +41,8 @@ type host struct {
 	name                                     string
 	clientAddress, peerAddress, adminAddress string
 	storeAddress, storePeerAddress           string
-	nodeArguments                            string
-	node                                     *exec.Cmd
+	nodeArguments, memberArguments           string
+	node, member                             *exec.Cmd
 }
 
 func startCluster(t *testing.T) *securedCluster {
@@ -66,8 +61,9 @@ func startCluster(t *testing.T) *securedCluster {
 	for _, h := range c.hosts {
 		tlsDirectory := "rsfu-secrets/hosts/" + h.name
 		common := " --name " + h.name + " --tls-directory " + tlsDirectory
-		c.startProcess("store --config store.yaml --data-directory " + h.name + common +
-			" --listen " + h.storeAddress + " --peer-listen " + h.storePeerAddress + " --members " + strings.Join(members, ","))
+		h.memberArguments = "store --config store.yaml --data-directory " + h.name + common +
+			" --listen " + h.storeAddress + " --peer-listen " + h.storePeerAddress + " --members " + strings.Join(members, ",")
+		h.member = c.startProcess(h.memberArguments)
 		h.nodeArguments = "server --config server.yaml" + common + " --store " + strings.Join(endpoints, ",") +
 			" --listen " + h.clientAddress + " --advertise-url wss://" + h.clientAddress +
 			" --peer-listen " + h.peerAddress + " --admin-listen " + h.adminAddress +
@@ -77,9 +73,7 @@ func startCluster(t *testing.T) *securedCluster {
 			" --turn-urls turn:turn.invalid --turn-secret-file turn.key"
 	}
 	for _, h := range c.hosts {
-		waitUntil(t, "the store member is ready", func() bool {
-			return c.newCommand("store-status --tls-directory rsfu-secrets/hosts/host-0 "+h.storePeerAddress).Run() == nil
-		})
+		c.waitForMember(h)
 		c.startNode(h)
 	}
 	return c
@@ -96,6 +90,12 @@ func (c *securedCluster) addHost(name string) *host {
 	c.runCommand("keygen " + name + ",127.0.0.1")
 	c.hosts = append(c.hosts, h)
 	return h
+}
+
+func (c *securedCluster) waitForMember(h *host) {
+	waitUntil(c.t, "the store member is ready", func() bool {
+		return c.newCommand("store-status --tls-directory rsfu-secrets/hosts/"+h.name+" "+h.storePeerAddress).Run() == nil
+	})
 }
 
 func (c *securedCluster) startNode(h *host) {
@@ -127,6 +127,12 @@ func (c *securedCluster) startProcess(arguments string) *exec.Cmd {
 	return command
 }
 
+func (c *securedCluster) readFile(name string) string {
+	text, err := os.ReadFile(filepath.Join(c.directory, name))
+	require.NoError(c.t, err)
+	return string(text)
+}
+
 func (c *securedCluster) writeFile(name, text string) {
 	require.NoError(c.t, os.WriteFile(filepath.Join(c.directory, name), []byte(text), 0o600))
 }
@@ -136,7 +142,7 @@ func (c *securedCluster) removePath(name string) {
 }
 
 func (c *securedCluster) fetchPage(url string) (body string, succeeded bool) {
-	client := http.Client{Timeout: waitTimeout, Transport: &http.Transport{TLSClientConfig: c.clientTLS, DisableKeepAlives: true}}
+	client := http.Client{Timeout: waiter.Timeout, Transport: &http.Transport{TLSClientConfig: c.clientTLS, DisableKeepAlives: true}}
 	response, err := client.Get(url)
 	if err != nil {
 		return "", false

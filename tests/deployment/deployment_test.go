@@ -7,7 +7,6 @@ import (
 	"net"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -32,10 +31,7 @@ func TestClassSurvivesAKillAndARollingRestart(t *testing.T) {
 	c.startNode(owner)
 
 	for _, h := range c.hosts {
-		require.NoError(t, h.node.Process.Signal(syscall.SIGTERM))
-		require.NoError(t, h.node.Wait())
-		class.waitForAudio(h)
-		c.startNode(h)
+		class.restartNode(h)
 	}
 	assert.Regexp(t, `rsfu_room_claims_total\{reason="handover"\} [1-9]`, c.fetchMetrics())
 	welcome := class.welcome.Load()
@@ -72,7 +68,7 @@ func (c *securedCluster) checkHTTPLimits(h *host) {
 	silent, err := net.Dial("tcp", h.clientAddress)
 	require.NoError(c.t, err)
 	defer silent.Close()
-	require.NoError(c.t, silent.SetDeadline(time.Now().Add(waitTimeout)))
+	require.NoError(c.t, silent.SetDeadline(time.Now().Add(waiter.Timeout)))
 	_, err = silent.Read(make([]byte, 1))
 	assert.ErrorIs(c.t, err, io.EOF, "a connection without a TLS handshake must be closed")
 }
@@ -84,9 +80,19 @@ func (c *securedCluster) renewCertificate(h *host) {
 	assert.True(c.t, isLive, "the previous certificate must stay in use")
 
 	c.runCommand("keygen " + h.name + ",127.0.0.1")
+	c.waitForCertificate(h)
+}
+
+func (c *securedCluster) readCertificate(h *host) *tls.Certificate {
 	directory := filepath.Join(c.directory, "rsfu-secrets/hosts", h.name)
-	renewed, err := certificate.ReadPair(filepath.Join(directory, "cert.pem"), filepath.Join(directory, "key.pem"))
+	pair, err := certificate.ReadPair(filepath.Join(directory, "cert.pem"), filepath.Join(directory, "key.pem"))
 	require.NoError(c.t, err)
+	return pair
+}
+
+// waitForCertificate waits until every port of h serves the certificate in its directory.
+func (c *securedCluster) waitForCertificate(h *host) {
+	renewed := c.readCertificate(h)
 	for _, address := range []string{h.clientAddress, h.peerAddress, h.storeAddress, h.storePeerAddress} {
 		waitUntil(c.t, address+" serves the renewed certificate", func() bool {
 			connection, err := tls.Dial("tcp", address, c.clientTLS)

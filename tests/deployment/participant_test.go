@@ -1,9 +1,9 @@
 package deployment_test
 
 import (
-	"context"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/pion/rtp"
@@ -30,9 +30,7 @@ func (c *securedCluster) joinRoom(identity, keyArguments string, config client.C
 	for _, h := range c.hosts {
 		config.URLs = append(config.URLs, "wss://"+h.clientAddress)
 	}
-	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
-	defer cancel()
-	session, err := client.Join(ctx, config)
+	session, err := client.Join(newContext(c.t), config)
 	if err == nil {
 		c.t.Cleanup(session.Close)
 	}
@@ -49,6 +47,13 @@ func (c *securedCluster) startClass() *class {
 	})
 	require.NoError(c.t, err)
 	return started
+}
+
+func (c *class) restartNode(h *host) {
+	require.NoError(c.t, h.node.Process.Signal(syscall.SIGTERM))
+	require.NoError(c.t, h.node.Wait())
+	c.waitForAudio(h)
+	c.startNode(h)
 }
 
 // waitForAudio returns the host that forwards the tutor's audio, once it is not excluded.
