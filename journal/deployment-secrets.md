@@ -10,6 +10,8 @@ One key signed tokens and authenticated peers, so a compromised backend could al
 | --- | --- | --- |
 | Format of token keys | A directory with one file per `kid`. The extension selects secret or public key, so a damaged PEM file never becomes an HS256 secret | A JWKS URL: joins would depend on the backend being up. A JWKS file: openssl does not write one |
 | Reloading | Poll every 2 s, and keep the last valid value | SIGHUP: Kubernetes sends none when a secret changes. Reading at each handshake: it fails between the writes of the certificate and its key |
+| An invalid file among the token keys | Only that key is refused | Keeping the last valid set, as at first: a stray file kept a removed key valid |
+| Revoking a host certificate | Replace the authority through a `ca.pem` that lists both. It needed a test and no code | A list of revoked certificates: etcd's two ports and the peer port would each need it, and open connections would have to be closed too. Not built |
 | Reloading the CA | No; it takes a rolling restart, as in etcd | Go's TLS client has no hook for its roots, so it would take `InsecureSkipVerify` and our own verification |
 | A host certificate with the wrong name or CA | The node does not start | Starting anyway: probes would count as silence, and only the first crash would reveal it |
 | The private port | Off unless set | A default port, on which the nodes of a local cluster would collide |
