@@ -22,7 +22,7 @@ A promotion is therefore an ordinary resume whose offer reuses the ICE credentia
 
 ## How a handover ends
 The paper design has the old owner confirm that it has stopped. That needs two more peer calls and still needs a timeout. Instead, a client closes its
-previous transport before it applies an event that stops a stream, and the new owner holds changes until every session is attached and has been
+previous transport before it applies an event that stops a stream, and the new owner holds such changes until every session is attached and has been
 told, or for 2 s.
 
 Found by running 31 clusters at once on 32 cores, with the load generator 300 ms late at p99:
@@ -34,4 +34,25 @@ Found by running 31 clusters at once on 32 cores, with the load generator 300 ms
 
 Found by reading: a commit in flight at the claim may have been saved without the old owner knowing. Its frozen table now omits what that commit removes.
 
-**Cost:** changes in a moving room wait for the handover, about 0.9 s on loopback.
+**Cost:** changes that stop a stream wait for the handover, about 0.9 s on loopback.
+
+## Track changes during a handover
+`peak-rolling` counted 74 lost packets. Six rooms of 5, with 40 changes per participant and minute and 12 restarts in 50 s, counted 51 of 73,704 on a busy 2-core machine.
+
+**The count was wrong.** We ran that scenario without restarts, and then added only the restarts' records to its history: 0 lost became 52. A gap at a subscription's start or end
+counted in full if any outage, a drain included, was within 1 s.
+
+| Kind of gap | Packets of the 51 | Cause |
+| --- | --- | --- |
+| The first packets of a new track | 39 | Sent after the commit, but before the subscriber's answer had reached the node, or before the keyframe |
+| The last packet before a mute or unpublish | 8 | Sent 2 to 4 ms before the request, whose commit overtook it |
+| At an unsubscribe | 4 | A gap of many packets was split by time and rounded, or the packet was in transit |
+
+| Option | Verdict |
+| --- | --- |
+| Count no gap at an edge | It would hide a stream that a move started late or ended early |
+| Count only gaps that overlap the outage | Most of a drain is ordinary operation, and the switch comes after the reconnect. Not built |
+| **Exclude the recorded negotiation and a transit time, as far as no reconnect or fault interrupts them** | 0 in both histories. It can hide 50 ms of audio or 200 ms of video at an edge, plus the RTTs |
+
+**A real loss was not counted.** A publish or unmute waited for the whole handover, and packets are due only from their commit. Publish time had a p99 of 845 ms, against 109 ms without restarts.
+The old owner cannot bypass a change that only starts a stream, so those now commit from the switch on: 235 ms, in one run each. During `prepare` they still wait, because publishers send to the old owner's frozen table.

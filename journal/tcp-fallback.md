@@ -12,3 +12,5 @@ A probe does not nominate its path. Otherwise a UDP probe on a network that bloc
 
 A rolling restart with every client on TCP lost 956 and 663 of about 40,000 packets on an overloaded 2-core machine, against 42 over UDP. We did not find the cause. On an idle 32-core
 machine it lost 7, all at the start or end of a stream. Joins in that run took 661 ms at the median, which includes the 500 ms.
+
+Such gaps were [miscounted](standby-and-handover.md#track-changes-during-a-handover). That run's history is gone, but in another over TCP, with 44 handovers, the earlier count gives 112 and the corrected one 0.

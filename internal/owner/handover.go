@@ -162,13 +162,20 @@ func (o *Owner) advanceIncomingHandover() {
 	}
 }
 
-// holdsCommand reports whether command must wait for the end of the handover. One that only starts a
-// stream need not: the old owner cannot bypass it, and its packets would be dropped while it waits.
-func (o *Owner) holdsCommand(command command) bool {
-	if command.moderation != nil {
+// holdsCommand reports whether command must wait for the end of the handover before it changes state. One
+// that only starts streams need not: the old owner cannot bypass it, and their packets would be dropped.
+func (o *Owner) holdsCommand(command command, state room.State) bool {
+	switch {
+	case command.moderation != nil:
 		return o.holdsModerations()
+	case !o.incoming.holdsChanges:
+		return false
+	case command.join != nil:
+		_, replacesSession := state.FindParticipant(command.identity)
+		return replacesSession
+	default:
+		return !startsStream(command.request.Action)
 	}
-	return o.incoming.holdsChanges && (command.request == nil || !startsStream(command.request.Action))
 }
 
 func startsStream(action protocol.Action) bool {

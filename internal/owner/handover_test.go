@@ -66,6 +66,17 @@ func TestStreamStartsInTheSwitchPhaseUnlessAnEarlierRequestIsHeld(t *testing.T) 
 	require.Len(t, bob.outcomes, 2)
 }
 
+func TestJoinCommitsInTheSwitchPhaseUnlessItReplacesASession(t *testing.T) {
+	f, alice := startPlannedHandover(t)
+	f.advanceTime(time.Second)
+	require.Equal(t, protocol.HandoverSwitch, alice.heartbeat.Handover)
+	reloaded := f.sendHello("bob", protocol.Hello{Join: &protocol.Join{}, Secret: "new secret", Generation: 1})
+	require.NotNil(t, f.joinRoom("carol").welcome)
+	require.Nil(t, reloaded.welcome)
+	f.advanceTime(time.Second)
+	require.NotNil(t, reloaded.welcome)
+}
+
 func TestPlannedHandoverTimesOutForAnAbsentSession(t *testing.T) {
 	f, alice := startPlannedHandover(t)
 	alice.ping.MediaReady = true

@@ -61,7 +61,7 @@ func (o *Owner) decideCommands(batch *room.BatchBuilder) (decided []command) {
 	blockedIdentities := map[string]bool{}
 	o.queue = slices.DeleteFunc(o.queue, func(command command) bool {
 		if len(batch.Batch.Records) >= maxBatchRecords || blockedIdentities[command.identity] ||
-			o.limiter.isExhausted(command.identity, o.uptime) || o.holdsCommand(command) {
+			o.limiter.isExhausted(command.identity, o.uptime) || o.holdsCommand(command, batch.State) {
 			blockedIdentities[command.identity] = true
 			return false
 		}
