@@ -11,14 +11,48 @@ All figures are from this model unless stated. Imbalance is the busiest node's u
 
 | Phase | Highest imbalance | A minute later | Rooms rebalanced | Other |
 | --- | --- | --- | --- | --- |
-| Join wave, from its 30th second | 1.20 to 1.27 | 1.15 to 1.16 | 24 to 31 | 60 record writes/s |
-| A 61st node | 1.17 to 1.19 | 1.12 to 1.15 | 6 | No standby renamed |
-| Rolling restart in random order, 5 s per node | 1.15 | 1.13 to 1.14 | 6 to 8 | 6,037 to 6,161 handovers; each session's standby is renamed about once |
-| 6 nodes killed | **1.25 to 1.37** | 1.19 to 1.20 | 3 to 8 | At most 1.20 from the 30th second |
+| Join wave, from its 30th second | 1.17 to 1.25 | 1.07 to 1.08 | 66 to 89 | 60 record writes/s |
+| A 61st node | 1.09 | 1.07 | 6 | No standby renamed |
+| Rolling restart in random order, 5 s per node | 1.16 to 1.18 | 1.07 to 1.09 | 35 to 39 | 6,043 to 6,159 handovers; each session's standby is renamed about once |
+| 6 nodes killed | 1.20 to 1.30 | 1.09 to 1.10 | 8 to 11 | |
 
-The last row exceeds the bound at first, because rebalancing deliberately waits after a failure. The first half of the wave, below a quarter of the load, is not measured.
+The first half of the wave, below a quarter of the load, is not measured.
 
-## Options, seed 1, each changed alone
+## Consecutive faults
+
+`peak-faults` on 60 real nodes ended at 1.49. We suspected the choice of standbys, but the nodes' series showed 1.36 after the takeovers. The step to 1.50 came 20 s later,
+when the six nodes returned empty and lowered the mean. Four others were still nearly empty from earlier faults. Rebalancing had hardly run: it waited
+15 s after every lapse, every removal of a lapsed node's record and every start.
+
+`TestPeakIsRebalancedBetweenConsecutiveFaults` has that scenario's rooms and a similar series of faults. Seed 1, each option alone:
+
+| Option | Six lost: highest; after 20 s | Six back: highest; after 10 s | Rooms rebalanced |
+| --- | --- | --- | --- |
+| Before: a delay of 15 s, from 1.2× the mean, 4 rooms per round | 1.38; 1.38 | 1.53; 1.53 | 9 |
+| **A delay of 3 s, not restarted by a removal; 20 s after a drain** | 1.34; 1.16 | 1.29; 1.20 | 52 |
+| **From 1.1× the mean** | 1.42; 1.42 | 1.58; 1.58 | 16 |
+| **8 rooms per round** | 1.38; 1.38 | 1.53; 1.53 | 13 |
+| **Rotate only the imbalanced pairs** | 1.38; 1.38 | 1.53; 1.53 | 11 |
+| No standby on a node above 1.05× the mean | 1.34; 1.34 | 1.49; 1.49 | 8 |
+
+Only the delay helps alone. Added in turn, on seeds 1 to 5:
+
+| Options | Six lost: highest | Longest time above 1.3 | Six back: highest |
+| --- | --- | --- | --- |
+| Before | 1.27 to 1.50 | All 30 s | 1.41 to 1.66 |
+| The delay | 1.23 to 1.51 | 10.7 s | 1.29 to 1.33 |
+| And the rotation | 1.18 to 1.34 | 6.6 s | 1.31 to 1.32 |
+| And 1.1× | 1.26 to 1.42 | 6.7 s | 1.21 to 1.22 |
+| And 8 rooms | 1.25 to 1.32 | 6.7 s | 1.21 to 1.22 |
+| **As built: one more pair rotates, so that a pinned node cannot keep an empty one to itself** | 1.20 to 1.40 | 6.7 s, in one seed | 1.21 to 1.23 |
+| Instead of that, the standby rule | 1.21 to 1.36 | 6.7 s, in one seed | 1.21 to 1.22 |
+
+No option keeps the bound in the first seconds on every seed. Owners choose standbys independently, and a room of 40 is a seventh of a node's load. The cost of 1.1× is about 45 more
+moves in the join wave and 30 after a rolling restart. Rotating all pairs had left the busiest node without a useful target in every other round.
+
+## Earlier options, seed 1, each changed alone
+
+These ran with the rebalancing of the row "Before".
 
 | Decision | Option | Result |
 | --- | --- | --- |

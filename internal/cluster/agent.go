@@ -45,9 +45,10 @@ type Agent struct {
 	leases    leaseList
 	directory directory
 	// peers are the other nodes that can take rooms, sorted by incarnation.
-	peers           []*nodeEntry
-	peersByURL      map[string]*nodeEntry
-	nodesChangedAt  time.Duration
+	peers      []*nodeEntry
+	peersByURL map[string]*nodeEntry
+	// rebalanceAt is the earliest time at which rebalancing may continue.
+	rebalanceAt     time.Duration
 	record          poll // writes of the node's own record
 	recordWrittenAt time.Duration
 	nextSweepAt     time.Duration

@@ -103,7 +103,8 @@ func (a *Agent) canTakeRooms(incarnation string) bool {
 
 // handleNodesChange runs when a node has come, left, lapsed, recovered, or begun or ended a drain.
 func (a *Agent) handleNodesChange() {
-	a.nodesChanged, a.nodesChangedAt = true, a.uptime
+	a.nodesChanged = true
+	previousPeers := a.peers
 	a.peers, a.peersByURL = nil, map[string]*nodeEntry{}
 	for incarnation, node := range a.directory.nodes {
 		if node.URL != a.self.URL && a.canTakeRooms(incarnation) {
@@ -114,6 +115,7 @@ func (a *Agent) handleNodesChange() {
 	for _, node := range a.peers {
 		a.peersByURL[node.URL] = node
 	}
+	a.postponeRebalancing(previousPeers)
 }
 
 // listActiveNodes returns the nodes that can take rooms. It has this node's current record instead of

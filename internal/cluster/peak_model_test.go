@@ -113,10 +113,13 @@ func (m *model) sendHello(url, name string, hello protocol.Hello) {
 	if node == nil {
 		node = m.nodes[m.random.IntN(len(m.nodes))]
 	}
-	m.hellos = append(m.hellos, owner.Attach{
-		Connection: owner.ConnectionID(len(m.hellos)), Hello: hello, Claims: auth.Claims{Room: name, ExpiresAt: m.now.Add(time.Hour)},
-	})
-	node.sendInput(cluster.Route{Room: name, Attach: m.hellos[len(m.hellos)-1]})
+	m.routeHello(node, hello, auth.Claims{Room: name})
+}
+
+func (m *model) routeHello(node *modelNode, hello protocol.Hello, claims auth.Claims) {
+	claims.ExpiresAt = m.now.Add(time.Hour)
+	m.hellos = append(m.hellos, owner.Attach{Connection: owner.ConnectionID(len(m.hellos)), Hello: hello, Claims: claims})
+	node.sendInput(cluster.Route{Room: claims.Room, Attach: m.hellos[len(m.hellos)-1]})
 }
 
 func (m *model) runTick() {

@@ -17,7 +17,7 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-var peakSeed = flag.Uint64("peak-seed", 1, "seed of TestPeakStaysBalanced")
+var peakSeed = flag.Uint64("peak-seed", 1, "seed of the peak tests")
 
 const (
 	peakNodeCount        = 60
@@ -28,16 +28,18 @@ const (
 	maxImbalance         = 1.3
 )
 
-var peakRoomGroups = []struct{ roomCount, size int }{{2500, 2}, {2000, 5}, {900, 12}, {320, 25}, {280, 40}}
+type roomGroup struct{ roomCount, size int }
+
+var peakRoomGroups = []roomGroup{{2500, 2}, {2000, 5}, {900, 12}, {320, 25}, {280, 40}}
 
 // newPeakModel returns an idle cluster that everyone joins within the next minute, at independent times.
-func newPeakModel(tb testing.TB) *model {
+func newPeakModel(tb testing.TB, groups []roomGroup) *model {
 	m := newModel(tb, *peakSeed)
 	for index := range peakNodeCount {
 		m.startNode(fmt.Sprint("node-", index), peakNodeCapacity)
 	}
 	m.advanceTime(20 * time.Second)
-	for _, group := range peakRoomGroups {
+	for _, group := range groups {
 		for range group.roomCount {
 			name := fmt.Sprint("room-", m.random.Uint64())
 			for range group.size {
@@ -95,8 +97,8 @@ func (m *model) restartAllNodes() (highestImbalance float64) {
 }
 
 // killNodes makes a client of each affected room resume, at its standby if that runs.
-func (m *model) killNodes(count int) {
-	killed := slices.Clone(m.nodes[:count])
+func (m *model) killNodes(nodes ...*modelNode) {
+	killed := slices.Clone(nodes)
 	for _, node := range killed {
 		m.stopNode(node)
 	}
@@ -124,7 +126,7 @@ func (m *model) checkPhase(phase string, maxRebalanceCount int) modelCounters {
 }
 
 func TestPeakStaysBalanced(t *testing.T) {
-	m := newPeakModel(t)
+	m := newPeakModel(t, peakRoomGroups)
 	// The first half of the wave reaches only a quarter of the load.
 	m.advanceTime(joinWaveDuration / 2)
 	t.Logf("second half of the join wave: imbalance at most %.2f", m.advanceTime(joinWaveDuration/2))
@@ -140,11 +142,11 @@ func TestPeakStaysBalanced(t *testing.T) {
 	imbalance := m.restartAllNodes()
 	t.Logf("during the rolling restart: imbalance at most %.2f", imbalance)
 	assert.LessOrEqual(t, imbalance, maxImbalance)
-	counters = m.checkPhase("rolling restart", 20)
+	counters = m.checkPhase("rolling restart", peakRoomCount/100)
 	assert.Less(t, counters.claimCounts[store.ClaimHandover], peakRoomCount*115/100)
 	assert.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(counters.moveCounts))), 4)
 
-	m.killNodes(6)
+	m.killNodes(m.nodes[:6]...)
 	t.Logf("30 s after the loss of 6 nodes: imbalance at most %.2f", m.advanceTime(30*time.Second))
 	m.checkPhase("6 nodes lost", 30)
 }

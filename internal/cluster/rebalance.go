@@ -10,15 +10,18 @@ import (
 const (
 	// rebalanceInterval lets a round's handovers finish and show in the node records before the next.
 	rebalanceInterval = 4 * time.Second
-	maxMovesPerRound  = 4
-	// rebalanceDelay follows a change of the node set or a gap in the node's own renewals. It outlasts a
-	// takeover and one step of a rolling restart.
-	rebalanceDelay = 15 * time.Second
+	maxMovesPerRound  = 8
+	// rebalanceDelay follows a change of the peers or a gap in the node's own renewals. It outlasts a
+	// takeover and the handshakes of the new standbys.
+	rebalanceDelay = 3 * time.Second
+	// drainRebalanceDelay follows the start of a peer's drain. It outlasts one step of a rolling restart,
+	// whose next drain fills the restarted node anyway.
+	drainRebalanceDelay = 20 * time.Second
 	// roomMoveInterval is the least time from a room's move, or an attempt, until it is rebalanced.
 	roomMoveInterval = 30 * time.Second
 	// Two nodes rebalance if the source is above highUtilizationRatio times the mean utilization, or the
-	// target below lowUtilizationRatio times it.
-	highUtilizationRatio = 1.2
+	// target below lowUtilizationRatio times it. The upper ratio leaves headroom for a failed node's rooms.
+	highUtilizationRatio = 1.1
 	lowUtilizationRatio  = 0.6
 	// maxOvershoot limits a room to this multiple of the load that would equalize the two nodes. A move
 	// thus always reduces their difference, so no room moves back.
@@ -45,9 +48,18 @@ func (a *Agent) rebalanceRooms() {
 	}
 }
 
+// postponeRebalancing compares the current peers with previousPeers, whose entries have the current records.
+func (a *Agent) postponeRebalancing(previousPeers []*nodeEntry) {
+	if slices.ContainsFunc(previousPeers, func(node *nodeEntry) bool { return node.Draining }) {
+		a.rebalanceAt = a.uptime + drainRebalanceDelay
+	} else if !slices.Equal(previousPeers, a.peers) {
+		a.rebalanceAt = max(a.rebalanceAt, a.uptime+rebalanceDelay)
+	}
+}
+
 func (a *Agent) canRebalance() bool {
-	isStable := a.getLapseRevision(leaseTimeout) != 0 && a.uptime-max(a.lease.stableSince, a.nodesChangedAt) >= rebalanceDelay
-	return isStable && len(a.leases.lapsedNodes) == 0 && len(a.moves) == 0 && !a.draining && a.canTakeRooms(a.self.Incarnation)
+	isStable := a.getLapseRevision(leaseTimeout) != 0 && a.uptime >= max(a.lease.stableSince+rebalanceDelay, a.rebalanceAt)
+	return isStable && len(a.moves) == 0 && !a.draining && a.canTakeRooms(a.self.Incarnation)
 }
 
 // canRebalanceRoom skips a room with a reconnecting participant, who would lose its transport and whose
@@ -58,11 +70,17 @@ func (a *Agent) canRebalanceRoom(running *runningRoom) bool {
 
 // findRebalanceTarget returns this node's target in round, or nil. Every node computes the same pairs
 // from the published records, the nth busiest node with the nth idlest, so a target has one source.
-// Odd rounds rotate the pairs, because a source's rooms may be pinned or too large for its target.
+// Odd rounds rotate the first pairs, because a source's rooms may be pinned or too large for its target.
+// Rotating all would give the busiest nodes targets near the mean, or none.
 func (a *Agent) findRebalanceTarget(round int64, meanUtilization float64) *nodeEntry {
 	var sources, targets []*nodeEntry
+	outlierCount := 0
 	for _, node := range append(slices.Clip(a.peers), a.directory.nodes[a.self.Incarnation]) {
-		if node.getUtilization(node.Load) > meanUtilization {
+		utilization := node.getUtilization(node.Load)
+		if isOutlier(utilization / meanUtilization) {
+			outlierCount++
+		}
+		if utilization > meanUtilization {
 			sources = append(sources, node)
 		} else if hasSpareCapacity(node) {
 			targets = append(targets, node)
@@ -72,8 +90,8 @@ func (a *Agent) findRebalanceTarget(round int64, meanUtilization float64) *nodeE
 	slices.Reverse(sources)
 	sortByUtilization(targets)
 	index := slices.IndexFunc(sources, a.isSelf)
-	if index >= 0 && round%2 == 1 {
-		index = int((int64(index) + round/2) % int64(max(len(sources), len(targets))))
+	if rotatedCount := min(outlierCount+1, max(len(sources), len(targets))); round%2 == 1 && index >= 0 && index < rotatedCount {
+		index = int((int64(index) + round/2) % int64(rotatedCount))
 	}
 	if index < 0 || index >= len(targets) {
 		return nil
@@ -90,7 +108,12 @@ type nodePair struct {
 func (p *nodePair) isImbalanced() bool {
 	sourceRatio := p.source.getUtilization(p.source.Load) / p.meanUtilization
 	targetRatio := p.target.getUtilization(p.target.Load) / p.meanUtilization
-	return sourceRatio > 1 && targetRatio < 1 && (sourceRatio > highUtilizationRatio || targetRatio < lowUtilizationRatio)
+	return sourceRatio > 1 && targetRatio < 1 && (isOutlier(sourceRatio) || isOutlier(targetRatio))
+}
+
+// isOutlier takes a node's utilization as a multiple of the mean.
+func isOutlier(utilizationRatio float64) bool {
+	return utilizationRatio > highUtilizationRatio || utilizationRatio < lowUtilizationRatio
 }
 
 // getEqualizingLoad returns the load whose move gives both nodes the same utilization.

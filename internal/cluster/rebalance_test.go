@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,8 +14,9 @@ import (
 )
 
 const (
-	rebalanceDelay    = 15 * time.Second
-	rebalanceInterval = 4 * time.Second
+	rebalanceDelay      = 3 * time.Second
+	drainRebalanceDelay = 20 * time.Second
+	rebalanceInterval   = 4 * time.Second
 )
 
 func TestRebalancingStartsAfterADelayAtALimitedRate(t *testing.T) {
@@ -25,7 +27,7 @@ func TestRebalancingStartsAfterADelayAtALimitedRate(t *testing.T) {
 	require.Empty(t, f.countDrainTargets())
 
 	f.advanceTime(rebalanceInterval)
-	require.Equal(t, slices.Repeat([]owner.PrepareHandover{{Target: peerA, Optional: true}}, 4), filterRoomInputs[owner.PrepareHandover](f))
+	require.Equal(t, slices.Repeat([]owner.PrepareHandover{{Target: peerA, Optional: true}}, 8), filterRoomInputs[owner.PrepareHandover](f))
 	f.stepAgent(cluster.RoomPrepared{Room: ids[0], Target: peerA})
 	f.requireHandoverRequest(ids[0], peerA, store.ClaimRebalance)
 }
@@ -54,20 +56,45 @@ func TestRebalancingConditions(t *testing.T) {
 			f.putNode(store.NodeRecord{Node: peerA, Load: 1000, Capacity: capacity / 4})
 		}},
 		"overloaded target": {change: func(f *fixture, _ []cluster.RoomID) { f.putNode(store.NodeRecord{Node: peerA, Overloaded: true}) }},
-		"node failure":      {change: func(f *fixture, _ []cluster.RoomID) { f.renewingPeers = []store.Node{peerA} }},
-		"store stall": {change: func(f *fixture, _ []cluster.RoomID) {
-			f.renewalsFail = true
-			f.advanceTime(500 * time.Millisecond)
-			f.renewalsFail = false
-		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, peerA, peerB)
 			f.putNode(store.NodeRecord{Node: peerB, Draining: true})
-			f.advanceTime(17 * time.Second) // to the start of a round after rebalanceDelay
+			f.advanceTime(21 * time.Second) // to the start of a round after drainRebalanceDelay
 			test.change(f, f.createRooms(2000, 2000))
 			f.advanceTime(2*rebalanceInterval - time.Second)
 			require.Len(t, filterRoomInputs[owner.PrepareHandover](f), test.expectedMoveCount)
+		})
+	}
+}
+
+func TestRebalancingIsPostponed(t *testing.T) {
+	for name, test := range map[string]struct {
+		change        func(*fixture)
+		expectedDelay time.Duration
+	}{
+		"node failure": {func(f *fixture) {
+			f.renewingPeers = []store.Node{peerA}
+		}, rebalanceDelay},
+		"store stall": {func(f *fixture) {
+			f.renewalsFail = true
+			f.advanceTime(500 * time.Millisecond)
+			f.renewalsFail = false
+		}, rebalanceDelay},
+		"drain and its end": {func(f *fixture) {
+			f.putNode(store.NodeRecord{Node: peerB, Draining: true})
+			f.putNode(store.NodeRecord{Node: peerB})
+		}, drainRebalanceDelay},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, peerA, peerB)
+			f.advanceTime(2200 * time.Millisecond) // the next round is within rebalanceDelay
+			f.createRooms(2000, 2000)
+			test.change(f)
+			f.advanceTime(test.expectedDelay - tick)
+			require.Empty(t, f.countDrainTargets())
+			f.advanceTime(rebalanceInterval)
+			require.NotEmpty(t, f.countDrainTargets())
 		})
 	}
 }
@@ -78,4 +105,21 @@ func TestRebalancingIsNotBlockedByABusierNodeThatMovesNothing(t *testing.T) {
 	f.createRooms(2000, 2000)
 	f.advanceTime(rebalanceDelay + 4*rebalanceInterval)
 	require.Positive(t, f.countDrainTargets()[peerA.Name])
+}
+
+func TestBusiestNodeHasATargetInEveryRound(t *testing.T) {
+	for roundCount := range 6 {
+		f := newFixture(t, peerA, peerB)
+		f.putNode(store.NodeRecord{Node: peerA, Load: 2000})
+		f.putNode(store.NodeRecord{Node: peerB, Load: 2000})
+		for index := range 8 {
+			peer := buildNode(fmt.Sprint("near-mean-", index))
+			f.addPeer(peer)
+			f.putNode(store.NodeRecord{Node: peer, Load: 3000})
+		}
+		f.advanceTime(rebalanceDelay + time.Duration(roundCount)*rebalanceInterval)
+		f.createRooms(1000, 1000, 1000, 1000)
+		f.advanceTime(rebalanceInterval)
+		require.NotEmpty(t, f.countDrainTargets(), "after %d rounds", roundCount)
+	}
 }
