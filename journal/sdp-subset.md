@@ -20,7 +20,8 @@ These tests stop at the SDP, so they do not show pion's handshake after a server
   extension id conflicts after a rollback. Simulcast declares no SSRC, so such a track is rejected.
 - Connection, ICE and DTLS attributes appear once, at the session level. `a=setup` is repeated in the BUNDLE tag's section,
   because pion reads it only from sections.
-- The stream id in `a=msid` is the track id too, since a browser keeps the old track object on a reused section.
+- The stream id in `a=msid` was the track id too, since a browser keeps the old track object on a reused section. It is now the
+  [synchronization group](audio-video-sync.md).
 - The only remote text that is written back is a mid (a token of at most 32 bytes) and a kind and protocol from pion/sdp's
   fixed lists. `FuzzParse` checks that parsing what we write returns the same model.
 - A section that we cannot use gets port 0 in an ordinary answer. A `rejected` reply would need a rollback, which pion lacks.
