@@ -28,7 +28,7 @@ video's, sampled once a second. It leaves out decoding and the output devices.
 The sound of a screen share was an ordinary `audio` track, which would have competed with the microphone for the camera. It is now the kind `screen_audio`.
 A flag on the track would have needed a stored field, while a kind also has its own grant and moderation.
 
-Result: the skew falls from about 450 ms to 120 ms in 11 to 13 s after a join (6 runs), and in 11 to 12 s after a crash (3 runs). The screen share on reused sections took 12 s.
+Result: the skew falls from about 450 ms to 120 ms in 11 to 13 s after a join (5 runs), and in 10 to 11 s after a crash (3 runs). The screen share on reused sections took 11 s.
 
 ## Timestamps across a mute
 
