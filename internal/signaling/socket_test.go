@@ -100,8 +100,10 @@ func TestFramingErrorClosesWithAProtocolError(t *testing.T) {
 		ws.ErrProtocolContinuationUnexpected: ws.NewFrame(ws.OpContinuation, true, nil),
 		ws.ErrProtocolControlPayloadOverflow: ws.NewPingFrame(make([]byte, 10*readBufferBytes)),
 	} {
-		reply, err := ws.ReadFrame(f.sendFrames(frame))
+		conn := f.sendFrames(frame).(*net.TCPConn)
+		require.NoError(t, conn.CloseWrite())
+		reply, err := io.ReadAll(conn)
 		require.NoError(t, err, expected)
-		require.Equal(t, ws.NewCloseFrame(ws.NewCloseFrameBody(ws.StatusProtocolError, expected.Error())), reply)
+		require.Equal(t, ws.MustCompileFrame(ws.NewCloseFrame(ws.NewCloseFrameBody(ws.StatusProtocolError, expected.Error()))), reply)
 	}
 }
