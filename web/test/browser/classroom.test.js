@@ -53,8 +53,11 @@ test("the buttons mute, share a screen, kill the owner and leave, and a reload k
 
   await student.click("#screen");
   await waitForNewFrames(await tutor.waitForSelector(".tile.screen video"));
+  await tutor.waitForSelector(".tile audio + audio");
   await student.click("#screen");
   await tutor.waitForSelector(".tile.screen", { hidden: true });
+  await waitUntil("the screen's audio is removed", async () => (await tutor.$$("audio")).length === 1);
+  await waitForText(student, "#screen", "Share screen");
 
   const { owner } = await fixture.cluster.getRoom(fixture.room);
   await tutor.locator(`[aria-label="Kill ${owner}"]`).click();
