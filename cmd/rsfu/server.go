@@ -10,6 +10,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/config"
+	"github.com/wovenleaf/rsfu/internal/fdtable"
 	"github.com/wovenleaf/rsfu/internal/forward"
 	"github.com/wovenleaf/rsfu/internal/hugepage"
 	"github.com/wovenleaf/rsfu/internal/node"
@@ -49,6 +50,7 @@ func (c *serverCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("--key-file: %w", err)
 	}
 	hugepage.AdviseHeap()
+	fdtable.Reserve()
 	logWriter := newQueuedWriter(os.Stderr)
 	defer logWriter.Flush()
 	return node.Run(ctx, node.Config{

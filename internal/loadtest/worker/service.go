@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/fdtable"
 	"github.com/wovenleaf/rsfu/internal/loadtest/history"
 	"github.com/wovenleaf/rsfu/internal/loadtest/participant"
 	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
@@ -29,6 +30,7 @@ const (
 // Serve answers a Pool's calls until the standard input ends, which it also does when the runner is
 // killed. The process must then exit: Serve does not stop the participants.
 func Serve() error {
+	fdtable.Reserve()
 	server := rpc.NewServer()
 	if err := server.RegisterName(serviceName, &service{}); err != nil {
 		return err
