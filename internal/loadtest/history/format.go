@@ -196,7 +196,7 @@ const (
 
 // Record is one line of a room's file. The records of a file are in time order.
 type Record struct {
-	Time Time `json:"time"`
+	Time Time `json:"time,omitzero"`
 	// Client counts the room's clients from 1.
 	Client int  `json:"client,omitempty"`
 	Kind   Kind `json:"kind"`

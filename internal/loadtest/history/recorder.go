@@ -1,10 +1,8 @@
 package history
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -204,53 +202,4 @@ func (r *Recorder) flushPeriodically() error {
 
 func getRoomPath(directory string, index int) string {
 	return filepath.Join(directory, roomDirectoryName, fmt.Sprintf("%05d.jsonl", index))
-}
-
-// roomBuffer holds the encoded records of one room that are not yet in its file.
-type roomBuffer struct {
-	name, path  string
-	clientCount int // guarded by Recorder.mutex
-	// Only flush uses these two.
-	openMode     int
-	writtenCount int
-
-	mutex   sync.Mutex
-	pending bytes.Buffer
-	err     error
-}
-
-// appendRecord reads the clock under the lock, so that the file is in time order.
-func (b *roomBuffer) appendRecord(clock func() Time, record Record) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	record.Time = clock()
-	if err := json.NewEncoder(&b.pending).Encode(&record); err != nil {
-		b.err = fmt.Errorf("encode %s record of room %q: %w", record.Kind, b.name, err)
-	}
-}
-
-func (b *roomBuffer) takePending(minBytes int) ([]byte, error) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.pending.Len() < minBytes {
-		return nil, b.err
-	}
-	data := b.pending.Bytes()
-	b.pending = bytes.Buffer{}
-	return data, b.err
-}
-
-func (b *roomBuffer) flush(minBytes int) error {
-	data, err := b.takePending(minBytes)
-	if err != nil || data == nil {
-		return err
-	}
-	file, err := os.OpenFile(b.path, os.O_WRONLY|os.O_CREATE|b.openMode, 0o644)
-	if err != nil {
-		return err
-	}
-	b.openMode = os.O_APPEND
-	b.writtenCount += bytes.Count(data, []byte{'\n'})
-	_, err = file.Write(data)
-	return errors.Join(err, file.Close())
 }
