@@ -30,6 +30,7 @@ type Estimator struct {
 	history  sendHistory
 	detector detector
 	backlog  backlogDetector
+	horizon  repairHorizon
 
 	isLimited, isProbing bool
 	// capacity is the path's rate at the last congestion. Both are in bits per second.
@@ -58,7 +59,7 @@ func (e *Estimator) ReceiveFeedback(now time.Time, message []byte) {
 	var newest sentPacket
 	isStale, staleCount := true, 0
 	parseFeedback(message, func(report packetReport) {
-		if sent, found := e.history.takePacket(report.sequenceNumber); found {
+		if sent, found := e.history.takePacket(report); found {
 			newest, isStale = sent, false
 			e.addReport(now, sent, report)
 		} else if !report.isLost {
@@ -122,7 +123,7 @@ func (e *Estimator) ProbeIfDue(now time.Time, nextBitrate, demand float64) {
 // Reset forgets all that is known about the path.
 func (e *Estimator) Reset() {
 	e.history.discardPackets()
-	*e = Estimator{epoch: e.epoch, history: e.history}
+	*e = Estimator{epoch: e.epoch, history: e.history, horizon: e.horizon}
 }
 
 func (e *Estimator) lowerLimit(now time.Time, capacity, fraction float64) {

@@ -32,6 +32,8 @@ type sendHistory struct {
 	// ring holds the packets from firstIndex up to nextIndex.
 	ring                  []sentPacket
 	firstIndex, nextIndex uint64
+	// hasLoss is set when a packet leaves the history without a report of its arrival.
+	hasLoss bool
 }
 
 func (h *sendHistory) addPacket(packet sentPacket) (sequenceNumber uint16) {
@@ -40,7 +42,7 @@ func (h *sendHistory) addPacket(packet sentPacket) (sequenceNumber uint16) {
 		case size == 0:
 			h.ring = make([]sentPacket, minHistorySize)
 		case size == maxHistorySize || packet.sentAt.subtract(h.locatePacket(h.firstIndex).sentAt).Abs() > maxHistoryAge:
-			h.firstIndex++
+			h.firstIndex, h.hasLoss = h.firstIndex+1, true
 		default:
 			h.ring = append(h.ring, h.ring...)
 		}
@@ -50,13 +52,13 @@ func (h *sendHistory) addPacket(packet sentPacket) (sequenceNumber uint16) {
 	return uint16(h.nextIndex - 1)
 }
 
-// takePacket removes the packet with sequenceNumber and all earlier ones.
-func (h *sendHistory) takePacket(sequenceNumber uint16) (packet sentPacket, found bool) {
-	index, found := h.findIndex(sequenceNumber)
+// takePacket removes the reported packet and all earlier ones.
+func (h *sendHistory) takePacket(report packetReport) (packet sentPacket, found bool) {
+	index, found := h.findIndex(report.sequenceNumber)
 	if !found {
 		return sentPacket{}, false
 	}
-	h.firstIndex = index + 1
+	h.firstIndex, h.hasLoss = index+1, h.hasLoss || report.isLost || index != h.firstIndex
 	return *h.locatePacket(index), true
 }
 
@@ -74,7 +76,16 @@ func (h *sendHistory) computeMeanBytes() float64 {
 	return float64(max(byteCount/max(len(h.ring), 1), packetOverheadBytes))
 }
 
-func (h *sendHistory) discardPackets() { h.firstIndex = h.nextIndex }
+func (h *sendHistory) findOldestPacket() (packet sentPacket, found bool) {
+	if h.firstIndex == h.nextIndex {
+		return sentPacket{}, false
+	}
+	return *h.locatePacket(h.firstIndex), true
+}
+
+func (h *sendHistory) discardPackets() {
+	h.firstIndex, h.hasLoss = h.nextIndex, h.hasLoss || h.firstIndex != h.nextIndex
+}
 
 func (h *sendHistory) locatePacket(index uint64) *sentPacket {
 	return &h.ring[index&uint64(len(h.ring)-1)]

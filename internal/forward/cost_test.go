@@ -93,7 +93,7 @@ func (r *steppedRoom) forwardFrames(frameCount int) {
 		for i := range p.buffers {
 			data := p.session.EncryptRTP(r.now, p.buffers[i][:0], p.sender, rtpstream.Packet{Index: p.nextIndex, Payload: r.payload})
 			p.nextIndex++
-			r.engine.routeDatagram(datagram{source: clientAddress{AddrPort: p.socket.LocalAddress()}, data: data, arrivedAt: r.now}, func(*Room) {})
+			r.engine.routeDatagram(newDatagram(r.now, clientAddress{AddrPort: p.socket.LocalAddress()}, data), func(*Room) {})
 		}
 		r.frameCount++
 		r.now = r.now.Add(frameInterval / time.Duration(len(r.participants)))

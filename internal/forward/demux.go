@@ -17,6 +17,10 @@ type datagram struct {
 	isTrial bool
 }
 
+func newDatagram(arrivedAt time.Time, source clientAddress, data []byte) datagram {
+	return datagram{data: data, protocol: transport.Classify(data), source: source, arrivedAt: arrivedAt}
+}
+
 func (r *router) receiveDatagrams(datagrams []datagram) {
 	for i := range datagrams {
 		if err := r.receiveDatagram(&datagrams[i]); err != nil {

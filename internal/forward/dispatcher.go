@@ -96,18 +96,18 @@ func (d *dispatcher) readSocket(socket *udp.Socket) (hasMore bool) {
 }
 
 func (d *dispatcher) dispatchDatagram(now time.Time, received udp.Datagram) {
-	protocol := transport.Classify(received.Data)
-	switch protocol {
+	incoming := newDatagram(now, clientAddress{AddrPort: received.Source}, received.Data)
+	switch incoming.protocol {
 	case transport.SRTP:
 		d.mediaAt = now
 	case transport.DTLS:
 		d.setupAt = now
 	}
-	d.engine.routeDatagram(datagram{source: clientAddress{AddrPort: received.Source}, data: received.Data, arrivedAt: now}, func(room *Room) {
+	d.engine.routeDatagram(incoming, func(room *Room) {
 		if room.dispatch.outputCount == 0 {
 			d.waiting = append(d.waiting, room)
 		}
-		if room.dispatch.outputCount++; protocol == transport.SRTP {
+		if room.dispatch.outputCount++; incoming.protocol == transport.SRTP {
 			room.dispatch.outputCount += int(room.transportCount.Load())
 		}
 	})

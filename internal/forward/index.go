@@ -37,7 +37,6 @@ func (x *index) initialize() {
 // routeDatagram queues a copy of d in its room, and passes that room to notify.
 func (e *Engine) routeDatagram(d datagram, notify func(*Room)) {
 	e.incrementCounter(packetsIn)
-	d.protocol = transport.Classify(d.data)
 	var buffer [maxTrialPeerCount]recipient
 	recipients, err := e.index.appendRecipients(buffer[:0], &d)
 	if err != nil {

@@ -70,7 +70,7 @@ func TestFloodFromOnePeerDoesNotDisplaceTheOthers(t *testing.T) {
 	room := newSteppedRoom(t, 2)
 	room.connectPeers()
 	room.drainSockets()
-	flood := datagram{source: clientAddress{AddrPort: room.participants[1].socket.LocalAddress()}, data: append([]byte{0x80}, make([]byte, 99)...)}
+	flood := newDatagram(time.Time{}, clientAddress{AddrPort: room.participants[1].socket.LocalAddress()}, append([]byte{0x80}, make([]byte, 99)...))
 	for range maxInputCount + 7 {
 		room.engine.routeDatagram(flood, func(*Room) {})
 	}

@@ -22,9 +22,11 @@ type peer struct {
 	// isActive is true while the peer has keys and consent. Nothing encrypted is sent otherwise.
 	isActive bool
 	isClosed bool
-	session  *transport.Session
-	address  clientAddress
-	queue    sendQueue
+	// repairHorizon is the age of the oldest packet for which the client may still ask.
+	repairHorizon time.Duration
+	session       *transport.Session
+	address       clientAddress
+	queue         sendQueue
 
 	// engine and router do not change, so any goroutine may read them.
 	engine *Engine
@@ -156,6 +158,7 @@ func (p *peer) runTimers() {
 		p.sendReports()
 	}
 	if p.isActive {
+		p.repairHorizon = p.session.Estimator.UpdateRepairHorizon(now)
 		p.allocateBandwidth()
 	}
 	p.retryLimitedStarts()

@@ -76,6 +76,6 @@ func (e *Engine) readConnection(connection *tcpConnection) {
 		if err != nil {
 			return
 		}
-		e.routeDatagram(datagram{source: source, data: buffer[:byteCount], arrivedAt: time.Now()}, (*Room).schedule)
+		e.routeDatagram(newDatagram(time.Now(), source, buffer[:byteCount]), (*Room).schedule)
 	}
 }

@@ -2,6 +2,7 @@ package forward
 
 import (
 	"slices"
+	"time"
 
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
@@ -16,6 +17,9 @@ const (
 	// maxSpeechLevel is the quietest audio level that counts as speech, in -dBov (RFC 6464).
 	maxSpeechLevel = 50
 	audioLevelMask = 0x7f
+	// minRetention is how long a packet stays cached beyond its subscribers' repair horizons. It must exceed
+	// maintenanceInterval, and it covers the spread of the answers after a takeover.
+	minRetention = 400 * time.Millisecond
 )
 
 // uplink is a stream from a publisher. Its cache serves all of the track's downlinks.
@@ -104,12 +108,15 @@ func (u *uplink) detectSpeech(header *rtp.Header) {
 }
 
 func (u *uplink) forwardPacket(packet rtpstream.Packet) {
-	u.cache.Add(u.peer.router.now, packet)
+	var repairHorizon time.Duration
 	for _, d := range u.track.downlinks {
 		if d.canSend() {
 			d.forwardPacket(packet)
+			repairHorizon = max(repairHorizon, d.getRepairHorizon())
 		}
 	}
+	u.cache.SetRetention(repairHorizon + minRetention)
+	u.cache.Add(u.peer.router.now, packet)
 	u.scheduleFeedback()
 }
 

@@ -1,13 +1,14 @@
 package rtpstream
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
 
 const (
-	// maxRepairAge is the age from which a packet is not retransmitted. It exceeds a process stall of 2 s.
-	maxRepairAge = 2250 * time.Millisecond
+	// MaxRepairAge is the age from which a packet is not retransmitted. It exceeds a process stall of 2 s.
+	MaxRepairAge = 2250 * time.Millisecond
 	// maxCachedPackets bounds the cache of a stream with a high rate.
 	maxCachedPackets = 1024
 	// pageBytes holds three payloads of the usual size.
@@ -24,6 +25,8 @@ type Cache struct {
 	pages       []cachePage
 	packetCount int
 	epoch       time.Time
+	// retention, if not 0, replaces MaxRepairAge as the age up to which a packet must be kept.
+	retention time.Duration
 }
 
 type cachePage struct {
@@ -40,6 +43,9 @@ type cacheEntry struct {
 	marker, randomAccess     bool
 }
 
+// SetRetention lets later calls of Add evict the packets that are older than retention, which must be positive.
+func (c *Cache) SetRetention(retention time.Duration) { c.retention = min(retention, MaxRepairAge) }
+
 // Add stores a copy of packet, whose payload must not exceed a datagram.
 func (c *Cache) Add(now time.Time, packet Packet) {
 	if len(c.pages) == 0 {
@@ -47,7 +53,7 @@ func (c *Cache) Add(now time.Time, packet Packet) {
 	}
 	addedAt := now.Sub(c.epoch)
 	if len(c.pages) == 0 || !c.pages[len(c.pages)-1].hasSpace(len(packet.Payload)) {
-		c.appendPage(addedAt - maxRepairAge)
+		c.appendPage(addedAt - cmp.Or(c.retention, MaxRepairAge))
 	}
 	page := &c.pages[len(c.pages)-1]
 	page.entries = append(page.entries, cacheEntry{
@@ -60,7 +66,7 @@ func (c *Cache) Add(now time.Time, packet Packet) {
 
 // Find returns the packet with this index unless it is too old. Its payload is valid until the next Add.
 func (c *Cache) Find(now time.Time, index uint64) (packet Packet, found bool) {
-	return c.FindRecent(now, index, maxRepairAge)
+	return c.FindRecent(now, index, MaxRepairAge)
 }
 
 // FindRecent is Find for a packet that was added less than maxAge ago.

@@ -2,14 +2,14 @@ package rtpstream
 
 import "time"
 
-// minNumberCount is the first size of a NumberHistory. It covers maxRepairAge of audio.
+// minNumberCount is the first size of a NumberHistory. It covers MaxRepairAge of audio.
 const minNumberCount = 128
 
 // NumberHistory holds the transport-wide sequence numbers of one stream's recent packets. A
 // retransmission must repeat its original's number: it has the same AES-GCM nonce, and two headers
 // under one nonce reveal the authentication key (RFC 7714, section 8.4).
 //
-// It grows until it covers maxRepairAge or maxCachedPackets. The zero value is empty.
+// It grows until it covers MaxRepairAge or maxCachedPackets. The zero value is empty.
 type NumberHistory struct {
 	// ring holds the numbers from firstIndex up to nextIndex. Its length is a power of two.
 	ring                  []uint16
@@ -28,7 +28,7 @@ func (h *NumberHistory) AddNumber(now time.Time, index uint64, number uint16) {
 	}
 	for ; h.nextIndex <= index; h.nextIndex++ {
 		if h.nextIndex&uint64(len(h.ring)/2-1) == 0 {
-			if len(h.ring) < maxCachedPackets && now.Sub(h.halfStartedAt) < maxRepairAge/2 {
+			if len(h.ring) < maxCachedPackets && now.Sub(h.halfStartedAt) < MaxRepairAge/2 {
 				h.ring = append(h.ring, h.ring...)
 			}
 			h.halfStartedAt = now

@@ -147,7 +147,7 @@ func TestRetransmissionIsIdenticalAndLimited(t *testing.T) {
 	require.False(t, ok, "the budget is exhausted")
 	_, ok = sender.Retransmit(startTime.Add(retransmissionLimit.interval), 0, &cache, &budget)
 	require.True(t, ok)
-	_, ok = sender.Retransmit(startTime.Add(maxRepairAge), 0, &cache, &budget)
+	_, ok = sender.Retransmit(startTime.Add(MaxRepairAge), 0, &cache, &budget)
 	require.False(t, ok, "the packet is too old")
 }
 
@@ -175,6 +175,14 @@ func TestCacheIsBoundedAndShrinks(t *testing.T) {
 		cache.Add(addMilliseconds(66*i), Packet{Index: 5000 + uint64(i), Payload: payload})
 	}
 	require.Less(t, len(cache.pages)*pageBytes, 64<<10)
+
+	cache.SetRetention(500 * time.Millisecond)
+	for i := 120; i < 140; i++ {
+		cache.Add(addMilliseconds(66*i), Packet{Index: 5000 + uint64(i), Payload: payload})
+		_, found = cache.Find(addMilliseconds(66*i), 5000+uint64(i)-7)
+		require.True(t, found)
+	}
+	require.LessOrEqual(t, len(cache.pages)*pageBytes, 24<<10)
 }
 
 func TestReconcileStreamsReplacesOnlyChangedStreams(t *testing.T) {
