@@ -11,13 +11,13 @@ const (
 	// blockBytes is small because the runtime clears a block that overlaps memory used before.
 	blockBytes = 4 << 20
 	// blocksPerCore covers the heap of a fully loaded node. A larger heap continues on ordinary pages.
-	blocksPerCore = 16
+	blocksPerCore = 4
 	// smallHeapBlocks stay on ordinary pages. The kernel frees that many in 8 ms, and huge pages would
 	// add a fifth to the memory of a lightly loaded node.
 	smallHeapBlocks = 16
 )
 
-// AdviseHeap marks the address range in which the heap will grow. It uses no memory: the blocks are never
+// AdviseHeap marks the address range in which the heap will grow. It costs only the runtime's metadata: the blocks are never
 // touched, and the runtime reuses their mapping, which keeps the advice. Call it once, at startup.
 func AdviseHeap() {
 	adviseBlocks()
@@ -25,7 +25,7 @@ func AdviseHeap() {
 }
 
 func adviseBlocks() {
-	blocks := make([][]byte, runtime.GOMAXPROCS(0)*blocksPerCore)
+	blocks := make([][]byte, smallHeapBlocks+runtime.GOMAXPROCS(0)*blocksPerCore)
 	for index := range blocks {
 		blocks[index] = make([]byte, blockBytes)
 	}

@@ -21,5 +21,5 @@ func TestAdviseHeapMarksMappingsWithoutTouchingThem(t *testing.T) {
 	mappings, err := os.ReadFile("/proc/self/smaps")
 	require.NoError(t, err)
 	require.True(t, regexp.MustCompile(`VmFlags:.* hg`).Match(mappings), "no mapping has the huge page advice")
-	require.Less(t, int(after.Maxrss-before.Maxrss)<<10, blocksPerCore*blockBytes/2)
+	require.Less(t, int(after.Maxrss-before.Maxrss)<<10, smallHeapBlocks*blockBytes/2)
 }

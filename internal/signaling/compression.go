@@ -3,6 +3,7 @@ package signaling
 import (
 	"bytes"
 	"io"
+	"runtime"
 	"sync"
 
 	"github.com/gobwas/ws"
@@ -11,8 +12,8 @@ import (
 )
 
 const (
-	// minCompressedBytes leaves heartbeats, outcomes and single events uncompressed.
-	minCompressedBytes = 1024
+	// minCompressedBytes leaves heartbeats, outcomes, single events and a standby's answer uncompressed. They fit in one packet.
+	minCompressedBytes = 1400
 	// flushMarker ends a DEFLATE stream's flush, and is left out of a message (RFC 7692, section 7.2.1).
 	flushMarker = "\x00\x00\xff\xff"
 	// finalBlock makes the decompressor report the end of a message.
@@ -21,9 +22,27 @@ const (
 
 var decompressors = sync.Pool{New: func() any { return flate.NewReader(nil) }}
 
+// compressors has few slots, each nil until its first use. A compressor takes about 1 MB, and a sync.Pool would
+// allocate one per processor after every second collection; see journal/memory.md.
+var compressors = func() chan *flate.Writer {
+	const processorsPerCompressor = 12
+	slots := make(chan *flate.Writer, 1+runtime.GOMAXPROCS(0)/processorsPerCompressor)
+	for range cap(slots) {
+		slots <- nil
+	}
+	return slots
+}()
+
 func compressMessage(text []byte) (frame ws.Frame, err error) {
+	compressor := <-compressors
+	defer func() { compressors <- compressor }()
+	if compressor == nil {
+		compressor, _ = flate.NewWriter(nil, flate.BestSpeed) // Only an invalid level fails.
+	}
 	var compressed bytes.Buffer
-	if err := flate.StatelessDeflate(&compressed, text, false, nil); err != nil {
+	compressor.Reset(&compressed)
+	_, _ = compressor.Write(text) // Flush repeats an error.
+	if err := compressor.Flush(); err != nil {
 		return ws.Frame{}, err
 	}
 	frame = ws.NewTextFrame(bytes.TrimSuffix(compressed.Bytes(), []byte(flushMarker)))
