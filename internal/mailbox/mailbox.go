@@ -21,11 +21,16 @@ func New[T any]() *Mailbox[T] {
 // Put appends item and returns the new length, or 0 if the mailbox is closed.
 func (m *Mailbox[T]) Put(item T) (length int) {
 	length = m.Append(item)
+	m.Wake()
+	return length
+}
+
+// Wake makes Ready receive a value.
+func (m *Mailbox[T]) Wake() {
 	select {
 	case m.ready <- struct{}{}:
 	default:
 	}
-	return length
 }
 
 // Append is Put without waking the receiver.

@@ -51,7 +51,7 @@ func (n *Negotiator) createOfferIfNeeded(output *Output) *protocol.Offer {
 // planSections applies the intent to a copy of the stable sections. A track that is already sent
 // keeps its section and SSRC.
 func (n *Negotiator) planSections() []section {
-	sections := slices.Clone(n.sections)
+	sections := append(make([]section, 0, len(n.sections)+max(len(n.intent.tracks)-len(n.sending), 0)), n.sections...)
 	unassigned := n.intent.collectOfferable()
 	for index, s := range sections {
 		if track := s.getLocalTrack(); unassigned[track] {

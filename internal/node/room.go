@@ -117,6 +117,9 @@ func (d *roomDriver) stepUntilStopped(media *forward.Room, machine *owner.Owner)
 		if effects.Stopped {
 			return
 		}
+		if effects.NeedsStep {
+			d.inbox.Wake()
+		}
 		if size := machine.Size(); size != reportedSize {
 			reportedSize = size
 			d.node.sendToAgent(cluster.RoomSize{Room: d.id, Size: size})

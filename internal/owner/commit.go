@@ -119,7 +119,7 @@ func (o *Owner) handleWriteResult(err error) {
 // publishCommit makes a saved batch visible: events first, then outcomes, then ends and joins.
 func (o *Owner) publishCommit(saved *write) {
 	events := saved.batch.Batch.Events()
-	o.state = saved.batch.State
+	o.state, o.hasPublishedCommit = saved.batch.State, true
 	o.log.appendCommit(saved.commit, events)
 	o.outbox.pending = append(o.outbox.pending, saved.batch.Batch.Notifications()...)
 	for _, session := range o.sessions {

@@ -139,6 +139,8 @@ func (f *fixture) stepOwner(inputs ...owner.Input) {
 	}
 	if f.pendingWrite != nil && !f.writesBlocked {
 		f.stepOwner(owner.WriteResult{Err: f.executeWrite()})
+	} else if effects.NeedsStep {
+		f.stepOwner()
 	}
 }
 

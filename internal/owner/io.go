@@ -112,6 +112,8 @@ type Effects struct {
 	Notices  []Notice
 	// ForwardingStopped tells, once, that the last Table is empty. Without the store, Stopped may come much later.
 	ForwardingStopped bool
+	// NeedsStep asks for another Step as soon as these effects are carried out.
+	NeedsStep bool
 	// Stopped tells that the owner has nothing left to do, except to refuse an Attach.
 	Stopped bool
 }

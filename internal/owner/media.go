@@ -26,8 +26,10 @@ type transport struct {
 	// subscriptions are the committed ones, which the negotiated streams follow with a delay.
 	subscriptions  []negotiation.Track
 	pausedTrackIDs []string
-	needsOffer     bool
-	offeredAt      time.Duration
+	// needsOffer has been set since intentChangedAt.
+	needsOffer      bool
+	intentChangedAt time.Duration
+	offeredAt       time.Duration
 	// entry caches this transport's part of the forwarding table; nil means outdated.
 	entry *table.Transport
 }
@@ -77,12 +79,15 @@ func (o *Owner) refreshMedia(events []protocol.Event) {
 
 func (o *Owner) refreshSubscriptions(session *session) {
 	transport := session.transport
-	transport.subscriptions = nil
+	transport.subscriptions = transport.subscriptions[:0]
 	for track := range o.state.Subscriptions(session.identity) {
 		subscription := negotiation.Track{ID: track.ID, Video: track.Kind.IsVideo(), SyncGroup: o.syncGroups[track.ID]}
 		transport.subscriptions = append(transport.subscriptions, subscription)
 	}
 	transport.negotiator.SetIntent(transport.subscriptions)
+	if !transport.needsOffer {
+		transport.intentChangedAt = o.uptime
+	}
 	transport.needsOffer, transport.entry, o.tableChanged = true, nil, true
 }
 
@@ -109,13 +114,10 @@ func (o *Owner) handleNegotiation(session *session, message protocol.Negotiation
 	o.applyNegotiation(session, output)
 }
 
-// advanceNegotiation offers a changed intent, once per Step, and detects a stuck negotiation.
+// advanceNegotiation offers a changed intent, and detects a stuck negotiation.
 func (o *Owner) advanceNegotiation(session *session) {
 	transport := session.transport
-	if transport.needsOffer {
-		transport.needsOffer = false
-		o.applyNegotiation(session, transport.negotiator.Negotiate())
-	}
+	o.sendOfferIfDue(session)
 	// A silent client is not stuck: it may come back and answer.
 	if transport.negotiator.PendingOfferID() != 0 && session.connection.receivedAt-transport.offeredAt >= protocol.NegotiationTimeout {
 		o.discardTransport(session, errOfferUnanswered)
@@ -139,66 +141,4 @@ func (o *Owner) discardTransport(session *session, cause error) {
 	session.transport, o.tableChanged = nil, true
 	o.addSessionNotice(session, NoticeTransportDiscarded, string(protocol.CodeTransportFailed), cause.Error())
 	o.closeConnection(session, protocol.Errorf(protocol.CodeTransportFailed, "%v", cause))
-}
-
-func (o *Owner) publishTable() {
-	if !o.tableChanged {
-		return
-	}
-	o.tableChanged = false
-	o.effects.Table = new(BuildStandbyTable(o.standbys))
-	for _, session := range o.sessions {
-		if session.transport == nil {
-			continue
-		}
-		if session.transport.entry == nil {
-			session.transport.entry = o.buildTableEntry(session)
-		}
-		if entry := session.transport.entry; entry != nil {
-			o.effects.Table.Transports = append(o.effects.Table.Transports, *entry)
-		}
-	}
-}
-
-// buildTableEntry returns the streams that are both negotiated and committed, or nil before the
-// transport's first exchange.
-func (o *Owner) buildTableEntry(session *session) *table.Transport {
-	negotiator := session.transport.negotiator
-	entry := buildIdleEntry(session.transport.connection, negotiator)
-	if entry == nil {
-		return nil
-	}
-	entry.Resumed = session.transport.resumed
-	participant, _ := o.state.FindParticipant(session.identity)
-	for _, stream := range negotiator.Receiving() {
-		for _, track := range participant.Tracks {
-			if track.ID == stream.TrackID && track.Kind.IsVideo() == stream.Video {
-				entry.Uplinks = append(entry.Uplinks, table.Uplink{Stream: stream, Muted: track.Muted, Screen: track.Kind == protocol.KindScreen})
-			}
-		}
-	}
-	subscribed := make(map[negotiation.Track]bool, len(session.transport.subscriptions))
-	for _, track := range session.transport.subscriptions {
-		subscribed[negotiation.Track{ID: track.ID, Video: track.Video}] = true
-	}
-	for _, stream := range negotiator.Sending() {
-		if subscribed[negotiation.Track{ID: stream.TrackID, Video: stream.Video}] {
-			entry.Downlinks = append(entry.Downlinks, stream)
-		}
-	}
-	return entry
-}
-
-// buildIdleEntry returns the transport without streams, or nil before its first exchange.
-func buildIdleEntry(id ConnectionID, negotiator *negotiation.Negotiator) *table.Transport {
-	remote, negotiated := negotiator.Remote()
-	if !negotiated {
-		return nil
-	}
-	local := negotiator.Local()
-	return &table.Transport{
-		ID:         uint64(id),
-		LocalUfrag: local.Ufrag, LocalPassword: local.Password,
-		RemoteUfrag: remote.Ufrag, RemoteFingerprint: remote.Fingerprint,
-	}
 }

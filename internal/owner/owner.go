@@ -77,6 +77,10 @@ type Owner struct {
 	incoming     incomingHandover
 	outgoing     outgoingHandover
 	tableChanged bool
+	// hasPublishedCommit lasts until the end of the Step.
+	hasPublishedCommit bool
+	// isVideoByTrackID is the buffer of filterSubscribed.
+	isVideoByTrackID map[string]bool
 	// finalMessage is set once the room is lost, released or deleted, and answers every later Attach.
 	finalMessage *protocol.ServerMessage
 	// predecessorsStopped records the input of that name, and forwardingStopped the effect.
@@ -89,7 +93,8 @@ type Owner struct {
 func New(config Config, restored *room.Restored) *Owner {
 	owner := &Owner{
 		config: config, state: restored.State, log: newEventLog(restored), attached: map[ConnectionID]*session{},
-		limiter: newChangeLimiter(config.ChangeRate), outbox: outbox{pending: restored.Notifications}, syncGroups: map[string]uint32{},
+		isVideoByTrackID: map[string]bool{},
+		limiter:          newChangeLimiter(config.ChangeRate), outbox: outbox{pending: restored.Notifications}, syncGroups: map[string]uint32{},
 	}
 	owner.addNewSessions(0)
 	owner.assignSyncGroups()
@@ -123,7 +128,7 @@ func (o *Owner) Step(now time.Time, inputs ...Input) Effects {
 	o.retryWrite()
 
 	effects := o.effects
-	o.effects = Effects{}
+	o.effects, o.hasPublishedCommit = Effects{}, false
 	if o.finalMessage != nil && !o.isTableFrozen() {
 		effects.ForwardingStopped, effects.Stopped = !o.forwardingStopped, o.write == nil
 		o.forwardingStopped = true

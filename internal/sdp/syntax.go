@@ -36,7 +36,7 @@ func parseDocument(text string) (d document, err error) {
 		return document{}, errors.New("first line is not v=0")
 	}
 	// unused is the capacity that remains for the attributes of later sections.
-	unused, current := make(attributeList, 0, len(text)/64), &d.attributes
+	unused, current := make(attributeList, 0, len(text)/48), &d.attributes
 	d.media = make([]media, 0, min(strings.Count(text, "\nm="), maxSections))
 	for line := range strings.Lines(text) {
 		switch line = strings.TrimSpace(line); {

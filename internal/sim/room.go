@@ -74,7 +74,7 @@ func (n *node) findRoom(id cluster.RoomID) *runningRoom {
 func (r *runningRoom) deliver(input owner.Input) {
 	n := r.node
 	if r.inbox = append(r.inbox, input); len(r.inbox) == 1 {
-		n.world.schedule(n.world.drawDuration(0, maxSchedulingDelay), func() { n.execute(r.step) })
+		r.scheduleStep()
 	}
 	if attach, isAttach := input.(owner.Attach); isAttach {
 		conn := n.connections[attach.Connection]
@@ -84,10 +84,18 @@ func (r *runningRoom) deliver(input owner.Input) {
 	}
 }
 
+func (r *runningRoom) scheduleStep() {
+	n := r.node
+	n.world.schedule(n.world.drawDuration(0, maxSchedulingDelay), func() { n.execute(r.step) })
+}
+
 func (r *runningRoom) step() {
 	n, inputs := r.node, r.inbox
 	r.inbox = nil
 	effects := r.owner.Step(n.readClock(), inputs...)
+	if effects.NeedsStep {
+		r.scheduleStep()
+	}
 	if effects.Table != nil {
 		n.execute(func() {
 			r.table = *effects.Table

@@ -1,0 +1,80 @@
+package owner
+
+import (
+	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/forward/table"
+	"github.com/wovenleaf/rsfu/internal/negotiation"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+func (o *Owner) publishTable() {
+	if !o.tableChanged {
+		return
+	}
+	o.tableChanged = false
+	o.effects.Table = new(BuildStandbyTable(o.standbys))
+	o.effects.Table.Transports = slices.Grow(o.effects.Table.Transports, len(o.sessions))
+	for _, session := range o.sessions {
+		if session.transport == nil {
+			continue
+		}
+		if session.transport.entry == nil {
+			session.transport.entry = o.buildTableEntry(session)
+		}
+		if entry := session.transport.entry; entry != nil {
+			o.effects.Table.Transports = append(o.effects.Table.Transports, *entry)
+		}
+	}
+}
+
+// buildTableEntry returns the streams that are both negotiated and committed, or nil before the
+// transport's first exchange.
+func (o *Owner) buildTableEntry(session *session) *table.Transport {
+	negotiator := session.transport.negotiator
+	entry := buildIdleEntry(session.transport.connection, negotiator)
+	if entry == nil {
+		return nil
+	}
+	entry.Resumed = session.transport.resumed
+	participant, _ := o.state.FindParticipant(session.identity)
+	for _, stream := range negotiator.Receiving() {
+		for _, track := range participant.Tracks {
+			if track.ID == stream.TrackID && track.Kind.IsVideo() == stream.Video {
+				entry.Uplinks = append(entry.Uplinks, table.Uplink{Stream: stream, Muted: track.Muted, Screen: track.Kind == protocol.KindScreen})
+			}
+		}
+	}
+	entry.Downlinks = o.filterSubscribed(negotiator.Sending(), session.transport.subscriptions)
+	return entry
+}
+
+// filterSubscribed returns the streams that have a subscription. Usually that is all, and nothing is allocated.
+func (o *Owner) filterSubscribed(streams []table.Stream, subscriptions []negotiation.Track) []table.Stream {
+	clear(o.isVideoByTrackID)
+	for _, track := range subscriptions {
+		o.isVideoByTrackID[track.ID] = track.Video
+	}
+	isUnsubscribed := func(stream table.Stream) bool {
+		isVideo, found := o.isVideoByTrackID[stream.TrackID]
+		return !found || isVideo != stream.Video
+	}
+	if slices.ContainsFunc(streams, isUnsubscribed) {
+		return slices.DeleteFunc(slices.Clone(streams), isUnsubscribed)
+	}
+	return streams
+}
+
+// buildIdleEntry returns the transport without streams, or nil before its first exchange.
+func buildIdleEntry(id ConnectionID, negotiator *negotiation.Negotiator) *table.Transport {
+	remote, negotiated := negotiator.Remote()
+	if !negotiated {
+		return nil
+	}
+	local := negotiator.Local()
+	return &table.Transport{
+		ID:         uint64(id),
+		LocalUfrag: local.Ufrag, LocalPassword: local.Password,
+		RemoteUfrag: remote.Ufrag, RemoteFingerprint: remote.Fingerprint,
+	}
+}
