@@ -17,6 +17,23 @@ All numbers: Chromium 156, loopback, 2 cores that other jobs kept at a load aver
 Two people, two series of 5 runs: 86 to 234 ms of freeze on a crash, 75 to 103 ms on a planned restart, 493 to 753 ms on a pause. A browser that receives 65
 tracks in a room of 40, 2 runs each: 333 and 474 ms on a crash, 159 and 176 ms on a planned restart.
 
+## The worst cases of a planned restart
+
+The benchmark's maximum was 168 ms, against a target of 150 ms. We traced both pages through 30 restarts, at a load average of 5 to 22: every frame callback with its
+`presentedFrames`, `replaceTrack`, the swap of receivers, and each WebRTC call that blocked.
+
+| Observation | Figure |
+| --- | --- |
+| Last frame through the old node to the first through the new one, in the 21 runs whose gap before the restart was under 130 ms | 23 to 100 ms, median 48 ms |
+| Longest gaps above 150 ms, in all runs | 22. `presentedFrames` advanced by 4 to 26 in each |
+| Of those, gaps during the creation of a standby | 13 |
+
+The wrong guess was that the switch is slow. The constructor of `RTCPeerConnection`, `addTransceiver` and `setCodecPreferences` block the main thread, for about 10 ms in total when a core
+is free and for up to 900 ms otherwise. Callbacks stop, but frames do not: a gap of 197 ms had 6 frames, and one of 152 ms had 4. The SDK is unchanged. The benchmark now also prints
+each gap less 33 ms per unobserved frame, which is an estimate: it does not know when they were presented. The fault tests keep the full gap.
+
+A run at a load average of 8 to 31 says little: the median of a restart was 351 ms, or 208 ms by the estimate, and gaps without any fault reached 642 ms.
+
 ## What failed
 
 | Attempt | Result | Now |

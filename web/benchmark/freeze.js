@@ -1,5 +1,6 @@
 // Measures the longest gap between two displayed video frames while the owner of a two-person room fails.
 
+import { loadavg } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 
@@ -13,7 +14,7 @@ const options = { runs: { type: "string", default: "10" }, cold: { type: "boolea
 const { runs, cold: isCold } = parseArgs({ options }).values;
 if (!/^[1-9]\d*$/.test(runs)) throw new RangeError(`--runs is "${runs}", expected a positive integer`);
 
-const freezesMs = { none: [], kill: [], pause: [], restart: [] };
+const gapsByFault = { none: [], kill: [], pause: [], restart: [] };
 
 async function measureRun(fixture, action) {
   const pair = [await fixture.joinRoom("tutor", { standby: !isCold }), await fixture.joinRoom("student", { standby: !isCold })];
@@ -23,9 +24,19 @@ async function measureRun(fixture, action) {
   }
   const startTime = Date.now();
   await sleep(BASELINE_MS);
-  freezesMs.none.push((await measureGaps(pair, startTime)).videoMs);
-  freezesMs[action].push((await measureOwnerFault(fixture, pair, action)).videoMs);
+  gapsByFault.none.push(await measureGaps(pair, startTime));
+  gapsByFault[action].push(await measureOwnerFault(fixture, pair, action));
   await fixture.resetRoom();
+}
+
+function printSeries(title, field) {
+  console.log(title);
+  for (const [fault, samples] of Object.entries(gapsByFault)) {
+    const sorted = samples.map((gaps) => gaps[field]).sort((first, second) => first - second);
+    console.log(
+      `  ${fault.padEnd(8)} median ${sorted[sorted.length >> 1]} ms, maximum ${sorted.at(-1)} ms (${sorted.join(" ")})`,
+    );
+  }
 }
 
 const fixture = new Fixture();
@@ -38,7 +49,10 @@ try {
 } finally {
   await fixture.stop();
 }
-for (const [fault, samples] of Object.entries(freezesMs)) {
-  const sorted = samples.toSorted((first, second) => first - second);
-  console.log(`${fault.padEnd(8)} median ${sorted[sorted.length >> 1]} ms, maximum ${sorted.at(-1)} ms (${sorted.join(" ")})`);
-}
+printSeries("Gap between two frame callbacks", "videoMs");
+printSeries("The same without the frames presented in between", "videoFreezeMs");
+console.log(
+  `Load average over 1, 5 and 15 minutes: ${loadavg()
+    .map((load) => load.toFixed(1))
+    .join(", ")}`,
+);

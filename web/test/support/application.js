@@ -11,6 +11,8 @@ const CONSTRAINTS = {
 /** One element, attached once. `progressTimes` has the times at which it played new media. */
 class Player {
   progressTimes = [];
+  /** By progress time, the duration of the frames that were presented since the previous one without a callback. */
+  unobservedMs = new Map();
 
   constructor(track) {
     this.track = track;
@@ -23,11 +25,15 @@ class Player {
     return [...((await this.track.getStats())?.values() ?? [])].find(({ type }) => type === "inbound-rtp") ?? {};
   }
 
-  #recordFrames() {
-    this.element.requestVideoFrameCallback((_, { rtpTimestamp }) => {
+  /** A blocked main thread misses callbacks, while the compositor continues to present frames. */
+  #recordFrames(previousFrameCount = 0) {
+    this.element.requestVideoFrameCallback((_, { rtpTimestamp, presentedFrames }) => {
+      const time = Date.now();
       // The black frame of a track that has ended has no RTP timestamp.
-      if (rtpTimestamp !== undefined) this.progressTimes.push(Date.now());
-      this.#recordFrames();
+      if (rtpTimestamp !== undefined) this.progressTimes.push(time);
+      const missedCount = presentedFrames - previousFrameCount - 1;
+      if (missedCount > 0) this.unobservedMs.set(time, Math.round((1000 * missedCount) / CONSTRAINTS.video.frameRate));
+      this.#recordFrames(presentedFrames);
     });
   }
 
@@ -108,11 +114,13 @@ export class Application {
   /** Describes each track that should be playing, from `startTime` on. */
   describePlayback(startTime) {
     const activePlayers = [...this.players.values()].filter(({ track }) => track.subscribed && !track.muted && !track.paused);
-    return activePlayers.map(({ track, progressTimes }) => {
+    return activePlayers.map(({ track, progressTimes, unobservedMs }) => {
       const times = progressTimes.filter((time) => time > startTime);
       const previousTimes = [progressTimes.findLast((time) => time <= startTime) ?? startTime, ...times];
-      const longestGapMs = Math.max(0, ...times.map((time, index) => time - previousTimes[index]));
-      return { kind: track.kind, progressCount: times.length, longestGapMs };
+      const gapsMs = times.map((time, index) => time - previousTimes[index]);
+      const freezesMs = times.map((time, index) => gapsMs[index] - (unobservedMs.get(time) ?? 0));
+      const [longestGapMs, longestFreezeMs] = [Math.max(0, ...gapsMs), Math.max(0, ...freezesMs)];
+      return { kind: track.kind, progressCount: times.length, longestGapMs, longestFreezeMs };
     });
   }
 }

@@ -1,11 +1,18 @@
 import { waitForPairPlayback } from "./fixture.js";
 import { waitUntil } from "./wait.js";
 
-/** Returns the longest gaps in the playback of `participants` since `startTime`, in ms. */
+/**
+ * Returns the longest gaps in the playback of `participants` since `startTime`, in ms. `videoMs` is between two frame
+ * callbacks, and so an upper bound. `videoFreezeMs` subtracts the frames that were presented in between.
+ */
 export async function measureGaps(participants, startTime) {
   const tracks = (await Promise.all(participants.map((participant) => participant.describePlayback(startTime)))).flat();
-  const findLongestGap = (kind) => Math.max(...tracks.filter((track) => track.kind === kind).map((track) => track.longestGapMs));
-  return { videoMs: findLongestGap("video"), audioMs: findLongestGap("audio") };
+  const findMaximum = (kind, field) => Math.max(...tracks.filter((track) => track.kind === kind).map((track) => track[field]));
+  return {
+    videoMs: findMaximum("video", "longestGapMs"),
+    videoFreezeMs: findMaximum("video", "longestFreezeMs"),
+    audioMs: findMaximum("audio", "longestGapMs"),
+  };
 }
 
 /** Applies `action` to the owner of the fixture's room, waits until `pair` plays through another node, and repairs the node. */
