@@ -56,3 +56,14 @@ counted in full if any outage, a drain included, was within 1 s.
 
 **A real loss was not counted.** A publish or unmute waited for the whole handover, and packets are due only from their commit. Publish time had a p99 of 845 ms, against 109 ms without restarts.
 The old owner cannot bypass a change that only starts a stream, so those now commit from the switch on: 235 ms, in one run each. During `prepare` they still wait, because publishers send to the old owner's frozen table.
+
+**A claim cut negotiations short.** At 80 ms RTT the corrected count was 194. In 3 of the 5 gaps that we traced, the old owner had committed a publish and froze its table before the answers arrived, so the
+stream began only at the switch. (The other two involved no move: a late keyframe, and an unsubscribe and subscribe at one instant. The count still includes such gaps near an outage.)
+The old owner now defers the claim by up to 300 ms while a stream is starting. A start within the claim's own commit is still late, and counts.
+
+| At 80 ms RTT | Packets lost, with the generator's lag at p99 |
+| --- | --- |
+| Without the wait | 80 (88 ms), 194 (103 ms), 2,551 (203 ms), 2,281 (223 ms) |
+| With it | 0 (23 ms), 4,808 (274 ms) |
+
+Other work on the machine dominates these runs, so they do not isolate the gain.

@@ -16,6 +16,9 @@ const (
 	// standbyWaitTimeout is how long a mandatory handover waits for clients to connect to the target: six round
 	// trips of 250 ms.
 	standbyWaitTimeout = 1500 * time.Millisecond
+	// streamSetupTimeout is how long the old owner defers the claim for streams that are starting. The claim
+	// would delay them until the switch.
+	streamSetupTimeout = 300 * time.Millisecond
 	// prepareTimeout is how long the new owner waits for clients to negotiate.
 	prepareTimeout = time.Second
 	// switchDuration covers a round trip, the wait for a keyframe at 5 frames a second, and 500 ms of
@@ -35,6 +38,8 @@ type outgoingHandover struct {
 	// for clients that cannot reach this node, and last reported them at reportedAt.
 	isPlanned, isOptional bool
 	plannedAt, reportedAt time.Duration
+	// deferredAt is when starting streams became the only reason not to request the claim.
+	deferredAt time.Duration
 	// requestedAt is when the target was last asked to claim, if requested is set.
 	requested   bool
 	requestedAt time.Duration
@@ -43,7 +48,7 @@ type outgoingHandover struct {
 
 func (o *Owner) handlePrepareHandover(request PrepareHandover) {
 	if !o.outgoing.isPlanned || o.outgoing.isOptional {
-		o.outgoing.plannedAt = o.uptime
+		o.outgoing.plannedAt, o.outgoing.deferredAt = o.uptime, o.uptime
 	}
 	o.outgoing.isPlanned, o.outgoing.isOptional = true, request.Optional
 	o.setHandoverTarget(&request.Target)
@@ -72,10 +77,27 @@ func (o *Owner) advanceOutgoingHandover() {
 		if o.uptime-o.outgoing.reportedAt >= waitingReportTimeout {
 			o.setHandoverTarget(nil)
 		}
-	case !o.outgoing.isOptional && o.uptime-o.outgoing.plannedAt >= standbyWaitTimeout,
-		o.areStandbysConnected() && o.incoming.phase == protocol.HandoverNone:
+	case !o.outgoing.isOptional && o.uptime-o.outgoing.plannedAt >= standbyWaitTimeout:
+		o.requestHandover()
+	case !o.areStandbysConnected() || o.incoming.phase != protocol.HandoverNone:
+		o.outgoing.deferredAt = o.uptime
+	case !o.isStartingStreams():
+		o.outgoing.deferredAt = o.uptime
+		o.requestHandover()
+	case o.uptime-o.outgoing.deferredAt >= streamSetupTimeout:
 		o.requestHandover()
 	}
+}
+
+// isStartingStreams reports whether the forwarding table may soon gain a stream, by an uncommitted command
+// or the answer to a recent offer.
+func (o *Owner) isStartingStreams() bool {
+	awaitsAnswer := func(session *session) bool {
+		transport := session.transport
+		return transport != nil && transport.negotiator.PendingOfferID() != 0 && o.uptime-transport.offeredAt < streamSetupTimeout
+	}
+	return slices.ContainsFunc(o.sessions, awaitsAnswer) || slices.ContainsFunc(o.queue, command.startsStream) ||
+		o.write != nil && slices.ContainsFunc(o.write.commands, command.startsStream)
 }
 
 // areStandbysConnected reports whether every responsive client has a transport to the target. An
@@ -174,11 +196,15 @@ func (o *Owner) holdsCommand(command command, state room.State) bool {
 		_, replacesSession := state.FindParticipant(command.identity)
 		return replacesSession
 	default:
-		return !startsStream(command.request.Action)
+		return !command.startsStream()
 	}
 }
 
-func startsStream(action protocol.Action) bool {
+func (c command) startsStream() bool {
+	if c.request == nil {
+		return c.join != nil
+	}
+	action := c.request.Action
 	return action == protocol.ActionPublish || action == protocol.ActionUnmute || action == protocol.ActionSubscribe
 }
 

@@ -108,6 +108,25 @@ func TestHandoverWaitsForEveryStandby(t *testing.T) {
 	require.Equal(t, &otherNode, f.handover)
 }
 
+func TestHandoverWaitsBrieflyForStartingStreams(t *testing.T) {
+	for name, isCommitBlocked := range map[string]bool{"commit in flight": true, "unanswered offer": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			alice := f.joinRoom("alice")
+			bob := f.sendHello("bob", protocol.Hello{Join: &protocol.Join{}, Generation: 1})
+			alice.ping.StandbyURL, bob.ping.StandbyURL = otherNode.URL, otherNode.URL
+			f.advanceTime(time.Second)
+			f.writesBlocked = isCommitBlocked
+			f.stepOwner(bob.buildRequest(protocol.Request{ID: 1, Action: protocol.ActionSubscribe, TrackID: "alice"}))
+			f.stepOwner(owner.PrepareHandover{Target: otherNode})
+			f.advanceTime(300*time.Millisecond - tick)
+			require.Nil(t, f.handover)
+			f.advanceTime(tick)
+			require.Equal(t, &otherNode, f.handover)
+		})
+	}
+}
+
 func TestHandoverProceedsWithoutStandbysAfterATimeout(t *testing.T) {
 	f := newFixture(t)
 	f.joinRoom("alice")
