@@ -132,7 +132,7 @@ func (p *Participant) prepareJoin() (client.Config, error) {
 
 func (p *Participant) signToken() (string, error) {
 	claims := auth.Claims{
-		Room: p.Plan.Room, Identity: p.Plan.Identity, Grants: auth.AllGrants(),
+		Room: p.Plan.Room, Identity: p.Plan.Identity, Grants: protocol.Grants{Publish: p.Plan.Kinds, Subscribe: true},
 		ExpiresAt: time.Now().Add(p.environment.TokenLifetime),
 	}
 	if index := p.Plan.Group.Node; index != scenario.AnyNode {

@@ -10,6 +10,7 @@ import (
 	"net/rpc"
 	"net/rpc/jsonrpc"
 	"os"
+	"runtime/debug"
 	"runtime/pprof"
 	"slices"
 	"time"
@@ -25,12 +26,15 @@ const (
 	serviceName = "Worker"
 	// tokenLifetime is short enough that a long run sees its empty rooms deleted.
 	tokenLifetime = 2 * time.Minute
+	// gcPercent makes garbage collections rare. Each stalls all of a worker's participants, and adds to the measured times.
+	gcPercent = 300
 )
 
 // Serve answers a Pool's calls until the standard input ends, which it also does when the runner is
 // killed. The process must then exit: Serve does not stop the participants.
 func Serve() error {
 	fdtable.Reserve()
+	debug.SetGCPercent(gcPercent)
 	server := rpc.NewServer()
 	if err := server.RegisterName(serviceName, &service{}); err != nil {
 		return err
