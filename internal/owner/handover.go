@@ -90,11 +90,12 @@ func (o *Owner) advanceOutgoingHandover() {
 }
 
 // isStartingStreams reports whether the forwarding table may soon gain a stream, by an uncommitted command
-// or the answer to a recent offer.
+// or the answer to a deferred or recent offer.
 func (o *Owner) isStartingStreams() bool {
 	awaitsAnswer := func(session *session) bool {
 		transport := session.transport
-		return transport != nil && transport.negotiator.PendingOfferID() != 0 && o.uptime-transport.offeredAt < streamSetupTimeout
+		return session.connection != nil &&
+			(transport.needsOffer || transport.negotiator.PendingOfferID() != 0 && o.uptime-transport.offeredAt < streamSetupTimeout)
 	}
 	return slices.ContainsFunc(o.sessions, awaitsAnswer) || slices.ContainsFunc(o.queue, command.startsStream) ||
 		o.write != nil && slices.ContainsFunc(o.write.commands, command.startsStream)

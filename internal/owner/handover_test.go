@@ -127,6 +127,16 @@ func TestHandoverWaitsBrieflyForStartingStreams(t *testing.T) {
 	}
 }
 
+func TestHandoverWaitsBetweenACommitAndItsOffer(t *testing.T) {
+	f := newFixture(t)
+	alice, bob := f.joinRoom("alice"), f.joinRoom("bob")
+	alice.ping.StandbyURL, bob.ping.StandbyURL = otherNode.URL, otherNode.URL
+	f.advanceTime(time.Second)
+	f.stepOwner(bob.buildRequest(protocol.Request{ID: 1, Action: protocol.ActionSubscribe, TrackID: "alice"}), owner.PrepareHandover{Target: otherNode})
+	require.Len(t, bob.outcomes, 1)
+	require.Nil(t, f.handover)
+}
+
 func TestHandoverProceedsWithoutStandbysAfterATimeout(t *testing.T) {
 	f := newFixture(t)
 	f.joinRoom("alice")

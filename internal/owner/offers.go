@@ -7,17 +7,18 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// maxOfferDelay is how long an offer may wait for a commit that would outdate it.
+// maxOfferDelay is how long commits may defer an offer. The first Step after it sends the offer.
 const maxOfferDelay = 30 * time.Millisecond
 
 // sendOfferIfDue offers a changed intent. Offers cost far more than events and outcomes, so they follow
 // those in a Step of their own, and a burst of track changes shares one.
 func (o *Owner) sendOfferIfDue(session *session) {
-	switch transport := session.transport; {
+	transport := session.transport
+	switch isDeferrable := o.uptime-transport.intentChangedAt < maxOfferDelay; {
 	case !transport.needsOffer:
-	case o.hasPublishedCommit:
+	case isDeferrable && o.hasPublishedCommit:
 		o.effects.NeedsStep = true
-	case o.uptime-transport.intentChangedAt < maxOfferDelay && o.write != nil && slices.ContainsFunc(o.write.commands, command.changesTracks):
+	case isDeferrable && o.write != nil && slices.ContainsFunc(o.write.commands, command.changesTracks):
 	default:
 		transport.needsOffer = false
 		o.applyNegotiation(session, transport.negotiator.Negotiate())

@@ -10,6 +10,21 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
+func isOffer(message protocol.ServerMessage) bool {
+	return message.Negotiation != nil && message.Negotiation.Offer != nil
+}
+
+func TestOfferIsSentAlthoughEveryStepPublishesACommit(t *testing.T) {
+	f := newFixture(t)
+	alice, bob := f.joinRoom("alice"), f.joinRoom("bob")
+	f.writesBlocked = true
+	f.stepOwner(alice.buildRequest(protocol.Request{ID: 1, Action: protocol.ActionSubscribe, TrackID: "bob"}))
+	require.True(t, f.owner.Step(f.now, owner.WriteResult{}, bob.buildMute(1)).NeedsStep)
+
+	effects := f.owner.Step(f.now.Add(tick), owner.WriteResult{}, bob.buildMute(2))
+	require.True(t, slices.ContainsFunc(effects.Sends, func(send owner.Send) bool { return isOffer(send.Message) }))
+}
+
 func TestOfferWaitsBrieflyForTheNextTrackChange(t *testing.T) {
 	for name, test := range map[string]struct {
 		finish             func(*fixture)
@@ -25,9 +40,6 @@ func TestOfferWaitsBrieflyForTheNextTrackChange(t *testing.T) {
 			f.joinRoom("bob")
 			f.joinRoom("carol")
 			f.stepOwner(owner.WriteResult{Err: f.executeWrite()})
-			isOffer := func(message protocol.ServerMessage) bool {
-				return message.Negotiation != nil && message.Negotiation.Offer != nil
-			}
 			require.Len(t, alice.events, 1)
 			require.False(t, slices.ContainsFunc(alice.messages, isOffer))
 
