@@ -126,7 +126,10 @@ func (a *Agent) handleExchange(exchange Exchange) {
 func (a *Agent) handleExchangeResult(result ExchangeResult) {
 	target := result.Request.Target
 	a.exchangeTargets[target.Incarnation].call.finish()
-	a.mergeOwnerships(result.Reply.Ownerships...)
+	// A node that reaches the store relies on its watch: a predecessor's address may now belong to a node of another store.
+	if a.degraded {
+		a.mergeOwnerships(result.Reply.Ownerships...)
+	}
 	for _, sent := range result.Request.Exchange.Ownerships {
 		switch running := a.findRunning(RoomID{Name: sent.Room, Epoch: sent.Epoch}); {
 		case running == nil || !slices.Contains(running.predecessors, target):
