@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"encoding/binary"
 	"fmt"
 	"net/netip"
 	"runtime"
@@ -9,9 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pion/rtp"
 	"github.com/pion/srtp/v3"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/congestion"
 	"github.com/wovenleaf/rsfu/internal/forward/table"
 	"github.com/wovenleaf/rsfu/internal/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/transport"
@@ -19,8 +22,9 @@ import (
 )
 
 const (
-	packetsPerFrame = 2
-	frameInterval   = time.Second / 15
+	packetsPerFrame     = 2
+	frameInterval       = time.Second / 15
+	transportSequenceID = 3
 )
 
 // steppedRoom drives a room without the dispatcher, on a virtual clock. Every participant publishes a
@@ -34,12 +38,16 @@ type steppedRoom struct {
 	now          time.Time
 	frameCount   int
 	payload      []byte
+	// sendsFeedback makes the participants confirm the packets that they receive.
+	sendsFeedback bool
 }
 
 type steppedParticipant struct {
 	socket    *udp.Socket
 	session   *transport.Session
 	sender    *rtpstream.Sender
+	recorder  congestion.Recorder
+	header    rtp.Header
 	nextIndex uint64
 	buffers   [packetsPerFrame][udp.MaxDatagramBytes]byte
 }
@@ -58,7 +66,7 @@ func newSteppedRoom(t testing.TB, participantCount int) *steppedRoom {
 	r := &steppedRoom{Room: engine.OpenRoom(), t: t, worker: newWorker(engine), now: time.Now(), payload: append([]byte{0x10}, make([]byte, 624)...)}
 	var streams []table.Stream
 	for i := range participantCount {
-		streams = append(streams, table.Stream{TrackID: fmt.Sprint(camera, i), Video: true, SSRC: uint32(i), PayloadType: 96, Extensions: table.Extensions{TransportSequence: 3}})
+		streams = append(streams, table.Stream{TrackID: fmt.Sprint(camera, i), Video: true, SSRC: uint32(i), PayloadType: 96, Extensions: table.Extensions{TransportSequence: transportSequenceID}})
 	}
 	for i, stream := range streams {
 		r.entries = append(r.entries, table.Transport{
@@ -74,14 +82,23 @@ func newSteppedRoom(t testing.TB, participantCount int) *steppedRoom {
 	return r
 }
 
-// connectPeers installs keys without handshakes, and forwards frames until the caches have their final size.
+// connectPeers installs keys, and forwards frames until the caches have their final size.
 func (r *steppedRoom) connectPeers() {
+	r.installKeys()
+	r.advanceTime(40 * frameInterval)
+}
+
+// installKeys applies the table and connects its peers without handshakes.
+func (r *steppedRoom) installKeys() {
 	r.router.processBatch(r.worker, r.now, &inputBatch{table: &table.Table{Transports: r.entries}})
 	for key, p := range r.router.peers {
 		p.session.SetKeys(createKeys(r.t))
 		p.changeAddress(clientAddress{AddrPort: r.participants[key.transportID].socket.LocalAddress()})
 	}
-	for range 40 {
+}
+
+func (r *steppedRoom) advanceTime(duration time.Duration) {
+	for range duration / frameInterval {
 		r.forwardFrames(len(r.participants))
 	}
 }
@@ -101,6 +118,38 @@ func (r *steppedRoom) forwardFrames(frameCount int) {
 	batch := r.takeBatch()
 	r.router.processBatch(r.worker, r.now, batch)
 	batch.reset()
+	if r.sendsFeedback {
+		for key, p := range r.router.peers {
+			r.confirmPackets(r.participants[key.transportID], p)
+		}
+	}
+}
+
+// confirmPackets reads the socket of client, and passes the feedback that is due to p without encryption.
+func (r *steppedRoom) confirmPackets(client *steppedParticipant, p *peer) {
+	r.readDatagrams(client, func(data []byte) {
+		if transport.Classify(data) == transport.SRTP {
+			_, err := client.header.Unmarshal(data)
+			require.NoError(r.t, err)
+			client.recorder.RecordArrival(r.now, binary.BigEndian.Uint16(client.header.GetExtension(transportSequenceID)))
+		}
+	})
+	if client.recorder.IsFeedbackDue() {
+		p.session.Estimator.ReceiveFeedback(r.now, client.recorder.AppendFeedback(client.buffers[0][:0], 0, 0))
+	}
+}
+
+func (r *steppedRoom) readDatagrams(client *steppedParticipant, handle func(data []byte)) {
+	for {
+		datagrams, hasMore, err := client.socket.ReadBatch()
+		require.NoError(r.t, err)
+		for _, received := range datagrams {
+			handle(received.Data)
+		}
+		if !hasMore {
+			return
+		}
+	}
 }
 
 func measureHeapBytes() int {
@@ -112,24 +161,35 @@ func measureHeapBytes() int {
 }
 
 func TestForwardingDoesNotAllocate(t *testing.T) {
-	room := newSteppedRoom(t, 4)
-	room.connectPeers()
-	room.router.nextMaintenanceAt = room.now.Add(time.Hour) // Reports allocate, once per second.
-	packetCount := room.engine.Stats().PacketsOut
-	require.Zero(t, testing.AllocsPerRun(99, func() { room.forwardFrames(4) }))
-	const feedbackCount = 100
-	require.EqualValues(t, 100*4*packetsPerFrame*3+feedbackCount, room.engine.Stats().PacketsOut-packetCount)
+	for _, sendsFeedback := range []bool{false, true} {
+		room := newSteppedRoom(t, 4)
+		room.sendsFeedback = sendsFeedback
+		room.connectPeers()
+		for _, p := range room.router.peers {
+			p.nextReportAt = room.now.Add(time.Hour) // Reports allocate, once per second.
+		}
+		packetCount := room.engine.Stats().PacketsOut
+		// AllocsPerRun rounds down, so a single run follows its warm-up run.
+		require.Zero(t, testing.AllocsPerRun(1, func() { room.advanceTime(50 * frameInterval) }))
+		const feedbackCount = 100
+		require.EqualValues(t, 100*4*packetsPerFrame*3+feedbackCount, room.engine.Stats().PacketsOut-packetCount)
+	}
 }
 
 func TestMemoryPerTransportIsSmall(t *testing.T) {
 	const participantCount = 40
-	room := newSteppedRoom(t, participantCount)
-	heapBytes := measureHeapBytes()
-	room.connectPeers()
-	bytesPerTransport := (measureHeapBytes() - heapBytes) / participantCount
-	runtime.KeepAlive(room)
-	t.Logf("%d bytes per transport", bytesPerTransport)
-	require.Less(t, bytesPerTransport, 120_000, "of which 16 KiB wait for feedback that these clients never send")
+	// Without feedback, the caches and the send histories have their maximum sizes.
+	for sendsFeedback, maxBytes := range map[bool]int{false: 120_000, true: 80_000} {
+		room := newSteppedRoom(t, participantCount)
+		room.sendsFeedback = sendsFeedback
+		room.drainSockets() // Allocates the clients' receive buffers.
+		heapBytes := measureHeapBytes()
+		room.connectPeers()
+		bytesPerTransport := (measureHeapBytes() - heapBytes) / participantCount
+		runtime.KeepAlive(room)
+		t.Logf("%d bytes per transport with sendsFeedback=%t", bytesPerTransport, sendsFeedback)
+		require.Less(t, bytesPerTransport, maxBytes)
+	}
 }
 
 func TestPublishCyclesDoNotGrowMemory(t *testing.T) {
@@ -163,13 +223,7 @@ func measureCPUTime(b *testing.B) time.Duration {
 func (r *steppedRoom) drainSockets() (datagramCounts []int) {
 	for _, p := range r.participants {
 		datagramCount := 0
-		for {
-			datagrams, hasMore, err := p.socket.ReadBatch()
-			require.NoError(r.t, err)
-			if datagramCount += len(datagrams); !hasMore {
-				break
-			}
-		}
+		r.readDatagrams(p, func([]byte) { datagramCount++ })
 		datagramCounts = append(datagramCounts, datagramCount)
 	}
 	return datagramCounts

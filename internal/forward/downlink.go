@@ -52,13 +52,6 @@ func (p *peer) closeDownlink(d *downlink) {
 
 func (d *downlink) canSend() bool { return d.peer.isActive && !d.isPaused }
 
-func (d *downlink) getRepairHorizon() time.Duration {
-	if d.Stream().Extensions.TransportSequence == 0 {
-		return rtpstream.MaxRepairAge
-	}
-	return d.peer.repairHorizon
-}
-
 // restartFromSource makes d continue at the source's next random access point. Packets that the source
 // received earlier, for example while it was muted, are never sent.
 func (d *downlink) restartFromSource() {
@@ -110,6 +103,7 @@ func (d *downlink) backfillPackets(firstIndex uint64) {
 		if source, found := u.cache.Find(now, index); found {
 			if packet, ok := d.Rewrite(now, source); ok {
 				d.queueCachedPacket(packet)
+				u.extendRetention()
 			}
 		}
 	}

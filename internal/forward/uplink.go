@@ -17,9 +17,6 @@ const (
 	// maxSpeechLevel is the quietest audio level that counts as speech, in -dBov (RFC 6464).
 	maxSpeechLevel = 50
 	audioLevelMask = 0x7f
-	// minRetention is how long a packet stays cached beyond its subscribers' repair horizons. It must exceed
-	// maintenanceInterval, and it covers the spread of the answers after a takeover.
-	minRetention = 400 * time.Millisecond
 )
 
 // uplink is a stream from a publisher. Its cache serves all of the track's downlinks.
@@ -32,6 +29,8 @@ type uplink struct {
 	isScreen bool
 	// isQueued is true while the uplink is in router.feedbackQueue.
 	isQueued bool
+	// retentionExtendedUntil is zero before the first packet.
+	retentionExtendedUntil time.Time
 }
 
 func (p *peer) reconcileUplinks(entries []table.Uplink) {
@@ -115,8 +114,7 @@ func (u *uplink) forwardPacket(packet rtpstream.Packet) {
 			repairHorizon = max(repairHorizon, d.getRepairHorizon())
 		}
 	}
-	u.cache.SetRetention(repairHorizon + minRetention)
-	u.cache.Add(u.peer.router.now, packet)
+	u.cachePacket(packet, repairHorizon)
 	u.scheduleFeedback()
 }
 
