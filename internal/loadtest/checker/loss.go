@@ -50,10 +50,12 @@ func (s *stream) findDuePeriod(subscription subscription, missing gap) interval 
 	return due
 }
 
-// findSetupEnd returns when a stream that was committed at since could start, or a time from never on.
+// findSetupEnd returns when a stream that was committed at since could start. A negotiation that
+// takes longer than observationMargin has been delayed by the fault.
 func (s *stream) findSetupEnd(since history.Time) history.Time {
 	negotiated := max(s.subscriber.signaling.findNegotiated(serverSide, s.track.id, since),
 		s.track.publisher.signaling.findNegotiated(clientSide, s.track.id, since))
+	negotiated = min(negotiated, since+observationMargin)
 	if s.track.isVideo {
 		return negotiated + keyframeRequestMargin
 	}

@@ -33,6 +33,11 @@ var subscriptionEdgeCases = map[string]struct {
 		b.negotiateAll()
 		b.bob.missPackets("music", 1)
 	}},
+	"negotiation that stalls for 3 s": {20, func(b *builder) {
+		b.alice.saveChange(protocol.ActionPublish, "music")
+		b.bob.missPackets("music", 30)
+		b.negotiateAll()
+	}},
 	"negotiation interrupted by the move": {2, func(b *builder) {
 		b.alice.saveChange(protocol.ActionPublish, "music")
 		b.bob.missPackets("music", 3)
