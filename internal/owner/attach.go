@@ -135,6 +135,6 @@ func (o *Owner) closeConnectionForReason(session *session, reason string, err *p
 func (o *Owner) detachSession(session *session) {
 	if session.connection != nil {
 		delete(o.attached, session.connection.id)
-		session.connection = nil
+		session.connection, session.detachedAt = nil, o.uptime
 	}
 }

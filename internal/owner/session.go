@@ -36,8 +36,9 @@ type session struct {
 	// lastQueuedID is the last request that is queued, in flight or committed.
 	lastQueuedID uint64
 	// absentFor is the used part of the resume window.
-	absentFor time.Duration
-	waiting   *waitingPeriod
+	absentFor  time.Duration
+	detachedAt time.Duration
+	waiting    *waitingPeriod
 }
 
 type connection struct {
@@ -132,7 +133,7 @@ func (o *Owner) advanceSessions(elapsed time.Duration) {
 		switch {
 		case session.connection == nil:
 			if canCommit && !o.isWaitingElsewhere(session) {
-				session.absentFor += elapsed
+				session.absentFor += min(elapsed, o.uptime-session.detachedAt)
 			}
 		case o.uptime-session.connection.receivedAt >= silenceTimeout:
 			o.closeConnectionForReason(session, reasonSilenceTimeout, protocol.Errorf(protocol.CodeRetry, "no message for %s", silenceTimeout))

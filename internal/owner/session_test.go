@@ -59,7 +59,12 @@ func TestSessionExpiry(t *testing.T) {
 		expectedRemainder time.Duration
 	}{
 		"runs while the session is detached": {func(*fixture) {}, expiryTimeout - absence},
-		"restarts on a new owner":            {func(f *fixture) { f.startOwner(owner.Config{}) }, expiryTimeout},
+		"starts at the disconnect, not at the previous Step": {func(f *fixture) {
+			alice := f.resumeSession("alice", 2, protocol.Resume{})
+			f.now = f.now.Add(tick)
+			f.closeSocket(alice)
+		}, expiryTimeout},
+		"restarts on a new owner": {func(f *fixture) { f.startOwner(owner.Config{}) }, expiryTimeout},
 		"is suspended while the node is degraded": {func(f *fixture) {
 			f.stepOwner(owner.Status{Degraded: true})
 			f.advanceTime(time.Minute)
