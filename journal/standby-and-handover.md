@@ -64,6 +64,6 @@ The old owner now defers the claim by up to 300 ms while a stream is starting. A
 | At 80 ms RTT | Packets lost, with the generator's lag at p99 |
 | --- | --- |
 | Without the wait | 80 (88 ms), 194 (103 ms), 2,551 (203 ms), 2,281 (223 ms) |
-| With it | 0 (23 ms), 4,808 (274 ms) |
+| With it | 0 (23 ms), 463 (170 ms), 4,582 (221 ms), 4,808 (274 ms) |
 
-Other work on the machine dominates these runs, so they do not isolate the gain.
+Other work on the machine dominates these runs, so they do not isolate the gain. Without RTT and with the wait, two runs lost 70 (131 ms) and 346 (158 ms).
