@@ -3,7 +3,7 @@
 **Problem.** Every forwarded track had its own msid stream id and CNAME. With a publisher's audio delayed by 400 ms on its way to the node, a subscriber
 played it 444 to 537 ms behind the video, for all of 90 s.
 
-All numbers: Chromium 156, loopback, 2 shared cores at a load average of 4 to 15. The skew is the injected delay plus the audio's jitter buffer delay minus the
+All numbers: Chromium 156, loopback, 2 shared cores at a load average of 4 to 15 unless stated. The skew is the injected delay plus the audio's jitter buffer delay minus the
 video's, sampled once a second. It leaves out decoding and the output devices.
 
 ## What Chromium needs
@@ -48,8 +48,12 @@ rule in a browser; the unit tests show its step.
 `estimatedPlayoutTimestamp` is computed from the sender reports, so it would agree with wrong ones. The test delays the uplink instead and reads the jitter buffers.
 It delays audio and not video, so that video is the stream that waits.
 
+Some planned handovers first showed a skew that rose again and then overshot, once to −319 ms. We guessed a step in the mapping, but a log of every report showed none.
+The publisher's bitrate target had collapsed to 30 kbit/s, and its pacer queued the video. That happened in 2 of 4 runs with transport-wide feedback, which also covers the
+delayed audio, and in none of 4 without, at a load average of 14 to 33. The test now removes that extension from the publisher's SDP.
+
 ## Open
 
 - A move gives the browser new receivers, which start without the extra delay. The skew returns and is corrected again. Copying the delay to `jitterBufferTarget` was not tried.
-- In one of three planned handovers the skew overshot to −319 ms and settled after 20 s. That is the shape of a step in the mapping. In the two runs that logged every report,
-  the forwarded mapping followed the publisher's within 1 ms, and the publisher's own audio mapping stepped once, by 10 ms. We suspect the starved fake microphone, without proof.
+- After two of the four logged collapses of the publisher's bitrate, the subscriber's video delay kept growing, to 789 and 825 ms where about 470 ms was right. One earlier
+  overshoot of that shape ended after 18 s. We did not find the cause in Chromium.
