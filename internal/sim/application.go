@@ -39,21 +39,6 @@ func (c *client) forgetDeniedTrack(trackID, reason string) {
 	c.forgetTrack(trackID)
 }
 
-// forgetRateLimitedTrack gives up a track whose publish exceeded the rate, which takes at least the documented burst of 400 units.
-func (c *client) forgetRateLimitedTrack(trackID string) {
-	const burstCost, joinCost, maxRequestCost, presenceCost = 400, 25, 10, 5
-	cost := 0
-	for _, other := range c.world.clients {
-		if other.claims.Room == c.claims.Room && other.claims.Identity == c.claims.Identity {
-			cost += joinCost + maxRequestCost*len(other.requests) + presenceCost*other.presenceEventCount
-		}
-	}
-	if cost < burstCost {
-		failf("%s had track %s rate limited after changes that cost at most %d units", c, trackID, cost)
-	}
-	c.forgetTrack(trackID)
-}
-
 func (c *client) forgetTrack(trackID string) {
 	c.trackIDs = slices.DeleteFunc(c.trackIDs, func(id string) bool { return id == trackID })
 }

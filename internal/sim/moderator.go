@@ -17,6 +17,8 @@ type moderationCall struct {
 	room.Moderation
 	roomName string
 	result   *room.ModerationResult
+	// laterCallIndex is the index of the first call that started after result was set.
+	laterCallIndex int
 }
 
 func (w *world) scheduleModeration() {
@@ -98,7 +100,9 @@ func (r *runningRoom) handleModerationReply(reply owner.ModerationReply) {
 		w.counts["moderation: "+string(reply.Result.Error.Code)]++
 		return
 	}
-	if call.result != nil && *call.result != reply.Result {
+	if call.result == nil {
+		call.laterCallIndex = len(w.moderationCalls)
+	} else if *call.result != reply.Result {
 		failf("%+v had the results %+v and %+v", call.Moderation, *call.result, reply.Result)
 	}
 	call.result, r.confirmedSequence = &reply.Result, max(r.confirmedSequence, reply.Result.Sequence)

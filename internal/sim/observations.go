@@ -108,7 +108,8 @@ func (o *oracle) checkClientEffect(c *client, effect clientstate.Effect) {
 			if request.Track != nil && err.Code == protocol.CodePermissionDenied {
 				c.forgetDeniedTrack(request.Track.ID, err.Message)
 			} else if err.Code == protocol.CodeRateLimited {
-				c.forgetRateLimitedTrack(request.Track.ID)
+				o.checkRateLimited(c, request.ID)
+				c.forgetTrack(request.Track.ID)
 			}
 		}
 	case clientstate.Transitioned:

@@ -6,6 +6,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/forward/table"
 	"github.com/wovenleaf/rsfu/internal/owner"
+	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -48,7 +49,7 @@ func (o *oracle) updateRestrictions(history *roomHistory, c *client, event proto
 }
 
 // adoptStoredGrants handles the join of c. Grants that were set while its identity was absent made no event, so they
-// are read from the store. They must be those of a call that the last known grants did not supersede.
+// are read from the store.
 func (o *oracle) adoptStoredGrants(history *roomHistory, c *client, join protocol.Event) {
 	isGrants := func(r restriction) bool { return r.Identity == join.Identity && r.Grants != nil }
 	var known restriction
@@ -56,17 +57,33 @@ func (o *oracle) adoptStoredGrants(history *roomHistory, c *client, join protoco
 		known = history.restrictions[index]
 	}
 	for _, stored := range history.state.Restrictions(wallClockStart) {
-		if stored.Identity != join.Identity || stored.Grants == nil || reflect.DeepEqual(stored.Grants, known.Grants) {
-			continue
+		if stored.Identity == join.Identity {
+			join.Grants = stored.Grants
 		}
-		if !slices.ContainsFunc(o.world.moderationCalls, func(call *moderationCall) bool {
-			return call.roomName == c.claims.Room && call.Identity == join.Identity && reflect.DeepEqual(&call.Grants, stored.Grants) &&
-				(call.result == nil || call.result.Sequence >= known.Sequence)
-		}) {
-			failf("%s joined with the grants %+v, which no call set after event %d", c, *stored.Grants, known.Sequence)
-		}
-		join.Grants = stored.Grants
+	}
+	o.checkStoredGrants(c, join.Grants, known)
+	if join.Grants != nil && !reflect.DeepEqual(join.Grants, known.Grants) {
 		history.restrictions = append(slices.DeleteFunc(history.restrictions, isGrants), restriction{Event: join})
+	}
+}
+
+// checkStoredGrants checks that stored, which may be nil, are the grants of a call that neither known nor a
+// confirmed later call has superseded.
+func (o *oracle) checkStoredGrants(c *client, stored *protocol.Grants, known restriction) {
+	calls := o.world.moderationCalls
+	setsGrants := func(call *moderationCall) bool {
+		return call.roomName == c.claims.Room && call.Identity == c.claims.Identity && call.Action == room.ModerationSetGrants
+	}
+	isConfirmed := func(call *moderationCall) bool { return setsGrants(call) && call.result != nil }
+	isSuperseded := func(call *moderationCall) bool {
+		precedesKnown := call.result.Sequence < known.Sequence && !reflect.DeepEqual(stored, known.Grants)
+		return precedesKnown || slices.ContainsFunc(calls[call.laterCallIndex:], isConfirmed)
+	}
+	isSource := func(call *moderationCall) bool {
+		return setsGrants(call) && reflect.DeepEqual(&call.Grants, stored) && (call.result == nil || !isSuperseded(call))
+	}
+	if (stored != nil || slices.ContainsFunc(calls, isConfirmed)) && !slices.ContainsFunc(calls, isSource) {
+		failf("%s joined with the stored grants %+v, which are not those of its last call", c, stored)
 	}
 }
 
