@@ -72,15 +72,16 @@ timeout, 1 to 1.8 s later. It now also allows a gap that includes the timeout, i
 | Let the old owner forward until it is told to stop | No: its table is frozen, so it would bypass a saved mute, or changes would wait without a bound |
 | Raise both timeouts | No: a more overloaded machine exceeds any value, and changes wait as long |
 
-## Open
-With moderation, moves and the change rate limit in the simulator, 25 of 100,000 seeds fail. None is in the default sample. The log named ten, and we read the traces of three:
+## The last 25 seeds
+With moderation, moves and the change rate limit in the simulator, 25 of 100,000 seeds failed, none of them in the default sample. Seed numbers are those of commit 47af42f.
 
-| Seeds | Failure | Finding |
-| --- | --- | --- |
-| 14524, 16354, 21617, 27743, 40764, 41639, 46771 | No convergence within 50 s | Hundreds of requests or more. We suspect a backlog behind the rate limit |
-| 31471 | A collision is unsettled after 5 s | The rate limit releases a backlog request by request, and each causes another offer. The last offers were answered, but the client is never stable |
-| 34489 | `reconnecting` without a fault | A joining client closed the connection on which a late welcome was arriving |
-| 46896 | A change of grants is bypassed | Probably the oracle's fault: the grants were set again while the identity was absent, which makes no event |
+| Seeds | Failure | Cause | Fix |
+| --- | --- | --- | --- |
+| 14524 and six more that we read | No convergence within 50 s | 22 to 142 bursts left a backlog of minutes behind the rate limit, with mutes in it | [Reject publishes](moderation.md#the-change-rate) instead of delaying them |
+| 31471 | A collision is unsettled after 5 s | Every answer was followed at once by the next offer. An application that changes tracks faster than the RTT can do that within the limit too | After a second of that, the Go client becomes stable before it offers again |
+| 34489 | `reconnecting` without a fault | A handover held a join for 1.45 s without a message, and the client closed the socket as the welcome arrived | Held joins get heartbeats |
+| 68710 | Expiry 29.7 s after the client vanished | It had waited at another node, which only suspended its window | Waiting restarts the window |
+| 46896, 61911 | A change of grants is bypassed | The oracle: later grants were set while the identity was absent, which makes no event | It now follows and checks those too |
 
-With the rate limit off, the first two rows' seeds pass, and 4 of 80,000 fail: 34489, 46896, and two that we have not traced. 61911 fails the same check as 46896. In 68710 a session
-expires without having been away for 30 s.
+We had guessed that 68710 came from a dropped report of a drained node. It did not. We rejected a longer convergence timeout and smaller bursts, which would have hidden the backlog.
+After the fixes, all 100,000 passed.

@@ -44,6 +44,9 @@ The request that opens a released room for a command also lets a ban precede the
 Requests above the rate are delayed, not answered with `retry`: the window of 32 already bounds the queue, and `retry` would add traffic. The bucket belongs to the
 identity, so rejoining does not refill it. In one run each of `change-storm` and `class-storm`, no identity used more than 1 s of its 10 s burst. A new owner starts with full buckets.
 
+Delaying everything was a mistake, which the simulator showed: the SDK's own queue has no bound, so a flood of publishes kept a later mute waiting for minutes. A publish is now rejected from 8 s
+of burst, and a rejection costs 1 unit. Rejecting every action was no option, because a mute or an unpublish must succeed.
+
 ## Found by the tests
 - An owner whose commit was fenced forgot that batch's commands without answering them. Joins had hidden it, because the driver closes their sockets anyway.
 - `net/http`'s mux does not match the segment `%2F` to a wildcard, so the name `/` is not addressable. Tokens may not use it, nor `.` and `..`.

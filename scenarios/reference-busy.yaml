@@ -7,8 +7,8 @@ media:
   video: {kbps: 150, fps: 15}
   size_variation: 0
 rooms:
-  # The reference load on each of three nodes: 800 participants and 426,000 packets/s out.
-  - &common {name: reference-2, count: 60, size: 2, node: 0, join_over: 20s, publish: {audio: 1, video: 0.6}, muted_audio: 0.7}
+  # The reference load on each node: 800 participants and 426,000 packets/s out.
+  - &common {name: reference-2, count: 60, size: 2, node: 0, join_over: 60s, publish: {audio: 1, video: 0.6}, muted_audio: 0.7}
   - {<<: *common, name: reference-5, count: 40, size: 5}
   - {<<: *common, name: reference-12, count: 20, size: 12}
   - {<<: *common, name: reference-40, count: 6, size: 40}
@@ -20,8 +20,7 @@ rooms:
   - {<<: *common, name: reference2-5, count: 40, size: 5, node: 2}
   - {<<: *common, name: reference2-12, count: 20, size: 12, node: 2}
   - {<<: *common, name: reference2-40, count: 6, size: 40, node: 2}
-  # The comparison load on the fourth: 269 participants.
-  - {<<: *common, name: comparison-2, count: 20, size: 2, node: 3}
-  - {<<: *common, name: comparison-5, count: 13, size: 5, node: 3}
-  - {<<: *common, name: comparison-12, count: 7, size: 12, node: 3}
-  - {<<: *common, name: comparison-40, count: 2, size: 40, node: 3}
+  - {<<: *common, name: reference3-2, count: 60, size: 2, node: 3}
+  - {<<: *common, name: reference3-5, count: 40, size: 5, node: 3}
+  - {<<: *common, name: reference3-12, count: 20, size: 12, node: 3}
+  - {<<: *common, name: reference3-40, count: 6, size: 40, node: 3}
