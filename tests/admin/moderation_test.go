@@ -4,10 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pion/rtp"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/client"
 	"github.com/wovenleaf/rsfu/internal/admin"
+	"github.com/wovenleaf/rsfu/internal/localcluster/clustertest"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -125,4 +127,28 @@ func TestFloodOfRequestsIsSlowedToTheChangeRate(t *testing.T) {
 	}
 	student.setMuted(true)
 	require.Greater(t, time.Since(startTime), 1500*time.Millisecond, "the 50 mutes after the burst take 2 s")
+}
+
+func TestRateLimitedPublishLeavesTheSessionIntact(t *testing.T) {
+	c := startCluster(t)
+	tutor, student := c.joinParticipant("tutor"), c.joinParticipant("student")
+	var screen *client.LocalTrack
+	var err error
+	publishScreen := func() (isSaved bool) {
+		screen = client.NewLocalTrack(client.TrackConfig{Kind: protocol.KindScreen})
+		_, err = student.Publish(screen).Wait(newContext(t))
+		return err == nil
+	}
+	waitUntil(t, "a publish is rejected", func() bool {
+		for range 100 {
+			student.SetMuted(student.microphone.ID(), false)
+		}
+		return !publishScreen()
+	})
+	requireErrorCode(t, protocol.CodeRateLimited, err)
+	require.ErrorIs(t, screen.WriteRTP(&rtp.Packet{Payload: []byte{0x10, 0}}), client.ErrNotSending)
+	tutor.waitForAudioFrom(student)
+	// Each rejection costs a unit too, so frequent attempts would keep the identity above its rate.
+	clustertest.Waiter{Timeout: time.Minute, PollInterval: time.Second}.WaitUntil(t, "a later publish is saved", publishScreen)
+	require.False(t, student.trackRejected.Load())
 }

@@ -71,6 +71,25 @@ test("a rejected change has the server's error code and no effect", async () => 
   await student.waitForPlayback(8);
 });
 
+test("a publish above the change rate is rejected, and a later one plays", async () => {
+  const [tutor, student] = await fixture.joinPair();
+  const code = await tutor.page.evaluate(async () => {
+    const { session, localTracks } = application;
+    const screen = await application.captureTrack("screen");
+    for (let count = 0; count < 400; count++) session.setMuted(localTracks.audio, false);
+    return session.publish(screen).catch((error) => error.code);
+  });
+  assert.equal(code, "rate_limited");
+  const publishScreen = async () => {
+    const [{ status }] = await Promise.allSettled([application.session.publish(await application.captureTrack("screen"))]);
+    return status === "fulfilled";
+  };
+  await tutor.page.waitForFunction(publishScreen, { polling: 1000 });
+  await student.waitForPlayback(3);
+  assert.equal(await tutor.countTransports(), 1);
+  assert.deepEqual([...tutor.page.errors, ...(await tutor.getRecord()).warnings], []);
+});
+
 test("a track shows that the node has paused it", async () => {
   const relay = await fixture.startRelay();
   const [, student] = await fixture.joinPair({ relay });
