@@ -93,8 +93,8 @@ type Owner struct {
 func New(config Config, restored *room.Restored) *Owner {
 	owner := &Owner{
 		config: config, state: restored.State, log: newEventLog(restored), attached: map[ConnectionID]*session{},
-		isVideoByTrackID: map[string]bool{},
-		limiter:          newChangeLimiter(config.ChangeRate), outbox: outbox{pending: restored.Notifications}, syncGroups: map[string]uint32{},
+		limiter: newChangeLimiter(config.ChangeRate), outbox: outbox{pending: restored.Notifications},
+		syncGroups: map[string]uint32{}, isVideoByTrackID: map[string]bool{},
 	}
 	owner.addNewSessions(0)
 	owner.assignSyncGroups()

@@ -14,6 +14,7 @@ export type TrackKind = "audio" | "video" | "screen" | "screen_audio";
 export function getMediaKind(kind: TrackKind): "audio" | "video" {
   return kind === "video" || kind === "screen" ? "video" : "audio";
 }
+
 export type Presence = "connected" | "reconnecting";
 export type HandoverPhase = "prepare" | "switch";
 

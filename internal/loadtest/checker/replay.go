@@ -158,7 +158,7 @@ func (p *replay) updateTrack(trackID string, current commit) {
 	switch {
 	case published != nil && track.log == nil:
 		track.log, track.created = p.log, current
-		track.publisher, track.isVideo = p.findClient(publisher), published.Kind != protocol.KindAudio
+		track.publisher, track.isVideo = p.findClient(publisher), published.Kind.IsVideo()
 	case published == nil && track.removed == noCommit:
 		track.removed = current
 	}

@@ -31,7 +31,7 @@ func (p *Participant) addPublication(kind protocol.TrackKind) *publication {
 	rate := p.Plan.Group.Media.GetRate(kind)
 	published.track = track
 	published.source = synthetic.NewSource(synthetic.Config{
-		TrackID: track.ID(), IsVideo: kind != protocol.KindAudio,
+		TrackID: track.ID(), IsVideo: kind.IsVideo(),
 		Kbps: rate.Kbps, FramesPerSecond: rate.FramesPerSecond, SizeVariation: p.Plan.Group.Media.SizeVariation,
 		Random: rand.New(rand.NewPCG(p.trackRandom.Uint64(), p.trackRandom.Uint64())),
 		Now:    p.environment.Recorder.Now, RecordLag: p.Meter.recordPacingLag,
