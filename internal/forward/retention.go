@@ -13,7 +13,7 @@ const retentionMargin = 400 * time.Millisecond
 // getRepairHorizon returns the age of the oldest packet that d may still need. A waiting downlink needs
 // those that follow a keyframe whose first packet is being repaired.
 func (d *downlink) getRepairHorizon() time.Duration {
-	if d.IsWaiting() || d.Stream().Extensions.TransportSequence == 0 {
+	if d.IsWaiting() && d.track.source.IsRepairing() || d.Stream().Extensions.TransportSequence == 0 {
 		return rtpstream.MaxRepairAge
 	}
 	return d.peer.repairHorizon
@@ -21,8 +21,8 @@ func (d *downlink) getRepairHorizon() time.Duration {
 
 // cachePacket adds packet to the cache. repairHorizon is the highest of the track's downlinks.
 func (u *uplink) cachePacket(packet rtpstream.Packet, repairHorizon time.Duration) {
-	if u.retentionExtendedUntil.IsZero() {
-		u.extendRetention() // Resumed subscribers that have no downlink yet start from the first keyframe.
+	if u.retentionExtendedUntil.IsZero() && u.peer.entry.Resumed && u.Stream().Video {
+		u.extendRetention() // Subscribers that resume later start from the first keyframe.
 	}
 	now, retention := u.peer.router.now, repairHorizon+retentionMargin
 	if now.Before(u.retentionExtendedUntil) {

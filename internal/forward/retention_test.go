@@ -9,11 +9,11 @@ import (
 	"github.com/wovenleaf/rsfu/internal/rtpstream"
 )
 
-// startConfirmedStream returns a room of two with confirming clients, and the downlink of the first one's
+// startConfirmedStream returns a room of two with confirming clients, and the downlink of a resumed
 // camera, whose only keyframe has just been forwarded.
 func startConfirmedStream(t *testing.T) (*steppedRoom, *downlink) {
 	room := newSteppedRoom(t, 2)
-	room.sendsFeedback = true
+	room.sendsFeedback, room.entries[0].Resumed = true, true
 	room.installKeys()
 	room.forwardFrames(2)
 	room.payload[0] = 0 // No later packet starts a keyframe.

@@ -29,7 +29,7 @@ type uplink struct {
 	isScreen bool
 	// isQueued is true while the uplink is in router.feedbackQueue.
 	isQueued bool
-	// retentionExtendedUntil is zero before the first packet.
+	// retentionExtendedUntil is zero until the first extendRetention.
 	retentionExtendedUntil time.Time
 }
 

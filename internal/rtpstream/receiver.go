@@ -103,8 +103,11 @@ func (r *Receiver) CancelFeedback() {
 	r.missing, r.keyframes.isPending = nil, false
 }
 
+// IsRepairing reports whether a packet is missing.
+func (r *Receiver) IsRepairing() bool { return len(r.missing) > 0 }
+
 // NeedsFeedback reports whether a packet is missing or a keyframe request is pending.
-func (r *Receiver) NeedsFeedback() bool { return len(r.missing) > 0 || r.keyframes.isPending }
+func (r *Receiver) NeedsFeedback() bool { return r.IsRepairing() || r.keyframes.isPending }
 
 // AppendFeedback appends the NACK and the picture loss indication (PLI) that are due, if any.
 func (r *Receiver) AppendFeedback(packets []rtcp.Packet, now time.Time, roundTripTime time.Duration, senderSSRC uint32) []rtcp.Packet {
