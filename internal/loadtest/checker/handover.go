@@ -95,9 +95,12 @@ func (r *room) isIsolated(period interval, faultIndex int) bool {
 	})
 }
 
-// isUninterrupted reports whether the stream was negotiated and neither end had an outage throughout
-// period, apart from lossless handovers. It must have been so before and after those too.
+// isUninterrupted reports whether the stream was negotiated, was not paused and had no outage at either end
+// throughout period, apart from lossless handovers. It must have been so before and after those too.
 func (r *room) isUninterrupted(s *stream, period interval) bool {
+	if s.pauses.overlaps(period) {
+		return false
+	}
 	var handovers intervalSet
 	for _, handover := range r.losslessHandovers {
 		if handover.overlaps(period) {

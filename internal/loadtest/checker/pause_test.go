@@ -109,3 +109,16 @@ func TestShortPauseOnALossyLinkDoesNotExcuseTheQuietPeriod(t *testing.T) {
 		assert.Equal(t, expected, r.isQuietPauseExcused(s), "pause until %v", pauseEnd)
 	}
 }
+
+func TestPauseWithinALosslessHandoverExcusesOnlyItsTrack(t *testing.T) {
+	for pausedTrackID, expectedViolationCount := range map[string]int{"camera": 0, "screen": 1} {
+		b := newBuilder(t)
+		b.recorder.StartFault(history.Fault{Action: history.RestartNode, Node: b.node.Name})
+		b.advance(packetInterval)
+		b.bob.announcePauses(pausedTrackID)
+		b.bob.missPackets("camera", 3)
+		b.moveRoom()
+		b.resumeAll()
+		assert.Len(t, b.finishRun().Violations, expectedViolationCount, pausedTrackID)
+	}
+}
