@@ -142,7 +142,7 @@ func TestPeakStaysBalanced(t *testing.T) {
 	imbalance := m.restartAllNodes()
 	t.Logf("during the rolling restart: imbalance at most %.2f", imbalance)
 	assert.LessOrEqual(t, imbalance, maxImbalance)
-	counters = m.checkPhase("rolling restart", peakRoomCount/100)
+	counters = m.checkPhase("rolling restart", 45)
 	assert.Less(t, counters.claimCounts[store.ClaimHandover], peakRoomCount*115/100)
 	assert.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(counters.moveCounts))), 4)
 
