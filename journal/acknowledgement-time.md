@@ -11,7 +11,7 @@ Each figure pools two or three runs on 32 cores; single runs ranged from 35 to 1
 | None | 92; 72 with 16 cores for the clients | |
 | Size the descriptor table at startup | 89, with the next row | Linux waits for an RCU grace period when it doubles the table. That stalled every `socket` call for 16 to 24 ms, while it held its Go processor. A node's `accept` waits likewise |
 | Outcomes go out before offers, and an offer waits up to 30 ms for a commit that changes tracks | | 33 collisions fell to 0, and about 120 answers to 47. Publish p50 fell from 119 to 93 ms, with the previous row |
-| Let a small heap grow to 32 MiB when collections follow within 15 ms (not kept) | 84 | 4 MiB more at the comparison load |
+| Let a small heap grow to 32 MiB when collections follow within 15 ms (commit f9b6a5e, not kept) | 84 | 4 MiB more at the comparison load |
 | The history encodes outside its lock | 89 | Nothing measurable |
 | Load workers run with `GOGC=300`; LiveKit's driver already had 400 | **40** | A change of the measuring tool, not of the server. Its collector had run nonstop |
 
