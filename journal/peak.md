@@ -15,6 +15,10 @@ too and used 74 smaller machines. docs/performance.md has the results.
 - The rolling restart's 74 lost packets were not traced, because the histories were gone. In two runs on one machine, each of the six gaps that we listed began or ended its
   stream, as a track change during a handover does.
 
+## The second run
+The fixes for [handover losses](standby-and-handover.md) and [imbalance](placement.md) were tested only on a starved machine and in a model. **Do they hold with 60 real nodes, and how much of
+the restore time is the wait for a thinned packet?**
+
 ## Where one store ends
 It commits at most 29,000 writes a second, which is 400 nodes' worth, or 130 with the threefold slack. The watches bind sooner: every node receives every owner and node record,
 16,000 records a second at 60 nodes and 120,000 at 180, where the store saturated before it was tuned. We estimate the limit at about 100 nodes.
