@@ -15,6 +15,9 @@ const (
 	// redialInterval separates the dials of one node. They overlap, so that a slow handshake can
 	// finish and yet a network that has just come back is noticed at once.
 	redialInterval = 500 * time.Millisecond
+	// likelyTargetCount covers the owner, its fallbacks and a seed. The other targets are dialed only in their
+	// waves, so that a long seed list does not multiply the traffic on a congested network.
+	likelyTargetCount = 6
 	// firstRetryDelay doubles with each failure of a node, up to redialInterval.
 	firstRetryDelay = 50 * time.Millisecond
 )
@@ -32,6 +35,8 @@ type target struct {
 	nextDialAt time.Duration
 	retryDelay time.Duration
 	dialed     bool
+	// nextWaveAt is the earliest dial of an unlikely target that no redirect has named.
+	nextWaveAt time.Duration
 	// incarnation and redirectedAt are set when a redirect names the target.
 	incarnation  string
 	redirectedAt time.Duration
@@ -100,14 +105,15 @@ func (c *Client) advanceSearch() {
 	default:
 		c.startSearch(c.welcome.Node.URL)
 	}
-	for _, target := range c.search.targets {
+	for index, target := range c.search.targets {
 		if c.hasHelloAt(target.url) || c.isOwnerResponsive() && target.url == c.welcome.Node.URL {
 			continue
 		}
 		if c.uptime-target.redirectedAt >= silenceTimeout {
 			c.search.addSuspect(target.incarnation)
 		}
-		if c.uptime >= target.nextDialAt {
+		if c.uptime >= target.nextDialAt && (index < likelyTargetCount || target.incarnation != "" || c.uptime >= target.nextWaveAt) {
+			target.nextWaveAt = c.uptime + time.Duration(len(c.search.targets)/raceWidth)*raceDelay
 			target.dialed, target.nextDialAt = true, c.uptime+redialInterval
 			c.startAttempt(target.url)
 		}

@@ -1,6 +1,8 @@
 package clientstate_test
 
 import (
+	"math/rand/v2"
+	"strconv"
 	"testing"
 	"time"
 
@@ -71,4 +73,17 @@ func TestEventsAndOutcomesWithAStaleEpochAreIgnored(t *testing.T) {
 	f.receiveOutcome(1, nil)
 	require.Empty(t, filterEffects[clientstate.Applied](f))
 	require.Empty(t, filterEffects[clientstate.Completed](f))
+}
+
+func TestLongSeedListIsDialedInRepeatedWaves(t *testing.T) {
+	var urls []string
+	for index := range 60 {
+		urls = append(urls, "ws://seed-"+strconv.Itoa(index))
+	}
+	f := &fixture{t: t, now: time.Unix(1_800_000_000, 0), client: clientstate.New(clientstate.Config{URLs: urls, Random: rand.New(rand.NewPCG(1, 1))})}
+	f.advanceTime(10 * time.Second)
+	f.effects = nil
+	f.advanceTime(6 * time.Second)
+	require.Subset(t, f.listDialedURLs(), urls)
+	require.LessOrEqual(t, len(f.listDialedURLs()), 6*22)
 }

@@ -737,15 +737,18 @@ function selectTransports({ effects, handover, now, transport }) {
 var RACE_DELAY_MS = 300;
 var RACE_WIDTH = 3;
 var REDIAL_INTERVAL_MS = 500;
+var LIKELY_TARGET_COUNT = 6;
 function advanceSearch(client) {
   expireAttempts(client);
   if (isOwnerResponsive(client) && !client.primary?.isDegraded) return cancelSearch(client);
   const search = client.search ??= createSearch(client, listFirstUrls(client));
-  for (const [url, target] of search.targets) {
+  for (const [index, [url, target]] of [...search.targets].entries()) {
     const hasHello = client.attempts.some((attempt) => attempt.url === url && attempt.hasSentHello);
     if (hasHello || isOwnerResponsive(client) && url === client.welcome?.node.url) continue;
     if (client.uptime - target.redirectedAt >= SILENCE_TIMEOUT_MS) addSuspect(search, target.incarnation);
-    if (client.uptime >= target.nextDialAt) {
+    const isLikely = index < LIKELY_TARGET_COUNT || target.incarnation !== void 0;
+    if (client.uptime >= target.nextDialAt && (isLikely || client.uptime >= target.nextWaveAt)) {
+      target.nextWaveAt = client.uptime + Math.floor(search.targets.size / RACE_WIDTH) * RACE_DELAY_MS;
       target.isDialed = true;
       target.nextDialAt = client.uptime + REDIAL_INTERVAL_MS;
       startAttempt(client, url);
@@ -792,6 +795,7 @@ function addTarget(search, url, firstDialAt) {
     nextDialAt: firstDialAt,
     retryDelay: FIRST_RETRY_DELAY_MS,
     isDialed: false,
+    nextWaveAt: 0,
     redirectedAt: 0
   };
   search.targets.set(url, target);

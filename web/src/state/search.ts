@@ -13,6 +13,8 @@ const RACE_DELAY_MS = 300;
 const RACE_WIDTH = 3;
 /** Separates the dials of one node. They overlap, so that a slow handshake can finish. */
 const REDIAL_INTERVAL_MS = 500;
+/** Covers the owner, its fallbacks and a seed. The other targets are dialed only in their waves. */
+const LIKELY_TARGET_COUNT = 6;
 
 export interface Search {
   /** The nodes or load balancers to which hellos are sent, by URL. */
@@ -26,6 +28,8 @@ interface Target {
   /** Doubles with each failure, up to `REDIAL_INTERVAL_MS`. */
   retryDelay: number;
   isDialed: boolean;
+  /** The earliest dial of an unlikely target that no redirect has named. */
+  nextWaveAt: number;
   /** Set, with `redirectedAt`, when a redirect names the target. */
   incarnation?: string;
   redirectedAt: number;
@@ -35,11 +39,13 @@ export function advanceSearch(client: Client): void {
   expireAttempts(client);
   if (isOwnerResponsive(client) && !client.primary?.isDegraded) return cancelSearch(client);
   const search = (client.search ??= createSearch(client, listFirstUrls(client)));
-  for (const [url, target] of search.targets) {
+  for (const [index, [url, target]] of [...search.targets].entries()) {
     const hasHello = client.attempts.some((attempt) => attempt.url === url && attempt.hasSentHello);
     if (hasHello || (isOwnerResponsive(client) && url === client.welcome?.node.url)) continue;
     if (client.uptime - target.redirectedAt >= SILENCE_TIMEOUT_MS) addSuspect(search, target.incarnation);
-    if (client.uptime >= target.nextDialAt) {
+    const isLikely = index < LIKELY_TARGET_COUNT || target.incarnation !== undefined;
+    if (client.uptime >= target.nextDialAt && (isLikely || client.uptime >= target.nextWaveAt)) {
+      target.nextWaveAt = client.uptime + Math.floor(search.targets.size / RACE_WIDTH) * RACE_DELAY_MS;
       target.isDialed = true;
       target.nextDialAt = client.uptime + REDIAL_INTERVAL_MS;
       startAttempt(client, url);
@@ -100,6 +106,7 @@ function addTarget(search: Search, url: string, firstDialAt: number): Target {
     nextDialAt: firstDialAt,
     retryDelay: FIRST_RETRY_DELAY_MS,
     isDialed: false,
+    nextWaveAt: 0,
     redirectedAt: 0,
   };
   search.targets.set(url, target);
