@@ -19,6 +19,9 @@ A fraction avoids that. Accepting the same second would admit some revoked token
 A restriction has to keep an empty room stored, for 48 hours at worst. Mutes and closings happen in most lessons, so they keep it only as long
 as the tokens that it has seen, which ended sessions already do. Grants, removals and bans keep it for the 48 hours, and closing clears the first two.
 
+That left a hole: an unused token that outlived the used ones could reopen a closed room. Once empty rooms cost only storage (below), a closing got the 48 hours too.
+Two days at the peak rate are 288,000 snapshots, which we estimate at 1 KB each, of a quota of 2 GiB.
+
 ## Empty rooms
 At first a stored room was always a running room, with a goroutine, 10 ticks a second, an owner record in every node's cache, and a handover in every drain.
 It showed in a trial upgrade, where 9 of the 11 rooms that moved were empty. At 6,000 lessons an hour, tokens of 24 hours would keep 144,000 such rooms, with no moderation at all.

@@ -17,7 +17,7 @@ func (o *Owner) isIdle() bool {
 }
 
 // startIdleWrite deletes an idle room that has nothing to remember. After IdleTimeout it reduces any other
-// one's log to a snapshot, and then releases it.
+// one's log to a snapshot, and then releases it. A closed room need not wait that long.
 func (o *Owner) startIdleWrite(fence store.Fence) (started bool) {
 	if !o.isIdle() {
 		o.busyAt = o.uptime
@@ -26,7 +26,7 @@ func (o *Owner) startIdleWrite(fence store.Fence) (started bool) {
 	switch {
 	case o.state.IsExpired(o.now):
 		o.write = &write{commit: store.Commit{Fence: fence}}
-	case o.uptime-o.busyAt < IdleTimeout:
+	case o.uptime-o.busyAt < IdleTimeout && !o.state.HasOnlyClosure(o.now):
 		return false
 	case o.log.snapshotIndex != o.log.lastIndex:
 		batch := o.state.BeginBatch(o.config.Epoch, o.now)

@@ -170,16 +170,10 @@ func (b *BatchBuilder) changeGrants(identity string, grants *protocol.Grants) {
 	}
 }
 
-// closeRoom ends every session. The closure lasts as long as any token that has joined the room.
+// closeRoom ends every session, and revokes every earlier token.
 func (b *BatchBuilder) closeRoom() {
 	for _, session := range b.State.sessions {
 		b.removeParticipant(session.Identity, protocol.CodeRoomClosed)
 	}
-	closure := Closure{ClosedAt: b.Batch.Time, ExpiresAt: b.Batch.Time.Add(minEndedRetention)}
-	for _, ended := range b.State.ended {
-		if ended.ExpiresAt.After(closure.ExpiresAt) {
-			closure.ExpiresAt = ended.ExpiresAt
-		}
-	}
-	b.appendRecord(Record{Closure: &closure})
+	b.appendRecord(Record{Closure: &Closure{ClosedAt: b.Batch.Time, ExpiresAt: b.Batch.Time.Add(auth.MaxTokenLifetime)}})
 }

@@ -136,7 +136,8 @@ func TestCloseEndsEverySessionAndKeepsOnlyBans(t *testing.T) {
 
 func TestEmptyRoomIsKeptWhileItLimitsValidTokens(t *testing.T) {
 	for action, retention := range map[ModerationAction]time.Duration{
-		ModerationMute: time.Hour, ModerationClose: time.Hour, // the lifetime of the sessions' tokens
+		ModerationMute:      time.Hour, // the lifetime of the sessions' tokens
+		ModerationClose:     auth.MaxTokenLifetime,
 		ModerationSetGrants: auth.MaxTokenLifetime, ModerationRemove: auth.MaxTokenLifetime, ModerationBan: auth.MaxTokenLifetime,
 	} {
 		builder, expiry := newRoom(), startTime.Add(retention)

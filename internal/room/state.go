@@ -54,6 +54,12 @@ func (s State) IsExpired(now time.Time) bool {
 	return len(s.sessions) == 0 && !s.GetExpiry().After(now)
 }
 
+// HasOnlyClosure reports whether the room would be expired but for a closure that is no longer recent.
+func (s State) HasOnlyClosure(now time.Time) bool {
+	s.closure.ExpiresAt = s.closure.ClosedAt.Add(minEndedRetention)
+	return s.IsExpired(now)
+}
+
 // GetExpiry returns the time until which the room must be stored once it has no session.
 func (s State) GetExpiry() time.Time {
 	expiries := []time.Time{s.closure.ExpiresAt}
