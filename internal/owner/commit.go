@@ -113,6 +113,8 @@ func (o *Owner) handleWriteResult(err error) {
 		o.stopIdleRoom(NoticeRoomDeleted)
 	case o.finalMessage == nil:
 		o.publishCommit(resolved)
+	case o.isTableFrozen():
+		o.effects.Table = o.outgoing.savedTable
 	}
 }
 

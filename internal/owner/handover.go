@@ -44,6 +44,8 @@ type outgoingHandover struct {
 	requested   bool
 	requestedAt time.Duration
 	frozenUntil time.Duration
+	// savedTable replaces the frozen table if the batch that was in flight turns out to be saved.
+	savedTable *table.Table
 }
 
 func (o *Owner) handlePrepareHandover(request PrepareHandover) {
@@ -119,43 +121,6 @@ func (o *Owner) requestHandover() {
 
 func (o *Owner) isHandoverImminent() bool {
 	return o.outgoing.requested && o.uptime-o.outgoing.requestedAt < claimGrace
-}
-
-func (o *Owner) freezeTableIfHandedOver() {
-	if !o.isHandoverImminent() || len(o.sessions) == 0 {
-		return
-	}
-	o.outgoing.frozenUntil = o.uptime + frozenTableDuration
-	// The batch in flight may have been saved before the claim, so the table omits what that removes.
-	if o.write != nil && o.write.batch != nil {
-		for _, session := range o.sessions {
-			if session.transport != nil {
-				session.transport.entry = restrictEntry(o.buildTableEntry(session), session, o.write.batch.State)
-			}
-		}
-	}
-	o.tableChanged = true
-	o.publishTable()
-}
-
-// restrictEntry removes the streams of entry, which may be nil, that state mutes or whose track or
-// session it removes. An unsubscribe protects nobody, so it waits for its commit.
-func restrictEntry(entry *table.Transport, session *session, state room.State) *table.Transport {
-	if entry == nil {
-		return nil
-	}
-	entry.Uplinks = slices.DeleteFunc(entry.Uplinks, func(uplink table.Uplink) bool {
-		track, _, exists := state.FindTrack(uplink.TrackID)
-		return !exists || track.Muted
-	})
-	if _, live := state.FindSession(session.hash); !live {
-		entry.Downlinks = nil
-	}
-	return entry
-}
-
-func (o *Owner) isTableFrozen() bool {
-	return o.uptime < o.outgoing.frozenUntil
 }
 
 // incomingHandover is the new owner's side.

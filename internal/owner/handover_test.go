@@ -237,3 +237,21 @@ func TestFrozenTableOmitsATrackMutedByACommitInFlight(t *testing.T) {
 	require.Len(t, f.table.Transports[1].Uplinks, 1)
 	require.Equal(t, "bob", f.table.Transports[1].Uplinks[0].TrackID)
 }
+
+func TestFrozenTableFollowsABatchThatWasSavedBeforeTheClaim(t *testing.T) {
+	f := newFixture(t)
+	alice := f.joinRoom("alice")
+	f.stepOwner(alice.buildMute(1))
+	alice.ping.StandbyURL = otherNode.URL
+	f.stepOwner(owner.PrepareHandover{Target: otherNode}, alice.buildPing())
+	f.writesBlocked = true
+	f.stepOwner(alice.buildRequest(protocol.Request{ID: 2, Action: protocol.ActionUnmute, TrackID: "alice"}))
+	result := owner.WriteResult{Err: f.executeWrite()}
+
+	f.stepOwner(owner.Stop{Message: protocol.ServerMessage{Redirect: &protocol.Redirect{Node: otherNode.Node}}})
+	require.True(t, f.table.Transports[0].Uplinks[0].Muted)
+	f.stepOwner(result)
+	require.False(t, f.table.Transports[0].Uplinks[0].Muted)
+	f.advanceTime(2 * time.Second)
+	require.Empty(t, f.table.Transports)
+}

@@ -9,12 +9,14 @@ import (
 )
 
 func (o *Owner) publishTable() {
-	if !o.tableChanged {
-		return
+	if o.tableChanged {
+		o.tableChanged, o.effects.Table = false, o.buildTable()
 	}
-	o.tableChanged = false
-	o.effects.Table = new(BuildStandbyTable(o.standbys))
-	o.effects.Table.Transports = slices.Grow(o.effects.Table.Transports, len(o.sessions))
+}
+
+func (o *Owner) buildTable() *table.Table {
+	next := BuildStandbyTable(o.standbys)
+	next.Transports = slices.Grow(next.Transports, len(o.sessions))
 	for _, session := range o.sessions {
 		if session.transport == nil {
 			continue
@@ -23,9 +25,10 @@ func (o *Owner) publishTable() {
 			session.transport.entry = o.buildTableEntry(session)
 		}
 		if entry := session.transport.entry; entry != nil {
-			o.effects.Table.Transports = append(o.effects.Table.Transports, *entry)
+			next.Transports = append(next.Transports, *entry)
 		}
 	}
+	return &next
 }
 
 // buildTableEntry returns the streams that are both negotiated and committed, or nil before the
