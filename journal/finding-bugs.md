@@ -85,3 +85,15 @@ With moderation, moves and the change rate limit in the simulator, 25 of 100,000
 
 We had guessed that 68710 came from a dropped report of a drained node. It did not. We rejected a longer convergence timeout and smaller bursts, which would have hidden the backlog.
 After the fixes, all 100,000 passed.
+
+## The third independent check
+It ran 300 clients through about 35 overlapping episodes on 8 cores. Three of the first five runs failed:
+
+- An unmute that was saved just before a handover's claim lost its first packet, and such an unsubscribe let one packet through. The old owner had frozen its table before the store's
+  reply, and ignored that reply. It now updates the table.
+- Two injected loss bursts were not repaired. With the driver's own stalls they made gaps of 404 and 504 ms, which a receiver treats as an outage and does not NACK.
+
+## Open
+Four of five further runs passed. In the fifth, the old owner was cut off from the store during a move, and a subscriber received a track for 1.8 s after its unsubscribe was acknowledged.
+We infer that the reply never arrived. Removing the downlink when the table freezes was tried before (commit 2d87d08 undid it), because an unsubscribe that is then refused loses packets.
+The client could instead drop what its previous transport delivers for a track to which it no longer subscribes.

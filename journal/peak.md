@@ -19,6 +19,13 @@ too and used 74 smaller machines. docs/performance.md has the results.
 The fixes for [handover losses](standby-and-handover.md) and [imbalance](placement.md) were tested only on a starved machine and in a model. **Do they hold with 60 real nodes, and how much of
 the restore time is the wait for a thinned packet?**
 
+Balance held, and the count of lost packets fell from 74 to 11, all copies of one packet on a congested client machine. Three things went wrong on the way:
+
+- Our script started the generators of one scenario while the previous cluster still ran. That voided a run of `peak-faults`, with 21,369 violations, and tainted the end of `peak-join`.
+- In that `peak-join`, one client machine fell behind and never recovered. Each of its disconnected clients dialed all 60 seed URLs every 500 ms, until the descriptors ran out, and 127 rooms moved as unreachable.
+  Both SDKs now dial all but the first six in turn: at most 22 dials a second instead of 120. The peak has not run with that change.
+- The other 39 machines' joins had a p99 of 584 ms, and their acknowledgements 121 ms.
+
 ## Where one store ends
 It commits at most 29,000 writes a second, which is 400 nodes' worth, or 130 with the threefold slack. The watches bind sooner: every node receives every owner and node record,
 16,000 records a second at 60 nodes and 120,000 at 180, where the store saturated before it was tuned. We estimate the limit at about 100 nodes.
