@@ -93,7 +93,7 @@ func (r *steppedRoom) installKeys() {
 	r.router.processBatch(r.worker, r.now, &inputBatch{table: &table.Table{Transports: r.entries}})
 	for key, p := range r.router.peers {
 		p.session.SetKeys(createKeys(r.t))
-		p.changeAddress(clientAddress{AddrPort: r.participants[key.transportID].socket.LocalAddress()})
+		p.changeAddress(clientAddress{Route: udp.Route{AddrPort: r.participants[key.transportID].socket.LocalAddress()}})
 	}
 }
 
@@ -110,7 +110,7 @@ func (r *steppedRoom) forwardFrames(frameCount int) {
 		for i := range p.buffers {
 			data := p.session.EncryptRTP(r.now, p.buffers[i][:0], p.sender, rtpstream.Packet{Index: p.nextIndex, Payload: r.payload})
 			p.nextIndex++
-			r.engine.routeDatagram(newDatagram(r.now, clientAddress{AddrPort: p.socket.LocalAddress()}, data), func(*Room) {})
+			r.engine.routeDatagram(newDatagram(r.now, clientAddress{Route: udp.Route{AddrPort: p.socket.LocalAddress()}}, data), func(*Room) {})
 		}
 		r.frameCount++
 		r.now = r.now.Add(frameInterval / time.Duration(len(r.participants)))

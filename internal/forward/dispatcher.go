@@ -96,7 +96,7 @@ func (d *dispatcher) readSocket(socket *udp.Socket) (hasMore bool) {
 }
 
 func (d *dispatcher) dispatchDatagram(now time.Time, received udp.Datagram) {
-	incoming := newDatagram(now, clientAddress{AddrPort: received.Source}, received.Data)
+	incoming := newDatagram(now, clientAddress{Route: received.Source}, received.Data)
 	switch incoming.protocol {
 	case transport.SRTP:
 		d.mediaAt = now

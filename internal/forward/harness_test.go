@@ -56,8 +56,13 @@ type testRoom struct {
 func startRoom(t testing.TB) *testRoom { return startRoomOn(t, udp.Listen, loopbackIP) }
 
 func startRoomOn(t testing.TB, listen listenFunc, bindIPs ...netip.Addr) *testRoom {
-	engine, err := newEngine(Config{BindIPs: bindIPs, MaxWorkerCount: 3, MaxAudioKbps: maxLimitKbps, MaxVideoKbps: maxLimitKbps}, listen)
-	if err != nil && containsFamily(bindIPs, netip.IPv6Loopback()) {
+	return startRoomWithConfig(t, listen, Config{BindIPs: bindIPs})
+}
+
+func startRoomWithConfig(t testing.TB, listen listenFunc, config Config) *testRoom {
+	config.MaxWorkerCount, config.MaxAudioKbps, config.MaxVideoKbps = 3, maxLimitKbps, maxLimitKbps
+	engine, err := newEngine(config, listen)
+	if err != nil && containsFamily(config.BindIPs, netip.IPv6Loopback()) {
 		t.Skipf("no IPv6 loopback: %v", err)
 	}
 	require.NoError(t, err)

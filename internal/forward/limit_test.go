@@ -12,6 +12,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/forward/table"
 	"github.com/wovenleaf/rsfu/internal/transport"
+	"github.com/wovenleaf/rsfu/internal/udp"
 )
 
 func TestCongestionPausesOnlyVideoAndItReturnsOnAKeyframe(t *testing.T) {
@@ -70,7 +71,7 @@ func TestFloodFromOnePeerDoesNotDisplaceTheOthers(t *testing.T) {
 	room := newSteppedRoom(t, 2)
 	room.connectPeers()
 	room.drainSockets()
-	flood := newDatagram(time.Time{}, clientAddress{AddrPort: room.participants[1].socket.LocalAddress()}, append([]byte{0x80}, make([]byte, 99)...))
+	flood := newDatagram(time.Time{}, clientAddress{Route: udp.Route{AddrPort: room.participants[1].socket.LocalAddress()}}, append([]byte{0x80}, make([]byte, 99)...))
 	for range maxInputCount + 7 {
 		room.engine.routeDatagram(flood, func(*Room) {})
 	}

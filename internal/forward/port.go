@@ -28,7 +28,7 @@ type port struct {
 
 // clientAddress is where a client's datagrams come from.
 type clientAddress struct {
-	netip.AddrPort
+	udp.Route
 	// tcp is nil for UDP.
 	tcp *tcpConnection
 }
@@ -85,7 +85,7 @@ func (p *port) closeSockets() (err error) {
 func (e *Engine) sendUnbatched(datagram []byte, address clientAddress) {
 	if address.tcp != nil {
 		address.tcp.WriteDatagram(datagram)
-	} else if e.port.socketsByFamily[getFamily(address.Addr())][0].WriteTo(datagram, address.AddrPort) != nil {
+	} else if e.port.socketsByFamily[getFamily(address.Addr())][0].WriteTo(datagram, address.Route) != nil {
 		e.incrementCounter(sendFailures)
 	}
 }

@@ -69,7 +69,7 @@ func (e *Engine) readConnection(connection *tcpConnection) {
 	defer context.AfterFunc(e.ctx, func() { _ = connection.Close() })()
 	defer time.AfterFunc(authenticationTimeout, connection.closeIfPending).Stop()
 
-	source := clientAddress{connection.RemoteAddr().(*net.TCPAddr).AddrPort(), connection}
+	source := clientAddress{udp.Route{AddrPort: connection.RemoteAddr().(*net.TCPAddr).AddrPort()}, connection}
 	buffer := make([]byte, udp.MaxDatagramBytes)
 	for connection.SetReadDeadline(time.Now().Add(tcpIdleTimeout)) == nil {
 		byteCount, err := connection.Read(buffer)

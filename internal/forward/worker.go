@@ -57,7 +57,7 @@ func (w *worker) sendDatagram(datagram []byte, address clientAddress) {
 	if address.tcp != nil {
 		address.tcp.WriteDatagram(datagram)
 	} else {
-		w.batches[getFamily(address.Addr())].Add(address.AddrPort, datagram)
+		w.batches[getFamily(address.Addr())].Add(address.Route, datagram)
 	}
 }
 

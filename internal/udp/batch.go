@@ -2,8 +2,6 @@
 
 package udp
 
-import "net/netip"
-
 const (
 	// A Batch flushes by itself at either of these. Its data thus stays in the processor's cache,
 	// and a message stays below the kernel's limit of 64 KiB.
@@ -15,12 +13,12 @@ const (
 
 // message is a run of datagrams of segmentBytes each, except that the last may be shorter.
 type message struct {
-	address      netip.AddrPort
+	route        Route
 	data         []byte
 	segmentBytes int
 }
 
-// Batch queues outgoing datagrams and sends them in order. Consecutive datagrams to one address cost
+// Batch queues outgoing datagrams and sends them in order. Consecutive datagrams on one route cost
 // much less if they have one size, or only the last is shorter. It is not safe for concurrent use.
 type Batch struct {
 	writer      writer
@@ -45,18 +43,18 @@ func (b *Batch) Reserve() []byte {
 }
 
 // Add queues a datagram of 1 to MaxDatagramBytes bytes. It does not retain the caller's buffer.
-func (b *Batch) Add(address netip.AddrPort, datagram []byte) {
+func (b *Batch) Add(route Route, datagram []byte) {
 	if queued := b.Reserve()[:len(datagram)]; &queued[0] != &datagram[0] {
 		copy(queued, datagram)
 	}
 	start := len(b.arena)
 	b.arena = b.arena[:start+len(datagram)]
-	if count := len(b.messages); count > 0 && b.messages[count-1].canAppend(address, len(datagram)) {
+	if count := len(b.messages); count > 0 && b.messages[count-1].canAppend(route, len(datagram)) {
 		last := &b.messages[count-1]
 		last.data = last.data[:len(last.data)+len(datagram)]
 		return
 	}
-	b.messages = append(b.messages, message{address, b.arena[start:], len(datagram)})
+	b.messages = append(b.messages, message{route, b.arena[start:], len(datagram)})
 }
 
 // Flush sends every queued datagram, and returns how many the system has refused since the last call.
@@ -72,7 +70,7 @@ func (b *Batch) writeMessages() {
 	b.arena, b.messages = b.arena[:0], b.messages[:0]
 }
 
-func (m *message) canAppend(address netip.AddrPort, byteCount int) bool {
-	return m.address == address && byteCount <= m.segmentBytes &&
+func (m *message) canAppend(route Route, byteCount int) bool {
+	return m.route == route && byteCount <= m.segmentBytes &&
 		len(m.data)%m.segmentBytes == 0 && len(m.data) < maxSegmentCount*m.segmentBytes
 }

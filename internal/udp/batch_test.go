@@ -32,11 +32,11 @@ func createDatagrams(sizes ...int) (datagrams [][]byte) {
 
 func addDatagrams(batch *Batch, destination netip.AddrPort, datagrams [][]byte) {
 	for _, datagram := range datagrams {
-		batch.Add(destination, datagram)
+		batch.Add(Route{AddrPort: destination}, datagram)
 	}
 }
 
-func requireDatagrams(t *testing.T, receiver, sender *Socket, expected [][]byte) {
+func requireDatagrams(t *testing.T, receiver *Socket, source netip.AddrPort, expected [][]byte) {
 	t.Helper()
 	var actual [][]byte
 	for deadline := time.Now().Add(30 * time.Second); len(actual) < len(expected); {
@@ -44,7 +44,7 @@ func requireDatagrams(t *testing.T, receiver, sender *Socket, expected [][]byte)
 		datagrams, _, err := receiver.ReadBatch()
 		require.NoError(t, err)
 		for _, datagram := range datagrams {
-			require.Equal(t, sender.LocalAddress(), datagram.Source)
+			require.Equal(t, Route{AddrPort: source}, datagram.Source)
 			actual = append(actual, bytes.Clone(datagram.Data))
 		}
 	}
@@ -64,8 +64,8 @@ func TestFlushDeliversInOrderAroundFailingDestination(t *testing.T) {
 				}
 				require.Equal(t, len(datagrams), batch.Flush())
 
-				requireDatagrams(t, first, sender, datagrams)
-				requireDatagrams(t, last, sender, datagrams)
+				requireDatagrams(t, first, sender.LocalAddress(), datagrams)
+				requireDatagrams(t, last, sender.LocalAddress(), datagrams)
 			})
 		}
 	}
@@ -80,7 +80,7 @@ func TestLargeBatchKeepsOrderAcrossEveryLimit(t *testing.T) {
 	datagrams, batch := createDatagrams(sizes...), sender.NewBatch()
 	addDatagrams(batch, receiver.LocalAddress(), datagrams)
 	require.Zero(t, batch.Flush())
-	requireDatagrams(t, receiver, sender, datagrams)
+	requireDatagrams(t, receiver, sender.LocalAddress(), datagrams)
 }
 
 func TestEqualSizesAndOneShorterShareAMessage(t *testing.T) {

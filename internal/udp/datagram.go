@@ -2,13 +2,12 @@
 // segmentation offload (GSO), and does not allocate. Other Unix systems make one call per datagram.
 package udp
 
-import "net/netip"
-
 // MaxDatagramBytes is the size of the largest datagram. A longer one is received truncated.
 const MaxDatagramBytes = 1500
 
 // Datagram is one received datagram.
 type Datagram struct {
-	Source netip.AddrPort
+	// Source is the route of a reply.
+	Source Route
 	Data   []byte
 }

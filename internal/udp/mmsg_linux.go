@@ -26,6 +26,22 @@ type segmentControl struct {
 	segmentBytes uint16
 }
 
+// sendControl holds the control messages of one message. Either may be absent.
+type sendControl struct {
+	segment segmentControl
+	source  [maxAddressControlBytes]byte
+}
+
+func (c *sendControl) encode(m *message) (start *byte, byteCount int) {
+	byteCount = copy(c.source[:], m.route.getSourceControl())
+	if len(m.data) <= m.segmentBytes {
+		return &c.source[0], byteCount
+	}
+	c.segment.Level, c.segment.Type, c.segment.segmentBytes = unix.SOL_UDP, unix.UDP_SEGMENT, uint16(m.segmentBytes)
+	c.segment.SetLen(unix.CmsgLen(int(unsafe.Sizeof(c.segment.segmentBytes))))
+	return (*byte)(unsafe.Pointer(c)), int(unsafe.Offsetof(c.source)) + byteCount
+}
+
 // socketAddress holds a struct sockaddr_in or sockaddr_in6.
 type socketAddress [unix.SizeofSockaddrInet6]byte
 
@@ -90,19 +106,24 @@ func (c *messageCall) transferMessages(headerCount int) (messageCount int, errno
 
 type batchReader struct {
 	call      *messageCall
+	routes    routeCache
 	headers   [datagramsPerRead]messageHeader
 	vectors   [datagramsPerRead]unix.Iovec
 	addresses [datagramsPerRead]socketAddress
+	controls  [datagramsPerRead][maxAddressControlBytes]byte
 	datagrams [datagramsPerRead]Datagram
 	buffers   [datagramsPerRead][MaxDatagramBytes]byte
 }
 
 func newBatchReader(rawConn syscall.RawConn) *batchReader {
-	r := &batchReader{}
+	r := &batchReader{routes: routeCache{}}
 	r.call = newMessageCall(rawConn, unix.SYS_RECVMMSG, &r.headers[0])
 	for i := range r.headers {
 		r.vectors[i] = unix.Iovec{Base: &r.buffers[i][0], Len: MaxDatagramBytes}
-		r.headers[i].Msghdr = unix.Msghdr{Name: &r.addresses[i][0], Namelen: unix.SizeofSockaddrInet6, Iov: &r.vectors[i], Iovlen: 1}
+		r.headers[i].Msghdr = unix.Msghdr{
+			Name: &r.addresses[i][0], Namelen: unix.SizeofSockaddrInet6, Iov: &r.vectors[i], Iovlen: 1,
+			Control: &r.controls[i][0], Controllen: maxAddressControlBytes,
+		}
 	}
 	return r
 }
@@ -113,7 +134,10 @@ func (r *batchReader) readBatch() (datagrams []Datagram, hasMore bool, err error
 		return nil, false, os.NewSyscallError("recvmmsg", errno)
 	}
 	for i := range count {
-		r.datagrams[i] = Datagram{Source: r.addresses[i].decode(), Data: r.buffers[i][:r.headers[i].byteCount]}
+		header := &r.headers[i]
+		route := r.routes.getRoute(r.addresses[i].decode(), r.controls[i][:header.Controllen])
+		r.datagrams[i] = Datagram{Source: route, Data: r.buffers[i][:header.byteCount]}
+		header.Controllen = maxAddressControlBytes // The kernel has overwritten it.
 	}
 	return r.datagrams[:count], count == datagramsPerRead, nil
 }
@@ -124,7 +148,7 @@ type batchWriter struct {
 	useGSO    bool
 	headers   [messagesPerFlush]messageHeader
 	addresses [messagesPerFlush]socketAddress
-	controls  [messagesPerFlush]segmentControl
+	controls  [messagesPerFlush]sendControl
 	vectors   [messagesPerFlush]unix.Iovec
 	// unsegmented is the buffer of splitMessages.
 	unsegmented []message
@@ -159,7 +183,7 @@ func (w *batchWriter) splitMessages(messages []message) []message {
 	w.unsegmented = w.unsegmented[:0]
 	for _, m := range messages {
 		for datagram := range slices.Chunk(m.data, m.segmentBytes) {
-			w.unsegmented = append(w.unsegmented, message{m.address, datagram, len(datagram)})
+			w.unsegmented = append(w.unsegmented, message{m.route, datagram, len(datagram)})
 		}
 	}
 	return w.unsegmented
@@ -168,19 +192,16 @@ func (w *batchWriter) splitMessages(messages []message) []message {
 // encodeHeaders encodes as many leading messages as fit.
 func (w *batchWriter) encodeHeaders(messages []message) (headerCount int) {
 	headerCount = min(len(messages), messagesPerFlush)
-	for i, m := range messages[:headerCount] {
-		w.addresses[i].encode(m.address)
+	for i := range headerCount {
+		m := &messages[i]
+		w.addresses[i].encode(m.route.AddrPort)
 		w.vectors[i].Base = &m.data[0]
 		w.vectors[i].SetLen(len(m.data))
 		header := &w.headers[i].Msghdr
 		*header = unix.Msghdr{Name: &w.addresses[i][0], Namelen: unix.SizeofSockaddrInet6, Iov: &w.vectors[i], Iovlen: 1}
-		if len(m.data) > m.segmentBytes {
-			control := &w.controls[i]
-			control.Level, control.Type, control.segmentBytes = unix.SOL_UDP, unix.UDP_SEGMENT, uint16(m.segmentBytes)
-			control.SetLen(unix.CmsgLen(int(unsafe.Sizeof(control.segmentBytes))))
-			header.Control = (*byte)(unsafe.Pointer(control))
-			header.SetControllen(int(unsafe.Sizeof(*control)))
-		}
+		control, controlBytes := w.controls[i].encode(m)
+		header.Control = control
+		header.SetControllen(controlBytes)
 	}
 	return headerCount
 }

@@ -31,8 +31,8 @@ func TestBatchWriterDelivers(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			socket := openSocket(t, Listen, "127.0.0.1:0")
 			datagrams := createDatagrams(700, 700, 20)
-			require.Zero(t, createWriter(socket).writeMessages([]message{{socket.LocalAddress(), slices.Concat(datagrams...), 700}}))
-			requireDatagrams(t, socket, socket, datagrams)
+			require.Zero(t, createWriter(socket).writeMessages([]message{{Route{AddrPort: socket.LocalAddress()}, slices.Concat(datagrams...), 700}}))
+			requireDatagrams(t, socket, socket.LocalAddress(), datagrams)
 		})
 	}
 }

@@ -12,41 +12,46 @@ import (
 )
 
 // WriteTo sends one datagram. It blocks while the socket's buffer is full.
-func (s *Socket) WriteTo(datagram []byte, address netip.AddrPort) error {
+func (s *Socket) WriteTo(datagram []byte, route Route) error {
 	var destination unix.Sockaddr
-	if ip := address.Addr(); ip.Is4() {
-		destination = &unix.SockaddrInet4{Addr: ip.As4(), Port: int(address.Port())}
+	if ip := route.Addr(); ip.Is4() {
+		destination = &unix.SockaddrInet4{Addr: ip.As4(), Port: int(route.Port())}
 	} else {
-		destination = &unix.SockaddrInet6{Addr: ip.As16(), Port: int(address.Port())}
+		destination = &unix.SockaddrInet6{Addr: ip.As16(), Port: int(route.Port())}
 	}
-	return callWithDescriptor(s.rawConn, func(descriptor int) error { return unix.Sendto(descriptor, datagram, 0, destination) })
+	return callWithDescriptor(s.rawConn, func(descriptor int) error {
+		return unix.Sendmsg(descriptor, datagram, []byte(route.getSourceControl()), destination, 0)
+	})
 }
 
 type plainReader struct {
 	rawConn   syscall.RawConn
 	buffer    [MaxDatagramBytes]byte
+	control   [maxAddressControlBytes]byte
+	routes    routeCache
 	datagrams [1]Datagram
 }
 
 func (r *plainReader) readBatch() (datagrams []Datagram, hasMore bool, err error) {
-	var byteCount int
+	var byteCount, controlBytes int
 	var source unix.Sockaddr
 	err = callWithDescriptor(r.rawConn, func(descriptor int) (err error) {
-		byteCount, source, err = unix.Recvfrom(descriptor, r.buffer[:], unix.MSG_DONTWAIT)
+		byteCount, controlBytes, _, source, err = unix.Recvmsg(descriptor, r.buffer[:], r.control[:], unix.MSG_DONTWAIT)
 		return err
 	})
+	var remote netip.AddrPort
 	switch source := source.(type) {
 	case *unix.SockaddrInet4:
-		r.datagrams[0].Source = netip.AddrPortFrom(netip.AddrFrom4(source.Addr), uint16(source.Port))
+		remote = netip.AddrPortFrom(netip.AddrFrom4(source.Addr), uint16(source.Port))
 	case *unix.SockaddrInet6:
-		r.datagrams[0].Source = netip.AddrPortFrom(netip.AddrFrom16(source.Addr), uint16(source.Port))
+		remote = netip.AddrPortFrom(netip.AddrFrom16(source.Addr), uint16(source.Port))
 	default:
 		if errors.Is(err, unix.EAGAIN) {
 			err = nil
 		}
 		return nil, false, err
 	}
-	r.datagrams[0].Data = r.buffer[:byteCount]
+	r.datagrams[0] = Datagram{Source: r.routes.getRoute(remote, r.control[:controlBytes]), Data: r.buffer[:byteCount]}
 	return r.datagrams[:], true, nil
 }
 
@@ -57,7 +62,7 @@ type plainWriter struct {
 func (w plainWriter) writeMessages(messages []message) (failedDatagramCount int) {
 	for _, m := range messages {
 		for datagram := range slices.Chunk(m.data, m.segmentBytes) {
-			if w.socket.WriteTo(datagram, m.address) != nil {
+			if w.socket.WriteTo(datagram, m.route) != nil {
 				failedDatagramCount++
 			}
 		}

@@ -71,12 +71,17 @@ func ListenPlain(address netip.AddrPort) (*Socket, error) {
 	if err := errors.Join(conn.SetReadBuffer(socketBufferBytes), conn.SetWriteBuffer(socketBufferBytes)); err != nil {
 		return nil, err
 	}
+	if address.Addr().IsUnspecified() {
+		if err := enableDestinationControl(conn, address.Addr().Is4()); err != nil {
+			return nil, fmt.Errorf("enable destination addresses on %s: %w", address, err)
+		}
+	}
 	s := &Socket{address: conn.LocalAddr().(*net.UDPAddr).AddrPort()}
 	if s.file, err = duplicateAsBlocking(conn); err != nil {
 		return nil, fmt.Errorf("duplicate the socket on %s: %w", address, err)
 	}
 	s.rawConn, err = s.file.SyscallConn()
-	s.reader, s.newWriter = &plainReader{rawConn: s.rawConn}, func() writer { return plainWriter{s} }
+	s.reader, s.newWriter = &plainReader{rawConn: s.rawConn, routes: routeCache{}}, func() writer { return plainWriter{s} }
 	return s, err
 }
 
