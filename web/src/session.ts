@@ -154,6 +154,7 @@ export class Session extends Emitter<SessionEvents> {
         return this.#handleAttached(effect.welcome, effect.epoch, effect.roster);
       case "applied":
         this.#room.applyEvent(effect.event, effect.roster);
+        this.#routeReceivers();
         return this.emit("roomEvent", effect.event);
       case "completed":
         return this.#calls.completeCall(effect.outcome);
@@ -225,7 +226,10 @@ export class Session extends Emitter<SessionEvents> {
     this.#driver?.media.setSources(new Map(unmutedTracks.map((track) => [track.id, track.source])));
   }
 
+  /** During a planned handover, the previous owner may still send a track that the session has unsubscribed from. */
   #routeReceivers(): void {
-    for (const track of this.#room.tracks.values()) track.setReceiver(this.#driver?.media.findReceiver(track.id));
+    for (const track of this.#room.tracks.values()) {
+      track.setReceiver(track.subscribed ? this.#driver?.media.findReceiver(track.id) : undefined);
+    }
   }
 }

@@ -1452,6 +1452,7 @@ var Session = class extends Emitter {
         return this.#handleAttached(effect.welcome, effect.epoch, effect.roster);
       case "applied":
         this.#room.applyEvent(effect.event, effect.roster);
+        this.#routeReceivers();
         return this.emit("roomEvent", effect.event);
       case "completed":
         return this.#calls.completeCall(effect.outcome);
@@ -1511,8 +1512,11 @@ var Session = class extends Emitter {
     const unmutedTracks = [...this.#localTracks.values()].filter((track) => !track.muted);
     this.#driver?.media.setSources(new Map(unmutedTracks.map((track) => [track.id, track.source])));
   }
+  /** During a planned handover, the previous owner may still send a track that the session has unsubscribed from. */
   #routeReceivers() {
-    for (const track of this.#room.tracks.values()) track.setReceiver(this.#driver?.media.findReceiver(track.id));
+    for (const track of this.#room.tracks.values()) {
+      track.setReceiver(track.subscribed ? this.#driver?.media.findReceiver(track.id) : void 0);
+    }
   }
 };
 export {

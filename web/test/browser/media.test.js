@@ -45,6 +45,21 @@ test("mute and unsubscribe stop a track, and their opposites restart it in the s
   await student.assertContinuity();
 });
 
+for (const [type, identity] of Object.entries({ unsubscribed: "student", unpublished: "tutor" })) {
+  test(`an ${type} track does not play although a node still sends it`, async () => {
+    const relay = await fixture.startRelay();
+    const [tutor, student] = await fixture.joinPair({ relay });
+    const videoId = await student.page.evaluate(() => application.findPlayer("video").track.id);
+    const stream = await student.page.evaluateHandle(() => application.findPlayer("video").element.srcObject);
+    // The node does not know of the replaced event, like the previous owner in a planned handover.
+    const replaceMute = (event) => (event.type === "muted" ? { ...event, type, identity, track_id: videoId } : event);
+    relay.inspectMessage = (_, message) => ({ ...message, events: message.events?.map(replaceMute) });
+    await tutor.page.evaluate(() => application.session.setMuted(application.localTracks.audio, true));
+    await student.waitForEvent({ type, track_id: videoId });
+    assert.equal(await stream.evaluate((stream) => stream.getTracks().length), 0);
+  });
+}
+
 test("a participant without tracks shares a screen twice and leaves", async () => {
   const tutor = await fixture.joinRoom("tutor", { kinds: [] });
   const student = await fixture.joinRoom("student", { kinds: [] });
