@@ -11,6 +11,7 @@ import (
 
 // The store's fence stops a stale owner's writes, but not its forwarding. Nodes therefore also exchange
 // owner records directly: a claimer with the room's predecessors, and a degraded node with any other.
+// The driver delivers no message of a node with another store id.
 const (
 	// exchangeInterval separates the exchanges with one node.
 	exchangeInterval = 100 * time.Millisecond
@@ -20,8 +21,8 @@ const (
 
 // Exchange is the Input with which a peer sends its owner records of some rooms. It gets one SendExchangeReply.
 type Exchange struct {
-	// Incarnation is the expected receiver. Another one may use a different store, whose revisions are not
-	// comparable, so it replies without merging Ownerships.
+	// Incarnation is the expected receiver. Another one replies without merging Ownerships: it may have started
+	// after a rollback of the store, which keeps the store's id but makes revisions incomparable.
 	Incarnation string            `json:"incarnation"`
 	Ownerships  []store.Ownership `json:"ownerships"`
 	// Tag belongs to the receiver's driver.
@@ -126,7 +127,7 @@ func (a *Agent) handleExchange(exchange Exchange) {
 func (a *Agent) handleExchangeResult(result ExchangeResult) {
 	target := result.Request.Target
 	a.exchangeTargets[target.Incarnation].call.finish()
-	// A node that reaches the store relies on its watch: a predecessor's address may now belong to a node of another store.
+	// A node that reaches the store relies on its watch: a predecessor may have revisions from before a rollback of the store.
 	if a.degraded {
 		a.mergeOwnerships(result.Reply.Ownerships...)
 	}

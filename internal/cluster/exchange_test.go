@@ -49,8 +49,8 @@ func TestClaimerWithTheStoreIgnoresTheRecordsOfAReply(t *testing.T) {
 	f := newFixture(t, peerA)
 	f.stepAgent(cluster.Handover{Rooms: []cluster.RoomID{f.setOwner(peerA, store.ClaimCreate)}, Reason: store.ClaimHandover})
 	f.requireClaim(store.ClaimHandover)
-	absentInOtherStore := []store.Ownership{{Room: roomName, Revision: f.watchRevision + 1000}}
-	f.stepAgent(cluster.ExchangeResult{Request: filterEffects[cluster.SendExchange](f)[0], Reply: cluster.ExchangeReply{Ownerships: absentInOtherStore}})
+	beforeRollback := []store.Ownership{{Room: roomName, Revision: f.watchRevision + 1000}}
+	f.stepAgent(cluster.ExchangeResult{Request: filterEffects[cluster.SendExchange](f)[0], Reply: cluster.ExchangeReply{Ownerships: beforeRollback}})
 	require.Empty(t, filterRoomInputs[owner.Stop](f))
 	require.Len(t, filterRoomInputs[owner.PredecessorsStopped](f), 1)
 }

@@ -39,6 +39,7 @@ type node struct {
 	self        store.Node
 	logger      *slog.Logger
 	store       store.Store
+	storeID     string
 	engine      *forward.Engine
 	signaling   *signaling.Server
 	peers       *peer.Client
@@ -117,9 +118,9 @@ func runIncarnation(ctx context.Context, config Config, credentials *credentials
 	return context.Cause(n.ctx)
 }
 
-func newNode(config Config, credentials *credentials, roomStore store.Store, engine *forward.Engine) (n *node, err error) {
+func newNode(config Config, credentials *credentials, roomStore *etcdstore.Store, engine *forward.Engine) (n *node, err error) {
 	n = &node{
-		config: config, logger: config.Logger, credentials: credentials, engine: engine,
+		config: config, logger: config.Logger, credentials: credentials, engine: engine, storeID: roomStore.ID(),
 		self: store.Node{
 			Node:    protocol.Node{Name: config.Name, Incarnation: rand.Text(), URL: config.AdvertisedURL},
 			PeerURL: config.AdvertisedPeerURL,
@@ -143,7 +144,7 @@ func newNode(config Config, credentials *credentials, roomStore store.Store, eng
 	if n.webhooks, err = webhook.NewSender(config.WebhookURL, config.Key); err != nil {
 		return nil, err
 	}
-	n.peers, err = peer.NewClient(config.Key, config.Name, credentials.dialTLS)
+	n.peers, err = peer.NewClient(config.Key, config.Name, n.storeID, credentials.dialTLS)
 	return n, err
 }
 

@@ -28,8 +28,9 @@ type Client struct {
 	timeout time.Duration
 }
 
-// NewClient returns a client that identifies itself as the node name. It uses tlsConfig for https URLs.
-func NewClient(key auth.Key, name string, tlsConfig *tls.Config) (*Client, error) {
+// NewClient returns a client that identifies itself as the node name of the store storeID, which GetStatus
+// does not need. It uses tlsConfig for https URLs.
+func NewClient(key auth.Key, name, storeID string, tlsConfig *tls.Config) (*Client, error) {
 	token, err := key.DeriveSecret(tokenPurpose)
 	if err != nil {
 		return nil, err
@@ -38,7 +39,7 @@ func NewClient(key auth.Key, name string, tlsConfig *tls.Config) (*Client, error
 		http: &http.Client{Transport: &http.Transport{
 			IdleConnTimeout: idleTimeout, TLSClientConfig: tlsConfig, TLSHandshakeTimeout: cluster.ProbeTimeout,
 		}},
-		header:  http.Header{"Authorization": {"Bearer " + token}, "User-Agent": {"rsfu/" + name}},
+		header:  http.Header{"Authorization": {"Bearer " + token}, "User-Agent": {"rsfu/" + name}, storeHeader: {storeID}},
 		timeout: cluster.ProbeTimeout,
 	}, nil
 }
@@ -53,6 +54,9 @@ func (c *Client) SendProbe(ctx context.Context, send cluster.SendProbe) cluster.
 	switch {
 	case err == nil && incarnation == send.Target.Incarnation:
 		return cluster.ProbeAlive
+	case incarnation != "" && incarnation != send.Target.Incarnation:
+		// This includes the refusal by a node of another store.
+		return cluster.ProbeCrashed
 	case err == nil, errors.Is(err, syscall.ECONNREFUSED), errors.Is(err, syscall.ECONNRESET):
 		// A second reset comes from a proxy in front of a closed port.
 		return cluster.ProbeCrashed
@@ -92,12 +96,13 @@ func (c *Client) call(ctx context.Context, timeout time.Duration, method, url st
 		return "", err
 	}
 	defer response.Body.Close()
+	incarnation = response.Header.Get(incarnationHeader)
 	if response.StatusCode >= http.StatusMultipleChoices {
 		text, _ := io.ReadAll(io.LimitReader(response.Body, 256))
-		return "", fmt.Errorf("%s returned %s: %s", url, response.Status, bytes.TrimSpace(text))
+		return incarnation, fmt.Errorf("%s returned %s: %s", url, response.Status, bytes.TrimSpace(text))
 	}
 	if output != nil {
 		err = json.NewDecoder(response.Body).Decode(output)
 	}
-	return response.Header.Get(incarnationHeader), err
+	return incarnation, err
 }

@@ -11,11 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/admin"
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/mailbox"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
+
+const clusterStoreID = "store-1"
 
 var clusterKey = auth.GenerateKey()
 
@@ -23,7 +26,7 @@ var clusterKey = auth.GenerateKey()
 func startPeer(t *testing.T) (*httptest.Server, *mailbox.Mailbox[cluster.Input]) {
 	t.Helper()
 	inputs := mailbox.New[cluster.Input]()
-	handler, err := NewHandler(clusterKey, "current", func(input cluster.Input) { inputs.Put(input) }, func() any { return "ready" }, nil)
+	handler, err := NewHandler(clusterKey, "current", clusterStoreID, func(input cluster.Input) { inputs.Put(input) }, func() any { return "ready" }, nil)
 	require.NoError(t, err)
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
@@ -38,7 +41,7 @@ func newTestClient(t *testing.T, key auth.Key) *Client {
 // newTLSClient returns a client whose timeouts do not expire on a loaded machine.
 func newTLSClient(t *testing.T, key auth.Key, config *tls.Config) *Client {
 	t.Helper()
-	client, err := NewClient(key, "node-1", config)
+	client, err := NewClient(key, "node-1", clusterStoreID, config)
 	require.NoError(t, err)
 	client.timeout = 30 * time.Second
 	client.http.Transport.(*http.Transport).TLSHandshakeTimeout = 0
@@ -69,7 +72,7 @@ func TestProbeOfClosedPortIsCrashed(t *testing.T) {
 func TestProbeThatTimesOutIsSilent(t *testing.T) {
 	server := httptest.NewUnstartedServer(nil) // listens but never accepts, like a paused process
 	defer server.Close()
-	client, err := NewClient(clusterKey, "node-1", nil)
+	client, err := NewClient(clusterKey, "node-1", clusterStoreID, nil)
 	require.NoError(t, err)
 	require.Equal(t, cluster.ProbeSilent, client.SendProbe(t.Context(), newProbe("http://"+server.Listener.Addr().String(), "current")))
 }
@@ -91,6 +94,23 @@ func TestWrongKeyIsUnauthorized(t *testing.T) {
 	require.Equal(t, cluster.ProbeSilent, client.SendProbe(t.Context(), send))
 	require.ErrorContains(t, client.SendHandover(t.Context(), cluster.SendHandover{Target: send.Target}), "401 Unauthorized")
 	require.ErrorContains(t, client.GetStatus(t.Context(), server.URL, new(string)), "does not match this node's key")
+	require.Empty(t, inputs.TakeAll())
+}
+
+func TestEveryMessageFromAnotherStoreIsRefused(t *testing.T) {
+	server, inputs := startPeer(t)
+	for _, storeID := range []string{"store-2", ""} {
+		client, probe := newTestClient(t, clusterKey), newProbe(server.URL, "previous")
+		client.header.Set(storeHeader, storeID)
+		require.Equal(t, cluster.ProbeCrashed, client.SendProbe(t.Context(), probe))
+		expected := `store id "` + storeID + `" differs`
+		require.ErrorContains(t, client.SendHandover(t.Context(), cluster.SendHandover{Target: probe.Target}), expected)
+		_, err := client.SendExchange(t.Context(), cluster.SendExchange{Target: probe.Target})
+		require.ErrorContains(t, err, expected)
+		_, err = client.SendCommand(t.Context(), probe.Target, admin.Command{Draining: new(true)})
+		require.ErrorContains(t, err, expected)
+		require.NoError(t, client.GetStatus(t.Context(), server.URL, new(string)))
+	}
 	require.Empty(t, inputs.TakeAll())
 }
 

@@ -1,9 +1,10 @@
 // Package peer is the HTTP API between nodes: probes, handover requests, owner records, admin commands and a status document.
-// Every request carries a bearer token that is derived from the cluster's key.
+// Every request carries a bearer token that is derived from the cluster's key, and the id of the sender's store.
 package peer
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 
 	"github.com/wovenleaf/rsfu/auth"
@@ -19,22 +20,26 @@ const (
 	tokenPurpose = "peer"
 	// incarnationHeader names the incarnation that wrote a response.
 	incarnationHeader = "Rsfu-Incarnation"
+	// storeHeader has the id of the store that the sender of a request uses.
+	storeHeader = "Rsfu-Store"
 	// maxRequestBytes holds a probe with 30,000 waiting sessions.
 	maxRequestBytes = 4 << 20
 )
 
-// NewHandler returns the peer API of incarnation. It passes requests to deliver, which must not
-// block, and serves the result of getStatus as JSON.
-func NewHandler(key auth.Key, incarnation string, deliver func(cluster.Input), getStatus func() any, execute CommandExecutor) (http.Handler, error) {
+// NewHandler returns the peer API of incarnation, which uses the store storeID. It passes requests to deliver,
+// which must not block, and serves the result of getStatus as JSON.
+func NewHandler(key auth.Key, incarnation, storeID string, deliver func(cluster.Input), getStatus func() any, execute CommandExecutor) (http.Handler, error) {
 	token, err := key.DeriveSecret(tokenPurpose)
 	if err != nil {
 		return nil, err
 	}
+	messages := http.NewServeMux()
+	messages.Handle(probePath, newInputHandler[cluster.Probe](deliver))
+	messages.Handle(handoverPath, newInputHandler[cluster.Handover](deliver))
+	messages.Handle(exchangePath, newExchangeHandler(deliver))
+	messages.Handle(commandPath, execute)
 	mux := http.NewServeMux()
-	mux.Handle("POST "+probePath, newInputHandler[cluster.Probe](deliver))
-	mux.Handle("POST "+handoverPath, newInputHandler[cluster.Handover](deliver))
-	mux.Handle("POST "+exchangePath, newExchangeHandler(deliver))
-	mux.Handle("POST "+commandPath, execute)
+	mux.Handle("POST /", requireStore(storeID, messages))
 	mux.HandleFunc("GET "+statusPath, func(response http.ResponseWriter, _ *http.Request) {
 		writeJSON(response, getStatus())
 	})
@@ -42,6 +47,18 @@ func NewHandler(key auth.Key, incarnation string, deliver func(cluster.Input), g
 		response.Header().Set(incarnationHeader, incarnation)
 		mux.ServeHTTP(response, request)
 	})), nil
+}
+
+// requireStore refuses the nodes of another store, whose epochs and revisions are not comparable. They call
+// this address if it belonged to one of their peers, as after the store was lost and recreated.
+func requireStore(storeID string, next http.Handler) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		if senderStoreID := request.Header.Get(storeHeader); senderStoreID != storeID {
+			http.Error(response, fmt.Sprintf("sender's store id %q differs from this node's, %q", senderStoreID, storeID), http.StatusMisdirectedRequest)
+			return
+		}
+		next.ServeHTTP(response, request)
+	}
 }
 
 func newInputHandler[T cluster.Input](deliver func(cluster.Input)) http.HandlerFunc {

@@ -27,7 +27,7 @@ func generateHost(t *testing.T) *certificate.Host {
 
 func TestCertificateErrorIsNotACrash(t *testing.T) {
 	host, foreignHost := generateHost(t), generateHost(t)
-	handler, err := NewHandler(clusterKey, "current", func(cluster.Input) {}, nil, nil)
+	handler, err := NewHandler(clusterKey, "current", clusterStoreID, func(cluster.Input) {}, nil, nil)
 	require.NoError(t, err)
 	server := httptest.NewUnstartedServer(handler)
 	server.Listener = tls.NewListener(server.Listener, host.NewServerConfig())

@@ -61,7 +61,7 @@ func (c *testCluster) readRoom() *room.Restored {
 
 // getStatus returns that of node 0.
 func (c *testCluster) getStatus() (status node.Status) {
-	peers, err := peer.NewClient(c.Key, "test", nil)
+	peers, err := peer.NewClient(c.Key, "test", "", nil)
 	require.NoError(c.t, err)
 	waitUntil(c.t, "the node reports its status", func() bool {
 		return peers.GetStatus(c.t.Context(), "http://"+c.Nodes[0].PeerAddress, &status) == nil

@@ -56,7 +56,7 @@ func (c *securedCluster) checkPrivatePagesAreNotPublic(h *host) {
 	}
 	key, err := auth.ReadKeyFile(filepath.Join(c.directory, "rsfu-secrets/shared/cluster.key"))
 	require.NoError(c.t, err)
-	withoutCertificate, err := peer.NewClient(key, "test", c.clientTLS)
+	withoutCertificate, err := peer.NewClient(key, "test", "", c.clientTLS)
 	require.NoError(c.t, err)
 	assert.Error(c.t, withoutCertificate.GetStatus(c.t.Context(), "https://"+h.peerAddress, new(any)))
 }

@@ -21,7 +21,7 @@ const (
 
 // sampleClusterPeriodically takes the first sample at the start of the phase.
 func (t *timeline) sampleClusterPeriodically() error {
-	peers, err := peer.NewClient(t.cluster.Key, "load", nil)
+	peers, err := peer.NewClient(t.cluster.Key, "load", "", nil)
 	if err != nil {
 		return err
 	}

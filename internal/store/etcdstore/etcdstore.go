@@ -55,8 +55,8 @@ type Store struct {
 	// cancelGroups ends the requests of committer, which belong to no single caller.
 	cancelGroups context.CancelFunc
 	logger       *slog.Logger
-	// identity is the value of identityKey that Open found or created.
-	identity string
+	// identity is the value of identityKey that Open found or created, and id is the store id in it.
+	identity, id string
 
 	mutex sync.Mutex
 	// knownRevision is the highest revision that any response has shown to be committed.
@@ -86,6 +86,11 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	return s, nil
 }
 
+// ID returns the store's random id.
+func (s *Store) ID() string {
+	return s.id
+}
+
 // Close closes the connections. End the contexts of Watch and RunCompaction first.
 func (s *Store) Close() error {
 	s.cancelGroups()
@@ -97,8 +102,10 @@ func (s *Store) loadIdentity(ctx context.Context) error {
 		response, err := s.readOrCreateIdentity(ctx)
 		if err == nil {
 			entry := response.Responses[len(response.Responses)-1].GetResponseRange().Kvs[0]
-			s.identity, s.knownRevision = string(entry.Value), response.Header.Revision
-			return decodeRecord(entry, &recordpb.Identity{})
+			var record recordpb.Identity
+			err = decodeRecord(entry, &record)
+			s.identity, s.id, s.knownRevision = string(entry.Value), record.GetStoreId(), response.Header.Revision
+			return err
 		}
 		if !sleep(ctx, retryInterval) {
 			return err

@@ -112,6 +112,7 @@ func TestReplacedStoreIsLost(t *testing.T) {
 	require.NoError(t, member.Wipe())
 	require.NoError(t, member.Start(t.Context()))
 	replacement := openStore(t, member.Address)
+	require.NotEqual(t, s.ID(), replacement.ID())
 	require.Equal(t, commit.Fence, storetest.ClaimRoom(t, replacement, "room", 0), "only the store id must differ")
 	waitForError(t, store.ErrStoreLost, func() error { return s.Commit(t.Context(), commit) })
 	storetest.RequireLog(t, replacement, "room", store.Log{})
