@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 
 	"github.com/pion/rtp"
@@ -22,8 +23,8 @@ var pathStates = map[mediaclient.State]clientstate.PathState{
 type mediaTransport struct {
 	*mediaclient.Conn
 	nodeName atomic.Pointer[string]
-	// sending belongs to the driver's goroutine.
-	sending []table.Stream
+	// The streams belong to the driver's goroutine.
+	sending, receiving []table.Stream
 }
 
 // sendRoute is a clientstate.SelectTransports for the goroutines that write packets.
@@ -61,6 +62,16 @@ func (t *mediaTransport) writeRTP(track *LocalTrack, packet *rtp.Packet) error {
 	return t.WriteRTP(track.id, packet)
 }
 
+func (t *mediaTransport) setStreams(sending, receiving []table.Stream) {
+	t.sending, t.receiving = sending, receiving
+	t.SetStreams(sending, receiving)
+}
+
+func (t *mediaTransport) stopReceiving(trackID string) {
+	hasTrackID := func(stream table.Stream) bool { return stream.TrackID == trackID }
+	t.setStreams(t.sending, slices.DeleteFunc(slices.Clone(t.receiving), hasTrackID))
+}
+
 func (d *driver) executeMediaEffect(effect clientstate.Effect) {
 	switch effect := effect.(type) {
 	case clientstate.ConfigureTransport:
@@ -72,6 +83,10 @@ func (d *driver) executeMediaEffect(effect clientstate.Effect) {
 			for _, stream := range route.current.sending {
 				d.session.requestKeyframe(stream.TrackID)
 			}
+		}
+	case clientstate.StopReceiving:
+		if restricted := d.transports[effect.TransportID]; restricted != nil {
+			restricted.stopReceiving(effect.TrackID)
 		}
 	case clientstate.RebindTransport:
 		if current := d.transports[d.selection.CurrentID]; current != nil {
@@ -105,8 +120,7 @@ func (d *driver) configureTransport(configure clientstate.ConfigureTransport) {
 		configured.Conn = mediaclient.Connect(d.buildMediaConfig(configured, configure))
 	}
 	configured.nodeName.Store(new(configure.Node.Name))
-	configured.sending = configure.Sending
-	configured.SetStreams(configure.Sending, configure.Receiving)
+	configured.setStreams(configure.Sending, configure.Receiving)
 }
 
 func (d *driver) buildMediaConfig(configured *mediaTransport, configure clientstate.ConfigureTransport) mediaclient.Config {

@@ -93,7 +93,7 @@ It ran 300 clients through about 35 overlapping episodes on 8 cores. Three of th
   reply, and ignored that reply. It now updates the table.
 - Two injected loss bursts were not repaired. With the driver's own stalls they made gaps of 404 and 504 ms, which a receiver treats as an outage and does not NACK.
 
-## Open
+## An unsubscribe that the old owner never learns of
 Four of five further runs passed. In the fifth, the old owner was cut off from the store during a move, and a subscriber received a track for 1.8 s after its unsubscribe was acknowledged.
-We infer that the reply never arrived. Removing the downlink when the table freezes was tried before (commit 2d87d08 undid it), because an unsubscribe that is then refused loses packets.
-The client could instead drop what its previous transport delivers for a track to which it no longer subscribes.
+The client assumed that the old owner enforces every event of its own epoch. That stopped being true when commit 2d87d08 kept the downlink in the frozen table, because an unsubscribe that
+is then refused would lose packets. Closing the previous transport would lose the other tracks' packets, so the client now drops only that track there.

@@ -94,7 +94,7 @@ func (f *fixture) receiveFromOwner(message protocol.ServerMessage) {
 
 // receiveWelcome accepts the Hello of generation with a new transport.
 func (f *fixture) receiveWelcome(generation uint64, epoch int64, welcome protocol.Welcome) {
-	welcome.Room, welcome.Identity, welcome.Sequence, welcome.TransportID = "algebra", "alice", 1, generation
+	welcome.Room, welcome.Identity, welcome.Sequence, welcome.TransportID = "algebra", "alice", max(welcome.Sequence, 1), generation
 	f.stepClient(buildReceived(generation, epoch, protocol.ServerMessage{Welcome: &welcome}))
 }
 

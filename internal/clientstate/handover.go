@@ -26,15 +26,26 @@ type handover struct {
 	selection     SelectTransports
 }
 
-// closePreviousTransportBefore keeps the old owner, whose table is frozen, from bypassing event.
-func (c *Client) closePreviousTransportBefore(event protocol.Event) {
-	switch event.Type {
+// restrictPreviousTransport keeps the old owner, whose table is frozen, from bypassing event.
+func (c *Client) restrictPreviousTransport(event protocol.Event) {
+	isFromOldOwner := event.Sequence <= c.welcome.Sequence && event.Epoch != c.primary.epoch
+	switch {
+	case c.handover.previousID == 0 || !canStopStream(event.Type):
+	case !isFromOldOwner:
+		c.closePreviousTransport()
+	case event.Type == protocol.EventUnsubscribed && event.Identity == c.welcome.Identity:
+		// The old owner enforces its other events at once, but this one only if the store's reply reaches it.
+		c.emit(StopReceiving{TransportID: c.handover.previousID, TrackID: event.TrackID})
+	}
+}
+
+func canStopStream(eventType protocol.EventType) bool {
+	switch eventType {
 	case protocol.EventMuted, protocol.EventUnpublished, protocol.EventUnsubscribed, protocol.EventLeft, protocol.EventReplaced,
 		protocol.EventModeratorMuted, protocol.EventGrantsChanged:
-		// The old owner enforces its own events.
-		if event.Sequence > c.welcome.Sequence || event.Epoch == c.primary.epoch {
-			c.closePreviousTransport()
-		}
+		return true
+	default:
+		return false
 	}
 }
 

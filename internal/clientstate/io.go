@@ -87,6 +87,12 @@ type ConfigureTransport struct {
 	Sending, Receiving []table.Stream
 }
 
+// StopReceiving makes a transport drop the packets of one track.
+type StopReceiving struct {
+	TransportID uint64
+	TrackID     string
+}
+
 // RebindTransport moves the current transport to a new socket.
 type RebindTransport struct{}
 
@@ -149,6 +155,7 @@ func (Dial) isEffect()               {}
 func (Send) isEffect()               {}
 func (Close) isEffect()              {}
 func (ConfigureTransport) isEffect() {}
+func (StopReceiving) isEffect()      {}
 func (RebindTransport) isEffect()    {}
 func (VerifyTransport) isEffect()    {}
 func (CloseTransport) isEffect()     {}

@@ -99,7 +99,7 @@ func (c *Client) applyEvents(events []protocol.Event) {
 			c.end(fmt.Errorf("node %s broke the protocol: %w", c.welcome.Node.Name, err))
 			return
 		}
-		c.closePreviousTransportBefore(event)
+		c.restrictPreviousTransport(event)
 		c.reportModeration(before, event)
 		c.emit(Applied{Event: event})
 	}

@@ -107,6 +107,21 @@ func TestPreviousTransportIsClosedBeforeALaterEventIsApplied(t *testing.T) {
 	require.Contains(t, effects[:eventIndex], clientstate.CloseTransport{TransportID: joinGeneration})
 }
 
+func TestReplayedUnsubscribeStopsOnlyItsTrackOnThePreviousTransport(t *testing.T) {
+	f := newFixture(t)
+	generation := f.connectStandby()
+	f.stepClient(buildReceived(generation, nextEpoch, protocol.ServerMessage{Promotion: true}))
+	f.receiveWelcome(generation, nextEpoch, protocol.Welcome{Node: buildNode(standbyURL), Handover: protocol.HandoverPrepare, Sequence: 4})
+	camera := protocol.Track{ID: "bob-camera", Kind: protocol.KindVideo}
+	f.stepClient(buildReceived(generation, nextEpoch, protocol.ServerMessage{Events: []protocol.Event{
+		{Sequence: 2, Epoch: firstEpoch, Type: protocol.EventJoined, Identity: "bob", Participant: &protocol.Participant{Identity: "bob", Tracks: []protocol.Track{camera}}},
+		{Sequence: 3, Epoch: firstEpoch, Type: protocol.EventUnsubscribed, Identity: "bob", TrackID: microphone.ID},
+		{Sequence: 4, Epoch: firstEpoch, Type: protocol.EventUnsubscribed, Identity: "alice", TrackID: camera.ID},
+	}}))
+	require.Equal(t, []clientstate.StopReceiving{{TransportID: joinGeneration, TrackID: camera.ID}}, filterEffects[clientstate.StopReceiving](f))
+	require.Empty(t, filterEffects[clientstate.CloseTransport](f))
+}
+
 func TestPublisherSwitchesAfterATimeoutWithoutTheSwitchPhase(t *testing.T) {
 	f := newFixture(t)
 	generation := f.startPlannedHandover()
