@@ -12,6 +12,9 @@ const (
 
 	// PingInterval is the time between two Pings of a client.
 	PingInterval = 500 * time.Millisecond
+	// HelloHeartbeatInterval is the time between two Heartbeats while a Hello has no reply. It is a third of
+	// the time for which a client waits for a message after its Hello.
+	HelloHeartbeatInterval = 500 * time.Millisecond
 	// NegotiationTimeout is how long an offer may be unanswered on a working connection before its
 	// sender discards the transport.
 	NegotiationTimeout = 3 * time.Second

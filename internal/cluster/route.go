@@ -13,8 +13,7 @@ import (
 
 const (
 	// holdTimeout is how long a Hello is held. It exceeds every wait of the ownership rules.
-	holdTimeout           = 5 * time.Second
-	holdHeartbeatInterval = 500 * time.Millisecond
+	holdTimeout = 5 * time.Second
 	// routeRetryDelay follows a store operation that failed or changed nothing.
 	routeRetryDelay = 100 * time.Millisecond
 )
@@ -169,7 +168,7 @@ func (a *Agent) keepHolding(held *heldHello) (holding bool) {
 		return false
 	}
 	if a.uptime >= held.nextHeartbeatAt {
-		held.nextHeartbeatAt = a.uptime + holdHeartbeatInterval
+		held.nextHeartbeatAt = a.uptime + protocol.HelloHeartbeatInterval
 		a.replyToHello(held, protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{}})
 	}
 	return true

@@ -114,7 +114,7 @@ func (o *Owner) handleWriteResult(err error) {
 	case o.finalMessage == nil:
 		o.publishCommit(resolved)
 	case o.isTableFrozen():
-		o.effects.Table = o.outgoing.savedTable
+		o.updateFrozenTable(resolved.batch.State)
 	}
 }
 

@@ -12,32 +12,27 @@ func (o *Owner) freezeTableIfHandedOver() {
 		return
 	}
 	o.outgoing.frozenUntil = o.uptime + frozenTableDuration
-	o.effects.Table = o.buildTable()
-	if o.write == nil || o.write.batch == nil {
-		return
-	}
-	// The batch in flight may have been saved before the claim, so the table omits what that removes.
-	for _, session := range o.sessions {
-		if session.transport != nil {
+	o.outgoing.frozenSessions = slices.DeleteFunc(o.sessions, func(session *session) bool { return session.transport == nil })
+	if o.write != nil && o.write.batch != nil {
+		// The batch in flight may have been saved before the claim, so the table omits what that removes.
+		for _, session := range o.outgoing.frozenSessions {
 			session.transport.entry = restrictEntry(o.buildTableEntry(session), session, o.write.batch.State)
 		}
 	}
-	o.effects.Table = o.buildTable()
-	o.outgoing.savedTable = o.buildTableForState(o.write.batch.State)
+	o.effects.Table = o.buildTable(o.outgoing.frozenSessions)
 }
 
-// buildTableForState overwrites the transports' subscriptions, so only an Owner that is stopping may call it.
-func (o *Owner) buildTableForState(state room.State) *table.Table {
-	defer func(committed room.State) { o.state = committed }(o.state)
-	o.state = state
-	for _, session := range o.sessions {
-		if _, live := state.FindSession(session.hash); !live {
-			session.transport = nil
-		} else if session.transport != nil {
-			o.refreshSubscriptions(session)
-		}
+// updateFrozenTable applies the batch that was in flight at the claim, once the store reports it as saved.
+func (o *Owner) updateFrozenTable(saved room.State) {
+	o.state = saved
+	sessions := slices.DeleteFunc(o.outgoing.frozenSessions, func(session *session) bool {
+		_, live := saved.FindSession(session.hash)
+		return !live
+	})
+	for _, session := range sessions {
+		o.refreshSubscriptions(session)
 	}
-	return o.buildTable()
+	o.effects.Table = o.buildTable(sessions)
 }
 
 // restrictEntry removes the streams of entry, which may be nil, that state mutes or whose track or

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/forward/table"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -44,8 +43,8 @@ type outgoingHandover struct {
 	requested   bool
 	requestedAt time.Duration
 	frozenUntil time.Duration
-	// savedTable replaces the frozen table if the batch that was in flight turns out to be saved.
-	savedTable *table.Table
+	// frozenSessions are those in the frozen table.
+	frozenSessions []*session
 }
 
 func (o *Owner) handlePrepareHandover(request PrepareHandover) {

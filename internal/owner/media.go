@@ -79,16 +79,19 @@ func (o *Owner) refreshMedia(events []protocol.Event) {
 
 func (o *Owner) refreshSubscriptions(session *session) {
 	transport := session.transport
-	transport.subscriptions = transport.subscriptions[:0]
+	transport.entry, o.tableChanged = nil, true
+	o.trackBuffer = o.trackBuffer[:0]
 	for track := range o.state.Subscriptions(session.identity) {
-		subscription := negotiation.Track{ID: track.ID, Video: track.Kind.IsVideo(), SyncGroup: o.syncGroups[track.ID]}
-		transport.subscriptions = append(transport.subscriptions, subscription)
+		o.trackBuffer = append(o.trackBuffer, negotiation.Track{ID: track.ID, Video: track.Kind.IsVideo(), SyncGroup: o.syncGroups[track.ID]})
 	}
+	if slices.Equal(o.trackBuffer, transport.subscriptions) {
+		return
+	}
+	transport.subscriptions = append(transport.subscriptions[:0], o.trackBuffer...)
 	transport.negotiator.SetIntent(transport.subscriptions)
 	if !transport.needsOffer {
-		transport.intentChangedAt = o.uptime
+		transport.needsOffer, transport.intentChangedAt = true, o.uptime
 	}
-	transport.needsOffer, transport.entry, o.tableChanged = true, nil, true
 }
 
 // startNegotiation continues or begins negotiation on a connection that was just welcomed.

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/negotiation"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/runclock"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -79,8 +80,9 @@ type Owner struct {
 	tableChanged bool
 	// hasPublishedCommit lasts until the end of the Step.
 	hasPublishedCommit bool
-	// isVideoByTrackID is the buffer of filterSubscribed.
+	// isVideoByTrackID is the buffer of filterSubscribed, and trackBuffer that of refreshSubscriptions.
 	isVideoByTrackID map[string]bool
+	trackBuffer      []negotiation.Track
 	// finalMessage is set once the room is lost, released or deleted, and answers every later Attach.
 	finalMessage *protocol.ServerMessage
 	// predecessorsStopped records the input of that name, and forwardingStopped the effect.

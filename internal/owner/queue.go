@@ -12,9 +12,6 @@ import (
 // snapshot together below the store's request size.
 const maxBatchRecords = 128
 
-// joinHeartbeatInterval is a third of the time for which a client waits for a message after its Hello.
-const joinHeartbeatInterval = 500 * time.Millisecond
-
 // command is a join, a request or a moderation that has not committed.
 type command struct {
 	// hash and identity are those of a join or a request.
@@ -101,7 +98,7 @@ func (o *Owner) decideRequest(batch *room.BatchBuilder, command *command) (outco
 func (o *Owner) sendJoinHeartbeats() {
 	send := func(commands []command) {
 		for index, command := range commands {
-			if command.join != nil && o.uptime-command.heartbeatAt >= joinHeartbeatInterval {
+			if command.join != nil && o.uptime-command.heartbeatAt >= protocol.HelloHeartbeatInterval {
 				commands[index].heartbeatAt = o.uptime
 				o.sendMessage(command.join.Connection, protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{}})
 			}

@@ -10,14 +10,14 @@ import (
 
 func (o *Owner) publishTable() {
 	if o.tableChanged {
-		o.tableChanged, o.effects.Table = false, o.buildTable()
+		o.tableChanged, o.effects.Table = false, o.buildTable(o.sessions)
 	}
 }
 
-func (o *Owner) buildTable() *table.Table {
+func (o *Owner) buildTable(sessions []*session) *table.Table {
 	next := BuildStandbyTable(o.standbys)
-	next.Transports = slices.Grow(next.Transports, len(o.sessions))
-	for _, session := range o.sessions {
+	next.Transports = slices.Grow(next.Transports, len(sessions))
+	for _, session := range sessions {
 		if session.transport == nil {
 			continue
 		}

@@ -116,7 +116,7 @@ func (b *BatchBuilder) Request(hash SecretHash, request protocol.Request) (outco
 		return protocol.Outcome{}, false
 	}
 	if err := b.checkRequest(session, request); err != nil {
-		return b.RejectRequest(hash, request.ID, err)
+		return b.appendRejection(session, request.ID, err), true
 	}
 	event := protocol.Event{Type: eventTypeByAction[request.Action], Identity: session.Identity, RequestID: request.ID}
 	switch request.Action {
@@ -138,11 +138,16 @@ func (b *BatchBuilder) Request(hash SecretHash, request protocol.Request) (outco
 // RejectRequest is Request with the outcome err.
 func (b *BatchBuilder) RejectRequest(hash SecretHash, requestID uint64, err *protocol.Error) (outcome protocol.Outcome, decided bool) {
 	session, isNext := b.findRequester(hash, requestID)
-	if isNext {
-		outcome = protocol.Outcome{RequestID: requestID, Error: err}
-		b.appendRecord(Record{Rejection: &Rejection{Identity: session.Identity, Outcome: outcome}})
+	if !isNext {
+		return protocol.Outcome{}, false
 	}
-	return outcome, isNext
+	return b.appendRejection(session, requestID, err), true
+}
+
+func (b *BatchBuilder) appendRejection(session *Session, requestID uint64, err *protocol.Error) protocol.Outcome {
+	outcome := protocol.Outcome{RequestID: requestID, Error: err}
+	b.appendRecord(Record{Rejection: &Rejection{Identity: session.Identity, Outcome: outcome}})
+	return outcome
 }
 
 // findRequester returns the live session with hash, and whether requestID is its next one.
