@@ -21,16 +21,16 @@ const (
 	minConcurrentAuditsPerWorker = 2
 )
 
-// timeoutPerAudit extends the common deadline of the observers' joins.
+// timeoutPerAudit extends the common deadline of the observers' joins and leaves.
 const timeoutPerAudit = time.Second
 
 func (s *service) AuditRooms(concurrency int, _ *none) error {
 	s.observers = s.newObservers()
-	joinContext, cancel := context.WithTimeout(context.Background(), wait.SettleTimeout+timeoutPerAudit*time.Duration(len(s.observers)/concurrency))
+	sessionContext, cancel := context.WithTimeout(context.Background(), wait.SettleTimeout+timeoutPerAudit*time.Duration(len(s.observers)/concurrency))
 	defer cancel()
 	var source store.Store
 	if len(s.target.StoreEndpoints) > 0 {
-		etcd, err := s.target.openStore(joinContext)
+		etcd, err := s.target.openStore(sessionContext)
 		if err != nil {
 			return err
 		}
@@ -41,18 +41,27 @@ func (s *service) AuditRooms(concurrency int, _ *none) error {
 	audits, ctx := errgroup.WithContext(context.Background())
 	audits.SetLimit(concurrency)
 	for _, observer := range s.observers {
-		audits.Go(func() error {
-			_ = observer.Join(joinContext) // the history records a failure, which is a violation
-			observer.RecordRoster()
-			audit, err := readAudit(ctx, source, observer.Plan.Room)
-			if err != nil {
-				return fmt.Errorf("audit room %s: %w", observer.Plan.Room, err)
-			}
-			s.recorder.RecordAudit(observer.Plan.Room, audit)
-			return nil
-		})
+		audits.Go(func() error { return s.auditRoom(ctx, sessionContext, source, observer) })
 	}
 	return audits.Wait()
+}
+
+// auditRoom does nothing once ctx has ended. sessionContext limits the observer's join and leave, whose
+// failures the history records. The observer leaves, because a run can have far more rooms than the
+// cluster can hold sessions.
+func (s *service) auditRoom(ctx, sessionContext context.Context, source store.Store, observer *participant.Participant) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	_ = observer.Join(sessionContext)
+	observer.RecordRoster()
+	audit, err := readAudit(ctx, source, observer.Plan.Room)
+	if err != nil {
+		return fmt.Errorf("audit room %s: %w", observer.Plan.Room, err)
+	}
+	s.recorder.RecordAudit(observer.Plan.Room, audit)
+	_ = observer.Leave(sessionContext)
+	return nil
 }
 
 // newObservers returns one participant for each room that somebody tried to join.
