@@ -49,7 +49,7 @@ type loadRunCommand struct {
 
 func (c *loadRunCommand) Help() string {
 	return "Built-in scenarios: " + strings.Join(scenarios.ListNames(), ", ") + ".\n\n" +
-		"The exit status is 0 if every promise held, 1 on a violation, and 2 if the run could not be made."
+		"The exit status is 0 if every promise held, 1 on a violation, and 2 if the run could not be made or completed."
 }
 
 func (c *loadRunCommand) Run(ctx context.Context) error {
@@ -69,7 +69,7 @@ func (c *loadRunCommand) Run(ctx context.Context) error {
 		return err
 	}
 	result, err := runner.RunSeries(ctx, loaded, options, c.Runs, os.Stdout)
-	if err != nil {
+	if err != nil && !errors.Is(err, report.ErrIncomplete) {
 		return err
 	}
 	return errors.Join(c.Output.writeResult(&result), c.writeHTML(&result), c.Remote.writeSamples(&result))
@@ -135,7 +135,7 @@ func (c *loadCheckCommand) Run() error {
 		return err
 	}
 	verdict, err := runner.CheckHistory(c.Directory)
-	if err != nil {
+	if err != nil && !errors.Is(err, report.ErrIncomplete) {
 		return err
 	}
 	return c.Output.writeResult(&verdict)
@@ -145,6 +145,7 @@ func (c *loadCheckCommand) Run() error {
 type loadResult interface {
 	FormatSummary() string
 	CountViolations() int
+	GetFailure() error
 }
 
 type reportFlag struct {
@@ -162,7 +163,8 @@ func prepareOutputPath(flagName, path string) error {
 	return nil
 }
 
-// writeResult prints the summary, writes the report, and returns a violationError if a promise was broken.
+// writeResult prints the summary, writes the report, and returns a violationError if a promise was broken,
+// or else the failure of an incomplete run.
 func (f reportFlag) writeResult(result loadResult) error {
 	fmt.Print(result.FormatSummary())
 	if f.Report != "" {
@@ -177,7 +179,7 @@ func (f reportFlag) writeResult(result loadResult) error {
 	if count := result.CountViolations(); count > 0 {
 		return violationError{count}
 	}
-	return nil
+	return result.GetFailure()
 }
 
 type violationError struct{ count int }

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -23,6 +24,9 @@ const (
 	// expiryTimeout is how long after the resume window a stable owner may take to expire a session.
 	expiryTimeout = 15 * time.Second
 )
+
+// ErrMissingAudit is the only error with which Check also returns a valid Result.
+var ErrMissingAudit = errors.New("the audit is missing")
 
 // Check judges the history in directory. It holds one room per processor in memory. An incomplete
 // or malformed history is an error.
@@ -58,7 +62,12 @@ func Check(directory string) (Result, error) {
 	if err := group.Wait(); err != nil {
 		return Result{}, err
 	}
-	return MergeResults(results), nil
+	total := MergeResults(results)
+	if count := total.UnauditedRoomCount; count > 0 {
+		return total, fmt.Errorf("%w for %d of %d rooms, so checks %d, %d, %d and %d did not compare their events with an observer and the store",
+			ErrMissingAudit, count, len(run.Rooms), checkStateKept, checkAcknowledged, checkCrashDurability, checkOneOrder)
+	}
+	return total, nil
 }
 
 // runChecks replays the logs first, because that links events, tracks and streams to the clients.
@@ -110,6 +119,7 @@ func MergeResults(results []Result) Result {
 			total.Checks[i].CaseCount += check.CaseCount
 			total.Checks[i].ViolationCount += check.ViolationCount
 		}
+		total.UnauditedRoomCount += result.UnauditedRoomCount
 		total.Measurements.add(result.Measurements)
 	}
 	slices.SortStableFunc(total.Violations, func(a, b Violation) int { return cmp.Compare(a.Check, b.Check) })

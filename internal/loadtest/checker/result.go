@@ -14,6 +14,8 @@ type Result struct {
 	// Checks[i] describes check i+1.
 	Checks       [CheckCount]CheckResult
 	Measurements Measurements
+	// UnauditedRoomCount is the number of rooms whose final state was not checked.
+	UnauditedRoomCount int
 }
 
 // Violation is one failure of a check.

@@ -49,6 +49,9 @@ func buildRoom(name string, run *history.Run, faults []history.Fault, records []
 			return nil, fmt.Errorf("record %d: %w", i+1, err)
 		}
 	}
+	if r.audit == nil {
+		r.skipAudit()
+	}
 	if err := r.validateCompleteness(); err != nil {
 		return nil, err
 	}
@@ -84,10 +87,16 @@ func (r *room) addRecord(record *history.Record) error {
 	return r.clients[record.Client-1].addRecord(record)
 }
 
-func (r *room) validateCompleteness() error {
-	if r.audit == nil {
-		return errors.New("the audit is missing")
+// skipAudit leaves the checks that need neither the store nor the observer, whose join may have been interrupted.
+func (r *room) skipAudit() {
+	r.result.UnauditedRoomCount = 1
+	r.audit = &history.Record{Kind: history.KindAudit, Time: r.quiet.end, Audit: &history.Audit{Skipped: true}}
+	if last := len(r.clients) - 1; last >= 0 && r.clients[last].Observer {
+		r.clients = r.clients[:last]
 	}
+}
+
+func (r *room) validateCompleteness() error {
 	for _, fault := range r.faults {
 		if fault.Client > len(r.clients) {
 			return fmt.Errorf("fault %s names client %d of %d", fault.Action, fault.Client, len(r.clients))
@@ -100,7 +109,7 @@ func (r *room) validateCompleteness() error {
 			return fmt.Errorf("client %q has no join call", c.Identity)
 		case isLive && c.roster == nil:
 			return fmt.Errorf("live client %q has no final roster", c.Identity)
-		case isLive && !hasObserver:
+		case isLive && !hasObserver && r.result.UnauditedRoomCount == 0:
 			return errors.New("the observer is missing")
 		}
 	}

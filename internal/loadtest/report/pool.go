@@ -23,6 +23,7 @@ func PoolReports(reports []Report) Report {
 func poolVerdicts(reports []Report) Verdict {
 	run := history.Run{Settings: reports[0].run.Settings}
 	var results []checker.Result
+	var failures []string
 	for i := range reports {
 		verdict := &reports[i].Verdict
 		run.Faults = append(run.Faults, verdict.run.Faults...)
@@ -33,10 +34,13 @@ func poolVerdicts(reports []Report) Verdict {
 			result.Violations[index].Detail = verdict.prefixSeed(violation.Detail)
 		}
 		results = append(results, result)
+		for _, failure := range verdict.Failures {
+			failures = append(failures, verdict.prefixSeed(failure))
+		}
 	}
 	merged := checker.MergeResults(results)
 	pooled := NewVerdict(&run, &merged)
-	pooled.RunCount = len(reports)
+	pooled.RunCount, pooled.Failures = len(reports), failures
 	return pooled
 }
 

@@ -3,12 +3,18 @@
 package report
 
 import (
+	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/loadtest/checker"
 	"github.com/wovenleaf/rsfu/internal/loadtest/distribution"
 	"github.com/wovenleaf/rsfu/internal/loadtest/history"
 )
+
+// ErrIncomplete accompanies a valid Verdict or Report that has Failures.
+var ErrIncomplete = errors.New("the run is incomplete")
 
 // Verdict is the part of a Report that derives from the history alone.
 type Verdict struct {
@@ -19,6 +25,8 @@ type Verdict struct {
 	Violations []checker.Violation     `json:"violations"`
 	Promises   []checker.PromiseResult `json:"promises"`
 	Checks     []checker.CheckResult   `json:"checks"`
+	// Failures are the steps that failed after the measured phase, and the checks that were not made.
+	Failures []string `json:"failures,omitempty"`
 
 	Participants            int `json:"participants"`
 	UnrecoveredParticipants int `json:"unrecovered_participants"`
@@ -201,6 +209,14 @@ func NewVerdict(run *history.Run, result *checker.Result) Verdict {
 			PacketsLost: measured.Unaffected.PacketsLost,
 		},
 	}
+}
+
+// GetFailure returns Failures as one error, or nil for a complete run.
+func (v *Verdict) GetFailure() error {
+	if len(v.Failures) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: %s", ErrIncomplete, strings.Join(v.Failures, "; "))
 }
 
 // CountViolations includes those that Violations omits.

@@ -48,7 +48,7 @@ func readSamples(path string) (Report, error) {
 	}
 	r := *content.Report
 	r.Verdict, r.Samples = NewVerdict(content.Run, content.Result), content.Samples
-	r.Samples.delaysByGroup = content.DelaysByGroup
+	r.Failures, r.Samples.delaysByGroup = content.Report.Failures, content.DelaysByGroup
 	return r, nil
 }
 

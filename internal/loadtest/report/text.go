@@ -154,6 +154,9 @@ func (v *Verdict) writeConclusion(text *strings.Builder) {
 	}
 	fmt.Fprintf(text, "\n%s, %s: %d participants, %d unrecovered, %d violations\n",
 		v.Scenario, v.FormatSeeds(), v.Participants, v.UnrecoveredParticipants, v.CountViolations())
+	for _, failure := range v.Failures {
+		fmt.Fprintf(text, "INCOMPLETE: %s\n", failure)
+	}
 }
 
 // writeRestoreTimes covers either the planned restarts, which interrupt nothing, or all other actions.

@@ -32,6 +32,15 @@ func prepareHistoryDirectory(directory string) error {
 	return nil
 }
 
+// keepHistory moves the history out of the temporary directory, and names destination in a warning.
+func (r *run) keepHistory(destination string) {
+	if err := os.Rename(r.options.HistoryDirectory, destination); err != nil {
+		r.warnf("the history was not kept: %v", err)
+		return
+	}
+	r.warnf("the history of this incomplete run is kept in %s", destination)
+}
+
 func saveLogs(historyDirectory string, targets []*target) error {
 	directory := filepath.Join(historyDirectory, logDirectoryName)
 	if err := os.MkdirAll(directory, 0o755); err != nil {

@@ -20,15 +20,18 @@ type run struct {
 	scenario *scenario.Scenario
 	options  Options
 	cluster  *cluster
+	settings history.Settings
 	recorder *history.Recorder
 	progress *progressLog
 	workers  *worker.Pool
 	// result is written only by the goroutine of executePhases, except for Warnings, which warningMutex guards.
 	result       report.Report
 	warningMutex sync.Mutex
+	// hasMeasured tells that the measured phase ran for its whole duration.
+	hasMeasured bool
 }
 
-// executePhases fills result, except for its verdict. An unexpected exit of a process aborts it.
+// executePhases fills result, except for its verdict and ownership. An unexpected exit of a process aborts it.
 func (r *run) executePhases(ctx context.Context) error {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
@@ -46,9 +49,7 @@ func (r *run) executePhases(ctx context.Context) error {
 			return err
 		}
 	}
-	var err error
-	r.result.Ownership, err = r.cluster.logs.CountOwnershipChanges()
-	return errors.Join(err, r.cluster.checkExits())
+	return r.cluster.checkExits()
 }
 
 func (r *run) joinInitialRooms(ctx context.Context) error {
@@ -77,7 +78,7 @@ func (r *run) runMeasuredPhase(ctx context.Context) error {
 		return err
 	}
 	timeline := startTimeline(ctx, r, start)
-	timeline.waitUntil(r.scenario.Duration)
+	r.hasMeasured = timeline.waitUntil(r.scenario.Duration)
 	r.recorder.MarkPhase(history.MeasureEnd)
 	err = r.finishMeasurement(ctx, baseline)
 

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/loadtest/checker"
@@ -41,46 +42,58 @@ type Options struct {
 }
 
 // Run returns the report of one run, violations included. An error means that the run could not be
-// made, or that a node or store member exited by itself. Run leaves no process and no temporary
-// file behind, also when ctx ends.
+// made, or that a node or store member exited by itself. After the measured phase, every error is a
+// report.ErrIncomplete and comes with the report. Also when ctx ends, Run leaves no process behind, and no
+// temporary file but the history of an incomplete run.
 func Run(ctx context.Context, s *scenario.Scenario, options Options) (report.Report, error) {
 	temporaryDirectory, err := os.MkdirTemp("", "rsfu-load-")
 	if err != nil {
 		return report.Report{}, err
 	}
 	defer os.RemoveAll(temporaryDirectory)
+	isHistoryTemporary := options.HistoryDirectory == ""
 	options.HistoryDirectory = cmp.Or(options.HistoryDirectory, filepath.Join(temporaryDirectory, "history"))
 	if err := prepareHistoryDirectory(options.HistoryDirectory); err != nil {
 		return report.Report{}, err
 	}
 
-	progress := newProgressLog(options.Progress)
-	result, err := recordRun(ctx, s, options, temporaryDirectory, progress)
-	if err != nil {
+	r := &run{scenario: s, options: options, progress: newProgressLog(options.Progress)}
+	if err = r.recordRun(ctx, temporaryDirectory); err != nil && !r.hasMeasured {
 		return report.Report{}, err
 	}
-	progress.printf("Checking the history")
-	if result.Verdict, err = CheckHistory(options.HistoryDirectory); err != nil {
-		return report.Report{}, err
+	r.completeReport(err)
+	if len(r.result.Failures) > 0 && isHistoryTemporary {
+		r.keepHistory(temporaryDirectory + "-history")
 	}
-	result.SummarizeSamples()
-	return result, nil
+	return r.result, r.result.GetFailure()
 }
 
-// recordRun writes the history and returns the report without its verdict.
-func recordRun(ctx context.Context, s *scenario.Scenario, options Options, temporaryDirectory string, progress *progressLog) (_ report.Report, err error) {
-	r := &run{scenario: s, options: options, progress: progress}
-	if r.workers, err = worker.StartPool(s, options.Workers, temporaryDirectory); err != nil {
-		return report.Report{}, err
+// completeReport adds the verdict to the result. recordErr may be nil.
+func (r *run) completeReport(recordErr error) {
+	r.progress.printf("Checking the history")
+	verdict, err := CheckHistory(r.options.HistoryDirectory)
+	if err != nil && !errors.Is(err, report.ErrIncomplete) {
+		verdict = report.NewVerdict(&history.Run{Settings: r.settings}, new(checker.MergeResults(nil)))
+		verdict.Failures = []string{"no check was made, and the figures from the history are missing: " + err.Error()}
+	}
+	if recordErr != nil {
+		verdict.Failures = slices.Insert(verdict.Failures, 0, recordErr.Error())
+	}
+	r.result.Verdict = verdict
+	r.result.SummarizeSamples()
+}
+
+// recordRun writes the history and fills the result, except for its verdict.
+func (r *run) recordRun(ctx context.Context, temporaryDirectory string) (err error) {
+	if r.workers, err = worker.StartPool(r.scenario, r.options.Workers, temporaryDirectory); err != nil {
+		return err
 	}
 	defer func() { err = errors.Join(err, r.workers.Close()) }()
 
-	if options.Remote != nil {
-		err = r.recordRemoteCluster(ctx)
-	} else {
-		err = r.recordLocalCluster(ctx, filepath.Join(temporaryDirectory, "cluster"))
+	if r.options.Remote != nil {
+		return r.recordRemoteCluster(ctx)
 	}
-	return r.result, err
+	return r.recordLocalCluster(ctx, filepath.Join(temporaryDirectory, "cluster"))
 }
 
 func (r *run) recordLocalCluster(ctx context.Context, directory string) (err error) {
@@ -95,10 +108,10 @@ func (r *run) recordLocalCluster(ctx context.Context, directory string) (err err
 
 func (r *run) recordHistory(ctx context.Context, target worker.Target, resumeWindow time.Duration) (err error) {
 	directory := r.options.HistoryDirectory
-	settings := history.Settings{
+	r.settings = history.Settings{
 		Scenario: r.scenario.Name, Seed: r.scenario.Seed, ResumeWindow: resumeWindow, StoreMemberCount: r.scenario.Cluster.StoreMemberCount,
 	}
-	if r.recorder, err = history.Create(directory, settings, &r.workers.Shared.Marks); err != nil {
+	if r.recorder, err = history.Create(directory, r.settings, &r.workers.Shared.Marks); err != nil {
 		return err
 	}
 	if err := r.workers.Configure(ctx, target, directory); err != nil {
@@ -109,18 +122,25 @@ func (r *run) recordHistory(ctx context.Context, target worker.Target, resumeWin
 	finishContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), wait.SettleTimeout)
 	defer cancel()
 	parts, finishErr := r.workers.FinishHistory(finishContext)
-	return errors.Join(cmp.Or(err, finishErr), r.recorder.Close(parts...))
+	ownership, countErr := r.cluster.logs.CountOwnershipChanges()
+	r.result.Ownership = ownership
+	return errors.Join(cmp.Or(err, finishErr), countErr, r.recorder.Close(parts...))
 }
 
-// CheckHistory applies every check to the history in directory.
+// CheckHistory applies every check to the history in directory. If only audits are missing, it returns the
+// verdict with a report.ErrIncomplete.
 func CheckHistory(directory string) (report.Verdict, error) {
 	recorded, err := history.ReadRun(directory)
 	if err != nil {
 		return report.Verdict{}, err
 	}
 	result, err := checker.Check(directory)
-	if err != nil {
+	if err != nil && !errors.Is(err, checker.ErrMissingAudit) {
 		return report.Verdict{}, err
 	}
-	return report.NewVerdict(recorded, &result), nil
+	verdict := report.NewVerdict(recorded, &result)
+	if err != nil {
+		verdict.Failures = []string{err.Error()}
+	}
+	return verdict, verdict.GetFailure()
 }

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -12,7 +13,7 @@ import (
 
 // RunSeries makes runCount runs with consecutive seeds from s.Seed, writes one line per run to output,
 // and returns the pooled report. Each history is in a subdirectory seed-N. runCount must be positive,
-// and with 1 the call equals Run.
+// and with 1 the call equals Run. An incomplete run ends the series, and is pooled with those before it.
 func RunSeries(ctx context.Context, s *scenario.Scenario, options Options, runCount int, output io.Writer) (report.Report, error) {
 	if runCount == 1 {
 		return Run(ctx, s, options)
@@ -29,11 +30,15 @@ func RunSeries(ctx context.Context, s *scenario.Scenario, options Options, runCo
 			runOptions.HistoryDirectory = filepath.Join(options.HistoryDirectory, fmt.Sprintf("seed-%d", seeded.Seed))
 		}
 		result, err := Run(ctx, &seeded, runOptions)
-		if err != nil {
+		if err != nil && !errors.Is(err, report.ErrIncomplete) {
 			return report.Report{}, fmt.Errorf("seed %d: %w", seeded.Seed, err)
 		}
 		fmt.Fprintln(output, result.FormatLine())
 		reports = append(reports, result)
+		if err != nil {
+			break
+		}
 	}
-	return report.PoolReports(reports), nil
+	pooled := report.PoolReports(reports)
+	return pooled, pooled.GetFailure()
 }

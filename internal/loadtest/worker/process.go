@@ -48,7 +48,11 @@ func startProcess(commandLine []string, coreCount int) (*process, error) {
 	return p, nil
 }
 
+// call sends nothing if ctx has ended.
 func (p *process) call(ctx context.Context, method string, argument, result any) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	select {
 	case call := <-p.client.Go(serviceName+"."+method, argument, result, nil).Done:
 		return call.Error
