@@ -35,8 +35,8 @@ type target struct {
 	nextDialAt time.Duration
 	retryDelay time.Duration
 	dialed     bool
-	// nextWaveAt is the earliest dial of an unlikely target that no redirect has named.
-	nextWaveAt time.Duration
+	// waveInterval replaces redialInterval and retryDelay for an unlikely target that no redirect has named.
+	waveInterval time.Duration
 	// incarnation and redirectedAt are set when a redirect names the target.
 	incarnation  string
 	redirectedAt time.Duration
@@ -59,6 +59,10 @@ func (c *Client) startSearch(firstURLs ...string) {
 	}
 	for index, url := range otherURLs {
 		c.search.addTarget(url, c.uptime+time.Duration(1+index/raceWidth)*raceDelay)
+	}
+	targets := c.search.targets
+	for _, target := range targets[min(likelyTargetCount, len(targets)):] {
+		target.waveInterval = time.Duration(len(targets)/raceWidth) * raceDelay
 	}
 }
 
@@ -105,16 +109,15 @@ func (c *Client) advanceSearch() {
 	default:
 		c.startSearch(c.welcome.Node.URL)
 	}
-	for index, target := range c.search.targets {
+	for _, target := range c.search.targets {
 		if c.hasHelloAt(target.url) || c.isOwnerResponsive() && target.url == c.welcome.Node.URL {
 			continue
 		}
 		if c.uptime-target.redirectedAt >= silenceTimeout {
 			c.search.addSuspect(target.incarnation)
 		}
-		if c.uptime >= target.nextDialAt && (index < likelyTargetCount || target.incarnation != "" || c.uptime >= target.nextWaveAt) {
-			target.nextWaveAt = c.uptime + time.Duration(len(c.search.targets)/raceWidth)*raceDelay
-			target.dialed, target.nextDialAt = true, c.uptime+redialInterval
+		if c.uptime >= target.nextDialAt {
+			target.dialed, target.nextDialAt = true, c.uptime+max(redialInterval, target.waveInterval)
 			c.startAttempt(target.url)
 		}
 	}
@@ -139,6 +142,7 @@ func (c *Client) followRedirect(redirect protocol.Redirect) {
 	// A repeated redirect keeps the schedule, so that nodes with outdated caches cause no tight loop.
 	if target := c.search.addTarget(redirect.Node.URL, c.uptime); isNews || target.incarnation != redirect.Node.Incarnation {
 		target.incarnation, target.redirectedAt, target.nextDialAt = redirect.Node.Incarnation, c.uptime, c.uptime
+		target.waveInterval = 0
 	}
 }
 
@@ -147,7 +151,7 @@ func (c *Client) recordFailure(url string) {
 	if c.search == nil {
 		return
 	}
-	if target := c.search.findTarget(url); target != nil {
+	if target := c.search.findTarget(url); target != nil && target.waveInterval == 0 {
 		c.search.addSuspect(target.incarnation)
 		jitter := time.Duration(c.config.Random.Int64N(int64(target.retryDelay / 2)))
 		target.nextDialAt, target.retryDelay = c.uptime+target.retryDelay+jitter, min(2*target.retryDelay, redialInterval)

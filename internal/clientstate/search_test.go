@@ -2,6 +2,7 @@ package clientstate_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -75,15 +76,42 @@ func TestEventsAndOutcomesWithAStaleEpochAreIgnored(t *testing.T) {
 	require.Empty(t, filterEffects[clientstate.Completed](f))
 }
 
-func TestLongSeedListIsDialedInRepeatedWaves(t *testing.T) {
-	var urls []string
+// newLongSeedListFixture returns a client that has been dialing 60 silent seeds for 10 s.
+func newLongSeedListFixture(t *testing.T) (f *fixture, urls []string) {
+	t.Helper()
 	for index := range 60 {
 		urls = append(urls, "ws://seed-"+strconv.Itoa(index))
 	}
-	f := &fixture{t: t, now: time.Unix(1_800_000_000, 0), client: clientstate.New(clientstate.Config{URLs: urls, Random: rand.New(rand.NewPCG(1, 1))})}
+	f = &fixture{t: t, now: time.Unix(1_800_000_000, 0), client: clientstate.New(clientstate.Config{URLs: urls, Random: rand.New(rand.NewPCG(1, 1))})}
 	f.advanceTime(10 * time.Second)
+	return f, urls
+}
+
+func TestLongSeedListIsDialedInRepeatedWaves(t *testing.T) {
+	for _, seedsRefuse := range []bool{false, true} {
+		f, urls := newLongSeedListFixture(t)
+		var dialedURLs []string
+		for range 60 {
+			f.effects = nil
+			f.advanceTime(100 * time.Millisecond)
+			for _, dial := range filterEffects[clientstate.Dial](f) {
+				if seedsRefuse {
+					f.stepClient(clientstate.Closed{Generation: dial.Generation})
+				}
+			}
+			dialedURLs = append(dialedURLs, f.listDialedURLs()...)
+		}
+		require.Subset(t, dialedURLs, urls)
+		require.LessOrEqual(t, len(dialedURLs), 6*22)
+	}
+}
+
+func TestLastSeedIsRedialedAtTheShortIntervalOnceARedirectNamesIt(t *testing.T) {
+	f, urls := newLongSeedListFixture(t)
+	dials, dialedURLs := filterEffects[clientstate.Dial](f), f.listDialedURLs()
+	lastURL := slices.MaxFunc(urls, func(a, b string) int { return slices.Index(dialedURLs, a) - slices.Index(dialedURLs, b) })
 	f.effects = nil
-	f.advanceTime(6 * time.Second)
-	require.Subset(t, f.listDialedURLs(), urls)
-	require.LessOrEqual(t, len(f.listDialedURLs()), 6*22)
+	f.stepClient(buildReceived(dials[len(dials)-1].Generation, 0, protocol.ServerMessage{Redirect: &protocol.Redirect{Node: buildNode(lastURL)}}))
+	f.advanceTime(1200 * time.Millisecond)
+	require.Len(t, slices.DeleteFunc(f.listDialedURLs(), func(url string) bool { return url != lastURL }), 3)
 }

@@ -28,8 +28,8 @@ interface Target {
   /** Doubles with each failure, up to `REDIAL_INTERVAL_MS`. */
   retryDelay: number;
   isDialed: boolean;
-  /** The earliest dial of an unlikely target that no redirect has named. */
-  nextWaveAt: number;
+  /** Replaces `REDIAL_INTERVAL_MS` and `retryDelay` for an unlikely target that no redirect has named. */
+  waveInterval?: number;
   /** Set, with `redirectedAt`, when a redirect names the target. */
   incarnation?: string;
   redirectedAt: number;
@@ -39,15 +39,13 @@ export function advanceSearch(client: Client): void {
   expireAttempts(client);
   if (isOwnerResponsive(client) && !client.primary?.isDegraded) return cancelSearch(client);
   const search = (client.search ??= createSearch(client, listFirstUrls(client)));
-  for (const [index, [url, target]] of [...search.targets].entries()) {
+  for (const [url, target] of search.targets) {
     const hasHello = client.attempts.some((attempt) => attempt.url === url && attempt.hasSentHello);
     if (hasHello || (isOwnerResponsive(client) && url === client.welcome?.node.url)) continue;
     if (client.uptime - target.redirectedAt >= SILENCE_TIMEOUT_MS) addSuspect(search, target.incarnation);
-    const isLikely = index < LIKELY_TARGET_COUNT || target.incarnation !== undefined;
-    if (client.uptime >= target.nextDialAt && (isLikely || client.uptime >= target.nextWaveAt)) {
-      target.nextWaveAt = client.uptime + Math.floor(search.targets.size / RACE_WIDTH) * RACE_DELAY_MS;
+    if (client.uptime >= target.nextDialAt) {
       target.isDialed = true;
-      target.nextDialAt = client.uptime + REDIAL_INTERVAL_MS;
+      target.nextDialAt = client.uptime + (target.waveInterval ?? REDIAL_INTERVAL_MS);
       startAttempt(client, url);
     }
   }
@@ -62,6 +60,7 @@ export function followRedirect(client: Client, { node, epoch = 0 }: Redirect): v
   if (isNewEpoch || target.incarnation !== node.incarnation) {
     target.incarnation = node.incarnation;
     target.redirectedAt = target.nextDialAt = client.uptime;
+    target.waveInterval = undefined;
   }
 }
 
@@ -70,7 +69,7 @@ export function recordFailure(client: Client, url: string): void {
   const { search, uptime } = client;
   if (!search) return;
   const target = search.targets.get(url);
-  if (target) {
+  if (target && target.waveInterval === undefined) {
     addSuspect(search, target.incarnation);
     target.nextDialAt = uptime + target.retryDelay * (1 + client.config.getRandom() / 2);
     target.retryDelay = Math.min(2 * target.retryDelay, REDIAL_INTERVAL_MS);
@@ -97,6 +96,9 @@ function createSearch({ config, uptime, welcome }: Client, firstUrls: string[]):
   const otherUrls = welcome ? [...(welcome.fallback_urls ?? []), welcome.node.url, ...shuffledSeeds] : shuffledSeeds;
   for (const url of firstUrls.length > 0 ? firstUrls : otherUrls.slice(0, 1)) addTarget(search, url, uptime);
   otherUrls.forEach((url, index) => addTarget(search, url, uptime + (1 + Math.floor(index / RACE_WIDTH)) * RACE_DELAY_MS));
+  for (const target of [...search.targets.values()].slice(LIKELY_TARGET_COUNT)) {
+    target.waveInterval = Math.floor(search.targets.size / RACE_WIDTH) * RACE_DELAY_MS;
+  }
   return search;
 }
 
@@ -106,7 +108,6 @@ function addTarget(search: Search, url: string, firstDialAt: number): Target {
     nextDialAt: firstDialAt,
     retryDelay: FIRST_RETRY_DELAY_MS,
     isDialed: false,
-    nextWaveAt: 0,
     redirectedAt: 0,
   };
   search.targets.set(url, target);

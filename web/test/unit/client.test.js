@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { LocalTrack, Session } from "../../dist/src/index.js";
-import { createClient, stepClient } from "../../dist/src/state/client.js";
+import { stepClient } from "../../dist/src/state/client.js";
 import { TraceRunner } from "../support/trace-runner.js";
 
 async function createJoinedRunner() {
@@ -51,16 +51,4 @@ test("invalid arguments are refused with their name and value", async () => {
   await assert.rejects(join({ timeoutMs: Infinity }), /timeoutMs is Infinity/);
   await assert.rejects(new Session().leave(), /leave was called before join/);
   assert.throws(() => new LocalTrack({ kind: "audio" }, { kind: "screen" }), /kind is "screen" for a source of kind "audio"/);
-});
-
-test("a long seed list is dialed in repeated waves", () => {
-  const urls = Array.from({ length: 60 }, (_, index) => `ws://seed-${index}`);
-  const client = createClient({ ...new TraceRunner().client.config, urls }, 0);
-  const dialedUrls = [];
-  for (let now = 0; now <= 16_000; now += 50) {
-    const dials = stepClient(client, now, []).filter(({ socket }) => socket?.type === "dial");
-    if (now > 10_000) dialedUrls.push(...dials.map(({ socket }) => socket.url));
-  }
-  assert.equal(new Set(dialedUrls).size, urls.length);
-  assert.ok(dialedUrls.length <= 6 * 22, `${dialedUrls.length} dials`);
 });

@@ -1,0 +1,42 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { createClient, stepClient } from "../../dist/src/state/client.js";
+import { TraceRunner } from "../support/trace-runner.js";
+
+const SEED_URLS = Array.from({ length: 60 }, (_, index) => `ws://seed-${index}`);
+
+function createSearchingClient() {
+  return createClient({ ...new TraceRunner().client.config, urls: SEED_URLS }, 0);
+}
+
+/** Steps `client` from `startMs` to `endMs`. Each dial stays unanswered, or fails at once with `seedsRefuse`. */
+function collectDials(client, startMs, endMs, seedsRefuse = false) {
+  const dials = [];
+  let inputs = [];
+  for (let now = startMs + 50; now <= endMs; now += 50) {
+    const newDials = stepClient(client, now, inputs).flatMap(({ socket }) => (socket?.type === "dial" ? [socket] : []));
+    if (seedsRefuse) inputs = newDials.map(({ generation }) => ({ type: "closed", generation }));
+    dials.push(...newDials);
+  }
+  return dials;
+}
+
+for (const seedsRefuse of [false, true]) {
+  test(`a long list of ${seedsRefuse ? "refusing" : "silent"} seeds is dialed in repeated waves`, () => {
+    const client = createSearchingClient();
+    collectDials(client, 0, 10_000, seedsRefuse);
+    const dials = collectDials(client, 10_000, 16_000, seedsRefuse);
+    assert.equal(new Set(dials.map(({ url }) => url)).size, SEED_URLS.length);
+    assert.ok(dials.length <= 6 * 22, `${dials.length} dials`);
+  });
+}
+
+test("the last seed is redialed at the short interval once a redirect names it", () => {
+  const client = createSearchingClient();
+  const dials = collectDials(client, 0, 10_000);
+  const lastUrl = [...new Set(dials.map(({ url }) => url))].at(-1);
+  const message = { redirect: { node: { url: lastUrl, incarnation: "owner" } } };
+  stepClient(client, 10_000, [{ type: "received", generation: dials.at(-1).generation, message }]);
+  assert.equal(collectDials(client, 10_000, 11_200).filter(({ url }) => url === lastUrl).length, 2);
+});
