@@ -51,7 +51,7 @@ func TestSignedClaimsVerifyOnlyWithTheSameKey(t *testing.T) {
 	key := auth.GenerateKey()
 	expected := auth.Claims{
 		Room: "algebra", Identity: "alice", Name: "Alïce", Node: "node-1",
-		Grants: auth.AllGrants(), ExpiresAt: time.Unix(time.Now().Unix()+3600, 0), IssuedAt: time.Unix(1_700_000_000, 0),
+		Grants: auth.AllGrants(), ExpiresAt: time.Unix(time.Now().Unix()+3600, 0), IssuedAt: time.Unix(time.Now().Unix()-60, 0),
 	}
 	token, err := key.Sign(expected)
 	require.NoError(t, err)

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// MaxTokenLifetime limits how far in the future a token may expire. A room remembers an ended
-	// session until its token expires, so this also bounds how long an empty room is stored.
+	// MaxTokenLifetime limits a token's expiry, counted both from now and from its issue time. A room remembers
+	// an ended session until its token expires, so this also bounds how long an empty room is stored.
 	MaxTokenLifetime = 48 * time.Hour
 	// MaxTokenBytes limits an encoded token.
 	MaxTokenBytes = 8 << 10
@@ -152,6 +152,10 @@ func (c Claims) validate(now time.Time) error {
 	if c.ExpiresAt.IsZero() || c.ExpiresAt.Sub(now) > MaxTokenLifetime {
 		errs = append(errs, fmt.Errorf("expiry %s must be set and at most %s from now",
 			c.ExpiresAt.UTC().Format(time.RFC3339), MaxTokenLifetime))
+	}
+	// Such a token would become valid as its expiry approaches, and outlive the removal or closing that revokes it.
+	if !c.IssuedAt.IsZero() && c.ExpiresAt.Sub(c.IssuedAt) > MaxTokenLifetime {
+		errs = append(errs, fmt.Errorf("expiry is %s after iat, the limit is %s", c.ExpiresAt.Sub(c.IssuedAt), MaxTokenLifetime))
 	}
 	return errors.Join(append(errs, c.Grants.Validate())...)
 }

@@ -4,23 +4,41 @@ import (
 	"testing"
 	"time"
 
+	"github.com/golang-jwt/jwt/v5"
 	"github.com/stretchr/testify/require"
 )
 
+// signUnvalidated signs a token as an application's own JWT library would.
+func signUnvalidated(t *testing.T, key Key, issuedAt, expiresAt time.Time) string {
+	t.Helper()
+	material, err := key.toTokenKey().getMaterial()
+	require.NoError(t, err)
+	claims := jwt.MapClaims{"room": "algebra", "sub": "alice", "iat": float64(issuedAt.UnixMilli()) / 1000, "exp": expiresAt.Unix()}
+	token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(material)
+	require.NoError(t, err)
+	return token
+}
+
+func TestTokenCannotOutliveARevocationThatFollowsItsIssue(t *testing.T) {
+	key, issuedAt := GenerateKey(), time.Unix(1_800_000_000, 0)
+	revocationExpiry := issuedAt.Add(MaxTokenLifetime)
+	_, err := key.Verify(signUnvalidated(t, key, issuedAt, revocationExpiry), issuedAt)
+	require.NoError(t, err)
+	_, err = key.Verify(signUnvalidated(t, key, issuedAt, revocationExpiry.Add(time.Hour)), revocationExpiry)
+	require.ErrorContains(t, err, "expiry is 49h0m0s after iat")
+}
+
 func TestIssuedAtKeepsMillisecondsAndIsNotInTheFuture(t *testing.T) {
 	key, now := GenerateKey(), time.Unix(time.Now().Unix(), 123e6)
-	signAndVerify := func(issuedAt time.Time) (Claims, error) {
-		token, err := key.Sign(Claims{Room: "algebra", Identity: "alice", IssuedAt: issuedAt, ExpiresAt: now.Add(time.Hour)})
-		require.NoError(t, err)
-		return key.Verify(token, now)
-	}
 	for _, expected := range []time.Time{now, now.Add(maxClockSkew - time.Second)} {
-		claims, err := signAndVerify(expected)
+		token, err := key.Sign(Claims{Room: "algebra", Identity: "alice", IssuedAt: expected, ExpiresAt: now.Add(time.Hour)})
+		require.NoError(t, err)
+		claims, err := key.Verify(token, now)
 		require.NoError(t, err)
 		require.Equal(t, expected, claims.IssuedAt)
 	}
 	for _, issuedAt := range []time.Time{now.Add(maxClockSkew + time.Second), time.Unix(now.UnixMilli(), 0), time.Unix(-1, 0)} {
-		_, err := signAndVerify(issuedAt)
+		_, err := key.Verify(signUnvalidated(t, key, issuedAt, now.Add(time.Hour)), now)
 		require.ErrorContains(t, err, "expected Unix seconds")
 	}
 }

@@ -21,6 +21,9 @@ as the tokens that it has seen, which ended sessions already do. Grants, removal
 
 That left a hole: an unused token that outlived the used ones could reopen a closed room. Once empty rooms cost only storage (below), a closing got the 48 hours too.
 Two days at the peak rate are 288,000 snapshots, which we estimate at 1 KB each, of a quota of 2 GiB.
+A review measured them, 3 minutes after the closing: 238 bytes for 2 sessions, 581 for 5 sessions and 2 mutes, 3,470 for 40 sessions, and 138,954 at the limits of 1,024
+ended sessions and 1,000 receipts. With rooms of 5, that is 167 MB. It also found a second hole: only `exp` minus the current time was limited, so a token signed days
+ahead became valid later and outlived the 48 hours of a closing or removal. `exp` minus `iat` is now limited too. A token without `iat` cannot be checked that way.
 
 ## Empty rooms
 At first a stored room was always a running room, with a goroutine, 10 ticks a second, an owner record in every node's cache, and a handover in every drain.

@@ -33,6 +33,19 @@ func TestIdleRoomIsReleasedAndItsNextOwnerEnforcesItsBan(t *testing.T) {
 	require.Equal(t, protocol.CodeBanned, f.joinRoom("alice").errorCode)
 }
 
+func TestClosedRoomIsReleasedEarlyAndItsNextOwnerRefusesEarlierTokens(t *testing.T) {
+	f := newFixture(t)
+	f.stepOwner(buildModeration(room.ModerationClose))
+	expectedExpiry := f.now.Add(auth.MaxTokenLifetime)
+	f.advanceTime(owner.IdleTimeout / 2)
+	require.Len(t, f.releases, 1)
+	require.Equal(t, expectedExpiry, f.releases[0].ExpiresAt)
+
+	f.epoch = 0
+	f.startOwner(owner.Config{})
+	require.Equal(t, protocol.CodeTokenRevoked, f.joinRoom("alice").errorCode)
+}
+
 func TestJoinAndCommandThatCrossAReleaseGetRetry(t *testing.T) {
 	f := newFixture(t)
 	f.stepOwner(buildModeration(room.ModerationBan))
