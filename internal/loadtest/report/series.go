@@ -83,35 +83,3 @@ func (r *Report) writeNodes(text *strings.Builder) {
 		fmt.Fprintf(text, "The busiest node ended with %.2f times the mean load\n", r.LoadImbalance)
 	}
 }
-
-// writeTrend shows the samples at each quarter of the measured phase.
-func (r *Report) writeTrend(text *strings.Builder) {
-	const quarterCount = 4
-	if len(r.Series) <= quarterCount {
-		return
-	}
-	fmt.Fprintf(text, "\n%-11s %7s %12s %8s %11s %10s %10s\n", "All nodes", "rooms", "participants", "RSS MiB", "descriptors", "goroutines", "store MiB")
-	for quarter := range quarterCount + 1 {
-		fmt.Fprintln(text, r.Series[(len(r.Series)-1)*quarter/quarterCount].formatTotals())
-	}
-}
-
-func (s ClusterSample) formatTotals() string {
-	var usage ProcessSample
-	var status NodeStatus
-	for _, node := range s.Nodes {
-		usage.RSSBytes += node.RSSBytes
-		usage.Descriptors += node.Descriptors
-		if node.NodeStatus != nil {
-			status.Rooms += node.Rooms
-			status.Participants += node.Participants
-			status.Goroutines += node.Goroutines
-		}
-	}
-	var databaseBytes int64
-	for _, member := range s.StoreMembers {
-		databaseBytes = max(databaseBytes, member.DatabaseBytes)
-	}
-	return fmt.Sprintf("  at %4.0f s %7d %12d %8d %11d %10d %10.1f", s.Seconds, status.Rooms, status.Participants,
-		usage.RSSBytes/bytesPerMiB, usage.Descriptors, status.Goroutines, float64(databaseBytes)/bytesPerMiB)
-}
