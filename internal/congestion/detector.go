@@ -8,16 +8,13 @@ const (
 	minWindowPackets  = 30
 	maxWindowDuration = 500 * time.Millisecond
 
-	// A window is congested if all of its packets waited maxQueueDelay, and the queue grew or overflowed.
+	// A window is congested if all of its packets waited maxQueueDelay longer than stalls explain, and the
+	// queue grew or overflowed.
 	maxQueueDelay = 50 * time.Millisecond
 	// On a path that has been congested, a queue of shallowQueueDelay with this much loss is a small
 	// buffer that overflows.
 	shallowQueueDelay    = 5 * time.Millisecond
 	minOverflowLossCount = 2
-	// A window is also congested, as behind a policer, if it lost both this many packets and this fraction.
-	// A random loss of 5% does that in fewer than 1 of 100 windows.
-	minCongestionLossCount    = 8
-	minCongestionLossFraction = 0.15
 	// One congested window may be a keyframe, an outage or a stall of the receiver.
 	minCongestedWindowCount = 2
 
@@ -25,9 +22,24 @@ const (
 	baseDelayPeriod = 10 * time.Second
 )
 
+// lossThreshold is reached by a window that lost both this many packets and more than this fraction.
+type lossThreshold struct {
+	count    int
+	fraction float64
+}
+
+var (
+	// congestionLoss is congestion even without a queue, as behind a policer. A random loss of 5% reaches it in
+	// fewer than 1 of 100 windows.
+	congestionLoss = lossThreshold{count: 8, fraction: 0.15}
+	// overflowLoss shows that a window's delay comes from a queue, even if there were stalls.
+	overflowLoss = lossThreshold{count: 3, fraction: 0.04}
+)
+
 // detector finds congestion in windows of consecutive packets.
 type detector struct {
 	window               window
+	stalls               stallMeter
 	congestedWindowCount int
 	queueDelay           time.Duration
 	// baseDelays are the least one-way delays, which include the clock offset, of this period and the previous one.
@@ -41,6 +53,10 @@ type window struct {
 	receivedCount, lostCount, byteCount int
 }
 
+func (w window) hasLoss(threshold lossThreshold) bool {
+	return w.lostCount >= threshold.count && float64(w.lostCount) > threshold.fraction*float64(w.lostCount+w.receivedCount)
+}
+
 // addReport returns the rate at which the path delivers, in bits per second, if report completes
 // the evidence that it is congested.
 func (d *detector) addReport(now time.Time, sent sentPacket, report packetReport, isLimited bool) (capacity float64, isCongested bool) {
@@ -51,6 +67,7 @@ func (d *detector) addReport(now time.Time, sent sentPacket, report packetReport
 	}
 	arrival := wrapTime(report.arrivalTime)
 	delay := arrival - sent.sentAt
+	d.stalls.addPacket(arrival, delay)
 	if w.receivedCount++; w.receivedCount == 1 {
 		w.firstArrival, w.minDelay = arrival, delay
 		return 0, false
@@ -70,10 +87,14 @@ func (d *detector) addReport(now time.Time, sent sentPacket, report packetReport
 func (d *detector) endWindow(now time.Time, isLimited bool) {
 	w := d.window
 	queueDelay := w.minDelay.subtract(d.updateBaseDelay(now, w.minDelay))
-	isQueueing := queueDelay >= maxQueueDelay && (queueDelay > d.queueDelay || w.lostCount > 0) ||
+	stallDelay := d.stalls.endWindow()
+	// A limited path gets no allowance for stalls, because a failed probe must show within probeDuration.
+	if isLimited || w.hasLoss(overflowLoss) {
+		stallDelay = 0
+	}
+	isQueueing := queueDelay >= maxQueueDelay+stallDelay && (queueDelay > d.queueDelay || w.lostCount > 0) ||
 		isLimited && queueDelay >= shallowQueueDelay && w.lostCount >= minOverflowLossCount
-	isDropping := w.lostCount >= minCongestionLossCount && float64(w.lostCount) > minCongestionLossFraction*float64(w.lostCount+w.receivedCount)
-	if d.congestedWindowCount++; !isQueueing && !isDropping {
+	if d.congestedWindowCount++; !isQueueing && !w.hasLoss(congestionLoss) {
 		d.congestedWindowCount = 0
 	}
 	d.window, d.queueDelay = window{}, queueDelay

@@ -22,6 +22,9 @@ type modelLink struct {
 	delay, maxQueue time.Duration
 	// stalledUntil delays the receiver's reading.
 	stalledUntil time.Time
+	// senderStalls delay a packet after its send time is recorded. receiverStalls delay it before and after
+	// the propagation delay, as in a process that emulates its link.
+	senderStalls, receiverStalls stallSchedule
 
 	random        *rand.Rand
 	now, idleAt   time.Time
@@ -52,12 +55,14 @@ func (l *modelLink) scheduleEvent(at time.Time, event func()) {
 
 func (l *modelLink) sendPacket(byteCount int) (isDelivered bool) {
 	sequenceNumber := l.estimator.RecordSend(l.now, byteCount)
-	queueDelay := max(l.idleAt.Sub(l.now), 0)
+	sentAt := l.senderStalls.getResumeTime(l.now)
+	queueDelay := max(l.idleAt.Sub(sentAt), 0)
 	if queueDelay > l.maxQueue || l.random.Float64() < l.loss {
 		return false
 	}
-	l.idleAt = l.now.Add(queueDelay + time.Duration(float64(8*(byteCount+packetOverheadBytes))/l.bitrate*float64(time.Second)))
-	l.scheduleEvent(l.idleAt.Add(l.delay), func() {
+	l.idleAt = sentAt.Add(queueDelay + time.Duration(float64(8*(byteCount+packetOverheadBytes))/l.bitrate*float64(time.Second)))
+	arrivalTime := l.receiverStalls.getResumeTime(l.idleAt).Add(l.delay)
+	l.scheduleEvent(l.receiverStalls.getResumeTime(arrivalTime), func() {
 		for l.recorder.RecordArrival(l.now, sequenceNumber); l.recorder.IsFeedbackDue(); {
 			message := l.recorder.AppendFeedback(nil, 1, 2)
 			l.scheduleEvent(l.now.Add(l.delay), func() { l.estimator.ReceiveFeedback(l.now, message) })
