@@ -121,6 +121,7 @@ func (p *peer) changeAddress(address clientAddress) {
 	p.address = address
 	p.engine.index.addAddress(address, p)
 	p.session.Estimator.Reset()
+	p.session.RetransmissionBudget.ResetRoundTrip()
 	if p.handshake != nil {
 		p.handshake.address.Store(&address)
 	}

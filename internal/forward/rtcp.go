@@ -35,6 +35,7 @@ func (p *peer) receiveReports(feedback transport.Feedback) {
 		if d := p.downlinks[report.SSRC]; d != nil {
 			if roundTripTime, ok := d.MeasureRoundTrip(p.router.now, report); ok {
 				p.session.RoundTripTime = roundTripTime
+				p.session.RetransmissionBudget.RecordRoundTrip(roundTripTime)
 			}
 		}
 	}

@@ -25,6 +25,8 @@ type Cache struct {
 	pages       []cachePage
 	packetCount int
 	epoch       time.Time
+	// nextIndex is above all that were added.
+	nextIndex uint64
 	// retention, if not 0, replaces MaxRepairAge as the age up to which a packet must be kept.
 	retention time.Duration
 }
@@ -41,6 +43,8 @@ type cacheEntry struct {
 	timestamp                uint32
 	payloadStart, payloadEnd uint16
 	marker, randomAccess     bool
+	// isLate is true if a packet with a higher index was added first.
+	isLate bool
 }
 
 // SetRetention lets later calls of Add evict the packets that are older than retention, which must be positive.
@@ -59,7 +63,9 @@ func (c *Cache) Add(now time.Time, packet Packet) {
 	page.entries = append(page.entries, cacheEntry{
 		addedAt: addedAt, index: packet.Index, timestamp: packet.Timestamp, marker: packet.Marker, randomAccess: packet.RandomAccess,
 		payloadStart: uint16(len(page.payloads)), payloadEnd: uint16(len(page.payloads) + len(packet.Payload)),
+		isLate: packet.Index < c.nextIndex,
 	})
+	c.nextIndex = max(c.nextIndex, packet.Index+1)
 	page.payloads = append(page.payloads, packet.Payload...)
 	c.packetCount++
 }
@@ -71,9 +77,15 @@ func (c *Cache) Find(now time.Time, index uint64) (packet Packet, found bool) {
 
 // FindRecent is Find for a packet that was added less than maxAge ago.
 func (c *Cache) FindRecent(now time.Time, index uint64, maxAge time.Duration) (packet Packet, found bool) {
+	return c.findPacket(now, index, 0, maxAge)
+}
+
+// findPacket is FindRecent, but also omits a packet that was added out of order less than minLateAge ago.
+func (c *Cache) findPacket(now time.Time, index uint64, minLateAge, maxAge time.Duration) (packet Packet, found bool) {
+	sinceEpoch := now.Sub(c.epoch)
 	for _, page := range slices.Backward(c.pages) {
 		for _, entry := range page.entries {
-			if entry.index == index && now.Sub(c.epoch)-entry.addedAt < maxAge {
+			if age := sinceEpoch - entry.addedAt; entry.index == index && age < maxAge && (!entry.isLate || age >= minLateAge) {
 				return Packet{
 					Index: index, Timestamp: entry.timestamp, Marker: entry.marker, RandomAccess: entry.randomAccess,
 					Payload: page.payloads[entry.payloadStart:entry.payloadEnd],

@@ -1,6 +1,9 @@
 package rtpstream
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // rateLimit allows one event per interval on average, and burst events at once.
 type rateLimit struct {
@@ -35,11 +38,21 @@ func (b *tokenBucket) takeTokens(now time.Time, limit rateLimit, count int) bool
 	return true
 }
 
-// RetransmissionBudget limits the retransmission rate of all Senders of one transport. The zero value
+// RetransmissionBudget limits the retransmissions of all Senders of one transport. The zero value
 // is ready to use.
 type RetransmissionBudget struct {
 	bucket tokenBucket
+	// minRoundTripTime is 0 until the first measurement on the current path.
+	minRoundTripTime time.Duration
 }
+
+// RecordRoundTrip takes a measurement. Only the lowest counts, because a stall inflates the others.
+func (b *RetransmissionBudget) RecordRoundTrip(roundTripTime time.Duration) {
+	b.minRoundTripTime = min(cmp.Or(b.minRoundTripTime, maxNACKInterval), max(roundTripTime, time.Nanosecond))
+}
+
+// ResetRoundTrip discards the measurements when the path changes.
+func (b *RetransmissionBudget) ResetRoundTrip() { b.minRoundTripTime = 0 }
 
 // KeyframeBudget limits one subscriber's keyframe requests for one track. The zero value is full.
 type KeyframeBudget struct {

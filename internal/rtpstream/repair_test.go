@@ -40,6 +40,8 @@ type repairLeg struct {
 	window   ReplayWindow
 	receiver Receiver
 	onPacket func(Packet)
+
+	duplicateCount int
 }
 
 func (l *repairLeg) forwardPacket(source Packet) {
@@ -54,6 +56,8 @@ func (l *repairLeg) sendPacket(packet Packet) {
 		if l.window.Accept(packet.Index) {
 			l.receiver.Receive(l.now, packet)
 			l.onPacket(packet)
+		} else {
+			l.duplicateCount++
 		}
 	})
 }
@@ -74,16 +78,17 @@ func (l *repairLeg) serveNACK(nack *rtcp.TransportLayerNack) {
 	}
 }
 
-// countUnrepairedPackets sends 50 packets a second over an uplink and a downlink, and returns how many
-// of the first repairPacketCount never arrive.
-func countUnrepairedPackets(conditions legConditions) int {
+// simulateRepair sends 50 packets a second over an uplink and a downlink, and returns how many
+// of the first repairPacketCount never arrive, and how many copies the downlink delivers needlessly.
+func simulateRepair(conditions legConditions) (missingCount, duplicateCount int) {
 	network := &repairNetwork{conditions, startTime, rand.New(rand.NewPCG(1, 2)), map[time.Time][]func(){}}
-	missingCount := repairPacketCount
+	missingCount = repairPacketCount
 	downlink := &repairLeg{repairNetwork: network, onPacket: func(packet Packet) {
 		if packet.Timestamp < repairPacketCount {
 			missingCount--
 		}
 	}}
+	downlink.budget.RecordRoundTrip(conditions.reportedRoundTrip)
 	uplink := &repairLeg{repairNetwork: network, onPacket: downlink.forwardPacket}
 	for tick := range uint32(2*repairPacketCount + 1000) {
 		for _, deliver := range network.deliveries[network.now] {
@@ -96,7 +101,7 @@ func countUnrepairedPackets(conditions legConditions) int {
 		downlink.sendFeedback()
 		network.now = network.now.Add(FeedbackInterval)
 	}
-	return missingCount
+	return missingCount, downlink.duplicateCount
 }
 
 func TestRandomLossOnBothLegsIsRepaired(t *testing.T) {
@@ -114,10 +119,40 @@ func TestRandomLossOnBothLegsIsRepaired(t *testing.T) {
 		{legConditions{0.05, overloaded, overloaded}, 0},
 		{legConditions{0.01, 2 * time.Second, stalled}, 10},
 	} {
-		missingCount := countUnrepairedPackets(test.conditions)
+		missingCount, _ := simulateRepair(test.conditions)
 		t.Logf("%+v: %d packets missing", test.conditions, missingCount)
 		assert.LessOrEqual(t, missingCount, test.maxMissingCount, "%+v", test.conditions)
 	}
+}
+
+func TestNACKThatCrossesARepairedPacketCausesNoDuplicate(t *testing.T) {
+	for _, roundTrip := range []time.Duration{20 * time.Millisecond, 80 * time.Millisecond, 240 * time.Millisecond} {
+		missingCount, duplicateCount := simulateRepair(legConditions{0.05, roundTrip, roundTrip})
+		assert.Zero(t, missingCount, "missing at RTT %s", roundTrip)
+		assert.Zero(t, duplicateCount, "duplicates at RTT %s", roundTrip)
+	}
+}
+
+func TestOnlyALatePacketIsWithheldAndOnlyForTheLowestRoundTrip(t *testing.T) {
+	var leg repairLeg
+	for _, index := range []uint64{0, 2, 1} {
+		packet := Packet{Index: index, RandomAccess: true}
+		leg.cache.Add(startTime, packet)
+		leg.sender.Rewrite(startTime, packet)
+	}
+	isRetransmitted := func(sequenceNumber uint16, age time.Duration) bool {
+		_, ok := leg.sender.Retransmit(startTime.Add(age), sequenceNumber, &leg.cache, &leg.budget)
+		return ok
+	}
+	leg.budget.RecordRoundTrip(time.Minute)
+	assert.True(t, isRetransmitted(1, maxNACKInterval))
+	leg.budget.RecordRoundTrip(testRoundTripTime)
+	leg.budget.RecordRoundTrip(time.Minute)
+	assert.True(t, isRetransmitted(2, 0))
+	assert.False(t, isRetransmitted(1, testRoundTripTime-1))
+	assert.True(t, isRetransmitted(1, testRoundTripTime))
+	leg.budget.ResetRoundTrip()
+	assert.True(t, isRetransmitted(1, 0))
 }
 
 func TestLossDetectedBeforeStallIsRequestedAfterIt(t *testing.T) {

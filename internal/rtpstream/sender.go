@@ -81,13 +81,16 @@ func (s *Sender) Rewrite(now time.Time, source Packet) (Packet, bool) {
 
 // Retransmit returns the packet that has sequenceNumber in the current segment, if the source's cache
 // has it and budget allows it. A packet that the source lost takes nothing from budget.
+//
+// The receiver also sees the source's gaps. Within one round trip of the late packet that filled such a gap,
+// a NACK has crossed that packet, and is ignored.
 func (s *Sender) Retransmit(now time.Time, sequenceNumber uint16, cache *Cache, budget *RetransmissionBudget) (Packet, bool) {
 	nextSourceIndex := s.nextIndex - s.indexOffset
 	distance := uint64(uint16(s.nextIndex-1)-sequenceNumber) + 1
 	if !s.hasSegment || distance > nextSourceIndex-s.minSourceIndex || !s.cacheLookups.takeTokens(now, retransmissionLimit, 1) {
 		return Packet{}, false
 	}
-	source, found := cache.Find(now, nextSourceIndex-distance)
+	source, found := cache.findPacket(now, nextSourceIndex-distance, budget.minRoundTripTime, MaxRepairAge)
 	if !found || !budget.bucket.takeTokens(now, retransmissionLimit, 1) {
 		return Packet{}, false
 	}
