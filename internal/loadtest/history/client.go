@@ -72,6 +72,10 @@ func (c *Client) RecordReceived(generation uint64, _ string, message protocol.Se
 	if heartbeat := message.Heartbeat; heartbeat != nil && (message.Epoch == 0 || c.degraded.Swap(heartbeat.Degraded) == heartbeat.Degraded) {
 		return
 	}
+	if message.Events != nil {
+		c.room.appendEventRecord(c.recorder.clock, Record{Client: c.number, Kind: KindReceived, Generation: generation, Received: new(message)})
+		return
+	}
 	reduced := message
 	reduced.Negotiation = reduceNegotiation(message.Negotiation)
 	c.record(Record{Kind: KindReceived, Generation: generation, Received: &reduced})
@@ -104,7 +108,7 @@ func (c *Client) RecordTransition(transition Transition) {
 
 // RecordApplied is called from OnEvent.
 func (c *Client) RecordApplied(event protocol.Event) {
-	c.record(Record{Kind: KindApplied, Event: &event})
+	c.room.appendEventRecord(c.recorder.clock, Record{Client: c.number, Kind: KindApplied, Event: &event})
 }
 
 // RecordState is called from OnStateChange. With StateEnded, err is Session.Err if that is

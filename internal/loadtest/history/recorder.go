@@ -22,7 +22,7 @@ const (
 )
 
 // Recorder writes one history. It and its Clients are safe for concurrent use, and none of their
-// methods retains or modifies an argument.
+// methods modifies an argument or retains any but events.
 type Recorder struct {
 	directory string
 	clock     func() Time

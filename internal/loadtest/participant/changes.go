@@ -24,7 +24,10 @@ func (p *Participant) MakeRandomChanges(ctx context.Context) {
 		case <-time.After(time.Duration(minutes * float64(time.Minute))):
 		}
 		if random.Float64() < subscriptionChangeShare {
-			p.runIfJoined(func() { p.requestSubscriptions(p.subscriptions.toggleRandomTrack()) })
+			p.runIfJoined(func() {
+				p.updateSubscriptions()
+				p.requestSubscriptions(p.subscriptions.toggleRandomTrack())
+			})
 		} else {
 			p.ChangeTracks(1)
 		}
@@ -78,16 +81,22 @@ func (p *Participant) changeTrack(kind protocol.TrackKind) {
 
 // maintainSubscriptions keeps the subscriptions at their cap until done is closed.
 func (p *Participant) maintainSubscriptions(done <-chan struct{}) {
+	if p.Plan.IsObserver || p.Plan.Group.VideoSubscriptions == scenario.Unlimited {
+		<-done
+		return
+	}
 	for {
-		if !p.Plan.IsObserver {
-			p.runIfJoined(func() { p.requestSubscriptions(p.subscriptions.updateTracks(p.listRemoteTracks())) })
-		}
+		p.runIfJoined(p.updateSubscriptions)
 		select {
 		case <-done:
 			return
 		case <-p.remoteTracksChanged:
 		}
 	}
+}
+
+func (p *Participant) updateSubscriptions() {
+	p.requestSubscriptions(p.subscriptions.updateTracks(p.listRemoteTracks()))
 }
 
 func (p *Participant) listRemoteTracks() (tracks []protocol.Track) {
