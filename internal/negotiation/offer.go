@@ -32,6 +32,20 @@ func (n *Negotiator) createOfferIfNeeded(output *Output) *protocol.Offer {
 		n.intent.dirty = false
 		return nil
 	}
+	return n.createOffer(sections, output)
+}
+
+// OfferIdleSection offers one inactive section if there is none, so that the transport can connect before its first track.
+func (n *Negotiator) OfferIdleSection() (output Output) {
+	if n.pending == nil && len(n.sections) == 0 {
+		layout := newLayout(nil)
+		n.allocateSection(layout, Track{})
+		output.Message = &protocol.Negotiation{Offer: n.createOffer(layout.sections, &output)}
+	}
+	return output
+}
+
+func (n *Negotiator) createOffer(sections []section, output *Output) *protocol.Offer {
 	n.lastOfferID++
 	offer := &protocol.Offer{
 		ID:     n.lastOfferID,

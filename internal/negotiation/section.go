@@ -81,7 +81,7 @@ func (n *Negotiator) marshalDescription(operation Operation, sections []section)
 
 // setStableSections stores the sections of a completed exchange and derives the streams.
 func (n *Negotiator) setStableSections(sections []section, output *Output) {
-	var sending, receiving []table.Stream
+	sending, receiving := make([]table.Stream, 0, len(n.intent.tracks)), make([]table.Stream, 0, len(n.receiving)+1)
 	for _, s := range sections {
 		if s.local.ssrc != 0 {
 			sending = append(sending, s.buildStream(s.local, s.remotePayloadType))

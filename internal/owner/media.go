@@ -20,6 +20,7 @@ type transport struct {
 	// The transport was created by this connection, whose generation is the id that the client knows.
 	connection ConnectionID
 	generation uint64
+	createdAt  time.Duration
 	// resumed is table.Transport.Resumed.
 	resumed    bool
 	negotiator *negotiation.Negotiator
@@ -52,7 +53,7 @@ func (o *Owner) replaceTransport(session *session, resumed bool) {
 	if negotiator == nil {
 		negotiator = NewNegotiator(o.config.Endpoint, o.config.Random)
 	}
-	session.transport = &transport{connection: session.connection.id, generation: session.generation, negotiator: negotiator}
+	session.transport = &transport{connection: session.connection.id, generation: session.generation, createdAt: o.uptime, negotiator: negotiator}
 	o.refreshSubscriptions(session)
 	session.transport.resumed = resumed && len(session.transport.subscriptions) > 0
 }
@@ -121,6 +122,7 @@ func (o *Owner) handleNegotiation(session *session, message protocol.Negotiation
 func (o *Owner) advanceNegotiation(session *session) {
 	transport := session.transport
 	o.sendOfferIfDue(session)
+	o.offerIdleSectionIfDue(session)
 	// A silent client is not stuck: it may come back and answer.
 	if transport.negotiator.PendingOfferID() != 0 && session.connection.receivedAt-transport.offeredAt >= protocol.NegotiationTimeout {
 		o.discardTransport(session, errOfferUnanswered)

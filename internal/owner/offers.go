@@ -7,8 +7,12 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// maxOfferDelay is how long commits may defer an offer. The first Step after it sends the offer.
-const maxOfferDelay = 30 * time.Millisecond
+const (
+	// maxOfferDelay is how long commits may defer an offer. The first Step after it sends the offer.
+	maxOfferDelay = 30 * time.Millisecond
+	// idleOfferDelay avoids a collision with a client that publishes as soon as it is welcomed.
+	idleOfferDelay = 500 * time.Millisecond
+)
 
 // sendOfferIfDue offers a changed intent. Offers cost far more than events and outcomes, so they follow
 // those in a Step of their own, and a burst of track changes shares one.
@@ -22,6 +26,18 @@ func (o *Owner) sendOfferIfDue(session *session) {
 	default:
 		transport.needsOffer = false
 		o.applyNegotiation(session, transport.negotiator.Negotiate())
+	}
+}
+
+// offerIdleSectionIfDue connects the transport of a subscriber in a room without tracks, so that the first
+// track does not wait for ICE and DTLS.
+func (o *Owner) offerIdleSectionIfDue(session *session) {
+	negotiator := session.transport.negotiator
+	if _, negotiated := negotiator.Remote(); negotiated || o.uptime-session.transport.createdAt < idleOfferDelay {
+		return
+	}
+	if participant, _ := o.state.FindParticipant(session.identity); participant.AutoSubscribe {
+		o.applyNegotiation(session, negotiator.OfferIdleSection())
 	}
 }
 

@@ -3,6 +3,7 @@ package owner_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -47,4 +48,18 @@ func TestOfferWaitsBrieflyForTheNextTrackChange(t *testing.T) {
 			require.Len(t, alice.messages[slices.IndexFunc(alice.messages, isOffer)].Negotiation.Offer.Tracks, test.expectedTrackCount)
 		})
 	}
+}
+
+func TestSubscriberInARoomWithoutTracksIsOfferedAnIdleSection(t *testing.T) {
+	f := newFixture(t)
+	subscriber := f.sendHello("alice", protocol.Hello{Join: &protocol.Join{AutoSubscribe: true}, Generation: 1})
+	observer := f.sendHello("bob", protocol.Hello{Join: &protocol.Join{}, Generation: 1})
+	f.advanceTime(tick)
+	require.False(t, slices.ContainsFunc(subscriber.messages, isOffer))
+
+	f.advanceTime(time.Second)
+	offers := slices.DeleteFunc(subscriber.messages, func(message protocol.ServerMessage) bool { return !isOffer(message) })
+	require.Len(t, offers, 1)
+	require.Contains(t, offers[0].Negotiation.Offer.SDP, "a=inactive")
+	require.False(t, slices.ContainsFunc(observer.messages, isOffer))
 }
