@@ -1,19 +1,28 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"net/http"
+	"sync"
 
 	"github.com/coder/websocket"
-	"github.com/coder/websocket/wsjson"
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/wovenleaf/rsfu/internal/clientstate"
 	"github.com/wovenleaf/rsfu/internal/mailbox"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// maxServerMessageBytes holds the welcome of a room that is at every limit.
-const maxServerMessageBytes = 16 << 20
+const (
+	// maxServerMessageBytes holds the welcome of a room that is at every limit.
+	maxServerMessageBytes = 16 << 20
+	// minCompressedBytes leaves a hello with an offer of two tracks uncompressed, which takes two packets.
+	minCompressedBytes = 2800
+)
+
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // socket is one WebSocket, from its dial to its close.
 type socket struct {
@@ -42,9 +51,10 @@ func (d *driver) openSocket(dial clientstate.Dial) *socket {
 
 func (s *socket) dialAndRead(ctx context.Context, httpClient *http.Client) error {
 	connection, _, err := websocket.Dial(ctx, s.URL+protocol.Path, &websocket.DialOptions{ //nolint:bodyclose // Dial owns the body.
-		HTTPClient:      httpClient,
-		Subprotocols:    []string{protocol.Subprotocol},
-		CompressionMode: websocket.CompressionNoContextTakeover,
+		HTTPClient:           httpClient,
+		Subprotocols:         []string{protocol.Subprotocol},
+		CompressionMode:      websocket.CompressionNoContextTakeover,
+		CompressionThreshold: minCompressedBytes,
 	})
 	if err != nil {
 		return err
@@ -55,7 +65,7 @@ func (s *socket) dialAndRead(ctx context.Context, httpClient *http.Client) error
 	s.session.inbox.Put(clientstate.Opened{Generation: s.Generation})
 	for {
 		received := clientstate.Received{Generation: s.Generation, URL: s.URL}
-		if err := wsjson.Read(context.Background(), connection, &received.Message); err != nil {
+		if err := readMessage(connection, &received.Message); err != nil {
 			return err
 		}
 		s.session.inbox.Put(received)
@@ -71,9 +81,37 @@ func (s *socket) writeMessages(ctx context.Context, connection *websocket.Conn) 
 		case <-s.outbound.Ready():
 		}
 		for _, message := range s.outbound.TakeAll() {
-			if wsjson.Write(context.Background(), connection, message) != nil {
+			if writeMessage(connection, &message) != nil {
 				return
 			}
 		}
 	}
+}
+
+func readMessage(connection *websocket.Conn, message *protocol.ServerMessage) error {
+	_, reader, err := connection.Reader(context.Background())
+	if err != nil {
+		return err
+	}
+	text := getBuffer()
+	defer buffers.Put(text)
+	if _, err := text.ReadFrom(reader); err != nil {
+		return err
+	}
+	return json.Unmarshal(text.Bytes(), message)
+}
+
+func writeMessage(connection *websocket.Conn, message *protocol.ClientMessage) error {
+	text := getBuffer()
+	defer buffers.Put(text)
+	if err := json.MarshalWrite(text, message, jsontext.AllowInvalidUTF8(true)); err != nil {
+		return err
+	}
+	return connection.Write(context.Background(), websocket.MessageText, text.Bytes())
+}
+
+func getBuffer() *bytes.Buffer {
+	buffer := buffers.Get().(*bytes.Buffer)
+	buffer.Reset()
+	return buffer
 }

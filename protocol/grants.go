@@ -9,7 +9,7 @@ import (
 type Grants struct {
 	// Publish lists the kinds of track that the participant may publish.
 	Publish   []TrackKind `json:"publish,omitempty"`
-	Subscribe bool        `json:"subscribe,omitempty"`
+	Subscribe bool        `json:"subscribe,omitzero"`
 }
 
 // CanPublish reports whether g allows publishing a track of kind.

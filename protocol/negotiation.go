@@ -3,8 +3,8 @@ package protocol
 // Negotiation carries SDP for the connection's transport, in either direction. At least one field
 // is set. The receiver processes Reply before Offer.
 type Negotiation struct {
-	Reply *OfferReply `json:"reply,omitempty"`
-	Offer *Offer      `json:"offer,omitempty"`
+	Reply *OfferReply `json:"reply,omitzero"`
+	Offer *Offer      `json:"offer,omitzero"`
 }
 
 // Offer is an SDP offer.

@@ -21,7 +21,7 @@ func (k TrackKind) IsVideo() bool {
 type Track struct {
 	ID    string    `json:"id"`
 	Kind  TrackKind `json:"kind"`
-	Muted bool      `json:"muted,omitempty"`
+	Muted bool      `json:"muted,omitzero"`
 }
 
 // Presence tells whether a live session has a connection.
@@ -42,7 +42,7 @@ type Participant struct {
 	// Tracks are in publication order.
 	Tracks []Track `json:"tracks,omitempty"`
 	// AutoSubscribe is the subscription rule for the tracks of other participants.
-	AutoSubscribe bool `json:"auto_subscribe,omitempty"`
+	AutoSubscribe bool `json:"auto_subscribe,omitzero"`
 	// Exceptions are the ids of the live tracks for which the rule is inverted, oldest first.
 	Exceptions []string `json:"exceptions,omitempty"`
 }
@@ -68,21 +68,21 @@ type Request struct {
 	ID     uint64 `json:"id"`
 	Action Action `json:"action"`
 	// Track is set for ActionPublish.
-	Track *Track `json:"track,omitempty"`
+	Track *Track `json:"track,omitzero"`
 	// TrackID is set for every other action except ActionLeave.
 	TrackID string `json:"track_id,omitempty"`
 	// Sequence is set for ActionUnmute: the last event that the client had applied when its user asked.
 	// A request that is sent again keeps it.
-	Sequence uint64 `json:"sequence,omitempty"`
+	Sequence uint64 `json:"sequence,omitzero"`
 }
 
 // Outcome answers a Request. Without Error it is an acknowledgement and follows its event.
 type Outcome struct {
 	RequestID uint64 `json:"request_id"`
 	// Sequence is the event that the request produced.
-	Sequence uint64 `json:"sequence,omitempty"`
+	Sequence uint64 `json:"sequence,omitzero"`
 	// Error is a final rejection, or CodeRetry while the outcome is unknown.
-	Error *Error `json:"error,omitempty"`
+	Error *Error `json:"error,omitzero"`
 }
 
 // EventType names a change of room state.
@@ -119,14 +119,14 @@ type Event struct {
 	// Identity is the participant that changed.
 	Identity string `json:"identity"`
 	// RequestID is that participant's request, or 0 if no request caused the event.
-	RequestID uint64 `json:"request_id,omitempty"`
+	RequestID uint64 `json:"request_id,omitzero"`
 
-	Participant   *Participant `json:"participant,omitempty"`    // joined, replaced
-	Reason        ErrorCode    `json:"reason,omitempty"`         // left
-	Presence      Presence     `json:"presence,omitempty"`       // presence
-	Track         *Track       `json:"track,omitempty"`          // published
-	Kinds         []TrackKind  `json:"kinds,omitempty"`          // moderator_muted
-	Grants        *Grants      `json:"grants,omitempty"`         // grants_changed
-	AutoSubscribe bool         `json:"auto_subscribe,omitempty"` // grants_changed
-	TrackID       string       `json:"track_id,omitempty"`       // all other types
+	Participant   *Participant `json:"participant,omitzero"`    // joined, replaced
+	Reason        ErrorCode    `json:"reason,omitempty"`        // left
+	Presence      Presence     `json:"presence,omitempty"`      // presence
+	Track         *Track       `json:"track,omitzero"`          // published
+	Kinds         []TrackKind  `json:"kinds,omitempty"`         // moderator_muted
+	Grants        *Grants      `json:"grants,omitzero"`         // grants_changed
+	AutoSubscribe bool         `json:"auto_subscribe,omitzero"` // grants_changed
+	TrackID       string       `json:"track_id,omitempty"`      // all other types
 }

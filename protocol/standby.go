@@ -8,7 +8,7 @@ type Standby struct {
 	Ticket string `json:"ticket"`
 	// Urgent tells that the room is about to move. The client connects at once, even if it keeps no
 	// standby otherwise, and reports success in Ping.StandbyURL.
-	Urgent bool `json:"urgent,omitempty"`
+	Urgent bool `json:"urgent,omitzero"`
 }
 
 // StandbyRequest opens a standby connection. The offer of its Hello only establishes ICE and DTLS. A

@@ -164,8 +164,8 @@ func (d *roomDriver) executeEffects(effects owner.Effects) {
 		if welcome := send.Message.Welcome; welcome != nil {
 			welcome.ICEServers = n.credentials.issueICEServers(welcome.SessionID)
 		}
-		n.signaling.Send(send)
 	}
+	n.signaling.Send(effects.Sends...)
 	if effects.Handover != nil {
 		n.sendToAgent(cluster.RoomPrepared{Room: d.id, Target: *effects.Handover})
 	}

@@ -33,21 +33,24 @@ var compressors = func() chan *flate.Writer {
 	return slots
 }()
 
-func compressMessage(text []byte) (frame ws.Frame, err error) {
+func compressFrame(text []byte) (_ []byte, err error) {
 	compressor := <-compressors
 	defer func() { compressors <- compressor }()
 	if compressor == nil {
 		compressor, _ = flate.NewWriter(nil, flate.BestSpeed) // Only an invalid level fails.
 	}
-	var compressed bytes.Buffer
-	compressor.Reset(&compressed)
+	compressed := getBuffer()
+	defer releaseBuffer(compressed)
+	compressor.Reset(compressed)
 	_, _ = compressor.Write(text) // Flush repeats an error.
 	if err := compressor.Flush(); err != nil {
-		return ws.Frame{}, err
+		return nil, err
 	}
-	frame = ws.NewTextFrame(bytes.TrimSuffix(compressed.Bytes(), []byte(flushMarker)))
-	frame.Header, err = wsflate.SetBit(frame.Header)
-	return frame, err
+	frame := ws.NewTextFrame(bytes.TrimSuffix(compressed.Bytes(), []byte(flushMarker)))
+	if frame.Header, err = wsflate.SetBit(frame.Header); err != nil {
+		return nil, err
+	}
+	return ws.CompileFrame(frame)
 }
 
 func decompressPayload(payload *bytes.Buffer, readAll readAllFunc) (*bytes.Buffer, error) {

@@ -3,13 +3,10 @@ package signaling
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"io"
 	"sync"
 	"time"
-	"unicode/utf8"
 
-	"github.com/gobwas/ws"
 	"golang.org/x/time/rate"
 
 	"github.com/wovenleaf/rsfu/internal/admission"
@@ -18,9 +15,6 @@ import (
 )
 
 const (
-	// maxQueuedMessages closes the connection of a client that does not read. The longest replay
-	// takes a fifth of it.
-	maxQueuedMessages = 2048
 	// closeTimeout bounds the writing of the last message and the closing handshake.
 	closeTimeout = 2 * time.Second
 	// A client may send messagesPerSecond, where a message counts once more for each
@@ -44,7 +38,7 @@ type connection struct {
 	readClosed bool
 
 	outboundMutex          sync.Mutex
-	outbound               []protocol.ServerMessage
+	outbound               []*outboundMessage
 	isWriting, writeClosed bool
 }
 
@@ -68,9 +62,6 @@ func (c *connection) readMessage() (protocol.ClientMessage, error) {
 	defer releaseBuffer(buffer)
 	if err := c.limiter.Wait(c.ctx); err != nil {
 		return protocol.ClientMessage{}, err
-	}
-	if !utf8.Valid(buffer.Bytes()) {
-		return protocol.ClientMessage{}, protocol.Errorf(protocol.CodeInvalidMessage, "message is not valid UTF-8")
 	}
 	message, err := protocol.ParseClientMessage(buffer.Bytes())
 	if err != nil {
@@ -116,51 +107,4 @@ func (c *connection) reportClosed(id owner.ConnectionID) (bound bool) {
 		c.deliver(owner.Detach{Connection: id})
 	}
 	return c.deliver != nil
-}
-
-// enqueue returns false if message overflowed the queue, which closes the connection.
-func (c *connection) enqueue(message protocol.ServerMessage) (withinLimit bool) {
-	if message.Welcome != nil || message.StandbyAnswer != nil {
-		c.reader.permit.Release()
-	}
-	c.outboundMutex.Lock()
-	defer c.outboundMutex.Unlock()
-	switch {
-	case c.writeClosed:
-		return true
-	case len(c.outbound) == maxQueuedMessages:
-		c.writeClosed = true
-		c.abort()
-		return false
-	case message.IsLast():
-		c.writeClosed = true
-		time.AfterFunc(closeTimeout, c.abort)
-	}
-	if c.outbound = append(c.outbound, message); !c.isWriting {
-		c.isWriting = true
-		go c.writeMessages()
-	}
-	return true
-}
-
-func (c *connection) takeMessages() (messages []protocol.ServerMessage) {
-	c.outboundMutex.Lock()
-	defer c.outboundMutex.Unlock()
-	messages, c.outbound, c.isWriting = c.outbound, nil, len(c.outbound) > 0
-	return messages
-}
-
-// writeMessages runs until the queue is empty.
-func (c *connection) writeMessages() {
-	for messages := c.takeMessages(); len(messages) > 0; messages = c.takeMessages() {
-		for _, message := range messages {
-			if json.NewEncoder(c.socket).Encode(message) != nil {
-				c.abort()
-				return
-			}
-			if message.IsLast() {
-				c.socket.writeClose(ws.StatusNormalClosure, "")
-			}
-		}
-	}
 }

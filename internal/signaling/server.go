@@ -118,11 +118,17 @@ func (s *Server) Bind(id owner.ConnectionID, deliver func(owner.Input)) {
 	}
 }
 
-// Send queues a message without blocking. A redirect or an error closes the connection once it is
+// Send queues messages without blocking. A redirect or an error closes the connection once it is
 // written. A message for a closed connection is dropped.
-func (s *Server) Send(send owner.Send) {
-	if connection := s.findConnection(send.Connection); connection != nil && !connection.enqueue(send.Message) {
-		s.overflowCount.Add(1)
+func (s *Server) Send(sends ...owner.Send) {
+	var message *outboundMessage
+	for _, send := range sends {
+		if !message.isSameBroadcast(send.Message) {
+			message = &outboundMessage{ServerMessage: send.Message}
+		}
+		if connection := s.findConnection(send.Connection); connection != nil && !connection.enqueue(message) {
+			s.overflowCount.Add(1)
+		}
 	}
 }
 
@@ -131,7 +137,7 @@ func (s *Server) Shutdown(ctx context.Context, err *protocol.Error) {
 	var closed []<-chan struct{}
 	s.mutex.RLock()
 	for _, connection := range s.connections {
-		connection.enqueue(protocol.ServerMessage{Error: err})
+		connection.enqueue(newErrorMessage(err))
 		closed = append(closed, connection.ctx.Done())
 	}
 	s.mutex.RUnlock()

@@ -52,12 +52,19 @@ func newFixture(t *testing.T, subprotocol string, compression websocket.Compress
 	httpServer.Config.ConnState = server.TrackConnection
 	httpServer.Start()
 	t.Cleanup(httpServer.Close)
+	f := &fixture{t: t, ctx: ctx, server: server, url: httpServer.URL, inputs: inputs}
+	f.dialServer(subprotocol, compression)
+	return f
+}
+
+func (f *fixture) dialServer(subprotocol string, compression websocket.CompressionMode) {
+	f.t.Helper()
 	options := &websocket.DialOptions{Subprotocols: []string{subprotocol}, CompressionMode: compression}
-	socket, response, err := websocket.Dial(ctx, httpServer.URL, options) //nolint:bodyclose // Dial owns the body.
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = socket.CloseNow() })
-	require.Equal(t, compression == websocket.CompressionDisabled, response.Header.Get("Sec-WebSocket-Extensions") == "")
-	return &fixture{t: t, ctx: ctx, server: server, url: httpServer.URL, socket: socket, inputs: inputs}
+	socket, response, err := websocket.Dial(f.ctx, f.url, options) //nolint:bodyclose // Dial owns the body.
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { _ = socket.CloseNow() })
+	require.Equal(f.t, compression == websocket.CompressionDisabled, response.Header.Get("Sec-WebSocket-Extensions") == "")
+	f.socket = socket
 }
 
 func connectClient(t *testing.T) *fixture {

@@ -129,17 +129,6 @@ func (s *socket) handleControlFrame(header ws.Header, frame io.Reader) error {
 	}
 }
 
-// Write sends text as one message. A json.Encoder calls it once per value.
-func (s *socket) Write(text []byte) (byteCount int, err error) {
-	frame := ws.NewTextFrame(text)
-	if s.isCompressed && len(text) >= minCompressedBytes {
-		if frame, err = compressMessage(text); err != nil {
-			return 0, err
-		}
-	}
-	return len(text), s.writeFrame(frame)
-}
-
 // writeClose sends the last frame, and gives the peer closeTimeout to reply.
 func (s *socket) writeClose(status ws.StatusCode, reason string) {
 	_ = s.conn.SetDeadline(time.Now().Add(closeTimeout))
@@ -151,12 +140,16 @@ func (s *socket) writeFrame(frame ws.Frame) error {
 	if err != nil {
 		return err
 	}
+	return s.writeFrames(data, frame.Header.OpCode == ws.OpClose)
+}
+
+func (s *socket) writeFrames(data []byte, endsWithClose bool) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.isCloseSent {
 		return net.ErrClosed
 	}
-	s.isCloseSent = frame.Header.OpCode == ws.OpClose
-	_, err = s.conn.Write(data)
+	s.isCloseSent = endsWithClose
+	_, err := s.conn.Write(data)
 	return err
 }

@@ -1,6 +1,7 @@
 package signaling
 
 import (
+	"bytes"
 	"io"
 	"net"
 	"strings"
@@ -84,8 +85,9 @@ func TestCompressedBytesCountTowardTheRateLimit(t *testing.T) {
 	limiter.SetLimit(0.001)
 
 	const emptyBlock, extraCount = "\x00" + flushMarker, 100
-	ping, err := compressMessage([]byte(pingJSON))
+	encoded, err := compressFrame([]byte(pingJSON))
 	require.NoError(t, err)
+	ping := ws.MustReadFrame(bytes.NewReader(encoded))
 	ping.Payload = append([]byte(strings.Repeat(emptyBlock, extraCount*bytesPerExtraMessage/len(emptyBlock))), ping.Payload...)
 	ping.Header.Length = int64(len(ping.Payload))
 	writeFrames(t, conn, ping)
