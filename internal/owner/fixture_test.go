@@ -189,14 +189,20 @@ func (f *fixture) advanceTime(duration time.Duration) {
 	}
 }
 
-// sendHello opens a connection that offers one audio track. The track id and the default secret are the identity.
+// sendHello opens a connection that offers one audio track, whose id is the identity.
 func (f *fixture) sendHello(identity string, hello protocol.Hello) *connection {
+	negotiator := negotiation.New(negotiation.Config{Fingerprint: fingerprint, Random: rand.New(rand.NewPCG(2, uint64(f.lastConnectionID+1)))})
+	negotiator.SetIntent([]negotiation.Track{{ID: identity}})
+	hello.Offer = negotiator.Negotiate().Message.Offer
+	return f.openConnection(identity, hello)
+}
+
+// openConnection sends hello, whose default secret is the identity.
+func (f *fixture) openConnection(identity string, hello protocol.Hello) *connection {
 	f.lastConnectionID++
 	c := &connection{id: f.lastConnectionID, identity: identity}
 	f.connections[c.id] = c
-	negotiator := negotiation.New(negotiation.Config{Fingerprint: fingerprint, Random: rand.New(rand.NewPCG(2, uint64(c.id)))})
-	negotiator.SetIntent([]negotiation.Track{{ID: identity}})
-	hello.Secret, hello.Offer = cmp.Or(hello.Secret, identity), negotiator.Negotiate().Message.Offer
+	hello.Secret = cmp.Or(hello.Secret, identity)
 	claims := auth.Claims{Room: roomName, Identity: identity, Grants: auth.AllGrants(), ExpiresAt: f.now.Add(tokenLifetime)}
 	f.stepOwner(owner.Attach{Connection: c.id, Hello: hello, Claims: claims})
 	return c

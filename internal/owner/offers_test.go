@@ -52,8 +52,8 @@ func TestOfferWaitsBrieflyForTheNextTrackChange(t *testing.T) {
 
 func TestSubscriberInARoomWithoutTracksIsOfferedAnIdleSection(t *testing.T) {
 	f := newFixture(t)
-	subscriber := f.sendHello("alice", protocol.Hello{Join: &protocol.Join{AutoSubscribe: true}, Generation: 1})
-	observer := f.sendHello("bob", protocol.Hello{Join: &protocol.Join{}, Generation: 1})
+	subscriber := f.openConnection("alice", protocol.Hello{Join: &protocol.Join{AutoSubscribe: true}, Generation: 1})
+	observer := f.openConnection("bob", protocol.Hello{Join: &protocol.Join{}, Generation: 1})
 	f.advanceTime(tick)
 	require.False(t, slices.ContainsFunc(subscriber.messages, isOffer))
 

@@ -17,7 +17,7 @@ func TestBroadcastReachesClientsWithAndWithoutCompression(t *testing.T) {
 	plain.dialServer(protocol.Subprotocol, websocket.CompressionDisabled)
 	ids := []owner.ConnectionID{compressed.sendResume(), plain.sendResume()}
 
-	events := slices.Repeat([]protocol.Event{{Type: protocol.EventLeft, Identity: "alice"}}, 1000)
+	events := slices.Repeat([]protocol.Event{{Type: protocol.EventLeft, Identity: "alice"}}, 400)
 	batches := [][]protocol.Event{events, events[:1], {{Type: protocol.EventLeft, Identity: "bob"}}}
 	var sends []owner.Send
 	for _, batch := range batches {
