@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { IS_FIREFOX } from "../support/browser.js";
 import { useFixture } from "../support/fixture.js";
 import { waitUntil } from "../support/wait.js";
 
@@ -53,7 +54,8 @@ test("the buttons mute, share a screen, kill the owner and leave, and a reload k
 
   await student.click("#screen");
   await waitForNewFrames(await tutor.waitForSelector(".tile.screen video"));
-  await tutor.waitForSelector(".tile audio + audio");
+  // Firefox's `getDisplayMedia` returns no audio track.
+  if (!IS_FIREFOX) await tutor.waitForSelector(".tile audio + audio");
   await student.click("#screen");
   await tutor.waitForSelector(".tile.screen", { hidden: true });
   await waitUntil("the screen's audio is removed", async () => (await tutor.$$("audio")).length === 1);

@@ -7,7 +7,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { useFixture } from "../support/fixture.js";
 import { waitUntil } from "../support/wait.js";
 
-const OPUS_PAYLOAD_TYPE = 111;
+/** Those that Chromium and Firefox offer. */
+const OPUS_PAYLOAD_TYPES = [111, 109];
 const TRANSPORT_SEQUENCE_PATTERN = /a=extmap:[^\\]*transport-wide-cc[^\\]*\\r\\n/g;
 const AUDIO_DELAY_MS = 400;
 const MAX_SKEW_MS = 120;
@@ -21,7 +22,8 @@ const fixture = useFixture();
 /** Returns a tutor whose audio reaches the node late, unlike its video and RTCP, and a student who only receives. */
 async function joinWithDelayedAudio() {
   const relay = await fixture.startRelay();
-  relay.getUplinkDelayMs = (packet) => (packet[0] >> 6 === 2 && (packet[1] & 0x7f) === OPUS_PAYLOAD_TYPE ? AUDIO_DELAY_MS : 0);
+  relay.getUplinkDelayMs = (packet) =>
+    packet[0] >> 6 === 2 && OPUS_PAYLOAD_TYPES.includes(packet[1] & 0x7f) ? AUDIO_DELAY_MS : 0;
   // With transport-wide feedback, the tutor could take the late audio for congestion and queue its video.
   relay.inspectMessage = (_, message) => JSON.parse(JSON.stringify(message).replace(TRANSPORT_SEQUENCE_PATTERN, ""));
   const [tutor, student] = [await fixture.joinRoom("tutor", { relay }), await fixture.joinRoom("student", { kinds: [] })];

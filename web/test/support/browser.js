@@ -4,7 +4,7 @@ import puppeteer from "puppeteer-core";
 
 /** The name or path of a Chromium or Firefox executable. */
 const BROWSER_COMMAND = process.env.RSFU_BROWSER ?? "chromium-headless-shell";
-const IS_FIREFOX = /firefox/i.test(BROWSER_COMMAND);
+export const IS_FIREFOX = /firefox/i.test(BROWSER_COMMAND);
 
 const CHROMIUM_OPTIONS = {
   args: [
