@@ -44,3 +44,16 @@ A run at a load average of 8 to 31 says little: the median of a restart was 351 
 | Closing the old peer connection at the `welcome` | The video was blank in 3 to 7 samples taken 10 ms apart, and in 2 to 4 if the ended track stayed in the stream | It is closed once the new receivers exist: no blank sample |
 | Attaching an empty stream, and adding the audio track later | The element stayed paused. The wrong guess was an autoplay policy: `play()` cleared `paused` and the statistics showed decoded audio, but the element never left `HAVE_NOTHING`. The test of the manual's example found it | `srcObject` is set again, and every test requires that `currentTime` advances |
 | Firefox against 127.0.0.1 | It forms no candidate pair, even with `media.peerconnection.ice.loopback` or `force_interface` | A non-loopback `--media-ip`; tested in a network namespace |
+
+## The whole suite in Firefox
+
+Firefox 153.9 ESR, on 2 shared cores. The first run passed 20 of 28 tests, at a load average of up to 22.
+
+| Failure | Cause |
+| --- | --- |
+| Synchronization, 2 tests: a constant skew of about 400 ms | The test delayed payload type 111, and Firefox's Opus is 109. With that fixed, the skew falls below 120 ms in 11 to 16 s |
+| coturn | The test put it on loopback |
+| Screen capture: `NotFoundError` | No display. Xvfb is enough, also for headless Firefox |
+| A pause restored after 2,126 ms; `reconnecting` in a planned restart; 59 of 60 offers collided; the storm's Go subscribers had video paused for 25 s | Not established. We suspect the load |
+
+The second whole run, at a load average of 6 to 18, passed all 28. The last four tests were unchanged.
