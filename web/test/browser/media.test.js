@@ -74,6 +74,20 @@ test("a participant without tracks shares a screen twice and leaves", async () =
   assert.equal((await tutor.getRecord()).endCode, "session_left");
 });
 
+test("transports connect before there is a track, and then carry media in both directions", async () => {
+  const options = { kinds: [], standby: false };
+  const pair = [await fixture.joinRoom("tutor", options), await fixture.joinRoom("student", options)];
+  const isConnected = () => application.connections.some(({ connectionState }) => connectionState === "connected");
+  for (const { page } of pair) await waitUntil("the transport is connected", () => page.evaluate(isConnected));
+  const publishTrack = async (kind) => application.session.publish(await application.captureTrack(kind));
+  await Promise.all(pair.flatMap(({ page }) => ["audio", "video"].map((kind) => page.evaluate(publishTrack, kind))));
+  for (const participant of pair) {
+    await participant.waitForPlayback(2);
+    await participant.assertContinuity();
+    assert.equal(await participant.countTransports(), 1);
+  }
+});
+
 test("a rejected change has the server's error code and no effect", async () => {
   const tutor = await fixture.joinRoom("tutor", { kinds: [] });
   const student = await fixture.joinRoom("student", { kinds: [] });
