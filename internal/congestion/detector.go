@@ -18,6 +18,10 @@ const (
 	// One congested window may be a keyframe, an outage or a stall of the receiver.
 	minCongestedWindowCount = 2
 
+	// For overflowHoldTime after a loss, a limited path gets no allowance for stalls. That could exceed its
+	// buffer, and so hide a failed probe.
+	overflowHoldTime = 2 * maxProbeTimeout
+
 	// baseDelayPeriod makes the base delay follow clock drift and longer routes within twice its value.
 	baseDelayPeriod = 10 * time.Second
 )
@@ -42,6 +46,7 @@ type detector struct {
 	stalls               stallMeter
 	congestedWindowCount int
 	queueDelay           time.Duration
+	lostAt               time.Time
 	// baseDelays are the least one-way delays, which include the clock offset, of this period and the previous one.
 	baseDelays   [2]wrappedTime
 	periodEndsAt time.Time
@@ -63,6 +68,7 @@ func (d *detector) addReport(now time.Time, sent sentPacket, report packetReport
 	w := &d.window
 	if report.isLost {
 		w.lostCount++
+		d.lostAt = now
 		return 0, false
 	}
 	arrival := wrapTime(report.arrivalTime)
@@ -88,8 +94,7 @@ func (d *detector) endWindow(now time.Time, isLimited bool) {
 	w := d.window
 	queueDelay := w.minDelay.subtract(d.updateBaseDelay(now, w.minDelay))
 	stallDelay := d.stalls.endWindow()
-	// A limited path gets no allowance for stalls, because a failed probe must show within probeDuration.
-	if isLimited || w.hasLoss(overflowLoss) {
+	if isLimited && now.Sub(d.lostAt) < overflowHoldTime || w.hasLoss(overflowLoss) {
 		stallDelay = 0
 	}
 	isQueueing := queueDelay >= maxQueueDelay+stallDelay && (queueDelay > d.queueDelay || w.lostCount > 0) ||

@@ -84,3 +84,17 @@ func TestBottleneckIsDetectedWithAndWithoutStalls(t *testing.T) {
 		}
 	}
 }
+
+func TestStallsDoNotProlongALimit(t *testing.T) {
+	var limitedSeeds []uint64
+	for seed := range uint64(stallSeedCount) {
+		link := newContendedLink(seed, 1e9, time.Second)
+		link.senderStalls = drawStalls(link.random)
+		link.runFor(3 * time.Second)
+		link.estimator.lowerLimit(link.now, 1e6, capacityFraction)
+		if link.runFor(15 * time.Second); link.estimator.IsLimited() {
+			limitedSeeds = append(limitedSeeds, seed)
+		}
+	}
+	assert.Empty(t, limitedSeeds)
+}
