@@ -57,7 +57,10 @@ The allowance can exceed a real bottleneck's buffer, so loss must cancel it. In 
 Without stalls, detection takes the same time as before, to the millisecond: 485 ms at 1 Mbit/s and 883 ms at 4.2. With stalls and a 1 s buffer the median rose from 464 to 773 ms and from 0.98 to 2.83 s.
 
 **On real processes**, 34 participants with a takeover were stopped as above, on 2 cores that other jobs shared. They had 1,012 and 1,531 pauses before the change. With it, and three variants of the rule for
-limited links, eight of eleven runs had none and the others 413, 88 and 37. The final code's runs had 37, 88 and 0.
+limited links, 15 of 19 runs had none. The final code had none in 8 of 11, and 37, 88 and 643 in the others, the last beside a second scenario.
 
 **What remains.** Stalls on an emulated 1 Mbit/s link lose audio with either detector: 7.0 and 10.3% of all packets before, 7.6 and 9.8% after, in simultaneous runs of 16 participants.
 Our guess is that the emulator, which stalls too, drops the burst at its 100 ms buffer. On the same 2 cores `class-weak-link`, which needs 8, lost 0.015% of its audio at a load average of 3 and 36% at 15.
+
+In `class-bandwidth-drop` video returned at a load average of 7. At 12 and 30, streams stayed paused and the checker reported violations. A trace of the last run shows the ten slow links limited after two windows each.
+Another 31 senders were limited 30 s or more later, most of them when the starved client process was 0.3 to 1.6 s behind. That is a growing queue, and the allowance does not cover it.
