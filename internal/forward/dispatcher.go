@@ -2,10 +2,11 @@ package forward
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/transport"
-	"github.com/wovenleaf/rsfu/internal/udp"
 )
 
 const (
@@ -19,7 +20,8 @@ const (
 	// minBatchInterval is the least time between two batches of a room. A busy room thus has several packets
 	// for each subscriber, which share a GSO message. journal/forwarding-cost.md compares other values.
 	minBatchInterval = 2 * readInterval
-	// maxReadDuration keeps a flood on one socket from delaying the rooms.
+	// maxReadDuration limits one read of a socket, so that a flood cannot delay the rooms. After this much reading,
+	// the dispatcher also leaves the other sockets to workers.
 	maxReadDuration = readInterval / 2
 )
 
@@ -33,27 +35,52 @@ type dispatcher struct {
 	// mediaAt is the time of the last SRTP datagram, and setupAt that of the last DTLS datagram or new table.
 	mediaAt, setupAt time.Time
 	tableChanged     chan struct{}
+
+	// The remaining fields collect what the readers add to waiting, mediaAt and setupAt.
+	addedMutex         sync.Mutex
+	added              []*Room
+	hasMedia, hasSetup atomic.Bool
 }
 
 // dispatchState is the part of a Room that belongs to the dispatcher.
 type dispatchState struct {
-	// outputCount estimates the packets of the next batch. It is not 0 exactly if the room is waiting.
-	outputCount int
+	// outputCount estimates the packets of the next batch. Whoever raises it from 0 adds the room to the waiting ones.
+	outputCount atomic.Int64
 	nextBatchAt time.Time
 }
 
 // run returns when the engine closes.
 func (d *dispatcher) run() {
-	for d.engine.ctx.Err() == nil {
-		now, hasMore := time.Now(), false
-		for _, socket := range d.engine.port.sockets {
-			hasMore = d.readSocket(socket) || hasMore
-		}
-		d.runDueRooms(now, hasMore)
-		if !hasMore {
-			d.waitForNextRead(now)
-		}
+	var readers []*socketReader
+	for _, socket := range d.engine.port.sockets {
+		readers = append(readers, &socketReader{engine: d.engine, socket: socket})
 	}
+	for d.engine.ctx.Err() == nil {
+		now, isBusy := time.Now(), false
+		for _, reader := range readers {
+			if reader.isRunning.Swap(true) || isBusy && d.engine.pool.tryStartJob(reader) {
+				continue
+			}
+			reader.run(d.worker)
+			isBusy = time.Since(now) >= maxReadDuration
+		}
+		d.collectReads(now)
+		d.runDueRooms(now, isBusy)
+		d.waitForNextRead(now)
+	}
+}
+
+func (d *dispatcher) collectReads(now time.Time) {
+	if d.hasMedia.Swap(false) {
+		d.mediaAt = now
+	}
+	if d.hasSetup.Swap(false) {
+		d.setupAt = now
+	}
+	d.addedMutex.Lock()
+	defer d.addedMutex.Unlock()
+	d.waiting = append(d.waiting, d.added...)
+	d.added = slices.Delete(d.added, 0, len(d.added))
 }
 
 func (d *dispatcher) waitForNextRead(readAt time.Time) {
@@ -78,57 +105,43 @@ func (d *dispatcher) reportTableChange() {
 	}
 }
 
-func (d *dispatcher) readSocket(socket *udp.Socket) (hasMore bool) {
-	start := time.Now()
-	for now := start; now.Sub(start) < maxReadDuration; now = time.Now() {
-		datagrams, hasMore, err := socket.ReadBatch()
-		if err != nil {
-			d.engine.config.Logger.Warn("media socket read failed", "address", socket.LocalAddress(), "error", err)
-		}
-		for _, received := range datagrams {
-			d.dispatchDatagram(now, received)
-		}
-		if !hasMore {
-			return false
-		}
-	}
-	return true
-}
-
-func (d *dispatcher) dispatchDatagram(now time.Time, received udp.Datagram) {
-	incoming := newDatagram(now, clientAddress{Route: received.Source}, received.Data)
+// dispatchDatagram may be called from any goroutine.
+func (d *dispatcher) dispatchDatagram(incoming datagram) {
 	switch incoming.protocol {
 	case transport.SRTP:
-		d.mediaAt = now
+		d.hasMedia.Store(true)
 	case transport.DTLS:
-		d.setupAt = now
+		d.hasSetup.Store(true)
 	}
 	d.engine.routeDatagram(incoming, func(room *Room) {
-		if room.dispatch.outputCount == 0 {
-			d.waiting = append(d.waiting, room)
+		outputCount := int64(1)
+		if incoming.protocol == transport.SRTP {
+			outputCount += room.transportCount.Load()
 		}
-		if room.dispatch.outputCount++; incoming.protocol == transport.SRTP {
-			room.dispatch.outputCount += int(room.transportCount.Load())
+		if room.dispatch.outputCount.Add(outputCount) == outputCount {
+			d.addedMutex.Lock()
+			defer d.addedMutex.Unlock()
+			d.added = append(d.added, room)
 		}
 	})
 }
 
 // runDueRooms runs as many rooms as fit before the next read, which saves waking a worker, and gives
 // the others to as few workers as they can keep busy.
-func (d *dispatcher) runDueRooms(now time.Time, hasBacklog bool) {
+func (d *dispatcher) runDueRooms(now time.Time, isBusy bool) {
 	ownCount, pooledCount := 0, 0
 	d.waiting = slices.DeleteFunc(d.waiting, func(room *Room) bool {
 		if now.Before(room.dispatch.nextBatchAt) {
 			return false
 		}
-		switch outputCount := room.dispatch.outputCount; {
+		switch outputCount := int(room.dispatch.outputCount.Swap(0)); {
 		case !room.markScheduled():
-		case !hasBacklog && ownCount+outputCount <= packetsPerWorker:
+		case !isBusy && ownCount+outputCount <= packetsPerWorker:
 			d.ownJobs, ownCount = append(d.ownJobs, room), ownCount+outputCount
 		default:
 			d.pooledJobs, pooledCount = append(d.pooledJobs, room), pooledCount+outputCount
 		}
-		room.dispatch = dispatchState{nextBatchAt: now.Add(minBatchInterval)}
+		room.dispatch.nextBatchAt = now.Add(minBatchInterval)
 		return true
 	})
 	d.engine.pool.submitJobs(1+pooledCount/packetsPerWorker, d.pooledJobs...)
