@@ -118,12 +118,17 @@ func (d *dispatcher) dispatchDatagram(incoming datagram) {
 		if incoming.protocol == transport.SRTP {
 			outputCount += room.transportCount.Load()
 		}
-		if room.dispatch.outputCount.Add(outputCount) == outputCount {
-			d.addedMutex.Lock()
-			defer d.addedMutex.Unlock()
-			d.added = append(d.added, room)
-		}
+		d.addOutput(room, outputCount)
 	})
+}
+
+// addOutput makes room run with the others that are due. It may be called from any goroutine.
+func (d *dispatcher) addOutput(room *Room, outputCount int64) {
+	if room.dispatch.outputCount.Add(outputCount) == outputCount {
+		d.addedMutex.Lock()
+		defer d.addedMutex.Unlock()
+		d.added = append(d.added, room)
+	}
 }
 
 // runDueRooms runs as many rooms as fit before the next read, which saves waking a worker, and gives

@@ -31,20 +31,31 @@ type pool struct {
 // submitJobs queues jobs and adds up to workerCount workers to those that are running.
 func (p *pool) submitJobs(workerCount int, jobs ...job) {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.queue, p.queueStart = append(slices.Delete(p.queue, 0, p.queueStart), jobs...), 0
+	if 2*p.queueStart >= len(p.queue) {
+		p.queue, p.queueStart = slices.Delete(p.queue, 0, p.queueStart), 0
+	}
+	p.queue = append(p.queue, jobs...)
+	p.mutex.Unlock()
 	for range min(workerCount, len(jobs)) {
-		if w := p.takeWorker(); w != nil {
-			w.jobs <- p.takeJob()
+		if !p.tryStartJob(nil) {
+			return
 		}
 	}
 }
 
-// tryStartJob starts j at once, or returns false if every worker is busy.
+// tryStartJob starts j at once, or the first queued job if j is nil. It returns false if there is no such
+// job or every worker is busy.
 func (p *pool) tryStartJob(j job) bool {
+	var w *worker
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	w := p.takeWorker()
+	if j != nil || p.queueStart < len(p.queue) {
+		w = p.takeWorker()
+	}
+	if j == nil && w != nil {
+		j = p.takeJob()
+	}
+	p.mutex.Unlock()
+	// Waking a thread takes longer than a small room's job, so it must not hold the mutex.
 	if w != nil {
 		w.jobs <- j
 	}

@@ -15,8 +15,8 @@ type socketReader struct {
 	isRunning atomic.Bool
 }
 
+// run continues behind the queued rooms if the socket is not empty after maxReadDuration.
 func (r *socketReader) run(*worker) {
-	defer r.isRunning.Store(false)
 	start := time.Now()
 	for now := start; now.Sub(start) < maxReadDuration; now = time.Now() {
 		datagrams, hasMore, err := r.socket.ReadBatch()
@@ -27,7 +27,9 @@ func (r *socketReader) run(*worker) {
 			r.engine.dispatcher.dispatchDatagram(newDatagram(now, clientAddress{Route: received.Source}, received.Data))
 		}
 		if !hasMore {
+			r.isRunning.Store(false)
 			return
 		}
 	}
+	r.engine.pool.submitJobs(1, r)
 }

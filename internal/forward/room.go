@@ -170,7 +170,7 @@ func (r *Room) recordDelay(batch *inputBatch) {
 
 func (r *Room) startFeedbackTimer() {
 	if r.feedbackTimer == nil {
-		r.feedbackTimer = time.AfterFunc(rtpstream.FeedbackInterval, r.schedule)
+		r.feedbackTimer = time.AfterFunc(rtpstream.FeedbackInterval, func() { r.engine.dispatcher.addOutput(r, 1) })
 	} else {
 		r.feedbackTimer.Reset(rtpstream.FeedbackInterval)
 	}
