@@ -5,8 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/wovenleaf/rsfu/internal/transport"
 )
 
 const (
@@ -44,9 +42,14 @@ type dispatcher struct {
 
 // dispatchState is the part of a Room that belongs to the dispatcher.
 type dispatchState struct {
-	// outputCount estimates the packets of the next batch. Whoever raises it from 0 adds the room to the waiting ones.
+	// outputCount estimates the packets of the next batch. It is not 0 exactly if the room is waiting.
 	outputCount atomic.Int64
 	nextBatchAt time.Time
+}
+
+// addOutput reports whether the caller must pass the room to dispatcher.addRooms.
+func (s *dispatchState) addOutput(count int64) (isFirst bool) {
+	return s.outputCount.Add(count) == count
 }
 
 // run returns when the engine closes.
@@ -105,30 +108,11 @@ func (d *dispatcher) reportTableChange() {
 	}
 }
 
-// dispatchDatagram may be called from any goroutine.
-func (d *dispatcher) dispatchDatagram(incoming datagram) {
-	switch incoming.protocol {
-	case transport.SRTP:
-		d.hasMedia.Store(true)
-	case transport.DTLS:
-		d.hasSetup.Store(true)
-	}
-	d.engine.routeDatagram(incoming, func(room *Room) {
-		outputCount := int64(1)
-		if incoming.protocol == transport.SRTP {
-			outputCount += room.transportCount.Load()
-		}
-		d.addOutput(room, outputCount)
-	})
-}
-
-// addOutput makes room run with the others that are due. It may be called from any goroutine.
-func (d *dispatcher) addOutput(room *Room, outputCount int64) {
-	if room.dispatch.outputCount.Add(outputCount) == outputCount {
-		d.addedMutex.Lock()
-		defer d.addedMutex.Unlock()
-		d.added = append(d.added, room)
-	}
+// addRooms may be called from any goroutine.
+func (d *dispatcher) addRooms(rooms ...*Room) {
+	d.addedMutex.Lock()
+	defer d.addedMutex.Unlock()
+	d.added = append(d.added, rooms...)
 }
 
 // runDueRooms runs as many rooms as fit before the next read, which saves waking a worker, and gives

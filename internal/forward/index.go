@@ -18,9 +18,11 @@ const (
 
 // index finds the room, and if possible the peer, for a datagram. It is safe for concurrent use.
 type index struct {
-	mutex     sync.Mutex
-	byUfrag   map[string]*Room
-	byAddress map[clientAddress]*peer
+	// byAddress maps a clientAddress to its *peer. Media needs nothing else, and so never waits for the mutex.
+	byAddress sync.Map
+
+	mutex   sync.Mutex
+	byUfrag map[string]*Room
 	// bySSRC has one element per addSSRC call.
 	bySSRC map[uint32][]*peer
 	// unverified has the sources of checks that a room has yet to authenticate. A client sends its first
@@ -30,8 +32,7 @@ type index struct {
 }
 
 func (x *index) initialize() {
-	x.byUfrag, x.byAddress, x.bySSRC = map[string]*Room{}, map[clientAddress]*peer{}, map[uint32][]*peer{}
-	x.unverified = map[clientAddress]*Room{}
+	x.byUfrag, x.bySSRC, x.unverified = map[string]*Room{}, map[uint32][]*peer{}, map[clientAddress]*Room{}
 }
 
 // routeDatagram queues a copy of d in its room, and passes that room to notify.
@@ -58,11 +59,16 @@ type recipient struct {
 }
 
 func (x *index) appendRecipients(recipients []recipient, d *datagram) ([]recipient, error) {
+	if d.protocol == transport.Unknown {
+		return nil, transport.ErrMalformed
+	}
+	if p := x.findPeer(d.source); p != nil && d.protocol != transport.STUN {
+		return append(recipients, recipient{p.router.room, p}), nil
+	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	switch p := x.byAddress[d.source]; {
-	case d.protocol == transport.Unknown:
-		return nil, transport.ErrMalformed
+	// The source may have moved from unverified to byAddress meanwhile.
+	switch p := x.findPeer(d.source); {
 	case d.protocol == transport.STUN:
 		return x.appendCheckRecipient(recipients, d, p)
 	case p != nil:
@@ -117,26 +123,21 @@ func (x *index) replaceUfrags(room *Room, previous, next []table.Transport) {
 }
 
 func (x *index) findPeer(address clientAddress) *peer {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	return x.byAddress[address]
+	value, _ := x.byAddress.Load(address)
+	p, _ := value.(*peer)
+	return p
 }
 
 func (x *index) addAddress(address clientAddress, p *peer) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.byAddress[address] = p
+	x.byAddress.Store(address, p)
 	delete(x.unverified, address)
 }
 
 // removeAddress does nothing if another peer has taken address over from p.
 func (x *index) removeAddress(address clientAddress, p *peer) (isRemoved bool) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	if isRemoved = x.byAddress[address] == p; isRemoved {
-		delete(x.byAddress, address)
-	}
-	return isRemoved
+	return x.byAddress.CompareAndDelete(address, p)
 }
 
 func (x *index) addSSRC(ssrc uint32, p *peer) {

@@ -1,9 +1,11 @@
 package forward
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/transport"
 	"github.com/wovenleaf/rsfu/internal/udp"
 )
 
@@ -13,6 +15,8 @@ type socketReader struct {
 	socket *udp.Socket
 	// isRunning is set by whoever starts the job.
 	isRunning atomic.Bool
+	// addedRooms is the buffer of dispatchDatagrams.
+	addedRooms []*Room
 }
 
 // run continues behind the queued rooms if the socket is not empty after maxReadDuration.
@@ -23,13 +27,35 @@ func (r *socketReader) run(*worker) {
 		if err != nil {
 			r.engine.config.Logger.Warn("media socket read failed", "address", r.socket.LocalAddress(), "error", err)
 		}
-		for _, received := range datagrams {
-			r.engine.dispatcher.dispatchDatagram(newDatagram(now, clientAddress{Route: received.Source}, received.Data))
-		}
+		r.dispatchDatagrams(now, datagrams)
 		if !hasMore {
 			r.isRunning.Store(false)
 			return
 		}
 	}
 	r.engine.pool.submitJobs(1, r)
+}
+
+func (r *socketReader) dispatchDatagrams(now time.Time, datagrams []udp.Datagram) {
+	dispatcher := &r.engine.dispatcher
+	for _, received := range datagrams {
+		incoming := newDatagram(now, clientAddress{Route: received.Source}, received.Data)
+		switch incoming.protocol {
+		case transport.SRTP:
+			dispatcher.hasMedia.Store(true)
+		case transport.DTLS:
+			dispatcher.hasSetup.Store(true)
+		}
+		r.engine.routeDatagram(incoming, func(room *Room) {
+			outputCount := int64(1)
+			if incoming.protocol == transport.SRTP {
+				outputCount += room.transportCount.Load()
+			}
+			if room.dispatch.addOutput(outputCount) {
+				r.addedRooms = append(r.addedRooms, room)
+			}
+		})
+	}
+	dispatcher.addRooms(r.addedRooms...)
+	r.addedRooms = slices.Delete(r.addedRooms, 0, len(r.addedRooms))
 }

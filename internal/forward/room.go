@@ -120,6 +120,13 @@ func (r *Room) schedule() {
 	}
 }
 
+// scheduleWithNextRead makes the room share a wakeup with the others.
+func (r *Room) scheduleWithNextRead() {
+	if r.dispatch.addOutput(1) {
+		r.engine.dispatcher.addRooms(r)
+	}
+}
+
 // markScheduled reports whether the caller must submit the room to the pool.
 func (r *Room) markScheduled() bool {
 	r.mutex.Lock()
@@ -170,7 +177,7 @@ func (r *Room) recordDelay(batch *inputBatch) {
 
 func (r *Room) startFeedbackTimer() {
 	if r.feedbackTimer == nil {
-		r.feedbackTimer = time.AfterFunc(rtpstream.FeedbackInterval, func() { r.engine.dispatcher.addOutput(r, 1) })
+		r.feedbackTimer = time.AfterFunc(rtpstream.FeedbackInterval, r.scheduleWithNextRead)
 	} else {
 		r.feedbackTimer.Reset(rtpstream.FeedbackInterval)
 	}

@@ -232,7 +232,11 @@ func TestClosingRoomReleasesAllState(t *testing.T) {
 		index := &room.engine.index
 		index.mutex.Lock()
 		defer index.mutex.Unlock()
-		entryCount = len(room.router.peers) + len(index.byUfrag) + len(index.byAddress) + len(index.bySSRC) + len(room.router.tracks)
+		addressCount := 0
+		for range index.byAddress.Range {
+			addressCount++
+		}
+		entryCount = len(room.router.peers) + len(index.byUfrag) + addressCount + len(index.bySSRC) + len(room.router.tracks)
 	})
 	require.Zero(t, entryCount)
 	require.Zero(t, room.engine.Stats().Transports)
