@@ -11,6 +11,9 @@ const (
 	CodeRetry ErrorCode = "retry"
 	// CodeTransportFailed means that the node discarded the transport: resume with a new one.
 	CodeTransportFailed ErrorCode = "transport_failed"
+	// CodeOtherStore refuses a Hello whose StoreID is not the node's. Either the node belongs to another
+	// cluster, or the store was lost.
+	CodeOtherStore ErrorCode = "other_store"
 )
 
 // Final refusals of a message, a Hello or a Request. The refused operation has no effect.
@@ -63,5 +66,5 @@ func (e *Error) Error() string {
 
 // IsFinal reports whether repeating the operation is pointless.
 func (e *Error) IsFinal() bool {
-	return e.Code != CodeRetry && e.Code != CodeTransportFailed
+	return e.Code != CodeRetry && e.Code != CodeTransportFailed && e.Code != CodeOtherStore
 }

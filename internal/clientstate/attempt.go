@@ -133,6 +133,7 @@ func (c *Client) buildHello(opened *attempt) *protocol.Hello {
 		hello.Join = &c.config.Join
 		return hello
 	}
+	hello.StoreID = c.welcome.StoreID
 	hello.Resume = &protocol.Resume{Room: c.welcome.Room, Sequence: c.roster.Sequence}
 	if c.transport != nil {
 		hello.Resume.TransportID = c.transport.id

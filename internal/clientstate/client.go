@@ -22,6 +22,8 @@ const (
 	reconnectingTimeout = time.Second
 	// abandonTimeout closes a silent connection. The owner has closed its end long before.
 	abandonTimeout = 10 * time.Second
+	// storeLostTimeout is the default resume window.
+	storeLostTimeout = 30 * time.Second
 	// searchTickInterval is the resolution of the timers of a search.
 	searchTickInterval = 50 * time.Millisecond
 )
@@ -66,6 +68,8 @@ type Client struct {
 	roster  room.Roster
 	// epoch is the highest that the client has seen.
 	epoch int64
+	// storeLostAt, if not 0, is the time from which a protocol.CodeOtherStore ends the session.
+	storeLostAt time.Duration
 
 	lastGeneration uint64
 	primary        *primaryConnection

@@ -1,6 +1,7 @@
 package clientstate
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -26,6 +27,8 @@ func (c *Client) handleReceived(received Received) {
 	c.emit(received)
 	attempt, message := c.findAttempt(received.Generation), received.Message
 	switch {
+	case c.detectStoreLoss(message):
+		c.end(protocol.Errorf(protocol.CodeStoreLost, "only nodes of another store have replied for %s", storeLostTimeout))
 	case attempt == nil && c.isStandby(received.Generation):
 		c.handleStandbyMessage(message)
 	case attempt == nil && !c.isPrimary(received.Generation):
@@ -36,6 +39,17 @@ func (c *Client) handleReceived(received Received) {
 	default:
 		c.handlePrimaryMessage(message)
 	}
+}
+
+// detectStoreLoss takes every received message. One node of another store proves nothing, because another
+// cluster may have reused an address.
+func (c *Client) detectStoreLoss(message protocol.ServerMessage) (isLost bool) {
+	if message.Error == nil || message.Error.Code != protocol.CodeOtherStore {
+		c.storeLostAt = 0
+		return false
+	}
+	c.storeLostAt = cmp.Or(c.storeLostAt, c.uptime+storeLostTimeout)
+	return c.uptime >= c.storeLostAt
 }
 
 func (c *Client) handleClosed(generation uint64) {

@@ -115,3 +115,24 @@ func TestLastSeedIsRedialedAtTheShortIntervalOnceARedirectNamesIt(t *testing.T) 
 	f.advanceTime(1200 * time.Millisecond)
 	require.Len(t, slices.DeleteFunc(f.listDialedURLs(), func(url string) bool { return url != lastURL }), 3)
 }
+
+func TestSessionEndsAfter30SecondsOfRepliesOnlyFromAnotherStore(t *testing.T) {
+	f := newFixture(t)
+	f.stepClient(clientstate.Closed{Generation: joinGeneration})
+	refuseDials := func(duration time.Duration, code protocol.ErrorCode) {
+		for end := f.now.Add(duration); f.now.Before(end) && len(filterEffects[clientstate.Ended](f)) == 0; f.advanceTime(tick) {
+			dials := filterEffects[clientstate.Dial](f)
+			f.effects = nil
+			for _, dial := range dials {
+				f.stepClient(clientstate.Opened{Generation: dial.Generation}, buildReceived(dial.Generation, 0, protocol.ServerMessage{Error: &protocol.Error{Code: code}}))
+			}
+		}
+	}
+	refuseDials(20*time.Second, protocol.CodeOtherStore)
+	refuseDials(time.Second, protocol.CodeRetry)
+	refuseDials(29*time.Second, protocol.CodeOtherStore)
+	require.Empty(t, filterEffects[clientstate.Ended](f))
+
+	refuseDials(3*time.Second, protocol.CodeOtherStore)
+	require.ErrorContains(t, filterEffects[clientstate.Ended](f)[0].Err, string(protocol.CodeStoreLost))
+}

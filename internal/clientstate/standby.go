@@ -88,7 +88,7 @@ func (c *Client) sendStandbyHello() {
 	standby.negotiator.SetIntent(placeholderIntent)
 	c.emit(Send{Generation: standby.generation, Message: protocol.ClientMessage{Hello: &protocol.Hello{
 		Standby: &protocol.StandbyRequest{Room: c.welcome.Room, Ticket: c.welcome.Standby.Ticket},
-		Secret:  c.config.Secret, Generation: standby.generation, Offer: standby.negotiator.Negotiate().Message.Offer,
+		StoreID: c.welcome.StoreID, Secret: c.config.Secret, Generation: standby.generation, Offer: standby.negotiator.Negotiate().Message.Offer,
 	}}})
 }
 

@@ -133,6 +133,7 @@ func newNode(config Config, credentials *credentials, roomStore *etcdstore.Store
 	n.metrics = metrics.New(n.takeSnapshot)
 	n.store = n.metrics.MeasureStore(roomStore)
 	n.signaling = signaling.NewServer(signaling.Config{
+		StoreID:     n.storeID,
 		VerifyToken: credentials.verifyToken, Route: n.sendToAgent,
 		AllowedOrigins: config.AllowedOrigins, TrustedProxies: config.TrustedProxies, Limits: signaling.DefaultLimits,
 	})

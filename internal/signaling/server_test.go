@@ -174,6 +174,13 @@ func TestTokenOfAnotherKeyIsNotRouted(t *testing.T) {
 	require.Empty(t, f.inputs)
 }
 
+func TestResumeForAnotherStoreIsNotRouted(t *testing.T) {
+	f := connectClient(t)
+	f.writeText(strings.Replace(resumeJSON, `"resume"`, `"store_id":"other","resume"`, 1))
+	f.requireErrorAndClose(protocol.CodeOtherStore, `"other"`)
+	require.Empty(t, f.inputs)
+}
+
 func TestAuthenticTokenIsRoutedEvenIfExpired(t *testing.T) {
 	for _, tokenLifetime := range []time.Duration{time.Hour, -time.Hour} {
 		f := connectClient(t)

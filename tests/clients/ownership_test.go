@@ -154,8 +154,7 @@ func TestLostStoreEndsSessionsAndNodesServeAgain(t *testing.T) {
 	tutor.waitForState(client.StateEnded)
 	var reason *protocol.Error
 	require.ErrorAs(t, tutor.Err(), &reason)
-	// The client may first reach a node that already serves the new store.
-	assert.Contains(t, []protocol.ErrorCode{protocol.CodeStoreLost, protocol.CodeSessionNotFound}, reason.Code)
+	assert.Equal(t, protocol.CodeStoreLost, reason.Code)
 	for _, node := range c.Nodes {
 		c.waitForLog("store lost", node)
 	}

@@ -85,6 +85,7 @@ export interface Hello {
   join?: Join;
   resume?: { room: string; sequence: number; transport_id?: number; requests: Request[] };
   standby?: { room: string; ticket: string };
+  store_id?: string;
   secret: string;
   generation: number;
   epoch?: number;
@@ -128,6 +129,7 @@ export interface Heartbeat {
 }
 
 export interface Welcome {
+  store_id: string;
   room: string;
   identity: string;
   session_id: string;
@@ -163,5 +165,5 @@ export interface ServerMessage {
 
 /** Reports whether repeating the refused operation is pointless. */
 export function isFinalError(error: ErrorInfo): boolean {
-  return error.code !== "retry" && error.code !== "transport_failed";
+  return !["retry", "transport_failed", "other_store"].includes(error.code);
 }

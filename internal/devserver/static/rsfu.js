@@ -175,7 +175,7 @@ function getMediaKind(kind) {
   return kind === "video" || kind === "screen" ? "video" : "audio";
 }
 function isFinalError(error) {
-  return error.code !== "retry" && error.code !== "transport_failed";
+  return !["retry", "transport_failed", "other_store"].includes(error.code);
 }
 
 // src/peer.ts
@@ -642,7 +642,8 @@ function sendStandbyHello(client, offer) {
   if (!welcome?.standby) return closeStandby(client);
   standby.offer = offer;
   const request = { room: welcome.room, ticket: welcome.standby.ticket };
-  sendOnStandby(client, standby, { hello: { standby: request, secret: config.secret, generation: standby.generation, offer } });
+  const hello = { standby: request, store_id: welcome.store_id, secret: config.secret, generation: standby.generation, offer };
+  sendOnStandby(client, standby, { hello });
 }
 function handleStandbyMessage(client, message) {
   const { standby } = client;
@@ -816,14 +817,25 @@ function cancelSearch(client) {
 // src/state/primary.ts
 var ABANDON_TIMEOUT_MS = 1e4;
 var RESEND_DELAY_MS = 1e3;
+var STORE_LOST_TIMEOUT_MS = 3e4;
 function handleOpened(client, generation) {
   const attempt = findAttempt(client, generation);
   if (attempt) sendHello(client, attempt);
   else if (isStandby(client, generation)) openStandbyTransport(client);
 }
+function detectStoreLoss(client, message) {
+  if (message.error?.code !== "other_store") {
+    client.storeLostAt = void 0;
+    return false;
+  }
+  client.storeLostAt ??= client.uptime + STORE_LOST_TIMEOUT_MS;
+  return client.uptime >= client.storeLostAt;
+}
 function handleReceived(client, generation, message) {
   const attempt = findAttempt(client, generation);
-  if (!attempt && client.primary?.generation !== generation) {
+  if (detectStoreLoss(client, message)) {
+    endClient(client, { code: "store_lost", message: "only nodes of another store have replied for 30s" });
+  } else if (!attempt && client.primary?.generation !== generation) {
     if (isStandby(client, generation)) handleStandbyMessage(client, message);
   } else if (message.error && isFinalError(message.error)) {
     endClient(client, message.error);
@@ -1009,6 +1021,7 @@ function buildHello(client, { generation, url }) {
   const requests = client.requests.listSendable();
   return {
     ...hello,
+    store_id: welcome.store_id,
     resume: { room: welcome.room, sequence: client.roster.sequence, transport_id: client.transport?.id, requests }
   };
 }

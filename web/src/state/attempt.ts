@@ -106,6 +106,7 @@ function buildHello(client: Client, { generation, url }: Attempt): Hello {
   const requests = client.requests.listSendable();
   return {
     ...hello,
+    store_id: welcome.store_id,
     resume: { room: welcome.room, sequence: client.roster.sequence, transport_id: client.transport?.id, requests },
   };
 }

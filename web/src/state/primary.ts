@@ -31,6 +31,8 @@ import { isNegotiationStuck, rebuildTransport, updateIntent } from "./transport.
 const ABANDON_TIMEOUT_MS = 10_000;
 /** Follows a `retry` outcome. */
 const RESEND_DELAY_MS = 1000;
+/** The default resume window. */
+const STORE_LOST_TIMEOUT_MS = 30_000;
 
 export interface PrimaryConnection {
   readonly generation: number;
@@ -51,9 +53,21 @@ export function handleOpened(client: Client, generation: number): void {
   else if (isStandby(client, generation)) openStandbyTransport(client);
 }
 
+/** Takes every received message. One node of another store proves nothing, because another cluster may have reused an address. */
+function detectStoreLoss(client: Client, message: ServerMessage): boolean {
+  if (message.error?.code !== "other_store") {
+    client.storeLostAt = undefined;
+    return false;
+  }
+  client.storeLostAt ??= client.uptime + STORE_LOST_TIMEOUT_MS;
+  return client.uptime >= client.storeLostAt;
+}
+
 export function handleReceived(client: Client, generation: number, message: ServerMessage): void {
   const attempt = findAttempt(client, generation);
-  if (!attempt && client.primary?.generation !== generation) {
+  if (detectStoreLoss(client, message)) {
+    endClient(client, { code: "store_lost", message: "only nodes of another store have replied for 30s" });
+  } else if (!attempt && client.primary?.generation !== generation) {
     if (isStandby(client, generation)) handleStandbyMessage(client, message);
   } else if (message.error && isFinalError(message.error)) {
     endClient(client, message.error);

@@ -75,7 +75,8 @@ export function sendStandbyHello(client: Client & { standby: Standby }, offer: O
   if (!welcome?.standby) return closeStandby(client);
   standby.offer = offer;
   const request = { room: welcome.room, ticket: welcome.standby.ticket };
-  sendOnStandby(client, standby, { hello: { standby: request, secret: config.secret, generation: standby.generation, offer } });
+  const hello = { standby: request, store_id: welcome.store_id, secret: config.secret, generation: standby.generation, offer };
+  sendOnStandby(client, standby, { hello });
 }
 
 /** Handles a message on a standby connection that has no resume pending. */
