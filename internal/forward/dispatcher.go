@@ -33,6 +33,8 @@ type dispatcher struct {
 	// mediaAt is the time of the last SRTP datagram, and setupAt that of the last DTLS datagram or new table.
 	mediaAt, setupAt time.Time
 	tableChanged     chan struct{}
+	// hasBacklog is set by a reader that stopped before its socket was empty.
+	hasBacklog atomic.Bool
 
 	// The remaining fields collect what the readers add to waiting, mediaAt and setupAt.
 	addedMutex         sync.Mutex
@@ -69,7 +71,9 @@ func (d *dispatcher) run() {
 		}
 		d.collectReads(now)
 		d.runDueRooms(now, isBusy)
-		d.waitForNextRead(now)
+		if !d.hasBacklog.Swap(false) {
+			d.waitForNextRead(now)
+		}
 	}
 }
 

@@ -19,7 +19,8 @@ type socketReader struct {
 	addedRooms []*Room
 }
 
-// run continues behind the queued rooms if the socket is not empty after maxReadDuration.
+// run passes a socket that is not empty after maxReadDuration to an idle worker, or else back to the dispatcher.
+// It never waits in the pool's queue: no Shedder sees the delay in the kernel's buffer, which also drops audio.
 func (r *socketReader) run(*worker) {
 	start := time.Now()
 	for now := start; now.Sub(start) < maxReadDuration; now = time.Now() {
@@ -33,7 +34,10 @@ func (r *socketReader) run(*worker) {
 			return
 		}
 	}
-	r.engine.pool.submitJobs(1, r)
+	if !r.engine.pool.tryStartJob(r) {
+		r.isRunning.Store(false)
+		r.engine.dispatcher.hasBacklog.Store(true)
+	}
 }
 
 func (r *socketReader) dispatchDatagrams(now time.Time, datagrams []udp.Datagram) {
