@@ -111,3 +111,16 @@ func TestPionAnswersTheFirstOffer(t *testing.T) {
 	peer.negotiate(c.joinSocket(hello))
 	peer.waitForMedia()
 }
+
+func TestPionConnectsOnAnIdleSectionAndThenReceives(t *testing.T) {
+	c := startCluster(t)
+	peer, hello := newPionPeer(t), c.buildJoin("pion")
+	hello.Join.AutoSubscribe = true
+	socket := c.joinSocket(hello)
+	peer.negotiate(socket)
+	waitUntil(t, "pion is connected", func() bool { return peer.ConnectionState() == webrtc.PeerConnectionStateConnected })
+
+	c.joinParticipant("tutor")
+	peer.negotiate(socket)
+	peer.waitForMedia()
+}
