@@ -1,12 +1,12 @@
 package protocol
 
 import (
-	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 )
 
@@ -36,6 +36,10 @@ func formatRequest(action, trackID string) string {
 	return fmt.Sprintf(`{"request":{"id":7,"action":%q,"track_id":%q}}`, action, trackID)
 }
 
+func formatRejection(trackCount int) string {
+	return `{"negotiation":{"reply":{"offer_id":1,"outcome":"rejected","track_ids":` + formatList(`"t"`, trackCount) + `}}}`
+}
+
 // The limits in both tables are literals, because docs/protocol.md specifies their values.
 var validMessages = []string{
 	formatHello(128, joinField),
@@ -50,12 +54,18 @@ var validMessages = []string{
 	`{"request":{"id":1,"action":"publish","track":{"id":"t","kind":"screen","muted":true}}}`,
 	`{"negotiation":{"offer":{"id":1,"sdp":"v=0","tracks":{"0":"t"}}}}`,
 	`{"negotiation":{"reply":{"offer_id":1,"outcome":"answered","sdp":"v=0"}}}`,
+	formatRejection(1024),
 	`{"ping":{"sequence":0,"media_ready":true,"standby_url":"ws://127.0.0.1"}}`,
 }
 
 // invalidMessages is keyed by a substring of the expected error.
 var invalidMessages = map[string]string{
 	"decode JSON":                             `{"ping":{}} {}`,
+	"more than 1024 elements":                 formatRejection(1025),
+	`duplicate object member name "ping"`:     `{"ping":{},"ping":{}}`,
+	"invalid UTF-8":                           "{\"ping\":{},\"unknown\":\"\xff\"}",
+	"invalid surrogate pair":                  `{"ping":{"standby_url":"\ud800......"}}`,
+	"ping and withdraw":                       `{"Ping":{}}`,
 	"number -1":                               `{"ping":{"sequence":-1}}`,
 	"message must have exactly one":           `null`,
 	"exactly one of hello":                    `{"ping":{},"request":` + requestJSON + `}`,
@@ -113,6 +123,12 @@ func TestErrorsTruncateLongValues(t *testing.T) {
 	}
 }
 
+func TestDecodeErrorTruncatesADuplicateName(t *testing.T) {
+	_, err := ParseClientMessage(fmt.Appendf(nil, `{%[1]q:1,%[1]q:1}`, strings.Repeat("x", 10_000)))
+	require.ErrorContains(t, err, "duplicate")
+	require.Less(t, len(err.Error()), 300)
+}
+
 func TestValidateNameRejectsInvalidUTF8(t *testing.T) {
 	require.ErrorContains(t, ValidateName("identity", "\xff"), `identity "\xff" must be UTF-8`)
 }
@@ -135,7 +151,7 @@ func FuzzParseClientMessage(f *testing.F) {
 		}
 		encoded, err := json.Marshal(message)
 		require.NoError(t, err)
-		var fields map[string]json.RawMessage
+		var fields map[string]any
 		require.NoError(t, json.Unmarshal(encoded, &fields))
 		require.Len(t, fields, 1)
 		_, err = ParseClientMessage(encoded)

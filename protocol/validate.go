@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // Limits of the protocol.
@@ -35,6 +36,25 @@ const (
 	MaxSecretBytes = 128
 )
 
+const (
+	// maxElementCount limits each array and object of a client's message. It exceeds the tracks of a full room.
+	maxElementCount = 1024
+	// maxDecodeErrorLength truncates a decoding error, which quotes a duplicate name in full.
+	maxDecodeErrorLength = 256
+)
+
+// elementLimit stops decoding at maxElementCount, because a decoded element can be 20 times as large as its JSON.
+var elementLimit = json.WithUnmarshalers(json.UnmarshalFromFunc(func(decoder *jsontext.Decoder, _ any) error {
+	kind, index := decoder.StackIndex(decoder.StackDepth())
+	if kind == '{' {
+		index /= 2 // Names count too.
+	}
+	if index >= maxElementCount {
+		return fmt.Errorf("array or object has more than %d elements", maxElementCount)
+	}
+	return errors.ErrUnsupported // This selects the default decoding.
+}))
+
 // trackIDPattern admits only characters that are valid in an SDP msid.
 var trackIDPattern = regexp.MustCompile(`^[A-Za-z0-9_.-]{1,64}$`)
 
@@ -42,8 +62,13 @@ var trackIDPattern = regexp.MustCompile(`^[A-Za-z0-9_.-]{1,64}$`)
 // client can talk to an older node.
 func ParseClientMessage(data []byte) (ClientMessage, error) {
 	var message ClientMessage
-	if err := json.Unmarshal(data, &message); err != nil {
-		return ClientMessage{}, fmt.Errorf("decode JSON: %w", err)
+	var options []json.Options
+	// A shorter message cannot exceed the limit, whose check would triple the cost of a request.
+	if len(data) > maxElementCount {
+		options = []json.Options{elementLimit}
+	}
+	if err := json.Unmarshal(data, &message, options...); err != nil {
+		return ClientMessage{}, fmt.Errorf("decode JSON: %.*s", maxDecodeErrorLength, err.Error())
 	}
 	return message, message.validate()
 }
