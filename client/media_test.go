@@ -1,0 +1,75 @@
+package client
+
+import (
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/pion/rtp"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/clientstate"
+	"github.com/wovenleaf/rsfu/internal/forward"
+	"github.com/wovenleaf/rsfu/internal/forward/table"
+	"github.com/wovenleaf/rsfu/internal/mailbox"
+	"github.com/wovenleaf/rsfu/internal/sdp"
+	"github.com/wovenleaf/rsfu/internal/transport"
+)
+
+const publisherID, subscriberID = 1, 2
+
+// connectTransports returns a driver with two transports, between which an engine forwards streams.
+func connectTransports(t *testing.T, streams []table.Stream, onPacket func(Packet)) *driver {
+	t.Helper()
+	engine, err := forward.Start(forward.Config{BindIPs: []netip.Addr{netip.MustParseAddr("127.0.0.1")}})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, engine.Close()) })
+	certificate, err := transport.NewCertificate()
+	require.NoError(t, err)
+	config := Config{OnPacket: onPacket, Dial: new(net.Dialer).DialContext, Trace: &Trace{}}
+	d, room := newDriver(&Session{config: config, inbox: mailbox.New[clientstate.Input]()}, certificate), engine.OpenRoom()
+
+	connect := func(id uint64, ufrag string, sending, receiving []table.Stream) table.Transport {
+		server := sdp.Endpoint{Ufrag: ufrag, Password: "password", Fingerprint: room.Fingerprint(), Candidates: room.Candidates()}
+		d.executeMediaEffect(clientstate.ConfigureTransport{
+			TransportID: id, Local: sdp.Endpoint{Ufrag: "client"}, Remote: server, Sending: sending, Receiving: receiving,
+		})
+		t.Cleanup(d.transports[id].Close)
+		entry := table.Transport{
+			ID: id, LocalUfrag: ufrag, LocalPassword: server.Password,
+			RemoteUfrag: "client", RemoteFingerprint: certificate.Fingerprint(), Downlinks: receiving,
+		}
+		for _, stream := range sending {
+			entry.Uplinks = append(entry.Uplinks, table.Uplink{Stream: stream})
+		}
+		return entry
+	}
+	room.Update(table.Table{Transports: []table.Transport{
+		connect(publisherID, "publisher", streams, nil), connect(subscriberID, "subscriber", nil, streams),
+	}})
+	return d
+}
+
+func TestStopReceivingDropsOneTrackThatTheNodeStillSends(t *testing.T) {
+	streams := []table.Stream{{TrackID: "stopped", SSRC: 1, PayloadType: 111}, {TrackID: "kept", SSRC: 2, PayloadType: 111}}
+	packetCounts := map[string]*atomic.Int32{"stopped": {}, "kept": {}}
+	d := connectTransports(t, streams, func(packet Packet) { packetCounts[packet.TrackID].Add(1) })
+	sendUntilReceived := func(trackID string) {
+		expectedCount := packetCounts[trackID].Load() + 10
+		require.Eventually(t, func() bool {
+			for _, stream := range streams {
+				_ = d.transports[publisherID].WriteRTP(stream.TrackID, &rtp.Packet{Payload: []byte{0}}) // It fails until DTLS connects.
+			}
+			return packetCounts[trackID].Load() >= expectedCount
+		}, 30*time.Second, 5*time.Millisecond)
+	}
+	sendUntilReceived("stopped")
+
+	d.executeMediaEffect(clientstate.StopReceiving{TransportID: subscriberID, TrackID: "stopped"})
+	sendUntilReceived("kept") // An OnPacket call may have been in progress.
+	expectedCount := packetCounts["stopped"].Load()
+	sendUntilReceived("kept")
+	require.Equal(t, expectedCount, packetCounts["stopped"].Load())
+}
