@@ -19,6 +19,7 @@ type pool struct {
 	engine     *Engine
 	goroutines sync.WaitGroup
 
+	// mutex is not held while waking a worker, which takes longer than a small room's job.
 	mutex sync.Mutex
 	// queue[queueStart:] are the jobs that wait.
 	queue       []job
@@ -37,29 +38,35 @@ func (p *pool) submitJobs(workerCount int, jobs ...job) {
 	p.queue = append(p.queue, jobs...)
 	p.mutex.Unlock()
 	for range min(workerCount, len(jobs)) {
-		if !p.tryStartJob(nil) {
+		w, j := p.assignQueuedJob()
+		if w == nil {
 			return
 		}
+		w.jobs <- j
 	}
 }
 
-// tryStartJob starts j at once, or the first queued job if j is nil. It returns false if there is no such
-// job or every worker is busy.
+// tryStartJob starts j at once, or returns false if every worker is busy.
 func (p *pool) tryStartJob(j job) bool {
-	var w *worker
 	p.mutex.Lock()
-	if j != nil || p.queueStart < len(p.queue) {
-		w = p.takeWorker()
-	}
-	if j == nil && w != nil {
-		j = p.takeJob()
-	}
+	w := p.takeWorker()
 	p.mutex.Unlock()
-	// Waking a thread takes longer than a small room's job, so it must not hold the mutex.
 	if w != nil {
 		w.jobs <- j
 	}
 	return w != nil
+}
+
+// assignQueuedJob returns nil if no job is queued or every worker is busy.
+func (p *pool) assignQueuedJob() (*worker, job) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.queueStart < len(p.queue) {
+		if w := p.takeWorker(); w != nil {
+			return w, p.takeJob()
+		}
+	}
+	return nil, nil
 }
 
 // close returns when the running jobs have ended. No other job runs.

@@ -115,7 +115,8 @@ func (c *connection) writeMessages(messages []*outboundMessage) error {
 		if err != nil {
 			return err
 		}
-		if frames.Write(frame); frames.Len() < minWriteBytes && index < len(messages)-1 {
+		frames.Write(frame)
+		if frames.Len() < minWriteBytes && index < len(messages)-1 {
 			continue
 		}
 		if err := c.socket.writeFrames(frames.Bytes(), false); err != nil {
