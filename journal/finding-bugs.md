@@ -97,3 +97,13 @@ It ran 300 clients through about 35 overlapping episodes on 8 cores. Three of th
 Four of five further runs passed. In the fifth, the old owner was cut off from the store during a move, and a subscriber received a track for 1.8 s after its unsubscribe was acknowledged.
 The client assumed that the old owner enforces every event of its own epoch. That stopped being true when commit 2d87d08 kept the downlink in the frozen table, because an unsubscribe that
 is then refused would lose packets. Closing the previous transport would lose the other tracks' packets, so the client now drops only that track there.
+
+## A node of another cluster
+The fourth independent check gave a standby's address to a node of a second cluster, and paused the first cluster's store. The clients asked there, got the final `session_not_found`, and ended while their owner was healthy.
+
+| Option | Verdict |
+| --- | --- |
+| A hello names its store, and another store's node refuses it for good | The same fault |
+| It replies `retry` | A client that was away when the store was lost would never end |
+| Identify the cluster by its key | Clusters can share a key, and a key can change |
+| **It replies `other_store`, which is final only after 30 s without any other message** | Such a client learns of the loss 30 s later than before |

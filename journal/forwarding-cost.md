@@ -44,3 +44,16 @@ and the don't-fragment bit (choosing IP ids is 1%, and a large packet would be l
   has a backlog, and joins allocate less. The kernel's overflow counter stayed at 0 in later runs.
 - **Overload fed on itself.** On 2 cores with 1,600 participants, a batch took 3 s, so shedding 40% per four batches took most of a minute and connectivity checks timed out.
   All video now goes at 250 ms. Dropping audio at 250 ms as well kept 1,352 participants connected but cut 44,000 gaps, so audio waits up to 1 s.
+
+## Where one node saturated
+3,200 participants who joined within 15 s lost packets, and we had suspected the load generator. The drop counters were on the node's sockets. 2,500 two-person rooms, which the default capacity
+admits on 32 cores, showed it better: the sockets overflowed while a fifth of the machine was idle, and the NACKs then kept them full. The kernel drops audio like video, so shedding could not help.
+
+| Change | Violations with 2,500 pairs, per run | Finding |
+| --- | --- | --- |
+| None | 373,741; 44,061 | One goroutine read every socket |
+| Workers read the sockets when the dispatcher is busy | 254,119; 196,005; 240,713 | No gain alone. The readers used under one core, so they were waiting for locks |
+| Workers are woken outside the pool's lock, and feedback timers wait for the next read | 174,167 | The pool's lock had been held during a futex call. The index's lock was next |
+| The map from address to peer is a `sync.Map`, and readers add rooms once per batch | **0**, at a delay p99 of 20 ms | All readers and workers together now wait for locks 93 ms a second |
+
+At the comparison load, the same build gave 131,000 packets per CPU-second beside 129,000 and 127,000 before, and 95,000 once the host had become contended.
