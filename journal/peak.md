@@ -26,6 +26,10 @@ Balance held, and the count of lost packets fell from 74 to 11, all copies of on
   Both SDKs now dial all but the first six in turn: at most 22 dials a second instead of 120. The peak has not run with that change.
 - The other 39 machines' joins had a p99 of 584 ms, and their acknowledgements 121 ms.
 
+## The third run
+Each machine's tunnel had carried the heartbeats of 1,125 clients, and packet delay alone had a p99 of 49 ms. **Are the misses of the second run the tunnel's?** We halved each tunnel's traffic by
+using 143 machines, most with 3 cores.
+
 ## Where one store ends
 It commits at most 29,000 writes a second, which is 400 nodes' worth, or 130 with the threefold slack. The watches bind sooner: every node receives every owner and node record,
 16,000 records a second at 60 nodes and 120,000 at 180, where the store saturated before it was tuned. We estimate the limit at about 100 nodes.

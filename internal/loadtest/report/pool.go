@@ -65,7 +65,9 @@ func (r *Report) addLiveResults(other *Report) {
 		r.FaultsByAction[action] += count
 	}
 	for _, warning := range other.Warnings {
-		r.Warnings = append(r.Warnings, other.prefixSeed(warning))
+		if warning = other.prefixSeed(warning); !slices.Contains(r.Warnings, warning) {
+			r.Warnings = append(r.Warnings, warning)
+		}
 	}
 	r.addUsage(other.Usage)
 }
