@@ -87,7 +87,8 @@ func TestCompressedBytesCountTowardTheRateLimit(t *testing.T) {
 	const emptyBlock, extraCount = "\x00" + flushMarker, 100
 	encoded, err := compressFrame([]byte(pingJSON))
 	require.NoError(t, err)
-	ping := ws.MustReadFrame(bytes.NewReader(encoded))
+	ping, err := ws.ReadFrame(bytes.NewReader(encoded))
+	require.NoError(t, err)
 	ping.Payload = append([]byte(strings.Repeat(emptyBlock, extraCount*bytesPerExtraMessage/len(emptyBlock))), ping.Payload...)
 	ping.Header.Length = int64(len(ping.Payload))
 	writeFrames(t, conn, ping)
