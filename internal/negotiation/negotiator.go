@@ -110,6 +110,11 @@ func (n *Negotiator) PendingOfferID() uint64 {
 // immutable.
 func (n *Negotiator) Sending() []table.Stream { return n.sending }
 
+// IsEnding reports whether the outstanding local offer removes stream, which is one of Sending.
+func (n *Negotiator) IsEnding(stream table.Stream) bool {
+	return n.pending != nil && n.pending.endingSSRCs[stream.SSRC]
+}
+
 // Receiving returns the peer's accepted streams, in section order. The result is immutable.
 // A browser keeps a section's SSRC, so an SSRC can reappear with another track id.
 func (n *Negotiator) Receiving() []table.Stream { return n.receiving }

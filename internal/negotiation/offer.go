@@ -20,6 +20,8 @@ const (
 type pendingOffer struct {
 	message  *protocol.Offer
 	sections []section
+	// endingSSRCs are those of the negotiated streams that the offer removes.
+	endingSSRCs map[uint32]bool
 }
 
 // createOfferIfNeeded returns nil unless the state is stable and the intent differs from it.
@@ -57,7 +59,12 @@ func (n *Negotiator) createOffer(sections []section, output *Output) *protocol.O
 			offer.Tracks[s.mid] = s.local.trackID
 		}
 	}
-	n.pending = &pendingOffer{message: offer, sections: sections}
+	n.pending = &pendingOffer{message: offer, sections: sections, endingSSRCs: map[uint32]bool{}}
+	for index, s := range n.sections {
+		if s.local.ssrc != 0 && s.local != sections[index].local {
+			n.pending.endingSSRCs[s.local.ssrc] = true
+		}
+	}
 	output.addTransition(LocalOffer, Stable, HaveLocalOffer, offer.ID)
 	return offer
 }

@@ -130,7 +130,8 @@ func (o *Owner) advanceNegotiation(session *session) {
 }
 
 func (o *Owner) applyNegotiation(session *session, output negotiation.Output) {
-	if output.StreamsChanged {
+	isRollback := func(transition negotiation.Transition) bool { return transition.Operation == negotiation.Rollback }
+	if output.StreamsChanged || slices.ContainsFunc(output.Transitions, isRollback) {
 		session.transport.entry, o.tableChanged = nil, true
 	}
 	if output.Message == nil {

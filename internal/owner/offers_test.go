@@ -1,12 +1,14 @@
 package owner_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/negotiation"
 	"github.com/wovenleaf/rsfu/internal/owner"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -62,4 +64,27 @@ func TestSubscriberInARoomWithoutTracksIsOfferedAnIdleSection(t *testing.T) {
 	require.Len(t, offers, 1)
 	require.Contains(t, offers[0].Negotiation.Offer.SDP, "a=inactive")
 	require.False(t, slices.ContainsFunc(observer.messages, isOffer))
+}
+
+func TestRenewedSubscriptionDoesNotResumeAnEndingStream(t *testing.T) {
+	f := newFixture(t)
+	f.joinRoom("bob")
+	alice := f.openConnection("alice", protocol.Hello{Join: &protocol.Join{AutoSubscribe: true}, Generation: 1})
+	negotiator := negotiation.New(negotiation.Config{Fingerprint: fingerprint, Random: rand.New(rand.NewPCG(1, 1))})
+	answerLastOffer := func() {
+		offers := slices.DeleteFunc(slices.Clone(alice.messages), func(message protocol.ServerMessage) bool { return !isOffer(message) })
+		output, err := negotiator.Receive(*offers[len(offers)-1].Negotiation)
+		require.NoError(t, err)
+		f.stepOwner(owner.Receive{Connection: alice.id, Message: protocol.ClientMessage{Negotiation: output.Message}})
+	}
+	answerLastOffer()
+	require.Len(t, f.table.Transports[1].Downlinks, 1)
+
+	f.stepOwner(alice.buildRequest(protocol.Request{ID: 1, Action: protocol.ActionUnsubscribe, TrackID: "bob"}))
+	f.stepOwner(alice.buildRequest(protocol.Request{ID: 2, Action: protocol.ActionSubscribe, TrackID: "bob"}))
+	require.Empty(t, f.table.Transports[1].Downlinks)
+
+	answerLastOffer()
+	answerLastOffer()
+	require.Len(t, f.table.Transports[1].Downlinks, 1)
 }

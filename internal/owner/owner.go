@@ -80,7 +80,7 @@ type Owner struct {
 	tableChanged bool
 	// hasPublishedCommit lasts until the end of the Step.
 	hasPublishedCommit bool
-	// isVideoByTrackID is the buffer of filterSubscribed, and trackBuffer that of refreshSubscriptions.
+	// isVideoByTrackID is the buffer of listDownlinks, and trackBuffer that of refreshSubscriptions.
 	isVideoByTrackID map[string]bool
 	trackBuffer      []negotiation.Track
 	// finalMessage is set once the room is lost, released or deleted, and answers every later Attach.

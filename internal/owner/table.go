@@ -48,20 +48,22 @@ func (o *Owner) buildTableEntry(session *session) *table.Transport {
 			}
 		}
 	}
-	entry.Downlinks = o.filterSubscribed(negotiator.Sending(), session.transport.subscriptions)
+	entry.Downlinks = o.listDownlinks(session.transport)
 	return entry
 }
 
-// filterSubscribed returns the streams that have a subscription. Usually that is all, and nothing is allocated.
-func (o *Owner) filterSubscribed(streams []table.Stream, subscriptions []negotiation.Track) []table.Stream {
+// listDownlinks returns the negotiated streams that have a subscription. Usually that is all, and nothing is allocated.
+// A renewed subscription does not resume a stream that is ending, which would start, stop and start again.
+func (o *Owner) listDownlinks(transport *transport) []table.Stream {
 	clear(o.isVideoByTrackID)
-	for _, track := range subscriptions {
+	for _, track := range transport.subscriptions {
 		o.isVideoByTrackID[track.ID] = track.Video
 	}
 	isUnsubscribed := func(stream table.Stream) bool {
 		isVideo, found := o.isVideoByTrackID[stream.TrackID]
-		return !found || isVideo != stream.Video
+		return !found || isVideo != stream.Video || transport.negotiator.IsEnding(stream)
 	}
+	streams := transport.negotiator.Sending()
 	if slices.ContainsFunc(streams, isUnsubscribed) {
 		return slices.DeleteFunc(slices.Clone(streams), isUnsubscribed)
 	}
