@@ -67,3 +67,16 @@ The old owner now defers the claim by up to 300 ms while a stream is starting. A
 | With it | 0 (23 ms), 463 (170 ms), 4,582 (221 ms), 4,808 (274 ms) |
 
 Other work on the machine dominates these runs, so they do not isolate the gain. Without RTT and with the wait, two runs lost 70 (131 ms) and 346 (158 ms).
+
+## A slow target
+The third `peak-rolling` lost 210 packets, all in one of its 60 restarts. The target had just restarted, so it took nearly all 850 clients, and its one core for handshakes needed 4 s for them.
+Every room stopped waiting after 1.5 s, and moved with no transport connected.
+
+| Option | Verdict |
+| --- | --- |
+| Wait longer | A client that cannot connect would delay every restart. Not built |
+| Wait while other rooms complete | The handshakes share the core, so all complete at the end. Not built |
+| Let 200 clients connect at a time | The model of the peak, whose clients take 500 ms, no longer drained in 3 s |
+| **Start with 200, and raise the limit while rooms connect quickly** | The exit timeout now counts from the last room's start |
+
+With 2,500 clients without standbys and two 2-core nodes, the old code lost 120 and 9,219 packets. The fixed limit lost 0, and 8 on a machine that was overloaded before the restart.

@@ -78,9 +78,10 @@ type Agent struct {
 	handovers []SendHandover
 	draining  bool
 	drain     drainProgress
-	// exitDeadline is 0 until a Drain with Exit.
-	exitDeadline   time.Duration
-	rebalanceRound int64
+	// exiting is set by a Drain with Exit.
+	exiting         bool
+	exitRequestedAt time.Duration
+	rebalanceRound  int64
 
 	effects []Effect
 }

@@ -8,31 +8,21 @@ import (
 
 	"golang.org/x/mod/semver"
 
-	"github.com/wovenleaf/rsfu/internal/owner"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
 const (
-	// A drain moves one 40-person room's worth of load about every 160 ms, which spreads the keyframes of
-	// the switch. A node with more load than fits in maxDrainSpread moves the rest at once.
-	drainTimePerLoad = 62 * time.Microsecond
-	maxDrainSpread   = 1500 * time.Millisecond
-	// exitTimeout ends a drain that cannot hand over every room. The rest move as after a crash.
-	exitTimeout = 4 * time.Second
+	// A drain that cannot hand over every room ends after exitTimeout without progress, or after maxExitDuration,
+	// which is below the 30 s that Kubernetes allows. The rest move as after a crash.
+	exitTimeout     = 4 * time.Second
+	maxExitDuration = 20 * time.Second
 	// drainFillRatio is the multiple of the mean utilization up to which a drain fills a preferred target.
 	drainFillRatio = 1.1
 )
 
-// drainProgress is the state of the current drain.
-type drainProgress struct {
-	startedAt time.Duration
-	// requestedLoad is that of the rooms whose targets have been asked to claim.
-	requestedLoad int64
-}
-
 func (a *Agent) handleDrain(drain Drain) {
-	if drain.Exit && a.exitDeadline == 0 {
-		a.exitDeadline = a.uptime + exitTimeout
+	if drain.Exit && !a.exiting {
+		a.exiting, a.exitRequestedAt = true, a.uptime
 	}
 	if a.draining {
 		return
@@ -45,34 +35,36 @@ func (a *Agent) handleDrain(drain Drain) {
 
 // handleUndrain leaves the drain's moves, which have no time left, to expireMoves.
 func (a *Agent) handleUndrain() {
-	if a.draining && !a.isExiting() {
+	if a.draining && !a.exiting {
 		a.draining, a.record.nextAt = false, 0
 	}
-}
-
-func (a *Agent) isExiting() bool {
-	return a.exitDeadline != 0
 }
 
 // CanExit reports whether a Drain with Exit has done what it can.
 func (a *Agent) CanExit() bool {
 	isIdle := a.ownerCount == 0 && len(a.routes) == 0
 	hasNoTarget := a.ownerCount == len(a.running) && len(a.peers) == 0
-	return a.isExiting() && (isIdle || hasNoTarget || a.uptime >= a.exitDeadline)
+	deadline := min(max(a.exitRequestedAt, a.drain.progressAt)+exitTimeout, a.exitRequestedAt+maxExitDuration)
+	return a.exiting && (isIdle || hasNoTarget || a.uptime >= deadline)
 }
 
 // canClaim reports whether the node's drain, if any, allows a claim of the room in entry. A node that
 // stays must recover its own orphans, because no other node takes them while its lease is renewed.
 func (a *Agent) canClaim(entry ownerEntry) bool {
-	return !a.draining || entry.Owner == a.self && !a.isExiting()
+	return !a.draining || entry.Owner == a.self && !a.exiting
 }
 
-// drainRooms gives a target to each room that needs one, the largest room first.
 func (a *Agent) drainRooms() {
 	if !a.draining || len(a.running) == 0 {
 		return
 	}
 	a.readLeases()
+	a.assignDrainTargets()
+	a.startPreparations()
+}
+
+// assignDrainTargets gives a target to each room that needs one, the largest room first.
+func (a *Agent) assignDrainTargets() {
 	rooms := a.listLargestRooms(a.needsDrainTarget)
 	if len(rooms) == 0 {
 		return
@@ -122,8 +114,10 @@ func (p drainPlan) staysBalanced(node *nodeEntry, roomLoad int64) bool {
 // restarted, then the room's standby, which saves a handshake. Otherwise it takes the least utilized.
 func (a *Agent) assignDrainTarget(running *runningRoom, plan drainPlan) {
 	var failedTargets []string
+	var isRetry bool
 	if previous := a.moves[running.id.Name]; previous != nil {
 		failedTargets = previous.drainTargets
+		isRetry = previous.isRetry || previous.preparation != preparationQueued
 	}
 	isUntried := func(node *nodeEntry) bool { return !slices.Contains(failedTargets, node.Incarnation) }
 	if !slices.ContainsFunc(a.peers, isUntried) {
@@ -139,9 +133,10 @@ func (a *Agent) assignDrainTarget(running *runningRoom, plan drainPlan) {
 	plan.addedLoad[target] += running.load
 
 	a.finishMove(running.id.Name, "had not claimed when the owner's drain took over")
-	a.moves[running.id.Name] = &move{target: target.Node, reason: store.ClaimHandover, drainTargets: append(failedTargets, target.Incarnation)}
+	a.moves[running.id.Name] = &move{
+		target: target.Node, reason: store.ClaimHandover, drainTargets: append(failedTargets, target.Incarnation), preparation: preparationQueued, isRetry: isRetry,
+	}
 	running.claimDeadline = 0
-	a.emit(SendToRoom{Room: running.id, Input: owner.PrepareHandover{Target: target.Node}})
 }
 
 func (a *Agent) hasNewerVersion(node *nodeEntry) bool {
@@ -152,13 +147,4 @@ func (a *Agent) hasNewerVersion(node *nodeEntry) bool {
 // in any order, those are the nodes that will not drain again.
 func (a *Agent) hasStartedRecently(node *nodeEntry) bool {
 	return node.firstSeenAt > a.uptime/2
-}
-
-// tryStartDrainClaim paces the claims of a drain. Each target is asked once.
-func (a *Agent) tryStartDrainClaim(running *runningRoom) bool {
-	if running.claimDeadline != 0 || a.uptime-a.drain.startedAt < min(time.Duration(a.drain.requestedLoad)*drainTimePerLoad, maxDrainSpread) {
-		return false
-	}
-	a.drain.requestedLoad += running.load
-	return true
 }

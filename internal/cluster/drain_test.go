@@ -90,3 +90,33 @@ func TestDrainPrefersANodeThatWillNotRestart(t *testing.T) {
 		})
 	}
 }
+
+// drainClasses drains 7 rooms of 40 participants.
+func (f *fixture) drainClasses() []cluster.RoomID {
+	ids := f.createRooms(10, 10, 10, 10, 10, 10, 10)
+	for _, id := range ids {
+		f.stepAgent(cluster.RoomSize{Room: id, Size: buildSize(40)})
+	}
+	f.stepAgent(cluster.Drain{Exit: true})
+	return ids
+}
+
+func TestDrainPreparesMoreClientsAfterAFastPreparation(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.stepAgent(cluster.RoomPrepared{Room: f.drainClasses()[0], Target: peerA})
+	require.Equal(t, map[string]int{peerA.Name: 7}, f.countDrainTargets())
+}
+
+func TestDrainPreparesFewClientsAtATimeAndExitsOnlyWithoutProgress(t *testing.T) {
+	f := newFixture(t, peerA)
+	ids := f.drainClasses()
+	f.advanceTime(3 * time.Second)
+	require.Equal(t, map[string]int{peerA.Name: 5}, f.countDrainTargets())
+
+	f.stepAgent(cluster.RoomPrepared{Room: ids[0], Target: peerA})
+	require.Equal(t, map[string]int{peerA.Name: 6}, f.countDrainTargets())
+	f.advanceTime(3900 * time.Millisecond)
+	require.False(t, f.agent.CanExit())
+	f.advanceTime(200 * time.Millisecond)
+	require.True(t, f.agent.CanExit())
+}

@@ -33,7 +33,11 @@ type move struct {
 	// deadline applies unless the node is draining.
 	deadline time.Duration
 	// drainTargets are the incarnations that a drain has chosen, the current one last.
-	drainTargets []string
+	drainTargets   []string
+	preparation    preparation
+	preparingSince time.Duration
+	// isRetry tells that the room has prepared for an earlier move.
+	isRetry bool
 	// request is the MoveRoom that awaits the result, if any.
 	request *MoveRoom
 }
@@ -128,7 +132,7 @@ func (a *Agent) handleRoomPrepared(prepared RoomPrepared) {
 			a.requestClaim(running, prepared.Target, store.ClaimUnreachable)
 		}
 	case prepared.Target != move.target:
-	case a.draining && a.tryStartDrainClaim(running), !a.draining && a.uptime < move.deadline:
+	case a.draining && a.tryStartDrainClaim(running, move), !a.draining && a.uptime < move.deadline:
 		a.requestClaim(running, move.target, move.reason)
 	}
 }

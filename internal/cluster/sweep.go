@@ -13,7 +13,7 @@ const sweepInterval = time.Second
 // sweepOrphans claims the rooms that nobody runs and no client asks for, so that their sessions
 // expire and they are deleted. It also removes the records of nodes whose leases have lapsed.
 func (a *Agent) sweepOrphans() {
-	if a.uptime < a.nextSweepAt || a.isExiting() {
+	if a.uptime < a.nextSweepAt || a.exiting {
 		return
 	}
 	a.nextSweepAt = a.uptime + sweepInterval
