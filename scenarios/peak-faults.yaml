@@ -1,4 +1,4 @@
-# A crash, a pause, a new store leader and the loss of six nodes under 45,000 participants. Needs 32 cores and 64 GiB.
+# A crash, a pause, a new store leader and the loss of six nodes under 45,000 participants. Needs 128 cores and 64 GiB.
 name: peak-faults
 duration: 120s
 cluster: {nodes: 60, store_members: 3, node_cores: 8, node_capacity: 40000}

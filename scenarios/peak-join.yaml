@@ -1,4 +1,4 @@
-# 45,000 participants join 6,000 rooms on 60 nodes within 60 s. Needs 32 cores and 64 GiB.
+# 45,000 participants join 6,000 rooms on 60 nodes within 60 s. Needs 128 cores and 64 GiB.
 # --scale-to 6 and --scale-to 20 keep the 750 participants per node.
 name: peak-join
 duration: 90s

@@ -1,4 +1,4 @@
-# All 60 nodes restart in turn under 45,000 participants. Needs 32 cores and 64 GiB.
+# All 60 nodes restart in turn under 45,000 participants. Needs 128 cores and 64 GiB.
 # The restarts take 4 minutes, and the phase cuts them off after 5.
 name: peak-rolling
 duration: 305s

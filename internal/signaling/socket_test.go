@@ -87,8 +87,10 @@ func TestCompressedBytesCountTowardTheRateLimit(t *testing.T) {
 	const emptyBlock, extraCount = "\x00" + flushMarker, 100
 	encoded, err := compressFrame([]byte(pingJSON))
 	require.NoError(t, err)
-	ping, err := ws.ReadFrame(bytes.NewReader(encoded))
+	reader := bytes.NewBuffer(encoded)
+	header, err := ws.ReadHeader(reader)
 	require.NoError(t, err)
+	ping := ws.Frame{Header: header, Payload: reader.Bytes()}
 	ping.Payload = append([]byte(strings.Repeat(emptyBlock, extraCount*bytesPerExtraMessage/len(emptyBlock))), ping.Payload...)
 	ping.Header.Length = int64(len(ping.Payload))
 	writeFrames(t, conn, ping)
