@@ -120,11 +120,12 @@ func assertNoInterruption(t *testing.T, run *completedRun) {
 
 // assertSingleLeftEvent applies to one room whose first fault disconnects a client. Each other client
 // must apply one left event, for that client, committed by a later owner than that of its first event.
+// The observer leaves too, after the audit.
 func assertSingleLeftEvent(t *testing.T, run *completedRun) {
 	assert.Positive(t, run.countCases(expiryCheck), "cases of the expiry check")
 	recorded, records := run.readFirstRoom(t)
 
-	var absentIdentity string
+	var absentIdentity, observerIdentity string
 	var connectedClients []int
 	appliedEvents := map[int][]protocol.Event{}
 	for _, record := range records {
@@ -133,14 +134,18 @@ func assertSingleLeftEvent(t *testing.T, run *completedRun) {
 			appliedEvents[record.Client] = append(appliedEvents[record.Client], *record.Event)
 		case record.Kind == history.KindClient && record.Client == recorded.Faults[0].Client:
 			absentIdentity = record.Info.Identity
-		case record.Kind == history.KindClient && !record.Info.Observer:
+		case record.Kind == history.KindClient && record.Info.Observer:
+			observerIdentity = record.Info.Identity
+		case record.Kind == history.KindClient:
 			connectedClients = append(connectedClients, record.Client)
 		}
 	}
 	require.Len(t, connectedClients, run.Participants-1)
 	for _, client := range connectedClients {
 		events := appliedEvents[client]
-		leftEvents := slices.DeleteFunc(slices.Clone(events), func(event protocol.Event) bool { return event.Type != protocol.EventLeft })
+		leftEvents := slices.DeleteFunc(slices.Clone(events), func(event protocol.Event) bool {
+			return event.Type != protocol.EventLeft || event.Identity == observerIdentity
+		})
 		require.Len(t, leftEvents, 1, "left events applied by client %d", client)
 		assert.Equal(t, absentIdentity, leftEvents[0].Identity)
 		assert.Equal(t, protocol.CodeSessionExpired, leftEvents[0].Reason)
