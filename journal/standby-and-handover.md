@@ -77,6 +77,6 @@ Every room stopped waiting after 1.5 s, and moved with no transport connected.
 | Wait longer | A client that cannot connect would delay every restart. Not built |
 | Wait while other rooms complete | The handshakes share the core, so all complete at the end. Not built |
 | Let 200 clients connect at a time | The model of the peak, whose clients take 500 ms, no longer drained in 3 s |
-| **Start with 200, and raise the limit while rooms connect quickly** | The exit timeout now counts from the last room's start |
+| **Start with 200, and raise the limit while rooms connect quickly** | The exit timeout now counts from the last progress |
 
 With 2,500 clients without standbys and two 2-core nodes, the old code lost 120 and 9,219 packets. The fixed limit lost 0, and 8 on a machine that was overloaded before the restart.

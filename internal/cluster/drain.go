@@ -117,7 +117,7 @@ func (a *Agent) assignDrainTarget(running *runningRoom, plan drainPlan) {
 	var isRetry bool
 	if previous := a.moves[running.id.Name]; previous != nil {
 		failedTargets = previous.drainTargets
-		isRetry = previous.isRetry || previous.preparation != preparationQueued
+		isRetry = previous.isRetry || previous.preparation > preparationQueued
 	}
 	isUntried := func(node *nodeEntry) bool { return !slices.Contains(failedTargets, node.Incarnation) }
 	if !slices.ContainsFunc(a.peers, isUntried) {

@@ -120,3 +120,13 @@ func TestDrainPreparesFewClientsAtATimeAndExitsOnlyWithoutProgress(t *testing.T)
 	f.advanceTime(200 * time.Millisecond)
 	require.True(t, f.agent.CanExit())
 }
+
+func TestExitWaitsForTheFrozenTableOfALateHandover(t *testing.T) {
+	f := newFixture(t, peerA)
+	ids := f.createRooms(10, 10)
+	f.stepAgent(cluster.Drain{Exit: true})
+	f.advanceTime(3 * time.Second)
+	f.claimRoom(ids[0], peerA)
+	f.advanceTime(2 * time.Second)
+	require.False(t, f.agent.CanExit())
+}

@@ -21,7 +21,7 @@ const (
 // drainProgress is the state of the current drain.
 type drainProgress struct {
 	startedAt time.Duration
-	// progressAt is when a room last started its first preparation.
+	// progressAt is when a room last started its first preparation, or was handed over.
 	progressAt time.Duration
 	// fastClientCount is the number of clients in the rooms that were prepared within fastPreparationDuration.
 	fastClientCount int
@@ -33,10 +33,11 @@ type drainProgress struct {
 type preparation int
 
 const (
-	// preparationDone is also the value for a move that is not part of a drain.
-	preparationDone preparation = iota
+	// preparationNone is the value for a move that is not part of a drain.
+	preparationNone preparation = iota
 	preparationQueued
 	preparationStarted
+	preparationDone
 )
 
 // startPreparations tells the queued rooms their targets, the largest room first.
@@ -70,7 +71,8 @@ func (a *Agent) tryStartDrainClaim(running *runningRoom, move *move) bool {
 	if move.preparation == preparationQueued {
 		return false
 	}
-	if move.preparation == preparationStarted && a.uptime-move.preparingSince < fastPreparationDuration {
+	// In a retry, the room does not wait for its clients again.
+	if move.preparation == preparationStarted && !move.isRetry && a.uptime-move.preparingSince < fastPreparationDuration {
 		a.drain.fastClientCount += running.size.ParticipantCount
 	}
 	move.preparation = preparationDone

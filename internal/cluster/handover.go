@@ -111,11 +111,18 @@ func (a *Agent) cancelMove(running *runningRoom, targetProblem string) {
 func (a *Agent) finishMove(name, targetProblem string) {
 	move := a.moves[name]
 	delete(a.moves, name)
-	if move == nil || move.request == nil {
+	if move == nil {
+		return
+	}
+	entry := a.directory.getOwner(name)
+	if entry.Owner == move.target {
+		a.drain.progressAt = a.uptime
+	}
+	if move.request == nil {
 		return
 	}
 	result := MoveFinished{RequestID: move.request.RequestID}
-	if entry := a.directory.getOwner(name); entry.Owner == move.target {
+	if entry.Owner == move.target {
 		result.Ownership = entry.Ownership
 	} else {
 		result.Err = fmt.Errorf("%w: node %q %s", ErrMoveFailed, move.target.Name, targetProblem)

@@ -144,7 +144,7 @@ func assertSingleLeftEvent(t *testing.T, run *completedRun) {
 	for _, client := range connectedClients {
 		events := appliedEvents[client]
 		leftEvents := slices.DeleteFunc(slices.Clone(events), func(event protocol.Event) bool {
-			return event.Type != protocol.EventLeft || event.Identity == observerIdentity
+			return event.Type != protocol.EventLeft || event.Identity == observerIdentity && event.Reason == protocol.CodeSessionLeft
 		})
 		require.Len(t, leftEvents, 1, "left events applied by client %d", client)
 		assert.Equal(t, absentIdentity, leftEvents[0].Identity)
