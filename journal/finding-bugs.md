@@ -107,3 +107,13 @@ The fourth independent check gave a standby's address to a node of a second clus
 | It replies `retry` | A client that was away when the store was lost would never end |
 | Identify the cluster by its key | Clusters can share a key, and a key can change |
 | **It replies `other_store`, which is final only after 30 s without any other message** | Such a client learns of the loss 30 s later than before |
+
+## The fourth check under load
+With about 300 clients, each of four runs showed a stream that started, stopped and started again after a quick resubscribe. The table had resumed a negotiated stream that the outstanding offer was removing. It no longer does.
+
+After that, three runs on machines with spare time had no violation. Four runs on a machine that stalled for up to 390 ms had some. We traced three: a client that negotiated after the handover's 1 s, a last packet on the
+old transport that met an injected loss, and a start after 1.02 s. Most others were a track's last packet before a mute or unpublish, and are not traced.
+
+## Open
+In the hour of `churn`, one subscriber received nothing for 2 s just after its join, while the machine was overloaded. The gap matches the Go SDK's rebind timeout, so we suspect the choice of path after a fallback to TCP.
+The history had been deleted, and is now kept on any violation. A shorter run on 6 cores did not reproduce it.

@@ -30,6 +30,13 @@ Balance held, and the count of lost packets fell from 74 to 11, all copies of on
 Each machine's tunnel had carried the heartbeats of 1,125 clients, and packet delay alone had a p99 of 49 ms. **Are the misses of the second run the tunnel's?** We halved each tunnel's traffic by
 using 143 machines, most with 3 cores.
 
+Partly. Packet delay p99 fell to 32 ms, the pause from 704 to 591 ms until negotiated, and the crash only from 289 to 277 ms. Its claims took 77 ms at the median, against 19 among 60 nodes on loopback. We infer that
+the 126 owner records, each sent to 60 watchers, queue in the three members' tunnels. On loopback the crash took 285 ms for another reason: 60 nodes and their clients kept 21 of 32 cores busy.
+Grouping the claims would not help, because each node makes two. A watch that sends several revisions in one message would.
+
+The rolling restart lost 210 packets to [a slow target](standby-and-handover.md#a-slow-target). **Does pacing the drain fix that?** On 123 machines it lost 4, all of video that was paused
+while one target's link had 300 ms of delay.
+
 ## Where one store ends
 It commits at most 29,000 writes a second, which is 400 nodes' worth, or 130 with the threefold slack. The watches bind sooner: every node receives every owner and node record,
 16,000 records a second at 60 nodes and 120,000 at 180, where the store saturated before it was tuned. We estimate the limit at about 100 nodes.

@@ -80,3 +80,4 @@ Every room stopped waiting after 1.5 s, and moved with no transport connected.
 | **Start with 200, and raise the limit while rooms connect quickly** | The exit timeout now counts from the last progress |
 
 With 2,500 clients without standbys and two 2-core nodes, the old code lost 120 and 9,219 packets. The fixed limit lost 0, and 8 on a machine that was overloaded before the restart.
+The rising limit was run only on that machine, where the joins alone already violated check 8 once, and lost 1,620 and 43. See [the peak](peak.md#the-third-run) for its result there.

@@ -38,7 +38,7 @@ func (r *run) keepHistory(destination string) {
 		r.warnf("the history was not kept: %v", err)
 		return
 	}
-	r.warnf("the history of this incomplete run is kept in %s", destination)
+	r.warnf("the history is kept in %s", destination)
 }
 
 func saveLogs(historyDirectory string, targets []*target) error {

@@ -44,7 +44,7 @@ type Options struct {
 // Run returns the report of one run, violations included. An error means that the run could not be
 // made, or that a node or store member exited by itself. After the measured phase, every error is a
 // report.ErrIncomplete and comes with the report. Also when ctx ends, Run leaves no process behind, and no
-// temporary file but the history of an incomplete run.
+// temporary file but the history of a run that is incomplete or has a violation.
 func Run(ctx context.Context, s *scenario.Scenario, options Options) (report.Report, error) {
 	temporaryDirectory, err := os.MkdirTemp("", "rsfu-load-")
 	if err != nil {
@@ -62,7 +62,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (report.Rep
 		return report.Report{}, err
 	}
 	r.completeReport(err)
-	if len(r.result.Failures) > 0 && isHistoryTemporary {
+	if len(r.result.Failures)+len(r.result.Violations) > 0 && isHistoryTemporary {
 		r.keepHistory(temporaryDirectory + "-history")
 	}
 	return r.result, r.result.GetFailure()
