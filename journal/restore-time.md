@@ -49,3 +49,12 @@ With the load generator in 16 processes and the [new media plane](forwarding-cos
 
 ## What remains
 Above the floor of 89 ms are 30 ms of closing 800 sockets, claims that take 41 ms at the median, and the burst of keyframes on a machine with little idle time.
+
+## Cheaper signaling
+Signaling was 40% of the survivors' CPU time during a restore. Four alternating runs each:
+
+| Change | p99, ms |
+| --- | --- |
+| None | 204, 181, 193, 222 |
+| JSON v2, one encoding per broadcast, shared writes, and the load tool's later encoding of events | 192, 181, 200, 187 |
+| The same with a collector target of 100 instead of 400 during a takeover, to touch less new memory (not kept) | 205, 245, 203, 195 |
