@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/transport"
 	"github.com/wovenleaf/rsfu/internal/udp"
 )
@@ -144,11 +145,12 @@ func TestReportsMeasureRoundTrip(t *testing.T) {
 	room := startRoom(t)
 	publisher, subscriber := room.startTrack(microphone)
 	// The measurement needs the publisher's sender report, the server's, and the subscriber's receiver report.
-	waitUntil(t, "the round-trip time is measured", func() (isMeasured bool) {
+	waitUntil(t, "the session and its retransmission budget have a round-trip time", func() (isMeasured bool) {
 		publisher.sendPacket(false)
 		room.runOnWorker(func() {
 			p := room.router.peersByUfrag[subscriber.entry.LocalUfrag]
-			isMeasured = p.session.RoundTripTime != transport.NewSession().RoundTripTime
+			isMeasured = p.session.RoundTripTime != transport.NewSession().RoundTripTime &&
+				p.session.RetransmissionBudget != rtpstream.RetransmissionBudget{}
 		})
 		return isMeasured
 	})

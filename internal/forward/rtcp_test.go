@@ -35,16 +35,3 @@ func TestUnmuteDiscardsPublisherSenderReport(t *testing.T) {
 	publisher.setFilter(nil)
 	waitUntil(t, "the next sender report arrives", hasReport)
 }
-
-func TestReceiverReportsGiveTheRetransmissionBudgetARoundTrip(t *testing.T) {
-	t.Parallel()
-	room := startRoom(t)
-	publisher, subscriber := room.startTrack(microphone)
-	waitUntil(t, "the budget has a measurement", func() (isMeasured bool) {
-		publisher.sendPacket(false)
-		room.runOnWorker(func() {
-			isMeasured = room.router.peersByUfrag[subscriber.entry.LocalUfrag].session.RetransmissionBudget != rtpstream.RetransmissionBudget{}
-		})
-		return isMeasured
-	})
-}

@@ -27,10 +27,6 @@ type outboundMessage struct {
 	plainFrame, compressedFrame []byte
 }
 
-func newErrorMessage(err *protocol.Error) *outboundMessage {
-	return &outboundMessage{ServerMessage: protocol.ServerMessage{Error: err}}
-}
-
 // isSameBroadcast reports whether message has the same slice of events. m may be nil.
 func (m *outboundMessage) isSameBroadcast(message protocol.ServerMessage) bool {
 	return m != nil && len(m.Events) > 0 && len(m.Events) == len(message.Events) && &m.Events[0] == &message.Events[0]

@@ -137,9 +137,10 @@ func (s *Server) Send(sends ...owner.Send) {
 // Shutdown sends err on every open connection, and waits until they have closed or ctx ends.
 func (s *Server) Shutdown(ctx context.Context, err *protocol.Error) {
 	var closed []<-chan struct{}
+	message := &outboundMessage{ServerMessage: protocol.ServerMessage{Error: err}}
 	s.mutex.RLock()
 	for _, connection := range s.connections {
-		connection.enqueue(newErrorMessage(err))
+		connection.enqueue(message)
 		closed = append(closed, connection.ctx.Done())
 	}
 	s.mutex.RUnlock()
