@@ -34,7 +34,7 @@ func callHedged[T any](ctx context.Context, h *hedger, timeout time.Duration, re
 				h.recordAnswer(time.Now(), r.attempt)
 				return r.response, nil
 			}
-			if isClusterError(r.err) {
+			if call.recordError(r.err) {
 				return r.response, r.err
 			}
 			call.handleRefusal(ctx, r)
@@ -59,10 +59,10 @@ type hedgedCall[T any] struct {
 	request memberRequest[T]
 	replies chan reply[T]
 
-	last         attempt
-	lastRefused  bool
-	refusalCount int
-	lastError    error
+	last                        attempt
+	lastRefused                 bool
+	refusalCount, overloadCount int
+	lastError                   error
 }
 
 func (c *hedgedCall[T]) startAttempt(ctx context.Context, next attempt) {
@@ -76,9 +76,19 @@ func (c *hedgedCall[T]) startAttempt(ctx context.Context, next attempt) {
 	}()
 }
 
+// recordError reports whether err ends the call. A member returns ErrTooManyRequests while it has
+// 5,000 committed entries to apply, as after a restart or a pause, so the others are tried first.
+func (c *hedgedCall[T]) recordError(err error) (isFinal bool) {
+	c.lastError = err
+	if !errors.Is(err, rpctypes.ErrTooManyRequests) {
+		return isClusterError(err)
+	}
+	c.overloadCount++
+	return c.overloadCount == c.hedger.memberCount
+}
+
 // handleRefusal tries each other member at once. After that, attempts are paced by handleTick.
 func (c *hedgedCall[T]) handleRefusal(ctx context.Context, r reply[T]) {
-	c.lastError = r.err
 	if r.attempt != c.last {
 		return
 	}
@@ -99,7 +109,7 @@ func (c *hedgedCall[T]) handleTick(ctx context.Context) {
 }
 
 // isClusterError reports whether every member would return err: the request is invalid or too
-// large, its revision is compacted, or the store is full or overloaded.
+// large, its revision is compacted, or the store is full.
 func isClusterError(err error) bool {
 	code := getErrorCode(err)
 	return code == codes.InvalidArgument || code == codes.OutOfRange || code == codes.ResourceExhausted

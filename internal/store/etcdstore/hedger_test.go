@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
 
 // memberModel returns how long a member takes to reply to an attempt sent at a time since the start.
@@ -76,6 +77,28 @@ func TestRefusedRequestMovesAtOnce(t *testing.T) {
 		return healthyLatency, nil
 	})
 	require.Equal(t, healthyLatency, maxLatency)
+}
+
+func TestRequestsLeaveMemberWithApplyBacklog(t *testing.T) {
+	_, maxLatency := runModel(t, func(memberIndex int, _ time.Duration) (time.Duration, error) {
+		if memberIndex == 0 {
+			return 0, rpctypes.ErrTooManyRequests
+		}
+		return healthyLatency, nil
+	})
+	require.Equal(t, healthyLatency, maxLatency)
+}
+
+func TestOverloadedStoreGetsOneAttemptPerMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var memberIndexes []int
+		_, err := callHedged(t.Context(), &hedger{memberCount: 3}, requestTimeout, func(_ context.Context, memberIndex int) (int, error) {
+			memberIndexes = append(memberIndexes, memberIndex)
+			return 0, rpctypes.ErrTooManyRequests
+		})
+		require.ErrorIs(t, err, rpctypes.ErrTooManyRequests)
+		require.Equal(t, []int{0, 1, 2}, memberIndexes)
+	})
 }
 
 func TestRequestsLeaveFrozenFollower(t *testing.T) {
