@@ -8,6 +8,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"regexp"
+	"strconv"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/textfile"
@@ -21,8 +22,8 @@ const (
 	minSecretBytes     = 16
 )
 
-// urlSyntax follows RFC 7065. A browser refuses to create a connection with any other URL.
-var urlSyntax = regexp.MustCompile(`^turns?:([\w.-]+|\[[[:xdigit:]:]+\])(:\d{1,5})?(\?transport=(udp|tcp))?$`)
+// urlSyntax follows RFC 7065, and captures the port. A browser refuses to create a connection with any other URL.
+var urlSyntax = regexp.MustCompile(`^turns?:(?:[\w.-]+|\[[[:xdigit:]:]+\])(?::(\d+))?(?:\?transport=(?:udp|tcp))?$`)
 
 // Issuer creates credentials for the servers at its URLs.
 type Issuer struct {
@@ -33,8 +34,8 @@ type Issuer struct {
 // LoadIssuer validates urls and reads the shared secret from the file at secretPath.
 func LoadIssuer(urls []string, secretPath string) (*Issuer, error) {
 	for _, url := range urls {
-		if !urlSyntax.MatchString(url) {
-			return nil, fmt.Errorf("URL is %q, expected turn:HOST:PORT or turns:HOST:PORT, with an optional ?transport=tcp", url)
+		if err := validateURL(url); err != nil {
+			return nil, err
 		}
 	}
 	secret, err := textfile.Read(secretPath)
@@ -45,6 +46,17 @@ func LoadIssuer(urls []string, secretPath string) (*Issuer, error) {
 		return nil, fmt.Errorf("secret in %s has %d bytes, expected at least %d", secretPath, len(secret), minSecretBytes)
 	}
 	return &Issuer{urls: urls, secret: []byte(secret)}, nil
+}
+
+func validateURL(url string) error {
+	match := urlSyntax.FindStringSubmatch(url)
+	if match == nil {
+		return fmt.Errorf("URL is %q, expected turn:HOST:PORT or turns:HOST:PORT, with an optional ?transport=tcp", url)
+	}
+	if port, err := strconv.ParseUint(match[1], 10, 16); match[1] != "" && (err != nil || port == 0) {
+		return fmt.Errorf("URL is %q, expected a port from 1 to 65535", url)
+	}
+	return nil
 }
 
 // IssueCredentials returns credentials whose username names sessionID, and no person, in the TURN server's log.

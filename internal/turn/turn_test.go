@@ -34,3 +34,12 @@ func TestInvalidSettingIsNamed(t *testing.T) {
 	_, err = loadIssuer(t, "short", "turn:turn.example.com")
 	assert.ErrorContains(t, err, "turn.key has 5 bytes")
 }
+
+func TestPortOutOfRangeIsRejected(t *testing.T) {
+	for _, url := range []string{"turn:turn.example.com:0", "turns:[2001:db8::1]:65536?transport=tcp"} {
+		_, err := loadIssuer(t, "0123456789abcdef", url)
+		assert.ErrorContains(t, err, "expected a port from 1 to 65535", url)
+	}
+	_, err := loadIssuer(t, "0123456789abcdef", "turn:turn.example.com", "turn:turn.example.com:65535")
+	assert.NoError(t, err)
+}
