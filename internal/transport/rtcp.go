@@ -61,7 +61,7 @@ func (s *Session) ReceiveRTCP(now time.Time, datagram []byte, plaintext *Plainte
 	window := s.remoteRTCP.findWindow(ssrc)
 	isKnownSender := window != nil
 	if !isKnownSender {
-		window = s.remoteRTCP.addWindow(ssrc, rtpstream.ReplayWindow{})
+		window = s.remoteRTCP.addWindow(ssrc, rtpstream.ReplayWindow{}, maxRTCPSenderCount)
 	}
 	if !window.Accept(index) {
 		return Feedback{}, ErrReplayed

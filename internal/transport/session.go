@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// rememberedSSRCCount bounds a windowHistory.
-	rememberedSSRCCount = 64
+	// maxClosedInboundCount is how many closed incoming streams keep their replay windows.
+	maxClosedInboundCount = 64
+	// maxRTCPSenderCount exceeds the tracks of a full room. Firefox sends each section's RTCP from its own SSRC.
+	maxRTCPSenderCount = 1024
 	// defaultRoundTripTime applies until the first measurement.
 	defaultRoundTripTime = 80 * time.Millisecond
 )
@@ -83,7 +85,7 @@ func (s *Session) OpenInbound(stream table.Stream) *Inbound {
 func (s *Session) CloseInbound(inbound *Inbound) {
 	inbound.CancelFeedback()
 	if s.HasKeys() {
-		s.closedInbound.addWindow(inbound.Stream().SSRC, inbound.window)
+		s.closedInbound.addWindow(inbound.Stream().SSRC, inbound.window, maxClosedInboundCount)
 	}
 }
 
@@ -105,8 +107,9 @@ func (h *windowHistory) findWindow(ssrc uint32) *rtpstream.ReplayWindow {
 	return nil
 }
 
-// addWindow stores and returns a copy of window, which supersedes any earlier one of ssrc.
-func (h *windowHistory) addWindow(ssrc uint32, window rtpstream.ReplayWindow) *rtpstream.ReplayWindow {
-	*h = appendBounded(*h, windowRecord{ssrc, &window}, rememberedSSRCCount)
+// addWindow stores and returns a copy of window, which supersedes any earlier one of ssrc. It evicts the
+// oldest of maxWindowCount windows.
+func (h *windowHistory) addWindow(ssrc uint32, window rtpstream.ReplayWindow, maxWindowCount int) *rtpstream.ReplayWindow {
+	*h = appendBounded(*h, windowRecord{ssrc, &window}, maxWindowCount)
 	return &window
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/forward/table"
 	"github.com/wovenleaf/rsfu/internal/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/udp"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 var (
@@ -147,6 +148,21 @@ func TestRTCPIsSplitAuthenticatedAndParsed(t *testing.T) {
 	datagrams[0][len(datagrams[0])-1] = 99
 	_, err = session.ReceiveRTCP(startTime, datagrams[0], &Plaintext{})
 	require.ErrorIs(t, err, ErrUnauthenticated)
+}
+
+func TestRTCPReplayIsRejectedWithOneSenderSSRCPerSection(t *testing.T) {
+	session := newLoopbackSession(t)
+	var datagrams datagramList
+	for ssrc := range uint32(protocol.MaxParticipants * protocol.MaxTracksPerParticipant) {
+		session.feedbackSSRC = ssrc
+		require.NoError(t, session.SendRTCP([]rtcp.Packet{&rtcp.PictureLossIndication{}}, &datagrams))
+	}
+	for _, expectedErr := range []error{nil, ErrReplayed} {
+		for _, datagram := range datagrams {
+			_, err := session.ReceiveRTCP(startTime, datagram, &Plaintext{})
+			require.ErrorIs(t, err, expectedErr)
+		}
+	}
 }
 
 // FuzzReceive passes its input both as a datagram and as the plaintext of an authenticated peer.
