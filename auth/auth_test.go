@@ -34,7 +34,7 @@ func parseKey(tb testing.TB) auth.Key {
 // signExternally signs the documented claims without package auth. A nil override removes a claim.
 func signExternally(tb testing.TB, method jwt.SigningMethod, secret any, overrides jwt.MapClaims) string {
 	tb.Helper()
-	claims := jwt.MapClaims{"room": "algebra", "sub": "alice", "exp": expiryTime.Unix()}
+	claims := jwt.MapClaims{"room": "algebra", "sub": "alice", "iat": verifyTime.Unix(), "exp": expiryTime.Unix()}
 	maps.Copy(claims, overrides)
 	maps.DeleteFunc(claims, func(_ string, value any) bool { return value == nil })
 	token, err := jwt.NewWithClaims(method, claims).SignedString(secret)
@@ -72,7 +72,7 @@ func TestSignNamesEveryMissingClaim(t *testing.T) {
 func TestExpiredTokenStillReturnsItsClaims(t *testing.T) {
 	token := signHS256(t, jwt.MapClaims{"name": "A", "node": "n", "grants": jwt.MapClaims{"publish": []string{"audio"}}})
 	expected := auth.Claims{
-		Room: "algebra", Identity: "alice", Name: "A", Node: "n", ExpiresAt: expiryTime,
+		Room: "algebra", Identity: "alice", Name: "A", Node: "n", IssuedAt: verifyTime, ExpiresAt: expiryTime,
 		Grants: auth.Grants{Publish: []protocol.TrackKind{protocol.KindAudio}},
 	}
 	for now, expectedErr := range map[time.Time]error{verifyTime: nil, expiryTime.Add(-1): nil, expiryTime: auth.ErrTokenExpired} {
@@ -90,7 +90,13 @@ func TestVerifyRejectsInvalidTokens(t *testing.T) {
 		"method HS512":          signExternally(t, jwt.SigningMethodHS512, []byte(keyText), nil),
 		"signature is invalid":  signExternally(t, jwt.SigningMethodHS256, []byte("other"), jwt.MapClaims{"exp": 1}),
 		"exp claim is required": signHS256(t, jwt.MapClaims{"exp": nil}),
-		"at most 48h":           signHS256(t, jwt.MapClaims{"exp": expiryTime.Unix() + 1}),
+		"iat claim is required": signHS256(t, jwt.MapClaims{"iat": nil}),
+		"iat is -1,":            signHS256(t, jwt.MapClaims{"iat": -1}),
+		"iat is 1800000301,":    signHS256(t, jwt.MapClaims{"iat": verifyTime.Unix() + 301}),
+		"iat is 1800000000000,": signHS256(t, jwt.MapClaims{"iat": verifyTime.UnixMilli()}),
+		"expected Unix seconds": signHS256(t, jwt.MapClaims{"iat": 1e300}),
+		"not valid yet":         signHS256(t, jwt.MapClaims{"nbf": verifyTime.Unix() + 1}),
+		"48h0m1s after iat":     signHS256(t, jwt.MapClaims{"exp": expiryTime.Unix() + 1}),
 		"room has 0 bytes":      signHS256(t, jwt.MapClaims{"room": nil}),
 		"identity has 0 bytes":  signHS256(t, jwt.MapClaims{"sub": nil, "exp": 1}),
 		"control characters":    signHS256(t, jwt.MapClaims{"name": "a\n"}),
@@ -102,6 +108,32 @@ func TestVerifyRejectsInvalidTokens(t *testing.T) {
 			require.ErrorContains(t, err, expected)
 			require.Zero(t, claims)
 		})
+	}
+}
+
+func TestTokenCannotOutliveARevocationThatFollowsItsIssue(t *testing.T) {
+	laterExpiry := expiryTime.Add(time.Hour).Unix()
+	for _, overrides := range []jwt.MapClaims{{"exp": laterExpiry}, {"exp": laterExpiry, "iat": nil}, {"exp": laterExpiry, "nbf": expiryTime.Unix()}} {
+		_, err := parseKey(t).Verify(signHS256(t, overrides), expiryTime)
+		require.ErrorContains(t, err, "iat", overrides)
+	}
+}
+
+func TestIssuedAtKeepsMillisecondsAndAllowsClockSkew(t *testing.T) {
+	now := time.Unix(time.Now().Unix(), 123e6)
+	expected := now.Add(299 * time.Second)
+	token, err := parseKey(t).Sign(auth.Claims{Room: "algebra", Identity: "alice", IssuedAt: expected, ExpiresAt: now.Add(time.Hour)})
+	require.NoError(t, err)
+	claims, err := parseKey(t).Verify(token, now)
+	require.NoError(t, err)
+	require.Equal(t, expected, claims.IssuedAt)
+}
+
+func TestNamesThatTheAdminAPICannotAddressAreRefused(t *testing.T) {
+	for _, name := range []string{"/", ".", ".."} {
+		_, err := parseKey(t).Sign(auth.Claims{Room: name, Identity: name, ExpiresAt: time.Now().Add(time.Hour)})
+		require.ErrorContains(t, err, `room is "`+name)
+		require.ErrorContains(t, err, `identity is "`+name)
 	}
 }
 
@@ -167,7 +199,7 @@ func FuzzVerify(f *testing.F) {
 		var expected auth.Claims
 		claims, err := key.Verify(token, verifyTime)
 		if err == nil || errors.Is(err, auth.ErrTokenExpired) {
-			expected = auth.Claims{Room: "algebra", Identity: "alice", ExpiresAt: expiryTime}
+			expected = auth.Claims{Room: "algebra", Identity: "alice", IssuedAt: verifyTime, ExpiresAt: expiryTime}
 		}
 		require.Equal(t, expected, claims)
 	})

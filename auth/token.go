@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// MaxTokenLifetime limits a token's expiry, counted both from now and from its issue time. A room remembers
+	// MaxTokenLifetime limits the time from a token's issue to its expiry. A room remembers
 	// an ended session until its token expires, so this also bounds how long an empty room is stored.
 	MaxTokenLifetime = 48 * time.Hour
 	// MaxTokenBytes limits an encoded token.
@@ -50,7 +50,7 @@ type Claims struct {
 	// ExpiresAt is the end of the time in which the token can join. It does not end a session.
 	ExpiresAt time.Time
 	// IssuedAt tells whether the token predates a removal or a closing of the room, which revoke it.
-	// Sign defaults it to the current time, and Verify leaves it zero for a token without an iat claim.
+	// Sign defaults it to the current time.
 	IssuedAt time.Time
 }
 
@@ -72,13 +72,15 @@ func (k Key) Sign(claims Claims) (string, error) {
 
 // Sign returns a token for claims.
 func (s *Signer) Sign(claims Claims) (string, error) {
+	now := time.Now()
+	claims.IssuedAt = cmp.Or(claims.IssuedAt, now)
 	material, err := s.key.getMaterial()
-	if err := errors.Join(err, claims.validate(time.Now())); err != nil {
+	if err := errors.Join(err, claims.validate(now)); err != nil {
 		return "", err
 	}
 	token := jwt.NewWithClaims(s.key.method, jwtClaims{
 		RegisteredClaims: jwt.RegisteredClaims{Subject: claims.Identity, ExpiresAt: jwt.NewNumericDate(claims.ExpiresAt)},
-		IssuedAtSeconds:  float64(cmp.Or(claims.IssuedAt, time.Now()).UnixMilli()) / 1000,
+		IssuedAtSeconds:  float64(claims.IssuedAt.UnixMilli()) / 1000,
 		Room:             claims.Room,
 		Name:             claims.Name,
 		Grants:           claims.Grants,
@@ -113,26 +115,15 @@ func verifyToken(token string, now time.Time, findKey jwt.Keyfunc) (Claims, erro
 	claims := Claims{
 		Room: parsed.Room, Identity: parsed.Subject, Name: parsed.Name,
 		Grants: parsed.Grants, Node: parsed.Node, ExpiresAt: parsed.ExpiresAt.Time,
+		IssuedAt: time.UnixMilli(int64(math.Round(parsed.IssuedAtSeconds * 1000))),
 	}
-	claims.IssuedAt, err = parseIssuedAt(parsed.IssuedAtSeconds, now)
-	if err := errors.Join(err, claims.validate(now)); err != nil {
+	if err := claims.validate(now); err != nil {
 		return Claims{}, err
 	}
 	if expired {
 		return claims, ErrTokenExpired
 	}
 	return claims, nil
-}
-
-// parseIssuedAt keeps milliseconds, and returns the zero time for an absent claim.
-func parseIssuedAt(seconds float64, now time.Time) (time.Time, error) {
-	if seconds < 0 || seconds > float64(now.Add(maxClockSkew).Unix()) {
-		return time.Time{}, fmt.Errorf("iat is %.13g, expected Unix seconds at most %s after %d", seconds, maxClockSkew, now.Unix())
-	}
-	if seconds == 0 {
-		return time.Time{}, nil
-	}
-	return time.UnixMilli(int64(math.Round(seconds * 1000))), nil
 }
 
 // validatePathName also refuses the names that HTTP clients and routers remove from a path, even if they are
@@ -149,13 +140,21 @@ func (c Claims) validate(now time.Time) error {
 	if c.Name != "" {
 		errs = append(errs, protocol.ValidateName("name", c.Name))
 	}
-	if c.ExpiresAt.IsZero() || c.ExpiresAt.Sub(now) > MaxTokenLifetime {
-		errs = append(errs, fmt.Errorf("expiry %s must be set and at most %s from now",
-			c.ExpiresAt.UTC().Format(time.RFC3339), MaxTokenLifetime))
+	return errors.Join(append(errs, c.validateTimes(now), c.Grants.Validate())...)
+}
+
+// validateTimes ensures that a token expires before any removal or closing that revokes it does.
+func (c Claims) validateTimes(now time.Time) error {
+	switch issuedAt, lifetime := c.IssuedAt.Unix(), c.ExpiresAt.Sub(c.IssuedAt); {
+	case issuedAt == 0:
+		return errors.New("iat claim is required: the time of signing, in Unix seconds")
+	case issuedAt < 0 || c.IssuedAt.Sub(now) > maxClockSkew:
+		return fmt.Errorf("iat is %d, expected Unix seconds at most %s after %d", issuedAt, maxClockSkew, now.Unix())
+	case c.ExpiresAt.IsZero():
+		return errors.New("expiry is required")
+	case lifetime > MaxTokenLifetime:
+		return fmt.Errorf("expiry is %s after iat, the limit is %s", lifetime.Round(time.Millisecond), MaxTokenLifetime)
+	default:
+		return nil
 	}
-	// Such a token would become valid as its expiry approaches, and outlive the removal or closing that revokes it.
-	if !c.IssuedAt.IsZero() && c.ExpiresAt.Sub(c.IssuedAt) > MaxTokenLifetime {
-		errs = append(errs, fmt.Errorf("expiry is %s after iat, the limit is %s", c.ExpiresAt.Sub(c.IssuedAt), MaxTokenLifetime))
-	}
-	return errors.Join(append(errs, c.Grants.Validate())...)
 }

@@ -13,7 +13,7 @@ The mute is stored by identity and kind, not by track id, because a reload publi
 
 ## Removal against an old token
 If the same token could rejoin, a removal would last until the next reload. Comparing `exp` needs no new claim, but refuses a new token with a shorter life.
-So the room compares `iat`. The cost: a token without `iat` stays refused, and one with whole seconds must be from a later second.
+So the room compares `iat`. The cost: `iat` is required, and a token with whole seconds must be from a later second.
 A fraction avoids that. Accepting the same second would admit some revoked tokens, and delaying the response to the next second would limit a sequential backend to one command a second.
 
 A restriction has to keep an empty room stored, for 48 hours at worst. Mutes and closings happen in most lessons, so they keep it only as long
@@ -23,7 +23,7 @@ That left a hole: an unused token that outlived the used ones could reopen a clo
 Two days at the peak rate are 288,000 snapshots, which we estimate at 1 KB each, of a quota of 2 GiB.
 A review measured them, 3 minutes after the closing: 238 bytes for 2 sessions, 581 for 5 sessions and 2 mutes, 3,470 for 40 sessions, and 138,954 at the limits of 1,024
 ended sessions and 1,000 receipts. With rooms of 5, that is 167 MB. It also found a second hole: only `exp` minus the current time was limited, so a token signed days
-ahead became valid later and outlived the 48 hours of a closing or removal. `exp` minus `iat` is now limited too. A token without `iat` cannot be checked that way.
+ahead became valid later and outlived the 48 hours of a closing or removal. `exp` minus `iat` is now limited too. A token without `iat` could not be checked that way and kept the hole, so `iat` became required. `nbf` does not extend the limit.
 
 ## Empty rooms
 At first a stored room was always a running room, with a goroutine, 10 ticks a second, an owner record in every node's cache, and a handover in every drain.

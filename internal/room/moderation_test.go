@@ -106,8 +106,6 @@ func TestRemovalRevokesOnlyOlderTokens(t *testing.T) {
 	moderateIdentity(builder, "alice", ModerationRemove)
 	requireEnded(t, builder.State, alice, protocol.CodeSessionRemoved, 4)
 	require.Equal(t, protocol.CodeTokenRevoked, attemptJoin(builder, "alice", 0))
-	builder.Join(HashSecret("no iat"), newClaims("alice"), protocol.Join{})
-	requireEnded(t, builder.State, HashSecret("no iat"), protocol.CodeTokenRevoked, 0)
 	require.Empty(t, attemptJoin(builder, "carol", 0))
 	require.Empty(t, attemptJoin(builder, "alice", time.Second))
 	require.Equal(t, protocol.CodeTokenRevoked, attemptJoin(builder, "alice", 0))

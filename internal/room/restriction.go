@@ -77,7 +77,7 @@ func (s State) checkRestrictions(claims auth.Claims) *protocol.Error {
 	}
 	for _, revokedAt := range []time.Time{restriction.RemovedAt, s.closure.ClosedAt} {
 		if !revokedAt.IsZero() && !claims.IssuedAt.After(revokedAt) {
-			return protocol.Errorf(protocol.CodeTokenRevoked, "token has no iat claim after the removal or closing at %s", revokedAt.UTC().Format(time.RFC3339Nano))
+			return protocol.Errorf(protocol.CodeTokenRevoked, "token's iat is not after the removal or closing at %s", revokedAt.UTC().Format(time.RFC3339Nano))
 		}
 	}
 	return nil
