@@ -1,6 +1,7 @@
 package clientstate
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/protocol"
@@ -27,13 +28,17 @@ type handover struct {
 }
 
 // restrictPreviousTransport keeps the old owner, whose table is frozen, from bypassing event.
-func (c *Client) restrictPreviousTransport(event protocol.Event) {
+// laterEvents follow it in the same message.
+func (c *Client) restrictPreviousTransport(event protocol.Event, laterEvents []protocol.Event) {
+	isResubscribe := func(later protocol.Event) bool {
+		return later.Type == protocol.EventSubscribed && later.Identity == event.Identity && later.TrackID == event.TrackID
+	}
 	isFromOldOwner := event.Sequence <= c.welcome.Sequence && event.Epoch != c.primary.epoch
 	switch {
 	case c.handover.previousID == 0 || !canStopStream(event.Type):
 	case !isFromOldOwner:
 		c.closePreviousTransport()
-	case event.Type == protocol.EventUnsubscribed && event.Identity == c.welcome.Identity:
+	case event.Type == protocol.EventUnsubscribed && event.Identity == c.welcome.Identity && !slices.ContainsFunc(laterEvents, isResubscribe):
 		// The old owner enforces its other events at once, but this one only if the store's reply reaches it.
 		c.emit(StopReceiving{TransportID: c.handover.previousID, TrackID: event.TrackID})
 	}

@@ -103,7 +103,7 @@ func (c *Client) handlePrimaryMessage(message protocol.ServerMessage) {
 }
 
 func (c *Client) applyEvents(events []protocol.Event) {
-	for _, event := range events {
+	for index, event := range events {
 		if event.Sequence <= c.roster.Sequence {
 			continue
 		}
@@ -113,7 +113,7 @@ func (c *Client) applyEvents(events []protocol.Event) {
 			c.end(fmt.Errorf("node %s broke the protocol: %w", c.welcome.Node.Name, err))
 			return
 		}
-		c.restrictPreviousTransport(event)
+		c.restrictPreviousTransport(event, events[index+1:])
 		c.reportModeration(before, event)
 		c.emit(Applied{Event: event})
 	}

@@ -107,19 +107,35 @@ func TestPreviousTransportIsClosedBeforeALaterEventIsApplied(t *testing.T) {
 	require.Contains(t, effects[:eventIndex], clientstate.CloseTransport{TransportID: joinGeneration})
 }
 
-func TestReplayedUnsubscribeStopsOnlyItsTrackOnThePreviousTransport(t *testing.T) {
+// replayDuringHandover returns a client to which a new owner has replayed bob's join and then events, all from the old owner.
+func replayDuringHandover(t *testing.T, events ...protocol.Event) *fixture {
+	bob := protocol.Participant{Identity: "bob", Tracks: []protocol.Track{{ID: "camera", Kind: protocol.KindVideo}}}
+	events = slices.Insert(events, 0, protocol.Event{Type: protocol.EventJoined, Identity: "bob", Participant: &bob})
+	for index := range events {
+		events[index].Sequence, events[index].Epoch = uint64(index+2), firstEpoch
+	}
 	f := newFixture(t)
 	generation := f.connectStandby()
 	f.stepClient(buildReceived(generation, nextEpoch, protocol.ServerMessage{Promotion: true}))
-	f.receiveWelcome(generation, nextEpoch, protocol.Welcome{Node: buildNode(standbyURL), Handover: protocol.HandoverPrepare, Sequence: 4})
-	camera := protocol.Track{ID: "bob-camera", Kind: protocol.KindVideo}
-	f.stepClient(buildReceived(generation, nextEpoch, protocol.ServerMessage{Events: []protocol.Event{
-		{Sequence: 2, Epoch: firstEpoch, Type: protocol.EventJoined, Identity: "bob", Participant: &protocol.Participant{Identity: "bob", Tracks: []protocol.Track{camera}}},
-		{Sequence: 3, Epoch: firstEpoch, Type: protocol.EventUnsubscribed, Identity: "bob", TrackID: microphone.ID},
-		{Sequence: 4, Epoch: firstEpoch, Type: protocol.EventUnsubscribed, Identity: "alice", TrackID: camera.ID},
-	}}))
-	require.Equal(t, []clientstate.StopReceiving{{TransportID: joinGeneration, TrackID: camera.ID}}, filterEffects[clientstate.StopReceiving](f))
+	f.receiveWelcome(generation, nextEpoch, protocol.Welcome{Node: buildNode(standbyURL), Handover: protocol.HandoverPrepare, Sequence: uint64(len(events) + 1)})
+	f.stepClient(buildReceived(generation, nextEpoch, protocol.ServerMessage{Events: events}))
 	require.Empty(t, filterEffects[clientstate.CloseTransport](f))
+	return f
+}
+
+func TestReplayedUnsubscribeStopsOnlyItsTrackOnThePreviousTransport(t *testing.T) {
+	f := replayDuringHandover(t,
+		protocol.Event{Type: protocol.EventUnsubscribed, Identity: "bob", TrackID: microphone.ID},
+		protocol.Event{Type: protocol.EventUnsubscribed, Identity: "alice", TrackID: "camera"},
+		protocol.Event{Type: protocol.EventSubscribed, Identity: "bob", TrackID: microphone.ID})
+	require.Equal(t, []clientstate.StopReceiving{{TransportID: joinGeneration, TrackID: "camera"}}, filterEffects[clientstate.StopReceiving](f))
+}
+
+func TestReplayedResubscribeKeepsItsTrackOnThePreviousTransport(t *testing.T) {
+	f := replayDuringHandover(t,
+		protocol.Event{Type: protocol.EventUnsubscribed, Identity: "alice", TrackID: "camera"},
+		protocol.Event{Type: protocol.EventSubscribed, Identity: "alice", TrackID: "camera"})
+	require.Empty(t, filterEffects[clientstate.StopReceiving](f))
 }
 
 func TestPublisherSwitchesAfterATimeoutWithoutTheSwitchPhase(t *testing.T) {
