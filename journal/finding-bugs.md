@@ -108,6 +108,10 @@ The fourth independent check gave a standby's address to a node of a second clus
 | Identify the cluster by its key | Clusters can share a key, and a key can change |
 | **It replies `other_store`, which is final only after 30 s without any other message** | Such a client learns of the loss 30 s later than before |
 
+That still ended a resumable session if its own cluster was down for 30 s while the other one answered. The key cannot decide alone, but it can choose the timeout:
+if both the key and the store differ, the reply is `other_cluster`, which is final only after an hour. It must be final at some time, because a cluster that was
+rebuilt with a new key looks the same. A new key with the same store is accepted, and clusters that share a key keep the 30 s.
+
 ## The fourth check under load
 With about 300 clients, each of four runs showed a stream that started, stopped and started again after a quick resubscribe. The table had resumed a negotiated stream that the outstanding offer was removing. It no longer does.
 

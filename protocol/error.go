@@ -11,9 +11,11 @@ const (
 	CodeRetry ErrorCode = "retry"
 	// CodeTransportFailed means that the node discarded the transport: resume with a new one.
 	CodeTransportFailed ErrorCode = "transport_failed"
-	// CodeOtherStore refuses a Hello whose StoreID is not the node's. Either the node belongs to another
-	// cluster, or the store was lost.
+	// CodeOtherStore refuses a Hello whose StoreID is from a node with the same cluster key and another store.
+	// Either the store was lost, or two clusters share a key.
 	CodeOtherStore ErrorCode = "other_store"
+	// CodeOtherCluster refuses a Hello whose StoreID is from a node with another cluster key and another store.
+	CodeOtherCluster ErrorCode = "other_cluster"
 )
 
 // Final refusals of a message, a Hello or a Request. The refused operation has no effect.
@@ -66,5 +68,5 @@ func (e *Error) Error() string {
 
 // IsFinal reports whether repeating the operation is pointless.
 func (e *Error) IsFinal() bool {
-	return e.Code != CodeRetry && e.Code != CodeTransportFailed && e.Code != CodeOtherStore
+	return e.Code != CodeRetry && e.Code != CodeTransportFailed && e.Code != CodeOtherStore && e.Code != CodeOtherCluster
 }

@@ -22,8 +22,11 @@ const (
 	reconnectingTimeout = time.Second
 	// abandonTimeout closes a silent connection. The owner has closed its end long before.
 	abandonTimeout = 10 * time.Second
-	// storeLostTimeout is the default resume window.
-	storeLostTimeout = 30 * time.Second
+	// otherStoreTimeout is the default resume window.
+	otherStoreTimeout = 30 * time.Second
+	// otherClusterTimeout ends the sessions of a cluster that was replaced, with its key. It exceeds any outage
+	// for which a user waits.
+	otherClusterTimeout = time.Hour
 	// searchTickInterval is the resolution of the timers of a search.
 	searchTickInterval = 50 * time.Millisecond
 )
@@ -68,8 +71,8 @@ type Client struct {
 	roster  room.Roster
 	// epoch is the highest that the client has seen.
 	epoch int64
-	// storeLostAt, if not 0, is the time from which a protocol.CodeOtherStore ends the session.
-	storeLostAt time.Duration
+	// otherStoreSince, if not 0, is the time since which only nodes of other stores have replied.
+	otherStoreSince time.Duration
 
 	lastGeneration uint64
 	primary        *primaryConnection

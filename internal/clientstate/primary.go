@@ -28,7 +28,7 @@ func (c *Client) handleReceived(received Received) {
 	attempt, message := c.findAttempt(received.Generation), received.Message
 	switch {
 	case c.detectStoreLoss(message):
-		c.end(protocol.Errorf(protocol.CodeStoreLost, "only nodes of another store have replied for %s", storeLostTimeout))
+		c.end(protocol.Errorf(protocol.CodeStoreLost, "only nodes of another store have replied for %.0f s", (c.uptime - c.otherStoreSince).Seconds()))
 	case attempt == nil && c.isStandby(received.Generation):
 		c.handleStandbyMessage(message)
 	case attempt == nil && !c.isPrimary(received.Generation):
@@ -44,12 +44,18 @@ func (c *Client) handleReceived(received Received) {
 // detectStoreLoss takes every received message. One node of another store proves nothing, because another
 // cluster may have reused an address.
 func (c *Client) detectStoreLoss(message protocol.ServerMessage) (isLost bool) {
-	if message.Error == nil || message.Error.Code != protocol.CodeOtherStore {
-		c.storeLostAt = 0
+	var timeout time.Duration
+	switch {
+	case message.Error != nil && message.Error.Code == protocol.CodeOtherStore:
+		timeout = otherStoreTimeout
+	case message.Error != nil && message.Error.Code == protocol.CodeOtherCluster:
+		timeout = otherClusterTimeout
+	default:
+		c.otherStoreSince = 0
 		return false
 	}
-	c.storeLostAt = cmp.Or(c.storeLostAt, c.uptime+storeLostTimeout)
-	return c.uptime >= c.storeLostAt
+	c.otherStoreSince = cmp.Or(c.otherStoreSince, c.uptime)
+	return c.uptime-c.otherStoreSince >= timeout
 }
 
 func (c *Client) handleClosed(generation uint64) {

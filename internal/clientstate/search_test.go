@@ -116,23 +116,28 @@ func TestLastSeedIsRedialedAtTheShortIntervalOnceARedirectNamesIt(t *testing.T) 
 	require.Len(t, slices.DeleteFunc(f.listDialedURLs(), func(url string) bool { return url != lastURL }), 3)
 }
 
-func TestSessionEndsAfter30SecondsOfRepliesOnlyFromAnotherStore(t *testing.T) {
-	f := newFixture(t)
+// refuseDials replies to every Hello with code, for duration or until the session ends.
+func (f *fixture) refuseDials(duration time.Duration, code protocol.ErrorCode) []clientstate.Ended {
 	f.stepClient(clientstate.Closed{Generation: joinGeneration})
-	refuseDials := func(duration time.Duration, code protocol.ErrorCode) {
-		for end := f.now.Add(duration); f.now.Before(end) && len(filterEffects[clientstate.Ended](f)) == 0; f.advanceTime(tick) {
-			dials := filterEffects[clientstate.Dial](f)
-			f.effects = nil
-			for _, dial := range dials {
-				f.stepClient(clientstate.Opened{Generation: dial.Generation}, buildReceived(dial.Generation, 0, protocol.ServerMessage{Error: &protocol.Error{Code: code}}))
-			}
+	for end := f.now.Add(duration); f.now.Before(end) && len(filterEffects[clientstate.Ended](f)) == 0; f.advanceTime(tick) {
+		dials := filterEffects[clientstate.Dial](f)
+		f.effects = nil
+		for _, dial := range dials {
+			f.stepClient(buildReceived(dial.Generation, 0, protocol.ServerMessage{Error: &protocol.Error{Code: code}}))
 		}
 	}
-	refuseDials(20*time.Second, protocol.CodeOtherStore)
-	refuseDials(time.Second, protocol.CodeRetry)
-	refuseDials(29*time.Second, protocol.CodeOtherStore)
-	require.Empty(t, filterEffects[clientstate.Ended](f))
+	return filterEffects[clientstate.Ended](f)
+}
 
-	refuseDials(3*time.Second, protocol.CodeOtherStore)
-	require.ErrorContains(t, filterEffects[clientstate.Ended](f)[0].Err, string(protocol.CodeStoreLost))
+func TestSessionEndsAfterRepliesOnlyFromAnotherStore(t *testing.T) {
+	for code, timeout := range map[protocol.ErrorCode]time.Duration{protocol.CodeOtherStore: 30 * time.Second, protocol.CodeOtherCluster: time.Hour} {
+		f := newFixture(t)
+		f.refuseDials(20*time.Second, code)
+		f.refuseDials(time.Second, protocol.CodeRetry)
+		require.Empty(t, f.refuseDials(timeout-time.Second, code), code)
+
+		ended := f.refuseDials(3*time.Second, code)
+		require.Len(t, ended, 1, code)
+		require.ErrorContains(t, ended[0].Err, string(protocol.CodeStoreLost))
+	}
 }

@@ -56,7 +56,7 @@ func (n *node) newClientHandler() http.Handler {
 
 // servePorts serves each listener of ports until stop is called.
 func (n *node) servePorts(ports ports) (stop func(), err error) {
-	peerHandler, err := peer.NewHandler(n.config.Key, n.self.Incarnation, n.storeID, n.sendToAgent, n.getStatus, n.executeCommand)
+	peerHandler, err := peer.NewHandler(n.config.Key, n.self.Incarnation, string(n.storeID), n.sendToAgent, n.getStatus, n.executeCommand)
 	if err != nil {
 		return nil, err
 	}

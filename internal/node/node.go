@@ -39,7 +39,7 @@ type node struct {
 	self        store.Node
 	logger      *slog.Logger
 	store       store.Store
-	storeID     string
+	storeID     signaling.StoreID
 	engine      *forward.Engine
 	signaling   *signaling.Server
 	peers       *peer.Client
@@ -120,7 +120,7 @@ func runIncarnation(ctx context.Context, config Config, credentials *credentials
 
 func newNode(config Config, credentials *credentials, roomStore *etcdstore.Store, engine *forward.Engine) (n *node, err error) {
 	n = &node{
-		config: config, logger: config.Logger, credentials: credentials, engine: engine, storeID: roomStore.ID(),
+		config: config, logger: config.Logger, credentials: credentials, engine: engine,
 		self: store.Node{
 			Node:    protocol.Node{Name: config.Name, Incarnation: rand.Text(), URL: config.AdvertisedURL},
 			PeerURL: config.AdvertisedPeerURL,
@@ -132,6 +132,9 @@ func newNode(config Config, credentials *credentials, roomStore *etcdstore.Store
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.metrics = metrics.New(n.takeSnapshot)
 	n.store = n.metrics.MeasureStore(roomStore)
+	if n.storeID, err = signaling.NewStoreID(config.Key, roomStore.ID()); err != nil {
+		return nil, err
+	}
 	n.signaling = signaling.NewServer(signaling.Config{
 		StoreID:     n.storeID,
 		VerifyToken: credentials.verifyToken, Route: n.sendToAgent,
@@ -145,7 +148,7 @@ func newNode(config Config, credentials *credentials, roomStore *etcdstore.Store
 	if n.webhooks, err = webhook.NewSender(config.WebhookURL, config.Key); err != nil {
 		return nil, err
 	}
-	n.peers, err = peer.NewClient(config.Key, config.Name, n.storeID, credentials.dialTLS)
+	n.peers, err = peer.NewClient(config.Key, config.Name, string(n.storeID), credentials.dialTLS)
 	return n, err
 }
 

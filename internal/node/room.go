@@ -162,7 +162,7 @@ func (d *roomDriver) executeEffects(effects owner.Effects) {
 	}
 	for _, send := range effects.Sends {
 		if welcome := send.Message.Welcome; welcome != nil {
-			welcome.StoreID, welcome.ICEServers = n.storeID, n.credentials.issueICEServers(welcome.SessionID)
+			welcome.StoreID, welcome.ICEServers = string(n.storeID), n.credentials.issueICEServers(welcome.SessionID)
 		}
 	}
 	n.signaling.Send(effects.Sends...)

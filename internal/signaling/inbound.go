@@ -77,8 +77,8 @@ func (s *Server) readHello(id owner.ConnectionID, connection *connection) (clust
 	if message.Hello == nil {
 		return cluster.Route{}, protocol.Errorf(protocol.CodeInvalidMessage, "first message must be a hello")
 	}
-	if storeID := message.Hello.StoreID; storeID != "" && storeID != s.config.StoreID {
-		return cluster.Route{}, protocol.Errorf(protocol.CodeOtherStore, "store_id %.80q is not this node's", storeID)
+	if err := s.config.StoreID.checkHello(message.Hello); err != nil {
+		return cluster.Route{}, err
 	}
 	attach := owner.Attach{Connection: id, Hello: *message.Hello}
 	if resume := message.Hello.Resume; resume != nil {

@@ -22,8 +22,8 @@ import (
 
 // Config describes a Server.
 type Config struct {
-	// StoreID must be that of every Hello that has one.
-	StoreID string
+	// StoreID is the one in this node's Welcomes.
+	StoreID StoreID
 	// VerifyToken has the contract of auth.Key.Verify.
 	VerifyToken func(token string, now time.Time) (auth.Claims, error)
 	// Route receives each Hello as a cluster.Route, and the close of a connection that is not bound

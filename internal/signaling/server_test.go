@@ -45,7 +45,10 @@ func newFixture(t *testing.T, subprotocol string, compression websocket.Compress
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	inputs := make(chan any, 16)
+	storeID, err := NewStoreID(tokenKey, "current")
+	require.NoError(t, err)
 	server := NewServer(Config{
+		StoreID:     storeID,
 		VerifyToken: tokenKey.Verify, Route: func(input cluster.Input) { inputs <- input }, TrustedProxies: testProxies, Limits: limits,
 	})
 	httpServer := httptest.NewUnstartedServer(server)
@@ -174,11 +177,25 @@ func TestTokenOfAnotherKeyIsNotRouted(t *testing.T) {
 	require.Empty(t, f.inputs)
 }
 
+func (f *fixture) sendResumeForStore(clusterKey auth.Key, id string) {
+	storeID, err := NewStoreID(clusterKey, id)
+	require.NoError(f.t, err)
+	f.writeText(fmt.Sprintf(helloPrefix+`"store_id":%q,"resume":{"room":"algebra"}}}`, storeID))
+}
+
 func TestResumeForAnotherStoreIsNotRouted(t *testing.T) {
+	for expected, clusterKey := range map[protocol.ErrorCode]auth.Key{protocol.CodeOtherStore: tokenKey, protocol.CodeOtherCluster: auth.GenerateKey()} {
+		f := connectClient(t)
+		f.sendResumeForStore(clusterKey, "other")
+		f.requireErrorAndClose(expected, `.other"`)
+		require.Empty(t, f.inputs)
+	}
+}
+
+func TestResumeFromBeforeAKeyReplacementIsRouted(t *testing.T) {
 	f := connectClient(t)
-	f.writeText(strings.Replace(resumeJSON, `"resume"`, `"store_id":"other","resume"`, 1))
-	f.requireErrorAndClose(protocol.CodeOtherStore, `"other"`)
-	require.Empty(t, f.inputs)
+	f.sendResumeForStore(auth.GenerateKey(), "current")
+	require.Equal(t, "algebra", receiveInput[cluster.Route](f).Room)
 }
 
 func TestAuthenticTokenIsRoutedEvenIfExpired(t *testing.T) {

@@ -175,7 +175,7 @@ function getMediaKind(kind) {
   return kind === "video" || kind === "screen" ? "video" : "audio";
 }
 function isFinalError(error) {
-  return !["retry", "transport_failed", "other_store"].includes(error.code);
+  return !["retry", "transport_failed", "other_store", "other_cluster"].includes(error.code);
 }
 
 // src/peer.ts
@@ -817,24 +817,30 @@ function cancelSearch(client) {
 // src/state/primary.ts
 var ABANDON_TIMEOUT_MS = 1e4;
 var RESEND_DELAY_MS = 1e3;
-var STORE_LOST_TIMEOUT_MS = 3e4;
+var STORE_LOST_TIMEOUTS_MS = /* @__PURE__ */ new Map([
+  // The default resume window.
+  ["other_store", 3e4],
+  // For a cluster that was replaced, with its key. It exceeds any outage for which a user waits.
+  ["other_cluster", 36e5]
+]);
 function handleOpened(client, generation) {
   const attempt = findAttempt(client, generation);
   if (attempt) sendHello(client, attempt);
   else if (isStandby(client, generation)) openStandbyTransport(client);
 }
 function detectStoreLoss(client, message) {
-  if (message.error?.code !== "other_store") {
-    client.storeLostAt = void 0;
+  const timeout = STORE_LOST_TIMEOUTS_MS.get(message.error?.code);
+  if (timeout === void 0) {
+    client.otherStoreSince = void 0;
     return false;
   }
-  client.storeLostAt ??= client.uptime + STORE_LOST_TIMEOUT_MS;
-  return client.uptime >= client.storeLostAt;
+  client.otherStoreSince ??= client.uptime;
+  return client.uptime - client.otherStoreSince >= timeout;
 }
 function handleReceived(client, generation, message) {
   const attempt = findAttempt(client, generation);
   if (detectStoreLoss(client, message)) {
-    endClient(client, { code: "store_lost", message: "only nodes of another store have replied for 30s" });
+    endClient(client, { code: "store_lost", message: "only nodes of another store reply" });
   } else if (!attempt && client.primary?.generation !== generation) {
     if (isStandby(client, generation)) handleStandbyMessage(client, message);
   } else if (message.error && isFinalError(message.error)) {

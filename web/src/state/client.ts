@@ -47,8 +47,8 @@ export interface Client {
   primary?: PrimaryConnection;
   attempts: Attempt[];
   search?: Search;
-  /** The time from which the error `other_store` ends the session. */
-  storeLostAt?: number;
+  /** The time since which only nodes of other stores have replied. */
+  otherStoreSince?: number;
   transport?: Transport;
   standby?: Standby;
   nextStandbyAt: number;

@@ -31,8 +31,12 @@ import { isNegotiationStuck, rebuildTransport, updateIntent } from "./transport.
 const ABANDON_TIMEOUT_MS = 10_000;
 /** Follows a `retry` outcome. */
 const RESEND_DELAY_MS = 1000;
-/** The default resume window. */
-const STORE_LOST_TIMEOUT_MS = 30_000;
+const STORE_LOST_TIMEOUTS_MS = new Map<string | undefined, number>([
+  // The default resume window.
+  ["other_store", 30_000],
+  // For a cluster that was replaced, with its key. It exceeds any outage for which a user waits.
+  ["other_cluster", 3_600_000],
+]);
 
 export interface PrimaryConnection {
   readonly generation: number;
@@ -55,18 +59,19 @@ export function handleOpened(client: Client, generation: number): void {
 
 /** Takes every received message. One node of another store proves nothing, because another cluster may have reused an address. */
 function detectStoreLoss(client: Client, message: ServerMessage): boolean {
-  if (message.error?.code !== "other_store") {
-    client.storeLostAt = undefined;
+  const timeout = STORE_LOST_TIMEOUTS_MS.get(message.error?.code);
+  if (timeout === undefined) {
+    client.otherStoreSince = undefined;
     return false;
   }
-  client.storeLostAt ??= client.uptime + STORE_LOST_TIMEOUT_MS;
-  return client.uptime >= client.storeLostAt;
+  client.otherStoreSince ??= client.uptime;
+  return client.uptime - client.otherStoreSince >= timeout;
 }
 
 export function handleReceived(client: Client, generation: number, message: ServerMessage): void {
   const attempt = findAttempt(client, generation);
   if (detectStoreLoss(client, message)) {
-    endClient(client, { code: "store_lost", message: "only nodes of another store have replied for 30s" });
+    endClient(client, { code: "store_lost", message: "only nodes of another store reply" });
   } else if (!attempt && client.primary?.generation !== generation) {
     if (isStandby(client, generation)) handleStandbyMessage(client, message);
   } else if (message.error && isFinalError(message.error)) {

@@ -41,16 +41,19 @@ test("the last seed is redialed at the short interval once a redirect names it",
   assert.equal(collectDials(client, 10_000, 11_200).filter(({ url }) => url === lastUrl).length, 2);
 });
 
-test("the session ends after 30 s of replies only from another store", () => {
-  const client = createSearchingClient();
-  let inputs = [];
-  let now = 0;
-  while (client.state !== "ended" && now < 60_000) {
-    now += 50;
-    const code = now > 19_000 && now <= 20_000 ? "retry" : "other_store";
-    inputs = stepClient(client, now, inputs).flatMap(({ socket }) =>
-      socket?.type === "dial" ? [{ type: "received", generation: socket.generation, message: { error: { code } } }] : [],
-    );
-  }
-  assert.ok(now >= 50_000 && now < 52_000, `ended at ${now} ms`);
-});
+for (const [refusalCode, timeoutMs] of Object.entries({ other_store: 30_000, other_cluster: 3_600_000 })) {
+  test(`the session ends after ${timeoutMs} ms in which every reply is ${refusalCode}`, () => {
+    const client = createSearchingClient();
+    const expectedEnd = 20_000 + timeoutMs;
+    let inputs = [];
+    let now = 0;
+    while (client.state !== "ended" && now < expectedEnd + 10_000) {
+      now += 50;
+      const code = now > 19_000 && now <= 20_000 ? "retry" : refusalCode;
+      inputs = stepClient(client, now, inputs).flatMap(({ socket }) =>
+        socket?.type === "dial" ? [{ type: "received", generation: socket.generation, message: { error: { code } } }] : [],
+      );
+    }
+    assert.ok(now >= expectedEnd && now < expectedEnd + 2000, `ended at ${now} ms`);
+  });
+}
