@@ -42,6 +42,7 @@ func TestOpenRejectsInvalidEndpoints(t *testing.T) {
 		"is empty":                      nil,
 		`"127.0.0.1" must be HOST:PORT`: {"127.0.0.1"},
 		`"127.0.0.1:99999" must be`:     {"127.0.0.1:99999"},
+		`" 127.0.0.1:2" must be`:        {" 127.0.0.1:2", "127.0.0.1"},
 	} {
 		_, err := Open(t.Context(), Config{Endpoints: endpoints})
 		require.ErrorContains(t, err, expected)

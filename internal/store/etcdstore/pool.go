@@ -7,7 +7,9 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -61,6 +63,10 @@ func newPool(config Config) (*pool, error) {
 
 // connectMember starts connecting in the background.
 func connectMember(endpoint string, security credentials.TransportCredentials) (*grpc.ClientConn, error) {
+	// A list with a space after its comma would otherwise work until its first member fails.
+	if strings.ContainsFunc(endpoint, unicode.IsSpace) {
+		return nil, errors.New("address contains white space")
+	}
 	_, port, err := net.SplitHostPort(endpoint)
 	if err != nil {
 		return nil, err
