@@ -39,11 +39,20 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Lease renewals of {{ $labels.instance }} are slow. Check the store's disks."}
+      - alert: RsfuStoreFilling
+        expr: etcd_mvcc_db_total_size_in_bytes{job="rsfu-store"} > 0.7 * etcd_server_quota_backend_bytes
+        labels: {severity: critical}
+        annotations: {summary: "The database of {{ $labels.instance }} is above 70% of its quota, at which nobody can join. See docs/store.md."}
       - alert: RsfuConnectionsLimited
         expr: rate(rsfu_signaling_refusals_total{reason=~"handshake_rate|unauthenticated_.*"}[5m]) > 1
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} refuses connections at the limit {{ $labels.reason }}."}
+      - alert: RsfuWebhooksFailing
+        expr: sum(increase(rsfu_transitions_total{kind="webhook failed"}[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Webhook deliveries keep failing. Repair the receiver before the rooms drop them."}
       - alert: RsfuWebhooksDropped
         expr: increase(rsfu_transitions_total{kind="webhooks dropped"}[5m]) > 0
         labels: {severity: warning}
