@@ -1,4 +1,5 @@
-// Listener joins the room of RSFU_TOKEN at RSFU_URL, and logs its events and packets until Ctrl-C.
+// Listener joins the room of RSFU_TOKEN at RSFU_URL, and logs its events and packets until Ctrl-C or
+// the end of its session.
 package main
 
 import (
@@ -22,7 +23,10 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	<-ctx.Done()
+	select {
+	case <-ctx.Done():
+	case <-session.Done(): // Leave returns the reason.
+	}
 	stopNotifying()
 	if err := session.Leave(context.Background()); err != nil {
 		log.Fatal(err)

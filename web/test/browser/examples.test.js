@@ -24,6 +24,16 @@ async function assertDocumented(path, firstText) {
   );
 }
 
+/** Starts the Go example. The `log` of the returned process accumulates its standard error. */
+async function startListener(context) {
+  const { urls, token } = await fixture.cluster.fetchCredentials(fixture.room, "listener");
+  const listener = spawn(join(REPOSITORY_DIRECTORY, "bin/listener"), { env: { RSFU_URL: urls[0], RSFU_TOKEN: token } });
+  context.after(() => listener.kill());
+  listener.log = "";
+  listener.stderr.on("data", (chunk) => (listener.log += chunk));
+  return listener;
+}
+
 test("the manual's JavaScript example sends and plays media", async () => {
   await assertDocumented("web/examples/call.js", "import");
   const tutor = await fixture.joinRoom("tutor");
@@ -42,13 +52,17 @@ test("the manual's JavaScript example sends and plays media", async () => {
 test("the manual's Go example receives a browser's tracks and leaves", async (context) => {
   await assertDocumented("examples/listener/main.go", "func main");
   const tutor = await fixture.joinRoom("tutor");
-  const { urls, token } = await fixture.cluster.fetchCredentials(fixture.room, "listener");
-  const listener = spawn(join(REPOSITORY_DIRECTORY, "bin/listener"), { env: { RSFU_URL: urls[0], RSFU_TOKEN: token } });
-  context.after(() => listener.kill());
-  let output = "";
-  listener.stderr.on("data", (chunk) => (output += chunk));
+  const listener = await startListener(context);
   const trackIds = await tutor.page.evaluate(() => Object.values(application.localTracks).map(({ id }) => id));
-  await waitUntil("packets of both tracks are logged", () => trackIds.every((id) => output.includes(`packet ${id}`)));
+  await waitUntil("packets of both tracks are logged", () => trackIds.every((id) => listener.log.includes(`packet ${id}`)));
   listener.kill("SIGINT");
   await tutor.waitForEvent({ type: "left", identity: "listener", reason: "session_left" });
+});
+
+test("the manual's Go example reports why its session ended", async (context) => {
+  const tutor = await fixture.joinRoom("tutor");
+  const listener = await startListener(context);
+  await tutor.waitForEvent({ type: "joined", identity: "listener" });
+  await fixture.cluster.moderateRoom("remove", fixture.room, "listener");
+  await waitUntil("the reason is logged", () => listener.log.includes("session_removed"));
 });
