@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/wovenleaf/rsfu/internal/devserver"
@@ -76,4 +78,12 @@ func (c *devCommand) printSummary(cluster *localcluster.Cluster, classroomURL st
 		command += fmt.Sprintf(" --key-file %q", cluster.KeyPath)
 	}
 	fmt.Printf("Get a token that admits identity I to room R:\n  %s\n", command)
+}
+
+// wrapKeyFileError names the flag and, if its default file is missing, the command that creates it.
+func wrapKeyFileError(path string, err error) error {
+	if errors.Is(err, fs.ErrNotExist) && path == filepath.Join(defaultDevDirectory, "key") {
+		return fmt.Errorf(`--key-file: %w; run "rsfu dev" in this directory first, or name another key file`, err)
+	}
+	return fmt.Errorf("--key-file: %w", err)
 }

@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os/exec"
 	"testing"
 
@@ -25,4 +27,20 @@ func TestOnlyAViolationExitsWithStatusOne(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, expected, getExitStatus(command.Run()), commandError)
 	}
+}
+
+func TestMissingDefaultKeyFileNamesTheDevCommand(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, arguments := range [][]string{{"token", "--room=algebra", "--identity=tutor"}, {"secret", "admin"}} {
+		require.ErrorContains(t, runCommand(arguments), "rsfu dev")
+		err := runCommand(append(arguments, "--key-file=other.key"))
+		require.ErrorContains(t, err, "other.key")
+		assert.NotContains(t, err.Error(), "rsfu dev")
+	}
+}
+
+func TestStoreStatusOfAnotherPortNamesThePeerPort(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	require.ErrorContains(t, runCommand([]string{"store-status", server.Listener.Addr().String()}), "--peer-listen")
 }

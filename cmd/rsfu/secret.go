@@ -16,7 +16,7 @@ type secretCommand struct {
 func (c *secretCommand) Run() error {
 	key, err := auth.ReadKeyFile(c.KeyFile)
 	if err != nil {
-		return fmt.Errorf("--key-file: %w", err)
+		return wrapKeyFileError(c.KeyFile, err)
 	}
 	deriveSecret := admin.DeriveToken
 	if c.Purpose == "webhook" {

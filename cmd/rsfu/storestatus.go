@@ -21,7 +21,7 @@ func (c *storeStatusCommand) Run(ctx context.Context) error {
 	}
 	status, err := security.FetchStatus(ctx, c.Address)
 	if err != nil {
-		return fmt.Errorf("read the status with --tls-directory %q: %w", c.TLSDirectory, err)
+		return fmt.Errorf("%w; expected the --peer-listen address of a running member that matches --tls-directory %q", err, c.TLSDirectory)
 	}
 	if !status.Ready {
 		return fmt.Errorf("store member at %s is not ready: its phase is %q", c.Address, status.Phase)

@@ -25,7 +25,7 @@ func (c *tokenCommand) Run() error {
 	}
 	signer, err := auth.ReadSigner(c.KeyID, c.KeyFile)
 	if err != nil {
-		return fmt.Errorf("--key-file: %w", err)
+		return wrapKeyFileError(c.KeyFile, err)
 	}
 	token, err := signer.Sign(auth.Claims{
 		Room: c.Room, Identity: c.Identity, Name: c.Name,
