@@ -1,15 +1,14 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"net/http"
-	"sync"
 
 	"github.com/coder/websocket"
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/wovenleaf/rsfu/internal/bufferpool"
 	"github.com/wovenleaf/rsfu/internal/clientstate"
 	"github.com/wovenleaf/rsfu/internal/mailbox"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -21,8 +20,6 @@ const (
 	// minCompressedBytes leaves a hello with an offer of two tracks uncompressed, which takes two packets.
 	minCompressedBytes = 2800
 )
-
-var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // socket is one WebSocket, from its dial to its close.
 type socket struct {
@@ -93,8 +90,8 @@ func readMessage(connection *websocket.Conn, message *protocol.ServerMessage) er
 	if err != nil {
 		return err
 	}
-	text := getBuffer()
-	defer buffers.Put(text)
+	text := bufferpool.Get()
+	defer bufferpool.Put(text)
 	if _, err := text.ReadFrom(reader); err != nil {
 		return err
 	}
@@ -102,16 +99,10 @@ func readMessage(connection *websocket.Conn, message *protocol.ServerMessage) er
 }
 
 func writeMessage(connection *websocket.Conn, message *protocol.ClientMessage) error {
-	text := getBuffer()
-	defer buffers.Put(text)
+	text := bufferpool.Get()
+	defer bufferpool.Put(text)
 	if err := json.MarshalWrite(text, message, jsontext.AllowInvalidUTF8(true)); err != nil {
 		return err
 	}
 	return connection.Write(context.Background(), websocket.MessageText, text.Bytes())
-}
-
-func getBuffer() *bytes.Buffer {
-	buffer := buffers.Get().(*bytes.Buffer)
-	buffer.Reset()
-	return buffer
 }

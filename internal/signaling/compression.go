@@ -9,6 +9,8 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsflate"
 	"github.com/klauspost/compress/flate"
+
+	"github.com/wovenleaf/rsfu/internal/bufferpool"
 )
 
 const (
@@ -39,8 +41,8 @@ func compressFrame(text []byte) (_ []byte, err error) {
 	if compressor == nil {
 		compressor, _ = flate.NewWriter(nil, flate.BestSpeed) // Only an invalid level fails.
 	}
-	compressed := getBuffer()
-	defer releaseBuffer(compressed)
+	compressed := bufferpool.Get()
+	defer bufferpool.Put(compressed)
 	compressor.Reset(compressed)
 	_, _ = compressor.Write(text) // Flush repeats an error.
 	if err := compressor.Flush(); err != nil {
@@ -54,7 +56,7 @@ func compressFrame(text []byte) (_ []byte, err error) {
 }
 
 func decompressPayload(payload *bytes.Buffer, readAll readAllFunc) (*bytes.Buffer, error) {
-	defer releaseBuffer(payload)
+	defer bufferpool.Put(payload)
 	payload.WriteString(flushMarker + finalBlock)
 	decompressor := decompressors.Get()
 	defer decompressors.Put(decompressor)

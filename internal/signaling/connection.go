@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wovenleaf/rsfu/internal/admission"
+	"github.com/wovenleaf/rsfu/internal/bufferpool"
 	"github.com/wovenleaf/rsfu/internal/owner"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -59,7 +60,7 @@ func (c *connection) readMessage() (protocol.ClientMessage, error) {
 	if err != nil {
 		return protocol.ClientMessage{}, err
 	}
-	defer releaseBuffer(buffer)
+	defer bufferpool.Put(buffer)
 	if err := c.limiter.Wait(c.ctx); err != nil {
 		return protocol.ClientMessage{}, err
 	}
@@ -71,7 +72,7 @@ func (c *connection) readMessage() (protocol.ClientMessage, error) {
 }
 
 func (c *connection) readAll(reader io.Reader) (*bytes.Buffer, error) {
-	buffer := getBuffer()
+	buffer := bufferpool.Get()
 	c.reader.Reader = reader
 	byteCount, err := buffer.ReadFrom(io.LimitReader(&c.reader, protocol.MaxMessageBytes+1))
 	c.reader.Reader = nil

@@ -8,6 +8,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/gobwas/ws"
 
+	"github.com/wovenleaf/rsfu/internal/bufferpool"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -47,8 +48,8 @@ func (m *outboundMessage) getFrame(allowsCompression bool) (_ []byte, err error)
 }
 
 func encodeFrame(message *protocol.ServerMessage, allowsCompression bool) ([]byte, error) {
-	text := getBuffer()
-	defer releaseBuffer(text)
+	text := bufferpool.Get()
+	defer bufferpool.Put(text)
 	// An error message can quote invalid input.
 	if err := json.MarshalWrite(text, message, jsontext.AllowInvalidUTF8(true)); err != nil {
 		return nil, err
@@ -104,8 +105,8 @@ func (c *connection) drainQueue() {
 }
 
 func (c *connection) writeMessages(messages []*outboundMessage) error {
-	frames := getBuffer()
-	defer releaseBuffer(frames)
+	frames := bufferpool.Get()
+	defer bufferpool.Put(frames)
 	for index, message := range messages {
 		frame, err := message.getFrame(c.socket.isCompressed)
 		if err != nil {

@@ -24,6 +24,9 @@ const readBufferBytes = 256
 // errClosedByPeer is not io.EOF, which between two fragments would pass for the end of the message.
 var errClosedByPeer = errors.New("the peer sent a close frame")
 
+// readAllFunc returns a buffer from bufferpool.Get with all that the reader has.
+type readAllFunc func(io.Reader) (*bytes.Buffer, error)
+
 // socket is the server's end of a WebSocket. Between messages it holds no compressor and only a small
 // buffer; see journal/memory.md. One goroutine may read while others write.
 type socket struct {
