@@ -59,23 +59,28 @@ type recipient struct {
 }
 
 func (x *index) appendRecipients(recipients []recipient, d *datagram) ([]recipient, error) {
-	if d.protocol == transport.Unknown {
+	switch d.protocol {
+	case transport.Unknown:
 		return nil, transport.ErrMalformed
+	case transport.STUN:
+		return x.appendCheckRecipient(recipients, d)
 	}
-	if p := x.findPeer(d.source); p != nil && d.protocol != transport.STUN {
+	if p := x.findPeer(d.source); p != nil {
 		return append(recipients, recipient{p.router.room, p}), nil
 	}
+	return x.appendNewSourceRecipients(recipients, d)
+}
+
+func (x *index) appendNewSourceRecipients(recipients []recipient, d *datagram) ([]recipient, error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	// The source may have moved from unverified to byAddress meanwhile.
-	switch p := x.findPeer(d.source); {
-	case d.protocol == transport.STUN:
-		return x.appendCheckRecipient(recipients, d, p)
-	case p != nil:
-		return append(recipients, recipient{p.router.room, p}), nil
+	switch {
 	case d.protocol == transport.DTLS:
 		if room := x.unverified[d.source]; room != nil {
 			recipients = append(recipients, recipient{room: room})
+		} else if p := x.findPeer(d.source); p != nil {
+			// The source has moved from unverified to byAddress since the caller's lookup.
+			recipients = append(recipients, recipient{p.router.room, p})
 		}
 	case d.source.tcp == nil:
 		// The sender's address may have changed.
@@ -91,7 +96,9 @@ func (x *index) appendRecipients(recipients []recipient, d *datagram) ([]recipie
 	return recipients, nil
 }
 
-func (x *index) appendCheckRecipient(recipients []recipient, d *datagram, peerAtSource *peer) ([]recipient, error) {
+func (x *index) appendCheckRecipient(recipients []recipient, d *datagram) ([]recipient, error) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
 	localUfrag, _, err := x.responder.ParseRequest(d.data)
 	if err != nil {
 		return nil, err
@@ -100,8 +107,8 @@ func (x *index) appendCheckRecipient(recipients []recipient, d *datagram, peerAt
 	if room == nil {
 		return nil, transport.ErrUnauthenticated
 	}
-	if peerAtSource != nil && peerAtSource.router.room == room {
-		return append(recipients, recipient{room, peerAtSource}), nil
+	if p := x.findPeer(d.source); p != nil && p.router.room == room {
+		return append(recipients, recipient{room, p}), nil
 	}
 	if len(x.unverified) == maxUnverifiedCount {
 		clear(x.unverified)
