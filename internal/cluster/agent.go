@@ -75,13 +75,9 @@ type Agent struct {
 
 	moves map[string]*move // by the name of a running room
 	// handovers are the requests of this Step, one per target and reason.
-	handovers []SendHandover
-	draining  bool
-	drain     drainProgress
-	// exiting is set by a Drain with Exit.
-	exiting         bool
-	exitRequestedAt time.Duration
-	rebalanceRound  int64
+	handovers      []SendHandover
+	drain          drainState
+	rebalanceRound int64
 
 	effects []Effect
 }
@@ -124,7 +120,7 @@ func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 // IsReady reports whether the node can serve clients.
 func (a *Agent) IsReady() bool {
 	_, registered := a.directory.nodes[a.self.Incarnation]
-	return registered && !a.draining && !a.degraded
+	return registered && !a.drain.active && !a.degraded
 }
 
 // Status is a snapshot of an Agent, for operators.
@@ -142,7 +138,7 @@ type Status struct {
 // Status returns the agent's current state.
 func (a *Agent) Status() Status {
 	return Status{
-		Ready: a.IsReady(), Draining: a.draining, Overloaded: a.overloaded,
+		Ready: a.IsReady(), Draining: a.drain.active, Overloaded: a.overloaded,
 		Rooms: int64(a.ownerCount), Participants: int64(a.participantCount), Load: a.load, Capacity: a.config.Capacity,
 	}
 }

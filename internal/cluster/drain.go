@@ -20,23 +20,37 @@ const (
 	drainFillRatio = 1.1
 )
 
+// drainState describes the current drain, or the last one.
+type drainState struct {
+	active    bool
+	startedAt time.Duration
+	// exiting is set by a Drain with Exit, which cannot be undone.
+	exiting         bool
+	exitRequestedAt time.Duration
+	// progressAt is when a room last started its first preparation, or was handed over.
+	progressAt time.Duration
+	// fastClientCount is the number of clients in the rooms that were prepared within fastPreparationDuration.
+	fastClientCount int
+	// requestedLoad is that of the rooms whose targets have been asked to claim.
+	requestedLoad int64
+}
+
 func (a *Agent) handleDrain(drain Drain) {
-	if drain.Exit && !a.exiting {
-		a.exiting, a.exitRequestedAt = true, a.uptime
+	if !a.drain.active {
+		a.drain, a.record.nextAt = drainState{active: true, startedAt: a.uptime}, 0
+		for _, name := range slices.Sorted(maps.Keys(a.standbys)) {
+			a.closeStandbys(name, "node is draining", matchAnyStandby)
+		}
 	}
-	if a.draining {
-		return
-	}
-	a.draining, a.drain, a.record.nextAt = true, drainProgress{startedAt: a.uptime}, 0
-	for _, name := range slices.Sorted(maps.Keys(a.standbys)) {
-		a.closeStandbys(name, "node is draining", matchAnyStandby)
+	if drain.Exit && !a.drain.exiting {
+		a.drain.exiting, a.drain.exitRequestedAt = true, a.uptime
 	}
 }
 
 // handleUndrain leaves the drain's moves, which have no time left, to expireMoves.
 func (a *Agent) handleUndrain() {
-	if a.draining && !a.exiting {
-		a.draining, a.record.nextAt = false, 0
+	if a.drain.active && !a.drain.exiting {
+		a.drain.active, a.record.nextAt = false, 0
 	}
 }
 
@@ -44,18 +58,18 @@ func (a *Agent) handleUndrain() {
 func (a *Agent) CanExit() bool {
 	isIdle := a.ownerCount == 0 && len(a.routes) == 0
 	hasNoTarget := a.ownerCount == len(a.running) && len(a.peers) == 0
-	deadline := min(max(a.exitRequestedAt, a.drain.progressAt)+exitTimeout, a.exitRequestedAt+maxExitDuration)
-	return a.exiting && (isIdle || hasNoTarget || a.uptime >= deadline)
+	deadline := min(max(a.drain.exitRequestedAt, a.drain.progressAt)+exitTimeout, a.drain.exitRequestedAt+maxExitDuration)
+	return a.drain.exiting && (isIdle || hasNoTarget || a.uptime >= deadline)
 }
 
 // canClaim reports whether the node's drain, if any, allows a claim of the room in entry. A node that
 // stays must recover its own orphans, because no other node takes them while its lease is renewed.
 func (a *Agent) canClaim(entry ownerEntry) bool {
-	return !a.draining || entry.Owner == a.self && !a.exiting
+	return !a.drain.active || entry.Owner == a.self && !a.drain.exiting
 }
 
 func (a *Agent) drainRooms() {
-	if !a.draining || len(a.running) == 0 {
+	if !a.drain.active || len(a.running) == 0 {
 		return
 	}
 	a.readLeases()
@@ -91,7 +105,7 @@ func (a *Agent) needsDrainTarget(running *runningRoom) bool {
 		return a.uptime >= running.claimDeadline
 	default:
 		// A move from before the drain would wait for every client.
-		return len(move.drainTargets) == 0
+		return move.preparation == preparationNone
 	}
 }
 
@@ -114,14 +128,14 @@ func (p drainPlan) staysBalanced(node *nodeEntry, roomLoad int64) bool {
 // restarted, then the room's standby, which saves a handshake. Otherwise it takes the least utilized.
 func (a *Agent) assignDrainTarget(running *runningRoom, plan drainPlan) {
 	var failedTargets []string
-	var isRetry bool
 	if previous := a.moves[running.id.Name]; previous != nil {
-		failedTargets = previous.drainTargets
-		isRetry = previous.isRetry || previous.preparation > preparationQueued
+		if failedTargets = previous.failedTargets; previous.preparation > preparationQueued {
+			failedTargets = append(failedTargets, previous.target.Incarnation)
+		}
 	}
 	isUntried := func(node *nodeEntry) bool { return !slices.Contains(failedTargets, node.Incarnation) }
 	if !slices.ContainsFunc(a.peers, isUntried) {
-		failedTargets = nil
+		failedTargets = failedTargets[len(failedTargets)-1:]
 	}
 	nodes := preferNodes(a.peers, isUntried, func(node *nodeEntry) bool { return !node.Overloaded })
 	if balanced := filterNodes(nodes, func(node *nodeEntry) bool { return plan.staysBalanced(node, running.load) }); len(balanced) > 0 {
@@ -133,9 +147,7 @@ func (a *Agent) assignDrainTarget(running *runningRoom, plan drainPlan) {
 	plan.addedLoad[target] += running.load
 
 	a.finishMove(running.id.Name, "had not claimed when the owner's drain took over")
-	a.moves[running.id.Name] = &move{
-		target: target.Node, reason: store.ClaimHandover, drainTargets: append(failedTargets, target.Incarnation), preparation: preparationQueued, isRetry: isRetry,
-	}
+	a.moves[running.id.Name] = &move{target: target.Node, reason: store.ClaimHandover, failedTargets: failedTargets, preparation: preparationQueued}
 	running.claimDeadline = 0
 }
 

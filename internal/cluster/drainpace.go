@@ -18,17 +18,6 @@ const (
 	maxDrainSpread   = 1500 * time.Millisecond
 )
 
-// drainProgress is the state of the current drain.
-type drainProgress struct {
-	startedAt time.Duration
-	// progressAt is when a room last started its first preparation, or was handed over.
-	progressAt time.Duration
-	// fastClientCount is the number of clients in the rooms that were prepared within fastPreparationDuration.
-	fastClientCount int
-	// requestedLoad is that of the rooms whose targets have been asked to claim.
-	requestedLoad int64
-}
-
 // preparation tells how far the clients of a drained room are with connecting to its target.
 type preparation int
 
@@ -59,7 +48,7 @@ func (a *Agent) startPreparations() {
 		preparingCount += running.size.ParticipantCount
 		move := a.moves[running.id.Name]
 		move.preparation, move.preparingSince = preparationStarted, a.uptime
-		if !move.isRetry {
+		if len(move.failedTargets) == 0 {
 			a.drain.progressAt = a.uptime
 		}
 		a.emit(SendToRoom{Room: running.id, Input: owner.PrepareHandover{Target: move.target}})
@@ -72,7 +61,7 @@ func (a *Agent) tryStartDrainClaim(running *runningRoom, move *move) bool {
 		return false
 	}
 	// In a retry, the room does not wait for its clients again.
-	if move.preparation == preparationStarted && !move.isRetry && a.uptime-move.preparingSince < fastPreparationDuration {
+	if move.preparation == preparationStarted && len(move.failedTargets) == 0 && a.uptime-move.preparingSince < fastPreparationDuration {
 		a.drain.fastClientCount += running.size.ParticipantCount
 	}
 	move.preparation = preparationDone

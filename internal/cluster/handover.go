@@ -32,12 +32,10 @@ type move struct {
 	reason store.ClaimReason
 	// deadline applies unless the node is draining.
 	deadline time.Duration
-	// drainTargets are the incarnations that a drain has chosen, the current one last.
-	drainTargets   []string
+	// failedTargets are incarnations for which a drain has prepared the room before. There is one in every retry.
+	failedTargets  []string
 	preparation    preparation
 	preparingSince time.Duration
-	// isRetry tells that the room has prepared for an earlier move.
-	isRetry bool
 	// request is the MoveRoom that awaits the result, if any.
 	request *MoveRoom
 }
@@ -86,7 +84,7 @@ func (a *Agent) startMove(running *runningRoom, target store.Node, reason store.
 // expireMoves cancels the moves that cannot complete. It lets a requested claim time out first, because
 // only an owner that still expects the claim keeps forwarding.
 func (a *Agent) expireMoves() {
-	if len(a.moves) == 0 || a.draining {
+	if len(a.moves) == 0 || a.drain.active {
 		return
 	}
 	for _, name := range slices.Sorted(maps.Keys(a.moves)) {
@@ -139,7 +137,7 @@ func (a *Agent) handleRoomPrepared(prepared RoomPrepared) {
 			a.requestClaim(running, prepared.Target, store.ClaimUnreachable)
 		}
 	case prepared.Target != move.target:
-	case a.draining && a.tryStartDrainClaim(running, move), !a.draining && a.uptime < move.deadline:
+	case a.drain.active && a.tryStartDrainClaim(running, move), !a.drain.active && a.uptime < move.deadline:
 		a.requestClaim(running, move.target, move.reason)
 	}
 }

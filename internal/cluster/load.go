@@ -45,7 +45,7 @@ func (a *Agent) setRoomSize(running *runningRoom, size owner.Size) {
 
 func (a *Agent) buildRecord() store.NodeRecord {
 	return store.NodeRecord{
-		Node: a.self, Version: a.config.Version, Draining: a.draining,
+		Node: a.self, Version: a.config.Version, Draining: a.drain.active,
 		Load: a.load, Capacity: a.config.Capacity, Overloaded: a.overloaded,
 	}
 }

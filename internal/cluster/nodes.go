@@ -121,7 +121,7 @@ func (a *Agent) handleNodesChange() {
 // listActiveNodes returns the nodes that can take rooms. It has this node's current record instead of
 // the published one.
 func (a *Agent) listActiveNodes() []*nodeEntry {
-	if a.draining {
+	if a.drain.active {
 		return a.peers
 	}
 	return append(slices.Clip(a.peers), newNodeEntry(a.buildRecord(), 0))

@@ -59,7 +59,7 @@ func (a *Agent) postponeRebalancing(previousPeers []*nodeEntry) {
 
 func (a *Agent) canRebalance() bool {
 	isStable := a.getLapseRevision(leaseTimeout) != 0 && a.uptime >= max(a.lease.stableSince+rebalanceDelay, a.rebalanceAt)
-	return isStable && len(a.moves) == 0 && !a.draining && a.canTakeRooms(a.self.Incarnation)
+	return isStable && len(a.moves) == 0 && !a.drain.active && a.canTakeRooms(a.self.Incarnation)
 }
 
 // canRebalanceRoom skips a room with a reconnecting participant, who would lose its transport and whose

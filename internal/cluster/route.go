@@ -130,7 +130,7 @@ func (a *Agent) routeHello(name string, held *heldHello, needs *routeNeeds) (don
 	case entry.Owner.URL != a.self.URL && !slices.Contains(held.Hello.Suspects, entry.Owner.Incarnation):
 		a.replyToHello(held, buildRedirect(entry.Ownership))
 	case !a.canClaim(entry):
-		if !a.exiting {
+		if !a.drain.exiting {
 			a.addWaitingSession(entry.Ownership, held.secretHash)
 		}
 		a.refuseHello(held, protocol.Errorf(protocol.CodeRetry, "node is draining"))

@@ -51,7 +51,7 @@ func (a *Agent) checkStandby(name string, hello protocol.Hello, hash room.Secret
 	switch {
 	case !hmac.Equal([]byte(hello.Standby.Ticket), []byte(expectedTicket)):
 		return "ticket is not from the owner that this node knows"
-	case a.draining:
+	case a.drain.active:
 		return "node is draining"
 	case a.running[name] != nil:
 		return "node owns the room"

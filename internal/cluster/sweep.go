@@ -13,7 +13,7 @@ const sweepInterval = time.Second
 // sweepOrphans claims the rooms that nobody runs and no client asks for, so that their sessions
 // expire and they are deleted. It also removes the records of nodes whose leases have lapsed.
 func (a *Agent) sweepOrphans() {
-	if a.uptime < a.nextSweepAt || a.exiting {
+	if a.uptime < a.nextSweepAt || a.drain.exiting {
 		return
 	}
 	a.nextSweepAt = a.uptime + sweepInterval
@@ -53,5 +53,5 @@ func (a *Agent) removeLapsedNodes() {
 
 // isSweeperOf reports whether this is the one node that sweeps key, a room's name or an incarnation.
 func (a *Agent) isSweeperOf(key string) bool {
-	return !a.draining && a.isSelf(slices.MinFunc(a.listActiveNodes(), orderByHash(key)))
+	return !a.drain.active && a.isSelf(slices.MinFunc(a.listActiveNodes(), orderByHash(key)))
 }

@@ -80,7 +80,7 @@ func (a *Agent) investigateSuspects() {
 		case len(suspect.waiting) > 0 && !suspect.crashed:
 			a.readLeases()
 			if suspect.probe.tryStart(a.uptime, probeInterval) {
-				a.emit(SendProbe{Target: suspect.node, Probe: Probe{Sender: a.self, Draining: a.draining, Waiting: suspect.waiting}})
+				a.emit(SendProbe{Target: suspect.node, Probe: Probe{Sender: a.self, Draining: a.drain.active, Waiting: suspect.waiting}})
 			}
 		}
 		suspect.waiting = nil
