@@ -24,14 +24,18 @@ interface ParticipantHandle extends RemoteParticipant {
   readonly tracks: Map<string, RemoteTrackHandle>;
 }
 
+type FindReceiver = (trackId: string) => RTCRtpReceiver | undefined;
+
 export class RoomView {
   readonly participants = new Map<string, ParticipantHandle>();
   readonly tracks = new Map<string, RemoteTrackHandle>();
   readonly #emit: Emit<RoomEvents>;
+  readonly #findReceiver: FindReceiver;
   #localIdentity = "";
 
-  constructor(emit: Emit<RoomEvents>) {
+  constructor(emit: Emit<RoomEvents>, findReceiver: FindReceiver) {
     this.#emit = emit;
+    this.#findReceiver = findReceiver;
   }
 
   loadRoster(roster: Roster, localIdentity: string): void {
@@ -65,6 +69,16 @@ export class RoomView {
     }
   }
 
+  /** Must be called when a result of `findReceiver` may have changed. */
+  routeReceivers(): void {
+    for (const track of this.tracks.values()) this.#routeReceiver(track);
+  }
+
+  /** During a planned handover, the previous owner may still send a track that the session has unsubscribed from. */
+  #routeReceiver(track: RemoteTrackHandle): void {
+    track.setReceiver(track.subscribed ? this.#findReceiver(track.id) : undefined);
+  }
+
   #reconcileParticipant(info: ParticipantInfo, roster: Roster): void {
     const { identity, name = identity, session_id: sessionId, presence, tracks = [] } = info;
     let participant = this.participants.get(identity);
@@ -86,6 +100,7 @@ export class RoomView {
     const track = Object.assign(existing ?? new RemoteTrackHandle(id, kind, participant), { muted, subscribed });
     participant.tracks.set(id, track);
     this.tracks.set(id, track);
+    this.#routeReceiver(track);
     this.#emit(existing ? "trackUpdated" : "trackPublished", track);
   }
 

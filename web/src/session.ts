@@ -48,7 +48,7 @@ export interface SessionEvents extends RoomEvents {
  */
 export class Session extends Emitter<SessionEvents> {
   readonly #calls = new PendingCalls();
-  readonly #room = new RoomView(this.emit);
+  readonly #room = new RoomView(this.emit, (trackId) => this.#driver?.media.findReceiver(trackId));
   readonly #localTracks = new Map<string, LocalTrack>();
   readonly #usedTrackIds = new Set<string>();
   #state: ConnectionState = "connecting";
@@ -79,7 +79,7 @@ export class Session extends Emitter<SessionEvents> {
       { urls, join, secret: generateRandomId(SECRET_BYTES), keepStandby: standby, getRandom: Math.random },
       {
         handleEffect: (effect) => this.#handleEffect(effect),
-        handleReceiversChanged: () => this.#routeReceivers(),
+        handleReceiversChanged: () => this.#room.routeReceivers(),
         handleError: (error) => this.emit("warning", error),
       },
       iceTransportPolicy,
@@ -154,7 +154,6 @@ export class Session extends Emitter<SessionEvents> {
         return this.#handleAttached(effect.welcome, effect.epoch, effect.roster);
       case "applied":
         this.#room.applyEvent(effect.event, effect.roster);
-        this.#routeReceivers();
         return this.emit("roomEvent", effect.event);
       case "completed":
         return this.#calls.completeCall(effect.outcome);
@@ -224,12 +223,5 @@ export class Session extends Emitter<SessionEvents> {
   #routeSources(): void {
     const unmutedTracks = [...this.#localTracks.values()].filter((track) => !track.muted);
     this.#driver?.media.setSources(new Map(unmutedTracks.map((track) => [track.id, track.source])));
-  }
-
-  /** During a planned handover, the previous owner may still send a track that the session has unsubscribed from. */
-  #routeReceivers(): void {
-    for (const track of this.#room.tracks.values()) {
-      track.setReceiver(track.subscribed ? this.#driver?.media.findReceiver(track.id) : undefined);
-    }
   }
 }

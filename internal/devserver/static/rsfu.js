@@ -1310,9 +1310,11 @@ var RoomView = class {
   participants = /* @__PURE__ */ new Map();
   tracks = /* @__PURE__ */ new Map();
   #emit;
+  #findReceiver;
   #localIdentity = "";
-  constructor(emit) {
+  constructor(emit, findReceiver) {
     this.#emit = emit;
+    this.#findReceiver = findReceiver;
   }
   loadRoster(roster, localIdentity) {
     this.#localIdentity = localIdentity;
@@ -1341,6 +1343,14 @@ var RoomView = class {
       this.#emit("trackUpdated", track);
     }
   }
+  /** Must be called when a result of `findReceiver` may have changed. */
+  routeReceivers() {
+    for (const track of this.tracks.values()) this.#routeReceiver(track);
+  }
+  /** During a planned handover, the previous owner may still send a track that the session has unsubscribed from. */
+  #routeReceiver(track) {
+    track.setReceiver(track.subscribed ? this.#findReceiver(track.id) : void 0);
+  }
   #reconcileParticipant(info, roster) {
     const { identity, name = identity, session_id: sessionId, presence, tracks = [] } = info;
     let participant = this.participants.get(identity);
@@ -1361,6 +1371,7 @@ var RoomView = class {
     const track = Object.assign(existing ?? new RemoteTrackHandle(id, kind, participant), { muted, subscribed });
     participant.tracks.set(id, track);
     this.tracks.set(id, track);
+    this.#routeReceiver(track);
     this.#emit(existing ? "trackUpdated" : "trackPublished", track);
   }
   #removeTracksExcept(participant, keptTracks) {
@@ -1378,7 +1389,7 @@ var RoomView = class {
 var SECRET_BYTES = 20;
 var Session = class extends Emitter {
   #calls = new PendingCalls();
-  #room = new RoomView(this.emit);
+  #room = new RoomView(this.emit, (trackId) => this.#driver?.media.findReceiver(trackId));
   #localTracks = /* @__PURE__ */ new Map();
   #usedTrackIds = /* @__PURE__ */ new Set();
   #state = "connecting";
@@ -1405,7 +1416,7 @@ var Session = class extends Emitter {
       { urls, join, secret: generateRandomId(SECRET_BYTES), keepStandby: standby, getRandom: Math.random },
       {
         handleEffect: (effect) => this.#handleEffect(effect),
-        handleReceiversChanged: () => this.#routeReceivers(),
+        handleReceiversChanged: () => this.#room.routeReceivers(),
         handleError: (error2) => this.emit("warning", error2)
       },
       iceTransportPolicy
@@ -1472,7 +1483,6 @@ var Session = class extends Emitter {
         return this.#handleAttached(effect.welcome, effect.epoch, effect.roster);
       case "applied":
         this.#room.applyEvent(effect.event, effect.roster);
-        this.#routeReceivers();
         return this.emit("roomEvent", effect.event);
       case "completed":
         return this.#calls.completeCall(effect.outcome);
@@ -1531,12 +1541,6 @@ var Session = class extends Emitter {
   #routeSources() {
     const unmutedTracks = [...this.#localTracks.values()].filter((track) => !track.muted);
     this.#driver?.media.setSources(new Map(unmutedTracks.map((track) => [track.id, track.source])));
-  }
-  /** During a planned handover, the previous owner may still send a track that the session has unsubscribed from. */
-  #routeReceivers() {
-    for (const track of this.#room.tracks.values()) {
-      track.setReceiver(track.subscribed ? this.#driver?.media.findReceiver(track.id) : void 0);
-    }
   }
 };
 export {
