@@ -35,7 +35,7 @@ func (a *attempt) sentHello() bool {
 	return a.negotiator != nil
 }
 
-func (c *Client) dial(url string) (generation uint64) {
+func (c *Client) dialNode(url string) (generation uint64) {
 	c.lastGeneration++
 	c.emit(Dial{Generation: c.lastGeneration, URL: url})
 	return c.lastGeneration
@@ -47,7 +47,7 @@ func (c *Client) startAttempt(url string) {
 	c.attempts = append(c.attempts, started)
 	standby := c.standby
 	if standby == nil || !standby.answered || standby.url != url {
-		started.generation = c.dial(url)
+		started.generation = c.dialNode(url)
 		return
 	}
 	// Every resume on this connection has the same offer, because the node may answer one that was withdrawn.

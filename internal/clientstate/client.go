@@ -147,11 +147,16 @@ func (c *Client) publishState() {
 	}
 }
 
-func (c *Client) end(err error) {
+func (c *Client) closeConnections() {
 	c.closePrimary()
 	c.closeAttempts(func(*attempt) bool { return true })
 	c.closeStandby()
 	c.closePreviousTransport()
+	c.search = nil
+}
+
+func (c *Client) endSession(err error) {
+	c.closeConnections()
 	c.closeTransport()
 	c.state = StateEnded
 	c.emit(Ended{Err: err})

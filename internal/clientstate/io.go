@@ -59,7 +59,7 @@ func (input Closed) applyTo(c *Client)      { c.handleClosed(input.Generation) }
 func (input Submit) applyTo(c *Client)      { c.handleSubmit(input) }
 func (NetworkChanged) applyTo(c *Client)    { c.handleNetworkChanged() }
 func (input PathChanged) applyTo(c *Client) { c.handlePathChanged(input) }
-func (input Abort) applyTo(c *Client)       { c.end(input.Err) }
+func (input Abort) applyTo(c *Client)       { c.endSession(input.Err) }
 
 // Effect is a ModeratorMuteChanged or one of the types below.
 type Effect interface{ isEffect() }

@@ -28,12 +28,12 @@ func (c *Client) handleReceived(received Received) {
 	attempt, message := c.findAttempt(received.Generation), received.Message
 	switch {
 	case c.detectStoreLoss(message):
-		c.end(protocol.Errorf(protocol.CodeStoreLost, "only nodes of another store have replied for %.0f s", (c.uptime - c.otherStoreSince).Seconds()))
+		c.endSession(protocol.Errorf(protocol.CodeStoreLost, "only nodes of another store have replied for %.0f s", (c.uptime - c.otherStoreSince).Seconds()))
 	case attempt == nil && c.isStandby(received.Generation):
 		c.handleStandbyMessage(message)
 	case attempt == nil && !c.isPrimary(received.Generation):
 	case message.Error != nil && message.Error.IsFinal():
-		c.end(message.Error)
+		c.endSession(message.Error)
 	case attempt != nil:
 		c.handleAttemptMessage(attempt, message)
 	default:
@@ -116,7 +116,7 @@ func (c *Client) applyEvents(events []protocol.Event) {
 		var err error
 		before := c.roster
 		if c.roster, err = before.Apply(event); err != nil {
-			c.end(fmt.Errorf("node %s broke the protocol: %w", c.welcome.Node.Name, err))
+			c.endSession(fmt.Errorf("node %s broke the protocol: %w", c.welcome.Node.Name, err))
 			return
 		}
 		c.restrictPreviousTransport(event, events[index+1:])
@@ -159,7 +159,7 @@ func (c *Client) advancePrimary() {
 	}
 }
 
-// sendPingIfDue does not wait for the interval with news that a handover is waiting for.
+// sendPingIfDue does not wait for the interval with a change that a handover is waiting for.
 func (c *Client) sendPingIfDue() {
 	ping := protocol.Ping{StandbyURL: c.getReadyStandbyURL(), MediaReady: c.isPreparedForHandover()}
 	if ping != c.primary.reported || c.uptime >= c.primary.nextPingAt {

@@ -134,13 +134,13 @@ func (c *Client) cancelSearch() {
 }
 
 func (c *Client) followRedirect(redirect protocol.Redirect) {
-	isNews := redirect.Epoch > c.epoch
+	hasNewEpoch := redirect.Epoch > c.epoch
 	c.observeEpoch(redirect.Epoch)
 	if c.search == nil {
 		c.startSearch(redirect.Node.URL)
 	}
 	// A repeated redirect keeps the schedule, so that nodes with outdated caches cause no tight loop.
-	if target := c.search.addTarget(redirect.Node.URL, c.uptime); isNews || target.incarnation != redirect.Node.Incarnation {
+	if target := c.search.addTarget(redirect.Node.URL, c.uptime); hasNewEpoch || target.incarnation != redirect.Node.Incarnation {
 		target.incarnation, target.redirectedAt, target.nextDialAt = redirect.Node.Incarnation, c.uptime, c.uptime
 		target.waveInterval = 0
 	}
@@ -163,10 +163,6 @@ func (c *Client) recordFailure(url string) {
 }
 
 func (c *Client) handleNetworkChanged() {
-	c.closePrimary()
-	c.closeAttempts(func(*attempt) bool { return true })
-	c.closeStandby()
-	c.closePreviousTransport()
-	c.search = nil
+	c.closeConnections()
 	c.emit(RebindTransport{})
 }

@@ -68,7 +68,7 @@ func (c *Client) advanceStandby() {
 	switch {
 	case current == nil:
 		if isExpected && c.uptime >= c.nextStandbyAt {
-			c.standby = &standby{generation: c.dial(named.URL), url: named.URL, dialedAt: c.uptime, nextPingAt: c.uptime + standbyPingInterval}
+			c.standby = &standby{generation: c.dialNode(named.URL), url: named.URL, dialedAt: c.uptime, nextPingAt: c.uptime + standbyPingInterval}
 		}
 	case !isExpected, current.url != named.URL, !current.ready && c.uptime-current.dialedAt >= standbySetupTimeout:
 		c.closeStandby()

@@ -130,3 +130,15 @@ func TestExitWaitsForTheFrozenTableOfALateHandover(t *testing.T) {
 	f.advanceTime(2 * time.Second)
 	require.False(t, f.agent.CanExit())
 }
+
+func TestRetriesAtEveryTargetAreNoProgress(t *testing.T) {
+	f := newFixture(t, peerA)
+	id := f.createRooms(10)[0]
+	f.stepAgent(cluster.Drain{Exit: true})
+	for range 4 * time.Second / tick {
+		f.stepAgent(cluster.RoomPrepared{Room: id, Target: peerA})
+		f.advanceTime(tick)
+	}
+	require.Greater(t, f.countDrainTargets()[peerA.Name], 2)
+	require.True(t, f.agent.CanExit())
+}

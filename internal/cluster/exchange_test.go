@@ -55,15 +55,6 @@ func TestClaimerWithTheStoreIgnoresTheRecordsOfAReply(t *testing.T) {
 	require.Len(t, filterRoomInputs[owner.PredecessorsStopped](f), 1)
 }
 
-func TestCrashedOwnerIsNotAPredecessor(t *testing.T) {
-	f := newFixture(t, peerA)
-	f.setOwner(peerA, store.ClaimCreate)
-	f.probeOutcome = cluster.ProbeCrashed
-	f.sendResume(peerA.Incarnation)
-	require.False(t, f.requireClaim(store.ClaimCrash).HasPredecessors)
-	require.Empty(t, filterEffects[cluster.SendExchange](f))
-}
-
 func TestPredecessorReportsForwardingUntilItsOwnerHasStopped(t *testing.T) {
 	f := newFixture(t, peerA)
 	id := f.createRooms(1)[0]

@@ -3,6 +3,8 @@ package cluster
 import (
 	"cmp"
 	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/owner"
 )
 
 const (
@@ -82,4 +84,25 @@ func (a *Agent) listFallbackURLs(running *runningRoom) (urls []string) {
 		}
 	}
 	return urls
+}
+
+// publishStatus tells the rooms when the lease starts or stops failing, or their fallbacks change.
+func (a *Agent) publishStatus() {
+	degraded := a.isLeaseFailing()
+	if degraded == a.degraded && !a.nodesChanged {
+		return
+	}
+	a.degraded, a.nodesChanged = degraded, false
+	for _, running := range a.listRunning() {
+		a.assignStandby(running)
+		a.sendStatus(running)
+	}
+}
+
+func (a *Agent) sendStatus(running *runningRoom) {
+	status := owner.Status{Degraded: a.degraded, FallbackURLs: a.listFallbackURLs(running)}
+	if status.Degraded != running.status.Degraded || !slices.Equal(status.FallbackURLs, running.status.FallbackURLs) {
+		running.status = status
+		a.emit(SendToRoom{Room: running.id, Input: status})
+	}
 }

@@ -29,8 +29,8 @@ func hashString(text string) uint64 {
 }
 
 // getUtilization returns load as a fraction of the node's capacity.
-func (m *nodeEntry) getUtilization(load int64) float64 {
-	return float64(load) / float64(max(m.Capacity, 1))
+func (n *nodeEntry) getUtilization(load int64) float64 {
+	return float64(load) / float64(max(n.Capacity, 1))
 }
 
 func compareUtilization(x, y *nodeEntry) int {

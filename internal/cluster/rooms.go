@@ -128,32 +128,3 @@ func (a *Agent) handleRoomStopped(stopped RoomStopped) {
 		a.getRoute(stopped.Room.Name).operation.nextAt = a.uptime + failedRoomDelay
 	}
 }
-
-func (a *Agent) handleProbe(probe Probe) {
-	for _, waiting := range probe.Waiting {
-		if running := a.running[waiting.Room]; running != nil {
-			a.emit(SendToRoom{Room: running.id, Input: owner.Waiting{Node: probe.Sender, Draining: probe.Draining, Sessions: waiting.Sessions}})
-		}
-	}
-}
-
-// publishStatus tells the rooms when the lease starts or stops failing, or their fallbacks change.
-func (a *Agent) publishStatus() {
-	degraded := a.isLeaseFailing()
-	if degraded == a.degraded && !a.nodesChanged {
-		return
-	}
-	a.degraded, a.nodesChanged = degraded, false
-	for _, running := range a.listRunning() {
-		a.assignStandby(running)
-		a.sendStatus(running)
-	}
-}
-
-func (a *Agent) sendStatus(running *runningRoom) {
-	status := owner.Status{Degraded: a.degraded, FallbackURLs: a.listFallbackURLs(running)}
-	if status.Degraded != running.status.Degraded || !slices.Equal(status.FallbackURLs, running.status.FallbackURLs) {
-		running.status = status
-		a.emit(SendToRoom{Room: running.id, Input: status})
-	}
-}

@@ -1,7 +1,6 @@
 package cluster_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -12,36 +11,6 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
-
-// placeRooms joins 300 new rooms and returns the number of rooms per node name.
-func (f *fixture) placeRooms(preferredNode string) map[string]int {
-	roomCounts := map[string]int{}
-	for index := range 300 {
-		name := localNode.Name
-		if redirect := f.getLastMessage(f.sendJoin(fmt.Sprint("room-", index), preferredNode)).Redirect; redirect != nil {
-			name = redirect.Node.Name
-		}
-		roomCounts[name]++
-	}
-	return roomCounts
-}
-
-func TestPlacementSpreadsRoomsOverIdleNodes(t *testing.T) {
-	expectedCounts := map[string]int{localNode.Name: 100, peerA.Name: 100, peerB.Name: 100}
-	require.InDeltaMapValues(t, expectedCounts, newFixture(t, peerA, peerB).placeRooms(""), 25)
-}
-
-func TestPlacementSkipsTheMostLoadedOrADrainingNode(t *testing.T) {
-	for _, record := range []store.NodeRecord{{Node: peerA, Load: 1}, {Node: peerA, Draining: true}} {
-		f := newFixture(t, peerA, peerB)
-		f.putNode(record)
-		require.NotContains(t, f.placeRooms(""), peerA.Name, "record %+v", record)
-	}
-}
-
-func TestPlacementUsesTheNodeInTheToken(t *testing.T) {
-	require.Equal(t, map[string]int{peerB.Name: 300}, newFixture(t, peerA, peerB).placeRooms(peerB.Name))
-}
 
 func TestRedirectedJoinCreatesTheRoomWithoutPlacement(t *testing.T) {
 	f := newFixture(t, peerA)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/owner"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
@@ -84,6 +85,14 @@ func (a *Agent) investigateSuspects() {
 			}
 		}
 		suspect.waiting = nil
+	}
+}
+
+func (a *Agent) handleProbe(probe Probe) {
+	for _, waiting := range probe.Waiting {
+		if running := a.running[waiting.Room]; running != nil {
+			a.emit(SendToRoom{Room: running.id, Input: owner.Waiting{Node: probe.Sender, Draining: probe.Draining, Sessions: waiting.Sessions}})
+		}
 	}
 }
 

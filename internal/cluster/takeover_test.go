@@ -11,12 +11,15 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
-func TestCrashedOwnerIsReplacedImmediately(t *testing.T) {
+func TestCrashedOwnerIsReplacedImmediatelyAndIsNoPredecessor(t *testing.T) {
 	f := newFixture(t, peerA)
 	f.setOwner(peerA, store.ClaimCreate)
 	f.probeOutcome = cluster.ProbeCrashed
 	f.sendResume(peerA.Incarnation)
-	require.False(t, f.requireClaim(store.ClaimCrash).Planned)
+	start := f.requireClaim(store.ClaimCrash)
+	require.False(t, start.Planned)
+	require.False(t, start.HasPredecessors)
+	require.Empty(t, filterEffects[cluster.SendExchange](f))
 	require.Len(t, filterRoomInputs[owner.Attach](f), 1)
 }
 

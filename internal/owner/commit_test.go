@@ -120,26 +120,3 @@ func TestGapInRequestIDsClosesTheConnection(t *testing.T) {
 	require.Equal(t, protocol.CodeInvalidMessage, alice.errorCode)
 	require.Equal(t, 1, f.owner.Size().ParticipantCount)
 }
-
-func TestEmptyRoomIsDeletedWhenItsLastTokenExpires(t *testing.T) {
-	f := newFixture(t)
-	f.stepOwner(f.joinRoom("alice").buildRequest(protocol.Request{ID: 1, Action: protocol.ActionLeave}))
-	f.advanceTime(tokenLifetime - tick)
-	require.Equal(t, protocol.CodeSessionLeft, f.joinRoom("alice").errorCode)
-
-	f.advanceTime(2 * tick)
-	require.Empty(t, f.store.ListRecords().Ownerships)
-	require.Contains(t, f.notices, owner.NoticeRoomDeleted)
-	require.True(t, f.stopped)
-}
-
-func TestFencedDeleteKeepsTheRoom(t *testing.T) {
-	f := newFixture(t)
-	f.stepOwner(f.joinRoom("alice").buildRequest(protocol.Request{ID: 1, Action: protocol.ActionLeave}))
-	f.claimRoom()
-	f.advanceTime(tokenLifetime + tick)
-
-	require.Len(t, f.store.ListRecords().Ownerships, 1)
-	require.NotContains(t, f.notices, owner.NoticeRoomDeleted)
-	require.True(t, f.stopped)
-}

@@ -40,6 +40,8 @@ type fixture struct {
 	store *memstore.Store
 	owner *owner.Owner
 	epoch int64
+	// tokenIssuedAt is the iat of every join.
+	tokenIssuedAt time.Time
 
 	lastConnectionID owner.ConnectionID
 	connections      map[owner.ConnectionID]*connection // the open ones
@@ -77,6 +79,7 @@ type connection struct {
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, now: time.Unix(1_800_000_000, 0), store: memstore.New()}
+	f.tokenIssuedAt = f.now
 	f.startOwner(owner.Config{})
 	return f
 }
@@ -203,7 +206,7 @@ func (f *fixture) openConnection(identity string, hello protocol.Hello) *connect
 	c := &connection{id: f.lastConnectionID, identity: identity}
 	f.connections[c.id] = c
 	hello.Secret = cmp.Or(hello.Secret, identity)
-	claims := auth.Claims{Room: roomName, Identity: identity, Grants: auth.AllGrants(), ExpiresAt: f.now.Add(tokenLifetime)}
+	claims := auth.Claims{Room: roomName, Identity: identity, Grants: auth.AllGrants(), IssuedAt: f.tokenIssuedAt, ExpiresAt: f.now.Add(tokenLifetime)}
 	f.stepOwner(owner.Attach{Connection: c.id, Hello: hello, Claims: claims})
 	return c
 }

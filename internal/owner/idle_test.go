@@ -44,6 +44,8 @@ func TestClosedRoomIsReleasedEarlyAndItsNextOwnerRefusesEarlierTokens(t *testing
 	f.epoch = 0
 	f.startOwner(owner.Config{})
 	require.Equal(t, protocol.CodeTokenRevoked, f.joinRoom("alice").errorCode)
+	f.tokenIssuedAt = f.now
+	require.NotNil(t, f.joinRoom("bob").welcome)
 }
 
 func TestJoinAndCommandThatCrossAReleaseGetRetry(t *testing.T) {
@@ -59,4 +61,27 @@ func TestJoinAndCommandThatCrossAReleaseGetRetry(t *testing.T) {
 	f.unblockWrites()
 	require.Equal(t, protocol.CodeRetry, bob.errorCode)
 	require.Equal(t, protocol.CodeRetry, f.moderationResults[1].Error.Code)
+}
+
+func TestEmptyRoomIsDeletedWhenItsLastTokenExpires(t *testing.T) {
+	f := newFixture(t)
+	f.stepOwner(f.joinRoom("alice").buildRequest(protocol.Request{ID: 1, Action: protocol.ActionLeave}))
+	f.advanceTime(tokenLifetime - tick)
+	require.Equal(t, protocol.CodeSessionLeft, f.joinRoom("alice").errorCode)
+
+	f.advanceTime(2 * tick)
+	require.Empty(t, f.store.ListRecords().Ownerships)
+	require.Contains(t, f.notices, owner.NoticeRoomDeleted)
+	require.True(t, f.stopped)
+}
+
+func TestFencedDeleteKeepsTheRoom(t *testing.T) {
+	f := newFixture(t)
+	f.stepOwner(f.joinRoom("alice").buildRequest(protocol.Request{ID: 1, Action: protocol.ActionLeave}))
+	f.claimRoom()
+	f.advanceTime(tokenLifetime + tick)
+
+	require.Len(t, f.store.ListRecords().Ownerships, 1)
+	require.NotContains(t, f.notices, owner.NoticeRoomDeleted)
+	require.True(t, f.stopped)
 }

@@ -97,40 +97,6 @@ func TestModerationIsHeldAlthoughEveryClientHasArrived(t *testing.T) {
 	require.Len(t, f.moderationResults, 1)
 }
 
-func TestMaximumAgeCountsFromTheJoinAcrossOwners(t *testing.T) {
-	f := newFixture(t)
-	f.joinRoom("alice")
-	f.advanceTime(6 * time.Second)
-	f.startOwner(owner.Config{MaxSessionAge: 10 * time.Second})
-	alice := f.resumeSession("alice", 2, protocol.Resume{Sequence: 1})
-	f.advanceTime(4*time.Second - tick)
-	require.Empty(t, alice.errorCode)
-	f.advanceTime(tick)
-	require.Equal(t, protocol.CodeSessionTooOld, alice.errorCode)
-}
-
-func TestEverySessionTransitionHasOneNoticeWithAReasonCode(t *testing.T) {
-	f := newFixture(t)
-	f.closeSocket(f.joinRoom("alice"))
-	f.resumeSession("alice", 2, protocol.Resume{})
-	f.resumeSession("alice", 3, protocol.Resume{}).silent = true
-	f.advanceTime(3 * time.Second)
-	f.stepOwner(f.resumeSession("alice", 4, protocol.Resume{}).buildMute(9))
-	f.resumeSession("alice", 5, protocol.Resume{})
-	f.stepOwner(buildModeration(room.ModerationBan))
-	f.resumeSession("alice", 6, protocol.Resume{})
-	f.joinRoom("bob")
-	f.stepOwner(owner.Stop{Message: protocol.ServerMessage{Redirect: &protocol.Redirect{Node: otherNode.Node}}})
-	require.Equal(t, []string{
-		"session attached: joined", "session detached: socket_closed",
-		"session attached: resumed", "session detached: displaced",
-		"session attached: resumed", "session detached: silence_timeout",
-		"session attached: resumed", "session detached: invalid_message",
-		"session attached: resumed", "session ended: banned", "session refused: banned",
-		"session attached: joined", "session detached: room_moved",
-	}, f.sessionNotices)
-}
-
 func TestWelcomeHasTheCurrentGrants(t *testing.T) {
 	f := newFixture(t)
 	require.Equal(t, auth.AllGrants(), f.joinRoom("alice").welcome.Grants)

@@ -29,6 +29,18 @@ type command struct {
 	result  room.ModerationResult
 }
 
+func (c command) startsStream() bool {
+	if c.request == nil {
+		return c.join != nil
+	}
+	action := c.request.Action
+	return action == protocol.ActionPublish || action == protocol.ActionUnmute || action == protocol.ActionSubscribe
+}
+
+func (c command) changesTracks() bool {
+	return c.join != nil || c.request != nil && (c.request.Action == protocol.ActionPublish || c.request.Action == protocol.ActionUnpublish)
+}
+
 func (o *Owner) handleRequest(session *session, request protocol.Request) {
 	stored, _ := o.state.FindSession(session.hash)
 	switch {

@@ -147,21 +147,21 @@ func (o *Owner) advanceSessions(elapsed time.Duration) {
 }
 
 // decideSessionChanges adds the events that reconcile stored sessions with actual attachment.
-func (o *Owner) decideSessionChanges(builder *room.BatchBuilder) {
+func (o *Owner) decideSessionChanges(batch *room.BatchBuilder) {
 	for _, session := range o.sessions {
 		switch {
 		case session.absentFor >= o.config.ResumeWindow+reconnectAllowance:
-			builder.EndSession(session.hash, protocol.CodeSessionExpired)
+			batch.EndSession(session.hash, protocol.CodeSessionExpired)
 		case session.generation != 0 && len(o.log.getEventsAfter(session.appliedSequence)) > maxEventLag:
-			builder.EndSession(session.hash, protocol.CodeSessionLagging)
+			batch.EndSession(session.hash, protocol.CodeSessionLagging)
 		case o.isTooOld(session):
-			builder.EndSession(session.hash, protocol.CodeSessionTooOld)
+			batch.EndSession(session.hash, protocol.CodeSessionTooOld)
 		case session.connection != nil:
-			o.decidePresence(builder, session, protocol.PresenceConnected)
+			o.decidePresence(batch, session, protocol.PresenceConnected)
 		case o.outgoing.isPlanned && o.isHandoverImminent():
 			// The client may have left for the new owner.
 		case session.generation != 0 || o.uptime >= claimGrace:
-			o.decidePresence(builder, session, protocol.PresenceReconnecting)
+			o.decidePresence(batch, session, protocol.PresenceReconnecting)
 		}
 	}
 }
@@ -170,8 +170,8 @@ func (o *Owner) isTooOld(session *session) bool {
 	return o.config.MaxSessionAge > 0 && !session.joinedAt.IsZero() && o.now.Sub(session.joinedAt) >= o.config.MaxSessionAge
 }
 
-func (o *Owner) decidePresence(builder *room.BatchBuilder, session *session, presence protocol.Presence) {
-	if !o.limiter.isExhausted(session.identity, o.uptime) && builder.SetPresence(session.hash, presence) {
+func (o *Owner) decidePresence(batch *room.BatchBuilder, session *session, presence protocol.Presence) {
+	if !o.limiter.isExhausted(session.identity, o.uptime) && batch.SetPresence(session.hash, presence) {
 		o.limiter.chargeCost(session.identity, presenceCost, o.uptime)
 	}
 }

@@ -140,3 +140,37 @@ func TestJoinThatAHandoverHoldsGetsHeartbeats(t *testing.T) {
 	f.advanceTime(900 * time.Millisecond)
 	require.Equal(t, []protocol.ServerMessage{{Epoch: f.epoch, Heartbeat: &protocol.Heartbeat{}}}, bob.messages)
 }
+
+func TestMaximumAgeCountsFromTheJoinAcrossOwners(t *testing.T) {
+	f := newFixture(t)
+	f.joinRoom("alice")
+	f.advanceTime(6 * time.Second)
+	f.startOwner(owner.Config{MaxSessionAge: 10 * time.Second})
+	alice := f.resumeSession("alice", 2, protocol.Resume{Sequence: 1})
+	f.advanceTime(4*time.Second - tick)
+	require.Empty(t, alice.errorCode)
+	f.advanceTime(tick)
+	require.Equal(t, protocol.CodeSessionTooOld, alice.errorCode)
+}
+
+func TestEverySessionTransitionHasOneNoticeWithAReasonCode(t *testing.T) {
+	f := newFixture(t)
+	f.closeSocket(f.joinRoom("alice"))
+	f.resumeSession("alice", 2, protocol.Resume{})
+	f.resumeSession("alice", 3, protocol.Resume{}).silent = true
+	f.advanceTime(3 * time.Second)
+	f.stepOwner(f.resumeSession("alice", 4, protocol.Resume{}).buildMute(9))
+	f.resumeSession("alice", 5, protocol.Resume{})
+	f.stepOwner(buildModeration(room.ModerationBan))
+	f.resumeSession("alice", 6, protocol.Resume{})
+	f.joinRoom("bob")
+	f.stepOwner(owner.Stop{Message: redirectMessage})
+	require.Equal(t, []string{
+		"session attached: joined", "session detached: socket_closed",
+		"session attached: resumed", "session detached: displaced",
+		"session attached: resumed", "session detached: silence_timeout",
+		"session attached: resumed", "session detached: invalid_message",
+		"session attached: resumed", "session ended: banned", "session refused: banned",
+		"session attached: joined", "session detached: room_moved",
+	}, f.sessionNotices)
+}

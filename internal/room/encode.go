@@ -16,7 +16,7 @@ const formatVersion = 1
 
 // Encode returns the stored form of the batch, without its epoch, which the store keeps.
 func (b Batch) Encode() []byte {
-	return marshal(&roompb.Batch{
+	return marshalMessage(&roompb.Batch{
 		FormatVersion: formatVersion,
 		TimeUnixMs:    b.Time.UnixMilli(),
 		Records:       convertAll(b.Records, encodeRecord),
@@ -50,10 +50,10 @@ func (s State) EncodeSnapshot() []byte {
 			ExceptionIndexes: convertAll(participant.Exceptions, func(trackID string) uint32 { return trackIndexes[trackID] }),
 		})
 	}
-	return marshal(snapshot)
+	return marshalMessage(snapshot)
 }
 
-func marshal(message proto.Message) []byte {
+func marshalMessage(message proto.Message) []byte {
 	data, err := proto.Marshal(message)
 	if err != nil {
 		// Only invalid UTF-8 fails, and every string was validated on entry.

@@ -213,10 +213,10 @@ func TestFormat1RemainsReadable(t *testing.T) {
 
 func TestRestoreRejectsInvalidLogs(t *testing.T) {
 	newSnapshotLog := func(version uint32, sessions ...*roompb.Session) store.Log {
-		return store.Log{SnapshotIndex: 4, Snapshot: marshal(&roompb.Snapshot{FormatVersion: version, Sessions: sessions})}
+		return store.Log{SnapshotIndex: 4, Snapshot: marshalMessage(&roompb.Snapshot{FormatVersion: version, Sessions: sessions})}
 	}
 	newBatchLog := func(index uint64, version uint32, records ...*roompb.Record) store.Log {
-		return store.Log{Batches: []store.Batch{{Index: index, Data: marshal(&roompb.Batch{FormatVersion: version, Records: records})}}}
+		return store.Log{Batches: []store.Batch{{Index: index, Data: marshalMessage(&roompb.Batch{FormatVersion: version, Records: records})}}}
 	}
 	for expected, log := range map[string]store.Log{
 		"snapshot at index 4: format version is 2, but this release reads version 1": newSnapshotLog(2),

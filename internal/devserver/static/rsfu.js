@@ -840,11 +840,11 @@ function detectStoreLoss(client, message) {
 function handleReceived(client, generation, message) {
   const attempt = findAttempt(client, generation);
   if (detectStoreLoss(client, message)) {
-    endClient(client, { code: "store_lost", message: "only nodes of another store reply" });
+    endSession(client, { code: "store_lost", message: "only nodes of another store reply" });
   } else if (!attempt && client.primary?.generation !== generation) {
     if (isStandby(client, generation)) handleStandbyMessage(client, message);
   } else if (message.error && isFinalError(message.error)) {
-    endClient(client, message.error);
+    endSession(client, message.error);
   } else if (attempt) {
     handleAttemptMessage(client, attempt, message);
   } else if (isAttached(client)) {
@@ -907,7 +907,7 @@ function applyEvents(client, events) {
     const roster = applyEvent(client.roster, event);
     if (!roster) {
       const message = `${event.type} event ${event.sequence} cannot follow the roster at sequence ${client.roster.sequence}`;
-      return endClient(client, { code: "invalid_message", message });
+      return endSession(client, { code: "invalid_message", message });
     }
     if (event.identity === client.welcome.identity) reportModeration(client, listTracks(client.roster, event.identity), event);
     client.roster = roster;
@@ -1124,7 +1124,7 @@ function getNextTimeout({ primary, search, uptime }) {
   if (!primary || search) return SEARCH_TICK_INTERVAL_MS;
   return Math.min(MAX_CLOCK_STEP_MS, primary.receivedAt + SILENCE_TIMEOUT_MS - uptime, primary.nextPingAt - uptime);
 }
-function endClient(client, error) {
+function endSession(client, error) {
   closeConnections(client);
   closeTransport(client);
   client.state = "ended";
@@ -1147,7 +1147,7 @@ function handleInput(client, input) {
     case "pathChanged":
       return handlePathChanged(client, input.transportId, input.state);
     case "abort":
-      return endClient(client, input.error);
+      return endSession(client, input.error);
   }
 }
 function closeConnections(client) {

@@ -102,7 +102,7 @@ export function getNextTimeout({ primary, search, uptime }: Client): number {
   return Math.min(MAX_CLOCK_STEP_MS, primary.receivedAt + SILENCE_TIMEOUT_MS - uptime, primary.nextPingAt - uptime);
 }
 
-export function endClient(client: Client, error: ErrorInfo): void {
+export function endSession(client: Client, error: ErrorInfo): void {
   closeConnections(client);
   closeTransport(client);
   client.state = "ended";
@@ -126,7 +126,7 @@ function handleInput(client: Client, input: Input): void {
     case "pathChanged":
       return handlePathChanged(client, input.transportId, input.state);
     case "abort":
-      return endClient(client, input.error);
+      return endSession(client, input.error);
   }
 }
 

@@ -11,7 +11,7 @@ import {
   type ServerMessage,
 } from "../protocol.js";
 import { failAttempt, findAttempt, handleAttemptMessage, sendHello } from "./attempt.js";
-import { type AttachedClient, type Client, endClient, isAttached } from "./client.js";
+import { type AttachedClient, type Client, endSession, isAttached } from "./client.js";
 import { closePreviousTransportBefore, isPreparedForHandover } from "./handover.js";
 import { reportModeration } from "./moderation.js";
 import { applyEvent, listTracks } from "./roster.js";
@@ -71,11 +71,11 @@ function detectStoreLoss(client: Client, message: ServerMessage): boolean {
 export function handleReceived(client: Client, generation: number, message: ServerMessage): void {
   const attempt = findAttempt(client, generation);
   if (detectStoreLoss(client, message)) {
-    endClient(client, { code: "store_lost", message: "only nodes of another store reply" });
+    endSession(client, { code: "store_lost", message: "only nodes of another store reply" });
   } else if (!attempt && client.primary?.generation !== generation) {
     if (isStandby(client, generation)) handleStandbyMessage(client, message);
   } else if (message.error && isFinalError(message.error)) {
-    endClient(client, message.error);
+    endSession(client, message.error);
   } else if (attempt) {
     handleAttemptMessage(client, attempt, message);
   } else if (isAttached(client)) {
@@ -150,7 +150,7 @@ function applyEvents(client: AttachedClient, events: RoomEvent[]): void {
     const roster = applyEvent(client.roster, event);
     if (!roster) {
       const message = `${event.type} event ${event.sequence} cannot follow the roster at sequence ${client.roster.sequence}`;
-      return endClient(client, { code: "invalid_message", message });
+      return endSession(client, { code: "invalid_message", message });
     }
     if (event.identity === client.welcome.identity) reportModeration(client, listTracks(client.roster, event.identity), event);
     client.roster = roster;

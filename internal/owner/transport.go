@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"errors"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -11,8 +10,6 @@ import (
 	"github.com/wovenleaf/rsfu/internal/negotiation"
 	"github.com/wovenleaf/rsfu/protocol"
 )
-
-var errOfferUnanswered = errors.New("offer was not answered within " + protocol.NegotiationTimeout.String())
 
 // transport is the signaling side of a session's media transport. It outlives a connection, so that
 // a network switch needs no new handshake.
@@ -93,54 +90,6 @@ func (o *Owner) refreshSubscriptions(session *session) {
 	if !transport.needsOffer {
 		transport.needsOffer, transport.intentChangedAt = true, o.uptime
 	}
-}
-
-// startNegotiation continues or begins negotiation on a connection that was just welcomed.
-func (o *Owner) startNegotiation(session *session, keptTransport bool, firstOffer *protocol.Offer) {
-	switch {
-	case session.connection == nil:
-	case keptTransport:
-		if len(session.transport.pausedTrackIDs) > 0 {
-			o.sendPaused(session)
-		}
-		o.applyNegotiation(session, session.transport.negotiator.Resend())
-	case firstOffer != nil:
-		o.handleNegotiation(session, protocol.Negotiation{Offer: firstOffer})
-	}
-}
-
-func (o *Owner) handleNegotiation(session *session, message protocol.Negotiation) {
-	output, err := session.transport.negotiator.Receive(message)
-	if err != nil {
-		o.discardTransport(session, err)
-		return
-	}
-	o.applyNegotiation(session, output)
-}
-
-// advanceNegotiation offers a changed intent, and detects a stuck negotiation.
-func (o *Owner) advanceNegotiation(session *session) {
-	transport := session.transport
-	o.sendOfferIfDue(session)
-	o.offerIdleSectionIfDue(session)
-	// A silent client is not stuck: it may come back and answer.
-	if transport.negotiator.PendingOfferID() != 0 && session.connection.receivedAt-transport.offeredAt >= protocol.NegotiationTimeout {
-		o.discardTransport(session, errOfferUnanswered)
-	}
-}
-
-func (o *Owner) applyNegotiation(session *session, output negotiation.Output) {
-	isRollback := func(transition negotiation.Transition) bool { return transition.Operation == negotiation.Rollback }
-	if output.StreamsChanged || slices.ContainsFunc(output.Transitions, isRollback) {
-		session.transport.entry, o.tableChanged = nil, true
-	}
-	if output.Message == nil {
-		return
-	}
-	if output.Message.Offer != nil {
-		session.transport.offeredAt = o.uptime
-	}
-	o.sendToSession(session, protocol.ServerMessage{Negotiation: output.Message})
 }
 
 func (o *Owner) discardTransport(session *session, cause error) {

@@ -1,0 +1,125 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/owner"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+// moveTimeout ends a move that is not part of a drain. The room then stays.
+const moveTimeout = 4 * time.Second
+
+// The errors of a MoveFinished.
+var (
+	ErrNotOwner       = errors.New("node does not own the room")
+	ErrNoTarget       = errors.New("no target can take the room")
+	ErrMoveInProgress = errors.New("room is already moving")
+	ErrMoveFailed     = errors.New("room was not handed over")
+)
+
+// move is the agent's part of handing a running room over, for a drain, a MoveRoom or rebalancing.
+type move struct {
+	target store.Node
+	reason store.ClaimReason
+	// deadline applies unless the node is draining.
+	deadline time.Duration
+	// failedTargets are incarnations for which a drain has prepared the room before. There is one in every retry.
+	failedTargets  []string
+	preparation    preparation
+	preparingSince time.Duration
+	// request is the MoveRoom that awaits the result, if any.
+	request *MoveRoom
+}
+
+func (a *Agent) handleMoveRoom(request MoveRoom) {
+	result, running := MoveFinished{RequestID: request.RequestID}, a.running[request.Room]
+	switch {
+	case running == nil:
+		result.Err = fmt.Errorf("%w: node %q, room %q", ErrNotOwner, a.self.Name, request.Room)
+	case a.moves[request.Room] != nil:
+		result.Err = fmt.Errorf("%w to node %q, and waits until every client has connected there", ErrMoveInProgress, a.moves[request.Room].target.Name)
+	case request.TargetName == a.self.Name:
+		result.Ownership = a.directory.getOwner(request.Room).Ownership
+	default:
+		var target *nodeEntry
+		if target, result.Err = a.findMoveTarget(request.TargetName); result.Err == nil {
+			a.startMove(running, target.Node, store.ClaimHandover).request = &request
+			return
+		}
+	}
+	a.emit(result)
+}
+
+// findMoveTarget returns the peer with the given name or, if name is empty, the least utilized one.
+func (a *Agent) findMoveTarget(name string) (*nodeEntry, error) {
+	if name != "" {
+		if target := findNode(a.peers, func(node *nodeEntry) bool { return node.Name == name }); target != nil {
+			return target, nil
+		}
+		return nil, fmt.Errorf("%w: node %q is unknown, draining or not renewing its lease", ErrNoTarget, name)
+	}
+	if nodes := filterNodes(a.peers, hasSpareCapacity); len(nodes) > 0 {
+		return slices.MinFunc(nodes, compareUtilization), nil
+	}
+	return nil, fmt.Errorf("%w: no other node has spare capacity", ErrNoTarget)
+}
+
+// startMove starts a handover that takes place only if the room's clients can connect to target.
+func (a *Agent) startMove(running *runningRoom, target store.Node, reason store.ClaimReason) *move {
+	started := &move{target: target, reason: reason, deadline: a.uptime + moveTimeout}
+	a.moves[running.id.Name], running.movableAt = started, a.uptime+roomMoveInterval
+	a.emit(SendToRoom{Room: running.id, Input: owner.PrepareHandover{Target: target, Optional: true}})
+	return started
+}
+
+// expireMoves cancels the moves that cannot complete. It lets a requested claim time out first, because
+// only an owner that still expects the claim keeps forwarding.
+func (a *Agent) expireMoves() {
+	if len(a.moves) == 0 || a.drain.active {
+		return
+	}
+	for _, name := range slices.Sorted(maps.Keys(a.moves)) {
+		switch running, move := a.running[name], a.moves[name]; {
+		case a.uptime < running.claimDeadline:
+		case !a.canTakeRooms(move.target.Incarnation):
+			a.cancelMove(running, "is draining or not renewing its lease")
+		case a.uptime >= move.deadline:
+			a.cancelMove(running, fmt.Sprint("was not reached by every client, or did not claim, within ", moveTimeout))
+		}
+	}
+}
+
+func (a *Agent) cancelMove(running *runningRoom, targetProblem string) {
+	a.emit(SendToRoom{Room: running.id, Input: owner.CancelHandover{}})
+	// A RoomPrepared that crosses the cancellation must not start a handover for unreachable clients.
+	running.claimDeadline = a.uptime + handoverTimeout
+	a.finishMove(running.id.Name, targetProblem)
+}
+
+// finishMove ends the room's move, if it has one. It has succeeded if the target owns the room.
+func (a *Agent) finishMove(name, targetProblem string) {
+	move := a.moves[name]
+	delete(a.moves, name)
+	if move == nil {
+		return
+	}
+	entry := a.directory.getOwner(name)
+	if entry.Owner == move.target {
+		a.drain.progressAt = a.uptime
+	}
+	if move.request == nil {
+		return
+	}
+	result := MoveFinished{RequestID: move.request.RequestID}
+	if entry.Owner == move.target {
+		result.Ownership = entry.Ownership
+	} else {
+		result.Err = fmt.Errorf("%w: node %q %s", ErrMoveFailed, move.target.Name, targetProblem)
+	}
+	a.emit(result)
+}

@@ -1,0 +1,81 @@
+package room
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// Join creates a session or records why it is refused. It does nothing if hash is known.
+func (b *BatchBuilder) Join(hash SecretHash, claims auth.Claims, join protocol.Join) (created bool) {
+	_, live := b.State.FindSession(hash)
+	if _, ended := b.State.FindEndedSession(hash); live || ended {
+		return false
+	}
+	restriction, _ := b.State.findRestriction(claims.Identity)
+	grants := *cmp.Or(restriction.Grants, &claims.Grants)
+	// A client cannot know that a moderator has withdrawn a grant of its token, so that does not refuse it.
+	join.Tracks = copyWithout(join.Tracks, func(track protocol.Track) bool {
+		return claims.Grants.CanPublish(track.Kind) && !grants.CanPublish(track.Kind)
+	})
+	if err := b.checkJoin(claims, grants, join); err != nil {
+		b.appendRecord(Record{Refusal: &EndedSession{SecretHash: hash, Reason: *err, ExpiresAt: b.Batch.Time}})
+		return false
+	}
+	event := protocol.Event{Type: protocol.EventJoined, Identity: claims.Identity, Participant: &protocol.Participant{
+		Identity:      claims.Identity,
+		SessionID:     hash.DeriveSessionID(),
+		Name:          claims.Name,
+		Presence:      protocol.PresenceConnected,
+		Tracks:        convertAll(join.Tracks, restriction.applyMutes),
+		AutoSubscribe: join.AutoSubscribe && grants.Subscribe,
+	}}
+	if _, exists := b.State.FindParticipant(claims.Identity); exists {
+		event.Type = protocol.EventReplaced
+	}
+	b.appendEvent(event, &Credentials{
+		SecretHash: hash, Grants: grants, TokenExpiry: roundToStored(claims.ExpiresAt),
+		JoinedAt: b.Batch.Time, RequestedAutoSubscribe: join.AutoSubscribe,
+	})
+	return true
+}
+
+func (b *BatchBuilder) checkJoin(claims auth.Claims, grants auth.Grants, join protocol.Join) *protocol.Error {
+	if !claims.ExpiresAt.After(b.Batch.Time) {
+		return NewTokenExpiredError(claims)
+	}
+	if err := b.State.checkRestrictions(claims); err != nil {
+		return err
+	}
+	if _, replaces := b.State.FindParticipant(claims.Identity); !replaces && len(b.State.sessions) >= protocol.MaxParticipants {
+		return protocol.Errorf(protocol.CodeRoomFull, "room has %d participants", protocol.MaxParticipants)
+	}
+	for index, track := range join.Tracks {
+		if err := b.checkNewTrack(claims.Identity, grants, join.Tracks[:index], track); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// NewTokenExpiredError returns the refusal of a join whose token has expired.
+func NewTokenExpiredError(claims auth.Claims) *protocol.Error {
+	return protocol.Errorf(protocol.CodeTokenExpired, "token expired at %s", claims.ExpiresAt.UTC().Format(time.RFC3339))
+}
+
+// checkNewTrack lets a join reuse the track ids of the session that it replaces.
+func (b *BatchBuilder) checkNewTrack(identity string, grants auth.Grants, ownTracks []protocol.Track, track protocol.Track) *protocol.Error {
+	_, publisher, exists := b.State.FindTrack(track.ID)
+	switch {
+	case !grants.CanPublish(track.Kind):
+		return protocol.Errorf(protocol.CodePermissionDenied, "grants do not allow publishing %s", track.Kind)
+	case exists && publisher != identity || indexTrack(ownTracks, track.ID) >= 0:
+		return protocol.Errorf(protocol.CodeTrackExists, "track id %s is in use", track.ID)
+	case len(ownTracks) >= protocol.MaxTracksPerParticipant:
+		return protocol.Errorf(protocol.CodeTooManyTracks, "session has %d tracks", len(ownTracks))
+	default:
+		return nil
+	}
+}

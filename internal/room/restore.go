@@ -1,0 +1,65 @@
+package room
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/room/roompb"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// Restored is a room as read from its log.
+type Restored struct {
+	State State
+	// Events are the untrimmed events, which end at State.Sequence.
+	Events []protocol.Event
+	// Notifications are those after State.DeliveryCursor.
+	Notifications []Notification
+	// EventCounts has the number of events in each untrimmed batch.
+	EventCounts []int
+	// LastIndex is the index of the last batch, and SnapshotIndex that of the stored snapshot.
+	LastIndex, SnapshotIndex uint64
+}
+
+// Restore replays log.
+func Restore(log store.Log) (*Restored, error) {
+	restored := &Restored{LastIndex: log.SnapshotIndex, SnapshotIndex: log.SnapshotIndex}
+	if log.SnapshotIndex != 0 {
+		var err error
+		if restored.State, err = decodeSnapshot(log.Snapshot); err != nil {
+			return nil, fmt.Errorf("snapshot at index %d: %w", log.SnapshotIndex, err)
+		}
+	}
+	for _, stored := range log.Batches {
+		if err := restored.replayBatch(stored); err != nil {
+			return nil, fmt.Errorf("batch %d: %w", stored.Index, err)
+		}
+	}
+	restored.Notifications = copyWithout(restored.Notifications, func(notification Notification) bool {
+		return notification.Number <= restored.State.DeliveryCursor
+	})
+	return restored, nil
+}
+
+func (r *Restored) replayBatch(stored store.Batch) error {
+	var message roompb.Batch
+	if err := unmarshalMessage(stored.Data, &message); err != nil {
+		return err
+	}
+	batch := Batch{Epoch: stored.Epoch, Time: time.UnixMilli(message.TimeUnixMs), Records: convertAll(message.Records, decodeRecord)}
+	events := batch.Events()
+	r.Events = append(r.Events, events...)
+	r.Notifications = append(r.Notifications, batch.Notifications()...)
+	r.EventCounts = append(r.EventCounts, len(events))
+	if stored.Index <= r.SnapshotIndex {
+		return nil
+	}
+	if stored.Index != r.LastIndex+1 {
+		return fmt.Errorf("expected index %d", r.LastIndex+1)
+	}
+	var err error
+	r.State, err = r.State.ApplyBatch(batch)
+	r.LastIndex = stored.Index
+	return err
+}
