@@ -1,5 +1,5 @@
 // Command store offers a store the traffic of a cluster of nodes, checks what it saved, and prints its
-// throughput, latency, CPU time and size. docs/store.md describes the workload and the output.
+// throughput, latency, CPU time and size. docs/contributing.md describes the workload and the output.
 package main
 
 import (
