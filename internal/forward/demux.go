@@ -72,6 +72,7 @@ func (r *router) receiveSTUN(d *datagram) error {
 	r.worker.sendDatagram(response, d.source)
 	update := p.path.ReceiveCheck(r.now, d.source, check)
 	if update.Accepted {
+		p.checks.recordCheck(r.now)
 		r.engine.index.addAddress(d.source, p)
 		if d.source.tcp != nil {
 			d.source.tcp.isPending.Store(false)

@@ -9,13 +9,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/transport"
 )
 
-const (
-	// consentTimeout is how long media is sent to a silent client. It exceeds two of the 2.7 s
-	// intervals between Chromium's checks. Downlink indexes stop advancing afterward, so the client's
-	// rollover counters are still valid when it returns.
-	consentTimeout = 6 * time.Second
-	reportInterval = time.Second
-)
+const reportInterval = time.Second
 
 // peer is the server's end of one transport.
 type peer struct {
@@ -48,7 +42,8 @@ type peer struct {
 	spokeAt                  time.Time
 	audioBudget, videoBudget rtpstream.BitrateBudget
 
-	path transport.Path[clientAddress]
+	path   transport.Path[clientAddress]
+	checks checkHistory
 	// handshake is nil until the first DTLS datagram.
 	handshake *peerHandshake
 	// feedbackSSRC is the sender of the client's first SRTCP packet, or nil.
@@ -152,7 +147,7 @@ func (p *peer) requestKeyframes() {
 
 func (p *peer) runTimers() {
 	now := p.router.now
-	p.isActive = p.isActive && now.Sub(p.receivedAt) < consentTimeout
+	p.isActive = p.isActive && now.Sub(p.receivedAt) < p.checks.getConsentTimeout()
 	if p.isActive && !now.Before(p.nextReportAt) {
 		// The random interval (RFC 3550, section 6.2) spreads the reports of peers that connected together.
 		p.nextReportAt = now.Add(reportInterval/2 + rand.N(reportInterval))
