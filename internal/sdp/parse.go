@@ -137,11 +137,14 @@ func findPayloadType(media media) (payloadType uint8, found bool) {
 	for value := range media.attributes.findAll("rtpmap") {
 		if format, encoding, _ := strings.Cut(value, " "); strings.EqualFold(encoding, expected) {
 			number, err := strconv.ParseUint(format, 10, 7)
-			return uint8(number), err == nil && media.hasFormat(format)
+			return uint8(number), err == nil && media.hasFormat(format) && !conflictsWithRTCP(number)
 		}
 	}
 	return 0, false
 }
+
+// conflictsWithRTCP reports whether payloadType with the marker bit is an RTCP packet type (RFC 5761, section 4).
+func conflictsWithRTCP(payloadType uint64) bool { return payloadType >= 64 && payloadType <= 95 }
 
 // parsePrimarySSRC returns the first member of an SSRC group, whose other members are repair
 // streams, or else the first SSRC, or else 0.

@@ -95,6 +95,7 @@ func TestParseReadsSectionVariants(t *testing.T) {
 		"no common codec":       {[]string{"VP8/", "H264/"}, setRejected},
 		"unlisted payload type": {[]string{"SAVPF 96", "SAVPF 97"}, setRejected},
 		"payload type over 127": {[]string{"96", "128"}, setRejected},
+		"RTCP payload type":     {[]string{"96", "95"}, setRejected},
 		"bundle-only":           {[]string{"m=video 9", "m=video 0", "a=mid:s1", "a=mid:s1\r\na=bundle-only"}, func(*Section) {}},
 		"lowercase codec":       {[]string{"VP8/", "vp8/"}, func(*Section) {}},
 		"other payload type":    {[]string{"96", "120"}, func(s *Section) { s.PayloadType = 120 }},
