@@ -17,6 +17,9 @@ const (
 
 // flight holds the DTLS datagrams sent since the peer's last flight, and repeats them with exponential
 // backoff until the next flight starts or stopTimer is called. It is safe for concurrent use.
+//
+// A repeated record keeps its sequence number, unlike in RFC 6347, section 4.2.2. A flight must therefore
+// fit in one datagram: Firefox discards a message that arrives early, and its repetition would be a replay.
 type flight struct {
 	send func(datagram []byte)
 
