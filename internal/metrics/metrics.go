@@ -53,8 +53,8 @@ func (m *Metrics) createSeries() {
 	} {
 		m.claims.WithLabelValues(string(reason))
 	}
-	m.transitions.WithLabelValues(string(owner.NoticeSessionEnded), string(protocol.CodeSessionExpired))
-	m.transitions.WithLabelValues(string(owner.NoticeWebhooksDropped), "")
+	m.transitions.WithLabelValues(string(owner.TransitionSessionEnded), string(protocol.CodeSessionExpired))
+	m.transitions.WithLabelValues(string(owner.TransitionWebhooksDropped), "")
 	for _, operation := range []string{operationClaim, operationCommit, operationRenewal} {
 		m.storeErrors.WithLabelValues(operation)
 		m.storeDurations.WithLabelValues(operation)
@@ -76,7 +76,7 @@ func (m *Metrics) CountRoomFailure() {
 	m.roomFailures.Inc()
 }
 
-// CountTransition records notice.
-func (m *Metrics) CountTransition(notice owner.Notice) {
-	m.transitions.WithLabelValues(string(notice.Kind), notice.Reason).Inc()
+// CountTransition records transition.
+func (m *Metrics) CountTransition(transition owner.Transition) {
+	m.transitions.WithLabelValues(string(transition.Kind), transition.Reason).Inc()
 }

@@ -53,7 +53,7 @@ func (d *roomDriver) executeBackendEffects(effects owner.Effects) {
 	}
 	if delivery := effects.Delivery; delivery != nil {
 		d.node.tasks.Go(func() {
-			message := webhook.NewMessage(d.id.Name, delivery.RoomInstance, delivery.Notification)
+			message := webhook.NewMessage(d.id.Name, delivery.RoomInstance, delivery.Webhook)
 			d.deliver(owner.DeliveryResult{Err: d.node.webhooks.Send(d.node.ctx, message)})
 		})
 	}

@@ -173,18 +173,18 @@ func (d *roomDriver) executeEffects(effects owner.Effects) {
 		n.sendToAgent(cluster.ForwardingStopped{Room: d.id})
 	}
 	d.executeBackendEffects(effects)
-	for _, notice := range effects.Notices {
-		n.metrics.CountTransition(notice)
-		d.logNotice(notice)
+	for _, transition := range effects.Transitions {
+		n.metrics.CountTransition(transition)
+		d.logTransition(transition)
 	}
 }
 
-func (d *roomDriver) logNotice(notice owner.Notice) {
+func (d *roomDriver) logTransition(transition owner.Transition) {
 	attributes := slices.DeleteFunc([]slog.Attr{
-		slog.String("identity", notice.Identity), slog.String("session_id", notice.SessionID),
-		slog.String("reason", notice.Reason), slog.String("detail", notice.Detail),
+		slog.String("identity", transition.Identity), slog.String("session_id", transition.SessionID),
+		slog.String("reason", transition.Reason), slog.String("detail", transition.Detail),
 	}, func(attribute slog.Attr) bool { return attribute.Value.String() == "" })
-	d.logger.LogAttrs(d.node.ctx, slog.LevelInfo, string(notice.Kind), attributes...)
+	d.logger.LogAttrs(d.node.ctx, slog.LevelInfo, string(transition.Kind), attributes...)
 }
 
 func (d *roomDriver) startWrite(write func() error) {

@@ -37,8 +37,8 @@ func (o *Owner) handleAttach(attach Attach) {
 
 func (o *Owner) refuseHello(attach Attach, hash room.SecretHash, err *protocol.Error) {
 	o.sendError(attach.Connection, err)
-	o.addNotice(Notice{
-		Kind: NoticeSessionRefused, Identity: attach.Claims.Identity, SessionID: hash.DeriveSessionID(),
+	o.addTransition(Transition{
+		Kind: TransitionSessionRefused, Identity: attach.Claims.Identity, SessionID: hash.DeriveSessionID(),
 		Reason: string(err.Code), Detail: err.Message,
 	})
 }
@@ -66,7 +66,7 @@ func (o *Owner) attachSession(session *session, id ConnectionID, hello protocol.
 	if hello.Join != nil {
 		reason = reasonJoined
 	}
-	o.addSessionNotice(session, NoticeSessionAttached, reason, "")
+	o.addSessionTransition(session, TransitionSessionAttached, reason, "")
 
 	resume := hello.Resume
 	keepsTransport := resume != nil && session.transport != nil && session.transport.generation == resume.TransportID
@@ -112,7 +112,7 @@ func (o *Owner) buildWelcome(session *session, hello protocol.Hello) *protocol.W
 func (o *Owner) handleDetach(id ConnectionID) {
 	if session := o.attached[id]; session != nil {
 		o.detachSession(session)
-		o.addSessionNotice(session, NoticeSessionDetached, reasonSocketClosed, "")
+		o.addSessionTransition(session, TransitionSessionDetached, reasonSocketClosed, "")
 		return
 	}
 	o.takeCommands(func(command command) bool { return command.join != nil && command.join.Connection == id })
@@ -128,7 +128,7 @@ func (o *Owner) closeConnectionForReason(session *session, reason string, err *p
 	if session.connection != nil {
 		o.sendError(session.connection.id, err)
 		o.detachSession(session)
-		o.addSessionNotice(session, NoticeSessionDetached, reason, err.Message)
+		o.addSessionTransition(session, TransitionSessionDetached, reason, err.Message)
 	}
 }
 

@@ -51,7 +51,7 @@ func (o *Owner) startWrite() {
 	if !o.incoming.holdsChanges {
 		o.decideSessionChanges(batch)
 	}
-	o.appendNotifications(batch)
+	o.appendWebhooks(batch)
 	o.saveDeliveryCursor(batch)
 	if len(batch.Batch.Records) == 0 {
 		o.answerCommands(commands)
@@ -102,15 +102,15 @@ func (o *Owner) handleWriteResult(err error) {
 	switch {
 	case err != nil:
 		if resolved.batch != nil {
-			o.addNotice(Notice{Kind: NoticeStaleWriteRefused})
+			o.addTransition(Transition{Kind: TransitionStaleWriteRefused})
 		}
 		// Stopping answers the refused commands together with the queued ones.
 		o.queue = append(o.queue, resolved.commands...)
 		o.stop(protocol.ServerMessage{Error: errStopped})
 	case resolved.release != nil:
-		o.stopIdleRoom(NoticeRoomReleased)
+		o.stopIdleRoom(TransitionRoomReleased)
 	case resolved.batch == nil:
-		o.stopIdleRoom(NoticeRoomDeleted)
+		o.stopIdleRoom(TransitionRoomDeleted)
 	case o.finalMessage == nil:
 		o.publishCommit(resolved)
 	case o.isTableFrozen():
@@ -123,7 +123,7 @@ func (o *Owner) publishCommit(saved *write) {
 	events := saved.batch.Batch.Events()
 	o.state, o.hasPublishedCommit = saved.batch.State, true
 	o.log.appendCommit(saved.commit, events)
-	o.outbox.pending = append(o.outbox.pending, saved.batch.Batch.Notifications()...)
+	o.outbox.pending = append(o.outbox.pending, saved.batch.Batch.Webhooks()...)
 	for _, session := range o.sessions {
 		visibleCount := uint64(len(events))
 		if ended, hasEnded := o.state.FindEndedSession(session.hash); hasEnded {

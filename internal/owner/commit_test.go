@@ -95,7 +95,7 @@ func TestFencedCommitAcknowledgesNothing(t *testing.T) {
 	require.Empty(t, alice.events)
 	require.Empty(t, alice.outcomes)
 	require.Equal(t, protocol.CodeRetry, alice.errorCode)
-	require.Contains(t, f.notices, owner.NoticeStaleWriteRefused)
+	require.Contains(t, f.transitions, owner.TransitionStaleWriteRefused)
 	require.True(t, f.stopped)
 	require.Equal(t, protocol.CodeRetry, f.joinRoom("bob").errorCode)
 }

@@ -49,17 +49,17 @@ type fixture struct {
 	writesBlocked bool
 	pendingWrite  func() error
 
-	commits  []store.Commit
-	releases []store.Release
-	notices  []owner.NoticeKind
-	table    table.Table
-	handover *store.Node
-	stopped  bool
+	commits     []store.Commit
+	releases    []store.Release
+	transitions []owner.TransitionKind
+	table       table.Table
+	handover    *store.Node
+	stopped     bool
 
-	// sessionNotices have the form "kind: reason".
-	sessionNotices    []string
-	moderationResults []room.ModerationResult
-	deliveries        []owner.Delivery
+	// sessionTransitions have the form "kind: reason".
+	sessionTransitions []string
+	moderationResults  []room.ModerationResult
+	deliveries         []owner.Delivery
 }
 
 // connection records what one client received. It sends ping on every tick unless it is silent.
@@ -114,10 +114,10 @@ func (f *fixture) stepOwner(inputs ...owner.Input) {
 	if effects.Handover != nil {
 		f.handover = effects.Handover
 	}
-	for _, notice := range effects.Notices {
-		f.notices = append(f.notices, notice.Kind)
-		if notice.SessionID != "" {
-			f.sessionNotices = append(f.sessionNotices, string(notice.Kind)+": "+notice.Reason)
+	for _, transition := range effects.Transitions {
+		f.transitions = append(f.transitions, transition.Kind)
+		if transition.SessionID != "" {
+			f.sessionTransitions = append(f.sessionTransitions, string(transition.Kind)+": "+transition.Reason)
 		}
 	}
 	for _, reply := range effects.ModerationReplies {

@@ -41,7 +41,7 @@ func (o *Owner) startIdleWrite(fence store.Fence) (started bool) {
 }
 
 // stopIdleRoom follows a saved deletion or release.
-func (o *Owner) stopIdleRoom(kind NoticeKind) {
-	o.addNotice(Notice{Kind: kind})
+func (o *Owner) stopIdleRoom(kind TransitionKind) {
+	o.addTransition(Transition{Kind: kind})
 	o.stop(protocol.ServerMessage{Error: errStopped})
 }

@@ -23,7 +23,7 @@ func TestIdleRoomIsReleasedAndItsNextOwnerEnforcesItsBan(t *testing.T) {
 
 	f.advanceTime(2 * time.Second)
 	require.True(t, f.stopped)
-	require.Contains(t, f.notices, owner.NoticeRoomReleased)
+	require.Contains(t, f.transitions, owner.TransitionRoomReleased)
 	require.Equal(t, expectedExpiry, f.releases[0].ExpiresAt)
 	require.Empty(t, f.store.ListRecords().Ownerships)
 	require.Equal(t, []int{0}, f.readStoredRoom().EventCounts)
@@ -71,7 +71,7 @@ func TestEmptyRoomIsDeletedWhenItsLastTokenExpires(t *testing.T) {
 
 	f.advanceTime(2 * tick)
 	require.Empty(t, f.store.ListRecords().Ownerships)
-	require.Contains(t, f.notices, owner.NoticeRoomDeleted)
+	require.Contains(t, f.transitions, owner.TransitionRoomDeleted)
 	require.True(t, f.stopped)
 }
 
@@ -82,6 +82,6 @@ func TestFencedDeleteKeepsTheRoom(t *testing.T) {
 	f.advanceTime(tokenLifetime + tick)
 
 	require.Len(t, f.store.ListRecords().Ownerships, 1)
-	require.NotContains(t, f.notices, owner.NoticeRoomDeleted)
+	require.NotContains(t, f.transitions, owner.TransitionRoomDeleted)
 	require.True(t, f.stopped)
 }

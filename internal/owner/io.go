@@ -108,8 +108,8 @@ type Effects struct {
 	// ModerationReplies must go out after Table is installed.
 	ModerationReplies []ModerationReply
 	// Delivery, if set, is a webhook to send. It needs exactly one DeliveryResult.
-	Delivery *Delivery
-	Notices  []Notice
+	Delivery    *Delivery
+	Transitions []Transition
 	// ForwardingStopped tells, once, that the last Table is empty. Without the store, Stopped may come much later.
 	ForwardingStopped bool
 	// NeedsStep asks for another Step as soon as these effects are carried out.

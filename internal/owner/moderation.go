@@ -45,7 +45,7 @@ func (o *Owner) abandonModerations(err *protocol.Error) {
 
 func (o *Owner) replyToModeration(input *Moderate, result room.ModerationResult) {
 	if result.Error == nil {
-		o.addNotice(Notice{Kind: NoticeModerationSaved, Identity: input.Command.Identity, Reason: string(input.Command.Action)})
+		o.addTransition(Transition{Kind: TransitionModerationSaved, Identity: input.Command.Identity, Reason: string(input.Command.Action)})
 	}
 	o.effects.ModerationReplies = append(o.effects.ModerationReplies, ModerationReply{Result: result, Tag: input.Tag})
 }

@@ -44,7 +44,7 @@ func TestModerationIsAnsweredOnceItIsSavedAndEnforced(t *testing.T) {
 	expected := room.ModerationResult{Sequence: 2, SessionCount: 1}
 	require.Equal(t, []room.ModerationResult{expected, expected}, f.moderationResults)
 	require.Empty(t, f.table.Transports[0].Uplinks)
-	require.Contains(t, f.notices, owner.NoticeModerationSaved)
+	require.Contains(t, f.transitions, owner.TransitionModerationSaved)
 }
 
 func TestModerationWithAnUnknownOutcomeAppliesOnceAcrossOwners(t *testing.T) {

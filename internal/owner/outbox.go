@@ -7,12 +7,12 @@ import (
 	"github.com/wovenleaf/rsfu/internal/room"
 )
 
-// An undelivered notification keeps its batch, and every later one, in the store. These limits bound
-// what an unavailable receiver costs: beyond any of them the oldest notifications are dropped.
+// An undelivered webhook keeps its batch, and every later one, in the store. These limits bound
+// what an unavailable receiver costs: beyond any of them the oldest webhooks are dropped.
 const (
-	maxPendingNotifications = 2000
-	maxNotificationEventLag = 10_000
-	maxNotificationAge      = time.Hour
+	maxPendingWebhooks = 2000
+	maxWebhookEventLag = 10_000
+	maxWebhookAge      = time.Hour
 )
 
 const (
@@ -23,20 +23,20 @@ const (
 	cursorSaveDelay = time.Minute
 )
 
-// Delivery is a notification of the room's instance RoomInstance.
+// Delivery is a webhook of the room's instance RoomInstance.
 type Delivery struct {
 	RoomInstance int64
-	room.Notification
+	room.Webhook
 }
 
 // DeliveryResult is the Input that answers Effects.Delivery.
 type DeliveryResult struct{ Err error }
 
-// outbox sends the committed notifications in order, one at a time.
+// outbox sends the committed webhooks in order, one at a time.
 type outbox struct {
-	// pending ends with the room's last committed notification.
-	pending []room.Notification
-	// inFlightNumber is the notification that is being sent, or 0.
+	// pending ends with the room's last committed webhook.
+	pending []room.Webhook
+	// inFlightNumber is the webhook that is being sent, or 0.
 	inFlightNumber                  uint64
 	backoff, retryAt, cursorSavedAt time.Duration
 }
@@ -57,37 +57,37 @@ func (input DeliveryResult) applyTo(o *Owner) {
 // delayDelivery reports only the first of consecutive failures.
 func (o *Owner) delayDelivery(cause error) {
 	if o.outbox.backoff == 0 {
-		o.addNotice(Notice{Kind: NoticeWebhookFailed, Detail: cause.Error()})
+		o.addTransition(Transition{Kind: TransitionWebhookFailed, Detail: cause.Error()})
 	}
 	o.outbox.backoff = min(max(2*o.outbox.backoff, minDeliveryBackoff), maxDeliveryBackoff)
 	jitter := time.Duration(o.config.Random.Int64N(int64(o.outbox.backoff / 2)))
 	o.outbox.retryAt = o.uptime + o.outbox.backoff - jitter
 }
 
-// getDeliveryCursor returns the number up to which notifications are delivered or dropped.
+// getDeliveryCursor returns the number up to which webhooks are delivered or dropped.
 func (o *Owner) getDeliveryCursor() uint64 {
-	return o.state.LastNotification - uint64(len(o.outbox.pending))
+	return o.state.LastWebhook - uint64(len(o.outbox.pending))
 }
 
 func (o *Owner) advanceOutbox() {
-	o.dropOldNotifications()
+	o.dropOldWebhooks()
 	if o.config.Webhooks && len(o.outbox.pending) > 0 && o.outbox.inFlightNumber == 0 && o.uptime >= o.outbox.retryAt {
-		o.effects.Delivery = &Delivery{RoomInstance: o.state.Instance, Notification: o.outbox.pending[0]}
+		o.effects.Delivery = &Delivery{RoomInstance: o.state.Instance, Webhook: o.outbox.pending[0]}
 		o.outbox.inFlightNumber = o.effects.Delivery.Number
 	}
 }
 
-func (o *Owner) dropOldNotifications() {
+func (o *Owner) dropOldWebhooks() {
 	previousCursor := o.getDeliveryCursor()
 	for _, oldest := range o.outbox.pending {
-		if len(o.outbox.pending) <= maxPendingNotifications && o.state.Sequence-oldest.Sequence <= maxNotificationEventLag &&
-			o.now.Sub(oldest.Time) <= maxNotificationAge {
+		if len(o.outbox.pending) <= maxPendingWebhooks && o.state.Sequence-oldest.Sequence <= maxWebhookEventLag &&
+			o.now.Sub(oldest.Time) <= maxWebhookAge {
 			break
 		}
 		o.outbox.pending = o.outbox.pending[1:]
 	}
 	if cursor := o.getDeliveryCursor(); cursor > previousCursor {
-		o.addNotice(Notice{Kind: NoticeWebhooksDropped, Detail: fmt.Sprintf("numbers %d to %d", previousCursor+1, cursor)})
+		o.addTransition(Transition{Kind: TransitionWebhooksDropped, Detail: fmt.Sprintf("numbers %d to %d", previousCursor+1, cursor)})
 	}
 }
 
@@ -99,8 +99,8 @@ func (o *Owner) saveDeliveryCursor(batch *room.BatchBuilder) {
 	}
 }
 
-func (o *Owner) appendNotifications(batch *room.BatchBuilder) {
+func (o *Owner) appendWebhooks(batch *room.BatchBuilder) {
 	if o.config.Webhooks {
-		batch.AppendNotifications()
+		batch.AppendWebhooks()
 	}
 }

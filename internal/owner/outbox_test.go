@@ -11,14 +11,14 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// newWebhookFixture returns a room with the three notifications of alice's join. The first is in flight.
+// newWebhookFixture returns a room with the three webhooks of alice's join. The first is in flight.
 func newWebhookFixture(t *testing.T) (f *fixture, alice *connection) {
 	f = newFixture(t)
 	f.startOwner(owner.Config{Webhooks: true})
 	return f, f.joinRoom("alice")
 }
 
-// toggleMute commits count batches with one notification each, and reports their events as applied.
+// toggleMute commits count batches with one webhook each, and reports their events as applied.
 func (f *fixture) toggleMute(c *connection, count int) {
 	for range count {
 		actions := []protocol.Action{protocol.ActionMute, protocol.ActionUnmute}
@@ -35,8 +35,8 @@ func (f *fixture) confirmDeliveries(count int) {
 }
 
 func (f *fixture) listDeliveryNumbers() (numbers []uint64) {
-	for _, notification := range f.deliveries {
-		numbers = append(numbers, notification.Number)
+	for _, webhook := range f.deliveries {
+		numbers = append(numbers, webhook.Number)
 	}
 	return numbers
 }
@@ -73,33 +73,33 @@ func TestCursorGetsItsOwnCommitOnlyAfterAnIdleMinute(t *testing.T) {
 	require.Len(t, f.commits, 1)
 	f.advanceTime(3 * time.Minute)
 	require.Len(t, f.commits, 2)
-	require.Empty(t, f.readStoredRoom().Notifications)
+	require.Empty(t, f.readStoredRoom().Webhooks)
 }
 
-func TestOldestNotificationsAreDroppedAboveTheCountLimit(t *testing.T) {
+func TestOldestWebhooksAreDroppedAboveTheCountLimit(t *testing.T) {
 	f, alice := newWebhookFixture(t)
 	f.toggleMute(alice, 2097)
 	f.confirmDeliveries(1)
 	require.Equal(t, []uint64{1, 101}, f.listDeliveryNumbers())
-	require.Contains(t, f.notices, owner.NoticeWebhooksDropped)
+	require.Contains(t, f.transitions, owner.TransitionWebhooksDropped)
 	require.LessOrEqual(t, len(f.readStoredRoom().EventCounts), 2000+32)
 }
 
-func TestNotificationsAreDroppedAboveTheEventLagLimit(t *testing.T) {
+func TestWebhooksAreDroppedAboveTheEventLagLimit(t *testing.T) {
 	f, alice := newWebhookFixture(t)
-	f.commitMutes(alice, 10_000, protocol.MaxPendingRequests) // only the first has a notification
-	require.NotContains(t, f.notices, owner.NoticeWebhooksDropped)
+	f.commitMutes(alice, 10_000, protocol.MaxPendingRequests) // only the first has a webhook
+	require.NotContains(t, f.transitions, owner.TransitionWebhooksDropped)
 	f.commitMutes(alice, 1, 1)
 	f.confirmDeliveries(1)
 	require.Equal(t, []uint64{1, 4}, f.listDeliveryNumbers())
 }
 
-func TestUndeliveredNotificationsKeepAnEmptyRoomForAnHour(t *testing.T) {
+func TestUndeliveredWebhooksKeepAnEmptyRoomForAnHour(t *testing.T) {
 	f, alice := newWebhookFixture(t)
 	f.stepOwner(alice.buildRequest(protocol.Request{ID: 1, Action: protocol.ActionLeave}))
 	f.now = f.now.Add(time.Hour - 2*time.Second)
 	f.advanceTime(2 * time.Second)
-	require.NotContains(t, f.notices, owner.NoticeRoomDeleted)
+	require.NotContains(t, f.transitions, owner.TransitionRoomDeleted)
 	f.advanceTime(tick)
-	require.Contains(t, f.notices, owner.NoticeRoomDeleted)
+	require.Contains(t, f.transitions, owner.TransitionRoomDeleted)
 }

@@ -32,7 +32,7 @@ type Config struct {
 	// may spend a second. 0 disables either limit.
 	MaxSessionAge time.Duration
 	ChangeRate    int
-	// Webhooks enables recording and delivering notifications.
+	// Webhooks enables recording and delivering webhooks.
 	Webhooks bool
 	Endpoint MediaEndpoint
 	// Standbys are the idle transports that the room's clients had at this node before the claim.
@@ -95,7 +95,7 @@ type Owner struct {
 func New(config Config, restored *room.Restored) *Owner {
 	owner := &Owner{
 		config: config, state: restored.State, log: newEventLog(restored), attached: map[ConnectionID]*session{},
-		limiter: newChangeLimiter(config.ChangeRate), outbox: outbox{pending: restored.Notifications},
+		limiter: newChangeLimiter(config.ChangeRate), outbox: outbox{pending: restored.Webhooks},
 		syncGroups: map[string]uint32{}, isVideoByTrackID: map[string]bool{},
 	}
 	owner.addNewSessions(0)
@@ -146,12 +146,12 @@ func (o *Owner) stop(message protocol.ServerMessage) {
 	}
 	o.finalMessage = &message
 	if message.Redirect != nil {
-		o.addNotice(Notice{Kind: NoticeRoomMoved, Detail: "claimed by " + message.Redirect.Node.Name})
+		o.addTransition(Transition{Kind: TransitionRoomMoved, Detail: "claimed by " + message.Redirect.Node.Name})
 	}
 	for _, session := range o.sessions {
 		if session.connection != nil {
 			o.sendFinalMessage(session.connection.id)
-			o.addSessionNotice(session, NoticeSessionDetached, reasonRoomMoved, "")
+			o.addSessionTransition(session, TransitionSessionDetached, reasonRoomMoved, "")
 		}
 	}
 	for _, join := range o.takeWaitingJoins() {

@@ -75,7 +75,7 @@ func (o *Owner) decideCommands(batch *room.BatchBuilder) (decided []command) {
 			return false
 		}
 		o.decideCommand(batch, &command)
-		o.appendNotifications(batch)
+		o.appendWebhooks(batch)
 		decided = append(decided, command)
 		return true
 	})

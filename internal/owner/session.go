@@ -80,7 +80,7 @@ func (o *Owner) removeEndedSessions() {
 		if hasEnded {
 			o.sendToSession(session, protocol.ServerMessage{Error: &ended.Reason})
 			o.detachSession(session)
-			o.addSessionNotice(session, NoticeSessionEnded, string(ended.Reason.Code), "")
+			o.addSessionTransition(session, TransitionSessionEnded, string(ended.Reason.Code), "")
 			o.queue = slices.DeleteFunc(o.queue, func(queued command) bool { return queued.request != nil && queued.hash == session.hash })
 			o.tableChanged = true
 		}

@@ -153,7 +153,7 @@ func TestMaximumAgeCountsFromTheJoinAcrossOwners(t *testing.T) {
 	require.Equal(t, protocol.CodeSessionTooOld, alice.errorCode)
 }
 
-func TestEverySessionTransitionHasOneNoticeWithAReasonCode(t *testing.T) {
+func TestEverySessionTransitionIsReportedOnceWithAReasonCode(t *testing.T) {
 	f := newFixture(t)
 	f.closeSocket(f.joinRoom("alice"))
 	f.resumeSession("alice", 2, protocol.Resume{})
@@ -172,5 +172,5 @@ func TestEverySessionTransitionHasOneNoticeWithAReasonCode(t *testing.T) {
 		"session attached: resumed", "session detached: invalid_message",
 		"session attached: resumed", "session ended: banned", "session refused: banned",
 		"session attached: joined", "session detached: room_moved",
-	}, f.sessionNotices)
+	}, f.sessionTransitions)
 }

@@ -94,6 +94,6 @@ func (o *Owner) refreshSubscriptions(session *session) {
 
 func (o *Owner) discardTransport(session *session, cause error) {
 	session.transport, o.tableChanged = nil, true
-	o.addSessionNotice(session, NoticeTransportDiscarded, string(protocol.CodeTransportFailed), cause.Error())
+	o.addSessionTransition(session, TransitionTransportDiscarded, string(protocol.CodeTransportFailed), cause.Error())
 	o.closeConnection(session, protocol.Errorf(protocol.CodeTransportFailed, "%v", cause))
 }

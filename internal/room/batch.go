@@ -40,7 +40,7 @@ type Record struct {
 	Restriction    *Restriction
 	Closure        *Closure
 	Receipt        *Receipt
-	Notification   *Notification
+	Webhook        *Webhook
 	DeliveryCursor uint64
 }
 

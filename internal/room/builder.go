@@ -13,7 +13,7 @@ type BatchBuilder struct {
 	// Batch has the records so far, and State is the state after them.
 	Batch Batch
 	State State
-	// changes are the events that have no notifications yet.
+	// changes are the events that have no webhooks yet.
 	changes []rosterChange
 }
 

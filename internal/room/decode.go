@@ -36,13 +36,13 @@ func decodeSnapshot(data []byte) (State, error) {
 		tracks = append(tracks, session.GetParticipant().GetTracks()...)
 	}
 	state := State{
-		Instance:         snapshot.Instance,
-		LastNotification: snapshot.LastNotification,
-		DeliveryCursor:   snapshot.DeliveryCursor,
-		ended:            convertAll(snapshot.EndedSessions, decodeEndedSession),
-		restrictions:     convertAll(snapshot.Restrictions, decodeRestriction),
-		closure:          *decodeClosure(snapshot.Closure),
-		receipts:         convertAll(snapshot.Receipts, decodeReceipt),
+		Instance:       snapshot.Instance,
+		LastWebhook:    snapshot.LastWebhook,
+		DeliveryCursor: snapshot.DeliveryCursor,
+		ended:          convertAll(snapshot.EndedSessions, decodeEndedSession),
+		restrictions:   convertAll(snapshot.Restrictions, decodeRestriction),
+		closure:        *decodeClosure(snapshot.Closure),
+		receipts:       convertAll(snapshot.Receipts, decodeReceipt),
 	}
 	state.Sequence = snapshot.Sequence
 	for _, session := range snapshot.Sessions {
@@ -74,7 +74,7 @@ func decodeRecord(stored *roompb.Record) Record {
 		Restriction:    convertOptional(stored.Restriction, decodeRestriction),
 		Closure:        convertOptional(stored.Closure, decodeClosure),
 		Receipt:        convertOptional(stored.Receipt, decodeReceipt),
-		Notification:   convertOptional(stored.Notification, decodeNotification),
+		Webhook:        convertOptional(stored.Webhook, decodeWebhook),
 		DeliveryCursor: stored.DeliveryCursor,
 	}
 	if stored.Rejection != nil {

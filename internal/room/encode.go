@@ -32,15 +32,15 @@ func (s State) EncodeSnapshot() []byte {
 		}
 	}
 	snapshot := &roompb.Snapshot{
-		FormatVersion:    formatVersion,
-		Instance:         s.Instance,
-		Sequence:         s.Sequence,
-		EndedSessions:    convertAll(s.ended, encodeEndedSession),
-		Restrictions:     convertAll(s.restrictions, encodeRestriction),
-		Closure:          encodeClosure(&s.closure),
-		Receipts:         convertAll(s.receipts, encodeReceipt),
-		LastNotification: s.LastNotification,
-		DeliveryCursor:   s.DeliveryCursor,
+		FormatVersion:  formatVersion,
+		Instance:       s.Instance,
+		Sequence:       s.Sequence,
+		EndedSessions:  convertAll(s.ended, encodeEndedSession),
+		Restrictions:   convertAll(s.restrictions, encodeRestriction),
+		Closure:        encodeClosure(&s.closure),
+		Receipts:       convertAll(s.receipts, encodeReceipt),
+		LastWebhook:    s.LastWebhook,
+		DeliveryCursor: s.DeliveryCursor,
 	}
 	for index, participant := range s.participants {
 		snapshot.Sessions = append(snapshot.Sessions, &roompb.Session{
@@ -70,7 +70,7 @@ func encodeRecord(record Record) *roompb.Record {
 		Restriction:    convertOptional(record.Restriction, encodeRestriction),
 		Closure:        convertOptional(record.Closure, encodeClosure),
 		Receipt:        convertOptional(record.Receipt, encodeReceipt),
-		Notification:   convertOptional(record.Notification, encodeNotification),
+		Webhook:        convertOptional(record.Webhook, encodeWebhook),
 		DeliveryCursor: record.DeliveryCursor,
 	}
 	if record.Rejection != nil {

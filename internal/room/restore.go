@@ -14,8 +14,8 @@ type Restored struct {
 	State State
 	// Events are the untrimmed events, which end at State.Sequence.
 	Events []protocol.Event
-	// Notifications are those after State.DeliveryCursor.
-	Notifications []Notification
+	// Webhooks are those after State.DeliveryCursor.
+	Webhooks []Webhook
 	// EventCounts has the number of events in each untrimmed batch.
 	EventCounts []int
 	// LastIndex is the index of the last batch, and SnapshotIndex that of the stored snapshot.
@@ -36,8 +36,8 @@ func Restore(log store.Log) (*Restored, error) {
 			return nil, fmt.Errorf("batch %d: %w", stored.Index, err)
 		}
 	}
-	restored.Notifications = copyWithout(restored.Notifications, func(notification Notification) bool {
-		return notification.Number <= restored.State.DeliveryCursor
+	restored.Webhooks = copyWithout(restored.Webhooks, func(webhook Webhook) bool {
+		return webhook.Number <= restored.State.DeliveryCursor
 	})
 	return restored, nil
 }
@@ -50,7 +50,7 @@ func (r *Restored) replayBatch(stored store.Batch) error {
 	batch := Batch{Epoch: stored.Epoch, Time: time.UnixMilli(message.TimeUnixMs), Records: convertAll(message.Records, decodeRecord)}
 	events := batch.Events()
 	r.Events = append(r.Events, events...)
-	r.Notifications = append(r.Notifications, batch.Notifications()...)
+	r.Webhooks = append(r.Webhooks, batch.Webhooks()...)
 	r.EventCounts = append(r.EventCounts, len(events))
 	if stored.Index <= r.SnapshotIndex {
 		return nil

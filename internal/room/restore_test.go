@@ -39,11 +39,11 @@ func applyRandomModeration(t *rapid.T, builder *BatchBuilder) {
 		Kinds:          kinds,
 		Grants:         protocol.Grants{Publish: kinds[1:], Subscribe: rapid.Bool().Draw(t, "subscribe")},
 	})
-	builder.AdvanceDeliveryCursor(builder.State.LastNotification)
+	builder.AdvanceDeliveryCursor(builder.State.LastWebhook)
 }
 
 func applyRandomCommand(t *rapid.T, builder *BatchBuilder) {
-	defer builder.AppendNotifications()
+	defer builder.AppendWebhooks()
 	command := rapid.IntRange(0, 14).Draw(t, "command")
 	if command >= 12 {
 		applyRandomModeration(t, builder)

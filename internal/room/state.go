@@ -24,8 +24,8 @@ type State struct {
 	Roster
 	// Instance is the epoch of the room's first batch.
 	Instance int64
-	// LastNotification is the number of the last Notification. Those up to DeliveryCursor are delivered or dropped.
-	LastNotification, DeliveryCursor uint64
+	// LastWebhook is the number of the last Webhook. Those up to DeliveryCursor are delivered or dropped.
+	LastWebhook, DeliveryCursor uint64
 
 	sessions     []*Session // parallel to Roster.participants
 	ended        []*EndedSession
@@ -106,8 +106,8 @@ func (s *State) applyRecord(now time.Time, record Record) error {
 		s.storeClosure(*record.Closure)
 	case record.Receipt != nil:
 		s.receipts = appendBounded(s.receipts, record.Receipt, maxReceipts)
-	case record.Notification != nil:
-		s.LastNotification = record.Notification.Number
+	case record.Webhook != nil:
+		s.LastWebhook = record.Webhook.Number
 	case record.DeliveryCursor != 0:
 		s.DeliveryCursor = record.DeliveryCursor
 	default:

@@ -120,11 +120,11 @@ func (r *runningRoom) step() {
 	for _, send := range effects.Sends {
 		n.execute(func() { n.connections[send.Connection].sendToClient(send.Message) })
 	}
-	for _, notice := range effects.Notices {
-		n.world.logf("%s %v: %v", n.self.Incarnation, r.id, notice)
-		n.world.counts[string(notice.Kind)]++
-		if notice.Kind == owner.NoticeTransportDiscarded {
-			failf("%s discarded the transport of %s: %s", n.self.Incarnation, notice.Identity, notice.Detail)
+	for _, transition := range effects.Transitions {
+		n.world.logf("%s %v: %v", n.self.Incarnation, r.id, transition)
+		n.world.counts[string(transition.Kind)]++
+		if transition.Kind == owner.TransitionTransportDiscarded {
+			failf("%s discarded the transport of %s: %s", n.self.Incarnation, transition.Identity, transition.Detail)
 		}
 	}
 	r.reportToAgent(effects)

@@ -45,11 +45,11 @@ func (o *oracle) recordWebhook(delivery owner.Delivery) {
 	}
 }
 
-// findMissingWebhook returns nil once the receiver has every notification that the room has saved.
+// findMissingWebhook returns nil once the receiver has every webhook that the room has saved.
 func (o *oracle) findMissingWebhook(roomName string) error {
 	state := o.getRoom(roomName).state
-	if count := len(o.webhooks[state.Instance]); uint64(count) != state.LastNotification {
-		return fmt.Errorf("receiver has %d of the %d webhooks of %s", count, state.LastNotification, roomName)
+	if count := len(o.webhooks[state.Instance]); uint64(count) != state.LastWebhook {
+		return fmt.Errorf("receiver has %d of the %d webhooks of %s", count, state.LastWebhook, roomName)
 	}
 	return nil
 }

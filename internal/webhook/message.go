@@ -11,12 +11,12 @@ import (
 
 // Message is the body of a webhook. docs/webhooks.md describes its fields.
 type Message struct {
-	Type      room.NotificationType `json:"type"`
-	Timestamp time.Time             `json:"timestamp"`
-	Data      Data                  `json:"data"`
+	Type      room.WebhookType `json:"type"`
+	Timestamp time.Time        `json:"timestamp"`
+	Data      Data             `json:"data"`
 }
 
-// Data has the fields of a room.Notification, and names its room.
+// Data has the fields of a room.Webhook, and names its room.
 type Data struct {
 	Room         string `json:"room"`
 	RoomInstance int64  `json:"room_instance"`
@@ -30,12 +30,12 @@ type Data struct {
 	Track     *protocol.Track    `json:"track,omitempty"`
 }
 
-// NewMessage returns the message for a notification of one instance of a room.
-func NewMessage(roomName string, instance int64, notification room.Notification) Message {
-	return Message{Type: notification.Type, Timestamp: notification.Time.UTC(), Data: Data{
-		Room: roomName, RoomInstance: instance, Number: notification.Number, Sequence: notification.Sequence,
-		Identity: notification.Identity, SessionID: notification.SessionID, Name: notification.Name,
-		Reason: notification.Reason, Track: notification.Track,
+// NewMessage returns the message for a webhook of one instance of a room.
+func NewMessage(roomName string, instance int64, webhook room.Webhook) Message {
+	return Message{Type: webhook.Type, Timestamp: webhook.Time.UTC(), Data: Data{
+		Room: roomName, RoomInstance: instance, Number: webhook.Number, Sequence: webhook.Sequence,
+		Identity: webhook.Identity, SessionID: webhook.SessionID, Name: webhook.Name,
+		Reason: webhook.Reason, Track: webhook.Track,
 	}}
 }
 

@@ -1,4 +1,4 @@
-// Package webhook sends a room's notifications in the Standard Webhooks format. What to send, and when
+// Package webhook sends a room's webhooks in the Standard Webhooks format. What to send, and when
 // to try again, is decided by package owner.
 package webhook
 

@@ -23,7 +23,7 @@ import (
 var key = auth.GenerateKey()
 
 func buildMessage(number uint64) webhook.Message {
-	return webhook.NewMessage("algebra.1", 7, room.Notification{
+	return webhook.NewMessage("algebra.1", 7, room.Webhook{
 		Number: number, Sequence: 5, Time: time.Unix(1_800_000_000, 0), Type: room.ParticipantLeft, Identity: "alice", SessionID: "s", Reason: "banned",
 	})
 }
@@ -52,7 +52,7 @@ func TestRequestIsSignedAsSpecified(t *testing.T) {
 	require.NoError(t, sender.Send(t.Context(), buildMessage(3)))
 }
 
-func TestIDIdentifiesTheNotification(t *testing.T) {
+func TestIDIdentifiesTheWebhook(t *testing.T) {
 	ids := make(chan string, 3)
 	sender := startReceiver(t, func(_ http.ResponseWriter, request *http.Request) { ids <- request.Header.Get("Webhook-Id") })
 	for _, number := range []uint64{1, 1, 2} {

@@ -95,7 +95,7 @@ type Record struct {
 	Restriction    *Restriction  `protobuf:"bytes,5,opt,name=restriction,proto3" json:"restriction,omitempty"`
 	Closure        *Closure      `protobuf:"bytes,6,opt,name=closure,proto3" json:"closure,omitempty"`
 	Receipt        *Receipt      `protobuf:"bytes,7,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	Notification   *Notification `protobuf:"bytes,8,opt,name=notification,proto3" json:"notification,omitempty"`
+	Webhook        *Webhook      `protobuf:"bytes,8,opt,name=webhook,proto3" json:"webhook,omitempty"`
 	DeliveryCursor uint64        `protobuf:"varint,9,opt,name=delivery_cursor,json=deliveryCursor,proto3" json:"delivery_cursor,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -180,9 +180,9 @@ func (x *Record) GetReceipt() *Receipt {
 	return nil
 }
 
-func (x *Record) GetNotification() *Notification {
+func (x *Record) GetWebhook() *Webhook {
 	if x != nil {
-		return x.Notification
+		return x.Webhook
 	}
 	return nil
 }
@@ -386,15 +386,15 @@ type Snapshot struct {
 	Instance      int64                  `protobuf:"varint,2,opt,name=instance,proto3" json:"instance,omitempty"`
 	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Sorted by identity.
-	Sessions         []*Session      `protobuf:"bytes,4,rep,name=sessions,proto3" json:"sessions,omitempty"`
-	EndedSessions    []*EndedSession `protobuf:"bytes,5,rep,name=ended_sessions,json=endedSessions,proto3" json:"ended_sessions,omitempty"`
-	Restrictions     []*Restriction  `protobuf:"bytes,6,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
-	Closure          *Closure        `protobuf:"bytes,7,opt,name=closure,proto3" json:"closure,omitempty"`
-	Receipts         []*Receipt      `protobuf:"bytes,8,rep,name=receipts,proto3" json:"receipts,omitempty"`
-	LastNotification uint64          `protobuf:"varint,9,opt,name=last_notification,json=lastNotification,proto3" json:"last_notification,omitempty"`
-	DeliveryCursor   uint64          `protobuf:"varint,10,opt,name=delivery_cursor,json=deliveryCursor,proto3" json:"delivery_cursor,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Sessions       []*Session      `protobuf:"bytes,4,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	EndedSessions  []*EndedSession `protobuf:"bytes,5,rep,name=ended_sessions,json=endedSessions,proto3" json:"ended_sessions,omitempty"`
+	Restrictions   []*Restriction  `protobuf:"bytes,6,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
+	Closure        *Closure        `protobuf:"bytes,7,opt,name=closure,proto3" json:"closure,omitempty"`
+	Receipts       []*Receipt      `protobuf:"bytes,8,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	LastWebhook    uint64          `protobuf:"varint,9,opt,name=last_webhook,json=lastWebhook,proto3" json:"last_webhook,omitempty"`
+	DeliveryCursor uint64          `protobuf:"varint,10,opt,name=delivery_cursor,json=deliveryCursor,proto3" json:"delivery_cursor,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -483,9 +483,9 @@ func (x *Snapshot) GetReceipts() []*Receipt {
 	return nil
 }
 
-func (x *Snapshot) GetLastNotification() uint64 {
+func (x *Snapshot) GetLastWebhook() uint64 {
 	if x != nil {
-		return x.LastNotification
+		return x.LastWebhook
 	}
 	return 0
 }
@@ -1247,7 +1247,7 @@ func (x *Receipt) GetSessionCount() uint64 {
 	return 0
 }
 
-type Notification struct {
+type Webhook struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -1262,20 +1262,20 @@ type Notification struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Notification) Reset() {
-	*x = Notification{}
+func (x *Webhook) Reset() {
+	*x = Webhook{}
 	mi := &file_room_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Notification) String() string {
+func (x *Webhook) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Notification) ProtoMessage() {}
+func (*Webhook) ProtoMessage() {}
 
-func (x *Notification) ProtoReflect() protoreflect.Message {
+func (x *Webhook) ProtoReflect() protoreflect.Message {
 	mi := &file_room_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1287,68 +1287,68 @@ func (x *Notification) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Notification.ProtoReflect.Descriptor instead.
-func (*Notification) Descriptor() ([]byte, []int) {
+// Deprecated: Use Webhook.ProtoReflect.Descriptor instead.
+func (*Webhook) Descriptor() ([]byte, []int) {
 	return file_room_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *Notification) GetNumber() uint64 {
+func (x *Webhook) GetNumber() uint64 {
 	if x != nil {
 		return x.Number
 	}
 	return 0
 }
 
-func (x *Notification) GetSequence() uint64 {
+func (x *Webhook) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
 	}
 	return 0
 }
 
-func (x *Notification) GetTimeUnixMs() int64 {
+func (x *Webhook) GetTimeUnixMs() int64 {
 	if x != nil {
 		return x.TimeUnixMs
 	}
 	return 0
 }
 
-func (x *Notification) GetType() string {
+func (x *Webhook) GetType() string {
 	if x != nil {
 		return x.Type
 	}
 	return ""
 }
 
-func (x *Notification) GetIdentity() string {
+func (x *Webhook) GetIdentity() string {
 	if x != nil {
 		return x.Identity
 	}
 	return ""
 }
 
-func (x *Notification) GetSessionId() string {
+func (x *Webhook) GetSessionId() string {
 	if x != nil {
 		return x.SessionId
 	}
 	return ""
 }
 
-func (x *Notification) GetName() string {
+func (x *Webhook) GetName() string {
 	if x != nil {
 		return x.Name
 	}
 	return ""
 }
 
-func (x *Notification) GetReason() string {
+func (x *Webhook) GetReason() string {
 	if x != nil {
 		return x.Reason
 	}
 	return ""
 }
 
-func (x *Notification) GetTrack() *Track {
+func (x *Webhook) GetTrack() *Track {
 	if x != nil {
 		return x.Track
 	}
@@ -1365,7 +1365,7 @@ const file_room_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
 	"timeUnixMs\x12+\n" +
-	"\arecords\x18\x03 \x03(\v2\x11.rsfu.room.RecordR\arecords\"\xcd\x03\n" +
+	"\arecords\x18\x03 \x03(\v2\x11.rsfu.room.RecordR\arecords\"\xbe\x03\n" +
 	"\x06Record\x12&\n" +
 	"\x05event\x18\x01 \x01(\v2\x10.rsfu.room.EventR\x05event\x128\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x16.rsfu.room.CredentialsR\vcredentials\x122\n" +
@@ -1373,8 +1373,8 @@ const file_room_proto_rawDesc = "" +
 	"\arefusal\x18\x04 \x01(\v2\x17.rsfu.room.EndedSessionR\arefusal\x128\n" +
 	"\vrestriction\x18\x05 \x01(\v2\x16.rsfu.room.RestrictionR\vrestriction\x12,\n" +
 	"\aclosure\x18\x06 \x01(\v2\x12.rsfu.room.ClosureR\aclosure\x12,\n" +
-	"\areceipt\x18\a \x01(\v2\x12.rsfu.room.ReceiptR\areceipt\x12;\n" +
-	"\fnotification\x18\b \x01(\v2\x17.rsfu.room.NotificationR\fnotification\x12'\n" +
+	"\areceipt\x18\a \x01(\v2\x12.rsfu.room.ReceiptR\areceipt\x12,\n" +
+	"\awebhook\x18\b \x01(\v2\x12.rsfu.room.WebhookR\awebhook\x12'\n" +
 	"\x0fdelivery_cursor\x18\t \x01(\x04R\x0edeliveryCursor\"\x8b\x03\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
@@ -1393,7 +1393,7 @@ const file_room_proto_rawDesc = "" +
 	"\x0eauto_subscribe\x18\f \x01(\bR\rautoSubscribe\"U\n" +
 	"\tRejection\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12,\n" +
-	"\aoutcome\x18\x02 \x01(\v2\x12.rsfu.room.OutcomeR\aoutcome\"\xc9\x03\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x12.rsfu.room.OutcomeR\aoutcome\"\xbf\x03\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\x03R\binstance\x12\x1a\n" +
@@ -1402,8 +1402,8 @@ const file_room_proto_rawDesc = "" +
 	"\x0eended_sessions\x18\x05 \x03(\v2\x17.rsfu.room.EndedSessionR\rendedSessions\x12:\n" +
 	"\frestrictions\x18\x06 \x03(\v2\x16.rsfu.room.RestrictionR\frestrictions\x12,\n" +
 	"\aclosure\x18\a \x01(\v2\x12.rsfu.room.ClosureR\aclosure\x12.\n" +
-	"\breceipts\x18\b \x03(\v2\x12.rsfu.room.ReceiptR\breceipts\x12+\n" +
-	"\x11last_notification\x18\t \x01(\x04R\x10lastNotification\x12'\n" +
+	"\breceipts\x18\b \x03(\v2\x12.rsfu.room.ReceiptR\breceipts\x12!\n" +
+	"\flast_webhook\x18\t \x01(\x04R\vlastWebhook\x12'\n" +
 	"\x0fdelivery_cursor\x18\n" +
 	" \x01(\x04R\x0edeliveryCursor\"\xda\x01\n" +
 	"\aSession\x128\n" +
@@ -1467,8 +1467,8 @@ const file_room_proto_rawDesc = "" +
 	"key_digest\x18\x01 \x01(\fR\tkeyDigest\x12%\n" +
 	"\x0ecommand_digest\x18\x02 \x01(\fR\rcommandDigest\x12,\n" +
 	"\aoutcome\x18\x03 \x01(\v2\x12.rsfu.room.OutcomeR\aoutcome\x12#\n" +
-	"\rsession_count\x18\x04 \x01(\x04R\fsessionCount\"\x87\x02\n" +
-	"\fNotification\x12\x16\n" +
+	"\rsession_count\x18\x04 \x01(\x04R\fsessionCount\"\x82\x02\n" +
+	"\aWebhook\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12 \n" +
 	"\ftime_unix_ms\x18\x03 \x01(\x03R\n" +
@@ -1511,7 +1511,7 @@ var file_room_proto_goTypes = []any{
 	(*Mute)(nil),         // 13: rsfu.room.Mute
 	(*Closure)(nil),      // 14: rsfu.room.Closure
 	(*Receipt)(nil),      // 15: rsfu.room.Receipt
-	(*Notification)(nil), // 16: rsfu.room.Notification
+	(*Webhook)(nil),      // 16: rsfu.room.Webhook
 }
 var file_room_proto_depIdxs = []int32{
 	1,  // 0: rsfu.room.Batch.records:type_name -> rsfu.room.Record
@@ -1522,7 +1522,7 @@ var file_room_proto_depIdxs = []int32{
 	12, // 5: rsfu.room.Record.restriction:type_name -> rsfu.room.Restriction
 	14, // 6: rsfu.room.Record.closure:type_name -> rsfu.room.Closure
 	15, // 7: rsfu.room.Record.receipt:type_name -> rsfu.room.Receipt
-	16, // 8: rsfu.room.Record.notification:type_name -> rsfu.room.Notification
+	16, // 8: rsfu.room.Record.webhook:type_name -> rsfu.room.Webhook
 	6,  // 9: rsfu.room.Event.participant:type_name -> rsfu.room.Participant
 	7,  // 10: rsfu.room.Event.track:type_name -> rsfu.room.Track
 	11, // 11: rsfu.room.Event.grants:type_name -> rsfu.room.Grants
@@ -1539,7 +1539,7 @@ var file_room_proto_depIdxs = []int32{
 	13, // 22: rsfu.room.Restriction.mutes:type_name -> rsfu.room.Mute
 	11, // 23: rsfu.room.Restriction.grants:type_name -> rsfu.room.Grants
 	9,  // 24: rsfu.room.Receipt.outcome:type_name -> rsfu.room.Outcome
-	7,  // 25: rsfu.room.Notification.track:type_name -> rsfu.room.Track
+	7,  // 25: rsfu.room.Webhook.track:type_name -> rsfu.room.Track
 	26, // [26:26] is the sub-list for method output_type
 	26, // [26:26] is the sub-list for method input_type
 	26, // [26:26] is the sub-list for extension type_name

@@ -10,7 +10,7 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-func TestNotificationsDescribeEveryConsequenceOfAnEvent(t *testing.T) {
+func TestWebhooksDescribeEveryConsequenceOfAnEvent(t *testing.T) {
 	builder, reloaded := State{}.BeginBatch(7, startTime), HashSecret("reload")
 	builder.Join(alice, newClaims("alice"), protocol.Join{Tracks: newTracks("a", 1)})
 	builder.Join(reloaded, newClaims("alice"), protocol.Join{Tracks: newTracks("a", 1)})
@@ -18,17 +18,17 @@ func TestNotificationsDescribeEveryConsequenceOfAnEvent(t *testing.T) {
 	sendRequest(builder, bob, "subscribe", "a0")
 	builder.SetPresence(bob, protocol.PresenceReconnecting)
 	moderateIdentity(builder, "alice", ModerationMute, protocol.KindScreen)
-	builder.AppendNotifications()
+	builder.AppendWebhooks()
 	sendRequest(builder, reloaded, "mute", "a0")
 	require.Nil(t, sendUnmute(builder, reloaded, "a0", 6))
 	moderateIdentity(builder, "alice", ModerationSetGrants)
 	moderateIdentity(builder, "", ModerationClose)
-	builder.AppendNotifications()
+	builder.AppendWebhooks()
 
 	var lines []string
-	for index, notification := range builder.Batch.Notifications() {
-		require.EqualValues(t, index+1, notification.Number)
-		lines = append(lines, strings.Join(strings.Fields(fmt.Sprintln(notification.Sequence, notification.Type, notification.Identity, notification.Reason)), " "))
+	for index, webhook := range builder.Batch.Webhooks() {
+		require.EqualValues(t, index+1, webhook.Number)
+		lines = append(lines, strings.Join(strings.Fields(fmt.Sprintln(webhook.Sequence, webhook.Type, webhook.Identity, webhook.Reason)), " "))
 	}
 	require.Equal(t, []string{
 		"1 room.started", "1 participant.joined alice", "1 track.published alice",

@@ -1,0 +1,40 @@
+package room
+
+import (
+	"github.com/wovenleaf/rsfu/internal/room/roompb"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+func encodeWebhook(webhook *Webhook) *roompb.Webhook {
+	stored := &roompb.Webhook{
+		Number:     webhook.Number,
+		Sequence:   webhook.Sequence,
+		TimeUnixMs: encodeTime(webhook.Time),
+		Type:       string(webhook.Type),
+		Identity:   webhook.Identity,
+		SessionId:  webhook.SessionID,
+		Name:       webhook.Name,
+		Reason:     string(webhook.Reason),
+	}
+	if webhook.Track != nil {
+		stored.Track = encodeTrack(*webhook.Track)
+	}
+	return stored
+}
+
+func decodeWebhook(stored *roompb.Webhook) *Webhook {
+	webhook := &Webhook{
+		Number:    stored.Number,
+		Sequence:  stored.Sequence,
+		Time:      decodeTime(stored.TimeUnixMs),
+		Type:      WebhookType(stored.Type),
+		Identity:  stored.Identity,
+		SessionID: stored.SessionId,
+		Name:      stored.Name,
+		Reason:    protocol.ErrorCode(stored.Reason),
+	}
+	if stored.Track != nil {
+		webhook.Track = new(decodeTrack(stored.Track))
+	}
+	return webhook
+}
