@@ -28,6 +28,7 @@ type storeCommand struct {
 	TLSDirectory     string            `placeholder:"DIRECTORY" help:"Directory with ca.pem, cert.pem and key.pem for mutual TLS on both ports. Required off loopback."`
 	ElectionTimeout  time.Duration     `default:"500ms" help:"Silence of the leader after which an election may begin. Use the same value on all members."`
 	HistoryRetention time.Duration     `default:"10s" help:"Age after which overwritten values are compacted."`
+	QuotaMiB         int64             `name:"quota-mib" default:"2048" help:"Database size at which the store refuses writes. Use the same value on all members."`
 }
 
 func (c *storeCommand) Run(ctx context.Context) error {
@@ -49,6 +50,7 @@ func (c *storeCommand) Run(ctx context.Context) error {
 		TLSDirectory:      c.TLSDirectory,
 		ElectionTimeout:   c.ElectionTimeout,
 		HistoryRetention:  c.HistoryRetention,
+		QuotaMiB:          c.QuotaMiB,
 		Logger:            slog.New(slog.NewJSONHandler(os.Stderr, nil)),
 	})
 }

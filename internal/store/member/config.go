@@ -18,6 +18,9 @@ const (
 	maxElectionTimeout = 50 * time.Second
 )
 
+// maxQuotaMiB is the largest database that etcd recommends.
+const maxQuotaMiB = 8 << 10
+
 // Config configures a member. Addresses are HOST:PORT.
 type Config struct {
 	// Name is this member's key in Members.
@@ -36,7 +39,9 @@ type Config struct {
 	ElectionTimeout time.Duration
 	// HistoryRetention is both the period of compaction and the minimum history that it keeps.
 	HistoryRetention time.Duration
-	Logger           *slog.Logger
+	// QuotaMiB is the database size at which the store refuses writes. 0 selects etcd's default, 2 GiB.
+	QuotaMiB int64
+	Logger   *slog.Logger
 }
 
 func (c Config) validate() error {
@@ -48,6 +53,9 @@ func (c Config) validate() error {
 	}
 	if c.HistoryRetention < time.Second {
 		return fmt.Errorf("history retention %v must be at least 1s", c.HistoryRetention)
+	}
+	if c.QuotaMiB < 0 || c.QuotaMiB > maxQuotaMiB {
+		return fmt.Errorf("quota-mib is %d, expected 1 to %d, or 0 for the default", c.QuotaMiB, maxQuotaMiB)
 	}
 	if err := validateAdvertisedAddress(c.AdvertisedAddress); err != nil {
 		return fmt.Errorf("advertised client address %q: %w", c.AdvertisedAddress, err)

@@ -17,6 +17,8 @@ func TestValidateNamesTheInvalidValue(t *testing.T) {
 		`client address "0.0.0.0:2"`:   func(c *Config) { c.AdvertisedAddress = "0.0.0.0:2" },
 		"election timeout 1ms":         func(c *Config) { c.ElectionTimeout = time.Millisecond },
 		"history retention 0s":         func(c *Config) { c.HistoryRetention = 0 },
+		"quota-mib is -1":              func(c *Config) { c.QuotaMiB = -1 },
+		"quota-mib is 8193":            func(c *Config) { c.QuotaMiB = 8193 },
 	} {
 		config := Config{
 			Name: "a", Members: map[string]string{"a": "a:1"}, AdvertisedAddress: "a:2", TLSDirectory: "tls",

@@ -69,6 +69,7 @@ func (m *member) newEtcdConfig(members map[string]string) *embed.Config {
 	etcd.AutoCompactionRetention = config.HistoryRetention.String()
 	etcd.CompactionBatchLimit, etcd.CompactionSleepInterval = compactionBatchLimit, compactionSleepInterval
 	etcd.BackendBatchInterval = databaseCommitInterval
+	etcd.QuotaBackendBytes = config.QuotaMiB << 20
 	// The strict check refuses membership changes until peers have been connected for 5 s. The
 	// leader proves its majority with a commit instead (see commitBarrier).
 	etcd.StrictReconfigCheck = false
