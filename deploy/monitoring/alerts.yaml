@@ -48,11 +48,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} refuses connections at the limit {{ $labels.reason }}."}
-      - alert: RsfuWebhooksFailing
+      - alert: RsfuWebhookFailed
+        # A room counts only the first of its consecutive failures.
         expr: sum(increase(rsfu_transitions_total{kind="webhook failed"}[5m])) > 0
-        for: 10m
         labels: {severity: warning}
-        annotations: {summary: "Webhook deliveries keep failing. Repair the receiver before the rooms drop them."}
+        annotations: {summary: "A webhook delivery failed. Check the receiver: undelivered webhooks are dropped after an hour."}
       - alert: RsfuWebhooksDropped
         expr: increase(rsfu_transitions_total{kind="webhooks dropped"}[5m]) > 0
         labels: {severity: warning}

@@ -23,7 +23,7 @@ tests:
       - {series: 'rsfu_transitions_total{kind="session ended"}', values: 0+1x15}
       - {series: rsfu_certificate_expiry_timestamp_seconds, values: 1296000x15}
       - {series: rsfu_failed_reloads, values: 0x14 1}
-      - {series: 'rsfu_transitions_total{kind="webhook failed"}', values: 0x14 1}
+      - {series: 'rsfu_transitions_total{kind="webhook failed"}', values: 1x15}
       - {series: 'etcd_mvcc_db_total_size_in_bytes{job="rsfu-store"}', values: 69x15}
       - {series: 'etcd_server_quota_backend_bytes{job="rsfu-store"}', values: 100x15}
     promql_expr_test:
@@ -49,7 +49,7 @@ tests:
       - {series: 'rsfu_transitions_total{kind="webhooks dropped"}', values: 0x14 1}
       - {series: rsfu_certificate_expiry_timestamp_seconds, values: 1123200x15}
       - {series: rsfu_failed_reloads, values: 1x15}
-      - {series: 'rsfu_transitions_total{kind="webhook failed"}', values: 0+1x15}
+      - {series: 'rsfu_transitions_total{kind="webhook failed"}', values: 0x14 1}
       - {series: 'etcd_mvcc_db_total_size_in_bytes{job="rsfu-store"}', values: 71x15}
       - {series: 'etcd_server_quota_backend_bytes{job="rsfu-store"}', values: 100x15}
     promql_expr_test:
@@ -66,7 +66,7 @@ tests:
           - {labels: '{alertname="RsfuStoreSlow"}', value: 1}
           - {labels: '{alertname="RsfuStoreFilling"}', value: 1}
           - {labels: '{alertname="RsfuConnectionsLimited"}', value: 1}
-          - {labels: '{alertname="RsfuWebhooksFailing"}', value: 1}
+          - {labels: '{alertname="RsfuWebhookFailed"}', value: 1}
           - {labels: '{alertname="RsfuWebhooksDropped"}', value: 1}
           - {labels: '{alertname="RsfuCertificateExpiring"}', value: 1}
           - {labels: '{alertname="RsfuReloadFailing"}', value: 1}

@@ -54,6 +54,7 @@ func (m *Metrics) createSeries() {
 		m.claims.WithLabelValues(string(reason))
 	}
 	m.transitions.WithLabelValues(string(owner.TransitionSessionEnded), string(protocol.CodeSessionExpired))
+	m.transitions.WithLabelValues(string(owner.TransitionWebhookFailed), "")
 	m.transitions.WithLabelValues(string(owner.TransitionWebhooksDropped), "")
 	for _, operation := range []string{operationClaim, operationCommit, operationRenewal} {
 		m.storeErrors.WithLabelValues(operation)

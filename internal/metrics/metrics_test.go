@@ -40,6 +40,13 @@ func TestAlertsDashboardAndDocsNameOnlyExistingMetrics(t *testing.T) {
 	}
 }
 
+// PromQL's increase misses the increment that creates a series.
+func TestTransitionsWithAnAlertStartAtZero(t *testing.T) {
+	for _, kind := range []string{"webhook failed", "webhooks dropped"} {
+		assert.Contains(t, scrapeMetrics(newMetrics()), `rsfu_transitions_total{kind="`+kind+`",reason=""} 0`)
+	}
+}
+
 func TestEveryMetricIsDocumented(t *testing.T) {
 	documented := readMetricNames(t, "docs/monitoring.md")
 	for _, match := range regexp.MustCompile(`# TYPE (rsfu_\w+)`).FindAllStringSubmatch(scrapeMetrics(newMetrics()), -1) {
