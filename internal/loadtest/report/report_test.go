@@ -76,3 +76,15 @@ func TestPlannedRestartIsNotListedAsARestoreTime(t *testing.T) {
 	assert.Regexp(t, `Until move complete.*\s+restart_node +1 +1000.0`, verdict.FormatSummary())
 	assert.NotContains(t, verdict.FormatSummary(), "Restore time")
 }
+
+func TestUnmeasuredNodesHaveNoFigures(t *testing.T) {
+	built := Report{Verdict: NewVerdict(&history.Run{}, &checker.Result{})}
+	for nodeCount, assertFigure := range []assert.ComparisonAssertionFunc{assert.NotContains, assert.Contains} {
+		built.Nodes = make([]NodeUsage, nodeCount)
+		page, err := built.FormatHTML()
+		require.NoError(t, err)
+		assertFigure(t, built.FormatSummary(), "0 takeovers")
+		assertFigure(t, built.FormatSummary(), "nodes 0.0")
+		assertFigure(t, string(page), "Takeovers")
+	}
+}

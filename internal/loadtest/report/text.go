@@ -41,15 +41,25 @@ func (r *Report) FormatSummary() string {
 	writeRow(&text, "packet delay", r.Delay)
 	writeRow(&text, "generator lag", r.PacingLag)
 	r.writeCounts(&text)
-	fmt.Fprintf(&text, "%d faults, %d takeovers, %d handovers, %d rebalances, %d stale writes refused\n",
-		r.FaultsInjected, r.Takeovers, r.Handovers, r.Rebalances, r.StaleWritesRefused)
-	fmt.Fprintf(&text, "CPU-s in %.0f s: nodes %.1f, store %.1f, clients %.1f (in %d MiB); %.0f packets per node CPU-s\n",
-		r.MeasuredSeconds, r.NodeCPUSeconds, r.StoreCPUSeconds, r.ClientCPUSeconds, r.ClientRSSBytes/bytesPerMiB, r.PacketsPerNodeCPUSecond)
+	r.writeUsage(&text)
 	for _, warning := range r.Warnings {
 		fmt.Fprintf(&text, "Warning: %s\n", warning)
 	}
 	r.writeConclusion(&text)
 	return text.String()
+}
+
+// writeUsage omits the figures of nodes and store if the run did not start them, and so could not measure them.
+func (r *Report) writeUsage(text *strings.Builder) {
+	clientUsage := fmt.Sprintf("clients %.1f (in %d MiB)", r.ClientCPUSeconds, r.ClientRSSBytes/bytesPerMiB)
+	if len(r.Nodes) == 0 {
+		fmt.Fprintf(text, "%d faults\nCPU-s in %.0f s: %s\n", r.FaultsInjected, r.MeasuredSeconds, clientUsage)
+		return
+	}
+	fmt.Fprintf(text, "%d faults, %d takeovers, %d handovers, %d rebalances, %d stale writes refused\n",
+		r.FaultsInjected, r.Takeovers, r.Handovers, r.Rebalances, r.StaleWritesRefused)
+	fmt.Fprintf(text, "CPU-s in %.0f s: nodes %.1f, store %.1f, %s; %.0f packets per node CPU-s\n",
+		r.MeasuredSeconds, r.NodeCPUSeconds, r.StoreCPUSeconds, clientUsage, r.PacketsPerNodeCPUSecond)
 }
 
 // FormatLine returns the restore times, losses and violations in one line.
