@@ -1,14 +1,17 @@
 package forward
 
 import (
+	"bytes"
 	"io"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/transport"
 	"github.com/wovenleaf/rsfu/internal/udp"
 )
 
@@ -83,4 +86,53 @@ func TestUnauthenticatedConnectionsGetNothingAndAreClosed(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, received)
 	}
+}
+
+// heldDatagram is an outgoing datagram that a test delivers later.
+type heldDatagram struct {
+	socket net.Conn
+	data   []byte
+}
+
+// A stalled server reads its sockets in any order, so a client's first socket can be heard after its second.
+func TestDelayedPacketsOfAReplacedSocketDoNotMoveTheTransportBack(t *testing.T) {
+	t.Parallel()
+	room := startRoom(t)
+	publisher, subscriber := room.startTrack(microphone)
+	var held []heldDatagram
+	var hasHeldCheck atomic.Bool
+	publisher.setFilter(func(socket net.Conn, isOutgoing bool, datagram []byte) bool {
+		if !isOutgoing || len(held) > 0 && held[0].socket != socket {
+			return false
+		}
+		held = append(held, heldDatagram{socket, bytes.Clone(datagram)})
+		hasHeldCheck.CompareAndSwap(false, transport.Classify(datagram) == transport.STUN)
+		return true
+	})
+	waitUntil(t, "a check is held", hasHeldCheck.Load)
+	publisher.sendPacket(true)
+	publisher.conn.Rebind()
+	room.waitForStats("the address changes", func(s Stats) bool { return s.AddressChanges == 1 })
+	publisher.setFilter(nil)
+
+	time.Sleep(time.Second) // exceeds the hold-down of a deselected address
+	for _, datagram := range held {
+		_, err := datagram.socket.Write(datagram.data)
+		require.NoError(t, err)
+	}
+	subscriber.waitForPackets(2)
+	require.EqualValues(t, 1, room.engine.Stats().AddressChanges)
+}
+
+func TestReplacedSocketIsReadUntilTheServerAnswersTheNewOne(t *testing.T) {
+	t.Parallel()
+	room := startRoom(t)
+	publisher, subscriber := room.startTrack(microphone)
+	subscriber.setFilter(func(_ net.Conn, isOutgoing bool, _ []byte) bool { return isOutgoing })
+	subscriber.conn.Rebind()
+
+	for start := time.Now(); time.Since(start) < consentTimeout*2/3; time.Sleep(100 * time.Millisecond) {
+		publisher.sendPacket(true)
+	}
+	subscriber.waitForPackets(publisher.sentCount)
 }

@@ -137,7 +137,7 @@ func TestCredentialChangeKeepsDTLS(t *testing.T) {
 	publisher, subscriber := room.startTrack(camera)
 	socket := room.dialWorker()
 	sendCheck := func(localUfrag string, server sdp.Endpoint) {
-		request, err := transport.NewChecker(sdp.Endpoint{Ufrag: localUfrag}, server).BuildRequest(time.Now())
+		request, err := transport.NewChecker(sdp.Endpoint{Ufrag: localUfrag}, server, 1).BuildRequest(time.Now())
 		require.NoError(t, err)
 		writeDatagram(t, socket, request)
 	}

@@ -26,9 +26,11 @@ const (
 	rebindTimeout = 2 * time.Second
 	// redialInterval is the time from a failed dial to the next one.
 	redialInterval = 50 * time.Millisecond
-	// replacedSocketLifetime is how long a replaced socket is still read. If the old address works
-	// after all, it receives what the server sent before it saw the new one.
+	// replacedSocketLifetime is how long the replaced sockets are read after the server has answered the new
+	// one. If an old address works after all, it receives what the server sent before that.
 	replacedSocketLifetime = 3 * time.Second
+	// maxReplacedSocketCount covers a server that is silent until failureTimeout.
+	maxReplacedSocketCount = 7
 	// readBufferBytes holds what a member of a 40-person room receives during a process stall of 2 s.
 	readBufferBytes = 4 << 20
 )
@@ -40,6 +42,10 @@ type path struct {
 	// closeSocket closes socket, which the end of the Conn does too.
 	closeSocket context.CancelFunc
 	boundAt     time.Time
+	// closeReplaced has the closeSocket of each earlier socket to which the server may still send, oldest first.
+	closeReplaced []context.CancelFunc
+	// socketCount numbers the nomination of socket.
+	socketCount uint32
 	// dialAt is when a new socket is due regardless of silence, or zero.
 	dialAt time.Time
 	// candidateIndex is the remote candidate of socket, which isTCP tells apart from the UDP one.
@@ -49,6 +55,7 @@ type path struct {
 	searchAt time.Time
 	buffer   []byte
 
+	// checker belongs to socket, so that a late response on a replaced socket does not validate it.
 	checker      *transport.Checker
 	checkAt      time.Time
 	checkTimeout time.Duration
@@ -61,7 +68,7 @@ type path struct {
 func newPath(config Config) path {
 	return path{
 		dialAt: time.Now(), searchAt: time.Now().Add(searchTimeout), buffer: make([]byte, 0, udp.MaxDatagramBytes),
-		checker: transport.NewChecker(config.Local, config.Remote), checkTimeout: checkTimeoutMargin,
+		checker: transport.NewChecker(config.Local, config.Remote, 0), checkTimeout: checkTimeoutMargin,
 	}
 }
 
@@ -128,8 +135,14 @@ func (c *Conn) replaceSocket(ctx context.Context, socket net.Conn) {
 	_, p.isTCP = socket.(*icetcp.Conn)
 	p.isValidated, p.searchAt = false, now.Add(searchTimeout)
 	if p.socket != nil {
-		time.AfterFunc(replacedSocketLifetime, p.closeSocket)
+		p.closeReplaced = append(p.closeReplaced, p.closeSocket)
 	}
+	if len(p.closeReplaced) > maxReplacedSocketCount {
+		p.closeReplaced[0]()
+		p.closeReplaced = p.closeReplaced[1:]
+	}
+	p.socketCount++
+	p.checker = transport.NewChecker(c.config.Local, c.config.Remote, p.socketCount)
 	p.socket, p.boundAt, p.checkAt, p.checkTimeout = socket, now, now, checkTimeoutMargin
 	ctx, p.closeSocket = context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
@@ -182,6 +195,10 @@ func (c *Conn) receiveSTUN(datagram []byte) {
 	if err != nil {
 		return
 	}
+	for _, closeSocket := range p.closeReplaced {
+		time.AfterFunc(replacedSocketLifetime, closeSocket)
+	}
+	p.closeReplaced = nil
 	if p.extension = 0; c.isIdle() {
 		p.extension = idleExtension
 	}

@@ -67,7 +67,7 @@ func (c *Conn) probeSocket(ctx context.Context, socket net.Conn, network string)
 	if network == "tcp" {
 		retryInterval = probeTimeout // A read that times out loses the framing.
 	}
-	prober, buffer := transport.NewProber(c.config.Local, c.config.Remote), make([]byte, udp.MaxDatagramBytes)
+	prober, buffer := transport.NewChecker(c.config.Local, c.config.Remote, 0), make([]byte, udp.MaxDatagramBytes)
 	for range probeTimeout / retryInterval {
 		request, err := prober.BuildRequest(time.Now())
 		if err != nil || ctx.Err() != nil || socket.SetReadDeadline(time.Now().Add(retryInterval)) != nil {

@@ -33,26 +33,22 @@ type pendingCheck struct {
 	sentAt time.Time
 }
 
-// NewChecker returns a Checker for the ICE credentials of local and remote, whose requests nominate their path.
-func NewChecker(local, remote sdp.Endpoint) *Checker {
-	checker := NewProber(local, remote)
-	// MESSAGE-INTEGRITY and FINGERPRINT must be last.
-	checker.attributes = slices.Insert[[]stun.Setter, stun.Setter](checker.attributes, len(checker.attributes)-2, stun.RawAttribute{Type: stun.AttrUseCandidate})
-	return checker
-}
-
-// NewProber returns a Checker whose requests do not take the server away from a working path.
-func NewProber(local, remote sdp.Endpoint) *Checker {
-	integrity := stun.NewShortTermIntegrity(remote.Password)
-	return &Checker{integrity: integrity, attributes: []stun.Setter{
+// NewChecker returns a Checker for the ICE credentials of local and remote. Its requests nominate their path
+// over every path with a lower nomination. With a nomination of 0, they only test the path.
+func NewChecker(local, remote sdp.Endpoint, nomination uint32) *Checker {
+	attributes := []stun.Setter{
 		stun.BindingRequest,
 		stun.TransactionID,
 		stun.NewUsername(remote.Ufrag + ":" + local.Ufrag),
 		stun.RawAttribute{Type: stun.AttrICEControlling, Value: binary.BigEndian.AppendUint64(nil, rand.Uint64())},
 		stun.RawAttribute{Type: stun.AttrPriority, Value: binary.BigEndian.AppendUint32(nil, checkPriority)},
-		integrity,
-		stun.Fingerprint,
-	}}
+	}
+	if nomination != 0 {
+		attributes = append(attributes, stun.RawAttribute{Type: stun.AttrUseCandidate},
+			stun.RawAttribute{Type: nominationAttribute, Value: binary.BigEndian.AppendUint32(nil, nomination)})
+	}
+	integrity := stun.NewShortTermIntegrity(remote.Password)
+	return &Checker{integrity: integrity, attributes: append(attributes, integrity, stun.Fingerprint)}
 }
 
 // BuildRequest returns a binding request, which is valid until the next call of any method.

@@ -23,7 +23,7 @@ func createAddress(port uint16) netip.AddrPort {
 }
 
 func TestCheckIsAuthenticatedInBothDirections(t *testing.T) {
-	checker := NewChecker(clientEndpoint, serverEndpoint)
+	checker := NewChecker(clientEndpoint, serverEndpoint, 1)
 	request, err := checker.BuildRequest(startTime)
 	require.NoError(t, err)
 	require.Equal(t, STUN, Classify(request))
@@ -38,7 +38,7 @@ func TestCheckIsAuthenticatedInBothDirections(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, check.isNomination)
 
-	_, err = NewChecker(clientEndpoint, clientEndpoint).ReceiveResponse(startTime, response)
+	_, err = NewChecker(clientEndpoint, clientEndpoint, 1).ReceiveResponse(startTime, response)
 	require.ErrorIs(t, err, ErrUnauthenticated)
 	roundTripTime, err := checker.ReceiveResponse(startTime.Add(time.Second), response)
 	require.NoError(t, err)
@@ -66,6 +66,27 @@ func TestPathSelection(t *testing.T) {
 	require.Equal(t, moved, path.ReceiveCheck(now, other, Check{id: transactionID{5}}), "check while the selected address is silent")
 }
 
+func TestPathFollowsTheHighestNomination(t *testing.T) {
+	var path Path[netip.AddrPort]
+	first, second, third, rebound, probed := createAddress(1), createAddress(2), createAddress(3), createAddress(4), createAddress(5)
+	now, checkCount := startTime, byte(0)
+	sendCheck := func(source netip.AddrPort, nomination uint32) (isMoved bool) {
+		checkCount++
+		return path.ReceiveCheck(now, source, Check{id: transactionID{checkCount}, isNomination: nomination != 0, nomination: nomination}).Moved
+	}
+
+	require.True(t, sendCheck(first, 1))
+	require.True(t, sendCheck(third, 3))
+	now = now.Add(2 * selectionTimeout)
+	require.False(t, sendCheck(first, 1), "delayed check")
+	require.False(t, path.ReceiveMedia(now, first).Moved, "delayed media")
+	require.False(t, sendCheck(probed, 0), "probe while the selected address is silent")
+	require.True(t, path.ReceiveMedia(now, second).Moved, "delayed media of a socket whose check was lost")
+	require.False(t, sendCheck(second, 2))
+	require.True(t, path.ReceiveMedia(now, third).Moved, "return without a hold-down")
+	require.True(t, path.ReceiveMedia(now, rebound).Moved, "rebinding by a NAT")
+}
+
 func TestPathEvictsOldestAddress(t *testing.T) {
 	var path Path[netip.AddrPort]
 	for port := range uint16(maxAddressCount) {
@@ -76,7 +97,7 @@ func TestPathEvictsOldestAddress(t *testing.T) {
 }
 
 func FuzzSTUN(f *testing.F) {
-	checker := NewChecker(clientEndpoint, serverEndpoint)
+	checker := NewChecker(clientEndpoint, serverEndpoint, 1)
 	request, err := checker.BuildRequest(startTime)
 	require.NoError(f, err)
 	const fingerprintBytes = 8

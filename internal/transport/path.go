@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -19,20 +20,25 @@ const (
 
 // Path selects the client address to which the server sends. The zero value has no address.
 //
-// It follows the newest authenticated packet, except for a replayed check, a packet from an address
-// that was deselected within addressHoldDown, and a check without USE-CANDIDATE while the selected
-// address is in use: full ICE agents send those on their backup pairs.
+// It follows the newest authenticated packet, except for:
+//   - a replayed check;
+//   - a packet from an address whose nomination the client has superseded, however late it arrives;
+//   - a packet from an address that was deselected within addressHoldDown, for clients that do not number nominations;
+//   - a check without USE-CANDIDATE while the selected address is in use: full ICE agents send those on their backup pairs.
 type Path[Address comparable] struct {
-	selected Address
+	selected pathAddress[Address]
 	// receivedAt is the time of the last packet from selected.
 	receivedAt time.Time
 	// alternates are the other authenticated addresses, oldest first.
-	alternates   []alternate[Address]
+	alternates   []pathAddress[Address]
 	recentChecks []transactionID
 }
 
-type alternate[Address comparable] struct {
-	address      Address
+type pathAddress[Address comparable] struct {
+	address Address
+	// nomination is that of the address's last numbered check. An address that media has introduced, as after
+	// a NAT's rebinding, starts with that of the selected one.
+	nomination   uint32
 	deselectedAt time.Time
 }
 
@@ -51,7 +57,7 @@ func (p *Path[Address]) Addresses() []Address {
 	if p.receivedAt.IsZero() {
 		return nil
 	}
-	addresses := []Address{p.selected}
+	addresses := []Address{p.selected.address}
 	for _, alternate := range p.alternates {
 		addresses = append(addresses, alternate.address)
 	}
@@ -64,32 +70,48 @@ func (p *Path[Address]) ReceiveCheck(now time.Time, source Address, check Check)
 		return PathUpdate[Address]{}
 	}
 	p.recentChecks = appendBounded(p.recentChecks, check.id, rememberedCheckCount)
-	return p.receivePacket(now, source, check.isNomination || now.Sub(p.receivedAt) > selectionTimeout)
+	sender, evicted := p.addAddress(source, check.nomination)
+	sender.nomination = cmp.Or(check.nomination, sender.nomination)
+	isMoved := p.receivePacket(now, *sender, check.isNomination || now.Sub(p.receivedAt) > selectionTimeout)
+	return PathUpdate[Address]{Accepted: true, Moved: isMoved, Evicted: evicted}
 }
 
 // ReceiveMedia records an authenticated SRTP or SRTCP packet that is the newest of its SSRC.
 func (p *Path[Address]) ReceiveMedia(now time.Time, source Address) PathUpdate[Address] {
-	return p.receivePacket(now, source, true)
+	sender, evicted := p.addAddress(source, p.selected.nomination)
+	return PathUpdate[Address]{Accepted: true, Moved: p.receivePacket(now, *sender, true), Evicted: evicted}
 }
 
-func (p *Path[Address]) receivePacket(now time.Time, source Address, maySelect bool) PathUpdate[Address] {
-	update := PathUpdate[Address]{Accepted: true}
-	if source == p.selected || p.receivedAt.IsZero() {
-		update.Moved = source != p.selected
-		p.selected, p.receivedAt = source, now
-		return update
+// addAddress returns the entry of source, which it creates with nomination if there is none.
+func (p *Path[Address]) addAddress(source Address, nomination uint32) (entry *pathAddress[Address], evicted Address) {
+	if p.receivedAt.IsZero() {
+		p.selected = pathAddress[Address]{address: source, nomination: nomination}
 	}
-	i := slices.IndexFunc(p.alternates, func(a alternate[Address]) bool { return a.address == source })
-	if i < 0 {
-		if len(p.alternates) == maxAddressCount-1 {
-			update.Evicted = p.alternates[0].address
-		}
-		p.alternates = appendBounded(p.alternates, alternate[Address]{address: source}, maxAddressCount-1)
-		i = len(p.alternates) - 1
+	if source == p.selected.address {
+		return &p.selected, evicted
 	}
-	if maySelect && now.Sub(p.alternates[i].deselectedAt) >= addressHoldDown {
-		p.alternates = append(slices.Delete(p.alternates, i, i+1), alternate[Address]{p.selected, now})
-		p.selected, p.receivedAt, update.Moved = source, now, true
+	if i := slices.IndexFunc(p.alternates, func(a pathAddress[Address]) bool { return a.address == source }); i >= 0 {
+		return &p.alternates[i], evicted
 	}
-	return update
+	if len(p.alternates) == maxAddressCount-1 {
+		evicted = p.alternates[0].address
+	}
+	p.alternates = appendBounded(p.alternates, pathAddress[Address]{address: source, nomination: nomination}, maxAddressCount-1)
+	return &p.alternates[len(p.alternates)-1], evicted
+}
+
+func (p *Path[Address]) receivePacket(now time.Time, sender pathAddress[Address], maySelect bool) (isMoved bool) {
+	switch {
+	case sender.address == p.selected.address:
+		isMoved = p.receivedAt.IsZero()
+	case sender.nomination > p.selected.nomination,
+		sender.nomination == p.selected.nomination && maySelect && now.Sub(sender.deselectedAt) >= addressHoldDown:
+		p.selected.deselectedAt = now
+		p.alternates = append(slices.DeleteFunc(p.alternates, func(a pathAddress[Address]) bool { return a.address == sender.address }), p.selected)
+		p.selected, isMoved = sender, true
+	default:
+		return false
+	}
+	p.receivedAt = now
+	return isMoved
 }

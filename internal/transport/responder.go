@@ -2,10 +2,14 @@ package transport
 
 import (
 	"bytes"
+	"encoding/binary"
 	"net/netip"
 
 	"github.com/pion/stun/v4"
 )
+
+// nominationAttribute is NOMINATION of draft-thatcher-ice-renomination, with the number that libwebrtc and pion use.
+const nominationAttribute stun.AttrType = 0xC001
 
 type transactionID = [stun.TransactionIDSize]byte
 
@@ -14,6 +18,8 @@ type Check struct {
 	id transactionID
 	// isNomination is true if the check has the USE-CANDIDATE attribute.
 	isNomination bool
+	// nomination is the value of the NOMINATION attribute, or 0 if there is none.
+	nomination uint32
 }
 
 // Responder is the ICE-lite side of connectivity checks. It holds only buffers, so one Responder
@@ -43,6 +49,9 @@ func (r *Responder) AnswerRequest(localPassword string, source netip.AddrPort) (
 		return Check{}, nil, ErrUnauthenticated
 	}
 	check = Check{id: r.request.TransactionID, isNomination: r.request.Contains(stun.AttrUseCandidate)}
+	if attribute, _ := r.request.Attributes.Get(nominationAttribute); len(attribute.Value) == 4 {
+		check.nomination = binary.BigEndian.Uint32(attribute.Value)
+	}
 	mappedAddress := &stun.XORMappedAddress{IP: source.Addr().AsSlice(), Port: int(source.Port())}
 	err = r.response.Build(stun.BindingSuccess, stun.NewTransactionIDSetter(check.id), mappedAddress, integrity, stun.Fingerprint)
 	return check, r.response.Raw, err
