@@ -177,22 +177,23 @@ func TestScreensPrecedeRecentSpeakersAndPlayingStreamsAreKept(t *testing.T) {
 func TestShedderIgnoresAStallAndRecovers(t *testing.T) {
 	var shedder Shedder
 	now := startTime
-	runBatches := func(count int, delay time.Duration) {
+	runBatches := func(count int, delay time.Duration) (wasSaturated bool) {
 		for range count {
 			now = now.Add(delay)
-			shedder.RecordBatch(now, delay)
+			wasSaturated = shedder.RecordBatch(now, delay) || wasSaturated
 		}
+		return wasSaturated
 	}
-	runBatches(1, 5*time.Second)
-	runBatches(400, 6*time.Millisecond)
+	require.False(t, runBatches(1, 5*time.Second))
+	require.False(t, runBatches(400, 6*time.Millisecond))
 	require.False(t, shedder.IsShedding())
-	runBatches(25, 100*time.Millisecond)
+	require.True(t, runBatches(25, 100*time.Millisecond))
 	require.Less(t, shedder.LimitCount(24), 15)
 	require.False(t, shedder.IsTooLate(time.Second))
 	runBatches(10, time.Second)
 	require.Zero(t, shedder.LimitCount(24))
 	require.True(t, shedder.IsTooLate(time.Second))
-	runBatches(4000, 6*time.Millisecond)
+	require.False(t, runBatches(4000, 6*time.Millisecond), "a recovering room must not keep new rooms out")
 	require.Equal(t, 24, shedder.LimitCount(24))
 }
 

@@ -30,14 +30,15 @@ type Shedder struct {
 	minDelay     time.Duration
 }
 
-// RecordBatch takes the time that the oldest packet of a batch has spent in the server.
-func (s *Shedder) RecordBatch(now time.Time, delay time.Duration) {
+// RecordBatch takes the time that the oldest packet of a batch has spent in the server. It reports whether
+// the batch has ended a period in which the room was too slow to play more video than it does.
+func (s *Shedder) RecordBatch(now time.Time, delay time.Duration) (isSaturated bool) {
 	if s.batchCount++; s.batchCount == 1 {
 		s.periodEndsAt, s.minDelay = now.Add(shedPeriod), delay
 	}
 	s.minDelay = min(s.minDelay, delay)
 	if s.batchCount < minShedBatchCount || now.Before(s.periodEndsAt) {
-		return
+		return false
 	}
 	s.batchCount = 0
 	switch {
@@ -47,7 +48,9 @@ func (s *Shedder) RecordBatch(now time.Time, delay time.Duration) {
 		s.shedShare = 1 - (1-s.shedShare)*shedFactor
 	case s.minDelay < maxBatchDelay/2:
 		s.shedShare = max(s.shedShare-recoveryStep, 0)
+		return false
 	}
+	return s.IsShedding()
 }
 
 // IsTooLate reports whether a packet that has spent delay in the server is to be dropped. That keeps a

@@ -17,16 +17,16 @@ const (
 // overloadMonitor measures the engine's load between calls of IsOverloaded.
 type overloadMonitor struct {
 	// busyTime is the sum over the workers, in nanoseconds.
-	busyTime     atomic.Int64
-	hasShedVideo atomic.Bool
+	busyTime         atomic.Int64
+	hasSaturatedRoom atomic.Bool
 
 	mutex        sync.Mutex
 	measuredAt   time.Time
 	isOverloaded bool
 }
 
-// IsOverloaded reports whether the workers were nearly saturated, or a room shed video, in the last
-// period between calls. The caller polls it.
+// IsOverloaded reports whether the workers were nearly saturated, or a room's packets waited too long for them,
+// in the last period between calls. The caller polls it.
 func (e *Engine) IsOverloaded() bool {
 	return e.overload.update(time.Now(), e.config.MaxWorkerCount)
 }
@@ -36,7 +36,7 @@ func (m *overloadMonitor) update(now time.Time, workerCount int) (isOverloaded b
 	defer m.mutex.Unlock()
 	if elapsed := now.Sub(m.measuredAt); elapsed >= minUtilizationPeriod {
 		utilization := float64(m.busyTime.Swap(0)) / float64(elapsed) / float64(workerCount)
-		m.measuredAt, m.isOverloaded = now, m.hasShedVideo.Swap(false) || utilization > maxUtilization
+		m.measuredAt, m.isOverloaded = now, m.hasSaturatedRoom.Swap(false) || utilization > maxUtilization
 	}
 	return m.isOverloaded
 }

@@ -169,9 +169,8 @@ func (r *Room) recordDelay(batch *inputBatch) {
 	if len(batch.datagrams) == 0 {
 		return
 	}
-	now, shedder := time.Now(), &r.router.shedder
-	if shedder.RecordBatch(now, now.Sub(batch.datagrams[0].arrivedAt)); shedder.IsShedding() {
-		r.engine.overload.hasShedVideo.Store(true)
+	if now := time.Now(); r.router.shedder.RecordBatch(now, now.Sub(batch.datagrams[0].arrivedAt)) {
+		r.engine.overload.hasSaturatedRoom.Store(true)
 	}
 }
 
