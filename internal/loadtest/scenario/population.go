@@ -29,6 +29,8 @@ type Participant struct {
 	// Offset delays its join from the group's start, and its leave from the group's end. It
 	// includes the start of its wave.
 	Offset time.Duration
+	// ConcurrentShare is the largest fraction of its group's waves that is present at one time.
+	ConcurrentShare float64
 	// ChangesPerMinute is the group's rate, weighted by the room's Zipf rank.
 	ChangesPerMinute float64
 	// IsObserver marks a participant that only reads the roster.
@@ -67,6 +69,14 @@ func (s *Scenario) countWaves(group *Group) int {
 	return 1 + int((s.Duration-*group.StartAt-1)/group.RepeatEvery)
 }
 
+func (s *Scenario) computeConcurrentShare(group *Group) float64 {
+	waveCount := s.countWaves(group)
+	if waveCount == 1 || group.EndAt == nil {
+		return 1
+	}
+	return min(math.Ceil(float64(*group.EndAt+group.JoinOver-*group.StartAt)/float64(group.RepeatEvery))/float64(waveCount), 1)
+}
+
 func (s *Scenario) countMaxParticipants(group *Group) int {
 	return s.countWaves(group) * group.RoomCount * group.MaxSize
 }
@@ -81,6 +91,7 @@ func (s *Scenario) expandWave(group *Group, waveIndex int, random *rand.Rand) (p
 			participants = append(participants, Participant{
 				Group: group, Room: s.RoomPrefix + room, Identity: fmt.Sprintf("%s.user-%d", room, index),
 				ChangesPerMinute: group.ChangesPerMinute * weight, Offset: time.Duration(waveIndex) * group.RepeatEvery,
+				ConcurrentShare: s.computeConcurrentShare(group),
 			})
 		}
 	}

@@ -27,13 +27,15 @@ const (
 
 // share is a set of rooms with their expected load.
 type share struct {
-	rooms       []string
-	clientCount int
-	packetRate  float64
+	rooms            []string
+	participantCount int
+	// clientCount and packetRate are those at one time.
+	clientCount, packetRate float64
 }
 
 func (s *share) add(other share) {
 	s.rooms = append(s.rooms, other.rooms...)
+	s.participantCount += other.participantCount
 	s.clientCount += other.clientCount
 	s.packetRate += other.packetRate
 }
@@ -52,10 +54,10 @@ func assignRooms(participants []scenario.Participant, options Options, coreCount
 		total.add(room)
 	}
 	// The margin of one room guarantees that each room finds a worker with space for it.
-	minCount := int(math.Ceil(float64(total.clientCount) / (maxClients - protocol.MaxParticipants)))
+	minCount := int(math.Ceil(total.clientCount / (maxClients - protocol.MaxParticipants)))
 	workerCount := cmp.Or(options.Count, max(minCount, min(int(math.Ceil(total.packetRate/targetPacketRate)), coreCount/minCoreCount, maxCount)))
 	if workerCount < minCount || workerCount > maxCount {
-		return nil, fmt.Errorf("worker count is %d, expected %d to %d for %d clients", workerCount, minCount, maxCount, total.clientCount)
+		return nil, fmt.Errorf("worker count is %d, expected %d to %d for %.0f clients", workerCount, minCount, maxCount, total.clientCount)
 	}
 	shares := make([]share, min(workerCount, len(rooms)))
 	for _, room := range rooms {
@@ -85,7 +87,9 @@ func estimateRoomLoads(participants []scenario.Participant) (rooms []share) {
 		if index == 0 || p.Room != participants[index-1].Room {
 			rooms = append(rooms, share{rooms: []string{p.Room}})
 		}
-		rooms[len(rooms)-1].add(share{clientCount: 1, packetRate: estimatePacketRate(p, sizes[p.Room])})
+		rooms[len(rooms)-1].add(share{
+			participantCount: 1, clientCount: p.ConcurrentShare, packetRate: p.ConcurrentShare * estimatePacketRate(p, sizes[p.Room]),
+		})
 	}
 	return rooms
 }

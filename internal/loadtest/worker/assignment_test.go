@@ -33,11 +33,12 @@ func TestRoomsAreAssignedOnceAndBalancedByPacketRate(t *testing.T) {
 
 func TestDefaultWorkerCountFollowsLoadAndCores(t *testing.T) {
 	for groups, expectedCount := range map[string]int{
-		"{size: 3, publish: {audio: 1}}":              1,
-		"{size: 90, publish: {audio: 1}}":             1,
-		"{count: 10, size: 10, publish: {audio: 1}}":  3,
-		"{count: 200, size: 10, publish: {audio: 1}}": 4,
-		"{count: 2000, size: 10}":                     9,
+		"{size: 3, publish: {audio: 1}}":                                    1,
+		"{size: 90, publish: {audio: 1}}":                                   1,
+		"{count: 10, size: 10, publish: {audio: 1}}":                        3,
+		"{count: 200, size: 10, publish: {audio: 1}}":                       4,
+		"{count: 2000, size: 10}":                                           9,
+		"{count: 80, size: 10, start_at: 0s, end_at: 1m, repeat_every: 1m}": 1,
 	} {
 		shares, err := assignRooms(expandParticipants(t, groups), Options{}, 8)
 		require.NoError(t, err)
@@ -50,7 +51,7 @@ func TestDescriptorLimitOverridesBalance(t *testing.T) {
 	shares, err := assignRooms(participants, Options{Count: 2}, 8)
 	require.NoError(t, err)
 	for _, assigned := range shares {
-		assert.LessOrEqual(t, assigned.clientCount, maxClients)
+		assert.LessOrEqual(t, assigned.participantCount, maxClients)
 	}
 	_, err = assignRooms(participants, Options{Count: 1}, 8)
 	assert.EqualError(t, err, "worker count is 1, expected 2 to 256 for 4090 clients")
@@ -64,7 +65,7 @@ func TestShardsPartitionTheRoomsEvenly(t *testing.T) {
 		require.NoError(t, options.Shard.UnmarshalText([]byte(text)))
 		shares, err := assignRooms(participants, options, 8)
 		require.NoError(t, err)
-		assert.Equal(t, 40, shares[0].clientCount)
+		assert.Equal(t, 40, shares[0].participantCount)
 		for _, room := range shares[0].rooms {
 			isAssigned[room] = true
 		}

@@ -72,7 +72,7 @@ func (p *Pool) DescribeLoad() string {
 	for _, assigned := range p.shares {
 		total.add(assigned)
 	}
-	return fmt.Sprintf("%d participants in %d rooms (worker processes: %d)", total.clientCount, len(total.rooms), len(p.processes))
+	return fmt.Sprintf("%d participants in %d rooms (worker processes: %d)", total.participantCount, len(total.rooms), len(p.processes))
 }
 
 // CheckExits returns an error if a worker has exited.
