@@ -1,6 +1,9 @@
 package protocol
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // ErrorCode is the machine-readable cause of an Error or of the end of a session.
 type ErrorCode string
@@ -9,6 +12,8 @@ type ErrorCode string
 const (
 	// CodeRetry means that the outcome is unknown: send the same Hello or request id again.
 	CodeRetry ErrorCode = "retry"
+	// CodeNoCapacity refuses the first join of a room. The other nodes would too, so the client waits before it tries any.
+	CodeNoCapacity ErrorCode = "no_capacity"
 	// CodeTransportFailed means that the node discarded the transport: resume with a new one.
 	CodeTransportFailed ErrorCode = "transport_failed"
 	// CodeOtherStore refuses a Hello whose StoreID is from a node with the same cluster key and another store.
@@ -68,5 +73,5 @@ func (e *Error) Error() string {
 
 // IsFinal reports whether repeating the operation is pointless.
 func (e *Error) IsFinal() bool {
-	return e.Code != CodeRetry && e.Code != CodeTransportFailed && e.Code != CodeOtherStore && e.Code != CodeOtherCluster
+	return !slices.Contains([]ErrorCode{CodeRetry, CodeNoCapacity, CodeTransportFailed, CodeOtherStore, CodeOtherCluster}, e.Code)
 }

@@ -12,8 +12,10 @@ import (
 const (
 	// dialTimeout allows four round trips of 700 ms, for DNS, TCP, TLS and the upgrade.
 	dialTimeout = 3 * time.Second
-	// helloTimeout is three heartbeats of a node that holds the Hello.
-	helloTimeout = 1500 * time.Millisecond
+	// minHelloTimeout is three heartbeats of a node that holds the Hello. Once it has passed in a search,
+	// maxHelloTimeout applies, so that an overloaded node does not welcome only connections that have closed.
+	minHelloTimeout = 1500 * time.Millisecond
+	maxHelloTimeout = 5 * time.Second
 )
 
 // attempt is a connection that has not been welcomed.
@@ -96,9 +98,16 @@ func (c *Client) failAttempt(failed *attempt) {
 }
 
 func (c *Client) expireAttempts() {
+	helloTimeout := c.search.helloTimeout
 	c.closeAttempts(func(attempt *attempt) bool {
 		silence := c.uptime - attempt.receivedAt
-		return silence >= dialTimeout || attempt.sentHello() && silence >= helloTimeout
+		if !attempt.sentHello() {
+			return silence >= dialTimeout
+		}
+		if silence >= helloTimeout {
+			c.search.helloTimeout = maxHelloTimeout
+		}
+		return silence >= helloTimeout
 	})
 }
 
@@ -155,6 +164,8 @@ func (c *Client) handleAttemptMessage(attempt *attempt, message protocol.ServerM
 		c.followRedirect(*message.Redirect)
 	case message.Welcome != nil && c.canAcceptWelcome(attempt, message):
 		c.acceptWelcome(attempt, message.Epoch, *message.Welcome)
+	case message.Error != nil && message.Error.Code == protocol.CodeNoCapacity:
+		c.postponeSearch()
 	case message.Welcome != nil, message.Error != nil:
 		c.failAttempt(attempt)
 	}

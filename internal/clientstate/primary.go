@@ -164,7 +164,9 @@ func (c *Client) sendPingIfDue() {
 	ping := protocol.Ping{StandbyURL: c.getReadyStandbyURL(), MediaReady: c.isPreparedForHandover()}
 	if ping != c.primary.reported || c.uptime >= c.primary.nextPingAt {
 		c.primary.reported, c.primary.nextPingAt = ping, c.uptime+protocol.PingInterval
-		ping.Sequence = c.roster.Sequence
+		if len(c.attempts) == 0 { // Otherwise the owner could trim the events that a pending Hello asks for.
+			ping.Sequence = c.roster.Sequence
+		}
 		c.sendOnPrimary(protocol.ClientMessage{Ping: &ping})
 	}
 }

@@ -20,6 +20,9 @@ const (
 	likelyTargetCount = 6
 	// firstRetryDelay doubles with each failure of a node, up to redialInterval.
 	firstRetryDelay = 50 * time.Millisecond
+	// capacityRetryDelay, plus up to twice as much, follows protocol.CodeNoCapacity. Refused joins would
+	// otherwise take the processors from the rooms that a full cluster has.
+	capacityRetryDelay = 1500 * time.Millisecond
 )
 
 // search looks for the room's owner while the client has none that responds and that can commit.
@@ -27,6 +30,8 @@ type search struct {
 	targets []*target
 	// suspects are the incarnations that failed the client, oldest first.
 	suspects []string
+	// helloTimeout is minHelloTimeout or maxHelloTimeout.
+	helloTimeout time.Duration
 }
 
 // target is a node, or a load balancer, to which the search sends Hellos.
@@ -44,7 +49,7 @@ type target struct {
 
 // startSearch schedules the first dials: firstURLs now, and every other known node in waves.
 func (c *Client) startSearch(firstURLs ...string) {
-	c.search = &search{}
+	c.search = &search{helloTimeout: minHelloTimeout}
 	otherURLs := slices.Clone(c.config.URLs)
 	c.config.Random.Shuffle(len(otherURLs), func(i, j int) { otherURLs[i], otherURLs[j] = otherURLs[j], otherURLs[i] })
 	if c.welcome != nil {
@@ -92,7 +97,6 @@ func (s *search) addSuspect(incarnation string) {
 }
 
 func (c *Client) advanceSearch() {
-	c.expireAttempts()
 	if c.isOwnerResponsive() && !c.primary.degraded {
 		c.cancelSearch()
 		return
@@ -109,6 +113,7 @@ func (c *Client) advanceSearch() {
 	default:
 		c.startSearch(c.welcome.Node.URL)
 	}
+	c.expireAttempts()
 	for _, target := range c.search.targets {
 		if c.hasHelloAt(target.url) || c.isOwnerResponsive() && target.url == c.welcome.Node.URL {
 			continue
@@ -159,6 +164,16 @@ func (c *Client) recordFailure(url string) {
 	// With nothing else under way, the next node does not wait for its turn.
 	if index := slices.IndexFunc(c.search.targets, func(target *target) bool { return !target.dialed }); index >= 0 && len(c.attempts) == 0 {
 		c.search.targets[index].nextDialAt = c.uptime
+	}
+}
+
+// postponeSearch starts again with one node, after capacityRetryDelay.
+func (c *Client) postponeSearch() {
+	c.closeAttempts(func(*attempt) bool { return true })
+	c.startSearch()
+	delay := capacityRetryDelay + time.Duration(c.config.Random.Int64N(int64(2*capacityRetryDelay)))
+	for _, target := range c.search.targets {
+		target.nextDialAt += delay
 	}
 }
 

@@ -141,3 +141,43 @@ func TestSessionEndsAfterRepliesOnlyFromAnotherStore(t *testing.T) {
 		require.ErrorContains(t, ended[0].Err, string(protocol.CodeStoreLost))
 	}
 }
+
+func TestJoinThatIsRefusedForCapacityDialsOneNodeEveryFewSeconds(t *testing.T) {
+	f, _ := newLongSeedListFixture(t)
+	f.effects = nil
+	var dialCount int
+	for range time.Minute / tick {
+		dials := filterEffects[clientstate.Dial](f)
+		f.effects, dialCount = nil, dialCount+len(dials)
+		for _, dial := range dials {
+			f.stepClient(buildReceived(dial.Generation, 0, protocol.ServerMessage{Error: &protocol.Error{Code: protocol.CodeNoCapacity}}))
+		}
+		f.advanceTime(tick)
+	}
+	require.InDelta(t, 25, dialCount, 12)
+}
+
+func TestSecondHelloOfASearchWaitsLonger(t *testing.T) {
+	f := newFixture(t)
+	f.stepClient(clientstate.Closed{Generation: joinGeneration})
+	for _, timeout := range []time.Duration{1500 * time.Millisecond, 5 * time.Second} {
+		closed := clientstate.Close{Generation: f.completeDial(ownerURL).Generation}
+		f.effects = nil
+		f.advanceTime(timeout - tick)
+		require.NotContains(t, f.effects, closed)
+		f.advanceTime(tick)
+		require.Contains(t, f.effects, closed)
+	}
+}
+
+func TestHelloToAnOwnerThatRespondsAgainStaysPendingAndHoldsBackConfirmations(t *testing.T) {
+	f := newFixture(t)
+	f.advanceTime(time.Second, buildOwnerHeartbeat())
+	require.Equal(t, &protocol.Ping{Sequence: 1}, f.getLastMessage(joinGeneration).Ping)
+	f.advanceTime(silenceTimeout)
+	hello := f.completeDial(ownerURL)
+
+	f.advanceTime(3*time.Second, buildOwnerHeartbeat())
+	require.NotContains(t, f.effects, clientstate.Close{Generation: hello.Generation})
+	require.Equal(t, &protocol.Ping{}, f.getLastMessage(joinGeneration).Ping)
+}

@@ -54,6 +54,9 @@ func hasSpareCapacity(node *nodeEntry) bool {
 // checkAdmission refuses a new room if the cluster's load would not fit after the failure of one of the
 // active nodes. A single node has no failover to reserve capacity for.
 func (a *Agent) checkAdmission(active []*nodeEntry) *protocol.Error {
+	if len(active) > 0 && !slices.ContainsFunc(active, hasSpareCapacity) {
+		return protocol.Errorf(protocol.CodeNoCapacity, "cluster has no capacity for a new room: every node is full or overloaded")
+	}
 	if len(active) < 2 {
 		return nil
 	}
@@ -75,6 +78,6 @@ func (a *Agent) checkAdmission(active []*nodeEntry) *protocol.Error {
 	if load < capacity-reserve {
 		return nil
 	}
-	return protocol.Errorf(protocol.CodeRetry,
+	return protocol.Errorf(protocol.CodeNoCapacity,
 		"cluster has no capacity for a new room: load is %d, capacity is %d, of which %d is reserved for a node failure", load, capacity, reserve)
 }

@@ -32,7 +32,7 @@ func TestAdmissionReservesCapacityForANodeFailure(t *testing.T) {
 			f.putNode(store.NodeRecord{Node: peerA, Load: test.limit - 1})
 			require.Nil(t, f.getLastMessage(f.sendJoin("admitted", "")).Error)
 			f.putNode(store.NodeRecord{Node: peerA, Load: test.limit})
-			f.requireError(f.sendJoin("refused", ""), protocol.CodeRetry)
+			f.requireError(f.sendJoin("refused", ""), protocol.CodeNoCapacity)
 		})
 	}
 }
@@ -40,14 +40,14 @@ func TestAdmissionReservesCapacityForANodeFailure(t *testing.T) {
 func TestSingleNodeAdmitsUpToItsCapacity(t *testing.T) {
 	f := newFixture(t)
 	f.createRooms(capacity-1, 1)
-	f.requireError(f.sendJoin(roomName, ""), protocol.CodeRetry)
+	f.requireError(f.sendJoin(roomName, ""), protocol.CodeNoCapacity)
 }
 
 func TestFullClusterRefusesOnlyUnpinnedNewRooms(t *testing.T) {
 	f := newFixture(t, peerA)
 	existing := f.createRooms(2 * capacity)[0]
 	f.stepAgent(cluster.MediaOverload{Overloaded: true})
-	f.requireError(f.sendHello(protocol.Hello{Join: &protocol.Join{}, Redirected: true}, auth.Claims{Room: "new"}), protocol.CodeRetry)
+	f.requireError(f.sendHello(protocol.Hello{Join: &protocol.Join{}, Redirected: true}, auth.Claims{Room: "new"}), protocol.CodeNoCapacity)
 
 	f.effects = nil
 	f.sendJoin(existing.Name, "")

@@ -165,5 +165,5 @@ export interface ServerMessage {
 
 /** Reports whether repeating the refused operation is pointless. */
 export function isFinalError(error: ErrorInfo): boolean {
-  return !["retry", "transport_failed", "other_store", "other_cluster"].includes(error.code);
+  return !["retry", "no_capacity", "transport_failed", "other_store", "other_cluster"].includes(error.code);
 }

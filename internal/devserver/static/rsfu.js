@@ -175,7 +175,7 @@ function getMediaKind(kind) {
   return kind === "video" || kind === "screen" ? "video" : "audio";
 }
 function isFinalError(error) {
-  return !["retry", "transport_failed", "other_store", "other_cluster"].includes(error.code);
+  return !["retry", "no_capacity", "transport_failed", "other_store", "other_cluster"].includes(error.code);
 }
 
 // src/peer.ts
@@ -739,10 +739,11 @@ var RACE_DELAY_MS = 300;
 var RACE_WIDTH = 3;
 var REDIAL_INTERVAL_MS = 500;
 var LIKELY_TARGET_COUNT = 6;
+var CAPACITY_RETRY_DELAY_MS = 1500;
 function advanceSearch(client) {
-  expireAttempts(client);
   if (isOwnerResponsive(client) && !client.primary?.isDegraded) return cancelSearch(client);
   const search = client.search ??= createSearch(client, listFirstUrls(client));
+  expireAttempts(client, search);
   for (const [url, target] of search.targets) {
     const hasHello = client.attempts.some((attempt) => attempt.url === url && attempt.hasSentHello);
     if (hasHello || isOwnerResponsive(client) && url === client.welcome?.node.url) continue;
@@ -776,6 +777,12 @@ function recordFailure(client, url) {
   }
   const nextTarget = [...search.targets.values()].find(({ isDialed }) => !isDialed);
   if (nextTarget && client.attempts.length === 0) nextTarget.nextDialAt = uptime;
+}
+function postponeSearch(client) {
+  closeAttempts(client, () => true);
+  client.search = createSearch(client, []);
+  const delay = CAPACITY_RETRY_DELAY_MS * (1 + 2 * client.config.getRandom());
+  for (const target of client.search.targets.values()) target.nextDialAt += delay;
 }
 function listFirstUrls({ welcome, standby }) {
   if (!welcome) return [];
@@ -946,7 +953,8 @@ function sendRequests(client) {
 function sendPingIfDue(client) {
   const { primary } = client;
   const ping = {
-    sequence: client.roster.sequence,
+    // The owner must not trim the events that a pending hello asks for.
+    sequence: client.attempts.length === 0 ? client.roster.sequence : 0,
     standby_url: getReadyStandbyUrl(client),
     media_ready: isPreparedForHandover(client) || void 0
   };
@@ -959,7 +967,8 @@ function sendPingIfDue(client) {
 
 // src/state/attempt.ts
 var DIAL_TIMEOUT_MS = 3e3;
-var HELLO_TIMEOUT_MS = 1500;
+var MIN_HELLO_TIMEOUT_MS = 1500;
+var MAX_HELLO_TIMEOUT_MS = 5e3;
 function dialNode(client, url) {
   const generation = ++client.lastGeneration;
   client.effects.push({ socket: { type: "dial", generation, url } });
@@ -990,11 +999,13 @@ function failAttempt(client, failed) {
   closeAttempts(client, (attempt) => attempt === failed);
   recordFailure(client, failed.url);
 }
-function expireAttempts(client) {
-  closeAttempts(
-    client,
-    (attempt) => client.uptime - attempt.receivedAt >= (attempt.hasSentHello ? HELLO_TIMEOUT_MS : DIAL_TIMEOUT_MS)
-  );
+function expireAttempts(client, search) {
+  const helloTimeout = search.hasHelloExpired ? MAX_HELLO_TIMEOUT_MS : MIN_HELLO_TIMEOUT_MS;
+  closeAttempts(client, ({ receivedAt, hasSentHello }) => {
+    const isExpired = client.uptime - receivedAt >= (hasSentHello ? helloTimeout : DIAL_TIMEOUT_MS);
+    if (isExpired && hasSentHello) search.hasHelloExpired = true;
+    return isExpired;
+  });
 }
 function sendHello(client, attempt, offer) {
   closeAttempts(client, (other) => other !== attempt && other.url === attempt.url);
@@ -1015,6 +1026,8 @@ function handleAttemptMessage(client, attempt, message) {
     followRedirect(client, message.redirect);
   } else if (welcome && epoch >= client.epoch && canAcceptWelcome(client, attempt, welcome)) {
     acceptWelcome(client, attempt, epoch, welcome);
+  } else if (message.error?.code === "no_capacity") {
+    postponeSearch(client);
   } else if (welcome ?? message.error) {
     failAttempt(client, attempt);
   }

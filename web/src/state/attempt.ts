@@ -5,14 +5,16 @@ import type { Client } from "./client.js";
 import { reportModeratedJoin } from "./moderation.js";
 import { closePrimary, observeEpoch } from "./primary.js";
 import { createRoster, listTracks } from "./roster.js";
-import { followRedirect, recordFailure } from "./search.js";
+import { followRedirect, postponeSearch, recordFailure, type Search } from "./search.js";
 import { closeStandby, isStandby, nameStandby, withdrawFromStandby } from "./standby.js";
 import { continueTransport, replaceTransport } from "./transport.js";
 
 /** Allows four round trips of 700 ms, for DNS, TCP, TLS and the upgrade. */
 const DIAL_TIMEOUT_MS = 3000;
 /** Three heartbeats of a node that holds the hello. */
-const HELLO_TIMEOUT_MS = 1500;
+const MIN_HELLO_TIMEOUT_MS = 1500;
+/** Applies once a hello of the search has timed out, so that an overloaded node does not welcome only connections that have closed. */
+const MAX_HELLO_TIMEOUT_MS = 5000;
 
 export interface Attempt {
   readonly generation: number;
@@ -64,11 +66,13 @@ export function failAttempt(client: Client, failed: Attempt): void {
   recordFailure(client, failed.url);
 }
 
-export function expireAttempts(client: Client): void {
-  closeAttempts(
-    client,
-    (attempt) => client.uptime - attempt.receivedAt >= (attempt.hasSentHello ? HELLO_TIMEOUT_MS : DIAL_TIMEOUT_MS),
-  );
+export function expireAttempts(client: Client, search: Search): void {
+  const helloTimeout = search.hasHelloExpired ? MAX_HELLO_TIMEOUT_MS : MIN_HELLO_TIMEOUT_MS;
+  closeAttempts(client, ({ receivedAt, hasSentHello }) => {
+    const isExpired = client.uptime - receivedAt >= (hasSentHello ? helloTimeout : DIAL_TIMEOUT_MS);
+    if (isExpired && hasSentHello) search.hasHelloExpired = true;
+    return isExpired;
+  });
 }
 
 /** The hello of a new connection has no offer, so that only the attempt that wins costs an RTCPeerConnection. */
@@ -93,6 +97,8 @@ export function handleAttemptMessage(client: Client, attempt: Attempt, message: 
     followRedirect(client, message.redirect);
   } else if (welcome && epoch >= client.epoch && canAcceptWelcome(client, attempt, welcome)) {
     acceptWelcome(client, attempt, epoch, welcome);
+  } else if (message.error?.code === "no_capacity") {
+    postponeSearch(client);
   } else if (welcome ?? message.error) {
     failAttempt(client, attempt);
   }

@@ -195,7 +195,8 @@ function sendRequests(client: AttachedClient): void {
 function sendPingIfDue(client: AttachedClient): void {
   const { primary } = client;
   const ping = {
-    sequence: client.roster.sequence,
+    // The owner must not trim the events that a pending hello asks for.
+    sequence: client.attempts.length === 0 ? client.roster.sequence : 0,
     standby_url: getReadyStandbyUrl(client),
     media_ready: isPreparedForHandover(client) || undefined,
   };

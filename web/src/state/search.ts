@@ -15,12 +15,15 @@ const RACE_WIDTH = 3;
 const REDIAL_INTERVAL_MS = 500;
 /** Covers the owner, its fallbacks and a seed. The other targets are dialed only in their waves. */
 const LIKELY_TARGET_COUNT = 6;
+/** This, plus up to twice as much, follows `no_capacity`, so that refused joins do not load a full cluster. */
+const CAPACITY_RETRY_DELAY_MS = 1500;
 
 export interface Search {
   /** The nodes or load balancers to which hellos are sent, by URL. */
   readonly targets: Map<string, Target>;
   /** The incarnations that failed the client, oldest first. */
   suspects: string[];
+  hasHelloExpired?: boolean;
 }
 
 interface Target {
@@ -36,9 +39,9 @@ interface Target {
 }
 
 export function advanceSearch(client: Client): void {
-  expireAttempts(client);
   if (isOwnerResponsive(client) && !client.primary?.isDegraded) return cancelSearch(client);
   const search = (client.search ??= createSearch(client, listFirstUrls(client)));
+  expireAttempts(client, search);
   for (const [url, target] of search.targets) {
     const hasHello = client.attempts.some((attempt) => attempt.url === url && attempt.hasSentHello);
     if (hasHello || (isOwnerResponsive(client) && url === client.welcome?.node.url)) continue;
@@ -77,6 +80,14 @@ export function recordFailure(client: Client, url: string): void {
   // With no other attempt pending, the next node does not wait for its turn.
   const nextTarget = [...search.targets.values()].find(({ isDialed }) => !isDialed);
   if (nextTarget && client.attempts.length === 0) nextTarget.nextDialAt = uptime;
+}
+
+/** Starts again with one node, after `CAPACITY_RETRY_DELAY_MS`. */
+export function postponeSearch(client: Client): void {
+  closeAttempts(client, () => true);
+  client.search = createSearch(client, []);
+  const delay = CAPACITY_RETRY_DELAY_MS * (1 + 2 * client.config.getRandom());
+  for (const target of client.search.targets.values()) target.nextDialAt += delay;
 }
 
 function listFirstUrls({ welcome, standby }: Client): string[] {

@@ -57,3 +57,27 @@ for (const [refusalCode, timeoutMs] of Object.entries({ other_store: 30_000, oth
     assert.ok(now >= expectedEnd && now < expectedEnd + 2000, `ended at ${now} ms`);
   });
 }
+
+/** Returns the times of the dials in one minute, each of which gets the input that `buildInput` returns. */
+function listDialTimes(client, buildInput) {
+  const times = [];
+  let inputs = [];
+  for (let now = 0; now < 60_000; now += 50) {
+    inputs = stepClient(client, now, inputs).flatMap(({ socket }) =>
+      socket?.type === "dial" ? [buildInput(socket.generation)] : [],
+    );
+    times.push(...inputs.map(() => now));
+  }
+  return times;
+}
+
+test("a join that is refused for capacity dials one node every few seconds", () => {
+  const message = { error: { code: "no_capacity" } };
+  const dialCount = listDialTimes(createSearchingClient(), (generation) => ({ type: "received", generation, message })).length;
+  assert.ok(dialCount >= 13 && dialCount <= 40, `${dialCount} dials`);
+});
+
+test("the second hello of a search waits longer", () => {
+  const client = createClient({ ...new TraceRunner().client.config, urls: SEED_URLS.slice(0, 1) }, 0);
+  assert.deepEqual(listDialTimes(client, (generation) => ({ type: "opened", generation })).slice(0, 3), [0, 1550, 6600]);
+});
