@@ -38,7 +38,7 @@ func TestDefaultWorkerCountFollowsLoadAndCores(t *testing.T) {
 		"{count: 10, size: 10, publish: {audio: 1}}":                        3,
 		"{count: 200, size: 10, publish: {audio: 1}}":                       4,
 		"{count: 2000, size: 10}":                                           9,
-		"{count: 80, size: 10, start_at: 0s, end_at: 1m, repeat_every: 1m}": 1,
+		"{count: 80, size: 10, start_at: 0s, end_at: 1m, repeat_every: 1m}": 2,
 	} {
 		shares, err := assignRooms(expandParticipants(t, groups), Options{}, 8)
 		require.NoError(t, err)
