@@ -88,6 +88,10 @@ func (d *directory) applyUpdate(now time.Duration, update store.Update) (nodesCh
 
 func (d *directory) applyOwnerships(now time.Duration, update store.Update) {
 	previous := d.watched
+	if !d.isLoaded() {
+		// A claim from before this node's start may be hours old, and must not delay a claim for a waiting client.
+		now -= unreachableMoveInterval
+	}
 	if update.Reset {
 		d.watched, d.roomsByOwner = map[string]ownerEntry{}, map[string]map[string]struct{}{}
 	}

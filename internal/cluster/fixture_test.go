@@ -52,8 +52,14 @@ type fixture struct {
 
 // newFixture returns an agent whose renewals have been stable for long enough to judge other leases.
 func newFixture(t testing.TB, peers ...store.Node) *fixture {
+	return startAgent(t, memstore.New(), peers...)
+}
+
+// startAgent is newFixture for a node that joins the cluster of roomStore.
+func startAgent(t testing.TB, roomStore *memstore.Store, peers ...store.Node) *fixture {
 	f := &fixture{
-		t: t, now: time.Unix(1_800_000_000, 0), store: memstore.New(), renewingPeers: peers, probeOutcome: cluster.ProbeAlive,
+		t: t, now: time.Unix(1_800_000_000, 0), store: roomStore, watchRevision: roomStore.ListRecords().Revision,
+		renewingPeers: peers, probeOutcome: cluster.ProbeAlive,
 		agent: cluster.New(cluster.Config{Node: localNode, Version: "v1.9.0", Capacity: capacity, TicketKey: ticketKey, Random: rand.New(rand.NewPCG(1, 1))}),
 	}
 	f.stepAgent(cluster.WatchResult{Update: f.store.ListRecords()})

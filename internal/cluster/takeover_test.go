@@ -84,6 +84,16 @@ func TestUnreachableClaimsAreRateLimited(t *testing.T) {
 	f.requireClaim(store.ClaimUnreachable)
 }
 
+func TestUnreachableClaimFromBeforeTheNodeStartedDelaysNoClaim(t *testing.T) {
+	earlier := newFixture(t, peerA)
+	earlier.setOwner(peerA, store.ClaimUnreachable)
+	f := startAgent(t, earlier.store, peerA)
+	f.probeOutcome = cluster.ProbeSilent
+	f.sendResume(peerA.Incarnation)
+	f.advanceTime(1500 * time.Millisecond)
+	f.requireClaim(store.ClaimUnreachable)
+}
+
 func TestSweepClaimsTheRoomOfALapsedNode(t *testing.T) {
 	f := newFixture(t, peerA)
 	f.setOwner(peerA, store.ClaimCreate)
