@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxBodyBytes is far above the largest valid body, a list of three kinds.
+	// maxBodyBytes is far above the largest valid body, a list of four kinds.
 	maxBodyBytes         = 64 << 10
 	idempotencyKeyHeader = "Idempotency-Key"
 )
@@ -66,16 +66,20 @@ func writeJSON(response http.ResponseWriter, status int, body any) {
 	_ = json.NewEncoder(response).Encode(body)
 }
 
-// decodeBody refuses unknown fields, because a misspelled grant would otherwise be withdrawn.
+// decodeBody refuses unknown fields, null and trailing text, because each would silently withdraw a grant.
 func decodeBody(request *http.Request, body any) error {
-	text, err := io.ReadAll(request.Body)
+	data, err := io.ReadAll(request.Body)
 	if err != nil {
 		return protocol.Errorf(CodeInvalidRequest, "read the body: %v", err)
 	}
-	decoder := json.NewDecoder(strings.NewReader(textfile.Trim(string(text))))
+	text := textfile.Trim(string(data))
+	decoder := json.NewDecoder(strings.NewReader(text))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(body); err != nil {
 		return protocol.Errorf(CodeInvalidRequest, "body is not the expected JSON object: %v", err)
+	}
+	if text == "null" || decoder.InputOffset() < int64(len(text)) {
+		return protocol.Errorf(CodeInvalidRequest, "body is %.80q, expected one JSON object", text)
 	}
 	return nil
 }

@@ -115,6 +115,8 @@ func TestBadRequestsAreRefusedBeforeAnyCommand(t *testing.T) {
 		{"POST", alice + "/mute", strings.Repeat(" ", 1<<20), 400, "too large"},
 		{"PUT", alice + "/grants", `{"publish": ["audio", "audio"]}`, 400, "twice"},
 		{"PUT", alice + "/grants", `{"subscriber": true}`, 400, "subscriber"},
+		{"PUT", alice + "/grants", `null`, 400, "one JSON object"},
+		{"PUT", alice + "/grants", `{} {"subscribe": true}`, 400, "one JSON object"},
 		{"PUT", "/v1/rooms/algebra/bans/%FF", ``, 400, "UTF-8"},
 		{"GET", "/v1/rooms/" + strings.Repeat("x", 257), ``, 400, "257 bytes"},
 		{"GET", "/v1/rooms?limit=1001", ``, 400, "1001"},
