@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/localcluster"
 	"github.com/wovenleaf/rsfu/internal/localcluster/clustertest"
 )
@@ -64,9 +63,5 @@ func runJSONCommand[T any](c *testCluster, arguments ...string) (output T) {
 }
 
 func (c *testCluster) signToken(identity string, issuedAt time.Time) string {
-	token, err := c.Key.Sign(auth.Claims{
-		Room: roomName, Identity: identity, Grants: auth.AllGrants(), Node: c.Nodes[0].Name, IssuedAt: issuedAt, ExpiresAt: issuedAt.Add(time.Hour),
-	})
-	require.NoError(c.t, err)
-	return token
+	return clustertest.SignToken(c.t, c.Cluster, identity, issuedAt, time.Hour)
 }

@@ -17,16 +17,16 @@ func TestMuteOfAnOfflineStudentHoldsThroughACrashAndAReload(t *testing.T) {
 	c := startCluster(t)
 	tutor, student := c.joinParticipant("tutor"), c.joinParticipant("student")
 	tutor.waitForAudioFrom(student)
-	student.link.Detach(false)
-	student.waitForState(client.StateReconnecting)
+	student.Link.Detach(false)
+	student.WaitForState(client.StateReconnecting)
 	queuedUnmute := student.SetMuted(student.microphone.ID(), false)
 	c.runCommand("room", "mute", roomName, "student")
 	packetCount := tutor.countPacketsFrom(student)
 
 	c.Nodes[0].Kill()
-	student.link.Attach()
+	student.Link.Attach()
 	_, err := queuedUnmute.Wait(newContext(t))
-	requireErrorCode(t, protocol.CodeMutedByModerator, err)
+	clustertest.RequireErrorCode(t, protocol.CodeMutedByModerator, err)
 	student.waitForAudioFrom(tutor)
 	require.Equal(t, packetCount, tutor.countPacketsFrom(student))
 	require.ErrorIs(t, student.writeAudio(), client.ErrNotSending)
@@ -77,13 +77,13 @@ func TestRemovalBanAndClosureOutliveTheOwner(t *testing.T) {
 	c.runCommand("room", "remove", roomName, "removed")
 	c.runCommand("room", "ban", roomName, "banned")
 	c.Nodes[0].Kill()
-	removed.waitForEnd(protocol.CodeSessionRemoved)
-	banned.waitForEnd(protocol.CodeBanned)
+	removed.WaitForEnd(protocol.CodeSessionRemoved)
+	banned.WaitForEnd(protocol.CodeBanned)
 	c.requireRefusedJoin(removed.token, protocol.CodeTokenRevoked)
 	require.Len(t, runJSONCommand[[]admin.Restriction](c, "room", "restrictions", roomName), 2)
 
 	c.runCommand("room", "close", roomName)
-	tutor.waitForEnd(protocol.CodeRoomClosed)
+	tutor.WaitForEnd(protocol.CodeRoomClosed)
 	c.requireRefusedJoin(tutor.token, protocol.CodeTokenRevoked)
 	newToken := c.signToken("banned", time.Now().Add(time.Second))
 	c.requireRefusedJoin(newToken, protocol.CodeBanned)
@@ -116,7 +116,7 @@ func TestSessionEndsAtItsMaximumAge(t *testing.T) {
 	c := startCluster(t, "--max-session-age=3s")
 	student, err := c.attemptJoin(c.signToken("student", time.Now()))
 	require.NoError(t, err)
-	student.waitForEnd(protocol.CodeSessionTooOld)
+	student.WaitForEnd(protocol.CodeSessionTooOld)
 }
 
 func TestFloodOfRequestsIsSlowedToTheChangeRate(t *testing.T) {
@@ -145,7 +145,7 @@ func TestRateLimitedPublishLeavesTheSessionIntact(t *testing.T) {
 		}
 		return !publishScreen()
 	})
-	requireErrorCode(t, protocol.CodeRateLimited, err)
+	clustertest.RequireErrorCode(t, protocol.CodeRateLimited, err)
 	require.ErrorIs(t, screen.WriteRTP(&rtp.Packet{Payload: []byte{0x10, 0}}), client.ErrNotSending)
 	tutor.waitForAudioFrom(student)
 	// Each rejection costs a unit too, so frequent attempts would keep the identity above its rate.

@@ -1,8 +1,6 @@
 package admin_test
 
 import (
-	"math/rand/v2"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,30 +10,26 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/client"
-	"github.com/wovenleaf/rsfu/internal/loadtest/netem"
-	"github.com/wovenleaf/rsfu/internal/localcluster"
+	"github.com/wovenleaf/rsfu/internal/localcluster/clustertest"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
 // participant is an SDK session whose application writes audio all the time.
 type participant struct {
-	*client.Session
+	*clustertest.Participant
 	t          *testing.T
 	token      string
-	link       *netem.Link
 	microphone *client.LocalTrack
 
 	packetCounts  sync.Map // from track id to *atomic.Int64
-	gates         sync.Map // from address to *netem.Gate
 	trackRejected atomic.Bool
 }
 
 func (c *testCluster) attemptJoin(token string) (p *participant, err error) {
 	p = &participant{t: c.t, token: token, microphone: client.NewLocalTrack(client.TrackConfig{Kind: protocol.KindAudio})}
-	p.link = netem.NewLink(netem.Profile{}, rand.New(rand.NewPCG(1, 1)), func(_, address string) *netem.Gate { return p.getGate(address) })
-	c.t.Cleanup(p.link.Close)
+	p.Participant = clustertest.NewParticipant(c.t, c.Cluster, waiter)
 	p.Session, err = client.Join(newContext(c.t), client.Config{
-		URLs: c.URLs(), Token: token, Dial: p.link.Dial, Tracks: []*client.LocalTrack{p.microphone},
+		URLs: c.URLs(), Token: token, Dial: p.Link.Dial, Tracks: []*client.LocalTrack{p.microphone},
 		OnPacket:        func(packet client.Packet) { p.getPacketCount(packet.TrackID).Add(1) },
 		OnTrackRejected: func(string, error) { p.trackRejected.Store(true) },
 	})
@@ -55,7 +49,7 @@ func (c *testCluster) joinWithToken(token string) *participant {
 	c.t.Helper()
 	p, err := c.attemptJoin(token)
 	require.NoError(c.t, err)
-	p.waitForState(client.StateConnected)
+	p.WaitForState(client.StateConnected)
 	return p
 }
 
@@ -67,25 +61,7 @@ func (c *testCluster) joinParticipant(identity string) *participant {
 func (c *testCluster) requireRefusedJoin(token string, expected protocol.ErrorCode) {
 	c.t.Helper()
 	_, err := c.attemptJoin(token)
-	requireErrorCode(c.t, expected, err)
-}
-
-func requireErrorCode(t *testing.T, expected protocol.ErrorCode, err error) {
-	t.Helper()
-	var refusal *protocol.Error
-	require.ErrorAs(t, err, &refusal)
-	require.Equal(t, expected, refusal.Code)
-}
-
-func (p *participant) getGate(address string) *netem.Gate {
-	gate, _ := p.gates.LoadOrStore(address, &netem.Gate{})
-	return gate.(*netem.Gate)
-}
-
-func (p *participant) blockSignaling(nodes ...*localcluster.Node) {
-	for _, node := range nodes {
-		p.getGate(strings.TrimPrefix(node.URL, "ws://")).Block()
-	}
+	clustertest.RequireErrorCode(c.t, expected, err)
 }
 
 func (p *participant) writeAudio() error {
@@ -108,19 +84,7 @@ func (p *participant) waitForAudioFrom(publisher *participant) {
 	waitUntil(p.t, "audio arrives", func() bool { return p.countPacketsFrom(publisher) >= expected })
 }
 
-func (p *participant) waitForState(state client.State) {
-	p.t.Helper()
-	waitUntil(p.t, "the session is "+string(state), func() bool { return p.State() == state })
-}
-
-func (p *participant) waitForEnd(expected protocol.ErrorCode) {
-	p.t.Helper()
-	p.waitForState(client.StateEnded)
-	requireErrorCode(p.t, expected, p.Err())
-}
-
 func (p *participant) setMuted(muted bool) {
 	p.t.Helper()
-	_, err := p.SetMuted(p.microphone.ID(), muted).Wait(newContext(p.t))
-	require.NoError(p.t, err)
+	p.WaitForCall(p.SetMuted(p.microphone.ID(), muted))
 }

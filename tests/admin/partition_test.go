@@ -21,8 +21,8 @@ type splitRoom struct {
 func startSplitRoom(t *testing.T, gates *clustertest.Gates) splitRoom {
 	c := startClusterWithConfig(t, localcluster.Config{Router: gates})
 	room := splitRoom{c, c.joinParticipant("tutor"), c.joinParticipant("assistant"), c.joinParticipant("student"), c.joinParticipant("classmate")}
-	room.student.blockSignaling(c.Nodes[1:]...)
-	room.classmate.blockSignaling(c.Nodes[1:]...)
+	room.student.BlockSignaling(c.Nodes[1:]...)
+	room.classmate.BlockSignaling(c.Nodes[1:]...)
 	room.classmate.waitForAudioFrom(room.student)
 	gates.Store.Block()
 	waitUntil(t, "the room has moved", func() bool {
@@ -52,6 +52,6 @@ func TestPreviousOwnerThatNobodyReachesLearnsOfTheClaimFromItsPeers(t *testing.T
 	gates := clustertest.NewGates(t)
 	gates.FromPeers.Block()
 	room := startSplitRoom(t, gates)
-	room.student.waitForState(client.StateReconnecting)
+	room.student.WaitForState(client.StateReconnecting)
 	room.requireSilentStudent()
 }

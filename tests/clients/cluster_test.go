@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/localcluster"
 	"github.com/wovenleaf/rsfu/internal/localcluster/clustertest"
 	"github.com/wovenleaf/rsfu/internal/node"
@@ -40,11 +39,7 @@ func startCluster(t *testing.T, nodeArguments ...string) *testCluster {
 }
 
 func (c *testCluster) signToken(identity string, lifetime time.Duration) string {
-	token, err := c.Key.Sign(auth.Claims{
-		Room: roomName, Identity: identity, Grants: auth.AllGrants(), Node: c.Nodes[0].Name, ExpiresAt: time.Now().Add(lifetime),
-	})
-	require.NoError(c.t, err)
-	return token
+	return clustertest.SignToken(c.t, c.Cluster, identity, time.Now(), lifetime)
 }
 
 // readRoom returns the room as stored.

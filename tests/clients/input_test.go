@@ -60,7 +60,7 @@ func TestInvalidMessagesAffectNobodyElse(t *testing.T) {
 	}
 
 	tutor.waitForMediaFrom(student)
-	student.waitForCall(student.SetMuted(student.microphone.ID(), true))
+	student.WaitForCall(student.SetMuted(student.microphone.ID(), true))
 	assert.Len(t, c.readRoom().State.Participants(), 3)
 }
 
@@ -72,7 +72,7 @@ func TestInvalidDatagramsAreDroppedAndCounted(t *testing.T) {
 		if network == "udp" {
 			mediaAddress.CompareAndSwap(nil, &address)
 		}
-		return student.link.Dial(ctx, network, address)
+		return student.Link.Dial(ctx, network, address)
 	}
 	student.joinRoom()
 	socket, err := net.Dial("udp", *mediaAddress.Load())
@@ -111,7 +111,7 @@ func TestClientThatStopsReadingIsDisconnected(t *testing.T) {
 	}()
 
 	waitUntil(t, "the queue overflows", func() bool {
-		student.waitForCall(student.SetMuted(student.microphone.ID(), false))
+		student.WaitForCall(student.SetMuted(student.microphone.ID(), false))
 		tutor.waitForMediaFrom(student)
 		return c.getStatus().Signaling.QueueOverflows == 1
 	})

@@ -16,7 +16,7 @@ func TestKeyframeArrivesAlthoughRequestsAreLost(t *testing.T) {
 	c := startCluster(t)
 	tutor, student := c.joinParticipant("tutor"), c.joinParticipant("student")
 	camera := tutor.camera.ID()
-	expectKeyframe := func(description string, cause func()) {
+	requireKeyframe := func(description string, cause func()) {
 		student.waitForPackets(tutor.microphone.ID())
 		count := student.getCount(student.keyframeCounts, camera)
 		tutor.ignoredRequests.Store(2)
@@ -24,12 +24,12 @@ func TestKeyframeArrivesAlthoughRequestsAreLost(t *testing.T) {
 		waitUntil(t, "a keyframe follows "+description, func() bool { return student.getCount(student.keyframeCounts, camera) > count })
 	}
 
-	student.waitForCall(student.SetSubscribed(camera, false))
-	expectKeyframe("a subscription", func() { student.SetSubscribed(camera, true) })
-	tutor.waitForCall(tutor.SetMuted(camera, true))
-	expectKeyframe("an unmute", func() { tutor.SetMuted(camera, false) })
-	expectKeyframe("a resume", func() { student.disconnect()() })
-	expectKeyframe("a takeover", c.Nodes[0].Kill)
+	student.WaitForCall(student.SetSubscribed(camera, false))
+	requireKeyframe("a subscription", func() { student.SetSubscribed(camera, true) })
+	tutor.WaitForCall(tutor.SetMuted(camera, true))
+	requireKeyframe("an unmute", func() { tutor.SetMuted(camera, false) })
+	requireKeyframe("a resume", func() { student.disconnect()() })
+	requireKeyframe("a takeover", c.Nodes[0].Kill)
 }
 
 // An owner that commits a mute and an unmute together neither stops the stream nor requests a keyframe.
@@ -68,12 +68,12 @@ func TestStreamsDecryptAfterSequenceNumberWrap(t *testing.T) {
 	}
 	waitForCount(packetCount)
 
-	latecomer := c.joinParticipant("latecomer")
-	latecomer.waitForMediaFrom(tutor)
+	lateJoiner := c.joinParticipant("latecomer")
+	lateJoiner.waitForMediaFrom(tutor)
 	student.disconnect()()
 	student.waitForMediaFrom(tutor)
 	c.Nodes[0].Kill()
-	for _, subscriber := range []*participant{student, latecomer} {
+	for _, subscriber := range []*participant{student, lateJoiner} {
 		subscriber.waitForMove(c.Nodes[0])
 		subscriber.waitForMediaFrom(tutor)
 	}
@@ -91,7 +91,7 @@ func TestLastOfflineMuteChoiceWins(t *testing.T) {
 	count := tutor.getCount(tutor.packetCounts, microphone)
 	reconnect()
 
-	student.waitForCall(lastChoice)
+	student.WaitForCall(lastChoice)
 	tutor.waitForPackets(student.camera.ID())
 	require.ErrorIs(t, student.microphone.WriteRTP(&rtp.Packet{Payload: interframePayload}), client.ErrNotSending)
 	track, _, _ := c.readRoom().State.FindTrack(microphone)
@@ -104,7 +104,7 @@ func TestAcknowledgedMuteSurvivesAnImmediateCrash(t *testing.T) {
 	c := startCluster(t)
 	tutor, student := c.joinParticipant("tutor"), c.newParticipant("student")
 	student.config.Trace.Completed = func(protocol.Outcome) { c.Nodes[0].Kill() }
-	student.joinRoom().waitForCall(student.SetMuted(student.microphone.ID(), true))
+	student.joinRoom().WaitForCall(student.SetMuted(student.microphone.ID(), true))
 
 	tutor.waitForMove(c.Nodes[0])
 	tutor.waitForPackets(student.camera.ID())

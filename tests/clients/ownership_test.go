@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wovenleaf/rsfu/client"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -28,7 +27,7 @@ func (c *testCluster) continueStaleOwner(member *participant, beforeContinue ...
 	c.Nodes[0].Resume()
 }
 
-func TestWokenOwnerAcknowledgesNoTrackChange(t *testing.T) {
+func TestStaleOwnerAcknowledgesNoTrackChange(t *testing.T) {
 	c := startCluster(t)
 	tutor := c.joinParticipant("tutor")
 	hello := c.buildJoin("student")
@@ -63,7 +62,7 @@ func TestWokenOwnerAcknowledgesNoTrackChange(t *testing.T) {
 	assert.Equal(t, []protocol.EventType{protocol.EventJoined}, tutor.listEventTypes("student"))
 }
 
-func TestOwnerThatSleptPastItsTimersEndsNoSession(t *testing.T) {
+func TestOwnerPausedPastItsTimersEndsNoSession(t *testing.T) {
 	c := startCluster(t, "--resume-window", "2s")
 	tutor, absentee := c.joinParticipant("tutor"), c.joinParticipant("absentee")
 	c.continueStaleOwner(tutor, absentee.Close, func() {
@@ -77,7 +76,7 @@ func TestOwnerThatSleptPastItsTimersEndsNoSession(t *testing.T) {
 	c.waitForLog("stale write refused", c.Nodes[0])
 	waitUntil(t, "the old owner has dropped the room", func() bool { return c.getStatus().Rooms == 0 })
 	assert.Equal(t, expected, c.readRoom())
-	tutor.waitForCall(tutor.SetMuted(tutor.microphone.ID(), true))
+	tutor.WaitForCall(tutor.SetMuted(tutor.microphone.ID(), true))
 	assert.Equal(t, tutor.Participants(), c.readRoom().State.Participants())
 	assert.Equal(t, []protocol.EventType{protocol.EventJoined, protocol.EventLeft}, tutor.listEventTypes("absentee"))
 }
@@ -99,7 +98,7 @@ func TestFirstJoinsThroughEveryNodeGiveOneHistory(t *testing.T) {
 	c.Nodes[0].Resume()
 	require.NoError(t, joins.Wait())
 	// Every student applies this event, including the last one to join.
-	tutor.waitForCall(tutor.SetMuted(tutor.microphone.ID(), true))
+	tutor.WaitForCall(tutor.SetMuted(tutor.microphone.ID(), true))
 
 	for _, student := range students {
 		waitUntil(t, "the roster equals the stored one", func() bool {
@@ -125,7 +124,7 @@ func (p *participant) assertSameEvents(reference *participant) {
 func TestRoomMovesForOneClientThatCannotReachItsOwner(t *testing.T) {
 	c := startCluster(t)
 	tutor, student := c.joinParticipant("tutor"), c.joinParticipant("student")
-	student.getNodeGate(c.Nodes[0]).Block()
+	student.BlockSignaling(c.Nodes[0])
 
 	student.waitForMove(c.Nodes[0])
 	tutor.waitForMove(c.Nodes[0])
@@ -151,10 +150,7 @@ func TestLostStoreEndsSessionsAndNodesServeAgain(t *testing.T) {
 	require.NoError(t, c.Members[0].Start(newContext(t)))
 
 	assert.Equal(t, protocol.CodeStoreLost, socket.readError().Code)
-	tutor.waitForState(client.StateEnded)
-	var reason *protocol.Error
-	require.ErrorAs(t, tutor.Err(), &reason)
-	assert.Equal(t, protocol.CodeStoreLost, reason.Code)
+	tutor.WaitForEnd(protocol.CodeStoreLost)
 	for _, node := range c.Nodes {
 		c.waitForLog("store lost", node)
 	}

@@ -2,9 +2,7 @@ package clients_test
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/client"
-	"github.com/wovenleaf/rsfu/internal/loadtest/netem"
 	"github.com/wovenleaf/rsfu/internal/localcluster"
+	"github.com/wovenleaf/rsfu/internal/localcluster/clustertest"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -29,12 +27,9 @@ var (
 
 // participant is an SDK session with a microphone, and a camera that sends keyframes only on request.
 type participant struct {
-	*client.Session
-	t      *testing.T
-	config client.Config
-	link   *netem.Link
-	// gates has a *netem.Gate for "media", over UDP or TCP, and for each node's signaling address.
-	gates              sync.Map
+	*clustertest.Participant
+	t                  *testing.T
+	config             client.Config
 	microphone, camera *client.LocalTrack
 	keyframeRequested  atomic.Bool
 	// ignoredRequests is how many more keyframe requests the camera ignores.
@@ -48,13 +43,7 @@ type participant struct {
 
 func (c *testCluster) newParticipant(identity string) *participant {
 	p := &participant{t: c.t, packetCounts: map[string]int{}, keyframeCounts: map[string]int{}}
-	p.link = netem.NewLink(netem.Profile{}, rand.New(rand.NewPCG(1, 1)), func(network, address string) *netem.Gate {
-		if network == "udp" || !slices.Contains(c.URLs(), "ws://"+address) {
-			return p.getGate("media")
-		}
-		return p.getGate(address)
-	})
-	c.t.Cleanup(p.link.Close)
+	p.Participant = clustertest.NewParticipant(c.t, c.Cluster, waiter)
 	p.microphone = client.NewLocalTrack(client.TrackConfig{Kind: protocol.KindAudio})
 	p.camera = client.NewLocalTrack(client.TrackConfig{Kind: protocol.KindVideo, OnKeyframeRequest: func() {
 		if p.ignoredRequests.Add(-1) < 0 {
@@ -62,11 +51,11 @@ func (c *testCluster) newParticipant(identity string) *participant {
 		}
 	}})
 	p.config = client.Config{
-		URLs: c.URLs(), Token: c.signToken(identity, time.Minute), Dial: p.link.Dial,
+		URLs: c.URLs(), Token: c.signToken(identity, time.Minute), Dial: p.Link.Dial,
 		Tracks:  []*client.LocalTrack{p.microphone, p.camera},
-		OnEvent: func(event protocol.Event) { p.update(func() { p.events = append(p.events, event) }) },
+		OnEvent: func(event protocol.Event) { p.runLocked(func() { p.events = append(p.events, event) }) },
 		Trace: &client.Trace{Attached: func(_ uint64, _ int64, welcome protocol.Welcome) {
-			p.update(func() { p.welcomes = append(p.welcomes, welcome) })
+			p.runLocked(func() { p.welcomes = append(p.welcomes, welcome) })
 		}},
 		OnPacket: p.countPacket,
 	}
@@ -79,7 +68,7 @@ func (c *testCluster) joinParticipant(identity string) *participant {
 
 func (p *participant) joinRoom() *participant {
 	require.NoError(p.t, p.startSession())
-	p.waitForState(client.StateConnected)
+	p.WaitForState(client.StateConnected)
 	return p
 }
 
@@ -103,14 +92,14 @@ func (p *participant) sendMedia(ctx context.Context) {
 	}
 }
 
-func (p *participant) update(change func()) {
+func (p *participant) runLocked(change func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	change()
 }
 
 func (p *participant) countPacket(packet client.Packet) {
-	p.update(func() {
+	p.runLocked(func() {
 		p.packetCounts[packet.TrackID]++
 		if slices.Equal(packet.RTP.Payload, keyframePayload) {
 			p.keyframeCounts[packet.TrackID]++
@@ -118,27 +107,18 @@ func (p *participant) countPacket(packet client.Packet) {
 	})
 }
 
-func (p *participant) getGate(key string) *netem.Gate {
-	gate, _ := p.gates.LoadOrStore(key, &netem.Gate{})
-	return gate.(*netem.Gate)
-}
-
-func (p *participant) getNodeGate(node *localcluster.Node) *netem.Gate {
-	return p.getGate(strings.TrimPrefix(node.URL, "ws://"))
-}
-
 func (p *participant) getCount(counts map[string]int, trackID string) (count int) {
-	p.update(func() { count = counts[trackID] })
+	p.runLocked(func() { count = counts[trackID] })
 	return count
 }
 
 func (p *participant) getWelcomes() (welcomes []protocol.Welcome) {
-	p.update(func() { welcomes = slices.Clone(p.welcomes) })
+	p.runLocked(func() { welcomes = slices.Clone(p.welcomes) })
 	return welcomes
 }
 
 func (p *participant) getEvents() (events []protocol.Event) {
-	p.update(func() { events = slices.Clone(p.events) })
+	p.runLocked(func() { events = slices.Clone(p.events) })
 	return events
 }
 
@@ -166,21 +146,10 @@ func (p *participant) findParticipant(identity string) protocol.Participant {
 	return protocol.Participant{}
 }
 
-func (p *participant) waitForCall(call *client.Call) {
-	p.t.Helper()
-	_, err := call.Wait(newContext(p.t))
-	require.NoError(p.t, err)
-}
-
-func (p *participant) waitForState(state client.State) {
-	p.t.Helper()
-	waitUntil(p.t, "the session is "+string(state), func() bool { return p.State() == state })
-}
-
 func (p *participant) waitForMove(from *localcluster.Node) {
 	p.t.Helper()
 	waitUntil(p.t, "the session has left "+from.Name, func() bool { return p.getOwnerName() != from.Name })
-	p.waitForState(client.StateConnected)
+	p.WaitForState(client.StateConnected)
 }
 
 // waitForPackets waits for ten more packets of each track.
@@ -199,10 +168,10 @@ func (p *participant) waitForMediaFrom(publisher *participant) {
 
 // disconnect drops all traffic until the returned function is called, and gives the client a new address.
 func (p *participant) disconnect() (reconnect func()) {
-	p.link.Detach(false)
-	p.waitForState(client.StateReconnecting)
+	p.Link.Detach(false)
+	p.WaitForState(client.StateReconnecting)
 	return func() {
-		p.link.Attach()
-		p.waitForState(client.StateConnected)
+		p.Link.Attach()
+		p.WaitForState(client.StateConnected)
 	}
 }

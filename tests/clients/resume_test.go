@@ -13,20 +13,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/client"
+	"github.com/wovenleaf/rsfu/internal/localcluster/clustertest"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
 func TestSignalingWithoutMediaIsNotReportedAsRecovery(t *testing.T) {
 	c := startCluster(t)
 	tutor, student := c.joinParticipant("tutor"), c.joinParticipant("student")
-	student.getGate("media").Block()
+	student.MediaGate.Block()
 	student.disconnect()
-	student.link.Attach()
+	student.Link.Attach()
 
-	student.waitForCall(student.SetMuted(student.microphone.ID(), true))
+	student.WaitForCall(student.SetMuted(student.microphone.ID(), true))
 	assert.Never(t, func() bool { return student.State() != client.StateReconnecting }, time.Second, time.Millisecond)
-	student.getGate("media").Unblock()
-	student.waitForState(client.StateConnected)
+	student.MediaGate.Unblock()
+	student.WaitForState(client.StateConnected)
 	student.waitForMediaFrom(tutor)
 }
 
@@ -66,7 +67,7 @@ func TestJoinWithLostReplyGivesOneParticipant(t *testing.T) {
 	tutor, student := c.joinParticipant("tutor"), c.newParticipant("student")
 	var lostCount atomic.Int32
 	student.config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := student.link.Dial(ctx, network, address)
+		conn, err := student.Link.Dial(ctx, network, address)
 		if err == nil && network == "tcp" && strings.HasSuffix(c.Nodes[0].URL, address) {
 			conn = &replyLosingConn{Conn: conn, lostCount: &lostCount}
 		}
@@ -103,7 +104,7 @@ func TestNewOwnerDiesDuringTheResume(t *testing.T) {
 			}
 		}
 	}
-	student.joinRoom().waitForCall(student.SetSubscribed(tutor.camera.ID(), false))
+	student.joinRoom().WaitForCall(student.SetSubscribed(tutor.camera.ID(), false))
 	expected := student.Participants()
 	c.Nodes[0].Kill()
 
@@ -125,10 +126,8 @@ func TestResumeOutlivesTheToken(t *testing.T) {
 	student.waitForMove(c.Nodes[0])
 
 	_, err := client.Join(newContext(t), client.Config{URLs: c.URLs(), Token: student.config.Token})
-	var refusal *protocol.Error
-	require.ErrorAs(t, err, &refusal)
-	assert.Equal(t, protocol.CodeTokenExpired, refusal.Code)
-	student.waitForCall(student.SetMuted(student.microphone.ID(), true))
+	clustertest.RequireErrorCode(t, protocol.CodeTokenExpired, err)
+	student.WaitForCall(student.SetMuted(student.microphone.ID(), true))
 }
 
 func TestPageReloadReplacesTheSessionInOneEvent(t *testing.T) {
@@ -136,7 +135,6 @@ func TestPageReloadReplacesTheSessionInOneEvent(t *testing.T) {
 	tutor, oldPage := c.joinParticipant("tutor"), c.joinParticipant("student")
 	tutor.waitForMediaFrom(c.joinParticipant("student"))
 
-	oldPage.waitForState(client.StateEnded)
-	require.ErrorContains(t, oldPage.Err(), string(protocol.CodeSessionReplaced))
+	oldPage.WaitForEnd(protocol.CodeSessionReplaced)
 	assert.Equal(t, []protocol.EventType{protocol.EventJoined, protocol.EventReplaced}, tutor.listEventTypes("student"))
 }
