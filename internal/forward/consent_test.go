@@ -16,7 +16,7 @@ func TestConsentOutlastsOneLostCheck(t *testing.T) {
 		room := startRoom(t)
 		client := room.addClient()
 		room.connectClients()
-		checker := transport.NewChecker(sdp.Endpoint{Ufrag: client.entry.RemoteUfrag}, client.getServerEndpoint())
+		checker := transport.NewChecker(sdp.Endpoint{Ufrag: client.entry.RemoteUfrag}, client.getServerEndpoint(), 1)
 		room.runOnWorker(func() {
 			p := room.router.peersByUfrag[client.entry.LocalUfrag]
 			advanceClock := func() {

@@ -35,6 +35,6 @@ func TestOverloadFollowsUtilizationAndShedding(t *testing.T) {
 	require.False(t, measurePeriod(0.7))
 	require.True(t, measurePeriod(0.9))
 	require.False(t, measurePeriod(0.1))
-	monitor.hasShedVideo.Store(true)
+	monitor.hasSaturatedRoom.Store(true)
 	require.True(t, measurePeriod(0.1))
 }
