@@ -25,7 +25,8 @@ const (
 
 // dispatcher reads the UDP sockets and decides when their rooms run.
 type dispatcher struct {
-	engine *Engine
+	engine  *Engine
+	sleeper sleeper
 	// waiting are the rooms with datagrams for which no batch is scheduled.
 	waiting             []*Room
 	worker              *worker
@@ -92,9 +93,7 @@ func (d *dispatcher) collectReads(now time.Time) {
 
 func (d *dispatcher) waitForNextRead(readAt time.Time) {
 	if readAt.Sub(d.mediaAt) < mediaIdleTimeout || readAt.Sub(d.setupAt) < setupIdleTimeout {
-		for time.Since(readAt) < readInterval {
-			sleepBriefly(readInterval - time.Since(readAt))
-		}
+		d.sleeper.sleepUntil(readAt.Add(readInterval))
 		return
 	}
 	select {

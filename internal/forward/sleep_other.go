@@ -4,4 +4,6 @@ package forward
 
 import "time"
 
-func sleepBriefly(duration time.Duration) { time.Sleep(duration) }
+type sleeper struct{}
+
+func (*sleeper) sleepUntil(deadline time.Time) { time.Sleep(time.Until(deadline)) }
