@@ -14,6 +14,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"google.golang.org/grpc"
+
+	"github.com/wovenleaf/rsfu/internal/store/etcdstore"
 )
 
 const (
@@ -75,6 +77,10 @@ func (m *member) newEtcdConfig(members map[string]string) *embed.Config {
 	etcd.StrictReconfigCheck = false
 	etcd.MaxLearners = len(members)
 	etcd.EnableGRPCGateway = false
+	etcd.GRPCAdditionalServerOptions = []grpc.ServerOption{
+		grpc.StaticStreamWindowSize(etcdstore.FlowControlWindowBytes), grpc.StaticConnWindowSize(etcdstore.FlowControlWindowBytes),
+		grpc.ChainStreamInterceptor(mergeWatchEvents),
+	}
 	etcd.LogLevel = "error"
 	return etcd
 }
