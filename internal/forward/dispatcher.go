@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/wovenleaf/rsfu/internal/udp"
 )
 
 const (
@@ -61,9 +63,10 @@ func (d *dispatcher) run() {
 	for _, socket := range d.engine.port.sockets {
 		readers = append(readers, &socketReader{engine: d.engine, socket: socket})
 	}
-	for d.engine.ctx.Err() == nil {
+	for poller := udp.NewPoller(d.engine.port.sockets); d.engine.ctx.Err() == nil; {
 		now, isBusy := time.Now(), false
-		for _, reader := range readers {
+		for index := range poller.ListReadable {
+			reader := readers[index]
 			if reader.isRunning.Swap(true) || isBusy && d.engine.pool.tryStartJob(reader) {
 				continue
 			}
