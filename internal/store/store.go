@@ -13,6 +13,10 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
+// FlowControlWindowBytes is the HTTP/2 window at both ends of a store connection. It is fixed because gRPC sizes
+// a dynamic one with a ping after each message, which triples the packets of small requests.
+const FlowControlWindowBytes = 4 << 20
+
 var (
 	// ErrFenced means that the Fence does not hold and never will again. The writer has lost
 	// the room.

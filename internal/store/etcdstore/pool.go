@@ -18,6 +18,8 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
+
+	"github.com/wovenleaf/rsfu/internal/store"
 )
 
 const (
@@ -29,10 +31,6 @@ const (
 	keepaliveInterval = 10 * time.Second
 	keepaliveTimeout  = 5 * time.Second
 )
-
-// FlowControlWindowBytes is the HTTP/2 window at both ends of a store connection. It is fixed because gRPC sizes
-// a dynamic one with a ping after each message, which triples the packets of small requests.
-const FlowControlWindowBytes = 4 << 20
 
 // pool holds one gRPC connection for each member. It does not use clientv3.Client, which waits for a
 // broken connection and retries by itself where a request should move to another member.
@@ -82,7 +80,7 @@ func connectMember(endpoint string, security credentials.TransportCredentials) (
 		grpc.WithTransportCredentials(security),
 		grpc.WithNoProxy(),
 		grpc.WithIdleTimeout(0),
-		grpc.WithStaticStreamWindowSize(FlowControlWindowBytes), grpc.WithStaticConnWindowSize(FlowControlWindowBytes),
+		grpc.WithStaticStreamWindowSize(store.FlowControlWindowBytes), grpc.WithStaticConnWindowSize(store.FlowControlWindowBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.WithConnectParams(grpc.ConnectParams{

@@ -15,7 +15,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"google.golang.org/grpc"
 
-	"github.com/wovenleaf/rsfu/internal/store/etcdstore"
+	"github.com/wovenleaf/rsfu/internal/store"
 )
 
 const (
@@ -78,7 +78,7 @@ func (m *member) newEtcdConfig(members map[string]string) *embed.Config {
 	etcd.MaxLearners = len(members)
 	etcd.EnableGRPCGateway = false
 	etcd.GRPCAdditionalServerOptions = []grpc.ServerOption{
-		grpc.StaticStreamWindowSize(etcdstore.FlowControlWindowBytes), grpc.StaticConnWindowSize(etcdstore.FlowControlWindowBytes),
+		grpc.StaticStreamWindowSize(store.FlowControlWindowBytes), grpc.StaticConnWindowSize(store.FlowControlWindowBytes),
 		grpc.ChainStreamInterceptor(mergeWatchEvents),
 	}
 	etcd.LogLevel = "error"
