@@ -37,6 +37,10 @@ Grouping the claims would not help, because each node makes two. A watch that se
 The rolling restart lost 210 packets to [a slow target](standby-and-handover.md#a-slow-target). **Does pacing the drain fix that?** On 123 machines it lost 4, all of video that was paused
 while one target's link had 300 ms of delay.
 
+## The fourth run
+A profile of 60 nodes on one machine showed that gRPC followed every store message with a ping and its reply, to size its flow-control window. We fixed the windows, and merged the watch events of a burst.
+One machine cannot show what that does to a store whose network is the limit. **Do claims and acknowledgements at the peak get faster?**
+
 ## Where one store ends
 It commits at most 29,000 writes a second, which is 400 nodes' worth, or 130 with the threefold slack. The watches bind sooner: every node receives every owner and node record,
 16,000 records a second at 60 nodes and 120,000 at 180, where the store saturated before it was tuned. We estimate the limit at about 100 nodes.

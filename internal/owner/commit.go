@@ -121,7 +121,7 @@ func (o *Owner) handleWriteResult(err error) {
 // publishCommit makes a saved batch visible: events first, then outcomes, then ends and joins.
 func (o *Owner) publishCommit(saved *write) {
 	events := saved.batch.Batch.Events()
-	o.state, o.hasPublishedCommit = saved.batch.State, true
+	o.state, o.hasUrgentMessages = saved.batch.State, true
 	o.log.appendCommit(saved.commit, events)
 	o.outbox.pending = append(o.outbox.pending, saved.batch.Batch.Webhooks()...)
 	for _, session := range o.sessions {

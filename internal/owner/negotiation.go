@@ -28,6 +28,12 @@ func (o *Owner) startNegotiation(session *session, keptTransport bool, firstOffe
 		}
 		o.applyNegotiation(session, session.transport.negotiator.Resend())
 	case firstOffer != nil:
+		if session.transport.resumed && o.incoming.phase == protocol.HandoverNone {
+			// After a takeover, all publishers get their small answers first. The large offers then overlap
+			// with the wait for keyframes.
+			session.transport.negotiator.SetIntent(nil)
+			o.hasUrgentMessages = true
+		}
 		o.handleNegotiation(session, protocol.Negotiation{Offer: firstOffer})
 	}
 }
@@ -72,11 +78,12 @@ func (o *Owner) sendOfferIfDue(session *session) {
 	transport := session.transport
 	switch isDeferrable := o.uptime-transport.intentChangedAt < maxOfferDelay; {
 	case !transport.needsOffer:
-	case isDeferrable && o.hasPublishedCommit:
+	case isDeferrable && o.hasUrgentMessages:
 		o.effects.NeedsStep = true
 	case isDeferrable && o.write != nil && slices.ContainsFunc(o.write.commands, command.changesTracks):
 	default:
 		transport.needsOffer = false
+		transport.negotiator.SetIntent(transport.subscriptions)
 		o.applyNegotiation(session, transport.negotiator.Negotiate())
 	}
 }

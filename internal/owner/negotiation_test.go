@@ -88,3 +88,17 @@ func TestRenewedSubscriptionDoesNotResumeAnEndingStream(t *testing.T) {
 	answerLastOffer()
 	require.Len(t, f.table.Transports[1].Downlinks, 1)
 }
+
+func TestNewOwnerAnswersAResumeBeforeItOffers(t *testing.T) {
+	f := newFixture(t)
+	f.joinRoom("bob")
+	f.sendHello("alice", protocol.Hello{Join: &protocol.Join{AutoSubscribe: true}, Generation: 1})
+	f.startOwner(owner.Config{})
+
+	messages := f.resumeSession("alice", 2, protocol.Resume{}).messages
+	messages = slices.DeleteFunc(messages, func(message protocol.ServerMessage) bool { return message.Negotiation == nil })
+	require.Len(t, messages, 2)
+	require.NotNil(t, messages[0].Negotiation.Reply)
+	require.Nil(t, messages[0].Negotiation.Offer)
+	require.Len(t, messages[1].Negotiation.Offer.Tracks, 1)
+}

@@ -78,8 +78,8 @@ type Owner struct {
 	incoming     incomingHandover
 	outgoing     outgoingHandover
 	tableChanged bool
-	// hasPublishedCommit lasts until the end of the Step.
-	hasPublishedCommit bool
+	// hasUrgentMessages defers offers to the next Step, so that what this one sends is not delayed.
+	hasUrgentMessages bool
 	// isVideoByTrackID is the buffer of listDownlinks, and trackBuffer that of refreshSubscriptions.
 	isVideoByTrackID map[string]bool
 	trackBuffer      []negotiation.Track
@@ -130,7 +130,7 @@ func (o *Owner) Step(now time.Time, inputs ...Input) Effects {
 	o.retryWrite()
 
 	effects := o.effects
-	o.effects, o.hasPublishedCommit = Effects{}, false
+	o.effects, o.hasUrgentMessages = Effects{}, false
 	if o.finalMessage != nil && !o.isTableFrozen() {
 		effects.ForwardingStopped, effects.Stopped = !o.forwardingStopped, o.write == nil
 		o.forwardingStopped = true
