@@ -118,6 +118,5 @@ With about 300 clients, each of four runs showed a stream that started, stopped 
 After that, three runs on machines with spare time had no violation. Four runs on a machine that stalled for up to 390 ms had some. We traced three: a client that negotiated after the handover's 1 s, a last packet on the
 old transport that met an injected loss, and a start after 1.02 s. Most others were a track's last packet before a mute or unpublish, and are not traced.
 
-## Open
-In the hour of `churn`, one subscriber received nothing for 2 s just after its join, while the machine was overloaded. The gap matches the Go SDK's rebind timeout, so we suspect the choice of path after a fallback to TCP.
-The history had been deleted, and is now kept on any violation. A shorter run on 6 cores did not reproduce it.
+## Faults that the checker does not know of
+An injected fault excuses the gaps around it. Starving a run of CPU time from outside excuses nothing, and found [six more faults](overload.md).

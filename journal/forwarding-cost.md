@@ -57,3 +57,13 @@ admits on 32 cores, showed it better: the sockets overflowed while a fifth of th
 | The map from address to peer is a `sync.Map`, and readers add rooms once per batch | **0**, at a delay p99 of 20 ms | All readers and workers together now wait for locks 93 ms a second |
 
 At the comparison load, the same build gave 131,000 packets per CPU-second beside 129,000 and 127,000 before, and 95,000 once the host had become contended.
+
+## The raw sleep under contention
+A goroutine in a raw `nanosleep` counts as running, so the runtime preempts it every 10 ms and appends it to the global run queue. That is free on an idle node. In a burst of signaling it made media wait behind everything else.
+`BenchmarkDelayBesideBusyGoroutines`, with `-cpu 4` on 2 cores:
+
+| The dispatcher's sleep | Time per packet, ms |
+| --- | --- |
+| Always raw | 79, 91 |
+| A Go timer for 1 s after a late wakeup (not kept: it waits in the queue once a second) | 8.6, 8.7 |
+| A Go timer while the runtime reports more runnable goroutines than processors | 7.9, 7.9, 8.3 |

@@ -58,3 +58,33 @@ Signaling was 40% of the survivors' CPU time during a restore. Four alternating 
 | None | 204, 181, 193, 222 |
 | JSON v2, one encoding per broadcast, shared writes, and the load tool's later encoding of events | 192, 181, 200, 187 |
 | The same with a collector target of 100 instead of 400 during a takeover, to touch less new memory (not kept) | 205, 245, 203, 195 |
+
+## Sixty nodes on one machine
+In `peak-single-faults`, the machine is saturated from 20 to 200 ms after the crash, and the profile is flat. Before the fault, 59 nearly idle nodes use 5.7 cores and the store 2.4. Two alternating runs each, with one change added per row:
+
+| Change | Cores: nodes; store | p99 of the 40-person rooms, ms |
+| --- | --- | --- |
+| None | 9.1, 9.0; 2.8, 2.8 | 236, 252 |
+| Fixed gRPC windows, which saved 6,000 TCP segments a second | 8.8, 9.3; 2.6, 2.7 | 263, 296 |
+| Merged watch events | 8.6, 9.2; 2.5, 2.6 | 235, 270 |
+| One `poll` instead of reading 8 empty sockets | 8.5, 8.7; 2.4, 2.8 | 239, 266 |
+
+None moved the restore time beyond the noise.
+
+## Answers before offers
+A publisher starts at its answer, which shared a message with an offer of 63 sections. In a 40-person room those messages arrived over 33 to 51 ms, and the wait for a frame came on top. The new owner now sends all answers first.
+Five alternating runs of `reference-crash`, shortened to 8 s:
+
+| | p50 of the 40-person rooms, ms | p99 of all, ms |
+| --- | --- | --- |
+| Before the changes above | 176, 152, 181, 173, 163 | 201, 180, 189, 202, 196 |
+| With them | 173, 181, 159, 163, 170 | 203, 190, 217, 196, 212 |
+| And answers first | 164, 152, 158, 147, 163 | 182, 211, 217, 195, 191 |
+
+We expected 40 ms and got about 12 for the large rooms, and nothing measurable at p99. The processors are saturated either way.
+
+| Not built | Estimated gain | Reason |
+| --- | --- | --- |
+| Collapse the first 64 MiB of a large heap into huge pages | 10 of the 23 ms before the sockets close | More kernel-specific code for 5% |
+| Group the claims | 10 ms. Applying all 126 takes each member 6 ms | The size of a grouped reply has no useful bound |
+| Request the keyframe when the socket closes, and hold it for the new transport | 35 ms | A browser cannot do it, so it would mostly improve the benchmark |
