@@ -97,15 +97,19 @@ func (c *Client) failAttempt(failed *attempt) {
 	c.recordFailure(failed.url)
 }
 
+// expireAttempts also closes a Hello that has outlived its search, because no ping confirms events while it is pending.
 func (c *Client) expireAttempts() {
-	helloTimeout := c.search.helloTimeout
+	helloTimeout := maxHelloTimeout
+	if c.search != nil && !c.search.hasHelloExpired {
+		helloTimeout = minHelloTimeout
+	}
 	c.closeAttempts(func(attempt *attempt) bool {
 		silence := c.uptime - attempt.receivedAt
 		if !attempt.sentHello() {
 			return silence >= dialTimeout
 		}
-		if silence >= helloTimeout {
-			c.search.helloTimeout = maxHelloTimeout
+		if silence >= helloTimeout && c.search != nil {
+			c.search.hasHelloExpired = true
 		}
 		return silence >= helloTimeout
 	})

@@ -30,8 +30,8 @@ type search struct {
 	targets []*target
 	// suspects are the incarnations that failed the client, oldest first.
 	suspects []string
-	// helloTimeout is minHelloTimeout or maxHelloTimeout.
-	helloTimeout time.Duration
+	// hasHelloExpired selects maxHelloTimeout.
+	hasHelloExpired bool
 }
 
 // target is a node, or a load balancer, to which the search sends Hellos.
@@ -49,7 +49,7 @@ type target struct {
 
 // startSearch schedules the first dials: firstURLs now, and every other known node in waves.
 func (c *Client) startSearch(firstURLs ...string) {
-	c.search = &search{helloTimeout: minHelloTimeout}
+	c.search = &search{}
 	otherURLs := slices.Clone(c.config.URLs)
 	c.config.Random.Shuffle(len(otherURLs), func(i, j int) { otherURLs[i], otherURLs[j] = otherURLs[j], otherURLs[i] })
 	if c.welcome != nil {
@@ -99,6 +99,7 @@ func (s *search) addSuspect(incarnation string) {
 func (c *Client) advanceSearch() {
 	if c.isOwnerResponsive() && !c.primary.degraded {
 		c.cancelSearch()
+		c.expireAttempts()
 		return
 	}
 	switch {

@@ -741,9 +741,12 @@ var REDIAL_INTERVAL_MS = 500;
 var LIKELY_TARGET_COUNT = 6;
 var CAPACITY_RETRY_DELAY_MS = 1500;
 function advanceSearch(client) {
-  if (isOwnerResponsive(client) && !client.primary?.isDegraded) return cancelSearch(client);
+  if (isOwnerResponsive(client) && !client.primary?.isDegraded) {
+    cancelSearch(client);
+    return expireAttempts(client);
+  }
   const search = client.search ??= createSearch(client, listFirstUrls(client));
-  expireAttempts(client, search);
+  expireAttempts(client);
   for (const [url, target] of search.targets) {
     const hasHello = client.attempts.some((attempt) => attempt.url === url && attempt.hasSentHello);
     if (hasHello || isOwnerResponsive(client) && url === client.welcome?.node.url) continue;
@@ -999,11 +1002,12 @@ function failAttempt(client, failed) {
   closeAttempts(client, (attempt) => attempt === failed);
   recordFailure(client, failed.url);
 }
-function expireAttempts(client, search) {
-  const helloTimeout = search.hasHelloExpired ? MAX_HELLO_TIMEOUT_MS : MIN_HELLO_TIMEOUT_MS;
+function expireAttempts(client) {
+  const { search } = client;
+  const helloTimeout = search && !search.hasHelloExpired ? MIN_HELLO_TIMEOUT_MS : MAX_HELLO_TIMEOUT_MS;
   closeAttempts(client, ({ receivedAt, hasSentHello }) => {
     const isExpired = client.uptime - receivedAt >= (hasSentHello ? helloTimeout : DIAL_TIMEOUT_MS);
-    if (isExpired && hasSentHello) search.hasHelloExpired = true;
+    if (isExpired && hasSentHello && search) search.hasHelloExpired = true;
     return isExpired;
   });
 }

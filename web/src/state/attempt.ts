@@ -5,7 +5,7 @@ import type { Client } from "./client.js";
 import { reportModeratedJoin } from "./moderation.js";
 import { closePrimary, observeEpoch } from "./primary.js";
 import { createRoster, listTracks } from "./roster.js";
-import { followRedirect, postponeSearch, recordFailure, type Search } from "./search.js";
+import { followRedirect, postponeSearch, recordFailure } from "./search.js";
 import { closeStandby, isStandby, nameStandby, withdrawFromStandby } from "./standby.js";
 import { continueTransport, replaceTransport } from "./transport.js";
 
@@ -66,11 +66,13 @@ export function failAttempt(client: Client, failed: Attempt): void {
   recordFailure(client, failed.url);
 }
 
-export function expireAttempts(client: Client, search: Search): void {
-  const helloTimeout = search.hasHelloExpired ? MAX_HELLO_TIMEOUT_MS : MIN_HELLO_TIMEOUT_MS;
+/** Also closes a hello that has outlived its search, because no ping confirms events while it is pending. */
+export function expireAttempts(client: Client): void {
+  const { search } = client;
+  const helloTimeout = search && !search.hasHelloExpired ? MIN_HELLO_TIMEOUT_MS : MAX_HELLO_TIMEOUT_MS;
   closeAttempts(client, ({ receivedAt, hasSentHello }) => {
     const isExpired = client.uptime - receivedAt >= (hasSentHello ? helloTimeout : DIAL_TIMEOUT_MS);
-    if (isExpired && hasSentHello) search.hasHelloExpired = true;
+    if (isExpired && hasSentHello && search) search.hasHelloExpired = true;
     return isExpired;
   });
 }

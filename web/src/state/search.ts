@@ -39,9 +39,12 @@ interface Target {
 }
 
 export function advanceSearch(client: Client): void {
-  if (isOwnerResponsive(client) && !client.primary?.isDegraded) return cancelSearch(client);
+  if (isOwnerResponsive(client) && !client.primary?.isDegraded) {
+    cancelSearch(client);
+    return expireAttempts(client);
+  }
   const search = (client.search ??= createSearch(client, listFirstUrls(client)));
-  expireAttempts(client, search);
+  expireAttempts(client);
   for (const [url, target] of search.targets) {
     const hasHello = client.attempts.some((attempt) => attempt.url === url && attempt.hasSentHello);
     if (hasHello || (isOwnerResponsive(client) && url === client.welcome?.node.url)) continue;
