@@ -76,7 +76,8 @@ RFC 8489, 8656 and 8866 were not in the archive used. RFC 4588 does not apply wi
 
 A Firefox 153 listener ran for 120 s, before the consent fix, with every second check dropped. Its checks were 4.4 to 6.0 s apart, and none was repeated.
 Two new sections added two RTCP sender SSRCs. We expected gaps in its audio and saw none, because its RTCP, about every 50 ms, renewed consent.
-Ten further ICE usernames, presumably standbys, each ended one check after a lost one. That was not investigated.
+Ten further ICE usernames, presumably standbys, each ended one check after a lost one. Both SDKs applied the standby's setup timeout of 5 s, counted from its dial,
+to a later `disconnected` too. They now wait 7 s for it to recover. Waiting for `failed` would keep a dead standby for up to 30 s. The Firefox run was not repeated.
 
 Other wrong guesses: pion does discard attributes after `MESSAGE-INTEGRITY`, and libwebrtc's source accepts a keyframe whose `PictureID` appears to go backward.
 Repeating DTLS records unchanged would stall NSS only if a flight had two datagrams; the server's largest has 773 bytes of 1,200.

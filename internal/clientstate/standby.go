@@ -15,6 +15,9 @@ const (
 	standbyJitter   = 1500 * time.Millisecond
 	// standbySetupTimeout covers the dial, the Hello and the DTLS handshake.
 	standbySetupTimeout = 5 * time.Second
+	// standbyRecoveryTimeout exceeds the 6 s after which an ICE agent sends the successor of a lost consent check
+	// (RFC 7675, section 5.1).
+	standbyRecoveryTimeout = 7 * time.Second
 	// standbyPingInterval is below the idle timeout of common proxies.
 	standbyPingInterval = 20 * time.Second
 )
@@ -33,6 +36,8 @@ type standby struct {
 	// node has claimed the room.
 	answered, ready, promoted bool
 	firstOffer                *negotiation.Output
+	// recoveryDeadline is set when a ready transport disconnects.
+	recoveryDeadline time.Duration
 }
 
 func (c *Client) isStandby(generation uint64) bool {
@@ -70,12 +75,18 @@ func (c *Client) advanceStandby() {
 		if isExpected && c.uptime >= c.nextStandbyAt {
 			c.standby = &standby{generation: c.dialNode(named.URL), url: named.URL, dialedAt: c.uptime, nextPingAt: c.uptime + standbyPingInterval}
 		}
-	case !isExpected, current.url != named.URL, !current.ready && c.uptime-current.dialedAt >= standbySetupTimeout:
+	case !isExpected, current.url != named.URL, c.hasStandbyTimedOut():
 		c.closeStandby()
 	case c.uptime >= current.nextPingAt:
 		current.nextPingAt = c.uptime + standbyPingInterval
 		c.emit(Send{Generation: current.generation, Message: protocol.ClientMessage{Ping: &protocol.Ping{}}})
 	}
+}
+
+// hasStandbyTimedOut lets a disconnected transport recover, unless a planned handover is waiting for it.
+func (c *Client) hasStandbyTimedOut() bool {
+	mayRecover := c.uptime < c.standby.recoveryDeadline && !c.isStandbyUrgent()
+	return !c.standby.ready && !mayRecover && c.uptime-c.standby.dialedAt >= standbySetupTimeout
 }
 
 func (c *Client) sendStandbyHello() {
@@ -115,6 +126,9 @@ func (c *Client) handleStandbyMessage(message protocol.ServerMessage) {
 }
 
 func (c *Client) handleStandbyPath(state PathState) {
+	if c.standby.ready && state == PathDisconnected {
+		c.standby.recoveryDeadline = c.uptime + standbyRecoveryTimeout
+	}
 	if c.standby.ready = state == PathConnected; state == PathFailed {
 		c.closeAttempts(func(attempt *attempt) bool { return c.isStandby(attempt.generation) })
 		c.closeStandby()

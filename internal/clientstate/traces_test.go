@@ -33,6 +33,7 @@ type traceStep struct {
 	Message                  protocol.ServerMessage
 	Submit                   *protocol.Request
 	PathConnected            uint64 `json:"path_connected"`
+	PathDisconnected         uint64 `json:"path_disconnected"`
 	NetworkChanged           bool   `json:"network_changed"`
 	ForMilliseconds          int    `json:"for_ms"`
 	Expect, Roster           any
@@ -118,6 +119,8 @@ func (r *traceRunner) buildInputs(step traceStep) []clientstate.Input {
 		return []clientstate.Input{clientstate.Submit{Request: *step.Submit}}
 	case step.PathConnected != 0:
 		return []clientstate.Input{clientstate.PathChanged{TransportID: step.PathConnected, State: clientstate.PathConnected}}
+	case step.PathDisconnected != 0:
+		return []clientstate.Input{clientstate.PathChanged{TransportID: step.PathDisconnected, State: clientstate.PathDisconnected}}
 	case step.NetworkChanged:
 		return []clientstate.Input{clientstate.NetworkChanged{}}
 	default:

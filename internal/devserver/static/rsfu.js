@@ -604,6 +604,7 @@ function closeTransport(client) {
 var MIN_STANDBY_DELAY_MS = 500;
 var STANDBY_JITTER_MS = 1500;
 var STANDBY_SETUP_TIMEOUT_MS = 5e3;
+var STANDBY_RECOVERY_TIMEOUT_MS = 7e3;
 var STANDBY_PING_INTERVAL_MS = 2e4;
 var PLACEHOLDER_TRACK = { id: "standby", kind: "audio" };
 function isStandby(client, generation) {
@@ -624,7 +625,7 @@ function advanceStandby(client) {
   if (!standby) {
     if (url === void 0 || uptime < client.nextStandbyAt) return;
     client.standby = { generation: dialNode(client, url), url, dialedAt: uptime, nextPingAt: uptime + STANDBY_PING_INTERVAL_MS };
-  } else if (standby.url !== url || !standby.isReady && uptime - standby.dialedAt >= STANDBY_SETUP_TIMEOUT_MS) {
+  } else if (standby.url !== url || hasStandbyTimedOut(client, standby)) {
     closeStandby(client);
   } else if (uptime >= standby.nextPingAt) {
     standby.nextPingAt = uptime + STANDBY_PING_INTERVAL_MS;
@@ -660,7 +661,9 @@ function handleStandbyMessage(client, message) {
   }
 }
 function handleStandbyPath(client, state) {
-  client.standby.isReady = state === "connected";
+  const { standby, uptime } = client;
+  if (standby.isReady && state === "disconnected") standby.recoveryDeadline = uptime + STANDBY_RECOVERY_TIMEOUT_MS;
+  standby.isReady = state === "connected";
   if (state !== "failed") return;
   closeAttempts(client, (attempt) => isStandby(client, attempt.generation));
   closeStandby(client);
@@ -679,6 +682,10 @@ function closeStandby(client) {
   client.effects.push({ socket: { type: "close", generation } }, { media: { type: "closeTransport", transportId: generation } });
   client.standby = void 0;
   scheduleStandby(client, FIRST_RETRY_DELAY_MS);
+}
+function hasStandbyTimedOut(client, { dialedAt, isReady, recoveryDeadline = 0 }) {
+  const mayRecover = client.uptime < recoveryDeadline && !isStandbyUrgent(client);
+  return !isReady && !mayRecover && client.uptime - dialedAt >= STANDBY_SETUP_TIMEOUT_MS;
 }
 function scheduleStandby(client, urgentDelay) {
   const delay = isStandbyUrgent(client) ? urgentDelay : MIN_STANDBY_DELAY_MS + client.config.getRandom() * STANDBY_JITTER_MS;

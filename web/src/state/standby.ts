@@ -13,6 +13,8 @@ const MIN_STANDBY_DELAY_MS = 500;
 const STANDBY_JITTER_MS = 1500;
 /** Covers the dial, the hello and the DTLS handshake. */
 const STANDBY_SETUP_TIMEOUT_MS = 5000;
+/** Firefox reports `disconnected` after one lost consent check, and sends the next one up to 6 s later. */
+const STANDBY_RECOVERY_TIMEOUT_MS = 7000;
 /** Below the idle timeout of common proxies. */
 const STANDBY_PING_INTERVAL_MS = 20_000;
 /** Gives the offer of a client without tracks the one section that ICE and DTLS need. */
@@ -28,6 +30,8 @@ export interface Standby {
   isAnswered?: boolean;
   /** The transport is connected. */
   isReady?: boolean;
+  /** Set when a ready transport disconnects. */
+  recoveryDeadline?: number;
   /** The node has claimed the room. */
   isPromoted?: boolean;
 }
@@ -54,7 +58,7 @@ export function advanceStandby(client: Client): void {
   if (!standby) {
     if (url === undefined || uptime < client.nextStandbyAt) return;
     client.standby = { generation: dialNode(client, url), url, dialedAt: uptime, nextPingAt: uptime + STANDBY_PING_INTERVAL_MS };
-  } else if (standby.url !== url || (!standby.isReady && uptime - standby.dialedAt >= STANDBY_SETUP_TIMEOUT_MS)) {
+  } else if (standby.url !== url || hasStandbyTimedOut(client, standby)) {
     closeStandby(client);
   } else if (uptime >= standby.nextPingAt) {
     standby.nextPingAt = uptime + STANDBY_PING_INTERVAL_MS;
@@ -97,7 +101,9 @@ export function handleStandbyMessage(client: Client & { standby: Standby }, mess
 }
 
 export function handleStandbyPath(client: Client & { standby: Standby }, state: PathState): void {
-  client.standby.isReady = state === "connected";
+  const { standby, uptime } = client;
+  if (standby.isReady && state === "disconnected") standby.recoveryDeadline = uptime + STANDBY_RECOVERY_TIMEOUT_MS;
+  standby.isReady = state === "connected";
   if (state !== "failed") return;
   closeAttempts(client, (attempt) => isStandby(client, attempt.generation));
   closeStandby(client);
@@ -121,6 +127,12 @@ export function closeStandby(client: Client): void {
   client.effects.push({ socket: { type: "close", generation } }, { media: { type: "closeTransport", transportId: generation } });
   client.standby = undefined;
   scheduleStandby(client, FIRST_RETRY_DELAY_MS);
+}
+
+/** Lets a disconnected transport recover, unless a planned handover is waiting for it. */
+function hasStandbyTimedOut(client: Client, { dialedAt, isReady, recoveryDeadline = 0 }: Standby): boolean {
+  const mayRecover = client.uptime < recoveryDeadline && !isStandbyUrgent(client);
+  return !isReady && !mayRecover && client.uptime - dialedAt >= STANDBY_SETUP_TIMEOUT_MS;
 }
 
 function scheduleStandby(client: Client, urgentDelay: number): void {

@@ -63,6 +63,7 @@ function buildInputs(step) {
   if (step.received) return [{ type: "received", generation: step.received, message: step.message }];
   if (step.submit) return [{ type: "submit", change: step.submit }];
   if (step.path_connected) return [{ type: "pathChanged", transportId: step.path_connected, state: "connected" }];
+  if (step.path_disconnected) return [{ type: "pathChanged", transportId: step.path_disconnected, state: "disconnected" }];
   return step.network_changed ? [{ type: "networkChanged" }] : [];
 }
 
