@@ -120,3 +120,8 @@ old transport that met an injected loss, and a start after 1.02 s. Most others w
 
 ## Faults that the checker does not know of
 An injected fault excuses the gaps around it. Starving a run of CPU time from outside excuses nothing, and found [six more faults](overload.md).
+
+## The interval between unreachable moves
+A room moved as `unreachable` at most once in 30 s, and a session that never reached the new owner expired there after 33 s. We took those 3 s for enough. But a held `hello` is refused after 5 s,
+and the next one waits 1.5 s again, so a dial of more than 1.5 s at the wrong moment lost the session. A test of the agent with 3.5 s between hellos showed it.
+The interval is now 20 s. Holding a `hello` until the interval ends would have kept the 30 s, but left no margin for a lagging watch.

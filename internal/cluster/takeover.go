@@ -17,8 +17,9 @@ const (
 	// unreachableTimeout is how long a client waits for an owner that renews its lease but does not
 	// answer probes. It exceeds ProbeTimeout, so one lost probe moves nothing.
 	unreachableTimeout = 1500 * time.Millisecond
-	// unreachableMoveInterval keeps clients with opposite views from moving a room back and forth.
-	unreachableMoveInterval = 30 * time.Second
+	// unreachableMoveInterval keeps clients with opposite views from moving a room back and forth. A move restarts
+	// the resume window, whose default must also cover a repeated Hello, unreachableTimeout and a lagging watch.
+	unreachableMoveInterval = 20 * time.Second
 )
 
 // suspect is an owner for which this node holds Hellos.

@@ -76,12 +76,28 @@ func TestUnreachableClaimsAreRateLimited(t *testing.T) {
 	f := newFixture(t, peerA)
 	f.setOwner(peerA, store.ClaimUnreachable)
 	f.probeOutcome = cluster.ProbeSilent
-	f.advanceTime(26 * time.Second)
+	f.advanceTime(16 * time.Second)
 	f.sendResume(peerA.Incarnation)
 	f.advanceTime(4*time.Second - tick)
 	f.requireNoClaim()
 	f.advanceTime(tick)
 	f.requireClaim(store.ClaimUnreachable)
+}
+
+func TestRateLimitedClaimPrecedesTheExpiryOfAWaitingSession(t *testing.T) {
+	// Each Hello is refused after 5 s, and the next dial takes as long as the SDKs allow.
+	const sessionExpiry, helloInterval = 33 * time.Second, 5*time.Second + 3500*time.Millisecond
+	for firstHelloAt := time.Duration(0); firstHelloAt < helloInterval; firstHelloAt += time.Second {
+		f := newFixture(t, peerA)
+		f.setOwner(peerA, store.ClaimUnreachable)
+		f.probeOutcome = cluster.ProbeSilent
+		f.advanceTime(firstHelloAt)
+		for elapsed := firstHelloAt; elapsed < sessionExpiry; elapsed += helloInterval {
+			f.sendResume(peerA.Incarnation)
+			f.advanceTime(min(helloInterval, sessionExpiry-elapsed))
+		}
+		f.requireClaim(store.ClaimUnreachable)
+	}
 }
 
 func TestUnreachableClaimFromBeforeTheNodeStartedDelaysNoClaim(t *testing.T) {
