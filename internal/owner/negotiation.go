@@ -83,7 +83,7 @@ func (o *Owner) sendOfferIfDue(session *session) {
 	case isDeferrable && o.write != nil && slices.ContainsFunc(o.write.commands, command.changesTracks):
 	default:
 		transport.needsOffer = false
-		transport.negotiator.SetIntent(transport.subscriptions)
+		transport.negotiator.SetIntent(transport.subscriptions) // startNegotiation may have cleared it.
 		o.applyNegotiation(session, transport.negotiator.Negotiate())
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// watchMergeInterval is the least time between two messages with events on one watch stream.
+	// watchMergeInterval is the longest time for which an event waits to share a message with later ones.
 	watchMergeInterval = 20 * time.Millisecond
 	// maxMergedEventCount keeps a merged message of owner and node records below 200 KiB.
 	maxMergedEventCount = 256
@@ -55,6 +55,7 @@ func (s *mergingStream) SendMsg(message any) error {
 	return s.ServerStream.SendMsg(response)
 }
 
+// endInterval leaves nothing pending, so a timer that fires after the handler has returned does not use the stream.
 func (s *mergingStream) endInterval() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
