@@ -125,3 +125,7 @@ An injected fault excuses the gaps around it. Starving a run of CPU time from ou
 A room moved as `unreachable` at most once in 30 s, and a session that never reached the new owner expired there after 33 s. We took those 3 s for enough. But a held `hello` is refused after 5 s,
 and the next one waits 1.5 s again, so a dial of more than 1.5 s at the wrong moment lost the session. A test of the agent with 3.5 s between hellos showed it.
 The interval is now 20 s. Holding a `hello` until the interval ends would have kept the 30 s, but left no margin for a lagging watch.
+
+## Too few predecessors
+In simulator seed 10413, a room moved four times in 19 s while its first owner was partitioned. A claimer called only the last three owners, so it confirmed a removal without having called the first.
+It now calls eight. An unbounded list would grow with every restart, in every node's directory.

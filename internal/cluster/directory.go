@@ -9,7 +9,7 @@ import (
 )
 
 // maxPredecessors covers successive claimers that each failed before they could tell the previous owners.
-const maxPredecessors = 3
+const maxPredecessors = 8
 
 // directory is the node's cache of the owner and node records.
 type directory struct {

@@ -1,6 +1,8 @@
 package cluster_test
 
 import (
+	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -43,6 +45,16 @@ func TestClaimerWaitsForEveryPredecessorToStopForwarding(t *testing.T) {
 	f.advanceTime(time.Second)
 	require.Len(t, filterRoomInputs[owner.PredecessorsStopped](f), 1)
 	require.Len(t, filterEffects[cluster.SendExchange](f), 3)
+}
+
+func TestClaimerCallsTheFirstOfEightEarlierOwners(t *testing.T) {
+	f := newFixture(t, peerA)
+	previous := f.setOwner(peerA, store.ClaimCreate)
+	for index := range 7 {
+		previous = f.setOwner(buildNode("owner-"+strconv.Itoa(index)), store.ClaimLapse)
+	}
+	f.stepAgent(cluster.Handover{Rooms: []cluster.RoomID{previous}, Reason: store.ClaimHandover})
+	require.True(t, slices.ContainsFunc(filterEffects[cluster.SendExchange](f), func(send cluster.SendExchange) bool { return send.Target == peerA }))
 }
 
 func TestClaimerWithTheStoreIgnoresTheRecordsOfAReply(t *testing.T) {
