@@ -15,7 +15,7 @@ func BenchmarkDelayBesideBusyGoroutines(b *testing.B) {
 	for range goroutineCount {
 		go func() {
 			for ctx := b.Context(); ctx.Err() == nil; runtime.Gosched() {
-				for start := time.Now(); time.Since(start) < workDuration; {
+				for start := time.Now(); time.Since(start) < workDuration; { //nolint:revive // The loop only uses CPU time.
 				}
 			}
 		}()
