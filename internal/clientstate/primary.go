@@ -32,6 +32,8 @@ func (c *Client) handleReceived(received Received) {
 	case attempt == nil && c.isStandby(received.Generation):
 		c.handleStandbyMessage(message)
 	case attempt == nil && !c.isPrimary(received.Generation):
+	case attempt != nil && c.deferTokenRefusal(attempt.url, message.Error):
+		c.failAttempt(attempt)
 	case message.Error != nil && message.Error.IsFinal():
 		c.endSession(message.Error)
 	case attempt != nil:

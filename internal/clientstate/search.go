@@ -1,6 +1,7 @@
 package clientstate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	// capacityRetryDelay, plus up to twice as much, follows protocol.CodeNoCapacity. Refused joins would
 	// otherwise take the processors from the rooms that a full cluster has.
 	capacityRetryDelay = 1500 * time.Millisecond
+	// tokenRefusalTimeout is how long a join waits for other nodes while every reply refuses its token.
+	tokenRefusalTimeout = 2 * time.Second
 )
 
 // search looks for the room's owner while the client has none that responds and that can commit.
@@ -30,16 +33,19 @@ type search struct {
 	targets []*target
 	// suspects are the incarnations that failed the client, oldest first.
 	suspects []string
+	// tokenRefusalDeadline is 0 unless the last reply refused the token.
+	tokenRefusalDeadline time.Duration
 	// hasHelloExpired selects maxHelloTimeout.
 	hasHelloExpired bool
 }
 
 // target is a node, or a load balancer, to which the search sends Hellos.
 type target struct {
-	url        string
-	nextDialAt time.Duration
-	retryDelay time.Duration
-	dialed     bool
+	url          string
+	nextDialAt   time.Duration
+	retryDelay   time.Duration
+	dialed       bool
+	refusedToken bool
 	// waveInterval replaces redialInterval and retryDelay for an unlikely target that no redirect has named.
 	waveInterval time.Duration
 	// incarnation and redirectedAt are set when a redirect names the target.
@@ -166,6 +172,22 @@ func (c *Client) recordFailure(url string) {
 	if index := slices.IndexFunc(c.search.targets, func(target *target) bool { return !target.dialed }); index >= 0 && len(c.attempts) == 0 {
 		c.search.targets[index].nextDialAt = c.uptime
 	}
+}
+
+// deferTokenRefusal takes the error, or nil, of every reply to a Hello. It reports whether that refuses a token
+// which another node may accept: this one may belong to another cluster, or lack a new key.
+func (c *Client) deferTokenRefusal(url string, err *protocol.Error) (isDeferred bool) {
+	s := c.search
+	switch {
+	case s == nil:
+		return false
+	case err == nil || err.Code != protocol.CodeInvalidToken:
+		s.tokenRefusalDeadline = 0
+		return false
+	}
+	s.addTarget(url, c.uptime).refusedToken = true
+	s.tokenRefusalDeadline = cmp.Or(s.tokenRefusalDeadline, c.uptime+tokenRefusalTimeout)
+	return c.uptime < s.tokenRefusalDeadline && slices.ContainsFunc(s.targets, func(other *target) bool { return !other.refusedToken })
 }
 
 // postponeSearch starts again with one node, after capacityRetryDelay.

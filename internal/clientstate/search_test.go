@@ -1,6 +1,7 @@
 package clientstate_test
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -180,4 +181,25 @@ func TestHelloToAnOwnerThatRespondsAgainStaysPendingAndHoldsBackConfirmations(t 
 	f.advanceTime(3*time.Second, buildOwnerHeartbeat())
 	require.NotContains(t, f.effects, clientstate.Close{Generation: hello.Generation})
 	require.Equal(t, &protocol.Ping{}, f.getLastMessage(joinGeneration).Ping)
+}
+
+func TestRefusedTokenEndsAJoinOnlyIfNoOtherNodeCanAcceptIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		// otherCode is the reply of every node but one, or "" for silence.
+		otherCode       protocol.ErrorCode
+		expectedSeconds float64
+	}{"all refuse": {protocol.CodeInvalidToken, 0}, "others are silent": {"", 2.5}, "others accept the token": {protocol.CodeRetry, 10}} {
+		start := time.Unix(1_800_000_000, 0)
+		f := &fixture{t: t, now: start, client: clientstate.New(clientstate.Config{URLs: []string{ownerURL, standbyURL, thirdURL}, Random: rand.New(rand.NewPCG(1, 1))})}
+		for ; f.now.Sub(start) < 10*time.Second && len(filterEffects[clientstate.Ended](f)) == 0; f.advanceTime(tick) {
+			dials := filterEffects[clientstate.Dial](f)
+			f.effects = nil
+			for _, dial := range dials {
+				if code := cmp.Or(map[string]protocol.ErrorCode{ownerURL: protocol.CodeInvalidToken}[dial.URL], test.otherCode); code != "" {
+					f.stepClient(buildReceived(dial.Generation, 0, protocol.ServerMessage{Error: &protocol.Error{Code: code}}))
+				}
+			}
+		}
+		require.InDelta(t, test.expectedSeconds, f.now.Sub(start).Seconds(), 0.7, name)
+	}
 }

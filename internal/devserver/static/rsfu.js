@@ -747,6 +747,7 @@ var RACE_WIDTH = 3;
 var REDIAL_INTERVAL_MS = 500;
 var LIKELY_TARGET_COUNT = 6;
 var CAPACITY_RETRY_DELAY_MS = 1500;
+var TOKEN_REFUSAL_TIMEOUT_MS = 2e3;
 function advanceSearch(client) {
   if (isOwnerResponsive(client) && !client.primary?.isDegraded) {
     cancelSearch(client);
@@ -787,6 +788,16 @@ function recordFailure(client, url) {
   }
   const nextTarget = [...search.targets.values()].find(({ isDialed }) => !isDialed);
   if (nextTarget && client.attempts.length === 0) nextTarget.nextDialAt = uptime;
+}
+function deferTokenRefusal({ search, uptime }, url, error) {
+  if (!search) return false;
+  if (error?.code !== "invalid_token") {
+    search.tokenRefusalDeadline = void 0;
+    return false;
+  }
+  addTarget(search, url, uptime).hasRefusedToken = true;
+  search.tokenRefusalDeadline ??= uptime + TOKEN_REFUSAL_TIMEOUT_MS;
+  return uptime < search.tokenRefusalDeadline && [...search.targets.values()].some((target) => !target.hasRefusedToken);
 }
 function postponeSearch(client) {
   closeAttempts(client, () => true);
@@ -860,6 +871,8 @@ function handleReceived(client, generation, message) {
     endSession(client, { code: "store_lost", message: "only nodes of another store reply" });
   } else if (!attempt && client.primary?.generation !== generation) {
     if (isStandby(client, generation)) handleStandbyMessage(client, message);
+  } else if (attempt && deferTokenRefusal(client, attempt.url, message.error)) {
+    failAttempt(client, attempt);
   } else if (message.error && isFinalError(message.error)) {
     endSession(client, message.error);
   } else if (attempt) {

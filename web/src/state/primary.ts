@@ -15,7 +15,7 @@ import { type AttachedClient, type Client, endSession, isAttached } from "./clie
 import { closePreviousTransportBefore, isPreparedForHandover } from "./handover.js";
 import { reportModeration } from "./moderation.js";
 import { applyEvent, listTracks } from "./roster.js";
-import { followRedirect } from "./search.js";
+import { deferTokenRefusal, followRedirect } from "./search.js";
 import {
   closeStandby,
   getReadyStandbyUrl,
@@ -74,6 +74,8 @@ export function handleReceived(client: Client, generation: number, message: Serv
     endSession(client, { code: "store_lost", message: "only nodes of another store reply" });
   } else if (!attempt && client.primary?.generation !== generation) {
     if (isStandby(client, generation)) handleStandbyMessage(client, message);
+  } else if (attempt && deferTokenRefusal(client, attempt.url, message.error)) {
+    failAttempt(client, attempt);
   } else if (message.error && isFinalError(message.error)) {
     endSession(client, message.error);
   } else if (attempt) {

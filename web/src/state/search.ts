@@ -1,6 +1,6 @@
 /** Looks for the room's owner while the client has none that responds and can commit. */
 
-import { MAX_SUSPECTS, type Redirect } from "../protocol.js";
+import { type ErrorInfo, MAX_SUSPECTS, type Redirect } from "../protocol.js";
 import { expireAttempts, closeAttempts, startAttempt } from "./attempt.js";
 import type { Client } from "./client.js";
 import { isOwnerResponsive, observeEpoch } from "./primary.js";
@@ -17,12 +17,16 @@ const REDIAL_INTERVAL_MS = 500;
 const LIKELY_TARGET_COUNT = 6;
 /** This, plus up to twice as much, follows `no_capacity`, so that refused joins do not load a full cluster. */
 const CAPACITY_RETRY_DELAY_MS = 1500;
+/** How long a join waits for other nodes while every reply refuses its token. */
+const TOKEN_REFUSAL_TIMEOUT_MS = 2000;
 
 export interface Search {
   /** The nodes or load balancers to which hellos are sent, by URL. */
   readonly targets: Map<string, Target>;
   /** The incarnations that failed the client, oldest first. */
   suspects: string[];
+  /** Set if the last reply refused the token. */
+  tokenRefusalDeadline?: number;
   hasHelloExpired?: boolean;
 }
 
@@ -31,6 +35,7 @@ interface Target {
   /** Doubles with each failure, up to `REDIAL_INTERVAL_MS`. */
   retryDelay: number;
   isDialed: boolean;
+  hasRefusedToken?: boolean;
   /** Replaces `REDIAL_INTERVAL_MS` and `retryDelay` for an unlikely target that no redirect has named. */
   waveInterval?: number;
   /** Set, with `redirectedAt`, when a redirect names the target. */
@@ -83,6 +88,21 @@ export function recordFailure(client: Client, url: string): void {
   // With no other attempt pending, the next node does not wait for its turn.
   const nextTarget = [...search.targets.values()].find(({ isDialed }) => !isDialed);
   if (nextTarget && client.attempts.length === 0) nextTarget.nextDialAt = uptime;
+}
+
+/**
+ * Takes the error, if any, of every reply to a hello. Reports whether it refuses a token that another node may accept:
+ * this one may belong to another cluster, or lack a new key.
+ */
+export function deferTokenRefusal({ search, uptime }: Client, url: string, error?: ErrorInfo): boolean {
+  if (!search) return false;
+  if (error?.code !== "invalid_token") {
+    search.tokenRefusalDeadline = undefined;
+    return false;
+  }
+  addTarget(search, url, uptime).hasRefusedToken = true;
+  search.tokenRefusalDeadline ??= uptime + TOKEN_REFUSAL_TIMEOUT_MS;
+  return uptime < search.tokenRefusalDeadline && [...search.targets.values()].some((target) => !target.hasRefusedToken);
 }
 
 /** Starts again with one node, after `CAPACITY_RETRY_DELAY_MS`. */

@@ -81,3 +81,24 @@ test("the second hello of a search waits longer", () => {
   const client = createClient({ ...new TraceRunner().client.config, urls: SEED_URLS.slice(0, 1) }, 0);
   assert.deepEqual(listDialTimes(client, (generation) => ({ type: "opened", generation })).slice(0, 3), [0, 1550, 6600]);
 });
+
+for (const [otherCode, expectedMs] of [
+  ["invalid_token", 0],
+  [undefined, 2500],
+  ["retry", 10_000],
+]) {
+  test(`a join lasts ${expectedMs} ms if one node refuses its token and the others reply ${otherCode ?? "nothing"}`, () => {
+    const client = createClient({ ...new TraceRunner().client.config, urls: SEED_URLS.slice(0, 3) }, 0);
+    let inputs = [];
+    let now = 0;
+    for (; client.state !== "ended" && now < 10_000; now += 50) {
+      inputs = stepClient(client, now, inputs).flatMap(({ socket }) => {
+        const code = socket?.url === SEED_URLS[0] ? "invalid_token" : otherCode;
+        return socket?.type === "dial" && code
+          ? [{ type: "received", generation: socket.generation, message: { error: { code } } }]
+          : [];
+      });
+    }
+    assert.ok(Math.abs(now - expectedMs) <= 700, `ended at ${now} ms`);
+  });
+}
