@@ -129,3 +129,8 @@ The interval is now 20 s. Holding a `hello` until the interval ends would have k
 ## Too few predecessors
 In simulator seed 10413, a room moved four times in 19 s while its first owner was partitioned. A claimer called only the last three owners, so it confirmed a removal without having called the first.
 It now calls eight. An unbounded list would grow with every restart, in every node's directory.
+
+## A token refused by another cluster
+An independent test put nodes with another key on the addresses of two that it had killed. A valid join dialed one, got `invalid_token` and ended. The SDKs now ask every URL first.
+We let them wait 2 s for URLs that do not reply, and the same test failed again, with a client that reached only the foreign node for 3.5 s. They now wait 30 s, as for `other_store`.
+The cost is that a bad token is reported that late if one of the URLs is down.

@@ -25,7 +25,7 @@ const (
 	// otherwise take the processors from the rooms that a full cluster has.
 	capacityRetryDelay = 1500 * time.Millisecond
 	// tokenRefusalTimeout is how long a join waits for other nodes while every reply refuses its token.
-	tokenRefusalTimeout = 2 * time.Second
+	tokenRefusalTimeout = otherStoreTimeout
 )
 
 // search looks for the room's owner while the client has none that responds and that can commit.

@@ -188,10 +188,10 @@ func TestRefusedTokenEndsAJoinOnlyIfNoOtherNodeCanAcceptIt(t *testing.T) {
 		// otherCode is the reply of every node but one, or "" for silence.
 		otherCode       protocol.ErrorCode
 		expectedSeconds float64
-	}{"all refuse": {protocol.CodeInvalidToken, 0}, "others are silent": {"", 2.5}, "others accept the token": {protocol.CodeRetry, 10}} {
+	}{"all refuse": {protocol.CodeInvalidToken, 0}, "others are silent": {"", 30.5}, "others accept the token": {protocol.CodeRetry, 60}} {
 		start := time.Unix(1_800_000_000, 0)
 		f := &fixture{t: t, now: start, client: clientstate.New(clientstate.Config{URLs: []string{ownerURL, standbyURL, thirdURL}, Random: rand.New(rand.NewPCG(1, 1))})}
-		for ; f.now.Sub(start) < 10*time.Second && len(filterEffects[clientstate.Ended](f)) == 0; f.advanceTime(tick) {
+		for ; f.now.Sub(start) < time.Minute && len(filterEffects[clientstate.Ended](f)) == 0; f.advanceTime(tick) {
 			dials := filterEffects[clientstate.Dial](f)
 			f.effects = nil
 			for _, dial := range dials {

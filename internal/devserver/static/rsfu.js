@@ -747,7 +747,7 @@ var RACE_WIDTH = 3;
 var REDIAL_INTERVAL_MS = 500;
 var LIKELY_TARGET_COUNT = 6;
 var CAPACITY_RETRY_DELAY_MS = 1500;
-var TOKEN_REFUSAL_TIMEOUT_MS = 2e3;
+var TOKEN_REFUSAL_TIMEOUT_MS = 3e4;
 function advanceSearch(client) {
   if (isOwnerResponsive(client) && !client.primary?.isDegraded) {
     cancelSearch(client);

@@ -18,7 +18,7 @@ const LIKELY_TARGET_COUNT = 6;
 /** This, plus up to twice as much, follows `no_capacity`, so that refused joins do not load a full cluster. */
 const CAPACITY_RETRY_DELAY_MS = 1500;
 /** How long a join waits for other nodes while every reply refuses its token. */
-const TOKEN_REFUSAL_TIMEOUT_MS = 2000;
+const TOKEN_REFUSAL_TIMEOUT_MS = 30_000;
 
 export interface Search {
   /** The nodes or load balancers to which hellos are sent, by URL. */

@@ -84,14 +84,14 @@ test("the second hello of a search waits longer", () => {
 
 for (const [otherCode, expectedMs] of [
   ["invalid_token", 0],
-  [undefined, 2500],
-  ["retry", 10_000],
+  [undefined, 30_500],
+  ["retry", 60_000],
 ]) {
   test(`a join lasts ${expectedMs} ms if one node refuses its token and the others reply ${otherCode ?? "nothing"}`, () => {
     const client = createClient({ ...new TraceRunner().client.config, urls: SEED_URLS.slice(0, 3) }, 0);
     let inputs = [];
     let now = 0;
-    for (; client.state !== "ended" && now < 10_000; now += 50) {
+    for (; client.state !== "ended" && now < 60_000; now += 50) {
       inputs = stepClient(client, now, inputs).flatMap(({ socket }) => {
         const code = socket?.url === SEED_URLS[0] ? "invalid_token" : otherCode;
         return socket?.type === "dial" && code
