@@ -134,3 +134,5 @@ It now calls eight. An unbounded list would grow with every restart, in every no
 An independent test put nodes with another key on the addresses of two that it had killed. A valid join dialed one, got `invalid_token` and ended. The SDKs now ask every URL first.
 We let them wait 2 s for URLs that do not reply, and the same test failed again, with a client that reached only the foreign node for 3.5 s. They now wait 30 s, as for `other_store`.
 The cost is that a bad token is reported that late if one of the URLs is down.
+
+After that fix, one run failed for another reason: a loss burst of 0.28 s was not repaired. The test's own publisher had then stalled for 0.36 s, so the gap lasted 0.62 s, which counts as an outage.

@@ -27,3 +27,7 @@ and disturbed the runs from outside, so that the checker knew of no fault that w
 The first fits the hour's violation: the gap, the keyframe after it, and the single subscriber. Without that history, this remains an inference.
 
 Not built: a longer hold-down for an old address, which no stall length bounds; and falling back when a TCP connection closes, our first suspect, which no trace showed.
+
+## What remains
+With all six changes, one run with busy loops on a contended host still had 17 violations of check 8: gaps of up to 3 s, and video paused for 25 s. Acknowledgements took 2.9 s at p99, and packets 3.3 s, so the whole node was starved.
+In the four gaps that we traced after the first five changes, newer packets had overtaken older ones by up to 4 s, as they do when a publisher's new socket is read before its old one.

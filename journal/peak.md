@@ -41,6 +41,9 @@ while one target's link had 300 ms of delay.
 A profile of 60 nodes on one machine showed that gRPC followed every store message with a ping and its reply, to size its flow-control window. We fixed the windows, and merged the watch events of a burst.
 One machine cannot show what that does to a store whose network is the limit. **Do claims and acknowledgements at the peak get faster?**
 
+Somewhat, in one run on 143 other machines. Claims took 52 ms at the median instead of 77, but the slowest 40-person room still took 292 ms. Acknowledgements had a p99 of 80 ms, as before on that many machines.
+The rolling restart lost 127 packets. 126 were those of one client machine, whose packets through one node were up to 7 s late over a minute after that node's restart. We infer a stall of their tunnel.
+
 ## Where one store ends
 It commits at most 29,000 writes a second, which is 400 nodes' worth, or 130 with the threefold slack. The watches bind sooner: every node receives every owner and node record,
 16,000 records a second at 60 nodes and 120,000 at 180, where the store saturated before it was tuned. We estimate the limit at about 100 nodes.
