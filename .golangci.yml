@@ -21,31 +21,30 @@ linters:
     depguard:
       rules:
         sdk:
-          files: ["**/client/*.go", "**/internal/clientstate/**", "**/protocol/**", "**/auth/**", "!$test"]
+          files: ["**/client/*.go", "**/internal/sdk/clientstate/**", "**/protocol/**", "**/auth/**", "!$test"]
           deny:
             - { pkg: go.etcd.io, desc: the SDK must not depend on etcd }
             - { pkg: github.com/wovenleaf/rsfu/internal/store, desc: the SDK must not depend on the store }
-            - { pkg: github.com/wovenleaf/rsfu/internal/owner, desc: the SDK must not depend on the server }
+            - { pkg: github.com/wovenleaf/rsfu/internal/room/owner, desc: the SDK must not depend on the server }
             - { pkg: github.com/wovenleaf/rsfu/internal/cluster, desc: the SDK must not depend on the server }
         checker:
-          files: ["**/internal/loadtest/checker/**", "**/internal/loadtest/history/**"]
+          files: ["**/internal/tools/loadtest/checker/**", "**/internal/tools/loadtest/history/**"]
           list-mode: lax
           allow:
             - github.com/wovenleaf/rsfu/protocol
-            - github.com/wovenleaf/rsfu/internal/loadtest/checker
-            - github.com/wovenleaf/rsfu/internal/loadtest/history
+            - github.com/wovenleaf/rsfu/internal/tools/loadtest/checker
+            - github.com/wovenleaf/rsfu/internal/tools/loadtest/history
           deny:
             - { pkg: github.com/wovenleaf/rsfu, desc: the checker shares no logic with the server or the SDK }
         pure:
           files:
             - "**/internal/room/**"
-            - "**/internal/owner/*.go"
             - "**/internal/cluster/*.go"
-            - "**/internal/clientstate/**"
-            - "**/internal/negotiation/**"
-            - "**/internal/sdp/**"
-            - "**/internal/rtpstream/**"
-            - "**/internal/congestion/**"
+            - "**/internal/sdk/clientstate/**"
+            - "**/internal/rtc/negotiation/**"
+            - "**/internal/rtc/sdp/**"
+            - "**/internal/rtc/rtpstream/**"
+            - "**/internal/rtc/congestion/**"
             - "!**/*.pb.go"
             - "!$test"
           deny:

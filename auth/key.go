@@ -16,7 +16,7 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
-	"github.com/wovenleaf/rsfu/internal/textfile"
+	"github.com/wovenleaf/rsfu/internal/platform/textfile"
 )
 
 // MinKeyBytes is the key length that RFC 7518 section 3.2 requires for HS256.

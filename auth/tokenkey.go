@@ -14,7 +14,7 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
-	"github.com/wovenleaf/rsfu/internal/textfile"
+	"github.com/wovenleaf/rsfu/internal/platform/textfile"
 )
 
 const (

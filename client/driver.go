@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/clientstate"
-	"github.com/wovenleaf/rsfu/internal/transport"
+	"github.com/wovenleaf/rsfu/internal/rtc/transport"
+	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
 )
 
 // driver is the session's goroutine. It connects the state machine to sockets and callbacks.

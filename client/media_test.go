@@ -10,12 +10,12 @@ import (
 	"github.com/pion/rtp"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/internal/clientstate"
 	"github.com/wovenleaf/rsfu/internal/forward"
-	"github.com/wovenleaf/rsfu/internal/forward/table"
-	"github.com/wovenleaf/rsfu/internal/mailbox"
-	"github.com/wovenleaf/rsfu/internal/sdp"
-	"github.com/wovenleaf/rsfu/internal/transport"
+	"github.com/wovenleaf/rsfu/internal/platform/mailbox"
+	"github.com/wovenleaf/rsfu/internal/rtc/sdp"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/internal/rtc/transport"
+	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
 )
 
 const publisherID, subscriberID = 1, 2

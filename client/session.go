@@ -11,11 +11,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/wovenleaf/rsfu/internal/clientstate"
-	"github.com/wovenleaf/rsfu/internal/mailbox"
+	"github.com/wovenleaf/rsfu/internal/platform/mailbox"
+	"github.com/wovenleaf/rsfu/internal/platform/securerand"
 	"github.com/wovenleaf/rsfu/internal/room"
-	"github.com/wovenleaf/rsfu/internal/securerand"
-	"github.com/wovenleaf/rsfu/internal/transport"
+	"github.com/wovenleaf/rsfu/internal/rtc/transport"
+	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 

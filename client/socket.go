@@ -8,9 +8,9 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/wovenleaf/rsfu/internal/bufferpool"
-	"github.com/wovenleaf/rsfu/internal/clientstate"
-	"github.com/wovenleaf/rsfu/internal/mailbox"
+	"github.com/wovenleaf/rsfu/internal/platform/bufferpool"
+	"github.com/wovenleaf/rsfu/internal/platform/mailbox"
+	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 

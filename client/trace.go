@@ -1,7 +1,7 @@
 package client
 
 import (
-	"github.com/wovenleaf/rsfu/internal/clientstate"
+	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 

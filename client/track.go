@@ -7,7 +7,7 @@ import (
 
 	"github.com/pion/rtp"
 
-	"github.com/wovenleaf/rsfu/internal/mediaclient"
+	"github.com/wovenleaf/rsfu/internal/sdk/mediaclient"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 

@@ -12,7 +12,7 @@ pion/rtcp allocates for every packet that feedback covers, so we read and write 
 
 The only way to probe without RTX or padding is to resume a stream, which costs its publisher a keyframe.
 
-## Link model (`internal/congestion/link_test.go`), audio loss before retransmission
+## Link model (`internal/rtc/congestion/link_test.go`), audio loss before retransmission
 | Detector | 1 Mbit/s with a queue of 30 ms | 100 ms | 1 s |
 | --- | --- | --- | --- |
 | A standing queue of 50 ms, or 15% loss | 3.9% | 0.03% | 0 |
@@ -43,7 +43,7 @@ A stall is a jump in delay of 15 ms that a burst follows. Transports that each r
 
 We built the last, as a decaying peak. A constant would delay detection by as much on a radio link with 20 ms bursts.
 
-The allowance can exceed a real bottleneck's buffer, so loss must cancel it. In the model (`internal/congestion/stall_test.go`, 20 seeds), 4.6 Mbit/s go through a 100 ms buffer to a stalling receiver:
+The allowance can exceed a real bottleneck's buffer, so loss must cancel it. In the model (`internal/rtc/congestion/stall_test.go`, 20 seeds), 4.6 Mbit/s go through a 100 ms buffer to a stalling receiver:
 
 | The allowance is off | Audio lost at 1 Mbit/s | Detection at 4.2 Mbit/s, median; max | Seeds that pause on a fast link with 0; 1; 5% loss, if the sender stalls too |
 | --- | --- | --- | --- |

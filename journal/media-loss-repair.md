@@ -3,7 +3,7 @@
 **Problem.** With 1% loss per leg, 1.4 to 2% of packets stayed missing in an overloaded run. The cache held at most 1 s, so a NACK
 that a backlog had delayed found nothing. A stall also inflates the measured RTT, which left time for one NACK within the 1 s timeout.
 
-Packets missing of 10,000 after two legs, on a virtual clock with one seed (`simulateRepair` in `internal/rtpstream`):
+Packets missing of 10,000 after two legs, on a virtual clock with one seed (`simulateRepair` in `internal/rtc/rtpstream`):
 
 | Loss per leg | Actual RTT | Measured RTT | 1 s cache and timeout | 2.25 to 3 s cache, 6 NACKs at most 300 ms apart |
 | --- | --- | --- | --- | --- |

@@ -59,5 +59,5 @@ Defects inserted on purpose, one at a time:
 | `restartIce()` as the offerer | Only a browser restarts ICE. We test the answerer |
 | 11 additions per side | A client may send 8 tracks, so we add 8 |
 
-`go test ./internal/negotiation -chromium /usr/bin/chromium` passed with Chromium 156.0.8078.159, at the SDP level: crossing first
+`go test ./internal/rtc/negotiation -chromium /usr/bin/chromium` passed with Chromium 156.0.8078.159, at the SDP level: crossing first
 offers, unpublish and republish in collisions, an ICE restart in a collision, recycling by both sides, VP9 only, and data channels.

@@ -9,7 +9,7 @@ import (
 	"os"
 	"strings"
 
-	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
 )
 
 const extension = ".yaml"

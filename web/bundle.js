@@ -10,7 +10,7 @@ const importSdkBundle = {
 
 await build({
   entryPoints: { rsfu: "src/index.ts", classroom: "classroom/main.ts" },
-  outdir: "../internal/devserver/static",
+  outdir: "../internal/tools/devserver/static",
   bundle: true,
   format: "esm",
   target: "es2022",

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/loadtest/distribution"
 	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/distribution"
 )
 
 const (

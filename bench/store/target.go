@@ -12,10 +12,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"github.com/wovenleaf/rsfu/internal/loadtest/netem"
-	"github.com/wovenleaf/rsfu/internal/localcluster"
 	"github.com/wovenleaf/rsfu/internal/store/etcdstore"
 	"github.com/wovenleaf/rsfu/internal/store/member"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/netem"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
 )
 
 const memberCount = 3

@@ -12,10 +12,10 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"github.com/wovenleaf/rsfu/internal/admin"
-	"github.com/wovenleaf/rsfu/internal/certificate"
-	"github.com/wovenleaf/rsfu/internal/node"
-	"github.com/wovenleaf/rsfu/internal/textfile"
+	"github.com/wovenleaf/rsfu/internal/platform/certificate"
+	"github.com/wovenleaf/rsfu/internal/platform/textfile"
+	"github.com/wovenleaf/rsfu/internal/server/admin"
+	"github.com/wovenleaf/rsfu/internal/server/node"
 )
 
 // adminFlags are shared by the commands that call the admin API.

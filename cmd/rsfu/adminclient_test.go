@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/internal/bearer"
+	"github.com/wovenleaf/rsfu/internal/server/bearer"
 )
 
 func TestAdminCommandVerifiesTheNodeWithTheCAFile(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/wovenleaf/rsfu/internal/devserver"
-	"github.com/wovenleaf/rsfu/internal/localcluster"
 	"github.com/wovenleaf/rsfu/internal/store/etcdstore"
+	"github.com/wovenleaf/rsfu/internal/tools/devserver"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
 )
 
 // defaultDevDirectory holds the key file that `rsfu token` reads by default.

@@ -8,11 +8,11 @@ import (
 	"path/filepath"
 
 	"github.com/wovenleaf/rsfu/auth"
-	"github.com/wovenleaf/rsfu/internal/admin"
-	"github.com/wovenleaf/rsfu/internal/certificate"
-	"github.com/wovenleaf/rsfu/internal/node"
-	"github.com/wovenleaf/rsfu/internal/textfile"
-	"github.com/wovenleaf/rsfu/internal/webhook"
+	"github.com/wovenleaf/rsfu/internal/platform/certificate"
+	"github.com/wovenleaf/rsfu/internal/platform/textfile"
+	"github.com/wovenleaf/rsfu/internal/server/admin"
+	"github.com/wovenleaf/rsfu/internal/server/node"
+	"github.com/wovenleaf/rsfu/internal/server/webhook"
 )
 
 type keygenCommand struct {

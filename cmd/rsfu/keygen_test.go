@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/internal/certificate"
-	"github.com/wovenleaf/rsfu/internal/reload"
+	"github.com/wovenleaf/rsfu/internal/platform/certificate"
+	"github.com/wovenleaf/rsfu/internal/platform/reload"
 )
 
 // readPrivateFiles returns the content of each file below the working directory.

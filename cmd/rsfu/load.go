@@ -10,10 +10,10 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/wovenleaf/rsfu/internal/loadtest/report"
-	"github.com/wovenleaf/rsfu/internal/loadtest/runner"
-	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
-	"github.com/wovenleaf/rsfu/internal/loadtest/worker"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/report"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/runner"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/worker"
 	"github.com/wovenleaf/rsfu/scenarios"
 )
 

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/loadtest/report"
-	"github.com/wovenleaf/rsfu/internal/loadtest/runner"
-	"github.com/wovenleaf/rsfu/internal/loadtest/worker"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/report"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/runner"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/worker"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 

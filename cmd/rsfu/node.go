@@ -4,7 +4,7 @@ import (
 	"context"
 	"net/http"
 
-	"github.com/wovenleaf/rsfu/internal/admin"
+	"github.com/wovenleaf/rsfu/internal/server/admin"
 )
 
 type nodeCommand struct {

@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"github.com/wovenleaf/rsfu/auth"
-	"github.com/wovenleaf/rsfu/internal/admin"
-	"github.com/wovenleaf/rsfu/internal/webhook"
+	"github.com/wovenleaf/rsfu/internal/server/admin"
+	"github.com/wovenleaf/rsfu/internal/server/webhook"
 )
 
 type secretCommand struct {

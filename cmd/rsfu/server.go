@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/auth"
-	"github.com/wovenleaf/rsfu/internal/config"
-	"github.com/wovenleaf/rsfu/internal/fdtable"
 	"github.com/wovenleaf/rsfu/internal/forward"
-	"github.com/wovenleaf/rsfu/internal/hugepage"
-	"github.com/wovenleaf/rsfu/internal/node"
+	"github.com/wovenleaf/rsfu/internal/platform/config"
+	"github.com/wovenleaf/rsfu/internal/platform/fdtable"
+	"github.com/wovenleaf/rsfu/internal/platform/hugepage"
+	"github.com/wovenleaf/rsfu/internal/server/node"
 )
 
 type serverCommand struct {

@@ -8,8 +8,8 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/config"
-	"github.com/wovenleaf/rsfu/internal/hugepage"
+	"github.com/wovenleaf/rsfu/internal/platform/config"
+	"github.com/wovenleaf/rsfu/internal/platform/hugepage"
 	"github.com/wovenleaf/rsfu/internal/store/member"
 )
 

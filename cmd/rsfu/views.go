@@ -5,8 +5,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/admin"
 	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/server/admin"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 

@@ -13,8 +13,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/owner"
-	"github.com/wovenleaf/rsfu/internal/runclock"
+	"github.com/wovenleaf/rsfu/internal/platform/runclock"
+	"github.com/wovenleaf/rsfu/internal/room/owner"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 

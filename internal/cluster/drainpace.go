@@ -3,7 +3,7 @@ package cluster
 import (
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/owner"
+	"github.com/wovenleaf/rsfu/internal/room/owner"
 )
 
 const (

@@ -1,8 +1,8 @@
 package cluster
 
 import (
-	"github.com/wovenleaf/rsfu/internal/forward/table"
-	"github.com/wovenleaf/rsfu/internal/owner"
+	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 

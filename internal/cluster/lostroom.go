@@ -3,7 +3,7 @@ package cluster
 import (
 	"slices"
 
-	"github.com/wovenleaf/rsfu/internal/owner"
+	"github.com/wovenleaf/rsfu/internal/room/owner"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 

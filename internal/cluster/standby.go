@@ -4,8 +4,8 @@ import (
 	"crypto/hmac"
 	"slices"
 
-	"github.com/wovenleaf/rsfu/internal/owner"
 	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/room/owner"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 

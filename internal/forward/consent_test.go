@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/wovenleaf/rsfu/internal/sdp"
-	"github.com/wovenleaf/rsfu/internal/transport"
+	"github.com/wovenleaf/rsfu/internal/rtc/sdp"
+	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 )
 
 func TestConsentOutlastsOneLostCheck(t *testing.T) {

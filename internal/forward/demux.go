@@ -3,7 +3,7 @@ package forward
 import (
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/transport"
+	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 )
 
 // datagram is an incoming datagram, which is not authenticated yet.

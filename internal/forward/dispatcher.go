@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/udp"
+	"github.com/wovenleaf/rsfu/internal/rtc/udp"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/forward/table"
-	"github.com/wovenleaf/rsfu/internal/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
 )
 
 // maxBackfillCount bounds the cached packets that follow a late first packet. The subscriber can NACK the rest.

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 )
 
 // closedDownlinkRetention exceeds the time in which an empty rtpstream.KeyframeBudget refills.

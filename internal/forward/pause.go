@@ -3,7 +3,7 @@ package forward
 import (
 	"slices"
 
-	"github.com/wovenleaf/rsfu/internal/congestion"
+	"github.com/wovenleaf/rsfu/internal/rtc/congestion"
 )
 
 // allocateBandwidth pauses the video downlinks for which p's link or the node has no capacity, and

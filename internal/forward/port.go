@@ -6,7 +6,7 @@ import (
 	"net/netip"
 	"syscall"
 
-	"github.com/wovenleaf/rsfu/internal/udp"
+	"github.com/wovenleaf/rsfu/internal/rtc/udp"
 )
 
 // maxBindAttempts is how often the system may choose a port number that another protocol or family uses.

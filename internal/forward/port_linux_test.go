@@ -4,7 +4,7 @@ import (
 	"net/netip"
 	"testing"
 
-	"github.com/wovenleaf/rsfu/internal/udp"
+	"github.com/wovenleaf/rsfu/internal/rtc/udp"
 )
 
 // The kernel would reply from 127.0.0.1, which the clients' connected sockets discard.

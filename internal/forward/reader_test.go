@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/internal/udp"
+	"github.com/wovenleaf/rsfu/internal/rtc/udp"
 )
 
 // blockingJob occupies a worker until it is closed.

@@ -3,7 +3,7 @@ package forward
 import (
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 )
 
 // retentionMargin is how long a packet stays cached beyond its subscribers' repair horizons. It must exceed

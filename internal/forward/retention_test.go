@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/internal/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 )
 
 // startConfirmedStream returns a room of two with confirming clients, and the downlink of a resumed

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/congestion"
-	"github.com/wovenleaf/rsfu/internal/forward/table"
+	"github.com/wovenleaf/rsfu/internal/rtc/congestion"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
 )
 
 // maintenanceInterval is the resolution of the report, consent and congestion timers. They run only while

@@ -3,7 +3,7 @@ package forward
 import (
 	"github.com/pion/rtcp"
 
-	"github.com/wovenleaf/rsfu/internal/transport"
+	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 )
 
 func (p *peer) receiveRTCP(datagram *datagram) error {

@@ -4,8 +4,8 @@ import (
 	"net"
 	"testing"
 
-	"github.com/wovenleaf/rsfu/internal/rtpstream"
-	"github.com/wovenleaf/rsfu/internal/transport"
+	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 )
 
 func TestUnmuteDiscardsPublisherSenderReport(t *testing.T) {

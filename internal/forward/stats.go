@@ -3,7 +3,7 @@ package forward
 import (
 	"errors"
 
-	"github.com/wovenleaf/rsfu/internal/transport"
+	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 )
 
 // Stats holds an Engine's counters. All but Transports are totals since Start.

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/icetcp"
-	"github.com/wovenleaf/rsfu/internal/udp"
+	"github.com/wovenleaf/rsfu/internal/rtc/icetcp"
+	"github.com/wovenleaf/rsfu/internal/rtc/udp"
 )
 
 const (

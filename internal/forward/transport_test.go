@@ -10,10 +10,10 @@ import (
 	"github.com/pion/rtp"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/internal/forward/table"
-	"github.com/wovenleaf/rsfu/internal/mediaclient"
-	"github.com/wovenleaf/rsfu/internal/sdp"
-	"github.com/wovenleaf/rsfu/internal/transport"
+	"github.com/wovenleaf/rsfu/internal/rtc/sdp"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/internal/rtc/transport"
+	"github.com/wovenleaf/rsfu/internal/sdk/mediaclient"
 )
 
 func (r *testRoom) dialWorker() net.Conn {

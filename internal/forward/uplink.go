@@ -7,10 +7,10 @@ import (
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
 
-	"github.com/wovenleaf/rsfu/internal/congestion"
-	"github.com/wovenleaf/rsfu/internal/forward/table"
-	"github.com/wovenleaf/rsfu/internal/rtpstream"
-	"github.com/wovenleaf/rsfu/internal/transport"
+	"github.com/wovenleaf/rsfu/internal/rtc/congestion"
+	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 )
 
 const (

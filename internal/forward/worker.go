@@ -3,10 +3,10 @@ package forward
 import (
 	"math/rand/v2"
 
-	"github.com/wovenleaf/rsfu/internal/congestion"
-	"github.com/wovenleaf/rsfu/internal/rtpstream"
-	"github.com/wovenleaf/rsfu/internal/transport"
-	"github.com/wovenleaf/rsfu/internal/udp"
+	"github.com/wovenleaf/rsfu/internal/rtc/congestion"
+	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/rtc/transport"
+	"github.com/wovenleaf/rsfu/internal/rtc/udp"
 )
 
 // worker holds the buffers of one goroutine of the pool. It keeps no room's state between jobs.

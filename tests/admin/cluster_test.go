@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/internal/localcluster"
-	"github.com/wovenleaf/rsfu/internal/localcluster/clustertest"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 )
 
 const roomName = clustertest.RoomName

@@ -12,11 +12,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wovenleaf/rsfu/auth"
-	"github.com/wovenleaf/rsfu/internal/admin"
-	"github.com/wovenleaf/rsfu/internal/localcluster/clustertest"
 	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/server/admin"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/internal/store/etcdstore"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/internal/admin"
+	"github.com/wovenleaf/rsfu/internal/server/admin"
 )
 
 func TestMoveToANamedNodeIsIdempotent(t *testing.T) {

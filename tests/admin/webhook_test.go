@@ -12,7 +12,7 @@ import (
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/internal/webhook"
+	"github.com/wovenleaf/rsfu/internal/server/webhook"
 )
 
 // delivery is one request to the receiver, which waits for the test to choose its status.

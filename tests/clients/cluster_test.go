@@ -9,12 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/internal/localcluster"
-	"github.com/wovenleaf/rsfu/internal/localcluster/clustertest"
-	"github.com/wovenleaf/rsfu/internal/node"
-	"github.com/wovenleaf/rsfu/internal/peer"
 	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/server/node"
+	"github.com/wovenleaf/rsfu/internal/server/peer"
 	"github.com/wovenleaf/rsfu/internal/store/etcdstore"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 )
 
 const roomName = clustertest.RoomName

@@ -16,7 +16,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/client"
-	"github.com/wovenleaf/rsfu/internal/localcluster/clustertest"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 )
 
 func newCommand(t *testing.T, directory, arguments string) *exec.Cmd {

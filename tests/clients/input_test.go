@@ -16,9 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/auth"
-	"github.com/wovenleaf/rsfu/internal/negotiation"
-	"github.com/wovenleaf/rsfu/internal/securerand"
-	"github.com/wovenleaf/rsfu/internal/transport"
+	"github.com/wovenleaf/rsfu/internal/platform/securerand"
+	"github.com/wovenleaf/rsfu/internal/rtc/negotiation"
+	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 

@@ -15,8 +15,8 @@ import (
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/client"
-	"github.com/wovenleaf/rsfu/internal/certificate"
-	"github.com/wovenleaf/rsfu/internal/peer"
+	"github.com/wovenleaf/rsfu/internal/platform/certificate"
+	"github.com/wovenleaf/rsfu/internal/server/peer"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 

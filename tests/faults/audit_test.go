@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/internal/loadtest/history"
-	"github.com/wovenleaf/rsfu/internal/loadtest/report"
-	"github.com/wovenleaf/rsfu/internal/loadtest/runner"
-	"github.com/wovenleaf/rsfu/internal/localcluster/clustertest"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/report"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/runner"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 )
 
 func TestObserverLeavesAfterTheAuditOfItsRoom(t *testing.T) {

@@ -14,10 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wovenleaf/rsfu/internal/loadtest/runner"
-	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
-	"github.com/wovenleaf/rsfu/internal/loadtest/worker"
-	"github.com/wovenleaf/rsfu/internal/localcluster/clustertest"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/runner"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/worker"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 	"github.com/wovenleaf/rsfu/scenarios"
 )
 

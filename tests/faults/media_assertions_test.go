@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/wovenleaf/rsfu/internal/loadtest/history"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 )
 
 // assertMediaWhileUDPBlocked applies to a scenario whose first fault blocks UDP for a client of a room

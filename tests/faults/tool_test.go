@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/internal/loadtest/runner"
-	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
-	"github.com/wovenleaf/rsfu/internal/loadtest/worker"
-	"github.com/wovenleaf/rsfu/internal/localcluster"
-	"github.com/wovenleaf/rsfu/internal/localcluster/clustertest"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/runner"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/worker"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 )
 
 // parseSmallScenario returns two rooms with little media, under events.

@@ -1,4 +1,4 @@
-/** The example classroom that `rsfu dev` serves. Its page is in internal/devserver/static. */
+/** The example classroom that `rsfu dev` serves. Its page is in internal/tools/devserver/static. */
 
 import { LocalTrack, Session } from "../src/index.js";
 import { fetchToken, type Login } from "./api.js";

@@ -11,10 +11,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
-	"github.com/wovenleaf/rsfu/internal/localcluster/clustertest"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/internal/store/etcdstore/recordpb"
 	"github.com/wovenleaf/rsfu/internal/store/storetest"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 )
 
 func openStore(t *testing.T, endpoints ...string) *Store {

@@ -11,7 +11,7 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
-	"github.com/wovenleaf/rsfu/internal/certificate"
+	"github.com/wovenleaf/rsfu/internal/platform/certificate"
 )
 
 // Security selects mutual TLS for every connection of a member. The zero value selects plaintext.

@@ -10,12 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/internal/certificate"
-	"github.com/wovenleaf/rsfu/internal/localcluster"
-	"github.com/wovenleaf/rsfu/internal/localcluster/clustertest"
+	"github.com/wovenleaf/rsfu/internal/platform/certificate"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/internal/store/member"
 	"github.com/wovenleaf/rsfu/internal/store/storetest"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 )
 
 // issueCertificate returns a new TLS directory for 127.0.0.1, and its certificate.

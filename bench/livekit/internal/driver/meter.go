@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/loadtest/distribution"
-	"github.com/wovenleaf/rsfu/internal/loadtest/history"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/distribution"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 )
 
 // duplicateWindow is the number of recent packets of a stream among which a duplicate is recognized.

@@ -11,9 +11,9 @@ import (
 	"github.com/pion/rtp"
 	"github.com/pion/webrtc/v4"
 
-	"github.com/wovenleaf/rsfu/internal/loadtest/history"
-	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
-	"github.com/wovenleaf/rsfu/internal/loadtest/synthetic"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/synthetic"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 

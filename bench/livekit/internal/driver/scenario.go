@@ -3,7 +3,7 @@ package driver
 import (
 	"fmt"
 
-	"github.com/wovenleaf/rsfu/internal/loadtest/scenario"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
 )
 
 // CheckScenario returns an error if the driver would not give LiveKit the load and the fault that

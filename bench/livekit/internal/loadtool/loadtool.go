@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/bench/livekit/internal/result"
-	"github.com/wovenleaf/rsfu/internal/loadtest/history"
-	"github.com/wovenleaf/rsfu/internal/loadtest/report"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/report"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 

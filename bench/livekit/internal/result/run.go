@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/loadtest/distribution"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/distribution"
 )
 
 // RSFU is the Server of rsfu's runs. Every other server is a configuration of LiveKit.

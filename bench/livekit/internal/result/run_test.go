@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/wovenleaf/rsfu/internal/loadtest/distribution"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/distribution"
 )
 
 func newSteadyStateAtLimits() SteadyState {

@@ -1,0 +1,104 @@
+package config_test
+
+import (
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/alecthomas/kong"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/platform/config"
+)
+
+type settings struct {
+	Name         string `required:""`
+	Store        []string
+	Members      map[string]string `mapsep:","`
+	Listen       netip.AddrPort
+	ResumeWindow time.Duration `default:"30s"`
+}
+
+type commandLine struct {
+	Server struct {
+		File     config.File `embed:""`
+		Settings settings    `embed:""`
+	} `cmd:""`
+	Token struct{ Name string } `cmd:""`
+}
+
+func parseArguments(arguments ...string) (parsed commandLine, err error) {
+	_, err = kong.Must(&parsed, config.BindEnvironment()).Parse(arguments)
+	return parsed, err
+}
+
+func writeFile(t *testing.T, text string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "node.yaml")
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	return path
+}
+
+func TestEquivalentFilesGiveTheSameSettings(t *testing.T) {
+	const clean = "name: 007\nstore: [a:1, b:2]\nmembers:\n  a: a:3\n  b: b:4\nlisten: '[::1]:80'\nresume-window: 1m\n"
+	expected := settings{
+		Name: "007", Store: []string{"a:1", "b:2"}, Members: map[string]string{"a": "a:3", "b": "b:4"},
+		Listen: netip.MustParseAddrPort("[::1]:80"), ResumeWindow: time.Minute,
+	}
+	for _, text := range []string{
+		clean,
+		"\uFEFF" + strings.ReplaceAll(clean, "\n", "\r\n\r\n"),
+		"---\n" + clean + "---\n",
+		strings.NewReplacer("resume-window", "resume_window", "[a:1, b:2]", "a:1,b:2").Replace(clean),
+	} {
+		parsed, err := parseArguments("server", "--config", writeFile(t, text))
+		require.NoError(t, err, text)
+		assert.Equal(t, expected, parsed.Server.Settings, text)
+	}
+}
+
+func TestFlagOverridesEnvironmentWhichOverridesFile(t *testing.T) {
+	t.Setenv("RSFU_CONFIG", writeFile(t, "name: file\nstore: file\nresume-window: 1s"))
+	t.Setenv("RSFU_NAME", "environment")
+	t.Setenv("RSFU_RESUME_WINDOW", "2s")
+	parsed, err := parseArguments("server", "--name", "flag")
+	require.NoError(t, err)
+	assert.Equal(t, settings{Name: "flag", Store: []string{"file"}, ResumeWindow: 2 * time.Second}, parsed.Server.Settings)
+}
+
+func TestCommandWithoutFileIgnoresTheEnvironment(t *testing.T) {
+	t.Setenv("RSFU_CONFIG", "missing.yaml")
+	t.Setenv("RSFU_NAME", "node-1")
+	parsed, err := parseArguments("token")
+	require.NoError(t, err)
+	assert.Empty(t, parsed.Token.Name)
+}
+
+func TestErrorNamesTheLineAndKey(t *testing.T) {
+	for text, expected := range map[string]string{
+		"name: a\nlisen: b":     `node.yaml: line 2: unknown key "lisen"`,
+		"config: other.yaml":    `line 1: unknown key "config"`,
+		"name: a\nname: b":      `line 2: duplicate key "name"`,
+		"resume-window: 30":     `line 1: resume-window: expected duration but got "30"`,
+		"listen: localhost":     "line 1: listen: ",
+		"name:":                 "line 1: name: value is missing",
+		"name: [a, b]":          "line 1: name: value has the unexpected YAML type !!seq",
+		"store: [[a]]":          "line 1: store: ",
+		"name=a":                "line 1: expected one document",
+		"name: a\n---\nname: b": "line 3: expected one document",
+		"# only a comment":      "missing flags: --name",
+	} {
+		_, err := parseArguments("server", "--config", writeFile(t, text))
+		assert.ErrorContains(t, err, expected)
+	}
+}
+
+func TestErrorNamesTheVariable(t *testing.T) {
+	t.Setenv("RSFU_RESUME_WINDOW", "30")
+	_, err := parseArguments("server", "--config", writeFile(t, "name: a\nresume-window: 1s"))
+	assert.ErrorContains(t, err, `RSFU_RESUME_WINDOW="30"`)
+}

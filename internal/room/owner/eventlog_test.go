@@ -1,0 +1,70 @@
+package owner_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// commitMutes has c request eventCount events, batchSize per commit, and report each as applied.
+func (f *fixture) commitMutes(c *connection, eventCount, batchSize int) {
+	for ; eventCount > 0; eventCount -= batchSize {
+		var requests []owner.Input
+		for index := range min(batchSize, eventCount) {
+			requests = append(requests, c.buildMute(uint64(len(c.outcomes)+index+1)))
+		}
+		f.stepOwner(requests...)
+		c.ping.Sequence = c.events[len(c.events)-1].Sequence
+		f.stepOwner(c.buildPing())
+	}
+}
+
+func TestNextOwnerReplaysEveryEventAfterTheResumeSequence(t *testing.T) {
+	f := newFixture(t)
+	f.joinRoom("alice")
+	bob := f.joinRoom("bob")
+	f.commitMutes(bob, 300, 1) // several snapshots, and more than one message
+
+	f.startOwner(owner.Config{})
+	alice := f.resumeSession("alice", 2, protocol.Resume{Sequence: bob.welcome.Sequence})
+	require.Len(t, alice.events, 300)
+	require.Equal(t, bob.events, alice.events)
+}
+
+func TestResumeBeyondTheLastEventIsInvalid(t *testing.T) {
+	f := newFixture(t)
+	f.joinRoom("alice")
+	require.Equal(t, protocol.CodeInvalidMessage, f.resumeSession("alice", 2, protocol.Resume{Sequence: 2}).errorCode)
+}
+
+func TestTrimmingKeepsEveryBatchWithAnUnappliedEvent(t *testing.T) {
+	// The batches of mutes have the sequences 3 and 4, 5 and 6, and so on.
+	for appliedSequence, expectedFirstSequence := range map[uint64]uint64{9: 9, 10: 11} {
+		f := newFixture(t)
+		alice, bob := f.joinRoom("alice"), f.joinRoom("bob")
+		f.commitMutes(bob, 20, 2)
+		alice.ping.Sequence = appliedSequence
+		f.stepOwner(alice.buildPing())
+		f.closeSocket(alice)
+
+		f.commitMutes(bob, 200, 2)
+		require.Equal(t, expectedFirstSequence, f.readStoredRoom().Events[0].Sequence, "appliedSequence %d", appliedSequence)
+	}
+}
+
+func TestSessionEndsAboveTheLagLimit(t *testing.T) {
+	f := newFixture(t)
+	alice, bob := f.joinRoom("alice"), f.joinRoom("bob")
+	alice.ping.Sequence = bob.welcome.Sequence
+	f.stepOwner(alice.buildPing())
+	f.commitMutes(bob, 100_000, protocol.MaxPendingRequests)
+	require.Empty(t, alice.errorCode)
+
+	f.commitMutes(bob, 1, 1)
+	require.Equal(t, protocol.CodeSessionLagging, alice.errorCode)
+	require.Empty(t, bob.errorCode)
+	require.Equal(t, 2, len(f.readStoredRoom().Events), "untrimmed events: the last mute and the left event")
+}

@@ -1,0 +1,105 @@
+package owner_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// newWebhookFixture returns a room with the three webhooks of alice's join. The first is in flight.
+func newWebhookFixture(t *testing.T) (f *fixture, alice *connection) {
+	f = newFixture(t)
+	f.startOwner(owner.Config{Webhooks: true})
+	return f, f.joinRoom("alice")
+}
+
+// toggleMute commits count batches with one webhook each, and reports their events as applied.
+func (f *fixture) toggleMute(c *connection, count int) {
+	for range count {
+		actions := []protocol.Action{protocol.ActionMute, protocol.ActionUnmute}
+		f.stepOwner(c.buildRequest(protocol.Request{ID: uint64(len(c.outcomes) + 1), Action: actions[len(c.outcomes)%2], TrackID: c.identity}))
+		c.ping.Sequence = c.events[len(c.events)-1].Sequence
+		f.stepOwner(c.buildPing())
+	}
+}
+
+func (f *fixture) confirmDeliveries(count int) {
+	for range count {
+		f.stepOwner(owner.DeliveryResult{})
+	}
+}
+
+func (f *fixture) listDeliveryNumbers() (numbers []uint64) {
+	for _, webhook := range f.deliveries {
+		numbers = append(numbers, webhook.Number)
+	}
+	return numbers
+}
+
+func TestFailedDeliveryIsRepeatedWithBackoffBeforeAnyLaterOne(t *testing.T) {
+	f, _ := newWebhookFixture(t)
+	for index, backoff := range []time.Duration{500 * time.Millisecond, time.Second, 2 * time.Second} {
+		f.stepOwner(owner.DeliveryResult{Err: errors.New("status 500")})
+		f.advanceTime(backoff / 2)
+		require.Len(t, f.deliveries, index+1)
+		f.advanceTime(backoff/2 + tick)
+	}
+	f.confirmDeliveries(3)
+	require.Equal(t, []uint64{1, 1, 1, 1, 2, 3}, f.listDeliveryNumbers())
+}
+
+func TestNextOwnerContinuesAtTheSavedCursor(t *testing.T) {
+	f, alice := newWebhookFixture(t)
+	f.toggleMute(alice, 10)
+	f.confirmDeliveries(5)
+	f.toggleMute(alice, 100) // saves the cursor, and trims the log several times
+	f.confirmDeliveries(1)
+
+	f.startOwner(owner.Config{Webhooks: true})
+	require.Equal(t, []uint64{1, 2, 3, 4, 5, 6, 7, 6}, f.listDeliveryNumbers())
+	require.Equal(t, f.deliveries[5], f.deliveries[7])
+	require.Equal(t, f.deliveries[5].Sequence, f.readStoredRoom().Events[0].Sequence)
+}
+
+func TestCursorGetsItsOwnCommitOnlyAfterAnIdleMinute(t *testing.T) {
+	f, _ := newWebhookFixture(t)
+	f.confirmDeliveries(3)
+	f.advanceTime(time.Minute - tick)
+	require.Len(t, f.commits, 1)
+	f.advanceTime(3 * time.Minute)
+	require.Len(t, f.commits, 2)
+	require.Empty(t, f.readStoredRoom().Webhooks)
+}
+
+func TestOldestWebhooksAreDroppedAboveTheCountLimit(t *testing.T) {
+	f, alice := newWebhookFixture(t)
+	f.toggleMute(alice, 2097)
+	f.confirmDeliveries(1)
+	require.Equal(t, []uint64{1, 101}, f.listDeliveryNumbers())
+	require.Contains(t, f.transitions, owner.TransitionWebhooksDropped)
+	require.LessOrEqual(t, len(f.readStoredRoom().EventCounts), 2000+32)
+}
+
+func TestWebhooksAreDroppedAboveTheEventLagLimit(t *testing.T) {
+	f, alice := newWebhookFixture(t)
+	f.commitMutes(alice, 10_000, protocol.MaxPendingRequests) // only the first has a webhook
+	require.NotContains(t, f.transitions, owner.TransitionWebhooksDropped)
+	f.commitMutes(alice, 1, 1)
+	f.confirmDeliveries(1)
+	require.Equal(t, []uint64{1, 4}, f.listDeliveryNumbers())
+}
+
+func TestUndeliveredWebhooksKeepAnEmptyRoomForAnHour(t *testing.T) {
+	f, alice := newWebhookFixture(t)
+	f.stepOwner(alice.buildRequest(protocol.Request{ID: 1, Action: protocol.ActionLeave}))
+	f.now = f.now.Add(time.Hour - 2*time.Second)
+	f.advanceTime(2 * time.Second)
+	require.NotContains(t, f.transitions, owner.TransitionRoomDeleted)
+	f.advanceTime(tick)
+	require.Contains(t, f.transitions, owner.TransitionRoomDeleted)
+}

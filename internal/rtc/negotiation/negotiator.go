@@ -1,0 +1,126 @@
+package negotiation
+
+import (
+	"fmt"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/sdp"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// Negotiator is one side of one transport. It is not safe for concurrent use.
+type Negotiator struct {
+	config Config
+	intent intent
+	ssrcs  ssrcRegistry
+
+	// The result of the last completed exchange. These slices are replaced, never modified.
+	sections           []section
+	bundleTag          string
+	sending, receiving []table.Stream
+	local, remote      sdp.Endpoint
+
+	// pending is the outstanding local offer, or nil in the stable state.
+	pending *pendingOffer
+	// lastReply is the outcome of the peer's latest offer, or nil. A new offer proves that the peer
+	// no longer needs the outcome of an earlier one.
+	lastReply *protocol.OfferReply
+
+	sessionID uint64
+	// These counters are not restored by a rollback.
+	version, lastOfferID, nextMid uint64
+}
+
+// New returns a stable Negotiator with an empty intent.
+func New(config Config) *Negotiator {
+	n := &Negotiator{
+		config:    config,
+		intent:    intent{rejected: map[string]bool{}},
+		ssrcs:     ssrcRegistry{},
+		local:     sdp.Endpoint{Fingerprint: config.Fingerprint, Candidates: config.Candidates},
+		sessionID: uint64(config.Random.Int64()),
+	}
+	n.generateCredentials()
+	return n
+}
+
+// Reset forgets every section, offer and intent, and keeps both endpoints. It turns a standby
+// transport, whose ICE and DTLS are established, into a new one.
+func (n *Negotiator) Reset() {
+	fresh := New(n.config)
+	fresh.local, fresh.remote, fresh.sessionID, fresh.version = n.local, n.remote, n.sessionID, n.version
+	*n = *fresh
+}
+
+// SetIntent records a copy of the tracks that this side wants to send. Of tracks with the same id,
+// the first counts. The next Negotiate, Receive or Resend in the stable state offers the change.
+func (n *Negotiator) SetIntent(tracks []Track) {
+	n.intent.setTracks(tracks)
+}
+
+// Negotiate makes an offer if the state is stable and the intent differs from Sending.
+func (n *Negotiator) Negotiate() Output {
+	var output Output
+	output.setMessage(nil, n.createOfferIfNeeded(&output))
+	return output
+}
+
+// Receive handles the reply in message, then its offer, and only then makes the next local offer,
+// so that neither side can starve the other. After an error the transport must be discarded.
+func (n *Negotiator) Receive(message protocol.Negotiation) (Output, error) {
+	var output Output
+	if message.Reply != nil {
+		if err := n.receiveReply(message.Reply, &output); err != nil {
+			return Output{}, fmt.Errorf("reply to offer %d: %w", message.Reply.OfferID, err)
+		}
+	}
+	var reply *protocol.OfferReply
+	if message.Offer != nil {
+		var err error
+		if reply, err = n.receiveOffer(message.Offer, &output); err != nil {
+			return Output{}, fmt.Errorf("offer %d: %w", message.Offer.ID, err)
+		}
+		n.lastReply = reply
+	}
+	output.setMessage(reply, n.createOfferIfNeeded(&output))
+	return output, nil
+}
+
+// Resend returns what the previous connection may have lost: the last reply, then the outstanding
+// offer, or a new offer if one is needed.
+func (n *Negotiator) Resend() Output {
+	var output Output
+	if n.pending != nil {
+		output.setMessage(n.lastReply, n.pending.message)
+	} else {
+		output.setMessage(n.lastReply, n.createOfferIfNeeded(&output))
+	}
+	return output
+}
+
+// PendingOfferID returns the id of the outstanding local offer, or 0 in the stable state.
+func (n *Negotiator) PendingOfferID() uint64 {
+	if n.pending == nil {
+		return 0
+	}
+	return n.pending.message.ID
+}
+
+// Sending returns the local streams that the peer has accepted, in section order. The result is
+// immutable.
+func (n *Negotiator) Sending() []table.Stream { return n.sending }
+
+// IsEnding reports whether the outstanding local offer removes stream, which is one of Sending.
+func (n *Negotiator) IsEnding(stream table.Stream) bool {
+	return n.pending != nil && n.pending.endingSSRCs[stream.SSRC]
+}
+
+// Receiving returns the peer's accepted streams, in section order. The result is immutable.
+// A browser keeps a section's SSRC, so an SSRC can reappear with another track id.
+func (n *Negotiator) Receiving() []table.Stream { return n.receiving }
+
+// Local returns this side's endpoint. Its credentials change when the peer restarts ICE.
+func (n *Negotiator) Local() sdp.Endpoint { return n.local }
+
+// Remote returns the peer's endpoint, or false until an exchange has accepted a section.
+func (n *Negotiator) Remote() (sdp.Endpoint, bool) { return n.remote, n.remote.Fingerprint != "" }

@@ -1,0 +1,216 @@
+package negotiation
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/sdp"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+const (
+	// serverMidPrefix separates the server's mids from the numeric mids of clients.
+	serverMidPrefix = "s"
+	maxPayloadType  = 127
+)
+
+// pendingOffer is an unanswered local offer and the sections that it proposes.
+type pendingOffer struct {
+	message  *protocol.Offer
+	sections []section
+	// endingSSRCs are those of the negotiated streams that the offer removes.
+	endingSSRCs map[uint32]bool
+}
+
+// createOfferIfNeeded returns nil unless the state is stable and the intent differs from it.
+func (n *Negotiator) createOfferIfNeeded(output *Output) *protocol.Offer {
+	if n.pending != nil || !n.intent.dirty {
+		return nil
+	}
+	sections := n.planSections()
+	if slices.Equal(sections, n.sections) {
+		n.intent.dirty = false
+		return nil
+	}
+	return n.createOffer(sections, output)
+}
+
+// OfferIdleSection offers one inactive section if there is none, so that the transport can connect before its first track.
+func (n *Negotiator) OfferIdleSection() (output Output) {
+	if n.pending == nil && len(n.sections) == 0 {
+		layout := newLayout(nil)
+		n.allocateSection(layout, Track{})
+		output.Message = &protocol.Negotiation{Offer: n.createOffer(layout.sections, &output)}
+	}
+	return output
+}
+
+func (n *Negotiator) createOffer(sections []section, output *Output) *protocol.Offer {
+	n.lastOfferID++
+	offer := &protocol.Offer{
+		ID:     n.lastOfferID,
+		SDP:    n.marshalDescription(LocalOffer, sections),
+		Tracks: make(map[string]string, len(n.intent.tracks)),
+	}
+	for _, s := range sections {
+		if s.local.ssrc != 0 {
+			offer.Tracks[s.mid] = s.local.trackID
+		}
+	}
+	n.pending = &pendingOffer{message: offer, sections: sections, endingSSRCs: map[uint32]bool{}}
+	for index, s := range n.sections {
+		if s.local.ssrc != 0 && s.local != sections[index].local {
+			n.pending.endingSSRCs[s.local.ssrc] = true
+		}
+	}
+	output.addTransition(LocalOffer, Stable, HaveLocalOffer, offer.ID)
+	return offer
+}
+
+// planSections applies the intent to a copy of the stable sections. A track that is already sent
+// keeps its section and SSRC.
+func (n *Negotiator) planSections() []section {
+	sections := append(make([]section, 0, len(n.sections)+max(len(n.intent.tracks)-len(n.sending), 0)), n.sections...)
+	unassigned := n.intent.collectOfferable()
+	for index, s := range sections {
+		if track := s.getLocalTrack(); unassigned[track] {
+			delete(unassigned, track)
+		} else {
+			sections[index].local = source{}
+		}
+	}
+	if len(unassigned) == 0 {
+		return sections
+	}
+	layout := newLayout(sections)
+	for _, track := range n.intent.tracks {
+		if unassigned[track] {
+			index := n.allocateSection(layout, track)
+			layout.sections[index].local = source{trackID: track.ID, ssrc: n.ssrcs.allocateLocal(n.config.Random), syncGroup: track.SyncGroup}
+		}
+	}
+	return layout.sections
+}
+
+// layout indexes the sections of an offer under construction, so that adding a track takes
+// constant time.
+type layout struct {
+	sections []section
+	// idle and recyclable hold the ascending indexes of the owned sections without a track, and of
+	// the owned sections that are rejected.
+	idle              map[sdp.Kind][]int
+	recyclable        []int
+	remoteMids        map[string]bool
+	kindByPayloadType map[uint8]sdp.Kind
+	// extensions has the ids that any section uses.
+	extensions table.Extensions
+}
+
+func newLayout(sections []section) *layout {
+	l := &layout{
+		sections:          sections,
+		idle:              map[sdp.Kind][]int{},
+		remoteMids:        map[string]bool{},
+		kindByPayloadType: map[uint8]sdp.Kind{},
+	}
+	for index, s := range sections {
+		l.kindByPayloadType[s.localPayloadType] = s.kind
+		l.extensions.TransportSequence = cmp.Or(l.extensions.TransportSequence, s.extensions.TransportSequence)
+		l.extensions.AudioLevel = cmp.Or(l.extensions.AudioLevel, s.extensions.AudioLevel)
+		switch {
+		case !s.owned:
+			l.remoteMids[s.mid] = true
+		case s.rejected:
+			l.recyclable = append(l.recyclable, index)
+		case s.local.ssrc == 0:
+			l.idle[s.kind] = append(l.idle[s.kind], index)
+		}
+	}
+	return l
+}
+
+// allocateSection returns the index of an idle section for track. If there is none it creates one,
+// at the index of a rejected section if possible.
+func (n *Negotiator) allocateSection(l *layout, track Track) (index int) {
+	kind, payloadType := sdp.Audio, sdp.OpusPayloadType
+	if track.Video {
+		kind, payloadType = sdp.Video, sdp.VP8PayloadType
+	}
+	if idle := l.idle[kind]; len(idle) > 0 {
+		l.idle[kind] = idle[1:]
+		return idle[0]
+	}
+	if len(l.recyclable) > 0 {
+		index, l.recyclable = l.recyclable[0], l.recyclable[1:]
+	} else {
+		index = len(l.sections)
+		l.sections = append(l.sections, section{})
+	}
+	l.sections[index] = section{
+		mid:              n.allocateMid(l.remoteMids),
+		kind:             kind,
+		protocol:         sdp.ProtocolSRTP,
+		owned:            true,
+		localPayloadType: l.allocatePayloadType(kind, payloadType),
+		extensions:       l.allocateExtensions(kind),
+	}
+	return index
+}
+
+// allocatePayloadType returns the first payload type from preferred that no other kind uses. Within
+// a BUNDLE group a payload type names one codec.
+func (l *layout) allocatePayloadType(kind sdp.Kind, preferred uint8) uint8 {
+	payloadType := preferred
+	for ; payloadType < maxPayloadType; payloadType++ {
+		if user, used := l.kindByPayloadType[payloadType]; !used || user == kind {
+			break
+		}
+	}
+	l.kindByPayloadType[payloadType] = kind
+	return payloadType
+}
+
+// allocateExtensions returns the ids that are in use, or else the default ones if they are free. Within a
+// BUNDLE group an extension has one id, and an id names one extension.
+func (l *layout) allocateExtensions(kind sdp.Kind) table.Extensions {
+	extensions := l.extensions
+	if extensions.AudioLevel != sdp.TransportSequenceID {
+		extensions.TransportSequence = cmp.Or(extensions.TransportSequence, sdp.TransportSequenceID)
+	}
+	if extensions.TransportSequence != sdp.AudioLevelID {
+		extensions.AudioLevel = cmp.Or(extensions.AudioLevel, sdp.AudioLevelID)
+	}
+	if kind != sdp.Audio {
+		extensions.AudioLevel = 0
+	}
+	return extensions
+}
+
+// allocateMid returns a mid that this side has never used and that is not in remoteMids.
+func (n *Negotiator) allocateMid(remoteMids map[string]bool) string {
+	for {
+		mid := strconv.FormatUint(n.nextMid, 10)
+		n.nextMid++
+		if n.config.Role == Impolite {
+			mid = serverMidPrefix + mid
+		}
+		if !remoteMids[mid] {
+			return mid
+		}
+	}
+}
+
+// rollBackOffer discards the pending offer. The intent stays dirty, so a later offer carries it.
+// The offer's new SSRCs were never sent, and the peer may not know them, so they are released.
+func (n *Negotiator) rollBackOffer(cause protocol.OfferOutcome, output *Output) {
+	for index, s := range n.pending.sections {
+		if s.local != getSection(n.sections, index).local {
+			delete(n.ssrcs, s.local.ssrc)
+		}
+	}
+	output.Transitions = append(output.Transitions,
+		Transition{Operation: Rollback, From: HaveLocalOffer, To: Stable, OfferID: n.pending.message.ID, Cause: cause})
+	n.pending = nil
+}

@@ -1,0 +1,111 @@
+package negotiation
+
+import (
+	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/sdp"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+)
+
+// section is one media section of both descriptions of an exchange.
+type section struct {
+	mid      string
+	kind     sdp.Kind
+	protocol string
+	// owned tells that this side created the section. A side sends only on sections that it owns,
+	// but accepts the peer's streams on any.
+	owned    bool
+	rejected bool
+	// Each description names the payload type that its author expects to receive.
+	localPayloadType, remotePayloadType uint8
+	// extensions are those of the latest description, which an answer repeats or omits.
+	extensions table.Extensions
+	// remoteSends is the direction of the peer's latest description.
+	remoteSends bool
+	// local is zero unless this side sends. remote has the track id from the peer's latest offer,
+	// and an SSRC while the peer sends that track.
+	local, remote source
+}
+
+// source is the stream of one side on one section. It is active if ssrc is not 0.
+type source struct {
+	trackID string
+	ssrc    uint32
+	// syncGroup is 0 in a remote source.
+	syncGroup uint32
+}
+
+func (s *section) getLocalTrack() Track {
+	return Track{ID: s.local.trackID, Video: s.kind == sdp.Video, SyncGroup: s.local.syncGroup}
+}
+
+// describe returns the section as it appears in a LocalOffer or a LocalAnswer.
+func (s *section) describe(operation Operation) sdp.Section {
+	return sdp.Section{
+		Mid:      s.mid,
+		Kind:     s.kind,
+		Protocol: s.protocol,
+		Rejected: s.rejected,
+		Sends:    s.local.ssrc != 0,
+		// An offer receives on the peer's idle sections too. If "inactive" crossed a browser's offer
+		// to send there again, the browser would not repeat that offer.
+		Receives:    s.remoteSends || (operation == LocalOffer && !s.owned),
+		PayloadType: s.localPayloadType,
+		Extensions:  s.extensions,
+		SSRC:        s.local.ssrc,
+		SyncGroup:   s.local.syncGroup,
+		TrackID:     s.local.trackID,
+	}
+}
+
+// marshalDescription returns the next version of the local description.
+func (n *Negotiator) marshalDescription(operation Operation, sections []section) string {
+	n.version++
+	description := sdp.Description{
+		SessionID: n.sessionID,
+		Version:   n.version,
+		BundleTag: n.bundleTag,
+		Endpoint:  n.local,
+		Setup:     n.chooseSetup(operation),
+		ICELite:   n.config.Role == Impolite,
+		Sections:  make([]sdp.Section, len(sections)),
+	}
+	for index, s := range sections {
+		description.Sections[index] = s.describe(operation)
+		if description.BundleTag == "" && !s.rejected {
+			description.BundleTag = s.mid
+		}
+	}
+	return description.Marshal()
+}
+
+// setStableSections stores the sections of a completed exchange and derives the streams.
+func (n *Negotiator) setStableSections(sections []section, output *Output) {
+	sending, receiving := make([]table.Stream, 0, len(n.intent.tracks)), make([]table.Stream, 0, len(n.receiving)+1)
+	for _, s := range sections {
+		if s.local.ssrc != 0 {
+			sending = append(sending, s.buildStream(s.local, s.remotePayloadType))
+		}
+		if s.remote.ssrc != 0 {
+			receiving = append(receiving, s.buildStream(s.remote, s.localPayloadType))
+			n.ssrcs[s.remote.ssrc] = s.mid
+		}
+	}
+	if !slices.Equal(sending, n.sending) || !slices.Equal(receiving, n.receiving) {
+		n.sending, n.receiving = slices.Clip(sending), slices.Clip(receiving)
+		output.StreamsChanged = true
+	}
+	n.sections = sections
+}
+
+func (s *section) buildStream(from source, payloadType uint8) table.Stream {
+	return table.Stream{TrackID: from.trackID, Video: s.kind == sdp.Video, SSRC: from.ssrc, PayloadType: payloadType, Extensions: s.extensions}
+}
+
+// getSection returns sections[index], or the zero section if index is beyond the end.
+func getSection(sections []section, index int) section {
+	if index < len(sections) {
+		return sections[index]
+	}
+	return section{}
+}

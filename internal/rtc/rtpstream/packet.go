@@ -1,0 +1,39 @@
+// Package rtpstream holds the per-stream RTP logic that the server and the client share: rewriting,
+// replay detection, loss repair, keyframe requests and reports. It is pure: callers pass the time and
+// do the I/O. No type is safe for concurrent use.
+package rtpstream
+
+import (
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+)
+
+const (
+	opusClockRate = 48_000
+	vp8ClockRate  = 90_000
+
+	// SequenceNumberCount is the number of packet indexes per value of the rollover counter.
+	SequenceNumberCount = 1 << 16
+)
+
+// Packet is the part of an RTP packet that is forwarded.
+type Packet struct {
+	// Index is the SRTP packet index: the rollover counter followed by the 16-bit sequence number.
+	Index     uint64
+	Timestamp uint32
+	Marker    bool
+	// RandomAccess is true if a stream may start here: on any audio packet, and on the first packet of
+	// a video keyframe.
+	RandomAccess bool
+	Payload      []byte
+}
+
+// countClockTicks converts duration to units of stream's RTP clock.
+func countClockTicks(stream table.Stream, duration time.Duration) int64 {
+	clockRate := int64(opusClockRate)
+	if stream.Video {
+		clockRate = vp8ClockRate
+	}
+	return duration.Microseconds() * clockRate / time.Second.Microseconds()
+}

@@ -1,0 +1,127 @@
+package rtpstream
+
+import (
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+)
+
+const (
+	// maxTimestampStep keeps the timestamp after a pause of many hours from appearing to go backward.
+	maxTimestampStep = 1 << 30
+	// maxDelayVariation is how far a source's timestamp step may differ from the time between the two
+	// packets. A larger difference means that the source has another RTP clock.
+	maxDelayVariation = 2 * time.Second
+)
+
+// position is the end of a Sender's output.
+type position struct {
+	nextIndex uint64
+	// timestamp and sentAt describe the packet before nextIndex. sentAt is zero if there is none.
+	timestamp uint32
+	sentAt    time.Time
+}
+
+// Sender rewrites the packets of a source into one outgoing stream.
+//
+// Its output is a series of segments. A segment starts on a random access point, directly after the
+// highest index sent so far, and adds constant offsets to the source's indexes and timestamps, so loss
+// and reordering stay visible. Segments never overlap. Therefore one output index never has two
+// different packets, which AES-GCM requires, provided that the same holds for the source between
+// calls of Restart.
+type Sender struct {
+	position
+	hasSegment bool
+	// minSourceIndex is the start of the segment, or the lowest index on which the next one may start.
+	minSourceIndex uint64
+	// The offsets use modular arithmetic.
+	indexOffset     uint64
+	timestampOffset uint32
+
+	stream table.Stream
+	// TransportNumbers belongs to the caller that encrypts the output.
+	TransportNumbers             NumberHistory
+	statistics                   senderStatistics
+	skippedIndexes, cacheLookups tokenBucket
+}
+
+// Stream returns the outgoing stream.
+func (s *Sender) Stream() table.Stream { return s.stream }
+
+// IsWaiting reports whether the sender drops packets until a random access point.
+func (s *Sender) IsWaiting() bool { return !s.hasSegment }
+
+// Restart ends the segment. The next one starts at or above minSourceIndex. The caller must restart
+// when the source changes, and after it has withheld packets.
+func (s *Sender) Restart(minSourceIndex uint64) {
+	s.hasSegment, s.minSourceIndex = false, minSourceIndex
+}
+
+// Rewrite returns the outgoing form of a source packet, or false if it must be dropped.
+func (s *Sender) Rewrite(now time.Time, source Packet) (Packet, bool) {
+	if s.hasSegment {
+		s.limitGap(now, source.Index)
+	}
+	if source.Index < s.minSourceIndex || !s.hasSegment && !source.RandomAccess {
+		return Packet{}, false
+	}
+	if !s.hasSegment {
+		s.startSegment(now, source)
+	}
+	packet := source
+	packet.Index += s.indexOffset
+	packet.Timestamp += s.timestampOffset
+	if packet.Index >= s.nextIndex {
+		s.position = position{nextIndex: packet.Index + 1, timestamp: packet.Timestamp, sentAt: now}
+	}
+	s.statistics.packetCount++
+	s.statistics.octetCount += uint32(len(packet.Payload))
+	return packet, true
+}
+
+// Retransmit returns the packet that has sequenceNumber in the current segment, if the source's cache
+// has it and budget allows it. A packet that the source lost takes nothing from budget.
+//
+// The receiver also sees the source's gaps. Within one round trip of the late packet that filled such a gap,
+// a NACK has crossed that packet, and is ignored.
+func (s *Sender) Retransmit(now time.Time, sequenceNumber uint16, cache *Cache, budget *RetransmissionBudget) (Packet, bool) {
+	nextSourceIndex := s.nextIndex - s.indexOffset
+	distance := uint64(uint16(s.nextIndex-1)-sequenceNumber) + 1
+	if !s.hasSegment || distance > nextSourceIndex-s.minSourceIndex || !s.cacheLookups.takeTokens(now, retransmissionLimit, 1) {
+		return Packet{}, false
+	}
+	source, found := cache.findPacket(now, nextSourceIndex-distance, budget.minRoundTripTime, MaxRepairAge)
+	if !found || !budget.bucket.takeTokens(now, retransmissionLimit, 1) {
+		return Packet{}, false
+	}
+	return s.Rewrite(now, source)
+}
+
+// limitGap ends the segment if the gap before sourceIndex exceeds skippedIndexLimit.
+func (s *Sender) limitGap(now time.Time, sourceIndex uint64) {
+	nextSourceIndex := s.nextIndex - s.indexOffset
+	if sourceIndex <= nextSourceIndex {
+		return
+	}
+	skippedCount := int(min(sourceIndex-nextSourceIndex, SequenceNumberCount))
+	if !s.skippedIndexes.takeTokens(now, skippedIndexLimit, skippedCount) {
+		s.Restart(sourceIndex)
+	}
+}
+
+// startSegment maps first to the next index. It keeps the timestamp offset if the source's clock has
+// continued: a browser fits one line through 20 sender reports, so any new offset disturbs its
+// synchronization. Otherwise it advances the timestamp by the time since the last packet.
+func (s *Sender) startSegment(now time.Time, first Packet) {
+	s.hasSegment, s.minSourceIndex, s.indexOffset = true, first.Index, s.nextIndex-first.Index
+	if s.sentAt.IsZero() {
+		return
+	}
+	elapsedTicks := min(max(countClockTicks(s.stream, now.Sub(s.sentAt)), 1), maxTimestampStep)
+	sourceTicks := int64(int32(first.Timestamp + s.timestampOffset - s.timestamp))
+	wasClockStopped := sourceTicks <= elapsedTicks/2
+	deviation := max(sourceTicks-elapsedTicks, elapsedTicks-sourceTicks)
+	if wasClockStopped || deviation > countClockTicks(s.stream, maxDelayVariation) {
+		s.timestampOffset = s.timestamp + uint32(elapsedTicks) - first.Timestamp
+	}
+}

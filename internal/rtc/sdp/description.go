@@ -1,0 +1,93 @@
+// Package sdp reads and writes the subset of SDP that a bundled Opus and VP8 transport needs.
+// Streams are identified by SSRC, so no mid extension, RTX or simulcast is negotiated.
+// The package is pure.
+package sdp
+
+import (
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// maxSections limits the sections of a parsed description. A section keeps its kind, so a full
+// room can need one audio and one video section per track. The rest is for rejected sections.
+const maxSections = 2*protocol.MaxParticipants*protocol.MaxTracksPerParticipant + 400
+
+// The payload types that Chromium and pion assign by default.
+const (
+	OpusPayloadType uint8 = 111
+	VP8PayloadType  uint8 = 96
+)
+
+// ProtocolSRTP is the transport protocol of an audio or video section in a JSEP offer.
+const ProtocolSRTP = "UDP/TLS/RTP/SAVPF"
+
+// Description is an offer or an answer.
+type Description struct {
+	// SessionID and Version are the fields of the origin line.
+	SessionID, Version uint64
+	// BundleTag is the mid of the section that carries the transport of all sections that are not
+	// rejected. If there are none it is empty, and Parse leaves Endpoint and Setup zero.
+	BundleTag string
+	Endpoint  Endpoint
+	Setup     Setup
+	ICELite   bool
+	Sections  []Section
+}
+
+// Section is one media description.
+type Section struct {
+	Mid      string
+	Kind     Kind
+	Protocol string
+	// Rejected means port 0; the fields below are then unused. Parse also sets it on a section that
+	// an answer must reject: one outside the BUNDLE group, or without Opus or VP8.
+	Rejected bool
+	// Sends and Receives are the direction, as seen by the author of the description.
+	Sends, Receives bool
+	// PayloadType is that of Opus in an audio section and of VP8 in a video section.
+	PayloadType uint8
+	Extensions  table.Extensions
+	// SSRC is the author's primary stream, or 0 if it declares none.
+	SSRC uint32
+	// SyncGroup is written as the msid's stream id and as the CNAME, and TrackID as the msid's track id.
+	// Parse leaves both zero, because a browser cannot choose its msid.
+	SyncGroup uint32
+	TrackID   string
+}
+
+// Kind is the media type of a section. A rejected section may have a kind that is not listed here.
+type Kind string
+
+// Media types.
+const (
+	Audio       Kind = "audio"
+	Video       Kind = "video"
+	Application Kind = "application"
+)
+
+// Setup is the DTLS role that a description declares (RFC 8842).
+type Setup string
+
+// DTLS roles: the active side is the DTLS client, and actpass lets the answerer choose.
+const (
+	SetupActive  Setup = "active"
+	SetupPassive Setup = "passive"
+	SetupActpass Setup = "actpass"
+)
+
+// encodings holds the rtpmap value of the one codec of each supported kind.
+var encodings = map[Kind]string{Audio: "opus/48000/2", Video: "VP8/90000"}
+
+// Direction returns the name of the section's direction attribute.
+func (s Section) Direction() string {
+	switch {
+	case s.Sends && s.Receives:
+		return "sendrecv"
+	case s.Sends:
+		return "sendonly"
+	case s.Receives:
+		return "recvonly"
+	default:
+		return "inactive"
+	}
+}

@@ -1,0 +1,131 @@
+package transport
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/pion/rtp"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/rtc/udp"
+)
+
+const (
+	// MaxPayloadBytes is the largest RTP payload that fits in a datagram.
+	MaxPayloadBytes = udp.MaxDatagramBytes - rtpHeaderBytes - sequenceExtensionBytes - authTagBytes
+
+	versionBits  = 0x80
+	extensionBit = 0x10
+	markerBit    = 0x80
+	// sequenceExtensionBytes is a one-byte-header extension block with a transport-wide sequence number.
+	sequenceExtensionBytes = 8
+
+	// maxRolloverSearch is how many rollovers an Inbound can miss and still resynchronize.
+	maxRolloverSearch = 8
+)
+
+// Plaintext is a reusable buffer for one decrypted RTP packet.
+type Plaintext struct {
+	// RTP and Packet are two views of the packet. The header extensions refer to the datagram.
+	RTP    rtp.Packet
+	Packet rtpstream.Packet
+	// IsNewest is true if no packet of the stream with a higher index has arrived.
+	IsNewest bool
+	buffer   [udp.MaxDatagramBytes]byte
+}
+
+// EncryptRTP builds an SRTP packet that is sent at now in buffer, which needs a capacity of
+// udp.MaxDatagramBytes. packet must be the output of sender, and its payload must not exceed MaxPayloadBytes.
+// One index always yields the same bytes, or nil once it is too old for that.
+func (s *Session) EncryptRTP(now time.Time, buffer []byte, sender *rtpstream.Sender, packet rtpstream.Packet) []byte {
+	stream := sender.Stream()
+	buffer = append(buffer[:0], versionBits, stream.PayloadType)
+	if packet.Marker {
+		buffer[1] |= markerBit
+	}
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(packet.Index))
+	buffer = binary.BigEndian.AppendUint32(buffer, packet.Timestamp)
+	buffer = binary.BigEndian.AppendUint32(buffer, stream.SSRC)
+	if id := stream.Extensions.TransportSequence; id != 0 {
+		number, found := s.assignTransportNumber(now, &sender.TransportNumbers, packet.Index, len(packet.Payload))
+		if !found {
+			return nil
+		}
+		buffer[0] |= extensionBit
+		// One word with one element of two bytes, and a byte of padding (RFC 8285, section 4.2).
+		buffer = binary.BigEndian.AppendUint16(buffer, rtp.ExtensionProfileOneByte)
+		buffer = append(buffer, 0, 1, id<<4|1, byte(number>>8), byte(number), 0)
+	}
+	key := &s.keys.localRTP
+	sealed := key.Seal(buffer[len(buffer):], key.buildNonce(stream.SSRC, packet.Index), packet.Payload, buffer)
+	return buffer[:len(buffer)+len(sealed)]
+}
+
+func (s *Session) assignTransportNumber(now time.Time, history *rtpstream.NumberHistory, index uint64, payloadBytes int) (number uint16, found bool) {
+	if history.IsNew(index) {
+		number = s.Estimator.RecordSend(now, rtpHeaderBytes+sequenceExtensionBytes+payloadBytes+authTagBytes)
+		history.AddNumber(now, index, number)
+		return number, true
+	}
+	number, isShared, found := history.FindNumber(index)
+	if found && !isShared {
+		s.Estimator.RecordRetransmission(number)
+	}
+	return number, found
+}
+
+// ReceiveRTP decrypts an SRTP datagram that has inbound's SSRC and arrived at now into plaintext, and
+// records it in inbound. It accepts each packet index at most once, and does not modify datagram.
+func (s *Session) ReceiveRTP(now time.Time, datagram []byte, inbound *Inbound, plaintext *Plaintext) error {
+	stream, packet := inbound.Stream(), &plaintext.RTP
+	headerBytes, err := packet.Header.Unmarshal(datagram)
+	if err != nil {
+		return ErrMalformed
+	}
+	index := inbound.window.EstimateIndex(packet.SequenceNumber)
+	if !s.decryptPayload(datagram, headerBytes, index, plaintext) {
+		// The estimate is too low after 32,768 missed packets. Each failure tries one higher rollover counter.
+		index += (1 + inbound.failureCount%maxRolloverSearch) * rtpstream.SequenceNumberCount
+		inbound.failureCount++
+		if !s.decryptPayload(datagram, headerBytes, index, plaintext) {
+			return ErrUnauthenticated
+		}
+	}
+	if !inbound.window.Accept(index) {
+		return ErrReplayed
+	}
+	inbound.failureCount = 0
+	if number := packet.GetExtension(stream.Extensions.TransportSequence); len(number) == 2 {
+		s.arrivals.RecordArrival(now, binary.BigEndian.Uint16(number))
+		s.arrivalSSRC = stream.SSRC
+	}
+	if !removePadding(packet) || packet.PayloadType != stream.PayloadType || len(packet.Payload) > MaxPayloadBytes {
+		return ErrMalformed
+	}
+	plaintext.IsNewest = index+1 == inbound.window.NextIndex()
+	plaintext.Packet = rtpstream.Packet{
+		Index: index, Timestamp: packet.Timestamp, Marker: packet.Marker, Payload: packet.Payload,
+		RandomAccess: !stream.Video || rtpstream.StartsVP8Keyframe(packet.Payload),
+	}
+	inbound.Receive(now, plaintext.Packet)
+	return nil
+}
+
+func (s *Session) decryptPayload(datagram []byte, headerBytes int, index uint64, plaintext *Plaintext) (isAuthentic bool) {
+	key := &s.keys.remoteRTP
+	payload, err := key.Open(plaintext.buffer[:0], key.buildNonce(plaintext.RTP.SSRC, index), datagram[headerBytes:], datagram[:headerBytes])
+	plaintext.RTP.Payload = payload
+	return err == nil
+}
+
+func removePadding(packet *rtp.Packet) (isValid bool) {
+	if !packet.Padding {
+		return true
+	}
+	length := len(packet.Payload)
+	if length == 0 || int(packet.Payload[length-1]) > length {
+		return false
+	}
+	packet.Padding, packet.Payload = false, packet.Payload[:length-int(packet.Payload[length-1])]
+	return true
+}

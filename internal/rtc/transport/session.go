@@ -1,0 +1,115 @@
+package transport
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/congestion"
+	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+)
+
+const (
+	// maxClosedInboundCount is how many closed incoming streams keep their replay windows.
+	maxClosedInboundCount = 64
+	// maxRTCPSenderCount exceeds the tracks of a full room. Firefox sends each section's RTCP from its own SSRC.
+	maxRTCPSenderCount = 1024
+	// defaultRoundTripTime applies until the first measurement.
+	defaultRoundTripTime = 80 * time.Millisecond
+)
+
+// Session is the SRTP and SRTCP state of one transport. Streams may be opened and closed at any time.
+// Encryption and decryption require HasKeys.
+type Session struct {
+	// RoundTripTime paces repeated feedback. The caller updates it.
+	RoundTripTime time.Duration
+	// RetransmissionBudget is shared by the session's senders.
+	RetransmissionBudget rtpstream.RetransmissionBudget
+	// Estimator gets the packets that are sent and the feedback on them. The caller applies its limit.
+	Estimator congestion.Estimator
+
+	keys          *Keys
+	senders       rtpstream.SenderRegistry
+	closedInbound windowHistory
+	// arrivalSSRC is the stream of the last packet in arrivals.
+	arrivals    congestion.Recorder
+	arrivalSSRC uint32
+
+	// feedbackSSRC is the sender of all outgoing SRTCP packets, and rtcpIndex is the last one's index.
+	feedbackSSRC, rtcpIndex uint32
+	remoteRTCP              windowHistory
+	feedbackBudget          rtpstream.FeedbackBudget
+	// rtcpAssociatedData is a buffer. A local variable would escape to the heap.
+	rtcpAssociatedData [rtcpClearBytes + srtcpIndexBytes]byte
+}
+
+// Inbound is the state of one incoming stream.
+type Inbound struct {
+	rtpstream.Receiver
+	window       rtpstream.ReplayWindow
+	failureCount uint64
+}
+
+// NewSession returns a Session without keys.
+func NewSession() *Session {
+	return &Session{RoundTripTime: defaultRoundTripTime, feedbackSSRC: rand.Uint32()}
+}
+
+// SetKeys installs the result of the handshake.
+func (s *Session) SetKeys(keys *Keys) { s.keys = keys }
+
+// HasKeys reports whether SetKeys was called.
+func (s *Session) HasKeys() bool { return s.keys != nil }
+
+// OpenSender starts an outgoing stream, whose SSRC must not be open.
+func (s *Session) OpenSender(stream table.Stream) *rtpstream.Sender {
+	return s.senders.OpenSender(stream)
+}
+
+// CloseSender releases an outgoing stream.
+func (s *Session) CloseSender(sender *rtpstream.Sender) {
+	s.senders.CloseSender(sender)
+}
+
+// OpenInbound starts an incoming stream. If its SSRC was closed recently, it keeps its replay window.
+func (s *Session) OpenInbound(stream table.Stream) *Inbound {
+	inbound := &Inbound{Receiver: rtpstream.NewReceiver(stream)}
+	if window := s.closedInbound.findWindow(stream.SSRC); window != nil {
+		inbound.window = *window
+	}
+	return inbound
+}
+
+// CloseInbound releases an incoming stream and cancels its feedback.
+func (s *Session) CloseInbound(inbound *Inbound) {
+	inbound.CancelFeedback()
+	if s.HasKeys() {
+		s.closedInbound.addWindow(inbound.Stream().SSRC, inbound.window, maxClosedInboundCount)
+	}
+}
+
+// windowHistory holds the replay windows of the most recently added SSRCs.
+type windowHistory []windowRecord
+
+type windowRecord struct {
+	ssrc   uint32
+	window *rtpstream.ReplayWindow
+}
+
+// findWindow returns nil for an unknown ssrc.
+func (h *windowHistory) findWindow(ssrc uint32) *rtpstream.ReplayWindow {
+	for _, record := range slices.Backward(*h) {
+		if record.ssrc == ssrc {
+			return record.window
+		}
+	}
+	return nil
+}
+
+// addWindow stores and returns a copy of window, which supersedes any earlier one of ssrc. It evicts the
+// oldest of maxWindowCount windows.
+func (h *windowHistory) addWindow(ssrc uint32, window rtpstream.ReplayWindow, maxWindowCount int) *rtpstream.ReplayWindow {
+	*h = appendBounded(*h, windowRecord{ssrc, &window}, maxWindowCount)
+	return &window
+}

@@ -1,0 +1,183 @@
+// Package mediaclient is the client's end of one media transport: the controlling ICE agent, the DTLS
+// client, and SRTP streams with loss repair.
+package mediaclient
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/pion/rtp"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/congestion"
+	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/rtc/sdp"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/internal/rtc/transport"
+)
+
+// ErrNotSending means that the transport is not connected or the track is not negotiated.
+var ErrNotSending = errors.New("the track is not being sent")
+
+// State is the connectivity of a Conn.
+type State string
+
+const (
+	// Connecting is the initial state, which is not reported.
+	Connecting State = "connecting"
+	// Connected means that DTLS is established and the server responds.
+	Connected State = "connected"
+	// Disconnected means that no authenticated packet arrived for 2.5 s. The Conn may recover.
+	Disconnected State = "disconnected"
+	// Failed is final: the handshake failed or timed out, or the Conn was disconnected for 10 s.
+	Failed State = "failed"
+)
+
+// Config describes one transport. Dial and the callbacks are optional. A callback is never invoked with
+// an internal lock held or from inside a Conn method, and must not block.
+type Config struct {
+	Certificate   *transport.Certificate
+	Local, Remote sdp.Endpoint
+	// Dial returns a connected socket for the network "udp" or "tcp". The default is a net.Dialer.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// OnPacket gets each packet at most once, in arrival order, one call at a time. packet is valid
+	// only during the call.
+	OnPacket func(trackID string, packet *rtp.Packet)
+	// OnDuplicate is called instead of OnPacket for an authentic packet that has arrived before.
+	OnDuplicate func(trackID string)
+	// OnKeyframeRequest and OnStateChange are invoked one at a time, on the control goroutine.
+	OnKeyframeRequest func(trackID string)
+	OnStateChange     func(State)
+}
+
+// Conn is one transport. It is safe for concurrent use.
+//
+// A goroutine per socket handles incoming datagrams, and a control goroutine dials and runs the timers.
+type Conn struct {
+	config    Config
+	cancel    context.CancelFunc
+	handshake *transport.Handshake
+	// handshakeDone is closed when the handshake's result is recorded.
+	handshakeDone chan struct{}
+	// wakeup makes the control goroutine run before its timer expires.
+	wakeup chan struct{}
+	reader reader
+
+	mutex   sync.Mutex
+	state   State
+	path    path
+	session *transport.Session
+	// isVerifying lasts from VerifyPath to the next authenticated packet, which sets repeatsState.
+	isVerifying, repeatsState bool
+	// receivedAt is the time of the last authenticated packet.
+	receivedAt time.Time
+	// feedbackAt is when the receivers are polled next, or zero if none needs feedback.
+	feedbackAt, reportAt time.Time
+
+	// receivers and senders are keyed by SSRC.
+	receivers      map[uint32]*transport.Inbound
+	senders        map[uint32]*sender
+	sendersByTrack map[string]*sender
+	// keyframeTrackIDs are the tracks for which OnKeyframeRequest is due.
+	keyframeTrackIDs []string
+	sendMeter        congestion.RateMeter
+}
+
+// Connect returns at once, and runs ICE and DTLS in the background.
+func Connect(config Config) *Conn {
+	if config.Dial == nil {
+		config.Dial = new(net.Dialer).DialContext
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	c := &Conn{
+		config: config, cancel: cancel, handshakeDone: make(chan struct{}), wakeup: make(chan struct{}, 1),
+		state: Connecting, path: newPath(config), session: transport.NewSession(), receivedAt: time.Now(),
+		receivers: map[uint32]*transport.Inbound{}, senders: map[uint32]*sender{}, sendersByTrack: map[string]*sender{},
+	}
+	c.handshake = transport.NewHandshake(transport.HandshakeConfig{
+		IsClient: true, Certificate: config.Certificate, RemoteFingerprint: config.Remote.Fingerprint,
+		Send: func(datagram []byte) {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.path.WriteDatagram(datagram)
+		},
+	})
+	c.reader.conn = c
+	go c.runHandshake(ctx)
+	go c.runControlLoop(ctx)
+	return c
+}
+
+// SetStreams replaces the negotiated streams. Those that did not change keep their state.
+func (c *Conn) SetStreams(sending, receiving []table.Stream) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	rtpstream.ReconcileStreams(c.senders, sending, c.openSender, c.closeSender)
+	rtpstream.ReconcileStreams(c.receivers, receiving, c.session.OpenInbound, c.session.CloseInbound)
+	if c.path.extension != 0 && !c.isIdle() {
+		c.path.checkAt = time.Now()
+		c.wakeControlLoop()
+	}
+}
+
+// isIdle requires the mutex.
+func (c *Conn) isIdle() bool { return len(c.senders)+len(c.receivers) == 0 }
+
+// Rebind returns at once, and moves the transport to a new socket. DTLS and SRTP are kept.
+func (c *Conn) Rebind() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.path.dialAt = time.Now()
+	c.wakeControlLoop()
+}
+
+// Close returns at once, and releases the socket and the goroutines in the background. A callback that
+// is already being dispatched may still run. Closing is not reported to OnStateChange.
+func (c *Conn) Close() {
+	c.cancel()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.state = Failed
+}
+
+func (c *Conn) runHandshake(ctx context.Context) {
+	defer close(c.handshakeDone)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	keys, err := c.handshake.Run(ctx)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err != nil {
+		c.state = Failed
+		c.wakeControlLoop()
+		return
+	}
+	c.session.SetKeys(keys)
+	c.recordActivity(time.Now())
+}
+
+// recordActivity notes that an authenticated packet arrived. The caller holds the mutex.
+func (c *Conn) recordActivity(now time.Time) {
+	c.receivedAt = now
+	if c.isVerifying && c.session.HasKeys() {
+		c.isVerifying, c.repeatsState = false, true
+		c.wakeControlLoop()
+	}
+	if c.state == Connected || c.state == Failed || !c.session.HasKeys() {
+		return
+	}
+	c.state = Connected
+	for _, s := range c.senders {
+		c.requestKeyframe(s)
+	}
+	c.wakeControlLoop()
+}
+
+func (c *Conn) wakeControlLoop() {
+	select {
+	case c.wakeup <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,134 @@
+package mediaclient
+
+import (
+	"context"
+	"time"
+
+	"github.com/pion/rtcp"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	// disconnectTimeout and failureTimeout count from the last authenticated packet.
+	disconnectTimeout = 2500 * time.Millisecond
+	failureTimeout    = disconnectTimeout + 10*time.Second
+	// Reports have no timer of their own. minReportInterval is just below consentInterval, so they
+	// accompany every consent check.
+	minReportInterval = 900 * time.Millisecond
+)
+
+// controlEffects is what the control goroutine must do after it has released the mutex.
+type controlEffects struct {
+	state            State
+	repeatsState     bool
+	keyframeTrackIDs []string
+	retransmitFlight bool
+	// timeout is the time until the next timer expires.
+	timeout time.Duration
+}
+
+// runControlLoop returns when c has failed or is closed, and then ends the other goroutines.
+func (c *Conn) runControlLoop(ctx context.Context) {
+	defer c.cancel()
+	timer := time.NewTimer(consentInterval)
+	defer timer.Stop()
+	for reportedState := Connecting; ; {
+		c.dialIfDue(ctx)
+		c.searchIfDue(ctx)
+		effects := c.runTimers()
+		if ctx.Err() != nil {
+			return
+		}
+		c.applyEffects(effects, reportedState)
+		if reportedState = effects.state; reportedState == Failed {
+			return
+		}
+		timer.Reset(effects.timeout)
+		select {
+		case <-timer.C:
+		case <-c.wakeup:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (c *Conn) applyEffects(effects controlEffects, reportedState State) {
+	if effects.retransmitFlight {
+		c.handshake.Retransmit()
+	}
+	if (effects.state != reportedState || effects.repeatsState) && c.config.OnStateChange != nil {
+		c.config.OnStateChange(effects.state)
+	}
+	if c.config.OnKeyframeRequest != nil {
+		for _, trackID := range effects.keyframeTrackIDs {
+			c.config.OnKeyframeRequest(trackID)
+		}
+	}
+}
+
+func (c *Conn) runTimers() controlEffects {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	var effects controlEffects
+	// Checks repeat within maxCheckTimeout on a silent path, so these timeouts need no timer.
+	if silence := now.Sub(c.receivedAt) - c.path.extension; silence >= failureTimeout {
+		c.state = Failed
+	} else if silence >= disconnectTimeout && c.state == Connected {
+		c.state = Disconnected
+	}
+	if !now.Before(c.path.checkAt) {
+		c.sendCheck(now)
+		// The server drops DTLS from an unchecked address. Sending the flight right behind each check,
+		// instead of after the response, saves a round trip.
+		effects.retransmitFlight = c.state == Connecting && !c.path.isValidated
+	}
+	c.session.Estimator.ProbeIfDue(now, 0, c.sendMeter.GetBitrate(now))
+	if c.session.HasKeys() && c.session.SendRTCP(c.appendFeedback(c.buildReports(now), now), &c.path) != nil {
+		c.state = Failed
+	}
+	effects.timeout = min(c.path.checkAt.Sub(now), c.computeDialTime().Sub(now))
+	if !c.feedbackAt.IsZero() {
+		effects.timeout = min(effects.timeout, c.feedbackAt.Sub(now))
+	}
+	effects.repeatsState, c.repeatsState = c.repeatsState, false
+	effects.state, effects.keyframeTrackIDs, c.keyframeTrackIDs = c.state, c.keyframeTrackIDs, nil
+	return effects
+}
+
+// buildReports returns the sender and receiver reports if they are due.
+func (c *Conn) buildReports(now time.Time) []rtcp.Packet {
+	if now.Before(c.reportAt) {
+		return nil
+	}
+	c.reportAt = now.Add(minReportInterval)
+	receptionReports := make([]rtcp.ReceptionReport, 0, len(c.receivers))
+	for _, inbound := range c.receivers {
+		receptionReports = inbound.AppendReport(receptionReports, now)
+	}
+	packets := c.session.AppendReceiverReports(nil, receptionReports)
+	for _, s := range c.senders {
+		if report := s.BuildReport(now, s.clock); report != nil {
+			packets = append(packets, report)
+		}
+	}
+	return packets
+}
+
+// appendFeedback appends the NACKs and keyframe requests that are due.
+func (c *Conn) appendFeedback(packets []rtcp.Packet, now time.Time) []rtcp.Packet {
+	if c.feedbackAt.IsZero() || now.Before(c.feedbackAt) {
+		return packets
+	}
+	c.feedbackAt = time.Time{}
+	for _, inbound := range c.receivers {
+		if inbound.NeedsFeedback() {
+			packets = c.session.AppendFeedback(packets, now, inbound)
+			c.feedbackAt = now.Add(rtpstream.FeedbackInterval)
+		}
+	}
+	return packets
+}

@@ -1,0 +1,152 @@
+package mediaclient
+
+import (
+	"bytes"
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/rtc/transport"
+	"github.com/wovenleaf/rsfu/internal/rtc/udp"
+)
+
+const (
+	// maxDeferredDatagrams holds one keyframe of every camera in a large room.
+	maxDeferredDatagrams = 512
+	// keyDerivationTimeout is how long reading pauses for the keys after the server's last flight.
+	keyDerivationTimeout = 100 * time.Millisecond
+)
+
+// reader handles the datagrams of all sockets, one at a time.
+type reader struct {
+	conn  *Conn
+	mutex sync.Mutex
+	// deferred holds the SRTP and SRTCP datagrams that arrived before isHandshakeDone. The server
+	// finishes the handshake first, and its last flight may be lost or overtaken.
+	deferred        [][]byte
+	isHandshakeDone bool
+	plaintext       transport.Plaintext
+}
+
+// readSocket returns when socket is closed or broken. A connected socket reports each ICMP error once,
+// and remains usable.
+func (r *reader) readSocket(socket net.Conn) {
+	buffer := make([]byte, udp.MaxDatagramBytes)
+	for {
+		byteCount, err := socket.Read(buffer)
+		if err == nil {
+			r.mutex.Lock()
+			r.receiveDatagram(buffer[:byteCount])
+			r.mutex.Unlock()
+		} else if !isICMPError(err) {
+			r.conn.replaceBrokenSocket(socket)
+			return
+		}
+	}
+}
+
+func isICMPError(err error) bool {
+	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.EHOSTUNREACH) ||
+		errors.Is(err, syscall.ENETUNREACH) || errors.Is(err, syscall.EMSGSIZE)
+}
+
+func (r *reader) receiveDatagram(datagram []byte) {
+	if !r.isHandshakeDone {
+		r.pollHandshake()
+	}
+	switch protocol := transport.Classify(datagram); {
+	case protocol == transport.Unknown:
+	case protocol == transport.STUN:
+		r.conn.receiveSTUN(datagram)
+	case protocol == transport.DTLS:
+		r.receiveDTLS(datagram)
+	case !r.isHandshakeDone:
+		if len(r.deferred) < maxDeferredDatagrams {
+			r.deferred = append(r.deferred, bytes.Clone(datagram))
+		}
+	case protocol == transport.SRTCP:
+		r.conn.receiveRTCP(datagram, &r.plaintext)
+	default:
+		r.deliverRTP(datagram)
+	}
+}
+
+func (r *reader) deliverRTP(datagram []byte) {
+	config := &r.conn.config
+	switch trackID, err := r.conn.receiveRTP(datagram, &r.plaintext); {
+	case err == nil && config.OnPacket != nil:
+		config.OnPacket(trackID, &r.plaintext.RTP)
+	case errors.Is(err, transport.ErrReplayed) && config.OnDuplicate != nil:
+		config.OnDuplicate(trackID)
+	}
+}
+
+func (r *reader) receiveDTLS(datagram []byte) {
+	r.conn.handshake.Deliver(datagram)
+	if !r.isHandshakeDone && transport.StartsLastFlight(datagram) {
+		select {
+		case <-r.conn.handshakeDone:
+			r.pollHandshake()
+		case <-time.After(keyDerivationTimeout):
+		}
+	}
+}
+
+// pollHandshake handles the deferred datagrams if the handshake has ended.
+func (r *reader) pollHandshake() {
+	select {
+	case <-r.conn.handshakeDone:
+		r.isHandshakeDone = true
+		for _, datagram := range r.deferred {
+			r.receiveDatagram(datagram)
+		}
+		r.deferred = nil
+	default:
+	}
+}
+
+// receiveRTP decrypts datagram into plaintext.
+func (c *Conn) receiveRTP(datagram []byte, plaintext *transport.Plaintext) (trackID string, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	inbound := c.receivers[transport.ReadSSRC(datagram)]
+	if inbound == nil || c.state == Failed {
+		return "", transport.ErrUnauthenticated
+	}
+	if err := c.session.ReceiveRTP(now, datagram, inbound, plaintext); err != nil {
+		return inbound.Stream().TrackID, err
+	}
+	c.recordActivity(now)
+	if c.session.SendRTCP(nil, &c.path) != nil {
+		c.state = Failed
+	}
+	if inbound.NeedsFeedback() && c.feedbackAt.IsZero() {
+		c.feedbackAt = now.Add(rtpstream.FeedbackInterval)
+		c.wakeControlLoop()
+	}
+	return inbound.Stream().TrackID, nil
+}
+
+func (c *Conn) receiveRTCP(datagram []byte, plaintext *transport.Plaintext) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.state == Failed {
+		return
+	}
+	now := time.Now()
+	feedback, err := c.session.ReceiveRTCP(now, datagram, plaintext)
+	if err != nil {
+		return
+	}
+	c.recordActivity(now)
+	c.serveRequests(now, feedback)
+	for _, report := range feedback.SenderReports {
+		if inbound := c.receivers[report.SSRC]; inbound != nil {
+			inbound.ReceiveSenderReport(now, report)
+		}
+	}
+}

@@ -1,0 +1,85 @@
+package mediaclient
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/transport"
+	"github.com/wovenleaf/rsfu/internal/rtc/udp"
+)
+
+const (
+	// searchTimeout is how long a new socket may be unanswered before the other paths are tried.
+	searchTimeout = 500 * time.Millisecond
+	// A search lasts probeTimeout. A transport on TCP looks for UDP every udpSearchInterval.
+	probeTimeout      = 2 * time.Second
+	udpSearchInterval = 10 * time.Second
+)
+
+// searchIfDue probes the other candidates, and TCP, beside a socket that is unanswered. The caller does
+// not hold the mutex.
+func (c *Conn) searchIfDue(ctx context.Context) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	p, now := &c.path, time.Now()
+	if now.Before(p.searchAt) || !p.isReplaceableBy("udp") {
+		return
+	}
+	if p.searchAt = now.Add(probeTimeout); p.isValidated {
+		p.searchAt = now.Add(udpSearchInterval)
+	}
+	for index := range c.config.Remote.Candidates {
+		if p.isTCP || index != p.candidateIndex {
+			go c.probeCandidate(ctx, "udp", index)
+		}
+		if p.isReplaceableBy("tcp") {
+			go c.probeCandidate(ctx, "tcp", index)
+		}
+	}
+}
+
+// isReplaceableBy reports whether a working path on network is better than the current one.
+func (p *path) isReplaceableBy(network string) bool {
+	return !p.isValidated && time.Since(p.boundAt) >= searchTimeout || p.isTCP && network == "udp"
+}
+
+func (c *Conn) probeCandidate(ctx context.Context, network string, index int) {
+	socket, err := c.dialCandidate(ctx, network, c.config.Remote.Candidates[index])
+	if err != nil {
+		return
+	}
+	isAnswered := c.probeSocket(ctx, socket, network)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !isAnswered || !c.path.isReplaceableBy(network) {
+		_ = socket.Close()
+		return
+	}
+	c.path.candidateIndex, c.path.dialAt = index, time.Time{}
+	c.replaceSocket(ctx, socket)
+	c.wakeControlLoop()
+}
+
+// probeSocket reports whether the server answers a check on socket.
+func (c *Conn) probeSocket(ctx context.Context, socket net.Conn, network string) (isAnswered bool) {
+	retryInterval := maxCheckTimeout
+	if network == "tcp" {
+		retryInterval = probeTimeout // A read that times out loses the framing.
+	}
+	prober, buffer := transport.NewChecker(c.config.Local, c.config.Remote, 0), make([]byte, udp.MaxDatagramBytes)
+	for range probeTimeout / retryInterval {
+		request, err := prober.BuildRequest(time.Now())
+		if err != nil || ctx.Err() != nil || socket.SetReadDeadline(time.Now().Add(retryInterval)) != nil {
+			return false
+		}
+		for _, err = socket.Write(request); err == nil; {
+			var byteCount int
+			byteCount, err = socket.Read(buffer)
+			if _, responseErr := prober.ReceiveResponse(time.Now(), buffer[:byteCount]); responseErr == nil {
+				return socket.SetReadDeadline(time.Time{}) == nil
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,133 @@
+package mediaclient
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pion/rtp"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/internal/rtc/transport"
+)
+
+// keyframeRequestInterval is the time between requests to an encoder whose stream waits for a keyframe.
+const keyframeRequestInterval = 200 * time.Millisecond
+
+// sender is one outgoing stream. Its source is the application's packets, numbered in call order.
+type sender struct {
+	*rtpstream.Sender
+	nextSourceIndex uint64
+	cache           rtpstream.Cache
+	clock           rtpstream.ClockReference
+	// needsKeyframe is set after a dropped video packet. That leaves no gap in the sequence numbers, so a
+	// subscriber would decode the following frames against the wrong reference.
+	needsKeyframe       bool
+	keyframeRequestedAt time.Time
+}
+
+func (s *sender) recordDroppedPacket() {
+	s.needsKeyframe = s.Stream().Video && s.nextSourceIndex > 0
+}
+
+// RecordDroppedPacket tells c that the caller withheld a packet of trackID, such as a muted one.
+func (c *Conn) RecordDroppedPacket(trackID string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if s := c.sendersByTrack[trackID]; s != nil {
+		s.recordDroppedPacket()
+	}
+}
+
+// WriteRTP sends the payload, timestamp and marker of packet, which it neither modifies nor retains. The
+// SSRC, payload type and sequence number are the stream's own. It returns ErrNotSending unless c is
+// connected and trackID is negotiated, and for video from a dropped packet until the next keyframe.
+func (c *Conn) WriteRTP(trackID string, packet *rtp.Packet) error {
+	if len(packet.Payload) > transport.MaxPayloadBytes {
+		return fmt.Errorf("the RTP payload has %d bytes, expected at most %d", len(packet.Payload), transport.MaxPayloadBytes)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	s, now := c.sendersByTrack[trackID], time.Now()
+	if s == nil || !c.admitPacket(now, s, packet.Payload) {
+		return ErrNotSending
+	}
+	// An uplink may start on any packet, so Rewrite drops none. The server waits for the keyframe.
+	source := rtpstream.Packet{
+		Index: s.nextSourceIndex, Timestamp: packet.Timestamp, Marker: packet.Marker, RandomAccess: true, Payload: packet.Payload,
+	}
+	s.nextSourceIndex++
+	s.cache.Add(now, source)
+	s.clock = rtpstream.NewClockReference(now, packet.Timestamp)
+	outgoing, _ := s.Rewrite(now, source)
+	c.sendPacket(now, s, outgoing)
+	c.sendMeter.AddDatagram(now, len(packet.Payload))
+	return nil
+}
+
+// GetSendLimit returns the rate that the path to the server carries, in bits per second, or +Inf if it
+// shows no congestion.
+func (c *Conn) GetSendLimit() float64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.session.Estimator.Limit()
+}
+
+// The callers of the following methods hold the mutex.
+
+// admitPacket reports whether s can send payload now. It requests the keyframe that s needs.
+func (c *Conn) admitPacket(now time.Time, s *sender, payload []byte) bool {
+	if c.state != Connected {
+		s.recordDroppedPacket()
+		return false
+	}
+	s.needsKeyframe = s.needsKeyframe && !rtpstream.StartsVP8Keyframe(payload)
+	if s.needsKeyframe && now.Sub(s.keyframeRequestedAt) >= keyframeRequestInterval {
+		c.requestKeyframe(s)
+	}
+	return !s.needsKeyframe
+}
+
+func (c *Conn) sendPacket(now time.Time, s *sender, packet rtpstream.Packet) {
+	if datagram := c.session.EncryptRTP(now, c.path.Reserve(), s.Sender, packet); datagram != nil {
+		c.path.WriteDatagram(datagram)
+	}
+}
+
+func (c *Conn) openSender(stream table.Stream) *sender {
+	s := &sender{Sender: c.session.OpenSender(stream)}
+	c.sendersByTrack[stream.TrackID] = s
+	c.requestKeyframe(s)
+	return s
+}
+
+func (c *Conn) closeSender(s *sender) {
+	delete(c.sendersByTrack, s.Stream().TrackID)
+	c.session.CloseSender(s.Sender)
+}
+
+// requestKeyframe schedules OnKeyframeRequest if s is a video stream that can send.
+func (c *Conn) requestKeyframe(s *sender) {
+	if stream := s.Stream(); stream.Video && c.state == Connected && !slices.Contains(c.keyframeTrackIDs, stream.TrackID) {
+		c.keyframeTrackIDs = append(c.keyframeTrackIDs, stream.TrackID)
+		s.keyframeRequestedAt = time.Now()
+		c.wakeControlLoop()
+	}
+}
+
+// serveRequests handles the server's NACKs and keyframe requests.
+func (c *Conn) serveRequests(now time.Time, feedback transport.Feedback) {
+	for ssrc, sequenceNumber := range feedback.LostPackets {
+		if s := c.senders[ssrc]; s != nil {
+			if packet, ok := s.Retransmit(now, sequenceNumber, &s.cache, &c.session.RetransmissionBudget); ok {
+				c.sendPacket(now, s, packet)
+			}
+		}
+	}
+	for _, ssrc := range feedback.KeyframeSSRCs {
+		if s := c.senders[ssrc]; s != nil {
+			c.requestKeyframe(s)
+		}
+	}
+}

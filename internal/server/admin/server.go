@@ -1,0 +1,113 @@
+// Package admin is the HTTP API for the application's backend, and its Go client. openapi.yaml specifies it.
+//
+// A Server keeps no state. It answers reads from the store, and sends each write to the node that has
+// to carry it out, again and again until that succeeds or requestTimeout passes.
+package admin
+
+import (
+	"context"
+	_ "embed" // for openAPIDocument
+	"net/http"
+	"time"
+
+	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/server/bearer"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+// TokenPurpose derives the bearer token from the cluster's key.
+const TokenPurpose = "admin"
+
+// requestTimeout outlasts the slowest failover: the orphan claim of a room that no client asks for.
+const requestTimeout = 15 * time.Second
+
+//go:embed openapi.yaml
+var openAPIDocument []byte
+
+// Store is the part of store.Store that the API reads.
+type Store interface {
+	GetOwnership(ctx context.Context, room string) (store.Ownership, error)
+	ReadLog(ctx context.Context, room string) (store.Log, error)
+	Watch(ctx context.Context, handle func(store.Update)) error
+}
+
+// Peers delivers a Command to a node, which may be this one. An error means that the outcome is unknown.
+type Peers interface {
+	SendCommand(ctx context.Context, target store.Node, command Command) (room.ModerationResult, error)
+}
+
+// Server serves the paths below /v1/.
+type Server struct {
+	store    Store
+	peers    Peers
+	openRoom func(roomName string)
+	mux      *http.ServeMux
+}
+
+// handler returns the body of a 200 response, or an error for writeError.
+type handler func(*http.Request) (any, error)
+
+// DeriveToken returns the bearer token of the cluster that has key.
+func DeriveToken(key auth.Key) (string, error) {
+	return key.DeriveSecret(TokenPurpose)
+}
+
+// NewServer returns a server that accepts the bearer token DeriveToken(key). openRoom asks, without
+// waiting, that some node claim a room that has no owner.
+func NewServer(key auth.Key, roomStore Store, peers Peers, openRoom func(roomName string)) (*Server, error) {
+	token, err := DeriveToken(key)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{store: roomStore, peers: peers, openRoom: openRoom, mux: http.NewServeMux()}
+	for pattern, handle := range s.listRoutes() {
+		s.mux.Handle(pattern, bearer.RequireToken(token, handle))
+	}
+	s.mux.HandleFunc("GET /v1/openapi.yaml", func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Content-Type", "application/yaml")
+		_, _ = response.Write(openAPIDocument)
+	})
+	return s, nil
+}
+
+func (s *Server) listRoutes() map[string]handler {
+	return map[string]handler{
+		"GET /v1/rooms":                                       s.listRooms,
+		"GET /v1/rooms/{room}":                                s.getRoom,
+		"POST /v1/rooms/{room}/close":                         s.newModerationHandler(room.ModerationClose),
+		"POST /v1/rooms/{room}/move":                          s.moveRoom,
+		"GET /v1/rooms/{room}/participants":                   s.listParticipants,
+		"GET /v1/rooms/{room}/participants/{identity}":        s.getParticipant,
+		"DELETE /v1/rooms/{room}/participants/{identity}":     s.newModerationHandler(room.ModerationRemove),
+		"POST /v1/rooms/{room}/participants/{identity}/mute":  s.newModerationHandler(room.ModerationMute),
+		"PUT /v1/rooms/{room}/participants/{identity}/grants": s.newModerationHandler(room.ModerationSetGrants),
+		"GET /v1/rooms/{room}/restrictions":                   s.listRestrictions,
+		"PUT /v1/rooms/{room}/bans/{identity}":                s.newModerationHandler(room.ModerationBan),
+		"DELETE /v1/rooms/{room}/bans/{identity}":             s.newModerationHandler(room.ModerationUnban),
+		"GET /v1/nodes":                                       s.listNodes,
+		"GET /v1/nodes/{node}":                                s.getNode,
+		"PUT /v1/nodes/{node}/drain":                          s.newDrainHandler(true),
+		"DELETE /v1/nodes/{node}/drain":                       s.newDrainHandler(false),
+	}
+}
+
+func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	s.mux.ServeHTTP(response, request)
+}
+
+func (handle handler) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	if err := validatePath(request); err != nil {
+		writeError(response, err)
+		return
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
+	defer cancel()
+	request.Body = http.MaxBytesReader(response, request.Body, maxBodyBytes)
+	body, err := handle(request.WithContext(ctx))
+	if err != nil {
+		writeError(response, err)
+		return
+	}
+	writeJSON(response, http.StatusOK, body)
+}

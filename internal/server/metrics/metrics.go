@@ -1,0 +1,83 @@
+// Package metrics defines a node's Prometheus metrics. Every label has a fixed set of values; none
+// names a room or a participant.
+package metrics
+
+import (
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// Metrics are the metrics of one incarnation.
+type Metrics struct {
+	roomFailures                     prometheus.Counter
+	registry                         *prometheus.Registry
+	claims, transitions, storeErrors *prometheus.CounterVec
+	storeDurations                   *prometheus.HistogramVec
+}
+
+// New returns metrics that call takeSnapshot at each scrape.
+func New(takeSnapshot func() Snapshot) *Metrics {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(snapshotCollector(takeSnapshot), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	factory := promauto.With(registry)
+	newCounters := func(name, help string, labels ...string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, labels)
+	}
+	m := &Metrics{
+		registry:     registry,
+		roomFailures: newCounters("rsfu_room_failures_total", "Rooms that stopped with a panic or an unreadable log.").WithLabelValues(),
+		claims:       newCounters("rsfu_room_claims_total", "Rooms that this node claimed.", "reason"),
+		transitions:  newCounters("rsfu_transitions_total", "Session and room transitions, by their log message.", "kind", "reason"),
+		storeErrors:  newCounters("rsfu_store_errors_total", "Store operations whose outcome is unknown.", "operation"),
+		storeDurations: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "rsfu_store_duration_seconds", Help: "Latency of store operations, failed ones included.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 12),
+		}, []string{"operation"}),
+	}
+	m.createSeries()
+	return m
+}
+
+// createSeries starts the series of rare events at 0, because increase() misses the first sample.
+func (m *Metrics) createSeries() {
+	for _, reason := range []store.ClaimReason{
+		store.ClaimCreate, store.ClaimLapse, store.ClaimCrash, store.ClaimUnreachable, store.ClaimHandover, store.ClaimRebalance, store.ClaimOrphan,
+	} {
+		m.claims.WithLabelValues(string(reason))
+	}
+	m.transitions.WithLabelValues(string(owner.TransitionSessionEnded), string(protocol.CodeSessionExpired))
+	m.transitions.WithLabelValues(string(owner.TransitionWebhookFailed), "")
+	m.transitions.WithLabelValues(string(owner.TransitionWebhooksDropped), "")
+	for _, operation := range []string{operationClaim, operationCommit, operationRenewal} {
+		m.storeErrors.WithLabelValues(operation)
+		m.storeDurations.WithLabelValues(operation)
+	}
+}
+
+// NewHandler returns the handler of /metrics.
+func (m *Metrics) NewHandler() http.Handler {
+	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{})
+}
+
+// CountClaim records that the node started a room.
+func (m *Metrics) CountClaim(reason store.ClaimReason) {
+	m.claims.WithLabelValues(string(reason)).Inc()
+}
+
+// CountRoomFailure records that a room stopped with an error.
+func (m *Metrics) CountRoomFailure() {
+	m.roomFailures.Inc()
+}
+
+// CountTransition records transition.
+func (m *Metrics) CountTransition(transition owner.Transition) {
+	m.transitions.WithLabelValues(string(transition.Kind), transition.Reason).Inc()
+}

@@ -1,0 +1,122 @@
+package metrics
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/forward"
+	"github.com/wovenleaf/rsfu/internal/server/admission"
+	"github.com/wovenleaf/rsfu/internal/server/signaling"
+)
+
+// Snapshot holds the values that other packages count themselves.
+type Snapshot struct {
+	Version                          string
+	Status                           cluster.Status
+	FailedReloadCount                int64
+	Signaling                        signaling.Stats
+	TCPAdmission, WebSocketAdmission admission.Stats
+	Media                            forward.Stats
+	// CertificateExpiries are indexed by the certificate's role.
+	CertificateExpiries map[string]time.Time
+}
+
+type snapshotCollector func() Snapshot
+
+// Describe sends nothing, so that registration takes no snapshot.
+func (snapshotCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (takeSnapshot snapshotCollector) Collect(output chan<- prometheus.Metric) {
+	snapshot := takeSnapshot()
+	sink(output).addNode(snapshot)
+	sink(output).addSignaling(snapshot)
+	sink(output).addMedia(snapshot.Media)
+}
+
+// sink receives samples. The labels of its methods alternate between names and values.
+type sink chan<- prometheus.Metric
+
+func (s sink) addNode(snapshot Snapshot) {
+	status := snapshot.Status
+	s.addGauge("rsfu_build_info", "Always 1.", 1, "version", snapshot.Version)
+	s.addGauge("rsfu_ready", "1 if /readyz passes.", encodeBool(status.Ready))
+	s.addGauge("rsfu_draining", "1 while the node drains.", encodeBool(status.Draining))
+	s.addGauge("rsfu_overloaded", "1 while the node cannot keep up with its media.", encodeBool(status.Overloaded))
+	s.addGauge("rsfu_rooms", "Rooms that this node runs.", status.Rooms)
+	s.addGauge("rsfu_sessions", "Sessions in those rooms, connected or not.", status.Participants)
+	s.addGauge("rsfu_load", "Expected cost of those rooms, in the unit of --capacity.", status.Load)
+	s.addGauge("rsfu_capacity", "Value of --capacity.", status.Capacity)
+	s.addGauge("rsfu_failed_reloads", "Certificates and keys whose files are invalid now.", snapshot.FailedReloadCount)
+	for role, expiry := range snapshot.CertificateExpiries {
+		s.addGauge("rsfu_certificate_expiry_timestamp_seconds", "When a certificate in use expires.", expiry.Unix(), "certificate", role)
+	}
+}
+
+func (s sink) addSignaling(snapshot Snapshot) {
+	stats, tcp, webSocket := snapshot.Signaling, snapshot.TCPAdmission, snapshot.WebSocketAdmission
+	s.addGauge("rsfu_signaling_connections", "Open WebSockets, standbys included.", int64(stats.Connections))
+	for stage, units := range map[string]int{"tcp": tcp.Units, "websocket": webSocket.Units} {
+		s.addGauge("rsfu_signaling_unauthenticated_units", "Use of the limit on unauthenticated connections.", int64(units), "stage", stage)
+	}
+	for reason, count := range map[string]int64{
+		"upgrade":                     stats.RefusedUpgrades,
+		"invalid_message":             stats.InvalidMessages,
+		"invalid_token":               stats.InvalidTokens,
+		"queue_overflow":              stats.QueueOverflows,
+		"handshake_rate":              tcp.RateRefusals + webSocket.RateRefusals,
+		"unauthenticated_per_address": tcp.SourceRefusals + webSocket.SourceRefusals,
+		"unauthenticated_total":       tcp.TotalRefusals + webSocket.TotalRefusals,
+	} {
+		s.addCounter("rsfu_signaling_refusals_total", "Connections that a check or a limit closed.", uint64(count), "reason", reason)
+	}
+}
+
+func (s sink) addMedia(stats forward.Stats) {
+	s.addGauge("rsfu_media_transports", "Open transports, standbys included.", int64(stats.Transports))
+	s.addCounter("rsfu_media_received_packets_total", "Packets received.", stats.PacketsIn)
+	s.addCounter("rsfu_media_sent_packets_total", "SRTP and SRTCP packets sent.", stats.PacketsOut)
+	s.addCounter("rsfu_media_retransmissions_total", "Packets sent again for a subscriber's NACK.", stats.Retransmissions)
+	s.addCounter("rsfu_media_nacks_total", "NACKs sent to publishers.", stats.NACKs)
+	s.addCounter("rsfu_media_keyframe_requests_total", "Keyframe requests sent to publishers.", stats.KeyframeRequests)
+	s.addCounter("rsfu_media_handshakes_total", "Completed DTLS handshakes.", stats.Handshakes)
+	s.addCounter("rsfu_media_handshake_failures_total", "Failed DTLS handshakes.", stats.HandshakeFailures)
+	s.addCounter("rsfu_media_address_changes_total", "Transports that followed a client to a new address.", stats.AddressChanges)
+	s.addCounter("rsfu_media_video_pauses_total", "Video streams paused for a congested link or an overloaded node.", stats.VideoPauses)
+	for reason, count := range map[string]uint64{
+		"malformed":       stats.Drops.Malformed,
+		"unauthenticated": stats.Drops.Unauthenticated,
+		"replayed":        stats.Drops.Replayed,
+		"unknown_ssrc":    stats.Drops.UnknownSSRC,
+		"muted":           stats.Drops.Muted,
+		"rate_limited":    stats.Drops.RateLimited,
+		"overload":        stats.Drops.Overload,
+		"send_failed":     stats.Drops.SendFailed,
+	} {
+		s.addCounter("rsfu_media_dropped_packets_total", "Packets dropped.", count, "reason", reason)
+	}
+}
+
+func (s sink) addGauge(name, help string, value int64, labels ...string) {
+	s <- prometheus.MustNewConstMetric(newDescription(name, help, labels), prometheus.GaugeValue, float64(value))
+}
+
+func (s sink) addCounter(name, help string, value uint64, labels ...string) {
+	s <- prometheus.MustNewConstMetric(newDescription(name, help, labels), prometheus.CounterValue, float64(value))
+}
+
+func encodeBool(value bool) int64 {
+	if value {
+		return 1
+	}
+	return 0
+}
+
+func newDescription(name, help string, labels []string) *prometheus.Desc {
+	values := prometheus.Labels{}
+	for index := 0; index < len(labels); index += 2 {
+		values[labels[index]] = labels[index+1]
+	}
+	return prometheus.NewDesc(name, help, nil, values)
+}

@@ -1,0 +1,118 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"net/url"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/forward"
+	"github.com/wovenleaf/rsfu/internal/server/webhook"
+)
+
+const (
+	// capacityPerCore leaves a third of each core free at the reference load's cost per subscription.
+	capacityPerCore = 3000
+	// minDefaultCapacity keeps a small development machine from refusing rooms.
+	minDefaultCapacity = 12_000
+	maxCapacity        = 1_000_000_000
+)
+
+// namePattern admits host names.
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9_.-]{1,253}$`)
+
+// Config describes one node.
+type Config struct {
+	Name string
+	// ListenAddress serves clients. AdvertisedURL is where they reach it, by default at that address.
+	ListenAddress netip.AddrPort
+	AdvertisedURL string
+	// PeerListenAddress and AdvertisedPeerURL are the same for other nodes.
+	PeerListenAddress netip.AddrPort
+	AdvertisedPeerURL string
+	// AdminListenAddress, if set, serves operators and the application's backend.
+	AdminListenAddress netip.AddrPort
+	Security
+	RoomSettings
+
+	// Capacity is the load that the node can carry, in subscriptions. If 0, it is derived from the cores.
+	Capacity int64
+
+	StoreEndpoints []string
+	Key            auth.Key
+	Media          forward.Config
+	ResumeWindow   time.Duration
+	Logger         *slog.Logger
+}
+
+// resolve validates c and fills in the defaults.
+func (c *Config) resolve() error {
+	if !namePattern.MatchString(c.Name) {
+		return fmt.Errorf("name %q does not match %s", c.Name, namePattern)
+	}
+	if c.ResumeWindow <= 0 {
+		return fmt.Errorf("resume-window is %s, expected a positive duration", c.ResumeWindow)
+	}
+	if err := errors.Join(c.resolveSecurity(), c.validateRoomSettings()); err != nil {
+		return err
+	}
+	if c.Capacity < 0 || c.Capacity > maxCapacity {
+		return fmt.Errorf("capacity is %d, expected 1 to %d, or 0 for the default", c.Capacity, maxCapacity)
+	}
+	c.Capacity = cmp.Or(c.Capacity, max(capacityPerCore*int64(runtime.GOMAXPROCS(0)), minDefaultCapacity))
+	c.Media.Logger = c.Logger
+	return c.resolveURLs()
+}
+
+func (c *Config) resolveURLs() error {
+	clientSchemes, peerScheme := []string{"ws", "wss"}, "http"
+	if c.SignalingCertificateFile != "" {
+		clientSchemes = []string{"wss"}
+	}
+	if c.TLSDirectory != "" {
+		peerScheme = "https"
+	}
+	var clientErr, peerErr error
+	c.AdvertisedURL, clientErr = resolveURL("advertise-url", c.AdvertisedURL, c.ListenAddress, clientSchemes...)
+	c.AdvertisedPeerURL, peerErr = resolveURL("advertise-peer-url", c.AdvertisedPeerURL, c.PeerListenAddress, peerScheme)
+	return errors.Join(clientErr, peerErr)
+}
+
+func resolveURL(setting, advertised string, listenAddress netip.AddrPort, schemes ...string) (string, error) {
+	if advertised == "" {
+		if listenAddress.Addr().IsUnspecified() || listenAddress.Port() == 0 {
+			return "", fmt.Errorf("%s is required, because nobody can dial %s", setting, listenAddress)
+		}
+		return schemes[0] + "://" + listenAddress.String(), nil
+	}
+	parsed, err := url.Parse(advertised)
+	if err != nil || !slices.Contains(schemes, parsed.Scheme) || parsed.Hostname() == "" {
+		return "", fmt.Errorf("%s is %q, expected %s://HOST:PORT", setting, advertised, strings.Join(schemes, " or "))
+	}
+	return strings.TrimSuffix(advertised, "/"), nil
+}
+
+// RoomSettings apply to every room that a node owns. Their tags define their flags.
+type RoomSettings struct {
+	MaxSessionAge time.Duration `default:"24h" help:"How long after its join a session is ended. 0 disables the limit."`
+	ChangeRate    uint16        `default:"${change_rate}" help:"Cost units a second that one participant may spend on changes; see docs/protocol.md. 0 disables the limit."`
+	WebhookURL    string        `placeholder:"URL" help:"URL to which webhooks are posted. Default: none are sent."`
+}
+
+func (s RoomSettings) validateRoomSettings() error {
+	if s.MaxSessionAge < 0 {
+		return fmt.Errorf("max-session-age is %s, expected a positive duration or 0", s.MaxSessionAge)
+	}
+	if err := webhook.ValidateURL(s.WebhookURL); s.WebhookURL != "" && err != nil {
+		return fmt.Errorf("webhook-url: %w", err)
+	}
+	return nil
+}

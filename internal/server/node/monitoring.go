@@ -1,0 +1,35 @@
+package node
+
+import (
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/wovenleaf/rsfu/internal/server/bearer"
+	"github.com/wovenleaf/rsfu/internal/server/metrics"
+)
+
+// MetricsPurpose derives the bearer token of /metrics and /debug/pprof/ from the cluster's key.
+const MetricsPurpose = "metrics"
+
+// newMonitoringHandler serves metrics and profiles. Off loopback, it requires a bearer token.
+func (n *node) newMonitoringHandler() (http.Handler, error) {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", n.metrics.NewHandler())
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	if n.config.AdminListenAddress.Addr().IsLoopback() {
+		return mux, nil
+	}
+	token, err := n.config.Key.DeriveSecret(MetricsPurpose)
+	return bearer.RequireToken(token, mux), err
+}
+
+func (n *node) takeSnapshot() metrics.Snapshot {
+	tcp, webSocket := n.signaling.AdmissionStats()
+	return metrics.Snapshot{
+		Version: ReadVersion(), Status: *n.agentStatus.Load(),
+		Signaling: n.signaling.Stats(), TCPAdmission: tcp, WebSocketAdmission: webSocket, Media: n.engine.Stats(),
+		FailedReloadCount: n.credentials.files.FailedCount(), CertificateExpiries: n.credentials.getCertificateExpiries(),
+	}
+}

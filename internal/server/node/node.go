@@ -1,0 +1,186 @@
+// Package node is a server process. It connects the pure state machines, cluster.Agent and one
+// owner.Owner per room, to the store, the sockets and the clock, and makes no decisions itself.
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/forward"
+	"github.com/wovenleaf/rsfu/internal/platform/gcpolicy"
+	"github.com/wovenleaf/rsfu/internal/platform/mailbox"
+	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/server/metrics"
+	"github.com/wovenleaf/rsfu/internal/server/peer"
+	"github.com/wovenleaf/rsfu/internal/server/signaling"
+	"github.com/wovenleaf/rsfu/internal/server/webhook"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/internal/store/etcdstore"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// shutdownTimeout bounds the removal of the node's lease and the closing of its connections.
+const shutdownTimeout = time.Second
+
+// node is one incarnation.
+type node struct {
+	config      Config
+	credentials *credentials
+	metrics     *metrics.Metrics
+	self        store.Node
+	logger      *slog.Logger
+	store       store.Store
+	storeID     signaling.StoreID
+	engine      *forward.Engine
+	signaling   *signaling.Server
+	peers       *peer.Client
+	webhooks    *webhook.Sender
+	gcPolicy    *gcpolicy.Policy
+	ticketKey   owner.TicketKey
+
+	agentInbox  *mailbox.Mailbox[cluster.Input]
+	agentStatus atomic.Pointer[cluster.Status]
+	moves       pendingMoves
+	roomDrivers sync.Map // from room name to the latest *roomDriver
+
+	// ctx ends when the incarnation does, after a drain or with store.ErrStoreLost as its cause.
+	ctx   context.Context
+	stop  context.CancelCauseFunc
+	tasks sync.WaitGroup
+}
+
+// Run serves until ctx ends, then hands its rooms over and returns. If the store is lost, it drops
+// its rooms and continues as a new incarnation.
+func Run(ctx context.Context, config Config) error {
+	if err := config.resolve(); err != nil {
+		return err
+	}
+	credentials, err := loadCredentials(config)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go credentials.files.Run(ctx, config.Logger)
+	for ctx.Err() == nil {
+		err := runIncarnation(ctx, config, credentials)
+		if errors.Is(err, store.ErrStoreLost) {
+			config.Logger.Error("store lost; all rooms dropped", "error", err)
+		} else if !errors.Is(err, context.Canceled) {
+			return err
+		}
+	}
+	return nil
+}
+
+func runIncarnation(ctx context.Context, config Config, credentials *credentials) error {
+	var ports ports
+	defer ports.close()
+	if err := ports.open(config, credentials); err != nil {
+		return err
+	}
+	engine, err := forward.Start(config.Media)
+	if err != nil {
+		return fmt.Errorf("open the media ports: %w", err)
+	}
+	defer engine.Close()
+	etcd, err := etcdstore.Open(ctx, etcdstore.Config{
+		Endpoints: config.StoreEndpoints, ShuffleEndpoints: true, TLS: credentials.dialTLS, Logger: config.Logger,
+	})
+	if err != nil {
+		return fmt.Errorf("open the store: %w", err)
+	}
+	defer etcd.Close()
+
+	n, err := newNode(config, credentials, etcd, engine)
+	if err != nil {
+		return err
+	}
+	stopServing, err := n.servePorts(ports)
+	if err != nil {
+		return err
+	}
+	defer stopServing()
+	n.tasks.Go(func() { etcd.RunCompaction(n.ctx) })
+	n.tasks.Go(n.watchStore)
+	n.tasks.Go(func() { n.gcPolicy.Run(n.ctx) })
+	n.runAgent(ctx.Done())
+	n.shutDown()
+	return context.Cause(n.ctx)
+}
+
+func newNode(config Config, credentials *credentials, roomStore *etcdstore.Store, engine *forward.Engine) (n *node, err error) {
+	n = &node{
+		config: config, logger: config.Logger, credentials: credentials, engine: engine,
+		self: store.Node{
+			Node:    protocol.Node{Name: config.Name, Incarnation: rand.Text(), URL: config.AdvertisedURL},
+			PeerURL: config.AdvertisedPeerURL,
+		},
+		gcPolicy:   gcpolicy.New(),
+		agentInbox: mailbox.New[cluster.Input](),
+	}
+	n.agentStatus.Store(&cluster.Status{Capacity: config.Capacity})
+	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	n.metrics = metrics.New(n.takeSnapshot)
+	n.store = n.metrics.MeasureStore(roomStore)
+	if n.storeID, err = signaling.NewStoreID(config.Key, roomStore.ID()); err != nil {
+		return nil, err
+	}
+	n.signaling = signaling.NewServer(signaling.Config{
+		StoreID:     n.storeID,
+		VerifyToken: credentials.verifyToken, Route: n.sendToAgent,
+		AllowedOrigins: config.AllowedOrigins, TrustedProxies: config.TrustedProxies, Limits: signaling.DefaultLimits,
+	})
+	ticketKey, err := config.Key.DeriveSecret("standby ticket")
+	if err != nil {
+		return nil, err
+	}
+	n.ticketKey = owner.TicketKey(ticketKey)
+	if n.webhooks, err = webhook.NewSender(config.WebhookURL, config.Key); err != nil {
+		return nil, err
+	}
+	n.peers, err = peer.NewClient(config.Key, config.Name, string(n.storeID), credentials.dialTLS)
+	return n, err
+}
+
+// shutDown stops the rooms that remain, and removes the lease so that they can be claimed at once.
+func (n *node) shutDown() {
+	n.stop(nil)
+	n.tasks.Wait()
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	if errors.Is(context.Cause(n.ctx), store.ErrStoreLost) {
+		n.signaling.Shutdown(ctx, protocol.Errorf(protocol.CodeStoreLost, "cluster lost its store"))
+		return
+	}
+	n.tasks.Go(func() { n.signaling.Shutdown(ctx, protocol.Errorf(protocol.CodeRetry, "node is stopping")) })
+	if err := n.store.RemoveNode(ctx, store.Lapse{Incarnation: n.self.Incarnation, Revision: math.MaxInt64}); err != nil {
+		n.logger.Warn("lease not removed; another node's sweep will remove it", "error", err)
+	}
+	n.tasks.Wait()
+	n.logger.Info("node stopped")
+}
+
+// checkStoreError ends the incarnation if err tells that the store was lost.
+func (n *node) checkStoreError(err error) {
+	if errors.Is(err, store.ErrStoreLost) {
+		n.stop(err)
+	}
+}
+
+// ReadVersion returns the version that the Go toolchain stamped into this binary.
+func ReadVersion() string {
+	if info, found := debug.ReadBuildInfo(); found {
+		return info.Main.Version
+	}
+	return ""
+}

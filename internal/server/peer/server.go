@@ -1,0 +1,85 @@
+// Package peer is the HTTP API between nodes: probes, handover requests, owner records, admin commands and a status document.
+// Every request carries a bearer token that is derived from the cluster's key, and the id of the sender's store.
+package peer
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+
+	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/server/bearer"
+)
+
+const (
+	probePath    = "/v1/probe"
+	handoverPath = "/v1/handover"
+	statusPath   = "/status"
+	// tokenPurpose derives the bearer token from the cluster's key.
+	tokenPurpose = "peer"
+	// incarnationHeader names the incarnation that wrote a response.
+	incarnationHeader = "Rsfu-Incarnation"
+	// storeHeader has the id of the store that the sender of a request uses.
+	storeHeader = "Rsfu-Store"
+	// maxRequestBytes holds a probe with 30,000 waiting sessions.
+	maxRequestBytes = 4 << 20
+)
+
+// NewHandler returns the peer API of incarnation, which uses the store storeID. It passes requests to deliver,
+// which must not block, and serves the result of getStatus as JSON.
+func NewHandler(key auth.Key, incarnation, storeID string, deliver func(cluster.Input), getStatus func() any, execute CommandExecutor) (http.Handler, error) {
+	token, err := key.DeriveSecret(tokenPurpose)
+	if err != nil {
+		return nil, err
+	}
+	messages := http.NewServeMux()
+	messages.Handle(probePath, newInputHandler[cluster.Probe](deliver))
+	messages.Handle(handoverPath, newInputHandler[cluster.Handover](deliver))
+	messages.Handle(exchangePath, newExchangeHandler(deliver))
+	messages.Handle(commandPath, execute)
+	mux := http.NewServeMux()
+	mux.Handle("POST /", requireStore(storeID, messages))
+	mux.HandleFunc("GET "+statusPath, func(response http.ResponseWriter, _ *http.Request) {
+		writeJSON(response, getStatus())
+	})
+	return bearer.RequireToken(token, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set(incarnationHeader, incarnation)
+		mux.ServeHTTP(response, request)
+	})), nil
+}
+
+// requireStore refuses the nodes of another store, whose epochs and revisions are not comparable. They call
+// this address if it belonged to one of their peers, as after the store was lost and recreated.
+func requireStore(storeID string, next http.Handler) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		if senderStoreID := request.Header.Get(storeHeader); senderStoreID != storeID {
+			http.Error(response, fmt.Sprintf("sender's store id %q differs from this node's, %q", senderStoreID, storeID), http.StatusMisdirectedRequest)
+			return
+		}
+		next.ServeHTTP(response, request)
+	}
+}
+
+func newInputHandler[T cluster.Input](deliver func(cluster.Input)) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		if input, valid := decodeRequest[T](response, request); valid {
+			deliver(input)
+			response.WriteHeader(http.StatusNoContent)
+		}
+	}
+}
+
+// decodeRequest answers a request that is not valid.
+func decodeRequest[T any](response http.ResponseWriter, request *http.Request) (input T, valid bool) {
+	err := json.NewDecoder(http.MaxBytesReader(response, request.Body, maxRequestBytes)).Decode(&input)
+	if err != nil {
+		http.Error(response, "decode request: "+err.Error(), http.StatusBadRequest)
+	}
+	return input, err == nil
+}
+
+func writeJSON(response http.ResponseWriter, body any) {
+	response.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(response).Encode(body)
+}

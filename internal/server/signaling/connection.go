@@ -1,0 +1,111 @@
+package signaling
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/wovenleaf/rsfu/internal/platform/bufferpool"
+	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/server/admission"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+const (
+	// closeTimeout bounds the writing of the last message and the closing handshake.
+	closeTimeout = 2 * time.Second
+	// A client may send messagesPerSecond, where a message counts once more for each
+	// bytesPerExtraMessage, before and after decompression. Above that the server reads more slowly,
+	// and nothing is lost.
+	messagesPerSecond    = 500
+	bytesPerExtraMessage = 8 << 10
+)
+
+// connection is one WebSocket, with a goroutine that reads, and one that writes while there is output.
+type connection struct {
+	socket  *socket
+	limiter *rate.Limiter
+	reader  meteredReader
+	// ctx ends when the connection has closed, and abort closes it without a handshake.
+	ctx   context.Context
+	abort func()
+
+	mutex      sync.Mutex
+	deliver    func(owner.Input)
+	readClosed bool
+
+	outboundMutex          sync.Mutex
+	outbound               []*outboundMessage
+	isWriting, writeClosed bool
+}
+
+func newConnection(socket *socket, permit *admission.Permit) *connection {
+	ctx, abort := context.WithCancel(context.Background())
+	context.AfterFunc(ctx, func() {
+		permit.Release()
+		_ = socket.conn.Close()
+	})
+	limiter := rate.NewLimiter(messagesPerSecond, messagesPerSecond)
+	socket.waitForFrame = func() error { return limiter.Wait(ctx) }
+	return &connection{socket: socket, ctx: ctx, abort: abort, reader: meteredReader{permit: permit}, limiter: limiter}
+}
+
+// readMessage returns the next message. The error is a *protocol.Error if it is refused.
+func (c *connection) readMessage() (protocol.ClientMessage, error) {
+	buffer, err := c.socket.readMessage(c.readAll)
+	if err != nil {
+		return protocol.ClientMessage{}, err
+	}
+	defer bufferpool.Put(buffer)
+	if err := c.limiter.Wait(c.ctx); err != nil {
+		return protocol.ClientMessage{}, err
+	}
+	message, err := protocol.ParseClientMessage(buffer.Bytes())
+	if err != nil {
+		return protocol.ClientMessage{}, protocol.Errorf(protocol.CodeInvalidMessage, "%v", err)
+	}
+	return message, nil
+}
+
+func (c *connection) readAll(reader io.Reader) (*bytes.Buffer, error) {
+	buffer := bufferpool.Get()
+	c.reader.Reader = reader
+	byteCount, err := buffer.ReadFrom(io.LimitReader(&c.reader, protocol.MaxMessageBytes+1))
+	c.reader.Reader = nil
+	if byteCount > protocol.MaxMessageBytes {
+		return nil, protocol.Errorf(protocol.CodeInvalidMessage, "message exceeds %d bytes", protocol.MaxMessageBytes)
+	}
+	if err == nil && byteCount >= bytesPerExtraMessage {
+		err = c.limiter.WaitN(c.ctx, int(byteCount/bytesPerExtraMessage))
+	}
+	return buffer, err
+}
+
+// getReceiver returns the bound receiver, or nil.
+func (c *connection) getReceiver() func(owner.Input) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.deliver
+}
+
+func (c *connection) bind(deliver func(owner.Input)) (open bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.deliver = deliver
+	return !c.readClosed
+}
+
+// reportClosed tells the bound receiver, if there is one, that no more messages follow.
+func (c *connection) reportClosed(id owner.ConnectionID) (bound bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.readClosed = true
+	if c.deliver != nil {
+		c.deliver(owner.Detach{Connection: id})
+	}
+	return c.deliver != nil
+}

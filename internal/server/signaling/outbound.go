@@ -1,0 +1,125 @@
+package signaling
+
+import (
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/gobwas/ws"
+
+	"github.com/wovenleaf/rsfu/internal/platform/bufferpool"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+const (
+	// maxQueuedMessages closes the connection of a client that does not read. The longest replay
+	// takes a fifth of it.
+	maxQueuedMessages = 2048
+	// minWriteBytes is the size up to which queued messages share one write. It is that of a TLS record.
+	minWriteBytes = 16 << 10
+)
+
+// outboundMessage is encoded by the first of its connections that writes it.
+type outboundMessage struct {
+	protocol.ServerMessage
+
+	mutex                       sync.Mutex
+	plainFrame, compressedFrame []byte
+}
+
+// isSameBroadcast reports whether message has the same slice of events. m may be nil.
+func (m *outboundMessage) isSameBroadcast(message protocol.ServerMessage) bool {
+	return m != nil && len(m.Events) > 0 && len(m.Events) == len(message.Events) && &m.Events[0] == &message.Events[0]
+}
+
+// getFrame returns bytes that the caller must not modify.
+func (m *outboundMessage) getFrame(allowsCompression bool) (_ []byte, err error) {
+	frame := &m.plainFrame
+	if allowsCompression {
+		frame = &m.compressedFrame
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if *frame == nil {
+		*frame, err = encodeFrame(&m.ServerMessage, allowsCompression)
+	}
+	return *frame, err
+}
+
+func encodeFrame(message *protocol.ServerMessage, allowsCompression bool) ([]byte, error) {
+	text := bufferpool.Get()
+	defer bufferpool.Put(text)
+	// An error message can quote invalid input.
+	if err := json.MarshalWrite(text, message, jsontext.AllowInvalidUTF8(true)); err != nil {
+		return nil, err
+	}
+	if allowsCompression && text.Len() >= minCompressedBytes {
+		return compressFrame(text.Bytes())
+	}
+	return ws.CompileFrame(ws.NewTextFrame(text.Bytes()))
+}
+
+// enqueue returns false if message overflowed the queue, which closes the connection.
+func (c *connection) enqueue(message *outboundMessage) (withinLimit bool) {
+	if message.Welcome != nil || message.StandbyAnswer != nil {
+		c.reader.permit.Release()
+	}
+	c.outboundMutex.Lock()
+	defer c.outboundMutex.Unlock()
+	switch {
+	case c.writeClosed:
+		return true
+	case len(c.outbound) == maxQueuedMessages:
+		c.writeClosed = true
+		c.abort()
+		return false
+	case message.IsLast():
+		c.writeClosed = true
+		time.AfterFunc(closeTimeout, c.abort)
+	}
+	if c.outbound = append(c.outbound, message); !c.isWriting {
+		c.isWriting = true
+		go c.drainQueue()
+	}
+	return true
+}
+
+func (c *connection) takeMessages() (messages []*outboundMessage) {
+	c.outboundMutex.Lock()
+	defer c.outboundMutex.Unlock()
+	messages, c.outbound, c.isWriting = c.outbound, nil, len(c.outbound) > 0
+	return messages
+}
+
+func (c *connection) drainQueue() {
+	for messages := c.takeMessages(); len(messages) > 0; messages = c.takeMessages() {
+		if c.writeMessages(messages) != nil {
+			c.abort()
+			return
+		}
+		if messages[len(messages)-1].IsLast() {
+			c.socket.writeClose(ws.StatusNormalClosure, "")
+		}
+	}
+}
+
+func (c *connection) writeMessages(messages []*outboundMessage) error {
+	frames := bufferpool.Get()
+	defer bufferpool.Put(frames)
+	for index, message := range messages {
+		frame, err := message.getFrame(c.socket.isCompressed)
+		if err != nil {
+			return err
+		}
+		frames.Write(frame)
+		if frames.Len() < minWriteBytes && index < len(messages)-1 {
+			continue
+		}
+		if err := c.socket.writeFrames(frames.Bytes(), false); err != nil {
+			return err
+		}
+		frames.Reset()
+	}
+	return nil
+}

@@ -1,0 +1,45 @@
+package signaling
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/coder/websocket"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+func TestBroadcastReachesClientsWithAndWithoutCompression(t *testing.T) {
+	compressed := newFixture(t, protocol.Subprotocol, websocket.CompressionNoContextTakeover, DefaultLimits)
+	plain := new(*compressed)
+	plain.dialServer(protocol.Subprotocol, websocket.CompressionDisabled)
+	ids := []owner.ConnectionID{compressed.sendResume(), plain.sendResume()}
+
+	events := slices.Repeat([]protocol.Event{{Type: protocol.EventLeft, Identity: "alice"}}, 400)
+	batches := [][]protocol.Event{events, events[:1], {{Type: protocol.EventLeft, Identity: "bob"}}}
+	var sends []owner.Send
+	for _, batch := range batches {
+		for _, id := range ids {
+			sends = append(sends, owner.Send{Connection: id, Message: protocol.ServerMessage{Events: batch}})
+		}
+	}
+	compressed.server.Send(sends...)
+	for _, expected := range batches {
+		require.Equal(t, expected, compressed.readMessage().Events)
+		require.Equal(t, expected, plain.readMessage().Events)
+	}
+}
+
+func TestEmptyObjectsAreSent(t *testing.T) {
+	f := connectClient(t)
+	id := f.sendResume()
+	for _, expected := range []protocol.ServerMessage{
+		{Heartbeat: &protocol.Heartbeat{}},
+		{Events: []protocol.Event{{Type: protocol.EventGrantsChanged, Grants: &protocol.Grants{}}}},
+	} {
+		f.server.Send(owner.Send{Connection: id, Message: expected})
+		require.Equal(t, expected, f.readMessage())
+	}
+}

@@ -1,0 +1,172 @@
+// Package signaling serves the clients' WebSockets. It validates every message, authenticates joins
+// and enforces the per-connection limits, so that its receivers see only well-formed input and never
+// wait for a client.
+package signaling
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/server/admission"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// Config describes a Server.
+type Config struct {
+	// StoreID is the one in this node's Welcomes.
+	StoreID StoreID
+	// VerifyToken has the contract of auth.Key.Verify.
+	VerifyToken func(token string, now time.Time) (auth.Claims, error)
+	// Route receives each Hello as a cluster.Route, and the close of a connection that is not bound
+	// yet as a cluster.Disconnect.
+	Route func(cluster.Input)
+	// AllowedOrigins may connect. So may a client that sends no Origin header, which is not a browser.
+	AllowedOrigins []Origin
+	// TrustedProxies may connect without TLS, as loopback clients may.
+	TrustedProxies Proxies
+	// Limits apply to a connection until a Welcome or a StandbyAnswer is sent on it.
+	Limits admission.Limits
+}
+
+// Server is the HTTP handler of protocol.Path.
+type Server struct {
+	config Config
+
+	tcpLimiter, webSocketLimiter *admission.Limiter
+	// tcpPermits maps each net.Conn that is not a WebSocket yet to its *admission.Permit.
+	tcpPermits sync.Map
+
+	refusedUpgradeCount, invalidMessageCount, invalidTokenCount, overflowCount atomic.Int64
+
+	mutex       sync.RWMutex
+	lastID      owner.ConnectionID
+	connections map[owner.ConnectionID]*connection
+}
+
+// Stats are the counters of a Server.
+type Stats struct {
+	Connections     int   `json:"connections"`
+	RefusedUpgrades int64 `json:"refused_upgrades"`
+	InvalidMessages int64 `json:"invalid_messages"`
+	InvalidTokens   int64 `json:"invalid_tokens"`
+	QueueOverflows  int64 `json:"queue_overflows"`
+}
+
+// NewServer returns a server without connections.
+func NewServer(config Config) *Server {
+	return &Server{
+		config: config, connections: map[owner.ConnectionID]*connection{},
+		tcpLimiter: admission.NewLimiter(config.Limits), webSocketLimiter: admission.NewLimiter(config.Limits),
+	}
+}
+
+func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	permit := s.admitRequest(response, request)
+	if permit == nil {
+		return
+	}
+	socket := s.upgradeRequest(response, request)
+	if socket == nil {
+		s.refusedUpgradeCount.Add(1)
+		permit.Release()
+		return
+	}
+
+	connection := newConnection(socket, permit)
+	s.mutex.Lock()
+	s.lastID++
+	id := s.lastID
+	s.connections[id] = connection
+	s.mutex.Unlock()
+
+	context.AfterFunc(connection.ctx, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.connections, id)
+	})
+	// Returning releases the request, the HTTP server's buffers and the stack of the TLS handshake.
+	go s.readMessages(id, connection)
+}
+
+// upgradeRequest returns nil after it has refused the request.
+func (s *Server) upgradeRequest(response http.ResponseWriter, request *http.Request) *socket {
+	if origin := request.Header.Get("Origin"); !isOriginAllowed(origin, s.config.AllowedOrigins) {
+		http.Error(response, fmt.Sprintf("origin %q is not in allowed-origins", origin), http.StatusForbidden)
+		return nil
+	}
+	socket, err := acceptSocket(response, request)
+	if err == nil && !socket.hasSubprotocol {
+		socket.writeClose(ws.StatusPolicyViolation, "subprotocol "+protocol.Subprotocol+" is required")
+		_ = socket.conn.Close()
+		return nil
+	}
+	return socket
+}
+
+// Bind passes the later messages of a connection to deliver, and finally an owner.Detach, also if
+// the connection has already closed. deliver must not block.
+func (s *Server) Bind(id owner.ConnectionID, deliver func(owner.Input)) {
+	if connection := s.findConnection(id); connection == nil || !connection.bind(deliver) {
+		deliver(owner.Detach{Connection: id})
+	}
+}
+
+// Send queues messages without blocking. A redirect or an error closes the connection once it is
+// written. A message for a closed connection is dropped.
+func (s *Server) Send(sends ...owner.Send) {
+	var message *outboundMessage
+	for _, send := range sends {
+		if !message.isSameBroadcast(send.Message) {
+			message = &outboundMessage{ServerMessage: send.Message}
+		}
+		if connection := s.findConnection(send.Connection); connection != nil && !connection.enqueue(message) {
+			s.overflowCount.Add(1)
+		}
+	}
+}
+
+// Shutdown sends err on every open connection, and waits until they have closed or ctx ends.
+func (s *Server) Shutdown(ctx context.Context, err *protocol.Error) {
+	var closed []<-chan struct{}
+	message := &outboundMessage{ServerMessage: protocol.ServerMessage{Error: err}}
+	s.mutex.RLock()
+	for _, connection := range s.connections {
+		connection.enqueue(message)
+		closed = append(closed, connection.ctx.Done())
+	}
+	s.mutex.RUnlock()
+	for _, done := range closed {
+		select {
+		case <-done:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Stats returns the current counters.
+func (s *Server) Stats() Stats {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return Stats{
+		Connections:     len(s.connections),
+		RefusedUpgrades: s.refusedUpgradeCount.Load(),
+		InvalidMessages: s.invalidMessageCount.Load(),
+		InvalidTokens:   s.invalidTokenCount.Load(),
+		QueueOverflows:  s.overflowCount.Load(),
+	}
+}
+
+func (s *Server) findConnection(id owner.ConnectionID) *connection {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.connections[id]
+}

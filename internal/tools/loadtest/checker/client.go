@@ -1,0 +1,249 @@
+package checker
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// client is the indexed history of one SDK session.
+type client struct {
+	history.ClientInfo
+	number int
+	// end is when the client called Leave or Close, or the SDK ended the session, or the run ended.
+	end history.Time
+
+	// These records are nil if they do not exist. departure is the first Leave or Close call.
+	joinCall, joinReturn, firstHello, departure, closed, ended, roster *history.Record
+	received, applied, states, corruptPackets                          []*history.Record
+
+	connections map[uint64]*connection
+	// attachments are the connections whose welcome the SDK accepted, in order.
+	attachments []*connection
+	requests    map[uint64]*request
+	streams     map[string]*stream
+	signaling   signaling
+
+	// findOutages sets these. Each includes the one before it.
+	offline          intervalSet // its own network was down
+	signalingOutages intervalSet // or its node had a fault, or it reconnected other than to rebuild a transport
+	outages          intervalSet // or it rebuilt a transport, or the SDK reported "reconnecting"
+	// interruptions are the outages without the time for which a restarting node still served the client.
+	interruptions intervalSet
+
+	// pauseRecords are the welcomes and the announcements of paused tracks on its attachments.
+	pauseRecords []*history.Record
+
+	// buildLogs and replayLog set these.
+	log *eventLog
+	// lifecycle has the events that joined, replaced or removed the session or changed its presence.
+	lifecycle []*logEntry
+
+	unrecovered bool
+}
+
+// connection is one WebSocket. Only hello is never nil. Of the hellos of a standby connection it is
+// the last, so the idle time and the withdrawn resumes are not part of an outage.
+type connection struct {
+	hello, welcome, attached, closed *history.Record
+	// attempts are its resumes and their withdrawals, in order: a standby can carry several.
+	attempts []*history.Record
+	// reconnectStart is the first sign of the outage that this connection ended.
+	reconnectStart history.Time
+}
+
+func (c *connection) getWelcome() *protocol.Welcome {
+	return c.welcome.Received.Welcome
+}
+
+func (c *connection) getEpoch() int64 {
+	return c.welcome.Received.Epoch
+}
+
+// isRebuildOf reports whether c replaced the transport of previous within one epoch.
+func (c *connection) isRebuildOf(previous *connection) bool {
+	return c.getEpoch() == previous.getEpoch() && c.getWelcome().TransportID != previous.getWelcome().TransportID
+}
+
+// request is one request id of a client. Only requested is never nil.
+type request struct {
+	protocol.Request
+	requested, firstSent, completed *history.Record
+	// outcomes are the final outcomes that arrived on the wire.
+	outcomes []*history.Record
+	// entry is the first event in the final order that names the request.
+	entry *logEntry
+}
+
+func newClient(record *history.Record, runEnd history.Time) *client {
+	return &client{
+		ClientInfo:  *record.Info,
+		number:      record.Client,
+		end:         runEnd,
+		connections: map[uint64]*connection{},
+		requests:    map[uint64]*request{},
+		streams:     map[string]*stream{},
+	}
+}
+
+func (c *client) addRecord(record *history.Record) error {
+	switch record.Kind {
+	case history.KindJoinCall:
+		c.joinCall = record
+	case history.KindJoinReturn:
+		c.joinReturn = record
+	case history.KindLeaveCall, history.KindClose:
+		c.departure, c.end = cmp.Or(c.departure, record), min(c.end, record.Time)
+		if record.Kind == history.KindClose {
+			c.closed = cmp.Or(c.closed, record)
+		}
+	case history.KindState:
+		c.states = append(c.states, record)
+		if record.State == history.StateEnded {
+			c.ended, c.end = record, min(c.end, record.Time)
+		}
+	case history.KindRoster:
+		c.roster = record
+	case history.KindApplied:
+		c.applied = append(c.applied, record)
+	case history.KindTransition:
+		c.signaling.addTransition(record)
+	case history.KindRequested:
+		c.requests[record.Request.ID] = &request{Request: *record.Request, requested: record}
+	case history.KindCompleted:
+		return c.updateRequest(record.Outcome.RequestID, func(q *request) { q.completed = record })
+	case history.KindPacketsReceived:
+		stream := c.getStream(record.TrackID)
+		stream.runs = append(stream.runs, record)
+	case history.KindCorruptPacket:
+		c.corruptPackets = append(c.corruptPackets, record)
+	case history.KindSent:
+		return c.addSent(record)
+	case history.KindReceived:
+		return c.addReceived(record)
+	case history.KindAttached:
+		return c.addAttached(record)
+	case history.KindDisconnected:
+		if connection := c.connections[record.Generation]; connection != nil {
+			connection.closed = record
+		}
+	}
+	return nil
+}
+
+func (c *client) updateRequest(id uint64, update func(*request)) error {
+	found := c.requests[id]
+	if found == nil {
+		return fmt.Errorf("request %d has no %s record", id, history.KindRequested)
+	}
+	update(found)
+	return nil
+}
+
+func (c *client) addSent(record *history.Record) (err error) {
+	markSent := func(q *request) { q.firstSent = cmp.Or(q.firstSent, record) }
+	switch message := record.Sent; {
+	case message.Hello != nil:
+		opened := &connection{hello: record}
+		if previous := c.connections[record.Generation]; previous != nil {
+			opened.attempts = previous.attempts
+		}
+		c.connections[record.Generation] = opened
+		c.firstHello = cmp.Or(c.firstHello, record)
+		if resume := message.Hello.Resume; resume != nil {
+			opened.attempts = append(opened.attempts, record)
+			for _, pending := range resume.Requests {
+				err = errors.Join(err, c.updateRequest(pending.ID, markSent))
+			}
+		}
+	case message.Withdraw && c.connections[record.Generation] != nil:
+		standby := c.connections[record.Generation]
+		standby.attempts = append(standby.attempts, record)
+	case message.Request != nil:
+		err = c.updateRequest(message.Request.ID, markSent)
+	case message.Negotiation != nil && c.isAttachedTo(record.Generation):
+		err = c.signaling.addMessage(record, clientSide, message.Negotiation)
+	}
+	return err
+}
+
+func (c *client) addReceived(record *history.Record) error {
+	connection := c.connections[record.Generation]
+	if connection == nil {
+		// A stopping node sends retry without waiting for the hello.
+		if err := record.Received.Error; err != nil && !err.IsFinal() {
+			return nil
+		}
+		return fmt.Errorf("generation %d has no hello", record.Generation)
+	}
+	if record.Received.Error != nil && connection.hello.Sent.Hello.Standby != nil {
+		return nil // the refusal of a standby does not concern the session
+	}
+	c.received = append(c.received, record)
+	switch message := record.Received; {
+	case message.Welcome != nil:
+		connection.welcome = cmp.Or(connection.welcome, record)
+	case message.Paused != nil && c.isAttachedTo(record.Generation):
+		c.pauseRecords = append(c.pauseRecords, record)
+	case message.Outcome != nil && (message.Outcome.Error == nil || message.Outcome.Error.IsFinal()):
+		return c.updateRequest(message.Outcome.RequestID, func(q *request) { q.outcomes = append(q.outcomes, record) })
+	case message.Negotiation != nil && c.isAttachedTo(record.Generation):
+		return c.signaling.addMessage(record, serverSide, message.Negotiation)
+	}
+	return nil
+}
+
+func (c *client) addAttached(record *history.Record) error {
+	connection := c.connections[record.Generation]
+	if connection == nil || connection.welcome == nil {
+		return fmt.Errorf("attached generation %d has no welcome", record.Generation)
+	}
+	connection.attached = record
+	c.pauseRecords = append(c.pauseRecords, connection.welcome)
+	c.attachments = append(c.attachments, connection)
+	return c.signaling.useTransport(record, connection.getWelcome().TransportID, connection.hello.Sent.Hello.Offer)
+}
+
+func (c *client) hasJoined() bool {
+	return len(c.attachments) > 0
+}
+
+// isOpenAt reports whether the SDK still ran the session at the given time, if only to leave.
+func (c *client) isOpenAt(at history.Time) bool {
+	return min(getTime(c.closed), getTime(c.ended)) >= at
+}
+
+func (c *client) isAttachedTo(generation uint64) bool {
+	return c.hasJoined() && c.getLastAttachment().hello.Generation == generation && c.getLastAttachment().closed == nil
+}
+
+func (c *client) getLastAttachment() *connection {
+	return c.attachments[len(c.attachments)-1]
+}
+
+func (c *client) getJoinWelcome() *protocol.Welcome {
+	return c.attachments[0].getWelcome()
+}
+
+// getLifetime starts at the welcome, or when the SDK first reported that the transport is up.
+func (c *client) getLifetime() interval {
+	start := c.attachments[0].attached.Time
+	if len(c.states) > 0 && c.states[0].State == history.StateConnected {
+		start = max(start, c.states[0].Time)
+	}
+	return interval{start, c.end}
+}
+
+// getAppliedSequence returns the last sequence that the client had applied at the given time.
+func (c *client) getAppliedSequence(at history.Time) uint64 {
+	sequence := c.getJoinWelcome().Sequence
+	for _, record := range c.applied {
+		if record.Time <= at {
+			sequence = max(sequence, record.Event.Sequence)
+		}
+	}
+	return sequence
+}

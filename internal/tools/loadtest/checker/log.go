@@ -1,0 +1,231 @@
+package checker
+
+import (
+	"cmp"
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// eventLog is the final order of one room instance, merged from everything that the clients received
+// and from the audit. It lacks the events that nobody received and the store has trimmed.
+type eventLog struct {
+	instance int64
+	clients  []*client
+	entries  map[uint64]*logEntry
+}
+
+type logEntry struct {
+	*protocol.Event
+	// seen is the first record that has the event.
+	seen *history.Record
+	// sentByCommitter is the first that came from the owner that committed it, or nil.
+	sentByCommitter *history.Record
+	// replayLog sets these. client is nil if no client holds the event's session.
+	client  *client
+	request *request
+}
+
+func (l *eventLog) listEntries() []*logEntry {
+	return slices.SortedFunc(maps.Values(l.entries), func(a, b *logEntry) int { return cmp.Compare(a.Sequence, b.Sequence) })
+}
+
+// buildLogs returns one log per room instance.
+func (r *room) buildLogs() []*eventLog {
+	logs := map[int64]*eventLog{}
+	for _, c := range r.clients {
+		if !c.hasJoined() {
+			continue
+		}
+		instance := c.getJoinWelcome().RoomInstance
+		if logs[instance] == nil {
+			logs[instance] = &eventLog{instance: instance, entries: map[uint64]*logEntry{}}
+		}
+		c.log = logs[instance]
+		c.log.clients = append(c.log.clients, c)
+		for _, record := range c.received {
+			r.addEvents(c.log, c, record, record.Received.Events...)
+		}
+		for _, record := range c.applied {
+			r.addEvents(c.log, c, record, *record.Event)
+		}
+	}
+	if log := logs[r.audit.Audit.Instance]; log != nil {
+		r.addEvents(log, nil, r.audit, r.audit.Audit.Events...)
+	}
+	return slices.SortedFunc(maps.Values(logs), func(a, b *eventLog) int { return cmp.Compare(a.instance, b.instance) })
+}
+
+// addEvents checks that all copies of an event are equal. Of two that differ, the final order has
+// the audit's, or else the one with the higher epoch.
+func (r *room) addEvents(log *eventLog, receiver *client, record *history.Record, events ...protocol.Event) {
+	for i := range events {
+		event := &events[i]
+		entry := log.entries[event.Sequence]
+		isFirstCopy := entry == nil
+		if isFirstCopy {
+			entry = &logEntry{Event: event, seen: record}
+			log.entries[event.Sequence] = entry
+		}
+		if record.Received != nil && record.Received.Epoch == event.Epoch && record.Time < getTime(entry.sentByCommitter) {
+			entry.sentByCommitter = record
+		}
+		if isFirstCopy {
+			continue
+		}
+		r.countCase(checkOneOrder)
+		if !reflect.DeepEqual(entry.Event, event) {
+			r.reportViolation(checkOneOrder, receiver, evidence{entry.seen, record},
+				"sequence %d is both %s and %s", event.Sequence, formatJSON(entry.Event), formatJSON(event))
+			if record == r.audit || event.Epoch > entry.Epoch {
+				entry.Event, entry.seen = event, record
+			}
+		} else if record.Time < entry.seen.Time {
+			entry.seen = record
+		}
+	}
+}
+
+// checkEventDelivery checks the order of the events that c received and applied.
+func (r *room) checkEventDelivery(c *client) {
+	r.checkReceivedEvents(c)
+	previous, last := c.attachments[0].welcome, c.getJoinWelcome().Sequence
+	for _, record := range c.applied {
+		r.countCase(checkNoGap)
+		r.countCase(checkNoDuplicate)
+		sequence := record.Event.Sequence
+		if sequence <= last {
+			r.reportViolation(checkNoDuplicate, c, evidence{previous, record}, "applied sequence %d again after %d", sequence, last)
+			continue
+		}
+		if sequence > last+1 {
+			r.reportViolation(checkNoGap, c, evidence{previous, record}, "applied sequence %d directly after %d", sequence, last)
+		}
+		previous, last = record, sequence
+	}
+}
+
+// checkReceivedEvents finds a gap on the wire, which the SDK might hide by resuming again.
+func (r *room) checkReceivedEvents(c *client) {
+	lastByGeneration := map[uint64]uint64{}
+	for _, record := range c.received {
+		connection := c.connections[record.Generation]
+		if welcome := record.Received.Welcome; welcome != nil {
+			r.checkNotWithdrawn(c, connection)
+			lastByGeneration[record.Generation] = welcome.Sequence
+			if resume := connection.hello.Sent.Hello.Resume; resume != nil {
+				lastByGeneration[record.Generation] = resume.Sequence
+			}
+		}
+		for _, event := range record.Received.Events {
+			last := lastByGeneration[record.Generation]
+			if event.Sequence > last+1 {
+				r.reportViolation(checkNoGap, c, evidence{connection.hello, record}, "received sequence %d directly after %d", event.Sequence, last)
+			}
+			lastByGeneration[record.Generation] = max(last, event.Sequence)
+		}
+	}
+}
+
+// checkNotWithdrawn checks that a welcome's sequence includes every event that its sender must know.
+// checkDurability judges the observer's welcome.
+func (r *room) checkNotWithdrawn(c *client, connection *connection) {
+	welcome, epoch := connection.getWelcome(), connection.getEpoch()
+	next := c.log.entries[welcome.Sequence+1]
+	if next == nil || c.Observer || welcome.RoomInstance != c.log.instance {
+		return
+	}
+	// An owner whose commit has an unknown outcome does not know an event that only its successor has sent.
+	if next.Epoch < epoch || next.Epoch == epoch && getTime(next.sentByCommitter) < r.findEarliestHello(c, connection) {
+		r.reportViolation(checkOneOrder, c, evidence{next.seen, connection.hello, connection.welcome},
+			"event %d of epoch %d was withdrawn: the log of epoch %d ends at %d", next.Sequence, next.Epoch, epoch, welcome.Sequence)
+	}
+}
+
+// findEarliestHello returns the send time of the earliest hello that the welcome may answer. A welcome
+// can cross a withdrawal, but not after settleTimeout plus the RTT without a fault that delays either.
+func (r *room) findEarliestHello(c *client, connection *connection) history.Time {
+	delays := slices.Concat(c.offline, r.findStoreOutages())
+	for _, fault := range r.faults {
+		if fault.Node == connection.getWelcome().Node.Name {
+			delays = append(delays, interval{fault.Start, fault.End})
+		}
+	}
+	earliest := connection.hello.Time
+	for _, record := range slices.Backward(connection.attempts) {
+		if !record.Sent.Withdraw {
+			earliest = record.Time
+		} else if _, hasArrived := (interval{record.Time, connection.welcome.Time}).subtract(delays).findLasting(settleTimeout + c.RTT); hasArrived {
+			break
+		}
+	}
+	return earliest
+}
+
+// checkDurability checks that the observer and the store have every event that was seen before the
+// end of the quiet period. A room instance may disappear once it has no live client.
+func (r *room) checkDurability(log *eventLog) {
+	checkView := func(view *history.Record, instance int64, sequence uint64) {
+		if instance != log.instance {
+			if !slices.ContainsFunc(log.clients, func(c *client) bool { return c.end >= view.Time }) {
+				return
+			}
+			sequence = 0
+		}
+		for _, entry := range log.listEntries() {
+			if entry.seen.Time > r.quiet.end {
+				continue
+			}
+			check := checkOneOrder
+			if entry.Participant != nil || entry.request != nil && len(entry.request.outcomes) > 0 {
+				check = r.selectDurabilityCheck(entry.seen.Time)
+			}
+			r.countCase(check)
+			if entry.Sequence > sequence {
+				r.reportViolation(check, entry.client, evidence{entry.seen, view},
+					"event %d is lost: the final log of room instance %d ends at %d", entry.Sequence, log.instance, sequence)
+			}
+		}
+	}
+	for _, c := range r.clients {
+		if c.Observer && c.hasJoined() {
+			checkView(c.attachments[0].welcome, c.getJoinWelcome().RoomInstance, c.getJoinWelcome().Sequence)
+		}
+	}
+	if audit := r.audit.Audit; !audit.Skipped {
+		checkView(r.audit, audit.Instance, audit.Sequence)
+	}
+}
+
+// selectDurabilityCheck returns the check that covers a change saved at the given time.
+func (r *room) selectDurabilityCheck(saved history.Time) checkID {
+	for _, fault := range r.faults {
+		if (fault.Action == history.KillNode || fault.Action == history.KillStoreMember) && fault.End >= saved {
+			return checkCrashDurability
+		}
+	}
+	return checkAcknowledged
+}
+
+// checkEpochOwners checks that one node incarnation sent all welcomes, events and outcomes of an epoch.
+func (r *room) checkEpochOwners() {
+	owners := map[int64]*connection{}
+	for _, c := range r.clients {
+		for _, record := range c.received {
+			message, sender := record.Received, c.connections[record.Generation]
+			if sender.welcome == nil || message.Welcome == nil && message.Outcome == nil && message.Events == nil {
+				continue
+			}
+			r.countCase(checkOneOwner)
+			owner := cmp.Or(owners[message.Epoch], sender)
+			owners[message.Epoch] = owner
+			if a, b := owner.getWelcome().Node, sender.getWelcome().Node; a.Name != b.Name || a.Incarnation != b.Incarnation {
+				r.reportViolation(checkOneOwner, c, evidence{owner.welcome, sender.welcome, record},
+					"epoch %d has two owners: %s (%s) and %s (%s)", message.Epoch, a.Name, a.Incarnation, b.Name, b.Incarnation)
+			}
+		}
+	}
+}

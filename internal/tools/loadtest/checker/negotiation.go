@@ -1,0 +1,172 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+const (
+	stateStable          = "stable"
+	stateHaveLocalOffer  = "have-local-offer"
+	stateHaveRemoteOffer = "have-remote-offer"
+	stateClosed          = "closed"
+
+	operationRollback  = "rollback"
+	operationSupersede = "supersede"
+)
+
+// legalTransitions is the JSEP state machine without provisional answers, as {from, operation, to}.
+var legalTransitions = [][3]string{
+	{stateStable, "local-offer", stateHaveLocalOffer},
+	{stateStable, "remote-offer", stateHaveRemoteOffer},
+	{stateStable, operationSupersede, stateClosed},
+	{stateHaveLocalOffer, "remote-answer", stateStable},
+	{stateHaveLocalOffer, operationRollback, stateStable},
+	{stateHaveLocalOffer, operationSupersede, stateClosed},
+	{stateHaveRemoteOffer, "local-answer", stateStable},
+	{stateHaveRemoteOffer, operationRollback, stateStable},
+	{stateHaveRemoteOffer, operationSupersede, stateClosed},
+}
+
+func (r *room) checkNegotiation(c *client) {
+	r.checkTransitions(c)
+	for i, o := range c.signaling.offers {
+		r.checkOfferRoles(c, o)
+		r.checkOfferOutcome(c, o)
+		if o.outcome != protocol.OfferAnswered && o.outcome != protocol.OfferRejected {
+			r.checkIntentCarried(c, o, c.signaling.offers[i+1:])
+		}
+		if o.collided != nil {
+			r.checkCollision(c, o)
+		}
+	}
+}
+
+func (r *room) checkTransitions(c *client) {
+	lastByTransport := map[uint64]*history.Record{}
+	for _, record := range c.signaling.transitions {
+		r.countCase(checkTransitions)
+		transition, state := record.Transition, stateStable
+		last := lastByTransport[transition.TransportID]
+		if last != nil {
+			state = last.Transition.To
+		}
+		if transition.From != state || !slices.Contains(legalTransitions, [3]string{state, transition.Operation, transition.To}) {
+			r.reportViolation(checkTransitions, c, evidence{last, record},
+				"%s from %s to %s is illegal in state %s", transition.Operation, transition.From, transition.To, state)
+		}
+		if transition.Operation == operationRollback {
+			r.result.Measurements.Rollbacks++
+		}
+		lastByTransport[transition.TransportID] = record
+	}
+}
+
+// checkOfferRoles checks that only the client rolls back, and only with a cause.
+func (r *room) checkOfferRoles(c *client, o *offer) {
+	records := evidence{o.sent, o.collided, o.rollback, o.reply}
+	switch {
+	case o.overtaken != nil:
+		r.reportViolation(checkTransitions, c, evidence{o.overtaken.sent, o.sent},
+			"the %v sent offer %d while its offer %d was outstanding", o.side, o.id, o.overtaken.id)
+	case o.side == serverSide && o.outcome == protocol.OfferCollided:
+		r.reportViolation(checkTransitions, c, records, "the polite client dropped the server's offer %d", o.id)
+	case o.collided != nil && o.outcome == protocol.OfferAnswered:
+		r.reportViolation(checkTransitions, c, records, "the impolite server answered offer %d, which crossed its own", o.id)
+	case o.rollback != nil && o.collided == nil && o.outcome != protocol.OfferRejected:
+		r.reportViolation(checkTransitions, c, records, "the client rolled back offer %d without a collision or a rejection", o.id)
+	}
+}
+
+func (r *room) checkOfferOutcome(c *client, o *offer) {
+	r.countCase(checkOffers)
+	if o.mismatch != "" {
+		r.reportViolation(checkCollision, c, evidence{o.sent, o.reply}, "the answer to the %v's offer %d does not match: %s", o.side, o.id, o.mismatch)
+	}
+	pending := interval{o.sent.Time, min(getTime(o.transport.superseded), c.end)}
+	if o.isOutstanding() && pending.subtract(c.outages).reachesSettleTimeout() {
+		r.reportViolation(checkOffers, c, evidence{o.sent, o.transport.superseded}, "the %v's offer %d had no outcome after %v", o.side, o.id, pending.duration())
+	}
+}
+
+// checkIntentCarried checks that each change of a rolled-back or superseded offer is offered again,
+// unless the application withdraws it. A rollback keeps the negotiated tracks; a new transport does not.
+func (r *room) checkIntentCarried(c *client, o *offer, laterOffers []*offer) {
+	discarded := cmp.Or(o.rollback, o.reply, o.transport.superseded)
+	if discarded == nil {
+		return
+	}
+	for _, trackID := range o.trackIDs {
+		if discarded != o.transport.superseded && slices.Contains(o.negotiatedTrackIDs, trackID) {
+			continue
+		}
+		carried := findClientOffer(laterOffers, func(trackIDs []string) bool { return slices.Contains(trackIDs, trackID) })
+		pending := interval{discarded.Time, min(getTime(carried), c.findWithdrawal(trackID), c.end)}
+		if pending.subtract(c.signalingOutages).reachesSettleTimeout() {
+			r.reportViolation(checkOffers, c, evidence{o.sent, discarded, carried},
+				"track %s of the discarded offer %d was not offered again for %v", trackID, o.id, pending.duration())
+		}
+	}
+	for _, trackID := range o.negotiatedTrackIDs {
+		omitsTrack := func(trackIDs []string) bool { return !slices.Contains(trackIDs, trackID) }
+		if !omitsTrack(o.trackIDs) {
+			continue
+		}
+		carried := findClientOffer(laterOffers, omitsTrack)
+		pending := interval{discarded.Time, min(getTime(carried), getTime(o.transport.superseded), c.end)}
+		if pending.subtract(c.signalingOutages).reachesSettleTimeout() {
+			r.reportViolation(checkOffers, c, evidence{o.sent, discarded, carried},
+				"the removal of track %s by the discarded offer %d was not offered again for %v", trackID, o.id, pending.duration())
+		}
+	}
+}
+
+// findClientOffer returns the record of the client's first offer whose tracks match, or nil.
+func findClientOffer(offers []*offer, matches func(trackIDs []string) bool) *history.Record {
+	for _, o := range offers {
+		if o.side == clientSide && matches(o.trackIDs) {
+			return o.sent
+		}
+	}
+	return nil
+}
+
+// findWithdrawal returns when c unpublished the track or learned that its publish failed, or never.
+func (c *client) findWithdrawal(trackID string) history.Time {
+	withdrawn := never
+	for _, q := range c.requests {
+		if q.Action == protocol.ActionUnpublish && q.TrackID == trackID {
+			withdrawn = min(withdrawn, q.requested.Time)
+		} else if q.Track != nil && q.Track.ID == trackID {
+			withdrawn = min(withdrawn, getTime(q.findOutcome(false)))
+		}
+	}
+	return withdrawn
+}
+
+// checkCollision times the collision of the client's offer o. The server's offer left half a round
+// trip before it arrived.
+func (r *room) checkCollision(c *client, o *offer) {
+	r.countCase(checkCollision)
+	period := interval{min(o.sent.Time, o.collided.Time-c.RTT/2), getTime(o.settled)}
+	if o.reply != nil {
+		period.end = max(period.end, o.reply.Time)
+	}
+	pending := interval{period.start, min(period.end, c.end)}
+	if pending.subtract(c.signalingOutages).reachesSettleTimeout() {
+		r.reportViolation(checkCollision, c, evidence{o.sent, o.collided, o.rollback, o.reply, o.settled},
+			"the collision of offer %d was unsettled for %v", o.id, pending.duration())
+	}
+	measurements := &r.result.Measurements
+	measurements.Collisions++
+	switch {
+	case o.settled == nil:
+	case c.signalingOutages.overlaps(period):
+		measurements.CollisionSettleAcrossOutage = append(measurements.CollisionSettleAcrossOutage, period.duration())
+	default:
+		measurements.CollisionSettle = append(measurements.CollisionSettle, period.duration())
+	}
+}

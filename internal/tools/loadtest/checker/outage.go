@@ -1,0 +1,169 @@
+package checker
+
+import (
+	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+)
+
+// minRedundantMembers is the smallest store that has a quorum without one member.
+const minRedundantMembers = 3
+
+// findOutages sets the outage sets of a client that has joined.
+func (r *room) findOutages(c *client) {
+	var offline []interval
+	for _, fault := range r.faults {
+		if fault.Client == c.number {
+			offline = append(offline, interval{fault.Start, fault.End})
+		}
+	}
+	reconnecting := c.findReconnectingStates()
+	reconnects, rebuilds := r.findReconnects(c, reconnecting)
+	nodeFaults := r.findNodeFaults(c, func(history.Fault) bool { return true })
+	c.offline = mergeIntervals(offline...)
+	c.signalingOutages = mergeIntervals(slices.Concat(offline, nodeFaults, reconnects)...)
+	c.outages = mergeIntervals(slices.Concat(c.signalingOutages, rebuilds, reconnecting)...)
+	unplannedFaults := r.findNodeFaults(c, func(fault history.Fault) bool { return !history.IsPlannedRestart(fault.Action) })
+	c.interruptions = mergeIntervals(slices.Concat(offline, unplannedFaults, reconnects, rebuilds, reconnecting)...)
+}
+
+// findReconnectingStates returns the periods in which the SDK reported "reconnecting".
+func (c *client) findReconnectingStates() intervalSet {
+	var periods []interval
+	end := never
+	for _, record := range slices.Backward(c.states) {
+		switch record.State {
+		case history.StateConnected:
+			end = record.Time
+		case history.StateReconnecting:
+			periods = append(periods, interval{record.Time, end})
+		}
+	}
+	return mergeIntervals(periods...)
+}
+
+// findReconnects returns the periods from the loss of each attachment to the next one. An attachment
+// is lost when its socket closes, any client sees a later epoch, or the next one's hello is sent.
+func (r *room) findReconnects(c *client, reconnecting intervalSet) (reconnects, rebuilds []interval) {
+	for i, previous := range c.attachments {
+		lost := max(previous.attached.Time, min(getTime(previous.closed), getTime(r.findLaterEpoch(previous.getEpoch()))))
+		if i+1 == len(c.attachments) {
+			if lost != never {
+				reconnects = append(reconnects, interval{lost, never})
+			}
+			break
+		}
+		next := c.attachments[i+1]
+		period := interval{min(lost, next.hello.Time), next.attached.Time}
+		next.reconnectStart = period.start
+		for _, state := range reconnecting {
+			if state.overlaps(period) {
+				next.reconnectStart = min(next.reconnectStart, state.start)
+			}
+		}
+		if next.isRebuildOf(previous) {
+			rebuilds = append(rebuilds, period)
+		} else {
+			reconnects = append(reconnects, period)
+		}
+	}
+	return reconnects, rebuilds
+}
+
+// findNodeFaults returns the periods in which the node of c had a fault that matches.
+func (r *room) findNodeFaults(c *client, matches func(history.Fault) bool) []interval {
+	var periods []interval
+	end := never
+	for _, attachment := range slices.Backward(c.attachments) {
+		attached := interval{attachment.attached.Time, end}
+		for _, fault := range r.faults {
+			period := attached.intersect(interval{fault.Start, fault.End})
+			if fault.Node == attachment.getWelcome().Node.Name && period.duration() >= 0 && matches(fault) {
+				periods = append(periods, period)
+			}
+		}
+		end = attached.start
+	}
+	return periods
+}
+
+// findStoreOutages returns the periods in which a fault may have kept the store from committing. A
+// fault that certainly left a quorum counts only for settleTimeout, which covers an election. A
+// member may need as long after its fault to catch up.
+func (r *room) findStoreOutages() (periods []interval) {
+	for _, fault := range r.faults {
+		if fault.StoreMember == "" {
+			continue
+		}
+		period := interval{fault.Start, fault.End}
+		overlapsOtherMember := slices.ContainsFunc(r.faults, func(other history.Fault) bool {
+			return other.StoreMember != "" && other.StoreMember != fault.StoreMember &&
+				period.expand(settleTimeout).overlaps(interval{other.Start, other.End})
+		})
+		if r.run.Settings.StoreMemberCount >= minRedundantMembers && !overlapsOtherMember {
+			period.end = min(period.end, period.start+settleTimeout)
+		}
+		periods = append(periods, period)
+	}
+	return periods
+}
+
+// findUnstablePeriods returns the store outages, the faults of the room's nodes, the changes of owner
+// and the periods in which an owner said that it could not commit.
+func (r *room) findUnstablePeriods() intervalSet {
+	periods := append(r.findStoreOutages(), r.findOwnerFaults()...)
+	for _, record := range r.epochRises {
+		periods = append(periods, interval{record.Time, record.Time})
+	}
+	for _, c := range r.clients {
+		periods = append(periods, r.findDegradedPeriods(c)...)
+	}
+	return mergeIntervals(periods...)
+}
+
+// findOwnerFaults returns the periods in which the room's owner had a fault.
+func (r *room) findOwnerFaults() intervalSet {
+	var periods []interval
+	for _, c := range r.clients {
+		for _, attachment := range c.attachments {
+			owned := interval{attachment.attached.Time, getTime(r.findLaterEpoch(attachment.getEpoch()))}
+			for _, fault := range r.faults {
+				if fault.Node == attachment.getWelcome().Node.Name {
+					periods = append(periods, owned.intersect(interval{fault.Start, fault.End}))
+				}
+			}
+		}
+	}
+	return mergeIntervals(periods...)
+}
+
+func (r *room) findDegradedPeriods(c *client) []interval {
+	var periods []interval
+	end := c.end
+	for _, record := range slices.Backward(c.received) {
+		switch message := record.Received; {
+		case message.Heartbeat == nil:
+		case message.Heartbeat.Degraded:
+			periods = append(periods, interval{record.Time, min(end, getTime(r.findLaterEpoch(message.Epoch)))})
+		default:
+			end = record.Time
+		}
+	}
+	return periods
+}
+
+// findAbsences returns the periods after its join in which c certainly sent nothing.
+func (r *room) findAbsences(c *client) intervalSet {
+	absences := slices.Clone(c.offline)
+	if c.closed != nil {
+		absences = append(absences, interval{c.closed.Time, never})
+	}
+	return mergeIntervals(absences...).intersect(interval{c.attachments[0].attached.Time, r.audit.Time})
+}
+
+// hasWitness reports whether another client of the same log was connected throughout period.
+func (c *client) hasWitness(period interval) bool {
+	return slices.ContainsFunc(c.log.clients, func(other *client) bool {
+		return other != c && other.getLifetime().contains(period) && !other.outages.overlaps(period)
+	})
+}

@@ -1,0 +1,138 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+)
+
+// checkStreams checks and counts the packets that c received or should have received.
+func (r *room) checkStreams(c *client) {
+	for _, record := range c.corruptPackets {
+		r.reportViolation(checkPackets, c, evidence{record}, "a packet of track %s is corrupt", record.TrackID)
+	}
+	for _, s := range c.listStreams() {
+		r.countCase(checkPackets)
+		r.checkDuplicates(s)
+		r.checkPacketOrigins(s)
+		if len(s.subscriptions) == 0 {
+			continue
+		}
+		var active, connected intervalSet
+		for _, subscription := range s.subscriptions {
+			if subscription.active.duration() > 0 {
+				active = append(active, subscription.active)
+				connected = append(connected, s.findConnectedPeriods(subscription.active)...)
+			}
+		}
+		for _, missing := range s.listGaps() {
+			r.checkGap(s, missing, active, connected)
+		}
+		reachable := active.intersect(interval{0, never}.subtract(c.outages, s.track.publisher.outages)...)
+		r.checkPauseDuration(s, reachable)
+		if reachable.contains(r.quiet) && !r.isQuietPauseExcused(s) {
+			r.checkQuietDelivery(s)
+		}
+	}
+}
+
+// isMeasured reports whether run is in the measured phase. The recorder ends runs at each phase.
+func (r *room) isMeasured(run *history.PacketRun) bool {
+	return r.measured.start <= run.FirstSent && run.FirstSent < r.measured.end
+}
+
+func (r *room) checkDuplicates(s *stream) {
+	var highest *history.Record
+	for _, record := range s.runs {
+		run := record.Packets
+		var duplicateCount uint64
+		if highest != nil && run.First <= highest.Packets.Last {
+			last := min(run.Last, highest.Packets.Last)
+			duplicateCount = last - run.First + 1
+			r.reportViolation(checkPackets, s.subscriber, evidence{highest, record}, "numbers %d to %d of track %s were delivered twice", run.First, last, s.track.id)
+		}
+		if highest == nil || run.Last > highest.Packets.Last {
+			highest = record
+		}
+		if r.isMeasured(run) {
+			r.countPackets(s.track, run.Last-run.First+1-duplicateCount, 0)
+			r.result.Measurements.PacketsDuplicated += duplicateCount
+		}
+	}
+}
+
+// checkPacketOrigins checks that each received run was sent and lies within a subscription. A stale
+// owner may forward until the subscriber has learned that the subscription ended.
+func (r *room) checkPacketOrigins(s *stream) {
+	periods := make([]interval, len(s.subscriptions))
+	for i, subscription := range s.subscriptions {
+		periods[i] = interval{subscription.start.requested, s.subscriber.findApplied(subscription.end) + observationMargin}
+	}
+	permitted := mergeIntervals(periods...)
+	for _, record := range s.runs {
+		run := record.Packets
+		if !s.track.hasSent(run.First, run.FirstSent) || !s.track.hasSent(run.Last, run.LastSent) {
+			r.reportViolation(checkPackets, s.subscriber, evidence{record}, "numbers %d to %d of track %s were not all sent", run.First, run.Last, s.track.id)
+		} else if !permitted.contains(interval{run.FirstArrival, run.LastSent}) {
+			r.reportViolation(checkPackets, s.subscriber, evidence{record},
+				"numbers %d to %d of track %s extend beyond its unmuted subscription", run.First, run.Last, s.track.id)
+		}
+	}
+}
+
+// findApplied returns when c applied the event of target, or never.
+func (c *client) findApplied(target commit) history.Time {
+	i, found := slices.BinarySearchFunc(c.applied, target.sequence, func(record *history.Record, sequence uint64) int {
+		return cmp.Compare(record.Event.Sequence, sequence)
+	})
+	if !found {
+		return never
+	}
+	return c.applied[i].Time
+}
+
+// checkGap judges and counts one gap. active is when the stream was subscribed, and connected is the
+// part of that without outages and pauses.
+func (r *room) checkGap(s *stream, missing gap, active, connected intervalSet) {
+	subscriber, publisher := s.subscriber, s.track.publisher
+	tolerance := observationMargin + subscriber.RTT + publisher.RTT
+	vicinity := missing.dropped.expand(tolerance)
+	// A gap before the first packet is the edge of the subscription, however late the publisher began.
+	isInterior := missing.previous != nil && active.contains(vicinity) && r.isUninterrupted(s, vicinity)
+	isTooLong := connected.intersect(missing.sent).intersect(s.track.sending...).reachesSettleTimeout()
+	isExplained := r.isLateInHandover(subscriber, missing, tolerance) || r.isLateInHandover(publisher, missing, tolerance)
+	if (isInterior && !isExplained || isTooLong) && !subscriber.Lossy && !publisher.Lossy {
+		r.reportViolation(checkPackets, subscriber, evidence{missing.previous, missing.next},
+			"numbers %d to %d of track %s from %s, sent between %v and %v, are missing on a lossless link",
+			missing.first, missing.last, s.track.id, publisher.Identity, missing.sent.start, missing.sent.end)
+	}
+	if isInterior || isTooLong {
+		r.countPackets(s.track, 0, r.countMissing(s.track, missing, active))
+	} else {
+		r.countPackets(s.track, 0, r.countOutageLoss(s, missing, vicinity))
+	}
+}
+
+// isReceiving reports whether the track was negotiated toward the client throughout period.
+func (s *signaling) isReceiving(trackID string, period interval) bool {
+	return !slices.ContainsFunc(s.listDescriptions(period), func(d description) bool {
+		return !slices.Contains(d.tracks[serverSide], trackID)
+	})
+}
+
+func (r *room) checkQuietDelivery(s *stream) {
+	r.countCase(checkQuiet)
+	if !slices.ContainsFunc(s.runs, func(record *history.Record) bool { return record.Packets.LastSent >= r.quiet.start }) {
+		r.reportViolation(checkQuiet, s.subscriber, evidence{s.getLastRun(), s.subscriber.roster},
+			"track %s from %s is unmuted and subscribed, but delivered nothing in the quiet period", s.track.id, s.track.publisher.Identity)
+	}
+}
+
+// getLastRun returns the record of the run with the highest first number, or nil.
+func (s *stream) getLastRun() *history.Record {
+	if len(s.runs) == 0 {
+		return nil
+	}
+	return s.runs[len(s.runs)-1]
+}

@@ -1,0 +1,124 @@
+package checker
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+func (m *member) announcePauses(trackIDs ...string) {
+	m.receive(protocol.ServerMessage{Paused: &protocol.Paused{TrackIDs: trackIDs}})
+}
+
+func (m *member) startPause(trackID string) {
+	m.announcePauses(trackID)
+	m.droppedTrackID = trackID
+}
+
+// pauseTrack withholds the track for duration, and then delivers it for 3 s.
+func (m *member) pauseTrack(trackID string, duration time.Duration) {
+	m.startPause(trackID)
+	m.advance(duration)
+	m.announcePauses()
+	m.droppedTrackID = ""
+	m.setKeyframeRequests(true)
+	m.advance(3 * time.Second)
+}
+
+func TestAnnouncedPauseExcusesMissingVideo(t *testing.T) {
+	for name, build := range map[string]func(b *builder){
+		"within the allowance": func(b *builder) { b.bob.pauseTrack("camera", basePauseAllowance) },
+		"directly after a takeover": func(b *builder) {
+			b.killOwner()
+			b.resumeAll()
+			b.bob.pauseTrack("camera", 2*settleTimeout)
+		},
+		"ended by the welcome after a long outage": func(b *builder) {
+			b.bob.announcePauses("camera")
+			b.bob.stayOffline(29 * time.Second)
+			b.bob.resume()
+		},
+		"permanent on a lossy link": func(b *builder) {
+			b.join(history.ClientInfo{Identity: "carol", Lossy: true}).startPause("camera")
+			b.advance(time.Minute)
+		},
+		"as long as a temporary limit": func(b *builder) {
+			b.join(history.ClientInfo{Identity: "carol", Lossy: true, LosslessWhenQuiet: true}).pauseTrack("camera", time.Minute)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBuilder(t)
+			build(b)
+			assert.Equal(t, 1, measureRun(b).VideoPauses)
+		})
+	}
+}
+
+var invalidPauseHistories = map[string]invalidHistory{
+	"audio": {checks: []int{8}, detail: "are missing", build: func(b *builder) {
+		b.bob.pauseTrack("microphone", time.Second)
+	}},
+	"another track": {checks: []int{8}, detail: "are missing", build: func(b *builder) {
+		b.bob.announcePauses("screen")
+		b.bob.dropPackets("camera")
+	}},
+	"another subscriber": {checks: []int{8}, detail: "are missing", build: func(b *builder) {
+		b.join(history.ClientInfo{Identity: "carol"}).announcePauses("camera")
+		b.bob.dropPackets("camera")
+	}},
+	"loss after the pause": {checks: []int{8}, detail: "are missing", build: func(b *builder) {
+		b.bob.pauseTrack("camera", time.Second)
+		b.bob.dropPackets("camera")
+	}},
+	"not repeated after a welcome": {checks: []int{3, 8, 19}, detail: "no usable media", build: func(b *builder) {
+		b.bob.startPause("camera")
+		b.killOwner()
+		b.resumeAll()
+	}},
+	"beyond the allowance": {checks: []int{8}, detail: "was paused for 25s", build: func(b *builder) {
+		b.bob.pauseTrack("camera", 25*time.Second)
+	}},
+	"many short pauses": {checks: []int{8}, detail: "was paused for 30s", build: func(b *builder) {
+		for range 10 {
+			b.bob.pauseTrack("camera", 3*time.Second)
+		}
+	}},
+	"permanent on a lossless link": {checks: []int{19}, detail: "delivered nothing", build: func(b *builder) {
+		b.bob.startPause("camera")
+	}},
+	"permanent after a temporary limit": {checks: []int{19}, detail: "delivered nothing", build: func(b *builder) {
+		b.join(history.ClientInfo{Identity: "carol", Lossy: true, LosslessWhenQuiet: true}).startPause("camera")
+	}},
+}
+
+func TestPauseDoesNotHideDefects(t *testing.T) {
+	for name, h := range invalidPauseHistories {
+		t.Run(name, h.runTest)
+	}
+}
+
+func TestShortPauseOnALossyLinkDoesNotExcuseTheQuietPeriod(t *testing.T) {
+	r := &room{quiet: interval{10 * time.Second, 15 * time.Second}}
+	s := &stream{subscriber: &client{ClientInfo: history.ClientInfo{Lossy: true}}, track: &track{publisher: &client{}}}
+	for pauseEnd, expected := range map[history.Time]bool{13 * time.Second: false, 14500 * time.Millisecond: true} {
+		s.pauses = intervalSet{{0, pauseEnd}}
+		assert.Equal(t, expected, r.isQuietPauseExcused(s), "pause until %v", pauseEnd)
+	}
+}
+
+func TestPauseWithinALosslessHandoverExcusesOnlyItsTrack(t *testing.T) {
+	for pausedTrackID, expectedViolationCount := range map[string]int{"camera": 0, "screen": 1} {
+		b := newBuilder(t)
+		b.recorder.StartFault(history.Fault{Action: history.RestartNode, Node: b.node.Name})
+		b.advance(packetInterval)
+		b.bob.announcePauses(pausedTrackID)
+		b.bob.missPackets("camera", 3)
+		b.moveRoom()
+		b.resumeAll()
+		assert.Len(t, b.finishRun().Violations, expectedViolationCount, pausedTrackID)
+	}
+}

@@ -1,0 +1,173 @@
+package checker
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// commit bounds the time at which a sequence was committed.
+type commit struct {
+	sequence uint64
+	// requested is when the application asked for the change, or 0 if no request caused it.
+	requested history.Time
+	// seen is when any client first knew of this or a later sequence.
+	seen history.Time
+	// client made the change. It is nil if that is unknown.
+	client *client
+}
+
+// noCommit ends a period that never ended.
+var noCommit = commit{requested: never, seen: never}
+
+// replay folds one log into a roster.
+type replay struct {
+	*room
+	log   *eventLog
+	state roster
+	// exact is false from a missing event until the next snapshot.
+	exact    bool
+	previous *logEntry
+}
+
+// replayLog checks each event and each view against the state at its sequence. It links the events
+// to clients and requests, and derives the periods in which each stream should deliver.
+func (r *room) replayLog(log *eventLog) {
+	p := &replay{room: r, log: log, state: roster{}, exact: true}
+	snapshots, views := r.listSnapshots(log), r.listQuietViews(log)
+	var last uint64
+	for _, current := range listCommits(log, snapshots) {
+		entry := log.entries[current.sequence]
+		p.exact = p.exact && entry != nil && current.sequence == last+1
+		last = current.sequence
+		if entry != nil {
+			p.applyEntry(entry, current)
+		}
+		for _, snapshot := range snapshots[current.sequence] {
+			if !p.exact {
+				p.state, p.exact = newRoster(snapshot.participants), true
+				p.updateAllTracks(current)
+			}
+			r.checkSnapshot(snapshot, p.state)
+		}
+		for _, view := range views {
+			if p.exact {
+				view.compareState(current.sequence, p.state)
+			}
+		}
+	}
+	for _, view := range views {
+		r.checkQuietView(view)
+	}
+}
+
+// listCommits returns the sequences that have an event or a snapshot, in order.
+func listCommits(log *eventLog, snapshots map[uint64][]snapshot) []commit {
+	sequences := slices.AppendSeq(slices.Collect(maps.Keys(log.entries)), maps.Keys(snapshots))
+	slices.Sort(sequences)
+	sequences = slices.Compact(sequences)
+	commits := make([]commit, len(sequences))
+	seen := never
+	for i, sequence := range slices.Backward(sequences) {
+		if entry := log.entries[sequence]; entry != nil {
+			seen = min(seen, entry.seen.Time)
+		}
+		for _, snapshot := range snapshots[sequence] {
+			seen = min(seen, snapshot.record.Time)
+		}
+		commits[i] = commit{sequence: sequence, seen: seen}
+	}
+	return commits
+}
+
+func (p *replay) applyEntry(entry *logEntry, current commit) {
+	p.countCase(checkOneOwner)
+	if p.previous != nil && entry.Epoch < p.previous.Epoch {
+		p.reportViolation(checkOneOwner, nil, evidence{p.previous.seen, entry.seen},
+			"the epoch falls from %d to %d at sequence %d", p.previous.Epoch, entry.Epoch, entry.Sequence)
+	}
+	p.previous = entry
+	p.linkClient(entry)
+	p.linkRequest(entry)
+	if err := p.state.applyEvent(entry.Event); err != nil && p.exact {
+		check := checkOneOrder
+		if errors.Is(err, errDuplicateSession) {
+			check = checkNoDuplicate
+		} else if entry.Type == protocol.EventLeft {
+			check = checkExpiry
+		}
+		p.reportViolation(check, entry.client, evidence{entry.seen}, "event %s is impossible: %v", formatJSON(entry.Event), err)
+	}
+	current.client = entry.client
+	if entry.request != nil {
+		current.requested = entry.request.requested.Time
+	}
+	if trackID := getTrackID(entry.Event); trackID != "" {
+		p.updateTrack(trackID, current)
+	} else if entry.Type != protocol.EventPresence {
+		p.updateAllTracks(current)
+	}
+}
+
+// findClient returns the client that holds the session of participant, which may be nil.
+func (r *room) findClient(participant *protocol.Participant) *client {
+	if participant == nil {
+		return nil
+	}
+	return r.sessions[participant.SessionID]
+}
+
+// linkClient needs the state before entry.
+func (p *replay) linkClient(entry *logEntry) {
+	entry.client = p.findClient(p.state[entry.Identity])
+	if entry.Participant != nil {
+		if replaced := entry.client; replaced != nil && entry.Type == protocol.EventReplaced {
+			replaced.lifecycle = append(replaced.lifecycle, entry)
+		}
+		if entry.client = p.findClient(entry.Participant); entry.client == nil {
+			p.unclaimedJoins = append(p.unclaimedJoins, entry)
+		}
+	}
+	if entry.client != nil && getTrackID(entry.Event) == "" {
+		entry.client.lifecycle = append(entry.client.lifecycle, entry)
+	}
+}
+
+func (p *replay) updateAllTracks(current commit) {
+	for _, participant := range p.state {
+		for _, published := range participant.Tracks {
+			if p.getTrack(published.ID).log == nil {
+				p.updateTrack(published.ID, current)
+			}
+		}
+	}
+	for trackID, track := range p.tracks {
+		if track.log == p.log && track.removed == noCommit {
+			p.updateTrack(trackID, current)
+		}
+	}
+}
+
+// updateTrack brings the track's lifetime and its streams' subscriptions up to date with the state.
+func (p *replay) updateTrack(trackID string, current commit) {
+	track := p.getTrack(trackID)
+	publisher, published := p.state.findTrack(trackID)
+	switch {
+	case published != nil && track.log == nil:
+		track.log, track.created = p.log, current
+		track.publisher, track.isVideo = p.findClient(publisher), published.Kind.IsVideo()
+	case published == nil && track.removed == noCommit:
+		track.removed = current
+	}
+	for _, c := range p.log.clients {
+		subscriber := p.state[c.Identity]
+		if published != nil && !published.Muted && p.findClient(subscriber) == c && isSubscribed(subscriber, publisher, trackID) {
+			c.getStream(trackID).startSubscription(current)
+		} else if stream := c.streams[trackID]; stream != nil {
+			stream.endSubscription(current)
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package checker
+
+import (
+	"cmp"
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+var eventTypesByAction = map[protocol.Action]protocol.EventType{
+	protocol.ActionPublish:     protocol.EventPublished,
+	protocol.ActionUnpublish:   protocol.EventUnpublished,
+	protocol.ActionMute:        protocol.EventMuted,
+	protocol.ActionUnmute:      protocol.EventUnmuted,
+	protocol.ActionSubscribe:   protocol.EventSubscribed,
+	protocol.ActionUnsubscribe: protocol.EventUnsubscribed,
+	protocol.ActionLeave:       protocol.EventLeft,
+}
+
+func (c *client) listRequests() []*request {
+	return slices.SortedFunc(maps.Values(c.requests), func(a, b *request) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+func (q *request) matchesEvent(event *protocol.Event) bool {
+	if q.Action == protocol.ActionPublish {
+		return event.Type == protocol.EventPublished && reflect.DeepEqual(q.Track, event.Track)
+	}
+	return event.Type == eventTypesByAction[q.Action] && event.TrackID == q.TrackID
+}
+
+// findOutcome returns the first acknowledgement, or the first final refusal, on the wire, or nil.
+func (q *request) findOutcome(acknowledged bool) *history.Record {
+	for _, record := range q.outcomes {
+		if (record.Received.Outcome.Error == nil) == acknowledged {
+			return record
+		}
+	}
+	return nil
+}
+
+// linkRequest checks that entry is the only effect of a request that its client sent.
+func (r *room) linkRequest(entry *logEntry) {
+	c := entry.client
+	if c == nil {
+		return
+	}
+	if entry.RequestID == 0 {
+		if getTrackID(entry.Event) != "" {
+			r.reportViolation(checkStateKept, c, evidence{entry.seen}, "event %s changes its state without a request", formatJSON(entry.Event))
+		}
+		return
+	}
+	r.countCase(checkNoDuplicate)
+	switch q := c.requests[entry.RequestID]; {
+	case q == nil || getTime(q.firstSent) > entry.seen.Time || !q.matchesEvent(entry.Event):
+		r.reportViolation(checkAcknowledged, c, evidence{entry.seen}, "event %s matches no request that was sent", formatJSON(entry.Event))
+	case q.entry != nil:
+		r.reportViolation(checkNoDuplicate, c, evidence{q.firstSent, q.entry.seen, entry.seen},
+			"request %d took effect at sequences %d and %d", q.ID, q.entry.Sequence, entry.Sequence)
+	default:
+		q.entry, entry.request = entry, q
+	}
+}
+
+func (r *room) checkRequests(c *client) {
+	for _, q := range c.listRequests() {
+		for _, record := range q.outcomes {
+			if refusal := record.Received.Outcome.Error; refusal == nil {
+				r.checkAcknowledgement(c, q, record)
+			} else if q.entry != nil {
+				r.reportViolation(checkOutcomes, c, evidence{q.firstSent, q.entry.seen, record},
+					"request %d was refused with %s but took effect at sequence %d", q.ID, refusal.Code, q.entry.Sequence)
+			}
+		}
+		r.checkReportedOutcome(c, q)
+	}
+}
+
+func (r *room) checkAcknowledgement(c *client, q *request, record *history.Record) {
+	r.countCase(checkAcknowledged)
+	sequence, epoch := record.Received.Outcome.Sequence, record.Received.Epoch
+	switch entry := c.log.entries[sequence]; {
+	case entry == nil:
+		r.reportViolation(checkAcknowledged, c, evidence{q.firstSent, record},
+			"request %d was acknowledged at sequence %d, where the final order has no event", q.ID, sequence)
+	case entry != q.entry:
+		r.reportViolation(checkAcknowledged, c, evidence{q.firstSent, record, entry.seen},
+			"request %d was acknowledged at sequence %d, where the final order has %s", q.ID, sequence, formatJSON(entry.Event))
+	default:
+		epoch = min(epoch, entry.Epoch)
+	}
+	r.checkFenced(c, q.firstSent, record, epoch)
+}
+
+// checkFenced checks that no client had seen an epoch above the committing one when a change was sent.
+func (r *room) checkFenced(c *client, sent, acknowledgement *history.Record, epoch int64) {
+	later := r.findLaterEpoch(epoch)
+	if later == nil || sent == nil {
+		return
+	}
+	r.countCase(checkFence)
+	if later.Time < sent.Time {
+		r.reportViolation(checkFence, c, evidence{later, sent, acknowledgement},
+			"a change first sent after epoch %d was seen was acknowledged under epoch %d", getShownEpoch(later), epoch)
+	}
+}
+
+// checkReportedOutcome compares what the SDK told the application with what arrived on the wire.
+func (r *room) checkReportedOutcome(c *client, q *request) {
+	r.countCase(checkOutcomes)
+	records := slices.Concat(evidence{q.requested, q.firstSent, q.completed}, q.outcomes)
+	if q.completed == nil || q.completed.Outcome.Error != nil && !q.completed.Outcome.Error.IsFinal() {
+		if q.requested.Time <= r.quiet.start && c.isOpenAt(r.quiet.end) {
+			r.reportViolation(checkOutcomes, c, records, "request %d (%s) has no final outcome", q.ID, q.Action)
+		}
+		return
+	}
+	reported := q.completed.Outcome
+	if reported.Error != nil {
+		if q.firstSent != nil && q.findOutcome(false) == nil {
+			r.reportViolation(checkOutcomes, c, records, "request %d was reported as refused with %s, but no node refused it", q.ID, reported.Error.Code)
+		}
+		return
+	}
+	acknowledgement := q.findOutcome(true)
+	isConfirmed := acknowledgement != nil && acknowledgement.Received.Outcome.Sequence == reported.Sequence
+	if refusal := c.findFinalError(); q.Action == protocol.ActionLeave && refusal != nil {
+		isConfirmed = isConfirmed || refusal.Received.Error.Code == protocol.CodeSessionLeft
+	}
+	if !isConfirmed {
+		r.reportViolation(checkOutcomes, c, records, "request %d was reported as saved at sequence %d, but no node acknowledged that", q.ID, reported.Sequence)
+	}
+}
+
+func (r *room) checkJoinOutcome(c *client) {
+	r.countCase(checkOutcomes)
+	records := evidence{c.joinCall, c.joinReturn}
+	switch {
+	case getTime(c.departure) <= min(getTime(c.joinReturn), r.quiet.start):
+	case c.joinReturn == nil:
+		r.reportViolation(checkOutcomes, c, records, "the join never returned")
+	case c.joinReturn.Error == nil:
+		if !c.hasJoined() {
+			r.reportViolation(checkOutcomes, c, records, "the join succeeded without a welcome")
+		}
+	case c.findFinalError() == nil:
+		r.reportViolation(checkOutcomes, c, records, "the join failed without a final refusal: %v", c.joinReturn.Error)
+	default:
+		if entry := r.findUnclaimedJoin(c); entry != nil {
+			r.reportViolation(checkOutcomes, c, append(records, entry.seen),
+				"the join was refused with %s but took effect at sequence %d", c.joinReturn.Error.Code, entry.Sequence)
+		}
+	}
+}
+
+// findUnclaimedJoin returns an event that gave the identity of the refused client c a session that no
+// client holds, or nil. A retried join may be told that its session has ended meanwhile.
+func (r *room) findUnclaimedJoin(c *client) *logEntry {
+	if code := c.joinReturn.Error.Code; code == protocol.CodeSessionExpired || code == protocol.CodeSessionReplaced {
+		return nil
+	}
+	for _, entry := range r.unclaimedJoins {
+		if entry.Identity == c.Identity && entry.seen.Time >= c.joinCall.Time {
+			return entry
+		}
+	}
+	return nil
+}

@@ -1,0 +1,189 @@
+package checker
+
+import (
+	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// checkSession checks how the session of c resumed and ended.
+func (r *room) checkSession(c *client) {
+	r.checkResumes(c)
+	r.checkLifecycleEvents(c)
+	r.checkSessionEnd(c)
+	for _, absence := range r.findAbsences(c) {
+		r.checkExpiryDeadline(c, absence)
+	}
+}
+
+func (r *room) checkResumes(c *client) {
+	join, end := c.getJoinWelcome(), c.findEndEvent()
+	for _, record := range c.received {
+		welcome, hello := record.Received.Welcome, c.connections[record.Generation].hello
+		if welcome == nil || welcome == join {
+			continue
+		}
+		r.countCase(checkSameSession)
+		r.countCase(checkNoRejoin)
+		if welcome.SessionID != join.SessionID || welcome.Identity != c.Identity || welcome.Room != join.Room || welcome.RoomInstance != join.RoomInstance {
+			r.reportViolation(checkSameSession, c, evidence{c.attachments[0].welcome, hello, record},
+				"session %s of room instance %d resumed as session %s of %q in room %q, instance %d",
+				join.SessionID, join.RoomInstance, welcome.SessionID, welcome.Identity, welcome.Room, welcome.RoomInstance)
+		}
+		if end != nil && welcome.Sequence >= end.Sequence {
+			r.reportViolation(checkExpiry, c, evidence{end.seen, hello, record}, "a resume was accepted after the session ended at sequence %d", end.Sequence)
+		}
+	}
+}
+
+// findEndEvent returns the event that removed or replaced the session, or nil.
+func (c *client) findEndEvent() *logEntry {
+	for _, entry := range c.lifecycle {
+		if entry.Type == protocol.EventLeft || entry.client != c {
+			return entry
+		}
+	}
+	return nil
+}
+
+// findFinalError returns the first final error that a node sent to c, or nil. It ignores a connection
+// that a later one had displaced.
+func (c *client) findFinalError() *history.Record {
+	for _, record := range c.received {
+		isDisplaced := c.hasJoined() && record.Generation < c.getLastAttachment().hello.Generation
+		if err := record.Received.Error; err != nil && err.IsFinal() && !isDisplaced {
+			return record
+		}
+	}
+	return nil
+}
+
+func (r *room) checkLifecycleEvents(c *client) {
+	for _, entry := range c.lifecycle {
+		if entry.Participant != nil && entry.client == c && entry.Sequence > c.getJoinWelcome().Sequence {
+			r.reportViolation(checkNoRejoin, c, evidence{c.attachments[0].welcome, entry.seen}, "the session joined again at sequence %d", entry.Sequence)
+		}
+	}
+	end := c.findEndEvent()
+	if end == nil || end.request != nil || r.isReplacedBy(c, end.seen.Time) {
+		return
+	}
+	absence := r.findFinalAbsence(c)
+	records := evidence{c.getLastAttachment().welcome, end.seen}
+	if absence.duration() < r.run.Settings.ResumeWindow {
+		r.reportViolation(checkNoRejoin, c, records, "event %s ended a session that was absent for only %v", formatJSON(end.Event), absence.duration())
+		return
+	}
+	r.countCase(checkExpiry)
+	if elapsed := end.seen.Time - absence.start; elapsed < r.run.Settings.ResumeWindow {
+		r.reportViolation(checkExpiry, c, records, "the session expired %v after its disconnect, expected at least %v", elapsed, r.run.Settings.ResumeWindow)
+	}
+}
+
+// isReplacedBy reports whether a later client with the identity of c had called Join by the given time.
+func (r *room) isReplacedBy(c *client, at history.Time) bool {
+	return slices.ContainsFunc(r.clients[c.number:], func(other *client) bool {
+		return other.Identity == c.Identity && other.joinCall.Time <= at
+	})
+}
+
+// findFinalAbsence returns the period from the last disconnect of c until it could reach the cluster
+// again. It has no end if the application gave the session up within the resume window.
+func (r *room) findFinalAbsence(c *client) interval {
+	sinceAttached := interval{c.getLastAttachment().hello.Time, c.end}
+	absence := interval{c.end, c.end}
+	for _, outage := range slices.Backward(c.outages.intersect(sinceAttached)) {
+		// The SDK notices a switch of networks only some time after it.
+		if outage.end+observationMargin >= absence.start {
+			absence = interval{outage.start, outage.start}
+		}
+	}
+	window := interval{absence.start, absence.start + r.run.Settings.ResumeWindow}
+	if getTime(c.departure) <= window.end {
+		return interval{absence.start, never}
+	}
+	unreachable := slices.Clone(c.offline)
+	if !c.hasReplyIn(window) {
+		unreachable = append(unreachable, r.findNodeFaults(c, isClientPartition)...)
+	}
+	for _, period := range unreachable {
+		if period.overlaps(window) {
+			absence.end = max(absence.end, period.end)
+		}
+	}
+	return absence
+}
+
+func isClientPartition(fault history.Fault) bool {
+	return slices.Contains(fault.From, history.FromClients)
+}
+
+// hasReplyIn reports whether c sent a hello and got a reply to it within period.
+func (c *client) hasReplyIn(period interval) bool {
+	return slices.ContainsFunc(c.received, func(record *history.Record) bool {
+		return period.contains(interval{c.connections[record.Generation].hello.Time, record.Time})
+	})
+}
+
+// checkSessionEnd checks that c is connected in the end, unless its session ended for a valid reason,
+// and that a client whose session expired is told so.
+func (r *room) checkSessionEnd(c *client) {
+	refusal := c.findFinalError()
+	terminated := min(getTime(refusal), getTime(c.ended))
+	isStuck := c.end >= r.quiet.end && c.outages.contains(interval{r.quiet.start, c.end})
+	if terminated >= getTime(c.departure) && !isStuck || r.isReplacedBy(c, min(terminated, c.end)) {
+		return
+	}
+	absence := r.findFinalAbsence(c)
+	records := evidence{c.getLastAttachment().welcome, c.getLastAttachment().closed, refusal, c.ended, c.roster}
+	switch {
+	case absence.duration() < r.run.Settings.ResumeWindow:
+		c.unrecovered = true
+		r.countCase(checkSameSession)
+		r.reportViolation(checkSameSession, c, records, "the session never resumed after its disconnect at %v, although it was absent for only %v",
+			absence.start, absence.duration())
+	case absence.end > r.quiet.start:
+	case refusal == nil || !slices.Contains([]protocol.ErrorCode{protocol.CodeSessionExpired, protocol.CodeSessionNotFound}, refusal.Received.Error.Code):
+		r.reportViolation(checkExpiry, c, records, "after an absence of %v the session was neither resumed nor refused as expired", absence.duration())
+	}
+}
+
+// checkExpiryDeadline checks that a stable owner ends a session that stays away.
+func (r *room) checkExpiryDeadline(c *client, absence interval) {
+	limit := r.run.Settings.ResumeWindow + expiryTimeout
+	stable, found := absence.subtract(r.unstable).findLasting(limit)
+	if !found {
+		return
+	}
+	r.countCase(checkExpiry)
+	period := interval{stable.start, stable.start + limit}
+	end := c.findEndEvent()
+	if end != nil && end.seen.Time <= period.end {
+		return
+	}
+	if proof := r.findLiveSession(c, period); proof != nil || c.hasWitness(period) && (end != nil || c.isIn(r.audit.Audit.Participants)) {
+		r.reportViolation(checkExpiry, c, evidence{c.getLastAttachment().welcome, c.closed, proof},
+			"the session was absent from %v and had not expired %v later", period.start, limit)
+	}
+}
+
+// findLiveSession returns a welcome which shows that the owner of period still had the session of c
+// after it, or nil.
+func (r *room) findLiveSession(c *client, period interval) *history.Record {
+	for _, other := range c.log.clients {
+		for _, attachment := range other.attachments {
+			isSameOwner := getTime(r.findLaterEpoch(attachment.getEpoch()-1)) <= period.start
+			if isSameOwner && attachment.hello.Time > period.end && (other == c || c.isIn(attachment.getWelcome().Participants)) {
+				return attachment.welcome
+			}
+		}
+	}
+	return nil
+}
+
+func (c *client) isIn(participants []protocol.Participant) bool {
+	return slices.ContainsFunc(participants, func(participant protocol.Participant) bool {
+		return participant.SessionID == c.getJoinWelcome().SessionID
+	})
+}

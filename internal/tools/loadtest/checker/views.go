@@ -1,0 +1,145 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// snapshot is the cluster's roster at a known sequence: a join's welcome or the audit.
+type snapshot struct {
+	record       *history.Record
+	participants []protocol.Participant
+	// check is the one that fails if the roster differs from the events.
+	check checkID
+}
+
+// listSnapshots groups the snapshots of log by sequence.
+func (r *room) listSnapshots(log *eventLog) map[uint64][]snapshot {
+	snapshots := map[uint64][]snapshot{}
+	for _, c := range log.clients {
+		check, welcome := checkOneOrder, c.getJoinWelcome()
+		if c.Observer {
+			check = r.selectDurabilityCheck(0)
+		}
+		snapshots[welcome.Sequence] = append(snapshots[welcome.Sequence], snapshot{c.attachments[0].welcome, welcome.Participants, check})
+	}
+	if audit := r.audit.Audit; audit.Instance == log.instance {
+		snapshots[audit.Sequence] = append(snapshots[audit.Sequence], snapshot{r.audit, audit.Participants, r.selectDurabilityCheck(0)})
+	}
+	return snapshots
+}
+
+// checkSnapshot compares a snapshot with the state that the events up to its sequence produce.
+func (r *room) checkSnapshot(snapshot snapshot, expected roster) {
+	actual := newRoster(snapshot.participants)
+	r.countCase(snapshot.check)
+	if len(actual) != len(snapshot.participants) {
+		r.reportViolation(checkNoDuplicate, nil, evidence{snapshot.record},
+			"a roster has %d sessions for %d identities", len(snapshot.participants), len(actual))
+	}
+	hasResumed := func(c *client) bool {
+		return c != nil && len(c.attachments) > 1 && c.attachments[1].attached.Time <= snapshot.record.Time
+	}
+	for _, participant := range expected {
+		if hasResumed(r.findClient(participant)) {
+			r.countCase(checkStateKept)
+		}
+	}
+	identity, found := expected.findDifference(actual)
+	if !found {
+		return
+	}
+	check, c := snapshot.check, r.findClient(expected[identity])
+	if hasResumed(c) && !hasSameMedia(expected[identity], actual[identity]) {
+		check = checkStateKept
+	}
+	r.reportViolation(check, c, evidence{snapshot.record}, "the cluster's %s", describeDifference(identity, actual, expected))
+}
+
+func describeDifference(identity string, actual, expected roster) string {
+	return fmt.Sprintf("roster has %q as %s, but the events give %s", identity, formatJSON(actual[identity]), formatJSON(expected[identity]))
+}
+
+// quietView is something that a client held in the quiet period. Events may still arrive then, so it
+// must agree with the state at any one sequence from first to last.
+type quietView struct {
+	client      *client
+	record      *history.Record
+	first, last uint64
+	// describeMismatch returns "" if the view agrees with the state.
+	describeMismatch func(roster) string
+
+	matched  bool
+	mismatch string
+}
+
+// listQuietViews returns the roster and the negotiated tracks of each live client. checkSession
+// reports a client that was disconnected for the whole quiet period, and checkSnapshot the observer.
+func (r *room) listQuietViews(log *eventLog) []*quietView {
+	var committed uint64
+	for _, c := range log.clients {
+		if c.attachments[0].attached.Time <= r.quiet.start {
+			committed = max(committed, c.getAppliedSequence(r.quiet.start))
+		}
+	}
+	var views []*quietView
+	for _, c := range log.clients {
+		if c.Observer || c.roster == nil || c.end < c.roster.Time || c.outages.contains(r.quiet) {
+			continue
+		}
+		first, last := committed, max(committed, c.getAppliedSequence(never))
+		since := r.quiet.end
+		if c.outages.overlaps(r.quiet) {
+			first, since = c.getAppliedSequence(r.quiet.start), r.quiet.start
+		}
+		descriptions := c.signaling.listDescriptions(interval{since, c.end})
+		describeTracks := func(state roster) string { return describeTrackMismatch(descriptions, state.listTracks(c.Identity)) }
+		views = append(views,
+			&quietView{client: c, record: c.roster, first: first, last: last, describeMismatch: c.describeRosterMismatch},
+			&quietView{client: c, record: descriptions[0].record, first: first, last: last, describeMismatch: describeTracks})
+	}
+	return views
+}
+
+func (v *quietView) compareState(sequence uint64, state roster) {
+	if !v.matched && v.first <= sequence && sequence <= v.last {
+		mismatch := v.describeMismatch(state)
+		if v.matched = mismatch == ""; v.matched || v.mismatch == "" {
+			v.mismatch = mismatch
+		}
+	}
+}
+
+func (r *room) checkQuietView(view *quietView) {
+	r.countCase(checkQuiet)
+	if view.mismatch != "" {
+		r.reportViolation(checkQuiet, view.client, evidence{view.record}, "at sequence %d its %s", view.first, view.mismatch)
+	}
+}
+
+func (c *client) describeRosterMismatch(expected roster) string {
+	actual := newRoster(c.roster.Roster)
+	if identity, found := expected.findDifference(actual); found {
+		return describeDifference(identity, actual, expected)
+	}
+	return ""
+}
+
+// describeTrackMismatch returns "" if one of descriptions has exactly the expected tracks.
+func describeTrackMismatch(descriptions []description, expected [sideCount][]string) string {
+	for _, candidate := range descriptions {
+		if slices.EqualFunc(candidate.tracks[:], expected[:], slices.Equal) {
+			return ""
+		}
+	}
+	negotiated, live := slices.Concat(descriptions[0].tracks[:]...), slices.Concat(expected[:]...)
+	return fmt.Sprintf("negotiated media has %d tracks, expected %d: missing %v, unexpected %v",
+		len(negotiated), len(live), subtractIDs(live, negotiated), subtractIDs(negotiated, live))
+}
+
+func subtractIDs(ids, removed []string) []string {
+	return slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return slices.Contains(removed, id) })
+}

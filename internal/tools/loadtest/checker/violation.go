@@ -1,0 +1,161 @@
+package checker
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+)
+
+const (
+	// maxViolations limits the reported violations per check and room.
+	maxViolations = 3
+	// maxTimelineFaults and maxRecordCharacters keep a timeline short.
+	maxTimelineFaults   = 4
+	maxRecordCharacters = 300
+)
+
+type checkID int
+
+const (
+	checkSameSession checkID = iota + 1
+	checkStateKept
+	checkMediaRestored
+	checkNoRejoin
+	checkPresence
+	checkNoGap
+	checkNoDuplicate
+	checkPackets
+	checkAcknowledged
+	checkCrashDurability
+	checkOneOrder
+	checkRealTime
+	checkOneOwner
+	checkFence
+	checkCollision
+	checkTransitions
+	checkOffers
+	checkOutcomes
+	checkQuiet
+	checkExpiry
+)
+
+var checkTitles = [...]string{
+	checkSameSession:     "A resume gets the same session",
+	checkStateKept:       "A resume keeps tracks and subscriptions",
+	checkMediaRestored:   "Media delivers again after a fault",
+	checkNoRejoin:        "Nobody sees a resumed session leave or rejoin",
+	checkPresence:        "Others see reconnecting, then see it cleared",
+	checkNoGap:           "Events have no gap",
+	checkNoDuplicate:     "No event, request or session is duplicated",
+	checkPackets:         "Packets are delivered once and intact",
+	checkAcknowledged:    "Acknowledged changes are in the final order",
+	checkCrashDurability: "Acknowledged changes survive a crash",
+	checkOneOrder:        "Everyone sees the same events",
+	checkRealTime:        "The order respects real time",
+	checkOneOwner:        "Each epoch has one owner",
+	checkFence:           "A stale owner acknowledges nothing",
+	checkCollision:       "Collisions settle within 5 s",
+	checkTransitions:     "Signaling transitions are legal",
+	checkOffers:          "No offer is lost",
+	checkOutcomes:        "Every join and change has a true outcome",
+	checkQuiet:           "Everyone agrees when quiet",
+	checkExpiry:          "An absent session expires once, on time",
+}
+
+// evidence lists the records that show a violation. Nil elements are ignored.
+type evidence []*history.Record
+
+func (r *room) countCase(check checkID) {
+	r.result.Checks[check-1].CaseCount++
+}
+
+// reportViolation records a failure of check. participant is nil if it concerns the whole room.
+func (r *room) reportViolation(check checkID, participant *client, records evidence, format string, args ...any) {
+	result := &r.result.Checks[check-1]
+	if result.ViolationCount++; result.ViolationCount > maxViolations {
+		return
+	}
+	for i, arg := range args {
+		if duration, ok := arg.(time.Duration); ok {
+			args[i] = duration.Round(time.Millisecond)
+		}
+	}
+	violation := Violation{Check: int(check), Room: r.name, Detail: fmt.Sprintf(format, args...), Timeline: r.formatTimeline(participant, records)}
+	if participant != nil {
+		violation.Participant = participant.Identity
+	}
+	r.result.Violations = append(r.result.Violations, violation)
+}
+
+type timelineEntry struct {
+	time history.Time
+	text string
+}
+
+// formatTimeline lists records and the last faults of the cluster or of participant before them.
+func (r *room) formatTimeline(participant *client, records evidence) []string {
+	var entries []timelineEntry
+	var latest history.Time
+	for i, record := range records {
+		if record != nil && !slices.Contains(records[:i], record) {
+			entry := r.describeRecord(record)
+			entries, latest = append(entries, entry), max(latest, entry.time)
+		}
+	}
+	var faults []timelineEntry
+	for _, fault := range r.faults {
+		target := fault.Node + fault.StoreMember
+		if participant != nil && fault.Client == participant.number {
+			target = participant.Identity
+		}
+		if target != "" && fault.Start <= latest {
+			faults = append(faults, timelineEntry{fault.Start, fmt.Sprintf("fault %s of %s until %.3fs", fault.Action, target, fault.End.Seconds())})
+		}
+	}
+	entries = append(entries, faults[max(0, len(faults)-maxTimelineFaults):]...)
+	slices.SortStableFunc(entries, func(a, b timelineEntry) int { return cmp.Compare(a.time, b.time) })
+	lines := make([]string, len(entries))
+	for i, entry := range entries {
+		lines[i] = fmt.Sprintf("%8.3fs %s", entry.time.Seconds(), entry.text)
+	}
+	return lines
+}
+
+func (r *room) describeRecord(record *history.Record) timelineEntry {
+	author := "store"
+	if record.Client > 0 {
+		author = r.clients[record.Client-1].Identity
+	}
+	// The outer fields hide those of the record that the line already shows.
+	content := formatJSON(struct {
+		*history.Record
+		Time   int `json:"time,omitempty"`
+		Client int `json:"client,omitempty"`
+		Kind   int `json:"kind,omitempty"`
+	}{Record: record})
+	entry := timelineEntry{record.Time, fmt.Sprintf("%s %s %s", author, record.Kind, content)}
+	if record.Packets != nil {
+		entry.time = record.Packets.FirstSent
+	}
+	return entry
+}
+
+func formatJSON(value any) string {
+	data, err := json.Marshal(value)
+	if err != nil {
+		return err.Error()
+	}
+	return fmt.Sprintf("%.*s", maxRecordCharacters, data)
+}
+
+// getTime returns the time of record, or never if it is nil.
+func getTime(record *history.Record) history.Time {
+	if record == nil {
+		return never
+	}
+	return record.Time
+}

@@ -1,0 +1,44 @@
+package participant
+
+import (
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/netem"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
+)
+
+func newLinkProfile(plan scenario.Participant) netem.Profile {
+	network := plan.Group.Network
+	return netem.Profile{
+		RTT: network.RTT, Jitter: network.Jitter, Loss: network.Loss, DownKbps: network.DownKbps,
+		IsRateVariable: plan.IsRateLimited, IsUDPBlocked: network.UDPBlocked,
+	}
+}
+
+// LimitBandwidth limits the rate toward the participant until end is called. It requires Plan.IsRateLimited.
+func (p *Participant) LimitBandwidth(kbps float64) (end func()) {
+	return p.link.LimitDownlink(kbps)
+}
+
+// Disconnect drops all traffic of the participant until end is called. Join must have been called.
+func (p *Participant) Disconnect() (end func()) {
+	endFault := p.record.StartFault(history.DisconnectClients)
+	p.link.Block()
+	return func() {
+		endFault()
+		p.link.Unblock()
+	}
+}
+
+// SwitchNetwork silences the participant's sockets. end gives it a new source address and, with
+// notify, tells the SDK. Join must have been called.
+func (p *Participant) SwitchNetwork(notify, isUDPBlocked bool) (end func()) {
+	endFault := p.record.StartFault(history.SwitchNetwork)
+	p.link.Detach(isUDPBlocked)
+	return func() {
+		endFault()
+		p.link.Attach()
+		if session := p.session.Load(); notify && session != nil {
+			session.NotifyNetworkChange()
+		}
+	}
+}

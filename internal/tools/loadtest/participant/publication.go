@@ -1,0 +1,62 @@
+package participant
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/pion/rtp"
+
+	"github.com/wovenleaf/rsfu/client"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/synthetic"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// publication is a local track and its media source. Participant.mutex guards it.
+type publication struct {
+	track   *client.LocalTrack
+	source  *synthetic.Source
+	isMuted bool
+	cancel  context.CancelFunc
+	pacer   sync.WaitGroup
+}
+
+// addPublication creates a track in its initial mute state. It sends nothing until it is started.
+func (p *Participant) addPublication(kind protocol.TrackKind) *publication {
+	published := &publication{isMuted: p.Plan.IsSilent || kind == protocol.KindAudio && p.Plan.IsAudioMuted}
+	track := client.NewLocalTrack(client.TrackConfig{
+		Kind: kind, Muted: published.isMuted, OnKeyframeRequest: func() { published.source.RequestKeyframe() },
+	})
+	rate := p.Plan.Group.Media.GetRate(kind)
+	published.track = track
+	published.source = synthetic.NewSource(synthetic.Config{
+		TrackID: track.ID(), IsVideo: kind.IsVideo(),
+		Kbps: rate.Kbps, FramesPerSecond: rate.FramesPerSecond, SizeVariation: p.Plan.Group.Media.SizeVariation,
+		Random: rand.New(rand.NewPCG(p.trackRandom.Uint64(), p.trackRandom.Uint64())),
+		Now:    p.environment.Recorder.Now, RecordLag: p.Meter.recordPacingLag,
+		Send: func(packet *rtp.Packet, content history.Packet) bool {
+			p.record.RecordPacketSent(track.ID(), content)
+			return track.WriteRTP(packet) == nil
+		},
+	})
+	p.publications[kind] = published
+	return published
+}
+
+func (p *publication) startUnlessMuted() {
+	if p.isMuted {
+		return
+	}
+	var ctx context.Context
+	ctx, p.cancel = context.WithCancel(context.Background())
+	p.pacer.Go(func() { p.source.Run(ctx) })
+}
+
+// stop returns after the last packet is written.
+func (p *publication) stop() {
+	if p.cancel != nil {
+		p.cancel()
+		p.pacer.Wait()
+	}
+}

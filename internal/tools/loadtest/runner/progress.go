@@ -1,0 +1,75 @@
+package runner
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/wait"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/worker"
+)
+
+// The status interval grows with the duration, so that a long run prints at most maxStatusLines.
+const (
+	minStatusInterval = 2 * time.Second
+	maxStatusLines    = 120
+)
+
+// maxListedNodes is the largest cluster for which a status line has each node's count.
+const maxListedNodes = 10
+
+// progressLog writes whole lines with the elapsed time. It is safe for concurrent use.
+type progressLog struct {
+	logger *log.Logger
+	start  time.Time
+}
+
+func newProgressLog(writer io.Writer) *progressLog {
+	if writer == nil {
+		writer = io.Discard
+	}
+	return &progressLog{logger: log.New(writer, "", 0), start: time.Now()}
+}
+
+func (p *progressLog) printf(format string, args ...any) {
+	p.logger.Printf("%6.1fs  %s", time.Since(p.start).Seconds(), fmt.Sprintf(format, args...))
+}
+
+func (t *timeline) printStatusPeriodically() error {
+	previousCount, previousTime := t.workers.Shared.CountPackets(), time.Now()
+	for wait.For(t.phase, max(minStatusInterval, t.scenario.Duration/maxStatusLines)) {
+		count, now := t.workers.Shared.CountPackets(), time.Now()
+		census, err := t.workers.CountParticipants(t.recovery)
+		if err != nil {
+			return err
+		}
+		t.progress.printf("    %s, %.0f packets/s", t.describeConnections(census), float64(count-previousCount)/now.Sub(previousTime).Seconds())
+		previousCount, previousTime = count, now
+	}
+	return nil
+}
+
+func (r *run) describeConnections(census worker.Census) string {
+	presentCount, connectedCount := 0, 0
+	for node, count := range census.Present {
+		presentCount += count
+		connectedCount += census.Connected[node]
+	}
+	counts := r.cluster.orderByNode(census.Connected)
+	if r.options.Remote != nil {
+		for _, node := range slices.Sorted(maps.Keys(census.Connected)) {
+			if node != "" {
+				counts = append(counts, census.Connected[node])
+			}
+		}
+	}
+	byNode := strings.Trim(fmt.Sprint(counts), "[]")
+	if len(counts) > maxListedNodes {
+		byNode = fmt.Sprintf("%d to %d", slices.Min(counts), slices.Max(counts))
+	}
+	return fmt.Sprintf("%d of %d connected (by node: %s)", connectedCount, presentCount, byNode)
+}

@@ -1,0 +1,151 @@
+package synthetic
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/pion/rtp"
+
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+)
+
+const (
+	maxPayloadBytes = 1200
+	// keyframeFactor is the size of a keyframe in average frames.
+	keyframeFactor = 5
+	opusClockRate  = 48_000
+	vp8ClockRate   = 90_000
+	// maxCatchUp limits the burst after a stall. Frames that are due earlier are skipped.
+	maxCatchUp = 200 * time.Millisecond
+)
+
+// Codec headers.
+var (
+	// opusHeader is the TOC byte of one 20 ms fullband frame (RFC 6716, section 3.1).
+	opusHeader = []byte{0x78}
+	// vp8KeyframeHeader is a payload descriptor with the S bit (RFC 7741, section 4.2), a frame tag
+	// without the P bit, the start code and 640×360 (RFC 6386, section 9.1).
+	vp8KeyframeHeader     = []byte{0x10, 0x10, 0, 0, 0x9d, 0x01, 0x2a, 0x80, 0x02, 0x68, 0x01}
+	vp8InterframeHeader   = []byte{0x10, 0x11, 0, 0}
+	vp8ContinuationHeader = []byte{0x00}
+)
+
+// Config describes one track.
+type Config struct {
+	TrackID         string
+	IsVideo         bool
+	Kbps            float64
+	FramesPerSecond float64
+	// SizeVariation is the fraction of the mean within which frame sizes are uniform.
+	SizeVariation float64
+	// Random is owned by the Source.
+	Random *rand.Rand
+	Now    func() history.Time
+	// Send takes each packet, which is valid only during the call, and reports whether a
+	// transport accepted it.
+	Send func(packet *rtp.Packet, content history.Packet) bool
+	// RecordLag takes the time by which each frame was generated late.
+	RecordLag func(time.Duration)
+}
+
+// Source generates the packets of one track.
+type Source struct {
+	config              Config
+	isKeyframeRequested atomic.Bool
+	// hasStarted is set once a transport has accepted the start of a frame.
+	hasStarted bool
+	nextNumber uint64
+	packet     rtp.Packet
+	buffer     [maxPayloadBytes]byte
+}
+
+// NewSource returns a Source whose packets are numbered from 1.
+func NewSource(config Config) *Source {
+	return &Source{config: config, nextNumber: 1}
+}
+
+// RequestKeyframe makes the next video frame a keyframe. It is safe for concurrent use.
+func (s *Source) RequestKeyframe() {
+	s.isKeyframeRequested.Store(true)
+}
+
+// Run sends frames at a random phase until ctx ends. A later Run continues the numbering.
+func (s *Source) Run(ctx context.Context) {
+	interval := time.Duration(float64(time.Second) / s.config.FramesPerSecond)
+	phase := time.Duration(s.config.Random.Int64N(int64(interval)))
+	due := s.config.Now() + phase
+	timer := time.NewTimer(phase)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+		}
+		now := s.config.Now()
+		s.config.RecordLag(now - due)
+		s.sendFrame(now)
+		due += interval + max(now-due-maxCatchUp, 0).Truncate(interval)
+		timer.Reset(due - s.config.Now())
+	}
+}
+
+func (s *Source) sendFrame(now history.Time) {
+	isKeyframe := s.config.IsVideo && (s.isKeyframeRequested.Swap(false) || !s.hasStarted)
+	frameBytes := s.drawFrameBytes(isKeyframe)
+	packetCount := CountPackets(frameBytes)
+	for index := range packetCount {
+		content := history.Packet{Number: s.nextNumber, Sent: now, Keyframe: isKeyframe, Index: index, Count: packetCount}
+		s.nextNumber++
+		if s.config.Send(s.buildPacket(content, frameBytes/packetCount), content) && index == 0 {
+			s.hasStarted = true
+		}
+	}
+}
+
+// CountPackets returns the number of packets into which a frame is split.
+func CountPackets(frameBytes int) int {
+	return max((frameBytes+maxPayloadBytes-1)/maxPayloadBytes, 1)
+}
+
+func (s *Source) drawFrameBytes(isKeyframe bool) int {
+	mean := s.config.Kbps * 1000 / 8 / s.config.FramesPerSecond
+	if isKeyframe {
+		return int(mean * keyframeFactor)
+	}
+	size := int(mean * (1 + s.config.SizeVariation*(2*s.config.Random.Float64()-1)))
+	if !s.config.IsVideo {
+		return min(size, maxPayloadBytes)
+	}
+	return size
+}
+
+// buildPacket enlarges a payload that is too small for its header and trailer.
+func (s *Source) buildPacket(content history.Packet, payloadBytes int) *rtp.Packet {
+	header, clockRate := opusHeader, int64(opusClockRate)
+	if s.config.IsVideo {
+		header, clockRate = selectVP8Header(content), vp8ClockRate
+	}
+	payload := s.buffer[:max(payloadBytes, len(header)+trailerBytes)]
+	copy(payload, header)
+	writeTrailer(payload, s.config.TrackID, content)
+	s.packet = rtp.Packet{Payload: payload, Header: rtp.Header{
+		Version:        2,
+		Marker:         s.config.IsVideo && content.Index == content.Count-1,
+		SequenceNumber: uint16(content.Number),
+		Timestamp:      uint32(content.Sent.Microseconds() * clockRate / 1e6),
+	}}
+	return &s.packet
+}
+
+func selectVP8Header(content history.Packet) []byte {
+	switch {
+	case content.Index > 0:
+		return vp8ContinuationHeader
+	case content.Keyframe:
+		return vp8KeyframeHeader
+	default:
+		return vp8InterframeHeader
+	}
+}

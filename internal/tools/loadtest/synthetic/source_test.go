@@ -1,0 +1,139 @@
+package synthetic
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/pion/rtp"
+	"github.com/pion/rtp/codecs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+)
+
+const trackID = "track"
+
+// capture records the output of a Source.
+type capture struct {
+	*Source
+	isRefusing bool
+	packets    []*rtp.Packet
+	contents   []history.Packet
+	lags       []time.Duration
+}
+
+func newCapture(config Config) *capture {
+	c, start := &capture{}, time.Now()
+	config.TrackID, config.Random = trackID, rand.New(rand.NewPCG(1, 2))
+	config.Now = func() history.Time { return time.Since(start) }
+	config.RecordLag = func(lag time.Duration) { c.lags = append(c.lags, lag) }
+	config.Send = func(packet *rtp.Packet, content history.Packet) bool {
+		c.packets, c.contents = append(c.packets, packet.Clone()), append(c.contents, content)
+		return !c.isRefusing
+	}
+	c.Source = NewSource(config)
+	return c
+}
+
+func (c *capture) runFor(duration time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), duration)
+	defer cancel()
+	c.Run(ctx)
+}
+
+func TestAudioMatchesRateAndVariation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		audio := newCapture(Config{Kbps: 32, FramesPerSecond: 50, SizeVariation: 0.4})
+		audio.runFor(10 * time.Second)
+		audio.runFor(10 * time.Second)
+
+		require.Len(t, audio.packets, 1000)
+		totalBytes := 0
+		for index, packet := range audio.packets {
+			require.InDelta(t, 80, len(packet.Payload), 32)
+			require.EqualValues(t, index+1, audio.contents[index].Number)
+			totalBytes += len(packet.Payload)
+		}
+		assert.InEpsilon(t, 80_000, totalBytes, 0.03)
+		assert.EqualValues(t, 960, audio.packets[1].Timestamp-audio.packets[0].Timestamp)
+	})
+}
+
+func TestVideoIsValidVP8WithKeyframesOnlyAtStartAndOnRequest(t *testing.T) {
+	video := newCapture(Config{IsVideo: true, Kbps: 150, FramesPerSecond: 15})
+	for frameIndex := range 6 {
+		video.isRefusing = frameIndex == 0
+		if frameIndex == 4 {
+			video.RequestKeyframe()
+		}
+		video.sendFrame(history.Time(frameIndex) * time.Second)
+	}
+
+	var packetCounts []int
+	for index, packet := range video.packets {
+		content, err := ParsePayload(trackID, packet.Payload)
+		require.NoError(t, err)
+		require.Equal(t, video.contents[index], content)
+		assert.Equal(t, content.Index == content.Count-1, packet.Marker)
+		var descriptor codecs.VP8Packet
+		frame, err := descriptor.Unmarshal(packet.Payload)
+		require.NoError(t, err)
+		require.Equal(t, content.Index == 0, descriptor.S == 1)
+		if content.Index == 0 {
+			assert.Equal(t, content.Keyframe, frame[0]&1 == 0)
+			packetCounts = append(packetCounts, content.Count)
+		}
+	}
+	assert.Equal(t, []int{6, 6, 2, 2, 6, 2}, packetCounts)
+}
+
+func TestStalledSourceReportsLagAndLimitsItsBurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		audio := newCapture(Config{Kbps: 32, FramesPerSecond: 50})
+		audio.config.Send = func(_ *rtp.Packet, content history.Packet) bool {
+			if content.Number == 1 {
+				time.Sleep(time.Second)
+			}
+			return true
+		}
+		audio.runFor(2 * time.Second)
+		assert.Equal(t, 980*time.Millisecond, slices.Max(audio.lags))
+		assert.InDelta(t, 60, len(audio.lags), 2)
+	})
+}
+
+func TestParsePayloadRejectsDamageAndOtherTracks(t *testing.T) {
+	audio := newCapture(Config{Kbps: 1, FramesPerSecond: 1000})
+	audio.sendFrame(time.Second)
+	payload := audio.packets[0].Payload
+	_, err := ParsePayload(trackID, payload)
+	require.NoError(t, err)
+
+	_, err = ParsePayload("other", payload)
+	require.ErrorContains(t, err, "another track")
+	for index := range payload {
+		_, err = ParsePayload(trackID, payload[:index])
+		require.Error(t, err)
+		damaged := slices.Clone(payload)
+		damaged[index] ^= 1
+		_, err = ParsePayload(trackID, damaged)
+		require.ErrorContains(t, err, "checksum")
+	}
+}
+
+func BenchmarkGenerateAndVerify(b *testing.B) {
+	video := newCapture(Config{IsVideo: true, Kbps: 75, FramesPerSecond: 15})
+	video.config.Send = func(packet *rtp.Packet, _ history.Packet) bool {
+		_, err := ParsePayload(trackID, packet.Payload)
+		return err == nil
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		video.sendFrame(time.Second)
+	}
+}

@@ -1,0 +1,101 @@
+package worker
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/participant"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/wait"
+)
+
+// The workers share maxConcurrentAudits, which keeps the observers' joins from overloading the cluster.
+const (
+	maxConcurrentAudits          = 16
+	minConcurrentAuditsPerWorker = 2
+)
+
+// timeoutPerAudit extends the common deadline of the observers' joins and leaves.
+const timeoutPerAudit = time.Second
+
+func (s *service) AuditRooms(concurrency int, _ *none) error {
+	s.observers = s.newObservers()
+	sessionContext, cancel := context.WithTimeout(context.Background(), wait.SettleTimeout+timeoutPerAudit*time.Duration(len(s.observers)/concurrency))
+	defer cancel()
+	var source store.Store
+	if len(s.target.StoreEndpoints) > 0 {
+		etcd, err := s.target.openStore(sessionContext)
+		if err != nil {
+			return err
+		}
+		defer etcd.Close()
+		source = etcd
+	}
+
+	audits, ctx := errgroup.WithContext(context.Background())
+	audits.SetLimit(concurrency)
+	for _, observer := range s.observers {
+		audits.Go(func() error { return s.auditRoom(ctx, sessionContext, source, observer) })
+	}
+	return audits.Wait()
+}
+
+// auditRoom does nothing once ctx has ended. sessionContext limits the observer's join and leave, whose
+// failures the history records. The observer leaves, because a run can have far more rooms than the
+// cluster can hold sessions.
+func (s *service) auditRoom(ctx, sessionContext context.Context, source store.Store, observer *participant.Participant) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	_ = observer.Join(sessionContext)
+	observer.RecordRoster()
+	audit, err := readAudit(ctx, source, observer.Plan.Room)
+	if err != nil {
+		return fmt.Errorf("audit room %s: %w", observer.Plan.Room, err)
+	}
+	s.recorder.RecordAudit(observer.Plan.Room, audit)
+	_ = observer.Leave(sessionContext)
+	return nil
+}
+
+// newObservers returns one participant for each room that somebody tried to join.
+func (s *service) newObservers() (observers []*participant.Participant) {
+	isObserved := map[string]bool{}
+	for _, p := range s.participants {
+		if !isObserved[p.Plan.Room] && p.GetStatus().Stage != participant.StageNew {
+			isObserved[p.Plan.Room] = true
+			observers = append(observers, participant.New(scenario.NewObserver(p.Plan.Room), s.environment))
+		}
+	}
+	return observers
+}
+
+// readAudit takes a nil source if the run has no access to the store.
+func readAudit(ctx context.Context, source store.Store, roomName string) (history.Audit, error) {
+	if source == nil {
+		return history.Audit{Skipped: true}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait.SettleTimeout)
+	defer cancel()
+	log, err := source.ReadLog(ctx, roomName)
+	for err != nil && wait.For(ctx, wait.PollInterval) {
+		log, err = source.ReadLog(ctx, roomName)
+	}
+	if err != nil || len(log.Batches) == 0 {
+		return history.Audit{}, err
+	}
+	restored, err := room.Restore(log)
+	if err != nil {
+		return history.Audit{}, err
+	}
+	return history.Audit{
+		Instance: restored.State.Instance, Sequence: restored.State.Sequence,
+		Participants: restored.State.Participants(), Events: restored.Events,
+	}, nil
+}

@@ -1,0 +1,163 @@
+package worker
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/participant"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/wait"
+)
+
+func (s *service) JoinInitialRooms(none, *none) error {
+	joins, joinContext := errgroup.WithContext(context.Background())
+	for _, p := range s.participants {
+		if p.Plan.Group.StartAt != nil {
+			continue
+		}
+		joins.Go(func() error {
+			ctx, cancel := context.WithTimeout(joinContext, p.Plan.Offset+wait.SettleTimeout)
+			defer cancel()
+			if !wait.For(ctx, p.Plan.Offset) {
+				return ctx.Err()
+			}
+			return p.Join(ctx)
+		})
+	}
+	return joins.Wait()
+}
+
+// Period is the planned extent of the measured phase.
+type Period struct {
+	Start    history.Time
+	Duration time.Duration
+}
+
+// measuredPhase is a worker's side of the measured phase.
+type measuredPhase struct {
+	start time.Time
+	// active ends with the phase.
+	active context.Context
+	end    context.CancelFunc
+	tasks  sync.WaitGroup
+
+	mutex       sync.Mutex
+	failedCalls []string
+}
+
+// waitUntil reports whether the phase has reached offset before it ended.
+func (m *measuredPhase) waitUntil(offset time.Duration) bool {
+	return wait.For(m.active, offset-time.Since(m.start))
+}
+
+func (s *service) StartMeasuredPhase(period Period, _ *none) error {
+	phase := &s.phase
+	phase.start = time.Now().Add(period.Start - s.recorder.Now())
+	phase.active, phase.end = context.WithCancel(context.Background())
+	deadline := phase.start.Add(period.Duration + wait.SettleTimeout)
+	for _, p := range s.participants {
+		phase.tasks.Go(func() { phase.driveParticipant(p, deadline) })
+	}
+	return nil
+}
+
+// driveParticipant lets a join or leave continue after the phase, until deadline.
+func (m *measuredPhase) driveParticipant(p *participant.Participant, deadline time.Time) {
+	group := p.Plan.Group
+	if group.StartAt != nil && m.waitUntil(*group.StartAt+p.Plan.Offset) {
+		m.runCall(p.Join, deadline)
+	}
+	if group.PublishAt != nil && m.waitUntil(*group.PublishAt) {
+		p.PublishTracks()
+	}
+	if group.EndAt == nil {
+		p.MakeRandomChanges(m.active)
+		return
+	}
+	presence, cancel := context.WithDeadline(m.active, m.start.Add(*group.EndAt+p.Plan.Offset))
+	defer cancel()
+	p.MakeRandomChanges(presence)
+	if m.active.Err() == nil {
+		m.runCall(p.Leave, deadline)
+	}
+}
+
+// runCall keeps the run going after a failed join or leave, which the checker judges.
+func (m *measuredPhase) runCall(call func(context.Context) error, deadline time.Time) {
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	if err := call(ctx); err != nil {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.failedCalls = append(m.failedCalls, err.Error())
+	}
+}
+
+func (s *service) EndMeasuredPhase(_ none, failedCalls *[]string) error {
+	s.phase.end()
+	s.phase.tasks.Wait()
+	*failedCalls = append(*failedCalls, s.phase.failedCalls...)
+	return nil
+}
+
+// ClientEvent is a client action with its selected participants.
+type ClientEvent struct {
+	scenario.Event
+	// Offsets has each one's start in the measured phase, by its index in Scenario.ExpandParticipants.
+	Offsets map[int]time.Duration
+}
+
+func (s *service) ApplyClientEvent(event ClientEvent, isApplied *bool) error {
+	var tasks sync.WaitGroup
+	var once sync.Once
+	for index, offset := range event.Offsets {
+		if p := s.participants[index]; p != nil {
+			tasks.Go(func() {
+				if s.phase.waitUntil(offset) {
+					once.Do(func() { *isApplied = true })
+					s.phase.applyAction(event.Event, p)
+				}
+			})
+		}
+	}
+	tasks.Wait()
+	return nil
+}
+
+func (m *measuredPhase) applyAction(event scenario.Event, p *participant.Participant) {
+	switch event.Action {
+	case scenario.SwitchNetwork:
+		defer p.SwitchNetwork(event.Notify, *cmp.Or(event.UDPBlocked, &p.Plan.Group.Network.UDPBlocked))()
+		wait.For(m.active, event.Gap)
+	case scenario.DisconnectClients:
+		defer p.Disconnect()()
+		wait.For(m.active, event.For)
+	case scenario.LimitBandwidth:
+		defer p.LimitBandwidth(event.DownKbps)()
+		wait.For(m.active, event.For)
+	case scenario.ChangeBurst:
+		p.ChangeTracks(event.ChangeCount)
+	}
+}
+
+func (s *service) FindUnsettled(since history.Time, reason *string) error {
+	for _, p := range s.participants {
+		if err := p.CheckSettled(since); err != nil {
+			*reason = p.Plan.Identity + ": " + err.Error()
+			break
+		}
+	}
+	return nil
+}
+
+func (s *service) RecordRosters(none, *none) error {
+	for _, p := range s.participants {
+		p.RecordRoster()
+	}
+	return nil
+}

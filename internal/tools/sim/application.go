@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// application is the user of a client: it makes random changes, valid or not.
+type application struct {
+	trackIDs []string
+	// trackKinds has every track that was ever created, by id.
+	trackKinds map[string]protocol.TrackKind
+	leaving    bool
+}
+
+func (c *client) createTrack() protocol.Track {
+	track := protocol.Track{
+		ID:    fmt.Sprintf("track-%d-%d", c.index, len(c.trackKinds)+1),
+		Kind:  drawItem(c.world, c.claims.Grants.Publish),
+		Muted: c.world.random.IntN(4) == 0,
+	}
+	c.trackIDs, c.trackKinds[track.ID] = append(c.trackIDs, track.ID), track.Kind
+	return track
+}
+
+// forgetDeniedTrack gives up a track that the owner refused, which only grants without its kind may cause.
+func (c *client) forgetDeniedTrack(trackID, reason string) {
+	if !slices.ContainsFunc(c.world.moderationCalls, func(call *moderationCall) bool {
+		return call.roomName == c.claims.Room && call.Identity == c.claims.Identity &&
+			call.Action == room.ModerationSetGrants && !slices.Contains(call.Grants.Publish, c.trackKinds[trackID])
+	}) {
+		failf("%s had track %s rejected: %s", c, trackID, reason)
+	}
+	c.forgetTrack(trackID)
+}
+
+func (c *client) forgetTrack(trackID string) {
+	c.trackIDs = slices.DeleteFunc(c.trackIDs, func(id string) bool { return id == trackID })
+}
+
+func (c *client) scheduleChanges() {
+	c.world.schedule(c.world.drawDuration(0, 3*time.Second), func() {
+		if !c.dead && !c.world.quiet {
+			c.makeChanges(1)
+			c.scheduleChanges()
+		}
+	})
+}
+
+func (c *client) makeChanges(count int) {
+	for range count {
+		if !c.leaving {
+			c.step(clientstate.Submit{Request: c.drawRequest()})
+		}
+	}
+}
+
+func (c *client) drawRequest() protocol.Request {
+	w := c.world
+	var roomTracks []protocol.Track
+	for _, participant := range c.machine.Roster().Participants() {
+		roomTracks = append(roomTracks, participant.Tracks...)
+	}
+	switch choice := w.random.IntN(4); {
+	case choice == 0 && len(roomTracks) > 0:
+		action := drawItem(w, []protocol.Action{protocol.ActionSubscribe, protocol.ActionUnsubscribe})
+		return protocol.Request{Action: action, TrackID: drawItem(w, roomTracks).ID}
+	case choice == 1 && len(c.trackIDs) > 0:
+		action := drawItem(w, []protocol.Action{protocol.ActionMute, protocol.ActionUnmute})
+		return protocol.Request{Action: action, TrackID: drawItem(w, c.trackIDs)}
+	case w.random.IntN(4) < len(c.trackIDs):
+		index := w.random.IntN(len(c.trackIDs))
+		request := protocol.Request{Action: protocol.ActionUnpublish, TrackID: c.trackIDs[index]}
+		c.trackIDs = slices.Delete(c.trackIDs, index, index+1)
+		return request
+	default:
+		return protocol.Request{Action: protocol.ActionPublish, Track: new(c.createTrack())}
+	}
+}
+
+func (c *client) leaveRoom() {
+	c.leaving = true
+	c.step(clientstate.Submit{Request: protocol.Request{Action: protocol.ActionLeave}})
+}

@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// client does what package client does for one session.
+type client struct {
+	*process
+	claims     auth.Claims
+	secretHash room.SecretHash
+	index      int
+	machine    *clientstate.Client
+	state      clientstate.State
+	timerAt    time.Duration
+
+	latency     time.Duration
+	outages     faultCount
+	partitions  map[*host]*faultCount
+	connections []*connection // indexed by generation - 1
+	paths       []*mediaPath
+	selection   clientstate.SelectTransports
+
+	application
+	observations
+}
+
+func (w *world) startClient(roomName, identity string) {
+	c := &client{
+		process: newProcess(w), index: len(w.clients), partitions: map[*host]*faultCount{},
+		latency: drawItem(w, []time.Duration{time.Millisecond, 40 * time.Millisecond, 150 * time.Millisecond}),
+		claims: auth.Claims{
+			Room: roomName, Identity: identity, Grants: auth.AllGrants(), ExpiresAt: wallClockStart.Add(w.now + tokenLifetime),
+		},
+		application:  application{trackKinds: map[string]protocol.TrackKind{}},
+		observations: observations{requests: map[uint64]*observedRequest{}},
+	}
+	config := clientstate.Config{
+		Secret: fmt.Sprint("secret-", c.index), Fingerprint: fingerprint, Random: w.forkRandom(),
+		Join: protocol.Join{AutoSubscribe: w.random.IntN(4) > 0}, NoStandby: w.random.IntN(5) == 0,
+	}
+	for range w.random.IntN(3) {
+		config.Join.Tracks = append(config.Join.Tracks, c.createTrack())
+	}
+	for _, host := range w.hosts {
+		config.URLs, c.partitions[host] = append(config.URLs, host.url), new(faultCount)
+	}
+	c.secretHash, c.machine = room.HashSecret(config.Secret), clientstate.New(config)
+	w.clients = append(w.clients, c)
+	c.step()
+	c.scheduleChanges()
+	c.observeReachability()
+}
+
+func (c *client) String() string {
+	return fmt.Sprintf("%s/%s.%d", c.claims.Room, c.claims.Identity, c.index)
+}
+
+func (c *client) canReach(target *host) bool {
+	return c.outages+*c.partitions[target]+target.clientPartitions == 0
+}
+
+// severSockets makes every socket go silent without closing.
+func (c *client) severSockets() {
+	for _, conn := range c.connections {
+		conn.up.severed, conn.down.severed = true, true
+	}
+}
+
+func (c *client) step(inputs ...clientstate.Input) {
+	c.execute(func() {
+		for _, effect := range c.machine.Step(c.readClock(), c.appendPathChanges(inputs)...) {
+			c.world.oracle.checkClientEffect(c, effect)
+			c.executeEffect(effect)
+		}
+		c.scheduleTimer()
+	})
+}
+
+func (c *client) scheduleTimer() {
+	w := c.world
+	at := w.now + time.Duration(float64(c.machine.NextTimeout())/c.clockRate) + time.Microsecond
+	if c.dead || c.timerAt > w.now && c.timerAt <= at {
+		return
+	}
+	c.timerAt = at
+	w.schedule(at-w.now, func() {
+		if c.timerAt == at {
+			c.step()
+		}
+	})
+}
+
+func (c *client) executeEffect(effect clientstate.Effect) {
+	switch effect := effect.(type) {
+	case clientstate.Dial:
+		c.connections = append(c.connections, c.dialHost(effect.Generation, c.world.findHost(effect.URL)))
+	case clientstate.Send:
+		c.connections[effect.Generation-1].sendToServer(effect.Message)
+	case clientstate.Close:
+		c.connections[effect.Generation-1].closeAtClient()
+	case clientstate.ConfigureTransport:
+		c.configurePath(effect)
+	case clientstate.VerifyTransport:
+		if path := c.findPath(c.selection.CurrentID); path != nil {
+			path.connected = false
+		}
+	case clientstate.CloseTransport:
+		c.paths = slices.DeleteFunc(c.paths, func(path *mediaPath) bool { return path.TransportID == effect.TransportID })
+	case clientstate.SelectTransports:
+		c.selection = effect
+	case clientstate.StateChanged:
+		c.world.logf("%s is %s", c, effect.State)
+		c.state = effect.State
+	case clientstate.Ended:
+		c.dead = true
+		reason, isRefusal := errors.AsType[*protocol.Error](effect.Err)
+		if !isRefusal {
+			failf("%s ended with %v", c, effect.Err)
+		}
+		c.world.oracle.checkEndReason(c, reason)
+	}
+}

@@ -1,0 +1,122 @@
+package sim
+
+import (
+	"encoding/json"
+	"regexp"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+const (
+	retransmissionTimeout = 200 * time.Millisecond
+	// clusterLatency is the largest one-way delay inside the data center.
+	clusterLatency = 3 * time.Millisecond
+)
+
+// sdpPattern removes descriptions from a trace.
+var sdpPattern = regexp.MustCompile(`,"sdp":"[^"]*"`)
+
+// pipe is one direction of a TCP connection: what it carries arrives late and in order, and waits
+// while the path is blocked.
+type pipe struct {
+	world      *world
+	maxLatency time.Duration
+	isBlocked  func() bool
+	// severed drops everything, as after a change of address.
+	severed bool
+	queue   []func()
+	// dueCount is how many of the queued deliveries have traveled long enough.
+	dueCount int
+	stalled  bool
+}
+
+func (p *pipe) send(deliver func()) {
+	p.queue = append(p.queue, deliver)
+	p.world.schedule(p.world.drawDuration(p.maxLatency/2, p.maxLatency), func() {
+		if p.dueCount++; !p.stalled {
+			p.flush()
+		}
+	})
+}
+
+func (p *pipe) flush() {
+	if p.stalled = !p.severed && p.isBlocked(); p.stalled {
+		p.world.schedule(retransmissionTimeout, p.flush)
+		return
+	}
+	for ; p.dueCount > 0 && !p.severed; p.dueCount-- {
+		deliver := p.queue[0]
+		p.queue = p.queue[1:]
+		deliver()
+	}
+}
+
+// connection is one WebSocket.
+type connection struct {
+	client     *client
+	generation uint64
+	up, down   pipe
+
+	// The remaining fields are the server's end.
+	node         *node
+	id           owner.ConnectionID
+	room         *runningRoom
+	serverClosed bool
+}
+
+func (c *client) dialHost(generation uint64, target *host) *connection {
+	path := pipe{world: c.world, maxLatency: c.latency, isBlocked: func() bool { return !c.canReach(target) }}
+	conn := &connection{client: c, generation: generation, up: path, down: path}
+	conn.up.send(func() {
+		if conn.node = target.node; conn.node.dead {
+			conn.closeAtServer()
+			return
+		}
+		conn.node.connections = append(conn.node.connections, conn)
+		conn.id = owner.ConnectionID(len(conn.node.connections) - 1)
+		conn.node.execute(func() { conn.deliverToClient(clientstate.Opened{Generation: generation}) })
+	})
+	return conn
+}
+
+func (conn *connection) deliverToClient(input clientstate.Input) {
+	conn.down.send(func() { conn.client.step(input) })
+}
+
+func (conn *connection) sendToServer(message protocol.ClientMessage) {
+	conn.logMessage("client sends", message, message.Ping != nil)
+	conn.up.send(func() { conn.node.execute(func() { conn.node.receiveMessage(conn, message) }) })
+}
+
+func (conn *connection) sendToClient(message protocol.ServerMessage) {
+	if conn.serverClosed {
+		return
+	}
+	conn.logMessage(conn.node.self.Incarnation+" sends", message, message.Heartbeat != nil)
+	conn.client.world.oracle.checkServerMessage(conn, message)
+	conn.deliverToClient(clientstate.Received{Generation: conn.generation, Message: message})
+	if message.IsLast() {
+		conn.closeAtServer()
+	}
+}
+
+func (conn *connection) closeAtServer() {
+	if !conn.serverClosed {
+		conn.serverClosed = true
+		conn.deliverToClient(clientstate.Closed{Generation: conn.generation})
+	}
+}
+
+func (conn *connection) closeAtClient() {
+	conn.up.send(func() { conn.node.execute(func() { conn.node.receiveClose(conn) }) })
+}
+
+func (conn *connection) logMessage(label string, message any, isPeriodic bool) {
+	if w := conn.client.world; w.trace != nil && !isPeriodic {
+		text, _ := json.Marshal(message)
+		w.logf("%s #%d: %s %s", conn.client, conn.generation, label, sdpPattern.ReplaceAll(text, nil))
+	}
+}

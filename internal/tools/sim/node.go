@@ -1,0 +1,218 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"math"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/cluster/storecall"
+	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// nodeCapacity is high enough that no room is refused.
+const nodeCapacity = 1_000_000
+
+// host is a machine on which nodes run, one after another.
+type host struct {
+	world *world
+	name  string
+	url   string
+	node  *node // the latest, which may be dead
+
+	startCount                                                     int
+	storePartitions, peerPartitions, clientPartitions, watchStalls faultCount
+}
+
+func newHost(w *world, index int) *host {
+	name := fmt.Sprint("node-", index)
+	return &host{world: w, name: name, url: "ws://" + name}
+}
+
+func (w *world) findHost(url string) *host {
+	for _, host := range w.hosts {
+		if host.url == url {
+			return host
+		}
+	}
+	panic("unknown URL " + url)
+}
+
+func (h *host) isRunning() bool {
+	return !h.node.dead && h.node.pauses == 0
+}
+
+// node does what package node does for one incarnation.
+type node struct {
+	*process
+	host          *host
+	self          store.Node
+	agent         *cluster.Agent
+	rooms         []*runningRoom
+	standbyTables map[string]table.Table
+	// connections are indexed by their id.
+	connections   []*connection
+	watch         pipe
+	watchRevision int64
+	// firstEpochs has the epoch of each room when the node started.
+	firstEpochs map[string]int64
+
+	operatorDrains faultCount
+	// pendingMoveCount is the number of MoveRoom inputs without a result.
+	pendingMoveCount int
+}
+
+func (h *host) startNode() {
+	w := h.world
+	if h.node != nil && !h.node.dead {
+		return
+	}
+	h.startCount++
+	self := store.Node{Node: protocol.Node{Name: h.name, Incarnation: fmt.Sprint(h.name, ".", h.startCount), URL: h.url}, PeerURL: h.url}
+	n := &node{
+		process: newProcess(w), host: h, self: self, standbyTables: map[string]table.Table{},
+		agent: cluster.New(cluster.Config{Node: self, Capacity: nodeCapacity, Random: w.forkRandom()}),
+	}
+	n.watch = pipe{world: w, maxLatency: clusterLatency, isBlocked: func() bool { return w.store.isUnreachable(n) || h.watchStalls > 0 }}
+	h.node = n
+	w.logf("%s starts", self.Incarnation)
+	records := w.store.ListRecords()
+	n.firstEpochs = map[string]int64{}
+	for _, ownership := range records.Ownerships {
+		n.firstEpochs[ownership.Room] = ownership.Epoch
+	}
+	n.sendWatchUpdate(records)
+	n.startTicker(cluster.TickInterval, func() bool {
+		n.stepAgent()
+		return true
+	})
+}
+
+// exit ends the process, whose sockets the kernel closes, and starts the next one after a while.
+func (n *node) exit() {
+	if n.dead {
+		return
+	}
+	n.world.logf("%s exits", n.self.Incarnation)
+	n.dead, n.watch.severed = true, true
+	for _, conn := range n.connections {
+		conn.closeAtServer()
+	}
+	if n.world.restartsImmediately {
+		n.world.schedule(0, n.host.startNode)
+	} else {
+		n.world.schedule(n.world.drawFaultDuration(), n.host.startNode)
+	}
+}
+
+func (n *node) sendToAgent(input cluster.Input) {
+	n.world.schedule(0, func() { n.execute(func() { n.stepAgent(input) }) })
+}
+
+func (n *node) stepAgent(inputs ...cluster.Input) {
+	for _, effect := range n.agent.Step(n.readClock(), inputs...) {
+		n.execute(func() { n.executeAgentEffect(effect) })
+	}
+	if n.agent.CanExit() {
+		n.execute(func() {
+			n.executeAgentEffect(cluster.RemoveNode{Lapse: store.Lapse{Incarnation: n.self.Incarnation, Revision: math.MaxInt64}})
+			n.exit()
+		})
+	}
+}
+
+func (n *node) executeAgentEffect(effect cluster.Effect) {
+	switch effect := effect.(type) {
+	case cluster.StartRoom:
+		n.startRoom(effect)
+	case cluster.OpenStandbyMedia:
+		n.sendToAgent(cluster.StandbyMediaOpened{Room: effect.Room, Endpoint: mediaEndpoint})
+	case cluster.UpdateStandbyMedia:
+		n.standbyTables[effect.Room] = effect.Table
+	case cluster.CloseStandbyMedia:
+		delete(n.standbyTables, effect.Room)
+	case cluster.SendToRoom:
+		n.findRoom(effect.Room).deliver(effect.Input)
+	case cluster.SendToClient:
+		n.connections[effect.Connection].sendToClient(effect.Message)
+	case cluster.MoveFinished:
+		n.recordMoveResult(effect)
+	case cluster.SendProbe:
+		n.callPeer(effect.Target, effect.Probe, func(outcome cluster.ProbeOutcome) {
+			n.sendToAgent(cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: outcome})
+		})
+	case cluster.SendExchange:
+		n.sendExchange(effect)
+	case cluster.SendExchangeReply:
+		effect.Tag.(func(cluster.ExchangeReply))(effect.Reply)
+	case cluster.SendHandover:
+		n.callPeer(effect.Target, effect.Handover, func(cluster.ProbeOutcome) {})
+	default:
+		n.world.store.call(n, func(target store.Store) func() {
+			result, _ := storecall.Execute(context.Background(), target, effect)
+			return func() {
+				if result != nil {
+					n.stepAgent(result)
+				}
+			}
+		})
+	}
+}
+
+// callPeer delivers input to whatever runs at the address of target, and reports the outcome once.
+func (n *node) callPeer(target store.Node, input cluster.Input, report func(cluster.ProbeOutcome)) {
+	w, targetHost, reported := n.world, n.world.findHost(target.PeerURL), false
+	reportOnce := func(outcome cluster.ProbeOutcome) {
+		if !reported {
+			reported = true
+			report(outcome)
+		}
+	}
+	w.schedule(cluster.ProbeTimeout, func() { reportOnce(cluster.ProbeSilent) })
+	path := pipe{world: w, maxLatency: clusterLatency, isBlocked: func() bool {
+		return targetHost != n.host && n.host.peerPartitions+targetHost.peerPartitions > 0
+	}}
+	path.send(func() {
+		peer := targetHost.node
+		if peer.dead {
+			reportOnce(cluster.ProbeCrashed)
+		}
+		peer.execute(func() {
+			peer.sendToAgent(input)
+			if peer.self != target {
+				reportOnce(cluster.ProbeCrashed)
+			}
+			reportOnce(cluster.ProbeAlive)
+		})
+	})
+}
+
+func (n *node) receiveMessage(conn *connection, message protocol.ClientMessage) {
+	switch {
+	case conn.serverClosed:
+	case conn.room != nil:
+		conn.room.deliver(owner.Receive{Connection: conn.id, Message: message})
+	case message.Withdraw:
+		n.sendToAgent(cluster.Withdraw{Room: conn.client.claims.Room, Connection: conn.id})
+	case message.Hello != nil:
+		attach := owner.Attach{Connection: conn.id, Hello: *message.Hello}
+		if message.Hello.Join != nil {
+			attach.Claims = conn.client.claims
+		}
+		n.sendToAgent(cluster.Route{Room: conn.client.claims.Room, Attach: attach})
+	case message.Ping == nil:
+		failf("%s sent %+v before its welcome", conn.client, message)
+	}
+}
+
+func (n *node) receiveClose(conn *connection) {
+	conn.serverClosed = true
+	if conn.room != nil {
+		conn.room.deliver(owner.Detach{Connection: conn.id})
+	} else {
+		n.sendToAgent(cluster.Disconnect{Room: conn.client.claims.Room, Connection: conn.id})
+	}
+}

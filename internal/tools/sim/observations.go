@@ -1,0 +1,166 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/rtc/negotiation"
+	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+const (
+	collisionTimeout = 5 * time.Second
+	// minOnlineTime is how long a client's network must work for it to count as having been back.
+	minOnlineTime        = 3 * time.Second
+	reachabilityInterval = 100 * time.Millisecond
+)
+
+// observations are what the oracle knows about one client.
+type observations struct {
+	joined    bool
+	endReason protocol.ErrorCode
+	requests  map[uint64]*observedRequest
+
+	presenceEventCount int
+	attachedEpoch      int64
+	appliedSequence    uint64
+	// collidedAt is when a rollback happened whose intent has not been answered since, or 0.
+	collidedAt   time.Duration
+	offerPending bool
+	stableAt     time.Duration
+
+	awayFor, onlineFor, longestAbsence time.Duration
+}
+
+type observedRequest struct {
+	protocol.Request
+	// appliedAtRequest is the last event that the client had applied at requestedAt.
+	appliedAtRequest uint64
+	requestedAt      time.Duration
+	sent             bool
+	epochAtFirstSend int64
+	// sequence is its event in the log, or 0.
+	sequence            uint64
+	rejected, completed bool
+}
+
+// observeReachability measures how long the client is away. The cluster's own downtime does not count.
+func (c *client) observeReachability() {
+	w := c.world
+	anyRunning := slices.ContainsFunc(w.hosts, (*host).isRunning)
+	reachesCluster := slices.ContainsFunc(w.hosts, func(h *host) bool {
+		return h.isRunning() && c.canReach(h) && h.storePartitions == 0
+	})
+	blocked := slices.ContainsFunc(w.hosts, func(h *host) bool { return !c.canReach(h) })
+	peersPartitioned := slices.ContainsFunc(w.hosts, func(h *host) bool { return h.peerPartitions > 0 })
+	switch {
+	case reachesCluster && !c.dead && c.state != clientstate.StateConnected && peersPartitioned:
+		// The client waits at a node that cannot tell the owner. That counts only if it then goes away.
+		c.awayFor += reachabilityInterval
+	case reachesCluster && !c.dead:
+		if c.onlineFor += reachabilityInterval; c.onlineFor >= minOnlineTime {
+			c.awayFor = 0
+		}
+	case anyRunning && (blocked || c.dead):
+		if c.awayFor > 0 {
+			c.awayFor += c.onlineFor
+		}
+		c.awayFor, c.onlineFor = c.awayFor+reachabilityInterval, 0
+		c.longestAbsence = max(c.longestAbsence, c.awayFor)
+	}
+	if c.endReason == "" {
+		w.schedule(reachabilityInterval, c.observeReachability)
+	}
+}
+
+func (o *oracle) checkClientEffect(c *client, effect clientstate.Effect) {
+	history := o.getRoom(c.claims.Room)
+	switch effect := effect.(type) {
+	case clientstate.Attached:
+		if effect.Epoch < c.attachedEpoch || effect.Welcome.SessionID != c.secretHash.DeriveSessionID() {
+			failf("%s, last at epoch %d, accepted %+v", c, c.attachedEpoch, effect)
+		}
+		if c.attachedEpoch == 0 {
+			c.appliedSequence = effect.Welcome.Sequence
+		} else {
+			o.world.counts["resume"]++
+		}
+		c.attachedEpoch, history.seenEpoch = effect.Epoch, max(history.seenEpoch, effect.Epoch)
+	case clientstate.Applied:
+		if c.appliedSequence++; effect.Event.Sequence != c.appliedSequence {
+			failf("%s applied event %d, expected %d", c, effect.Event.Sequence, c.appliedSequence)
+		}
+	case clientstate.Requested:
+		c.requests[effect.Request.ID] = &observedRequest{Request: effect.Request, requestedAt: o.world.now, appliedAtRequest: c.appliedSequence}
+	case clientstate.Send:
+		o.recordSend(c, effect.Message)
+	case clientstate.Completed:
+		request := c.requests[effect.Outcome.RequestID]
+		if request.completed {
+			failf("request %d of %s completed twice", effect.Outcome.RequestID, c)
+		}
+		request.completed = true
+		if err := effect.Outcome.Error; err != nil {
+			o.world.counts["rejected: "+string(err.Code)]++
+			if request.Track != nil && err.Code == protocol.CodePermissionDenied {
+				c.forgetDeniedTrack(request.Track.ID, err.Message)
+			} else if err.Code == protocol.CodeRateLimited {
+				o.checkRateLimited(c, request.ID)
+				c.forgetTrack(request.Track.ID)
+			}
+		}
+	case clientstate.Transitioned:
+		o.checkTransition(c, effect.Transition)
+	case clientstate.CloseTransport:
+		c.collidedAt = 0
+	case clientstate.TrackRejected:
+		c.forgetDeniedTrack(effect.TrackID, effect.Reason)
+	}
+}
+
+func (o *oracle) recordSend(c *client, message protocol.ClientMessage) {
+	var requests []protocol.Request
+	if message.Request != nil {
+		requests = append(requests, *message.Request)
+	} else if message.Hello != nil && message.Hello.Resume != nil {
+		requests = message.Hello.Resume.Requests
+	}
+	if message.Withdraw {
+		o.world.counts["standby resume withdrawn"]++
+	}
+	for _, request := range requests {
+		if observed := c.requests[request.ID]; !observed.sent {
+			observed.sent, observed.epochAtFirstSend = true, o.getRoom(c.claims.Room).seenEpoch
+		}
+	}
+	if c.collidedAt != 0 && c.offerPending && o.world.now-max(c.collidedAt, o.lastFaultEnd) > collisionTimeout {
+		failf("collision of %s at %s has not settled", c, c.collidedAt)
+	}
+}
+
+func (o *oracle) checkTransition(c *client, transition negotiation.Transition) {
+	switch {
+	case transition.Operation == negotiation.Rollback:
+		o.world.counts["rollback"]++
+		c.collidedAt = cmp.Or(c.collidedAt, o.world.now)
+	case !c.offerPending && c.stableAt < o.world.now:
+		// The client has been stable for longer than the one Step between an answer and its next offer.
+		c.collidedAt = 0
+	}
+	c.offerPending, c.stableAt = transition.To == negotiation.HaveLocalOffer, o.world.now
+}
+
+// checkEndReason runs when a client is told that its session is over.
+func (o *oracle) checkEndReason(c *client, reason *protocol.Error) {
+	switch {
+	case reason.Code == c.endReason:
+	case reason.Code == protocol.CodeSessionNotFound && c.endReason != "":
+	case reason.Code == protocol.CodeTokenExpired && !c.joined:
+	case reason.Code == protocol.CodeTokenRevoked && o.world.wasModerated(c.claims.Room, c.claims.Identity, room.ModerationRemove):
+	default:
+		failf("%s was ended with %v, but the log has %q", c, reason, c.endReason)
+	}
+}

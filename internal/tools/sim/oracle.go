@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"context"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// oracle knows what has committed, and checks every commit and every message of a node against it.
+type oracle struct {
+	world        *world
+	rooms        map[string]*roomHistory
+	lastFaultEnd time.Duration
+	// webhooks has what the receiver has processed, by room instance.
+	webhooks map[int64][]owner.Delivery
+}
+
+type roomHistory struct {
+	state  room.State
+	events []protocol.Event // of the current instance, untrimmed
+	// clients has the client of each identity's last join.
+	clients map[string]*client
+	// owners has the incarnation that spoke under each epoch.
+	owners         map[int64]string
+	trackChangedAt map[string]time.Duration
+	// seenEpoch is the highest epoch under which a client has attached.
+	seenEpoch    int64
+	restrictions []restriction
+}
+
+func (o *oracle) getRoom(name string) *roomHistory {
+	if o.rooms[name] == nil {
+		o.rooms[name] = &roomHistory{clients: map[string]*client{}, owners: map[int64]string{}, trackChangedAt: map[string]time.Duration{}}
+	}
+	return o.rooms[name]
+}
+
+func (o *oracle) recordCommit(commit store.Commit) {
+	log, _ := o.world.store.ReadLog(context.Background(), commit.Room)
+	restored, err := room.Restore(log)
+	if err != nil {
+		failf("log of %s does not restore after batch %d: %v", commit.Room, commit.NextIndex, err)
+	}
+	if commit.TrimBelow > 1 {
+		o.world.counts["log trimmed"]++
+	}
+	history := o.getRoom(commit.Room)
+	if restored.State.Instance != history.state.Instance {
+		if len(history.state.Sessions()) > 0 {
+			failf("%s was deleted with live sessions", commit.Room)
+		}
+		history.events, history.restrictions = nil, nil
+	}
+	history.state = restored.State
+	ownership, _ := o.world.store.GetOwnership(context.Background(), commit.Room)
+	for _, event := range restored.Events {
+		if event.Sequence <= uint64(len(history.events)) {
+			continue
+		}
+		if event.Epoch != ownership.Epoch {
+			failf("%s saved %+v while its epoch was %d", commit.Room, event, ownership.Epoch)
+		}
+		history.events = append(history.events, event)
+		o.checkNewEvent(history, event)
+	}
+}
+
+func (o *oracle) checkNewEvent(history *roomHistory, event protocol.Event) {
+	if event.Participant != nil {
+		joiner := o.world.clients[slices.IndexFunc(o.world.clients, func(c *client) bool {
+			return c.secretHash.DeriveSessionID() == event.Participant.SessionID
+		})]
+		if joiner.joined {
+			failf("%s joined twice", joiner)
+		}
+		if event.Type == protocol.EventReplaced {
+			history.clients[event.Identity].endReason = protocol.CodeSessionReplaced
+		}
+		joiner.joined, history.clients[event.Identity] = true, joiner
+		o.adoptStoredGrants(history, joiner, event)
+	}
+	history.trackChangedAt[event.TrackID] = o.world.now
+	c := history.clients[event.Identity]
+	o.updateRestrictions(history, c, event)
+	if event.RequestID != 0 {
+		request := c.requests[event.RequestID]
+		if request.sequence != 0 || request.rejected {
+			failf("request %d of %s took effect after its outcome %+v", event.RequestID, c, *request)
+		}
+		request.sequence = event.Sequence
+	}
+	if event.Type == protocol.EventPresence {
+		if c.presenceEventCount++; o.lastFaultEnd == 0 {
+			failf("%s changed presence without a fault", c)
+		}
+	}
+	if event.Type == protocol.EventLeft {
+		c.endReason = event.Reason
+		o.world.counts["left: "+string(event.Reason)]++
+		wasRequested := event.Reason == protocol.CodeSessionLeft ||
+			event.Reason == protocol.CodeSessionRemoved && o.world.wasModerated(c.claims.Room, event.Identity, room.ModerationRemove) ||
+			event.Reason == protocol.CodeRoomClosed && o.world.wasModerated(c.claims.Room, "", room.ModerationClose)
+		if !wasRequested && c.longestAbsence < resumeWindow {
+			failf("%s was removed (%s) without having been away for %s", c, event.Reason, resumeWindow)
+		}
+	}
+}
+
+// checkServerMessage runs when a node sends message, so everything in it must have committed.
+func (o *oracle) checkServerMessage(conn *connection, message protocol.ServerMessage) {
+	c, history, sender := conn.client, o.getRoom(conn.client.claims.Room), conn.node.self.Incarnation
+	if owner, spoke := history.owners[message.Epoch]; spoke && owner != sender && message.Epoch != 0 {
+		failf("%s and %s both spoke under epoch %d", owner, sender, message.Epoch)
+	}
+	history.owners[message.Epoch] = sender
+	if message.Epoch < history.state.Instance {
+		return // The sender owned an instance that has been deleted.
+	}
+	for _, event := range message.Events {
+		history.checkCommitted(event)
+	}
+	if outcome := message.Outcome; outcome != nil && (outcome.Error == nil || outcome.Error.IsFinal()) {
+		request := c.requests[outcome.RequestID]
+		if outcome.Sequence != request.sequence {
+			failf("%s sent %s the outcome %+v, but the log has sequence %d", sender, c, *outcome, request.sequence)
+		}
+		if message.Epoch < request.epochAtFirstSend {
+			failf("%s answered request %d of %s under epoch %d, although it was first sent after epoch %d began",
+				sender, outcome.RequestID, c, message.Epoch, request.epochAtFirstSend)
+		}
+		request.rejected = outcome.Error != nil
+	}
+}
+
+func (h *roomHistory) checkCommitted(event protocol.Event) {
+	if event.Sequence > uint64(len(h.events)) || !reflect.DeepEqual(event, h.events[event.Sequence-1]) {
+		failf("event %+v is not in the log", event)
+	}
+}

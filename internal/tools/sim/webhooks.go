@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/room/owner"
+)
+
+var errReceiverFailed = errors.New("receiver failed")
+
+// sendWebhook models a receiver that, until the faults end, is slow and sometimes fails before or after it
+// has processed a webhook.
+func (r *runningRoom) sendWebhook(delivery owner.Delivery) {
+	w, maxLatency := r.node.world, 200*time.Millisecond
+	if w.quiet {
+		maxLatency = 20 * time.Millisecond
+	}
+	w.schedule(w.drawDuration(time.Millisecond, maxLatency), func() {
+		var result owner.DeliveryResult
+		if !w.quiet && w.random.IntN(20) == 0 {
+			result.Err = errReceiverFailed
+		}
+		if result.Err == nil || w.random.IntN(2) == 0 {
+			w.oracle.recordWebhook(delivery)
+		}
+		r.node.execute(func() { r.deliver(result) })
+	})
+}
+
+// recordWebhook checks that a webhook is the next one of its room instance, or an identical repetition.
+func (o *oracle) recordWebhook(delivery owner.Delivery) {
+	received := o.webhooks[delivery.RoomInstance]
+	switch count := uint64(len(received)); {
+	case delivery.Number == count+1:
+		o.webhooks[delivery.RoomInstance] = append(received, delivery)
+	case delivery.Number > count:
+		failf("webhook %+v followed number %d", delivery, count)
+	case !reflect.DeepEqual(delivery, received[delivery.Number-1]):
+		failf("webhook %+v was repeated as %+v", received[delivery.Number-1], delivery)
+	default:
+		o.world.counts["webhook repeated"]++
+	}
+}
+
+// findMissingWebhook returns nil once the receiver has every webhook that the room has saved.
+func (o *oracle) findMissingWebhook(roomName string) error {
+	state := o.getRoom(roomName).state
+	if count := len(o.webhooks[state.Instance]); uint64(count) != state.LastWebhook {
+		return fmt.Errorf("receiver has %d of the %d webhooks of %s", count, state.LastWebhook, roomName)
+	}
+	return nil
+}
