@@ -1,8 +1,9 @@
 // Package store defines the cluster's durable, strictly serializable storage: owner records, fenced
 // room logs, leases and node records. Batches and snapshots are opaque bytes here.
 //
-// Every method makes one bounded attempt. An error other than ErrFenced and ErrStoreLost means that
-// the outcome is unknown: the write may have committed, or may still commit later.
+// Every method makes one bounded attempt. ErrFenced, ErrStoreLost and the errors of IsPermanent are
+// final. Any other error means that the outcome is unknown: the write may have committed, or may still
+// commit later.
 package store
 
 import (
@@ -24,20 +25,32 @@ var (
 	// ErrStoreLost means that the store's id changed or its revision went backward. Nothing that
 	// was read from it earlier is valid.
 	ErrStoreLost = errors.New("store was replaced or rolled back")
-	// ErrUnreadableRecord means that a stored record is damaged, or has a format that this release cannot read.
+	// ErrUnreadableRecord means that a stored record is damaged on a majority of the members, or has
+	// a format that this release cannot read.
 	ErrUnreadableRecord = errors.New("unreadable record")
+	// ErrInvalidCommit means that a commit is malformed or too large. It was not saved, and never will be.
+	ErrInvalidCommit = errors.New("invalid commit")
 )
+
+// IsPermanent reports whether err is a defect of one room's data, which a repeated call would meet again.
+func IsPermanent(err error) bool {
+	return errors.Is(err, ErrUnreadableRecord) || errors.Is(err, ErrInvalidCommit)
+}
 
 // Store is implemented by etcdstore and, for simulation, memstore. It is safe for concurrent use.
 type Store interface {
-	// Claim writes the owner record and loads the room in one transaction, if the conditions of
-	// the claim hold.
+	// Claim writes the owner record and loads the room as of that write, if the conditions of the claim
+	// hold. If the log is unreadable, the claim stands: the result has Claimed and Ownership, and the
+	// error is ErrUnreadableRecord.
 	Claim(ctx context.Context, claim Claim) (ClaimResult, error)
 	// Commit appends a batch. Repeating a commit that was saved returns nil and writes nothing, as
 	// long as the batch at that index exists and carries the fence's epoch.
 	Commit(ctx context.Context, commit Commit) error
 	// DeleteRoom deletes the owner record and the log. Repeating it returns ErrFenced.
 	DeleteRoom(ctx context.Context, fence Fence) error
+	// ForceDeleteRoom deletes a room's owner record and log without reading them, which fences its owner.
+	// It is the operator's remedy for an unreadable room, and succeeds if the room does not exist.
+	ForceDeleteRoom(ctx context.Context, room string) error
 	// ReleaseRoom deletes the owner record and keeps the log for the next claim. Repeating it returns ErrFenced.
 	ReleaseRoom(ctx context.Context, release Release) error
 	// GetOwnership reads a room's owner record, linearizably.

@@ -89,7 +89,7 @@ func TestNewerFormatIsAnError(t *testing.T) {
 func TestLargeLog(t *testing.T) {
 	s := startSingleMember(t)
 	fence := storetest.ClaimRoom(t, s, "room", 0)
-	require.ErrorIs(t, s.Commit(t.Context(), store.Commit{Fence: fence, Data: make([]byte, 1600<<10)}), rpctypes.ErrRequestTooLarge)
+	require.ErrorIs(t, s.Commit(t.Context(), store.Commit{Fence: fence, Data: make([]byte, 1600<<10)}), store.ErrInvalidCommit)
 	// The log exceeds gRPC's default limit of 4 MiB for a response.
 	const batchCount = 5
 	for ; fence.NextIndex <= batchCount; fence.NextIndex++ {

@@ -3,9 +3,11 @@ package etcdstore
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
 
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/internal/store/etcdstore/recordpb"
@@ -57,10 +59,7 @@ func decodeClaimResult(room string, keys roomKeys, result outcome) (store.ClaimR
 		return store.ClaimResult{Ownership: ownership}, nil
 	}
 	log, err := decodeLog(keys, logResult.getEntries(0))
-	if err != nil {
-		return store.ClaimResult{}, err
-	}
-	return store.ClaimResult{Claimed: true, Ownership: ownership, Log: log}, nil
+	return store.ClaimResult{Claimed: true, Ownership: ownership, Log: log}, err
 }
 
 // Commit implements store.Store.
@@ -70,6 +69,10 @@ func (s *Store) Commit(ctx context.Context, commit store.Commit) error {
 		return err
 	}
 	result, err := s.committer.commit(ctx, write)
+	if getErrorCode(err) == codes.InvalidArgument {
+		// An external etcd may have lower limits than Commit.Validate.
+		return fmt.Errorf("%w: %w", store.ErrInvalidCommit, err)
+	}
 	if err != nil {
 		return err
 	}
@@ -149,6 +152,32 @@ func requireFence(keys roomKeys, fence store.Fence) []clientv3.Cmp {
 // DeleteRoom implements store.Store.
 func (s *Store) DeleteRoom(ctx context.Context, fence store.Fence) error {
 	return s.deleteOwnership(ctx, fence, clientv3.OpDelete(newRoomKeys(fence.Room).logPrefix, clientv3.WithPrefix()))
+}
+
+// ForceDeleteRoom implements store.Store. The deletion requires that the room has not been claimed or
+// released since the call read the revision, so a late duplicate cannot delete a new room of that name.
+func (s *Store) ForceDeleteRoom(ctx context.Context, room string) error {
+	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
+	defer cancel()
+	keys := newRoomKeys(room)
+	for {
+		current, err := s.executeOperations(ctx, requestTimeout, clientv3.OpGet(keys.owner, clientv3.WithKeysOnly()))
+		if err != nil {
+			return err
+		}
+		conditions := []clientv3.Cmp{requireMissing(keys.owner), requireRevision(keys.logPrefix, "<", current.revision+1).WithPrefix()}
+		if owners := current.getEntries(0); len(owners) > 0 {
+			conditions = []clientv3.Cmp{requireRevision(keys.owner, "=", owners[0].ModRevision)}
+		}
+		result, err := s.execute(ctx, transaction{
+			conditions: conditions,
+			onSuccess:  []clientv3.Op{clientv3.OpDelete(keys.owner), clientv3.OpDelete(keys.logPrefix, clientv3.WithPrefix())},
+			timeout:    bulkTimeout,
+		})
+		if err != nil || result.succeeded {
+			return err
+		}
+	}
 }
 
 // deleteOwnership deletes the owner record and runs logOperation, if fence holds.

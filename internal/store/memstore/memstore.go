@@ -104,6 +104,20 @@ func (s *Store) DeleteRoom(_ context.Context, fence store.Fence) error {
 	return s.deleteOwnership(fence)
 }
 
+// ForceDeleteRoom implements store.Store.
+func (s *Store) ForceDeleteRoom(_ context.Context, room string) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if r, isOwned := s.rooms[room]; isOwned {
+		return s.deleteOwnership(store.Fence{Room: room, Epoch: r.ownership.Epoch, NextIndex: r.nextIndex})
+	}
+	if len(s.copyLog(room).Batches) > 0 {
+		s.revision++
+	}
+	delete(s.released, room)
+	return nil
+}
+
 // ReleaseRoom implements store.Store.
 func (s *Store) ReleaseRoom(_ context.Context, release store.Release) error {
 	s.mutex.Lock()
