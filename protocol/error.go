@@ -52,6 +52,8 @@ const (
 	CodeSessionTooOld   ErrorCode = "session_too_old"
 	CodeSessionRemoved  ErrorCode = "session_removed"
 	CodeRoomClosed      ErrorCode = "room_closed"
+	// CodeLeaveTimeout comes from an SDK whose leave no node confirmed. The session expires instead.
+	CodeLeaveTimeout ErrorCode = "leave_timeout"
 	// CodeBanned also refuses the identity's later joins.
 	CodeBanned ErrorCode = "banned"
 )

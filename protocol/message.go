@@ -69,6 +69,9 @@ type Hello struct {
 	// Generation rises with every connection of a session, from 1. A connection never displaces one
 	// with a higher generation.
 	Generation uint64 `json:"generation"`
+	// PendingGenerations are the client's earlier connections that still wait for a Welcome. The Hello does
+	// not displace one of them, because the client will accept that connection's Welcome.
+	PendingGenerations []uint64 `json:"pending_generations,omitempty"`
 	// Epoch is the highest epoch of the room that the client has seen, in redirects too.
 	Epoch int64 `json:"epoch,omitzero"`
 	// Suspects lists the node incarnations that the client cannot reach or that cannot commit.

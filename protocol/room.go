@@ -109,6 +109,17 @@ const (
 	EventGrantsChanged EventType = "grants_changed"
 )
 
+// IsKnown reports whether this version defines t. A client applies an event of any other type as no change.
+func (t EventType) IsKnown() bool {
+	switch t {
+	case EventJoined, EventReplaced, EventLeft, EventPresence, EventPublished, EventUnpublished, EventMuted, EventUnmuted,
+		EventSubscribed, EventUnsubscribed, EventModeratorMuted, EventGrantsChanged:
+		return true
+	default:
+		return false
+	}
+}
+
 // Event is one committed change with all its consequences: removing a track also removes it from
 // every participant's Exceptions.
 type Event struct {

@@ -88,6 +88,8 @@ export interface Hello {
   store_id?: string;
   secret: string;
   generation: number;
+  /** The earlier connections that still wait for a welcome, which this hello must not displace. */
+  pending_generations?: number[];
   epoch?: number;
   suspects?: string[];
   redirected?: boolean;

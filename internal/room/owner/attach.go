@@ -1,6 +1,8 @@
 package owner
 
 import (
+	"slices"
+
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -28,9 +30,11 @@ func (o *Owner) handleAttach(attach Attach) {
 		o.refuseHello(attach, hash, &ended.Reason)
 	case attach.Hello.Join != nil:
 		o.queue = append(o.queue, command{hash: hash, identity: attach.Claims.Identity, join: &attach, heartbeatAt: o.uptime})
+	case o.write != nil && slices.ContainsFunc(o.write.commands, func(written command) bool { return written.hash == hash }):
+		// The client has canceled its join, and resumes in order to leave.
+		o.sendError(attach.Connection, protocol.Errorf(protocol.CodeRetry, "the commit of the join is unresolved"))
 	default:
-		// This needs no commit: the client was welcomed under this epoch or an earlier one, so its
-		// join is part of the state.
+		// This needs no commit: a join that committed under this epoch or an earlier one is part of the state.
 		o.refuseHello(attach, hash, protocol.Errorf(protocol.CodeSessionNotFound, "room has no session with this secret"))
 	}
 }
@@ -47,6 +51,8 @@ func (o *Owner) checkAttach(session *session, hello protocol.Hello) *protocol.Er
 	switch {
 	case hello.Generation <= session.generation:
 		return protocol.Errorf(protocol.CodeRetry, "generation %d is not above %d", hello.Generation, session.generation)
+	case session.connection != nil && slices.Contains(hello.PendingGenerations, session.generation):
+		return protocol.Errorf(protocol.CodeRetry, "pending generation %d has been welcomed", session.generation)
 	case o.write != nil && o.write.endsSession(session.hash):
 		return protocol.Errorf(protocol.CodeRetry, "a commit that ends the session is unresolved")
 	case hello.Resume != nil && hello.Resume.Sequence > o.state.Sequence:

@@ -25,12 +25,15 @@ type attempt struct {
 	receivedAt time.Duration
 	// replied is set by any message from the node.
 	replied bool
+	// isSweep counts the attempt toward maxSweepAttemptCount.
+	isSweep bool
 
 	// The remaining fields are set with the Hello. negotiator holds the first offer of the
 	// transport that a Welcome may put in use.
 	negotiator *negotiation.Negotiator
 	firstOffer negotiation.Output
 	lastSentID uint64
+	isJoin     bool
 }
 
 func (a *attempt) sentHello() bool {
@@ -44,13 +47,13 @@ func (c *Client) dialNode(url string) (generation uint64) {
 }
 
 // startAttempt uses the standby connection if it leads to url.
-func (c *Client) startAttempt(url string) {
+func (c *Client) startAttempt(url string) *attempt {
 	started := &attempt{url: url, receivedAt: c.uptime}
 	c.attempts = append(c.attempts, started)
 	standby := c.standby
 	if standby == nil || !standby.answered || standby.url != url {
 		started.generation = c.dialNode(url)
-		return
+		return started
 	}
 	// Every resume on this connection has the same offer, because the node may answer one that was withdrawn.
 	if standby.firstOffer == nil {
@@ -59,6 +62,7 @@ func (c *Client) startAttempt(url string) {
 	}
 	started.generation, started.negotiator, started.firstOffer = standby.generation, standby.negotiator, *standby.firstOffer
 	c.sendHello(started)
+	return started
 }
 
 func (c *Client) findAttempt(generation uint64) *attempt {
@@ -127,7 +131,7 @@ func (c *Client) handleOpened(generation uint64) {
 }
 
 func (c *Client) sendHello(opened *attempt) {
-	// One node has at most one Hello, so the client never gets a Welcome that it has superseded.
+	// One URL has at most one Hello. If two URLs lead to one node, Hello.PendingGenerations makes it refuse the second.
 	c.closeAttempts(func(other *attempt) bool { return other != opened && other.url == opened.url })
 	c.emit(Send{Generation: opened.generation, Message: protocol.ClientMessage{Hello: c.buildHello(opened)}})
 }
@@ -141,13 +145,19 @@ func (c *Client) buildHello(opened *attempt) *protocol.Hello {
 	if message := opened.firstOffer.Message; message != nil {
 		hello.Offer = message.Offer
 	}
+	for _, other := range c.attempts {
+		if other.generation < opened.generation {
+			hello.PendingGenerations = append(hello.PendingGenerations, other.generation)
+		}
+	}
 
-	if c.welcome == nil {
-		hello.Join = &c.config.Join
+	if c.welcome != nil {
+		hello.StoreID = c.welcome.StoreID
+	} else if !c.isJoinCanceled() {
+		hello.Join, opened.isJoin, c.hasSentJoin = &c.config.Join, true, true
 		return hello
 	}
-	hello.StoreID = c.welcome.StoreID
-	hello.Resume = &protocol.Resume{Room: c.welcome.Room, Sequence: c.roster.Sequence}
+	hello.Resume = &protocol.Resume{Room: c.getRoomName(), Sequence: c.roster.Sequence}
 	if c.transport != nil {
 		hello.Resume.TransportID = c.transport.id
 	}
@@ -172,6 +182,9 @@ func (c *Client) handleAttemptMessage(attempt *attempt, message protocol.ServerM
 		c.postponeSearch()
 	case message.Welcome != nil, message.Error != nil:
 		c.failAttempt(attempt)
+	case message.Heartbeat != nil && c.search == nil:
+		// The Hello outlived its search in case it had reached the owner, but another node holds it.
+		c.closeAttempt(attempt)
 	}
 }
 
@@ -190,6 +203,8 @@ func (c *Client) acceptWelcome(welcomed *attempt, epoch int64, welcome protocol.
 	c.attempts, c.search = nil, nil
 	if c.welcome == nil {
 		c.roster = room.NewRoster(welcome.Sequence, welcome.Participants)
+	}
+	if c.welcome == nil && !c.isJoinCanceled() {
 		c.reportModeratedJoin()
 	}
 	c.welcome, c.epoch = &welcome, epoch

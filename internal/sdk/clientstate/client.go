@@ -22,11 +22,6 @@ const (
 	reconnectingTimeout = time.Second
 	// abandonTimeout closes a silent connection. The owner has closed its end long before.
 	abandonTimeout = 10 * time.Second
-	// otherStoreTimeout is the default resume window.
-	otherStoreTimeout = 30 * time.Second
-	// otherClusterTimeout ends the sessions of a cluster that was replaced, with its key. It exceeds any outage
-	// for which a user waits.
-	otherClusterTimeout = time.Hour
 	// searchTickInterval is the resolution of the timers of a search.
 	searchTickInterval = 50 * time.Millisecond
 )
@@ -71,13 +66,18 @@ type Client struct {
 	roster  room.Roster
 	// epoch is the highest that the client has seen.
 	epoch int64
-	// otherStoreSince, if not 0, is the time since which only nodes of other stores have replied.
-	otherStoreSince time.Duration
+	// refusedSince has the time of the first refusal with each code of refusalTimeouts, since the last ordinary message.
+	refusedSince map[protocol.ErrorCode]time.Duration
+	// hasSentJoin tells that the cluster may have the session, even without a welcome.
+	hasSentJoin bool
+	leave       *leave
 
 	lastGeneration uint64
 	primary        *primaryConnection
 	attempts       []*attempt
 	search         *search
+	// probeStartedAt is the time of the last NetworkChanged at which the owner was responsive, or nil.
+	probeStartedAt *time.Duration
 
 	lastRequestID uint64
 	pending       []pendingRequest // in id order
@@ -93,7 +93,7 @@ type Client struct {
 
 // New returns a client that starts joining at its first Step.
 func New(config Config) *Client {
-	return &Client{config: config, state: StateConnecting}
+	return &Client{config: config, state: StateConnecting, refusedSince: map[protocol.ErrorCode]time.Duration{}}
 }
 
 // Step handles inputs in order, and then whatever is due at the time now. After the effect Ended it
@@ -108,6 +108,9 @@ func (c *Client) Step(now time.Time, inputs ...Input) []Effect {
 		if c.state != StateEnded {
 			input.applyTo(c)
 		}
+	}
+	if c.state != StateEnded {
+		c.advanceLeave()
 	}
 	if c.state != StateEnded {
 		c.advancePrimary()
@@ -138,25 +141,21 @@ func (c *Client) publishState() {
 	state := c.state
 	if c.primary != nil && c.uptime-c.primary.receivedAt < reconnectingTimeout && c.isMediaReady() {
 		state = StateConnected
-	} else if state == StateConnected && !c.isMovingAsPlanned() {
+	} else if state == StateConnected && !c.isMovingAsPlanned() && !c.isProbeRecent() {
 		state = StateReconnecting
 	}
-	if state != c.state {
+	if state != c.state && !c.isJoinCanceled() {
 		c.state = state
 		c.emit(StateChanged{State: state})
 	}
 }
 
-func (c *Client) closeConnections() {
+func (c *Client) endSession(err error) {
 	c.closePrimary()
 	c.closeAttempts(func(*attempt) bool { return true })
 	c.closeStandby()
 	c.closePreviousTransport()
 	c.search = nil
-}
-
-func (c *Client) endSession(err error) {
-	c.closeConnections()
 	c.closeTransport()
 	c.state = StateEnded
 	c.emit(Ended{Err: err})

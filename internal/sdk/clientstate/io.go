@@ -30,7 +30,7 @@ type Submit struct {
 	Tag     any
 }
 
-// NetworkChanged reports that the device has a new address, so that its sockets are useless.
+// NetworkChanged is a hint that the device may have a new address, at which its sockets do not work.
 type NetworkChanged struct{}
 
 // PathState tells whether a transport carries packets.
@@ -93,7 +93,7 @@ type StopReceiving struct {
 	TrackID     string
 }
 
-// RebindTransport moves the current transport to a new socket.
+// RebindTransport moves the selected transports to new sockets.
 type RebindTransport struct{}
 
 // VerifyTransport needs a PathChanged once the current transport is seen to work, from a new socket

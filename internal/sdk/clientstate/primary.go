@@ -1,7 +1,6 @@
 package clientstate
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -15,6 +14,8 @@ type primaryConnection struct {
 	epoch                  int64
 	degraded               bool
 	receivedAt, nextPingAt time.Duration
+	// predatesProbe is set by a NetworkChanged.
+	predatesProbe bool
 	// reported is the last ping, without its sequence.
 	reported protocol.Ping
 	// lastSentID is the last request sent on this connection.
@@ -26,38 +27,23 @@ type primaryConnection struct {
 func (c *Client) handleReceived(received Received) {
 	c.emit(received)
 	attempt, message := c.findAttempt(received.Generation), received.Message
+	if !isWrongClusterRefusal(message) {
+		clear(c.refusedSince)
+	}
 	switch {
-	case c.detectStoreLoss(message):
-		c.endSession(protocol.Errorf(protocol.CodeStoreLost, "only nodes of another store have replied for %.0f s", (c.uptime - c.otherStoreSince).Seconds()))
 	case attempt == nil && c.isStandby(received.Generation):
 		c.handleStandbyMessage(message)
 	case attempt == nil && !c.isPrimary(received.Generation):
-	case attempt != nil && c.deferTokenRefusal(attempt.url, message.Error):
-		c.failAttempt(attempt)
+		// The client has closed this connection.
+	case attempt != nil && isWrongClusterRefusal(message):
+		c.handleRefusal(attempt, message.Error)
 	case message.Error != nil && message.Error.IsFinal():
-		c.endSession(message.Error)
+		c.handleFinalError(message.Error)
 	case attempt != nil:
 		c.handleAttemptMessage(attempt, message)
 	default:
 		c.handlePrimaryMessage(message)
 	}
-}
-
-// detectStoreLoss takes every received message. One node of another store proves nothing, because another
-// cluster may have reused an address.
-func (c *Client) detectStoreLoss(message protocol.ServerMessage) (isLost bool) {
-	var timeout time.Duration
-	switch {
-	case message.Error != nil && message.Error.Code == protocol.CodeOtherStore:
-		timeout = otherStoreTimeout
-	case message.Error != nil && message.Error.Code == protocol.CodeOtherCluster:
-		timeout = otherClusterTimeout
-	default:
-		c.otherStoreSince = 0
-		return false
-	}
-	c.otherStoreSince = cmp.Or(c.otherStoreSince, c.uptime)
-	return c.uptime-c.otherStoreSince >= timeout
 }
 
 func (c *Client) handleClosed(generation uint64) {
@@ -90,7 +76,7 @@ func (c *Client) handlePrimaryMessage(message protocol.ServerMessage) {
 	}
 	c.primary.receivedAt = c.uptime
 	switch {
-	case message.Events != nil:
+	case message.Events != nil && !c.isJoinCanceled(): // A canceled join may have no roster.
 		c.applyEvents(message.Events)
 	case message.Outcome != nil:
 		c.handleOutcome(*message.Outcome)
@@ -117,7 +103,9 @@ func (c *Client) applyEvents(events []protocol.Event) {
 		}
 		var err error
 		before := c.roster
-		if c.roster, err = before.Apply(event); err != nil {
+		if !event.Type.IsKnown() && event.Sequence == before.Sequence+1 {
+			c.roster.Sequence = event.Sequence
+		} else if c.roster, err = before.Apply(event); err != nil {
 			c.endSession(fmt.Errorf("node %s broke the protocol: %w", c.welcome.Node.Name, err))
 			return
 		}

@@ -24,6 +24,9 @@ func (c *Client) handleSubmit(submit Submit) {
 	}
 	c.pending = append(c.pending, pendingRequest{Request: submit.Request, tag: submit.Tag})
 	c.emit(Requested{Request: submit.Request})
+	if submit.Request.Action == protocol.ActionLeave {
+		c.startLeave()
+	}
 }
 
 // getSendableRequests returns the pending requests whose outcomes the owner will still have if they
@@ -68,6 +71,9 @@ func (c *Client) handleOutcome(outcome protocol.Outcome) {
 
 // listIntendedTracks returns the tracks that the session will have if its sendable requests succeed.
 func (c *Client) listIntendedTracks() []protocol.Track {
+	if c.isJoinCanceled() {
+		return nil
+	}
 	if c.welcome == nil {
 		return c.config.Join.Tracks
 	}

@@ -1,7 +1,6 @@
 package clientstate
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -16,16 +15,11 @@ const (
 	// redialInterval separates the dials of one node. They overlap, so that a slow handshake can
 	// finish and yet a network that has just come back is noticed at once.
 	redialInterval = 500 * time.Millisecond
-	// likelyTargetCount covers the owner, its fallbacks and a seed. The other targets are dialed only in their
-	// waves, so that a long seed list does not multiply the traffic on a congested network.
-	likelyTargetCount = 6
 	// firstRetryDelay doubles with each failure of a node, up to redialInterval.
 	firstRetryDelay = 50 * time.Millisecond
 	// capacityRetryDelay, plus up to twice as much, follows protocol.CodeNoCapacity. Refused joins would
 	// otherwise take the processors from the rooms that a full cluster has.
 	capacityRetryDelay = 1500 * time.Millisecond
-	// tokenRefusalTimeout is how long a join waits for other nodes while every reply refuses its token.
-	tokenRefusalTimeout = otherStoreTimeout
 )
 
 // search looks for the room's owner while the client has none that responds and that can commit.
@@ -33,8 +27,6 @@ type search struct {
 	targets []*target
 	// suspects are the incarnations that failed the client, oldest first.
 	suspects []string
-	// tokenRefusalDeadline is 0 unless the last reply refused the token.
-	tokenRefusalDeadline time.Duration
 	// hasHelloExpired selects maxHelloTimeout.
 	hasHelloExpired bool
 }
@@ -46,8 +38,8 @@ type target struct {
 	retryDelay   time.Duration
 	dialed       bool
 	refusedToken bool
-	// waveInterval replaces redialInterval and retryDelay for an unlikely target that no redirect has named.
-	waveInterval time.Duration
+	// sweepInterval replaces redialInterval and retryDelay for an unlikely target that no redirect has named.
+	sweepInterval time.Duration
 	// incarnation and redirectedAt are set when a redirect names the target.
 	incarnation  string
 	redirectedAt time.Duration
@@ -71,10 +63,7 @@ func (c *Client) startSearch(firstURLs ...string) {
 	for index, url := range otherURLs {
 		c.search.addTarget(url, c.uptime+time.Duration(1+index/raceWidth)*raceDelay)
 	}
-	targets := c.search.targets
-	for _, target := range targets[min(likelyTargetCount, len(targets)):] {
-		target.waveInterval = time.Duration(len(targets)/raceWidth) * raceDelay
-	}
+	c.scheduleSweep()
 }
 
 func (s *search) findTarget(url string) *target {
@@ -103,7 +92,7 @@ func (s *search) addSuspect(incarnation string) {
 }
 
 func (c *Client) advanceSearch() {
-	if c.isOwnerResponsive() && !c.primary.degraded {
+	if c.isOwnerResponsive() && !c.primary.degraded && !c.isProbing() {
 		c.cancelSearch()
 		c.expireAttempts()
 		return
@@ -121,28 +110,46 @@ func (c *Client) advanceSearch() {
 		c.startSearch(c.welcome.Node.URL)
 	}
 	c.expireAttempts()
+	if !c.isCanceledJoinPending() {
+		c.dialDueTargets()
+	}
+}
+
+func (c *Client) dialDueTargets() {
 	for _, target := range c.search.targets {
-		if c.hasHelloAt(target.url) || c.isOwnerResponsive() && target.url == c.welcome.Node.URL {
+		if c.hasHelloAt(target.url) || c.isOwnerResponsive() && !c.isProbing() && target.url == c.welcome.Node.URL {
 			continue
 		}
 		if c.uptime-target.redirectedAt >= silenceTimeout {
 			c.search.addSuspect(target.incarnation)
 		}
-		if c.uptime >= target.nextDialAt {
-			target.dialed, target.nextDialAt = true, c.uptime+max(redialInterval, target.waveInterval)
+		if c.uptime < target.nextDialAt {
+			continue
+		}
+		target.dialed, target.nextDialAt = true, c.uptime+max(redialInterval, target.sweepInterval)
+		if target.sweepInterval == 0 {
 			c.startAttempt(target.url)
+		} else {
+			c.startSweepAttempt(target.url)
 		}
 	}
 }
 
-// cancelSearch withdraws the Hellos at other nodes. One that was sent to the owner may have
+// cancelSearch withdraws the Hellos at other nodes. One that may have reached the owner may have
 // displaced the primary connection already, so it runs to its end.
 func (c *Client) cancelSearch() {
 	if c.search != nil {
 		c.search = nil
 		c.withdrawFromStandby(func(*attempt) bool { return true })
-		c.closeAttempts(func(attempt *attempt) bool { return !attempt.sentHello() || attempt.url != c.welcome.Node.URL })
+		c.closeAttempts(func(attempt *attempt) bool {
+			return !attempt.sentHello() || attempt.replied || c.isOtherNode(attempt.url)
+		})
 	}
+}
+
+// isOtherNode reports whether url is known not to lead to the owner. A seed may be a load balancer.
+func (c *Client) isOtherNode(url string) bool {
+	return slices.Contains(c.welcome.FallbackURLs, url) || c.welcome.Standby != nil && c.welcome.Standby.URL == url
 }
 
 func (c *Client) followRedirect(redirect protocol.Redirect) {
@@ -154,7 +161,7 @@ func (c *Client) followRedirect(redirect protocol.Redirect) {
 	// A repeated redirect keeps the schedule, so that nodes with outdated caches cause no tight loop.
 	if target := c.search.addTarget(redirect.Node.URL, c.uptime); hasNewEpoch || target.incarnation != redirect.Node.Incarnation {
 		target.incarnation, target.redirectedAt, target.nextDialAt = redirect.Node.Incarnation, c.uptime, c.uptime
-		target.waveInterval = 0
+		target.sweepInterval = 0
 	}
 }
 
@@ -163,7 +170,7 @@ func (c *Client) recordFailure(url string) {
 	if c.search == nil {
 		return
 	}
-	if target := c.search.findTarget(url); target != nil && target.waveInterval == 0 {
+	if target := c.search.findTarget(url); target != nil && target.sweepInterval == 0 {
 		c.search.addSuspect(target.incarnation)
 		jitter := time.Duration(c.config.Random.Int64N(int64(target.retryDelay / 2)))
 		target.nextDialAt, target.retryDelay = c.uptime+target.retryDelay+jitter, min(2*target.retryDelay, redialInterval)
@@ -174,22 +181,6 @@ func (c *Client) recordFailure(url string) {
 	}
 }
 
-// deferTokenRefusal takes the error, or nil, of every reply to a Hello. It reports whether that refuses a token
-// which another node may accept: this one may belong to another cluster, or lack a new key.
-func (c *Client) deferTokenRefusal(url string, err *protocol.Error) (isDeferred bool) {
-	s := c.search
-	switch {
-	case s == nil:
-		return false
-	case err == nil || err.Code != protocol.CodeInvalidToken:
-		s.tokenRefusalDeadline = 0
-		return false
-	}
-	s.addTarget(url, c.uptime).refusedToken = true
-	s.tokenRefusalDeadline = cmp.Or(s.tokenRefusalDeadline, c.uptime+tokenRefusalTimeout)
-	return c.uptime < s.tokenRefusalDeadline && slices.ContainsFunc(s.targets, func(other *target) bool { return !other.refusedToken })
-}
-
 // postponeSearch starts again with one node, after capacityRetryDelay.
 func (c *Client) postponeSearch() {
 	c.closeAttempts(func(*attempt) bool { return true })
@@ -198,9 +189,4 @@ func (c *Client) postponeSearch() {
 	for _, target := range c.search.targets {
 		target.nextDialAt += delay
 	}
-}
-
-func (c *Client) handleNetworkChanged() {
-	c.closeConnections()
-	c.emit(RebindTransport{})
 }

@@ -108,7 +108,6 @@ func (c *Client) handleStandbyMessage(message protocol.ServerMessage) {
 	standby := c.standby
 	c.observeEpoch(message.Epoch)
 	switch {
-	case message.Heartbeat != nil:
 	case message.Promotion:
 		standby.promoted = true
 	case message.StandbyAnswer != nil && standby.negotiator != nil && !standby.answered:
@@ -119,7 +118,7 @@ func (c *Client) handleStandbyMessage(message protocol.ServerMessage) {
 		standby.negotiator.Reset()
 		standby.answered = true
 		c.configureTransport(standby.generation, standby.negotiator, protocol.Node{URL: standby.url})
-	default:
+	case message.IsLast(), message.Welcome != nil, message.StandbyAnswer != nil:
 		// An error, or the reply to a resume that was withdrawn.
 		c.closeStandby()
 	}

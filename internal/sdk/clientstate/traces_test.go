@@ -23,7 +23,7 @@ const traceDirectory = "../../../protocol/testdata/traces"
 type jsonObject = map[string]any
 
 type protocolTrace struct {
-	Continues           string
+	Continues, Token    string
 	IncludesNegotiation bool `json:"includes_negotiation"`
 	Steps               []traceStep
 }
@@ -59,24 +59,30 @@ func TestProtocolTraces(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) { newTraceRunner(t).runTrace(filepath.Base(path)) })
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			newTraceRunner(t, readTrace(t, filepath.Base(path)).Token).runTrace(filepath.Base(path))
+		})
 	}
 }
 
-func newTraceRunner(t *testing.T) *traceRunner {
+func newTraceRunner(t *testing.T, token string) *traceRunner {
 	client := clientstate.New(clientstate.Config{
-		URLs: []string{ownerURL}, Join: protocol.Join{Tracks: []protocol.Track{microphone}},
+		URLs: []string{ownerURL}, Join: protocol.Join{Token: token, Tracks: []protocol.Track{microphone}},
 		Fingerprint: fingerprint, Random: rand.New(&smallValueSource{}),
 	})
 	server := negotiation.New(negotiation.Config{Role: negotiation.Impolite, Fingerprint: fingerprint, Random: rand.New(rand.NewPCG(1, 1))})
 	return &traceRunner{fixture: &fixture{t: t, now: time.Unix(1_800_000_000, 0), client: client}, server: server}
 }
 
-func (r *traceRunner) runTrace(fileName string) {
+func readTrace(t *testing.T, fileName string) (trace protocolTrace) {
 	data, err := os.ReadFile(filepath.Join(traceDirectory, fileName))
-	require.NoError(r.t, err)
-	var trace protocolTrace
-	require.NoError(r.t, json.Unmarshal(data, &trace))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(data, &trace))
+	return trace
+}
+
+func (r *traceRunner) runTrace(fileName string) {
+	trace := readTrace(r.t, fileName)
 	if trace.Continues != "" {
 		r.runTrace(trace.Continues)
 	}

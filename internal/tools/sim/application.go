@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/base64"
 	"fmt"
 	"slices"
 	"time"
@@ -16,6 +17,17 @@ type application struct {
 	// trackKinds has every track that was ever created, by id.
 	trackKinds map[string]protocol.TrackKind
 	leaving    bool
+}
+
+// buildToken returns an unsigned token, from which a client that cancels its join reads roomName.
+func buildToken(roomName string) string {
+	return "." + base64.RawURLEncoding.EncodeToString(fmt.Appendf(nil, `{"room":%q}`, roomName)) + "."
+}
+
+// cancelJoin starts a session of a new identity, which leaves while its join may be pending.
+func (f fault) cancelJoin() {
+	f.startClient(f.client.claims.Room, fmt.Sprint("visitor-", len(f.clients)))
+	f.schedule(f.drawDuration(0, time.Second), f.clients[len(f.clients)-1].leaveRoom)
 }
 
 func (c *client) createTrack() protocol.Track {

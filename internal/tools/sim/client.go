@@ -45,7 +45,7 @@ func (w *world) startClient(roomName, identity string) {
 	}
 	config := clientstate.Config{
 		Secret: fmt.Sprint("secret-", c.index), Fingerprint: fingerprint, Random: w.forkRandom(),
-		Join: protocol.Join{AutoSubscribe: w.random.IntN(4) > 0}, NoStandby: w.random.IntN(5) == 0,
+		Join: protocol.Join{Token: buildToken(roomName), AutoSubscribe: w.random.IntN(4) > 0}, NoStandby: w.random.IntN(5) == 0,
 	}
 	for range w.random.IntN(3) {
 		config.Join.Tracks = append(config.Join.Tracks, c.createTrack())

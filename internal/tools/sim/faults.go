@@ -50,6 +50,8 @@ var faultKinds = []faultKind{
 	{"page reload", fault.reloadClient},
 	{"client vanishes", fault.killClient},
 	{"client leaves", func(f fault) { f.client.leaveRoom() }},
+	{"canceled join", fault.cancelJoin},
+	{"false network hint", func(f fault) { f.client.step(clientstate.NetworkChanged{}) }},
 }
 
 // ListFaultNames returns the keys of Result.Counts that count injected faults.

@@ -1,18 +1,15 @@
 package sim
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/room"
-	"github.com/wovenleaf/rsfu/internal/rtc/negotiation"
 	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
 const (
-	collisionTimeout = 5 * time.Second
 	// minOnlineTime is how long a client's network must work for it to count as having been back.
 	minOnlineTime        = 3 * time.Second
 	reachabilityInterval = 100 * time.Millisecond
@@ -27,10 +24,7 @@ type observations struct {
 	presenceEventCount int
 	attachedEpoch      int64
 	appliedSequence    uint64
-	// collidedAt is when a rollback happened whose intent has not been answered since, or 0.
-	collidedAt   time.Duration
-	offerPending bool
-	stableAt     time.Duration
+	collisionTimer
 
 	awayFor, onlineFor, longestAbsence time.Duration
 }
@@ -78,6 +72,7 @@ func (c *client) observeReachability() {
 
 func (o *oracle) checkClientEffect(c *client, effect clientstate.Effect) {
 	history := o.getRoom(c.claims.Room)
+	c.checkCollision(effect)
 	switch effect := effect.(type) {
 	case clientstate.Attached:
 		if effect.Epoch < c.attachedEpoch || effect.Welcome.SessionID != c.secretHash.DeriveSessionID() {
@@ -112,10 +107,6 @@ func (o *oracle) checkClientEffect(c *client, effect clientstate.Effect) {
 				c.forgetTrack(request.Track.ID)
 			}
 		}
-	case clientstate.Transitioned:
-		o.checkTransition(c, effect.Transition)
-	case clientstate.CloseTransport:
-		c.collidedAt = 0
 	case clientstate.TrackRejected:
 		c.forgetDeniedTrack(effect.TrackID, effect.Reason)
 	}
@@ -136,21 +127,6 @@ func (o *oracle) recordSend(c *client, message protocol.ClientMessage) {
 			observed.sent, observed.epochAtFirstSend = true, o.getRoom(c.claims.Room).seenEpoch
 		}
 	}
-	if c.collidedAt != 0 && c.offerPending && o.world.now-max(c.collidedAt, o.lastFaultEnd) > collisionTimeout {
-		failf("collision of %s at %s has not settled", c, c.collidedAt)
-	}
-}
-
-func (o *oracle) checkTransition(c *client, transition negotiation.Transition) {
-	switch {
-	case transition.Operation == negotiation.Rollback:
-		o.world.counts["rollback"]++
-		c.collidedAt = cmp.Or(c.collidedAt, o.world.now)
-	case !c.offerPending && c.stableAt < o.world.now:
-		// The client has been stable for longer than the one Step between an answer and its next offer.
-		c.collidedAt = 0
-	}
-	c.offerPending, c.stableAt = transition.To == negotiation.HaveLocalOffer, o.world.now
 }
 
 // checkEndReason runs when a client is told that its session is over.
@@ -158,6 +134,8 @@ func (o *oracle) checkEndReason(c *client, reason *protocol.Error) {
 	switch {
 	case reason.Code == c.endReason:
 	case reason.Code == protocol.CodeSessionNotFound && c.endReason != "":
+	case reason.Code == protocol.CodeSessionLeft && c.leaving && c.attachedEpoch == 0 && (!c.joined || c.endReason != ""):
+	case reason.Code == protocol.CodeLeaveTimeout && c.leaving:
 	case reason.Code == protocol.CodeTokenExpired && !c.joined:
 	case reason.Code == protocol.CodeTokenRevoked && o.world.wasModerated(c.claims.Room, c.claims.Identity, room.ModerationRemove):
 	default:

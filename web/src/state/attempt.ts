@@ -2,6 +2,7 @@
 
 import { type Hello, type Offer, PING_INTERVAL_MS, type ServerMessage, type Welcome } from "../protocol.js";
 import type { Client } from "./client.js";
+import { getRoomName, isJoinCanceled } from "./leave.js";
 import { reportModeratedJoin } from "./moderation.js";
 import { closePrimary, observeEpoch } from "./primary.js";
 import { createRoster, listTracks } from "./roster.js";
@@ -23,6 +24,9 @@ export interface Attempt {
   hasSentHello: boolean;
   /** Set by any message from the node. */
   hasReplied: boolean;
+  isJoin?: boolean;
+  /** Counts the attempt toward the limit of a sweep. */
+  isSweep?: boolean;
   /** The last request in the hello. */
   lastSentId: number;
 }
@@ -34,13 +38,14 @@ export function dialNode(client: Client, url: string): number {
 }
 
 /** Uses the standby connection if it leads to `url`. */
-export function startAttempt(client: Client, url: string): void {
+export function startAttempt(client: Client, url: string): Attempt {
   const standby = client.standby?.isAnswered && client.standby.url === url ? client.standby : undefined;
   const generation = standby?.generation ?? dialNode(client, url);
   const attempt = { generation, url, receivedAt: client.uptime, hasSentHello: false, hasReplied: false, lastSentId: 0 };
   client.attempts.push(attempt);
   // The node has forgotten the standby's SDP. Repeating that offer restores it without an operation in the browser.
   if (standby) sendHello(client, attempt, standby.offer);
+  return attempt;
 }
 
 export function findAttempt(client: Client, generation: number): Attempt | undefined {
@@ -79,11 +84,12 @@ export function expireAttempts(client: Client): void {
 
 /** The hello of a new connection has no offer, so that only the attempt that wins costs an RTCPeerConnection. */
 export function sendHello(client: Client, attempt: Attempt, offer?: Offer): void {
-  // One node has at most one hello, so the client never gets a welcome that it has superseded.
+  // One URL has at most one hello. If two URLs lead to one node, `pending_generations` makes it refuse the second.
   closeAttempts(client, (other) => other !== attempt && other.url === attempt.url);
   const hello = { ...buildHello(client, attempt), offer };
   attempt.receivedAt = client.uptime;
   attempt.hasSentHello = true;
+  if (hello.join) attempt.isJoin = client.hasSentJoin = true;
   attempt.lastSentId = hello.resume?.requests.at(-1)?.id ?? 0;
   client.effects.push({ socket: { type: "send", generation: attempt.generation, message: { hello } } });
 }
@@ -103,19 +109,30 @@ export function handleAttemptMessage(client: Client, attempt: Attempt, message: 
     postponeSearch(client);
   } else if (welcome ?? message.error) {
     failAttempt(client, attempt);
+  } else if (message.heartbeat && !client.search) {
+    // The hello outlived its search in case it had reached the owner, but another node holds it.
+    closeAttempts(client, (other) => other === attempt);
   }
 }
 
 function buildHello(client: Client, { generation, url }: Attempt): Hello {
   const { config, epoch, search, welcome } = client;
   const redirected = search?.targets.get(url)?.incarnation !== undefined;
-  const hello = { secret: config.secret, generation, epoch, suspects: search?.suspects, redirected };
-  if (!welcome) return { ...hello, join: config.join };
+  const pendingGenerations = client.attempts.map((other) => other.generation).filter((other) => other < generation);
+  const hello = {
+    secret: config.secret,
+    generation,
+    pending_generations: pendingGenerations,
+    epoch,
+    suspects: search?.suspects,
+    redirected,
+  };
+  if (!welcome && !isJoinCanceled(client)) return { ...hello, join: config.join };
   const requests = client.requests.listSendable();
   return {
     ...hello,
-    store_id: welcome.store_id,
-    resume: { room: welcome.room, sequence: client.roster.sequence, transport_id: client.transport?.id, requests },
+    store_id: welcome?.store_id,
+    resume: { room: getRoomName(client), sequence: client.roster.sequence, transport_id: client.transport?.id, requests },
   };
 }
 
@@ -132,7 +149,7 @@ function acceptWelcome(client: Client, welcomed: Attempt, epoch: number, welcome
   closeAttempts(client, () => true);
   if (!client.welcome) {
     client.roster = createRoster(welcome.sequence, welcome.participants ?? []);
-    reportModeratedJoin(client, listTracks(client.roster, welcome.identity));
+    if (!isJoinCanceled(client)) reportModeratedJoin(client, listTracks(client.roster, welcome.identity));
   }
   const { generation, lastSentId } = welcomed;
   client.search = undefined;

@@ -10,13 +10,22 @@ import type { ErrorInfo, Join, Welcome } from "../protocol.js";
 import { type Attempt, closeAttempts } from "./attempt.js";
 import { advanceHandover, closePreviousTransport, type Handover, isMovingAsPlanned } from "./handover.js";
 import type { ConnectionState, Effect, Input } from "./io.js";
+import { advanceLeave, isJoinCanceled, type Leave, startLeave } from "./leave.js";
 import { advancePrimary, closePrimary, handleClosed, handleOpened, handleReceived, type PrimaryConnection } from "./primary.js";
+import { handleNetworkChanged, isProbeRecent } from "./probe.js";
 import { RequestQueue } from "./requests.js";
 import { createRoster, type Roster } from "./roster.js";
 import { advanceSearch, type Search } from "./search.js";
 import { advanceStandby, closeStandby, type Standby } from "./standby.js";
 import { MAX_CLOCK_STEP_MS, RECONNECTING_TIMEOUT_MS, SEARCH_TICK_INTERVAL_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
-import { closeTransport, handleNegotiated, handlePathChanged, isMediaReady, type Transport } from "./transport.js";
+import {
+  closeTransport,
+  handleNegotiated,
+  handlePathChanged,
+  isMediaReady,
+  recordStableState,
+  type Transport,
+} from "./transport.js";
 
 export interface ClientConfig {
   /** The seeds: any nodes, or a load balancer. There is at least one. */
@@ -47,8 +56,13 @@ export interface Client {
   primary?: PrimaryConnection;
   attempts: Attempt[];
   search?: Search;
-  /** The time since which only nodes of other stores have replied. */
-  otherStoreSince?: number;
+  /** The time of the last `networkChanged` at which the owner was responsive. */
+  probeStartedAt: number;
+  /** The time of the first wrong-cluster refusal with each code, since the last ordinary message. */
+  readonly refusedSince: Map<string, number>;
+  /** The cluster may have the session, even without a welcome. */
+  hasSentJoin?: boolean;
+  leave?: Leave;
   transport?: Transport;
   standby?: Standby;
   nextStandbyAt: number;
@@ -75,6 +89,8 @@ export function createClient(config: ClientConfig, now: number): Client {
     epoch: 0,
     lastGeneration: 0,
     attempts: [],
+    probeStartedAt: -Infinity,
+    refusedSince: new Map(),
     nextStandbyAt: 0,
   };
 }
@@ -82,10 +98,12 @@ export function createClient(config: ClientConfig, now: number): Client {
 /** Handles `inputs` in order, and then whatever is due at `now`. After the effect `ended` it does nothing. */
 export function stepClient(client: Client, now: number, inputs: readonly Input[]): Effect[] {
   client.uptime += Math.min(now - client.now, MAX_CLOCK_STEP_MS);
+  if (now > client.now) recordStableState(client);
   client.now = now;
   for (const input of inputs) {
     if (client.state !== "ended") handleInput(client, input);
   }
+  if (client.state !== "ended") advanceLeave(client);
   if (client.state !== "ended") {
     advancePrimary(client);
     advanceSearch(client);
@@ -97,13 +115,17 @@ export function stepClient(client: Client, now: number, inputs: readonly Input[]
 }
 
 /** Returns how long the driver may wait for an input before the next step. */
-export function getNextTimeout({ primary, search, uptime }: Client): number {
-  if (!primary || search) return SEARCH_TICK_INTERVAL_MS;
+export function getNextTimeout({ primary, search, transport, uptime }: Client): number {
+  if (!primary || search || transport?.isIntentHeld) return SEARCH_TICK_INTERVAL_MS;
   return Math.min(MAX_CLOCK_STEP_MS, primary.receivedAt + SILENCE_TIMEOUT_MS - uptime, primary.nextPingAt - uptime);
 }
 
 export function endSession(client: Client, error: ErrorInfo): void {
-  closeConnections(client);
+  closePrimary(client);
+  closeAttempts(client, () => true);
+  closeStandby(client);
+  closePreviousTransport(client);
+  client.search = undefined;
   closeTransport(client);
   client.state = "ended";
   client.effects.push({ session: { type: "ended", error } });
@@ -118,9 +140,10 @@ function handleInput(client: Client, input: Input): void {
     case "closed":
       return handleClosed(client, input.generation);
     case "submit":
+      if (input.change.action === "leave") startLeave(client);
       return client.requests.addRequest(input.change, client.roster.sequence);
     case "networkChanged":
-      return closeConnections(client);
+      return handleNetworkChanged(client);
     case "negotiated":
       return handleNegotiated(client, input.transportId, input.output);
     case "pathChanged":
@@ -130,19 +153,12 @@ function handleInput(client: Client, input: Input): void {
   }
 }
 
-function closeConnections(client: Client): void {
-  closePrimary(client);
-  closeAttempts(client, () => true);
-  closeStandby(client);
-  closePreviousTransport(client);
-  client.search = undefined;
-}
-
 function publishState(client: Client): void {
   const isConnected =
     isAttached(client) && client.uptime - client.primary.receivedAt < RECONNECTING_TIMEOUT_MS && isMediaReady(client);
   const wasConnected = client.state === "connected";
-  if (isConnected === wasConnected || (wasConnected && isMovingAsPlanned(client))) return;
+  if (isConnected === wasConnected || isJoinCanceled(client)) return;
+  if (wasConnected && (isMovingAsPlanned(client) || isProbeRecent(client))) return;
   client.state = isConnected ? "connected" : "reconnecting";
   client.effects.push({ session: { type: "stateChanged", state: client.state } });
 }

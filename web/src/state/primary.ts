@@ -13,9 +13,11 @@ import {
 import { failAttempt, findAttempt, handleAttemptMessage, sendHello } from "./attempt.js";
 import { type AttachedClient, type Client, endSession, isAttached } from "./client.js";
 import { closePreviousTransportBefore, isPreparedForHandover } from "./handover.js";
+import { handleFinalError, isJoinCanceled } from "./leave.js";
 import { reportModeration } from "./moderation.js";
+import { handleRefusal, isWrongClusterRefusal } from "./refusal.js";
 import { applyEvent, listTracks } from "./roster.js";
-import { deferTokenRefusal, followRedirect } from "./search.js";
+import { followRedirect } from "./search.js";
 import {
   closeStandby,
   getReadyStandbyUrl,
@@ -31,17 +33,13 @@ import { isNegotiationStuck, rebuildTransport, updateIntent } from "./transport.
 const ABANDON_TIMEOUT_MS = 10_000;
 /** Follows a `retry` outcome. */
 const RESEND_DELAY_MS = 1000;
-const STORE_LOST_TIMEOUTS_MS = new Map<string | undefined, number>([
-  // The default resume window.
-  ["other_store", 30_000],
-  // For a cluster that was replaced, with its key. It exceeds any outage for which a user waits.
-  ["other_cluster", 3_600_000],
-]);
 
 export interface PrimaryConnection {
   readonly generation: number;
   readonly epoch: number;
   isDegraded?: boolean;
+  /** Set by a `networkChanged`. */
+  predatesProbe?: boolean;
   receivedAt: number;
   nextPingAt: number;
   lastPing?: Ping;
@@ -57,27 +55,15 @@ export function handleOpened(client: Client, generation: number): void {
   else if (isStandby(client, generation)) openStandbyTransport(client);
 }
 
-/** Takes every received message. One node of another store proves nothing, because another cluster may have reused an address. */
-function detectStoreLoss(client: Client, message: ServerMessage): boolean {
-  const timeout = STORE_LOST_TIMEOUTS_MS.get(message.error?.code);
-  if (timeout === undefined) {
-    client.otherStoreSince = undefined;
-    return false;
-  }
-  client.otherStoreSince ??= client.uptime;
-  return client.uptime - client.otherStoreSince >= timeout;
-}
-
 export function handleReceived(client: Client, generation: number, message: ServerMessage): void {
   const attempt = findAttempt(client, generation);
-  if (detectStoreLoss(client, message)) {
-    endSession(client, { code: "store_lost", message: "only nodes of another store reply" });
-  } else if (!attempt && client.primary?.generation !== generation) {
+  if (!isWrongClusterRefusal(message)) client.refusedSince.clear();
+  if (!attempt && client.primary?.generation !== generation) {
     if (isStandby(client, generation)) handleStandbyMessage(client, message);
-  } else if (attempt && deferTokenRefusal(client, attempt.url, message.error)) {
-    failAttempt(client, attempt);
+  } else if (attempt && message.error && isWrongClusterRefusal(message)) {
+    handleRefusal(client, attempt, message.error);
   } else if (message.error && isFinalError(message.error)) {
-    endSession(client, message.error);
+    handleFinalError(client, message.error);
   } else if (attempt) {
     handleAttemptMessage(client, attempt, message);
   } else if (isAttached(client)) {
@@ -127,7 +113,8 @@ function handlePrimaryMessage(client: AttachedClient, message: ServerMessage): v
   if (!isOwnerResponsive(client)) client.transport.offeredAt = client.uptime;
   client.primary.receivedAt = client.uptime;
   if (message.events) {
-    applyEvents(client, message.events);
+    // A canceled join may have no roster.
+    if (!isJoinCanceled(client)) applyEvents(client, message.events);
   } else if (message.outcome) {
     handleOutcome(client, message.outcome);
   } else if (message.negotiation) {

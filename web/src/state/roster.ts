@@ -1,5 +1,21 @@
 import type { ParticipantInfo, RoomEvent, TrackInfo } from "../protocol.js";
 
+/** An event of any other type comes from a newer node, and changes nothing. */
+const KNOWN_EVENT_TYPES: Record<RoomEvent["type"], true> = {
+  joined: true,
+  replaced: true,
+  left: true,
+  presence: true,
+  published: true,
+  unpublished: true,
+  muted: true,
+  unmuted: true,
+  subscribed: true,
+  unsubscribed: true,
+  moderator_muted: true,
+  grants_changed: true,
+};
+
 /** The immutable state of a room after the event `sequence`. */
 export interface Roster {
   readonly sequence: number;
@@ -13,7 +29,9 @@ export function createRoster(sequence: number, participants: readonly Participan
 /** Returns the roster after `event`, or undefined if `event` cannot follow `roster`. */
 export function applyEvent(roster: Roster, event: RoomEvent): Roster | undefined {
   const previous = roster.participants.get(event.identity);
-  if (event.sequence !== roster.sequence + 1 || (event.type === "joined") !== (previous === undefined)) return undefined;
+  if (event.sequence !== roster.sequence + 1) return undefined;
+  if (!Object.hasOwn(KNOWN_EVENT_TYPES, event.type)) return { ...roster, sequence: event.sequence };
+  if ((event.type === "joined") !== (previous === undefined)) return undefined;
   const participants = new Map(roster.participants);
   if (event.type === "joined" || event.type === "replaced") participants.set(event.identity, event.participant);
   else if (event.type === "left") participants.delete(event.identity);

@@ -1,32 +1,25 @@
 /** Looks for the room's owner while the client has none that responds and can commit. */
 
-import { type ErrorInfo, MAX_SUSPECTS, type Redirect } from "../protocol.js";
+import { MAX_SUSPECTS, type Redirect } from "../protocol.js";
 import { expireAttempts, closeAttempts, startAttempt } from "./attempt.js";
 import type { Client } from "./client.js";
+import { isCanceledJoinPending } from "./leave.js";
 import { isOwnerResponsive, observeEpoch } from "./primary.js";
+import { isProbing } from "./probe.js";
 import { withdrawFromStandby } from "./standby.js";
-import { FIRST_RETRY_DELAY_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
+import { scheduleSweep, startSweepAttempt } from "./sweep.js";
+import { FIRST_RETRY_DELAY_MS, RACE_DELAY_MS, REDIAL_INTERVAL_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
 
-/** The head start of the nodes that are most likely to have the room. */
-const RACE_DELAY_MS = 300;
 /** How many more nodes join the race after each `RACE_DELAY_MS`. */
 const RACE_WIDTH = 3;
-/** Separates the dials of one node. They overlap, so that a slow handshake can finish. */
-const REDIAL_INTERVAL_MS = 500;
-/** Covers the owner, its fallbacks and a seed. The other targets are dialed only in their waves. */
-const LIKELY_TARGET_COUNT = 6;
 /** This, plus up to twice as much, follows `no_capacity`, so that refused joins do not load a full cluster. */
 const CAPACITY_RETRY_DELAY_MS = 1500;
-/** How long a join waits for other nodes while every reply refuses its token. */
-const TOKEN_REFUSAL_TIMEOUT_MS = 30_000;
 
 export interface Search {
   /** The nodes or load balancers to which hellos are sent, by URL. */
   readonly targets: Map<string, Target>;
   /** The incarnations that failed the client, oldest first. */
   suspects: string[];
-  /** Set if the last reply refused the token. */
-  tokenRefusalDeadline?: number;
   hasHelloExpired?: boolean;
 }
 
@@ -37,27 +30,32 @@ interface Target {
   isDialed: boolean;
   hasRefusedToken?: boolean;
   /** Replaces `REDIAL_INTERVAL_MS` and `retryDelay` for an unlikely target that no redirect has named. */
-  waveInterval?: number;
+  sweepInterval?: number;
   /** Set, with `redirectedAt`, when a redirect names the target. */
   incarnation?: string;
   redirectedAt: number;
 }
 
 export function advanceSearch(client: Client): void {
-  if (isOwnerResponsive(client) && !client.primary?.isDegraded) {
+  if (isOwnerResponsive(client) && !client.primary?.isDegraded && !isProbing(client)) {
     cancelSearch(client);
     return expireAttempts(client);
   }
   const search = (client.search ??= createSearch(client, listFirstUrls(client)));
   expireAttempts(client);
+  if (!isCanceledJoinPending(client)) dialDueTargets(client, search);
+}
+
+function dialDueTargets(client: Client, search: Search): void {
   for (const [url, target] of search.targets) {
     const hasHello = client.attempts.some((attempt) => attempt.url === url && attempt.hasSentHello);
-    if (hasHello || (isOwnerResponsive(client) && url === client.welcome?.node.url)) continue;
+    if (hasHello || (isOwnerResponsive(client) && !isProbing(client) && url === client.welcome?.node.url)) continue;
     if (client.uptime - target.redirectedAt >= SILENCE_TIMEOUT_MS) addSuspect(search, target.incarnation);
     if (client.uptime >= target.nextDialAt) {
       target.isDialed = true;
-      target.nextDialAt = client.uptime + (target.waveInterval ?? REDIAL_INTERVAL_MS);
-      startAttempt(client, url);
+      target.nextDialAt = client.uptime + (target.sweepInterval ?? REDIAL_INTERVAL_MS);
+      if (target.sweepInterval === undefined) startAttempt(client, url);
+      else startSweepAttempt(client, url);
     }
   }
 }
@@ -71,7 +69,7 @@ export function followRedirect(client: Client, { node, epoch = 0 }: Redirect): v
   if (isNewEpoch || target.incarnation !== node.incarnation) {
     target.incarnation = node.incarnation;
     target.redirectedAt = target.nextDialAt = client.uptime;
-    target.waveInterval = undefined;
+    target.sweepInterval = undefined;
   }
 }
 
@@ -80,7 +78,7 @@ export function recordFailure(client: Client, url: string): void {
   const { search, uptime } = client;
   if (!search) return;
   const target = search.targets.get(url);
-  if (target && target.waveInterval === undefined) {
+  if (target && target.sweepInterval === undefined) {
     addSuspect(search, target.incarnation);
     target.nextDialAt = uptime + target.retryDelay * (1 + client.config.getRandom() / 2);
     target.retryDelay = Math.min(2 * target.retryDelay, REDIAL_INTERVAL_MS);
@@ -88,21 +86,6 @@ export function recordFailure(client: Client, url: string): void {
   // With no other attempt pending, the next node does not wait for its turn.
   const nextTarget = [...search.targets.values()].find(({ isDialed }) => !isDialed);
   if (nextTarget && client.attempts.length === 0) nextTarget.nextDialAt = uptime;
-}
-
-/**
- * Takes the error, if any, of every reply to a hello. Reports whether it refuses a token that another node may accept:
- * this one may belong to another cluster, or lack a new key.
- */
-export function deferTokenRefusal({ search, uptime }: Client, url: string, error?: ErrorInfo): boolean {
-  if (!search) return false;
-  if (error?.code !== "invalid_token") {
-    search.tokenRefusalDeadline = undefined;
-    return false;
-  }
-  addTarget(search, url, uptime).hasRefusedToken = true;
-  search.tokenRefusalDeadline ??= uptime + TOKEN_REFUSAL_TIMEOUT_MS;
-  return uptime < search.tokenRefusalDeadline && [...search.targets.values()].some((target) => !target.hasRefusedToken);
 }
 
 /** Starts again with one node, after `CAPACITY_RETRY_DELAY_MS`. */
@@ -121,7 +104,8 @@ function listFirstUrls({ welcome, standby }: Client): string[] {
 }
 
 /** Schedules the first dials: `firstUrls` now, and every other known node in waves. */
-function createSearch({ config, uptime, welcome }: Client, firstUrls: string[]): Search {
+function createSearch(client: Client, firstUrls: string[]): Search {
+  const { config, uptime, welcome } = client;
   const search: Search = { targets: new Map(), suspects: welcome ? [welcome.node.incarnation] : [] };
   const shuffledSeeds = config.urls
     .map((url) => ({ url, rank: config.getRandom() }))
@@ -130,14 +114,12 @@ function createSearch({ config, uptime, welcome }: Client, firstUrls: string[]):
   const otherUrls = welcome ? [...(welcome.fallback_urls ?? []), welcome.node.url, ...shuffledSeeds] : shuffledSeeds;
   for (const url of firstUrls.length > 0 ? firstUrls : otherUrls.slice(0, 1)) addTarget(search, url, uptime);
   otherUrls.forEach((url, index) => addTarget(search, url, uptime + (1 + Math.floor(index / RACE_WIDTH)) * RACE_DELAY_MS));
-  for (const target of [...search.targets.values()].slice(LIKELY_TARGET_COUNT)) {
-    target.waveInterval = Math.floor(search.targets.size / RACE_WIDTH) * RACE_DELAY_MS;
-  }
+  scheduleSweep(client, search);
   return search;
 }
 
 /** Returns the target with `url`, which it creates if there is none. */
-function addTarget(search: Search, url: string, firstDialAt: number): Target {
+export function addTarget(search: Search, url: string, firstDialAt: number): Target {
   const target = search.targets.get(url) ?? {
     nextDialAt: firstDialAt,
     retryDelay: FIRST_RETRY_DELAY_MS,
@@ -153,10 +135,15 @@ function addSuspect(search: Search, incarnation: string | undefined): void {
     search.suspects = [...search.suspects, incarnation].slice(-MAX_SUSPECTS);
 }
 
-/** A hello that was sent to the owner may have displaced the primary connection already, so it runs to its end. */
+/** A hello that may have reached the owner may have displaced the primary connection already, so it runs to its end. */
 function cancelSearch(client: Client): void {
   if (!client.search) return;
   client.search = undefined;
   withdrawFromStandby(client, () => true);
-  closeAttempts(client, (attempt) => !attempt.hasSentHello || attempt.url !== client.welcome?.node.url);
+  closeAttempts(client, (attempt) => !attempt.hasSentHello || attempt.hasReplied || isOtherNode(client, attempt.url));
+}
+
+/** Reports whether `url` is known not to lead to the owner. A seed may be a load balancer. */
+function isOtherNode({ welcome }: Client, url: string): boolean {
+  return (welcome?.fallback_urls ?? []).includes(url) || welcome?.standby?.url === url;
 }

@@ -94,7 +94,7 @@ export function handleStandbyMessage(client: Client & { standby: Standby }, mess
     client.effects.push({
       media: { type: "negotiate", transportId: standby.generation, message: { reply: message.standby_answer } },
     });
-  } else if (!message.heartbeat) {
+  } else if (message.error ?? message.redirect ?? message.welcome ?? message.standby_answer) {
     // An error, or the reply to a resume that was withdrawn.
     closeStandby(client);
   }

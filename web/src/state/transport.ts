@@ -5,14 +5,25 @@ import { NEGOTIATION_TIMEOUT_MS, type TrackInfo, type Welcome } from "../protoco
 import { type AttachedClient, type Client, isAttached } from "./client.js";
 import { closePreviousTransport } from "./handover.js";
 import type { PathState } from "./io.js";
+import { isJoinCanceled } from "./leave.js";
 import { closePrimary, sendOnPrimary } from "./primary.js";
 import { countSubscriptions, listTracks } from "./roster.js";
 import { handleStandbyPath, isStandby, sendStandbyHello } from "./standby.js";
+
+/**
+ * How long each answer may be followed by the next offer at once. After it the client becomes stable before it offers
+ * again, so that a collision settles even if the application never stops changing tracks.
+ */
+const MAX_OFFER_CHAIN_DURATION_MS = 1000;
 
 export interface Transport {
   readonly id: number;
   /** The joined track ids of the last `setIntent`. */
   intentKey?: string;
+  /** The intent has changed, but waits until the chain of offers has ended. */
+  isIntentHeld?: boolean;
+  /** The last time at which a step began without an outstanding offer. */
+  stableAt: number;
   isReady: boolean;
   hasPendingOffer: boolean;
   offeredAt: number;
@@ -32,7 +43,14 @@ export function replaceTransport(client: Client, { transport_id: id, handover }:
   } else {
     closeTransport(client);
   }
-  client.transport = { id, isReady: false, hasPendingOffer: false, offeredAt: client.uptime, receivingCount: 0 };
+  client.transport = {
+    id,
+    isReady: false,
+    hasPendingOffer: false,
+    offeredAt: client.uptime,
+    stableAt: client.uptime,
+    receivingCount: 0,
+  };
   if (client.standby?.generation !== id) return openTransport(client, id);
   client.transport.isReady = client.standby.isReady ?? false;
   client.standby = undefined;
@@ -44,16 +62,26 @@ export function continueTransport(client: Client, transport: Transport, welcome:
   client.effects.push({ media: { type: "continueTransport", transportId: transport.id, iceServers: welcome.ice_servers ?? [] } });
 }
 
-export function listIntendedTracks({ requests, roster, welcome }: Client): TrackInfo[] {
+export function listIntendedTracks(client: Client): TrackInfo[] {
+  const { requests, roster, welcome } = client;
+  if (isJoinCanceled(client)) return [];
   return requests.predictTracks(welcome ? listTracks(roster, welcome.identity) : []);
 }
 
+export function recordStableState({ transport, uptime }: Client): void {
+  if (transport && !transport.hasPendingOffer) transport.stableAt = uptime;
+}
+
+/** Passes the intent to the transport in use, unless its chain of offers must end first. */
 export function updateIntent(client: AttachedClient): void {
+  const { transport, uptime } = client;
   const tracks = listIntendedTracks(client);
   const intentKey = tracks.map(({ id }) => id).join();
-  if (intentKey === client.transport.intentKey) return;
-  client.transport.intentKey = intentKey;
-  client.effects.push({ media: { type: "setIntent", transportId: client.transport.id, tracks } });
+  const hasChanged = intentKey !== transport.intentKey;
+  transport.isIntentHeld = hasChanged && uptime - transport.stableAt >= MAX_OFFER_CHAIN_DURATION_MS;
+  if (!hasChanged || transport.isIntentHeld) return;
+  transport.intentKey = intentKey;
+  client.effects.push({ media: { type: "setIntent", transportId: transport.id, tracks } });
 }
 
 export function isNegotiationStuck({ primary, transport }: AttachedClient): boolean {

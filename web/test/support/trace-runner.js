@@ -9,16 +9,11 @@ const TICK_MS = 50;
 export class TraceRunner {
   #now = 0;
   #negotiators = new Map();
-  client = createClient(
-    {
-      urls: ["ws://owner"],
-      join: { token: "", auto_subscribe: false, tracks: [{ id: "microphone", kind: "audio" }] },
-      secret: "",
-      keepStandby: true,
-      getRandom: () => 0.001,
-    },
-    0,
-  );
+
+  constructor(token = "") {
+    const join = { token, auto_subscribe: false, tracks: [{ id: "microphone", kind: "audio" }] };
+    this.client = createClient({ urls: ["ws://owner"], join, secret: "", keepStandby: true, getRandom: () => 0.001 }, 0);
+  }
 
   /** Returns the effects of `step` in the form of its `expect`. */
   async runStep(step, includesNegotiation) {

@@ -7,8 +7,12 @@ import { removeZeroValues, TraceRunner } from "../support/trace-runner.js";
 
 const TRACE_DIRECTORY = join(import.meta.dirname, "../../../protocol/testdata/traces");
 
+function readTrace(fileName) {
+  return JSON.parse(readFileSync(join(TRACE_DIRECTORY, fileName), "utf8"));
+}
+
 async function runTrace(runner, fileName) {
-  const trace = JSON.parse(readFileSync(join(TRACE_DIRECTORY, fileName), "utf8"));
+  const trace = readTrace(fileName);
   if (trace.continues) await runTrace(runner, trace.continues);
   for (const [index, step] of trace.steps.entries()) {
     const actual = { fileName, index, effects: await runner.runStep(step, trace.includes_negotiation) };
@@ -18,5 +22,5 @@ async function runTrace(runner, fileName) {
 }
 
 for (const fileName of readdirSync(TRACE_DIRECTORY).filter((name) => name.endsWith(".json"))) {
-  test(`trace ${fileName}`, () => runTrace(new TraceRunner(), fileName));
+  test(`trace ${fileName}`, () => runTrace(new TraceRunner(readTrace(fileName).token), fileName));
 }

@@ -1,0 +1,24 @@
+package clientstate
+
+// handleNetworkChanged starts a probe: a search for the owner beside the primary connection, which may
+// still work. The primary connection ends only when the owner has accepted its replacement.
+func (c *Client) handleNetworkChanged() {
+	if c.isOwnerResponsive() {
+		c.probeStartedAt, c.primary.predatesProbe = new(c.uptime), true
+	}
+	c.closeAttempts(func(*attempt) bool { return true })
+	c.search = nil
+	c.emit(RebindTransport{})
+}
+
+// isProbing reports whether the primary connection has yet to prove that it survived a network change.
+// A message in the first silenceTimeout is no proof, because it may have been in a buffer.
+func (c *Client) isProbing() bool {
+	return c.primary != nil && c.primary.predatesProbe && c.primary.receivedAt-*c.probeStartedAt < silenceTimeout
+}
+
+// isProbeRecent reports whether a probe may be replacing a working connection, which the application
+// need not know.
+func (c *Client) isProbeRecent() bool {
+	return c.probeStartedAt != nil && c.uptime-*c.probeStartedAt < reconnectingTimeout
+}

@@ -1,0 +1,66 @@
+/** Delivers a leave in bounded time, and cancels the join that it supersedes. */
+
+import type { ErrorInfo } from "../protocol.js";
+import { closeAttempts } from "./attempt.js";
+import { type Client, endSession } from "./client.js";
+
+/** The default resume window, after which the cluster removes an absent session by itself. */
+const LEAVE_TIMEOUT_MS = 30_000;
+
+export interface Leave {
+  readonly deadline: number;
+  /**
+   * Set if the leave preceded the first welcome. The client then sends no further join, which could replace a later
+   * session of its identity. It resumes instead, which cannot create a session, to remove the one that an earlier
+   * join may have created.
+   */
+  readonly cancelsJoin: boolean;
+}
+
+export function startLeave(client: Client): void {
+  if (client.leave) return;
+  client.leave = { deadline: client.uptime + LEAVE_TIMEOUT_MS, cancelsJoin: !client.welcome };
+  if (client.leave.cancelsJoin) closeAttempts(client, (attempt) => !attempt.hasSentHello);
+}
+
+export function isJoinCanceled(client: Client): boolean {
+  return client.leave?.cancelsJoin ?? false;
+}
+
+/**
+ * Reports whether a node has yet to answer a hello of a canceled join. A resume must wait for that answer, because it
+ * could overtake the join and find no session to remove.
+ */
+export function isCanceledJoinPending(client: Client): boolean {
+  return isJoinCanceled(client) && client.attempts.some((attempt) => attempt.isJoin);
+}
+
+/** Ends a client that has no session to remove, or no time left to remove it. */
+export function advanceLeave(client: Client): void {
+  if (isJoinCanceled(client) && (!client.hasSentJoin || (getRoomName(client) === "" && !isCanceledJoinPending(client)))) {
+    endSession(client, { code: "session_left" });
+  } else if (client.leave && client.uptime >= client.leave.deadline) {
+    endSession(client, { code: "leave_timeout", message: `no node confirmed the leave within ${LEAVE_TIMEOUT_MS / 1000} s` });
+  }
+}
+
+/** Ends the session. A canceled join that created no session has reached its goal. */
+export function handleFinalError(client: Client, error: ErrorInfo): void {
+  endSession(client, isJoinCanceled(client) && error.code === "session_not_found" ? { code: "session_left" } : error);
+}
+
+/**
+ * Returns the room of the welcome, or before it the token's unverified claim. Returns "" for a malformed token, with
+ * which no join can have succeeded.
+ */
+export function getRoomName({ config, welcome }: Client): string {
+  if (welcome) return welcome.room;
+  try {
+    const payload = atob((config.join.token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/"));
+    const bytes = Uint8Array.from(payload, (character) => character.charCodeAt(0));
+    const { room } = JSON.parse(new TextDecoder().decode(bytes)) as { room?: unknown };
+    return typeof room === "string" ? room : "";
+  } catch {
+    return "";
+  }
+}
