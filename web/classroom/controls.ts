@@ -40,6 +40,7 @@ export function enableScreenSharing(session: Session): void {
     track.source.stop();
     if (tracks.size === 0) renderToggle("screen", false, "Share screen");
   });
+  session.on("ended", () => tracks.forEach((track) => track.source.stop()));
   setClickHandler(getElement("screen"), async () => {
     if (tracks.size > 0) {
       await Promise.all([...tracks].map((track) => session.unpublish(track)));
@@ -49,7 +50,13 @@ export function enableScreenSharing(session: Session): void {
       tracks.add(new LocalTrack(source, { kind: source.kind === "audio" ? "screen_audio" : "screen" }));
     }
     renderToggle("screen", true, "Stop sharing");
-    await Promise.all([...tracks].map((track) => session.publish(track)));
+    const publishTrack = (track: LocalTrack): Promise<void> =>
+      session.publish(track).catch((error: unknown) => {
+        // The session may have ended while the user chose a screen.
+        track.source.stop();
+        throw error;
+      });
+    await Promise.all([...tracks].map(publishTrack));
   });
 }
 

@@ -12,17 +12,12 @@ const LOGIN_STORAGE_KEY = "login";
 
 const joinForm = getElement("join-form") as HTMLFormElement;
 
-/** A missing or refused device leaves the other one usable. */
+/** A missing or refused device leaves the other one usable. One that the user has muted in this tab starts muted. */
 async function captureTracks(): Promise<LocalTrack[]> {
   const tracks = [];
   for (const constraints of [{ audio: true }, { video: { width: 640, height: 360 } }]) {
     const stream = await navigator.mediaDevices.getUserMedia(constraints).catch(showError);
-    for (const source of stream?.getTracks() ?? []) {
-      // A reload must not unmute the user.
-      source.enabled = sessionStorage.getItem(source.kind) !== "muted";
-      addEventListener("pagehide", () => sessionStorage.setItem(source.kind, source.enabled ? "enabled" : "muted"));
-      tracks.push(new LocalTrack(source));
-    }
+    for (const source of stream?.getTracks() ?? []) tracks.push(new LocalTrack(source));
   }
   return tracks;
 }

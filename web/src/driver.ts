@@ -7,6 +7,8 @@ import type { Input, SessionEffect } from "./state/io.js";
 
 export interface DriverHost extends Omit<MediaHost, "handleInput"> {
   handleEffect: (effect: SessionEffect) => void;
+  /** Called before every step. */
+  pollSources: () => void;
 }
 
 export class Driver {
@@ -38,7 +40,9 @@ export class Driver {
   }
 
   readonly #runStep = (): void => {
-    const effects = stepClient(this.#client, performance.now(), this.#inputs.splice(0));
+    this.#host.pollSources();
+    const inputs = [...this.media.pollClosedPeers(), ...this.#inputs.splice(0)];
+    const effects = stepClient(this.#client, performance.now(), inputs);
     clearTimeout(this.#timer);
     for (const effect of effects) {
       try {

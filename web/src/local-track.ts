@@ -1,5 +1,6 @@
 import type { TrackInfo, TrackKind } from "./protocol.js";
 import { generateRandomId } from "./random.js";
+import { loadMute } from "./saved-mute.js";
 
 const TRACK_ID_BYTES = 10;
 
@@ -8,6 +9,11 @@ const tracksMutedByModerator = new WeakSet<LocalTrack>();
 export interface LocalTrackOptions {
   /** Defaults to the kind of the source. Use `screen` and `screen_audio` for the tracks of `getDisplayMedia`. */
   kind?: TrackKind;
+  /**
+   * A choice that the user has just made. By default, the track starts muted if its source is not `enabled`, or if
+   * the user last muted this kind of device in this tab, even before a reload or a crash.
+   */
+  muted?: boolean;
 }
 
 /** A microphone, a camera, or the video or audio of a screen share. It can be published once, and stays valid across reconnects. */
@@ -18,13 +24,14 @@ export class LocalTrack {
   /** The application owns the source and stops it. One that is not `enabled` is published muted. */
   readonly source: MediaStreamTrack;
 
-  constructor(source: MediaStreamTrack, { kind = source.kind as TrackKind }: LocalTrackOptions = {}) {
+  constructor(source: MediaStreamTrack, { kind = source.kind as TrackKind, muted }: LocalTrackOptions = {}) {
     const allowedKinds = source.kind === "audio" ? ["audio", "screen_audio"] : ["video", "screen"];
     if (!allowedKinds.includes(kind)) {
       throw new TypeError(`kind is "${kind}" for a source of kind "${source.kind}", expected ${allowedKinds.join(" or ")}`);
     }
     this.kind = kind;
     this.source = source;
+    source.enabled = !(muted ?? (!source.enabled || loadMute(kind)));
   }
 
   /** True if the user or a moderator has muted the track. */

@@ -6,6 +6,8 @@ import type { Input, MediaEffect, TransportSelection } from "./state/io.js";
 
 /** Bounds how long a superseded peer waits for the next transport's receivers. */
 const SUPERSEDED_PEER_TIMEOUT_MS = 2000;
+/** Separates the replacements of transports while a browser operation keeps failing. */
+const MIN_FAILURE_INTERVAL_MS = 1000;
 
 export interface MediaHost {
   handleInput: (input: Input) => void;
@@ -23,6 +25,7 @@ export class MediaDriver {
   #superseded?: { peer: Peer; timer: number };
   #selection: TransportSelection = { isSwitching: false };
   #sources: ReadonlyMap<string, MediaStreamTrack> = new Map();
+  #nextFailureTime = 0;
 
   constructor(host: MediaHost, iceTransportPolicy?: RTCIceTransportPolicy) {
     this.#host = host;
@@ -30,11 +33,28 @@ export class MediaDriver {
   }
 
   applyEffect(effect: MediaEffect): void {
-    if (effect.type === "openTransport") return this.#openTransport(effect.transportId, effect.iceServers);
     if (effect.type === "selectTransports") {
       this.#selection = effect.selection;
       return this.#routeMedia();
     }
+    try {
+      this.#applyTransportEffect(effect);
+    } catch (error) {
+      this.#reportFailure(effect.transportId, error);
+    }
+  }
+
+  /**
+   * Returns a failure for each transport whose connection was closed from outside, which fires no `connectionstatechange`.
+   * Chromium closes every connection when the system suspends.
+   */
+  pollClosedPeers(): Input[] {
+    const closedTransports = [...this.#transports.values()].filter(({ peer }) => peer.isClosed);
+    return closedTransports.map(({ id }) => ({ type: "pathChanged", transportId: id, state: "failed" }));
+  }
+
+  #applyTransportEffect(effect: Exclude<MediaEffect, { type: "selectTransports" }>): void {
+    if (effect.type === "openTransport") return this.#openTransport(effect.transportId, effect.iceServers);
     const transport = this.#transports.get(effect.transportId);
     // A standby can be closed before its transport is opened.
     if (!transport) return;
@@ -102,8 +122,17 @@ export class MediaDriver {
   }
 
   #failTransport(transportId: number, error: unknown): void {
-    if (!this.#transports.has(transportId)) return;
-    this.#host.handleInput({ type: "pathChanged", transportId, state: "failed" });
+    if (this.#transports.has(transportId)) this.#reportFailure(transportId, error);
+  }
+
+  #reportFailure(transportId: number, error: unknown): void {
+    const reportInput = (): void => {
+      this.#nextFailureTime = performance.now() + MIN_FAILURE_INTERVAL_MS;
+      this.#host.handleInput({ type: "pathChanged", transportId, state: "failed" });
+    };
+    const delayMs = this.#nextFailureTime - performance.now();
+    if (delayMs > 0) setTimeout(reportInput, delayMs);
+    else reportInput();
     this.#host.handleError(error);
   }
 

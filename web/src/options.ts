@@ -36,6 +36,9 @@ export function resolveJoinOptions(options: JoinOptions): Required<JoinOptions> 
     throw new TypeError(`urls is ${JSON.stringify(urls)}, expected an array of one or more ws:// or wss:// URLs`);
   }
   if (typeof token !== "string") throw new TypeError(`token has the type ${typeof token}, expected a string`);
+  if (!["all", "relay"].includes(iceTransportPolicy)) {
+    throw new TypeError(`iceTransportPolicy is ${JSON.stringify(iceTransportPolicy)}, expected "all" or "relay"`);
+  }
   if (!(timeoutMs > 0 && timeoutMs <= MAX_TIMEOUT_MS))
     throw new TypeError(`timeoutMs is ${timeoutMs}, expected 1 to ${MAX_TIMEOUT_MS}`);
   return { urls, token: token.trim(), tracks, autoSubscribe, standby, iceTransportPolicy, timeoutMs };

@@ -34,6 +34,10 @@ export class Peer implements SdpEndpoint {
     this.#connection = createConnection(configuration, listener);
   }
 
+  get isClosed(): boolean {
+    return this.#connection.signalingState === "closed";
+  }
+
   async createOffer(tracks: readonly TrackInfo[], restartsIce: boolean): Promise<Omit<Offer, "id">> {
     this.#assignUplinks(tracks);
     const sdp = await this.#applyLocalDescription(await this.#connection.createOffer({ iceRestart: restartsIce }));

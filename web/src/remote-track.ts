@@ -20,6 +20,11 @@ export interface RemoteTrack {
   readonly subscribed: boolean;
   /** The node withholds this video because the client's link is congested. It resumes by itself. */
   readonly paused: boolean;
+  /**
+   * The media for Web Audio or a recorder, or undefined while none is received. Every new transport replaces it,
+   * and `trackUpdated` then follows.
+   */
+  readonly mediaStreamTrack: MediaStreamTrack | undefined;
   /** Plays the track in `element`, or in a new one, across every reconnect. Returns the element. */
   attach(element?: HTMLMediaElement): HTMLMediaElement;
   detach(element: HTMLMediaElement): void;
@@ -27,10 +32,15 @@ export interface RemoteTrack {
   getStats(): Promise<RTCStatsReport | undefined>;
 }
 
+/** The track that took each receiver last. A node reuses a section, and thus its receiver, for another track. */
+const receiverOwners = new WeakMap<RTCRtpReceiver, RemoteTrack>();
+
 export class RemoteTrackHandle implements RemoteTrack {
   muted = false;
-  subscribed = false;
   paused = false;
+  /** The subscription that the room has saved. */
+  hasSubscription = false;
+  pendingUnsubscribeCount = 0;
   readonly #stream = new MediaStream();
   readonly #elements = new Set<HTMLMediaElement>();
   #receiver?: RTCRtpReceiver;
@@ -40,6 +50,14 @@ export class RemoteTrackHandle implements RemoteTrack {
     readonly kind: TrackKind,
     readonly participant: RemoteParticipant,
   ) {}
+
+  get subscribed(): boolean {
+    return this.hasSubscription && this.pendingUnsubscribeCount === 0;
+  }
+
+  get mediaStreamTrack(): MediaStreamTrack | undefined {
+    return this.#receiver?.track;
+  }
 
   attach(element: HTMLMediaElement = document.createElement(getMediaKind(this.kind))): HTMLMediaElement {
     element.setAttribute("playsinline", "");
@@ -58,14 +76,25 @@ export class RemoteTrackHandle implements RemoteTrack {
     return this.#receiver?.getStats();
   }
 
-  /** Swaps the track inside the one stream, so that an element keeps its last frame instead of reloading. */
-  setReceiver(receiver: RTCRtpReceiver | undefined): void {
-    if (receiver === this.#receiver) return;
+  /**
+   * Swaps the track inside the one stream, so that an element keeps its last frame instead of reloading.
+   * It reports whether the receiver has changed.
+   */
+  setReceiver(receiver: RTCRtpReceiver | undefined): boolean {
+    if (receiver === this.#receiver) return false;
     // Both tracks have the same id, and Chromium ignores an added track whose id is in the stream.
     if (this.#receiver) this.#stream.removeTrack(this.#receiver.track);
     if (receiver) this.#stream.addTrack(receiver.track);
+    if (receiver) {
+      receiverOwners.set(receiver, this);
+      receiver.track.enabled = true;
+    } else if (this.#receiver && receiverOwners.get(this.#receiver) === this) {
+      // A node may still send, and a Web Audio graph or a recorder may still hold the track.
+      this.#receiver.track.enabled = false;
+    }
     this.#receiver = receiver;
     this.#startPlayback();
+    return true;
   }
 
   dispose(): void {

@@ -10,9 +10,10 @@ export interface RoomEvents {
   participantJoined: [participant: RemoteParticipant];
   /** The presence has changed, or a new session has replaced the previous one. */
   participantUpdated: [participant: RemoteParticipant];
+  /** Also emitted for each participant when this session ends, with the reason `local_session_ended`. */
   participantLeft: [participant: RemoteParticipant, reason: string];
   trackPublished: [track: RemoteTrack];
-  /** `muted`, `subscribed` or `paused` has changed. */
+  /** `muted`, `subscribed`, `paused` or `mediaStreamTrack` has changed. */
   trackUpdated: [track: RemoteTrack];
   trackUnpublished: [track: RemoteTrack];
 }
@@ -32,6 +33,8 @@ export class RoomView {
   readonly #emit: Emit<RoomEvents>;
   readonly #findReceiver: FindReceiver;
   #localIdentity = "";
+  /** Any listener may close the view, so this is checked after every event that precedes an addition. */
+  #isClosed = false;
 
   constructor(emit: Emit<RoomEvents>, findReceiver: FindReceiver) {
     this.#emit = emit;
@@ -55,10 +58,22 @@ export class RoomView {
     } else if (info) {
       this.#reconcileParticipant(info, roster);
     } else if (participant && event.type === "left") {
-      this.#removeTracksExcept(participant, []);
-      this.participants.delete(event.identity);
-      this.#emit("participantLeft", participant, event.reason);
+      this.#removeParticipant(participant, event.reason);
     }
+  }
+
+  /** Removes every participant and track, and ignores all later changes. */
+  close(): void {
+    this.#isClosed = true;
+    for (const participant of this.participants.values()) this.#removeParticipant(participant, "local_session_ended");
+  }
+
+  /** Treats a track as unsubscribed until `outcome` settles, and returns that outcome. */
+  async suspendTrackUntil(trackId: string, outcome: Promise<void>): Promise<void> {
+    const track = this.tracks.get(trackId);
+    if (!track) return outcome;
+    this.#addPendingUnsubscribes(track, 1);
+    return outcome.finally(() => this.#addPendingUnsubscribes(track, -1));
   }
 
   setPausedTracks(trackIds: readonly string[]): void {
@@ -71,15 +86,26 @@ export class RoomView {
 
   /** Must be called when a result of `findReceiver` may have changed. */
   routeReceivers(): void {
-    for (const track of this.tracks.values()) this.#routeReceiver(track);
+    for (const track of this.tracks.values()) {
+      if (this.#routeReceiver(track)) this.#emit("trackUpdated", track);
+    }
+  }
+
+  #addPendingUnsubscribes(track: RemoteTrackHandle, count: number): void {
+    const wasSubscribed = track.subscribed;
+    track.pendingUnsubscribeCount += count;
+    if (track.subscribed === wasSubscribed || this.tracks.get(track.id) !== track) return;
+    this.#routeReceiver(track);
+    this.#emit("trackUpdated", track);
   }
 
   /** During a planned handover, the previous owner may still send a track that the session has unsubscribed from. */
-  #routeReceiver(track: RemoteTrackHandle): void {
-    track.setReceiver(track.subscribed ? this.#findReceiver(track.id) : undefined);
+  #routeReceiver(track: RemoteTrackHandle): boolean {
+    return track.setReceiver(track.subscribed ? this.#findReceiver(track.id) : undefined);
   }
 
   #reconcileParticipant(info: ParticipantInfo, roster: Roster): void {
+    if (this.#isClosed) return;
     const { identity, name = identity, session_id: sessionId, presence, tracks = [] } = info;
     let participant = this.participants.get(identity);
     if (!participant) {
@@ -94,14 +120,19 @@ export class RoomView {
       this.#reconcileTrack(participant, track, isSubscribed(roster.participants.get(this.#localIdentity), track.id));
   }
 
-  #reconcileTrack(participant: ParticipantHandle, { id, kind, muted = false }: TrackInfo, subscribed: boolean): void {
+  #reconcileTrack(participant: ParticipantHandle, { id, kind, muted = false }: TrackInfo, hasSubscription: boolean): void {
     const existing = participant.tracks.get(id);
-    if (existing?.muted === muted && existing.subscribed === subscribed) return;
-    const track = Object.assign(existing ?? new RemoteTrackHandle(id, kind, participant), { muted, subscribed });
+    if (this.#isClosed || (existing?.muted === muted && existing.hasSubscription === hasSubscription)) return;
+    const track = Object.assign(existing ?? new RemoteTrackHandle(id, kind, participant), { muted, hasSubscription });
     participant.tracks.set(id, track);
     this.tracks.set(id, track);
     this.#routeReceiver(track);
     this.#emit(existing ? "trackUpdated" : "trackPublished", track);
+  }
+
+  #removeParticipant(participant: ParticipantHandle, reason: string): void {
+    this.#removeTracksExcept(participant, []);
+    if (this.participants.delete(participant.identity)) this.#emit("participantLeft", participant, reason);
   }
 
   #removeTracksExcept(participant: ParticipantHandle, keptTracks: readonly TrackInfo[]): void {

@@ -2,9 +2,10 @@ import { PendingCalls } from "./calls.js";
 import { Driver } from "./driver.js";
 import { Emitter } from "./emitter.js";
 import { RsfuError } from "./error.js";
-import { describeTrack, type LocalTrack, setModeratorMute } from "./local-track.js";
+import { describeTrack, type LocalTrack } from "./local-track.js";
 import { type JoinOptions, resolveJoinOptions } from "./options.js";
-import type { Change, RoomEvent, Welcome } from "./protocol.js";
+import type { Change, ErrorInfo, RoomEvent, Welcome } from "./protocol.js";
+import { type PublicationEvents, Publications } from "./publications.js";
 import { generateRandomId } from "./random.js";
 import type { RemoteParticipant, RemoteTrack } from "./remote-track.js";
 import { type RoomEvents, RoomView } from "./room-view.js";
@@ -12,6 +13,8 @@ import type { ConnectionState, SessionEffect } from "./state/io.js";
 import type { Roster } from "./state/roster.js";
 
 const SECRET_BYTES = 20;
+/** How long `leave` tries to tell the cluster. It exceeds the duration of a failover. */
+const LEAVE_TIMEOUT_MS = 3000;
 
 /** Where a session is attached. Only `room`, `identity` and `sessionId` are constant. */
 export interface Attachment {
@@ -24,18 +27,12 @@ export interface Attachment {
   transportId: number;
 }
 
-export interface SessionEvents extends RoomEvents {
+export interface SessionEvents extends RoomEvents, PublicationEvents {
   stateChanged: [state: ConnectionState];
   /** A node has accepted the join or a resume. */
   attached: [attachment: Attachment];
   /** Every committed change of the room, in order and exactly once. */
   roomEvent: [event: RoomEvent];
-  /** A local track was unpublished: by the application, a moderator or a node, or because its source ended. */
-  localTrackUnpublished: [track: LocalTrack];
-  /** A moderator has muted a local track, or an unmute has lifted that. */
-  localTrackUpdated: [track: LocalTrack];
-  /** A failure that the session has handled by itself. */
-  warning: [error: unknown];
   /** The last event. The session never rejoins by itself. */
   ended: [reason: RsfuError];
 }
@@ -45,16 +42,22 @@ export interface SessionEvents extends RoomEvents {
  *
  * A method that changes the room resolves once the change is saved. While the session is reconnecting, the
  * change waits. It rejects with an `RsfuError`, and has then had no effect unless the code is `outcome_unknown`.
+ * Whatever stops media takes effect on this device at once, in every state, and a mute stays even if it is rejected.
  */
 export class Session extends Emitter<SessionEvents> {
   readonly #calls = new PendingCalls();
   readonly #room = new RoomView(this.emit, (trackId) => this.#driver?.media.findReceiver(trackId));
-  readonly #localTracks = new Map<string, LocalTrack>();
-  readonly #usedTrackIds = new Set<string>();
+  readonly #publications = new Publications({
+    emit: this.emit,
+    submitChange: (change) => this.#submitChange(change),
+    setSources: (sources) => this.#driver?.media.setSources(sources),
+  });
+  /** Aborted, with an `RsfuError`, when `leave` is called or the session ends. */
+  readonly #lifetime = new AbortController();
+  readonly #ended = new Promise((resolve) => this.on("ended", resolve));
   #state: ConnectionState = "connecting";
   #attachment?: Attachment;
   #driver?: Driver;
-  #endReason?: RsfuError;
 
   get state(): ConnectionState {
     return this.#state;
@@ -70,85 +73,116 @@ export class Session extends Emitter<SessionEvents> {
     return this.#room.participants;
   }
 
-  /** Resolves when the join is saved. Media follows, and the state becomes `connected`. */
+  /** Resolves when the join is saved. Media follows, and the state becomes `connected`. `leave` and `close` cancel it. */
   async join(options: JoinOptions): Promise<void> {
     if (this.#driver) throw new Error("join was already called on this Session; create a new Session");
     const { urls, token, tracks, autoSubscribe, standby, iceTransportPolicy, timeoutMs } = resolveJoinOptions(options);
+    if (!("RTCPeerConnection" in globalThis)) this.#endSession({ code: "browser_error", message: "WebRTC is unavailable" });
+    const { signal } = this.#lifetime;
+    signal.throwIfAborted();
     const join = { token, auto_subscribe: autoSubscribe, tracks: tracks.map(describeTrack) };
-    const driver = (this.#driver = new Driver(
+    this.#driver = new Driver(
       { urls, join, secret: generateRandomId(SECRET_BYTES), keepStandby: standby, getRandom: Math.random },
       {
         handleEffect: (effect) => this.#handleEffect(effect),
+        pollSources: () => this.#publications.withdrawEndedTracks(),
         handleReceiversChanged: () => this.#room.routeReceivers(),
         handleError: (error) => this.emit("warning", error),
       },
       iceTransportPolicy,
-    ));
-    for (const track of tracks) this.#addLocalTrack(track);
+    );
+    for (const track of tracks) this.#publications.addTrack(track);
     const error = { code: "join_timeout", message: `no node of ${urls.join(", ")} accepted the join within ${timeoutMs} ms` };
-    const timer = setTimeout(() => driver.queueInput({ type: "abort", error }), timeoutMs);
+    const timer = setTimeout(() => this.#endSession(error), timeoutMs);
     await new Promise((resolve, reject) => {
       this.on("attached", resolve);
-      this.on("ended", reject);
+      signal.onabort = () => reject(signal.reason as RsfuError);
     }).finally(() => clearTimeout(timer));
   }
 
   async publish(track: LocalTrack): Promise<void> {
-    if (this.#usedTrackIds.has(track.id)) {
-      throw new RsfuError({
-        code: "track_exists",
-        message: `track ${track.id} has been published before; create a new LocalTrack`,
-      });
-    }
-    this.#addLocalTrack(track);
-    try {
-      await this.#submitChange({ action: "publish", track: describeTrack(track) });
-    } catch (error) {
-      this.#removeLocalTrack(track.id);
-      throw error;
-    }
+    this.#getActiveDriver("publish");
+    return this.#publications.publishTrack(track);
   }
 
   /** Stops sending at once. It does not stop the track's source. */
   unpublish(track: LocalTrack): Promise<void> {
-    this.#removeLocalTrack(track.id);
-    return this.#submitChange({ action: "unpublish", track_id: track.id });
+    return this.#publications.unpublishTrack(track);
   }
 
-  /** Nothing that is captured after a mute leaves the device, whether or not the session is connected. */
-  setMuted(track: LocalTrack, muted: boolean): Promise<void> {
-    track.source.enabled = !muted;
-    this.#routeSources();
-    return this.#submitChange({ action: muted ? "mute" : "unmute", track_id: track.id });
+  /**
+   * Nothing that is captured after a mute leaves the device, whether or not the session is connected. The mute of a
+   * microphone or camera also applies to the next `LocalTrack` of that kind in this tab. It may precede `join`.
+   */
+  async setMuted(track: LocalTrack, muted: boolean): Promise<void> {
+    if (!this.#driver && this.#state !== "ended") return this.#publications.setMutedLocally(track, muted);
+    if (!muted) return this.#publications.unmuteTrack(track);
+    this.#publications.setMutedLocally(track, true);
+    return this.#submitChange({ action: "mute", track_id: track.id });
   }
 
+  /** An unsubscription stops the playback at once. */
   setSubscribed(track: RemoteTrack, subscribed: boolean): Promise<void> {
-    return this.#submitChange({ action: subscribed ? "subscribe" : "unsubscribe", track_id: track.id });
+    const outcome = this.#submitChange({ action: subscribed ? "subscribe" : "unsubscribe", track_id: track.id });
+    return subscribed ? outcome : this.#room.suspendTrackUntil(track.id, outcome);
   }
 
-  /** Ends the session after the pending changes, and resolves when it has ended for any reason. */
+  /**
+   * Stops sending and playing at once, and ends the session after the pending changes. It resolves when the session
+   * has ended for any reason, and after 3 s at the latest. If no node was told by then, the session expires.
+   */
   async leave(): Promise<void> {
-    this.#localTracks.clear();
-    this.#routeSources();
-    await this.#submitChange({ action: "leave" }).catch((error: unknown) => {
-      if (!this.#endReason) throw error;
-    });
-    this.#driver?.queueInput({ type: "abort", error: { code: "session_left" } });
+    const error = { code: "session_left" };
+    if (!this.#driver) return this.#endSession(error);
+    if (!this.#lifetime.signal.aborted) {
+      const endSession = (): void => this.#endSession(error);
+      const timer = setTimeout(endSession, LEAVE_TIMEOUT_MS);
+      this.on("ended", () => clearTimeout(timer));
+      this.#submitChange({ action: "leave" }).then(endSession, endSession);
+      this.#stopMedia(new RsfuError(error));
+    }
+    await this.#ended;
   }
 
   /** Disconnects without leaving. Others see `reconnecting` until the session expires or is replaced. */
   close(): void {
-    this.#driver?.queueInput({ type: "abort", error: { code: "closed" } });
+    this.#endSession({ code: "closed" });
+  }
+
+  /** Throws unless the session accepts changes. */
+  #getActiveDriver(action: Change["action"]): Driver {
+    this.#lifetime.signal.throwIfAborted();
+    if (!this.#driver) throw new Error(`${action} was called before join`);
+    return this.#driver;
   }
 
   async #submitChange(change: Change): Promise<void> {
-    if (!this.#driver) throw new Error(`${change.action} was called before join`);
-    if (this.#endReason) throw this.#endReason;
-    this.#driver.queueInput({ type: "submit", change });
+    this.#getActiveDriver(change.action).queueInput({ type: "submit", change });
     return this.#calls.addCall();
   }
 
+  /** Stops all sending and playback, and rejects a pending join and every later change with `reason`. */
+  #stopMedia(reason: RsfuError): void {
+    this.#lifetime.abort(reason);
+    this.#publications.removeAllTracks();
+    this.#room.close();
+  }
+
+  #endSession(error: ErrorInfo): void {
+    if (this.#state === "ended") return;
+    this.#state = "ended";
+    const reason = new RsfuError(error);
+    this.#driver?.queueInput({ type: "abort", error });
+    this.#stopMedia(reason);
+    this.#calls.failAllCalls(reason);
+    this.emit("stateChanged", "ended");
+    this.emit("ended", reason);
+    this.removeAllListeners();
+  }
+
   #handleEffect(effect: SessionEffect): void {
+    // A listener may have ended the session between two effects of one step.
+    if (this.#state === "ended") return;
     switch (effect.type) {
       case "attached":
         return this.#handleAttached(effect.welcome, effect.epoch, effect.roster);
@@ -161,18 +195,16 @@ export class Session extends Emitter<SessionEvents> {
         return this.#room.setPausedTracks(effect.trackIds);
       case "trackRejected":
         this.emit("warning", new Error(`track ${effect.trackId} was rejected: ${effect.reason}`));
-        return this.#withdrawLocalTrack(effect.trackId);
+        return this.#publications.withdrawTrack(effect.trackId);
       case "trackRevoked":
-        return this.#removeLocalTrack(effect.trackId);
+        return this.#publications.removeTrack(effect.trackId);
       case "moderatorMuteChanged":
-        return this.#handleModeratorMute(effect.trackId, effect.muted);
+        return this.#publications.applyModeratorMute(effect.trackId, effect.muted);
       case "stateChanged":
-        return this.#setState(effect.state);
+        this.#state = effect.state;
+        return this.emit("stateChanged", effect.state);
       case "ended":
-        this.#endReason = new RsfuError(effect.error);
-        this.#calls.failAllCalls(this.#endReason);
-        this.#setState("ended");
-        return this.emit("ended", this.#endReason);
+        return this.#endSession(effect.error);
     }
   }
 
@@ -185,43 +217,5 @@ export class Session extends Emitter<SessionEvents> {
     this.#attachment = { room, identity, sessionId, owner: node.name, epoch, transportId };
     this.emit("attached", this.#attachment);
     this.#room.loadRoster(roster, identity);
-  }
-
-  #handleModeratorMute(trackId: string, muted: boolean): void {
-    const track = this.#localTracks.get(trackId);
-    if (!track || !setModeratorMute(track, muted)) return;
-    this.#routeSources();
-    this.emit("localTrackUpdated", track);
-  }
-
-  #setState(state: ConnectionState): void {
-    this.#state = state;
-    this.emit("stateChanged", state);
-  }
-
-  #addLocalTrack(track: LocalTrack): void {
-    track.source.addEventListener("ended", () => this.#withdrawLocalTrack(track.id));
-    this.#localTracks.set(track.id, track);
-    this.#usedTrackIds.add(track.id);
-    this.#routeSources();
-  }
-
-  #removeLocalTrack(trackId: string): void {
-    const track = this.#localTracks.get(trackId);
-    if (!track) return;
-    this.#localTracks.delete(trackId);
-    this.#routeSources();
-    this.emit("localTrackUnpublished", track);
-  }
-
-  /** Unpublishes a track on the SDK's own initiative. */
-  #withdrawLocalTrack(trackId: string): void {
-    const track = this.#localTracks.get(trackId);
-    if (track) this.unpublish(track).catch((error: unknown) => this.emit("warning", error));
-  }
-
-  #routeSources(): void {
-    const unmutedTracks = [...this.#localTracks.values()].filter((track) => !track.muted);
-    this.#driver?.media.setSources(new Map(unmutedTracks.map((track) => [track.id, track.source])));
   }
 }

@@ -45,6 +45,31 @@ test("markup in a display name or a room name is shown as text", async () => {
   }
 });
 
+/** Each loads the classroom again with the storage of `page`, which gets no `pagehide` event. */
+const TAB_RESTORES = {
+  async crash(page) {
+    const protocolSession = await page.createCDPSession();
+    const crashed = new Promise((resolve) => page.once("error", resolve));
+    protocolSession.send("Page.crash").catch(() => {});
+    await crashed;
+    await protocolSession.send("Page.reload");
+  },
+  duplication: (page) => page.evaluate(() => void open(location.href)),
+};
+
+for (const [name, restoreTab] of Object.entries(TAB_RESTORES)) {
+  test(`a student stays muted after a tab ${name}`, { skip: IS_FIREFOX && name === "crash" }, async () => {
+    const tutor = await fixture.joinRoom("tutor", { kinds: [] });
+    const student = await joinClassroom("Ada", fixture.room);
+    await student.click("#microphone");
+    await student.click("#camera");
+    await restoreTab(student);
+    await tutor.waitForEvent({ type: "replaced" });
+    const { tracks } = (await tutor.getRecord()).events.find(({ type }) => type === "replaced").participant;
+    assert.deepEqual(Object.fromEntries(tracks.map(({ kind, muted }) => [kind, muted])), { audio: true, video: true });
+  });
+}
+
 test("the buttons mute, share a screen, kill the owner and leave, and a reload keeps the mute", async () => {
   const [tutor, student] = [await joinClassroom("Grace", fixture.room), await joinClassroom("Ada", fixture.room)];
   const video = await tutor.waitForSelector(".tile:nth-child(2) video");

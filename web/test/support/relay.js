@@ -16,6 +16,8 @@ const TCP_CANDIDATE_PATTERN = /a=candidate:\S+ 1 tcp [^\\]*\\r\\n/g;
 export class Relay {
   /** Drops everything, without closing a connection. */
   isDown = false;
+  /** Drops WebSocket and HTTP traffic only. */
+  isSignalingDown = false;
   /** Drops UDP, and reveals the nodes' TCP candidates, which would otherwise bypass the relay. */
   isTcpOnly = false;
   /** May return a replacement for a message. It is awaited, and thus delays the later ones in the same direction. */
@@ -42,19 +44,31 @@ export class Relay {
     return text.replace(NODE_URL_PATTERN, (url) => this.#relayUrls.get(url));
   }
 
+  /** Delays the messages of the nodes until the returned function is called. */
+  holdNodeMessages() {
+    let releaseMessages;
+    const released = new Promise((resolve) => (releaseMessages = resolve));
+    this.inspectMessage = (sender) => (sender === "node" ? released : undefined);
+    return () => releaseMessages();
+  }
+
   /** Makes every existing socket of the browser useless, without telling the browser. */
   changeAddress() {
     this.#addressIndex++;
     for (const { udpRelay } of this.#udpRelays.values()) udpRelay.dropExistingFlows();
   }
 
+  get #dropsSignaling() {
+    return this.isDown || this.isSignalingDown;
+  }
+
   async #listenForNode(nodeUrl) {
-    const server = createServer((_, response) => this.isDown || response.end());
+    const server = createServer((_, response) => this.#dropsSignaling || response.end());
     server.on("connection", (socket) => {
       socket.on("error", () => socket.destroy());
       this.#cleanups.push(() => socket.destroy());
     });
-    server.on("upgrade", (...upgrade) => this.isDown || this.#connectToNode(nodeUrl, ...upgrade));
+    server.on("upgrade", (...upgrade) => this.#dropsSignaling || this.#connectToNode(nodeUrl, ...upgrade));
     await once(server.listen(0, "127.0.0.1"), "listening");
     this.#cleanups.push(() => server.close());
     const relayUrl = `ws://127.0.0.1:${server.address().port}`;
@@ -80,7 +94,7 @@ export class Relay {
     const addressIndex = this.#addressIndex;
     let lastDelivery = Promise.resolve();
     const queueDelivery = (deliver) => {
-      if (!this.isDown && addressIndex === this.#addressIndex) lastDelivery = lastDelivery.then(deliver);
+      if (!this.#dropsSignaling && addressIndex === this.#addressIndex) lastDelivery = lastDelivery.then(deliver);
     };
     source.on("close", () => queueDelivery(() => destination.close()));
     source.on("message", (data) =>

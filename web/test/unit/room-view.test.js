@@ -15,7 +15,7 @@ function buildRoster(isSubscribed) {
 }
 
 test("a track has its receiver only while subscribed, and other events do not reroute it", async (t) => {
-  const findReceiver = t.mock.fn(() => ({ getStats: () => "statistics" }));
+  const findReceiver = t.mock.fn(() => ({ track: {}, getStats: () => "statistics" }));
   const view = new RoomView(() => {}, findReceiver);
   view.loadRoster(buildRoster(true), "alice");
   for (const [type, isSubscribed] of Object.entries({ muted: true, unsubscribed: false, subscribed: true })) {

@@ -161,6 +161,7 @@ function enableScreenSharing(session) {
     track.source.stop();
     if (tracks.size === 0) renderToggle("screen", false, "Share screen");
   });
+  session.on("ended", () => tracks.forEach((track) => track.source.stop()));
   setClickHandler(getElement("screen"), async () => {
     if (tracks.size > 0) {
       await Promise.all([...tracks].map((track) => session.unpublish(track)));
@@ -170,7 +171,11 @@ function enableScreenSharing(session) {
       tracks.add(new LocalTrack(source, { kind: source.kind === "audio" ? "screen_audio" : "screen" }));
     }
     renderToggle("screen", true, "Stop sharing");
-    await Promise.all([...tracks].map((track) => session.publish(track)));
+    const publishTrack = (track) => session.publish(track).catch((error) => {
+      track.source.stop();
+      throw error;
+    });
+    await Promise.all([...tracks].map(publishTrack));
   });
 }
 function renderToggle(id, isActive, label) {
@@ -233,11 +238,7 @@ async function captureTracks() {
   const tracks = [];
   for (const constraints of [{ audio: true }, { video: { width: 640, height: 360 } }]) {
     const stream = await navigator.mediaDevices.getUserMedia(constraints).catch(showError);
-    for (const source of stream?.getTracks() ?? []) {
-      source.enabled = sessionStorage.getItem(source.kind) !== "muted";
-      addEventListener("pagehide", () => sessionStorage.setItem(source.kind, source.enabled ? "enabled" : "muted"));
-      tracks.push(new LocalTrack2(source));
-    }
+    for (const source of stream?.getTracks() ?? []) tracks.push(new LocalTrack2(source));
   }
   return tracks;
 }

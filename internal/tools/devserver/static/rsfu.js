@@ -16,6 +16,29 @@ function generateRandomId(byteCount) {
   return Array.from(crypto.getRandomValues(new Uint8Array(byteCount)), (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
 
+// src/saved-mute.ts
+var STORAGE_KEYS = { audio: "rsfu.muted.audio", video: "rsfu.muted.video" };
+var unsavedMutes = /* @__PURE__ */ new Map();
+function saveMute(kind, muted) {
+  const key = STORAGE_KEYS[kind];
+  if (!key) return;
+  try {
+    sessionStorage.setItem(key, muted ? "1" : "0");
+    unsavedMutes.delete(kind);
+  } catch {
+    unsavedMutes.set(kind, muted);
+  }
+}
+function loadMute(kind) {
+  const key = STORAGE_KEYS[kind];
+  if (!key) return false;
+  try {
+    return unsavedMutes.get(kind) ?? sessionStorage.getItem(key) === "1";
+  } catch {
+    return performance.getEntriesByType("navigation").some((entry) => entry.type !== "navigate");
+  }
+}
+
 // src/local-track.ts
 var TRACK_ID_BYTES = 10;
 var tracksMutedByModerator = /* @__PURE__ */ new WeakSet();
@@ -25,13 +48,14 @@ var LocalTrack = class {
   kind;
   /** The application owns the source and stops it. One that is not `enabled` is published muted. */
   source;
-  constructor(source, { kind = source.kind } = {}) {
+  constructor(source, { kind = source.kind, muted } = {}) {
     const allowedKinds = source.kind === "audio" ? ["audio", "screen_audio"] : ["video", "screen"];
     if (!allowedKinds.includes(kind)) {
       throw new TypeError(`kind is "${kind}" for a source of kind "${source.kind}", expected ${allowedKinds.join(" or ")}`);
     }
     this.kind = kind;
     this.source = source;
+    source.enabled = !(muted ?? (!source.enabled || loadMute(kind)));
   }
   /** True if the user or a moderator has muted the track. */
   get muted() {
@@ -189,6 +213,9 @@ var Peer = class {
     this.#listener = listener;
     this.#connection = createConnection(configuration, listener);
   }
+  get isClosed() {
+    return this.#connection.signalingState === "closed";
+  }
   async createOffer(tracks, restartsIce) {
     this.#assignUplinks(tracks);
     const sdp = await this.#applyLocalDescription(await this.#connection.createOffer({ iceRestart: restartsIce }));
@@ -283,6 +310,7 @@ function restrictCodecs(transceiver) {
 
 // src/media.ts
 var SUPERSEDED_PEER_TIMEOUT_MS = 2e3;
+var MIN_FAILURE_INTERVAL_MS = 1e3;
 var MediaDriver = class {
   #host;
   #iceTransportPolicy;
@@ -291,16 +319,32 @@ var MediaDriver = class {
   #superseded;
   #selection = { isSwitching: false };
   #sources = /* @__PURE__ */ new Map();
+  #nextFailureTime = 0;
   constructor(host, iceTransportPolicy) {
     this.#host = host;
     this.#iceTransportPolicy = iceTransportPolicy;
   }
   applyEffect(effect) {
-    if (effect.type === "openTransport") return this.#openTransport(effect.transportId, effect.iceServers);
     if (effect.type === "selectTransports") {
       this.#selection = effect.selection;
       return this.#routeMedia();
     }
+    try {
+      this.#applyTransportEffect(effect);
+    } catch (error) {
+      this.#reportFailure(effect.transportId, error);
+    }
+  }
+  /**
+   * Returns a failure for each transport whose connection was closed from outside, which fires no `connectionstatechange`.
+   * Chromium closes every connection when the system suspends.
+   */
+  pollClosedPeers() {
+    const closedTransports = [...this.#transports.values()].filter(({ peer }) => peer.isClosed);
+    return closedTransports.map(({ id }) => ({ type: "pathChanged", transportId: id, state: "failed" }));
+  }
+  #applyTransportEffect(effect) {
+    if (effect.type === "openTransport") return this.#openTransport(effect.transportId, effect.iceServers);
     const transport = this.#transports.get(effect.transportId);
     if (!transport) return;
     const { id, peer, negotiator } = transport;
@@ -360,8 +404,16 @@ var MediaDriver = class {
     );
   }
   #failTransport(transportId, error) {
-    if (!this.#transports.has(transportId)) return;
-    this.#host.handleInput({ type: "pathChanged", transportId, state: "failed" });
+    if (this.#transports.has(transportId)) this.#reportFailure(transportId, error);
+  }
+  #reportFailure(transportId, error) {
+    const reportInput = () => {
+      this.#nextFailureTime = performance.now() + MIN_FAILURE_INTERVAL_MS;
+      this.#host.handleInput({ type: "pathChanged", transportId, state: "failed" });
+    };
+    const delayMs = this.#nextFailureTime - performance.now();
+    if (delayMs > 0) setTimeout(reportInput, delayMs);
+    else reportInput();
     this.#host.handleError(error);
   }
   #routeMedia() {
@@ -1228,7 +1280,9 @@ var Driver = class {
     if (this.#inputs.push(input) === 1) queueMicrotask(this.#runStep);
   }
   #runStep = () => {
-    const effects = stepClient(this.#client, performance.now(), this.#inputs.splice(0));
+    this.#host.pollSources();
+    const inputs = [...this.media.pollClosedPeers(), ...this.#inputs.splice(0)];
+    const effects = stepClient(this.#client, performance.now(), inputs);
     clearTimeout(this.#timer);
     for (const effect of effects) {
       try {
@@ -1256,9 +1310,13 @@ var Emitter = class {
     (this.#listeners[name] ??= /* @__PURE__ */ new Set()).add(listener);
     return () => this.#listeners[name]?.delete(listener);
   }
+  removeAllListeners() {
+    this.#listeners = {};
+  }
   /** An exception in a listener is reported to the page, and stops neither the other listeners nor the caller. */
   emit = (name, ...values) => {
     for (const listener of [...this.#listeners[name] ?? []]) {
+      if (!this.#listeners[name]?.has(listener)) continue;
       try {
         listener(...values);
       } catch (error) {
@@ -1285,12 +1343,126 @@ function resolveJoinOptions(options) {
     throw new TypeError(`urls is ${JSON.stringify(urls)}, expected an array of one or more ws:// or wss:// URLs`);
   }
   if (typeof token !== "string") throw new TypeError(`token has the type ${typeof token}, expected a string`);
+  if (!["all", "relay"].includes(iceTransportPolicy)) {
+    throw new TypeError(`iceTransportPolicy is ${JSON.stringify(iceTransportPolicy)}, expected "all" or "relay"`);
+  }
   if (!(timeoutMs > 0 && timeoutMs <= MAX_TIMEOUT_MS))
     throw new TypeError(`timeoutMs is ${timeoutMs}, expected 1 to ${MAX_TIMEOUT_MS}`);
   return { urls, token: token.trim(), tracks, autoSubscribe, standby, iceTransportPolicy, timeoutMs };
 }
 
+// src/publications.ts
+var Publications = class {
+  #host;
+  #tracks = /* @__PURE__ */ new Map();
+  #usedTrackIds = /* @__PURE__ */ new Set();
+  /** The unmute that is a track's latest choice and has no outcome, with the state that its rejection restores. */
+  #pendingUnmutes = /* @__PURE__ */ new Map();
+  /** The unpublish requests that the SDK made by itself. The application's own `unpublish` shares their outcome. */
+  #withdrawals = /* @__PURE__ */ new WeakMap();
+  constructor(host) {
+    this.#host = host;
+  }
+  /** Adds a track without a request, because the join carries it. */
+  addTrack(track) {
+    this.#tracks.set(track.id, track);
+    this.#usedTrackIds.add(track.id);
+    this.#saveChoice(track);
+    this.#routeSources();
+  }
+  async publishTrack(track) {
+    if (this.#usedTrackIds.has(track.id)) {
+      const message = `track ${track.id} has been published before; create a new LocalTrack`;
+      throw new RsfuError({ code: "track_exists", message });
+    }
+    this.addTrack(track);
+    try {
+      await this.#host.submitChange({ action: "publish", track: describeTrack(track) });
+    } catch (error) {
+      this.removeTrack(track.id);
+      throw error;
+    }
+  }
+  unpublishTrack(track) {
+    this.removeTrack(track.id);
+    return this.#withdrawals.get(track) ?? this.#host.submitChange({ action: "unpublish", track_id: track.id });
+  }
+  /** Unpublishes a track on the SDK's own initiative. */
+  withdrawTrack(trackId) {
+    const track = this.#tracks.get(trackId);
+    if (!track) return;
+    const outcome = this.#host.submitChange({ action: "unpublish", track_id: trackId });
+    outcome.catch((error) => this.#host.emit("warning", error));
+    this.#withdrawals.set(track, outcome);
+    this.removeTrack(trackId);
+  }
+  /** Must be called periodically, because `MediaStreamTrack.stop` fires no event. */
+  withdrawEndedTracks() {
+    for (const { id, source } of this.#tracks.values()) {
+      if (source.readyState === "ended") this.withdrawTrack(id);
+    }
+  }
+  /** Removes a track without a request. */
+  removeTrack(trackId) {
+    const track = this.#tracks.get(trackId);
+    if (!track) return;
+    this.#tracks.delete(trackId);
+    this.#routeSources();
+    this.#host.emit("localTrackUnpublished", track);
+  }
+  /** Emits no event, so that an application that stops unpublished sources can still use them in its next session. */
+  removeAllTracks() {
+    this.#tracks.clear();
+    this.#routeSources();
+  }
+  /** Applies and saves the user's choice without a request. */
+  setMutedLocally(track, muted) {
+    this.#pendingUnmutes.delete(track);
+    this.#setEnabled(track, !muted);
+    this.#saveChoice(track);
+  }
+  /** Enables the source at once, and restores it if the request fails and no later choice has superseded it. */
+  async unmuteTrack(track) {
+    const outcome = this.#host.submitChange({ action: "unmute", track_id: track.id });
+    if (!this.#tracks.has(track.id)) return outcome;
+    const unmute = { wasEnabled: this.#pendingUnmutes.get(track)?.wasEnabled ?? track.source.enabled };
+    this.#pendingUnmutes.set(track, unmute);
+    this.#setEnabled(track, true);
+    const finishUnmute = () => this.#pendingUnmutes.get(track) === unmute && this.#pendingUnmutes.delete(track);
+    try {
+      await outcome;
+      if (finishUnmute()) this.#saveChoice(track);
+    } catch (error) {
+      if (finishUnmute() && !unmute.wasEnabled) {
+        this.setMutedLocally(track, true);
+        this.#host.emit("localTrackUpdated", track);
+      }
+      throw error;
+    }
+  }
+  applyModeratorMute(trackId, muted) {
+    const track = this.#tracks.get(trackId);
+    if (!track || !setModeratorMute(track, muted)) return;
+    this.#routeSources();
+    this.#host.emit("localTrackUpdated", track);
+  }
+  #setEnabled(track, enabled) {
+    track.source.enabled = enabled;
+    this.#routeSources();
+  }
+  /** A kind counts as muted while any of its tracks is, because a new page cannot tell which track is which. */
+  #saveChoice(track) {
+    const isMuted = [track, ...this.#tracks.values()].some(({ kind, source }) => kind === track.kind && !source.enabled);
+    saveMute(track.kind, isMuted);
+  }
+  #routeSources() {
+    const unmutedTracks = [...this.#tracks.values()].filter((track) => !track.muted);
+    this.#host.setSources(new Map(unmutedTracks.map((track) => [track.id, track.source])));
+  }
+};
+
 // src/remote-track.ts
+var receiverOwners = /* @__PURE__ */ new WeakMap();
 var RemoteTrackHandle = class {
   constructor(id, kind, participant) {
     this.id = id;
@@ -1301,11 +1473,19 @@ var RemoteTrackHandle = class {
   kind;
   participant;
   muted = false;
-  subscribed = false;
   paused = false;
+  /** The subscription that the room has saved. */
+  hasSubscription = false;
+  pendingUnsubscribeCount = 0;
   #stream = new MediaStream();
   #elements = /* @__PURE__ */ new Set();
   #receiver;
+  get subscribed() {
+    return this.hasSubscription && this.pendingUnsubscribeCount === 0;
+  }
+  get mediaStreamTrack() {
+    return this.#receiver?.track;
+  }
   attach(element = document.createElement(getMediaKind(this.kind))) {
     element.setAttribute("playsinline", "");
     element.srcObject = this.#stream;
@@ -1320,13 +1500,23 @@ var RemoteTrackHandle = class {
   async getStats() {
     return this.#receiver?.getStats();
   }
-  /** Swaps the track inside the one stream, so that an element keeps its last frame instead of reloading. */
+  /**
+   * Swaps the track inside the one stream, so that an element keeps its last frame instead of reloading.
+   * It reports whether the receiver has changed.
+   */
   setReceiver(receiver) {
-    if (receiver === this.#receiver) return;
+    if (receiver === this.#receiver) return false;
     if (this.#receiver) this.#stream.removeTrack(this.#receiver.track);
     if (receiver) this.#stream.addTrack(receiver.track);
+    if (receiver) {
+      receiverOwners.set(receiver, this);
+      receiver.track.enabled = true;
+    } else if (this.#receiver && receiverOwners.get(this.#receiver) === this) {
+      this.#receiver.track.enabled = false;
+    }
     this.#receiver = receiver;
     this.#startPlayback();
+    return true;
   }
   dispose() {
     this.setReceiver(void 0);
@@ -1349,6 +1539,8 @@ var RoomView = class {
   #emit;
   #findReceiver;
   #localIdentity = "";
+  /** Any listener may close the view, so this is checked after every event that precedes an addition. */
+  #isClosed = false;
   constructor(emit, findReceiver) {
     this.#emit = emit;
     this.#findReceiver = findReceiver;
@@ -1368,10 +1560,20 @@ var RoomView = class {
     } else if (info) {
       this.#reconcileParticipant(info, roster);
     } else if (participant && event.type === "left") {
-      this.#removeTracksExcept(participant, []);
-      this.participants.delete(event.identity);
-      this.#emit("participantLeft", participant, event.reason);
+      this.#removeParticipant(participant, event.reason);
     }
+  }
+  /** Removes every participant and track, and ignores all later changes. */
+  close() {
+    this.#isClosed = true;
+    for (const participant of this.participants.values()) this.#removeParticipant(participant, "local_session_ended");
+  }
+  /** Treats a track as unsubscribed until `outcome` settles, and returns that outcome. */
+  async suspendTrackUntil(trackId, outcome) {
+    const track = this.tracks.get(trackId);
+    if (!track) return outcome;
+    this.#addPendingUnsubscribes(track, 1);
+    return outcome.finally(() => this.#addPendingUnsubscribes(track, -1));
   }
   setPausedTracks(trackIds) {
     for (const track of this.tracks.values()) {
@@ -1382,13 +1584,23 @@ var RoomView = class {
   }
   /** Must be called when a result of `findReceiver` may have changed. */
   routeReceivers() {
-    for (const track of this.tracks.values()) this.#routeReceiver(track);
+    for (const track of this.tracks.values()) {
+      if (this.#routeReceiver(track)) this.#emit("trackUpdated", track);
+    }
+  }
+  #addPendingUnsubscribes(track, count) {
+    const wasSubscribed = track.subscribed;
+    track.pendingUnsubscribeCount += count;
+    if (track.subscribed === wasSubscribed || this.tracks.get(track.id) !== track) return;
+    this.#routeReceiver(track);
+    this.#emit("trackUpdated", track);
   }
   /** During a planned handover, the previous owner may still send a track that the session has unsubscribed from. */
   #routeReceiver(track) {
-    track.setReceiver(track.subscribed ? this.#findReceiver(track.id) : void 0);
+    return track.setReceiver(track.subscribed ? this.#findReceiver(track.id) : void 0);
   }
   #reconcileParticipant(info, roster) {
+    if (this.#isClosed) return;
     const { identity, name = identity, session_id: sessionId, presence, tracks = [] } = info;
     let participant = this.participants.get(identity);
     if (!participant) {
@@ -1402,14 +1614,18 @@ var RoomView = class {
     for (const track of tracks)
       this.#reconcileTrack(participant, track, isSubscribed(roster.participants.get(this.#localIdentity), track.id));
   }
-  #reconcileTrack(participant, { id, kind, muted = false }, subscribed) {
+  #reconcileTrack(participant, { id, kind, muted = false }, hasSubscription) {
     const existing = participant.tracks.get(id);
-    if (existing?.muted === muted && existing.subscribed === subscribed) return;
-    const track = Object.assign(existing ?? new RemoteTrackHandle(id, kind, participant), { muted, subscribed });
+    if (this.#isClosed || existing?.muted === muted && existing.hasSubscription === hasSubscription) return;
+    const track = Object.assign(existing ?? new RemoteTrackHandle(id, kind, participant), { muted, hasSubscription });
     participant.tracks.set(id, track);
     this.tracks.set(id, track);
     this.#routeReceiver(track);
     this.#emit(existing ? "trackUpdated" : "trackPublished", track);
+  }
+  #removeParticipant(participant, reason) {
+    this.#removeTracksExcept(participant, []);
+    if (this.participants.delete(participant.identity)) this.#emit("participantLeft", participant, reason);
   }
   #removeTracksExcept(participant, keptTracks) {
     for (const track of participant.tracks.values()) {
@@ -1424,15 +1640,21 @@ var RoomView = class {
 
 // src/session.ts
 var SECRET_BYTES = 20;
+var LEAVE_TIMEOUT_MS = 3e3;
 var Session = class extends Emitter {
   #calls = new PendingCalls();
   #room = new RoomView(this.emit, (trackId) => this.#driver?.media.findReceiver(trackId));
-  #localTracks = /* @__PURE__ */ new Map();
-  #usedTrackIds = /* @__PURE__ */ new Set();
+  #publications = new Publications({
+    emit: this.emit,
+    submitChange: (change) => this.#submitChange(change),
+    setSources: (sources) => this.#driver?.media.setSources(sources)
+  });
+  /** Aborted, with an `RsfuError`, when `leave` is called or the session ends. */
+  #lifetime = new AbortController();
+  #ended = new Promise((resolve) => this.on("ended", resolve));
   #state = "connecting";
   #attachment;
   #driver;
-  #endReason;
   get state() {
     return this.#state;
   }
@@ -1444,77 +1666,104 @@ var Session = class extends Emitter {
   get participants() {
     return this.#room.participants;
   }
-  /** Resolves when the join is saved. Media follows, and the state becomes `connected`. */
+  /** Resolves when the join is saved. Media follows, and the state becomes `connected`. `leave` and `close` cancel it. */
   async join(options) {
     if (this.#driver) throw new Error("join was already called on this Session; create a new Session");
     const { urls, token, tracks, autoSubscribe, standby, iceTransportPolicy, timeoutMs } = resolveJoinOptions(options);
+    if (!("RTCPeerConnection" in globalThis)) this.#endSession({ code: "browser_error", message: "WebRTC is unavailable" });
+    const { signal } = this.#lifetime;
+    signal.throwIfAborted();
     const join = { token, auto_subscribe: autoSubscribe, tracks: tracks.map(describeTrack) };
-    const driver = this.#driver = new Driver(
+    this.#driver = new Driver(
       { urls, join, secret: generateRandomId(SECRET_BYTES), keepStandby: standby, getRandom: Math.random },
       {
         handleEffect: (effect) => this.#handleEffect(effect),
+        pollSources: () => this.#publications.withdrawEndedTracks(),
         handleReceiversChanged: () => this.#room.routeReceivers(),
         handleError: (error2) => this.emit("warning", error2)
       },
       iceTransportPolicy
     );
-    for (const track of tracks) this.#addLocalTrack(track);
+    for (const track of tracks) this.#publications.addTrack(track);
     const error = { code: "join_timeout", message: `no node of ${urls.join(", ")} accepted the join within ${timeoutMs} ms` };
-    const timer = setTimeout(() => driver.queueInput({ type: "abort", error }), timeoutMs);
+    const timer = setTimeout(() => this.#endSession(error), timeoutMs);
     await new Promise((resolve, reject) => {
       this.on("attached", resolve);
-      this.on("ended", reject);
+      signal.onabort = () => reject(signal.reason);
     }).finally(() => clearTimeout(timer));
   }
   async publish(track) {
-    if (this.#usedTrackIds.has(track.id)) {
-      throw new RsfuError({
-        code: "track_exists",
-        message: `track ${track.id} has been published before; create a new LocalTrack`
-      });
-    }
-    this.#addLocalTrack(track);
-    try {
-      await this.#submitChange({ action: "publish", track: describeTrack(track) });
-    } catch (error) {
-      this.#removeLocalTrack(track.id);
-      throw error;
-    }
+    this.#getActiveDriver("publish");
+    return this.#publications.publishTrack(track);
   }
   /** Stops sending at once. It does not stop the track's source. */
   unpublish(track) {
-    this.#removeLocalTrack(track.id);
-    return this.#submitChange({ action: "unpublish", track_id: track.id });
+    return this.#publications.unpublishTrack(track);
   }
-  /** Nothing that is captured after a mute leaves the device, whether or not the session is connected. */
-  setMuted(track, muted) {
-    track.source.enabled = !muted;
-    this.#routeSources();
-    return this.#submitChange({ action: muted ? "mute" : "unmute", track_id: track.id });
+  /**
+   * Nothing that is captured after a mute leaves the device, whether or not the session is connected. The mute of a
+   * microphone or camera also applies to the next `LocalTrack` of that kind in this tab. It may precede `join`.
+   */
+  async setMuted(track, muted) {
+    if (!this.#driver && this.#state !== "ended") return this.#publications.setMutedLocally(track, muted);
+    if (!muted) return this.#publications.unmuteTrack(track);
+    this.#publications.setMutedLocally(track, true);
+    return this.#submitChange({ action: "mute", track_id: track.id });
   }
+  /** An unsubscription stops the playback at once. */
   setSubscribed(track, subscribed) {
-    return this.#submitChange({ action: subscribed ? "subscribe" : "unsubscribe", track_id: track.id });
+    const outcome = this.#submitChange({ action: subscribed ? "subscribe" : "unsubscribe", track_id: track.id });
+    return subscribed ? outcome : this.#room.suspendTrackUntil(track.id, outcome);
   }
-  /** Ends the session after the pending changes, and resolves when it has ended for any reason. */
+  /**
+   * Stops sending and playing at once, and ends the session after the pending changes. It resolves when the session
+   * has ended for any reason, and after 3 s at the latest. If no node was told by then, the session expires.
+   */
   async leave() {
-    this.#localTracks.clear();
-    this.#routeSources();
-    await this.#submitChange({ action: "leave" }).catch((error) => {
-      if (!this.#endReason) throw error;
-    });
-    this.#driver?.queueInput({ type: "abort", error: { code: "session_left" } });
+    const error = { code: "session_left" };
+    if (!this.#driver) return this.#endSession(error);
+    if (!this.#lifetime.signal.aborted) {
+      const endSession2 = () => this.#endSession(error);
+      const timer = setTimeout(endSession2, LEAVE_TIMEOUT_MS);
+      this.on("ended", () => clearTimeout(timer));
+      this.#submitChange({ action: "leave" }).then(endSession2, endSession2);
+      this.#stopMedia(new RsfuError(error));
+    }
+    await this.#ended;
   }
   /** Disconnects without leaving. Others see `reconnecting` until the session expires or is replaced. */
   close() {
-    this.#driver?.queueInput({ type: "abort", error: { code: "closed" } });
+    this.#endSession({ code: "closed" });
+  }
+  /** Throws unless the session accepts changes. */
+  #getActiveDriver(action) {
+    this.#lifetime.signal.throwIfAborted();
+    if (!this.#driver) throw new Error(`${action} was called before join`);
+    return this.#driver;
   }
   async #submitChange(change) {
-    if (!this.#driver) throw new Error(`${change.action} was called before join`);
-    if (this.#endReason) throw this.#endReason;
-    this.#driver.queueInput({ type: "submit", change });
+    this.#getActiveDriver(change.action).queueInput({ type: "submit", change });
     return this.#calls.addCall();
   }
+  /** Stops all sending and playback, and rejects a pending join and every later change with `reason`. */
+  #stopMedia(reason) {
+    this.#lifetime.abort(reason);
+    this.#publications.removeAllTracks();
+    this.#room.close();
+  }
+  #endSession(error) {
+    if (this.#state === "ended") return;
+    this.#state = "ended";
+    const reason = new RsfuError(error);
+    this.#driver?.queueInput({ type: "abort", error });
+    this.#stopMedia(reason);
+    this.#calls.failAllCalls(reason);
+    this.emit("stateChanged", "ended");
+    this.emit("ended", reason);
+    this.removeAllListeners();
+  }
   #handleEffect(effect) {
+    if (this.#state === "ended") return;
     switch (effect.type) {
       case "attached":
         return this.#handleAttached(effect.welcome, effect.epoch, effect.roster);
@@ -1527,18 +1776,16 @@ var Session = class extends Emitter {
         return this.#room.setPausedTracks(effect.trackIds);
       case "trackRejected":
         this.emit("warning", new Error(`track ${effect.trackId} was rejected: ${effect.reason}`));
-        return this.#withdrawLocalTrack(effect.trackId);
+        return this.#publications.withdrawTrack(effect.trackId);
       case "trackRevoked":
-        return this.#removeLocalTrack(effect.trackId);
+        return this.#publications.removeTrack(effect.trackId);
       case "moderatorMuteChanged":
-        return this.#handleModeratorMute(effect.trackId, effect.muted);
+        return this.#publications.applyModeratorMute(effect.trackId, effect.muted);
       case "stateChanged":
-        return this.#setState(effect.state);
+        this.#state = effect.state;
+        return this.emit("stateChanged", effect.state);
       case "ended":
-        this.#endReason = new RsfuError(effect.error);
-        this.#calls.failAllCalls(this.#endReason);
-        this.#setState("ended");
-        return this.emit("ended", this.#endReason);
+        return this.#endSession(effect.error);
     }
   }
   #handleAttached({ room, identity, session_id: sessionId, node, transport_id: transportId }, epoch, roster) {
@@ -1546,38 +1793,6 @@ var Session = class extends Emitter {
     this.#attachment = { room, identity, sessionId, owner: node.name, epoch, transportId };
     this.emit("attached", this.#attachment);
     this.#room.loadRoster(roster, identity);
-  }
-  #handleModeratorMute(trackId, muted) {
-    const track = this.#localTracks.get(trackId);
-    if (!track || !setModeratorMute(track, muted)) return;
-    this.#routeSources();
-    this.emit("localTrackUpdated", track);
-  }
-  #setState(state) {
-    this.#state = state;
-    this.emit("stateChanged", state);
-  }
-  #addLocalTrack(track) {
-    track.source.addEventListener("ended", () => this.#withdrawLocalTrack(track.id));
-    this.#localTracks.set(track.id, track);
-    this.#usedTrackIds.add(track.id);
-    this.#routeSources();
-  }
-  #removeLocalTrack(trackId) {
-    const track = this.#localTracks.get(trackId);
-    if (!track) return;
-    this.#localTracks.delete(trackId);
-    this.#routeSources();
-    this.emit("localTrackUnpublished", track);
-  }
-  /** Unpublishes a track on the SDK's own initiative. */
-  #withdrawLocalTrack(trackId) {
-    const track = this.#localTracks.get(trackId);
-    if (track) this.unpublish(track).catch((error) => this.emit("warning", error));
-  }
-  #routeSources() {
-    const unmutedTracks = [...this.#localTracks.values()].filter((track) => !track.muted);
-    this.#driver?.media.setSources(new Map(unmutedTracks.map((track) => [track.id, track.source])));
   }
 };
 export {

@@ -1,0 +1,146 @@
+/** The session's own tracks: which are published, which are muted, and thus which sources are sent. */
+
+import type { Emit } from "./emitter.js";
+import { RsfuError } from "./error.js";
+import { describeTrack, type LocalTrack, setModeratorMute } from "./local-track.js";
+import type { Change } from "./protocol.js";
+import { saveMute } from "./saved-mute.js";
+
+export interface PublicationEvents {
+  /** A local track was unpublished: by the application, a moderator or a node, or because its source ended. */
+  localTrackUnpublished: [track: LocalTrack];
+  /** A moderator has muted a local track, an unmute has lifted that, or an unmute was rejected. */
+  localTrackUpdated: [track: LocalTrack];
+  /** A failure that the session has handled by itself. */
+  warning: [error: unknown];
+}
+
+export interface PublicationHost {
+  emit: Emit<PublicationEvents>;
+  submitChange: (change: Change) => Promise<void>;
+  /** Sets the media to send, by track id. */
+  setSources: (sources: ReadonlyMap<string, MediaStreamTrack>) => void;
+}
+
+export class Publications {
+  readonly #host: PublicationHost;
+  readonly #tracks = new Map<string, LocalTrack>();
+  readonly #usedTrackIds = new Set<string>();
+  /** The unmute that is a track's latest choice and has no outcome, with the state that its rejection restores. */
+  readonly #pendingUnmutes = new Map<LocalTrack, { wasEnabled: boolean }>();
+  /** The unpublish requests that the SDK made by itself. The application's own `unpublish` shares their outcome. */
+  readonly #withdrawals = new WeakMap<LocalTrack, Promise<void>>();
+
+  constructor(host: PublicationHost) {
+    this.#host = host;
+  }
+
+  /** Adds a track without a request, because the join carries it. */
+  addTrack(track: LocalTrack): void {
+    this.#tracks.set(track.id, track);
+    this.#usedTrackIds.add(track.id);
+    this.#saveChoice(track);
+    this.#routeSources();
+  }
+
+  async publishTrack(track: LocalTrack): Promise<void> {
+    if (this.#usedTrackIds.has(track.id)) {
+      const message = `track ${track.id} has been published before; create a new LocalTrack`;
+      throw new RsfuError({ code: "track_exists", message });
+    }
+    this.addTrack(track);
+    try {
+      await this.#host.submitChange({ action: "publish", track: describeTrack(track) });
+    } catch (error) {
+      this.removeTrack(track.id);
+      throw error;
+    }
+  }
+
+  unpublishTrack(track: LocalTrack): Promise<void> {
+    this.removeTrack(track.id);
+    return this.#withdrawals.get(track) ?? this.#host.submitChange({ action: "unpublish", track_id: track.id });
+  }
+
+  /** Unpublishes a track on the SDK's own initiative. */
+  withdrawTrack(trackId: string): void {
+    const track = this.#tracks.get(trackId);
+    if (!track) return;
+    const outcome = this.#host.submitChange({ action: "unpublish", track_id: trackId });
+    outcome.catch((error: unknown) => this.#host.emit("warning", error));
+    this.#withdrawals.set(track, outcome);
+    this.removeTrack(trackId);
+  }
+
+  /** Must be called periodically, because `MediaStreamTrack.stop` fires no event. */
+  withdrawEndedTracks(): void {
+    for (const { id, source } of this.#tracks.values()) {
+      if (source.readyState === "ended") this.withdrawTrack(id);
+    }
+  }
+
+  /** Removes a track without a request. */
+  removeTrack(trackId: string): void {
+    const track = this.#tracks.get(trackId);
+    if (!track) return;
+    this.#tracks.delete(trackId);
+    this.#routeSources();
+    this.#host.emit("localTrackUnpublished", track);
+  }
+
+  /** Emits no event, so that an application that stops unpublished sources can still use them in its next session. */
+  removeAllTracks(): void {
+    this.#tracks.clear();
+    this.#routeSources();
+  }
+
+  /** Applies and saves the user's choice without a request. */
+  setMutedLocally(track: LocalTrack, muted: boolean): void {
+    this.#pendingUnmutes.delete(track);
+    this.#setEnabled(track, !muted);
+    this.#saveChoice(track);
+  }
+
+  /** Enables the source at once, and restores it if the request fails and no later choice has superseded it. */
+  async unmuteTrack(track: LocalTrack): Promise<void> {
+    const outcome = this.#host.submitChange({ action: "unmute", track_id: track.id });
+    if (!this.#tracks.has(track.id)) return outcome;
+    const unmute = { wasEnabled: this.#pendingUnmutes.get(track)?.wasEnabled ?? track.source.enabled };
+    this.#pendingUnmutes.set(track, unmute);
+    this.#setEnabled(track, true);
+    const finishUnmute = (): boolean => this.#pendingUnmutes.get(track) === unmute && this.#pendingUnmutes.delete(track);
+    try {
+      await outcome;
+      if (finishUnmute()) this.#saveChoice(track);
+    } catch (error) {
+      if (finishUnmute() && !unmute.wasEnabled) {
+        this.setMutedLocally(track, true);
+        this.#host.emit("localTrackUpdated", track);
+      }
+      throw error;
+    }
+  }
+
+  applyModeratorMute(trackId: string, muted: boolean): void {
+    const track = this.#tracks.get(trackId);
+    if (!track || !setModeratorMute(track, muted)) return;
+    this.#routeSources();
+    this.#host.emit("localTrackUpdated", track);
+  }
+
+  #setEnabled(track: LocalTrack, enabled: boolean): void {
+    track.source.enabled = enabled;
+    this.#routeSources();
+  }
+
+  /** A kind counts as muted while any of its tracks is, because a new page cannot tell which track is which. */
+  #saveChoice(track: LocalTrack): void {
+    const isMuted = [track, ...this.#tracks.values()].some(({ kind, source }) => kind === track.kind && !source.enabled);
+    saveMute(track.kind, isMuted);
+  }
+
+  #routeSources(): void {
+    const unmutedTracks = [...this.#tracks.values()].filter((track) => !track.muted);
+    this.#host.setSources(new Map(unmutedTracks.map((track) => [track.id, track.source])));
+  }
+}
