@@ -13,7 +13,7 @@ import type { ConnectionState, SessionEffect } from "./state/io.js";
 import type { Roster } from "./state/roster.js";
 
 const SECRET_BYTES = 20;
-/** How long `leave` tries to tell the cluster. It exceeds the duration of a failover. */
+/** How long `leave` waits for its outcome. It exceeds the duration of a failover. */
 const LEAVE_TIMEOUT_MS = 3000;
 
 /** Where a session is attached. Only `room`, `identity` and `sessionId` are constant. */
@@ -115,10 +115,14 @@ export class Session extends Emitter<SessionEvents> {
    * microphone or camera also applies to the next `LocalTrack` of that kind in this tab. It may precede `join`.
    */
   async setMuted(track: LocalTrack, muted: boolean): Promise<void> {
-    if (!this.#driver && this.#state !== "ended") return this.#publications.setMutedLocally(track, muted);
-    if (!muted) return this.#publications.unmuteTrack(track);
-    this.#publications.setMutedLocally(track, true);
-    return this.#submitChange({ action: "mute", track_id: track.id });
+    if (!this.#driver && this.#state !== "ended") {
+      this.#publications.setMutedLocally(track, muted);
+    } else if (muted) {
+      this.#publications.setMutedLocally(track, true);
+      await this.#submitChange({ action: "mute", track_id: track.id });
+    } else {
+      await this.#publications.unmuteTrack(track);
+    }
   }
 
   /** An unsubscription stops the playback at once. */
@@ -129,12 +133,13 @@ export class Session extends Emitter<SessionEvents> {
 
   /**
    * Stops sending and playing at once, and ends the session after the pending changes. It resolves when the session
-   * has ended for any reason, and after 3 s at the latest. If no node was told by then, the session expires.
+   * has ended for any reason, and after 3 s at the latest. The SDK then goes on trying to tell a node.
    */
   async leave(): Promise<void> {
     const error = { code: "session_left" };
-    if (!this.#driver) return this.#endSession(error);
-    if (!this.#lifetime.signal.aborted) {
+    if (!this.#attachment) {
+      this.#endSession(error);
+    } else if (!this.#lifetime.signal.aborted) {
       const endSession = (): void => this.#endSession(error);
       const timer = setTimeout(endSession, LEAVE_TIMEOUT_MS);
       this.on("ended", () => clearTimeout(timer));
@@ -144,7 +149,7 @@ export class Session extends Emitter<SessionEvents> {
     await this.#ended;
   }
 
-  /** Disconnects without leaving. Others see `reconnecting` until the session expires or is replaced. */
+  /** Disconnects without leaving. Others see `reconnecting` until the session expires or is replaced. It cancels a pending join. */
   close(): void {
     this.#endSession({ code: "closed" });
   }
@@ -172,7 +177,10 @@ export class Session extends Emitter<SessionEvents> {
     if (this.#state === "ended") return;
     this.#state = "ended";
     const reason = new RsfuError(error);
-    this.#driver?.queueInput({ type: "abort", error });
+    // A driver that is leaving stops by itself. A pending join is withdrawn by a leave, because a node may have saved it.
+    if (!this.#lifetime.signal.aborted) {
+      this.#driver?.queueInput(this.#attachment ? { type: "abort", error } : { type: "submit", change: { action: "leave" } });
+    }
     this.#stopMedia(reason);
     this.#calls.failAllCalls(reason);
     this.emit("stateChanged", "ended");

@@ -93,12 +93,16 @@ test("a join that times out leaves no participant", async () => {
   await tutor.waitForEvent({ type: "left", identity: "student", reason: "session_left" });
 });
 
-test("leave resolves during an outage", async () => {
+test("leave resolves during an outage, and others see it after the outage", async () => {
+  const tutor = await fixture.joinRoom("tutor", { kinds: [] });
   const relay = await fixture.startRelay();
   const student = await fixture.joinRoom("student", { kinds: [], relay });
   relay.isDown = true;
   const left = student.page.evaluate(() => application.session.leave().then(() => application.record.endCode));
   assert.equal(await Promise.race([left, sleep(10_000, "pending", { ref: false })]), "session_left");
+  relay.changeAddress();
+  relay.isDown = false;
+  await tutor.waitForEvent({ type: "left", identity: "student", reason: "session_left" });
 });
 
 test("a session that the cluster ends removes its participants and tracks", async () => {

@@ -48,13 +48,14 @@ function predictResult(state, stopName) {
   const stop = STOPS[stopName];
   const earlierStop = STOPS[state.action];
   const hadMedia = Boolean(state.isJoined && !earlierStop);
-  // Only a close changes the result of an earlier stop, because it does not wait for a pending leave.
-  const { isSending, isPlaying, peer, endCode = null } = stopName === "close" ? stop : (earlierStop ?? stop);
-  const hasSentJoin = state.isJoined || state.peer;
+  const { isSending, isPlaying, peer } = earlierStop ?? stop;
+  // A close does not wait for a pending leave, which takes effect nevertheless.
+  const { endCode = null } = stopName === "close" ? stop : (earlierStop ?? stop);
+  const peerAfterCanceledJoin = state.peer ? "left" : "never joined";
   return {
     immediate: { isSending: hadMedia && stop.isSending, isPlaying: hadMedia && stop.isPlaying },
     final: { isSending, isPlaying, state: endCode ? "ended" : "connected", endCode, pendingCount: 0 },
-    peer: endCode && !hasSentJoin ? "never joined" : peer,
+    peer: endCode && !state.isJoined ? peerAfterCanceledJoin : peer,
   };
 }
 

@@ -481,6 +481,41 @@ var SocketDriver = class {
   }
 };
 
+// src/state/leave.ts
+var LEAVE_TIMEOUT_MS = 3e4;
+function startLeave(client) {
+  if (client.leave) return;
+  client.leave = { deadline: client.uptime + LEAVE_TIMEOUT_MS, cancelsJoin: !client.welcome };
+  if (client.leave.cancelsJoin) closeAttempts(client, (attempt) => !attempt.hasSentHello);
+}
+function isJoinCanceled(client) {
+  return client.leave?.cancelsJoin ?? false;
+}
+function isCanceledJoinPending(client) {
+  return isJoinCanceled(client) && client.attempts.some((attempt) => attempt.isJoin);
+}
+function advanceLeave(client) {
+  if (isJoinCanceled(client) && (!client.hasSentJoin || getRoomName(client) === "" && !isCanceledJoinPending(client))) {
+    endSession(client, { code: "session_left" });
+  } else if (client.leave && client.uptime >= client.leave.deadline) {
+    endSession(client, { code: "leave_timeout", message: `no node confirmed the leave within ${LEAVE_TIMEOUT_MS / 1e3} s` });
+  }
+}
+function handleFinalError(client, error) {
+  endSession(client, isJoinCanceled(client) && error.code === "session_not_found" ? { code: "session_left" } : error);
+}
+function getRoomName({ config, welcome }) {
+  if (welcome) return welcome.room;
+  try {
+    const payload = atob((config.join.token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/"));
+    const bytes = Uint8Array.from(payload, (character) => character.charCodeAt(0));
+    const { room } = JSON.parse(new TextDecoder().decode(bytes));
+    return typeof room === "string" ? room : "";
+  } catch {
+    return "";
+  }
+}
+
 // src/state/moderation.ts
 function reportModeratedJoin(client, joinedTracks) {
   for (const requested of client.config.join.tracks) {
@@ -508,12 +543,28 @@ function reportRevokedTrack(client, track) {
 }
 
 // src/state/roster.ts
+var KNOWN_EVENT_TYPES = {
+  joined: true,
+  replaced: true,
+  left: true,
+  presence: true,
+  published: true,
+  unpublished: true,
+  muted: true,
+  unmuted: true,
+  subscribed: true,
+  unsubscribed: true,
+  moderator_muted: true,
+  grants_changed: true
+};
 function createRoster(sequence, participants) {
   return { sequence, participants: new Map(participants.map((participant) => [participant.identity, participant])) };
 }
 function applyEvent(roster, event) {
   const previous = roster.participants.get(event.identity);
-  if (event.sequence !== roster.sequence + 1 || event.type === "joined" !== (previous === void 0)) return void 0;
+  if (event.sequence !== roster.sequence + 1) return void 0;
+  if (!Object.hasOwn(KNOWN_EVENT_TYPES, event.type)) return { ...roster, sequence: event.sequence };
+  if (event.type === "joined" !== (previous === void 0)) return void 0;
   const participants = new Map(roster.participants);
   if (event.type === "joined" || event.type === "replaced") participants.set(event.identity, event.participant);
   else if (event.type === "left") participants.delete(event.identity);
@@ -584,8 +635,11 @@ var RECONNECTING_TIMEOUT_MS = 1e3;
 var MAX_CLOCK_STEP_MS = 250;
 var SEARCH_TICK_INTERVAL_MS = 50;
 var FIRST_RETRY_DELAY_MS = 50;
+var RACE_DELAY_MS = 300;
+var REDIAL_INTERVAL_MS = 500;
 
 // src/state/transport.ts
+var MAX_OFFER_CHAIN_DURATION_MS = 1e3;
 function openTransport(client, transportId) {
   client.effects.push({ media: { type: "openTransport", transportId, iceServers: client.welcome?.ice_servers ?? [] } });
 }
@@ -597,7 +651,14 @@ function replaceTransport(client, { transport_id: id, handover }) {
   } else {
     closeTransport(client);
   }
-  client.transport = { id, isReady: false, hasPendingOffer: false, offeredAt: client.uptime, receivingCount: 0 };
+  client.transport = {
+    id,
+    isReady: false,
+    hasPendingOffer: false,
+    offeredAt: client.uptime,
+    stableAt: client.uptime,
+    receivingCount: 0
+  };
   if (client.standby?.generation !== id) return openTransport(client, id);
   client.transport.isReady = client.standby.isReady ?? false;
   client.standby = void 0;
@@ -606,15 +667,23 @@ function continueTransport(client, transport, welcome) {
   transport.offeredAt = client.uptime;
   client.effects.push({ media: { type: "continueTransport", transportId: transport.id, iceServers: welcome.ice_servers ?? [] } });
 }
-function listIntendedTracks({ requests, roster, welcome }) {
+function listIntendedTracks(client) {
+  const { requests, roster, welcome } = client;
+  if (isJoinCanceled(client)) return [];
   return requests.predictTracks(welcome ? listTracks(roster, welcome.identity) : []);
 }
+function recordStableState({ transport, uptime }) {
+  if (transport && !transport.hasPendingOffer) transport.stableAt = uptime;
+}
 function updateIntent(client) {
+  const { transport, uptime } = client;
   const tracks = listIntendedTracks(client);
   const intentKey = tracks.map(({ id }) => id).join();
-  if (intentKey === client.transport.intentKey) return;
-  client.transport.intentKey = intentKey;
-  client.effects.push({ media: { type: "setIntent", transportId: client.transport.id, tracks } });
+  const hasChanged = intentKey !== transport.intentKey;
+  transport.isIntentHeld = hasChanged && uptime - transport.stableAt >= MAX_OFFER_CHAIN_DURATION_MS;
+  if (!hasChanged || transport.isIntentHeld) return;
+  transport.intentKey = intentKey;
+  client.effects.push({ media: { type: "setIntent", transportId: transport.id, tracks } });
 }
 function isNegotiationStuck({ primary, transport }) {
   return transport.hasPendingOffer && primary.receivedAt - transport.offeredAt >= NEGOTIATION_TIMEOUT_MS;
@@ -708,7 +777,7 @@ function handleStandbyMessage(client, message) {
     client.effects.push({
       media: { type: "negotiate", transportId: standby.generation, message: { reply: message.standby_answer } }
     });
-  } else if (!message.heartbeat) {
+  } else if (message.error ?? message.redirect ?? message.welcome ?? message.standby_answer) {
     closeStandby(client);
   }
 }
@@ -793,28 +862,68 @@ function selectTransports({ effects, handover, now, transport }) {
   effects.push({ media: { type: "selectTransports", selection: handover.selection } });
 }
 
-// src/state/search.ts
-var RACE_DELAY_MS = 300;
-var RACE_WIDTH = 3;
-var REDIAL_INTERVAL_MS = 500;
+// src/state/probe.ts
+function handleNetworkChanged(client) {
+  if (client.primary && isOwnerResponsive(client)) {
+    client.probeStartedAt = client.uptime;
+    client.primary.predatesProbe = true;
+  }
+  closeAttempts(client, () => true);
+  client.search = void 0;
+}
+function isProbing({ primary, probeStartedAt }) {
+  return primary?.predatesProbe === true && primary.receivedAt - probeStartedAt < SILENCE_TIMEOUT_MS;
+}
+function isProbeRecent({ probeStartedAt, uptime }) {
+  return uptime - probeStartedAt < RECONNECTING_TIMEOUT_MS;
+}
+
+// src/state/sweep.ts
 var LIKELY_TARGET_COUNT = 6;
+var SWEEP_DELAY_MS = 2 * RACE_DELAY_MS;
+var SWEEP_SPACING_MS = 100;
+var MAX_RESUME_SWEEP_DURATION_MS = 2e3;
+var MAX_SWEEP_ATTEMPT_COUNT = 128;
+function scheduleSweep({ uptime, welcome }, search) {
+  const targets = [...search.targets.values()].slice(LIKELY_TARGET_COUNT);
+  const duration = Math.min(targets.length * SWEEP_SPACING_MS, welcome ? MAX_RESUME_SWEEP_DURATION_MS : Infinity);
+  targets.forEach((target, index) => {
+    target.nextDialAt = uptime + SWEEP_DELAY_MS + duration * index / targets.length;
+    target.sweepInterval = Math.max(duration, REDIAL_INTERVAL_MS);
+  });
+}
+function startSweepAttempt(client, url) {
+  const sweeping = client.attempts.filter((attempt) => attempt.isSweep);
+  if (sweeping.length >= MAX_SWEEP_ATTEMPT_COUNT) {
+    const oldest = sweeping.find((attempt) => !attempt.hasSentHello);
+    if (!oldest) return;
+    closeAttempts(client, (attempt) => attempt === oldest);
+  }
+  startAttempt(client, url).isSweep = true;
+}
+
+// src/state/search.ts
+var RACE_WIDTH = 3;
 var CAPACITY_RETRY_DELAY_MS = 1500;
-var TOKEN_REFUSAL_TIMEOUT_MS = 3e4;
 function advanceSearch(client) {
-  if (isOwnerResponsive(client) && !client.primary?.isDegraded) {
+  if (isOwnerResponsive(client) && !client.primary?.isDegraded && !isProbing(client)) {
     cancelSearch(client);
     return expireAttempts(client);
   }
   const search = client.search ??= createSearch(client, listFirstUrls(client));
   expireAttempts(client);
+  if (!isCanceledJoinPending(client)) dialDueTargets(client, search);
+}
+function dialDueTargets(client, search) {
   for (const [url, target] of search.targets) {
     const hasHello = client.attempts.some((attempt) => attempt.url === url && attempt.hasSentHello);
-    if (hasHello || isOwnerResponsive(client) && url === client.welcome?.node.url) continue;
+    if (hasHello || isOwnerResponsive(client) && !isProbing(client) && url === client.welcome?.node.url) continue;
     if (client.uptime - target.redirectedAt >= SILENCE_TIMEOUT_MS) addSuspect(search, target.incarnation);
     if (client.uptime >= target.nextDialAt) {
       target.isDialed = true;
-      target.nextDialAt = client.uptime + (target.waveInterval ?? REDIAL_INTERVAL_MS);
-      startAttempt(client, url);
+      target.nextDialAt = client.uptime + (target.sweepInterval ?? REDIAL_INTERVAL_MS);
+      if (target.sweepInterval === void 0) startAttempt(client, url);
+      else startSweepAttempt(client, url);
     }
   }
 }
@@ -826,30 +935,20 @@ function followRedirect(client, { node, epoch = 0 }) {
   if (isNewEpoch || target.incarnation !== node.incarnation) {
     target.incarnation = node.incarnation;
     target.redirectedAt = target.nextDialAt = client.uptime;
-    target.waveInterval = void 0;
+    target.sweepInterval = void 0;
   }
 }
 function recordFailure(client, url) {
   const { search, uptime } = client;
   if (!search) return;
   const target = search.targets.get(url);
-  if (target && target.waveInterval === void 0) {
+  if (target && target.sweepInterval === void 0) {
     addSuspect(search, target.incarnation);
     target.nextDialAt = uptime + target.retryDelay * (1 + client.config.getRandom() / 2);
     target.retryDelay = Math.min(2 * target.retryDelay, REDIAL_INTERVAL_MS);
   }
   const nextTarget = [...search.targets.values()].find(({ isDialed }) => !isDialed);
   if (nextTarget && client.attempts.length === 0) nextTarget.nextDialAt = uptime;
-}
-function deferTokenRefusal({ search, uptime }, url, error) {
-  if (!search) return false;
-  if (error?.code !== "invalid_token") {
-    search.tokenRefusalDeadline = void 0;
-    return false;
-  }
-  addTarget(search, url, uptime).hasRefusedToken = true;
-  search.tokenRefusalDeadline ??= uptime + TOKEN_REFUSAL_TIMEOUT_MS;
-  return uptime < search.tokenRefusalDeadline && [...search.targets.values()].some((target) => !target.hasRefusedToken);
 }
 function postponeSearch(client) {
   closeAttempts(client, () => true);
@@ -862,15 +961,14 @@ function listFirstUrls({ welcome, standby }) {
   if (standby?.isPromoted) return [standby.url];
   return welcome.standby ? [welcome.standby.url, welcome.node.url] : [welcome.node.url];
 }
-function createSearch({ config, uptime, welcome }, firstUrls) {
+function createSearch(client, firstUrls) {
+  const { config, uptime, welcome } = client;
   const search = { targets: /* @__PURE__ */ new Map(), suspects: welcome ? [welcome.node.incarnation] : [] };
   const shuffledSeeds = config.urls.map((url) => ({ url, rank: config.getRandom() })).sort((first, second) => first.rank - second.rank).map(({ url }) => url);
   const otherUrls = welcome ? [...welcome.fallback_urls ?? [], welcome.node.url, ...shuffledSeeds] : shuffledSeeds;
   for (const url of firstUrls.length > 0 ? firstUrls : otherUrls.slice(0, 1)) addTarget(search, url, uptime);
   otherUrls.forEach((url, index) => addTarget(search, url, uptime + (1 + Math.floor(index / RACE_WIDTH)) * RACE_DELAY_MS));
-  for (const target of [...search.targets.values()].slice(LIKELY_TARGET_COUNT)) {
-    target.waveInterval = Math.floor(search.targets.size / RACE_WIDTH) * RACE_DELAY_MS;
-  }
+  scheduleSweep(client, search);
   return search;
 }
 function addTarget(search, url, firstDialAt) {
@@ -891,42 +989,55 @@ function cancelSearch(client) {
   if (!client.search) return;
   client.search = void 0;
   withdrawFromStandby(client, () => true);
-  closeAttempts(client, (attempt) => !attempt.hasSentHello || attempt.url !== client.welcome?.node.url);
+  closeAttempts(client, (attempt) => !attempt.hasSentHello || attempt.hasReplied || isOtherNode(client, attempt.url));
+}
+function isOtherNode({ welcome }, url) {
+  return (welcome?.fallback_urls ?? []).includes(url) || welcome?.standby?.url === url;
+}
+
+// src/state/refusal.ts
+var REFUSAL_TIMEOUTS_MS = /* @__PURE__ */ new Map([
+  // These two wait for the default resume window.
+  ["invalid_token", 3e4],
+  ["other_store", 3e4],
+  // The session's own cluster may only be down, so this exceeds any outage for which a user waits.
+  ["other_cluster", 36e5]
+]);
+function isWrongClusterRefusal(message) {
+  return REFUSAL_TIMEOUTS_MS.has(message.error?.code);
+}
+function handleRefusal(client, refused, error) {
+  const { refusedSince, search, uptime } = client;
+  const firstRefusedAt = refusedSince.get(error.code) ?? uptime;
+  refusedSince.set(error.code, firstRefusedAt);
+  const hasTimedOut = uptime - firstRefusedAt >= (REFUSAL_TIMEOUTS_MS.get(error.code) ?? Infinity);
+  const isTokenRefusal = error.code === "invalid_token";
+  if (isTokenRefusal && search) addTarget(search, refused.url, uptime).hasRefusedToken = true;
+  if (isTokenRefusal && (hasTimedOut || hasEveryTargetRefusedToken(client))) endSession(client, error);
+  else if (hasTimedOut) endSession(client, { code: "store_lost", message: "only nodes of another store reply" });
+  else failAttempt(client, refused);
+}
+function hasEveryTargetRefusedToken({ search }) {
+  return search !== void 0 && [...search.targets.values()].every((target) => target.hasRefusedToken);
 }
 
 // src/state/primary.ts
 var ABANDON_TIMEOUT_MS = 1e4;
 var RESEND_DELAY_MS = 1e3;
-var STORE_LOST_TIMEOUTS_MS = /* @__PURE__ */ new Map([
-  // The default resume window.
-  ["other_store", 3e4],
-  // For a cluster that was replaced, with its key. It exceeds any outage for which a user waits.
-  ["other_cluster", 36e5]
-]);
 function handleOpened(client, generation) {
   const attempt = findAttempt(client, generation);
   if (attempt) sendHello(client, attempt);
   else if (isStandby(client, generation)) openStandbyTransport(client);
 }
-function detectStoreLoss(client, message) {
-  const timeout = STORE_LOST_TIMEOUTS_MS.get(message.error?.code);
-  if (timeout === void 0) {
-    client.otherStoreSince = void 0;
-    return false;
-  }
-  client.otherStoreSince ??= client.uptime;
-  return client.uptime - client.otherStoreSince >= timeout;
-}
 function handleReceived(client, generation, message) {
   const attempt = findAttempt(client, generation);
-  if (detectStoreLoss(client, message)) {
-    endSession(client, { code: "store_lost", message: "only nodes of another store reply" });
-  } else if (!attempt && client.primary?.generation !== generation) {
+  if (!isWrongClusterRefusal(message)) client.refusedSince.clear();
+  if (!attempt && client.primary?.generation !== generation) {
     if (isStandby(client, generation)) handleStandbyMessage(client, message);
-  } else if (attempt && deferTokenRefusal(client, attempt.url, message.error)) {
-    failAttempt(client, attempt);
+  } else if (attempt && message.error && isWrongClusterRefusal(message)) {
+    handleRefusal(client, attempt, message.error);
   } else if (message.error && isFinalError(message.error)) {
-    endSession(client, message.error);
+    handleFinalError(client, message.error);
   } else if (attempt) {
     handleAttemptMessage(client, attempt, message);
   } else if (isAttached(client)) {
@@ -965,7 +1076,7 @@ function handlePrimaryMessage(client, message) {
   if (!isOwnerResponsive(client)) client.transport.offeredAt = client.uptime;
   client.primary.receivedAt = client.uptime;
   if (message.events) {
-    applyEvents(client, message.events);
+    if (!isJoinCanceled(client)) applyEvents(client, message.events);
   } else if (message.outcome) {
     handleOutcome(client, message.outcome);
   } else if (message.negotiation) {
@@ -1055,6 +1166,7 @@ function startAttempt(client, url) {
   const attempt = { generation, url, receivedAt: client.uptime, hasSentHello: false, hasReplied: false, lastSentId: 0 };
   client.attempts.push(attempt);
   if (standby) sendHello(client, attempt, standby.offer);
+  return attempt;
 }
 function findAttempt(client, generation) {
   return client.attempts.find((attempt) => attempt.generation === generation);
@@ -1088,6 +1200,7 @@ function sendHello(client, attempt, offer) {
   const hello = { ...buildHello(client, attempt), offer };
   attempt.receivedAt = client.uptime;
   attempt.hasSentHello = true;
+  if (hello.join) attempt.isJoin = client.hasSentJoin = true;
   attempt.lastSentId = hello.resume?.requests.at(-1)?.id ?? 0;
   client.effects.push({ socket: { type: "send", generation: attempt.generation, message: { hello } } });
 }
@@ -1106,18 +1219,28 @@ function handleAttemptMessage(client, attempt, message) {
     postponeSearch(client);
   } else if (welcome ?? message.error) {
     failAttempt(client, attempt);
+  } else if (message.heartbeat && !client.search) {
+    closeAttempts(client, (other) => other === attempt);
   }
 }
 function buildHello(client, { generation, url }) {
   const { config, epoch, search, welcome } = client;
   const redirected = search?.targets.get(url)?.incarnation !== void 0;
-  const hello = { secret: config.secret, generation, epoch, suspects: search?.suspects, redirected };
-  if (!welcome) return { ...hello, join: config.join };
+  const pendingGenerations = client.attempts.map((other) => other.generation).filter((other) => other < generation);
+  const hello = {
+    secret: config.secret,
+    generation,
+    pending_generations: pendingGenerations,
+    epoch,
+    suspects: search?.suspects,
+    redirected
+  };
+  if (!welcome && !isJoinCanceled(client)) return { ...hello, join: config.join };
   const requests = client.requests.listSendable();
   return {
     ...hello,
-    store_id: welcome.store_id,
-    resume: { room: welcome.room, sequence: client.roster.sequence, transport_id: client.transport?.id, requests }
+    store_id: welcome?.store_id,
+    resume: { room: getRoomName(client), sequence: client.roster.sequence, transport_id: client.transport?.id, requests }
   };
 }
 function canAcceptWelcome(client, attempt, welcome) {
@@ -1130,7 +1253,7 @@ function acceptWelcome(client, welcomed, epoch, welcome) {
   closeAttempts(client, () => true);
   if (!client.welcome) {
     client.roster = createRoster(welcome.sequence, welcome.participants ?? []);
-    reportModeratedJoin(client, listTracks(client.roster, welcome.identity));
+    if (!isJoinCanceled(client)) reportModeratedJoin(client, listTracks(client.roster, welcome.identity));
   }
   const { generation, lastSentId } = welcomed;
   client.search = void 0;
@@ -1191,15 +1314,19 @@ function createClient(config, now) {
     epoch: 0,
     lastGeneration: 0,
     attempts: [],
+    probeStartedAt: -Infinity,
+    refusedSince: /* @__PURE__ */ new Map(),
     nextStandbyAt: 0
   };
 }
 function stepClient(client, now, inputs) {
   client.uptime += Math.min(now - client.now, MAX_CLOCK_STEP_MS);
+  if (now > client.now) recordStableState(client);
   client.now = now;
   for (const input of inputs) {
     if (client.state !== "ended") handleInput(client, input);
   }
+  if (client.state !== "ended") advanceLeave(client);
   if (client.state !== "ended") {
     advancePrimary(client);
     advanceSearch(client);
@@ -1209,12 +1336,16 @@ function stepClient(client, now, inputs) {
   }
   return client.effects.splice(0);
 }
-function getNextTimeout({ primary, search, uptime }) {
-  if (!primary || search) return SEARCH_TICK_INTERVAL_MS;
+function getNextTimeout({ primary, search, transport, uptime }) {
+  if (!primary || search || transport?.isIntentHeld) return SEARCH_TICK_INTERVAL_MS;
   return Math.min(MAX_CLOCK_STEP_MS, primary.receivedAt + SILENCE_TIMEOUT_MS - uptime, primary.nextPingAt - uptime);
 }
 function endSession(client, error) {
-  closeConnections(client);
+  closePrimary(client);
+  closeAttempts(client, () => true);
+  closeStandby(client);
+  closePreviousTransport(client);
+  client.search = void 0;
   closeTransport(client);
   client.state = "ended";
   client.effects.push({ session: { type: "ended", error } });
@@ -1228,9 +1359,10 @@ function handleInput(client, input) {
     case "closed":
       return handleClosed(client, input.generation);
     case "submit":
+      if (input.change.action === "leave") startLeave(client);
       return client.requests.addRequest(input.change, client.roster.sequence);
     case "networkChanged":
-      return closeConnections(client);
+      return handleNetworkChanged(client);
     case "negotiated":
       return handleNegotiated(client, input.transportId, input.output);
     case "pathChanged":
@@ -1239,17 +1371,11 @@ function handleInput(client, input) {
       return endSession(client, input.error);
   }
 }
-function closeConnections(client) {
-  closePrimary(client);
-  closeAttempts(client, () => true);
-  closeStandby(client);
-  closePreviousTransport(client);
-  client.search = void 0;
-}
 function publishState(client) {
   const isConnected = isAttached(client) && client.uptime - client.primary.receivedAt < RECONNECTING_TIMEOUT_MS && isMediaReady(client);
   const wasConnected = client.state === "connected";
-  if (isConnected === wasConnected || wasConnected && isMovingAsPlanned(client)) return;
+  if (isConnected === wasConnected || isJoinCanceled(client)) return;
+  if (wasConnected && (isMovingAsPlanned(client) || isProbeRecent(client))) return;
   client.state = isConnected ? "connected" : "reconnecting";
   client.effects.push({ session: { type: "stateChanged", state: client.state } });
 }
@@ -1640,7 +1766,7 @@ var RoomView = class {
 
 // src/session.ts
 var SECRET_BYTES = 20;
-var LEAVE_TIMEOUT_MS = 3e3;
+var LEAVE_TIMEOUT_MS2 = 3e3;
 var Session = class extends Emitter {
   #calls = new PendingCalls();
   #room = new RoomView(this.emit, (trackId) => this.#driver?.media.findReceiver(trackId));
@@ -1705,10 +1831,14 @@ var Session = class extends Emitter {
    * microphone or camera also applies to the next `LocalTrack` of that kind in this tab. It may precede `join`.
    */
   async setMuted(track, muted) {
-    if (!this.#driver && this.#state !== "ended") return this.#publications.setMutedLocally(track, muted);
-    if (!muted) return this.#publications.unmuteTrack(track);
-    this.#publications.setMutedLocally(track, true);
-    return this.#submitChange({ action: "mute", track_id: track.id });
+    if (!this.#driver && this.#state !== "ended") {
+      this.#publications.setMutedLocally(track, muted);
+    } else if (muted) {
+      this.#publications.setMutedLocally(track, true);
+      await this.#submitChange({ action: "mute", track_id: track.id });
+    } else {
+      await this.#publications.unmuteTrack(track);
+    }
   }
   /** An unsubscription stops the playback at once. */
   setSubscribed(track, subscribed) {
@@ -1717,21 +1847,22 @@ var Session = class extends Emitter {
   }
   /**
    * Stops sending and playing at once, and ends the session after the pending changes. It resolves when the session
-   * has ended for any reason, and after 3 s at the latest. If no node was told by then, the session expires.
+   * has ended for any reason, and after 3 s at the latest. The SDK then goes on trying to tell a node.
    */
   async leave() {
     const error = { code: "session_left" };
-    if (!this.#driver) return this.#endSession(error);
-    if (!this.#lifetime.signal.aborted) {
+    if (!this.#attachment) {
+      this.#endSession(error);
+    } else if (!this.#lifetime.signal.aborted) {
       const endSession2 = () => this.#endSession(error);
-      const timer = setTimeout(endSession2, LEAVE_TIMEOUT_MS);
+      const timer = setTimeout(endSession2, LEAVE_TIMEOUT_MS2);
       this.on("ended", () => clearTimeout(timer));
       this.#submitChange({ action: "leave" }).then(endSession2, endSession2);
       this.#stopMedia(new RsfuError(error));
     }
     await this.#ended;
   }
-  /** Disconnects without leaving. Others see `reconnecting` until the session expires or is replaced. */
+  /** Disconnects without leaving. Others see `reconnecting` until the session expires or is replaced. It cancels a pending join. */
   close() {
     this.#endSession({ code: "closed" });
   }
@@ -1755,7 +1886,9 @@ var Session = class extends Emitter {
     if (this.#state === "ended") return;
     this.#state = "ended";
     const reason = new RsfuError(error);
-    this.#driver?.queueInput({ type: "abort", error });
+    if (!this.#lifetime.signal.aborted) {
+      this.#driver?.queueInput(this.#attachment ? { type: "abort", error } : { type: "submit", change: { action: "leave" } });
+    }
     this.#stopMedia(reason);
     this.#calls.failAllCalls(reason);
     this.emit("stateChanged", "ended");
