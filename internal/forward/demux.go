@@ -8,10 +8,11 @@ import (
 
 // datagram is an incoming datagram, which is not authenticated yet.
 type datagram struct {
-	data      []byte
-	protocol  transport.Protocol
-	source    clientAddress
-	arrivedAt time.Time
+	data     []byte
+	protocol transport.Protocol
+	source   clientAddress
+	// The datagram reached this host after socketEmptyAt, and was read at arrivedAt.
+	socketEmptyAt, arrivedAt time.Time
 	// peer is the one at source, or nil. If isTrial is set, it is instead one that uses the datagram's SSRC.
 	peer    *peer
 	isTrial bool

@@ -65,8 +65,12 @@ func (d *dispatcher) run() {
 	}
 	for poller := udp.NewPoller(d.engine.port.sockets); d.engine.ctx.Err() == nil; {
 		now, isBusy := time.Now(), false
-		for index := range poller.ListReadable {
+		for index, isReadable := range poller.PollSockets {
 			reader := readers[index]
+			if !isReadable {
+				reader.recordEmptyPoll(now)
+				continue
+			}
 			if reader.isRunning.Swap(true) || isBusy && d.engine.pool.tryStartJob(reader) {
 				continue
 			}

@@ -50,7 +50,7 @@ func (p *peer) closeDownlink(d *downlink) {
 	p.session.CloseSender(&d.Sender)
 }
 
-func (d *downlink) canSend() bool { return d.peer.isActive && !d.isPaused }
+func (d *downlink) canSend() bool { return d.peer.isActive && !d.isPaused && d.peer.router.isPermitted }
 
 // restartFromSource makes d continue at the source's next random access point. Packets that the source
 // received earlier, for example while it was muted, are never sent.
@@ -111,7 +111,7 @@ func (d *downlink) backfillPackets(firstIndex uint64) {
 
 func (d *downlink) retransmitPacket(sequenceNumber uint16) {
 	p := d.peer
-	if d.track.source == nil || p.session.Estimator.IsQueueing() {
+	if d.track.source == nil || !p.router.isPermitted || p.session.Estimator.IsQueueing() {
 		return
 	}
 	if packet, ok := d.Retransmit(p.router.now, sequenceNumber, &d.track.source.cache, &p.session.RetransmissionBudget); ok {

@@ -27,6 +27,7 @@ type Engine struct {
 	index            index
 	pool             pool
 	overload         overloadMonitor
+	permit           permit
 	counters         [counterCount]atomic.Int64
 
 	// ctx ends in Close, and with it the handshakes and TCP connections.

@@ -102,6 +102,7 @@ func (p *peer) sendQueue(w *worker) {
 func (p *peer) sendPackets(w *worker, queue *[]queuedPacket) {
 	for _, queued := range *queue {
 		if datagram := p.session.EncryptRTP(p.router.now, w.Reserve(), queued.sender, queued.packet); datagram != nil {
+			w.hasRTP, w.permitStart = true, p.router.permitStart
 			w.WriteDatagram(datagram)
 		}
 	}

@@ -15,6 +15,11 @@ type socketReader struct {
 	socket *udp.Socket
 	// isRunning is set by whoever starts the job.
 	isRunning atomic.Bool
+	// emptyAt precedes the arrival of every datagram in the socket.
+	emptyAt time.Time
+	// backlogCount datagrams have been read since backlogStart without emptying the socket.
+	backlogStart time.Time
+	backlogCount int
 	// addedRooms is the buffer of dispatchDatagrams.
 	addedRooms []*Room
 }
@@ -29,6 +34,7 @@ func (r *socketReader) run(*worker) {
 			r.engine.config.Logger.Warn("media socket read failed", "address", r.socket.LocalAddress(), "error", err)
 		}
 		r.dispatchDatagrams(now, datagrams)
+		r.recordRead(now, len(datagrams), hasMore)
 		if !hasMore {
 			r.isRunning.Store(false)
 			return
@@ -40,10 +46,28 @@ func (r *socketReader) run(*worker) {
 	}
 }
 
+// recordRead advances emptyAt, also under a flood that never leaves the socket empty.
+func (r *socketReader) recordRead(start time.Time, datagramCount int, hasMore bool) {
+	if r.backlogCount == 0 || !hasMore {
+		r.backlogStart = start
+	}
+	if r.backlogCount += datagramCount; !hasMore || r.backlogCount >= udp.MaxQueuedDatagrams {
+		r.emptyAt, r.backlogCount = r.backlogStart, 0
+	}
+}
+
+// recordEmptyPoll may be called only by the dispatcher.
+func (r *socketReader) recordEmptyPoll(start time.Time) {
+	if !r.isRunning.Load() {
+		r.recordRead(start, 0, false)
+	}
+}
+
 func (r *socketReader) dispatchDatagrams(now time.Time, datagrams []udp.Datagram) {
 	dispatcher := &r.engine.dispatcher
 	for _, received := range datagrams {
 		incoming := newDatagram(now, clientAddress{Route: received.Source}, received.Data)
+		incoming.socketEmptyAt = r.emptyAt
 		switch incoming.protocol {
 		case transport.SRTP:
 			dispatcher.hasMedia.Store(true)

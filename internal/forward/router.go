@@ -25,6 +25,9 @@ type router struct {
 	output            output
 	shedder           congestion.Shedder
 	nextMaintenanceAt time.Time
+	// isPermitted is true if the current batch may forward, in the period that began at permitStart.
+	isPermitted bool
+	permitStart time.Time
 
 	// worker runs the current batch, which started at now.
 	worker *worker
@@ -44,6 +47,7 @@ func newRouter(room *Room) *router {
 // processBatch handles all that has arrived since the last batch, and sends the result.
 func (r *router) processBatch(w *worker, now time.Time, batch *inputBatch) {
 	r.worker, r.now, w.payloads = w, now, w.payloads[:0]
+	r.applyPermit()
 	if batch.table != nil {
 		r.applyTable(*batch.table)
 	}

@@ -40,6 +40,8 @@ type Drops struct {
 	RateLimited uint64 `json:"rate_limited"`
 	// Overload datagrams waited too long in a room that has already shed all its video.
 	Overload uint64 `json:"overload"`
+	// NotPermitted datagrams arrived or were queued while the deadline of PermitForwardingUntil had passed.
+	NotPermitted uint64 `json:"not_permitted"`
 	// SendFailed datagrams could not be encrypted, or the system refused them.
 	SendFailed uint64 `json:"send_failed"`
 }
@@ -65,6 +67,7 @@ const (
 	mutedDrops
 	rateLimitedDrops
 	overloadDrops
+	notPermittedDrops
 	sendFailures
 	counterCount
 )
@@ -95,6 +98,7 @@ func (e *Engine) Stats() Stats {
 		mutedDrops:           &stats.Drops.Muted,
 		rateLimitedDrops:     &stats.Drops.RateLimited,
 		overloadDrops:        &stats.Drops.Overload,
+		notPermittedDrops:    &stats.Drops.NotPermitted,
 		sendFailures:         &stats.Drops.SendFailed,
 	}
 	for i, field := range fields {

@@ -76,6 +76,8 @@ func (e *Engine) readConnection(connection *tcpConnection) {
 		if err != nil {
 			return
 		}
-		e.routeDatagram(newDatagram(time.Now(), source, buffer[:byteCount]), (*Room).schedule)
+		incoming := newDatagram(time.Now(), source, buffer[:byteCount])
+		incoming.socketEmptyAt = connection.GetEarliestArrival()
+		e.routeDatagram(incoming, (*Room).schedule)
 	}
 }

@@ -10,7 +10,7 @@ type trackKey struct {
 type track struct {
 	// source is nil while the track has no uplink or is muted.
 	source *uplink
-	// firstIndex is the first packet of source since the track was last unmuted.
+	// firstIndex is the first packet of source that may be forwarded.
 	firstIndex uint64
 	downlinks  []*downlink
 	// uplinkCount includes muted uplinks.
@@ -22,9 +22,16 @@ func (t *track) setSource(source *uplink) {
 		return
 	}
 	if t.source = source; source != nil {
-		t.firstIndex = source.NextIndex()
 		// Chromium stops the RTP clock of muted audio, so an earlier report is wrong by the duration of the mute.
 		source.DiscardSenderReport()
+	}
+	t.discardReceivedPackets()
+}
+
+// discardReceivedPackets makes sure that no packet that the source has received so far is sent.
+func (t *track) discardReceivedPackets() {
+	if t.source != nil {
+		t.firstIndex = t.source.NextIndex()
 	}
 	t.restartDownlinks()
 }

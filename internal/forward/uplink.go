@@ -77,6 +77,9 @@ func (p *peer) receiveRTP(datagram *datagram) error {
 	case u.track.source != u:
 		p.engine.incrementCounter(mutedDrops)
 		u.CancelFeedback()
+	case !p.router.mayForward(datagram):
+		p.engine.incrementCounter(notPermittedDrops)
+		u.track.discardReceivedPackets()
 	case !p.allowDatagram(u, len(datagram.data)):
 		p.engine.incrementCounter(rateLimitedDrops)
 	case p.router.shedder.IsTooLate(p.router.now.Sub(datagram.arrivedAt)):

@@ -2,6 +2,7 @@ package forward
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/congestion"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
@@ -18,6 +19,9 @@ type worker struct {
 	// destination is where WriteDatagram sends, and sentCount how often it did since the last flush.
 	destination clientAddress
 	sentCount   int
+	// hasRTP is true if RTP packets await flushDatagrams. They belong to the period that began at permitStart.
+	hasRTP      bool
+	permitStart time.Time
 	// payloads holds the payloads of the current batch's queued packets.
 	payloads     []byte
 	videoStreams []congestion.VideoStream
@@ -30,6 +34,7 @@ func newWorker(engine *Engine) *worker {
 	for family, sockets := range engine.port.socketsByFamily {
 		if len(sockets) > 0 {
 			w.batches[family] = sockets[rand.N(len(sockets))].NewBatch()
+			w.batches[family].AllowWrite = w.allowWrite
 		}
 	}
 	return w
@@ -69,4 +74,14 @@ func (w *worker) flushDatagrams() {
 			w.engine.counters[sendFailures].Add(int64(batch.Flush()))
 		}
 	}
+	w.hasRTP = false
+}
+
+// allowWrite checks the permit again, because the process may have been suspended since the batch started.
+func (w *worker) allowWrite(datagramCount int) bool {
+	if !w.hasRTP || w.engine.permit.isValidSince(w.permitStart) {
+		return true
+	}
+	w.engine.counters[notPermittedDrops].Add(int64(datagramCount))
+	return false
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"time"
 )
 
 const (
@@ -21,8 +22,10 @@ const (
 // and Write never blocks.
 type Conn struct {
 	net.Conn
-	reader *bufio.Reader
-	length [lengthBytes]byte
+	socket          socketReader
+	reader          *bufio.Reader
+	earliestArrival time.Time
+	length          [lengthBytes]byte
 
 	mutex sync.Mutex
 	// queued is what the next write sends, and spare is the buffer of the previous one.
@@ -32,14 +35,20 @@ type Conn struct {
 
 // NewConn takes over stream.
 func NewConn(stream net.Conn) *Conn {
-	return &Conn{Conn: stream, reader: bufio.NewReader(stream)}
+	c := &Conn{Conn: stream, socket: socketReader{socket: stream}}
+	c.reader = bufio.NewReader(&c.socket)
+	return c
 }
+
+// GetEarliestArrival returns a time at which the datagram of the last Read had not yet reached this host.
+func (c *Conn) GetEarliestArrival() time.Time { return c.earliestArrival }
 
 // Read returns the next datagram. After an error the connection is unusable.
 func (c *Conn) Read(buffer []byte) (int, error) {
 	if _, err := io.ReadFull(c.reader, c.length[:]); err != nil {
 		return 0, err
 	}
+	c.earliestArrival = c.socket.emptyAt
 	byteCount := int(binary.BigEndian.Uint16(c.length[:]))
 	if byteCount > len(buffer) {
 		return 0, fmt.Errorf("datagram has %d bytes, the limit is %d", byteCount, len(buffer))

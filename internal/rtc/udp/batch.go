@@ -21,10 +21,15 @@ type message struct {
 // Batch queues outgoing datagrams and sends them in order. Consecutive datagrams on one route cost
 // much less if they have one size, or only the last is shorter. It is not safe for concurrent use.
 type Batch struct {
-	writer      writer
-	arena       []byte
-	messages    []message
-	failedCount int
+	// AllowWrite, if set, is called directly before each write to the socket. If it returns false, the
+	// datagrams are discarded.
+	AllowWrite func(datagramCount int) bool
+
+	writer        writer
+	datagramCount int
+	arena         []byte
+	messages      []message
+	failedCount   int
 }
 
 // NewBatch returns an empty batch. Several batches of one socket may be used concurrently.
@@ -47,6 +52,7 @@ func (b *Batch) Add(route Route, datagram []byte) {
 	if queued := b.Reserve()[:len(datagram)]; &queued[0] != &datagram[0] {
 		copy(queued, datagram)
 	}
+	b.datagramCount++
 	start := len(b.arena)
 	b.arena = b.arena[:start+len(datagram)]
 	if count := len(b.messages); count > 0 && b.messages[count-1].canAppend(route, len(datagram)) {
@@ -66,8 +72,10 @@ func (b *Batch) Flush() (failedCount int) {
 }
 
 func (b *Batch) writeMessages() {
-	b.failedCount += b.writer.writeMessages(b.messages)
-	b.arena, b.messages = b.arena[:0], b.messages[:0]
+	if b.datagramCount > 0 && (b.AllowWrite == nil || b.AllowWrite(b.datagramCount)) {
+		b.failedCount += b.writer.writeMessages(b.messages)
+	}
+	b.arena, b.messages, b.datagramCount = b.arena[:0], b.messages[:0], 0
 }
 
 func (m *message) canAppend(route Route, byteCount int) bool {

@@ -18,11 +18,11 @@ func NewPoller(sockets []*Socket) *Poller {
 	return p
 }
 
-// ListReadable yields the index of each socket that may have datagrams. It does not block.
-func (p *Poller) ListReadable(yield func(index int) bool) {
+// PollSockets yields the index of each socket, and whether it may have datagrams. It does not block.
+func (p *Poller) PollSockets(yield func(index int, isReadable bool) bool) {
 	_, err := unix.Poll(p.descriptors, 0)
 	for index, descriptor := range p.descriptors {
-		if (err != nil || descriptor.Revents != 0) && !yield(index) {
+		if !yield(index, err != nil || descriptor.Revents != 0) {
 			return
 		}
 	}

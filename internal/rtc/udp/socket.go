@@ -18,6 +18,10 @@ import (
 // and net.core.wmem_max, and macOS refuses much larger values.
 const socketBufferBytes = 4 << 20
 
+// MaxQueuedDatagrams is more than a socket's receive buffer holds. Linux doubles socketBufferBytes, and charges
+// over 512 bytes for each datagram.
+const MaxQueuedDatagrams = 2 * socketBufferBytes / 512
+
 type reader interface {
 	readBatch() (datagrams []Datagram, hasMore bool, err error)
 }

@@ -92,6 +92,7 @@ func (s sink) addMedia(stats forward.Stats) {
 		"muted":           stats.Drops.Muted,
 		"rate_limited":    stats.Drops.RateLimited,
 		"overload":        stats.Drops.Overload,
+		"not_permitted":   stats.Drops.NotPermitted,
 		"send_failed":     stats.Drops.SendFailed,
 	} {
 		s.addCounter("rsfu_media_dropped_packets_total", "Packets dropped.", count, "reason", reason)
