@@ -50,6 +50,7 @@ type Agent struct {
 	// rebalanceAt is the earliest time at which rebalancing may continue.
 	rebalanceAt     time.Duration
 	record          poll // writes of the node's own record
+	writtenRecord   store.NodeRecord
 	recordWrittenAt time.Duration
 	nextSweepAt     time.Duration
 
@@ -61,8 +62,10 @@ type Agent struct {
 	ownerCount int
 	lostRooms  []*lostRoom
 	// exchangeTargets are indexed by incarnation.
-	exchangeTargets map[string]*exchangeTarget
-	exchangeRound   int
+	exchangeTargets   map[string]*exchangeTarget
+	permit            permit
+	heldConfirmations []heldConfirmation
+	unreported        unreportedSessions
 	// degraded and nodesChanged track what the running rooms have been told.
 	degraded, nodesChanged bool
 
@@ -88,6 +91,7 @@ func New(config Config) *Agent {
 		self: config.Node, config: config, directory: newDirectory(), standbys: map[string]*standbyRoom{},
 		moves: map[string]*move{}, standbyShares: map[string]int64{}, exchangeTargets: map[string]*exchangeTarget{},
 		running: map[string]*runningRoom{}, routes: map[string]*route{}, suspects: map[string]*suspect{},
+		permit: permit{votes: map[string]time.Time{}}, unreported: unreportedSessions{periods: map[waitingSession]waitingPeriod{}},
 	}
 }
 
@@ -100,12 +104,15 @@ func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 	}
 	a.renewLease()
 	if a.directory.isLoaded() {
+		a.exchangeIndirectReports()
 		a.publishRecord()
 		a.sweepOrphans()
 		a.advanceRoutes()
 		a.investigateSuspects()
 		a.publishStatus()
-		a.verifyRoomsIfDegraded()
+		a.stopUnsafeForwarding()
+		a.extendPermit()
+		a.answerConfirmations()
 		a.sendExchanges()
 		a.drainRooms()
 		a.expireMoves()

@@ -8,14 +8,18 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
-// maxPredecessors covers successive claimers that each failed before they could tell the previous owners.
-const maxPredecessors = 8
+// removedNodeRetention is how long a node whose record was swept counts as isolated. After that it counts as gone.
+const removedNodeRetention = 10 * time.Minute
 
 // directory is the node's cache of the owner and node records.
 type directory struct {
 	revision int64                 // of the watch
 	nodes    map[string]*nodeEntry // by incarnation
-	watched  map[string]ownerEntry
+	// quorum is half of the nodes' addresses, rounded up.
+	quorum int64
+	// removed has the nodes that may still run although their records are gone, with the time of the removal.
+	removed map[*nodeEntry]time.Duration
+	watched map[string]ownerEntry
 	// roomsByOwner indexes watched by incarnation.
 	roomsByOwner map[string]map[string]struct{}
 	// ahead has the results of reads, claims and exchanges that the watch has not delivered yet.
@@ -26,27 +30,12 @@ type ownerEntry struct {
 	store.Ownership
 	// seenAt is when this node learned of the epoch.
 	seenAt time.Duration
-	// predecessors are the last earlier owners that this node has seen, except those that crashed.
-	predecessors []store.Node
-}
-
-// buildSuccessor returns the entry with which ownership replaces e.
-func (e ownerEntry) buildSuccessor(now time.Duration, ownership store.Ownership) ownerEntry {
-	predecessors := excludeNode(e.predecessors, e.Owner)
-	if e.Epoch != 0 && ownership.Reason != store.ClaimCrash {
-		predecessors = append(predecessors, e.Owner)
-	}
-	return ownerEntry{Ownership: ownership, seenAt: now, predecessors: predecessors[max(len(predecessors)-maxPredecessors, 0):]}
-}
-
-func excludeNode(nodes []store.Node, excluded store.Node) []store.Node {
-	return slices.DeleteFunc(slices.Clone(nodes), func(node store.Node) bool { return node == excluded })
 }
 
 func newDirectory() directory {
 	return directory{
 		nodes: map[string]*nodeEntry{}, watched: map[string]ownerEntry{}, ahead: map[string]ownerEntry{},
-		roomsByOwner: map[string]map[string]struct{}{},
+		quorum: 1, removed: map[*nodeEntry]time.Duration{}, roomsByOwner: map[string]map[string]struct{}{},
 	}
 }
 
@@ -75,7 +64,7 @@ func (d *directory) applyRead(now time.Duration, ownership store.Ownership) {
 	if ownership.Revision <= max(d.revision, d.ahead[room].Revision) || ownership.Epoch == d.getOwner(room).Epoch {
 		return
 	}
-	d.ahead[room] = d.getOwner(room).buildSuccessor(now, ownership)
+	d.ahead[room] = ownerEntry{Ownership: ownership, seenAt: now}
 }
 
 // applyUpdate merges an update of the watch, and reports whether a node came, left, or began or ended a drain.
@@ -98,7 +87,7 @@ func (d *directory) applyOwnerships(now time.Duration, update store.Update) {
 	for _, ownership := range update.Ownerships {
 		entry := previous[ownership.Room]
 		if entry.Epoch != ownership.Epoch {
-			entry = entry.buildSuccessor(now, ownership)
+			entry = ownerEntry{Ownership: ownership, seenAt: now}
 		}
 		d.removeWatched(ownership.Room)
 		if entry.Epoch != 0 {
@@ -128,6 +117,8 @@ func (d *directory) applyNodes(now time.Duration, update store.Update) (nodesCha
 	previous, previousCount := d.nodes, len(d.nodes)
 	if update.Reset {
 		d.nodes = map[string]*nodeEntry{}
+	} else if len(update.RemovedNodes) > 0 {
+		d.nodes = maps.Clone(previous)
 	}
 	for _, incarnation := range update.RemovedNodes {
 		delete(d.nodes, incarnation)
@@ -140,5 +131,35 @@ func (d *directory) applyNodes(now time.Duration, update store.Update) (nodesCha
 		}
 		node.NodeRecord, d.nodes[record.Incarnation] = record, node
 	}
-	return nodesChanged || len(d.nodes) != previousCount
+	if !nodesChanged && len(d.nodes) == previousCount {
+		return false
+	}
+	d.updateMembership(now, previous)
+	return true
+}
+
+// updateMembership derives quorum and removed after a change of the nodes. previous has at least the removed ones.
+func (d *directory) updateMembership(now time.Duration, previous map[string]*nodeEntry) {
+	urls := map[string]bool{}
+	for _, node := range d.nodes {
+		urls[node.URL] = true
+	}
+	d.quorum = int64(max(len(urls)+1, 2) / 2)
+	for incarnation, node := range previous {
+		// A drained node removes its own record as it exits. Any other record is removed by a sweep.
+		if d.nodes[incarnation] == nil && (!node.Draining || node.hasLapsed) {
+			d.removed[node] = now
+		}
+	}
+	maps.DeleteFunc(d.removed, func(node *nodeEntry, _ time.Duration) bool { return urls[node.URL] })
+}
+
+// expireRemovedNodes forgets the nodes that were removed more than removedNodeRetention before now.
+func (d *directory) expireRemovedNodes(now time.Duration) {
+	maps.DeleteFunc(d.removed, func(_ *nodeEntry, removedAt time.Duration) bool { return now-removedAt > removedNodeRetention })
+}
+
+// listKnownNodes returns every node that may be running, in no particular order.
+func (d *directory) listKnownNodes() []*nodeEntry {
+	return slices.AppendSeq(slices.Collect(maps.Values(d.nodes)), maps.Keys(d.removed))
 }

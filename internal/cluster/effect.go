@@ -1,17 +1,23 @@
 package cluster
 
 import (
+	"time"
+
 	"github.com/wovenleaf/rsfu/internal/room/owner"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
-// Effect is a SendExchange, a SendExchangeReply or one of the types below. Those named after a method of
+// Effect is one of the types below, or one that is declared beside its mechanism. Those named after a method of
 // store.Store call it, and need the input of the same name with the suffix Result, where there is one.
 type Effect interface{ isEffect() }
 
 // RenewLease renews the node's lease.
-type RenewLease struct{ Incarnation string }
+type RenewLease struct {
+	Incarnation string
+	// RequestedAt is returned in the result.
+	RequestedAt time.Time
+}
 
 // ListLeases reads every lease.
 type ListLeases struct{}
@@ -48,8 +54,6 @@ type StartRoom struct {
 	// Standbys and Planned are for the owner.Config. The owner takes over the room's standby media, if open.
 	Standbys []owner.Standby
 	Planned  bool
-	// HasPredecessors is for the owner.Config too.
-	HasPredecessors bool
 }
 
 // OpenStandbyMedia opens a room in the forwarding engine before it is claimed. It needs a StandbyMediaOpened.

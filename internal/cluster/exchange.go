@@ -5,19 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/room/owner"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
-// The store's fence stops a stale owner's writes, but not its forwarding. Nodes therefore also exchange
-// owner records directly: a claimer with the room's predecessors, and a degraded node with any other.
-// The driver delivers no message of a node with another store id.
-const (
-	// exchangeInterval separates the exchanges with one node.
-	exchangeInterval = 100 * time.Millisecond
-	// degradedExchangeInterval separates the exchanges of a degraded node, each with a different peer.
-	degradedExchangeInterval = 250 * time.Millisecond
-)
+// exchangeInterval separates the exchanges with one node. Nodes exchange owner records to announce a claim, and
+// to vote on a permit. The driver delivers no message of a node with another store id.
+const exchangeInterval = 100 * time.Millisecond
 
 // Exchange is the Input with which a peer sends its owner records of some rooms. It gets one SendExchangeReply.
 type Exchange struct {
@@ -37,9 +30,10 @@ type ExchangeReply struct {
 	Forwarding []RoomID `json:"forwarding"`
 }
 
-// ExchangeResult answers SendExchange. Reply is empty if the target did not answer.
+// ExchangeResult answers SendExchange. Reply counts only if Outcome is ProbeAlive.
 type ExchangeResult struct {
 	Request SendExchange
+	Outcome ProbeOutcome
 	Reply   ExchangeReply
 }
 
@@ -66,46 +60,52 @@ type exchangeTarget struct {
 	call poll
 	// rooms are those of the next exchange.
 	rooms map[string]bool
+	// isVoteDue adds every room that this node forwards to the next exchange.
+	isVoteDue bool
+	// voteRequestedAt is when the exchange in flight started, or zero if it has only some rooms.
+	voteRequestedAt time.Time
 }
 
-func (a *Agent) queueExchange(node store.Node, roomName string) {
+func (a *Agent) getExchangeTarget(node store.Node) *exchangeTarget {
 	if a.exchangeTargets[node.Incarnation] == nil {
 		a.exchangeTargets[node.Incarnation] = &exchangeTarget{node: node, rooms: map[string]bool{}}
 	}
-	a.exchangeTargets[node.Incarnation].rooms[roomName] = true
-}
-
-// verifyRoomsIfDegraded asks the other nodes in turn about the running rooms, because the watch may be stalled.
-func (a *Agent) verifyRoomsIfDegraded() {
-	round := int(a.uptime / degradedExchangeInterval)
-	if !a.degraded || round == a.exchangeRound {
-		return
-	}
-	a.exchangeRound = round
-	nodes := slices.DeleteFunc(slices.SortedFunc(maps.Values(a.directory.nodes), compareIncarnation), a.isSelf)
-	if len(nodes) == 0 {
-		return
-	}
-	for name := range a.running {
-		a.queueExchange(nodes[round%len(nodes)].Node, name)
-	}
+	return a.exchangeTargets[node.Incarnation]
 }
 
 func (a *Agent) sendExchanges() {
 	for _, incarnation := range slices.Sorted(maps.Keys(a.exchangeTargets)) {
-		switch target := a.exchangeTargets[incarnation]; {
-		case !target.call.tryStart(a.uptime, exchangeInterval):
-		case len(target.rooms) == 0:
-			delete(a.exchangeTargets, incarnation)
-		default:
-			exchange := Exchange{Incarnation: incarnation}
-			for _, name := range slices.Sorted(maps.Keys(target.rooms)) {
-				exchange.Ownerships = append(exchange.Ownerships, a.directory.getOwnership(name))
-			}
-			clear(target.rooms)
-			a.emit(SendExchange{Target: target.node, Exchange: exchange})
+		target := a.exchangeTargets[incarnation]
+		if target.call.tryStart(a.uptime, exchangeInterval) {
+			a.sendExchange(target)
+		}
+		// The next Step asks for a vote again if the permit still needs one.
+		target.isVoteDue = false
+	}
+}
+
+// sendExchange forgets target if nothing is due.
+func (a *Agent) sendExchange(target *exchangeTarget) {
+	target.voteRequestedAt = time.Time{}
+	if target.isVoteDue {
+		target.voteRequestedAt = a.now
+		for name := range a.running {
+			target.rooms[name] = true
+		}
+		for _, lost := range a.lostRooms {
+			target.rooms[lost.id.Name] = true
 		}
 	}
+	if len(target.rooms) == 0 {
+		delete(a.exchangeTargets, target.node.Incarnation)
+		return
+	}
+	exchange := Exchange{Incarnation: target.node.Incarnation}
+	for _, name := range slices.Sorted(maps.Keys(target.rooms)) {
+		exchange.Ownerships = append(exchange.Ownerships, a.directory.getOwnership(name))
+	}
+	clear(target.rooms)
+	a.emit(SendExchange{Target: target.node, Exchange: exchange})
 }
 
 func (a *Agent) handleExchange(exchange Exchange) {
@@ -125,25 +125,16 @@ func (a *Agent) handleExchange(exchange Exchange) {
 }
 
 func (a *Agent) handleExchangeResult(result ExchangeResult) {
-	target := result.Request.Target
-	a.exchangeTargets[target.Incarnation].call.finish()
-	// A node that reaches the store relies on its watch: a predecessor may have revisions from before a rollback of the store.
-	if a.degraded {
+	target := a.exchangeTargets[result.Request.Target.Incarnation]
+	target.call.finish()
+	// Outside a vote this node relies on its watch: an earlier owner may have revisions from before a rollback of the store.
+	if result.Outcome == ProbeAlive && !target.voteRequestedAt.IsZero() {
 		a.mergeOwnerships(result.Reply.Ownerships...)
+		a.permit.recordVote(target.node.Incarnation, target.voteRequestedAt, a.getQuorum())
 	}
 	for _, sent := range result.Request.Exchange.Ownerships {
-		switch running := a.findRunning(RoomID{Name: sent.Room, Epoch: sent.Epoch}); {
-		case running == nil || !slices.Contains(running.predecessors, target):
-		case slices.ContainsFunc(result.Reply.Forwarding, func(id RoomID) bool { return id.Name == sent.Room }):
-			a.queueExchange(target, sent.Room)
-		default:
-			a.removePredecessor(running, target)
+		if running := a.findRunning(RoomID{Name: sent.Room, Epoch: sent.Epoch}); running != nil {
+			running.confirmation.recordExchange(sent.Room, result)
 		}
-	}
-}
-
-func (a *Agent) removePredecessor(running *runningRoom, predecessor store.Node) {
-	if running.predecessors = excludeNode(running.predecessors, predecessor); len(running.predecessors) == 0 {
-		a.emit(SendToRoom{Room: running.id, Input: owner.PredecessorsStopped{}})
 	}
 }

@@ -1,8 +1,6 @@
 package cluster_test
 
 import (
-	"slices"
-	"strconv"
 	"testing"
 	"time"
 
@@ -25,46 +23,13 @@ func (f *fixture) deliverExchange(incarnation string, ownerships []store.Ownersh
 	return replies[len(replies)-1].Reply
 }
 
-func TestClaimerWaitsForEveryPredecessorToStopForwarding(t *testing.T) {
-	f := newFixture(t, peerA, peerB)
-	f.setOwner(peerA, store.ClaimCreate)
-	previous := f.setOwner(peerB, store.ClaimLapse)
-	f.stepAgent(cluster.Handover{Rooms: []cluster.RoomID{previous}, Reason: store.ClaimHandover})
-	require.True(t, f.requireClaim(store.ClaimHandover).HasPredecessors)
-	sends := filterEffects[cluster.SendExchange](f)
-	require.Len(t, sends, 2)
-
-	f.stepAgent(cluster.ExchangeResult{Request: sends[0]})
-	f.stepAgent(cluster.ExchangeResult{Request: sends[1], Reply: cluster.ExchangeReply{Forwarding: []cluster.RoomID{previous}}})
-	f.advanceTime(time.Second)
-	require.Empty(t, filterRoomInputs[owner.PredecessorsStopped](f))
-	repeated := filterEffects[cluster.SendExchange](f)[2]
-	require.Equal(t, peerB, repeated.Target)
-
-	f.stepAgent(cluster.ExchangeResult{Request: repeated})
-	f.advanceTime(time.Second)
-	require.Len(t, filterRoomInputs[owner.PredecessorsStopped](f), 1)
-	require.Len(t, filterEffects[cluster.SendExchange](f), 3)
-}
-
-func TestClaimerCallsTheFirstOfEightEarlierOwners(t *testing.T) {
-	f := newFixture(t, peerA)
-	previous := f.setOwner(peerA, store.ClaimCreate)
-	for index := range 7 {
-		previous = f.setOwner(buildNode("owner-"+strconv.Itoa(index)), store.ClaimLapse)
-	}
-	f.stepAgent(cluster.Handover{Rooms: []cluster.RoomID{previous}, Reason: store.ClaimHandover})
-	require.True(t, slices.ContainsFunc(filterEffects[cluster.SendExchange](f), func(send cluster.SendExchange) bool { return send.Target == peerA }))
-}
-
 func TestClaimerWithTheStoreIgnoresTheRecordsOfAReply(t *testing.T) {
 	f := newFixture(t, peerA)
 	f.stepAgent(cluster.Handover{Rooms: []cluster.RoomID{f.setOwner(peerA, store.ClaimCreate)}, Reason: store.ClaimHandover})
 	f.requireClaim(store.ClaimHandover)
 	beforeRollback := []store.Ownership{{Room: roomName, Revision: f.watchRevision + 1000}}
-	f.stepAgent(cluster.ExchangeResult{Request: filterEffects[cluster.SendExchange](f)[0], Reply: cluster.ExchangeReply{Ownerships: beforeRollback}})
+	f.stepAgent(cluster.ExchangeResult{Request: filterEffects[cluster.SendExchange](f)[0], Outcome: cluster.ProbeAlive, Reply: cluster.ExchangeReply{Ownerships: beforeRollback}})
 	require.Empty(t, filterRoomInputs[owner.Stop](f))
-	require.Len(t, filterRoomInputs[owner.PredecessorsStopped](f), 1)
 }
 
 func TestPredecessorReportsForwardingUntilItsOwnerHasStopped(t *testing.T) {
@@ -92,8 +57,8 @@ func TestDegradedOwnerStopsOnlyForANewerRecordOfAPeer(t *testing.T) {
 	require.Len(t, sends, 2)
 
 	beforeCreation := []store.Ownership{{Room: id.Name, Revision: id.Epoch - 1}}
-	f.stepAgent(cluster.ExchangeResult{Request: sends[0], Reply: cluster.ExchangeReply{Ownerships: beforeCreation}})
+	f.stepAgent(cluster.ExchangeResult{Request: sends[0], Outcome: cluster.ProbeAlive, Reply: cluster.ExchangeReply{Ownerships: beforeCreation}})
 	require.Empty(t, filterRoomInputs[owner.Stop](f))
-	f.stepAgent(cluster.ExchangeResult{Request: sends[1], Reply: cluster.ExchangeReply{Ownerships: f.buildLaterClaim(id)}})
+	f.stepAgent(cluster.ExchangeResult{Request: sends[1], Outcome: cluster.ProbeAlive, Reply: cluster.ExchangeReply{Ownerships: f.buildLaterClaim(id)}})
 	require.Len(t, filterRoomInputs[owner.Stop](f), 1)
 }

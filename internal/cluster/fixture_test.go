@@ -45,6 +45,12 @@ type fixture struct {
 	probeOutcome  cluster.ProbeOutcome
 	// renewalsFail drops the renewals of localNode.
 	renewalsFail bool
+	// readsFail drops its reads of owner records.
+	readsFail bool
+	// isWatchStalled withholds the updates of the watch.
+	isWatchStalled bool
+	// exchangeOutcomes answers the exchanges with its nodes. The test answers all others.
+	exchangeOutcomes map[store.Node]cluster.ProbeOutcome
 
 	lastConnectionID owner.ConnectionID
 	effects          []cluster.Effect
@@ -64,7 +70,7 @@ func startAgent(t testing.TB, roomStore *memstore.Store, peers ...store.Node) *f
 	}
 	f.stepAgent(cluster.WatchResult{Update: f.store.ListRecords()})
 	for _, peer := range peers {
-		f.putNode(store.NodeRecord{Node: peer})
+		f.putNode(store.NodeRecord{Node: peer, Quorum: int64(len(peers)/2 + 1)})
 	}
 	f.advanceTime(3 * time.Second)
 	require.True(t, f.agent.IsReady())
@@ -80,7 +86,7 @@ func (f *fixture) stepAgent(inputs ...cluster.Input) {
 			results = append(results, result)
 		}
 	}
-	if update := f.store.ReadUpdates(f.watchRevision); update.Revision > f.watchRevision {
+	if update := f.store.ReadUpdates(f.watchRevision); update.Revision > f.watchRevision && !f.isWatchStalled {
 		f.watchRevision = update.Revision
 		results = append(results, cluster.WatchResult{Update: update})
 	}
@@ -93,6 +99,9 @@ func (f *fixture) executeEffect(effect cluster.Effect) cluster.Input {
 	if _, isRenewal := effect.(cluster.RenewLease); isRenewal && f.renewalsFail {
 		return nil
 	}
+	if _, isRead := effect.(cluster.GetOwnership); isRead && f.readsFail {
+		return nil
+	}
 	switch effect := effect.(type) {
 	case cluster.RenewLease, cluster.ListLeases, cluster.PutNode, cluster.RemoveNode, cluster.GetOwnership, cluster.Claim:
 		result, err := storecall.Execute(f.t.Context(), f.store, effect)
@@ -100,6 +109,11 @@ func (f *fixture) executeEffect(effect cluster.Effect) cluster.Input {
 		return result
 	case cluster.SendProbe:
 		return cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: f.probeOutcome}
+	case cluster.SendExchange:
+		if outcome, found := f.exchangeOutcomes[effect.Target]; found {
+			return cluster.ExchangeResult{Request: effect, Outcome: outcome}
+		}
+		return nil
 	default:
 		return nil
 	}

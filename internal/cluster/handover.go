@@ -15,7 +15,8 @@ func (a *Agent) handleRoomPrepared(prepared RoomPrepared) {
 	switch {
 	case running == nil || a.uptime < running.claimDeadline:
 	case move == nil:
-		if a.canMoveUnreachable(a.directory.getOwner(prepared.Room.Name)) {
+		// The room asks only if the move disconnects none of its clients, so it needs no rate limit.
+		if !a.degraded {
 			a.requestClaim(running, prepared.Target, store.ClaimUnreachable)
 		}
 	case prepared.Target != move.target:

@@ -52,6 +52,9 @@ func (a *Agent) routeHello(name string, held *heldHello, needs *routeNeeds) (don
 	switch {
 	case !held.verified && (held.Hello.Epoch > entry.Epoch || entry.Epoch == 0 && !canCreate):
 		needs.read = true
+		if a.degraded {
+			a.unreported.addSession(a.uptime, waitingSession{name, held.secretHash})
+		}
 		return false
 	case a.running[name] != nil:
 		a.deliverHello(a.running[name], held.Attach)

@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"time"
+
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/owner"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -32,7 +34,7 @@ type Handover struct {
 	Reason store.ClaimReason `json:"reason"`
 }
 
-// Input is a Probe, Handover or Exchange from a peer, an ExchangeResult, or one of the types below.
+// Input is a Probe or Handover from a peer, one of the types below, or one that is declared beside its mechanism.
 type Input interface{ applyTo(*Agent) }
 
 // Route delivers a Hello.
@@ -103,7 +105,10 @@ type MediaOverload struct{ Overloaded bool }
 type WatchResult struct{ Update store.Update }
 
 // RenewLeaseResult reports a renewal that committed. One that failed is not reported.
-type RenewLeaseResult struct{ Revision int64 }
+type RenewLeaseResult struct {
+	Revision    int64
+	RequestedAt time.Time
+}
 
 // ListLeasesResult answers ListLeases.
 type ListLeasesResult struct {
@@ -128,7 +133,7 @@ type ClaimResult struct {
 	Err    error
 }
 
-// ProbeOutcome is what a Probe found.
+// ProbeOutcome is what a call to a peer found out about it.
 type ProbeOutcome int
 
 // Probe outcomes.
@@ -164,7 +169,7 @@ func (input OpenRoom) applyTo(a *Agent)           { a.handleOpenRoom(input) }
 func (input MediaOverload) applyTo(a *Agent)      { a.overloaded = input.Overloaded }
 func (input WatchResult) applyTo(a *Agent)        { a.handleWatchResult(input.Update) }
 func (input RenewLeaseResult) applyTo(a *Agent) {
-	a.lease.recordRenewal(a.now, a.uptime, input.Revision)
+	a.lease.recordRenewal(a.now, a.uptime, input)
 }
 func (input ListLeasesResult) applyTo(a *Agent)   { a.handleListLeasesResult(input) }
 func (PutNodeResult) applyTo(a *Agent)            { a.record.finish() }

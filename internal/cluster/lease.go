@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -34,6 +33,7 @@ type ownLease struct {
 }
 
 type renewal struct {
+	requestedAt time.Time
 	confirmedAt time.Duration
 	revision    int64
 }
@@ -41,22 +41,42 @@ type renewal struct {
 func (a *Agent) renewLease() {
 	if a.uptime >= a.lease.nextRenewalAt {
 		a.lease.nextRenewalAt = max(a.lease.nextRenewalAt, a.uptime-TickInterval/2) + renewInterval
-		a.emit(RenewLease{Incarnation: a.self.Incarnation})
+		a.emit(RenewLease{Incarnation: a.self.Incarnation, RequestedAt: a.now})
 	}
 }
 
-func (l *ownLease) recordRenewal(now time.Time, uptime time.Duration, revision int64) {
-	if len(l.renewals) > 0 && revision <= l.renewals[len(l.renewals)-1].revision {
+func (l *ownLease) recordRenewal(now time.Time, uptime time.Duration, result RenewLeaseResult) {
+	if len(l.renewals) > 0 && result.Revision <= l.renewals[len(l.renewals)-1].revision {
 		return
 	}
 	if now.Sub(l.lastConfirmedTime) > maxRenewalGap {
 		l.stableSince = uptime
 	}
 	l.lastConfirmedTime = now
-	l.renewals = append(l.renewals, renewal{confirmedAt: uptime, revision: revision})
+	l.renewals = append(l.renewals, renewal{requestedAt: result.RequestedAt, confirmedAt: uptime, revision: result.Revision})
 	for len(l.renewals) > 1 && uptime-l.renewals[1].confirmedAt >= orphanTimeout {
 		l.renewals = l.renewals[1:]
 	}
+}
+
+// getLastRequestTime returns when the last renewal at or below revision was requested, or the zero time.
+func (l *ownLease) getLastRequestTime(revision int64) time.Time {
+	for _, renewal := range slices.Backward(l.renewals) {
+		if renewal.revision <= revision {
+			return renewal.requestedAt
+		}
+	}
+	return time.Time{}
+}
+
+// getRevisionAt returns the revision of the last renewal that was confirmed by uptime, or 0.
+func (l *ownLease) getRevisionAt(uptime time.Duration) int64 {
+	for _, renewal := range slices.Backward(l.renewals) {
+		if renewal.confirmedAt <= uptime {
+			return renewal.revision
+		}
+	}
+	return 0
 }
 
 func (a *Agent) isLeaseFailing() bool {
@@ -70,12 +90,7 @@ func (a *Agent) getLapseRevision(age time.Duration) int64 {
 	if a.now.Sub(a.lease.lastConfirmedTime) > maxRenewalGap || a.uptime-a.lease.stableSince < stablePeriod {
 		return 0
 	}
-	for _, renewal := range slices.Backward(a.lease.renewals) {
-		if a.uptime-renewal.confirmedAt >= age {
-			return renewal.revision
-		}
-	}
-	return 0
+	return a.lease.getRevisionAt(a.uptime - age)
 }
 
 // leaseList is the last read of all leases.
@@ -85,17 +100,23 @@ type leaseList struct {
 	// revisions was. A limit from after the read would make a healthy lease look lapsed.
 	requestedLimits, limits lapseLimits
 	revisions               map[string]int64
-	// lapsedNodes are the nodes with a record whose lease was below limits.lease.
-	lapsedNodes map[string]bool
 }
 
-// lapseLimits are the lapse revisions for leaseTimeout and orphanTimeout.
-type lapseLimits struct{ lease, orphan int64 }
+// lapseLimits are the revisions below which a lease counts as lapsed.
+type lapseLimits struct {
+	// lease and orphan are the results of getLapseRevision for leaseTimeout and orphanTimeout.
+	lease, orphan int64
+	// silent is for an owner that does not answer probes either. It is leaseTimeout old, also after a store stall.
+	silent int64
+}
 
 // readLeases requests the lease list, unless it was requested less than renewInterval ago.
 func (a *Agent) readLeases() {
 	if a.leases.read.tryStart(a.uptime, renewInterval) {
-		a.leases.requestedLimits = lapseLimits{lease: a.getLapseRevision(leaseTimeout), orphan: a.getLapseRevision(orphanTimeout)}
+		a.leases.requestedLimits = lapseLimits{
+			lease: a.getLapseRevision(leaseTimeout), orphan: a.getLapseRevision(orphanTimeout),
+			silent: a.lease.getRevisionAt(a.uptime - leaseTimeout),
+		}
 		a.emit(ListLeases{})
 	}
 }
@@ -107,14 +128,14 @@ func (a *Agent) handleListLeasesResult(result ListLeasesResult) {
 		return
 	}
 	a.leases.revisions, a.leases.limits = result.Leases, a.leases.requestedLimits
-	lapsedNodes := map[string]bool{}
-	for incarnation := range a.directory.nodes {
-		if a.leases.findLapse(incarnation, a.leases.limits.lease) != nil {
-			lapsedNodes[incarnation] = true
+	hasChanged := false
+	for incarnation, node := range a.directory.nodes {
+		node.refusal.recordRenewal(a.lease.getLastRequestTime(result.Leases[incarnation]))
+		if hasLapsed := a.leases.findLapse(incarnation, a.leases.limits.lease) != nil; hasLapsed != node.hasLapsed {
+			node.hasLapsed, hasChanged = hasLapsed, true
 		}
 	}
-	if !maps.Equal(lapsedNodes, a.leases.lapsedNodes) {
-		a.leases.lapsedNodes = lapsedNodes
+	if hasChanged {
 		a.handleNodesChange()
 	}
 }

@@ -47,6 +47,7 @@ func (a *Agent) buildRecord() store.NodeRecord {
 	return store.NodeRecord{
 		Node: a.self, Version: a.config.Version, Draining: a.drain.active,
 		Load: a.load, Capacity: a.config.Capacity, Overloaded: a.overloaded,
+		Quorum: a.directory.quorum, WaitingSessions: a.unreported.encoded,
 	}
 }
 
@@ -54,8 +55,8 @@ func (a *Agent) buildRecord() store.NodeRecord {
 // while the node was paused.
 func (a *Agent) publishRecord() {
 	if a.isRecordOutdated() && a.record.tryStart(a.uptime, recordInterval) {
-		a.recordWrittenAt = a.uptime
-		a.emit(PutNode{Record: a.buildRecord()})
+		a.writtenRecord, a.recordWrittenAt = a.buildRecord(), a.uptime
+		a.emit(PutNode{Record: a.writtenRecord})
 	}
 }
 
@@ -68,5 +69,5 @@ func (a *Agent) isRecordOutdated() bool {
 	if float64(loadChange) < minorLoadChange*float64(stored.Load) && a.uptime-a.recordWrittenAt < minorChangeInterval {
 		current.Load = stored.Load
 	}
-	return current != stored.NodeRecord
+	return current != stored.NodeRecord || current.Quorum != a.writtenRecord.Quorum
 }

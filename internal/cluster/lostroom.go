@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wovenleaf/rsfu/internal/room/owner"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -14,6 +15,8 @@ var handoverReasons = []store.ClaimReason{store.ClaimHandover, store.ClaimRebala
 type lostRoom struct {
 	id             RoomID
 	successorEpoch int64
+	// deadline ends the forwarding on the real clock. The owner's own timeout does not count a pause.
+	deadline time.Time
 	// stopping tells that the owner has been sent an owner.StopForwarding.
 	stopping bool
 }
@@ -33,7 +36,7 @@ func (a *Agent) stopUnsafeForwarding() {
 	for _, lost := range a.lostRooms {
 		entry := a.directory.getOwner(lost.id.Name)
 		isHandedOver := entry.Epoch == lost.successorEpoch && slices.Contains(handoverReasons, entry.Reason)
-		if !isHandedOver && !lost.stopping {
+		if (!isHandedOver || a.now.After(lost.deadline)) && !lost.stopping {
 			lost.stopping = true
 			a.emit(SendToRoom{Room: lost.id, Input: owner.StopForwarding{}})
 		}

@@ -16,6 +16,9 @@ type nodeEntry struct {
 	incarnationHash uint64
 	// firstSeenAt is when this node learned of the incarnation.
 	firstSeenAt time.Duration
+	// hasLapsed tells that the last read of the leases found the node's lease older than leaseTimeout.
+	hasLapsed bool
+	refusal   refusal
 }
 
 func newNodeEntry(record store.NodeRecord, now time.Duration) *nodeEntry {
@@ -98,7 +101,7 @@ func sumLoadAndCapacity(nodes []*nodeEntry) (load, capacity int64) {
 
 func (a *Agent) canTakeRooms(incarnation string) bool {
 	node := a.directory.nodes[incarnation]
-	return node != nil && !node.Draining && !a.leases.lapsedNodes[incarnation]
+	return node != nil && !node.Draining && !node.hasLapsed
 }
 
 // handleNodesChange runs when a node has come, left, lapsed, recovered, or begun or ended a drain.

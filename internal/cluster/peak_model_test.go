@@ -167,6 +167,7 @@ func (m *model) executeEffect(node *modelNode, effect cluster.Effect) {
 		node.sendInput(cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: cluster.ProbeCrashed})
 	case cluster.SendExchange:
 		node.sendInput(cluster.ExchangeResult{Request: effect})
+	case cluster.PermitForwarding, cluster.SendWaitingReport: // The model has no media and no expiry.
 	case cluster.SendHandover:
 		if target := m.findNode(effect.Target.URL); target != nil {
 			target.sendInput(effect.Handover)

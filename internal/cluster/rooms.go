@@ -25,26 +25,25 @@ type runningRoom struct {
 	// claimDeadline is when the last request to claim the room counts as failed, or 0.
 	claimDeadline time.Duration
 	// Rebalancing skips a room before movableAt, or if a join's token has pinned it to this node.
-	movableAt time.Duration
-	pinned    bool
-	// predecessors are the earlier owners that have neither stopped forwarding nor failed to answer an Exchange.
-	predecessors []store.Node
+	movableAt    time.Duration
+	pinned       bool
+	confirmation confirmation
 }
 
 func (a *Agent) startRoom(name string, claim store.ClaimResult, previous ownerEntry, planned bool) {
-	running := &runningRoom{id: RoomID{Name: name, Epoch: claim.Ownership.Epoch}}
+	running := &runningRoom{id: RoomID{Name: name, Epoch: claim.Ownership.Epoch}, confirmation: newConfirmation(a.uptime, claim)}
 	if claim.Ownership.Reason != store.ClaimCreate {
 		running.movableAt = a.uptime + roomMoveInterval
 	}
-	running.predecessors = previous.buildSuccessor(a.uptime, claim.Ownership).predecessors
-	for _, predecessor := range running.predecessors {
-		a.queueExchange(predecessor, name)
+	// The previous owner redirects its clients as soon as it knows, and may lack the store.
+	if previous.Epoch != 0 && previous.Owner != a.self && claim.Ownership.Reason != store.ClaimCrash {
+		a.getExchangeTarget(previous.Owner).rooms[name] = true
 	}
 	a.running[name] = running
 	a.ownerCount++
 	a.emit(StartRoom{
 		Room: running.id, Reason: claim.Ownership.Reason, Log: claim.Log,
-		Standbys: a.takeStandbys(name), Planned: planned, HasPredecessors: len(running.predecessors) > 0,
+		Standbys: a.takeStandbys(name), Planned: planned,
 	})
 	a.assignStandby(running)
 	a.sendStatus(running)
@@ -118,7 +117,9 @@ func (a *Agent) stopRoomIfLost(name string) {
 	}
 	a.emit(SendToRoom{Room: running.id, Input: owner.Stop{Message: message}})
 	a.removeRunning(running)
-	a.lostRooms = append(a.lostRooms, &lostRoom{id: running.id, successorEpoch: entry.Epoch})
+	a.lostRooms = append(a.lostRooms, &lostRoom{
+		id: running.id, successorEpoch: entry.Epoch, deadline: a.permit.deadline.Add(owner.FrozenTableDuration),
+	})
 }
 
 func (a *Agent) handleRoomStopped(stopped RoomStopped) {

@@ -22,6 +22,8 @@ type standbyRoom struct {
 type standbyEntry struct {
 	owner.Standby
 	secretHash room.SecretHash
+	// epoch is that of the owner that signed the ticket.
+	epoch int64
 	// offer is nil once it is answered.
 	offer *protocol.Offer
 }
@@ -36,7 +38,10 @@ func (a *Agent) admitStandby(name string, attach owner.Attach) {
 		a.standbys[name] = &standbyRoom{}
 		a.emit(OpenStandbyMedia{Room: name})
 	}
-	added := &standbyEntry{Standby: owner.Standby{Connection: attach.Connection}, secretHash: hash, offer: attach.Hello.Offer}
+	added := &standbyEntry{
+		Standby: owner.Standby{Connection: attach.Connection}, secretHash: hash,
+		epoch: a.directory.getOwner(name).Epoch, offer: attach.Hello.Offer,
+	}
 	standbys := a.standbys[name]
 	standbys.entries = append(standbys.entries, added)
 	oldest, isFull := standbys.entries[0], len(standbys.entries) > maxStandbysPerRoom
@@ -58,6 +63,18 @@ func (a *Agent) checkStandby(name string, hello protocol.Hello, hash room.Secret
 	default:
 		return ""
 	}
+}
+
+// getStandbyEpoch returns the epoch under which the session opened its standby here, or 0 if it has none.
+func (a *Agent) getStandbyEpoch(name string, hash room.SecretHash) int64 {
+	if standbys := a.standbys[name]; standbys != nil {
+		for _, entry := range standbys.entries {
+			if entry.secretHash == hash {
+				return entry.epoch
+			}
+		}
+	}
+	return 0
 }
 
 func (a *Agent) handleStandbyMediaOpened(opened StandbyMediaOpened) {

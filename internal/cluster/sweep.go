@@ -17,6 +17,7 @@ func (a *Agent) sweepOrphans() {
 		return
 	}
 	a.nextSweepAt = a.uptime + sweepInterval
+	a.directory.expireRemovedNodes(a.uptime)
 	a.readLeases()
 	for incarnation, rooms := range a.directory.roomsByOwner {
 		if incarnation == a.self.Incarnation || a.leases.findLapse(incarnation, a.leases.limits.orphan) != nil {

@@ -27,9 +27,38 @@ type suspect struct {
 	node    store.Node
 	probe   poll
 	crashed bool
-	aliveAt time.Duration
-	// waiting is collected anew in every Step.
-	waiting []WaitingRoom
+	// isAnswering tells that the last probe was answered, at aliveAt.
+	isAnswering bool
+	aliveAt     time.Duration
+	// waiting is collected anew in every Step, and probed is what the last probe carried.
+	waiting, probed []WaitingRoom
+}
+
+// refusal tracks the refused probes of one node. They prove a crash until the node renews its lease after one:
+// then they come from a firewall or a wrong address.
+type refusal struct {
+	firstRefusedAt time.Time
+	isDisproved    bool
+}
+
+// recordRenewal takes a time after which the node has renewed its lease.
+func (r *refusal) recordRenewal(renewedAfter time.Time) {
+	if !r.firstRefusedAt.IsZero() && renewedAfter.After(r.firstRefusedAt) {
+		r.isDisproved = true
+	}
+}
+
+// recordOutcome returns what the outcome of a probe at the time now proves.
+func (r *refusal) recordOutcome(now time.Time, outcome ProbeOutcome) ProbeOutcome {
+	switch {
+	case outcome == ProbeAlive:
+		*r = refusal{}
+	case r.isDisproved:
+		return ProbeSilent
+	case outcome == ProbeCrashed && r.firstRefusedAt.IsZero():
+		r.firstRefusedAt = now
+	}
+	return outcome
 }
 
 // decideTakeover returns the claim that the ownership rules allow for a client that cannot use the
@@ -46,16 +75,24 @@ func (a *Agent) decideTakeover(entry ownerEntry, held *heldHello) *store.Claim {
 	if lapse := a.leases.findLapse(entry.Owner.Incarnation, a.leases.limits.lease); lapse != nil {
 		return a.buildClaim(previous, store.ClaimLapse, lapse)
 	}
-	if a.uptime-max(held.arrivedAt, suspect.aliveAt) >= unreachableTimeout && a.canMoveUnreachable(entry) {
-		return a.buildClaim(previous, store.ClaimUnreachable, nil)
+	// A node whose own renewals fail is more likely than the owner to be the one that is cut off.
+	if a.uptime-max(held.arrivedAt, suspect.aliveAt) < unreachableTimeout || a.degraded {
+		return nil
 	}
-	return nil
+	if lapse := a.leases.findLapse(entry.Owner.Incarnation, a.leases.limits.silent); lapse != nil {
+		return a.buildClaim(previous, store.ClaimLapse, lapse)
+	}
+	if a.wouldReverseMove(entry, held) {
+		return nil
+	}
+	return a.buildClaim(previous, store.ClaimUnreachable, nil)
 }
 
-// canMoveUnreachable also refuses while this node's own renewals fail: it is then more likely to be
-// the one that is cut off.
-func (a *Agent) canMoveUnreachable(entry ownerEntry) bool {
-	return !a.degraded && (entry.Reason != store.ClaimUnreachable || a.uptime-entry.seenAt >= unreachableMoveInterval)
+// wouldReverseMove reports whether the room has recently moved to an owner that the client of held has never
+// reached. A client whose standby this owner named has reached it, so its Hello shows a new failure.
+func (a *Agent) wouldReverseMove(entry ownerEntry, held *heldHello) bool {
+	isRecent := entry.Reason == store.ClaimUnreachable && a.uptime-entry.seenAt < unreachableMoveInterval
+	return isRecent && a.getStandbyEpoch(entry.Room, held.secretHash) != entry.Epoch
 }
 
 func (a *Agent) addWaitingSession(ownership store.Ownership, hash room.SecretHash) *suspect {
@@ -64,11 +101,9 @@ func (a *Agent) addWaitingSession(ownership store.Ownership, hash room.SecretHas
 		found = &suspect{node: ownership.Owner, aliveAt: a.uptime}
 		a.suspects[ownership.Owner.Incarnation] = found
 	}
-	if len(found.waiting) == 0 || found.waiting[len(found.waiting)-1].Room != ownership.Room {
-		found.waiting = append(found.waiting, WaitingRoom{Room: ownership.Room})
-	}
-	waiting := &found.waiting[len(found.waiting)-1]
-	waiting.Sessions = append(waiting.Sessions, hash)
+	session := waitingSession{ownership.Room, hash}
+	found.waiting = appendWaitingSession(found.waiting, session)
+	a.unreported.addSession(a.uptime, session)
 	return found
 }
 
@@ -78,10 +113,14 @@ func (a *Agent) investigateSuspects() {
 		suspect := a.suspects[incarnation]
 		switch {
 		case len(suspect.waiting) == 0 && !suspect.probe.inFlight:
+			if suspect.isAnswering {
+				a.unreported.removeSessions(suspect.probed)
+			}
 			delete(a.suspects, incarnation)
 		case len(suspect.waiting) > 0 && !suspect.crashed:
 			a.readLeases()
 			if suspect.probe.tryStart(a.uptime, probeInterval) {
+				suspect.probed = suspect.waiting
 				a.emit(SendProbe{Target: suspect.node, Probe: Probe{Sender: a.self, Draining: a.drain.active, Waiting: suspect.waiting}})
 			}
 		}
@@ -100,8 +139,13 @@ func (a *Agent) handleProbe(probe Probe) {
 func (a *Agent) handleProbeResult(result ProbeResult) {
 	suspect := a.suspects[result.Incarnation]
 	suspect.probe.finish()
+	if node := a.directory.nodes[result.Incarnation]; node != nil {
+		result.Outcome = node.refusal.recordOutcome(a.now, result.Outcome)
+	}
+	suspect.isAnswering = result.Outcome == ProbeAlive
 	switch result.Outcome {
 	case ProbeAlive:
+		a.unreported.removeSessions(suspect.probed)
 		suspect.aliveAt = a.uptime
 	case ProbeCrashed:
 		suspect.crashed = true

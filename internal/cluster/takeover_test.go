@@ -11,14 +11,13 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
-func TestCrashedOwnerIsReplacedImmediatelyAndIsNoPredecessor(t *testing.T) {
+func TestCrashedOwnerIsReplacedImmediatelyAndIsNotCalled(t *testing.T) {
 	f := newFixture(t, peerA)
 	f.setOwner(peerA, store.ClaimCreate)
 	f.probeOutcome = cluster.ProbeCrashed
 	f.sendResume(peerA.Incarnation)
 	start := f.requireClaim(store.ClaimCrash)
 	require.False(t, start.Planned)
-	require.False(t, start.HasPredecessors)
 	require.Empty(t, filterEffects[cluster.SendExchange](f))
 	require.Len(t, filterRoomInputs[owner.Attach](f), 1)
 }
@@ -125,4 +124,40 @@ func TestSweepClaimsAnOwnRoomThatIsNotRunning(t *testing.T) {
 	previous := f.setOwner(localNode, store.ClaimCreate) // as after a claim whose result was lost
 	f.advanceTime(time.Second)
 	require.Greater(t, f.requireClaim(store.ClaimOrphan).Room.Epoch, previous.Epoch)
+}
+
+func TestRefusedProbesProveNoCrashOnceTheNodeHasRenewedItsLease(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.setOwner(peerA, store.ClaimCreate)
+	f.probeOutcome = cluster.ProbeCrashed
+	f.sendResume(peerA.Incarnation)
+	f.stepAgent(cluster.RoomStopped{Room: f.requireClaim(store.ClaimCrash).Room})
+	f.setOwner(peerA, store.ClaimHandover)
+	f.advanceTime(1500 * time.Millisecond)
+
+	f.effects = nil
+	f.sendResume(peerA.Incarnation)
+	f.advanceTime(1500*time.Millisecond - tick)
+	f.requireNoClaim()
+	f.advanceTime(tick)
+	f.requireClaim(store.ClaimUnreachable)
+}
+
+func TestDeadOwnerIsReplacedAfterAnUnreachableMoveAndAStoreStall(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.setOwner(peerA, store.ClaimUnreachable)
+	f.probeOutcome, f.renewingPeers, f.renewalsFail = cluster.ProbeSilent, nil, true
+	f.advanceTime(400 * time.Millisecond)
+	f.renewalsFail = false
+	f.sendResume(peerA.Incarnation)
+	f.advanceTime(1500 * time.Millisecond)
+	f.requireClaim(store.ClaimLapse)
+}
+
+func TestOwnerHandsOverToWaitingClientsRightAfterAnUnreachableMove(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.stepAgent(cluster.Handover{Rooms: []cluster.RoomID{f.setOwner(peerA, store.ClaimCreate)}, Reason: store.ClaimUnreachable})
+	id := f.requireClaim(store.ClaimUnreachable).Room
+	f.stepAgent(cluster.RoomPrepared{Room: id, Target: peerA})
+	f.requireHandoverRequest(id, peerA, store.ClaimUnreachable)
 }

@@ -90,6 +90,11 @@ type NodeRecord struct {
 	Load, Capacity int64
 	// Overloaded tells that the node's measured utilization is too high for more rooms.
 	Overloaded bool
+	// Quorum is how many nodes, itself included, the node must reach to forward media without the store.
+	// A node that publishes 0 forwards unconditionally.
+	Quorum int64
+	// WaitingSessions reports clients that have reached the node to owners that it cannot call. It is opaque here.
+	WaitingSessions string
 }
 
 // ClaimReason is the case of the ownership rules under which a room was claimed.
@@ -187,7 +192,8 @@ type Release struct {
 	ExpiresAt time.Time
 }
 
-// Update reports the owner and node records that changed up to Revision.
+// Update reports the owner and node records that changed up to Revision. One without records reports only
+// that the watch has reached Revision.
 type Update struct {
 	// Reset tells that the update lists every record and replaces all earlier knowledge.
 	Reset    bool

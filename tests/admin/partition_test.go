@@ -55,3 +55,12 @@ func TestPreviousOwnerThatNobodyReachesLearnsOfTheClaimFromItsPeers(t *testing.T
 	room.student.WaitForState(client.StateReconnecting)
 	room.requireSilentStudent()
 }
+
+func TestConfirmedMuteHoldsOnAnIsolatedOwner(t *testing.T) {
+	gates := clustertest.NewGates(t)
+	gates.ToPeers.Block()
+	gates.FromPeers.Block()
+	room := startSplitRoom(t, gates)
+	room.runCommand("room", "mute", roomName, "student")
+	room.requireSilentStudent()
+}

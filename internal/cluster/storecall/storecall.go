@@ -18,7 +18,7 @@ func Execute(ctx context.Context, target store.Store, effect cluster.Effect) (cl
 		if err != nil {
 			return nil, err
 		}
-		return cluster.RenewLeaseResult{Revision: revision}, nil
+		return cluster.RenewLeaseResult{Revision: revision, RequestedAt: effect.RequestedAt}, nil
 	case cluster.ListLeases:
 		leases, err := target.ListLeases(ctx)
 		return cluster.ListLeasesResult{Leases: leases, Err: err}, err

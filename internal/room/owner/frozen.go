@@ -11,7 +11,7 @@ func (o *Owner) freezeTableIfHandedOver() {
 	if !o.isHandoverImminent() || len(o.sessions) == 0 {
 		return
 	}
-	o.outgoing.frozenUntil = o.uptime + frozenTableDuration
+	o.outgoing.frozenUntil = o.uptime + FrozenTableDuration
 	o.outgoing.frozenSessions = slices.DeleteFunc(o.sessions, func(session *session) bool { return session.transport == nil })
 	if o.write != nil && o.write.batch != nil {
 		// The batch in flight may have been saved before the claim, so the table omits what that removes.

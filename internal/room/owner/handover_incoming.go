@@ -16,10 +16,10 @@ const (
 	// switchDuration covers a round trip, the wait for a keyframe at 5 frames a second, and 500 ms of
 	// retransmissions through the old owner.
 	switchDuration = 800 * time.Millisecond
-	// frozenTableDuration is how long the old owner keeps forwarding, and maxHoldDuration how long
+	// FrozenTableDuration is how long the old owner keeps forwarding, and maxHoldDuration how long
 	// the new one holds changes that the frozen table could bypass.
-	frozenTableDuration = prepareTimeout + switchDuration
-	maxHoldDuration     = frozenTableDuration + 2*TickInterval
+	FrozenTableDuration = prepareTimeout + switchDuration
+	maxHoldDuration     = FrozenTableDuration + 2*TickInterval
 )
 
 // incomingHandover is the new owner's side.

@@ -11,7 +11,7 @@ import (
 // ConnectionID identifies a client's WebSocket on this node.
 type ConnectionID uint64
 
-// Input is a Moderate, a PredecessorsStopped, a DeliveryResult or one of the types below.
+// Input is a Moderate, a DeliveryResult or one of the types below.
 type Input interface{ applyTo(*Owner) }
 
 // Attach delivers a connection and its validated Hello.

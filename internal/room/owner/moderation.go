@@ -18,11 +18,6 @@ type ModerationReply struct {
 	Tag    any
 }
 
-// PredecessorsStopped is the Input that tells that each earlier owner has stopped forwarding, or is unreachable.
-type PredecessorsStopped struct{}
-
-func (PredecessorsStopped) applyTo(o *Owner) { o.predecessorsStopped = true }
-
 func (input Moderate) applyTo(o *Owner) {
 	o.queue = append(o.queue, command{moderation: &input})
 	if o.finalMessage != nil {
@@ -30,10 +25,10 @@ func (input Moderate) applyTo(o *Owner) {
 	}
 }
 
-// holdsModerations reports whether an earlier owner may still forward. A moderation must not depend
+// holdsModerations reports whether the owner that handed the room over may still forward. A moderation must not depend
 // on the clients' leaving it, so it waits longer than their own changes do.
 func (o *Owner) holdsModerations() bool {
-	return o.config.HasPredecessors && !o.predecessorsStopped || o.config.Planned && o.uptime < maxHoldDuration
+	return o.config.Planned && o.uptime < maxHoldDuration
 }
 
 // abandonModerations answers every waiting command with err. Those in flight may still commit.

@@ -106,16 +106,3 @@ func TestWelcomeHasTheCurrentGrants(t *testing.T) {
 	f.stepOwner(input)
 	require.Equal(t, input.Command.Grants, f.resumeSession("alice", 2, protocol.Resume{}).welcome.Grants)
 }
-
-func TestOnlyModerationsWaitForThePredecessors(t *testing.T) {
-	f := newFixture(t)
-	f.joinRoom("alice")
-	f.startOwner(owner.Config{HasPredecessors: true})
-	alice := f.resumeSession("alice", 2, protocol.Resume{Sequence: 1})
-	f.stepOwner(buildModeration(room.ModerationBan), alice.buildMute(1))
-	f.advanceTime(time.Second)
-	require.Len(t, alice.outcomes, 1)
-	require.Empty(t, f.moderationResults)
-	f.stepOwner(owner.PredecessorsStopped{})
-	require.Len(t, f.moderationResults, 1)
-}

@@ -39,8 +39,6 @@ type Config struct {
 	Standbys []Standby
 	// Planned tells that the previous owner handed the room over and is still forwarding.
 	Planned bool
-	// HasPredecessors tells that an earlier owner may forward until a PredecessorsStopped arrives.
-	HasPredecessors bool
 	// TicketKey signs standby tickets.
 	TicketKey TicketKey
 	// Random generates ICE credentials, so outside a simulation it must be unpredictable.
@@ -85,8 +83,8 @@ type Owner struct {
 	trackBuffer      []negotiation.Track
 	// finalMessage is set once the room is lost, released or deleted, and answers every later Attach.
 	finalMessage *protocol.ServerMessage
-	// predecessorsStopped records the input of that name, and forwardingStopped the effect.
-	predecessorsStopped, forwardingStopped bool
+	// forwardingStopped tells that Effects.ForwardingStopped has been returned.
+	forwardingStopped bool
 
 	effects Effects
 }

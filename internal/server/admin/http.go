@@ -24,6 +24,7 @@ const (
 	CodeInvalidRequest protocol.ErrorCode = "invalid_request"
 	CodeNotFound       protocol.ErrorCode = "not_found"
 	CodeNoTarget       protocol.ErrorCode = "no_target"
+	CodeUnconfirmed    protocol.ErrorCode = "unconfirmed"
 	CodeUnreadableRoom protocol.ErrorCode = "unreadable_room"
 )
 
@@ -37,7 +38,7 @@ func getStatus(code protocol.ErrorCode) int {
 		return http.StatusConflict
 	case room.CodeIdempotencyKeyReused:
 		return http.StatusUnprocessableEntity
-	case protocol.CodeRetry:
+	case protocol.CodeRetry, CodeUnconfirmed:
 		return http.StatusServiceUnavailable
 	default:
 		return http.StatusInternalServerError

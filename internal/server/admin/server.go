@@ -34,7 +34,7 @@ type Store interface {
 
 // Peers delivers a Command to a node, which may be this one. An error means that the outcome is unknown.
 type Peers interface {
-	SendCommand(ctx context.Context, target store.Node, command Command) (room.ModerationResult, error)
+	SendCommand(ctx context.Context, target store.Node, command Command) (CommandResult, error)
 }
 
 // Server serves the paths below /v1/.

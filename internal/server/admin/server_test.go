@@ -25,6 +25,9 @@ import (
 
 // fixture is a server on an in-memory store. It stands in for the peers, and records their commands.
 type fixture struct {
+	// results answer the first commands.
+	results []admin.CommandResult
+
 	t        *testing.T
 	store    *memstore.Store
 	server   *admin.Server
@@ -47,9 +50,14 @@ func newFixture(t *testing.T, roomNames ...string) *fixture {
 	return f
 }
 
-func (f *fixture) SendCommand(_ context.Context, target store.Node, command admin.Command) (room.ModerationResult, error) {
+func (f *fixture) SendCommand(_ context.Context, target store.Node, command admin.Command) (admin.CommandResult, error) {
 	f.commands = append(f.commands, command)
-	return room.ModerationResult{Sequence: 7}, f.handleCommand(target)
+	if len(f.results) > 0 {
+		result := f.results[0]
+		f.results = f.results[1:]
+		return result, nil
+	}
+	return admin.CommandResult{ModerationResult: room.ModerationResult{Sequence: 7}}, f.handleCommand(target)
 }
 
 func (f *fixture) claimRoom(roomName, nodeName string) {
@@ -97,6 +105,18 @@ func TestWriteWithoutAnOwnerFailsAfterTheTimeout(t *testing.T) {
 		require.Equal(t, http.StatusServiceUnavailable, response.Code)
 		require.Contains(t, response.Body.String(), "connection refused")
 		require.Equal(t, 15*time.Second, time.Since(startTime))
+	})
+}
+
+func TestSavedWriteStaysUnconfirmedAfterALaterFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, unconfirmed := newFixture(t, "algebra"), admin.NewRetryResult("node-3 may forward")
+		unconfirmed.IsUnconfirmed = true
+		f.results = []admin.CommandResult{unconfirmed}
+		f.handleCommand = func(store.Node) error { return errors.New("connection refused") }
+		response := f.sendRequest("PUT", "/v1/rooms/algebra/bans/alice", "")
+		require.Equal(t, http.StatusServiceUnavailable, response.Code)
+		require.JSONEq(t, `{"code": "unconfirmed", "message": "node-3 may forward"}`, response.Body.String())
 	})
 }
 

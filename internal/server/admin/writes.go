@@ -13,8 +13,7 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// Command is a write that one node has to carry out. Exactly one of the pointers is set. Its result has
-// an Error if it failed, and the other fields only for a Moderation.
+// Command is a write that one node has to carry out. Exactly one of the pointers is set.
 type Command struct {
 	// Room is set with Moderation and Move, which go to its owner.
 	Room       string           `json:"room,omitempty"`
@@ -23,15 +22,45 @@ type Command struct {
 	Draining   *bool            `json:"draining,omitempty"`
 }
 
+// CommandResult has an Error if the Command failed, and the other fields only for a Moderation.
+type CommandResult struct {
+	room.ModerationResult
+	// IsUnconfirmed accompanies a retry error if the moderation is saved, but another node may still forward the room.
+	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
+}
+
+// NewRetryResult returns the result that asks for a repetition of the Command.
+func NewRetryResult(format string, arguments ...any) CommandResult {
+	return CommandResult{ModerationResult: room.ModerationResult{Error: protocol.Errorf(protocol.CodeRetry, format, arguments...)}}
+}
+
+// unconfirmedError is the error of a CommandResult with IsUnconfirmed.
+type unconfirmedError string
+
+func (e unconfirmedError) Error() string { return string(e) }
+
 func (s *Server) newModerationHandler(action room.ModerationAction) handler {
 	return func(request *http.Request) (any, error) {
 		moderation, err := parseModeration(action, request)
 		if err != nil {
 			return nil, err
 		}
-		ctx, command := request.Context(), Command{Room: request.PathValue("room"), Moderation: &moderation}
-		return retryUntilFinal(ctx, func() (room.ModerationResult, error) { return s.attemptModeration(ctx, command) })
+		return s.moderateRoom(request.Context(), Command{Room: request.PathValue("room"), Moderation: &moderation})
 	}
+}
+
+// moderateRoom repeats command until it is confirmed or rejected. If ctx ends first, the error tells whether it was saved.
+func (s *Server) moderateRoom(ctx context.Context, command Command) (room.ModerationResult, error) {
+	var unconfirmed unconfirmedError
+	result, err := retryUntilFinal(ctx, func() (room.ModerationResult, error) {
+		result, err := s.attemptModeration(ctx, command)
+		errors.As(err, &unconfirmed)
+		return result, err
+	})
+	if err != nil && unconfirmed != "" {
+		return result, protocol.Errorf(CodeUnconfirmed, "%v", unconfirmed)
+	}
+	return result, err
 }
 
 // attemptModeration opens a room that has no owner if it is stored, or if command has to hold at its first join.
@@ -123,10 +152,11 @@ func (s *Server) sendCommand(ctx context.Context, target store.Node, command Com
 	result, err := s.peers.SendCommand(ctx, target, command)
 	switch {
 	case err != nil:
-		return result, fmt.Errorf("call node %q: %w", target.Name, err)
+		err = fmt.Errorf("call node %q: %w", target.Name, err)
+	case result.IsUnconfirmed:
+		err = unconfirmedError(result.Error.Message)
 	case result.Error != nil:
-		return result, result.Error
-	default:
-		return result, nil
+		err = result.Error
 	}
+	return result.ModerationResult, err
 }

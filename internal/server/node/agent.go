@@ -85,6 +85,10 @@ func (n *node) executeAgentEffect(effect cluster.Effect, rooms map[cluster.RoomI
 		n.moves.deliverResult(effect)
 	case cluster.SendExchangeReply:
 		peer.SendExchangeReply(effect)
+	case cluster.SendConfirmation:
+		effect.Tag.(chan []string) <- effect.ForwardingNodes
+	case cluster.PermitForwarding:
+		n.engine.PermitForwardingUntil(effect.Deadline)
 	default:
 		n.tasks.Go(func() { n.executeAgentCall(effect) })
 	}
@@ -97,11 +101,10 @@ func (n *node) executeAgentCall(effect cluster.Effect) {
 		n.gcPolicy.ReportBurst()
 		n.sendToAgent(cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: n.peers.SendProbe(n.ctx, effect)})
 	case cluster.SendExchange:
-		reply, err := n.peers.SendExchange(n.ctx, effect)
-		if err != nil && n.ctx.Err() == nil {
-			n.logger.Info("exchange of owner records failed", "target", effect.Target.Name, "error", err)
-		}
-		n.sendToAgent(cluster.ExchangeResult{Request: effect, Reply: reply})
+		n.sendToAgent(n.peers.SendExchange(n.ctx, effect))
+	case cluster.SendWaitingReport:
+		// Reports go to every node during a partition, so failures are expected. The next report repeats this one.
+		_ = n.peers.SendWaitingReport(n.ctx, effect)
 	case cluster.SendHandover:
 		if err := n.peers.SendHandover(n.ctx, effect); err != nil && n.ctx.Err() == nil {
 			n.logger.Warn("handover request failed", "target", effect.Target.Name, "error", err)

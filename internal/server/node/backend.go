@@ -13,7 +13,7 @@ import (
 )
 
 // executeCommand carries out a write that the admin API of any node has sent to this one.
-func (n *node) executeCommand(ctx context.Context, command admin.Command) (result room.ModerationResult) {
+func (n *node) executeCommand(ctx context.Context, command admin.Command) (result admin.CommandResult) {
 	switch {
 	case command.Moderation != nil && command.Moderation.Validate() == nil:
 		return n.moderateRoom(ctx, command.Room, *command.Moderation)
@@ -33,17 +33,38 @@ func (n *node) executeCommand(ctx context.Context, command admin.Command) (resul
 	return result
 }
 
-func (n *node) moderateRoom(ctx context.Context, roomName string, moderation room.Moderation) room.ModerationResult {
+func (n *node) moderateRoom(ctx context.Context, roomName string, moderation room.Moderation) admin.CommandResult {
 	results := make(chan room.ModerationResult, 1)
-	if driver, running := n.roomDrivers.Load(roomName); running {
-		driver.(*roomDriver).deliver(owner.Moderate{Command: moderation, Tag: results})
+	if value, running := n.roomDrivers.Load(roomName); running {
+		driver := value.(*roomDriver)
+		driver.deliver(owner.Moderate{Command: moderation, Tag: results})
 		select {
 		case result := <-results:
-			return result
+			if result.Error != nil {
+				return admin.CommandResult{ModerationResult: result}
+			}
+			return n.confirmModeration(ctx, driver.id, result)
 		case <-ctx.Done():
 		}
 	}
-	return room.ModerationResult{Error: protocol.Errorf(protocol.CodeRetry, "node %q does not run the room", n.self.Name)}
+	return admin.NewRetryResult("node %q does not run the room", n.self.Name)
+}
+
+// confirmModeration returns saved once no other node can forward the room id, and otherwise asks for a retry.
+func (n *node) confirmModeration(ctx context.Context, id cluster.RoomID, saved room.ModerationResult) admin.CommandResult {
+	replies := make(chan []string, 1)
+	n.sendToAgent(cluster.ConfirmRoom{Room: id, Tag: replies})
+	select {
+	case nodeNames := <-replies:
+		if len(nodeNames) == 0 {
+			return admin.CommandResult{ModerationResult: saved}
+		}
+		result := admin.NewRetryResult("command is saved but unconfirmed: nodes %q may still forward the room", nodeNames)
+		result.IsUnconfirmed = true
+		return result
+	case <-ctx.Done():
+		return admin.NewRetryResult("node %q did not confirm the command", n.self.Name)
+	}
 }
 
 // executeBackendEffects carries out the effects that are addressed to the application's backend.

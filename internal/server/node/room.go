@@ -88,7 +88,6 @@ func (d *roomDriver) runOwner(start cluster.StartRoom, media *forward.Room) (err
 		Room: d.id.Name, Epoch: d.id.Epoch, Node: d.node.self.Node, ResumeWindow: d.node.config.ResumeWindow,
 		Endpoint: getEndpoint(media), Standbys: start.Standbys, Planned: start.Planned, TicketKey: d.node.ticketKey, Random: securerand.New(),
 		MaxSessionAge: d.node.config.MaxSessionAge, ChangeRate: int(d.node.config.ChangeRate), Webhooks: d.node.config.WebhookURL != "",
-		HasPredecessors: start.HasPredecessors,
 	}, restored))
 	return nil
 }

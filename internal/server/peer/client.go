@@ -14,6 +14,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/store"
 )
 
 // idleTimeout closes connections that are not in use. Nodes call each other only for a failure, a
@@ -46,15 +47,20 @@ func NewClient(key auth.Key, name, storeID string, tlsConfig *tls.Config) (*Clie
 
 // SendProbe finds out whether the target incarnation is running.
 func (c *Client) SendProbe(ctx context.Context, send cluster.SendProbe) cluster.ProbeOutcome {
-	incarnation, err := c.call(ctx, c.timeout, http.MethodPost, send.Target.PeerURL+probePath, send.Probe, nil)
+	return c.callIncarnation(ctx, send.Target, probePath, send.Probe, nil)
+}
+
+// callIncarnation makes an idempotent call, and returns what its outcome tells about target.
+func (c *Client) callIncarnation(ctx context.Context, target store.Node, path string, input, output any) cluster.ProbeOutcome {
+	incarnation, err := c.call(ctx, c.timeout, http.MethodPost, target.PeerURL+path, input, output)
 	if errors.Is(err, syscall.ECONNRESET) {
 		// One reset may come from a firewall that forgot an idle connection.
-		incarnation, err = c.call(ctx, c.timeout, http.MethodPost, send.Target.PeerURL+probePath, send.Probe, nil)
+		incarnation, err = c.call(ctx, c.timeout, http.MethodPost, target.PeerURL+path, input, output)
 	}
 	switch {
-	case err == nil && incarnation == send.Target.Incarnation:
+	case err == nil && incarnation == target.Incarnation:
 		return cluster.ProbeAlive
-	case incarnation != "" && incarnation != send.Target.Incarnation:
+	case incarnation != "" && incarnation != target.Incarnation:
 		// This includes the refusal by a node of another store.
 		return cluster.ProbeCrashed
 	case err == nil, errors.Is(err, syscall.ECONNREFUSED), errors.Is(err, syscall.ECONNRESET):
@@ -68,6 +74,12 @@ func (c *Client) SendProbe(ctx context.Context, send cluster.SendProbe) cluster.
 // SendHandover asks the target to claim rooms.
 func (c *Client) SendHandover(ctx context.Context, send cluster.SendHandover) error {
 	_, err := c.call(ctx, c.timeout, http.MethodPost, send.Target.PeerURL+handoverPath, send.Handover, nil)
+	return err
+}
+
+// SendWaitingReport reports waiting sessions to the target.
+func (c *Client) SendWaitingReport(ctx context.Context, send cluster.SendWaitingReport) error {
+	_, err := c.call(ctx, c.timeout, http.MethodPost, send.Target.PeerURL+waitingPath, send.Report, nil)
 	return err
 }
 

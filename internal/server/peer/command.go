@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/server/admin"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
@@ -17,7 +16,7 @@ const (
 )
 
 // CommandExecutor carries out a write of the admin API. It returns when ctx ends at the latest.
-type CommandExecutor func(ctx context.Context, command admin.Command) room.ModerationResult
+type CommandExecutor func(ctx context.Context, command admin.Command) admin.CommandResult
 
 func (execute CommandExecutor) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	if command, valid := decodeRequest[admin.Command](response, request); valid {
@@ -26,7 +25,7 @@ func (execute CommandExecutor) ServeHTTP(response http.ResponseWriter, request *
 }
 
 // SendCommand implements admin.Peers.
-func (c *Client) SendCommand(ctx context.Context, target store.Node, command admin.Command) (result room.ModerationResult, err error) {
+func (c *Client) SendCommand(ctx context.Context, target store.Node, command admin.Command) (result admin.CommandResult, err error) {
 	timeout := placementCommandTimeout
 	if command.Moderation != nil {
 		// The room of a paused owner moves within a second, and the command has to follow it.

@@ -16,12 +16,12 @@ import (
 func TestOnlyAModerationHasTheProbeTimeout(t *testing.T) {
 	client := newTestClient(t, clusterKey)
 	client.timeout = 10 * time.Millisecond
-	server := httptest.NewServer(CommandExecutor(func(ctx context.Context, command admin.Command) room.ModerationResult {
+	server := httptest.NewServer(CommandExecutor(func(ctx context.Context, command admin.Command) admin.CommandResult {
 		if command.Moderation != nil {
 			<-ctx.Done()
 		}
 		time.Sleep(10 * client.timeout)
-		return room.ModerationResult{}
+		return admin.CommandResult{ModerationResult: room.ModerationResult{}}
 	}))
 	defer server.Close()
 	target := store.Node{PeerURL: server.URL}

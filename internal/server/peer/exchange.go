@@ -32,7 +32,8 @@ func SendExchangeReply(send cluster.SendExchangeReply) {
 }
 
 // SendExchange exchanges owner records with the target.
-func (c *Client) SendExchange(ctx context.Context, send cluster.SendExchange) (reply cluster.ExchangeReply, err error) {
-	_, err = c.call(ctx, c.timeout, http.MethodPost, send.Target.PeerURL+exchangePath, send.Exchange, &reply)
-	return reply, err
+func (c *Client) SendExchange(ctx context.Context, send cluster.SendExchange) cluster.ExchangeResult {
+	result := cluster.ExchangeResult{Request: send}
+	result.Outcome = c.callIncarnation(ctx, send.Target, exchangePath, send.Exchange, &result.Reply)
+	return result
 }

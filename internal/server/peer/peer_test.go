@@ -105,9 +105,9 @@ func TestEveryMessageFromAnotherStoreIsRefused(t *testing.T) {
 		require.Equal(t, cluster.ProbeCrashed, client.SendProbe(t.Context(), probe))
 		expected := `store id "` + storeID + `" differs`
 		require.ErrorContains(t, client.SendHandover(t.Context(), cluster.SendHandover{Target: probe.Target}), expected)
-		_, err := client.SendExchange(t.Context(), cluster.SendExchange{Target: probe.Target})
-		require.ErrorContains(t, err, expected)
-		_, err = client.SendCommand(t.Context(), probe.Target, admin.Command{Draining: new(true)})
+		require.Equal(t, cluster.ProbeCrashed, client.SendExchange(t.Context(), cluster.SendExchange{Target: probe.Target}).Outcome)
+		require.ErrorContains(t, client.SendWaitingReport(t.Context(), cluster.SendWaitingReport{Target: probe.Target}), expected)
+		_, err := client.SendCommand(t.Context(), probe.Target, admin.Command{Draining: new(true)})
 		require.ErrorContains(t, err, expected)
 		require.NoError(t, client.GetStatus(t.Context(), server.URL, new(string)))
 	}

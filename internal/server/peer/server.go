@@ -15,6 +15,7 @@ import (
 const (
 	probePath    = "/v1/probe"
 	handoverPath = "/v1/handover"
+	waitingPath  = "/v1/waiting"
 	statusPath   = "/status"
 	// tokenPurpose derives the bearer token from the cluster's key.
 	tokenPurpose = "peer"
@@ -36,6 +37,7 @@ func NewHandler(key auth.Key, incarnation, storeID string, deliver func(cluster.
 	messages := http.NewServeMux()
 	messages.Handle(probePath, newInputHandler[cluster.Probe](deliver))
 	messages.Handle(handoverPath, newInputHandler[cluster.Handover](deliver))
+	messages.Handle(waitingPath, newInputHandler[cluster.WaitingReport](deliver))
 	messages.Handle(exchangePath, newExchangeHandler(deliver))
 	messages.Handle(commandPath, execute)
 	mux := http.NewServeMux()

@@ -35,6 +35,7 @@ func (s *Store) PutNode(ctx context.Context, record store.NodeRecord) error {
 	value, err := encodeRecord(&recordpb.Node{
 		Format: formatVersion, Incarnation: encodeIncarnation(record.Node),
 		Version: record.Version, Draining: record.Draining, Load: record.Load, Capacity: record.Capacity, Overloaded: record.Overloaded,
+		Quorum: record.Quorum, WaitingSessions: record.WaitingSessions,
 	})
 	if err != nil {
 		return err

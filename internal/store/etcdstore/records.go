@@ -80,12 +80,14 @@ func decodeNodeRecord(entry *mvccpb.KeyValue) (store.NodeRecord, error) {
 		return store.NodeRecord{}, err
 	}
 	return store.NodeRecord{
-		Node:       decodeIncarnation(record.Incarnation),
-		Version:    record.Version,
-		Draining:   record.Draining,
-		Load:       record.Load,
-		Capacity:   record.Capacity,
-		Overloaded: record.Overloaded,
+		Node:            decodeIncarnation(record.Incarnation),
+		Version:         record.Version,
+		Draining:        record.Draining,
+		Load:            record.Load,
+		Capacity:        record.Capacity,
+		Overloaded:      record.Overloaded,
+		Quorum:          record.Quorum,
+		WaitingSessions: record.WaitingSessions,
 	}, nil
 }
 

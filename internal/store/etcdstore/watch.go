@@ -118,7 +118,10 @@ func (w *watcher) handleResponse(response *etcdserverpb.WatchResponse) error {
 	case response.Created:
 		// Its header has the member's revision, which the watch has not reached yet.
 	case len(response.Events) == 0:
-		w.revision.Store(max(w.revision.Load(), response.Header.Revision))
+		if revision := response.Header.Revision; revision > w.revision.Load() {
+			w.revision.Store(revision)
+			w.handle(store.Update{Revision: revision})
+		}
 	default:
 		var update store.Update
 		for _, event := range response.Events {

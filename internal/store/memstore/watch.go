@@ -40,16 +40,15 @@ func (s *Store) ListRecords() store.Update {
 }
 
 // ReadUpdates returns what a watch that has reached afterRevision would deliver next. If no record has
-// changed since, the update is empty and its Revision is afterRevision.
+// changed since, the update is empty and reports only the store's revision.
 func (s *Store) ReadUpdates(afterRevision int64) store.Update {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	firstIndex, _ := slices.BinarySearchFunc(s.history, afterRevision+1, func(c change, revision int64) int {
 		return cmp.Compare(c.revision, revision)
 	})
-	update := store.Update{Revision: afterRevision}
+	update := store.Update{Revision: s.revision}
 	for _, c := range s.history[firstIndex:] {
-		update.Revision = c.revision
 		c.addTo(&update)
 	}
 	return update

@@ -1,61 +1,52 @@
 package sim
 
-import (
-	"slices"
-
-	"github.com/wovenleaf/rsfu/internal/cluster"
-)
+import "github.com/wovenleaf/rsfu/internal/cluster"
 
 func (n *node) sendExchange(send cluster.SendExchange) {
 	finished := false
-	finish := func(reply cluster.ExchangeReply) {
+	finish := func(outcome cluster.ProbeOutcome, reply cluster.ExchangeReply) {
 		if !finished {
 			finished = true
-			n.sendToAgent(cluster.ExchangeResult{Request: send, Reply: reply})
+			n.sendToAgent(cluster.ExchangeResult{Request: send, Outcome: outcome, Reply: reply})
 		}
 	}
-	n.world.schedule(cluster.ProbeTimeout, func() {
-		if !finished {
-			n.recordSilentNode(send)
-			finish(cluster.ExchangeReply{})
-		}
-	})
+	n.world.schedule(cluster.ProbeTimeout, func() { finish(cluster.ProbeSilent, cluster.ExchangeReply{}) })
 	exchange := send.Exchange
-	exchange.Tag = finish
+	exchange.Tag = func(reply cluster.ExchangeReply) { finish(cluster.ProbeAlive, reply) }
 	n.callPeer(send.Target, exchange, func(outcome cluster.ProbeOutcome) {
-		if outcome == cluster.ProbeCrashed && n.world.findHost(send.Target.PeerURL).node.dead {
-			finish(cluster.ExchangeReply{})
+		if outcome == cluster.ProbeCrashed {
+			finish(outcome, cluster.ExchangeReply{})
 		}
 	})
 }
 
-func (n *node) recordSilentNode(send cluster.SendExchange) {
-	for _, ownership := range send.Exchange.Ownerships {
-		for _, running := range n.rooms {
-			if running.id.Epoch == ownership.Epoch {
-				running.silentNodes = append(running.silentNodes, send.Target)
-			}
-		}
+// hasPermit reports whether the node's forwarding engine would send a packet now.
+func (n *node) hasPermit() bool {
+	return !n.dead && n.readClock().Before(n.permitDeadline)
+}
+
+// checkConfirmedRestrictions checks that no table that a node may forward by, under any epoch, bypasses a
+// restriction that the admin API has confirmed.
+func (w *world) checkConfirmedRestrictions() {
+	for _, host := range w.hosts {
+		host.node.checkConfirmedRestrictions()
 	}
 }
 
-// checkPredecessors checks that no earlier owner bypasses a restriction that r has confirmed. It exempts
-// a node that did not answer, and one that had lost the room before the node of r started.
-func (r *runningRoom) checkPredecessors() {
-	w := r.node.world
-	for _, host := range w.hosts {
-		if host.node.dead || slices.Contains(r.silentNodes, host.node.self) {
+func (n *node) checkConfirmedRestrictions() {
+	for _, running := range n.rooms {
+		history := n.world.oracle.getRoom(running.id.Name)
+		if running.id.Epoch >= history.confirmedEpoch {
+			continue // oracle.checkTable covers it.
+		}
+		if !n.hasPermit() {
+			n.world.counts["stale transport without a permit"] += len(running.table.Transports)
 			continue
 		}
-		for _, earlier := range host.node.rooms {
-			if earlier.id.Name != r.id.Name || earlier.id.Epoch >= r.id.Epoch || earlier.id.Epoch < r.node.firstEpochs[r.id.Name] {
-				continue
-			}
-			w.counts["predecessor checked"]++
-			for _, restriction := range w.oracle.getRoom(r.id.Name).restrictions {
-				if restriction.Sequence <= r.confirmedSequence {
-					restriction.checkTable(earlier)
-				}
+		n.world.counts["predecessor checked"]++
+		for _, restriction := range history.restrictions {
+			if restriction.Sequence <= history.confirmedSequence {
+				restriction.checkTable(running)
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/owner"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -107,7 +108,22 @@ func (r *runningRoom) handleModerationReply(reply owner.ModerationReply) {
 	}
 	call.result, r.confirmedSequence = &reply.Result, max(r.confirmedSequence, reply.Result.Sequence)
 	w.oracle.checkTable(r)
-	r.checkPredecessors()
+	r.confirmModeration(reply.Result.Sequence)
+}
+
+// confirmModeration asks the agent, as the admin API does, until it confirms the events up to sequence.
+func (r *runningRoom) confirmModeration(sequence uint64) {
+	w := r.node.world
+	history := w.oracle.getRoom(r.id.Name)
+	r.node.sendToAgent(cluster.ConfirmRoom{Room: r.id, Tag: func(forwardingNodes []string) {
+		if len(forwardingNodes) == 0 {
+			history.confirmedEpoch, history.confirmedSequence = max(history.confirmedEpoch, r.id.Epoch), max(history.confirmedSequence, sequence)
+			w.checkConfirmedRestrictions()
+		} else if !r.stopped {
+			w.counts["moderation: unconfirmed"]++
+			r.confirmModeration(sequence)
+		}
+	}})
 }
 
 // findModerationDivergence returns nil once every call has a result, and has taken effect exactly once.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/cluster/storecall"
@@ -54,11 +55,10 @@ type node struct {
 	rooms         []*runningRoom
 	standbyTables map[string]table.Table
 	// connections are indexed by their id.
-	connections   []*connection
-	watch         pipe
-	watchRevision int64
-	// firstEpochs has the epoch of each room when the node started.
-	firstEpochs map[string]int64
+	connections    []*connection
+	watch          pipe
+	watchRevision  int64
+	permitDeadline time.Time
 
 	operatorDrains faultCount
 	// pendingMoveCount is the number of MoveRoom inputs without a result.
@@ -79,12 +79,11 @@ func (h *host) startNode() {
 	n.watch = pipe{world: w, maxLatency: clusterLatency, isBlocked: func() bool { return w.store.isUnreachable(n) || h.watchStalls > 0 }}
 	h.node = n
 	w.logf("%s starts", self.Incarnation)
-	records := w.store.ListRecords()
-	n.firstEpochs = map[string]int64{}
-	for _, ownership := range records.Ownerships {
-		n.firstEpochs[ownership.Room] = ownership.Epoch
-	}
-	n.sendWatchUpdate(records)
+	n.sendWatchUpdate(w.store.ListRecords())
+	n.startTicker(watchProgressInterval, func() bool {
+		n.sendWatchProgress()
+		return true
+	})
 	n.startTicker(cluster.TickInterval, func() bool {
 		n.stepAgent()
 		return true
@@ -148,6 +147,13 @@ func (n *node) executeAgentEffect(effect cluster.Effect) {
 		n.sendExchange(effect)
 	case cluster.SendExchangeReply:
 		effect.Tag.(func(cluster.ExchangeReply))(effect.Reply)
+	case cluster.SendConfirmation:
+		effect.Tag.(func([]string))(effect.ForwardingNodes)
+	case cluster.PermitForwarding:
+		n.permitDeadline = effect.Deadline
+		n.checkConfirmedRestrictions()
+	case cluster.SendWaitingReport:
+		n.callPeer(effect.Target, effect.Report, func(cluster.ProbeOutcome) {})
 	case cluster.SendHandover:
 		n.callPeer(effect.Target, effect.Handover, func(cluster.ProbeOutcome) {})
 	default:

@@ -22,6 +22,10 @@ type oracle struct {
 }
 
 type roomHistory struct {
+	// confirmedSequence is the last moderation event that an owner has confirmed, and confirmedEpoch the last such owner.
+	confirmedSequence uint64
+	confirmedEpoch    int64
+
 	state  room.State
 	events []protocol.Event // of the current instance, untrimmed
 	// clients has the client of each identity's last join.

@@ -92,7 +92,7 @@ func (c *client) isDelivered(key flow) bool {
 	index := slices.IndexFunc(paths, func(path *mediaPath) bool {
 		return path != nil && path.connected && slices.ContainsFunc(path.Sending, hasTrack)
 	})
-	if index < 0 {
+	if index < 0 || !c.world.findHost(paths[index].Node.URL).node.hasPermit() {
 		return false
 	}
 	forwarding, source := c.findServerEnd(paths[index])

@@ -35,8 +35,6 @@ type runningRoom struct {
 	stopped bool
 	// confirmedSequence is the last event in the result of any moderation that this owner has answered.
 	confirmedSequence uint64
-	// silentNodes did not answer an exchange about this owner's claim in time.
-	silentNodes []store.Node
 	// reportedSize is the size that the agent knows.
 	reportedSize owner.Size
 }
@@ -56,7 +54,6 @@ func (n *node) startRoom(start cluster.StartRoom) {
 		Room: start.Room.Name, Epoch: start.Room.Epoch, Node: n.self.Node, ResumeWindow: resumeWindow,
 		Endpoint: mediaEndpoint, Standbys: start.Standbys, Planned: start.Planned, Random: n.world.forkRandom(),
 		ChangeRate: owner.DefaultChangeRate, Webhooks: n.world.hasBackend,
-		HasPredecessors: start.HasPredecessors,
 	}, restored)}
 	running.table = n.standbyTables[start.Room.Name]
 	delete(n.standbyTables, start.Room.Name)
@@ -100,6 +97,7 @@ func (r *runningRoom) step() {
 		n.execute(func() {
 			r.table = *effects.Table
 			n.world.oracle.checkTable(r)
+			n.checkConfirmedRestrictions()
 		})
 	}
 	for _, reply := range effects.ModerationReplies {

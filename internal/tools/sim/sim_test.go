@@ -33,7 +33,7 @@ var expectedCounts = append(sim.ListFaultNames(),
 	"resume", "rollback", "log trimmed", "left: session_expired", "left: session_left", "room deleted", "room released",
 	"left: session_removed", "rejected: muted_by_moderator", "rejected: rate_limited",
 	"moderation: retry", "transport checked against a restriction", "webhook repeated",
-	"predecessor checked",
+	"predecessor checked", "stale transport without a permit", "moderation: unconfirmed",
 )
 
 func TestSeedsKeepPromises(t *testing.T) {

@@ -12,6 +12,8 @@ import (
 
 const (
 	storeTimeout = time.Second
+	// watchProgressInterval equals that of package etcdstore.
+	watchProgressInterval = 150 * time.Millisecond
 	// maxLateDelay is how long after its timeout a write may still commit.
 	maxLateDelay = 6 * time.Second
 )
@@ -83,6 +85,12 @@ func (s *simulatedStore) notifyWatchers() {
 		if s.world.random.IntN(10) == 0 {
 			update = s.ListRecords()
 		}
+		n.sendWatchUpdate(update)
+	}
+}
+
+func (n *node) sendWatchProgress() {
+	if update := n.world.store.ReadUpdates(n.watchRevision); update.Revision > n.watchRevision {
 		n.sendWatchUpdate(update)
 	}
 }

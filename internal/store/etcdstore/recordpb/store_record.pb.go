@@ -216,16 +216,18 @@ func (x *Owner) GetCallId() string {
 }
 
 type Node struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
-	Incarnation   *Incarnation           `protobuf:"bytes,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Version       string                 `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
-	Draining      bool                   `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
-	Load          int64                  `protobuf:"varint,5,opt,name=load,proto3" json:"load,omitempty"`
-	Capacity      int64                  `protobuf:"varint,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	Overloaded    bool                   `protobuf:"varint,7,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Format          uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	Incarnation     *Incarnation           `protobuf:"bytes,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Version         string                 `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
+	Draining        bool                   `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
+	Load            int64                  `protobuf:"varint,5,opt,name=load,proto3" json:"load,omitempty"`
+	Capacity        int64                  `protobuf:"varint,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	Overloaded      bool                   `protobuf:"varint,7,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	Quorum          int64                  `protobuf:"varint,8,opt,name=quorum,proto3" json:"quorum,omitempty"`
+	WaitingSessions string                 `protobuf:"bytes,9,opt,name=waiting_sessions,json=waitingSessions,proto3" json:"waiting_sessions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -305,6 +307,20 @@ func (x *Node) GetOverloaded() bool {
 		return x.Overloaded
 	}
 	return false
+}
+
+func (x *Node) GetQuorum() int64 {
+	if x != nil {
+		return x.Quorum
+	}
+	return 0
+}
+
+func (x *Node) GetWaitingSessions() string {
+	if x != nil {
+		return x.WaitingSessions
+	}
+	return ""
 }
 
 type Batch struct {
@@ -453,7 +469,7 @@ const file_store_record_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\vincarnation\x18\x02 \x01(\v2\x17.rsfu.store.IncarnationR\vincarnation\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x17\n" +
-	"\acall_id\x18\x04 \x01(\tR\x06callId\"\xdf\x01\n" +
+	"\acall_id\x18\x04 \x01(\tR\x06callId\"\xa2\x02\n" +
 	"\x04Node\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\vincarnation\x18\x02 \x01(\v2\x17.rsfu.store.IncarnationR\vincarnation\x12\x18\n" +
@@ -463,7 +479,9 @@ const file_store_record_proto_rawDesc = "" +
 	"\bcapacity\x18\x06 \x01(\x03R\bcapacity\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18\a \x01(\bR\n" +
-	"overloaded\"_\n" +
+	"overloaded\x12\x16\n" +
+	"\x06quorum\x18\b \x01(\x03R\x06quorum\x12)\n" +
+	"\x10waiting_sessions\x18\t \x01(\tR\x0fwaitingSessions\"_\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +

@@ -1,0 +1,152 @@
+package cluster
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+// A session must not expire while its client has reached any node. That node normally tells the owner in a Probe.
+// If no probe arrives, it reports the session in its node record and, without the store, through every other node.
+const (
+	// indirectReportDelay leaves time for a probe, or for the takeover of a failed owner.
+	indirectReportDelay = 600 * time.Millisecond
+	// indirectReportLifetime counts from a client's last Hello. It covers indirectReportDelay and a recordInterval.
+	indirectReportLifetime = 3 * time.Second
+	indirectReportInterval = 500 * time.Millisecond
+	// maxIndirectSessions bounds a node record to about 500 kB. It is above the participants of a full node.
+	maxIndirectSessions = 2000
+)
+
+// WaitingReport is the Input with which a peer reports sessions whose owner it cannot call.
+type WaitingReport struct {
+	Waiting []WaitingRoom `json:"waiting"`
+	// Relayed tells that the sender passes on another node's report. Such a report is not passed on again.
+	Relayed bool `json:"relayed"`
+}
+
+// SendWaitingReport is the Effect that calls a peer. The call may be lost.
+type SendWaitingReport struct {
+	Target store.Node
+	Report WaitingReport
+}
+
+func (input WaitingReport) applyTo(a *Agent) { a.handleWaitingReport(input) }
+func (SendWaitingReport) isEffect()          {}
+
+type waitingSession struct {
+	room string
+	hash room.SecretHash
+}
+
+type waitingPeriod struct{ startedAt, seenAt time.Duration }
+
+// unreportedSessions are the waiting sessions that no probe has carried to their owners.
+type unreportedSessions struct {
+	periods      map[waitingSession]waitingPeriod
+	nextReportAt time.Duration
+	// encoded is the last report, for store.NodeRecord.WaitingSessions.
+	encoded string
+}
+
+func (u *unreportedSessions) addSession(now time.Duration, session waitingSession) {
+	if period, found := u.periods[session]; found || len(u.periods) < maxIndirectSessions {
+		u.periods[session] = waitingPeriod{startedAt: cmp.Or(period.startedAt, now), seenAt: now}
+	}
+}
+
+func (u *unreportedSessions) removeSessions(rooms []WaitingRoom) {
+	for _, waiting := range rooms {
+		for _, hash := range waiting.Sessions {
+			delete(u.periods, waitingSession{waiting.Room, hash})
+		}
+	}
+}
+
+// takeReport drops the expired sessions, and returns those that have waited for indirectReportDelay.
+func (u *unreportedSessions) takeReport(now time.Duration) (rooms []WaitingRoom) {
+	sessions := slices.SortedFunc(maps.Keys(u.periods), func(x, y waitingSession) int {
+		return cmp.Or(cmp.Compare(x.room, y.room), bytes.Compare(x.hash[:], y.hash[:]))
+	})
+	for _, session := range sessions {
+		if period := u.periods[session]; now-period.seenAt >= indirectReportLifetime {
+			delete(u.periods, session)
+		} else if now-period.startedAt >= indirectReportDelay {
+			rooms = appendWaitingSession(rooms, session)
+		}
+	}
+	return rooms
+}
+
+// appendWaitingSession merges consecutive sessions of one room.
+func appendWaitingSession(rooms []WaitingRoom, session waitingSession) []WaitingRoom {
+	if len(rooms) == 0 || rooms[len(rooms)-1].Room != session.room {
+		rooms = append(rooms, WaitingRoom{Room: session.room})
+	}
+	last := &rooms[len(rooms)-1]
+	last.Sessions = append(last.Sessions, session.hash)
+	return rooms
+}
+
+// exchangeIndirectReports sends this node's report, and applies those in the other nodes' records.
+func (a *Agent) exchangeIndirectReports() {
+	if a.uptime < a.unreported.nextReportAt {
+		return
+	}
+	a.unreported.nextReportAt = a.uptime + indirectReportInterval
+	for _, node := range slices.SortedFunc(maps.Values(a.directory.nodes), compareIncarnation) {
+		var rooms []WaitingRoom
+		if node.WaitingSessions != "" && json.Unmarshal([]byte(node.WaitingSessions), &rooms) == nil {
+			a.deliverWaitingRooms(rooms)
+		}
+	}
+	a.sendIndirectReport()
+}
+
+func (a *Agent) sendIndirectReport() {
+	maps.DeleteFunc(a.unreported.periods, func(session waitingSession, _ waitingPeriod) bool { return a.running[session.room] != nil })
+	a.unreported.encoded = ""
+	rooms := a.unreported.takeReport(a.uptime)
+	if len(rooms) == 0 {
+		return
+	}
+	encoded, _ := json.Marshal(rooms) // Strings and hashes always encode.
+	a.unreported.encoded = string(encoded)
+	for _, node := range slices.SortedFunc(maps.Values(a.directory.nodes), compareIncarnation) {
+		if !a.isSelf(node) && a.degraded {
+			a.emit(SendWaitingReport{Target: node.Node, Report: WaitingReport{Waiting: rooms}})
+		}
+	}
+}
+
+// handleWaitingReport passes a report on by both ways that this node may have: the store, and a call to the owner.
+func (a *Agent) handleWaitingReport(report WaitingReport) {
+	a.deliverWaitingRooms(report.Waiting)
+	if report.Relayed {
+		return
+	}
+	owners := []store.Node{a.self}
+	for _, waiting := range report.Waiting {
+		if entry := a.directory.getOwner(waiting.Room); entry.Epoch != 0 && !slices.Contains(owners, entry.Owner) {
+			owners = append(owners, entry.Owner)
+			a.emit(SendWaitingReport{Target: entry.Owner, Report: WaitingReport{Waiting: report.Waiting, Relayed: true}})
+		}
+		// A degraded node cannot write its record, and would send the sessions back to their reporter.
+		if !a.degraded {
+			for _, hash := range waiting.Sessions {
+				a.unreported.addSession(a.uptime-indirectReportDelay, waitingSession{waiting.Room, hash})
+			}
+		}
+	}
+}
+
+// deliverWaitingRooms suspends the expiry of sessions whose node is unknown, and therefore cannot take the room.
+func (a *Agent) deliverWaitingRooms(rooms []WaitingRoom) {
+	a.handleProbe(Probe{Draining: true, Waiting: rooms})
+}

@@ -1,0 +1,80 @@
+package cluster_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+var waitingRooms = []cluster.WaitingRoom{{Room: roomName, Sessions: []room.SecretHash{room.HashSecret(secret)}}}
+
+// requireReportReachesOwner starts an owner, lets deliver pass it a report, and asserts that the session counts as waiting.
+func requireReportReachesOwner(t *testing.T, deliver func(*fixture)) {
+	f := newFixture(t, peerA)
+	f.sendJoin(roomName, localNode.Name)
+	deliver(f)
+	f.advanceTime(500 * time.Millisecond)
+	require.Contains(t, filterRoomInputs[owner.Waiting](f), owner.Waiting{Draining: true, Sessions: waitingRooms[0].Sessions})
+}
+
+func requireRecordReachesOwner(t *testing.T, record store.NodeRecord) {
+	record.Node = peerA
+	requireReportReachesOwner(t, func(f *fixture) { f.putNode(record) })
+}
+
+func TestDrainedNodeThatCannotCallTheOwnerReportsThroughTheStore(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.setOwner(peerA, store.ClaimCreate)
+	f.probeOutcome = cluster.ProbeSilent
+	f.stepAgent(cluster.Drain{})
+	f.sendResume(peerA.Incarnation)
+	f.advanceTime(1500 * time.Millisecond)
+	requireRecordReachesOwner(t, f.getPublishedRecord())
+
+	f.advanceTime(3 * time.Second)
+	require.Empty(t, f.getPublishedRecord().WaitingSessions, "the client has not come back")
+}
+
+func TestNodeWithoutTheStoreReportsThroughAPeer(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.setOwner(peerA, store.ClaimCreate)
+	f.probeOutcome, f.renewalsFail = cluster.ProbeSilent, true
+	f.sendResume(peerA.Incarnation)
+	f.advanceTime(1500 * time.Millisecond)
+	require.Contains(t, filterEffects[cluster.SendWaitingReport](f), cluster.SendWaitingReport{Target: peerB, Report: cluster.WaitingReport{Waiting: waitingRooms}})
+}
+
+func TestPeerPassesAReportOnByACallAndThroughTheStore(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.setOwner(peerA, store.ClaimCreate)
+	f.stepAgent(cluster.WaitingReport{Waiting: waitingRooms})
+	f.advanceTime(time.Second)
+	requireRecordReachesOwner(t, f.getPublishedRecord())
+	sends := filterEffects[cluster.SendWaitingReport](f)
+	require.Len(t, sends, 1)
+	require.Equal(t, peerA, sends[0].Target)
+	requireReportReachesOwner(t, func(f *fixture) { f.stepAgent(sends[0].Report) })
+}
+
+func TestSessionThatAProbeReportsStaysOutOfTheStore(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.setOwner(peerA, store.ClaimCreate)
+	f.effects = nil
+	f.sendResume(peerA.Incarnation)
+	f.advanceTime(10 * time.Second)
+	require.Empty(t, filterEffects[cluster.PutNode](f))
+}
+
+func TestNodeThatCannotReadTheOwnerRecordReportsThroughAPeer(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.renewalsFail, f.readsFail = true, true
+	f.sendResume()
+	f.advanceTime(1500 * time.Millisecond)
+	require.Contains(t, filterEffects[cluster.SendWaitingReport](f), cluster.SendWaitingReport{Target: peerA, Report: cluster.WaitingReport{Waiting: waitingRooms}})
+}
