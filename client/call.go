@@ -42,8 +42,8 @@ func newFailedCall(err error) *Call {
 func (s *Session) Publish(track *LocalTrack) *Call {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	// An ended session fails the call below, and leaves the track for another session.
-	if s.state != StateEnded {
+	// A stopped session fails the call below, and leaves the track for another session.
+	if !s.isStopped() {
 		if err := s.addTrack(track); err != nil {
 			return newFailedCall(err)
 		}
@@ -75,24 +75,24 @@ func (s *Session) SetMuted(trackID string, muted bool) *Call {
 	return s.submitRequestLocked(request)
 }
 
-// SetSubscribed starts or stops receiving another participant's track.
+// SetSubscribed starts or stops receiving another participant's track. After an unsubscribe, OnPacket gets
+// no further packet of the track, whether or not the session is connected. One may be in progress.
 func (s *Session) SetSubscribed(trackID string, subscribed bool) *Call {
-	if subscribed {
-		return s.submitRequest(protocol.Request{Action: protocol.ActionSubscribe, TrackID: trackID})
-	}
-	return s.submitRequest(protocol.Request{Action: protocol.ActionUnsubscribe, TrackID: trackID})
-}
-
-func (s *Session) submitRequest(request protocol.Request) *Call {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.submitRequestLocked(request)
+	if subscribed {
+		s.remoteTracks.setUnsubscribe(trackID, nil)
+		return s.submitRequestLocked(protocol.Request{Action: protocol.ActionSubscribe, TrackID: trackID})
+	}
+	call := s.submitRequestLocked(protocol.Request{Action: protocol.ActionUnsubscribe, TrackID: trackID})
+	s.remoteTracks.setUnsubscribe(trackID, call)
+	return call
 }
 
 // submitRequestLocked validates request, because the server closes a connection on an invalid one.
 func (s *Session) submitRequestLocked(request protocol.Request) *Call {
-	if s.state == StateEnded {
-		return newFailedCall(fmt.Errorf("session has ended: %w", s.err))
+	if reason := s.stopReason.Load(); reason != nil {
+		return newFailedCall(fmt.Errorf("session has ended: %w", *reason))
 	}
 	if err := request.ValidateChange(); err != nil {
 		return newFailedCall(err)
@@ -110,6 +110,7 @@ func (s *Session) completeCall(call *Call, outcome protocol.Outcome) {
 	call.sequence = outcome.Sequence
 	if outcome.Error != nil {
 		call.err = outcome.Error
+		s.remoteTracks.revertUnsubscribe(call)
 		if call.request.Action == protocol.ActionPublish {
 			s.removeTrack(call.request.Track.ID)
 		}
@@ -122,6 +123,7 @@ func (s *Session) markEnded(reason error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.state, s.err = StateEnded, reason
+	s.stopReason.Store(&reason)
 	for call := range s.calls {
 		// The reason is not wrapped, so that the error cannot pass for a rejection.
 		call.err = fmt.Errorf("%w (%s)", ErrOutcomeUnknown, reason.Error())

@@ -44,7 +44,8 @@ type Config struct {
 	// for an old and a new transport can overlap.
 	OnPacket func(Packet)
 
-	// Dial opens "tcp" connections for signaling, and "udp" or "tcp" ones for media. The default is a net.Dialer.
+	// Dial opens "tcp" connections for signaling, and "udp" or "tcp" ones for media. The default
+	// remembers each host's addresses, and repeats a slow lookup or handshake after 250 ms.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// TLS configures wss:// connections, such as to trust a private CA. The default trusts the system's CAs.
 	TLS   *tls.Config
@@ -72,8 +73,10 @@ type Packet struct {
 	TrackID string
 	// Node is the name of the node that forwarded it.
 	Node string
-	// RTP is valid only during the call of OnPacket. Its SSRC and sequence numbers start anew when
-	// the room moves to another node.
+	// RTP is valid only during the call of OnPacket. A track keeps its SSRC, and its sequence numbers and
+	// timestamps continue when the room moves to another node: the timestamp advances by the time between
+	// the two nodes' packets. If the old node's last packet arrives after the new node's first, it has a
+	// higher sequence number and a lower timestamp.
 	RTP *rtp.Packet
 }
 

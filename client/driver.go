@@ -7,6 +7,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 // driver is the session's goroutine. It connects the state machine to sockets and callbacks.
@@ -17,7 +18,8 @@ type driver struct {
 	transports   map[uint64]*mediaTransport
 	selection    clientstate.SelectTransports
 	reportJoined func()
-	ended        bool
+	// hasReportedEnd precedes hasEnded while an abandoned join leaves in the background.
+	hasReportedEnd, hasEnded bool
 }
 
 func newDriver(session *Session, certificate *transport.Certificate) *driver {
@@ -29,9 +31,8 @@ func newDriver(session *Session, certificate *transport.Certificate) *driver {
 
 func (d *driver) run(machine *clientstate.Client) {
 	s := d.session
-	defer close(s.done)
 	defer s.inbox.Close()
-	for timer := time.NewTimer(0); !d.ended; timer.Reset(machine.NextTimeout()) {
+	for timer := time.NewTimer(0); !d.hasEnded; timer.Reset(machine.NextTimeout()) {
 		select {
 		case <-s.inbox.Ready():
 		case <-timer.C:
@@ -44,7 +45,10 @@ func (d *driver) run(machine *clientstate.Client) {
 			s.config.Trace.reportEffect(effect)
 			d.executeSocketEffect(effect)
 			d.executeMediaEffect(effect)
-			d.notifyApplication(effect)
+			if !d.hasReportedEnd {
+				d.notifyApplication(effect)
+			}
+			_, d.hasEnded = effect.(clientstate.Ended)
 		}
 	}
 }
@@ -90,9 +94,18 @@ func (d *driver) notifyApplication(effect clientstate.Effect) {
 		s.state = State(effect.State)
 		s.mutex.Unlock()
 		callIfSet(s.config.OnStateChange, State(effect.State))
+	case clientstate.Requested:
+		if effect.Request.Action == protocol.ActionLeave && s.isAbandoned.Load() {
+			d.reportEnd(ErrClosed)
+		}
 	case clientstate.Ended:
-		d.ended = true
-		s.markEnded(effect.Err)
-		callIfSet(s.config.OnStateChange, StateEnded)
+		d.reportEnd(effect.Err)
 	}
+}
+
+func (d *driver) reportEnd(reason error) {
+	d.hasReportedEnd = true
+	d.session.markEnded(reason)
+	callIfSet(d.session.config.OnStateChange, StateEnded)
+	close(d.session.done)
 }

@@ -89,8 +89,10 @@ func (d *driver) executeMediaEffect(effect clientstate.Effect) {
 			restricted.stopReceiving(effect.TrackID)
 		}
 	case clientstate.RebindTransport:
-		if current := d.transports[d.selection.CurrentID]; current != nil {
-			current.Rebind()
+		for _, transportID := range []uint64{d.selection.CurrentID, d.selection.PreviousID} {
+			if selected := d.transports[transportID]; selected != nil {
+				selected.Rebind()
+			}
 		}
 	case clientstate.VerifyTransport:
 		if current := d.transports[d.selection.CurrentID]; current != nil {
@@ -120,7 +122,25 @@ func (d *driver) configureTransport(configure clientstate.ConfigureTransport) {
 		configured.Conn = mediaclient.Connect(d.buildMediaConfig(configured, configure))
 	}
 	configured.nodeName.Store(new(configure.Node.Name))
+	d.session.remoteTracks.addStreams(configure.Receiving)
 	configured.setStreams(configure.Sending, configure.Receiving)
+	d.forgetRemovedTracks()
+}
+
+// forgetRemovedTracks releases the state of the tracks that are neither in the room nor on a transport.
+func (d *driver) forgetRemovedTracks() {
+	trackIDs := map[string]bool{}
+	for _, participant := range d.session.Participants() {
+		for _, track := range participant.Tracks {
+			trackIDs[track.ID] = true
+		}
+	}
+	for _, open := range d.transports {
+		for _, stream := range open.receiving {
+			trackIDs[stream.TrackID] = true
+		}
+	}
+	d.session.remoteTracks.retainTracks(trackIDs)
 }
 
 func (d *driver) buildMediaConfig(configured *mediaTransport, configure clientstate.ConfigureTransport) mediaclient.Config {
@@ -128,7 +148,9 @@ func (d *driver) buildMediaConfig(configured *mediaTransport, configure clientst
 	return mediaclient.Config{
 		Certificate: d.certificate, Local: configure.Local, Remote: configure.Remote, Dial: s.config.Dial,
 		OnPacket: func(trackID string, packet *rtp.Packet) {
-			callIfSet(s.config.OnPacket, Packet{TrackID: trackID, Node: *configured.nodeName.Load(), RTP: packet})
+			if !s.isStopped() && s.remoteTracks.admitPacket(transportID, trackID, &packet.Header) {
+				callIfSet(s.config.OnPacket, Packet{TrackID: trackID, Node: *configured.nodeName.Load(), RTP: packet})
+			}
 		},
 		OnDuplicate: s.config.Trace.reportDuplicate,
 		OnKeyframeRequest: func(trackID string) {

@@ -15,6 +15,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/rtc/sdp"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
+	"github.com/wovenleaf/rsfu/internal/rtc/udp"
 	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
 )
 
@@ -72,4 +73,16 @@ func TestStopReceivingDropsOneTrackThatTheNodeStillSends(t *testing.T) {
 	expectedCount := packetCounts["stopped"].Load()
 	sendUntilReceived("kept")
 	require.Equal(t, expectedCount, packetCounts["stopped"].Load())
+}
+
+func TestMaxPayloadFitsTheMinimumIPv6MTU(t *testing.T) {
+	const minimumMTU, ipv6HeaderBytes, udpHeaderBytes, turnChannelHeaderBytes = 1280, 40, 8, 4
+	srtpOverheadBytes := udp.MaxDatagramBytes - transport.MaxPayloadBytes
+	require.LessOrEqual(t, ipv6HeaderBytes+udpHeaderBytes+turnChannelHeaderBytes+srtpOverheadBytes+MaxPayloadBytes, minimumMTU)
+}
+
+func TestOversizedPayloadIsAnErrorWithoutASession(t *testing.T) {
+	track := NewLocalTrack(TrackConfig{})
+	require.ErrorIs(t, track.WriteRTP(&rtp.Packet{Payload: make([]byte, 1464)}), ErrNotSending)
+	require.ErrorContains(t, track.WriteRTP(&rtp.Packet{Payload: make([]byte, 1465)}), "has 1465 bytes, expected at most 1464")
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,6 +15,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
+	"github.com/wovenleaf/rsfu/internal/sdk/dialer"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -29,6 +29,11 @@ type Session struct {
 	route  atomic.Pointer[sendRoute]
 	joined chan struct{}
 	done   chan struct{}
+	// stopReason is set by Leave, Close and the end of the session. It stops media and changes at once.
+	stopReason atomic.Pointer[error]
+	// isAbandoned tells that Join has given up, so the application does not wait for the leave.
+	isAbandoned  atomic.Bool
+	remoteTracks remoteTracks
 
 	mutex  sync.Mutex
 	state  State
@@ -41,6 +46,9 @@ type Session struct {
 
 // Join enters the room that config.Token names. It returns once the join is saved, and retries until
 // ctx ends. If the cluster refuses it, the error is a *protocol.Error.
+//
+// If ctx ends after a node has received the join, Join returns at once and leaves the room in the
+// background, for up to 30 s. No callback runs meanwhile.
 func Join(ctx context.Context, config Config) (*Session, error) {
 	session, err := startSession(config)
 	if err != nil {
@@ -55,7 +63,8 @@ func Join(ctx context.Context, config Config) (*Session, error) {
 		session.mutex.Lock()
 		err = errors.Join(ctx.Err(), session.err)
 		session.mutex.Unlock()
-		session.Close()
+		session.isAbandoned.Store(true)
+		session.submitLeave()
 		<-session.done
 	}
 	session.releaseTracks(config.Tracks)
@@ -67,7 +76,7 @@ func startSession(config Config) (*Session, error) {
 		return nil, err
 	}
 	if config.Dial == nil {
-		config.Dial = new(net.Dialer).DialContext
+		config.Dial = dialer.New(&dialer.SystemNetwork{}).DialContext
 	}
 	certificate, err := transport.NewCertificate()
 	if err != nil {
@@ -121,16 +130,16 @@ func (s *Session) SendLimit() float64 {
 	return math.Inf(1)
 }
 
-// NotifyNetworkChange tells the session that the device has a new address. Without it the session
-// finds out by itself, half a second later.
+// NotifyNetworkChange tells the session that the device may have a new address. Without it the session
+// finds out by itself, half a second later. A false alarm does not interrupt the call.
 func (s *Session) NotifyNetworkChange() {
 	s.inbox.Put(clientstate.NetworkChanged{})
 }
 
-// Leave ends the session after its earlier changes. If ctx ends first, Leave closes the session, which
-// then expires.
+// Leave stops sending and receiving at once, and ends the session after its earlier changes. If ctx ends
+// first, or no node confirms the leave within 30 s, it returns an error, and the session expires instead.
 func (s *Session) Leave(ctx context.Context) error {
-	s.submitRequest(protocol.Request{Action: protocol.ActionLeave})
+	s.submitLeave()
 	select {
 	case <-ctx.Done():
 		s.Close()
@@ -143,8 +152,25 @@ func (s *Session) Leave(ctx context.Context) error {
 	return s.Err()
 }
 
-// Close drops the session's sockets without leaving. Others see it reconnecting until it expires.
+func (s *Session) submitLeave() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.submitRequestLocked(protocol.Request{Action: protocol.ActionLeave})
+	s.markStopped(protocol.Errorf(protocol.CodeSessionLeft, "Leave was called"))
+}
+
+func (s *Session) markStopped(reason error) {
+	s.stopReason.CompareAndSwap(nil, &reason)
+}
+
+func (s *Session) isStopped() bool {
+	return s.stopReason.Load() != nil
+}
+
+// Close stops sending and receiving at once, and drops the session's sockets without leaving. Others see
+// it reconnecting until it expires.
 func (s *Session) Close() {
+	s.markStopped(ErrClosed)
 	s.inbox.Put(clientstate.Abort{Err: ErrClosed})
 }
 

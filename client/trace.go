@@ -7,6 +7,7 @@ import (
 
 // Trace observes a session's signaling, for debugging and testing. Each function may be nil. A
 // connection is identified by its generation. Messages include the token and the secret.
+// After a Join whose context ended, it also observes the leave that undoes that join.
 type Trace struct {
 	// Sent is called before a message is written.
 	Sent func(generation uint64, url string, message protocol.ClientMessage)
@@ -34,6 +35,8 @@ type SignalingTransition struct {
 	OfferID             uint64
 	// Cause is the reason for a rollback.
 	Cause protocol.OfferOutcome
+	// Settled tells that the client is now stable and does not offer again at once. That ends any collision.
+	Settled bool
 }
 
 func (t *Trace) reportSent(url string, send clientstate.Send) {
@@ -69,7 +72,7 @@ func (t *Trace) reportEffect(effect clientstate.Effect) {
 		callIfSet(t.Completed, effect.Outcome)
 	case clientstate.Transitioned:
 		callIfSet(t.Transition, SignalingTransition{
-			TransportID: effect.TransportID, OfferID: effect.OfferID, Cause: effect.Cause,
+			TransportID: effect.TransportID, OfferID: effect.OfferID, Cause: effect.Cause, Settled: effect.IsSettled,
 			Operation: string(effect.Operation), From: string(effect.From), To: string(effect.To),
 		})
 	}

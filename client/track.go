@@ -7,6 +7,7 @@ import (
 
 	"github.com/pion/rtp"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 	"github.com/wovenleaf/rsfu/internal/sdk/mediaclient"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -14,9 +15,13 @@ import (
 // trackIDLength gives a track id 80 random bits.
 const trackIDLength = 16
 
+// MaxPayloadBytes is the largest RTP payload that reaches every subscriber. With all headers, and those of a
+// TURN channel, it fits IPv6's minimum MTU of 1,280 bytes. pion's packetizer keeps to it with an MTU of 1,200.
+const MaxPayloadBytes = 1188
+
 // ErrNotSending is returned for a packet that was dropped because its track is muted or not
-// published, or the session has no media path. Keep writing: sending continues by itself, for video
-// at a keyframe.
+// published, or the session has no media path or has stopped.
+// Keep writing: sending continues by itself, for video at a keyframe.
 var ErrNotSending = mediaclient.ErrNotSending
 
 // TrackConfig describes a LocalTrack.
@@ -53,10 +58,15 @@ func (t *LocalTrack) ID() string {
 }
 
 // WriteRTP sends the payload, timestamp and marker of packet: Opus for an audio track, else VP8. The
-// SDK assigns the SSRC, payload type and sequence number.
+// SDK assigns the SSRC, payload type and sequence number. A payload above MaxPayloadBytes is lost on a
+// path with a small MTU. One that does not fit a datagram of 1,500 bytes is an error.
 func (t *LocalTrack) WriteRTP(packet *rtp.Packet) error {
+	if len(packet.Payload) > transport.MaxPayloadBytes {
+		return fmt.Errorf("the RTP payload has %d bytes, expected at most %d; only %d fit every path",
+			len(packet.Payload), transport.MaxPayloadBytes, MaxPayloadBytes)
+	}
 	session := t.session.Load()
-	if session == nil || t.unpublished.Load() {
+	if session == nil || session.isStopped() || t.unpublished.Load() {
 		return ErrNotSending
 	}
 	route := session.route.Load()
@@ -109,7 +119,7 @@ func (s *Session) requestKeyframe(trackID string) {
 	s.mutex.Lock()
 	track := s.tracks[trackID]
 	s.mutex.Unlock()
-	if track != nil && track.config.Kind.IsVideo() && track.config.OnKeyframeRequest != nil {
+	if track != nil && !s.isStopped() && track.config.Kind.IsVideo() && track.config.OnKeyframeRequest != nil {
 		track.config.OnKeyframeRequest()
 	}
 }

@@ -30,8 +30,8 @@ func (o *Owner) handleAttach(attach Attach) {
 		o.refuseHello(attach, hash, &ended.Reason)
 	case attach.Hello.Join != nil:
 		o.queue = append(o.queue, command{hash: hash, identity: attach.Claims.Identity, join: &attach, heartbeatAt: o.uptime})
-	case o.write != nil && slices.ContainsFunc(o.write.commands, func(written command) bool { return written.hash == hash }):
-		// The client has canceled its join, and resumes in order to leave.
+	case o.write != nil && o.write.batch != nil && !o.write.endsSession(hash):
+		// The write creates the session. Its client has canceled that join, and resumes in order to leave.
 		o.sendError(attach.Connection, protocol.Errorf(protocol.CodeRetry, "the commit of the join is unresolved"))
 	default:
 		// This needs no commit: a join that committed under this epoch or an earlier one is part of the state.

@@ -118,6 +118,7 @@ func (c *Client) Step(now time.Time, inputs ...Input) []Effect {
 		c.advanceStandby()
 		c.advanceHandover()
 		c.publishState()
+		c.markSettledTransition()
 	}
 	effects := c.effects
 	c.effects = nil

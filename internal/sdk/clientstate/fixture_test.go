@@ -39,12 +39,16 @@ type fixture struct {
 
 // newFixture returns a client that has joined at ownerURL, at sequence 1, with a connected transport.
 func newFixture(t *testing.T) *fixture {
+	return newFixtureWithSeeds(t, []string{ownerURL})
+}
+
+func newFixtureWithSeeds(t *testing.T, urls []string) *fixture {
 	f := &fixture{t: t, now: time.Unix(1_800_000_000, 0), client: clientstate.New(clientstate.Config{
-		URLs: []string{ownerURL}, Join: protocol.Join{Tracks: []protocol.Track{microphone}},
+		URLs: urls, Join: protocol.Join{Tracks: []protocol.Track{microphone}},
 		Fingerprint: fingerprint, Random: rand.New(rand.NewPCG(1, 1)),
 	})}
 	f.stepClient()
-	hello := f.completeDial(ownerURL)
+	hello := f.completeDial(f.listDialedURLs()[0])
 	f.receiveWelcome(joinGeneration, firstEpoch, protocol.Welcome{
 		Node:         buildNode(ownerURL),
 		FallbackURLs: []string{standbyURL, thirdURL},

@@ -135,6 +135,8 @@ type Completed struct {
 type Transitioned struct {
 	TransportID uint64
 	negotiation.Transition
+	// IsSettled marks the last transition of a Step that leaves the transport in use stable. It ends any collision.
+	IsSettled bool
 }
 
 // TrackRejected reports that the owner refused to negotiate a track, which is being unpublished, or that

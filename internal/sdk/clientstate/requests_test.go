@@ -69,3 +69,14 @@ func TestRetryOutcomeRepeatsTheIDAndCompletesOnce(t *testing.T) {
 	f.receiveOutcome(1, nil)
 	require.Equal(t, []clientstate.Completed{{Outcome: protocol.Outcome{RequestID: 1}}}, filterEffects[clientstate.Completed](f))
 }
+
+func TestLeaveDuringAnOutageEndsAfterTheResumeWindow(t *testing.T) {
+	f := newFixture(t)
+	f.stepClient(clientstate.Submit{Request: protocol.Request{Action: protocol.ActionLeave}})
+	f.advanceTime(30*time.Second - tick)
+	require.Empty(t, filterEffects[clientstate.Ended](f))
+	f.advanceTime(tick)
+	ended := filterEffects[clientstate.Ended](f)
+	require.Len(t, ended, 1)
+	require.ErrorContains(t, ended[0].Err, string(protocol.CodeLeaveTimeout))
+}

@@ -203,3 +203,11 @@ func TestRefusedTokenEndsAJoinOnlyIfNoOtherNodeCanAcceptIt(t *testing.T) {
 		require.InDelta(t, test.expectedSeconds, f.now.Sub(start).Seconds(), 0.7, name)
 	}
 }
+
+func TestRepliesOfAnotherClusterDoNotCountTowardAStoreLoss(t *testing.T) {
+	f := newFixture(t)
+	f.refuseDials(40*time.Second, protocol.CodeOtherCluster)
+	require.Empty(t, f.refuseDials(20*time.Second, protocol.CodeOtherStore))
+	require.Empty(t, f.refuseDials(20*time.Second, protocol.CodeOtherCluster))
+	require.Len(t, f.refuseDials(time.Second, protocol.CodeOtherStore), 1)
+}

@@ -1,6 +1,7 @@
 package clientstate
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/negotiation"
@@ -46,6 +47,17 @@ func (c *Client) updateIntent() {
 func (c *Client) recordStableState() {
 	if c.transport != nil && c.transport.negotiator.PendingOfferID() == 0 {
 		c.transport.stableAt = c.uptime
+	}
+}
+
+// markSettledTransition sets Transitioned.IsSettled at the end of a Step.
+func (c *Client) markSettledTransition() {
+	for index, effect := range slices.Backward(c.effects) {
+		if last, isTransition := effect.(Transitioned); isTransition {
+			last.IsSettled = c.transport != nil && c.transport.negotiator.PendingOfferID() == 0
+			c.effects[index] = last
+			return
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package clientstate_test
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -29,6 +30,8 @@ func TestClientThatChangesTracksNonstopBecomesStable(t *testing.T) {
 		f.effects = nil
 		f.stepClient(buildReceived(hello.Generation, firstEpoch, protocol.ServerMessage{Negotiation: output.Message}))
 		offer = f.findSentOffer()
+		isSettled := func(transition clientstate.Transitioned) bool { return transition.IsSettled }
+		require.Equal(t, offer == nil, slices.ContainsFunc(filterEffects[clientstate.Transitioned](f), isSettled))
 	}
 	require.Equal(t, 5, offerCount, "the last offer carries the changes of the first second")
 

@@ -20,19 +20,21 @@ type collisionTimer struct {
 	connectedTime, receivedAt time.Duration
 	primaryGeneration         uint64
 	// offeredAt and collidedAt are on that clock.
-	offeredAt, collidedAt     time.Duration
-	transitionedAt            time.Duration
+	offeredAt, collidedAt      time.Duration
+	attachedAt, transitionedAt time.Duration
+	// isRebuilding lasts from the discarding of a transport to the Welcome that creates the next.
+	isRebuilding              bool
 	offerPending, isUnsettled bool
 }
 
 func (c *client) checkCollision(effect clientstate.Effect) {
 	timer, now := &c.collisionTimer, c.world.now
-	if !timer.offerPending && timer.transitionedAt < now {
+	if !timer.offerPending && !timer.isRebuilding && max(timer.attachedAt, timer.transitionedAt) < now {
 		timer.isUnsettled = false
 	}
 	switch effect := effect.(type) {
 	case clientstate.Attached:
-		timer.primaryGeneration = effect.Generation
+		timer.primaryGeneration, timer.attachedAt, timer.isRebuilding = effect.Generation, now, false
 	case clientstate.Received:
 		if effect.Generation == timer.primaryGeneration {
 			timer.connectedTime += min(now-timer.receivedAt, maxMessageInterval)
@@ -51,6 +53,7 @@ func (c *client) checkCollision(effect clientstate.Effect) {
 
 func (t *collisionTimer) recordTransition(now time.Duration, transition negotiation.Transition) {
 	t.offerPending, t.transitionedAt = transition.To == negotiation.HaveLocalOffer, now
+	t.isRebuilding = transition.To == "closed" && t.attachedAt < now
 	if t.offerPending {
 		t.offeredAt = t.connectedTime
 	} else if transition.Operation == negotiation.Rollback && !t.isUnsettled {

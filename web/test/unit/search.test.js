@@ -102,3 +102,48 @@ for (const [otherCode, expectedMs] of [
     assert.ok(Math.abs(now - expectedMs) <= 700, `ended at ${now} ms`);
   });
 }
+
+function createDisconnectedClient(urls) {
+  const client = createClient({ ...new TraceRunner().client.config, urls }, 0);
+  const welcome = { identity: "alice", transport_id: 1, node: { url: "ws://owner" }, sequence: 1 };
+  stepClient(client, 0, []);
+  stepClient(client, 0, [
+    { type: "opened", generation: 1 },
+    { type: "received", generation: 1, message: { welcome } },
+    { type: "closed", generation: 1 },
+  ]);
+  return client;
+}
+
+for (const seedCount of [7, 57, 500]) {
+  for (const inputs of [[], [{ type: "networkChanged" }]]) {
+    test(`a client that returns at 29 s with ${inputs.length} hints dials ${seedCount} seeds in 2.6 s`, () => {
+      const urls = Array.from({ length: seedCount }, (_, index) => `ws://seed-${index}`);
+      const client = createDisconnectedClient(urls);
+      collectDials(client, 0, 29_000);
+      assert.ok(client.attempts.length <= 128 + 6 * 6, `${client.attempts.length} sockets`);
+      stepClient(client, 29_000, inputs);
+      assert.deepEqual(new Set(collectDials(client, 29_000, 31_600).map(({ url }) => url)), new Set(["ws://owner", ...urls]));
+    });
+  }
+}
+
+test("replies of another cluster do not count toward a store loss", () => {
+  const client = createDisconnectedClient(SEED_URLS);
+  let inputs = [];
+  let now = 0;
+  for (; client.state !== "ended" && now < 100_000; now += 50) {
+    const message = { error: { code: now < 40_000 ? "other_cluster" : "other_store" } };
+    inputs = stepClient(client, now, inputs).flatMap(({ socket }) =>
+      socket?.type === "dial" ? [{ type: "received", generation: socket.generation, message }] : [],
+    );
+  }
+  assert.ok(now >= 70_000 && now < 71_000, `ended at ${now} ms`);
+});
+
+test("a leave during an outage ends the search after 30 s", () => {
+  const client = createDisconnectedClient(SEED_URLS);
+  stepClient(client, 0, [{ type: "submit", change: { action: "leave" } }]);
+  collectDials(client, 0, 29_950);
+  assert.equal(stepClient(client, 30_000, []).at(-1).session.error.code, "leave_timeout");
+});

@@ -154,6 +154,7 @@ type Transition struct {
 	To          string                `json:"to"`
 	OfferID     uint64                `json:"offer_id,omitempty"`
 	Cause       protocol.OfferOutcome `json:"cause,omitempty"`
+	Settled     bool                  `json:"settled,omitempty"`
 }
 
 // Audit is a room's state as read from the store. The zero value means that the store has no such

@@ -66,6 +66,13 @@ func (p *Participant) BlockSignaling(nodes ...*localcluster.Node) {
 	}
 }
 
+// UnblockSignaling undoes BlockSignaling.
+func (p *Participant) UnblockSignaling(nodes ...*localcluster.Node) {
+	for _, node := range nodes {
+		p.signalingGates[node.URL].Unblock()
+	}
+}
+
 // WaitForCall fails the test unless call is saved.
 func (p *Participant) WaitForCall(call *client.Call) {
 	p.t.Helper()
