@@ -22,3 +22,6 @@ mechanism passes alone. The claimer does not call an owner that it claimed for a
 - A node that started after an owner lost its room does not know that predecessor. It matters only if the intermediate claimer failed before its call, and option 4 covers it.
 
 With the hold on moderations removed, the simulator's check of earlier owners' tables failed in 6 of 400 seeds.
+
+## Replaced
+Options 3 and 4 left an isolated or paused owner forwarding. [A permit](forwarding-permit.md) now builds option 2 on top of them, and the predecessor lists are gone.

@@ -54,6 +54,10 @@ func (a *Agent) buildRecord() store.NodeRecord {
 // publishRecord writes the node's record if the stored one is outdated, or was removed by a sweep
 // while the node was paused.
 func (a *Agent) publishRecord() {
+	// An outdated quorum would prevent the confirmation of moderation if this node failed now.
+	if a.directory.quorum > a.writtenRecord.Quorum {
+		a.record.nextAt = 0
+	}
 	if a.isRecordOutdated() && a.record.tryStart(a.uptime, recordInterval) {
 		a.writtenRecord, a.recordWrittenAt = a.buildRecord(), a.uptime
 		a.emit(PutNode{Record: a.writtenRecord})

@@ -1,7 +1,9 @@
 package admin_test
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,16 +21,24 @@ type splitRoom struct {
 }
 
 func startSplitRoom(t *testing.T, gates *clustertest.Gates) splitRoom {
-	c := startClusterWithConfig(t, localcluster.Config{Router: gates})
+	room := joinSplitRoom(startClusterWithConfig(t, localcluster.Config{Router: gates}))
+	gates.Store.Block()
+	room.waitForMove()
+	return room
+}
+
+func joinSplitRoom(c *testCluster) splitRoom {
 	room := splitRoom{c, c.joinParticipant("tutor"), c.joinParticipant("assistant"), c.joinParticipant("student"), c.joinParticipant("classmate")}
 	room.student.BlockSignaling(c.Nodes[1:]...)
 	room.classmate.BlockSignaling(c.Nodes[1:]...)
 	room.classmate.waitForAudioFrom(room.student)
-	gates.Store.Block()
-	waitUntil(t, "the room has moved", func() bool {
-		return runJSONCommand[admin.Room](c, "room", "show", roomName).Node != c.Nodes[0].Name
-	})
 	return room
+}
+
+func (r splitRoom) waitForMove() {
+	waitUntil(r.t, "the room has moved", func() bool {
+		return runJSONCommand[admin.Room](r.testCluster, "room", "show", roomName).Node != r.Nodes[0].Name
+	})
 }
 
 // requireSilentStudent uses the audio at the new owner as its clock, first for the packets in transit to arrive.
@@ -63,4 +73,42 @@ func TestConfirmedMuteHoldsOnAnIsolatedOwner(t *testing.T) {
 	room := startSplitRoom(t, gates)
 	room.runCommand("room", "mute", roomName, "student")
 	room.requireSilentStudent()
+}
+
+func TestWokenOwnerForwardsNothingAfterAConfirmedMute(t *testing.T) {
+	room := joinSplitRoom(startCluster(t))
+	room.Nodes[0].Pause()
+	room.waitForMove()
+	room.runCommand("room", "mute", roomName, "student")
+	expected := room.classmate.countPacketsFrom(room.student)
+	room.Nodes[0].Resume()
+	room.requireSilentStudent()
+	require.Equal(t, expected, room.classmate.countPacketsFrom(room.student))
+}
+
+// The student reaches only node 0, which cannot take the room and cannot call its owner.
+func TestSessionSurvivesBehindADrainedNodeThatCannotCallTheOwner(t *testing.T) {
+	gates := clustertest.NewGates(t)
+	c := startClusterWithConfig(t, localcluster.Config{Router: gates, NodeArguments: []string{"--resume-window", "5s"}})
+	student := c.joinParticipant("student")
+	absent := c.joinParticipant("absent")
+	c.joinParticipant("tutor")
+	c.runCommand("node", "drain", c.Nodes[0].Name)
+	splitRoom{testCluster: c}.waitForMove()
+	student.setMuted(true)
+	gates.ToPeers.Block()
+	student.BlockSignaling(c.Nodes[1:]...)
+	student.MediaGate.Block()
+	student.WaitForState(client.StateReconnecting)
+
+	// A session that disconnects later, and reaches no node, shows when the resume window has passed.
+	time.Sleep(2 * time.Second)
+	absent.BlockSignaling(c.Nodes...)
+	absent.MediaGate.Block()
+	var output string
+	waitUntil(t, "the absent session has expired", func() bool {
+		output = c.runCommand("room", "participants", roomName)
+		return !strings.Contains(output, "absent")
+	})
+	require.Contains(t, output, "student")
 }

@@ -279,7 +279,7 @@ components:
       properties:
         code:
           type: string
-          enum: [invalid_request, not_found, no_target, too_many_restrictions, idempotency_key_reused, unreadable_room, retry]
+          enum: [invalid_request, not_found, no_target, too_many_restrictions, idempotency_key_reused, unreadable_room, retry, unconfirmed]
         message: {type: string}
     RoomPage:
       type: object

@@ -21,7 +21,7 @@ func TestOnlyAModerationHasTheProbeTimeout(t *testing.T) {
 			<-ctx.Done()
 		}
 		time.Sleep(10 * client.timeout)
-		return admin.CommandResult{ModerationResult: room.ModerationResult{}}
+		return admin.CommandResult{}
 	}))
 	defer server.Close()
 	target := store.Node{PeerURL: server.URL}
