@@ -15,6 +15,7 @@ type PacketCounts struct {
 type GroupMeasurements struct {
 	PacketCounts
 	Participants int
+	Playout      Playout
 	Join, Ack    []time.Duration
 }
 
@@ -36,7 +37,7 @@ func (r *room) measureGroup() {
 	m := &r.result.Measurements
 	m.addGroup(r.clients[0].Group, GroupMeasurements{
 		PacketCounts: PacketCounts{m.PacketsDelivered, m.PacketsLost, m.audioPacketsDelivered, m.audioPacketsLost},
-		Participants: m.Participants, Join: m.Join, Ack: m.Ack,
+		Participants: m.Participants, Playout: m.Playout, Join: m.Join, Ack: m.Ack,
 	})
 }
 
@@ -50,6 +51,7 @@ func (m *Measurements) addGroup(name string, other GroupMeasurements) {
 	total.AudioPacketsDelivered += other.AudioPacketsDelivered
 	total.AudioPacketsLost += other.AudioPacketsLost
 	total.Participants += other.Participants
+	total.Playout.add(other.Playout)
 	total.Join = append(total.Join, other.Join...)
 	total.Ack = append(total.Ack, other.Ack...)
 	m.Groups[name] = total

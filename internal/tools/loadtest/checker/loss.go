@@ -38,7 +38,7 @@ func (s *stream) findDuePeriod(subscription subscription, missing gap) interval 
 	if len(uninterrupted) == 0 {
 		return due
 	}
-	transit := transitMargin + subscriber.RTT + publisher.RTT
+	transit := s.getTransitTime()
 	isFirstGap := missing.previous == nil || missing.previous.Packets.LastSent < subscription.start.requested
 	if first := uninterrupted[0]; isFirstGap && first.start == active.start {
 		due.start = min(s.findSetupEnd(active.start)+transit, first.end)
@@ -48,6 +48,11 @@ func (s *stream) findDuePeriod(subscription subscription, missing gap) interval 
 		due.end = max(active.end-transit, last.start)
 	}
 	return due
+}
+
+// getTransitTime bounds the time for a packet or a request to travel from one end of s to the other.
+func (s *stream) getTransitTime() time.Duration {
+	return transitMargin + s.subscriber.RTT + s.track.publisher.RTT
 }
 
 // findSetupEnd returns when a stream that was committed at since could start. A negotiation that

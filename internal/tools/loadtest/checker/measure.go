@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
@@ -24,6 +25,7 @@ func (r *room) measureClient(c *client) {
 		measurements.Join = append(measurements.Join, joined-c.joinCall.Time)
 	}
 	measurements.Publish = append(measurements.Publish, c.listPublishTimes()...)
+	measurements.Playout.add(r.measurePlayout(c))
 }
 
 // listPublishTimes returns the times from a publish call to usable media at c. It covers the tracks that
@@ -43,12 +45,17 @@ func (c *client) listPublishTimes() (samples []time.Duration) {
 
 // listAckTimes returns the durations of the successful requests that c made within periods.
 func (c *client) listAckTimes(periods intervalSet) (samples []time.Duration) {
-	for _, q := range c.listRequests() {
-		if q.completed != nil && q.completed.Outcome.Error == nil && periods.contains(interval{q.requested.Time, q.requested.Time}) {
-			samples = append(samples, q.completed.Time-q.requested.Time)
-		}
+	for _, q := range c.listAcknowledged(periods) {
+		samples = append(samples, q.completed.Time-q.requested.Time)
 	}
 	return samples
+}
+
+// listAcknowledged returns the successful requests that c made within periods.
+func (c *client) listAcknowledged(periods intervalSet) []*request {
+	return slices.DeleteFunc(c.listRequests(), func(q *request) bool {
+		return q.completed == nil || q.completed.Outcome.Error != nil || !periods.contains(interval{q.requested.Time, q.requested.Time})
+	})
 }
 
 // measureIfUnaffected counts the room if nodes had faults but its owner never did. It follows checkStreams.

@@ -32,26 +32,57 @@ type NodeRestore struct {
 	ScheduledAt time.Duration
 	Group       string
 	Phases      RestorePhases
+	// Audio and Changes are the participant's samples of Measurements.RestoreAudio and RestoreChange.
+	Audio, Changes []time.Duration
 }
 
-// measureRestore adds the samples of one recovery. usable is when c stopped waiting for media.
-// ownUsable is usable without the time for which a stream's publisher was offline too.
-func (r *room) measureRestore(c *client, fault history.Fault, recovered recovery, usable, ownUsable history.Time) {
-	restored := max(recovered.resumed, usable)
+// measureRestore adds the samples of one recovery.
+func (r *room) measureRestore(c *client, fault history.Fault, recovered recovery, media mediaRestore) {
+	start, restored := getRestoreStart(fault), max(recovered.resumed, media.all)
 	if restored >= c.end {
 		return
 	}
+	var audio []time.Duration
+	if media.audio >= start {
+		audio = append(audio, media.audio-start)
+	}
+	changes := c.listChangeRestores(fault, restored)
 	m := &r.result.Measurements
+	m.Restore.add(fault.Action, restored-start)
+	m.RestoreAudio.add(fault.Action, audio...)
+	m.RestoreChange.add(fault.Action, changes...)
 	if fault.Client == 0 {
-		m.Restore.add(fault.Action, restored-fault.Start)
-		m.NodeRestores.add(fault.Action, NodeRestore{ScheduledAt: fault.ScheduledAt, Group: c.Group, Phases: r.splitRestore(c, recovered, restored)})
+		m.NodeRestores.add(fault.Action, NodeRestore{
+			ScheduledAt: fault.ScheduledAt, Group: c.Group, Phases: r.splitRestore(c, recovered, restored), Audio: audio, Changes: changes,
+		})
 		return
 	}
-	m.Restore.add(fault.Action, restored-fault.End)
-	m.RestoreSignaling.add(fault.Action, recovered.resumed-fault.End)
-	if usable >= fault.End {
-		m.RestoreMedia.add(fault.Action, ownUsable-fault.End)
+	m.RestoreSignaling.add(fault.Action, recovered.resumed-start)
+	if media.all >= start {
+		m.RestoreMedia.add(fault.Action, media.withoutAbsences-start)
 	}
+}
+
+// getRestoreStart returns the start of a node fault, or when the network worked again after a client fault.
+func getRestoreStart(fault history.Fault) history.Time {
+	if fault.Client == 0 {
+		return fault.Start
+	}
+	return fault.End
+}
+
+// listChangeRestores returns the time from the start of the restore until the acknowledgement, for each
+// change that c made between the fault and restored. A planned restart keeps serving changes for a while
+// after its start, so its samples run from the call.
+func (c *client) listChangeRestores(fault history.Fault, restored history.Time) (samples []time.Duration) {
+	period := intervalSet{{fault.Start, restored}}
+	if history.IsPlannedRestart(fault.Action) {
+		return c.listAckTimes(period)
+	}
+	for _, q := range c.listAcknowledged(period) {
+		samples = append(samples, max(q.completed.Time-getRestoreStart(fault), 0))
+	}
+	return samples
 }
 
 // splitRestore divides the time from the start of a node fault until restored. If the connection

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 func TestNodeFaultRestoreIsSplitIntoPhases(t *testing.T) {
@@ -69,4 +70,47 @@ func TestPublisherAbsenceIsExcludedOnlyFromTheMediaTime(t *testing.T) {
 
 	assert.Equal(t, []int64{1600}, convertToMilliseconds(measurements.Restore[history.SwitchNetwork]))
 	assert.Equal(t, []int64{600}, convertToMilliseconds(measurements.RestoreMedia[history.SwitchNetwork]))
+}
+
+func TestSwitchEndsWhenSubscribersHaveTheClientsMedia(t *testing.T) {
+	b := newBuilder(t)
+	end := b.alice.record.StartFault(history.SwitchNetwork)
+	b.alice.closeConnection()
+	b.advance(time.Second)
+	end()
+	b.alice.resume()
+	b.setKeyframeRequests(false)
+	b.advance(2 * time.Second)
+	b.setKeyframeRequests(true)
+	measurements := measureRun(b)
+
+	assert.Equal(t, []int64{2100}, convertToMilliseconds(measurements.Restore[history.SwitchNetwork]))
+	assert.Equal(t, []int64{100}, convertToMilliseconds(measurements.RestoreAudio[history.SwitchNetwork]))
+}
+
+func TestSwitchDoesNotWaitForAnOfflineSubscriber(t *testing.T) {
+	b := newBuilder(t)
+	end := b.bob.goOffline()
+	b.alice.record.StartFault(history.SwitchNetwork)()
+	b.advance(300 * time.Millisecond)
+	b.alice.resume()
+	b.advance(3 * time.Second)
+	end()
+	b.bob.resume()
+	assert.Equal(t, []int64{300}, convertToMilliseconds(measureRun(b).Restore[history.SwitchNetwork]))
+}
+
+func TestAudioAndChangesAreTimedApartFromVideo(t *testing.T) {
+	b := newBuilder(t)
+	b.resumeWithoutKeyframe()
+	request := b.bob.sendRequest(protocol.ActionMute, "voice")
+	b.setKeyframeRequests(true)
+	b.advance(time.Second)
+	b.bob.completeRequest(b.bob.commitRequest(request))
+	b.bob.makeChange(protocol.ActionUnmute, "voice")
+	measurements := measureRun(b)
+
+	assert.Equal(t, []int64{1100, 3100}, convertToMilliseconds(measurements.Restore[history.KillNode]))
+	assert.Equal(t, []int64{1100, 1100}, convertToMilliseconds(measurements.RestoreAudio[history.KillNode]))
+	assert.Equal(t, []int64{4000}, convertToMilliseconds(measurements.RestoreChange[history.KillNode]))
 }

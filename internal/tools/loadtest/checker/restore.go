@@ -2,6 +2,7 @@ package checker
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 )
@@ -27,36 +28,53 @@ func (r *room) checkRestores(c *client) {
 		if !found || neverResumed || recovered.resumed >= c.end {
 			continue
 		}
-		var usable, ownUsable history.Time
-		for _, s := range c.listStreams() {
+		var media mediaRestore
+		for _, s := range c.listAffectedStreams(fault) {
 			if restored := r.checkStreamRestored(s, fault, recovered); restored != 0 {
-				usable, ownUsable = max(usable, restored), max(ownUsable, restored-s.measurePublisherAbsence(fault.End, restored))
+				media.addStream(s, restored, s.getOtherEnd(c).offline.intersect(interval{fault.End, restored}).sumDurations())
 			}
 		}
-		if fault.Client != 0 {
-			r.checkPublicationsRestored(c, fault, recovered)
-		}
-		r.measureRestore(c, fault, recovered, usable, ownUsable)
+		r.measureRestore(c, fault, recovered, media)
 	}
 }
 
-// measurePublisherAbsence returns how long the publisher's own network was down between start and end.
-func (s *stream) measurePublisherAbsence(start, end history.Time) (absence history.Time) {
-	for _, offline := range s.track.publisher.offline {
-		absence += max(min(offline.end, end)-max(offline.start, start), 0)
-	}
-	return absence
+// mediaRestore has the times at which a client stopped waiting for media, or 0 if it waited for none.
+type mediaRestore struct {
+	audio, all history.Time
+	// withoutAbsences is all, less the time for which the other end of a stream was offline too.
+	withoutAbsences history.Time
 }
 
-// checkPublicationsRestored covers the subscribers of c, which a fault of c alone does not affect.
-func (r *room) checkPublicationsRestored(c *client, fault history.Fault, recovered recovery) {
+func (m *mediaRestore) addStream(s *stream, restored history.Time, absence time.Duration) {
+	m.all, m.withoutAbsences = max(m.all, restored), max(m.withoutAbsences, restored-absence)
+	if !s.track.isVideo {
+		m.audio = max(m.audio, restored)
+	}
+}
+
+// listAffectedStreams returns the streams that c receives. After a fault of c alone it adds those that c
+// sends, because their subscribers have no restore of their own that would cover them.
+func (c *client) listAffectedStreams(fault history.Fault) []*stream {
+	streams := c.listStreams()
+	if fault.Client == 0 {
+		return streams
+	}
 	for _, subscriber := range c.log.clients {
 		for _, s := range subscriber.listStreams() {
 			if s.track.publisher == c {
-				r.checkStreamRestored(s, fault, recovered)
+				streams = append(streams, s)
 			}
 		}
 	}
+	return streams
+}
+
+// getOtherEnd takes the publisher or the subscriber of s.
+func (s *stream) getOtherEnd(c *client) *client {
+	if c == s.subscriber {
+		return s.track.publisher
+	}
+	return s.subscriber
 }
 
 // findRecovery returns false if fault did not affect c or c never resumed. While c is offline, only
@@ -130,9 +148,9 @@ func (r *room) checkStreamRestored(s *stream, fault history.Fault, recovered rec
 }
 
 // findDeliveryEnd returns when delivery was no longer due: at the end of subscription, or at the start
-// of the publisher's first offline period that lasted beyond since.
+// of either end's first offline period that lasted beyond since.
 func (s *stream) findDeliveryEnd(subscription subscription, since history.Time) history.Time {
-	for _, offline := range s.track.publisher.offline {
+	for _, offline := range mergeIntervals(slices.Concat(s.track.publisher.offline, s.subscriber.offline)...) {
 		if offline.end > since {
 			return min(offline.start, subscription.active.end)
 		}
@@ -158,7 +176,7 @@ func (s *stream) findUsableMedia(subscription subscription, recovered recovery) 
 		if run.LastSent >= sentAfter && !s.isFromOldOwner(run, recovered) {
 			arrival := run.FirstArrival
 			if run.FirstSent < sentAfter {
-				arrival = getArrivalBound(run, sentAfter)
+				arrival = getArrivalBound(run, s.track.findNextSend(sentAfter))
 			}
 			usable = min(usable, max(arrival, decodable))
 		}
@@ -170,11 +188,11 @@ func (s *stream) findUsableMedia(subscription subscription, recovered recovery) 
 	return usable
 }
 
-// getArrivalBound bounds the arrival of the first packet of run that was sent after the given time. It
-// is needed only where the recorder did not end the run, as at a mute too short to drop a packet.
-func getArrivalBound(run *history.PacketRun, sentAfter history.Time) history.Time {
+// getArrivalBound bounds the arrival of the packet of run that was sent at the given time. It is needed
+// only where the recorder did not end the run, as at a mute or a switch too short to drop a packet.
+func getArrivalBound(run *history.PacketRun, sent history.Time) history.Time {
 	delay := max(run.FirstArrival-run.FirstSent, run.LastArrival-run.LastSent)
-	return min(run.LastArrival, sentAfter+history.MaxPacketGap+delay)
+	return min(run.LastArrival, sent+delay)
 }
 
 // isFromOldOwner reports whether run came through the node that lost the room, before the subscriber

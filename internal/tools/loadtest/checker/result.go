@@ -50,6 +50,10 @@ type Measurements struct {
 	// RestoreSignaling and RestoreMedia run from the end of a client fault until the resume, and until
 	// usable media. A client that waited for no media has no sample in RestoreMedia.
 	RestoreSignaling, RestoreMedia SamplesByAction[time.Duration]
+	// RestoreAudio is Restore for the audio streams alone, whether or not the session has resumed.
+	// RestoreChange runs until the acknowledgement, for each change that was made during a restore.
+	RestoreAudio, RestoreChange SamplesByAction[time.Duration]
+	Playout                     Playout
 
 	Join []time.Duration
 	// Publish has, per subscriber, the time from a publish call until the track delivered usable media.

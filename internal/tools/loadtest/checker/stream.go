@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 )
@@ -58,6 +59,27 @@ func (t *track) listSentRuns(first, last uint64) []*history.PacketRun {
 func (t *track) hasSent(number uint64, sent history.Time) bool {
 	runs := t.listSentRuns(number, number)
 	return len(runs) > 0 && runs[0].FirstSent <= sent && sent <= runs[0].LastSent
+}
+
+// findNextSend returns the send time of the first packet from since on. Within a run it is an upper bound.
+func (t *track) findNextSend(since history.Time) history.Time {
+	index := slices.IndexFunc(t.sentRuns, func(run *history.PacketRun) bool { return run.LastSent >= since })
+	if index >= 0 && t.sentRuns[index].FirstSent >= since {
+		return t.sentRuns[index].FirstSent
+	}
+	return since + history.MaxPacketGap
+}
+
+// computeFrameInterval returns the mean time between frames while the track was sending.
+func (t *track) computeFrameInterval() time.Duration {
+	intervalCount := -len(t.sending)
+	for _, run := range t.sentRuns {
+		intervalCount += int(run.FrameCount)
+	}
+	if intervalCount <= 0 {
+		return 0
+	}
+	return t.sending.sumDurations() / time.Duration(intervalCount)
 }
 
 // stream is one track as one subscriber receives it.

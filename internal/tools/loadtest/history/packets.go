@@ -10,6 +10,14 @@ import (
 // of one PacketRun.
 const MaxPacketGap = 500 * time.Millisecond
 
+const (
+	// maxDelayIncrease is the most by which a packet's delay exceeds that of the previous packet of
+	// its PacketRun. A stall that loses nothing therefore still shows in the history.
+	maxDelayIncrease = 100 * time.Millisecond
+	// maxIncompleteKeyframes is how many keyframes of one stream can wait for a retransmission.
+	maxIncompleteKeyframes = 8
+)
+
 // Packet is the content of one synthetic packet.
 type Packet struct {
 	// Number is consecutive over the packets that the publisher generated for the track while it
@@ -23,13 +31,15 @@ type Packet struct {
 }
 
 // PacketRun stands for the packets First to Last of one track, sent or received in that order.
-// A run also ends at a change of Node, at MaxPacketGap, and before the first packet that was sent
-// after a phase or after the start or end of a fault.
+// A run also ends at a change of Node, at MaxPacketGap, at maxDelayIncrease, and before the first
+// packet that was sent after a phase or after the start or end of a fault.
 type PacketRun struct {
 	First     uint64 `json:"first"`
 	Last      uint64 `json:"last"`
 	FirstSent Time   `json:"first_sent"`
 	LastSent  Time   `json:"last_sent"`
+	// FrameCount is the number of frames that start in the run. It is set for sent packets only.
+	FrameCount uint64 `json:"frames,omitempty"`
 
 	// The remaining fields are set for received packets only.
 
@@ -115,7 +125,11 @@ func (s *streamSet) addPacket(client *Client, trackID, node string, packet Packe
 		stream.open = true
 	}
 	run.Last, run.LastSent, run.LastArrival = packet.Number, packet.Sent, arrival
-	if packet.Keyframe && stream.keyframe.addPacket(packet) && run.KeyframeArrival == 0 {
+	if s.kind == KindPacketsSent {
+		if packet.Index == 0 {
+			run.FrameCount++
+		}
+	} else if packet.Keyframe && stream.keyframe.addPacket(packet) && run.KeyframeArrival == 0 {
 		run.KeyframeArrival = arrival
 	}
 }
@@ -137,35 +151,55 @@ func (s *streamSet) close(client *Client) {
 
 func (r *PacketRun) isContinuedBy(packet Packet, node string, arrival Time) bool {
 	return packet.Number == r.Last+1 && node == r.Node && packet.Sent >= r.LastSent &&
-		packet.Sent-r.LastSent <= MaxPacketGap && arrival-r.LastArrival <= MaxPacketGap
+		packet.Sent-r.LastSent <= MaxPacketGap && arrival-r.LastArrival <= min(MaxPacketGap, packet.Sent-r.LastSent+maxDelayIncrease)
 }
 
 func (r *PacketRun) isSplitAt(boundary Time, packet Packet) bool {
 	return r.FirstSent < boundary && boundary <= packet.Sent
 }
 
-// keyframeAssembler tracks the packets of a stream's newest keyframe, in any arrival order.
+// keyframeAssembler tracks the packets of a stream's incomplete keyframes, in any arrival order. A
+// retransmission can complete an older keyframe while a newer one is still arriving.
 type keyframeAssembler struct {
+	// incomplete is ordered by the arrival of each keyframe's first packet.
+	incomplete []partialKeyframe
+}
+
+type partialKeyframe struct {
 	firstNumber  uint64
 	arrived      []bool
 	missingCount int
 }
 
-// addPacket reports whether packet completes the keyframe.
+// addPacket reports whether packet completes a keyframe.
 func (a *keyframeAssembler) addPacket(packet Packet) bool {
 	if packet.Index < 0 || packet.Index >= packet.Count {
 		return false
 	}
-	firstNumber := packet.Number - uint64(packet.Index)
-	if a.arrived == nil || firstNumber > a.firstNumber {
-		a.firstNumber, a.missingCount = firstNumber, packet.Count
-		a.arrived = slices.Grow(a.arrived[:0], packet.Count)[:packet.Count]
-		clear(a.arrived)
+	if packet.Count == 1 {
+		return true
 	}
-	if firstNumber != a.firstNumber || packet.Count != len(a.arrived) || a.arrived[packet.Index] {
+	index := a.findOrAddKeyframe(packet.Number-uint64(packet.Index), packet.Count)
+	keyframe := &a.incomplete[index]
+	if packet.Count != len(keyframe.arrived) || keyframe.arrived[packet.Index] {
 		return false
 	}
-	a.arrived[packet.Index] = true
-	a.missingCount--
-	return a.missingCount == 0
+	keyframe.arrived[packet.Index] = true
+	if keyframe.missingCount--; keyframe.missingCount > 0 {
+		return false
+	}
+	a.incomplete = slices.Delete(a.incomplete, index, index+1)
+	return true
+}
+
+// findOrAddKeyframe returns an index into incomplete.
+func (a *keyframeAssembler) findOrAddKeyframe(firstNumber uint64, packetCount int) int {
+	if index := slices.IndexFunc(a.incomplete, func(k partialKeyframe) bool { return k.firstNumber == firstNumber }); index >= 0 {
+		return index
+	}
+	if len(a.incomplete) == maxIncompleteKeyframes {
+		a.incomplete = slices.Delete(a.incomplete, 0, 1)
+	}
+	a.incomplete = append(a.incomplete, partialKeyframe{firstNumber, make([]bool, packetCount), packetCount})
+	return len(a.incomplete) - 1
 }

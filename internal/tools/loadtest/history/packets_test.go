@@ -62,11 +62,21 @@ func TestRunsFollowPacketNumbers(t *testing.T) {
 	}
 }
 
+func TestOlderKeyframeCompletesAfterANewerOneHasStarted(t *testing.T) {
+	r := newReceiver(t)
+	r.receivePackets(10, 12)
+	r.client.RecordPacketReceived("camera", "", Packet{Number: 20, Sent: r.Now(), Keyframe: true, Count: 3}, r.Now())
+	r.receivePackets(11)
+	_, records := r.finishRun(t)
+	assert.Equal(t, []string{"10-10", "12-12", "20-20", "11-11k"}, listNumbers(records))
+}
+
 func TestRunsEndAtBoundaries(t *testing.T) {
 	for name, crossBoundary := range map[string]func(r *receiver){
 		"source node":  func(r *receiver) { r.node = "node-1" },
 		"send gap":     func(r *receiver) { r.now.Add(int64(time.Second)); r.delay = -time.Second },
 		"arrival gap":  func(r *receiver) { r.delay = time.Second },
+		"stall":        func(r *receiver) { r.delay = 2 * maxDelayIncrease },
 		"phase":        func(r *receiver) { r.MarkPhase(MeasureStart) },
 		"node fault":   func(r *receiver) { r.StartFault(Fault{Action: PauseNode, Node: "node-0"}) },
 		"client fault": func(r *receiver) { r.client.StartFault(SwitchNetwork) },

@@ -23,6 +23,8 @@ type EventRestore struct {
 	Phases    []Phase              `json:"phases_ms"`
 	// UntilNegotiated omits the wait for media, which depends on the packet rate.
 	UntilNegotiated distribution.Summary            `json:"until_negotiated_ms"`
+	UntilAudio      distribution.Summary            `json:"until_audio_ms"`
+	UntilChange     distribution.Summary            `json:"until_change_ms"`
 	RestoreByGroup  map[string]distribution.Summary `json:"restore_by_group_ms"`
 }
 
@@ -48,16 +50,18 @@ func summarizeEventRestores(measured *checker.Measurements) []EventRestore {
 }
 
 func summarizeEvent(action string, scheduledAt time.Duration, restores []checker.NodeRestore) EventRestore {
-	var totals, untilNegotiated []time.Duration
+	var totals, untilNegotiated, untilAudio, untilChange []time.Duration
 	totalsByGroup := map[string][]time.Duration{}
 	for _, restore := range restores {
 		totals = append(totals, restore.Phases.Sum())
 		untilNegotiated = append(untilNegotiated, restore.Phases.SumUntilNegotiated())
+		untilAudio, untilChange = append(untilAudio, restore.Audio...), append(untilChange, restore.Changes...)
 		totalsByGroup[restore.Group] = append(totalsByGroup[restore.Group], restore.Phases.Sum())
 	}
 	event := EventRestore{
 		Action: action, AtSeconds: scheduledAt.Seconds(), Restore: distribution.Summarize(totals), Phases: summarizePhases(restores),
 		UntilNegotiated: distribution.Summarize(untilNegotiated), RestoreByGroup: map[string]distribution.Summary{},
+		UntilAudio: distribution.Summarize(untilAudio), UntilChange: distribution.Summarize(untilChange),
 	}
 	for group, samples := range totalsByGroup {
 		event.RestoreByGroup[group] = distribution.Summarize(samples)
@@ -68,6 +72,8 @@ func summarizeEvent(action string, scheduledAt time.Duration, restores []checker
 func (e EventRestore) writeTable(text *strings.Builder) {
 	writePhaseTable(text, fmt.Sprintf("%s at %.4gs", e.Action, e.AtSeconds), e.Phases)
 	writeRow(text, "until negotiated (ms)", e.UntilNegotiated)
+	writeRow(text, "until a change (ms)", e.UntilChange)
+	writeRow(text, "until audio (ms)", e.UntilAudio)
 	writeRow(text, "until media (ms)", e.Restore)
 	if len(e.RestoreByGroup) > 1 {
 		for _, group := range slices.Sorted(maps.Keys(e.RestoreByGroup)) {

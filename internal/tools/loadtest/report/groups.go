@@ -21,13 +21,14 @@ type Group struct {
 	// Delay is set only in the report of a live run.
 	Delay distribution.Summary `json:"delay_ms,omitzero"`
 	checker.PacketCounts
+	Playout
 }
 
 func summarizeGroups(measured map[string]checker.GroupMeasurements) map[string]Group {
 	groups := map[string]Group{}
 	for name, group := range measured {
 		groups[name] = Group{
-			Participants: group.Participants, PacketCounts: group.PacketCounts,
+			Participants: group.Participants, PacketCounts: group.PacketCounts, Playout: summarizePlayout(group.Playout),
 			Join: distribution.Summarize(group.Join), Ack: distribution.Summarize(group.Ack),
 		}
 	}

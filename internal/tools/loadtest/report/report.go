@@ -36,13 +36,17 @@ type Verdict struct {
 	ClientRestore map[string]ClientRestore `json:"client_restore_ms"`
 	EventRestores []EventRestore           `json:"restore_by_event"`
 
-	// Restore has an entry for the action of every recorded fault.
-	Restore                     map[string]distribution.Summary `json:"restore_ms"`
-	Join                        distribution.Summary            `json:"join_ms"`
-	Publish                     distribution.Summary            `json:"publish_ms"`
-	Ack                         distribution.Summary            `json:"ack_ms"`
-	CollisionSettle             distribution.Summary            `json:"collision_settle_ms"`
-	CollisionSettleAcrossOutage distribution.Summary            `json:"collision_settle_across_outage_ms"`
+	// Restore, RestoreAudio and RestoreChange have an entry for the action of every recorded fault.
+	Restore       map[string]distribution.Summary `json:"restore_ms"`
+	RestoreAudio  map[string]distribution.Summary `json:"restore_audio_ms"`
+	RestoreChange map[string]distribution.Summary `json:"restore_change_ms"`
+	Playout
+
+	Join                        distribution.Summary `json:"join_ms"`
+	Publish                     distribution.Summary `json:"publish_ms"`
+	Ack                         distribution.Summary `json:"ack_ms"`
+	CollisionSettle             distribution.Summary `json:"collision_settle_ms"`
+	CollisionSettleAcrossOutage distribution.Summary `json:"collision_settle_across_outage_ms"`
 
 	Resumes           int `json:"resumes"`
 	Collisions        int `json:"collisions"`
@@ -159,13 +163,6 @@ type NodeUsage struct {
 // NewVerdict summarizes the checker's result for run.
 func NewVerdict(run *history.Run, result *checker.Result) Verdict {
 	measured := result.Measurements
-	restore := map[string]distribution.Summary{}
-	for _, fault := range run.Faults {
-		restore[fault.Action] = distribution.Summary{}
-	}
-	for action, samples := range measured.Restore {
-		restore[action] = distribution.Summarize(samples)
-	}
 	return Verdict{
 		run:    run,
 		result: result,
@@ -184,7 +181,11 @@ func NewVerdict(run *history.Run, result *checker.Result) Verdict {
 		ClientRestore: summarizeClientRestores(&measured),
 		EventRestores: summarizeEventRestores(&measured),
 
-		Restore:                     restore,
+		Restore:       summarizeByAction(run, measured.Restore),
+		RestoreAudio:  summarizeByAction(run, measured.RestoreAudio),
+		RestoreChange: summarizeByAction(run, measured.RestoreChange),
+		Playout:       summarizePlayout(measured.Playout),
+
 		Join:                        distribution.Summarize(measured.Join),
 		Publish:                     distribution.Summarize(measured.Publish),
 		Ack:                         distribution.Summarize(measured.Ack),
@@ -209,6 +210,17 @@ func NewVerdict(run *history.Run, result *checker.Result) Verdict {
 			PacketsLost: measured.Unaffected.PacketsLost,
 		},
 	}
+}
+
+func summarizeByAction(run *history.Run, samples checker.SamplesByAction[time.Duration]) map[string]distribution.Summary {
+	summaries := map[string]distribution.Summary{}
+	for _, fault := range run.Faults {
+		summaries[fault.Action] = distribution.Summary{}
+	}
+	for action := range samples {
+		summaries[action] = distribution.Summarize(samples[action])
+	}
+	return summaries
 }
 
 // GetFailure returns Failures as one error, or nil for a complete run.

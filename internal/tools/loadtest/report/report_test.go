@@ -27,12 +27,19 @@ func TestJSONHasDocumentedKeys(t *testing.T) {
 	for key := range strings.FieldsSeq(`participants unrecovered_participants added_gap_ms join_ms ack_ms
 		collision_settle_ms delay_ms resumes takeovers handovers collisions rollbacks transport_rebuilds
 		stale_writes_refused packets_delivered packets_lost packets_duplicated node_cpu_seconds
-		store_cpu_seconds unaffected_rooms restore_phases_ms restore_by_event client_restore_ms client_cpu_seconds node_peak_rss_bytes`) {
+		store_cpu_seconds unaffected_rooms restore_phases_ms restore_by_event client_restore_ms client_cpu_seconds node_peak_rss_bytes
+		restore_audio_ms restore_change_ms frozen_video_seconds_per_hour missing_audio_seconds_per_hour`) {
 		assert.Contains(t, fields, key)
 	}
 	assert.JSONEq(t, `[]`, string(fields["violations"]))
 	assert.JSONEq(t, `{"kill_node": {"count": 2, "p50": 1.5, "p99": 1000, "max": 1000},
 		"pause_node": {"count": 0, "p50": 0, "p99": 0, "max": 0}}`, string(fields["restore_ms"]))
+}
+
+func TestPlayoutIsReportedPerParticipantHour(t *testing.T) {
+	playout := checker.Playout{Presence: 30 * time.Minute, FrozenVideo: 4 * time.Second, MissingAudio: time.Second}
+	verdict := NewVerdict(&history.Run{}, &checker.Result{Measurements: checker.Measurements{Playout: playout}})
+	assert.Contains(t, verdict.FormatSummary(), "8.0 s of frozen video, 2.0 s of missing audio")
 }
 
 func TestDuplicatesIncludeFilteredOnes(t *testing.T) {

@@ -116,6 +116,7 @@ func (v *Verdict) writeCounts(text *strings.Builder) {
 		v.PacketsDelivered, v.PacketsLost, v.PacketsDuplicated, v.DuplicatesFiltered)
 	fmt.Fprintf(text, "%d resumes, %d collisions, %d rollbacks, %d transport rebuilds, %d video pauses\n",
 		v.Resumes, v.Collisions, v.Rollbacks, v.TransportRebuilds, v.VideoPauses)
+	fmt.Fprintf(text, "Per participant-hour: %.1f s of frozen video, %.1f s of missing audio\n", v.FrozenVideo, v.MissingAudio)
 	if v.Unaffected.RoomCount > 0 {
 		fmt.Fprintln(text, v.Unaffected.FormatLine())
 	}
@@ -175,6 +176,8 @@ func (v *Verdict) writeRestoreTimes(text *strings.Builder, title string, isPlann
 	for _, action := range slices.Sorted(maps.Keys(v.Restore)) {
 		if history.IsPlannedRestart(action) == isPlanned {
 			writeRow(&rows, action, v.Restore[action])
+			writeRow(&rows, "  audio alone", v.RestoreAudio[action])
+			writeRow(&rows, "  change acknowledged", v.RestoreChange[action])
 		}
 	}
 	if rows.Len() > 0 {
