@@ -1,44 +1,93 @@
 package main
 
 import (
-	"bytes"
+	"bufio"
+	"fmt"
 	"io"
+	"log/slog"
+	"os"
+	"os/signal"
+	"sync/atomic"
+	"syscall"
+	"time"
 )
 
-// maxQueuedLogLines holds the lines of several takeovers of a full node.
-const maxQueuedLogLines = 16 << 10
+const (
+	// maxQueuedLogLines holds the lines of several takeovers of a full node.
+	maxQueuedLogLines = 16 << 10
+	// logFlushTimeout is how long an exit waits for the queued lines.
+	logFlushTimeout = time.Second
+)
 
-// queuedWriter keeps a slow log destination from delaying rooms. A write blocks only if the queue is
-// full, so no line is dropped.
-type queuedWriter struct {
-	// A nil line asks for a value on flushed.
-	lines   chan []byte
-	flushed chan struct{}
+// logQueue keeps a slow, blocked or closed log destination from delaying a server. It drops the lines that do
+// not fit, and logs their number once the destination has caught up.
+type logQueue struct {
+	input        *os.File
+	lines        chan []byte
+	flushed      chan struct{}
+	droppedCount atomic.Uint64
 }
 
-func newQueuedWriter(destination io.Writer) *queuedWriter {
-	w := &queuedWriter{lines: make(chan []byte, maxQueuedLogLines), flushed: make(chan struct{})}
-	go func() {
-		for line := range w.lines {
-			if line == nil {
-				w.flushed <- struct{}{}
-			} else {
-				_, _ = destination.Write(line) // There is nowhere to report a failure to log.
-			}
-		}
-	}()
-	return w
-}
-
-func (w *queuedWriter) Write(line []byte) (int, error) {
-	if len(line) > 0 {
-		w.lines <- bytes.Clone(line)
+// queueStandardError replaces os.Stderr with the input of a logQueue, which thus covers the loggers of libraries
+// too. The runtime still writes a crash directly.
+func queueStandardError() (queue *logQueue, restore func(), err error) {
+	destination := os.Stderr
+	if queue, err = startLogQueue(destination); err != nil {
+		return nil, nil, err
 	}
-	return len(line), nil
+	// By default, a write to a closed standard error ends the process.
+	signal.Ignore(syscall.SIGPIPE)
+	os.Stderr = queue.input
+	return queue, func() {
+		os.Stderr = destination
+		queue.close()
+	}, nil
 }
 
-// Flush returns when every earlier line is written.
-func (w *queuedWriter) Flush() {
-	w.lines <- nil
-	<-w.flushed
+func startLogQueue(destination io.Writer) (*logQueue, error) {
+	output, input, err := os.Pipe()
+	if err != nil {
+		return nil, fmt.Errorf("create the log pipe: %w", err)
+	}
+	queue := &logQueue{input: input, lines: make(chan []byte, maxQueuedLogLines), flushed: make(chan struct{})}
+	go queue.readLines(output)
+	go queue.writeLines(destination)
+	return queue, nil
+}
+
+func (q *logQueue) readLines(source io.ReadCloser) {
+	defer source.Close()
+	defer close(q.lines)
+	for reader := bufio.NewReader(source); ; {
+		line, err := reader.ReadBytes('\n')
+		if err != nil {
+			return
+		}
+		select {
+		case q.lines <- line:
+		default:
+			q.droppedCount.Add(1)
+		}
+	}
+}
+
+func (q *logQueue) writeLines(destination io.Writer) {
+	defer close(q.flushed)
+	var reportedCount uint64
+	for line := range q.lines {
+		if _, err := destination.Write(line); err != nil {
+			q.droppedCount.Add(1)
+		} else if droppedCount := q.droppedCount.Load(); droppedCount > reportedCount && len(q.lines) == 0 {
+			slog.New(slog.NewJSONHandler(destination, nil)).Warn("log lines dropped", "count", droppedCount-reportedCount)
+			reportedCount = droppedCount
+		}
+	}
+}
+
+func (q *logQueue) close() {
+	_ = q.input.Close()
+	select {
+	case <-q.flushed:
+	case <-time.After(logFlushTimeout):
+	}
 }

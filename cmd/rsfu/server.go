@@ -51,8 +51,11 @@ func (c *serverCommand) Run(ctx context.Context) error {
 	}
 	hugepage.AdviseHeap()
 	fdtable.Reserve()
-	logWriter := newQueuedWriter(os.Stderr)
-	defer logWriter.Flush()
+	logs, restoreStandardError, err := queueStandardError()
+	if err != nil {
+		return err
+	}
+	defer restoreStandardError()
 	return node.Run(ctx, node.Config{
 		Name:               c.Name,
 		ListenAddress:      c.Listen,
@@ -70,6 +73,8 @@ func (c *serverCommand) Run(ctx context.Context) error {
 		},
 		Capacity:     c.Capacity,
 		ResumeWindow: c.ResumeWindow,
-		Logger:       slog.New(slog.NewJSONHandler(logWriter, &slog.HandlerOptions{Level: c.LogLevel})),
+		Logger:       slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})),
+
+		GetDroppedLogLineCount: logs.droppedCount.Load,
 	})
 }

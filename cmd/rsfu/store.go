@@ -32,6 +32,11 @@ type storeCommand struct {
 }
 
 func (c *storeCommand) Run(ctx context.Context) error {
+	_, restoreStandardError, err := queueStandardError()
+	if err != nil {
+		return err
+	}
+	defer restoreStandardError()
 	hugepage.AdviseHeap()
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(storeGCPercent)

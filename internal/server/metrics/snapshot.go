@@ -15,6 +15,7 @@ import (
 type Snapshot struct {
 	Version                          string
 	Status                           cluster.Status
+	DroppedLogLineCount              uint64
 	FailedReloadCount                int64
 	Signaling                        signaling.Stats
 	TCPAdmission, WebSocketAdmission admission.Stats
@@ -49,6 +50,7 @@ func (s sink) addNode(snapshot Snapshot) {
 	s.addGauge("rsfu_load", "Expected cost of those rooms, in the unit of --capacity.", status.Load)
 	s.addGauge("rsfu_capacity", "Value of --capacity.", status.Capacity)
 	s.addGauge("rsfu_failed_reloads", "Certificates and keys whose files are invalid now.", snapshot.FailedReloadCount)
+	s.addCounter("rsfu_dropped_log_lines_total", "Lines that a blocked or closed standard error did not accept.", snapshot.DroppedLogLineCount)
 	for role, expiry := range snapshot.CertificateExpiries {
 		s.addGauge("rsfu_certificate_expiry_timestamp_seconds", "When a certificate in use expires.", expiry.Unix(), "certificate", role)
 	}

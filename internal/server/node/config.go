@@ -51,6 +51,8 @@ type Config struct {
 	Media          forward.Config
 	ResumeWindow   time.Duration
 	Logger         *slog.Logger
+	// GetDroppedLogLineCount returns how many lines the destination of Logger has not accepted.
+	GetDroppedLogLineCount func() uint64
 }
 
 // resolve validates c and fills in the defaults.
