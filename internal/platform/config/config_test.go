@@ -15,9 +15,12 @@ import (
 	"github.com/wovenleaf/rsfu/internal/platform/config"
 )
 
+// addressList is named, because kong treats named and unnamed slices differently.
+type addressList []string
+
 type settings struct {
 	Name         string `required:""`
-	Store        []string
+	Store        addressList
 	Members      map[string]string `mapsep:","`
 	Listen       netip.AddrPort
 	ResumeWindow time.Duration `default:"30s"`

@@ -74,10 +74,10 @@ func formatValue(node *yaml.Node, flag *kong.Flag) (string, error) {
 		return "", errors.New("value is missing")
 	case node.Kind == yaml.ScalarNode:
 		return node.Value, nil
-	case node.Kind == yaml.SequenceNode && flag.IsSlice():
+	case node.Kind == yaml.SequenceNode && flag.Target.Kind() == reflect.Slice:
 		err := node.Decode(&items)
 		return kong.JoinEscaped(items, flag.Tag.Sep), err
-	case node.Kind == yaml.MappingNode && flag.IsMap():
+	case node.Kind == yaml.MappingNode && flag.Target.Kind() == reflect.Map:
 		var entries map[string]string
 		err := node.Decode(&entries)
 		for key, value := range entries {
