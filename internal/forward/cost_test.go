@@ -54,7 +54,7 @@ type steppedParticipant struct {
 
 func createKeys(t testing.TB) *transport.Keys {
 	key, salt := make([]byte, 16), make([]byte, 12)
-	keys, err := transport.NewKeys(srtp.SessionKeys{LocalMasterKey: key, LocalMasterSalt: salt, RemoteMasterKey: key, RemoteMasterSalt: salt})
+	keys, err := transport.NewKeys(srtp.ProtectionProfileAeadAes128Gcm, srtp.SessionKeys{LocalMasterKey: key, LocalMasterSalt: salt, RemoteMasterKey: key, RemoteMasterSalt: salt})
 	require.NoError(t, err)
 	return keys
 }

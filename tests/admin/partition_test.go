@@ -76,8 +76,13 @@ func TestConfirmedMuteHoldsOnAnIsolatedOwner(t *testing.T) {
 }
 
 func TestWokenOwnerForwardsNothingAfterAConfirmedMute(t *testing.T) {
-	room := joinSplitRoom(startCluster(t))
+	gates := clustertest.NewGates(t)
+	room := joinSplitRoom(startClusterWithConfig(t, localcluster.Config{Router: gates}))
 	room.Nodes[0].Pause()
+	// Otherwise the news of the claim would race with the queued packets.
+	gates.Store.Block()
+	gates.ToPeers.Block()
+	gates.FromPeers.Block()
 	room.waitForMove()
 	room.runCommand("room", "mute", roomName, "student")
 	expected := room.classmate.countPacketsFrom(room.student)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pion/dtls/v3"
 	"github.com/pion/ice/v4"
 	"github.com/pion/rtp"
 	"github.com/pion/webrtc/v4"
@@ -22,8 +23,9 @@ type pionPeer struct {
 	audioCount, videoCount, keyframeCount atomic.Int32
 }
 
-func newPionPeer(t *testing.T) *pionPeer {
+func newPionPeer(t *testing.T, profiles ...dtls.SRTPProtectionProfile) *pionPeer {
 	var settings webrtc.SettingEngine
+	settings.SetSRTPProtectionProfiles(profiles...)
 	settings.SetIncludeLoopbackCandidate(true)
 	settings.SetIPFilter(net.IP.IsLoopback)
 	settings.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
@@ -88,8 +90,16 @@ func (p *pionPeer) waitForMedia() {
 }
 
 func TestPionPublishesAndReceives(t *testing.T) {
+	testPionPublishesAndReceives(t)
+}
+
+func TestPionPublishesAndReceivesWithTheMandatorySRTPProfile(t *testing.T) {
+	testPionPublishesAndReceives(t, dtls.SRTP_AES128_CM_HMAC_SHA1_80)
+}
+
+func testPionPublishesAndReceives(t *testing.T, profiles ...dtls.SRTPProtectionProfile) {
 	c := startCluster(t)
-	tutor, peer := c.joinParticipant("tutor"), newPionPeer(t)
+	tutor, peer := c.joinParticipant("tutor"), newPionPeer(t, profiles...)
 	audio, video := peer.addTrack(webrtc.MimeTypeOpus, "microphone"), peer.addTrack(webrtc.MimeTypeVP8, "camera")
 	offer, err := peer.CreateOffer(nil)
 	require.NoError(t, err)
@@ -121,6 +131,25 @@ func TestPionConnectsOnAnIdleSectionAndThenReceives(t *testing.T) {
 	waitUntil(t, "pion is connected", func() bool { return peer.ConnectionState() == webrtc.PeerConnectionStateConnected })
 
 	c.joinParticipant("tutor")
+	peer.negotiate(socket)
+	peer.waitForMedia()
+}
+
+func TestPionReceivesOnASectionThatWasIdleInTwoOffers(t *testing.T) {
+	c := startCluster(t)
+	tutor, peer, hello := c.joinParticipant("tutor"), newPionPeer(t), c.buildJoin("pion")
+	hello.Join.AutoSubscribe = true
+	socket := c.joinSocket(hello)
+	peer.negotiate(socket)
+	peer.waitForMedia()
+	for _, trackID := range []string{tutor.microphone.ID(), tutor.camera.ID()} {
+		tutor.WaitForCall(tutor.Unpublish(trackID))
+		peer.negotiate(socket)
+	}
+
+	c.joinParticipant("student")
+	peer.audioCount.Store(0)
+	peer.videoCount.Store(0)
 	peer.negotiate(socket)
 	peer.waitForMedia()
 }

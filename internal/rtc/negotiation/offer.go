@@ -37,7 +37,7 @@ func (n *Negotiator) createOfferIfNeeded(output *Output) *protocol.Offer {
 	return n.createOffer(sections, output)
 }
 
-// OfferIdleSection offers one inactive section if there is none, so that the transport can connect before its first track.
+// OfferIdleSection offers one section without a track if there is none, so that the transport can connect before its first track.
 func (n *Negotiator) OfferIdleSection() (output Output) {
 	if n.pending == nil && len(n.sections) == 0 {
 		layout := newLayout(nil)

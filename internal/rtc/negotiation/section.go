@@ -40,16 +40,17 @@ func (s *section) getLocalTrack() Track {
 }
 
 // describe returns the section as it appears in a LocalOffer or a LocalAnswer.
-func (s *section) describe(operation Operation) sdp.Section {
+func (s *section) describe(operation Operation, role Role) sdp.Section {
 	return sdp.Section{
 		Mid:      s.mid,
 		Kind:     s.kind,
 		Protocol: s.protocol,
 		Rejected: s.rejected,
 		Sends:    s.local.ssrc != 0,
-		// An offer receives on the peer's idle sections too. If "inactive" crossed a browser's offer
-		// to send there again, the browser would not repeat that offer.
-		Receives:    s.remoteSends || (operation == LocalOffer && !s.owned),
+		// An offer receives on the peer's idle sections too. If "inactive" crossed a browser's offer to send
+		// there again, the browser would not repeat that offer. The server does so on its own as well,
+		// because pion never receives again on a section that two offers have made inactive.
+		Receives:    s.remoteSends || (operation == LocalOffer && s.local.ssrc == 0 && (!s.owned || role == Impolite)),
 		PayloadType: s.localPayloadType,
 		Extensions:  s.extensions,
 		SSRC:        s.local.ssrc,
@@ -71,7 +72,7 @@ func (n *Negotiator) marshalDescription(operation Operation, sections []section)
 		Sections:  make([]sdp.Section, len(sections)),
 	}
 	for index, s := range sections {
-		description.Sections[index] = s.describe(operation)
+		description.Sections[index] = s.describe(operation, n.config.Role)
 		if description.BundleTag == "" && !s.rejected {
 			description.BundleTag = s.mid
 		}

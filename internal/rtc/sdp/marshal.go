@@ -30,9 +30,9 @@ func (d Description) Marshal() string {
 			continue
 		}
 		w.writeSection(section)
+		// pion and GStreamer do not read a=setup at the session level.
+		w.writeLine("a=setup:", string(d.Setup))
 		if section.Mid == d.BundleTag {
-			// pion does not read a=setup at the session level.
-			w.writeLine("a=setup:", string(d.Setup))
 			w.writeCandidates(d.Endpoint.Candidates)
 		}
 	}

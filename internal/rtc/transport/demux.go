@@ -47,7 +47,7 @@ func Classify(datagram []byte) Protocol {
 		return STUN
 	case datagram[0] >= 20 && datagram[0] <= 63:
 		return DTLS
-	case datagram[0] < 128 || datagram[0] > 191 || len(datagram) < rtpHeaderBytes+authTagBytes:
+	case datagram[0] < 128 || datagram[0] > 191 || len(datagram) < rtpHeaderBytes+hmacTagBytes:
 		return Unknown
 	case datagram[1] >= 192 && datagram[1] <= 223:
 		return SRTCP

@@ -59,14 +59,15 @@ func (h *Handshake) Run(ctx context.Context) (*Keys, error) {
 		return nil, err
 	}
 	state, hasState := dtlsConn.ConnectionState()
-	if _, hasProfile := dtlsConn.SelectedSRTPProtectionProfile(); !hasState || !hasProfile {
-		return nil, errors.New("the peer did not negotiate SRTP_AEAD_AES_128_GCM")
+	profile, hasProfile := dtlsConn.SelectedSRTPProtectionProfile()
+	if !hasState || !hasProfile {
+		return nil, errors.New("the peer negotiated neither SRTP_AEAD_AES_128_GCM nor SRTP_AES128_CM_HMAC_SHA1_80")
 	}
-	srtpConfig := srtp.Config{Profile: srtpProfile}
+	srtpConfig := srtp.Config{Profile: srtp.ProtectionProfile(profile)}
 	if err := srtpConfig.ExtractSessionKeysFromDTLS(&state, h.config.IsClient); err != nil {
 		return nil, fmt.Errorf("export SRTP keys: %w", err)
 	}
-	return NewKeys(srtpConfig.Keys)
+	return NewKeys(srtpConfig.Profile, srtpConfig.Keys)
 }
 
 // Deliver passes on a copy of a datagram that Classify reports as DTLS. It does not wait for the handshake.
@@ -100,7 +101,8 @@ func (h *Handshake) createDTLSConn() (*dtls.Conn, error) {
 	serverOptions := []dtls.ServerOption{dtls.WithClientAuth(dtls.RequireAnyClientCert), dtls.WithInsecureSkipVerifyHello(true)}
 	for _, option := range []dtls.Option{
 		dtls.WithCertificates(h.config.Certificate.keyPair),
-		dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM),
+		// AES-GCM is faster, and RFC 8827, section 6.5 requires the other profile.
+		dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM, dtls.SRTP_AES128_CM_HMAC_SHA1_80),
 		// The fingerprint replaces verification of the certificate chain.
 		dtls.WithInsecureSkipVerify(true),
 		dtls.WithVerifyConnection(func(state *dtls.State) error {

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -50,11 +49,8 @@ func (f Feedback) LostPackets(yield func(ssrc uint32, sequenceNumber uint16) boo
 
 // ReceiveRTCP decrypts an SRTCP datagram into the buffer of plaintext and parses it. It does not modify datagram.
 func (s *Session) ReceiveRTCP(now time.Time, datagram []byte, plaintext *Plaintext) (Feedback, error) {
-	header, trailer := datagram[:rtcpClearBytes], datagram[len(datagram)-srtcpIndexBytes:]
-	ssrc, index := ReadSSRC(datagram), uint64(binary.BigEndian.Uint32(trailer)&^srtcpEncryptionFlag)
-	key := &s.keys.remoteRTCP
-	decrypted, err := key.Open(append(plaintext.buffer[:0], header...), key.buildNonce(ssrc, index),
-		datagram[len(header):len(datagram)-len(trailer)], append(append(s.rtcpAssociatedData[:0], header...), trailer...))
+	ssrc := ReadSSRC(datagram)
+	decrypted, index, err := s.keys.remoteRTCP.openRTCP(plaintext.buffer[:0], datagram, ssrc)
 	if err != nil {
 		return Feedback{}, ErrUnauthenticated
 	}

@@ -45,11 +45,8 @@ func (s *Session) SendRTCP(packets []rtcp.Packet, writer DatagramWriter) error {
 	return nil
 }
 
-// encryptRTCP encrypts compound in place (RFC 7714, section 9).
+// encryptRTCP encrypts compound in place.
 func (s *Session) encryptRTCP(compound []byte) []byte {
 	s.rtcpIndex++
-	key, header := &s.keys.localRTCP, compound[:rtcpClearBytes]
-	associatedData := binary.BigEndian.AppendUint32(append(s.rtcpAssociatedData[:0], header...), s.rtcpIndex|srtcpEncryptionFlag)
-	sealed := key.Seal(header, key.buildNonce(s.feedbackSSRC, uint64(s.rtcpIndex)), compound[rtcpClearBytes:], associatedData)
-	return append(sealed, associatedData[rtcpClearBytes:]...)
+	return s.keys.localRTCP.sealRTCP(compound, s.feedbackSSRC, s.rtcpIndex)
 }

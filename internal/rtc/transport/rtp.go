@@ -56,9 +56,7 @@ func (s *Session) EncryptRTP(now time.Time, buffer []byte, sender *rtpstream.Sen
 		buffer = binary.BigEndian.AppendUint16(buffer, rtp.ExtensionProfileOneByte)
 		buffer = append(buffer, 0, 1, id<<4|1, byte(number>>8), byte(number), 0)
 	}
-	key := &s.keys.localRTP
-	sealed := key.Seal(buffer[len(buffer):], key.buildNonce(stream.SSRC, packet.Index), packet.Payload, buffer)
-	return buffer[:len(buffer)+len(sealed)]
+	return s.keys.localRTP.sealRTP(buffer, packet.Payload, stream.SSRC, packet.Index)
 }
 
 func (s *Session) assignTransportNumber(now time.Time, history *rtpstream.NumberHistory, index uint64, payloadBytes int) (number uint16, found bool) {
@@ -112,8 +110,7 @@ func (s *Session) ReceiveRTP(now time.Time, datagram []byte, inbound *Inbound, p
 }
 
 func (s *Session) decryptPayload(datagram []byte, headerBytes int, index uint64, plaintext *Plaintext) (isAuthentic bool) {
-	key := &s.keys.remoteRTP
-	payload, err := key.Open(plaintext.buffer[:0], key.buildNonce(plaintext.RTP.SSRC, index), datagram[headerBytes:], datagram[:headerBytes])
+	payload, err := s.keys.remoteRTP.openRTP(plaintext.buffer[:0], datagram, headerBytes, plaintext.RTP.SSRC, index)
 	plaintext.RTP.Payload = payload
 	return err == nil
 }

@@ -40,8 +40,6 @@ type Session struct {
 	feedbackSSRC, rtcpIndex uint32
 	remoteRTCP              windowHistory
 	feedbackBudget          rtpstream.FeedbackBudget
-	// rtcpAssociatedData is a buffer. A local variable would escape to the heap.
-	rtcpAssociatedData [rtcpClearBytes + srtcpIndexBytes]byte
 }
 
 // Inbound is the state of one incoming stream.

@@ -23,7 +23,7 @@ var (
 
 // newLoopbackSession returns a Session that can decrypt its own output.
 func newLoopbackSession(t testing.TB) *Session {
-	keys, err := NewKeys(srtp.SessionKeys{LocalMasterKey: masterKey, LocalMasterSalt: masterSalt, RemoteMasterKey: masterKey, RemoteMasterSalt: masterSalt})
+	keys, err := NewKeys(srtp.ProtectionProfileAeadAes128Gcm, srtp.SessionKeys{LocalMasterKey: masterKey, LocalMasterSalt: masterSalt, RemoteMasterKey: masterKey, RemoteMasterSalt: masterSalt})
 	require.NoError(t, err)
 	session := NewSession()
 	session.SetKeys(keys)
@@ -42,7 +42,7 @@ func (l *datagramList) Reserve() []byte { return make([]byte, 0, udp.MaxDatagram
 func (l *datagramList) WriteDatagram(datagram []byte) { *l = append(*l, datagram) }
 
 func createStandardContext(t testing.TB) *srtp.Context {
-	context, err := srtp.CreateContext(masterKey, masterSalt, srtpProfile)
+	context, err := srtp.CreateContext(masterKey, masterSalt, srtp.ProtectionProfileAeadAes128Gcm)
 	require.NoError(t, err)
 	return context
 }
