@@ -95,7 +95,7 @@ func TestVerifyRejectsInvalidTokens(t *testing.T) {
 		"iat is 1800000301,":    signHS256(t, jwt.MapClaims{"iat": verifyTime.Unix() + 301}),
 		"iat is 1800000000000,": signHS256(t, jwt.MapClaims{"iat": verifyTime.UnixMilli()}),
 		"expected Unix seconds": signHS256(t, jwt.MapClaims{"iat": 1e300}),
-		"not valid yet":         signHS256(t, jwt.MapClaims{"nbf": verifyTime.Unix() + 1}),
+		"not valid yet":         signHS256(t, jwt.MapClaims{"nbf": verifyTime.Unix() + 61}),
 		"48h0m1s after iat":     signHS256(t, jwt.MapClaims{"exp": expiryTime.Unix() + 1}),
 		"room has 0 bytes":      signHS256(t, jwt.MapClaims{"room": nil}),
 		"identity has 0 bytes":  signHS256(t, jwt.MapClaims{"sub": nil, "exp": 1}),

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -20,6 +21,10 @@ const (
 	MaxTokenBytes = 8 << 10
 	// maxClockSkew limits how far iat may be in the future, where no removal or closing revokes the token.
 	maxClockSkew = 5 * time.Minute
+	// notBeforeLeeway is how long before its nbf a token is accepted (RFC 7519, section 4.1.5).
+	notBeforeLeeway = time.Minute
+	// Audience must be among the values of a token's aud claim, if it has one (RFC 7519, section 4.1.3).
+	Audience = "rsfu"
 )
 
 // ErrTokenExpired is returned by Verify for a token that is valid except for its expiry.
@@ -104,26 +109,40 @@ func verifyToken(token string, now time.Time, findKey jwt.Keyfunc) (Claims, erro
 		return Claims{}, fmt.Errorf("token has %d bytes, the limit is %d", len(token), MaxTokenBytes)
 	}
 	var parsed jwtClaims
-	_, err := jwt.ParseWithClaims(token, &parsed, findKey,
-		jwt.WithExpirationRequired(),
-		jwt.WithTimeFunc(func() time.Time { return now }))
-	// The parser validates the expiry only after the signature.
-	expired := errors.Is(err, jwt.ErrTokenExpired)
-	if err != nil && !expired {
+	// The parser has one leeway for both nbf and exp, so the times are validated below.
+	if _, err := jwt.ParseWithClaims(token, &parsed, findKey, jwt.WithoutClaimsValidation()); err != nil {
 		return Claims{}, err
+	}
+	if parsed.ExpiresAt == nil {
+		return Claims{}, errors.New("exp claim is required")
 	}
 	claims := Claims{
 		Room: parsed.Room, Identity: parsed.Subject, Name: parsed.Name,
 		Grants: parsed.Grants, Node: parsed.Node, ExpiresAt: parsed.ExpiresAt.Time,
 		IssuedAt: time.UnixMilli(int64(math.Round(parsed.IssuedAtSeconds * 1000))),
 	}
-	if err := claims.validate(now); err != nil {
+	if err := errors.Join(claims.validate(now), parsed.validateAudience(), parsed.validateNotBefore(now, claims.IssuedAt)); err != nil {
 		return Claims{}, err
 	}
-	if expired {
+	if !now.Before(claims.ExpiresAt) {
 		return claims, ErrTokenExpired
 	}
 	return claims, nil
+}
+
+func (c jwtClaims) validateAudience() error {
+	if len(c.Audience) > 0 && !slices.Contains(c.Audience, Audience) {
+		return fmt.Errorf("aud is %.64q, expected %q or no aud claim", c.Audience[0], Audience)
+	}
+	return nil
+}
+
+// validateNotBefore also compares nbf with issuedAt, which the signer's clock has reached even if now has not.
+func (c jwtClaims) validateNotBefore(now, issuedAt time.Time) error {
+	if c.NotBefore != nil && min(c.NotBefore.Sub(now), c.NotBefore.Sub(issuedAt)) > notBeforeLeeway {
+		return fmt.Errorf("token is not valid yet: nbf is %d, expected at most %s after %d", c.NotBefore.Unix(), notBeforeLeeway, now.Unix())
+	}
+	return nil
 }
 
 // validatePathName also refuses the names that HTTP clients and routers remove from a path, even if they are

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -48,5 +49,35 @@ func TestNamesThatTheAdminAPICannotAddressAreRefused(t *testing.T) {
 		_, err := GenerateKey().Sign(Claims{Room: name, Identity: name, ExpiresAt: time.Now().Add(time.Hour)})
 		require.ErrorContains(t, err, `room is "`+name)
 		require.ErrorContains(t, err, `identity is "`+name)
+	}
+}
+
+func TestAudienceAndNotBefore(t *testing.T) {
+	const now = 1_800_000_000
+	key := GenerateKey()
+	secret, err := key.getSecret()
+	require.NoError(t, err)
+	for _, test := range []struct {
+		overrides     jwt.MapClaims
+		expectedError string
+	}{
+		{jwt.MapClaims{"aud": "rsfu"}, ""},
+		{jwt.MapClaims{"aud": []string{"billing", "rsfu"}}, ""},
+		{jwt.MapClaims{"aud": "billing"}, `aud is "billing"`},
+		{jwt.MapClaims{"aud": "billing", "exp": now}, `aud is "billing"`},
+		{jwt.MapClaims{"nbf": now + 60}, ""},
+		{jwt.MapClaims{"nbf": now + 61}, "not valid yet"},
+		{jwt.MapClaims{"nbf": now + 300, "iat": now + 300}, ""},
+		{jwt.MapClaims{"exp": now}, "token has expired"},
+	} {
+		claims := jwt.MapClaims{"room": "algebra", "sub": "alice", "iat": now, "exp": now + 3600}
+		maps.Copy(claims, test.overrides)
+		token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(secret)
+		require.NoError(t, err)
+		if _, err := key.Verify(token, time.Unix(now, 0)); test.expectedError == "" {
+			require.NoError(t, err, test.overrides)
+		} else {
+			require.ErrorContains(t, err, test.expectedError, test.overrides)
+		}
 	}
 }
