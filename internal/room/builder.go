@@ -67,5 +67,5 @@ func (b *BatchBuilder) appendRecord(record Record) {
 
 // roundToStored returns t as it reads after encoding, so that a restored state equals the original.
 func roundToStored(t time.Time) time.Time {
-	return time.UnixMilli(t.UnixMilli())
+	return decodeTime(encodeTime(t))
 }

@@ -1,6 +1,7 @@
 package room
 
 import (
+	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/room/roompb"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -21,6 +22,9 @@ func encodeRestriction(restriction *Restriction) *roompb.Restriction {
 		Banned:        restriction.Banned,
 		RemovedUnixMs: encodeTime(restriction.RemovedAt),
 		ExpiryUnixMs:  encodeTime(restriction.ExpiresAt),
+
+		MaxTokenIssuedUnixMs: encodeTime(restriction.widenedTokens.maxIssuedAt),
+		MaxTokenExpiryUnixMs: encodeTime(restriction.widenedTokens.maxExpiresAt),
 	}
 }
 
@@ -34,7 +38,27 @@ func decodeRestriction(stored *roompb.Restriction) *Restriction {
 		Banned:    stored.Banned,
 		RemovedAt: decodeTime(stored.RemovedUnixMs),
 		ExpiresAt: decodeTime(stored.ExpiryUnixMs),
+
+		widenedTokens: decodeWidenedTokens(stored),
 	}
+}
+
+// decodeWidenedTokens gives grants that were stored without a range the tokens from before the last command.
+func decodeWidenedTokens(stored *roompb.Restriction) tokenRange {
+	if expiresAt := decodeTime(stored.ExpiryUnixMs); stored.Grants != nil && stored.MaxTokenIssuedUnixMs == 0 {
+		return tokenRange{maxIssuedAt: expiresAt.Add(-auth.MaxTokenLifetime), maxExpiresAt: expiresAt}
+	}
+	return tokenRange{maxIssuedAt: decodeTime(stored.MaxTokenIssuedUnixMs), maxExpiresAt: decodeTime(stored.MaxTokenExpiryUnixMs)}
+}
+
+func encodeFutureToken(token *futureToken) *roompb.FutureToken {
+	return &roompb.FutureToken{IdentityDigest: token.identityDigest[:], IssuedUnixMs: encodeTime(token.issuedAt)}
+}
+
+func decodeFutureToken(stored *roompb.FutureToken) *futureToken {
+	token := &futureToken{issuedAt: decodeTime(stored.IssuedUnixMs)}
+	copy(token.identityDigest[:], stored.IdentityDigest)
+	return token
 }
 
 func encodeClosure(closure *Closure) *roompb.Closure {
@@ -51,12 +75,16 @@ func encodeReceipt(receipt *Receipt) *roompb.Receipt {
 		CommandDigest: receipt.commandDigest[:],
 		Outcome:       encodeOutcome(protocol.Outcome{Sequence: receipt.result.Sequence, Error: receipt.result.Error}),
 		SessionCount:  receipt.result.SessionCount,
+		ExpiryUnixMs:  encodeTime(receipt.expiresAt),
 	}
 }
 
 func decodeReceipt(stored *roompb.Receipt) *Receipt {
 	outcome := decodeOutcome(stored.Outcome)
-	receipt := &Receipt{result: ModerationResult{Sequence: outcome.Sequence, SessionCount: stored.SessionCount, Error: outcome.Error}}
+	receipt := &Receipt{
+		result:    ModerationResult{Sequence: outcome.Sequence, SessionCount: stored.SessionCount, Error: outcome.Error},
+		expiresAt: decodeTime(stored.ExpiryUnixMs),
+	}
 	copy(receipt.keyDigest[:], stored.KeyDigest)
 	copy(receipt.commandDigest[:], stored.CommandDigest)
 	return receipt

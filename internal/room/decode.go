@@ -125,6 +125,7 @@ func decodeCredentials(stored *roompb.Credentials) *Credentials {
 			Subscribe: stored.GetSubscribe(),
 		},
 		TokenExpiry:            time.UnixMilli(stored.GetTokenExpiryUnixMs()),
+		TokenIssuedAt:          decodeTime(stored.GetTokenIssuedUnixMs()),
 		JoinedAt:               decodeTime(stored.GetJoinedUnixMs()),
 		RequestedAutoSubscribe: stored.GetRequestedAutoSubscribe(),
 	}
@@ -142,6 +143,7 @@ func decodeOutcome(stored *roompb.Outcome) protocol.Outcome {
 
 func decodeEndedSession(stored *roompb.EndedSession) *EndedSession {
 	ended := &EndedSession{
+		futureToken:  convertOptional(stored.FutureToken, decodeFutureToken),
 		Reason:       protocol.Error{Code: protocol.ErrorCode(stored.ErrorCode), Message: stored.ErrorMessage},
 		LastSequence: stored.LastSequence,
 		ExpiresAt:    time.UnixMilli(stored.ExpiryUnixMs),

@@ -121,6 +121,7 @@ func encodeCredentials(credentials *Credentials) *roompb.Credentials {
 		PublishKinds:           convertStrings[string](credentials.Grants.Publish),
 		Subscribe:              credentials.Grants.Subscribe,
 		TokenExpiryUnixMs:      credentials.TokenExpiry.UnixMilli(),
+		TokenIssuedUnixMs:      encodeTime(credentials.TokenIssuedAt),
 		JoinedUnixMs:           encodeTime(credentials.JoinedAt),
 		RequestedAutoSubscribe: credentials.RequestedAutoSubscribe,
 	}
@@ -136,6 +137,7 @@ func encodeOutcome(outcome protocol.Outcome) *roompb.Outcome {
 
 func encodeEndedSession(ended *EndedSession) *roompb.EndedSession {
 	return &roompb.EndedSession{
+		FutureToken:  convertOptional(ended.futureToken, encodeFutureToken),
 		SecretHash:   ended.SecretHash[:],
 		ErrorCode:    string(ended.Reason.Code),
 		ErrorMessage: ended.Reason.Message,

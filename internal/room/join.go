@@ -1,7 +1,6 @@
 package room
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/wovenleaf/rsfu/auth"
@@ -10,16 +9,11 @@ import (
 
 // Join creates a session or records why it is refused. It does nothing if hash is known.
 func (b *BatchBuilder) Join(hash SecretHash, claims auth.Claims, join protocol.Join) (created bool) {
-	_, live := b.State.FindSession(hash)
-	if _, ended := b.State.FindEndedSession(hash); live || ended {
+	if b.State.isKnownSecret(hash) {
 		return false
 	}
 	restriction, _ := b.State.findRestriction(claims.Identity)
-	grants := *cmp.Or(restriction.Grants, &claims.Grants)
-	// A client cannot know that a moderator has withdrawn a grant of its token, so that does not refuse it.
-	join.Tracks = copyWithout(join.Tracks, func(track protocol.Track) bool {
-		return claims.Grants.CanPublish(track.Kind) && !grants.CanPublish(track.Kind)
-	})
+	grants, join := restriction.restrictJoin(claims, join)
 	if err := b.checkJoin(claims, grants, join); err != nil {
 		b.appendRecord(Record{Refusal: &EndedSession{SecretHash: hash, Reason: *err, ExpiresAt: b.Batch.Time}})
 		return false
@@ -37,9 +31,32 @@ func (b *BatchBuilder) Join(hash SecretHash, claims auth.Claims, join protocol.J
 	}
 	b.appendEvent(event, &Credentials{
 		SecretHash: hash, Grants: grants, TokenExpiry: roundToStored(claims.ExpiresAt),
-		JoinedAt: b.Batch.Time, RequestedAutoSubscribe: join.AutoSubscribe,
+		TokenIssuedAt: roundToStored(claims.IssuedAt), JoinedAt: b.Batch.Time, RequestedAutoSubscribe: join.AutoSubscribe,
 	})
 	return true
+}
+
+// WouldRefuseJoin reports whether Join would record a refusal.
+func (b *BatchBuilder) WouldRefuseJoin(hash SecretHash, claims auth.Claims, join protocol.Join) bool {
+	restriction, _ := b.State.findRestriction(claims.Identity)
+	grants, join := restriction.restrictJoin(claims, join)
+	return !b.State.isKnownSecret(hash) && b.checkJoin(claims, grants, join) != nil
+}
+
+func (s State) isKnownSecret(hash SecretHash) bool {
+	_, live := s.FindSession(hash)
+	_, ended := s.FindEndedSession(hash)
+	return live || ended
+}
+
+// restrictJoin returns the session's grants, and join without the tracks that only its token allows. A client
+// cannot know that a moderator has withdrawn a grant of its token, so that does not refuse it.
+func (r *Restriction) restrictJoin(claims auth.Claims, join protocol.Join) (protocol.Grants, protocol.Join) {
+	grants := r.resolveGrants(claims)
+	join.Tracks = copyWithout(join.Tracks, func(track protocol.Track) bool {
+		return claims.Grants.CanPublish(track.Kind) && !grants.CanPublish(track.Kind)
+	})
+	return grants, join
 }
 
 func (b *BatchBuilder) checkJoin(claims auth.Claims, grants auth.Grants, join protocol.Join) *protocol.Error {
@@ -51,6 +68,9 @@ func (b *BatchBuilder) checkJoin(claims auth.Claims, grants auth.Grants, join pr
 	}
 	if _, replaces := b.State.FindParticipant(claims.Identity); !replaces && len(b.State.sessions) >= protocol.MaxParticipants {
 		return protocol.Errorf(protocol.CodeRoomFull, "room has %d participants", protocol.MaxParticipants)
+	}
+	if !b.State.isKnownIdentity(claims.Identity) && b.State.countKnownIdentities() >= maxKnownIdentities {
+		return protocol.Errorf(protocol.CodeRoomFull, "room has %d present or restricted identities", maxKnownIdentities)
 	}
 	for index, track := range join.Tracks {
 		if err := b.checkNewTrack(claims.Identity, grants, join.Tracks[:index], track); err != nil {

@@ -4,13 +4,18 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// maxReceipts is the number of idempotency keys that a room remembers.
-const maxReceipts = 1000
+const (
+	// maxReceipts is the number of idempotency keys that a room remembers.
+	maxReceipts = 1000
+	// muteReceiptRetention is short because most lessons have a mute, and each would otherwise be stored for days.
+	muteReceiptRetention = time.Hour
+)
 
 // Rejections of a Moderation.
 const (
@@ -34,6 +39,14 @@ const (
 // LimitsIdentity reports whether a restricts an identity's tokens, and therefore keeps even an empty room stored.
 func (a ModerationAction) LimitsIdentity() bool {
 	return a == ModerationSetGrants || a == ModerationRemove || a == ModerationBan
+}
+
+// getReceiptRetention returns how long the idempotency key of a command keeps an empty room stored.
+func (a ModerationAction) getReceiptRetention() time.Duration {
+	if a == ModerationMute {
+		return muteReceiptRetention
+	}
+	return auth.MaxTokenLifetime
 }
 
 // Moderation is a command of the application's backend. Its identity need not have a session.
@@ -89,6 +102,8 @@ func computeDigest(text string) digest {
 type Receipt struct {
 	keyDigest, commandDigest digest
 	result                   ModerationResult
+	// expiresAt is the earliest time at which the room may be deleted.
+	expiresAt time.Time
 }
 
 // Moderate accepts or rejects a valid command. For a known idempotency key it records nothing.
@@ -97,6 +112,7 @@ func (b *BatchBuilder) Moderate(command Moderation) ModerationResult {
 		keyDigest: computeDigest(command.IdempotencyKey),
 		commandDigest: computeDigest(fmt.Sprintf("%s\n%s\n%s\n%s\n%t",
 			command.Action, command.Identity, command.Kinds, command.Grants.Publish, command.Grants.Subscribe)),
+		expiresAt: b.Batch.Time.Add(command.Action.getReceiptRetention()),
 	}
 	if stored, found := findFirst(b.State.receipts, func(other *Receipt) bool { return other.keyDigest == receipt.keyDigest }); found {
 		if stored.commandDigest != receipt.commandDigest {
@@ -117,18 +133,19 @@ func (b *BatchBuilder) Moderate(command Moderation) ModerationResult {
 
 // moderateIdentity updates the identity's restriction, and its session, if it has one, with one event.
 func (b *BatchBuilder) moderateIdentity(command Moderation) *protocol.Error {
-	restriction, exists := b.State.findRestriction(command.Identity)
-	if !exists && command.Action != ModerationUnban && len(b.State.restrictions) >= maxRestrictions {
+	restriction, _ := b.State.findRestriction(command.Identity)
+	if !b.State.isKnownIdentity(command.Identity) && command.Action != ModerationUnban && len(b.State.restrictions) >= maxRestrictions {
 		return protocol.Errorf(CodeTooManyRestrictions, "room has %d restrictions", maxRestrictions)
 	}
+	latestIssueTime := b.getLatestIssueTime(command.Identity)
 	switch command.Action {
 	case ModerationMute:
-		b.muteKinds(&restriction, command.Kinds)
+		b.muteKinds(&restriction, addScreenKinds(command.Kinds))
 	case ModerationSetGrants:
-		restriction.Grants = &protocol.Grants{Publish: append([]protocol.TrackKind(nil), command.Grants.Publish...), Subscribe: command.Grants.Subscribe}
+		restriction.Grants, restriction.widenedTokens = new(withdrawScreenKinds(command.Grants)), b.selectCurrentTokens(command.Identity)
 		b.changeGrants(command.Identity, restriction.Grants)
 	case ModerationRemove:
-		restriction.RemovedAt = b.Batch.Time
+		restriction.RemovedAt = getLatestTime(restriction.RemovedAt, latestIssueTime)
 		b.removeParticipant(command.Identity, protocol.CodeSessionRemoved)
 	case ModerationBan:
 		restriction.Banned = true
@@ -136,7 +153,7 @@ func (b *BatchBuilder) moderateIdentity(command Moderation) *protocol.Error {
 	case ModerationUnban:
 		restriction.Banned = false
 	}
-	restriction.ExpiresAt = b.Batch.Time.Add(auth.MaxTokenLifetime)
+	restriction.ExpiresAt = getLatestTime(restriction.ExpiresAt, latestIssueTime.Add(auth.MaxTokenLifetime))
 	b.appendRecord(Record{Restriction: &restriction})
 	return nil
 }
@@ -172,8 +189,9 @@ func (b *BatchBuilder) changeGrants(identity string, grants *protocol.Grants) {
 
 // closeRoom ends every session, and revokes every earlier token.
 func (b *BatchBuilder) closeRoom() {
+	closedAt := getLatestTime(b.State.closure.ClosedAt, b.getLatestIssueTime(""))
 	for _, session := range b.State.sessions {
 		b.removeParticipant(session.Identity, protocol.CodeRoomClosed)
 	}
-	b.appendRecord(Record{Closure: &Closure{ClosedAt: b.Batch.Time, ExpiresAt: b.Batch.Time.Add(auth.MaxTokenLifetime)}})
+	b.appendRecord(Record{Closure: &Closure{ClosedAt: closedAt, ExpiresAt: closedAt.Add(auth.MaxTokenLifetime)}})
 }

@@ -162,14 +162,106 @@ func TestRepeatedIdempotencyKeyRecordsNothing(t *testing.T) {
 	require.Empty(t, builder.Batch.Records)
 }
 
-func TestRestrictionLimitRejectsOnlyNewIdentities(t *testing.T) {
+func TestRestrictionLimitRejectsOnlyNewAbsentIdentities(t *testing.T) {
 	builder := newRoom()
 	for index := range maxRestrictions {
 		require.Nil(t, moderateIdentity(builder, strconv.Itoa(index), ModerationBan).Error)
 	}
-	require.Equal(t, CodeTooManyRestrictions, moderateIdentity(builder, "alice", ModerationBan).Error.Code)
-	require.Equal(t, newRoom().State.Roster, builder.State.Roster)
+	require.Equal(t, CodeTooManyRestrictions, moderateIdentity(builder, "carol", ModerationBan).Error.Code)
+	require.Len(t, builder.State.Restrictions(startTime), maxRestrictions)
 	require.Nil(t, moderateIdentity(builder, "1", ModerationRemove).Error)
 	require.Nil(t, moderateIdentity(builder, "0", ModerationUnban).Error)
-	require.Nil(t, moderateIdentity(builder, "alice", ModerationBan).Error)
+	require.Nil(t, moderateIdentity(builder, "carol", ModerationBan).Error)
+
+	require.Equal(t, ModerationResult{Sequence: 4, SessionCount: 1}, moderateIdentity(builder, "alice", ModerationMute, protocol.KindScreen))
+	for index := range maxKnownIdentities - maxRestrictions - 3 {
+		identity := "student" + strconv.Itoa(index)
+		require.Empty(t, attemptJoin(builder, identity, 0))
+		require.Nil(t, moderateIdentity(builder, identity, ModerationBan).Error)
+	}
+	require.Equal(t, protocol.CodeRoomFull, attemptJoin(builder, "dave", 0))
+	require.Empty(t, attemptJoin(builder, "bob", 0))
+	require.Nil(t, moderateIdentity(builder, "bob", ModerationRemove).Error)
+}
+
+// restoreSnapshot returns a builder at startTime plus delay, whose state has passed through a snapshot.
+func restoreSnapshot(t *testing.T, builder *BatchBuilder, delay time.Duration) *BatchBuilder {
+	t.Helper()
+	state, err := decodeSnapshot(builder.State.EncodeSnapshot())
+	require.NoError(t, err)
+	return state.BeginBatch(9, startTime.Add(delay))
+}
+
+func TestRevocationCoversAUsedTokenWhoseIssueTimeIsAhead(t *testing.T) {
+	const skew = 30 * time.Second
+	for _, action := range []ModerationAction{ModerationRemove, ModerationClose} {
+		for _, isReplaced := range []bool{false, true} {
+			builder := newRoom()
+			require.Empty(t, attemptJoin(builder, "carol", skew))
+			if isReplaced {
+				require.Empty(t, attemptJoin(builder, "carol", 0))
+			}
+			builder = restoreSnapshot(t, builder, time.Second)
+			moderateIdentity(builder, "carol", action)
+			moderateIdentity(builder, "carol", action)
+			require.Equal(t, protocol.CodeTokenRevoked, attemptJoin(builder, "carol", skew), action)
+			require.Equal(t, startTime.Add(skew+auth.MaxTokenLifetime), builder.State.GetExpiry(), action)
+			require.Empty(t, attemptJoin(builder, "carol", skew+time.Second), action)
+		}
+	}
+}
+
+func TestModerationOfADeviceKindCoversItsScreenKind(t *testing.T) {
+	for deviceKind, screenKind := range map[protocol.TrackKind]protocol.TrackKind{"audio": "screen_audio", "video": "screen"} {
+		builder := newRoom()
+		publishTrack := func(requestID uint64, trackID string) *protocol.Error {
+			outcome, _ := builder.Request(alice, protocol.Request{ID: requestID, Action: "publish", Track: &protocol.Track{ID: trackID, Kind: screenKind}})
+			return outcome.Error
+		}
+		require.Nil(t, publishTrack(1, "earlier"))
+		moderateIdentity(builder, "alice", ModerationMute, deviceKind)
+		require.Nil(t, publishTrack(2, "later"))
+		require.True(t, isTrackMuted(t, builder, "earlier"), screenKind)
+		require.True(t, isTrackMuted(t, builder, "later"), screenKind)
+
+		otherKinds := slices.DeleteFunc(auth.AllGrants().Publish, func(kind protocol.TrackKind) bool { return kind == deviceKind })
+		moderateIdentity(builder, "alice", ModerationSetGrants, otherKinds...)
+		_, _, found := builder.State.FindTrack("earlier")
+		require.False(t, found, screenKind)
+		require.Equal(t, protocol.CodePermissionDenied, publishTrack(3, "last").Code)
+		require.Len(t, builder.State.Sessions()[0].Grants.Publish, 2)
+	}
+}
+
+func TestWidenedGrantsApplyOnlyToCurrentTokens(t *testing.T) {
+	current := newClaims("carol")
+	current.IssuedAt, current.Grants = startTime, protocol.Grants{Publish: []protocol.TrackKind{"video"}}
+	signedLater, signedInAdvance := current, current
+	signedLater.IssuedAt, signedInAdvance.ExpiresAt = startTime.Add(time.Second), startTime.Add(25*time.Hour)
+	builder := newRoom()
+	joinWithClaims := func(claims auth.Claims) []protocol.TrackKind {
+		hash := HashSecret(rand.Text())
+		require.True(t, builder.Join(hash, claims, protocol.Join{}))
+		session, _ := builder.State.FindSession(hash)
+		return session.Grants.Publish
+	}
+	joinWithClaims(current)
+	moderateIdentity(builder, "carol", ModerationSetGrants, protocol.KindAudio)
+	builder = restoreSnapshot(t, builder, time.Minute)
+	moderateIdentity(builder, "carol", ModerationMute, protocol.KindAudio)
+
+	require.Empty(t, joinWithClaims(signedLater))
+	require.Empty(t, joinWithClaims(signedInAdvance))
+	require.Equal(t, []protocol.TrackKind{"audio"}, joinWithClaims(current))
+}
+
+func TestEmptyRoomKeepsItsIdempotencyKeys(t *testing.T) {
+	builder, ban := State{}.BeginBatch(7, startTime), Moderation{IdempotencyKey: "ban", Action: ModerationBan, Identity: "carol"}
+	builder.Moderate(ban)
+	moderateIdentity(builder, "carol", ModerationUnban)
+	builder = restoreSnapshot(t, builder, auth.MaxTokenLifetime-time.Second)
+	require.False(t, builder.State.IsExpired(builder.Batch.Time))
+	require.True(t, builder.State.IsExpired(builder.Batch.Time.Add(time.Second)))
+	builder.Moderate(ban)
+	require.Empty(t, builder.Batch.Records)
 }

@@ -145,6 +145,11 @@ func TestLargestCommitFitsTheStoreRequestLimit(t *testing.T) {
 	require.Len(t, state.receipts, maxReceipts)
 	require.Len(t, state.sessions, protocol.MaxParticipants)
 	require.Len(t, state.ended, maxEndedSessions)
+	// Copies stand in for the restrictions that only present participants can get.
+	state.restrictions = append(state.restrictions, state.restrictions[:maxKnownIdentities-maxRestrictions]...)
+	for _, ended := range state.ended {
+		ended.futureToken = &futureToken{issuedAt: startTime}
+	}
 
 	builder = state.BeginBatch(1<<40, startTime)
 	for index := range maxBatchRecords {

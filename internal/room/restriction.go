@@ -7,17 +7,23 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// maxRestrictions limits the moderated identities of a room, which bounds a snapshot.
-const maxRestrictions = 1000
+const (
+	// maxRestrictions is the number of restrictions from which a room accepts no new one for an absent identity.
+	maxRestrictions = 1000
+	// maxKnownIdentities limits the identities that have a restriction or a session, which bounds a snapshot.
+	// Only joins are checked against it, so a present participant can always be moderated.
+	maxKnownIdentities = maxRestrictions + 2*protocol.MaxParticipants
+)
 
 // Restriction is what moderators have decided about one identity. It outlives the identity's sessions.
 type Restriction struct {
 	Identity string
 	// Mutes are those that the participant has not lifted by unmuting a track of that kind.
 	Mutes []Mute
-	// Grants, if set, replace those of any token.
-	Grants *protocol.Grants
-	Banned bool
+	// Grants, if set, replace those of the widenedTokens. Any other token keeps only the grants that both allow.
+	Grants        *protocol.Grants
+	widenedTokens tokenRange
+	Banned        bool
 	// RemovedAt, if set, revokes the tokens that were issued until then.
 	RemovedAt time.Time
 	// ExpiresAt is when every token from before the last command has expired.
@@ -67,6 +73,23 @@ func (s State) findRestriction(identity string) (Restriction, bool) {
 		return *restriction, true
 	}
 	return Restriction{Identity: identity}, false
+}
+
+// isKnownIdentity reports whether identity has a restriction or a session.
+func (s State) isKnownIdentity(identity string) bool {
+	_, restricted := s.findRestriction(identity)
+	_, live := s.FindParticipant(identity)
+	return restricted || live
+}
+
+func (s State) countKnownIdentities() int {
+	count := len(s.sessions)
+	for _, restriction := range s.restrictions {
+		if _, live := s.FindParticipant(restriction.Identity); !live {
+			count++
+		}
+	}
+	return count
 }
 
 // checkRestrictions refuses a join that a ban, a removal or a closure forbids.

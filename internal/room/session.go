@@ -26,10 +26,11 @@ func (h SecretHash) DeriveSessionID() string {
 
 // Credentials are the private facts of a join.
 type Credentials struct {
-	SecretHash  SecretHash
-	Grants      auth.Grants
-	TokenExpiry time.Time
-	JoinedAt    time.Time
+	SecretHash    SecretHash
+	Grants        auth.Grants
+	TokenExpiry   time.Time
+	TokenIssuedAt time.Time
+	JoinedAt      time.Time
 	// RequestedAutoSubscribe is the join's subscription rule, which applies while Grants allow subscribing.
 	RequestedAutoSubscribe bool
 }
@@ -62,4 +63,6 @@ type EndedSession struct {
 	// LastSequence is the event that ended the session, or 0 if its join was refused.
 	LastSequence uint64
 	ExpiresAt    time.Time
+	// futureToken is set if the session ended before its token's iat.
+	futureToken *futureToken
 }

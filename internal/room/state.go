@@ -54,10 +54,10 @@ func (s State) IsExpired(now time.Time) bool {
 	return len(s.sessions) == 0 && !s.GetExpiry().After(now)
 }
 
-// HasOnlyClosure reports whether the room would be expired but for a closure that is no longer recent.
+// HasOnlyClosure reports whether the room would be expired but for its receipts and a closure that is no longer recent.
 func (s State) HasOnlyClosure(now time.Time) bool {
-	s.closure.ExpiresAt = s.closure.ClosedAt.Add(minEndedRetention)
-	return s.IsExpired(now)
+	s.closure.ExpiresAt, s.receipts = s.closure.ClosedAt.Add(minEndedRetention), nil
+	return !s.closure.ClosedAt.IsZero() && s.IsExpired(now)
 }
 
 // GetExpiry returns the time until which the room must be stored once it has no session.
@@ -71,7 +71,10 @@ func (s State) GetExpiry() time.Time {
 			expiries = append(expiries, restriction.ExpiresAt)
 		}
 	}
-	return slices.MaxFunc(expiries, time.Time.Compare)
+	for _, receipt := range s.receipts {
+		expiries = append(expiries, receipt.expiresAt)
+	}
+	return getLatestTime(expiries...)
 }
 
 // ApplyBatch returns the state after batch, or an error if batch cannot follow s.
@@ -127,6 +130,7 @@ func (s *State) applyEvent(now time.Time, event protocol.Event, credentials *Cre
 			Reason:       *protocol.Errorf(cmp.Or(event.Reason, protocol.CodeSessionReplaced), "session ended at event %d", event.Sequence),
 			LastSequence: event.Sequence,
 			ExpiresAt:    s.sessions[index].TokenExpiry,
+			futureToken:  s.sessions[index].findFutureToken(now),
 		})
 		s.sessions = slices.Concat(s.sessions[:index], s.sessions[index+1:])
 	}

@@ -719,6 +719,7 @@ type Credentials struct {
 	TokenExpiryUnixMs      int64                  `protobuf:"varint,4,opt,name=token_expiry_unix_ms,json=tokenExpiryUnixMs,proto3" json:"token_expiry_unix_ms,omitempty"`
 	JoinedUnixMs           int64                  `protobuf:"varint,5,opt,name=joined_unix_ms,json=joinedUnixMs,proto3" json:"joined_unix_ms,omitempty"`
 	RequestedAutoSubscribe bool                   `protobuf:"varint,6,opt,name=requested_auto_subscribe,json=requestedAutoSubscribe,proto3" json:"requested_auto_subscribe,omitempty"`
+	TokenIssuedUnixMs      int64                  `protobuf:"varint,7,opt,name=token_issued_unix_ms,json=tokenIssuedUnixMs,proto3" json:"token_issued_unix_ms,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -793,6 +794,13 @@ func (x *Credentials) GetRequestedAutoSubscribe() bool {
 		return x.RequestedAutoSubscribe
 	}
 	return false
+}
+
+func (x *Credentials) GetTokenIssuedUnixMs() int64 {
+	if x != nil {
+		return x.TokenIssuedUnixMs
+	}
+	return 0
 }
 
 type Outcome struct {
@@ -870,6 +878,7 @@ type EndedSession struct {
 	ErrorMessage  string                 `protobuf:"bytes,3,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
 	LastSequence  uint64                 `protobuf:"varint,4,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	ExpiryUnixMs  int64                  `protobuf:"varint,5,opt,name=expiry_unix_ms,json=expiryUnixMs,proto3" json:"expiry_unix_ms,omitempty"`
+	FutureToken   *FutureToken           `protobuf:"bytes,6,opt,name=future_token,json=futureToken,proto3" json:"future_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -939,6 +948,66 @@ func (x *EndedSession) GetExpiryUnixMs() int64 {
 	return 0
 }
 
+func (x *EndedSession) GetFutureToken() *FutureToken {
+	if x != nil {
+		return x.FutureToken
+	}
+	return nil
+}
+
+// FutureToken is the token of a session that ended before the token's iat.
+type FutureToken struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	IdentityDigest []byte                 `protobuf:"bytes,1,opt,name=identity_digest,json=identityDigest,proto3" json:"identity_digest,omitempty"`
+	IssuedUnixMs   int64                  `protobuf:"varint,2,opt,name=issued_unix_ms,json=issuedUnixMs,proto3" json:"issued_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FutureToken) Reset() {
+	*x = FutureToken{}
+	mi := &file_room_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FutureToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FutureToken) ProtoMessage() {}
+
+func (x *FutureToken) ProtoReflect() protoreflect.Message {
+	mi := &file_room_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FutureToken.ProtoReflect.Descriptor instead.
+func (*FutureToken) Descriptor() ([]byte, []int) {
+	return file_room_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FutureToken) GetIdentityDigest() []byte {
+	if x != nil {
+		return x.IdentityDigest
+	}
+	return nil
+}
+
+func (x *FutureToken) GetIssuedUnixMs() int64 {
+	if x != nil {
+		return x.IssuedUnixMs
+	}
+	return 0
+}
+
 type Grants struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	PublishKinds  []string               `protobuf:"bytes,1,rep,name=publish_kinds,json=publishKinds,proto3" json:"publish_kinds,omitempty"`
@@ -949,7 +1018,7 @@ type Grants struct {
 
 func (x *Grants) Reset() {
 	*x = Grants{}
-	mi := &file_room_proto_msgTypes[11]
+	mi := &file_room_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1030,7 @@ func (x *Grants) String() string {
 func (*Grants) ProtoMessage() {}
 
 func (x *Grants) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[11]
+	mi := &file_room_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1043,7 @@ func (x *Grants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grants.ProtoReflect.Descriptor instead.
 func (*Grants) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{11}
+	return file_room_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Grants) GetPublishKinds() []string {
@@ -999,13 +1068,16 @@ type Restriction struct {
 	Banned        bool                   `protobuf:"varint,4,opt,name=banned,proto3" json:"banned,omitempty"`
 	RemovedUnixMs int64                  `protobuf:"varint,5,opt,name=removed_unix_ms,json=removedUnixMs,proto3" json:"removed_unix_ms,omitempty"`
 	ExpiryUnixMs  int64                  `protobuf:"varint,6,opt,name=expiry_unix_ms,json=expiryUnixMs,proto3" json:"expiry_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The latest iat and exp of the tokens that grants may widen.
+	MaxTokenIssuedUnixMs int64 `protobuf:"varint,7,opt,name=max_token_issued_unix_ms,json=maxTokenIssuedUnixMs,proto3" json:"max_token_issued_unix_ms,omitempty"`
+	MaxTokenExpiryUnixMs int64 `protobuf:"varint,8,opt,name=max_token_expiry_unix_ms,json=maxTokenExpiryUnixMs,proto3" json:"max_token_expiry_unix_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Restriction) Reset() {
 	*x = Restriction{}
-	mi := &file_room_proto_msgTypes[12]
+	mi := &file_room_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1089,7 @@ func (x *Restriction) String() string {
 func (*Restriction) ProtoMessage() {}
 
 func (x *Restriction) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[12]
+	mi := &file_room_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1102,7 @@ func (x *Restriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restriction.ProtoReflect.Descriptor instead.
 func (*Restriction) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{12}
+	return file_room_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Restriction) GetIdentity() string {
@@ -1075,6 +1147,20 @@ func (x *Restriction) GetExpiryUnixMs() int64 {
 	return 0
 }
 
+func (x *Restriction) GetMaxTokenIssuedUnixMs() int64 {
+	if x != nil {
+		return x.MaxTokenIssuedUnixMs
+	}
+	return 0
+}
+
+func (x *Restriction) GetMaxTokenExpiryUnixMs() int64 {
+	if x != nil {
+		return x.MaxTokenExpiryUnixMs
+	}
+	return 0
+}
+
 type Mute struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
@@ -1085,7 +1171,7 @@ type Mute struct {
 
 func (x *Mute) Reset() {
 	*x = Mute{}
-	mi := &file_room_proto_msgTypes[13]
+	mi := &file_room_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1183,7 @@ func (x *Mute) String() string {
 func (*Mute) ProtoMessage() {}
 
 func (x *Mute) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[13]
+	mi := &file_room_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1196,7 @@ func (x *Mute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mute.ProtoReflect.Descriptor instead.
 func (*Mute) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{13}
+	return file_room_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Mute) GetKind() string {
@@ -1137,7 +1223,7 @@ type Closure struct {
 
 func (x *Closure) Reset() {
 	*x = Closure{}
-	mi := &file_room_proto_msgTypes[14]
+	mi := &file_room_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1235,7 @@ func (x *Closure) String() string {
 func (*Closure) ProtoMessage() {}
 
 func (x *Closure) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[14]
+	mi := &file_room_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1248,7 @@ func (x *Closure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closure.ProtoReflect.Descriptor instead.
 func (*Closure) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{14}
+	return file_room_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Closure) GetClosedUnixMs() int64 {
@@ -1185,13 +1271,14 @@ type Receipt struct {
 	CommandDigest []byte                 `protobuf:"bytes,2,opt,name=command_digest,json=commandDigest,proto3" json:"command_digest,omitempty"`
 	Outcome       *Outcome               `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	SessionCount  uint64                 `protobuf:"varint,4,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
+	ExpiryUnixMs  int64                  `protobuf:"varint,5,opt,name=expiry_unix_ms,json=expiryUnixMs,proto3" json:"expiry_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_room_proto_msgTypes[15]
+	mi := &file_room_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1290,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[15]
+	mi := &file_room_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1303,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{15}
+	return file_room_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Receipt) GetKeyDigest() []byte {
@@ -1247,6 +1334,13 @@ func (x *Receipt) GetSessionCount() uint64 {
 	return 0
 }
 
+func (x *Receipt) GetExpiryUnixMs() int64 {
+	if x != nil {
+		return x.ExpiryUnixMs
+	}
+	return 0
+}
+
 type Webhook struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -1264,7 +1358,7 @@ type Webhook struct {
 
 func (x *Webhook) Reset() {
 	*x = Webhook{}
-	mi := &file_room_proto_msgTypes[16]
+	mi := &file_room_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1370,7 @@ func (x *Webhook) String() string {
 func (*Webhook) ProtoMessage() {}
 
 func (x *Webhook) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[16]
+	mi := &file_room_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1383,7 @@ func (x *Webhook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhook.ProtoReflect.Descriptor instead.
 func (*Webhook) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{16}
+	return file_room_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Webhook) GetNumber() uint64 {
@@ -1422,7 +1516,7 @@ const file_room_proto_rawDesc = "" +
 	"\x05Track\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
-	"\x05muted\x18\x03 \x01(\bR\x05muted\"\x82\x02\n" +
+	"\x05muted\x18\x03 \x01(\bR\x05muted\"\xb3\x02\n" +
 	"\vCredentials\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12#\n" +
@@ -1430,14 +1524,15 @@ const file_room_proto_rawDesc = "" +
 	"\tsubscribe\x18\x03 \x01(\bR\tsubscribe\x12/\n" +
 	"\x14token_expiry_unix_ms\x18\x04 \x01(\x03R\x11tokenExpiryUnixMs\x12$\n" +
 	"\x0ejoined_unix_ms\x18\x05 \x01(\x03R\fjoinedUnixMs\x128\n" +
-	"\x18requested_auto_subscribe\x18\x06 \x01(\bR\x16requestedAutoSubscribe\"\x88\x01\n" +
+	"\x18requested_auto_subscribe\x18\x06 \x01(\bR\x16requestedAutoSubscribe\x12/\n" +
+	"\x14token_issued_unix_ms\x18\a \x01(\x03R\x11tokenIssuedUnixMs\"\x88\x01\n" +
 	"\aOutcome\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x03 \x01(\tR\terrorCode\x12#\n" +
-	"\rerror_message\x18\x04 \x01(\tR\ferrorMessage\"\xbe\x01\n" +
+	"\rerror_message\x18\x04 \x01(\tR\ferrorMessage\"\xf9\x01\n" +
 	"\fEndedSession\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12\x1d\n" +
@@ -1445,29 +1540,36 @@ const file_room_proto_rawDesc = "" +
 	"error_code\x18\x02 \x01(\tR\terrorCode\x12#\n" +
 	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\x12#\n" +
 	"\rlast_sequence\x18\x04 \x01(\x04R\flastSequence\x12$\n" +
-	"\x0eexpiry_unix_ms\x18\x05 \x01(\x03R\fexpiryUnixMs\"K\n" +
+	"\x0eexpiry_unix_ms\x18\x05 \x01(\x03R\fexpiryUnixMs\x129\n" +
+	"\ffuture_token\x18\x06 \x01(\v2\x16.rsfu.room.FutureTokenR\vfutureToken\"\\\n" +
+	"\vFutureToken\x12'\n" +
+	"\x0fidentity_digest\x18\x01 \x01(\fR\x0eidentityDigest\x12$\n" +
+	"\x0eissued_unix_ms\x18\x02 \x01(\x03R\fissuedUnixMs\"K\n" +
 	"\x06Grants\x12#\n" +
 	"\rpublish_kinds\x18\x01 \x03(\tR\fpublishKinds\x12\x1c\n" +
-	"\tsubscribe\x18\x02 \x01(\bR\tsubscribe\"\xe1\x01\n" +
+	"\tsubscribe\x18\x02 \x01(\bR\tsubscribe\"\xd1\x02\n" +
 	"\vRestriction\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12%\n" +
 	"\x05mutes\x18\x02 \x03(\v2\x0f.rsfu.room.MuteR\x05mutes\x12)\n" +
 	"\x06grants\x18\x03 \x01(\v2\x11.rsfu.room.GrantsR\x06grants\x12\x16\n" +
 	"\x06banned\x18\x04 \x01(\bR\x06banned\x12&\n" +
 	"\x0fremoved_unix_ms\x18\x05 \x01(\x03R\rremovedUnixMs\x12$\n" +
-	"\x0eexpiry_unix_ms\x18\x06 \x01(\x03R\fexpiryUnixMs\"6\n" +
+	"\x0eexpiry_unix_ms\x18\x06 \x01(\x03R\fexpiryUnixMs\x126\n" +
+	"\x18max_token_issued_unix_ms\x18\a \x01(\x03R\x14maxTokenIssuedUnixMs\x126\n" +
+	"\x18max_token_expiry_unix_ms\x18\b \x01(\x03R\x14maxTokenExpiryUnixMs\"6\n" +
 	"\x04Mute\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"U\n" +
 	"\aClosure\x12$\n" +
 	"\x0eclosed_unix_ms\x18\x01 \x01(\x03R\fclosedUnixMs\x12$\n" +
-	"\x0eexpiry_unix_ms\x18\x02 \x01(\x03R\fexpiryUnixMs\"\xa2\x01\n" +
+	"\x0eexpiry_unix_ms\x18\x02 \x01(\x03R\fexpiryUnixMs\"\xc8\x01\n" +
 	"\aReceipt\x12\x1d\n" +
 	"\n" +
 	"key_digest\x18\x01 \x01(\fR\tkeyDigest\x12%\n" +
 	"\x0ecommand_digest\x18\x02 \x01(\fR\rcommandDigest\x12,\n" +
 	"\aoutcome\x18\x03 \x01(\v2\x12.rsfu.room.OutcomeR\aoutcome\x12#\n" +
-	"\rsession_count\x18\x04 \x01(\x04R\fsessionCount\"\x82\x02\n" +
+	"\rsession_count\x18\x04 \x01(\x04R\fsessionCount\x12$\n" +
+	"\x0eexpiry_unix_ms\x18\x05 \x01(\x03R\fexpiryUnixMs\"\x82\x02\n" +
 	"\aWebhook\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12 \n" +
@@ -1493,7 +1595,7 @@ func file_room_proto_rawDescGZIP() []byte {
 	return file_room_proto_rawDescData
 }
 
-var file_room_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_room_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_room_proto_goTypes = []any{
 	(*Batch)(nil),        // 0: rsfu.room.Batch
 	(*Record)(nil),       // 1: rsfu.room.Record
@@ -1506,12 +1608,13 @@ var file_room_proto_goTypes = []any{
 	(*Credentials)(nil),  // 8: rsfu.room.Credentials
 	(*Outcome)(nil),      // 9: rsfu.room.Outcome
 	(*EndedSession)(nil), // 10: rsfu.room.EndedSession
-	(*Grants)(nil),       // 11: rsfu.room.Grants
-	(*Restriction)(nil),  // 12: rsfu.room.Restriction
-	(*Mute)(nil),         // 13: rsfu.room.Mute
-	(*Closure)(nil),      // 14: rsfu.room.Closure
-	(*Receipt)(nil),      // 15: rsfu.room.Receipt
-	(*Webhook)(nil),      // 16: rsfu.room.Webhook
+	(*FutureToken)(nil),  // 11: rsfu.room.FutureToken
+	(*Grants)(nil),       // 12: rsfu.room.Grants
+	(*Restriction)(nil),  // 13: rsfu.room.Restriction
+	(*Mute)(nil),         // 14: rsfu.room.Mute
+	(*Closure)(nil),      // 15: rsfu.room.Closure
+	(*Receipt)(nil),      // 16: rsfu.room.Receipt
+	(*Webhook)(nil),      // 17: rsfu.room.Webhook
 }
 var file_room_proto_depIdxs = []int32{
 	1,  // 0: rsfu.room.Batch.records:type_name -> rsfu.room.Record
@@ -1519,32 +1622,33 @@ var file_room_proto_depIdxs = []int32{
 	8,  // 2: rsfu.room.Record.credentials:type_name -> rsfu.room.Credentials
 	3,  // 3: rsfu.room.Record.rejection:type_name -> rsfu.room.Rejection
 	10, // 4: rsfu.room.Record.refusal:type_name -> rsfu.room.EndedSession
-	12, // 5: rsfu.room.Record.restriction:type_name -> rsfu.room.Restriction
-	14, // 6: rsfu.room.Record.closure:type_name -> rsfu.room.Closure
-	15, // 7: rsfu.room.Record.receipt:type_name -> rsfu.room.Receipt
-	16, // 8: rsfu.room.Record.webhook:type_name -> rsfu.room.Webhook
+	13, // 5: rsfu.room.Record.restriction:type_name -> rsfu.room.Restriction
+	15, // 6: rsfu.room.Record.closure:type_name -> rsfu.room.Closure
+	16, // 7: rsfu.room.Record.receipt:type_name -> rsfu.room.Receipt
+	17, // 8: rsfu.room.Record.webhook:type_name -> rsfu.room.Webhook
 	6,  // 9: rsfu.room.Event.participant:type_name -> rsfu.room.Participant
 	7,  // 10: rsfu.room.Event.track:type_name -> rsfu.room.Track
-	11, // 11: rsfu.room.Event.grants:type_name -> rsfu.room.Grants
+	12, // 11: rsfu.room.Event.grants:type_name -> rsfu.room.Grants
 	9,  // 12: rsfu.room.Rejection.outcome:type_name -> rsfu.room.Outcome
 	5,  // 13: rsfu.room.Snapshot.sessions:type_name -> rsfu.room.Session
 	10, // 14: rsfu.room.Snapshot.ended_sessions:type_name -> rsfu.room.EndedSession
-	12, // 15: rsfu.room.Snapshot.restrictions:type_name -> rsfu.room.Restriction
-	14, // 16: rsfu.room.Snapshot.closure:type_name -> rsfu.room.Closure
-	15, // 17: rsfu.room.Snapshot.receipts:type_name -> rsfu.room.Receipt
+	13, // 15: rsfu.room.Snapshot.restrictions:type_name -> rsfu.room.Restriction
+	15, // 16: rsfu.room.Snapshot.closure:type_name -> rsfu.room.Closure
+	16, // 17: rsfu.room.Snapshot.receipts:type_name -> rsfu.room.Receipt
 	6,  // 18: rsfu.room.Session.participant:type_name -> rsfu.room.Participant
 	8,  // 19: rsfu.room.Session.credentials:type_name -> rsfu.room.Credentials
 	9,  // 20: rsfu.room.Session.outcomes:type_name -> rsfu.room.Outcome
 	7,  // 21: rsfu.room.Participant.tracks:type_name -> rsfu.room.Track
-	13, // 22: rsfu.room.Restriction.mutes:type_name -> rsfu.room.Mute
-	11, // 23: rsfu.room.Restriction.grants:type_name -> rsfu.room.Grants
-	9,  // 24: rsfu.room.Receipt.outcome:type_name -> rsfu.room.Outcome
-	7,  // 25: rsfu.room.Webhook.track:type_name -> rsfu.room.Track
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	11, // 22: rsfu.room.EndedSession.future_token:type_name -> rsfu.room.FutureToken
+	14, // 23: rsfu.room.Restriction.mutes:type_name -> rsfu.room.Mute
+	12, // 24: rsfu.room.Restriction.grants:type_name -> rsfu.room.Grants
+	9,  // 25: rsfu.room.Receipt.outcome:type_name -> rsfu.room.Outcome
+	7,  // 26: rsfu.room.Webhook.track:type_name -> rsfu.room.Track
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_room_proto_init() }
@@ -1558,7 +1662,7 @@ func file_room_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_room_proto_rawDesc), len(file_room_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,6 +22,17 @@ type moderationCall struct {
 	laterCallIndex int
 }
 
+// getEffectiveGrants returns the call's grants, in which screen_audio requires audio and screen requires video.
+func (c *moderationCall) getEffectiveGrants() *protocol.Grants {
+	grants := &protocol.Grants{Subscribe: c.Grants.Subscribe}
+	for _, kind := range c.Grants.Publish {
+		if kind.IsVideo() && c.Grants.CanPublish(protocol.KindVideo) || !kind.IsVideo() && c.Grants.CanPublish(protocol.KindAudio) {
+			grants.Publish = append(grants.Publish, kind)
+		}
+	}
+	return grants
+}
+
 func (w *world) scheduleModeration() {
 	w.schedule(w.drawDuration(0, 2*time.Second), func() {
 		if w.quiet {

@@ -80,7 +80,7 @@ func (o *oracle) checkStoredGrants(c *client, stored *protocol.Grants, known res
 		return precedesKnown || slices.ContainsFunc(calls[call.laterCallIndex:], isConfirmed)
 	}
 	isSource := func(call *moderationCall) bool {
-		return setsGrants(call) && reflect.DeepEqual(&call.Grants, stored) && (call.result == nil || !isSuperseded(call))
+		return setsGrants(call) && reflect.DeepEqual(call.getEffectiveGrants(), stored) && (call.result == nil || !isSuperseded(call))
 	}
 	if (stored != nil || slices.ContainsFunc(calls, isConfirmed)) && !slices.ContainsFunc(calls, isSource) {
 		failf("%s joined with the stored grants %+v, which are not those of its last call", c, stored)
