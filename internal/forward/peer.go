@@ -49,6 +49,7 @@ type peer struct {
 	// feedbackSSRC is the sender of the client's first SRTCP packet, or nil.
 	feedbackSSRC             *uint32
 	receivedAt, nextReportAt time.Time
+	nextActivityAt           time.Time
 }
 
 func newPeer(r *router) *peer {
@@ -98,6 +99,7 @@ func (p *peer) applyPathUpdate(source clientAddress, update transport.PathUpdate
 		return
 	}
 	p.receivedAt = p.router.now
+	p.reportActivity()
 	if update.Evicted.IsValid() {
 		p.releaseAddress(update.Evicted)
 	}

@@ -24,10 +24,11 @@ type PauseHandler func(transportID uint64, trackIDs []string)
 
 // Room is the handle of one room. It is safe for concurrent use, and no method waits for a worker.
 type Room struct {
-	engine         *Engine
-	pauseHandler   atomic.Pointer[PauseHandler]
-	transportCount atomic.Int64
-	dispatch       dispatchState
+	engine          *Engine
+	pauseHandler    atomic.Pointer[PauseHandler]
+	activityHandler atomic.Pointer[ActivityHandler]
+	transportCount  atomic.Int64
+	dispatch        dispatchState
 
 	mutex      sync.Mutex
 	transports []table.Transport

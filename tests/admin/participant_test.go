@@ -23,13 +23,15 @@ type participant struct {
 
 	packetCounts  sync.Map // from track id to *atomic.Int64
 	trackRejected atomic.Bool
+	// isSignalingBlocked discards what the session writes to TCP sockets.
+	isSignalingBlocked atomic.Bool
 }
 
 func (c *testCluster) attemptJoin(token string) (p *participant, err error) {
 	p = &participant{t: c.t, token: token, microphone: client.NewLocalTrack(client.TrackConfig{Kind: protocol.KindAudio})}
 	p.Participant = clustertest.NewParticipant(c.t, c.Cluster, waiter)
 	p.Session, err = client.Join(newContext(c.t), client.Config{
-		URLs: c.URLs(), Token: token, Dial: p.Link.Dial, Tracks: []*client.LocalTrack{p.microphone},
+		URLs: c.URLs(), Token: token, Dial: p.dialNode, Tracks: []*client.LocalTrack{p.microphone},
 		OnPacket:        func(packet client.Packet) { p.getPacketCount(packet.TrackID).Add(1) },
 		OnTrackRejected: func(string, error) { p.trackRejected.Store(true) },
 	})

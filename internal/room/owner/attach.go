@@ -141,6 +141,7 @@ func (o *Owner) closeConnectionForReason(session *session, reason string, err *p
 func (o *Owner) detachSession(session *session) {
 	if session.connection != nil {
 		delete(o.attached, session.connection.id)
+		session.signaledAt = session.connection.receivedAt
 		session.connection, session.detachedAt = nil, o.uptime
 	}
 }

@@ -39,6 +39,8 @@ type session struct {
 	absentFor  time.Duration
 	detachedAt time.Duration
 	waiting    *waitingPeriod
+	// signaledAt is the arrival of the previous connection's last message, and mediaReceivedAt that of the last MediaReceived.
+	signaledAt, mediaReceivedAt time.Duration
 }
 
 type connection struct {
@@ -156,7 +158,7 @@ func (o *Owner) decideSessionChanges(batch *room.BatchBuilder) {
 			batch.EndSession(session.hash, protocol.CodeSessionLagging)
 		case o.isTooOld(session):
 			batch.EndSession(session.hash, protocol.CodeSessionTooOld)
-		case session.connection != nil:
+		case session.connection != nil || o.hasOnlyMedia(session):
 			o.decidePresence(batch, session, protocol.PresenceConnected)
 		case o.outgoing.isPlanned && o.isHandoverImminent():
 			// The client may have left for the new owner.

@@ -8,7 +8,8 @@ import (
 // Size has the counts on which a room's placement depends.
 type Size struct {
 	ParticipantCount, SubscriptionCount int
-	// ReconnectingCount is the number of participants within their resume window.
+	// ReconnectingCount is the number of participants that cannot follow a move: they are within their resume
+	// window, or have only media.
 	ReconnectingCount int
 }
 
@@ -24,10 +25,16 @@ func measureSize(state room.State) (size Size) {
 	return size
 }
 
-// Size returns the size of the committed state. It counts again only after an event.
+// Size returns the size of the committed state. It counts subscriptions again only after an event.
 func (o *Owner) Size() Size {
 	if o.sizeSequence != o.state.Sequence {
 		o.size, o.sizeSequence = measureSize(o.state), o.state.Sequence
 	}
-	return o.size
+	size := o.size
+	for _, session := range o.sessions {
+		if o.hasOnlyMedia(session) {
+			size.ReconnectingCount++
+		}
+	}
+	return size
 }

@@ -81,6 +81,7 @@ func (d *roomDriver) runOwner(start cluster.StartRoom, media *forward.Room) (err
 	if media == nil {
 		media = d.node.engine.OpenRoom()
 	}
+	media.SetActivityHandler(func(transportID uint64) { d.inbox.Append(owner.MediaReceived{TransportID: transportID}) })
 	media.SetPauseHandler(func(transportID uint64, trackIDs []string) {
 		d.deliver(owner.Paused{TransportID: transportID, TrackIDs: trackIDs})
 	})

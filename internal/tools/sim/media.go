@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/room/owner"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
 )
@@ -14,12 +15,17 @@ const (
 	pathFailureTimeout    = pathDisconnectTimeout + 10*time.Second
 )
 
+// activityInterval equals that of package forward.
+const activityInterval = 500 * time.Millisecond
+
 // mediaPath models a transport without its packets: it works while a running, reachable node has it
 // in a forwarding table.
 type mediaPath struct {
 	clientstate.ConfigureTransport
 	connected  bool
 	receivedAt time.Duration
+	// reportedAt is when the path's owner was last told of a packet.
+	reportedAt time.Duration
 }
 
 func (c *client) findPath(transportID uint64) *mediaPath {
@@ -68,11 +74,25 @@ func (p *mediaPath) findEntry(forwarding table.Table) *table.Transport {
 	return &forwarding.Transports[index]
 }
 
+// reportActivity tells the owner at the end of a working path that packets arrive, as package forward does.
+func (c *client) reportActivity(path *mediaPath) {
+	if c.world.now-path.reportedAt < activityInterval {
+		return
+	}
+	path.reportedAt = c.world.now
+	for _, running := range c.world.findHost(path.Node.URL).node.rooms {
+		if entry := path.findEntry(running.table); entry != nil {
+			running.deliver(owner.MediaReceived{TransportID: entry.ID})
+		}
+	}
+}
+
 func (c *client) appendPathChanges(inputs []clientstate.Input) []clientstate.Input {
 	for _, path := range c.paths {
 		_, entry := c.findServerEnd(path)
 		if entry != nil {
 			path.receivedAt = c.world.now
+			c.reportActivity(path)
 		}
 		change := clientstate.PathChanged{TransportID: path.TransportID}
 		switch silence := c.world.now - path.receivedAt; {
