@@ -44,7 +44,7 @@ func (c *client) createTrack() protocol.Track {
 func (c *client) forgetDeniedTrack(trackID, reason string) {
 	if !slices.ContainsFunc(c.world.moderationCalls, func(call *moderationCall) bool {
 		return call.roomName == c.claims.Room && call.Identity == c.claims.Identity &&
-			call.Action == room.ModerationSetGrants && !slices.Contains(call.Grants.Publish, c.trackKinds[trackID])
+			call.Action == room.ModerationSetGrants && !slices.Contains(call.getEffectiveGrants().Publish, c.trackKinds[trackID])
 	}) {
 		failf("%s had track %s rejected: %s", c, trackID, reason)
 	}
