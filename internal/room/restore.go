@@ -16,8 +16,8 @@ type Restored struct {
 	Events []protocol.Event
 	// Webhooks are those after State.DeliveryCursor.
 	Webhooks []Webhook
-	// EventCounts has the number of events in each untrimmed batch.
-	EventCounts []int
+	// EventCounts has the number of events in each untrimmed batch, and ByteCounts its stored size.
+	EventCounts, ByteCounts []int
 	// LastIndex is the index of the last batch, and SnapshotIndex that of the stored snapshot.
 	LastIndex, SnapshotIndex uint64
 }
@@ -52,6 +52,7 @@ func (r *Restored) replayBatch(stored store.Batch) error {
 	r.Events = append(r.Events, events...)
 	r.Webhooks = append(r.Webhooks, batch.Webhooks()...)
 	r.EventCounts = append(r.EventCounts, len(events))
+	r.ByteCounts = append(r.ByteCounts, len(stored.Data))
 	if stored.Index <= r.SnapshotIndex {
 		return nil
 	}

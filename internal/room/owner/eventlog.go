@@ -14,22 +14,29 @@ const (
 	// maxEventLag ends a session that keeps the log from being trimmed. It allows 40 participants 75
 	// changes a second each while one of them is away for the whole resume window.
 	maxEventLag = 100_000
+	// maxLogBatches and maxLogBytes bound what a claim reads. Rejections make batches without events, so a
+	// limit on events is not enough. The batches before the newest ones that fit both limits are the excess.
+	maxLogBatches = 10_000
+	maxLogBytes   = 8 << 20
 )
 
 // eventLog mirrors the untrimmed part of the stored log, from which resumes are replayed.
 type eventLog struct {
 	// events are never modified in place, because queued messages share them.
 	events []protocol.Event
-	// eventCounts has the number of events in each untrimmed batch.
-	eventCounts              []int
+	// eventCounts has the number of events in each untrimmed batch, and byteCounts its stored size.
+	eventCounts, byteCounts  []int
 	lastIndex, snapshotIndex uint64
+	// newest measures the batches after the excess.
+	newest struct{ batchCount, eventCount, byteCount int }
 }
 
 func newEventLog(restored *room.Restored) eventLog {
-	return eventLog{
-		events: restored.Events, eventCounts: restored.EventCounts,
-		lastIndex: restored.LastIndex, snapshotIndex: restored.SnapshotIndex,
+	log := eventLog{events: restored.Events, lastIndex: restored.LastIndex, snapshotIndex: restored.SnapshotIndex}
+	for index, eventCount := range restored.EventCounts {
+		log.countBatch(eventCount, restored.ByteCounts[index])
 	}
+	return log
 }
 
 // getEventsAfter returns the untrimmed events after sequence. An event is trimmed only when every
@@ -70,10 +77,34 @@ func (l *eventLog) appendCommit(commit store.Commit, events []protocol.Event) {
 		for _, count := range l.eventCounts[:batchCount] {
 			eventCount += count
 		}
-		l.events, l.eventCounts = slices.Clone(l.events[eventCount:]), l.eventCounts[batchCount:]
+		l.limitNewest(len(l.eventCounts[batchCount:]))
+		l.events, l.eventCounts, l.byteCounts = slices.Clone(l.events[eventCount:]), l.eventCounts[batchCount:], l.byteCounts[batchCount:]
 		l.snapshotIndex = commit.NextIndex
 	}
 	l.events = append(l.events, events...)
-	l.eventCounts = append(l.eventCounts, len(events))
+	l.countBatch(len(events), len(commit.Data))
 	l.lastIndex = commit.NextIndex
+}
+
+func (l *eventLog) countBatch(eventCount, byteCount int) {
+	l.eventCounts, l.byteCounts = append(l.eventCounts, eventCount), append(l.byteCounts, byteCount)
+	l.newest.batchCount++
+	l.newest.eventCount += eventCount
+	l.newest.byteCount += byteCount
+	l.limitNewest(maxLogBatches)
+}
+
+// limitNewest removes the oldest batches from l.newest until it fits maxBatchCount and maxLogBytes.
+func (l *eventLog) limitNewest(maxBatchCount int) {
+	for l.newest.batchCount > maxBatchCount || l.newest.byteCount > maxLogBytes {
+		index := len(l.eventCounts) - l.newest.batchCount
+		l.newest.batchCount--
+		l.newest.eventCount -= l.eventCounts[index]
+		l.newest.byteCount -= l.byteCounts[index]
+	}
+}
+
+// retainsExcess reports whether a reader that has applied appliedSequence still needs an event of the excess.
+func (l *eventLog) retainsExcess(appliedSequence uint64) bool {
+	return len(l.getEventsAfter(appliedSequence)) > l.newest.eventCount
 }

@@ -1,7 +1,9 @@
 package owner_test
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -67,4 +69,40 @@ func TestSessionEndsAboveTheLagLimit(t *testing.T) {
 	require.Equal(t, protocol.CodeSessionLagging, alice.errorCode)
 	require.Empty(t, bob.errorCode)
 	require.Equal(t, 2, len(f.readStoredRoom().Events), "untrimmed events: the last mute and the left event")
+}
+
+// commitRejections has c cause batchCount commits without an event, each with batchSize rejections.
+func (f *fixture) commitRejections(c *connection, batchCount, batchSize int) {
+	for range batchCount {
+		var requests []owner.Input
+		for index := range batchSize {
+			requestID := uint64(len(c.outcomes) + index + 1)
+			requests = append(requests, c.buildRequest(protocol.Request{ID: requestID, Action: protocol.ActionMute, TrackID: strings.Repeat("x", 64)}))
+		}
+		f.stepOwner(requests...)
+	}
+}
+
+func TestNeitherASessionNorAWebhookKeepsTheLogAboveItsLimits(t *testing.T) {
+	for name, size := range map[string]struct{ batchCount, batchSize int }{"batches": {10_001, 1}, "bytes": {2400, protocol.MaxPendingRequests}} {
+		t.Run(name, func(t *testing.T) {
+			f, alice := newWebhookFixture(t)
+			f.closeSocket(f.joinRoom("bob"))
+			f.commitRejections(alice, size.batchCount, size.batchSize)
+			require.Contains(t, f.transitions, owner.TransitionWebhooksDropped)
+
+			f.startOwner(owner.Config{})
+			alice = f.resumeSession("alice", 2, protocol.Resume{}) // Its pings report no event as applied.
+			f.advanceTime(29 * time.Second)
+			bob := f.resumeSession("bob", 2, protocol.Resume{Sequence: 2})
+			require.EqualValues(t, 3, bob.events[0].Sequence)
+			f.commitMutes(bob, 1, 1)
+			f.advanceTime(5 * time.Second)
+			require.Equal(t, protocol.CodeSessionLagging, alice.errorCode)
+			require.Empty(t, bob.errorCode)
+
+			f.commitMutes(bob, 32, 1)
+			require.LessOrEqual(t, len(f.readStoredRoom().EventCounts), 34)
+		})
+	}
 }

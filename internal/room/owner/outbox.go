@@ -81,7 +81,7 @@ func (o *Owner) dropOldWebhooks() {
 	previousCursor := o.getDeliveryCursor()
 	for _, oldest := range o.outbox.pending {
 		if len(o.outbox.pending) <= maxPendingWebhooks && o.state.Sequence-oldest.Sequence <= maxWebhookEventLag &&
-			o.now.Sub(oldest.Time) <= maxWebhookAge {
+			o.now.Sub(oldest.Time) <= maxWebhookAge && !o.log.retainsExcess(oldest.Sequence-1) {
 			break
 		}
 		o.outbox.pending = o.outbox.pending[1:]

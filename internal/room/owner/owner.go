@@ -61,6 +61,8 @@ type Owner struct {
 	write   *write    // the one store write in flight
 	limiter changeLimiter
 	outbox  outbox
+	// refusalLimiter is separate from limiter, so that an expired token cannot delay its identity's session.
+	refusalLimiter changeLimiter
 	// size is that of the state at sizeSequence.
 	size         Size
 	sizeSequence uint64
@@ -93,7 +95,8 @@ type Owner struct {
 func New(config Config, restored *room.Restored) *Owner {
 	owner := &Owner{
 		config: config, state: restored.State, log: newEventLog(restored), attached: map[ConnectionID]*session{},
-		limiter: newChangeLimiter(config.ChangeRate), outbox: outbox{pending: restored.Webhooks},
+		limiter: newChangeLimiter(config.ChangeRate), refusalLimiter: newChangeLimiter(config.ChangeRate),
+		outbox:     outbox{pending: restored.Webhooks},
 		syncGroups: map[string]uint32{}, isVideoByTrackID: map[string]bool{},
 	}
 	owner.addNewSessions(0)

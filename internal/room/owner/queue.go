@@ -87,15 +87,28 @@ func (o *Owner) decideCommand(batch *room.BatchBuilder, command *command) {
 	case command.moderation != nil:
 		command.result = batch.Moderate(command.moderation.Command)
 	case command.join != nil:
-		// A refused join is free, so that an expired token cannot delay its identity's session.
-		if batch.Join(command.hash, command.join.Claims, *command.join.Hello.Join) {
-			o.limiter.chargeCost(command.identity, joinCost, o.uptime)
-		}
+		o.decideJoin(batch, command)
 	default:
 		if outcome, decided := o.decideRequest(batch, command); decided {
 			command.outcome = &outcome
 			o.limiter.chargeCost(command.identity, getRequestCost(command.request.Action, outcome), o.uptime)
 		}
+	}
+}
+
+// decideJoin answers a refusal above the identity's rate with retry, because a final answer needs a commit.
+func (o *Owner) decideJoin(batch *room.BatchBuilder, command *command) {
+	claims, join := command.join.Claims, *command.join.Hello.Join
+	if batch.WouldRefuseJoin(command.hash, claims, join) {
+		if o.refusalLimiter.isExhausted(command.identity, o.uptime) {
+			o.sendError(command.join.Connection, errTooManyRefusals)
+			command.join = nil
+			return
+		}
+		o.refusalLimiter.chargeCost(command.identity, joinCost, o.uptime)
+	}
+	if batch.Join(command.hash, claims, join) {
+		o.limiter.chargeCost(command.identity, joinCost, o.uptime)
 	}
 }
 

@@ -18,7 +18,10 @@ const (
 	publishBurst = 8 * time.Second
 )
 
-var errRateLimited = protocol.Errorf(protocol.CodeRateLimited, "identity is %s ahead of its change rate", publishBurst)
+var (
+	errTooManyRefusals = protocol.Errorf(protocol.CodeRetry, "identity has exceeded its rate of refused joins")
+	errRateLimited     = protocol.Errorf(protocol.CodeRateLimited, "identity is %s ahead of its change rate", publishBurst)
+)
 
 // The cost of a change, in units of Config.ChangeRate, follows the work that it causes for the other
 // participants. A join or a publication makes all of them renegotiate.

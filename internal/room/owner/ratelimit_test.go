@@ -86,3 +86,25 @@ func TestPublishesAboveTheRateAreRejectedAndDelayNoMute(t *testing.T) {
 	f.advanceTime(2 * time.Second)
 	require.Nil(t, publishAndUnpublish().Error)
 }
+
+func TestRefusedJoinsAboveTheRateCommitNothingAndDelayNoValidJoin(t *testing.T) {
+	f := newLimitedFixture(t)
+	joinWithExpiredToken := func() protocol.ErrorCode {
+		f.lastConnectionID++
+		c := &connection{id: f.lastConnectionID}
+		f.connections[c.id] = c
+		hello := protocol.Hello{Join: &protocol.Join{}, Secret: strconv.Itoa(int(c.id)), Generation: 1}
+		f.stepOwner(owner.Attach{Connection: c.id, Claims: auth.Claims{Identity: "alice", ExpiresAt: f.now}, Hello: hello})
+		return c.errorCode
+	}
+	for range 20 {
+		require.Equal(t, protocol.CodeTokenExpired, joinWithExpiredToken())
+	}
+	for range 1000 {
+		require.Equal(t, protocol.CodeRetry, joinWithExpiredToken())
+	}
+	require.Len(t, f.commits, 20)
+	require.NotNil(t, f.joinRoom("alice").welcome)
+	f.advanceTime(time.Second)
+	require.Equal(t, protocol.CodeTokenExpired, joinWithExpiredToken())
+}

@@ -35,6 +35,8 @@ type session struct {
 	appliedSequence uint64
 	// lastQueuedID is the last request that is queued, in flight or committed.
 	lastQueuedID uint64
+	// laggingFor is how long the session has kept the log above its limits.
+	laggingFor time.Duration
 	// absentFor is the used part of the resume window.
 	absentFor  time.Duration
 	detachedAt time.Duration
@@ -132,6 +134,11 @@ func (o *Owner) handleStatus(status Status) {
 func (o *Owner) advanceSessions(elapsed time.Duration) {
 	canCommit := !o.status.Degraded && !o.isWriteStalled()
 	for _, session := range o.sessions {
+		if !o.log.retainsExcess(session.appliedSequence) {
+			session.laggingFor = 0
+		} else if canCommit {
+			session.laggingFor += elapsed
+		}
 		switch {
 		case session.connection == nil:
 			if canCommit && !o.isWaitingElsewhere(session) {
@@ -154,7 +161,7 @@ func (o *Owner) decideSessionChanges(batch *room.BatchBuilder) {
 		switch {
 		case session.absentFor >= o.config.ResumeWindow+reconnectAllowance:
 			batch.EndSession(session.hash, protocol.CodeSessionExpired)
-		case session.generation != 0 && len(o.log.getEventsAfter(session.appliedSequence)) > maxEventLag:
+		case o.isLagging(session):
 			batch.EndSession(session.hash, protocol.CodeSessionLagging)
 		case o.isTooOld(session):
 			batch.EndSession(session.hash, protocol.CodeSessionTooOld)
@@ -166,6 +173,13 @@ func (o *Owner) decideSessionChanges(batch *room.BatchBuilder) {
 			o.decidePresence(batch, session, protocol.PresenceReconnecting)
 		}
 	}
+}
+
+// isLagging gives a session a whole resume window to release the log's excess, so that the changes of others
+// cannot end one that is only away.
+func (o *Owner) isLagging(session *session) bool {
+	return session.laggingFor >= o.config.ResumeWindow+reconnectAllowance ||
+		session.generation != 0 && len(o.log.getEventsAfter(session.appliedSequence)) > maxEventLag
 }
 
 func (o *Owner) isTooOld(session *session) bool {
