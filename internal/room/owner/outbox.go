@@ -19,6 +19,8 @@ const (
 	// The delay after a failed delivery doubles from minDeliveryBackoff to maxDeliveryBackoff.
 	minDeliveryBackoff = 500 * time.Millisecond
 	maxDeliveryBackoff = time.Minute
+	// maxRetryAfter limits a delay that the receiver asks for, so that a webhook gets several attempts.
+	maxRetryAfter = 10 * time.Minute
 	// cursorSaveDelay is how long the delivery cursor waits for another change before it gets its own commit.
 	cursorSaveDelay = time.Minute
 )
@@ -30,7 +32,13 @@ type Delivery struct {
 }
 
 // DeliveryResult is the Input that answers Effects.Delivery.
-type DeliveryResult struct{ Err error }
+type DeliveryResult struct {
+	Err error
+	// Refused tells that the receiver's answer may be about this webhook alone, as status 400 may.
+	Refused bool
+	// RetryAfter is the delay that the receiver asked for, or 0.
+	RetryAfter time.Duration
+}
 
 // outbox sends the committed webhooks in order, one at a time.
 type outbox struct {
@@ -39,29 +47,46 @@ type outbox struct {
 	// inFlightNumber is the webhook that is being sent, or 0.
 	inFlightNumber                  uint64
 	backoff, retryAt, cursorSavedAt time.Duration
+	probe                           refusalProbe
 }
 
 func (input DeliveryResult) applyTo(o *Owner) {
 	number := o.outbox.inFlightNumber
 	o.outbox.inFlightNumber = 0
-	if input.Err != nil {
-		o.delayDelivery(input.Err)
-		return
+	switch {
+	case o.outbox.probe.number != 0:
+		o.handleProbeResult(input)
+	case input.Err == nil:
+		o.finishWebhook(number)
+	case input.Refused && number > o.getDeliveryCursor():
+		o.handleRefusal(number, input)
+	default:
+		o.delayDelivery(input)
 	}
-	o.outbox.backoff = 0
+}
+
+// finishWebhook removes the oldest webhook, which has number unless that was dropped while in flight.
+func (o *Owner) finishWebhook(number uint64) {
+	o.outbox.backoff, o.outbox.probe.refusalCount = 0, 0
 	if number > o.getDeliveryCursor() {
 		o.outbox.pending = o.outbox.pending[1:]
 	}
 }
 
+// getNextWebhook returns the probe, if there is one, or else the oldest webhook.
+func (b *outbox) getNextWebhook() room.Webhook {
+	firstNumber := b.pending[0].Number
+	return b.pending[max(b.probe.number, firstNumber)-firstNumber]
+}
+
 // delayDelivery reports only the first of consecutive failures.
-func (o *Owner) delayDelivery(cause error) {
+func (o *Owner) delayDelivery(failure DeliveryResult) {
 	if o.outbox.backoff == 0 {
-		o.addTransition(Transition{Kind: TransitionWebhookFailed, Detail: cause.Error()})
+		o.addTransition(Transition{Kind: TransitionWebhookFailed, Detail: failure.Err.Error()})
 	}
 	o.outbox.backoff = min(max(2*o.outbox.backoff, minDeliveryBackoff), maxDeliveryBackoff)
 	jitter := time.Duration(o.config.Random.Int64N(int64(o.outbox.backoff / 2)))
-	o.outbox.retryAt = o.uptime + o.outbox.backoff - jitter
+	o.outbox.retryAt = o.uptime + max(o.outbox.backoff-jitter, min(failure.RetryAfter, maxRetryAfter))
 }
 
 // getDeliveryCursor returns the number up to which webhooks are delivered or dropped.
@@ -72,7 +97,7 @@ func (o *Owner) getDeliveryCursor() uint64 {
 func (o *Owner) advanceOutbox() {
 	o.dropOldWebhooks()
 	if o.config.Webhooks && len(o.outbox.pending) > 0 && o.outbox.inFlightNumber == 0 && o.uptime >= o.outbox.retryAt {
-		o.effects.Delivery = &Delivery{RoomInstance: o.state.Instance, Webhook: o.outbox.pending[0]}
+		o.effects.Delivery = &Delivery{RoomInstance: o.state.Instance, Webhook: o.outbox.getNextWebhook()}
 		o.outbox.inFlightNumber = o.effects.Delivery.Number
 	}
 }

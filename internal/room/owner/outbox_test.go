@@ -103,3 +103,51 @@ func TestUndeliveredWebhooksKeepAnEmptyRoomForAnHour(t *testing.T) {
 	f.advanceTime(tick)
 	require.Contains(t, f.transitions, owner.TransitionRoomDeleted)
 }
+
+// runReceiver answers every delivery after the first answeredCount for duration, and returns the numbers that it accepted.
+func (f *fixture) runReceiver(answeredCount *int, duration time.Duration, refuses func(owner.Delivery) bool) (accepted []uint64) {
+	for range duration / tick {
+		for ; *answeredCount < len(f.deliveries); *answeredCount++ {
+			if delivery := f.deliveries[*answeredCount]; refuses(delivery) {
+				f.stepOwner(owner.DeliveryResult{Err: errors.New("status 400"), Refused: true})
+			} else {
+				accepted = append(accepted, delivery.Number)
+				f.stepOwner(owner.DeliveryResult{})
+			}
+		}
+		f.advanceTime(tick)
+	}
+	return accepted
+}
+
+func TestRefusedWebhooksAreSkippedOnceALaterOneIsAccepted(t *testing.T) {
+	f, alice := newWebhookFixture(t)
+	f.toggleMute(alice, 100)
+	accepted := f.runReceiver(new(0), 10*time.Second, func(delivery owner.Delivery) bool { return delivery.Number >= 2 && delivery.Number <= 101 })
+	require.Equal(t, []uint64{1, 102, 102, 103}, accepted)
+	require.Contains(t, f.transitions, owner.TransitionWebhooksDropped)
+}
+
+func TestReceiverThatRefusesEverythingLosesNothingWithinAnHour(t *testing.T) {
+	for refusedNumber, expected := range map[uint64][]uint64{0: {1, 2, 3}, 1: {2, 3}} {
+		f, _ := newWebhookFixture(t)
+		answeredCount := 0
+		f.runReceiver(&answeredCount, 58*time.Minute, func(owner.Delivery) bool { return true })
+		require.NotContains(t, f.transitions, owner.TransitionWebhooksDropped)
+		require.Less(t, answeredCount, 200)
+
+		accepted := f.runReceiver(&answeredCount, time.Minute+tick, func(delivery owner.Delivery) bool { return delivery.Number == refusedNumber })
+		require.Equal(t, expected, accepted[len(accepted)-len(expected):])
+	}
+}
+
+func TestRetryAfterDelaysTheNextAttemptUpToALimit(t *testing.T) {
+	for retryAfter, expected := range map[time.Duration]time.Duration{2 * time.Minute: 2 * time.Minute, 24 * time.Hour: 10 * time.Minute} {
+		f, _ := newWebhookFixture(t)
+		f.stepOwner(owner.DeliveryResult{Err: errors.New("status 429"), RetryAfter: retryAfter})
+		f.advanceTime(expected - tick)
+		require.Len(t, f.deliveries, 1)
+		f.advanceTime(tick)
+		require.Len(t, f.deliveries, 2)
+	}
+}

@@ -75,7 +75,8 @@ func (d *roomDriver) executeBackendEffects(effects owner.Effects) {
 	if delivery := effects.Delivery; delivery != nil {
 		d.node.tasks.Go(func() {
 			message := webhook.NewMessage(d.id.Name, delivery.RoomInstance, delivery.Webhook)
-			d.deliver(owner.DeliveryResult{Err: d.node.webhooks.Send(d.node.ctx, message)})
+			err := d.node.webhooks.Send(d.node.ctx, message)
+			d.deliver(owner.DeliveryResult{Err: err, Refused: webhook.IsRefusal(err), RetryAfter: webhook.GetRetryAfter(err)})
 		})
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -61,8 +60,10 @@ func NewSender(receiverURL string, key auth.Key) (*Sender, error) {
 		return nil, err
 	}
 	return &Sender{url: receiverURL, signer: signer, client: &http.Client{
-		Timeout:       requestTimeout,
-		Transport:     &http.Transport{MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, IdleConnTimeout: time.Minute},
+		Timeout: requestTimeout,
+		Transport: &http.Transport{
+			Proxy: http.ProxyFromEnvironment, MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, IdleConnTimeout: time.Minute,
+		},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}, nil
 }
@@ -81,7 +82,7 @@ func (s *Sender) Send(ctx context.Context, message Message) error {
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, maxDiscardedBytes)
 	if response.StatusCode < http.StatusOK || response.StatusCode >= http.StatusMultipleChoices {
-		return fmt.Errorf("receiver returned status %d", response.StatusCode)
+		return &statusError{status: response.StatusCode, retryAfter: parseRetryAfter(response.Header.Get("Retry-After"))}
 	}
 	return nil
 }
