@@ -29,17 +29,19 @@ test("the same elements play after the browser closes its peer connections, with
 test("a session outlasts a browser that refuses new peer connections, and retries once a second", async () => {
   const refusalMs = 2000;
   const pair = await fixture.joinPair({ standby: false });
-  const elapsedMs = await pair[1].page.evaluate(async (refusalMs) => {
-    const [startTime, workingClass] = [Date.now(), RTCPeerConnection];
+  const { page } = pair[1];
+  const workingClass = await page.evaluateHandle(() => RTCPeerConnection);
+  await page.evaluate(() => {
     globalThis.RTCPeerConnection = function () {
       throw new DOMException("Cannot create so many PeerConnections", "UnknownError");
     };
-    application.connections.forEach((connection) => connection.close());
-    await new Promise((resolve) => application.session.on("warning", resolve));
-    await new Promise((resolve) => setTimeout(resolve, refusalMs));
-    globalThis.RTCPeerConnection = workingClass;
-    return Date.now() - startTime;
-  }, refusalMs);
+  });
+  const startTime = Date.now();
+  await closePeerConnections(pair[1]);
+  await waitUntil("the refusal is reported", async () => (await pair[1].getRecord()).warnings.length > 0);
+  await sleep(refusalMs);
+  await workingClass.evaluate((workingClass) => void (globalThis.RTCPeerConnection = workingClass));
+  const elapsedMs = Date.now() - startTime;
   await waitForPairPlayback(pair);
   const { warnings } = await pair[1].getRecord();
   assert.ok(warnings.length <= 2 + elapsedMs / 1000, `${warnings.length} attempts in ${elapsedMs} ms`);
