@@ -23,6 +23,7 @@ type roomCommand struct {
 	Unban        roomUnbanCommand        `cmd:"" help:"Lift a ban."`
 	Close        roomCloseCommand        `cmd:"" help:"End every session of a room and revoke its tokens."`
 	Move         roomMoveCommand         `cmd:"" help:"Hand a room over to another node."`
+	ForceDelete  roomForceDeleteCommand  `cmd:"" help:"Erase a room that cannot run, with its sessions, bans and undelivered webhooks."`
 }
 
 type roomArgument struct {
@@ -40,6 +41,7 @@ type (
 	roomParticipantsCommand roomArgument
 	roomRestrictionsCommand roomArgument
 	roomCloseCommand        roomArgument
+	roomForceDeleteCommand  roomArgument
 	roomRemoveCommand       identityArguments
 	roomBanCommand          identityArguments
 	roomUnbanCommand        identityArguments
@@ -111,4 +113,9 @@ func (c *roomCloseCommand) Run(ctx context.Context, parent *roomCommand) error {
 func (c *roomMoveCommand) Run(ctx context.Context, parent *roomCommand) error {
 	call := admin.Call{Method: http.MethodPost, Path: []string{"rooms", c.Room, "move"}, Body: admin.MoveRequest{Node: c.Node}}
 	return roomView.printResponse(ctx, &parent.Flags, call)
+}
+
+func (c *roomForceDeleteCommand) Run(ctx context.Context, parent *roomCommand) error {
+	call := admin.Call{Method: http.MethodPost, Path: []string{"rooms", c.Room, "force-delete"}}
+	return deletedRoomView.printResponse(ctx, &parent.Flags, call)
 }

@@ -28,6 +28,11 @@ var roomView = view[admin.Room]{
 	},
 }
 
+var deletedRoomView = view[admin.DeletedRoom]{
+	headings:  []string{"DELETED ROOM"},
+	listCells: func(r admin.DeletedRoom) []any { return []any{r.Name} },
+}
+
 var participantView = view[admin.Participant]{
 	headings: []string{"IDENTITY", "NAME", "PRESENCE", "JOINED", "GRANTS", "TRACKS"},
 	listCells: func(p admin.Participant) []any {

@@ -56,6 +56,7 @@ type Agent struct {
 
 	running  map[string]*runningRoom
 	routes   map[string]*route
+	failures map[string]roomFailure
 	standbys map[string]*standbyRoom
 	suspects map[string]*suspect // by incarnation
 	// ownerCount includes the owners that have lost their room and not stopped yet.
@@ -91,7 +92,8 @@ func New(config Config) *Agent {
 		self: config.Node, config: config, directory: newDirectory(), standbys: map[string]*standbyRoom{},
 		moves: map[string]*move{}, standbyShares: map[string]int64{}, exchangeTargets: map[string]*exchangeTarget{},
 		running: map[string]*runningRoom{}, routes: map[string]*route{}, suspects: map[string]*suspect{},
-		permit: permit{votes: map[string]time.Time{}}, unreported: unreportedSessions{periods: map[waitingSession]waitingPeriod{}},
+		failures: map[string]roomFailure{},
+		permit:   permit{votes: map[string]time.Time{}}, unreported: unreportedSessions{periods: map[waitingSession]waitingPeriod{}},
 	}
 }
 

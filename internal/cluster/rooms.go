@@ -11,9 +11,6 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// failedRoomDelay separates the claims of a room whose owner fails to run.
-const failedRoomDelay = time.Second
-
 // runningRoom is a room whose record, as far as this node knows, carries the epoch that it runs.
 type runningRoom struct {
 	id   RoomID
@@ -101,6 +98,7 @@ func (a *Agent) handleWatchResult(update store.Update) {
 		a.stopRoomIfLost(ownership.Room)
 		if ownership.Epoch == 0 {
 			a.closeStandbys(ownership.Room, "room was deleted", matchAnyStandby)
+			a.forgetFailure(ownership.Room)
 		}
 	}
 	a.stopUnsafeForwarding()
@@ -126,6 +124,6 @@ func (a *Agent) handleRoomStopped(stopped RoomStopped) {
 	a.ownerCount--
 	a.forgetRoom(stopped.Room)
 	if stopped.Failed {
-		a.getRoute(stopped.Room.Name).operation.nextAt = a.uptime + failedRoomDelay
+		a.delayFailedRoom(stopped.Room.Name)
 	}
 }

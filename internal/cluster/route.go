@@ -83,6 +83,10 @@ func (a *Agent) startOperation(route *route, effect Effect) {
 // finishOperation records the result of a read or a claim.
 func (a *Agent) finishOperation(route *route, ownership store.Ownership, err error) {
 	route.operation.finish()
+	if store.IsPermanent(err) {
+		a.delayFailedRoom(route.room)
+		return
+	}
 	if err != nil {
 		route.operation.nextAt = a.uptime + routeRetryDelay
 		return

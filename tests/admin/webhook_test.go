@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
@@ -102,4 +103,19 @@ func TestWebhooksArriveInOrderDespiteAFailingReceiverAndACrash(t *testing.T) {
 		"8 track.unpublished student", "9 participant.left student banned",
 		"10 track.unpublished tutor", "11 participant.left tutor session_left", "12 room.finished session_left",
 	}, r.lines)
+}
+
+func TestRefusedWebhookDoesNotBlockLaterOnes(t *testing.T) {
+	var lastNumber atomic.Uint64
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		var message webhook.Message
+		if json.NewDecoder(request.Body).Decode(&message) != nil || message.Data.Number == 1 {
+			response.WriteHeader(http.StatusBadRequest)
+			return
+		}
+		lastNumber.Store(message.Data.Number)
+	}))
+	t.Cleanup(server.Close)
+	startCluster(t, "--webhook-url", server.URL).joinParticipant("tutor")
+	waitUntil(t, "the join's last webhook arrives", func() bool { return lastNumber.Load() == 3 })
 }

@@ -94,14 +94,16 @@ func (o *Owner) emitWrite() {
 
 func (o *Owner) handleWriteResult(err error) {
 	resolved := o.write
-	if err != nil && !errors.Is(err, store.ErrFenced) {
+	if err != nil && !errors.Is(err, store.ErrFenced) && !store.IsPermanent(err) {
 		resolved.failed, resolved.failedAt = true, o.uptime
 		return
 	}
 	o.write = nil
 	switch {
 	case err != nil:
-		if resolved.batch != nil {
+		if store.IsPermanent(err) {
+			o.effects.Failure = err
+		} else if resolved.batch != nil {
 			o.addTransition(Transition{Kind: TransitionStaleWriteRefused})
 		}
 		// Stopping answers the refused commands together with the queued ones.

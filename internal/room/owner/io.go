@@ -114,6 +114,8 @@ type Effects struct {
 	ForwardingStopped bool
 	// NeedsStep asks for another Step as soon as these effects are carried out.
 	NeedsStep bool
+	// Failure, if set, is the permanent error of a write, at which the owner has stopped.
+	Failure error
 	// Stopped tells that the owner has nothing left to do, except to refuse an Attach.
 	Stopped bool
 }

@@ -38,6 +38,17 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/ModerationResult"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}/force-delete:
+    post:
+      operationId: forceDeleteRoom
+      summary: Erase a room that cannot run, with its sessions, restrictions and undelivered webhooks. It need not exist.
+      parameters:
+        - $ref: "#/components/parameters/room"
+      responses:
+        "200":
+          description: The room is no longer stored.
+          content: {application/json: {schema: {type: object, required: [name], properties: {name: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/rooms/{room}/move:
     post:
       operationId: moveRoom

@@ -25,10 +25,11 @@ const requestTimeout = 15 * time.Second
 //go:embed openapi.yaml
 var openAPIDocument []byte
 
-// Store is the part of store.Store that the API reads.
+// Store is the part of store.Store that the API uses.
 type Store interface {
 	GetOwnership(ctx context.Context, room string) (store.Ownership, error)
 	ReadLog(ctx context.Context, room string) (store.Log, error)
+	ForceDeleteRoom(ctx context.Context, room string) error
 	Watch(ctx context.Context, handle func(store.Update)) error
 }
 
@@ -76,6 +77,7 @@ func (s *Server) listRoutes() map[string]handler {
 		"GET /v1/rooms":                                       s.listRooms,
 		"GET /v1/rooms/{room}":                                s.getRoom,
 		"POST /v1/rooms/{room}/close":                         s.newModerationHandler(room.ModerationClose),
+		"POST /v1/rooms/{room}/force-delete":                  s.forceDeleteRoom,
 		"POST /v1/rooms/{room}/move":                          s.moveRoom,
 		"GET /v1/rooms/{room}/participants":                   s.listParticipants,
 		"GET /v1/rooms/{room}/participants/{identity}":        s.getParticipant,

@@ -70,7 +70,7 @@ func (s *Server) attemptModeration(ctx context.Context, command Command) (result
 		return result, err
 	}
 	if ownership.Epoch != 0 {
-		return s.sendCommand(ctx, ownership.Owner, command)
+		return s.sendToOwner(ctx, ownership, command)
 	}
 	if !command.Moderation.Action.LimitsIdentity() {
 		if _, err := s.readState(ctx, ownership); err != nil {
@@ -120,7 +120,7 @@ func (s *Server) moveRoom(request *http.Request) (any, error) {
 		if err != nil || ownership.Owner.Name == command.Move.Node || command.Move.Node == "" && ownership.Owner != firstOwner {
 			return room.ModerationResult{}, err
 		}
-		return s.sendCommand(ctx, ownership.Owner, command)
+		return s.sendToOwner(ctx, ownership, command)
 	})
 	if err != nil {
 		return nil, err

@@ -112,6 +112,7 @@ func (n *node) executeAgentCall(effect cluster.Effect) {
 	default:
 		result, err := storecall.Execute(n.ctx, n.store, effect)
 		n.checkStoreError(err)
+		n.reportUnreadableRoom(result)
 		if result != nil {
 			n.sendToAgent(result)
 		}

@@ -42,8 +42,7 @@ func (n *node) startRoom(start cluster.StartRoom, standbyMedia *forward.Room) *r
 		n.metrics.CountClaim(start.Reason)
 		err := driver.runOwner(start, standbyMedia)
 		if err != nil {
-			driver.logger.Error("room failed", "error", err)
-			n.metrics.CountRoomFailure()
+			n.reportRoomFailure(driver.id, err)
 		}
 		if n.ctx.Err() == nil {
 			driver.closeConnections()
@@ -85,26 +84,25 @@ func (d *roomDriver) runOwner(start cluster.StartRoom, media *forward.Room) (err
 	media.SetPauseHandler(func(transportID uint64, trackIDs []string) {
 		d.deliver(owner.Paused{TransportID: transportID, TrackIDs: trackIDs})
 	})
-	d.stepUntilStopped(media, owner.New(owner.Config{
+	return d.stepUntilStopped(media, owner.New(owner.Config{
 		Room: d.id.Name, Epoch: d.id.Epoch, Node: d.node.self.Node, ResumeWindow: d.node.config.ResumeWindow,
 		Endpoint: getEndpoint(media), Standbys: start.Standbys, Planned: start.Planned, TicketKey: d.node.ticketKey, Random: securerand.New(),
 		MaxSessionAge: d.node.config.MaxSessionAge, ChangeRate: int(d.node.config.ChangeRate), Webhooks: d.node.config.WebhookURL != "",
 	}, restored))
-	return nil
 }
 
 func getEndpoint(media *forward.Room) owner.MediaEndpoint {
 	return owner.MediaEndpoint{Fingerprint: media.Fingerprint(), Candidates: media.Candidates()}
 }
 
-func (d *roomDriver) stepUntilStopped(media *forward.Room, machine *owner.Owner) {
+func (d *roomDriver) stepUntilStopped(media *forward.Room, machine *owner.Owner) error {
 	timer := time.NewTimer(getTickTimeout())
 	defer timer.Stop()
 	var reportedSize owner.Size
 	for {
 		select {
 		case <-d.node.ctx.Done():
-			return
+			return nil
 		case <-d.inbox.Ready():
 		case <-timer.C:
 			timer.Reset(getTickTimeout())
@@ -115,7 +113,7 @@ func (d *roomDriver) stepUntilStopped(media *forward.Room, machine *owner.Owner)
 		}
 		d.executeEffects(effects)
 		if effects.Stopped {
-			return
+			return effects.Failure
 		}
 		if effects.NeedsStep {
 			d.inbox.Wake()

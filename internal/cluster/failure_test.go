@@ -1,0 +1,31 @@
+package cluster_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
+)
+
+func TestFailingRoomIsClaimedWithBackoffUntilItIsDeleted(t *testing.T) {
+	f := newFixture(t)
+	f.sendJoin(roomName, localNode.Name)
+	claimCount := 0
+	for range 5 * time.Minute / tick {
+		starts := filterEffects[cluster.StartRoom](f)
+		f.effects = nil
+		for _, start := range starts {
+			claimCount++
+			f.stepAgent(cluster.RoomStopped{Room: start.Room, Failed: true})
+		}
+		f.advanceTime(tick)
+	}
+	require.Equal(t, 10, claimCount)
+
+	require.NoError(t, f.store.ForceDeleteRoom(t.Context(), roomName))
+	f.stepAgent()
+	f.sendJoin(roomName, localNode.Name)
+	require.Len(t, filterEffects[cluster.StartRoom](f), 1)
+}

@@ -1,0 +1,33 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// DeletedRoom is the result of a forced deletion.
+type DeletedRoom struct {
+	Name string `json:"name"`
+}
+
+// forceDeleteRoom writes to the store directly, because no node may be able to run the room.
+func (s *Server) forceDeleteRoom(request *http.Request) (any, error) {
+	ctx, name := request.Context(), request.PathValue("room")
+	return retryUntilFinal(ctx, func() (DeletedRoom, error) { return DeletedRoom{Name: name}, s.store.ForceDeleteRoom(ctx, name) })
+}
+
+// sendToOwner replaces the owner's retry with a final error if the room's log is unreadable.
+func (s *Server) sendToOwner(ctx context.Context, ownership store.Ownership, command Command) (room.ModerationResult, error) {
+	result, err := s.sendCommand(ctx, ownership.Owner, command)
+	if reply, isReply := errors.AsType[*protocol.Error](err); isReply && !reply.IsFinal() {
+		if _, readErr := s.readState(ctx, ownership); readErr != nil && classifyError(readErr).Code == CodeUnreadableRoom {
+			return result, readErr
+		}
+	}
+	return result, err
+}
