@@ -17,6 +17,11 @@ import (
 const storeGCPercent = 400
 
 type storeCommand struct {
+	Member     storeRunCommand        `cmd:"" name:"run" default:"withargs" help:"Run a member of the store. The word run is optional."`
+	ForceStart storeForceStartCommand `cmd:"" help:"Let waiting members vote without the absent ones. This can lose acknowledged changes."`
+}
+
+type storeRunCommand struct {
 	File config.File `embed:""`
 
 	Name             string            `default:"store-0" help:"Name of this member."`
@@ -31,7 +36,7 @@ type storeCommand struct {
 	QuotaMiB         int64             `name:"quota-mib" default:"2048" help:"Database size at which the store refuses writes. Use the same value on all members."`
 }
 
-func (c *storeCommand) Run(ctx context.Context) error {
+func (c *storeRunCommand) Run(ctx context.Context) error {
 	_, restoreStandardError, err := queueStandardError()
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 
@@ -10,8 +11,8 @@ import (
 )
 
 type storeStatusCommand struct {
-	Address      string `arg:"" help:"HOST:PORT of the member's peer port."`
-	TLSDirectory string `env:"RSFU_TLS_DIRECTORY" placeholder:"DIRECTORY" help:"Directory with the ca.pem, cert.pem and key.pem of any host."`
+	Addresses    []string `arg:"" help:"HOST:PORT of each member's peer port."`
+	TLSDirectory string   `env:"RSFU_TLS_DIRECTORY" placeholder:"DIRECTORY" help:"Directory with the ca.pem, cert.pem and key.pem of any host."`
 }
 
 func (c *storeStatusCommand) Run(ctx context.Context) error {
@@ -19,12 +20,19 @@ func (c *storeStatusCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	status, err := security.FetchStatus(ctx, c.Address)
+	for _, address := range c.Addresses {
+		err = errors.Join(err, c.printStatus(ctx, security, address))
+	}
+	return err
+}
+
+func (c *storeStatusCommand) printStatus(ctx context.Context, security member.Security, address string) error {
+	status, err := security.FetchStatus(ctx, address)
 	if err != nil {
 		return fmt.Errorf("%w; expected the --peer-listen address of a running member that matches --tls-directory %q", err, c.TLSDirectory)
 	}
 	if !status.Ready {
-		return fmt.Errorf("store member at %s is not ready: its phase is %q", c.Address, status.Phase)
+		return fmt.Errorf("store member at %s is not ready: its phase is %q: %s", address, status.Phase, status.Reason)
 	}
 	return json.NewEncoder(os.Stdout).Encode(status)
 }

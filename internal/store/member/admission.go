@@ -1,24 +1,23 @@
 package member
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 )
 
-// absenceGrace is how long a member with its original disk waits for unreachable members before it
-// forms a majority without them.
-const absenceGrace = 3 * time.Second
+// errMembersAbsent marks the wait that ForceStart ends.
+var errMembersAbsent = errors.New("start an absent member, or see `rsfu store force-start --help`")
 
-// view is what a member that is not running etcd knows about the cluster. Its methods are the rules
+// view is what a starting member knows about the cluster. Its methods are the rules
 // for starting etcd; each returns an error that says what the member must wait for.
 type view struct {
 	self Status
 	// peers holds the status of each other member that answered.
 	peers []Status
+	// memberCount includes a member that is being replaced, which a running etcd does not list.
+	memberCount int
 }
 
 // findLeader returns the peer that leads in the highest term.
@@ -55,40 +54,72 @@ func (v view) findFounders() (map[string]string, error) {
 	return founders, nil
 }
 
-// checkLeaderlessRestart decides whether self may vote with its disk although no leader has verified it.
+// hasLeaderMajority reports whether a majority that excludes self follows one leader. That leader can verify self.
+func (v view) hasLeaderMajority() bool {
+	followerCounts := make(map[uint64]int)
+	for _, peer := range v.peers {
+		if followerCounts[peer.LeaderID]++; peer.LeaderID != 0 && followerCounts[peer.LeaderID] >= v.getMajority() {
+			return true
+		}
+	}
+	return false
+}
+
+// findRequiredEntry is the restart rule for a disk that no leader has verified. It returns the position that a
+// log must reach before self may help to elect it.
 //
-// Members start one at a time, the most advanced log first, until a majority runs. That majority holds
-// the most advanced log of all and needs each of its votes, so it elects a leader with that log. If
-// enough other members have data, that log has every committed entry even if self has forgotten some.
-func (v view) checkLeaderlessRestart(waited time.Duration) error {
-	if slices.ContainsFunc(v.peers, func(peer Status) bool { return peer.LeaderID != 0 }) {
-		return errors.New("the cluster has a leader that does not answer this member")
+// A committed entry was written by a majority. Even if self has forgotten it, any majority that excludes self
+// therefore contains a member that has it, and so does the most advanced log of that majority.
+func (v view) findRequiredEntry() (LogPosition, error) {
+	mostAdvanced := v.self
+	for _, peer := range v.peers {
+		if peer.LastEntry.compare(mostAdvanced.LastEntry) > 0 {
+			mostAdvanced = peer
+		}
 	}
-	memberCount := len(v.self.Members)
-	majority := memberCount/2 + 1
-	voterCount := len(v.selectPeers(PhaseVoter))
-	waiting := v.selectPeers(PhaseWaiting)
-
-	requiredCount := min(majority, memberCount-1)
-	if !v.self.Copied && waited >= absenceGrace {
-		requiredCount = majority - 1
+	answerCount, diskCount := 0, 1
+	for _, peer := range v.peers {
+		// A replaced machine, or a replacement that has not joined, cannot answer for the member of that name.
+		if address, isListed := mostAdvanced.Members[peer.Name]; isListed && address != peer.getPeerAddress() {
+			continue
+		}
+		if !peer.isLastEntryUnknown {
+			answerCount++
+		}
+		if peer.Phase == PhaseWaiting || peer.Phase == PhaseVoter {
+			diskCount++
+		}
 	}
-	if count := voterCount + len(waiting); count < requiredCount {
-		return fmt.Errorf("restarting without a leader needs %d other members with data, and %d answered", requiredCount, count)
+	if diskCount < v.getMajority() {
+		return LogPosition{}, fmt.Errorf("restarting without a leader needs %d members with data, and %d answered", v.getMajority(), diskCount)
 	}
-	if voterCount >= majority {
-		return errors.New("a majority is running and has not elected a leader yet")
+	// With one or two members, each has every committed entry.
+	if requiredCount := min(v.getMajority(), v.memberCount-1); answerCount < requiredCount && !v.isForced() {
+		return LogPosition{}, fmt.Errorf("restarting without a leader needs %d other members, and %d answered; %w", requiredCount, answerCount, errMembersAbsent)
 	}
-	if first := slices.MinFunc(append(waiting, v.self), compareStartOrder); first.Name != v.self.Name {
-		return fmt.Errorf("member %q starts first", first.Name)
-	}
-	return nil
+	return mostAdvanced.LastEntry, nil
 }
 
-func (v view) selectPeers(phase Phase) []Status {
-	return slices.DeleteFunc(slices.Clone(v.peers), func(peer Status) bool { return peer.Phase != phase })
+// selectSafePeers returns the running peers with which self may exchange Raft messages. Raft lets nobody vote for a
+// log behind their own, so a link elects no log below requiredEntry if either of its ends has reached that.
+func (v view) selectSafePeers(requiredEntry LogPosition) []Status {
+	return slices.DeleteFunc(slices.Clone(v.peers), func(peer Status) bool {
+		return peer.MemberID == 0 || (peer.LastEntry.compare(requiredEntry) < 0 && v.self.LastEntry.compare(requiredEntry) < 0)
+	})
 }
 
-func compareStartOrder(a, b Status) int {
-	return cmp.Or(b.LastEntry.compare(a.LastEntry), cmp.Compare(a.Name, b.Name))
+func (v view) getMajority() int {
+	return v.memberCount/2 + 1
+}
+
+func (v view) isForced() bool {
+	return v.self.Forced || slices.ContainsFunc(v.peers, func(peer Status) bool { return peer.Forced })
+}
+
+func (v view) getHighestTerm() uint64 {
+	term := v.self.Term
+	for _, peer := range v.peers {
+		term = max(term, peer.Term)
+	}
+	return term
 }

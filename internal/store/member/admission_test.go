@@ -2,7 +2,6 @@ package member
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -16,61 +15,69 @@ func newStatus(name string, phase Phase, lastIndex uint64) Status {
 
 func TestFindFounders(t *testing.T) {
 	a, b, c := newStatus("a", PhaseEmpty, 0), newStatus("b", PhaseEmpty, 0), newStatus("c", PhaseEmpty, 0)
-	founders, err := view{a, []Status{b, c}}.findFounders()
+	founders, err := view{a, []Status{b, c}, 3}.findFounders()
 	require.NoError(t, err)
 	require.Equal(t, map[string]string{"a": a.Nonce, "b": b.Nonce, "c": c.Nonce}, founders)
 
-	_, err = view{a, []Status{b}}.findFounders()
+	_, err = view{a, []Status{b}, 3}.findFounders()
 	require.ErrorContains(t, err, "needs all 3 members")
 
 	misconfigured := newStatus("c", PhaseEmpty, 0)
 	misconfigured.Members["d"] = "d:1"
-	_, err = view{a, []Status{b, misconfigured}}.findFounders()
+	_, err = view{a, []Status{b, misconfigured}, 3}.findFounders()
 	require.ErrorContains(t, err, `"c" lists the members`)
 
 	c.Phase, c.Founders = PhaseVoter, founders
-	adopted, err := view{a, []Status{c}}.findFounders()
+	adopted, err := view{a, []Status{c}, 3}.findFounders()
 	require.NoError(t, err)
 	require.Equal(t, founders, adopted)
 
 	a.Nonce = "nonce after a restart"
-	_, err = view{a, []Status{b, c}}.findFounders()
+	_, err = view{a, []Status{b, c}, 3}.findFounders()
 	require.ErrorContains(t, err, `"c" has data`)
 }
 
-func TestCheckLeaderlessRestart(t *testing.T) {
-	original := newStatus("b", PhaseWaiting, 10)
-	copied := original
-	copied.Copied = true
-	behind, voter := newStatus("a", PhaseWaiting, 9), newStatus("c", PhaseVoter, 0)
-	laterTerm, follower := behind, voter
+func TestFindRequiredEntry(t *testing.T) {
+	self, behind, ahead := newStatus("b", PhaseWaiting, 10), newStatus("a", PhaseWaiting, 9), newStatus("c", PhaseVoter, 11)
+	laterTerm, forced, unknown := behind, behind, behind
 	laterTerm.LastEntry.Term++
-	follower.LeaderID = 1
+	forced.Forced, unknown.isLastEntryUnknown = true, true
+	empty, replaced, fourth := newStatus("a", PhaseEmpty, 0), newStatus("a", PhaseWaiting, 1), newStatus("d", PhaseVoter, 12)
+	replaced.Members["a"] = "old:1"
 
 	for name, test := range map[string]struct {
 		view          view
-		waited        time.Duration
+		expectedIndex uint64
 		expectedError string
 	}{
-		"most advanced log starts":      {view{copied, []Status{behind, voter}}, 0, ""},
-		"longer log starts first":       {view{original, []Status{behind, newStatus("c", PhaseWaiting, 11)}}, time.Hour, `"c" starts first`},
-		"later term starts first":       {view{original, []Status{laterTerm, voter}}, time.Hour, `"a" starts first`},
-		"name breaks a tie":             {view{original, []Status{newStatus("a", PhaseWaiting, 10), voter}}, 0, `"a" starts first`},
-		"running majority elects":       {view{original, []Status{newStatus("a", PhaseVoter, 0), voter}}, time.Hour, "a majority is running"},
-		"unreachable leader":            {view{original, []Status{follower}}, time.Hour, "has a leader"},
-		"absent member within grace":    {view{original, []Status{voter}}, 0, "needs 2 other members"},
-		"absent member after grace":     {view{original, []Status{voter}}, absenceGrace, ""},
-		"no majority":                   {view{original, nil}, time.Hour, "needs 1 other members"},
-		"copy waits for absent member":  {view{copied, []Status{voter}}, time.Hour, "needs 2 other members"},
-		"copy ignores the empty member": {view{copied, []Status{newStatus("a", PhaseEmpty, 0), voter}}, time.Hour, "needs 2 other members"},
+		"longest log":            {view{self, []Status{behind, ahead}, 3}, 11, ""},
+		"later term":             {view{self, []Status{laterTerm, ahead}, 3}, 9, ""},
+		"own log":                {view{ahead, []Status{behind, self}, 3}, 11, ""},
+		"empty member answers":   {view{self, []Status{empty, ahead}, 3}, 11, ""},
+		"absent member":          {view{self, []Status{ahead}, 3}, 0, "force-start"},
+		"unknown log":            {view{self, []Status{unknown, ahead}, 3}, 0, "force-start"},
+		"replaced machine":       {view{self, []Status{replaced, ahead}, 3}, 0, "force-start"},
+		"forced through a peer":  {view{self, []Status{forced}, 3}, 10, ""},
+		"forced without a peer":  {view{forced, nil, 3}, 0, "needs 2 members with data"},
+		"only member":            {view{self, nil, 1}, 10, ""},
+		"one of five is absent":  {view{self, []Status{behind, ahead, fourth}, 5}, 12, ""},
+		"two of five are absent": {view{self, []Status{behind, ahead}, 5}, 0, "needs 3 other members"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			err := test.view.checkLeaderlessRestart(test.waited)
+			requiredEntry, err := test.view.findRequiredEntry()
 			if test.expectedError == "" {
 				require.NoError(t, err)
 			} else {
 				require.ErrorContains(t, err, test.expectedError)
 			}
+			require.Equal(t, test.expectedIndex, requiredEntry.Index)
 		})
 	}
+}
+
+func TestLinkIsSafeIfEitherEndHasTheRequiredEntry(t *testing.T) {
+	a, b, c := newStatus("a", PhaseVoter, 9), newStatus("b", PhaseVoter, 10), newStatus("c", PhaseVoter, 11)
+	a.MemberID, b.MemberID, c.MemberID = 1, 2, 3
+	require.Equal(t, []Status{c}, view{a, []Status{b, c}, 3}.selectSafePeers(c.LastEntry))
+	require.Equal(t, []Status{a, b}, view{c, []Status{a, b}, 3}.selectSafePeers(c.LastEntry))
 }

@@ -8,33 +8,26 @@ import (
 	"os"
 	"path/filepath"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/pkg/v3/ioutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/wal"
-	"go.uber.org/zap"
-	"golang.org/x/sys/unix"
-	"google.golang.org/protobuf/proto"
 )
 
 // disk holds the paths in a member's data directory.
 type disk struct {
 	etcdDirectory string
+	walDirectory  string
 	// manifestPath exists once the member has been a voter. Without it the disk counts as empty.
 	manifestPath string
-	// sealPath is an empty file that is never modified. No copy can preserve its inode change time.
-	sealPath string
-	lock     *fileutil.LockedFile
+	lock         *fileutil.LockedFile
 }
 
 // manifest is what a voter stores beside etcd's files.
 type manifest struct {
 	Name string `json:"name"`
 	// Members has the last known peer addresses, which differ from the flags after a replacement.
-	Members        map[string]string `json:"members"`
-	Founders       map[string]string `json:"founders,omitempty"`
-	SealChangeTime int64             `json:"seal_change_time"`
+	Members  map[string]string `json:"members"`
+	Founders map[string]string `json:"founders,omitempty"`
 	// TLS is fixed when the cluster is created, because the Raft log holds the scheme of each peer URL.
 	TLS bool `json:"tls"`
 }
@@ -42,10 +35,7 @@ type manifest struct {
 // savedState describes a disk that is not empty.
 type savedState struct {
 	manifest
-	memberID  uint64
-	lastEntry LogPosition
-	// copied tells that the files are not the ones that the member wrote, so they may be old.
-	copied bool
+	raftState
 }
 
 // openDisk creates directory if it is missing and locks it.
@@ -61,7 +51,7 @@ func openDisk(directory string) (*disk, error) {
 	return &disk{
 		etcdDirectory: etcdDirectory,
 		manifestPath:  filepath.Join(datadir.ToMemberDir(etcdDirectory), "manifest.json"),
-		sealPath:      filepath.Join(datadir.ToMemberDir(etcdDirectory), "seal"),
+		walDirectory:  datadir.ToWALDir(etcdDirectory),
 		lock:          lock,
 	}, nil
 }
@@ -79,66 +69,20 @@ func (d *disk) readState() (*savedState, error) {
 	if err := json.Unmarshal(content, &state.manifest); err != nil {
 		return nil, fmt.Errorf("decode %q: %w", d.manifestPath, err)
 	}
-	changeTime, err := readChangeTime(d.sealPath)
-	if err != nil {
-		return nil, err
-	}
-	state.copied = changeTime != state.SealChangeTime
-	walDirectory := datadir.ToWALDir(d.etcdDirectory)
-	if state.memberID, state.lastEntry, err = readRaftLog(walDirectory); err != nil {
-		return nil, fmt.Errorf("read the Raft log in %q: %w", walDirectory, err)
+	if state.raftState, err = readRaftState(d.walDirectory); err != nil {
+		return nil, fmt.Errorf("read the Raft log in %q: %w", d.walDirectory, err)
 	}
 	return &state, nil
-}
-
-func readRaftLog(walDirectory string) (memberID uint64, lastEntry LogPosition, err error) {
-	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), walDirectory)
-	if err != nil {
-		return 0, LogPosition{}, err
-	}
-	if len(snapshots) == 0 {
-		return 0, LogPosition{}, wal.ErrSnapshotNotFound
-	}
-	snapshot := snapshots[len(snapshots)-1]
-	log, err := wal.OpenForRead(zap.NewNop(), walDirectory, snapshot)
-	if err != nil {
-		return 0, LogPosition{}, err
-	}
-	defer log.Close()
-	encodedMetadata, _, entries, err := log.ReadAll()
-	if err != nil {
-		return 0, LogPosition{}, err
-	}
-	lastEntry = LogPosition{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}
-	if len(entries) > 0 {
-		entry := entries[len(entries)-1]
-		lastEntry = LogPosition{Term: entry.GetTerm(), Index: entry.GetIndex()}
-	}
-	var metadata etcdserverpb.Metadata
-	err = proto.Unmarshal(encodedMetadata, &metadata)
-	return metadata.GetNodeID(), lastEntry, err
-}
-
-// createSeal returns the change time of the new seal.
-func (d *disk) createSeal() (int64, error) {
-	if err := ioutil.WriteAndSyncFile(d.sealPath, nil, 0o600); err != nil {
-		return 0, err
-	}
-	return readChangeTime(d.sealPath)
-}
-
-func readChangeTime(path string) (int64, error) {
-	var stat unix.Stat_t
-	if err := unix.Stat(path, &stat); err != nil {
-		return 0, fmt.Errorf("stat %q: %w", path, err)
-	}
-	return stat.Ctim.Nano(), nil
 }
 
 // writeManifest replaces the manifest atomically and durably.
 func (d *disk) writeManifest(m manifest) error {
 	content, err := json.Marshal(m)
 	if err != nil {
+		return err
+	}
+	// The previous release exits if this file is missing, which would prevent a rollback to it.
+	if err := os.WriteFile(filepath.Join(filepath.Dir(d.manifestPath), "seal"), nil, 0o600); err != nil {
 		return err
 	}
 	temporaryPath := d.manifestPath + ".new"

@@ -24,7 +24,6 @@ type applicant struct {
 	// The remaining fields describe its disk, if that is not empty.
 	MemberID  uint64      `json:"member_id,string"`
 	LastEntry LogPosition `json:"last_entry"`
-	Copied    bool        `json:"copied"`
 }
 
 // verdict is the leader's judgement of an applicant's disk.
@@ -43,9 +42,9 @@ type invitation struct {
 // running, every committed entry is then on a majority that excludes it, and its disk is redundant.
 func (s *server) commitBarrier(ctx context.Context) (raft.Status, error) {
 	// A leader without a majority steps down within two election timeouts and never commits.
-	ctx, cancel := context.WithTimeout(ctx, 2*s.Server.Cfg.ElectionTimeout())
+	ctx, cancel := context.WithTimeout(ctx, 2*s.Cfg.ElectionTimeout())
 	defer cancel()
-	if _, err := s.Server.DeleteRange(ctx, &etcdserverpb.DeleteRangeRequest{Key: []byte(barrierKey)}); err != nil {
+	if _, err := s.DeleteRange(ctx, &etcdserverpb.DeleteRangeRequest{Key: []byte(barrierKey)}); err != nil {
 		return raft.Status{}, fmt.Errorf("commit without the applicant: %w", err)
 	}
 	// etcd exports the progress of followers only through this process-wide variable.
@@ -68,7 +67,11 @@ func (s *server) verifyDisk(ctx context.Context, a applicant) (verdict, error) {
 	if err != nil {
 		return verdict{}, err
 	}
-	registered := s.Server.Cluster().Member(types.ID(a.MemberID))
+	forcedTerm, err := s.readForcedTerm(ctx)
+	if err != nil {
+		return verdict{}, fmt.Errorf("read %q: %w", forcedTermKey, err)
+	}
+	registered := s.Cluster().Member(types.ID(a.MemberID))
 	// acknowledgedIndex is 0 if the applicant has not run under this leader.
 	acknowledgedIndex := status.Progress[a.MemberID].Match
 	switch {
@@ -76,8 +79,8 @@ func (s *server) verifyDisk(ctx context.Context, a applicant) (verdict, error) {
 		return verdict{fmt.Sprintf("the cluster has no member %x at %s", a.MemberID, a.PeerAddress)}, nil
 	case acknowledgedIndex > a.LastEntry.Index:
 		return verdict{fmt.Sprintf("the member acknowledged Raft index %d, and its log ends at %d", acknowledgedIndex, a.LastEntry.Index)}, nil
-	case a.Copied:
-		return verdict{"the data directory is a copy"}, nil
+	case a.LastEntry.Term < forcedTerm:
+		return verdict{fmt.Sprintf("its log ends in term %d, before the forced start in term %d", a.LastEntry.Term, forcedTerm)}, nil
 	}
 	return verdict{}, nil
 }
@@ -102,14 +105,14 @@ func (s *server) replaceMember(ctx context.Context, a applicant) (invitation, er
 		return invitation{}, err
 	}
 	learner := membership.NewMemberAsLearner(a.Name, s.security.toURLs(a.PeerAddress), rand.Text(), nil)
-	if _, err := s.Server.AddMember(ctx, *learner); err != nil {
+	if _, err := s.AddMember(ctx, *learner); err != nil {
 		return invitation{}, fmt.Errorf("add member %q as a learner: %w", a.Name, err)
 	}
 	return invitation{MemberID: uint64(learner.ID), Members: s.listMembers()}, nil
 }
 
 func (s *server) removePredecessor(ctx context.Context, a applicant) error {
-	for _, predecessor := range s.Server.Cluster().Members() {
+	for _, predecessor := range s.Cluster().Members() {
 		if predecessor.Name != a.Name {
 			continue
 		}
@@ -118,7 +121,7 @@ func (s *server) removePredecessor(ctx context.Context, a applicant) error {
 				return fmt.Errorf("member %q is still running at %s", a.Name, address)
 			}
 		}
-		if _, err := s.Server.RemoveMember(ctx, uint64(predecessor.ID)); err != nil {
+		if _, err := s.RemoveMember(ctx, uint64(predecessor.ID)); err != nil {
 			return fmt.Errorf("remove member %q: %w", a.Name, err)
 		}
 	}

@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net"
 	"net/netip"
 	"sync"
@@ -34,9 +33,11 @@ type member struct {
 	security Security
 	logger   *slog.Logger
 	disk     *disk
-	// saved and knownAddresses belong to the goroutine of run. saved is zero while the disk is empty.
+	// saved, knownAddresses and isCorrupt belong to the goroutine of run. saved is zero while the disk is empty.
 	saved          savedState
 	knownAddresses map[string]bool
+	// isCorrupt tells that the disk is to be erased as soon as a leader commits without this member.
+	isCorrupt bool
 
 	// server is nil while etcd is not running.
 	server atomic.Pointer[server]
@@ -85,7 +86,7 @@ func Run(ctx context.Context, config Config) error {
 	return nil
 }
 
-// checkListenAddress fails for an address that etcd would refuse. etcd binds it only when it starts,
+// checkListenAddress fails for an address that cannot be bound. The member binds it only once it has caught up,
 // which may be much later and after a membership change.
 func checkListenAddress(address string) error {
 	if _, err := netip.ParseAddrPort(address); err != nil {
@@ -114,113 +115,28 @@ func (m *member) run(ctx context.Context) error {
 		}
 		m.server.Store(running)
 		err = m.superviseServer(ctx, running)
+		m.setReadiness(fmt.Errorf("etcd is stopping: %w", err))
 		running.stop()
 		m.server.Store(nil)
-		if err != nil {
+		if errors.Is(err, errCorrupt) {
+			m.isCorrupt = true
+		} else if !errors.Is(err, errRemoved) {
 			return err
 		}
-		m.logger.Warn("etcd stopped because a peer reported this member as removed")
 		if err := m.loadDisk(); err != nil {
 			return err
 		}
 	}
 }
 
-// superviseServer returns nil if etcd stops by itself.
-func (m *member) superviseServer(ctx context.Context, running *server) error {
-	ticker := time.NewTicker(pollInterval)
-	defer ticker.Stop()
-	for {
-		m.requestEntry(ctx, running)
-		if err := m.advancePhase(ctx, running); err != nil {
-			return err
-		}
-		select {
-		case <-ticker.C:
-		case <-running.Server.StopNotify():
-			return nil
-		case err := <-running.Err():
-			select {
-			case <-running.Server.StoppingNotify():
-				return nil
-			default:
-				return fmt.Errorf("serve the client port: %w", err)
-			}
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
-// requestEntry has the leader commit an entry while this member is catching up. etcd 3.7 does not
-// advance its applied index when it installs a snapshot, and refuses its own proposals as "too many
-// requests" until the next entry arrives, which on an idle store is never.
-func (m *member) requestEntry(ctx context.Context, running *server) {
-	if running.hasCaughtUp() || running.Server.AppliedIndex() >= running.Server.CommittedIndex() {
-		return
-	}
-	if leader := running.Server.Cluster().Member(running.Server.Leader()); leader != nil {
-		// After a failure the next poll repeats the request.
-		_, _ = callLeader[struct{}](ctx, m.security, getPeerAddress(leader), barrierPath, m.describeApplicant())
-	}
-}
-
-// advancePhase promotes a learner that has caught up, keeps a voter's manifest current, and reports
-// readiness.
-func (m *member) advancePhase(ctx context.Context, running *server) error {
-	status := m.getStatus()
-	if status.Phase == PhaseLearner {
-		if !m.promoteSelf(ctx, running) {
-			return nil
-		}
-		m.updateStatus(func(s *Status) { s.Phase = PhaseVoter })
-	}
-	if err := m.saveManifest(status); err != nil {
-		return fmt.Errorf("write the manifest in %q: %w", m.config.DataDirectory, err)
-	}
-	if !status.Ready && running.hasCaughtUp() {
-		m.logger.Info("store member ready", "address", m.config.AdvertisedAddress, "member_id", running.Server.MemberID().String())
-		m.updateStatus(func(s *Status) { s.Ready = true })
-	}
-	return nil
-}
-
-// promoteSelf reports whether the learner has become a voter.
-func (m *member) promoteSelf(ctx context.Context, running *server) bool {
-	if !running.hasCaughtUp() {
+// sleep reports whether duration passed before ctx ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
 		return false
 	}
-	if !running.isVoter() {
-		ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
-		defer cancel()
-		if _, err := running.Server.PromoteMember(ctx, uint64(running.Server.MemberID())); err != nil {
-			m.logger.Info("store member not promoted yet", "error", err)
-		}
-	}
-	return running.isVoter()
-}
-
-// saveManifest writes the manifest if it is missing or a peer address has changed.
-func (m *member) saveManifest(status Status) error {
-	next := m.saved.manifest
-	if next.Name == "" {
-		changeTime, err := m.disk.createSeal()
-		if err != nil {
-			return err
-		}
-		next = manifest{
-			Name: status.Name, Members: m.config.Members, Founders: status.Founders,
-			TLS: m.config.TLSDirectory != "", SealChangeTime: changeTime,
-		}
-	}
-	// A member that is being replaced is absent from status.Members, and still counts for a majority.
-	next.Members = maps.Clone(next.Members)
-	maps.Copy(next.Members, status.Members)
-	if maps.Equal(next.Members, m.saved.Members) {
-		return nil
-	}
-	m.saved.manifest = next
-	return m.disk.writeManifest(next)
 }
 
 func (m *member) updateStatus(update func(*Status)) {
@@ -234,8 +150,11 @@ func (m *member) getStatus() Status {
 	status := m.status
 	m.mutex.Unlock()
 	if running := m.server.Load(); running != nil {
-		status.MemberID, status.LeaderID = uint64(running.Server.MemberID()), running.Server.Lead()
-		status.Term, status.Members = running.Server.Term(), running.listMembers()
+		status.MemberID, status.LeaderID = uint64(running.MemberID()), running.Lead()
+		status.Term, status.Members = running.Term(), running.listMembers()
+		if status.Ready && status.LeaderID == 0 {
+			status.Ready, status.Reason = false, errNoLeader.Error()
+		}
 	}
 	return status
 }

@@ -20,7 +20,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 )
 
-// fixture is a store of three member processes that holds one room.
+// fixture is a store of member processes that holds one room.
 type fixture struct {
 	*localcluster.Cluster
 	t       *testing.T
@@ -31,9 +31,13 @@ type fixture struct {
 	batches []store.Batch
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T, memberArguments ...string) *fixture {
 	t.Parallel()
-	f := &fixture{Cluster: clustertest.StartStore(t, 3), t: t}
+	return openFixture(t, clustertest.StartStore(t, 3, memberArguments...))
+}
+
+func openFixture(t *testing.T, cluster *localcluster.Cluster) *fixture {
+	f := &fixture{Cluster: cluster, t: t}
 	ctx, cancel := context.WithTimeout(t.Context(), 3*storetest.Timeout)
 	t.Cleanup(cancel)
 	f.ctx = ctx
@@ -174,15 +178,6 @@ func TestWholeClusterRestarts(t *testing.T) {
 	f.requireRecovery(f.Members...)
 }
 
-func TestMajorityRestartsWithoutThirdMember(t *testing.T) {
-	f := newFixture(t)
-	for _, m := range f.Members {
-		m.Kill()
-	}
-	f.startMembers(f.Members[:2]...)
-	f.requireRecovery(f.Members[:2]...)
-}
-
 func TestEmptyMembersNeverCreateSecondCluster(t *testing.T) {
 	f := newFixture(t)
 	survivor, wiped := f.Members[0], f.Members[1:]
@@ -206,14 +201,13 @@ func TestOldCopyRejoinsAsLearner(t *testing.T) {
 	_, stale, _ := f.listByRole()
 	memberID := f.fetchStatus(stale).MemberID
 	restoreDisk := clustertest.BackUpDisk(t, stale)
-	f.commitBatch()
+	f.requireRecovery(stale)
 	restoreDisk()
 	f.launchUntilLogged(stale, "as a learner")
 	f.requireRecovery(f.Members...)
 	require.NotEqual(t, memberID, f.fetchStatus(stale).MemberID)
 }
 
-// A rollback below the file system preserves inode change times. Keeping the seal emulates that.
 func TestBlockLevelRollbackLosesNothing(t *testing.T) {
 	f := newFixture(t)
 	_, stale, _ := f.listByRole()
@@ -228,31 +222,6 @@ func TestBlockLevelRollbackLosesNothing(t *testing.T) {
 		require.NoError(t, os.Rename(filepath.Join(backupDirectory, name), filepath.Join(memberDirectory, name)))
 	}
 	f.startMembers(stale)
-	f.requireRecovery(f.Members...)
-}
-
-// The stale and the lagging member are a majority, and neither has the last batch.
-func TestOldCopyDoesNotElectLaggingMember(t *testing.T) {
-	f := newFixture(t)
-	leader, stale, lagging := f.listByRole()
-	restoreDisk := clustertest.BackUpDisk(t, stale)
-	lagging.Kill()
-	f.commitBatch()
-	leader.Kill()
-	restoreDisk()
-
-	f.launchUntilLogged(stale, "restarting without a leader needs")
-	require.NoError(t, lagging.Launch())
-	// The lagging member starts after its grace period, so that of the stale one has passed too.
-	f.waitUntil(func() bool {
-		status, err := member.FetchStatus(f.ctx, lagging.PeerAddress)
-		return err == nil && status.MemberID != 0
-	})
-	_, err := f.store.ReadLog(f.ctx, "room")
-	require.ErrorIs(t, err, context.DeadlineExceeded)
-	require.Equal(t, member.PhaseWaiting, f.fetchStatus(stale).Phase)
-
-	f.startMembers(leader)
 	f.requireRecovery(f.Members...)
 }
 
@@ -272,6 +241,6 @@ func TestReplacementAtNewAddress(t *testing.T) {
 	})
 	leader.Kill()
 	other.Kill()
-	f.startMembers(other)
+	f.forceStart(other)
 	f.requireRecovery(other, replacement)
 }

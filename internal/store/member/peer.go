@@ -6,19 +6,23 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
+	"time"
 
-	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 )
+
+// socketScanInterval is the longest time for which a new peer connection lacks its timeouts.
+const socketScanInterval = 500 * time.Millisecond
 
 var errNotRunning = errors.New("etcd is not running on this member")
 
 // servePeerPort serves the member API, etcd's metrics and, while etcd runs, Raft.
 func (m *member) servePeerPort() (*http.Server, error) {
-	// etcd's listener has the I/O timeouts that Raft streams rely on.
 	listener, err := rafthttp.NewListener(*m.security.toURL(m.config.PeerListenAddress), &m.security.files)
 	if err != nil {
 		return nil, fmt.Errorf("peer listen address %q: %w", m.config.PeerListenAddress, err)
@@ -28,24 +32,62 @@ func (m *member) servePeerPort() (*http.Server, error) {
 	mux.Handle("POST "+verifyPath, newLeaderHandler(m, (*server).verifyDisk))
 	mux.Handle("POST "+joinPath, newLeaderHandler(m, (*server).replaceMember))
 	mux.Handle("POST "+barrierPath, newLeaderHandler(m, (*server).appendEntry))
-	etcdhttp.HandleMetrics(mux)
-	mux.HandleFunc("/", m.handleRaft)
+	mux.HandleFunc("POST "+forceStartPath, func(w http.ResponseWriter, _ *http.Request) { writeResult(w, struct{}{}, m.forceStart()) })
+	mux.HandleFunc("GET "+lastEntryPath, m.handleLastEntry)
+	mux.Handle("GET "+digestPath, m.requireServer((*server).handleDigest))
+	mux.Handle("GET "+hashesPath, m.requireServer((*server).handleHashes))
+	mux.Handle("/metrics", m.newMetricsHandler())
+	mux.Handle("/", m.requireServer((*server).handleRaft))
 	httpServer := &http.Server{Handler: mux}
 	go func() { _ = httpServer.Serve(listener) }()
 	return httpServer, nil
 }
 
-func (m *member) handleRaft(w http.ResponseWriter, r *http.Request) {
-	running := m.server.Load()
-	if running == nil {
-		writeResult(w, nil, errNotRunning)
+// requireServer returns a handler that fails while etcd is not running.
+func (m *member) requireServer(handle func(*server, http.ResponseWriter, *http.Request)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if running := m.server.Load(); running != nil {
+			handle(running, w, r)
+		} else {
+			writeResult(w, nil, errNotRunning)
+		}
+	}
+}
+
+func (s *server) handleRaft(w http.ResponseWriter, r *http.Request) {
+	if sender := r.Header.Get("X-Server-From"); sender != "" && !s.isLinkOpen(sender) {
+		writeResult(w, nil, fmt.Errorf("the restart rule does not allow a link to member %s yet", sender))
 		return
 	}
-	running.peerHandler.ServeHTTP(w, r)
+	s.peerHandler.ServeHTTP(w, r)
+}
+
+func (m *member) handleLastEntry(w http.ResponseWriter, _ *http.Request) {
+	lastEntry, err := readLastEntry(m.disk.walDirectory)
+	writeResult(w, lastEntry, err)
+}
+
+func (s *server) handleHashes(w http.ResponseWriter, _ *http.Request) {
+	writeResult(w, s.KV().HashStorage().Hashes(), nil)
+}
+
+func (s *server) handleDigest(w http.ResponseWriter, r *http.Request) {
+	revision, err := strconv.ParseInt(r.FormValue("revision"), 10, 64)
+	if err != nil {
+		http.Error(w, "revision: "+err.Error(), http.StatusBadRequest)
+		return
+	}
+	// The caller has applied revision, so this member has too after a linearizable read.
+	if err := s.LinearizableReadNotify(r.Context()); err != nil {
+		writeResult(w, nil, err)
+		return
+	}
+	digest, err := s.computeDigest(revision)
+	writeResult(w, digest, err)
 }
 
 func newLeaderHandler[T any](m *member, decide func(*server, context.Context, applicant) (T, error)) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
+	return m.requireServer(func(running *server, w http.ResponseWriter, r *http.Request) {
 		var a applicant
 		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodySize)).Decode(&a); err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
@@ -55,16 +97,11 @@ func newLeaderHandler[T any](m *member, decide func(*server, context.Context, ap
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		}
-		running := m.server.Load()
-		if running == nil {
-			writeResult(w, nil, errNotRunning)
-			return
-		}
 		ctx, cancel := context.WithTimeout(r.Context(), leaderTimeout)
 		defer cancel()
 		result, err := decide(running, ctx, a)
 		writeResult(w, result, err)
-	}
+	})
 }
 
 func writeResult(w http.ResponseWriter, result any, err error) {
@@ -92,19 +129,56 @@ func (m *member) pollPeers(ctx context.Context) view {
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			// A replaced machine that is started again answers under the name of its successor.
-			if peers[peer.Name].Phase != PhaseVoter {
-				peers[peer.Name] = peer
-			}
+			// Names are not unique: a replaced machine answers under the name of its successor.
+			peer.polledAddress = address
+			peers[peer.getPeerAddress()] = peer
 		})
 	}
 	requests.Wait()
-	result := view{self: self}
-	for _, name := range slices.Sorted(maps.Keys(peers)) {
-		result.peers = append(result.peers, peers[name])
-		m.addKnownAddresses(peers[name].Members)
+	result := view{self: self, memberCount: max(len(self.Members), len(m.saved.Members))}
+	for _, address := range slices.Sorted(maps.Keys(peers)) {
+		result.peers = append(result.peers, peers[address])
+		m.addKnownAddresses(peers[address].Members)
 	}
 	return result
+}
+
+// addLastEntries returns v with the current LastEntry of each member that runs etcd.
+func (m *member) addLastEntries(ctx context.Context, v view) (view, error) {
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	var requests sync.WaitGroup
+	for index := range v.peers {
+		if peer := &v.peers[index]; peer.Phase == PhaseVoter || peer.Phase == PhaseLearner {
+			requests.Go(func() {
+				var err error
+				peer.LastEntry, err = callPeer[LogPosition](ctx, m.security, http.MethodGet, peer.polledAddress, lastEntryPath, nil)
+				// The previous release does not serve this path. A leader has an entry of its own term.
+				if peer.isLastEntryUnknown = err != nil; peer.isLastEntryUnknown && peer.IsLeader() {
+					peer.LastEntry = LogPosition{Term: peer.Term}
+				}
+			})
+		}
+	}
+	requests.Wait()
+	var err error
+	if v.self.Phase == PhaseVoter {
+		v.self.LastEntry, err = readLastEntry(m.disk.walDirectory)
+	}
+	return v, err
+}
+
+// runSocketTimeouts gives each new connection between members its timeouts, until ctx ends.
+func (m *member) runSocketTimeouts(ctx context.Context, running *server) {
+	_, listenPort, _ := net.SplitHostPort(m.config.PeerListenAddress)
+	for sleep(ctx, socketScanInterval) {
+		peerPorts := make(map[string]bool)
+		for _, address := range running.listMembers() {
+			_, port, _ := net.SplitHostPort(address)
+			peerPorts[port] = true
+		}
+		setPeerSocketTimeouts(listenPort, peerPorts)
+	}
 }
 
 func (m *member) addKnownAddresses(members map[string]string) {

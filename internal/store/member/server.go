@@ -1,19 +1,32 @@
 package member
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
-	"maps"
+	"io"
+	"net"
 	"net/http"
-	"slices"
+	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/logutil"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	etcdconfig "go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/storage"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
 
 	"github.com/wovenleaf/rsfu/internal/store"
 )
@@ -34,90 +47,141 @@ const (
 	databaseCommitInterval = 500 * time.Millisecond
 )
 
-// server is one run of the embedded etcd.
+// server is one run of etcd. It does not use embed.StartEtcd, which sends Raft messages before its caller can cut a
+// link, and serves clients before its caller can verify the database.
 type server struct {
-	*embed.Etcd
+	*etcdserver.EtcdServer
 	peerHandler http.Handler
 	security    Security
-	// disconnectClients closes the client connections, whose watches would delay Etcd.Close.
-	disconnectClients context.CancelFunc
+	// clientServer is nil until the client port is open.
+	clientServer *grpc.Server
 	// membershipMutex serializes replaceMember.
 	membershipMutex sync.Mutex
+
+	// While isRestricted is set, Raft runs only with safePeers, a set of hexadecimal member ids. See restart.go.
+	isRestricted  atomic.Bool
+	safePeers     sync.Map
+	requiredEntry LogPosition
 }
 
 // newEtcdConfig returns the configuration of a member of an existing cluster. etcd reads members only
 // if its directory is empty.
-func (m *member) newEtcdConfig(members map[string]string) *embed.Config {
-	config := m.config
-	etcd := embed.NewConfig()
-	etcd.Name, etcd.Dir = config.Name, m.disk.etcdDirectory
-	etcd.ListenClientUrls = m.security.toURLs(config.ListenAddress)
-	etcd.AdvertiseClientUrls = m.security.toURLs(config.AdvertisedAddress)
-	// The member owns the peer port, because it must answer before etcd starts.
-	etcd.ListenPeerUrls = nil
-	etcd.AdvertisePeerUrls = m.security.toURLs(config.Members[config.Name])
-	etcd.ClusterState = embed.ClusterStateFlagExisting
-	etcd.InitialCluster = m.formatInitialCluster(members)
-	etcd.ClientTLSInfo, etcd.PeerTLSInfo = m.security.files, m.security.files
-	if config.TLSDirectory != "" {
-		// If one TLS port carries both HTTP and gRPC, etcd serves gRPC through net/http, which has
-		// no gRPC keepalives and which etcd warns against. This moves HTTP to an unused port.
-		etcd.ListenClientHttpUrls = m.security.toURLs("127.0.0.1:0")
+func (m *member) newEtcdConfig(members map[string]string) etcdconfig.ServerConfig {
+	peerURLs := make(types.URLsMap)
+	for name, address := range members {
+		peerURLs[name] = m.security.toURLs(address)
 	}
+	defaults := embed.NewConfig()
+	return etcdconfig.ServerConfig{
+		Name:               m.config.Name,
+		DataDir:            m.disk.etcdDirectory,
+		ClientURLs:         m.security.toURLs(m.config.AdvertisedAddress),
+		PeerURLs:           m.security.toURLs(m.config.Members[m.config.Name]),
+		InitialPeerURLsMap: peerURLs,
+		PeerTLSInfo:        m.security.files,
+		Logger:             newEtcdLogger(cmp.Or[io.Writer](m.config.EtcdLogWriter, os.Stderr)),
 
-	etcd.ElectionMs = uint(config.ElectionTimeout.Milliseconds())
-	etcd.TickMs = etcd.ElectionMs / heartbeatsPerElectionTimeout
-	etcd.AutoCompactionMode = embed.CompactorModePeriodic
-	etcd.AutoCompactionRetention = config.HistoryRetention.String()
-	etcd.CompactionBatchLimit, etcd.CompactionSleepInterval = compactionBatchLimit, compactionSleepInterval
-	etcd.BackendBatchInterval = databaseCommitInterval
-	etcd.QuotaBackendBytes = config.QuotaMiB << 20
-	// The strict check refuses membership changes until peers have been connected for 5 s. The
-	// leader proves its majority with a commit instead (see commitBarrier).
-	etcd.StrictReconfigCheck = false
-	etcd.MaxLearners = len(members)
-	etcd.EnableGRPCGateway = false
-	etcd.GRPCAdditionalServerOptions = []grpc.ServerOption{
-		grpc.StaticStreamWindowSize(store.FlowControlWindowBytes), grpc.StaticConnWindowSize(store.FlowControlWindowBytes),
-		grpc.ChainStreamInterceptor(mergeWatchEvents),
+		TickMs:                  uint(m.config.ElectionTimeout.Milliseconds()) / heartbeatsPerElectionTimeout,
+		ElectionTicks:           heartbeatsPerElectionTimeout,
+		CompactionBatchLimit:    compactionBatchLimit,
+		CompactionSleepInterval: compactionSleepInterval,
+		BackendBatchInterval:    databaseCommitInterval,
+		QuotaBackendBytes:       cmp.Or(m.config.QuotaMiB<<20, storage.DefaultQuotaBytes),
+		// The strict check refuses membership changes until peers have been connected for 5 s. The
+		// leader proves its majority with a commit instead (see commitBarrier).
+		StrictReconfigCheck: false,
+		MaxLearners:         len(members),
+
+		// The remaining values are etcd's defaults.
+		BackendFreelistType:         "hashmap",
+		PreVote:                     defaults.PreVote,
+		InitialElectionTickAdvance:  defaults.InitialElectionTickAdvance,
+		SnapshotCount:               defaults.SnapshotCount,
+		SnapshotCatchUpEntries:      defaults.SnapshotCatchUpEntries,
+		MaxSnapFiles:                embed.DefaultMaxSnapshots,
+		MaxWALFiles:                 defaults.MaxWalFiles,
+		MaxTxnOps:                   defaults.MaxTxnOps,
+		MaxRequestBytes:             defaults.MaxRequestBytes,
+		MaxConcurrentStreams:        defaults.MaxConcurrentStreams,
+		AuthToken:                   defaults.AuthToken,
+		BcryptCost:                  defaults.BcryptCost,
+		TokenTTL:                    defaults.AuthTokenTTL,
+		DowngradeCheckTime:          defaults.DowngradeCheckTime,
+		WarningApplyDuration:        defaults.WarningApplyDuration,
+		WarningUnaryRequestDuration: defaults.WarningUnaryRequestDuration,
+		V2Deprecation:               defaults.V2DeprecationEffective(),
+		ServerFeatureGate:           defaults.ServerFeatureGate,
+		Metrics:                     defaults.Metrics,
 	}
-	etcd.LogLevel = "error"
-	return etcd
 }
 
-func (m *member) startServer(config *embed.Config) (*server, error) {
-	clients, disconnectClients := context.WithCancel(context.Background())
-	config.ServiceRegister = func(s *grpc.Server) { context.AfterFunc(clients, s.Stop) }
-	etcd, err := embed.StartEtcd(config)
+// newEtcdLogger returns a logger of errors in etcd's format, with its sampling.
+func newEtcdLogger(writer io.Writer) *zap.Logger {
+	config := logutil.DefaultZapLoggerConfig
+	core := zapcore.NewCore(zapcore.NewJSONEncoder(config.EncoderConfig), zapcore.AddSync(writer), zap.ErrorLevel)
+	return zap.New(zapcore.NewSamplerWithOptions(core, time.Second, config.Sampling.Initial, config.Sampling.Thereafter), zap.AddCaller())
+}
+
+// newServer opens etcd's files. etcd sends no Raft message before Start.
+func (m *member) newServer(config etcdconfig.ServerConfig) (*server, error) {
+	etcd, err := etcdserver.NewServer(config)
 	if err != nil {
-		disconnectClients()
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
-	return &server{
-		Etcd:              etcd,
-		peerHandler:       etcdhttp.NewPeerHandler(etcd.GetLogger(), etcd.Server),
-		security:          m.security,
-		disconnectClients: disconnectClients,
+	return &server{EtcdServer: etcd, peerHandler: etcdhttp.NewPeerHandler(config.Logger, etcd), security: m.security}, nil
+}
+
+func (m *member) startServer(config etcdconfig.ServerConfig) (*server, error) {
+	running, err := m.newServer(config)
+	if err == nil {
+		running.Start()
+	}
+	return running, err
+}
+
+// openClientPort serves etcd's gRPC API until running stops. The returned function waits until that fails or ctx ends.
+func (m *member) openClientPort(ctx context.Context, running *server) (waitForFailure func() error, err error) {
+	var tlsConfig *tls.Config
+	if m.config.TLSDirectory != "" {
+		if tlsConfig, err = m.security.files.ServerConfig(); err != nil {
+			return nil, fmt.Errorf("TLS directory %q: %w", m.config.TLSDirectory, err)
+		}
+	}
+	listener, err := net.Listen("tcp", m.config.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("client listen address %q: %w", m.config.ListenAddress, err)
+	}
+	running.clientServer = v3rpc.Server(running.EtcdServer, tlsConfig, nil,
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: embed.DefaultGRPCKeepAliveInterval, Timeout: embed.DefaultGRPCKeepAliveTimeout}),
+		grpc.StaticStreamWindowSize(store.FlowControlWindowBytes), grpc.StaticConnWindowSize(store.FlowControlWindowBytes),
+		grpc.ChainStreamInterceptor(mergeWatchEvents))
+	ctx, fail := context.WithCancelCause(ctx)
+	go func() { fail(running.clientServer.Serve(listener)) }()
+	return func() error {
+		<-ctx.Done()
+		return fmt.Errorf("serve the client port: %w", context.Cause(ctx))
 	}, nil
 }
 
 // stop transfers leadership first, so that a planned restart costs the cluster no election timeout.
 func (s *server) stop() {
 	transferred := make(chan error, 1)
-	go func() { transferred <- s.Server.TryTransferLeadershipOnShutdown() }()
+	go func() { transferred <- s.TryTransferLeadershipOnShutdown() }()
 	select {
 	case <-transferred: //nolint:errcheck // Without a transfer the others elect a leader.
 	case <-time.After(transferTimeout):
 	}
-	s.disconnectClients()
-	s.Server.HardStop()
-	s.Close()
+	if s.clientServer != nil {
+		s.clientServer.Stop()
+	}
+	s.HardStop()
 }
 
 // listMembers maps the names of the current members to their peer addresses.
 func (s *server) listMembers() map[string]string {
 	members := make(map[string]string)
-	for _, m := range s.Server.Cluster().Members() {
+	for _, m := range s.Cluster().Members() {
 		members[m.Name] = getPeerAddress(m)
 	}
 	return members
@@ -126,14 +190,14 @@ func (s *server) listMembers() map[string]string {
 // isVoter is valid only after hasCaughtUp: a new learner lists itself as a voter until it has applied
 // the entry that added it.
 func (s *server) isVoter() bool {
-	self := s.Server.Cluster().Member(s.Server.MemberID())
+	self := s.Cluster().Member(s.MemberID())
 	return self != nil && !self.IsLearner
 }
 
 // hasCaughtUp reports whether etcd has applied an entry that it proposed after it started.
 func (s *server) hasCaughtUp() bool {
 	select {
-	case <-s.Server.ReadyNotify():
+	case <-s.ReadyNotify():
 		return true
 	default:
 		return false
@@ -143,12 +207,4 @@ func (s *server) hasCaughtUp() bool {
 func getPeerAddress(m *membership.Member) string {
 	_, address, _ := strings.Cut(m.PeerURLs[0], "://")
 	return address
-}
-
-func (m *member) formatInitialCluster(members map[string]string) string {
-	var entries []string
-	for _, name := range slices.Sorted(maps.Keys(members)) {
-		entries = append(entries, name+"="+m.security.toURL(members[name]).String())
-	}
-	return strings.Join(entries, ",")
 }

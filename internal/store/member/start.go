@@ -5,9 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"time"
-
-	"go.etcd.io/etcd/server/v3/embed"
 )
 
 // errPostponed marks an error after which starting etcd is tried again.
@@ -21,9 +18,9 @@ func postponeStart(reason error) (*server, error) {
 func (m *member) loadDisk() error {
 	state, err := m.disk.readState()
 	if err != nil {
-		return err
+		return fmt.Errorf("%w; if the other members are ready, empty the data directory to rejoin them", err)
 	}
-	status := Status{Name: m.config.Name, Phase: PhaseEmpty, Members: m.config.Members, Nonce: rand.Text()}
+	status := Status{Name: m.config.Name, Phase: PhaseEmpty, Members: m.config.Members, Nonce: rand.Text(), Reason: "the member is starting"}
 	m.saved = savedState{}
 	if state != nil {
 		if state.Name != m.config.Name {
@@ -35,7 +32,7 @@ func (m *member) loadDisk() error {
 		}
 		m.saved = *state
 		status.Phase, status.Members, status.Founders = PhaseWaiting, state.Members, state.Founders
-		status.LastEntry, status.Copied = state.lastEntry, state.copied
+		status.LastEntry, status.Term = state.lastEntry, state.term
 	}
 	m.updateStatus(func(s *Status) { *s = status })
 	return nil
@@ -43,26 +40,19 @@ func (m *member) loadDisk() error {
 
 // startWhenSafe polls the other members until the rules in admission.go or the leader let etcd start.
 func (m *member) startWhenSafe(ctx context.Context) (*server, error) {
-	began := time.Now()
-	var loggedReason string
 	for {
-		running, err := m.tryStart(ctx, m.pollPeers(ctx), time.Since(began))
+		running, err := m.tryStart(ctx, m.pollPeers(ctx))
 		if !errors.Is(err, errPostponed) {
 			return running, err
 		}
-		if reason := err.Error(); reason != loggedReason {
-			loggedReason = reason
-			m.logger.Info("store member waiting", "reason", reason)
-		}
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
+		m.setReadiness(err)
+		if !sleep(ctx, pollInterval) {
 			return nil, ctx.Err()
 		}
 	}
 }
 
-func (m *member) tryStart(ctx context.Context, v view, waited time.Duration) (*server, error) {
+func (m *member) tryStart(ctx context.Context, v view) (*server, error) {
 	leader, hasLeader := v.findLeader()
 	if v.self.Phase == PhaseEmpty {
 		founders, err := v.findFounders()
@@ -74,13 +64,22 @@ func (m *member) tryStart(ctx context.Context, v view, waited time.Duration) (*s
 		}
 		return postponeStart(err)
 	}
-	if hasLeader {
+	// A member whose disk hangs claims to lead forever, so only a leader that a majority follows is awaited.
+	if v.hasLeaderMajority() {
+		if !hasLeader {
+			return postponeStart(errors.New("the cluster has a leader that does not answer this member"))
+		}
 		return m.restartIfVerified(ctx, leader)
 	}
-	if err := v.checkLeaderlessRestart(waited); err != nil {
+	v, err := m.addLastEntries(ctx, v)
+	if err != nil {
+		return nil, err
+	}
+	requiredEntry, err := v.findRequiredEntry()
+	if err != nil {
 		return postponeStart(err)
 	}
-	return m.restartVoter()
+	return m.restartUnverified(ctx, v, requiredEntry)
 }
 
 func (m *member) createCluster(founders map[string]string) (*server, error) {
@@ -90,16 +89,11 @@ func (m *member) createCluster(founders map[string]string) (*server, error) {
 		return nil, err
 	}
 	config := m.newEtcdConfig(m.config.Members)
-	config.ClusterState = embed.ClusterStateFlagNew
+	config.NewCluster = true
 	// etcd derives the cluster id and the member ids from the token, so none repeats those of an
 	// earlier cluster at these addresses. fmt prints a map in key order.
 	config.InitialClusterToken = fmt.Sprint(founders)
 	return m.startServer(config)
-}
-
-func (m *member) restartVoter() (*server, error) {
-	m.updateStatus(func(s *Status) { s.Phase = PhaseVoter })
-	return m.startServer(m.newEtcdConfig(m.config.Members))
 }
 
 func (m *member) restartIfVerified(ctx context.Context, leader Status) (*server, error) {
@@ -107,14 +101,37 @@ func (m *member) restartIfVerified(ctx context.Context, leader Status) (*server,
 	if err != nil {
 		return postponeStart(err)
 	}
+	if m.isCorrupt {
+		result.StaleReason = errCorrupt.Error()
+	}
 	if result.StaleReason == "" {
-		return m.restartVoter()
+		return m.restartVerified()
+	}
+	if err := m.checkNotReplaced(ctx, leader); err != nil {
+		return nil, err
 	}
 	m.logger.Warn("erasing a stale data directory", "reason", result.StaleReason)
 	if err := m.resetDisk(); err != nil {
 		return nil, err
 	}
 	return m.joinAsLearner(ctx, leader)
+}
+
+// checkNotReplaced fails if another machine has taken this member's name. Rejoining would evict that machine.
+func (m *member) checkNotReplaced(ctx context.Context, leader Status) error {
+	address, isListed := leader.Members[m.config.Name]
+	if !isListed {
+		return nil
+	}
+	if address == m.saved.Members[m.config.Name] {
+		// The address may be a host name that now resolves to the successor.
+		occupant, _ := m.security.FetchStatus(ctx, address)
+		if occupant.Name != m.config.Name || occupant.Nonce == m.getStatus().Nonce {
+			return nil
+		}
+	}
+	return fmt.Errorf("member %q was replaced by the machine at %s; to replace that one in turn, stop it and empty the data directory %q",
+		m.config.Name, address, m.config.DataDirectory)
 }
 
 func (m *member) joinAsLearner(ctx context.Context, leader Status) (*server, error) {
@@ -144,7 +161,7 @@ func (m *member) startLearner(invited invitation) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
-	if memberID := uint64(running.Server.MemberID()); memberID != invited.MemberID {
+	if memberID := uint64(running.MemberID()); memberID != invited.MemberID {
 		running.stop()
 		return nil, fmt.Errorf("a peer assigned the removed member id %x instead of %x", memberID, invited.MemberID)
 	}
@@ -155,6 +172,7 @@ func (m *member) resetDisk() error {
 	if err := m.disk.erase(); err != nil {
 		return err
 	}
+	m.isCorrupt = false
 	return m.loadDisk()
 }
 
@@ -165,6 +183,5 @@ func (m *member) describeApplicant() applicant {
 		Nonce:       m.getStatus().Nonce,
 		MemberID:    m.saved.memberID,
 		LastEntry:   m.saved.lastEntry,
-		Copied:      m.saved.copied,
 	}
 }

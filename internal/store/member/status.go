@@ -13,10 +13,14 @@ import (
 
 // Paths of the API that members serve on their peer port, beside etcd's.
 const (
-	statusPath  = "/rsfu/status"
-	verifyPath  = "/rsfu/verify"
-	joinPath    = "/rsfu/join"
-	barrierPath = "/rsfu/barrier"
+	statusPath     = "/rsfu/status"
+	verifyPath     = "/rsfu/verify"
+	joinPath       = "/rsfu/join"
+	barrierPath    = "/rsfu/barrier"
+	lastEntryPath  = "/rsfu/last-entry"
+	digestPath     = "/rsfu/digest"
+	hashesPath     = "/rsfu/compaction-hashes"
+	forceStartPath = "/rsfu/force-start"
 )
 
 const (
@@ -43,9 +47,14 @@ const (
 type Status struct {
 	Name  string `json:"name"`
 	Phase Phase  `json:"phase"`
-	// Ready tells that the member is a voter that has caught up and serves clients.
-	Ready bool `json:"ready"`
-	// MemberID, LeaderID and Term are Raft's. They are 0 while etcd is not running.
+	// Ready tells that the member is a voter that can serve reads and writes now. Otherwise Reason says why not.
+	Ready  bool   `json:"ready"`
+	Reason string `json:"reason,omitempty"`
+	// WaitsForAbsentMembers tells that only the answer of an absent member, or ForceStart, lets this one vote.
+	WaitsForAbsentMembers bool `json:"waits_for_absent_members,omitempty"`
+	// Forced is true from ForceStart until the member is ready.
+	Forced bool `json:"forced,omitempty"`
+	// MemberID, LeaderID and Term are Raft's. The ids are 0 while etcd is not running.
 	MemberID uint64 `json:"member_id,string"`
 	LeaderID uint64 `json:"leader_id,string"`
 	Term     uint64 `json:"term"`
@@ -58,9 +67,18 @@ type Status struct {
 	// Founders maps member names to the nonces with which the cluster was created.
 	Founders map[string]string `json:"founders,omitempty"`
 
-	// LastEntry and Copied describe the disk in PhaseWaiting.
+	// LastEntry is the end of the log before etcd started. addLastEntries updates it for a running member.
 	LastEntry LogPosition `json:"last_entry"`
-	Copied    bool        `json:"copied"`
+
+	// isLastEntryUnknown tells that this update failed, so LastEntry is only a lower bound.
+	isLastEntryUnknown bool
+	// polledAddress is the address at which the member answered pollPeers.
+	polledAddress string
+}
+
+// getPeerAddress returns the address that the member advertises. A new learner does not list itself yet.
+func (s Status) getPeerAddress() string {
+	return cmp.Or(s.Members[s.Name], s.polledAddress)
 }
 
 // IsLeader reports whether the member believes that it leads.

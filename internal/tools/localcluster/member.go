@@ -103,8 +103,8 @@ func (m *Member) canBecomeReady(status member.Status) bool {
 		}
 	}
 	memberCount := len(m.cluster.memberList)
-	if memberCount > 1 && (status.Phase == member.PhaseEmpty || status.Copied) {
-		// Such a member needs a majority that excludes it.
+	if memberCount > 1 && status.Phase != member.PhaseVoter {
+		// A member that may not vote yet needs a majority that excludes it.
 		activeCount--
 	}
 	return activeCount > memberCount/2
