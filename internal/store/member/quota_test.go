@@ -1,11 +1,16 @@
 package member_test
 
 import (
+	"fmt"
 	"io"
+	"math"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 )
@@ -20,4 +25,46 @@ func TestQuotaFlagSetsTheDatabaseQuota(t *testing.T) {
 	metrics, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
 	require.Contains(t, string(metrics), "etcd_server_quota_backend_bytes 4.294967296e+09")
+}
+
+// fillStore writes 64 KiB values to keyCount keys in turn until the store refuses one.
+func (f *fixture) fillStore(client *clientv3.Client, keyCount int) {
+	var err error
+	for index := 0; err == nil; index++ {
+		_, err = client.Put(f.ctx, fmt.Sprint("filler/", index%keyCount), strings.Repeat("x", 64<<10))
+	}
+	require.ErrorIs(f.t, err, rpctypes.ErrNoSpace)
+}
+
+func (f *fixture) waitUntilWritable() {
+	for _, m := range f.Members {
+		client := f.openClient(m)
+		f.waitUntil(func() bool {
+			_, err := client.Put(f.ctx, "probe", "")
+			return err == nil
+		})
+	}
+}
+
+func TestStoreFullOfHistoryClearsItsAlarm(t *testing.T) {
+	f := newFixture(t, "--quota-mib", "8", "--history-retention", "1h")
+	f.fillStore(f.openClient(f.Members[0]), 10)
+	f.waitUntilWritable()
+	f.requireRecovery(f.Members...)
+}
+
+func TestStoreFullOfLiveDataIsNotReadyUntilThatShrinks(t *testing.T) {
+	f := newFixture(t, "--quota-mib", "8")
+	leader, _, _ := f.listByRole()
+	client := f.openClient(leader)
+	f.fillStore(client, math.MaxInt)
+	f.waitUntil(func() bool { return strings.Contains(leader.FormatLogTail(), "raise --quota-mib") })
+	for _, m := range f.Members {
+		f.waitUntil(func() bool { return strings.Contains(f.fetchStatus(m).Reason, "NOSPACE") })
+		require.Contains(t, f.fetchMetrics(m), "\nrsfu_store_member_ready 0\n")
+	}
+	_, err := client.Delete(f.ctx, "filler/", clientv3.WithPrefix())
+	require.NoError(t, err)
+	f.waitUntilWritable()
+	f.requireRecovery(f.Members...)
 }

@@ -1,0 +1,90 @@
+package member_test
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
+)
+
+const banKey, banValue = "ban", "banned-student"
+
+func (f *fixture) openClient(m *localcluster.Member) *clientv3.Client {
+	client, err := clientv3.New(clientv3.Config{Endpoints: []string{m.Address}, Logger: zap.NewNop()})
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { client.Close() })
+	return client
+}
+
+// writeBan returns when the ban is in the database file of m.
+func (f *fixture) writeBan(m *localcluster.Member) {
+	_, err := f.openClient(m).Put(f.ctx, banKey, banValue)
+	require.NoError(f.t, err)
+	f.waitUntil(func() (isWritten bool) {
+		for _, content := range f.readFiles(m, "snap/db") {
+			isWritten = bytes.Contains(content, []byte(banValue))
+		}
+		return isWritten
+	})
+}
+
+// corruptBan inverts one bit in each copy of the ban in the database file of m.
+func (f *fixture) corruptBan(m *localcluster.Member) {
+	for path, content := range f.readFiles(m, "snap/db") {
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		require.NoError(f.t, err)
+		for offset := range content {
+			if bytes.HasPrefix(content[offset:], []byte(banValue)) {
+				_, err := file.WriteAt([]byte{content[offset] ^ 1}, int64(offset))
+				require.NoError(f.t, err)
+			}
+		}
+		require.NoError(f.t, file.Close())
+	}
+}
+
+func (f *fixture) requireBan(m *localcluster.Member) {
+	response, err := f.openClient(m).Get(f.ctx, banKey)
+	require.NoError(f.t, err)
+	require.Equal(f.t, banValue, string(response.Kvs[0].Value))
+}
+
+func TestCorruptDatabaseIsReplacedBeforeItIsServed(t *testing.T) {
+	f := newFixture(t, "--history-retention", "1h")
+	_, corrupt, intact := f.listByRole()
+	f.writeBan(corrupt)
+	f.corruptBan(corrupt)
+
+	// One member that disagrees does not stop an intact one.
+	intactID := f.fetchStatus(intact).MemberID
+	intact.Kill()
+	f.startMembers(intact)
+	require.Equal(t, intactID, f.fetchStatus(intact).MemberID)
+
+	require.NoError(t, corrupt.Terminate(f.ctx))
+	f.startMembers(corrupt)
+	f.requireBan(corrupt)
+	f.requireRecovery(f.Members...)
+}
+
+func TestRunningLeaderReplacesItsCorruptDatabase(t *testing.T) {
+	f := newFixture(t, "--history-retention", "1s")
+	leader, follower, _ := f.listByRole()
+	leaderID, followerID := f.fetchStatus(leader).MemberID, f.fetchStatus(follower).MemberID
+	f.writeBan(leader)
+	leader.Pause()
+	f.corruptBan(leader)
+	leader.Resume()
+	f.waitUntil(func() bool {
+		status := f.fetchStatus(leader)
+		return status.Ready && status.MemberID != leaderID
+	})
+	f.requireBan(leader)
+	f.requireRecovery(f.Members...)
+	require.Equal(t, followerID, f.fetchStatus(follower).MemberID)
+}
