@@ -3,7 +3,6 @@ package member
 import (
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"maps"
 	"net"
@@ -43,9 +42,6 @@ type Config struct {
 	// QuotaMiB is the database size at which the store refuses writes. 0 selects etcd's default, 2 GiB.
 	QuotaMiB int64
 	Logger   *slog.Logger
-	// EtcdLogWriter receives the lines that etcd logs, and defaults to standard error. Its Sync method, if it has one, is
-	// called before a fatal error ends the process.
-	EtcdLogWriter io.Writer
 }
 
 func (c Config) validate() error {

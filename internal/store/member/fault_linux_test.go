@@ -101,7 +101,7 @@ func TestRaftStreamsDoNotWaitForTCPBackoff(t *testing.T) {
 	}
 	time.Sleep(outage)
 	for _, m := range f.Members {
-		require.False(t, f.fetchStatus(m).Ready)
+		require.Contains(t, m.FormatLogTail(), "store member not ready")
 	}
 
 	runScript(t, "nft delete table inet test")

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"os"
@@ -79,7 +78,7 @@ func (m *member) newEtcdConfig(members map[string]string) etcdconfig.ServerConfi
 		PeerURLs:           m.security.toURLs(m.config.Members[m.config.Name]),
 		InitialPeerURLsMap: peerURLs,
 		PeerTLSInfo:        m.security.files,
-		Logger:             newEtcdLogger(cmp.Or[io.Writer](m.config.EtcdLogWriter, os.Stderr)),
+		Logger:             newEtcdLogger(),
 
 		TickMs:                  uint(m.config.ElectionTimeout.Milliseconds()) / heartbeatsPerElectionTimeout,
 		ElectionTicks:           heartbeatsPerElectionTimeout,
@@ -116,10 +115,12 @@ func (m *member) newEtcdConfig(members map[string]string) etcdconfig.ServerConfi
 }
 
 // newEtcdLogger returns a logger of errors in etcd's format, with its sampling.
-func newEtcdLogger(writer io.Writer) *zap.Logger {
+func newEtcdLogger() *zap.Logger {
 	config := logutil.DefaultZapLoggerConfig
-	core := zapcore.NewCore(zapcore.NewJSONEncoder(config.EncoderConfig), zapcore.AddSync(writer), zap.ErrorLevel)
-	return zap.New(zapcore.NewSamplerWithOptions(core, time.Second, config.Sampling.Initial, config.Sampling.Thereafter), zap.AddCaller())
+	core := zapcore.NewCore(zapcore.NewJSONEncoder(config.EncoderConfig), os.Stderr, zap.ErrorLevel)
+	core = zapcore.NewSamplerWithOptions(core, time.Second, config.Sampling.Initial, config.Sampling.Thereafter)
+	// os.Stderr may be a queue, so an exit could lose the fatal message. A panic prints it directly.
+	return zap.New(core, zap.AddCaller(), zap.WithFatalHook(zapcore.WriteThenPanic))
 }
 
 // newServer opens etcd's files. etcd sends no Raft message before Start.
