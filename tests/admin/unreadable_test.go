@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"net/url"
 	"strings"
 	"testing"
 
@@ -16,7 +17,7 @@ func TestUnreadableRoomIsReportedAndCanBeDeleted(t *testing.T) {
 	etcd, err := clientv3.New(clientv3.Config{Endpoints: c.StoreEndpoints()})
 	require.NoError(t, err)
 	defer etcd.Close()
-	_, err = etcd.Put(newContext(t), "rsfu/logs/"+roomName+"/snapshot", "\xff")
+	_, err = etcd.Put(newContext(t), "rsfu/logs/"+url.PathEscape(roomName)+"/snapshot", "\xff")
 	require.NoError(t, err)
 
 	c.Nodes[0].Kill()

@@ -47,6 +47,7 @@ var faultKinds = []faultKind{
 	{"network switch", fault.switchNetwork},
 	{"socket reset", fault.resetSockets},
 	{"change burst", fault.startChangeBurst},
+	{"blocked page", fault.blockPage},
 	{"page reload", fault.reloadClient},
 	{"client vanishes", fault.killClient},
 	{"client leaves", func(f fault) { f.client.leaveRoom() }},

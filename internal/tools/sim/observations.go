@@ -49,6 +49,9 @@ func (c *client) observeReachability() {
 		return h.isRunning() && c.canReach(h) && h.storePartitions == 0
 	})
 	blocked := slices.ContainsFunc(w.hosts, func(h *host) bool { return !c.canReach(h) })
+	if c.pauses > 0 && !c.hasMediaAtOwner() {
+		reachesCluster, blocked = false, true
+	}
 	peersPartitioned := slices.ContainsFunc(w.hosts, func(h *host) bool { return h.peerPartitions > 0 })
 	switch {
 	case reachesCluster && !c.dead && c.state != clientstate.StateConnected && peersPartitioned:
