@@ -19,6 +19,7 @@ kind: StatefulSet
 metadata: {name: store}
 spec:
   serviceName: store
+  # Prefer five for a new, large cluster (see docs/store.md), and list them in --members and in --store of node.yaml.
   replicas: 3
   # A new store needs all of its members.
   podManagementPolicy: Parallel
@@ -37,7 +38,6 @@ spec:
         runAsNonRoot: true
         runAsUser: 65532
         fsGroup: 65532
-        # A member takes files whose owner was set again for a copied disk.
         fsGroupChangePolicy: OnRootMismatch
         seccompProfile: {type: RuntimeDefault}
       containers:
@@ -57,7 +57,7 @@ spec:
             exec: {command: [rsfu, store-status, --tls-directory=/etc/rsfu/tls, "localhost:2380"]}
             timeoutSeconds: 5
           resources:
-            requests: {cpu: "1", memory: 1Gi}
+            requests: {cpu: "1", memory: 8Gi}
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           volumeMounts:
             - {name: data, mountPath: /var/lib/rsfu}

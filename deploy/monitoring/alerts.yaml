@@ -39,8 +39,18 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Lease renewals of {{ $labels.instance }} are slow. Check the store's disks."}
+      - alert: RsfuStoreMemberWaiting
+        expr: rsfu_store_member_waiting == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} may not vote until an absent member answers. Start that member, or see `rsfu store force-start --help`."}
+      - alert: RsfuStoreMemberNotReady
+        expr: rsfu_store_member_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot serve. `rsfu store-status` prints the reason. Do not restart another member."}
       - alert: RsfuStoreFilling
-        expr: etcd_mvcc_db_total_size_in_bytes{job="rsfu-store"} > 0.7 * etcd_server_quota_backend_bytes
+        expr: etcd_mvcc_db_total_size_in_use_in_bytes{job="rsfu-store"} > 0.7 * etcd_server_quota_backend_bytes
         labels: {severity: critical}
         annotations: {summary: "The database of {{ $labels.instance }} is above 70% of its quota, at which nobody can join. See docs/store.md."}
       - alert: RsfuConnectionsLimited

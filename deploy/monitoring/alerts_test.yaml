@@ -24,7 +24,9 @@ tests:
       - {series: rsfu_certificate_expiry_timestamp_seconds, values: 1296000x15}
       - {series: rsfu_failed_reloads, values: 0x14 1}
       - {series: 'rsfu_transitions_total{kind="webhook failed"}', values: 1x15}
-      - {series: 'etcd_mvcc_db_total_size_in_bytes{job="rsfu-store"}', values: 69x15}
+      - {series: rsfu_store_member_ready, values: 1x14 0}
+      - {series: rsfu_store_member_waiting, values: 0x14 1}
+      - {series: 'etcd_mvcc_db_total_size_in_use_in_bytes{job="rsfu-store"}', values: 69x15}
       - {series: 'etcd_server_quota_backend_bytes{job="rsfu-store"}', values: 100x15}
     promql_expr_test:
       - expr: &firing count by (alertname) (ALERTS{alertstate="firing"})
@@ -50,7 +52,9 @@ tests:
       - {series: rsfu_certificate_expiry_timestamp_seconds, values: 1123200x15}
       - {series: rsfu_failed_reloads, values: 1x15}
       - {series: 'rsfu_transitions_total{kind="webhook failed"}', values: 0x14 1}
-      - {series: 'etcd_mvcc_db_total_size_in_bytes{job="rsfu-store"}', values: 71x15}
+      - {series: rsfu_store_member_ready, values: 0x15}
+      - {series: rsfu_store_member_waiting, values: 1x15}
+      - {series: 'etcd_mvcc_db_total_size_in_use_in_bytes{job="rsfu-store"}', values: 71x15}
       - {series: 'etcd_server_quota_backend_bytes{job="rsfu-store"}', values: 100x15}
     promql_expr_test:
       - expr: *firing
@@ -64,6 +68,8 @@ tests:
           - {labels: '{alertname="RsfuFailover"}', value: 1}
           - {labels: '{alertname="RsfuRoomFailed"}', value: 1}
           - {labels: '{alertname="RsfuStoreSlow"}', value: 1}
+          - {labels: '{alertname="RsfuStoreMemberWaiting"}', value: 1}
+          - {labels: '{alertname="RsfuStoreMemberNotReady"}', value: 1}
           - {labels: '{alertname="RsfuStoreFilling"}', value: 1}
           - {labels: '{alertname="RsfuConnectionsLimited"}', value: 1}
           - {labels: '{alertname="RsfuWebhookFailed"}', value: 1}
