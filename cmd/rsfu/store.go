@@ -8,6 +8,9 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/wovenleaf/rsfu/internal/platform/config"
 	"github.com/wovenleaf/rsfu/internal/platform/hugepage"
 	"github.com/wovenleaf/rsfu/internal/store/member"
@@ -37,11 +40,13 @@ type storeRunCommand struct {
 }
 
 func (c *storeRunCommand) Run(ctx context.Context) error {
-	_, restoreStandardError, err := queueStandardError()
+	logs, restoreStandardError, err := queueStandardError()
 	if err != nil {
 		return err
 	}
 	defer restoreStandardError()
+	promauto.NewCounterFunc(prometheus.CounterOpts{Name: "rsfu_dropped_log_lines_total", Help: "Lines that standard error did not accept."},
+		func() float64 { return float64(logs.droppedCount.Load()) })
 	hugepage.AdviseHeap()
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(storeGCPercent)

@@ -10,7 +10,8 @@ import (
 const forceStartRisk = `A restarted member waits for absent members because it cannot tell whether its own disk is current.
 If a remaining disk was restored, rolled back or truncated, a forced start loses acknowledged changes for good:
 bans and mutes can be undone, and sessions can end with store_lost. If the disks are intact, it loses nothing.
-An absent member that restarts later erases its data and rejoins. Start that member instead if you can.`
+Start an absent member instead if you can. Otherwise it must be stopped, not merely cut off or paused;
+when it restarts, it erases its data and rejoins.`
 
 type storeForceStartCommand struct {
 	Address      string `arg:"" help:"HOST:PORT of the peer port of any waiting member."`

@@ -150,14 +150,7 @@ func (m *member) addLastEntries(ctx context.Context, v view) (view, error) {
 	var requests sync.WaitGroup
 	for index := range v.peers {
 		if peer := &v.peers[index]; peer.Phase == PhaseVoter || peer.Phase == PhaseLearner {
-			requests.Go(func() {
-				var err error
-				peer.LastEntry, err = callPeer[LogPosition](ctx, m.security, http.MethodGet, peer.polledAddress, lastEntryPath, nil)
-				// The previous release does not serve this path. A leader has an entry of its own term.
-				if peer.isLastEntryUnknown = err != nil; peer.isLastEntryUnknown && peer.IsLeader() {
-					peer.LastEntry = LogPosition{Term: peer.Term}
-				}
-			})
+			requests.Go(func() { m.updateLastEntry(ctx, peer) })
 		}
 	}
 	requests.Wait()
@@ -166,6 +159,22 @@ func (m *member) addLastEntries(ctx context.Context, v view) (view, error) {
 		v.self.LastEntry, err = readLastEntry(m.disk.walDirectory)
 	}
 	return v, err
+}
+
+func (m *member) updateLastEntry(ctx context.Context, peer *Status) {
+	lastEntry, err := callPeer[LogPosition](ctx, m.security, http.MethodGet, peer.polledAddress, lastEntryPath, nil)
+	switch {
+	case err == nil:
+		peer.LastEntry = lastEntry
+	case peer.IsLeader():
+		// A leader has an entry of its own term.
+		peer.LastEntry, peer.isLastEntryUnknown = LogPosition{Term: peer.Term}, true
+	case !peer.Ready && peer.Reason == "" && peer.LeaderID == 0:
+		// This is the previous release, which serves neither lastEntryPath nor Reason, and never clears Ready.
+		// It has not caught up with a leader since its start, so LastEntry still applies.
+	default:
+		peer.isLastEntryUnknown = true
+	}
 }
 
 // runSocketTimeouts gives each new connection between members its timeouts, until ctx ends.

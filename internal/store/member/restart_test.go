@@ -4,10 +4,16 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"log"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -168,6 +174,42 @@ func TestRestartBesideWipedMember(t *testing.T) {
 	require.NoError(t, f.Members[1].Launch())
 	f.startMembers(f.Members[0])
 	f.requireRecovery(f.Members...)
+}
+
+func TestMemberRestartsBesideCutLink(t *testing.T) {
+	t.Parallel()
+	// Each member is behind a proxy that refuses the Raft requests of the sender stored under its address.
+	var blockedSenders sync.Map
+	proxies := make(map[string]*httptest.Server)
+	routeMember := func(address string) (string, error) {
+		relay := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
+		relay.ErrorLog = log.New(io.Discard, "", 0)
+		proxies[address] = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if sender, _ := blockedSenders.Load(address); sender == r.Header.Get("X-Server-From") {
+				w.WriteHeader(http.StatusBadGateway)
+			} else {
+				relay.ServeHTTP(w, r)
+			}
+		}))
+		t.Cleanup(proxies[address].Close)
+		return proxies[address].Listener.Addr().String(), nil
+	}
+	cluster, err := localcluster.Start(t.Context(), localcluster.Config{
+		Binary: clustertest.BuildBinary(t), Directory: t.TempDir(), StoreMemberCount: 3, RouteMember: routeMember,
+	})
+	require.NoError(t, err)
+	defer cluster.Close()
+	f := openFixture(t, cluster)
+	leader, cut, restarted := f.listByRole()
+	for receiver, sender := range map[*localcluster.Member]*localcluster.Member{leader: cut, cut: leader} {
+		blockedSenders.Store(receiver.PeerAddress, strconv.FormatUint(f.fetchStatus(sender).MemberID, 16))
+		proxies[receiver.PeerAddress].CloseClientConnections()
+	}
+	f.commitBatch()
+	f.waitUntil(func() bool { return !f.fetchStatus(cut).Ready })
+	restarted.Kill()
+	f.startMembers(restarted)
+	f.requireRecovery(restarted)
 }
 
 func TestReplacedMachineStopsWhileItsSuccessorIsDown(t *testing.T) {
