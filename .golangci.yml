@@ -41,6 +41,7 @@ linters:
             - "**/internal/room/**"
             - "**/internal/cluster/*.go"
             - "**/internal/sdk/clientstate/**"
+            - "**/internal/sdk/splice/**"
             - "**/internal/rtc/negotiation/**"
             - "**/internal/rtc/sdp/**"
             - "**/internal/rtc/rtpstream/**"

@@ -12,7 +12,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/platform/mailbox"
 	"github.com/wovenleaf/rsfu/internal/platform/securerand"
-	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/room/roster"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
 	"github.com/wovenleaf/rsfu/internal/sdk/dialer"
@@ -37,7 +37,7 @@ type Session struct {
 
 	mutex  sync.Mutex
 	state  State
-	roster room.Roster
+	roster roster.Roster
 	tracks map[string]*LocalTrack
 	calls  map[*Call]bool
 	// err is the last connection error until the session ends, and then the reason.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/room/roster"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -234,8 +235,8 @@ func TestRosterRejectsInconsistentEvents(t *testing.T) {
 		{Sequence: 4, Type: "published", Identity: "alice"},
 		{Sequence: 4, Type: "muted", Identity: "alice", TrackID: "b0"},
 	} {
-		roster, err := NewRoster(3, newRoom().State.Participants()).Apply(event)
+		applied, err := roster.New(3, newRoom().State.Participants()).Apply(event)
 		require.Error(t, err, "%+v", event)
-		require.Equal(t, newRoom().State.Roster, roster)
+		require.Equal(t, newRoom().State.Roster, applied)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/room/roompb"
+	"github.com/wovenleaf/rsfu/internal/room/roster"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -44,10 +45,10 @@ func decodeSnapshot(data []byte) (State, error) {
 		closure:        *decodeClosure(snapshot.Closure),
 		receipts:       convertAll(snapshot.Receipts, decodeReceipt),
 	}
-	state.Sequence = snapshot.Sequence
+	var participants []protocol.Participant
 	for _, session := range snapshot.Sessions {
 		participant := decodeParticipant(session.Participant)
-		if index, _ := state.searchIdentity(participant.Identity); index != len(state.participants) {
+		if len(participants) > 0 && participant.Identity <= participants[len(participants)-1].Identity {
 			return State{}, fmt.Errorf("identity %q is out of order", participant.Identity)
 		}
 		for _, index := range session.ExceptionIndexes {
@@ -56,13 +57,14 @@ func decodeSnapshot(data []byte) (State, error) {
 			}
 			participant.Exceptions = append(participant.Exceptions, tracks[index].Id)
 		}
-		state.participants = append(state.participants, participant)
+		participants = append(participants, *participant)
 		state.sessions = append(state.sessions, &Session{
 			Credentials: *decodeCredentials(session.Credentials),
 			Identity:    participant.Identity,
 			Outcomes:    convertAll(session.Outcomes, decodeOutcome),
 		})
 	}
+	state.Roster = roster.New(snapshot.Sequence, participants)
 	return state, nil
 }
 

@@ -25,8 +25,8 @@ func (b Batch) Encode() []byte {
 
 // EncodeSnapshot returns the stored form of the state.
 func (s State) EncodeSnapshot() []byte {
-	trackIndexes := map[string]uint32{}
-	for _, participant := range s.participants {
+	participants, trackIndexes := s.Participants(), map[string]uint32{}
+	for _, participant := range participants {
 		for _, track := range participant.Tracks {
 			trackIndexes[track.ID] = uint32(len(trackIndexes))
 		}
@@ -42,9 +42,9 @@ func (s State) EncodeSnapshot() []byte {
 		LastWebhook:    s.LastWebhook,
 		DeliveryCursor: s.DeliveryCursor,
 	}
-	for index, participant := range s.participants {
+	for index, participant := range participants {
 		snapshot.Sessions = append(snapshot.Sessions, &roompb.Session{
-			Participant:      encodeParticipant(participant),
+			Participant:      encodeParticipant(&participant),
 			Credentials:      encodeCredentials(&s.sessions[index].Credentials),
 			Outcomes:         convertAll(s.sessions[index].Outcomes, encodeOutcome),
 			ExceptionIndexes: convertAll(participant.Exceptions, func(trackID string) uint32 { return trackIndexes[trackID] }),

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/room/roster"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -91,7 +92,7 @@ func (b *BatchBuilder) checkNewTrack(identity string, grants auth.Grants, ownTra
 	switch {
 	case !grants.CanPublish(track.Kind):
 		return protocol.Errorf(protocol.CodePermissionDenied, "grants do not allow publishing %s", track.Kind)
-	case exists && publisher != identity || indexTrack(ownTracks, track.ID) >= 0:
+	case exists && publisher != identity || roster.IndexTrack(ownTracks, track.ID) >= 0:
 		return protocol.Errorf(protocol.CodeTrackExists, "track id %s is in use", track.ID)
 	case len(ownTracks) >= protocol.MaxTracksPerParticipant:
 		return protocol.Errorf(protocol.CodeTooManyTracks, "session has %d tracks", len(ownTracks))

@@ -179,7 +179,7 @@ func (b *BatchBuilder) liftMute(trackID string) {
 }
 
 func (b *BatchBuilder) changeGrants(identity string, grants *protocol.Grants) {
-	if index, live := b.State.searchIdentity(identity); live {
+	if index, live := b.State.SearchIdentity(identity); live {
 		b.appendEvent(protocol.Event{
 			Type: protocol.EventGrantsChanged, Identity: identity, Grants: grants,
 			AutoSubscribe: grants.Subscribe && b.State.sessions[index].RequestedAutoSubscribe,

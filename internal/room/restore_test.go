@@ -14,15 +14,14 @@ import (
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/room/roompb"
+	"github.com/wovenleaf/rsfu/internal/room/roster"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
 // normalizeState makes the participants of an empty room nil.
 func normalizeState(state State) State {
-	if len(state.participants) == 0 {
-		state.participants = nil
-	}
+	state.Roster = roster.New(state.Sequence, state.Participants())
 	return state
 }
 
@@ -122,7 +121,7 @@ func joinAtLimits(builder *BatchBuilder, hash SecretHash, index int) {
 
 func TestLargestCommitFitsTheStoreRequestLimit(t *testing.T) {
 	const maxRequestBytes, maxBatchRecords = 3 << 19, 128
-	builder := State{Roster: Roster{Sequence: 1 << 40}}.BeginBatch(1<<40, startTime)
+	builder := State{Roster: roster.Roster{Sequence: 1 << 40}}.BeginBatch(1<<40, startTime)
 	for index := range protocol.MaxParticipants {
 		hash := HashSecret(strconv.Itoa(index))
 		joinAtLimits(builder, hash, index)
@@ -158,12 +157,15 @@ func TestLargestCommitFitsTheStoreRequestLimit(t *testing.T) {
 	require.Len(t, builder.Batch.Events(), maxBatchRecords)
 
 	// Setting the exceptions directly saves 79,200 unsubscribe requests.
-	for _, participant := range state.participants {
+	participants := state.Participants()
+	for index, participant := range participants {
 		for track := range state.Subscriptions(participant.Identity) {
 			participant.Exceptions = append(participant.Exceptions, track.ID)
 		}
 		require.Len(t, participant.Exceptions, (protocol.MaxParticipants-1)*protocol.MaxTracksPerParticipant)
+		participants[index] = participant
 	}
+	state.Roster = roster.New(state.Sequence, participants)
 	snapshotBytes, batchBytes := len(state.EncodeSnapshot()), len(builder.Batch.Encode())
 	t.Logf("snapshot has %d bytes, batch has %d bytes", snapshotBytes, batchBytes)
 	require.Less(t, snapshotBytes+batchBytes, maxRequestBytes)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/room/roster"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -21,13 +22,13 @@ const (
 
 // State is everything that is stored about a room. The zero State is a room before its first batch.
 type State struct {
-	Roster
+	roster.Roster
 	// Instance is the epoch of the room's first batch.
 	Instance int64
 	// LastWebhook is the number of the last Webhook. Those up to DeliveryCursor are delivered or dropped.
 	LastWebhook, DeliveryCursor uint64
 
-	sessions     []*Session // parallel to Roster.participants
+	sessions     []*Session // parallel to Roster.Participants
 	ended        []*EndedSession
 	restrictions []*Restriction
 	closure      Closure
@@ -120,7 +121,7 @@ func (s *State) applyRecord(now time.Time, record Record) error {
 }
 
 func (s *State) applyEvent(now time.Time, event protocol.Event, credentials *Credentials) (err error) {
-	index, _ := s.searchIdentity(event.Identity)
+	index, _ := s.SearchIdentity(event.Identity)
 	if s.Roster, err = s.Apply(event); err != nil {
 		return err
 	}
@@ -149,7 +150,7 @@ func (s *State) applyEvent(now time.Time, event protocol.Event, credentials *Cre
 }
 
 func (s *State) storeOutcome(identity string, outcome protocol.Outcome) error {
-	index, found := s.searchIdentity(identity)
+	index, found := s.SearchIdentity(identity)
 	if !found {
 		return fmt.Errorf("outcome of request %d is for absent identity %q", outcome.RequestID, identity)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/room/roster"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -70,7 +71,7 @@ func (b Batch) Webhooks() []Webhook {
 // rosterChange is an event with the rosters before and after it.
 type rosterChange struct {
 	event         *protocol.Event
-	before, after Roster
+	before, after roster.Roster
 }
 
 // listWebhooks orders the webhooks so that a track's lie between those of its session, and a
@@ -82,7 +83,7 @@ func (c rosterChange) listWebhooks() []Webhook {
 		return compareTracks(after, before.Tracks, after.Tracks)
 	}
 	var webhooks []Webhook
-	if len(c.before.participants) == 0 {
+	if c.before.IsEmpty() {
 		webhooks = append(webhooks, Webhook{Type: RoomStarted})
 	}
 	if existed {
@@ -95,7 +96,7 @@ func (c rosterChange) listWebhooks() []Webhook {
 		webhooks = append(webhooks, Webhook{Type: ParticipantJoined, Identity: after.Identity, SessionID: after.SessionID, Name: after.Name})
 		webhooks = append(webhooks, compareTracks(after, nil, after.Tracks)...)
 	}
-	if len(c.after.participants) == 0 {
+	if c.after.IsEmpty() {
 		webhooks = append(webhooks, Webhook{Type: RoomFinished, Reason: c.event.Reason})
 	}
 	return webhooks
@@ -108,12 +109,12 @@ func compareTracks(publisher protocol.Participant, before, after []protocol.Trac
 			Webhook{Type: webhookType, Identity: publisher.Identity, SessionID: publisher.SessionID, Track: &track})
 	}
 	for _, track := range before {
-		if indexTrack(after, track.ID) < 0 {
+		if roster.IndexTrack(after, track.ID) < 0 {
 			addWebhook(TrackUnpublished, track)
 		}
 	}
 	for _, track := range after {
-		switch index := indexTrack(before, track.ID); {
+		switch index := roster.IndexTrack(before, track.ID); {
 		case index < 0:
 			addWebhook(TrackPublished, track)
 		case track.Muted && !before[index].Muted:

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/room/roster"
 	"github.com/wovenleaf/rsfu/internal/rtc/negotiation"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -202,7 +202,7 @@ func (c *Client) acceptWelcome(welcomed *attempt, epoch int64, welcome protocol.
 	c.closeAttempts(func(other *attempt) bool { return other != welcomed })
 	c.attempts, c.search = nil, nil
 	if c.welcome == nil {
-		c.roster = room.NewRoster(welcome.Sequence, welcome.Participants)
+		c.roster = roster.New(welcome.Sequence, welcome.Participants)
 	}
 	if c.welcome == nil && !c.isJoinCanceled() {
 		c.reportModeratedJoin()

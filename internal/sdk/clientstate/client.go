@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/platform/runclock"
-	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/room/roster"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -63,7 +63,7 @@ type Client struct {
 
 	// welcome is the last accepted one, with its fallback URLs kept up to date; nil before the join.
 	welcome *protocol.Welcome
-	roster  room.Roster
+	roster  roster.Roster
 	// epoch is the highest that the client has seen.
 	epoch int64
 	// refusedSince has the time of the first refusal with each code of refusalTimeouts, since the last ordinary message.
@@ -134,7 +134,7 @@ func (c *Client) NextTimeout() time.Duration {
 }
 
 // Roster returns the room as of the last applied event.
-func (c *Client) Roster() room.Roster {
+func (c *Client) Roster() roster.Roster {
 	return c.roster
 }
 

@@ -3,7 +3,7 @@ package clientstate
 import (
 	"slices"
 
-	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/room/roster"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -28,7 +28,7 @@ func (c *Client) reportModeratedJoin() {
 }
 
 // reportModeration reports what moderation did to the session's tracks in event, which followed before.
-func (c *Client) reportModeration(before room.Roster, event protocol.Event) {
+func (c *Client) reportModeration(before roster.Roster, event protocol.Event) {
 	if event.Identity != c.welcome.Identity {
 		return
 	}

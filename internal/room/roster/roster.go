@@ -1,10 +1,6 @@
-// Package room is the deterministic state machine of one room.
-//
-// A Roster is what every participant sees, and its Apply method is the one reducer that the server
-// and the Go client share. A State adds what only the server knows. A BatchBuilder decides commands
-// against a State and yields the Batch to commit. Rosters and States are immutable values, so a
-// batch that fails to commit leaves no trace.
-package room
+// Package roster is the part of a room that every participant sees. Roster.Apply is the one reducer that
+// the server and the Go client share. Rosters are immutable values.
+package roster
 
 import (
 	"fmt"
@@ -22,11 +18,11 @@ type Roster struct {
 	participants []*protocol.Participant // sorted by identity
 }
 
-// NewRoster returns the roster that has participants after the event sequence.
-func NewRoster(sequence uint64, participants []protocol.Participant) Roster {
+// New returns the roster that has participants after the event sequence.
+func New(sequence uint64, participants []protocol.Participant) Roster {
 	roster := Roster{Sequence: sequence}
 	for _, participant := range participants {
-		index, _ := roster.searchIdentity(participant.Identity)
+		index, _ := roster.SearchIdentity(participant.Identity)
 		roster.participants = slices.Insert(roster.participants, index, &participant)
 	}
 	return roster
@@ -41,9 +37,14 @@ func (r Roster) Participants() []protocol.Participant {
 	return participants
 }
 
+// IsEmpty reports whether r has no participant.
+func (r Roster) IsEmpty() bool {
+	return len(r.participants) == 0
+}
+
 // FindParticipant returns the participant with identity.
 func (r Roster) FindParticipant(identity string) (protocol.Participant, bool) {
-	index, found := r.searchIdentity(identity)
+	index, found := r.SearchIdentity(identity)
 	if !found {
 		return protocol.Participant{}, false
 	}
@@ -53,7 +54,7 @@ func (r Roster) FindParticipant(identity string) (protocol.Participant, bool) {
 // FindTrack returns the track with trackID and the identity that publishes it.
 func (r Roster) FindTrack(trackID string) (track protocol.Track, publisher string, found bool) {
 	for _, participant := range r.participants {
-		if index := indexTrack(participant.Tracks, trackID); index >= 0 {
+		if index := IndexTrack(participant.Tracks, trackID); index >= 0 {
 			return participant.Tracks[index], participant.Identity, true
 		}
 	}
@@ -103,7 +104,7 @@ func (r Roster) Apply(event protocol.Event) (Roster, error) {
 
 // applyInPlace modifies r.participants, but never a participant that it points to.
 func (r *Roster) applyInPlace(event protocol.Event) (valid bool) {
-	index, found := r.searchIdentity(event.Identity)
+	index, found := r.SearchIdentity(event.Identity)
 	hasParticipant := event.Participant != nil && event.Participant.Identity == event.Identity
 	switch {
 	case event.Type == protocol.EventJoined && !found && hasParticipant:
@@ -151,17 +152,17 @@ func updateParticipant(participant *protocol.Participant, event protocol.Event) 
 	case protocol.EventUnpublished:
 		participant.Tracks = copyWithout(participant.Tracks, func(track protocol.Track) bool { return track.ID == event.TrackID })
 	case protocol.EventMuted, protocol.EventUnmuted:
-		index := indexTrack(participant.Tracks, event.TrackID)
+		index := IndexTrack(participant.Tracks, event.TrackID)
 		if index < 0 {
 			return false
 		}
 		participant.Tracks = slices.Clone(participant.Tracks)
 		participant.Tracks[index].Muted = event.Type == protocol.EventMuted
 	case protocol.EventModeratorMuted:
-		participant.Tracks = convertAll(participant.Tracks, func(track protocol.Track) protocol.Track {
-			track.Muted = track.Muted || slices.Contains(event.Kinds, track.Kind)
-			return track
-		})
+		participant.Tracks = slices.Clone(participant.Tracks)
+		for index, track := range participant.Tracks {
+			participant.Tracks[index].Muted = track.Muted || slices.Contains(event.Kinds, track.Kind)
+		}
 	case protocol.EventSubscribed, protocol.EventUnsubscribed:
 		if participant.AutoSubscribe == (event.Type == protocol.EventSubscribed) {
 			participant.Exceptions = copyWithout(participant.Exceptions, func(id string) bool { return id == event.TrackID })
@@ -175,7 +176,7 @@ func updateParticipant(participant *protocol.Participant, event protocol.Event) 
 }
 
 func (r *Roster) removeExceptions(tracks []protocol.Track) {
-	isRemoved := func(trackID string) bool { return indexTrack(tracks, trackID) >= 0 }
+	isRemoved := func(trackID string) bool { return IndexTrack(tracks, trackID) >= 0 }
 	for index, participant := range r.participants {
 		if slices.ContainsFunc(participant.Exceptions, isRemoved) {
 			r.participants[index] = new(*participant)
@@ -184,12 +185,22 @@ func (r *Roster) removeExceptions(tracks []protocol.Track) {
 	}
 }
 
-func (r Roster) searchIdentity(identity string) (index int, found bool) {
+// SearchIdentity returns the index in Participants that identity has, or would have.
+func (r Roster) SearchIdentity(identity string) (index int, found bool) {
 	return slices.BinarySearchFunc(r.participants, identity, func(participant *protocol.Participant, identity string) int {
 		return strings.Compare(participant.Identity, identity)
 	})
 }
 
-func indexTrack(tracks []protocol.Track, trackID string) int {
+// IndexTrack returns the index of trackID in tracks, or -1.
+func IndexTrack(tracks []protocol.Track, trackID string) int {
 	return slices.IndexFunc(tracks, func(track protocol.Track) bool { return track.ID == trackID })
+}
+
+// copyWithout returns a copy of items without those that match, or nil if none remain.
+func copyWithout[T any](items []T, matches func(T) bool) []T {
+	if remaining := slices.DeleteFunc(slices.Clone(items), matches); len(remaining) > 0 {
+		return remaining
+	}
+	return nil
 }
