@@ -62,7 +62,7 @@ func TestSubscriberInARoomWithoutTracksIsOfferedAnIdleSection(t *testing.T) {
 	f.advanceTime(time.Second)
 	offers := slices.DeleteFunc(subscriber.messages, func(message protocol.ServerMessage) bool { return !isOffer(message) })
 	require.Len(t, offers, 1)
-	require.Contains(t, offers[0].Negotiation.Offer.SDP, "a=inactive")
+	require.Contains(t, offers[0].Negotiation.Offer.SDP, "a=recvonly")
 	require.False(t, slices.ContainsFunc(observer.messages, isOffer))
 }
 
