@@ -1,5 +1,7 @@
 # A store member with an empty or old disk
 
+The inode seal and the start order below were later replaced; see [store-restart-rule.md](store-restart-rule.md).
+
 ## Problem
 A member that has forgotten entries can form a majority with a lagging one and lose acknowledged writes. With the rule for
 copies disabled, `TestOldCopyDoesNotElectLaggingMember` fails: the two elect a leader and answer. Two empty members with

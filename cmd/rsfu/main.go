@@ -57,6 +57,14 @@ func getExitStatus(err error) int {
 	return exitFailure
 }
 
+// printHelp adds the flags of a default subcommand, so that `rsfu store --help` lists a member's settings.
+func printHelp(options kong.HelpOptions, parsed *kong.Context) error {
+	if selected := parsed.Selected(); selected != nil && selected.DefaultCmd != nil {
+		parsed.Path = append(parsed.Path, &kong.Path{Command: selected.DefaultCmd})
+	}
+	return kong.DefaultHelpPrinter(options, parsed)
+}
+
 func runCommand(arguments []string) error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
@@ -64,6 +72,7 @@ func runCommand(arguments []string) error {
 		kong.Name("rsfu"),
 		kong.Description("A cluster of WebRTC forwarding servers whose calls survive network switches, crashes and upgrades."),
 		kong.Vars{"version": "rsfu " + node.ReadVersion(), "change_rate": strconv.Itoa(owner.DefaultChangeRate)},
+		kong.Help(printHelp),
 		config.BindEnvironment(),
 		kong.BindTo(ctx, (*context.Context)(nil)))
 	command, err := parser.Parse(arguments)

@@ -39,6 +39,11 @@ type storeRunCommand struct {
 	QuotaMiB         int64             `name:"quota-mib" default:"2048" help:"Database size at which the store refuses writes. Use the same value on all members."`
 }
 
+// Help is the text that kong adds to --help.
+func (*storeRunCommand) Help() string {
+	return "If a member waits for absent members, see `rsfu store force-start --help`."
+}
+
 func (c *storeRunCommand) Run(ctx context.Context) error {
 	logs, restoreStandardError, err := queueStandardError()
 	if err != nil {
