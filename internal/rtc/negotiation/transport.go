@@ -29,14 +29,15 @@ func generateCredential(random *rand.Rand, length int) string {
 	return string(credential)
 }
 
-// chooseSetup returns the DTLS role to declare. The server offers passive instead of actpass,
-// because pion would choose to be the DTLS server of an ICE-lite peer.
+// chooseSetup returns the DTLS role to declare. An offer has actpass, which aiortc requires. Only a transport's
+// first offer from the server has passive, because pion would choose to be the DTLS server of an ICE-lite peer.
 func (n *Negotiator) chooseSetup(operation Operation) sdp.Setup {
+	_, areRolesFixed := n.Remote()
 	switch {
+	case operation == LocalOffer && (n.config.Role == Polite || areRolesFixed):
+		return sdp.SetupActpass
 	case n.config.Role == Impolite:
 		return sdp.SetupPassive
-	case operation == LocalOffer:
-		return sdp.SetupActpass
 	default:
 		return sdp.SetupActive
 	}
