@@ -1,0 +1,144 @@
+package promises_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
+	"github.com/wovenleaf/rsfu/protocol"
+	"github.com/wovenleaf/rsfu/tests/promises/history"
+)
+
+// adminTimeout is shorter than a node's own retries, so that attempts with one key overlap.
+const adminTimeout = 6 * time.Second
+
+// adminRequest has a path below that of a room.
+type adminRequest struct {
+	method, path, body, key string
+}
+
+// commandRequests have a format verb for the identity.
+var commandRequests = map[history.CommandKind]adminRequest{
+	history.Mute:          {method: http.MethodPost, path: "/participants/%s/mute", body: `{"kinds": ["audio"]}`},
+	history.WithdrawGrant: {method: http.MethodPut, path: "/participants/%s/grants", body: `{"publish": ["video", "screen"], "subscribe": true}`},
+	history.RestoreGrant:  {method: http.MethodPut, path: "/participants/%s/grants", body: `{"publish": ["audio", "video", "screen", "screen_audio"], "subscribe": true}`},
+	history.Remove:        {method: http.MethodDelete, path: "/participants/%s"},
+	history.Ban:           {method: http.MethodPut, path: "/bans/%s"},
+	history.Unban:         {method: http.MethodDelete, path: "/bans/%s"},
+}
+
+// callAdminAPI decodes the reply's body into reply. It returns the status 0 if no complete reply arrives.
+func (r *room) callAdminAPI(ctx context.Context, node *localcluster.Node, call adminRequest, reply any) (status int) {
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, call.method, node.AdminURL+"/v1/rooms/"+r.record.Name+call.path, strings.NewReader(call.body))
+	if err != nil {
+		return 0
+	}
+	request.Header.Set("Authorization", "Bearer "+r.run.adminToken)
+	if call.key != "" {
+		request.Header.Set("Idempotency-Key", call.key)
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return 0
+	}
+	defer response.Body.Close()
+	if json.NewDecoder(response.Body).Decode(reply) != nil {
+		return 0
+	}
+	return response.StatusCode
+}
+
+// sendCommand tries random nodes until the reply is final. An empty key selects a new one.
+func (r *room) sendCommand(ctx context.Context, random generator, kind history.CommandKind, identity, key string) history.Command {
+	if key == "" {
+		key = fmt.Sprintf("key-%d", len(r.record.Commands))
+	}
+	command := history.Command{Kind: kind, Identity: identity, Key: key, RetriedReplies: map[string]int{}}
+	call := commandRequests[kind]
+	call.path, call.key = fmt.Sprintf(call.path, identity), key
+	for command.Start = r.run.readClock(); ctx.Err() == nil; sleepFor(ctx, pollInterval) {
+		var reply struct {
+			Code         string
+			Sequence     uint64
+			SessionCount int `json:"session_count"`
+		}
+		status := r.callAdminAPI(ctx, r.run.drawAdminNode(random), call, &reply)
+		if status == http.StatusOK || status >= http.StatusBadRequest && status <= http.StatusInternalServerError {
+			command.Status, command.Sequence, command.SessionCount = status, reply.Sequence, reply.SessionCount
+			break
+		}
+		command.RetriedReplies[strings.TrimSpace(fmt.Sprint(status, " ", reply.Code))]++
+	}
+	command.End = r.run.readClock()
+	r.record.Commands = append(r.record.Commands, command)
+	return command
+}
+
+// drawAdminNode prefers a node without a fault, so that most commands are confirmed during the fault.
+func (r *run) drawAdminNode(random generator) *localcluster.Node {
+	index, alternative := random.IntN(*nodeCount), random.IntN(*nodeCount)
+	if !r.nodeLocks[index].TryRLock() {
+		return r.cluster.Nodes[alternative]
+	}
+	r.nodeLocks[index].RUnlock()
+	return r.cluster.Nodes[index]
+}
+
+// readState records the room as node reports it. A room that is not found counts as empty.
+func (r *room) readState(ctx context.Context, node *localcluster.Node, isAudit bool) (succeeded bool) {
+	read := history.Read{Interval: history.Interval{Start: r.run.readClock()}, Node: node.Name, IsAudit: isAudit}
+	var summary struct{ Sequence uint64 }
+	var participants struct{ Items []protocol.Participant }
+	var restrictions struct {
+		Items []struct {
+			Identity string
+			Banned   bool
+		}
+	}
+	replies := map[string]any{"": &summary, "/restrictions?limit=1000": &restrictions}
+	if isAudit {
+		replies["/participants?limit=1000"] = &participants
+	}
+	for path, reply := range replies {
+		status := r.callAdminAPI(ctx, node, adminRequest{method: http.MethodGet, path: path}, reply)
+		if status == http.StatusInternalServerError {
+			r.run.recordRecoveryError(fmt.Errorf("%s reports %s as unreadable", node.Name, r.record.Name))
+		}
+		if status != http.StatusOK && status != http.StatusNotFound {
+			return false
+		}
+	}
+	read.End, read.Sequence, read.Participants = r.run.readClock(), summary.Sequence, participants.Items
+	for _, restriction := range restrictions.Items {
+		if restriction.Banned {
+			read.Banned = append(read.Banned, restriction.Identity)
+		}
+	}
+	r.record.Reads = append(r.record.Reads, read)
+	return true
+}
+
+func (r *room) pollState(active context.Context) {
+	random := newGenerator(r.record.Name + "/reader")
+	for sleepFor(active, random.drawDuration(0.2, 1.5)) {
+		r.readState(active, drawElement(random, r.run.cluster.Nodes), false)
+	}
+}
+
+// auditState reads the room through every node, and then takes each client's roster.
+func (r *room) auditState() {
+	for _, node := range r.run.cluster.Nodes {
+		if !r.readState(r.run.t.Context(), node, true) {
+			r.run.recordRecoveryError(fmt.Errorf("%s cannot read %s after the quiet period", node.Name, r.record.Name))
+		}
+	}
+	for _, p := range r.participants {
+		p.recordFinalRoster()
+	}
+}

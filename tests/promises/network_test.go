@@ -1,0 +1,81 @@
+package promises_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/netem"
+)
+
+// network puts a gated proxy on every link between the cluster's processes.
+type network struct {
+	t *testing.T
+	// storeGates is indexed by node and member, and peerGates by the dialing and the accepting node.
+	storeGates, peerGates [][]*netem.Gate
+	// memberGates block the connections that other members open to each member.
+	memberGates []*netem.Gate
+}
+
+func newNetwork(t *testing.T) *network {
+	return &network{t: t, storeGates: make([][]*netem.Gate, *nodeCount), peerGates: make([][]*netem.Gate, *nodeCount)}
+}
+
+func (n *network) RouteStore(nodeIndex int, memberAddress string) (string, error) {
+	return n.startProxy(netem.ProxyConfig{Target: memberAddress, Gate: appendGate(&n.storeGates[nodeIndex])})
+}
+
+// RoutePeer relies on being called in the order of the nodes.
+func (n *network) RoutePeer(_ int, peerAddress string) (string, error) {
+	sourceGates := map[string]*netem.Gate{}
+	for source := range n.peerGates {
+		sourceGates[fmt.Sprintf("rsfu/node-%d", source)] = appendGate(&n.peerGates[source])
+	}
+	return n.startProxy(netem.ProxyConfig{Target: peerAddress, Gate: &netem.Gate{}, SourceGates: sourceGates})
+}
+
+func (n *network) routeMember(peerAddress string) (string, error) {
+	return n.startProxy(netem.ProxyConfig{Target: peerAddress, Gate: appendGate(&n.memberGates)})
+}
+
+func (n *network) startProxy(config netem.ProxyConfig) (string, error) {
+	proxy, err := netem.StartProxy(config)
+	if err != nil {
+		return "", err
+	}
+	n.t.Cleanup(proxy.Close)
+	return proxy.Address(), nil
+}
+
+// listNodeGates returns the gates between a group of nodes and the rest of the cluster.
+func (n *network) listNodeGates(group []int) (store, outbound, inbound []*netem.Gate) {
+	isInside := make([]bool, *nodeCount)
+	for _, index := range group {
+		isInside[index] = true
+	}
+	for _, inside := range group {
+		store = append(store, n.storeGates[inside]...)
+		for other := range *nodeCount {
+			if !isInside[other] {
+				outbound, inbound = append(outbound, n.peerGates[inside][other]), append(inbound, n.peerGates[other][inside])
+			}
+		}
+	}
+	return store, outbound, inbound
+}
+
+func appendGate(gates *[]*netem.Gate) *netem.Gate {
+	gate := &netem.Gate{}
+	*gates = append(*gates, gate)
+	return gate
+}
+
+func blockGates(gates ...*netem.Gate) (unblockGates func()) {
+	for _, gate := range gates {
+		gate.Block()
+	}
+	return func() {
+		for _, gate := range gates {
+			gate.Unblock()
+		}
+	}
+}

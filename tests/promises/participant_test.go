@@ -1,0 +1,188 @@
+package promises_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/client"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/netem"
+	"github.com/wovenleaf/rsfu/protocol"
+	"github.com/wovenleaf/rsfu/tests/promises/history"
+)
+
+const (
+	// backendClockSkew is how far ahead the clock is that signs every third participant's tokens.
+	backendClockSkew = 30 * time.Second
+	// absenceDuration outlasts the expiry of an abandoned session.
+	absenceDuration = 50 * time.Second
+	maxTrackCount   = 3
+)
+
+// participant is one user, who has one session after another.
+type participant struct {
+	room     *room
+	index    int
+	identity string
+	link     *netem.Link
+	// nodeGates block the signaling to each node.
+	nodeGates []*netem.Gate
+	session   atomic.Pointer[client.Session]
+	// nodeIndex is the sender of the last welcome.
+	nodeIndex atomic.Int64
+
+	// faultLock is held during a fault of the participant's network, and guards faults.
+	faultLock sync.Mutex
+	faults    []history.Fault
+
+	// The other fields belong to the goroutine of the workload.
+	random                  generator
+	token                   string
+	tokenID                 int
+	recorders               []*recorder
+	sources, stoppedSources []*source
+	lastCall                *client.Call
+}
+
+func newParticipant(room *room, index int) *participant {
+	p := &participant{room: room, index: index, identity: fmt.Sprintf("user-%d", index)}
+	name := room.record.Name + "/" + p.identity
+	p.random = newGenerator(name)
+	gatesByURL := map[string]*netem.Gate{}
+	for _, url := range room.run.cluster.URLs() {
+		gatesByURL[url] = appendGate(&p.nodeGates)
+	}
+	// A round trip time makes offers cross.
+	profile := netem.Profile{RTT: time.Duration(index%3) * 40 * time.Millisecond}
+	p.link = netem.NewLink(profile, newGenerator(name+"/link").Rand, func(_, address string) *netem.Gate { return gatesByURL["ws://"+address] })
+	room.run.t.Cleanup(p.link.Close)
+	return p
+}
+
+func (p *participant) signToken() {
+	claims := auth.Claims{Room: p.room.record.Name, Identity: p.identity, Grants: auth.AllGrants(), IssuedAt: time.Now(), ExpiresAt: time.Now().Add(*duration + time.Hour)}
+	if p.index%3 == 2 {
+		claims.IssuedAt = claims.IssuedAt.Add(backendClockSkew)
+	}
+	token, err := p.room.run.cluster.Key.Sign(claims)
+	assert.NoError(p.room.run.t, err)
+	p.token = token
+	p.tokenID++
+}
+
+// joinRoom closes the current session without leaving, as a page reload does, and starts another.
+func (p *participant) joinRoom(calls context.Context, needsNewToken bool) {
+	run := p.room.run
+	p.closeSession()
+	if needsNewToken {
+		p.signToken()
+	}
+	r := &recorder{run: run, record: history.Session{Identity: p.identity, TokenID: p.tokenID, Streams: map[string][]history.PacketRun{}}}
+	p.recorders = append(p.recorders, r)
+	config := r.newConfig(func(welcome protocol.Welcome) {
+		p.nodeIndex.Store(int64(slices.Index(run.cluster.URLs(), welcome.Node.URL)))
+	})
+	config.Token, config.Dial, config.NoStandby, config.ManualSubscribe = p.token, p.link.Dial, p.index%4 == 3, p.index%6 == 5
+	for _, index := range p.random.Perm(*nodeCount) {
+		config.URLs = append(config.URLs, run.cluster.Nodes[index].URL)
+	}
+	config.Tracks = []*client.LocalTrack{p.addSource(protocol.KindAudio)}
+	r.record.Join.Start = run.readClock()
+	session, err := client.Join(calls, config)
+	r.updateRecord(func(record *history.Session, now time.Duration) {
+		record.Join.End, record.JoinError = now, describeError(err)
+	})
+	if err == nil {
+		p.session.Store(session)
+		go r.recordEnd(session)
+	}
+}
+
+func (p *participant) updateRecord(update func(record *history.Session, now time.Duration)) {
+	p.recorders[len(p.recorders)-1].updateRecord(update)
+}
+
+func (p *participant) closeSession() {
+	if session := p.session.Swap(nil); session != nil && session.Err() == nil {
+		p.updateRecord(func(record *history.Session, now time.Duration) { record.ClosedAt = now })
+		session.Close()
+	}
+	for len(p.sources) > 0 {
+		p.removeLastSource()
+	}
+}
+
+func (p *participant) recordFinalRoster() {
+	if session := p.session.Load(); session != nil && session.Err() == nil {
+		roster := session.Participants()
+		p.updateRecord(func(record *history.Session, _ time.Duration) { record.FinalRoster = roster })
+	}
+}
+
+func (p *participant) addSource(kind protocol.TrackKind) *client.LocalTrack {
+	added := startSource(p.room.run, kind)
+	p.sources = append(p.sources, added)
+	return added.LocalTrack
+}
+
+func (p *participant) removeLastSource() {
+	last := len(p.sources) - 1
+	p.sources[last].stopWriting()
+	p.sources, p.stoppedSources = p.sources[:last], append(p.stoppedSources, p.sources[last])
+}
+
+// runWorkload does not wait for outcomes, so changes also queue up during an outage. Every fifth
+// participant is four times as busy as the others.
+func (p *participant) runWorkload(active, calls context.Context) {
+	maxDelaySeconds := 4.0
+	if p.index%5 == 1 {
+		maxDelaySeconds /= 4
+	}
+	for sleepFor(active, p.random.drawDuration(0, maxDelaySeconds)) {
+		session, choice := p.session.Load(), p.random.IntN(100)
+		switch {
+		case session == nil || session.Err() != nil:
+			p.joinRoom(calls, choice < 50)
+		case p.index == 0 || choice >= 5:
+			p.changeTracks(session)
+		case choice >= 3:
+			_ = session.Leave(calls) // The history has the outcome.
+		case p.faultLock.TryLock():
+			p.closeSession()
+			p.faultLock.Unlock()
+			if choice == 0 {
+				sleepFor(active, absenceDuration)
+			}
+			p.joinRoom(calls, true)
+		}
+	}
+	if p.lastCall != nil {
+		_, _ = p.lastCall.Wait(calls)
+	}
+}
+
+func (p *participant) changeTracks(session *client.Session) {
+	switch choice := p.random.IntN(10); {
+	case choice < 4:
+		p.lastCall = drawElement(p.random, p.sources).setMuted(session, choice == 0)
+	case choice < 7:
+		// A class publishes at the same instants, so that its offers cross those of the server.
+		time.Sleep(time.Second - p.room.run.readClock()%time.Second + p.random.drawDuration(0, 0.1))
+		if len(p.sources) == maxTrackCount || len(p.sources) > 1 && choice > 4 {
+			p.lastCall = session.Unpublish(p.sources[len(p.sources)-1].ID())
+			p.removeLastSource()
+		} else {
+			p.lastCall = session.Publish(p.addSource(drawElement(p.random, auth.AllGrants().Publish)))
+		}
+	default:
+		if other := drawElement(p.random, session.Participants()); other.Identity != p.identity && len(other.Tracks) > 0 {
+			p.lastCall = session.SetSubscribed(drawElement(p.random, other.Tracks).ID, choice > 7)
+		}
+	}
+}

@@ -1,0 +1,140 @@
+package promises_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/wovenleaf/rsfu/client"
+	"github.com/wovenleaf/rsfu/protocol"
+	"github.com/wovenleaf/rsfu/tests/promises/history"
+)
+
+const (
+	// permanentlyBanned is banned in the ledger for the whole run.
+	permanentlyBanned = "permanently-banned"
+	// ledgerIdentityCount is small enough for a ban, its unban and a late retry to meet.
+	ledgerIdentityCount = 60
+	// maxRetryAge counts commands. A room remembers 1,000 keys.
+	maxRetryAge = 100
+)
+
+// room drives the participants and the backend of one room.
+type room struct {
+	run *run
+	// participants begins with the tutor, who never leaves and is never moderated.
+	participants []*participant
+	// urgentTargets receives identities that the moderator silences at once.
+	urgentTargets chan string
+	// record.Commands belongs to the moderator's goroutine, and record.Reads to the reader's.
+	record history.Room
+}
+
+func newRoom(run *run, name string, size int) *room {
+	r := &room{run: run, urgentTargets: make(chan string, 1), record: history.Room{Name: name, Writes: map[string][]history.Write{}}}
+	for index := range size {
+		r.participants = append(r.participants, newParticipant(r, index))
+	}
+	return r
+}
+
+func (r *room) joinParticipants(calls context.Context) {
+	for _, p := range r.participants {
+		p.joinRoom(calls, true)
+	}
+}
+
+func (r *room) runWorkload(active, calls context.Context) {
+	var actors sync.WaitGroup
+	for _, p := range r.participants {
+		actors.Go(func() { p.runWorkload(active, calls) })
+	}
+	actors.Go(func() { r.pollState(active) })
+	r.moderateParticipants(active, calls)
+	actors.Wait()
+}
+
+// moderateParticipants lifts each ban or withdrawn grant with its next routine command.
+func (r *room) moderateParticipants(active, calls context.Context) {
+	random := newGenerator(r.record.Name + "/moderator")
+	kinds := []history.CommandKind{history.Mute, history.Mute, history.Ban, history.Remove, history.WithdrawGrant}
+	liftingKinds := map[history.CommandKind]history.CommandKind{history.Ban: history.Unban, history.WithdrawGrant: history.RestoreGrant}
+	var unlifted []history.Command
+	restrictIdentity := func(identity string) {
+		if command := r.sendCommand(calls, random, drawElement(random, kinds), identity, ""); liftingKinds[command.Kind] != "" {
+			unlifted = append(unlifted, command)
+		}
+	}
+	for {
+		select {
+		case <-active.Done():
+			return
+		case identity := <-r.urgentTargets:
+			restrictIdentity(identity)
+		case <-time.After(random.drawDuration(2, 6)):
+			switch {
+			case len(unlifted) > 0:
+				r.sendCommand(calls, random, liftingKinds[unlifted[0].Kind], unlifted[0].Identity, "")
+				unlifted = unlifted[1:]
+			case len(r.record.Commands) > 0 && random.IntN(3) == 0:
+				r.retryOldCommand(calls, random)
+			default:
+				restrictIdentity(drawElement(random, r.participants[1:]).identity)
+			}
+		}
+	}
+}
+
+// changeBans writes continuously, so that every store fault has confirmed changes to lose.
+func (r *room) changeBans(active, calls context.Context) {
+	random := newGenerator(r.record.Name + "/moderator")
+	r.sendCommand(calls, random, history.Ban, permanentlyBanned, "")
+	for sleepFor(active, random.drawDuration(0.05, 0.2)) {
+		kind := drawElement(random, []history.CommandKind{history.Ban, history.Unban})
+		r.sendCommand(calls, random, kind, fmt.Sprintf("visitor-%d", random.IntN(ledgerIdentityCount)), "")
+		if random.IntN(4) == 0 {
+			r.retryOldCommand(calls, random)
+		}
+	}
+}
+
+func (r *room) retryOldCommand(calls context.Context, random generator) {
+	old := drawElement(random, r.record.Commands[max(0, len(r.record.Commands)-maxRetryAge):])
+	r.sendCommand(calls, random, old.Kind, old.Identity, old.Key)
+}
+
+// waitForWebhooks publishes a last track and waits for its webhook. The checker reports what is missing.
+func (r *room) waitForWebhooks(calls context.Context) {
+	tutor := r.participants[0].session.Load()
+	if tutor == nil {
+		return
+	}
+	marker := client.NewLocalTrack(client.TrackConfig{Kind: protocol.KindAudio, Muted: true})
+	if _, err := tutor.Publish(marker).Wait(calls); err == nil {
+		waitUntil(recoveryTimeout, func() bool {
+			return slices.ContainsFunc(r.run.receiver.listWebhooks(r.record.Name), func(webhook history.Webhook) bool {
+				return webhook.IsAccepted && strings.Contains(webhook.Body, marker.ID())
+			})
+		})
+	}
+}
+
+// finishRecord stops all recording before it closes a session, which the others would observe.
+func (r *room) finishRecord() *history.Room {
+	r.record.Webhooks = r.run.receiver.listWebhooks(r.record.Name)
+	for _, p := range r.participants {
+		for _, recorder := range p.recorders {
+			r.record.Sessions = append(r.record.Sessions, recorder.finishRecord(p.faults))
+		}
+	}
+	for _, p := range r.participants {
+		p.closeSession()
+		for _, source := range p.stoppedSources {
+			r.record.Writes[source.ID()] = source.writes
+		}
+	}
+	return &r.record
+}

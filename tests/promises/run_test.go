@@ -1,0 +1,166 @@
+package promises_test
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
+	"github.com/wovenleaf/rsfu/tests/promises/history"
+)
+
+const (
+	// recoveryTimeout bounds each wait for the cluster after a fault has ended.
+	recoveryTimeout = time.Minute
+	// settleDuration precedes the quiet period. It is the promised time to settle a negotiation.
+	settleDuration = 5 * time.Second
+	quietDuration  = 3 * time.Second
+	pollInterval   = 50 * time.Millisecond
+)
+
+// run is one cluster with its workload.
+type run struct {
+	t         *testing.T
+	startedAt time.Time
+	cluster   *localcluster.Cluster
+	network   *network
+	receiver  *receiver
+	// adminToken authorizes requests to the admin API.
+	adminToken string
+	rooms      []*room
+	// ledger is a room that has bans and no participant.
+	ledger *room
+	// nodeLocks are held during each node's fault.
+	nodeLocks []sync.RWMutex
+
+	mutex  sync.Mutex
+	record history.History
+}
+
+func startRun(t *testing.T) *run {
+	require.GreaterOrEqual(t, *nodeCount, 3, "-nodes")
+	require.Contains(t, []int{3, 5}, *memberCount, "-members")
+	require.Positive(t, *roomCount, "-rooms")
+	if *binaryPath == "" {
+		*binaryPath = clustertest.BuildBinary(t)
+	}
+	r := &run{t: t, startedAt: time.Now(), network: newNetwork(t), nodeLocks: make([]sync.RWMutex, *nodeCount)}
+	t.Logf("seed %d, started at %s", *seed, r.startedAt.Format(time.RFC3339Nano))
+	r.receiver = newReceiver(r)
+	r.cluster = clustertest.Start(t, localcluster.Config{
+		Binary: *binaryPath, Directory: *outputDirectory, NodeCount: *nodeCount, StoreMemberCount: *memberCount,
+		Router: r.network, RouteMember: r.network.routeMember, NodeArguments: []string{"--webhook-url", r.receiver.getURL()},
+	})
+	r.adminToken = r.readSecret("admin")
+	r.receiver.startServing(r.readSecret("webhook"))
+	for index := range *roomCount {
+		r.rooms = append(r.rooms, newRoom(r, fmt.Sprintf("room-%d", index), max(*largestRoomSize/(index+1), 3)))
+	}
+	r.ledger = newRoom(r, "ledger", 0)
+	return r
+}
+
+func (r *run) readSecret(purpose string) string {
+	output, err := exec.Command(*binaryPath, "secret", purpose, "--key-file", r.cluster.KeyPath).Output()
+	require.NoError(r.t, err)
+	return strings.TrimSpace(string(output))
+}
+
+func (r *run) recordHistory() *history.History {
+	// Joins, requests and commands are retried until calls ends.
+	calls, cancelCalls := context.WithCancel(r.t.Context())
+	defer cancelCalls()
+	callTimer := time.AfterFunc(recoveryTimeout, cancelCalls)
+	r.visitRooms(func(room *room) { room.joinParticipants(calls) })
+	require.True(r.t, callTimer.Stop(), "the first joins took longer than %v", recoveryTimeout)
+
+	active, cancel := context.WithTimeout(calls, *duration)
+	defer cancel()
+	var workload sync.WaitGroup
+	workload.Go(func() { r.visitRooms(func(room *room) { room.runWorkload(active, calls) }) })
+	workload.Go(func() { r.ledger.changeBans(active, calls) })
+	workload.Go(func() { r.ledger.pollState(active) })
+	r.injectFaults(active)
+	callTimer.Reset(recoveryTimeout)
+	workload.Wait()
+	r.visitRooms(func(room *room) { room.waitForWebhooks(calls) })
+
+	time.Sleep(settleDuration)
+	r.record.Quiet.Start = r.readClock()
+	time.Sleep(quietDuration)
+	r.record.Quiet.End = r.readClock()
+	r.rooms = append(r.rooms, r.ledger)
+	r.visitRooms((*room).auditState)
+	for _, room := range r.rooms {
+		r.record.Rooms = append(r.record.Rooms, room.finishRecord())
+	}
+	slices.SortFunc(r.record.Faults, func(a, b history.Fault) int { return cmp.Compare(a.Start, b.Start) })
+	return &r.record
+}
+
+// visitRooms calls visit for all rooms concurrently.
+func (r *run) visitRooms(visit func(*room)) {
+	var visits sync.WaitGroup
+	for _, room := range r.rooms {
+		visits.Go(func() { visit(room) })
+	}
+	visits.Wait()
+}
+
+func (r *run) readClock() time.Duration {
+	return time.Since(r.startedAt)
+}
+
+// recordRecoveryError ignores nil.
+func (r *run) recordRecoveryError(err error) {
+	if err != nil {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.record.RecoveryErrors = append(r.record.RecoveryErrors, fmt.Sprintf("at %v: %v", r.readClock(), err))
+	}
+}
+
+// generator is the random source of one goroutine.
+type generator struct{ *rand.Rand }
+
+func newGenerator(name string) generator {
+	return generator{rand.New(rand.NewPCG(*seed, uint64(crc32.ChecksumIEEE([]byte(name)))))}
+}
+
+func (g generator) drawDuration(minSeconds, maxSeconds float64) time.Duration {
+	return time.Duration((minSeconds + g.Float64()*(maxSeconds-minSeconds)) * float64(time.Second))
+}
+
+func drawElement[T any](g generator, elements []T) T {
+	return elements[g.IntN(len(elements))]
+}
+
+// sleepFor reports whether delay passed before ctx ended.
+func sleepFor(ctx context.Context, delay time.Duration) bool {
+	select {
+	case <-time.After(delay):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// waitUntil reports whether condition became true within timeout.
+func waitUntil(timeout time.Duration, condition func() bool) bool {
+	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(pollInterval) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}
