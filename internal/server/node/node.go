@@ -137,7 +137,7 @@ func newNode(config Config, credentials *credentials, roomStore *etcdstore.Store
 	}
 	n.signaling = signaling.NewServer(signaling.Config{
 		StoreID:     n.storeID,
-		VerifyToken: credentials.verifyToken, Route: n.sendToAgent,
+		VerifyToken: credentials.verifyToken, Route: n.sendToAgent, Logger: n.logger,
 		AllowedOrigins: config.AllowedOrigins, TrustedProxies: config.TrustedProxies, Limits: signaling.DefaultLimits,
 	})
 	ticketKey, err := config.Key.DeriveSecret("standby ticket")

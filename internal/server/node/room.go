@@ -140,6 +140,8 @@ func (d *roomDriver) takeInputs() []owner.Input {
 		case owner.Attach:
 			d.connections[input.Connection] = true
 			d.node.signaling.Bind(input.Connection, d.deliver)
+		case owner.Receive:
+			d.node.signaling.ConfirmReceipt(input.Connection)
 		case owner.Detach:
 			delete(d.connections, input.Connection)
 		}

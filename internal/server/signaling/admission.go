@@ -14,8 +14,11 @@ import (
 // ordinary Hello is smaller.
 const bytesPerUnit = 32 << 10
 
+// maxUntimedBytes saves pings and requests the cost of a timer.
+const maxUntimedBytes = 1024
+
 // DefaultLimits admit 1,000 students behind one NAT, each with two connections at once. They bound
-// unauthenticated input to 64 MiB per address and 512 MiB in all.
+// unauthenticated input to 64 MiB per address. BufferLimits bound the total.
 var DefaultLimits = admission.Limits{TotalUnits: 16384, UnitsPerSource: 2048, ConnectionsPerSecond: 200}
 
 // TrackConnection is the ConnState hook of the http.Server. It applies Config.Limits to the TCP
@@ -57,15 +60,24 @@ func (s *Server) admitRequest(response http.ResponseWriter, request *http.Reques
 	return permit
 }
 
-// meteredReader charges what a connection reads to its permit.
+// meteredReader charges what a connection reads to its permit and its account.
 type meteredReader struct {
 	io.Reader
 	permit         *admission.Permit
 	unchargedBytes int
+	account        *account
+	// heldBytes are charged to account for the current message.
+	heldBytes int
+	// timer runs while a message of over maxUntimedBytes is incomplete.
+	timer *time.Timer
 }
 
 func (r *meteredReader) Read(buffer []byte) (int, error) {
 	count, err := r.Reader.Read(buffer[:min(len(buffer), bytesPerUnit)])
+	r.account.chargeBytes(count)
+	if r.heldBytes += count; r.heldBytes > maxUntimedBytes && r.timer == nil {
+		r.timer = time.AfterFunc(r.account.budget.limits.Timeout, r.account.reportOverflow)
+	}
 	if r.unchargedBytes += count; r.unchargedBytes >= bytesPerUnit {
 		r.unchargedBytes -= bytesPerUnit
 		if err := r.permit.Grow(1); err != nil {
@@ -73,4 +85,13 @@ func (r *meteredReader) Read(buffer []byte) (int, error) {
 		}
 	}
 	return count, err
+}
+
+// finishMessage returns the bytes that the caller must release from the account.
+func (r *meteredReader) finishMessage() (heldBytes int) {
+	if r.timer != nil {
+		r.timer.Stop()
+	}
+	heldBytes, r.heldBytes, r.timer = r.heldBytes, 0, nil
+	return heldBytes
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -23,6 +24,8 @@ const (
 	// and nothing is lost.
 	messagesPerSecond    = 500
 	bytesPerExtraMessage = 8 << 10
+	// maxUnconfirmedBytes of a connection may wait in its room's inbox before the server stops reading.
+	maxUnconfirmedBytes = 64 << 10
 )
 
 // connection is one WebSocket, with a goroutine that reads, and one that writes while there is output.
@@ -30,6 +33,10 @@ type connection struct {
 	socket  *socket
 	limiter *rate.Limiter
 	reader  meteredReader
+	account *account
+	// unconfirmedBytes were delivered since the last signal on confirmed.
+	unconfirmedBytes atomic.Int64
+	confirmed        chan struct{}
 	// ctx ends when the connection has closed, and abort closes it without a handshake.
 	ctx   context.Context
 	abort func()
@@ -43,32 +50,65 @@ type connection struct {
 	isWriting, writeClosed bool
 }
 
-func newConnection(socket *socket, permit *admission.Permit) *connection {
+func newConnection(socket *socket, permit *admission.Permit, budget *budget) *connection {
 	ctx, abort := context.WithCancel(context.Background())
+	account := budget.openAccount(abort)
 	context.AfterFunc(ctx, func() {
+		account.close()
 		permit.Release()
 		_ = socket.conn.Close()
 	})
 	limiter := rate.NewLimiter(messagesPerSecond, messagesPerSecond)
 	socket.waitForFrame = func() error { return limiter.Wait(ctx) }
-	return &connection{socket: socket, ctx: ctx, abort: abort, reader: meteredReader{permit: permit}, limiter: limiter}
+	socket.timeout = budget.limits.Timeout
+	return &connection{
+		socket: socket, ctx: ctx, abort: abort, limiter: limiter,
+		reader: meteredReader{permit: permit, account: account}, account: account, confirmed: make(chan struct{}, 1),
+	}
 }
 
-// readMessage returns the next message. The error is a *protocol.Error if it is refused.
-func (c *connection) readMessage() (protocol.ClientMessage, error) {
+// readMessage returns the next message and the bytes read for it. The error is a *protocol.Error if it is refused.
+func (c *connection) readMessage() (_ protocol.ClientMessage, byteCount int, _ error) {
 	buffer, err := c.socket.readMessage(c.readAll)
+	byteCount = c.reader.finishMessage()
+	defer c.account.releaseBytes(byteCount)
 	if err != nil {
-		return protocol.ClientMessage{}, err
+		return protocol.ClientMessage{}, 0, err
 	}
 	defer bufferpool.Put(buffer)
 	if err := c.limiter.Wait(c.ctx); err != nil {
-		return protocol.ClientMessage{}, err
+		return protocol.ClientMessage{}, 0, err
 	}
 	message, err := protocol.ParseClientMessage(buffer.Bytes())
 	if err != nil {
-		return protocol.ClientMessage{}, protocol.Errorf(protocol.CodeInvalidMessage, "%v", err)
+		return protocol.ClientMessage{}, 0, protocol.Errorf(protocol.CodeInvalidMessage, "%v", err)
 	}
-	return message, nil
+	return message, byteCount, nil
+}
+
+// chargeDelivery accounts for a message in the receiver's inbox, until confirmReceipt.
+func (c *connection) chargeDelivery(byteCount int) {
+	c.account.chargeBytes(elementBytes + byteCount)
+	c.unconfirmedBytes.Add(int64(elementBytes + byteCount))
+}
+
+func (c *connection) confirmReceipt() {
+	c.account.releaseBytes(int(c.unconfirmedBytes.Swap(0)))
+	select {
+	case c.confirmed <- struct{}{}:
+	default:
+	}
+}
+
+// waitForReceiver also returns when the connection closes.
+func (c *connection) waitForReceiver() {
+	for c.unconfirmedBytes.Load() > maxUnconfirmedBytes {
+		select {
+		case <-c.confirmed:
+		case <-c.ctx.Done():
+			return
+		}
+	}
 }
 
 func (c *connection) readAll(reader io.Reader) (*bytes.Buffer, error) {

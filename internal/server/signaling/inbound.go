@@ -8,6 +8,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/platform/recovery"
 	"github.com/wovenleaf/rsfu/internal/room/owner"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -18,13 +19,23 @@ const helloTimeout = 5 * time.Second
 // readMessages runs until the connection closes or breaks the protocol.
 func (s *Server) readMessages(id owner.ConnectionID, connection *connection) {
 	defer connection.abort()
-	route, err := s.readHello(id, connection)
+	var route cluster.Route
+	err := recovery.Call(func() (err error) {
+		route, err = s.readHello(id, connection)
+		return err
+	})
 	if err == nil {
 		s.config.Route(route)
-		err = s.forwardMessages(route, connection)
+		err = recovery.Call(func() error { return s.forwardMessages(route, connection) })
 		if !connection.reportClosed(id) {
 			s.config.Route(cluster.Disconnect{Room: route.Room, Connection: id})
 		}
+	}
+	if _, isPanic := errors.AsType[*recovery.PanicError](err); isPanic {
+		s.config.Logger.Error("signaling connection failed", "error", err)
+		s.Send(owner.Send{Connection: id, Message: protocol.ServerMessage{Error: protocol.Errorf(protocol.CodeRetry, "%v", err)}})
+		<-connection.ctx.Done() // The frame reader may be inconsistent, so closeTimeout ends the connection.
+		return
 	}
 	if framingError, isFramingError := errors.AsType[ws.ProtocolError](err); isFramingError {
 		s.invalidMessageCount.Add(1)
@@ -48,14 +59,18 @@ func (s *Server) readMessages(id owner.ConnectionID, connection *connection) {
 func (s *Server) forwardMessages(first cluster.Route, connection *connection) error {
 	id, isStandby := first.Attach.Connection, first.Attach.Hello.Standby != nil
 	for {
-		message, err := connection.readMessage()
+		message, byteCount, err := connection.readMessage()
 		if err != nil {
 			return err
 		}
 		switch deliver, hello := connection.getReceiver(), message.Hello; {
 		case deliver != nil:
+			connection.chargeDelivery(byteCount)
 			deliver(owner.Receive{Connection: id, Message: message})
+			connection.waitForReceiver()
 		case isStandby && hello != nil && hello.Resume != nil && hello.Resume.Room == first.Room:
+			connection.confirmReceipt() // This Hello replaces any earlier one.
+			connection.chargeDelivery(byteCount)
 			s.config.Route(cluster.Route{Room: first.Room, Attach: owner.Attach{Connection: id, Hello: *hello}})
 		case isStandby && message.Withdraw:
 			s.config.Route(cluster.Withdraw{Room: first.Room, Connection: id})
@@ -69,7 +84,7 @@ func (s *Server) forwardMessages(first cluster.Route, connection *connection) er
 
 func (s *Server) readHello(id owner.ConnectionID, connection *connection) (cluster.Route, error) {
 	timer := time.AfterFunc(helloTimeout, connection.abort)
-	message, err := connection.readMessage()
+	message, byteCount, err := connection.readMessage()
 	timer.Stop()
 	if err != nil {
 		return cluster.Route{}, err
@@ -80,6 +95,7 @@ func (s *Server) readHello(id owner.ConnectionID, connection *connection) (clust
 	if err := s.config.StoreID.checkHello(message.Hello); err != nil {
 		return cluster.Route{}, err
 	}
+	connection.chargeDelivery(byteCount)
 	attach := owner.Attach{Connection: id, Hello: *message.Hello}
 	if resume := message.Hello.Resume; resume != nil {
 		return cluster.Route{Room: resume.Room, Attach: attach}, nil

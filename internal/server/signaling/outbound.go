@@ -1,6 +1,8 @@
 package signaling
 
 import (
+	"errors"
+	"os"
 	"sync"
 	"time"
 
@@ -23,9 +25,15 @@ const (
 // outboundMessage is encoded by the first of its connections that writes it.
 type outboundMessage struct {
 	protocol.ServerMessage
+	queuedAt  time.Time
+	byteCount int
 
 	mutex                       sync.Mutex
 	plainFrame, compressedFrame []byte
+}
+
+func newOutboundMessage(message protocol.ServerMessage) *outboundMessage {
+	return &outboundMessage{ServerMessage: message, queuedAt: time.Now(), byteCount: estimateBytes(&message)}
 }
 
 // isSameBroadcast reports whether message has the same slice of events. m may be nil.
@@ -60,29 +68,31 @@ func encodeFrame(message *protocol.ServerMessage, allowsCompression bool) ([]byt
 	return ws.CompileFrame(ws.NewTextFrame(text.Bytes()))
 }
 
-// enqueue returns false if message overflowed the queue, which closes the connection.
-func (c *connection) enqueue(message *outboundMessage) (withinLimit bool) {
+// enqueue closes the connection if message overflows the queue.
+func (c *connection) enqueue(message *outboundMessage) {
 	if message.Welcome != nil || message.StandbyAnswer != nil {
 		c.reader.permit.Release()
+		c.account.isAuthenticated.Store(true)
+		c.confirmReceipt() // The node no longer holds the Hello.
 	}
 	c.outboundMutex.Lock()
 	defer c.outboundMutex.Unlock()
 	switch {
 	case c.writeClosed:
-		return true
+		return
 	case len(c.outbound) == maxQueuedMessages:
 		c.writeClosed = true
-		c.abort()
-		return false
+		c.account.reportOverflow()
+		return
 	case message.IsLast():
 		c.writeClosed = true
 		time.AfterFunc(closeTimeout, c.abort)
 	}
+	c.account.chargeBytes(message.byteCount)
 	if c.outbound = append(c.outbound, message); !c.isWriting {
 		c.isWriting = true
 		go c.drainQueue()
 	}
-	return true
 }
 
 func (c *connection) takeMessages() (messages []*outboundMessage) {
@@ -94,32 +104,45 @@ func (c *connection) takeMessages() (messages []*outboundMessage) {
 
 func (c *connection) drainQueue() {
 	for messages := c.takeMessages(); len(messages) > 0; messages = c.takeMessages() {
-		if c.writeMessages(messages) != nil {
+		isLast := messages[len(messages)-1].IsLast()
+		switch err := c.writeMessages(messages); {
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			c.account.reportOverflow()
+			return
+		case err != nil:
 			c.abort()
 			return
-		}
-		if messages[len(messages)-1].IsLast() {
+		case isLast:
 			c.socket.writeClose(ws.StatusNormalClosure, "")
 		}
 	}
 }
 
+// writeMessages clears each element of messages when it is encoded, so that a written frame can be collected.
 func (c *connection) writeMessages(messages []*outboundMessage) error {
 	frames := bufferpool.Get()
 	defer bufferpool.Put(frames)
+	chargedBytes := 0
 	for index, message := range messages {
 		frame, err := message.getFrame(c.socket.isCompressed)
 		if err != nil {
 			return err
 		}
-		frames.Write(frame)
-		if frames.Len() < minWriteBytes && index < len(messages)-1 {
+		c.account.chargeBytes(len(frame))
+		messages[index], chargedBytes = nil, chargedBytes+message.byteCount+len(frame)
+		if frames.Len() > 0 || len(frame) < minWriteBytes {
+			frames.Write(frame)
+			frame = frames.Bytes()
+		}
+		if len(frame) < minWriteBytes && index < len(messages)-1 {
 			continue
 		}
-		if err := c.socket.writeFrames(frames.Bytes(), false); err != nil {
+		if err := c.socket.writeFrames(frame, message.queuedAt.Add(c.socket.timeout), false); err != nil {
 			return err
 		}
+		c.account.releaseBytes(chargedBytes)
 		frames.Reset()
+		chargedBytes = 0
 	}
 	return nil
 }

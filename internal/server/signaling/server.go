@@ -4,8 +4,10 @@
 package signaling
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -35,17 +37,22 @@ type Config struct {
 	TrustedProxies Proxies
 	// Limits apply to a connection until a Welcome or a StandbyAnswer is sent on it.
 	Limits admission.Limits
+	// BufferLimits default to DefaultBufferLimits.
+	BufferLimits BufferLimits
+	// Logger is optional.
+	Logger *slog.Logger
 }
 
 // Server is the HTTP handler of protocol.Path.
 type Server struct {
 	config Config
+	budget *budget
 
 	tcpLimiter, webSocketLimiter *admission.Limiter
 	// tcpPermits maps each net.Conn that is not a WebSocket yet to its *admission.Permit.
 	tcpPermits sync.Map
 
-	refusedUpgradeCount, invalidMessageCount, invalidTokenCount, overflowCount atomic.Int64
+	refusedUpgradeCount, invalidMessageCount, invalidTokenCount atomic.Int64
 
 	mutex       sync.RWMutex
 	lastID      owner.ConnectionID
@@ -63,7 +70,9 @@ type Stats struct {
 
 // NewServer returns a server without connections.
 func NewServer(config Config) *Server {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	return &Server{
+		budget: newBudget(cmp.Or(config.BufferLimits, DefaultBufferLimits)),
 		config: config, connections: map[owner.ConnectionID]*connection{},
 		tcpLimiter: admission.NewLimiter(config.Limits), webSocketLimiter: admission.NewLimiter(config.Limits),
 	}
@@ -81,7 +90,7 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 		return
 	}
 
-	connection := newConnection(socket, permit)
+	connection := newConnection(socket, permit, s.budget)
 	s.mutex.Lock()
 	s.lastID++
 	id := s.lastID
@@ -113,10 +122,18 @@ func (s *Server) upgradeRequest(response http.ResponseWriter, request *http.Requ
 }
 
 // Bind passes the later messages of a connection to deliver, and finally an owner.Detach, also if
-// the connection has already closed. deliver must not block.
+// the connection has already closed. deliver must not block. The receiver calls ConfirmReceipt.
 func (s *Server) Bind(id owner.ConnectionID, deliver func(owner.Input)) {
 	if connection := s.findConnection(id); connection == nil || !connection.bind(deliver) {
 		deliver(owner.Detach{Connection: id})
+	}
+}
+
+// ConfirmReceipt tells that the receiver has dequeued the connection's messages. The server stops reading from
+// a connection while too many of its bytes are unconfirmed.
+func (s *Server) ConfirmReceipt(id owner.ConnectionID) {
+	if connection := s.findConnection(id); connection != nil {
+		connection.confirmReceipt()
 	}
 }
 
@@ -126,10 +143,10 @@ func (s *Server) Send(sends ...owner.Send) {
 	var message *outboundMessage
 	for _, send := range sends {
 		if !message.isSameBroadcast(send.Message) {
-			message = &outboundMessage{ServerMessage: send.Message}
+			message = newOutboundMessage(send.Message)
 		}
-		if connection := s.findConnection(send.Connection); connection != nil && !connection.enqueue(message) {
-			s.overflowCount.Add(1)
+		if connection := s.findConnection(send.Connection); connection != nil {
+			connection.enqueue(message)
 		}
 	}
 }
@@ -137,7 +154,7 @@ func (s *Server) Send(sends ...owner.Send) {
 // Shutdown sends err on every open connection, and waits until they have closed or ctx ends.
 func (s *Server) Shutdown(ctx context.Context, err *protocol.Error) {
 	var closed []<-chan struct{}
-	message := &outboundMessage{ServerMessage: protocol.ServerMessage{Error: err}}
+	message := newOutboundMessage(protocol.ServerMessage{Error: err})
 	s.mutex.RLock()
 	for _, connection := range s.connections {
 		connection.enqueue(message)
@@ -161,7 +178,7 @@ func (s *Server) Stats() Stats {
 		RefusedUpgrades: s.refusedUpgradeCount.Load(),
 		InvalidMessages: s.invalidMessageCount.Load(),
 		InvalidTokens:   s.invalidTokenCount.Load(),
-		QueueOverflows:  s.overflowCount.Load(),
+		QueueOverflows:  s.budget.overflowCount.Load(),
 	}
 }
 

@@ -40,17 +40,21 @@ type fixture struct {
 	inputs chan any
 }
 
-func newFixture(t *testing.T, subprotocol string, compression websocket.CompressionMode, limits admission.Limits) *fixture {
+func newFixture(t *testing.T, subprotocol string, compression websocket.CompressionMode, limits admission.Limits, options ...func(*Config)) *fixture {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	inputs := make(chan any, 16)
 	storeID, err := NewStoreID(tokenKey, "current")
 	require.NoError(t, err)
-	server := NewServer(Config{
+	config := Config{
 		StoreID:     storeID,
 		VerifyToken: tokenKey.Verify, Route: func(input cluster.Input) { inputs <- input }, TrustedProxies: testProxies, Limits: limits,
-	})
+	}
+	for _, applyOption := range options {
+		applyOption(&config)
+	}
+	server := NewServer(config)
 	httpServer := httptest.NewUnstartedServer(server)
 	httpServer.Config.ConnState = server.TrackConnection
 	httpServer.Start()
@@ -70,9 +74,9 @@ func (f *fixture) dialServer(subprotocol string, compression websocket.Compressi
 	f.socket = socket
 }
 
-func connectClient(t *testing.T) *fixture {
+func connectClient(t *testing.T, options ...func(*Config)) *fixture {
 	t.Helper()
-	return newFixture(t, protocol.Subprotocol, websocket.CompressionDisabled, DefaultLimits)
+	return newFixture(t, protocol.Subprotocol, websocket.CompressionDisabled, DefaultLimits, options...)
 }
 
 func receiveInput[T any](f *fixture) T {
@@ -89,6 +93,9 @@ func receiveInput[T any](f *fixture) T {
 
 func (f *fixture) deliverInput(input owner.Input) {
 	f.inputs <- input
+	if receive, isReceive := input.(owner.Receive); isReceive {
+		f.server.ConfirmReceipt(receive.Connection)
+	}
 }
 
 func (f *fixture) writeText(text string) {
@@ -237,7 +244,7 @@ func TestClientThatDoesNotReadIsClosedAtTheQueueLimit(t *testing.T) {
 	f := connectClient(t)
 	id := f.sendResume()
 	// This message exceeds the TCP buffers, so the writer blocks in it once its header has arrived.
-	heartbeat := &protocol.Heartbeat{FallbackURLs: []string{strings.Repeat("x", 32<<20)}}
+	heartbeat := &protocol.Heartbeat{FallbackURLs: []string{strings.Repeat("x", 6<<20)}}
 	send := owner.Send{Connection: id, Message: protocol.ServerMessage{Heartbeat: heartbeat}}
 	f.server.Send(send)
 	_, _, err := f.socket.Reader(t.Context())

@@ -15,11 +15,15 @@ import (
 	"github.com/gobwas/ws/wsflate"
 	"github.com/gobwas/ws/wsutil"
 
+	"github.com/wovenleaf/rsfu/internal/platform/tcpsocket"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
 // readBufferBytes holds a ping or a request. A larger message is read without the buffer.
 const readBufferBytes = 256
+
+// maxUnsentBytes keeps the backlog of a client that does not read out of the kernel, where no budget counts it.
+const maxUnsentBytes = 64 << 10
 
 // errClosedByPeer is not io.EOF, which between two fragments would pass for the end of the message.
 var errClosedByPeer = errors.New("the peer sent a close frame")
@@ -37,6 +41,8 @@ type socket struct {
 	messageState wsflate.MessageState
 	// waitForFrame limits the rate of incoming frames.
 	waitForFrame func() error
+	// timeout is BufferLimits.Timeout.
+	timeout time.Duration
 
 	writeMutex  sync.Mutex
 	isCloseSent bool
@@ -61,16 +67,24 @@ func acceptSocket(response http.ResponseWriter, request *http.Request) (*socket,
 		}
 		return nil, err
 	}
-	s := &socket{conn: conn, hasSubprotocol: handshake.Protocol != ""}
+	tcpsocket.LimitUnsentBytes(conn, maxUnsentBytes)
+	_, isCompressed := compression.Accepted()
+	s := newSocket(conn, isCompressed)
+	s.hasSubprotocol = handshake.Protocol != ""
+	return s, nil
+}
+
+func newSocket(conn net.Conn, isCompressed bool) *socket {
+	s := &socket{conn: conn, isCompressed: isCompressed}
 	s.frames = wsutil.Reader{
 		Source: bufio.NewReaderSize(conn, readBufferBytes), State: ws.StateServerSide,
 		OnIntermediate: s.handleControlFrame, OnContinuation: func(ws.Header, io.Reader) error { return s.waitForFrame() },
 	}
-	if _, s.isCompressed = compression.Accepted(); s.isCompressed {
+	if isCompressed {
 		s.frames.State |= ws.StateExtended
 		s.frames.Extensions = []wsutil.RecvExtension{&s.messageState, wsutil.RecvExtensionFunc(rejectReservedBits)}
 	}
-	return s, nil
+	return s
 }
 
 // rejectReservedBits restores the check that ws.StateExtended turns off.
@@ -123,7 +137,7 @@ func (s *socket) handleControlFrame(header ws.Header, frame io.Reader) error {
 	}
 	switch {
 	case err == nil && header.OpCode == ws.OpPing:
-		return s.writeFrame(ws.NewPongFrame(payload))
+		return s.writeFrame(ws.NewPongFrame(payload), s.timeout)
 	case err == nil && header.OpCode == ws.OpClose:
 		s.writeClose(ws.StatusNormalClosure, "")
 		return errClosedByPeer
@@ -135,24 +149,25 @@ func (s *socket) handleControlFrame(header ws.Header, frame io.Reader) error {
 // writeClose sends the last frame, and gives the peer closeTimeout to reply.
 func (s *socket) writeClose(status ws.StatusCode, reason string) {
 	_ = s.conn.SetDeadline(time.Now().Add(closeTimeout))
-	_ = s.writeFrame(ws.NewCloseFrame(ws.NewCloseFrameBody(status, reason))) // The connection ends either way.
+	_ = s.writeFrame(ws.NewCloseFrame(ws.NewCloseFrameBody(status, reason)), closeTimeout) // The connection ends either way.
 }
 
-func (s *socket) writeFrame(frame ws.Frame) error {
+func (s *socket) writeFrame(frame ws.Frame, timeout time.Duration) error {
 	data, err := ws.CompileFrame(frame)
 	if err != nil {
 		return err
 	}
-	return s.writeFrames(data, frame.Header.OpCode == ws.OpClose)
+	return s.writeFrames(data, time.Now().Add(timeout), frame.Header.OpCode == ws.OpClose)
 }
 
-func (s *socket) writeFrames(data []byte, endsWithClose bool) error {
+func (s *socket) writeFrames(data []byte, deadline time.Time, endsWithClose bool) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.isCloseSent {
 		return net.ErrClosed
 	}
 	s.isCloseSent = endsWithClose
+	_ = s.conn.SetWriteDeadline(deadline) // The write fails too.
 	_, err := s.conn.Write(data)
 	return err
 }

@@ -1,0 +1,7 @@
+//go:build !linux && !darwin
+
+package tcpsocket
+
+func setUnsentLimit(int, int) {}
+
+func isWritable(uintptr) bool { return true }

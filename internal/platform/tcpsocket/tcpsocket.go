@@ -1,0 +1,23 @@
+// Package tcpsocket sets TCP options that package net lacks.
+package tcpsocket
+
+import (
+	"net"
+	"syscall"
+)
+
+// LimitUnsentBytes makes a write block while the kernel holds byteCount bytes that it has not transmitted. Data in
+// flight does not count, so throughput is unaffected. It does nothing if conn or the system has no such option.
+func LimitUnsentBytes(conn net.Conn, byteCount int) {
+	if wrapper, isWrapper := conn.(interface{ NetConn() net.Conn }); isWrapper {
+		conn = wrapper.NetConn()
+	}
+	if socket, isSocket := conn.(syscall.Conn); isSocket {
+		if rawConn, err := socket.SyscallConn(); err == nil {
+			_ = rawConn.Control(func(descriptor uintptr) { setUnsentLimit(int(descriptor), byteCount) })
+		}
+	}
+}
+
+// WaitUntilWritable returns when the unsent bytes are below their limit, or the socket has failed or closed.
+func WaitUntilWritable(socket syscall.RawConn) { _ = socket.Write(isWritable) }
