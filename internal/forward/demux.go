@@ -24,7 +24,12 @@ func newDatagram(arrivedAt time.Time, source clientAddress, data []byte) datagra
 
 func (r *router) receiveDatagrams(datagrams []datagram) {
 	for i := range datagrams {
-		if err := r.receiveDatagram(&datagrams[i]); err != nil {
+		d := &datagrams[i]
+		var err error
+		if r.engine.callGuarded(func() { err = r.receiveDatagram(d) }) && d.peer != nil && !d.isTrial {
+			d.peer.disable()
+		}
+		if err != nil {
 			r.engine.countDrop(err)
 		}
 	}
@@ -63,7 +68,7 @@ func (r *router) receiveSTUN(d *datagram) error {
 		return err
 	}
 	p := r.peersByUfrag[string(localUfrag)]
-	if p == nil || p.entry.RemoteUfrag != string(remoteUfrag) {
+	if p == nil || p.isClosed || p.entry.RemoteUfrag != string(remoteUfrag) {
 		return transport.ErrUnauthenticated
 	}
 	check, response, err := responder.AnswerRequest(p.entry.LocalPassword, d.source.AddrPort)

@@ -12,7 +12,9 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/icetcp"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 	"github.com/wovenleaf/rsfu/internal/rtc/udp"
 )
@@ -27,6 +29,7 @@ type Engine struct {
 	index            index
 	pool             pool
 	overload         overloadMonitor
+	tcpGroup         icetcp.Group
 	permit           permit
 	counters         [counterCount]atomic.Int64
 
@@ -71,6 +74,7 @@ func newEngine(config Config, listen listenFunc) (e *Engine, err error) {
 	e = &Engine{config: config, handshakeLimiter: transport.NewHandshakeLimiter(max(runtime.GOMAXPROCS(0)/2, 1))}
 	e.index.initialize()
 	e.pool.engine = e
+	e.tcpGroup.AllowMedia = func(queuedAt time.Time) bool { return e.allowSend(queuedAt, 1) }
 	if e.certificate, err = transport.NewCertificate(); err != nil {
 		return nil, err
 	}

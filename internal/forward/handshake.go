@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/platform/recovery"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 )
 
@@ -50,7 +51,11 @@ func (p *peer) startHandshake() {
 	p.handshake = h
 	p.engine.goroutines.Go(func() {
 		defer cancel()
-		keys, err := h.Run(ctx)
+		var keys *transport.Keys
+		err := recovery.Call(func() (err error) {
+			keys, err = h.Run(ctx)
+			return err
+		})
 		p.router.room.submitTask(func() { p.finishHandshake(keys, err) })
 	})
 }

@@ -39,7 +39,9 @@ func (x *index) initialize() {
 func (e *Engine) routeDatagram(d datagram, notify func(*Room)) {
 	e.incrementCounter(packetsIn)
 	var buffer [maxTrialPeerCount]recipient
-	recipients, err := e.index.appendRecipients(buffer[:0], &d)
+	var recipients []recipient
+	var err error
+	e.callGuarded(func() { recipients, err = e.index.appendRecipients(buffer[:0], &d) })
 	if err != nil {
 		e.countDrop(err)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pion/rtcp"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/icetcp"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 )
 
@@ -78,7 +79,10 @@ func (o *output) run(w *worker) {
 
 func (o *output) sendQueues(w *worker) {
 	for count := int(o.takenCount.Add(1)); count <= len(o.peers); count = int(o.takenCount.Add(1)) {
-		o.peers[count-1].sendQueue(w)
+		if p := o.peers[count-1]; w.engine.callGuarded(func() { p.sendQueue(w) }) {
+			p.queue = sendQueue{}
+			p.disable()
+		}
 	}
 	w.flushDatagrams()
 }
@@ -102,8 +106,7 @@ func (p *peer) sendQueue(w *worker) {
 func (p *peer) sendPackets(w *worker, queue *[]queuedPacket) {
 	for _, queued := range *queue {
 		if datagram := p.session.EncryptRTP(p.router.now, w.Reserve(), queued.sender, queued.packet); datagram != nil {
-			w.hasRTP, w.permitStart = true, p.router.permitStart
-			w.WriteDatagram(datagram)
+			w.writeRTP(p.router, icetcp.ClassifyStream(queued.sender.Stream()), datagram)
 		}
 	}
 	*queue = slices.Delete(*queue, 0, len(*queue))

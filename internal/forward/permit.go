@@ -45,6 +45,16 @@ func (p *permit) isValidSince(queuedAt time.Time) bool {
 	return period == nil || !queuedAt.Before(period.start) && time.Until(period.deadline) > 0
 }
 
+// allowSend is the last check before a write to a socket, because the process may have been suspended since
+// the batch started. It counts the datagrams that it refuses.
+func (e *Engine) allowSend(queuedAt time.Time, datagramCount int) bool {
+	if e.permit.isValidSince(queuedAt) {
+		return true
+	}
+	e.counters[notPermittedDrops].Add(int64(datagramCount))
+	return false
+}
+
 // applyPermit runs at the start of each batch. In the first batch of a new period it restarts every downlink,
 // which also makes the cached packets unreachable.
 func (r *router) applyPermit() {

@@ -57,11 +57,19 @@ func (r *router) processBatch(w *worker, now time.Time, batch *inputBatch) {
 	if !now.Before(r.nextMaintenanceAt) {
 		r.nextMaintenanceAt = now.Add(maintenanceInterval)
 		for _, p := range r.peers {
-			p.runTimers()
+			if r.engine.callGuarded(p.runTimers) {
+				p.disable()
+			}
 		}
 	}
 	r.receiveDatagrams(batch.datagrams)
-	r.feedbackQueue = slices.DeleteFunc(r.feedbackQueue, (*uplink).sendFeedback)
+	r.feedbackQueue = slices.DeleteFunc(r.feedbackQueue, func(u *uplink) bool {
+		isDone := true
+		if r.engine.callGuarded(func() { isDone = u.sendFeedback() }) {
+			u.peer.disable()
+		}
+		return isDone
+	})
 	r.output.flush(w)
 }
 

@@ -71,5 +71,5 @@ func (p *peer) sendReports() {
 			packets = append(packets, report)
 		}
 	}
-	p.queueRTCP(packets)
+	p.queueRTCP(p.appendBitrateLimit(packets))
 }

@@ -23,7 +23,9 @@ type Stats struct {
 	AddressChanges    uint64 `json:"address_changes"`
 	// VideoPauses counts the video streams paused for a congested link or an overloaded node.
 	VideoPauses uint64 `json:"video_pauses"`
-	Drops       Drops  `json:"drops"`
+	// Panics counts the internal errors that each ended one transport or dropped one datagram.
+	Panics uint64 `json:"panics"`
+	Drops  Drops  `json:"drops"`
 }
 
 // Drops counts dropped datagrams by cause.
@@ -42,6 +44,8 @@ type Drops struct {
 	Overload uint64 `json:"overload"`
 	// NotPermitted datagrams arrived or were queued while the deadline of PermitForwardingUntil had passed.
 	NotPermitted uint64 `json:"not_permitted"`
+	// TCPBacklog datagrams exceeded the size or the age limit of a TCP connection's queue.
+	TCPBacklog uint64 `json:"tcp_backlog"`
 	// SendFailed datagrams could not be encrypted, or the system refused them.
 	SendFailed uint64 `json:"send_failed"`
 }
@@ -60,6 +64,7 @@ const (
 	handshakeFailures
 	addressChanges
 	videoPauses
+	panics
 	malformedDrops
 	unauthenticatedDrops
 	replayedDrops
@@ -91,6 +96,7 @@ func (e *Engine) Stats() Stats {
 		handshakeFailures:    &stats.HandshakeFailures,
 		addressChanges:       &stats.AddressChanges,
 		videoPauses:          &stats.VideoPauses,
+		panics:               &stats.Panics,
 		malformedDrops:       &stats.Drops.Malformed,
 		unauthenticatedDrops: &stats.Drops.Unauthenticated,
 		replayedDrops:        &stats.Drops.Replayed,
@@ -104,6 +110,7 @@ func (e *Engine) Stats() Stats {
 	for i, field := range fields {
 		*field = uint64(e.counters[i].Load())
 	}
+	stats.Drops.TCPBacklog = e.tcpGroup.DropCount.Load()
 	return stats
 }
 

@@ -50,7 +50,7 @@ func (e *Engine) acceptConnections(listener net.Listener) {
 		if len(pending) >= maxUnauthenticatedCount {
 			pending[0].closeIfPending()
 		}
-		connection := &tcpConnection{Conn: icetcp.NewConn(stream)}
+		connection := &tcpConnection{Conn: icetcp.NewConn(stream, &e.tcpGroup)}
 		connection.isPending.Store(true)
 		pending = append(pending, connection)
 		e.goroutines.Go(func() { e.readConnection(connection) })

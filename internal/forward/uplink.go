@@ -93,13 +93,6 @@ func (p *peer) receiveRTP(datagram *datagram) error {
 	return nil
 }
 
-func (p *peer) allowDatagram(u *uplink, byteCount int) bool {
-	if u.Stream().Video {
-		return p.videoBudget.AllowDatagram(p.router.now, byteCount, p.engine.config.MaxVideoKbps)
-	}
-	return p.audioBudget.AllowDatagram(p.router.now, byteCount, p.engine.config.MaxAudioKbps)
-}
-
 // detectSpeech counts audio without a level as speech.
 func (u *uplink) detectSpeech(header *rtp.Header) {
 	if stream := u.Stream(); !stream.Video {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/congestion"
+	"github.com/wovenleaf/rsfu/internal/rtc/icetcp"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 	"github.com/wovenleaf/rsfu/internal/rtc/udp"
@@ -57,6 +58,17 @@ func (w *worker) WriteDatagram(datagram []byte) {
 	w.sendDatagram(datagram, w.destination)
 }
 
+// writeRTP is WriteDatagram for a packet of the batch that r runs.
+func (w *worker) writeRTP(r *router, class icetcp.Class, datagram []byte) {
+	if w.destination.tcp != nil {
+		w.sentCount++
+		w.destination.tcp.QueueDatagram(r.now, class, datagram)
+		return
+	}
+	w.hasRTP, w.permitStart = true, r.permitStart
+	w.WriteDatagram(datagram)
+}
+
 // sendDatagram sends a copy of datagram by the next flushDatagrams.
 func (w *worker) sendDatagram(datagram []byte, address clientAddress) {
 	if address.tcp != nil {
@@ -77,11 +89,6 @@ func (w *worker) flushDatagrams() {
 	w.hasRTP = false
 }
 
-// allowWrite checks the permit again, because the process may have been suspended since the batch started.
 func (w *worker) allowWrite(datagramCount int) bool {
-	if !w.hasRTP || w.engine.permit.isValidSince(w.permitStart) {
-		return true
-	}
-	w.engine.counters[notPermittedDrops].Add(int64(datagramCount))
-	return false
+	return !w.hasRTP || w.engine.allowSend(w.permitStart, datagramCount)
 }

@@ -31,23 +31,25 @@ func buildLargeOffer(t *testing.T) *protocol.Offer {
 
 // The race detector's shadow memory would count toward the limit.
 func TestClientsThatReadSlowlyOrNeverStayWithinAMemoryLimit(t *testing.T) {
-	const clientCount, limitBytes = 20, 1 << 30
+	const clientCount, limitBytes = 21, 1 << 30
 	c := startCluster(t)
 	tutor, student := c.joinParticipant("tutor"), c.joinParticipant("student")
-	require.NoError(t, unix.Prlimit(c.Nodes[0].PID(), unix.RLIMIT_DATA, &unix.Rlimit{Cur: limitBytes, Max: limitBytes}, nil))
-	// The node repeats its whole answer for a repeated offer id.
-	repetition := protocol.ClientMessage{Negotiation: &protocol.Negotiation{Offer: &protocol.Offer{ID: 1, SDP: "v=0"}}}
+	require.NoError(t, unix.Prlimit(c.Nodes[0].GetPID(), unix.RLIMIT_DATA, &unix.Rlimit{Cur: limitBytes, Max: limitBytes}, nil))
 	for index := range clientCount {
-		hello := c.buildJoin(fmt.Sprint("stalled", index))
+		hello, isSlowReader := c.buildJoin(fmt.Sprint("stalled", index)), index == 0
 		hello.Offer = buildLargeOffer(t)
-		socket := c.joinSocket(hello)
+		socket, offer := c.joinSocket(hello), hello.Offer
 		go func() {
-			for wsjson.Write(t.Context(), socket.Conn, repetition) == nil {
-				time.Sleep(2 * time.Millisecond)
+			for wsjson.Write(t.Context(), socket.Conn, protocol.ClientMessage{Negotiation: &protocol.Negotiation{Offer: offer}}) == nil {
+				if isSlowReader {
+					offer.SDP = "v=0" // The node repeats its whole answer for a repeated offer id.
+				} else {
+					offer.ID++
+				}
 			}
 		}()
 		go func() {
-			for err := error(nil); err == nil && index%2 == 0; time.Sleep(20 * time.Millisecond) {
+			for err := error(nil); err == nil && isSlowReader; time.Sleep(20 * time.Millisecond) {
 				_, _, err = socket.Read(t.Context())
 			}
 		}()

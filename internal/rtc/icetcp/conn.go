@@ -8,15 +8,12 @@ import (
 	"io"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 )
 
-const (
-	// lengthBytes precede each datagram (RFC 4571).
-	lengthBytes = 2
-	// maxQueuedBytes holds a keyframe of every camera in a large room.
-	maxQueuedBytes = 512 << 10
-)
+// lengthBytes precede each datagram (RFC 4571).
+const lengthBytes = 2
 
 // Conn makes a TCP connection behave like a connected UDP socket: Read and Write transfer one datagram,
 // and Write never blocks.
@@ -27,15 +24,23 @@ type Conn struct {
 	earliestArrival time.Time
 	length          [lengthBytes]byte
 
-	mutex sync.Mutex
-	// queued is what the next write sends, and spare is the buffer of the previous one.
-	queued, spare []byte
-	isWriting     bool
+	group     *Group
+	createdAt time.Time
+	// rawConn is nil unless the stream is a socket.
+	rawConn syscall.RawConn
+
+	mutex       sync.Mutex
+	queues      [classCount]queue
+	queuedBytes int
+	// frames is the buffer of the current write.
+	frames              []byte
+	isWriting, isClosed bool
 }
 
 // NewConn takes over stream.
-func NewConn(stream net.Conn) *Conn {
-	c := &Conn{Conn: stream, socket: socketReader{socket: stream}}
+func NewConn(stream net.Conn, group *Group) *Conn {
+	c := &Conn{Conn: stream, socket: socketReader{socket: stream}, group: group, createdAt: time.Now()}
+	c.limitUnsentBytes()
 	c.reader = bufio.NewReader(&c.socket)
 	return c
 }
@@ -56,33 +61,11 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	return io.ReadFull(c.reader, buffer[:byteCount])
 }
 
-// Write queues datagram, or drops it if the queue is full. It is safe for concurrent use.
-func (c *Conn) Write(datagram []byte) (int, error) {
+// Close discards the queued datagrams.
+func (c *Conn) Close() error {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if len(c.queued) < maxQueuedBytes {
-		c.queued = append(binary.BigEndian.AppendUint16(c.queued, uint16(len(datagram))), datagram...)
-	}
-	if !c.isWriting {
-		c.isWriting = true
-		go c.writeQueue()
-	}
-	return len(datagram), nil
-}
-
-// writeQueue closes the connection after an error, which ends Read.
-func (c *Conn) writeQueue() {
-	for data := c.takeQueue(); len(data) > 0; data = c.takeQueue() {
-		if _, err := c.Conn.Write(data); err != nil {
-			_ = c.Close()
-			return
-		}
-	}
-}
-
-func (c *Conn) takeQueue() []byte {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.queued, c.spare, c.isWriting = c.spare[:0], c.queued, len(c.queued) > 0
-	return c.spare
+	c.isClosed, c.queues = true, [classCount]queue{}
+	c.updateGroup()
+	c.mutex.Unlock()
+	return c.Conn.Close()
 }

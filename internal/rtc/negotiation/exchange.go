@@ -94,6 +94,17 @@ func (s *section) hasRemoteTrack() bool {
 	return s.remoteSends && s.remote.trackID != ""
 }
 
+// checkCodecs returns the ids of the offered tracks that have neither Opus nor VP8, and the error of the first.
+func checkCodecs(offer sdp.Description, trackIDByMid map[string]string) (trackIDs []string, firstErr error) {
+	for _, s := range offer.Sections {
+		if id, isNamed := trackIDByMid[s.Mid]; isNamed && s.SendsUnsupportedCodec {
+			err := fmt.Errorf("track %.256q on mid %q has no supported codec, expected Opus for audio or VP8 for video", id, s.Mid)
+			trackIDs, firstErr = append(trackIDs, id), cmp.Or(firstErr, err)
+		}
+	}
+	return trackIDs, firstErr
+}
+
 // checkRemoteTracks returns the ids of the peer's unacceptable tracks, and the error of the first.
 // Streams that are already negotiated take precedence over new ones.
 func (n *Negotiator) checkRemoteTracks(sections []section) (trackIDs []string, firstErr error) {

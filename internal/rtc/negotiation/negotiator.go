@@ -3,6 +3,7 @@ package negotiation
 import (
 	"fmt"
 
+	"github.com/wovenleaf/rsfu/internal/platform/recovery"
 	"github.com/wovenleaf/rsfu/internal/rtc/sdp"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -67,7 +68,16 @@ func (n *Negotiator) Negotiate() Output {
 
 // Receive handles the reply in message, then its offer, and only then makes the next local offer,
 // so that neither side can starve the other. After an error the transport must be discarded.
-func (n *Negotiator) Receive(message protocol.Negotiation) (Output, error) {
+// A panic is returned as an error too, because it can have damaged only this Negotiator.
+func (n *Negotiator) Receive(message protocol.Negotiation) (output Output, err error) {
+	err = recovery.Call(func() (err error) {
+		output, err = n.receiveMessage(message)
+		return err
+	})
+	return output, err
+}
+
+func (n *Negotiator) receiveMessage(message protocol.Negotiation) (Output, error) {
 	var output Output
 	if message.Reply != nil {
 		if err := n.receiveReply(message.Reply, &output); err != nil {

@@ -86,7 +86,11 @@ func (n *Negotiator) answerOffer(offer *protocol.Offer, output *Output) (*protoc
 		return nil, err
 	}
 	reply := &protocol.OfferReply{OfferID: offer.ID}
-	if trackIDs, reason := n.checkRemoteTracks(exchange.sections); len(trackIDs) > 0 {
+	trackIDs, reason := checkCodecs(exchange.remote, offer.Tracks)
+	if len(trackIDs) == 0 {
+		trackIDs, reason = n.checkRemoteTracks(exchange.sections)
+	}
+	if len(trackIDs) > 0 {
 		reply.Outcome, reply.TrackIDs, reply.Reason = protocol.OfferRejected, trackIDs, reason.Error()
 		return reply, nil
 	}

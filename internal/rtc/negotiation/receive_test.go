@@ -222,7 +222,7 @@ func TestClientSendsOnServerSection(t *testing.T) {
 func TestOfferWithoutSupportedSectionCreatesNoTransport(t *testing.T) {
 	h := newHarness(t)
 	server, offer := h.peers[Impolite], h.setIntent(Polite, "v1").Message.Offer
-	offer.SDP = strings.ReplaceAll(offer.SDP, "VP8/", "H264/")
+	offer.SDP, offer.Tracks = strings.ReplaceAll(offer.SDP, "VP8/", "H264/"), nil
 	assert.True(t, parseSDP(t, server.mustReceive(t, nil, offer).Message.Reply.SDP).Sections[0].Rejected)
 	_, known := server.Remote()
 	assert.False(t, known)
@@ -265,4 +265,23 @@ func FuzzReceive(f *testing.F) {
 			ssrcs[stream.SSRC] = true
 		}
 	})
+}
+
+func TestTrackWithoutASupportedCodecIsRejected(t *testing.T) {
+	h := newHarness(t)
+	offer := *h.setIntent(Polite, "a1", "v1").Message.Offer
+	offer.SDP = strings.ReplaceAll(offer.SDP, "VP8", "H264")
+	reply := h.peers[Impolite].mustReceive(t, nil, &offer).Message.Reply
+	require.Equal(t, protocol.OfferRejected, reply.Outcome)
+	output := h.peers[Polite].mustReceive(t, reply, nil)
+	assert.Equal(t, []string{"v1"}, output.RejectedTrackIDs)
+	assert.Contains(t, output.RejectionReason, `track "v1" on mid "1" has no supported codec`)
+	assert.Len(t, output.Message.Offer.Tracks, 1)
+}
+
+func TestPanicWhileHandlingAnOfferIsAnError(t *testing.T) {
+	server, offer := prepareClientOffer(t)
+	server.ssrcs = nil
+	_, err := server.Receive(protocol.Negotiation{Offer: offer})
+	assert.ErrorContains(t, err, "internal error: assignment to entry in nil map")
 }

@@ -39,6 +39,8 @@ type Section struct {
 	Mid      string
 	Kind     Kind
 	Protocol string
+	// SendsUnsupportedCodec is set by Parse on a section that it rejects although the author sends on it.
+	SendsUnsupportedCodec bool
 	// Rejected means port 0; the fields below are then unused. Parse also sets it on a section that
 	// an answer must reject: one outside the BUNDLE group, or without Opus or VP8.
 	Rejected bool

@@ -114,14 +114,16 @@ func (d *Description) parseTransport(attributes attributeList) (err error) {
 // parseMedia clears Rejected and sets the remaining fields, if media is enabled and supported.
 func (s *Section) parseMedia(media media, defaultDirection string) (err error) {
 	payloadType, found := findPayloadType(media)
+	direction := media.attributes.findDirection(defaultDirection)
+	sends := direction == "sendrecv" || direction == "sendonly"
 	if !found || !media.isEnabled() {
+		s.SendsUnsupportedCodec = sends && media.isEnabled() && s.Kind != Application
 		return nil
 	}
-	direction := media.attributes.findDirection(defaultDirection)
 	s.Rejected = false
 	s.PayloadType = payloadType
 	s.Extensions = parseExtensions(media.attributes)
-	s.Sends = direction == "sendrecv" || direction == "sendonly"
+	s.Sends = sends
 	s.Receives = direction == "sendrecv" || direction == "recvonly"
 	s.SSRC, err = parsePrimarySSRC(media.attributes)
 	return err

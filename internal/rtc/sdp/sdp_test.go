@@ -86,16 +86,17 @@ func TestParseReadsChromiumOffer(t *testing.T) {
 
 func TestParseReadsSectionVariants(t *testing.T) {
 	setRejected := func(s *Section) { *s = Section{Mid: s.Mid, Kind: s.Kind, Protocol: s.Protocol, Rejected: true} }
+	setUnsupported := func(s *Section) { setRejected(s); s.SendsUnsupportedCodec = true }
 	for name, test := range map[string]struct {
 		oldNew       []string
 		editExpected func(*Section)
 	}{
 		"port 0":                {[]string{"m=video 9", "m=video 0"}, setRejected},
 		"outside BUNDLE":        {[]string{"BUNDLE s0 s1", "BUNDLE s0"}, setRejected},
-		"no common codec":       {[]string{"VP8/", "H264/"}, setRejected},
-		"unlisted payload type": {[]string{"SAVPF 96", "SAVPF 97"}, setRejected},
-		"payload type over 127": {[]string{"96", "128"}, setRejected},
-		"RTCP payload type":     {[]string{"96", "95"}, setRejected},
+		"no common codec":       {[]string{"VP8/", "H264/"}, setUnsupported},
+		"unlisted payload type": {[]string{"SAVPF 96", "SAVPF 97"}, setUnsupported},
+		"payload type over 127": {[]string{"96", "128"}, setUnsupported},
+		"RTCP payload type":     {[]string{"96", "95"}, setUnsupported},
 		"bundle-only":           {[]string{"m=video 9", "m=video 0", "a=mid:s1", "a=mid:s1\r\na=bundle-only"}, func(*Section) {}},
 		"lowercase codec":       {[]string{"VP8/", "vp8/"}, func(*Section) {}},
 		"other payload type":    {[]string{"96", "120"}, func(s *Section) { s.PayloadType = 120 }},
@@ -165,6 +166,9 @@ func FuzzParse(f *testing.F) {
 		expected, err := Parse(text)
 		if err != nil {
 			return
+		}
+		for index := range expected.Sections {
+			expected.Sections[index].SendsUnsupportedCodec = false // Marshal disables such a section.
 		}
 		actual, err := Parse(expected.Marshal())
 		require.NoError(t, err)

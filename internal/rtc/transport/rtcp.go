@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -31,7 +32,9 @@ type Feedback struct {
 	KeyframeSSRCs    []uint32
 	SenderReports    []*rtcp.SenderReport
 	ReceptionReports []rtcp.ReceptionReport
-	nacks            []*rtcp.TransportLayerNack
+	// MaxBitrate is that of a REMB message in bits per second, or 0.
+	MaxBitrate float64
+	nacks      []*rtcp.TransportLayerNack
 }
 
 // LostPackets is an iterator over the packets that NACKs request.
@@ -85,7 +88,7 @@ func (s *Session) parseCompound(now time.Time, compound []byte) (feedback Feedba
 // parseMessage passes transport-wide feedback to the Estimator itself, because pion/rtcp would allocate
 // for every packet that it covers.
 func (s *Session) parseMessage(now time.Time, header rtcp.Header, data []byte, feedback *Feedback) error {
-	packet, packetCount := newEmptyPacket(header), 0
+	packet, packetCount := newEmptyPacket(header, data), 0
 	if _, isNACK := packet.(*rtcp.TransportLayerNack); isNACK {
 		packetCount = len(data) / nackEntryBytes * packetsPerNACKEntry
 	} else if congestion.IsFeedback(data) {
@@ -105,7 +108,7 @@ func (s *Session) parseMessage(now time.Time, header rtcp.Header, data []byte, f
 }
 
 // newEmptyPacket returns nil for a message type that is not part of Feedback.
-func newEmptyPacket(header rtcp.Header) rtcp.Packet {
+func newEmptyPacket(header rtcp.Header, data []byte) rtcp.Packet {
 	switch {
 	case header.Type == rtcp.TypeSenderReport:
 		return &rtcp.SenderReport{}
@@ -117,6 +120,8 @@ func newEmptyPacket(header rtcp.Header) rtcp.Packet {
 		return &rtcp.PictureLossIndication{}
 	case header.Type == rtcp.TypePayloadSpecificFeedback && header.Count == rtcp.FormatFIR:
 		return &rtcp.FullIntraRequest{}
+	case header.Type == rtcp.TypePayloadSpecificFeedback && header.Count == rtcp.FormatREMB && bytes.Contains(data, []byte("REMB")):
+		return &rtcp.ReceiverEstimatedMaximumBitrate{}
 	default:
 		return nil
 	}
@@ -128,6 +133,8 @@ func (f *Feedback) addPacket(packet rtcp.Packet) {
 		f.nacks = append(f.nacks, packet)
 	case *rtcp.PictureLossIndication, *rtcp.FullIntraRequest:
 		f.KeyframeSSRCs = append(f.KeyframeSSRCs, packet.DestinationSSRC()...)
+	case *rtcp.ReceiverEstimatedMaximumBitrate:
+		f.MaxBitrate = float64(packet.Bitrate)
 	case *rtcp.SenderReport:
 		f.SenderReports = append(f.SenderReports, packet)
 		f.ReceptionReports = append(f.ReceptionReports, packet.Reports...)

@@ -57,6 +57,9 @@ func NewSession() *Session {
 // SetKeys installs the result of the handshake.
 func (s *Session) SetKeys(keys *Keys) { s.keys = keys }
 
+// FeedbackSSRC returns the sender SSRC of outgoing feedback.
+func (s *Session) FeedbackSSRC() uint32 { return s.feedbackSSRC }
+
 // HasKeys reports whether SetKeys was called.
 func (s *Session) HasKeys() bool { return s.keys != nil }
 

@@ -83,6 +83,8 @@ type Conn struct {
 	// keyframeTrackIDs are the tracks for which OnKeyframeRequest is due.
 	keyframeTrackIDs []string
 	sendMeter        congestion.RateMeter
+	// announcedLimit is the bitrate that the server last allowed, or 0.
+	announcedLimit float64
 }
 
 // Connect returns at once, and runs ICE and DTLS in the background.

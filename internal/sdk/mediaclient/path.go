@@ -82,6 +82,14 @@ func (p *path) WriteDatagram(datagram []byte) {
 	}
 }
 
+func (p *path) writeRTP(now time.Time, class icetcp.Class, datagram []byte) {
+	if connection, isTCP := p.socket.(*icetcp.Conn); isTCP {
+		connection.QueueDatagram(now, class, datagram)
+	} else {
+		p.WriteDatagram(datagram)
+	}
+}
+
 // computeDialTime returns when the socket must be replaced. The caller holds the mutex.
 func (c *Conn) computeDialTime() time.Time {
 	switch {
@@ -121,7 +129,7 @@ func (c *Conn) dialCandidate(ctx context.Context, network string, address netip.
 		return nil, err
 	}
 	if network == "tcp" {
-		return icetcp.NewConn(socket), nil
+		return icetcp.NewConn(socket, &icetcp.Group{}), nil
 	}
 	if udpSocket, ok := socket.(interface{ SetReadBuffer(int) error }); ok {
 		_ = udpSocket.SetReadBuffer(readBufferBytes) // NACKs repair what a smaller buffer loses.

@@ -2,6 +2,7 @@ package mediaclient
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"net"
 	"sync"
@@ -143,6 +144,7 @@ func (c *Conn) receiveRTCP(datagram []byte, plaintext *transport.Plaintext) {
 		return
 	}
 	c.recordActivity(now)
+	c.announcedLimit = cmp.Or(feedback.MaxBitrate, c.announcedLimit)
 	c.serveRequests(now, feedback)
 	for _, report := range feedback.SenderReports {
 		if inbound := c.receivers[report.SSRC]; inbound != nil {

@@ -1,12 +1,15 @@
 package mediaclient
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/pion/rtp"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/icetcp"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
@@ -66,12 +69,12 @@ func (c *Conn) WriteRTP(trackID string, packet *rtp.Packet) error {
 	return nil
 }
 
-// GetSendLimit returns the rate that the path to the server carries, in bits per second, or +Inf if it
-// shows no congestion.
+// GetSendLimit returns the rate that the path carries and the server allows, in bits per second, or +Inf if
+// neither has shown a limit.
 func (c *Conn) GetSendLimit() float64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.session.Estimator.Limit()
+	return min(c.session.Estimator.Limit(), cmp.Or(c.announcedLimit, math.Inf(1)))
 }
 
 // The callers of the following methods hold the mutex.
@@ -91,7 +94,7 @@ func (c *Conn) admitPacket(now time.Time, s *sender, payload []byte) bool {
 
 func (c *Conn) sendPacket(now time.Time, s *sender, packet rtpstream.Packet) {
 	if datagram := c.session.EncryptRTP(now, c.path.Reserve(), s.Sender, packet); datagram != nil {
-		c.path.WriteDatagram(datagram)
+		c.path.writeRTP(now, icetcp.ClassifyStream(s.Stream()), datagram)
 	}
 }
 

@@ -95,6 +95,7 @@ func (s sink) addMedia(stats forward.Stats) {
 		"rate_limited":    stats.Drops.RateLimited,
 		"overload":        stats.Drops.Overload,
 		"not_permitted":   stats.Drops.NotPermitted,
+		"tcp_backlog":     stats.Drops.TCPBacklog,
 		"send_failed":     stats.Drops.SendFailed,
 	} {
 		s.addCounter("rsfu_media_dropped_packets_total", "Packets dropped.", count, "reason", reason)
