@@ -122,7 +122,7 @@ func (s *Session) State() State {
 }
 
 // SendLimit returns the rate that the session's tracks together should not exceed, in bits per second
-// with packet headers, or +Inf if the path to the server shows no congestion. An encoder polls it.
+// with packet headers, or +Inf until the path shows congestion or the node announces its video limit. An encoder polls it.
 func (s *Session) SendLimit() float64 {
 	if current := s.route.Load().current; current != nil {
 		return current.GetSendLimit()
