@@ -48,7 +48,8 @@ func convertReport(r *report.Report, leftEventCount int) (measurement result.Mea
 	} else {
 		measurement = result.SteadyState{
 			ParticipantCount: r.Participants, Duration: time.Duration(r.MeasuredSeconds * float64(time.Second)),
-			PacketsDelivered: r.PacketsDelivered, PacketsLost: r.PacketsLost,
+			// LiveKit's driver counts the packets of a paused stream as lost too.
+			PacketsDelivered: r.PacketsDelivered, PacketsLost: r.PacketsLost + r.PacketsPaused,
 			ServerCPUSeconds: r.NodeCPUSeconds, StoreCPUSeconds: r.StoreCPUSeconds, ClientCPUSeconds: r.ClientCPUSeconds,
 			PeakRSSBytes: r.NodePeakRSSBytes, Delay: r.Delay, PacingLag: r.PacingLag,
 		}.Summarize()

@@ -20,7 +20,7 @@ func parseReport(t *testing.T, content string) (parsed *report.Report) {
 }
 
 func TestReportWithoutFaultIsSteadyState(t *testing.T) {
-	measurement := convertReport(parseReport(t, `{"participants": 2, "measured_seconds": 10, "packets_delivered": 9990, "packets_lost": 10,
+	measurement := convertReport(parseReport(t, `{"participants": 2, "measured_seconds": 10, "packets_delivered": 9990, "packets_lost": 4, "packets_paused": 6,
 		"node_cpu_seconds": 5, "store_cpu_seconds": 1, "client_cpu_seconds": 20, "node_peak_rss_bytes": 1048576, "delay_ms": {"p50": 1, "p99": 3}}`), 0)
 	assert.Equal(t, result.Measurement{Values: map[result.Metric]float64{
 		result.PacketsPerCPUSecond: 1998, result.LossPercent: 0.1, result.DelayP50: 1, result.DelayP99: 3, result.MiBPerParticipant: 0.5,

@@ -129,6 +129,10 @@ func (m *member) recordTransition(from, operation, to string) {
 	m.record.RecordTransition(history.Transition{TransportID: m.transportID, From: from, Operation: operation, To: to, OfferID: m.offerIDs[clientSide]})
 }
 
+func (m *member) recordAnswer(from, operation string, isSettled bool) {
+	m.record.RecordTransition(history.Transition{TransportID: m.transportID, From: from, Operation: operation, To: "stable", Settled: isSettled})
+}
+
 func (m *member) sendOffer() {
 	m.recordTransition("stable", "local-offer", "have-local-offer")
 	m.send(protocol.ClientMessage{Negotiation: m.createOffer(clientSide)})
@@ -136,7 +140,13 @@ func (m *member) sendOffer() {
 
 func (m *member) receiveAnswer() {
 	m.receive(protocol.ServerMessage{Negotiation: m.createAnswer(serverSide)})
-	m.recordTransition("have-local-offer", "remote-answer", "stable")
+	m.recordAnswer("have-local-offer", "remote-answer", true)
+}
+
+func (m *member) receiveAnswerAndOfferAgain() {
+	m.receive(protocol.ServerMessage{Negotiation: m.createAnswer(serverSide)})
+	m.recordAnswer("have-local-offer", "remote-answer", false)
+	m.sendOffer()
 }
 
 func (m *member) receiveOffer() {
@@ -146,9 +156,10 @@ func (m *member) receiveOffer() {
 // sendAnswer carries the client's next offer if its intent has changed.
 func (m *member) sendAnswer() {
 	m.recordTransition("stable", "remote-offer", "have-remote-offer")
-	m.recordTransition("have-remote-offer", "local-answer", "stable")
 	message := m.createAnswer(clientSide)
-	if m.updateSections(clientSide) {
+	needsOffer := m.updateSections(clientSide)
+	m.recordAnswer("have-remote-offer", "local-answer", !needsOffer)
+	if needsOffer {
 		m.recordTransition("stable", "local-offer", "have-local-offer")
 		message.Offer = m.createOffer(clientSide).Offer
 	}
@@ -191,7 +202,13 @@ func (m *member) resolveCollision(delay time.Duration) {
 // delayNextOffer rolls back and answers, but offers its intent again only after delay.
 func (m *member) delayNextOffer(delay time.Duration) {
 	m.rollBackOffer()
-	m.send(protocol.ClientMessage{Negotiation: m.createAnswer(clientSide)})
+	m.sendAnswerWithoutOffer()
 	m.advance(delay)
 	m.negotiateAll()
+}
+
+func (m *member) sendAnswerWithoutOffer() {
+	m.recordTransition("stable", "remote-offer", "have-remote-offer")
+	m.recordAnswer("have-remote-offer", "local-answer", true)
+	m.send(protocol.ClientMessage{Negotiation: m.createAnswer(clientSide)})
 }

@@ -80,6 +80,7 @@ func (r *room) runChecks() Result {
 	r.checkEpochOwners()
 	for _, c := range r.clients {
 		r.resolveStreams(c)
+		c.congested = c.findCongestedPeriods()
 	}
 	for _, c := range r.clients {
 		r.checkJoinOutcome(c)
@@ -119,6 +120,9 @@ func MergeResults(results []Result) Result {
 			total.Checks[i].CaseCount += check.CaseCount
 			total.Checks[i].ViolationCount += check.ViolationCount
 		}
+		for reason, count := range result.Exemptions {
+			total.addExemptions(reason, count)
+		}
 		total.UnauditedRoomCount += result.UnauditedRoomCount
 		total.Measurements.add(result.Measurements)
 	}
@@ -147,6 +151,7 @@ func (m *Measurements) add(other Measurements) {
 	m.VideoPauses += other.VideoPauses
 	m.TransportRebuilds += other.TransportRebuilds
 	m.PacketsDelivered += other.PacketsDelivered
+	m.PacketsPaused += other.PacketsPaused
 	m.PacketsLost += other.PacketsLost
 	m.PacketsDuplicated += other.PacketsDuplicated
 	m.Unaffected.RoomCount += other.Unaffected.RoomCount

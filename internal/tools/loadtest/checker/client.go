@@ -36,6 +36,9 @@ type client struct {
 
 	// pauseRecords are the welcomes and the announcements of paused tracks on its attachments.
 	pauseRecords []*history.Record
+	// downlinks are the changes of its rate limit, and congested is when that limit justifies a pause.
+	downlinks []*history.Record
+	congested intervalSet
 
 	// buildLogs and replayLog set these.
 	log *eventLog
@@ -105,6 +108,8 @@ func (c *client) addRecord(record *history.Record) error {
 		if record.State == history.StateEnded {
 			c.ended, c.end = record, min(c.end, record.Time)
 		}
+	case history.KindDownlink:
+		c.downlinks = append(c.downlinks, record)
 	case history.KindRoster:
 		c.roster = record
 	case history.KindApplied:

@@ -59,7 +59,7 @@ var defectHistories = map[string]invalidHistory{
 		b.crossOffers()
 		b.alice.receiveCollided()
 		b.alice.recordTransition("have-local-offer", "rollback", "stable")
-		b.alice.send(protocol.ClientMessage{Negotiation: b.alice.createAnswer(clientSide)})
+		b.alice.sendAnswerWithoutOffer()
 		b.alice.updateSections(clientSide)
 	}},
 	"replay with a gap": {checks: []int{6}, detail: "received sequence 4 directly after 2", build: func(b *builder) {

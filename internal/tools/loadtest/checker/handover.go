@@ -8,56 +8,63 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// A planned handover falls back to a lossy move if a client exceeds one of these.
 const (
-	// handoverConnectTimeout runs from the start of the restart until the claim.
-	handoverConnectTimeout = 1500 * time.Millisecond
-	// handoverNegotiationTimeout runs from the claim until the new owner knows that all are ready.
+	// handoverNegotiationTimeout runs from the claim until the new owner stops waiting for the clients.
 	handoverNegotiationTimeout = time.Second
+	// maxHandoverRTT is the slowest link on which the round trips of a handover fit that timeout.
+	maxHandoverRTT = 350 * time.Millisecond
+	// handoverSchedulingMargin allows for the new owner's timer starting before any client sees the claim.
+	handoverSchedulingMargin = 250 * time.Millisecond
 )
 
-// handoverSchedulingMargin allows for the new owner's timer starting before any client sees the claim.
-const handoverSchedulingMargin = 250 * time.Millisecond
-
-// findLosslessHandovers returns the periods of the planned restarts that certainly did not fall back.
+// findLosslessHandovers returns the periods of the planned restarts that must lose no packet. Only
+// the scenario can exempt one, never its own duration.
 func (r *room) findLosslessHandovers() (handovers []interval) {
 	for index, fault := range r.faults {
 		if !history.IsPlannedRestart(fault.Action) {
 			continue
 		}
-		if period, found := r.findTimelyHandover(fault); found && r.isIsolated(period, index) {
+		period, found := r.findHandover(fault)
+		if !found {
+			continue
+		}
+		vicinity := period.expand(observationMargin)
+		present := slices.DeleteFunc(slices.Clone(r.clients), func(c *client) bool { return !vicinity.overlaps(interval{c.joinCall.Time, c.end}) })
+		isTransient := func(c *client) bool {
+			_, hasMoved := c.findRecovery(fault)
+			return !hasMoved || !c.getLifetime().contains(vicinity)
+		}
+		switch {
+		case slices.ContainsFunc(present, func(c *client) bool { return c.Lossy || c.RTT > maxHandoverRTT }):
+			r.countExemption(exemptHandoverLink)
+		case slices.ContainsFunc(present, isTransient) || !r.isIsolated(period, index):
+			r.countExemption(exemptHandoverDisturbed)
+		default:
 			handovers = append(handovers, period)
 		}
 	}
 	return handovers
 }
 
-// findTimelyHandover returns the period from fault until the negotiation deadline, if every client
-// of the room moved to another node within the timeouts.
-func (r *room) findTimelyHandover(fault history.Fault) (period interval, found bool) {
-	longest := interval{fault.Start, fault.Start + handoverConnectTimeout + handoverNegotiationTimeout}.expand(observationMargin)
+// findHandover returns the period from fault until the clients that moved to another node had negotiated with it.
+func (r *room) findHandover(fault history.Fault) (period interval, found bool) {
+	period.start = fault.Start
 	for _, c := range r.clients {
-		if !longest.overlaps(interval{c.joinCall.Time, c.end}) {
-			continue
-		}
-		recovered, hasMoved := c.findRecovery(fault)
-		if !hasMoved || c.Lossy || !c.getLifetime().contains(longest) || recovered.attachment.getWelcome().Node.Name == fault.Node {
-			return interval{}, false
-		}
-		claimed := r.findClaim(recovered.attachment)
-		period, found = interval{fault.Start, claimed + handoverNegotiationTimeout}, true
-		ready := max(recovered.resumed, c.signaling.findLastReply(interval{recovered.resumed, period.end}))
-		if claimed >= fault.Start+handoverConnectTimeout || ready+c.RTT+handoverSchedulingMargin > period.end {
-			return interval{}, false
+		if recovered, hasMoved := c.findRecovery(fault); hasMoved && recovered.attachment.getWelcome().Node.Name != fault.Node {
+			deadline := max(r.findClaim(recovered.attachment)+handoverNegotiationTimeout, recovered.resumed+handoverSchedulingMargin)
+			period.end, found = max(period.end, deadline, min(c.signaling.findLastReply(interval{recovered.resumed, deadline}), c.end)), true
 		}
 	}
 	return period, found
 }
 
-// isLateInHandover reports whether c explains a gap: a handover timed out within tolerance of it while
+// isLateInHandover reports whether c explains a gap: an exempt handover timed out within tolerance of it while
 // the first offer on the new transport of c had no reply, and the gap ended with that negotiation.
 func (r *room) isLateInHandover(c *client, missing gap, tolerance time.Duration) bool {
 	vicinity := missing.dropped.expand(tolerance)
+	if slices.ContainsFunc(r.losslessHandovers, vicinity.overlaps) {
+		return false
+	}
 	return slices.ContainsFunc(c.attachments, func(attachment *connection) bool {
 		deadline := r.findClaim(attachment) + handoverNegotiationTimeout
 		if attachment.getWelcome().Handover == protocol.HandoverNone || !vicinity.contains(interval{deadline, deadline}) {

@@ -11,7 +11,7 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-func TestLossInAPlannedRestartIsAViolationUnlessItMayHaveFallenBack(t *testing.T) {
+func TestLossInAPlannedRestartIsAViolationUnlessAnotherFaultOverlaps(t *testing.T) {
 	const short = 200 * time.Millisecond
 	for name, test := range map[string]struct {
 		action                       string
@@ -21,8 +21,8 @@ func TestLossInAPlannedRestartIsAViolationUnlessItMayHaveFallenBack(t *testing.T
 		"timely restart":    {action: history.RestartNode, connectTime: short, negotiationTime: short, isViolation: true},
 		"rolling restart":   {action: history.RollingRestart, connectTime: short, negotiationTime: short, isViolation: true},
 		"crash":             {action: history.KillNode, connectTime: short, negotiationTime: short},
-		"slow connection":   {action: history.RestartNode, connectTime: handoverConnectTimeout, negotiationTime: short},
-		"slow negotiation":  {action: history.RestartNode, connectTime: short, negotiationTime: handoverNegotiationTimeout},
+		"slow connection":   {action: history.RestartNode, connectTime: 3 * time.Second, negotiationTime: short, isViolation: true},
+		"slow negotiation":  {action: history.RestartNode, connectTime: short, negotiationTime: 2 * handoverNegotiationTimeout, isViolation: true},
 		"overlapping fault": {action: history.RestartNode, connectTime: short, negotiationTime: short, hasStoreFault: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -83,10 +83,18 @@ type lateHandover struct {
 }
 
 func (h lateHandover) runTest(t *testing.T) {
+	h.assertViolations(t, true, h.expectedViolationCount)
+	h.assertViolations(t, false, 1)
+}
+
+func (h lateHandover) assertViolations(t *testing.T, hasStoreFault bool, expectedCount int) {
 	b := newBuilder(t)
 	b.join(history.ClientInfo{Identity: "carol"})
 	b.advance(3 * time.Second)
 	b.recorder.StartFault(history.Fault{Action: history.RestartNode, Node: b.node.Name})
+	if hasStoreFault {
+		b.pauseStoreMember("store-0")()
+	}
 	b.moveRoom()
 	b.handover = h.phase
 	b.resumeAll()
@@ -106,12 +114,12 @@ func (h lateHandover) runTest(t *testing.T) {
 	}
 	result := b.finishRun()
 
-	assert.Len(t, result.Violations, h.expectedViolationCount)
-	assert.Equal(t, h.expectedViolationCount, result.Checks[checkPackets-1].ViolationCount)
+	assert.Len(t, result.Violations, expectedCount)
+	assert.Equal(t, expectedCount, result.Checks[checkPackets-1].ViolationCount)
 	assert.EqualValues(t, h.gapEnd-h.gapStart, result.Measurements.PacketsLost)
 }
 
-func TestHandoverTimeoutExcusesOnlyTheGapOfALateNegotiation(t *testing.T) {
+func TestHandoverTimeoutExcusesOnlyTheGapOfALateNegotiationBesideAnotherFault(t *testing.T) {
 	for name, h := range map[string]lateHandover{
 		"late publisher":         {protocol.HandoverPrepare, "alice", 22, 18, 24, 0},
 		"late subscriber":        {protocol.HandoverPrepare, "bob", 15, 13, 16, 0},

@@ -45,6 +45,7 @@ var restoreCases = []struct {
 	}},
 	{"media through the old owner does not count", history.RestartNode, []int64{2600, 2600}, func(b *builder) {
 		b.recorder.StartFault(history.Fault{Action: history.RestartNode, Node: b.node.Name})
+		b.pauseStoreMember("store-0")() // permits the loss
 		b.advance(2 * time.Second)
 		b.moveRoom()
 		b.advance(500 * time.Millisecond)

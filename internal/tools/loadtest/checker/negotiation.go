@@ -159,6 +159,8 @@ func (r *room) checkCollision(c *client, o *offer) {
 	if pending.subtract(c.signalingOutages).reachesSettleTimeout() {
 		r.reportViolation(checkCollision, c, evidence{o.sent, o.collided, o.rollback, o.reply, o.settled},
 			"the collision of offer %d was unsettled for %v", o.id, pending.duration())
+	} else if pending.duration() >= settleTimeout {
+		r.countExemption(exemptLateCollision)
 	}
 	measurements := &r.result.Measurements
 	measurements.Collisions++

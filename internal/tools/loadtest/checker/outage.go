@@ -96,16 +96,20 @@ func (r *room) findStoreOutages() (periods []interval) {
 			continue
 		}
 		period := interval{fault.Start, fault.End}
-		overlapsOtherMember := slices.ContainsFunc(r.faults, func(other history.Fault) bool {
-			return other.StoreMember != "" && other.StoreMember != fault.StoreMember &&
-				period.expand(settleTimeout).overlaps(interval{other.Start, other.End})
-		})
-		if r.run.Settings.StoreMemberCount >= minRedundantMembers && !overlapsOtherMember {
+		if r.leavesQuorum(fault) {
 			period.end = min(period.end, period.start+settleTimeout)
 		}
 		periods = append(periods, period)
 	}
 	return periods
+}
+
+// leavesQuorum reports whether the other members certainly formed a quorum during the fault of one.
+func (r *room) leavesQuorum(fault history.Fault) bool {
+	vicinity := interval{fault.Start, fault.End}.expand(settleTimeout)
+	return r.run.Settings.StoreMemberCount >= minRedundantMembers && !slices.ContainsFunc(r.faults, func(other history.Fault) bool {
+		return other.StoreMember != "" && other.StoreMember != fault.StoreMember && vicinity.overlaps(interval{other.Start, other.End})
+	})
 }
 
 // findUnstablePeriods returns the store outages, the faults of the room's nodes, the changes of owner

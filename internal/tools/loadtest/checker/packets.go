@@ -30,8 +30,8 @@ func (r *room) checkStreams(c *client) {
 			r.checkGap(s, missing, active, connected)
 		}
 		reachable := active.intersect(interval{0, never}.subtract(c.outages, s.track.publisher.outages)...)
-		r.checkPauseDuration(s, reachable)
-		if reachable.contains(r.quiet) && !r.isQuietPauseExcused(s) {
+		r.checkPauses(s, reachable)
+		if reachable.contains(r.quiet) {
 			r.checkQuietDelivery(s)
 		}
 	}
@@ -101,17 +101,26 @@ func (r *room) checkGap(s *stream, missing gap, active, connected intervalSet) {
 	// A gap before the first packet is the edge of the subscription, however late the publisher began.
 	isInterior := missing.previous != nil && active.contains(vicinity) && r.isUninterrupted(s, vicinity)
 	isTooLong := connected.intersect(missing.sent).intersect(s.track.sending...).reachesSettleTimeout()
-	isExplained := r.isLateInHandover(subscriber, missing, tolerance) || r.isLateInHandover(publisher, missing, tolerance)
-	if (isInterior && !isExplained || isTooLong) && !subscriber.Lossy && !publisher.Lossy {
+	lostCount := r.countMissing(s.track, missing, active)
+	switch {
+	case !isInterior && !isTooLong:
+		missingCount := lostCount
+		if lostCount = r.countOutageLoss(s, missing, vicinity); lostCount > 0 {
+			r.countExemption(exemptGapInOutage)
+		}
+		if s.pauses.overlaps(missing.dropped) && missingCount > lostCount {
+			r.result.Measurements.PacketsPaused += missingCount - lostCount
+		}
+	case subscriber.Lossy || publisher.Lossy:
+		r.countExemption(exemptGapOnLossyLink)
+	case !isTooLong && (r.isLateInHandover(subscriber, missing, tolerance) || r.isLateInHandover(publisher, missing, tolerance)):
+		r.countExemption(exemptGapInLateHandover)
+	default:
 		r.reportViolation(checkPackets, subscriber, evidence{missing.previous, missing.next},
 			"numbers %d to %d of track %s from %s, sent between %v and %v, are missing on a lossless link",
 			missing.first, missing.last, s.track.id, publisher.Identity, missing.sent.start, missing.sent.end)
 	}
-	if isInterior || isTooLong {
-		r.countPackets(s.track, 0, r.countMissing(s.track, missing, active))
-	} else {
-		r.countPackets(s.track, 0, r.countOutageLoss(s, missing, vicinity))
-	}
+	r.countPackets(s.track, 0, lostCount)
 }
 
 // isReceiving reports whether the track was negotiated toward the client throughout period.
@@ -122,6 +131,10 @@ func (s *signaling) isReceiving(trackID string, period interval) bool {
 }
 
 func (r *room) checkQuietDelivery(s *stream) {
+	if r.isQuietPauseExcused(s) {
+		r.countExemption(exemptQuietPause)
+		return
+	}
 	r.countCase(checkQuiet)
 	if !slices.ContainsFunc(s.runs, func(record *history.Record) bool { return record.Packets.LastSent >= r.quiet.start }) {
 		r.reportViolation(checkQuiet, s.subscriber, evidence{s.getLastRun(), s.subscriber.roster},

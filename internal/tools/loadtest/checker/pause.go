@@ -1,16 +1,77 @@
 package checker
 
 import (
+	"maps"
 	"slices"
 	"time"
+
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 )
 
-// On a lossless link, only a lack of CPU time justifies a pause. A stream may be paused there for
-// basePauseAllowance, in which a node recovers from shedding all video, plus maxPausedPercent of its time.
+// A history does not show whether a node lacked CPU time. So a stream whose link has the capacity may be
+// paused for an allowance plus maxPausedPercent of its time.
 const (
+	// basePauseAllowance is the time in which a node recovers from shedding all video. It applies to a
+	// lossless link, where nothing else can cause a pause.
 	basePauseAllowance = 20 * time.Second
-	maxPausedPercent   = 10
+	// lossyPauseAllowance applies where a node can mistake random loss or its own bursts for congestion.
+	lossyPauseAllowance = settleTimeout
+	maxPausedPercent    = 10
 )
+
+const (
+	// packetOverheadBytes are the IPv4, UDP, RTP and SRTP bytes around a payload.
+	packetOverheadBytes = 64
+	// capacityHeadroom is the factor by which a link must exceed the mean rate of its streams to carry them.
+	capacityHeadroom = 1.25
+	// probeAllowance is how long a node may take to find that a link has the capacity again.
+	probeAllowance = 15 * time.Second
+	// A stream flaps if it is paused flappingPauseCount times within flappingWindow.
+	flappingPauseCount = 6
+	flappingWindow     = 20 * time.Second
+)
+
+// findCongestedPeriods returns when the link of c could not carry all its subscriptions, and probeAllowance after.
+func (c *client) findCongestedPeriods() intervalSet {
+	if len(c.downlinks) == 0 {
+		return nil
+	}
+	demandChanges, limits := map[history.Time]float64{never: 0}, map[history.Time]float64{}
+	for _, record := range c.downlinks {
+		demandChanges[record.Time], limits[record.Time] = 0, record.DownKbps
+	}
+	for _, s := range c.streams {
+		kbps := s.track.computeKbps()
+		for _, subscription := range s.subscriptions {
+			if active := subscription.active; active.duration() > 0 {
+				demandChanges[active.start] += kbps
+				demandChanges[active.end] -= kbps
+			}
+		}
+	}
+	var periods []interval
+	var demandKbps, limitKbps float64
+	var previous history.Time
+	for _, at := range slices.Sorted(maps.Keys(demandChanges)) {
+		if limitKbps > 0 && demandKbps*capacityHeadroom > limitKbps {
+			periods = append(periods, interval{previous, at + probeAllowance})
+		}
+		if kbps, hasChanged := limits[at]; hasChanged {
+			limitKbps = kbps
+		}
+		previous, demandKbps = at, demandKbps+demandChanges[at]
+	}
+	return mergeIntervals(periods...)
+}
+
+// computeKbps returns the mean rate on the wire while the track was sending.
+func (t *track) computeKbps() float64 {
+	var byteCount uint64
+	for _, run := range t.sentRuns {
+		byteCount += run.PayloadBytes + (run.Last-run.First+1)*packetOverheadBytes
+	}
+	return float64(byteCount) * 8 / 1000 / max(t.sending.sumDurations(), time.Second).Seconds()
+}
 
 // findPauses returns the periods for which an owner had announced to c that it withholds the track.
 func (c *client) findPauses(trackID string) (pauses intervalSet) {
@@ -29,18 +90,56 @@ func (c *client) findPauses(trackID string) (pauses intervalSet) {
 	return mergeIntervals(pauses...)
 }
 
-// checkPauseDuration limits the pauses within reachable, which is when s was subscribed without an outage.
-func (r *room) checkPauseDuration(s *stream, reachable intervalSet) {
-	paused, total := reachable.intersect(s.pauses...).sumDurations(), reachable.sumDurations()
-	if c := s.subscriber; !c.Lossy && paused > basePauseAllowance+total*maxPausedPercent/100 {
-		r.reportViolation(checkPackets, c, evidence{s.getLastRun(), c.pauseRecords[len(c.pauseRecords)-1]},
-			"track %s from %s was paused for %v of %v on a lossless link", s.track.id, s.track.publisher.Identity, paused, total)
+// checkPauses judges the pauses within reachable, which is when s was subscribed without an outage.
+func (r *room) checkPauses(s *stream, reachable intervalSet) {
+	if len(s.pauses) == 0 {
+		return
+	}
+	c, allowance := s.subscriber, basePauseAllowance
+	if c.Lossy {
+		allowance = lossyPauseAllowance
+	}
+	records := evidence{s.getLastRun(), c.pauseRecords[len(c.pauseRecords)-1]}
+	carriable := reachable.intersect(interval{0, never}.subtract(c.congested)...)
+	if paused, total := carriable.intersect(s.pauses...).sumDurations(), carriable.sumDurations(); paused > allowance+total*maxPausedPercent/100 {
+		r.reportViolation(checkPackets, c, records,
+			"track %s from %s was paused for %v of %v on a link that could carry it", s.track.id, s.track.publisher.Identity, paused, total)
+		return
+	}
+	if period, isFlapping := findFlapping(s.pauses); isFlapping {
+		r.reportViolation(checkPackets, c, records,
+			"track %s from %s was paused %d times between %v and %v", s.track.id, s.track.publisher.Identity, flappingPauseCount, period.start, period.end)
+		return
+	}
+	for _, pause := range s.pauses {
+		if c.congested.overlaps(pause) {
+			r.countExemption(exemptPauseByLink)
+		} else {
+			r.countExemption(exemptPauseInAllowance)
+		}
 	}
 }
 
-// isQuietPauseExcused reports whether a link that is still lossy left s no time to deliver in the quiet period.
+func findFlapping(pauses intervalSet) (period interval, found bool) {
+	for first := 0; first+flappingPauseCount <= len(pauses); first++ {
+		if period = (interval{pauses[first].start, pauses[first+flappingPauseCount-1].start}); period.duration() <= flappingWindow {
+			return period, true
+		}
+	}
+	return interval{}, false
+}
+
+// findJustifiedPauses returns the pauses that a lack of capacity explains: the link's, or on a lossless link the node's.
+func (s *stream) findJustifiedPauses() intervalSet {
+	if s.subscriber.Lossy {
+		return s.pauses.intersect(s.subscriber.congested...)
+	}
+	return s.pauses
+}
+
+// isQuietPauseExcused reports whether a link that is still too small left s no time to deliver in the quiet period.
 func (r *room) isQuietPauseExcused(s *stream) bool {
-	c := s.subscriber
-	_, wasDue := r.quiet.subtract(s.pauses).findLasting(observationMargin + c.RTT + s.track.publisher.RTT)
-	return c.Lossy && !c.LosslessWhenQuiet && s.pauses.overlaps(r.quiet) && !wasDue
+	c, pauses := s.subscriber, s.findJustifiedPauses()
+	_, wasDue := r.quiet.subtract(pauses).findLasting(observationMargin + c.RTT + s.track.publisher.RTT)
+	return c.Lossy && !c.LosslessWhenQuiet && pauses.overlaps(r.quiet) && !wasDue
 }

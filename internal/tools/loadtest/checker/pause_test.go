@@ -29,6 +29,28 @@ func (m *member) pauseTrack(trackID string, duration time.Duration) {
 	m.advance(3 * time.Second)
 }
 
+// The three tracks of a builder need 15 kbit/s.
+const smallLinkKbps, largeLinkKbps = 12, 30
+
+func (b *builder) joinWithDownlink(kbps float64) *member {
+	carol := b.join(history.ClientInfo{Identity: "carol", Lossy: true})
+	carol.record.RecordDownlink(kbps)
+	return carol
+}
+
+func TestPausedPacketsAndExemptionsAreCounted(t *testing.T) {
+	b := newBuilder(t)
+	carol := b.joinWithDownlink(smallLinkKbps)
+	carol.dropPackets("voice")
+	carol.pauseTrack("camera", 2*time.Second)
+	b.bob.pauseTrack("camera", time.Second)
+	result := b.finishRun()
+
+	assert.Equal(t, map[Exemption]int{exemptGapOnLossyLink: 1, exemptPauseByLink: 1, exemptPauseInAllowance: 1}, result.Exemptions)
+	assert.EqualValues(t, 30, result.Measurements.PacketsPaused)
+	assert.EqualValues(t, 2, result.Measurements.PacketsLost)
+}
+
 func TestAnnouncedPauseExcusesMissingVideo(t *testing.T) {
 	for name, build := range map[string]func(b *builder){
 		"within the allowance": func(b *builder) { b.bob.pauseTrack("camera", basePauseAllowance) },
@@ -42,12 +64,16 @@ func TestAnnouncedPauseExcusesMissingVideo(t *testing.T) {
 			b.bob.stayOffline(29 * time.Second)
 			b.bob.resume()
 		},
-		"permanent on a lossy link": func(b *builder) {
-			b.join(history.ClientInfo{Identity: "carol", Lossy: true}).startPause("camera")
+		"permanent on a small link": func(b *builder) {
+			b.joinWithDownlink(smallLinkKbps).startPause("camera")
 			b.advance(time.Minute)
 		},
 		"as long as a temporary limit": func(b *builder) {
-			b.join(history.ClientInfo{Identity: "carol", Lossy: true, LosslessWhenQuiet: true}).pauseTrack("camera", time.Minute)
+			carol := b.joinWithDownlink(smallLinkKbps)
+			carol.startPause("camera")
+			b.advance(time.Minute)
+			carol.record.RecordDownlink(0)
+			carol.pauseTrack("camera", probeAllowance)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -59,6 +85,19 @@ func TestAnnouncedPauseExcusesMissingVideo(t *testing.T) {
 }
 
 var invalidPauseHistories = map[string]invalidHistory{
+	"random loss": {checks: []int{8}, detail: "on a link that could carry it", build: func(b *builder) {
+		b.joinWithDownlink(0).pauseTrack("camera", 10*time.Second)
+	}},
+	"permanent on a link with spare capacity": {checks: []int{8, 19}, detail: "on a link that could carry it", build: func(b *builder) {
+		b.joinWithDownlink(largeLinkKbps).startPause("camera")
+		b.advance(10 * time.Second)
+	}},
+	"flapping on a small link": {checks: []int{8}, detail: "was paused 6 times", build: func(b *builder) {
+		carol := b.joinWithDownlink(smallLinkKbps)
+		for range flappingPauseCount {
+			carol.pauseTrack("camera", 500*time.Millisecond)
+		}
+	}},
 	"audio": {checks: []int{8}, detail: "are missing", build: func(b *builder) {
 		b.bob.pauseTrack("microphone", time.Second)
 	}},
@@ -90,7 +129,7 @@ var invalidPauseHistories = map[string]invalidHistory{
 	"permanent on a lossless link": {checks: []int{19}, detail: "delivered nothing", build: func(b *builder) {
 		b.bob.startPause("camera")
 	}},
-	"permanent after a temporary limit": {checks: []int{19}, detail: "delivered nothing", build: func(b *builder) {
+	"permanent after a temporary limit": {checks: []int{8, 19}, detail: "delivered nothing", build: func(b *builder) {
 		b.join(history.ClientInfo{Identity: "carol", Lossy: true, LosslessWhenQuiet: true}).startPause("camera")
 	}},
 }
@@ -103,7 +142,7 @@ func TestPauseDoesNotHideDefects(t *testing.T) {
 
 func TestShortPauseOnALossyLinkDoesNotExcuseTheQuietPeriod(t *testing.T) {
 	r := &room{quiet: interval{10 * time.Second, 15 * time.Second}}
-	s := &stream{subscriber: &client{ClientInfo: history.ClientInfo{Lossy: true}}, track: &track{publisher: &client{}}}
+	s := &stream{subscriber: &client{ClientInfo: history.ClientInfo{Lossy: true}, congested: intervalSet{{0, never}}}, track: &track{publisher: &client{}}}
 	for pauseEnd, expected := range map[history.Time]bool{13 * time.Second: false, 14500 * time.Millisecond: true} {
 		s.pauses = intervalSet{{0, pauseEnd}}
 		assert.Equal(t, expected, r.isQuietPauseExcused(s), "pause until %v", pauseEnd)

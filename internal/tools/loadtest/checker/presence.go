@@ -28,6 +28,9 @@ func (r *room) checkPresence(c *client) {
 		stable, found := absence.subtract(r.unstable).findLasting(settleTimeout)
 		// The witness must be there from before the absence, or the event may be missing from the log.
 		if !found || !c.hasWitness(interval{c.findOutageStart(absence.start), stable.end}) {
+			if absence.duration() >= settleTimeout {
+				r.countExemption(exemptPresence)
+			}
 			continue
 		}
 		r.countCase(checkPresence)

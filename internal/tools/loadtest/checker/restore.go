@@ -28,6 +28,7 @@ func (r *room) checkRestores(c *client) {
 		if !found || neverResumed || recovered.resumed >= c.end {
 			continue
 		}
+		r.checkResumeDeadline(c, fault, recovered)
 		var media mediaRestore
 		for _, s := range c.listAffectedStreams(fault) {
 			if restored := r.checkStreamRestored(s, fault, recovered); restored != 0 {
@@ -142,17 +143,20 @@ func (r *room) checkStreamRestored(s *stream, fault history.Fault, recovered rec
 				s.track.id, s.track.publisher.Identity, fault.Action, fault.Start)
 			return never
 		}
-		restored = max(restored, min(usable, s.findDeliveryEnd(subscription, recovered.resumed)))
+		waitEnd := min(usable, s.findDeliveryEnd(subscription, recovered.resumed))
+		r.checkStreamDeadline(s, subscription, fault, recovered, waitEnd)
+		restored = max(restored, waitEnd)
 	}
 	return restored
 }
 
 // findDeliveryEnd returns when delivery was no longer due: at the end of subscription, or at the start
-// of either end's first offline period that lasted beyond since.
+// of the first period beyond since in which either end was offline or the link could not carry the stream.
 func (s *stream) findDeliveryEnd(subscription subscription, since history.Time) history.Time {
-	for _, offline := range mergeIntervals(slices.Concat(s.track.publisher.offline, s.subscriber.offline)...) {
-		if offline.end > since {
-			return min(offline.start, subscription.active.end)
+	pauses := s.pauses.intersect(s.subscriber.congested...)
+	for _, undeliverable := range mergeIntervals(slices.Concat(s.track.publisher.offline, s.subscriber.offline, pauses)...) {
+		if undeliverable.end > since {
+			return min(undeliverable.start, subscription.active.end)
 		}
 	}
 	return subscription.active.end

@@ -14,6 +14,8 @@ type Result struct {
 	// Checks[i] describes check i+1.
 	Checks       [CheckCount]CheckResult
 	Measurements Measurements
+	// Exemptions counts the cases that a check accepted only for that reason.
+	Exemptions map[Exemption]int
 	// UnauditedRoomCount is the number of rooms whose final state was not checked.
 	UnauditedRoomCount int
 }
@@ -73,6 +75,8 @@ type Measurements struct {
 	PacketsDelivered  uint64
 	PacketsLost       uint64
 	PacketsDuplicated uint64
+	// PacketsPaused were withheld in a pause, and are not part of PacketsLost.
+	PacketsPaused uint64
 	// The audio counts are kept only for a single room, and reported in Groups.
 	audioPacketsDelivered, audioPacketsLost uint64
 

@@ -24,6 +24,8 @@ type room struct {
 	epochRises []*history.Record
 	// unstable is when the owner may have been unable to commit.
 	unstable intervalSet
+	// restoreObstacles are the periods after which the deadline of a restore starts again.
+	restoreObstacles intervalSet
 	// losslessHandovers are the periods whose outages permit no packet loss.
 	losslessHandovers []interval
 	// unclaimedJoins are the join events of sessions that no client holds. replayLog sets them.
@@ -62,6 +64,7 @@ func buildRoom(name string, run *history.Run, faults []history.Fault, records []
 		}
 	}
 	r.unstable = r.findUnstablePeriods()
+	r.restoreObstacles = r.findRestoreObstacles()
 	r.losslessHandovers = r.findLosslessHandovers()
 	return r, nil
 }

@@ -154,6 +154,9 @@ func (r *room) checkExpiryDeadline(c *client, absence interval) {
 	limit := r.run.Settings.ResumeWindow + expiryTimeout
 	stable, found := absence.subtract(r.unstable).findLasting(limit)
 	if !found {
+		if absence.duration() >= limit {
+			r.countExemption(exemptLateExpiry)
+		}
 		return
 	}
 	r.countCase(checkExpiry)

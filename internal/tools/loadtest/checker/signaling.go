@@ -98,6 +98,9 @@ func (s *signaling) useTransport(record *history.Record, id uint64, firstOffer *
 func (s *signaling) addTransition(record *history.Record) {
 	s.transitions = append(s.transitions, record)
 	transition := record.Transition
+	if transition.Settled && s.transport != nil && s.transport.id == transition.TransportID {
+		s.settleCollisions(record)
+	}
 	if transition.Operation == operationRollback && transition.From == stateHaveLocalOffer && s.transport != nil && s.transport.id == transition.TransportID {
 		if rolledBack := s.transport.offers[clientSide][transition.OfferID]; rolledBack != nil {
 			rolledBack.rollback = record
@@ -110,10 +113,6 @@ func (s *signaling) addMessage(record *history.Record, sender side, message *pro
 		if replied := s.transport.offers[sender.getPeer()][reply.OfferID]; replied != nil && replied.reply == nil {
 			if err := s.addReply(record, replied, reply); err != nil {
 				return err
-			}
-			// A client's answer that carries the rolled-back intent settles only when that is answered.
-			if reply.Outcome != protocol.OfferCollided && (sender == serverSide || message.Offer == nil) {
-				s.settleCollisions(record)
 			}
 		}
 	}

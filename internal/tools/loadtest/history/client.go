@@ -31,6 +31,11 @@ func (c *Client) StartFault(action string) (end func()) {
 	return c.recorder.startFault(Fault{Action: action, Room: c.room.name, Client: c.number}, &c.boundary)
 }
 
+// RecordDownlink records the rate limit toward the client from now on. 0 is no limit.
+func (c *Client) RecordDownlink(kbps float64) {
+	c.record(Record{Kind: KindDownlink, DownKbps: kbps})
+}
+
 // RecordJoinCall precedes the call of Join.
 func (c *Client) RecordJoinCall() {
 	c.record(Record{Kind: KindJoinCall})

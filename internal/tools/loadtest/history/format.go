@@ -22,7 +22,7 @@ import (
 
 const (
 	// Version is the version of the directory format.
-	Version = 1
+	Version = 2
 	// MinQuietPeriod is the shortest time from QuietStart to QuietEnd. It is the time that the
 	// system has to settle a negotiation.
 	MinQuietPeriod = 5 * time.Second
@@ -42,6 +42,8 @@ type Settings struct {
 	ResumeWindow time.Duration `json:"resume_window"`
 	// StoreMemberCount tells whether a fault of one member leaves a quorum.
 	StoreMemberCount int `json:"store_members"`
+	// NodeCount tells whether a node without a fault remains. It is 0 if that is unknown.
+	NodeCount int `json:"nodes,omitempty"`
 }
 
 // Phase names an instant of a run.
@@ -175,6 +177,7 @@ type Kind string
 // Record kinds, each with the fields that it uses.
 const (
 	KindClient          Kind = "client"           // Info; the first record of a client
+	KindDownlink        Kind = "downlink"         // DownKbps, unless the limit has ended
 	KindJoinCall        Kind = "join_call"        // none
 	KindJoinReturn      Kind = "join_return"      // Error, if it failed
 	KindLeaveCall       Kind = "leave_call"       // none
@@ -213,9 +216,10 @@ type Record struct {
 	Event      *protocol.Event         `json:"event,omitempty"`
 	State      State                   `json:"state,omitempty"`
 	// Error has no code if the error was not a *protocol.Error.
-	Error   *protocol.Error        `json:"error,omitempty"`
-	Roster  []protocol.Participant `json:"roster,omitempty"`
-	TrackID string                 `json:"track_id,omitempty"`
-	Packets *PacketRun             `json:"packets,omitempty"`
-	Audit   *Audit                 `json:"audit,omitempty"`
+	Error    *protocol.Error        `json:"error,omitempty"`
+	Roster   []protocol.Participant `json:"roster,omitempty"`
+	TrackID  string                 `json:"track_id,omitempty"`
+	Packets  *PacketRun             `json:"packets,omitempty"`
+	DownKbps float64                `json:"down_kbps,omitempty"`
+	Audit    *Audit                 `json:"audit,omitempty"`
 }

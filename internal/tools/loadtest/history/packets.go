@@ -28,6 +28,7 @@ type Packet struct {
 	// Keyframe marks a packet of a video keyframe. It is packet Index, from 0, of the frame's Count.
 	Keyframe     bool
 	Index, Count int
+	PayloadBytes int
 }
 
 // PacketRun stands for the packets First to Last of one track, sent or received in that order.
@@ -38,8 +39,9 @@ type PacketRun struct {
 	Last      uint64 `json:"last"`
 	FirstSent Time   `json:"first_sent"`
 	LastSent  Time   `json:"last_sent"`
-	// FrameCount is the number of frames that start in the run. It is set for sent packets only.
-	FrameCount uint64 `json:"frames,omitempty"`
+	// FrameCount is the number of frames that start in the run. It and PayloadBytes are set for sent packets only.
+	FrameCount   uint64 `json:"frames,omitempty"`
+	PayloadBytes uint64 `json:"bytes,omitempty"`
 
 	// The remaining fields are set for received packets only.
 
@@ -126,6 +128,7 @@ func (s *streamSet) addPacket(client *Client, trackID, node string, packet Packe
 	}
 	run.Last, run.LastSent, run.LastArrival = packet.Number, packet.Sent, arrival
 	if s.kind == KindPacketsSent {
+		run.PayloadBytes += uint64(packet.PayloadBytes)
 		if packet.Index == 0 {
 			run.FrameCount++
 		}

@@ -77,6 +77,11 @@ func (l *Link) LimitDownlink(kbps float64) (end func()) {
 	return l.downlink.addRateLimit(kbps)
 }
 
+// GetDownlinkKbps returns the current rate limit toward the client, or 0 if there is none.
+func (l *Link) GetDownlinkKbps() float64 {
+	return l.downlink.getRateLimit()
+}
+
 // Close releases the TCP sockets, including those whose close could not be delivered.
 func (l *Link) Close() {
 	l.cancel()

@@ -56,6 +56,15 @@ func (s *shaper) addRateLimit(kbps float64) (remove func()) {
 	}
 }
 
+func (s *shaper) getRateLimit() float64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.rateLimits) == 0 {
+		return 0
+	}
+	return slices.Min(s.rateLimits)
+}
+
 func (s *shaper) getRetransmissionTimeout() time.Duration {
 	return 2*s.delay + minRetransmissionTimeout
 }

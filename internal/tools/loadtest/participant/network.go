@@ -16,7 +16,21 @@ func newLinkProfile(plan scenario.Participant) netem.Profile {
 
 // LimitBandwidth limits the rate toward the participant until end is called. It requires Plan.IsRateLimited.
 func (p *Participant) LimitBandwidth(kbps float64) (end func()) {
-	return p.link.LimitDownlink(kbps)
+	endLimit := p.link.LimitDownlink(kbps)
+	p.recordDownlink()
+	return func() {
+		endLimit()
+		p.recordDownlink()
+	}
+}
+
+// recordDownlink does nothing before the join, which records the limit itself.
+func (p *Participant) recordDownlink() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.record != nil {
+		p.record.RecordDownlink(p.link.GetDownlinkKbps())
+	}
 }
 
 // Disconnect drops all traffic of the participant until end is called. Join must have been called.

@@ -114,6 +114,9 @@ func (p *Participant) prepareJoin() (client.Config, error) {
 		Lossy: network.IsLossy() || p.Plan.IsRateLimited, LosslessWhenQuiet: !network.IsLossy() && p.Plan.IsRateLimited,
 		RTT: network.RTT + network.Jitter,
 	})
+	if kbps := p.link.GetDownlinkKbps(); kbps > 0 {
+		p.record.RecordDownlink(kbps)
+	}
 	firstURL := p.newRandom("first node").IntN(len(p.environment.URLs))
 	config := client.Config{
 		URLs:  slices.Concat(p.environment.URLs[firstURL:], p.environment.URLs[:firstURL]),

@@ -36,6 +36,7 @@ func (p *Participant) addPublication(kind protocol.TrackKind) *publication {
 		Random: rand.New(rand.NewPCG(p.trackRandom.Uint64(), p.trackRandom.Uint64())),
 		Now:    p.environment.Recorder.Now, RecordLag: p.Meter.recordPacingLag,
 		Send: func(packet *rtp.Packet, content history.Packet) bool {
+			content.PayloadBytes = len(packet.Payload)
 			p.record.RecordPacketSent(track.ID(), content)
 			return track.WriteRTP(packet) == nil
 		},

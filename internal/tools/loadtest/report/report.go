@@ -21,10 +21,11 @@ type Verdict struct {
 	Scenario string `json:"scenario"`
 	Seed     int64  `json:"seed"`
 	// RunCount exceeds 1 in a pooled report, whose Seed is the first one.
-	RunCount   int                     `json:"runs"`
-	Violations []checker.Violation     `json:"violations"`
-	Promises   []checker.PromiseResult `json:"promises"`
-	Checks     []checker.CheckResult   `json:"checks"`
+	RunCount   int                       `json:"runs"`
+	Violations []checker.Violation       `json:"violations"`
+	Promises   []checker.PromiseResult   `json:"promises"`
+	Checks     []checker.CheckResult     `json:"checks"`
+	Exemptions map[checker.Exemption]int `json:"exemptions,omitempty"`
 	// Failures are the steps that failed after the measured phase, and the checks that were not made.
 	Failures []string `json:"failures,omitempty"`
 
@@ -56,6 +57,7 @@ type Verdict struct {
 
 	PacketsDelivered uint64 `json:"packets_delivered"`
 	PacketsLost      uint64 `json:"packets_lost"`
+	PacketsPaused    uint64 `json:"packets_paused"`
 	// PacketsDuplicated includes DuplicatesFiltered, which the SDK dropped and which are no violation.
 	PacketsDuplicated  uint64 `json:"packets_duplicated"`
 	DuplicatesFiltered uint64 `json:"duplicates_filtered"`
@@ -173,6 +175,7 @@ func NewVerdict(run *history.Run, result *checker.Result) Verdict {
 		Violations: append([]checker.Violation{}, result.Violations...), // [] in JSON, never null
 		Promises:   result.SummarizePromises(),
 		Checks:     result.Checks[:],
+		Exemptions: result.Exemptions,
 
 		Participants:            measured.Participants,
 		UnrecoveredParticipants: measured.UnrecoveredParticipants,
@@ -200,6 +203,7 @@ func NewVerdict(run *history.Run, result *checker.Result) Verdict {
 
 		PacketsDelivered:   measured.PacketsDelivered,
 		PacketsLost:        measured.PacketsLost,
+		PacketsPaused:      measured.PacketsPaused,
 		PacketsDuplicated:  measured.PacketsDuplicated + run.FilteredDuplicateCount,
 		DuplicatesFiltered: run.FilteredDuplicateCount,
 

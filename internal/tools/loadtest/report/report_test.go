@@ -42,6 +42,11 @@ func TestPlayoutIsReportedPerParticipantHour(t *testing.T) {
 	assert.Contains(t, verdict.FormatSummary(), "8.0 s of frozen video, 2.0 s of missing audio")
 }
 
+func TestSummaryListsExemptions(t *testing.T) {
+	verdict := NewVerdict(&history.Run{}, &checker.Result{Exemptions: map[checker.Exemption]int{"gap in an outage": 7}})
+	assert.Contains(t, verdict.FormatSummary(), "Exempted 7 times: gap in an outage")
+}
+
 func TestDuplicatesIncludeFilteredOnes(t *testing.T) {
 	verdict := NewVerdict(&history.Run{FilteredDuplicateCount: 5}, &checker.Result{Measurements: checker.Measurements{PacketsDuplicated: 2}})
 	assert.Contains(t, verdict.FormatSummary(), "7 duplicated (5 filtered by the SDK)")

@@ -112,13 +112,16 @@ func (v *Verdict) writeLatencies(text *strings.Builder) {
 }
 
 func (v *Verdict) writeCounts(text *strings.Builder) {
-	fmt.Fprintf(text, "\n%d packets delivered, %d lost, %d duplicated (%d filtered by the SDK)\n",
-		v.PacketsDelivered, v.PacketsLost, v.PacketsDuplicated, v.DuplicatesFiltered)
+	fmt.Fprintf(text, "\n%d packets delivered, %d lost, %d paused, %d duplicated (%d filtered by the SDK)\n",
+		v.PacketsDelivered, v.PacketsLost, v.PacketsPaused, v.PacketsDuplicated, v.DuplicatesFiltered)
 	fmt.Fprintf(text, "%d resumes, %d collisions, %d rollbacks, %d transport rebuilds, %d video pauses\n",
 		v.Resumes, v.Collisions, v.Rollbacks, v.TransportRebuilds, v.VideoPauses)
 	fmt.Fprintf(text, "Per participant-hour: %.1f s of frozen video, %.1f s of missing audio\n", v.FrozenVideo, v.MissingAudio)
 	if v.Unaffected.RoomCount > 0 {
 		fmt.Fprintln(text, v.Unaffected.FormatLine())
+	}
+	for _, reason := range slices.Sorted(maps.Keys(v.Exemptions)) {
+		fmt.Fprintf(text, "Exempted %d times: %s\n", v.Exemptions[reason], reason)
 	}
 }
 

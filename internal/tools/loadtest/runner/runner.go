@@ -110,6 +110,7 @@ func (r *run) recordHistory(ctx context.Context, target worker.Target, resumeWin
 	directory := r.options.HistoryDirectory
 	r.settings = history.Settings{
 		Scenario: r.scenario.Name, Seed: r.scenario.Seed, ResumeWindow: resumeWindow, StoreMemberCount: r.scenario.Cluster.StoreMemberCount,
+		NodeCount: len(r.cluster.nodes),
 	}
 	if r.recorder, err = history.Create(directory, r.settings, &r.workers.Shared.Marks); err != nil {
 		return err
