@@ -6,10 +6,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -67,4 +69,13 @@ func TestPeakScenariosStartWithTheWholePeak(t *testing.T) {
 		}
 		assert.Equal(t, []int{60, 6000, 45_000}, []int{loaded.Cluster.NodeCount, len(roomsWithMedia), participantCount}, name)
 	}
+}
+
+func TestStressScenariosCarryTheirFaults(t *testing.T) {
+	slowNode, err := Load("slow-node-350-50")
+	require.NoError(t, err)
+	assert.Equal(t, scenario.PauseCycle{Stop: 350 * time.Millisecond, Run: 50 * time.Millisecond}, slowNode.Events[0].Cycle)
+	slowDisk, err := Load("slow-disk-pauses")
+	require.NoError(t, err)
+	assert.Equal(t, scenario.FsyncDelay{Duration: 350 * time.Millisecond, CallInterval: 15}, slowDisk.Cluster.FsyncDelay)
 }

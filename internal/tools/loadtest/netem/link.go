@@ -16,8 +16,8 @@ type Profile struct {
 	RTT, Jitter time.Duration
 	// Loss is the fraction of packets lost in each direction.
 	Loss float64
-	// DownKbps limits the rate toward the client, unless it is 0.
-	DownKbps float64
+	// DownKbps and UpKbps limit the rates toward and from the client, unless they are 0.
+	DownKbps, UpKbps float64
 	// IsRateVariable allows Link.LimitDownlink.
 	IsRateVariable bool
 	// IsUDPBlocked drops all UDP packets of the first network.
@@ -47,7 +47,7 @@ type Link struct {
 func NewLink(profile Profile, random *rand.Rand, findGate GateFinder) *Link {
 	link := &Link{
 		isPerfect: profile == Profile{IsUDPBlocked: profile.IsUDPBlocked}, findGate: findGate, random: random,
-		uplink: newShaper(profile, 0, random), downlink: newShaper(profile, profile.DownKbps, random),
+		uplink: newShaper(profile, profile.UpKbps, random), downlink: newShaper(profile, profile.DownKbps, random),
 	}
 	link.source = newSource(random, profile.IsUDPBlocked)
 	link.lifetime, link.cancel = context.WithCancel(context.Background())

@@ -9,7 +9,7 @@ import (
 func newLinkProfile(plan scenario.Participant) netem.Profile {
 	network := plan.Group.Network
 	return netem.Profile{
-		RTT: network.RTT, Jitter: network.Jitter, Loss: network.Loss, DownKbps: network.DownKbps,
+		RTT: network.RTT, Jitter: network.Jitter, Loss: network.Loss, DownKbps: network.DownKbps, UpKbps: network.UpKbps,
 		IsRateVariable: plan.IsRateLimited, IsUDPBlocked: network.UDPBlocked,
 	}
 }

@@ -3,6 +3,8 @@ package runner
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
 	"slices"
 	"strconv"
 
@@ -30,6 +32,9 @@ func startCluster(ctx context.Context, s *scenario.Scenario, binary, directory s
 	if capacity := s.Cluster.NodeCapacity; capacity != 0 {
 		config.NodeArguments = []string{"--capacity", strconv.Itoa(capacity)}
 	}
+	if delay := s.Cluster.FsyncDelay; delay.Duration > 0 {
+		config.MemberWrapper = buildFsyncWrapper(delay)
+	}
 	processes, err := localcluster.Start(ctx, config)
 	if err != nil {
 		router.close()
@@ -46,6 +51,15 @@ func startCluster(ctx context.Context, s *scenario.Scenario, binary, directory s
 	}
 	c.logs = nodelog.NewScanner(logPaths)
 	return c, nil
+}
+
+// buildFsyncWrapper returns a strace command. With --daemonize the member keeps the process id, and with
+// --seccomp-bpf no other system call stops it.
+func buildFsyncWrapper(delay scenario.FsyncDelay) []string {
+	return []string{
+		"strace", "--daemonize", "--follow-forks", "--seccomp-bpf", "--output=" + os.DevNull, "--signal=none", "--trace=fdatasync",
+		fmt.Sprintf("--inject=fdatasync:delay_enter=%dus:when=%d+%[2]d", delay.Duration.Microseconds(), delay.CallInterval),
+	}
 }
 
 func (c *cluster) close() error {

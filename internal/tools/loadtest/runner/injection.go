@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -86,7 +87,12 @@ func (i *injection) restartAfterDelay(process *target) error {
 
 func (i *injection) pauseProcess(process *target, startFault faultStarter) {
 	resume := process.pause(startFault)
-	wait.For(i.phase, i.For)
+	ctx, cancel := context.WithTimeout(i.phase, i.For)
+	defer cancel()
+	for i.Cycle.Stop > 0 && wait.For(ctx, i.Cycle.Stop) {
+		process.interruptPause(func() { wait.For(ctx, i.Cycle.Run) })
+	}
+	<-ctx.Done()
 	resume()
 	i.progress.printf("< the pause of %s has ended", process.name)
 }

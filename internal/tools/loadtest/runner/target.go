@@ -141,3 +141,20 @@ func (t *target) pause(startFault faultStarter) (resume func()) {
 		pause.endFault()
 	}
 }
+
+// interruptPause lets the process run during wait, unless a second pause is active too.
+func (t *target) interruptPause(wait func()) {
+	t.mutex.Lock()
+	if len(t.pauses) == 1 {
+		t.Resume()
+	}
+	t.mutex.Unlock()
+
+	wait()
+
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.pauses) > 0 {
+		t.Pause()
+	}
+}

@@ -20,7 +20,7 @@ const (
 	// maxNameBytes leaves space for the suffixes of room names and identities.
 	maxNameBytes        = 128
 	maxKbps             = 20_000
-	maxDownKbps         = 100_000_000
+	maxLinkKbps         = 100_000_000
 	minFramesPerSecond  = 0.1
 	maxFramesPerSecond  = 1000
 	maxAudioPacketBytes = 1200
@@ -29,6 +29,7 @@ const (
 	maxNodeCores        = 1024
 	minRepeatInterval   = time.Second
 	maxLinkDelay        = 5 * time.Second
+	maxFsyncDelay       = 5 * time.Second
 	defaultJoinOver     = 2 * time.Second
 )
 
@@ -107,6 +108,15 @@ func (c *Cluster) parse(v value) {
 		optional("store_members", func(v value) { c.StoreMemberCount = v.parseInteger(1, MaxStoreMembers) }),
 		optional("node_cores", func(v value) { c.NodeCoreCount = v.parseInteger(1, maxNodeCores) }),
 		optional("node_capacity", func(v value) { c.NodeCapacity = v.parseInteger(1, math.MaxInt32) }),
+		optional("fsync_delay", c.FsyncDelay.parse),
+	)
+}
+
+func (d *FsyncDelay) parse(v value) {
+	d.CallInterval = 1
+	v.parseFields(
+		required("duration", func(v value) { d.Duration = v.parseDuration(time.Millisecond, maxFsyncDelay) }),
+		optional("every", func(v value) { d.CallInterval = v.parseInteger(1, math.MaxUint16) }),
 	)
 }
 
@@ -207,7 +217,8 @@ func (n *Network) parse(v value) {
 		optional("rtt", func(v value) { n.RTT = v.parseDuration(0, maxLinkDelay) }),
 		optional("jitter", func(v value) { n.Jitter = v.parseDuration(0, maxLinkDelay) }),
 		optional("loss", func(v value) { n.Loss = v.parseFraction() }),
-		optional("down_kbps", func(v value) { n.DownKbps = float64(v.parseInteger(0, maxDownKbps)) }),
+		optional("down_kbps", func(v value) { n.DownKbps = float64(v.parseInteger(0, maxLinkKbps)) }),
+		optional("up_kbps", func(v value) { n.UpKbps = float64(v.parseInteger(0, maxLinkKbps)) }),
 		optional("udp_blocked", func(v value) { n.UDPBlocked = v.parseBool() }),
 	)
 }

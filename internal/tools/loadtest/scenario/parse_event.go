@@ -23,7 +23,7 @@ var actionKeys = map[Action]struct{ required, optional []string }{
 	KillNode:          {[]string{"node"}, []string{"restart_after"}},
 	RestartNode:       {[]string{"node"}, []string{"restart_after", "rollback"}},
 	RollingRestart:    {[]string{"interval"}, []string{"rollback"}},
-	PauseNode:         {[]string{"node", "for"}, nil},
+	PauseNode:         {[]string{"node", "for"}, []string{"cycle"}},
 	PartitionNode:     {[]string{"node", "for", "from"}, nil},
 	KillStoreMember:   {[]string{"member"}, []string{"restart_after", "wipe"}},
 	PauseStoreMember:  {[]string{"member", "for"}, nil},
@@ -88,6 +88,7 @@ func (s *Scenario) newParameterParsers(e *Event) map[string]func(value) {
 		"member":        func(v value) { e.Member = v.parseIndex(s.Cluster.StoreMemberCount, memberKeywords) },
 		"restart_after": func(v value) { e.RestartAfter = v.parseDuration(0, MaxDuration) },
 		"for":           func(v value) { e.For = v.parseDuration(0, MaxDuration) },
+		"cycle":         e.Cycle.parse,
 		"interval":      func(v value) { e.Interval = v.parseDuration(0, MaxDuration) },
 		"mean_interval": func(v value) { e.Interval = v.parseDuration(minMeanInterval, MaxDuration) },
 		"from":          func(v value) { e.From = parseChoices(v, allSides) },
@@ -98,11 +99,18 @@ func (s *Scenario) newParameterParsers(e *Event) map[string]func(value) {
 		"over":          func(v value) { e.Over = v.parseDuration(0, MaxDuration) },
 		"notify":        func(v value) { e.Notify = v.parseBool() },
 		"udp_blocked":   func(v value) { e.UDPBlocked = new(v.parseBool()) },
-		"down_kbps":     func(v value) { e.DownKbps = float64(v.parseInteger(1, maxDownKbps)) },
+		"down_kbps":     func(v value) { e.DownKbps = float64(v.parseInteger(1, maxLinkKbps)) },
 		"rollback":      func(v value) { e.IsRollback = v.parseBool() },
 		"changes":       func(v value) { e.ChangeCount = v.parseInteger(1, maxBurstChanges) },
 		"actions":       func(v value) { e.Actions = parseChoices(v, s.Cluster.listRecoverableActions()) },
 	}
+}
+
+func (c *PauseCycle) parse(v value) {
+	v.parseFields(
+		required("stop", func(v value) { c.Stop = v.parseDuration(time.Millisecond, MaxDuration) }),
+		required("run", func(v value) { c.Run = v.parseDuration(time.Millisecond, MaxDuration) }),
+	)
 }
 
 func (s *Scenario) validateEvent(v value, event Event) {

@@ -41,6 +41,19 @@ type Cluster struct {
 	StoreMemberCount int
 	// NodeCoreCount and NodeCapacity are each node's GOMAXPROCS and --capacity, or 0 for the default.
 	NodeCoreCount, NodeCapacity int
+	FsyncDelay                  FsyncDelay
+}
+
+// FsyncDelay slows the store's disks. The zero value adds nothing.
+type FsyncDelay struct {
+	Duration time.Duration
+	// CallInterval selects one in that many fdatasync calls of each thread.
+	CallInterval int
+}
+
+// PauseCycle divides a pause into alternating periods. The zero value is one continuous pause.
+type PauseCycle struct {
+	Stop, Run time.Duration
 }
 
 // Media is the payload that each track kind carries.
@@ -111,15 +124,15 @@ type Network struct {
 	RTT, Jitter time.Duration
 	// Loss is the fraction of packets lost in each direction.
 	Loss float64
-	// DownKbps limits the rate toward the client, unless it is 0.
-	DownKbps float64
+	// DownKbps and UpKbps limit the rates toward and from the client, unless they are 0.
+	DownKbps, UpKbps float64
 	// UDPBlocked drops every UDP packet.
 	UDPBlocked bool
 }
 
 // IsLossy reports whether the link may drop packets, by a loss rate or a bandwidth limit.
 func (n *Network) IsLossy() bool {
-	return n.Loss > 0 || n.DownKbps > 0
+	return n.Loss > 0 || n.DownKbps > 0 || n.UpKbps > 0
 }
 
 // Values that stand in for an index or a count.
@@ -183,6 +196,7 @@ type Event struct {
 	// that stays dead until the measured phase ends.
 	RestartAfter time.Duration
 	For          time.Duration
+	Cycle        PauseCycle
 	// Interval is the interval of a RollingRestart, or the mean interval of RandomFaults.
 	Interval time.Duration
 	From     []Side
