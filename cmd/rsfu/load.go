@@ -53,6 +53,10 @@ func (c *loadRunCommand) Help() string {
 }
 
 func (c *loadRunCommand) Run(ctx context.Context) error {
+	return c.runAndPrint(ctx, (*report.Report).FormatSummary)
+}
+
+func (c *loadRunCommand) runAndPrint(ctx context.Context, format func(*report.Report) string) error {
 	if c.Runs < 1 {
 		return fmt.Errorf("--runs is %d, expected at least 1", c.Runs)
 	}
@@ -72,7 +76,8 @@ func (c *loadRunCommand) Run(ctx context.Context) error {
 	if err != nil && !errors.Is(err, report.ErrIncomplete) {
 		return err
 	}
-	return errors.Join(c.Output.writeResult(&result), c.writeHTML(&result), c.Remote.writeSamples(&result))
+	fmt.Print(format(&result))
+	return errors.Join(c.Output.writeReport(&result), c.writeHTML(&result), c.Remote.writeSamples(&result))
 }
 
 func (c *loadRunCommand) writeHTML(result *report.Report) error {
@@ -163,10 +168,15 @@ func prepareOutputPath(flagName, path string) error {
 	return nil
 }
 
-// writeResult prints the summary, writes the report, and returns a violationError if a promise was broken,
-// or else the failure of an incomplete run.
+// writeResult prints the summary and calls writeReport.
 func (f reportFlag) writeResult(result loadResult) error {
 	fmt.Print(result.FormatSummary())
+	return f.writeReport(result)
+}
+
+// writeReport writes the JSON report, and returns a violationError if a promise was broken,
+// or else the failure of an incomplete run.
+func (f reportFlag) writeReport(result loadResult) error {
 	if f.Report != "" {
 		data, err := json.MarshalIndent(result, "", "  ")
 		if err != nil {

@@ -47,6 +47,13 @@ func TestSummaryListsExemptions(t *testing.T) {
 	assert.Contains(t, verdict.FormatSummary(), "Exempted 7 times: gap in an outage")
 }
 
+func TestBriefHasOneLinePerFaultAndPromise(t *testing.T) {
+	run := &history.Run{Faults: []history.Fault{{Action: history.KillNode}, {Action: history.KillNode}, {Action: history.PauseStoreMember}}}
+	result := &checker.Result{Measurements: checker.Measurements{Restore: map[string][]time.Duration{history.KillNode: {time.Second, 2 * time.Second}}}}
+	assert.Regexp(t, `^\nA server crashed: 2 participants .* 1000 ms .* 2000 ms\n(UNTESTED .*\n){5}.* 0 violations\n$`,
+		(&Report{Verdict: NewVerdict(run, result)}).FormatBrief())
+}
+
 func TestDuplicatesIncludeFilteredOnes(t *testing.T) {
 	verdict := NewVerdict(&history.Run{FilteredDuplicateCount: 5}, &checker.Result{Measurements: checker.Measurements{PacketsDuplicated: 2}})
 	assert.Contains(t, verdict.FormatSummary(), "7 duplicated (5 filtered by the SDK)")

@@ -163,10 +163,19 @@ func (v *Verdict) writeConclusion(text *strings.Builder) {
 	v.writeRestoreTimes(text, "Until move complete (ms)", true)
 	v.writeRestoreTimes(text, "Restore time (ms)", false)
 	text.WriteString("\n")
+	v.writePromises(text)
+	text.WriteString("\n")
+	v.writeTotals(text)
+}
+
+func (v *Verdict) writePromises(text *strings.Builder) {
 	for _, promise := range v.Promises {
 		fmt.Fprintf(text, "%-8s %s\n", formatOutcome(promise), promise.Promise)
 	}
-	fmt.Fprintf(text, "\n%s, %s: %d participants, %d unrecovered, %d violations\n",
+}
+
+func (v *Verdict) writeTotals(text *strings.Builder) {
+	fmt.Fprintf(text, "%s, %s: %d participants, %d unrecovered, %d violations\n",
 		v.Scenario, v.FormatSeeds(), v.Participants, v.UnrecoveredParticipants, v.CountViolations())
 	for _, failure := range v.Failures {
 		fmt.Fprintf(text, "INCOMPLETE: %s\n", failure)
