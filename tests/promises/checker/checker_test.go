@@ -20,12 +20,12 @@ type fixture struct {
 	tutor, student *history.Session
 }
 
-func newTimed[T any](seconds time.Duration, value T) history.Timed[T] {
-	return history.Timed[T]{At: seconds * time.Second, Value: value}
+func newTimed[T any](seconds int, value T) history.Timed[T] {
+	return history.Timed[T]{At: time.Duration(seconds) * time.Second, Value: value}
 }
 
-func newInterval(startSeconds, endSeconds time.Duration) history.Interval {
-	return history.Interval{Start: startSeconds * time.Second, End: endSeconds * time.Second}
+func newInterval(startSeconds, endSeconds int) history.Interval {
+	return history.Interval{Start: time.Duration(startSeconds) * time.Second, End: time.Duration(endSeconds) * time.Second}
 }
 
 func newPacket(number int) history.Packet {
@@ -34,7 +34,7 @@ func newPacket(number int) history.Packet {
 
 func newSession(participants ...protocol.Participant) *history.Session {
 	count := len(participants)
-	own, joinedAt := participants[count-1], time.Duration(count)
+	own, joinedAt := participants[count-1], count
 	session := &history.Session{Identity: own.Identity, Join: newInterval(joinedAt, joinedAt)}
 	session.Welcomes = append(session.Welcomes, newTimed(joinedAt, protocol.Welcome{SessionID: own.SessionID, Sequence: uint64(count), Participants: participants}))
 	return session

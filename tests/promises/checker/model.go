@@ -40,7 +40,7 @@ func (r roster) applyEvent(event protocol.Event) (roster, error) {
 		next[event.Identity] = participant
 	}
 	for _, track := range r[event.Identity].Tracks {
-		if _, _, exists := next.findTrack(track.ID); !exists {
+		if !next.hasTrack(track.ID) {
 			for identity, other := range next {
 				other.Exceptions = copyWithout(other.Exceptions, track.ID)
 				next[identity] = other
@@ -56,7 +56,7 @@ func (r roster) changeParticipant(p *protocol.Participant, event protocol.Event)
 	case protocol.EventPresence:
 		p.Presence = event.Presence
 	case protocol.EventPublished:
-		if _, _, exists := r.findTrack(event.Track.ID); exists {
+		if r.hasTrack(event.Track.ID) {
 			return errors.New("track exists")
 		}
 		p.Tracks = append(p.Tracks, *event.Track)
@@ -70,7 +70,7 @@ func (r roster) changeParticipant(p *protocol.Participant, event protocol.Event)
 			p.Tracks = slices.Delete(p.Tracks, index, index+1)
 		}
 	case protocol.EventSubscribed, protocol.EventUnsubscribed:
-		if _, _, exists := r.findTrack(event.TrackID); !exists {
+		if !r.hasTrack(event.TrackID) {
 			return errors.New("room has no such track")
 		}
 		p.Exceptions = copyWithout(p.Exceptions, event.TrackID)
@@ -93,15 +93,15 @@ func (r roster) changeParticipant(p *protocol.Participant, event protocol.Event)
 	return nil
 }
 
-func (r roster) findTrack(trackID string) (publisher protocol.Participant, track protocol.Track, exists bool) {
+func (r roster) hasTrack(trackID string) bool {
 	for _, participant := range r {
 		for _, candidate := range participant.Tracks {
 			if candidate.ID == trackID {
-				return participant, candidate, true
+				return true
 			}
 		}
 	}
-	return publisher, track, false
+	return false
 }
 
 // describeDifference returns "" if actual equals r.

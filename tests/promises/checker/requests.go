@@ -58,12 +58,13 @@ func (c *roomChecker) checkRequests(session *history.Session) {
 	}
 	for _, outcome := range outcomes {
 		id := outcome.Value.RequestID
-		if outcome.Value.Error != nil {
+		switch {
+		case outcome.Value.Error != nil:
 			c.expect(RequestOutcome, sequences[id] == 0, outcome.At, "request %d of %s was rejected with %v, but has event %d", id, session.Identity, outcome.Value.Error, sequences[id])
-		} else if outcome.Value.Sequence != 0 { // The outcome of a leave has no sequence if a refused resume implied it.
+		case outcome.Value.Sequence != 0:
 			c.expect(Durability, sequences[id] == outcome.Value.Sequence, outcome.At,
 				"request %d of %s was acknowledged at sequence %d, but has event %d", id, session.Identity, outcome.Value.Sequence, sequences[id])
-		} else {
+		default: // The outcome of a leave has no sequence if a refused resume implied it.
 			c.expect(Durability, sequences[id] != 0, outcome.At, "request %d of %s was acknowledged, but has no event", id, session.Identity)
 		}
 	}
