@@ -152,6 +152,7 @@ func (p *participant) runWorkload(active, calls context.Context) {
 		case p.index == 0 || choice >= 5:
 			p.changeTracks(session)
 		case choice >= 3:
+			p.updateRecord(func(record *history.Session, now time.Duration) { record.LeftAt = now })
 			_ = session.Leave(calls) // The history has the outcome.
 		case p.faultLock.TryLock():
 			p.closeSession()

@@ -95,6 +95,7 @@ func TestCorruptedHistoryViolatesItsPromise(t *testing.T) {
 		corruptHistory func(fixture)
 	}{
 		"session ends by itself": {Resume, func(f fixture) { f.tutor.End = new(newTimed(50, "store_lost")) }},
+		"leave times out":        {RequestOutcome, func(f fixture) { f.tutor.LeftAt, f.tutor.End = time.Minute, new(newTimed(65, "leave_timeout")) }},
 		"outage is not shown":    {Presence, func(f fixture) { f.student.Faults = []history.Fault{{Interval: newInterval(5, 15)}} }},
 		"closed session stays":   {Expiry, func(f fixture) { f.tutor.ClosedAt = 40 * time.Second }},
 		"event is skipped":       {GaplessEvents, func(f fixture) { f.student.Applied = f.tutor.Applied[2:] }},

@@ -73,8 +73,9 @@ func (r roster) changeParticipant(p *protocol.Participant, event protocol.Event)
 		if !r.hasTrack(event.TrackID) {
 			return errors.New("room has no such track")
 		}
-		p.Exceptions = copyWithout(p.Exceptions, event.TrackID)
-		if p.AutoSubscribe != (event.Type == protocol.EventSubscribed) {
+		if p.AutoSubscribe == (event.Type == protocol.EventSubscribed) {
+			p.Exceptions = copyWithout(p.Exceptions, event.TrackID)
+		} else if !slices.Contains(p.Exceptions, event.TrackID) {
 			p.Exceptions = append(p.Exceptions, event.TrackID)
 		}
 	case protocol.EventModeratorMuted:

@@ -45,7 +45,11 @@ func (c *roomChecker) checkSessionEnd(session *history.Session) {
 		c.expect(Resume, hasCause, endedAt, "%s ended with %s at sequence %d, which nobody requested; its faults: %v", session.Identity, reason, end.Sequence, session.Faults)
 	}
 	if session.ClosedAt == 0 {
-		if session.End != nil {
+		if session.End != nil && session.End.Value == string(protocol.CodeLeaveTimeout) {
+			// The SDK reports an unknown outcome, which is right only if an outage delayed the leave.
+			available := append(c.listOutages(session), c.listStoreOutages()...).listGaps(session.LeftAt, session.End.At).sumDurations()
+			c.expect(RequestOutcome, session.LeftAt != 0 && available <= transitMargin, session.End.At, "the leave of %s timed out after %v outside outages", session.Identity, available)
+		} else if session.End != nil {
 			c.expect(Resume, session.End.Value == string(reason), session.End.At, "the SDK ended %s with %q, but the log has the reason %q", session.Identity, session.End.Value, reason)
 		}
 		return

@@ -67,6 +67,8 @@ type Session struct {
 	// JoinError and End hold a protocol error code, or the text of another error.
 	JoinError string
 	End       *Timed[string]
+	// LeftAt, unless it is 0, is when the application called Leave.
+	LeftAt time.Duration
 	// ClosedAt, unless it is 0, is when the application closed the session without leaving.
 	ClosedAt time.Duration
 	Faults   []Fault
