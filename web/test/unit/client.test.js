@@ -49,6 +49,12 @@ test("invalid arguments are refused with their name and value", async () => {
   await assert.rejects(join({ urls: ["http://localhost"] }), /urls is \["http:\/\/localhost"\]/);
   await assert.rejects(join({ token: undefined }), /token has the type undefined/);
   await assert.rejects(join({ timeoutMs: Infinity }), /timeoutMs is Infinity/);
-  await assert.rejects(new Session().leave(), /leave was called before join/);
+  await assert.rejects(new Session().unpublish({ id: "camera" }), /unpublish was called before join/);
   assert.throws(() => new LocalTrack({ kind: "audio" }, { kind: "screen" }), /kind is "screen" for a source of kind "audio"/);
+});
+
+test("a leave before the join ends the session, and the join rejects", async () => {
+  const session = new Session();
+  await session.leave();
+  await assert.rejects(session.join({ urls: ["ws://node.invalid"], token: "token" }), { code: "session_left" });
 });
