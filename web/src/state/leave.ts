@@ -1,6 +1,7 @@
 /** Delivers a leave in bounded time, and cancels the join that it supersedes. */
 
 import type { ErrorInfo } from "../protocol.js";
+import { readRoomClaim } from "../token.js";
 import { closeAttempts } from "./attempt.js";
 import { type Client, endSession } from "./client.js";
 
@@ -54,13 +55,5 @@ export function handleFinalError(client: Client, error: ErrorInfo): void {
  * which no join can have succeeded.
  */
 export function getRoomName({ config, welcome }: Client): string {
-  if (welcome) return welcome.room;
-  try {
-    const payload = atob((config.join.token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/"));
-    const bytes = Uint8Array.from(payload, (character) => character.charCodeAt(0));
-    const { room } = JSON.parse(new TextDecoder().decode(bytes)) as { room?: unknown };
-    return typeof room === "string" ? room : "";
-  } catch {
-    return "";
-  }
+  return welcome?.room ?? readRoomClaim(config.join.token);
 }
