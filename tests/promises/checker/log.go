@@ -127,10 +127,12 @@ func (c *roomChecker) findRequestTime(entry *logEntry) time.Duration {
 		if session != nil {
 			return session.Join.Start
 		}
-		wasRemoved := slices.ContainsFunc(c.Sessions, func(other *history.Session) bool {
-			return other.Identity == entry.Identity && c.isRemovedDuringJoin(other)
-		})
-		c.expect(RequestOutcome, wasRemoved, entry.seenAt, "%s joined at sequence %d, but no Join returned that session", entry.Identity, entry.Sequence)
+		for _, other := range c.Sessions {
+			if other.Identity == entry.Identity && c.isRemovedDuringJoin(other) && isOverlapping(addRecoveryTime(other.Join), history.Interval{Start: entry.seenAt, End: entry.seenAt}) {
+				return other.Join.Start
+			}
+		}
+		c.expect(RequestOutcome, false, entry.seenAt, "%s joined at sequence %d, but no Join returned that session", entry.Identity, entry.Sequence)
 	} else if command := c.findCommand(entry); command != nil {
 		return command.Start
 	} else if session != nil && entry.RequestID != 0 {

@@ -156,6 +156,8 @@ func (s stream) checkDelivery() {
 		if current.last != nil {
 			end = cmp.Or(current.last.requestedAt, current.last.seenAt)
 		}
+		// A leave stops the media at once, long before it commits if the store is down.
+		end = min(end, cmp.Or(s.subscriber.LeftAt, never), cmp.Or(current.publisher.LeftAt, never))
 		outages := append(s.listOutages(s.subscriber, current.publisher), s.listMoves()...)
 		if current.isVideo {
 			outages = append(outages, s.listPauses()...)
