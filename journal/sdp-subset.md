@@ -43,3 +43,15 @@ read, as substrings, in one slice. We did not time that change by itself.
 
 **Open limit.** Chromium's offer was measured at 202 KB for 80 sections. By extrapolation it exceeds the 1 MiB message limit near
 400 sections, below the 800 that a full room allows.
+
+## GStreamer, aiortc and pion
+Each of these was found by running the stack against a node (`tests/clients`).
+
+| Failure | Options | Choice |
+| --- | --- | --- |
+| GStreamer 1.22 and aiortc 1.4 have no AES-GCM | An `srtp.Context` for such peers; a second stateless cipher | The cipher, tested against pion's. A context estimates the rollover counter itself, which the session must control |
+| GStreamer needs `a=setup` in every section | | Written everywhere, 17 bytes a section |
+| aiortc refuses an offer with `a=setup:passive`. This appeared only after the cipher was added | Always `actpass`, which would make pion a DTLS server; `actpass` once the roles are fixed | The second. aiortc must therefore make the first offer |
+| pion stops a receiver for good at a second `inactive` offer | Reject and recycle idle sections, which costs a browser a new transceiver each time; offer them as `recvonly` | `recvonly`. The client answers `inactive` as before |
+
+The DTLS certificate expired after a month. Renewing it would need a timer and a certificate per room, because a transport's fingerprint must not change. It now lasts 20 years.
