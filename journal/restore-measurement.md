@@ -46,6 +46,15 @@ One run each, six at a time, with a lag of 14 to 17 ms.
 | `phone-steady` | 22 of check 8, 16 of check 19 | |
 | `slow-node-350-50` | None, against the expectation: the rooms moved on this busy machine | 4.0 s |
 
+On a quieter machine, with a lag of at most 3.2 ms, the slow node kept its rooms. Its result therefore depends on the machine's load.
+
+| Scenario | Violations | Longest restore |
+| --- | --- | --- |
+| `slow-node-350-50` | 1,117 of check 3 | 28.1 s |
+| `host-power-loss` | None | 2.2 s |
+| `zone-power-loss` | None | 2.8 s |
+| `hd-limited-crash` | None | 1.2 s |
+
 ## Not built
 
 A browser encoder model; TLS, DNS, lost SYNs and a TCP congestion window; burst loss, radio stalls, different networks in one room and one-way partitions; a cheaper generator.
