@@ -22,6 +22,7 @@ type options struct {
 	LeasesPerNode int           `default:"3" help:"Number of leases that each node renews every 100 ms. A real node has 1."`
 	CommitRate    uint          `default:"11200" help:"Commits offered per second, over all rooms."`
 	RoomRate      uint          `default:"100" help:"Rooms deleted and created again per second."`
+	ClosedRooms   uint          `help:"Number of closed rooms to store before the measurement."`
 
 	Store        []string `placeholder:"HOST:PORT" help:"Members of a store that no nodes use (default: start three)."`
 	TLSDirectory string   `placeholder:"DIRECTORY" help:"Directory with ca.pem, cert.pem and key.pem. For started members, the certificate must name 127.0.0.1."`
@@ -66,6 +67,9 @@ func runBenchmark(ctx context.Context, o options, output io.Writer) error {
 		return fmt.Errorf("create the nodes and rooms: %w", err)
 	}
 	defer load.close()
+	if err := load.storeClosedRooms(ctx); err != nil {
+		return fmt.Errorf("store the closed rooms: %w", err)
+	}
 	if err := measureWorkload(ctx, load, target, output); err != nil {
 		return err
 	}
@@ -73,5 +77,9 @@ func runBenchmark(ctx context.Context, o options, output io.Writer) error {
 		return fmt.Errorf("verification failed: %w", err)
 	}
 	fmt.Fprintf(output, "verified %d room logs and %d watches\n", o.Nodes*o.RoomsPerNode, o.Nodes)
+	if err := load.verifyClosedRooms(ctx); err != nil {
+		return fmt.Errorf("verification failed: %w", err)
+	}
+	fmt.Fprintf(output, "verified %d closed rooms\n", o.ClosedRooms)
 	return nil
 }

@@ -15,11 +15,12 @@ import (
 func TestBenchmarkRuns(t *testing.T) {
 	var output strings.Builder
 	require.NoError(t, runBenchmark(t.Context(), options{
-		Duration: time.Second, Nodes: 2, RoomsPerNode: 3, LeasesPerNode: 1, CommitRate: 200, RoomRate: 3,
+		Duration: time.Second, Nodes: 2, RoomsPerNode: 3, LeasesPerNode: 1, CommitRate: 200, RoomRate: 3, ClosedRooms: 20,
 		Binary: clustertest.BuildBinary(t), Directory: t.TempDir(), MemberRTT: 2 * time.Millisecond,
 	}, &output))
 	require.Contains(t, output.String(), "220 offered")
 	require.Contains(t, output.String(), "verified 6 room logs and 2 watches")
+	require.Contains(t, output.String(), "verified 20 closed rooms")
 }
 
 func TestVerificationDetectsDifferences(t *testing.T) {

@@ -103,6 +103,7 @@ func (r *simulatedRoom) verify(ctx context.Context) error {
 		actual, err = r.node.store.ReadLog(ctx, r.fence.Room)
 		return err
 	})
+	expected.InstanceOffset = r.node.store.InstanceOffset()
 	if err == nil && !reflect.DeepEqual(expected, actual) {
 		return fmt.Errorf("the log of room %q (snapshot %d, %d batches) differs from the acknowledged one (snapshot %d, %d batches)",
 			r.fence.Room, actual.SnapshotIndex, len(actual.Batches), expected.SnapshotIndex, len(expected.Batches))

@@ -25,6 +25,7 @@ func (t *targetStore) readSample(ctx context.Context) (storeSample, error) {
 		clientv3.OpGet("rsfu/leases/", clientv3.WithPrefix()),
 		clientv3.OpGet("rsfu/records/nodes/", clientv3.WithPrefix()),
 		clientv3.OpGet("rsfu/compaction"),
+		clientv3.OpGet("rsfu/expiry-sweep"),
 	).Commit()
 	if err != nil {
 		return storeSample{}, fmt.Errorf("read the store's revision: %w", err)

@@ -37,6 +37,7 @@ type commandLine struct {
 	Secret      secretCommand      `cmd:"" help:"Print a secret for the application's backend."`
 	Room        roomCommand        `cmd:"" help:"Inspect, moderate and move rooms."`
 	Node        nodeCommand        `cmd:"" help:"Inspect and drain nodes."`
+	Upgrade     upgradeCommand     `cmd:"" help:"Inspect and finalize an upgrade."`
 	Load        loadCommand        `cmd:"" help:"Run fault scenarios and check their histories."`
 }
 

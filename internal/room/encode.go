@@ -33,7 +33,7 @@ func (s State) EncodeSnapshot() []byte {
 	}
 	snapshot := &roompb.Snapshot{
 		FormatVersion:  formatVersion,
-		Instance:       s.Instance,
+		Instance:       s.Instance - s.instanceOffset,
 		Sequence:       s.Sequence,
 		EndedSessions:  convertAll(s.ended, encodeEndedSession),
 		Restrictions:   convertAll(s.restrictions, encodeRestriction),

@@ -30,7 +30,9 @@ func Restore(log store.Log) (*Restored, error) {
 		if restored.State, err = decodeSnapshot(log.Snapshot); err != nil {
 			return nil, fmt.Errorf("snapshot at index %d: %w", log.SnapshotIndex, err)
 		}
+		restored.State.Instance += log.InstanceOffset
 	}
+	restored.State.instanceOffset = log.InstanceOffset
 	for _, stored := range log.Batches {
 		if err := restored.replayBatch(stored); err != nil {
 			return nil, fmt.Errorf("batch %d: %w", stored.Index, err)

@@ -23,8 +23,10 @@ const (
 // State is everything that is stored about a room. The zero State is a room before its first batch.
 type State struct {
 	roster.Roster
-	// Instance is the epoch of the room's first batch.
+	// Instance is the epoch of the room's first batch, plus instanceOffset.
 	Instance int64
+	// instanceOffset is store.Log.InstanceOffset. A snapshot stores Instance without it.
+	instanceOffset int64
 	// LastWebhook is the number of the last Webhook. Those up to DeliveryCursor are delivered or dropped.
 	LastWebhook, DeliveryCursor uint64
 
@@ -90,7 +92,7 @@ func (s State) ApplyBatch(batch Batch) (State, error) {
 }
 
 func (s *State) startBatch(batch Batch) {
-	s.Instance = cmp.Or(s.Instance, batch.Epoch)
+	s.Instance = cmp.Or(s.Instance, s.instanceOffset+batch.Epoch)
 	s.ended = copyWithout(s.ended, func(ended *EndedSession) bool { return !ended.ExpiresAt.After(batch.Time) })
 	s.forgetExpiredModeration(batch.Time)
 }

@@ -68,10 +68,24 @@ type Store interface {
 	// does nothing.
 	RemoveNode(ctx context.Context, lapse Lapse) error
 
+	// ReadUpgrade reads the state of the upgrade from the previous release.
+	ReadUpgrade(ctx context.Context) (Upgrade, error)
+	// FinalizeUpgrade finalizes it unless there are OldNodes, and returns the resulting state.
+	FinalizeUpgrade(ctx context.Context) (Upgrade, error)
+
 	// Watch calls handle with a Reset update and then with every change of the owner and node
 	// records, in revision order. It survives outages, with a new Reset where it cannot continue,
 	// and returns only ctx.Err() or ErrStoreLost.
 	Watch(ctx context.Context, handle func(Update)) error
+}
+
+// Upgrade is the state of the upgrade from the previous release.
+type Upgrade struct {
+	// Finalized allows stored data that the previous release cannot read or would erase. It is never
+	// unset, and a new store starts with it.
+	Finalized bool
+	// OldNodes has the sorted names of the registered nodes that run the previous release.
+	OldNodes []string
 }
 
 // Node identifies an incarnation and its advertised addresses.
@@ -157,6 +171,9 @@ type Log struct {
 	// Batches have consecutive indexes, start at or below SnapshotIndex+1 and end with the last
 	// committed batch.
 	Batches []Batch
+	// InstanceOffset is added to the epoch of the room's first batch to name its instance. It rises when
+	// the store is lost, because epochs and webhook numbers then repeat.
+	InstanceOffset int64
 }
 
 // Batch is one committed log entry.

@@ -34,7 +34,7 @@ func getStatus(code protocol.ErrorCode) int {
 		return http.StatusBadRequest
 	case CodeNotFound:
 		return http.StatusNotFound
-	case CodeNoTarget, room.CodeTooManyRestrictions:
+	case CodeNoTarget, CodeOldNodes, room.CodeTooManyRestrictions:
 		return http.StatusConflict
 	case room.CodeIdempotencyKeyReused:
 		return http.StatusUnprocessableEntity

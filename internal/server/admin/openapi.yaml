@@ -182,6 +182,20 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Node"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/upgrade:
+    get:
+      operationId: getUpgrade
+      summary: Show the state of the upgrade from the previous release.
+      responses:
+        "200": {$ref: "#/components/responses/Upgrade"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/upgrade/finalize:
+    post:
+      operationId: finalizeUpgrade
+      summary: Enable this release's stored formats, which ends rollback. Fails with 409 old_nodes while a node runs the previous release.
+      responses:
+        "200": {$ref: "#/components/responses/Upgrade"}
+        default: {$ref: "#/components/responses/Error"}
 
 components:
   securitySchemes:
@@ -200,6 +214,9 @@ components:
       description: A repeated key returns the first result and changes nothing. A room remembers its last 1,000 keys.
 
   responses:
+    Upgrade:
+      description: The state of the upgrade.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Upgrade"}}}
     Room: {description: The room., content: {application/json: {schema: {$ref: "#/components/schemas/Room"}}}}
     Participant: {description: The participant., content: {application/json: {schema: {$ref: "#/components/schemas/Participant"}}}}
     Node: {description: The node., content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}}
@@ -207,6 +224,12 @@ components:
     Error: {description: A refusal or a failure., content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
 
   schemas:
+    Upgrade:
+      type: object
+      required: [finalized, old_nodes]
+      properties:
+        finalized: {type: boolean}
+        old_nodes: {type: array, items: {type: string}, description: Names of the nodes that run the previous release.}
     TrackKind: {type: string, enum: [audio, video, screen, screen_audio]}
     Track:
       type: object

@@ -53,7 +53,7 @@ func TestDocumentReferencesResolve(t *testing.T) {
 func TestDocumentSchemasHaveTheFieldsOfTheirTypes(t *testing.T) {
 	_, document := fetchDocument(t)
 	for _, value := range []any{
-		Room{}, Participant{}, Restriction{}, Node{}, MuteRequest{}, MoveRequest{}, protocol.Grants{}, protocol.Track{}, protocol.Error{},
+		Room{}, Participant{}, Restriction{}, Node{}, Upgrade{}, MuteRequest{}, MoveRequest{}, protocol.Grants{}, protocol.Track{}, protocol.Error{},
 	} {
 		var names []string
 		for _, field := range reflect.VisibleFields(reflect.TypeOf(value)) {

@@ -30,6 +30,8 @@ type Store interface {
 	GetOwnership(ctx context.Context, room string) (store.Ownership, error)
 	ReadLog(ctx context.Context, room string) (store.Log, error)
 	ForceDeleteRoom(ctx context.Context, room string) error
+	ReadUpgrade(ctx context.Context) (store.Upgrade, error)
+	FinalizeUpgrade(ctx context.Context) (store.Upgrade, error)
 	Watch(ctx context.Context, handle func(store.Update)) error
 }
 
@@ -91,6 +93,8 @@ func (s *Server) listRoutes() map[string]handler {
 		"GET /v1/nodes/{node}":                                s.getNode,
 		"PUT /v1/nodes/{node}/drain":                          s.newDrainHandler(true),
 		"DELETE /v1/nodes/{node}/drain":                       s.newDrainHandler(false),
+		"GET /v1/upgrade":                                     s.getUpgrade,
+		"POST /v1/upgrade/finalize":                           s.finalizeUpgrade,
 	}
 }
 

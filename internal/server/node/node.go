@@ -71,8 +71,9 @@ func Run(ctx context.Context, config Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go credentials.files.Run(ctx, config.Logger)
+	var generation etcdstore.Generation
 	for ctx.Err() == nil {
-		err := runIncarnation(ctx, config, credentials)
+		err := runIncarnation(ctx, config, credentials, &generation)
 		if errors.Is(err, store.ErrStoreLost) {
 			config.Logger.Error("store lost; all rooms dropped", "error", err)
 		} else if !errors.Is(err, context.Canceled) {
@@ -82,7 +83,8 @@ func Run(ctx context.Context, config Config) error {
 	return nil
 }
 
-func runIncarnation(ctx context.Context, config Config, credentials *credentials) error {
+// runIncarnation replaces generation, which is that of the lost store of the previous incarnation, if any.
+func runIncarnation(ctx context.Context, config Config, credentials *credentials, generation *etcdstore.Generation) error {
 	var ports ports
 	defer ports.close()
 	if err := ports.open(config, credentials); err != nil {
@@ -94,12 +96,13 @@ func runIncarnation(ctx context.Context, config Config, credentials *credentials
 	}
 	defer engine.Close()
 	etcd, err := etcdstore.Open(ctx, etcdstore.Config{
-		Endpoints: config.StoreEndpoints, ShuffleEndpoints: true, TLS: credentials.dialTLS, Logger: config.Logger,
+		Endpoints: config.StoreEndpoints, ShuffleEndpoints: true, TLS: credentials.dialTLS, Logger: config.Logger, LostGeneration: *generation,
 	})
 	if err != nil {
 		return fmt.Errorf("open the store: %w", err)
 	}
 	defer etcd.Close()
+	*generation = etcd.Generation()
 
 	n, err := newNode(config, credentials, etcd, engine)
 	if err != nil {
@@ -111,6 +114,7 @@ func runIncarnation(ctx context.Context, config Config, credentials *credentials
 	}
 	defer stopServing()
 	n.tasks.Go(func() { etcd.RunCompaction(n.ctx) })
+	n.tasks.Go(func() { n.reportStoreLoss(etcd) })
 	n.tasks.Go(n.watchStore)
 	n.tasks.Go(func() { n.gcPolicy.Run(n.ctx) })
 	n.runAgent(ctx.Done())

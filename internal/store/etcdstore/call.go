@@ -1,28 +1,42 @@
 package etcdstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/wovenleaf/rsfu/internal/store"
 )
 
 // hedgeCheckInterval is how often a pending request consults the hedger.
 const hedgeCheckInterval = hedgeDelay / 5
 
+// These errors and store.ErrUnreadableRecord are verdicts on the store. One member can be wrong about them.
+var (
+	errOtherGeneration = errors.New("the store id or generation changed")
+	errRevisionFell    = errors.New("the revision fell")
+)
+
+func isMajority(count, memberCount int) bool {
+	return count > memberCount/2
+}
+
 // memberRequest sends one attempt of a request to one member.
 type memberRequest[T any] func(ctx context.Context, memberIndex int) (T, error)
 
 // callHedged returns the first answer of any member to request, which may run several times, also
-// concurrently.
+// concurrently. Its error wraps a verdict only if a majority of the members returned that verdict.
 func callHedged[T any](ctx context.Context, h *hedger, timeout time.Duration, request memberRequest[T]) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	call := hedgedCall[T]{hedger: h, request: request, replies: make(chan reply[T])}
+	call := hedgedCall[T]{hedger: h, request: request, replies: make(chan reply[T]), memberErrors: make([]error, h.memberCount)}
 	memberIndex, _ := h.getPreferredMember()
 	call.startAttempt(ctx, attempt{memberIndex: memberIndex, sentAt: time.Now()})
 	ticker := time.NewTicker(hedgeCheckInterval)
@@ -34,15 +48,15 @@ func callHedged[T any](ctx context.Context, h *hedger, timeout time.Duration, re
 				h.recordAnswer(time.Now(), r.attempt)
 				return r.response, nil
 			}
-			if call.recordError(r.err) {
-				return r.response, r.err
+			if err := call.recordError(r.attempt.memberIndex, r.err); err != nil {
+				return r.response, err
 			}
 			call.handleRefusal(ctx, r)
 		case <-ticker.C:
 			call.handleTick(ctx)
 		case <-ctx.Done():
 			var none T
-			return none, errors.Join(fmt.Errorf("no store member answered: %w", ctx.Err()), call.lastError)
+			return none, call.explainTimeout(ctx.Err())
 		}
 	}
 }
@@ -63,6 +77,8 @@ type hedgedCall[T any] struct {
 	lastRefused                 bool
 	refusalCount, overloadCount int
 	lastError                   error
+	// memberErrors has the last error of each member.
+	memberErrors []error
 }
 
 func (c *hedgedCall[T]) startAttempt(ctx context.Context, next attempt) {
@@ -76,15 +92,47 @@ func (c *hedgedCall[T]) startAttempt(ctx context.Context, next attempt) {
 	}()
 }
 
-// recordError reports whether err ends the call. A member returns ErrTooManyRequests while it has
-// 5,000 committed entries to apply, as after a restart or a pause, so the others are tried first.
-func (c *hedgedCall[T]) recordError(err error) (isFinal bool) {
-	c.lastError = err
-	if !errors.Is(err, rpctypes.ErrTooManyRequests) {
-		return isClusterError(err)
+// recordError returns the error that ends the call, or nil if other members must be tried.
+func (c *hedgedCall[T]) recordError(memberIndex int, err error) error {
+	c.lastError, c.memberErrors[memberIndex] = err, err
+	if errors.Is(err, rpctypes.ErrTooManyRequests) {
+		// A member returns this while it has 5,000 committed entries to apply, as after a restart or a pause.
+		if c.overloadCount++; c.overloadCount == c.hedger.memberCount {
+			return err
+		}
+	} else if isClusterError(err) {
+		return err
 	}
-	c.overloadCount++
-	return c.overloadCount == c.hedger.memberCount
+	loss := cmp.Or(c.findMajorityError(errOtherGeneration), c.findMajorityError(errRevisionFell))
+	if loss != nil || slices.Contains(c.memberErrors, nil) {
+		// The member that has not replied yet may hold the only intact copy of a record.
+		return loss
+	}
+	return c.findMajorityError(store.ErrUnreadableRecord)
+}
+
+// findMajorityError returns an error that wraps verdict if a majority of the members returned one.
+func (c *hedgedCall[T]) findMajorityError(verdict error) error {
+	count := 0
+	for _, err := range c.memberErrors {
+		if errors.Is(err, verdict) {
+			if count++; isMajority(count, len(c.memberErrors)) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *hedgedCall[T]) explainTimeout(cause error) error {
+	if err := c.findMajorityError(store.ErrUnreadableRecord); err != nil {
+		return err
+	}
+	if c.lastError == nil {
+		return fmt.Errorf("no store member answered: %w", cause)
+	}
+	// lastError is not wrapped, because it may be the verdict of a minority.
+	return fmt.Errorf("no store member answered: %w; last error: %s", cause, c.lastError.Error())
 }
 
 // handleRefusal tries each other member at once. After that, attempts are paced by handleTick.

@@ -2,60 +2,57 @@ package etcdstore
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
+	"sync"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/internal/store/compactor"
 )
 
-// compactionInterval is both the period of compaction and the minimum history that it keeps.
+// compactionInterval exceeds the default interval of `rsfu store`, so nodes compact only an external etcd.
 const compactionInterval = 30 * time.Second
 
 // RunCompaction discards etcd's old revisions, of all keys, and the expired logs of released rooms, until
-// ctx ends or the store is lost. Any number of nodes may run it: each costs one small transaction per
-// interval, and one of them compacts.
+// ctx ends. Any number of nodes may run it: each costs a few small requests per interval, and one of
+// them does the work.
 func (s *Store) RunCompaction(ctx context.Context) {
-	var previousRevision int64
+	var history sync.WaitGroup
+	defer history.Wait()
+	history.Go(func() { s.newCompactor().Run(ctx) })
 	for {
-		revision, err := s.compactHistory(ctx, previousRevision)
-		switch {
-		case err == nil:
-			previousRevision = revision
-		case ctx.Err() != nil || errors.Is(err, store.ErrStoreLost):
+		previous, err := s.getKnownRevision()
+		if err != nil || !sleep(ctx, compactionInterval) {
 			return
-		default:
-			s.logger.Warn("store compaction failed", "error", err)
 		}
-		if !sleep(ctx, compactionInterval) {
-			return
+		if err := s.sweepExpiredLogs(ctx, previous.revision); err != nil && ctx.Err() == nil && !errors.Is(err, store.ErrStoreLost) {
+			s.logger.Warn("deletion of expired rooms failed", "error", err)
 		}
 	}
 }
 
-// compactHistory compacts up to previousRevision and deletes expired logs, unless previousRevision is 0 or
-// a node has begun a compaction since that revision. It returns the current revision.
-func (s *Store) compactHistory(ctx context.Context, previousRevision int64) (int64, error) {
-	if previousRevision == 0 {
-		return s.readRevision(ctx)
+func (s *Store) newCompactor() compactor.Compactor {
+	return compactor.Compactor{
+		Server: preferredMember{s.pool}, ErrCompacted: rpctypes.ErrGRPCCompacted, Interval: compactionInterval, Logger: s.logger,
 	}
-	callID := rand.Text()
-	election, err := s.execute(ctx, transaction{
-		conditions: []clientv3.Cmp{requireRevision(compactionKey, "<", previousRevision+1)},
-		onSuccess:  []clientv3.Op{clientv3.OpPut(compactionKey, callID)},
-		onFailure:  []clientv3.Op{clientv3.OpGet(compactionKey)},
-	})
-	if err != nil || (!election.succeeded && !election.hasValue(0, callID)) {
-		return election.revision, err
-	}
-	_, err = callHedged(ctx, &s.pool.hedger, bulkTimeout, func(ctx context.Context, memberIndex int) (*clientv3.CompactResponse, error) {
-		return s.pool.newKVClient(memberIndex).Compact(ctx, previousRevision)
-	})
-	if errors.Is(err, rpctypes.ErrCompacted) {
-		err = nil
-	}
-	return election.revision, errors.Join(err, s.deleteExpiredLogs(ctx, time.Now()))
+}
+
+// preferredMember is a compactor.Server that uses the member that last gave a correct reply. It does not
+// hedge, because a compaction takes seconds.
+type preferredMember struct{ pool *pool }
+
+func (m preferredMember) newClient() etcdserverpb.KVClient {
+	memberIndex, _ := m.pool.hedger.getPreferredMember()
+	return etcdserverpb.NewKVClient(m.pool.connections[memberIndex])
+}
+
+func (m preferredMember) Txn(ctx context.Context, request *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
+	return m.newClient().Txn(ctx, request)
+}
+
+func (m preferredMember) Compact(ctx context.Context, request *etcdserverpb.CompactionRequest) (*etcdserverpb.CompactionResponse, error) {
+	return m.newClient().Compact(ctx, request)
 }

@@ -67,21 +67,29 @@ func TestShuffleEndpointsVariesTheFirstMember(t *testing.T) {
 	require.Len(t, firstTargets, 2)
 }
 
+func putValue(t *testing.T, s *Store, key, value string) {
+	t.Helper()
+	_, err := s.pool.newKVClient(0).Put(t.Context(), key, value)
+	require.NoError(t, err)
+}
+
+func putRecord(t *testing.T, s *Store, key string, record versionedRecord) {
+	t.Helper()
+	value, err := encodeRecord(key, record)
+	require.NoError(t, err)
+	putValue(t, s, key, value)
+}
+
 func TestNewerFormatIsAnError(t *testing.T) {
 	endpoints := clustertest.StartStore(t, 1).StoreEndpoints()
 	s := openStore(t, endpoints...)
-	newer, err := encodeRecord(&recordpb.Owner{Format: formatVersion + 1})
-	require.NoError(t, err)
-
-	_, err = s.pool.newKVClient(0).Put(t.Context(), newRoomKeys("room").owner, newer)
-	require.NoError(t, err)
-	_, err = s.GetOwnership(t.Context(), "room")
+	putRecord(t, s, newRoomKeys("room").owner, &recordpb.Owner{Format: finalizedFormat + 1})
+	_, err := s.GetOwnership(t.Context(), "room")
 	require.ErrorIs(t, err, store.ErrUnreadableRecord)
 	records := storetest.StartObserver(t, s).WaitForEpoch(storetest.ClaimRoom(t, s, "other", 0))
 	require.NotContains(t, records.Ownerships, "room")
 
-	_, err = s.pool.newKVClient(0).Put(t.Context(), identityKey, newer)
-	require.NoError(t, err)
+	putRecord(t, s, identityKey, &recordpb.Identity{Format: finalizedFormat + 1})
 	_, err = Open(t.Context(), Config{Endpoints: endpoints})
 	require.ErrorIs(t, err, store.ErrUnreadableRecord)
 }
@@ -167,21 +175,21 @@ func readAtRevision(t *testing.T, s *Store, revision int64) error {
 func TestOneNodeCompactsInEachInterval(t *testing.T) {
 	s := startSingleMember(t)
 	first, second, third := advanceRevision(t, s), advanceRevision(t, s), advanceRevision(t, s)
-	_, err := s.compactHistory(t.Context(), second)
+	_, err := s.newCompactor().RunRound(t.Context(), second)
 	require.NoError(t, err)
 	require.ErrorIs(t, readAtRevision(t, s, first), rpctypes.ErrCompacted)
 
 	// This is another node, whose interval began before that compaction.
-	next, err := s.compactHistory(t.Context(), third)
+	next, err := s.newCompactor().RunRound(t.Context(), third)
 	require.NoError(t, err)
 	require.NoError(t, readAtRevision(t, s, second))
-	next, err = s.compactHistory(t.Context(), next)
+	next, err = s.newCompactor().RunRound(t.Context(), next)
 	require.NoError(t, err)
 	require.ErrorIs(t, readAtRevision(t, s, third), rpctypes.ErrCompacted)
 
 	_, err = s.pool.newKVClient(0).Compact(t.Context(), advanceRevision(t, s))
 	require.NoError(t, err)
-	_, err = s.compactHistory(t.Context(), next)
+	_, err = s.newCompactor().RunRound(t.Context(), next)
 	require.NoError(t, err, "a member that compacted further is not a failure")
 }
 
@@ -203,7 +211,7 @@ func TestWatchResetsAfterCompaction(t *testing.T) {
 			return
 		}
 		storetest.ClaimRoom(t, s, "room", 0)
-		_, err := s.compactHistory(ctx, advanceRevision(t, s))
+		_, err := s.newCompactor().RunRound(ctx, advanceRevision(t, s))
 		require.NoError(t, err)
 	})
 	require.ErrorIs(t, err, context.Canceled)
@@ -221,7 +229,7 @@ func TestOpenSucceedsDuringANoSpaceAlarm(t *testing.T) {
 	}
 	changeAlarm(etcdserverpb.AlarmRequest_ACTIVATE)
 	second := openStore(t, endpoints...)
-	require.Equal(t, first.identity, second.identity)
+	require.Equal(t, first.ID(), second.ID())
 	_, err := second.RenewLease(t.Context(), "node")
 	require.ErrorIs(t, err, rpctypes.ErrNoSpace)
 

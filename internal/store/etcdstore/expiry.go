@@ -2,6 +2,8 @@ package etcdstore
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -10,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/internal/store/etcdstore/recordpb"
 )
 
 // expiryPageSize is the number of logs that one transaction deletes.
@@ -17,7 +20,47 @@ const expiryPageSize = 32
 
 // ReleaseRoom implements store.Store.
 func (s *Store) ReleaseRoom(ctx context.Context, release store.Release) error {
-	return s.deleteOwnership(ctx, release.Fence, clientv3.OpPut(formatExpiryPrefix(release.ExpiresAt)+release.Room, ""))
+	keys := newRoomKeys(release.Room)
+	lastBatchKey := keys.formatBatchKey(release.NextIndex - 1)
+	merge, err := executeAndDecode(ctx, s, requestTimeout,
+		func(result outcome) ([]clientv3.Op, error) { return buildSnapshotMerge(keys, result) },
+		clientv3.OpGet(identityKey), clientv3.OpGet(lastBatchKey), clientv3.OpGet(keys.snapshot))
+	// An unreadable log is released as it is.
+	if err != nil && !errors.Is(err, store.ErrUnreadableRecord) {
+		return err
+	}
+	return s.deleteOwnership(ctx, release.Fence, append(merge, clientv3.OpPut(formatExpiryPrefix(release.ExpiresAt)+release.Room, ""))...)
+}
+
+// buildSnapshotMerge returns the operations that move a snapshot into the last batch, because each key
+// of a released room slows every compaction. result has read the identity, that batch and the snapshot.
+// There are none before finalization, or if the snapshot belongs to an earlier batch.
+func buildSnapshotMerge(keys roomKeys, result outcome) ([]clientv3.Op, error) {
+	var identity recordpb.Identity
+	var batch recordpb.Batch
+	var snapshot recordpb.Snapshot
+	err := errors.Join(decodeOptionalRecord(result, 0, &identity), decodeOptionalRecord(result, 1, &batch), decodeOptionalRecord(result, 2, &snapshot))
+	if err != nil || identity.Format < finalizedFormat || snapshot.Index == 0 || snapshot.Index != batch.Index {
+		return nil, err
+	}
+	batch.Format, batch.Snapshot = finalizedFormat, snapshot.Data
+	batchKey := keys.formatBatchKey(batch.Index)
+	merged, err := encodeRecord(batchKey, &batch)
+	return []clientv3.Op{clientv3.OpPut(batchKey, merged), clientv3.OpDelete(keys.snapshot)}, err
+}
+
+// sweepExpiredLogs runs deleteExpiredLogs, unless a node has begun a sweep since previousRevision.
+func (s *Store) sweepExpiredLogs(ctx context.Context, previousRevision int64) error {
+	callID := rand.Text()
+	election, err := s.execute(ctx, transaction{
+		conditions: []clientv3.Cmp{requireRevision(sweepKey, "<", previousRevision+1)},
+		onSuccess:  []clientv3.Op{clientv3.OpPut(sweepKey, callID)},
+		onFailure:  []clientv3.Op{clientv3.OpGet(sweepKey)},
+	})
+	if err != nil || (!election.succeeded && !election.hasValue(0, callID)) {
+		return err
+	}
+	return s.deleteExpiredLogs(ctx, time.Now())
 }
 
 // formatExpiryPrefix returns prefixes that sort in the order of expiresAt.
@@ -50,7 +93,7 @@ func buildLogDeletion(expiry *mvccpb.KeyValue) clientv3.Op {
 	_, room, _ := strings.Cut(strings.TrimPrefix(expiryKey, expiryPrefix), "/")
 	keys := newRoomKeys(room)
 	deleteLog := transaction{
-		conditions: []clientv3.Cmp{requireMissing(keys.owner), requireRevision(keys.logPrefix, "<", expiry.ModRevision).WithPrefix()},
+		conditions: []clientv3.Cmp{requireMissing(keys.owner), requireRevision(keys.logPrefix, "<", expiry.ModRevision+1).WithPrefix()},
 		onSuccess:  []clientv3.Op{clientv3.OpDelete(keys.logPrefix, clientv3.WithPrefix())},
 	}
 	return transaction{

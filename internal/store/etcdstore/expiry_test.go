@@ -32,8 +32,7 @@ func TestCompactionDeletesOnlyTheExpiredLogsOfReleasedRooms(t *testing.T) {
 	commitAndRelease("claimed again", past)
 	fence := storetest.ClaimRoom(t, s, "claimed again", 0)
 
-	_, err := s.compactHistory(t.Context(), fence.Epoch)
-	require.NoError(t, err)
+	require.NoError(t, s.sweepExpiredLogs(t.Context(), fence.Epoch))
 	for room, expectedCount := range expectedBatchCounts {
 		log, err := s.ReadLog(t.Context(), room)
 		require.NoError(t, err)

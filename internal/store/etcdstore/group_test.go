@@ -112,7 +112,7 @@ func TestGroupCommit(t *testing.T) {
 			}
 			return execute(operations)
 		}
-		require.Equal(t, []error{nil, nil, rpctypes.ErrEmptyKey, nil}, commitTogether(t, s, commits...))
+		require.Equal(t, []error{nil, nil, fmt.Errorf("%w: %w", store.ErrInvalidCommit, rpctypes.ErrEmptyKey), nil}, commitTogether(t, s, commits...))
 		requireGroups(t, s, slices.Delete(commits, 2, 3), 1, 2)
 	})
 }

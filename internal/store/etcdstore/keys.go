@@ -8,7 +8,9 @@ import (
 // The key layout, which docs/store.md describes for operators.
 const (
 	identityKey   = "rsfu/identity"
-	compactionKey = "rsfu/compaction"
+	generationKey = "rsfu/generation"
+	lossReportKey = "rsfu/loss-report"
+	sweepKey      = "rsfu/expiry-sweep"
 	// recordPrefix is the only watched range.
 	recordPrefix   = "rsfu/records/"
 	ownerPrefix    = recordPrefix + "owners/"

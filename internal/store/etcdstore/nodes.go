@@ -32,8 +32,9 @@ func (s *Store) ListLeases(ctx context.Context) (map[string]int64, error) {
 // PutNode implements store.Store. The write requires that the record has not changed since the call
 // began, so a late duplicate cannot overwrite the record of a later call.
 func (s *Store) PutNode(ctx context.Context, record store.NodeRecord) error {
-	value, err := encodeRecord(&recordpb.Node{
-		Format: formatVersion, Incarnation: encodeIncarnation(record.Node),
+	key := nodePrefix + record.Incarnation
+	value, err := encodeRecord(key, &recordpb.Node{
+		Format: baseFormat, MaxFormat: finalizedFormat, Incarnation: encodeIncarnation(record.Node),
 		Version: record.Version, Draining: record.Draining, Load: record.Load, Capacity: record.Capacity, Overloaded: record.Overloaded,
 		Quorum: record.Quorum, WaitingSessions: record.WaitingSessions,
 	})
@@ -42,14 +43,13 @@ func (s *Store) PutNode(ctx context.Context, record store.NodeRecord) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	key := nodePrefix + record.Incarnation
 	for {
-		revision, err := s.getKnownRevision()
+		known, err := s.getKnownRevision()
 		if err != nil {
 			return err
 		}
 		result, err := s.execute(ctx, transaction{
-			conditions: []clientv3.Cmp{requireRevision(key, "<", revision+1)},
+			conditions: []clientv3.Cmp{requireRevision(key, "<", known.revision+1)},
 			onSuccess:  []clientv3.Op{clientv3.OpPut(key, value)},
 			onFailure:  []clientv3.Op{clientv3.OpGet(key)},
 		})

@@ -1,6 +1,7 @@
 package etcdstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -8,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode"
 
@@ -36,11 +38,22 @@ const (
 // broken connection and retries by itself where a request should move to another member.
 type pool struct {
 	connections []*grpc.ClientConn
-	hedger      hedger
+	endpoints   []string
+	// isDistrusted tells for each member that its last reply had another generation or an old revision.
+	isDistrusted []atomic.Bool
+	hedger       hedger
+	// connectedAt is when the newest TCP connection to any member was established.
+	connectedAt atomic.Pointer[time.Time]
 }
 
 func newPool(config Config) (*pool, error) {
-	endpoints := slices.Clone(config.Endpoints)
+	// A repeated endpoint must not count twice toward a majority.
+	var endpoints []string
+	for _, endpoint := range config.Endpoints {
+		if !slices.Contains(endpoints, endpoint) {
+			endpoints = append(endpoints, endpoint)
+		}
+	}
 	if len(endpoints) == 0 {
 		return nil, errors.New("the list of store endpoints is empty")
 	}
@@ -51,9 +64,9 @@ func newPool(config Config) (*pool, error) {
 	if config.TLS != nil {
 		security = credentials.NewTLS(config.TLS)
 	}
-	p := &pool{hedger: hedger{memberCount: len(endpoints)}}
+	p := &pool{endpoints: endpoints, isDistrusted: make([]atomic.Bool, len(endpoints)), hedger: hedger{memberCount: len(endpoints)}}
 	for _, endpoint := range endpoints {
-		connection, err := connectMember(endpoint, security)
+		connection, err := p.connectMember(endpoint, security)
 		if err != nil {
 			_ = p.close()
 			return nil, fmt.Errorf("store endpoint %q must be HOST:PORT: %w", endpoint, err)
@@ -64,7 +77,7 @@ func newPool(config Config) (*pool, error) {
 }
 
 // connectMember starts connecting in the background.
-func connectMember(endpoint string, security credentials.TransportCredentials) (*grpc.ClientConn, error) {
+func (p *pool) connectMember(endpoint string, security credentials.TransportCredentials) (*grpc.ClientConn, error) {
 	// A list with a space after its comma would otherwise work until its first member fails.
 	if strings.ContainsFunc(endpoint, unicode.IsSpace) {
 		return nil, errors.New("address contains white space")
@@ -78,7 +91,7 @@ func connectMember(endpoint string, security credentials.TransportCredentials) (
 	}
 	connection, err := grpc.NewClient("passthrough:///"+endpoint,
 		grpc.WithTransportCredentials(security),
-		grpc.WithNoProxy(),
+		grpc.WithContextDialer(p.dialMember),
 		grpc.WithIdleTimeout(0),
 		grpc.WithStaticStreamWindowSize(store.FlowControlWindowBytes), grpc.WithStaticConnWindowSize(store.FlowControlWindowBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
@@ -92,6 +105,19 @@ func connectMember(endpoint string, security credentials.TransportCredentials) (
 	}
 	connection.Connect()
 	return connection, nil
+}
+
+func (p *pool) dialMember(ctx context.Context, endpoint string) (net.Conn, error) {
+	connection, err := new(net.Dialer).DialContext(ctx, "tcp", endpoint)
+	if err == nil {
+		p.connectedAt.Store(new(time.Now()))
+	}
+	return connection, err
+}
+
+func (p *pool) hasConnectedSince(startTime time.Time) bool {
+	connectedAt := p.connectedAt.Load()
+	return connectedAt != nil && connectedAt.After(startTime)
 }
 
 func (p *pool) newKVClient(memberIndex int) clientv3.KV {

@@ -1,10 +1,14 @@
 package etcdstore
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -12,30 +16,72 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// formatVersion is the format of the records that this package writes and reads.
-const formatVersion = 1
+const (
+	// baseFormat is the format that the previous release reads too.
+	baseFormat = 1
+	// finalizedFormat adds Batch.snapshot. It is written only in a store whose identity has this format.
+	finalizedFormat = 2
+)
+
+// A record starts with a checksum, encoded as the fixed32 field 15, which the previous release ignores.
+// That release's records have none, and start with the tag of field 1.
+const (
+	checksumTag       = 15<<3 | byte(protowire.Fixed32Type)
+	formatTag         = 1<<3 | byte(protowire.VarintType)
+	checksumFieldSize = 5
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 type versionedRecord interface {
 	proto.Message
 	GetFormat() uint32
 }
 
-// encodeRecord fails if a string field is not valid UTF-8.
-func encodeRecord(record versionedRecord) (string, error) {
-	value, err := proto.Marshal(record)
+// encodeRecord returns the value for key. It fails if a string field is not valid UTF-8.
+func encodeRecord(key string, record versionedRecord) (string, error) {
+	fields, err := proto.Marshal(record)
 	if err != nil {
 		return "", fmt.Errorf("encode %s: %w", proto.MessageName(record), err)
 	}
-	return string(value), nil
+	return string(encodeChecksum([]byte(key), fields)) + string(fields), nil
+}
+
+// encodeChecksum covers the key too, so that damage cannot move a record to another room or index.
+func encodeChecksum(key, fields []byte) []byte {
+	checksum := crc32.Update(crc32.Checksum(key, castagnoliTable), castagnoliTable, fields)
+	return binary.LittleEndian.AppendUint32([]byte{checksumTag}, checksum)
+}
+
+// verifyChecksum returns the fields of entry that follow its checksum, if it has one.
+func verifyChecksum(entry *mvccpb.KeyValue) (fields []byte, isIntact bool) {
+	if len(entry.Value) > 0 && entry.Value[0] == formatTag {
+		return entry.Value, true
+	}
+	fields = entry.Value[min(checksumFieldSize, len(entry.Value)):]
+	return fields, bytes.HasPrefix(entry.Value, encodeChecksum(entry.Key, fields))
 }
 
 func decodeRecord(entry *mvccpb.KeyValue, record versionedRecord) error {
-	if err := proto.Unmarshal(entry.Value, record); err != nil {
+	fields, isIntact := verifyChecksum(entry)
+	if !isIntact {
+		return fmt.Errorf("%w: key %q fails its checksum", store.ErrUnreadableRecord, entry.Key)
+	}
+	if err := proto.Unmarshal(fields, record); err != nil {
 		return fmt.Errorf("%w: decode key %q: %w", store.ErrUnreadableRecord, entry.Key, err)
 	}
-	if record.GetFormat() != formatVersion {
-		return fmt.Errorf("%w: key %q has format version %d, and this release of rsfu reads version %d",
-			store.ErrUnreadableRecord, entry.Key, record.GetFormat(), formatVersion)
+	if format := record.GetFormat(); format < baseFormat || format > finalizedFormat {
+		return fmt.Errorf("%w: key %q has format version %d, and this release of rsfu reads versions %d to %d",
+			store.ErrUnreadableRecord, entry.Key, format, baseFormat, finalizedFormat)
+	}
+	return nil
+}
+
+// decodeOptionalRecord decodes the key that the operation at index read. It leaves record empty if the
+// key is missing.
+func decodeOptionalRecord(result outcome, index int, record versionedRecord) error {
+	if entries := result.getEntries(index); len(entries) > 0 {
+		return decodeRecord(entries[0], record)
 	}
 	return nil
 }
@@ -89,25 +135,4 @@ func decodeNodeRecord(entry *mvccpb.KeyValue) (store.NodeRecord, error) {
 		Quorum:          record.Quorum,
 		WaitingSessions: record.WaitingSessions,
 	}, nil
-}
-
-// decodeLog decodes the entries under keys.logPrefix, which must be in key order.
-func decodeLog(keys roomKeys, entries []*mvccpb.KeyValue) (store.Log, error) {
-	var log store.Log
-	for _, entry := range entries {
-		if string(entry.Key) == keys.snapshot {
-			var snapshot recordpb.Snapshot
-			if err := decodeRecord(entry, &snapshot); err != nil {
-				return store.Log{}, err
-			}
-			log.Snapshot, log.SnapshotIndex = snapshot.Data, snapshot.Index
-			continue
-		}
-		var batch recordpb.Batch
-		if err := decodeRecord(entry, &batch); err != nil {
-			return store.Log{}, err
-		}
-		log.Batches = append(log.Batches, store.Batch{Index: batch.Index, Epoch: batch.Epoch, Data: batch.Data})
-	}
-	return log, nil
 }

@@ -3,8 +3,10 @@ package etcdstore
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
@@ -21,13 +23,13 @@ const (
 
 // Claim implements store.Store.
 func (s *Store) Claim(ctx context.Context, claim store.Claim) (store.ClaimResult, error) {
-	record, err := encodeRecord(&recordpb.Owner{
-		Format: formatVersion, Incarnation: encodeIncarnation(claim.Owner), Reason: string(claim.Reason), CallId: rand.Text(),
+	keys := newRoomKeys(claim.Room)
+	record, err := encodeRecord(keys.owner, &recordpb.Owner{
+		Format: baseFormat, Incarnation: encodeIncarnation(claim.Owner), Reason: string(claim.Reason), CallId: rand.Text(),
 	})
 	if err != nil {
 		return store.ClaimResult{}, err
 	}
-	keys := newRoomKeys(claim.Room)
 	write := transaction{
 		conditions: []clientv3.Cmp{requireRevision(keys.owner, "=", claim.PreviousEpoch)},
 	}
@@ -36,30 +38,47 @@ func (s *Store) Claim(ctx context.Context, claim store.Claim) (store.ClaimResult
 	}
 	// Both branches end with the owner record and a nested transaction that succeeds and reads the
 	// log if the record is this call's. In the failure branch, a duplicate of this call wrote it.
-	readLog := []clientv3.Op{clientv3.OpGet(keys.logPrefix, clientv3.WithPrefix())}
+	readLog := []clientv3.Op{clientv3.OpGet(keys.logPrefix, clientv3.WithPrefix(), clientv3.WithLimit(claimPageSize))}
 	readOwner := clientv3.OpGet(keys.owner)
 	write.onSuccess = []clientv3.Op{clientv3.OpPut(keys.owner, record), readOwner, clientv3.OpTxn(nil, readLog, nil)}
 	write.onFailure = []clientv3.Op{readOwner, clientv3.OpTxn([]clientv3.Cmp{requireValue(keys.owner, record)}, readLog, nil)}
-	write.timeout = bulkTimeout
-	result, err := s.execute(ctx, write)
-	if err != nil {
-		return store.ClaimResult{}, err
+	// A majority that cannot read the log still reports the owner record.
+	var claimed atomic.Pointer[store.Ownership]
+	reply, err := executeAndDecode(ctx, s, bulkTimeout, func(result outcome) (claimReply, error) {
+		reply, err := decodeClaimReply(claim.Room, result.getNested(0))
+		if reply.Claimed {
+			claimed.Store(&reply.Ownership)
+		}
+		return reply, err
+	}, write.toOperation())
+	if err == nil && reply.Claimed {
+		reply.Log, err = s.completeLog(ctx, keys, reply.firstPage)
 	}
-	return decodeClaimResult(claim.Room, keys, result)
+	if err == nil {
+		return reply.ClaimResult, nil
+	}
+	if ownership := claimed.Load(); ownership != nil && errors.Is(err, store.ErrUnreadableRecord) {
+		return store.ClaimResult{Claimed: true, Ownership: *ownership}, err
+	}
+	return store.ClaimResult{}, err
 }
 
-func decodeClaimResult(room string, keys roomKeys, result outcome) (store.ClaimResult, error) {
+// claimReply is the result of a claim's transaction, which has only the first page of the log.
+type claimReply struct {
+	store.ClaimResult
+	firstPage logPage
+}
+
+func decodeClaimReply(room string, result outcome) (reply claimReply, err error) {
 	lastIndex := len(result.responses) - 1
-	ownership, err := decodeOptionalOwnership(room, result.getEntries(lastIndex-1), result.revision)
-	if err != nil {
-		return store.ClaimResult{}, err
+	if reply.Ownership, err = decodeOptionalOwnership(room, result.getEntries(lastIndex-1), result.revision); err != nil {
+		return claimReply{}, err
 	}
-	logResult := result.getNested(lastIndex)
-	if !logResult.succeeded {
-		return store.ClaimResult{Ownership: ownership}, nil
+	if logResult := result.getNested(lastIndex); logResult.succeeded {
+		reply.Claimed = true
+		reply.firstPage, err = decodeLogPage(newRoomKeys(room), logResult)
 	}
-	log, err := decodeLog(keys, logResult.getEntries(0))
-	return store.ClaimResult{Claimed: true, Ownership: ownership, Log: log}, err
+	return reply, err
 }
 
 // Commit implements store.Store.
@@ -76,22 +95,22 @@ func (s *Store) Commit(ctx context.Context, commit store.Commit) error {
 	if err != nil {
 		return err
 	}
-	return resolveCommit(commit.Fence, result)
+	return s.resolveCommit(ctx, commit.Fence, result)
 }
 
 func buildCommit(commit store.Commit) (roomTransaction, error) {
 	if err := commit.Validate(); err != nil {
 		return roomTransaction{}, err
 	}
-	batch, err := encodeRecord(&recordpb.Batch{Format: formatVersion, Index: commit.NextIndex, Epoch: commit.Epoch, Data: commit.Data})
+	keys := newRoomKeys(commit.Room)
+	batchKey := keys.formatBatchKey(commit.NextIndex)
+	batch, err := encodeRecord(batchKey, &recordpb.Batch{Format: baseFormat, Index: commit.NextIndex, Epoch: commit.Epoch, Data: commit.Data})
 	if err != nil {
 		return roomTransaction{}, err
 	}
-	keys := newRoomKeys(commit.Room)
-	batchKey := keys.formatBatchKey(commit.NextIndex)
 	writes := []clientv3.Op{clientv3.OpPut(batchKey, batch)}
 	if len(commit.Snapshot) > 0 {
-		snapshot, err := encodeRecord(&recordpb.Snapshot{Format: formatVersion, Index: commit.NextIndex, Data: commit.Snapshot})
+		snapshot, err := encodeRecord(keys.snapshot, &recordpb.Snapshot{Format: baseFormat, Index: commit.NextIndex, Data: commit.Snapshot})
 		if err != nil {
 			return roomTransaction{}, err
 		}
@@ -112,33 +131,38 @@ func buildCommit(commit store.Commit) (roomTransaction, error) {
 }
 
 // resolveCommit interprets the outcome of a transaction from buildCommit.
-func resolveCommit(fence store.Fence, result outcome) error {
+func (s *Store) resolveCommit(ctx context.Context, fence store.Fence, result outcome) error {
 	if result.succeeded {
 		return nil
 	}
-	entries := result.getEntries(0)
-	if len(entries) == 0 {
+	epoch, err := decodeBatchEpoch(result)
+	if err != nil {
+		// Only this read moves to other members, so that one room's damage does not fail its whole group.
+		read := clientv3.OpGet(newRoomKeys(fence.Room).formatBatchKey(fence.NextIndex), clientv3.WithRev(result.revision))
+		epoch, err = executeAndDecode(ctx, s, requestTimeout, decodeBatchEpoch, read)
+	}
+	if err == nil && (epoch == 0 || epoch != fence.Epoch) {
 		return store.ErrFenced
 	}
+	return err
+}
+
+// decodeBatchEpoch returns the epoch of the batch that result has read, or 0 if it is missing.
+func decodeBatchEpoch(result outcome) (int64, error) {
 	var batch recordpb.Batch
-	if err := decodeRecord(entries[0], &batch); err != nil {
-		return err
-	}
-	if batch.Epoch != fence.Epoch {
-		return store.ErrFenced
-	}
-	return nil
+	err := decodeOptionalRecord(result, 0, &batch)
+	return batch.Epoch, err
 }
 
 // requireFence needs no key for the next index. Batches are consecutive and trimming keeps the last,
-// so an index is next if its batch is missing and its predecessor exists. Index 1 is next if its
-// batch is missing and was not trimmed, which would have left a snapshot.
+// so an index is next if its batch is missing and its predecessor exists. Index 1 is next if the
+// log is empty.
 func requireFence(keys roomKeys, fence store.Fence) []clientv3.Cmp {
 	if fence.Epoch == 0 {
 		// A missing owner key has revision 0, so equality would hold. No revision is negative.
 		return []clientv3.Cmp{requireRevision(keys.owner, "<", 0)}
 	}
-	predecessor := requireMissing(keys.snapshot)
+	predecessor := requireMissing(keys.logPrefix).WithPrefix()
 	if fence.NextIndex != 1 {
 		predecessor = requireRevision(keys.formatBatchKey(fence.NextIndex-1), ">", 0)
 	}
@@ -180,8 +204,8 @@ func (s *Store) ForceDeleteRoom(ctx context.Context, room string) error {
 	}
 }
 
-// deleteOwnership deletes the owner record and runs logOperation, if fence holds.
-func (s *Store) deleteOwnership(ctx context.Context, fence store.Fence, logOperation clientv3.Op) error {
+// deleteOwnership deletes the owner record and runs logOperations, if fence holds.
+func (s *Store) deleteOwnership(ctx context.Context, fence store.Fence, logOperations ...clientv3.Op) error {
 	// A deleted room keeps no key in which a duplicate could recognize its original, so the call id
 	// goes to one of 32 shared keys. If another deletion overwrites it first, the duplicate returns
 	// ErrFenced like any repetition.
@@ -190,7 +214,7 @@ func (s *Store) deleteOwnership(ctx context.Context, fence store.Fence, logOpera
 	keys := newRoomKeys(fence.Room)
 	result, err := s.execute(ctx, transaction{
 		conditions: requireFence(keys, fence),
-		onSuccess:  []clientv3.Op{clientv3.OpDelete(keys.owner), logOperation, clientv3.OpPut(deletionKey, callID)},
+		onSuccess:  append([]clientv3.Op{clientv3.OpDelete(keys.owner), clientv3.OpPut(deletionKey, callID)}, logOperations...),
 		onFailure:  []clientv3.Op{clientv3.OpGet(deletionKey)},
 	})
 	if err != nil {
@@ -204,21 +228,9 @@ func (s *Store) deleteOwnership(ctx context.Context, fence store.Fence, logOpera
 
 // GetOwnership implements store.Store.
 func (s *Store) GetOwnership(ctx context.Context, room string) (store.Ownership, error) {
-	result, err := s.executeOperations(ctx, requestTimeout, clientv3.OpGet(newRoomKeys(room).owner))
-	if err != nil {
-		return store.Ownership{}, err
-	}
-	return decodeOptionalOwnership(room, result.getEntries(0), result.revision)
-}
-
-// ReadLog implements store.Store.
-func (s *Store) ReadLog(ctx context.Context, room string) (store.Log, error) {
-	keys := newRoomKeys(room)
-	entries, _, err := s.readPrefix(ctx, keys.logPrefix, bulkTimeout)
-	if err != nil {
-		return store.Log{}, err
-	}
-	return decodeLog(keys, entries)
+	return executeAndDecode(ctx, s, requestTimeout, func(result outcome) (store.Ownership, error) {
+		return decodeOptionalOwnership(room, result.getEntries(0), result.revision)
+	}, clientv3.OpGet(newRoomKeys(room).owner))
 }
 
 // ListRooms returns the names of the rooms that have an owner record, sorted.

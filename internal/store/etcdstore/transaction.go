@@ -34,6 +34,22 @@ func (o outcome) getEntries(index int) []*mvccpb.KeyValue {
 	return o.responses[index].GetResponseRange().GetKvs()
 }
 
+// getValue returns the value of the key that the operation at index read, or "" if it is missing.
+func (o outcome) getValue(index int) string {
+	if entries := o.getEntries(index); len(entries) > 0 {
+		return string(entries[0].Value)
+	}
+	return ""
+}
+
+// getModRevision returns the revision of the last write of the key that the operation at index read, or 0.
+func (o outcome) getModRevision(index int) int64 {
+	if entries := o.getEntries(index); len(entries) > 0 {
+		return entries[0].ModRevision
+	}
+	return 0
+}
+
 // hasValue reports whether the operation at index read one key that holds value.
 func (o outcome) hasValue(index int, value string) bool {
 	entries := o.getEntries(index)
@@ -57,4 +73,12 @@ func requireRevision(key, operator string, revision int64) clientv3.Cmp {
 
 func requireMissing(key string) clientv3.Cmp {
 	return requireRevision(key, "=", 0)
+}
+
+// requireOptionalValue is requireValue, or requireMissing for an empty value.
+func requireOptionalValue(key, value string) clientv3.Cmp {
+	if value == "" {
+		return requireMissing(key)
+	}
+	return requireValue(key, value)
 }

@@ -26,11 +26,12 @@ const (
 	watchLagLimit = 400 * time.Millisecond
 )
 
-// Watch implements store.Store. A record that cannot be decoded is logged and skipped.
+// Watch implements store.Store. A record that a majority of the members cannot supply intact is logged and skipped.
 func (s *Store) Watch(ctx context.Context, handle func(store.Update)) error {
 	w := watcher{store: s, handle: handle}
-	for {
-		err := w.followMember(ctx)
+	memberIndex, _ := s.pool.hedger.getPreferredMember()
+	for ; ; memberIndex = (memberIndex + 1) % len(s.pool.connections) {
+		err := w.followMember(ctx, memberIndex)
 		if errors.Is(err, store.ErrStoreLost) {
 			return err
 		}
@@ -50,15 +51,18 @@ type watcher struct {
 }
 
 // followMember delivers changes from one member until its stream fails or lags.
-func (w *watcher) followMember(ctx context.Context) error {
+func (w *watcher) followMember(ctx context.Context, memberIndex int) error {
 	if err := w.synchronize(ctx); err != nil {
+		return err
+	}
+	if err := w.verifyMember(ctx, memberIndex); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	var monitor sync.WaitGroup
 	defer monitor.Wait()
 	defer cancel(nil)
-	stream, err := w.openStream(ctx)
+	stream, err := w.openStream(ctx, memberIndex)
 	if err != nil {
 		return err
 	}
@@ -68,18 +72,20 @@ func (w *watcher) followMember(ctx context.Context) error {
 		if err != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}
-		if err := w.handleResponse(response); err != nil {
+		if err := w.handleResponse(ctx, response); err != nil {
 			return err
 		}
 	}
 }
 
-// synchronize delivers a Reset if one is due. Either way it makes a linearizable read, which verifies
-// the store id and makes a member that has a quorum the preferred one.
+// synchronize delivers a Reset if one is due. Either way it makes a linearizable read, which detects
+// a lost store.
 func (w *watcher) synchronize(ctx context.Context) error {
 	if w.revision.Load() != 0 {
-		_, err := w.store.readRevision(ctx)
-		return err
+		// A watch that is ahead of the store has followed a faulty member.
+		if revision, err := w.store.readRevision(ctx); err != nil || revision >= w.revision.Load() {
+			return err
+		}
 	}
 	entries, revision, err := w.store.readPrefix(ctx, recordPrefix, bulkTimeout)
 	if err != nil {
@@ -88,15 +94,29 @@ func (w *watcher) synchronize(ctx context.Context) error {
 	slices.SortFunc(entries, func(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) })
 	update := store.Update{Reset: true, Revision: revision}
 	for _, entry := range entries {
-		w.addRecord(&update, entry)
+		if err := w.addRecord(ctx, &update, entry); err != nil {
+			return err
+		}
 	}
 	w.revision.Store(revision)
 	w.handle(update)
 	return nil
 }
 
-func (w *watcher) openStream(ctx context.Context) (etcdserverpb.Watch_WatchClient, error) {
-	memberIndex, _ := w.store.pool.hedger.getPreferredMember()
+// verifyMember fails unless the member belongs to this store and has a quorum.
+func (w *watcher) verifyMember(ctx context.Context, memberIndex int) error {
+	ctx, cancel := context.WithTimeout(ctx, w.getLagLimit())
+	defer cancel()
+	_, err := w.store.sendGuarded(ctx, memberIndex, w.revision.Load(), newRevisionRead())
+	return err
+}
+
+func (w *watcher) getLagLimit() time.Duration {
+	_, latency := w.store.pool.hedger.getPreferredMember()
+	return watchLagLimit + 2*latency
+}
+
+func (w *watcher) openStream(ctx context.Context, memberIndex int) (etcdserverpb.Watch_WatchClient, error) {
 	stream, err := etcdserverpb.NewWatchClient(w.store.pool.connections[memberIndex]).Watch(ctx)
 	if err != nil {
 		return nil, err
@@ -110,7 +130,7 @@ func (w *watcher) openStream(ctx context.Context) (etcdserverpb.Watch_WatchClien
 	}})
 }
 
-func (w *watcher) handleResponse(response *etcdserverpb.WatchResponse) error {
+func (w *watcher) handleResponse(ctx context.Context, response *etcdserverpb.WatchResponse) error {
 	switch {
 	case response.Canceled:
 		w.revision.Store(0)
@@ -125,7 +145,9 @@ func (w *watcher) handleResponse(response *etcdserverpb.WatchResponse) error {
 	default:
 		var update store.Update
 		for _, event := range response.Events {
-			w.addEvent(&update, event)
+			if err := w.addEvent(ctx, &update, event); err != nil {
+				return err
+			}
 		}
 		w.store.recordRevision(update.Revision)
 		w.revision.Store(update.Revision)
@@ -134,36 +156,55 @@ func (w *watcher) handleResponse(response *etcdserverpb.WatchResponse) error {
 	return nil
 }
 
-func (w *watcher) addEvent(update *store.Update, event *mvccpb.Event) {
+func (w *watcher) addEvent(ctx context.Context, update *store.Update, event *mvccpb.Event) error {
 	update.Revision = event.Kv.ModRevision
 	key := string(event.Kv.Key)
 	if event.Type == mvccpb.Event_PUT {
-		w.addRecord(update, event.Kv)
-	} else if room, ok := strings.CutPrefix(key, ownerPrefix); ok {
+		return w.addRecord(ctx, update, event.Kv)
+	}
+	if room, ok := strings.CutPrefix(key, ownerPrefix); ok {
 		update.Ownerships = append(update.Ownerships, store.Ownership{Room: room, Revision: update.Revision})
 	} else if incarnation, ok := strings.CutPrefix(key, nodePrefix); ok {
 		update.AddRemovedNode(incarnation)
 	}
+	return nil
 }
 
-// addRecord adds an entry that held at update.Revision.
-func (w *watcher) addRecord(update *store.Update, entry *mvccpb.KeyValue) {
-	var err error
+// addRecord adds an entry that held at update.Revision. If it is damaged, it is read from another member.
+func (w *watcher) addRecord(ctx context.Context, update *store.Update, entry *mvccpb.KeyValue) error {
+	revision := update.Revision
+	change, err := decodeChange(entry, revision)
+	if err != nil {
+		change, err = executeAndDecode(ctx, w.store, requestTimeout, func(result outcome) (store.Update, error) {
+			if entries := result.getEntries(0); len(entries) > 0 {
+				return decodeChange(entries[0], revision)
+			}
+			// The damage is in the key.
+			return store.Update{}, nil
+		}, clientv3.OpGet(string(entry.Key), clientv3.WithRev(revision)))
+	}
+	if errors.Is(err, store.ErrUnreadableRecord) {
+		w.store.logger.Error("store record skipped", "error", err)
+		return nil
+	}
+	update.Ownerships = append(update.Ownerships, change.Ownerships...)
+	for _, record := range change.Nodes {
+		update.AddNode(record)
+	}
+	return err
+}
+
+// decodeChange returns an update with the one record in entry. It is empty for an unknown kind of key.
+func decodeChange(entry *mvccpb.KeyValue, revision int64) (store.Update, error) {
 	switch key := string(entry.Key); {
 	case strings.HasPrefix(key, ownerPrefix):
-		var ownership store.Ownership
-		if ownership, err = decodeOwnership(entry, update.Revision); err == nil {
-			update.Ownerships = append(update.Ownerships, ownership)
-		}
+		ownership, err := decodeOwnership(entry, revision)
+		return store.Update{Ownerships: []store.Ownership{ownership}}, err
 	case strings.HasPrefix(key, nodePrefix):
-		var record store.NodeRecord
-		if record, err = decodeNodeRecord(entry); err == nil {
-			update.AddNode(record)
-		}
+		record, err := decodeNodeRecord(entry)
+		return store.Update{Nodes: []store.NodeRecord{record}}, err
 	}
-	if err != nil {
-		w.store.logger.Error("store record skipped", "error", err)
-	}
+	return store.Update{}, nil
 }
 
 // monitorProgress returns an error when the stream fails to reach a committed revision in time. A
@@ -175,14 +216,13 @@ func (w *watcher) monitorProgress(ctx context.Context, stream etcdserverpb.Watch
 	var targetRevision int64
 	var deadline time.Time
 	for sleep(ctx, progressInterval) {
-		committedRevision, err := w.store.refreshKnownRevision(ctx)
+		committed, err := w.store.refreshKnownRevision(ctx)
 		if err != nil {
 			return err
 		}
 		revision := w.revision.Load()
 		if revision >= targetRevision {
-			_, latency := w.store.pool.hedger.getPreferredMember()
-			targetRevision, deadline = committedRevision, time.Now().Add(watchLagLimit+2*latency)
+			targetRevision, deadline = committed.revision, time.Now().Add(w.getLagLimit())
 		} else if time.Now().After(deadline) {
 			return fmt.Errorf("watch is at revision %d and has not reached revision %d", revision, targetRevision)
 		}
@@ -197,7 +237,7 @@ func (w *watcher) monitorProgress(ctx context.Context, stream etcdserverpb.Watch
 
 // refreshKnownRevision is getKnownRevision, after a read if no recent response has updated it. On a
 // node the lease renewals do, so the read is rare.
-func (s *Store) refreshKnownRevision(ctx context.Context) (int64, error) {
+func (s *Store) refreshKnownRevision(ctx context.Context) (knownRevision, error) {
 	if time.Since(s.pool.hedger.getLastAnswerTime()) >= progressInterval {
 		// If no member answers, there is none to move the watch to.
 		_, _ = s.readRevision(ctx)

@@ -180,6 +180,16 @@ func (s *Store) ListRooms(context.Context) ([]string, error) {
 	return slices.Sorted(maps.Keys(s.rooms)), nil
 }
 
+// ReadUpgrade implements store.Store. A store in memory is always new.
+func (*Store) ReadUpgrade(context.Context) (store.Upgrade, error) {
+	return store.Upgrade{Finalized: true}, nil
+}
+
+// FinalizeUpgrade implements store.Store.
+func (s *Store) FinalizeUpgrade(ctx context.Context) (store.Upgrade, error) {
+	return s.ReadUpgrade(ctx)
+}
+
 // RenewLease implements store.Store.
 func (s *Store) RenewLease(_ context.Context, incarnation string) (int64, error) {
 	s.mutex.Lock()

@@ -30,6 +30,9 @@ func RunContract(t *testing.T, s store.Store) {
 		{"invalid trimming", testInvalidTrimming},
 		{"deletion and re-creation", testDeletionAndRecreation},
 		{"release", testRelease},
+		{"release with a snapshot", testReleaseWithSnapshot},
+		{"forced deletion", testForcedDeletion},
+		{"commit size limit", testCommitSizeLimit},
 		{"room names are independent", testRoomNamesAreIndependent},
 		{"node removal", testNodeRemoval},
 		{"watch", testWatch},
@@ -74,7 +77,7 @@ func testClaimComparesEpoch(t *testing.T, s store.Store) {
 	accepted := sendClaim(t, s, claim)
 	require.True(t, accepted.Claimed)
 	require.Greater(t, accepted.Ownership.Epoch, fence.Epoch)
-	require.Equal(t, store.Log{Batches: batches}, accepted.Log)
+	requireEqualLogs(t, store.Log{Batches: batches}, accepted.Log)
 	require.False(t, sendClaim(t, s, claim).Claimed)
 
 	stored, err := s.GetOwnership(t.Context(), t.Name())
@@ -256,4 +259,11 @@ func testWatchCancellation(t *testing.T, s store.Store) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	require.ErrorIs(t, s.Watch(ctx, func(store.Update) { cancel() }), context.Canceled)
+}
+
+func testCommitSizeLimit(t *testing.T, s store.Store) {
+	commit := store.Commit{Fence: ClaimRoom(t, s, t.Name(), 0), Data: []byte{1}, Snapshot: make([]byte, store.MaxCommitBytes)}
+	require.True(t, store.IsPermanent(s.Commit(t.Context(), commit)))
+	commit.Snapshot = commit.Snapshot[1:]
+	require.NoError(t, s.Commit(t.Context(), commit))
 }

@@ -71,7 +71,14 @@ func RequireLog(t *testing.T, s store.Store, room string, expected store.Log) {
 	t.Helper()
 	log, err := s.ReadLog(t.Context(), room)
 	require.NoError(t, err)
-	require.Equal(t, expected, log)
+	requireEqualLogs(t, expected, log)
+}
+
+// requireEqualLogs ignores InstanceOffset, which belongs to the store and not to the room.
+func requireEqualLogs(t *testing.T, expected, actual store.Log) {
+	t.Helper()
+	expected.InstanceOffset = actual.InstanceOffset
+	require.Equal(t, expected, actual)
 }
 
 // Records is the state that a sequence of updates describes.

@@ -20,7 +20,38 @@ func testRelease(t *testing.T, s store.Store) {
 
 	result := sendClaim(t, s, store.Claim{Room: t.Name(), Owner: NewNode("next")})
 	require.True(t, result.Claimed)
-	require.Equal(t, store.Log{Batches: batches}, result.Log)
+	requireEqualLogs(t, store.Log{Batches: batches}, result.Log)
 	require.ErrorIs(t, s.ReleaseRoom(t.Context(), release), store.ErrFenced)
 	AppendBatches(t, s, new(GetNextFence(result)), 1)
+}
+
+func testReleaseWithSnapshot(t *testing.T, s store.Store) {
+	fence := ClaimRoom(t, s, t.Name(), 0)
+	AppendBatches(t, s, &fence, 1)
+	for _, snapshot := range []string{"first", "second"} {
+		commit, batch := NewCommit(fence)
+		commit.Snapshot, commit.TrimBelow = []byte(snapshot), fence.NextIndex
+		require.NoError(t, s.Commit(t.Context(), commit))
+		fence.NextIndex++
+		require.NoError(t, s.ReleaseRoom(t.Context(), store.Release{Fence: fence, ExpiresAt: time.Now().Add(time.Hour)}))
+
+		fence = ClaimRoom(t, s, t.Name(), 0)
+		requireFenced(t, s, store.Fence{Room: t.Name(), Epoch: fence.Epoch, NextIndex: 1})
+		batches := append([]store.Batch{batch}, AppendBatches(t, s, &fence, 1)...)
+		RequireLog(t, s, t.Name(), store.Log{Snapshot: commit.Snapshot, SnapshotIndex: batch.Index, Batches: batches})
+	}
+}
+
+func testForcedDeletion(t *testing.T, s store.Store) {
+	require.NoError(t, s.ForceDeleteRoom(t.Context(), t.Name()))
+	for _, isReleased := range []bool{false, true} {
+		fence := ClaimRoom(t, s, t.Name(), 0)
+		AppendBatches(t, s, &fence, 2)
+		if isReleased {
+			require.NoError(t, s.ReleaseRoom(t.Context(), store.Release{Fence: fence, ExpiresAt: time.Now().Add(time.Hour)}))
+		}
+		require.NoError(t, s.ForceDeleteRoom(t.Context(), t.Name()))
+		requireFenced(t, s, fence)
+		RequireLog(t, s, t.Name(), store.Log{})
+	}
 }

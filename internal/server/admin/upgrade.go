@@ -1,0 +1,34 @@
+package admin
+
+import (
+	"net/http"
+
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// CodeOldNodes refuses to finalize an upgrade while a node of the previous release is registered.
+const CodeOldNodes protocol.ErrorCode = "old_nodes"
+
+// Upgrade is the state of the upgrade from the previous release.
+type Upgrade struct {
+	Finalized bool     `json:"finalized"`
+	OldNodes  []string `json:"old_nodes"`
+}
+
+func newUpgrade(upgrade store.Upgrade) Upgrade {
+	return Upgrade{Finalized: upgrade.Finalized, OldNodes: append([]string{}, upgrade.OldNodes...)}
+}
+
+func (s *Server) getUpgrade(request *http.Request) (any, error) {
+	upgrade, err := s.store.ReadUpgrade(request.Context())
+	return newUpgrade(upgrade), err
+}
+
+func (s *Server) finalizeUpgrade(request *http.Request) (any, error) {
+	upgrade, err := s.store.FinalizeUpgrade(request.Context())
+	if err == nil && !upgrade.Finalized {
+		return nil, protocol.Errorf(CodeOldNodes, "nodes %q run the previous release; upgrade or stop them first", upgrade.OldNodes)
+	}
+	return newUpgrade(upgrade), err
+}

@@ -1,0 +1,146 @@
+package etcdstore
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/internal/store/etcdstore/recordpb"
+)
+
+// Generation identifies one unbroken history of a store. It changes when the store is replaced, and
+// when a node finds that it was rolled back. It is the value of generationKey.
+type Generation string
+
+// storeView is one member's answer to the question which store it belongs to. A missing key is "".
+type storeView struct {
+	clusterID  uint64
+	identity   string
+	generation Generation
+}
+
+// adoptStore waits until a majority of the members name one store, and creates the records that it lacks.
+func (s *Store) adoptStore(ctx context.Context, lost Generation) error {
+	for {
+		isAdopted, err := s.advanceAdoption(ctx, lost)
+		if isAdopted || errors.Is(err, store.ErrUnreadableRecord) {
+			return err
+		}
+		if err == nil {
+			continue
+		}
+		if !sleep(ctx, retryInterval) {
+			return err
+		}
+		s.logger.Warn("waiting for the store", "error", err)
+	}
+}
+
+// advanceAdoption adopts the store, or makes one write after which the members must be asked again.
+func (s *Store) advanceAdoption(ctx context.Context, lost Generation) (isAdopted bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	majority, err := s.readMajorityView(ctx)
+	if err != nil {
+		return false, err
+	}
+	var identity recordpb.Identity
+	if majority.identity != "" {
+		if err := decodeRecord(newEntry(identityKey, majority.identity), &identity); err != nil {
+			return false, err
+		}
+	}
+	if majority.generation == "" || majority.generation == lost {
+		return false, s.startGeneration(ctx, majority, lost)
+	}
+	var generation recordpb.Generation
+	if err := decodeRecord(newEntry(generationKey, string(majority.generation)), &generation); err != nil {
+		return false, err
+	}
+	s.id, s.generation, s.instanceOffset = identity.StoreId, majority.generation, generation.InstanceOffset
+	s.recordRevision(majority.revision)
+	return true, nil
+}
+
+// startGeneration writes a generation record, and the identity of an empty store, unless another node
+// has done so since majority was read.
+func (s *Store) startGeneration(ctx context.Context, majority viewReply, lost Generation) error {
+	generation := &recordpb.Generation{Format: baseFormat, Id: rand.Text()}
+	// A store from a release without generations keeps the instance numbers of its rooms.
+	if majority.identity == "" || lost != "" {
+		generation.InstanceOffset = time.Now().UnixMicro()
+	}
+	value, err := encodeRecord(generationKey, generation)
+	if err != nil {
+		return err
+	}
+	write := transaction{
+		conditions: []clientv3.Cmp{
+			requireOptionalValue(identityKey, majority.identity), requireOptionalValue(generationKey, string(majority.generation)),
+		},
+		onSuccess: []clientv3.Op{clientv3.OpPut(generationKey, value)},
+	}
+	if majority.identity == "" {
+		identity, err := encodeRecord(identityKey, &recordpb.Identity{Format: finalizedFormat, StoreId: rand.Text()})
+		if err != nil {
+			return err
+		}
+		write.onSuccess = append(write.onSuccess, clientv3.OpPut(identityKey, identity))
+	}
+	_, err = s.pool.newKVClient(majority.memberIndex).Do(ctx, write.toOperation())
+	return err
+}
+
+type viewReply struct {
+	storeView
+	memberIndex int
+	revision    int64
+	err         error
+}
+
+// readMajorityView asks every member, and returns a reply that a majority of them agree with. Its revision
+// is the lowest of theirs.
+func (s *Store) readMajorityView(ctx context.Context) (viewReply, error) {
+	memberCount := len(s.pool.connections)
+	replies := make(chan viewReply, memberCount)
+	for memberIndex := range memberCount {
+		go func() { replies <- s.readView(ctx, memberIndex) }()
+	}
+	revisions := make(map[storeView][]int64)
+	var failures error
+	for range memberCount {
+		reply := <-replies
+		if reply.err != nil {
+			failures = errors.Join(failures, fmt.Errorf("member %s: %w", s.pool.endpoints[reply.memberIndex], reply.err))
+			continue
+		}
+		revisions[reply.storeView] = append(revisions[reply.storeView], reply.revision)
+		if agreeing := revisions[reply.storeView]; isMajority(len(agreeing), memberCount) {
+			reply.revision = slices.Min(agreeing)
+			return reply, nil
+		}
+	}
+	return viewReply{}, errors.Join(fmt.Errorf("no majority of the %d configured members names one store", memberCount), failures)
+}
+
+// readView only reads, because during a NOSPACE alarm etcd refuses a transaction with a put in either branch.
+func (s *Store) readView(ctx context.Context, memberIndex int) viewReply {
+	response, err := s.pool.newKVClient(memberIndex).Txn(ctx).Then(clientv3.OpGet(identityKey), clientv3.OpGet(generationKey)).Commit()
+	if err != nil {
+		return viewReply{memberIndex: memberIndex, err: err}
+	}
+	result := outcome{responses: response.Responses}
+	view := storeView{clusterID: response.Header.ClusterId, identity: result.getValue(0), generation: Generation(result.getValue(1))}
+	return viewReply{storeView: view, memberIndex: memberIndex, revision: response.Header.Revision}
+}
+
+func newEntry(key, value string) *mvccpb.KeyValue {
+	return &mvccpb.KeyValue{Key: []byte(key), Value: []byte(value)}
+}
