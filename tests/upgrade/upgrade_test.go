@@ -1,0 +1,165 @@
+// Package upgrade_test upgrades a cluster from the previous release, rolls it back and upgrades it again.
+package upgrade_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/pion/rtp"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/client"
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/server/admin"
+	"github.com/wovenleaf/rsfu/internal/server/webhook"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+const (
+	releaseCommit = "7e82ea8"
+	// commitsPerStep exceeds the snapshot interval, so each owner rewrites its room's whole state.
+	commitsPerStep = 34
+)
+
+var (
+	waiter    = clustertest.Waiter{Timeout: time.Minute, PollInterval: 20 * time.Millisecond}
+	roomNames = []string{"algebra", "biology", "chemistry"}
+)
+
+func buildRelease(t *testing.T) string {
+	if err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", releaseCommit).Run(); err != nil {
+		t.Skipf("the git history lacks the release commit %s (try git fetch --unshallow): %v", releaseCommit, err)
+	}
+	directory := t.TempDir()
+	const script = `git -C ../.. archive "$0" | tar -x -C "$1" && go build -C "$1" -buildvcs=false -o rsfu ./cmd/rsfu`
+	output, err := exec.CommandContext(t.Context(), "sh", "-c", script, releaseCommit, directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return filepath.Join(directory, "rsfu")
+}
+
+// lesson is a room in which the tutor sends audio and the student keeps changing its mute flag.
+type lesson struct {
+	name                     string
+	tutor, student           *client.Session
+	commitCount, packetCount atomic.Uint64
+}
+
+func joinRoom(t *testing.T, c *localcluster.Cluster, roomName, identity string, config client.Config) (session *client.Session, err error) {
+	config.URLs = c.URLs()
+	config.Token, err = c.Key.Sign(auth.Claims{
+		Room: roomName, Identity: identity, Grants: auth.AllGrants(), IssuedAt: time.Now(), ExpiresAt: time.Now().Add(time.Hour),
+	})
+	require.NoError(t, err)
+	if session, err = client.Join(waiter.NewContext(t), config); err == nil {
+		t.Cleanup(session.Close)
+	}
+	return session, err
+}
+
+func callAdmin(t *testing.T, c *localcluster.Cluster, method string, path ...string) error {
+	token, err := admin.DeriveToken(c.Key)
+	require.NoError(t, err)
+	api := admin.Client{URL: c.Nodes[0].AdminURL, Token: token, HTTP: http.DefaultClient}
+	_, err = admin.SendCall[any](t.Context(), api, admin.Call{Method: method, Path: path})
+	return err
+}
+
+func startLesson(t *testing.T, c *localcluster.Cluster, name string) *lesson {
+	l, audio := &lesson{name: name}, client.TrackConfig{Kind: protocol.KindAudio}
+	tutorTrack, studentTrack := client.NewLocalTrack(audio), client.NewLocalTrack(audio)
+	var err error
+	l.tutor, err = joinRoom(t, c, name, "tutor", client.Config{Tracks: []*client.LocalTrack{tutorTrack}})
+	require.NoError(t, err)
+	l.student, err = joinRoom(t, c, name, "student", client.Config{
+		Tracks: []*client.LocalTrack{studentTrack}, OnPacket: func(client.Packet) { l.packetCount.Add(1) },
+	})
+	require.NoError(t, err)
+	require.NoError(t, callAdmin(t, c, http.MethodPut, "rooms", name, "bans", "banned"))
+	go func() {
+		for ; t.Context().Err() == nil; time.Sleep(20 * time.Millisecond) {
+			_ = tutorTrack.WriteRTP(&rtp.Packet{Payload: []byte{1}})
+			if _, err := l.student.SetMuted(studentTrack.ID(), l.commitCount.Load()%2 == 0).Wait(t.Context()); err == nil {
+				l.commitCount.Add(1)
+			}
+		}
+	}()
+	return l
+}
+
+func waitForProgress(t *testing.T, lessons []*lesson) {
+	var commitCounts, packetCounts []uint64
+	for _, l := range lessons {
+		commitCounts, packetCounts = append(commitCounts, l.commitCount.Load()), append(packetCounts, l.packetCount.Load())
+	}
+	for i, l := range lessons {
+		waiter.WaitUntil(t, l.name+" commits changes and forwards audio", func() bool {
+			require.NoError(t, l.tutor.Err())
+			require.NoError(t, l.student.Err())
+			return l.commitCount.Load() >= commitCounts[i]+commitsPerStep && l.packetCount.Load() > packetCounts[i]
+		})
+	}
+}
+
+// requireWebhooks waits for one webhook for each acknowledged change of l.
+func requireWebhooks(t *testing.T, messages *sync.Map, l *lesson) {
+	expected := []room.WebhookType{room.RoomStarted, room.ParticipantJoined, room.TrackPublished, room.ParticipantJoined, room.TrackPublished}
+	for index := range l.commitCount.Load() {
+		expected = append(expected, []room.WebhookType{room.TrackMuted, room.TrackUnmuted}[index%2])
+	}
+	for index, expectedType := range expected {
+		key := fmt.Sprint(l.name, index+1)
+		waiter.WaitUntil(t, fmt.Sprint("webhook ", key, " is ", expectedType), func() bool {
+			message, found := messages.Load(key)
+			return found && message.(webhook.Message).Type == expectedType
+		})
+	}
+}
+
+func TestUpgradeRollbackAndFinalization(t *testing.T) {
+	release, current := buildRelease(t), clustertest.BuildBinary(t)
+	var messages sync.Map // by room and number
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		var message webhook.Message
+		if json.NewDecoder(request.Body).Decode(&message) == nil {
+			first, _ := messages.LoadOrStore(fmt.Sprint(message.Data.Room, message.Data.Number), message)
+			assert.Equal(t, first, message)
+		}
+	}))
+	t.Cleanup(receiver.Close)
+	c := clustertest.Start(t, localcluster.Config{Binary: release, NodeArguments: []string{"--webhook-url", receiver.URL}})
+	var lessons []*lesson
+	for _, name := range roomNames {
+		lessons = append(lessons, startLesson(t, c, name))
+	}
+	waitForProgress(t, lessons)
+	for _, binary := range []string{current, release, current} {
+		for index, process := range c.ListProcesses() {
+			require.NoError(t, process.Terminate(waiter.NewContext(t)))
+			process.SetBinary(binary)
+			require.NoError(t, process.Start(t.Context()))
+			waitForProgress(t, lessons)
+			if index == 0 && binary == current {
+				clustertest.RequireErrorCode(t, admin.CodeOldNodes, callAdmin(t, c, http.MethodPost, "upgrade", "finalize"))
+			}
+		}
+	}
+	require.NoError(t, callAdmin(t, c, http.MethodPost, "upgrade", "finalize"))
+	waitForProgress(t, lessons)
+	for _, l := range lessons {
+		requireWebhooks(t, &messages, l)
+		_, err := joinRoom(t, c, l.name, "banned", client.Config{})
+		clustertest.RequireErrorCode(t, protocol.CodeBanned, err)
+	}
+}
