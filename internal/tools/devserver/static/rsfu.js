@@ -481,6 +481,18 @@ var SocketDriver = class {
   }
 };
 
+// src/token.ts
+function readRoomClaim(token) {
+  try {
+    const payload = atob((token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/"));
+    const bytes = Uint8Array.from(payload, (character) => character.charCodeAt(0));
+    const { room } = JSON.parse(new TextDecoder().decode(bytes));
+    return typeof room === "string" ? room : "";
+  } catch {
+    return "";
+  }
+}
+
 // src/state/leave.ts
 var LEAVE_TIMEOUT_MS = 3e4;
 function startLeave(client) {
@@ -505,15 +517,7 @@ function handleFinalError(client, error) {
   endSession(client, isJoinCanceled(client) && error.code === "session_not_found" ? { code: "session_left" } : error);
 }
 function getRoomName({ config, welcome }) {
-  if (welcome) return welcome.room;
-  try {
-    const payload = atob((config.join.token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/"));
-    const bytes = Uint8Array.from(payload, (character) => character.charCodeAt(0));
-    const { room } = JSON.parse(new TextDecoder().decode(bytes));
-    return typeof room === "string" ? room : "";
-  } catch {
-    return "";
-  }
+  return welcome?.room ?? readRoomClaim(config.join.token);
 }
 
 // src/state/moderation.ts
