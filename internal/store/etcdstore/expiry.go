@@ -57,7 +57,7 @@ func (s *Store) sweepExpiredLogs(ctx context.Context, previousRevision int64) er
 		onSuccess:  []clientv3.Op{clientv3.OpPut(sweepKey, callID)},
 		onFailure:  []clientv3.Op{clientv3.OpGet(sweepKey)},
 	})
-	if err != nil || (!election.succeeded && !election.hasValue(0, callID)) {
+	if err != nil || (!election.succeeded && !election.hasValue(callID)) {
 		return err
 	}
 	return s.deleteExpiredLogs(ctx, time.Now())

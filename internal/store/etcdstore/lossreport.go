@@ -50,7 +50,7 @@ func (r *lossReporter) runRound(ctx context.Context) (isDone bool, err error) {
 	}
 	revision := read.getModRevision(0)
 	switch isOfThisGeneration := revision > read.getModRevision(1); {
-	case !isOfThisGeneration && !r.store.hasSeenLoss, isOfThisGeneration && read.hasValue(0, reportedValue):
+	case !isOfThisGeneration && !r.store.hasSeenLoss, isOfThisGeneration && read.hasValue(reportedValue):
 		return true, nil
 	case isOfThisGeneration && revision != r.attemptRevision:
 		r.attemptRevision = revision
@@ -62,7 +62,7 @@ func (r *lossReporter) runRound(ctx context.Context) (isDone bool, err error) {
 		onSuccess:  []clientv3.Op{clientv3.OpPut(lossReportKey, attemptID)},
 		onFailure:  []clientv3.Op{clientv3.OpGet(lossReportKey)},
 	})
-	if err != nil || (!election.succeeded && !election.hasValue(0, attemptID)) {
+	if err != nil || (!election.succeeded && !election.hasValue(attemptID)) {
 		return false, err
 	}
 	r.attemptRevision = election.revision

@@ -82,8 +82,7 @@ func TestOneFaultyMemberIsOutvoted(t *testing.T) {
 func TestRollbackRenamesInstancesAndIsReportedOnce(t *testing.T) {
 	lost := startSingleMember(t)
 	var reportCount atomic.Int64
-	send := func(context.Context) error { reportCount.Add(1); return nil }
-	lost.ReportLoss(t.Context(), requestTimeout, send)
+	lost.ReportLoss(t.Context(), requestTimeout, func(context.Context) error { reportCount.Add(1); return nil })
 	require.Zero(t, reportCount.Load())
 	var nodes sync.WaitGroup
 	for range 3 {
@@ -91,7 +90,7 @@ func TestRollbackRenamesInstancesAndIsReportedOnce(t *testing.T) {
 		require.NoError(t, err)
 		defer s.Close()
 		require.Greater(t, s.InstanceOffset(), lost.InstanceOffset()+advanceRevision(t, s))
-		nodes.Go(func() { s.ReportLoss(t.Context(), requestTimeout, send) })
+		nodes.Go(func() { s.ReportLoss(t.Context(), requestTimeout, func(context.Context) error { reportCount.Add(1); return nil }) })
 	}
 	nodes.Wait()
 	require.EqualValues(t, 1, reportCount.Load())

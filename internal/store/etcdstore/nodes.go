@@ -53,7 +53,7 @@ func (s *Store) PutNode(ctx context.Context, record store.NodeRecord) error {
 			onSuccess:  []clientv3.Op{clientv3.OpPut(key, value)},
 			onFailure:  []clientv3.Op{clientv3.OpGet(key)},
 		})
-		if err != nil || result.succeeded || result.hasValue(0, value) {
+		if err != nil || result.succeeded || result.hasValue(value) {
 			return err
 		}
 	}

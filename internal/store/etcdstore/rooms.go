@@ -220,7 +220,7 @@ func (s *Store) deleteOwnership(ctx context.Context, fence store.Fence, logOpera
 	if err != nil {
 		return err
 	}
-	if !result.succeeded && !result.hasValue(0, callID) {
+	if !result.succeeded && !result.hasValue(callID) {
 		return store.ErrFenced
 	}
 	return nil

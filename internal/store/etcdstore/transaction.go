@@ -51,8 +51,8 @@ func (o outcome) getModRevision(index int) int64 {
 }
 
 // hasValue reports whether the operation at index read one key that holds value.
-func (o outcome) hasValue(index int, value string) bool {
-	entries := o.getEntries(index)
+func (o outcome) hasValue(value string) bool {
+	entries := o.getEntries(0)
 	return len(entries) == 1 && string(entries[0].Value) == value
 }
 
