@@ -90,7 +90,9 @@ func TestRollbackRenamesInstancesAndIsReportedOnce(t *testing.T) {
 		require.NoError(t, err)
 		defer s.Close()
 		require.Greater(t, s.InstanceOffset(), lost.InstanceOffset()+advanceRevision(t, s))
-		nodes.Go(func() { s.ReportLoss(t.Context(), requestTimeout, func(context.Context) error { reportCount.Add(1); return nil }) })
+		nodes.Go(func() {
+			s.ReportLoss(t.Context(), requestTimeout, func(context.Context) error { reportCount.Add(1); return nil })
+		})
 	}
 	nodes.Wait()
 	require.EqualValues(t, 1, reportCount.Load())
