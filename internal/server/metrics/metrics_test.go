@@ -35,6 +35,8 @@ func readMetricNames(t *testing.T, path string) []string {
 
 func TestAlertsDashboardAndDocsNameOnlyExistingMetrics(t *testing.T) {
 	existing := metricName.FindAllString(scrapeMetrics(newMetrics()), -1)
+	// A store member exports its own metrics.
+	existing = append(existing, readMetricNames(t, "internal/store/member/readiness.go")...)
 	for _, path := range []string{"deploy/monitoring/alerts.yaml", "deploy/monitoring/dashboard.json", "docs/monitoring.md"} {
 		assert.Subset(t, existing, readMetricNames(t, path), path)
 	}
