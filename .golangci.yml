@@ -20,13 +20,55 @@ linters:
       require-specific: true
     depguard:
       rules:
+        # Each directory may import only those that it lists. No list leads back, so the rules hold transitively.
+        platform:
+          files: ["**/internal/platform/**", "!$test"]
+          list-mode: lax
+          allow: [github.com/wovenleaf/rsfu/internal/platform]
+          deny: [{ pkg: github.com/wovenleaf/rsfu/internal, desc: see the layers in docs/contributing.md }]
+        rtc:
+          files: ["**/internal/rtc/**", "!$test"]
+          list-mode: lax
+          allow: [github.com/wovenleaf/rsfu/internal/rtc, github.com/wovenleaf/rsfu/internal/platform]
+          deny: [{ pkg: github.com/wovenleaf/rsfu/internal, desc: see the layers in docs/contributing.md }]
+        store:
+          files: ["**/internal/store/**", "!$test"]
+          list-mode: lax
+          allow: [github.com/wovenleaf/rsfu/internal/store, github.com/wovenleaf/rsfu/internal/platform]
+          deny: [{ pkg: github.com/wovenleaf/rsfu/internal, desc: see the layers in docs/contributing.md }]
+        forward:
+          files: ["**/internal/forward/**", "!$test"]
+          list-mode: lax
+          allow: [github.com/wovenleaf/rsfu/internal/forward, github.com/wovenleaf/rsfu/internal/platform, github.com/wovenleaf/rsfu/internal/rtc]
+          deny: [{ pkg: github.com/wovenleaf/rsfu/internal, desc: see the layers in docs/contributing.md }]
+        room:
+          files: ["**/internal/room/**", "!$test"]
+          list-mode: lax
+          allow: [github.com/wovenleaf/rsfu/internal/room, github.com/wovenleaf/rsfu/internal/platform, github.com/wovenleaf/rsfu/internal/rtc, github.com/wovenleaf/rsfu/internal/store]
+          deny: [{ pkg: github.com/wovenleaf/rsfu/internal, desc: see the layers in docs/contributing.md }]
         sdk:
-          files: ["**/client/*.go", "**/internal/sdk/clientstate/**", "**/protocol/**", "**/auth/**", "!$test"]
-          deny:
-            - { pkg: go.etcd.io, desc: the SDK must not depend on etcd }
-            - { pkg: github.com/wovenleaf/rsfu/internal/store, desc: the SDK must not depend on the store }
-            - { pkg: github.com/wovenleaf/rsfu/internal/room/owner, desc: the SDK must not depend on the server }
-            - { pkg: github.com/wovenleaf/rsfu/internal/cluster, desc: the SDK must not depend on the server }
+          files: ["**/internal/sdk/**", "**/client/*.go", "!$test"]
+          list-mode: lax
+          allow: [github.com/wovenleaf/rsfu/internal/sdk, github.com/wovenleaf/rsfu/internal/platform, github.com/wovenleaf/rsfu/internal/rtc, github.com/wovenleaf/rsfu/internal/room/roster]
+          deny: [{ pkg: github.com/wovenleaf/rsfu/internal, desc: see the layers in docs/contributing.md }]
+        cluster:
+          files: ["**/internal/cluster/**", "!$test"]
+          list-mode: lax
+          allow: [github.com/wovenleaf/rsfu/internal/cluster, github.com/wovenleaf/rsfu/internal/platform, github.com/wovenleaf/rsfu/internal/room, github.com/wovenleaf/rsfu/internal/store]
+          deny: [{ pkg: github.com/wovenleaf/rsfu/internal, desc: see the layers in docs/contributing.md }]
+        server:
+          files: ["**/internal/server/**", "!$test"]
+          list-mode: lax
+          allow: [github.com/wovenleaf/rsfu/internal/server, github.com/wovenleaf/rsfu/internal/platform, github.com/wovenleaf/rsfu/internal/rtc, github.com/wovenleaf/rsfu/internal/store, github.com/wovenleaf/rsfu/internal/forward, github.com/wovenleaf/rsfu/internal/room, github.com/wovenleaf/rsfu/internal/cluster]
+          deny: [{ pkg: github.com/wovenleaf/rsfu/internal, desc: see the layers in docs/contributing.md }]
+        roster:
+          files: ["**/internal/room/roster/**", "**/protocol/**", "**/auth/**", "!$test"]
+          list-mode: lax
+          allow: [github.com/wovenleaf/rsfu/internal/platform]
+          deny: [{ pkg: github.com/wovenleaf/rsfu/internal, desc: see the layers in docs/contributing.md }]
+        etcd:
+          files: ["!**/internal/store/**", "!**/internal/tools/**", "!**/bench/**", "!$test"]
+          deny: [{ pkg: go.etcd.io, desc: only the store knows etcd }]
         checker:
           files: ["**/internal/tools/loadtest/checker/**", "**/internal/tools/loadtest/history/**"]
           list-mode: lax
@@ -40,12 +82,14 @@ linters:
           files:
             - "**/internal/room/**"
             - "**/internal/cluster/*.go"
+            - "**/internal/cluster/health/**"
             - "**/internal/sdk/clientstate/**"
             - "**/internal/sdk/splice/**"
             - "**/internal/rtc/negotiation/**"
             - "**/internal/rtc/sdp/**"
             - "**/internal/rtc/rtpstream/**"
             - "**/internal/rtc/congestion/**"
+            - "**/internal/rtc/layers/**"
             - "!**/*.pb.go"
             - "!$test"
           deny:

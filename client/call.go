@@ -99,7 +99,11 @@ func (s *Session) submitRequestLocked(request protocol.Request) *Call {
 	}
 	call := &Call{request: request, done: make(chan struct{})}
 	s.calls[call] = true
-	s.inbox.Put(clientstate.Submit{Request: request, Tag: call})
+	submit := clientstate.Submit{Request: request, Tag: call}
+	if request.Action == protocol.ActionPublish {
+		submit.LayerCount = s.tracks[request.Track.ID].config.LayerCount
+	}
+	s.inbox.Put(submit)
 	return call
 }
 

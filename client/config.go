@@ -27,7 +27,9 @@ type Config struct {
 	Tracks []*LocalTrack
 	// ManualSubscribe receives only the tracks named in SetSubscribed, instead of all.
 	ManualSubscribe bool
-	// NoStandby saves the idle connection to a second node. Restoring the call after a server's
+	// VideoPreferences, if set, apply from the join until Session.SetVideoPreferences.
+	VideoPreferences *protocol.Preferences
+	// NoStandby saves the link to a second node. Restoring the call after a server's
 	// crash then takes about four more round trips; see docs/performance.md.
 	NoStandby bool
 

@@ -14,6 +14,6 @@ func TestSDKCompilesNoServerCode(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(output), "rsfu/protocol")
 	for path := range strings.FieldsSeq(string(output)) {
-		assert.NotRegexp(t, `etcd|protobuf|jwt|rsfu/internal/(room$|room/owner|store|cluster|server|forward)`, path)
+		assert.NotRegexp(t, `etcd|protobuf|jwt|rsfu/internal/(room$|room/replica|store|cluster|server|forward)`, path)
 	}
 }

@@ -17,6 +17,7 @@ type driver struct {
 	sockets      map[uint64]*socket
 	transports   map[uint64]*mediaTransport
 	selection    clientstate.SelectTransports
+	earlyTarget  earlyTarget
 	reportJoined func()
 	// hasReportedEnd precedes hasEnded while an abandoned join leaves in the background.
 	hasReportedEnd, hasEnded bool
@@ -37,7 +38,11 @@ func (d *driver) run(machine *clientstate.Client) {
 		case <-s.inbox.Ready():
 		case <-timer.C:
 		}
-		effects := machine.Step(time.Now(), s.inbox.TakeAll()...)
+		inputs := s.inbox.TakeAll()
+		if active := s.route.Load().active; active != nil {
+			inputs = append(inputs, clientstate.MediaReceived{Age: active.GetSilence()})
+		}
+		effects := machine.Step(time.Now(), inputs...)
 		s.mutex.Lock()
 		s.roster = machine.Roster()
 		s.mutex.Unlock()
@@ -55,6 +60,10 @@ func (d *driver) run(machine *clientstate.Client) {
 
 func (d *driver) executeSocketEffect(effect clientstate.Effect) {
 	switch effect := effect.(type) {
+	case clientstate.Attached:
+		d.earlyTarget = earlyTarget{node: effect.Welcome.Node, closePrimary: d.sockets[effect.Generation].close}
+	case clientstate.RebindTransport:
+		d.earlyTarget.isArmed = true
 	case clientstate.Dial:
 		d.sockets[effect.Generation] = d.openSocket(effect)
 	case clientstate.Send:
@@ -71,6 +80,9 @@ func (d *driver) notifyApplication(effect clientstate.Effect) {
 	s := d.session
 	switch effect := effect.(type) {
 	case clientstate.Attached:
+		s.mutex.Lock()
+		s.identity = effect.Welcome.Identity
+		s.mutex.Unlock()
 		d.reportJoined()
 	case clientstate.Applied:
 		callIfSet(s.config.OnEvent, effect.Event)
@@ -87,6 +99,8 @@ func (d *driver) notifyApplication(effect clientstate.Effect) {
 		if s.config.OnTrackRejected != nil {
 			s.config.OnTrackRejected(effect.TrackID, errors.New(effect.Reason))
 		}
+	case clientstate.LayerDemandChanged:
+		s.applyLayerDemand(effect)
 	case clientstate.PausedChanged:
 		callIfSet(s.config.OnPausedChange, effect.TrackIDs)
 	case clientstate.StateChanged:

@@ -2,8 +2,6 @@ package client
 
 import (
 	"errors"
-	"slices"
-	"sync/atomic"
 
 	"github.com/pion/rtp"
 
@@ -11,6 +9,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
 	"github.com/wovenleaf/rsfu/internal/sdk/mediaclient"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 var pathStates = map[mediaclient.State]clientstate.PathState{
@@ -19,57 +18,49 @@ var pathStates = map[mediaclient.State]clientstate.PathState{
 	mediaclient.Failed:       clientstate.PathFailed,
 }
 
-// mediaTransport is the session's current, standby or previous transport.
+// mediaTransport is the transport of one link.
 type mediaTransport struct {
 	*mediaclient.Conn
-	nodeName atomic.Pointer[string]
+	nodeName string
 	// The streams belong to the driver's goroutine.
 	sending, receiving []table.Stream
 }
 
-// sendRoute is a clientstate.SelectTransports for the goroutines that write packets.
-type sendRoute struct {
-	current, previous *mediaTransport
-	switching         bool
+// route is a clientstate.SelectTransports for the goroutines that write and receive packets.
+type route struct {
+	// active is the transport to send on, and primary the one to the owner. Either may be nil.
+	active, primary *mediaTransport
 }
 
 // writeRTP sends packet on exactly one transport, which also serves its retransmissions.
-func (r *sendRoute) writeRTP(track *LocalTrack, packet *rtp.Packet) error {
-	if r.previous == nil || r.current != nil && track.switchedTo.Load() == r.current {
-		return r.current.writeRTP(track, packet)
-	}
-	if r.switching && (!track.config.Kind.IsVideo() || rtpstream.StartsVP8Keyframe(packet.Payload)) {
-		if err := r.current.writeRTP(track, packet); !errors.Is(err, ErrNotSending) {
-			track.switchedTo.Store(r.current)
+func (r *route) writeRTP(layer *localLayer, packet *rtp.Packet) error {
+	previous := layer.transport.Load()
+	switch {
+	case r.active == nil:
+		r.recordDroppedPacket(layer)
+		return ErrNotSending
+	case previous == r.active:
+	case previous != nil && layer.isVideo && !rtpstream.StartsVP8Keyframe(packet.Payload):
+		r.active.RequestKeyframe(layer.name)
+	default:
+		if err := r.active.WriteRTP(layer.name, packet); previous == nil || !errors.Is(err, ErrNotSending) {
+			if layer.transport.Store(r.active); previous != nil {
+				previous.RepeatLastPacket(layer.name)
+				if !layer.isVideo {
+					// Downlinks start at the first audio packet that arrives, so a NACK for an earlier one is too late.
+					r.active.RepeatLastPacket(layer.name)
+				}
+			}
 			return err
 		}
 	}
-	return r.previous.writeRTP(track, packet)
+	return previous.WriteRTP(layer.name, packet)
 }
 
-func (r *sendRoute) recordDroppedPacket(track *LocalTrack) {
-	for _, selected := range []*mediaTransport{r.current, r.previous} {
-		if selected != nil {
-			selected.RecordDroppedPacket(track.id)
-		}
+func (r *route) recordDroppedPacket(layer *localLayer) {
+	if current := layer.transport.Load(); current != nil {
+		current.RecordDroppedPacket(layer.name)
 	}
-}
-
-func (t *mediaTransport) writeRTP(track *LocalTrack, packet *rtp.Packet) error {
-	if t == nil {
-		return ErrNotSending
-	}
-	return t.WriteRTP(track.id, packet)
-}
-
-func (t *mediaTransport) setStreams(sending, receiving []table.Stream) {
-	t.sending, t.receiving = sending, receiving
-	t.SetStreams(sending, receiving)
-}
-
-func (t *mediaTransport) stopReceiving(trackID string) {
-	hasTrackID := func(stream table.Stream) bool { return stream.TrackID == trackID }
-	t.setStreams(t.sending, slices.DeleteFunc(slices.Clone(t.receiving), hasTrackID))
 }
 
 func (d *driver) executeMediaEffect(effect clientstate.Effect) {
@@ -78,25 +69,18 @@ func (d *driver) executeMediaEffect(effect clientstate.Effect) {
 		d.configureTransport(effect)
 		d.publishRoute()
 	case clientstate.SelectTransports:
+		if effect.SendID != 0 && effect.SendID != d.selection.SendID {
+			d.session.config.Trace.reportActivated(effect)
+		}
 		d.selection = effect
-		if route := d.publishRoute(); route.switching && route.current != nil {
-			for _, stream := range route.current.sending {
-				d.session.requestKeyframe(stream.TrackID)
-			}
-		}
-	case clientstate.StopReceiving:
-		if restricted := d.transports[effect.TransportID]; restricted != nil {
-			restricted.stopReceiving(effect.TrackID)
-		}
+		d.publishRoute()
 	case clientstate.RebindTransport:
-		for _, transportID := range []uint64{d.selection.CurrentID, d.selection.PreviousID} {
-			if selected := d.transports[transportID]; selected != nil {
-				selected.Rebind()
-			}
+		for _, open := range d.transports {
+			open.Rebind()
 		}
 	case clientstate.VerifyTransport:
-		if current := d.transports[d.selection.CurrentID]; current != nil {
-			current.VerifyPath()
+		if verified := d.transports[effect.TransportID]; verified != nil {
+			verified.VerifyPath()
 		}
 	case clientstate.CloseTransport:
 		if closed := d.transports[effect.TransportID]; closed != nil {
@@ -106,24 +90,26 @@ func (d *driver) executeMediaEffect(effect clientstate.Effect) {
 	}
 }
 
-func (d *driver) publishRoute() *sendRoute {
-	route := &sendRoute{
-		current: d.transports[d.selection.CurrentID], previous: d.transports[d.selection.PreviousID], switching: d.selection.Switching,
+// publishRoute asks for the keyframes with which video moves to a newly active transport.
+func (d *driver) publishRoute() {
+	next := &route{active: d.transports[d.selection.SendID], primary: d.transports[d.selection.PrimaryID]}
+	if previous := d.session.route.Swap(next); next.active != nil && next.active != previous.active {
+		for _, stream := range next.active.sending {
+			next.active.RequestKeyframe(stream.GetName())
+		}
 	}
-	d.session.route.Store(route)
-	return route
 }
 
 func (d *driver) configureTransport(configure clientstate.ConfigureTransport) {
 	configured := d.transports[configure.TransportID]
 	if configured == nil {
-		configured = &mediaTransport{}
+		configured = &mediaTransport{nodeName: configure.Node.Name}
 		d.transports[configure.TransportID] = configured
 		configured.Conn = mediaclient.Connect(d.buildMediaConfig(configured, configure))
 	}
-	configured.nodeName.Store(new(configure.Node.Name))
 	d.session.remoteTracks.addStreams(configure.Receiving)
-	configured.setStreams(configure.Sending, configure.Receiving)
+	configured.sending, configured.receiving = configure.Sending, configure.Receiving
+	configured.SetStreams(configure.Sending, configure.Receiving)
 	d.forgetRemovedTracks()
 }
 
@@ -148,16 +134,16 @@ func (d *driver) buildMediaConfig(configured *mediaTransport, configure clientst
 	return mediaclient.Config{
 		Certificate: d.certificate, Local: configure.Local, Remote: configure.Remote, Dial: s.config.Dial,
 		OnPacket: func(trackID string, packet *rtp.Packet) {
-			if !s.isStopped() && s.remoteTracks.admitPacket(transportID, trackID, &packet.Header) {
-				callIfSet(s.config.OnPacket, Packet{TrackID: trackID, Node: *configured.nodeName.Load(), RTP: packet})
+			if !s.isStopped() && s.allowsMedia(configured, trackID) && s.remoteTracks.admitPacket(transportID, trackID, &packet.Header) {
+				callIfSet(s.config.OnPacket, Packet{TrackID: trackID, Node: configured.nodeName, RTP: packet})
 			}
 		},
 		OnDuplicate: s.config.Trace.reportDuplicate,
 		OnKeyframeRequest: func(trackID string) {
-			// Before the switch, the keyframe would go to the old owner, which needs none.
-			if route := s.route.Load(); route.previous == nil || route.switching || route.previous == configured {
-				s.requestKeyframe(trackID)
-			}
+			s.requestKeyframe(configured, trackID)
+		},
+		OnActivation: func(activation table.Activation) {
+			s.inbox.Put(clientstate.Activated{TransportID: transportID, Activation: protocol.Activation(activation)})
 		},
 		OnStateChange: func(state mediaclient.State) {
 			s.inbox.Put(clientstate.PathChanged{TransportID: transportID, State: pathStates[state]})

@@ -12,11 +12,13 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/forward"
 	"github.com/wovenleaf/rsfu/internal/platform/mailbox"
+	"github.com/wovenleaf/rsfu/internal/room/roster"
 	"github.com/wovenleaf/rsfu/internal/rtc/sdp"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 	"github.com/wovenleaf/rsfu/internal/rtc/udp"
 	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 const publisherID, subscriberID = 1, 2
@@ -31,6 +33,7 @@ func connectTransports(t *testing.T, streams []table.Stream, onPacket func(Packe
 	require.NoError(t, err)
 	config := Config{OnPacket: onPacket, Dial: new(net.Dialer).DialContext, Trace: &Trace{}}
 	d, room := newDriver(&Session{config: config, inbox: mailbox.New[clientstate.Input]()}, certificate), engine.OpenRoom()
+	d.session.route.Store(&route{})
 
 	connect := func(id uint64, ufrag string, sending, receiving []table.Stream) table.Transport {
 		server := sdp.Endpoint{Ufrag: ufrag, Password: "password", Fingerprint: room.Fingerprint(), Candidates: room.Candidates()}
@@ -53,10 +56,11 @@ func connectTransports(t *testing.T, streams []table.Stream, onPacket func(Packe
 	return d
 }
 
-func TestStopReceivingDropsOneTrackThatTheNodeStillSends(t *testing.T) {
+func TestRosterFiltersThePacketsOfAReplicaThatIsNotTheOwner(t *testing.T) {
 	streams := []table.Stream{{TrackID: "stopped", SSRC: 1, PayloadType: 111}, {TrackID: "kept", SSRC: 2, PayloadType: 111}}
 	packetCounts := map[string]*atomic.Int32{"stopped": {}, "kept": {}}
 	d := connectTransports(t, streams, func(packet Packet) { packetCounts[packet.TrackID].Add(1) })
+	d.executeMediaEffect(clientstate.SelectTransports{PrimaryID: subscriberID})
 	sendUntilReceived := func(trackID string) {
 		expectedCount := packetCounts[trackID].Load() + 10
 		require.Eventually(t, func() bool {
@@ -68,7 +72,10 @@ func TestStopReceivingDropsOneTrackThatTheNodeStillSends(t *testing.T) {
 	}
 	sendUntilReceived("stopped")
 
-	d.executeMediaEffect(clientstate.StopReceiving{TransportID: subscriberID, TrackID: "stopped"})
+	d.session.identity, d.session.roster = "alice", roster.New(1, []protocol.Participant{
+		{Identity: "alice", AutoSubscribe: true}, {Identity: "bob", Tracks: []protocol.Track{{ID: "stopped", Muted: true}, {ID: "kept"}}},
+	})
+	d.executeMediaEffect(clientstate.SelectTransports{})
 	sendUntilReceived("kept") // An OnPacket call may have been in progress.
 	expectedCount := packetCounts["stopped"].Load()
 	sendUntilReceived("kept")
@@ -85,4 +92,15 @@ func TestOversizedPayloadIsAnErrorWithoutASession(t *testing.T) {
 	track := NewLocalTrack(TrackConfig{})
 	require.ErrorIs(t, track.WriteRTP(&rtp.Packet{Payload: make([]byte, 1464)}), ErrNotSending)
 	require.ErrorContains(t, track.WriteRTP(&rtp.Packet{Payload: make([]byte, 1465)}), "has 1465 bytes, expected at most 1464")
+}
+
+func TestDroppedPacketDoesNotMoveATracksTimeline(t *testing.T) {
+	var tracks remoteTracks
+	tracks.addStreams([]table.Stream{{TrackID: "audio"}})
+	tracks.setUnsubscribe("audio", &Call{})
+	require.False(t, tracks.admitPacket(1, "audio", &rtp.Header{Timestamp: 100}))
+	tracks.setUnsubscribe("audio", nil)
+	header := rtp.Header{Timestamp: 4e9}
+	require.True(t, tracks.admitPacket(2, "audio", &header))
+	require.Equal(t, uint32(4e9), header.Timestamp)
 }

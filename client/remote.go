@@ -77,9 +77,19 @@ func (r *remoteTracks) admitPacket(transportID uint64, trackID string, header *r
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	track := r.tracks[trackID]
-	if track == nil || track.splicer == nil {
+	// A packet that is dropped must not move the timeline: it may be an old one from a stale replica.
+	if track == nil || track.splicer == nil || track.unsubscribe != nil {
 		return false
 	}
-	track.splicer.RewriteHeader(time.Now(), transportID, header)
-	return track.unsubscribe == nil
+	return track.splicer.RewriteHeader(time.Now(), transportID, header)
+}
+
+// allowsMedia checks a packet from a replica other than the owner against the roster, which that replica may lag.
+func (s *Session) allowsMedia(source *mediaTransport, trackID string) bool {
+	if s.route.Load().primary == source {
+		return true
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.roster.AllowsMedia(s.identity, trackID)
 }

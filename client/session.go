@@ -26,7 +26,7 @@ var ErrClosed = errors.New("session was closed")
 type Session struct {
 	config Config
 	inbox  *mailbox.Mailbox[clientstate.Input]
-	route  atomic.Pointer[sendRoute]
+	route  atomic.Pointer[route]
 	joined chan struct{}
 	done   chan struct{}
 	// stopReason is set by Leave, Close and the end of the session. It stops media and changes at once.
@@ -35,11 +35,12 @@ type Session struct {
 	isAbandoned  atomic.Bool
 	remoteTracks remoteTracks
 
-	mutex  sync.Mutex
-	state  State
-	roster roster.Roster
-	tracks map[string]*LocalTrack
-	calls  map[*Call]bool
+	mutex    sync.Mutex
+	state    State
+	roster   roster.Roster
+	identity string
+	tracks   map[string]*LocalTrack
+	calls    map[*Call]bool
 	// err is the last connection error until the session ends, and then the reason.
 	err error
 }
@@ -87,10 +88,16 @@ func startSession(config Config) (*Session, error) {
 		joined: make(chan struct{}), done: make(chan struct{}),
 		tracks: map[string]*LocalTrack{}, calls: map[*Call]bool{},
 	}
-	session.route.Store(&sendRoute{})
+	session.route.Store(&route{})
+	if config.VideoPreferences != nil {
+		if err := session.SetVideoPreferences(*config.VideoPreferences); err != nil {
+			return nil, err
+		}
+	}
 	machineConfig := clientstate.Config{
-		Join:   protocol.Join{Token: strings.TrimSpace(config.Token), AutoSubscribe: !config.ManualSubscribe},
-		Secret: rand.Text(), NoStandby: config.NoStandby, Fingerprint: certificate.Fingerprint(), Random: securerand.New(),
+		LayerCounts: map[string]int{},
+		Join:        protocol.Join{Token: strings.TrimSpace(config.Token), AutoSubscribe: !config.ManualSubscribe},
+		Secret:      rand.Text(), NoStandby: config.NoStandby, Fingerprint: certificate.Fingerprint(), Random: securerand.New(),
 	}
 	for _, url := range config.URLs {
 		machineConfig.URLs = append(machineConfig.URLs, strings.TrimSuffix(url, "/"))
@@ -101,6 +108,7 @@ func startSession(config Config) (*Session, error) {
 			return nil, err
 		}
 		machineConfig.Join.Tracks = append(machineConfig.Join.Tracks, track.describe())
+		machineConfig.LayerCounts[track.id] = track.config.LayerCount
 	}
 	go newDriver(session, certificate).run(clientstate.New(machineConfig))
 	return session, nil
@@ -124,8 +132,8 @@ func (s *Session) State() State {
 // SendLimit returns the rate that the session's tracks together should not exceed, in bits per second
 // with packet headers, or +Inf until the path shows congestion or the node announces its video limit. An encoder polls it.
 func (s *Session) SendLimit() float64 {
-	if current := s.route.Load().current; current != nil {
-		return current.GetSendLimit()
+	if active := s.route.Load().active; active != nil {
+		return active.GetSendLimit()
 	}
 	return math.Inf(1)
 }

@@ -27,11 +27,17 @@ type socket struct {
 	session  *Session
 	outbound *mailbox.Mailbox[protocol.ClientMessage]
 	close    context.CancelFunc
+	// earlyTarget is set if the upgrade request carries the hello. dialEarly then sets earlyKey, and
+	// firstMessages to what it took from outbound.
+	earlyTarget   *earlyTarget
+	earlyKey      *protocol.EarlyKey
+	firstMessages []protocol.ClientMessage
 }
 
 func (d *driver) openSocket(dial clientstate.Dial) *socket {
 	ctx, cancel := context.WithCancel(context.Background())
 	opened := &socket{Dial: dial, session: d.session, outbound: mailbox.New[protocol.ClientMessage](), close: cancel}
+	opened.earlyTarget = d.earlyTarget.selectDial(dial.URL)
 	go func() {
 		defer cancel()
 		// A transport per socket keeps a connection from before a network switch out of a later
@@ -46,23 +52,41 @@ func (d *driver) openSocket(dial clientstate.Dial) *socket {
 	return opened
 }
 
-func (s *socket) dialAndRead(ctx context.Context, httpClient *http.Client) error {
+func (s *socket) upgradeConnection(ctx context.Context, httpClient *http.Client, earlySubprotocols ...string) (*websocket.Conn, error) {
 	connection, _, err := websocket.Dial(ctx, s.URL+protocol.Path, &websocket.DialOptions{ //nolint:bodyclose // Dial owns the body.
 		HTTPClient:           httpClient,
-		Subprotocols:         []string{protocol.Subprotocol},
+		Subprotocols:         append([]string{protocol.Subprotocol}, earlySubprotocols...),
 		CompressionMode:      websocket.CompressionNoContextTakeover,
 		CompressionThreshold: minCompressedBytes,
 	})
+	if err == nil {
+		connection.SetReadLimit(maxServerMessageBytes)
+	}
+	return connection, err
+}
+
+// openConnection reports Opened.
+func (s *socket) openConnection(ctx context.Context, httpClient *http.Client) (*websocket.Conn, error) {
+	if s.earlyTarget != nil {
+		return s.dialEarly(ctx)
+	}
+	connection, err := s.upgradeConnection(ctx, httpClient)
+	if err == nil {
+		s.session.inbox.Put(clientstate.Opened{Generation: s.Generation})
+	}
+	return connection, err
+}
+
+func (s *socket) dialAndRead(ctx context.Context, httpClient *http.Client) error {
+	connection, err := s.openConnection(ctx, httpClient)
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, func() { _ = connection.CloseNow() })
-	connection.SetReadLimit(maxServerMessageBytes)
 	go s.writeMessages(ctx, connection)
-	s.session.inbox.Put(clientstate.Opened{Generation: s.Generation})
 	for {
 		received := clientstate.Received{Generation: s.Generation, URL: s.URL}
-		if err := readMessage(connection, &received.Message); err != nil {
+		if err := readMessage(connection, s.earlyKey, &received.Message); err != nil {
 			return err
 		}
 		s.session.inbox.Put(received)
@@ -71,22 +95,23 @@ func (s *socket) dialAndRead(ctx context.Context, httpClient *http.Client) error
 
 // writeMessages leaves a failure to the reader, which first gets what the node has already sent.
 func (s *socket) writeMessages(ctx context.Context, connection *websocket.Conn) {
-	for {
+	for messages := s.firstMessages; ; messages = s.outbound.TakeAll() {
+		for _, message := range messages {
+			if writeMessage(connection, &message) != nil {
+				return
+			}
+		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.outbound.Ready():
 		}
-		for _, message := range s.outbound.TakeAll() {
-			if writeMessage(connection, &message) != nil {
-				return
-			}
-		}
 	}
 }
 
-func readMessage(connection *websocket.Conn, message *protocol.ServerMessage) error {
-	_, reader, err := connection.Reader(context.Background())
+// readMessage decrypts a binary message with earlyKey, which may be nil.
+func readMessage(connection *websocket.Conn, earlyKey *protocol.EarlyKey, message *protocol.ServerMessage) error {
+	messageType, reader, err := connection.Reader(context.Background())
 	if err != nil {
 		return err
 	}
@@ -95,7 +120,13 @@ func readMessage(connection *websocket.Conn, message *protocol.ServerMessage) er
 	if _, err := text.ReadFrom(reader); err != nil {
 		return err
 	}
-	return json.Unmarshal(text.Bytes(), message)
+	data := text.Bytes()
+	if messageType == websocket.MessageBinary && earlyKey != nil {
+		if data, err = earlyKey.OpenReply(data); err != nil {
+			return err
+		}
+	}
+	return json.Unmarshal(data, message)
 }
 
 func writeMessage(connection *websocket.Conn, message *protocol.ClientMessage) error {

@@ -14,12 +14,14 @@ type Trace struct {
 	// Received is called for every message, also those that the SDK then ignores.
 	Received func(generation uint64, url string, message protocol.ServerMessage)
 	Closed   func(generation uint64)
-	// Attached is called when the SDK accepts a welcome.
+	// Attached is called when the SDK accepts a welcome from the room's owner.
 	Attached func(generation uint64, epoch int64, welcome protocol.Welcome)
+	// Activated is called when the SDK starts to send on another transport, which leads to the replica at url.
+	Activated func(transportID uint64, url string, activation protocol.Activation)
 	// Requested is called when a change gets its request id, and Completed with its final outcome.
 	Requested func(protocol.Request)
 	Completed func(protocol.Outcome)
-	// Transition is called for the transport in use.
+	// Transition is called for the transport to the owner.
 	Transition func(SignalingTransition)
 	// Duplicate is called for a packet that is dropped because it arrived before. Unlike the others,
 	// it runs on a media goroutine.
@@ -42,6 +44,12 @@ type SignalingTransition struct {
 func (t *Trace) reportSent(url string, send clientstate.Send) {
 	if t != nil && t.Sent != nil {
 		t.Sent(send.Generation, url, send.Message)
+	}
+}
+
+func (t *Trace) reportActivated(selection clientstate.SelectTransports) {
+	if t != nil && t.Activated != nil {
+		t.Activated(selection.SendID, selection.URL, selection.Activation)
 	}
 }
 

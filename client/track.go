@@ -2,11 +2,13 @@ package client
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"sync/atomic"
 
 	"github.com/pion/rtp"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 	"github.com/wovenleaf/rsfu/internal/sdk/mediaclient"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -32,6 +34,15 @@ type TrackConfig struct {
 	// OnKeyframeRequest asks a video encoder to make its next frame a keyframe. It runs on a media
 	// goroutine and must not block.
 	OnKeyframeRequest func()
+
+	// LayerCount is the number of spatial layers of simulcast video, up to protocol.MaxLayers. Layer 0 is the
+	// smallest. 0 and 1 mean a single layer.
+	LayerCount int
+	// OnLayerKeyframeRequest, if set, is called instead of OnKeyframeRequest, with the layer that needs the keyframe.
+	OnLayerKeyframeRequest func(layer int)
+	// OnLayerDemand tells that subscribers need only the first layerCount layers, so the encoder may stop the
+	// others. It runs like the callbacks of Config.
+	OnLayerDemand func(layerCount int)
 }
 
 // LocalTrack is a source of media. It can be published once, and stays valid across reconnects.
@@ -41,13 +52,13 @@ type LocalTrack struct {
 
 	session                              atomic.Pointer[Session]
 	muted, mutedByModerator, unpublished atomic.Bool
-	// switchedTo is the transport to which the track has moved during a planned handover.
-	switchedTo atomic.Pointer[mediaTransport]
+	layers                               []localLayer
 }
 
 // NewLocalTrack returns an unpublished track with a random id.
 func NewLocalTrack(config TrackConfig) *LocalTrack {
 	track := &LocalTrack{id: rand.Text()[:trackIDLength], config: config}
+	track.layers = newLocalLayers(track.id, config)
 	track.muted.Store(config.Muted)
 	return track
 }
@@ -60,7 +71,13 @@ func (t *LocalTrack) ID() string {
 // WriteRTP sends the payload, timestamp and marker of packet: Opus for an audio track, else VP8. The
 // SDK assigns the SSRC, payload type and sequence number. A payload above MaxPayloadBytes is lost on a
 // path with a small MTU. One that does not fit a datagram of 1,500 bytes is an error.
-func (t *LocalTrack) WriteRTP(packet *rtp.Packet) error {
+func (t *LocalTrack) WriteRTP(packet *rtp.Packet) error { return t.WriteLayerRTP(0, packet) }
+
+// WriteLayerRTP is WriteRTP for one spatial layer. It returns ErrNotSending for a layer that no subscriber needs.
+func (t *LocalTrack) WriteLayerRTP(layer int, packet *rtp.Packet) error {
+	if layer < 0 || layer >= len(t.layers) {
+		return fmt.Errorf("layer is %d, expected 0 to %d", layer, len(t.layers)-1)
+	}
 	if len(packet.Payload) > transport.MaxPayloadBytes {
 		return fmt.Errorf("the RTP payload has %d bytes, expected at most %d; only %d fit every path",
 			len(packet.Payload), transport.MaxPayloadBytes, MaxPayloadBytes)
@@ -69,12 +86,12 @@ func (t *LocalTrack) WriteRTP(packet *rtp.Packet) error {
 	if session == nil || session.isStopped() || t.unpublished.Load() {
 		return ErrNotSending
 	}
-	route := session.route.Load()
-	if t.muted.Load() || t.mutedByModerator.Load() {
-		route.recordDroppedPacket(t)
+	route, stream := session.route.Load(), &t.layers[layer]
+	if t.muted.Load() || t.mutedByModerator.Load() || stream.isStopped.Load() {
+		route.recordDroppedPacket(stream)
 		return ErrNotSending
 	}
-	return route.writeRTP(t, packet)
+	return route.writeRTP(stream, packet)
 }
 
 func (t *LocalTrack) describe() protocol.Track {
@@ -83,7 +100,7 @@ func (t *LocalTrack) describe() protocol.Track {
 
 // addTrack and removeTrack require s.mutex once the session has started.
 func (s *Session) addTrack(track *LocalTrack) error {
-	if err := track.describe().Validate(); err != nil {
+	if err := errors.Join(track.describe().Validate(), track.config.validateLayerCount()); err != nil {
 		return err
 	}
 	if !track.session.CompareAndSwap(nil, s) {
@@ -115,11 +132,18 @@ func (s *Session) releaseTracks(tracks []*LocalTrack) {
 	}
 }
 
-func (s *Session) requestKeyframe(trackID string) {
-	s.mutex.Lock()
-	track := s.tracks[trackID]
-	s.mutex.Unlock()
-	if track != nil && !s.isStopped() && track.config.Kind.IsVideo() && track.config.OnKeyframeRequest != nil {
+// requestKeyframe ignores a transport that neither carries the stream nor is about to.
+func (s *Session) requestKeyframe(requester *mediaTransport, streamName string) {
+	trackID, layer := table.ParseName(streamName)
+	track := s.findTrack(trackID)
+	if track == nil || s.isStopped() || !track.config.Kind.IsVideo() {
+		return
+	}
+	switch stream := &track.layers[layer]; {
+	case stream.isStopped.Load(), requester != s.route.Load().active && requester != stream.transport.Load():
+	case track.config.OnLayerKeyframeRequest != nil:
+		track.config.OnLayerKeyframeRequest(layer)
+	case track.config.OnKeyframeRequest != nil:
 		track.config.OnKeyframeRequest()
 	}
 }

@@ -5,7 +5,37 @@ is asynchronous, needs an `RTCPeerConnection`, and can never drop a section. Med
 
 All numbers: Chromium 156, loopback, 2 cores that other jobs kept at a load average of 10 to 35, with the tests' scheduling weight raised.
 
-## Decisions
+## Links
+
+The idle standby and the handover, described further down, were replaced by two fully negotiated links. The figures of this section are from Chromium 156 on the
+loopback of a 32-core VM, at bc50117.
+
+| Longest gap between two frames, median (maximum) of 7 runs | Idle standby (91245a3) | Links |
+| --- | --- | --- |
+| No fault | 51 ms (84) | 51 ms (84) |
+| Pause | 533 ms (632) | 141 ms (163) |
+| Crash | 83 ms (116) | 99 ms (118) |
+| Planned restart | 67 ms (101) | 116 ms (134) |
+
+The two versions ran at the same time. The gain in a pause includes the detector between nodes: without it, links took 386 to 472 ms. A planned restart is slower
+than before. The cause is not established; a subscriber swaps its video when it learns of the move, and so skips the frames that are still in flight on the old link.
+
+Single runs of the suite: 51 to 84 ms for a crash while the store is down, and 87 to 101 ms for a planned move and a move back. A return to an owner that
+had been paused, after its activated standby crashed, froze video for 536 and 763 ms, and audio for 53 ms. That cause is not established either.
+
+| Problem | Decision | Evidence |
+| --- | --- | --- |
+| Which link sends | `setParameters({active})`. A link starts only when the others have stopped, and a track stays on its link until the next one can carry it | `replaceTrack` stops the RTP clock of audio. The test of overlapping senders found that a closed link's stop was not awaited |
+| Which video is shown | The track is swapped in the one `MediaStream` at the activation. After 500 ms the choice follows the link that delivers frames | `unmute` fires only at a track's first packet, so it cannot detect a move back |
+| Audio of two links | Both tracks are in the stream, with ids made distinct in the remote SDP | The second track had the level 0 until the element's volume changed, and `play()` did not help. Without that change, the test of a move back fails |
+| Forbidden tracks | They are removed from the stream and then disabled. A muted track keeps the owner's link only | Disabling one audio track in a stream silenced both. Silencing the owner's link too would drop the first words after an unmute whose event is late |
+| Resolution | The idle link offers again when the estimate has changed by a factor of 1.5, and gets `x-google-start-bitrate` in the answer. From 900 kbit/s, `maintain-resolution` holds for 1 s | 720p after a crash: 168 ms (221) in 7 runs. With neither: 7.6, 28.0 and 28.1 s. On loopback, each alone gave 114 to 225 ms in 3 runs; at an 80 ms round trip, an earlier experiment needed both |
+| A canvas that is not redrawn | A new `video` element becomes its sink once a second and at a switch, which makes Chromium repeat the last frame | `requestFrame`, `clone`, toggling `enabled`, `replaceTrack`, a content hint and a minimum frame rate repeated nothing. Without the sink, the test of a slide fails |
+| A hidden tab | No timer is between the activation and the switch | With no timer firing, a pause froze video for 120 and 167 ms. Before the detector between nodes, the clients had to report the silence: 1.4 to 3.3 s |
+
+A passive `hello` has no offer either, so `ready_url` also waits for the answer to the uplinks. Firefox has not been run with links.
+
+## The idle standby
 
 - **A cold `hello` has no offer.** A search dials every known node twice a second, and a peer connection for each would be wasted. Only the
   welcomed attempt gets one. The uplink pays one more round trip, which overlaps the DTLS handshake. The other design was not built.

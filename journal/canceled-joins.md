@@ -29,3 +29,6 @@ Media stops at the call, so only the confirmation waits.
 Queued changes are not merged. A mute, an unmute and a mute made offline give three events, as documented, and no packet leaves.
 
 `TestEveryStopTakesEffectInEveryState` runs 11 sequences in 5 states on real clusters. The released SDK fails it in all 5.
+
+The simulator accepted any `leave_timeout`. It now fails if the client had reached a node that could commit the leave for 5 s without interruption. In 12,000 seeds, 25 leaves
+timed out, and none had had that for 2 s.

@@ -64,3 +64,74 @@ Our guess is that the emulator, which stalls too, drops the burst at its 100 ms 
 
 In `class-bandwidth-drop` video returned at a load average of 7. At 12 and 30, streams stayed paused and the checker reported violations. A trace of the last run shows the ten slow links limited after two windows each.
 Another 31 senders were limited 30 s or more later, most of them when the starved client process was 0.3 to 1.6 s behind. That is a growing queue, and the allowance does not cover it.
+
+## Random loss, padding probes and pacing
+
+The sections above describe the first estimator. This one replaced its loss rules and its probes. All figures here are from virtual clocks.
+
+**Problems.** 10% random loss with jitter paused video for up to 57 s. A 720p camera on 1.2 Mbit/s was paused or resumed 13 times in 21 s: resuming it raised the limit
+so far above the capacity that the wait was reset. A screen with 150 kB keyframes never appeared on 1 Mbit/s.
+
+| Way to probe | Verdict |
+| --- | --- |
+| Resume a stream | Flaps, and costs a keyframe. Kept only for a subscriber that receives no packets; its waits are now 2, 4, 8 and 8 s |
+| RTP padding | Takes sequence numbers from a stream, so every mapping for NACKs and nonces changes. Not tried |
+| Retransmissions | They must repeat their transport-wide number, so feedback does not report them, and they cost encryption. Not tried |
+| A short packet train | Jitter and token buckets would distort it. Not tried |
+| **STUN indications for 300 ms, judged by the media packets between them** | Built |
+
+### Against pion's GCC
+`go test ./internal/rtc/congestion -run CompareWithPion -v -args -compare`: 60 s, 3 seeds, the same load, link and choice of streams. The queue is 100 ms unless stated. Each cell is rsfu; pion.
+Pauses include the first one of each camera that does not fit. Recovery is the longest time until all cameras play after the link rises to 20 Mbit/s.
+
+| Trace | Cameras playing | Pauses | Audio lost before repair | Recovery |
+| --- | --- | --- | --- | --- |
+| 3 cameras, 10% loss, RTT 150 ms, jitter 30 ms | 3; 0.6 | 0; 3 | 9.9; 10.0% | No pause; not in 60 s |
+| The same at 400 and 80 ms | 3; 0.7 | 0; 3 | 10.0; 9.9% | No pause; not in 60 s |
+| One camera of 1.5 Mbit/s on 1.2 | 0; 0 | 1; 5 | 0.10; 0.63% | 2.9; 11.7 s |
+| 24 cameras on 1.5 Mbit/s | 3.1; 3.8 | 21; 47 | 0.16; 1.3% | 3.2; 18.2 s |
+| With a 30 ms queue | 4.1; 16.1 | 20; 8 | 0.91; 18.8% | 3.8 s; not in 60 s |
+| With a 1 s queue | 3.2; 24 | 21; 0 | 0.01; 26.1% | 3.0 s; never limited |
+| On 3 Mbit/s with 2% loss and jitter | 11.8; 24 | 12; 0 | 2.1; 11.6% | 2.8 s; never limited |
+
+We kept ours. pion starts at 10 Mbit/s here and gets no padding, which is not how it is meant to be used, and we did not investigate the rows in which it never limits.
+Its figures vary between runs: the recovery of the single camera was 3.8 s in another.
+
+### What failed
+- The first probes fed the stall meter, and measured their queue against a delay from before an earlier queue had drained. Behind a 1 s buffer they raised the limit above the capacity,
+  and up to 3.7% of the audio was lost with stalls. Fixing both, and starting a probe without the pacer's 20 ms of credit, brought every case below 1%. The three were not measured separately.
+- Without any allowance for stalls in a probe, a false limit outlasted 15 s in 15 of 20 seeds. With the allowance until the wait first doubles, in none.
+- The pacer first honored NACKs that had crossed a retransmission, and so sent each repair twice. A 150 kB keyframe took 2.8 s on 1 Mbit/s instead of 1.6 s.
+
+### Large keyframes
+`go test ./internal/forward -run LargeKeyframeCrosses -v`, at 70 ms RTT with a 100 ms queue. No case causes a pause or another keyframe. Each cell is with audio and interframes; static.
+
+| Keyframe and link | Transmission | First picture, capacity unknown | A later keyframe |
+| --- | --- | --- | --- |
+| 150 kB, 1 Mbit/s | 1.2 s | 1.62; 1.65 s | 1.42; 1.31 s |
+| 300 kB, 2 Mbit/s | 1.2 s | 1.57; 1.64 s | 1.37; 1.31 s |
+| 312 kB, 5 Mbit/s | 0.5 s | 0.76; 0.88 s | 0.58; 0.57 s |
+
+### What remains
+- A camera of 1.57 Mbit/s on 1.4 Mbit/s with a 30 ms queue is never limited. Probably the queue empties between frames, so its loss passes for random.
+- Two keyframes in quick succession on a link of unknown capacity took 5.6 s to the first picture. That was before the fix of the crossed NACKs, and was not measured again.
+- A failed probe adds about 60 ms of delay to audio every 2 s. With a 30 ms queue it loses packets, so the wait grows to 8 s and recovery can take longer than 5 s.
+- A late subscriber is not served from a cached keyframe. The cached frames would need compressed timestamps that are the same in every retransmission.
+- A new link does not inherit the limit.
+
+## Tests that the pacer had weakened
+An independent review found that the pacer's commits had relaxed three checks.
+
+- **Video after a backlog on 1 Mbit/s never returns.** `TestQueueThatOutlastsTheHistoryIsDrained` had been moved to 1.2 Mbit/s, which hid this regression. The limit settles at 878 kbit/s, and audio plus one camera with
+  its upgrade margin needs 889. The next probe is 1.2 times the measured capacity, so it fails, and a first probe raises nothing. The limit would also have to rise by `minCapacityGain`.
+  **This is not fixed.** The test again checks the audio and the queue at 1 Mbit/s, but not the video.
+- The small-link test could pass at 1 Mbit/s without any video. It again requires a camera, and passes.
+- A transport without feedback takes 120,259 bytes, and its bound was 120,000. A `downlink` now has 344 bytes, in the size class of 352. The bound had been raised to 122,000, and is now 121,000.
+
+## Video lost on an unlimited link
+**This is not fixed.** On f5a533a, `reference-crash` with seed 403 had 16 violations of check 8, and `reference-pause` with seed 401 had 337. The other four runs had none.
+We traced one subscriber of a 40-person room in each run. Both lost video about 5 s after the start, while 1,607 clients were joining and long before the fault. Their packets arrived tens of milliseconds apart and up to 0.8 s late,
+and then whole frames were missing up to the next keyframe. One subscriber was told of pauses until 8.5 s, and the other of none.
+
+That pattern suggests that the estimator took a delay on the busy machine for congestion, and that the pacer then dropped frames by age. The history does not record the limit, so this cause is inferred.
+Two things need a fix: the false limit, and video that is dropped without a pause that tells the client.

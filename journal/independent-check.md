@@ -15,3 +15,22 @@ Their violations traced to four wrong assumptions of the checker:
 | A session ended with `leave_timeout` | That is documented. It is now accepted only if outages cover the wait |
 | Audio stopped while the store was down | One end had called `Leave`, which stops media before it commits |
 | A session was replaced without a cause | A moderator removed the replacing session before its welcome |
+
+## Review of those four corrections
+
+They were made by the checker's author after failures, so someone else compared each with its promise.
+
+| Correction | As strict as the promise? | Change |
+| --- | --- | --- |
+| Order of `exceptions` | Yes. Rosters are still compared exactly | None |
+| `leave_timeout` | No. An SDK that gave up after 1 s of an outage passed, and so did a session that then stayed in the room forever | The timeout must last 30 s, and the session must end within 45 s of stable time |
+| Media ends at `Leave` | Yes for delivery, but nothing checked the behavior that it relied on | No packet may be sent or received 1 s after the call |
+| Join removed before its welcome | No. One failed join excused any number of `joined` events, even if their sessions stayed | It excuses one, and the log must end that session for the reason that `Join` returned |
+
+Each change has a history in `checker_test.go` that the earlier checker accepted.
+
+## A fifth correction
+
+One loaded run with replicas reported that an unmute had lifted a moderator's mute. The student had reloaded the page, seen the mute in the roster of its welcome, and
+unmuted 1.1 s later. The check compared the request with the first time at which any client got the mute's *event*, and the other clients got it later.
+It now asks whether that session itself had the mute, from its welcome or from an event. That also rejects an unmute made after only another client saw the mute.

@@ -18,3 +18,15 @@ Less its longest silence, no collision took more than 1.93 s. So the guess was w
 
 A client cannot settle alone. A local rollback is unsafe, because the owner may have answered. Discarding the transport makes it stable, but stops media that
 still flows while only signaling is down. Neither was built, and the 5 s still exclude time without a connection.
+
+## The simulator's clock
+
+The simulator's clock advanced only when a message of the owner arrived, by at most 500 ms. An owner that stopped answering, or a client that reconnected slowly, was therefore
+almost free. The clock now runs in full while the client is `connected`, and while it is not but reaches an owner that can commit, or a node that can claim the room.
+It is also checked between messages. In 12,000 seeds, 19,480 collisions settled within 1 s, 498 within 3 s and one within 4 s.
+
+Seeds 6631 and 16706 then exceeded 5 s. In both, the only running node had started with a stalled watch and could serve nobody. The first version of the check had counted it as able to claim.
+
+Seed 31105 was the only failure in 100,000 after that, at 5.07 s. Nodes crashed five times in 4.2 s, and the clock had added up three periods of 0.5 to 1.1 s in which a node was up but
+crashed before the client could attach. The promise excludes all time without a connection, so the check was wrong. A reconnect that a new fault ends no longer counts. One that
+succeeds, or is still going on, counts in full, which is still stricter than the promise.

@@ -58,6 +58,9 @@ const (
 	CodeBanned ErrorCode = "banned"
 )
 
+// CodeTrackRejected is the reason of an EventUnpublished for a track whose offer the server has rejected.
+const CodeTrackRejected ErrorCode = "track_rejected"
+
 // Error is a refusal. Message is for people and may change between versions.
 type Error struct {
 	Code    ErrorCode `json:"code"`

@@ -133,7 +133,7 @@ type Event struct {
 	RequestID uint64 `json:"request_id,omitzero"`
 
 	Participant   *Participant `json:"participant,omitzero"`    // joined, replaced
-	Reason        ErrorCode    `json:"reason,omitempty"`        // left
+	Reason        ErrorCode    `json:"reason,omitempty"`        // left, unpublished by the server
 	Presence      Presence     `json:"presence,omitempty"`      // presence
 	Track         *Track       `json:"track,omitzero"`          // published
 	Kinds         []TrackKind  `json:"kinds,omitempty"`         // moderator_muted

@@ -17,8 +17,6 @@ const (
 	// MaxMessageBytes limits one message after decompression. Chromium's offer in a room of 40
 	// reaches 202 KB.
 	MaxMessageBytes = 1 << 20
-	// MaxStandbyOfferBytes holds a browser's offer of MaxTracksPerParticipant tracks.
-	MaxStandbyOfferBytes = 64 << 10
 	// MaxNameBytes limits a room name, an identity and a display name.
 	MaxNameBytes = 256
 	// MaxPendingRequests is how many requests a client may have sent without a final outcome,
@@ -132,12 +130,14 @@ func (r Request) ValidateChange() error {
 
 func (m ClientMessage) validate() error {
 	switch {
-	case countTrue(m.Hello != nil, m.Request != nil, m.Negotiation != nil, m.Ping != nil, m.Withdraw) != 1:
-		return errors.New("message must have exactly one of hello, request, negotiation, ping and withdraw")
+	case countTrue(m.Hello != nil, m.Request != nil, m.Negotiation != nil, m.Ping != nil, m.Preferences != nil) != 1:
+		return errors.New("message must have exactly one of hello, request, negotiation, ping and preferences")
 	case m.Hello != nil:
 		return m.Hello.validate()
 	case m.Request != nil:
 		return m.Request.Validate()
+	case m.Preferences != nil:
+		return m.Preferences.Validate()
 	case m.Negotiation != nil && m.Negotiation.Reply == nil && m.Negotiation.Offer == nil:
 		return errors.New("negotiation has neither reply nor offer")
 	default:
@@ -153,12 +153,10 @@ func (h *Hello) validate() error {
 		return errors.New("generation must be at least 1")
 	case len(h.Suspects) > MaxSuspects:
 		return fmt.Errorf("hello has %d suspects, the limit is %d", len(h.Suspects), MaxSuspects)
-	case countTrue(h.Join != nil, h.Resume != nil, h.Standby != nil) != 1:
-		return errors.New("hello must have exactly one of join, resume and standby")
-	case h.Standby != nil && (h.Offer == nil || len(h.Offer.SDP) > MaxStandbyOfferBytes):
-		return fmt.Errorf("standby hello must have an offer of at most %d bytes", MaxStandbyOfferBytes)
-	case h.Standby != nil:
-		return ValidateName("room", h.Standby.Room)
+	case countTrue(h.Join != nil, h.Resume != nil) != 1:
+		return errors.New("hello must have exactly one of join and resume")
+	case h.Passive && h.Resume == nil:
+		return errors.New("passive hello must have resume")
 	case h.Join != nil:
 		return validateList("tracks", h.Join.Tracks, MaxTracksPerParticipant)
 	default:

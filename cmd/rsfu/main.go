@@ -13,7 +13,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/wovenleaf/rsfu/internal/platform/config"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/server/node"
 )
 
@@ -72,7 +72,7 @@ func runCommand(arguments []string) error {
 	parser := kong.Must(&commandLine{},
 		kong.Name("rsfu"),
 		kong.Description("A cluster of WebRTC forwarding servers whose calls survive network switches, crashes and upgrades."),
-		kong.Vars{"version": "rsfu " + node.ReadVersion(), "change_rate": strconv.Itoa(owner.DefaultChangeRate)},
+		kong.Vars{"version": "rsfu " + node.ReadVersion(), "change_rate": strconv.Itoa(replica.DefaultChangeRate)},
 		kong.Help(printHelp),
 		config.BindEnvironment(),
 		kong.BindTo(ctx, (*context.Context)(nil)))

@@ -23,9 +23,12 @@ type serverCommand struct {
 	Store   []string `required:"" placeholder:"HOST:PORT" help:"Client addresses of the store members, or of a dedicated etcd cluster."`
 	KeyFile string   `required:"" help:"File with the cluster's key: at least 32 bytes of random text."`
 
+	Host string `placeholder:"NAME" help:"Machine that runs this node. Standbys are on another one. Default: the host name."`
+	Zone string `placeholder:"NAME" help:"Availability zone of this node. Standbys are in another one, and admission reserves the largest. Default: none."`
+
 	Listen           netip.AddrPort `default:"127.0.0.1:7880" help:"Address that serves clients."`
 	AdvertiseURL     string         `placeholder:"URL" help:"ws:// or wss:// URL at which clients reach this node. Default: the --listen address."`
-	PeerListen       netip.AddrPort `default:"127.0.0.1:7881" help:"Address that serves other nodes."`
+	PeerListen       netip.AddrPort `default:"127.0.0.1:7881" help:"Address that serves other nodes, on TCP and UDP."`
 	AdvertisePeerURL string         `placeholder:"URL" help:"URL at which other nodes reach this one. Default: the --peer-listen address."`
 	AdminListen      netip.AddrPort `placeholder:"IP:PORT" help:"Private address that serves the admin API, metrics and profiles. Default: none."`
 
@@ -58,6 +61,8 @@ func (c *serverCommand) Run(ctx context.Context) error {
 	defer restoreStandardError()
 	return node.Run(ctx, node.Config{
 		Name:               c.Name,
+		Host:               c.Host,
+		Zone:               c.Zone,
 		ListenAddress:      c.Listen,
 		AdvertisedURL:      c.AdvertiseURL,
 		PeerListenAddress:  c.PeerListen,

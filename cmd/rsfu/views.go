@@ -11,9 +11,9 @@ import (
 )
 
 var nodeView = view[admin.Node]{
-	headings: []string{"NODE", "ROOMS", "LOAD", "CAPACITY", "DRAINING", "OVERLOADED", "VERSION", "URL"},
+	headings: []string{"NODE", "ROOMS", "LOAD", "CAPACITY", "DRAINING", "OVERLOADED", "VERSION", "URL", "HOST", "ZONE", "STALLING"},
 	listCells: func(n admin.Node) []any {
-		return []any{n.Name, n.RoomCount, n.Load, n.Capacity, n.Draining, n.Overloaded, n.Version, n.URL}
+		return []any{n.Name, n.RoomCount, n.Load, n.Capacity, n.Draining, n.Overloaded, n.Version, n.URL, n.Host, n.Zone, n.Stalling}
 	},
 }
 

@@ -31,6 +31,8 @@ spec:
       hostNetwork: true
       dnsPolicy: ClusterFirstWithHostNet
       nodeSelector: {rsfu/node: "true"}
+      topologySpreadConstraints:
+        - {maxSkew: 1, topologyKey: topology.kubernetes.io/zone, whenUnsatisfiable: ScheduleAnyway, labelSelector: {matchLabels: {app: rsfu-node}}}
       automountServiceAccountToken: false
       enableServiceLinks: false
       securityContext:
@@ -43,6 +45,7 @@ spec:
           args:
             - server
             - --config=/etc/rsfu/machines/$(MACHINE_NAME).yaml
+            - --host=$(MACHINE_NAME)
             - --store=store-0.store.rsfu.svc:2379,store-1.store.rsfu.svc:2379,store-2.store.rsfu.svc:2379
             - --allowed-origins=https://app.example.com
             - --listen=0.0.0.0:7880
@@ -61,6 +64,7 @@ spec:
           ports:
             - {name: signaling, containerPort: 7880}
             - {name: peer, containerPort: 7881}
+            - {name: heartbeat, containerPort: 7881, protocol: UDP}
             - {name: admin, containerPort: 7882}
             - {name: media-udp, containerPort: 7900, protocol: UDP}
             - {name: media-tcp, containerPort: 7900}

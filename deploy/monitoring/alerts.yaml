@@ -21,6 +21,29 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The other nodes could not carry the rooms of the largest one. Add a node."}
+      - alert: RsfuNoZoneFailoverCapacity
+        # A zone that has all of the capacity does not count, nor does such a host below.
+        expr: |
+          sum by (node_zone) (rsfu_capacity * rsfu_ready * on (instance) group_left (node_zone) rsfu_node_info{node_zone!=""})
+            < scalar(sum(rsfu_capacity * rsfu_ready))
+            > scalar(sum(rsfu_capacity * rsfu_ready) - sum(rsfu_load))
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The other nodes could not carry the rooms of the zone {{ $labels.node_zone }}. Add a node elsewhere."}
+      - alert: RsfuNoHostFailoverCapacity
+        expr: |
+          sum by (node_host) (rsfu_capacity * rsfu_ready * on (instance) group_left (node_host) rsfu_node_info{node_host!=""})
+            < scalar(sum(rsfu_capacity * rsfu_ready))
+            > scalar(sum(rsfu_capacity * rsfu_ready) - sum(rsfu_load))
+            and count by (node_host) (rsfu_node_info) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The other nodes could not carry the rooms of the host {{ $labels.node_host }}. Add a node elsewhere."}
+      - alert: RsfuNodeStalling
+        expr: rsfu_stalling == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} keeps stopping, or has logged `work stuck`. Check its host and CPU limit, or restart it."}
       - alert: RsfuNodeOverloaded
         expr: avg_over_time(rsfu_overloaded[5m]) > 0.25
         labels: {severity: critical}

@@ -13,6 +13,9 @@ tests:
       - {series: 'rsfu_capacity{instance="b"}', values: 100x15}
       - {series: 'rsfu_load{instance="a"}', values: 100x15}
       - {series: rsfu_overloaded, values: 0x14 1}
+      - {series: rsfu_stalling, values: 0x14 1}
+      - {series: 'rsfu_node_info{instance="a", node_host="only", node_zone="only"}', values: 1x15}
+      - {series: 'rsfu_node_info{instance="b", node_host="only", node_zone="only"}', values: 1x15}
       - {series: 'rsfu_room_claims_total{reason="handover"}', values: 0+1x15}
       - {series: 'rsfu_room_claims_total{reason="rebalance"}', values: 0+1x15}
       - {series: 'rsfu_room_claims_total{reason="crash"}', values: 3x15}
@@ -42,6 +45,7 @@ tests:
       - {series: 'rsfu_capacity{instance="a"}', values: 100x15}
       - {series: 'rsfu_load{instance="a"}', values: 1x15}
       - {series: rsfu_overloaded, values: 1x15}
+      - {series: rsfu_stalling, values: 1x15}
       - {series: 'rsfu_room_claims_total{reason="crash"}', values: 0x14 1}
       - {series: rsfu_room_failures_total, values: 0x14 1}
       - {series: 'rsfu_store_duration_seconds_bucket{operation="renewal", le="0.128"}', values: 0+580x15}
@@ -65,6 +69,7 @@ tests:
           - {labels: '{alertname="RsfuNodeNotReady"}', value: 1}
           - {labels: '{alertname="RsfuNoFailoverCapacity"}', value: 1}
           - {labels: '{alertname="RsfuNodeOverloaded"}', value: 1}
+          - {labels: '{alertname="RsfuNodeStalling"}', value: 1}
           - {labels: '{alertname="RsfuFailover"}', value: 1}
           - {labels: '{alertname="RsfuRoomFailed"}', value: 1}
           - {labels: '{alertname="RsfuStoreSlow"}', value: 1}
@@ -76,3 +81,24 @@ tests:
           - {labels: '{alertname="RsfuWebhooksDropped"}', value: 1}
           - {labels: '{alertname="RsfuCertificateExpiring"}', value: 1}
           - {labels: '{alertname="RsfuReloadFailing"}', value: 1}
+
+  - name: a load that survives a node but not its host or zone
+    interval: 1m
+    input_series:
+      - {series: 'rsfu_ready{instance="a"}', values: 1x15}
+      - {series: 'rsfu_capacity{instance="a"}', values: 100x15}
+      - {series: 'rsfu_node_info{instance="a", node_host="large", node_zone="large"}', values: 1x15}
+      - {series: 'rsfu_ready{instance="b"}', values: 1x15}
+      - {series: 'rsfu_capacity{instance="b"}', values: 100x15}
+      - {series: 'rsfu_node_info{instance="b", node_host="large", node_zone="large"}', values: 1x15}
+      - {series: 'rsfu_ready{instance="c"}', values: 1x15}
+      - {series: 'rsfu_capacity{instance="c"}', values: 100x15}
+      - {series: 'rsfu_node_info{instance="c", node_host="small", node_zone="small"}', values: 1x15}
+      - {series: 'rsfu_load{instance="a"}', values: 100x7 101x7}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 7m, exp_samples: []}
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="RsfuNoZoneFailoverCapacity"}', value: 1}
+          - {labels: '{alertname="RsfuNoHostFailoverCapacity"}', value: 1}

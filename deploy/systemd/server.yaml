@@ -2,6 +2,7 @@
 
 # These differ on each host.
 name: node-1
+zone: zone-a
 advertise-url: wss://node-1.rsfu.example.com
 advertise-media-ip: 203.0.113.11
 peer-listen: 10.0.0.11:7881

@@ -10,11 +10,9 @@
 package cluster
 
 import (
-	"math/rand/v2"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/platform/runclock"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -25,12 +23,10 @@ const TickInterval = 50 * time.Millisecond
 type Config struct {
 	Node    store.Node
 	Version string
+	// Host and Zone are the failure domains of the node. Either may be empty.
+	Host, Zone string
 	// Capacity is the load that the node can carry, in the unit of EstimateLoad.
 	Capacity int64
-	// TicketKey verifies standby tickets.
-	TicketKey owner.TicketKey
-	// Random generates ICE credentials, so outside a simulation it must be unpredictable.
-	Random *rand.Rand
 }
 
 // Agent acts for one node incarnation. Its times are on its run clock.
@@ -40,6 +36,7 @@ type Agent struct {
 	clock  runclock.Clock
 	now    time.Time
 	uptime time.Duration
+	stalls stallHistory
 
 	lease     ownLease
 	leases    leaseList
@@ -47,6 +44,8 @@ type Agent struct {
 	// peers are the other nodes that can take rooms, sorted by incarnation.
 	peers      []*nodeEntry
 	peersByURL map[string]*nodeEntry
+	// partners are the peers from which standbys are drawn.
+	partners []*nodeEntry
 	// rebalanceAt is the earliest time at which rebalancing may continue.
 	rebalanceAt     time.Duration
 	record          poll // writes of the node's own record
@@ -57,11 +56,11 @@ type Agent struct {
 	running  map[string]*runningRoom
 	routes   map[string]*route
 	failures map[string]roomFailure
-	standbys map[string]*standbyRoom
 	suspects map[string]*suspect // by incarnation
-	// ownerCount includes the owners that have lost their room and not stopped yet.
-	ownerCount int
-	lostRooms  []*lostRoom
+	// replicas are indexed by room. pendingReplicas are those that advanceReplicas must visit.
+	replicas, pendingReplicas map[string]*localReplica
+	startedReplicaCount       uint64
+	feedTargets               map[string]*feedTarget // by incarnation
 	// exchangeTargets are indexed by incarnation.
 	exchangeTargets   map[string]*exchangeTarget
 	permit            permit
@@ -89,7 +88,8 @@ type Agent struct {
 // New returns the agent of a node that has just started.
 func New(config Config) *Agent {
 	return &Agent{
-		self: config.Node, config: config, directory: newDirectory(), standbys: map[string]*standbyRoom{},
+		self: config.Node, config: config, directory: newDirectory(), feedTargets: map[string]*feedTarget{},
+		replicas: map[string]*localReplica{}, pendingReplicas: map[string]*localReplica{},
 		moves: map[string]*move{}, standbyShares: map[string]int64{}, exchangeTargets: map[string]*exchangeTarget{},
 		running: map[string]*runningRoom{}, routes: map[string]*route{}, suspects: map[string]*suspect{},
 		failures: map[string]roomFailure{},
@@ -100,7 +100,9 @@ func New(config Config) *Agent {
 // Step handles inputs in order, and then whatever is due at the time now.
 func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 	a.now = now
-	a.uptime, _ = a.clock.Advance(now)
+	uptime, gap := a.clock.Advance(now)
+	a.uptime = uptime
+	a.stalls.recordStep(now, gap)
 	for _, input := range inputs {
 		input.applyTo(a)
 	}
@@ -109,13 +111,14 @@ func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 		a.exchangeIndirectReports()
 		a.publishRecord()
 		a.sweepOrphans()
+		a.advanceReplicas()
 		a.advanceRoutes()
 		a.investigateSuspects()
 		a.publishStatus()
-		a.stopUnsafeForwarding()
 		a.extendPermit()
 		a.answerConfirmations()
 		a.sendExchanges()
+		a.sendFeeds()
 		a.drainRooms()
 		a.expireMoves()
 		a.rebalanceRooms()
@@ -137,6 +140,7 @@ type Status struct {
 	Ready      bool `json:"ready"`
 	Draining   bool `json:"draining"`
 	Overloaded bool `json:"overloaded"`
+	Stalling   bool `json:"stalling"`
 	// Rooms includes those that have been handed over and still forward. A drain is complete at 0.
 	Rooms        int64 `json:"rooms"`
 	Participants int64 `json:"participants"`
@@ -147,8 +151,8 @@ type Status struct {
 // Status returns the agent's current state.
 func (a *Agent) Status() Status {
 	return Status{
-		Ready: a.IsReady(), Draining: a.drain.active, Overloaded: a.overloaded,
-		Rooms: int64(a.ownerCount), Participants: int64(a.participantCount), Load: a.load, Capacity: a.config.Capacity,
+		Ready: a.IsReady(), Draining: a.drain.active, Overloaded: a.overloaded, Stalling: a.isStalling(),
+		Rooms: int64(len(a.running) + a.countForwardingRetirees()), Participants: int64(a.participantCount), Load: a.load, Capacity: a.config.Capacity,
 	}
 }
 

@@ -1,27 +1,30 @@
 package cluster
 
 import (
-	"math"
 	"slices"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/room/owner"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
-// A saved mute or ban is confirmed once no other node can forward its room. Any node may be an earlier owner, so
+// A saved mute or ban is confirmed once no replica can bypass it. Any node may have one from an earlier epoch, so
 // the owner tells all of them of its claim. Those that do not answer lose their permit (permit.go) if they are
-// too few to form a quorum.
+// too few to form a quorum. The followers of the current epoch must install the change. If one does not, the
+// owner claims the room again, which makes that replica one from an earlier epoch.
 const (
 	// clockDriftFactor lengthens a wait for another node's timer. It covers two clocks that are each 5% off.
 	clockDriftFactor = 1.11
+	// followerTimeout is how long a ConfirmRoom waits for a follower before the owner claims again.
+	followerTimeout = 300 * time.Millisecond
 	// confirmationHoldTimeout answers a ConfirmRoom before the call that waits for it reaches ProbeTimeout.
 	confirmationHoldTimeout = ProbeTimeout / 2
 )
 
-// ConfirmRoom is the Input that asks whether only this node forwards Room. It gets exactly one SendConfirmation.
+// ConfirmRoom is the Input that asks whether every node that forwards Room enforces the batch at Index. It gets exactly one SendConfirmation.
 type ConfirmRoom struct {
 	Room RoomID
+	// Index is the batch that every replica must have installed.
+	Index uint64
 	// Tag belongs to the driver.
 	Tag any
 }
@@ -29,43 +32,39 @@ type ConfirmRoom struct {
 // SendConfirmation is the Effect that answers the ConfirmRoom that had Tag.
 type SendConfirmation struct {
 	Tag any
-	// ForwardingNodes has the names of the nodes that may still forward the room under an earlier epoch.
+	// ForwardingNodes has the names of the nodes that may still forward the room under an earlier state.
 	// The room is confirmed if there are none.
 	ForwardingNodes []string
 }
 
 func (input ConfirmRoom) applyTo(a *Agent) {
-	a.heldConfirmations = append(a.heldConfirmations, heldConfirmation{input, a.uptime + confirmationHoldTimeout})
+	a.heldConfirmations = append(a.heldConfirmations, heldConfirmation{input, a.uptime})
 }
 
 func (SendConfirmation) isEffect() {}
 
 type heldConfirmation struct {
 	ConfirmRoom
-	deadline time.Duration
+	arrivedAt time.Duration
 }
 
 // confirmation is what a running room's owner knows about the room's earlier owners.
 type confirmation struct {
 	isComplete bool
+	// isCreated tells that any earlier owner had another instance of the room, which has been deleted or released.
+	isCreated bool
 	// informed has the incarnations that have recorded the claim and do not forward the room. refused has those
-	// whose address refused the last call. They cannot vote, but a firewall may hide one that still forwards.
+	// whose address refused the last call. They get no request for a vote, but a firewall may hide one that still forwards.
 	informed, refused map[string]bool
-	// handoverEndsAt is how long a node that handed the room over may forward beyond its permit.
-	handoverEndsAt time.Duration
 	// completesAt is when the permits of the other nodes have expired, or 0 while those can extend them.
 	completesAt time.Duration
 }
 
-func newConfirmation(now time.Duration, claim store.ClaimResult) confirmation {
-	created := confirmation{
-		isComplete: claim.Ownership.Reason == store.ClaimCreate,
-		informed:   map[string]bool{}, refused: map[string]bool{},
+func newConfirmation(claim store.ClaimResult) confirmation {
+	return confirmation{
+		isCreated: claim.Ownership.Reason == store.ClaimCreate,
+		informed:  map[string]bool{}, refused: map[string]bool{},
 	}
-	if slices.Contains(handoverReasons, claim.Ownership.Reason) {
-		created.handoverEndsAt = now + addClockDrift(owner.FrozenTableDuration)
-	}
-	return created
 }
 
 func addClockDrift(duration time.Duration) time.Duration {
@@ -81,37 +80,52 @@ func (c *confirmation) recordExchange(roomName string, result ExchangeResult) {
 	}
 }
 
+// canExtendPermit reports whether one of the uninformed nodes can collect its quorum among them.
+func (c *confirmation) canExtendPermit(uninformed []*nodeEntry) bool {
+	voterCount := countURLs(filterNodes(uninformed, func(node *nodeEntry) bool { return !c.refused[node.Incarnation] }))
+	// Without voters, only a node whose quorum is 1 could forward. Its refusal has to count as a crash, or a cluster of
+	// two could not confirm after one (journal/forwarding-permit.md).
+	return voterCount > 0 && slices.ContainsFunc(uninformed, func(node *nodeEntry) bool {
+		return voterCount >= node.Quorum || c.refused[node.Incarnation] && voterCount+1 == node.Quorum
+	})
+}
+
 // advance completes the confirmation if none of the uninformed nodes can have a permit at the time now.
 func (c *confirmation) advance(now time.Duration, uninformed []*nodeEntry) {
-	voterCount, lowestQuorum := int64(0), int64(math.MaxInt64)
-	for _, node := range uninformed {
-		if !c.refused[node.Incarnation] {
-			voterCount, lowestQuorum = voterCount+1, min(lowestQuorum, node.Quorum)
-		}
-	}
-	if voterCount >= lowestQuorum {
+	if c.canExtendPermit(uninformed) {
 		c.completesAt = 0
 		return
 	}
 	if c.completesAt == 0 {
-		c.completesAt = max(now, c.handoverEndsAt) + addClockDrift(permitDuration)
+		c.completesAt = now + addClockDrift(permitDuration)
 	}
 	c.isComplete = len(uninformed) == 0 || now >= c.completesAt
 }
 
 func (a *Agent) answerConfirmations() {
 	a.heldConfirmations = slices.DeleteFunc(a.heldConfirmations, func(held heldConfirmation) bool {
-		names := []string{a.self.Name}
+		names, running := []string{a.self.Name}, a.findRunning(held.Room)
 		// The quorums in the node records must be at least as new as the claim.
-		if running := a.findRunning(held.Room); running != nil && a.directory.revision >= held.Room.Epoch {
-			names = a.advanceConfirmation(running)
+		if running != nil && a.directory.revision >= held.Room.Epoch {
+			names = append(a.awaitFollowers(running, held), a.advanceConfirmation(running)...)
+			slices.Sort(names)
 		}
-		if len(names) > 0 && a.uptime < held.deadline {
+		if len(names) > 0 && running != nil && a.uptime-held.arrivedAt < confirmationHoldTimeout {
 			return false
 		}
-		a.emit(SendConfirmation{Tag: held.Tag, ForwardingNodes: names})
+		a.emit(SendConfirmation{Tag: held.Tag, ForwardingNodes: slices.Compact(names)})
 		return true
 	})
+}
+
+// awaitFollowers returns the names of the nodes that have to act before the current epoch enforces held.
+func (a *Agent) awaitFollowers(running *runningRoom, held heldConfirmation) (names []string) {
+	names = a.pollFollowers(running, held.Index)
+	if running.hasLostFollower || len(names) > 0 && a.uptime-held.arrivedAt >= followerTimeout {
+		a.reclaimRoom(running)
+		names = append(names, a.self.Name)
+	}
+	return names
 }
 
 // advanceConfirmation calls the nodes that may still forward the room, and returns their names.
@@ -120,7 +134,9 @@ func (a *Agent) advanceConfirmation(running *runningRoom) (names []string) {
 		return nil
 	}
 	uninformed := filterNodes(a.directory.listKnownNodes(), func(node *nodeEntry) bool {
-		return !a.isSelf(node) && !running.confirmation.informed[node.Incarnation]
+		// A node that had the store after a room's creation has seen the end of the earlier instance.
+		hadStore := running.confirmation.isCreated && a.leases.revisions[node.Incarnation] > running.id.Epoch
+		return !a.isSelf(node) && !running.confirmation.informed[node.Incarnation] && !hadStore
 	})
 	if running.confirmation.advance(a.uptime, uninformed); running.confirmation.isComplete {
 		return nil
@@ -129,6 +145,5 @@ func (a *Agent) advanceConfirmation(running *runningRoom) (names []string) {
 		a.getExchangeTarget(node.Node).rooms[running.id.Name] = true
 		names = append(names, node.Name)
 	}
-	slices.Sort(names)
-	return slices.Compact(names)
+	return names
 }

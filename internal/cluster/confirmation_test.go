@@ -34,12 +34,25 @@ func (f *fixture) confirmRoom(id cluster.RoomID, timeout time.Duration) (forward
 	}
 }
 
-func TestNewRoomIsConfirmedWithoutACall(t *testing.T) {
-	f := newFixture(t, peerA)
-	nodes, elapsed := f.confirmRoom(f.createRooms(1)[0], 0)
+func TestNewRoomNeedsNoCallToNodesThatHadTheStoreAfterItsCreation(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	id := f.createRooms(1)[0]
+	f.advanceTime(tick)
+	f.renewingPeers = nil
+	f.advanceTime(time.Minute)
+	nodes, elapsed := f.confirmRoom(id, 0)
 	require.Empty(t, nodes)
 	require.Zero(t, elapsed)
 	require.Empty(t, filterEffects[cluster.SendExchange](f))
+}
+
+func TestNewRoomIsUnconfirmedWhileAnIsolatedHalfMayForwardAnEarlierInstance(t *testing.T) {
+	f := newFixture(t, peerA, peerB, peerC)
+	f.setReachablePeers([]store.Node{peerA, peerB, peerC}, 1)
+	f.renewingPeers = []store.Node{peerA}
+	f.advanceTime(time.Minute)
+	nodes, _ := f.confirmRoom(f.createRooms(1)[0], time.Minute)
+	require.Equal(t, []string{peerB.Name, peerC.Name}, nodes)
 }
 
 func TestMovedRoomIsConfirmedOnceNoOtherNodeCanHaveAPermit(t *testing.T) {
@@ -51,7 +64,7 @@ func TestMovedRoomIsConfirmedOnceNoOtherNodeCanHaveAPermit(t *testing.T) {
 		"all answer":      {peerCount: 2, reachableCount: 2},
 		"1 of 3 isolated": {peerCount: 2, reachableCount: 1, expectedWait: 2250 * time.Millisecond},
 		"2 of 5 isolated": {peerCount: 4, reachableCount: 2, expectedWait: 2250 * time.Millisecond},
-		// The sweep removes the isolated nodes' records long before the timeout.
+		// The isolated nodes are swept long before the timeout.
 		"1 of 2 isolated": {peerCount: 1, expectedNodes: []string{"peer-a"}, expectedWait: time.Minute},
 		"2 of 4 isolated": {peerCount: 3, reachableCount: 1, expectedNodes: []string{"peer-b", "peer-c"}, expectedWait: time.Minute},
 	} {
@@ -73,6 +86,32 @@ func TestRefusingNodeDelaysAConfirmationByOnePermit(t *testing.T) {
 	nodes, elapsed := f.confirmRoom(f.takeOverRoom(peerA), time.Minute)
 	require.Empty(t, nodes)
 	require.Equal(t, 2250*time.Millisecond, elapsed)
+}
+
+func TestRefusingNodeMayHaveTheVoteOfASilentOne(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.exchangeOutcomes = map[store.Node]cluster.ProbeOutcome{peerA: cluster.ProbeCrashed, peerB: cluster.ProbeSilent}
+	nodes, _ := f.confirmRoom(f.takeOverRoom(peerA), time.Minute)
+	require.Equal(t, []string{peerA.Name, peerB.Name}, nodes)
+}
+
+func TestNodeThatStartsAfterASweepWaitsForTheIsolatedHalf(t *testing.T) {
+	peers := []store.Node{peerA, peerB, peerC}
+	sweeper := newFixture(t, peers...)
+	sweeper.setOwner(peerC, store.ClaimCreate)
+	sweeper.renewingPeers = nil
+	sweeper.advanceTime(10 * time.Second)
+
+	f := startAgent(t, sweeper.store)
+	require.EqualValues(t, 1, f.getPublishedRecord().Quorum, "swept nodes cannot vote")
+	f.setReachablePeers(peers, 1)
+	id := f.requireClaim(store.ClaimOrphan).Room
+	nodes, _ := f.confirmRoom(id, time.Minute)
+	require.Equal(t, []string{peerB.Name, peerC.Name}, nodes)
+
+	nodes, _ = f.confirmRoom(id, 10*time.Minute)
+	require.Empty(t, nodes)
+	require.Len(t, f.store.ListRecords().Nodes, 1)
 }
 
 func TestSilentNodeThatNeedsNoPermitPreventsAConfirmation(t *testing.T) {

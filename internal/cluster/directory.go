@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -8,17 +9,14 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
-// removedNodeRetention is how long a node whose record was swept counts as isolated. After that it counts as gone.
-const removedNodeRetention = 10 * time.Minute
-
 // directory is the node's cache of the owner and node records.
 type directory struct {
 	revision int64                 // of the watch
 	nodes    map[string]*nodeEntry // by incarnation
+	// swept has the nodes that are no longer registered but may still run. Their firstSeenAt is that of the sweep.
+	swept map[string]*nodeEntry
 	// quorum is half of the nodes' addresses, rounded up.
-	quorum int64
-	// removed has the nodes that may still run although their records are gone, with the time of the removal.
-	removed map[*nodeEntry]time.Duration
+	quorum  int64
 	watched map[string]ownerEntry
 	// roomsByOwner indexes watched by incarnation.
 	roomsByOwner map[string]map[string]struct{}
@@ -35,7 +33,7 @@ type ownerEntry struct {
 func newDirectory() directory {
 	return directory{
 		nodes: map[string]*nodeEntry{}, watched: map[string]ownerEntry{}, ahead: map[string]ownerEntry{},
-		quorum: 1, removed: map[*nodeEntry]time.Duration{}, roomsByOwner: map[string]map[string]struct{}{},
+		quorum: 1, swept: map[string]*nodeEntry{}, roomsByOwner: map[string]map[string]struct{}{},
 	}
 }
 
@@ -114,52 +112,60 @@ func (d *directory) removeWatched(room string) {
 
 // applyNodes updates known entries in place, so that pointers to them stay current.
 func (d *directory) applyNodes(now time.Duration, update store.Update) (nodesChanged bool) {
-	previous, previousCount := d.nodes, len(d.nodes)
-	if update.Reset {
-		d.nodes = map[string]*nodeEntry{}
-	} else if len(update.RemovedNodes) > 0 {
-		d.nodes = maps.Clone(previous)
-	}
-	for _, incarnation := range update.RemovedNodes {
+	for _, incarnation := range d.listRemovedNodes(update) {
+		nodesChanged = nodesChanged || d.nodes[incarnation] != nil
 		delete(d.nodes, incarnation)
+		delete(d.swept, incarnation)
 	}
 	for _, record := range update.Nodes {
-		node := previous[record.Incarnation]
-		nodesChanged = nodesChanged || node == nil || node.Draining != record.Draining
-		if node == nil {
-			node = newNodeEntry(record, now)
+		registered := d.nodes[record.Incarnation]
+		target, other := d.nodes, d.swept
+		if record.Swept {
+			target, other = d.swept, d.nodes
+			nodesChanged = nodesChanged || registered != nil
+		} else {
+			nodesChanged = nodesChanged || registered == nil || registered.Draining != record.Draining || registered.Stalling != record.Stalling
 		}
-		node.NodeRecord, d.nodes[record.Incarnation] = record, node
+		delete(other, record.Incarnation)
+		if target[record.Incarnation] == nil {
+			target[record.Incarnation] = newNodeEntry(record, now)
+		}
+		target[record.Incarnation].NodeRecord = record
 	}
-	if !nodesChanged && len(d.nodes) == previousCount {
-		return false
+	if nodesChanged {
+		d.quorum = max((countURLs(slices.Collect(maps.Values(d.nodes)))+1)/2, 1)
 	}
-	d.updateMembership(now, previous)
-	return true
+	return nodesChanged
 }
 
-// updateMembership derives quorum and removed after a change of the nodes. previous has at least the removed ones.
-func (d *directory) updateMembership(now time.Duration, previous map[string]*nodeEntry) {
-	urls := map[string]bool{}
-	for _, node := range d.nodes {
-		urls[node.URL] = true
+// listRemovedNodes returns the incarnations whose records update deletes or, if it is a Reset, omits.
+func (d *directory) listRemovedNodes(update store.Update) (incarnations []string) {
+	if !update.Reset {
+		return update.RemovedNodes
 	}
-	d.quorum = int64(max(len(urls)+1, 2) / 2)
-	for incarnation, node := range previous {
-		// A drained node removes its own record as it exits. Any other record is removed by a sweep.
-		if d.nodes[incarnation] == nil && (!node.Draining || node.hasLapsed) {
-			d.removed[node] = now
+	for _, node := range d.listKnownNodes() {
+		if !slices.ContainsFunc(update.Nodes, func(record store.NodeRecord) bool { return record.Incarnation == node.Incarnation }) {
+			incarnations = append(incarnations, node.Incarnation)
 		}
 	}
-	maps.DeleteFunc(d.removed, func(node *nodeEntry, _ time.Duration) bool { return urls[node.URL] })
+	return incarnations
 }
 
-// expireRemovedNodes forgets the nodes that were removed more than removedNodeRetention before now.
-func (d *directory) expireRemovedNodes(now time.Duration) {
-	maps.DeleteFunc(d.removed, func(_ *nodeEntry, removedAt time.Duration) bool { return now-removedAt > removedNodeRetention })
+// findKnownNode returns the registered or swept node with incarnation, or nil.
+func (d *directory) findKnownNode(incarnation string) *nodeEntry {
+	return cmp.Or(d.nodes[incarnation], d.swept[incarnation])
 }
 
 // listKnownNodes returns every node that may be running, in no particular order.
 func (d *directory) listKnownNodes() []*nodeEntry {
-	return slices.AppendSeq(slices.Collect(maps.Values(d.nodes)), maps.Keys(d.removed))
+	return slices.AppendSeq(slices.Collect(maps.Values(d.nodes)), maps.Values(d.swept))
+}
+
+// countURLs counts nodes by address, because a restarted node has several records until the sweep.
+func countURLs(nodes []*nodeEntry) int64 {
+	urls := map[string]bool{}
+	for _, node := range nodes {
+		urls[node.URL] = true
+	}
+	return int64(len(urls))
 }

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -14,7 +13,7 @@ import (
 const (
 	// A drain that cannot hand over every room ends after exitTimeout without progress, or after maxExitDuration,
 	// which is below the 30 s that Kubernetes allows. The rest move as after a crash.
-	exitTimeout     = 4 * time.Second
+	exitTimeout     = 6 * time.Second
 	maxExitDuration = 20 * time.Second
 	// drainFillRatio is the multiple of the mean utilization up to which a drain fills a preferred target.
 	drainFillRatio = 1.1
@@ -38,9 +37,6 @@ type drainState struct {
 func (a *Agent) handleDrain(drain Drain) {
 	if !a.drain.active {
 		a.drain, a.record.nextAt = drainState{active: true, startedAt: a.uptime}, 0
-		for _, name := range slices.Sorted(maps.Keys(a.standbys)) {
-			a.closeStandbys(name, "node is draining", matchAnyStandby)
-		}
 	}
 	if drain.Exit && !a.drain.exiting {
 		a.drain.exiting, a.drain.exitRequestedAt = true, a.uptime
@@ -54,18 +50,19 @@ func (a *Agent) handleUndrain() {
 	}
 }
 
-// CanExit reports whether a Drain with Exit has done what it can.
+// CanExit reports whether a Drain with Exit has done what it can. The owners release the node's standbys.
 func (a *Agent) CanExit() bool {
-	isIdle := a.ownerCount == 0 && len(a.routes) == 0
-	hasNoTarget := a.ownerCount == len(a.running) && len(a.peers) == 0
+	isIdle := len(a.replicas) == 0 && len(a.routes) == 0
+	hasNoTarget := len(a.replicas) == len(a.running) && len(a.peers) == 0
 	deadline := min(max(a.drain.exitRequestedAt, a.drain.progressAt)+exitTimeout, a.drain.exitRequestedAt+maxExitDuration)
 	return a.drain.exiting && (isIdle || hasNoTarget || a.uptime >= deadline)
 }
 
 // canClaim reports whether the node's drain, if any, allows a claim of the room in entry. A node that
-// stays must recover its own orphans, because no other node takes them while its lease is renewed.
+// stays must recover its own orphans, because no other node takes them while its lease is renewed. An activated
+// standby already carries the media.
 func (a *Agent) canClaim(entry ownerEntry) bool {
-	return !a.drain.active || entry.Owner == a.self && !a.drain.exiting
+	return !a.drain.active || a.isActivated(entry.Room) || entry.Owner == a.self && !a.drain.exiting
 }
 
 func (a *Agent) drainRooms() {
@@ -137,7 +134,7 @@ func (a *Agent) assignDrainTarget(running *runningRoom, plan drainPlan) {
 	if !slices.ContainsFunc(a.peers, isUntried) {
 		failedTargets = failedTargets[len(failedTargets)-1:]
 	}
-	nodes := preferNodes(a.peers, isUntried, func(node *nodeEntry) bool { return !node.Overloaded })
+	nodes := preferNodes(a.peers, isUntried, isNotStalling, func(node *nodeEntry) bool { return !node.Overloaded })
 	if balanced := filterNodes(nodes, func(node *nodeEntry) bool { return plan.staysBalanced(node, running.load) }); len(balanced) > 0 {
 		nodes = preferNodes(balanced, a.hasNewerVersion, a.hasStartedRecently, func(node *nodeEntry) bool { return node.URL == running.standbyURL })
 	}

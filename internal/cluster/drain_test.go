@@ -7,14 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
 // countDrainTargets returns the number of handovers that were prepared, per target name.
 func (f *fixture) countDrainTargets() map[string]int {
 	counts := map[string]int{}
-	for _, drain := range filterRoomInputs[owner.PrepareHandover](f) {
+	for _, drain := range filterRoomInputs[replica.PrepareHandover](f) {
 		counts[drain.Target.Name]++
 	}
 	return counts
@@ -24,16 +24,16 @@ func TestUndrainKeepsTheRoomsThatHaveNotMoved(t *testing.T) {
 	f := newFixture(t, peerA)
 	ids := f.createRooms(10, 10)
 	f.stepAgent(cluster.Drain{})
-	f.stepAgent(cluster.RoomPrepared{Room: ids[0], Target: peerA})
+	f.stepAgent(buildPrepared(ids[0], peerA))
 	require.False(t, f.agent.IsReady())
 
 	f.stepAgent(cluster.Undrain{})
 	require.True(t, f.agent.IsReady())
 	require.False(t, f.getPublishedRecord().Draining)
-	require.Contains(t, f.effects, cluster.SendToRoom{Room: ids[1], Input: owner.CancelHandover{}})
-	require.Len(t, filterRoomInputs[owner.CancelHandover](f), 1, "the target may still claim the other room")
-	f.advanceTime(500 * time.Millisecond)
-	require.Len(t, filterRoomInputs[owner.CancelHandover](f), 2)
+	require.Contains(t, f.effects, cluster.SendToRoom{Room: ids[1].Name, Input: replica.CancelHandover{}})
+	require.Len(t, filterRoomInputs[replica.CancelHandover](f), 1, "the target may still claim the other room")
+	f.advanceTime(replica.ClaimTimeout)
+	require.Len(t, filterRoomInputs[replica.CancelHandover](f), 2)
 }
 
 func TestOnlyADrainWithExitEndsTheNodeAndIsFinal(t *testing.T) {
@@ -52,14 +52,14 @@ func TestDrainedNodeRecoversAndHandsOverItsOwnOrphan(t *testing.T) {
 	f.setOwner(localNode, store.ClaimCreate)
 	f.advanceTime(time.Second)
 	f.requireClaim(store.ClaimOrphan)
-	require.Equal(t, []owner.PrepareHandover{{Target: peerA}}, filterRoomInputs[owner.PrepareHandover](f))
+	require.Equal(t, []replica.PrepareHandover{{Target: peerA}}, filterRoomInputs[replica.PrepareHandover](f))
 }
 
 func TestDrainReplacesAnOptionalMove(t *testing.T) {
 	f := newFixture(t, peerA)
 	f.stepAgent(cluster.MoveRoom{RequestID: 1, Room: f.createRooms(10)[0].Name})
 	f.stepAgent(cluster.Drain{})
-	require.Equal(t, []owner.PrepareHandover{{Target: peerA, Optional: true}, {Target: peerA}}, filterRoomInputs[owner.PrepareHandover](f))
+	require.Equal(t, []replica.PrepareHandover{{Target: peerA, Optional: true}, {Target: peerA}}, filterRoomInputs[replica.PrepareHandover](f))
 	f.requireMoveError(1, cluster.ErrMoveFailed)
 }
 
@@ -95,7 +95,7 @@ func TestDrainPrefersANodeThatWillNotRestart(t *testing.T) {
 func (f *fixture) drainClasses() []cluster.RoomID {
 	ids := f.createRooms(10, 10, 10, 10, 10, 10, 10)
 	for _, id := range ids {
-		f.stepAgent(cluster.RoomSize{Room: id, Size: buildSize(40)})
+		f.setRoomSize(id, buildSize(40))
 	}
 	f.stepAgent(cluster.Drain{Exit: true})
 	return ids
@@ -103,7 +103,7 @@ func (f *fixture) drainClasses() []cluster.RoomID {
 
 func TestDrainPreparesMoreClientsAfterAFastPreparation(t *testing.T) {
 	f := newFixture(t, peerA)
-	f.stepAgent(cluster.RoomPrepared{Room: f.drainClasses()[0], Target: peerA})
+	f.stepAgent(buildPrepared(f.drainClasses()[0], peerA))
 	require.Equal(t, map[string]int{peerA.Name: 7}, f.countDrainTargets())
 }
 
@@ -113,19 +113,19 @@ func TestDrainPreparesFewClientsAtATimeAndExitsOnlyWithoutProgress(t *testing.T)
 	f.advanceTime(3 * time.Second)
 	require.Equal(t, map[string]int{peerA.Name: 5}, f.countDrainTargets())
 
-	f.stepAgent(cluster.RoomPrepared{Room: ids[0], Target: peerA})
+	f.stepAgent(buildPrepared(ids[0], peerA))
 	require.Equal(t, map[string]int{peerA.Name: 6}, f.countDrainTargets())
-	f.advanceTime(3900 * time.Millisecond)
+	f.advanceTime(5900 * time.Millisecond)
 	require.False(t, f.agent.CanExit())
 	f.advanceTime(200 * time.Millisecond)
 	require.True(t, f.agent.CanExit())
 }
 
-func TestExitWaitsForTheFrozenTableOfALateHandover(t *testing.T) {
+func TestExitWaitsForTheReplicaOfALateHandover(t *testing.T) {
 	f := newFixture(t, peerA)
 	ids := f.createRooms(10, 10)
 	f.stepAgent(cluster.Drain{Exit: true})
-	f.advanceTime(3 * time.Second)
+	f.advanceTime(5 * time.Second)
 	f.claimRoom(ids[0], peerA)
 	f.advanceTime(2 * time.Second)
 	require.False(t, f.agent.CanExit())
@@ -135,8 +135,8 @@ func TestRetriesAtEveryTargetAreNoProgress(t *testing.T) {
 	f := newFixture(t, peerA)
 	id := f.createRooms(10)[0]
 	f.stepAgent(cluster.Drain{Exit: true})
-	for range 4 * time.Second / tick {
-		f.stepAgent(cluster.RoomPrepared{Room: id, Target: peerA})
+	for range 6 * time.Second / tick {
+		f.stepAgent(buildPrepared(id, peerA))
 		f.advanceTime(tick)
 	}
 	require.Greater(t, f.countDrainTargets()[peerA.Name], 2)

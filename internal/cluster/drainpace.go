@@ -3,12 +3,12 @@ package cluster
 import (
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 )
 
 const (
 	// minPreparingLimit is the number of clients that connect to their targets at a time, at first. One slow core
-	// makes that many handshakes in a second, which is within the 1.5 s for which a room waits for its clients.
+	// makes that many handshakes in a second, which is within the 3.2 s for which a room waits for its clients.
 	minPreparingLimit = 200
 	// A room that is prepared within fastPreparationDuration raises the limit by half its clients.
 	fastPreparationDuration = 750 * time.Millisecond
@@ -51,7 +51,7 @@ func (a *Agent) startPreparations() {
 		if len(move.failedTargets) == 0 {
 			a.drain.progressAt = a.uptime
 		}
-		a.emit(SendToRoom{Room: running.id, Input: owner.PrepareHandover{Target: move.target}})
+		a.emit(SendToRoom{Room: running.id.Name, Input: replica.PrepareHandover{Target: move.target}})
 	}
 }
 

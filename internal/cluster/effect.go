@@ -3,8 +3,7 @@ package cluster
 import (
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/room/owner"
-	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -46,38 +45,16 @@ type SendHandover struct {
 	Handover Handover
 }
 
-// StartRoom starts an owner.Owner for a claimed room. It needs a RoomStopped when that has stopped.
-type StartRoom struct {
-	Room   RoomID
-	Reason store.ClaimReason
-	Log    store.Log
-	// Standbys and Planned are for the owner.Config. The owner takes over the room's standby media, if open.
-	Standbys []owner.Standby
-	Planned  bool
-}
-
-// OpenStandbyMedia opens a room in the forwarding engine before it is claimed. It needs a StandbyMediaOpened.
-type OpenStandbyMedia struct{ Room string }
-
-// UpdateStandbyMedia installs the table of a room's standby transports.
-type UpdateStandbyMedia struct {
-	Room  string
-	Table table.Table
-}
-
-// CloseStandbyMedia closes a room's standby media.
-type CloseStandbyMedia struct{ Room string }
-
-// SendToRoom passes an input to a started room. If that has stopped, the connection of an
-// owner.Attach must be closed with a retry error.
+// SendToRoom passes an input to the room's last started replica. If that has stopped, the connection of an
+// replica.Attach must be closed with a retry error.
 type SendToRoom struct {
-	Room  RoomID
-	Input owner.Input
+	Room  string
+	Input replica.Input
 }
 
 // SendToClient sends a message on a connection that has not been delivered to a room. A redirect or
 // an error closes it.
-type SendToClient owner.Send
+type SendToClient replica.Send
 
 // MoveFinished answers MoveRoom with the room's new owner record, or an error.
 type MoveFinished struct {
@@ -86,18 +63,14 @@ type MoveFinished struct {
 	Err       error
 }
 
-func (MoveFinished) isEffect()       {}
-func (RenewLease) isEffect()         {}
-func (ListLeases) isEffect()         {}
-func (PutNode) isEffect()            {}
-func (RemoveNode) isEffect()         {}
-func (GetOwnership) isEffect()       {}
-func (Claim) isEffect()              {}
-func (SendProbe) isEffect()          {}
-func (SendHandover) isEffect()       {}
-func (StartRoom) isEffect()          {}
-func (OpenStandbyMedia) isEffect()   {}
-func (UpdateStandbyMedia) isEffect() {}
-func (CloseStandbyMedia) isEffect()  {}
-func (SendToRoom) isEffect()         {}
-func (SendToClient) isEffect()       {}
+func (MoveFinished) isEffect() {}
+func (RenewLease) isEffect()   {}
+func (ListLeases) isEffect()   {}
+func (PutNode) isEffect()      {}
+func (RemoveNode) isEffect()   {}
+func (GetOwnership) isEffect() {}
+func (Claim) isEffect()        {}
+func (SendProbe) isEffect()    {}
+func (SendHandover) isEffect() {}
+func (SendToRoom) isEffect()   {}
+func (SendToClient) isEffect() {}

@@ -26,7 +26,7 @@ type Exchange struct {
 type ExchangeReply struct {
 	// Ownerships are the receiver's records of the rooms for which it knows a different epoch.
 	Ownerships []store.Ownership `json:"ownerships"`
-	// Forwarding lists the receiver's owners that have lost their room and may still forward.
+	// Forwarding lists the receiver's replicas that may still forward under an earlier epoch.
 	Forwarding []RoomID `json:"forwarding"`
 }
 
@@ -89,14 +89,16 @@ func (a *Agent) sendExchange(target *exchangeTarget) {
 	target.voteRequestedAt = time.Time{}
 	if target.isVoteDue {
 		target.voteRequestedAt = a.now
-		for name := range a.running {
+		for name := range a.replicas {
 			target.rooms[name] = true
 		}
-		for _, lost := range a.lostRooms {
-			target.rooms[lost.id.Name] = true
+		// A claim may have committed long before its result arrives.
+		for name, route := range a.routes {
+			if route.operation.inFlight {
+				target.rooms[name] = true
+			}
 		}
-	}
-	if len(target.rooms) == 0 {
+	} else if len(target.rooms) == 0 {
 		delete(a.exchangeTargets, target.node.Incarnation)
 		return
 	}
@@ -112,14 +114,11 @@ func (a *Agent) handleExchange(exchange Exchange) {
 	if exchange.Incarnation == a.self.Incarnation {
 		a.mergeOwnerships(exchange.Ownerships...)
 	}
-	var reply ExchangeReply
+	reply := ExchangeReply{Forwarding: a.listRetiringRooms()}
 	for _, received := range exchange.Ownerships {
 		if known := a.directory.getOwnership(received.Room); known.Epoch != received.Epoch {
 			reply.Ownerships = append(reply.Ownerships, known)
 		}
-	}
-	for _, lost := range a.lostRooms {
-		reply.Forwarding = append(reply.Forwarding, lost.id)
 	}
 	a.emit(SendExchangeReply{Tag: exchange.Tag, Reply: reply})
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -29,20 +29,20 @@ func TestClaimerWithTheStoreIgnoresTheRecordsOfAReply(t *testing.T) {
 	f.requireClaim(store.ClaimHandover)
 	beforeRollback := []store.Ownership{{Room: roomName, Revision: f.watchRevision + 1000}}
 	f.stepAgent(cluster.ExchangeResult{Request: filterEffects[cluster.SendExchange](f)[0], Outcome: cluster.ProbeAlive, Reply: cluster.ExchangeReply{Ownerships: beforeRollback}})
-	require.Empty(t, filterRoomInputs[owner.Stop](f))
+	require.Empty(t, filterRoomInputs[replica.Demote](f))
 }
 
-func TestPredecessorReportsForwardingUntilItsOwnerHasStopped(t *testing.T) {
+func TestPredecessorReportsForwardingUntilItsReplicaHasStopped(t *testing.T) {
 	f := newFixture(t, peerA)
 	id := f.createRooms(1)[0]
 	claim := f.buildLaterClaim(id)
 	require.Empty(t, f.deliverExchange("earlier incarnation", claim).Forwarding)
-	require.Empty(t, filterRoomInputs[owner.Stop](f))
+	require.Empty(t, filterRoomInputs[replica.Demote](f))
 
 	require.Equal(t, []cluster.RoomID{id}, f.deliverExchange(localNode.Incarnation, claim).Forwarding)
-	require.Equal(t, peerA.Node, filterRoomInputs[owner.Stop](f)[0].Message.Redirect.Node)
-	require.Len(t, filterRoomInputs[owner.StopForwarding](f), 1)
-	f.stepAgent(cluster.ForwardingStopped{Room: id})
+	require.Equal(t, peerA.Node, filterRoomInputs[replica.Demote](f)[0].NewOwner.Node)
+	f.advanceTime(2 * time.Second)
+	require.Len(t, filterRoomInputs[replica.Stop](f), 1)
 	require.Empty(t, f.deliverExchange(localNode.Incarnation, claim).Forwarding)
 }
 
@@ -58,7 +58,7 @@ func TestDegradedOwnerStopsOnlyForANewerRecordOfAPeer(t *testing.T) {
 
 	beforeCreation := []store.Ownership{{Room: id.Name, Revision: id.Epoch - 1}}
 	f.stepAgent(cluster.ExchangeResult{Request: sends[0], Outcome: cluster.ProbeAlive, Reply: cluster.ExchangeReply{Ownerships: beforeCreation}})
-	require.Empty(t, filterRoomInputs[owner.Stop](f))
+	require.Empty(t, filterRoomInputs[replica.Demote](f))
 	f.stepAgent(cluster.ExchangeResult{Request: sends[1], Outcome: cluster.ProbeAlive, Reply: cluster.ExchangeReply{Ownerships: f.buildLaterClaim(id)}})
-	require.Len(t, filterRoomInputs[owner.Stop](f), 1)
+	require.Len(t, filterRoomInputs[replica.Demote](f), 1)
 }

@@ -14,11 +14,11 @@ func TestFailingRoomIsClaimedWithBackoffUntilItIsDeleted(t *testing.T) {
 	f.sendJoin(roomName, localNode.Name)
 	claimCount := 0
 	for range 5 * time.Minute / tick {
-		starts := filterEffects[cluster.StartRoom](f)
+		starts := filterEffects[cluster.RoomClaimed](f)
 		f.effects = nil
-		for _, start := range starts {
+		for range starts {
 			claimCount++
-			f.stepAgent(cluster.RoomStopped{Room: start.Room, Failed: true})
+			f.stepAgent(cluster.ReplicaStopped{Replica: f.replicaIDs[roomName], Failed: true})
 		}
 		f.advanceTime(tick)
 	}
@@ -27,5 +27,5 @@ func TestFailingRoomIsClaimedWithBackoffUntilItIsDeleted(t *testing.T) {
 	require.NoError(t, f.store.ForceDeleteRoom(t.Context(), roomName))
 	f.stepAgent()
 	f.sendJoin(roomName, localNode.Name)
-	require.Len(t, filterEffects[cluster.StartRoom](f), 1)
+	require.Len(t, filterEffects[cluster.RoomClaimed](f), 1)
 }

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 )
 
 const (
@@ -13,34 +13,49 @@ const (
 	// standbyChangeRatio is the factor by which a change must lower the load that the room's standby
 	// inherits when this node fails.
 	standbyChangeRatio = 1.25
+	// standbyChangeUtilization is the least fraction of the capacity of the standby by which it must lower that load.
+	standbyChangeUtilization = 0.06
 	// sharePerRoom is added to each room's load in a share, because a new room's size is still unknown.
 	sharePerRoom = 50
 )
 
-// assignStandby gives running the standby with the smallest share, and reports whether that changed it.
-// A change costs every client a handshake, so a standby that can take rooms is kept, unless the room is
-// large and shares it with too much other load.
-func (a *Agent) assignStandby(running *runningRoom) (changed bool) {
-	previousURL := running.standbyURL
-	current := a.peersByURL[previousURL]
-	if current != nil && running.load < significantLoad {
+// assignStandby gives running the standby with the smallest share. A change costs every client a handshake,
+// so one that can take rooms is replaced only by one with a higher rank.
+func (a *Agent) assignStandby(running *runningRoom) {
+	current := a.peersByURL[running.standbyURL]
+	if current != nil && a.matchHighestRank(a.listStandbyCandidates())(current) {
+		return
+	}
+	a.setStandby(running, "")
+	if len(a.partners) > 0 {
+		a.setStandby(running, a.findSmallestShare(running.id.Name).URL)
+	}
+}
+
+func (a *Agent) listStandbyCandidates() []*nodeEntry {
+	nodes := preferNodes(a.partners, isUnsuspected)
+	return preferNodes(nodes, a.matchHighestRank(nodes), hasSpareCapacity)
+}
+
+// spreadStandby changes the standby of running if the room is large and shares it with too much other load.
+func (a *Agent) spreadStandby(running *runningRoom) (changed bool) {
+	current := a.peersByURL[running.standbyURL]
+	if current == nil || running.load < significantLoad {
 		return false
 	}
 	a.setStandby(running, "")
-	if len(a.peers) > 0 {
-		best := a.findSmallestShare(running.id.Name)
-		if current != nil && !a.shouldChangeStandby(running.load, current, best) {
-			best = current
-		}
-		a.setStandby(running, best.URL)
+	best := a.findSmallestShare(running.id.Name)
+	if a.rankStandby(best) < a.rankStandby(current) || !a.shouldChangeStandby(running.load, current, best) {
+		best = current
 	}
-	return running.standbyURL != previousURL
+	a.setStandby(running, best.URL)
+	return best != current
 }
 
-// findSmallestShare ignores the peers' own loads, or all nodes would name the same empty one.
+// findSmallestShare ignores the partners' own loads, or all nodes would name the same empty one.
 func (a *Agent) findSmallestShare(roomName string) *nodeEntry {
 	compareHash := orderByHash(roomName)
-	return slices.MinFunc(preferNodes(a.peers, hasSpareCapacity), func(x, y *nodeEntry) int {
+	return slices.MinFunc(a.listStandbyCandidates(), func(x, y *nodeEntry) int {
 		return cmp.Or(cmp.Compare(x.getUtilization(a.standbyShares[x.URL]), y.getUtilization(a.standbyShares[y.URL])), compareHash(x, y))
 	})
 }
@@ -49,7 +64,7 @@ func (a *Agent) findSmallestShare(roomName string) *nodeEntry {
 func (a *Agent) shouldChangeStandby(roomLoad int64, current, best *nodeEntry) bool {
 	atCurrent := current.getUtilization(a.standbyShares[current.URL] + roomLoad)
 	atBest := best.getUtilization(a.standbyShares[best.URL] + roomLoad)
-	return atCurrent >= max(standbyChangeRatio*atBest, atBest+current.getUtilization(significantLoad))
+	return atCurrent >= max(standbyChangeRatio*atBest, atBest+max(current.getUtilization(significantLoad), standbyChangeUtilization))
 }
 
 // setStandby moves running to the share of url, or to none if that is empty.
@@ -100,9 +115,10 @@ func (a *Agent) publishStatus() {
 }
 
 func (a *Agent) sendStatus(running *runningRoom) {
-	status := owner.Status{Degraded: a.degraded, FallbackURLs: a.listFallbackURLs(running)}
-	if status.Degraded != running.status.Degraded || !slices.Equal(status.FallbackURLs, running.status.FallbackURLs) {
+	a.updateStandby(running)
+	status := replica.Status{Degraded: a.degraded, FallbackURLs: a.listFallbackURLs(running), StandbyURL: running.getStandbyURL()}
+	if status.Degraded != running.status.Degraded || status.StandbyURL != running.status.StandbyURL || !slices.Equal(status.FallbackURLs, running.status.FallbackURLs) {
 		running.status = status
-		a.emit(SendToRoom{Room: running.id, Input: status})
+		a.emit(SendToRoom{Room: running.id.Name, Input: status})
 	}
 }

@@ -3,7 +3,6 @@ package cluster_test
 import (
 	"cmp"
 	"fmt"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -12,7 +11,7 @@ import (
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/cluster/storecall"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/internal/store/memstore"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -20,8 +19,9 @@ import (
 
 const (
 	roomName  = "algebra"
+	localHost = "local host"
+	localZone = "local zone"
 	secret    = "secret"
-	ticketKey = owner.TicketKey("ticket key")
 	capacity  = 30_000
 	tick      = cluster.TickInterval
 )
@@ -52,7 +52,12 @@ type fixture struct {
 	// exchangeOutcomes answers the exchanges with its nodes. The test answers all others.
 	exchangeOutcomes map[store.Node]cluster.ProbeOutcome
 
-	lastConnectionID owner.ConnectionID
+	// feedOutcomes overrides the answer to the feeds of its nodes. isStandbyStuck makes standbys install nothing.
+	feedOutcomes   map[store.Node]cluster.ProbeOutcome
+	isStandbyStuck bool
+	replicaIDs     map[string]cluster.ReplicaID
+
+	lastConnectionID replica.ConnectionID
 	effects          []cluster.Effect
 }
 
@@ -65,8 +70,8 @@ func newFixture(t testing.TB, peers ...store.Node) *fixture {
 func startAgent(t testing.TB, roomStore *memstore.Store, peers ...store.Node) *fixture {
 	f := &fixture{
 		t: t, now: time.Unix(1_800_000_000, 0), store: roomStore, watchRevision: roomStore.ListRecords().Revision,
-		renewingPeers: peers, probeOutcome: cluster.ProbeAlive,
-		agent: cluster.New(cluster.Config{Node: localNode, Version: "v1.9.0", Capacity: capacity, TicketKey: ticketKey, Random: rand.New(rand.NewPCG(1, 1))}),
+		replicaIDs: map[string]cluster.ReplicaID{}, renewingPeers: peers, probeOutcome: cluster.ProbeAlive,
+		agent: cluster.New(cluster.Config{Node: localNode, Host: localHost, Zone: localZone, Version: "v1.9.0", Capacity: capacity}),
 	}
 	f.stepAgent(cluster.WatchResult{Update: f.store.ListRecords()})
 	for _, peer := range peers {
@@ -103,10 +108,15 @@ func (f *fixture) executeEffect(effect cluster.Effect) cluster.Input {
 		return nil
 	}
 	switch effect := effect.(type) {
-	case cluster.RenewLease, cluster.ListLeases, cluster.PutNode, cluster.RemoveNode, cluster.GetOwnership, cluster.Claim:
+	case cluster.RenewLease, cluster.ListLeases, cluster.PutNode, cluster.SweepNode, cluster.RemoveNode, cluster.GetOwnership, cluster.Claim:
 		result, err := storecall.Execute(f.t.Context(), f.store, effect)
 		require.NoError(f.t, err)
 		return result
+	case cluster.StartReplica:
+		f.replicaIDs[effect.Replica.Room] = effect.Replica
+		return nil
+	case cluster.SendFeed:
+		return f.answerFeed(effect)
 	case cluster.SendProbe:
 		return cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: f.probeOutcome}
 	case cluster.SendExchange:
@@ -150,22 +160,22 @@ func (f *fixture) setOwner(node store.Node, reason store.ClaimReason) cluster.Ro
 	return cluster.RoomID{Name: roomName, Epoch: result.Ownership.Epoch}
 }
 
-func (f *fixture) sendHello(hello protocol.Hello, claims auth.Claims) owner.ConnectionID {
+func (f *fixture) sendHello(hello protocol.Hello, claims auth.Claims) replica.ConnectionID {
 	f.lastConnectionID++
 	hello.Secret, claims.ExpiresAt = secret, f.now.Add(time.Hour)
-	f.stepAgent(cluster.Route{Room: claims.Room, Attach: owner.Attach{Connection: f.lastConnectionID, Hello: hello, Claims: claims}})
+	f.stepAgent(cluster.Route{Room: claims.Room, Attach: replica.Attach{Connection: f.lastConnectionID, Hello: hello, Claims: claims}})
 	return f.lastConnectionID
 }
 
-func (f *fixture) sendJoin(name, preferredNode string) owner.ConnectionID {
+func (f *fixture) sendJoin(name, preferredNode string) replica.ConnectionID {
 	return f.sendHello(protocol.Hello{Join: &protocol.Join{}}, auth.Claims{Room: name, Node: preferredNode})
 }
 
-func (f *fixture) sendResume(suspects ...string) owner.ConnectionID {
-	return f.sendHello(protocol.Hello{Resume: &protocol.Resume{Room: roomName}, Suspects: suspects}, auth.Claims{Room: roomName})
+func (f *fixture) sendResume(suspects ...string) replica.ConnectionID {
+	return f.sendHello(protocol.Hello{Resume: &protocol.Resume{Room: roomName, Sequence: 1}, Suspects: suspects}, auth.Claims{Room: roomName})
 }
 
-func (f *fixture) getLastMessage(id owner.ConnectionID) (message protocol.ServerMessage) {
+func (f *fixture) getLastMessage(id replica.ConnectionID) (message protocol.ServerMessage) {
 	for _, send := range filterEffects[cluster.SendToClient](f) {
 		if send.Connection == id {
 			message = send.Message
@@ -175,9 +185,9 @@ func (f *fixture) getLastMessage(id owner.ConnectionID) (message protocol.Server
 }
 
 // requireClaim asserts that the agent has claimed and started the room exactly once, for reason.
-func (f *fixture) requireClaim(reason store.ClaimReason) cluster.StartRoom {
+func (f *fixture) requireClaim(reason store.ClaimReason) cluster.RoomClaimed {
 	f.t.Helper()
-	starts := filterEffects[cluster.StartRoom](f)
+	starts := filterEffects[cluster.RoomClaimed](f)
 	require.Len(f.t, starts, 1)
 	require.Equal(f.t, reason, starts[0].Reason)
 	require.Equal(f.t, localNode, f.readOwnership().Owner)
@@ -189,7 +199,7 @@ func (f *fixture) requireNoClaim() {
 	require.Empty(f.t, filterEffects[cluster.Claim](f))
 }
 
-func (f *fixture) requireError(id owner.ConnectionID, code protocol.ErrorCode) {
+func (f *fixture) requireError(id replica.ConnectionID, code protocol.ErrorCode) {
 	f.t.Helper()
 	err := f.getLastMessage(id).Error
 	require.NotNil(f.t, err)
@@ -205,7 +215,7 @@ func filterEffects[T cluster.Effect](f *fixture) (matches []T) {
 	return matches
 }
 
-func filterRoomInputs[T owner.Input](f *fixture) (matches []T) {
+func filterRoomInputs[T replica.Input](f *fixture) (matches []T) {
 	for _, send := range filterEffects[cluster.SendToRoom](f) {
 		if match, ok := send.Input.(T); ok {
 			matches = append(matches, match)
@@ -215,8 +225,8 @@ func filterRoomInputs[T owner.Input](f *fixture) (matches []T) {
 }
 
 // buildSize returns the size of a room in which everyone receives everyone's 1.6 tracks.
-func buildSize(participantCount int) owner.Size {
-	return owner.Size{ParticipantCount: participantCount, SubscriptionCount: participantCount * (participantCount - 1) * 8 / 5}
+func buildSize(participantCount int) replica.Size {
+	return replica.Size{ParticipantCount: participantCount, SubscriptionCount: participantCount * (participantCount - 1) * 8 / 5}
 }
 
 // createRooms starts unpinned rooms with the given loads on localNode.
@@ -224,7 +234,7 @@ func (f *fixture) createRooms(loads ...int) (ids []cluster.RoomID) {
 	for _, load := range loads {
 		name := fmt.Sprint("room-", f.lastConnectionID)
 		f.sendHello(protocol.Hello{Join: &protocol.Join{}, Redirected: true}, auth.Claims{Room: name})
-		starts := filterEffects[cluster.StartRoom](f)
+		starts := filterEffects[cluster.RoomClaimed](f)
 		id := starts[len(starts)-1].Room
 		require.Equal(f.t, name, id.Name)
 		f.setRoomLoad(id, load)
@@ -234,7 +244,20 @@ func (f *fixture) createRooms(loads ...int) (ids []cluster.RoomID) {
 }
 
 func (f *fixture) setRoomLoad(id cluster.RoomID, load int) {
-	f.stepAgent(cluster.RoomSize{Room: id, Size: owner.Size{SubscriptionCount: load}})
+	f.setRoomSize(id, replica.Size{SubscriptionCount: load})
+}
+
+func (f *fixture) setRoomSize(id cluster.RoomID, size replica.Size) {
+	f.sendReport(id, replica.Report{IsOwner: true, Size: size})
+}
+
+func (f *fixture) sendReport(id cluster.RoomID, report replica.Report) {
+	report.Position.Epoch = id.Epoch
+	f.stepAgent(cluster.ReplicaReport{Replica: f.replicaIDs[id.Name], Report: report})
+}
+
+func buildPrepared(id cluster.RoomID, target store.Node) cluster.RoomHandover {
+	return cluster.RoomHandover{Room: id, Handover: replica.Handover{Target: &target, IsPrepared: true}}
 }
 
 // claimRoom writes the owner record with which node takes the room.

@@ -4,22 +4,32 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
-// handoverTimeout is how long a node waits for a target to claim before it asks again, or another.
-const handoverTimeout = 500 * time.Millisecond
+const (
+	// handoverTimeout is how long a node waits for a target to claim before it asks again, or another.
+	handoverTimeout = replica.ClaimTimeout
+	// negotiationWaitTimeout is how long the target defers its claim for links that lack a subscription.
+	negotiationWaitTimeout = time.Second
+)
 
-func (a *Agent) handleRoomPrepared(prepared RoomPrepared) {
-	running, move := a.findRunning(prepared.Room), a.moves[prepared.Room.Name]
+func (a *Agent) handleRoomHandover(input RoomHandover) {
+	running, move, target := a.findRunning(input.Room), a.moves[input.Room.Name], input.Handover.Target
+	if running == nil {
+		return
+	}
+	running.handoverTarget = target
+	a.sendStatus(running)
 	switch {
-	case running == nil || a.uptime < running.claimDeadline:
+	case !input.Handover.IsPrepared || a.uptime < running.claimDeadline:
 	case move == nil:
 		// The room asks only if the move disconnects none of its clients, so it needs no rate limit.
 		if !a.degraded {
-			a.requestClaim(running, prepared.Target, store.ClaimUnreachable)
+			a.requestClaim(running, *target, store.ClaimUnreachable)
 		}
-	case prepared.Target != move.target:
+	case *target != move.target:
 	case a.drain.active && a.tryStartDrainClaim(running, move), !a.drain.active && a.uptime < move.deadline:
 		a.requestClaim(running, move.target, move.reason)
 	}
@@ -45,6 +55,9 @@ func (a *Agent) sendHandovers() {
 func (a *Agent) handleHandover(handover Handover) {
 	for _, id := range handover.Rooms {
 		route := a.getRoute(id.Name)
-		route.requestedClaim, route.handedOverEpoch = a.buildClaim(id, handover.Reason, nil), id.Epoch
+		route.requestedClaim, route.negotiationDeadline = a.buildClaim(id, handover.Reason, nil), a.uptime+negotiationWaitTimeout
+		if a.isStandby(id.Name) {
+			a.emit(SendToRoom{Room: id.Name, Input: replica.ExpectHandover{}})
+		}
 	}
 }

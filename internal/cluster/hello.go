@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/room"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -14,32 +14,34 @@ import (
 const holdTimeout = 5 * time.Second
 
 type heldHello struct {
-	owner.Attach
-	secretHash                 room.SecretHash
-	arrivedAt, nextHeartbeatAt time.Duration
+	replica.Attach
+	waitingClient
+	nextHeartbeatAt time.Duration
 	// verifying tells that a store operation started after the Hello arrived, and verified that it
 	// finished: the directory is then at least as new as anything that the client has seen.
 	verifying, verified bool
 }
 
 func (a *Agent) handleRoute(input Route) {
-	if input.Attach.Hello.Standby != nil {
-		a.admitStandby(input.Room, input.Attach)
+	if input.Attach.Hello.Passive {
+		a.routePassiveHello(input)
 		return
 	}
-	a.withdrawHello(input.Room, input.Attach.Connection)
 	route := a.getRoute(input.Room)
 	route.hellos = append(route.hellos, &heldHello{
-		Attach: input.Attach, secretHash: room.HashSecret(input.Attach.Hello.Secret), arrivedAt: a.uptime,
+		Attach: input.Attach, waitingClient: waitingClient{secretHash: room.HashSecret(input.Attach.Hello.Secret), arrivedAt: a.uptime},
 	})
 }
 
-func (a *Agent) handleDisconnect(input Disconnect) {
-	a.withdrawHello(input.Room, input.Connection)
-	a.closeStandbys(input.Room, "socket closed", func(entry *standbyEntry) bool { return entry.Connection == input.Connection })
+func (a *Agent) routePassiveHello(input Route) {
+	if local := a.replicas[input.Room]; local != nil && !local.isRetiring {
+		a.emit(SendToRoom{Room: input.Room, Input: input.Attach})
+	} else {
+		a.refuseHello(&heldHello{Attach: input.Attach}, protocol.Errorf(protocol.CodeRetry, "node has no replica of the room"))
+	}
 }
 
-func (a *Agent) withdrawHello(name string, id owner.ConnectionID) {
+func (a *Agent) withdrawHello(name string, id replica.ConnectionID) {
 	if route := a.routes[name]; route != nil {
 		route.hellos = slices.DeleteFunc(route.hellos, func(held *heldHello) bool { return held.Connection == id })
 	}
@@ -49,8 +51,10 @@ func (a *Agent) withdrawHello(name string, id owner.ConnectionID) {
 func (a *Agent) routeHello(name string, held *heldHello, needs *routeNeeds) (done bool) {
 	entry := a.directory.getOwner(name)
 	canCreate := held.Hello.Join != nil && held.Claims.ExpiresAt.After(a.now)
+	// The client of a canceled join was never welcomed, so its epoch does not protect it from a stale owner.
+	cancelsJoin := held.Hello.Resume != nil && held.Hello.Resume.Sequence == 0
 	switch {
-	case !held.verified && (held.Hello.Epoch > entry.Epoch || entry.Epoch == 0 && !canCreate):
+	case !held.verified && (held.Hello.Epoch > entry.Epoch || cancelsJoin || entry.Epoch == 0 && !canCreate):
 		needs.read = true
 		if a.degraded {
 			a.unreported.addSession(a.uptime, waitingSession{name, held.secretHash})
@@ -58,6 +62,9 @@ func (a *Agent) routeHello(name string, held *heldHello, needs *routeNeeds) (don
 		return false
 	case a.running[name] != nil:
 		a.deliverHello(a.running[name], held.Attach)
+	case a.isActivated(name) && held.Hello.Resume != nil && held.Hello.Resume.Sequence > 0 && held.Hello.HasCapability(protocol.CapabilityLinks):
+		// The publishers send here, and the claim may have to wait for the store.
+		a.emit(SendToRoom{Room: name, Input: held.Attach})
 	case entry.Epoch == 0 && canCreate:
 		return a.routeFirstJoin(name, held, needs)
 	case entry.Epoch == 0 && held.Hello.Join != nil:
@@ -72,7 +79,7 @@ func (a *Agent) routeHello(name string, held *heldHello, needs *routeNeeds) (don
 		}
 		a.refuseHello(held, protocol.Errorf(protocol.CodeRetry, "node is draining"))
 	default:
-		if claim := a.decideTakeover(entry, held); claim != nil {
+		if claim := a.decideTakeover(entry, held.waitingClient); claim != nil {
 			needs.claim = claim
 		}
 		return false
@@ -80,9 +87,9 @@ func (a *Agent) routeHello(name string, held *heldHello, needs *routeNeeds) (don
 	return true
 }
 
-func (a *Agent) deliverHello(running *runningRoom, attach owner.Attach) {
+func (a *Agent) deliverHello(running *runningRoom, attach replica.Attach) {
 	running.pinned = running.pinned || attach.Claims.Node == a.self.Name
-	a.emit(SendToRoom{Room: running.id, Input: attach})
+	a.emit(SendToRoom{Room: running.id.Name, Input: attach})
 }
 
 func (a *Agent) routeFirstJoin(name string, held *heldHello, needs *routeNeeds) (done bool) {

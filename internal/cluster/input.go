@@ -4,11 +4,11 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/room"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
-// RoomID identifies one run of a room on this node.
+// RoomID identifies a room under one epoch.
 type RoomID struct {
 	Name  string `json:"name"`
 	Epoch int64  `json:"epoch"`
@@ -40,43 +40,19 @@ type Input interface{ applyTo(*Agent) }
 // Route delivers a Hello.
 type Route struct {
 	Room   string
-	Attach owner.Attach
+	Attach replica.Attach
 }
 
 // Disconnect reports that a connection closed before it was delivered to a room.
 type Disconnect struct {
 	Room       string
-	Connection owner.ConnectionID
+	Connection replica.ConnectionID
 }
 
-// Withdraw reports that a client has canceled the resume on its standby connection.
-type Withdraw Disconnect
-
-// StandbyMediaOpened answers OpenStandbyMedia.
-type StandbyMediaOpened struct {
-	Room     string
-	Endpoint owner.MediaEndpoint
-}
-
-// RoomSize reports that the size of a running room has changed.
-type RoomSize struct {
-	Room RoomID
-	Size owner.Size
-}
-
-// RoomPrepared carries a room's owner.Effects.Handover.
-type RoomPrepared struct {
-	Room   RoomID
-	Target store.Node
-}
-
-// ForwardingStopped carries a room's owner.Effects.ForwardingStopped.
-type ForwardingStopped struct{ Room RoomID }
-
-// RoomStopped reports that a room's owner has stopped. Failed tells that it could not run.
-type RoomStopped struct {
-	Room   RoomID
-	Failed bool
+// RoomHandover carries a replica.Effects.Handover.
+type RoomHandover struct {
+	Room     RoomID
+	Handover replica.Handover
 }
 
 // Drain makes the node hand over every room and take no others. With Exit it cannot be undone, and
@@ -152,22 +128,17 @@ type ProbeResult struct {
 	Outcome     ProbeOutcome
 }
 
-func (input Probe) applyTo(a *Agent)              { a.handleProbe(input) }
-func (input Handover) applyTo(a *Agent)           { a.handleHandover(input) }
-func (input Route) applyTo(a *Agent)              { a.handleRoute(input) }
-func (input Disconnect) applyTo(a *Agent)         { a.handleDisconnect(input) }
-func (input Withdraw) applyTo(a *Agent)           { a.withdrawHello(input.Room, input.Connection) }
-func (input StandbyMediaOpened) applyTo(a *Agent) { a.handleStandbyMediaOpened(input) }
-func (input RoomSize) applyTo(a *Agent)           { a.handleRoomSize(input) }
-func (input RoomPrepared) applyTo(a *Agent)       { a.handleRoomPrepared(input) }
-func (input ForwardingStopped) applyTo(a *Agent)  { a.forgetRoom(input.Room) }
-func (input RoomStopped) applyTo(a *Agent)        { a.handleRoomStopped(input) }
-func (input Drain) applyTo(a *Agent)              { a.handleDrain(input) }
-func (Undrain) applyTo(a *Agent)                  { a.handleUndrain() }
-func (input MoveRoom) applyTo(a *Agent)           { a.handleMoveRoom(input) }
-func (input OpenRoom) applyTo(a *Agent)           { a.handleOpenRoom(input) }
-func (input MediaOverload) applyTo(a *Agent)      { a.overloaded = input.Overloaded }
-func (input WatchResult) applyTo(a *Agent)        { a.handleWatchResult(input.Update) }
+func (input Probe) applyTo(a *Agent)         { a.handleProbe(input) }
+func (input Handover) applyTo(a *Agent)      { a.handleHandover(input) }
+func (input Route) applyTo(a *Agent)         { a.handleRoute(input) }
+func (input Disconnect) applyTo(a *Agent)    { a.withdrawHello(input.Room, input.Connection) }
+func (input RoomHandover) applyTo(a *Agent)  { a.handleRoomHandover(input) }
+func (input Drain) applyTo(a *Agent)         { a.handleDrain(input) }
+func (Undrain) applyTo(a *Agent)             { a.handleUndrain() }
+func (input MoveRoom) applyTo(a *Agent)      { a.handleMoveRoom(input) }
+func (input OpenRoom) applyTo(a *Agent)      { a.handleOpenRoom(input) }
+func (input MediaOverload) applyTo(a *Agent) { a.overloaded = input.Overloaded }
+func (input WatchResult) applyTo(a *Agent)   { a.handleWatchResult(input.Update) }
 func (input RenewLeaseResult) applyTo(a *Agent) {
 	a.lease.recordRenewal(a.now, a.uptime, input)
 }

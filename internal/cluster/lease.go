@@ -79,6 +79,11 @@ func (l *ownLease) getRevisionAt(uptime time.Duration) int64 {
 	return 0
 }
 
+// hasBeenStable reports whether the renewals of the last duration had no gap above maxRenewalGap.
+func (l *ownLease) hasBeenStable(now time.Time, uptime, duration time.Duration) bool {
+	return now.Sub(l.lastConfirmedTime) <= maxRenewalGap && uptime-l.stableSince >= duration
+}
+
 func (a *Agent) isLeaseFailing() bool {
 	renewals := a.lease.renewals
 	return len(renewals) == 0 || a.uptime-renewals[len(renewals)-1].confirmedAt >= degradedTimeout
@@ -87,7 +92,7 @@ func (a *Agent) isLeaseFailing() bool {
 // getLapseRevision returns a revision that is at least age old: a lease below it has not been renewed
 // for that long, although this node's was. It returns 0, below which no lease is, if the node cannot tell.
 func (a *Agent) getLapseRevision(age time.Duration) int64 {
-	if a.now.Sub(a.lease.lastConfirmedTime) > maxRenewalGap || a.uptime-a.lease.stableSince < stablePeriod {
+	if !a.lease.hasBeenStable(a.now, a.uptime, stablePeriod) {
 		return 0
 	}
 	return a.lease.getRevisionAt(a.uptime - age)

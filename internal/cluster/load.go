@@ -3,7 +3,7 @@ package cluster
 import (
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -22,20 +22,21 @@ const (
 )
 
 // EstimateLoad returns the expected forwarding cost of a room.
-func EstimateLoad(size owner.Size) int64 {
+func EstimateLoad(size replica.Size) int64 {
 	return int64(size.SubscriptionCount + participantLoad*size.ParticipantCount)
 }
 
-func (a *Agent) handleRoomSize(report RoomSize) {
-	if running := a.findRunning(report.Room); running != nil {
-		a.setRoomSize(running, report.Size)
-		if running.load >= significantLoad && a.assignStandby(running) {
-			a.sendStatus(running)
-		}
+func (a *Agent) handleRoomSize(running *runningRoom, size replica.Size) {
+	if size == running.size {
+		return
+	}
+	a.setRoomSize(running, size)
+	if a.spreadStandby(running) {
+		a.sendStatus(running)
 	}
 }
 
-func (a *Agent) setRoomSize(running *runningRoom, size owner.Size) {
+func (a *Agent) setRoomSize(running *runningRoom, size replica.Size) {
 	load := EstimateLoad(size)
 	a.load += load - running.load
 	a.addToShare(running.standbyURL, load-running.load)
@@ -46,7 +47,8 @@ func (a *Agent) setRoomSize(running *runningRoom, size owner.Size) {
 func (a *Agent) buildRecord() store.NodeRecord {
 	return store.NodeRecord{
 		Node: a.self, Version: a.config.Version, Draining: a.drain.active,
-		Load: a.load, Capacity: a.config.Capacity, Overloaded: a.overloaded,
+		Load: a.load, Capacity: a.config.Capacity, Overloaded: a.overloaded, Stalling: a.isStalling(),
+		Host: a.config.Host, Zone: a.config.Zone,
 		Quorum: a.directory.quorum, WaitingSessions: a.unreported.encoded,
 	}
 }

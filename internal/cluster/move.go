@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -73,12 +73,11 @@ func (a *Agent) findMoveTarget(name string) (*nodeEntry, error) {
 func (a *Agent) startMove(running *runningRoom, target store.Node, reason store.ClaimReason) *move {
 	started := &move{target: target, reason: reason, deadline: a.uptime + moveTimeout}
 	a.moves[running.id.Name], running.movableAt = started, a.uptime+roomMoveInterval
-	a.emit(SendToRoom{Room: running.id, Input: owner.PrepareHandover{Target: target, Optional: true}})
+	a.emit(SendToRoom{Room: running.id.Name, Input: replica.PrepareHandover{Target: target, Optional: true}})
 	return started
 }
 
-// expireMoves cancels the moves that cannot complete. It lets a requested claim time out first, because
-// only an owner that still expects the claim keeps forwarding.
+// expireMoves cancels the moves that cannot complete. It lets a requested claim time out first.
 func (a *Agent) expireMoves() {
 	if len(a.moves) == 0 || a.drain.active {
 		return
@@ -95,8 +94,8 @@ func (a *Agent) expireMoves() {
 }
 
 func (a *Agent) cancelMove(running *runningRoom, targetProblem string) {
-	a.emit(SendToRoom{Room: running.id, Input: owner.CancelHandover{}})
-	// A RoomPrepared that crosses the cancellation must not start a handover for unreachable clients.
+	a.emit(SendToRoom{Room: running.id.Name, Input: replica.CancelHandover{}})
+	// A RoomHandover that crosses the cancellation must not start a handover for unreachable clients.
 	running.claimDeadline = a.uptime + handoverTimeout
 	a.finishMove(running.id.Name, targetProblem)
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -25,8 +25,8 @@ func TestMoveHandsOneRoomOverAndReportsTheNewOwner(t *testing.T) {
 		f.putNode(store.NodeRecord{Node: peerA, Load: 100})
 		id := f.createRooms(10, 10)[0]
 		f.stepAgent(cluster.MoveRoom{RequestID: 7, Room: id.Name, TargetName: targetName})
-		require.Equal(t, []owner.PrepareHandover{{Target: target, Optional: true}}, filterRoomInputs[owner.PrepareHandover](f))
-		f.stepAgent(cluster.RoomPrepared{Room: id, Target: target})
+		require.Equal(t, []replica.PrepareHandover{{Target: target, Optional: true}}, filterRoomInputs[replica.PrepareHandover](f))
+		f.stepAgent(buildPrepared(id, target))
 		f.requireHandoverRequest(id, target, store.ClaimHandover)
 		require.Empty(t, filterEffects[cluster.MoveFinished](f))
 
@@ -48,7 +48,7 @@ func TestInvalidMovesAreRefused(t *testing.T) {
 	f.requireMoveError(3, cluster.ErrNoTarget)
 	f.stepAgent(cluster.MoveRoom{RequestID: 4, Room: name, TargetName: localNode.Name})
 	f.requireMoveError(4, nil)
-	require.Empty(t, filterRoomInputs[owner.PrepareHandover](f))
+	require.Empty(t, filterRoomInputs[replica.PrepareHandover](f))
 
 	f.stepAgent(cluster.MoveRoom{RequestID: 5, Room: name}, cluster.MoveRoom{RequestID: 6, Room: name})
 	f.requireMoveError(6, cluster.ErrMoveInProgress)
@@ -59,12 +59,12 @@ func TestMoveIsCanceledAfterItsTimeout(t *testing.T) {
 	id := f.createRooms(10)[0]
 	f.stepAgent(cluster.MoveRoom{RequestID: 1, Room: id.Name})
 	f.advanceTime(4*time.Second - tick)
-	require.Empty(t, filterRoomInputs[owner.CancelHandover](f))
+	require.Empty(t, filterRoomInputs[replica.CancelHandover](f))
 
 	f.advanceTime(tick)
 	f.requireMoveError(1, cluster.ErrMoveFailed)
-	require.Len(t, filterRoomInputs[owner.CancelHandover](f), 1)
-	f.stepAgent(cluster.RoomPrepared{Room: id, Target: peerA})
+	require.Len(t, filterRoomInputs[replica.CancelHandover](f), 1)
+	f.stepAgent(buildPrepared(id, peerA))
 	require.Empty(t, filterEffects[cluster.SendHandover](f), "the report crossed the cancellation")
 }
 

@@ -19,6 +19,8 @@ type nodeEntry struct {
 	// hasLapsed tells that the last read of the leases found the node's lease older than leaseTimeout.
 	hasLapsed bool
 	refusal   refusal
+	// isSuspected lasts from a NodeSuspected to the NodeRecovered.
+	isSuspected bool
 }
 
 func newNodeEntry(record store.NodeRecord, now time.Duration) *nodeEntry {
@@ -104,7 +106,7 @@ func (a *Agent) canTakeRooms(incarnation string) bool {
 	return node != nil && !node.Draining && !node.hasLapsed
 }
 
-// handleNodesChange runs when a node has come, left, lapsed, recovered, or begun or ended a drain.
+// handleNodesChange runs when a node has come, left, lapsed, recovered, or begun or ceased to drain or stall.
 func (a *Agent) handleNodesChange() {
 	a.nodesChanged = true
 	previousPeers := a.peers
@@ -118,6 +120,7 @@ func (a *Agent) handleNodesChange() {
 	for _, node := range a.peers {
 		a.peersByURL[node.URL] = node
 	}
+	a.selectPartners()
 	a.postponeRebalancing(previousPeers)
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/cluster/storecall"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/internal/store/memstore"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -36,7 +36,7 @@ type model struct {
 	watchRevision int64
 	startCount    int
 	// hellos are indexed by connection id.
-	hellos []owner.Attach
+	hellos []replica.Attach
 	modelCounters
 }
 
@@ -50,6 +50,7 @@ type modelCounters struct {
 }
 
 type modelNode struct {
+	replicaIDs map[string]cluster.ReplicaID
 	store.Node
 	agent *cluster.Agent
 	inbox []cluster.Input
@@ -58,7 +59,7 @@ type modelNode struct {
 type modelRoom struct {
 	id         cluster.RoomID
 	node       *modelNode
-	size       owner.Size
+	size       replica.Size
 	standbyURL string
 	// target is the node for which a handover is being prepared.
 	target *store.Node
@@ -79,7 +80,7 @@ func (m *model) resetCounters() {
 
 func (m *model) startNode(name string, nodeCapacity int64) {
 	m.startCount++
-	node := &modelNode{Node: buildNode(name), inbox: []cluster.Input{cluster.WatchResult{Update: m.store.ListRecords()}}}
+	node := &modelNode{replicaIDs: map[string]cluster.ReplicaID{}, Node: buildNode(name), inbox: []cluster.Input{cluster.WatchResult{Update: m.store.ListRecords()}}}
 	node.Incarnation = fmt.Sprint(name, ".", m.startCount)
 	node.agent = cluster.New(cluster.Config{Node: node.Node, Capacity: nodeCapacity})
 	m.nodes = append(m.nodes, node)
@@ -118,7 +119,7 @@ func (m *model) sendHello(url, name string, hello protocol.Hello) {
 
 func (m *model) routeHello(node *modelNode, hello protocol.Hello, claims auth.Claims) {
 	claims.ExpiresAt = m.now.Add(time.Hour)
-	m.hellos = append(m.hellos, owner.Attach{Connection: owner.ConnectionID(len(m.hellos)), Hello: hello, Claims: claims})
+	m.hellos = append(m.hellos, replica.Attach{Connection: replica.ConnectionID(len(m.hellos)), Hello: hello, Claims: claims})
 	node.sendInput(cluster.Route{Room: claims.Room, Attach: m.hellos[len(m.hellos)-1]})
 }
 
@@ -149,7 +150,11 @@ func (m *model) runTick() {
 
 func (m *model) executeEffect(node *modelNode, effect cluster.Effect) {
 	switch effect := effect.(type) {
-	case cluster.StartRoom:
+	case cluster.StartReplica:
+		node.replicaIDs[effect.Replica.Room] = effect.Replica
+	case cluster.SendFeed: // The model's rooms commit nothing, so every feed is empty.
+		node.sendInput(cluster.FeedResult{Incarnation: effect.Target.Incarnation, Outcome: cluster.ProbeAlive})
+	case cluster.RoomClaimed:
 		m.startRoom(node, effect)
 	case cluster.SendToRoom:
 		m.deliverToRoom(node, effect)
@@ -167,7 +172,7 @@ func (m *model) executeEffect(node *modelNode, effect cluster.Effect) {
 		node.sendInput(cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: cluster.ProbeCrashed})
 	case cluster.SendExchange:
 		node.sendInput(cluster.ExchangeResult{Request: effect})
-	case cluster.PermitForwarding, cluster.SendWaitingReport: // The model has no media and no expiry.
+	case cluster.PermitForwarding, cluster.LimitForwarding, cluster.SendWaitingReport, cluster.MonitorNodes: // The model has no media, expiry or heartbeats.
 	case cluster.SendHandover:
 		if target := m.findNode(effect.Target.URL); target != nil {
 			target.sendInput(effect.Handover)
@@ -183,48 +188,51 @@ func (m *model) executeEffect(node *modelNode, effect cluster.Effect) {
 	}
 }
 
-func (m *model) startRoom(node *modelNode, start cluster.StartRoom) {
+func (m *model) startRoom(node *modelNode, start cluster.RoomClaimed) {
 	m.claimCounts[start.Reason]++
-	if start.Planned {
+	if start.Reason == store.ClaimHandover || start.Reason == store.ClaimRebalance {
 		m.moveCounts[start.Room.Name]++
 	}
 	started := &modelRoom{id: start.Room, node: node}
 	if previous := m.rooms[start.Room.Name]; previous != nil {
 		started.size = previous.size
-		node.sendInput(cluster.RoomSize{Room: started.id, Size: started.size})
 	}
 	m.rooms[start.Room.Name] = started
 }
 
+func (r *modelRoom) reportSize() {
+	report := replica.Report{Position: replica.Position{Epoch: r.id.Epoch}, IsOwner: true, Size: r.size}
+	r.node.sendInput(cluster.ReplicaReport{Replica: r.node.replicaIDs[r.id.Name], Report: report})
+}
+
 func (m *model) deliverToRoom(node *modelNode, send cluster.SendToRoom) {
-	room := m.rooms[send.Room.Name]
-	if _, isStop := send.Input.(owner.Stop); isStop {
-		node.sendInput(cluster.RoomStopped{Room: send.Room})
-	}
-	if attach, isAttach := send.Input.(owner.Attach); isAttach && attach.Hello.Join != nil {
+	room := m.rooms[send.Room]
+	if attach, isAttach := send.Input.(replica.Attach); isAttach && attach.Hello.Join != nil {
 		room.size = buildSize(room.size.ParticipantCount + 1)
-		room.node.sendInput(cluster.RoomSize{Room: room.id, Size: room.size})
+		room.reportSize()
 	}
-	if room.id != send.Room {
+	if room.node != node {
 		return
 	}
 	switch input := send.Input.(type) {
-	case owner.Status:
+	case replica.Promote:
+		room.reportSize()
+	case replica.Status:
 		if room.standbyURL != "" && room.standbyURL != input.FallbackURLs[0] {
 			m.reassignedSessionCount += room.size.ParticipantCount
 		}
 		room.standbyURL = input.FallbackURLs[0]
-	case owner.PrepareHandover:
+	case replica.PrepareHandover:
 		room.target = &input.Target
 		m.scheduleCall(modelConnectTime, func() { m.reportPrepared(room, &input.Target) })
-	case owner.CancelHandover:
+	case replica.CancelHandover:
 		room.target = nil
 	}
 }
 
 func (m *model) reportPrepared(room *modelRoom, target *store.Node) {
 	if m.rooms[room.id.Name] == room && room.target == target {
-		room.node.sendInput(cluster.RoomPrepared{Room: room.id, Target: *target})
+		room.node.sendInput(buildPrepared(room.id, *target))
 		m.scheduleCall(0, func() { m.reportPrepared(room, target) })
 	}
 }

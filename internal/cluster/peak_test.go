@@ -87,11 +87,12 @@ func (m *model) restartAllNodes() (highestImbalance float64) {
 		node := nodes[index]
 		node.sendInput(cluster.Drain{Exit: true})
 		highestImbalance = max(highestImbalance, m.advanceTime(3*time.Second))
+		require.Zero(m.tb, node.agent.Status().Load)
+		highestImbalance = max(highestImbalance, m.advanceTime(2*time.Second)) // Retiring replicas forward until their permit ends.
 		require.Zero(m.tb, node.agent.Status().Rooms)
 		m.stopNode(node)
 		require.NoError(m.tb, m.store.RemoveNode(m.tb.Context(), store.Lapse{Incarnation: node.Incarnation, Revision: math.MaxInt64}))
 		m.startNode(node.Name, node.agent.Status().Capacity)
-		highestImbalance = max(highestImbalance, m.advanceTime(2*time.Second))
 	}
 	return highestImbalance
 }

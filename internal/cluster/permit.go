@@ -50,7 +50,7 @@ func (p *permit) recordVote(incarnation string, requestedAt time.Time, quorum in
 // lower value applies only once the store has it.
 func (a *Agent) getQuorum() int {
 	quorum := max(a.directory.quorum, a.writtenRecord.Quorum)
-	if stored := a.directory.nodes[a.self.Incarnation]; stored != nil {
+	if stored := a.directory.findKnownNode(a.self.Incarnation); stored != nil {
 		quorum = max(quorum, stored.Quorum)
 	}
 	return int(max(quorum, 1))
@@ -64,15 +64,6 @@ func (a *Agent) extendPermit() {
 		a.requestVotes()
 	}
 	deadline := a.permit.verifiedAt.Add(permitDuration)
-	for _, lost := range a.lostRooms {
-		// The table of a lost room must be gone before a verification that revealed the loss takes effect.
-		if lost.stopping {
-			return
-		}
-		if lost.deadline.Before(deadline) {
-			deadline = lost.deadline
-		}
-	}
 	if deadline.After(a.permit.deadline) {
 		a.permit.deadline = deadline
 		a.emit(PermitForwarding{Deadline: deadline})
@@ -80,11 +71,9 @@ func (a *Agent) extendPermit() {
 }
 
 func (a *Agent) requestVotes() {
-	if a.ownerCount > 0 {
-		for _, node := range a.directory.nodes {
-			if !a.isSelf(node) {
-				a.getExchangeTarget(node.Node).isVoteDue = true
-			}
+	for _, node := range a.directory.nodes {
+		if !a.isSelf(node) {
+			a.getExchangeTarget(node.Node).isVoteDue = true
 		}
 	}
 	a.permit.recordVote(a.self.Incarnation, a.now, a.getQuorum())

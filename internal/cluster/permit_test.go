@@ -1,13 +1,17 @@
 package cluster_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 var peerC, peerD = buildNode("peer-c"), buildNode("peer-d")
@@ -59,13 +63,34 @@ func TestPermitNeedsTheStoreOrHalfOfTheNodes(t *testing.T) {
 	}
 }
 
-func TestWokenOwnerHasNoPermitUntilItsLostRoomHasStopped(t *testing.T) {
+func TestWokenOwnerLimitsItsLostRoomBeforeItExtendsThePermit(t *testing.T) {
 	f := newFixture(t, peerA, peerB)
 	id := f.createRooms(1)[0]
-	f.now = f.now.Add(10 * time.Second)
+	f.now, f.effects = f.now.Add(10*time.Second), nil
 	f.claimRoom(id, peerA)
-	f.advanceTime(500 * time.Millisecond)
-	require.False(t, f.hasPermit())
-	f.stepAgent(cluster.ForwardingStopped{Room: id})
+	limitIndex := slices.Index(f.effects, cluster.Effect(cluster.LimitForwarding{Room: id.Name, Deadline: f.now}))
+	require.NotEqual(t, -1, limitIndex)
+	require.True(t, f.hasPermit(), "the permit does not wait for the replica, which may be stuck")
+	f.effects = f.effects[:limitIndex]
+	require.Empty(t, filterEffects[cluster.PermitForwarding](f))
+}
+
+func TestNodeWithALaggingWatchHasAPermitBeforeItsFirstRoom(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.setReachablePeers([]store.Node{peerA, peerB}, 2)
+	f.isWatchStalled = true
+	f.advanceTime(5 * time.Second)
 	require.True(t, f.hasPermit())
+}
+
+func TestVoteCoversARoomWhoseClaimIsUnanswered(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.isWatchStalled = true
+	f.advanceTime(500 * time.Millisecond)
+	// The claim's effect is not executed.
+	f.agent.Step(f.now, cluster.Route{Room: roomName, Attach: replica.Attach{
+		Hello: protocol.Hello{Join: &protocol.Join{}, Redirected: true}, Claims: auth.Claims{Room: roomName, ExpiresAt: f.now.Add(time.Hour)},
+	}})
+	f.advanceTime(500 * time.Millisecond)
+	require.Len(t, filterEffects[cluster.SendExchange](f)[0].Exchange.Ownerships, 1)
 }

@@ -3,7 +3,7 @@ package cluster
 import (
 	"slices"
 
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -13,7 +13,7 @@ import (
 const placementChoiceCount = 2
 
 // placeRoom returns the node that is to create the room for its first join, or the reason to refuse it.
-func (a *Agent) placeRoom(name string, join owner.Attach) (store.Node, *protocol.Error) {
+func (a *Agent) placeRoom(name string, join replica.Attach) (store.Node, *protocol.Error) {
 	active := a.listActiveNodes()
 	nodes := filterNodes(active, func(node *nodeEntry) bool {
 		return node.Node == a.self || !slices.Contains(join.Hello.Suspects, node.Incarnation)
@@ -23,7 +23,7 @@ func (a *Agent) placeRoom(name string, join owner.Attach) (store.Node, *protocol
 		if err := a.checkAdmission(active); err != nil {
 			return store.Node{}, err
 		}
-		nodes = filterNodes(nodes, hasSpareCapacity)
+		nodes = preferNodes(filterNodes(nodes, hasSpareCapacity), isNotStalling, isUnsuspected)
 	}
 	switch {
 	case join.Hello.Redirected && slices.ContainsFunc(nodes, a.isSelf):
@@ -38,7 +38,7 @@ func (a *Agent) placeRoom(name string, join owner.Attach) (store.Node, *protocol
 }
 
 func (a *Agent) handleOpenRoom(request OpenRoom) {
-	if target, err := a.placeRoom(request.Room, owner.Attach{}); err == nil {
+	if target, err := a.placeRoom(request.Room, replica.Attach{}); err == nil {
 		a.emit(SendHandover{Target: target, Handover: Handover{Reason: store.ClaimCreate, Rooms: []RoomID{{Name: request.Room}}}})
 	}
 }
@@ -51,8 +51,8 @@ func hasSpareCapacity(node *nodeEntry) bool {
 	return !node.Overloaded && node.Load < node.Capacity
 }
 
-// checkAdmission refuses a new room if the cluster's load would not fit after the failure of one of the
-// active nodes. A single node has no failover to reserve capacity for.
+// checkAdmission refuses a new room if the cluster's load would not fit after the failure of the largest
+// node, host or zone. A single node has no failover to reserve capacity for.
 func (a *Agent) checkAdmission(active []*nodeEntry) *protocol.Error {
 	if len(active) > 0 && !slices.ContainsFunc(active, hasSpareCapacity) {
 		return protocol.Errorf(protocol.CodeNoCapacity, "cluster has no capacity for a new room: every node is full or overloaded")
@@ -67,17 +67,14 @@ func (a *Agent) checkAdmission(active []*nodeEntry) *protocol.Error {
 			load += node.Load
 		}
 	}
-	var capacity, reserve int64
+	var capacity int64
 	for _, node := range active {
-		usable := node.Capacity
-		if node.Overloaded {
-			usable = min(usable, node.Load)
-		}
-		capacity, reserve = capacity+usable, max(reserve, usable)
+		capacity += node.getUsableCapacity()
 	}
+	kind, reserve := findLargestDomain(active)
 	if load < capacity-reserve {
 		return nil
 	}
 	return protocol.Errorf(protocol.CodeNoCapacity,
-		"cluster has no capacity for a new room: load is %d, capacity is %d, of which %d is reserved for a node failure", load, capacity, reserve)
+		"cluster has no capacity for a new room: load is %d, capacity is %d, of which %d is reserved for a %s failure", load, capacity, reserve, kind)
 }

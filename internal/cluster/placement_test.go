@@ -10,7 +10,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/cluster"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -55,7 +55,7 @@ func TestFullClusterRefusesOnlyUnpinnedNewRooms(t *testing.T) {
 	f.setOwner(peerA, store.ClaimCreate)
 	f.probeOutcome = cluster.ProbeCrashed
 	f.sendResume(peerA.Incarnation)
-	require.Len(t, filterRoomInputs[owner.Attach](f), 3)
+	require.Len(t, filterRoomInputs[replica.Attach](f), 3)
 }
 
 func TestOverloadedNodePublishesThatAndTakesNoNewRoom(t *testing.T) {
@@ -73,7 +73,7 @@ func TestOverloadedNodePublishesThatAndTakesNoNewRoom(t *testing.T) {
 func TestMinorLoadChangesArePublishedRarely(t *testing.T) {
 	f := newFixture(t)
 	id := f.createRooms(1000)[0]
-	f.stepAgent(cluster.RoomSize{Room: id, Size: owner.Size{ParticipantCount: 10, SubscriptionCount: 1000}})
+	f.setRoomSize(id, replica.Size{ParticipantCount: 10, SubscriptionCount: 1000})
 	require.Equal(t, cluster.Status{Ready: true, Rooms: 1, Participants: 10, Load: 1020, Capacity: capacity}, f.agent.Status())
 	f.advanceTime(30*time.Second - tick)
 	require.EqualValues(t, 1000, f.getPublishedRecord().Load)
@@ -98,7 +98,7 @@ func (f *fixture) countStandbys(ids []cluster.RoomID) map[string]int {
 
 func (f *fixture) getStandbyURL(id cluster.RoomID) (url string) {
 	for _, send := range filterEffects[cluster.SendToRoom](f) {
-		if status, isStatus := send.Input.(owner.Status); isStatus && send.Room == id {
+		if status, isStatus := send.Input.(replica.Status); isStatus && send.Room == id.Name {
 			url = status.FallbackURLs[0]
 		}
 	}
@@ -134,7 +134,7 @@ func TestStandbysSpreadRoomsWhoseSizesArriveLater(t *testing.T) {
 	sizes := slices.Concat(slices.Repeat([]int{2, 2, 2, 5, 5, 12}, 20), slices.Repeat([]int{40}, 6))
 	ids := f.createRooms(make([]int, len(sizes))...)
 	for index, id := range ids {
-		f.stepAgent(cluster.RoomSize{Room: id, Size: buildSize(sizes[index])})
+		f.setRoomSize(id, buildSize(sizes[index]))
 	}
 	inheritedLoads := map[string]int64{}
 	for index, id := range ids {

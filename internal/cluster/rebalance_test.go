@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -27,8 +27,8 @@ func TestRebalancingStartsAfterADelayAtALimitedRate(t *testing.T) {
 	require.Empty(t, f.countDrainTargets())
 
 	f.advanceTime(rebalanceInterval)
-	require.Equal(t, slices.Repeat([]owner.PrepareHandover{{Target: peerA, Optional: true}}, 8), filterRoomInputs[owner.PrepareHandover](f))
-	f.stepAgent(cluster.RoomPrepared{Room: ids[0], Target: peerA})
+	require.Equal(t, slices.Repeat([]replica.PrepareHandover{{Target: peerA, Optional: true}}, 8), filterRoomInputs[replica.PrepareHandover](f))
+	f.stepAgent(buildPrepared(ids[0], peerA))
 	f.requireHandoverRequest(ids[0], peerA, store.ClaimRebalance)
 }
 
@@ -49,7 +49,7 @@ func TestRebalancingConditions(t *testing.T) {
 		}},
 		"reconnecting participants": {change: func(f *fixture, ids []cluster.RoomID) {
 			for _, id := range ids {
-				f.stepAgent(cluster.RoomSize{Room: id, Size: owner.Size{SubscriptionCount: 2000, ReconnectingCount: 1}})
+				f.setRoomSize(id, replica.Size{SubscriptionCount: 2000, ReconnectingCount: 1})
 			}
 		}},
 		"equal utilization": {change: func(f *fixture, _ []cluster.RoomID) {
@@ -63,7 +63,7 @@ func TestRebalancingConditions(t *testing.T) {
 			f.advanceTime(21 * time.Second) // to the start of a round after drainRebalanceDelay
 			test.change(f, f.createRooms(2000, 2000))
 			f.advanceTime(2*rebalanceInterval - time.Second)
-			require.Len(t, filterRoomInputs[owner.PrepareHandover](f), test.expectedMoveCount)
+			require.Len(t, filterRoomInputs[replica.PrepareHandover](f), test.expectedMoveCount)
 		})
 	}
 }

@@ -6,47 +6,71 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
-	"github.com/wovenleaf/rsfu/protocol"
 )
 
 // runningRoom is a room whose record, as far as this node knows, carries the epoch that it runs.
 type runningRoom struct {
-	id   RoomID
-	load int64
-	size owner.Size
+	id     RoomID
+	reason store.ClaimReason
+	load   int64
+	size   replica.Size
 	// standbyURL is empty while no other node can take rooms.
 	standbyURL string
-	status     owner.Status
+	status     replica.Status
 	// claimDeadline is when the last request to claim the room counts as failed, or 0.
 	claimDeadline time.Duration
 	// Rebalancing skips a room before movableAt, or if a join's token has pinned it to this node.
 	movableAt    time.Duration
 	pinned       bool
 	confirmation confirmation
+
+	committed replica.Committed
+	// handoverTarget, if set, is fed instead of the node at standbyURL.
+	handoverTarget *store.Node
+	// standby, which may be nil, is one of followers. standbyCount counts the namings.
+	standby      *follower
+	followers    []*follower
+	standbyCount uint64
+	// hasLostFollower tells that a feed of this epoch had an unknown outcome.
+	hasLostFollower bool
 }
 
-func (a *Agent) startRoom(name string, claim store.ClaimResult, previous ownerEntry, planned bool) {
-	running := &runningRoom{id: RoomID{Name: name, Epoch: claim.Ownership.Epoch}, confirmation: newConfirmation(a.uptime, claim)}
-	if claim.Ownership.Reason != store.ClaimCreate {
+// RoomClaimed is the Effect that reports a claim of this node, for logs and metrics.
+type RoomClaimed struct {
+	Room   RoomID
+	Reason store.ClaimReason
+}
+
+func (RoomClaimed) isEffect() {}
+
+func (a *Agent) startRoom(name string, claim store.ClaimResult, previous ownerEntry) {
+	running := &runningRoom{
+		id: RoomID{Name: name, Epoch: claim.Ownership.Epoch}, reason: claim.Ownership.Reason, confirmation: newConfirmation(claim),
+	}
+	a.emit(RoomClaimed{Room: running.id, Reason: running.reason})
+	// The watch may have delivered a later claim before the reply to this one arrived.
+	if a.directory.getOwner(name).Epoch != running.id.Epoch {
+		return
+	}
+	if running.reason != store.ClaimCreate {
 		running.movableAt = a.uptime + roomMoveInterval
 	}
-	// The previous owner redirects its clients as soon as it knows, and may lack the store.
-	if previous.Epoch != 0 && previous.Owner != a.self && claim.Ownership.Reason != store.ClaimCrash {
+	// The previous owner tells its clients as soon as it knows, and may lack the store.
+	if previous.Epoch != 0 && previous.Owner != a.self && running.reason != store.ClaimCrash {
 		a.getExchangeTarget(previous.Owner).rooms[name] = true
 	}
-	a.running[name] = running
-	a.ownerCount++
-	a.emit(StartRoom{
-		Room: running.id, Reason: claim.Ownership.Reason, Log: claim.Log,
-		Standbys: a.takeStandbys(name), Planned: planned,
-	})
+	local := a.getReplica(name)
+	local.makeCurrent(running.id.Epoch)
+	local.hasForwarded, a.running[name] = true, running
+	a.emit(SendToRoom{Room: name, Input: replica.Promote{Epoch: running.id.Epoch, Log: claim.Log}})
+	// A node to which the clients already have links is the cheapest standby.
+	if running.reason != store.ClaimCrash && running.reason != store.ClaimLapse {
+		a.setStandby(running, local.linkedURL)
+	}
 	a.assignStandby(running)
 	a.sendStatus(running)
-	// The watch may have delivered a later claim before the reply to this one arrived.
-	a.stopRoomIfLost(name)
-	a.stopUnsafeForwarding()
 }
 
 // findRunning returns the room if it runs under the epoch of id.
@@ -80,8 +104,11 @@ func (a *Agent) listLargestRooms(matches func(*runningRoom) bool) (rooms []*runn
 
 func (a *Agent) removeRunning(running *runningRoom) {
 	a.finishMove(running.id.Name, "had not claimed when the room stopped or moved elsewhere")
-	a.setRoomSize(running, owner.Size{})
+	a.setRoomSize(running, replica.Size{})
 	a.setStandby(running, "")
+	for _, follower := range slices.Clone(running.followers) {
+		a.removeFollower(follower)
+	}
 	delete(a.running, running.id.Name)
 }
 
@@ -90,40 +117,14 @@ func (a *Agent) handleWatchResult(update store.Update) {
 		a.handleNodesChange()
 	}
 	if update.Reset {
-		for _, running := range a.listRunning() {
-			a.stopRoomIfLost(running.id.Name)
+		for _, name := range slices.Sorted(maps.Keys(a.replicas)) {
+			a.retireIfOutdated(name)
 		}
 	}
 	for _, ownership := range update.Ownerships {
-		a.stopRoomIfLost(ownership.Room)
+		a.retireIfOutdated(ownership.Room)
 		if ownership.Epoch == 0 {
-			a.closeStandbys(ownership.Room, "room was deleted", matchAnyStandby)
 			a.forgetFailure(ownership.Room)
 		}
-	}
-	a.stopUnsafeForwarding()
-}
-
-func (a *Agent) stopRoomIfLost(name string) {
-	running, entry := a.running[name], a.directory.getOwner(name)
-	if running == nil || running.id.Epoch == entry.Epoch {
-		return
-	}
-	message := buildRedirect(entry.Ownership)
-	if entry.Epoch == 0 {
-		message = protocol.ServerMessage{Error: protocol.Errorf(protocol.CodeRetry, "room was deleted")}
-	}
-	a.emit(SendToRoom{Room: running.id, Input: owner.Stop{Message: message}})
-	a.removeRunning(running)
-	a.lostRooms = append(a.lostRooms, &lostRoom{
-		id: running.id, successorEpoch: entry.Epoch, deadline: a.permit.deadline.Add(owner.FrozenTableDuration),
-	})
-}
-
-func (a *Agent) handleRoomStopped(stopped RoomStopped) {
-	a.ownerCount--
-	a.forgetRoom(stopped.Room)
-	if stopped.Failed {
-		a.delayFailedRoom(stopped.Room.Name)
 	}
 }

@@ -15,11 +15,11 @@ const routeRetryDelay = 100 * time.Millisecond
 type route struct {
 	room   string
 	hellos []*heldHello
-	// requestedClaim is a handover or an orphan claim, which needs no client.
+	// requestedClaim is a claim that needs no Hello.
 	requestedClaim *store.Claim
-	// handedOverEpoch is the epoch whose owner asked this node to claim.
-	handedOverEpoch int64
-	operation       poll
+	// negotiationDeadline ends the wait of a handover for the links of the room's replica.
+	negotiationDeadline time.Duration
+	operation           poll
 	// operationEntry is what the directory had when the operation started.
 	operationEntry ownerEntry
 }
@@ -47,16 +47,28 @@ func (a *Agent) advanceRoutes() {
 		if route.operation.inFlight || a.uptime < route.operation.nextAt {
 			continue
 		}
-		a.takeRequestedClaim(route, &needs)
+		if !a.isAwaitingNegotiation(route) {
+			a.takeRequestedClaim(route, &needs)
+		}
 		switch {
 		case needs.claim != nil && a.canClaim(a.directory.getOwner(name)):
 			a.startOperation(route, Claim{Claim: *needs.claim})
 		case needs.read:
 			a.startOperation(route, GetOwnership{Room: name})
-		case len(route.hellos) == 0:
+		case len(route.hellos) == 0 && route.requestedClaim == nil:
 			delete(a.routes, name)
 		}
 	}
+}
+
+// isAwaitingNegotiation reports whether a handover would make publishers switch before every subscriber is ready.
+func (a *Agent) isAwaitingNegotiation(route *route) bool {
+	local := a.replicas[route.room]
+	if a.uptime >= route.negotiationDeadline || local == nil || local.claimReason != "" {
+		return false
+	}
+	// A client may have reported a link to an earlier replica on this node as ready.
+	return local.report.IsNegotiating || local.report.HasSingleLinkClient
 }
 
 // takeRequestedClaim claims only from an owner that the directory has, because that becomes a predecessor.
@@ -109,7 +121,7 @@ func (a *Agent) handleClaimResult(result ClaimResult) {
 	switch {
 	case result.Err != nil:
 	case result.Result.Claimed:
-		a.startRoom(result.Room, result.Result, route.operationEntry, route.handedOverEpoch >= max(route.operationEntry.Epoch, 1))
+		a.startRoom(result.Room, result.Result, route.operationEntry)
 	case result.Result.Ownership.Epoch == route.operationEntry.Epoch:
 		// The owner renewed its lease after it was read.
 		route.operation.nextAt = a.uptime + routeRetryDelay

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/auth"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -16,7 +16,7 @@ func TestRedirectedJoinCreatesTheRoomWithoutPlacement(t *testing.T) {
 	f := newFixture(t, peerA)
 	f.sendHello(protocol.Hello{Join: &protocol.Join{}, Redirected: true}, auth.Claims{Room: roomName, Node: peerA.Name})
 	f.requireClaim(store.ClaimCreate)
-	require.Len(t, filterRoomInputs[owner.Attach](f), 1)
+	require.Len(t, filterRoomInputs[replica.Attach](f), 1)
 }
 
 func TestResumeDoesNotCreateARoom(t *testing.T) {
@@ -47,9 +47,18 @@ func TestHelloThatSuspectsAHealthyOwnerIsHeldUntilATimeout(t *testing.T) {
 	f.requireNoClaim()
 }
 
-func TestRoomClaimedByAnotherNodeIsStoppedWithARedirect(t *testing.T) {
+func TestRoomClaimedByAnotherNodeIsDemoted(t *testing.T) {
 	f := newFixture(t, peerA)
 	f.sendJoin(roomName, localNode.Name)
 	redirect := protocol.Redirect{Node: peerA.Node, Epoch: f.setOwner(peerA, store.ClaimLapse).Epoch}
-	require.Equal(t, []owner.Stop{{Message: protocol.ServerMessage{Redirect: &redirect}}}, filterRoomInputs[owner.Stop](f))
+	require.Equal(t, []replica.Demote{{NewOwner: &redirect}}, filterRoomInputs[replica.Demote](f))
+}
+
+func TestStaleOwnerRedirectsTheResumeOfACanceledJoin(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.sendJoin(roomName, localNode.Name)
+	f.isWatchStalled = true
+	id := f.setOwner(peerA, store.ClaimLapse)
+	connection := f.sendHello(protocol.Hello{Resume: &protocol.Resume{Room: roomName}}, auth.Claims{Room: roomName})
+	require.Equal(t, &protocol.Redirect{Node: peerA.Node, Epoch: id.Epoch}, f.getLastMessage(connection).Redirect)
 }

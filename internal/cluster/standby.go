@@ -1,167 +1,144 @@
 package cluster
 
 import (
-	"crypto/hmac"
+	"maps"
 	"slices"
+	"time"
 
-	"github.com/wovenleaf/rsfu/internal/room"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
+	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// maxStandbysPerRoom leaves room for the connections of sessions that have ended.
-const maxStandbysPerRoom = 2 * protocol.MaxParticipants
+const (
+	// standbyTimeout ends a standby that its owner no longer feeds, because the message that released it may be lost.
+	standbyTimeout = 5 * feedRefreshInterval
+	// minStandbyAge ignores the reports of silence that clients sent before they heard of the current owner.
+	minStandbyAge = 1500 * time.Millisecond
+)
 
-// standbyRoom has the idle connections of a room that another node owns.
-type standbyRoom struct {
-	// endpoint is nil until the media has opened. The offers wait for it.
-	endpoint *owner.MediaEndpoint
-	entries  []*standbyEntry
+// standbyRole is the state of a replica that an owner has named as its standby. It is zero for any other one.
+type standbyRole struct {
+	// number counts the namings of the replica's epoch, from 1.
+	number uint64
+	// namedAt is the time of the first feed.
+	namedAt time.Duration
+	// receivedIndex is the last batch that the replica has been sent, at fedAt.
+	receivedIndex uint64
+	fedAt         time.Duration
+	// claimReason is set by the activation.
+	claimReason store.ClaimReason
 }
 
-type standbyEntry struct {
-	owner.Standby
-	secretHash room.SecretHash
-	// epoch is that of the owner that signed the ticket.
-	epoch int64
-	// offer is nil once it is answered.
-	offer *protocol.Offer
+// handleFeed answers at once, so a reply shows the installation of an earlier feed.
+func (a *Agent) handleFeed(feed Feed) {
+	reply := FeedReply{IsRefused: feed.Incarnation != a.self.Incarnation || !a.directory.isLoaded()}
+	for _, room := range feed.Rooms {
+		if !reply.IsRefused {
+			reply.Rooms = append(reply.Rooms, a.followRoom(feed.Owner, room))
+		}
+	}
+	a.emit(SendFeedReply{Tag: feed.Tag, Reply: reply})
 }
 
-func (a *Agent) admitStandby(name string, attach owner.Attach) {
-	hash := room.HashSecret(attach.Hello.Secret)
-	if reason := a.checkStandby(name, attach.Hello, hash); reason != "" {
-		a.refuseStandby(attach.Connection, reason)
-		return
-	}
-	if a.standbys[name] == nil {
-		a.standbys[name] = &standbyRoom{}
-		a.emit(OpenStandbyMedia{Room: name})
-	}
-	added := &standbyEntry{
-		Standby: owner.Standby{Connection: attach.Connection}, secretHash: hash,
-		epoch: a.directory.getOwner(name).Epoch, offer: attach.Hello.Offer,
-	}
-	standbys := a.standbys[name]
-	standbys.entries = append(standbys.entries, added)
-	oldest, isFull := standbys.entries[0], len(standbys.entries) > maxStandbysPerRoom
-	a.closeStandbys(name, "displaced by a newer standby", func(entry *standbyEntry) bool {
-		return entry != added && entry.secretHash == hash || isFull && entry == oldest
-	})
-}
-
-// checkStandby returns why the standby is refused, or "".
-func (a *Agent) checkStandby(name string, hello protocol.Hello, hash room.SecretHash) (reason string) {
-	expectedTicket := a.config.TicketKey.SignTicket(name, a.directory.getOwner(name).Epoch, hash)
+func (a *Agent) followRoom(owner store.Node, fed FeedRoom) (progress FeedProgress) {
+	epoch := fed.Follow.Position.Epoch
+	a.mergeOwnerships(store.Ownership{Room: fed.Room, Epoch: epoch, Owner: owner, Reason: fed.Reason, Revision: epoch})
+	local := a.replicas[fed.Room]
+	isStandby := local != nil && local.epoch == epoch && local.number != 0
 	switch {
-	case !hmac.Equal([]byte(hello.Standby.Ticket), []byte(expectedTicket)):
-		return "ticket is not from the owner that this node knows"
-	case a.drain.active:
-		return "node is draining"
-	case a.running[name] != nil:
-		return "node owns the room"
-	default:
-		return ""
-	}
-}
-
-// getStandbyEpoch returns the epoch under which the session opened its standby here, or 0 if it has none.
-func (a *Agent) getStandbyEpoch(name string, hash room.SecretHash) int64 {
-	if standbys := a.standbys[name]; standbys != nil {
-		for _, entry := range standbys.entries {
-			if entry.secretHash == hash {
-				return entry.epoch
-			}
+	case a.directory.getOwner(fed.Room).Epoch != epoch:
+	case fed.Number == 0:
+		if isStandby && local.claimReason == "" {
+			// The owner may name this node again while its clients still report their links as ready.
+			a.retireReplica(local, true)
+		}
+	case isStandby && (fed.Number < local.number || fed.Follow.Position.Index < local.receivedIndex):
+		// A later feed has overtaken this one.
+	case fed.Follow.Snapshot != nil, isStandby && fed.Follow.Position.Index == local.receivedIndex+uint64(len(fed.Follow.Batches)):
+		local = a.getReplica(fed.Room)
+		if local.makeCurrent(epoch); !isStandby {
+			local.namedAt = a.uptime
+		}
+		local.number, local.receivedIndex, local.fedAt, local.linkedURL = fed.Number, fed.Follow.Position.Index, a.uptime, owner.URL
+		a.removeLimitIfCurrent(local)
+		if fed.Follow.Snapshot != nil || len(fed.Follow.Batches) > 0 {
+			a.emit(SendToRoom{Room: fed.Room, Input: fed.Follow})
 		}
 	}
-	return 0
+	if local = a.replicas[fed.Room]; local != nil {
+		progress = FeedProgress{HasReplica: true, Installed: local.report.Position, ReceivedIndex: local.receivedIndex}
+	}
+	return progress
 }
 
-func (a *Agent) handleStandbyMediaOpened(opened StandbyMediaOpened) {
-	if standbys := a.standbys[opened.Room]; standbys != nil {
-		standbys.endpoint = &opened.Endpoint
-		a.reconcileStandbys(opened.Room)
+// expireStandbys retires the standbys that have not been fed for standbyTimeout, except those that have activated.
+func (a *Agent) expireStandbys() {
+	for _, name := range slices.Sorted(maps.Keys(a.replicas)) {
+		if local := a.replicas[name]; local.number != 0 && local.claimReason == "" && a.uptime-local.fedAt >= standbyTimeout {
+			a.retireReplica(local, local.hasForwarded)
+		}
 	}
 }
 
-// closeStandbys closes the standby connections of a room that match.
-func (a *Agent) closeStandbys(name, reason string, matches func(*standbyEntry) bool) {
-	standbys := a.standbys[name]
-	if standbys == nil {
+// activateStandbys activates every standby of the failed node incarnation.
+func (a *Agent) activateStandbys(incarnation string, reason store.ClaimReason) {
+	for _, name := range slices.Sorted(maps.Keys(a.replicas)) {
+		// Without the store no claim can follow a wrong guess, so a client with one link would stay cut off.
+		// activateIfWitnessed follows if the silence lasts.
+		local := a.replicas[name]
+		maySplitRoom := reason != store.ClaimCrash && a.degraded && local.report.HasSingleLinkClient
+		if a.directory.getOwner(name).Owner.Incarnation == incarnation && !maySplitRoom {
+			a.activateStandby(local, reason)
+		}
+	}
+}
+
+// activateStandby makes the publishers send here, which needs neither the store nor SDP. The claim follows.
+// A wrong activation costs a move between two negotiated links, and nothing else.
+func (a *Agent) activateStandby(local *localReplica, reason store.ClaimReason) {
+	if local.number != 0 && local.claimReason == "" {
+		local.claimReason, local.hasForwarded, a.pendingReplicas[local.id.Room] = reason, true, local
+		a.emit(SendToRoom{Room: local.id.Room, Input: replica.Activate{Activation: protocol.Activation{Epoch: local.epoch, Number: local.number}}})
+	}
+}
+
+// activateIfWitnessed activates the standby of an owner that has not answered probes, if a client or the other
+// nodes do not hear it either.
+func (a *Agent) activateIfWitnessed(entry ownerEntry) {
+	local, node := a.replicas[entry.Room], a.directory.nodes[entry.Owner.Incarnation]
+	if local != nil && (local.report.SilentCount > 0 || node != nil && node.isSuspected) {
+		a.activateStandby(local, store.ClaimSuspected)
+	}
+}
+
+// advanceTakeover treats the waiting clients of a replica like held Hellos, and repeats the claim of an activated one.
+func (a *Agent) advanceTakeover(local *localReplica) {
+	name, entry := local.id.Room, a.directory.getOwner(local.id.Room)
+	if local.number == 0 {
 		return
 	}
-	standbys.entries = slices.DeleteFunc(standbys.entries, func(entry *standbyEntry) bool {
-		if !matches(entry) {
-			return false
-		}
-		a.withdrawHello(name, entry.Connection)
-		a.refuseStandby(entry.Connection, reason)
-		return true
-	})
-	a.reconcileStandbys(name)
+	var claim *store.Claim
+	for _, hash := range local.report.Waiting {
+		claim = a.decideTakeover(entry, waitingClient{secretHash: hash, arrivedAt: local.waitingSince})
+	}
+	if local.report.IsOwnerSilent && local.report.Position.Epoch == local.epoch && a.uptime-local.namedAt >= minStandbyAge {
+		a.activateStandby(local, store.ClaimUnreachable)
+	}
+	if local.claimReason != "" {
+		claim = a.buildClaim(RoomID{Name: name, Epoch: local.epoch}, local.claimReason, nil)
+	}
+	if claim != nil {
+		a.getRoute(name).requestedClaim = claim
+	}
 }
 
-// reconcileStandbys answers the waiting offers, after the table that admits their transports.
-func (a *Agent) reconcileStandbys(name string) {
-	standbys := a.standbys[name]
-	if standbys.endpoint == nil {
-		return
-	}
-	var replies []Effect
-	standbys.entries = slices.DeleteFunc(standbys.entries, func(entry *standbyEntry) bool {
-		if entry.offer == nil {
-			return false
-		}
-		reply := a.answerStandby(entry, *standbys.endpoint)
-		replies = append(replies, SendToClient{Connection: entry.Connection, Message: reply})
-		return reply.IsLast()
-	})
-	if len(standbys.entries) == 0 {
-		delete(a.standbys, name)
-		a.emit(CloseStandbyMedia{Room: name})
-	} else {
-		a.emit(UpdateStandbyMedia{Room: name, Table: owner.BuildStandbyTable(standbys.listStandbys())})
-	}
-	a.effects = append(a.effects, replies...)
+// isStandby reports whether the room's current owner has named this node.
+func (a *Agent) isStandby(name string) bool {
+	return a.replicas[name] != nil && a.replicas[name].number != 0
 }
 
-func (a *Agent) answerStandby(entry *standbyEntry, endpoint owner.MediaEndpoint) protocol.ServerMessage {
-	negotiator := owner.NewNegotiator(endpoint, a.config.Random)
-	output, err := negotiator.Receive(protocol.Negotiation{Offer: entry.offer})
-	if err != nil {
-		return protocol.ServerMessage{Error: protocol.Errorf(protocol.CodeTransportFailed, "%v", err)}
-	}
-	if _, negotiated := negotiator.Remote(); !negotiated {
-		return protocol.ServerMessage{Error: protocol.Errorf(protocol.CodeTransportFailed, "offer has no acceptable section")}
-	}
-	negotiator.Reset()
-	entry.Negotiator, entry.offer = negotiator, nil
-	return protocol.ServerMessage{StandbyAnswer: output.Message.Reply}
+// isActivated reports whether the room's replica forwards as a standby that has yet to claim.
+func (a *Agent) isActivated(name string) bool {
+	return a.replicas[name] != nil && a.replicas[name].claimReason != ""
 }
-
-// takeStandbys removes the standbys of a room that was claimed, for its owner.
-func (a *Agent) takeStandbys(name string) []owner.Standby {
-	standbys := a.standbys[name]
-	if standbys == nil {
-		return nil
-	}
-	if standbys.endpoint == nil {
-		a.closeStandbys(name, "node owns the room", matchAnyStandby)
-	}
-	delete(a.standbys, name)
-	return standbys.listStandbys()
-}
-
-func (s *standbyRoom) listStandbys() []owner.Standby {
-	standbys := make([]owner.Standby, len(s.entries))
-	for index, entry := range s.entries {
-		standbys[index] = entry.Standby
-	}
-	return standbys
-}
-
-func (a *Agent) refuseStandby(id owner.ConnectionID, reason string) {
-	a.emit(SendToClient{Connection: id, Message: protocol.ServerMessage{Error: &protocol.Error{Code: protocol.CodeRetry, Message: reason}}})
-}
-
-func matchAnyStandby(*standbyEntry) bool { return true }

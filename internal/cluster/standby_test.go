@@ -1,9 +1,6 @@
 package cluster_test
 
 import (
-	"math/rand/v2"
-	"net/netip"
-	"strings"
 	"testing"
 	"time"
 
@@ -12,110 +9,133 @@ import (
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/room"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
-	"github.com/wovenleaf/rsfu/internal/rtc/negotiation"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-func signTicket(id cluster.RoomID) string {
-	return ticketKey.SignTicket(id.Name, id.Epoch, room.HashSecret(secret))
+// deliverFeed sends follow for the room id from owner, as its standby with number.
+func (f *fixture) deliverFeed(owner store.Node, id cluster.RoomID, number uint64, follow replica.Follow) cluster.FeedReply {
+	follow.Position.Epoch = id.Epoch
+	f.stepAgent(cluster.Feed{Incarnation: localNode.Incarnation, Owner: owner, Rooms: []cluster.FeedRoom{{Room: id.Name, Number: number, Follow: follow}}})
+	replies := filterEffects[cluster.SendFeedReply](f)
+	return replies[len(replies)-1].Reply
 }
 
-func (f *fixture) openStandby(ticket string) owner.ConnectionID {
-	return f.openStandbyInRoom(roomName, ticket)
+// becomeStandby creates the room name on owner, and feeds it to localNode at index 1.
+func (f *fixture) becomeStandby(name string, owner store.Node) cluster.RoomID {
+	id := cluster.RoomID{Name: name, Epoch: f.claimRoom(cluster.RoomID{Name: name}, owner).Epoch}
+	f.deliverFeed(owner, id, 1, replica.Follow{Position: replica.Position{Index: 1}, Snapshot: []byte("state")})
+	f.sendReport(id, replica.Report{})
+	return id
 }
 
-// openStandbyInRoom sends a standby Hello, and opens the standby media if the agent requests it.
-func (f *fixture) openStandbyInRoom(name, ticket string) owner.ConnectionID {
-	fingerprint := "sha-256 AB" + strings.Repeat(":AB", 31)
-	negotiator := negotiation.New(negotiation.Config{Fingerprint: fingerprint, Random: rand.New(rand.NewPCG(2, 2))})
-	negotiator.SetIntent([]negotiation.Track{{ID: "microphone"}})
-	hello := protocol.Hello{Standby: &protocol.StandbyRequest{Room: name, Ticket: ticket}, Offer: negotiator.Negotiate().Message.Offer}
-	connection := f.sendHello(hello, auth.Claims{Room: name})
-	if len(filterEffects[cluster.OpenStandbyMedia](f)) > 0 {
-		endpoint := owner.MediaEndpoint{Fingerprint: fingerprint, Candidates: []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:5000")}}
-		f.stepAgent(cluster.StandbyMediaOpened{Room: name, Endpoint: endpoint})
-	}
-	return connection
-}
-
-func TestStandbyIsPassedToTheOwnerOfAClaimedRoom(t *testing.T) {
-	f := newFixture(t, peerA)
-	connection := f.openStandby(signTicket(f.setOwner(peerA, store.ClaimCreate)))
-	require.Equal(t, protocol.OfferAnswered, f.getLastMessage(connection).StandbyAnswer.Outcome)
-	f.requireNoClaim()
-
-	f.probeOutcome = cluster.ProbeCrashed
-	f.sendResume(peerA.Incarnation)
-	start := f.requireClaim(store.ClaimCrash)
-	require.Equal(t, filterEffects[cluster.UpdateStandbyMedia](f)[0].Table, owner.BuildStandbyTable(start.Standbys))
-	require.Empty(t, filterEffects[cluster.CloseStandbyMedia](f))
-
-	roomOwner := owner.New(owner.Config{Epoch: start.Room.Epoch, Standbys: start.Standbys}, &room.Restored{})
-	promotion := protocol.ServerMessage{Epoch: start.Room.Epoch, Promotion: true}
-	require.Equal(t, []owner.Send{{Connection: connection, Message: promotion}}, roomOwner.Step(f.now).Sends)
-}
-
-func TestCrashClaimsEveryStandbyRoomOfTheCrashedOwner(t *testing.T) {
+func TestCrashActivatesEveryStandbyOfThatOwnerBeforeItsClaim(t *testing.T) {
 	f := newFixture(t, peerA, peerB)
-	createRoom := func(name string, node store.Node) (ticket string) {
-		result, err := f.store.Claim(t.Context(), store.Claim{Room: name, Owner: node, Reason: store.ClaimCreate})
-		require.NoError(t, err)
-		f.stepAgent()
-		return signTicket(cluster.RoomID{Name: name, Epoch: result.Ownership.Epoch})
-	}
-	createRoom(roomName, peerA)
-	createRoom("no standby", peerA)
-	f.openStandbyInRoom("biology", createRoom("biology", peerA))
-	f.openStandbyInRoom("chemistry", createRoom("chemistry", peerA))
-	f.openStandbyInRoom("other owner", createRoom("other owner", peerB))
-	f.requireNoClaim()
+	id := f.becomeStandby(roomName, peerA)
+	f.becomeStandby("biology", peerA)
+	f.becomeStandby("other owner", peerB)
+	f.claimRoom(cluster.RoomID{Name: "no standby"}, peerA)
 
-	f.probeOutcome = cluster.ProbeCrashed
-	f.sendResume(peerA.Incarnation)
-	var startedRooms []string
-	for _, start := range filterEffects[cluster.StartRoom](f) {
-		require.Equal(t, store.ClaimCrash, start.Reason)
-		startedRooms = append(startedRooms, start.Room.Name)
+	f.probeOutcome, f.effects = cluster.ProbeCrashed, nil
+	f.sendReport(id, replica.Report{Waiting: []room.SecretHash{room.HashSecret(secret)}})
+	var inputs []string
+	for _, send := range filterEffects[cluster.SendToRoom](f) {
+		switch send.Input.(type) {
+		case replica.Activate:
+			inputs = append(inputs, "activate "+send.Room)
+		case replica.Promote:
+			inputs = append(inputs, "promote "+send.Room)
+		case replica.Stop:
+			inputs = append(inputs, "stop "+send.Room)
+		}
 	}
-	require.ElementsMatch(t, []string{roomName, "biology", "chemistry"}, startedRooms)
+	require.Equal(t, []string{"activate algebra", "activate biology", "promote algebra", "promote biology"}, inputs)
 }
 
-func TestStandbyWithAnInvalidTicketIsRefused(t *testing.T) {
+func TestStandbyActivatesWhenMostClientsReportSilence(t *testing.T) {
 	f := newFixture(t, peerA)
-	epoch, hash := f.setOwner(peerA, store.ClaimCreate).Epoch, room.HashSecret(secret)
-	for _, ticket := range []string{
-		"",
-		owner.TicketKey("other key").SignTicket(roomName, epoch, hash),
-		ticketKey.SignTicket("other room", epoch, hash),
-		ticketKey.SignTicket(roomName, epoch-1, hash),
-		ticketKey.SignTicket(roomName, epoch, room.HashSecret("other secret")),
+	id := f.becomeStandby(roomName, peerA)
+	f.advanceTime(2 * time.Second)
+	report := replica.Report{Waiting: []room.SecretHash{room.HashSecret(secret)}}
+	f.sendReport(id, report)
+	f.requireNoClaim()
+
+	report.IsOwnerSilent = true
+	f.sendReport(id, report)
+	require.Equal(t, []replica.Activate{{Activation: protocol.Activation{Epoch: id.Epoch, Number: 1}}}, filterRoomInputs[replica.Activate](f))
+	f.requireClaim(store.ClaimUnreachable)
+}
+
+func TestStandbyAcceptsOnlyTheNextBatches(t *testing.T) {
+	f := newFixture(t, peerA)
+	id := f.becomeStandby(roomName, peerA)
+	for _, step := range []struct{ index, expected uint64 }{{3, 1}, {2, 2}, {2, 2}, {3, 3}} {
+		reply := f.deliverFeed(peerA, id, 1, replica.Follow{Position: replica.Position{Index: step.index}, Batches: [][]byte{{1}}})
+		require.Equal(t, step.expected, reply.Rooms[0].ReceivedIndex)
+	}
+	require.Len(t, filterRoomInputs[replica.Follow](f), 3)
+}
+
+func TestStandbyEndsWithoutItsOwnersFeed(t *testing.T) {
+	for name, end := range map[string]func(*fixture, cluster.RoomID){
+		"release": func(f *fixture, id cluster.RoomID) {
+			f.deliverFeed(peerA, id, 0, replica.Follow{})
+			f.advanceTime(2 * time.Second)
+		},
+		"silence":     func(f *fixture, _ cluster.RoomID) { f.advanceTime(11 * time.Second) },
+		"later epoch": func(f *fixture, id cluster.RoomID) { f.claimRoom(id, peerB); f.advanceTime(2 * time.Second) },
 	} {
-		f.requireError(f.openStandby(ticket), protocol.CodeRetry)
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, peerA, peerB)
+			end(f, f.becomeStandby(roomName, peerA))
+			require.Len(t, filterRoomInputs[replica.Stop](f), 1)
+			passive := protocol.Hello{Passive: true, Resume: &protocol.Resume{Room: roomName, Sequence: 1}}
+			f.requireError(f.sendHello(passive, auth.Claims{Room: roomName}), protocol.CodeRetry)
+		})
 	}
-	require.Empty(t, filterEffects[cluster.OpenStandbyMedia](f))
 }
 
-func TestDrainingNodeClosesAndRefusesStandbys(t *testing.T) {
+func TestPreviousOwnerStaysAsTheStandby(t *testing.T) {
 	f := newFixture(t, peerA)
-	ticket := signTicket(f.setOwner(peerA, store.ClaimCreate))
-	connection := f.openStandby(ticket)
-	f.stepAgent(cluster.Drain{})
-	f.requireError(connection, protocol.CodeRetry)
-	require.Len(t, filterEffects[cluster.CloseStandbyMedia](f), 1)
-	f.requireError(f.openStandby(ticket), protocol.CodeRetry)
+	previous := f.createRooms(1)[0]
+	id := cluster.RoomID{Name: previous.Name, Epoch: f.claimRoom(previous, peerA).Epoch}
+	f.deliverFeed(peerA, id, 1, replica.Follow{Position: replica.Position{Index: 1}, Snapshot: []byte("state")})
+	require.Len(t, filterEffects[cluster.LimitForwarding](f), 1, "the limit holds until the new state is installed")
+	f.sendReport(id, replica.Report{})
+	f.advanceTime(5 * time.Second)
+	require.Zero(t, filterEffects[cluster.LimitForwarding](f)[1].Deadline)
+	require.Empty(t, filterRoomInputs[replica.Stop](f))
+	require.Len(t, filterEffects[cluster.StartReplica](f), 1)
 }
 
-func TestWithdrawalCancelsTheResumeAndKeepsTheStandby(t *testing.T) {
+func TestStandbyWhoseClaimResultWasLostClaimsAgainAndKeepsItsLinks(t *testing.T) {
 	f := newFixture(t, peerA)
-	connection := f.openStandby(signTicket(f.setOwner(peerA, store.ClaimCreate)))
-	f.probeOutcome = cluster.ProbeSilent
-	hello := protocol.Hello{Resume: &protocol.Resume{Room: roomName}, Secret: secret, Suspects: []string{peerA.Incarnation}}
-	f.stepAgent(cluster.Route{Room: roomName, Attach: owner.Attach{Connection: connection, Hello: hello}})
-	f.stepAgent(cluster.Withdraw{Room: roomName, Connection: connection})
-	f.advanceTime(10 * time.Second)
+	f.claimRoom(f.becomeStandby(roomName, peerA), localNode)
+	f.requireClaim(store.ClaimOrphan)
+	require.Len(t, filterEffects[cluster.StartReplica](f), 1)
+}
+
+func TestHandoverTargetWaitsBrieflyForItsLinks(t *testing.T) {
+	f := newFixture(t, peerA)
+	id := f.becomeStandby(roomName, peerA)
+	f.sendReport(id, replica.Report{IsNegotiating: true})
+	f.stepAgent(cluster.Handover{Rooms: []cluster.RoomID{id}, Reason: store.ClaimHandover})
+	f.advanceTime(time.Second - tick)
 	f.requireNoClaim()
-	require.False(t, f.getLastMessage(connection).IsLast())
-	require.Empty(t, filterEffects[cluster.CloseStandbyMedia](f))
+	f.advanceTime(tick)
+	f.requireClaim(store.ClaimHandover)
+}
+
+func TestStandbyWithoutTheStoreDoesNotSplitARoomOnABriefSuspicion(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	id := f.becomeStandby(roomName, peerA)
+	f.renewalsFail, f.probeOutcome = true, cluster.ProbeSilent
+	f.advanceTime(time.Second)
+	f.sendReport(id, replica.Report{HasSingleLinkClient: true, Waiting: []room.SecretHash{room.HashSecret(secret)}})
+	f.stepAgent(cluster.NodeSuspected{Incarnation: peerA.Incarnation})
+	f.advanceTime(1500*time.Millisecond - tick)
+	require.Empty(t, filterRoomInputs[replica.Activate](f))
+	f.advanceTime(tick)
+	require.Len(t, filterRoomInputs[replica.Activate](f), 1)
 }

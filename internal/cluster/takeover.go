@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/room"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -17,6 +17,8 @@ const (
 	// unreachableTimeout is how long a client waits for an owner that renews its lease but does not
 	// answer probes. It exceeds ProbeTimeout, so one lost probe moves nothing.
 	unreachableTimeout = 1500 * time.Millisecond
+	// standbyHeadStart lets the standby, which carries the media, claim first when the store returns.
+	standbyHeadStart = 1200 * time.Millisecond
 	// unreachableMoveInterval keeps clients with opposite views from moving a room back and forth. A move restarts
 	// the resume window, whose default must also cover a repeated Hello, unreachableTimeout and a lagging watch.
 	unreachableMoveInterval = 20 * time.Second
@@ -61,38 +63,51 @@ func (r *refusal) recordOutcome(now time.Time, outcome ProbeOutcome) ProbeOutcom
 	return outcome
 }
 
+// waitingClient is a client that has reached this node, with a Hello or on its link, and needs an owner.
+type waitingClient struct {
+	secretHash room.SecretHash
+	arrivedAt  time.Duration
+}
+
 // decideTakeover returns the claim that the ownership rules allow for a client that cannot use the
 // owner in entry, or nil if it has to wait.
-func (a *Agent) decideTakeover(entry ownerEntry, held *heldHello) *store.Claim {
+func (a *Agent) decideTakeover(entry ownerEntry, waiting waitingClient) *store.Claim {
 	previous := RoomID{Name: entry.Room, Epoch: entry.Epoch}
 	if entry.Owner == a.self {
 		return a.buildClaim(previous, store.ClaimOrphan, nil)
 	}
-	suspect := a.addWaitingSession(entry.Ownership, held.secretHash)
+	suspect := a.addWaitingSession(entry.Ownership, waiting.secretHash)
+	if !a.isStandby(entry.Room) && !a.lease.hasBeenStable(a.now, a.uptime, standbyHeadStart) {
+		return nil
+	}
 	if suspect.crashed {
 		return a.buildClaim(previous, store.ClaimCrash, nil)
 	}
 	if lapse := a.leases.findLapse(entry.Owner.Incarnation, a.leases.limits.lease); lapse != nil {
 		return a.buildClaim(previous, store.ClaimLapse, lapse)
 	}
+	if a.uptime-max(waiting.arrivedAt, suspect.aliveAt) < unreachableTimeout {
+		return nil
+	}
 	// A node whose own renewals fail is more likely than the owner to be the one that is cut off.
-	if a.uptime-max(held.arrivedAt, suspect.aliveAt) < unreachableTimeout || a.degraded {
+	if a.degraded {
+		a.activateIfWitnessed(entry)
 		return nil
 	}
 	if lapse := a.leases.findLapse(entry.Owner.Incarnation, a.leases.limits.silent); lapse != nil {
 		return a.buildClaim(previous, store.ClaimLapse, lapse)
 	}
-	if a.wouldReverseMove(entry, held) {
+	if a.wouldReverseMove(entry) {
 		return nil
 	}
 	return a.buildClaim(previous, store.ClaimUnreachable, nil)
 }
 
-// wouldReverseMove reports whether the room has recently moved to an owner that the client of held has never
-// reached. A client whose standby this owner named has reached it, so its Hello shows a new failure.
-func (a *Agent) wouldReverseMove(entry ownerEntry, held *heldHello) bool {
+// wouldReverseMove reports whether the room has recently moved to an owner that this node has never reached.
+// A standby has reached it, so the owner's silence there is a new failure.
+func (a *Agent) wouldReverseMove(entry ownerEntry) bool {
 	isRecent := entry.Reason == store.ClaimUnreachable && a.uptime-entry.seenAt < unreachableMoveInterval
-	return isRecent && a.getStandbyEpoch(entry.Room, held.secretHash) != entry.Epoch
+	return isRecent && !a.isStandby(entry.Room)
 }
 
 func (a *Agent) addWaitingSession(ownership store.Ownership, hash room.SecretHash) *suspect {
@@ -131,7 +146,7 @@ func (a *Agent) investigateSuspects() {
 func (a *Agent) handleProbe(probe Probe) {
 	for _, waiting := range probe.Waiting {
 		if running := a.running[waiting.Room]; running != nil {
-			a.emit(SendToRoom{Room: running.id, Input: owner.Waiting{Node: probe.Sender, Draining: probe.Draining, Sessions: waiting.Sessions}})
+			a.emit(SendToRoom{Room: running.id.Name, Input: replica.Waiting{Node: probe.Sender, Draining: probe.Draining, Sessions: waiting.Sessions}})
 		}
 	}
 }
@@ -149,16 +164,6 @@ func (a *Agent) handleProbeResult(result ProbeResult) {
 		suspect.aliveAt = a.uptime
 	case ProbeCrashed:
 		suspect.crashed = true
-		a.claimStandbyRooms(result.Incarnation)
-	}
-}
-
-// claimStandbyRooms claims every room of a crashed incarnation whose clients have standbys here. They are
-// about to ask, and a claim is faster before the first rooms' keyframes load the machine.
-func (a *Agent) claimStandbyRooms(incarnation string) {
-	for name := range a.standbys {
-		if entry := a.directory.getOwner(name); entry.Owner.Incarnation == incarnation {
-			a.getRoute(name).requestedClaim = a.buildClaim(RoomID{Name: name, Epoch: entry.Epoch}, store.ClaimCrash, nil)
-		}
+		a.activateStandbys(result.Incarnation, store.ClaimCrash)
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -16,10 +16,9 @@ func TestCrashedOwnerIsReplacedImmediatelyAndIsNotCalled(t *testing.T) {
 	f.setOwner(peerA, store.ClaimCreate)
 	f.probeOutcome = cluster.ProbeCrashed
 	f.sendResume(peerA.Incarnation)
-	start := f.requireClaim(store.ClaimCrash)
-	require.False(t, start.Planned)
+	f.requireClaim(store.ClaimCrash)
 	require.Empty(t, filterEffects[cluster.SendExchange](f))
-	require.Len(t, filterRoomInputs[owner.Attach](f), 1)
+	require.Len(t, filterRoomInputs[replica.Attach](f), 1)
 }
 
 func TestLapsedLeaseIsClaimedUnderAStoreCondition(t *testing.T) {
@@ -131,7 +130,7 @@ func TestRefusedProbesProveNoCrashOnceTheNodeHasRenewedItsLease(t *testing.T) {
 	f.setOwner(peerA, store.ClaimCreate)
 	f.probeOutcome = cluster.ProbeCrashed
 	f.sendResume(peerA.Incarnation)
-	f.stepAgent(cluster.RoomStopped{Room: f.requireClaim(store.ClaimCrash).Room})
+	f.requireClaim(store.ClaimCrash)
 	f.setOwner(peerA, store.ClaimHandover)
 	f.advanceTime(1500 * time.Millisecond)
 
@@ -158,6 +157,6 @@ func TestOwnerHandsOverToWaitingClientsRightAfterAnUnreachableMove(t *testing.T)
 	f := newFixture(t, peerA)
 	f.stepAgent(cluster.Handover{Rooms: []cluster.RoomID{f.setOwner(peerA, store.ClaimCreate)}, Reason: store.ClaimUnreachable})
 	id := f.requireClaim(store.ClaimUnreachable).Room
-	f.stepAgent(cluster.RoomPrepared{Room: id, Target: peerA})
+	f.stepAgent(buildPrepared(id, peerA))
 	f.requireHandoverRequest(id, peerA, store.ClaimUnreachable)
 }

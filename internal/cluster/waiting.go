@@ -56,9 +56,7 @@ type unreportedSessions struct {
 }
 
 func (u *unreportedSessions) addSession(now time.Duration, session waitingSession) {
-	if period, found := u.periods[session]; found || len(u.periods) < maxIndirectSessions {
-		u.periods[session] = waitingPeriod{startedAt: cmp.Or(period.startedAt, now), seenAt: now}
-	}
+	u.periods[session] = waitingPeriod{startedAt: cmp.Or(u.periods[session].startedAt, now), seenAt: now}
 }
 
 func (u *unreportedSessions) removeSessions(rooms []WaitingRoom) {
@@ -70,18 +68,40 @@ func (u *unreportedSessions) removeSessions(rooms []WaitingRoom) {
 }
 
 // takeReport drops the expired sessions, and returns those that have waited for indirectReportDelay.
-func (u *unreportedSessions) takeReport(now time.Duration) (rooms []WaitingRoom) {
-	sessions := slices.SortedFunc(maps.Keys(u.periods), func(x, y waitingSession) int {
-		return cmp.Or(cmp.Compare(x.room, y.room), bytes.Compare(x.hash[:], y.hash[:]))
-	})
-	for _, session := range sessions {
-		if period := u.periods[session]; now-period.seenAt >= indirectReportLifetime {
+func (u *unreportedSessions) takeReport(now time.Duration, roomExists func(name string) bool) (rooms []WaitingRoom) {
+	var sessions []waitingSession
+	for session, period := range u.periods {
+		if now-period.seenAt >= indirectReportLifetime {
 			delete(u.periods, session)
 		} else if now-period.startedAt >= indirectReportDelay {
-			rooms = appendWaitingSession(rooms, session)
+			sessions = append(sessions, session)
 		}
 	}
+	if slices.SortFunc(sessions, compareWaitingSessions); len(sessions) > maxIndirectSessions {
+		sessions = selectSessions(sessions, roomExists)
+	}
+	for _, session := range sessions {
+		rooms = appendWaitingSession(rooms, session)
+	}
 	return rooms
+}
+
+// selectSessions returns maxIndirectSessions of the sorted sessions. A resume needs no token, so most may be invented.
+// The rooms that exist therefore come first, and get equal shares.
+func selectSessions(sessions []waitingSession, roomExists func(name string) bool) []waitingSession {
+	ranks, roomSizes := make(map[waitingSession]int, len(sessions)), map[string]int{}
+	for _, session := range sessions {
+		ranks[session] = roomSizes[session.room]
+		if roomSizes[session.room]++; !roomExists(session.room) {
+			ranks[session] += len(sessions)
+		}
+	}
+	slices.SortStableFunc(sessions, func(x, y waitingSession) int { return cmp.Compare(ranks[x], ranks[y]) })
+	return slices.SortedFunc(slices.Values(sessions[:maxIndirectSessions]), compareWaitingSessions)
+}
+
+func compareWaitingSessions(x, y waitingSession) int {
+	return cmp.Or(cmp.Compare(x.room, y.room), bytes.Compare(x.hash[:], y.hash[:]))
 }
 
 // appendWaitingSession merges consecutive sessions of one room.
@@ -102,7 +122,8 @@ func (a *Agent) exchangeIndirectReports() {
 	a.unreported.nextReportAt = a.uptime + indirectReportInterval
 	for _, node := range slices.SortedFunc(maps.Values(a.directory.nodes), compareIncarnation) {
 		var rooms []WaitingRoom
-		if node.WaitingSessions != "" && json.Unmarshal([]byte(node.WaitingSessions), &rooms) == nil {
+		// A node that does not renew its lease cannot withdraw its report either.
+		if node.WaitingSessions != "" && !node.hasLapsed && json.Unmarshal([]byte(node.WaitingSessions), &rooms) == nil {
 			a.deliverWaitingRooms(rooms)
 		}
 	}
@@ -112,7 +133,7 @@ func (a *Agent) exchangeIndirectReports() {
 func (a *Agent) sendIndirectReport() {
 	maps.DeleteFunc(a.unreported.periods, func(session waitingSession, _ waitingPeriod) bool { return a.running[session.room] != nil })
 	a.unreported.encoded = ""
-	rooms := a.unreported.takeReport(a.uptime)
+	rooms := a.unreported.takeReport(a.uptime, func(name string) bool { return a.directory.getOwner(name).Epoch != 0 })
 	if len(rooms) == 0 {
 		return
 	}

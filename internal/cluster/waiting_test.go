@@ -1,6 +1,8 @@
 package cluster_test
 
 import (
+	"encoding/json"
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,8 +10,9 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/room"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 var waitingRooms = []cluster.WaitingRoom{{Room: roomName, Sessions: []room.SecretHash{room.HashSecret(secret)}}}
@@ -20,7 +23,7 @@ func requireReportReachesOwner(t *testing.T, deliver func(*fixture)) {
 	f.sendJoin(roomName, localNode.Name)
 	deliver(f)
 	f.advanceTime(500 * time.Millisecond)
-	require.Contains(t, filterRoomInputs[owner.Waiting](f), owner.Waiting{Draining: true, Sessions: waitingRooms[0].Sessions})
+	require.Contains(t, filterRoomInputs[replica.Waiting](f), replica.Waiting{Draining: true, Sessions: waitingRooms[0].Sessions})
 }
 
 func requireRecordReachesOwner(t *testing.T, record store.NodeRecord) {
@@ -77,4 +80,47 @@ func TestNodeThatCannotReadTheOwnerRecordReportsThroughAPeer(t *testing.T) {
 	f.sendResume()
 	f.advanceTime(1500 * time.Millisecond)
 	require.Contains(t, filterEffects[cluster.SendWaitingReport](f), cluster.SendWaitingReport{Target: peerA, Report: cluster.WaitingReport{Waiting: waitingRooms}})
+}
+
+func TestResumesOfUnknownSessionsDoNotDisplaceAnotherRoomFromAReport(t *testing.T) {
+	for name, getRoomName := range map[string]func(index int) string{
+		"rooms that do not exist": func(index int) string { return fmt.Sprint("absent-", index) },
+		"one room that exists":    func(int) string { return "acoustics" },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, peerA)
+			f.setOwner(peerA, store.ClaimCreate)
+			f.claimRoom(cluster.RoomID{Name: "acoustics"}, peerA)
+			f.probeOutcome, f.renewalsFail, f.readsFail = cluster.ProbeSilent, true, true
+			f.advanceTime(time.Second)
+			var resumes []cluster.Input
+			for index := range 2100 {
+				hello := protocol.Hello{Resume: &protocol.Resume{}, Secret: fmt.Sprint(index), Suspects: []string{peerA.Incarnation}}
+				resumes = append(resumes, cluster.Route{Room: getRoomName(index), Attach: replica.Attach{Connection: replica.ConnectionID(10 + index), Hello: hello}})
+			}
+			f.stepAgent(resumes...)
+			f.sendResume(peerA.Incarnation)
+			f.advanceTime(1500 * time.Millisecond)
+
+			report, sessionCount := filterEffects[cluster.SendWaitingReport](f)[0].Report, 0
+			for _, waiting := range report.Waiting {
+				sessionCount += len(waiting.Sessions)
+			}
+			require.Equal(t, 2000, sessionCount)
+			require.Equal(t, waitingRooms[0], report.Waiting[len(report.Waiting)-1])
+		})
+	}
+}
+
+func TestReportInTheRecordOfALapsedNodeIsIgnored(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.sendJoin(roomName, localNode.Name)
+	encoded, err := json.Marshal(waitingRooms)
+	require.NoError(t, err)
+	f.putNode(store.NodeRecord{Node: peerA, WaitingSessions: string(encoded)})
+	f.renewingPeers = nil
+	f.advanceTime(2 * time.Second)
+	f.effects = nil
+	f.advanceTime(time.Second)
+	require.Empty(t, filterRoomInputs[replica.Waiting](f))
 }

@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"runtime"
 	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/platform/watchdog"
 )
 
 const (
@@ -31,6 +33,10 @@ type Config struct {
 	// MaxAudioKbps and MaxVideoKbps limit the sum of one publisher's tracks.
 	MaxAudioKbps, MaxVideoKbps int
 	Logger                     *slog.Logger
+	// ReportProgress is called by each goroutine of the engine between two pieces of work. It must not block.
+	ReportProgress func()
+	// Watchdog, if set, checks the dispatcher and the workers.
+	Watchdog *watchdog.Watchdog
 }
 
 // resolve fills in the defaults and validates c.
@@ -42,6 +48,9 @@ func (c *Config) resolve() error {
 	c.MaxAudioKbps = cmp.Or(c.MaxAudioKbps, defaultMaxAudioKbps)
 	c.MaxVideoKbps = cmp.Or(c.MaxVideoKbps, defaultMaxVideoKbps)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if c.ReportProgress == nil {
+		c.ReportProgress = func() {}
+	}
 	switch {
 	case c.MaxWorkerCount < 0:
 		return fmt.Errorf("media-workers is %d, expected at least 1", c.MaxWorkerCount)

@@ -38,6 +38,7 @@ type steppedRoom struct {
 	now          time.Time
 	frameCount   int
 	payload      []byte
+	timestamp    uint32
 	// sendsFeedback makes the participants confirm the packets that they receive.
 	sendsFeedback bool
 }
@@ -93,7 +94,7 @@ func (r *steppedRoom) installKeys() {
 	r.router.processBatch(r.worker, r.now, &inputBatch{table: &table.Table{Transports: r.entries}})
 	for key, p := range r.router.peers {
 		p.session.SetKeys(createKeys(r.t))
-		p.changeAddress(clientAddress{Route: udp.Route{AddrPort: r.participants[key.transportID].socket.LocalAddress()}})
+		p.changeAddress(clientAddress{Route: udp.Route{AddrPort: r.participants[key.transportID].socket.LocalAddress()}}, 0)
 	}
 }
 
@@ -108,7 +109,7 @@ func (r *steppedRoom) forwardFrames(frameCount int) {
 	for range frameCount {
 		p := r.participants[r.frameCount%len(r.participants)]
 		for i := range p.buffers {
-			data := p.session.EncryptRTP(r.now, p.buffers[i][:0], p.sender, rtpstream.Packet{Index: p.nextIndex, Payload: r.payload})
+			data := p.session.EncryptRTP(r.now, p.buffers[i][:0], p.sender, rtpstream.Packet{Index: p.nextIndex, Timestamp: r.timestamp, Payload: r.payload})
 			p.nextIndex++
 			r.engine.routeDatagram(newDatagram(r.now, clientAddress{Route: udp.Route{AddrPort: p.socket.LocalAddress()}}, data), func(*Room) {})
 		}
@@ -178,7 +179,7 @@ func TestForwardingDoesNotAllocate(t *testing.T) {
 func TestMemoryPerTransportIsSmall(t *testing.T) {
 	const participantCount = 40
 	// Without feedback, the caches and the send histories have their maximum sizes.
-	for sendsFeedback, maxBytes := range map[bool]int{false: 120_000, true: 70_000} {
+	for sendsFeedback, maxBytes := range map[bool]int{false: 121_000, true: 70_000} {
 		room := newSteppedRoom(t, participantCount)
 		room.sendsFeedback = sendsFeedback
 		room.drainSockets() // Allocates the clients' receive buffers.

@@ -56,6 +56,8 @@ func (r *router) receiveDatagram(d *datagram) error {
 		return nil
 	case d.protocol == transport.SRTP:
 		return p.receiveRTP(d)
+	case d.protocol == transport.Parity:
+		return p.receiveParity(d)
 	default:
 		return p.receiveRTCP(d)
 	}
@@ -63,12 +65,13 @@ func (r *router) receiveDatagram(d *datagram) error {
 
 func (r *router) receiveSTUN(d *datagram) error {
 	responder := &r.worker.responder
-	localUfrag, remoteUfrag, err := responder.ParseRequest(d.data)
+	// The password authenticates a check. Any remote ufrag is valid, so that a browser can restart ICE without signaling.
+	localUfrag, _, err := responder.ParseRequest(d.data)
 	if err != nil {
 		return err
 	}
 	p := r.peersByUfrag[string(localUfrag)]
-	if p == nil || p.isClosed || p.entry.RemoteUfrag != string(remoteUfrag) {
+	if p == nil || p.isClosed {
 		return transport.ErrUnauthenticated
 	}
 	check, response, err := responder.AnswerRequest(p.entry.LocalPassword, d.source.AddrPort)
@@ -79,6 +82,7 @@ func (r *router) receiveSTUN(d *datagram) error {
 	update := p.path.ReceiveCheck(r.now, d.source, check)
 	if update.Accepted {
 		p.checks.recordCheck(r.now)
+		p.session.UsesParity = check.UsesParity
 		r.engine.index.addAddress(d.source, p)
 		if d.source.tcp != nil {
 			d.source.tcp.isPending.Store(false)

@@ -63,7 +63,10 @@ func (d *dispatcher) run() {
 	for _, socket := range d.engine.port.sockets {
 		readers = append(readers, &socketReader{engine: d.engine, socket: socket})
 	}
+	probe := d.engine.config.Watchdog.AddProbe("media dispatcher")
+	defer probe.Close()
 	for poller := udp.NewPoller(d.engine.port.sockets); d.engine.ctx.Err() == nil; {
+		probe.Begin()
 		now, isBusy := time.Now(), false
 		for index, isReadable := range poller.PollSockets {
 			reader := readers[index]
@@ -77,8 +80,10 @@ func (d *dispatcher) run() {
 			reader.run(d.worker)
 			isBusy = time.Since(now) >= maxReadDuration
 		}
+		d.engine.config.ReportProgress()
 		d.collectReads(now)
 		d.runDueRooms(now, isBusy)
+		probe.End()
 		if !d.hasBacklog.Swap(false) {
 			d.waitForNextRead(now)
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/layers"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 )
@@ -18,15 +19,22 @@ const maxCachedKeyframeAge = time.Second
 type downlink struct {
 	peer  *peer
 	track *track
-	// isPaused withholds a video stream for which the subscriber's link or this node has no capacity.
+	// isPaused withholds a video stream that is hidden, or for which the subscriber's link or this node has no capacity.
 	isPaused bool
 	// mayStartFromCache holds for the first downlinks of a resumed transport, until they can send.
 	mayStartFromCache bool
 	// isStartLimited holds for a reopened downlink until keyframeBudget has allowed it a request.
 	isStartLimited bool
+	// isReplaying withholds the source packets from replayIndex on, which a replay sends.
+	isReplaying bool
 	// Sender is not a pointer, which saves a cache miss per packet.
 	rtpstream.Sender
 	keyframeBudget rtpstream.KeyframeBudget
+	preference     table.Preference
+	// level and demand are as in layers.Stream. The downlink reaches level at a keyframe.
+	level       layers.Level
+	demand      uint8
+	replayIndex uint64
 }
 
 func (p *peer) reconcileDownlinks(streams []table.Stream) {
@@ -40,13 +48,22 @@ func (p *peer) openDownlink(stream table.Stream) *downlink {
 	d.mayStartFromCache = p.isResuming && stream.Video
 	d.track.downlinks = append(d.track.downlinks, d)
 	d.restoreKeyframeBudget()
+	if stream.Video {
+		d.preference = p.entry.Preferences.GetPreference(stream.TrackID)
+		d.isPaused = d.preference.Hidden
+		d.selectFirstLayer()
+	}
 	d.restartFromSource()
 	return d
 }
 
 func (p *peer) closeDownlink(d *downlink) {
 	d.track.downlinks = slices.DeleteFunc(d.track.downlinks, func(other *downlink) bool { return other == d })
+	d.isReplaying = false
 	d.saveKeyframeBudget()
+	if p.pacer != nil {
+		p.pacer.RemoveStream(&d.Sender)
+	}
 	p.session.CloseSender(&d.Sender)
 }
 
@@ -55,8 +72,9 @@ func (d *downlink) canSend() bool { return d.peer.isActive && !d.isPaused && d.p
 // restartFromSource makes d continue at the source's next random access point. Packets that the source
 // received earlier, for example while it was muted, are never sent.
 func (d *downlink) restartFromSource() {
+	d.trimPacedPackets()
 	useCache := d.mayStartFromCache
-	d.mayStartFromCache = useCache && !d.peer.isActive
+	d.mayStartFromCache, d.isReplaying = useCache && !d.peer.isActive, false
 	if d.track.source == nil {
 		return
 	}
@@ -82,6 +100,9 @@ func (d *downlink) startFromCache() (started bool) {
 
 // forwardPacket sends a packet that the track's source just received.
 func (d *downlink) forwardPacket(source rtpstream.Packet) {
+	if d.isReplaying && source.Index >= d.replayIndex {
+		return
+	}
 	wasWaiting := d.IsWaiting()
 	packet, ok := d.Rewrite(d.peer.router.now, source)
 	if !ok {
@@ -111,7 +132,7 @@ func (d *downlink) backfillPackets(firstIndex uint64) {
 
 func (d *downlink) retransmitPacket(sequenceNumber uint16) {
 	p := d.peer
-	if d.track.source == nil || !p.router.isPermitted || p.session.Estimator.IsQueueing() {
+	if d.track.source == nil || !p.router.isPermitted || !d.Stream().Video && p.session.Estimator.IsQueueing() || d.repairFromPacer(sequenceNumber) {
 		return
 	}
 	if packet, ok := d.Retransmit(p.router.now, sequenceNumber, &d.track.source.cache, &p.session.RetransmissionBudget); ok {

@@ -12,7 +12,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/icetcp"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
@@ -29,6 +28,7 @@ type Engine struct {
 	index            index
 	pool             pool
 	overload         overloadMonitor
+	inputBudget      inputBudget
 	tcpGroup         icetcp.Group
 	permit           permit
 	counters         [counterCount]atomic.Int64
@@ -74,7 +74,6 @@ func newEngine(config Config, listen listenFunc) (e *Engine, err error) {
 	e = &Engine{config: config, handshakeLimiter: transport.NewHandshakeLimiter(max(runtime.GOMAXPROCS(0)/2, 1))}
 	e.index.initialize()
 	e.pool.engine = e
-	e.tcpGroup.AllowMedia = func(queuedAt time.Time) bool { return e.allowSend(queuedAt, 1) }
 	if e.certificate, err = transport.NewCertificate(); err != nil {
 		return nil, err
 	}

@@ -15,6 +15,8 @@ const (
 	handshakeTimeout = 30 * time.Second
 	// maxDeferredDatagrams holds a keyframe.
 	maxDeferredDatagrams = 64
+	// maxInitialRoundTrip bounds the estimate from a handshake that lost a flight or waited for the limiter.
+	maxInitialRoundTrip = 300 * time.Millisecond
 )
 
 // peerHandshake connects a handshake, which runs on its own goroutines, to a peer.
@@ -24,6 +26,7 @@ type peerHandshake struct {
 	// address is where flights are sent. A client may start DTLS on a pair that it has not nominated.
 	address atomic.Pointer[clientAddress]
 
+	startedAt time.Time
 	isRunning bool
 	// deferred holds the SRTP and SRTCP datagrams that reached the router before the keys did.
 	deferred []datagram
@@ -40,7 +43,7 @@ func (p *peer) receiveDTLS(datagram *datagram) {
 
 func (p *peer) startHandshake() {
 	ctx, cancel := context.WithTimeout(p.engine.ctx, handshakeTimeout)
-	h := &peerHandshake{cancel: cancel, isRunning: true}
+	h := &peerHandshake{cancel: cancel, startedAt: p.router.now, isRunning: true}
 	h.address.Store(new(p.address))
 	h.Handshake = transport.NewHandshake(transport.HandshakeConfig{
 		Certificate:       p.engine.certificate,
@@ -56,6 +59,7 @@ func (p *peer) startHandshake() {
 			keys, err = h.Run(ctx)
 			return err
 		})
+		p.engine.config.ReportProgress()
 		p.router.room.submitTask(func() { p.finishHandshake(keys, err) })
 	})
 }
@@ -81,6 +85,8 @@ func (p *peer) finishHandshake(keys *transport.Keys, err error) {
 	} else {
 		p.engine.incrementCounter(handshakes)
 		p.session.SetKeys(keys)
+		// The server's handshake takes one round trip. Reports measure it only once media flows, which on a standby is too late.
+		p.session.RoundTripTime = min(p.router.now.Sub(p.handshake.startedAt), maxInitialRoundTrip)
 		p.activate()
 	}
 	deferred := p.handshake.deferred

@@ -49,8 +49,9 @@ func createStream(trackID string, ssrc uint32) table.Stream {
 // testRoom is one room of a running engine. Tests edit the clients' entries and call applyEntries.
 type testRoom struct {
 	*Room
-	t       testing.TB
-	clients []*testClient
+	t          testing.TB
+	clients    []*testClient
+	activation table.Activation
 }
 
 func startRoom(t testing.TB) *testRoom { return startRoomOn(t, udp.Listen, loopbackIP) }
@@ -68,7 +69,7 @@ func startRoomWithConfig(t testing.TB, listen listenFunc, config Config) *testRo
 	require.NoError(t, err)
 	engine.startReading()
 	t.Cleanup(func() { require.NoError(t, engine.Close()) })
-	return &testRoom{Room: engine.OpenRoom(), t: t}
+	return &testRoom{Room: engine.OpenRoom(), t: t, activation: table.Activation{Epoch: 1}}
 }
 
 func (r *testRoom) addClient() *testClient {
@@ -107,7 +108,7 @@ func (r *testRoom) startTrack(trackID string) (publisher, subscriber *testClient
 
 // applyEntries updates the table and the clients' streams, and starts the clients that are new.
 func (r *testRoom) applyEntries() {
-	var next table.Table
+	next := table.Table{Activation: r.activation}
 	for _, c := range r.clients {
 		entry := c.entry
 		entry.Uplinks, entry.Downlinks = slices.Clone(entry.Uplinks), slices.Clone(entry.Downlinks)
@@ -166,9 +167,10 @@ type testClient struct {
 	state             atomic.Value
 	keyframeRequested atomic.Bool
 
-	mutex    sync.Mutex
-	filter   dropFilter
-	received []receivedPacket
+	mutex       sync.Mutex
+	filter      dropFilter
+	received    []receivedPacket
+	activations []table.Activation
 }
 
 func (c *testClient) startConn() {
@@ -191,6 +193,11 @@ func (c *testClient) startConn() {
 			defer c.mutex.Unlock()
 			number := binary.BigEndian.Uint32(packet.Payload[2:])
 			c.received = append(c.received, receivedPacket{number, packet.SequenceNumber, rtpstream.StartsVP8Keyframe(packet.Payload)})
+		},
+		OnActivation: func(activation table.Activation) {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.activations = append(c.activations, activation)
 		},
 		OnKeyframeRequest: func(string) { c.keyframeRequested.Store(true) },
 		OnStateChange:     func(state mediaclient.State) { c.state.Store(state) },
@@ -260,12 +267,12 @@ func (c *testClient) setFilter(filter dropFilter) {
 	c.filter = filter
 }
 
-// dropFirstTransmissions loses each SRTP packet with one of sequenceNumbers once.
+// dropFirstTransmissions loses each SRTP packet with one of sequenceNumbers once, and all parity.
 func (c *testClient) dropFirstTransmissions(sequenceNumbers ...uint16) {
 	c.setFilter(func(_ net.Conn, _ bool, datagram []byte) bool {
 		i := slices.Index(sequenceNumbers, binary.BigEndian.Uint16(datagram[2:]))
-		if i < 0 || transport.Classify(datagram) != transport.SRTP {
-			return false
+		if protocol := transport.Classify(datagram); i < 0 || protocol != transport.SRTP {
+			return protocol == transport.Parity
 		}
 		sequenceNumbers = slices.Delete(sequenceNumbers, i, i+1)
 		return true

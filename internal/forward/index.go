@@ -84,7 +84,7 @@ func (x *index) appendNewSourceRecipients(recipients []recipient, d *datagram) (
 			// The source has moved from unverified to byAddress since the caller's lookup.
 			recipients = append(recipients, recipient{p.router.room, p})
 		}
-	case d.source.tcp == nil:
+	case d.source.tcp == nil && d.protocol != transport.Parity:
 		// The sender's address may have changed.
 		candidates := x.bySSRC[transport.ReadSSRC(d.data)]
 		for _, p := range candidates[:min(len(candidates), maxTrialPeerCount)] {

@@ -31,6 +31,7 @@ func (d *downlink) restoreKeyframeBudget() {
 func (d *downlink) requestKeyframe() {
 	if !d.isPaused && d.keyframeBudget.AllowRequest(d.peer.router.now) {
 		d.isStartLimited = false
+		d.ProtectNextKeyframe()
 		d.track.requestKeyframe()
 	}
 }

@@ -87,6 +87,7 @@ func TestAddressChangesCannotForceAKeyframeForEveryFrame(t *testing.T) {
 	subscriber, requestCount := room.router.peers[peerKey{transportID: 1}], room.engine.Stats().KeyframeRequests
 	const frameCount = 150
 	for range frameCount {
+		subscriber.receivedAt = room.now.Add(-2 * maxReplayAge)
 		subscriber.applyPathUpdate(subscriber.address, transport.PathUpdate[clientAddress]{Accepted: true, Moved: true})
 		room.forwardFrames(0)
 		room.forwardFrames(2)

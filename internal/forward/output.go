@@ -37,7 +37,15 @@ type output struct {
 func (p *peer) queueRTP(sender *rtpstream.Sender, packet rtpstream.Packet) {
 	queue := &p.queue.audio
 	if sender.Stream().Video {
+		if p.pacer != nil {
+			p.paceVideo(sender, packet)
+			return
+		}
 		queue = &p.queue.video
+	}
+	if count := len(*queue); count == cap(*queue) {
+		// Every peer keeps the capacity of its largest batch, so doubling it would waste more than it saves.
+		*queue = append(make([]queuedPacket, 0, count+count/8+8), *queue...)
 	}
 	*queue = append(*queue, queuedPacket{sender, packet})
 	p.scheduleSend()
@@ -87,17 +95,15 @@ func (o *output) sendQueues(w *worker) {
 	w.flushDatagrams()
 }
 
-// sendQueue sends in descending size, which makes the fewest GSO messages. On a congested link audio
-// goes first, because the end of a burst is what overflows.
+// sendQueue sends in descending size, which makes the fewest GSO messages, unless the link is limited.
 func (p *peer) sendQueue(w *worker) {
-	w.destination = p.address
-	first, second := &p.queue.video, &p.queue.audio
-	if p.session.Estimator.IsLimited() {
-		first, second = second, first
+	if w.destination = p.address; p.pacer != nil {
+		p.sendPacedQueue(w)
+	} else {
+		p.sendPackets(w, &p.queue.video)
+		p.sendPackets(w, &p.queue.audio)
 	}
-	p.sendPackets(w, first)
-	p.sendPackets(w, second)
-	if p.session.SendRTCP(p.queue.rtcp, w) != nil {
+	if p.session.SendRTCP(p.queue.rtcp, w.selectRTCPWriter(p.queue.rtcp)) != nil {
 		p.engine.incrementCounter(sendFailures)
 	}
 	p.queue.rtcp, p.queue.isScheduled = nil, false
@@ -107,6 +113,9 @@ func (p *peer) sendPackets(w *worker, queue *[]queuedPacket) {
 	for _, queued := range *queue {
 		if datagram := p.session.EncryptRTP(p.router.now, w.Reserve(), queued.sender, queued.packet); datagram != nil {
 			w.writeRTP(p.router, icetcp.ClassifyStream(queued.sender.Stream()), datagram)
+			if queued.packet.Protection != rtpstream.Unprotected && p.address.tcp == nil {
+				p.session.WriteRedundancy(queued.sender, queued.packet, datagram, w)
+			}
 		}
 	}
 	*queue = slices.Delete(*queue, 0, len(*queue))

@@ -52,7 +52,7 @@ func TestTransportMovesToTCPAndBackWithoutAHandshake(t *testing.T) {
 
 	subscriber.setFilter(nil)
 	subscriber.waitForAddress("UDP", func(address clientAddress) bool { return !usesTCP(address) })
-	publisher.sendUntilKeyframe(subscriber)
+	publisher.sendUntilDecodable(subscriber)
 	require.EqualValues(t, 2, room.engine.Stats().Handshakes)
 }
 
@@ -65,7 +65,7 @@ func TestTransportMovesFromIPv4ToIPv6(t *testing.T) {
 	})
 	subscriber.conn.Rebind()
 	subscriber.waitForAddress("IPv6", func(address clientAddress) bool { return address.Addr().Is6() })
-	publisher.sendUntilKeyframe(subscriber)
+	publisher.sendUntilDecodable(subscriber)
 	require.EqualValues(t, 2, room.engine.Stats().Handshakes)
 }
 

@@ -1,45 +1,84 @@
 package forward
 
 import (
+	"maps"
 	"slices"
 
-	"github.com/wovenleaf/rsfu/internal/rtc/congestion"
+	"github.com/wovenleaf/rsfu/internal/rtc/layers"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
 )
 
-// allocateBandwidth pauses the video downlinks for which p's link or the node has no capacity, and
-// resumes the others.
+// allocateBandwidth chooses the layers of p's video downlinks, pauses those for which its link or the node has no
+// capacity, and resumes the others.
 func (p *peer) allocateBandwidth() {
 	r, estimator := p.router, &p.session.Estimator
-	if !estimator.IsLimited() && !r.shedder.IsShedding() && len(p.pausedTrackIDs) == 0 {
+	if !estimator.IsLimited() && !r.shedder.IsShedding() && len(p.pausedTrackIDs) == 0 && len(r.simulcasts) == 0 && !p.hasUnhiddenVideo {
 		return
 	}
 	audioBitrate, streams := p.measureDownlinks(r.worker.videoStreams[:0])
-	congestion.Allocate(r.now, estimator, audioBitrate, streams, r.shedder.LimitCount(len(streams)))
+	requirements := layers.Allocate(estimator.Limit(), audioBitrate, streams, r.shedder.LimitCount(len(streams)))
+	estimator.ProbeIfDue(r.now, requirements.NextBitrate, requirements.FullBitrate)
 	var pausedTrackIDs []string
-	for _, stream := range streams {
+	for index := range streams {
+		stream := &streams[index]
 		d := p.downlinks[stream.SSRC]
+		if len(stream.Layers) > 0 {
+			d.setLevel(stream.Level, stream.Demand)
+		}
 		if d.setPaused(stream.IsPaused); stream.IsPaused {
 			pausedTrackIDs = append(pausedTrackIDs, d.Stream().TrackID)
 		}
 	}
-	r.worker.videoStreams = streams
+	clear(streams) // The worker must not retain the room's layers.
+	r.worker.videoStreams, p.hasUnhiddenVideo = streams, false
 	p.announcePauses(pausedTrackIDs)
 }
 
-// measureDownlinks gives a stream without a source the bitrate 0.
-func (p *peer) measureDownlinks(streams []congestion.VideoStream) (audioBitrate float64, _ []congestion.VideoStream) {
+// measureDownlinks omits hidden video, and gives a stream without a source the bitrate 0.
+func (p *peer) measureDownlinks(streams []layers.Stream) (audioBitrate float64, _ []layers.Stream) {
 	for ssrc, d := range p.downlinks {
-		stream := congestion.VideoStream{SSRC: ssrc, IsPaused: d.isPaused}
-		if source := d.track.source; source != nil {
-			stream.Bitrate, stream.IsScreen, stream.SpokeAt = source.meter.GetBitrate(p.router.now), source.isScreen, source.peer.spokeAt
+		stream := layers.Stream{SSRC: ssrc, Preference: d.preference, IsPaused: d.isPaused, Level: d.level}
+		source := d.track.source
+		if s := d.track.simulcast; s != nil {
+			if source = s.findSource(); source != nil {
+				stream.Layers, stream.Bitrate = s.monitor.Layers, s.monitor.Layers[d.level.Spatial].Bitrates[d.level.Temporal]
+			}
+		} else if source != nil {
+			stream.Bitrate = source.meter.GetBitrate(p.router.now)
 		}
-		if d.Stream().Video {
-			streams = append(streams, stream)
-		} else {
+		if source != nil {
+			stream.IsScreen, stream.SpokeAt = source.isScreen, source.peer.spokeAt
+		}
+		if !d.Stream().Video {
 			audioBitrate += stream.Bitrate
+		} else if !d.preference.Hidden {
+			streams = append(streams, stream)
 		}
 	}
 	return audioBitrate, streams
+}
+
+// applyPreferences stops hidden video at once. The next allocation applies the other changes.
+func (p *peer) applyPreferences(preferences table.Preferences) {
+	if previous := p.entry.Preferences; previous.Default == preferences.Default && maps.Equal(previous.Tracks, preferences.Tracks) {
+		return
+	}
+	p.entry.Preferences = preferences
+	for _, d := range p.downlinks {
+		if !d.Stream().Video {
+			continue
+		}
+		wasHidden := d.preference.Hidden
+		d.preference = preferences.GetPreference(d.Stream().TrackID)
+		if d.preference.Hidden && !wasHidden {
+			d.isPaused = true
+			d.restartFromSource()
+		} else if wasHidden && !d.preference.Hidden {
+			// The same limit on keyframes applies as to subscribing again.
+			d.saveKeyframeBudget()
+			d.isStartLimited, p.hasUnhiddenVideo = true, true
+		}
+	}
 }
 
 func (d *downlink) setPaused(isPaused bool) {

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/pacing"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
@@ -20,7 +21,9 @@ type peer struct {
 	repairHorizon time.Duration
 	session       *transport.Session
 	address       clientAddress
-	queue         sendQueue
+	// pacer is nil unless the link is limited, or was until recently.
+	pacer *pacing.Pacer
+	queue sendQueue
 
 	// engine and router do not change, so any goroutine may read them.
 	engine *Engine
@@ -34,13 +37,18 @@ type peer struct {
 	// uplinks and downlinks are keyed by SSRC.
 	uplinks   map[uint32]*uplink
 	downlinks map[uint32]*downlink
+	bindings  labelBindings
 	// closedDownlinks are keyed by track id.
 	closedDownlinks map[string]closedDownlink
 
 	// pausedTrackIDs are the tracks that were last announced as paused, in sorted order.
-	pausedTrackIDs           []string
+	pausedTrackIDs []string
+	// hasUnhiddenVideo lasts from a change of the preferences until the next allocation.
+	hasUnhiddenVideo         bool
 	spokeAt                  time.Time
 	audioBudget, videoBudget rtpstream.BitrateBudget
+
+	announcement announcement
 
 	path   transport.Path[clientAddress]
 	checks checkHistory
@@ -57,6 +65,7 @@ func newPeer(r *router) *peer {
 		session: transport.NewSession(), engine: r.engine, router: r,
 		uplinks: map[uint32]*uplink{}, downlinks: map[uint32]*downlink{}, closedDownlinks: map[string]closedDownlink{},
 	}
+	p.session.Estimator.CanPad = true
 	p.engine.incrementCounter(openTransports)
 	return p
 }
@@ -65,6 +74,7 @@ func newPeer(r *router) *peer {
 func (p *peer) applyEntry(entry table.Transport) {
 	p.reconcileUplinks(entry.Uplinks)
 	p.isResuming = p.isResuming || entry.Resumed && !p.entry.Resumed
+	p.applyPreferences(entry.Preferences)
 	p.reconcileDownlinks(entry.Downlinks)
 	p.isResuming = p.isResuming && len(entry.Downlinks) == 0
 	p.entry = entry
@@ -98,24 +108,28 @@ func (p *peer) applyPathUpdate(source clientAddress, update transport.PathUpdate
 	if !update.Accepted {
 		return
 	}
+	silence := p.router.now.Sub(p.receivedAt)
 	p.receivedAt = p.router.now
 	p.reportActivity()
 	if update.Evicted.IsValid() {
 		p.releaseAddress(update.Evicted)
 	}
 	if update.Moved {
-		p.changeAddress(source)
+		p.changeAddress(source, silence)
 	}
 	if !p.isActive && p.session.HasKeys() {
 		p.activate()
 	}
 }
 
-func (p *peer) changeAddress(address clientAddress) {
+// changeAddress takes as silence the time since the last packet from the previous address.
+func (p *peer) changeAddress(address clientAddress, silence time.Duration) {
 	if p.address.IsValid() {
 		p.engine.incrementCounter(addressChanges)
 	}
-	p.address = address
+	if p.address = address; address.tcp != nil {
+		address.tcp.room.Store(p.router.room)
+	}
 	p.engine.index.addAddress(address, p)
 	p.session.Estimator.Reset()
 	p.session.RetransmissionBudget.ResetRoundTrip()
@@ -123,27 +137,30 @@ func (p *peer) changeAddress(address clientAddress) {
 		p.handshake.address.Store(&address)
 	}
 	if p.isActive {
-		p.requestKeyframes()
+		p.startAnnouncement()
+		p.requestUplinkKeyframes()
+		p.resumeDownlinks(silence + p.session.RoundTripTime)
 	}
 }
 
 // activate starts sending to p.
 func (p *peer) activate() {
 	p.isActive = true
+	p.startAnnouncement()
 	for _, d := range p.downlinks {
 		d.restartFromSource()
+		d.requestKeyframe()
 	}
-	p.requestKeyframes()
+	p.requestUplinkKeyframes()
 }
 
-// requestKeyframes asks for a keyframe on every video track that p publishes or receives.
-func (p *peer) requestKeyframes() {
+func (p *peer) requestUplinkKeyframes() {
 	for _, u := range p.uplinks {
 		u.RestartKeyframeRequest()
+		for _, d := range u.track.downlinks {
+			d.ProtectNextKeyframe()
+		}
 		u.scheduleFeedback()
-	}
-	for _, d := range p.downlinks {
-		d.requestKeyframe()
 	}
 }
 
@@ -158,6 +175,13 @@ func (p *peer) runTimers() {
 	if p.isActive {
 		p.repairHorizon = p.session.Estimator.UpdateRepairHorizon(now)
 		p.allocateBandwidth()
+	}
+	if p.pacer != nil {
+		p.pacer.ReleaseExpired(now)
+	}
+	for _, u := range p.uplinks {
+		u.cache.ReleaseIfIdle(now)
+		u.probeTails()
 	}
 	p.retryLimitedStarts()
 }

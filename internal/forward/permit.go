@@ -6,7 +6,10 @@ import (
 	"time"
 )
 
-// permit is the uninterrupted period in which the engine may forward. The zero value is unlimited.
+// unlimitedDuration outlasts the process.
+const unlimitedDuration = 100 * 365 * 24 * time.Hour
+
+// permit is the uninterrupted period in which the engine or a room may forward. The zero value is unlimited.
 type permit struct {
 	renewalMutex sync.Mutex
 	period       atomic.Pointer[permitPeriod]
@@ -21,8 +24,18 @@ type permitPeriod struct{ start, deadline time.Time }
 // Connectivity checks, handshakes and the authentication of incoming packets continue past the deadline. A call
 // after the deadline starts a new period: packets that may have arrived before the call are discarded, and video
 // restarts on a keyframe.
-func (e *Engine) PermitForwardingUntil(deadline time.Time) {
-	p := &e.permit
+func (e *Engine) PermitForwardingUntil(deadline time.Time) { e.permit.replaceDeadline(deadline) }
+
+// LimitForwarding is Engine.PermitForwardingUntil for one room, and both deadlines apply. The zero time
+// removes the room's.
+func (r *Room) LimitForwarding(deadline time.Time) {
+	if deadline.IsZero() {
+		deadline = time.Now().Add(unlimitedDuration)
+	}
+	r.permit.replaceDeadline(deadline)
+}
+
+func (p *permit) replaceDeadline(deadline time.Time) {
 	p.renewalMutex.Lock()
 	defer p.renewalMutex.Unlock()
 	start := p.getStart()
@@ -45,13 +58,17 @@ func (p *permit) isValidSince(queuedAt time.Time) bool {
 	return period == nil || !queuedAt.Before(period.start) && time.Until(period.deadline) > 0
 }
 
+func (r *Room) isPermittedSince(queuedAt time.Time) bool {
+	return r.engine.permit.isValidSince(queuedAt) && r.permit.isValidSince(queuedAt)
+}
+
 // allowSend is the last check before a write to a socket, because the process may have been suspended since
 // the batch started. It counts the datagrams that it refuses.
-func (e *Engine) allowSend(queuedAt time.Time, datagramCount int) bool {
-	if e.permit.isValidSince(queuedAt) {
+func (r *Room) allowSend(queuedAt time.Time, datagramCount int) bool {
+	if r.isPermittedSince(queuedAt) {
 		return true
 	}
-	e.counters[notPermittedDrops].Add(int64(datagramCount))
+	r.engine.counters[notPermittedDrops].Add(int64(datagramCount))
 	return false
 }
 
@@ -59,7 +76,10 @@ func (e *Engine) allowSend(queuedAt time.Time, datagramCount int) bool {
 // which also makes the cached packets unreachable.
 func (r *router) applyPermit() {
 	start := r.engine.permit.getStart()
-	if r.isPermitted = r.engine.permit.isValidSince(start); !r.isPermitted || start.Equal(r.permitStart) {
+	if roomStart := r.room.permit.getStart(); roomStart.After(start) {
+		start = roomStart
+	}
+	if r.isPermitted = r.room.isPermittedSince(start); !r.isPermitted || start.Equal(r.permitStart) {
 		return
 	}
 	r.permitStart = start

@@ -14,9 +14,15 @@ func (r *testRoom) expirePermit() { r.engine.PermitForwardingUntil(time.Now()) }
 func (r *testRoom) renewPermit()  { r.engine.PermitForwardingUntil(time.Now().Add(time.Hour)) }
 
 func TestNothingIsForwardedPastTheDeadline(t *testing.T) {
-	for name, usesTCP := range map[string]bool{"UDP": false, "TCP": true} {
+	for name, test := range map[string]struct{ usesTCP, limitsRoom bool }{
+		"UDP": {}, "TCP": {usesTCP: true}, "room on UDP": {limitsRoom: true}, "room on TCP": {usesTCP: true, limitsRoom: true},
+	} {
 		t.Run(name, func(t *testing.T) {
-			room := startRoom(t)
+			room, usesTCP := startRoom(t), test.usesTCP
+			expire, renew := room.expirePermit, room.renewPermit
+			if test.limitsRoom {
+				expire, renew = func() { room.LimitForwarding(time.Now()) }, func() { room.LimitForwarding(time.Time{}) }
+			}
 			publisher, subscriber := room.addPublisher(camera), room.addSubscriber(camera)
 			for _, c := range room.clients {
 				c.allowsTCP = usesTCP
@@ -25,17 +31,17 @@ func TestNothingIsForwardedPastTheDeadline(t *testing.T) {
 			room.renewPermit()
 			room.connectClients()
 			publisher.drainKeyframeRequests()
-			room.renewPermit() // A renewal before the deadline interrupts nothing.
+			renew() // A renewal before the deadline interrupts nothing.
 			publisher.sendPacket(false)
 			countBeforeLapse := len(subscriber.waitForPackets(publisher.sentCount))
 
-			room.expirePermit()
+			expire()
 			for range 10 {
 				publisher.sendPacket(true)
 			}
 			room.waitForStats("the packets are dropped", func(s Stats) bool { return s.Drops.NotPermitted == 10 })
 			firstNumber := publisher.sentCount
-			room.renewPermit()
+			renew()
 			publisher.sendUntilKeyframe(subscriber)
 			first := subscriber.getPackets()[countBeforeLapse]
 			require.True(t, first.isKeyframe)
@@ -92,12 +98,24 @@ func TestCachedPacketsAreNotSentDuringOrAfterALapse(t *testing.T) {
 }
 
 func TestLapseAfterEncryptionDiscardsTheBatch(t *testing.T) {
-	room, d := startCachedStream(t)
-	d.retransmitPacket(0)
-	d.peer.sendQueue(room.worker)
-	room.engine.PermitForwardingUntil(time.Now())
-	room.engine.PermitForwardingUntil(time.Now().Add(time.Hour))
-	room.worker.flushDatagrams()
-	require.EqualValues(t, 1, room.engine.Stats().Drops.NotPermitted)
-	room.readDatagrams(room.participants[1], func(data []byte) { require.NotEqual(t, transport.SRTP, transport.Classify(data)) })
+	for _, limitsRoom := range []bool{false, true} {
+		room, d := startCachedStream(t)
+		setDeadline := room.engine.PermitForwardingUntil
+		if limitsRoom {
+			setDeadline = room.LimitForwarding
+		}
+		d.retransmitPacket(0)
+		d.peer.sendQueue(room.worker)
+		setDeadline(time.Now())
+		setDeadline(time.Now().Add(time.Hour))
+		room.worker.flushDatagrams()
+		require.EqualValues(t, 1, room.engine.Stats().Drops.NotPermitted)
+		room.readDatagrams(room.participants[1], func(data []byte) { require.NotEqual(t, transport.SRTP, transport.Classify(data)) })
+	}
+}
+
+func TestLimitOfOneRoomDoesNotStopAnother(t *testing.T) {
+	room := startRoom(t)
+	room.engine.OpenRoom().LimitForwarding(time.Now())
+	room.startTrack(microphone)
 }

@@ -81,9 +81,14 @@ func (p *pool) close() {
 }
 
 func (p *pool) runWorker(w *worker) {
+	probe := p.engine.config.Watchdog.AddProbe("media worker")
+	defer probe.Close()
 	for j := range w.jobs {
 		for start := time.Now(); j != nil; j = p.finishJob(w) {
+			probe.Begin()
 			j.run(w)
+			probe.End()
+			p.engine.config.ReportProgress()
 			duration := time.Since(start)
 			p.engine.overload.busyTime.Add(int64(duration))
 			start = start.Add(duration)

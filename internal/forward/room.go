@@ -26,8 +26,10 @@ type PauseHandler func(transportID uint64, trackIDs []string)
 type Room struct {
 	engine          *Engine
 	pauseHandler    atomic.Pointer[PauseHandler]
+	demandHandler   atomic.Pointer[DemandHandler]
 	activityHandler atomic.Pointer[ActivityHandler]
 	transportCount  atomic.Int64
+	permit          permit
 	dispatch        dispatchState
 
 	mutex      sync.Mutex
@@ -48,7 +50,9 @@ type inputBatch struct {
 	tasks     []func()
 	datagrams []datagram
 	// data holds the bytes of datagrams.
-	data               []byte
+	data []byte
+	// sizeBytes is the memory of datagrams and data.
+	sizeBytes          int
 	unknownSourceCount int
 }
 
@@ -95,7 +99,7 @@ func (r *Room) submitTask(task func()) {
 	r.next.tasks = append(r.next.tasks, task)
 }
 
-// queueDatagram adds a copy of d to the next batch, unless its sender has filled its share.
+// queueDatagram adds a copy of d to the next batch, unless its sender has filled its share or the node its budget.
 func (r *Room) queueDatagram(d datagram) (isQueued bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -103,7 +107,7 @@ func (r *Room) queueDatagram(d datagram) (isQueued bool) {
 	if d.peer != nil && !d.isTrial {
 		count = &d.peer.inputCount
 	}
-	if *count == maxInputCount {
+	if *count == maxInputCount || !r.engine.inputBudget.tryReserve(&r.next, &d) {
 		return false
 	}
 	*count++
@@ -140,8 +144,9 @@ func (r *Room) run(w *worker) {
 	batch := r.takeBatch()
 	r.router.processBatch(w, time.Now(), batch)
 	r.recordDelay(batch)
+	r.engine.inputBudget.releaseBatch(batch)
 	batch.reset()
-	if len(r.router.feedbackQueue) > 0 {
+	if r.router.needsTimer() {
 		r.startFeedbackTimer()
 	}
 
@@ -184,7 +189,7 @@ func (r *Room) startFeedbackTimer() {
 }
 
 func (b *inputBatch) reset() {
-	if cap(b.data) > maxRetainedBytes {
+	if max(cap(b.data), len(b.datagrams)*datagramOverheadBytes) > maxRetainedBytes {
 		*b = inputBatch{}
 	}
 	*b = inputBatch{datagrams: slices.Delete(b.datagrams, 0, len(b.datagrams)), data: b.data[:0]}

@@ -20,11 +20,24 @@ type router struct {
 	peers        map[peerKey]*peer
 	peersByUfrag map[string]*peer
 	tracks       map[trackKey]*track
+	// simulcasts is keyed by track id.
+	simulcasts map[string]*simulcast
+	table      table.Table
 	// feedbackQueue holds the uplinks that may have a NACK or keyframe request pending.
-	feedbackQueue     []*uplink
+	feedbackQueue []*uplink
+	// announcementQueue holds the peers that are being told activation, which the room has had since activatedAt.
+	announcementQueue []*peer
+	activation        table.Activation
+	activatedAt       time.Time
+	replays           []*replay
+	// pacedPeers have a pacer. isPacing is true if one of them had something to send in the last batch.
+	pacedPeers        []*peer
+	isPacing          bool
 	output            output
 	shedder           congestion.Shedder
 	nextMaintenanceAt time.Time
+	// Until tailProbesEndAt, maintenance runs even if nothing follows a screen's keyframe or a deactivation.
+	tailProbesEndAt time.Time
 	// isPermitted is true if the current batch may forward, in the period that began at permitStart.
 	isPermitted bool
 	permitStart time.Time
@@ -41,7 +54,7 @@ type peerKey struct {
 }
 
 func newRouter(room *Room) *router {
-	return &router{engine: room.engine, room: room, tracks: map[trackKey]*track{}}
+	return &router{engine: room.engine, room: room, tracks: map[trackKey]*track{}, simulcasts: map[string]*simulcast{}}
 }
 
 // processBatch handles all that has arrived since the last batch, and sends the result.
@@ -61,8 +74,10 @@ func (r *router) processBatch(w *worker, now time.Time, batch *inputBatch) {
 				p.disable()
 			}
 		}
+		r.updateLayerDemand()
 	}
 	r.receiveDatagrams(batch.datagrams)
+	r.advanceReplays()
 	r.feedbackQueue = slices.DeleteFunc(r.feedbackQueue, func(u *uplink) bool {
 		isDone := true
 		if r.engine.callGuarded(func() { isDone = u.sendFeedback() }) {
@@ -70,11 +85,20 @@ func (r *router) processBatch(w *worker, now time.Time, batch *inputBatch) {
 		}
 		return isDone
 	})
+	r.sendAnnouncements()
+	r.schedulePacers()
 	r.output.flush(w)
+}
+
+// needsTimer reports whether a batch must run within rtpstream.FeedbackInterval even if nothing arrives.
+func (r *router) needsTimer() bool {
+	return r.isPacing || r.now.Before(r.tailProbesEndAt) || len(r.feedbackQueue)+len(r.announcementQueue)+len(r.replays) > 0
 }
 
 // applyTable makes the room match next. Streams that did not change keep their state.
 func (r *router) applyTable(next table.Table) {
+	r.table = next
+	r.reconcileSimulcasts(next)
 	previousPeers := r.peers
 	r.peers = make(map[peerKey]*peer, len(next.Transports))
 	r.peersByUfrag = make(map[string]*peer, len(next.Transports))
@@ -87,6 +111,7 @@ func (r *router) applyTable(next table.Table) {
 		}
 		delete(previousPeers, key)
 		r.peers[key], r.peersByUfrag[entry.LocalUfrag] = p, p
+		entry.Uplinks = p.bindings.resolveUplinks(entry.Uplinks)
 		p.applyEntry(entry)
 		for _, stream := range entry.Uplinks {
 			if u := p.uplinks[stream.SSRC]; !stream.Muted && u.Stream() == stream.Stream {
@@ -98,13 +123,14 @@ func (r *router) applyTable(next table.Table) {
 		p.close()
 	}
 	r.updateTracks(sources)
+	r.applyActivation(next.Activation)
 }
 
 // updateTracks gives each track its source, and deletes the tracks to which no stream refers.
 func (r *router) updateTracks(sources map[*track]*uplink) {
 	for key, t := range r.tracks {
 		t.setSource(sources[t])
-		if t.uplinkCount == 0 && len(t.downlinks) == 0 {
+		if t.uplinkCount == 0 && len(t.downlinks) == 0 && t.simulcast == nil {
 			delete(r.tracks, key)
 		}
 	}
@@ -112,7 +138,7 @@ func (r *router) updateTracks(sources map[*track]*uplink) {
 
 // getTrack returns the track of stream, which it creates if necessary.
 func (r *router) getTrack(stream table.Stream) *track {
-	key := trackKey{stream.TrackID, stream.Video}
+	key := trackKey{stream.TrackID, stream.Video, stream.Layer}
 	if r.tracks[key] == nil {
 		r.tracks[key] = &track{}
 	}

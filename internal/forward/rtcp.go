@@ -7,7 +7,9 @@ import (
 )
 
 func (p *peer) receiveRTCP(datagram *datagram) error {
+	previousLimit := p.session.Estimator.Limit()
 	feedback, err := p.session.ReceiveRTCP(p.router.now, datagram.data, &p.router.worker.plaintext)
+	p.applyLimit(previousLimit)
 	if err != nil {
 		return err
 	}
@@ -49,7 +51,7 @@ func (p *peer) serveRequests(feedback transport.Feedback) {
 		}
 	}
 	for _, ssrc := range feedback.KeyframeSSRCs {
-		if d := p.downlinks[ssrc]; d != nil {
+		if d := p.downlinks[ssrc]; d != nil && !d.isCatchingUp() {
 			d.requestKeyframe()
 		}
 	}
@@ -71,5 +73,8 @@ func (p *peer) sendReports() {
 			packets = append(packets, report)
 		}
 	}
-	p.queueRTCP(p.appendBitrateLimit(packets))
+	if len(receptionReports) > 0 || p.router.isActivated() {
+		packets = p.appendBitrateLimit(packets)
+	}
+	p.queueRTCP(packets)
 }

@@ -23,6 +23,8 @@ type Stats struct {
 	AddressChanges    uint64 `json:"address_changes"`
 	// VideoPauses counts the video streams paused for a congested link or an overloaded node.
 	VideoPauses uint64 `json:"video_pauses"`
+	// LayerSwitches counts the moves of a subscriber to another spatial layer.
+	LayerSwitches uint64 `json:"layer_switches"`
 	// Panics counts the internal errors that each ended one transport or dropped one datagram.
 	Panics uint64 `json:"panics"`
 	Drops  Drops  `json:"drops"`
@@ -38,7 +40,7 @@ type Drops struct {
 	// UnknownSSRC datagrams come from a client's address but belong to none of its uplinks.
 	UnknownSSRC uint64 `json:"unknown_ssrc"`
 	Muted       uint64 `json:"muted"`
-	// RateLimited datagrams exceed their sender's bitrate or feedback limit, or its share of the room's queue.
+	// RateLimited datagrams exceed their sender's bitrate or feedback limit, its share of the room's queue or the node's inputBudget.
 	RateLimited uint64 `json:"rate_limited"`
 	// Overload datagrams waited too long in a room that has already shed all its video.
 	Overload uint64 `json:"overload"`
@@ -64,6 +66,7 @@ const (
 	handshakeFailures
 	addressChanges
 	videoPauses
+	layerSwitches
 	panics
 	malformedDrops
 	unauthenticatedDrops
@@ -96,6 +99,7 @@ func (e *Engine) Stats() Stats {
 		handshakeFailures:    &stats.HandshakeFailures,
 		addressChanges:       &stats.AddressChanges,
 		videoPauses:          &stats.VideoPauses,
+		layerSwitches:        &stats.LayerSwitches,
 		panics:               &stats.Panics,
 		malformedDrops:       &stats.Drops.Malformed,
 		unauthenticatedDrops: &stats.Drops.Unauthenticated,

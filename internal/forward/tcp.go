@@ -28,6 +28,8 @@ type tcpConnection struct {
 	*icetcp.Conn
 	// isPending is true until the connection is authenticated or closed.
 	isPending atomic.Bool
+	// room is set before any RTP is queued.
+	room atomic.Pointer[Room]
 }
 
 func (c *tcpConnection) WriteDatagram(datagram []byte) {
@@ -51,6 +53,7 @@ func (e *Engine) acceptConnections(listener net.Listener) {
 			pending[0].closeIfPending()
 		}
 		connection := &tcpConnection{Conn: icetcp.NewConn(stream, &e.tcpGroup)}
+		connection.AllowMedia = func(queuedAt time.Time) bool { return connection.room.Load().allowSend(queuedAt, 1) }
 		connection.isPending.Store(true)
 		pending = append(pending, connection)
 		e.goroutines.Go(func() { e.readConnection(connection) })

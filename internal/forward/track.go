@@ -4,6 +4,7 @@ package forward
 type trackKey struct {
 	id      string
 	isVideo bool
+	layer   uint8
 }
 
 // track connects a publisher's uplink to its subscribers' downlinks.
@@ -15,6 +16,9 @@ type track struct {
 	downlinks  []*downlink
 	// uplinkCount includes muted uplinks.
 	uplinkCount int
+	// simulcast is nil unless the track is one of its layers.
+	simulcast *simulcast
+	layer     uint8
 }
 
 func (t *track) setSource(source *uplink) {

@@ -36,14 +36,17 @@ func readProtocol(t *testing.T, socket net.Conn) transport.Protocol {
 	return transport.Classify(buffer[:byteCount])
 }
 
-func TestRebindKeepsDTLSAndYieldsKeyframe(t *testing.T) {
+func TestRebindKeepsDTLSAndYieldsDecodableVideo(t *testing.T) {
 	room := startRoom(t)
 	publisher, subscriber := room.startTrack(camera)
 	for i, client := range []*testClient{subscriber, publisher} {
 		publisher.drainKeyframeRequests()
+		client.setFilter(dropAll)
+		publisher.sendPacket(false)
 		client.conn.Rebind()
+		client.setFilter(nil)
 		room.waitForStats("the address changes", func(s Stats) bool { return s.AddressChanges > uint64(i) })
-		publisher.sendUntilKeyframe(subscriber)
+		publisher.sendUntilDecodable(subscriber)
 	}
 	require.EqualValues(t, 2, room.engine.Stats().Handshakes)
 }

@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,11 +23,14 @@ const (
 // uplink is a stream from a publisher. Its cache serves all of the track's downlinks.
 type uplink struct {
 	*transport.Inbound
-	peer     *peer
-	track    *track
-	cache    rtpstream.Cache
-	meter    congestion.RateMeter
-	isScreen bool
+	peer           *peer
+	track          *track
+	cache          rtpstream.Cache
+	meter          congestion.RateMeter
+	isScreen       bool
+	keyframeFilter rtpstream.KeyframeFilter
+	// tailProbes is nil unless the stream has recently become silent.
+	tailProbes map[*downlink]rtpstream.TailProbe
 	// isQueued is true while the uplink is in router.feedbackQueue.
 	isQueued bool
 	// retentionExtendedUntil is zero until the first extendRetention.
@@ -60,9 +64,12 @@ func (p *peer) closeUplink(u *uplink) {
 // receiveRTP decrypts datagram and forwards it. A muted uplink is decrypted too, which keeps its
 // rollover counter and the client's address current.
 func (p *peer) receiveRTP(datagram *datagram) error {
-	u, plaintext := p.uplinks[transport.ReadSSRC(datagram.data)], &p.router.worker.plaintext
+	ssrc, plaintext := transport.ReadSSRC(datagram.data), &p.router.worker.plaintext
+	u := p.uplinks[ssrc]
 	if u == nil {
-		return errUnknownSSRC
+		if u = p.bindUplink(ssrc, datagram.data); u == nil {
+			return errUnknownSSRC
+		}
 	}
 	if err := p.session.ReceiveRTP(datagram.arrivedAt, datagram.data, u.Inbound, plaintext); err != nil {
 		return err
@@ -86,11 +93,33 @@ func (p *peer) receiveRTP(datagram *datagram) error {
 		p.engine.incrementCounter(overloadDrops)
 		u.track.restartDownlinks() // A gap would make the subscribers ask for the packet.
 	default:
-		u.meter.AddDatagram(p.router.now, len(datagram.data))
+		u.measureBitrate(plaintext.Packet, len(datagram.data))
 		u.detectSpeech(&plaintext.RTP.Header)
 		u.forwardPacket(p.router.worker.retainPacket(plaintext.Packet))
 	}
 	return nil
+}
+
+// measureBitrate omits the first frame and occasional keyframes. They would overstate the rate, and so pause a stream
+// that a pacer can deliver.
+func (u *uplink) measureBitrate(packet rtpstream.Packet, datagramBytes int) {
+	now := u.peer.router.now
+	if isOmitted := u.Stream().Video && u.keyframeFilter.IsOccasional(now, packet); !isOmitted && !u.IsInStartFrame(now, packet) {
+		u.meter.AddDatagram(now, datagramBytes)
+	}
+}
+
+// receiveParity handles the lost datagrams that parity recovers.
+func (p *peer) receiveParity(parity *datagram) (err error) {
+	u := p.uplinks[transport.ReadSSRC(parity.data)]
+	if u == nil {
+		return errUnknownSSRC
+	}
+	recovered := *parity
+	for _, recovered.data = range u.RecoverDatagrams(parity.data) {
+		err = cmp.Or(p.receiveRTP(&recovered), err)
+	}
+	return err
 }
 
 // detectSpeech counts audio without a level as speech.
@@ -103,6 +132,9 @@ func (u *uplink) detectSpeech(header *rtp.Header) {
 }
 
 func (u *uplink) forwardPacket(packet rtpstream.Packet) {
+	if s := u.track.simulcast; s != nil {
+		s.receivePacket(u, packet)
+	}
 	var repairHorizon time.Duration
 	for _, d := range u.track.downlinks {
 		if d.canSend() {
@@ -111,6 +143,9 @@ func (u *uplink) forwardPacket(packet rtpstream.Packet) {
 		}
 	}
 	u.cachePacket(packet, repairHorizon)
+	if r := u.peer.router; u.isScreen && packet.RandomAccess {
+		r.tailProbesEndAt = r.now.Add(rtpstream.MaxRepairAge)
+	}
 	u.scheduleFeedback()
 }
 
@@ -125,8 +160,11 @@ func (u *uplink) scheduleFeedback() {
 // sendFeedback sends the NACK and keyframe request that are due, and reports whether u leaves the queue.
 func (u *uplink) sendFeedback() (isDone bool) {
 	p := u.peer
-	if !p.isActive || u.track.source != u {
+	if !p.isActive || u.track.source != u || u.track.isStalled() {
 		u.CancelFeedback()
+	} else if !p.router.isActivated() {
+		// On an activated node, an idle stream may be a static screen for which a new subscriber needs a keyframe.
+		u.SuspendRequestIfIdle(p.router.now)
 	}
 	packets := p.session.AppendFeedback(nil, p.router.now, u.Inbound)
 	for _, packet := range packets {

@@ -4,8 +4,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/rtc/congestion"
 	"github.com/wovenleaf/rsfu/internal/rtc/icetcp"
+	"github.com/wovenleaf/rsfu/internal/rtc/layers"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 	"github.com/wovenleaf/rsfu/internal/rtc/udp"
@@ -20,12 +20,13 @@ type worker struct {
 	// destination is where WriteDatagram sends, and sentCount how often it did since the last flush.
 	destination clientAddress
 	sentCount   int
-	// hasRTP is true if RTP packets await flushDatagrams. They belong to the period that began at permitStart.
-	hasRTP      bool
+	// rtpRoom is the room whose RTP packets await flushDatagrams, or nil. They belong to the period that began
+	// at permitStart.
+	rtpRoom     *Room
 	permitStart time.Time
 	// payloads holds the payloads of the current batch's queued packets.
 	payloads     []byte
-	videoStreams []congestion.VideoStream
+	videoStreams []layers.Stream
 	responder    transport.Responder
 	plaintext    transport.Plaintext
 }
@@ -65,7 +66,7 @@ func (w *worker) writeRTP(r *router, class icetcp.Class, datagram []byte) {
 		w.destination.tcp.QueueDatagram(r.now, class, datagram)
 		return
 	}
-	w.hasRTP, w.permitStart = true, r.permitStart
+	w.rtpRoom, w.permitStart = r.room, r.permitStart
 	w.WriteDatagram(datagram)
 }
 
@@ -86,9 +87,9 @@ func (w *worker) flushDatagrams() {
 			w.engine.counters[sendFailures].Add(int64(batch.Flush()))
 		}
 	}
-	w.hasRTP = false
+	w.rtpRoom = nil
 }
 
 func (w *worker) allowWrite(datagramCount int) bool {
-	return !w.hasRTP || w.engine.allowSend(w.permitStart, datagramCount)
+	return w.rtpRoom == nil || w.rtpRoom.allowSend(w.permitStart, datagramCount)
 }

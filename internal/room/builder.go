@@ -44,6 +44,13 @@ func (b *BatchBuilder) EndSession(hash SecretHash, reason protocol.ErrorCode) {
 	}
 }
 
+// EndTrack unpublishes a track, if identity publishes it, for reason.
+func (b *BatchBuilder) EndTrack(identity, trackID string, reason protocol.ErrorCode) {
+	if _, publisher, exists := b.State.FindTrack(trackID); exists && publisher == identity {
+		b.appendEvent(protocol.Event{Type: protocol.EventUnpublished, Identity: identity, TrackID: trackID, Reason: reason}, nil)
+	}
+}
+
 func (b *BatchBuilder) removeParticipant(identity string, reason protocol.ErrorCode) {
 	if _, live := b.State.FindParticipant(identity); live {
 		b.appendEvent(protocol.Event{Type: protocol.EventLeft, Identity: identity, Reason: reason}, nil)

@@ -44,12 +44,20 @@ func Restore(log store.Log) (*Restored, error) {
 	return restored, nil
 }
 
-func (r *Restored) replayBatch(stored store.Batch) error {
+// DecodeBatch is the inverse of Batch.Encode.
+func DecodeBatch(stored store.Batch) (Batch, error) {
 	var message roompb.Batch
 	if err := unmarshalMessage(stored.Data, &message); err != nil {
+		return Batch{}, err
+	}
+	return Batch{Epoch: stored.Epoch, Time: time.UnixMilli(message.TimeUnixMs), Records: convertAll(message.Records, decodeRecord)}, nil
+}
+
+func (r *Restored) replayBatch(stored store.Batch) error {
+	batch, err := DecodeBatch(stored)
+	if err != nil {
 		return err
 	}
-	batch := Batch{Epoch: stored.Epoch, Time: time.UnixMilli(message.TimeUnixMs), Records: convertAll(message.Records, decodeRecord)}
 	events := batch.Events()
 	r.Events = append(r.Events, events...)
 	r.Webhooks = append(r.Webhooks, batch.Webhooks()...)
@@ -61,7 +69,6 @@ func (r *Restored) replayBatch(stored store.Batch) error {
 	if stored.Index != r.LastIndex+1 {
 		return fmt.Errorf("expected index %d", r.LastIndex+1)
 	}
-	var err error
 	r.State, err = r.State.ApplyBatch(batch)
 	r.LastIndex = stored.Index
 	return err

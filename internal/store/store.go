@@ -64,6 +64,8 @@ type Store interface {
 	ListLeases(ctx context.Context) (map[string]int64, error)
 	// PutNode writes the record of an incarnation.
 	PutNode(ctx context.Context, record NodeRecord) error
+	// SweepNode marks the record of an incarnation as swept if lapse holds, and otherwise does nothing.
+	SweepNode(ctx context.Context, lapse Lapse) error
 	// RemoveNode deletes the record and the lease of an incarnation if lapse holds, and otherwise
 	// does nothing.
 	RemoveNode(ctx context.Context, lapse Lapse) error
@@ -104,11 +106,18 @@ type NodeRecord struct {
 	Load, Capacity int64
 	// Overloaded tells that the node's measured utilization is too high for more rooms.
 	Overloaded bool
+	// Stalling tells that the node has recently stopped running several times, or has work that is stuck.
+	Stalling bool
+	// Host and Zone name what the node may fail together with. Either may be empty.
+	Host, Zone string
 	// Quorum is how many nodes, itself included, the node must reach to forward media without the store.
 	// A node that publishes 0 forwards unconditionally.
 	Quorum int64
 	// WaitingSessions reports clients that have reached the node to owners that it cannot call. It is opaque here.
 	WaitingSessions string
+	// Swept tells that the node's lease has lapsed and it is no longer registered. The record remains because the
+	// node may be isolated and still forward. It has Draining, so that the previous release gives it no room.
+	Swept bool
 }
 
 // ClaimReason is the case of the ownership rules under which a room was claimed.
@@ -119,10 +128,12 @@ const (
 	ClaimCreate      ClaimReason = "create"
 	ClaimLapse       ClaimReason = "lease_lapsed"
 	ClaimCrash       ClaimReason = "crash"
+	ClaimSuspected   ClaimReason = "suspected"
 	ClaimUnreachable ClaimReason = "unreachable"
 	ClaimHandover    ClaimReason = "handover"
 	ClaimRebalance   ClaimReason = "rebalance"
 	ClaimOrphan      ClaimReason = "orphan"
+	ClaimReclaim     ClaimReason = "reclaim"
 )
 
 // Ownership is a room's owner record as of a store revision.

@@ -13,6 +13,9 @@ import (
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 )
 
+// permitDuration is the longest time for which a node forwards without verifying its rooms.
+const permitDuration = 2 * time.Second
+
 // splitRoom is a room that another node has claimed from node 0, which cannot reach the store. The
 // tutor and the assistant have followed the room; the student and the classmate reach only node 0.
 type splitRoom struct {
@@ -63,6 +66,16 @@ func TestPreviousOwnerThatNobodyReachesLearnsOfTheClaimFromItsPeers(t *testing.T
 	gates.FromPeers.Block()
 	room := startSplitRoom(t, gates)
 	room.student.WaitForState(client.StateReconnecting)
+	// A replica that has learned of a claim forwards what still reaches it until the permit that it had then expires.
+	time.Sleep(permitDuration)
+	room.requireSilentStudent()
+}
+
+func TestConfirmedMuteHoldsOnAPreviousOwnerThatNobodyReaches(t *testing.T) {
+	gates := clustertest.NewGates(t)
+	gates.FromPeers.Block()
+	room := startSplitRoom(t, gates)
+	room.runCommand("room", "mute", roomName, "student")
 	room.requireSilentStudent()
 }
 

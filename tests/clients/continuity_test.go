@@ -57,3 +57,13 @@ func TestFalseNetworkHintIsInvisibleToOthers(t *testing.T) {
 	}
 	assert.Empty(t, tutor.getEvents())
 }
+
+func TestNetworkChangeResumesWithAnEarlyHello(t *testing.T) {
+	c := startCluster(t)
+	student, tutor := c.joinParticipant("student"), c.joinParticipant("tutor")
+	student.NotifyNetworkChange()
+	require.Eventually(t, func() bool { return len(student.getWelcomes()) > 1 }, 30*time.Second, 10*time.Millisecond)
+	require.EqualValues(t, 1, c.getStatus().Signaling.EarlyHellos)
+	_, err := student.SetSubscribed(tutor.findParticipant("tutor").Tracks[0].ID, false).Wait(newContext(t))
+	require.NoError(t, err)
+}

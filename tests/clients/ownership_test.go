@@ -135,8 +135,12 @@ func TestRoomMovesForOneClientThatCannotReachItsOwner(t *testing.T) {
 
 func TestSweepExpiresTheSessionsOfAnOrphanedRoom(t *testing.T) {
 	c := startCluster(t, "--resume-window", "1s")
+	// A standby would claim the room before the sweep does.
+	c.Nodes[1].Kill()
+	c.Nodes[2].Kill()
 	c.joinSocket(c.buildJoin("student"))
 	c.Nodes[0].Kill()
+	require.NoError(t, c.Nodes[1].Start(newContext(t)))
 
 	c.waitForLog(string(protocol.CodeSessionExpired), c.waitForLog(`"reason":"orphan"`, c.Nodes[1:]...))
 	assert.Empty(t, c.readRoom().State.Participants())

@@ -99,7 +99,7 @@ func TestNewOwnerDiesDuringTheResume(t *testing.T) {
 	var killedSecond atomic.Bool
 	student.config.Trace.Received = func(_ uint64, url string, message protocol.ServerMessage) {
 		for _, node := range c.Nodes[1:] {
-			if message.Welcome != nil && node.URL == url && !killedSecond.Swap(true) {
+			if message.Welcome != nil && message.Epoch != 0 && node.URL == url && !killedSecond.Swap(true) {
 				node.Kill()
 			}
 		}

@@ -49,6 +49,8 @@ var testCases = []testCase{
 	{name: "network-switches", assertions: []assertion{assertSwitchesResumed}},
 	{name: "blocked-udp", assertions: []assertion{assertTakeover, assertAllRestored(scenario.KillNode), assertMediaWhileUDPBlocked}},
 	{name: "limited-bandwidth", assertions: []assertion{assertVideoPausedAndResumed, assertAllPublicationsTimed}},
+	{name: "crash-in-store-outage", assertions: []assertion{assertTakeover, assertAllRestored(scenario.KillNode), assertMediaBeforeStore}},
+	{name: "simulcast-moves", assertions: []assertion{assertHandover, assertTakeover, assertPreferredLayers}},
 	{name: "paused-store-members"},
 	{name: "owner-unreachable-by-clients", assertions: []assertion{assertTakeover, assertAllRestored(scenario.PartitionNode)}},
 	{name: "continuous-renegotiation", assertions: []assertion{assertCollisionsSettled}},

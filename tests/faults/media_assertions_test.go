@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/distribution"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 )
 
@@ -25,6 +26,22 @@ func assertMediaWhileUDPBlocked(t *testing.T, run *completedRun) {
 		}
 	}
 	assert.Len(t, receivers, 2, "clients that received through the second owner while UDP was blocked")
+}
+
+// assertMediaBeforeStore applies to a scenario that kills the owner of every room while the store is down.
+// Every participant must have been restored before the first member returned.
+func assertMediaBeforeStore(t *testing.T, run *completedRun) {
+	recorded, _ := run.readFirstRoom(t)
+	killedAt, storeReturnedAt := history.Time(0), recorded.End
+	for _, fault := range recorded.Faults {
+		if fault.Action == history.KillNode {
+			killedAt = fault.Start
+		} else {
+			storeReturnedAt = min(storeReturnedAt, fault.End)
+		}
+	}
+	assert.Positive(t, run.Activations, "activations")
+	assert.Less(t, run.Restore[history.KillNode].Max, distribution.ConvertToMilliseconds(storeReturnedAt-killedAt), "longest restore in ms")
 }
 
 // assertVideoPausedAndResumed applies to one room with a temporary bandwidth limit. Each limited client
@@ -50,6 +67,12 @@ func assertVideoPausedAndResumed(t *testing.T, run *completedRun) {
 		assert.True(t, wasPaused[client], "client %d had video paused", client)
 		assert.Empty(t, lastPausedTrackIDs[client], "paused tracks of client %d at the end", client)
 	}
+}
+
+// assertPreferredLayers applies to rooms that pin one camera and limit the others to the smallest layer.
+func assertPreferredLayers(t *testing.T, run *completedRun) {
+	assert.Greater(t, run.PinnedByHeight[720], 0.5, "fraction of the time in which the pinned camera plays at 720p")
+	assert.Greater(t, run.VideosByHeight[180], 10*(run.VideosByHeight[360]+run.VideosByHeight[720]), "other videos by height: %v", run.VideosByHeight)
 }
 
 // assertAllPublicationsTimed applies to one room in which everyone publishes audio and video at publish_at.

@@ -17,13 +17,7 @@ var clientFaults = faultSet{
 		i.disconnectParticipant(p, drawElement(i.random, outageDurations))
 	}),
 	"client-switch": newClientFault(func(i *injection, p *participant) {
-		defer i.recordClientFault(p, nil)()
-		p.link.Detach(false)
-		sleepFor(i.active, drawElement(i.random, outageDurations))
-		p.link.Attach()
-		if session := p.session.Load(); i.random.IntN(2) == 0 && session != nil {
-			session.NotifyNetworkChange()
-		}
+		i.switchNetwork(p, drawElement(i.random, outageDurations))
 	}),
 	// The client returns at the end of the window, and at first reaches only one healthy node.
 	"client-return-to-one-node": newClientFault(func(i *injection, p *participant) {
@@ -82,6 +76,16 @@ func (i *injection) disconnectParticipant(p *participant, outage time.Duration) 
 	defer i.recordClientFault(p, nil)()
 	defer blockGates(&p.link.Gate)()
 	sleepFor(i.active, outage)
+}
+
+func (i *injection) switchNetwork(p *participant, gap time.Duration) {
+	defer i.recordClientFault(p, nil)()
+	p.link.Detach(false)
+	sleepFor(i.active, gap)
+	p.link.Attach()
+	if session := p.session.Load(); i.random.IntN(2) == 0 && session != nil {
+		session.NotifyNetworkChange()
+	}
 }
 
 // pinParticipant lets p reach only one node.

@@ -47,6 +47,7 @@ func (r *run) injectFaults(active context.Context) {
 	}
 	startSeries("store", storeFaults, 12)
 	startSeries("owners", ownerFaults, 12)
+	startSeries("replicas", replicaFaults, 8)
 	for index := range *nodeCount / 3 {
 		startSeries(fmt.Sprintf("nodes-%d", index), nodeFaults, 12)
 	}
@@ -63,12 +64,14 @@ func (i *injection) recordFault(nodeIndexes, memberIndexes []int) (endFault func
 	for _, index := range memberIndexes {
 		fault.Members = append(fault.Members, i.cluster.Members[index].Name)
 	}
-	return func() {
-		fault.End = i.readClock()
-		i.mutex.Lock()
-		defer i.mutex.Unlock()
-		i.record.Faults = append(i.record.Faults, fault)
-	}
+	return func() { i.endFault(&fault) }
+}
+
+func (i *injection) endFault(fault *history.Fault) {
+	fault.End = i.readClock()
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.record.Faults = append(i.record.Faults, *fault)
 }
 
 func (i *injection) newFault(nodeIndexes []int) history.Fault {

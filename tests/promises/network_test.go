@@ -30,7 +30,7 @@ func (n *network) RoutePeer(_ int, peerAddress string) (string, error) {
 	for source := range n.peerGates {
 		sourceGates[fmt.Sprintf("rsfu/node-%d", source)] = appendGate(&n.peerGates[source])
 	}
-	return n.startProxy(netem.ProxyConfig{Target: peerAddress, Gate: &netem.Gate{}, SourceGates: sourceGates})
+	return n.startProxy(netem.ProxyConfig{Target: peerAddress, Gate: &netem.Gate{}, SourceGates: sourceGates, RelaysDatagrams: true})
 }
 
 func (n *network) routeMember(peerAddress string) (string, error) {

@@ -136,10 +136,7 @@ func newOwnerFault(groupSize int, disruptNodes nodeDisruption) func(*injection) 
 		defer disruptNodes(i, group)()
 		time.Sleep(takeoverDelay)
 		if len(pinned) > 0 {
-			select {
-			case room.urgentTargets <- drawElement(i.random, pinned).identity:
-			default:
-			}
+			room.requestModeration(drawElement(i.random, pinned))
 		}
 		time.Sleep(i.random.drawDuration(4, 9))
 	}

@@ -1,6 +1,7 @@
 package promises_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -31,11 +32,13 @@ type participant struct {
 	index    int
 	identity string
 	link     *netem.Link
-	// nodeGates block the signaling to each node.
-	nodeGates []*netem.Gate
-	session   atomic.Pointer[client.Session]
-	// nodeIndex is the sender of the last welcome.
-	nodeIndex atomic.Int64
+	// nodeGates block the signaling to each node, and mediaGates its media.
+	nodeGates, mediaGates []*netem.Gate
+	session               atomic.Pointer[client.Session]
+	// nodeIndex is the sender of the last welcome, and standbyIndex the node that it named, or -1.
+	nodeIndex, standbyIndex atomic.Int64
+	// reloadRequests makes the workload join again at once.
+	reloadRequests chan struct{}
 
 	// faultLock is held during a fault of the participant's network, and guards faults.
 	faultLock sync.Mutex
@@ -51,16 +54,25 @@ type participant struct {
 }
 
 func newParticipant(room *room, index int) *participant {
-	p := &participant{room: room, index: index, identity: fmt.Sprintf("user-%d", index)}
+	p := &participant{room: room, index: index, identity: fmt.Sprintf("user-%d", index), reloadRequests: make(chan struct{}, 1)}
 	name := room.record.Name + "/" + p.identity
 	p.random = newGenerator(name)
 	gatesByURL := map[string]*netem.Gate{}
 	for _, url := range room.run.cluster.URLs() {
 		gatesByURL[url] = appendGate(&p.nodeGates)
+		appendGate(&p.mediaGates)
 	}
 	// A round trip time makes offers cross.
 	profile := netem.Profile{RTT: time.Duration(index%3) * 40 * time.Millisecond}
-	p.link = netem.NewLink(profile, newGenerator(name+"/link").Rand, func(_, address string) *netem.Gate { return gatesByURL["ws://"+address] })
+	p.link = netem.NewLink(profile, newGenerator(name+"/link").Rand, func(_, address string) *netem.Gate {
+		if gate := gatesByURL["ws://"+address]; gate != nil {
+			return gate
+		}
+		if nodeIndex := room.run.nodeLogs.FindMediaNode(address); nodeIndex >= 0 {
+			return p.mediaGates[nodeIndex]
+		}
+		return nil
+	})
 	room.run.t.Cleanup(p.link.Close)
 	return p
 }
@@ -85,9 +97,11 @@ func (p *participant) joinRoom(calls context.Context, needsNewToken bool) {
 	}
 	r := &recorder{run: run, record: history.Session{Identity: p.identity, TokenID: p.tokenID, Streams: map[string][]history.PacketRun{}}}
 	p.recorders = append(p.recorders, r)
+	setStandby := func(url string) { p.standbyIndex.Store(int64(slices.Index(run.cluster.URLs(), url))) }
 	config := r.newConfig(func(welcome protocol.Welcome) {
 		p.nodeIndex.Store(int64(slices.Index(run.cluster.URLs(), welcome.Node.URL)))
-	})
+		setStandby(cmp.Or(welcome.Link, &protocol.Link{}).URL)
+	}, setStandby)
 	config.Token, config.Dial, config.NoStandby, config.ManualSubscribe = p.token, p.link.Dial, p.index%4 == 3, p.index%6 == 5
 	for _, index := range p.random.Perm(*nodeCount) {
 		config.URLs = append(config.URLs, run.cluster.Nodes[index].URL)
@@ -144,9 +158,23 @@ func (p *participant) runWorkload(active, calls context.Context) {
 	if p.index%5 == 1 {
 		maxDelaySeconds /= 4
 	}
-	for sleepFor(active, p.random.drawDuration(0, maxDelaySeconds)) {
+	for {
+		isReloadRequested := false
+		select {
+		case <-time.After(p.random.drawDuration(0, maxDelaySeconds)):
+		case <-p.reloadRequests:
+			isReloadRequested = true
+		case <-active.Done():
+		}
+		if active.Err() != nil {
+			break
+		}
 		session, choice := p.session.Load(), p.random.IntN(100)
 		switch {
+		case isReloadRequested && p.faultLock.TryLock():
+			p.closeSession()
+			p.faultLock.Unlock()
+			p.joinRoom(calls, true)
 		case session == nil || session.Err() != nil:
 			p.joinRoom(calls, choice < 50)
 		case p.index == 0 || choice >= 5:

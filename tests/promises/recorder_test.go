@@ -44,14 +44,22 @@ func appendTimed[T any](r *recorder, values *[]history.Timed[T], value T) {
 	})
 }
 
-// newConfig returns the callbacks that record a session. onWelcome gets each welcome that the SDK accepts.
-func (r *recorder) newConfig(onWelcome func(protocol.Welcome)) client.Config {
+// newConfig returns the callbacks that record a session. onWelcome gets each welcome that the SDK accepts,
+// and onStandby the URL of each standby that an owner names in a heartbeat.
+func (r *recorder) newConfig(onWelcome func(protocol.Welcome), onStandby func(url string)) client.Config {
 	return client.Config{
 		OnEvent:       func(event protocol.Event) { appendTimed(r, &r.record.Applied, event) },
 		OnStateChange: func(state client.State) { appendTimed(r, &r.record.States, string(state)) },
 		OnPacket:      r.recordPacket,
 		Trace: &client.Trace{
-			Sent: r.recordSent, Received: r.recordReceived,
+			Sent: r.recordSent,
+			Received: func(generation uint64, url string, message protocol.ServerMessage) {
+				r.recordReceived(generation, url, message)
+				if heartbeat := message.Heartbeat; heartbeat != nil && heartbeat.Link != nil {
+					onStandby(heartbeat.Link.URL)
+				}
+			},
+			Activated: func(_ uint64, url string, _ protocol.Activation) { appendTimed(r, &r.record.Activations, url) },
 			Attached: func(_ uint64, _ int64, welcome protocol.Welcome) {
 				appendTimed(r, &r.record.Welcomes, welcome)
 				onWelcome(welcome)
@@ -75,7 +83,7 @@ func (r *recorder) recordSent(generation uint64, url string, message protocol.Cl
 		return
 	}
 	if hello := message.Hello; hello != nil {
-		message.Hello = &protocol.Hello{Resume: hello.Resume, Epoch: hello.Epoch, Suspects: hello.Suspects}
+		message.Hello = &protocol.Hello{Resume: hello.Resume, Epoch: hello.Epoch, Suspects: hello.Suspects, Passive: hello.Passive}
 	}
 	message.Negotiation = copyWithoutSDP(message.Negotiation)
 	r.updateRecord(func(record *history.Session, now time.Duration) {
@@ -84,7 +92,7 @@ func (r *recorder) recordSent(generation uint64, url string, message protocol.Cl
 }
 
 func (r *recorder) recordReceived(generation uint64, url string, message protocol.ServerMessage) {
-	if message.Heartbeat != nil || message.StandbyAnswer != nil {
+	if message.Heartbeat != nil {
 		return
 	}
 	message.Negotiation = copyWithoutSDP(message.Negotiation)

@@ -88,6 +88,14 @@ func (r *room) moderateParticipants(active, calls context.Context) {
 	}
 }
 
+// requestModeration does nothing if another request is waiting.
+func (r *room) requestModeration(target *participant) {
+	select {
+	case r.urgentTargets <- target.identity:
+	default:
+	}
+}
+
 // changeBans writes continuously, so that every store fault has confirmed changes to lose.
 func (r *room) changeBans(active, calls context.Context) {
 	random := newGenerator(r.record.Name + "/moderator")

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/nodelog"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 	"github.com/wovenleaf/rsfu/tests/promises/history"
@@ -36,6 +37,7 @@ type run struct {
 	cluster   *localcluster.Cluster
 	network   *network
 	receiver  *receiver
+	nodeLogs  *nodelog.Scanner
 	// adminToken authorizes requests to the admin API.
 	adminToken string
 	rooms      []*room
@@ -43,6 +45,8 @@ type run struct {
 	ledger *room
 	// nodeLocks are held during each node's fault.
 	nodeLocks []sync.RWMutex
+	// storeLock is held during each fault of the store.
+	storeLock sync.Mutex
 
 	mutex  sync.Mutex
 	record history.History
@@ -62,6 +66,11 @@ func startRun(t *testing.T) *run {
 		Binary: *binaryPath, Directory: *outputDirectory, NodeCount: *nodeCount, StoreMemberCount: *memberCount,
 		Router: r.network, RouteMember: r.network.routeMember, NodeArguments: []string{"--webhook-url", r.receiver.getURL()},
 	})
+	var logPaths []string
+	for _, node := range r.cluster.Nodes {
+		logPaths = append(logPaths, node.LogPath)
+	}
+	r.nodeLogs = nodelog.NewScanner(logPaths)
 	r.adminToken = r.readSecret("admin")
 	r.receiver.startServing(r.readSecret("webhook"))
 	for index := range *roomCount {

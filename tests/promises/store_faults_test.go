@@ -59,6 +59,8 @@ func countAll() int      { return *memberCount }
 // disruptMembers it starts those that are dead, and waits until all are ready.
 func newStoreFault(countMembers func() int, disruptMembers func(*injection, []*localcluster.Member)) func(*injection) {
 	return func(i *injection) {
+		i.storeLock.Lock()
+		defer i.storeLock.Unlock()
 		indexes := i.random.Perm(*memberCount)
 		ctx, cancel := context.WithTimeout(i.active, time.Second)
 		defer cancel()
@@ -73,9 +75,13 @@ func newStoreFault(countMembers func() int, disruptMembers func(*injection, []*l
 		defer i.recordFault(nil, indexes)()
 		disruptMembers(i, members)
 		i.launchMembers(i.cluster.Members)
-		if !waitUntil(recoveryTimeout, func() bool { return !slices.ContainsFunc(i.cluster.Members, isMemberUnready) }) {
-			i.recordRecoveryError(fmt.Errorf("a member is not ready %v after the fault %s", recoveryTimeout, i.kind))
-		}
+		i.waitForMembers()
+	}
+}
+
+func (i *injection) waitForMembers() {
+	if !waitUntil(recoveryTimeout, func() bool { return !slices.ContainsFunc(i.cluster.Members, isMemberUnready) }) {
+		i.recordRecoveryError(fmt.Errorf("a member is not ready %v after the fault %s", recoveryTimeout, i.kind))
 	}
 }
 

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -38,15 +40,22 @@ var (
 	roomNames = []string{"algebra", "biology", "chemistry"}
 )
 
-func buildRelease(t *testing.T) string {
+// extractRelease returns a directory with the source of the release.
+func extractRelease(t *testing.T) string {
 	if err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", releaseCommit).Run(); err != nil {
 		t.Skipf("the git history lacks the release commit %s (try git fetch --unshallow): %v", releaseCommit, err)
 	}
 	directory := t.TempDir()
-	const script = `git -C ../.. archive "$0" | tar -x -C "$1" && go build -C "$1" -buildvcs=false -o rsfu ./cmd/rsfu`
+	const script = `git -C ../.. archive "$0" | tar -x -C "$1"`
 	output, err := exec.CommandContext(t.Context(), "sh", "-c", script, releaseCommit, directory).CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	return filepath.Join(directory, "rsfu")
+	return directory
+}
+
+func buildCommand(t *testing.T, directory, name string) (binary string) {
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-C", directory, "-buildvcs=false", "-o", name, "./cmd/"+name).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return filepath.Join(directory, name)
 }
 
 // lesson is a room in which the tutor sends audio and the student keeps changing its mute flag.
@@ -56,12 +65,16 @@ type lesson struct {
 	commitCount, packetCount atomic.Uint64
 }
 
-func joinRoom(t *testing.T, c *localcluster.Cluster, roomName, identity string, config client.Config) (session *client.Session, err error) {
-	config.URLs = c.URLs()
-	config.Token, err = c.Key.Sign(auth.Claims{
+func signToken(t *testing.T, c *localcluster.Cluster, roomName, identity string) string {
+	token, err := c.Key.Sign(auth.Claims{
 		Room: roomName, Identity: identity, Grants: auth.AllGrants(), IssuedAt: time.Now(), ExpiresAt: time.Now().Add(time.Hour),
 	})
 	require.NoError(t, err)
+	return token
+}
+
+func joinRoom(t *testing.T, c *localcluster.Cluster, roomName, identity string, config client.Config) (session *client.Session, err error) {
+	config.URLs, config.Token = c.URLs(), signToken(t, c, roomName, identity)
 	if session, err = client.Join(waiter.NewContext(t), config); err == nil {
 		t.Cleanup(session.Close)
 	}
@@ -74,6 +87,24 @@ func callAdmin(t *testing.T, c *localcluster.Cluster, method string, path ...str
 	api := admin.Client{URL: c.Nodes[0].AdminURL, Token: token, HTTP: http.DefaultClient}
 	_, err = admin.SendCall[any](t.Context(), api, admin.Call{Method: method, Path: path})
 	return err
+}
+
+// runUpgradeCommand runs `rsfu upgrade action` against the first node.
+func runUpgradeCommand(t *testing.T, c *localcluster.Cluster, action string) (output string, err error) {
+	token, err := admin.DeriveToken(c.Key)
+	require.NoError(t, err)
+	tokenPath := filepath.Join(t.TempDir(), "admin.token")
+	require.NoError(t, os.WriteFile(tokenPath, []byte(token), 0o600))
+	command := exec.CommandContext(waiter.NewContext(t), clustertest.BuildBinary(t), "upgrade", action)
+	command.Env = []string{"RSFU_ADMIN_URL=" + c.Nodes[0].AdminURL, "RSFU_ADMIN_TOKEN_FILE=" + tokenPath}
+	combined, err := command.CombinedOutput()
+	return string(combined), err
+}
+
+func requireUpgradeOutput(t *testing.T, c *localcluster.Cluster, action, expectedRow string) {
+	output, err := runUpgradeCommand(t, c, action)
+	require.NoError(t, err, output)
+	require.Equal(t, strings.Fields("FINALIZED OLD NODES "+expectedRow), strings.Fields(output))
 }
 
 func startLesson(t *testing.T, c *localcluster.Cluster, name string) *lesson {
@@ -128,7 +159,7 @@ func requireWebhooks(t *testing.T, messages *sync.Map, l *lesson) {
 }
 
 func TestUpgradeRollbackAndFinalization(t *testing.T) {
-	release, current := buildRelease(t), clustertest.BuildBinary(t)
+	release, current := buildCommand(t, extractRelease(t), "rsfu"), clustertest.BuildBinary(t)
 	var messages sync.Map // by room and number
 	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		var message webhook.Message
@@ -152,10 +183,16 @@ func TestUpgradeRollbackAndFinalization(t *testing.T) {
 			waitForProgress(t, lessons)
 			if index == 0 && binary == current {
 				clustertest.RequireErrorCode(t, admin.CodeOldNodes, callAdmin(t, c, http.MethodPost, "upgrade", "finalize"))
+				output, err := runUpgradeCommand(t, c, "finalize")
+				require.Error(t, err)
+				require.Contains(t, output, admin.CodeOldNodes)
+				requireUpgradeOutput(t, c, "show", "false node-1,node-2")
 			}
 		}
 	}
-	require.NoError(t, callAdmin(t, c, http.MethodPost, "upgrade", "finalize"))
+	requireUpgradeOutput(t, c, "show", "false -")
+	requireUpgradeOutput(t, c, "finalize", "true -")
+	requireUpgradeOutput(t, c, "show", "true -")
 	waitForProgress(t, lessons)
 	for _, l := range lessons {
 		requireWebhooks(t, &messages, l)

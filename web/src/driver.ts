@@ -2,7 +2,7 @@
 
 import { MediaDriver, type MediaHost } from "./media.js";
 import { SocketDriver } from "./sockets.js";
-import { type Client, type ClientConfig, createClient, getNextTimeout, stepClient } from "./state/client.js";
+import { type Client, type ClientConfig, createClient, getNextTimeout, needsMediaAge, stepClient } from "./state/client.js";
 import type { Input, SessionEffect } from "./state/io.js";
 
 export interface DriverHost extends Omit<MediaHost, "handleInput"> {
@@ -41,8 +41,11 @@ export class Driver {
 
   readonly #runStep = (): void => {
     this.#host.pollSources();
+    this.media.pollMedia();
     const inputs = [...this.media.pollClosedPeers(), ...this.#inputs.splice(0)];
-    const effects = stepClient(this.#client, performance.now(), inputs);
+    const now = performance.now();
+    if (needsMediaAge(this.#client, now)) inputs.push({ type: "mediaReceived", ageMs: this.media.getMediaAgeMs() });
+    const effects = stepClient(this.#client, now, inputs);
     clearTimeout(this.#timer);
     for (const effect of effects) {
       try {

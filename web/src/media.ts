@@ -1,17 +1,22 @@
-/** Carries out the media effects of the state machine, and routes tracks to and from the selected transports. */
+/** Carries out the media effects of the state machine, and routes tracks to and from the transports of all links. */
 
+import { FrameRepeater } from "./frame-repeater.js";
 import { type NegotiationOutput, Negotiator } from "./negotiator.js";
 import { Peer } from "./peer.js";
+import { adjustStartBitrate, DEFAULT_START_KBPS } from "./start-bitrate.js";
 import type { Input, MediaEffect, TransportSelection } from "./state/io.js";
 
 /** Bounds how long a superseded peer waits for the next transport's receivers. */
 const SUPERSEDED_PEER_TIMEOUT_MS = 2000;
 /** Separates the replacements of transports while a browser operation keeps failing. */
 const MIN_FAILURE_INTERVAL_MS = 1000;
+/** Separates two checks of which link each remote track arrives on. */
+const RECEIVER_POLL_INTERVAL_MS = 150;
+const ESTIMATE_POLL_INTERVAL_MS = 1000;
 
 export interface MediaHost {
   handleInput: (input: Input) => void;
-  /** Called when a result of `findReceiver` may have changed. */
+  /** Called when a result of `listReceivers` may have changed. */
   handleReceiversChanged: () => void;
   /** Called with the failure of a browser operation, for which a transport is being replaced. */
   handleError: (error: unknown) => void;
@@ -22,10 +27,15 @@ export class MediaDriver {
   readonly #iceTransportPolicy: RTCIceTransportPolicy | undefined;
   readonly #transports = new Map<number | undefined, { id: number; peer: Peer; negotiator: Negotiator }>();
   /** A closed transport that no longer sends. Closing its peer before there are new receivers would blank the videos. */
-  #superseded?: { peer: Peer; timer: number };
-  #selection: TransportSelection = { isSwitching: false };
+  #superseded?: { peer: Peer; timer: number; stopped: Promise<void> };
+  #selection: TransportSelection = {};
+  readonly #repeater = new FrameRepeater();
+  #startKbps = DEFAULT_START_KBPS;
+  #nextReceiverPollTime = 0;
+  #nextEstimatePollTime = 0;
   #sources: ReadonlyMap<string, MediaStreamTrack> = new Map();
   #nextFailureTime = 0;
+  #routeCount = 0;
 
   constructor(host: MediaHost, iceTransportPolicy?: RTCIceTransportPolicy) {
     this.#host = host;
@@ -53,10 +63,43 @@ export class MediaDriver {
     return closedTransports.map(({ id }) => ({ type: "pathChanged", transportId: id, state: "failed" }));
   }
 
+  /** Returns the time since the transport to send on last delivered a frame. */
+  getMediaAgeMs(): number {
+    const receivers = this.#transports.get(this.#selection.sendId)?.peer.listUsedReceivers() ?? [];
+    const timestamps = receivers.flatMap((receiver) => receiver.getSynchronizationSources().map(({ timestamp }) => timestamp));
+    return Math.max(0, performance.timeOrigin + performance.now() - Math.max(...timestamps));
+  }
+
+  /** Does the periodic work that no event triggers. */
+  pollMedia(): void {
+    const now = performance.now();
+    if (now >= this.#nextReceiverPollTime) {
+      this.#nextReceiverPollTime = now + RECEIVER_POLL_INTERVAL_MS;
+      this.#host.handleReceiversChanged();
+    }
+    if (now >= this.#nextEstimatePollTime) {
+      this.#nextEstimatePollTime = now + ESTIMATE_POLL_INTERVAL_MS;
+      // The statistics of a connection that has closed meanwhile are not needed.
+      this.#carryEstimate().catch(() => undefined);
+    }
+  }
+
+  /** Gives the idle transports the estimate of the sending one. Only a remote description can set it, so they offer again. */
+  async #carryEstimate(): Promise<void> {
+    const estimateKbps = await this.#transports.get(this.#selection.sendId)?.peer.getEstimateKbps();
+    if (estimateKbps === undefined) return;
+    this.#startKbps = adjustStartBitrate(this.#startKbps, estimateKbps);
+    for (const { id, peer, negotiator } of this.#transports.values()) {
+      if (id === this.#selection.sendId || peer.startKbps === this.#startKbps) continue;
+      peer.startKbps = this.#startKbps;
+      this.#reportOutput(id, negotiator.requestOffer());
+    }
+  }
+
   #applyTransportEffect(effect: Exclude<MediaEffect, { type: "selectTransports" }>): void {
     if (effect.type === "openTransport") return this.#openTransport(effect.transportId, effect.iceServers);
     const transport = this.#transports.get(effect.transportId);
-    // A standby can be closed before its transport is opened.
+    // Opening it may have failed.
     if (!transport) return;
     const { id, peer, negotiator } = transport;
     switch (effect.type) {
@@ -75,14 +118,20 @@ export class MediaDriver {
   /** Sets the media to send, by track id. */
   setSources(sources: ReadonlyMap<string, MediaStreamTrack>): void {
     this.#sources = sources;
+    this.#repeater.setSources(sources.values());
     this.#routeSources();
   }
 
-  /** Returns the receiver to play. During a planned handover it is the previous one until the current one has media. */
-  findReceiver(trackId: string): RTCRtpReceiver | undefined {
-    const current = this.#transports.get(this.#selection.currentId)?.peer.findReceiver(trackId);
-    const previous = this.#transports.get(this.#selection.previousId)?.peer.findReceiver(trackId);
-    return current && !current.track.muted ? current : (previous ?? current ?? this.#superseded?.peer.findReceiver(trackId));
+  /**
+   * Returns the receivers to play a track from, starting with that of the link to which publishers send. A muted track
+   * has only the primary link's, because another replica may not know of the mute.
+   */
+  listReceivers(trackId: string, isMuted: boolean): RTCRtpReceiver[] {
+    const { sendId, primaryId } = this.#selection;
+    const ids = isMuted ? [primaryId] : new Set([sendId, primaryId, ...this.#transports.keys()]);
+    const receivers = [...ids].flatMap((id) => this.#transports.get(id)?.peer.findReceiver(trackId) ?? []);
+    const superseded = isMuted ? undefined : this.#superseded?.peer.findReceiver(trackId);
+    return receivers.length === 0 && superseded ? [superseded] : receivers;
   }
 
   readonly closeSupersededPeer = (): void => {
@@ -93,20 +142,27 @@ export class MediaDriver {
 
   #closeTransport(id: number, peer: Peer): void {
     this.#transports.delete(id);
-    if (id !== this.#selection.currentId) return peer.close();
-    this.closeSupersededPeer();
-    this.#superseded = { peer, timer: setTimeout(this.closeSupersededPeer, SUPERSEDED_PEER_TIMEOUT_MS) };
-    peer.setSources(new Map()).catch(() => peer.close());
+    if (peer.listUsedReceivers().length > 0) {
+      const previous = this.#superseded;
+      clearTimeout(previous?.timer);
+      const stopped = peer.setSources(new Map()).catch(() => peer.close());
+      this.#superseded = { peer, stopped, timer: setTimeout(this.closeSupersededPeer, SUPERSEDED_PEER_TIMEOUT_MS) };
+      this.#routeMedia();
+      previous?.peer.close();
+    } else {
+      this.#routeMedia();
+      peer.close();
+    }
   }
 
   #openTransport(id: number, iceServers: RTCIceServer[]): void {
-    const peer = new Peer(
-      { iceServers, iceTransportPolicy: this.#iceTransportPolicy },
-      {
-        handlePathChanged: (state) => this.#host.handleInput({ type: "pathChanged", transportId: id, state }),
-        handleMediaArrived: this.#host.handleReceiversChanged,
+    const peer = new Peer(id, { iceServers, iceTransportPolicy: this.#iceTransportPolicy }, this.#startKbps, {
+      handlePathChanged: (state) => {
+        this.#host.handleInput({ type: "pathChanged", transportId: id, state });
+        this.#routeSources();
       },
-    );
+      handleMediaArrived: this.#host.handleReceiversChanged,
+    });
     this.#transports.set(id, { id, peer, negotiator: new Negotiator(peer) });
   }
 
@@ -115,7 +171,7 @@ export class MediaDriver {
       (output) => {
         this.#host.handleInput({ type: "negotiated", transportId, output });
         this.#routeMedia();
-        if (output.message?.reply) this.closeSupersededPeer();
+        if (output.message?.reply && transportId === this.#selection.sendId) this.closeSupersededPeer();
       },
       (error: unknown) => this.#failTransport(transportId, error),
     );
@@ -141,12 +197,40 @@ export class MediaDriver {
     this.#host.handleReceiversChanged();
   }
 
-  /** An encoder starts with a keyframe, so a video track can switch transports at any time. */
+  /** Every transport has the sources. Each is encoded by one, which starts only when the others have stopped. */
   #routeSources(): void {
-    const { currentId, previousId, isSwitching } = this.#selection;
-    const sendingId = isSwitching ? currentId : (previousId ?? currentId);
+    const routeIndex = ++this.#routeCount;
     for (const { id, peer } of this.#transports.values()) {
-      peer.setSources(id === sendingId ? this.#sources : new Map()).catch((error: unknown) => this.#failTransport(id, error));
+      peer.setSources(this.#sources).catch((error: unknown) => this.#failTransport(id, error));
     }
+    const stopped = this.#setActiveTracks((peer, trackId) => peer.isTrackActive(trackId) && peer === this.#choosePeer(trackId));
+    Promise.all([stopped, this.#superseded?.stopped])
+      .then(async () => {
+        if (routeIndex !== this.#routeCount) return;
+        await this.#setActiveTracks((peer, trackId) => peer === this.#choosePeer(trackId));
+        this.#repeater.repeatFrames();
+      })
+      // The transport that failed is closed, which routes the sources again.
+      .catch(() => undefined);
+  }
+
+  /** A track stays on its transport until the selected one can carry it. */
+  #choosePeer(trackId: string): Peer | undefined {
+    const selected = this.#transports.get(this.#selection.sendId);
+    if (selected?.peer.canCarryTrack(trackId)) return selected.peer;
+    return ([...this.#transports.values()].find(({ peer }) => peer.isTrackActive(trackId)) ?? selected)?.peer;
+  }
+
+  async #setActiveTracks(isActive: (peer: Peer, trackId: string) => boolean): Promise<void> {
+    await Promise.all(
+      [...this.#transports.values()].map(({ id, peer }) =>
+        peer
+          .setActiveTracks((trackId) => isActive(peer, trackId))
+          .catch((error: unknown) => {
+            this.#failTransport(id, error);
+            throw error;
+          }),
+      ),
+    );
   }
 }

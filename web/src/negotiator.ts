@@ -17,7 +17,6 @@ export interface NegotiationOutput {
   /** The tracks that the node refused. They are not offered again. */
   rejection?: { track_ids: string[]; reason: string };
   hasPendingOffer: boolean;
-  receivingCount: number;
 }
 
 interface PendingOffer {
@@ -36,7 +35,7 @@ export class Negotiator {
   #negotiatedTracks: readonly TrackInfo[] = [];
   #requestedRestartCount = 0;
   #negotiatedRestartCount = 0;
-  #receivingCount = 0;
+  #isOfferRequested = false;
   #lastOfferId = 0;
   #pending?: PendingOffer;
   #lastReply?: OfferReply;
@@ -68,6 +67,14 @@ export class Negotiator {
     });
   }
 
+  /** Makes an offer although nothing has changed, for an endpoint that needs a new remote description. */
+  requestOffer(): Promise<NegotiationOutput> {
+    return this.#enqueueOperation(async () => {
+      this.#isOfferRequested = true;
+      return this.#buildOutput(undefined, await this.#createOfferIfNeeded());
+    });
+  }
+
   #enqueueOperation(operation: () => Promise<NegotiationOutput>): Promise<NegotiationOutput> {
     const output = this.#lastOperation.then(operation);
     this.#lastOperation = output;
@@ -78,7 +85,6 @@ export class Negotiator {
     return {
       message: (reply ?? offer) && { reply, offer },
       hasPendingOffer: this.#pending !== undefined,
-      receivingCount: this.#receivingCount,
     };
   }
 
@@ -104,7 +110,6 @@ export class Negotiator {
     if (this.#lastReply?.offer_id === offer.id) return this.#lastReply;
     if (this.#pending) await this.#rollBackOffer();
     this.#lastReply = { offer_id: offer.id, outcome: "answered", sdp: await this.#endpoint.answerOffer(offer) };
-    this.#receivingCount = Object.keys(offer.tracks ?? {}).length;
     return this.#lastReply;
   }
 
@@ -118,9 +123,10 @@ export class Negotiator {
     const tracks = this.#intendedTracks.filter(({ id }) => !this.#rejectedTrackIds.has(id));
     const restartCount = this.#requestedRestartCount;
     const restartsIce = restartCount > this.#negotiatedRestartCount;
-    // A transport without a section has no ICE session to restart.
-    const needsRestart = restartsIce && (this.#lastOfferId > 0 || this.#lastReply !== undefined);
-    if (this.#pending || (!needsRestart && haveSameIds(tracks, this.#negotiatedTracks))) return undefined;
+    // A transport without a section has no ICE session to restart, and nothing to offer again.
+    const isForced = (restartsIce || this.#isOfferRequested) && (this.#lastOfferId > 0 || this.#lastReply !== undefined);
+    if (this.#pending || (!isForced && haveSameIds(tracks, this.#negotiatedTracks))) return undefined;
+    this.#isOfferRequested = false;
     const offer = { id: ++this.#lastOfferId, ...(await this.#endpoint.createOffer(tracks, restartsIce)) };
     this.#pending = { offer, tracks, restartCount };
     return offer;

@@ -9,7 +9,7 @@ export interface JoinOptions {
   tracks?: LocalTrack[];
   /** Subscribes to every track that is not explicitly unsubscribed. Default: true. */
   autoSubscribe?: boolean;
-  /** Keeps an idle connection to the node that takes the room next. Default: true. */
+  /** Keeps a second, idle link to the node that takes the room next. Default: true. */
   standby?: boolean;
   /** `relay` sends media only through the cluster's TURN servers. Default: `all`. */
   iceTransportPolicy?: RTCIceTransportPolicy;

@@ -2,20 +2,12 @@
 
 import type { SdpEndpoint } from "./negotiator.js";
 import { getMediaKind, type Offer, type TrackInfo } from "./protocol.js";
+import { FULL_RESOLUTION_KBPS, insertStartBitrate, readEstimateKbps } from "./start-bitrate.js";
 import type { PathState } from "./state/io.js";
+import { Uplink } from "./uplink.js";
 
 /** The codecs of a node. Offering only these keeps the SDP of a large room small. */
 const MIME_TYPES = ["audio/opus", "video/VP8"];
-
-/** A sending section. It is reused for another track and never stopped: stopping the first one stops the bundle. */
-interface Uplink {
-  readonly transceiver: RTCRtpTransceiver;
-  /** The track in the last offer, which may have been rolled back. */
-  offeredTrackId?: string;
-  /** The track that the node attributes this section's packets to. */
-  negotiatedTrackId?: string;
-  source: MediaStreamTrack | null;
-}
 
 export interface PeerListener {
   handlePathChanged: (state: PathState) => void;
@@ -24,12 +16,17 @@ export interface PeerListener {
 }
 
 export class Peer implements SdpEndpoint {
+  /** Takes effect with the next remote description. A change overwrites the estimate that the connection has learned. */
+  startKbps: number;
+  readonly #transportId: number;
   #connection: RTCPeerConnection;
   readonly #listener: PeerListener;
   readonly #uplinks: Uplink[] = [];
   #receivers = new Map<string, RTCRtpReceiver>();
 
-  constructor(configuration: RTCConfiguration, listener: PeerListener) {
+  constructor(transportId: number, configuration: RTCConfiguration, startKbps: number, listener: PeerListener) {
+    this.startKbps = startKbps;
+    this.#transportId = transportId;
     this.#listener = listener;
     this.#connection = createConnection(configuration, listener);
   }
@@ -49,12 +46,12 @@ export class Peer implements SdpEndpoint {
   }
 
   async applyAnswer(sdp: string): Promise<void> {
-    await this.#connection.setRemoteDescription({ type: "answer", sdp });
+    await this.#applyRemoteDescription("answer", sdp);
     for (const uplink of this.#uplinks) uplink.negotiatedTrackId = uplink.offeredTrackId;
   }
 
   async answerOffer({ sdp, tracks = {} }: Offer): Promise<string> {
-    await this.#connection.setRemoteDescription({ type: "offer", sdp });
+    await this.#applyRemoteDescription("offer", sdp);
     this.#receivers = new Map();
     for (const { mid, receiver } of this.#connection.getTransceivers()) {
       const trackId = mid === null ? undefined : tracks[mid];
@@ -73,16 +70,41 @@ export class Peer implements SdpEndpoint {
     this.#uplinks.length = 0;
   }
 
-  /** Sends those of `sources`, by track id, that are negotiated, and stops sending everything else. */
+  /** Detaches at once what is not in `sources`, by track id. The negotiated ones are attached by the next `setActiveTracks`. */
   async setSources(sources: ReadonlyMap<string, MediaStreamTrack>): Promise<void> {
+    await Promise.all(this.#uplinks.map((uplink) => uplink.setSource(sources.get(uplink.negotiatedTrackId ?? "") ?? null)));
+  }
+
+  /** Encodes the negotiated tracks for which `isActive` is true, and stops encoding the others. */
+  async setActiveTracks(isActive: (trackId: string) => boolean): Promise<void> {
+    const holdsResolution = this.startKbps >= FULL_RESOLUTION_KBPS;
     await Promise.all(
-      this.#uplinks.map(async (uplink) => {
-        const source = sources.get(uplink.negotiatedTrackId ?? "") ?? null;
-        if (source === uplink.source) return;
-        uplink.source = source;
-        await uplink.transceiver.sender.replaceTrack(source);
+      this.#uplinks.map((uplink) => {
+        const trackId = uplink.negotiatedTrackId;
+        return uplink.setActive(trackId !== undefined && isActive(trackId), holdsResolution);
       }),
     );
+  }
+
+  isTrackActive(trackId: string): boolean {
+    return this.#uplinks.some((uplink) => uplink.negotiatedTrackId === trackId && uplink.isActive);
+  }
+
+  canCarryTrack(trackId: string): boolean {
+    return (
+      this.#connection.connectionState === "connected" && this.#uplinks.some((uplink) => uplink.negotiatedTrackId === trackId)
+    );
+  }
+
+  /** Returns the receivers that have had a packet. */
+  listUsedReceivers(): RTCRtpReceiver[] {
+    return [...this.#receivers.values()].filter(({ track }) => !track.muted);
+  }
+
+  /** Returns the uplink's bandwidth estimate, unless no video is sent: audio alone does not probe. */
+  async getEstimateKbps(): Promise<number | undefined> {
+    const report = await this.#uplinks.find((uplink) => uplink.sendsVideo)?.transceiver.sender.getStats();
+    return report && readEstimateKbps(report);
   }
 
   findReceiver(trackId: string): RTCRtpReceiver | undefined {
@@ -96,6 +118,12 @@ export class Peer implements SdpEndpoint {
 
   close(): void {
     this.#connection.close();
+  }
+
+  /** Gives each link's receivers their own track ids, because Chromium ignores an added track whose id is in the stream. */
+  #applyRemoteDescription(type: RTCSdpType, nodeSdp: string): Promise<void> {
+    const sdp = insertStartBitrate(nodeSdp, this.startKbps).replace(/^a=msid:\S+ \S+/gm, `$&.${this.#transportId}`);
+    return this.#connection.setRemoteDescription({ type, sdp });
   }
 
   async #applyLocalDescription(description: RTCSessionDescriptionInit): Promise<string> {
@@ -114,11 +142,10 @@ export class Peer implements SdpEndpoint {
     for (const { transceiver, offeredTrackId } of this.#uplinks) transceiver.direction = offeredTrackId ? "sendonly" : "inactive";
   }
 
-  /** Uses `addTransceiver`, because `addTrack` would take one of the node's sections. */
   #allocateUplink(kind: string): Uplink {
-    const idle = this.#uplinks.find((uplink) => !uplink.offeredTrackId && uplink.transceiver.receiver.track.kind === kind);
+    const idle = this.#uplinks.find((uplink) => !uplink.offeredTrackId && uplink.kind === kind);
     if (idle) return idle;
-    const uplink = { transceiver: this.#connection.addTransceiver(kind, { direction: "sendonly" }), source: null };
+    const uplink = new Uplink(this.#connection, kind);
     restrictCodecs(uplink.transceiver);
     this.#uplinks.push(uplink);
     return uplink;

@@ -3,10 +3,14 @@
 export const SIGNAL_PATH = "/signal";
 export const SUBPROTOCOL = "rsfu.v1";
 export const PING_INTERVAL_MS = 500;
+/** The time between two pings, and two heartbeats, on a link that is not in use. */
+export const PASSIVE_INTERVAL_MS = 2000;
 export const NEGOTIATION_TIMEOUT_MS = 3000;
 export const MAX_PENDING_REQUESTS = 32;
 export const MAX_TRACKS_PER_PARTICIPANT = 8;
 export const MAX_SUSPECTS = 16;
+/** Tells that the client keeps links to several replicas. */
+export const CAPABILITY_LINKS = "links";
 
 export type TrackKind = "audio" | "video" | "screen" | "screen_audio";
 
@@ -16,7 +20,6 @@ export function getMediaKind(kind: TrackKind): "audio" | "video" {
 }
 
 export type Presence = "connected" | "reconnecting";
-export type HandoverPhase = "prepare" | "switch";
 
 export interface TrackInfo {
   id: string;
@@ -84,7 +87,9 @@ export interface Negotiation {
 export interface Hello {
   join?: Join;
   resume?: { room: string; sequence: number; transport_id?: number; requests: Request[] };
-  standby?: { room: string; ticket: string };
+  /** Makes a resume attach to the node's replica, whatever its role. */
+  passive?: boolean;
+  capabilities: string[];
   store_id?: string;
   secret: string;
   generation: number;
@@ -93,7 +98,6 @@ export interface Hello {
   epoch?: number;
   suspects?: string[];
   redirected?: boolean;
-  offer?: Offer;
 }
 
 export interface Join {
@@ -104,12 +108,17 @@ export interface Join {
 
 export interface Ping {
   sequence: number;
-  standby_url?: string;
-  media_ready?: boolean;
+  /** Answers an urgent link: the client is attached to that node, and its transport is connected. */
+  ready_url?: string;
+  /** Tells the owner that the client sends to another replica. */
+  activation?: Activation;
+  /** Tells another replica that the client has no owner that responds and can commit. */
+  needs_owner?: boolean;
+  /** Adds that the client receives neither messages nor media. */
+  owner_silent?: boolean;
 }
 
-export type ClientMessage =
-  { hello: Hello } | { request: Request } | { negotiation: Negotiation } | { ping: Ping } | { withdraw: true };
+export type ClientMessage = { hello: Hello } | { request: Request } | { negotiation: Negotiation } | { ping: Ping };
 
 export interface NodeInfo {
   name: string;
@@ -117,17 +126,30 @@ export interface NodeInfo {
   url: string;
 }
 
-export interface StandbyInfo {
+/** Names the standby: the node at which the client keeps a second link. */
+export interface LinkInfo {
+  /** Empty while the room has no standby. */
   url: string;
-  ticket: string;
+  /** The room is about to move there. */
   urgent?: boolean;
+}
+
+/** A replica's request that publishers send to it. The owner's has no `number`. */
+export interface Activation {
+  epoch: number;
+  number?: number;
+}
+
+/** Orders activations by `epoch`, then by `number`. */
+export function compareActivations(first: Activation, second: Activation): number {
+  return first.epoch - second.epoch || (first.number ?? 0) - (second.number ?? 0);
 }
 
 export interface Heartbeat {
   degraded?: boolean;
   fallback_urls?: string[];
-  standby?: StandbyInfo;
-  handover?: HandoverPhase;
+  link?: LinkInfo;
+  activation?: Activation;
 }
 
 export interface Welcome {
@@ -138,8 +160,8 @@ export interface Welcome {
   transport_id: number;
   node: NodeInfo;
   fallback_urls?: string[];
-  standby?: StandbyInfo;
-  handover?: HandoverPhase;
+  link?: LinkInfo;
+  activation?: Activation;
   ice_servers?: RTCIceServer[];
   sequence: number;
   participants?: ParticipantInfo[];
@@ -159,8 +181,8 @@ export interface ServerMessage {
   negotiation?: Negotiation;
   heartbeat?: Heartbeat;
   paused?: { track_ids?: string[] };
-  standby_answer?: OfferReply;
-  promotion?: boolean;
+  /** The room has moved. The connection stays open as a link to a replica. */
+  new_owner?: Redirect;
   redirect?: Redirect;
   error?: ErrorInfo;
 }

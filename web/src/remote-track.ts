@@ -1,4 +1,5 @@
 import { getMediaKind, type Presence, type TrackKind } from "./protocol.js";
+import { ReceiverChoice } from "./receiver-choice.js";
 
 /** Another member of the room. The object stays the same from `participantJoined` to `participantLeft`. */
 export interface RemoteParticipant {
@@ -21,14 +22,14 @@ export interface RemoteTrack {
   /** The node withholds this video because the client's link is congested. It resumes by itself. */
   readonly paused: boolean;
   /**
-   * The media for Web Audio or a recorder, or undefined while none is received. Every new transport replaces it,
+   * The media for Web Audio or a recorder, or undefined while none is received. Every move to another link replaces it,
    * and `trackUpdated` then follows.
    */
   readonly mediaStreamTrack: MediaStreamTrack | undefined;
   /** Plays the track in `element`, or in a new one, across every reconnect. Returns the element. */
   attach(element?: HTMLMediaElement): HTMLMediaElement;
   detach(element: HTMLMediaElement): void;
-  /** Returns the statistics of the current receiver, if there is one. They restart with every new transport. */
+  /** Returns the statistics of the current receiver, if there is one. Each link has its own. */
   getStats(): Promise<RTCStatsReport | undefined>;
 }
 
@@ -43,6 +44,8 @@ export class RemoteTrackHandle implements RemoteTrack {
   pendingUnsubscribeCount = 0;
   readonly #stream = new MediaStream();
   readonly #elements = new Set<HTMLMediaElement>();
+  readonly #choice = new ReceiverChoice();
+  #receivers: readonly RTCRtpReceiver[] = [];
   #receiver?: RTCRtpReceiver;
 
   constructor(
@@ -63,7 +66,7 @@ export class RemoteTrackHandle implements RemoteTrack {
     element.setAttribute("playsinline", "");
     element.srcObject = this.#stream;
     this.#elements.add(element);
-    this.#startPlayback();
+    this.startPlayback();
     return element;
   }
 
@@ -77,39 +80,61 @@ export class RemoteTrackHandle implements RemoteTrack {
   }
 
   /**
-   * Swaps the track inside the one stream, so that an element keeps its last frame instead of reloading.
-   * It reports whether the receiver has changed.
+   * Plays the track from `receivers`, of which the first is preferred, and silences its other receivers. It changes the
+   * tracks of the one stream, so that an element keeps its last frame instead of reloading. It reports whether
+   * `mediaStreamTrack` has changed.
    */
-  setReceiver(receiver: RTCRtpReceiver | undefined): boolean {
-    if (receiver === this.#receiver) return false;
-    // Both tracks have the same id, and Chromium ignores an added track whose id is in the stream.
-    if (this.#receiver) this.#stream.removeTrack(this.#receiver.track);
-    if (receiver) this.#stream.addTrack(receiver.track);
-    if (receiver) {
+  setReceivers(receivers: readonly RTCRtpReceiver[]): boolean {
+    const [previous, previousReceivers] = [this.#receiver, this.#receivers];
+    this.#receivers = receivers;
+    this.#receiver = this.#choice.chooseReceiver(receivers, performance.now());
+    for (const receiver of receivers) {
       receiverOwners.set(receiver, this);
       receiver.track.enabled = true;
-    } else if (this.#receiver && receiverOwners.get(this.#receiver) === this) {
-      // A node may still send, and a Web Audio graph or a recorder may still hold the track.
-      this.#receiver.track.enabled = false;
     }
-    this.#receiver = receiver;
-    this.#startPlayback();
-    return true;
+    // Audio plays from every link that has had a packet, so a move loses none.
+    const playing = receivers.filter((other) => other === this.#receiver || (other.track.kind === "audio" && !other.track.muted));
+    this.#setStreamTracks(playing.map(({ track }) => track));
+    // A node may still send, and a Web Audio graph or a recorder may still hold the track. This follows the removal,
+    // because Chromium silences a whole element when one audio track of its stream is disabled.
+    for (const receiver of previousReceivers) {
+      if (!receivers.includes(receiver) && receiverOwners.get(receiver) === this) receiver.track.enabled = false;
+    }
+    return this.#receiver !== previous;
   }
 
   dispose(): void {
-    this.setReceiver(undefined);
+    this.setReceivers([]);
     for (const element of this.#elements) this.detach(element);
   }
 
-  readonly #startPlayback = (): void => {
+  readonly startPlayback = (): void => {
     if (!this.#receiver) return;
     for (const element of this.#elements) {
       if (element.srcObject !== this.#stream) continue;
       // In Chromium, an element that loaded an empty stream does not start when an audio track is added.
       if (element.readyState === element.HAVE_NOTHING) element.srcObject = this.#stream;
+      if (this.#stream.getTracks().length > 1) reapplyVolume(element);
       // An autoplay policy refuses audio until the user has interacted with the page.
-      element.play().catch(() => addEventListener("click", this.#startPlayback, { once: true, capture: true }));
+      element.play().catch(() => addEventListener("click", this.startPlayback, { once: true, capture: true }));
     }
   };
+
+  /** Adds before it removes, because an element ends when its stream has no track. */
+  #setStreamTracks(tracks: readonly MediaStreamTrack[]): void {
+    const previousTracks = this.#stream.getTracks();
+    const addedTracks = tracks.filter((track) => !previousTracks.includes(track));
+    for (const track of addedTracks) this.#stream.addTrack(track);
+    for (const track of previousTracks) {
+      if (!tracks.includes(track)) this.#stream.removeTrack(track);
+    }
+    if (addedTracks.length > 0) this.startPlayback();
+  }
+}
+
+/** In Chromium, a second audio track of a playing stream is silent until the element's volume changes. */
+function reapplyVolume(element: HTMLMediaElement): void {
+  const { volume } = element;
+  element.volume = 0.99 * volume;
+  element.volume = volume;
 }

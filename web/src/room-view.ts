@@ -25,20 +25,20 @@ interface ParticipantHandle extends RemoteParticipant {
   readonly tracks: Map<string, RemoteTrackHandle>;
 }
 
-type FindReceiver = (trackId: string) => RTCRtpReceiver | undefined;
+type ListReceivers = (trackId: string, isMuted: boolean) => RTCRtpReceiver[];
 
 export class RoomView {
   readonly participants = new Map<string, ParticipantHandle>();
   readonly tracks = new Map<string, RemoteTrackHandle>();
   readonly #emit: Emit<RoomEvents>;
-  readonly #findReceiver: FindReceiver;
+  readonly #listReceivers: ListReceivers;
   #localIdentity = "";
   /** Any listener may close the view, so this is checked after every event that precedes an addition. */
   #isClosed = false;
 
-  constructor(emit: Emit<RoomEvents>, findReceiver: FindReceiver) {
+  constructor(emit: Emit<RoomEvents>, listReceivers: ListReceivers) {
     this.#emit = emit;
-    this.#findReceiver = findReceiver;
+    this.#listReceivers = listReceivers;
   }
 
   loadRoster(roster: Roster, localIdentity: string): void {
@@ -84,11 +84,16 @@ export class RoomView {
     }
   }
 
-  /** Must be called when a result of `findReceiver` may have changed. */
+  /** Must be called when a result of `listReceivers` may have changed, and periodically. */
   routeReceivers(): void {
     for (const track of this.tracks.values()) {
       if (this.#routeReceiver(track)) this.#emit("trackUpdated", track);
     }
+  }
+
+  /** Restarts the elements that the system has paused. */
+  resumePlayback(): void {
+    for (const track of this.tracks.values()) track.startPlayback();
   }
 
   #addPendingUnsubscribes(track: RemoteTrackHandle, count: number): void {
@@ -99,9 +104,9 @@ export class RoomView {
     this.#emit("trackUpdated", track);
   }
 
-  /** During a planned handover, the previous owner may still send a track that the session has unsubscribed from. */
+  /** A replica that lags may still send a track that the session has unsubscribed from. */
   #routeReceiver(track: RemoteTrackHandle): boolean {
-    return track.setReceiver(track.subscribed ? this.#findReceiver(track.id) : undefined);
+    return track.setReceivers(track.subscribed ? this.#listReceivers(track.id, track.muted) : []);
   }
 
   #reconcileParticipant(info: ParticipantInfo, roster: Roster): void {

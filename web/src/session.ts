@@ -46,7 +46,7 @@ export interface SessionEvents extends RoomEvents, PublicationEvents {
  */
 export class Session extends Emitter<SessionEvents> {
   readonly #calls = new PendingCalls();
-  readonly #room = new RoomView(this.emit, (trackId) => this.#driver?.media.findReceiver(trackId));
+  readonly #room = new RoomView(this.emit, (trackId, isMuted) => this.#driver?.media.listReceivers(trackId, isMuted) ?? []);
   readonly #publications = new Publications({
     emit: this.emit,
     submitChange: (change) => this.#submitChange(change),
@@ -91,6 +91,8 @@ export class Session extends Emitter<SessionEvents> {
       },
       iceTransportPolicy,
     );
+    // Safari can leave elements paused after the page was in the background.
+    document.addEventListener("visibilitychange", () => this.#room.resumePlayback(), { signal });
     for (const track of tracks) this.#publications.addTrack(track);
     const error = { code: "join_timeout", message: `no node of ${urls.join(", ")} accepted the join within ${timeoutMs} ms` };
     const timer = setTimeout(() => this.#endSession(error), timeoutMs);
@@ -221,7 +223,6 @@ export class Session extends Emitter<SessionEvents> {
     epoch: number,
     roster: Roster,
   ): void {
-    this.#room.setPausedTracks([]);
     this.#attachment = { room, identity, sessionId, owner: node.name, epoch, transportId };
     this.emit("attached", this.#attachment);
     this.#room.loadRoster(roster, identity);

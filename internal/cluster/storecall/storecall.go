@@ -24,6 +24,8 @@ func Execute(ctx context.Context, target store.Store, effect cluster.Effect) (cl
 		return cluster.ListLeasesResult{Leases: leases, Err: err}, err
 	case cluster.PutNode:
 		return cluster.PutNodeResult{}, target.PutNode(ctx, effect.Record)
+	case cluster.SweepNode:
+		return nil, target.SweepNode(ctx, effect.Lapse)
 	case cluster.RemoveNode:
 		return nil, target.RemoveNode(ctx, effect.Lapse)
 	case cluster.GetOwnership:

@@ -90,6 +90,13 @@ func (r Roster) CountSubscriptions(identity string) (count int) {
 	return count
 }
 
+// AllowsMedia reports whether identity subscribes to the track trackID, and that track is not muted.
+func (r Roster) AllowsMedia(identity, trackID string) bool {
+	track, publisher, found := r.FindTrack(trackID)
+	subscriber, _ := r.FindParticipant(identity)
+	return found && !track.Muted && publisher != identity && subscriber.AutoSubscribe != slices.Contains(subscriber.Exceptions, trackID)
+}
+
 // Apply returns the roster after event, or an error if event cannot follow r.
 func (r Roster) Apply(event protocol.Event) (Roster, error) {
 	if event.Sequence != r.Sequence+1 {

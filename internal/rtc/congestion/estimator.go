@@ -9,34 +9,35 @@ const (
 	// packetOverheadBytes is the size of the IPv4 and UDP headers, which all bitrates here include.
 	packetOverheadBytes = 28
 
-	// capacityFraction leaves room for keyframes, retransmissions and signaling, and drains the queue.
-	capacityFraction = 0.9
-	// backlogFraction applies instead behind a queue of seconds.
-	backlogFraction = 0.5
+	// Feedback that is lateFeedbackAge old postpones the next probe.
+	lateFeedbackAge = time.Second
+	// maxUnpacedBytes bounds Estimator.unnumberedBytes without a limit, because most of a burst may be lost.
+	maxUnpacedBytes = 1500
 
-	// The limit is raised minProbeTimeout after congestion. That time doubles up to maxProbeTimeout
-	// with each probe that causes congestion.
-	minProbeTimeout = 2 * time.Second
-	maxProbeTimeout = 8 * time.Second
-	// A probe succeeds after probeDuration. The next one starts then, and raises the limit by probeGain or more.
-	probeDuration = time.Second
-	probeGain     = 1.25
+	// After restartSilence without a packet, the earlier measurements are discarded. A window across the silence
+	// would show a capacity near 0, and the clocks may have drifted from the base delay.
+	restartSilence = maxHistoryAge
 )
 
 // Estimator derives a limit on a transport's send rate from the receiver's feedback. There is none until
 // the path shows congestion. The zero value is ready to use.
 type Estimator struct {
-	epoch    time.Time
+	// CanPad is set by a sender that follows GetPacingBitrate.
+	CanPad bool
+
+	epoch time.Time
+	// sentAt is the time of the last packet since epoch.
+	sentAt   time.Duration
 	history  sendHistory
 	detector detector
 	backlog  backlogDetector
 	horizon  repairHorizon
+	// feedbackDelay is the age of the newest packet in the last feedback.
+	feedbackDelay time.Duration
 
-	isLimited, isProbing bool
-	// capacity is the path's rate at the last congestion. Both are in bits per second.
-	limit, capacity float64
-	probeAt         time.Time
-	probeTimeout    time.Duration
+	// unnumberedBytes of retransmissions count toward the size of the next packet.
+	unnumberedBytes int
+	limitState
 }
 
 // RecordSend returns the transport-wide sequence number of a datagram that is about to be sent.
@@ -44,7 +45,25 @@ func (e *Estimator) RecordSend(now time.Time, datagramBytes int) (sequenceNumber
 	if e.epoch.IsZero() {
 		e.epoch = now
 	}
-	return e.history.addPacket(sentPacket{wrapTime(now.Sub(e.epoch)), uint16(datagramBytes + packetOverheadBytes)})
+	sentAt := now.Sub(e.epoch)
+	if sentAt-e.sentAt >= restartSilence {
+		e.history.discardPackets()
+		e.detector, e.backlog, e.probe, e.unnumberedBytes = detector{}, backlogDetector{}, probe{}, 0
+	}
+	e.sentAt = sentAt
+	e.probe.addSentBytes(sentAt, datagramBytes+packetOverheadBytes, true)
+	byteCount := min(datagramBytes+packetOverheadBytes+e.unnumberedBytes, math.MaxUint16)
+	e.unnumberedBytes = 0
+	return e.history.addPacket(sentPacket{wrapTime(sentAt), uint16(byteCount)})
+}
+
+// RecordUnnumberedSend records a datagram on which no feedback will report: padding or a retransmission.
+func (e *Estimator) RecordUnnumberedSend(now time.Time, datagramBytes int) {
+	if sinceEpoch := now.Sub(e.epoch); e.probe.isSending(sinceEpoch) {
+		e.probe.addSentBytes(sinceEpoch, datagramBytes+packetOverheadBytes, false)
+	} else if e.unnumberedBytes += datagramBytes + packetOverheadBytes; !e.isLimited {
+		e.unnumberedBytes = min(e.unnumberedBytes, maxUnpacedBytes)
+	}
 }
 
 // RecordRetransmission makes a packet count as lost, even if feedback reports the arrival of its copy.
@@ -67,71 +86,40 @@ func (e *Estimator) ReceiveFeedback(now time.Time, message []byte) {
 		}
 	})
 	if !isStale {
-		e.backlog = backlogDetector{}
+		e.backlog, e.feedbackDelay = backlogDetector{}, wrapTime(now.Sub(e.epoch)).subtract(newest.sentAt)
 	} else if packetsPerSecond, isCongested := e.backlog.addFeedback(now, staleCount); isCongested {
 		e.lowerLimit(now, 8*packetsPerSecond*e.history.computeMeanBytes(), backlogFraction)
 	}
 	// Behind a long queue, a probe would succeed before its feedback could arrive.
-	isLate := isStale || wrapTime(now.Sub(e.epoch)).subtract(newest.sentAt) > probeDuration
-	if earliest := now.Add(probeDuration); isLate && earliest.After(e.probeAt) {
+	isLate := isStale || e.feedbackDelay > lateFeedbackAge
+	if earliest := now.Add(lateFeedbackAge); isLate && earliest.After(e.probeAt) {
 		e.probeAt = earliest
 	}
 }
 
 func (e *Estimator) addReport(now time.Time, sent sentPacket, report packetReport) {
 	report.isLost = report.isLost || sent.byteCount == 0
-	if capacity, isCongested := e.detector.addReport(now, sent, report, e.isLimited); isCongested {
+	if e.probe.isRunning() {
+		if e.probe.addReport(sent, report) {
+			e.finishProbe(now)
+		}
+	} else if capacity, isCongested := e.detector.addReport(now, sent, report); isCongested {
 		e.lowerLimit(now, capacity, capacityFraction)
 		// The packets in flight tell nothing about the new limit.
 		e.history.discardPackets()
 	}
 }
 
-// Limit returns the rate not to exceed, in bits per second, which may be infinite.
-func (e *Estimator) Limit() float64 {
-	if !e.isLimited {
-		return math.Inf(1)
-	}
-	return e.limit
-}
-
-// IsLimited reports whether Limit is finite.
-func (e *Estimator) IsLimited() bool { return e.isLimited }
-
 // IsQueueing reports whether a limited path has a queue, to which retransmissions would add.
 func (e *Estimator) IsQueueing() bool { return e.isLimited && e.detector.queueDelay >= maxQueueDelay }
 
-// ProbeIfDue raises the limit after a time without congestion. nextBitrate is the least rate at which
-// the sender can send more than now, and demand is the rate at which it can send everything.
-func (e *Estimator) ProbeIfDue(now time.Time, nextBitrate, demand float64) {
-	if !e.isLimited || now.Before(e.probeAt) {
-		return
-	}
-	if e.limit > probeGain*e.capacity {
-		e.probeTimeout = minProbeTimeout / 2
-		if e.limit > probeGain*demand {
-			e.isLimited = false
-			return
-		}
-	}
-	if e.isProbing {
-		e.limit *= probeGain
-	}
-	e.limit, e.isProbing, e.probeAt = max(e.limit, nextBitrate), true, now.Add(probeDuration)
+// GetRoundTrip returns the recent time from sending a packet until feedback on it, including queues.
+func (e *Estimator) GetRoundTrip() time.Duration {
+	return min(max(e.feedbackDelay, 0), lateFeedbackAge)
 }
 
 // Reset forgets all that is known about the path.
 func (e *Estimator) Reset() {
 	e.history.discardPackets()
-	*e = Estimator{epoch: e.epoch, history: e.history, horizon: e.horizon}
-}
-
-func (e *Estimator) lowerLimit(now time.Time, capacity, fraction float64) {
-	if e.isProbing {
-		e.probeTimeout *= 2
-	}
-	e.probeTimeout = min(max(e.probeTimeout, minProbeTimeout), maxProbeTimeout)
-	e.limit, e.capacity = min(e.Limit(), fraction*capacity), capacity
-	e.isLimited, e.isProbing, e.probeAt = true, false, now.Add(e.probeTimeout)
-	e.detector.congestedWindowCount = 0
+	*e = Estimator{CanPad: e.CanPad, epoch: e.epoch, sentAt: e.sentAt, history: e.history, horizon: e.horizon}
 }

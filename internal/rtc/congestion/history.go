@@ -34,6 +34,8 @@ type sendHistory struct {
 	firstIndex, nextIndex uint64
 	// hasLoss is set when a packet leaves the history without a report of its arrival.
 	hasLoss bool
+	// confirmedIndex is above all such packets.
+	confirmedIndex uint64
 }
 
 func (h *sendHistory) addPacket(packet sentPacket) (sequenceNumber uint16) {
@@ -42,7 +44,7 @@ func (h *sendHistory) addPacket(packet sentPacket) (sequenceNumber uint16) {
 		case size == 0:
 			h.ring = make([]sentPacket, minHistorySize)
 		case size == maxHistorySize || packet.sentAt.subtract(h.locatePacket(h.firstIndex).sentAt).Abs() > maxHistoryAge:
-			h.firstIndex, h.hasLoss = h.firstIndex+1, true
+			h.dropPackets(h.firstIndex + 1)
 		default:
 			h.ring = append(h.ring, h.ring...)
 		}
@@ -58,7 +60,10 @@ func (h *sendHistory) takePacket(report packetReport) (packet sentPacket, found 
 	if !found {
 		return sentPacket{}, false
 	}
-	h.firstIndex, h.hasLoss = index+1, h.hasLoss || report.isLost || index != h.firstIndex
+	if h.dropPackets(index); report.isLost {
+		h.dropPackets(index + 1)
+	}
+	h.firstIndex = index + 1
 	return *h.locatePacket(index), true
 }
 
@@ -83,8 +88,13 @@ func (h *sendHistory) findOldestPacket() (packet sentPacket, found bool) {
 	return *h.locatePacket(h.firstIndex), true
 }
 
-func (h *sendHistory) discardPackets() {
-	h.firstIndex, h.hasLoss = h.nextIndex, h.hasLoss || h.firstIndex != h.nextIndex
+func (h *sendHistory) discardPackets() { h.dropPackets(h.nextIndex) }
+
+// dropPackets removes the packets below endIndex, whose arrival no report has confirmed.
+func (h *sendHistory) dropPackets(endIndex uint64) {
+	if endIndex > h.firstIndex {
+		h.firstIndex, h.confirmedIndex, h.hasLoss = endIndex, endIndex, true
+	}
 }
 
 func (h *sendHistory) locatePacket(index uint64) *sentPacket {

@@ -28,3 +28,10 @@ func (e *Estimator) UpdateRepairHorizon(now time.Time) time.Duration {
 	}
 	return h.duration
 }
+
+// GetDelivery reports whether feedback has covered a recent packet, and if so whether that or a later one was lost.
+func (e *Estimator) GetDelivery(sequenceNumber uint16) (isReported, mayBeLost bool) {
+	h := &e.history
+	index := h.nextIndex - 1 - uint64(uint16(h.nextIndex-1)-sequenceNumber)
+	return index < h.firstIndex, index < h.confirmedIndex
+}

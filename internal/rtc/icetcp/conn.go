@@ -19,6 +19,9 @@ const lengthBytes = 2
 // and Write never blocks.
 type Conn struct {
 	net.Conn
+	// AllowMedia, if set, is called directly before an Audio or Video datagram is written, and can drop it.
+	AllowMedia func(queuedAt time.Time) bool
+
 	socket          socketReader
 	reader          *bufio.Reader
 	earliestArrival time.Time

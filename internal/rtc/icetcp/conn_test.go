@@ -54,7 +54,8 @@ func TestClassesAreSentInOrderUntilTheyExpire(t *testing.T) {
 
 func TestAllowMediaDropsQueuedMediaOnly(t *testing.T) {
 	now := time.Now()
-	c := newStalledConn(&Group{AllowMedia: now.Before})
+	c := newStalledConn(&Group{})
+	c.AllowMedia = now.Before
 	for class := range classCount {
 		c.QueueDatagram(now, class, []byte{byte(class)})
 	}

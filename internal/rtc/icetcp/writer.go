@@ -18,8 +18,6 @@ const (
 
 // Group is the state that the connections of one process share. It is safe for concurrent use.
 type Group struct {
-	// AllowMedia, if set, is called directly before an Audio or Video datagram is written, and can drop it.
-	AllowMedia func(queuedAt time.Time) bool
 	// DropCount is the number of datagrams that exceeded a queue's size or age.
 	DropCount atomic.Uint64
 
@@ -86,7 +84,7 @@ func (c *Conn) takeFrames(now time.Time) []byte {
 	c.frames = c.frames[:0]
 	for class := range classCount {
 		for q := &c.queues[class]; !q.isEmpty() && len(c.frames) < minWriteBytes; {
-			isAllowed := class == Control || c.group.AllowMedia == nil || c.group.AllowMedia(c.createdAt.Add(q.getOldestTime()))
+			isAllowed := class == Control || c.AllowMedia == nil || c.AllowMedia(c.createdAt.Add(q.getOldestTime()))
 			if frame := q.removeOldest(); isAllowed {
 				c.frames = append(c.frames, frame...)
 			}

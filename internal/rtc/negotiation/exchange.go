@@ -65,9 +65,9 @@ func (e *exchange) mergeSection(s section, remote sdp.Section, trackIDs map[stri
 		return s, nil
 	}
 	s.rejected, s.remoteSends, s.remotePayloadType = remote.Rejected, remote.Sends, remote.PayloadType
-	s.extensions, s.remote.ssrc = remote.Extensions, 0
+	s.extensions, s.rids, s.remote = remote.Extensions, remote.RIDs, source{trackID: s.remote.trackID}
 	if s.hasRemoteTrack() {
-		s.remote.ssrc = remote.SSRC
+		s.remote.ssrc, s.remote.upperSSRCs, s.remote.rids = remote.SSRC, remote.UpperSSRCs, remote.RIDs
 	}
 	if s.local.ssrc != 0 && !remote.Receives {
 		e.declined[s.local.trackID] = true
@@ -112,7 +112,7 @@ func (n *Negotiator) checkRemoteTracks(sections []section) (trackIDs []string, f
 	var changed []*section
 	for index := range sections {
 		s := &sections[index]
-		if s.remote.ssrc != 0 && s.remote == getSection(n.sections, index).remote {
+		if s.remote.isActive() && s.remote == getSection(n.sections, index).remote {
 			accepted.add(s.remote)
 		} else if s.hasRemoteTrack() {
 			changed = append(changed, s)
@@ -129,14 +129,17 @@ func (n *Negotiator) checkRemoteTracks(sections []section) (trackIDs []string, f
 }
 
 func (n *Negotiator) checkRemoteTrack(s *section, accepted sourceSet) error {
-	id, ssrc := s.remote.trackID, s.remote.ssrc
+	id := s.remote.trackID
+	for ssrc := range s.remote.listSSRCs {
+		if !accepted.trackIDs[id] && (accepted.ssrcs[ssrc] || !n.ssrcs.allowsRemote(ssrc, s.mid)) {
+			return fmt.Errorf("track %q on mid %q has SSRC %d, which another stream has used", id, s.mid, ssrc)
+		}
+	}
 	switch {
-	case ssrc == 0:
-		return fmt.Errorf("track %q on mid %q has no nonzero a=ssrc; simulcast is not supported", id, s.mid)
+	case !s.remote.isActive():
+		return fmt.Errorf("track %q on mid %q has neither a nonzero a=ssrc nor a=simulcast with the MID and RID extensions", id, s.mid)
 	case accepted.trackIDs[id]:
 		return fmt.Errorf("track %q on mid %q is also on another section", id, s.mid)
-	case accepted.ssrcs[ssrc] || !n.ssrcs.allowsRemote(ssrc, s.mid):
-		return fmt.Errorf("track %q on mid %q has SSRC %d, which another stream has used", id, s.mid, ssrc)
 	case n.config.Role == Impolite && len(accepted.trackIDs) >= protocol.MaxTracksPerParticipant:
 		return fmt.Errorf("track %q exceeds the limit of %d tracks", id, protocol.MaxTracksPerParticipant)
 	default:
@@ -150,7 +153,10 @@ type sourceSet struct {
 }
 
 func (set sourceSet) add(s source) {
-	set.trackIDs[s.trackID], set.ssrcs[s.ssrc] = true, true
+	set.trackIDs[s.trackID] = true
+	for ssrc := range s.listSSRCs {
+		set.ssrcs[ssrc] = true
+	}
 }
 
 // commitExchange makes e the stable state.

@@ -20,6 +20,8 @@ type Negotiator struct {
 	bundleTag          string
 	sending, receiving []table.Stream
 	local, remote      sdp.Endpoint
+	// labels is keyed by stream name.
+	labels map[string]table.Label
 
 	// pending is the outstanding local offer, or nil in the stable state.
 	pending *pendingOffer

@@ -88,7 +88,7 @@ func (n *Negotiator) planSections() []section {
 	for _, track := range n.intent.tracks {
 		if unassigned[track] {
 			index := n.allocateSection(layout, track)
-			layout.sections[index].local = source{trackID: track.ID, ssrc: n.ssrcs.allocateLocal(n.config.Random), syncGroup: track.SyncGroup}
+			layout.sections[index].local = n.allocateSource(track)
 		}
 	}
 	return layout.sections
@@ -207,7 +207,9 @@ func (n *Negotiator) allocateMid(remoteMids map[string]bool) string {
 func (n *Negotiator) rollBackOffer(cause protocol.OfferOutcome, output *Output) {
 	for index, s := range n.pending.sections {
 		if s.local != getSection(n.sections, index).local {
-			delete(n.ssrcs, s.local.ssrc)
+			for ssrc := range s.local.listSSRCs {
+				delete(n.ssrcs, ssrc)
+			}
 		}
 	}
 	output.Transitions = append(output.Transitions,

@@ -130,7 +130,7 @@ func TestUnacceptableTrackIsRejectedWithoutEffect(t *testing.T) {
 		edit                    func(s []sdp.Section)
 	}{
 		"duplicate track id": {"a1", "is also on another section", func([]sdp.Section) {}},
-		"no SSRC":            {"a2", "has no nonzero a=ssrc", func(s []sdp.Section) { s[2].SSRC = 0 }},
+		"no SSRC":            {"a2", "has neither a nonzero a=ssrc", func(s []sdp.Section) { s[2].SSRC = 0 }},
 		"duplicate SSRC":     {"a2", "another stream has used", func(s []sdp.Section) { s[0].SSRC, s[2].SSRC = 5, 5 }},
 		"server's SSRC":      {"a2", "another stream has used", func(s []sdp.Section) { s[2].SSRC = serverSSRC }},
 		"moved SSRC":         {"a2", "another stream has used", func(s []sdp.Section) { s[0].SSRC, s[2].SSRC = 5, s[0].SSRC }},

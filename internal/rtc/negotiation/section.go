@@ -1,6 +1,7 @@
 package negotiation
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/sdp"
@@ -20,6 +21,9 @@ type section struct {
 	localPayloadType, remotePayloadType uint8
 	// extensions are those of the latest description, which an answer repeats or omits.
 	extensions table.Extensions
+	// rids are those of the peer's latest description. A browser drops the layers that a description omits, even
+	// on an idle section.
+	rids sdp.RIDList
 	// remoteSends is the direction of the peer's latest description.
 	remoteSends bool
 	// local is zero unless this side sends. remote has the track id from the peer's latest offer,
@@ -27,16 +31,18 @@ type section struct {
 	local, remote source
 }
 
-// source is the stream of one side on one section. It is active if ssrc is not 0.
+// source is the track of one side on one section. It is active if it has an ssrc or, if remote, rids.
 type source struct {
-	trackID string
-	ssrc    uint32
+	trackID    string
+	ssrc       uint32
+	upperSSRCs sdp.UpperSSRCs
+	rids       sdp.RIDList
 	// syncGroup is 0 in a remote source.
 	syncGroup uint32
 }
 
 func (s *section) getLocalTrack() Track {
-	return Track{ID: s.local.trackID, Video: s.kind == sdp.Video, SyncGroup: s.local.syncGroup}
+	return Track{ID: s.local.trackID, Video: s.kind == sdp.Video, LayerCount: s.local.countLayers(), SyncGroup: s.local.syncGroup}
 }
 
 // describe returns the section as it appears in a LocalOffer or a LocalAnswer.
@@ -54,6 +60,8 @@ func (s *section) describe(operation Operation, role Role) sdp.Section {
 		PayloadType: s.localPayloadType,
 		Extensions:  s.extensions,
 		SSRC:        s.local.ssrc,
+		UpperSSRCs:  s.local.upperSSRCs,
+		RIDs:        s.rids,
 		SyncGroup:   s.local.syncGroup,
 		TrackID:     s.local.trackID,
 	}
@@ -83,24 +91,23 @@ func (n *Negotiator) marshalDescription(operation Operation, sections []section)
 // setStableSections stores the sections of a completed exchange and derives the streams.
 func (n *Negotiator) setStableSections(sections []section, output *Output) {
 	sending, receiving := make([]table.Stream, 0, len(n.intent.tracks)), make([]table.Stream, 0, len(n.receiving)+1)
+	var labels map[string]table.Label
 	for _, s := range sections {
 		if s.local.ssrc != 0 {
-			sending = append(sending, s.buildStream(s.local, s.remotePayloadType))
+			sending = s.appendStreams(sending, s.local, s.remotePayloadType)
 		}
-		if s.remote.ssrc != 0 {
-			receiving = append(receiving, s.buildStream(s.remote, s.localPayloadType))
-			n.ssrcs[s.remote.ssrc] = s.mid
+		if s.remote.isActive() {
+			receiving, labels = s.appendStreams(receiving, s.remote, s.localPayloadType), s.addLabels(labels)
+		}
+		for ssrc := range s.remote.listSSRCs {
+			n.ssrcs[ssrc] = s.mid
 		}
 	}
-	if !slices.Equal(sending, n.sending) || !slices.Equal(receiving, n.receiving) {
-		n.sending, n.receiving = slices.Clip(sending), slices.Clip(receiving)
+	if !slices.Equal(sending, n.sending) || !slices.Equal(receiving, n.receiving) || !maps.Equal(labels, n.labels) {
+		n.sending, n.receiving, n.labels = slices.Clip(sending), slices.Clip(receiving), labels
 		output.StreamsChanged = true
 	}
 	n.sections = sections
-}
-
-func (s *section) buildStream(from source, payloadType uint8) table.Stream {
-	return table.Stream{TrackID: from.trackID, Video: s.kind == sdp.Video, SSRC: from.ssrc, PayloadType: payloadType, Extensions: s.extensions}
 }
 
 // getSection returns sections[index], or the zero section if index is beyond the end.

@@ -52,6 +52,8 @@ const (
 type Track struct {
 	ID    string
 	Video bool
+	// LayerCount is 0, or 2 to table.MaxLayers for simulcast video.
+	LayerCount uint8
 	// SyncGroup is equal for the tracks that the peer is to play in synchronization. A track whose group
 	// changes gets a new SSRC, because Chromium reads the group only when it creates a receive stream.
 	SyncGroup uint32

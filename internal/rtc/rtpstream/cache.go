@@ -29,6 +29,9 @@ type Cache struct {
 	nextIndex uint64
 	// retention, if not 0, replaces MaxRepairAge as the age up to which a packet must be kept.
 	retention time.Duration
+	// keyframeBytes is the size of the frame at the last random access point, which has keyframeTimestamp.
+	keyframeTimestamp uint32
+	keyframeBytes     int32
 }
 
 type cachePage struct {
@@ -68,6 +71,17 @@ func (c *Cache) Add(now time.Time, packet Packet) {
 	c.nextIndex = max(c.nextIndex, packet.Index+1)
 	page.payloads = append(page.payloads, packet.Payload...)
 	c.packetCount++
+	c.measureKeyframe(packet)
+}
+
+// ReleaseIfIdle frees the pages once no packet has been added for IdleTimeout.
+func (c *Cache) ReleaseIfIdle(now time.Time) {
+	if len(c.pages) == 0 {
+		return
+	}
+	if entries := c.pages[len(c.pages)-1].entries; now.Sub(c.epoch)-entries[len(entries)-1].addedAt >= IdleTimeout {
+		c.pages, c.packetCount = nil, 0
+	}
 }
 
 // Find returns the packet with this index unless it is too old. Its payload is valid until the next Add.

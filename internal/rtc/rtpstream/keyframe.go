@@ -16,16 +16,19 @@ const (
 
 // keyframeRequester merges requests for a keyframe, and repeats them while isPending.
 type keyframeRequester struct {
-	isPending    bool
-	attemptCount int
-	sentAt       time.Time
+	// isSuspended postpones a pending request until the next packet or request.
+	isPending, isSuspended bool
+	attemptCount           int
+	sentAt                 time.Time
 }
 
 func (k *keyframeRequester) requestKeyframe() {
-	if !k.isPending {
+	if k.isSuspended = false; !k.isPending {
 		k.isPending, k.attemptCount = true, 0
 	}
 }
+
+func (k *keyframeRequester) needsPoll() bool { return k.isPending && !k.isSuspended }
 
 // pollRequest reports whether a request must be sent now.
 func (k *keyframeRequester) pollRequest(now time.Time, roundTripTime time.Duration) bool {
@@ -35,7 +38,7 @@ func (k *keyframeRequester) pollRequest(now time.Time, roundTripTime time.Durati
 	} else if k.attemptCount < fastKeyframeAttempts {
 		interval = min(interval, roundTripTime+keyframeEncodeTime)
 	}
-	if !k.isPending || now.Sub(k.sentAt) < interval {
+	if !k.needsPoll() || now.Sub(k.sentAt) < interval {
 		return false
 	}
 	k.attemptCount++

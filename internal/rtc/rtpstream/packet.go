@@ -26,7 +26,11 @@ type Packet struct {
 	// RandomAccess is true if a stream may start here: on any audio packet, and on the first packet of
 	// a video keyframe.
 	RandomAccess bool
-	Payload      []byte
+	// Protection is set by a Sender.
+	Protection Protection
+	// Shift is set by a Sender, and applied to a copy of Payload when the packet is encrypted.
+	Shift   VP8Shift
+	Payload []byte
 }
 
 // countClockTicks converts duration to units of stream's RTP clock.

@@ -7,7 +7,10 @@ import (
 
 	"github.com/pion/rtcp"
 	"github.com/stretchr/testify/require"
+
 	"pgregory.net/rapid"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
 )
 
 const testRoundTripTime = 20 * time.Millisecond
@@ -25,7 +28,7 @@ func simulateFeedback(receiver Receiver, arrivals map[int]arrival, duration time
 		if a, exists := arrivals[milliseconds]; a.isRequest {
 			receiver.RequestKeyframe()
 		} else if exists {
-			receiver.Receive(now, Packet{Index: a.index, RandomAccess: a.isKeyframe})
+			receiver.Receive(now, Packet{Index: a.index, RandomAccess: a.isKeyframe, Marker: true})
 		}
 		if !receiver.NeedsFeedback() {
 			continue
@@ -48,10 +51,13 @@ func TestReceiverFeedback(t *testing.T) {
 		arrivals map[int]arrival
 		expected []string
 	}{
-		"reordering":                      {map[int]arrival{0: keyframe(0), 1: {index: 2}, 6: {index: 1}}, nil},
+		"reordering":                      {map[int]arrival{0: keyframe(0), 301: {index: 2}, 306: {index: 1}}, nil},
 		"random first index":              {map[int]arrival{0: keyframe(20_000)}, nil},
-		"repaired loss":                   {map[int]arrival{0: keyframe(0), 10: {index: 3}, 40: {index: 1}, 90: {index: 2}}, []string{"20 NACK [1 2]", "70 NACK [2]"}},
-		"lost first packet":               {map[int]arrival{0: {index: 1}, 30: keyframe(0)}, []string{"0 PLI", "10 NACK [0]"}},
+		"repaired loss":                   {map[int]arrival{0: keyframe(0), 310: {index: 3}, 340: {index: 1}, 390: {index: 2}}, []string{"320 NACK [1 2]", "370 NACK [2]"}},
+		"loss in a keyframe":              {map[int]arrival{0: keyframe(0), 300: keyframe(1), 310: {index: 3}, 390: {index: 2}}, []string{"310 NACK [2]", "315 NACK [2]", "360 NACK [2]", "365 NACK [2]"}},
+		"overflow in a keyframe":          {map[int]arrival{0: keyframe(0), 10: {index: 6}, 20: {index: 500}, 21: keyframe(501)}, []string{"10 NACK [1 2 3 4 5]", "20 PLI"}},
+		"lost first packet":               {map[int]arrival{0: {index: 1}, 30: keyframe(0)}, []string{"0 NACK [0]", "5 NACK [0]"}},
+		"start without a keyframe":        {map[int]arrival{0: {index: 1}, 30: {index: 0}, 130: keyframe(2)}, []string{"0 NACK [0]", "5 NACK [0]", "120 PLI"}},
 		"lost first PLI":                  {map[int]arrival{0: {index: 900}, 200: keyframe(901)}, []string{"0 PLI", "120 PLI"}},
 		"outage":                          {map[int]arrival{0: keyframe(0), 500: {index: 20}, 510: keyframe(5), 650: keyframe(21)}, []string{"500 PLI", "620 PLI"}},
 		"large gap":                       {map[int]arrival{0: keyframe(0), 10: {index: 500}, 50: keyframe(501)}, []string{"10 PLI"}},
@@ -59,11 +65,11 @@ func TestReceiverFeedback(t *testing.T) {
 		"merged requests":                 {map[int]arrival{0: keyframe(0), 1: request, 10: request, 30: keyframe(1), 35: request, 40: request, 96: keyframe(2)}, []string{"1 PLI", "51 PLI"}},
 		"request before the first packet": {map[int]arrival{0: request, 30: keyframe(0)}, nil},
 		"silent new stream":               {map[int]arrival{0: request, 130: keyframe(0)}, []string{"120 PLI"}},
-		"unrepairable loss": {map[int]arrival{0: keyframe(0), 10: {index: 2}, 350: keyframe(3)}, []string{
-			"20 NACK [1]", "70 NACK [1]", "120 NACK [1]", "170 NACK [1]", "220 NACK [1]", "270 NACK [1]", "320 PLI",
+		"unrepairable loss": {map[int]arrival{0: keyframe(0), 310: {index: 2}, 650: keyframe(3)}, []string{
+			"320 NACK [1]", "370 NACK [1]", "420 NACK [1]", "470 NACK [1]", "520 NACK [1]", "570 NACK [1]", "620 PLI",
 		}},
-		"unrepairable loss before a keyframe": {map[int]arrival{0: keyframe(0), 10: keyframe(2)}, []string{
-			"20 NACK [1]", "70 NACK [1]", "120 NACK [1]", "170 NACK [1]", "220 NACK [1]", "270 NACK [1]",
+		"unrepairable loss before a keyframe": {map[int]arrival{0: keyframe(0), 310: keyframe(2)}, []string{
+			"320 NACK [1]", "370 NACK [1]", "420 NACK [1]", "470 NACK [1]", "520 NACK [1]", "570 NACK [1]",
 		}},
 	} {
 		require.Equal(t, test.expected, simulateFeedback(NewReceiver(videoStream), test.arrivals, 2*time.Second), name)
@@ -145,4 +151,57 @@ func FuzzStartsVP8Keyframe(f *testing.F) {
 			require.EqualValues(t, 0x10, payload[0]&0x17, "the packet does not start partition 0")
 		}
 	})
+}
+
+func TestSuspendedKeyframeRequestContinuesWithTheNextPacket(t *testing.T) {
+	receiver := NewReceiver(videoStream)
+	receiver.Receive(startTime, Packet{RandomAccess: true})
+	receiver.RequestKeyframe()
+	receiver.SuspendRequestIfIdle(startTime.Add(IdleTimeout - 1))
+	require.True(t, receiver.NeedsFeedback())
+	receiver.SuspendRequestIfIdle(startTime.Add(IdleTimeout))
+	require.False(t, receiver.NeedsFeedback())
+	receiver.Receive(startTime.Add(time.Hour), Packet{Index: 1})
+	require.Len(t, receiver.AppendFeedback(nil, startTime.Add(time.Hour), testRoundTripTime, 1), 1)
+}
+
+func TestLostStartOfAnExpectedKeyframeIsRequestedDespiteARandomFirstIndex(t *testing.T) {
+	receiver := NewReceiver(videoStream)
+	receiver.ExpectKeyframe(startTime)
+	arrivals := map[int]arrival{50: {index: 901}, 80: {index: 900, isKeyframe: true}}
+	feedback := simulateFeedback(receiver, arrivals, 2*time.Second)
+	require.Equal(t, []string{"50 NACK [898 899 900]", "55 NACK [898 899 900]"}, feedback[:2])
+	require.Equal(t, "305 NACK [898 899]", feedback[len(feedback)-1], "packets that never existed cause no keyframe request")
+}
+
+func TestOverflowedKeyframeIsRepairedAsLongAsRetransmissionsArrive(t *testing.T) {
+	const lastIndex, packetInterval = 260, 10
+	receiver := NewReceiver(videoStream)
+	receiver.Receive(addMilliseconds(0), Packet{RandomAccess: true})
+	receiver.Receive(addMilliseconds(500), Packet{Index: lastIndex, Marker: true})
+	for index := 1; index < lastIndex; index++ {
+		now := addMilliseconds(500 + packetInterval*index)
+		for _, packet := range receiver.AppendFeedback(nil, now, testRoundTripTime, 1) {
+			require.IsType(t, &rtcp.TransportLayerNack{}, packet)
+		}
+		require.True(t, receiver.IsRepairing())
+		receiver.Receive(now, Packet{Index: uint64(index)})
+	}
+	require.False(t, receiver.NeedsFeedback())
+}
+
+func TestOutageThatEndsInsideAFrameRepairsOnlyItsLastPackets(t *testing.T) {
+	for name, test := range map[string]struct {
+		payload  []byte
+		expected []uint16
+	}{
+		"inside a frame":     {payload: []byte{0x00, 0xff}, expected: []uint16{18, 19}},
+		"at a frame's start": {payload: []byte{0x10, 0x01}},
+	} {
+		receiver, now := NewReceiver(table.Stream{Video: true}), time.Now()
+		receiver.Receive(now, Packet{RandomAccess: true, Marker: true})
+		receiver.Receive(now.Add(minOutageDuration), Packet{Index: 20, Timestamp: 36_000, Payload: test.payload})
+		require.Equal(t, test.expected, receiver.pollMissing(now.Add(minOutageDuration+FeedbackInterval), 0), name)
+		require.True(t, receiver.keyframes.isPending, name)
+	}
 }

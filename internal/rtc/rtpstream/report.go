@@ -91,6 +91,8 @@ func (r *Receiver) updateStatistics(now time.Time, packet Packet) {
 		statistics.firstIndex, statistics.lastTimestamp = packet.Index, packet.Timestamp
 	case packet.Index < r.nextIndex:
 		statistics.firstIndex = min(statistics.firstIndex, packet.Index)
+	case r.isRestarting:
+		statistics.lastTimestamp = packet.Timestamp
 	default:
 		deviation := countClockTicks(r.stream, now.Sub(r.arrivedAt)) - int64(int32(packet.Timestamp-statistics.lastTimestamp))
 		statistics.jitter += (float64(max(deviation, -deviation)) - statistics.jitter) / jitterGainDivisor

@@ -3,6 +3,7 @@ package rtpstream
 import (
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/parity"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 )
 
@@ -31,16 +32,20 @@ type position struct {
 // calls of Restart.
 type Sender struct {
 	position
-	hasSegment bool
 	// minSourceIndex is the start of the segment, or the lowest index on which the next one may start.
 	minSourceIndex uint64
 	// The offsets use modular arithmetic.
 	indexOffset     uint64
 	timestampOffset uint32
+	protected       protectedFrame
+	hasSegment      bool
+	// filter is nil until EnableLayers. It lowers indexOffset for each packet that it drops.
+	filter *layerFilter
 
 	stream table.Stream
-	// TransportNumbers belongs to the caller that encrypts the output.
+	// TransportNumbers and Parity belong to the caller that encrypts the output.
 	TransportNumbers             NumberHistory
+	Parity                       *parity.Encoder
 	statistics                   senderStatistics
 	skippedIndexes, cacheLookups tokenBucket
 }
@@ -69,8 +74,15 @@ func (s *Sender) Rewrite(now time.Time, source Packet) (Packet, bool) {
 		s.startSegment(now, source)
 	}
 	packet := source
-	packet.Index += s.indexOffset
+	if s.filter == nil {
+		packet.Index += s.indexOffset
+	} else if !s.filterPacket(&packet) {
+		return Packet{}, false
+	}
 	packet.Timestamp += s.timestampOffset
+	if s.stream.Video {
+		packet.Protection = s.selectProtection(now, packet)
+	}
 	if packet.Index >= s.nextIndex {
 		s.position = position{nextIndex: packet.Index + 1, timestamp: packet.Timestamp, sentAt: now}
 	}
@@ -85,16 +97,17 @@ func (s *Sender) Rewrite(now time.Time, source Packet) (Packet, bool) {
 // The receiver also sees the source's gaps. Within one round trip of the late packet that filled such a gap,
 // a NACK has crossed that packet, and is ignored.
 func (s *Sender) Retransmit(now time.Time, sequenceNumber uint16, cache *Cache, budget *RetransmissionBudget) (Packet, bool) {
-	nextSourceIndex := s.nextIndex - s.indexOffset
-	distance := uint64(uint16(s.nextIndex-1)-sequenceNumber) + 1
-	if !s.hasSegment || distance > nextSourceIndex-s.minSourceIndex || !s.cacheLookups.takeTokens(now, retransmissionLimit, 1) {
+	sourceIndex, isInSegment := s.findSourceIndex(uint64(uint16(s.nextIndex-1)-sequenceNumber) + 1)
+	if !s.hasSegment || !isInSegment || !s.cacheLookups.takeTokens(now, retransmissionLimit, 1) {
 		return Packet{}, false
 	}
-	source, found := cache.findPacket(now, nextSourceIndex-distance, budget.minRoundTripTime, MaxRepairAge)
+	source, found := cache.findPacket(now, sourceIndex, budget.minRoundTripTime, MaxRepairAge)
 	if !found || !budget.bucket.takeTokens(now, retransmissionLimit, 1) {
 		return Packet{}, false
 	}
-	return s.Rewrite(now, source)
+	packet, ok := s.Rewrite(now, source)
+	packet.Protection = Unprotected // A receiver that needs two retransmissions sends two NACKs.
+	return packet, ok
 }
 
 // limitGap ends the segment if the gap before sourceIndex exceeds skippedIndexLimit.
@@ -114,7 +127,10 @@ func (s *Sender) limitGap(now time.Time, sourceIndex uint64) {
 // synchronization. Otherwise it advances the timestamp by the time since the last packet.
 func (s *Sender) startSegment(now time.Time, first Packet) {
 	s.hasSegment, s.minSourceIndex, s.indexOffset = true, first.Index, s.nextIndex-first.Index
-	if s.sentAt.IsZero() {
+	if s.filter != nil {
+		s.filter.startSegment(first)
+	}
+	if s.ProtectNextKeyframe(); s.sentAt.IsZero() {
 		return
 	}
 	elapsedTicks := min(max(countClockTicks(s.stream, now.Sub(s.sentAt)), 1), maxTimestampStep)

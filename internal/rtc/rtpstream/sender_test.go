@@ -48,7 +48,7 @@ func TestSenderContinuesAcrossRestart(t *testing.T) {
 	_, ok := sender.Rewrite(startTime, Packet{Index: 19, RandomAccess: true})
 	require.False(t, ok, "the packet precedes minSourceIndex")
 	packet, _ := sender.Rewrite(addMilliseconds(2000), Packet{Index: 25, Timestamp: 4_000_000_000, RandomAccess: true})
-	require.Equal(t, Packet{Index: 1, Timestamp: 1000 + 2*vp8ClockRate, RandomAccess: true}, packet)
+	require.Equal(t, Packet{Index: 1, Timestamp: 1000 + 2*vp8ClockRate, RandomAccess: true, Protection: ProtectedFirst}, packet)
 }
 
 func TestSenderBoundsGapsOfJumpingSource(t *testing.T) {
@@ -73,6 +73,7 @@ func TestSenderNeverReusesIndex(t *testing.T) {
 		)
 		now, sender, sent, payloadCount := startTime, registry.OpenSender(videoStream), map[uint64]Packet{}, 0
 		recordOutput := func(packet Packet, ok bool) {
+			packet.Protection = Unprotected // It is not part of the datagram.
 			if earlier, exists := sent[packet.Index]; ok && exists {
 				require.Equal(t, earlier, packet)
 			} else if ok {
@@ -139,6 +140,7 @@ func TestRetransmissionIsIdenticalAndLimited(t *testing.T) {
 	source := Packet{Index: 300, Timestamp: 9, Marker: true, RandomAccess: true, Payload: []byte("frame")}
 	cache.Add(startTime, source)
 	original, _ := sender.Rewrite(startTime, source)
+	original.Protection = Unprotected
 	for range retransmissionLimit.burst {
 		packet, _ := sender.Retransmit(startTime, 0, &cache, &budget)
 		require.Equal(t, original, packet)

@@ -11,3 +11,10 @@ func StartsVP8Keyframe(payload []byte) bool {
 	frame, err := descriptor.Unmarshal(payload)
 	return err == nil && descriptor.S == 1 && descriptor.PID == 0 && len(frame) > 0 && frame[0]&vp8InterframeBit == 0
 }
+
+// continuesVP8Frame reports whether payload belongs to a packet of a VP8 frame other than its first.
+func continuesVP8Frame(payload []byte) bool {
+	var descriptor codecs.VP8Packet
+	_, err := descriptor.Unmarshal(payload)
+	return err == nil && (descriptor.S == 0 || descriptor.PID != 0)
+}

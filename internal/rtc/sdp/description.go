@@ -1,5 +1,5 @@
 // Package sdp reads and writes the subset of SDP that a bundled Opus and VP8 transport needs.
-// Streams are identified by SSRC, so no mid extension, RTX or simulcast is negotiated.
+// Streams are identified by SSRC, except for a browser's simulcast layers. RTX is not negotiated.
 // The package is pure.
 package sdp
 
@@ -51,6 +51,11 @@ type Section struct {
 	Extensions  table.Extensions
 	// SSRC is the author's primary stream, or 0 if it declares none.
 	SSRC uint32
+	// UpperSSRCs are the layers above SSRC in a SIM group, followed by zeros.
+	UpperSSRCs UpperSSRCs
+	// RIDs name the layers that the client sends instead, smallest first (RFC 8853). Parse reads those that the author
+	// sends, and Marshal writes them as received.
+	RIDs RIDList
 	// SyncGroup is written as the msid's stream id and as the CNAME, and TrackID as the msid's track id.
 	// Parse leaves both zero, because a browser cannot choose its msid.
 	SyncGroup uint32

@@ -28,6 +28,10 @@ func parseExtensions(attributes attributeList) (extensions table.Extensions) {
 			target = &extensions.TransportSequence
 		case pionsdp.AudioLevelURI:
 			target = &extensions.AudioLevel
+		case pionsdp.SDESMidURI:
+			target = &extensions.MID
+		case pionsdp.SDESRTPStreamIDURI:
+			target = &extensions.RID
 		default:
 			continue
 		}
@@ -44,6 +48,12 @@ func parseExtensions(attributes attributeList) (extensions table.Extensions) {
 func (w *writer) writeExtensions(extensions table.Extensions, payloadType string) {
 	if id := extensions.AudioLevel; id != 0 {
 		w.writeLine("a=extmap:", formatDecimal(id), " ", pionsdp.AudioLevelURI)
+	}
+	if id := extensions.MID; id != 0 {
+		w.writeLine("a=extmap:", formatDecimal(id), " ", pionsdp.SDESMidURI)
+	}
+	if id := extensions.RID; id != 0 {
+		w.writeLine("a=extmap:", formatDecimal(id), " ", pionsdp.SDESRTPStreamIDURI)
 	}
 	if id := extensions.TransportSequence; id != 0 {
 		w.writeLine("a=extmap:", formatDecimal(id), " ", pionsdp.TransportCCURI)

@@ -94,6 +94,7 @@ func (w *writer) writeSection(s Section) {
 		w.writeLine("a=fmtp:", payloadType, " minptime=10;useinbandfec=1")
 	}
 	w.writeSource(s)
+	w.writeLayers(s)
 }
 
 // writeSource names the synchronization group twice: browsers use the msid's stream id (RFC 8830), and

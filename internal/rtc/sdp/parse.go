@@ -125,8 +125,10 @@ func (s *Section) parseMedia(media media, defaultDirection string) (err error) {
 	s.Extensions = parseExtensions(media.attributes)
 	s.Sends = sends
 	s.Receives = direction == "sendrecv" || direction == "recvonly"
-	s.SSRC, err = parsePrimarySSRC(media.attributes)
-	return err
+	if s.SSRC, err = parsePrimarySSRC(media.attributes); err != nil {
+		return err
+	}
+	return s.parseLayers(media.attributes)
 }
 
 // findPayloadType returns the payload type of the first rtpmap for the codec of media's kind,
@@ -158,6 +160,10 @@ func parsePrimarySSRC(attributes attributeList) (uint32, error) {
 		return 0, nil
 	}
 	value, _, _ = strings.Cut(value, " ")
+	return parseSSRC(value)
+}
+
+func parseSSRC(value string) (uint32, error) {
 	ssrc, err := strconv.ParseUint(value, 10, 32)
 	if err != nil {
 		return 0, fmt.Errorf("SSRC %.40q is not an unsigned 32-bit integer", value)

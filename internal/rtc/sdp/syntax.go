@@ -11,7 +11,8 @@ import (
 var relevantKeys = map[string]bool{
 	"group": true, "ice-lite": true, "ice-ufrag": true, "ice-pwd": true, "fingerprint": true, "setup": true, "candidate": true,
 	"mid": true, "bundle-only": true, "rtcp-mux": true, "rtpmap": true, "extmap": true, "ssrc": true, "ssrc-group": true,
-	"sendrecv": true, "sendonly": true, "recvonly": true, "inactive": true,
+	"simulcast": true,
+	"sendrecv":  true, "sendonly": true, "recvonly": true, "inactive": true,
 }
 
 // document is the lines of a description that Parse reads, as substrings of its text. A general parser

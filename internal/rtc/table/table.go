@@ -6,6 +6,16 @@ package table
 // Table lists the transports of one room. A transport that the next table omits is closed.
 type Table struct {
 	Transports []Transport
+	// Activation is zero while the room's publishers send to another node. The engine announces each
+	// other value on every transport. While it is zero, the engine still forwards and repairs what arrives, but
+	// sends nothing for an idle stream.
+	Activation Activation
+}
+
+// Activation orders the nodes that have asked a room's publishers to send to them: by Epoch, then by Number.
+type Activation struct {
+	Epoch  int64
+	Number uint64
 }
 
 // Transport is one client's ICE, DTLS and SRTP association and its negotiated streams.
@@ -27,14 +37,18 @@ type Transport struct {
 	Uplinks []Uplink
 	// Downlinks are the streams to the client whose subscriptions are committed. A downlink's track
 	// may have no uplink yet, and its uplink may move to another transport and SSRC.
-	Downlinks []Stream
+	Downlinks   []Stream
+	Preferences Preferences
 }
 
-// Stream is one track's RTP stream on one transport.
+// Stream is the RTP stream of one track, or of one of its spatial layers, on one transport.
 type Stream struct {
 	TrackID string
 	// Video is true for VP8 and false for Opus.
-	Video       bool
+	Video bool
+	// Layer counts from the smallest of LayerCount spatial layers. Both are 0 unless the track is simulcast.
+	Layer, LayerCount uint8
+	// SSRC is 0 in an uplink that has a Label.
 	SSRC        uint32
 	PayloadType uint8
 	Extensions  Extensions
@@ -43,11 +57,14 @@ type Stream struct {
 // Extensions holds the ids of the negotiated RTP header extensions, from 1 to 14, or 0 for an absent one.
 type Extensions struct {
 	TransportSequence, AudioLevel uint8
+	// MID and RID are negotiated only for streams with a Label.
+	MID, RID uint8
 }
 
 // Uplink is a stream from a publisher. Nothing is forwarded from a muted one.
 type Uplink struct {
 	Stream
+	Label Label
 	Muted bool
 	// Screen gives a video stream priority over cameras on a congested downlink.
 	Screen bool

@@ -42,6 +42,7 @@ func NewChecker(local, remote sdp.Endpoint, nomination uint32) *Checker {
 		stun.NewUsername(remote.Ufrag + ":" + local.Ufrag),
 		stun.RawAttribute{Type: stun.AttrICEControlling, Value: binary.BigEndian.AppendUint64(nil, rand.Uint64())},
 		stun.RawAttribute{Type: stun.AttrPriority, Value: binary.BigEndian.AppendUint32(nil, checkPriority)},
+		stun.RawAttribute{Type: parityAttribute},
 	}
 	if nomination != 0 {
 		attributes = append(attributes, stun.RawAttribute{Type: stun.AttrUseCandidate},

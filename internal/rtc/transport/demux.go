@@ -6,6 +6,8 @@ package transport
 import (
 	"encoding/binary"
 	"errors"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/parity"
 )
 
 // The reasons for rejecting an incoming datagram.
@@ -26,6 +28,7 @@ const (
 	DTLS
 	SRTP
 	SRTCP
+	Parity
 )
 
 const (
@@ -45,6 +48,8 @@ func Classify(datagram []byte) Protocol {
 		return Unknown
 	case datagram[0] <= 3:
 		return STUN
+	case parity.IsParity(datagram):
+		return Parity
 	case datagram[0] >= 20 && datagram[0] <= 63:
 		return DTLS
 	case datagram[0] < 128 || datagram[0] > 191 || len(datagram) < rtpHeaderBytes+hmacTagBytes:
@@ -56,7 +61,7 @@ func Classify(datagram []byte) Protocol {
 	}
 }
 
-// ReadSSRC returns the sender's SSRC from a datagram that Classify reports as SRTP or SRTCP.
+// ReadSSRC returns the sender's SSRC from a datagram that Classify reports as SRTP, SRTCP or Parity.
 func ReadSSRC(datagram []byte) uint32 {
 	if Classify(datagram) == SRTCP {
 		return binary.BigEndian.Uint32(datagram[rtcpSSRCOffset:])

@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/pion/dtls/v3"
 	"github.com/pion/dtls/v3/pkg/protocol"
 	"github.com/pion/srtp/v3"
+
+	"github.com/wovenleaf/rsfu/internal/platform/recovery"
 )
 
 // HandshakeLimiter bounds how many handshakes compute at once. A handshake holds a slot only while it
@@ -38,12 +41,29 @@ type Handshake struct {
 	config HandshakeConfig
 	flight *flight
 	conn   *handshakeConn
+	// sendErr is a panic in config.Send.
+	sendErr atomic.Pointer[error]
 }
 
 // NewHandshake returns a Handshake that queues delivered datagrams until Run is called.
 func NewHandshake(config HandshakeConfig) *Handshake {
-	lastFlight := &flight{send: config.Send, initialTimeout: defaultFlightTimeout}
-	return &Handshake{config: config, flight: lastFlight, conn: newHandshakeConn(lastFlight, config.Limiter)}
+	h := &Handshake{config: config}
+	h.flight = &flight{send: h.sendDatagram, initialTimeout: defaultFlightTimeout}
+	h.conn = newHandshakeConn(h.flight, config.Limiter)
+	return h
+}
+
+// sendDatagram ends the handshake if config.Send panics. It runs on goroutines of pion/dtls and of a timer, which no
+// caller can guard.
+func (h *Handshake) sendDatagram(datagram []byte) {
+	err := recovery.Call(func() error {
+		h.config.Send(datagram)
+		return nil
+	})
+	if err != nil {
+		h.sendErr.Store(new(err))
+		_ = h.conn.Close()
+	}
 }
 
 // Run performs the handshake and returns when it ends or ctx does. It may be called once.
@@ -56,6 +76,9 @@ func (h *Handshake) Run(ctx context.Context) (*Keys, error) {
 	// h.conn closes first and so discards the close_notify alert, which would end the peer's transport.
 	defer h.conn.Close()
 	if err := dtlsConn.HandshakeContext(ctx); err != nil {
+		if sendErr := h.sendErr.Load(); sendErr != nil {
+			return nil, *sendErr
+		}
 		return nil, err
 	}
 	state, hasState := dtlsConn.ConnectionState()
@@ -106,7 +129,7 @@ func (h *Handshake) createDTLSConn() (*dtls.Conn, error) {
 		// The fingerprint replaces verification of the certificate chain.
 		dtls.WithInsecureSkipVerify(true),
 		dtls.WithVerifyConnection(func(state *dtls.State) error {
-			return verifyFingerprint(state.PeerCertificates, h.config.RemoteFingerprint)
+			return recovery.Call(func() error { return verifyFingerprint(state.PeerCertificates, h.config.RemoteFingerprint) })
 		}),
 		// flight retransmits instead, because this interval cannot change once the round trip is known.
 		dtls.WithFlightInterval(time.Hour),

@@ -11,11 +11,16 @@ import (
 // nominationAttribute is NOMINATION of draft-thatcher-ice-renomination, with the number that libwebrtc and pion use.
 const nominationAttribute stun.AttrType = 0xC001
 
+// parityAttribute is empty and not registered. It tells that the client sends and accepts parity.
+const parityAttribute stun.AttrType = 0xFEC0
+
 type transactionID = [stun.TransactionIDSize]byte
 
 // Check is an authenticated ICE connectivity check.
 type Check struct {
-	id transactionID
+	// UsesParity is the value for Session.UsesParity.
+	UsesParity bool
+	id         transactionID
 	// isNomination is true if the check has the USE-CANDIDATE attribute.
 	isNomination bool
 	// nomination is the value of the NOMINATION attribute, or 0 if there is none.
@@ -49,6 +54,7 @@ func (r *Responder) AnswerRequest(localPassword string, source netip.AddrPort) (
 		return Check{}, nil, ErrUnauthenticated
 	}
 	check = Check{id: r.request.TransactionID, isNomination: r.request.Contains(stun.AttrUseCandidate)}
+	check.UsesParity = r.request.Contains(parityAttribute)
 	if attribute, _ := r.request.Attributes.Get(nominationAttribute); len(attribute.Value) == 4 {
 		check.nomination = binary.BigEndian.Uint32(attribute.Value)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/rtc/congestion"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
 )
 
 const (
@@ -34,6 +35,8 @@ type Feedback struct {
 	ReceptionReports []rtcp.ReceptionReport
 	// MaxBitrate is that of a REMB message in bits per second, or 0.
 	MaxBitrate float64
+	// Activation is the one that the server announces, or zero.
+	Activation table.Activation
 	nacks      []*rtcp.TransportLayerNack
 }
 
@@ -94,11 +97,13 @@ func (s *Session) parseMessage(now time.Time, header rtcp.Header, data []byte, f
 	} else if congestion.IsFeedback(data) {
 		packetCount = congestion.CountStatuses(data)
 	}
-	switch {
+	switch activation, isActivation := parseActivation(header, data); {
 	case !s.feedbackBudget.AllowMessage(now, len(data), packetCount):
 		return ErrRateLimited
 	case congestion.IsFeedback(data):
 		s.Estimator.ReceiveFeedback(now, data)
+	case isActivation:
+		feedback.Activation = activation
 	case packet != nil && packet.Unmarshal(data) != nil:
 		return ErrMalformed
 	default:

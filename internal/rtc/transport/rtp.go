@@ -56,16 +56,25 @@ func (s *Session) EncryptRTP(now time.Time, buffer []byte, sender *rtpstream.Sen
 		buffer = binary.BigEndian.AppendUint16(buffer, rtp.ExtensionProfileOneByte)
 		buffer = append(buffer, 0, 1, id<<4|1, byte(number>>8), byte(number), 0)
 	}
+	if packet.Shift != (rtpstream.VP8Shift{}) {
+		// Other subscribers share the payload, so its copy is rewritten and then encrypted in place.
+		packet.Payload = append(buffer, packet.Payload...)[len(buffer):]
+		packet.Shift.ApplyShift(packet.Payload)
+	}
 	return s.keys.localRTP.sealRTP(buffer, packet.Payload, stream.SSRC, packet.Index)
 }
 
 func (s *Session) assignTransportNumber(now time.Time, history *rtpstream.NumberHistory, index uint64, payloadBytes int) (number uint16, found bool) {
+	datagramBytes := rtpHeaderBytes + sequenceExtensionBytes + payloadBytes + authTagBytes
 	if history.IsNew(index) {
-		number = s.Estimator.RecordSend(now, rtpHeaderBytes+sequenceExtensionBytes+payloadBytes+authTagBytes)
+		number = s.Estimator.RecordSend(now, datagramBytes)
 		history.AddNumber(now, index, number)
 		return number, true
 	}
 	number, isShared, found := history.FindNumber(index)
+	if found {
+		s.Estimator.RecordUnnumberedSend(now, datagramBytes)
+	}
 	if found && !isShared {
 		s.Estimator.RecordRetransmission(number)
 	}
@@ -105,8 +114,20 @@ func (s *Session) ReceiveRTP(now time.Time, datagram []byte, inbound *Inbound, p
 		Index: index, Timestamp: packet.Timestamp, Marker: packet.Marker, Payload: packet.Payload,
 		RandomAccess: !stream.Video || rtpstream.StartsVP8Keyframe(packet.Payload),
 	}
+	if s.UsesParity && stream.Video {
+		inbound.retainDatagram(now, plaintext.Packet, datagram)
+	}
 	inbound.Receive(now, plaintext.Packet)
 	return nil
+}
+
+// AuthenticateHeader reports whether datagram is an authentic SRTP packet from before its stream's second rollover.
+// If so, plaintext.RTP has its header. No stream records the packet.
+func (s *Session) AuthenticateHeader(datagram []byte, plaintext *Plaintext) bool {
+	headerBytes, err := plaintext.RTP.Header.Unmarshal(datagram)
+	index := uint64(plaintext.RTP.SequenceNumber)
+	return err == nil && (s.decryptPayload(datagram, headerBytes, index, plaintext) ||
+		s.decryptPayload(datagram, headerBytes, index+rtpstream.SequenceNumberCount, plaintext))
 }
 
 func (s *Session) decryptPayload(datagram []byte, headerBytes int, index uint64, plaintext *Plaintext) (isAuthentic bool) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/congestion"
+	"github.com/wovenleaf/rsfu/internal/rtc/parity"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 )
@@ -29,6 +30,9 @@ type Session struct {
 	// Estimator gets the packets that are sent and the feedback on them. The caller applies its limit.
 	Estimator congestion.Estimator
 
+	// UsesParity tells that the other end sends and accepts parity. The caller sets it.
+	UsesParity bool
+
 	keys          *Keys
 	senders       rtpstream.SenderRegistry
 	closedInbound windowHistory
@@ -47,6 +51,8 @@ type Inbound struct {
 	rtpstream.Receiver
 	window       rtpstream.ReplayWindow
 	failureCount uint64
+	// decoder is nil unless parity may follow for the newest frame.
+	decoder *parity.Decoder
 }
 
 // NewSession returns a Session without keys.

@@ -1,10 +1,10 @@
 package clientstate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/room/roster"
 	"github.com/wovenleaf/rsfu/internal/rtc/negotiation"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -27,11 +27,12 @@ type attempt struct {
 	replied bool
 	// isSweep counts the attempt toward maxSweepAttemptCount.
 	isSweep bool
+	// isPassive tells that the attempt opens the link to the standby, and is not part of a search.
+	isPassive bool
 
 	// The remaining fields are set with the Hello. negotiator holds the first offer of the
 	// transport that a Welcome may put in use.
 	negotiator *negotiation.Negotiator
-	firstOffer negotiation.Output
 	lastSentID uint64
 	isJoin     bool
 }
@@ -40,29 +41,16 @@ func (a *attempt) sentHello() bool {
 	return a.negotiator != nil
 }
 
-func (c *Client) dialNode(url string) (generation uint64) {
+func (c *Client) startAttempt(url string) *attempt {
 	c.lastGeneration++
-	c.emit(Dial{Generation: c.lastGeneration, URL: url})
-	return c.lastGeneration
+	started := &attempt{generation: c.lastGeneration, url: url, receivedAt: c.uptime}
+	c.attempts = append(c.attempts, started)
+	c.emit(Dial{Generation: started.generation, URL: url})
+	return started
 }
 
-// startAttempt uses the standby connection if it leads to url.
-func (c *Client) startAttempt(url string) *attempt {
-	started := &attempt{url: url, receivedAt: c.uptime}
-	c.attempts = append(c.attempts, started)
-	standby := c.standby
-	if standby == nil || !standby.answered || standby.url != url {
-		started.generation = c.dialNode(url)
-		return started
-	}
-	// Every resume on this connection has the same offer, because the node may answer one that was withdrawn.
-	if standby.firstOffer == nil {
-		c.setIntent(standby.negotiator)
-		standby.firstOffer = new(standby.negotiator.Negotiate())
-	}
-	started.generation, started.negotiator, started.firstOffer = standby.generation, standby.negotiator, *standby.firstOffer
-	c.sendHello(started)
-	return started
+func (c *Client) hasResumePending() bool {
+	return slices.ContainsFunc(c.attempts, func(attempt *attempt) bool { return !attempt.isPassive })
 }
 
 func (c *Client) findAttempt(generation uint64) *attempt {
@@ -83,10 +71,9 @@ func (c *Client) closeAttempts(matches func(*attempt) bool) {
 		if !matches(attempt) {
 			return false
 		}
-		if c.isStandby(attempt.generation) {
-			c.closeStandby()
-		} else {
-			c.emit(Close{Generation: attempt.generation})
+		c.emit(Close{Generation: attempt.generation})
+		if attempt.isPassive {
+			c.scheduleStandby(firstRetryDelay)
 		}
 		return true
 	})
@@ -98,7 +85,9 @@ func (c *Client) closeAttempt(closed *attempt) {
 
 func (c *Client) failAttempt(failed *attempt) {
 	c.closeAttempt(failed)
-	c.recordFailure(failed.url)
+	if !failed.isPassive {
+		c.recordFailure(failed.url)
+	}
 }
 
 // expireAttempts also closes a Hello that has outlived its search, because no ping confirms events while it is pending.
@@ -120,29 +109,27 @@ func (c *Client) expireAttempts() {
 }
 
 func (c *Client) handleOpened(generation uint64) {
-	if c.isStandby(generation) {
-		c.sendStandbyHello()
-	} else if opened := c.findAttempt(generation); opened != nil {
-		opened.receivedAt, opened.negotiator = c.uptime, c.newNegotiator()
-		c.setIntent(opened.negotiator)
-		opened.firstOffer = opened.negotiator.Negotiate()
-		c.sendHello(opened)
+	opened := c.findAttempt(generation)
+	if opened == nil {
+		return
 	}
-}
-
-func (c *Client) sendHello(opened *attempt) {
+	opened.receivedAt, opened.negotiator = c.uptime, c.newNegotiator()
 	// One URL has at most one Hello. If two URLs lead to one node, Hello.PendingGenerations makes it refuse the second.
 	c.closeAttempts(func(other *attempt) bool { return other != opened && other.url == opened.url })
 	c.emit(Send{Generation: opened.generation, Message: protocol.ClientMessage{Hello: c.buildHello(opened)}})
 }
 
 func (c *Client) buildHello(opened *attempt) *protocol.Hello {
-	hello := &protocol.Hello{Secret: c.config.Secret, Generation: opened.generation, Epoch: c.epoch}
-	if c.search != nil {
+	hello := &protocol.Hello{
+		Secret: c.config.Secret, Generation: opened.generation, Epoch: c.epoch,
+		Passive: opened.isPassive, Capabilities: []string{protocol.CapabilityLinks},
+	}
+	if c.search != nil && !opened.isPassive {
 		hello.Suspects = slices.Clone(c.search.suspects)
 		hello.Redirected = c.search.addTarget(opened.url, c.uptime).incarnation != ""
 	}
-	if message := opened.firstOffer.Message; message != nil {
+	c.setIntent(opened.negotiator)
+	if message := opened.negotiator.Negotiate().Message; message != nil {
 		hello.Offer = message.Offer
 	}
 	for _, other := range c.attempts {
@@ -157,69 +144,74 @@ func (c *Client) buildHello(opened *attempt) *protocol.Hello {
 		hello.Join, opened.isJoin, c.hasSentJoin = &c.config.Join, true, true
 		return hello
 	}
-	hello.Resume = &protocol.Resume{Room: c.getRoomName(), Sequence: c.roster.Sequence}
-	if c.transport != nil {
-		hello.Resume.TransportID = c.transport.id
-	}
-	for _, pending := range c.getSendableRequests() {
-		hello.Resume.Requests = append(hello.Resume.Requests, pending.Request)
-		opened.lastSentID = pending.ID
-	}
+	hello.Resume = c.buildResume(opened)
 	return hello
+}
+
+func (c *Client) buildResume(opened *attempt) *protocol.Resume {
+	resume := &protocol.Resume{Room: c.getRoomName(), Sequence: c.roster.Sequence}
+	// A URL without a link may be a load balancer's, which leads to the owner after a redirect at most.
+	if kept := cmp.Or(c.findLinkByURL(opened.url), c.ownerLink); kept != nil {
+		resume.TransportID = kept.transport.id
+	}
+	if !opened.isPassive {
+		for _, pending := range c.getSendableRequests() {
+			resume.Requests, opened.lastSentID = append(resume.Requests, pending.Request), pending.ID
+		}
+	}
+	return resume
 }
 
 func (c *Client) handleAttemptMessage(attempt *attempt, message protocol.ServerMessage) {
 	attempt.receivedAt, attempt.replied = c.uptime, true
 	switch {
-	case message.Promotion:
-		c.observeEpoch(message.Epoch)
+	case message.Welcome != nil && c.canAcceptWelcome(attempt, message):
+		c.acceptWelcome(attempt, message.Epoch, *message.Welcome)
+	case message.Welcome != nil, attempt.isPassive:
+		c.failAttempt(attempt)
+	case message.Error != nil:
+		c.handleAttemptError(attempt, message)
 	case message.Redirect != nil:
 		c.closeAttempt(attempt)
 		c.followRedirect(*message.Redirect)
-	case message.Welcome != nil && c.canAcceptWelcome(attempt, message):
-		c.acceptWelcome(attempt, message.Epoch, *message.Welcome)
-	case message.Error != nil && message.Error.Code == protocol.CodeNoCapacity:
-		c.postponeSearch()
-	case message.Welcome != nil, message.Error != nil:
-		c.failAttempt(attempt)
-	case message.Heartbeat != nil && c.search == nil:
+	case message.Heartbeat != nil && c.search == nil && !c.isAwaitingPromotion():
 		// The Hello outlived its search in case it had reached the owner, but another node holds it.
 		c.closeAttempt(attempt)
 	}
 }
 
+func (c *Client) handleAttemptError(refused *attempt, message protocol.ServerMessage) {
+	switch {
+	case isWrongClusterRefusal(message):
+		c.handleRefusal(refused, message.Error)
+	case message.Error.IsFinal():
+		c.handleFinalError(message.Error)
+	case message.Error.Code == protocol.CodeNoCapacity:
+		c.postponeSearch()
+	default:
+		c.failAttempt(refused)
+	}
+}
+
 func (c *Client) canAcceptWelcome(welcomed *attempt, message protocol.ServerMessage) bool {
 	// The client may have discarded the transport that its Hello asked to keep.
-	transportID := message.Welcome.TransportID
-	hasTransport := transportID == welcomed.generation || c.transport != nil && c.transport.id == transportID
-	return welcomed.sentHello() && hasTransport && message.Epoch >= c.epoch
+	existing, transportID := c.findLinkByURL(message.Welcome.Node.URL), message.Welcome.TransportID
+	hasTransport := transportID == welcomed.generation || existing != nil && existing.transport.id == transportID
+	// The node has displaced this connection if it has welcomed a later one.
+	isDisplaced := existing != nil && existing.connection != nil && existing.connection.generation > welcomed.generation
+	isFromStandby := message.Epoch == 0 && c.welcome != nil
+	return welcomed.sentHello() && hasTransport && !isDisplaced && (isFromStandby || message.Epoch >= max(c.epoch, 1))
 }
 
 func (c *Client) acceptWelcome(welcomed *attempt, epoch int64, welcome protocol.Welcome) {
-	c.closePrimary()
-	// A standby that has not replied was lost together with the client's previous address.
-	c.withdrawFromStandby(func(other *attempt) bool { return other != welcomed && other.replied })
-	c.closeAttempts(func(other *attempt) bool { return other != welcomed })
-	c.attempts, c.search = nil, nil
-	if c.welcome == nil {
-		c.roster = roster.New(welcome.Sequence, welcome.Participants)
-	}
-	if c.welcome == nil && !c.isJoinCanceled() {
-		c.reportModeratedJoin()
-	}
-	c.welcome, c.epoch = &welcome, epoch
-	c.setPaused(nil)
-	c.primary = &primaryConnection{
-		generation: welcomed.generation, epoch: epoch, lastSentID: welcomed.lastSentID,
-		receivedAt: c.uptime, nextPingAt: c.uptime + protocol.PingInterval,
-	}
-	c.emit(Attached{Generation: welcomed.generation, Epoch: epoch, Welcome: welcome})
-
-	if welcome.TransportID == welcomed.generation {
-		c.replaceTransport(welcomed)
+	c.attempts = slices.DeleteFunc(c.attempts, func(other *attempt) bool { return other == welcomed })
+	attached := c.attachLink(welcomed, welcome)
+	if epoch == 0 {
+		c.handleActivation(attached, welcome.Activation)
 	} else {
-		c.continueTransport()
+		c.acceptOwner(attached, epoch, welcome, welcomed.lastSentID)
 	}
-	c.handover.phase = welcome.Handover
-	c.nameStandby(welcome.Standby)
+	if welcome.TransportID != welcomed.generation {
+		c.continueTransport(attached)
+	}
 }

@@ -1,5 +1,5 @@
-// Package clientstate is the state machine of one client session: it finds the room's owner, detects
-// its loss, resumes, sends each request until it has an outcome, and negotiates as the polite side.
+// Package clientstate is the state machine of one client session: it finds the room's owner, keeps a link to
+// its standby, resumes, sends each request until it has an outcome, and negotiates as the polite side.
 //
 // It is pure. A driver calls Step with the time and the inputs that have arrived, and again after
 // NextTimeout, and carries out the returned effects in order.
@@ -7,6 +7,7 @@ package clientstate
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/platform/runclock"
@@ -17,26 +18,12 @@ import (
 const (
 	// silenceTimeout is two and a half heartbeat intervals. After it the client looks for another owner.
 	silenceTimeout = 500 * time.Millisecond
-	// reconnectingTimeout is the silence after which the application is told, so that a false
-	// suspicion shows nothing.
-	reconnectingTimeout = time.Second
-	// abandonTimeout closes a silent connection. The owner has closed its end long before.
+	// mediaSilenceTimeout exceeds the frame interval of a screen share.
+	mediaSilenceTimeout = 250 * time.Millisecond
+	// abandonTimeout closes a silent connection. The replica has closed its end long before.
 	abandonTimeout = 10 * time.Second
 	// searchTickInterval is the resolution of the timers of a search.
 	searchTickInterval = 50 * time.Millisecond
-)
-
-// State is what the application sees of the connection.
-type State string
-
-// States.
-const (
-	// StateConnecting lasts until the first StateConnected.
-	StateConnecting State = "connecting"
-	// StateConnected means that signaling works, and media too if there is any to carry.
-	StateConnected    State = "connected"
-	StateReconnecting State = "reconnecting"
-	StateEnded        State = "ended"
 )
 
 // Config is fixed for the life of a Client.
@@ -45,7 +32,9 @@ type Config struct {
 	URLs   []string
 	Join   protocol.Join
 	Secret string
-	// NoStandby keeps a standby only for the moment of a planned handover.
+	// LayerCounts has the number of spatial layers of each simulcast track in Join, by track id.
+	LayerCounts map[string]int
+	// NoStandby keeps a link to the standby only for the moment of a planned move.
 	NoStandby bool
 	// Fingerprint is that of the client's DTLS certificate.
 	Fingerprint string
@@ -73,27 +62,44 @@ type Client struct {
 	leave       *leave
 
 	lastGeneration uint64
-	primary        *primaryConnection
 	attempts       []*attempt
 	search         *search
+	// promotionDeadline ends the wait for a replica that is taking the room over.
+	promotionDeadline time.Duration
 	// probeStartedAt is the time of the last NetworkChanged at which the owner was responsive, or nil.
 	probeStartedAt *time.Duration
 
 	lastRequestID uint64
 	pending       []pendingRequest // in id order
-	transport     *transport
 
-	standby        *standby
-	nextStandbyAt  time.Duration
-	handover       handover
+	links []*link
+	// ownerLink is the link of welcome, and activeLink the one to send on. Either may be nil.
+	ownerLink, activeLink *link
+	// primary is nil unless the session is attached to the owner, through ownerLink.
+	primary       *attachment
+	nextStandbyAt time.Duration
+	// servedAt is the arrival of the last message in StateConnected.
+	servedAt time.Duration
+	// mediaDeadline is when the media of activeLink counts as silent.
+	mediaDeadline time.Duration
+	// selection and pausedTrackIDs are the last ones that were reported.
+	selection      SelectTransports
 	pausedTrackIDs []string
+
+	// preferences is nil until the first SetPreferences.
+	preferences     *protocol.Preferences
+	simulcastTracks []simulcastTrack
 
 	effects []Effect
 }
 
 // New returns a client that starts joining at its first Step.
 func New(config Config) *Client {
-	return &Client{config: config, state: StateConnecting, refusedSince: map[protocol.ErrorCode]time.Duration{}}
+	c := &Client{config: config, state: StateConnecting, refusedSince: map[protocol.ErrorCode]time.Duration{}}
+	for _, track := range config.Join.Tracks {
+		c.addSimulcastTrack(track.ID, config.LayerCounts[track.ID])
+	}
+	return c
 }
 
 // Step handles inputs in order, and then whatever is due at the time now. After the effect Ended it
@@ -102,7 +108,7 @@ func (c *Client) Step(now time.Time, inputs ...Input) []Effect {
 	var elapsed time.Duration
 	c.now = now
 	if c.uptime, elapsed = c.clock.Advance(now); elapsed > 0 {
-		c.recordStableState()
+		c.recordStableStates()
 	}
 	for _, input := range inputs {
 		if c.state != StateEnded {
@@ -113,10 +119,13 @@ func (c *Client) Step(now time.Time, inputs ...Input) []Effect {
 		c.advanceLeave()
 	}
 	if c.state != StateEnded {
-		c.advancePrimary()
+		c.sendRequests() // Requests precede the offer that reflects them.
+		c.advanceLinks()
+		c.selectActiveLink()
+		c.reportLayerDemand()
 		c.advanceSearch()
-		c.advanceStandby()
-		c.advanceHandover()
+		c.dialStandbyIfDue()
+		c.sendPings()
 		c.publishState()
 		c.markSettledTransition()
 	}
@@ -127,10 +136,14 @@ func (c *Client) Step(now time.Time, inputs ...Input) []Effect {
 
 // NextTimeout returns how long the driver may wait for an input before it calls Step.
 func (c *Client) NextTimeout() time.Duration {
-	if c.primary == nil || c.search != nil || c.transport.intentOutdated {
+	hasDeferredMessage := func(l *link) bool {
+		return l.connection != nil && l.transport.intentOutdated || c.hasUnsentPreferences(l)
+	}
+	if c.primary == nil || c.search != nil || !c.hasReceivedWithin(c.ownerLink, silenceTimeout) || c.findLink(hasDeferredMessage) != nil {
 		return searchTickInterval
 	}
-	return min(runclock.MaxStep, c.primary.receivedAt+silenceTimeout-c.uptime, c.primary.nextPingAt-c.uptime)
+	primary := c.ownerLink.connection
+	return min(runclock.MaxStep, primary.receivedAt+silenceTimeout-c.uptime, primary.nextPingAt-c.uptime)
 }
 
 // Roster returns the room as of the last applied event.
@@ -138,26 +151,33 @@ func (c *Client) Roster() roster.Roster {
 	return c.roster
 }
 
-func (c *Client) publishState() {
-	state := c.state
-	if c.primary != nil && c.uptime-c.primary.receivedAt < reconnectingTimeout && c.isMediaReady() {
-		state = StateConnected
-	} else if state == StateConnected && !c.isMovingAsPlanned() && !c.isProbeRecent() {
-		state = StateReconnecting
+func (c *Client) handleReceived(received Received) {
+	c.emit(received)
+	if !isWrongClusterRefusal(received.Message) {
+		clear(c.refusedSince)
 	}
-	if state != c.state && !c.isJoinCanceled() {
-		c.state = state
-		c.emit(StateChanged{State: state})
+	// A connection that is neither an attempt nor a link is one that the client has closed.
+	if attempt := c.findAttempt(received.Generation); attempt != nil {
+		c.handleAttemptMessage(attempt, received.Message)
+	} else if l := c.findLinkByGeneration(received.Generation); l != nil {
+		c.handleLinkMessage(l, received.Message)
+	}
+}
+
+func (c *Client) handleClosed(generation uint64) {
+	if attempt := c.findAttempt(generation); attempt != nil {
+		c.failAttempt(attempt)
+	} else if l := c.findLinkByGeneration(generation); l != nil {
+		c.closeConnection(l)
 	}
 }
 
 func (c *Client) endSession(err error) {
-	c.closePrimary()
 	c.closeAttempts(func(*attempt) bool { return true })
-	c.closeStandby()
-	c.closePreviousTransport()
+	for _, l := range slices.Clone(c.links) {
+		c.closeLink(l)
+	}
 	c.search = nil
-	c.closeTransport()
 	c.state = StateEnded
 	c.emit(Ended{Err: err})
 }

@@ -52,7 +52,7 @@ func newFixtureWithSeeds(t *testing.T, urls []string) *fixture {
 	f.receiveWelcome(joinGeneration, firstEpoch, protocol.Welcome{
 		Node:         buildNode(ownerURL),
 		FallbackURLs: []string{standbyURL, thirdURL},
-		Standby:      &protocol.Standby{URL: standbyURL, Ticket: "ticket"},
+		Link:         &protocol.Link{URL: standbyURL},
 		Participants: []protocol.Participant{{Identity: "alice", Tracks: hello.Join.Tracks}},
 	})
 	f.receiveFromOwner(protocol.ServerMessage{Negotiation: &protocol.Negotiation{Reply: f.answerOffer(hello.Offer)}})

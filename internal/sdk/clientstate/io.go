@@ -1,13 +1,15 @@
 package clientstate
 
 import (
+	"time"
+
 	"github.com/wovenleaf/rsfu/internal/rtc/negotiation"
 	"github.com/wovenleaf/rsfu/internal/rtc/sdp"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// Input is one of the types below. A connection is identified by its generation.
+// Input is a SetPreferences or one of the types below. A connection is identified by its generation.
 type Input interface{ applyTo(*Client) }
 
 // Opened reports that a Dial succeeded.
@@ -28,6 +30,8 @@ type Closed struct{ Generation uint64 }
 type Submit struct {
 	Request protocol.Request
 	Tag     any
+	// LayerCount is the number of spatial layers of a simulcast track that Request publishes.
+	LayerCount int
 }
 
 // NetworkChanged is a hint that the device may have a new address, at which its sockets do not work.
@@ -50,6 +54,16 @@ type PathChanged struct {
 	State       PathState
 }
 
+// Activated reports an activation that arrived on the media path of a transport.
+type Activated struct {
+	TransportID uint64
+	Activation  protocol.Activation
+}
+
+// MediaReceived reports the Age of the last packet on the transport SelectTransports.SendID. A driver that
+// can tell passes it with every Step.
+type MediaReceived struct{ Age time.Duration }
+
 // Abort ends the client with Err, without leaving the room.
 type Abort struct{ Err error }
 
@@ -59,9 +73,13 @@ func (input Closed) applyTo(c *Client)      { c.handleClosed(input.Generation) }
 func (input Submit) applyTo(c *Client)      { c.handleSubmit(input) }
 func (NetworkChanged) applyTo(c *Client)    { c.handleNetworkChanged() }
 func (input PathChanged) applyTo(c *Client) { c.handlePathChanged(input) }
-func (input Abort) applyTo(c *Client)       { c.endSession(input.Err) }
+func (input Activated) applyTo(c *Client)   { c.handleMediaActivation(input) }
+func (input MediaReceived) applyTo(c *Client) {
+	c.mediaDeadline = c.uptime + mediaSilenceTimeout - input.Age
+}
+func (input Abort) applyTo(c *Client) { c.endSession(input.Err) }
 
-// Effect is a ModeratorMuteChanged or one of the types below.
+// Effect is a ModeratorMuteChanged, a LayerDemandChanged or one of the types below.
 type Effect interface{ isEffect() }
 
 // Dial opens a WebSocket to the node at URL, and needs an Opened or a Closed.
@@ -87,32 +105,30 @@ type ConfigureTransport struct {
 	Sending, Receiving []table.Stream
 }
 
-// StopReceiving makes a transport drop the packets of one track.
-type StopReceiving struct {
-	TransportID uint64
-	TrackID     string
-}
-
-// RebindTransport moves the selected transports to new sockets.
+// RebindTransport moves every transport to new sockets.
 type RebindTransport struct{}
 
-// VerifyTransport needs a PathChanged once the current transport is seen to work, from a new socket
+// VerifyTransport needs a PathChanged once the transport is seen to work, from a new socket
 // if necessary.
-type VerifyTransport struct{}
+type VerifyTransport struct{ TransportID uint64 }
 
 // CloseTransport ends a transport, configured or not.
 type CloseTransport struct{ TransportID uint64 }
 
-// SelectTransports names the transports to send on, which may not be configured yet. An id of 0 is none.
+// SelectTransports gives the transports their roles. They may not be configured yet. An id of 0 is none.
 type SelectTransports struct {
-	CurrentID uint64
-	// PreviousID is set during a planned handover. Each track stays on it until Switching is set,
-	// and a video track until its next keyframe after that.
-	PreviousID uint64
-	Switching  bool
+	// SendID is the transport to send on. A track stays on its previous one until this one can carry it, and
+	// a video track until its next keyframe.
+	SendID uint64
+	// URL and Activation are those of the replica of SendID.
+	URL        string
+	Activation protocol.Activation
+	// PrimaryID is the transport to the owner. Any other one may lag, so the driver drops its packets unless
+	// the roster allows them.
+	PrimaryID uint64
 }
 
-// Attached reports an accepted Welcome.
+// Attached reports an accepted Welcome from an owner.
 type Attached struct {
 	Generation uint64
 	Epoch      int64
@@ -135,15 +151,15 @@ type Completed struct {
 type Transitioned struct {
 	TransportID uint64
 	negotiation.Transition
-	// IsSettled marks the last transition of a Step that leaves the transport in use stable. It ends any collision.
+	// IsSettled marks the last transition of a Step that leaves the transport to the owner stable. It ends any collision.
 	IsSettled bool
 }
 
-// TrackRejected reports that the owner refused to negotiate a track, which is being unpublished, or that
+// TrackRejected reports that a replica refused to negotiate a track, which is being unpublished, or that
 // a moderator has removed it.
 type TrackRejected struct{ TrackID, Reason string }
 
-// PausedChanged reports the video tracks that the owner now withholds for lack of capacity.
+// PausedChanged reports the video tracks that the active replica now withholds for lack of capacity.
 type PausedChanged struct{ TrackIDs []string }
 
 // StateChanged reports a State other than StateEnded.
@@ -157,7 +173,6 @@ func (Dial) isEffect()               {}
 func (Send) isEffect()               {}
 func (Close) isEffect()              {}
 func (ConfigureTransport) isEffect() {}
-func (StopReceiving) isEffect()      {}
 func (RebindTransport) isEffect()    {}
 func (VerifyTransport) isEffect()    {}
 func (CloseTransport) isEffect()     {}

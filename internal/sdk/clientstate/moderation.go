@@ -40,7 +40,7 @@ func (c *Client) reportModeration(before roster.Roster, event protocol.Event) {
 		case event.Type == protocol.EventUnmuted && event.TrackID == track.ID:
 			c.emit(ModeratorMuteChanged{TrackID: track.ID})
 		case event.Type == protocol.EventGrantsChanged && !event.Grants.CanPublish(track.Kind):
-			c.transport.intentOutdated = true
+			c.markIntentOutdated()
 			c.reportWithdrawnGrant(track)
 		}
 	}

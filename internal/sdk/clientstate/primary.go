@@ -2,102 +2,73 @@ package clientstate
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/room/roster"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// primaryConnection is the connection on which the session is attached.
-type primaryConnection struct {
-	generation             uint64
-	epoch                  int64
-	degraded               bool
-	receivedAt, nextPingAt time.Duration
+// attachment is the session's state at the owner. It exists while the owner's link has a connection that was
+// welcomed under the highest known epoch. That link is then the primary one.
+type attachment struct {
+	degraded bool
 	// predatesProbe is set by a NetworkChanged.
 	predatesProbe bool
-	// reported is the last ping, without its sequence.
-	reported protocol.Ping
-	// lastSentID is the last request sent on this connection.
+	// lastSentID is the last request sent since the Welcome.
 	lastSentID uint64
 	// resendAt, if not 0, is when the pending requests are sent again after a retry outcome.
 	resendAt time.Duration
 }
 
-func (c *Client) handleReceived(received Received) {
-	c.emit(received)
-	attempt, message := c.findAttempt(received.Generation), received.Message
-	if !isWrongClusterRefusal(message) {
-		clear(c.refusedSince)
-	}
-	switch {
-	case attempt == nil && c.isStandby(received.Generation):
-		c.handleStandbyMessage(message)
-	case attempt == nil && !c.isPrimary(received.Generation):
-		// The client has closed this connection.
-	case attempt != nil && isWrongClusterRefusal(message):
-		c.handleRefusal(attempt, message.Error)
-	case message.Error != nil && message.Error.IsFinal():
-		c.handleFinalError(message.Error)
-	case attempt != nil:
-		c.handleAttemptMessage(attempt, message)
-	default:
-		c.handlePrimaryMessage(message)
-	}
+func (c *Client) isPrimary(l *link) bool {
+	return c.primary != nil && l == c.ownerLink
 }
 
-func (c *Client) handleClosed(generation uint64) {
-	if attempt := c.findAttempt(generation); attempt != nil {
-		c.failAttempt(attempt)
-	} else if c.isPrimary(generation) {
-		c.closePrimary()
-	} else if c.isStandby(generation) {
-		c.closeStandby()
+// acceptOwner makes l the primary link. The Hello that welcome answers, if any, had the requests up to lastSentID.
+func (c *Client) acceptOwner(l *link, epoch int64, welcome protocol.Welcome, lastSentID uint64) {
+	// A later Hello at the same node may already have displaced this connection, so it runs to its end.
+	c.closeAttempts(func(other *attempt) bool {
+		return other.url != l.node.URL || !other.sentHello() || other.generation < l.connection.generation
+	})
+	if c.welcome == nil {
+		c.roster = roster.New(welcome.Sequence, welcome.Participants)
 	}
+	if c.welcome == nil && !c.isJoinCanceled() {
+		c.reportModeratedJoin()
+	}
+	c.welcome, c.epoch, c.search, c.promotionDeadline = &welcome, epoch, nil, 0
+	c.primary, l.activation = &attachment{lastSentID: lastSentID}, protocol.Activation{Epoch: epoch}
+	l.connection.nextPingAt = min(l.connection.nextPingAt, c.uptime+protocol.PingInterval)
+	c.emit(Attached{Generation: l.connection.generation, Epoch: epoch, Welcome: welcome})
+	c.setOwnerLink(l)
+	c.nameStandby(welcome.Link)
 }
 
-func (c *Client) isPrimary(generation uint64) bool {
-	return c.primary != nil && c.primary.generation == generation
-}
-
-// observeEpoch closes the connection to an owner that is known to be stale. Its messages are thereby
-// ignored, and its media is kept until there is a new transport.
+// observeEpoch ends the attachment to an owner that is known to be stale. Its link stays, for media.
 func (c *Client) observeEpoch(epoch int64) {
-	c.epoch = max(c.epoch, epoch)
-	if c.primary != nil && c.primary.epoch < c.epoch {
-		c.closePrimary()
+	if epoch > c.epoch {
+		c.epoch, c.primary = epoch, nil
 	}
 }
 
-func (c *Client) handlePrimaryMessage(message protocol.ServerMessage) {
-	if !c.isOwnerResponsive() {
-		// The answer may be queued behind this message.
-		c.transport.offeredAt = c.uptime
-	}
-	c.primary.receivedAt = c.uptime
+// handleOwnerMessage handles what counts only on the primary link.
+func (c *Client) handleOwnerMessage(message protocol.ServerMessage) {
 	switch {
 	case message.Events != nil && !c.isJoinCanceled(): // A canceled join may have no roster.
 		c.applyEvents(message.Events)
 	case message.Outcome != nil:
 		c.handleOutcome(*message.Outcome)
-	case message.Negotiation != nil:
-		c.handleNegotiation(*message.Negotiation)
 	case message.Heartbeat != nil:
 		c.handleHeartbeat(*message.Heartbeat)
-	case message.Paused != nil:
-		c.setPaused(message.Paused.TrackIDs)
-	case message.Redirect != nil:
-		c.closePrimary()
-		c.followRedirect(*message.Redirect)
-	case message.Error != nil && message.Error.Code == protocol.CodeTransportFailed:
-		c.rebuildTransport()
+	case message.Error != nil && message.Error.IsFinal():
+		c.handleFinalError(message.Error)
 	case message.Error != nil:
-		c.closePrimary()
+		c.closeConnection(c.ownerLink)
 	}
 }
 
 func (c *Client) applyEvents(events []protocol.Event) {
-	for index, event := range events {
+	for _, event := range events {
 		if event.Sequence <= c.roster.Sequence {
 			continue
 		}
@@ -109,7 +80,6 @@ func (c *Client) applyEvents(events []protocol.Event) {
 			c.endSession(fmt.Errorf("node %s broke the protocol: %w", c.welcome.Node.Name, err))
 			return
 		}
-		c.restrictPreviousTransport(event, events[index+1:])
 		c.reportModeration(before, event)
 		c.emit(Applied{Event: event})
 	}
@@ -120,59 +90,21 @@ func (c *Client) handleHeartbeat(heartbeat protocol.Heartbeat) {
 	if len(heartbeat.FallbackURLs) > 0 {
 		c.welcome.FallbackURLs = heartbeat.FallbackURLs
 	}
-	if heartbeat.Standby != nil {
-		c.nameStandby(heartbeat.Standby)
-	}
-	c.handover.phase = heartbeat.Handover
-}
-
-func (c *Client) setPaused(trackIDs []string) {
-	if !slices.Equal(trackIDs, c.pausedTrackIDs) {
-		c.pausedTrackIDs = trackIDs
-		c.emit(PausedChanged{TrackIDs: trackIDs})
+	if heartbeat.Link != nil {
+		c.nameStandby(heartbeat.Link)
 	}
 }
 
-// advancePrimary sends what is due. Requests precede the offer that reflects them.
-func (c *Client) advancePrimary() {
-	if c.primary == nil {
-		return
-	}
-	if c.uptime-c.primary.receivedAt >= abandonTimeout {
-		c.closePrimary()
-		return
-	}
-	c.sendRequests()
-	c.advanceNegotiation()
-	if c.primary != nil {
-		c.sendPingIfDue()
-	}
-}
-
-// sendPingIfDue does not wait for the interval with a change that a handover is waiting for.
-func (c *Client) sendPingIfDue() {
-	ping := protocol.Ping{StandbyURL: c.getReadyStandbyURL(), MediaReady: c.isPreparedForHandover()}
-	if ping != c.primary.reported || c.uptime >= c.primary.nextPingAt {
-		c.primary.reported, c.primary.nextPingAt = ping, c.uptime+protocol.PingInterval
-		if len(c.attempts) == 0 { // Otherwise the owner could trim the events that a pending Hello asks for.
-			ping.Sequence = c.roster.Sequence
-		}
-		c.sendOnPrimary(protocol.ClientMessage{Ping: &ping})
-	}
-}
-
-func (c *Client) sendOnPrimary(message protocol.ClientMessage) {
-	c.emit(Send{Generation: c.primary.generation, Message: message})
-}
-
-func (c *Client) closePrimary() {
-	if c.primary != nil {
-		c.emit(Close{Generation: c.primary.generation})
-		c.primary = nil
-	}
-}
-
-// isOwnerResponsive reports whether the primary connection works, even if the owner cannot commit.
+// isOwnerResponsive reports whether the primary link works, even if the owner cannot commit. While media
+// arrives, a short silence is only a TCP retransmission.
 func (c *Client) isOwnerResponsive() bool {
-	return c.primary != nil && c.uptime-c.primary.receivedAt < silenceTimeout
+	timeout := silenceTimeout
+	if c.activeLink == c.ownerLink && c.isMediaFlowing() {
+		timeout = reconnectingTimeout
+	}
+	return c.primary != nil && c.hasReceivedWithin(c.ownerLink, timeout)
+}
+
+func (c *Client) isMediaFlowing() bool {
+	return c.uptime < c.mediaDeadline
 }

@@ -7,14 +7,14 @@ func (c *Client) handleNetworkChanged() {
 		c.probeStartedAt, c.primary.predatesProbe = new(c.uptime), true
 	}
 	c.closeAttempts(func(*attempt) bool { return true })
-	c.search = nil
+	c.search, c.promotionDeadline = nil, 0
 	c.emit(RebindTransport{})
 }
 
 // isProbing reports whether the primary connection has yet to prove that it survived a network change.
 // A message in the first silenceTimeout is no proof, because it may have been in a buffer.
 func (c *Client) isProbing() bool {
-	return c.primary != nil && c.primary.predatesProbe && c.primary.receivedAt-*c.probeStartedAt < silenceTimeout
+	return c.primary != nil && c.primary.predatesProbe && c.ownerLink.connection.receivedAt-*c.probeStartedAt < silenceTimeout
 }
 
 // isProbeRecent reports whether a probe may be replacing a working connection, which the application

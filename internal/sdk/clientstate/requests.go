@@ -22,8 +22,12 @@ func (c *Client) handleSubmit(submit Submit) {
 	if submit.Request.Action == protocol.ActionUnmute {
 		submit.Request.Sequence = c.roster.Sequence
 	}
+	if submit.Request.Action == protocol.ActionPublish {
+		c.addSimulcastTrack(submit.Request.Track.ID, submit.LayerCount)
+	}
 	c.pending = append(c.pending, pendingRequest{Request: submit.Request, tag: submit.Tag})
 	c.emit(Requested{Request: submit.Request})
+	c.markIntentOutdated()
 	if submit.Request.Action == protocol.ActionLeave {
 		c.startLeave()
 	}
@@ -41,13 +45,16 @@ func (c *Client) getSendableRequests() []pendingRequest {
 }
 
 func (c *Client) sendRequests() {
+	if c.primary == nil {
+		return
+	}
 	if c.primary.resendAt != 0 && c.uptime >= c.primary.resendAt {
 		c.primary.resendAt, c.primary.lastSentID = 0, 0
 	}
 	for _, pending := range c.getSendableRequests() {
 		if pending.ID > c.primary.lastSentID {
-			c.primary.lastSentID, c.transport.intentOutdated = pending.ID, true
-			c.sendOnPrimary(protocol.ClientMessage{Request: &pending.Request})
+			c.primary.lastSentID = pending.ID
+			c.sendOnLink(c.ownerLink, protocol.ClientMessage{Request: &pending.Request})
 		}
 	}
 }
@@ -65,7 +72,8 @@ func (c *Client) handleOutcome(outcome protocol.Outcome) {
 		c.emit(Completed{Outcome: outcome, Tag: c.pending[index].tag})
 		// Shifting the few earlier requests keeps a long queue linear.
 		copy(c.pending[1:], c.pending[:index])
-		c.pending, c.transport.intentOutdated = c.pending[1:], true
+		c.pending = c.pending[1:]
+		c.markIntentOutdated()
 	}
 }
 

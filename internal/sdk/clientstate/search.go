@@ -92,22 +92,13 @@ func (s *search) addSuspect(incarnation string) {
 }
 
 func (c *Client) advanceSearch() {
-	if c.isOwnerResponsive() && !c.primary.degraded && !c.isProbing() {
+	if c.isOwnerResponsive() && !c.primary.degraded && !c.isProbing() || c.isAwaitingPromotion() {
 		c.cancelSearch()
 		c.expireAttempts()
 		return
 	}
-	switch {
-	case c.search != nil:
-	case c.welcome == nil:
-		c.startSearch()
-	case c.standby != nil && c.standby.promoted:
-		c.startSearch(c.standby.url)
-	// The client cannot tell whether the owner failed or its own address changed, so it asks two nodes.
-	case c.welcome.Standby != nil:
-		c.startSearch(c.welcome.Standby.URL, c.welcome.Node.URL)
-	default:
-		c.startSearch(c.welcome.Node.URL)
+	if c.search == nil {
+		c.startSearch(c.listFirstURLs()...)
 	}
 	c.expireAttempts()
 	if !c.isCanceledJoinPending() {
@@ -115,9 +106,26 @@ func (c *Client) advanceSearch() {
 	}
 }
 
+// listFirstURLs returns the owner and its standby, because the client cannot tell whether the owner failed or
+// its own address changed. A standby with a connection is asked by a ping instead.
+func (c *Client) listFirstURLs() []string {
+	if c.welcome == nil {
+		return nil
+	}
+	urls := slices.Clone(c.welcome.FallbackURLs[:min(len(c.welcome.FallbackURLs), 1)])
+	urls = slices.DeleteFunc(urls, func(url string) bool { return c.hasReceivedWithin(c.findLinkByURL(url), abandonTimeout) })
+	return append(urls, c.welcome.Node.URL)
+}
+
+// needsHello reports whether the node at url has neither a Hello nor a link that is known to work.
+func (c *Client) needsHello(url string) bool {
+	l := c.findLinkByURL(url)
+	return !c.hasHelloAt(url) && (!c.hasReceivedWithin(l, silenceTimeout) || c.isPrimary(l) && c.isProbing())
+}
+
 func (c *Client) dialDueTargets() {
 	for _, target := range c.search.targets {
-		if c.hasHelloAt(target.url) || c.isOwnerResponsive() && !c.isProbing() && target.url == c.welcome.Node.URL {
+		if !c.needsHello(target.url) {
 			continue
 		}
 		if c.uptime-target.redirectedAt >= silenceTimeout {
@@ -140,21 +148,23 @@ func (c *Client) dialDueTargets() {
 func (c *Client) cancelSearch() {
 	if c.search != nil {
 		c.search = nil
-		c.withdrawFromStandby(func(*attempt) bool { return true })
 		c.closeAttempts(func(attempt *attempt) bool {
-			return !attempt.sentHello() || attempt.replied || c.isOtherNode(attempt.url)
+			return !attempt.isPassive && (!attempt.sentHello() || !c.isAwaitingPromotion() && (attempt.replied || c.isOtherNode(attempt.url)))
 		})
 	}
 }
 
 // isOtherNode reports whether url is known not to lead to the owner. A seed may be a load balancer.
 func (c *Client) isOtherNode(url string) bool {
-	return slices.Contains(c.welcome.FallbackURLs, url) || c.welcome.Standby != nil && c.welcome.Standby.URL == url
+	return slices.Contains(c.welcome.FallbackURLs, url) || c.welcome.Link != nil && c.welcome.Link.URL == url
 }
 
 func (c *Client) followRedirect(redirect protocol.Redirect) {
 	hasNewEpoch := redirect.Epoch > c.epoch
 	c.observeEpoch(redirect.Epoch)
+	if hasNewEpoch {
+		c.promotionDeadline = 0
+	}
 	if c.search == nil {
 		c.startSearch(redirect.Node.URL)
 	}
@@ -176,7 +186,7 @@ func (c *Client) recordFailure(url string) {
 		target.nextDialAt, target.retryDelay = c.uptime+target.retryDelay+jitter, min(2*target.retryDelay, redialInterval)
 	}
 	// With nothing else under way, the next node does not wait for its turn.
-	if index := slices.IndexFunc(c.search.targets, func(target *target) bool { return !target.dialed }); index >= 0 && len(c.attempts) == 0 {
+	if index := slices.IndexFunc(c.search.targets, func(target *target) bool { return !target.dialed }); index >= 0 && !c.hasResumePending() && c.findLink((*link).isReady) == nil {
 		c.search.targets[index].nextDialAt = c.uptime
 	}
 }

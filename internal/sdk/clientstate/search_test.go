@@ -70,7 +70,7 @@ func TestWelcomeWithAStaleEpochIsIgnored(t *testing.T) {
 func TestEventsAndOutcomesWithAStaleEpochAreIgnored(t *testing.T) {
 	f := newFixture(t)
 	f.submitMutes(1)
-	f.stepClient(buildReceived(f.connectStandby(), nextEpoch, protocol.ServerMessage{Promotion: true}))
+	f.stepClient(buildReceived(f.connectStandby(), 0, protocol.ServerMessage{NewOwner: &protocol.Redirect{Node: buildNode(thirdURL), Epoch: nextEpoch}}))
 	f.receiveFromOwner(protocol.ServerMessage{Events: []protocol.Event{buildMuteEvent(2)}})
 	f.receiveOutcome(1, nil)
 	require.Empty(t, filterEffects[clientstate.Applied](f))
@@ -173,6 +173,7 @@ func TestSecondHelloOfASearchWaitsLonger(t *testing.T) {
 
 func TestHelloToAnOwnerThatRespondsAgainStaysPendingAndHoldsBackConfirmations(t *testing.T) {
 	f := newFixture(t)
+	f.connectStandby()
 	f.advanceTime(time.Second, buildOwnerHeartbeat())
 	require.Equal(t, &protocol.Ping{Sequence: 1}, f.getLastMessage(joinGeneration).Ping)
 	f.advanceTime(silenceTimeout)

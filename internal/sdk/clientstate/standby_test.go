@@ -1,8 +1,6 @@
 package clientstate_test
 
 import (
-	"reflect"
-	"slices"
 	"testing"
 	"time"
 
@@ -12,141 +10,119 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// connectStandby completes the standby's connection and transport, and clears the recorded effects.
+var standbyActivation = protocol.Activation{Epoch: firstEpoch, Number: 1}
+
+// connectStandby completes the link to the standby, and clears the recorded effects.
 func (f *fixture) connectStandby() (generation uint64) {
-	f.advanceTime(2*time.Second, buildOwnerHeartbeat())
+	f.advanceTime(1200*time.Millisecond, buildOwnerHeartbeat())
 	hello := f.completeDial(standbyURL)
-	require.Equal(f.t, &protocol.StandbyRequest{Room: "algebra", Ticket: "ticket"}, hello.Standby)
-	f.stepClient(buildReceived(hello.Generation, 0, protocol.ServerMessage{StandbyAnswer: f.answerOffer(hello.Offer)}))
+	require.True(f.t, hello.Passive)
+	f.receiveWelcome(hello.Generation, 0, protocol.Welcome{Node: buildNode(standbyURL)})
+	f.stepClient(buildReceived(hello.Generation, 0, protocol.ServerMessage{Negotiation: &protocol.Negotiation{Reply: f.answerOffer(hello.Offer)}}))
 	f.stepClient(clientstate.PathChanged{TransportID: hello.Generation, State: clientstate.PathConnected})
 	f.effects = nil
 	return hello.Generation
 }
 
-// startPlannedHandover moves the session to its standby, in the phase HandoverPrepare.
-func (f *fixture) startPlannedHandover() (generation uint64) {
-	generation = f.connectStandby()
-	f.receiveFromOwner(protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{Standby: &protocol.Standby{URL: standbyURL, Urgent: true}}})
-	require.Equal(f.t, &protocol.Ping{Sequence: 1, StandbyURL: standbyURL}, f.getLastMessage(joinGeneration).Ping)
-	f.stepClient(buildReceived(generation, nextEpoch, protocol.ServerMessage{Promotion: true}))
-	f.receiveWelcome(generation, nextEpoch, protocol.Welcome{Node: buildNode(standbyURL), Handover: protocol.HandoverPrepare})
-	return generation
+func buildActivation(generation uint64) clientstate.Received {
+	return buildReceived(generation, 0, protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{Activation: standbyActivation}})
 }
 
-func TestResumeUsesTheStandbyConnectionAndTransport(t *testing.T) {
-	for name, triggerResume := range map[string]func(*fixture, uint64){
-		"silence":       func(f *fixture, _ uint64) { f.advanceTime(silenceTimeout) },
-		"closed socket": func(f *fixture, _ uint64) { f.stepClient(clientstate.Closed{Generation: joinGeneration}) },
-		"promotion": func(f *fixture, generation uint64) {
-			f.stepClient(buildReceived(generation, nextEpoch, protocol.ServerMessage{Promotion: true}))
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
-			generation := f.connectStandby()
-			triggerResume(f, generation)
-			require.NotContains(t, f.listDialedURLs(), standbyURL)
-			hello := f.getLastMessage(generation).Hello
-			require.NotNil(t, hello.Resume)
-			require.Equal(t, generation, hello.Generation)
+func (f *fixture) listSendURLs() (urls []string) {
+	for _, selection := range filterEffects[clientstate.SelectTransports](f) {
+		if len(urls) == 0 || urls[len(urls)-1] != selection.URL {
+			urls = append(urls, selection.URL)
+		}
+	}
+	return urls
+}
 
-			f.receiveWelcome(generation, nextEpoch, protocol.Welcome{Node: buildNode(standbyURL)})
-			require.Contains(t, f.effects, clientstate.SelectTransports{CurrentID: generation})
-			require.Equal(t, []clientstate.CloseTransport{{TransportID: joinGeneration}}, filterEffects[clientstate.CloseTransport](f))
-		})
+func TestActivationOnEitherPathMovesMediaAtOnce(t *testing.T) {
+	for _, isOnMediaPath := range []bool{false, true} {
+		f := newFixture(t)
+		generation := f.connectStandby()
+		if isOnMediaPath {
+			f.stepClient(clientstate.Activated{TransportID: generation, Activation: standbyActivation})
+		} else {
+			f.stepClient(buildActivation(generation))
+		}
+		require.Equal(t, []string{standbyURL}, f.listSendURLs())
+		require.Equal(t, standbyActivation, f.getLastMessage(joinGeneration).Ping.Activation)
 	}
 }
 
-func TestMessageFromTheOwnerWithdrawsTheResumeAndKeepsTheStandby(t *testing.T) {
+func TestActivatedStandbyServesTheSessionUntilItsClaim(t *testing.T) {
 	f := newFixture(t)
 	generation := f.connectStandby()
-	f.advanceTime(silenceTimeout)
-	firstOffer := f.getLastMessage(generation).Hello.Offer
-	f.stepClient(buildOwnerHeartbeat())
-	require.True(t, f.getLastMessage(generation).Withdraw)
-	require.NotContains(t, f.effects, clientstate.Close{Generation: generation})
+	f.stepClient(clientstate.Closed{Generation: joinGeneration}, buildActivation(generation))
+	f.submitMutes(1)
+	f.advanceTime(time.Minute, buildActivation(generation))
+	require.NotContains(t, f.listDialedURLs(), standbyURL)
+	require.Contains(t, f.listDialedURLs(), thirdURL, "the standby may be the only node without the store")
 
-	f.advanceTime(silenceTimeout)
-	require.Equal(t, *firstOffer, *f.getLastMessage(generation).Hello.Offer)
-}
-
-func TestWelcomeThatCrossesAWithdrawalClosesTheStandby(t *testing.T) {
-	f := newFixture(t)
-	generation := f.connectStandby()
-	f.advanceTime(silenceTimeout)
-	f.stepClient(buildOwnerHeartbeat())
 	f.receiveWelcome(generation, nextEpoch, protocol.Welcome{Node: buildNode(standbyURL)})
-	require.Contains(t, f.effects, clientstate.Close{Generation: generation})
-	require.Empty(t, filterEffects[clientstate.Attached](f))
-}
-
-func TestPlannedHandoverKeepsBothTransportsThroughTheSwitch(t *testing.T) {
-	f := newFixture(t)
-	generation := f.startPlannedHandover()
-	require.True(t, f.getLastMessage(generation).Ping.MediaReady)
-	f.stepClient(buildReceived(generation, nextEpoch, protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{Handover: protocol.HandoverSwitch}}))
-	require.Equal(t, []clientstate.SelectTransports{
-		{CurrentID: generation, PreviousID: joinGeneration},
-		{CurrentID: generation, PreviousID: joinGeneration, Switching: true},
-	}, filterEffects[clientstate.SelectTransports](f))
-	require.Empty(t, filterEffects[clientstate.CloseTransport](f))
+	require.Len(t, filterEffects[clientstate.Attached](f), 1)
+	require.True(t, f.hasSentRequest(generation))
 	require.Empty(t, filterEffects[clientstate.StateChanged](f))
+	require.Equal(t, []clientstate.CloseTransport{{TransportID: joinGeneration}}, filterEffects[clientstate.CloseTransport](f))
 }
 
-func TestPreviousTransportIsClosedBeforeALaterEventIsApplied(t *testing.T) {
-	f := newFixture(t)
-	generation := f.startPlannedHandover()
-	effects := f.client.Step(f.now,
-		buildReceived(generation, nextEpoch, protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{Handover: protocol.HandoverNone}}),
-		buildReceived(generation, nextEpoch, protocol.ServerMessage{Events: []protocol.Event{buildMuteEvent(2)}}),
-	)
-	eventIndex := slices.IndexFunc(effects, func(effect clientstate.Effect) bool {
-		return reflect.DeepEqual(effect, clientstate.Applied{Event: buildMuteEvent(2)})
-	})
-	require.Positive(t, eventIndex)
-	require.Contains(t, effects[:eventIndex], clientstate.CloseTransport{TransportID: joinGeneration})
-}
-
-// replayDuringHandover returns a client to which a new owner has replayed bob's join and then events, all from the old owner.
-func replayDuringHandover(t *testing.T, events ...protocol.Event) *fixture {
-	bob := protocol.Participant{Identity: "bob", Tracks: []protocol.Track{{ID: "camera", Kind: protocol.KindVideo}}}
-	events = slices.Insert(events, 0, protocol.Event{Type: protocol.EventJoined, Identity: "bob", Participant: &bob})
-	for index := range events {
-		events[index].Sequence, events[index].Epoch = uint64(index+2), firstEpoch
+func (f *fixture) hasSentRequest(generation uint64) bool {
+	for _, send := range filterEffects[clientstate.Send](f) {
+		if send.Generation == generation && send.Message.Request != nil {
+			return true
+		}
 	}
+	return false
+}
+
+func TestClientReturnsToTheOwnerIfTheActivatedStandbyFails(t *testing.T) {
+	f := newFixture(t)
+	f.stepClient(buildActivation(f.connectStandby()))
+	f.advanceTime(time.Second, buildOwnerHeartbeat())
+	require.Equal(t, []string{standbyURL, ownerURL}, f.listSendURLs())
+}
+
+func TestClientDoesNotReturnToAnEarlierEpoch(t *testing.T) {
+	f := newFixture(t)
+	f.receiveWelcome(f.connectStandby(), nextEpoch, protocol.Welcome{Node: buildNode(standbyURL), Link: &protocol.Link{URL: ownerURL}})
+	f.advanceTime(5*time.Second, buildOwnerHeartbeat())
+	require.Equal(t, []string{standbyURL}, f.listSendURLs())
+}
+
+func TestSuspicionCostsOnlyAPingOnTheStandbyLink(t *testing.T) {
 	f := newFixture(t)
 	generation := f.connectStandby()
-	f.stepClient(buildReceived(generation, nextEpoch, protocol.ServerMessage{Promotion: true}))
-	f.receiveWelcome(generation, nextEpoch, protocol.Welcome{Node: buildNode(standbyURL), Handover: protocol.HandoverPrepare, Sequence: uint64(len(events) + 1)})
-	f.stepClient(buildReceived(generation, nextEpoch, protocol.ServerMessage{Events: events}))
-	require.Empty(t, filterEffects[clientstate.CloseTransport](f))
-	return f
+	f.advanceTime(silenceTimeout)
+	require.Equal(t, &protocol.Ping{NeedsOwner: true, OwnerSilent: true}, f.getLastMessage(generation).Ping)
+	require.NotContains(t, f.listDialedURLs(), standbyURL)
+
+	f.stepClient(buildOwnerHeartbeat())
+	require.Equal(t, &protocol.Ping{Sequence: 1}, f.getLastMessage(generation).Ping)
 }
 
-func TestReplayedUnsubscribeStopsOnlyItsTrackOnThePreviousTransport(t *testing.T) {
-	f := replayDuringHandover(t,
-		protocol.Event{Type: protocol.EventUnsubscribed, Identity: "bob", TrackID: microphone.ID},
-		protocol.Event{Type: protocol.EventUnsubscribed, Identity: "alice", TrackID: "camera"},
-		protocol.Event{Type: protocol.EventSubscribed, Identity: "bob", TrackID: microphone.ID})
-	require.Equal(t, []clientstate.StopReceiving{{TransportID: joinGeneration, TrackID: "camera"}}, filterEffects[clientstate.StopReceiving](f))
-}
-
-func TestReplayedResubscribeKeepsItsTrackOnThePreviousTransport(t *testing.T) {
-	f := replayDuringHandover(t,
-		protocol.Event{Type: protocol.EventUnsubscribed, Identity: "alice", TrackID: "camera"},
-		protocol.Event{Type: protocol.EventSubscribed, Identity: "alice", TrackID: "camera"})
-	require.Empty(t, filterEffects[clientstate.StopReceiving](f))
-}
-
-func TestPublisherSwitchesAfterATimeoutWithoutTheSwitchPhase(t *testing.T) {
+func TestShortSilenceIsNoSuspicionWhileMediaArrives(t *testing.T) {
 	f := newFixture(t)
-	generation := f.startPlannedHandover()
-	heartbeat := buildReceived(generation, nextEpoch, protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{Handover: protocol.HandoverPrepare}})
-	switching := clientstate.SelectTransports{CurrentID: generation, PreviousID: joinGeneration, Switching: true}
-	f.advanceTime(1200*time.Millisecond-tick, heartbeat)
-	require.NotContains(t, f.effects, switching)
+	generation := f.connectStandby()
+	f.advanceTime(time.Second-tick, clientstate.MediaReceived{})
+	require.Empty(t, f.listDialedURLs())
+	f.advanceTime(tick, clientstate.MediaReceived{})
+	require.Equal(t, &protocol.Ping{NeedsOwner: true}, f.getLastMessage(generation).Ping)
+}
 
-	f.advanceTime(tick, heartbeat)
-	require.Contains(t, f.effects, switching)
+func TestPlannedMoveKeepsThePreviousLinkForLatePackets(t *testing.T) {
+	f := newFixture(t)
+	generation := f.connectStandby()
+	f.receiveFromOwner(protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{Link: &protocol.Link{URL: standbyURL, Urgent: true}}})
+	require.Equal(t, standbyURL, f.getLastMessage(joinGeneration).Ping.ReadyURL)
+	f.stepClient(buildReceived(joinGeneration, 0, protocol.ServerMessage{NewOwner: &protocol.Redirect{Node: buildNode(standbyURL), Epoch: nextEpoch}}))
+	f.receiveWelcome(generation, nextEpoch, protocol.Welcome{Node: buildNode(standbyURL)})
+
+	heartbeat := buildReceived(generation, nextEpoch, protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{}})
+	f.advanceTime(3*time.Second-tick, heartbeat)
 	require.Empty(t, filterEffects[clientstate.CloseTransport](f))
+	f.advanceTime(tick, heartbeat)
+	require.Equal(t, []clientstate.CloseTransport{{TransportID: joinGeneration}}, filterEffects[clientstate.CloseTransport](f))
+	require.Empty(t, f.listDialedURLs())
+	require.Empty(t, filterEffects[clientstate.StateChanged](f))
 }

@@ -137,8 +137,6 @@ func (r *traceRunner) buildInputs(step traceStep) []clientstate.Input {
 // insertSDP completes the answer to the client's last offer, or an offer of audio tracks.
 func (r *traceRunner) insertSDP(message protocol.ServerMessage) protocol.ServerMessage {
 	switch exchange := message.Negotiation; {
-	case message.StandbyAnswer != nil:
-		message.StandbyAnswer.SDP = r.answerOffer(r.lastOffer).SDP
 	case exchange != nil && exchange.Offer != nil:
 		var intent []negotiation.Track
 		for _, trackID := range exchange.Offer.Tracks {
@@ -178,7 +176,7 @@ func (r *traceRunner) sendToServer(message protocol.Negotiation) *protocol.Negot
 
 func isTraced(message protocol.ClientMessage, includesNegotiation bool) bool {
 	if message.Ping != nil {
-		return message.Ping.StandbyURL != "" || message.Ping.MediaReady
+		return *message.Ping != protocol.Ping{Sequence: message.Ping.Sequence}
 	}
 	return message.Negotiation == nil || includesNegotiation
 }
@@ -192,7 +190,7 @@ func describeEffect(effect clientstate.Effect) jsonObject {
 	case clientstate.CloseTransport:
 		return jsonObject{"close_transport": effect.TransportID}
 	case clientstate.SelectTransports:
-		return jsonObject{"select": jsonObject{"current": effect.CurrentID, "previous": effect.PreviousID, "switching": effect.Switching}}
+		return jsonObject{"select": jsonObject{"send": effect.SendID, "primary": effect.PrimaryID}}
 	case clientstate.Applied:
 		return jsonObject{"applied": effect.Event.Sequence}
 	case clientstate.Completed:

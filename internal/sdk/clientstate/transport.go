@@ -12,8 +12,7 @@ import (
 // becomes stable before it offers again, so that a collision settles even if the application never stops changing tracks.
 const maxOfferChainDuration = time.Second
 
-// transport is the signaling side of the media transport in use. There is one whenever there is a
-// primary connection, and it outlives that connection.
+// transport is the signaling side of a link's media transport.
 type transport struct {
 	id             uint64
 	negotiator     *negotiation.Negotiator
@@ -24,6 +23,11 @@ type transport struct {
 	ready    bool
 }
 
+// newTransport returns the transport whose first offer was in the Hello of welcomed.
+func newTransport(welcomed *attempt, now time.Duration) *transport {
+	return &transport{id: welcomed.generation, negotiator: welcomed.negotiator, intentOutdated: true, offeredAt: now, stableAt: now}
+}
+
 func (c *Client) newNegotiator() *negotiation.Negotiator {
 	return negotiation.New(negotiation.Config{Role: negotiation.Polite, Fingerprint: c.config.Fingerprint, Random: c.config.Random})
 }
@@ -31,155 +35,106 @@ func (c *Client) newNegotiator() *negotiation.Negotiator {
 func (c *Client) setIntent(negotiator *negotiation.Negotiator) {
 	var intent []negotiation.Track
 	for _, track := range c.listIntendedTracks() {
-		intent = append(intent, negotiation.Track{ID: track.ID, Video: track.Kind.IsVideo()})
+		intent = append(intent, negotiation.Track{ID: track.ID, Video: track.Kind.IsVideo(), LayerCount: c.getLayerCount(track.ID)})
 	}
 	negotiator.SetIntent(intent)
 }
 
-// updateIntent passes the intent to the transport in use, unless its chain of offers must end first.
-func (c *Client) updateIntent() {
-	c.transport.intentOutdated = c.uptime-c.transport.stableAt >= maxOfferChainDuration
-	if !c.transport.intentOutdated {
-		c.setIntent(c.transport.negotiator)
+func (c *Client) markIntentOutdated() {
+	for _, l := range c.links {
+		l.transport.intentOutdated = true
 	}
 }
 
-func (c *Client) recordStableState() {
-	if c.transport != nil && c.transport.negotiator.PendingOfferID() == 0 {
-		c.transport.stableAt = c.uptime
+// updateIntent passes the intent to t, unless its chain of offers must end first.
+func (c *Client) updateIntent(t *transport) {
+	t.intentOutdated = c.uptime-t.stableAt >= maxOfferChainDuration
+	if !t.intentOutdated {
+		c.setIntent(t.negotiator)
 	}
 }
 
-// markSettledTransition sets Transitioned.IsSettled at the end of a Step.
-func (c *Client) markSettledTransition() {
-	for index, effect := range slices.Backward(c.effects) {
-		if last, isTransition := effect.(Transitioned); isTransition {
-			last.IsSettled = c.transport != nil && c.transport.negotiator.PendingOfferID() == 0
-			c.effects[index] = last
-			return
+func (c *Client) recordStableStates() {
+	for _, l := range c.links {
+		if l.transport.negotiator.PendingOfferID() == 0 {
+			l.transport.stableAt = c.uptime
 		}
 	}
 }
 
-// replaceTransport puts in use the transport whose first offer was in the welcomed Hello.
-func (c *Client) replaceTransport(welcomed *attempt) {
-	c.closePreviousTransport()
-	if c.transport != nil && c.transport.ready && c.welcome.Handover != protocol.HandoverNone {
-		c.handover.previousID, c.handover.startedAt = c.supersedeTransport(), c.uptime
-	}
-	c.closeTransport()
-	c.transport = &transport{id: welcomed.generation, negotiator: welcomed.negotiator, intentOutdated: true, offeredAt: c.uptime, stableAt: c.uptime}
-	if c.isStandby(welcomed.generation) {
-		c.transport.ready, c.standby = c.standby.ready, nil
-	}
-	c.applyNegotiation(negotiation.Output{Transitions: welcomed.firstOffer.Transitions})
-}
-
-// continueTransport repeats what may have been lost with the previous connection, whose loss may
+// continueTransport repeats what may have been lost with the link's previous connection, whose loss may
 // also mean that the client's address has changed.
-func (c *Client) continueTransport() {
-	c.transport.ready = false
-	c.emit(VerifyTransport{})
-	c.setIntent(c.transport.negotiator)
-	c.applyNegotiation(c.transport.negotiator.Resend())
+func (c *Client) continueTransport(l *link) {
+	l.transport.ready = false
+	c.emit(VerifyTransport{TransportID: l.transport.id})
+	c.setIntent(l.transport.negotiator)
+	c.applyNegotiation(l, l.transport.negotiator.Resend())
 }
 
-func (c *Client) handleNegotiation(message protocol.Negotiation) {
+func (c *Client) handleNegotiation(l *link, message protocol.Negotiation) {
 	c.sendRequests()
-	c.updateIntent()
-	output, err := c.transport.negotiator.Receive(message)
+	c.updateIntent(l.transport)
+	output, err := l.transport.negotiator.Receive(message)
 	if err != nil {
-		c.rebuildTransport()
+		c.closeLink(l)
 		return
 	}
-	c.applyNegotiation(output)
+	c.applyNegotiation(l, output)
 }
 
 // advanceNegotiation offers a changed intent, once per Step, and detects a stuck negotiation.
-func (c *Client) advanceNegotiation() {
-	transport := c.transport
-	if transport.intentOutdated {
-		c.updateIntent()
-		c.applyNegotiation(transport.negotiator.Negotiate())
+func (c *Client) advanceNegotiation(l *link) {
+	t := l.transport
+	if t.intentOutdated {
+		c.updateIntent(t)
+		c.applyNegotiation(l, t.negotiator.Negotiate())
 	}
-	if transport.negotiator.PendingOfferID() != 0 && c.primary.receivedAt-transport.offeredAt >= protocol.NegotiationTimeout {
-		c.rebuildTransport()
+	// A transport without media stays ready during its first handshake, which is not a reconnect.
+	t.ready = t.ready || !c.hasMedia()
+	if t.negotiator.PendingOfferID() != 0 && l.connection.receivedAt-t.offeredAt >= protocol.NegotiationTimeout {
+		c.closeLink(l)
 	}
 }
 
-func (c *Client) applyNegotiation(output negotiation.Output) {
-	transport := c.transport
-	for _, transition := range output.Transitions {
-		c.emit(Transitioned{TransportID: transport.id, Transition: transition})
+// hasMedia reports whether the session may have a track to send or receive.
+func (c *Client) hasMedia() bool {
+	for range c.roster.Subscriptions(c.welcome.Identity) {
+		return true
 	}
-	// The streams are set before the answer is sent, which makes the owner start forwarding.
-	if output.StreamsChanged {
-		c.configureTransport(transport.id, transport.negotiator, c.welcome.Node)
+	return c.roster.Sequence < c.welcome.Sequence || len(c.listIntendedTracks()) > 0
+}
+
+func (c *Client) applyNegotiation(l *link, output negotiation.Output) {
+	t := l.transport
+	c.reportTransitions(l, output.Transitions...)
+	// The streams are set before the answer is sent, which makes the replica start forwarding.
+	if remote, negotiated := t.negotiator.Remote(); negotiated && output.StreamsChanged {
+		c.emit(ConfigureTransport{
+			TransportID: t.id, Node: l.node, Local: t.negotiator.Local(), Remote: remote,
+			Sending: t.negotiator.Sending(), Receiving: t.negotiator.Receiving(),
+		})
 	}
 	if output.Message != nil {
 		if output.Message.Offer != nil {
-			transport.offeredAt = c.uptime
+			t.offeredAt = c.uptime
 		}
-		c.sendOnPrimary(protocol.ClientMessage{Negotiation: output.Message})
+		c.sendOnLink(l, protocol.ClientMessage{Negotiation: output.Message})
 	}
 	for _, trackID := range output.RejectedTrackIDs {
-		c.emit(TrackRejected{TrackID: trackID, Reason: output.RejectionReason})
-		c.handleSubmit(Submit{Request: protocol.Request{Action: protocol.ActionUnpublish, TrackID: trackID}})
-	}
-}
-
-func (c *Client) configureTransport(id uint64, negotiator *negotiation.Negotiator, node protocol.Node) {
-	if remote, negotiated := negotiator.Remote(); negotiated {
-		c.emit(ConfigureTransport{
-			TransportID: id, Node: node, Local: negotiator.Local(), Remote: remote,
-			Sending: negotiator.Sending(), Receiving: negotiator.Receiving(),
-		})
+		// Every replica rejects the track, and the first one ends it.
+		if slices.ContainsFunc(c.listIntendedTracks(), func(track protocol.Track) bool { return track.ID == trackID }) {
+			c.emit(TrackRejected{TrackID: trackID, Reason: output.RejectionReason})
+			c.handleSubmit(Submit{Request: protocol.Request{Action: protocol.ActionUnpublish, TrackID: trackID}})
+		}
 	}
 }
 
 func (c *Client) handlePathChanged(change PathChanged) {
-	switch {
-	case c.isStandby(change.TransportID):
-		c.handleStandbyPath(change.State)
-	case c.transport == nil || c.transport.id != change.TransportID:
+	switch l := c.findLinkByTransport(change.TransportID); {
+	case l == nil:
 	case change.State == PathFailed:
-		c.rebuildTransport()
+		c.closeLink(l)
 	default:
-		c.transport.ready = change.State == PathConnected
+		l.transport.ready = change.State == PathConnected
 	}
-}
-
-// isMediaReady reports whether the transport carries packets or has none to carry. A transport that
-// had none stays ready during its first handshake, which is not a reconnect.
-func (c *Client) isMediaReady() bool {
-	if !c.transport.ready && c.roster.Sequence >= c.welcome.Sequence && len(c.listIntendedTracks()) == 0 {
-		for range c.roster.Subscriptions(c.welcome.Identity) {
-			return false
-		}
-		c.transport.ready = true
-	}
-	return c.transport.ready
-}
-
-// rebuildTransport discards the transport. Only a Hello creates one, so the connection goes too.
-func (c *Client) rebuildTransport() {
-	c.closeTransport()
-	c.closePrimary()
-}
-
-func (c *Client) closeTransport() {
-	if c.transport != nil {
-		c.emit(CloseTransport{TransportID: c.supersedeTransport()})
-	}
-}
-
-// supersedeTransport ends the signaling of the transport in use, and with it an outstanding offer.
-func (c *Client) supersedeTransport() (id uint64) {
-	transition := negotiation.Transition{Operation: "supersede", From: negotiation.Stable, To: "closed"}
-	if transition.OfferID = c.transport.negotiator.PendingOfferID(); transition.OfferID != 0 {
-		transition.From = negotiation.HaveLocalOffer
-	}
-	id, c.transport = c.transport.id, nil
-	c.emit(Transitioned{TransportID: id, Transition: transition})
-	return id
 }

@@ -47,12 +47,15 @@ type Config struct {
 	OnPacket func(trackID string, packet *rtp.Packet)
 	// OnDuplicate is called instead of OnPacket for an authentic packet that has arrived before.
 	OnDuplicate func(trackID string)
-	// OnKeyframeRequest and OnStateChange are invoked one at a time, on the control goroutine.
+	// The remaining callbacks are invoked one at a time, on the control goroutine.
 	OnKeyframeRequest func(trackID string)
 	OnStateChange     func(State)
+	// OnActivation gets the activation that the server announces, whenever that is higher than the last one.
+	OnActivation func(table.Activation)
 }
 
-// Conn is one transport. It is safe for concurrent use.
+// Conn is one transport. It is safe for concurrent use. The track id of an outgoing stream is the result of
+// table.Stream.GetName, so that each simulcast layer has its own.
 //
 // A goroutine per socket handles incoming datagrams, and a control goroutine dials and runs the timers.
 type Conn struct {
@@ -71,8 +74,8 @@ type Conn struct {
 	session *transport.Session
 	// isVerifying lasts from VerifyPath to the next authenticated packet, which sets repeatsState.
 	isVerifying, repeatsState bool
-	// receivedAt is the time of the last authenticated packet.
-	receivedAt time.Time
+	// receivedAt is the time of the last authenticated packet, and mediaAt that of the last RTP in either direction.
+	receivedAt, mediaAt time.Time
 	// feedbackAt is when the receivers are polled next, or zero if none needs feedback.
 	feedbackAt, reportAt time.Time
 
@@ -85,6 +88,8 @@ type Conn struct {
 	sendMeter        congestion.RateMeter
 	// announcedLimit is the bitrate that the server last allowed, or 0.
 	announcedLimit float64
+	// activation is the highest that the server has announced.
+	activation table.Activation
 }
 
 // Connect returns at once, and runs ICE and DTLS in the background.
@@ -106,7 +111,7 @@ func Connect(config Config) *Conn {
 			c.path.WriteDatagram(datagram)
 		},
 	})
-	c.reader.conn = c
+	c.reader.conn, c.session.UsesParity = c, true
 	go c.runHandshake(ctx)
 	go c.runControlLoop(ctx)
 	return c
@@ -118,14 +123,26 @@ func (c *Conn) SetStreams(sending, receiving []table.Stream) {
 	defer c.mutex.Unlock()
 	rtpstream.ReconcileStreams(c.senders, sending, c.openSender, c.closeSender)
 	rtpstream.ReconcileStreams(c.receivers, receiving, c.session.OpenInbound, c.session.CloseInbound)
-	if c.path.extension != 0 && !c.isIdle() {
-		c.path.checkAt = time.Now()
-		c.wakeControlLoop()
-	}
 }
 
 // isIdle requires the mutex.
-func (c *Conn) isIdle() bool { return len(c.senders)+len(c.receivers) == 0 }
+func (c *Conn) isIdle() bool { return time.Since(c.mediaAt) >= rtpstream.IdleTimeout }
+
+// recordMedia notes that an RTP packet was sent or received. The caller holds the mutex.
+func (c *Conn) recordMedia(now time.Time) {
+	if c.path.extension != 0 && now.Sub(c.mediaAt) >= rtpstream.IdleTimeout {
+		c.path.checkAt = now // Its response ends the extension.
+		c.wakeControlLoop()
+	}
+	c.mediaAt = now
+}
+
+// GetSilence returns the time since the last authenticated packet, or since Connect if there was none.
+func (c *Conn) GetSilence() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return time.Since(c.receivedAt)
+}
 
 // Rebind returns at once, and moves the transport to a new socket. DTLS and SRTP are kept.
 func (c *Conn) Rebind() {

@@ -7,6 +7,7 @@ import (
 	"github.com/pion/rtcp"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
 )
 
 const (
@@ -23,6 +24,7 @@ const (
 type controlEffects struct {
 	state            State
 	repeatsState     bool
+	activation       table.Activation
 	keyframeTrackIDs []string
 	retransmitFlight bool
 	// timeout is the time until the next timer expires.
@@ -34,15 +36,15 @@ func (c *Conn) runControlLoop(ctx context.Context) {
 	defer c.cancel()
 	timer := time.NewTimer(consentInterval)
 	defer timer.Stop()
-	for reportedState := Connecting; ; {
+	for reported := (controlEffects{state: Connecting}); ; {
 		c.dialIfDue(ctx)
 		c.searchIfDue(ctx)
-		effects := c.runTimers()
+		effects := c.runTimers(ctx)
 		if ctx.Err() != nil {
 			return
 		}
-		c.applyEffects(effects, reportedState)
-		if reportedState = effects.state; reportedState == Failed {
+		c.applyEffects(effects, reported)
+		if reported = effects; reported.state == Failed {
 			return
 		}
 		timer.Reset(effects.timeout)
@@ -55,12 +57,16 @@ func (c *Conn) runControlLoop(ctx context.Context) {
 	}
 }
 
-func (c *Conn) applyEffects(effects controlEffects, reportedState State) {
+// applyEffects reports what has changed since the effects in reported.
+func (c *Conn) applyEffects(effects, reported controlEffects) {
 	if effects.retransmitFlight {
 		c.handshake.Retransmit()
 	}
-	if (effects.state != reportedState || effects.repeatsState) && c.config.OnStateChange != nil {
+	if (effects.state != reported.state || effects.repeatsState) && c.config.OnStateChange != nil {
 		c.config.OnStateChange(effects.state)
+	}
+	if effects.activation != reported.activation && c.config.OnActivation != nil {
+		c.config.OnActivation(effects.activation)
 	}
 	if c.config.OnKeyframeRequest != nil {
 		for _, trackID := range effects.keyframeTrackIDs {
@@ -69,11 +75,11 @@ func (c *Conn) applyEffects(effects controlEffects, reportedState State) {
 	}
 }
 
-func (c *Conn) runTimers() controlEffects {
+func (c *Conn) runTimers(ctx context.Context) controlEffects {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
-	var effects controlEffects
+	effects := controlEffects{activation: c.activation}
 	// Checks repeat within maxCheckTimeout on a silent path, so these timeouts need no timer.
 	if silence := now.Sub(c.receivedAt) - c.path.extension; silence >= failureTimeout {
 		c.state = Failed
@@ -90,7 +96,7 @@ func (c *Conn) runTimers() controlEffects {
 	if c.session.HasKeys() && c.session.SendRTCP(c.appendFeedback(c.buildReports(now), now), &c.path) != nil {
 		c.state = Failed
 	}
-	effects.timeout = min(c.path.checkAt.Sub(now), c.computeDialTime().Sub(now))
+	effects.timeout = min(c.detectSilence(ctx, now), c.path.checkAt.Sub(now), c.computeDialTime().Sub(now))
 	if !c.feedbackAt.IsZero() {
 		effects.timeout = min(effects.timeout, c.feedbackAt.Sub(now))
 	}
@@ -111,6 +117,7 @@ func (c *Conn) buildReports(now time.Time) []rtcp.Packet {
 	}
 	packets := c.session.AppendReceiverReports(nil, receptionReports)
 	for _, s := range c.senders {
+		s.cache.ReleaseIfIdle(now)
 		if report := s.BuildReport(now, s.clock); report != nil {
 			packets = append(packets, report)
 		}
@@ -125,7 +132,7 @@ func (c *Conn) appendFeedback(packets []rtcp.Packet, now time.Time) []rtcp.Packe
 	}
 	c.feedbackAt = time.Time{}
 	for _, inbound := range c.receivers {
-		if inbound.NeedsFeedback() {
+		if inbound.SuspendRequestIfIdle(now); inbound.NeedsFeedback() {
 			packets = c.session.AppendFeedback(packets, now, inbound)
 			c.feedbackAt = now.Add(rtpstream.FeedbackInterval)
 		}

@@ -14,13 +14,15 @@ import (
 const (
 	// consentInterval is the time from an answered check to the next one.
 	consentInterval = time.Second
-	// idleExtension is added to consentInterval and the silence timeouts of a transport without streams,
+	// idleExtension is added to consentInterval and the silence timeouts of a transport without media,
 	// such as a standby. It then checks as often as Chromium does.
 	idleExtension = 1500 * time.Millisecond
 	// An unanswered check is repeated after the round-trip time plus checkTimeoutMargin, and then with
 	// exponential backoff. On a new socket the round-trip time counts as zero.
 	checkTimeoutMargin = 25 * time.Millisecond
 	maxCheckTimeout    = 200 * time.Millisecond
+	// switchCheckTimeout starts the backoff instead if a connected transport moves, which waits only for that check.
+	switchCheckTimeout = 10 * time.Millisecond
 	// rebindTimeout is how long a socket may stay silent before it is replaced. It exceeds
 	// consentInterval by several retransmissions.
 	rebindTimeout = 2 * time.Second
@@ -63,6 +65,7 @@ type path struct {
 	extension time.Duration
 	// isValidated is true if a check was answered since the socket was bound.
 	isValidated bool
+	silence     silenceDetector
 }
 
 func newPath(config Config) path {
@@ -155,6 +158,10 @@ func (c *Conn) replaceSocket(ctx context.Context, socket net.Conn) {
 	ctx, p.closeSocket = context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	go c.reader.readSocket(socket)
+	if p.silence = (silenceDetector{}); c.state == Connected {
+		p.checkTimeout = switchCheckTimeout
+	}
+	c.requestEarlyKeyframes()
 }
 
 // replaceBrokenSocket dials again if socket is still the current one, as when the system has closed it.
@@ -191,6 +198,7 @@ func (c *Conn) sendCheck(now time.Time) {
 		return
 	}
 	p.WriteDatagram(request)
+	p.silence.recordCheck(now, c.session.RoundTripTime)
 	p.checkAt = now.Add(p.checkTimeout)
 	p.checkTimeout = min(2*p.checkTimeout, maxCheckTimeout)
 }
@@ -206,7 +214,7 @@ func (c *Conn) receiveSTUN(datagram []byte) {
 	for _, closeSocket := range p.closeReplaced {
 		time.AfterFunc(replacedSocketLifetime, closeSocket)
 	}
-	p.closeReplaced = nil
+	p.closeReplaced, p.silence.probeAt = nil, time.Time{}
 	if p.extension = 0; c.isIdle() {
 		p.extension = idleExtension
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 	"github.com/wovenleaf/rsfu/internal/rtc/udp"
 )
@@ -70,6 +71,10 @@ func (r *reader) receiveDatagram(datagram []byte) {
 		}
 	case protocol == transport.SRTCP:
 		r.conn.receiveRTCP(datagram, &r.plaintext)
+	case protocol == transport.Parity:
+		for _, recovered := range r.conn.recoverDatagrams(datagram) {
+			r.deliverRTP(recovered)
+		}
 	default:
 		r.deliverRTP(datagram)
 	}
@@ -109,6 +114,15 @@ func (r *reader) pollHandshake() {
 	}
 }
 
+func (c *Conn) recoverDatagrams(parity []byte) [][]byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if inbound := c.receivers[transport.ReadSSRC(parity)]; inbound != nil {
+		return inbound.RecoverDatagrams(parity)
+	}
+	return nil
+}
+
 // receiveRTP decrypts datagram into plaintext.
 func (c *Conn) receiveRTP(datagram []byte, plaintext *transport.Plaintext) (trackID string, err error) {
 	c.mutex.Lock()
@@ -122,7 +136,9 @@ func (c *Conn) receiveRTP(datagram []byte, plaintext *transport.Plaintext) (trac
 		return inbound.Stream().TrackID, err
 	}
 	c.recordActivity(now)
-	if c.session.SendRTCP(nil, &c.path) != nil {
+	c.recordMedia(now)
+	c.recordRTPArrival(now)
+	if c.session.SendRTCP(c.session.AppendFeedback(nil, now, inbound), &c.path) != nil {
 		c.state = Failed
 	}
 	if inbound.NeedsFeedback() && c.feedbackAt.IsZero() {
@@ -145,10 +161,22 @@ func (c *Conn) receiveRTCP(datagram []byte, plaintext *transport.Plaintext) {
 	}
 	c.recordActivity(now)
 	c.announcedLimit = cmp.Or(feedback.MaxBitrate, c.announcedLimit)
+	c.receiveActivation(feedback.Activation)
 	c.serveRequests(now, feedback)
 	for _, report := range feedback.SenderReports {
 		if inbound := c.receivers[report.SSRC]; inbound != nil {
 			inbound.ReceiveSenderReport(now, report)
 		}
+	}
+}
+
+// receiveActivation ignores repetitions, and an activation that a later one has overtaken. The caller holds the mutex.
+func (c *Conn) receiveActivation(activation table.Activation) {
+	if cmp.Or(cmp.Compare(activation.Epoch, c.activation.Epoch), cmp.Compare(activation.Number, c.activation.Number)) > 0 {
+		c.activation = activation
+		for _, inbound := range c.receivers {
+			inbound.ExpectRestart()
+		}
+		c.wakeControlLoop()
 	}
 }

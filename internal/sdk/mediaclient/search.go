@@ -31,10 +31,10 @@ func (c *Conn) searchIfDue(ctx context.Context) {
 	}
 	for index := range c.config.Remote.Candidates {
 		if p.isTCP || index != p.candidateIndex {
-			go c.probeCandidate(ctx, "udp", index)
+			go c.probeCandidate(ctx, "udp", index, probeTimeout, func() bool { return p.isReplaceableBy("udp") })
 		}
 		if p.isReplaceableBy("tcp") {
-			go c.probeCandidate(ctx, "tcp", index)
+			go c.probeCandidate(ctx, "tcp", index, probeTimeout, func() bool { return p.isReplaceableBy("tcp") })
 		}
 	}
 }
@@ -44,15 +44,17 @@ func (p *path) isReplaceableBy(network string) bool {
 	return !p.isValidated && time.Since(p.boundAt) >= searchTimeout || p.isTCP && network == "udp"
 }
 
-func (c *Conn) probeCandidate(ctx context.Context, network string, index int) {
+// probeCandidate moves the transport to a new socket if the server answers it within timeout, and isBetter then
+// holds under the mutex.
+func (c *Conn) probeCandidate(ctx context.Context, network string, index int, timeout time.Duration, isBetter func() bool) {
 	socket, err := c.dialCandidate(ctx, network, c.config.Remote.Candidates[index])
 	if err != nil {
 		return
 	}
-	isAnswered := c.probeSocket(ctx, socket, network)
+	isAnswered := c.probeSocket(ctx, socket, network, timeout)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !isAnswered || !c.path.isReplaceableBy(network) {
+	if !isAnswered || !isBetter() {
 		_ = socket.Close()
 		return
 	}
@@ -62,13 +64,13 @@ func (c *Conn) probeCandidate(ctx context.Context, network string, index int) {
 }
 
 // probeSocket reports whether the server answers a check on socket.
-func (c *Conn) probeSocket(ctx context.Context, socket net.Conn, network string) (isAnswered bool) {
+func (c *Conn) probeSocket(ctx context.Context, socket net.Conn, network string, timeout time.Duration) (isAnswered bool) {
 	retryInterval := maxCheckTimeout
 	if network == "tcp" {
-		retryInterval = probeTimeout // A read that times out loses the framing.
+		retryInterval = timeout // A read that times out loses the framing.
 	}
 	prober, buffer := transport.NewChecker(c.config.Local, c.config.Remote, 0), make([]byte, udp.MaxDatagramBytes)
-	for range probeTimeout / retryInterval {
+	for range timeout / retryInterval {
 		request, err := prober.BuildRequest(time.Now())
 		if err != nil || ctx.Err() != nil || socket.SetReadDeadline(time.Now().Add(retryInterval)) != nil {
 			return false

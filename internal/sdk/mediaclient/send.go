@@ -18,6 +18,9 @@ import (
 // keyframeRequestInterval is the time between requests to an encoder whose stream waits for a keyframe.
 const keyframeRequestInterval = 200 * time.Millisecond
 
+// lastPacketCopyCount leaves a tail loss of 8 in a million on a link that loses 2%.
+const lastPacketCopyCount = 2
+
 // sender is one outgoing stream. Its source is the application's packets, numbered in call order.
 type sender struct {
 	*rtpstream.Sender
@@ -28,6 +31,7 @@ type sender struct {
 	// subscriber would decode the following frames against the wrong reference.
 	needsKeyframe       bool
 	keyframeRequestedAt time.Time
+	earlyKeyframe       earlyKeyframe
 }
 
 func (s *sender) recordDroppedPacket() {
@@ -61,12 +65,44 @@ func (c *Conn) WriteRTP(trackID string, packet *rtp.Packet) error {
 		Index: s.nextSourceIndex, Timestamp: packet.Timestamp, Marker: packet.Marker, RandomAccess: true, Payload: packet.Payload,
 	}
 	s.nextSourceIndex++
+	c.recordMedia(now)
+	s.earlyKeyframe.recordPacket(now, packet.Payload)
 	s.cache.Add(now, source)
 	s.clock = rtpstream.NewClockReference(now, packet.Timestamp)
+	if s.Stream().Video && rtpstream.StartsVP8Keyframe(packet.Payload) {
+		s.ProtectNextKeyframe() // Its loss here would delay every subscriber.
+	}
 	outgoing, _ := s.Rewrite(now, source)
 	c.sendPacket(now, s, outgoing)
 	c.sendMeter.AddDatagram(now, len(packet.Payload))
 	return nil
+}
+
+// RequestKeyframe schedules OnKeyframeRequest for trackID, unless it did within keyframeRequestInterval. It does
+// nothing unless c is connected and sends trackID as video.
+func (c *Conn) RequestKeyframe(trackID string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if s := c.sendersByTrack[trackID]; s != nil {
+		c.requestKeyframeIfDue(time.Now(), s)
+	}
+}
+
+// RepeatLastPacket is for a track that moves between transports, where no other packet reveals a loss at its
+// end or start. The server can request the packets before the repeated one.
+func (c *Conn) RepeatLastPacket(trackID string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	s, now := c.sendersByTrack[trackID], time.Now()
+	if s == nil || c.state != Connected {
+		return
+	}
+	index, _, _ := s.GetLastPacket()
+	for range lastPacketCopyCount {
+		if packet, ok := s.Retransmit(now, uint16(index), &s.cache, &c.session.RetransmissionBudget); ok {
+			c.sendPacket(now, s, packet)
+		}
+	}
 }
 
 // GetSendLimit returns the rate that the path carries and the server allows, in bits per second, or +Inf if
@@ -86,34 +122,43 @@ func (c *Conn) admitPacket(now time.Time, s *sender, payload []byte) bool {
 		return false
 	}
 	s.needsKeyframe = s.needsKeyframe && !rtpstream.StartsVP8Keyframe(payload)
-	if s.needsKeyframe && now.Sub(s.keyframeRequestedAt) >= keyframeRequestInterval {
-		c.requestKeyframe(s)
+	if s.needsKeyframe {
+		c.requestKeyframeIfDue(now, s)
 	}
 	return !s.needsKeyframe
+}
+
+func (c *Conn) requestKeyframeIfDue(now time.Time, s *sender) {
+	if now.Sub(s.keyframeRequestedAt) >= keyframeRequestInterval {
+		c.requestKeyframe(s)
+	}
 }
 
 func (c *Conn) sendPacket(now time.Time, s *sender, packet rtpstream.Packet) {
 	if datagram := c.session.EncryptRTP(now, c.path.Reserve(), s.Sender, packet); datagram != nil {
 		c.path.writeRTP(now, icetcp.ClassifyStream(s.Stream()), datagram)
+		if !c.path.isTCP {
+			c.session.WriteRedundancy(s.Sender, packet, datagram, &c.path)
+		}
 	}
 }
 
 func (c *Conn) openSender(stream table.Stream) *sender {
 	s := &sender{Sender: c.session.OpenSender(stream)}
-	c.sendersByTrack[stream.TrackID] = s
+	c.sendersByTrack[stream.GetName()] = s
 	c.requestKeyframe(s)
 	return s
 }
 
 func (c *Conn) closeSender(s *sender) {
-	delete(c.sendersByTrack, s.Stream().TrackID)
+	delete(c.sendersByTrack, s.Stream().GetName())
 	c.session.CloseSender(s.Sender)
 }
 
 // requestKeyframe schedules OnKeyframeRequest if s is a video stream that can send.
 func (c *Conn) requestKeyframe(s *sender) {
-	if stream := s.Stream(); stream.Video && c.state == Connected && !slices.Contains(c.keyframeTrackIDs, stream.TrackID) {
-		c.keyframeTrackIDs = append(c.keyframeTrackIDs, stream.TrackID)
+	if stream := s.Stream(); stream.Video && c.state == Connected && !slices.Contains(c.keyframeTrackIDs, stream.GetName()) {
+		c.keyframeTrackIDs = append(c.keyframeTrackIDs, stream.GetName())
 		s.keyframeRequestedAt = time.Now()
 		c.wakeControlLoop()
 	}
@@ -129,7 +174,7 @@ func (c *Conn) serveRequests(now time.Time, feedback transport.Feedback) {
 		}
 	}
 	for _, ssrc := range feedback.KeyframeSSRCs {
-		if s := c.senders[ssrc]; s != nil {
+		if s := c.senders[ssrc]; s != nil && !s.earlyKeyframe.satisfiesRequest(now, c.session.RoundTripTime) {
 			c.requestKeyframe(s)
 		}
 	}

@@ -12,7 +12,8 @@ func (c *Conn) VerifyPath() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
-	if min(now.Sub(c.receivedAt), now.Sub(c.path.boundAt)-c.session.RoundTripTime) >= streamSilenceTimeout {
+	// A socket that was never answered has probes beside it, and replacing it would postpone the search for TCP.
+	if c.path.isValidated && now.Sub(c.receivedAt) >= streamSilenceTimeout {
 		c.path.dialAt = now
 	}
 	c.path.checkAt, c.isVerifying = now, true

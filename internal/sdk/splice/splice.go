@@ -3,6 +3,7 @@
 package splice
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -16,37 +17,53 @@ const (
 	// maxInitialLoss is the highest first sequence number that implies lost packets, which may still be
 	// retransmitted. A node starts each stream at 0.
 	maxInitialLoss = 32
-	// maxSourceCount exceeds the two transports that can deliver a track at one time.
+	// maxSourceCount exceeds the three transports that can deliver a track at one time.
 	maxSourceCount = 4
+	// maxDelayDifference is how far the timestamp step between two sources may differ from the time between their
+	// packets. A larger difference means that they have different RTP clocks.
+	maxDelayDifference = 250 * time.Millisecond
+	// maxLateness is how long a replaced source may still deliver packets from before its replacement.
+	maxLateness = 3 * time.Second
+	// maxReordering is the distance from which a sequence number is taken for a newer one.
+	maxReordering = 1 << 15
 )
 
 // Splicer rewrites the headers of one track. Its output has the SSRC and payload type of the first packet.
 // Loss and reordering within a source stay visible, and no two packets get the same index.
 type Splicer struct {
 	clockRate float64
-	// sources are in the order of their first packets.
+	// sources end with the current one, and begin with the one that was replaced first.
 	sources []*source
 
 	ssrc        uint32
 	payloadType uint8
 	// highestIndex is an output sequence number, extended beyond 16 bits.
 	highestIndex int64
-	// timestamp is the highest one of the newest source, and arrivedAt the time of its first packet.
+	// timestamp is the highest output timestamp, and arrivedAt the time of its first packet.
 	timestamp uint32
 	arrivedAt time.Time
 }
 
 // source is one incoming stream.
 type source struct {
-	transportID     uint64
-	ssrc            uint32
-	highestIndex    int64
-	timestampOffset uint32
+	transportID  uint64
+	ssrc         uint32
+	highestIndex int64
+	// firstIndex is the lowest index that has a number in the output.
+	firstIndex int64
+	// timestampOffset applies from highestIndex on, and lastTimestamp is that packet's output timestamp.
+	timestampOffset, lastTimestamp uint32
+	// endTimestamp is the first output timestamp of the source that replaced this one at replacedAt.
+	endTimestamp uint32
+	replacedAt   time.Time
 	// segments are sorted by firstIndex. A new one starts after packets of another source.
 	segments []segment
 }
 
-type segment struct{ firstIndex, indexOffset int64 }
+type segment struct {
+	firstIndex, indexOffset int64
+	timestampOffset         uint32
+}
 
 // New returns a Splicer for a VP8 track if isVideo, and otherwise for an Opus track.
 func New(isVideo bool) *Splicer {
@@ -56,52 +73,107 @@ func New(isVideo bool) *Splicer {
 	return &Splicer{clockRate: audioClockRate}
 }
 
-// RewriteHeader rewrites the header of a packet that arrived at now on the transport transportID.
-func (s *Splicer) RewriteHeader(now time.Time, transportID uint64, header *rtp.Header) {
+// RewriteHeader rewrites the header of a packet that arrived at now on the transport transportID. It returns false
+// for a packet that has no number in the output, which the caller must drop.
+func (s *Splicer) RewriteHeader(now time.Time, transportID uint64, header *rtp.Header) bool {
+	source := s.selectSource(now, transportID, header)
+	index := source.extendSequenceNumber(header.SequenceNumber)
+	if index < source.firstIndex {
+		return false
+	}
+	if index > source.highestIndex {
+		offset := s.highestIndex - source.highestIndex
+		source.continueSegment(offset)
+		source.highestIndex, source.lastTimestamp, s.highestIndex = index, header.Timestamp+source.timestampOffset, index+offset
+	}
+	segment := source.findSegment(index)
+	header.SSRC, header.PayloadType = s.ssrc, s.payloadType
+	header.SequenceNumber = uint16(index + segment.indexOffset)
+	header.Timestamp += segment.timestampOffset
+	if source == s.getCurrentSource() && int32(header.Timestamp-s.timestamp) > 0 {
+		s.timestamp, s.arrivedAt = header.Timestamp, now
+	}
+	return true
+}
+
+func (s *Splicer) getCurrentSource() *source { return s.sources[len(s.sources)-1] }
+
+// selectSource returns the source of a packet, which becomes the current one unless the packet is late.
+func (s *Splicer) selectSource(now time.Time, transportID uint64, header *rtp.Header) *source {
 	sourceIndex := slices.IndexFunc(s.sources, func(source *source) bool {
 		return source.transportID == transportID && source.ssrc == header.SSRC
 	})
 	if sourceIndex < 0 {
-		s.addSource(now, transportID, header)
-		sourceIndex = len(s.sources) - 1
+		return s.addSource(now, transportID, header)
 	}
-	source := s.sources[sourceIndex]
-	header.SSRC, header.PayloadType = s.ssrc, s.payloadType
-	header.SequenceNumber = uint16(s.assignIndex(source, header.SequenceNumber))
-	header.Timestamp += source.timestampOffset
-	if sourceIndex == len(s.sources)-1 && int32(header.Timestamp-s.timestamp) > 0 {
-		s.timestamp, s.arrivedAt = header.Timestamp, now
+	found := s.sources[sourceIndex]
+	if found != s.getCurrentSource() && !found.isLate(now, header) {
+		s.sources = slices.Delete(s.sources, sourceIndex, sourceIndex+1)
+		// A long gap is what this source sent while the client could not receive it, and another one took over.
+		if index := found.extendSequenceNumber(header.SequenceNumber); index-found.highestIndex > maxInitialLoss+1 {
+			found.firstIndex, found.highestIndex = index, index-1
+		}
+		s.switchSource(now, found, header.Timestamp)
 	}
+	return found
 }
 
-// addSource starts a source whose first timestamp follows the output's last one by the time between them.
-func (s *Splicer) addSource(now time.Time, transportID uint64, first *rtp.Header) {
-	added := &source{transportID: transportID, ssrc: first.SSRC, highestIndex: -1}
+func (s *Splicer) addSource(now time.Time, transportID uint64, first *rtp.Header) *source {
+	added := &source{transportID: transportID, ssrc: first.SSRC, highestIndex: -1, firstIndex: math.MinInt64}
 	if first.SequenceNumber > maxInitialLoss {
 		added.highestIndex = int64(first.SequenceNumber) - 1
 	}
 	if len(s.sources) == 0 {
-		s.ssrc, s.payloadType, s.highestIndex, s.timestamp = first.SSRC, first.PayloadType, added.highestIndex, first.Timestamp
-	} else {
-		s.timestamp += uint32(min(max(now.Sub(s.arrivedAt).Seconds()*s.clockRate, 1), maxTimestampStep))
+		s.ssrc, s.payloadType, s.highestIndex = first.SSRC, first.PayloadType, added.highestIndex
+		s.sources, s.timestamp, s.arrivedAt = []*source{added}, first.Timestamp, now
+		return added
 	}
-	s.arrivedAt, added.timestampOffset = now, s.timestamp-first.Timestamp
-	s.sources = append(s.sources[max(len(s.sources)+1-maxSourceCount, 0):], added)
+	// Nodes usually forward the publisher's timestamps unchanged.
+	added.timestampOffset = s.getCurrentSource().timestampOffset
+	s.switchSource(now, added, first.Timestamp)
+	return added
 }
 
-// assignIndex returns the output index of the packet of source that has sequenceNumber.
-func (s *Splicer) assignIndex(source *source, sequenceNumber uint16) int64 {
-	index := source.highestIndex + int64(int16(sequenceNumber-uint16(source.highestIndex)))
-	if index > source.highestIndex {
-		offset := s.highestIndex - source.highestIndex
-		if count := len(source.segments); count == 0 || source.segments[count-1].indexOffset != offset {
-			source.segments = append(source.segments, segment{firstIndex: source.highestIndex + 1, indexOffset: offset})
-		}
-		source.highestIndex, s.highestIndex = index, index+offset
+// switchSource makes next the current source. It keeps the timestamp offset of next if that continues the
+// output. Otherwise firstTimestamp follows the output's last timestamp by the time between them.
+func (s *Splicer) switchSource(now time.Time, next *source, firstTimestamp uint32) {
+	elapsedTicks := min(max(now.Sub(s.arrivedAt).Seconds()*s.clockRate, 1), maxTimestampStep)
+	step := float64(int32(firstTimestamp + next.timestampOffset - s.timestamp))
+	if step <= 0 || math.Abs(step-elapsedTicks) > maxDelayDifference.Seconds()*s.clockRate {
+		next.timestampOffset = s.timestamp + uint32(elapsedTicks) - firstTimestamp
 	}
-	segmentIndex := len(source.segments) - 1
-	for segmentIndex > 0 && source.segments[segmentIndex].firstIndex > index {
+	s.timestamp, s.arrivedAt = firstTimestamp+next.timestampOffset, now
+	previous := s.getCurrentSource()
+	previous.endTimestamp, previous.replacedAt = s.timestamp, now
+	s.sources = append(s.sources[max(len(s.sources)+1-maxSourceCount, 0):], next)
+}
+
+func (s *source) extendSequenceNumber(sequenceNumber uint16) int64 {
+	return s.highestIndex + int64(int16(sequenceNumber-uint16(s.highestIndex)))
+}
+
+// isLate reports whether a packet of a replaced source precedes the replacement, or continues a frame.
+func (s *source) isLate(now time.Time, header *rtp.Header) bool {
+	timestamp := header.Timestamp + s.timestampOffset
+	return s.extendSequenceNumber(header.SequenceNumber) <= s.highestIndex ||
+		now.Sub(s.replacedAt) < maxLateness && (timestamp == s.lastTimestamp || int32(timestamp-s.endTimestamp) < 0)
+}
+
+// continueSegment makes indexOffset and timestampOffset apply above highestIndex.
+func (s *source) continueSegment(indexOffset int64) {
+	if count := len(s.segments); count > 0 && s.segments[count-1].indexOffset == indexOffset {
+		return
+	}
+	for len(s.segments) > 1 && s.segments[1].firstIndex < s.highestIndex-maxReordering {
+		s.segments = s.segments[1:]
+	}
+	s.segments = append(s.segments, segment{s.highestIndex + 1, indexOffset, s.timestampOffset})
+}
+
+func (s *source) findSegment(index int64) segment {
+	segmentIndex := len(s.segments) - 1
+	for segmentIndex > 0 && s.segments[segmentIndex].firstIndex > index {
 		segmentIndex--
 	}
-	return index + source.segments[segmentIndex].indexOffset
+	return s.segments[segmentIndex]
 }

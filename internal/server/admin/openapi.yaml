@@ -281,14 +281,17 @@ components:
         expires_at: {type: string, format: date-time}
     Node:
       type: object
-      required: [name, incarnation, url, version, draining, overloaded, load, capacity, room_count]
+      required: [name, incarnation, url, version, host, zone, draining, overloaded, stalling, load, capacity, room_count]
       properties:
         name: {type: string}
         incarnation: {type: string, description: Changes at every start.}
         url: {type: string}
         version: {type: string}
+        host: {type: string}
+        zone: {type: string, description: Empty unless it is configured.}
         draining: {type: boolean}
         overloaded: {type: boolean}
+        stalling: {type: boolean, description: "It has recently stopped running several times, or has work that is stuck."}
         load: {type: integer, format: int64, description: "The expected forwarding cost of its rooms, in the unit of capacity."}
         capacity: {type: integer, format: int64}
         room_count: {type: integer}

@@ -43,8 +43,11 @@ type Restriction struct {
 type Node struct {
 	protocol.Node
 	Version    string `json:"version"`
+	Host       string `json:"host"`
+	Zone       string `json:"zone"`
 	Draining   bool   `json:"draining"`
 	Overloaded bool   `json:"overloaded"`
+	Stalling   bool   `json:"stalling"`
 	Load       int64  `json:"load"`
 	Capacity   int64  `json:"capacity"`
 	RoomCount  int    `json:"room_count"`
@@ -98,7 +101,9 @@ func describeRestrictions(state room.State) map[string]Restriction {
 func indexNodes(records store.Update) map[string]store.NodeRecord {
 	nodes := map[string]store.NodeRecord{}
 	for _, record := range records.Nodes {
-		nodes[record.Name] = record
+		if !record.Swept {
+			nodes[record.Name] = record
+		}
 	}
 	return nodes
 }
@@ -112,6 +117,7 @@ func describeNodes(records store.Update) map[string]Node {
 	for name, record := range indexNodes(records) {
 		nodes[name] = Node{
 			Node: record.Node.Node, Version: record.Version, Draining: record.Draining, Overloaded: record.Overloaded,
+			Stalling: record.Stalling, Host: record.Host, Zone: record.Zone,
 			Load: record.Load, Capacity: record.Capacity, RoomCount: roomCounts[record.Incarnation],
 		}
 	}

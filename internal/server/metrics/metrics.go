@@ -10,14 +10,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
 // Metrics are the metrics of one incarnation.
 type Metrics struct {
-	roomFailures                     prometheus.Counter
+	roomFailures, suspicions         prometheus.Counter
 	registry                         *prometheus.Registry
 	claims, transitions, storeErrors *prometheus.CounterVec
 	storeDurations                   *prometheus.HistogramVec
@@ -34,6 +34,7 @@ func New(takeSnapshot func() Snapshot) *Metrics {
 	m := &Metrics{
 		registry:     registry,
 		roomFailures: newCounters("rsfu_room_failures_total", "Rooms that stopped with a panic or an unreadable log.").WithLabelValues(),
+		suspicions:   newCounters("rsfu_node_suspicions_total", "Times that this node suspected another by its heartbeats.").WithLabelValues(),
 		claims:       newCounters("rsfu_room_claims_total", "Rooms that this node claimed.", "reason"),
 		transitions:  newCounters("rsfu_transitions_total", "Session and room transitions, by their log message.", "kind", "reason"),
 		storeErrors:  newCounters("rsfu_store_errors_total", "Store operations whose outcome is unknown.", "operation"),
@@ -49,13 +50,14 @@ func New(takeSnapshot func() Snapshot) *Metrics {
 // createSeries starts the series of rare events at 0, because increase() misses the first sample.
 func (m *Metrics) createSeries() {
 	for _, reason := range []store.ClaimReason{
-		store.ClaimCreate, store.ClaimLapse, store.ClaimCrash, store.ClaimUnreachable, store.ClaimHandover, store.ClaimRebalance, store.ClaimOrphan,
+		store.ClaimCreate, store.ClaimLapse, store.ClaimCrash, store.ClaimSuspected, store.ClaimUnreachable,
+		store.ClaimHandover, store.ClaimRebalance, store.ClaimOrphan, store.ClaimReclaim,
 	} {
 		m.claims.WithLabelValues(string(reason))
 	}
-	m.transitions.WithLabelValues(string(owner.TransitionSessionEnded), string(protocol.CodeSessionExpired))
-	m.transitions.WithLabelValues(string(owner.TransitionWebhookFailed), "")
-	m.transitions.WithLabelValues(string(owner.TransitionWebhooksDropped), "")
+	m.transitions.WithLabelValues(string(replica.TransitionSessionEnded), string(protocol.CodeSessionExpired))
+	m.transitions.WithLabelValues(string(replica.TransitionWebhookFailed), "")
+	m.transitions.WithLabelValues(string(replica.TransitionWebhooksDropped), "")
 	for _, operation := range []string{operationClaim, operationCommit, operationRenewal} {
 		m.storeErrors.WithLabelValues(operation)
 		m.storeDurations.WithLabelValues(operation)
@@ -72,12 +74,17 @@ func (m *Metrics) CountClaim(reason store.ClaimReason) {
 	m.claims.WithLabelValues(string(reason)).Inc()
 }
 
+// CountSuspicion records that the node suspected another.
+func (m *Metrics) CountSuspicion() {
+	m.suspicions.Inc()
+}
+
 // CountRoomFailure records that a room stopped with an error.
 func (m *Metrics) CountRoomFailure() {
 	m.roomFailures.Inc()
 }
 
 // CountTransition records transition.
-func (m *Metrics) CountTransition(transition owner.Transition) {
+func (m *Metrics) CountTransition(transition replica.Transition) {
 	m.transitions.WithLabelValues(string(transition.Kind), transition.Reason).Inc()
 }

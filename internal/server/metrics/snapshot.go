@@ -13,7 +13,7 @@ import (
 
 // Snapshot holds the values that other packages count themselves.
 type Snapshot struct {
-	Version                          string
+	Version, Host, Zone              string
 	Status                           cluster.Status
 	DroppedLogLineCount              uint64
 	FailedReloadCount                int64
@@ -42,9 +42,12 @@ type sink chan<- prometheus.Metric
 func (s sink) addNode(snapshot Snapshot) {
 	status := snapshot.Status
 	s.addGauge("rsfu_build_info", "Always 1.", 1, "version", snapshot.Version)
+	// Prometheus often gives a target the labels host and zone.
+	s.addGauge("rsfu_node_info", "Always 1.", 1, "node_host", snapshot.Host, "node_zone", snapshot.Zone)
 	s.addGauge("rsfu_ready", "1 if /readyz passes.", encodeBool(status.Ready))
 	s.addGauge("rsfu_draining", "1 while the node drains.", encodeBool(status.Draining))
 	s.addGauge("rsfu_overloaded", "1 while the node cannot keep up with its media.", encodeBool(status.Overloaded))
+	s.addGauge("rsfu_stalling", "1 after repeated stalls, or while work is stuck.", encodeBool(status.Stalling))
 	s.addGauge("rsfu_rooms", "Rooms that this node runs.", status.Rooms)
 	s.addGauge("rsfu_sessions", "Sessions in those rooms, connected or not.", status.Participants)
 	s.addGauge("rsfu_load", "Expected cost of those rooms, in the unit of --capacity.", status.Load)
@@ -59,6 +62,7 @@ func (s sink) addNode(snapshot Snapshot) {
 func (s sink) addSignaling(snapshot Snapshot) {
 	stats, tcp, webSocket := snapshot.Signaling, snapshot.TCPAdmission, snapshot.WebSocketAdmission
 	s.addGauge("rsfu_signaling_connections", "Open WebSockets, standbys included.", int64(stats.Connections))
+	s.addCounter("rsfu_signaling_early_hellos_total", "Resumes that arrived in an upgrade request.", uint64(stats.EarlyHellos))
 	for stage, units := range map[string]int{"tcp": tcp.Units, "websocket": webSocket.Units} {
 		s.addGauge("rsfu_signaling_unauthenticated_units", "Use of the limit on unauthenticated connections.", int64(units), "stage", stage)
 	}
@@ -86,6 +90,7 @@ func (s sink) addMedia(stats forward.Stats) {
 	s.addCounter("rsfu_media_handshake_failures_total", "Failed DTLS handshakes.", stats.HandshakeFailures)
 	s.addCounter("rsfu_media_address_changes_total", "Transports that followed a client to a new address.", stats.AddressChanges)
 	s.addCounter("rsfu_media_video_pauses_total", "Video streams paused for a congested link or an overloaded node.", stats.VideoPauses)
+	s.addCounter("rsfu_media_layer_switches_total", "Moves of a subscriber to another simulcast layer.", stats.LayerSwitches)
 	for reason, count := range map[string]uint64{
 		"malformed":       stats.Drops.Malformed,
 		"unauthenticated": stats.Drops.Unauthenticated,

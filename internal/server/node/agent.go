@@ -5,9 +5,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/cluster/storecall"
-	"github.com/wovenleaf/rsfu/internal/forward"
-	"github.com/wovenleaf/rsfu/internal/platform/securerand"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/server/peer"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
@@ -23,20 +21,19 @@ func (n *node) watchStore() {
 // runAgent drives the cluster.Agent until the incarnation ends or the drain, which starts when
 // drainSignal closes, is complete.
 func (n *node) runAgent(drainSignal <-chan struct{}) {
-	agent := cluster.New(cluster.Config{
-		Node: n.self, Version: ReadVersion(), Capacity: n.config.Capacity, TicketKey: n.ticketKey, Random: securerand.New(),
-	})
-	rooms, standbyMedia := map[cluster.RoomID]*roomDriver{}, map[string]*forward.Room{}
+	agent := cluster.New(cluster.Config{Node: n.self, Host: n.config.Host, Zone: n.config.Zone, Version: ReadVersion(), Capacity: n.config.Capacity})
 	ticker := time.NewTicker(cluster.TickInterval)
 	defer ticker.Stop()
 	isOverloaded := false
+	probe := n.config.Media.Watchdog.AddProbe("agent")
+	defer probe.Close()
 	for !agent.CanExit() {
 		select {
 		case <-n.ctx.Done():
 			return
 		case <-drainSignal:
 			drainSignal = nil
-			n.logger.Info("node draining", "rooms", len(rooms))
+			n.logger.Info("node draining", "rooms", agent.Status().Rooms)
 			n.sendToAgent(cluster.Drain{Exit: true})
 		case <-n.agentInbox.Ready():
 		case <-ticker.C:
@@ -46,47 +43,50 @@ func (n *node) runAgent(drainSignal <-chan struct{}) {
 				n.sendToAgent(cluster.MediaOverload{Overloaded: current})
 			}
 		}
+		n.heartbeats.SendIfDue()
+		probe.Begin()
 		inputs := n.agentInbox.TakeAll()
 		for _, effect := range agent.Step(time.Now(), inputs...) {
-			n.executeAgentEffect(effect, rooms, standbyMedia)
+			n.executeAgentEffect(effect)
 		}
 		for _, input := range inputs {
-			if stopped, isStopped := input.(cluster.RoomStopped); isStopped {
-				delete(rooms, stopped.Room)
+			if stopped, isStopped := input.(cluster.ReplicaStopped); isStopped {
+				n.removeRoomDriver(stopped.Replica)
 			}
 		}
+		probe.End()
 		if status := agent.Status(); status != *n.agentStatus.Load() {
 			n.setAgentStatus(status)
 		}
 	}
 }
 
-func (n *node) executeAgentEffect(effect cluster.Effect, rooms map[cluster.RoomID]*roomDriver, standbyMedia map[string]*forward.Room) {
+func (n *node) executeAgentEffect(effect cluster.Effect) {
 	switch effect := effect.(type) {
-	case cluster.StartRoom:
+	case cluster.RoomClaimed:
 		if effect.Reason != store.ClaimCreate && effect.Reason != store.ClaimRebalance {
 			n.gcPolicy.ReportBurst()
 		}
-		rooms[effect.Room] = n.startRoom(effect, standbyMedia[effect.Room.Name])
-		delete(standbyMedia, effect.Room.Name)
-	case cluster.OpenStandbyMedia:
-		standbyMedia[effect.Room] = n.engine.OpenRoom()
-		n.sendToAgent(cluster.StandbyMediaOpened{Room: effect.Room, Endpoint: getEndpoint(standbyMedia[effect.Room])})
-	case cluster.UpdateStandbyMedia:
-		standbyMedia[effect.Room].Update(effect.Table)
-	case cluster.CloseStandbyMedia:
-		standbyMedia[effect.Room].Close()
-		delete(standbyMedia, effect.Room)
+		n.logger.Info("room claimed", "room", effect.Room.Name, "epoch", effect.Room.Epoch, "reason", effect.Reason)
+		n.metrics.CountClaim(effect.Reason)
+	case cluster.StartReplica:
+		n.startReplica(effect.Replica)
+	case cluster.LimitForwarding:
+		n.findRoomDriver(effect.Room).media.LimitForwarding(effect.Deadline)
 	case cluster.SendToRoom:
-		rooms[effect.Room].deliver(effect.Input)
+		n.findRoomDriver(effect.Room).deliver(effect.Input)
 	case cluster.SendToClient:
-		n.signaling.Send(owner.Send(effect))
+		n.signaling.Send(replica.Send(effect))
 	case cluster.MoveFinished:
 		n.moves.deliverResult(effect)
 	case cluster.SendExchangeReply:
 		peer.SendExchangeReply(effect)
+	case cluster.SendFeedReply:
+		peer.SendFeedReply(effect)
 	case cluster.SendConfirmation:
 		effect.Tag.(chan []string) <- effect.ForwardingNodes
+	case cluster.MonitorNodes:
+		n.heartbeats.SetMembers(effect.Members)
 	case cluster.PermitForwarding:
 		n.engine.PermitForwardingUntil(effect.Deadline)
 	default:
@@ -102,6 +102,8 @@ func (n *node) executeAgentCall(effect cluster.Effect) {
 		n.sendToAgent(cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: n.peers.SendProbe(n.ctx, effect)})
 	case cluster.SendExchange:
 		n.sendToAgent(n.peers.SendExchange(n.ctx, effect))
+	case cluster.SendFeed:
+		n.sendToAgent(n.peers.SendFeed(n.ctx, effect))
 	case cluster.SendWaitingReport:
 		// Reports go to every node during a partition, so failures are expected. The next report repeats this one.
 		_ = n.peers.SendWaitingReport(n.ctx, effect)
@@ -126,6 +128,9 @@ func (n *node) setAgentStatus(status cluster.Status) {
 		n.logger.Info("node ready", "url", n.self.URL, "incarnation", n.self.Incarnation, "media_addresses", n.engine.Addresses())
 	default:
 		n.logger.Warn("node not ready")
+	}
+	if status.Stalling != n.agentStatus.Load().Stalling {
+		n.logger.Warn("node stability changed", "stalling", status.Stalling)
 	}
 	n.agentStatus.Store(&status)
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/room"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/server/admin"
 	"github.com/wovenleaf/rsfu/internal/server/webhook"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -34,30 +34,29 @@ func (n *node) executeCommand(ctx context.Context, command admin.Command) (resul
 }
 
 func (n *node) moderateRoom(ctx context.Context, roomName string, moderation room.Moderation) admin.CommandResult {
-	results := make(chan room.ModerationResult, 1)
-	if value, running := n.roomDrivers.Load(roomName); running {
-		driver := value.(*roomDriver)
-		driver.deliver(owner.Moderate{Command: moderation, Tag: results})
+	results := make(chan replica.ModerationReply, 1)
+	if driver := n.findRoomDriver(roomName); driver != nil {
+		driver.deliver(replica.Moderate{Command: moderation, Tag: results})
 		select {
-		case result := <-results:
-			if result.Error != nil {
-				return admin.CommandResult{ModerationResult: result}
+		case reply := <-results:
+			if reply.Result.Error != nil {
+				return admin.CommandResult{ModerationResult: reply.Result}
 			}
-			return n.confirmModeration(ctx, driver.id, result)
+			return n.confirmModeration(ctx, roomName, reply)
 		case <-ctx.Done():
 		}
 	}
 	return admin.NewRetryResult("node %q does not run the room", n.self.Name)
 }
 
-// confirmModeration returns saved once no other node can forward the room id, and otherwise asks for a retry.
-func (n *node) confirmModeration(ctx context.Context, id cluster.RoomID, saved room.ModerationResult) admin.CommandResult {
+// confirmModeration returns saved once no replica of the room can bypass it, and otherwise asks for a retry.
+func (n *node) confirmModeration(ctx context.Context, roomName string, saved replica.ModerationReply) admin.CommandResult {
 	replies := make(chan []string, 1)
-	n.sendToAgent(cluster.ConfirmRoom{Room: id, Tag: replies})
+	n.sendToAgent(cluster.ConfirmRoom{Room: cluster.RoomID{Name: roomName, Epoch: saved.Position.Epoch}, Index: saved.Position.Index, Tag: replies})
 	select {
 	case nodeNames := <-replies:
 		if len(nodeNames) == 0 {
-			return admin.CommandResult{ModerationResult: saved}
+			return admin.CommandResult{ModerationResult: saved.Result}
 		}
 		result := admin.NewRetryResult("command is saved but unconfirmed: nodes %q may still forward the room", nodeNames)
 		result.IsUnconfirmed = true
@@ -68,15 +67,15 @@ func (n *node) confirmModeration(ctx context.Context, id cluster.RoomID, saved r
 }
 
 // executeBackendEffects carries out the effects that are addressed to the application's backend.
-func (d *roomDriver) executeBackendEffects(effects owner.Effects) {
+func (d *roomDriver) executeBackendEffects(effects replica.Effects) {
 	for _, reply := range effects.ModerationReplies {
-		reply.Tag.(chan room.ModerationResult) <- reply.Result
+		reply.Tag.(chan replica.ModerationReply) <- reply
 	}
 	if delivery := effects.Delivery; delivery != nil {
 		d.node.tasks.Go(func() {
-			message := webhook.NewMessage(d.id.Name, delivery.RoomInstance, delivery.Webhook)
+			message := webhook.NewMessage(d.id.Room, delivery.RoomInstance, delivery.Webhook)
 			err := d.node.webhooks.Send(d.node.ctx, message)
-			d.deliver(owner.DeliveryResult{Err: err, Refused: webhook.IsRefusal(err), RetryAfter: webhook.GetRetryAfter(err)})
+			d.deliver(replica.DeliveryResult{Epoch: delivery.Epoch, Err: err, Refused: webhook.IsRefusal(err), RetryAfter: webhook.GetRetryAfter(err)})
 		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"net/url"
+	"os"
 	"regexp"
 	"runtime"
 	"slices"
@@ -32,6 +33,8 @@ var namePattern = regexp.MustCompile(`^[A-Za-z0-9_.-]{1,253}$`)
 // Config describes one node.
 type Config struct {
 	Name string
+	// Host and Zone are the failure domains of the node. Host defaults to the name of the machine.
+	Host, Zone string
 	// ListenAddress serves clients. AdvertisedURL is where they reach it, by default at that address.
 	ListenAddress netip.AddrPort
 	AdvertisedURL string
@@ -60,6 +63,9 @@ func (c *Config) resolve() error {
 	if !namePattern.MatchString(c.Name) {
 		return fmt.Errorf("name %q does not match %s", c.Name, namePattern)
 	}
+	if err := c.resolveDomains(); err != nil {
+		return err
+	}
 	if c.ResumeWindow <= 0 {
 		return fmt.Errorf("resume-window is %s, expected a positive duration", c.ResumeWindow)
 	}
@@ -72,6 +78,19 @@ func (c *Config) resolve() error {
 	c.Capacity = cmp.Or(c.Capacity, max(capacityPerCore*int64(runtime.GOMAXPROCS(0)), minDefaultCapacity))
 	c.Media.Logger = c.Logger
 	return c.resolveURLs()
+}
+
+func (c *Config) resolveDomains() error {
+	for _, setting := range [][2]string{{"host", c.Host}, {"zone", c.Zone}} {
+		if name, value := setting[0], setting[1]; value != "" && !namePattern.MatchString(value) {
+			return fmt.Errorf("%s %q does not match %s", name, value, namePattern)
+		}
+	}
+	// Without a usable name, the node counts as the only one on its host.
+	if hostname, _ := os.Hostname(); c.Host == "" && namePattern.MatchString(hostname) {
+		c.Host = hostname
+	}
+	return nil
 }
 
 func (c *Config) resolveURLs() error {

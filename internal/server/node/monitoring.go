@@ -28,7 +28,8 @@ func (n *node) newMonitoringHandler() (http.Handler, error) {
 func (n *node) takeSnapshot() metrics.Snapshot {
 	tcp, webSocket := n.signaling.AdmissionStats()
 	return metrics.Snapshot{
-		Version: ReadVersion(), Status: *n.agentStatus.Load(), DroppedLogLineCount: n.config.GetDroppedLogLineCount(),
+		Version: ReadVersion(), Host: n.config.Host, Zone: n.config.Zone,
+		Status: *n.agentStatus.Load(), DroppedLogLineCount: n.config.GetDroppedLogLineCount(),
 		Signaling: n.signaling.Stats(), TCPAdmission: tcp, WebSocketAdmission: webSocket, Media: n.engine.Stats(),
 		FailedReloadCount: n.credentials.files.FailedCount(), CertificateExpiries: n.credentials.getCertificateExpiries(),
 	}

@@ -1,5 +1,5 @@
 // Package node is a server process. It connects the pure state machines, cluster.Agent and one
-// owner.Owner per room, to the store, the sockets and the clock, and makes no decisions itself.
+// replica.Replica per room, to the store, the sockets and the clock, and makes no decisions itself.
 package node
 
 import (
@@ -18,7 +18,8 @@ import (
 	"github.com/wovenleaf/rsfu/internal/forward"
 	"github.com/wovenleaf/rsfu/internal/platform/gcpolicy"
 	"github.com/wovenleaf/rsfu/internal/platform/mailbox"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/platform/watchdog"
+	"github.com/wovenleaf/rsfu/internal/server/heartbeat"
 	"github.com/wovenleaf/rsfu/internal/server/metrics"
 	"github.com/wovenleaf/rsfu/internal/server/peer"
 	"github.com/wovenleaf/rsfu/internal/server/signaling"
@@ -43,9 +44,9 @@ type node struct {
 	engine      *forward.Engine
 	signaling   *signaling.Server
 	peers       *peer.Client
+	heartbeats  *heartbeat.Monitor
 	webhooks    *webhook.Sender
 	gcPolicy    *gcpolicy.Policy
-	ticketKey   owner.TicketKey
 
 	agentInbox  *mailbox.Mailbox[cluster.Input]
 	agentStatus atomic.Pointer[cluster.Status]
@@ -90,6 +91,7 @@ func runIncarnation(ctx context.Context, config Config, credentials *credentials
 	if err := ports.open(config, credentials); err != nil {
 		return err
 	}
+	config.Media.ReportProgress, config.Media.Watchdog = ports.heartbeats.SendIfDue, &watchdog.Watchdog{}
 	engine, err := forward.Start(config.Media)
 	if err != nil {
 		return fmt.Errorf("open the media ports: %w", err)
@@ -108,6 +110,7 @@ func runIncarnation(ctx context.Context, config Config, credentials *credentials
 	if err != nil {
 		return err
 	}
+	n.heartbeats = ports.heartbeats
 	stopServing, err := n.servePorts(ports)
 	if err != nil {
 		return err
@@ -116,6 +119,8 @@ func runIncarnation(ctx context.Context, config Config, credentials *credentials
 	n.tasks.Go(func() { etcd.RunCompaction(n.ctx) })
 	n.tasks.Go(func() { n.reportStoreLoss(etcd) })
 	n.tasks.Go(n.watchStore)
+	n.tasks.Go(n.runWatchdog)
+	n.tasks.Go(func() { n.heartbeats.Run(n.ctx, n.self.Node, n.reportHealthEvent) })
 	n.tasks.Go(func() { n.gcPolicy.Run(n.ctx) })
 	n.runAgent(ctx.Done())
 	n.shutDown()
@@ -144,11 +149,6 @@ func newNode(config Config, credentials *credentials, roomStore *etcdstore.Store
 		VerifyToken: credentials.verifyToken, Route: n.sendToAgent, Logger: n.logger,
 		AllowedOrigins: config.AllowedOrigins, TrustedProxies: config.TrustedProxies, Limits: signaling.DefaultLimits,
 	})
-	ticketKey, err := config.Key.DeriveSecret("standby ticket")
-	if err != nil {
-		return nil, err
-	}
-	n.ticketKey = owner.TicketKey(ticketKey)
 	if n.webhooks, err = webhook.NewSender(config.WebhookURL, config.Key); err != nil {
 		return nil, err
 	}

@@ -6,11 +6,16 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"syscall"
+
+	"github.com/wovenleaf/rsfu/internal/platform/fdtable"
+	"github.com/wovenleaf/rsfu/internal/server/heartbeat"
 )
 
-// ports are the TCP listeners of an incarnation. admin is nil unless it is configured.
+// ports are the listeners of an incarnation. admin is nil unless it is configured.
 type ports struct {
 	client, peer, admin net.Listener
+	heartbeats          *heartbeat.Monitor
 	cleanups            []func()
 }
 
@@ -24,11 +29,16 @@ func (p *ports) open(config Config, credentials *credentials) error {
 	if err != nil {
 		return err
 	}
-	release, err := closeFirstOnCrash(peer)
+	// The first client to notice a crash must already find the peer port refusing.
+	duplicate, err := fdtable.DuplicateToTop(peer)
 	if err != nil {
 		return fmt.Errorf("duplicate the peer port's descriptor: %w", err)
 	}
-	p.cleanups = append(p.cleanups, release)
+	p.cleanups = append(p.cleanups, func() { _ = syscall.Close(duplicate) })
+	if p.heartbeats, err = heartbeat.Listen(peer.Addr().(*net.TCPAddr).AddrPort(), config.Key); err != nil {
+		return fmt.Errorf("open the peer port for heartbeats: %w", err)
+	}
+	p.cleanups = append(p.cleanups, p.heartbeats.Close)
 	p.client, p.peer = wrapWithTLS(client, credentials.signalingTLS), wrapWithTLS(peer, credentials.peerTLS)
 	if config.AdminListenAddress.IsValid() {
 		admin, err := p.listen("admin", config.AdminListenAddress)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"runtime/debug"
@@ -11,94 +12,92 @@ import (
 	"github.com/wovenleaf/rsfu/internal/forward"
 	"github.com/wovenleaf/rsfu/internal/platform/mailbox"
 	"github.com/wovenleaf/rsfu/internal/platform/securerand"
-	"github.com/wovenleaf/rsfu/internal/room"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
+	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// roomDriver is the goroutine that drives one owner.Owner.
+// roomDriver is the goroutine that drives one replica.Replica.
 type roomDriver struct {
-	node   *node
-	id     cluster.RoomID
-	logger *slog.Logger
-	inbox  *mailbox.Mailbox[owner.Input]
-	// connections are those that the owner was given, and must be closed if the owner fails.
-	connections map[owner.ConnectionID]bool
+	node  *node
+	id    cluster.ReplicaID
+	media *forward.Room
+	inbox *mailbox.Mailbox[replica.Input]
+	// epoch is that of the replica's last report.
+	epoch int64
+	// connections are those that the replica was given, and must be closed if it fails.
+	connections map[replica.ConnectionID]bool
 }
 
-// startRoom takes over standbyMedia, which may be nil.
-func (n *node) startRoom(start cluster.StartRoom, standbyMedia *forward.Room) *roomDriver {
+func (n *node) startReplica(id cluster.ReplicaID) {
 	driver := &roomDriver{
-		node: n, id: start.Room, logger: n.logger.With("room", start.Room.Name, "epoch", start.Room.Epoch),
-		inbox: mailbox.New[owner.Input](), connections: map[owner.ConnectionID]bool{},
+		node: n, id: id, media: n.engine.OpenRoom(), inbox: mailbox.New[replica.Input](), connections: map[replica.ConnectionID]bool{},
 	}
-	for _, standby := range start.Standbys {
-		driver.connections[standby.Connection] = true
-	}
-	n.roomDrivers.Store(start.Room.Name, driver)
+	n.roomDrivers.Store(id.Room, driver)
 	n.tasks.Go(func() {
-		defer n.roomDrivers.CompareAndDelete(start.Room.Name, driver)
-		driver.logger.Info("room claimed", "reason", start.Reason)
-		n.metrics.CountClaim(start.Reason)
-		err := driver.runOwner(start, standbyMedia)
+		err := driver.runReplica()
 		if err != nil {
-			n.reportRoomFailure(driver.id, err)
+			n.reportRoomFailure(cluster.RoomID{Name: id.Room, Epoch: driver.epoch}, err)
 		}
 		if n.ctx.Err() == nil {
 			driver.closeConnections()
 		}
-		n.sendToAgent(cluster.RoomStopped{Room: driver.id, Failed: err != nil})
+		n.sendToAgent(cluster.ReplicaStopped{Replica: id, Failed: err != nil})
 	})
+}
+
+// findRoomDriver returns the driver of the room's last started replica, or nil once the agent knows its end.
+func (n *node) findRoomDriver(roomName string) *roomDriver {
+	value, _ := n.roomDrivers.Load(roomName)
+	driver, _ := value.(*roomDriver)
 	return driver
 }
 
-// deliver passes input to the owner. It is safe for concurrent use.
-func (d *roomDriver) deliver(input owner.Input) {
-	if receive, isReceive := input.(owner.Receive); isReceive && receive.CanWaitForTick() {
+func (n *node) removeRoomDriver(id cluster.ReplicaID) {
+	if driver := n.findRoomDriver(id.Room); driver != nil && driver.id == id {
+		n.roomDrivers.Delete(id.Room)
+	}
+}
+
+// deliver passes input to the replica. It is safe for concurrent use.
+func (d *roomDriver) deliver(input replica.Input) {
+	if receive, isReceive := input.(replica.Receive); isReceive && receive.CanWaitForTick() {
 		d.inbox.Append(input)
 		return
 	}
-	if attach, isAttach := input.(owner.Attach); d.inbox.Put(input) == 0 && isAttach {
+	if attach, isAttach := input.(replica.Attach); d.inbox.Put(input) == 0 && isAttach {
 		d.closeConnection(attach.Connection)
 	}
 }
 
-// runOwner confines a failure to this room: it is claimed again and restored from its log.
-func (d *roomDriver) runOwner(start cluster.StartRoom, media *forward.Room) (err error) {
+// runReplica confines a failure to this room: it is claimed or fed again.
+func (d *roomDriver) runReplica() (err error) {
 	defer func() {
-		if media != nil {
-			media.Close()
-		}
+		d.media.Close()
 		if value := recover(); value != nil {
 			err = fmt.Errorf("panic: %v\n%s", value, debug.Stack())
 		}
 	}()
-	restored, err := room.Restore(start.Log)
-	if err != nil {
-		return fmt.Errorf("restore the log: %w", err)
-	}
-	if media == nil {
-		media = d.node.engine.OpenRoom()
-	}
-	media.SetActivityHandler(func(transportID uint64) { d.inbox.Append(owner.MediaReceived{TransportID: transportID}) })
-	media.SetPauseHandler(func(transportID uint64, trackIDs []string) {
-		d.deliver(owner.Paused{TransportID: transportID, TrackIDs: trackIDs})
+	d.media.SetActivityHandler(func(transportID uint64) { d.inbox.Append(replica.MediaReceived{TransportID: transportID}) })
+	d.media.SetPauseHandler(func(transportID uint64, trackIDs []string) {
+		d.deliver(replica.Paused{TransportID: transportID, TrackIDs: trackIDs})
 	})
-	return d.stepUntilStopped(media, owner.New(owner.Config{
-		Room: d.id.Name, Epoch: d.id.Epoch, Node: d.node.self.Node, ResumeWindow: d.node.config.ResumeWindow,
-		Endpoint: getEndpoint(media), Standbys: start.Standbys, Planned: start.Planned, TicketKey: d.node.ticketKey, Random: securerand.New(),
-		MaxSessionAge: d.node.config.MaxSessionAge, ChangeRate: int(d.node.config.ChangeRate), Webhooks: d.node.config.WebhookURL != "",
-	}, restored))
+	d.media.SetDemandHandler(func(transportID uint64, layerCounts map[string]int) {
+		d.deliver(replica.LayerDemand{TransportID: transportID, Counts: layerCounts})
+	})
+	config := d.node.config
+	return d.stepUntilStopped(replica.New(replica.Config{
+		Room: d.id.Room, Node: d.node.self.Node, ResumeWindow: config.ResumeWindow, Random: securerand.New(),
+		Endpoint:      replica.MediaEndpoint{Fingerprint: d.media.Fingerprint(), Candidates: d.media.Candidates()},
+		MaxSessionAge: config.MaxSessionAge, ChangeRate: int(config.ChangeRate), Webhooks: config.WebhookURL != "",
+	}))
 }
 
-func getEndpoint(media *forward.Room) owner.MediaEndpoint {
-	return owner.MediaEndpoint{Fingerprint: media.Fingerprint(), Candidates: media.Candidates()}
-}
-
-func (d *roomDriver) stepUntilStopped(media *forward.Room, machine *owner.Owner) error {
+func (d *roomDriver) stepUntilStopped(machine *replica.Replica) error {
 	timer := time.NewTimer(getTickTimeout())
 	defer timer.Stop()
-	var reportedSize owner.Size
+	probe := d.node.config.Media.Watchdog.AddProbe("room " + d.id.Room)
+	defer probe.Close()
 	for {
 		select {
 		case <-d.node.ctx.Done():
@@ -107,20 +106,19 @@ func (d *roomDriver) stepUntilStopped(media *forward.Room, machine *owner.Owner)
 		case <-timer.C:
 			timer.Reset(getTickTimeout())
 		}
+		d.node.heartbeats.SendIfDue()
+		probe.Begin()
 		effects := machine.Step(time.Now(), d.takeInputs()...)
 		if effects.Table != nil {
-			media.Update(*effects.Table)
+			d.media.Update(*effects.Table)
 		}
 		d.executeEffects(effects)
+		probe.End()
 		if effects.Stopped {
 			return effects.Failure
 		}
 		if effects.NeedsStep {
 			d.inbox.Wake()
-		}
-		if size := machine.Size(); size != reportedSize {
-			reportedSize = size
-			d.node.sendToAgent(cluster.RoomSize{Room: d.id, Size: size})
 		}
 	}
 }
@@ -129,30 +127,36 @@ func (d *roomDriver) stepUntilStopped(media *forward.Room, machine *owner.Owner)
 var tickOrigin = time.Now()
 
 func getTickTimeout() time.Duration {
-	return owner.TickInterval - time.Since(tickOrigin)%owner.TickInterval
+	return replica.TickInterval - time.Since(tickOrigin)%replica.TickInterval
 }
 
-// takeInputs empties the inbox, and binds each new connection before the owner can welcome it.
-func (d *roomDriver) takeInputs() []owner.Input {
+// takeInputs empties the inbox, and binds each new connection before the replica can welcome it.
+func (d *roomDriver) takeInputs() []replica.Input {
 	inputs := d.inbox.TakeAll()
 	for _, input := range inputs {
 		switch input := input.(type) {
-		case owner.Attach:
+		case replica.Attach:
 			d.connections[input.Connection] = true
 			d.node.signaling.Bind(input.Connection, d.deliver)
-		case owner.Receive:
+		case replica.Receive:
 			d.node.signaling.ConfirmReceipt(input.Connection)
-		case owner.Detach:
+		case replica.Detach:
 			delete(d.connections, input.Connection)
 		}
 	}
 	return inputs
 }
 
-func (d *roomDriver) executeEffects(effects owner.Effects) {
+func (d *roomDriver) executeEffects(effects replica.Effects) {
 	n := d.node
+	if effects.Report != nil {
+		d.epoch = effects.Report.Position.Epoch
+	}
+	for _, input := range cluster.ListReplicaInputs(d.id, effects) {
+		n.sendToAgent(input)
+	}
 	if effects.Commit != nil {
-		d.startWrite(func() error { return n.store.Commit(n.ctx, *effects.Commit) })
+		d.startWrite(func() error { return d.commitBatch(*effects.Commit) })
 	}
 	if effects.Release != nil {
 		d.startWrite(func() error { return n.store.ReleaseRoom(n.ctx, *effects.Release) })
@@ -166,32 +170,36 @@ func (d *roomDriver) executeEffects(effects owner.Effects) {
 		}
 	}
 	n.signaling.Send(effects.Sends...)
-	if effects.Handover != nil {
-		n.sendToAgent(cluster.RoomPrepared{Room: d.id, Target: *effects.Handover})
-	}
-	if effects.ForwardingStopped {
-		n.sendToAgent(cluster.ForwardingStopped{Room: d.id})
-	}
 	d.executeBackendEffects(effects)
 	for _, transition := range effects.Transitions {
-		n.metrics.CountTransition(transition)
-		d.logTransition(transition)
+		d.reportTransition(d.epoch, transition)
 	}
 }
 
-func (d *roomDriver) logTransition(transition owner.Transition) {
+func (d *roomDriver) commitBatch(commit store.Commit) error {
+	err := d.node.store.Commit(d.node.ctx, commit)
+	if errors.Is(err, store.ErrFenced) {
+		d.reportTransition(commit.Epoch, replica.Transition{Kind: replica.TransitionStaleWriteRefused})
+	}
+	return err
+}
+
+func (d *roomDriver) reportTransition(epoch int64, transition replica.Transition) {
+	d.node.metrics.CountTransition(transition)
 	attributes := slices.DeleteFunc([]slog.Attr{
+		slog.String("room", d.id.Room), slog.Int64("epoch", epoch),
 		slog.String("identity", transition.Identity), slog.String("session_id", transition.SessionID),
 		slog.String("reason", transition.Reason), slog.String("detail", transition.Detail),
 	}, func(attribute slog.Attr) bool { return attribute.Value.String() == "" })
-	d.logger.LogAttrs(d.node.ctx, slog.LevelInfo, string(transition.Kind), attributes...)
+	d.node.logger.LogAttrs(d.node.ctx, slog.LevelInfo, string(transition.Kind), attributes...)
 }
 
 func (d *roomDriver) startWrite(write func() error) {
+	epoch := d.epoch
 	d.node.tasks.Go(func() {
 		err := write()
 		d.node.checkStoreError(err)
-		d.deliver(owner.WriteResult{Err: err})
+		d.deliver(replica.WriteResult{Epoch: epoch, Err: err})
 	})
 }
 
@@ -203,7 +211,7 @@ func (d *roomDriver) closeConnections() {
 	}
 }
 
-func (d *roomDriver) closeConnection(id owner.ConnectionID) {
+func (d *roomDriver) closeConnection(id replica.ConnectionID) {
 	err := protocol.Errorf(protocol.CodeRetry, "room has stopped on this node")
-	d.node.signaling.Send(owner.Send{Connection: id, Message: protocol.ServerMessage{Error: err}})
+	d.node.signaling.Send(replica.Send{Connection: id, Message: protocol.ServerMessage{Error: err}})
 }

@@ -17,8 +17,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
-// idleTimeout closes connections that are not in use. Nodes call each other only for a failure, a
-// handover or an admin command.
+// idleTimeout closes connections that are not in use. It exceeds the longest time between two feeds.
 const idleTimeout = 10 * time.Second
 
 // Client calls the peer API of other nodes.

@@ -1,4 +1,4 @@
-// Package peer is the HTTP API between nodes: probes, handover requests, owner records, admin commands and a status document.
+// Package peer is the HTTP API between nodes: feeds, probes, handover requests, owner records, admin commands and a status document.
 // Every request carries a bearer token that is derived from the cluster's key, and the id of the sender's store.
 package peer
 
@@ -38,7 +38,8 @@ func NewHandler(key auth.Key, incarnation, storeID string, deliver func(cluster.
 	messages.Handle(probePath, newInputHandler[cluster.Probe](deliver))
 	messages.Handle(handoverPath, newInputHandler[cluster.Handover](deliver))
 	messages.Handle(waitingPath, newInputHandler[cluster.WaitingReport](deliver))
-	messages.Handle(exchangePath, newExchangeHandler(deliver))
+	messages.Handle(exchangePath, newCallHandler(deliver, addExchangeTag))
+	messages.Handle(feedPath, newCallHandler(deliver, addFeedTag))
 	messages.Handle(commandPath, execute)
 	mux := http.NewServeMux()
 	mux.Handle("POST /", requireStore(storeID, messages))

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/server/admission"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -42,16 +42,16 @@ func (f *fixture) waitUntilNoUnitsInUse() {
 
 func TestResumeCountsAsUnauthenticatedUntilItIsAnswered(t *testing.T) {
 	for _, answer := range []protocol.ServerMessage{
-		{Welcome: &protocol.Welcome{}}, {StandbyAnswer: &protocol.OfferReply{}}, {Redirect: &protocol.Redirect{}},
+		{Welcome: &protocol.Welcome{}}, {Redirect: &protocol.Redirect{}},
 	} {
 		f := connectLimitedClient(t, admission.Limits{TotalUnits: 1})
 		id := f.sendResume()
 		f.server.Bind(id, f.deliverInput)
-		f.server.Send(owner.Send{Connection: id, Message: protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{}}})
+		f.server.Send(replica.Send{Connection: id, Message: protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{}}})
 		f.readMessage()
 		f.requireDialStatus(http.StatusTooManyRequests, "")
 
-		f.server.Send(owner.Send{Connection: id, Message: answer})
+		f.server.Send(replica.Send{Connection: id, Message: answer})
 		f.readMessage()
 		f.socket.CloseRead(t.Context())
 		f.waitUntilNoUnitsInUse()
@@ -76,9 +76,9 @@ func TestOnlyUnauthenticatedInputIsCharged(t *testing.T) {
 	f = connectLimitedClient(t, limits)
 	id := f.sendResume()
 	f.server.Bind(id, f.deliverInput)
-	f.server.Send(owner.Send{Connection: id, Message: protocol.ServerMessage{Welcome: &protocol.Welcome{}}})
+	f.server.Send(replica.Send{Connection: id, Message: protocol.ServerMessage{Welcome: &protocol.Welcome{}}})
 	f.writeText(pingJSON + padding)
-	receiveInput[owner.Receive](f)
+	receiveInput[replica.Receive](f)
 }
 
 func TestTCPConnectionAboveTheLimitIsClosed(t *testing.T) {

@@ -10,13 +10,13 @@ import (
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/cluster"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-func (f *fixture) queueAnswer(id owner.ConnectionID, sdpBytes int) {
+func (f *fixture) queueAnswer(id replica.ConnectionID, sdpBytes int) {
 	reply := &protocol.OfferReply{SDP: strings.Repeat("x", sdpBytes)}
-	f.server.Send(owner.Send{Connection: id, Message: protocol.ServerMessage{Negotiation: &protocol.Negotiation{Reply: reply}}})
+	f.server.Send(replica.Send{Connection: id, Message: protocol.ServerMessage{Negotiation: &protocol.Negotiation{Reply: reply}}})
 }
 
 func (f *fixture) waitUntilNoBytesCharged() {
@@ -77,13 +77,13 @@ func TestIncompleteMessageTimesOut(t *testing.T) {
 func TestReadingPausesUntilTheReceiverConfirms(t *testing.T) {
 	f := connectClient(t)
 	id := f.sendResume()
-	f.server.Bind(id, func(input owner.Input) { f.inputs <- input })
+	f.server.Bind(id, func(input replica.Input) { f.inputs <- input })
 	f.writeText(pingJSON + strings.Repeat(" ", maxUnconfirmedBytes))
 	f.writeText(pingJSON)
-	receiveInput[owner.Receive](f)
+	receiveInput[replica.Receive](f)
 	require.Never(t, func() bool { return len(f.inputs) > 0 }, 200*time.Millisecond, time.Millisecond)
 	f.server.ConfirmReceipt(id)
-	receiveInput[owner.Receive](f)
+	receiveInput[replica.Receive](f)
 	f.server.ConfirmReceipt(id)
 	f.waitUntilNoBytesCharged()
 }

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wovenleaf/rsfu/internal/platform/bufferpool"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/server/admission"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -40,9 +40,13 @@ type connection struct {
 	// ctx ends when the connection has closed, and abort closes it without a handshake.
 	ctx   context.Context
 	abort func()
+	// relay is set if the request had an early hello. secret and generation are set before the Hello is routed.
+	relay      *earlyRelay
+	secret     string
+	generation uint64
 
 	mutex      sync.Mutex
-	deliver    func(owner.Input)
+	deliver    func(replica.Input)
 	readClosed bool
 
 	outboundMutex          sync.Mutex
@@ -126,13 +130,13 @@ func (c *connection) readAll(reader io.Reader) (*bytes.Buffer, error) {
 }
 
 // getReceiver returns the bound receiver, or nil.
-func (c *connection) getReceiver() func(owner.Input) {
+func (c *connection) getReceiver() func(replica.Input) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.deliver
 }
 
-func (c *connection) bind(deliver func(owner.Input)) (open bool) {
+func (c *connection) bind(deliver func(replica.Input)) (open bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.deliver = deliver
@@ -140,12 +144,12 @@ func (c *connection) bind(deliver func(owner.Input)) (open bool) {
 }
 
 // reportClosed tells the bound receiver, if there is one, that no more messages follow.
-func (c *connection) reportClosed(id owner.ConnectionID) (bound bool) {
+func (c *connection) reportClosed(id replica.ConnectionID) (bound bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.readClosed = true
 	if c.deliver != nil {
-		c.deliver(owner.Detach{Connection: id})
+		c.deliver(replica.Detach{Connection: id})
 	}
 	return c.deliver != nil
 }

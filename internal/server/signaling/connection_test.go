@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 )
 
 func TestConnectionWithoutAHelloIsClosed(t *testing.T) {
@@ -29,7 +29,7 @@ func TestMessagesAboveTheRateAreDelayedAndNotLost(t *testing.T) {
 	startedAt := time.Now()
 	for range 100 {
 		f.writeText(pingJSON + strings.Repeat(" ", 14*bytesPerExtraMessage))
-		receiveInput[owner.Receive](f)
+		receiveInput[replica.Receive](f)
 	}
 	require.Greater(t, time.Since(startedAt), 1900*time.Millisecond)
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/platform/recovery"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -17,23 +17,25 @@ import (
 const helloTimeout = 5 * time.Second
 
 // readMessages runs until the connection closes or breaks the protocol.
-func (s *Server) readMessages(id owner.ConnectionID, connection *connection) {
+func (s *Server) readMessages(id replica.ConnectionID, connection *connection) {
 	defer connection.abort()
 	var route cluster.Route
 	err := recovery.Call(func() (err error) {
-		route, err = s.readHello(id, connection)
+		if route, err = s.readHello(id, connection); err == nil {
+			route, err = s.routeHello(route, connection)
+		}
 		return err
 	})
 	if err == nil {
-		s.config.Route(route)
-		err = recovery.Call(func() error { return s.forwardMessages(route, connection) })
+		id = route.Attach.Connection
+		err = recovery.Call(func() error { return forwardMessages(id, connection) })
 		if !connection.reportClosed(id) {
 			s.config.Route(cluster.Disconnect{Room: route.Room, Connection: id})
 		}
 	}
 	if _, isPanic := errors.AsType[*recovery.PanicError](err); isPanic {
 		s.config.Logger.Error("signaling connection failed", "error", err)
-		s.Send(owner.Send{Connection: id, Message: protocol.ServerMessage{Error: protocol.Errorf(protocol.CodeRetry, "%v", err)}})
+		s.Send(replica.Send{Connection: id, Message: protocol.ServerMessage{Error: protocol.Errorf(protocol.CodeRetry, "%v", err)}})
 		<-connection.ctx.Done() // The frame reader may be inconsistent, so closeTimeout ends the connection.
 		return
 	}
@@ -51,38 +53,28 @@ func (s *Server) readMessages(id owner.ConnectionID, connection *connection) {
 	case refusal.Code == protocol.CodeInvalidMessage:
 		s.invalidMessageCount.Add(1)
 	}
-	s.Send(owner.Send{Connection: id, Message: protocol.ServerMessage{Error: refusal}})
+	s.Send(replica.Send{Connection: id, Message: protocol.ServerMessage{Error: refusal}})
 	connection.socket.discardUntilClose()
 }
 
-// forwardMessages passes on the messages that follow the first Hello, until one cannot be read.
-func (s *Server) forwardMessages(first cluster.Route, connection *connection) error {
-	id, isStandby := first.Attach.Connection, first.Attach.Hello.Standby != nil
+// forwardMessages passes on the messages that follow the Hello, until one cannot be read.
+func forwardMessages(id replica.ConnectionID, connection *connection) error {
 	for {
 		message, byteCount, err := connection.readMessage()
 		if err != nil {
 			return err
 		}
-		switch deliver, hello := connection.getReceiver(), message.Hello; {
-		case deliver != nil:
-			connection.chargeDelivery(byteCount)
-			deliver(owner.Receive{Connection: id, Message: message})
-			connection.waitForReceiver()
-		case isStandby && hello != nil && hello.Resume != nil && hello.Resume.Room == first.Room:
-			connection.confirmReceipt() // This Hello replaces any earlier one.
-			connection.chargeDelivery(byteCount)
-			s.config.Route(cluster.Route{Room: first.Room, Attach: owner.Attach{Connection: id, Hello: *hello}})
-		case isStandby && message.Withdraw:
-			s.config.Route(cluster.Withdraw{Room: first.Room, Connection: id})
-		case isStandby && message.Ping != nil:
-			// It only keeps proxies from closing the connection.
-		default:
+		deliver := connection.getReceiver()
+		if deliver == nil {
 			return protocol.Errorf(protocol.CodeInvalidMessage, "message is not allowed before the welcome")
 		}
+		connection.chargeDelivery(byteCount)
+		deliver(replica.Receive{Connection: id, Message: message})
+		connection.waitForReceiver()
 	}
 }
 
-func (s *Server) readHello(id owner.ConnectionID, connection *connection) (cluster.Route, error) {
+func (s *Server) readHello(id replica.ConnectionID, connection *connection) (cluster.Route, error) {
 	timer := time.AfterFunc(helloTimeout, connection.abort)
 	message, byteCount, err := connection.readMessage()
 	timer.Stop()
@@ -96,12 +88,9 @@ func (s *Server) readHello(id owner.ConnectionID, connection *connection) (clust
 		return cluster.Route{}, err
 	}
 	connection.chargeDelivery(byteCount)
-	attach := owner.Attach{Connection: id, Hello: *message.Hello}
+	attach := replica.Attach{Connection: id, Hello: *message.Hello}
 	if resume := message.Hello.Resume; resume != nil {
 		return cluster.Route{Room: resume.Room, Attach: attach}, nil
-	}
-	if standby := message.Hello.Standby; standby != nil {
-		return cluster.Route{Room: standby.Room, Attach: attach}, nil
 	}
 	// An expired token may belong to a join that has committed. Only the room's owner can tell.
 	attach.Claims, err = s.config.VerifyToken(message.Hello.Join.Token, time.Now())

@@ -27,6 +27,8 @@ type outboundMessage struct {
 	protocol.ServerMessage
 	queuedAt  time.Time
 	byteCount int
+	// key encrypts a reply to an early hello.
+	key *protocol.EarlyKey
 
 	mutex                       sync.Mutex
 	plainFrame, compressedFrame []byte
@@ -44,23 +46,26 @@ func (m *outboundMessage) isSameBroadcast(message protocol.ServerMessage) bool {
 // getFrame returns bytes that the caller must not modify.
 func (m *outboundMessage) getFrame(allowsCompression bool) (_ []byte, err error) {
 	frame := &m.plainFrame
-	if allowsCompression {
+	if allowsCompression && m.key == nil {
 		frame = &m.compressedFrame
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if *frame == nil {
-		*frame, err = encodeFrame(&m.ServerMessage, allowsCompression)
+		*frame, err = m.encodeFrame(allowsCompression)
 	}
 	return *frame, err
 }
 
-func encodeFrame(message *protocol.ServerMessage, allowsCompression bool) ([]byte, error) {
+func (m *outboundMessage) encodeFrame(allowsCompression bool) ([]byte, error) {
 	text := bufferpool.Get()
 	defer bufferpool.Put(text)
 	// An error message can quote invalid input.
-	if err := json.MarshalWrite(text, message, jsontext.AllowInvalidUTF8(true)); err != nil {
+	if err := json.MarshalWrite(text, &m.ServerMessage, jsontext.AllowInvalidUTF8(true)); err != nil {
 		return nil, err
+	}
+	if m.key != nil {
+		return ws.CompileFrame(ws.NewBinaryFrame(m.key.SealReply(text.Bytes())))
 	}
 	if allowsCompression && text.Len() >= minCompressedBytes {
 		return compressFrame(text.Bytes())
@@ -70,7 +75,7 @@ func encodeFrame(message *protocol.ServerMessage, allowsCompression bool) ([]byt
 
 // enqueue closes the connection if message overflows the queue.
 func (c *connection) enqueue(message *outboundMessage) {
-	if message.Welcome != nil || message.StandbyAnswer != nil {
+	if message.Welcome != nil {
 		c.reader.permit.Release()
 		c.account.isAuthenticated.Store(true)
 		c.confirmReceipt() // The node no longer holds the Hello.

@@ -7,7 +7,7 @@ import (
 	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -15,14 +15,14 @@ func TestBroadcastReachesClientsWithAndWithoutCompression(t *testing.T) {
 	compressed := newFixture(t, protocol.Subprotocol, websocket.CompressionNoContextTakeover, DefaultLimits)
 	plain := new(*compressed)
 	plain.dialServer(protocol.Subprotocol, websocket.CompressionDisabled)
-	ids := []owner.ConnectionID{compressed.sendResume(), plain.sendResume()}
+	ids := []replica.ConnectionID{compressed.sendResume(), plain.sendResume()}
 
 	events := slices.Repeat([]protocol.Event{{Type: protocol.EventLeft, Identity: "alice"}}, 400)
 	batches := [][]protocol.Event{events, events[:1], {{Type: protocol.EventLeft, Identity: "bob"}}}
-	var sends []owner.Send
+	var sends []replica.Send
 	for _, batch := range batches {
 		for _, id := range ids {
-			sends = append(sends, owner.Send{Connection: id, Message: protocol.ServerMessage{Events: batch}})
+			sends = append(sends, replica.Send{Connection: id, Message: protocol.ServerMessage{Events: batch}})
 		}
 	}
 	compressed.server.Send(sends...)
@@ -39,7 +39,7 @@ func TestEmptyObjectsAreSent(t *testing.T) {
 		{Heartbeat: &protocol.Heartbeat{}},
 		{Events: []protocol.Event{{Type: protocol.EventGrantsChanged, Grants: &protocol.Grants{}}}},
 	} {
-		f.server.Send(owner.Send{Connection: id, Message: expected})
+		f.server.Send(replica.Send{Connection: id, Message: expected})
 		require.Equal(t, expected, f.readMessage())
 	}
 }

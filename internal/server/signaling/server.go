@@ -17,7 +17,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/cluster"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/server/admission"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -35,7 +35,7 @@ type Config struct {
 	AllowedOrigins []Origin
 	// TrustedProxies may connect without TLS, as loopback clients may.
 	TrustedProxies Proxies
-	// Limits apply to a connection until a Welcome or a StandbyAnswer is sent on it.
+	// Limits apply to a connection until a Welcome is sent on it.
 	Limits admission.Limits
 	// BufferLimits default to DefaultBufferLimits.
 	BufferLimits BufferLimits
@@ -52,11 +52,14 @@ type Server struct {
 	// tcpPermits maps each net.Conn that is not a WebSocket yet to its *admission.Permit.
 	tcpPermits sync.Map
 
-	refusedUpgradeCount, invalidMessageCount, invalidTokenCount atomic.Int64
+	refusedUpgradeCount, invalidMessageCount, invalidTokenCount, earlyHelloCount atomic.Int64
+
+	tickets ticketTable
 
 	mutex       sync.RWMutex
-	lastID      owner.ConnectionID
-	connections map[owner.ConnectionID]*connection
+	lastID      replica.ConnectionID
+	connections map[replica.ConnectionID]*connection
+	relays      map[replica.ConnectionID]*earlyRelay
 }
 
 // Stats are the counters of a Server.
@@ -66,6 +69,7 @@ type Stats struct {
 	InvalidMessages int64 `json:"invalid_messages"`
 	InvalidTokens   int64 `json:"invalid_tokens"`
 	QueueOverflows  int64 `json:"queue_overflows"`
+	EarlyHellos     int64 `json:"early_hellos"`
 }
 
 // NewServer returns a server without connections.
@@ -73,7 +77,7 @@ func NewServer(config Config) *Server {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	return &Server{
 		budget: newBudget(cmp.Or(config.BufferLimits, DefaultBufferLimits)),
-		config: config, connections: map[owner.ConnectionID]*connection{},
+		config: config, connections: map[replica.ConnectionID]*connection{}, relays: map[replica.ConnectionID]*earlyRelay{},
 		tcpLimiter: admission.NewLimiter(config.Limits), webSocketLimiter: admission.NewLimiter(config.Limits),
 	}
 }
@@ -83,7 +87,7 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 	if permit == nil {
 		return
 	}
-	socket := s.upgradeRequest(response, request)
+	socket, relay := s.upgradeRequest(response, request)
 	if socket == nil {
 		s.refusedUpgradeCount.Add(1)
 		permit.Release()
@@ -102,51 +106,62 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 		defer s.mutex.Unlock()
 		delete(s.connections, id)
 	})
+	if relay != nil {
+		relay.addMember(connection)
+	}
 	// Returning releases the request, the HTTP server's buffers and the stack of the TLS handshake.
 	go s.readMessages(id, connection)
 }
 
-// upgradeRequest returns nil after it has refused the request.
-func (s *Server) upgradeRequest(response http.ResponseWriter, request *http.Request) *socket {
+// upgradeRequest returns a nil socket after it has refused the request, and a relay for an early hello.
+func (s *Server) upgradeRequest(response http.ResponseWriter, request *http.Request) (*socket, *earlyRelay) {
 	if origin := request.Header.Get("Origin"); !isOriginAllowed(origin, s.config.AllowedOrigins) {
 		http.Error(response, fmt.Sprintf("origin %q is not in allowed-origins", origin), http.StatusForbidden)
-		return nil
+		return nil, nil
 	}
-	socket, err := acceptSocket(response, request)
+	relay, subprotocol := s.acceptEarlyHello(request), protocol.Subprotocol
+	if relay != nil {
+		subprotocol = protocol.EarlySubprotocol
+	}
+	socket, err := acceptSocket(response, request, subprotocol)
 	if err == nil && !socket.hasSubprotocol {
 		socket.writeClose(ws.StatusPolicyViolation, "subprotocol "+protocol.Subprotocol+" is required")
 		_ = socket.conn.Close()
-		return nil
+		return nil, nil
 	}
-	return socket
+	return socket, relay
 }
 
-// Bind passes the later messages of a connection to deliver, and finally an owner.Detach, also if
+// Bind passes the later messages of a connection to deliver, and finally an replica.Detach, also if
 // the connection has already closed. deliver must not block. The receiver calls ConfirmReceipt.
-func (s *Server) Bind(id owner.ConnectionID, deliver func(owner.Input)) {
-	if connection := s.findConnection(id); connection == nil || !connection.bind(deliver) {
-		deliver(owner.Detach{Connection: id})
+func (s *Server) Bind(id replica.ConnectionID, deliver func(replica.Input)) {
+	if connection := s.findEndpoint(id); connection == nil || !connection.bind(deliver) {
+		deliver(replica.Detach{Connection: id})
 	}
 }
 
 // ConfirmReceipt tells that the receiver has dequeued the connection's messages. The server stops reading from
 // a connection while too many of its bytes are unconfirmed.
-func (s *Server) ConfirmReceipt(id owner.ConnectionID) {
-	if connection := s.findConnection(id); connection != nil {
+func (s *Server) ConfirmReceipt(id replica.ConnectionID) {
+	if connection := s.findEndpoint(id); connection != nil {
 		connection.confirmReceipt()
 	}
 }
 
 // Send queues messages without blocking. A redirect or an error closes the connection once it is
 // written. A message for a closed connection is dropped.
-func (s *Server) Send(sends ...owner.Send) {
+func (s *Server) Send(sends ...replica.Send) {
 	var message *outboundMessage
 	for _, send := range sends {
 		if !message.isSameBroadcast(send.Message) {
 			message = newOutboundMessage(send.Message)
 		}
-		if connection := s.findConnection(send.Connection); connection != nil {
-			connection.enqueue(message)
+		target := s.findEndpoint(send.Connection)
+		if connection, isPlain := target.(*connection); isPlain && message.Welcome != nil {
+			s.tickets.issueTicket(connection.ctx, protocol.DeriveEarlyKey(connection.secret, message.Welcome.Node.Incarnation), connection.generation)
+		}
+		if target != nil {
+			target.enqueue(message)
 		}
 	}
 }
@@ -179,11 +194,19 @@ func (s *Server) Stats() Stats {
 		InvalidMessages: s.invalidMessageCount.Load(),
 		InvalidTokens:   s.invalidTokenCount.Load(),
 		QueueOverflows:  s.budget.overflowCount.Load(),
+		EarlyHellos:     s.earlyHelloCount.Load(),
 	}
 }
 
-func (s *Server) findConnection(id owner.ConnectionID) *connection {
+// findEndpoint returns nil if id has closed.
+func (s *Server) findEndpoint(id replica.ConnectionID) endpoint {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.connections[id]
+	if connection := s.connections[id]; connection != nil {
+		return connection
+	}
+	if relay := s.relays[id]; relay != nil {
+		return relay
+	}
+	return nil
 }

@@ -14,7 +14,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/cluster"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/server/admission"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -91,9 +91,9 @@ func receiveInput[T any](f *fixture) T {
 	return input
 }
 
-func (f *fixture) deliverInput(input owner.Input) {
+func (f *fixture) deliverInput(input replica.Input) {
 	f.inputs <- input
-	if receive, isReceive := input.(owner.Receive); isReceive {
+	if receive, isReceive := input.(replica.Receive); isReceive {
 		f.server.ConfirmReceipt(receive.Connection)
 	}
 }
@@ -103,7 +103,7 @@ func (f *fixture) writeText(text string) {
 	require.NoError(f.t, f.socket.Write(f.ctx, websocket.MessageText, []byte(text)))
 }
 
-func (f *fixture) sendResume() owner.ConnectionID {
+func (f *fixture) sendResume() replica.ConnectionID {
 	f.t.Helper()
 	f.writeText(resumeJSON)
 	return receiveInput[cluster.Route](f).Attach.Connection
@@ -220,10 +220,10 @@ func TestBoundReceiverGetsMessagesAndThenDetach(t *testing.T) {
 	id := f.sendResume()
 	f.server.Bind(id, f.deliverInput)
 	f.writeText(pingJSON)
-	expected := owner.Receive{Connection: id, Message: protocol.ClientMessage{Ping: &protocol.Ping{Sequence: 3}}}
-	require.Equal(t, expected, receiveInput[owner.Receive](f))
+	expected := replica.Receive{Connection: id, Message: protocol.ClientMessage{Ping: &protocol.Ping{Sequence: 3}}}
+	require.Equal(t, expected, receiveInput[replica.Receive](f))
 	require.NoError(t, f.socket.CloseNow())
-	require.Equal(t, owner.Detach{Connection: id}, receiveInput[owner.Detach](f))
+	require.Equal(t, replica.Detach{Connection: id}, receiveInput[replica.Detach](f))
 }
 
 func TestBindAfterCloseDeliversDetach(t *testing.T) {
@@ -232,11 +232,11 @@ func TestBindAfterCloseDeliversDetach(t *testing.T) {
 	f.writeText("malformed")
 	require.Equal(t, cluster.Disconnect{Room: "algebra", Connection: id}, receiveInput[cluster.Disconnect](f))
 	f.server.Bind(id, f.deliverInput) // during the closing handshake
-	require.Equal(t, owner.Detach{Connection: id}, receiveInput[owner.Detach](f))
+	require.Equal(t, replica.Detach{Connection: id}, receiveInput[replica.Detach](f))
 
 	f.requireErrorAndClose(protocol.CodeInvalidMessage, "decode JSON")
 	f.server.Bind(id, f.deliverInput)
-	require.Equal(t, owner.Detach{Connection: id}, receiveInput[owner.Detach](f))
+	require.Equal(t, replica.Detach{Connection: id}, receiveInput[replica.Detach](f))
 	require.Empty(t, f.inputs)
 }
 
@@ -245,7 +245,7 @@ func TestClientThatDoesNotReadIsClosedAtTheQueueLimit(t *testing.T) {
 	id := f.sendResume()
 	// This message exceeds the TCP buffers, so the writer blocks in it once its header has arrived.
 	heartbeat := &protocol.Heartbeat{FallbackURLs: []string{strings.Repeat("x", 6<<20)}}
-	send := owner.Send{Connection: id, Message: protocol.ServerMessage{Heartbeat: heartbeat}}
+	send := replica.Send{Connection: id, Message: protocol.ServerMessage{Heartbeat: heartbeat}}
 	f.server.Send(send)
 	_, _, err := f.socket.Reader(t.Context())
 	require.NoError(t, err)
@@ -264,7 +264,7 @@ func TestClientThatDoesNotReadIsClosedAtTheQueueLimit(t *testing.T) {
 func TestShutdownErrorFollowsQueuedMessages(t *testing.T) {
 	f := connectClient(t)
 	expected := protocol.ServerMessage{Epoch: 9, Heartbeat: &protocol.Heartbeat{}}
-	f.server.Send(owner.Send{Connection: f.sendResume(), Message: expected})
+	f.server.Send(replica.Send{Connection: f.sendResume(), Message: expected})
 	go f.server.Shutdown(f.ctx, protocol.Errorf(protocol.CodeRetry, "node is stopping"))
 	require.Equal(t, expected, f.readMessage())
 	f.requireErrorAndClose(protocol.CodeRetry, "node is stopping")

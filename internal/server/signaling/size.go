@@ -8,7 +8,7 @@ const elementBytes = protocol.MaxNameBytes
 // estimateBytes returns the memory that a queued message retains. Events are shared with the room's log, and
 // count only while they are encoded.
 func estimateBytes(message *protocol.ServerMessage) int {
-	byteCount := elementBytes + estimateReplyBytes(message.StandbyAnswer)
+	byteCount := elementBytes
 	if negotiation := message.Negotiation; negotiation != nil {
 		byteCount += estimateReplyBytes(negotiation.Reply)
 		if negotiation.Offer != nil {
@@ -22,6 +22,9 @@ func estimateBytes(message *protocol.ServerMessage) int {
 	}
 	if message.Paused != nil {
 		byteCount += elementBytes * len(message.Paused.TrackIDs)
+	}
+	if message.Layers != nil {
+		byteCount += elementBytes * len(message.Layers.Counts)
 	}
 	return byteCount
 }

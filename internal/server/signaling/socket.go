@@ -49,7 +49,7 @@ type socket struct {
 }
 
 // acceptSocket writes the response, also if it returns an error.
-func acceptSocket(response http.ResponseWriter, request *http.Request) (*socket, error) {
+func acceptSocket(response http.ResponseWriter, request *http.Request, subprotocol string) (*socket, error) {
 	compression := wsflate.Extension{Parameters: wsflate.DefaultParameters}
 	upgrader := ws.HTTPUpgrader{
 		Timeout: closeTimeout,
@@ -57,7 +57,7 @@ func acceptSocket(response http.ResponseWriter, request *http.Request) (*socket,
 			accepted, _ := compression.Negotiate(offer) // An invalid offer is declined (RFC 7692, section 7).
 			return accepted, nil
 		},
-		Protocol: func(name string) bool { return name == protocol.Subprotocol },
+		Protocol: func(name string) bool { return name == subprotocol },
 	}
 	// A client sends no frame before it has the response, so the HTTP server's buffers are empty.
 	conn, _, handshake, err := upgrader.Upgrade(request, response)

@@ -81,7 +81,7 @@ func TestCompressedBytesCountTowardTheRateLimit(t *testing.T) {
 	conn := f.sendFrames(ws.NewTextFrame([]byte(resumeJSON)))
 	id := receiveInput[cluster.Route](f).Attach.Connection
 	f.server.Bind(id, f.deliverInput)
-	limiter := f.server.findConnection(id).limiter
+	limiter := f.server.findEndpoint(id).(*connection).limiter
 	limiter.SetLimit(0.001)
 
 	const emptyBlock, extraCount = "\x00" + flushMarker, 100

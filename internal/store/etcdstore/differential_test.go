@@ -133,11 +133,13 @@ func (d *randomDriver) readRoom(fence store.Fence) string {
 
 func (d *randomDriver) changeNode(store.Fence) string {
 	var err error
-	switch lapse := d.chooseLapse(); d.random.IntN(3) {
+	switch lapse := d.chooseLapse(); d.random.IntN(4) {
 	case 0:
 		_, err = d.store.RenewLease(d.t.Context(), lapse.Incarnation)
 	case 1:
 		err = d.store.PutNode(d.t.Context(), store.NodeRecord{Node: storetest.NewNode(lapse.Incarnation), Load: d.random.Int64()})
+	case 2:
+		err = d.store.SweepNode(d.t.Context(), lapse)
 	default:
 		err = d.store.RemoveNode(d.t.Context(), lapse)
 	}

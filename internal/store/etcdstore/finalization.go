@@ -56,7 +56,7 @@ func decodeUpgradeRecords(result outcome) (upgradeRecords, error) {
 	records := upgradeRecords{Upgrade: store.Upgrade{Finalized: identity.Format == finalizedFormat}, revision: result.revision}
 	for _, entry := range result.getEntries(1) {
 		var node recordpb.Node
-		if err = errors.Join(err, decodeRecord(entry, &node)); node.MaxFormat < finalizedFormat {
+		if err = errors.Join(err, decodeRecord(entry, &node)); node.MaxFormat < finalizedFormat && !node.Swept {
 			records.OldNodes = append(records.OldNodes, node.GetIncarnation().GetName())
 		}
 	}

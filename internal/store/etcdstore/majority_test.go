@@ -50,14 +50,24 @@ func (m *faultyMember) startServer(t *testing.T) (endpoint string) {
 	return listener.Addr().String()
 }
 
+// flipBit corrupts the last byte of each occurrence of text in response.
+func flipBit(response *etcdserverpb.TxnResponse, text string) {
+	corrupt := []byte(text)
+	corrupt[len(corrupt)-1] ^= 1
+	encoded, _ := proto.Marshal(response)
+	_ = proto.Unmarshal(bytes.ReplaceAll(encoded, []byte(text), corrupt), response)
+}
+
 func TestOneFaultyMemberIsOutvoted(t *testing.T) {
 	intact := startSingleMember(t)
 	for name, faulty := range map[string]*faultyMember{
-		"foreign cluster": {target: startSingleMember(t)},
-		"stale revision":  {target: intact, alter: func(response *etcdserverpb.TxnResponse) { response.Header.Revision = 1 }},
-		"flipped bit": {target: intact, alter: func(response *etcdserverpb.TxnResponse) {
-			encoded, _ := proto.Marshal(response)
-			_ = proto.Unmarshal(bytes.ReplaceAll(encoded, []byte("banned"), []byte("canned")), response)
+		"foreign cluster":  {target: startSingleMember(t)},
+		"stale revision":   {target: intact, alter: func(response *etcdserverpb.TxnResponse) { response.Header.Revision = 1 }},
+		"flipped bit":      {target: intact, alter: func(response *etcdserverpb.TxnResponse) { flipBit(response, "banned") }},
+		"corrupt store id": {target: intact, alter: func(response *etcdserverpb.TxnResponse) { flipBit(response, intact.ID()) }},
+		"corrupt generation": {target: intact, alter: func(response *etcdserverpb.TxnResponse) {
+			flipBit(response, string(intact.Generation()))
+			response.Succeeded = false // Every request but those of Open compares the generation.
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -77,6 +87,14 @@ func TestOneFaultyMemberIsOutvoted(t *testing.T) {
 			observer.WaitForEpoch(storetest.GetNextFence(result))
 		})
 	}
+}
+
+func TestStoreIDThatIsCorruptOnAMajorityIsNeitherAdoptedNorReplaced(t *testing.T) {
+	intact := startSingleMember(t)
+	corrupt := &faultyMember{target: intact, alter: func(response *etcdserverpb.TxnResponse) { flipBit(response, intact.ID()) }}
+	_, err := Open(t.Context(), Config{Endpoints: []string{corrupt.startServer(t), corrupt.startServer(t), intact.pool.endpoints[0]}})
+	require.ErrorIs(t, err, store.ErrUnreadableRecord)
+	require.Equal(t, intact.ID(), openStore(t, intact.pool.endpoints...).ID())
 }
 
 func TestRollbackRenamesInstancesAndIsReportedOnce(t *testing.T) {

@@ -36,7 +36,7 @@ func (s *Store) PutNode(ctx context.Context, record store.NodeRecord) error {
 	value, err := encodeRecord(key, &recordpb.Node{
 		Format: baseFormat, MaxFormat: finalizedFormat, Incarnation: encodeIncarnation(record.Node),
 		Version: record.Version, Draining: record.Draining, Load: record.Load, Capacity: record.Capacity, Overloaded: record.Overloaded,
-		Quorum: record.Quorum, WaitingSessions: record.WaitingSessions,
+		Quorum: record.Quorum, WaitingSessions: record.WaitingSessions, Host: record.Host, Zone: record.Zone, Stalling: record.Stalling,
 	})
 	if err != nil {
 		return err
@@ -57,6 +57,27 @@ func (s *Store) PutNode(ctx context.Context, record store.NodeRecord) error {
 			return err
 		}
 	}
+}
+
+// SweepNode implements store.Store.
+func (s *Store) SweepNode(ctx context.Context, lapse store.Lapse) error {
+	key := nodePrefix + lapse.Incarnation
+	write, err := executeAndDecode(ctx, s, requestTimeout, func(result outcome) (*transaction, error) {
+		var record recordpb.Node
+		if err := decodeOptionalRecord(result, 0, &record); err != nil || record.Format == 0 || record.Swept {
+			return nil, err
+		}
+		record.Swept, record.Draining, record.WaitingSessions = true, true, ""
+		value, err := encodeRecord(key, &record)
+		return &transaction{
+			conditions: []clientv3.Cmp{requireLapse(lapse), requireRevision(key, "=", result.getModRevision(0))},
+			onSuccess:  []clientv3.Op{clientv3.OpPut(key, value)},
+		}, err
+	}, clientv3.OpGet(key))
+	if err == nil && write != nil {
+		_, err = s.execute(ctx, *write)
+	}
+	return err
 }
 
 // RemoveNode implements store.Store.

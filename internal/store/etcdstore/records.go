@@ -132,7 +132,11 @@ func decodeNodeRecord(entry *mvccpb.KeyValue) (store.NodeRecord, error) {
 		Load:            record.Load,
 		Capacity:        record.Capacity,
 		Overloaded:      record.Overloaded,
+		Stalling:        record.Stalling,
+		Host:            record.Host,
+		Zone:            record.Zone,
 		Quorum:          record.Quorum,
 		WaitingSessions: record.WaitingSessions,
+		Swept:           record.Swept,
 	}, nil
 }

@@ -215,10 +215,27 @@ func (s *Store) hasLapsed(lapse store.Lapse) bool {
 func (s *Store) PutNode(_ context.Context, record store.NodeRecord) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.writeNodeRecord(record)
+	return nil
+}
+
+func (s *Store) writeNodeRecord(record store.NodeRecord) {
 	s.revision++
 	s.deleteNodeRecord(record.Incarnation)
 	s.nodes = append(s.nodes, record)
 	s.recordChange(func(update *store.Update) { update.AddNode(record) })
+}
+
+// SweepNode implements store.Store.
+func (s *Store) SweepNode(_ context.Context, lapse store.Lapse) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := slices.IndexFunc(s.nodes, func(record store.NodeRecord) bool { return record.Incarnation == lapse.Incarnation && !record.Swept })
+	if index >= 0 && s.hasLapsed(lapse) {
+		record := s.nodes[index]
+		record.Swept, record.Draining, record.WaitingSessions = true, true, ""
+		s.writeNodeRecord(record)
+	}
 	return nil
 }
 

@@ -35,6 +35,7 @@ func RunContract(t *testing.T, s store.Store) {
 		{"commit size limit", testCommitSizeLimit},
 		{"room names are independent", testRoomNamesAreIndependent},
 		{"node removal", testNodeRemoval},
+		{"node sweep", testNodeSweep},
 		{"watch", testWatch},
 		{"watch cancellation", testWatchCancellation},
 	} {
@@ -210,7 +211,7 @@ func testRoomNamesAreIndependent(t *testing.T, s store.Store) {
 }
 
 func testNodeRemoval(t *testing.T, s store.Store) {
-	record := store.NodeRecord{Node: NewNode(t.Name()), Version: "v1", Draining: true, Load: 7, Capacity: 9, Overloaded: true}
+	record := store.NodeRecord{Node: NewNode(t.Name()), Version: "v1", Draining: true, Load: 7, Capacity: 9, Overloaded: true, Stalling: true, Host: "h", Zone: "z"}
 	require.NoError(t, s.PutNode(t.Context(), record))
 	firstRevision := renewLease(t, s, t.Name())
 	revision := renewLease(t, s, t.Name())
@@ -228,6 +229,29 @@ func testNodeRemoval(t *testing.T, s store.Store) {
 	require.NoError(t, err)
 	require.NotContains(t, leases, t.Name())
 	observer.WaitUntil(func(r Records) bool { return r.Nodes[t.Name()] == store.NodeRecord{} })
+}
+
+func testNodeSweep(t *testing.T, s store.Store) {
+	lapse := store.Lapse{Incarnation: t.Name(), Revision: math.MaxInt64}
+	require.NoError(t, s.SweepNode(t.Context(), lapse))
+	require.NotContains(t, StartObserver(t, s).GetRecords().Nodes, t.Name())
+
+	record := store.NodeRecord{Node: NewNode(t.Name()), Quorum: 2, WaitingSessions: "[]"}
+	require.NoError(t, s.PutNode(t.Context(), record))
+	revision := renewLease(t, s, t.Name())
+	require.NoError(t, s.SweepNode(t.Context(), store.Lapse{Incarnation: t.Name(), Revision: revision}))
+	observer := StartObserver(t, s)
+	require.Equal(t, record, observer.GetRecords().Nodes[t.Name()])
+
+	require.NoError(t, s.SweepNode(t.Context(), lapse))
+	expected := store.NodeRecord{Node: record.Node, Quorum: 2, Swept: true, Draining: true}
+	observer.WaitUntil(func(r Records) bool { return r.Nodes[t.Name()] == expected })
+	leases, err := s.ListLeases(t.Context())
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, leases[t.Name()], revision)
+
+	require.NoError(t, s.PutNode(t.Context(), record))
+	observer.WaitUntil(func(r Records) bool { return r.Nodes[t.Name()] == record })
 }
 
 func testWatch(t *testing.T, s store.Store) {

@@ -61,6 +61,10 @@ func (c *Cluster) newNode(index int, addresses listenAddresses) (*Node, error) {
 	process := newProcess(c.config, name, arguments, isReady)
 	coreCount := cmp.Or(c.config.NodeCoreCount, computeFairCoreCount(runtime.GOMAXPROCS(0), c.config.NodeCount))
 	process.environment = append(process.environment, fmt.Sprintf("GOMAXPROCS=%d", coreCount))
+	if c.config.ZoneCount > 0 {
+		// Unlike a flag, the variable is ignored by a release without zones.
+		process.environment = append(process.environment, fmt.Sprintf("RSFU_ZONE=zone-%d", index*c.config.ZoneCount/c.config.NodeCount))
+	}
 	return &Node{
 		Process:     process,
 		URL:         "ws://" + addresses.client,

@@ -13,6 +13,8 @@ const (
 	minRandomPort      = 10000
 	maxRandomPort      = 16383
 	maxRandomPortTries = 100
+	// reservationOffset separates a port from its reservation, because a node binds UDP at its peer port too.
+	reservationOffset = 16384
 )
 
 // listenAddresses holds the two TCP addresses of a process.
@@ -20,8 +22,8 @@ type listenAddresses struct {
 	client, peer string
 }
 
-// portAllocator chooses loopback TCP ports. It reserves each by binding the UDP port of the same number,
-// which keeps the allocators of other processes away from it even while nothing listens there.
+// portAllocator chooses loopback ports. It reserves each in the random range by binding a UDP port at
+// reservationOffset, which keeps the allocators of other processes away even while nothing listens there.
 type portAllocator struct {
 	// nextPort is 0 to choose at random.
 	nextPort     int
@@ -59,16 +61,30 @@ func (a *portAllocator) allocateAddress() (address string, err error) {
 
 func (a *portAllocator) reservePort(port int) (string, error) {
 	address := fmt.Sprintf("127.0.0.1:%d", port)
-	reservation, err := net.ListenPacket("udp", address)
-	if err != nil {
-		return "", err
+	if port < minRandomPort || port > maxRandomPort {
+		return address, checkPortIsFree(address)
 	}
-	listener, err := net.Listen("tcp", address)
+	reservation, err := net.ListenPacket("udp", fmt.Sprintf("127.0.0.1:%d", port+reservationOffset))
 	if err != nil {
+		return "", fmt.Errorf("reserve %s: %w", address, err)
+	}
+	if err := checkPortIsFree(address); err != nil {
 		return "", errors.Join(err, reservation.Close())
 	}
 	a.reservations = append(a.reservations, reservation)
-	return address, listener.Close()
+	return address, nil
+}
+
+func checkPortIsFree(address string) error {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	socket, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	return errors.Join(listener.Close(), socket.Close())
 }
 
 func (a *portAllocator) releasePorts() error {

@@ -13,15 +13,15 @@ func (c *client) sendWhileBlocked() {
 		return
 	}
 	if c.hasMediaAtOwner() {
-		c.reportActivity(c.findPath(c.selection.CurrentID))
+		c.reportActivity(c.findPath(c.selection.SendID))
 	}
 	c.world.schedule(reachabilityInterval, c.sendWhileBlocked)
 }
 
 // hasMediaAtOwner reports whether the client's packets reach the node that the store names as the room's owner.
 func (c *client) hasMediaAtOwner() bool {
-	path := c.findPath(c.selection.CurrentID)
+	path := c.findPath(c.selection.SendID)
 	ownership, _ := c.world.store.GetOwnership(context.Background(), c.claims.Room)
-	_, entry := c.findServerEnd(path)
-	return entry != nil && ownership.Epoch == c.attachedEpoch
+	running, _ := c.findServerEnd(path)
+	return running != nil && running.report.IsOwner && running.report.Position.Epoch == ownership.Epoch
 }

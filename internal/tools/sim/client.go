@@ -15,19 +15,23 @@ import (
 // client does what package client does for one session.
 type client struct {
 	*process
-	claims     auth.Claims
-	secretHash room.SecretHash
-	index      int
-	machine    *clientstate.Client
-	state      clientstate.State
-	timerAt    time.Duration
+	claims       auth.Claims
+	secretHash   room.SecretHash
+	index        int
+	machine      *clientstate.Client
+	state        clientstate.State
+	timerAt      time.Duration
+	hasNoStandby bool
 
-	latency     time.Duration
-	outages     faultCount
-	partitions  map[*host]*faultCount
-	connections []*connection // indexed by generation - 1
-	paths       []*mediaPath
-	selection   clientstate.SelectTransports
+	latency        time.Duration
+	outages        faultCount
+	partitions     map[*host]*faultCount
+	connections    []*connection // indexed by generation - 1
+	paths          []*mediaPath
+	selection      clientstate.SelectTransports
+	previousSendID uint64
+	// trackTransportIDs has the transport that carries each track until that of selection can.
+	trackTransportIDs map[string]uint64
 
 	application
 	observations
@@ -35,7 +39,7 @@ type client struct {
 
 func (w *world) startClient(roomName, identity string) {
 	c := &client{
-		process: newProcess(w), index: len(w.clients), partitions: map[*host]*faultCount{},
+		process: newProcess(w), index: len(w.clients), partitions: map[*host]*faultCount{}, trackTransportIDs: map[string]uint64{},
 		latency: drawItem(w, []time.Duration{time.Millisecond, 40 * time.Millisecond, 150 * time.Millisecond}),
 		claims: auth.Claims{
 			Room: roomName, Identity: identity, Grants: auth.AllGrants(), ExpiresAt: wallClockStart.Add(w.now + tokenLifetime),
@@ -53,6 +57,7 @@ func (w *world) startClient(roomName, identity string) {
 	for _, host := range w.hosts {
 		config.URLs, c.partitions[host] = append(config.URLs, host.url), new(faultCount)
 	}
+	c.hasNoStandby = config.NoStandby
 	c.secretHash, c.machine = room.HashSecret(config.Secret), clientstate.New(config)
 	w.clients = append(w.clients, c)
 	c.step()
@@ -110,12 +115,16 @@ func (c *client) executeEffect(effect clientstate.Effect) {
 	case clientstate.ConfigureTransport:
 		c.configurePath(effect)
 	case clientstate.VerifyTransport:
-		if path := c.findPath(c.selection.CurrentID); path != nil {
+		if path := c.findPath(effect.TransportID); path != nil {
 			path.connected = false
 		}
 	case clientstate.CloseTransport:
 		c.paths = slices.DeleteFunc(c.paths, func(path *mediaPath) bool { return path.TransportID == effect.TransportID })
 	case clientstate.SelectTransports:
+		if effect.SendID != c.selection.SendID {
+			c.world.logf("%s sends to %s", c, effect.URL)
+			c.previousSendID = c.selection.SendID
+		}
 		c.selection = effect
 	case clientstate.StateChanged:
 		c.world.logf("%s is %s", c, effect.State)

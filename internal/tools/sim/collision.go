@@ -7,18 +7,17 @@ import (
 	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
 )
 
-const (
-	collisionTimeout = 5 * time.Second
-	// maxMessageInterval is the silence of the owner beyond which a client counts as disconnected.
-	maxMessageInterval = 500 * time.Millisecond
-)
+const collisionTimeout = 5 * time.Second
 
 // collisionTimer measures a collision as docs/protocol.md defines it: from the client's crossing offer until
 // the client is stable and does not offer again at once. Later collisions and a new transport do not restart it.
 type collisionTimer struct {
-	// connectedTime is a clock that runs only while the client receives its owner's messages.
-	connectedTime, receivedAt time.Duration
-	primaryGeneration         uint64
+	// connectedTime is a clock that stops only while the client is blocked, or has no owner and reaches no node
+	// that can commit. It was last advanced at advancedAt.
+	connectedTime, advancedAt time.Duration
+	isClockRunning            bool
+	// reconnectTime is the part of connectedTime that the current reconnect has taken. It is subtracted if a fault ends that reconnect.
+	reconnectTime time.Duration
 	// offeredAt and collidedAt are on that clock.
 	offeredAt, collidedAt      time.Duration
 	attachedAt, transitionedAt time.Duration
@@ -27,27 +26,38 @@ type collisionTimer struct {
 	offerPending, isUnsettled bool
 }
 
-func (c *client) checkCollision(effect clientstate.Effect) {
+// advanceCollisionTimer runs before each effect of the client, and periodically.
+func (c *client) advanceCollisionTimer() {
 	timer, now := &c.collisionTimer, c.world.now
+	if timer.isClockRunning {
+		timer.connectedTime, timer.reconnectTime = timer.connectedTime+now-timer.advancedAt, timer.reconnectTime+now-timer.advancedAt
+	}
+	timer.advancedAt = now
+	isServedByOwner := c.state == clientstate.StateConnected && c.selection.SendID == c.selection.PrimaryID
+	timer.isClockRunning = !c.dead && c.pauses == 0
+	if isServedByOwner {
+		timer.reconnectTime = 0
+	} else if !c.canReachCommittingNode() {
+		timer.discardReconnect()
+	}
 	if !timer.offerPending && !timer.isRebuilding && max(timer.attachedAt, timer.transitionedAt) < now {
 		timer.isUnsettled = false
 	}
+	if duration := timer.connectedTime - timer.collidedAt; timer.isUnsettled && duration > collisionTimeout {
+		failf("collision of %s has not settled in %s of connected time", c, duration)
+	}
+}
+
+func (c *client) checkCollision(effect clientstate.Effect) {
+	c.advanceCollisionTimer()
 	switch effect := effect.(type) {
 	case clientstate.Attached:
-		timer.primaryGeneration, timer.attachedAt, timer.isRebuilding = effect.Generation, now, false
-	case clientstate.Received:
-		if effect.Generation == timer.primaryGeneration {
-			timer.connectedTime += min(now-timer.receivedAt, maxMessageInterval)
-			timer.receivedAt = now
-		}
+		c.attachedAt, c.isRebuilding = c.world.now, false
 	case clientstate.Transitioned:
 		if effect.Operation == negotiation.Rollback {
 			c.world.counts["rollback"]++
 		}
-		timer.recordTransition(now, effect.Transition)
-	}
-	if duration := timer.connectedTime - timer.collidedAt; timer.isUnsettled && duration > collisionTimeout {
-		failf("collision of %s has not settled in %s of connected time", c, duration)
+		c.recordTransition(c.world.now, effect.Transition)
 	}
 }
 
@@ -59,4 +69,9 @@ func (t *collisionTimer) recordTransition(now time.Duration, transition negotiat
 	} else if transition.Operation == negotiation.Rollback && !t.isUnsettled {
 		t.isUnsettled, t.collidedAt = true, t.offeredAt
 	}
+}
+
+func (t *collisionTimer) discardReconnect() {
+	t.connectedTime, t.reconnectTime, t.isClockRunning = t.connectedTime-t.reconnectTime, 0, false
+	t.offeredAt, t.collidedAt = min(t.offeredAt, t.connectedTime), min(t.collidedAt, t.connectedTime)
 }

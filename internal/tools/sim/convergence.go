@@ -53,14 +53,33 @@ func compareClient(c *client, state room.State) error {
 	if stored := listTrackIDs(self.Tracks); !slices.Equal(stored, slices.Sorted(slices.Values(c.trackIDs))) {
 		return fmt.Errorf("stored tracks are %v, but the application has %v", stored, c.trackIDs)
 	}
-	return compareMedia(c, self.Tracks, slices.Collect(state.Subscriptions(self.Identity)))
+	if c.selection.SendID != c.selection.PrimaryID {
+		return fmt.Errorf("selection is %+v, expected the owner's transport", c.selection)
+	}
+	return compareLinks(c, self.Tracks, slices.Collect(state.Subscriptions(self.Identity)))
 }
 
-func compareMedia(c *client, tracks, subscriptions []protocol.Track) error {
-	path := c.findPath(c.selection.CurrentID)
-	if path == nil && len(tracks)+len(subscriptions) == 0 {
+// compareLinks checks the transport to the owner and, unless the client keeps none, the one to the standby.
+func compareLinks(c *client, tracks, subscriptions []protocol.Track) error {
+	if len(c.paths) == 0 && len(tracks)+len(subscriptions) == 0 {
 		return nil
 	}
+	expectedCount := 2
+	if c.hasNoStandby {
+		expectedCount = 1
+	}
+	if len(c.paths) != expectedCount && len(tracks)+len(subscriptions) > 0 {
+		return fmt.Errorf("client has %d transports, expected %d", len(c.paths), expectedCount)
+	}
+	for _, path := range c.paths {
+		if err := compareMedia(c, path, tracks, subscriptions); err != nil {
+			return fmt.Errorf("transport to %s: %w", path.Node.Name, err)
+		}
+	}
+	return nil
+}
+
+func compareMedia(c *client, path *mediaPath, tracks, subscriptions []protocol.Track) error {
 	_, entry := c.findServerEnd(path)
 	if entry == nil || c.offerPending {
 		return errors.New("transport is not connected and stable")

@@ -1,28 +1,47 @@
 package sim
 
-import "github.com/wovenleaf/rsfu/internal/cluster"
+import (
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
 
 func (n *node) sendExchange(send cluster.SendExchange) {
+	exchange := send.Exchange
+	callForReply(n, send.Target, &exchange.Tag, func() cluster.Input { return exchange }, func(outcome cluster.ProbeOutcome, reply cluster.ExchangeReply) {
+		n.sendToAgent(cluster.ExchangeResult{Request: send, Outcome: outcome, Reply: reply})
+	})
+}
+
+func (n *node) sendFeed(send cluster.SendFeed) {
+	feed := send.Feed
+	callForReply(n, send.Target, &feed.Tag, func() cluster.Input { return feed }, func(outcome cluster.ProbeOutcome, reply cluster.FeedReply) {
+		n.sendToAgent(cluster.FeedResult{Incarnation: send.Target.Incarnation, Outcome: outcome, Reply: reply})
+	})
+}
+
+// callForReply sets tag, which is part of the result of getInput, and calls report once.
+func callForReply[R any](n *node, target store.Node, tag *any, getInput func() cluster.Input, report func(cluster.ProbeOutcome, R)) {
+	var noReply R
 	finished := false
-	finish := func(outcome cluster.ProbeOutcome, reply cluster.ExchangeReply) {
+	finish := func(outcome cluster.ProbeOutcome, reply R) {
 		if !finished {
 			finished = true
-			n.sendToAgent(cluster.ExchangeResult{Request: send, Outcome: outcome, Reply: reply})
+			report(outcome, reply)
 		}
 	}
-	n.world.schedule(cluster.ProbeTimeout, func() { finish(cluster.ProbeSilent, cluster.ExchangeReply{}) })
-	exchange := send.Exchange
-	exchange.Tag = func(reply cluster.ExchangeReply) { finish(cluster.ProbeAlive, reply) }
-	n.callPeer(send.Target, exchange, func(outcome cluster.ProbeOutcome) {
+	n.world.schedule(cluster.ProbeTimeout, func() { finish(cluster.ProbeSilent, noReply) })
+	*tag = func(reply R) { finish(cluster.ProbeAlive, reply) }
+	n.callPeer(target, getInput(), func(outcome cluster.ProbeOutcome) {
 		if outcome == cluster.ProbeCrashed {
-			finish(outcome, cluster.ExchangeReply{})
+			finish(outcome, noReply)
 		}
 	})
 }
 
-// hasPermit reports whether the node's forwarding engine would send a packet now.
-func (n *node) hasPermit() bool {
-	return !n.dead && n.readClock().Before(n.permitDeadline)
+// mayForward reports whether the node's forwarding engine would send a packet of r now.
+func (r *runningRoom) mayForward() bool {
+	now := r.node.readClock()
+	return !r.node.dead && now.Before(r.node.permitDeadline) && (r.deadline.IsZero() || now.Before(r.deadline))
 }
 
 // checkConfirmedRestrictions checks that no table that a node may forward by, under any epoch, bypasses a
@@ -35,15 +54,14 @@ func (w *world) checkConfirmedRestrictions() {
 
 func (n *node) checkConfirmedRestrictions() {
 	for _, running := range n.rooms {
-		history := n.world.oracle.getRoom(running.id.Name)
-		if running.id.Epoch >= history.confirmedEpoch {
-			continue // oracle.checkTable covers it.
-		}
-		if !n.hasPermit() {
+		history := n.world.oracle.getRoom(running.id.Room)
+		if !running.mayForward() {
 			n.world.counts["stale transport without a permit"] += len(running.table.Transports)
 			continue
 		}
-		n.world.counts["predecessor checked"]++
+		if !running.report.IsOwner && len(running.table.Transports) > 0 {
+			n.world.counts[map[bool]string{true: "standby checked", false: "retiring replica checked"}[running.deadline.IsZero()]]++
+		}
 		for _, restriction := range history.restrictions {
 			if restriction.Sequence <= history.confirmedSequence {
 				restriction.checkTable(running)

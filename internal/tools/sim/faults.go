@@ -36,6 +36,9 @@ var faultKinds = []faultKind{
 	{"move", fault.moveRoom},
 	{"store partition", func(f fault) { f.apply(&f.host.storePartitions) }},
 	{"peer partition", func(f fault) { f.apply(&f.host.peerPartitions) }},
+	{"heartbeat partition", func(f fault) { f.apply(&f.host.heartbeatPartitions) }},
+	{"false suspicion", fault.suspectNode},
+	{"partition of two nodes", func(f fault) { f.apply(f.host.getPairPartitions(drawItem(f.world, f.hosts))) }},
 	{"client partition", func(f fault) { f.apply(&f.host.clientPartitions) }},
 	{"client and peer partition", func(f fault) { f.apply(&f.host.clientPartitions, &f.host.peerPartitions) }},
 	{"full partition", func(f fault) { f.apply(&f.host.clientPartitions, &f.host.peerPartitions, &f.host.storePartitions) }},
@@ -54,6 +57,9 @@ var faultKinds = []faultKind{
 	{"canceled join", fault.cancelJoin},
 	{"false network hint", func(f fault) { f.client.step(clientstate.NetworkChanged{}) }},
 }
+
+// harmlessFaultNames may cause only a wrong activation, which no participant may notice.
+var harmlessFaultNames = []string{"false suspicion", "heartbeat partition"}
 
 // ListFaultNames returns the keys of Result.Counts that count injected faults.
 func ListFaultNames() []string {
@@ -86,10 +92,11 @@ func (w *world) injectFault(kind faultKind, phase time.Duration) {
 	f := w.drawFault(phase)
 	w.logf("FAULT %s (%s, %s, %s)", kind.name, f.host.name, f.client, f.duration)
 	w.counts["fault: "+kind.name]++
-	if slices.ContainsFunc(w.clients, func(c *client) bool { return !c.dead && c.selection.PreviousID != 0 }) {
-		w.counts["fault during a handover"]++
+	if slices.ContainsFunc(w.clients, func(c *client) bool { return !c.dead && c.isMoving() }) {
+		w.counts["fault during a move"]++
 	}
 	w.oracle.lastFaultEnd = max(w.oracle.lastFaultEnd, w.now+f.duration)
+	w.oracle.mayChangePresence = w.oracle.mayChangePresence || !slices.Contains(harmlessFaultNames, kind.name)
 	kind.inject(f)
 	if w.random.IntN(4) == 0 {
 		delay := w.drawDuration(0, drawItem(w, []time.Duration{0, 200 * time.Millisecond, 2 * time.Second}))

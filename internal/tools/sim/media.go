@@ -4,9 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 // These equal the timeouts of package mediaclient.
@@ -46,22 +47,34 @@ func (c *client) configurePath(configure clientstate.ConfigureTransport) {
 	}
 }
 
-// findServerEnd returns the table that has path and its entry, or a nil entry if packets get no reply.
-func (c *client) findServerEnd(path *mediaPath) (table.Table, *table.Transport) {
+// findServerEnd returns the replica whose table has path, and its entry, or nil if packets get no reply.
+func (c *client) findServerEnd(path *mediaPath) (*runningRoom, *table.Transport) {
 	if path == nil {
-		return table.Table{}, nil
+		return nil, nil
 	}
 	host := c.world.findHost(path.Node.URL)
 	if !c.canReach(host) || !host.isRunning() {
-		return table.Table{}, nil
+		return nil, nil
 	}
-	for _, running := range host.node.rooms {
+	for _, running := range slices.Backward(host.node.rooms) {
 		if entry := path.findEntry(running.table); entry != nil {
-			return running.table, entry
+			return running, entry
 		}
 	}
-	standbyTable := host.node.standbyTables[c.claims.Room]
-	return standbyTable, path.findEntry(standbyTable)
+	return nil, nil
+}
+
+// announceActivation sends the table's activation on the media paths. It reaches half of the clients, as if
+// the others were browsers.
+func (r *runningRoom) announceActivation() {
+	activation := protocol.Activation(r.table.Activation)
+	for _, c := range r.node.world.clients {
+		for _, path := range c.paths {
+			if running, _ := c.findServerEnd(path); running == r && c.index%2 == 0 && activation.Epoch != 0 {
+				c.world.schedule(c.latency/2, func() { c.step(clientstate.Activated{TransportID: path.TransportID, Activation: activation}) })
+			}
+		}
+	}
 }
 
 func (p *mediaPath) findEntry(forwarding table.Table) *table.Transport {
@@ -82,7 +95,7 @@ func (c *client) reportActivity(path *mediaPath) {
 	path.reportedAt = c.world.now
 	for _, running := range c.world.findHost(path.Node.URL).node.rooms {
 		if entry := path.findEntry(running.table); entry != nil {
-			running.deliver(owner.MediaReceived{TransportID: entry.ID})
+			running.deliver(replica.MediaReceived{TransportID: entry.ID})
 		}
 	}
 }
@@ -93,6 +106,9 @@ func (c *client) appendPathChanges(inputs []clientstate.Input) []clientstate.Inp
 		if entry != nil {
 			path.receivedAt = c.world.now
 			c.reportActivity(path)
+			if path.TransportID == c.selection.SendID && len(path.Receiving) > 0 && c.index%3 == 0 {
+				inputs = append(inputs, clientstate.MediaReceived{})
+			}
 		}
 		change := clientstate.PathChanged{TransportID: path.TransportID}
 		switch silence := c.world.now - path.receivedAt; {

@@ -9,15 +9,17 @@ import (
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/room"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// moderationCall is one request to the admin API. It is repeated until an owner answers it.
+// moderationCall is one request to the admin API. It is repeated until an owner confirms it.
 type moderationCall struct {
 	room.Moderation
 	roomName string
 	result   *room.ModerationResult
+	// isConfirmed tells that the API has answered with status 200.
+	isConfirmed bool
 	// laterCallIndex is the index of the first call that started after result was set.
 	laterCallIndex int
 }
@@ -88,7 +90,7 @@ func (w *world) startModeration(roomName string, command room.Moderation) {
 
 // sendModeration sends call to the room's owner, and again after a timeout, so that attempts overlap.
 func (w *world) sendModeration(call *moderationCall) {
-	if call.result != nil {
+	if call.isConfirmed {
 		return
 	}
 	w.schedule(w.drawDuration(time.Millisecond, time.Second), func() { w.sendModeration(call) })
@@ -98,15 +100,13 @@ func (w *world) sendModeration(call *moderationCall) {
 	}
 	n := w.findHost(ownership.Owner.URL).node
 	n.execute(func() {
-		for _, running := range n.rooms {
-			if running.id.Name == call.roomName && running.id.Epoch == ownership.Epoch {
-				running.deliver(owner.Moderate{Command: call.Moderation, Tag: call})
-			}
+		if running := n.findRoom(call.roomName); running != nil {
+			running.deliver(replica.Moderate{Command: call.Moderation, Tag: call})
 		}
 	})
 }
 
-func (r *runningRoom) handleModerationReply(reply owner.ModerationReply) {
+func (r *runningRoom) handleModerationReply(reply replica.ModerationReply) {
 	w, call := r.node.world, reply.Tag.(*moderationCall)
 	if reply.Result.Error != nil {
 		w.counts["moderation: "+string(reply.Result.Error.Code)]++
@@ -119,30 +119,30 @@ func (r *runningRoom) handleModerationReply(reply owner.ModerationReply) {
 	}
 	call.result, r.confirmedSequence = &reply.Result, max(r.confirmedSequence, reply.Result.Sequence)
 	w.oracle.checkTable(r)
-	r.confirmModeration(reply.Result.Sequence)
+	r.confirmModeration(call, reply)
 }
 
-// confirmModeration asks the agent, as the admin API does, until it confirms the events up to sequence.
-func (r *runningRoom) confirmModeration(sequence uint64) {
-	w := r.node.world
-	history := w.oracle.getRoom(r.id.Name)
-	r.node.sendToAgent(cluster.ConfirmRoom{Room: r.id, Tag: func(forwardingNodes []string) {
-		if len(forwardingNodes) == 0 {
-			history.confirmedEpoch, history.confirmedSequence = max(history.confirmedEpoch, r.id.Epoch), max(history.confirmedSequence, sequence)
-			w.checkConfirmedRestrictions()
-		} else if !r.stopped {
+// confirmModeration asks the agent, as the admin API does, whether every replica enforces reply. Otherwise the
+// call is repeated.
+func (r *runningRoom) confirmModeration(call *moderationCall, reply replica.ModerationReply) {
+	w, id := r.node.world, cluster.RoomID{Name: r.id.Room, Epoch: reply.Position.Epoch}
+	history := w.oracle.getRoom(id.Name)
+	r.node.sendToAgent(cluster.ConfirmRoom{Room: id, Index: reply.Position.Index, Tag: func(forwardingNodes []string) {
+		if len(forwardingNodes) > 0 {
 			w.counts["moderation: unconfirmed"]++
-			r.confirmModeration(sequence)
+			return
 		}
+		call.isConfirmed, history.confirmedSequence = true, max(history.confirmedSequence, reply.Result.Sequence)
+		w.checkConfirmedRestrictions()
 	}})
 }
 
-// findModerationDivergence returns nil once every call has a result, and has taken effect exactly once.
+// findModerationDivergence returns nil once every call is confirmed, and has taken effect exactly once.
 func (w *world) findModerationDivergence() error {
 	var expectedCount uint64
 	for _, call := range w.moderationCalls {
-		if call.result == nil {
-			return fmt.Errorf("%+v has no result", call.Moderation)
+		if !call.isConfirmed {
+			return fmt.Errorf("%+v is not confirmed", call.Moderation)
 		}
 		expectedCount += call.result.SessionCount
 	}

@@ -5,7 +5,7 @@ import (
 	"regexp"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -62,7 +62,7 @@ type connection struct {
 
 	// The remaining fields are the server's end.
 	node         *node
-	id           owner.ConnectionID
+	id           replica.ConnectionID
 	room         *runningRoom
 	serverClosed bool
 }
@@ -76,7 +76,7 @@ func (c *client) dialHost(generation uint64, target *host) *connection {
 			return
 		}
 		conn.node.connections = append(conn.node.connections, conn)
-		conn.id = owner.ConnectionID(len(conn.node.connections) - 1)
+		conn.id = replica.ConnectionID(len(conn.node.connections) - 1)
 		conn.node.execute(func() { conn.deliverToClient(clientstate.Opened{Generation: generation}) })
 	})
 	return conn

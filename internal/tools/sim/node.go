@@ -8,8 +8,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/cluster/storecall"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
-	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -24,13 +23,15 @@ type host struct {
 	url   string
 	node  *node // the latest, which may be dead
 
+	pairPartitions                                                 map[*host]*faultCount
 	startCount                                                     int
 	storePartitions, peerPartitions, clientPartitions, watchStalls faultCount
+	heartbeatPartitions                                            faultCount
 }
 
 func newHost(w *world, index int) *host {
 	name := fmt.Sprint("node-", index)
-	return &host{world: w, name: name, url: "ws://" + name}
+	return &host{world: w, name: name, url: "ws://" + name, pairPartitions: map[*host]*faultCount{}}
 }
 
 func (w *world) findHost(url string) *host {
@@ -42,6 +43,19 @@ func (w *world) findHost(url string) *host {
 	panic("unknown URL " + url)
 }
 
+// getPairPartitions returns the faults that cut only h and other from each other.
+func (h *host) getPairPartitions(other *host) *faultCount {
+	if h.pairPartitions[other] == nil {
+		h.pairPartitions[other] = new(faultCount)
+		other.pairPartitions[h] = h.pairPartitions[other]
+	}
+	return h.pairPartitions[other]
+}
+
+func (h *host) isPartitionedFrom(other *host) bool {
+	return other != h && h.peerPartitions+other.peerPartitions+*h.getPairPartitions(other) > 0
+}
+
 func (h *host) isRunning() bool {
 	return !h.node.dead && h.node.pauses == 0
 }
@@ -49,16 +63,18 @@ func (h *host) isRunning() bool {
 // node does what package node does for one incarnation.
 type node struct {
 	*process
-	host          *host
-	self          store.Node
-	agent         *cluster.Agent
-	rooms         []*runningRoom
-	standbyTables map[string]table.Table
+	host  *host
+	self  store.Node
+	agent *cluster.Agent
+	rooms []*runningRoom
 	// connections are indexed by their id.
 	connections    []*connection
 	watch          pipe
 	watchRevision  int64
 	permitDeadline time.Time
+	// hasDirectory is set by the first update of the watch. Until then the node is still starting.
+	hasDirectory bool
+	monitor      *monitor
 
 	operatorDrains faultCount
 	// pendingMoveCount is the number of MoveRoom inputs without a result.
@@ -73,12 +89,13 @@ func (h *host) startNode() {
 	h.startCount++
 	self := store.Node{Node: protocol.Node{Name: h.name, Incarnation: fmt.Sprint(h.name, ".", h.startCount), URL: h.url}, PeerURL: h.url}
 	n := &node{
-		process: newProcess(w), host: h, self: self, standbyTables: map[string]table.Table{},
-		agent: cluster.New(cluster.Config{Node: self, Capacity: nodeCapacity, Random: w.forkRandom()}),
+		process: newProcess(w), host: h, self: self,
+		agent: cluster.New(cluster.Config{Node: self, Capacity: nodeCapacity}),
 	}
 	n.watch = pipe{world: w, maxLatency: clusterLatency, isBlocked: func() bool { return w.store.isUnreachable(n) || h.watchStalls > 0 }}
 	h.node = n
 	w.logf("%s starts", self.Incarnation)
+	n.startMonitor()
 	n.sendWatchUpdate(w.store.ListRecords())
 	n.startTicker(watchProgressInterval, func() bool {
 		n.sendWatchProgress()
@@ -125,14 +142,14 @@ func (n *node) stepAgent(inputs ...cluster.Input) {
 
 func (n *node) executeAgentEffect(effect cluster.Effect) {
 	switch effect := effect.(type) {
-	case cluster.StartRoom:
-		n.startRoom(effect)
-	case cluster.OpenStandbyMedia:
-		n.sendToAgent(cluster.StandbyMediaOpened{Room: effect.Room, Endpoint: mediaEndpoint})
-	case cluster.UpdateStandbyMedia:
-		n.standbyTables[effect.Room] = effect.Table
-	case cluster.CloseStandbyMedia:
-		delete(n.standbyTables, effect.Room)
+	case cluster.RoomClaimed:
+		n.world.logf("%s claims %v: %s", n.self.Incarnation, effect.Room, effect.Reason)
+		n.world.counts["claim: "+string(effect.Reason)]++
+	case cluster.StartReplica:
+		n.startReplica(effect.Replica)
+	case cluster.LimitForwarding:
+		n.findRoom(effect.Room).deadline = effect.Deadline
+		n.checkConfirmedRestrictions()
 	case cluster.SendToRoom:
 		n.findRoom(effect.Room).deliver(effect.Input)
 	case cluster.SendToClient:
@@ -145,6 +162,10 @@ func (n *node) executeAgentEffect(effect cluster.Effect) {
 		})
 	case cluster.SendExchange:
 		n.sendExchange(effect)
+	case cluster.SendFeed:
+		n.sendFeed(effect)
+	case cluster.SendFeedReply:
+		effect.Tag.(func(cluster.FeedReply))(effect.Reply)
 	case cluster.SendExchangeReply:
 		effect.Tag.(func(cluster.ExchangeReply))(effect.Reply)
 	case cluster.SendConfirmation:
@@ -152,9 +173,12 @@ func (n *node) executeAgentEffect(effect cluster.Effect) {
 	case cluster.PermitForwarding:
 		n.permitDeadline = effect.Deadline
 		n.checkConfirmedRestrictions()
+	case cluster.MonitorNodes:
+		n.monitor.detector.SetMembers(effect.Members)
 	case cluster.SendWaitingReport:
 		n.callPeer(effect.Target, effect.Report, func(cluster.ProbeOutcome) {})
 	case cluster.SendHandover:
+		n.world.counts["handover requested: "+string(effect.Handover.Reason)]++
 		n.callPeer(effect.Target, effect.Handover, func(cluster.ProbeOutcome) {})
 	default:
 		n.world.store.call(n, func(target store.Store) func() {
@@ -179,7 +203,7 @@ func (n *node) callPeer(target store.Node, input cluster.Input, report func(clus
 	}
 	w.schedule(cluster.ProbeTimeout, func() { reportOnce(cluster.ProbeSilent) })
 	path := pipe{world: w, maxLatency: clusterLatency, isBlocked: func() bool {
-		return targetHost != n.host && n.host.peerPartitions+targetHost.peerPartitions > 0
+		return n.host.isPartitionedFrom(targetHost)
 	}}
 	path.send(func() {
 		peer := targetHost.node
@@ -200,16 +224,14 @@ func (n *node) receiveMessage(conn *connection, message protocol.ClientMessage) 
 	switch {
 	case conn.serverClosed:
 	case conn.room != nil:
-		conn.room.deliver(owner.Receive{Connection: conn.id, Message: message})
-	case message.Withdraw:
-		n.sendToAgent(cluster.Withdraw{Room: conn.client.claims.Room, Connection: conn.id})
+		conn.room.deliver(replica.Receive{Connection: conn.id, Message: message})
 	case message.Hello != nil:
-		attach := owner.Attach{Connection: conn.id, Hello: *message.Hello}
+		attach := replica.Attach{Connection: conn.id, Hello: *message.Hello}
 		if message.Hello.Join != nil {
 			attach.Claims = conn.client.claims
 		}
 		n.sendToAgent(cluster.Route{Room: conn.client.claims.Room, Attach: attach})
-	case message.Ping == nil:
+	default:
 		failf("%s sent %+v before its welcome", conn.client, message)
 	}
 }
@@ -217,7 +239,7 @@ func (n *node) receiveMessage(conn *connection, message protocol.ClientMessage) 
 func (n *node) receiveClose(conn *connection) {
 	conn.serverClosed = true
 	if conn.room != nil {
-		conn.room.deliver(owner.Detach{Connection: conn.id})
+		conn.room.deliver(replica.Detach{Connection: conn.id})
 	} else {
 		n.sendToAgent(cluster.Disconnect{Room: conn.client.claims.Room, Connection: conn.id})
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -11,7 +12,9 @@ import (
 
 const (
 	// minOnlineTime is how long a client's network must work for it to count as having been back.
-	minOnlineTime        = 3 * time.Second
+	minOnlineTime = 3 * time.Second
+	// maxLeaveTime is how long a client may take to deliver its leave while a node that it reaches can commit it.
+	maxLeaveTime         = 5 * time.Second
 	reachabilityInterval = 100 * time.Millisecond
 )
 
@@ -27,6 +30,8 @@ type observations struct {
 	collisionTimer
 
 	awayFor, onlineFor, longestAbsence time.Duration
+	// leaveDeliverableFor is how long canReachCommittingNode has held since the leave, without interruption.
+	leaveDeliverableFor, longestLeaveDeliverable time.Duration
 }
 
 type observedRequest struct {
@@ -46,7 +51,7 @@ func (c *client) observeReachability() {
 	w := c.world
 	anyRunning := slices.ContainsFunc(w.hosts, (*host).isRunning)
 	reachesCluster := slices.ContainsFunc(w.hosts, func(h *host) bool {
-		return h.isRunning() && c.canReach(h) && h.storePartitions == 0
+		return h.isRunning() && c.canReach(h) && h.storePartitions == 0 && h.node.hasDirectory
 	})
 	blocked := slices.ContainsFunc(w.hosts, func(h *host) bool { return !c.canReach(h) })
 	if c.pauses > 0 && !c.hasMediaAtOwner() {
@@ -68,9 +73,35 @@ func (c *client) observeReachability() {
 		c.awayFor, c.onlineFor = c.awayFor+reachabilityInterval, 0
 		c.longestAbsence = max(c.longestAbsence, c.awayFor)
 	}
-	if c.endReason == "" {
+	if c.leaveDeliverableFor += reachabilityInterval; !c.leaving || !c.canReachCommittingNode() {
+		c.leaveDeliverableFor = 0
+	}
+	c.longestLeaveDeliverable = max(c.longestLeaveDeliverable, c.leaveDeliverableFor)
+	c.advanceCollisionTimer()
+	if c.endReason == "" || !c.dead {
 		w.schedule(reachabilityInterval, c.observeReachability)
 	}
+}
+
+// canReachCommittingNode reports whether the client reaches its room's owner and that has the store or, if there is no
+// such owner, a node that can claim the room.
+func (c *client) canReachCommittingNode() bool {
+	w := c.world
+	canCommit := func(h *host) bool {
+		return h.isRunning() && !w.store.isUnreachable(h.node) && w.store.flakyFaults == 0
+	}
+	if c.dead || c.pauses > 0 {
+		return false
+	}
+	if ownership, _ := w.store.GetOwnership(context.Background(), c.claims.Room); ownership.Epoch != 0 {
+		if owner := w.findHost(ownership.Owner.URL); owner.node.self == ownership.Owner && canCommit(owner) {
+			return c.canReach(owner)
+		}
+	}
+	return slices.ContainsFunc(w.hosts, func(h *host) bool {
+		// A node needs its watch to start, and to read the other nodes' records.
+		return canCommit(h) && c.canReach(h) && h.watchStalls == 0 && !h.node.agent.Status().Draining
+	})
 }
 
 func (o *oracle) checkClientEffect(c *client, effect clientstate.Effect) {
@@ -122,9 +153,6 @@ func (o *oracle) recordSend(c *client, message protocol.ClientMessage) {
 	} else if message.Hello != nil && message.Hello.Resume != nil {
 		requests = message.Hello.Resume.Requests
 	}
-	if message.Withdraw {
-		o.world.counts["standby resume withdrawn"]++
-	}
 	for _, request := range requests {
 		if observed := c.requests[request.ID]; !observed.sent {
 			observed.sent, observed.epochAtFirstSend = true, o.getRoom(c.claims.Room).seenEpoch
@@ -139,6 +167,10 @@ func (o *oracle) checkEndReason(c *client, reason *protocol.Error) {
 	case reason.Code == protocol.CodeSessionNotFound && c.endReason != "":
 	case reason.Code == protocol.CodeSessionLeft && c.leaving && c.attachedEpoch == 0 && (!c.joined || c.endReason != ""):
 	case reason.Code == protocol.CodeLeaveTimeout && c.leaving:
+		o.world.counts["leave timed out"]++
+		if c.longestLeaveDeliverable >= maxLeaveTime {
+			failf("leave of %s timed out, although it reached a node that could commit it for %s", c, c.longestLeaveDeliverable)
+		}
 	case reason.Code == protocol.CodeTokenExpired && !c.joined:
 	case reason.Code == protocol.CodeTokenRevoked && o.world.wasModerated(c.claims.Room, c.claims.Identity, room.ModerationRemove):
 	default:

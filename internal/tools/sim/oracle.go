@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/room"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -17,14 +17,15 @@ type oracle struct {
 	world        *world
 	rooms        map[string]*roomHistory
 	lastFaultEnd time.Duration
+	// mayChangePresence is set by the first fault that does more than cause a wrong activation.
+	mayChangePresence bool
 	// webhooks has what the receiver has processed, by room instance.
-	webhooks map[int64][]owner.Delivery
+	webhooks map[int64][]replica.Delivery
 }
 
 type roomHistory struct {
-	// confirmedSequence is the last moderation event that an owner has confirmed, and confirmedEpoch the last such owner.
+	// confirmedSequence is the last moderation event that an owner has confirmed.
 	confirmedSequence uint64
-	confirmedEpoch    int64
 
 	state  room.State
 	events []protocol.Event // of the current instance, untrimmed
@@ -100,7 +101,7 @@ func (o *oracle) checkNewEvent(history *roomHistory, event protocol.Event) {
 		request.sequence = event.Sequence
 	}
 	if event.Type == protocol.EventPresence {
-		if c.presenceEventCount++; o.lastFaultEnd == 0 {
+		if c.presenceEventCount++; !o.mayChangePresence {
 			failf("%s changed presence without a fault", c)
 		}
 	}
@@ -123,6 +124,9 @@ func (o *oracle) checkServerMessage(conn *connection, message protocol.ServerMes
 		failf("%s and %s both spoke under epoch %d", owner, sender, message.Epoch)
 	}
 	history.owners[message.Epoch] = sender
+	if message.Epoch == 0 && (message.Events != nil || message.Outcome != nil || message.Error != nil && message.Error.IsFinal() && conn.room != nil) {
+		failf("%s sent %+v without owning the room", sender, message)
+	}
 	if message.Epoch < history.state.Instance {
 		return // The sender owned an instance that has been deleted.
 	}

@@ -13,8 +13,6 @@ const (
 	packetInterval = 20 * time.Millisecond
 	// renegotiationTime is how long after a change a track may still be interrupted by it.
 	renegotiationTime = time.Second
-	// maxHeldRequestTime covers the 2 s for which a new owner may hold a change.
-	maxHeldRequestTime = 2500 * time.Millisecond
 )
 
 // flow is one subscriber's reception of one track.
@@ -38,10 +36,6 @@ func (o *oracle) samplePackets(lastDelivered map[flow]bool) {
 				continue // It is being unpublished.
 			}
 			delivered[key] = publisher.isDelivered(key)
-			if !delivered[key] && publisher.isMutePending(track.ID) {
-				delivered[key] = lastDelivered[key]
-				continue
-			}
 			o.checkPacket(key, track, lastDelivered[key], delivered[key])
 		}
 	}
@@ -58,8 +52,8 @@ func (o *oracle) checkPacket(key flow, track protocol.Track, wasDelivered, isDel
 		}
 		return
 	}
-	if key.subscriber.selection.PreviousID != 0 {
-		o.world.counts["packet checked during a handover"]++
+	if key.subscriber.isMoving() {
+		o.world.counts["packet checked during a move"]++
 	}
 	if !wasDelivered || o.world.now-history.trackChangedAt[key.trackID] < renegotiationTime {
 		return
@@ -69,38 +63,32 @@ func (o *oracle) checkPacket(key flow, track protocol.Track, wasDelivered, isDel
 	}
 }
 
-// isMutePending reports whether c has asked for a mute that has not committed. Its SDK has stopped
-// sending, and an old owner that cannot tell whether the mute was saved stops forwarding.
-func (c *client) isMutePending(trackID string) bool {
-	for _, request := range c.requests {
-		isPending := request.sequence == 0 && !request.rejected && c.world.now-request.requestedAt < maxHeldRequestTime
-		if isPending && request.Action == protocol.ActionMute && request.TrackID == trackID {
-			return true
-		}
-	}
-	return false
+// isMoving reports whether c still has the transport on which it sent before.
+func (c *client) isMoving() bool {
+	return c.findPath(c.previousSendID) != nil
 }
 
 // isDelivered reports whether a packet that c writes now reaches the subscriber. It ignores the
-// publisher's own mute, so that only the server enforces it.
+// publisher's own mute, so that only the server and the subscriber enforce it.
 func (c *client) isDelivered(key flow) bool {
 	hasTrack := func(stream table.Stream) bool { return stream.TrackID == key.trackID }
-	paths := []*mediaPath{c.findPath(c.selection.PreviousID), c.findPath(c.selection.CurrentID)}
-	if c.selection.Switching {
-		slices.Reverse(paths)
-	}
+	paths := []*mediaPath{c.findPath(c.selection.SendID), c.findPath(c.trackTransportIDs[key.trackID])}
 	index := slices.IndexFunc(paths, func(path *mediaPath) bool {
 		return path != nil && path.connected && slices.ContainsFunc(path.Sending, hasTrack)
 	})
-	if index < 0 || !c.world.findHost(paths[index].Node.URL).node.hasPermit() {
+	if index < 0 {
 		return false
 	}
-	forwarding, source := c.findServerEnd(paths[index])
-	if source == nil || !slices.ContainsFunc(source.Uplinks, func(uplink table.Uplink) bool { return hasTrack(uplink.Stream) && !uplink.Muted }) {
+	c.trackTransportIDs[key.trackID] = paths[index].TransportID
+	running, source := c.findServerEnd(paths[index])
+	isForwarded := func(uplink table.Uplink) bool { return hasTrack(uplink.Stream) && !uplink.Muted }
+	if running == nil || !running.mayForward() || !slices.ContainsFunc(source.Uplinks, isForwarded) {
 		return false
 	}
-	return slices.ContainsFunc(key.subscriber.paths, func(path *mediaPath) bool {
-		entry := path.findEntry(forwarding)
-		return entry != nil && path.connected && slices.ContainsFunc(entry.Downlinks, hasTrack) && slices.ContainsFunc(path.Receiving, hasTrack)
+	subscriber := key.subscriber
+	return slices.ContainsFunc(subscriber.paths, func(path *mediaPath) bool {
+		entry := path.findEntry(running.table)
+		return entry != nil && path.connected && slices.ContainsFunc(entry.Downlinks, hasTrack) && slices.ContainsFunc(path.Receiving, hasTrack) &&
+			(path.TransportID == subscriber.selection.PrimaryID || subscriber.machine.Roster().AllowsMedia(subscriber.claims.Identity, key.trackID))
 	})
 }

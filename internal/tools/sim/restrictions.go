@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/wovenleaf/rsfu/internal/room"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -102,10 +102,10 @@ func (r restriction) isLiftedBy(c *client, event protocol.Event) bool {
 	return true
 }
 
-// checkTable checks the restrictions that an owner has confirmed, or that an earlier owner saved.
+// checkTable checks the restrictions that a replica has confirmed, or that were saved before its epoch.
 func (o *oracle) checkTable(running *runningRoom) {
-	for _, r := range o.getRoom(running.id.Name).restrictions {
-		if r.Epoch >= running.id.Epoch && r.Sequence > running.confirmedSequence {
+	for _, r := range o.getRoom(running.id.Room).restrictions {
+		if r.Epoch >= running.report.Position.Epoch && r.Sequence > running.confirmedSequence {
 			continue
 		}
 		r.checkTable(running)
@@ -114,7 +114,7 @@ func (o *oracle) checkTable(running *runningRoom) {
 
 func (r restriction) checkTable(running *runningRoom) {
 	for _, entry := range running.table.Transports {
-		if c := running.node.connections[owner.ConnectionID(entry.ID)].client; c.claims.Identity == r.Identity {
+		if c := running.node.connections[replica.ConnectionID(entry.ID)].client; c.claims.Identity == r.Identity {
 			c.world.counts["transport checked against a restriction"]++
 			r.checkEntry(c, entry)
 		}

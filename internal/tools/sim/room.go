@@ -8,8 +8,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
-	"github.com/wovenleaf/rsfu/internal/room"
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
@@ -22,61 +21,56 @@ const subscriptionScale = 300
 
 var (
 	fingerprint   = "sha-256 " + strings.Repeat("AB:", 31) + "AB"
-	mediaEndpoint = owner.MediaEndpoint{Fingerprint: fingerprint, Candidates: []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7900")}}
+	mediaEndpoint = replica.MediaEndpoint{Fingerprint: fingerprint, Candidates: []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7900")}}
 )
 
-// runningRoom drives one owner.Owner.
+// runningRoom drives one replica.Replica.
 type runningRoom struct {
 	node    *node
-	id      cluster.RoomID
-	owner   *owner.Owner
-	inbox   []owner.Input
+	id      cluster.ReplicaID
+	replica *replica.Replica
+	inbox   []replica.Input
 	table   table.Table
-	stopped bool
-	// confirmedSequence is the last event in the result of any moderation that this owner has answered.
+	// report describes table.
+	report replica.Report
+	// deadline is that of the last cluster.LimitForwarding.
+	deadline time.Time
+	stopped  bool
+	// confirmedSequence is the last event in the result of any moderation that this replica has answered.
 	confirmedSequence uint64
-	// reportedSize is the size that the agent knows.
-	reportedSize owner.Size
 }
 
-func (n *node) startRoom(start cluster.StartRoom) {
-	n.world.logf("%s claims %v: %s", n.self.Incarnation, start.Room, start.Reason)
-	n.world.counts["claim: "+string(start.Reason)]++
-	n.world.counts["standby promoted"] += len(start.Standbys)
-	if start.Planned {
-		n.world.counts["planned claim: "+string(start.Reason)]++
-	}
-	restored, err := room.Restore(start.Log)
-	if err != nil {
-		failf("claimed log of %v does not restore: %v", start.Room, err)
-	}
-	running := &runningRoom{node: n, id: start.Room, owner: owner.New(owner.Config{
-		Room: start.Room.Name, Epoch: start.Room.Epoch, Node: n.self.Node, ResumeWindow: resumeWindow,
-		Endpoint: mediaEndpoint, Standbys: start.Standbys, Planned: start.Planned, Random: n.world.forkRandom(),
-		ChangeRate: owner.DefaultChangeRate, Webhooks: n.world.hasBackend,
-	}, restored)}
-	running.table = n.standbyTables[start.Room.Name]
-	delete(n.standbyTables, start.Room.Name)
+func (n *node) startReplica(id cluster.ReplicaID) {
+	running := &runningRoom{node: n, id: id, replica: replica.New(replica.Config{
+		Room: id.Room, Node: n.self.Node, ResumeWindow: resumeWindow, Endpoint: mediaEndpoint, Random: n.world.forkRandom(),
+		ChangeRate: replica.DefaultChangeRate, Webhooks: n.world.hasBackend,
+	})}
 	n.rooms = append(n.rooms, running)
-	n.startTicker(owner.TickInterval, func() bool {
+	n.startTicker(replica.TickInterval, func() bool {
 		running.step()
 		return !running.stopped
 	})
 }
 
-func (n *node) findRoom(id cluster.RoomID) *runningRoom {
-	return n.rooms[slices.IndexFunc(n.rooms, func(running *runningRoom) bool { return running.id == id })]
+// findRoom returns the last started replica of the room, or nil.
+func (n *node) findRoom(name string) *runningRoom {
+	for _, running := range slices.Backward(n.rooms) {
+		if running.id.Room == name {
+			return running
+		}
+	}
+	return nil
 }
 
-func (r *runningRoom) deliver(input owner.Input) {
+func (r *runningRoom) deliver(input replica.Input) {
 	n := r.node
 	if r.inbox = append(r.inbox, input); len(r.inbox) == 1 {
 		r.scheduleStep()
 	}
-	if attach, isAttach := input.(owner.Attach); isAttach {
+	if attach, isAttach := input.(replica.Attach); isAttach {
 		conn := n.connections[attach.Connection]
 		if conn.room = r; conn.serverClosed {
-			r.deliver(owner.Detach{Connection: conn.id})
+			r.deliver(replica.Detach{Connection: conn.id})
 		}
 	}
 }
@@ -89,17 +83,17 @@ func (r *runningRoom) scheduleStep() {
 func (r *runningRoom) step() {
 	n, inputs := r.node, r.inbox
 	r.inbox = nil
-	effects := r.owner.Step(n.readClock(), inputs...)
+	effects := r.replica.Step(n.readClock(), inputs...)
 	if effects.NeedsStep {
 		r.scheduleStep()
 	}
-	if effects.Table != nil {
-		n.execute(func() {
-			r.table = *effects.Table
-			n.world.oracle.checkTable(r)
-			n.checkConfirmedRestrictions()
-		})
+	if effects.Failure != nil {
+		failf("replica %v on %s failed: %v", r.id, n.self.Incarnation, effects.Failure)
 	}
+	if effects.Table != nil || effects.Report != nil {
+		n.execute(func() { r.installTable(effects) })
+	}
+	n.execute(func() { r.reportToAgent(effects) })
 	for _, reply := range effects.ModerationReplies {
 		n.execute(func() { r.handleModerationReply(reply) })
 	}
@@ -121,36 +115,51 @@ func (r *runningRoom) step() {
 	for _, transition := range effects.Transitions {
 		n.world.logf("%s %v: %v", n.self.Incarnation, r.id, transition)
 		n.world.counts[string(transition.Kind)]++
-		if transition.Kind == owner.TransitionTransportDiscarded {
+		if transition.Kind == replica.TransitionTransportDiscarded {
 			failf("%s discarded the transport of %s: %s", n.self.Incarnation, transition.Identity, transition.Detail)
 		}
 	}
-	r.reportToAgent(effects)
+}
+
+func (r *runningRoom) installTable(effects replica.Effects) {
+	if effects.Report != nil {
+		r.report = *effects.Report
+	}
+	if next := effects.Table; next != nil {
+		if next.Activation != r.table.Activation && next.Activation.Number > 0 {
+			r.node.world.logf("%s activates %v", r.node.self.Incarnation, r.id)
+			r.node.world.counts["standby activated"]++
+		}
+		previous := r.table.Activation
+		if r.table = *next; next.Activation != previous {
+			r.announceActivation()
+		}
+	}
+	r.node.world.oracle.checkTable(r)
+	r.node.checkConfirmedRestrictions()
 }
 
 func (r *runningRoom) startWrite(write func(store.Store) error) {
 	r.node.execute(func() {
+		epoch := r.report.Position.Epoch
 		r.node.world.store.call(r.node, func(target store.Store) func() {
-			result := owner.WriteResult{Err: write(target)}
+			result := replica.WriteResult{Epoch: epoch, Err: write(target)}
 			return func() { r.deliver(result) }
 		})
 	})
 }
 
-func (r *runningRoom) reportToAgent(effects owner.Effects) {
-	if effects.Handover != nil {
-		r.node.sendToAgent(cluster.RoomPrepared{Room: r.id, Target: *effects.Handover})
+func (r *runningRoom) reportToAgent(effects replica.Effects) {
+	if effects.Report != nil {
+		scaled := *effects.Report
+		scaled.Size.SubscriptionCount *= subscriptionScale
+		effects.Report = &scaled
 	}
-	if size := r.owner.Size(); size != r.reportedSize {
-		r.reportedSize = size
-		size.SubscriptionCount *= subscriptionScale
-		r.node.sendToAgent(cluster.RoomSize{Room: r.id, Size: size})
-	}
-	if effects.ForwardingStopped {
-		r.node.sendToAgent(cluster.ForwardingStopped{Room: r.id})
+	for _, input := range cluster.ListReplicaInputs(r.id, effects) {
+		r.node.sendToAgent(input)
 	}
 	if effects.Stopped && !r.stopped {
 		r.stopped = true
-		r.node.sendToAgent(cluster.RoomStopped{Room: r.id})
+		r.node.sendToAgent(cluster.ReplicaStopped{Replica: r.id})
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store/memstore"
 )
 
@@ -50,15 +50,17 @@ type world struct {
 	quiet               bool
 	restartsImmediately bool
 	// hasBackend adds a moderator and a webhook receiver.
-	hasBackend      bool
-	moderationCalls []*moderationCall
+	hasBackend bool
+	// blocksHeartbeats leaves every failure to the clients and the leases, as a firewall for UDP does.
+	blocksHeartbeats bool
+	moderationCalls  []*moderationCall
 }
 
 // Run simulates seed. If trace is not nil, it receives a line for every fault and message.
 func Run(seed uint64, trace io.Writer) (result Result) {
-	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}, hasBackend: seed%3 == 0}
+	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}, hasBackend: seed%3 == 0, blocksHeartbeats: seed%4 == 0}
 	w.store = &simulatedStore{world: w, Store: memstore.New()}
-	w.oracle = &oracle{world: w, rooms: map[string]*roomHistory{}, webhooks: map[int64][]owner.Delivery{}}
+	w.oracle = &oracle{world: w, rooms: map[string]*roomHistory{}, webhooks: map[int64][]replica.Delivery{}}
 	defer func() {
 		switch value := recover().(type) {
 		case nil:
@@ -121,6 +123,8 @@ func (w *world) scheduleEvents(phase time.Duration) time.Duration {
 	case 4:
 		w.scheduleScaleOut()
 		phase = max(phase, scaleOutDuration)
+	case 5:
+		return w.scheduleFailureInOutage()
 	default:
 		w.scheduleFaults(phase)
 		if w.hasBackend {

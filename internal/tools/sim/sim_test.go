@@ -27,13 +27,14 @@ const maxReportedViolations = 50
 // expectedCounts must all occur, or the run has not tested what it is for.
 var expectedCounts = append(sim.ListFaultNames(),
 	"claim: create", "claim: crash", "claim: lease_lapsed", "claim: unreachable", "claim: handover", "claim: orphan",
-	"planned claim: rebalance", "move succeeded", "move failed",
-	"planned claim: unreachable", "standby promoted", "standby resume withdrawn", "packet checked during a handover",
-	"fault during a handover", "packet checked after a mute", "stale write refused", "store: reply lost", "store: request landed late",
+	"claim: rebalance", "claim: reclaim", "move succeeded", "move failed",
+	"claim: suspected", "suspicion: silent", "suspicion: refused", "standby activated", "packet checked during a move",
+	"fault during a move", "packet checked after a mute", "stale write refused", "store: reply lost", "store: request landed late",
 	"resume", "rollback", "log trimmed", "left: session_expired", "left: session_left", "room deleted", "room released",
 	"left: session_removed", "rejected: muted_by_moderator", "rejected: rate_limited",
 	"moderation: retry", "transport checked against a restriction", "webhook repeated",
-	"predecessor checked", "stale transport without a permit", "moderation: unconfirmed",
+	"standby checked", "retiring replica checked", "stream restored in a store outage", "handover requested: unreachable",
+	"stale transport without a permit", "moderation: unconfirmed",
 )
 
 func TestSeedsKeepPromises(t *testing.T) {

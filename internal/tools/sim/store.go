@@ -68,6 +68,8 @@ func (s *simulatedStore) Commit(ctx context.Context, commit store.Commit) error 
 	err := s.Store.Commit(ctx, commit)
 	if err == nil {
 		s.world.oracle.recordCommit(commit)
+	} else if errors.Is(err, store.ErrFenced) {
+		s.world.counts["stale write refused"]++
 	}
 	return err
 }
@@ -97,7 +99,10 @@ func (n *node) sendWatchProgress() {
 
 func (n *node) sendWatchUpdate(update store.Update) {
 	n.watchRevision = update.Revision
-	n.watch.send(func() { n.sendToAgent(cluster.WatchResult{Update: update}) })
+	n.watch.send(func() {
+		n.hasDirectory = true
+		n.sendToAgent(cluster.WatchResult{Update: update})
+	})
 }
 
 // timeoutStore fails every call that a node makes with an unknown outcome.
@@ -107,6 +112,7 @@ func (timeoutStore) Commit(context.Context, store.Commit) error       { return e
 func (timeoutStore) DeleteRoom(context.Context, store.Fence) error    { return errStoreTimeout }
 func (timeoutStore) ReleaseRoom(context.Context, store.Release) error { return errStoreTimeout }
 func (timeoutStore) PutNode(context.Context, store.NodeRecord) error  { return errStoreTimeout }
+func (timeoutStore) SweepNode(context.Context, store.Lapse) error     { return errStoreTimeout }
 func (timeoutStore) RemoveNode(context.Context, store.Lapse) error    { return errStoreTimeout }
 
 func (timeoutStore) Claim(context.Context, store.Claim) (store.ClaimResult, error) {

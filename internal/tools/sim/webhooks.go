@@ -6,20 +6,20 @@ import (
 	"reflect"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/room/owner"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 )
 
 var errReceiverFailed = errors.New("receiver failed")
 
 // sendWebhook models a receiver that, until the faults end, is slow and sometimes fails before or after it
 // has processed a webhook.
-func (r *runningRoom) sendWebhook(delivery owner.Delivery) {
+func (r *runningRoom) sendWebhook(delivery replica.Delivery) {
 	w, maxLatency := r.node.world, 200*time.Millisecond
 	if w.quiet {
 		maxLatency = 20 * time.Millisecond
 	}
 	w.schedule(w.drawDuration(time.Millisecond, maxLatency), func() {
-		var result owner.DeliveryResult
+		result := replica.DeliveryResult{Epoch: delivery.Epoch}
 		if !w.quiet && w.random.IntN(20) == 0 {
 			result.Err = errReceiverFailed
 		}
@@ -31,14 +31,14 @@ func (r *runningRoom) sendWebhook(delivery owner.Delivery) {
 }
 
 // recordWebhook checks that a webhook is the next one of its room instance, or an identical repetition.
-func (o *oracle) recordWebhook(delivery owner.Delivery) {
+func (o *oracle) recordWebhook(delivery replica.Delivery) {
 	received := o.webhooks[delivery.RoomInstance]
 	switch count := uint64(len(received)); {
 	case delivery.Number == count+1:
 		o.webhooks[delivery.RoomInstance] = append(received, delivery)
 	case delivery.Number > count:
 		failf("webhook %+v followed number %d", delivery, count)
-	case !reflect.DeepEqual(delivery, received[delivery.Number-1]):
+	case !reflect.DeepEqual(delivery.Webhook, received[delivery.Number-1].Webhook):
 		failf("webhook %+v was repeated as %+v", received[delivery.Number-1], delivery)
 	default:
 		o.world.counts["webhook repeated"]++

@@ -32,6 +32,7 @@ const (
 	PacketIntegrity Promise = "packet-integrity"
 	PacketPrivacy   Promise = "packet-privacy"
 	PacketDelivery  Promise = "packet-delivery"
+	Failover        Promise = "failover"
 	RTPContinuity   Promise = "rtp-continuity"
 	Moderation      Promise = "moderation"
 	Admission       Promise = "admission"
@@ -43,6 +44,7 @@ const (
 const (
 	resumeWindow  = 30 * time.Second
 	expiryTimeout = 45 * time.Second
+	leaveTimeout  = 30 * time.Second
 	// settleTimeout bounds a negotiation, and whatever waits for one, such as the start of a stream.
 	settleTimeout = 5 * time.Second
 	// transitMargin is how much later than a node a client may observe something.
@@ -94,6 +96,8 @@ type roomChecker struct {
 	rosters                     map[uint64]roster
 	firstSequence, lastSequence uint64
 	sessionsByID                map[string]*history.Session
+	// removedJoins are the failed joins that have explained an event.
+	removedJoins []*history.Session
 	// epochs are in ascending order.
 	epochs []epoch
 }
@@ -116,6 +120,7 @@ func (c *roomChecker) checkRoom() {
 	c.checkModerationEvents()
 	c.checkWebhooks()
 	c.checkLocalMutes()
+	c.checkPresenceCauses()
 	for _, session := range c.Sessions {
 		c.checkAdmission(session)
 		if len(session.Welcomes) == 0 {
@@ -130,6 +135,7 @@ func (c *roomChecker) checkRoom() {
 		c.checkTransitions(session)
 		c.checkOffers(session)
 		c.checkStreams(session)
+		c.checkLocalLeave(session)
 	}
 }
 

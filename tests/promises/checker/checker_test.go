@@ -96,6 +96,33 @@ func TestCorruptedHistoryViolatesItsPromise(t *testing.T) {
 	}{
 		"session ends by itself": {Resume, func(f fixture) { f.tutor.End = new(newTimed(50, "store_lost")) }},
 		"leave times out":        {RequestOutcome, func(f fixture) { f.tutor.LeftAt, f.tutor.End = time.Minute, new(newTimed(65, "leave_timeout")) }},
+		"leave times out early": {RequestOutcome, func(f fixture) {
+			f.tutor.LeftAt, f.tutor.End, f.tutor.Faults = time.Minute, new(newTimed(65, "leave_timeout")), []history.Fault{{Interval: newInterval(60, 70)}}
+		}},
+		"session outlives its leave": {Expiry, func(f fixture) {
+			f.tutor.LeftAt, f.tutor.End, f.tutor.Faults = 10*time.Second, new(newTimed(40, "leave_timeout")), []history.Fault{{Interval: newInterval(10, 40)}}
+		}},
+		"packet is sent after a leave":     {PacketPrivacy, func(f fixture) { f.student.LeftAt = 10 * time.Second }},
+		"packet is received after a leave": {PacketPrivacy, func(f fixture) { f.tutor.LeftAt = 10 * time.Second }},
+		"refused join has a session that stays": {RequestOutcome, func(f fixture) {
+			f.student.Welcomes, f.student.JoinError = nil, string(protocol.CodeSessionRemoved)
+			f.Commands = append(f.Commands, history.Command{Interval: newInterval(2, 2), Kind: history.Remove, Identity: "student", Key: "other", Status: http.StatusOK})
+		}},
+		"wrong activation changes a presence": {Presence, func(f fixture) {
+			f.run.Faults = []history.Fault{{Interval: newInterval(19, 20), Nodes: []string{"node-0"}, IsHarmless: true}}
+			f.tutor.Applied[1].Value = protocol.Event{Sequence: 3, Epoch: 1, Identity: "student", Type: protocol.EventPresence, Presence: protocol.PresenceReconnecting}
+		}},
+		"standby waits for the store": {Failover, func(f fixture) {
+			failover := &history.Failover{Interval: newInterval(5, 15), StandbyURL: "ws://node-1"}
+			f.run.Faults = []history.Fault{{Interval: newInterval(4, 15), Members: []string{"store-0"}}, {Interval: failover.Interval, Nodes: []string{"node-0"}, Failover: failover}}
+			for _, session := range f.Sessions {
+				session.Received = append(session.Received, history.Message[protocol.ServerMessage]{At: 3 * time.Second, URL: "ws://node-1", Value: protocol.ServerMessage{Welcome: &protocol.Welcome{}}})
+			}
+			f.tutor.Streams["a"][0].Last = newPacket(5)
+		}},
+		"standby sends an event": {SingleOwner, func(f fixture) {
+			f.tutor.Received[1].Value = protocol.ServerMessage{Events: []protocol.Event{f.tutor.Applied[0].Value}}
+		}},
 		"outage is not shown":    {Presence, func(f fixture) { f.student.Faults = []history.Fault{{Interval: newInterval(5, 15)}} }},
 		"closed session stays":   {Expiry, func(f fixture) { f.tutor.ClosedAt = 40 * time.Second }},
 		"event is skipped":       {GaplessEvents, func(f fixture) { f.student.Applied = f.tutor.Applied[2:] }},
@@ -120,9 +147,12 @@ func TestCorruptedHistoryViolatesItsPromise(t *testing.T) {
 		"packet is lost":           {PacketDelivery, func(f fixture) { f.tutor.Streams["a"][0].Last = newPacket(17) }},
 		"timestamp jumps":          {RTPContinuity, func(f fixture) { f.tutor.Streams["a"][1].First.RTPTimestamp = 1 << 30 }},
 		"packet follows a ban":     {Moderation, func(f fixture) { f.tutor.Streams["a"][1].Last = newPacket(30) }},
-		"webhook is missing":       {Webhooks, func(f fixture) { f.Webhooks = f.Webhooks[:5] }},
-		"webhooks are reordered":   {Webhooks, func(f fixture) { slices.Reverse(f.Webhooks[:2]) }},
-		"member stays unready":     {Recovery, func(f fixture) { f.run.RecoveryErrors = []string{"not ready"} }},
+		"unmute precedes the student's own copy of a mute": {Moderation, func(f fixture) {
+			f.tutor.Applied[1].Value = protocol.Event{Sequence: 3, Epoch: 1, Identity: "student", Type: protocol.EventModeratorMuted, Kinds: []protocol.TrackKind{protocol.KindAudio}}
+		}},
+		"webhook is missing":     {Webhooks, func(f fixture) { f.Webhooks = f.Webhooks[:5] }},
+		"webhooks are reordered": {Webhooks, func(f fixture) { slices.Reverse(f.Webhooks[:2]) }},
+		"member stays unready":   {Recovery, func(f fixture) { f.run.RecoveryErrors = []string{"not ready"} }},
 		"banned identity joins": {Admission, func(f fixture) {
 			f.Sessions = append(f.Sessions, &history.Session{Identity: "student", Join: newInterval(40, 41)})
 		}},

@@ -39,8 +39,16 @@ func (c *roomChecker) collectEpochs() {
 			if message.Redirect != nil {
 				observeEpoch(message.Redirect.Epoch, received.At)
 			}
+			if message.NewOwner != nil {
+				observeEpoch(message.NewOwner.Epoch, received.At)
+			}
 			known := observeEpoch(message.Epoch, received.At)
 			if message.Welcome == nil && message.Events == nil && message.Outcome == nil {
+				continue
+			}
+			if message.Epoch == 0 {
+				isRetry := message.Outcome != nil && message.Outcome.Error != nil && message.Outcome.Error.Code == protocol.CodeRetry
+				c.expect(SingleOwner, message.Welcome != nil || isRetry, received.At, "%s sent %+v without an epoch", received.URL, message)
 				continue
 			}
 			known.url = cmp.Or(known.url, received.URL)
@@ -128,7 +136,8 @@ func (c *roomChecker) findRequestTime(entry *logEntry) time.Duration {
 			return session.Join.Start
 		}
 		for _, other := range c.Sessions {
-			if other.Identity == entry.Identity && c.isRemovedDuringJoin(other) && isOverlapping(addRecoveryTime(other.Join), history.Interval{Start: entry.seenAt, End: entry.seenAt}) {
+			if !slices.Contains(c.removedJoins, other) && c.isEventOfRemovedJoin(entry, other) {
+				c.removedJoins = append(c.removedJoins, other)
 				return other.Join.Start
 			}
 		}
@@ -143,6 +152,20 @@ func (c *roomChecker) findRequestTime(entry *logEntry) time.Duration {
 		}
 	}
 	return 0
+}
+
+// isEventOfRemovedJoin reports whether entry can be the join of session, and the log then ends its
+// session for the reason with which that join failed.
+func (c *roomChecker) isEventOfRemovedJoin(entry *logEntry, session *history.Session) bool {
+	if session.Identity != entry.Identity || !c.isRemovedDuringJoin(session) || entry.seenAt < session.Join.Start || entry.seenAt > addRecoveryTime(session.Join).End {
+		return false
+	}
+	for later := c.log[entry.Sequence+1]; later != nil; later = c.log[later.Sequence+1] {
+		if later.Identity == entry.Identity && (later.Type == protocol.EventLeft || later.Participant != nil) {
+			return string(later.Reason) == session.JoinError
+		}
+	}
+	return false
 }
 
 func (c *roomChecker) checkOrder() {

@@ -57,9 +57,28 @@ func (c *roomChecker) checkLocalMutes() {
 	}
 }
 
+// checkLocalLeave requires that a session neither sends nor receives from transitMargin after its call of Leave.
+func (c *roomChecker) checkLocalLeave(session *history.Session) {
+	if session.LeftAt == 0 {
+		return
+	}
+	stoppedAt := session.LeftAt + transitMargin
+	for trackID, runs := range session.Streams {
+		last := runs[len(runs)-1].Last
+		c.expect(PacketPrivacy, last.At <= stoppedAt, last.At, "%s received track %s after it had left at %v", session.Identity, trackID, session.LeftAt)
+	}
+	if own := c.rosters[c.findLastSequenceBefore(session.LeftAt)][session.Identity]; own.SessionID == getSessionID(session) {
+		for _, track := range own.Tracks {
+			isSent := slices.ContainsFunc(c.Writes[track.ID], func(write history.Write) bool { return write.IsAccepted && write.At > stoppedAt })
+			c.expect(PacketPrivacy, !isSent, stoppedAt, "%s sent track %s after it had left at %v", session.Identity, track.ID, session.LeftAt)
+		}
+	}
+}
+
 func (c *roomChecker) checkStreams(session *history.Session) {
 	c.expect(PacketIntegrity, session.CorruptPacketCount == 0, session.Join.Start, "%s received %d corrupt packets", session.Identity, session.CorruptPacketCount)
 	c.result.Totals["duplicates that the SDK filtered"] += session.FilteredDuplicateCount
+	c.result.Totals["changes of the sending link"] += len(session.Activations)
 	flows := c.collectFlows(session)
 	for trackID := range session.Streams {
 		c.expect(PacketPrivacy, flows[trackID] != nil, session.Streams[trackID][0].First.At, "%s received track %s, which it never should have", session.Identity, trackID)
@@ -163,30 +182,44 @@ func (s stream) checkDelivery() {
 			outages = append(outages, s.listPauses()...)
 		}
 		for _, period := range outages.listGaps(current.first.seenAt+settleTimeout, end-transitMargin) {
-			first, next := s.findNumberAt(period.Start), s.findNumberAt(period.End)
-			receivedCount := 0
-			for _, run := range s.runs {
-				receivedCount += max(0, min(run.Last.Number+1, next)-max(run.First.Number, first))
+			s.requirePackets(PacketDelivery, current, period, settleTimeout)
+		}
+		for _, period := range s.listFailovers(s.subscriber, current.publisher) {
+			// The standby has had transitMargin to negotiate the flow before the crash.
+			isDue := current.first.seenAt < period.Start-settleTimeout-transitMargin && period.End <= end-transitMargin
+			if isDue && (!current.isVideo || !s.listPauses().overlaps(period.Start, period.End)) {
+				s.requirePackets(Failover, current, period, transitMargin)
 			}
-			isDelivered := receivedCount == next-first || current.isVideo && (receivedCount > 0 || period.End-period.Start < settleTimeout)
-			s.result.Totals["packets outside outages"] += next - first
-			s.expect(PacketDelivery, isDelivered, period.Start, "%s received %d of packets %d to %d of track %s of %s in %v, which has no outage",
-				s.subscriber.Identity, receivedCount, first, next-1, s.trackID, current.publisher.Identity, period)
 		}
 	}
 }
 
+// requirePackets requires all audio that was written in period, and some video if period lasts minVideoDuration.
+func (s stream) requirePackets(promise Promise, current *flow, period history.Interval, minVideoDuration time.Duration) {
+	first, next := s.findNumberAt(period.Start), s.findNumberAt(period.End)
+	receivedCount := 0
+	for _, run := range s.runs {
+		receivedCount += max(0, min(run.Last.Number+1, next)-max(run.First.Number, first))
+	}
+	isDelivered := receivedCount == next-first || current.isVideo && (receivedCount > 0 || period.End-period.Start < minVideoDuration)
+	s.result.Totals["packets outside outages"] += next - first
+	s.expect(promise, isDelivered, period.Start, "%s received %d of packets %d to %d of track %s of %s in %v, which has no outage",
+		s.subscriber.Identity, receivedCount, first, next-1, s.trackID, current.publisher.Identity, period)
+}
+
+// listPauses returns when any link had announced a pause. The welcome of an owner ends all of them.
 func (s stream) listPauses() (pauses intervals) {
-	isPaused := false
+	openIndexes := map[uint64]int{}
 	for _, received := range s.subscriber.Received {
-		paused := received.Value.Paused
-		if paused == nil && received.Value.Welcome == nil {
-			continue
+		paused, isWelcome := received.Value.Paused, received.Value.Welcome != nil
+		for generation, index := range openIndexes {
+			if paused != nil && generation == received.Generation || isWelcome && received.Value.Epoch != 0 {
+				pauses[index].End = received.At + transitMargin
+				delete(openIndexes, generation)
+			}
 		}
-		if isPaused {
-			pauses[len(pauses)-1].End = received.At + transitMargin
-		}
-		if isPaused = paused != nil && slices.Contains(paused.TrackIDs, s.trackID); isPaused {
+		if paused != nil && slices.Contains(paused.TrackIDs, s.trackID) {
+			openIndexes[received.Generation] = len(pauses)
 			pauses = append(pauses, history.Interval{Start: received.At - transitMargin, End: never})
 		}
 	}

@@ -3,6 +3,7 @@ package checker
 import (
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/wovenleaf/rsfu/protocol"
 	"github.com/wovenleaf/rsfu/tests/promises/history"
@@ -141,6 +142,13 @@ func (c *roomChecker) checkAdmission(session *history.Session) {
 	}
 }
 
+// hasReceivedSequence reports whether session had the state at sequence by the given time, from its join or from an event.
+func hasReceivedSequence(session *history.Session, sequence uint64, at time.Duration) bool {
+	return session.Welcomes[0].Value.Sequence >= sequence || slices.ContainsFunc(session.Received, func(received history.Message[protocol.ServerMessage]) bool {
+		return received.At <= at && slices.ContainsFunc(received.Value.Events, func(event protocol.Event) bool { return event.Sequence >= sequence })
+	})
+}
+
 // checkModerationEvents matches commands with events, and requires restrictions to hold for later tracks.
 func (c *roomChecker) checkModerationEvents() {
 	for _, command := range c.listCommands() {
@@ -165,7 +173,7 @@ func (c *roomChecker) checkModerationEvents() {
 			isWithdrawn := c.isRestricted(entry.Identity, history.Interval{Start: entry.requestedAt, End: entry.seenAt}, history.WithdrawGrant, history.RestoreGrant)
 			c.expect(Moderation, !isWithdrawn, entry.seenAt, "%s has track %+v at sequence %d without the audio grant", entry.Identity, track, entry.Sequence)
 			if mute := c.log[mutedAt[entry.Identity]]; mute != nil && !track.Muted {
-				isOwnChoice := entry.Type == protocol.EventUnmuted && entry.requestedAt >= mute.seenAt
+				isOwnChoice := entry.Type == protocol.EventUnmuted && hasReceivedSequence(c.findSession(entry), mute.Sequence, entry.requestedAt)
 				c.expect(Moderation, isOwnChoice, entry.seenAt, "event %+v lifted the moderator's mute %d for track %+v", entry.Event, mute.Sequence, track)
 				delete(mutedAt, entry.Identity)
 			}

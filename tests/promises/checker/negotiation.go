@@ -28,13 +28,22 @@ func (c *roomChecker) checkTransitions(session *history.Session) {
 		isLegal := step.From == state && slices.Contains(legalTransitions, [3]string{step.Operation, step.From, step.To})
 		hasCause := step.Operation != "rollback" || step.Cause == protocol.OfferCollided || step.Cause == protocol.OfferRejected
 		c.expect(LegalSignaling, isLegal && hasCause, timed.At, "%s made the transition %+v in state %s", session.Identity, step, state)
-		states[step.TransportID] = step.To
+		// The transport of a former owner is superseded, and starts stable again if that node gets the room back.
+		if states[step.TransportID] = step.To; step.To == "closed" && hasWelcomeAfter(session, step.TransportID, timed.At) {
+			delete(states, step.TransportID)
+		}
 	}
 	for _, sent := range session.Sent {
 		if negotiation := sent.Value.Negotiation; negotiation != nil && negotiation.Reply != nil {
 			c.expect(LegalSignaling, negotiation.Reply.Outcome != protocol.OfferCollided, sent.At, "%s told the server to roll back offer %d", session.Identity, negotiation.Reply.OfferID)
 		}
 	}
+}
+
+func hasWelcomeAfter(session *history.Session, transportID uint64, at time.Duration) bool {
+	return slices.ContainsFunc(session.Welcomes, func(welcome history.Timed[protocol.Welcome]) bool {
+		return welcome.At > at && welcome.Value.TransportID == transportID
+	})
 }
 
 // checkOffers requires each offer of the client to end, and each collision to settle: the client's next

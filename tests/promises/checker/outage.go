@@ -76,16 +76,8 @@ func (c *roomChecker) isOwnerDuring(nodes []string, interval history.Interval) b
 // listOutages returns the times at which an injected fault excuses the media and the negotiation of
 // sessions. What the SDK reports excuses nothing. A store fault counts only together with a fault
 // of a node, because the room cannot move then, or of these clients, which may have missed a move.
-func (c *roomChecker) listOutages(sessions ...*history.Session) (outages intervals) {
-	for _, session := range sessions {
-		for _, fault := range session.Faults {
-			outages = append(outages, addRecoveryTime(fault.Interval))
-		}
-		if session.ClosedAt != 0 {
-			outages = append(outages, history.Interval{Start: session.ClosedAt - transitMargin, End: never})
-		}
-	}
-	storeOutages := c.listStoreOutages()
+func (c *roomChecker) listOutages(sessions ...*history.Session) intervals {
+	outages, storeOutages := listClientOutages(sessions...), c.listStoreOutages()
 	for _, fault := range c.run.Faults {
 		outage := addRecoveryTime(fault.Interval)
 		if len(fault.Nodes) > 0 && (c.isOwnerDuring(fault.Nodes, fault.Interval) || storeOutages.overlaps(outage.Start, outage.End)) {
@@ -100,6 +92,54 @@ func (c *roomChecker) listOutages(sessions ...*history.Session) (outages interva
 		}
 	}
 	return outages
+}
+
+func listClientOutages(sessions ...*history.Session) (outages intervals) {
+	for _, session := range sessions {
+		for _, fault := range session.Faults {
+			outages = append(outages, addRecoveryTime(fault.Interval))
+		}
+		if session.ClosedAt != 0 {
+			outages = append(outages, history.Interval{Start: session.ClosedAt - transitMargin, End: never})
+		}
+	}
+	return outages
+}
+
+// listFailovers returns the times at which the standby must forward between sessions although the store is
+// down. They start settleTimeout after the crash of the owner, if that was the only recent fault of a node or of them.
+func (c *roomChecker) listFailovers(sessions ...*history.Session) (periods intervals) {
+	for index, crash := range c.run.Faults {
+		failover := crash.Failover
+		if failover == nil || failover.Room != c.Name {
+			continue
+		}
+		period := history.Interval{Start: failover.Start + settleTimeout, End: failover.End - transitMargin}
+		disturbances := listClientOutages(sessions...)
+		for _, next := range c.epochs[1:] {
+			disturbances = append(disturbances, history.Interval{Start: next.seenAt, End: next.seenAt + transitMargin})
+		}
+		for otherIndex, other := range c.run.Faults {
+			if otherIndex != index && len(other.Nodes) > 0 {
+				disturbances = append(disturbances, history.Interval{Start: other.Start, End: other.End + transitMargin})
+			}
+		}
+		lacksLink := func(session *history.Session) bool { return !hasStandbyLink(session, failover) }
+		if !disturbances.overlaps(failover.Start, period.End) && !slices.ContainsFunc(sessions, lacksLink) {
+			periods = append(periods, period)
+		}
+	}
+	return periods
+}
+
+// hasStandbyLink reports whether the standby had welcomed session transitMargin before the crash, and not closed that link.
+func hasStandbyLink(session *history.Session, failover *history.Failover) (isLinked bool) {
+	for _, received := range session.Received {
+		if message := received.Value; received.URL == failover.StandbyURL && received.At < failover.Start {
+			isLinked = (isLinked || message.Welcome != nil && received.At < failover.Start-transitMargin) && message.Error == nil && message.Redirect == nil
+		}
+	}
+	return isLinked
 }
 
 // listCommitOutages returns the times at which the room's owner may be unable to commit, or is new.

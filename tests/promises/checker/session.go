@@ -2,6 +2,7 @@ package checker
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wovenleaf/rsfu/protocol"
 	"github.com/wovenleaf/rsfu/tests/promises/history"
@@ -41,15 +42,15 @@ func (c *roomChecker) checkSessionEnd(session *history.Session) {
 		if end.Type == protocol.EventReplaced {
 			reason = protocol.CodeSessionReplaced
 		}
-		hasCause := end.requestedAt != 0 || reason == protocol.CodeSessionExpired && session.ClosedAt != 0
+		hasCause := end.requestedAt != 0 || reason == protocol.CodeSessionExpired && (session.ClosedAt != 0 || hasLeaveTimedOut(session))
 		c.expect(Resume, hasCause, endedAt, "%s ended with %s at sequence %d, which nobody requested; its faults: %v", session.Identity, reason, end.Sequence, session.Faults)
 	}
+	if hasLeaveTimedOut(session) {
+		c.checkLeaveTimeout(session, endedAt)
+		return
+	}
 	if session.ClosedAt == 0 {
-		if session.End != nil && session.End.Value == string(protocol.CodeLeaveTimeout) {
-			// The SDK reports an unknown outcome, which is right only if an outage delayed the leave.
-			available := append(c.listOutages(session), c.listStoreOutages()...).listGaps(session.LeftAt, session.End.At).sumDurations()
-			c.expect(RequestOutcome, session.LeftAt != 0 && available <= transitMargin, session.End.At, "the leave of %s timed out after %v outside outages", session.Identity, available)
-		} else if session.End != nil {
+		if session.End != nil {
 			c.expect(Resume, session.End.Value == string(reason), session.End.At, "the SDK ended %s with %q, but the log has the reason %q", session.Identity, session.End.Value, reason)
 		}
 		return
@@ -62,6 +63,50 @@ func (c *roomChecker) checkSessionEnd(session *history.Session) {
 		c.expect(Expiry, stable.End-stable.Start <= expiryTimeout, stable.End, "%s, closed at %v, outlived the stable period %v", session.Identity, session.ClosedAt, stable)
 	}
 	c.expect(Expiry, end != nil, endedAt, "%s, closed at %v, never left", session.Identity, session.ClosedAt)
+}
+
+func hasLeaveTimedOut(session *history.Session) bool {
+	return session.End != nil && session.End.Value == string(protocol.CodeLeaveTimeout)
+}
+
+// checkLeaveTimeout accepts the unknown outcome of a leave only after leaveTimeout of outages. The session
+// must still end. endedAt is when it did, or the end of the run.
+func (c *roomChecker) checkLeaveTimeout(session *history.Session, endedAt time.Duration) {
+	timedOutAt := session.End.At
+	available := append(c.listOutages(session), c.listStoreOutages()...).listGaps(session.LeftAt, timedOutAt).sumDurations()
+	c.expect(RequestOutcome, session.LeftAt != 0 && timedOutAt-session.LeftAt >= leaveTimeout && available <= transitMargin, timedOutAt,
+		"the leave of %s timed out after %v, with %v outside outages", session.Identity, timedOutAt-session.LeftAt, available)
+	for _, stable := range c.listCommitOutages().listGaps(timedOutAt, endedAt) {
+		c.expect(Expiry, stable.End-stable.Start <= expiryTimeout, stable.End, "%s, whose leave timed out at %v, outlived the stable period %v", session.Identity, timedOutAt, stable)
+	}
+}
+
+// checkPresenceCauses requires a fault that is not harmless for each session that becomes reconnecting.
+func (c *roomChecker) checkPresenceCauses() {
+	var clusterFaults intervals
+	for _, fault := range c.run.Faults {
+		if !fault.IsHarmless {
+			clusterFaults = append(clusterFaults, addRecoveryTime(fault.Interval))
+		}
+	}
+	for _, entry := range c.listEntries() {
+		if session := c.findSession(entry); session != nil && entry.Presence == protocol.PresenceReconnecting {
+			hasCause := slices.Concat(clusterFaults, listClientOutages(session)).overlaps(c.findCommitBound(entry), entry.seenAt) || session.LeftAt != 0 && session.LeftAt < entry.seenAt
+			c.expect(Presence, hasCause, entry.seenAt, "%s became reconnecting at sequence %d without a fault that explains it", session.Identity, entry.Sequence)
+		}
+	}
+}
+
+// findCommitBound returns the earliest time at which entry can have committed, given that the first session,
+// which stays for the whole run, sees each event at once unless it has an outage.
+func (c *roomChecker) findCommitBound(entry *logEntry) time.Duration {
+	bound := entry.seenAt
+	for _, outage := range slices.Backward(listClientOutages(c.Sessions[0])) {
+		if outage.Start <= bound && bound <= outage.End {
+			bound = outage.Start
+		}
+	}
+	return bound
 }
 
 func (c *roomChecker) checkPresence(session *history.Session) {

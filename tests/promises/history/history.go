@@ -36,6 +36,16 @@ type Fault struct {
 	Interval
 	Kind           string
 	Nodes, Members []string
+	// IsHarmless tells that the owner kept its clients and the store, apart from a pause of under 400 ms.
+	IsHarmless bool `json:",omitzero"`
+	// Failover is set if the fault crashed an owner while the store was down.
+	Failover *Failover `json:",omitzero"`
+}
+
+// Failover lasts from the crash of the owner of Room until the standby fails too or the store returns.
+type Failover struct {
+	Interval
+	Room, StandbyURL string
 }
 
 // Room is everything that was observed of one room.
@@ -84,6 +94,8 @@ type Session struct {
 	Outcomes    []Timed[protocol.Outcome]
 	Transitions []Timed[Transition]
 	States      []Timed[string]
+	// Activations has the URL of each link on which the SDK began to send.
+	Activations []Timed[string]
 	// FinalRoster is nil if the session ended before the quiet period did.
 	FinalRoster []protocol.Participant
 

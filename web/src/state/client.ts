@@ -1,38 +1,37 @@
 /**
- * The state machine of one session: it finds the room's owner, detects its loss, resumes, and sends each
- * request until it has an outcome. The files of this directory correspond to those of Go's `clientstate`.
+ * The state machine of one session: it finds the room's owner, keeps a link to its standby, resumes, and sends each
+ * request until it has an outcome. The files of this directory correspond to those of Go's `clientstate`. To avoid
+ * import cycles, hello.ts has the upper half of attempt.go, and replica.ts those of link.go and standby.go.
  *
  * It is pure. A driver calls `stepClient` with the time and the inputs that have arrived, and again after
  * `getNextTimeout`, and carries out the returned effects in order. All times are in milliseconds.
  */
 
-import type { ErrorInfo, Join, Welcome } from "../protocol.js";
-import { type Attempt, closeAttempts } from "./attempt.js";
-import { advanceHandover, closePreviousTransport, type Handover, isMovingAsPlanned } from "./handover.js";
-import type { ConnectionState, Effect, Input } from "./io.js";
-import { advanceLeave, isJoinCanceled, type Leave, startLeave } from "./leave.js";
-import { advancePrimary, closePrimary, handleClosed, handleOpened, handleReceived, type PrimaryConnection } from "./primary.js";
-import { handleNetworkChanged, isProbeRecent } from "./probe.js";
+import type { Join, ServerMessage, Welcome } from "../protocol.js";
+import { selectActiveLink } from "./activation.js";
+import { type Attempt, findAttempt } from "./attempt.js";
+import { handleAttemptMessage, handleOpened } from "./hello.js";
+import type { ConnectionState, Effect, Input, TransportSelection } from "./io.js";
+import { advanceLeave, endSession, type Leave, startLeave } from "./leave.js";
+import { closeConnection, findLink, findLinkByGeneration, hasReceivedWithin, isOpen, type Link } from "./link.js";
+import { sendPings } from "./ping.js";
+import { type Attachment, isAttached, sendRequests } from "./primary.js";
+import { handleNetworkChanged } from "./probe.js";
+import { isWrongClusterRefusal } from "./refusal.js";
+import { advanceLinks, dialStandbyIfDue, handleLinkMessage } from "./replica.js";
 import { RequestQueue } from "./requests.js";
 import { createRoster, type Roster } from "./roster.js";
-import { advanceSearch, type Search } from "./search.js";
-import { advanceStandby, closeStandby, type Standby } from "./standby.js";
-import { MAX_CLOCK_STEP_MS, RECONNECTING_TIMEOUT_MS, SEARCH_TICK_INTERVAL_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
-import {
-  closeTransport,
-  handleNegotiated,
-  handlePathChanged,
-  isMediaReady,
-  recordStableState,
-  type Transport,
-} from "./transport.js";
+import { advanceSearch, failAttempt, type Search } from "./search.js";
+import { publishState } from "./state.js";
+import { MAX_CLOCK_STEP_MS, MEDIA_SILENCE_TIMEOUT_MS, SEARCH_TICK_INTERVAL_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
+import { handleNegotiated, handlePathChanged, recordStableStates } from "./transport.js";
 
 export interface ClientConfig {
   /** The seeds: any nodes, or a load balancer. There is at least one. */
   urls: string[];
   join: Join;
   secret: string;
-  /** If false, the client has a standby only for the moment of a planned handover. */
+  /** If false, the client has a link to the standby only for the moment of a planned move. */
   keepStandby: boolean;
   /** Returns a number from 0 up to 1, for jitter. */
   getRandom: () => number;
@@ -41,7 +40,6 @@ export interface ClientConfig {
 export interface Client {
   readonly config: ClientConfig;
   readonly requests: RequestQueue;
-  readonly handover: Handover;
   readonly effects: Effect[];
   state: ConnectionState;
   now: number;
@@ -53,9 +51,10 @@ export interface Client {
   /** The highest epoch that the client has seen. */
   epoch: number;
   lastGeneration: number;
-  primary?: PrimaryConnection;
   attempts: Attempt[];
   search?: Search;
+  /** Ends the wait for a replica that is taking the room over. */
+  promotionDeadline: number;
   /** The time of the last `networkChanged` at which the owner was responsive. */
   probeStartedAt: number;
   /** The time of the first wrong-cluster refusal with each code, since the last ordinary message. */
@@ -63,16 +62,22 @@ export interface Client {
   /** The cluster may have the session, even without a welcome. */
   hasSentJoin?: boolean;
   leave?: Leave;
-  transport?: Transport;
-  standby?: Standby;
+  /** By node URL. */
+  readonly links: Map<string, Link>;
+  /** The link of `welcome`. */
+  ownerLink?: Link;
+  /** The link to send on. */
+  activeLink?: Link;
+  /** Set while the session is attached to the owner, through `ownerLink`. */
+  primary?: Attachment;
   nextStandbyAt: number;
-}
-
-/** A client with a primary connection, which implies a welcome and a transport. */
-export type AttachedClient = Client & Required<Pick<Client, "primary" | "welcome" | "transport">>;
-
-export function isAttached(client: Client): client is AttachedClient {
-  return client.primary !== undefined;
+  /** The arrival of the last message in the state `connected`. */
+  servedAt: number;
+  /** When the media of `activeLink` counts as silent. */
+  mediaDeadline: number;
+  /** This and `pausedTrackIds` are the last ones that were reported. */
+  selection: TransportSelection;
+  pausedTrackIds: string[];
 }
 
 /** Returns a client that starts joining at its first step. */
@@ -80,7 +85,6 @@ export function createClient(config: ClientConfig, now: number): Client {
   return {
     config,
     requests: new RequestQueue(),
-    handover: { startedAt: 0, announcedTime: -Infinity, selection: { isSwitching: false } },
     effects: [],
     state: "connecting",
     now,
@@ -91,44 +95,50 @@ export function createClient(config: ClientConfig, now: number): Client {
     attempts: [],
     probeStartedAt: -Infinity,
     refusedSince: new Map(),
+    promotionDeadline: 0,
+    links: new Map(),
     nextStandbyAt: 0,
+    servedAt: 0,
+    mediaDeadline: 0,
+    selection: {},
+    pausedTrackIds: [],
   };
 }
 
 /** Handles `inputs` in order, and then whatever is due at `now`. After the effect `ended` it does nothing. */
 export function stepClient(client: Client, now: number, inputs: readonly Input[]): Effect[] {
   client.uptime += Math.min(now - client.now, MAX_CLOCK_STEP_MS);
-  if (now > client.now) recordStableState(client);
+  if (now > client.now) recordStableStates(client);
   client.now = now;
   for (const input of inputs) {
     if (client.state !== "ended") handleInput(client, input);
   }
   if (client.state !== "ended") advanceLeave(client);
   if (client.state !== "ended") {
-    advancePrimary(client);
+    // Requests precede the offer that reflects them.
+    sendRequests(client);
+    advanceLinks(client);
+    selectActiveLink(client);
     advanceSearch(client);
-    advanceStandby(client);
-    advanceHandover(client);
+    dialStandbyIfDue(client);
+    sendPings(client);
     publishState(client);
   }
   return client.effects.splice(0);
 }
 
 /** Returns how long the driver may wait for an input before the next step. */
-export function getNextTimeout({ primary, search, transport, uptime }: Client): number {
-  if (!primary || search || transport?.isIntentHeld) return SEARCH_TICK_INTERVAL_MS;
-  return Math.min(MAX_CLOCK_STEP_MS, primary.receivedAt + SILENCE_TIMEOUT_MS - uptime, primary.nextPingAt - uptime);
+export function getNextTimeout(client: Client): number {
+  const isIntentHeld = findLink(client, (link) => isOpen(link) && link.transport.isIntentHeld === true);
+  if (!isAttached(client) || client.search || isIntentHeld) return SEARCH_TICK_INTERVAL_MS;
+  if (!hasReceivedWithin(client, client.ownerLink, SILENCE_TIMEOUT_MS)) return SEARCH_TICK_INTERVAL_MS;
+  const { receivedAt, nextPingAt } = client.ownerLink.connection;
+  return Math.min(MAX_CLOCK_STEP_MS, receivedAt + SILENCE_TIMEOUT_MS - client.uptime, nextPingAt - client.uptime);
 }
 
-export function endSession(client: Client, error: ErrorInfo): void {
-  closePrimary(client);
-  closeAttempts(client, () => true);
-  closeStandby(client);
-  closePreviousTransport(client);
-  client.search = undefined;
-  closeTransport(client);
-  client.state = "ended";
-  client.effects.push({ session: { type: "ended", error } });
+/** Reports whether the owner may count as silent at the next step, which then needs a `mediaReceived`. */
+export function needsMediaAge(client: Client, now: number): boolean {
+  return !hasReceivedWithin(client, client.ownerLink, SILENCE_TIMEOUT_MS - (now - client.now));
 }
 
 function handleInput(client: Client, input: Input): void {
@@ -148,17 +158,24 @@ function handleInput(client: Client, input: Input): void {
       return handleNegotiated(client, input.transportId, input.output);
     case "pathChanged":
       return handlePathChanged(client, input.transportId, input.state);
+    case "mediaReceived":
+      client.mediaDeadline = client.uptime + MEDIA_SILENCE_TIMEOUT_MS - input.ageMs;
+      return;
     case "abort":
       return endSession(client, input.error);
   }
 }
 
-function publishState(client: Client): void {
-  const isConnected =
-    isAttached(client) && client.uptime - client.primary.receivedAt < RECONNECTING_TIMEOUT_MS && isMediaReady(client);
-  const wasConnected = client.state === "connected";
-  if (isConnected === wasConnected || isJoinCanceled(client)) return;
-  if (wasConnected && (isMovingAsPlanned(client) || isProbeRecent(client))) return;
-  client.state = isConnected ? "connected" : "reconnecting";
-  client.effects.push({ session: { type: "stateChanged", state: client.state } });
+/** A connection that is neither an attempt nor a link is one that the client has closed. */
+function handleReceived(client: Client, generation: number, message: ServerMessage): void {
+  if (!isWrongClusterRefusal(message)) client.refusedSince.clear();
+  const [attempt, link] = [findAttempt(client, generation), findLinkByGeneration(client, generation)];
+  if (attempt) handleAttemptMessage(client, attempt, message);
+  else if (link) handleLinkMessage(client, link, message);
+}
+
+function handleClosed(client: Client, generation: number): void {
+  const [attempt, link] = [findAttempt(client, generation), findLinkByGeneration(client, generation)];
+  if (attempt) failAttempt(client, attempt);
+  else if (link) closeConnection(client, link);
 }

@@ -20,11 +20,12 @@ export type ConnectionState = "connecting" | "connected" | "reconnecting" | "end
 /** A `disconnected` transport may recover; a `failed` one does not. */
 export type PathState = "connected" | "disconnected" | "failed";
 
-/** The transports to send on. `previousId` is set during a planned handover, and is used until `isSwitching`. */
+/** The roles of the transports, which may not be connected yet. */
 export interface TransportSelection {
-  currentId?: number;
-  previousId?: number;
-  isSwitching: boolean;
+  /** The transport to send on. A track stays on its previous one until this one can carry it. */
+  sendId?: number;
+  /** The transport to the owner. Any other one may lag behind the roster. */
+  primaryId?: number;
 }
 
 export type Input =
@@ -36,6 +37,8 @@ export type Input =
   | { type: "networkChanged" }
   | { type: "negotiated"; transportId: number; output: NegotiationOutput }
   | { type: "pathChanged"; transportId: number; state: PathState }
+  // The age of the last packet on the transport `sendId`. It is needed while `needsMediaAge` is true.
+  | { type: "mediaReceived"; ageMs: number }
   | { type: "abort"; error: ErrorInfo };
 
 /** A `dial` needs an `opened` or a `closed` input, and is followed by exactly one `close`. */

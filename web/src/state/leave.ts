@@ -1,9 +1,10 @@
-/** Delivers a leave in bounded time, and cancels the join that it supersedes. */
+/** Ends the session. It delivers a leave in bounded time, and cancels the join that a leave supersedes. */
 
 import type { ErrorInfo } from "../protocol.js";
 import { readRoomClaim } from "../token.js";
 import { closeAttempts } from "./attempt.js";
-import { type Client, endSession } from "./client.js";
+import type { Client } from "./client.js";
+import { closeLink } from "./link.js";
 
 /** The default resume window, after which the cluster removes an absent session by itself. */
 const LEAVE_TIMEOUT_MS = 30_000;
@@ -43,6 +44,14 @@ export function advanceLeave(client: Client): void {
   } else if (client.leave && client.uptime >= client.leave.deadline) {
     endSession(client, { code: "leave_timeout", message: `no node confirmed the leave within ${LEAVE_TIMEOUT_MS / 1000} s` });
   }
+}
+
+export function endSession(client: Client, error: ErrorInfo): void {
+  closeAttempts(client, () => true);
+  for (const link of client.links.values()) closeLink(client, link);
+  client.search = undefined;
+  client.state = "ended";
+  client.effects.push({ session: { type: "ended", error } });
 }
 
 /** Ends the session. A canceled join that created no session has reached its goal. */

@@ -1,136 +1,99 @@
-/** Dispatches socket inputs, and runs the connection on which the session is attached. */
+/** The session's attachment to the owner, which carries events, requests and outcomes. */
 
 import {
-  type ClientMessage,
   type Heartbeat,
   isFinalError,
   type Outcome,
-  type Ping,
   PING_INTERVAL_MS,
   type RoomEvent,
   type ServerMessage,
+  type Welcome,
 } from "../protocol.js";
-import { failAttempt, findAttempt, handleAttemptMessage, sendHello } from "./attempt.js";
-import { type AttachedClient, type Client, endSession, isAttached } from "./client.js";
-import { closePreviousTransportBefore, isPreparedForHandover } from "./handover.js";
-import { handleFinalError, isJoinCanceled } from "./leave.js";
-import { reportModeration } from "./moderation.js";
-import { handleRefusal, isWrongClusterRefusal } from "./refusal.js";
-import { applyEvent, listTracks } from "./roster.js";
-import { followRedirect } from "./search.js";
-import {
-  closeStandby,
-  getReadyStandbyUrl,
-  handleStandbyMessage,
-  isStandby,
-  nameStandby,
-  openStandbyTransport,
-} from "./standby.js";
-import { SILENCE_TIMEOUT_MS } from "./timers.js";
-import { isNegotiationStuck, rebuildTransport, updateIntent } from "./transport.js";
+import { closeAttempts } from "./attempt.js";
+import type { Client } from "./client.js";
+import { endSession, handleFinalError, isJoinCanceled } from "./leave.js";
+import { closeConnection, hasReceivedWithin, type Link, type OpenLink, sendOnLink } from "./link.js";
+import { reportModeratedJoin, reportModeration } from "./moderation.js";
+import { applyEvent, createRoster, listTracks } from "./roster.js";
+import { nameStandby } from "./standby.js";
+import { RECONNECTING_TIMEOUT_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
 
-/** Closes a silent connection. The owner has closed its end long before. */
-const ABANDON_TIMEOUT_MS = 10_000;
 /** Follows a `retry` outcome. */
 const RESEND_DELAY_MS = 1000;
 
-export interface PrimaryConnection {
-  readonly generation: number;
-  readonly epoch: number;
+/** Exists while the owner's link has a connection that was welcomed under the highest known epoch. That link is then the primary one. */
+export interface Attachment {
   isDegraded?: boolean;
   /** Set by a `networkChanged`. */
   predatesProbe?: boolean;
-  receivedAt: number;
-  nextPingAt: number;
-  lastPing?: Ping;
-  /** The last request sent on this connection. */
+  /** The last request sent since the welcome. */
   lastSentId: number;
   /** When the pending requests are sent again. */
   resendAt?: number;
 }
 
-export function handleOpened(client: Client, generation: number): void {
-  const attempt = findAttempt(client, generation);
-  if (attempt) sendHello(client, attempt);
-  else if (isStandby(client, generation)) openStandbyTransport(client);
+export type AttachedClient = Client & { primary: Attachment; welcome: Welcome; ownerLink: OpenLink };
+
+export function isAttached(client: Client): client is AttachedClient {
+  return client.primary !== undefined;
 }
 
-export function handleReceived(client: Client, generation: number, message: ServerMessage): void {
-  const attempt = findAttempt(client, generation);
-  if (!isWrongClusterRefusal(message)) client.refusedSince.clear();
-  if (!attempt && client.primary?.generation !== generation) {
-    if (isStandby(client, generation)) handleStandbyMessage(client, message);
-  } else if (attempt && message.error && isWrongClusterRefusal(message)) {
-    handleRefusal(client, attempt, message.error);
-  } else if (message.error && isFinalError(message.error)) {
-    handleFinalError(client, message.error);
-  } else if (attempt) {
-    handleAttemptMessage(client, attempt, message);
-  } else if (isAttached(client)) {
-    handlePrimaryMessage(client, message);
+export function isPrimary(client: Client, link: Link | undefined): boolean {
+  return isAttached(client) && link === client.ownerLink;
+}
+
+/** Makes `link` the primary one. The hello that `welcome` answers, if any, had the requests up to `lastSentId`. */
+export function acceptOwner(client: Client, link: OpenLink, epoch: number, welcome: Welcome, lastSentId: number): void {
+  const { connection, node } = link;
+  // A later hello at the same node may already have displaced this connection, so it runs to its end.
+  closeAttempts(client, (other) => other.url !== node.url || !other.hasSentHello || other.generation < connection.generation);
+  if (!client.welcome) {
+    client.roster = createRoster(welcome.sequence, welcome.participants ?? []);
+    if (!isJoinCanceled(client)) reportModeratedJoin(client, listTracks(client.roster, welcome.identity));
   }
+  client.welcome = welcome;
+  client.epoch = epoch;
+  client.search = undefined;
+  client.promotionDeadline = 0;
+  client.primary = { lastSentId };
+  client.ownerLink = link;
+  link.activation = { epoch };
+  connection.nextPingAt = Math.min(connection.nextPingAt, client.uptime + PING_INTERVAL_MS);
+  client.effects.push({ session: { type: "attached", epoch, welcome, roster: client.roster } });
+  nameStandby(client, welcome, welcome.link);
 }
 
-export function handleClosed(client: Client, generation: number): void {
-  const attempt = findAttempt(client, generation);
-  if (attempt) failAttempt(client, attempt);
-  else if (client.primary?.generation === generation) closePrimary(client);
-  else if (isStandby(client, generation)) closeStandby(client);
-}
-
-/** Closes the connection to an owner that is known to be stale. Its media is kept until there is a new transport. */
+/** Ends the attachment to an owner that is known to be stale. Its link stays, for media. */
 export function observeEpoch(client: Client, epoch: number): void {
-  client.epoch = Math.max(client.epoch, epoch);
-  if (client.primary && client.primary.epoch < client.epoch) closePrimary(client);
-}
-
-/** Sends what is due. Requests precede the offer that reflects them. */
-export function advancePrimary(client: Client): void {
-  if (!isAttached(client)) return;
-  if (client.uptime - client.primary.receivedAt >= ABANDON_TIMEOUT_MS) return closePrimary(client);
-  if (isNegotiationStuck(client)) return rebuildTransport(client);
-  sendRequests(client);
-  updateIntent(client);
-  sendPingIfDue(client);
-}
-
-export function sendOnPrimary(client: AttachedClient, message: ClientMessage): void {
-  client.effects.push({ socket: { type: "send", generation: client.primary.generation, message } });
-}
-
-export function closePrimary(client: Client): void {
-  if (client.primary) client.effects.push({ socket: { type: "close", generation: client.primary.generation } });
+  if (epoch <= client.epoch) return;
+  client.epoch = epoch;
   client.primary = undefined;
 }
 
-/** Reports whether the primary connection works, even if the owner cannot commit. */
-export function isOwnerResponsive({ primary, uptime }: Client): boolean {
-  return primary !== undefined && uptime - primary.receivedAt < SILENCE_TIMEOUT_MS;
+/** Handles what counts only on the primary link. */
+export function handleOwnerMessage(client: AttachedClient, { events, outcome, heartbeat, error }: ServerMessage): void {
+  // A canceled join may have no roster.
+  if (events && !isJoinCanceled(client)) applyEvents(client, events);
+  else if (outcome) handleOutcome(client, outcome);
+  else if (heartbeat) handleHeartbeat(client, heartbeat);
+  else if (error && isFinalError(error)) handleFinalError(client, error);
+  else if (error) closeConnection(client, client.ownerLink);
 }
 
-function handlePrimaryMessage(client: AttachedClient, message: ServerMessage): void {
-  // The answer may be queued behind this message.
-  if (!isOwnerResponsive(client)) client.transport.offeredAt = client.uptime;
-  client.primary.receivedAt = client.uptime;
-  if (message.events) {
-    // A canceled join may have no roster.
-    if (!isJoinCanceled(client)) applyEvents(client, message.events);
-  } else if (message.outcome) {
-    handleOutcome(client, message.outcome);
-  } else if (message.negotiation) {
-    client.effects.push({ media: { type: "negotiate", transportId: client.transport.id, message: message.negotiation } });
-  } else if (message.heartbeat) {
-    handleHeartbeat(client, message.heartbeat);
-  } else if (message.paused) {
-    client.effects.push({ session: { type: "paused", trackIds: message.paused.track_ids ?? [] } });
-  } else if (message.redirect) {
-    closePrimary(client);
-    followRedirect(client, message.redirect);
-  } else if (message.error?.code === "transport_failed") {
-    rebuildTransport(client);
-  } else if (message.error) {
-    closePrimary(client);
-  }
+/**
+ * Reports whether the primary link works, even if the owner cannot commit. While media arrives, a short silence is
+ * only a TCP retransmission.
+ */
+export function isOwnerResponsive(client: Client): boolean {
+  const hasOwnerMedia = client.activeLink === client.ownerLink && isMediaFlowing(client);
+  return (
+    isAttached(client) &&
+    hasReceivedWithin(client, client.ownerLink, hasOwnerMedia ? RECONNECTING_TIMEOUT_MS : SILENCE_TIMEOUT_MS)
+  );
+}
+
+export function isMediaFlowing({ mediaDeadline, uptime }: Client): boolean {
+  return uptime < mediaDeadline;
 }
 
 function applyEvents(client: AttachedClient, events: RoomEvent[]): void {
@@ -143,7 +106,6 @@ function applyEvents(client: AttachedClient, events: RoomEvent[]): void {
     }
     if (event.identity === client.welcome.identity) reportModeration(client, listTracks(client.roster, event.identity), event);
     client.roster = roster;
-    closePreviousTransportBefore(client, event);
     client.effects.push({ session: { type: "applied", event, roster } });
   }
 }
@@ -162,12 +124,12 @@ function handleOutcome(client: AttachedClient, outcome: Outcome): void {
 
 function handleHeartbeat(client: AttachedClient, heartbeat: Heartbeat): void {
   client.primary.isDegraded = heartbeat.degraded;
-  client.handover.phase = heartbeat.handover;
   if (heartbeat.fallback_urls) client.welcome.fallback_urls = heartbeat.fallback_urls;
-  if (heartbeat.standby) nameStandby(client, client.welcome, heartbeat.standby);
+  if (heartbeat.link) nameStandby(client, client.welcome, heartbeat.link);
 }
 
-function sendRequests(client: AttachedClient): void {
+export function sendRequests(client: Client): void {
+  if (!isAttached(client)) return;
   const { primary } = client;
   if (client.uptime >= (primary.resendAt ?? Infinity)) {
     primary.resendAt = undefined;
@@ -176,22 +138,6 @@ function sendRequests(client: AttachedClient): void {
   for (const request of client.requests.listSendable()) {
     if (request.id <= primary.lastSentId) continue;
     primary.lastSentId = request.id;
-    sendOnPrimary(client, { request });
+    sendOnLink(client, client.ownerLink, { request });
   }
-}
-
-/** Does not wait for the interval with a change that a handover is waiting for. */
-function sendPingIfDue(client: AttachedClient): void {
-  const { primary } = client;
-  const ping = {
-    // The owner must not trim the events that a pending hello asks for.
-    sequence: client.attempts.length === 0 ? client.roster.sequence : 0,
-    standby_url: getReadyStandbyUrl(client),
-    media_ready: isPreparedForHandover(client) || undefined,
-  };
-  const hasChanged = ping.standby_url !== primary.lastPing?.standby_url || ping.media_ready !== primary.lastPing?.media_ready;
-  if (!hasChanged && client.uptime < primary.nextPingAt) return;
-  primary.lastPing = ping;
-  primary.nextPingAt = client.uptime + PING_INTERVAL_MS;
-  sendOnPrimary(client, { ping });
 }

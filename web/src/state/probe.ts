@@ -5,7 +5,7 @@
 
 import { closeAttempts } from "./attempt.js";
 import type { Client } from "./client.js";
-import { isOwnerResponsive } from "./primary.js";
+import { isAttached, isOwnerResponsive } from "./primary.js";
 import { RECONNECTING_TIMEOUT_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
 
 export function handleNetworkChanged(client: Client): void {
@@ -15,14 +15,16 @@ export function handleNetworkChanged(client: Client): void {
   }
   closeAttempts(client, () => true);
   client.search = undefined;
+  client.promotionDeadline = 0;
 }
 
 /**
  * Reports whether the primary connection has yet to prove that it survived a network change. A message in the first
  * `SILENCE_TIMEOUT_MS` is no proof, because it may have been in a buffer.
  */
-export function isProbing({ primary, probeStartedAt }: Client): boolean {
-  return primary?.predatesProbe === true && primary.receivedAt - probeStartedAt < SILENCE_TIMEOUT_MS;
+export function isProbing(client: Client): boolean {
+  if (!isAttached(client) || !client.primary.predatesProbe) return false;
+  return client.ownerLink.connection.receivedAt - client.probeStartedAt < SILENCE_TIMEOUT_MS;
 }
 
 /** Reports whether a probe may be replacing a working connection, which the application need not know. */

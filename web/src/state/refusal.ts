@@ -1,9 +1,10 @@
 /** Decides when refusals that may come from a node of the wrong cluster, which has reused an address, end the session. */
 
 import type { ErrorInfo, ServerMessage } from "../protocol.js";
-import { type Attempt, failAttempt } from "./attempt.js";
-import { type Client, endSession } from "./client.js";
-import { addTarget } from "./search.js";
+import type { Attempt } from "./attempt.js";
+import type { Client } from "./client.js";
+import { endSession } from "./leave.js";
+import { addTarget, failAttempt } from "./search.js";
 
 /** A code ends the session only if it has been repeated for its timeout with no ordinary message between. */
 const REFUSAL_TIMEOUTS_MS = new Map<string | undefined, number>([

@@ -1,14 +1,22 @@
 /** Looks for the room's owner while the client has none that responds and can commit. */
 
 import { MAX_SUSPECTS, type Redirect } from "../protocol.js";
-import { expireAttempts, closeAttempts, startAttempt } from "./attempt.js";
+import {
+  type Attempt,
+  closeAttempt,
+  closeAttempts,
+  expireAttempts,
+  hasHelloAt,
+  hasResumePending,
+  startAttempt,
+} from "./attempt.js";
 import type { Client } from "./client.js";
 import { isCanceledJoinPending } from "./leave.js";
-import { isOwnerResponsive, observeEpoch } from "./primary.js";
+import { findLink, hasReceivedWithin, isReady } from "./link.js";
+import { isOwnerResponsive, isPrimary, observeEpoch } from "./primary.js";
 import { isProbing } from "./probe.js";
-import { withdrawFromStandby } from "./standby.js";
 import { scheduleSweep, startSweepAttempt } from "./sweep.js";
-import { FIRST_RETRY_DELAY_MS, RACE_DELAY_MS, REDIAL_INTERVAL_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
+import { ABANDON_TIMEOUT_MS, FIRST_RETRY_DELAY_MS, RACE_DELAY_MS, REDIAL_INTERVAL_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
 
 /** How many more nodes join the race after each `RACE_DELAY_MS`. */
 const RACE_WIDTH = 3;
@@ -37,7 +45,7 @@ interface Target {
 }
 
 export function advanceSearch(client: Client): void {
-  if (isOwnerResponsive(client) && !client.primary?.isDegraded && !isProbing(client)) {
+  if ((isOwnerResponsive(client) && !client.primary?.isDegraded && !isProbing(client)) || isAwaitingPromotion(client)) {
     cancelSearch(client);
     return expireAttempts(client);
   }
@@ -46,10 +54,20 @@ export function advanceSearch(client: Client): void {
   if (!isCanceledJoinPending(client)) dialDueTargets(client, search);
 }
 
+export function isAwaitingPromotion({ promotionDeadline, uptime }: Client): boolean {
+  return uptime < promotionDeadline;
+}
+
+/** Reports whether the node at `url` has neither a hello nor a link that is known to work. */
+function needsHello(client: Client, url: string): boolean {
+  const link = client.links.get(url);
+  if (hasHelloAt(client, url)) return false;
+  return !hasReceivedWithin(client, link, SILENCE_TIMEOUT_MS) || (isPrimary(client, link) && isProbing(client));
+}
+
 function dialDueTargets(client: Client, search: Search): void {
   for (const [url, target] of search.targets) {
-    const hasHello = client.attempts.some((attempt) => attempt.url === url && attempt.hasSentHello);
-    if (hasHello || (isOwnerResponsive(client) && !isProbing(client) && url === client.welcome?.node.url)) continue;
+    if (!needsHello(client, url)) continue;
     if (client.uptime - target.redirectedAt >= SILENCE_TIMEOUT_MS) addSuspect(search, target.incarnation);
     if (client.uptime >= target.nextDialAt) {
       target.isDialed = true;
@@ -63,6 +81,7 @@ function dialDueTargets(client: Client, search: Search): void {
 export function followRedirect(client: Client, { node, epoch = 0 }: Redirect): void {
   const isNewEpoch = epoch > client.epoch;
   observeEpoch(client, epoch);
+  if (isNewEpoch) client.promotionDeadline = 0;
   client.search ??= createSearch(client, [node.url]);
   const target = addTarget(client.search, node.url, client.uptime);
   // A repeated redirect keeps the schedule, so that nodes with outdated caches cause no tight loop.
@@ -73,8 +92,13 @@ export function followRedirect(client: Client, { node, epoch = 0 }: Redirect): v
   }
 }
 
+export function failAttempt(client: Client, failed: Attempt): void {
+  closeAttempt(client, failed);
+  if (!failed.isPassive) recordFailure(client, failed.url);
+}
+
 /** Schedules the next dial of the node at `url`, and suspects it if a redirect named it. */
-export function recordFailure(client: Client, url: string): void {
+function recordFailure(client: Client, url: string): void {
   const { search, uptime } = client;
   if (!search) return;
   const target = search.targets.get(url);
@@ -83,9 +107,9 @@ export function recordFailure(client: Client, url: string): void {
     target.nextDialAt = uptime + target.retryDelay * (1 + client.config.getRandom() / 2);
     target.retryDelay = Math.min(2 * target.retryDelay, REDIAL_INTERVAL_MS);
   }
-  // With no other attempt pending, the next node does not wait for its turn.
+  // With no other attempt pending and no working link, the next node does not wait for its turn.
   const nextTarget = [...search.targets.values()].find(({ isDialed }) => !isDialed);
-  if (nextTarget && client.attempts.length === 0) nextTarget.nextDialAt = uptime;
+  if (nextTarget && !hasResumePending(client) && !findLink(client, isReady)) nextTarget.nextDialAt = uptime;
 }
 
 /** Starts again with one node, after `CAPACITY_RETRY_DELAY_MS`. */
@@ -96,11 +120,15 @@ export function postponeSearch(client: Client): void {
   for (const target of client.search.targets.values()) target.nextDialAt += delay;
 }
 
-function listFirstUrls({ welcome, standby }: Client): string[] {
+/**
+ * Returns the owner and its standby, because the client cannot tell whether the owner failed or its own address
+ * changed. A standby with a connection is asked by a ping instead.
+ */
+function listFirstUrls(client: Client): string[] {
+  const { links, welcome } = client;
   if (!welcome) return [];
-  if (standby?.isPromoted) return [standby.url];
-  // The client cannot tell whether the owner failed or its own address changed, so it asks two nodes.
-  return welcome.standby ? [welcome.standby.url, welcome.node.url] : [welcome.node.url];
+  const standbyUrls = welcome.fallback_urls?.slice(0, 1) ?? [];
+  return [...standbyUrls.filter((url) => !hasReceivedWithin(client, links.get(url), ABANDON_TIMEOUT_MS)), welcome.node.url];
 }
 
 /** Schedules the first dials: `firstUrls` now, and every other known node in waves. */
@@ -139,11 +167,12 @@ function addSuspect(search: Search, incarnation: string | undefined): void {
 function cancelSearch(client: Client): void {
   if (!client.search) return;
   client.search = undefined;
-  withdrawFromStandby(client, () => true);
-  closeAttempts(client, (attempt) => !attempt.hasSentHello || attempt.hasReplied || isOtherNode(client, attempt.url));
+  closeAttempts(client, ({ hasReplied, hasSentHello, isPassive, url }) => {
+    return !isPassive && (!hasSentHello || (!isAwaitingPromotion(client) && (hasReplied || isOtherNode(client, url))));
+  });
 }
 
 /** Reports whether `url` is known not to lead to the owner. A seed may be a load balancer. */
 function isOtherNode({ welcome }: Client, url: string): boolean {
-  return (welcome?.fallback_urls ?? []).includes(url) || welcome?.standby?.url === url;
+  return (welcome?.fallback_urls ?? []).includes(url) || welcome?.link?.url === url;
 }

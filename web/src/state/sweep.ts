@@ -3,7 +3,7 @@
  * does not multiply the traffic on a congested network.
  */
 
-import { closeAttempts, startAttempt } from "./attempt.js";
+import { closeAttempt, startAttempt } from "./attempt.js";
 import type { Client } from "./client.js";
 import type { Search } from "./search.js";
 import { RACE_DELAY_MS, REDIAL_INTERVAL_MS } from "./timers.js";
@@ -38,7 +38,7 @@ export function startSweepAttempt(client: Client, url: string): void {
   if (sweeping.length >= MAX_SWEEP_ATTEMPT_COUNT) {
     const oldest = sweeping.find((attempt) => !attempt.hasSentHello);
     if (!oldest) return;
-    closeAttempts(client, (attempt) => attempt === oldest);
+    closeAttempt(client, oldest);
   }
   startAttempt(client, url).isSweep = true;
 }

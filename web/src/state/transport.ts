@@ -1,14 +1,12 @@
-/** The signaling side of the media transport in use, which outlives a connection. */
+/** The signaling side of a link's media transport. */
 
 import type { NegotiationOutput } from "../negotiator.js";
-import { NEGOTIATION_TIMEOUT_MS, type TrackInfo, type Welcome } from "../protocol.js";
-import { type AttachedClient, type Client, isAttached } from "./client.js";
-import { closePreviousTransport } from "./handover.js";
+import { NEGOTIATION_TIMEOUT_MS, type TrackInfo } from "../protocol.js";
+import type { Client } from "./client.js";
 import type { PathState } from "./io.js";
 import { isJoinCanceled } from "./leave.js";
-import { closePrimary, sendOnPrimary } from "./primary.js";
+import { closeLink, findLinkByTransport, isOpen, type OpenLink, sendOnLink } from "./link.js";
 import { countSubscriptions, listTracks } from "./roster.js";
-import { handleStandbyPath, isStandby, sendStandbyHello } from "./standby.js";
 
 /**
  * How long each answer may be followed by the next offer at once. After it the client becomes stable before it offers
@@ -26,110 +24,82 @@ export interface Transport {
   stableAt: number;
   isReady: boolean;
   hasPendingOffer: boolean;
+  /** The replica has answered the tracks with which the transport began. */
+  hasUplinks: boolean;
   offeredAt: number;
-  receivingCount: number;
 }
 
-export function openTransport(client: Client, transportId: number): void {
-  client.effects.push({ media: { type: "openTransport", transportId, iceServers: client.welcome?.ice_servers ?? [] } });
-}
-
-/** Puts in use the transport that `welcome` names: the standby's, or a new one. */
-export function replaceTransport(client: Client, { transport_id: id, handover }: Welcome): void {
-  closePreviousTransport(client);
-  if (handover && client.transport?.isReady) {
-    client.handover.previousId = client.transport.id;
-    client.handover.startedAt = client.uptime;
-  } else {
-    closeTransport(client);
-  }
-  client.transport = {
-    id,
-    isReady: false,
-    hasPendingOffer: false,
-    offeredAt: client.uptime,
-    stableAt: client.uptime,
-    receivingCount: 0,
-  };
-  if (client.standby?.generation !== id) return openTransport(client, id);
-  client.transport.isReady = client.standby.isReady ?? false;
-  client.standby = undefined;
+export function openTransport({ effects, uptime }: Client, id: number, iceServers: RTCIceServer[]): Transport {
+  effects.push({ media: { type: "openTransport", transportId: id, iceServers } });
+  return { id, isReady: false, hasPendingOffer: false, hasUplinks: false, offeredAt: uptime, stableAt: uptime };
 }
 
 /** Repeats what may have been lost with the previous connection, and restarts ICE in case the address has changed. */
-export function continueTransport(client: Client, transport: Transport, welcome: Welcome): void {
+export function continueTransport(client: Client, transport: Transport, iceServers: RTCIceServer[]): void {
   transport.offeredAt = client.uptime;
-  client.effects.push({ media: { type: "continueTransport", transportId: transport.id, iceServers: welcome.ice_servers ?? [] } });
+  client.effects.push({ media: { type: "continueTransport", transportId: transport.id, iceServers } });
 }
 
-export function listIntendedTracks(client: Client): TrackInfo[] {
+function listIntendedTracks(client: Client): TrackInfo[] {
   const { requests, roster, welcome } = client;
   if (isJoinCanceled(client)) return [];
   return requests.predictTracks(welcome ? listTracks(roster, welcome.identity) : []);
 }
 
-export function recordStableState({ transport, uptime }: Client): void {
-  if (transport && !transport.hasPendingOffer) transport.stableAt = uptime;
+export function recordStableStates({ links, uptime }: Client): void {
+  for (const { transport } of links.values()) {
+    if (!transport.hasPendingOffer) transport.stableAt = uptime;
+  }
 }
 
-/** Passes the intent to the transport in use, unless its chain of offers must end first. */
-export function updateIntent(client: AttachedClient): void {
-  const { transport, uptime } = client;
+/** Passes the intent to `transport`, unless its chain of offers must end first. */
+function updateIntent(client: Client, transport: Transport): void {
   const tracks = listIntendedTracks(client);
   const intentKey = tracks.map(({ id }) => id).join();
   const hasChanged = intentKey !== transport.intentKey;
-  transport.isIntentHeld = hasChanged && uptime - transport.stableAt >= MAX_OFFER_CHAIN_DURATION_MS;
+  transport.isIntentHeld = hasChanged && client.uptime - transport.stableAt >= MAX_OFFER_CHAIN_DURATION_MS;
   if (!hasChanged || transport.isIntentHeld) return;
   transport.intentKey = intentKey;
   client.effects.push({ media: { type: "setIntent", transportId: transport.id, tracks } });
 }
 
-export function isNegotiationStuck({ primary, transport }: AttachedClient): boolean {
-  return transport.hasPendingOffer && primary.receivedAt - transport.offeredAt >= NEGOTIATION_TIMEOUT_MS;
+/** Offers a changed intent, and detects a stuck negotiation. */
+export function advanceNegotiation(client: Client, link: OpenLink): void {
+  const { connection, transport } = link;
+  if (transport.hasPendingOffer && connection.receivedAt - transport.offeredAt >= NEGOTIATION_TIMEOUT_MS) {
+    return closeLink(client, link);
+  }
+  updateIntent(client, transport);
+  // A transport without media stays ready during its first handshake, which is not a reconnect.
+  transport.isReady ||= !hasMedia(client);
+}
+
+/** Reports whether the session may have a track to send or receive. */
+function hasMedia(client: Client): boolean {
+  const { roster, welcome } = client;
+  if (!welcome || roster.sequence < welcome.sequence) return true;
+  return listIntendedTracks(client).length > 0 || countSubscriptions(roster, welcome.identity) > 0;
 }
 
 export function handleNegotiated(client: Client, transportId: number, output: NegotiationOutput): void {
-  const { transport } = client;
-  const { message, rejection } = output;
-  if (message?.offer && isStandby(client, transportId)) return sendStandbyHello(client, message.offer);
-  if (transport?.id !== transportId) return;
-  transport.hasPendingOffer = output.hasPendingOffer;
-  transport.receivingCount = output.receivingCount;
-  if (message?.offer) transport.offeredAt = client.uptime;
+  const link = findLinkByTransport(client, transportId);
+  if (!link) return;
+  const { message, rejection, hasPendingOffer } = output;
+  link.transport.hasPendingOffer = hasPendingOffer;
+  link.transport.hasUplinks ||= !hasPendingOffer;
+  if (message?.offer) link.transport.offeredAt = client.uptime;
   // Without a connection the message is dropped, and `continueTransport` repeats it.
-  if (message && isAttached(client)) sendOnPrimary(client, { negotiation: message });
-  rejection?.track_ids.forEach((trackId) => {
+  if (message && isOpen(link)) sendOnLink(client, link, { negotiation: message });
+  if (!rejection) return;
+  // Every replica rejects the track, and the first one ends it.
+  for (const { id: trackId } of listIntendedTracks(client).filter(({ id }) => rejection.track_ids.includes(id))) {
     client.effects.push({ session: { type: "trackRejected", trackId, reason: rejection.reason } });
-  });
+  }
 }
 
 export function handlePathChanged(client: Client, transportId: number, state: PathState): void {
-  if (isStandby(client, transportId)) return handleStandbyPath(client, state);
-  if (client.transport?.id !== transportId) return;
-  client.transport.isReady = state === "connected";
-  if (state === "failed") rebuildTransport(client);
-}
-
-/**
- * Reports whether the transport carries packets or has none to carry. A transport that had none stays
- * ready during its first handshake, which is not a reconnect.
- */
-export function isMediaReady(client: AttachedClient): boolean {
-  const { roster, transport, welcome } = client;
-  transport.isReady ||=
-    roster.sequence >= welcome.sequence &&
-    listIntendedTracks(client).length === 0 &&
-    countSubscriptions(roster, welcome.identity) === 0;
-  return transport.isReady;
-}
-
-/** Discards the transport. Only a hello creates one, so the connection is closed too. */
-export function rebuildTransport(client: Client): void {
-  closeTransport(client);
-  closePrimary(client);
-}
-
-export function closeTransport(client: Client): void {
-  if (client.transport) client.effects.push({ media: { type: "closeTransport", transportId: client.transport.id } });
-  client.transport = undefined;
+  const link = findLinkByTransport(client, transportId);
+  if (!link) return;
+  link.transport.isReady = state === "connected";
+  if (state === "failed") closeLink(client, link);
 }

@@ -14,17 +14,20 @@ const MESSAGE_TIMEOUT_MS = 30_000;
 // The default rate limit would only stretch the test.
 const fixture = useFixture("--change-rate=10000");
 
-/** Holds a browser's offer in its relay until the node has made an offer too. */
+/** Holds a browser's offer to the owner in its relay until that node has made an offer too. */
 class Collider {
   /** The ICE username fragments of the offers that the node answered. */
   #answeredUfrags = new Set();
   #ufragsByOfferId = new Map();
   #messages = new EventEmitter();
   #provokeServerOffer;
+  #ownerUrl;
   collisionCount = 0;
   iceRestartCollisionCount = 0;
 
-  inspectMessage = async (sender, { negotiation: { reply, offer } = {} }) => {
+  inspectMessage = async (sender, { epoch, welcome, negotiation: { reply, offer } = {} }, nodeUrl) => {
+    if (welcome && epoch) this.#ownerUrl = nodeUrl;
+    if (nodeUrl !== this.#ownerUrl) return;
     if (sender === "node") {
       if (reply) this.#recordReply(reply);
       if (offer) this.#messages.emit("offer");

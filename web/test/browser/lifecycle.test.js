@@ -61,6 +61,13 @@ test("an online event changes nothing in a working session", async () => {
   );
 });
 
+test("elements that the system has paused play again when the page becomes visible", async () => {
+  const [, student] = await fixture.joinPair();
+  await student.page.$$eval("audio, video", (elements) => elements.forEach((element) => element.pause()));
+  await student.page.evaluate(() => document.dispatchEvent(new Event("visibilitychange")));
+  await student.waitForPlayback(2);
+});
+
 test("join, leave and join in one task, as in React's StrictMode, is one join", async () => {
   const identities = Array.from({ length: 10 }, (_, index) => `student-${index}`);
   const tutor = await fixture.joinRoom("tutor", { kinds: [] });

@@ -51,7 +51,7 @@ for (const [type, identity] of Object.entries({ unsubscribed: "student", unpubli
     const [tutor, student] = await fixture.joinPair({ relay });
     const videoId = await student.page.evaluate(() => application.findPlayer("video").track.id);
     const stream = await student.page.evaluateHandle(() => application.findPlayer("video").element.srcObject);
-    // The node does not know of the replaced event, like the previous owner in a planned handover.
+    // The node does not know of the replaced event, like a replica that lags.
     const replaceMute = (event) => (event.type === "muted" ? { ...event, type, identity, track_id: videoId } : event);
     relay.inspectMessage = (_, message) => ({ ...message, events: message.events?.map(replaceMute) });
     await tutor.page.evaluate(() => application.session.setMuted(application.localTracks.audio, true));

@@ -10,7 +10,10 @@ const fixture = useFixture();
 
 function listSentKinds({ page }) {
   return page.evaluate(() =>
-    application.connections.flatMap((connection) => connection.getSenders()).flatMap(({ track }) => track?.kind ?? []),
+    application
+      .listSendingConnections()
+      .flatMap((connection) => connection.getSenders())
+      .flatMap(({ track }) => track?.kind ?? []),
   );
 }
 

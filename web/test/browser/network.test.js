@@ -49,16 +49,11 @@ test("media flows over ICE-TCP when UDP is blocked", async () => {
   assert.equal((await student.page.evaluate(() => application.getSelectedCandidate())).protocol, "tcp");
 });
 
-// A headless page is never in the background, so the test imposes Chromium's two wake-up intervals itself.
 for (const wakeUpIntervalMs of [1000, 60_000]) {
   test(`timers that fire only every ${wakeUpIntervalMs} ms cause no reconnect`, async () => {
     const tutor = await fixture.joinRoom("tutor", { kinds: [] });
     const student = await fixture.joinRoom("student", { kinds: ["audio"] });
-    await student.page.evaluate((intervalMs) => {
-      const setExactTimeout = setTimeout;
-      globalThis.setTimeout = (callback, delayMs) =>
-        setExactTimeout(callback, delayMs + intervalMs - ((performance.now() + delayMs) % intervalMs));
-    }, wakeUpIntervalMs);
+    await student.throttleTimers(wakeUpIntervalMs);
     await sleep(THROTTLING_MS);
     await tutor.waitForPlayback(1);
     const { states, attachments, events } = await student.getRecord();

@@ -53,13 +53,13 @@ async function waitForSynchronization(context, student, kinds) {
   );
 }
 
-test("video waits for late audio, also after a takeover and a planned handover", async (context) => {
+test("video waits for late audio, also after a takeover and a planned move", async (context) => {
   const [, student] = await joinWithDelayedAudio();
   await waitForSynchronization(context, student, ["audio", "video"]);
   for (const action of ["restart", "kill"]) {
     const { owner, epoch } = await fixture.cluster.getRoom(fixture.room);
     await fixture.cluster.runNodeAction(owner, action);
-    await waitUntil("the room has moved", async () => (await student.getRecord()).attachments.at(-1).epoch > epoch);
+    await student.waitForEpochAfter(epoch);
     await student.waitForPlayback(2);
     await waitForSynchronization(context, student, ["audio", "video"]);
   }

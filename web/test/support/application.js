@@ -3,6 +3,8 @@
 import { LocalTrack, Session } from "@wovenleaf/rsfu";
 
 const AUDIO_POLL_INTERVAL_MS = 50;
+/** Is not affected when a test throttles the timers of the SDK. */
+const setExactTimeout = setTimeout;
 const CONSTRAINTS = {
   audio: { echoCancellation: false, noiseSuppression: false, autoGainControl: false },
   video: { width: 160, height: 120, frameRate: 30 },
@@ -13,6 +15,7 @@ class Player {
   progressTimes = [];
   /** By progress time, the duration of the frames that were presented since the previous one without a callback. */
   unobservedMs = new Map();
+  blankFrameCount = 0;
 
   constructor(track) {
     this.track = track;
@@ -25,12 +28,20 @@ class Player {
     return [...((await this.track.getStats())?.values() ?? [])].find(({ type }) => type === "inbound-rtp") ?? {};
   }
 
+  /** Returns the red, green and blue of the element's picture, scaled down to one pixel. */
+  readPixel() {
+    const context = new OffscreenCanvas(1, 1).getContext("2d");
+    context.drawImage(this.element, 0, 0, 1, 1);
+    return [...context.getImageData(0, 0, 1, 1).data];
+  }
+
   /** A blocked main thread misses callbacks, while the compositor continues to present frames. */
   #recordFrames(previousFrameCount = 0) {
     this.element.requestVideoFrameCallback((_, { rtpTimestamp, presentedFrames }) => {
       const time = Date.now();
       // The black frame of a track that has ended has no RTP timestamp.
       if (rtpTimestamp !== undefined) this.progressTimes.push(time);
+      else this.blankFrameCount++;
       const missedCount = presentedFrames - previousFrameCount - 1;
       if (missedCount > 0) this.unobservedMs.set(time, Math.round((1000 * missedCount) / CONSTRAINTS.video.frameRate));
       this.#recordFrames(presentedFrames);
@@ -46,9 +57,15 @@ class Player {
       if (decodedCount > previousCount && this.element.currentTime !== previousPosition) this.progressTimes.push(Date.now());
       previousCount = decodedCount;
       previousPosition = this.element.currentTime;
-      await new Promise((resolve) => setTimeout(resolve, AUDIO_POLL_INTERVAL_MS * document.querySelectorAll("audio").length));
+      await new Promise((resolve) =>
+        setExactTimeout(resolve, AUDIO_POLL_INTERVAL_MS * document.querySelectorAll("audio").length),
+      );
     }
   }
+}
+
+function isSending(sender) {
+  return sender.track !== null && sender.getParameters().encodings.some(({ active }) => active);
 }
 
 export class Application {
@@ -68,6 +85,8 @@ export class Application {
         connections.push(this);
       }
     };
+    this.#reportOverlappingSenders();
+    this.#recordStandby();
     session.on("stateChanged", (state) => record.states.push(state));
     session.on("roomEvent", (event) => record.events.push(event));
     session.on("attached", (attachment) => record.attachments.push(attachment));
@@ -83,14 +102,53 @@ export class Application {
     });
   }
 
-  async join({ kinds, ...options }) {
-    await this.session.join({ ...options, tracks: await Promise.all(kinds.map((kind) => this.captureTrack(kind))) });
+  async join({ kinds, camera, ...options }) {
+    await this.session.join({ ...options, tracks: await Promise.all(kinds.map((kind) => this.captureTrack(kind, camera))) });
   }
 
-  async captureTrack(kind) {
+  async captureTrack(kind, camera = CONSTRAINTS.video) {
     const device = kind.endsWith("audio") ? "audio" : "video";
-    const stream = await navigator.mediaDevices.getUserMedia({ [device]: CONSTRAINTS[device] });
+    const stream = await navigator.mediaDevices.getUserMedia({ [device]: device === "video" ? camera : CONSTRAINTS.audio });
     return (this.localTracks[kind] = new LocalTrack(stream.getTracks()[0], { kind }));
+  }
+
+  /** Publishes a canvas that is drawn once. */
+  publishSlide(color) {
+    const canvas = document.body.appendChild(document.createElement("canvas"));
+    const context = Object.assign(canvas.getContext("2d"), { fillStyle: color });
+    const [source] = canvas.captureStream().getTracks();
+    context.fillRect(0, 0, canvas.width, canvas.height);
+    return this.session.publish(new LocalTrack(source, { kind: "screen" }));
+  }
+
+  listSendingConnections() {
+    return this.connections.filter((connection) => connection.getSenders().some(isSending));
+  }
+
+  /** Sets `standbyName` to the last node that sent a welcome without an epoch. */
+  #recordStandby() {
+    const handleMessage = ({ data }) => {
+      const { epoch, welcome } = JSON.parse(data);
+      if (welcome && !epoch) this.standbyName = welcome.node.name;
+    };
+    globalThis.WebSocket = class extends WebSocket {
+      constructor(...parameters) {
+        super(...parameters);
+        this.addEventListener("message", handleMessage);
+      }
+    };
+  }
+
+  /** Records a warning if a sender is started before the others of its source have stopped. */
+  #reportOverlappingSenders() {
+    const { setParameters } = RTCRtpSender.prototype;
+    const { connections, record } = this;
+    RTCRtpSender.prototype.setParameters = function (parameters) {
+      const senders = connections.map((connection) => connection.getSenders()).flatMap((own) => (own.includes(this) ? [] : own));
+      const isSentByOther = (other) => other.track === this.track && isSending(other);
+      if (parameters.encodings[0].active && senders.some(isSentByOther)) record.warnings.push("a track is sent on two links");
+      return setParameters.call(this, parameters);
+    };
   }
 
   /** Unpublishes the screen track if there is one, and otherwise publishes a copy of the camera as one. */

@@ -52,6 +52,15 @@ export class DevCluster {
     return this.#callApi(`nodes/${node}/${action}`, { method: "POST" });
   }
 
+  /** Stops the process of the store's only member, and returns a function that continues it. */
+  async pauseStore() {
+    const { stdout } = await runCommand("pgrep", [`--parent=${this.child.pid}`, "--full", "^\\S+ store "]);
+    const pid = Number(stdout);
+    assert.ok(pid > 0, `pgrep printed "${stdout}", expected one process id`);
+    process.kill(pid, "SIGSTOP");
+    return () => process.kill(pid, "SIGCONT");
+  }
+
   /** Runs `rsfu room` with `commandArguments`. */
   async moderateRoom(...commandArguments) {
     const tokenPath = join(this.directory, "admin.token");

@@ -1,3 +1,5 @@
+/* global application */
+
 import { waitForPairPlayback } from "./fixture.js";
 import { waitUntil } from "./wait.js";
 
@@ -20,11 +22,40 @@ export async function measureOwnerFault({ cluster, room }, pair, action) {
   const { owner, epoch } = await cluster.getRoom(room);
   const startTime = Date.now();
   await cluster.runNodeAction(owner, action);
-  for (const participant of pair) {
-    await waitUntil("the room has moved", async () => (await participant.getRecord()).attachments.at(-1).epoch > epoch);
-  }
+  for (const participant of pair) await participant.waitForEpochAfter(epoch);
   await waitForPairPlayback(pair);
   const gaps = await measureGaps(pair, startTime);
-  if (action !== "restart") await cluster.runNodeAction(owner, action === "pause" ? "resume" : "restart");
+  await repairNode(cluster, owner, action);
   return gaps;
+}
+
+/** Returns the time from `action` on the owner until a subscriber decodes a 720p camera from the next node, in ms. */
+export async function measureResolutionRestore(fixture, action) {
+  const tutor = await fixture.joinRoom("tutor", { kinds: ["video"], camera: { width: 1280, height: 720, frameRate: 10 } });
+  const student = await fixture.joinRoom("student", { kinds: [] });
+  await student.waitForPlayback(1);
+  for (const participant of [tutor, student]) await participant.waitForStandby();
+  await waitUntil("the standby has the estimate", () =>
+    tutor.page.evaluate(() => /start-bitrate=\d{4}/.test(application.connections.at(-1).remoteDescription.sdp)),
+  );
+  const { trackIdentifier: previousTrackId } = await student.getInboundStats("video");
+  const { owner } = await fixture.cluster.getRoom(fixture.room);
+  const startTime = Date.now();
+  const finished = fixture.cluster.runNodeAction(owner, action);
+  await waitUntil(
+    "720p plays from the next node",
+    async () => {
+      const { trackIdentifier, frameHeight } = await student.getInboundStats("video");
+      return trackIdentifier !== previousTrackId && frameHeight === 720;
+    },
+    40_000,
+  );
+  const restoreMs = Date.now() - startTime;
+  await finished;
+  await repairNode(fixture.cluster, owner, action);
+  return restoreMs;
+}
+
+async function repairNode(cluster, node, action) {
+  if (action !== "restart") await cluster.runNodeAction(node, action === "pause" ? "resume" : "restart");
 }

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 
 /** The promised time in which media plays again after a fault. */
-const RESTORE_LIMIT_MS = 2000;
+export const RESTORE_LIMIT_MS = 2000;
 
 /** Asserts that `gaps` exceed `outageMs`, in which the browser had no network, by no more than the promised time. */
 export function assertRestoredInTime(context, gaps, outageMs = 0) {

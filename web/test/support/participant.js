@@ -36,6 +36,28 @@ export class Participant {
     return new Set((await this.getRecord()).attachments.map(({ transportId }) => transportId)).size;
   }
 
+  getStandbyName() {
+    return this.page.evaluate(() => application.standbyName);
+  }
+
+  countConnections() {
+    return this.page.evaluate(() => application.connections.length);
+  }
+
+  /** Returns the index of the RTCPeerConnection that sends, in the order of creation. */
+  getSendingIndex() {
+    return this.page.evaluate(() => application.connections.indexOf(application.listSendingConnections()[0]));
+  }
+
+  /** A headless page is never in the background, so this imposes one of Chromium's wake-up intervals on its timers. */
+  throttleTimers(intervalMs) {
+    return this.page.evaluate((intervalMs) => {
+      const setExactTimeout = setTimeout;
+      globalThis.setTimeout = (callback, delayMs) =>
+        setExactTimeout(callback, delayMs + intervalMs - ((performance.now() + delayMs) % intervalMs));
+    }, intervalMs);
+  }
+
   getInboundStats(kind) {
     return this.page.evaluate((kind) => application.findPlayer(kind).getInboundStats(), kind);
   }
@@ -61,13 +83,23 @@ export class Participant {
     return waitUntil("the standby is connected", () => this.page.evaluate(hasStandby));
   }
 
+  /** Chromium measures the energy after it has applied the volume, which is 0 for a track that no element plays. */
+  async waitForSound() {
+    const { totalAudioEnergy: startEnergy = 0 } = await this.getInboundStats("audio");
+    await waitUntil("audio is audible", async () => (await this.getInboundStats("audio")).totalAudioEnergy > startEnergy + 0.001);
+  }
+
+  waitForEpochAfter(epoch) {
+    return waitUntil("the room has moved", async () => (await this.getRecord()).attachments.at(-1).epoch > epoch);
+  }
+
   /** Waits for a room event that has every field of `expectedFields`. */
   waitForEvent(expectedFields) {
     const matches = (event) => Object.entries(expectedFields).every(([name, value]) => event[name] === value);
     return waitUntil(`an event has ${JSON.stringify(expectedFields)}`, async () => (await this.getRecord()).events.some(matches));
   }
 
-  /** Asserts that the page kept its session and its track objects, had no error, and saw nobody leave. */
+  /** Asserts that the page kept its session and its track objects, had no error, sent on one link at a time, and saw nobody leave. */
   async assertContinuity() {
     const { attachments, events, warnings, publishedTrackIds } = await this.getRecord();
     const removals = events.filter(({ type }) => ["left", "replaced", "unpublished"].includes(type));

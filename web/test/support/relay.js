@@ -20,7 +20,7 @@ export class Relay {
   isSignalingDown = false;
   /** Drops UDP, and reveals the nodes' TCP candidates, which would otherwise bypass the relay. */
   isTcpOnly = false;
-  /** May return a replacement for a message. It is awaited, and thus delays the later ones in the same direction. */
+  /** Gets the sender, the message and the URL of the node, and may return a replacement. It is awaited, and thus delays the later ones in the same direction. */
   inspectMessage = () => {};
   /** Returns the delay of a UDP packet from the browser. */
   getUplinkDelayMs = () => 0;
@@ -82,15 +82,15 @@ export class Relay {
     node.on("error", () => socket.destroy());
     node.on("open", () =>
       new WebSocketServer({ noServer: true }).handleUpgrade(request, socket, head, (browser) => {
-        this.#forwardMessages("browser", browser, node, (text) =>
+        this.#forwardMessages("browser", nodeUrl, browser, node, (text) =>
           text.replace(NODE_URL_PATTERN, (url) => this.#nodeUrls.get(url)),
         );
-        this.#forwardMessages("node", node, browser, (text) => this.#rewriteCandidates(this.rewriteUrls(text)));
+        this.#forwardMessages("node", nodeUrl, node, browser, (text) => this.#rewriteCandidates(this.rewriteUrls(text)));
       }),
     );
   }
 
-  #forwardMessages(sender, source, destination, rewriteText) {
+  #forwardMessages(sender, nodeUrl, source, destination, rewriteText) {
     const addressIndex = this.#addressIndex;
     let lastDelivery = Promise.resolve();
     const queueDelivery = (deliver) => {
@@ -100,7 +100,7 @@ export class Relay {
     source.on("message", (data) =>
       queueDelivery(async () => {
         const message = JSON.parse(data);
-        const replacement = await this.inspectMessage(sender, message);
+        const replacement = await this.inspectMessage(sender, message, nodeUrl);
         destination.send(await rewriteText(JSON.stringify(replacement ?? message)));
       }),
     );

@@ -73,13 +73,7 @@ function describeEffect(effect) {
     case "closeTransport":
       return { close_transport: effect.transportId };
     case "selectTransports":
-      return {
-        select: {
-          current: effect.selection.currentId,
-          previous: effect.selection.previousId,
-          switching: effect.selection.isSwitching,
-        },
-      };
+      return { select: { send: effect.selection.sendId, primary: effect.selection.primaryId } };
     case "applied":
       return { applied: effect.event.sequence };
     case "completed":
@@ -97,8 +91,7 @@ function describeEffect(effect) {
 
 function describeSend({ generation, message }) {
   const { ping, negotiation } = message;
-  if (ping && !ping.standby_url && !ping.media_ready) return undefined;
-  if (message.hello) message = { hello: { ...message.hello, offer: undefined } };
+  if (ping && Object.keys(removeZeroValues({ ...ping, sequence: 0 })).length === 0) return undefined;
   if (negotiation) {
     const { reply, offer } = negotiation;
     message = { negotiation: { reply: reply && { ...reply, sdp: "" }, offer: offer && { id: offer.id } } };

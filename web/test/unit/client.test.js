@@ -29,7 +29,7 @@ test("the 33rd request waits for the outcome of the first", async () => {
   const submit = { action: "mute", track_id: "microphone" };
   for (let count = 0; count < 32; count++) assert.equal((await runner.runStep({ submit })).length, 1);
   assert.deepEqual(await runner.runStep({ submit }), []);
-  const effects = await runner.runStep({ received: 1, message: { outcome: { request_id: 1 } } });
+  const effects = await runner.runStep({ received: 1, message: { epoch: 10, outcome: { request_id: 1 } } });
   assert.equal(effects.at(-1).message.request.id, 33);
 });
 
@@ -37,7 +37,7 @@ test("a gap in the events ends the session", async () => {
   const runner = await createJoinedRunner();
   const effects = await runner.runStep({
     received: 1,
-    message: { events: [{ sequence: 3, type: "presence", identity: "alice" }] },
+    message: { epoch: 10, events: [{ sequence: 3, type: "presence", identity: "alice" }] },
   });
   assert.equal(effects.at(-1).ended.message, "presence event 3 cannot follow the roster at sequence 1");
 });

@@ -68,3 +68,11 @@ test("operations that are requested together do not overlap", async () => {
     [2, 3, undefined],
   );
 });
+
+test("a requested offer follows the outstanding one, once and without an ICE restart", async () => {
+  const negotiator = await createStableNegotiator();
+  await negotiator.setIntent([CAMERA]);
+  assert.equal((await negotiator.requestOffer()).message, undefined);
+  assert.deepEqual((await negotiator.receiveMessage(buildAnswer(2))).message.offer, { id: 3, sdp: "camera" });
+  assert.equal((await negotiator.receiveMessage(buildAnswer(3))).message, undefined);
+});

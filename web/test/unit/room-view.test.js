@@ -3,24 +3,52 @@ import { test } from "node:test";
 
 import { RoomView } from "../../dist/src/room-view.js";
 
+let streamTracks;
 globalThis.MediaStream = class {
-  addTrack() {}
-  removeTrack() {}
+  #tracks = (streamTracks = new Set());
+  getTracks = () => [...this.#tracks];
+  addTrack = (track) => this.#tracks.add(track);
+  removeTrack = (track) => this.#tracks.delete(track);
 };
 
-function buildRoster(isSubscribed) {
+function createReceiver(kind) {
+  return { track: { kind, muted: false }, getSynchronizationSources: () => [] };
+}
+
+function buildRoster({ kind, isSubscribed = true, muted = false, isPublished = true }) {
   const alice = { identity: "alice", auto_subscribe: isSubscribed };
-  const bob = { identity: "bob", tracks: [{ id: "camera", kind: "video" }] };
+  const bob = { identity: "bob", tracks: isPublished ? [{ id: "device", kind, muted }] : [] };
   return { participants: new Map(Object.entries({ alice, bob })) };
 }
 
-test("a track has its receiver only while subscribed, and other events do not reroute it", async (t) => {
-  const findReceiver = t.mock.fn(() => ({ track: {}, getStats: () => "statistics" }));
-  const view = new RoomView(() => {}, findReceiver);
-  view.loadRoster(buildRoster(true), "alice");
+test("a track has its receiver only while subscribed, and other events do not reroute it", (context) => {
+  const receiver = createReceiver("video");
+  const listReceivers = context.mock.fn(() => [receiver]);
+  const view = new RoomView(() => {}, listReceivers);
+  view.loadRoster(buildRoster({ kind: "video" }), "alice");
   for (const [type, isSubscribed] of Object.entries({ muted: true, unsubscribed: false, subscribed: true })) {
-    view.applyEvent({ type, identity: "alice" }, buildRoster(isSubscribed));
-    assert.equal(await view.tracks.get("camera").getStats(), isSubscribed ? "statistics" : undefined);
+    view.applyEvent({ type, identity: "alice" }, buildRoster({ kind: "video", isSubscribed }));
+    assert.equal(view.tracks.get("device").mediaStreamTrack, isSubscribed ? receiver.track : undefined);
   }
-  assert.equal(findReceiver.mock.callCount(), 2);
+  assert.equal(listReceivers.mock.callCount(), 2);
 });
+
+for (const [kind, expectedCount] of Object.entries({ audio: 2, video: 1 })) {
+  test(`${kind} plays from ${expectedCount} of 2 links, and from none that the roster forbids`, () => {
+    const receivers = [createReceiver(kind), createReceiver(kind)];
+    const view = new RoomView(
+      () => {},
+      (_, isMuted) => (isMuted ? receivers.slice(1) : receivers),
+    );
+    view.loadRoster(buildRoster({ kind }), "alice");
+    const assertPlaying = (identity, state, enabled, trackCount) => {
+      view.applyEvent({ identity }, buildRoster({ kind, ...state }));
+      assert.deepEqual([receivers.map(({ track }) => track.enabled), streamTracks.size], [enabled, trackCount]);
+    };
+    assertPlaying("bob", { muted: true }, [false, true], 1);
+    assertPlaying("bob", {}, [true, true], expectedCount);
+    assertPlaying("alice", { isSubscribed: false }, [false, false], 0);
+    assertPlaying("alice", {}, [true, true], expectedCount);
+    assertPlaying("bob", { isPublished: false }, [false, false], 0);
+  });
+}

@@ -109,7 +109,7 @@ function createDisconnectedClient(urls) {
   stepClient(client, 0, []);
   stepClient(client, 0, [
     { type: "opened", generation: 1 },
-    { type: "received", generation: 1, message: { welcome } },
+    { type: "received", generation: 1, message: { epoch: 10, welcome } },
     { type: "closed", generation: 1 },
   ]);
   return client;

@@ -11,39 +11,59 @@ import (
 
 	"github.com/wovenleaf/rsfu/bench/livekit/internal/driver"
 	"github.com/wovenleaf/rsfu/bench/livekit/internal/result"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
 	"github.com/wovenleaf/rsfu/scenarios"
 )
 
-// driverGCPercent makes garbage collections rare, because each adds to the delay measured for LiveKit.
+// driverGCPercent makes garbage collections rare, because each adds to the delay measured for the other server.
 const driverGCPercent = 400
 
-// driveCommand is the child process of measureLiveKit. It prints one result.Measurement as JSON.
-type driveCommand struct {
+// driveLiveKitCommand and driveMediasoupCommand are the child processes of measureInChild.
+type driveLiveKitCommand struct {
 	Binary        string               `arg:""`
 	Configuration driver.Configuration `arg:""`
 	Scenario      string               `arg:""`
 }
 
-func (c *driveCommand) Run() error {
+func (c *driveLiveKitCommand) Run() error {
+	return printMeasurement(c.Scenario, func(s *scenario.Scenario) (result.Measurement, error) {
+		return driver.MeasureScenario(c.Binary, c.Configuration, s)
+	})
+}
+
+type driveMediasoupCommand struct {
+	Directory   string `arg:""`
+	WorkerCount int    `arg:""`
+	Scenario    string `arg:""`
+}
+
+func (c *driveMediasoupCommand) Run() error {
+	return printMeasurement(c.Scenario, func(s *scenario.Scenario) (result.Measurement, error) {
+		return driver.MeasureMediasoup(c.Directory, c.WorkerCount, s)
+	})
+}
+
+// printMeasurement prints the result of measure as JSON.
+func printMeasurement(scenarioName string, measure func(*scenario.Scenario) (result.Measurement, error)) error {
 	debug.SetGCPercent(driverGCPercent)
-	loaded, err := scenarios.Load(c.Scenario)
+	loaded, err := scenarios.Load(scenarioName)
 	if err != nil {
 		return err
 	}
-	measurement, err := driver.MeasureScenario(c.Binary, c.Configuration, loaded)
+	measurement, err := measure(loaded)
 	if err != nil {
 		return err
 	}
 	return json.NewEncoder(os.Stdout).Encode(measurement)
 }
 
-// measureLiveKit executes c in a child process, so that no SDK client or heap outlasts its run.
-func (c *driveCommand) measureLiveKit(ctx context.Context, log *os.File) (measurement result.Measurement, err error) {
+// measureInChild executes this program with arguments, so that no client or heap outlasts its run.
+func measureInChild(ctx context.Context, log *os.File, arguments ...string) (measurement result.Measurement, err error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return measurement, err
 	}
-	child := exec.CommandContext(ctx, executable, "drive", "--", c.Binary, c.Configuration.String(), c.Scenario)
+	child := exec.CommandContext(ctx, executable, arguments...)
 	child.Stderr, child.SysProcAttr = log, &syscall.SysProcAttr{Setpgid: true}
 	output, err := child.Output()
 	if err != nil {
@@ -51,7 +71,7 @@ func (c *driveCommand) measureLiveKit(ctx context.Context, log *os.File) (measur
 			// A child that panicked or was killed leaves the server in its process group.
 			_ = syscall.Kill(-child.Process.Pid, syscall.SIGKILL)
 		}
-		return measurement, fmt.Errorf("LiveKit driver: %w", err)
+		return measurement, fmt.Errorf("%s: %w", arguments[0], err)
 	}
 	err = json.Unmarshal(output, &measurement)
 	return measurement, err

@@ -1,4 +1,4 @@
-// Command compare measures rsfu and LiveKit alternately on loopback and prints Markdown tables.
+// Command compare measures rsfu, LiveKit and mediasoup alternately on loopback and prints Markdown tables.
 package main
 
 import (
@@ -11,8 +11,9 @@ import (
 )
 
 type commandLine struct {
-	Run   runCommand   `cmd:"" default:"withargs" help:"Run the comparison. This is the default command."`
-	Drive driveCommand `cmd:"" hidden:""`
+	Run            runCommand            `cmd:"" default:"withargs" help:"Run the comparison. This is the default command."`
+	DriveLiveKit   driveLiveKitCommand   `cmd:"" name:"drive-livekit" hidden:""`
+	DriveMediasoup driveMediasoupCommand `cmd:"" hidden:""`
 }
 
 func main() {
@@ -20,7 +21,7 @@ func main() {
 	defer stop()
 	command := kong.Parse(&commandLine{},
 		kong.Name("compare"),
-		kong.Description("Measures rsfu and LiveKit alternately on loopback, under the same load."),
+		kong.Description("Measures rsfu, LiveKit and mediasoup alternately on loopback, under the same load."),
 		kong.BindTo(ctx, (*context.Context)(nil)))
 	command.FatalIfErrorf(command.Run())
 }

@@ -20,12 +20,17 @@ import (
 )
 
 type runCommand struct {
-	LiveKit        string                 `name:"livekit" required:"" type:"existingfile" placeholder:"FILE" help:"The livekit-server binary."`
+	LiveKit        string                 `name:"livekit" type:"existingfile" placeholder:"FILE" help:"The livekit-server binary."`
+	Mediasoup      string                 `type:"existingdir" placeholder:"DIRECTORY" help:"An installed mediasoup package, such as node_modules/mediasoup."`
 	RSFU           string                 `required:"" type:"existingfile" placeholder:"FILE" help:"The rsfu binary."`
 	Output         string                 `required:"" type:"path" placeholder:"DIRECTORY" help:"A new directory for runs.json and the logs."`
 	Rounds         int                    `default:"3" help:"Runs of each scenario on each server."`
-	Scenarios      []string               `default:"comparison-steady,comparison-varied,comparison-crash" help:"Built-in names or files."`
+	Scenarios      []string               `default:"comparison-steady,comparison-varied,comparison-pairs,comparison-crash" help:"Built-in names or files."`
 	Configurations []driver.Configuration `default:"default:8,batch:16" help:"LiveKit configurations: default or batch, with :N to pin the server to N cores."`
+	WorkerCounts   []int                  `name:"workers" default:"4,5" help:"Numbers of mediasoup workers."`
+
+	// hasCrash is indexed by scenario, and set by checkFlags.
+	hasCrash map[string]bool
 }
 
 // checkFlags finds invalid input before the first run.
@@ -36,11 +41,18 @@ func (c *runCommand) checkFlags() error {
 	if len(c.Scenarios) == 0 || len(c.Configurations) == 0 {
 		return errors.New("--scenarios and --configurations each need at least one value")
 	}
+	if c.LiveKit == "" && c.Mediasoup == "" {
+		return errors.New("--livekit or --mediasoup is required")
+	}
+	if len(c.WorkerCounts) == 0 || slices.Min(c.WorkerCounts) < 1 {
+		return fmt.Errorf("--workers is %v, expected positive numbers", c.WorkerCounts)
+	}
 	for _, configuration := range c.Configurations {
-		if configuration.CoreCount > runtime.NumCPU() {
+		if c.LiveKit != "" && configuration.CoreCount > runtime.NumCPU() {
 			return fmt.Errorf("--configurations has %s, but this machine has %d cores", configuration, runtime.NumCPU())
 		}
 	}
+	c.hasCrash = map[string]bool{}
 	for _, name := range c.Scenarios {
 		loaded, err := scenarios.Load(name)
 		if err != nil {
@@ -49,6 +61,7 @@ func (c *runCommand) checkFlags() error {
 		if err := driver.CheckScenario(loaded); err != nil {
 			return fmt.Errorf("scenario %s: %w", name, err)
 		}
+		c.hasCrash[name] = len(loaded.Events) > 0
 	}
 	return nil
 }
@@ -69,21 +82,31 @@ func (c *runCommand) Run(ctx context.Context) error {
 	return err
 }
 
-// server is rsfu or one configuration of LiveKit.
+// server is rsfu or one configuration of another server.
 type server struct {
 	name    string
 	measure func(ctx context.Context, scenarioName, outputDirectory string, log *os.File) (result.Measurement, error)
 }
 
-func (c *runCommand) listServers() []server {
+// listServers omits mediasoup from a crash, because it leaves recovery to the application.
+func (c *runCommand) listServers(scenarioName string) []server {
 	servers := []server{{result.RSFU, func(ctx context.Context, scenarioName, outputDirectory string, log *os.File) (result.Measurement, error) {
 		return loadtool.MeasureScenario(ctx, c.RSFU, scenarioName, outputDirectory, log)
 	}}}
-	for _, configuration := range c.Configurations {
-		servers = append(servers, server{"LiveKit " + configuration.String(), func(ctx context.Context, scenarioName, _ string, log *os.File) (result.Measurement, error) {
-			child := driveCommand{Binary: c.LiveKit, Configuration: configuration, Scenario: scenarioName}
-			return child.measureLiveKit(ctx, log)
+	addServer := func(name string, arguments ...string) {
+		servers = append(servers, server{name, func(ctx context.Context, scenarioName, _ string, log *os.File) (result.Measurement, error) {
+			return measureInChild(ctx, log, append(arguments, scenarioName)...)
 		}})
+	}
+	if c.LiveKit != "" {
+		for _, configuration := range c.Configurations {
+			addServer("LiveKit "+configuration.String(), "drive-livekit", "--", c.LiveKit, configuration.String())
+		}
+	}
+	if c.Mediasoup != "" && !c.hasCrash[scenarioName] {
+		for _, workerCount := range c.WorkerCounts {
+			addServer(fmt.Sprint("mediasoup:", workerCount), "drive-mediasoup", "--", c.Mediasoup, fmt.Sprint(workerCount))
+		}
 	}
 	return servers
 }
@@ -92,7 +115,7 @@ func (c *runCommand) listServers() []server {
 func (c *runCommand) executeRounds(ctx context.Context) (runs []result.Run, err error) {
 	for round := 1; round <= c.Rounds; round++ {
 		for _, scenarioName := range c.Scenarios {
-			for _, s := range c.listServers() {
+			for _, s := range c.listServers(scenarioName) {
 				start, outputDirectory := time.Now(), filepath.Join(c.Output, fmt.Sprintf("run-%02d", len(runs)+1))
 				measurement, err := s.executeRun(ctx, scenarioName, outputDirectory)
 				if ctx.Err() != nil {

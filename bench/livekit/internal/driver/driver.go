@@ -1,4 +1,4 @@
-// Package driver runs a scenario of rsfu's load tool against LiveKit, with LiveKit's Go SDK and the
+// Package driver runs a scenario of rsfu's load tool against LiveKit or mediasoup, with the
 // load tool's population, packet generator and histograms.
 package driver
 

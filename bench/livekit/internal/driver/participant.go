@@ -28,7 +28,7 @@ var codecs = map[protocol.TrackKind]webrtc.RTPCodecCapability{
 	protocol.KindVideo: {MimeType: webrtc.MimeTypeVP8, ClockRate: 90000},
 }
 
-// participant is one client of LiveKit's Go SDK.
+// participant is one client of either server. joinRoom connects it to LiveKit, with that server's Go SDK.
 type participant struct {
 	plan      scenario.Participant
 	newRandom func(purpose string) *rand.Rand
@@ -101,7 +101,7 @@ func (p *participant) publishTrack(client *lksdk.Room, kind protocol.TrackKind) 
 	if kind == protocol.KindVideo {
 		options.VideoWidth, options.VideoHeight = videoWidth, videoHeight
 	}
-	source = p.newSource(kind, options.Name, track)
+	source = p.newSource(kind, options.Name, func(packet *rtp.Packet) error { return track.WriteRTP(packet, nil) })
 	track.OnBind(source.RequestKeyframe)
 	if kind != protocol.KindAudio || !p.plan.IsAudioMuted {
 		go source.Run(context.Background())
@@ -110,7 +110,7 @@ func (p *participant) publishTrack(client *lksdk.Room, kind protocol.TrackKind) 
 	return err
 }
 
-func (p *participant) newSource(kind protocol.TrackKind, trackName string, track *lksdk.LocalTrack) *synthetic.Source {
+func (p *participant) newSource(kind protocol.TrackKind, trackName string, writeRTP func(*rtp.Packet) error) *synthetic.Source {
 	media := p.plan.Group.Media
 	rate := media.GetRate(kind)
 	return synthetic.NewSource(synthetic.Config{
@@ -119,7 +119,7 @@ func (p *participant) newSource(kind protocol.TrackKind, trackName string, track
 		Random: p.newRandom(trackName), Now: readClock, RecordLag: p.meter.recordPacingLag,
 		Send: func(packet *rtp.Packet, content history.Packet) bool {
 			p.meter.recordSent(content, p.subscriberCount)
-			return track.WriteRTP(packet, nil) == nil
+			return writeRTP(packet) == nil
 		},
 	})
 }

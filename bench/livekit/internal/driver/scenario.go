@@ -6,12 +6,12 @@ import (
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
 )
 
-// CheckScenario returns an error if the driver would not give LiveKit the load and the fault that
+// CheckScenario returns an error if the driver would not give another server the load and the fault that
 // s gives rsfu.
 func CheckScenario(s *scenario.Scenario) error {
 	for _, group := range s.Groups {
 		if group.Node != 0 {
-			return fmt.Errorf("group %q needs node: 0, because LiveKit runs as one node", group.Name)
+			return fmt.Errorf("group %q needs node: 0, because the other server runs as one node", group.Name)
 		}
 		if key := findUnsupportedKey(group); key != "" {
 			return fmt.Errorf("group %q sets %s, which the LiveKit driver does not support", group.Name, key)
@@ -43,6 +43,18 @@ func findUnsupportedKey(group scenario.Group) string {
 		return "changes_per_minute"
 	case group.Network != scenario.Network{}:
 		return "network"
+	case len(group.Networks) > 0:
+		return "networks"
+	case group.Media.Video.LayerCount > 1:
+		return "media.video.layers"
+	case group.MaxHeight > 0:
+		return "max_height"
+	case group.IsFirstPinned:
+		return "pin_first"
+	case group.Media.IsBrowser:
+		return "media.encoder"
+	case group.Media.Video.KeyframeBytes > 0:
+		return "media.video.keyframe_kb"
 	default:
 		return ""
 	}

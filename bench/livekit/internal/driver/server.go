@@ -15,10 +15,12 @@ const signalingPort = 17880
 
 var signalingAddress = fmt.Sprintf("127.0.0.1:%d", signalingPort)
 
-// server is a LiveKit process. Its output goes to standard error.
+// server is a process of LiveKit, or the Node.js process of mediasoup. Its output goes to standard error.
 type server struct {
 	process *os.Process
 	exited  chan struct{}
+	// childPIDs are mediasoup's workers.
+	childPIDs []int
 }
 
 // startServer executes commandLine and returns once signalingAddress accepts connections.
@@ -78,16 +80,27 @@ type usage struct {
 }
 
 // readUsage reads the counters that rsfu's load tool reads for its nodes: utime, stime and VmHWM.
-func (s *server) readUsage() (usage, error) {
-	serverProcess, serverError := procfs.NewProc(s.process.Pid)
-	driverProcess, driverError := procfs.Self()
-	if err := errors.Join(serverError, driverError); err != nil {
-		return usage{}, fmt.Errorf("read resource usage: %w", err)
+func (s *server) readUsage() (total usage, err error) {
+	if total.driverCPUSeconds, _, err = readProcessUsage(os.Getpid()); err != nil {
+		return usage{}, err
 	}
-	serverStat, serverError := serverProcess.Stat()
-	driverStat, driverError := driverProcess.Stat()
-	status, statusError := serverProcess.NewStatus()
-	return usage{
-		serverCPUSeconds: serverStat.CPUTime(), driverCPUSeconds: driverStat.CPUTime(), serverPeakRSSBytes: int64(status.VmHWM),
-	}, errors.Join(serverError, driverError, statusError)
+	for _, pid := range append([]int{s.process.Pid}, s.childPIDs...) {
+		cpuSeconds, peakRSSBytes, err := readProcessUsage(pid)
+		if err != nil {
+			return usage{}, err
+		}
+		total.serverCPUSeconds += cpuSeconds
+		total.serverPeakRSSBytes += peakRSSBytes
+	}
+	return total, nil
+}
+
+func readProcessUsage(pid int) (cpuSeconds float64, peakRSSBytes int64, err error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0, 0, fmt.Errorf("read resource usage: %w", err)
+	}
+	stat, statError := process.Stat()
+	status, statusError := process.NewStatus()
+	return stat.CPUTime(), int64(status.VmHWM), errors.Join(statError, statusError)
 }

@@ -51,7 +51,7 @@ func convertReport(r *report.Report, leftEventCount int) (measurement result.Mea
 			// LiveKit's driver counts the packets of a paused stream as lost too.
 			PacketsDelivered: r.PacketsDelivered, PacketsLost: r.PacketsLost + r.PacketsPaused,
 			ServerCPUSeconds: r.NodeCPUSeconds, StoreCPUSeconds: r.StoreCPUSeconds, ClientCPUSeconds: r.ClientCPUSeconds,
-			PeakRSSBytes: r.NodePeakRSSBytes, Delay: r.Delay, PacingLag: r.PacingLag,
+			PeakRSSBytes: r.NodePeakRSSBytes, StoreRSSBytes: findPeakStoreRSS(r), Delay: r.Delay, PacingLag: r.PacingLag,
 		}.Summarize()
 	}
 	if violationCount := r.CountViolations(); violationCount > 0 {
@@ -59,6 +59,18 @@ func convertReport(r *report.Report, leftEventCount int) (measurement result.Mea
 	}
 	measurement.Problems = append(measurement.Problems, r.Warnings...)
 	return measurement
+}
+
+// findPeakStoreRSS returns the highest sum over the members among the samples of r.
+func findPeakStoreRSS(r *report.Report) (peakBytes int64) {
+	for _, sample := range r.Series {
+		var totalBytes int64
+		for _, member := range sample.StoreMembers {
+			totalBytes += member.RSSBytes
+		}
+		peakBytes = max(peakBytes, totalBytes)
+	}
+	return peakBytes
 }
 
 // countLeftEvents counts the left events that the clients applied, once per client.

@@ -25,6 +25,7 @@ func TestReportWithoutFaultIsSteadyState(t *testing.T) {
 	assert.Equal(t, result.Measurement{Values: map[result.Metric]float64{
 		result.PacketsPerCPUSecond: 1998, result.LossPercent: 0.1, result.DelayP50: 1, result.DelayP99: 3, result.MiBPerParticipant: 0.5,
 		result.PacketsPerSecond: 999, result.ServerCores: 0.5, result.StoreCores: 0.1, result.ClientCores: 2,
+		result.PacketsPerTotalCPUSecond: 1665, result.TotalMiB: 1,
 	}}, measurement)
 }
 

@@ -5,15 +5,17 @@ type Metric string
 
 // Metrics of a steady state.
 const (
-	PacketsPerCPUSecond Metric = "packets_per_cpu_second"
-	LossPercent         Metric = "loss_percent"
-	DelayP50            Metric = "delay_p50_ms"
-	DelayP99            Metric = "delay_p99_ms"
-	MiBPerParticipant   Metric = "mib_per_participant"
-	PacketsPerSecond    Metric = "packets_per_second"
-	ServerCores         Metric = "server_cores"
-	StoreCores          Metric = "store_cores"
-	ClientCores         Metric = "client_cores"
+	PacketsPerCPUSecond      Metric = "packets_per_cpu_second"
+	PacketsPerTotalCPUSecond Metric = "packets_per_cpu_second_with_store"
+	TotalMiB                 Metric = "mib_with_store"
+	LossPercent              Metric = "loss_percent"
+	DelayP50                 Metric = "delay_p50_ms"
+	DelayP99                 Metric = "delay_p99_ms"
+	MiBPerParticipant        Metric = "mib_per_participant"
+	PacketsPerSecond         Metric = "packets_per_second"
+	ServerCores              Metric = "server_cores"
+	StoreCores               Metric = "store_cores"
+	ClientCores              Metric = "client_cores"
 )
 
 // Metrics of a crash.
@@ -45,10 +47,12 @@ type row struct {
 
 var rows = []row{
 	{PacketsPerCPUSecond, "Packets per CPU-second", 0, higherIsBetter},
+	{PacketsPerTotalCPUSecond, "The same, with the store", 0, higherIsBetter},
 	{LossPercent, "Loss, %", 4, lowerIsBetter},
 	{DelayP50, "Delay p50, ms", 2, lowerIsBetter},
 	{DelayP99, "Delay p99, ms", 2, lowerIsBetter},
 	{MiBPerParticipant, "MiB per participant", 2, lowerIsBetter},
+	{TotalMiB, "MiB, with the store", 0, lowerIsBetter},
 	{PacketsPerSecond, "Packets delivered per second", 0, unranked},
 	{ServerCores, "Server CPU, cores", 2, unranked},
 	{StoreCores, "Store CPU, cores", 2, unranked},

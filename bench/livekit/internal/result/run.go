@@ -8,7 +8,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/distribution"
 )
 
-// RSFU is the Server of rsfu's runs. Every other server is a configuration of LiveKit.
+// RSFU is the Server of rsfu's runs. Every other server is a configuration of LiveKit or mediasoup.
 const RSFU = "rsfu"
 
 // A steady state that exceeds one of these limits is overloaded.
@@ -47,7 +47,7 @@ type SteadyState struct {
 	// PacketsDelivered and PacketsLost count per subscriber the packets sent in the measured phase.
 	PacketsDelivered, PacketsLost                       uint64
 	ServerCPUSeconds, StoreCPUSeconds, ClientCPUSeconds float64
-	PeakRSSBytes                                        int64
+	PeakRSSBytes, StoreRSSBytes                         int64
 	Delay, PacingLag                                    distribution.Summary
 }
 
@@ -59,15 +59,17 @@ func (s SteadyState) Summarize() (m Measurement) {
 	}
 	delivered, lost, seconds := float64(s.PacketsDelivered), float64(s.PacketsLost), s.Duration.Seconds()
 	m.Values = map[Metric]float64{
-		PacketsPerCPUSecond: delivered / s.ServerCPUSeconds,
-		LossPercent:         100 * lost / (delivered + lost),
-		DelayP50:            s.Delay.P50,
-		DelayP99:            s.Delay.P99,
-		MiBPerParticipant:   float64(s.PeakRSSBytes) / bytesPerMiB / float64(s.ParticipantCount),
-		PacketsPerSecond:    delivered / seconds,
-		ServerCores:         s.ServerCPUSeconds / seconds,
-		StoreCores:          s.StoreCPUSeconds / seconds,
-		ClientCores:         s.ClientCPUSeconds / seconds,
+		PacketsPerCPUSecond:      delivered / s.ServerCPUSeconds,
+		PacketsPerTotalCPUSecond: delivered / (s.ServerCPUSeconds + s.StoreCPUSeconds),
+		TotalMiB:                 float64(s.PeakRSSBytes+s.StoreRSSBytes) / bytesPerMiB,
+		LossPercent:              100 * lost / (delivered + lost),
+		DelayP50:                 s.Delay.P50,
+		DelayP99:                 s.Delay.P99,
+		MiBPerParticipant:        float64(s.PeakRSSBytes) / bytesPerMiB / float64(s.ParticipantCount),
+		PacketsPerSecond:         delivered / seconds,
+		ServerCores:              s.ServerCPUSeconds / seconds,
+		StoreCores:               s.StoreCPUSeconds / seconds,
+		ClientCores:              s.ClientCPUSeconds / seconds,
 	}
 	if loss := m.Values[LossPercent]; loss > maxLossPercent {
 		m.AddProblem("loss is %.2f%%, expected at most %g%%", loss, maxLossPercent)

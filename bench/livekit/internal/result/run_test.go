@@ -12,7 +12,7 @@ import (
 func newSteadyStateAtLimits() SteadyState {
 	return SteadyState{
 		ParticipantCount: 4, Duration: 10 * time.Second, PacketsDelivered: 9990, PacketsLost: 10,
-		ServerCPUSeconds: 5, StoreCPUSeconds: 1, ClientCPUSeconds: 20, PeakRSSBytes: 10 << 20,
+		ServerCPUSeconds: 5, StoreCPUSeconds: 1, ClientCPUSeconds: 20, PeakRSSBytes: 10 << 20, StoreRSSBytes: 2 << 20,
 		Delay: distribution.Summary{P50: 1, P99: 100}, PacingLag: distribution.Summary{P99: 20},
 	}
 }
@@ -20,7 +20,7 @@ func newSteadyStateAtLimits() SteadyState {
 func TestSteadyStateDerivesMetrics(t *testing.T) {
 	assert.Equal(t, Measurement{Values: map[Metric]float64{
 		PacketsPerCPUSecond: 1998, LossPercent: 0.1, DelayP50: 1, DelayP99: 100, MiBPerParticipant: 2.5,
-		PacketsPerSecond: 999, ServerCores: 0.5, StoreCores: 0.1, ClientCores: 2,
+		PacketsPerSecond: 999, ServerCores: 0.5, StoreCores: 0.1, ClientCores: 2, PacketsPerTotalCPUSecond: 1665, TotalMiB: 12,
 	}}, newSteadyStateAtLimits().Summarize())
 }
 

@@ -35,7 +35,7 @@ func formatTable(servers []series) string {
 		}
 		header = append(header, title)
 	}
-	header = append(header, "Best healthy LiveKit", "rsfu's advantage")
+	header = append(header, "Best healthy other", "rsfu's advantage")
 
 	var table strings.Builder
 	table.WriteString(formatCells(header) + formatCells(slices.Repeat([]string{"---"}, len(header))))
@@ -67,18 +67,18 @@ func (r row) formatComparison(servers []series) (bestServer, advantage string) {
 		return "", ""
 	}
 	isRSFU := func(server series) bool { return server.getServer() == RSFU }
-	isLiveKit := func(server series) bool { return !isRSFU(server) }
-	liveKit, liveKitMedian := r.findBest(slices.DeleteFunc(slices.Clone(servers), isRSFU))
-	rsfu, rsfuMedian := r.findBest(slices.DeleteFunc(slices.Clone(servers), isLiveKit))
-	switch ratio := r.computeAdvantage(rsfuMedian, liveKitMedian); {
-	case liveKit == nil:
+	isOther := func(server series) bool { return !isRSFU(server) }
+	other, otherMedian := r.findBest(slices.DeleteFunc(slices.Clone(servers), isRSFU))
+	rsfu, rsfuMedian := r.findBest(slices.DeleteFunc(slices.Clone(servers), isOther))
+	switch ratio := r.computeAdvantage(rsfuMedian, otherMedian); {
+	case other == nil:
 		return missingValue, missingValue
 	case rsfu == nil:
-		return liveKit.getServer(), missingValue
+		return other.getServer(), missingValue
 	case math.IsInf(ratio, 1):
-		return liveKit.getServer(), "∞"
+		return other.getServer(), "∞"
 	default:
-		return liveKit.getServer(), fmt.Sprintf("%.2f×", ratio)
+		return other.getServer(), fmt.Sprintf("%.2f×", ratio)
 	}
 }
 

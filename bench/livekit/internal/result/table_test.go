@@ -18,7 +18,7 @@ func TestMarkdownHasOneTablePerScenario(t *testing.T) {
 	)
 	assert.Equal(t, `### steady
 
-| Median (range) | rsfu, n=3 | LiveKit a, n=3 | LiveKit b, n=1, unhealthy | Best healthy LiveKit | rsfu's advantage |
+| Median (range) | rsfu, n=3 | LiveKit a, n=3 | LiveKit b, n=1, unhealthy | Best healthy other | rsfu's advantage |
 | --- | --- | --- | --- | --- | --- |
 | Packets per CPU-second | 120,000 (110,000 to 130,000) | 24,000 (20,000 to 25,000) | 30,000 | LiveKit a | 5.00× |
 
@@ -26,7 +26,7 @@ func TestMarkdownHasOneTablePerScenario(t *testing.T) {
 
 ### crash
 
-| Median (range) | rsfu, n=1 | LiveKit a, n=1 | LiveKit b, n=1 | Best healthy LiveKit | rsfu's advantage |
+| Median (range) | rsfu, n=1 | LiveKit a, n=1 | LiveKit b, n=1 | Best healthy other | rsfu's advantage |
 | --- | --- | --- | --- | --- | --- |
 | Restore p99, ms | 200 | 9,000 | 5,000 | LiveKit b | 25.00× |
 `, FormatMarkdown(runs))

@@ -292,6 +292,10 @@ type Node struct {
 	WaitingSessions string                 `protobuf:"bytes,9,opt,name=waiting_sessions,json=waitingSessions,proto3" json:"waiting_sessions,omitempty"`
 	// The highest format that the node reads. A node that reads only format 1 leaves it unset.
 	MaxFormat     uint32 `protobuf:"varint,10,opt,name=max_format,json=maxFormat,proto3" json:"max_format,omitempty"`
+	Swept         bool   `protobuf:"varint,11,opt,name=swept,proto3" json:"swept,omitempty"`
+	Host          string `protobuf:"bytes,12,opt,name=host,proto3" json:"host,omitempty"`
+	Zone          string `protobuf:"bytes,13,opt,name=zone,proto3" json:"zone,omitempty"`
+	Stalling      bool   `protobuf:"varint,14,opt,name=stalling,proto3" json:"stalling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,6 +398,34 @@ func (x *Node) GetMaxFormat() uint32 {
 		return x.MaxFormat
 	}
 	return 0
+}
+
+func (x *Node) GetSwept() bool {
+	if x != nil {
+		return x.Swept
+	}
+	return false
+}
+
+func (x *Node) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *Node) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *Node) GetStalling() bool {
+	if x != nil {
+		return x.Stalling
+	}
+	return false
 }
 
 type Batch struct {
@@ -556,7 +588,7 @@ const file_store_record_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\vincarnation\x18\x02 \x01(\v2\x17.rsfu.store.IncarnationR\vincarnation\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x17\n" +
-	"\acall_id\x18\x04 \x01(\tR\x06callId\"\xc1\x02\n" +
+	"\acall_id\x18\x04 \x01(\tR\x06callId\"\x9b\x03\n" +
 	"\x04Node\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\vincarnation\x18\x02 \x01(\v2\x17.rsfu.store.IncarnationR\vincarnation\x12\x18\n" +
@@ -571,7 +603,11 @@ const file_store_record_proto_rawDesc = "" +
 	"\x10waiting_sessions\x18\t \x01(\tR\x0fwaitingSessions\x12\x1d\n" +
 	"\n" +
 	"max_format\x18\n" +
-	" \x01(\rR\tmaxFormat\"{\n" +
+	" \x01(\rR\tmaxFormat\x12\x14\n" +
+	"\x05swept\x18\v \x01(\bR\x05swept\x12\x12\n" +
+	"\x04host\x18\f \x01(\tR\x04host\x12\x12\n" +
+	"\x04zone\x18\r \x01(\tR\x04zone\x12\x1a\n" +
+	"\bstalling\x18\x0e \x01(\bR\bstalling\"{\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +

@@ -95,6 +95,30 @@ var PendingCalls = class {
   }
 };
 
+// src/frame-repeater.ts
+var REPEAT_INTERVAL_MS = 1e3;
+var FrameRepeater = class {
+  #sources = [];
+  #timer;
+  setSources(sources) {
+    this.#sources = [...sources].filter((source) => "canvas" in source);
+    if (this.#sources.length > 0) {
+      this.#timer ??= setInterval(this.repeatFrames, REPEAT_INTERVAL_MS);
+    } else {
+      clearInterval(this.#timer);
+      this.#timer = void 0;
+    }
+  }
+  /** Chromium sends the last frame to every sink of a source when it gets a new sink. `requestFrame` waits for a redraw. */
+  repeatFrames = () => {
+    for (const source of this.#sources) {
+      const sink = document.createElement("video");
+      sink.srcObject = new MediaStream([source]);
+      setTimeout(() => sink.srcObject = null, REPEAT_INTERVAL_MS);
+    }
+  };
+};
+
 // src/negotiator.ts
 var Negotiator = class {
   #endpoint;
@@ -104,7 +128,7 @@ var Negotiator = class {
   #negotiatedTracks = [];
   #requestedRestartCount = 0;
   #negotiatedRestartCount = 0;
-  #receivingCount = 0;
+  #isOfferRequested = false;
   #lastOfferId = 0;
   #pending;
   #lastReply;
@@ -131,6 +155,13 @@ var Negotiator = class {
       return this.#buildOutput(this.#lastReply, this.#pending?.offer ?? await this.#createOfferIfNeeded());
     });
   }
+  /** Makes an offer although nothing has changed, for an endpoint that needs a new remote description. */
+  requestOffer() {
+    return this.#enqueueOperation(async () => {
+      this.#isOfferRequested = true;
+      return this.#buildOutput(void 0, await this.#createOfferIfNeeded());
+    });
+  }
   #enqueueOperation(operation) {
     const output = this.#lastOperation.then(operation);
     this.#lastOperation = output;
@@ -139,8 +170,7 @@ var Negotiator = class {
   #buildOutput(reply, offer) {
     return {
       message: (reply ?? offer) && { reply, offer },
-      hasPendingOffer: this.#pending !== void 0,
-      receivingCount: this.#receivingCount
+      hasPendingOffer: this.#pending !== void 0
     };
   }
   /** Ends the outstanding offer. It ignores a reply to an offer that has already ended. */
@@ -164,7 +194,6 @@ var Negotiator = class {
     if (this.#lastReply?.offer_id === offer.id) return this.#lastReply;
     if (this.#pending) await this.#rollBackOffer();
     this.#lastReply = { offer_id: offer.id, outcome: "answered", sdp: await this.#endpoint.answerOffer(offer) };
-    this.#receivingCount = Object.keys(offer.tracks ?? {}).length;
     return this.#lastReply;
   }
   /** Discards the description and keeps the intent, which a later offer carries. */
@@ -176,8 +205,9 @@ var Negotiator = class {
     const tracks = this.#intendedTracks.filter(({ id }) => !this.#rejectedTrackIds.has(id));
     const restartCount = this.#requestedRestartCount;
     const restartsIce = restartCount > this.#negotiatedRestartCount;
-    const needsRestart = restartsIce && (this.#lastOfferId > 0 || this.#lastReply !== void 0);
-    if (this.#pending || !needsRestart && haveSameIds(tracks, this.#negotiatedTracks)) return void 0;
+    const isForced = (restartsIce || this.#isOfferRequested) && (this.#lastOfferId > 0 || this.#lastReply !== void 0);
+    if (this.#pending || !isForced && haveSameIds(tracks, this.#negotiatedTracks)) return void 0;
+    this.#isOfferRequested = false;
     const offer = { id: ++this.#lastOfferId, ...await this.#endpoint.createOffer(tracks, restartsIce) };
     this.#pending = { offer, tracks, restartCount };
     return offer;
@@ -191,25 +221,137 @@ function haveSameIds(first, second) {
 var SIGNAL_PATH = "/signal";
 var SUBPROTOCOL = "rsfu.v1";
 var PING_INTERVAL_MS = 500;
+var PASSIVE_INTERVAL_MS = 2e3;
 var NEGOTIATION_TIMEOUT_MS = 3e3;
 var MAX_PENDING_REQUESTS = 32;
 var MAX_TRACKS_PER_PARTICIPANT = 8;
 var MAX_SUSPECTS = 16;
+var CAPABILITY_LINKS = "links";
 function getMediaKind(kind) {
   return kind === "video" || kind === "screen" ? "video" : "audio";
+}
+function compareActivations(first, second) {
+  return first.epoch - second.epoch || (first.number ?? 0) - (second.number ?? 0);
 }
 function isFinalError(error) {
   return !["retry", "no_capacity", "transport_failed", "other_store", "other_cluster"].includes(error.code);
 }
 
+// src/start-bitrate.ts
+var DEFAULT_START_KBPS = 300;
+var FULL_RESOLUTION_KBPS = 900;
+var MAX_START_KBPS = 1500;
+var MIN_CHANGE_FACTOR = 1.5;
+function adjustStartBitrate(startKbps, estimateKbps) {
+  const targetKbps = Math.round(Math.min(Math.max(estimateKbps, DEFAULT_START_KBPS), MAX_START_KBPS));
+  const isLargeChange = Math.max(targetKbps / startKbps, startKbps / targetKbps) >= MIN_CHANGE_FACTOR;
+  return isLargeChange || targetKbps === MAX_START_KBPS ? targetKbps : startKbps;
+}
+function insertStartBitrate(sdp, startKbps) {
+  if (startKbps === DEFAULT_START_KBPS) return sdp;
+  return sdp.replace(/^a=rtpmap:(\d+) VP8\/90000\r\n/gm, `$&a=fmtp:$1 x-google-start-bitrate=${startKbps}\r
+`);
+}
+function readEstimateKbps(report) {
+  for (const { selectedCandidatePairId } of report.values()) {
+    const pair = report.get(selectedCandidatePairId ?? "");
+    if (pair?.availableOutgoingBitrate) return pair.availableOutgoingBitrate / 1e3;
+  }
+  return void 0;
+}
+
+// src/uplink.ts
+var RESOLUTION_HOLD_MS = 1e3;
+var MAX_PARAMETER_ATTEMPT_COUNT = 3;
+var Uplink = class {
+  transceiver;
+  /** The track in the last offer, which may have been rolled back. */
+  offeredTrackId;
+  /** The track that the node attributes this section's packets to. */
+  negotiatedTrackId;
+  #source = null;
+  #attachedSource = null;
+  #isActive = false;
+  #holdsResolution = false;
+  #holdTimer;
+  #lastUpdate = Promise.resolve();
+  /** Uses `addTransceiver`, because `addTrack` would take one of the node's sections. */
+  constructor(connection, kind) {
+    this.transceiver = connection.addTransceiver(kind, { direction: "sendonly", sendEncodings: [{ active: false }] });
+  }
+  get kind() {
+    return this.transceiver.receiver.track.kind;
+  }
+  get isActive() {
+    return this.#isActive;
+  }
+  get sendsVideo() {
+    return this.#isActive && this.#attachedSource?.kind === "video";
+  }
+  /** Detaches the previous source before it returns. A new source is attached by the next `setActive`. */
+  async setSource(source) {
+    this.#source = source;
+    if (this.#attachedSource !== source) await this.#attachSource(null);
+  }
+  /**
+   * Starts or stops the encoder, and resolves when the browser has done so. Unlike `replaceTrack`, this keeps the RTP
+   * clock of audio running and starts video with a keyframe. `holdsResolution` applies to a start.
+   */
+  setActive(isActive, holdsResolution) {
+    if (isActive !== this.#isActive) {
+      this.#isActive = isActive;
+      this.#holdsResolution = isActive && holdsResolution && this.kind === "video";
+      clearTimeout(this.#holdTimer);
+      if (this.#holdsResolution) this.#holdTimer = setTimeout(this.#releaseResolution, RESOLUTION_HOLD_MS);
+    }
+    return this.#enqueueUpdate();
+  }
+  #releaseResolution = () => {
+    this.#holdsResolution = false;
+    this.#enqueueUpdate().catch(() => void 0);
+  };
+  /** The source is attached last, so that a sender that must be idle never encodes. */
+  #enqueueUpdate() {
+    this.#lastUpdate = this.#lastUpdate.then(async () => {
+      if (this.negotiatedTrackId !== void 0) await this.#applyParameters(MAX_PARAMETER_ATTEMPT_COUNT);
+      await this.#attachSource(this.#source);
+    });
+    return this.#lastUpdate;
+  }
+  async #applyParameters(attemptCount) {
+    const { sender } = this.transceiver;
+    const parameters = sender.getParameters();
+    const isApplied = parameters.encodings.every(({ active }) => active === this.#isActive) && parameters.degradationPreference === "maintain-resolution" === this.#holdsResolution;
+    if (isApplied) return;
+    for (const encoding of parameters.encodings) encoding.active = this.#isActive;
+    parameters.degradationPreference = this.#holdsResolution ? "maintain-resolution" : void 0;
+    try {
+      await sender.setParameters(parameters);
+    } catch (error) {
+      if (attemptCount === 1) throw error;
+      await this.#applyParameters(attemptCount - 1);
+    }
+  }
+  async #attachSource(source) {
+    if (source === this.#attachedSource) return;
+    this.#attachedSource = source;
+    await this.transceiver.sender.replaceTrack(source);
+  }
+};
+
 // src/peer.ts
 var MIME_TYPES = ["audio/opus", "video/VP8"];
 var Peer = class {
+  /** Takes effect with the next remote description. A change overwrites the estimate that the connection has learned. */
+  startKbps;
+  #transportId;
   #connection;
   #listener;
   #uplinks = [];
   #receivers = /* @__PURE__ */ new Map();
-  constructor(configuration, listener) {
+  constructor(transportId, configuration, startKbps, listener) {
+    this.startKbps = startKbps;
+    this.#transportId = transportId;
     this.#listener = listener;
     this.#connection = createConnection(configuration, listener);
   }
@@ -226,11 +368,11 @@ var Peer = class {
     return { sdp, tracks: trackIds };
   }
   async applyAnswer(sdp) {
-    await this.#connection.setRemoteDescription({ type: "answer", sdp });
+    await this.#applyRemoteDescription("answer", sdp);
     for (const uplink of this.#uplinks) uplink.negotiatedTrackId = uplink.offeredTrackId;
   }
   async answerOffer({ sdp, tracks = {} }) {
-    await this.#connection.setRemoteDescription({ type: "offer", sdp });
+    await this.#applyRemoteDescription("offer", sdp);
     this.#receivers = /* @__PURE__ */ new Map();
     for (const { mid, receiver } of this.#connection.getTransceivers()) {
       const trackId = mid === null ? void 0 : tracks[mid];
@@ -246,16 +388,34 @@ var Peer = class {
     this.#connection = createConnection(configuration, this.#listener);
     this.#uplinks.length = 0;
   }
-  /** Sends those of `sources`, by track id, that are negotiated, and stops sending everything else. */
+  /** Detaches at once what is not in `sources`, by track id. The negotiated ones are attached by the next `setActiveTracks`. */
   async setSources(sources) {
+    await Promise.all(this.#uplinks.map((uplink) => uplink.setSource(sources.get(uplink.negotiatedTrackId ?? "") ?? null)));
+  }
+  /** Encodes the negotiated tracks for which `isActive` is true, and stops encoding the others. */
+  async setActiveTracks(isActive) {
+    const holdsResolution = this.startKbps >= FULL_RESOLUTION_KBPS;
     await Promise.all(
-      this.#uplinks.map(async (uplink) => {
-        const source = sources.get(uplink.negotiatedTrackId ?? "") ?? null;
-        if (source === uplink.source) return;
-        uplink.source = source;
-        await uplink.transceiver.sender.replaceTrack(source);
+      this.#uplinks.map((uplink) => {
+        const trackId = uplink.negotiatedTrackId;
+        return uplink.setActive(trackId !== void 0 && isActive(trackId), holdsResolution);
       })
     );
+  }
+  isTrackActive(trackId) {
+    return this.#uplinks.some((uplink) => uplink.negotiatedTrackId === trackId && uplink.isActive);
+  }
+  canCarryTrack(trackId) {
+    return this.#connection.connectionState === "connected" && this.#uplinks.some((uplink) => uplink.negotiatedTrackId === trackId);
+  }
+  /** Returns the receivers that have had a packet. */
+  listUsedReceivers() {
+    return [...this.#receivers.values()].filter(({ track }) => !track.muted);
+  }
+  /** Returns the uplink's bandwidth estimate, unless no video is sent: audio alone does not probe. */
+  async getEstimateKbps() {
+    const report = await this.#uplinks.find((uplink) => uplink.sendsVideo)?.transceiver.sender.getStats();
+    return report && readEstimateKbps(report);
   }
   findReceiver(trackId) {
     return this.#receivers.get(trackId);
@@ -266,6 +426,11 @@ var Peer = class {
   }
   close() {
     this.#connection.close();
+  }
+  /** Gives each link's receivers their own track ids, because Chromium ignores an added track whose id is in the stream. */
+  #applyRemoteDescription(type, nodeSdp) {
+    const sdp = insertStartBitrate(nodeSdp, this.startKbps).replace(/^a=msid:\S+ \S+/gm, `$&.${this.#transportId}`);
+    return this.#connection.setRemoteDescription({ type, sdp });
   }
   async #applyLocalDescription(description) {
     await this.#connection.setLocalDescription(description);
@@ -281,11 +446,10 @@ var Peer = class {
     }
     for (const { transceiver, offeredTrackId } of this.#uplinks) transceiver.direction = offeredTrackId ? "sendonly" : "inactive";
   }
-  /** Uses `addTransceiver`, because `addTrack` would take one of the node's sections. */
   #allocateUplink(kind) {
-    const idle = this.#uplinks.find((uplink2) => !uplink2.offeredTrackId && uplink2.transceiver.receiver.track.kind === kind);
+    const idle = this.#uplinks.find((uplink2) => !uplink2.offeredTrackId && uplink2.kind === kind);
     if (idle) return idle;
-    const uplink = { transceiver: this.#connection.addTransceiver(kind, { direction: "sendonly" }), source: null };
+    const uplink = new Uplink(this.#connection, kind);
     restrictCodecs(uplink.transceiver);
     this.#uplinks.push(uplink);
     return uplink;
@@ -311,15 +475,22 @@ function restrictCodecs(transceiver) {
 // src/media.ts
 var SUPERSEDED_PEER_TIMEOUT_MS = 2e3;
 var MIN_FAILURE_INTERVAL_MS = 1e3;
+var RECEIVER_POLL_INTERVAL_MS = 150;
+var ESTIMATE_POLL_INTERVAL_MS = 1e3;
 var MediaDriver = class {
   #host;
   #iceTransportPolicy;
   #transports = /* @__PURE__ */ new Map();
   /** A closed transport that no longer sends. Closing its peer before there are new receivers would blank the videos. */
   #superseded;
-  #selection = { isSwitching: false };
+  #selection = {};
+  #repeater = new FrameRepeater();
+  #startKbps = DEFAULT_START_KBPS;
+  #nextReceiverPollTime = 0;
+  #nextEstimatePollTime = 0;
   #sources = /* @__PURE__ */ new Map();
   #nextFailureTime = 0;
+  #routeCount = 0;
   constructor(host, iceTransportPolicy) {
     this.#host = host;
     this.#iceTransportPolicy = iceTransportPolicy;
@@ -343,6 +514,35 @@ var MediaDriver = class {
     const closedTransports = [...this.#transports.values()].filter(({ peer }) => peer.isClosed);
     return closedTransports.map(({ id }) => ({ type: "pathChanged", transportId: id, state: "failed" }));
   }
+  /** Returns the time since the transport to send on last delivered a frame. */
+  getMediaAgeMs() {
+    const receivers = this.#transports.get(this.#selection.sendId)?.peer.listUsedReceivers() ?? [];
+    const timestamps = receivers.flatMap((receiver) => receiver.getSynchronizationSources().map(({ timestamp }) => timestamp));
+    return Math.max(0, performance.timeOrigin + performance.now() - Math.max(...timestamps));
+  }
+  /** Does the periodic work that no event triggers. */
+  pollMedia() {
+    const now = performance.now();
+    if (now >= this.#nextReceiverPollTime) {
+      this.#nextReceiverPollTime = now + RECEIVER_POLL_INTERVAL_MS;
+      this.#host.handleReceiversChanged();
+    }
+    if (now >= this.#nextEstimatePollTime) {
+      this.#nextEstimatePollTime = now + ESTIMATE_POLL_INTERVAL_MS;
+      this.#carryEstimate().catch(() => void 0);
+    }
+  }
+  /** Gives the idle transports the estimate of the sending one. Only a remote description can set it, so they offer again. */
+  async #carryEstimate() {
+    const estimateKbps = await this.#transports.get(this.#selection.sendId)?.peer.getEstimateKbps();
+    if (estimateKbps === void 0) return;
+    this.#startKbps = adjustStartBitrate(this.#startKbps, estimateKbps);
+    for (const { id, peer, negotiator } of this.#transports.values()) {
+      if (id === this.#selection.sendId || peer.startKbps === this.#startKbps) continue;
+      peer.startKbps = this.#startKbps;
+      this.#reportOutput(id, negotiator.requestOffer());
+    }
+  }
   #applyTransportEffect(effect) {
     if (effect.type === "openTransport") return this.#openTransport(effect.transportId, effect.iceServers);
     const transport = this.#transports.get(effect.transportId);
@@ -363,13 +563,19 @@ var MediaDriver = class {
   /** Sets the media to send, by track id. */
   setSources(sources) {
     this.#sources = sources;
+    this.#repeater.setSources(sources.values());
     this.#routeSources();
   }
-  /** Returns the receiver to play. During a planned handover it is the previous one until the current one has media. */
-  findReceiver(trackId) {
-    const current = this.#transports.get(this.#selection.currentId)?.peer.findReceiver(trackId);
-    const previous = this.#transports.get(this.#selection.previousId)?.peer.findReceiver(trackId);
-    return current && !current.track.muted ? current : previous ?? current ?? this.#superseded?.peer.findReceiver(trackId);
+  /**
+   * Returns the receivers to play a track from, starting with that of the link to which publishers send. A muted track
+   * has only the primary link's, because another replica may not know of the mute.
+   */
+  listReceivers(trackId, isMuted) {
+    const { sendId, primaryId } = this.#selection;
+    const ids = isMuted ? [primaryId] : /* @__PURE__ */ new Set([sendId, primaryId, ...this.#transports.keys()]);
+    const receivers = [...ids].flatMap((id) => this.#transports.get(id)?.peer.findReceiver(trackId) ?? []);
+    const superseded = isMuted ? void 0 : this.#superseded?.peer.findReceiver(trackId);
+    return receivers.length === 0 && superseded ? [superseded] : receivers;
   }
   closeSupersededPeer = () => {
     clearTimeout(this.#superseded?.timer);
@@ -378,19 +584,26 @@ var MediaDriver = class {
   };
   #closeTransport(id, peer) {
     this.#transports.delete(id);
-    if (id !== this.#selection.currentId) return peer.close();
-    this.closeSupersededPeer();
-    this.#superseded = { peer, timer: setTimeout(this.closeSupersededPeer, SUPERSEDED_PEER_TIMEOUT_MS) };
-    peer.setSources(/* @__PURE__ */ new Map()).catch(() => peer.close());
+    if (peer.listUsedReceivers().length > 0) {
+      const previous = this.#superseded;
+      clearTimeout(previous?.timer);
+      const stopped = peer.setSources(/* @__PURE__ */ new Map()).catch(() => peer.close());
+      this.#superseded = { peer, stopped, timer: setTimeout(this.closeSupersededPeer, SUPERSEDED_PEER_TIMEOUT_MS) };
+      this.#routeMedia();
+      previous?.peer.close();
+    } else {
+      this.#routeMedia();
+      peer.close();
+    }
   }
   #openTransport(id, iceServers) {
-    const peer = new Peer(
-      { iceServers, iceTransportPolicy: this.#iceTransportPolicy },
-      {
-        handlePathChanged: (state) => this.#host.handleInput({ type: "pathChanged", transportId: id, state }),
-        handleMediaArrived: this.#host.handleReceiversChanged
-      }
-    );
+    const peer = new Peer(id, { iceServers, iceTransportPolicy: this.#iceTransportPolicy }, this.#startKbps, {
+      handlePathChanged: (state) => {
+        this.#host.handleInput({ type: "pathChanged", transportId: id, state });
+        this.#routeSources();
+      },
+      handleMediaArrived: this.#host.handleReceiversChanged
+    });
     this.#transports.set(id, { id, peer, negotiator: new Negotiator(peer) });
   }
   #reportOutput(transportId, operation) {
@@ -398,7 +611,7 @@ var MediaDriver = class {
       (output) => {
         this.#host.handleInput({ type: "negotiated", transportId, output });
         this.#routeMedia();
-        if (output.message?.reply) this.closeSupersededPeer();
+        if (output.message?.reply && transportId === this.#selection.sendId) this.closeSupersededPeer();
       },
       (error) => this.#failTransport(transportId, error)
     );
@@ -420,13 +633,34 @@ var MediaDriver = class {
     this.#routeSources();
     this.#host.handleReceiversChanged();
   }
-  /** An encoder starts with a keyframe, so a video track can switch transports at any time. */
+  /** Every transport has the sources. Each is encoded by one, which starts only when the others have stopped. */
   #routeSources() {
-    const { currentId, previousId, isSwitching } = this.#selection;
-    const sendingId = isSwitching ? currentId : previousId ?? currentId;
+    const routeIndex = ++this.#routeCount;
     for (const { id, peer } of this.#transports.values()) {
-      peer.setSources(id === sendingId ? this.#sources : /* @__PURE__ */ new Map()).catch((error) => this.#failTransport(id, error));
+      peer.setSources(this.#sources).catch((error) => this.#failTransport(id, error));
     }
+    const stopped = this.#setActiveTracks((peer, trackId) => peer.isTrackActive(trackId) && peer === this.#choosePeer(trackId));
+    Promise.all([stopped, this.#superseded?.stopped]).then(async () => {
+      if (routeIndex !== this.#routeCount) return;
+      await this.#setActiveTracks((peer, trackId) => peer === this.#choosePeer(trackId));
+      this.#repeater.repeatFrames();
+    }).catch(() => void 0);
+  }
+  /** A track stays on its transport until the selected one can carry it. */
+  #choosePeer(trackId) {
+    const selected = this.#transports.get(this.#selection.sendId);
+    if (selected?.peer.canCarryTrack(trackId)) return selected.peer;
+    return ([...this.#transports.values()].find(({ peer }) => peer.isTrackActive(trackId)) ?? selected)?.peer;
+  }
+  async #setActiveTracks(isActive) {
+    await Promise.all(
+      [...this.#transports.values()].map(
+        ({ id, peer }) => peer.setActiveTracks((trackId) => isActive(peer, trackId)).catch((error) => {
+          this.#failTransport(id, error);
+          throw error;
+        })
+      )
+    );
   }
 };
 
@@ -481,6 +715,111 @@ var SocketDriver = class {
   }
 };
 
+// src/state/standby.ts
+var MIN_STANDBY_DELAY_MS = 400;
+var STANDBY_JITTER_MS = 800;
+function nameStandby(client, welcome, named) {
+  welcome.link = named?.url ? named : void 0;
+  scheduleStandby(client, 0);
+}
+function isStandbyUrgent(client) {
+  return client.welcome?.link?.urgent ?? false;
+}
+function getExpectedStandbyUrl(client) {
+  return client.config.keepStandby || isStandbyUrgent(client) ? client.welcome?.link?.url : void 0;
+}
+function scheduleStandby(client, urgentDelay) {
+  const delay = isStandbyUrgent(client) ? urgentDelay : MIN_STANDBY_DELAY_MS + client.config.getRandom() * STANDBY_JITTER_MS;
+  client.nextStandbyAt = client.uptime + delay;
+}
+
+// src/state/timers.ts
+var SILENCE_TIMEOUT_MS = 500;
+var RECONNECTING_TIMEOUT_MS = 1e3;
+var MEDIA_SILENCE_TIMEOUT_MS = 250;
+var ABANDON_TIMEOUT_MS = 1e4;
+var MIN_HELLO_TIMEOUT_MS = 1500;
+var MAX_CLOCK_STEP_MS = 250;
+var SEARCH_TICK_INTERVAL_MS = 50;
+var FIRST_RETRY_DELAY_MS = 50;
+var RACE_DELAY_MS = 300;
+var REDIAL_INTERVAL_MS = 500;
+
+// src/state/link.ts
+function isOpen(link) {
+  return link?.connection !== void 0;
+}
+function isReady(link) {
+  return isOpen(link) && link.transport.isReady;
+}
+function findLink(client, matches) {
+  return [...client.links.values()].find(matches);
+}
+function findLinkByGeneration(client, generation) {
+  return [...client.links.values()].filter(isOpen).find((link) => link.connection.generation === generation);
+}
+function findLinkByTransport(client, transportId) {
+  return findLink(client, (link) => link.transport.id === transportId);
+}
+function hasReceivedWithin(client, link, timeout) {
+  return isOpen(link) && client.uptime - link.connection.receivedAt < timeout;
+}
+function sendOnLink(client, { connection }, message) {
+  client.effects.push({ socket: { type: "send", generation: connection.generation, message } });
+}
+function closeConnection(client, link) {
+  if (!link.connection) return;
+  client.effects.push({ socket: { type: "close", generation: link.connection.generation } });
+  link.connection = void 0;
+  if (link === client.ownerLink) client.primary = void 0;
+  else if (link.node.url === getExpectedStandbyUrl(client)) scheduleStandby(client, FIRST_RETRY_DELAY_MS);
+}
+function closeLink(client, link) {
+  closeConnection(client, link);
+  if (link === client.ownerLink) client.ownerLink = void 0;
+  if (link === client.activeLink) client.activeLink = void 0;
+  client.links.delete(link.node.url);
+  client.effects.push({ media: { type: "closeTransport", transportId: link.transport.id } });
+}
+
+// src/state/attempt.ts
+var DIAL_TIMEOUT_MS = 3e3;
+var MAX_HELLO_TIMEOUT_MS = 5e3;
+function startAttempt(client, url) {
+  const generation = ++client.lastGeneration;
+  const attempt = { generation, url, receivedAt: client.uptime, hasSentHello: false, hasReplied: false, lastSentId: 0 };
+  client.attempts.push(attempt);
+  client.effects.push({ socket: { type: "dial", generation, url } });
+  return attempt;
+}
+function hasResumePending(client) {
+  return client.attempts.some((attempt) => !attempt.isPassive);
+}
+function findAttempt(client, generation) {
+  return client.attempts.find((attempt) => attempt.generation === generation);
+}
+function hasHelloAt(client, url) {
+  return client.attempts.some((attempt) => attempt.url === url && attempt.hasSentHello);
+}
+function closeAttempts(client, matches) {
+  const closed = client.attempts.filter(matches);
+  client.attempts = client.attempts.filter((attempt) => !closed.includes(attempt));
+  for (const { generation } of closed) client.effects.push({ socket: { type: "close", generation } });
+  if (closed.some((attempt) => attempt.isPassive)) scheduleStandby(client, FIRST_RETRY_DELAY_MS);
+}
+function closeAttempt(client, closed) {
+  closeAttempts(client, (attempt) => attempt === closed);
+}
+function expireAttempts(client) {
+  const { search } = client;
+  const helloTimeout = search && !search.hasHelloExpired ? MIN_HELLO_TIMEOUT_MS : MAX_HELLO_TIMEOUT_MS;
+  closeAttempts(client, ({ receivedAt, hasSentHello }) => {
+    const isExpired = client.uptime - receivedAt >= (hasSentHello ? helloTimeout : DIAL_TIMEOUT_MS);
+    if (isExpired && hasSentHello && search) search.hasHelloExpired = true;
+    return isExpired;
+  });
+}
+
 // src/token.ts
 function readRoomClaim(token) {
   try {
@@ -512,6 +851,13 @@ function advanceLeave(client) {
   } else if (client.leave && client.uptime >= client.leave.deadline) {
     endSession(client, { code: "leave_timeout", message: `no node confirmed the leave within ${LEAVE_TIMEOUT_MS / 1e3} s` });
   }
+}
+function endSession(client, error) {
+  closeAttempts(client, () => true);
+  for (const link of client.links.values()) closeLink(client, link);
+  client.search = void 0;
+  client.state = "ended";
+  client.effects.push({ session: { type: "ended", error } });
 }
 function handleFinalError(client, error) {
   endSession(client, isJoinCanceled(client) && error.code === "session_not_found" ? { code: "session_left" } : error);
@@ -633,237 +979,91 @@ function removeException(participants, trackId) {
   }
 }
 
-// src/state/timers.ts
-var SILENCE_TIMEOUT_MS = 500;
-var RECONNECTING_TIMEOUT_MS = 1e3;
-var MAX_CLOCK_STEP_MS = 250;
-var SEARCH_TICK_INTERVAL_MS = 50;
-var FIRST_RETRY_DELAY_MS = 50;
-var RACE_DELAY_MS = 300;
-var REDIAL_INTERVAL_MS = 500;
-
-// src/state/transport.ts
-var MAX_OFFER_CHAIN_DURATION_MS = 1e3;
-function openTransport(client, transportId) {
-  client.effects.push({ media: { type: "openTransport", transportId, iceServers: client.welcome?.ice_servers ?? [] } });
+// src/state/primary.ts
+var RESEND_DELAY_MS = 1e3;
+function isAttached(client) {
+  return client.primary !== void 0;
 }
-function replaceTransport(client, { transport_id: id, handover }) {
-  closePreviousTransport(client);
-  if (handover && client.transport?.isReady) {
-    client.handover.previousId = client.transport.id;
-    client.handover.startedAt = client.uptime;
+function isPrimary(client, link) {
+  return isAttached(client) && link === client.ownerLink;
+}
+function acceptOwner(client, link, epoch, welcome, lastSentId) {
+  const { connection, node } = link;
+  closeAttempts(client, (other) => other.url !== node.url || !other.hasSentHello || other.generation < connection.generation);
+  if (!client.welcome) {
+    client.roster = createRoster(welcome.sequence, welcome.participants ?? []);
+    if (!isJoinCanceled(client)) reportModeratedJoin(client, listTracks(client.roster, welcome.identity));
+  }
+  client.welcome = welcome;
+  client.epoch = epoch;
+  client.search = void 0;
+  client.promotionDeadline = 0;
+  client.primary = { lastSentId };
+  client.ownerLink = link;
+  link.activation = { epoch };
+  connection.nextPingAt = Math.min(connection.nextPingAt, client.uptime + PING_INTERVAL_MS);
+  client.effects.push({ session: { type: "attached", epoch, welcome, roster: client.roster } });
+  nameStandby(client, welcome, welcome.link);
+}
+function observeEpoch(client, epoch) {
+  if (epoch <= client.epoch) return;
+  client.epoch = epoch;
+  client.primary = void 0;
+}
+function handleOwnerMessage(client, { events, outcome, heartbeat, error }) {
+  if (events && !isJoinCanceled(client)) applyEvents(client, events);
+  else if (outcome) handleOutcome(client, outcome);
+  else if (heartbeat) handleHeartbeat(client, heartbeat);
+  else if (error && isFinalError(error)) handleFinalError(client, error);
+  else if (error) closeConnection(client, client.ownerLink);
+}
+function isOwnerResponsive(client) {
+  const hasOwnerMedia = client.activeLink === client.ownerLink && isMediaFlowing(client);
+  return isAttached(client) && hasReceivedWithin(client, client.ownerLink, hasOwnerMedia ? RECONNECTING_TIMEOUT_MS : SILENCE_TIMEOUT_MS);
+}
+function isMediaFlowing({ mediaDeadline, uptime }) {
+  return uptime < mediaDeadline;
+}
+function applyEvents(client, events) {
+  for (const event of events) {
+    if (event.sequence <= client.roster.sequence) continue;
+    const roster = applyEvent(client.roster, event);
+    if (!roster) {
+      const message = `${event.type} event ${event.sequence} cannot follow the roster at sequence ${client.roster.sequence}`;
+      return endSession(client, { code: "invalid_message", message });
+    }
+    if (event.identity === client.welcome.identity) reportModeration(client, listTracks(client.roster, event.identity), event);
+    client.roster = roster;
+    client.effects.push({ session: { type: "applied", event, roster } });
+  }
+}
+function handleOutcome(client, outcome) {
+  const request = client.requests.listSendable().find(({ id }) => id === outcome.request_id);
+  if (!request) return;
+  if (outcome.error && !isFinalError(outcome.error)) {
+    client.primary.resendAt ??= client.uptime + RESEND_DELAY_MS;
   } else {
-    closeTransport(client);
-  }
-  client.transport = {
-    id,
-    isReady: false,
-    hasPendingOffer: false,
-    offeredAt: client.uptime,
-    stableAt: client.uptime,
-    receivingCount: 0
-  };
-  if (client.standby?.generation !== id) return openTransport(client, id);
-  client.transport.isReady = client.standby.isReady ?? false;
-  client.standby = void 0;
-}
-function continueTransport(client, transport, welcome) {
-  transport.offeredAt = client.uptime;
-  client.effects.push({ media: { type: "continueTransport", transportId: transport.id, iceServers: welcome.ice_servers ?? [] } });
-}
-function listIntendedTracks(client) {
-  const { requests, roster, welcome } = client;
-  if (isJoinCanceled(client)) return [];
-  return requests.predictTracks(welcome ? listTracks(roster, welcome.identity) : []);
-}
-function recordStableState({ transport, uptime }) {
-  if (transport && !transport.hasPendingOffer) transport.stableAt = uptime;
-}
-function updateIntent(client) {
-  const { transport, uptime } = client;
-  const tracks = listIntendedTracks(client);
-  const intentKey = tracks.map(({ id }) => id).join();
-  const hasChanged = intentKey !== transport.intentKey;
-  transport.isIntentHeld = hasChanged && uptime - transport.stableAt >= MAX_OFFER_CHAIN_DURATION_MS;
-  if (!hasChanged || transport.isIntentHeld) return;
-  transport.intentKey = intentKey;
-  client.effects.push({ media: { type: "setIntent", transportId: transport.id, tracks } });
-}
-function isNegotiationStuck({ primary, transport }) {
-  return transport.hasPendingOffer && primary.receivedAt - transport.offeredAt >= NEGOTIATION_TIMEOUT_MS;
-}
-function handleNegotiated(client, transportId, output) {
-  const { transport } = client;
-  const { message, rejection } = output;
-  if (message?.offer && isStandby(client, transportId)) return sendStandbyHello(client, message.offer);
-  if (transport?.id !== transportId) return;
-  transport.hasPendingOffer = output.hasPendingOffer;
-  transport.receivingCount = output.receivingCount;
-  if (message?.offer) transport.offeredAt = client.uptime;
-  if (message && isAttached(client)) sendOnPrimary(client, { negotiation: message });
-  rejection?.track_ids.forEach((trackId) => {
-    client.effects.push({ session: { type: "trackRejected", trackId, reason: rejection.reason } });
-  });
-}
-function handlePathChanged(client, transportId, state) {
-  if (isStandby(client, transportId)) return handleStandbyPath(client, state);
-  if (client.transport?.id !== transportId) return;
-  client.transport.isReady = state === "connected";
-  if (state === "failed") rebuildTransport(client);
-}
-function isMediaReady(client) {
-  const { roster, transport, welcome } = client;
-  transport.isReady ||= roster.sequence >= welcome.sequence && listIntendedTracks(client).length === 0 && countSubscriptions(roster, welcome.identity) === 0;
-  return transport.isReady;
-}
-function rebuildTransport(client) {
-  closeTransport(client);
-  closePrimary(client);
-}
-function closeTransport(client) {
-  if (client.transport) client.effects.push({ media: { type: "closeTransport", transportId: client.transport.id } });
-  client.transport = void 0;
-}
-
-// src/state/standby.ts
-var MIN_STANDBY_DELAY_MS = 500;
-var STANDBY_JITTER_MS = 1500;
-var STANDBY_SETUP_TIMEOUT_MS = 5e3;
-var STANDBY_RECOVERY_TIMEOUT_MS = 7e3;
-var STANDBY_PING_INTERVAL_MS = 2e4;
-var PLACEHOLDER_TRACK = { id: "standby", kind: "audio" };
-function isStandby(client, generation) {
-  return client.standby?.generation === generation;
-}
-function isStandbyUrgent(client) {
-  return client.welcome?.standby?.urgent ?? false;
-}
-function nameStandby(client, welcome, named) {
-  welcome.standby = named;
-  scheduleStandby(client, 0);
-  if (named?.urgent) client.handover.announcedTime = client.now;
-}
-function advanceStandby(client) {
-  if (client.search) return;
-  const { standby, uptime } = client;
-  const url = client.config.keepStandby || isStandbyUrgent(client) ? client.welcome?.standby?.url : void 0;
-  if (!standby) {
-    if (url === void 0 || uptime < client.nextStandbyAt) return;
-    client.standby = { generation: dialNode(client, url), url, dialedAt: uptime, nextPingAt: uptime + STANDBY_PING_INTERVAL_MS };
-  } else if (standby.url !== url || hasStandbyTimedOut(client, standby)) {
-    closeStandby(client);
-  } else if (uptime >= standby.nextPingAt) {
-    standby.nextPingAt = uptime + STANDBY_PING_INTERVAL_MS;
-    sendOnStandby(client, standby, { ping: { sequence: 0 } });
+    client.requests.removeRequest(request);
+    client.effects.push({ session: { type: "completed", outcome } });
   }
 }
-function openStandbyTransport(client) {
-  const transportId = client.standby.generation;
-  const tracks = listIntendedTracks(client);
-  openTransport(client, transportId);
-  client.effects.push({ media: { type: "setIntent", transportId, tracks: tracks.length > 0 ? tracks : [PLACEHOLDER_TRACK] } });
+function handleHeartbeat(client, heartbeat) {
+  client.primary.isDegraded = heartbeat.degraded;
+  if (heartbeat.fallback_urls) client.welcome.fallback_urls = heartbeat.fallback_urls;
+  if (heartbeat.link) nameStandby(client, client.welcome, heartbeat.link);
 }
-function sendStandbyHello(client, offer) {
-  const { config, standby, welcome } = client;
-  if (!welcome?.standby) return closeStandby(client);
-  standby.offer = offer;
-  const request = { room: welcome.room, ticket: welcome.standby.ticket };
-  const hello = { standby: request, store_id: welcome.store_id, secret: config.secret, generation: standby.generation, offer };
-  sendOnStandby(client, standby, { hello });
-}
-function handleStandbyMessage(client, message) {
-  const { standby } = client;
-  observeEpoch(client, message.epoch ?? 0);
-  if (message.promotion) {
-    standby.isPromoted = true;
-  } else if (message.standby_answer && standby.offer && !standby.isAnswered) {
-    standby.isAnswered = true;
-    client.effects.push({
-      media: { type: "negotiate", transportId: standby.generation, message: { reply: message.standby_answer } }
-    });
-  } else if (message.error ?? message.redirect ?? message.welcome ?? message.standby_answer) {
-    closeStandby(client);
+function sendRequests(client) {
+  if (!isAttached(client)) return;
+  const { primary } = client;
+  if (client.uptime >= (primary.resendAt ?? Infinity)) {
+    primary.resendAt = void 0;
+    primary.lastSentId = 0;
   }
-}
-function handleStandbyPath(client, state) {
-  const { standby, uptime } = client;
-  if (standby.isReady && state === "disconnected") standby.recoveryDeadline = uptime + STANDBY_RECOVERY_TIMEOUT_MS;
-  standby.isReady = state === "connected";
-  if (state !== "failed") return;
-  closeAttempts(client, (attempt) => isStandby(client, attempt.generation));
-  closeStandby(client);
-}
-function withdrawFromStandby(client, matches) {
-  for (const attempt of takeAttempts(client, (attempt2) => isStandby(client, attempt2.generation) && matches(attempt2))) {
-    sendOnStandby(client, attempt, { withdraw: true });
+  for (const request of client.requests.listSendable()) {
+    if (request.id <= primary.lastSentId) continue;
+    primary.lastSentId = request.id;
+    sendOnLink(client, client.ownerLink, { request });
   }
-}
-function getReadyStandbyUrl(client) {
-  return isStandbyUrgent(client) && client.standby?.isReady ? client.standby.url : void 0;
-}
-function closeStandby(client) {
-  if (!client.standby) return;
-  const { generation } = client.standby;
-  client.effects.push({ socket: { type: "close", generation } }, { media: { type: "closeTransport", transportId: generation } });
-  client.standby = void 0;
-  scheduleStandby(client, FIRST_RETRY_DELAY_MS);
-}
-function hasStandbyTimedOut(client, { dialedAt, isReady, recoveryDeadline = 0 }) {
-  const mayRecover = client.uptime < recoveryDeadline && !isStandbyUrgent(client);
-  return !isReady && !mayRecover && client.uptime - dialedAt >= STANDBY_SETUP_TIMEOUT_MS;
-}
-function scheduleStandby(client, urgentDelay) {
-  const delay = isStandbyUrgent(client) ? urgentDelay : MIN_STANDBY_DELAY_MS + client.config.getRandom() * STANDBY_JITTER_MS;
-  client.nextStandbyAt = client.uptime + delay;
-}
-function sendOnStandby(client, { generation }, message) {
-  client.effects.push({ socket: { type: "send", generation, message } });
-}
-
-// src/state/handover.ts
-var SWITCH_TIMEOUT_MS = 1200;
-var PREVIOUS_TRANSPORT_TIMEOUT_MS = 3e3;
-var STREAM_STOPPING_EVENTS = [
-  "muted",
-  "unpublished",
-  "unsubscribed",
-  "left",
-  "replaced",
-  "moderator_muted",
-  "grants_changed"
-];
-function advanceHandover(client) {
-  if (isStandbyUrgent(client) && isOwnerResponsive(client)) client.handover.announcedTime = client.now;
-  if (client.uptime - client.handover.startedAt >= PREVIOUS_TRANSPORT_TIMEOUT_MS) closePreviousTransport(client);
-  selectTransports(client);
-}
-function closePreviousTransportBefore(client, event) {
-  const isFromNewOwner = event.sequence > client.welcome.sequence || event.epoch === client.primary.epoch;
-  if (isFromNewOwner && STREAM_STOPPING_EVENTS.includes(event.type)) closePreviousTransport(client);
-}
-function closePreviousTransport(client) {
-  const transportId = client.handover.previousId;
-  if (transportId === void 0) return;
-  client.handover.previousId = void 0;
-  selectTransports(client);
-  client.effects.push({ media: { type: "closeTransport", transportId } });
-}
-function isMovingAsPlanned({ handover, now, transport }) {
-  const isMediaFlowing = handover.previousId !== void 0 || (transport?.isReady ?? false);
-  return isMediaFlowing && now - handover.announcedTime < RECONNECTING_TIMEOUT_MS;
-}
-function isPreparedForHandover(client) {
-  const { handover, roster, transport, welcome } = client;
-  if (handover.phase !== "prepare" || roster.sequence < welcome.sequence || transport.hasPendingOffer) return false;
-  return isMediaReady(client) && transport.receivingCount === countSubscriptions(roster, welcome.identity);
-}
-function selectTransports({ effects, handover, now, transport }) {
-  const previousId = handover.phase && handover.previousId;
-  const isSwitching = previousId !== void 0 && (handover.phase === "switch" || now - handover.announcedTime >= SWITCH_TIMEOUT_MS);
-  const last = handover.selection;
-  if (last.currentId === transport?.id && last.previousId === previousId && last.isSwitching === isSwitching) return;
-  handover.selection = { currentId: transport?.id, previousId, isSwitching };
-  effects.push({ media: { type: "selectTransports", selection: handover.selection } });
 }
 
 // src/state/probe.ts
@@ -874,9 +1074,11 @@ function handleNetworkChanged(client) {
   }
   closeAttempts(client, () => true);
   client.search = void 0;
+  client.promotionDeadline = 0;
 }
-function isProbing({ primary, probeStartedAt }) {
-  return primary?.predatesProbe === true && primary.receivedAt - probeStartedAt < SILENCE_TIMEOUT_MS;
+function isProbing(client) {
+  if (!isAttached(client) || !client.primary.predatesProbe) return false;
+  return client.ownerLink.connection.receivedAt - client.probeStartedAt < SILENCE_TIMEOUT_MS;
 }
 function isProbeRecent({ probeStartedAt, uptime }) {
   return uptime - probeStartedAt < RECONNECTING_TIMEOUT_MS;
@@ -901,7 +1103,7 @@ function startSweepAttempt(client, url) {
   if (sweeping.length >= MAX_SWEEP_ATTEMPT_COUNT) {
     const oldest = sweeping.find((attempt) => !attempt.hasSentHello);
     if (!oldest) return;
-    closeAttempts(client, (attempt) => attempt === oldest);
+    closeAttempt(client, oldest);
   }
   startAttempt(client, url).isSweep = true;
 }
@@ -910,7 +1112,7 @@ function startSweepAttempt(client, url) {
 var RACE_WIDTH = 3;
 var CAPACITY_RETRY_DELAY_MS = 1500;
 function advanceSearch(client) {
-  if (isOwnerResponsive(client) && !client.primary?.isDegraded && !isProbing(client)) {
+  if (isOwnerResponsive(client) && !client.primary?.isDegraded && !isProbing(client) || isAwaitingPromotion(client)) {
     cancelSearch(client);
     return expireAttempts(client);
   }
@@ -918,10 +1120,17 @@ function advanceSearch(client) {
   expireAttempts(client);
   if (!isCanceledJoinPending(client)) dialDueTargets(client, search);
 }
+function isAwaitingPromotion({ promotionDeadline, uptime }) {
+  return uptime < promotionDeadline;
+}
+function needsHello(client, url) {
+  const link = client.links.get(url);
+  if (hasHelloAt(client, url)) return false;
+  return !hasReceivedWithin(client, link, SILENCE_TIMEOUT_MS) || isPrimary(client, link) && isProbing(client);
+}
 function dialDueTargets(client, search) {
   for (const [url, target] of search.targets) {
-    const hasHello = client.attempts.some((attempt) => attempt.url === url && attempt.hasSentHello);
-    if (hasHello || isOwnerResponsive(client) && !isProbing(client) && url === client.welcome?.node.url) continue;
+    if (!needsHello(client, url)) continue;
     if (client.uptime - target.redirectedAt >= SILENCE_TIMEOUT_MS) addSuspect(search, target.incarnation);
     if (client.uptime >= target.nextDialAt) {
       target.isDialed = true;
@@ -934,6 +1143,7 @@ function dialDueTargets(client, search) {
 function followRedirect(client, { node, epoch = 0 }) {
   const isNewEpoch = epoch > client.epoch;
   observeEpoch(client, epoch);
+  if (isNewEpoch) client.promotionDeadline = 0;
   client.search ??= createSearch(client, [node.url]);
   const target = addTarget(client.search, node.url, client.uptime);
   if (isNewEpoch || target.incarnation !== node.incarnation) {
@@ -941,6 +1151,10 @@ function followRedirect(client, { node, epoch = 0 }) {
     target.redirectedAt = target.nextDialAt = client.uptime;
     target.sweepInterval = void 0;
   }
+}
+function failAttempt(client, failed) {
+  closeAttempt(client, failed);
+  if (!failed.isPassive) recordFailure(client, failed.url);
 }
 function recordFailure(client, url) {
   const { search, uptime } = client;
@@ -952,7 +1166,7 @@ function recordFailure(client, url) {
     target.retryDelay = Math.min(2 * target.retryDelay, REDIAL_INTERVAL_MS);
   }
   const nextTarget = [...search.targets.values()].find(({ isDialed }) => !isDialed);
-  if (nextTarget && client.attempts.length === 0) nextTarget.nextDialAt = uptime;
+  if (nextTarget && !hasResumePending(client) && !findLink(client, isReady)) nextTarget.nextDialAt = uptime;
 }
 function postponeSearch(client) {
   closeAttempts(client, () => true);
@@ -960,10 +1174,11 @@ function postponeSearch(client) {
   const delay = CAPACITY_RETRY_DELAY_MS * (1 + 2 * client.config.getRandom());
   for (const target of client.search.targets.values()) target.nextDialAt += delay;
 }
-function listFirstUrls({ welcome, standby }) {
+function listFirstUrls(client) {
+  const { links, welcome } = client;
   if (!welcome) return [];
-  if (standby?.isPromoted) return [standby.url];
-  return welcome.standby ? [welcome.standby.url, welcome.node.url] : [welcome.node.url];
+  const standbyUrls = welcome.fallback_urls?.slice(0, 1) ?? [];
+  return [...standbyUrls.filter((url) => !hasReceivedWithin(client, links.get(url), ABANDON_TIMEOUT_MS)), welcome.node.url];
 }
 function createSearch(client, firstUrls) {
   const { config, uptime, welcome } = client;
@@ -992,11 +1207,57 @@ function addSuspect(search, incarnation) {
 function cancelSearch(client) {
   if (!client.search) return;
   client.search = void 0;
-  withdrawFromStandby(client, () => true);
-  closeAttempts(client, (attempt) => !attempt.hasSentHello || attempt.hasReplied || isOtherNode(client, attempt.url));
+  closeAttempts(client, ({ hasReplied, hasSentHello, isPassive, url }) => {
+    return !isPassive && (!hasSentHello || !isAwaitingPromotion(client) && (hasReplied || isOtherNode(client, url)));
+  });
 }
 function isOtherNode({ welcome }, url) {
-  return (welcome?.fallback_urls ?? []).includes(url) || welcome?.standby?.url === url;
+  return (welcome?.fallback_urls ?? []).includes(url) || welcome?.link?.url === url;
+}
+
+// src/state/activation.ts
+var PROMOTION_TIMEOUT_MS = 1e3;
+function handleActivation(client, link, activation) {
+  if (!activation || compareActivations(activation, link.activation) <= 0) return;
+  link.activation = activation;
+  observeEpoch(client, activation.epoch);
+  if (activation.epoch === client.epoch) client.promotionDeadline = client.uptime + PROMOTION_TIMEOUT_MS;
+}
+function handleNewOwner(client, owner) {
+  const { node, epoch = 0 } = owner;
+  if (epoch < client.epoch || epoch === client.epoch && client.primary) return;
+  const link = client.links.get(node.url);
+  if (link?.connection && link.node.incarnation === node.incarnation) {
+    observeEpoch(client, epoch);
+    client.promotionDeadline = client.uptime + PROMOTION_TIMEOUT_MS;
+  } else {
+    followRedirect(client, owner);
+  }
+}
+function selectActiveLink(client) {
+  for (const link of client.links.values()) {
+    const best = client.activeLink;
+    if (link.activation.epoch === client.epoch && (!best || isPreferred(client, link, best))) client.activeLink = link;
+  }
+  const sendId = client.activeLink?.transport.id;
+  const primaryId = isAttached(client) ? client.ownerLink.transport.id : void 0;
+  if (sendId !== client.selection.sendId || primaryId !== client.selection.primaryId) {
+    client.selection = { sendId, primaryId };
+    client.effects.push({ media: { type: "selectTransports", selection: client.selection } });
+  }
+  const trackIds = client.activeLink?.pausedTrackIds ?? [];
+  if (trackIds.join() !== client.pausedTrackIds.join()) {
+    client.pausedTrackIds = trackIds;
+    client.effects.push({ session: { type: "paused", trackIds } });
+  }
+}
+function isPreferred(client, link, other) {
+  const isAlive = isReplicaAlive(client, link);
+  if (link.activation.epoch === other.activation.epoch && isAlive !== isReplicaAlive(client, other)) return isAlive;
+  return compareActivations(link.activation, other.activation) > 0;
+}
+function isReplicaAlive(client, link) {
+  return hasReceivedWithin(client, link, RECONNECTING_TIMEOUT_MS);
 }
 
 // src/state/refusal.ts
@@ -1014,261 +1275,246 @@ function handleRefusal(client, refused, error) {
   const { refusedSince, search, uptime } = client;
   const firstRefusedAt = refusedSince.get(error.code) ?? uptime;
   refusedSince.set(error.code, firstRefusedAt);
-  const hasTimedOut = uptime - firstRefusedAt >= (REFUSAL_TIMEOUTS_MS.get(error.code) ?? Infinity);
+  const hasTimedOut2 = uptime - firstRefusedAt >= (REFUSAL_TIMEOUTS_MS.get(error.code) ?? Infinity);
   const isTokenRefusal = error.code === "invalid_token";
   if (isTokenRefusal && search) addTarget(search, refused.url, uptime).hasRefusedToken = true;
-  if (isTokenRefusal && (hasTimedOut || hasEveryTargetRefusedToken(client))) endSession(client, error);
-  else if (hasTimedOut) endSession(client, { code: "store_lost", message: "only nodes of another store reply" });
+  if (isTokenRefusal && (hasTimedOut2 || hasEveryTargetRefusedToken(client))) endSession(client, error);
+  else if (hasTimedOut2) endSession(client, { code: "store_lost", message: "only nodes of another store reply" });
   else failAttempt(client, refused);
 }
 function hasEveryTargetRefusedToken({ search }) {
   return search !== void 0 && [...search.targets.values()].every((target) => target.hasRefusedToken);
 }
 
-// src/state/primary.ts
-var ABANDON_TIMEOUT_MS = 1e4;
-var RESEND_DELAY_MS = 1e3;
-function handleOpened(client, generation) {
-  const attempt = findAttempt(client, generation);
-  if (attempt) sendHello(client, attempt);
-  else if (isStandby(client, generation)) openStandbyTransport(client);
+// src/state/transport.ts
+var MAX_OFFER_CHAIN_DURATION_MS = 1e3;
+function openTransport({ effects, uptime }, id, iceServers) {
+  effects.push({ media: { type: "openTransport", transportId: id, iceServers } });
+  return { id, isReady: false, hasPendingOffer: false, hasUplinks: false, offeredAt: uptime, stableAt: uptime };
 }
-function handleReceived(client, generation, message) {
-  const attempt = findAttempt(client, generation);
-  if (!isWrongClusterRefusal(message)) client.refusedSince.clear();
-  if (!attempt && client.primary?.generation !== generation) {
-    if (isStandby(client, generation)) handleStandbyMessage(client, message);
-  } else if (attempt && message.error && isWrongClusterRefusal(message)) {
-    handleRefusal(client, attempt, message.error);
-  } else if (message.error && isFinalError(message.error)) {
-    handleFinalError(client, message.error);
-  } else if (attempt) {
-    handleAttemptMessage(client, attempt, message);
-  } else if (isAttached(client)) {
-    handlePrimaryMessage(client, message);
+function continueTransport(client, transport, iceServers) {
+  transport.offeredAt = client.uptime;
+  client.effects.push({ media: { type: "continueTransport", transportId: transport.id, iceServers } });
+}
+function listIntendedTracks(client) {
+  const { requests, roster, welcome } = client;
+  if (isJoinCanceled(client)) return [];
+  return requests.predictTracks(welcome ? listTracks(roster, welcome.identity) : []);
+}
+function recordStableStates({ links, uptime }) {
+  for (const { transport } of links.values()) {
+    if (!transport.hasPendingOffer) transport.stableAt = uptime;
   }
 }
-function handleClosed(client, generation) {
-  const attempt = findAttempt(client, generation);
-  if (attempt) failAttempt(client, attempt);
-  else if (client.primary?.generation === generation) closePrimary(client);
-  else if (isStandby(client, generation)) closeStandby(client);
+function updateIntent(client, transport) {
+  const tracks = listIntendedTracks(client);
+  const intentKey = tracks.map(({ id }) => id).join();
+  const hasChanged = intentKey !== transport.intentKey;
+  transport.isIntentHeld = hasChanged && client.uptime - transport.stableAt >= MAX_OFFER_CHAIN_DURATION_MS;
+  if (!hasChanged || transport.isIntentHeld) return;
+  transport.intentKey = intentKey;
+  client.effects.push({ media: { type: "setIntent", transportId: transport.id, tracks } });
 }
-function observeEpoch(client, epoch) {
-  client.epoch = Math.max(client.epoch, epoch);
-  if (client.primary && client.primary.epoch < client.epoch) closePrimary(client);
+function advanceNegotiation(client, link) {
+  const { connection, transport } = link;
+  if (transport.hasPendingOffer && connection.receivedAt - transport.offeredAt >= NEGOTIATION_TIMEOUT_MS) {
+    return closeLink(client, link);
+  }
+  updateIntent(client, transport);
+  transport.isReady ||= !hasMedia(client);
 }
-function advancePrimary(client) {
-  if (!isAttached(client)) return;
-  if (client.uptime - client.primary.receivedAt >= ABANDON_TIMEOUT_MS) return closePrimary(client);
-  if (isNegotiationStuck(client)) return rebuildTransport(client);
-  sendRequests(client);
-  updateIntent(client);
-  sendPingIfDue(client);
+function hasMedia(client) {
+  const { roster, welcome } = client;
+  if (!welcome || roster.sequence < welcome.sequence) return true;
+  return listIntendedTracks(client).length > 0 || countSubscriptions(roster, welcome.identity) > 0;
 }
-function sendOnPrimary(client, message) {
-  client.effects.push({ socket: { type: "send", generation: client.primary.generation, message } });
-}
-function closePrimary(client) {
-  if (client.primary) client.effects.push({ socket: { type: "close", generation: client.primary.generation } });
-  client.primary = void 0;
-}
-function isOwnerResponsive({ primary, uptime }) {
-  return primary !== void 0 && uptime - primary.receivedAt < SILENCE_TIMEOUT_MS;
-}
-function handlePrimaryMessage(client, message) {
-  if (!isOwnerResponsive(client)) client.transport.offeredAt = client.uptime;
-  client.primary.receivedAt = client.uptime;
-  if (message.events) {
-    if (!isJoinCanceled(client)) applyEvents(client, message.events);
-  } else if (message.outcome) {
-    handleOutcome(client, message.outcome);
-  } else if (message.negotiation) {
-    client.effects.push({ media: { type: "negotiate", transportId: client.transport.id, message: message.negotiation } });
-  } else if (message.heartbeat) {
-    handleHeartbeat(client, message.heartbeat);
-  } else if (message.paused) {
-    client.effects.push({ session: { type: "paused", trackIds: message.paused.track_ids ?? [] } });
-  } else if (message.redirect) {
-    closePrimary(client);
-    followRedirect(client, message.redirect);
-  } else if (message.error?.code === "transport_failed") {
-    rebuildTransport(client);
-  } else if (message.error) {
-    closePrimary(client);
+function handleNegotiated(client, transportId, output) {
+  const link = findLinkByTransport(client, transportId);
+  if (!link) return;
+  const { message, rejection, hasPendingOffer } = output;
+  link.transport.hasPendingOffer = hasPendingOffer;
+  link.transport.hasUplinks ||= !hasPendingOffer;
+  if (message?.offer) link.transport.offeredAt = client.uptime;
+  if (message && isOpen(link)) sendOnLink(client, link, { negotiation: message });
+  if (!rejection) return;
+  for (const { id: trackId } of listIntendedTracks(client).filter(({ id }) => rejection.track_ids.includes(id))) {
+    client.effects.push({ session: { type: "trackRejected", trackId, reason: rejection.reason } });
   }
 }
-function applyEvents(client, events) {
-  for (const event of events) {
-    if (event.sequence <= client.roster.sequence) continue;
-    const roster = applyEvent(client.roster, event);
-    if (!roster) {
-      const message = `${event.type} event ${event.sequence} cannot follow the roster at sequence ${client.roster.sequence}`;
-      return endSession(client, { code: "invalid_message", message });
-    }
-    if (event.identity === client.welcome.identity) reportModeration(client, listTracks(client.roster, event.identity), event);
-    client.roster = roster;
-    closePreviousTransportBefore(client, event);
-    client.effects.push({ session: { type: "applied", event, roster } });
-  }
-}
-function handleOutcome(client, outcome) {
-  const request = client.requests.listSendable().find(({ id }) => id === outcome.request_id);
-  if (!request) return;
-  if (outcome.error && !isFinalError(outcome.error)) {
-    client.primary.resendAt ??= client.uptime + RESEND_DELAY_MS;
-  } else {
-    client.requests.removeRequest(request);
-    client.effects.push({ session: { type: "completed", outcome } });
-  }
-}
-function handleHeartbeat(client, heartbeat) {
-  client.primary.isDegraded = heartbeat.degraded;
-  client.handover.phase = heartbeat.handover;
-  if (heartbeat.fallback_urls) client.welcome.fallback_urls = heartbeat.fallback_urls;
-  if (heartbeat.standby) nameStandby(client, client.welcome, heartbeat.standby);
-}
-function sendRequests(client) {
-  const { primary } = client;
-  if (client.uptime >= (primary.resendAt ?? Infinity)) {
-    primary.resendAt = void 0;
-    primary.lastSentId = 0;
-  }
-  for (const request of client.requests.listSendable()) {
-    if (request.id <= primary.lastSentId) continue;
-    primary.lastSentId = request.id;
-    sendOnPrimary(client, { request });
-  }
-}
-function sendPingIfDue(client) {
-  const { primary } = client;
-  const ping = {
-    // The owner must not trim the events that a pending hello asks for.
-    sequence: client.attempts.length === 0 ? client.roster.sequence : 0,
-    standby_url: getReadyStandbyUrl(client),
-    media_ready: isPreparedForHandover(client) || void 0
-  };
-  const hasChanged = ping.standby_url !== primary.lastPing?.standby_url || ping.media_ready !== primary.lastPing?.media_ready;
-  if (!hasChanged && client.uptime < primary.nextPingAt) return;
-  primary.lastPing = ping;
-  primary.nextPingAt = client.uptime + PING_INTERVAL_MS;
-  sendOnPrimary(client, { ping });
+function handlePathChanged(client, transportId, state) {
+  const link = findLinkByTransport(client, transportId);
+  if (!link) return;
+  link.transport.isReady = state === "connected";
+  if (state === "failed") closeLink(client, link);
 }
 
-// src/state/attempt.ts
-var DIAL_TIMEOUT_MS = 3e3;
-var MIN_HELLO_TIMEOUT_MS = 1500;
-var MAX_HELLO_TIMEOUT_MS = 5e3;
-function dialNode(client, url) {
-  const generation = ++client.lastGeneration;
-  client.effects.push({ socket: { type: "dial", generation, url } });
-  return generation;
+// src/state/hello.ts
+function handleOpened(client, generation) {
+  const opened = findAttempt(client, generation);
+  if (!opened) return;
+  closeAttempts(client, (other) => other !== opened && other.url === opened.url);
+  const hello = buildHello(client, opened);
+  opened.receivedAt = client.uptime;
+  opened.hasSentHello = true;
+  if (hello.join) opened.isJoin = client.hasSentJoin = true;
+  opened.lastSentId = hello.resume?.requests.at(-1)?.id ?? 0;
+  client.effects.push({ socket: { type: "send", generation, message: { hello } } });
 }
-function startAttempt(client, url) {
-  const standby = client.standby?.isAnswered && client.standby.url === url ? client.standby : void 0;
-  const generation = standby?.generation ?? dialNode(client, url);
-  const attempt = { generation, url, receivedAt: client.uptime, hasSentHello: false, hasReplied: false, lastSentId: 0 };
-  client.attempts.push(attempt);
-  if (standby) sendHello(client, attempt, standby.offer);
-  return attempt;
-}
-function findAttempt(client, generation) {
-  return client.attempts.find((attempt) => attempt.generation === generation);
-}
-function takeAttempts(client, matches) {
-  const taken = client.attempts.filter(matches);
-  client.attempts = client.attempts.filter((attempt) => !taken.includes(attempt));
-  return taken;
-}
-function closeAttempts(client, matches) {
-  for (const { generation } of takeAttempts(client, matches)) {
-    if (isStandby(client, generation)) closeStandby(client);
-    else client.effects.push({ socket: { type: "close", generation } });
-  }
-}
-function failAttempt(client, failed) {
-  closeAttempts(client, (attempt) => attempt === failed);
-  recordFailure(client, failed.url);
-}
-function expireAttempts(client) {
-  const { search } = client;
-  const helloTimeout = search && !search.hasHelloExpired ? MIN_HELLO_TIMEOUT_MS : MAX_HELLO_TIMEOUT_MS;
-  closeAttempts(client, ({ receivedAt, hasSentHello }) => {
-    const isExpired = client.uptime - receivedAt >= (hasSentHello ? helloTimeout : DIAL_TIMEOUT_MS);
-    if (isExpired && hasSentHello && search) search.hasHelloExpired = true;
-    return isExpired;
-  });
-}
-function sendHello(client, attempt, offer) {
-  closeAttempts(client, (other) => other !== attempt && other.url === attempt.url);
-  const hello = { ...buildHello(client, attempt), offer };
-  attempt.receivedAt = client.uptime;
-  attempt.hasSentHello = true;
-  if (hello.join) attempt.isJoin = client.hasSentJoin = true;
-  attempt.lastSentId = hello.resume?.requests.at(-1)?.id ?? 0;
-  client.effects.push({ socket: { type: "send", generation: attempt.generation, message: { hello } } });
-}
-function handleAttemptMessage(client, attempt, message) {
-  const { epoch = 0, welcome } = message;
-  attempt.receivedAt = client.uptime;
-  attempt.hasReplied = true;
-  if (message.promotion) {
-    observeEpoch(client, epoch);
-  } else if (message.redirect) {
-    closeAttempts(client, (other) => other === attempt);
-    followRedirect(client, message.redirect);
-  } else if (welcome && epoch >= client.epoch && canAcceptWelcome(client, attempt, welcome)) {
-    acceptWelcome(client, attempt, epoch, welcome);
-  } else if (message.error?.code === "no_capacity") {
-    postponeSearch(client);
-  } else if (welcome ?? message.error) {
-    failAttempt(client, attempt);
-  } else if (message.heartbeat && !client.search) {
-    closeAttempts(client, (other) => other === attempt);
-  }
-}
-function buildHello(client, { generation, url }) {
-  const { config, epoch, search, welcome } = client;
-  const redirected = search?.targets.get(url)?.incarnation !== void 0;
-  const pendingGenerations = client.attempts.map((other) => other.generation).filter((other) => other < generation);
+function buildHello(client, opened) {
+  const { config, epoch, welcome } = client;
+  const { generation, isPassive, url } = opened;
+  const search = isPassive ? void 0 : client.search;
   const hello = {
     secret: config.secret,
     generation,
-    pending_generations: pendingGenerations,
+    pending_generations: client.attempts.map((other) => other.generation).filter((other) => other < generation),
     epoch,
+    passive: isPassive,
+    capabilities: [CAPABILITY_LINKS],
     suspects: search?.suspects,
-    redirected
+    redirected: search?.targets.get(url)?.incarnation !== void 0
   };
   if (!welcome && !isJoinCanceled(client)) return { ...hello, join: config.join };
-  const requests = client.requests.listSendable();
-  return {
-    ...hello,
-    store_id: welcome?.store_id,
-    resume: { room: getRoomName(client), sequence: client.roster.sequence, transport_id: client.transport?.id, requests }
-  };
+  return { ...hello, store_id: welcome?.store_id, resume: buildResume(client, opened) };
 }
-function canAcceptWelcome(client, attempt, welcome) {
-  return attempt.hasSentHello && [attempt.generation, client.transport?.id].includes(welcome.transport_id);
+function buildResume(client, { isPassive, url }) {
+  const kept = client.links.get(url) ?? client.ownerLink;
+  const requests = isPassive ? [] : client.requests.listSendable();
+  return { room: getRoomName(client), sequence: client.roster.sequence, transport_id: kept?.transport.id, requests };
+}
+function handleAttemptMessage(client, attempt, message) {
+  const { epoch = 0, error, redirect, welcome } = message;
+  attempt.receivedAt = client.uptime;
+  attempt.hasReplied = true;
+  if (welcome && canAcceptWelcome(client, attempt, epoch, welcome)) {
+    acceptWelcome(client, attempt, epoch, welcome);
+  } else if (welcome ?? attempt.isPassive) {
+    failAttempt(client, attempt);
+  } else if (error) {
+    handleAttemptError(client, attempt, error);
+  } else if (redirect) {
+    closeAttempt(client, attempt);
+    followRedirect(client, redirect);
+  } else if (message.heartbeat && !client.search && !isAwaitingPromotion(client)) {
+    closeAttempt(client, attempt);
+  }
+}
+function handleAttemptError(client, refused, error) {
+  if (isWrongClusterRefusal({ error })) handleRefusal(client, refused, error);
+  else if (isFinalError(error)) handleFinalError(client, error);
+  else if (error.code === "no_capacity") postponeSearch(client);
+  else failAttempt(client, refused);
+}
+function canAcceptWelcome(client, welcomed, epoch, welcome) {
+  const existing = client.links.get(welcome.node.url);
+  const hasTransport = [welcomed.generation, existing?.transport.id].includes(welcome.transport_id);
+  const isDisplaced = (existing?.connection?.generation ?? 0) > welcomed.generation;
+  const isFromStandby = epoch === 0 && client.welcome !== void 0;
+  return welcomed.hasSentHello && hasTransport && !isDisplaced && (isFromStandby || epoch >= Math.max(client.epoch, 1));
 }
 function acceptWelcome(client, welcomed, epoch, welcome) {
-  closePrimary(client);
-  takeAttempts(client, (attempt) => attempt === welcomed);
-  withdrawFromStandby(client, (attempt) => attempt.hasReplied);
-  closeAttempts(client, () => true);
-  if (!client.welcome) {
-    client.roster = createRoster(welcome.sequence, welcome.participants ?? []);
-    if (!isJoinCanceled(client)) reportModeratedJoin(client, listTracks(client.roster, welcome.identity));
+  const iceServers = welcome.ice_servers ?? client.welcome?.ice_servers ?? [];
+  client.attempts = client.attempts.filter((other) => other !== welcomed);
+  const link = attachLink(client, welcomed, welcome, iceServers);
+  if (epoch === 0) handleActivation(client, link, welcome.activation);
+  else acceptOwner(client, link, epoch, welcome, welcomed.lastSentId);
+  if (welcome.transport_id !== welcomed.generation) continueTransport(client, link.transport, iceServers);
+}
+function attachLink(client, { generation }, welcome, iceServers) {
+  const { links, uptime } = client;
+  const { node, transport_id: transportId } = welcome;
+  const existing = links.get(node.url);
+  if (existing?.transport.id === transportId) closeConnection(client, existing);
+  else if (existing) closeLink(client, existing);
+  const link = links.get(node.url) ?? {
+    node,
+    transport: openTransport(client, transportId, iceServers),
+    activation: { epoch: 0 }
+  };
+  const connection = { generation, receivedAt: uptime, nextPingAt: uptime + PING_INTERVAL_MS, reported: "{}" };
+  const attached = Object.assign(link, { connection, pausedTrackIds: [], usedAt: uptime });
+  links.set(node.url, attached);
+  return attached;
+}
+
+// src/state/ping.ts
+function sendPings(client) {
+  for (const link of [...client.links.values()].filter(isOpen)) {
+    const { connection } = link;
+    const ping = buildPing(client, link);
+    const report = JSON.stringify(ping);
+    if (report === connection.reported && client.uptime < connection.nextPingAt) continue;
+    const isInUse = isPrimary(client, link) || link === client.activeLink || ping.needs_owner;
+    connection.reported = report;
+    connection.nextPingAt = client.uptime + (isInUse ? PING_INTERVAL_MS : PASSIVE_INTERVAL_MS);
+    if (ping.needs_owner) connection.replyDeadline ??= client.uptime + MIN_HELLO_TIMEOUT_MS;
+    sendOnLink(client, link, { ping: { ...ping, sequence: hasResumePending(client) ? 0 : client.roster.sequence } });
   }
-  const { generation, lastSentId } = welcomed;
-  client.search = void 0;
-  client.welcome = welcome;
-  client.epoch = epoch;
-  client.primary = { generation, epoch, lastSentId, receivedAt: client.uptime, nextPingAt: client.uptime + PING_INTERVAL_MS };
-  client.effects.push({ session: { type: "attached", epoch, welcome, roster: client.roster } });
-  if (client.transport?.id === welcome.transport_id) continueTransport(client, client.transport, welcome);
-  else replaceTransport(client, welcome);
-  client.handover.phase = welcome.handover;
-  nameStandby(client, welcome, welcome.standby);
+}
+function buildPing(client, link) {
+  if (!isPrimary(client, link)) {
+    return client.search ? { needs_owner: true, owner_silent: !isOwnerResponsive(client) && !isMediaFlowing(client) } : {};
+  }
+  const { activeLink, links, welcome } = client;
+  const target = welcome?.link?.urgent ? links.get(welcome.link.url) : void 0;
+  return {
+    // The hello had no offer, so the transport may connect before it has the uplinks.
+    ready_url: isReady(target) && target?.transport.hasUplinks ? target.node.url : void 0,
+    activation: activeLink === link ? void 0 : activeLink?.activation
+  };
+}
+
+// src/state/replica.ts
+var UNUSED_LINK_TIMEOUT_MS = 3e3;
+function handleLinkMessage(client, link, message) {
+  const { epoch = 0 } = message;
+  if (!hasReceivedWithin(client, link, SILENCE_TIMEOUT_MS)) link.transport.offeredAt = client.uptime;
+  link.connection.receivedAt = client.uptime;
+  link.connection.replyDeadline = void 0;
+  if (isPrimary(client, link) && epoch === 0 && !message.error) client.primary = void 0;
+  if (message.welcome && epoch >= client.epoch) {
+    link.pausedTrackIds = [];
+    acceptOwner(client, link, epoch, message.welcome, 0);
+  } else if (message.negotiation) {
+    client.effects.push({ media: { type: "negotiate", transportId: link.transport.id, message: message.negotiation } });
+  } else if (message.paused) {
+    link.pausedTrackIds = message.paused.track_ids ?? [];
+  } else if (message.new_owner) {
+    handleNewOwner(client, message.new_owner);
+  } else if (message.redirect) {
+    closeConnection(client, link);
+    followRedirect(client, message.redirect);
+  } else if (message.error?.code === "transport_failed") {
+    closeLink(client, link);
+  } else if (isAttached(client) && link === client.ownerLink) {
+    handleOwnerMessage(client, message);
+  } else if (message.error) {
+    closeConnection(client, link);
+  } else if (message.heartbeat) {
+    handleActivation(client, link, message.heartbeat.activation);
+  }
+}
+function advanceLinks(client) {
+  for (const link of client.links.values()) {
+    if (link.connection && hasTimedOut(client, link.connection)) closeConnection(client, link);
+    if (link === client.ownerLink || link === client.activeLink || link.node.url === getExpectedStandbyUrl(client)) {
+      link.usedAt = client.uptime;
+    } else if (!link.connection || client.uptime - link.usedAt >= UNUSED_LINK_TIMEOUT_MS) {
+      closeLink(client, link);
+    }
+    if (isOpen(link)) advanceNegotiation(client, link);
+  }
+}
+function hasTimedOut({ uptime }, { receivedAt, replyDeadline = Infinity }) {
+  return uptime - receivedAt >= ABANDON_TIMEOUT_MS || uptime >= replyDeadline;
+}
+function dialStandbyIfDue(client) {
+  const url = getExpectedStandbyUrl(client);
+  if (client.search || !client.primary || url === void 0) return;
+  if (client.leave?.cancelsJoin || client.uptime < client.nextStandbyAt) return;
+  if (!client.links.get(url)?.connection && !client.attempts.some((attempt) => attempt.url === url)) {
+    startAttempt(client, url).isPassive = true;
+  }
 }
 
 // src/state/requests.ts
@@ -1301,15 +1547,26 @@ var RequestQueue = class {
   }
 };
 
-// src/state/client.ts
-function isAttached(client) {
-  return client.primary !== void 0;
+// src/state/state.ts
+function publishState(client) {
+  const { activeLink: link } = client;
+  const isServed = isOpen(link) && hasReceivedWithin(client, link, RECONNECTING_TIMEOUT_MS) && link.activation.epoch === client.epoch && isReady(link);
+  if (isServed) client.servedAt = Math.max(client.servedAt, link.connection.receivedAt);
+  const wasConnected = client.state === "connected";
+  if (isServed === wasConnected || isJoinCanceled(client)) return;
+  if (wasConnected && (isChangingLinks(client) || isProbeRecent(client))) return;
+  client.state = isServed ? "connected" : "reconnecting";
+  client.effects.push({ session: { type: "stateChanged", state: client.state } });
 }
+function isChangingLinks(client) {
+  return client.uptime - client.servedAt < RECONNECTING_TIMEOUT_MS && findLink(client, isReady) !== void 0;
+}
+
+// src/state/client.ts
 function createClient(config, now) {
   return {
     config,
     requests: new RequestQueue(),
-    handover: { startedAt: 0, announcedTime: -Infinity, selection: { isSwitching: false } },
     effects: [],
     state: "connecting",
     now,
@@ -1320,39 +1577,43 @@ function createClient(config, now) {
     attempts: [],
     probeStartedAt: -Infinity,
     refusedSince: /* @__PURE__ */ new Map(),
-    nextStandbyAt: 0
+    promotionDeadline: 0,
+    links: /* @__PURE__ */ new Map(),
+    nextStandbyAt: 0,
+    servedAt: 0,
+    mediaDeadline: 0,
+    selection: {},
+    pausedTrackIds: []
   };
 }
 function stepClient(client, now, inputs) {
   client.uptime += Math.min(now - client.now, MAX_CLOCK_STEP_MS);
-  if (now > client.now) recordStableState(client);
+  if (now > client.now) recordStableStates(client);
   client.now = now;
   for (const input of inputs) {
     if (client.state !== "ended") handleInput(client, input);
   }
   if (client.state !== "ended") advanceLeave(client);
   if (client.state !== "ended") {
-    advancePrimary(client);
+    sendRequests(client);
+    advanceLinks(client);
+    selectActiveLink(client);
     advanceSearch(client);
-    advanceStandby(client);
-    advanceHandover(client);
+    dialStandbyIfDue(client);
+    sendPings(client);
     publishState(client);
   }
   return client.effects.splice(0);
 }
-function getNextTimeout({ primary, search, transport, uptime }) {
-  if (!primary || search || transport?.isIntentHeld) return SEARCH_TICK_INTERVAL_MS;
-  return Math.min(MAX_CLOCK_STEP_MS, primary.receivedAt + SILENCE_TIMEOUT_MS - uptime, primary.nextPingAt - uptime);
+function getNextTimeout(client) {
+  const isIntentHeld = findLink(client, (link) => isOpen(link) && link.transport.isIntentHeld === true);
+  if (!isAttached(client) || client.search || isIntentHeld) return SEARCH_TICK_INTERVAL_MS;
+  if (!hasReceivedWithin(client, client.ownerLink, SILENCE_TIMEOUT_MS)) return SEARCH_TICK_INTERVAL_MS;
+  const { receivedAt, nextPingAt } = client.ownerLink.connection;
+  return Math.min(MAX_CLOCK_STEP_MS, receivedAt + SILENCE_TIMEOUT_MS - client.uptime, nextPingAt - client.uptime);
 }
-function endSession(client, error) {
-  closePrimary(client);
-  closeAttempts(client, () => true);
-  closeStandby(client);
-  closePreviousTransport(client);
-  client.search = void 0;
-  closeTransport(client);
-  client.state = "ended";
-  client.effects.push({ session: { type: "ended", error } });
+function needsMediaAge(client, now) {
+  return !hasReceivedWithin(client, client.ownerLink, SILENCE_TIMEOUT_MS - (now - client.now));
 }
 function handleInput(client, input) {
   switch (input.type) {
@@ -1371,17 +1632,23 @@ function handleInput(client, input) {
       return handleNegotiated(client, input.transportId, input.output);
     case "pathChanged":
       return handlePathChanged(client, input.transportId, input.state);
+    case "mediaReceived":
+      client.mediaDeadline = client.uptime + MEDIA_SILENCE_TIMEOUT_MS - input.ageMs;
+      return;
     case "abort":
       return endSession(client, input.error);
   }
 }
-function publishState(client) {
-  const isConnected = isAttached(client) && client.uptime - client.primary.receivedAt < RECONNECTING_TIMEOUT_MS && isMediaReady(client);
-  const wasConnected = client.state === "connected";
-  if (isConnected === wasConnected || isJoinCanceled(client)) return;
-  if (wasConnected && (isMovingAsPlanned(client) || isProbeRecent(client))) return;
-  client.state = isConnected ? "connected" : "reconnecting";
-  client.effects.push({ session: { type: "stateChanged", state: client.state } });
+function handleReceived(client, generation, message) {
+  if (!isWrongClusterRefusal(message)) client.refusedSince.clear();
+  const [attempt, link] = [findAttempt(client, generation), findLinkByGeneration(client, generation)];
+  if (attempt) handleAttemptMessage(client, attempt, message);
+  else if (link) handleLinkMessage(client, link, message);
+}
+function handleClosed(client, generation) {
+  const [attempt, link] = [findAttempt(client, generation), findLinkByGeneration(client, generation)];
+  if (attempt) failAttempt(client, attempt);
+  else if (link) closeConnection(client, link);
 }
 
 // src/driver.ts
@@ -1411,8 +1678,11 @@ var Driver = class {
   }
   #runStep = () => {
     this.#host.pollSources();
+    this.media.pollMedia();
     const inputs = [...this.media.pollClosedPeers(), ...this.#inputs.splice(0)];
-    const effects = stepClient(this.#client, performance.now(), inputs);
+    const now = performance.now();
+    if (needsMediaAge(this.#client, now)) inputs.push({ type: "mediaReceived", ageMs: this.media.getMediaAgeMs() });
+    const effects = stepClient(this.#client, now, inputs);
     clearTimeout(this.#timer);
     for (const effect of effects) {
       try {
@@ -1591,6 +1861,39 @@ var Publications = class {
   }
 };
 
+// src/receiver-choice.ts
+var DRAIN_TIMEOUT_MS = 500;
+var ReceiverChoice = class {
+  /** The RTP timestamp of each receiver's last frame at the previous call. */
+  #timestamps = /* @__PURE__ */ new Map();
+  #preferred;
+  #preferredSince = 0;
+  #chosen;
+  /**
+   * The first of `receivers` is on the link that publishers should send to. It is chosen at once, because waiting for
+   * its media would miss the first frame. Later, the choice follows a publisher that sends to another link.
+   */
+  chooseReceiver(receivers, now) {
+    const [preferred] = receivers;
+    if (preferred !== this.#preferred || !receivers.some((receiver) => receiver === this.#chosen)) {
+      this.#chosen = this.#preferred = preferred;
+      this.#preferredSince = now;
+    }
+    const hasAlternative = receivers.slice(1).some(({ track }) => !track.muted);
+    const advancing = this.#listAdvancing(hasAlternative ? receivers : []);
+    if (now - this.#preferredSince >= DRAIN_TIMEOUT_MS && !advancing.some((receiver) => receiver === this.#chosen)) {
+      this.#chosen = advancing[0] ?? this.#chosen;
+    }
+    return this.#chosen;
+  }
+  /** Returns the receivers that have delivered a frame since the previous call. */
+  #listAdvancing(receivers) {
+    const previous = this.#timestamps;
+    this.#timestamps = new Map(receivers.map((receiver) => [receiver, receiver.getSynchronizationSources()[0]?.rtpTimestamp]));
+    return receivers.filter((receiver) => ![void 0, previous.get(receiver)].includes(this.#timestamps.get(receiver)));
+  }
+};
+
 // src/remote-track.ts
 var receiverOwners = /* @__PURE__ */ new WeakMap();
 var RemoteTrackHandle = class {
@@ -1609,6 +1912,8 @@ var RemoteTrackHandle = class {
   pendingUnsubscribeCount = 0;
   #stream = new MediaStream();
   #elements = /* @__PURE__ */ new Set();
+  #choice = new ReceiverChoice();
+  #receivers = [];
   #receiver;
   get subscribed() {
     return this.hasSubscription && this.pendingUnsubscribeCount === 0;
@@ -1620,7 +1925,7 @@ var RemoteTrackHandle = class {
     element.setAttribute("playsinline", "");
     element.srcObject = this.#stream;
     this.#elements.add(element);
-    this.#startPlayback();
+    this.startPlayback();
     return element;
   }
   detach(element) {
@@ -1631,49 +1936,67 @@ var RemoteTrackHandle = class {
     return this.#receiver?.getStats();
   }
   /**
-   * Swaps the track inside the one stream, so that an element keeps its last frame instead of reloading.
-   * It reports whether the receiver has changed.
+   * Plays the track from `receivers`, of which the first is preferred, and silences its other receivers. It changes the
+   * tracks of the one stream, so that an element keeps its last frame instead of reloading. It reports whether
+   * `mediaStreamTrack` has changed.
    */
-  setReceiver(receiver) {
-    if (receiver === this.#receiver) return false;
-    if (this.#receiver) this.#stream.removeTrack(this.#receiver.track);
-    if (receiver) this.#stream.addTrack(receiver.track);
-    if (receiver) {
+  setReceivers(receivers) {
+    const [previous, previousReceivers] = [this.#receiver, this.#receivers];
+    this.#receivers = receivers;
+    this.#receiver = this.#choice.chooseReceiver(receivers, performance.now());
+    for (const receiver of receivers) {
       receiverOwners.set(receiver, this);
       receiver.track.enabled = true;
-    } else if (this.#receiver && receiverOwners.get(this.#receiver) === this) {
-      this.#receiver.track.enabled = false;
     }
-    this.#receiver = receiver;
-    this.#startPlayback();
-    return true;
+    const playing = receivers.filter((other) => other === this.#receiver || other.track.kind === "audio" && !other.track.muted);
+    this.#setStreamTracks(playing.map(({ track }) => track));
+    for (const receiver of previousReceivers) {
+      if (!receivers.includes(receiver) && receiverOwners.get(receiver) === this) receiver.track.enabled = false;
+    }
+    return this.#receiver !== previous;
   }
   dispose() {
-    this.setReceiver(void 0);
+    this.setReceivers([]);
     for (const element of this.#elements) this.detach(element);
   }
-  #startPlayback = () => {
+  startPlayback = () => {
     if (!this.#receiver) return;
     for (const element of this.#elements) {
       if (element.srcObject !== this.#stream) continue;
       if (element.readyState === element.HAVE_NOTHING) element.srcObject = this.#stream;
-      element.play().catch(() => addEventListener("click", this.#startPlayback, { once: true, capture: true }));
+      if (this.#stream.getTracks().length > 1) reapplyVolume(element);
+      element.play().catch(() => addEventListener("click", this.startPlayback, { once: true, capture: true }));
     }
   };
+  /** Adds before it removes, because an element ends when its stream has no track. */
+  #setStreamTracks(tracks) {
+    const previousTracks = this.#stream.getTracks();
+    const addedTracks = tracks.filter((track) => !previousTracks.includes(track));
+    for (const track of addedTracks) this.#stream.addTrack(track);
+    for (const track of previousTracks) {
+      if (!tracks.includes(track)) this.#stream.removeTrack(track);
+    }
+    if (addedTracks.length > 0) this.startPlayback();
+  }
 };
+function reapplyVolume(element) {
+  const { volume } = element;
+  element.volume = 0.99 * volume;
+  element.volume = volume;
+}
 
 // src/room-view.ts
 var RoomView = class {
   participants = /* @__PURE__ */ new Map();
   tracks = /* @__PURE__ */ new Map();
   #emit;
-  #findReceiver;
+  #listReceivers;
   #localIdentity = "";
   /** Any listener may close the view, so this is checked after every event that precedes an addition. */
   #isClosed = false;
-  constructor(emit, findReceiver) {
+  constructor(emit, listReceivers) {
     this.#emit = emit;
-    this.#findReceiver = findReceiver;
+    this.#listReceivers = listReceivers;
   }
   loadRoster(roster, localIdentity) {
     this.#localIdentity = localIdentity;
@@ -1712,11 +2035,15 @@ var RoomView = class {
       this.#emit("trackUpdated", track);
     }
   }
-  /** Must be called when a result of `findReceiver` may have changed. */
+  /** Must be called when a result of `listReceivers` may have changed, and periodically. */
   routeReceivers() {
     for (const track of this.tracks.values()) {
       if (this.#routeReceiver(track)) this.#emit("trackUpdated", track);
     }
+  }
+  /** Restarts the elements that the system has paused. */
+  resumePlayback() {
+    for (const track of this.tracks.values()) track.startPlayback();
   }
   #addPendingUnsubscribes(track, count) {
     const wasSubscribed = track.subscribed;
@@ -1725,9 +2052,9 @@ var RoomView = class {
     this.#routeReceiver(track);
     this.#emit("trackUpdated", track);
   }
-  /** During a planned handover, the previous owner may still send a track that the session has unsubscribed from. */
+  /** A replica that lags may still send a track that the session has unsubscribed from. */
   #routeReceiver(track) {
-    return track.setReceiver(track.subscribed ? this.#findReceiver(track.id) : void 0);
+    return track.setReceivers(track.subscribed ? this.#listReceivers(track.id, track.muted) : []);
   }
   #reconcileParticipant(info, roster) {
     if (this.#isClosed) return;
@@ -1773,7 +2100,7 @@ var SECRET_BYTES = 20;
 var LEAVE_TIMEOUT_MS2 = 3e3;
 var Session = class extends Emitter {
   #calls = new PendingCalls();
-  #room = new RoomView(this.emit, (trackId) => this.#driver?.media.findReceiver(trackId));
+  #room = new RoomView(this.emit, (trackId, isMuted) => this.#driver?.media.listReceivers(trackId, isMuted) ?? []);
   #publications = new Publications({
     emit: this.emit,
     submitChange: (change) => this.#submitChange(change),
@@ -1814,6 +2141,7 @@ var Session = class extends Emitter {
       },
       iceTransportPolicy
     );
+    document.addEventListener("visibilitychange", () => this.#room.resumePlayback(), { signal });
     for (const track of tracks) this.#publications.addTrack(track);
     const error = { code: "join_timeout", message: `no node of ${urls.join(", ")} accepted the join within ${timeoutMs} ms` };
     const timer = setTimeout(() => this.#endSession(error), timeoutMs);
@@ -1926,7 +2254,6 @@ var Session = class extends Emitter {
     }
   }
   #handleAttached({ room, identity, session_id: sessionId, node, transport_id: transportId }, epoch, roster) {
-    this.#room.setPausedTracks([]);
     this.#attachment = { room, identity, sessionId, owner: node.name, epoch, transportId };
     this.emit("attached", this.#attachment);
     this.#room.loadRoster(roster, identity);

@@ -14,7 +14,10 @@ import (
 // source generates the packets of one track. Each frame is one packet.
 type source struct {
 	number        uint64
+	lastSent      history.Time
 	needsKeyframe bool
+	// height is that of the simulcast layer that the subscribers get, or 0.
+	height int
 }
 
 // section is one media section of a member's transport.
@@ -53,13 +56,18 @@ func (m *member) sendPacket(track protocol.Track) {
 	}
 	source := m.sources[track.ID]
 	packet := history.Packet{Number: source.number, Sent: m.now, Keyframe: source.needsKeyframe && track.Kind != protocol.KindAudio, Count: 1}
-	source.number, source.needsKeyframe = source.number+1, false
+	source.number, source.lastSent, source.needsKeyframe = source.number+1, packet.Sent, false
 	m.record.RecordPacketSent(track.ID, packet)
 	for _, subscriber := range m.members {
 		participant := m.state[subscriber.identity]
-		if m.isConnected && subscriber.isConnected && subscriber.droppedTrackID != track.ID &&
+		node, isReachable := m.node, m.isConnected && subscriber.isConnected
+		if m.standby != nil && m.standby.isActive {
+			node, isReachable = m.standby.node, subscriber.standby != nil
+		}
+		if isReachable && subscriber.droppedTrackID != track.ID &&
 			participant != nil && isSubscribed(participant, m.state[m.identity], track.ID) {
-			subscriber.record.RecordPacketReceived(track.ID, m.node.Name, packet, m.now)
+			packet.Height = source.height
+			subscriber.record.RecordPacketReceived(track.ID, node.Name, packet, m.now)
 		}
 	}
 }

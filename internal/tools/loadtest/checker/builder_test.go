@@ -33,8 +33,6 @@ type builder struct {
 	state   roster
 	members []*member
 	sources map[string]*source
-	// handover is the phase that each welcome carries.
-	handover protocol.HandoverPhase
 
 	// alice publishes "microphone" and "camera", and bob publishes "voice".
 	alice, bob *member
@@ -52,14 +50,21 @@ type member struct {
 	// droppedTrackID names a track whose packets do not reach this client.
 	droppedTrackID string
 	sections       []section
-	offerIDs       [sideCount]uint64
+	// standby is nil unless the member has a passive link.
+	standby  *standbyLink
+	offerIDs [sideCount]uint64
 }
 
 // newBuilder returns a room in which alice and bob have exchanged media for 3 s of the measured phase.
 func newBuilder(t testing.TB) *builder {
+	return newBuilderWithSettings(t, history.Settings{})
+}
+
+func newBuilderWithSettings(t testing.TB, settings history.Settings) *builder {
+	settings.ResumeWindow, settings.StoreMemberCount = 30*time.Second, 3
 	b := &builder{t: t, directory: t.TempDir(), state: roster{}, sources: map[string]*source{}}
 	var err error
-	b.recorder, err = history.CreateWithClock(b.directory, history.Settings{ResumeWindow: 30 * time.Second, StoreMemberCount: 3}, func() history.Time {
+	b.recorder, err = history.CreateWithClock(b.directory, settings, func() history.Time {
 		b.now += time.Microsecond
 		return b.now
 	})
@@ -74,8 +79,12 @@ func newBuilder(t testing.TB) *builder {
 }
 
 func (b *builder) changeOwner() {
-	b.node = protocol.Node{Name: fmt.Sprintf("node-%d", b.epoch), Incarnation: fmt.Sprintf("incarnation-%d", b.epoch)}
+	b.node = b.getNextNode()
 	b.epoch++
+}
+
+func (b *builder) getNextNode() protocol.Node {
+	return protocol.Node{Name: fmt.Sprintf("node-%d", b.epoch), Incarnation: fmt.Sprintf("incarnation-%d", b.epoch), URL: fmt.Sprintf("ws://node-%d", b.epoch)}
 }
 
 // killOwner disconnects everyone. The caller resumes them.
@@ -211,10 +220,11 @@ func (m *member) attach(participants []protocol.Participant) {
 	}
 	welcome := protocol.Welcome{
 		Room: roomName, RoomInstance: roomInstance, Identity: m.identity, SessionID: m.sessionID,
-		TransportID: m.transportID, Node: m.node, Sequence: m.getSequence(), Participants: participants, Handover: m.handover,
+		TransportID: m.transportID, Node: m.node, Sequence: m.getSequence(), Participants: participants,
 	}
 	m.receive(protocol.ServerMessage{Welcome: &welcome})
 	m.record.RecordAttached(m.generation, m.epoch, welcome)
+	m.record.RecordDisconnected(m.generation - 1)
 	m.record.RecordState(history.StateConnected, nil)
 	m.isConnected = true
 	m.setKeyframeRequests(true)

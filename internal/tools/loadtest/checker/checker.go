@@ -80,7 +80,7 @@ func (r *room) runChecks() Result {
 	r.checkEpochOwners()
 	for _, c := range r.clients {
 		r.resolveStreams(c)
-		c.congested = c.findCongestedPeriods()
+		c.saturated, c.congested = c.findCongestedPeriods()
 	}
 	for _, c := range r.clients {
 		r.checkJoinOutcome(c)
@@ -103,6 +103,8 @@ func (r *room) runChecks() Result {
 			r.result.Measurements.UnrecoveredParticipants++
 		}
 	}
+	r.checkSingleForwarder()
+	r.checkActivations()
 	r.measureIfUnaffected()
 	r.measureGroup()
 	return r.result
@@ -150,6 +152,8 @@ func (m *Measurements) add(other Measurements) {
 	m.Rollbacks += other.Rollbacks
 	m.VideoPauses += other.VideoPauses
 	m.TransportRebuilds += other.TransportRebuilds
+	m.Activations += other.Activations
+	m.NeedlessActivations += other.NeedlessActivations
 	m.PacketsDelivered += other.PacketsDelivered
 	m.PacketsPaused += other.PacketsPaused
 	m.PacketsLost += other.PacketsLost

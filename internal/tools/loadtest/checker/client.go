@@ -21,24 +21,31 @@ type client struct {
 	received, applied, states, corruptPackets                          []*history.Record
 
 	connections map[uint64]*connection
-	// attachments are the connections whose welcome the SDK accepted, in order.
-	attachments []*connection
-	requests    map[uint64]*request
-	streams     map[string]*stream
-	signaling   signaling
+	// attachments are the welcomes of owners that the SDK accepted, in order.
+	attachments []*attachment
+	// selections are its attachments, and its activations of another transport, in order.
+	selections []*selection
+	// standbyNames are the welcomes of its attachments, and the heartbeats on them that named a standby.
+	standbyNames []*history.Record
+	requests     map[uint64]*request
+	streams      map[string]*stream
+	signaling    signaling
 
 	// findOutages sets these. Each includes the one before it.
 	offline          intervalSet // its own network was down
 	signalingOutages intervalSet // or its node had a fault, or it reconnected other than to rebuild a transport
 	outages          intervalSet // or it rebuilt a transport, or the SDK reported "reconnecting"
-	// interruptions are the outages without the time for which a restarting node still served the client.
+	// mediaOutages are the outages without the time for which an activated replica served the client.
+	mediaOutages intervalSet
+	// interruptions are the media outages without the time for which a restarting node still served the client.
 	interruptions intervalSet
 
-	// pauseRecords are the welcomes and the announcements of paused tracks on its attachments.
+	// pauseRecords have the paused tracks of the selected link after each change. A welcome has none.
 	pauseRecords []*history.Record
-	// downlinks are the changes of its rate limit, and congested is when that limit justifies a pause.
-	downlinks []*history.Record
-	congested intervalSet
+	// downlinks are the changes of its rate limit. saturated is when that limit could not carry its
+	// subscriptions, and congested adds probeAllowance.
+	downlinks            []*history.Record
+	saturated, congested intervalSet
 
 	// buildLogs and replayLog set these.
 	log *eventLog
@@ -46,29 +53,6 @@ type client struct {
 	lifecycle []*logEntry
 
 	unrecovered bool
-}
-
-// connection is one WebSocket. Only hello is never nil. Of the hellos of a standby connection it is
-// the last, so the idle time and the withdrawn resumes are not part of an outage.
-type connection struct {
-	hello, welcome, attached, closed *history.Record
-	// attempts are its resumes and their withdrawals, in order: a standby can carry several.
-	attempts []*history.Record
-	// reconnectStart is the first sign of the outage that this connection ended.
-	reconnectStart history.Time
-}
-
-func (c *connection) getWelcome() *protocol.Welcome {
-	return c.welcome.Received.Welcome
-}
-
-func (c *connection) getEpoch() int64 {
-	return c.welcome.Received.Epoch
-}
-
-// isRebuildOf reports whether c replaced the transport of previous within one epoch.
-func (c *connection) isRebuildOf(previous *connection) bool {
-	return c.getEpoch() == previous.getEpoch() && c.getWelcome().TransportID != previous.getWelcome().TransportID
 }
 
 // request is one request id of a client. Only requested is never nil.
@@ -89,6 +73,7 @@ func newClient(record *history.Record, runEnd history.Time) *client {
 		connections: map[uint64]*connection{},
 		requests:    map[uint64]*request{},
 		streams:     map[string]*stream{},
+		signaling:   signaling{transports: map[uint64]*transport{}},
 	}
 }
 
@@ -131,9 +116,11 @@ func (c *client) addRecord(record *history.Record) error {
 		return c.addReceived(record)
 	case history.KindAttached:
 		return c.addAttached(record)
+	case history.KindActivated:
+		return c.addActivated(record)
 	case history.KindDisconnected:
 		if connection := c.connections[record.Generation]; connection != nil {
-			connection.closed = record
+			connection.closed = cmp.Or(connection.closed, record)
 		}
 	}
 	return nil
@@ -152,25 +139,20 @@ func (c *client) addSent(record *history.Record) (err error) {
 	markSent := func(q *request) { q.firstSent = cmp.Or(q.firstSent, record) }
 	switch message := record.Sent; {
 	case message.Hello != nil:
-		opened := &connection{hello: record}
-		if previous := c.connections[record.Generation]; previous != nil {
-			opened.attempts = previous.attempts
+		if c.connections[record.Generation] != nil {
+			return fmt.Errorf("generation %d has a second hello", record.Generation)
 		}
-		c.connections[record.Generation] = opened
+		c.connections[record.Generation] = &connection{hello: record}
 		c.firstHello = cmp.Or(c.firstHello, record)
 		if resume := message.Hello.Resume; resume != nil {
-			opened.attempts = append(opened.attempts, record)
 			for _, pending := range resume.Requests {
 				err = errors.Join(err, c.updateRequest(pending.ID, markSent))
 			}
 		}
-	case message.Withdraw && c.connections[record.Generation] != nil:
-		standby := c.connections[record.Generation]
-		standby.attempts = append(standby.attempts, record)
 	case message.Request != nil:
 		err = c.updateRequest(message.Request.ID, markSent)
-	case message.Negotiation != nil && c.isAttachedTo(record.Generation):
-		err = c.signaling.addMessage(record, clientSide, message.Negotiation)
+	case message.Negotiation != nil:
+		err = c.signaling.addMessage(c.connections[record.Generation], record, clientSide, message.Negotiation)
 	}
 	return err
 }
@@ -184,32 +166,28 @@ func (c *client) addReceived(record *history.Record) error {
 		}
 		return fmt.Errorf("generation %d has no hello", record.Generation)
 	}
-	if record.Received.Error != nil && connection.hello.Sent.Hello.Standby != nil {
-		return nil // the refusal of a standby does not concern the session
+	if record.Received.Error != nil && connection.hello.Sent.Hello.Passive && !c.isAttachedTo(connection) {
+		return nil // the end of a passive link does not concern the session
 	}
 	c.received = append(c.received, record)
+	if c.isAttachedTo(connection) && (record.Received.Epoch == 0 || record.Received.NewOwner != nil) {
+		c.getLastAttachment().demoted = cmp.Or(c.getLastAttachment().demoted, record)
+	}
 	switch message := record.Received; {
 	case message.Welcome != nil:
-		connection.welcome = cmp.Or(connection.welcome, record)
-	case message.Paused != nil && c.isAttachedTo(record.Generation):
-		c.pauseRecords = append(c.pauseRecords, record)
+		connection.firstWelcome, connection.lastWelcome = cmp.Or(connection.firstWelcome, record), record
+		c.setPauses(connection, record)
+		return c.signaling.linkTransport(connection, record)
+	case message.Paused != nil:
+		c.setPauses(connection, record)
+	case message.Heartbeat != nil && message.Heartbeat.Link != nil && c.isAttachedTo(connection):
+		c.standbyNames = append(c.standbyNames, record)
 	case message.Outcome != nil && (message.Outcome.Error == nil || message.Outcome.Error.IsFinal()):
 		return c.updateRequest(message.Outcome.RequestID, func(q *request) { q.outcomes = append(q.outcomes, record) })
-	case message.Negotiation != nil && c.isAttachedTo(record.Generation):
-		return c.signaling.addMessage(record, serverSide, message.Negotiation)
+	case message.Negotiation != nil:
+		return c.signaling.addMessage(connection, record, serverSide, message.Negotiation)
 	}
 	return nil
-}
-
-func (c *client) addAttached(record *history.Record) error {
-	connection := c.connections[record.Generation]
-	if connection == nil || connection.welcome == nil {
-		return fmt.Errorf("attached generation %d has no welcome", record.Generation)
-	}
-	connection.attached = record
-	c.pauseRecords = append(c.pauseRecords, connection.welcome)
-	c.attachments = append(c.attachments, connection)
-	return c.signaling.useTransport(record, connection.getWelcome().TransportID, connection.hello.Sent.Hello.Offer)
 }
 
 func (c *client) hasJoined() bool {
@@ -221,11 +199,7 @@ func (c *client) isOpenAt(at history.Time) bool {
 	return min(getTime(c.closed), getTime(c.ended)) >= at
 }
 
-func (c *client) isAttachedTo(generation uint64) bool {
-	return c.hasJoined() && c.getLastAttachment().hello.Generation == generation && c.getLastAttachment().closed == nil
-}
-
-func (c *client) getLastAttachment() *connection {
+func (c *client) getLastAttachment() *attachment {
 	return c.attachments[len(c.attachments)-1]
 }
 

@@ -1,25 +1,28 @@
 package checker
 
 import (
+	"cmp"
+
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// findRestoreObstacles returns the start of each process fault, the periods without a certain quorum of the
-// store, and those in which every node had a fault.
-func (r *room) findRestoreObstacles() intervalSet {
-	var obstacles []interval
+// findRestoreObstacles returns the start of each fault of a node and the periods in which every node had a
+// fault, and separately the start of each fault of a store member and the periods without a certain quorum.
+func (r *room) findRestoreObstacles() (obstacles, quorumLosses intervalSet) {
 	faultsByNode := map[string][]interval{}
 	for _, fault := range r.faults {
 		period := interval{fault.Start, fault.End}
 		switch {
 		case fault.Client != 0:
-			continue
 		case fault.Node != "":
 			faultsByNode[fault.Node] = append(faultsByNode[fault.Node], period)
-		case !r.leavesQuorum(fault):
-			obstacles = append(obstacles, period)
+			obstacles = append(obstacles, interval{fault.Start, fault.Start})
+		case r.leavesQuorum(fault):
+			quorumLosses = append(quorumLosses, interval{fault.Start, fault.Start})
+		default:
+			quorumLosses = append(quorumLosses, period)
 		}
-		obstacles = append(obstacles, interval{fault.Start, fault.Start})
 	}
 	if nodeCount := r.run.Settings.NodeCount; nodeCount > 0 && len(faultsByNode) == nodeCount {
 		withoutNode := intervalSet{{0, never}}
@@ -28,7 +31,7 @@ func (r *room) findRestoreObstacles() intervalSet {
 		}
 		obstacles = append(obstacles, withoutNode...)
 	}
-	return mergeIntervals(obstacles...)
+	return mergeIntervals(obstacles...), mergeIntervals(quorumLosses...)
 }
 
 // interruptsClients excludes the faults during which a node keeps serving its clients.
@@ -50,10 +53,33 @@ func (r *room) checkRestoreDeadline(fault history.Fault, restored history.Time, 
 	return true
 }
 
+// findStoreObstacles returns r.quorumLosses, unless fault hit a node and all clients had a link to one standby
+// that kept working. Their media needs no store then.
+func (r *room) findStoreObstacles(fault history.Fault, clients ...*client) intervalSet {
+	if fault.Node == "" || len(r.quorumLosses) == 0 {
+		return r.quorumLosses
+	}
+	var standby protocol.Node
+	deadline := interval{fault.Start, fault.Start + settleTimeout}
+	for _, c := range clients {
+		link := r.findStandbyLink(c, fault.Start)
+		if link == nil || r.findFaultsOfNode(link.getNode().Name).overlaps(deadline) || cmp.Or(standby, link.getNode()) != link.getNode() {
+			return r.quorumLosses
+		}
+		standby = link.getNode()
+	}
+	return nil
+}
+
+// checkResumeDeadline checks the time until a replica served c, and the time until an owner did.
 func (r *room) checkResumeDeadline(c *client, fault history.Fault, recovered recovery) {
-	if !r.checkRestoreDeadline(fault, recovered.resumed, c.offline) {
+	start := getRestoreStart(fault)
+	if !r.checkRestoreDeadline(fault, recovered.resumed, c.offline, r.findStoreObstacles(fault, c)) {
 		r.reportViolation(checkMediaRestored, c, evidence{recovered.getEvidence(c)},
-			"the session was served again only %v after %s at %v", recovered.resumed-getRestoreStart(fault), fault.Action, fault.Start)
+			"the session was served again only %v after %s at %v", recovered.resumed-start, fault.Action, fault.Start)
+	} else if recovered.attached > recovered.resumed && recovered.attached < c.end && !r.checkRestoreDeadline(fault, recovered.attached, c.offline, r.quorumLosses) {
+		r.reportViolation(checkMediaRestored, c, evidence{recovered.getEvidence(c), recovered.attachment.welcome},
+			"the session had an owner again only %v after %s at %v", recovered.attached-start, fault.Action, fault.Start)
 	}
 }
 
@@ -63,7 +89,7 @@ func (r *room) checkStreamDeadline(s *stream, subscription subscription, fault h
 	idle := interval{0, never}.subtract(s.track.sending)
 	// checkSession reports an end that never resumed.
 	restored = min(restored, c.findOutageStart(never), s.track.publisher.findOutageStart(never))
-	if r.checkRestoreDeadline(fault, restored, c.offline, s.track.publisher.offline, s.findJustifiedPauses(), unsubscribed, idle) {
+	if r.checkRestoreDeadline(fault, restored, c.offline, s.track.publisher.offline, s.findJustifiedPauses(), unsubscribed, idle, r.findStoreObstacles(fault, c, s.track.publisher)) {
 		return
 	}
 	c.unrecovered = c.unrecovered || restored >= r.quiet.end
@@ -71,10 +97,14 @@ func (r *room) checkStreamDeadline(s *stream, subscription subscription, fault h
 		s.track.id, s.track.publisher.Identity, restored-getRestoreStart(fault), fault.Action, fault.Start)
 }
 
-// getEvidence returns the welcome that ended the outage of c, or else its first one.
+// getEvidence returns the welcome or the activation that ended the outage of c, or else its first welcome.
 func (r recovery) getEvidence(c *client) *history.Record {
-	if r.attachment == nil {
+	switch {
+	case r.selection == nil:
 		return c.attachments[0].welcome
+	case r.selection.attachment == nil:
+		return r.selection.record
+	default:
+		return r.attachment.welcome
 	}
-	return r.attachment.welcome
 }

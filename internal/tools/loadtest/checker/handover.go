@@ -2,19 +2,8 @@ package checker
 
 import (
 	"slices"
-	"time"
 
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
-	"github.com/wovenleaf/rsfu/protocol"
-)
-
-const (
-	// handoverNegotiationTimeout runs from the claim until the new owner stops waiting for the clients.
-	handoverNegotiationTimeout = time.Second
-	// maxHandoverRTT is the slowest link on which the round trips of a handover fit that timeout.
-	maxHandoverRTT = 350 * time.Millisecond
-	// handoverSchedulingMargin allows for the new owner's timer starting before any client sees the claim.
-	handoverSchedulingMargin = 250 * time.Millisecond
 )
 
 // findLosslessHandovers returns the periods of the planned restarts that must lose no packet. Only
@@ -35,7 +24,9 @@ func (r *room) findLosslessHandovers() (handovers []interval) {
 			return !hasMoved || !c.getLifetime().contains(vicinity)
 		}
 		switch {
-		case slices.ContainsFunc(present, func(c *client) bool { return c.Lossy || c.RTT > maxHandoverRTT }):
+		case r.run.Settings.MayLackLinks && !slices.ContainsFunc(present, func(c *client) bool { return c.hasNamedStandby(fault) }):
+			r.countExemption(exemptHandoverCold)
+		case slices.ContainsFunc(present, func(c *client) bool { return c.Lossy }):
 			r.countExemption(exemptHandoverLink)
 		case slices.ContainsFunc(present, isTransient) || !r.isIsolated(period, index):
 			r.countExemption(exemptHandoverDisturbed)
@@ -50,38 +41,24 @@ func (r *room) findLosslessHandovers() (handovers []interval) {
 func (r *room) findHandover(fault history.Fault) (period interval, found bool) {
 	period.start = fault.Start
 	for _, c := range r.clients {
-		if recovered, hasMoved := c.findRecovery(fault); hasMoved && recovered.attachment.getWelcome().Node.Name != fault.Node {
-			deadline := max(r.findClaim(recovered.attachment)+handoverNegotiationTimeout, recovered.resumed+handoverSchedulingMargin)
-			period.end, found = max(period.end, deadline, min(c.signaling.findLastReply(interval{recovered.resumed, deadline}), c.end)), true
+		if recovered, hasMoved := c.findRecovery(fault); hasMoved && recovered.attachment != nil && recovered.attachment.getNode().Name != fault.Node {
+			following := interval{recovered.attachment.welcome.Time, recovered.attached + observationMargin}
+			period.end, found = max(period.end, following.end, min(c.signaling.findLastReply(following), c.end)), true
 		}
 	}
 	return period, found
 }
 
-// isLateInHandover reports whether c explains a gap: an exempt handover timed out within tolerance of it while
-// the first offer on the new transport of c had no reply, and the gap ended with that negotiation.
-func (r *room) isLateInHandover(c *client, missing gap, tolerance time.Duration) bool {
-	vicinity := missing.dropped.expand(tolerance)
-	if slices.ContainsFunc(r.losslessHandovers, vicinity.overlaps) {
-		return false
-	}
-	return slices.ContainsFunc(c.attachments, func(attachment *connection) bool {
-		deadline := r.findClaim(attachment) + handoverNegotiationTimeout
-		if attachment.getWelcome().Handover == protocol.HandoverNone || !vicinity.contains(interval{deadline, deadline}) {
-			return false
-		}
-		attached := attachment.attached.Time
-		replied := c.signaling.findLastReply(interval{attached, attached + handoverSchedulingMargin})
-		// The tracks of a collided or outdated first offer are in the next one.
-		settled := c.signaling.findLastReply(interval{attached, replied + handoverSchedulingMargin})
-		return replied > deadline && missing.sent.end <= settled+tolerance
-	})
+// hasNamedStandby reports whether the owner named a standby link before c moved because of fault.
+func (c *client) hasNamedStandby(fault history.Fault) bool {
+	recovered, _ := c.findRecovery(fault)
+	return recovered.selection != nil && c.findNamedStandby(recovered.getEvidence(c).Time-1) != ""
 }
 
-// findLastReply returns when every offer sent within period had its reply, or never.
+// findLastReply returns when every offer sent within period on the transport that was primary at its end had its reply, or never.
 func (s *signaling) findLastReply(period interval) (replied history.Time) {
 	for _, o := range s.offers {
-		if period.contains(interval{o.sent.Time, o.sent.Time}) {
+		if period.contains(interval{o.sent.Time, o.sent.Time}) && o.transport.primaryPeriods.overlaps(interval{period.end, period.end}) {
 			replied = max(replied, getTime(o.reply))
 		}
 	}

@@ -86,6 +86,18 @@ func (s intervalSet) intersect(others ...interval) intervalSet {
 	return mergeIntervals(common...)
 }
 
+// subtract keeps the elements that removed does not touch, also those without a duration.
+func (s intervalSet) subtract(removed intervalSet) (remainder intervalSet) {
+	for _, element := range s {
+		if removed.overlaps(element) {
+			remainder = append(remainder, element.subtract(removed)...)
+		} else {
+			remainder = append(remainder, element)
+		}
+	}
+	return remainder
+}
+
 func (s intervalSet) overlaps(other interval) bool {
 	return slices.ContainsFunc(s, other.overlaps)
 }

@@ -114,10 +114,14 @@ func (r *room) checkReceivedEvents(c *client) {
 	for _, record := range c.received {
 		connection := c.connections[record.Generation]
 		if welcome := record.Received.Welcome; welcome != nil {
-			r.checkNotWithdrawn(c, connection)
-			lastByGeneration[record.Generation] = welcome.Sequence
-			if resume := connection.hello.Sent.Hello.Resume; resume != nil {
+			r.checkNotWithdrawn(c, connection, record)
+			switch resume := connection.hello.Sent.Hello.Resume; {
+			case record != connection.firstWelcome:
+				lastByGeneration[record.Generation] = c.getAppliedSequence(record.Time)
+			case resume != nil:
 				lastByGeneration[record.Generation] = resume.Sequence
+			default:
+				lastByGeneration[record.Generation] = welcome.Sequence
 			}
 		}
 		for _, event := range record.Received.Events {
@@ -131,38 +135,18 @@ func (r *room) checkReceivedEvents(c *client) {
 }
 
 // checkNotWithdrawn checks that a welcome's sequence includes every event that its sender must know.
-// checkDurability judges the observer's welcome.
-func (r *room) checkNotWithdrawn(c *client, connection *connection) {
-	welcome, epoch := connection.getWelcome(), connection.getEpoch()
+// checkDurability judges the observer's welcome. A replica that is not the owner may lag.
+func (r *room) checkNotWithdrawn(c *client, connection *connection, record *history.Record) {
+	welcome, epoch := record.Received.Welcome, record.Received.Epoch
 	next := c.log.entries[welcome.Sequence+1]
 	if next == nil || c.Observer || welcome.RoomInstance != c.log.instance {
 		return
 	}
 	// An owner whose commit has an unknown outcome does not know an event that only its successor has sent.
-	if next.Epoch < epoch || next.Epoch == epoch && getTime(next.sentByCommitter) < r.findEarliestHello(c, connection) {
-		r.reportViolation(checkOneOrder, c, evidence{next.seen, connection.hello, connection.welcome},
+	if next.Epoch < epoch || next.Epoch == epoch && getTime(next.sentByCommitter) < connection.hello.Time {
+		r.reportViolation(checkOneOrder, c, evidence{next.seen, connection.hello, record},
 			"event %d of epoch %d was withdrawn: the log of epoch %d ends at %d", next.Sequence, next.Epoch, epoch, welcome.Sequence)
 	}
-}
-
-// findEarliestHello returns the send time of the earliest hello that the welcome may answer. A welcome
-// can cross a withdrawal, but not after settleTimeout plus the RTT without a fault that delays either.
-func (r *room) findEarliestHello(c *client, connection *connection) history.Time {
-	delays := slices.Concat(c.offline, r.findStoreOutages())
-	for _, fault := range r.faults {
-		if fault.Node == connection.getWelcome().Node.Name {
-			delays = append(delays, interval{fault.Start, fault.End})
-		}
-	}
-	earliest := connection.hello.Time
-	for _, record := range slices.Backward(connection.attempts) {
-		if !record.Sent.Withdraw {
-			earliest = record.Time
-		} else if _, hasArrived := (interval{record.Time, connection.welcome.Time}).subtract(delays).findLasting(settleTimeout + c.RTT); hasArrived {
-			break
-		}
-	}
-	return earliest
 }
 
 // checkDurability checks that the observer and the store have every event that was seen before the
@@ -210,20 +194,27 @@ func (r *room) selectDurabilityCheck(saved history.Time) checkID {
 	return checkAcknowledged
 }
 
-// checkEpochOwners checks that one node incarnation sent all welcomes, events and outcomes of an epoch.
+// checkEpochOwners checks that one node incarnation sent all welcomes, events and outcomes of an epoch, and that
+// only owners sent events and final outcomes.
 func (r *room) checkEpochOwners() {
 	owners := map[int64]*connection{}
 	for _, c := range r.clients {
 		for _, record := range c.received {
 			message, sender := record.Received, c.connections[record.Generation]
-			if sender.welcome == nil || message.Welcome == nil && message.Outcome == nil && message.Events == nil {
+			if sender.firstWelcome == nil || message.Welcome == nil && message.Outcome == nil && message.Events == nil {
 				continue
 			}
 			r.countCase(checkOneOwner)
+			if message.Epoch == 0 {
+				if outcome := message.Outcome; message.Events != nil || outcome != nil && (outcome.Error == nil || outcome.Error.IsFinal()) {
+					r.reportViolation(checkOneOwner, c, evidence{sender.lastWelcome, record}, "%s sent an event or a final outcome without an epoch", sender.getNode().Name)
+				}
+				continue
+			}
 			owner := cmp.Or(owners[message.Epoch], sender)
 			owners[message.Epoch] = owner
-			if a, b := owner.getWelcome().Node, sender.getWelcome().Node; a.Name != b.Name || a.Incarnation != b.Incarnation {
-				r.reportViolation(checkOneOwner, c, evidence{owner.welcome, sender.welcome, record},
+			if a, b := owner.getNode(), sender.getNode(); a.Name != b.Name || a.Incarnation != b.Incarnation {
+				r.reportViolation(checkOneOwner, c, evidence{owner.firstWelcome, sender.firstWelcome, record},
 					"epoch %d has two owners: %s (%s) and %s (%s)", message.Epoch, a.Name, a.Incarnation, b.Name, b.Incarnation)
 			}
 		}

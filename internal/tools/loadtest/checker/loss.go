@@ -21,7 +21,7 @@ func (r *room) countOutageLoss(s *stream, missing gap, vicinity interval) (count
 	for _, subscription := range s.subscriptions {
 		// The outage that a join or a leave causes only touches an active period.
 		inner := subscription.active.intersect(vicinity).expand(-1)
-		if s.subscriber.outages.overlaps(inner) || s.track.publisher.outages.overlaps(inner) {
+		if s.subscriber.mediaOutages.overlaps(inner) || s.track.publisher.mediaOutages.overlaps(inner) {
 			count += r.countMissing(s.track, missing, mergeIntervals(s.findDuePeriod(subscription, missing)))
 		}
 	}
@@ -69,7 +69,7 @@ func (s *stream) findSetupEnd(since history.Time) history.Time {
 
 // findNegotiated returns the first time from since on at which sender could send the track, or never.
 func (s *signaling) findNegotiated(sender side, trackID string, since history.Time) history.Time {
-	for _, d := range s.listDescriptions(interval{since, never}) {
+	for _, d := range s.descriptions.listInEffect(interval{since, never}) {
 		if slices.Contains(d.tracks[sender], trackID) {
 			return max(d.record.Time, since)
 		}

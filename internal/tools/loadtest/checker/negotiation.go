@@ -51,7 +51,7 @@ func (r *room) checkTransitions(c *client) {
 		r.countCase(checkTransitions)
 		transition, state := record.Transition, stateStable
 		last := lastByTransport[transition.TransportID]
-		if last != nil {
+		if last != nil && !c.signaling.hasBecomePrimary(transition.TransportID, interval{last.Time, record.Time}) {
 			state = last.Transition.To
 		}
 		if transition.From != state || !slices.Contains(legalTransitions, [3]string{state, transition.Operation, transition.To}) {
@@ -63,6 +63,12 @@ func (r *room) checkTransitions(c *client) {
 		}
 		lastByTransport[transition.TransportID] = record
 	}
+}
+
+// hasBecomePrimary reports whether the transport became primary within period. Its transitions start stable then.
+func (s *signaling) hasBecomePrimary(transportID uint64, period interval) bool {
+	t := s.transports[transportID]
+	return t != nil && slices.ContainsFunc(t.primaryPeriods, func(primary interval) bool { return period.start < primary.start && primary.start <= period.end })
 }
 
 // checkOfferRoles checks that only the client rolls back, and only with a cause.
@@ -86,48 +92,63 @@ func (r *room) checkOfferOutcome(c *client, o *offer) {
 	if o.mismatch != "" {
 		r.reportViolation(checkCollision, c, evidence{o.sent, o.reply}, "the answer to the %v's offer %d does not match: %s", o.side, o.id, o.mismatch)
 	}
-	pending := interval{o.sent.Time, min(getTime(o.transport.superseded), c.end)}
-	if o.isOutstanding() && pending.subtract(c.outages).reachesSettleTimeout() {
-		r.reportViolation(checkOffers, c, evidence{o.sent, o.transport.superseded}, "the %v's offer %d had no outcome after %v", o.side, o.id, pending.duration())
+	if !o.isOutstanding() {
+		return
+	}
+	if pending, found := (interval{o.sent.Time, c.end}).subtract(c.outages, r.findUnusablePeriods(o.transport)).findLasting(settleTimeout); found {
+		r.reportViolation(checkOffers, c, evidence{o.sent, o.superseded}, "the %v's offer %d had no outcome after %v", o.side, o.id, pending.end-o.sent.Time)
 	}
 }
 
-// checkIntentCarried checks that each change of a rolled-back or superseded offer is offered again,
-// unless the application withdraws it. A rollback keeps the negotiated tracks; a new transport does not.
+// findUnusablePeriods returns when t was neither primary nor linked.
+func (r *room) findUnusablePeriods(t *transport) intervalSet {
+	return interval{0, never}.subtract(t.primaryPeriods, r.findLinkedPeriods(t))
+}
+
+// checkIntentCarried checks that each change of a rolled-back offer is offered again on its transport, and that
+// the next primary transport gets each track of a superseded offer, unless the application withdraws it.
 func (r *room) checkIntentCarried(c *client, o *offer, laterOffers []*offer) {
-	discarded := cmp.Or(o.rollback, o.reply, o.transport.superseded)
-	if discarded == nil {
-		return
-	}
-	for _, trackID := range o.trackIDs {
-		if discarded != o.transport.superseded && slices.Contains(o.negotiatedTrackIDs, trackID) {
-			continue
-		}
-		carried := findClientOffer(laterOffers, func(trackIDs []string) bool { return slices.Contains(trackIDs, trackID) })
+	checkTrack := func(trackID string, discarded, carried *history.Record, excused intervalSet) {
 		pending := interval{discarded.Time, min(getTime(carried), c.findWithdrawal(trackID), c.end)}
-		if pending.subtract(c.signalingOutages).reachesSettleTimeout() {
+		if pending.subtract(c.signalingOutages, excused).reachesSettleTimeout() {
 			r.reportViolation(checkOffers, c, evidence{o.sent, discarded, carried},
 				"track %s of the discarded offer %d was not offered again for %v", trackID, o.id, pending.duration())
 		}
 	}
-	for _, trackID := range o.negotiatedTrackIDs {
-		omitsTrack := func(trackIDs []string) bool { return !slices.Contains(trackIDs, trackID) }
-		if !omitsTrack(o.trackIDs) {
-			continue
+	if o.superseded != nil {
+		for _, trackID := range subtractIDs(o.trackIDs, o.carriedTrackIDs) {
+			checkTrack(trackID, o.superseded, findClientOffer(laterOffers, func(later *offer) bool {
+				return later.transport != o.transport && slices.Contains(later.trackIDs, trackID)
+			}), nil)
 		}
-		carried := findClientOffer(laterOffers, omitsTrack)
-		pending := interval{discarded.Time, min(getTime(carried), getTime(o.transport.superseded), c.end)}
-		if pending.subtract(c.signalingOutages).reachesSettleTimeout() {
+	}
+	discarded := cmp.Or(o.rollback, o.reply)
+	if discarded == nil {
+		return
+	}
+	findOffer := func(trackID string, isOffered bool) *history.Record {
+		return findClientOffer(laterOffers, func(later *offer) bool {
+			return later.transport == o.transport && slices.Contains(later.trackIDs, trackID) == isOffered
+		})
+	}
+	unusable := r.findUnusablePeriods(o.transport)
+	for _, trackID := range subtractIDs(o.trackIDs, o.negotiatedTrackIDs) {
+		checkTrack(trackID, discarded, findOffer(trackID, true), unusable)
+	}
+	for _, trackID := range subtractIDs(o.negotiatedTrackIDs, o.trackIDs) {
+		carried := findOffer(trackID, false)
+		pending := interval{discarded.Time, min(getTime(carried), c.end)}
+		if pending.subtract(c.signalingOutages, unusable).reachesSettleTimeout() {
 			r.reportViolation(checkOffers, c, evidence{o.sent, discarded, carried},
 				"the removal of track %s by the discarded offer %d was not offered again for %v", trackID, o.id, pending.duration())
 		}
 	}
 }
 
-// findClientOffer returns the record of the client's first offer whose tracks match, or nil.
-func findClientOffer(offers []*offer, matches func(trackIDs []string) bool) *history.Record {
+// findClientOffer returns the record of the client's first offer that matches, or nil.
+func findClientOffer(offers []*offer, matches func(*offer) bool) *history.Record {
 	for _, o := range offers {
-		if o.side == clientSide && matches(o.trackIDs) {
+		if o.side == clientSide && matches(o) {
 			return o.sent
 		}
 	}
@@ -156,11 +177,18 @@ func (r *room) checkCollision(c *client, o *offer) {
 		period.end = max(period.end, o.reply.Time)
 	}
 	pending := interval{period.start, min(period.end, c.end)}
-	if pending.subtract(c.signalingOutages).reachesSettleTimeout() {
+	var unusable intervalSet
+	if o.isPassiveCollision {
+		unusable = r.findUnusablePeriods(o.transport)
+	}
+	if pending.subtract(c.signalingOutages, unusable).reachesSettleTimeout() {
 		r.reportViolation(checkCollision, c, evidence{o.sent, o.collided, o.rollback, o.reply, o.settled},
 			"the collision of offer %d was unsettled for %v", o.id, pending.duration())
-	} else if pending.duration() >= settleTimeout {
+	} else if pending.subtract(unusable).reachesSettleTimeout() {
 		r.countExemption(exemptLateCollision)
+	}
+	if o.isPassiveCollision {
+		return // no user waits for it
 	}
 	measurements := &r.result.Measurements
 	measurements.Collisions++

@@ -24,7 +24,44 @@ func (r *room) findOutages(c *client) {
 	c.signalingOutages = mergeIntervals(slices.Concat(offline, nodeFaults, reconnects)...)
 	c.outages = mergeIntervals(slices.Concat(c.signalingOutages, rebuilds, reconnecting)...)
 	unplannedFaults := r.findNodeFaults(c, func(fault history.Fault) bool { return !history.IsPlannedRestart(fault.Action) })
-	c.interruptions = mergeIntervals(slices.Concat(offline, unplannedFaults, reconnects, rebuilds, reconnecting)...)
+	activated, replicaOutages := r.findActivatedPeriods(c)
+	replicaOutages = slices.Concat(replicaOutages, offline, reconnecting)
+	c.mediaOutages = mergeIntervals(slices.Concat(c.outages.subtract(activated), replicaOutages)...)
+	c.interruptions = mergeIntervals(slices.Concat(mergeIntervals(slices.Concat(unplannedFaults, reconnects, rebuilds)...).subtract(activated), replicaOutages)...)
+}
+
+// findActivatedPeriods returns when c used a replica without an attachment to it, and the parts of that time
+// in which the replica could not serve it.
+func (r *room) findActivatedPeriods(c *client) (activated, outages intervalSet) {
+	end := never
+	for _, selected := range slices.Backward(c.selections) {
+		if period := (interval{selected.record.Time, end}); selected.attachment == nil {
+			activated = append(activated, period)
+			// The publishers switch one by one, so even an activation without a fault is an outage of no duration.
+			outages = append(outages, interval{period.start, period.start})
+			outages = append(outages, period.subtract(r.findLinkedPeriods(selected.transport))...)
+		}
+		end = selected.record.Time
+	}
+	return mergeIntervals(activated...), outages
+}
+
+// findLinkedPeriods returns when t had an open connection to a node without a fault.
+func (r *room) findLinkedPeriods(t *transport) (periods intervalSet) {
+	for _, link := range t.links {
+		periods = append(periods, interval{link.firstWelcome.Time, getTime(link.closed)}.subtract(r.findFaultsOfNode(link.getNode().Name))...)
+	}
+	return mergeIntervals(periods...)
+}
+
+func (r *room) findFaultsOfNode(name string) intervalSet {
+	var periods []interval
+	for _, fault := range r.faults {
+		if fault.Node == name {
+			periods = append(periods, interval{fault.Start, fault.End})
+		}
+	}
+	return mergeIntervals(periods...)
 }
 
 // findReconnectingStates returns the periods in which the SDK reported "reconnecting".
@@ -43,10 +80,10 @@ func (c *client) findReconnectingStates() intervalSet {
 }
 
 // findReconnects returns the periods from the loss of each attachment to the next one. An attachment
-// is lost when its socket closes, any client sees a later epoch, or the next one's hello is sent.
+// is lost when its socket closes, it is demoted, any client sees a later epoch, or the next one's hello is sent.
 func (r *room) findReconnects(c *client, reconnecting intervalSet) (reconnects, rebuilds []interval) {
 	for i, previous := range c.attachments {
-		lost := max(previous.attached.Time, min(getTime(previous.closed), getTime(r.findLaterEpoch(previous.getEpoch()))))
+		lost := max(previous.attached.Time, min(getTime(previous.closed), getTime(previous.demoted), getTime(r.findLaterEpoch(previous.getEpoch()))))
 		if i+1 == len(c.attachments) {
 			if lost != never {
 				reconnects = append(reconnects, interval{lost, never})
@@ -54,7 +91,7 @@ func (r *room) findReconnects(c *client, reconnecting intervalSet) (reconnects, 
 			break
 		}
 		next := c.attachments[i+1]
-		period := interval{min(lost, next.hello.Time), next.attached.Time}
+		period := interval{min(lost, next.getStart()), next.attached.Time}
 		next.reconnectStart = period.start
 		for _, state := range reconnecting {
 			if state.overlaps(period) {

@@ -10,7 +10,7 @@ import (
 // checkStreams checks and counts the packets that c received or should have received.
 func (r *room) checkStreams(c *client) {
 	for _, record := range c.corruptPackets {
-		r.reportViolation(checkPackets, c, evidence{record}, "a packet of track %s is corrupt", record.TrackID)
+		r.reportViolation(checkPackets, c, evidence{record}, "a packet of track %s is corrupt or repeated", record.TrackID)
 	}
 	for _, s := range c.listStreams() {
 		r.countCase(checkPackets)
@@ -19,6 +19,7 @@ func (r *room) checkStreams(c *client) {
 		if len(s.subscriptions) == 0 {
 			continue
 		}
+		r.checkLayerSwitches(s)
 		var active, connected intervalSet
 		for _, subscription := range s.subscriptions {
 			if subscription.active.duration() > 0 {
@@ -29,7 +30,7 @@ func (r *room) checkStreams(c *client) {
 		for _, missing := range s.listGaps() {
 			r.checkGap(s, missing, active, connected)
 		}
-		reachable := active.intersect(interval{0, never}.subtract(c.outages, s.track.publisher.outages)...)
+		reachable := active.intersect(interval{0, never}.subtract(c.mediaOutages, s.track.publisher.mediaOutages)...)
 		r.checkPauses(s, reachable)
 		if reachable.contains(r.quiet) {
 			r.checkQuietDelivery(s)
@@ -62,8 +63,8 @@ func (r *room) checkDuplicates(s *stream) {
 	}
 }
 
-// checkPacketOrigins checks that each received run was sent and lies within a subscription. A stale
-// owner may forward until the subscriber has learned that the subscription ended.
+// checkPacketOrigins checks that each received run was sent and lies within a subscription. A lagging
+// replica may forward until the subscriber has learned that the subscription ended, but not past a confirmed mute.
 func (r *room) checkPacketOrigins(s *stream) {
 	periods := make([]interval, len(s.subscriptions))
 	for i, subscription := range s.subscriptions {
@@ -77,8 +78,27 @@ func (r *room) checkPacketOrigins(s *stream) {
 		} else if !permitted.contains(interval{run.FirstArrival, run.LastSent}) {
 			r.reportViolation(checkPackets, s.subscriber, evidence{record},
 				"numbers %d to %d of track %s extend beyond its unmuted subscription", run.First, run.Last, s.track.id)
+		} else if mute, found := s.findIgnoredMute(run); found {
+			r.reportViolation(checkPackets, s.subscriber, evidence{s.subscriber.log.entries[mute.sequence].seen, record},
+				"%s forwarded a packet of track %s that was sent after its mute had been confirmed", run.Node, s.track.id)
 		}
 	}
+}
+
+// findIgnoredMute returns a mute such that a packet of run was sent after its confirmation, and arrived before the
+// request that ended it. Only the times of the first and the last packet are recorded.
+func (s *stream) findIgnoredMute(run *history.PacketRun) (commit, bool) {
+	for i, subscription := range s.subscriptions {
+		muted := interval{subscription.end.seen, never}
+		if i+1 < len(s.subscriptions) {
+			muted.end = s.subscriptions[i+1].start.requested
+		}
+		if subscription.end.isMute && (muted.contains(interval{run.FirstSent, run.FirstArrival}) || muted.contains(interval{run.LastSent, run.LastArrival}) ||
+			muted.intersect(interval{run.FirstSent, run.LastSent}).duration() > 2*history.MaxPacketGap) {
+			return subscription.end, true
+		}
+	}
+	return commit{}, false
 }
 
 // findApplied returns when c applied the event of target, or never.
@@ -113,8 +133,6 @@ func (r *room) checkGap(s *stream, missing gap, active, connected intervalSet) {
 		}
 	case subscriber.Lossy || publisher.Lossy:
 		r.countExemption(exemptGapOnLossyLink)
-	case !isTooLong && (r.isLateInHandover(subscriber, missing, tolerance) || r.isLateInHandover(publisher, missing, tolerance)):
-		r.countExemption(exemptGapInLateHandover)
 	default:
 		r.reportViolation(checkPackets, subscriber, evidence{missing.previous, missing.next},
 			"numbers %d to %d of track %s from %s, sent between %v and %v, are missing on a lossless link",
@@ -125,7 +143,7 @@ func (r *room) checkGap(s *stream, missing gap, active, connected intervalSet) {
 
 // isReceiving reports whether the track was negotiated toward the client throughout period.
 func (s *signaling) isReceiving(trackID string, period interval) bool {
-	return !slices.ContainsFunc(s.listDescriptions(period), func(d description) bool {
+	return !slices.ContainsFunc(s.descriptions.listInEffect(period), func(d description) bool {
 		return !slices.Contains(d.tracks[serverSide], trackID)
 	})
 }

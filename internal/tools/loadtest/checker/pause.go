@@ -31,10 +31,10 @@ const (
 	flappingWindow     = 20 * time.Second
 )
 
-// findCongestedPeriods returns when the link of c could not carry all its subscriptions, and probeAllowance after.
-func (c *client) findCongestedPeriods() intervalSet {
+// findCongestedPeriods returns when the link of c could not carry all its subscriptions, without and with probeAllowance after.
+func (c *client) findCongestedPeriods() (saturated, congested intervalSet) {
 	if len(c.downlinks) == 0 {
-		return nil
+		return nil, nil
 	}
 	demandChanges, limits := map[history.Time]float64{never: 0}, map[history.Time]float64{}
 	for _, record := range c.downlinks {
@@ -49,19 +49,18 @@ func (c *client) findCongestedPeriods() intervalSet {
 			}
 		}
 	}
-	var periods []interval
 	var demandKbps, limitKbps float64
 	var previous history.Time
 	for _, at := range slices.Sorted(maps.Keys(demandChanges)) {
 		if limitKbps > 0 && demandKbps*capacityHeadroom > limitKbps {
-			periods = append(periods, interval{previous, at + probeAllowance})
+			saturated, congested = append(saturated, interval{previous, at}), append(congested, interval{previous, at + probeAllowance})
 		}
 		if kbps, hasChanged := limits[at]; hasChanged {
 			limitKbps = kbps
 		}
 		previous, demandKbps = at, demandKbps+demandChanges[at]
 	}
-	return mergeIntervals(periods...)
+	return mergeIntervals(saturated...), mergeIntervals(congested...)
 }
 
 // computeKbps returns the mean rate on the wire while the track was sending.
@@ -73,7 +72,7 @@ func (t *track) computeKbps() float64 {
 	return float64(byteCount) * 8 / 1000 / max(t.sending.sumDurations(), time.Second).Seconds()
 }
 
-// findPauses returns the periods for which an owner had announced to c that it withholds the track.
+// findPauses returns the periods for which the selected replica had announced to c that it withholds the track.
 func (c *client) findPauses(trackID string) (pauses intervalSet) {
 	isPaused := false
 	for _, record := range c.pauseRecords {

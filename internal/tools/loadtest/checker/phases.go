@@ -46,7 +46,7 @@ func (r *room) measureRestore(c *client, fault history.Fault, recovered recovery
 	if media.audio >= start {
 		audio = append(audio, media.audio-start)
 	}
-	changes := c.listChangeRestores(fault, restored)
+	changes := c.listChangeRestores(fault, max(restored, recovered.attached))
 	m := &r.result.Measurements
 	m.Restore.add(fault.Action, restored-start)
 	m.RestoreAudio.add(fault.Action, audio...)
@@ -72,10 +72,10 @@ func getRestoreStart(fault history.Fault) history.Time {
 }
 
 // listChangeRestores returns the time from the start of the restore until the acknowledgement, for each
-// change that c made between the fault and restored. A planned restart keeps serving changes for a while
+// change that c made between the fault and end. A planned restart keeps serving changes for a while
 // after its start, so its samples run from the call.
-func (c *client) listChangeRestores(fault history.Fault, restored history.Time) (samples []time.Duration) {
-	period := intervalSet{{fault.Start, restored}}
+func (c *client) listChangeRestores(fault history.Fault, end history.Time) (samples []time.Duration) {
+	period := intervalSet{{fault.Start, end}}
 	if history.IsPlannedRestart(fault.Action) {
 		return c.listAckTimes(period)
 	}
@@ -89,10 +89,16 @@ func (c *client) listChangeRestores(fault history.Fault, restored history.Time) 
 // survived, the whole fault counts as detection.
 func (r *room) splitRestore(c *client, recovered recovery, restored history.Time) (phases RestorePhases) {
 	ends := [len(phases)]history.Time{recovered.resumed, 0, 0, 0, restored}
-	if attachment := recovered.attachment; attachment != nil {
-		claimed := r.findClaim(attachment)
-		answered := c.signaling.findFirstAnswer(attachment.getWelcome().TransportID, restored)
-		ends = [...]history.Time{attachment.hello.Time, claimed, recovered.resumed, answered, restored}
+	if selected := recovered.selection; selected != nil {
+		var claimed history.Time
+		if selected.attachment != nil {
+			claimed = r.findClaim(selected.attachment)
+		}
+		detected := selected.getStart()
+		if selected.attachment != nil && detected == selected.attachment.welcome.Time {
+			detected = 0 // the client waited for a promotion
+		}
+		ends = [...]history.Time{detected, claimed, recovered.resumed, c.signaling.findFirstAnswer(selected.transport.id, restored), restored}
 	}
 	start := recovered.start
 	for i, end := range ends {
@@ -103,7 +109,7 @@ func (r *room) splitRestore(c *client, recovered recovery, restored history.Time
 }
 
 // findClaim returns when any client first saw the epoch of attachment.
-func (r *room) findClaim(attachment *connection) history.Time {
+func (r *room) findClaim(attachment *attachment) history.Time {
 	return getTime(r.findLaterEpoch(attachment.getEpoch() - 1))
 }
 

@@ -88,7 +88,7 @@ func TestSwitchEndsWhenSubscribersHaveTheClientsMedia(t *testing.T) {
 	assert.Equal(t, []int64{100}, convertToMilliseconds(measurements.RestoreAudio[history.SwitchNetwork]))
 }
 
-func TestSwitchDoesNotWaitForAnOfflineSubscriber(t *testing.T) {
+func TestSwitchWaitsForAnOfflineSubscriberButDeductsItsAbsence(t *testing.T) {
 	b := newBuilder(t)
 	end := b.bob.goOffline()
 	b.alice.record.StartFault(history.SwitchNetwork)()
@@ -96,8 +96,33 @@ func TestSwitchDoesNotWaitForAnOfflineSubscriber(t *testing.T) {
 	b.alice.resume()
 	b.advance(3 * time.Second)
 	end()
+	b.advance(time.Second)
 	b.bob.resume()
-	assert.Equal(t, []int64{300}, convertToMilliseconds(measureRun(b).Restore[history.SwitchNetwork]))
+	assert.Equal(t, []int64{1100}, convertToMilliseconds(measureRun(b).Restore[history.SwitchNetwork]))
+}
+
+func TestOwnAbsenceDoesNotEndARestore(t *testing.T) {
+	b := newBuilder(t)
+	b.resumeWithoutKeyframe()
+	b.bob.stayOffline(time.Second)
+	b.bob.resume()
+	assert.Equal(t, []int64{1100, 4100}, convertToMilliseconds(measureRun(b).Restore[history.KillNode]))
+}
+
+func TestPauseEndsARestoreOnlyWhileTheLinkLacksTheCapacity(t *testing.T) {
+	for kbps, expected := range map[float64]int64{smallLinkKbps: 100, largeLinkKbps: 2100} {
+		b := newBuilder(t)
+		carol := b.joinWithDownlink(smallLinkKbps)
+		carol.record.RecordDownlink(kbps)
+		b.killOwner()
+		b.resumeAll()
+		carol.startPause("camera")
+		b.advance(2 * time.Second)
+		carol.announcePauses()
+		carol.droppedTrackID = ""
+		b.setKeyframeRequests(true)
+		assert.Equal(t, expected, convertToMilliseconds(measureRun(b).Restore[history.KillNode])[2])
+	}
 }
 
 func TestAudioAndChangesAreTimedApartFromVideo(t *testing.T) {

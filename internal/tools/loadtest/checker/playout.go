@@ -21,17 +21,32 @@ type Playout struct {
 	Presence time.Duration
 	// FrozenVideo and MissingAudio are sums over the streams. They include outages and pauses.
 	FrozenVideo, MissingAudio time.Duration
+	// PinnedLayers covers the pinned cameras, and Layers all other simulcast video. PinnedPresence is the part of
+	// Presence of the participants that pin one.
+	Layers, PinnedLayers LayerTimes
+	PinnedPresence       time.Duration
 }
 
 func (p *Playout) add(other Playout) {
 	p.Presence += other.Presence
 	p.FrozenVideo += other.FrozenVideo
 	p.MissingAudio += other.MissingAudio
+	p.PinnedPresence += other.PinnedPresence
+	p.Layers.add(other.Layers)
+	p.PinnedLayers.add(other.PinnedLayers)
 }
 
 func (r *room) measurePlayout(c *client) Playout {
 	playout := Playout{Presence: max(c.getLifetime().intersect(r.measured).duration(), 0)}
+	if c.PinnedIdentity != "" {
+		playout.PinnedPresence = playout.Presence
+	}
 	for _, s := range c.streams {
+		if publisher := s.track.publisher; publisher != nil && publisher.Identity == c.PinnedIdentity {
+			playout.PinnedLayers.add(r.measureLayers(s))
+		} else {
+			playout.Layers.add(r.measureLayers(s))
+		}
 		switch due := s.findPlayoutPeriods().intersect(r.measured); {
 		case len(due) == 0:
 		case s.track.isVideo:
@@ -71,9 +86,9 @@ func (s *stream) findFreezes() (freezes intervalSet) {
 func (s *stream) findDecodingPeriods() intervalSet {
 	var periods []interval
 	decodable, nextNumber := never, uint64(0)
-	for _, record := range s.runs {
+	for i, record := range s.runs {
 		run := record.Packets
-		if run.First > nextNumber {
+		if run.First > nextNumber || i > 0 && isUndecodableSwitch(s.runs[i-1].Packets, run) {
 			decodable = never
 		}
 		if run.KeyframeArrival != 0 {

@@ -18,6 +18,8 @@ type commit struct {
 	seen history.Time
 	// client made the change. It is nil if that is unknown.
 	client *client
+	// isMute tells that the event is a mute.
+	isMute bool
 }
 
 // noCommit ends a period that never ended.
@@ -101,7 +103,7 @@ func (p *replay) applyEntry(entry *logEntry, current commit) {
 		}
 		p.reportViolation(check, entry.client, evidence{entry.seen}, "event %s is impossible: %v", formatJSON(entry.Event), err)
 	}
-	current.client = entry.client
+	current.client, current.isMute = entry.client, entry.Type == protocol.EventMuted
 	if entry.request != nil {
 		current.requested = entry.request.requested.Time
 	}

@@ -2,21 +2,22 @@ package checker
 
 import (
 	"slices"
-	"time"
 
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 )
 
 // recovery describes how a client's session came through a fault, or how it joined.
 type recovery struct {
-	// start is the start of the fault, and resumed is when the session worked again.
-	start, resumed history.Time
+	// start is the start of the fault. resumed is when a replica served the session again, and attached when an owner did.
+	start, resumed, attached history.Time
 	// sentAfter is the earliest send time of a packet that proves delivery.
 	sentAfter history.Time
-	// attachment resumed the session. It is nil if the connection survived.
-	attachment *connection
-	// oldNode is the owner from which the room moved, or "". Its packets prove nothing.
-	oldNode string
+	// selection served the session again, and attachment is the first with an owner. Both are nil if the connection survived.
+	selection  *selection
+	attachment *attachment
+	// oldNode is the node from which the client moved, or "". Its packets prove nothing if they were sent before oldNodeEnd.
+	oldNode    string
+	oldNodeEnd history.Time
 }
 
 // checkRestores checks and times the recovery of c from each fault that affected it. checkSession
@@ -24,7 +25,7 @@ type recovery struct {
 func (r *room) checkRestores(c *client) {
 	for _, fault := range r.faults {
 		recovered, found := c.findRecovery(fault)
-		neverResumed := recovered.attachment == nil && c.outages.contains(interval{fault.End, c.end})
+		neverResumed := recovered.selection == nil && c.mediaOutages.contains(interval{fault.End, c.end})
 		if !found || neverResumed || recovered.resumed >= c.end {
 			continue
 		}
@@ -32,7 +33,7 @@ func (r *room) checkRestores(c *client) {
 		var media mediaRestore
 		for _, s := range c.listAffectedStreams(fault) {
 			if restored := r.checkStreamRestored(s, fault, recovered); restored != 0 {
-				media.addStream(s, restored, s.getOtherEnd(c).offline.intersect(interval{fault.End, restored}).sumDurations())
+				media.addStream(c, s, interval{fault.End, restored})
 			}
 		}
 		r.measureRestore(c, fault, recovered, media)
@@ -46,8 +47,14 @@ type mediaRestore struct {
 	withoutAbsences history.Time
 }
 
-func (m *mediaRestore) addStream(s *stream, restored history.Time, absence time.Duration) {
-	m.all, m.withoutAbsences = max(m.all, restored), max(m.withoutAbsences, restored-absence)
+// addStream takes the period from the end of the fault until s was restored. For a track of c, it deducts the
+// time for which the subscriber had no network.
+func (m *mediaRestore) addStream(c *client, s *stream, waiting interval) {
+	restored, withoutAbsence := waiting.end, waiting.end-s.getOtherEnd(c).offline.intersect(waiting).sumDurations()
+	if s.subscriber != c && restored != never {
+		restored = withoutAbsence
+	}
+	m.all, m.withoutAbsences = max(m.all, restored), max(m.withoutAbsences, withoutAbsence)
 	if !s.track.isVideo {
 		m.audio = max(m.audio, restored)
 	}
@@ -81,46 +88,58 @@ func (s *stream) getOtherEnd(c *client) *client {
 // findRecovery returns false if fault did not affect c or c never resumed. While c is offline, only
 // the client fault that ends last affects it.
 func (c *client) findRecovery(fault history.Fault) (recovery, bool) {
-	index := slices.IndexFunc(c.attachments, func(a *connection) bool { return a.attached.Time > fault.Start })
+	index := c.findSelection(fault.Start)
 	if index < 0 {
-		index = len(c.attachments)
-	}
-	if index == 0 {
 		return recovery{}, false
 	}
-	current, later := c.attachments[index-1], c.attachments[index:]
+	current, later := c.selections[index], c.selections[index+1:]
 	switch {
 	case fault.Client == c.number && !c.offline.contains(interval{fault.End, fault.End + 1}):
 		recovered := findResume(fault, later)
-		return recovered, recovered.attachment != nil || fault.Action != history.SwitchNetwork
-	case fault.Node == current.getWelcome().Node.Name && !c.offline.contains(interval{fault.Start, fault.Start}):
+		return recovered, recovered.selection != nil || fault.Action != history.SwitchNetwork
+	case fault.Node == current.getNode().Name && !c.offline.contains(interval{fault.Start, fault.Start}):
 		return findNodeRecovery(fault, current, later)
 	default:
 		return recovery{}, false
 	}
 }
 
-// findNodeRecovery finds the move to a later epoch. A paused or partitioned node may keep its room.
-func findNodeRecovery(fault history.Fault, current *connection, later []*connection) (recovery, bool) {
+// findNodeRecovery finds the move to another replica or a later epoch. A paused or partitioned node may keep its room.
+func findNodeRecovery(fault history.Fault, current *selection, later []*selection) (recovery, bool) {
 	maySurvive := fault.Action == history.PauseNode || fault.Action == history.PartitionNode
-	for _, next := range later {
-		if next.getEpoch() != current.getEpoch() && (!maySurvive || next.reconnectStart <= fault.End+observationMargin) {
-			return recovery{start: fault.Start, resumed: next.attached.Time, sentAfter: fault.Start, attachment: next, oldNode: fault.Node}, true
+	for i, next := range later {
+		hasMoved := next.getNode() != current.getNode()
+		hasLaterEpoch := current.attachment != nil && next.attachment != nil && next.attachment.getEpoch() != current.attachment.getEpoch()
+		if (hasMoved || hasLaterEpoch) && (!maySurvive || next.getReconnectStart() <= fault.End+observationMargin) {
+			recovered := recovery{start: fault.Start, sentAfter: fault.Start, oldNode: fault.Node, oldNodeEnd: fault.End}
+			recovered.setSelections(later[i:])
+			return recovered, true
 		}
 	}
 	return findResume(fault, later), fault.Action == history.PauseNode || isClientPartition(fault)
 }
 
 // findResume describes the recovery from a fault that blocked the client's traffic until it ended.
-func findResume(fault history.Fault, later []*connection) recovery {
-	recovered := recovery{start: fault.Start, resumed: fault.End, sentAfter: fault.End}
-	for _, next := range later {
-		if next.attached.Time >= fault.End && (fault.Action == history.SwitchNetwork || next.reconnectStart <= fault.End+observationMargin) {
-			recovered.resumed, recovered.attachment = next.attached.Time, next
+func findResume(fault history.Fault, later []*selection) recovery {
+	recovered := recovery{start: fault.Start, resumed: fault.End, attached: fault.End, sentAfter: fault.End}
+	for i, next := range later {
+		if next.record.Time >= fault.End && (fault.Action == history.SwitchNetwork || next.getReconnectStart() <= fault.End+observationMargin) {
+			recovered.setSelections(later[i:])
 			break
 		}
 	}
 	return recovered
+}
+
+// setSelections takes the selections from the one that served the session again.
+func (r *recovery) setSelections(selections []*selection) {
+	r.selection, r.resumed, r.attached = selections[0], selections[0].record.Time, never
+	for _, selected := range selections {
+		if r.attachment = selected.attachment; r.attachment != nil {
+			r.attached = selected.record.Time
+			return
+		}
+	}
 }
 
 // checkStreamRestored returns when the subscriber stopped waiting for s: 0 if it did not wait, and
@@ -136,8 +155,8 @@ func (r *room) checkStreamRestored(s *stream, fault history.Fault, recovered rec
 		if usable == never && connected.intersect(s.track.sending...).reachesSettleTimeout() {
 			s.subscriber.unrecovered = true
 			records := evidence{s.getLastRun(), s.subscriber.roster}
-			if recovered.attachment != nil {
-				records = evidence{s.getLastRun(), recovered.attachment.welcome}
+			if recovered.selection != nil {
+				records = evidence{s.getLastRun(), recovered.getEvidence(s.subscriber)}
 			}
 			r.reportViolation(checkMediaRestored, s.subscriber, records, "track %s from %s delivered no usable media after %s at %v",
 				s.track.id, s.track.publisher.Identity, fault.Action, fault.Start)
@@ -151,10 +170,10 @@ func (r *room) checkStreamRestored(s *stream, fault history.Fault, recovered rec
 }
 
 // findDeliveryEnd returns when delivery was no longer due: at the end of subscription, or at the start
-// of the first period beyond since in which either end was offline or the link could not carry the stream.
+// of the first period beyond since in which the publisher was offline or the link could not carry the stream.
 func (s *stream) findDeliveryEnd(subscription subscription, since history.Time) history.Time {
-	pauses := s.pauses.intersect(s.subscriber.congested...)
-	for _, undeliverable := range mergeIntervals(slices.Concat(s.track.publisher.offline, s.subscriber.offline, pauses)...) {
+	pauses := s.pauses.intersect(s.subscriber.saturated...)
+	for _, undeliverable := range mergeIntervals(slices.Concat(s.track.publisher.offline, pauses)...) {
 		if undeliverable.end > since {
 			return min(undeliverable.start, subscription.active.end)
 		}
@@ -171,13 +190,13 @@ func (s *stream) findUsableMedia(subscription subscription, recovered recovery) 
 	var previous *history.PacketRun
 	for _, record := range s.runs {
 		run := record.Packets
-		if s.track.isVideo && (previous == nil || run.First > previous.Last+1) && run.FirstArrival >= recovered.start {
+		if s.track.isVideo && (previous == nil || run.First > previous.Last+1 || isUndecodableSwitch(previous, run)) && run.FirstArrival >= recovered.start {
 			decodable = never
 		}
 		if run.KeyframeArrival != 0 {
 			decodable = min(decodable, run.KeyframeArrival)
 		}
-		if run.LastSent >= sentAfter && !s.isFromOldOwner(run, recovered) {
+		if run.LastSent >= sentAfter && !s.isFromOldNode(run, recovered) {
 			arrival := run.FirstArrival
 			if run.FirstSent < sentAfter {
 				arrival = getArrivalBound(run, s.track.findNextSend(sentAfter))
@@ -199,11 +218,11 @@ func getArrivalBound(run *history.PacketRun, sent history.Time) history.Time {
 	return min(run.LastArrival, sent+delay)
 }
 
-// isFromOldOwner reports whether run came through the node that lost the room, before the subscriber
-// attached to that node again.
-func (s *stream) isFromOldOwner(run *history.PacketRun, recovered recovery) bool {
-	return recovered.oldNode != "" && run.Node == recovered.oldNode &&
-		!slices.ContainsFunc(s.subscriber.attachments, func(a *connection) bool {
-			return a.getWelcome().Node.Name == run.Node && recovered.resumed <= a.attached.Time && a.attached.Time <= run.FirstArrival
+// isFromOldNode reports whether run came through the node that the client left, during the fault of that
+// node and before the subscriber selected it again. Such a packet passed before the fault took effect.
+func (s *stream) isFromOldNode(run *history.PacketRun, recovered recovery) bool {
+	return recovered.oldNode != "" && run.Node == recovered.oldNode && run.FirstSent < recovered.oldNodeEnd &&
+		!slices.ContainsFunc(s.subscriber.selections, func(selected *selection) bool {
+			return selected.getNode().Name == run.Node && recovered.resumed <= selected.record.Time && selected.record.Time <= run.FirstArrival
 		})
 }

@@ -69,6 +69,8 @@ type Measurements struct {
 	Collisions        int
 	Rollbacks         int
 	TransportRebuilds int
+	// Activations counts the activations by a standby. NeedlessActivations had no fault of any node before them.
+	Activations, NeedlessActivations int
 	// VideoPauses counts the announced pauses of one track for one subscriber.
 	VideoPauses int
 

@@ -24,8 +24,9 @@ type room struct {
 	epochRises []*history.Record
 	// unstable is when the owner may have been unable to commit.
 	unstable intervalSet
-	// restoreObstacles are the periods after which the deadline of a restore starts again.
-	restoreObstacles intervalSet
+	// restoreObstacles are the periods after which the deadline of a restore starts again. quorumLosses are
+	// such periods too, unless the restore needs no store.
+	restoreObstacles, quorumLosses intervalSet
 	// losslessHandovers are the periods whose outages permit no packet loss.
 	losslessHandovers []interval
 	// unclaimedJoins are the join events of sessions that no client holds. replayLog sets them.
@@ -64,7 +65,7 @@ func buildRoom(name string, run *history.Run, faults []history.Fault, records []
 		}
 	}
 	r.unstable = r.findUnstablePeriods()
-	r.restoreObstacles = r.findRestoreObstacles()
+	r.restoreObstacles, r.quorumLosses = r.findRestoreObstacles()
 	r.losslessHandovers = r.findLosslessHandovers()
 	return r, nil
 }
@@ -123,6 +124,9 @@ func (r *room) validateCompleteness() error {
 func getShownEpoch(record *history.Record) int64 {
 	if redirect := record.Received.Redirect; redirect != nil {
 		return max(record.Received.Epoch, redirect.Epoch)
+	}
+	if owner := record.Received.NewOwner; owner != nil {
+		return max(record.Received.Epoch, owner.Epoch)
 	}
 	return record.Received.Epoch
 }

@@ -51,7 +51,7 @@ func (c *client) findEndEvent() *logEntry {
 // that a later one had displaced.
 func (c *client) findFinalError() *history.Record {
 	for _, record := range c.received {
-		isDisplaced := c.hasJoined() && record.Generation < c.getLastAttachment().hello.Generation
+		isDisplaced := c.hasJoined() && record.Generation != c.getLastAttachment().hello.Generation && c.connections[record.Generation].hello.Time < c.getLastAttachment().getStart()
 		if err := record.Received.Error; err != nil && err.IsFinal() && !isDisplaced {
 			return record
 		}
@@ -91,7 +91,7 @@ func (r *room) isReplacedBy(c *client, at history.Time) bool {
 // findFinalAbsence returns the period from the last disconnect of c until it could reach the cluster
 // again. It has no end if the application gave the session up within the resume window.
 func (r *room) findFinalAbsence(c *client) interval {
-	sinceAttached := interval{c.getLastAttachment().hello.Time, c.end}
+	sinceAttached := interval{c.getLastAttachment().getStart(), c.end}
 	absence := interval{c.end, c.end}
 	for _, outage := range slices.Backward(c.outages.intersect(sinceAttached)) {
 		// The SDK notices a switch of networks only some time after it.

@@ -26,25 +26,35 @@ func (s side) String() string {
 	return [...]string{"client", "server"}[s]
 }
 
-// signaling reconstructs the offer/answer exchanges of one client from its messages.
+// signaling reconstructs the offer/answer exchanges of one client, on all its links, from its messages.
 type signaling struct {
-	// transport is the one in use, or nil before the join.
-	transport *transport
-	// offers and descriptions cover all transports, in time order.
-	offers       []*offer
-	descriptions []description
+	transports map[uint64]*transport
+	// primary is the transport of the last attachment, and selected that of the last selection. Both are nil before the join.
+	primary, selected *transport
+	// offers covers all transports, in time order.
+	offers []*offer
+	// descriptions are those of the selected transport.
+	descriptions descriptionList
 	transitions  []*history.Record
+}
+
+type transport struct {
+	id uint64
+	// links are the connections that were welcomed with the transport. Only the last one negotiates.
+	links []*connection
+	// primaryPeriods is when it was the primary transport. The SDK reports its transitions only then.
+	primaryPeriods intervalSet
+	offers         [sideCount]map[uint64]*offer
+	lastOffers     [sideCount]*offer
+	// tracks has each side's last answered map from mid to track id.
+	tracks       [sideCount]map[string]string
+	descriptions descriptionList
 	// unsettled are the client's offers whose collision has not settled.
 	unsettled []*offer
 }
 
-type transport struct {
-	id         uint64
-	superseded *history.Record
-	offers     [sideCount]map[uint64]*offer
-	lastOffers [sideCount]*offer
-	// tracks has each side's last answered map from mid to track id.
-	tracks [sideCount]map[string]string
+func (t *transport) getLink() *connection {
+	return t.links[len(t.links)-1]
 }
 
 // offer is one offer id. Of its records, only sent is never nil.
@@ -59,13 +69,19 @@ type offer struct {
 	trackIDs, negotiatedTrackIDs []string
 
 	sent, reply, rollback *history.Record
-	outcome               protocol.OfferOutcome
+	// superseded is the attachment that replaced the offer's transport while the offer was the client's last one.
+	superseded *history.Record
+	// carriedTrackIDs are the tracks of the client's last offer on the transport of superseded.
+	carriedTrackIDs []string
+	outcome         protocol.OfferOutcome
 	// overtaken is the same side's previous offer, if that was still outstanding.
 	overtaken *offer
 	// mismatch tells how the answer fails to match.
 	mismatch string
 	// collided and settled are the detection and the end of a collision of a client's offer.
 	collided, settled *history.Record
+	// isPassiveCollision tells that the collision began on a link that was not primary.
+	isPassiveCollision bool
 }
 
 func (o *offer) isOutstanding() bool {
@@ -78,59 +94,104 @@ type description struct {
 	tracks [sideCount][]string
 }
 
-// useTransport handles an accepted welcome. firstOffer is void unless the transport is new.
-func (s *signaling) useTransport(record *history.Record, id uint64, firstOffer *protocol.Offer) error {
-	if s.transport != nil {
-		if s.transport.id == id {
-			return nil
+// descriptionList is in time order.
+type descriptionList []description
+
+// linkTransport handles a welcome. The offer of the hello is void unless the transport is new.
+func (s *signaling) linkTransport(link *connection, welcome *history.Record) error {
+	id := welcome.Received.Welcome.TransportID
+	t := s.transports[id]
+	isNew := t == nil
+	if isNew {
+		t = &transport{id: id, offers: [sideCount]map[uint64]*offer{{}, {}}, descriptions: descriptionList{{record: welcome}}}
+		s.transports[id] = t
+	}
+	if link.transport != t && (isNew || link.closed == nil) {
+		t.links = append(t.links, link)
+	}
+	link.transport = t
+	if firstOffer := link.hello.Sent.Hello.Offer; isNew && firstOffer != nil {
+		return s.addOffer(t, welcome, clientSide, firstOffer)
+	}
+	return nil
+}
+
+// setPrimary handles an attachment. The collisions of the previous primary transport settle on the new one.
+func (s *signaling) setPrimary(t *transport, record *history.Record) {
+	s.selectTransport(t, record)
+	previous := s.primary
+	if previous == t {
+		return
+	}
+	s.primary, t.primaryPeriods = t, append(t.primaryPeriods, interval{record.Time, never})
+	if previous == nil {
+		return
+	}
+	previous.primaryPeriods[len(previous.primaryPeriods)-1].end = record.Time
+	if last := previous.lastOffers[clientSide]; last != nil {
+		if last.superseded = record; t.lastOffers[clientSide] != nil {
+			last.carriedTrackIDs = t.lastOffers[clientSide].trackIDs
 		}
-		s.transport.superseded = record
 	}
-	s.transport = &transport{id: id, offers: [sideCount]map[uint64]*offer{{}, {}}}
-	s.descriptions = append(s.descriptions, description{record: record})
-	if firstOffer == nil {
-		s.settleCollisions(record)
-		return nil
+	t.unsettled, previous.unsettled = append(t.unsettled, previous.unsettled...), nil
+	t.settleIfIdle(record)
+}
+
+func (s *signaling) selectTransport(t *transport, record *history.Record) {
+	if s.selected != t {
+		s.selected, s.descriptions = t, append(s.descriptions, description{record, t.descriptions.getLast().tracks})
 	}
-	return s.addOffer(record, clientSide, firstOffer)
 }
 
 func (s *signaling) addTransition(record *history.Record) {
-	s.transitions = append(s.transitions, record)
-	transition := record.Transition
-	if transition.Settled && s.transport != nil && s.transport.id == transition.TransportID {
-		s.settleCollisions(record)
-	}
-	if transition.Operation == operationRollback && transition.From == stateHaveLocalOffer && s.transport != nil && s.transport.id == transition.TransportID {
-		if rolledBack := s.transport.offers[clientSide][transition.OfferID]; rolledBack != nil {
+	step := record.Transition
+	if t := s.transports[step.TransportID]; t != nil {
+		if step.Settled {
+			t.settleCollisions(record)
+		}
+		if rolledBack := t.offers[clientSide][step.OfferID]; rolledBack != nil && step.Operation == operationRollback && step.From == stateHaveLocalOffer {
 			rolledBack.rollback = record
 		}
 	}
+	s.transitions = append(s.transitions, record)
 }
 
-func (s *signaling) addMessage(record *history.Record, sender side, message *protocol.Negotiation) error {
+// addMessage ignores a link that is nil, closed, not welcomed, or displaced from its transport.
+func (s *signaling) addMessage(link *connection, record *history.Record, sender side, message *protocol.Negotiation) error {
+	if link == nil || link.closed != nil || link.transport == nil || link != link.transport.getLink() {
+		return nil
+	}
+	t := link.transport
 	if reply := message.Reply; reply != nil {
-		if replied := s.transport.offers[sender.getPeer()][reply.OfferID]; replied != nil && replied.reply == nil {
+		if replied := t.offers[sender.getPeer()][reply.OfferID]; replied != nil && replied.reply == nil {
 			if err := s.addReply(record, replied, reply); err != nil {
 				return err
 			}
 		}
 	}
-	if message.Offer == nil || s.transport.offers[sender][message.Offer.ID] != nil {
-		return nil
+	if message.Offer != nil && t.offers[sender][message.Offer.ID] == nil {
+		if err := s.addOffer(t, record, sender, message.Offer); err != nil {
+			return err
+		}
 	}
-	return s.addOffer(record, sender, message.Offer)
+	if t != s.primary {
+		// Without transitions, the messages show the rollback and the end of a collision.
+		if crossed := t.lastOffers[clientSide]; crossed.isOutstanding() && crossed.collided != nil {
+			crossed.rollback = record
+		}
+		t.settleIfIdle(record)
+	}
+	return nil
 }
 
-func (s *signaling) addOffer(record *history.Record, sender side, message *protocol.Offer) error {
+func (s *signaling) addOffer(t *transport, record *history.Record, sender side, message *protocol.Offer) error {
 	sections, err := history.ParseSummary(message.SDP)
 	if err != nil {
 		return err
 	}
-	t := s.transport
 	added := &offer{id: message.ID, side: sender, transport: t, sections: sections, sent: record}
 	if sender == clientSide {
-		added.negotiatedTrackIDs = s.descriptions[len(s.descriptions)-1].tracks[clientSide]
+		added.negotiatedTrackIDs = t.descriptions.getLast().tracks[clientSide]
 		for _, section := range sections {
 			if section.Sends() && section.TrackID != "" {
 				added.trackIDs = append(added.trackIDs, section.TrackID)
@@ -162,23 +223,32 @@ func (s *signaling) addReply(record *history.Record, replied *offer, reply *prot
 		return err
 	}
 	if replied.mismatch = describeAnswerMismatch(offered, answered); replied.mismatch == "" {
-		s.descriptions = append(s.descriptions, description{record, s.transport.applyExchange(replied.side, offered, answered)})
+		t := replied.transport
+		if t.descriptions = append(t.descriptions, description{record, t.applyExchange(replied.side, offered, answered)}); t == s.selected {
+			s.descriptions = append(s.descriptions, t.descriptions.getLast())
+		}
 	}
 	return nil
 }
 
 func (s *signaling) addCollision(record *history.Record, collided *offer) {
 	if collided.collided == nil {
-		collided.collided = record
-		s.unsettled = append(s.unsettled, collided)
+		t := collided.transport
+		collided.collided, collided.isPassiveCollision, t.unsettled = record, t != s.primary, append(t.unsettled, collided)
 	}
 }
 
-func (s *signaling) settleCollisions(record *history.Record) {
-	for _, collided := range s.unsettled {
+func (t *transport) settleIfIdle(record *history.Record) {
+	if !t.lastOffers[clientSide].isOutstanding() && !t.lastOffers[serverSide].isOutstanding() {
+		t.settleCollisions(record)
+	}
+}
+
+func (t *transport) settleCollisions(record *history.Record) {
+	for _, collided := range t.unsettled {
 		collided.settled = record
 	}
-	s.unsettled = nil
+	t.unsettled = nil
 }
 
 // describeAnswerMismatch applies the rules of RFC 3264, section 6. It returns "" for a valid answer.
@@ -213,11 +283,15 @@ func (t *transport) applyExchange(offerer side, offered, answered []history.Sect
 	return tracks
 }
 
-// listDescriptions returns those that were in effect during period. After a join there is at least one.
-func (s *signaling) listDescriptions(period interval) []description {
+func (l descriptionList) getLast() description {
+	return l[len(l)-1]
+}
+
+// listInEffect returns those that were in effect during period. After a welcome there is at least one.
+func (l descriptionList) listInEffect(period interval) []description {
 	findIndex := func(at history.Time) int {
-		count, _ := slices.BinarySearchFunc(s.descriptions, at+1, func(d description, at history.Time) int { return cmp.Compare(d.record.Time, at) })
+		count, _ := slices.BinarySearchFunc(l, at+1, func(d description, at history.Time) int { return cmp.Compare(d.record.Time, at) })
 		return max(0, count-1)
 	}
-	return s.descriptions[findIndex(period.start) : findIndex(max(period.start, period.end))+1]
+	return l[findIndex(period.start) : findIndex(max(period.start, period.end))+1]
 }

@@ -159,7 +159,7 @@ func (r *room) resolveStreams(c *client) {
 
 // findConnectedPeriods returns the parts of period in which the stream was not paused and neither end had an outage.
 func (s *stream) findConnectedPeriods(period interval) intervalSet {
-	return period.subtract(s.subscriber.outages, s.track.publisher.outages, s.pauses)
+	return period.subtract(s.subscriber.mediaOutages, s.track.publisher.mediaOutages, s.pauses)
 }
 
 // listGaps returns the gaps in number order.

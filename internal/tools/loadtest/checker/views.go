@@ -76,7 +76,8 @@ type quietView struct {
 	mismatch string
 }
 
-// listQuietViews returns the roster and the negotiated tracks of each live client. checkSession
+// listQuietViews returns the roster and the negotiated tracks of each live client, also on its standby link.
+// checkSession
 // reports a client that was disconnected for the whole quiet period, and checkSnapshot the observer.
 func (r *room) listQuietViews(log *eventLog) []*quietView {
 	var committed uint64
@@ -95,13 +96,25 @@ func (r *room) listQuietViews(log *eventLog) []*quietView {
 		if c.outages.overlaps(r.quiet) {
 			first, since = c.getAppliedSequence(r.quiet.start), r.quiet.start
 		}
-		descriptions := c.signaling.listDescriptions(interval{since, c.end})
+		descriptions := c.signaling.descriptions.listInEffect(interval{since, c.end})
 		describeTracks := func(state roster) string { return describeTrackMismatch(descriptions, state.listTracks(c.Identity)) }
 		views = append(views,
 			&quietView{client: c, record: c.roster, first: first, last: last, describeMismatch: c.describeRosterMismatch},
 			&quietView{client: c, record: descriptions[0].record, first: first, last: last, describeMismatch: describeTracks})
+		if link := r.findStandbyLink(c, r.quiet.start); link != nil && getTime(link.closed) > c.roster.Time {
+			views = append(views, newStandbyView(c, link.transport.descriptions.listInEffect(interval{since, c.end}), first, last))
+		}
 	}
 	return views
+}
+
+func newStandbyView(c *client, descriptions []description, first, last uint64) *quietView {
+	return &quietView{client: c, record: descriptions[0].record, first: first, last: last, describeMismatch: func(state roster) string {
+		if mismatch := describeTrackMismatch(descriptions, state.listTracks(c.Identity)); mismatch != "" {
+			return "standby link's " + mismatch
+		}
+		return ""
+	}}
 }
 
 func (v *quietView) compareState(sequence uint64, state roster) {

@@ -15,7 +15,9 @@ type Client struct {
 	number   int
 	// boundary is the last start or end of a fault of this client. Packet runs break there.
 	boundary atomic.Int64
-	degraded atomic.Bool
+	// degraded and standbyURL are the last values that an owner has sent.
+	degraded   bool
+	standbyURL string
 
 	sent, received streamSet
 }
@@ -62,7 +64,7 @@ func (c *Client) RecordSent(generation uint64, url string, message protocol.Clie
 	if message.Ping != nil {
 		return
 	}
-	reduced := protocol.ClientMessage{Request: message.Request, Negotiation: reduceNegotiation(message.Negotiation), Withdraw: message.Withdraw}
+	reduced := protocol.ClientMessage{Request: message.Request, Negotiation: reduceNegotiation(message.Negotiation)}
 	record := Record{Kind: KindSent, Generation: generation, Sent: &reduced}
 	if message.Hello != nil {
 		reduced.Hello, record.URL = reduceHello(*message.Hello), url
@@ -70,12 +72,14 @@ func (c *Client) RecordSent(generation uint64, url string, message protocol.Clie
 	c.record(record)
 }
 
-// RecordReceived is Trace.Received. It summarizes SDP and keeps a heartbeat only if its degraded
-// flag differs from that of the previous one. A heartbeat with epoch 0 is not from an owner and is dropped.
-// The hello's record has the connection's URL.
+// RecordReceived is Trace.Received. It summarizes SDP and keeps a heartbeat only if it is from
+// an owner and changes the degraded flag or the standby. The hello's record has the connection's URL.
 func (c *Client) RecordReceived(generation uint64, _ string, message protocol.ServerMessage) {
-	if heartbeat := message.Heartbeat; heartbeat != nil && (message.Epoch == 0 || c.degraded.Swap(heartbeat.Degraded) == heartbeat.Degraded) {
+	if message.Heartbeat != nil && (message.Epoch == 0 || !c.applyHeartbeat(message.Heartbeat)) {
 		return
+	}
+	if message.Welcome != nil && message.Epoch != 0 {
+		c.standbyURL = "" // the next heartbeat that names one is recorded
 	}
 	if message.Events != nil {
 		c.room.appendEventRecord(c.recorder.clock, Record{Client: c.number, Kind: KindReceived, Generation: generation, Received: new(message)})
@@ -86,6 +90,14 @@ func (c *Client) RecordReceived(generation uint64, _ string, message protocol.Se
 	c.record(Record{Kind: KindReceived, Generation: generation, Received: &reduced})
 }
 
+func (c *Client) applyHeartbeat(heartbeat *protocol.Heartbeat) (hasChanged bool) {
+	hasChanged, c.degraded = c.degraded != heartbeat.Degraded, heartbeat.Degraded
+	if link := heartbeat.Link; link != nil && link.URL != c.standbyURL {
+		hasChanged, c.standbyURL = true, link.URL
+	}
+	return hasChanged
+}
+
 // RecordDisconnected is Trace.Closed.
 func (c *Client) RecordDisconnected(generation uint64) {
 	c.record(Record{Kind: KindDisconnected, Generation: generation})
@@ -94,6 +106,11 @@ func (c *Client) RecordDisconnected(generation uint64) {
 // RecordAttached is Trace.Attached. RecordReceived has already recorded the epoch and the welcome.
 func (c *Client) RecordAttached(generation uint64, _ int64, _ protocol.Welcome) {
 	c.record(Record{Kind: KindAttached, Generation: generation})
+}
+
+// RecordActivated is Trace.Activated.
+func (c *Client) RecordActivated(transportID uint64, _ string, activation protocol.Activation) {
+	c.record(Record{Kind: KindActivated, TransportID: transportID, Activation: &activation})
 }
 
 // RecordRequested is Trace.Requested.

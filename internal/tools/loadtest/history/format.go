@@ -22,7 +22,7 @@ import (
 
 const (
 	// Version is the version of the directory format.
-	Version = 2
+	Version = 3
 	// MinQuietPeriod is the shortest time from QuietStart to QuietEnd. It is the time that the
 	// system has to settle a negotiation.
 	MinQuietPeriod = 5 * time.Second
@@ -44,6 +44,8 @@ type Settings struct {
 	StoreMemberCount int `json:"store_members"`
 	// NodeCount tells whether a node without a fault remains. It is 0 if that is unknown.
 	NodeCount int `json:"nodes,omitempty"`
+	// MayLackLinks tells that the nodes may run a release that names no standby link to this SDK.
+	MayLackLinks bool `json:"may_lack_links,omitempty"`
 }
 
 // Phase names an instant of a run.
@@ -135,6 +137,8 @@ type ClientInfo struct {
 	LosslessWhenQuiet bool `json:"lossless_when_quiet,omitempty"`
 	// RTT is the link's emulated round-trip time plus its jitter.
 	RTT time.Duration `json:"rtt,omitempty"`
+	// PinnedIdentity is the participant whose camera has priority for this client, if any.
+	PinnedIdentity string `json:"pinned,omitempty"`
 }
 
 // State is the connection state that the SDK reports.
@@ -186,6 +190,7 @@ const (
 	KindReceived        Kind = "received"         // Generation, Received
 	KindDisconnected    Kind = "disconnected"     // Generation
 	KindAttached        Kind = "attached"         // Generation
+	KindActivated       Kind = "activated"        // TransportID, Activation
 	KindRequested       Kind = "requested"        // Request
 	KindCompleted       Kind = "completed"        // Outcome
 	KindTransition      Kind = "transition"       // Transition
@@ -205,16 +210,18 @@ type Record struct {
 	Client int  `json:"client,omitempty"`
 	Kind   Kind `json:"kind"`
 
-	Info       *ClientInfo             `json:"info,omitempty"`
-	Generation uint64                  `json:"generation,omitempty"`
-	URL        string                  `json:"url,omitempty"`
-	Sent       *protocol.ClientMessage `json:"sent,omitempty"`
-	Received   *protocol.ServerMessage `json:"received,omitempty"`
-	Request    *protocol.Request       `json:"request,omitempty"`
-	Outcome    *protocol.Outcome       `json:"outcome,omitempty"`
-	Transition *Transition             `json:"transition,omitempty"`
-	Event      *protocol.Event         `json:"event,omitempty"`
-	State      State                   `json:"state,omitempty"`
+	Info        *ClientInfo             `json:"info,omitempty"`
+	Generation  uint64                  `json:"generation,omitempty"`
+	TransportID uint64                  `json:"transport_id,omitempty"`
+	URL         string                  `json:"url,omitempty"`
+	Sent        *protocol.ClientMessage `json:"sent,omitempty"`
+	Received    *protocol.ServerMessage `json:"received,omitempty"`
+	Activation  *protocol.Activation    `json:"activation,omitempty"`
+	Request     *protocol.Request       `json:"request,omitempty"`
+	Outcome     *protocol.Outcome       `json:"outcome,omitempty"`
+	Transition  *Transition             `json:"transition,omitempty"`
+	Event       *protocol.Event         `json:"event,omitempty"`
+	State       State                   `json:"state,omitempty"`
 	// Error has no code if the error was not a *protocol.Error.
 	Error    *protocol.Error        `json:"error,omitempty"`
 	Roster   []protocol.Participant `json:"roster,omitempty"`

@@ -29,10 +29,12 @@ type Packet struct {
 	Keyframe     bool
 	Index, Count int
 	PayloadBytes int
+	// Height is that of a simulcast layer, or 0. Number then counts frames, and a history has whole frames as its packets.
+	Height int
 }
 
 // PacketRun stands for the packets First to Last of one track, sent or received in that order.
-// A run also ends at a change of Node, at MaxPacketGap, at maxDelayIncrease, and before the first
+// A run also ends at a change of Node or Height, at MaxPacketGap, at maxDelayIncrease, and before the first
 // packet that was sent after a phase or after the start or end of a fault.
 type PacketRun struct {
 	First     uint64 `json:"first"`
@@ -48,6 +50,7 @@ type PacketRun struct {
 	FirstArrival Time   `json:"first_arrival,omitempty"`
 	LastArrival  Time   `json:"last_arrival,omitempty"`
 	Node         string `json:"node,omitempty"`
+	Height       int    `json:"height,omitempty"`
 	// KeyframeArrival is the arrival of the run's first packet that completed a keyframe.
 	KeyframeArrival Time `json:"keyframe_arrival,omitempty"`
 }
@@ -123,7 +126,7 @@ func (s *streamSet) addPacket(client *Client, trackID, node string, packet Packe
 		run.isSplitAt(Time(client.boundary.Load()), packet) ||
 		run.isSplitAt(Time(client.recorder.marks.boundary.Load()), packet) {
 		s.recordRun(client, trackID, stream)
-		*run = PacketRun{First: packet.Number, FirstSent: packet.Sent, FirstArrival: arrival, Node: node}
+		*run = PacketRun{First: packet.Number, FirstSent: packet.Sent, FirstArrival: arrival, Node: node, Height: packet.Height}
 		stream.open = true
 	}
 	run.Last, run.LastSent, run.LastArrival = packet.Number, packet.Sent, arrival
@@ -153,7 +156,7 @@ func (s *streamSet) close(client *Client) {
 }
 
 func (r *PacketRun) isContinuedBy(packet Packet, node string, arrival Time) bool {
-	return packet.Number == r.Last+1 && node == r.Node && packet.Sent >= r.LastSent &&
+	return packet.Number == r.Last+1 && node == r.Node && packet.Height == r.Height && packet.Sent >= r.LastSent &&
 		packet.Sent-r.LastSent <= MaxPacketGap && arrival-r.LastArrival <= min(MaxPacketGap, packet.Sent-r.LastSent+maxDelayIncrease)
 }
 

@@ -147,6 +147,8 @@ func (r *Record) hasRequiredFields() bool {
 		return r.Sent != nil
 	case KindReceived:
 		return r.Received != nil
+	case KindActivated:
+		return r.Activation != nil
 	case KindRequested:
 		return r.Request != nil
 	case KindCompleted:

@@ -146,7 +146,7 @@ func TestReaderRejectsDamagedHistories(t *testing.T) {
 		damage         func([]byte) []byte
 	}{
 		{"did not finish", runFileName, func([]byte) []byte { return nil }},
-		{"version is 1, expected 2", runFileName, replaceText(`"version": 2`, `"version": 1`)},
+		{"version is 1, expected 3", runFileName, replaceText(`"version": 3`, `"version": 1`)},
 		{"phase quiet_end is missing", runFileName, replaceText("quiet_end", "other")},
 		{"fault 0 has an unknown action", runFileName, replaceText(SwitchNetwork, "other")},
 		{"unexpected EOF", roomFile, func(data []byte) []byte { return data[:len(data)-5] }},

@@ -23,6 +23,9 @@ type ProxyConfig struct {
 	// SourceGates, if set, makes the proxy expect HTTP. A connection also crosses the gate that
 	// the User-Agent of its first request selects.
 	SourceGates map[string]*Gate
+	// RelaysDatagrams also relays UDP to Target, at the same port numbers, in that direction only and without RTT.
+	// The first line of a datagram selects among SourceGates.
+	RelaysDatagrams bool
 }
 
 // Proxy relays TCP connections from a loopback port. A connection hangs while one of its gates is
@@ -36,12 +39,15 @@ type Proxy struct {
 
 // StartProxy listens on a free loopback port.
 func StartProxy(config ProxyConfig) (*Proxy, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, socket, err := listenOnFreePort(config.RelaysDatagrams)
 	if err != nil {
 		return nil, fmt.Errorf("start proxy for %s: %w", config.Target, err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	p := &Proxy{config: config, listener: listener, cancel: cancel}
+	if socket != nil {
+		p.goroutines.Go(func() { p.relayDatagrams(ctx, socket) })
+	}
 	p.goroutines.Go(func() {
 		for {
 			conn, err := listener.Accept()

@@ -100,7 +100,7 @@ func (s *Scanner) scanLine(nodeIndex int, line []byte) {
 		s.ownership.StaleWritesRefused++
 	case "room claimed":
 		switch entry.Reason {
-		case store.ClaimLapse, store.ClaimCrash, store.ClaimUnreachable, store.ClaimOrphan:
+		case store.ClaimLapse, store.ClaimCrash, store.ClaimSuspected, store.ClaimUnreachable, store.ClaimOrphan:
 			s.ownership.Takeovers++
 		case store.ClaimRebalance:
 			s.ownership.Rebalances++

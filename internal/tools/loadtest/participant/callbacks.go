@@ -17,7 +17,7 @@ func (p *Participant) newTrace() *client.Trace {
 	return &client.Trace{
 		Sent: p.record.RecordSent, Received: p.record.RecordReceived, Closed: p.record.RecordDisconnected,
 		Requested: p.record.RecordRequested, Completed: p.record.RecordCompleted,
-		Attached: p.handleAttached, Transition: p.handleTransition,
+		Attached: p.handleAttached, Activated: p.record.RecordActivated, Transition: p.handleTransition,
 		Duplicate: p.environment.Recorder.RecordFilteredDuplicate,
 	}
 }
@@ -67,7 +67,11 @@ func (p *Participant) handlePacket(packet client.Packet) {
 		p.record.RecordCorruptPacket(packet.TrackID, err)
 		return
 	}
-	p.record.RecordPacketReceived(packet.TrackID, packet.Node, content, arrival)
+	if content.Height == 0 {
+		p.record.RecordPacketReceived(packet.TrackID, packet.Node, content, arrival)
+	} else {
+		p.recordLayerPacket(packet, content, arrival)
+	}
 	p.Meter.recordPacket(packet.TrackID, content.Sent, arrival)
 	p.environment.PacketCount.Add(1)
 }

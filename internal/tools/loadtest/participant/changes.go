@@ -79,14 +79,15 @@ func (p *Participant) changeTrack(kind protocol.TrackKind) {
 	}
 }
 
-// maintainSubscriptions keeps the subscriptions at their cap until done is closed.
+// maintainSubscriptions keeps the subscriptions at their cap, and the pinned camera in the preferences, until done is closed.
 func (p *Participant) maintainSubscriptions(done <-chan struct{}) {
-	if p.Plan.IsObserver || p.Plan.Group.VideoSubscriptions == scenario.Unlimited {
-		<-done
-		return
-	}
 	for {
-		p.runIfJoined(p.updateSubscriptions)
+		if !p.Plan.IsObserver && p.Plan.Group.VideoSubscriptions != scenario.Unlimited {
+			p.runIfJoined(p.updateSubscriptions)
+		}
+		if p.Plan.PinnedIdentity != "" {
+			p.runIfJoined(p.updatePinnedTrack)
+		}
 		select {
 		case <-done:
 			return

@@ -41,6 +41,6 @@ func TestRosterSettlesWhenUnmutedSubscriptionsDeliverNewPackets(t *testing.T) {
 	require.NoError(t, p.checkRoster(roster, nil, 100))
 
 	require.ErrorContains(t, p.checkRoster(roster, []string{"live"}, 100), "track live of other is paused")
-	p.Plan.Group.Network.DownKbps = 100
+	p.Plan.Network.DownKbps = 100
 	assert.NoError(t, p.checkRoster(roster, []string{"live"}, 200))
 }

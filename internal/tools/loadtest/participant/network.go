@@ -7,7 +7,7 @@ import (
 )
 
 func newLinkProfile(plan scenario.Participant) netem.Profile {
-	network := plan.Group.Network
+	network := plan.Network
 	return netem.Profile{
 		RTT: network.RTT, Jitter: network.Jitter, Loss: network.Loss, DownKbps: network.DownKbps, UpKbps: network.UpKbps,
 		IsRateVariable: plan.IsRateLimited, IsUDPBlocked: network.UDPBlocked,

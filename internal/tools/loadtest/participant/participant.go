@@ -17,6 +17,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/netem"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/synthetic"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -50,11 +51,13 @@ type Participant struct {
 	session atomic.Pointer[client.Session]
 	// remoteTracksChanged wakes maintainSubscriptions.
 	remoteTracksChanged chan struct{}
+	assemblers          frameAssemblers
 
 	// The SDK's callbacks never take mutex.
 	mutex         sync.Mutex
 	publications  map[protocol.TrackKind]*publication
 	subscriptions *subscriptionSet
+	pinnedTracks  map[string]protocol.VideoPreference
 	// trackRandom seeds each new track and chooses the track changes.
 	trackRandom *rand.Rand
 }
@@ -66,6 +69,7 @@ func New(plan scenario.Participant, environment *Environment) *Participant {
 		remoteTracksChanged: make(chan struct{}, 1), publications: map[protocol.TrackKind]*publication{},
 	}
 	p.link = netem.NewLink(newLinkProfile(plan), p.newRandom("link"), environment.FindGate)
+	p.assemblers.byTrackID = map[string]*synthetic.FrameAssembler{}
 	p.subscriptions = newSubscriptionSet(plan, p.newRandom("subscriptions"))
 	p.trackRandom = p.newRandom("tracks")
 	return p
@@ -108,11 +112,11 @@ func (p *Participant) prepareJoin() (client.Config, error) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	network := p.Plan.Group.Network
+	network := p.Plan.Network
 	p.record = p.environment.Recorder.AddClient(p.Plan.Room, history.ClientInfo{
 		Identity: p.Plan.Identity, Group: p.Plan.Group.Name, Observer: p.Plan.IsObserver,
 		Lossy: network.IsLossy() || p.Plan.IsRateLimited, LosslessWhenQuiet: !network.IsLossy() && p.Plan.IsRateLimited,
-		RTT: network.RTT + network.Jitter,
+		RTT: network.RTT + network.Jitter, PinnedIdentity: p.Plan.PinnedIdentity,
 	})
 	if kbps := p.link.GetDownlinkKbps(); kbps > 0 {
 		p.record.RecordDownlink(kbps)
@@ -122,6 +126,7 @@ func (p *Participant) prepareJoin() (client.Config, error) {
 		URLs:  slices.Concat(p.environment.URLs[firstURL:], p.environment.URLs[:firstURL]),
 		Token: token, ManualSubscribe: !p.subscriptions.isAutomatic, NoStandby: !p.Plan.Group.Standby, Dial: p.link.Dial, TLS: p.environment.TLS,
 		OnEvent: p.handleEvent, OnStateChange: p.handleStateChange, OnPausedChange: p.handlePausedChange, OnPacket: p.handlePacket, Trace: p.newTrace(),
+		VideoPreferences: p.buildPreferences(nil),
 	}
 	for _, kind := range p.Plan.Kinds {
 		if p.Plan.Group.PublishAt == nil {
@@ -183,6 +188,9 @@ func (p *Participant) releaseResources() {
 	p.publications, p.subscriptions = nil, nil
 	p.session.Store(nil)
 	p.link.Close()
+	p.assemblers.mutex.Lock()
+	defer p.assemblers.mutex.Unlock()
+	clear(p.assemblers.byTrackID)
 }
 
 // runIfJoined runs action with the mutex held if the participant is in StageJoined.

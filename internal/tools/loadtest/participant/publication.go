@@ -1,6 +1,7 @@
 package participant
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/client"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/synthetic"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -25,24 +27,40 @@ type publication struct {
 // addPublication creates a track in its initial mute state. It sends nothing until it is started.
 func (p *Participant) addPublication(kind protocol.TrackKind) *publication {
 	published := &publication{isMuted: p.Plan.IsSilent || kind == protocol.KindAudio && p.Plan.IsAudioMuted}
-	track := client.NewLocalTrack(client.TrackConfig{
-		Kind: kind, Muted: published.isMuted, OnKeyframeRequest: func() { published.source.RequestKeyframe() },
-	})
 	rate := p.Plan.Group.Media.GetRate(kind)
+	track := client.NewLocalTrack(client.TrackConfig{
+		Kind: kind, Muted: published.isMuted, LayerCount: rate.LayerCount,
+		OnLayerKeyframeRequest: func(layer int) { published.source.RequestLayerKeyframe(layer) },
+		OnLayerDemand:          func(layerCount int) { published.source.LimitLayers(layerCount) },
+	})
 	published.track = track
 	published.source = synthetic.NewSource(synthetic.Config{
 		TrackID: track.ID(), IsVideo: kind.IsVideo(),
 		Kbps: rate.Kbps, FramesPerSecond: rate.FramesPerSecond, SizeVariation: p.Plan.Group.Media.SizeVariation,
+		Encoder: selectEncoder(p.Plan.Group.Media, kind, rate), LayerCount: rate.LayerCount,
 		Random: rand.New(rand.NewPCG(p.trackRandom.Uint64(), p.trackRandom.Uint64())),
 		Now:    p.environment.Recorder.Now, RecordLag: p.Meter.recordPacingLag,
 		Send: func(packet *rtp.Packet, content history.Packet) bool {
 			content.PayloadBytes = len(packet.Payload)
-			p.record.RecordPacketSent(track.ID(), content)
-			return track.WriteRTP(packet) == nil
+			layer := synthetic.GetLayer(content)
+			if content.Height == 0 {
+				p.record.RecordPacketSent(track.ID(), content)
+			} else if layer == 0 && content.Index == 0 {
+				p.record.RecordPacketSent(track.ID(), synthetic.ConvertToSentFrame(content))
+			}
+			return track.WriteLayerRTP(layer, packet) == nil
 		},
 	})
 	p.publications[kind] = published
 	return published
+}
+
+func selectEncoder(media scenario.Media, kind protocol.TrackKind, rate scenario.Rate) (encoder synthetic.Encoder) {
+	if media.IsBrowser && kind.IsVideo() {
+		encoder = synthetic.NewBrowserEncoder(rate.Kbps, rate.FramesPerSecond, kind == protocol.KindScreen)
+	}
+	encoder.KeyframeBytes = cmp.Or(rate.KeyframeBytes, encoder.KeyframeBytes)
+	return encoder
 }
 
 func (p *publication) startUnlessMuted() {

@@ -83,7 +83,7 @@ func (p *Participant) CheckSettled(since history.Time) error {
 		return errors.New("it is not connected")
 	case status.pendingCallCount > 0:
 		return fmt.Errorf("%d calls are pending", status.pendingCallCount)
-	case status.isNegotiating || time.Since(status.updatedAt) < minIdleTime+p.Plan.Group.Network.RTT:
+	case status.isNegotiating || time.Since(status.updatedAt) < minIdleTime+p.Plan.Network.RTT:
 		return fmt.Errorf("signaling is active at sequence %d", status.sequence)
 	default:
 		return p.checkRoster(session.Participants(), status.pausedTrackIDs, since)
@@ -104,7 +104,7 @@ func (p *Participant) checkRoster(roster []protocol.Participant, pausedTrackIDs 
 			isSubscribed := index != selfIndex && self.AutoSubscribe != slices.Contains(self.Exceptions, track.ID)
 			switch isPaused := slices.Contains(pausedTrackIDs, track.ID); {
 			case !isSubscribed || track.Muted:
-			case isPaused && !p.Plan.Group.Network.IsLossy():
+			case isPaused && !p.Plan.Network.IsLossy():
 				return fmt.Errorf("%s track %s of %s is paused", track.Kind, track.ID, member.Identity)
 			case !isPaused && !p.Meter.hasPacketSentAfter(track.ID, since):
 				return fmt.Errorf("%s track %s of %s delivers no packets", track.Kind, track.ID, member.Identity)

@@ -53,7 +53,10 @@ type Verdict struct {
 	Collisions        int `json:"collisions"`
 	Rollbacks         int `json:"rollbacks"`
 	TransportRebuilds int `json:"transport_rebuilds"`
-	VideoPauses       int `json:"video_pauses"`
+	// Activations counts the standbys that activated, per room. NeedlessActivations followed no fault of a node.
+	Activations         int `json:"activations"`
+	NeedlessActivations int `json:"needless_activations"`
+	VideoPauses         int `json:"video_pauses"`
 
 	PacketsDelivered uint64 `json:"packets_delivered"`
 	PacketsLost      uint64 `json:"packets_lost"`
@@ -195,11 +198,13 @@ func NewVerdict(run *history.Run, result *checker.Result) Verdict {
 		CollisionSettle:             distribution.Summarize(measured.CollisionSettle),
 		CollisionSettleAcrossOutage: distribution.Summarize(measured.CollisionSettleAcrossOutage),
 
-		Resumes:           measured.Resumes,
-		Collisions:        measured.Collisions,
-		Rollbacks:         measured.Rollbacks,
-		TransportRebuilds: measured.TransportRebuilds,
-		VideoPauses:       measured.VideoPauses,
+		Resumes:             measured.Resumes,
+		Collisions:          measured.Collisions,
+		Rollbacks:           measured.Rollbacks,
+		TransportRebuilds:   measured.TransportRebuilds,
+		Activations:         measured.Activations,
+		NeedlessActivations: measured.NeedlessActivations,
+		VideoPauses:         measured.VideoPauses,
 
 		PacketsDelivered:   measured.PacketsDelivered,
 		PacketsLost:        measured.PacketsLost,

@@ -116,7 +116,9 @@ func (v *Verdict) writeCounts(text *strings.Builder) {
 		v.PacketsDelivered, v.PacketsLost, v.PacketsPaused, v.PacketsDuplicated, v.DuplicatesFiltered)
 	fmt.Fprintf(text, "%d resumes, %d collisions, %d rollbacks, %d transport rebuilds, %d video pauses\n",
 		v.Resumes, v.Collisions, v.Rollbacks, v.TransportRebuilds, v.VideoPauses)
+	fmt.Fprintf(text, "%d activations of a standby, %d of them without a fault of a node\n", v.Activations, v.NeedlessActivations)
 	fmt.Fprintf(text, "Per participant-hour: %.1f s of frozen video, %.1f s of missing audio\n", v.FrozenVideo, v.MissingAudio)
+	v.writeLayers(text)
 	if v.Unaffected.RoomCount > 0 {
 		fmt.Fprintln(text, v.Unaffected.FormatLine())
 	}

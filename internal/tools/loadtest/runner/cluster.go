@@ -27,7 +27,7 @@ func startCluster(ctx context.Context, s *scenario.Scenario, binary, directory s
 	router := newRouter(s.Cluster.NodeCount, s.ExpandEvents(), shared.ClientGates[:])
 	config := localcluster.Config{
 		Binary: binary, Directory: directory, Router: router,
-		NodeCount: s.Cluster.NodeCount, StoreMemberCount: s.Cluster.StoreMemberCount, NodeCoreCount: s.Cluster.NodeCoreCount,
+		NodeCount: s.Cluster.NodeCount, StoreMemberCount: s.Cluster.StoreMemberCount, NodeCoreCount: s.Cluster.NodeCoreCount, ZoneCount: s.Cluster.ZoneCount,
 	}
 	if capacity := s.Cluster.NodeCapacity; capacity != 0 {
 		config.NodeArguments = []string{"--capacity", strconv.Itoa(capacity)}

@@ -52,7 +52,7 @@ func (r *router) RoutePeer(nodeIndex int, peerAddress string) (string, error) {
 	for index := range gates {
 		sourceGates[fmt.Sprintf("rsfu/node-%d", index)] = &gates[index]
 	}
-	return r.startProxy(netem.ProxyConfig{Target: peerAddress, Gate: &gates[nodeIndex], SourceGates: sourceGates})
+	return r.startProxy(netem.ProxyConfig{Target: peerAddress, Gate: &gates[nodeIndex], SourceGates: sourceGates, RelaysDatagrams: true})
 }
 
 func (r *router) startProxy(config netem.ProxyConfig) (string, error) {

@@ -3,6 +3,7 @@ package scenario
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -99,4 +100,15 @@ func TestRandomFaultsSpareOnlyNodeAndOnlyMember(t *testing.T) {
 	for _, event := range events {
 		require.Contains(t, []Action{PauseStoreMember, SwitchNetwork, DisconnectClients, ChangeBurst}, event.Action)
 	}
+}
+
+func TestParticipantsOfARoomTakeItsNetworksInTurn(t *testing.T) {
+	s, err := Parse(strings.NewReader(`{duration: 1s, rooms: [{count: 2, size: 3, network: {rtt: 60ms}, networks: [{}, {down_kbps: 900}]}]}`))
+	require.NoError(t, err)
+	var rates []float64
+	for _, p := range s.ExpandParticipants() {
+		assert.Equal(t, 60*time.Millisecond, p.Network.RTT)
+		rates = append(rates, p.Network.DownKbps)
+	}
+	assert.Equal(t, []float64{0, 900, 0, 0, 900, 0}, rates)
 }

@@ -20,6 +20,7 @@ const (
 	// maxNameBytes leaves space for the suffixes of room names and identities.
 	maxNameBytes        = 128
 	maxKbps             = 20_000
+	maxKeyframeKB       = 1000
 	maxLinkKbps         = 100_000_000
 	minFramesPerSecond  = 0.1
 	maxFramesPerSecond  = 1000
@@ -105,6 +106,7 @@ func parseName(v value) string {
 func (c *Cluster) parse(v value) {
 	v.parseFields(
 		optional("nodes", func(v value) { c.NodeCount = v.parseInteger(1, MaxNodes) }),
+		optional("zones", func(v value) { c.ZoneCount = v.parseInteger(1, MaxNodes) }),
 		optional("store_members", func(v value) { c.StoreMemberCount = v.parseInteger(1, MaxStoreMembers) }),
 		optional("node_cores", func(v value) { c.NodeCoreCount = v.parseInteger(1, maxNodeCores) }),
 		optional("node_capacity", func(v value) { c.NodeCapacity = v.parseInteger(1, math.MaxInt32) }),
@@ -124,9 +126,10 @@ func (d *FsyncDelay) parse(v value) {
 func (m *Media) parse(v value) {
 	v.parseFields(
 		optional("audio", func(v value) { m.Audio.parse(v, "packets_per_second") }),
-		optional("video", func(v value) { m.Video.parse(v, "fps") }),
-		optional("screen", func(v value) { m.Screen.parse(v, "fps") }),
+		optional("video", m.Video.parseVideo),
+		optional("screen", m.Screen.parseVideo),
 		optional("size_variation", func(v value) { m.SizeVariation = v.parseFraction() }),
+		optional("encoder", func(v value) { m.IsBrowser = parseChoice(v, []string{"ideal", "browser"}) == "browser" }),
 	)
 	if size := m.Audio.Kbps * 1000 / 8 / m.Audio.FramesPerSecond; size > maxAudioPacketBytes {
 		v.failf("audio with kbps %g and packets_per_second %g has packets of %.0f bytes, the limit is %d",
@@ -134,11 +137,18 @@ func (m *Media) parse(v value) {
 	}
 }
 
-func (r *Rate) parse(v value, frameRateKey string) {
-	v.parseFields(
+func (r *Rate) parseVideo(v value) {
+	r.parse(v, "fps",
+		optional("keyframe_kb", func(v value) { r.KeyframeBytes = 1000 * v.parseInteger(1, maxKeyframeKB) }),
+		optional("layers", func(v value) { r.LayerCount = v.parseInteger(1, protocol.MaxLayers) }),
+	)
+}
+
+func (r *Rate) parse(v value, frameRateKey string, otherFields ...field) {
+	v.parseFields(append(otherFields,
 		optional("kbps", func(v value) { r.Kbps = v.parseNumber(1, maxKbps) }),
 		optional(frameRateKey, func(v value) { r.FramesPerSecond = v.parseNumber(minFramesPerSecond, maxFramesPerSecond) }),
-	)
+	)...)
 }
 
 func (s *Scenario) parseGroups(v value, media Media) {
@@ -175,12 +185,24 @@ func (g *Group) parse(v value, s *Scenario) {
 		optional("muted_audio", func(v value) { g.MutedAudio = v.parseFraction() }),
 		optional("silent", func(v value) { g.Silent = v.parseFraction() }),
 		optional("video_subscriptions", func(v value) { g.VideoSubscriptions = v.parseInteger(0, protocol.MaxParticipants) }),
+		optional("max_height", func(v value) { g.MaxHeight = v.parseInteger(1, math.MaxUint16) }),
+		optional("pin_first", func(v value) { g.IsFirstPinned = v.parseBool() }),
 		optional("changes_per_minute", func(v value) { g.ChangesPerMinute = v.parseNumber(0, maxChangesPerMinute) }),
 		optional("change_skew", func(v value) { g.ChangeSkew = v.parseNumber(0, maxChangeSkew) }),
 		optional("media", g.Media.parse),
 		optional("network", g.Network.parse),
+		optional("networks", g.parseNetworks),
 		optional("standby", func(v value) { g.Standby = v.parseBool() }),
 	)
+}
+
+// parseNetworks starts each element from the group's network.
+func (g *Group) parseNetworks(v value) {
+	for _, item := range v.parseList(1) {
+		network := g.Network
+		network.parse(item)
+		g.Networks = append(g.Networks, network)
+	}
 }
 
 func (g *Group) parseRepeatInterval(v value) {

@@ -30,7 +30,7 @@ var actionKeys = map[Action]struct{ required, optional []string }{
 	SwitchNetwork:     {[]string{"fraction"}, []string{"rooms", "gap", "over", "notify", "udp_blocked"}},
 	DisconnectClients: {[]string{"fraction", "for"}, []string{"rooms", "over"}},
 	ChangeBurst:       {[]string{"fraction", "changes"}, []string{"rooms", "over"}},
-	LimitBandwidth:    {[]string{"fraction", "down_kbps", "for"}, []string{"rooms", "over"}},
+	LimitBandwidth:    {[]string{"fraction", "down_kbps", "for"}, []string{"rooms", "over", "switch"}},
 	RandomFaults:      {[]string{"for", "mean_interval"}, []string{"actions"}},
 }
 
@@ -100,6 +100,7 @@ func (s *Scenario) newParameterParsers(e *Event) map[string]func(value) {
 		"notify":        func(v value) { e.Notify = v.parseBool() },
 		"udp_blocked":   func(v value) { e.UDPBlocked = new(v.parseBool()) },
 		"down_kbps":     func(v value) { e.DownKbps = float64(v.parseInteger(1, maxLinkKbps)) },
+		"switch":        func(v value) { e.IsSwitch = v.parseBool() },
 		"rollback":      func(v value) { e.IsRollback = v.parseBool() },
 		"changes":       func(v value) { e.ChangeCount = v.parseInteger(1, maxBurstChanges) },
 		"actions":       func(v value) { e.Actions = parseChoices(v, s.Cluster.listRecoverableActions()) },

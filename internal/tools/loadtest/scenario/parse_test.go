@@ -23,7 +23,7 @@ func parseText(t *testing.T, text string) *Scenario {
 
 func TestParseReadsEveryKeyAndAppliesDefaults(t *testing.T) {
 	const second = time.Second
-	media := Media{Audio: Rate{24, 25}, Video: Rate{300, 15}, Screen: Rate{500, 4}, SizeVariation: 0.2}
+	media := Media{Audio: Rate{Kbps: 24, FramesPerSecond: 25}, Video: Rate{Kbps: 300, FramesPerSecond: 15}, Screen: Rate{Kbps: 500, FramesPerSecond: 4}, SizeVariation: 0.2}
 	seminarMedia := media
 	seminarMedia.Video.Kbps = 150
 	assert.Equal(t, &Scenario{

@@ -16,6 +16,9 @@ type Participant struct {
 	Room  string
 	// Identity is unique in the scenario.
 	Identity string
+	Network  Network
+	// PinnedIdentity, unless it is empty, is the participant whose camera it shows large.
+	PinnedIdentity string
 	// Kinds are the kinds of track that it publishes.
 	Kinds        []protocol.TrackKind
 	IsAudioMuted bool
@@ -91,8 +94,11 @@ func (s *Scenario) expandWave(group *Group, waveIndex int, random *rand.Rand) (p
 			participants = append(participants, Participant{
 				Group: group, Room: s.RoomPrefix + room, Identity: fmt.Sprintf("%s.user-%d", room, index),
 				ChangesPerMinute: group.ChangesPerMinute * weight, Offset: time.Duration(waveIndex) * group.RepeatEvery,
-				ConcurrentShare: s.computeConcurrentShare(group),
+				ConcurrentShare: s.computeConcurrentShare(group), Network: group.getNetwork(index),
 			})
+			if last := len(participants) - 1; group.IsFirstPinned && index > 0 {
+				participants[last].PinnedIdentity = participants[last-index].Identity
+			}
 		}
 	}
 	count := float64(len(participants))
@@ -103,6 +109,14 @@ func (s *Scenario) expandWave(group *Group, waveIndex int, random *rand.Rand) (p
 	assignTracks(participants, group)
 	countRemoteTracks(participants)
 	return participants
+}
+
+// getNetwork returns the link of the participant at index in its room.
+func (g *Group) getNetwork(index int) Network {
+	if len(g.Networks) == 0 {
+		return g.Network
+	}
+	return g.Networks[index%len(g.Networks)]
 }
 
 func assignTracks(participants []Participant, group *Group) {

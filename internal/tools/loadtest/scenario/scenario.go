@@ -39,6 +39,8 @@ type Scenario struct {
 type Cluster struct {
 	NodeCount        int
 	StoreMemberCount int
+	// ZoneCount is 0 for nodes without a zone.
+	ZoneCount int
 	// NodeCoreCount and NodeCapacity are each node's GOMAXPROCS and --capacity, or 0 for the default.
 	NodeCoreCount, NodeCapacity int
 	FsyncDelay                  FsyncDelay
@@ -61,6 +63,8 @@ type Media struct {
 	Audio, Video, Screen Rate
 	// SizeVariation is the fraction of the mean within which frame sizes are uniform.
 	SizeVariation float64
+	// IsBrowser selects the browser's encoder model for video and screens.
+	IsBrowser bool
 }
 
 // GetRate returns the rate of a track of that kind.
@@ -79,6 +83,10 @@ func (m Media) GetRate(kind protocol.TrackKind) Rate {
 type Rate struct {
 	Kbps            float64
 	FramesPerSecond float64
+	// KeyframeBytes, unless it is 0, replaces the encoder model's size of a keyframe.
+	KeyframeBytes int
+	// LayerCount is above 1 for simulcast. Kbps and KeyframeBytes then describe the largest layer.
+	LayerCount int
 }
 
 // Group describes rooms that share their settings.
@@ -105,11 +113,17 @@ type Group struct {
 	Silent float64
 	// VideoSubscriptions caps each participant's camera subscriptions, or is Unlimited.
 	VideoSubscriptions int
-	ChangesPerMinute   float64
+	// MaxHeight, unless it is 0, limits the layers that a participant asks for. IsFirstPinned exempts the
+	// camera of each room's first participant, and gives it priority.
+	MaxHeight        int
+	IsFirstPinned    bool
+	ChangesPerMinute float64
 	// ChangeSkew is the Zipf exponent of the change rate across the group's rooms.
 	ChangeSkew float64
 	Media      Media
 	Network    Network
+	// Networks, unless it is empty, replaces Network. The participants of a room take its elements in turn.
+	Networks []Network
 	// Standby asks for a warm standby connection.
 	Standby bool
 }
@@ -210,6 +224,8 @@ type Event struct {
 	DownKbps    float64
 	// UDPBlocked describes the network after a SwitchNetwork. With nil, it is like the group's.
 	UDPBlocked *bool
+	// IsSwitch makes the start and the end of a LimitBandwidth a change of networks.
+	IsSwitch bool
 	// IsRollback makes a planned restart start the original binary instead of the upgrade.
 	IsRollback bool
 	// Actions are those from which RandomFaults draws.

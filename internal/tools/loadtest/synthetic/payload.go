@@ -14,12 +14,13 @@ import (
 
 // Offsets of the trailer's fields.
 const (
-	trackOffset    = 0
-	numberOffset   = 4
-	sentOffset     = 12
-	indexOffset    = 20
-	countOffset    = 24
-	keyframeOffset = 28
+	trackOffset  = 0
+	numberOffset = 4
+	sentOffset   = 12
+	indexOffset  = 20
+	countOffset  = 24
+	// The flags are the keyframe bit, and above it the height in units of minLayerHeight.
+	flagsOffset    = 28
 	checksumOffset = 29
 	trailerBytes   = checksumOffset + crc32.Size
 )
@@ -38,9 +39,9 @@ func writeTrailer(payload []byte, trackID string, content history.Packet) {
 	binary.BigEndian.PutUint64(trailer[sentOffset:], uint64(content.Sent))
 	binary.BigEndian.PutUint32(trailer[indexOffset:], uint32(content.Index))
 	binary.BigEndian.PutUint32(trailer[countOffset:], uint32(content.Count))
-	trailer[keyframeOffset] = 0
+	trailer[flagsOffset] = byte(content.Height/minLayerHeight) << 1
 	if content.Keyframe {
-		trailer[keyframeOffset] = 1
+		trailer[flagsOffset] |= 1
 	}
 	binary.BigEndian.PutUint32(trailer[checksumOffset:], computeChecksum(payload))
 }
@@ -62,7 +63,8 @@ func ParsePayload(trackID string, payload []byte) (history.Packet, error) {
 		Sent:     history.Time(binary.BigEndian.Uint64(trailer[sentOffset:])),
 		Index:    int(binary.BigEndian.Uint32(trailer[indexOffset:])),
 		Count:    int(binary.BigEndian.Uint32(trailer[countOffset:])),
-		Keyframe: trailer[keyframeOffset] == 1,
+		Keyframe: trailer[flagsOffset]&1 == 1,
+		Height:   int(trailer[flagsOffset]>>1) * minLayerHeight,
 	}, nil
 }
 
@@ -70,6 +72,11 @@ func hashTrackID(trackID string) uint32 {
 	return uint32(maphash.String(trackHashSeed, trackID))
 }
 
+// computeChecksum omits the descriptor of a simulcast layer, whose picture id the node rewrites.
 func computeChecksum(payload []byte) uint32 {
-	return crc32.Checksum(payload[:len(payload)-crc32.Size], checksumTable)
+	start := 0
+	if payload[len(payload)-trailerBytes+flagsOffset] > 1 {
+		start = layerDescriptorBytes
+	}
+	return crc32.Checksum(payload[start:len(payload)-crc32.Size], checksumTable)
 }

@@ -1,6 +1,7 @@
 package synthetic
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"github.com/pion/rtp"
 
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/wait"
 )
 
 const (
@@ -40,6 +42,9 @@ type Config struct {
 	FramesPerSecond float64
 	// SizeVariation is the fraction of the mean within which frame sizes are uniform.
 	SizeVariation float64
+	Encoder       Encoder
+	// LayerCount is above 1 for simulcast. Kbps and Encoder then describe the largest layer.
+	LayerCount int
 	// Random is owned by the Source.
 	Random *rand.Rand
 	Now    func() history.Time
@@ -52,23 +57,49 @@ type Config struct {
 
 // Source generates the packets of one track.
 type Source struct {
-	config              Config
+	config Config
+	layers []layer
+	// stoppedLayerCount is the number of largest layers that are not generated.
+	stoppedLayerCount atomic.Int32
+	nextNumber        uint64
+	packet            rtp.Packet
+	buffer            [maxPayloadBytes]byte
+}
+
+type layer struct {
+	// scale is its bitrate relative to that of the largest layer.
+	scale               float64
 	isKeyframeRequested atomic.Bool
+	// nextRequestAt is the time from which a keyframe request is accepted.
+	nextRequestAt atomic.Int64
 	// hasStarted is set once a transport has accepted the start of a frame.
 	hasStarted bool
-	nextNumber uint64
-	packet     rtp.Packet
-	buffer     [maxPayloadBytes]byte
 }
 
-// NewSource returns a Source whose packets are numbered from 1.
+// NewSource returns a Source whose packets, or with simulcast whose frames, are numbered from 1.
 func NewSource(config Config) *Source {
-	return &Source{config: config, nextNumber: 1}
+	s := &Source{config: config, nextNumber: 1, layers: make([]layer, max(config.LayerCount, 1))}
+	for index := range s.layers {
+		s.layers[index].scale = layerRates[index] / layerRates[len(s.layers)-1]
+	}
+	return s
 }
 
-// RequestKeyframe makes the next video frame a keyframe. It is safe for concurrent use.
-func (s *Source) RequestKeyframe() {
-	s.isKeyframeRequested.Store(true)
+// RequestKeyframe is RequestLayerKeyframe for a track with one layer.
+func (s *Source) RequestKeyframe() { s.RequestLayerKeyframe(0) }
+
+// RequestLayerKeyframe makes the layer's next frame a keyframe, unless the encoder discards the request. It is safe
+// for concurrent use.
+func (s *Source) RequestLayerKeyframe(index int) {
+	if now, requested := s.config.Now(), &s.layers[index]; int64(now) >= requested.nextRequestAt.Load() {
+		requested.nextRequestAt.Store(int64(now + s.config.Encoder.MinRequestInterval))
+		requested.isKeyframeRequested.Store(true)
+	}
+}
+
+// LimitLayers stops the layers from layerCount on, and restarts the others at a keyframe. It is safe for concurrent use.
+func (s *Source) LimitLayers(layerCount int) {
+	s.stoppedLayerCount.Store(int32(len(s.layers) - layerCount))
 }
 
 // Run sends frames at a random phase until ctx ends. A later Run continues the numbering.
@@ -85,23 +116,45 @@ func (s *Source) Run(ctx context.Context) {
 		}
 		now := s.config.Now()
 		s.config.RecordLag(now - due)
-		s.sendFrame(now)
-		due += interval + max(now-due-maxCatchUp, 0).Truncate(interval)
+		pacedFor := s.sendFrame(ctx, now)
+		due += interval + max(now-due-maxCatchUp, pacedFor).Truncate(interval)
 		timer.Reset(due - s.config.Now())
 	}
 }
 
-func (s *Source) sendFrame(now history.Time) {
-	isKeyframe := s.config.IsVideo && (s.isKeyframeRequested.Swap(false) || !s.hasStarted)
-	frameBytes := s.drawFrameBytes(isKeyframe)
-	packetCount := CountPackets(frameBytes)
-	for index := range packetCount {
-		content := history.Packet{Number: s.nextNumber, Sent: now, Keyframe: isKeyframe, Index: index, Count: packetCount}
-		s.nextNumber++
-		if s.config.Send(s.buildPacket(content, frameBytes/packetCount), content) && index == 0 {
-			s.hasStarted = true
+// sendFrame returns the delay of the last packet. The end of ctx cuts a paced frame short.
+func (s *Source) sendFrame(ctx context.Context, now history.Time) (pacedFor time.Duration) {
+	isSimulcast, sentBytes := len(s.layers) > 1, 0
+	for layerIndex := range s.layers {
+		current := &s.layers[layerIndex]
+		if layerIndex >= len(s.layers)-int(s.stoppedLayerCount.Load()) {
+			current.hasStarted = false
+			continue
+		}
+		content := history.Packet{Sent: now, Keyframe: s.config.IsVideo && (current.isKeyframeRequested.Swap(false) || !current.hasStarted)}
+		if isSimulcast {
+			content.Number, content.Height = s.nextNumber, minLayerHeight<<layerIndex
+		}
+		frameBytes := int(float64(s.drawFrameBytes(content.Keyframe)) * current.scale)
+		for content.Count = CountPackets(frameBytes); content.Index < content.Count; content.Index++ {
+			if delay := s.config.Encoder.computePacingDelay(sentBytes); delay > pacedFor {
+				if !wait.For(ctx, now+delay-s.config.Now()) {
+					break
+				}
+				pacedFor = delay
+			}
+			if !isSimulcast {
+				content.Number, s.nextNumber = s.nextNumber, s.nextNumber+1
+			}
+			if sentBytes += frameBytes / content.Count; s.config.Send(s.buildPacket(content, frameBytes/content.Count), content) && content.Index == 0 {
+				current.hasStarted = true
+			}
 		}
 	}
+	if isSimulcast {
+		s.nextNumber++
+	}
+	return pacedFor
 }
 
 // CountPackets returns the number of packets into which a frame is split.
@@ -112,7 +165,7 @@ func CountPackets(frameBytes int) int {
 func (s *Source) drawFrameBytes(isKeyframe bool) int {
 	mean := s.config.Kbps * 1000 / 8 / s.config.FramesPerSecond
 	if isKeyframe {
-		return int(mean * keyframeFactor)
+		return cmp.Or(s.config.Encoder.KeyframeBytes, int(mean*keyframeFactor))
 	}
 	size := int(mean * (1 + s.config.SizeVariation*(2*s.config.Random.Float64()-1)))
 	if !s.config.IsVideo {
@@ -126,6 +179,9 @@ func (s *Source) buildPacket(content history.Packet, payloadBytes int) *rtp.Pack
 	header, clockRate := opusHeader, int64(opusClockRate)
 	if s.config.IsVideo {
 		header, clockRate = selectVP8Header(content), vp8ClockRate
+	}
+	if content.Height != 0 {
+		header = appendLayerHeader(s.buffer[:0], header, content)
 	}
 	payload := s.buffer[:max(payloadBytes, len(header)+trailerBytes)]
 	copy(payload, header)

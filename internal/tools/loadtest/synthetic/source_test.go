@@ -71,7 +71,7 @@ func TestVideoIsValidVP8WithKeyframesOnlyAtStartAndOnRequest(t *testing.T) {
 		if frameIndex == 4 {
 			video.RequestKeyframe()
 		}
-		video.sendFrame(history.Time(frameIndex) * time.Second)
+		video.sendFrame(t.Context(), history.Time(frameIndex)*time.Second)
 	}
 
 	var packetCounts []int
@@ -92,6 +92,28 @@ func TestVideoIsValidVP8WithKeyframesOnlyAtStartAndOnRequest(t *testing.T) {
 	assert.Equal(t, []int{6, 6, 2, 2, 6, 2}, packetCounts)
 }
 
+func TestBrowserEncoderPacesKeyframesAndDiscardsEarlyRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		video := newCapture(Config{IsVideo: true, Kbps: 1200, FramesPerSecond: 30, Encoder: NewBrowserEncoder(1200, 30, false)})
+		var keyframeDelays []time.Duration
+		video.config.Send = func(_ *rtp.Packet, content history.Packet) bool {
+			if content.Keyframe && content.Index == content.Count-1 {
+				assert.Equal(t, CountPackets(45_000), content.Count)
+				keyframeDelays = append(keyframeDelays, video.config.Now()-content.Sent)
+			}
+			return true
+		}
+		for _, requestedAt := range []time.Duration{1000, 1200, 1500} {
+			time.AfterFunc(requestedAt*time.Millisecond, video.RequestKeyframe)
+		}
+		video.runFor(2 * time.Second)
+
+		const expectedDelay = 115 * time.Millisecond // 45 kB at 3 Mbit/s, without the last packet
+		assert.Equal(t, []time.Duration{expectedDelay, expectedDelay, expectedDelay}, keyframeDelays)
+		assert.Zero(t, slices.Max(video.lags))
+	})
+}
+
 func TestStalledSourceReportsLagAndLimitsItsBurst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		audio := newCapture(Config{Kbps: 32, FramesPerSecond: 50})
@@ -109,7 +131,7 @@ func TestStalledSourceReportsLagAndLimitsItsBurst(t *testing.T) {
 
 func TestParsePayloadRejectsDamageAndOtherTracks(t *testing.T) {
 	audio := newCapture(Config{Kbps: 1, FramesPerSecond: 1000})
-	audio.sendFrame(time.Second)
+	audio.sendFrame(t.Context(), time.Second)
 	payload := audio.packets[0].Payload
 	_, err := ParsePayload(trackID, payload)
 	require.NoError(t, err)
@@ -134,6 +156,6 @@ func BenchmarkGenerateAndVerify(b *testing.B) {
 	}
 	b.ReportAllocs()
 	for b.Loop() {
-		video.sendFrame(time.Second)
+		video.sendFrame(b.Context(), time.Second)
 	}
 }

@@ -132,14 +132,22 @@ func (s *service) ApplyClientEvent(event ClientEvent, isApplied *bool) error {
 func (m *measuredPhase) applyAction(event scenario.Event, p *participant.Participant) {
 	switch event.Action {
 	case scenario.SwitchNetwork:
-		defer p.SwitchNetwork(event.Notify, *cmp.Or(event.UDPBlocked, &p.Plan.Group.Network.UDPBlocked))()
+		defer p.SwitchNetwork(event.Notify, *cmp.Or(event.UDPBlocked, &p.Plan.Network.UDPBlocked))()
 		wait.For(m.active, event.Gap)
 	case scenario.DisconnectClients:
 		defer p.Disconnect()()
 		wait.For(m.active, event.For)
 	case scenario.LimitBandwidth:
-		defer p.LimitBandwidth(event.DownKbps)()
+		endLimit := p.LimitBandwidth(event.DownKbps)
+		switchNetwork := func() {
+			if event.IsSwitch && p.GetStatus().IsPresent() {
+				p.SwitchNetwork(true, p.Plan.Network.UDPBlocked)()
+			}
+		}
+		switchNetwork()
 		wait.For(m.active, event.For)
+		endLimit()
+		switchNetwork()
 	case scenario.ChangeBurst:
 		p.ChangeTracks(event.ChangeCount)
 	}

@@ -29,9 +29,11 @@ func (g *Gates) RouteStore(nodeIndex int, memberAddress string) (string, error) 
 // RoutePeer implements localcluster.Router.
 func (g *Gates) RoutePeer(nodeIndex int, peerAddress string) (string, error) {
 	if nodeIndex == 0 {
-		return g.startProxy(netem.ProxyConfig{Target: peerAddress, Gate: &g.FromPeers})
+		return g.startProxy(netem.ProxyConfig{Target: peerAddress, Gate: &g.FromPeers, RelaysDatagrams: true})
 	}
-	return g.startProxy(netem.ProxyConfig{Target: peerAddress, Gate: &netem.Gate{}, SourceGates: map[string]*netem.Gate{"rsfu/node-0": &g.ToPeers}})
+	return g.startProxy(netem.ProxyConfig{
+		Target: peerAddress, Gate: &netem.Gate{}, SourceGates: map[string]*netem.Gate{"rsfu/node-0": &g.ToPeers}, RelaysDatagrams: true,
+	})
 }
 
 func (g *Gates) startProxy(config netem.ProxyConfig) (address string, err error) {

@@ -1,0 +1,165 @@
+package cluster
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/room/replica"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+// An owner sends each committed batch to the room's standby, without waiting for it. One call is in flight per
+// node, and carries all the rooms that have something to send.
+const (
+	// feedRefreshInterval repeats every room's feed, which restores a standby that has failed.
+	feedRefreshInterval = 2 * time.Second
+	// feedPollInterval separates the calls that only ask for a replica's progress.
+	feedPollInterval = 5 * time.Millisecond
+	// feedRetryInterval separates the empty feeds to a node that has not answered.
+	feedRetryInterval = 500 * time.Millisecond
+	// maxFeedBytes leaves further rooms to the next call.
+	maxFeedBytes = 512 << 10
+)
+
+// Feed is the Input with which an owner updates its standbys on this node. It gets one SendFeedReply.
+type Feed struct {
+	// Incarnation is the expected receiver.
+	Incarnation string     `json:"incarnation"`
+	Owner       store.Node `json:"owner"`
+	Rooms       []FeedRoom `json:"rooms"`
+	// Tag belongs to the receiver's driver.
+	Tag any `json:"-"`
+}
+
+// FeedRoom is one room's part of a Feed.
+type FeedRoom struct {
+	Room   string            `json:"room"`
+	Reason store.ClaimReason `json:"reason"`
+	// Number counts the standbys that the owner has named under its epoch. 0 releases the receiver.
+	Number uint64         `json:"number"`
+	Follow replica.Follow `json:"follow"`
+}
+
+// FeedReply answers a Feed.
+type FeedReply struct {
+	// IsRefused tells that the node is another incarnation, or is starting. Otherwise Rooms is parallel to Feed.Rooms.
+	IsRefused bool           `json:"refused"`
+	Rooms     []FeedProgress `json:"rooms"`
+}
+
+// FeedProgress describes a node's replica of one room.
+type FeedProgress struct {
+	HasReplica bool `json:"has_replica"`
+	// ReceivedIndex is the batch after which the next feed may continue, or 0.
+	ReceivedIndex uint64 `json:"received_index"`
+	// Installed is the position of the replica's forwarding table.
+	Installed replica.Position `json:"installed"`
+}
+
+// SendFeed is the Effect that calls a peer. It needs a FeedResult within ProbeTimeout.
+type SendFeed struct {
+	Target store.Node
+	Feed   Feed
+}
+
+// FeedResult is the Input that answers SendFeed. Reply counts only if Outcome is ProbeAlive.
+type FeedResult struct {
+	Incarnation string
+	Outcome     ProbeOutcome
+	Reply       FeedReply
+}
+
+// SendFeedReply is the Effect that answers the Feed that had Tag.
+type SendFeedReply struct {
+	Tag   any
+	Reply FeedReply
+}
+
+func (input Feed) applyTo(a *Agent) { a.handleFeed(input) }
+func (SendFeed) isEffect()          {}
+func (SendFeedReply) isEffect()     {}
+
+// feedTarget is a node that this one feeds.
+type feedTarget struct {
+	node store.Node
+	call poll
+	// isReachable tells that the last call succeeded. Until then the feeds are empty. hasFailed tells that it failed.
+	isReachable, hasFailed bool
+	refreshAt              time.Duration
+	// followers and due are indexed by room. inFlight is parallel to the rooms of the call.
+	followers, due map[string]*follower
+	inFlight       []*follower
+}
+
+func (a *Agent) getFeedTarget(node store.Node) *feedTarget {
+	if a.feedTargets[node.Incarnation] == nil {
+		a.feedTargets[node.Incarnation] = &feedTarget{node: node, followers: map[string]*follower{}, due: map[string]*follower{}}
+	}
+	return a.feedTargets[node.Incarnation]
+}
+
+// acceptsFeeds reports whether node is not known to fail them, as a node of the previous release does.
+func (a *Agent) acceptsFeeds(node *nodeEntry) bool {
+	target := a.feedTargets[node.Incarnation]
+	return target == nil || !target.hasFailed
+}
+
+func (a *Agent) sendFeeds() {
+	for _, incarnation := range slices.Sorted(maps.Keys(a.feedTargets)) {
+		target := a.feedTargets[incarnation]
+		if a.uptime >= target.refreshAt {
+			target.refreshAt = a.uptime + feedRefreshInterval
+			maps.Copy(target.due, target.followers)
+		}
+		switch {
+		case !target.call.inFlight && a.directory.nodes[incarnation] == nil && (target.hasFailed || len(target.followers) == 0):
+			for _, lost := range target.followers {
+				a.removeFollower(lost)
+			}
+			delete(a.feedTargets, incarnation)
+		case !target.isReachable && target.call.tryStart(a.uptime, feedRetryInterval), target.isReachable && len(target.due) > 0 && target.call.tryStart(a.uptime, 0):
+			a.sendFeed(target)
+		}
+	}
+}
+
+func (a *Agent) sendFeed(target *feedTarget) {
+	feed, byteCount := Feed{Incarnation: target.node.Incarnation, Owner: a.self}, 0
+	for _, name := range slices.Sorted(maps.Keys(target.due)) {
+		if !target.isReachable || byteCount >= maxFeedBytes {
+			break
+		}
+		due := target.due[name]
+		delete(target.due, name)
+		if due.room.committed.Position.Index > 0 {
+			byteCount += due.unsentByteCount
+			room := due.takeFeed()
+			feed.Rooms, target.inFlight, byteCount = append(feed.Rooms, room), append(target.inFlight, due), byteCount+len(room.Follow.Snapshot)
+		}
+	}
+	a.emit(SendFeed{Target: target.node, Feed: feed})
+}
+
+func (input FeedResult) applyTo(a *Agent) {
+	target := a.feedTargets[input.Incarnation]
+	sent, hadFailed := target.inFlight, target.hasFailed
+	target.inFlight, target.hasFailed = nil, input.Outcome != ProbeAlive || input.Reply.IsRefused || len(input.Reply.Rooms) != len(sent)
+	target.isReachable = !target.hasFailed
+	target.call.finish()
+	if target.hasFailed != hadFailed {
+		a.handleNodesChange()
+	}
+	if target.hasFailed {
+		for _, name := range slices.Sorted(maps.Keys(target.followers)) {
+			a.loseFollower(target.followers[name])
+		}
+		return
+	}
+	target.call.nextAt = 0
+	for index, follower := range sent {
+		if target.followers[follower.room.id.Name] == follower {
+			a.recordProgress(follower, input.Reply.Rooms[index])
+		}
+	}
+}

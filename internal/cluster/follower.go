@@ -1,0 +1,178 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/room/replica"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+// minReversalInterval limits the claims that the reports of a room's clients can cause.
+const minReversalInterval = 3 * time.Second
+
+// RoomCommitted is the Input that carries a replica.Effects.Committed.
+type RoomCommitted struct {
+	Room      string
+	Committed replica.Committed
+}
+
+// ReverseActivation is the Input that carries a replica.Effects.NeedsReclaim.
+type ReverseActivation struct{ Room string }
+
+// follower is an owner's record of another node's replica under its epoch.
+type follower struct {
+	room   *runningRoom
+	target *feedTarget
+	// number is FeedRoom.Number. It is 0 from the release until the replica has stopped.
+	number uint64
+	// sentIndex is the position of the last feed, or 0 if the next one needs a snapshot. unsent follow it.
+	sentIndex       uint64
+	unsent          [][]byte
+	unsentByteCount int
+	// wasSent tells that the node may have a replica, and isFollowing that it has confirmed one.
+	wasSent, isFollowing bool
+	installedIndex       uint64
+	polledAt             time.Duration
+}
+
+func (f *follower) markDue() {
+	f.target.due[f.room.id.Name] = f
+}
+
+// takeFeed returns what the follower has not been sent.
+func (f *follower) takeFeed() FeedRoom {
+	committed := f.room.committed
+	follow := replica.Follow{Position: committed.Position, Instance: committed.State.Instance}
+	switch {
+	case f.number == 0:
+	case f.sentIndex != 0 && f.sentIndex+uint64(len(f.unsent)) == committed.Position.Index:
+		follow.Batches = f.unsent
+	default:
+		follow.Snapshot = committed.State.EncodeSnapshot()
+	}
+	f.sentIndex, f.unsent, f.unsentByteCount, f.wasSent = committed.Position.Index, nil, 0, true
+	return FeedRoom{Room: f.room.id.Name, Reason: f.room.reason, Number: f.number, Follow: follow}
+}
+
+func (input RoomCommitted) applyTo(a *Agent) {
+	running := a.findRunning(RoomID{Name: input.Room, Epoch: input.Committed.Position.Epoch})
+	if running == nil {
+		return
+	}
+	running.committed = input.Committed
+	if standby := running.standby; standby != nil {
+		// A gap makes the next feed a snapshot.
+		if batch := input.Committed.Batch; batch != nil && standby.sentIndex != 0 && standby.unsentByteCount < maxFeedBytes {
+			standby.unsent, standby.unsentByteCount = append(standby.unsent, batch), standby.unsentByteCount+len(batch)
+		}
+		standby.markDue()
+	}
+}
+
+// updateStandby feeds the target of the room's handover, or else the node that placement has chosen.
+func (a *Agent) updateStandby(running *runningRoom) {
+	expected := running.handoverTarget
+	if chosen := a.peersByURL[running.standbyURL]; expected == nil && chosen != nil {
+		expected = &chosen.Node
+	}
+	if previous := running.standby; previous != nil && (expected == nil || previous.target.node != *expected) {
+		a.releaseFollower(previous)
+	}
+	if running.standby != nil || expected == nil {
+		return
+	}
+	target := a.getFeedTarget(*expected)
+	standby := cmp.Or(target.followers[running.id.Name], &follower{room: running, target: target})
+	if target.followers[running.id.Name] == nil {
+		target.followers[running.id.Name], running.followers = standby, append(running.followers, standby)
+	}
+	running.standbyCount++
+	running.standby, standby.number, standby.sentIndex, standby.isFollowing = standby, running.standbyCount, 0, false
+	standby.markDue()
+}
+
+// getStandbyURL returns the node to which clients may link, or "".
+func (r *runningRoom) getStandbyURL() string {
+	if r.standby == nil || !r.standby.isFollowing {
+		return ""
+	}
+	return r.standby.target.node.URL
+}
+
+func (a *Agent) recordProgress(f *follower, progress FeedProgress) {
+	if f.installedIndex = 0; progress.Installed.Epoch == f.room.id.Epoch {
+		f.installedIndex = progress.Installed.Index
+	}
+	switch isFollowing := progress.ReceivedIndex == f.sentIndex && f.sentIndex != 0; {
+	case f.number == 0:
+		if !progress.HasReplica {
+			a.removeFollower(f)
+		}
+	case isFollowing != f.isFollowing:
+		if f.isFollowing = isFollowing; isFollowing {
+			a.replicas[f.room.id.Name].linkedURL = f.target.node.URL
+		} else {
+			f.sentIndex = 0
+			f.markDue()
+		}
+		a.sendStatus(f.room)
+	case !isFollowing:
+		f.sentIndex = 0
+	}
+}
+
+// loseFollower follows a failed call, which may still arrive, so this epoch can never be sure of that node's replica.
+func (a *Agent) loseFollower(f *follower) {
+	if f.wasSent {
+		f.room.hasLostFollower = true
+		a.releaseFollower(f)
+		a.sendStatus(f.room)
+	}
+}
+
+func (a *Agent) releaseFollower(f *follower) {
+	if f.number = 0; f.room.standby == f {
+		f.room.standby = nil
+	}
+	if f.markDue(); !f.wasSent {
+		a.removeFollower(f)
+	}
+}
+
+func (a *Agent) removeFollower(f *follower) {
+	delete(f.target.followers, f.room.id.Name)
+	delete(f.target.due, f.room.id.Name)
+	f.room.followers = slices.DeleteFunc(f.room.followers, func(other *follower) bool { return other == f })
+	if f.room.standby == f {
+		f.room.standby = nil
+	}
+}
+
+// pollFollowers asks the followers that may not have installed the batch at index, and returns their nodes' names.
+func (a *Agent) pollFollowers(running *runningRoom, index uint64) (names []string) {
+	for _, f := range running.followers {
+		if !f.wasSent || f.installedIndex >= index {
+			continue
+		}
+		names = append(names, f.target.node.Name)
+		if a.uptime-f.polledAt >= feedPollInterval {
+			f.polledAt = a.uptime
+			f.markDue()
+		}
+	}
+	return names
+}
+
+func (input ReverseActivation) applyTo(a *Agent) {
+	if running, local := a.running[input.Room], a.replicas[input.Room]; running != nil && a.uptime >= local.reclaimableAt {
+		local.reclaimableAt = a.uptime + minReversalInterval
+		a.reclaimRoom(running)
+	}
+}
+
+// reclaimRoom starts a new epoch on this node, which retires every replica that it does not feed.
+func (a *Agent) reclaimRoom(running *runningRoom) {
+	a.getRoute(running.id.Name).requestedClaim = a.buildClaim(running.id, store.ClaimReclaim, nil)
+}

@@ -1,0 +1,217 @@
+// Package health detects failed nodes by heartbeats between partner nodes, sooner than a lease or a client can.
+// A suspicion is a guess, and a wrong one costs a move. journal/failure-detection.md has the measurements.
+//
+// It is pure. In every Interval a driver calls Step with all datagrams that have arrived, and sends one Heartbeat.
+package health
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// Interval is the time between two heartbeats of a node.
+	Interval = 20 * time.Millisecond
+	// SilenceTimeout is how long no new heartbeat of a node may be known before it is suspected.
+	SilenceTimeout = 100 * time.Millisecond
+	// maxCountedStep is the most silence that one Step counts. The rest is a stall of this node or its machine.
+	maxCountedStep = Interval * 3 / 2
+	// connectivityTimeout is how long a heartbeat from a third node shows that this node's network works.
+	connectivityTimeout = 2 * Interval
+
+	// A node sends to a former partner for lingerDuration, and is monitored for monitorDuration from the timestamp
+	// that it has echoed. Monitoring therefore ends before the heartbeats do, whichever datagrams are lost or late.
+	monitorDuration = time.Second
+	lingerDuration  = 2 * monitorDuration
+
+	// A suspected node must be heard without a silence for a backoff before it can be suspected again. The backoff
+	// doubles from minBackoff to maxBackoff, and starts again after backoffRetention without a suspicion.
+	minBackoff       = time.Second
+	maxBackoff       = time.Minute
+	backoffRetention = 5 * maxBackoff
+)
+
+// Member is another node of the cluster.
+type Member struct {
+	Incarnation string
+	// PeerURL has the host and the port number at which the node receives heartbeats.
+	PeerURL   string
+	IsPartner bool
+}
+
+// Verdict is what an Event says about a node.
+type Verdict int
+
+// Verdicts.
+const (
+	// Silent means that neither this node nor any that it hears has received a heartbeat for SilenceTimeout.
+	Silent Verdict = iota
+	// Refused means that the node's host has reported its port closed.
+	Refused
+	// Recovered follows either, once the node has been heard for its backoff.
+	Recovered
+)
+
+// Event reports a change. Silent or Refused alternates with Recovered, and needs earlier heartbeats in both directions.
+type Event struct {
+	Incarnation string
+	Verdict     Verdict
+}
+
+// Detector monitors the nodes that exchange heartbeats with one incarnation. Its times are on a
+// monotonic clock that keeps running while the process is paused.
+type Detector struct {
+	self      NodeID
+	now       time.Duration
+	peers     []*peer
+	peersByID map[NodeID]*peer
+}
+
+type peer struct {
+	Member
+	id NodeID
+	// received is the timestamp of the last heartbeat from the node, and latest the highest that anyone has reported.
+	received, latest time.Duration
+	// The node counts as heard, is sent heartbeats and is monitored until these times.
+	heardUntil, sendUntil, monitorUntil time.Duration
+	// silence is the counted time since latest rose, and hasProgressed tells that it did since the last Step.
+	silence       time.Duration
+	hasProgressed bool
+	isRefusing    bool
+
+	isSuspected          bool
+	suspectedAt, backoff time.Duration
+	// recoversAt is when a suspected node will have been heard for backoff.
+	recoversAt time.Duration
+}
+
+// NewDetector returns the detector of a node that has just started.
+func NewDetector(incarnation string) *Detector {
+	return &Detector{self: ComputeNodeID(incarnation)}
+}
+
+// SetMembers replaces the list of the other nodes. Heartbeats of any other sender are ignored.
+func (d *Detector) SetMembers(members []Member) {
+	previous := d.peersByID
+	d.peers, d.peersByID = nil, make(map[NodeID]*peer, len(members))
+	for _, member := range members {
+		id := ComputeNodeID(member.Incarnation)
+		p := previous[id]
+		if p == nil {
+			p = &peer{id: id}
+		}
+		p.Member = member
+		d.peers, d.peersByID[id] = append(d.peers, p), p
+	}
+}
+
+// RecordRefusal notes for the next Step that a heartbeat to incarnation was answered with "port unreachable".
+func (d *Detector) RecordRefusal(incarnation string) {
+	if p := d.peersByID[ComputeNodeID(incarnation)]; p != nil {
+		p.isRefusing = true
+	}
+}
+
+// Step applies heartbeats, which must be all that have arrived by the time now, and returns the changes.
+func (d *Detector) Step(now time.Duration, heartbeats []Heartbeat) (events []Event) {
+	countedStep := min(now-d.now, maxCountedStep)
+	d.now = now
+	for _, heartbeat := range heartbeats {
+		d.applyHeartbeat(heartbeat)
+	}
+	for _, p := range d.peers {
+		if p.IsPartner {
+			p.sendUntil = now + lingerDuration
+		}
+		if p.hasProgressed {
+			p.silence = 0
+		} else if (now < p.monitorUntil || p.isSuspected) && d.hearsOtherNode(p) {
+			p.silence += countedStep
+		}
+		if verdict, hasChanged := p.updateSuspicion(now); hasChanged {
+			events = append(events, Event{Incarnation: p.Incarnation, Verdict: verdict})
+		}
+		p.hasProgressed, p.isRefusing = false, false
+	}
+	return events
+}
+
+func (d *Detector) applyHeartbeat(heartbeat Heartbeat) {
+	sender := d.peersByID[heartbeat.Sender]
+	if sender == nil || heartbeat.Timestamp <= sender.received {
+		return
+	}
+	sender.received, sender.heardUntil = heartbeat.Timestamp, d.now+connectivityTimeout
+	sender.recordTimestamp(heartbeat.Timestamp)
+	for _, report := range heartbeat.Reports {
+		if report.Node == d.self {
+			sender.applyEcho(d.now, report)
+		} else if reported := d.peersByID[report.Node]; reported != nil {
+			reported.recordTimestamp(report.Timestamp)
+		}
+	}
+}
+
+func (d *Detector) hearsOtherNode(excluded *peer) bool {
+	return slices.ContainsFunc(d.peers, func(p *peer) bool { return p != excluded && d.now < p.heardUntil })
+}
+
+func (p *peer) recordTimestamp(timestamp time.Duration) {
+	if timestamp > p.latest {
+		p.latest, p.hasProgressed = timestamp, true
+	}
+}
+
+// applyEcho applies the report of p about this node.
+func (p *peer) applyEcho(now time.Duration, echo Report) {
+	if echo.IsPartner {
+		p.sendUntil = now + lingerDuration
+	}
+	if (echo.IsPartner || p.IsPartner) && echo.Timestamp > 0 {
+		p.monitorUntil = echo.Timestamp + monitorDuration
+	}
+}
+
+func (p *peer) updateSuspicion(now time.Duration) (verdict Verdict, hasChanged bool) {
+	// Silence grows in steps of about Interval, so it is rounded to the nearest.
+	isSilent := p.silence+Interval/2 >= SilenceTimeout
+	hasFailed := isSilent || p.isRefusing
+	switch {
+	case p.isSuspected && hasFailed:
+		p.recoversAt = now + p.backoff
+	case p.isSuspected && p.hasProgressed && now >= p.recoversAt:
+		p.isSuspected = false
+		return Recovered, true
+	case !p.isSuspected && hasFailed && now < p.monitorUntil:
+		p.startSuspicion(now)
+		if p.isRefusing {
+			return Refused, true
+		}
+		return Silent, true
+	}
+	return 0, false
+}
+
+func (p *peer) startSuspicion(now time.Duration) {
+	if now-p.suspectedAt > backoffRetention {
+		p.backoff = 0
+	}
+	p.backoff = min(max(2*p.backoff, minBackoff), maxBackoff)
+	p.isSuspected, p.suspectedAt, p.recoversAt = true, now, now+p.backoff
+}
+
+// BuildHeartbeat returns the heartbeat that is sent until the next Step, without its Timestamp, and its receivers.
+func (d *Detector) BuildHeartbeat() (heartbeat Heartbeat, receivers []Member) {
+	capacity := min(len(d.peers), 2*PartnerCount)
+	heartbeat, receivers = Heartbeat{Sender: d.self, Reports: make([]Report, 0, capacity)}, make([]Member, 0, capacity)
+	for _, p := range d.peers {
+		if d.now >= p.sendUntil {
+			continue
+		}
+		receivers = append(receivers, p.Member)
+		if len(heartbeat.Reports) < maxReportCount {
+			heartbeat.Reports = append(heartbeat.Reports, Report{Node: p.id, Timestamp: p.received, IsPartner: p.IsPartner})
+		}
+	}
+	return heartbeat, receivers
+}

@@ -1,0 +1,55 @@
+package health_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/cluster/health"
+)
+
+// selectAllPartners returns the partners of each of nodeCount nodes, which prefer those in another of zoneCount zones.
+func selectAllPartners(nodeCount, zoneCount int) (partners [][]int) {
+	getKey := func(node int) string { return fmt.Sprint("ws://node-", node) }
+	for self := range nodeCount {
+		var others []int
+		for node := range nodeCount {
+			if node != self {
+				others = append(others, node)
+			}
+		}
+		partners = append(partners, health.SelectPartners(getKey(self), others, getKey, func(node int) bool { return node%zoneCount != self%zoneCount }))
+	}
+	return partners
+}
+
+func TestPartnersAreMutualWithoutZones(t *testing.T) {
+	for _, nodeCount := range []int{2, 9, 10, 100} {
+		all := selectAllPartners(nodeCount, 1)
+		for self, partners := range all {
+			require.Len(t, partners, min(nodeCount-1, health.PartnerCount))
+			for _, partner := range partners {
+				require.Contains(t, all[partner], self)
+			}
+		}
+	}
+}
+
+func TestAddedNodeChangesFewPartners(t *testing.T) {
+	before, after, changedCount := selectAllPartners(100, 1), selectAllPartners(101, 1), 0
+	for self, partners := range before {
+		changedCount += len(slices.DeleteFunc(partners, func(partner int) bool { return slices.Contains(after[self], partner) }))
+	}
+	require.Equal(t, health.PartnerCount, changedCount)
+}
+
+func TestMostPartnersAreInAnotherZone(t *testing.T) {
+	for _, zoneCount := range []int{2, 3} {
+		for self, partners := range selectAllPartners(60, zoneCount) {
+			require.Len(t, partners, health.PartnerCount)
+			require.GreaterOrEqual(t, len(slices.DeleteFunc(partners, func(node int) bool { return node%zoneCount == self%zoneCount })), 6)
+		}
+	}
+}

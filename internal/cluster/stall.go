@@ -1,0 +1,45 @@
+package cluster
+
+import (
+	"slices"
+	"time"
+)
+
+// A node is stalling from the last of stallLimit stalls within stallWindow, or from a WorkStuck, until
+// stallWindow has passed. It publishes that, and gets no new room or standby while another node can.
+const (
+	// minStallDuration is a gap between two Steps that a join storm on 2 cores does not cause.
+	minStallDuration = 200 * time.Millisecond
+	stallLimit       = 3
+	stallWindow      = 30 * time.Second
+)
+
+// WorkStuck is the Input that the driver repeats while one of the node's goroutines does not finish its work.
+type WorkStuck struct{}
+
+func (WorkStuck) applyTo(a *Agent) { a.stalls.stallingUntil = a.now.Add(stallWindow) }
+
+// stallHistory is on the real clock, because the run clock skips stalls.
+type stallHistory struct {
+	endTimes      []time.Time
+	stallingUntil time.Time
+}
+
+// recordStep takes the time since the previous Step.
+func (s *stallHistory) recordStep(now time.Time, gap time.Duration) {
+	if gap < minStallDuration {
+		return
+	}
+	s.endTimes = append(slices.DeleteFunc(s.endTimes, func(end time.Time) bool { return now.Sub(end) > stallWindow }), now)
+	if len(s.endTimes) >= stallLimit {
+		s.stallingUntil = now.Add(stallWindow)
+	}
+}
+
+func (a *Agent) isStalling() bool {
+	return a.now.Before(a.stalls.stallingUntil)
+}
+
+func isNotStalling(node *nodeEntry) bool {
+	return !node.Stalling
+}

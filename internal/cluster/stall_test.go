@@ -1,0 +1,60 @@
+package cluster_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+func TestNodeThatStallsRepeatedlyTakesNoNewRoom(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	stallRepeatedly := func(runDuration time.Duration) {
+		for range 3 {
+			f.now = f.now.Add(350 * time.Millisecond)
+			f.advanceTime(runDuration)
+		}
+	}
+	stallRepeatedly(20 * time.Second)
+	require.Contains(t, f.placeRooms(""), localNode.Name)
+
+	stallRepeatedly(50 * time.Millisecond)
+	f.advanceTime(time.Second)
+	require.True(t, f.getPublishedRecord().Stalling)
+	require.Nil(t, f.getLastMessage(f.sendJoin("pinned", localNode.Name)).Redirect)
+	for range 20 {
+		require.NotNil(t, f.getLastMessage(f.sendJoin(f.now.String(), "")).Redirect)
+		f.advanceTime(tick)
+	}
+
+	f.advanceTime(30 * time.Second)
+	require.False(t, f.getPublishedRecord().Stalling)
+}
+
+func TestOnlyNodeTakesRoomsAlthoughItsWorkIsStuck(t *testing.T) {
+	f := newFixture(t)
+	f.stepAgent(cluster.WorkStuck{})
+	require.True(t, f.getPublishedRecord().Stalling)
+	f.createRooms(1)
+}
+
+func TestStallingPeerGetsNoRoomAndLosesItsStandbys(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	ids := f.createRooms(2000, 2000, 2000, 2000)
+	f.putNode(store.NodeRecord{Node: peerB, Load: 8000})
+	f.putNode(store.NodeRecord{Node: peerA, Stalling: true})
+	require.Equal(t, map[string]int{peerB.URL: len(ids)}, f.countStandbys(ids))
+	f.advanceTime(20 * time.Second)
+	require.Empty(t, filterRoomInputs[replica.PrepareHandover](f))
+	require.NotContains(t, f.placeRooms(""), peerA.Name)
+}
+
+func TestSuspectedPeerGetsNoNewRoom(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.stepAgent(cluster.NodeSuspected{Incarnation: peerA.Incarnation})
+	require.NotContains(t, f.placeRooms(""), peerA.Name)
+}

@@ -1,0 +1,75 @@
+package cluster
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/cluster/health"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+// MonitorNodes is the Effect that passes Members to the node's health.Detector.
+type MonitorNodes struct{ Members []health.Member }
+
+// NodeSuspected is the Input for a node whose heartbeats have stopped. It is not repeated before a NodeRecovered.
+type NodeSuspected struct {
+	Incarnation string
+	// HasCrashed tells that the node's host has reported its port closed.
+	HasCrashed bool
+}
+
+// NodeRecovered is the Input for a suspected node that has been heard again for a while.
+type NodeRecovered struct{ Incarnation string }
+
+// ConvertHealthEvent returns the Input for event.
+func ConvertHealthEvent(event health.Event) Input {
+	if event.Verdict == health.Recovered {
+		return NodeRecovered{Incarnation: event.Incarnation}
+	}
+	return NodeSuspected{Incarnation: event.Incarnation, HasCrashed: event.Verdict == health.Refused}
+}
+
+func (MonitorNodes) isEffect() {}
+
+func (input NodeSuspected) applyTo(a *Agent) {
+	node := a.directory.nodes[input.Incarnation]
+	if node == nil {
+		return
+	}
+	node.isSuspected = true
+	reason := store.ClaimSuspected
+	if input.HasCrashed && !node.refusal.isDisproved {
+		reason = store.ClaimCrash
+	}
+	a.activateStandbys(input.Incarnation, reason)
+}
+
+func (input NodeRecovered) applyTo(a *Agent) {
+	if node := a.directory.nodes[input.Incarnation]; node != nil {
+		// The node may be a better standby than those that were chosen meanwhile.
+		node.isSuspected, a.nodesChanged = false, true
+	}
+}
+
+func isUnsuspected(node *nodeEntry) bool {
+	return !node.isSuspected
+}
+
+// selectPartners runs after every change of a.peers. A former partner that is still a standby stays monitored.
+func (a *Agent) selectPartners() {
+	previousCount := len(a.partners)
+	a.partners = health.SelectPartners(a.self.URL, a.peers, func(node *nodeEntry) string { return node.URL }, a.matchHighestRank(a.peers))
+	if len(a.partners) > previousCount {
+		for _, running := range a.listRunning() {
+			a.spreadStandby(running)
+		}
+	}
+	var members []health.Member
+	for _, node := range slices.SortedFunc(maps.Values(a.directory.nodes), compareIncarnation) {
+		if node.URL != a.self.URL {
+			isPartner := slices.Contains(a.partners, node) || a.standbyShares[node.URL] > 0 && a.peersByURL[node.URL] == node
+			members = append(members, health.Member{Incarnation: node.Incarnation, PeerURL: node.PeerURL, IsPartner: isPartner})
+		}
+	}
+	a.emit(MonitorNodes{Members: members})
+}

@@ -1,0 +1,78 @@
+package forward
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pion/rtcp"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+)
+
+const (
+	// An activation is sent announcementCount times. The gaps double from firstAnnouncementGap, so that a
+	// single loss costs little and a burst of loss does not cover all.
+	announcementCount    = 5
+	firstAnnouncementGap = rtpstream.FeedbackInterval
+	// announcementPeriod is how long a transport that connects or changes its address still gets the activation.
+	// Signaling has delivered it by then.
+	announcementPeriod = 5 * time.Second
+)
+
+// announcement is the series of packets that tells one client the room's activation.
+type announcement struct {
+	startedAt time.Time
+	sentCount int
+	// isQueued is true while the peer is in router.announcementQueue.
+	isQueued bool
+}
+
+// applyActivation runs after the peers match the table that has activation.
+func (r *router) applyActivation(activation table.Activation) {
+	if activation == r.activation {
+		return
+	}
+	if r.activation, r.activatedAt = activation, r.now; !r.isActivated() {
+		r.tailProbesEndAt = r.now.Add(rtpstream.MaxRepairAge)
+	}
+	for _, p := range r.peers {
+		p.startAnnouncement()
+		if r.isActivated() {
+			p.expectKeyframes()
+		}
+	}
+}
+
+// expectKeyframes requests none yet, because a publisher that switches to this node sends them unasked.
+func (p *peer) expectKeyframes() {
+	for _, u := range p.uplinks {
+		u.ExpectKeyframe(p.router.now)
+		u.scheduleFeedback()
+	}
+}
+
+func (r *router) isActivated() bool { return r.activation != table.Activation{} }
+
+func (p *peer) startAnnouncement() {
+	r := p.router
+	if !p.isActive || !r.isActivated() || r.now.Sub(r.activatedAt) >= announcementPeriod {
+		return
+	}
+	if !p.announcement.isQueued {
+		r.announcementQueue = append(r.announcementQueue, p)
+	}
+	p.announcement = announcement{startedAt: r.now, isQueued: true}
+}
+
+func (r *router) sendAnnouncements() {
+	r.announcementQueue = slices.DeleteFunc(r.announcementQueue, func(p *peer) bool {
+		a, isCurrent := &p.announcement, p.isActive && r.isActivated()
+		if isCurrent && r.now.Sub(a.startedAt) >= (1<<a.sentCount-1)*firstAnnouncementGap {
+			a.sentCount++
+			p.queueRTCP([]rtcp.Packet{p.session.BuildActivation(r.activation)})
+		}
+		a.isQueued = isCurrent && a.sentCount < announcementCount
+		return !a.isQueued
+	})
+}

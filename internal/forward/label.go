@@ -1,0 +1,61 @@
+package forward
+
+import (
+	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+)
+
+// maxBoundSSRCs limits the SSRCs that one transport may identify by their labels.
+const maxBoundSSRCs = 1024
+
+// labelBindings holds the SSRCs of the uplinks that the SDP identifies by a table.Label. A browser stops sending the
+// label once it has a receiver report, so a binding outlives its uplink.
+type labelBindings struct {
+	// uplinks are those of the current table.
+	uplinks     []table.Uplink
+	ssrcByLabel map[table.Label]uint32
+	// usedSSRCs keeps a late or replayed packet from undoing a newer binding.
+	usedSSRCs map[uint32]bool
+}
+
+// resolveUplinks returns uplinks with the SSRCs that are bound, and without those that still have none.
+func (b *labelBindings) resolveUplinks(uplinks []table.Uplink) []table.Uplink {
+	if !slices.ContainsFunc(uplinks, func(entry table.Uplink) bool { return entry.Label != table.Label{} }) {
+		b.uplinks = nil
+		return uplinks
+	}
+	b.uplinks = uplinks
+	var resolved []table.Uplink
+	for _, entry := range uplinks {
+		ssrc, isBound := b.ssrcByLabel[entry.Label]
+		if isBound {
+			entry.SSRC = ssrc
+		}
+		if isBound || entry.Label == (table.Label{}) {
+			resolved = append(resolved, entry)
+		}
+	}
+	return resolved
+}
+
+// bindUplink returns the uplink that the header extensions of an SRTP datagram with the unknown ssrc name, or nil.
+func (p *peer) bindUplink(ssrc uint32, datagram []byte) *uplink {
+	b, plaintext := &p.bindings, &p.router.worker.plaintext
+	if len(b.uplinks) == 0 || b.usedSSRCs[ssrc] || len(b.usedSSRCs) == maxBoundSSRCs || !p.session.AuthenticateHeader(datagram, plaintext) {
+		return nil
+	}
+	index := slices.IndexFunc(b.uplinks, func(entry table.Uplink) bool {
+		return entry.Label.RID != "" && entry.Label.RID == string(plaintext.RTP.GetExtension(entry.Extensions.RID)) &&
+			entry.Label.MID == string(plaintext.RTP.GetExtension(entry.Extensions.MID))
+	})
+	if index < 0 {
+		return nil
+	}
+	if b.usedSSRCs == nil {
+		b.ssrcByLabel, b.usedSSRCs = map[table.Label]uint32{}, map[uint32]bool{}
+	}
+	b.ssrcByLabel[b.uplinks[index].Label], b.usedSSRCs[ssrc] = ssrc, true
+	p.router.applyTable(p.router.table)
+	return p.uplinks[ssrc]
+}

@@ -1,0 +1,240 @@
+package forward
+
+import (
+	"math"
+	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/layers"
+	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+)
+
+// headerBytes is the size of a packet's IPv4, UDP, RTP and SRTP overhead on a downlink.
+const headerBytes = 64
+
+// DemandHandler takes the number of layers that subscribers need of each simulcast track of a transport, by track id,
+// whenever one changes. It must not block.
+type DemandHandler func(transportID uint64, layerCounts map[string]int)
+
+// SetDemandHandler must precede the first table with a simulcast uplink.
+func (r *Room) SetDemandHandler(handle DemandHandler) { r.demandHandler.Store(&handle) }
+
+// simulcast is a published video with several spatial layers. Each layer is a track, and a downlink belongs to
+// the one that it receives or waits for.
+type simulcast struct {
+	simulcastConfig
+	tracks  []*track
+	monitor layers.Monitor
+	demand  layers.Demand
+}
+
+type simulcastConfig struct {
+	transportID uint64
+	layerCount  uint8
+	isScreen    bool
+}
+
+// reconcileSimulcasts runs before the peers open the streams of next.
+func (r *router) reconcileSimulcasts(next table.Table) {
+	configs := map[string]simulcastConfig{}
+	for index := range next.Transports {
+		for _, entry := range next.Transports[index].Uplinks {
+			if entry.LayerCount > 0 {
+				configs[entry.TrackID] = simulcastConfig{next.Transports[index].ID, entry.LayerCount, entry.Screen}
+			}
+		}
+	}
+	for trackID, s := range r.simulcasts {
+		if configs[trackID] != s.simulcastConfig {
+			s.close()
+			delete(r.simulcasts, trackID)
+		}
+	}
+	for trackID, config := range configs {
+		if r.simulcasts[trackID] == nil {
+			r.simulcasts[trackID] = r.openSimulcast(trackID, config)
+		}
+	}
+}
+
+func (r *router) openSimulcast(trackID string, config simulcastConfig) *simulcast {
+	s := &simulcast{simulcastConfig: config, monitor: layers.NewMonitor(int(config.layerCount), config.isScreen)}
+	for layer := range config.layerCount {
+		t := r.getTrack(table.Stream{TrackID: trackID, Video: true, Layer: layer})
+		t.simulcast, t.layer, s.tracks = s, layer, append(s.tracks, t)
+	}
+	for _, d := range slices.Clone(s.tracks[0].downlinks) {
+		d.selectFirstLayer()
+		d.restartFromSource()
+	}
+	return s
+}
+
+// close leaves every downlink on the track of layer 0, which a single-layer uplink would feed.
+func (s *simulcast) close() {
+	for _, t := range s.tracks {
+		for _, d := range slices.Clone(t.downlinks) {
+			d.SetTemporalLayer(layers.FullFrameRate)
+			d.moveToTrack(s.tracks[0])
+			d.restartFromSource()
+		}
+		t.simulcast = nil
+	}
+}
+
+// findSource returns the uplink of any layer, or nil while the video is muted.
+func (s *simulcast) findSource() *uplink {
+	for _, t := range s.tracks {
+		if t.source != nil {
+			return t.source
+		}
+	}
+	return nil
+}
+
+// receivePacket runs before u forwards packet, so that the downlinks that switch to it get it.
+func (s *simulcast) receivePacket(u *uplink, packet rtpstream.Packet) {
+	descriptor, isFrameData := rtpstream.ParseVP8Descriptor(packet.Payload)
+	if !isFrameData {
+		return
+	}
+	sample := layers.Sample{
+		Level:     layers.Level{Spatial: u.track.layer, Temporal: descriptor.TemporalLayer},
+		Timestamp: packet.Timestamp, ByteCount: headerBytes + len(packet.Payload), StartsKeyframe: packet.RandomAccess,
+	}
+	if packet.RandomAccess {
+		sample.Height = descriptor.ReadKeyframeHeight(packet.Payload)
+	}
+	s.monitor.AddSample(u.peer.router.now, sample)
+	if packet.RandomAccess && packet.Index == u.RandomAccessIndex() && packet.Index >= u.track.firstIndex {
+		s.switchDownlinks(u, packet.Index)
+	}
+}
+
+func (s *simulcast) switchDownlinks(u *uplink, keyframeIndex uint64) {
+	for _, t := range s.tracks {
+		// A downlink that moves is removed from t.downlinks.
+		for index := len(t.downlinks) - 1; index >= 0 && t != u.track; index-- {
+			if d := t.downlinks[index]; d.canSend() && d.acceptsLayer(u.track.layer) {
+				d.switchSource(u, keyframeIndex)
+			}
+		}
+	}
+}
+
+// acceptsLayer reports whether d switches on a keyframe of another layer. Besides its target's, it takes any that is an
+// improvement and that it has the bandwidth for, such as the first of a layer that its publisher has just started.
+func (d *downlink) acceptsLayer(layer uint8) bool {
+	largest := min(d.demand, layers.FindLargestUseful(d.track.simulcast.monitor.Layers, d.preference.MaxHeight))
+	return layer == d.level.Spatial || layer <= largest && (layer > d.track.layer || d.IsWaiting())
+}
+
+func (d *downlink) switchSource(next *uplink, keyframeIndex uint64) {
+	var previousClock rtpstream.ClockReference
+	if previous := d.track.source; previous != nil && !d.IsWaiting() {
+		previousClock = previous.ClockReference()
+	}
+	d.moveToTrack(next.track)
+	d.isReplaying = false
+	d.SwitchSource(keyframeIndex, previousClock, next.ClockReference())
+	if next.track.layer > d.level.Spatial {
+		d.level = layers.Level{Spatial: next.track.layer, Temporal: layers.FullFrameRate}
+	}
+	d.applyTemporalLayer()
+	d.peer.engine.incrementCounter(layerSwitches)
+}
+
+// moveToTrack must be followed by a restart of d.
+func (d *downlink) moveToTrack(next *track) {
+	if d.track != next {
+		d.track.downlinks = slices.DeleteFunc(d.track.downlinks, func(other *downlink) bool { return other == d })
+		d.track, next.downlinks = next, append(next.downlinks, d)
+	}
+}
+
+// selectFirstLayer must be followed by a restart of d. On a limited link, d starts on the smallest layer.
+func (d *downlink) selectFirstLayer() {
+	if d.track.simulcast == nil {
+		return
+	}
+	streams := []layers.Stream{{Layers: d.track.simulcast.monitor.Layers, Preference: d.preference}}
+	if d.peer.session.Estimator.IsLimited() {
+		layers.Allocate(0, 0, streams, 1)
+	} else {
+		layers.Allocate(math.Inf(1), 0, streams, 1)
+	}
+	d.level, d.demand = streams[0].Level, streams[0].Demand
+	d.moveToTrack(d.track.simulcast.tracks[d.level.Spatial])
+	d.EnableLayers()
+	d.applyTemporalLayer()
+}
+
+// setLevel keeps d on its layer until a keyframe of the new one arrives, unless it sends nothing anyway.
+func (d *downlink) setLevel(level layers.Level, demand uint8) {
+	d.level, d.demand = level, demand
+	switch target := d.track.simulcast.tracks[level.Spatial]; {
+	case target == d.track:
+	case d.IsWaiting():
+		d.moveToTrack(target)
+		d.restartFromSource()
+	case d.canSend() && target.source != nil && !target.source.IsAwaitingKeyframe() && d.keyframeBudget.AllowRequest(d.peer.router.now):
+		target.requestKeyframe()
+	}
+	d.applyTemporalLayer()
+}
+
+// applyTemporalLayer halves the frame rate of a layer that d is about to leave for a smaller one.
+func (d *downlink) applyTemporalLayer() {
+	switch layer := d.track.layer; {
+	case layer == d.level.Spatial:
+		d.SetTemporalLayer(d.level.Temporal)
+	case layer > d.level.Spatial && d.demand < layer && d.peer.session.Estimator.IsLimited():
+		d.SetTemporalLayer(layers.FullFrameRate - 1)
+	default:
+		d.SetTemporalLayer(layers.FullFrameRate)
+	}
+}
+
+// isStalled reports whether t is a layer that its publisher has stopped. A keyframe request for it would make a
+// browser send keyframes on the other layers.
+func (t *track) isStalled() bool { return t.simulcast != nil && t.simulcast.monitor.IsStalled(t.layer) }
+
+// updateLayerDemand runs after the peers' allocations.
+func (r *router) updateLayerDemand() {
+	var changedTransportIDs []uint64
+	for _, s := range r.simulcasts {
+		if s.findSource() == nil || !s.monitor.HasStarted() {
+			continue
+		}
+		s.monitor.AdvanceTime(r.now)
+		if s.demand.UpdateCount(r.now, s.findNeededLayer(), s.monitor.Layers) && !slices.Contains(changedTransportIDs, s.transportID) {
+			changedTransportIDs = append(changedTransportIDs, s.transportID)
+		}
+	}
+	for _, transportID := range changedTransportIDs {
+		r.announceLayerDemand(transportID)
+	}
+}
+
+func (s *simulcast) findNeededLayer() (layer uint8) {
+	for _, t := range s.tracks {
+		for _, d := range t.downlinks {
+			if d.peer.isActive && !d.isPaused {
+				layer = max(layer, d.demand, t.layer)
+			}
+		}
+	}
+	return layer
+}
+
+func (r *router) announceLayerDemand(transportID uint64) {
+	layerCounts := map[string]int{}
+	for trackID, s := range r.simulcasts {
+		if count := s.demand.GetCount(); s.transportID == transportID && count > 0 {
+			layerCounts[trackID] = count
+		}
+	}
+	if handle := r.room.demandHandler.Load(); handle != nil {
+		(*handle)(transportID, layerCounts)
+	}
+}

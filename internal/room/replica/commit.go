@@ -1,0 +1,162 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+const (
+	// writeRetryDelay separates attempts of a write whose outcome is unknown.
+	writeRetryDelay = 50 * time.Millisecond
+	// stallTimeout is how long a write may be unresolved before clients are told to retry. It is
+	// below the time for which a client waits for the reply to a Hello.
+	stallTimeout = time.Second
+)
+
+// write is the commit of a batch, a release or, with neither, the deletion of the room. It is repeated
+// unchanged until the store has saved or refused it.
+type write struct {
+	commit   store.Commit
+	batch    *room.BatchBuilder
+	commands []command
+	release  *store.Release
+
+	startedAt, stallReportedAt time.Duration
+	failed                     bool
+	failedAt                   time.Duration
+}
+
+func (w *write) endsSession(hash room.SecretHash) bool {
+	_, live := w.batch.State.FindSession(hash)
+	return !live
+}
+
+// startWrite commits whatever has accumulated while the previous write was in flight.
+func (w *writer) startWrite() {
+	if w.write != nil {
+		return
+	}
+	commit := store.Commit{Fence: store.Fence{Room: w.config.Room, Epoch: w.position.Epoch, NextIndex: w.log.lastIndex + 1}}
+	if w.startIdleWrite(commit.Fence) {
+		return
+	}
+
+	batch := w.state.BeginBatch(w.position.Epoch, w.now)
+	commands := w.decideCommands(batch)
+	w.decideSessionChanges(batch)
+	w.appendWebhooks(batch)
+	w.saveDeliveryCursor(batch)
+	if len(batch.Batch.Records) == 0 {
+		w.answerCommands(commands)
+		return
+	}
+	commit.Data = batch.Batch.Encode()
+	if w.log.isSnapshotDue() {
+		commit.Snapshot = batch.State.EncodeSnapshot()
+		commit.TrimBelow = w.log.findTrimIndex(w.getTrimmableSequence(batch.State))
+	}
+	w.write = &write{commit: commit, batch: batch, commands: commands, startedAt: w.uptime}
+	w.emitWrite()
+}
+
+// getTrimmableSequence returns the last event that neither the outbox nor a session that stays live in
+// next still needs.
+func (w *writer) getTrimmableSequence(next room.State) uint64 {
+	sequence := w.state.Sequence
+	if len(w.outbox.pending) > 0 {
+		sequence = w.outbox.pending[0].Sequence - 1
+	}
+	for _, session := range w.sessions {
+		if _, live := next.FindSession(session.hash); live {
+			sequence = min(sequence, session.appliedSequence)
+		}
+	}
+	return sequence
+}
+
+func (w *writer) emitWrite() {
+	switch {
+	case w.write.batch != nil:
+		w.effects.Commit = &w.write.commit
+	case w.write.release != nil:
+		w.effects.Release = w.write.release
+	default:
+		w.effects.Delete = &w.write.commit.Fence
+	}
+}
+
+func (w *writer) handleWriteResult(err error) {
+	resolved := w.write
+	switch {
+	case store.IsPermanent(err):
+		w.fail(err)
+	case errors.Is(err, store.ErrFenced):
+		w.endOwnership(nil)
+	case err != nil:
+		resolved.failed, resolved.failedAt = true, w.uptime
+	case resolved.release != nil:
+		w.endIdleRoom(TransitionRoomReleased)
+	case resolved.batch == nil:
+		w.endIdleRoom(TransitionRoomDeleted)
+	default:
+		w.write = nil
+		w.publishCommit(resolved)
+	}
+}
+
+// publishCommit makes a saved batch visible: events first, then outcomes, then ends and joins.
+func (w *writer) publishCommit(saved *write) {
+	events := saved.batch.Batch.Events()
+	w.state, w.hasUrgentMessages = saved.batch.State, true
+	w.position.Index = saved.commit.NextIndex
+	w.effects.Committed = &Committed{Position: w.position, State: w.state, Batch: saved.commit.Data}
+	w.log.appendCommit(saved.commit, events)
+	w.outbox.pending = append(w.outbox.pending, saved.batch.Batch.Webhooks()...)
+	for _, session := range w.sessions {
+		visibleCount := uint64(len(events))
+		if ended, hasEnded := w.state.FindEndedSession(session.hash); hasEnded {
+			visibleCount -= w.state.Sequence - ended.LastSequence
+		}
+		w.sendEvents(session, events[:visibleCount])
+	}
+	for _, command := range saved.commands {
+		if command.outcome != nil {
+			w.sendOutcome(w.findSession(command.hash), *command.outcome)
+		}
+	}
+	w.reportEndedSessions()
+	w.reconcileSessions(w.state.Sequence - uint64(len(events)))
+	w.refreshMedia(events)
+	w.answerCommands(saved.commands)
+}
+
+func (w *writer) isWriteStalled() bool {
+	return w.write != nil && w.uptime-w.write.startedAt >= stallTimeout
+}
+
+// retryWrite repeats a write whose outcome is unknown, and tells the clients that wait behind it.
+func (w *writer) retryWrite() {
+	if w.write != nil && w.write.failed && w.uptime-w.write.failedAt >= writeRetryDelay {
+		w.write.failed = false
+		w.emitWrite()
+	}
+	if !w.isWriteStalled() || w.uptime-w.write.stallReportedAt < stallTimeout {
+		return
+	}
+	w.write.stallReportedAt = w.uptime
+	retry := protocol.Errorf(protocol.CodeRetry, "the store has not confirmed a write for %s", stallTimeout)
+	for _, join := range w.takeWaitingJoins() {
+		w.sendError(join.Connection, retry)
+	}
+	w.abandonModerations(retry)
+	for _, command := range slices.Concat(w.write.commands, w.queue) {
+		if command.request != nil {
+			w.sendOutcome(w.findSession(command.hash), protocol.Outcome{RequestID: command.request.ID, Error: retry})
+		}
+	}
+}

@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// A planned move loses no packet, because each one travels through exactly one of the two replicas while
+// every subscriber receives from both. The owner only has to wait until its clients have linked to the target.
+const (
+	// linkWaitTimeout is how long a mandatory handover waits for that: eight round trips of 400 ms.
+	linkWaitTimeout = 3200 * time.Millisecond
+	// ClaimTimeout is how long the target may take from the request to its claim.
+	ClaimTimeout = 1500 * time.Millisecond
+	// reclaimDelay is how long a standby that the clients have followed may take to claim, before the owner
+	// reverses its activation.
+	reclaimDelay = 500 * time.Millisecond
+)
+
+// Handover describes the node to which the owner intends to move the room. That node must become the standby.
+type Handover struct {
+	Epoch int64
+	// Target is nil if the room is to stay.
+	Target *store.Node
+	// IsPrepared tells that Target should be asked to claim now. It is repeated until the room has moved.
+	IsPrepared bool
+}
+
+type handover struct {
+	// target is nil while no handover is prepared.
+	target *store.Node
+	// isPlanned is set by a PrepareHandover, which arrived at plannedAt. Otherwise the target was chosen
+	// for clients that cannot reach this node, and last reported them at reportedAt.
+	isPlanned, isOptional bool
+	plannedAt, reportedAt time.Duration
+	// requestedAt is when the target was last asked to claim, if requested is set.
+	requested   bool
+	requestedAt time.Duration
+}
+
+func (w *writer) prepareHandover(request PrepareHandover) {
+	if !w.handover.isPlanned || w.handover.isOptional {
+		w.handover.plannedAt = w.uptime
+	}
+	w.handover.isPlanned, w.handover.isOptional = true, request.Optional
+	w.setHandoverTarget(&request.Target)
+}
+
+func (w *writer) cancelHandover() {
+	w.handover = handover{}
+	w.setHandoverTarget(nil)
+}
+
+func (w *writer) setHandoverTarget(target *store.Node) {
+	w.handover.target, w.effects.Handover = target, &Handover{Epoch: w.position.Epoch, Target: target}
+	for _, session := range w.sessions {
+		w.sendHeartbeat(session, protocol.Heartbeat{Link: w.nameStandby(session)})
+	}
+}
+
+func (w *writer) advanceHandover() {
+	switch {
+	case w.handover.target == nil:
+	case !w.handover.isPlanned:
+		if w.uptime-w.handover.reportedAt >= waitingReportTimeout {
+			w.cancelHandover()
+		}
+	case w.areClientsLinked(), !w.handover.isOptional && w.uptime-w.handover.plannedAt >= linkWaitTimeout:
+		w.requestHandover()
+	}
+}
+
+// areClientsLinked reports whether every responsive client that can has a link to the target, and none is joining.
+// An optional handover also waits for the attached clients that are silent.
+func (w *writer) areClientsLinked() bool {
+	isJoin := func(command command) bool { return command.join != nil }
+	return (w.write == nil || !slices.ContainsFunc(w.write.commands, isJoin)) && !slices.ContainsFunc(w.sessions, func(session *session) bool {
+		isRequired := w.isResponsive(session) || w.handover.isOptional && session.connection != nil
+		return isRequired && session.connection.keepsLinks && session.connection.lastPing.ReadyURL != w.handover.target.URL
+	})
+}
+
+func (w *writer) requestHandover() {
+	if !w.handover.requested || w.uptime-w.handover.requestedAt >= TickInterval/2 {
+		w.handover.requested, w.handover.requestedAt = true, w.uptime
+		w.effects.Handover = &Handover{Epoch: w.position.Epoch, Target: w.handover.target, IsPrepared: true}
+	}
+}
+
+// isHandoverImminent tells that a joiner would have no time to link to the target. It is redirected after the claim.
+func (w *writer) isHandoverImminent() bool {
+	return w.handover.requested && w.uptime-w.handover.requestedAt < ClaimTimeout
+}
+
+// reverseActivationIfDue asks for a new epoch if the standby has activated and cannot claim. Only a higher
+// epoch makes the publishers return, so two replicas cannot alternate.
+func (w *writer) reverseActivationIfDue() {
+	isReported := slices.ContainsFunc(w.sessions, func(session *session) bool {
+		return w.isResponsive(session) && session.connection.lastPing.Activation.Compare(w.activation) > 0
+	})
+	switch {
+	case !isReported || w.status.Degraded:
+		w.reclaimAt = 0
+	case w.reclaimAt == 0:
+		w.reclaimAt = w.uptime + reclaimDelay
+	case w.uptime >= w.reclaimAt:
+		w.reclaimAt, w.effects.NeedsReclaim = 0, true
+	}
+}

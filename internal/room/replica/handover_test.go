@@ -1,0 +1,115 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/room/replica"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+var newOwner = &protocol.Redirect{Node: otherNode.Node, Epoch: 1000}
+
+// newLinkFixture returns an owner whose standby is otherNode, and whose clients keep links.
+func newLinkFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.keepsLinks = true
+	f.stepOwner(replica.Status{StandbyURL: otherNode.URL})
+	return f
+}
+
+func TestHandoverWaitsForEveryClientThatKeepsLinks(t *testing.T) {
+	f := newLinkFixture(t)
+	alice, bob := f.joinRoom("alice"), f.joinRoom("bob")
+	f.keepsLinks = false
+	carol := f.joinRoom("carol")
+	f.stepOwner(replica.PrepareHandover{Target: otherNode})
+	require.Equal(t, &protocol.Link{URL: otherNode.URL, Urgent: true}, alice.heartbeat.Link)
+	require.Nil(t, carol.heartbeat.Link)
+
+	alice.ping.ReadyURL, bob.ping.ReadyURL = otherNode.URL, "ws://third"
+	f.advanceTime(tick)
+	require.Nil(t, f.handover)
+	bob.ping.ReadyURL = otherNode.URL
+	f.advanceTime(tick)
+	require.Equal(t, &otherNode, f.handover)
+}
+
+func TestHandoverHoldsOnlyJoins(t *testing.T) {
+	f := newLinkFixture(t)
+	alice := f.joinRoom("alice")
+	alice.ping.ReadyURL = otherNode.URL
+	f.stepOwner(replica.PrepareHandover{Target: otherNode}, alice.buildPing())
+	bob := f.joinRoom("bob")
+	f.stepOwner(alice.buildMute(1))
+	require.Len(t, alice.outcomes, 1)
+	require.Nil(t, bob.welcome)
+
+	f.stepOwner(replica.Demote{NewOwner: newOwner})
+	require.Equal(t, newOwner, bob.messages[0].Redirect)
+}
+
+func TestDemotedOwnerKeepsLinksAndForwarding(t *testing.T) {
+	f := newLinkFixture(t)
+	alice := f.joinRoom("alice")
+	f.keepsLinks = false
+	bob := f.joinRoom("bob")
+	transports := f.table.Transports
+	f.stepOwner(replica.Demote{NewOwner: newOwner}, alice.buildMute(1))
+	require.Equal(t, protocol.ServerMessage{NewOwner: newOwner}, alice.messages[len(alice.messages)-1])
+	require.Equal(t, protocol.ServerMessage{Redirect: newOwner}, bob.messages[len(bob.messages)-1])
+	require.Equal(t, transports, f.table.Transports)
+	require.Zero(t, f.table.Activation)
+	require.Len(t, f.commits, 2)
+}
+
+func TestHandoverProceedsWithoutLinksAfterATimeout(t *testing.T) {
+	f := newLinkFixture(t)
+	f.joinRoom("alice")
+	f.stepOwner(replica.PrepareHandover{Target: otherNode})
+	f.advanceTime(3200*time.Millisecond - tick)
+	require.Nil(t, f.handover)
+	f.advanceTime(tick)
+	require.Equal(t, &otherNode, f.handover)
+}
+
+func TestOptionalHandoverWaitsForLinksUntilItIsCanceled(t *testing.T) {
+	f := newLinkFixture(t)
+	alice := f.joinRoom("alice")
+	f.stepOwner(replica.PrepareHandover{Target: otherNode, Optional: true})
+	f.advanceTime(10 * time.Second)
+	require.Nil(t, f.handover)
+
+	f.stepOwner(replica.CancelHandover{})
+	require.Equal(t, &protocol.Link{URL: otherNode.URL}, alice.heartbeat.Link)
+	alice.ping.ReadyURL = otherNode.URL
+	f.advanceTime(time.Second)
+	require.Nil(t, f.handover)
+}
+
+func TestPartlyUnreachableRoomMovesOnlyWhenConnectedClientsHaveALink(t *testing.T) {
+	f := newLinkFixture(t)
+	alice := f.joinRoom("alice")
+	f.closeSocket(f.joinRoom("bob"))
+	f.reportWaiting("bob", 5*time.Second)
+	require.Nil(t, f.handover)
+
+	alice.ping.ReadyURL = otherNode.URL
+	f.reportWaiting("bob", 2*tick)
+	require.Equal(t, &otherNode, f.handover)
+}
+
+func TestOwnerReversesAnActivationOnlyIfItCanCommit(t *testing.T) {
+	f := newLinkFixture(t)
+	alice := f.joinRoom("alice")
+	alice.ping.Activation = protocol.Activation{Epoch: f.epoch, Number: 1}
+	f.stepOwner(replica.Status{Degraded: true})
+	f.advanceTime(5 * time.Second)
+	f.stepOwner(replica.Status{})
+	f.advanceTime(500*time.Millisecond - tick)
+	require.False(t, f.needsReclaim)
+	f.advanceTime(tick)
+	require.True(t, f.needsReclaim)
+}

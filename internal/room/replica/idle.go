@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+// IdleTimeout is how long an empty room runs before it is released. Its log can matter for 48 hours, and
+// without an owner it costs only storage.
+const IdleTimeout = 3 * time.Minute
+
+// claimGrace lets the Hello or the command for which a room was claimed arrive.
+const claimGrace = time.Second
+
+func (w *writer) isIdle() bool {
+	return len(w.sessions) == 0 && len(w.queue) == 0 && len(w.outbox.pending) == 0 && w.uptime-w.startedAt >= claimGrace
+}
+
+// startIdleWrite deletes an idle room that has nothing to remember. After IdleTimeout it reduces any other
+// one's log to a snapshot, and then releases it. A closed room need not wait that long.
+func (w *writer) startIdleWrite(fence store.Fence) (started bool) {
+	if !w.isIdle() {
+		w.busyAt = w.uptime
+		return false
+	}
+	switch {
+	case w.state.IsExpired(w.now):
+		w.write = &write{commit: store.Commit{Fence: fence}}
+	case w.uptime-w.busyAt < IdleTimeout && !w.state.HasOnlyClosure(w.now):
+		return false
+	case w.log.snapshotIndex != w.log.lastIndex:
+		batch := w.state.BeginBatch(w.position.Epoch, w.now)
+		commit := store.Commit{Fence: fence, Data: batch.Batch.Encode(), Snapshot: batch.State.EncodeSnapshot(), TrimBelow: fence.NextIndex}
+		w.write = &write{commit: commit, batch: batch}
+	default:
+		w.write = &write{release: &store.Release{Fence: fence, ExpiresAt: w.state.GetExpiry()}}
+	}
+	w.write.startedAt = w.uptime
+	w.emitWrite()
+	return true
+}
+
+// endIdleRoom follows a saved deletion or release.
+func (w *writer) endIdleRoom(kind TransitionKind) {
+	w.addTransition(Transition{Kind: kind})
+	w.endOwnership(nil)
+}

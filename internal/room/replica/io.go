@@ -1,0 +1,174 @@
+package replica
+
+import (
+	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// ConnectionID identifies a client's WebSocket on this node.
+type ConnectionID uint64
+
+// Input is one of the types below, or one that is declared beside its mechanism.
+type Input interface{ applyTo(*Replica) }
+
+// Attach delivers a connection and its validated Hello.
+type Attach struct {
+	Connection ConnectionID
+	Hello      protocol.Hello
+	// Claims are those of a join's authentic token, which may have expired.
+	Claims auth.Claims
+}
+
+// Receive delivers a validated message that followed the Hello.
+type Receive struct {
+	Connection ConnectionID
+	Message    protocol.ClientMessage
+}
+
+// CanWaitForTick reports whether input is a ping for which no move waits.
+func (input Receive) CanWaitForTick() bool {
+	ping := input.Message.Ping
+	return ping != nil && *ping == protocol.Ping{Sequence: ping.Sequence}
+}
+
+// Detach reports that a connection closed.
+type Detach struct{ Connection ConnectionID }
+
+// WriteResult reports what the store returned for Effects.Commit, Effects.Release or Effects.Delete.
+type WriteResult struct {
+	// Epoch is that of the write's fence.
+	Epoch int64
+	Err   error
+}
+
+// Status is the part of the node's state that clients are told.
+type Status struct {
+	// Degraded tells that the node's lease renewals are not committing.
+	Degraded bool
+	// FallbackURLs are the nodes at which clients without a second link resume.
+	FallbackURLs []string
+	// StandbyURL is the node that follows the room, or empty.
+	StandbyURL string
+}
+
+// Waiting reports that another node holds resumes of these sessions because they cannot reach this one.
+type Waiting struct {
+	Node store.Node
+	// Draining tells that Node cannot take the room.
+	Draining bool
+	Sessions []room.SecretHash
+}
+
+// PrepareHandover asks to prepare a handover to Target, instead of any earlier target.
+type PrepareHandover struct {
+	Target store.Node
+	// Optional makes the handover wait, without a timeout, until every client has connected to Target.
+	Optional bool
+}
+
+// CancelHandover ends the preparation that a PrepareHandover started.
+type CancelHandover struct{}
+
+// Paused reports the video tracks that the forwarding engine withholds from a table.Transport.
+type Paused struct {
+	TransportID uint64
+	TrackIDs    []string
+}
+
+func (input Attach) applyTo(r *Replica)  { r.handleAttach(input) }
+func (input Receive) applyTo(r *Replica) { r.handleMessage(input.Connection, input.Message) }
+func (input Detach) applyTo(r *Replica)  { r.handleDetach(input.Connection) }
+func (input Paused) applyTo(r *Replica)  { r.handlePaused(input) }
+
+// The following inputs are for the writer, which may have ended since they were sent.
+
+func (input WriteResult) applyTo(r *Replica) {
+	if w := r.getWriter(input.Epoch); w != nil {
+		w.handleWriteResult(input.Err)
+	}
+}
+
+func (input DeliveryResult) applyTo(r *Replica) {
+	if w := r.getWriter(input.Epoch); w != nil {
+		w.handleDeliveryResult(input)
+	}
+}
+
+func (input Moderate) applyTo(r *Replica) {
+	if r.writer != nil {
+		r.writer.queue = append(r.writer.queue, command{moderation: &input})
+	} else {
+		r.effects.ModerationReplies = append(r.effects.ModerationReplies, ModerationReply{Result: room.ModerationResult{Error: errNotOwner}, Tag: input.Tag})
+	}
+}
+
+func (input Status) applyTo(r *Replica) {
+	if r.writer != nil {
+		r.writer.handleStatus(input)
+	}
+}
+
+func (input Waiting) applyTo(r *Replica) {
+	if r.writer != nil {
+		r.writer.handleWaiting(input)
+	}
+}
+
+func (input PrepareHandover) applyTo(r *Replica) {
+	if r.writer != nil {
+		r.writer.prepareHandover(input)
+	}
+}
+
+func (CancelHandover) applyTo(r *Replica) {
+	if r.writer != nil {
+		r.writer.cancelHandover()
+	}
+}
+
+// Committed is the owner's state after a commit or a claim, for the replicas that follow it.
+type Committed struct {
+	Position Position
+	State    room.State
+	// Batch is the encoded batch at Position, or nil after a claim.
+	Batch []byte
+}
+
+// Effects are what the driver must do after a Step.
+type Effects struct {
+	// Table, if set, must be installed before Sends go out: a client starts ICE as soon as it has
+	// an answer, and relies on an acknowledged mute.
+	Table *table.Table
+	// Sends must go out in order. A redirect or an error closes its connection.
+	Sends []Send
+	// At most one of Commit, Release and Delete is set. Each needs exactly one WriteResult.
+	Commit  *store.Commit
+	Release *store.Release
+	Delete  *store.Fence
+	// The next four are for the node's agent, after Table is installed. Each may be unset.
+	Committed *Committed
+	Report    *Report
+	Handover  *Handover
+	// NeedsReclaim asks the node to claim the room again.
+	NeedsReclaim bool
+	// ModerationReplies must go out after Table is installed.
+	ModerationReplies []ModerationReply
+	// Delivery, if set, is a webhook to send. It needs exactly one DeliveryResult.
+	Delivery    *Delivery
+	Transitions []Transition
+	// NeedsStep asks for another Step as soon as these effects are carried out.
+	NeedsStep bool
+	// Failure, if set, is the permanent error at which the replica has stopped.
+	Failure error
+	// Stopped tells that the replica has nothing left to do, except to refuse an Attach.
+	Stopped bool
+}
+
+// Send is one message for one connection.
+type Send struct {
+	Connection ConnectionID
+	Message    protocol.ServerMessage
+}

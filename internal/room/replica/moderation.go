@@ -1,0 +1,35 @@
+package replica
+
+import (
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// Moderate is the Input that queues a valid command. It gets exactly one ModerationReply with its Tag.
+type Moderate struct {
+	Command room.Moderation
+	Tag     any
+}
+
+// ModerationReply answers a Moderate once its result has committed and the forwarding table enforces
+// it. With protocol.CodeRetry the outcome is unknown, and the same command may be sent to any later owner.
+type ModerationReply struct {
+	Result room.ModerationResult
+	// Position includes the result. Other replicas may not have reached it.
+	Position Position
+	Tag      any
+}
+
+// abandonModerations answers every waiting command with err. Those in flight may still commit.
+func (w *writer) abandonModerations(err *protocol.Error) {
+	for _, command := range w.takeCommands(func(command command) bool { return command.moderation != nil }) {
+		w.replyToModeration(command.moderation, room.ModerationResult{Error: err})
+	}
+}
+
+func (w *writer) replyToModeration(input *Moderate, result room.ModerationResult) {
+	if result.Error == nil {
+		w.addTransition(Transition{Kind: TransitionModerationSaved, Identity: input.Command.Identity, Reason: string(input.Command.Action)})
+	}
+	w.effects.ModerationReplies = append(w.effects.ModerationReplies, ModerationReply{Result: result, Position: w.position, Tag: input.Tag})
+}

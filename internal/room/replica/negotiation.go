@@ -1,0 +1,106 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/negotiation"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+const (
+	// maxOfferDelay is how long commits may defer an offer. The first Step after it sends the offer.
+	maxOfferDelay = 30 * time.Millisecond
+	// passiveOfferInterval merges the offers on a link that carries no media.
+	passiveOfferInterval = 500 * time.Millisecond
+	// idleOfferDelay avoids a collision with a client that publishes as soon as it is welcomed.
+	idleOfferDelay = 500 * time.Millisecond
+)
+
+var errOfferUnanswered = errors.New("offer was not answered within " + protocol.NegotiationTimeout.String())
+
+// startNegotiation continues or begins negotiation on a connection that was just welcomed.
+func (r *Replica) startNegotiation(session *session, keptTransport bool, firstOffer *protocol.Offer) {
+	switch {
+	case session.connection == nil:
+	case keptTransport:
+		if len(session.transport.pausedTrackIDs) > 0 {
+			r.sendPaused(session)
+		}
+		r.sendLayers(session)
+		r.applyNegotiation(session, session.transport.negotiator.Resend())
+	case firstOffer != nil:
+		if session.transport.resumed {
+			// After a takeover, all publishers get their small answers first. The large offers then overlap
+			// with the wait for keyframes.
+			session.transport.negotiator.SetIntent(nil)
+			r.hasUrgentMessages = true
+		}
+		r.handleNegotiation(session, protocol.Negotiation{Offer: firstOffer})
+	}
+}
+
+func (r *Replica) handleNegotiation(session *session, message protocol.Negotiation) {
+	output, err := session.transport.negotiator.Receive(message)
+	if err != nil {
+		r.discardTransport(session, err)
+		return
+	}
+	session.rejected.recordNegotiation(r.uptime, session.transport.negotiator, output)
+	r.applyNegotiation(session, output)
+}
+
+// advanceNegotiation offers a changed intent, and detects a stuck negotiation.
+func (r *Replica) advanceNegotiation(session *session) {
+	transport := session.transport
+	r.sendOfferIfDue(session)
+	r.offerIdleSectionIfDue(session)
+	// A silent client is not stuck: it may come back and answer.
+	if transport.negotiator.PendingOfferID() != 0 && session.connection.receivedAt-transport.offeredAt >= protocol.NegotiationTimeout {
+		r.discardTransport(session, errOfferUnanswered)
+	}
+}
+
+func (r *Replica) applyNegotiation(session *session, output negotiation.Output) {
+	isRollback := func(transition negotiation.Transition) bool { return transition.Operation == negotiation.Rollback }
+	if output.StreamsChanged || slices.ContainsFunc(output.Transitions, isRollback) {
+		session.transport.entry, r.tableChanged = nil, true
+	}
+	if output.Message == nil {
+		return
+	}
+	if output.Message.Offer != nil {
+		session.transport.offeredAt = r.uptime
+	}
+	r.sendToSession(session, protocol.ServerMessage{Negotiation: output.Message})
+}
+
+// sendOfferIfDue offers a changed intent. Offers cost far more than events and outcomes, so they follow
+// those in a Step of their own, and a burst of track changes shares one.
+func (r *Replica) sendOfferIfDue(session *session) {
+	transport := session.transport
+	switch isDeferrable := r.uptime-transport.intentChangedAt < maxOfferDelay; {
+	case !transport.needsOffer:
+	case !r.isActive() && r.uptime >= r.mergesOffersAt && r.uptime < transport.nextPassiveOfferAt:
+	case isDeferrable && r.hasUrgentMessages:
+		r.effects.NeedsStep = true
+	case isDeferrable && r.writer != nil && r.writer.write != nil && slices.ContainsFunc(r.writer.write.commands, command.changesTracks):
+	default:
+		transport.needsOffer, transport.nextPassiveOfferAt = false, r.uptime+passiveOfferInterval
+		transport.negotiator.SetIntent(transport.subscriptions) // startNegotiation may have cleared it.
+		r.applyNegotiation(session, transport.negotiator.Negotiate())
+	}
+}
+
+// offerIdleSectionIfDue connects the transport of a subscriber in a room without tracks, so that the first
+// track does not wait for ICE and DTLS.
+func (r *Replica) offerIdleSectionIfDue(session *session) {
+	negotiator := session.transport.negotiator
+	if _, negotiated := negotiator.Remote(); negotiated || r.uptime-session.transport.createdAt < idleOfferDelay {
+		return
+	}
+	if participant, _ := r.state.FindParticipant(session.identity); participant.AutoSubscribe {
+		r.applyNegotiation(session, negotiator.OfferIdleSection())
+	}
+}

@@ -1,0 +1,153 @@
+package replica_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/room/replica"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// newWebhookFixture returns a room with the three webhooks of alice's join. The first is in flight.
+func newWebhookFixture(t *testing.T) (f *fixture, alice *connection) {
+	f = newFixture(t)
+	f.startOwner(replica.Config{Webhooks: true})
+	return f, f.joinRoom("alice")
+}
+
+// toggleMute commits count batches with one webhook each, and reports their events as applied.
+func (f *fixture) toggleMute(c *connection, count int) {
+	for range count {
+		actions := []protocol.Action{protocol.ActionMute, protocol.ActionUnmute}
+		f.stepOwner(c.buildRequest(protocol.Request{ID: uint64(len(c.outcomes) + 1), Action: actions[len(c.outcomes)%2], TrackID: c.identity}))
+		c.ping.Sequence = c.events[len(c.events)-1].Sequence
+		f.stepOwner(c.buildPing())
+	}
+}
+
+func (f *fixture) confirmDeliveries(count int) {
+	for range count {
+		f.stepOwner(replica.DeliveryResult{})
+	}
+}
+
+func (f *fixture) listDeliveryNumbers() (numbers []uint64) {
+	for _, webhook := range f.deliveries {
+		numbers = append(numbers, webhook.Number)
+	}
+	return numbers
+}
+
+func TestFailedDeliveryIsRepeatedWithBackoffBeforeAnyLaterOne(t *testing.T) {
+	f, _ := newWebhookFixture(t)
+	for index, backoff := range []time.Duration{500 * time.Millisecond, time.Second, 2 * time.Second} {
+		f.stepOwner(replica.DeliveryResult{Err: errors.New("status 500")})
+		f.advanceTime(backoff / 2)
+		require.Len(t, f.deliveries, index+1)
+		f.advanceTime(backoff/2 + tick)
+	}
+	f.confirmDeliveries(3)
+	require.Equal(t, []uint64{1, 1, 1, 1, 2, 3}, f.listDeliveryNumbers())
+}
+
+func TestNextOwnerContinuesAtTheSavedCursor(t *testing.T) {
+	f, alice := newWebhookFixture(t)
+	f.toggleMute(alice, 10)
+	f.confirmDeliveries(5)
+	f.toggleMute(alice, 100) // saves the cursor, and trims the log several times
+	f.confirmDeliveries(1)
+
+	f.startOwner(replica.Config{Webhooks: true})
+	require.Equal(t, []uint64{1, 2, 3, 4, 5, 6, 7, 6}, f.listDeliveryNumbers())
+	require.Equal(t, f.deliveries[5].Webhook, f.deliveries[7].Webhook)
+	require.Equal(t, f.deliveries[5].Sequence, f.readStoredRoom().Events[0].Sequence)
+}
+
+func TestCursorGetsItsOwnCommitOnlyAfterAnIdleMinute(t *testing.T) {
+	f, _ := newWebhookFixture(t)
+	f.confirmDeliveries(3)
+	f.advanceTime(time.Minute - tick)
+	require.Len(t, f.commits, 1)
+	f.advanceTime(3 * time.Minute)
+	require.Len(t, f.commits, 2)
+	require.Empty(t, f.readStoredRoom().Webhooks)
+}
+
+func TestOldestWebhooksAreDroppedAboveTheCountLimit(t *testing.T) {
+	f, alice := newWebhookFixture(t)
+	f.toggleMute(alice, 2097)
+	f.confirmDeliveries(1)
+	require.Equal(t, []uint64{1, 101}, f.listDeliveryNumbers())
+	require.Contains(t, f.transitions, replica.TransitionWebhooksDropped)
+	require.LessOrEqual(t, len(f.readStoredRoom().EventCounts), 2000+32)
+}
+
+func TestWebhooksAreDroppedAboveTheEventLagLimit(t *testing.T) {
+	f, alice := newWebhookFixture(t)
+	f.commitMutes(alice, 10_000, protocol.MaxPendingRequests) // only the first has a webhook
+	require.NotContains(t, f.transitions, replica.TransitionWebhooksDropped)
+	f.commitMutes(alice, 1, 1)
+	f.confirmDeliveries(1)
+	require.Equal(t, []uint64{1, 4}, f.listDeliveryNumbers())
+}
+
+func TestUndeliveredWebhooksKeepAnEmptyRoomForAnHour(t *testing.T) {
+	f, alice := newWebhookFixture(t)
+	f.stepOwner(alice.buildRequest(protocol.Request{ID: 1, Action: protocol.ActionLeave}))
+	f.now = f.now.Add(time.Hour - 2*time.Second)
+	f.advanceTime(2 * time.Second)
+	require.NotContains(t, f.transitions, replica.TransitionRoomDeleted)
+	f.advanceTime(tick)
+	require.Contains(t, f.transitions, replica.TransitionRoomDeleted)
+}
+
+// runReceiver answers every delivery after the first answeredCount for duration, and returns the numbers that it accepted.
+func (f *fixture) runReceiver(answeredCount *int, duration time.Duration, refuses func(replica.Delivery) bool) (accepted []uint64) {
+	for range duration / tick {
+		for ; *answeredCount < len(f.deliveries); *answeredCount++ {
+			if delivery := f.deliveries[*answeredCount]; refuses(delivery) {
+				f.stepOwner(replica.DeliveryResult{Err: errors.New("status 400"), Refused: true})
+			} else {
+				accepted = append(accepted, delivery.Number)
+				f.stepOwner(replica.DeliveryResult{})
+			}
+		}
+		f.advanceTime(tick)
+	}
+	return accepted
+}
+
+func TestRefusedWebhooksAreSkippedOnceALaterOneIsAccepted(t *testing.T) {
+	f, alice := newWebhookFixture(t)
+	f.toggleMute(alice, 100)
+	accepted := f.runReceiver(new(0), 10*time.Second, func(delivery replica.Delivery) bool { return delivery.Number >= 2 && delivery.Number <= 101 })
+	require.Equal(t, []uint64{1, 102, 102, 103}, accepted)
+	require.Contains(t, f.transitions, replica.TransitionWebhooksDropped)
+}
+
+func TestReceiverThatRefusesEverythingLosesNothingWithinAnHour(t *testing.T) {
+	for refusedNumber, expected := range map[uint64][]uint64{0: {1, 2, 3}, 1: {2, 3}} {
+		f, _ := newWebhookFixture(t)
+		answeredCount := 0
+		f.runReceiver(&answeredCount, 58*time.Minute, func(replica.Delivery) bool { return true })
+		require.NotContains(t, f.transitions, replica.TransitionWebhooksDropped)
+		require.Less(t, answeredCount, 200)
+
+		accepted := f.runReceiver(&answeredCount, time.Minute+tick, func(delivery replica.Delivery) bool { return delivery.Number == refusedNumber })
+		require.Equal(t, expected, accepted[len(accepted)-len(expected):])
+	}
+}
+
+func TestRetryAfterDelaysTheNextAttemptUpToALimit(t *testing.T) {
+	for retryAfter, expected := range map[time.Duration]time.Duration{2 * time.Minute: 2 * time.Minute, 24 * time.Hour: 10 * time.Minute} {
+		f, _ := newWebhookFixture(t)
+		f.stepOwner(replica.DeliveryResult{Err: errors.New("status 429"), RetryAfter: retryAfter})
+		f.advanceTime(expected - tick)
+		require.Len(t, f.deliveries, 1)
+		f.advanceTime(tick)
+		require.Len(t, f.deliveries, 2)
+	}
+}

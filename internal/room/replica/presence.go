@@ -1,0 +1,29 @@
+package replica
+
+import "time"
+
+const (
+	// mediaPresenceTimeout exceeds the 6 s between the connectivity checks of a Firefox that sends no media.
+	mediaPresenceTimeout = 7 * time.Second
+	// trailingMediaDuration is how long after its last signaling message a vanished client's packets may be reported.
+	trailingMediaDuration = 2 * time.Second
+)
+
+// MediaReceived is the Input that reports an authenticated packet on a table.Transport. A driver repeats it at
+// least once a second while packets arrive.
+type MediaReceived struct{ TransportID uint64 }
+
+// applyTo restarts the resume window. A browser keeps sending media while its page is blocked and cannot signal.
+func (input MediaReceived) applyTo(r *Replica) {
+	for _, session := range r.sessions {
+		if session.transport != nil && uint64(session.transport.connection) == input.TransportID {
+			session.mediaReceivedAt, session.absentFor = r.uptime, 0
+		}
+	}
+}
+
+// hasOnlyMedia reports whether the session has lost its connection while its transport still delivers packets.
+func (r *Replica) hasOnlyMedia(session *session) bool {
+	return session.connection == nil && session.mediaReceivedAt-session.signaledAt >= trailingMediaDuration &&
+		r.uptime-session.mediaReceivedAt < mediaPresenceTimeout
+}

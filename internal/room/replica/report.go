@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// Report is what the node's agent needs to know about a replica. It holds until the next one.
+type Report struct {
+	// Position is that of the last forwarding table.
+	Position Position
+	// IsOwner is cleared by a Demote, by the store's fence, and by the deletion or release of the room.
+	IsOwner bool
+	// Size is set by an owner.
+	Size Size
+
+	// The other fields are set by a replica that does not own the room.
+
+	// IsNegotiating tells that a responsive link lacks one of its subscriptions.
+	IsNegotiating bool
+	// HasSingleLinkClient tells that a session that is connected to the owner has no link here.
+	HasSingleLinkClient bool
+	// Waiting are the sessions whose clients look for an owner. SilentCount of them receive nothing from the
+	// current one, and IsOwnerSilent tells that those are most of the room.
+	Waiting       []room.SecretHash
+	SilentCount   int
+	IsOwnerSilent bool
+}
+
+func (r *Replica) publishReport() {
+	report := Report{Position: r.position, IsOwner: r.writer != nil}
+	if report.IsOwner {
+		report.Size = r.writer.getSize()
+	} else {
+		r.describeLinks(&report)
+	}
+	previous := r.reported
+	if report.Position != previous.Position || report.IsOwner != previous.IsOwner || report.Size != previous.Size ||
+		report.IsNegotiating != previous.IsNegotiating || report.HasSingleLinkClient != previous.HasSingleLinkClient ||
+		report.SilentCount != previous.SilentCount || report.IsOwnerSilent != previous.IsOwnerSilent || !slices.Equal(report.Waiting, previous.Waiting) {
+		r.reported, r.effects.Report = report, &report
+	}
+}
+
+func (r *Replica) describeLinks(report *Report) {
+	for _, session := range r.sessions {
+		if session.connection == nil {
+			report.HasSingleLinkClient = report.HasSingleLinkClient || r.isConnectedToOwner(session)
+			continue
+		}
+		if r.uptime-session.connection.receivedAt < protocol.PassiveInterval+unresponsiveTimeout {
+			report.IsNegotiating = report.IsNegotiating || session.transport.needsOffer || session.transport.negotiator.PendingOfferID() != 0
+		}
+		if ping := session.connection.lastPing; ping.NeedsOwner && r.isResponsive(session) {
+			report.Waiting = append(report.Waiting, session.hash)
+			if ping.OwnerSilent {
+				report.SilentCount++
+			}
+		}
+	}
+	// One report may have been queued by a stall of that client's own network.
+	report.IsOwnerSilent = report.SilentCount > 1 && 2*report.SilentCount > r.countPresentSessions(report.Waiting)
+}
+
+// countPresentSessions counts the sessions that are connected to the owner, or among waiting.
+func (r *Replica) countPresentSessions(waiting []room.SecretHash) (count int) {
+	for _, session := range r.sessions {
+		if r.isConnectedToOwner(session) || slices.Contains(waiting, session.hash) {
+			count++
+		}
+	}
+	return count
+}
+
+func (r *Replica) isConnectedToOwner(session *session) bool {
+	participant, _ := r.state.FindParticipant(session.identity)
+	return participant.Presence == protocol.PresenceConnected
+}

@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// Position identifies a committed state: the one after the batch at Index, as the owner of Epoch has it.
+type Position struct {
+	Epoch int64  `json:"epoch"`
+	Index uint64 `json:"index"`
+}
+
+// Promote is the Input that makes the replica the owner, with the Log that the claim of Epoch has loaded.
+type Promote struct {
+	Epoch int64
+	Log   store.Log
+}
+
+// Follow is the Input that brings a replica that does not own the room to Position.
+type Follow struct {
+	Position Position `json:"position"`
+	Instance int64    `json:"instance"`
+	// Snapshot, if set, is the state at Position. Otherwise Batches are the encoded batches that lead to it
+	// from the replica's position.
+	Snapshot []byte   `json:"snapshot,omitempty"`
+	Batches  [][]byte `json:"batches,omitempty"`
+}
+
+// Activate is the Input that makes a standby ask the publishers to send to it, before it owns the room.
+type Activate struct{ Activation protocol.Activation }
+
+// ExpectHandover is the Input that tells a standby that its node is about to claim the room. The claim waits
+// until every link is negotiated.
+type ExpectHandover struct{}
+
+func (ExpectHandover) applyTo(r *Replica) { r.mergesOffersAt = r.uptime + ClaimTimeout }
+
+// Demote is the Input that reports a later epoch than the replica's. NewOwner is nil if the room was deleted.
+// The replica keeps its links, and forwards what still reaches it.
+type Demote struct{ NewOwner *protocol.Redirect }
+
+// Stop is the Input that ends the replica.
+type Stop struct{}
+
+func (Stop) applyTo(r *Replica) { r.stop() }
+
+func (input Promote) applyTo(r *Replica) {
+	if r.isStopped {
+		return
+	}
+	restored, err := room.Restore(input.Log)
+	if err != nil {
+		r.fail(fmt.Errorf("restore the log: %w", err))
+		return
+	}
+	r.endOwnership(nil)
+	r.replaceState(restored.State, Position{Epoch: input.Epoch, Index: restored.LastIndex})
+	r.setActivation(protocol.Activation{Epoch: input.Epoch})
+	r.writer = newWriter(r, restored)
+	r.writer.welcomeLinks()
+	r.effects.Committed = &Committed{Position: r.position, State: r.state}
+}
+
+func (input Follow) applyTo(r *Replica) {
+	if r.isStopped {
+		return
+	}
+	if input.Snapshot != nil {
+		restored, err := room.Restore(store.Log{Snapshot: input.Snapshot, SnapshotIndex: input.Position.Index})
+		if err != nil {
+			r.fail(fmt.Errorf("restore the owner's snapshot: %w", err))
+			return
+		}
+		restored.State.Instance = input.Instance
+		r.replaceState(restored.State, input.Position)
+	}
+	for _, data := range input.Batches {
+		if err := r.followBatch(data); err != nil {
+			r.fail(fmt.Errorf("apply the owner's batch %d: %w", r.position.Index+1, err))
+			return
+		}
+	}
+}
+
+func (r *Replica) followBatch(data []byte) error {
+	batch, err := room.DecodeBatch(store.Batch{Epoch: r.position.Epoch, Data: data})
+	if err != nil {
+		return err
+	}
+	if r.state, err = r.state.ApplyBatch(batch); err != nil {
+		return err
+	}
+	r.position.Index++
+	r.reconcileSessions(0)
+	r.refreshMedia(batch.Events())
+	return nil
+}
+
+// replaceState keeps the links of the sessions that are still live in state.
+func (r *Replica) replaceState(state room.State, position Position) {
+	r.state, r.position = state, position
+	r.reconcileSessions(0)
+	r.assignSyncGroups()
+	for _, session := range r.sessions {
+		if session.transport != nil {
+			r.refreshSubscriptions(session)
+		}
+	}
+}
+
+func (input Activate) applyTo(r *Replica) {
+	r.setActivation(input.Activation)
+	for _, session := range r.sessions {
+		r.sendHeartbeat(session, protocol.Heartbeat{})
+	}
+}
+
+func (r *Replica) setActivation(activation protocol.Activation) {
+	r.activation, r.tableChanged = activation, true
+}
+
+func (r *Replica) isActive() bool {
+	return r.activation != protocol.Activation{}
+}
+
+func (input Demote) applyTo(r *Replica) {
+	// If this node is the new owner, a Promote follows, and a standby stays active until then.
+	isOwnClaim := input.NewOwner != nil && input.NewOwner.Node == r.config.Node
+	if !isOwnClaim || r.writer != nil {
+		r.endOwnership(input.NewOwner)
+	}
+	if input.NewOwner != nil && !isOwnClaim {
+		for _, session := range r.sessions {
+			r.sendToSession(session, protocol.ServerMessage{NewOwner: input.NewOwner})
+		}
+	}
+}
+
+// endOwnership drops the activation and the writer, if there is one. newOwner may be nil.
+func (r *Replica) endOwnership(newOwner *protocol.Redirect) {
+	r.setActivation(protocol.Activation{})
+	if w := r.writer; w != nil {
+		r.writer = nil
+		w.abandonClients(newOwner)
+	}
+}

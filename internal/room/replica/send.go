@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// maxEventsPerMessage splits a long replay.
+const maxEventsPerMessage = 256
+
+func (r *Replica) sendMessage(id ConnectionID, message protocol.ServerMessage) {
+	if r.writer != nil {
+		message.Epoch = r.position.Epoch
+	}
+	r.effects.Sends = append(r.effects.Sends, Send{Connection: id, Message: message})
+}
+
+func (r *Replica) sendError(id ConnectionID, err *protocol.Error) {
+	r.sendMessage(id, protocol.ServerMessage{Error: err})
+}
+
+// sendToSession sends message if the session has a connection. A resume recovers what is not sent.
+func (r *Replica) sendToSession(session *session, message protocol.ServerMessage) {
+	if session.connection != nil {
+		session.connection.sentAt = r.uptime
+		r.sendMessage(session.connection.id, message)
+	}
+}
+
+func (r *Replica) sendEvents(session *session, events []protocol.Event) {
+	for chunk := range slices.Chunk(events, maxEventsPerMessage) {
+		r.sendToSession(session, protocol.ServerMessage{Events: chunk})
+	}
+}
+
+func (r *Replica) sendOutcome(session *session, outcome protocol.Outcome) {
+	r.sendToSession(session, protocol.ServerMessage{Outcome: &outcome})
+}
+
+func (r *Replica) sendHeartbeat(session *session, heartbeat protocol.Heartbeat) {
+	if r.writer != nil {
+		heartbeat.Degraded = r.writer.status.Degraded
+	} else {
+		heartbeat.Activation = r.activation
+	}
+	r.sendToSession(session, protocol.ServerMessage{Heartbeat: &heartbeat})
+}

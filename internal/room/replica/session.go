@@ -1,0 +1,172 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+const (
+	// heartbeatIdle is half a tick below the heartbeat interval of 200 ms, so that timer jitter
+	// cannot delay a heartbeat by a whole tick.
+	heartbeatIdle = 200*time.Millisecond - TickInterval/2
+	// unresponsiveTimeout is the silence after which a client counts as unable to reach this node.
+	unresponsiveTimeout = 2 * protocol.PingInterval
+	// silenceTimeout closes a connection to the owner whose client has missed six pings. passiveSilenceTimeout
+	// closes any other one, and then its transport.
+	silenceTimeout        = 3 * time.Second
+	passiveSilenceTimeout = 5 * protocol.PassiveInterval
+)
+
+// session is the volatile state of a live session. Its durations are on the replica's run clock.
+type session struct {
+	hash     room.SecretHash
+	identity string
+	joinedAt time.Time
+	// number is unique among the sessions that this Replica has had.
+	number uint32
+	// generation is the highest one attached to this Replica, or 0.
+	generation  uint64
+	connection  *connection
+	transport   *transport
+	preferences table.Preferences
+	// appliedSequence is the last event that the client has reported as applied.
+	appliedSequence uint64
+	detachedAt      time.Duration
+	// signaledAt is the arrival of the previous connection's last message, and mediaReceivedAt that of the last MediaReceived.
+	signaledAt, mediaReceivedAt time.Duration
+	ownerState
+}
+
+// ownerState is the part of a session that starts anew with each writer.
+type ownerState struct {
+	// isInherited tells that the session is older than the writer.
+	isInherited bool
+	// hasResponded tells that the client has sent a message to this writer.
+	hasResponded bool
+	// lastQueuedID is the last request that is queued, in flight or committed.
+	lastQueuedID uint64
+	// laggingFor is how long the session has kept the log above its limits.
+	laggingFor time.Duration
+	// absentFor is the used part of the resume window.
+	absentFor time.Duration
+	waiting   *waitingPeriod
+	rejected  rejectedTracks
+}
+
+type connection struct {
+	id                 ConnectionID
+	receivedAt, sentAt time.Duration
+	lastPing           protocol.Ping
+	// keepsLinks tells that the client has protocol.CapabilityLinks.
+	keepsLinks bool
+	// isPromoted tells that the connection is older than the writer.
+	isPromoted bool
+}
+
+func (r *Replica) findSession(hash room.SecretHash) *session {
+	for _, session := range r.sessions {
+		if session.hash == hash {
+			return session
+		}
+	}
+	return nil
+}
+
+// reconcileSessions makes the volatile sessions those of the state. A new one needs no event up to appliedSequence.
+func (r *Replica) reconcileSessions(appliedSequence uint64) {
+	r.sessions = slices.DeleteFunc(r.sessions, func(session *session) bool {
+		_, isLive := r.state.FindSession(session.hash)
+		if !isLive {
+			r.closeConnection(session, errNotOwner) // A writer has already sent the reason.
+			r.tableChanged = true
+		}
+		return !isLive
+	})
+	if len(r.sessions) == len(r.state.Sessions()) {
+		return
+	}
+	for _, stored := range r.state.Sessions() {
+		if r.findSession(stored.SecretHash) == nil {
+			r.lastSessionNumber++
+			r.sessions = append(r.sessions, &session{
+				hash: stored.SecretHash, identity: stored.Identity, joinedAt: stored.JoinedAt, number: r.lastSessionNumber,
+				appliedSequence: appliedSequence, ownerState: ownerState{lastQueuedID: stored.LastRequestID()},
+			})
+		}
+	}
+}
+
+func (r *Replica) isResponsive(session *session) bool {
+	return session.connection != nil && r.uptime-session.connection.receivedAt < unresponsiveTimeout
+}
+
+func (r *Replica) handleMessage(id ConnectionID, message protocol.ClientMessage) {
+	session := r.attached[id]
+	if session == nil {
+		return
+	}
+	if !r.isResponsive(session) {
+		// The answer may be queued behind this message.
+		session.transport.offeredAt = r.uptime
+	}
+	session.connection.receivedAt, session.hasResponded, session.waiting = r.uptime, true, nil
+	switch {
+	case message.Request != nil && r.writer == nil:
+		// The client sends it again after the next owner's Welcome.
+	case message.Request != nil:
+		r.writer.handleRequest(session, *message.Request)
+	case message.Negotiation != nil:
+		r.handleNegotiation(session, *message.Negotiation)
+	case message.Preferences != nil:
+		r.handlePreferences(session, *message.Preferences)
+	case message.Ping != nil:
+		r.recordAppliedSequence(session, message.Ping.Sequence)
+		if session.connection.lastPing = *message.Ping; message.Ping.NeedsOwner {
+			r.sendHeartbeat(session, protocol.Heartbeat{})
+		}
+	default:
+		r.closeConnection(session, protocol.Errorf(protocol.CodeInvalidMessage, "connection is already attached"))
+	}
+}
+
+func (r *Replica) recordAppliedSequence(session *session, sequence uint64) {
+	session.appliedSequence = max(session.appliedSequence, min(sequence, r.state.Sequence))
+}
+
+// advanceLinks runs the timers of every connection and transport.
+func (r *Replica) advanceLinks() {
+	timeout := passiveSilenceTimeout
+	if r.writer != nil {
+		timeout = silenceTimeout
+	}
+	for _, session := range r.sessions {
+		switch {
+		case session.connection == nil:
+			if session.transport != nil && !r.isActive() && r.uptime-session.detachedAt >= passiveSilenceTimeout {
+				session.transport, r.tableChanged = nil, true
+			}
+		case r.uptime-session.connection.receivedAt >= timeout:
+			r.closeConnectionForReason(session, reasonSilenceTimeout, protocol.Errorf(protocol.CodeRetry, "no message for %s", timeout))
+		default:
+			r.advanceNegotiation(session)
+			r.sendHeartbeatIfDue(session)
+		}
+	}
+}
+
+func (r *Replica) sendHeartbeatIfDue(session *session) {
+	if session.connection == nil {
+		return
+	}
+	idleTimeout := protocol.PassiveInterval
+	if r.isActive() || session.connection.lastPing.NeedsOwner {
+		idleTimeout = heartbeatIdle
+	}
+	if r.uptime-session.connection.sentAt >= idleTimeout {
+		r.sendHeartbeat(session, protocol.Heartbeat{})
+	}
+}

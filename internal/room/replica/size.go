@@ -1,0 +1,40 @@
+package replica
+
+import (
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// Size has the counts on which a room's placement depends.
+type Size struct {
+	ParticipantCount, SubscriptionCount int
+	// ReconnectingCount is the number of participants that cannot follow a move: they are within their resume
+	// window, or have only media.
+	ReconnectingCount int
+}
+
+// measureSize takes time proportional to the number of subscriptions in state.
+func measureSize(state room.State) (size Size) {
+	for _, participant := range state.Participants() {
+		size.ParticipantCount++
+		size.SubscriptionCount += state.CountSubscriptions(participant.Identity)
+		if participant.Presence == protocol.PresenceReconnecting {
+			size.ReconnectingCount++
+		}
+	}
+	return size
+}
+
+// getSize returns the size of the committed state. It counts subscriptions again only after an event.
+func (w *writer) getSize() Size {
+	if w.sizeSequence != w.state.Sequence {
+		w.size, w.sizeSequence = measureSize(w.state), w.state.Sequence
+	}
+	size := w.size
+	for _, session := range w.sessions {
+		if w.hasOnlyMedia(session) {
+			size.ReconnectingCount++
+		}
+	}
+	return size
+}

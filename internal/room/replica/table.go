@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+func (r *Replica) publishTable() {
+	if !r.tableChanged {
+		return
+	}
+	next := table.Table{Transports: make([]table.Transport, 0, len(r.sessions)), Activation: table.Activation(r.activation)}
+	for _, session := range r.sessions {
+		if session.transport == nil {
+			continue
+		}
+		if session.transport.entry == nil {
+			session.transport.entry = r.buildTableEntry(session)
+		}
+		if entry := session.transport.entry; entry != nil {
+			next.Transports = append(next.Transports, *entry)
+		}
+	}
+	r.tableChanged, r.effects.Table = false, &next
+}
+
+// buildTableEntry returns the streams that are both negotiated and committed, or nil before the
+// transport's first exchange.
+func (r *Replica) buildTableEntry(session *session) *table.Transport {
+	negotiator := session.transport.negotiator
+	remote, negotiated := negotiator.Remote()
+	if !negotiated {
+		return nil
+	}
+	local := negotiator.Local()
+	entry := &table.Transport{
+		ID: uint64(session.transport.connection), Resumed: session.transport.resumed, Preferences: session.preferences,
+		LocalUfrag: local.Ufrag, LocalPassword: local.Password, RemoteUfrag: remote.Ufrag, RemoteFingerprint: remote.Fingerprint,
+	}
+	participant, _ := r.state.FindParticipant(session.identity)
+	for _, stream := range negotiator.Receiving() {
+		for _, track := range participant.Tracks {
+			if track.ID == stream.TrackID && track.Kind.IsVideo() == stream.Video {
+				entry.Uplinks = append(entry.Uplinks, table.Uplink{
+					Stream: stream, Label: negotiator.GetLabel(stream), Muted: track.Muted, Screen: track.Kind == protocol.KindScreen,
+				})
+			}
+		}
+	}
+	entry.Downlinks = r.listDownlinks(session.transport)
+	return entry
+}
+
+// listDownlinks returns the negotiated streams that have a subscription. Usually that is all, and nothing is allocated.
+// A renewed subscription does not resume a stream that is ending, which would start, stop and start again.
+func (r *Replica) listDownlinks(transport *transport) []table.Stream {
+	clear(r.isVideoByTrackID)
+	for _, track := range transport.subscriptions {
+		r.isVideoByTrackID[track.ID] = track.Video
+	}
+	isUnsubscribed := func(stream table.Stream) bool {
+		isVideo, found := r.isVideoByTrackID[stream.TrackID]
+		return !found || isVideo != stream.Video || transport.negotiator.IsEnding(stream)
+	}
+	streams := transport.negotiator.Sending()
+	if slices.ContainsFunc(streams, isUnsubscribed) {
+		return slices.DeleteFunc(slices.Clone(streams), isUnsubscribed)
+	}
+	return streams
+}

@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/negotiation"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// transport is the signaling side of a session's media transport. It outlives a connection, so that
+// a network switch needs no new handshake.
+type transport struct {
+	// The transport was created by this connection, whose generation is the id that the client knows.
+	connection ConnectionID
+	generation uint64
+	createdAt  time.Duration
+	// resumed is table.Transport.Resumed.
+	resumed    bool
+	negotiator *negotiation.Negotiator
+	// subscriptions are the committed ones, which the negotiated streams follow with a delay.
+	subscriptions  []negotiation.Track
+	pausedTrackIDs []string
+	layerCounts    map[string]int
+	// needsOffer has been set since intentChangedAt.
+	needsOffer      bool
+	intentChangedAt time.Duration
+	offeredAt       time.Duration
+	// nextPassiveOfferAt applies while the replica is not active.
+	nextPassiveOfferAt time.Duration
+	// entry caches this transport's part of the forwarding table; nil means outdated.
+	entry *table.Transport
+}
+
+// MediaEndpoint is where a room's clients send media on this node.
+type MediaEndpoint struct {
+	Fingerprint string
+	Candidates  []netip.AddrPort
+}
+
+func (r *Replica) replaceTransport(session *session, resumed bool) {
+	negotiator := negotiation.New(negotiation.Config{
+		Role: negotiation.Impolite, Fingerprint: r.config.Endpoint.Fingerprint, Candidates: r.config.Endpoint.Candidates, Random: r.config.Random,
+	})
+	session.transport = &transport{connection: session.connection.id, generation: session.generation, createdAt: r.uptime, negotiator: negotiator}
+	r.refreshSubscriptions(session)
+	session.transport.resumed = resumed && len(session.transport.subscriptions) > 0
+}
+
+// refreshMedia derives what committed events change in SDP intent and forwarding.
+func (r *Replica) refreshMedia(events []protocol.Event) {
+	r.assignSyncGroups()
+	for _, session := range r.sessions {
+		affectsSession := func(event protocol.Event) bool {
+			switch event.Type {
+			case protocol.EventPresence:
+				return false
+			case protocol.EventMuted, protocol.EventUnmuted, protocol.EventSubscribed, protocol.EventUnsubscribed:
+				return event.Identity == session.identity
+			default:
+				return true
+			}
+		}
+		if session.transport != nil && slices.ContainsFunc(events, affectsSession) {
+			r.refreshSubscriptions(session)
+		}
+	}
+}
+
+func (r *Replica) refreshSubscriptions(session *session) {
+	transport := session.transport
+	transport.entry, r.tableChanged = nil, true
+	r.trackBuffer = r.trackBuffer[:0]
+	for track := range r.state.Subscriptions(session.identity) {
+		r.trackBuffer = append(r.trackBuffer, negotiation.Track{ID: track.ID, Video: track.Kind.IsVideo(), SyncGroup: r.syncGroups[track.ID]})
+	}
+	if slices.Equal(r.trackBuffer, transport.subscriptions) {
+		return
+	}
+	transport.subscriptions = append(transport.subscriptions[:0], r.trackBuffer...)
+	transport.negotiator.SetIntent(transport.subscriptions)
+	if !transport.needsOffer {
+		transport.needsOffer, transport.intentChangedAt = true, r.uptime
+	}
+}
+
+func (r *Replica) discardTransport(session *session, cause error) {
+	session.transport, r.tableChanged = nil, true
+	r.addSessionTransition(session, TransitionTransportDiscarded, string(protocol.CodeTransportFailed), cause.Error())
+	r.closeConnection(session, protocol.Errorf(protocol.CodeTransportFailed, "%v", cause))
+}

@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// writer is the part of a replica that exists for one epoch of ownership: the request queue, commits, presence,
+// expiry, webhooks and the handover.
+type writer struct {
+	*Replica
+	status    Status
+	startedAt time.Duration
+	// busyAt is the last uptime at which the room was not idle.
+	busyAt time.Duration
+
+	log     eventLog
+	queue   []command // not yet decided
+	write   *write    // the one store write in flight
+	limiter changeLimiter
+	// refusalLimiter is separate from limiter, so that an expired token cannot delay its identity's session.
+	refusalLimiter changeLimiter
+	outbox         outbox
+	handover       handover
+	// reclaimAt is when the writer reverses the activation that its clients report, or 0.
+	reclaimAt time.Duration
+	// size is that of the state at sizeSequence.
+	size         Size
+	sizeSequence uint64
+}
+
+func newWriter(r *Replica, restored *room.Restored) *writer {
+	for _, session := range r.sessions {
+		stored, _ := r.state.FindSession(session.hash)
+		session.ownerState = ownerState{isInherited: true, lastQueuedID: stored.LastRequestID()}
+		session.appliedSequence = min(session.appliedSequence, r.state.Sequence)
+	}
+	return &writer{
+		Replica: r, startedAt: r.uptime, busyAt: r.uptime, log: newEventLog(restored), outbox: outbox{pending: restored.Webhooks, cursorSavedAt: r.uptime},
+		limiter: newChangeLimiter(r.config.ChangeRate), refusalLimiter: newChangeLimiter(r.config.ChangeRate),
+	}
+}
+
+// getWriter returns the writer of epoch, or nil if that has ended.
+func (r *Replica) getWriter(epoch int64) *writer {
+	if r.position.Epoch != epoch {
+		return nil
+	}
+	return r.writer
+}
+
+func (w *writer) advance(elapsed time.Duration) {
+	w.advanceExpiry(min(elapsed, w.uptime-w.startedAt))
+	w.sendJoinHeartbeats()
+	w.advanceHandover()
+	w.reverseActivationIfDue()
+	w.advanceOutbox()
+	w.startWrite()
+	w.retryWrite()
+}
+
+// welcomeLinks attaches the sessions that had a link here before the claim. They need no Hello and no SDP.
+func (w *writer) welcomeLinks() {
+	for _, session := range w.sessions {
+		if session.connection == nil {
+			continue
+		}
+		// The client has been sending pings at the passive interval.
+		session.connection.receivedAt, session.transport.offeredAt = w.uptime, w.uptime
+		session.connection.lastPing, session.connection.isPromoted = protocol.Ping{}, true
+		w.addSessionTransition(session, TransitionSessionAttached, reasonResumed, "")
+		w.sendToSession(session, protocol.ServerMessage{Welcome: w.buildWelcome(session)})
+		w.sendEvents(session, w.log.getEventsAfter(session.appliedSequence))
+		if len(session.transport.pausedTrackIDs) > 0 {
+			w.sendPaused(session)
+		}
+	}
+}
+
+// abandonClients runs once the replica has dropped w. Nothing is acknowledged any more, although a write in
+// flight may be saved. newOwner may be nil.
+func (w *writer) abandonClients(newOwner *protocol.Redirect) {
+	lastMessage := protocol.ServerMessage{Error: errNotOwner}
+	if newOwner != nil {
+		lastMessage = protocol.ServerMessage{Redirect: newOwner}
+		w.addTransition(Transition{Kind: TransitionRoomMoved, Detail: "claimed by " + newOwner.Node.Name})
+	}
+	for _, session := range w.sessions {
+		if session.connection == nil {
+			continue
+		}
+		w.addSessionTransition(session, TransitionSessionDetached, reasonRoomMoved, "")
+		if !session.connection.keepsLinks {
+			w.sendToSession(session, lastMessage)
+			w.detachSession(session)
+		}
+	}
+	for _, join := range w.takeWaitingJoins() {
+		w.sendMessage(join.Connection, lastMessage)
+	}
+	w.abandonModerations(errNotOwner)
+}
+
+func (w *writer) handleStatus(status Status) {
+	w.status = status
+	for _, session := range w.sessions {
+		w.sendHeartbeat(session, protocol.Heartbeat{FallbackURLs: status.FallbackURLs, Link: w.nameStandby(session)})
+	}
+}
+
+// nameStandby returns where the session's client is to keep its second link, or nil if it keeps none.
+func (w *writer) nameStandby(session *session) *protocol.Link {
+	if session.connection == nil || !session.connection.keepsLinks {
+		return nil
+	}
+	return &protocol.Link{URL: w.status.StandbyURL, Urgent: w.handover.target != nil && w.handover.target.URL == w.status.StandbyURL}
+}

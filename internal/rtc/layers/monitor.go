@@ -1,0 +1,150 @@
+package layers
+
+import (
+	"math"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+)
+
+const (
+	// A layer has stalled once the others have continued without it for the stall timeout. An encoder of a screen
+	// drops frames for seconds after a large one.
+	cameraStallTimeout = 500 * time.Millisecond
+	screenStallTimeout = 2500 * time.Millisecond
+
+	// Bitrates are measured over windows of at least windowDuration, and each window has windowWeight in their average.
+	windowDuration = 500 * time.Millisecond
+	windowWeight   = 0.4
+	// idleTimeout is the time without any packet after which the live layers' bitrates fall.
+	idleTimeout = 2 * windowDuration
+	// A window of maxWindowDuration spans a mute, and is discarded.
+	maxWindowDuration = screenStallTimeout + idleTimeout
+	// One keyframe per keyframeInterval is not measured. Otherwise each switch would cause further ones.
+	keyframeInterval = 2 * time.Second
+
+	// The bitrate of a layer that has not been measured grows with its height to the power of bitrateExponent.
+	// These values give Chromium's 150, 490 and 1,580 kbit/s for 180, 360 and 720 rows.
+	nominalHeight, nominalBitrate = 180, 150e3
+	bitrateExponent               = 1.7
+)
+
+// Sample is one packet with frame data.
+type Sample struct {
+	Level     Level
+	Timestamp uint32
+	// ByteCount includes all headers.
+	ByteCount      int
+	StartsKeyframe bool
+	// Height is 0 unless StartsKeyframe.
+	Height int
+}
+
+// Monitor measures the layers of one simulcast track.
+type Monitor struct {
+	// Layers is updated by the methods, and must not be modified.
+	Layers       []Layer
+	states       [table.MaxLayers]layerState
+	stallTimeout time.Duration
+	receivedAt   time.Time
+}
+
+type layerState struct {
+	hasHeight, isMeasured, isStalled bool
+	// missedAt is the first packet of another layer since this one's last, or zero.
+	missedAt time.Time
+
+	windowStartedAt   time.Time
+	byteCounts        [FullFrameRate + 1]int
+	keyframeAt        time.Time
+	keyframeTimestamp uint32
+}
+
+// NewMonitor returns a Monitor that has seen no packet of its layerCount layers.
+func NewMonitor(layerCount int, isScreen bool) Monitor {
+	if isScreen {
+		return Monitor{Layers: make([]Layer, layerCount), stallTimeout: screenStallTimeout}
+	}
+	return Monitor{Layers: make([]Layer, layerCount), stallTimeout: cameraStallTimeout}
+}
+
+// HasStarted reports whether any packet has arrived.
+func (m *Monitor) HasStarted() bool { return !m.receivedAt.IsZero() }
+
+// IsStalled reports whether the publisher sends other layers, but not this one.
+func (m *Monitor) IsStalled(spatial uint8) bool { return m.states[spatial].isStalled }
+
+// AddSample records a packet that arrived at now.
+func (m *Monitor) AddSample(now time.Time, sample Sample) {
+	spatial := int(sample.Level.Spatial)
+	layer, state := &m.Layers[spatial], &m.states[spatial]
+	if !layer.IsLive {
+		layer.IsLive, state.windowStartedAt, state.byteCounts = true, now, [FullFrameRate + 1]int{}
+	}
+	m.detectStalls(now)
+	layer.IsLive, state.isStalled, state.missedAt, m.receivedAt = true, false, time.Time{}, now
+	if sample.Height != 0 {
+		layer.Height, state.hasHeight = sample.Height, true
+		m.estimateLayers(spatial)
+	}
+	if now.Sub(state.windowStartedAt) >= windowDuration {
+		m.closeWindow(now, spatial)
+	}
+	if sample.StartsKeyframe && now.Sub(state.keyframeAt) >= keyframeInterval {
+		state.keyframeAt, state.keyframeTimestamp = now, sample.Timestamp
+	}
+	if sample.Timestamp != state.keyframeTimestamp || now.Sub(state.keyframeAt) >= windowDuration {
+		state.byteCounts[sample.Level.Temporal] += sample.ByteCount
+	}
+}
+
+// AdvanceTime lowers the bitrates of a track that sends nothing, such as a static screen.
+func (m *Monitor) AdvanceTime(now time.Time) {
+	for spatial, layer := range m.Layers {
+		if layer.IsLive && now.Sub(m.receivedAt) >= idleTimeout && now.Sub(m.states[spatial].windowStartedAt) >= idleTimeout {
+			m.closeWindow(now, spatial)
+		}
+	}
+}
+
+// detectStalls does not count a silence of all layers.
+func (m *Monitor) detectStalls(now time.Time) {
+	wasSilent := now.Sub(m.receivedAt) >= m.stallTimeout
+	for spatial := range m.Layers {
+		if state := &m.states[spatial]; state.missedAt.IsZero() || wasSilent {
+			state.missedAt = now
+		} else if now.Sub(state.missedAt) >= m.stallTimeout {
+			state.isStalled, m.Layers[spatial].IsLive = true, false
+		}
+	}
+}
+
+func (m *Monitor) closeWindow(now time.Time, spatial int) {
+	state, weight, byteCount := &m.states[spatial], windowWeight, 0
+	if !state.isMeasured {
+		weight = 1
+	}
+	if duration := now.Sub(state.windowStartedAt); duration < maxWindowDuration {
+		for temporal := range state.byteCounts {
+			byteCount += state.byteCounts[temporal]
+			average := &m.Layers[spatial].Bitrates[temporal]
+			*average += weight * (8*float64(byteCount)/duration.Seconds() - *average)
+		}
+		state.isMeasured = true
+	}
+	state.windowStartedAt, state.byteCounts = now, [FullFrameRate + 1]int{}
+}
+
+// estimateLayers assumes that each layer is twice as high as the previous one.
+func (m *Monitor) estimateLayers(knownSpatial int) {
+	for spatial := range m.Layers {
+		layer, state := &m.Layers[spatial], &m.states[spatial]
+		if !state.hasHeight {
+			layer.Height = m.Layers[knownSpatial].Height << spatial >> knownSpatial
+		}
+		if !state.isMeasured {
+			bitrate := nominalBitrate * math.Pow(float64(layer.Height)/nominalHeight, bitrateExponent)
+			layer.Bitrates = [...]float64{bitrate, bitrate, bitrate}
+		}
+	}
+}

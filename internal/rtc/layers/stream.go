@@ -1,0 +1,128 @@
+// Package layers decides which video, and which of its simulcast layers, each subscriber receives, and which
+// layers a publisher encodes. It is pure.
+package layers
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+)
+
+const (
+	// FullFrameRate is the highest Level.Temporal.
+	FullFrameRate = 2
+	// speakerHoldTime is how much later a paused camera's publisher must have spoken than a playing
+	// one's to displace it.
+	speakerHoldTime = 3 * time.Second
+)
+
+// Layer describes one spatial layer of a simulcast track. Its values are estimates until it has been received.
+type Layer struct {
+	// Height is 0 until a keyframe of any layer has arrived.
+	Height int
+	// Bitrates is indexed by temporal layer, and each element includes the lower ones.
+	Bitrates [FullFrameRate + 1]float64
+	// IsLive tells that the publisher sends the layer.
+	IsLive bool
+}
+
+// Level is a spatial layer, and the highest of its temporal layers that is sent.
+type Level struct{ Spatial, Temporal uint8 }
+
+// Stream is one video to a subscriber. Allocate replaces Bitrate, IsPaused, Level and Demand.
+type Stream struct {
+	SSRC uint32
+	// Layers is empty unless the track is simulcast.
+	Layers []Layer
+	// Bitrate is the rate of a single-layer track, and otherwise that of Level.
+	Bitrate    float64
+	Preference table.Preference
+	IsScreen   bool
+	// SpokeAt is when its publisher last spoke.
+	SpokeAt time.Time
+
+	IsPaused bool
+	Level    Level
+	// Demand is the spatial layer that the stream would get if the publisher sent all.
+	Demand uint8
+
+	wasPaused     bool
+	previousLevel Level
+}
+
+// FindLargestUseful returns the smallest layer that has at least maxHeight, or else the last one.
+func FindLargestUseful(layers []Layer, maxHeight uint16) uint8 {
+	for index, layer := range layers {
+		if maxHeight != 0 && layer.Height >= int(maxHeight) {
+			return uint8(index)
+		}
+	}
+	return uint8(len(layers) - 1)
+}
+
+// SortByPriority orders streams by the subscriber's priority, then screens first, and then by who spoke last.
+func SortByPriority(streams []Stream) {
+	slices.SortFunc(streams, func(a, b Stream) int {
+		return cmp.Or(cmp.Compare(b.getClass(), a.getClass()), b.getRankTime().Compare(a.getRankTime()), cmp.Compare(a.SSRC, b.SSRC))
+	})
+}
+
+// getClass is equal for streams that share their bandwidth evenly.
+func (s *Stream) getClass() int {
+	if s.IsScreen {
+		return 2*int(s.Preference.Priority) + 1
+	}
+	return 2 * int(s.Preference.Priority)
+}
+
+func (s *Stream) getRankTime() time.Time {
+	if s.IsPaused {
+		return s.SpokeAt
+	}
+	return s.SpokeAt.Add(speakerHoldTime)
+}
+
+func (s *Stream) getBitrate(level Level) float64 {
+	if len(s.Layers) == 0 {
+		return s.Bitrate
+	}
+	return s.Layers[level.Spatial].Bitrates[level.Temporal]
+}
+
+func (s *Stream) getLargestUseful() uint8 {
+	if len(s.Layers) == 0 {
+		return 0
+	}
+	return FindLargestUseful(s.Layers, s.Preference.MaxHeight)
+}
+
+// findLowestLevel returns the lowest frame rate of the smallest layer that is live.
+func (s *Stream) findLowestLevel() Level {
+	spatial := max(slices.IndexFunc(s.Layers, func(layer Layer) bool { return layer.IsLive }), 0)
+	return s.skipEqualLevels(Level{Spatial: uint8(spatial)})
+}
+
+// skipEqualLevels raises the frame rate of level while that costs nothing.
+func (s *Stream) skipEqualLevels(level Level) Level {
+	for level.Temporal < FullFrameRate && s.getBitrate(Level{level.Spatial, level.Temporal + 1}) <= s.getBitrate(level) {
+		level.Temporal++
+	}
+	return level
+}
+
+// findEntryLevel returns the lowest level of a layer above the smallest. A stream moves up to such a layer only at
+// the full frame rate, but halves that rate before it moves down, which needs no keyframe.
+func (s *Stream) findEntryLevel(spatial uint8) Level {
+	if s.wasPaused || spatial > s.previousLevel.Spatial {
+		return Level{spatial, FullFrameRate}
+	}
+	return s.skipEqualLevels(Level{spatial, FullFrameRate - 1})
+}
+
+// isUpgrade reports whether level is above what the stream had before the allocation.
+func (s *Stream) isUpgrade(level Level) bool {
+	previous := s.previousLevel
+	return s.wasPaused || len(s.Layers) > 0 && cmp.Or(cmp.Compare(level.Spatial, previous.Spatial), cmp.Compare(level.Temporal, previous.Temporal)) > 0
+}

@@ -1,0 +1,64 @@
+package negotiation
+
+import (
+	"github.com/wovenleaf/rsfu/internal/rtc/sdp"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+)
+
+// GetLabel returns the label of one of Receiving, which is zero unless the stream's SSRC is.
+func (n *Negotiator) GetLabel(stream table.Stream) table.Label { return n.labels[stream.GetName()] }
+
+func (n *Negotiator) allocateSource(track Track) source {
+	allocated := source{trackID: track.ID, ssrc: n.ssrcs.allocateLocal(n.config.Random), syncGroup: track.SyncGroup}
+	for layer := 1; layer < int(track.LayerCount); layer++ {
+		allocated.upperSSRCs[layer-1] = n.ssrcs.allocateLocal(n.config.Random)
+	}
+	return allocated
+}
+
+func (s *source) isActive() bool { return s.ssrc != 0 || s.rids != "" }
+
+// listSSRCs yields the declared SSRCs, from the smallest layer.
+func (s *source) listSSRCs(yield func(uint32) bool) {
+	if s.ssrc == 0 || !yield(s.ssrc) {
+		return
+	}
+	for _, ssrc := range s.upperSSRCs.GetSSRCs() {
+		if !yield(ssrc) {
+			return
+		}
+	}
+}
+
+// countLayers returns a table.Stream.LayerCount.
+func (s *source) countLayers() uint8 {
+	if s.upperSSRCs[0] != 0 {
+		return uint8(1 + len(s.upperSSRCs.GetSSRCs()))
+	}
+	return uint8(len(s.rids.SplitRIDs()))
+}
+
+// appendStreams appends one stream for each layer of from.
+func (s *section) appendStreams(streams []table.Stream, from source, payloadType uint8) []table.Stream {
+	stream := table.Stream{
+		TrackID: from.trackID, Video: s.kind == sdp.Video, LayerCount: from.countLayers(),
+		SSRC: from.ssrc, PayloadType: payloadType, Extensions: s.extensions,
+	}
+	streams = append(streams, stream)
+	for stream.Layer = 1; stream.Layer < stream.LayerCount; stream.Layer++ {
+		stream.SSRC = from.upperSSRCs[stream.Layer-1]
+		streams = append(streams, stream)
+	}
+	return streams
+}
+
+// addLabels adds the labels of the remote source to labels, which may be nil.
+func (s *section) addLabels(labels map[string]table.Label) map[string]table.Label {
+	for layer, rid := range s.remote.rids.SplitRIDs() {
+		if labels == nil {
+			labels = map[string]table.Label{}
+		}
+		labels[table.Stream{TrackID: s.remote.trackID, Layer: uint8(layer)}.GetName()] = table.Label{MID: s.mid, RID: rid}
+	}
+	return labels
+}

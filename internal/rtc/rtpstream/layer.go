@@ -1,0 +1,161 @@
+package rtpstream
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// maxRunCount covers MaxRepairAge of a stream of 30 frames a second of which every other frame is dropped.
+	maxRunCount = 40
+	// maxSharedClockSkew is the largest difference between the sender reports of two layers that share an RTP clock.
+	maxSharedClockSkew = 100 * time.Millisecond
+)
+
+// layerFilter drops the upper temporal layers of a Sender's source, and closes the gaps that they leave in the
+// indexes and picture ids.
+//
+// It divides a segment into runs of source indexes that have output indexes. A run only ever grows at its end, and an
+// output packet is a function of its source packet and its run. One output index therefore never has two contents.
+type layerFilter struct {
+	// runs belong to the current segment, and are sorted by both source and output index.
+	runs []run
+	// maxLayer follows targetLayer at the frames at which a decoder can.
+	maxLayer, targetLayer uint8
+	shift                 VP8Shift
+	// droppedTimestamp is that of the newest frame, if isDropping.
+	isDropping       bool
+	droppedTimestamp uint32
+	// last has the highest output numbers that are taken, if hasOutput.
+	last      VP8Shift
+	hasOutput bool
+}
+
+// run describes the source indexes from firstIndex up to endIndex.
+type run struct {
+	firstIndex, endIndex uint64
+	runMapping
+}
+
+type runMapping struct {
+	indexOffset uint64
+	shift       VP8Shift
+	maxLayer    uint8
+}
+
+// EnableLayers makes s rewrite VP8 picture ids and TL0 indexes, so that they continue from segment to segment,
+// and obey SetTemporalLayer. The caller must call Restart next.
+func (s *Sender) EnableLayers() {
+	if s.filter == nil {
+		s.filter, s.hasSegment = &layerFilter{targetLayer: MaxTemporalLayer}, false
+	}
+}
+
+// SetTemporalLayer sets the highest temporal layer to send. It requires EnableLayers.
+func (s *Sender) SetTemporalLayer(layer uint8) { s.filter.targetLayer = layer }
+
+// SwitchSource is Restart for another layer of the same track. Layers may have different RTP clocks, which their
+// sender reports relate.
+func (s *Sender) SwitchSource(minSourceIndex uint64, previous, next ClockReference) {
+	s.Restart(minSourceIndex)
+	if previous.localTime.IsZero() || next.localTime.IsZero() {
+		return
+	}
+	interval := time.Duration(int64(next.ntpTime-previous.ntpTime)>>compactNTPShift) * time.Second >> compactNTPShift
+	difference := int64(int32(previous.timestamp + uint32(countClockTicks(s.stream, interval)) - next.timestamp))
+	if max(difference, -difference) > countClockTicks(s.stream, maxSharedClockSkew) {
+		s.timestampOffset += uint32(difference)
+	}
+}
+
+// startSegment continues the numbers with the keyframe that first starts.
+func (f *layerFilter) startSegment(first Packet) {
+	f.runs, f.maxLayer, f.isDropping = f.runs[:0], f.targetLayer, false
+	if descriptor, _ := ParseVP8Descriptor(first.Payload); f.hasOutput {
+		f.shift = VP8Shift{f.last.PictureID + 1 - descriptor.PictureID, f.last.TL0Index + 1 - descriptor.TL0Index}
+	}
+}
+
+// filterPacket gives a source packet its output index and shift, or returns false if it has none.
+//
+// The layer of a lost packet is unknown, so it gets an index. If it turns out to belong to a dropped frame, it
+// is sent without its payload, which ends the receiver's NACKs.
+func (s *Sender) filterPacket(packet *Packet) (hasIndex bool) {
+	sourceIndex := packet.Index
+	descriptor, isFrameData := ParseVP8Descriptor(packet.Payload)
+	if packet.RandomAccess {
+		descriptor.TemporalLayer = 0
+	}
+	if sourceIndex >= s.nextIndex-s.indexOffset {
+		s.assignIndexes(*packet, descriptor, isFrameData)
+	}
+	for _, r := range slices.Backward(s.filter.runs) {
+		if sourceIndex < r.firstIndex {
+			continue
+		}
+		packet.Index, packet.Shift = sourceIndex+r.indexOffset, r.shift
+		if descriptor.TemporalLayer > r.maxLayer {
+			packet.Payload, packet.Marker = nil, false
+		}
+		return sourceIndex < r.endIndex
+	}
+	return false
+}
+
+// assignIndexes decides on a source packet above all earlier ones, and on the gap before it.
+func (s *Sender) assignIndexes(source Packet, descriptor VP8Descriptor, isFrameData bool) {
+	f, firstIndex := s.filter, s.nextIndex-s.indexOffset
+	if source.Index == firstIndex && descriptor.StartsFrame {
+		f.approachTarget(source.RandomAccess, descriptor)
+	}
+	isDropped := descriptor.TemporalLayer > f.maxLayer
+	switch {
+	case !isDropped:
+		f.extendRuns(firstIndex, source.Index+1, s.indexOffset)
+	case !f.isDropping || source.Timestamp != f.droppedTimestamp:
+		f.extendRuns(firstIndex, source.Index, s.indexOffset)
+		s.nextIndex += source.Index - firstIndex
+		f.shift.PictureID--
+	}
+	if isDropped {
+		s.indexOffset = s.nextIndex - (source.Index + 1)
+	}
+	if isFrameData {
+		f.isDropping, f.droppedTimestamp = isDropped, source.Timestamp
+		f.last, f.hasOutput = VP8Shift{descriptor.PictureID + f.shift.PictureID, descriptor.TL0Index + f.shift.TL0Index}, true
+	}
+}
+
+// approachTarget runs at the start of a frame. A frame may refer to earlier ones of its own layer unless it is a layer sync.
+func (f *layerFilter) approachTarget(isKeyframe bool, descriptor VP8Descriptor) {
+	if isKeyframe || f.targetLayer < f.maxLayer {
+		f.maxLayer = f.targetLayer
+	} else if f.targetLayer > f.maxLayer && descriptor.IsLayerSync && descriptor.TemporalLayer == f.maxLayer+1 {
+		f.maxLayer++
+	}
+}
+
+func (f *layerFilter) extendRuns(firstIndex, endIndex, indexOffset uint64) {
+	mapping := runMapping{indexOffset, f.shift, f.maxLayer}
+	switch count := len(f.runs); {
+	case firstIndex == endIndex:
+	case count > 0 && f.runs[count-1].endIndex == firstIndex && f.runs[count-1].runMapping == mapping:
+		f.runs[count-1].endIndex = endIndex
+	default:
+		f.runs = append(slices.Delete(f.runs, 0, max(count+1-maxRunCount, 0)), run{firstIndex, endIndex, mapping})
+	}
+}
+
+// findSourceIndex returns the source index of the current segment's packet that precedes nextIndex by distance.
+func (s *Sender) findSourceIndex(distance uint64) (sourceIndex uint64, found bool) {
+	if s.filter == nil {
+		nextSourceIndex := s.nextIndex - s.indexOffset
+		return nextSourceIndex - distance, distance <= nextSourceIndex-s.minSourceIndex
+	}
+	for _, r := range slices.Backward(s.filter.runs) {
+		if sourceIndex = s.nextIndex - distance - r.indexOffset; sourceIndex-r.firstIndex < r.endIndex-r.firstIndex {
+			return sourceIndex, true
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,44 @@
+package clientstate
+
+import "github.com/wovenleaf/rsfu/protocol"
+
+// sendPings does not wait for the interval with a change, for which a move may be waiting.
+func (c *Client) sendPings() {
+	for _, l := range c.links {
+		if l.connection == nil {
+			continue
+		}
+		ping := c.buildPing(l)
+		if ping == l.connection.reported && c.uptime < l.connection.nextPingAt {
+			continue
+		}
+		l.connection.reported, l.connection.nextPingAt = ping, c.uptime+protocol.PassiveInterval
+		if c.isPrimary(l) || l == c.activeLink || ping.NeedsOwner {
+			l.connection.nextPingAt = c.uptime + protocol.PingInterval
+		}
+		if ping.NeedsOwner && l.connection.replyDeadline == 0 {
+			// A replica answers at once, so silence shows that the connection was lost with the client's address.
+			l.connection.replyDeadline = c.uptime + minHelloTimeout
+		}
+		if !c.hasResumePending() { // Otherwise the owner could trim the events that a pending Hello asks for.
+			ping.Sequence = c.roster.Sequence
+		}
+		c.sendOnLink(l, protocol.ClientMessage{Ping: &ping})
+	}
+}
+
+// buildPing returns the ping for l, without its sequence.
+func (c *Client) buildPing(l *link) (ping protocol.Ping) {
+	if !c.isPrimary(l) {
+		ping.NeedsOwner = c.search != nil
+		ping.OwnerSilent = ping.NeedsOwner && !c.isOwnerResponsive() && !c.isMediaFlowing()
+		return ping
+	}
+	if c.isStandbyUrgent() && c.findLinkByURL(c.welcome.Link.URL).isReady() {
+		ping.ReadyURL = c.welcome.Link.URL
+	}
+	if c.activeLink != nil && c.activeLink != l {
+		ping.Activation = c.activeLink.activation
+	}
+	return ping
+}

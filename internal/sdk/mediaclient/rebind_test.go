@@ -1,0 +1,22 @@
+package mediaclient
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestEarlyKeyframeSatisfiesOnlyTheRequestsThatCrossedIt(t *testing.T) {
+	const roundTripTime = 100 * time.Millisecond
+	interframe, keyframe, now := []byte{0x10, 0x01}, []byte{0x10, 0x00}, time.Now()
+	early := earlyKeyframe{isPending: true}
+	early.recordPacket(now, interframe)
+	require.False(t, early.satisfiesRequest(now, roundTripTime))
+	early.recordPacket(now, keyframe)
+	require.True(t, early.satisfiesRequest(now.Add(roundTripTime), roundTripTime))
+
+	later := now.Add(2 * roundTripTime)
+	early.recordPacket(later, keyframe)
+	require.False(t, early.satisfiesRequest(later, roundTripTime))
+}

@@ -1,0 +1,69 @@
+package mediaclient
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// rtpSilenceTimeout is the time from the last RTP packet to a check. It exceeds the frame interval of a camera.
+	rtpSilenceTimeout = 100 * time.Millisecond
+	// minSilenceProbeInterval is the least silence before a probe, and the least time between two of them.
+	minSilenceProbeInterval = 200 * time.Millisecond
+	// The time between two probes grows to the silence divided by silenceProbeBackoff.
+	silenceProbeBackoff = 8
+	silenceProbeTimeout = 3 * maxCheckTimeout
+)
+
+// silenceDetector finds a change of network that nobody has reported: the socket is silent, but a new one is
+// answered. A stalled server or an outage never causes a move, because the current socket recovers first.
+type silenceDetector struct {
+	// rtpReceivedAt is zero once a check has followed the last RTP packet.
+	rtpReceivedAt time.Time
+	// probeAt is zero while no check is unanswered.
+	probeAt time.Time
+}
+
+// The callers of the following methods hold the mutex.
+
+func (c *Conn) recordRTPArrival(now time.Time) {
+	if c.path.silence.rtpReceivedAt.IsZero() {
+		c.wakeControlLoop()
+	}
+	c.path.silence.rtpReceivedAt = now
+}
+
+// recordCheck makes a probe due when the check's response is overdue.
+func (d *silenceDetector) recordCheck(now time.Time, roundTripTime time.Duration) {
+	if d.probeAt.IsZero() {
+		d.probeAt = now.Add(roundTripTime + checkTimeoutMargin)
+	}
+}
+
+// detectSilence starts the check and the probe that are due, and returns the time until it must run again.
+func (c *Conn) detectSilence(ctx context.Context, now time.Time) (timeout time.Duration) {
+	d := &c.path.silence
+	timeout = consentInterval + idleExtension
+	if !d.rtpReceivedAt.IsZero() {
+		if remaining := rtpSilenceTimeout - now.Sub(d.rtpReceivedAt); remaining > 0 {
+			return remaining
+		}
+		d.rtpReceivedAt = time.Time{}
+		c.sendCheck(now)
+	}
+	if d.probeAt.IsZero() || !c.session.HasKeys() || c.state == Failed {
+		return timeout
+	}
+	silence := now.Sub(c.receivedAt)
+	if remaining := max(d.probeAt.Sub(now), minSilenceProbeInterval-silence); remaining > 0 {
+		return remaining
+	}
+	// Each probe has its own socket, because the route may change at any time.
+	timeout = max(minSilenceProbeInterval, silence/silenceProbeBackoff)
+	d.probeAt = now.Add(timeout)
+	socketCount := c.path.socketCount
+	go c.probeCandidate(ctx, "udp", c.path.candidateIndex, silenceProbeTimeout, func() bool {
+		return c.path.socketCount == socketCount && !c.receivedAt.After(now)
+	})
+	return timeout
+}

@@ -1,9 +1,0 @@
-//go:build !linux
-
-package node
-
-import "net"
-
-func closeFirstOnCrash(*net.TCPListener) (release func(), err error) {
-	return func() {}, nil
-}

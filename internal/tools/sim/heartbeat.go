@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/cluster/health"
+)
+
+// socketBufferCapacity is how many heartbeats wait for a paused node. Later ones are dropped.
+const socketBufferCapacity = 64
+
+// monitor does what package heartbeat does for one incarnation. Its steps do not count toward a
+// trap, which would otherwise rarely fall between two effects.
+type monitor struct {
+	node      *node
+	detector  *health.Detector
+	startTime time.Time
+	// received is the socket's buffer. A datagram takes no time, but waits for the next step.
+	received []health.Heartbeat
+}
+
+func (n *node) startMonitor() {
+	n.monitor = &monitor{node: n, detector: health.NewDetector(n.self.Incarnation), startTime: n.readClock()}
+	if !n.world.blocksHeartbeats {
+		n.world.schedule(n.world.drawDuration(time.Millisecond, health.Interval), n.monitor.runInterval)
+	}
+}
+
+func (m *monitor) runInterval() {
+	n := m.node
+	if n.dead {
+		return
+	}
+	n.world.schedule(time.Duration(float64(health.Interval)/n.clockRate), m.runInterval)
+	if n.pauses > 0 {
+		return
+	}
+	now := n.readClock().Sub(m.startTime)
+	for _, event := range m.detector.Step(now, m.received) {
+		m.reportEvent(event)
+	}
+	m.received = m.received[:0]
+	heartbeat, receivers := m.detector.BuildHeartbeat()
+	heartbeat.Timestamp = now
+	for _, member := range receivers {
+		switch target := n.world.findHost(member.PeerURL); {
+		case n.host.dropsHeartbeats() || target.dropsHeartbeats() || n.host.isPartitionedFrom(target):
+		case target.node.dead:
+			m.detector.RecordRefusal(member.Incarnation)
+		case len(target.node.monitor.received) < socketBufferCapacity:
+			target.node.monitor.received = append(target.node.monitor.received, heartbeat)
+		}
+	}
+}
+
+func (h *host) dropsHeartbeats() bool {
+	return h.peerPartitions+h.heartbeatPartitions > 0
+}
+
+func (m *monitor) reportEvent(event health.Event) {
+	w, verdict := m.node.world, map[health.Verdict]string{health.Silent: "silent", health.Refused: "refused", health.Recovered: "recovered"}[event.Verdict]
+	w.logf("%s finds %s %s", m.node.self.Incarnation, event.Incarnation, verdict)
+	w.counts["suspicion: "+verdict]++
+	m.node.sendToAgent(cluster.ConvertHealthEvent(event))
+}
+
+// suspectNode makes some of the other nodes suspect the fault's node, whatever its state.
+func (f fault) suspectNode() {
+	incarnation := f.host.node.self.Incarnation
+	for _, other := range f.hosts {
+		if n := other.node; other != f.host && f.random.IntN(4) != 0 {
+			n.sendToAgent(cluster.NodeSuspected{Incarnation: incarnation, HasCrashed: f.random.IntN(4) == 0})
+			f.schedule(f.duration, func() { n.sendToAgent(cluster.NodeRecovered{Incarnation: incarnation}) })
+		}
+	}
+}

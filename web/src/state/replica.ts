@@ -1,0 +1,73 @@
+/** Handles what any replica may send on its link, and opens and closes links. */
+
+import type { ServerMessage } from "../protocol.js";
+import { handleActivation, handleNewOwner } from "./activation.js";
+import { startAttempt } from "./attempt.js";
+import type { Client } from "./client.js";
+import { closeConnection, closeLink, type Connection, hasReceivedWithin, isOpen, type OpenLink } from "./link.js";
+import { acceptOwner, handleOwnerMessage, isAttached, isPrimary } from "./primary.js";
+import { followRedirect } from "./search.js";
+import { getExpectedStandbyUrl } from "./standby.js";
+import { ABANDON_TIMEOUT_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
+import { advanceNegotiation } from "./transport.js";
+
+/** How long a link stays open after its last use, for the packets of publishers that switch later, and for retransmissions. */
+const UNUSED_LINK_TIMEOUT_MS = 3000;
+
+export function handleLinkMessage(client: Client, link: OpenLink, message: ServerMessage): void {
+  const { epoch = 0 } = message;
+  // The answer may be queued behind this message.
+  if (!hasReceivedWithin(client, link, SILENCE_TIMEOUT_MS)) link.transport.offeredAt = client.uptime;
+  link.connection.receivedAt = client.uptime;
+  link.connection.replyDeadline = undefined;
+  // The replica has lost the room.
+  if (isPrimary(client, link) && epoch === 0 && !message.error) client.primary = undefined;
+  if (message.welcome && epoch >= client.epoch) {
+    link.pausedTrackIds = [];
+    acceptOwner(client, link, epoch, message.welcome, 0);
+  } else if (message.negotiation) {
+    client.effects.push({ media: { type: "negotiate", transportId: link.transport.id, message: message.negotiation } });
+  } else if (message.paused) {
+    link.pausedTrackIds = message.paused.track_ids ?? [];
+  } else if (message.new_owner) {
+    handleNewOwner(client, message.new_owner);
+  } else if (message.redirect) {
+    closeConnection(client, link);
+    followRedirect(client, message.redirect);
+  } else if (message.error?.code === "transport_failed") {
+    closeLink(client, link);
+  } else if (isAttached(client) && link === client.ownerLink) {
+    handleOwnerMessage(client, message);
+  } else if (message.error) {
+    closeConnection(client, link);
+  } else if (message.heartbeat) {
+    handleActivation(client, link, message.heartbeat.activation);
+  }
+}
+
+/** Negotiates on every link, and closes those that are dead or unused. */
+export function advanceLinks(client: Client): void {
+  for (const link of client.links.values()) {
+    if (link.connection && hasTimedOut(client, link.connection)) closeConnection(client, link);
+    if (link === client.ownerLink || link === client.activeLink || link.node.url === getExpectedStandbyUrl(client)) {
+      link.usedAt = client.uptime;
+    } else if (!link.connection || client.uptime - link.usedAt >= UNUSED_LINK_TIMEOUT_MS) {
+      closeLink(client, link);
+    }
+    if (isOpen(link)) advanceNegotiation(client, link);
+  }
+}
+
+function hasTimedOut({ uptime }: Client, { receivedAt, replyDeadline = Infinity }: Connection): boolean {
+  return uptime - receivedAt >= ABANDON_TIMEOUT_MS || uptime >= replyDeadline;
+}
+
+/** Leaves the standby to the search, if there is one. */
+export function dialStandbyIfDue(client: Client): void {
+  const url = getExpectedStandbyUrl(client);
+  if (client.search || !client.primary || url === undefined) return;
+  if (client.leave?.cancelsJoin || client.uptime < client.nextStandbyAt) return;
+  if (!client.links.get(url)?.connection && !client.attempts.some((attempt) => attempt.url === url)) {
+    startAttempt(client, url).isPassive = true;
+  }
+}
