@@ -15,7 +15,10 @@ export class Driver {
   readonly media: MediaDriver;
   readonly #client: Client;
   readonly #host: DriverHost;
-  readonly #sockets = new SocketDriver((input) => this.queueInput(input));
+  readonly #sockets = new SocketDriver(
+    (input) => this.queueInput(input),
+    (error) => this.#handleRefusedUrl(error),
+  );
   readonly #inputs: Input[] = [];
   readonly #listeners = new AbortController();
   #timer?: number;
@@ -39,9 +42,24 @@ export class Driver {
     if (this.#inputs.push(input) === 1) queueMicrotask(this.#runStep);
   }
 
+  /** Only a join without any usable URL cannot succeed. A session has other nodes to dial. */
+  #handleRefusedUrl(error: unknown): void {
+    if (this.#client.config.urls.every((url) => this.#sockets.isUrlRefused(url))) this.#abortSession(error);
+    else this.#host.handleError(error);
+  }
+
+  #abortSession(error: unknown): void {
+    this.queueInput({ type: "abort", error: { code: "browser_error", message: String(error) } });
+  }
+
   readonly #runStep = (): void => {
-    this.#host.pollSources();
-    this.media.pollMedia();
+    try {
+      this.#host.pollSources();
+      this.media.pollMedia();
+    } catch (error) {
+      // The step must run, because it schedules the next one.
+      this.#host.handleError(error);
+    }
     const inputs = [...this.media.pollClosedPeers(), ...this.#inputs.splice(0)];
     const now = performance.now();
     if (needsMediaAge(this.#client, now)) inputs.push({ type: "mediaReceived", ageMs: this.media.getMediaAgeMs() });
@@ -53,8 +71,7 @@ export class Driver {
         else if ("media" in effect) this.media.applyEffect(effect.media);
         else this.#host.handleEffect(effect.session);
       } catch (error) {
-        // For example, the WebSocket constructor refuses a ws:// URL on an HTTPS page.
-        this.queueInput({ type: "abort", error: { code: "browser_error", message: String(error) } });
+        this.#abortSession(error);
       }
     }
     if (this.#client.state === "ended") {

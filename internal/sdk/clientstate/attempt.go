@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// dialTimeout allows four round trips of 700 ms, for DNS, TCP, TLS and the upgrade.
-	dialTimeout = 3 * time.Second
+	// maxDialTimeout applies to the oldest dial of each URL. It allows six round trips of 2 s: DNS, TCP, TLS and
+	// the upgrade, with retransmissions. dialTimeout applies to the later ones, and thus bounds their number.
+	maxDialTimeout = 12 * time.Second
+	dialTimeout    = 2500 * time.Millisecond
 	// minHelloTimeout is three heartbeats of a node that holds the Hello. Once it has passed in a search,
 	// maxHelloTimeout applies, so that an overloaded node does not welcome only connections that have closed.
 	minHelloTimeout = 1500 * time.Millisecond
@@ -96,10 +98,15 @@ func (c *Client) expireAttempts() {
 	if c.search != nil && !c.search.hasHelloExpired {
 		helloTimeout = minHelloTimeout
 	}
+	dialedURLs := map[string]bool{}
 	c.closeAttempts(func(attempt *attempt) bool {
 		silence := c.uptime - attempt.receivedAt
 		if !attempt.sentHello() {
-			return silence >= dialTimeout
+			isExpired := silence >= maxDialTimeout || silence >= dialTimeout && dialedURLs[attempt.url]
+			if !isExpired {
+				dialedURLs[attempt.url] = true
+			}
+			return isExpired
 		}
 		if silence >= helloTimeout && c.search != nil {
 			c.search.hasHelloExpired = true

@@ -2,10 +2,10 @@
 
 import type { Client } from "./client.js";
 import { scheduleStandby } from "./standby.js";
-import { FIRST_RETRY_DELAY_MS, MIN_HELLO_TIMEOUT_MS } from "./timers.js";
+import { DIAL_TIMEOUT_MS, FIRST_RETRY_DELAY_MS, MIN_HELLO_TIMEOUT_MS } from "./timers.js";
 
-/** Allows four round trips of 700 ms, for DNS, TCP, TLS and the upgrade. */
-const DIAL_TIMEOUT_MS = 3000;
+/** Applies to the oldest dial of each URL. It allows six round trips of 2 s, for an HTTP probe, TCP, TLS and the upgrade. */
+const MAX_DIAL_TIMEOUT_MS = 12_000;
 /** Applies once a hello of the search has timed out, so that an overloaded node does not welcome only connections that have closed. */
 const MAX_HELLO_TIMEOUT_MS = 5000;
 
@@ -60,8 +60,11 @@ export function closeAttempt(client: Client, closed: Attempt): void {
 export function expireAttempts(client: Client): void {
   const { search } = client;
   const helloTimeout = search && !search.hasHelloExpired ? MIN_HELLO_TIMEOUT_MS : MAX_HELLO_TIMEOUT_MS;
-  closeAttempts(client, ({ receivedAt, hasSentHello }) => {
-    const isExpired = client.uptime - receivedAt >= (hasSentHello ? helloTimeout : DIAL_TIMEOUT_MS);
+  const dialedUrls = new Set<string>();
+  closeAttempts(client, ({ receivedAt, hasSentHello, url }) => {
+    const dialTimeout = dialedUrls.has(url) ? DIAL_TIMEOUT_MS : MAX_DIAL_TIMEOUT_MS;
+    const isExpired = client.uptime - receivedAt >= (hasSentHello ? helloTimeout : dialTimeout);
+    if (!isExpired && !hasSentHello) dialedUrls.add(url);
     if (isExpired && hasSentHello && search) search.hasHelloExpired = true;
     return isExpired;
   });

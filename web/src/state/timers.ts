@@ -20,3 +20,5 @@ export const FIRST_RETRY_DELAY_MS = 50;
 export const RACE_DELAY_MS = 300;
 /** Separates the dials of one node. They overlap, so that a slow handshake can finish. */
 export const REDIAL_INTERVAL_MS = 500;
+/** Cancels a dial while an older one of its URL is pending, and thus bounds their number. */
+export const DIAL_TIMEOUT_MS = 2500;

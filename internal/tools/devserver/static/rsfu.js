@@ -664,33 +664,55 @@ var MediaDriver = class {
   }
 };
 
+// src/state/timers.ts
+var SILENCE_TIMEOUT_MS = 500;
+var RECONNECTING_TIMEOUT_MS = 1e3;
+var MEDIA_SILENCE_TIMEOUT_MS = 250;
+var ABANDON_TIMEOUT_MS = 1e4;
+var MIN_HELLO_TIMEOUT_MS = 1500;
+var MAX_CLOCK_STEP_MS = 250;
+var SEARCH_TICK_INTERVAL_MS = 50;
+var FIRST_RETRY_DELAY_MS = 50;
+var RACE_DELAY_MS = 300;
+var REDIAL_INTERVAL_MS = 500;
+var DIAL_TIMEOUT_MS = 2500;
+
 // src/sockets.ts
 var PROBING_PERIOD_MS = 5e3;
 var PROBE_PATH = "/livez";
+var HANDSHAKE_ROUND_TRIP_COUNT = 4;
 var SocketDriver = class {
   #handleInput;
+  #handleRefusedUrl;
+  #refusedUrls = /* @__PURE__ */ new Set();
   #probes = /* @__PURE__ */ new Map();
   #sockets = /* @__PURE__ */ new Map();
   #probingEndTimes = /* @__PURE__ */ new Map();
-  constructor(handleInput2) {
+  /** `handleRefusedUrl` is called once for each URL that the WebSocket constructor refuses, such as ws:// on an HTTPS page. */
+  constructor(handleInput2, handleRefusedUrl) {
     this.#handleInput = handleInput2;
+    this.#handleRefusedUrl = handleRefusedUrl;
+  }
+  isUrlRefused(url) {
+    return this.#refusedUrls.has(normalizeUrl(url));
   }
   applyEffect(effect) {
     const { generation } = effect;
     switch (effect.type) {
       case "dial":
-        return this.#dialNode(generation, effect.url.replace(/\/$/, ""));
+        return this.#dialNode(generation, normalizeUrl(effect.url));
       case "send":
-        return this.#sockets.get(generation)?.send(JSON.stringify(effect.message));
+        return this.#sockets.get(generation)?.socket.send(JSON.stringify(effect.message));
       case "close":
         this.#probes.get(generation)?.abort();
-        this.#sockets.get(generation)?.close();
+        this.#sockets.get(generation)?.socket.close();
         this.#probes.delete(generation);
         this.#sockets.delete(generation);
     }
   }
   #dialNode(generation, url) {
-    if (performance.now() >= (this.#probingEndTimes.get(url) ?? 0)) return this.#openSocket(generation, url);
+    const startTime = performance.now();
+    if (startTime >= (this.#probingEndTimes.get(url) ?? 0)) return this.#openSocket(generation, url);
     const probe = new AbortController();
     this.#probes.set(generation, probe);
     fetch(url.replace(/^ws/, "http") + PROBE_PATH, {
@@ -699,21 +721,45 @@ var SocketDriver = class {
       credentials: "omit",
       signal: probe.signal
     }).then(() => {
-      if (!probe.signal.aborted) this.#openSocket(generation, url);
+      if (probe.signal.aborted) return;
+      this.#closeStalledHandshakes(url, performance.now() - startTime);
+      this.#openSocket(generation, url);
     }).catch(() => this.#handleInput({ type: "closed", generation }));
   }
+  /** A browser runs one WebSocket handshake per address at a time (RFC 6455, 4.1), so one from an outage would block the next. */
+  #closeStalledHandshakes(probedUrl, probeDurationMs) {
+    const timeoutMs = Math.max(DIAL_TIMEOUT_MS, HANDSHAKE_ROUND_TRIP_COUNT * probeDurationMs);
+    for (const { socket, url, startTime } of this.#sockets.values()) {
+      const isStalled = socket.readyState === WebSocket.CONNECTING && performance.now() - startTime >= timeoutMs;
+      if (url === probedUrl && isStalled) socket.close();
+    }
+  }
+  #createSocket(url) {
+    try {
+      return new WebSocket(url + SIGNAL_PATH, SUBPROTOCOL);
+    } catch (error) {
+      if (this.#refusedUrls.has(url)) return void 0;
+      this.#refusedUrls.add(url);
+      this.#handleRefusedUrl(error);
+      return void 0;
+    }
+  }
   #openSocket(generation, url) {
-    const socket = new WebSocket(url + SIGNAL_PATH, SUBPROTOCOL);
+    const socket = this.#createSocket(url);
+    if (!socket) return this.#handleInput({ type: "closed", generation });
     socket.onopen = () => {
       this.#probingEndTimes.delete(url);
       this.#handleInput({ type: "opened", generation });
     };
     socket.onclose = () => this.#handleInput({ type: "closed", generation });
     socket.onmessage = ({ data }) => this.#handleInput({ type: "received", generation, message: JSON.parse(data) });
-    this.#sockets.set(generation, socket);
+    this.#sockets.set(generation, { socket, url, startTime: performance.now() });
     this.#probingEndTimes.set(url, performance.now() + PROBING_PERIOD_MS);
   }
 };
+function normalizeUrl(url) {
+  return url.replace(/\/$/, "");
+}
 
 // src/state/standby.ts
 var MIN_STANDBY_DELAY_MS = 400;
@@ -732,18 +778,6 @@ function scheduleStandby(client, urgentDelay) {
   const delay = isStandbyUrgent(client) ? urgentDelay : MIN_STANDBY_DELAY_MS + client.config.getRandom() * STANDBY_JITTER_MS;
   client.nextStandbyAt = client.uptime + delay;
 }
-
-// src/state/timers.ts
-var SILENCE_TIMEOUT_MS = 500;
-var RECONNECTING_TIMEOUT_MS = 1e3;
-var MEDIA_SILENCE_TIMEOUT_MS = 250;
-var ABANDON_TIMEOUT_MS = 1e4;
-var MIN_HELLO_TIMEOUT_MS = 1500;
-var MAX_CLOCK_STEP_MS = 250;
-var SEARCH_TICK_INTERVAL_MS = 50;
-var FIRST_RETRY_DELAY_MS = 50;
-var RACE_DELAY_MS = 300;
-var REDIAL_INTERVAL_MS = 500;
 
 // src/state/link.ts
 function isOpen(link) {
@@ -783,7 +817,7 @@ function closeLink(client, link) {
 }
 
 // src/state/attempt.ts
-var DIAL_TIMEOUT_MS = 3e3;
+var MAX_DIAL_TIMEOUT_MS = 12e3;
 var MAX_HELLO_TIMEOUT_MS = 5e3;
 function startAttempt(client, url) {
   const generation = ++client.lastGeneration;
@@ -813,8 +847,11 @@ function closeAttempt(client, closed) {
 function expireAttempts(client) {
   const { search } = client;
   const helloTimeout = search && !search.hasHelloExpired ? MIN_HELLO_TIMEOUT_MS : MAX_HELLO_TIMEOUT_MS;
-  closeAttempts(client, ({ receivedAt, hasSentHello }) => {
-    const isExpired = client.uptime - receivedAt >= (hasSentHello ? helloTimeout : DIAL_TIMEOUT_MS);
+  const dialedUrls = /* @__PURE__ */ new Set();
+  closeAttempts(client, ({ receivedAt, hasSentHello, url }) => {
+    const dialTimeout = dialedUrls.has(url) ? DIAL_TIMEOUT_MS : MAX_DIAL_TIMEOUT_MS;
+    const isExpired = client.uptime - receivedAt >= (hasSentHello ? helloTimeout : dialTimeout);
+    if (!isExpired && !hasSentHello) dialedUrls.add(url);
     if (isExpired && hasSentHello && search) search.hasHelloExpired = true;
     return isExpired;
   });
@@ -1656,7 +1693,10 @@ var Driver = class {
   media;
   #client;
   #host;
-  #sockets = new SocketDriver((input) => this.queueInput(input));
+  #sockets = new SocketDriver(
+    (input) => this.queueInput(input),
+    (error) => this.#handleRefusedUrl(error)
+  );
   #inputs = [];
   #listeners = new AbortController();
   #timer;
@@ -1676,9 +1716,21 @@ var Driver = class {
   queueInput(input) {
     if (this.#inputs.push(input) === 1) queueMicrotask(this.#runStep);
   }
+  /** Only a join without any usable URL cannot succeed. A session has other nodes to dial. */
+  #handleRefusedUrl(error) {
+    if (this.#client.config.urls.every((url) => this.#sockets.isUrlRefused(url))) this.#abortSession(error);
+    else this.#host.handleError(error);
+  }
+  #abortSession(error) {
+    this.queueInput({ type: "abort", error: { code: "browser_error", message: String(error) } });
+  }
   #runStep = () => {
-    this.#host.pollSources();
-    this.media.pollMedia();
+    try {
+      this.#host.pollSources();
+      this.media.pollMedia();
+    } catch (error) {
+      this.#host.handleError(error);
+    }
     const inputs = [...this.media.pollClosedPeers(), ...this.#inputs.splice(0)];
     const now = performance.now();
     if (needsMediaAge(this.#client, now)) inputs.push({ type: "mediaReceived", ageMs: this.media.getMediaAgeMs() });
@@ -1690,7 +1742,7 @@ var Driver = class {
         else if ("media" in effect) this.media.applyEffect(effect.media);
         else this.#host.handleEffect(effect.session);
       } catch (error) {
-        this.queueInput({ type: "abort", error: { code: "browser_error", message: String(error) } });
+        this.#abortSession(error);
       }
     }
     if (this.#client.state === "ended") {

@@ -1,0 +1,52 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
+
+import { SocketDriver } from "../../dist/src/sockets.js";
+
+/** Returns a driver whose sockets never open, and whose HTTP probes take `probeMs`. */
+function createFixture(t, probeMs) {
+  const fixture = { now: 0, sockets: [], inputs: [] };
+  globalThis.WebSocket = class {
+    static CONNECTING = 0;
+    readyState = 0;
+    constructor(url) {
+      if (url.startsWith("ws:")) throw new DOMException("insecure URL", "SecurityError");
+      fixture.sockets.push(this);
+    }
+    close() {
+      this.readyState = 3;
+    }
+  };
+  t.mock.method(performance, "now", () => fixture.now);
+  t.mock.method(globalThis, "fetch", async () => (fixture.now += probeMs));
+  const driver = new SocketDriver(
+    (input) => fixture.inputs.push(input),
+    (error) => fixture.inputs.push(error.name),
+  );
+  return Object.assign(fixture, { dialNode: (generation, url) => driver.applyEffect({ type: "dial", generation, url }) });
+}
+
+for (const [probeMs, expectedStates] of [
+  [50, [3, 0]],
+  [1500, [0, 0]],
+]) {
+  test(`a handshake of 4 s is ${expectedStates[0] ? "closed" : "kept"} if a probe takes ${probeMs} ms`, async (t) => {
+    const fixture = createFixture(t, probeMs);
+    fixture.dialNode(1, "wss://node");
+    fixture.now = 4000 - probeMs;
+    fixture.dialNode(2, "wss://node");
+    await setImmediate();
+    assert.deepEqual(
+      fixture.sockets.map(({ readyState }) => readyState),
+      expectedStates,
+    );
+  });
+}
+
+test("a URL that the WebSocket constructor refuses fails its dials, with one warning", (t) => {
+  const { dialNode, inputs } = createFixture(t, 0);
+  dialNode(1, "ws://node");
+  dialNode(2, "ws://node");
+  assert.deepEqual(inputs, ["SecurityError", { type: "closed", generation: 1 }, { type: "closed", generation: 2 }]);
+});
