@@ -71,21 +71,8 @@ func (v view) hasLeaderMajority() bool {
 // A committed entry was written by a majority. Even if self has forgotten it, any majority that excludes self
 // therefore contains a member that has it, and so does the most advanced log of that majority.
 func (v view) findRequiredEntry() (LogPosition, error) {
-	mostAdvanced := v.self
-	for _, peer := range v.peers {
-		if peer.LastEntry.compare(mostAdvanced.LastEntry) > 0 {
-			mostAdvanced = peer
-		}
-	}
-	answerCount, diskCount := 0, 1
-	for _, peer := range v.peers {
-		// A replaced machine, or a replacement that has not joined, cannot answer for the member of that name.
-		if address, isListed := mostAdvanced.Members[peer.Name]; isListed && address != peer.getPeerAddress() {
-			continue
-		}
-		if !peer.isLastEntryUnknown {
-			answerCount++
-		}
+	answerCount, diskCount := len(v.listAnswers()), 1
+	for _, peer := range v.listCurrentPeers() {
 		if peer.Phase == PhaseWaiting || peer.Phase == PhaseVoter {
 			diskCount++
 		}
@@ -97,7 +84,31 @@ func (v view) findRequiredEntry() (LogPosition, error) {
 	if requiredCount := min(v.getMajority(), v.memberCount-1); answerCount < requiredCount && !v.isForced() {
 		return LogPosition{}, fmt.Errorf("restarting without a leader needs %d other members, and %d answered; %w", requiredCount, answerCount, errMembersAbsent)
 	}
-	return mostAdvanced.LastEntry, nil
+	return v.findMostAdvanced().LastEntry, nil
+}
+
+func (v view) findMostAdvanced() Status {
+	mostAdvanced := v.self
+	for _, peer := range v.peers {
+		if peer.LastEntry.compare(mostAdvanced.LastEntry) > 0 {
+			mostAdvanced = peer
+		}
+	}
+	return mostAdvanced
+}
+
+// listCurrentPeers omits a replaced machine and a replacement that has not joined, which cannot answer for the member of that name.
+func (v view) listCurrentPeers() []Status {
+	members := v.findMostAdvanced().Members
+	return slices.DeleteFunc(slices.Clone(v.peers), func(peer Status) bool {
+		address, isListed := members[peer.Name]
+		return isListed && address != peer.getPeerAddress()
+	})
+}
+
+// listAnswers returns the current peers whose last entry is known.
+func (v view) listAnswers() []Status {
+	return slices.DeleteFunc(v.listCurrentPeers(), func(peer Status) bool { return peer.isLastEntryUnknown })
 }
 
 // selectSafePeers returns the running peers with which self may exchange Raft messages. Raft lets nobody vote for a
@@ -119,7 +130,7 @@ func (v view) isForced() bool {
 func (v view) getHighestTerm() uint64 {
 	term := v.self.Term
 	for _, peer := range v.peers {
-		term = max(term, peer.Term)
+		term = max(term, peer.Term, peer.savedTerm)
 	}
 	return term
 }

@@ -18,8 +18,9 @@ type disk struct {
 	etcdDirectory string
 	walDirectory  string
 	// manifestPath exists once the member has been a voter. Without it the disk counts as empty.
-	manifestPath string
-	lock         *fileutil.LockedFile
+	manifestPath   string
+	exclusionsPath string
+	lock           *fileutil.LockedFile
 }
 
 // manifest is what a voter stores beside etcd's files.
@@ -36,6 +37,7 @@ type manifest struct {
 type savedState struct {
 	manifest
 	raftState
+	exclusions Exclusions
 }
 
 // openDisk creates directory if it is missing and locks it.
@@ -49,25 +51,26 @@ func openDisk(directory string) (*disk, error) {
 	}
 	etcdDirectory := filepath.Join(directory, "rsfu-etcd")
 	return &disk{
-		etcdDirectory: etcdDirectory,
-		manifestPath:  filepath.Join(datadir.ToMemberDir(etcdDirectory), "manifest.json"),
-		walDirectory:  datadir.ToWALDir(etcdDirectory),
-		lock:          lock,
+		etcdDirectory:  etcdDirectory,
+		manifestPath:   filepath.Join(datadir.ToMemberDir(etcdDirectory), "manifest.json"),
+		exclusionsPath: filepath.Join(datadir.ToMemberDir(etcdDirectory), "exclusions.json"),
+		walDirectory:   datadir.ToWALDir(etcdDirectory),
+		lock:           lock,
 	}, nil
 }
 
 // readState returns nil for an empty disk.
 func (d *disk) readState() (*savedState, error) {
-	content, err := os.ReadFile(d.manifestPath)
+	var state savedState
+	err := readJSONFile(d.manifestPath, &state.manifest)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	if err != nil {
 		return nil, err
 	}
-	var state savedState
-	if err := json.Unmarshal(content, &state.manifest); err != nil {
-		return nil, fmt.Errorf("decode %q: %w", d.manifestPath, err)
+	if err := readJSONFile(d.exclusionsPath, &state.exclusions); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
 	}
 	if state.raftState, err = readRaftState(d.walDirectory); err != nil {
 		return nil, fmt.Errorf("read the Raft log in %q: %w", d.walDirectory, err)
@@ -77,22 +80,38 @@ func (d *disk) readState() (*savedState, error) {
 
 // writeManifest replaces the manifest atomically and durably.
 func (d *disk) writeManifest(m manifest) error {
-	content, err := json.Marshal(m)
-	if err != nil {
-		return err
-	}
 	// The previous release exits if this file is missing, which would prevent a rollback to it.
 	if err := os.WriteFile(filepath.Join(filepath.Dir(d.manifestPath), "seal"), nil, 0o600); err != nil {
 		return err
 	}
-	temporaryPath := d.manifestPath + ".new"
+	return writeJSONFile(d.manifestPath, m)
+}
+
+func readJSONFile(path string, value any) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(content, value); err != nil {
+		return fmt.Errorf("decode %q: %w", path, err)
+	}
+	return nil
+}
+
+// writeJSONFile replaces the file at path atomically and durably.
+func writeJSONFile(path string, value any) error {
+	content, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	temporaryPath := path + ".new"
 	if err := ioutil.WriteAndSyncFile(temporaryPath, content, 0o600); err != nil {
 		return err
 	}
-	if err := os.Rename(temporaryPath, d.manifestPath); err != nil {
+	if err := os.Rename(temporaryPath, path); err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(d.manifestPath))
+	directory, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err
 	}

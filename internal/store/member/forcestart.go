@@ -2,15 +2,17 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
-// forcedTermKey holds the Raft term that followed the last forced start. A log that ends in an earlier term
-// may hold committed entries that the cluster has given up, and Raft cannot reconcile those.
+// forcedTermKey holds the Raft term that followed the last forced start. The leader declares any log stale that ends
+// in an earlier term. That covers members of the previous release, which ignore Exclusions.
 const forcedTermKey = "rsfu/forced-term"
 
 // ForceStart tells the member at peerAddress, and through it the others, to stop waiting for absent members.
@@ -30,8 +32,45 @@ func (m *member) forceStart() error {
 	if !m.status.WaitsForAbsentMembers && !m.status.Forced {
 		return fmt.Errorf("member %q does not wait for absent members: %s", m.config.Name, m.status.Reason)
 	}
-	m.status.Forced = true
+	m.status.ForceRequested = !m.status.Forced
 	return nil
+}
+
+// decideForcedStart excludes the members that are absent from v, and updates v. v was polled after the request, and
+// a member that started since then waits for this decision, so no excluded member has a link.
+func (m *member) decideForcedStart(v *view) error {
+	present := v.maskUnusableDisks()
+	present.peers = present.listAnswers()
+	_, err := present.findRequiredEntry()
+	switch {
+	case err == nil || v.isExcluded(v.self):
+	case errors.Is(err, errMembersAbsent):
+		added := present.excludeAbsentMembers(m.saved.Members, present.selectFenceTerm(time.Now()))
+		if v.self.Exclusions, err = m.addExclusions(added); err != nil {
+			return err
+		}
+		v.self.Forced = true
+	default:
+		return err
+	}
+	m.updateStatus(func(s *Status) { s.ForceRequested, s.Forced = false, v.self.Forced })
+	return nil
+}
+
+// addExclusions saves and then reports added. It returns all exclusions of the member.
+func (m *member) addExclusions(added Exclusions) (Exclusions, error) {
+	m.exclusionMutex.Lock()
+	defer m.exclusionMutex.Unlock()
+	saved := m.getStatus().Exclusions
+	if saved.contains(added) {
+		return saved, nil
+	}
+	merged := saved.merge(added)
+	if err := writeJSONFile(m.disk.exclusionsPath, merged); err != nil {
+		return saved, fmt.Errorf("save the exclusions of a forced start: %w", err)
+	}
+	m.updateStatus(func(s *Status) { s.Exclusions = merged })
+	return merged, nil
 }
 
 // recordForcedStart writes forcedTermKey if this start was forced, and then withdraws the permission.

@@ -30,6 +30,8 @@ type applicant struct {
 type verdict struct {
 	// StaleReason is empty if the applicant may vote with its disk.
 	StaleReason string `json:"stale_reason,omitempty"`
+	// Term is the leader's. The previous release omits it.
+	Term uint64 `json:"term,omitempty"`
 }
 
 // invitation tells an applicant that it has been added as a learner.
@@ -47,12 +49,17 @@ func (s *server) commitBarrier(ctx context.Context) (raft.Status, error) {
 	if _, err := s.DeleteRange(ctx, &etcdserverpb.DeleteRangeRequest{Key: []byte(barrierKey)}); err != nil {
 		return raft.Status{}, fmt.Errorf("commit without the applicant: %w", err)
 	}
-	// etcd exports the progress of followers only through this process-wide variable.
-	status := expvar.Get("raft.status").(expvar.Func).Value().(raft.Status)
+	status := getRaftStatus()
 	if status.RaftState != raft.StateLeader {
 		return raft.Status{}, errors.New("this member is no longer the leader")
 	}
 	return status, nil
+}
+
+// getRaftStatus needs no disk. It is valid after newServer, and zero once etcd has stopped. etcd exports the
+// current term and the progress of followers only through this process-wide variable.
+func getRaftStatus() raft.Status {
+	return expvar.Get("raft.status").(expvar.Func).Value().(raft.Status)
 }
 
 // appendEntry serves requestEntry.
@@ -72,17 +79,25 @@ func (s *server) verifyDisk(ctx context.Context, a applicant) (verdict, error) {
 		return verdict{}, fmt.Errorf("read %q: %w", forcedTermKey, err)
 	}
 	registered := s.Cluster().Member(types.ID(a.MemberID))
-	// acknowledgedIndex is 0 if the applicant has not run under this leader.
-	acknowledgedIndex := status.Progress[a.MemberID].Match
 	switch {
 	case registered == nil || getPeerAddress(registered) != a.PeerAddress:
-		return verdict{fmt.Sprintf("the cluster has no member %x at %s", a.MemberID, a.PeerAddress)}, nil
-	case acknowledgedIndex > a.LastEntry.Index:
-		return verdict{fmt.Sprintf("the member acknowledged Raft index %d, and its log ends at %d", acknowledgedIndex, a.LastEntry.Index)}, nil
+		return verdict{StaleReason: fmt.Sprintf("the cluster has no member %x at %s", a.MemberID, a.PeerAddress)}, nil
 	case a.LastEntry.Term < forcedTerm:
-		return verdict{fmt.Sprintf("its log ends in term %d, before the forced start in term %d", a.LastEntry.Term, forcedTerm)}, nil
+		return verdict{StaleReason: fmt.Sprintf("its log ends in term %d, before the forced start in term %d", a.LastEntry.Term, forcedTerm)}, nil
 	}
-	return verdict{}, nil
+	return verifyLog(status, a), nil
+}
+
+// verifyLog checks that the applicant still has the entries that it acknowledged to the leader with this status.
+func verifyLog(status raft.Status, a applicant) verdict {
+	// acknowledgedIndex is 0 if the applicant has not run under this leader. A log that ends in an earlier
+	// term may hold other entries up to that index, which the next heartbeat would commit.
+	acknowledgedIndex := status.Progress[a.MemberID].Match
+	if acknowledgedIndex > a.LastEntry.Index || acknowledgedIndex > 0 && a.LastEntry.Term < status.GetTerm() {
+		return verdict{StaleReason: fmt.Sprintf("the member acknowledged Raft index %d in term %d, and its log ends at %d in term %d",
+			acknowledgedIndex, status.GetTerm(), a.LastEntry.Index, a.LastEntry.Term)}
+	}
+	return verdict{Term: status.GetTerm()}
 }
 
 // replaceMember removes the member that has the applicant's name, if any, and adds the applicant as a

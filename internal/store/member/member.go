@@ -43,6 +43,8 @@ type member struct {
 	server atomic.Pointer[server]
 	mutex  sync.Mutex
 	status Status
+	// exclusionMutex serializes the writes of addExclusions.
+	exclusionMutex sync.Mutex
 }
 
 // Run runs the member until ctx ends, and then returns nil. A process can run only one member, and
@@ -120,7 +122,7 @@ func (m *member) run(ctx context.Context) error {
 		m.server.Store(nil)
 		if errors.Is(err, errCorrupt) {
 			m.isCorrupt = true
-		} else if !errors.Is(err, errRemoved) {
+		} else if !errors.Is(err, errRemoved) && !errors.Is(err, errExcluded) {
 			return err
 		}
 		if err := m.loadDisk(); err != nil {
@@ -150,8 +152,9 @@ func (m *member) getStatus() Status {
 	status := m.status
 	m.mutex.Unlock()
 	if running := m.server.Load(); running != nil {
-		status.MemberID, status.LeaderID = uint64(running.MemberID()), running.Lead()
-		status.Term, status.Members = running.Term(), running.listMembers()
+		raftStatus := getRaftStatus()
+		status.ClusterID, status.MemberID = uint64(running.Cluster().ID()), uint64(running.MemberID())
+		status.LeaderID, status.Term, status.Members = raftStatus.Lead, raftStatus.GetTerm(), running.listMembers()
 		if status.Ready && status.LeaderID == 0 {
 			status.Ready, status.Reason = false, errNoLeader.Error()
 		}

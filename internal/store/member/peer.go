@@ -33,6 +33,7 @@ func (m *member) servePeerPort() (*http.Server, error) {
 	mux.Handle("POST "+joinPath, newLeaderHandler(m, (*server).replaceMember))
 	mux.Handle("POST "+barrierPath, newLeaderHandler(m, (*server).appendEntry))
 	mux.HandleFunc("POST "+forceStartPath, func(w http.ResponseWriter, _ *http.Request) { writeResult(w, struct{}{}, m.forceStart()) })
+	mux.Handle("POST "+fencePath, m.requireServer(m.handleFence))
 	mux.HandleFunc("GET "+lastEntryPath, m.handleLastEntry)
 	mux.Handle("GET "+digestPath, m.requireServer((*server).handleDigest))
 	mux.Handle("GET "+hashesPath, m.requireServer((*server).handleHashes))
@@ -60,6 +61,15 @@ func (s *server) handleRaft(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	s.peerHandler.ServeHTTP(w, r)
+}
+
+func (m *member) handleFence(running *server, w http.ResponseWriter, r *http.Request) {
+	var request fenceRequest
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodySize)).Decode(&request); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	writeResult(w, struct{}{}, m.adoptFence(r.Context(), running, request))
 }
 
 func (m *member) handleLastEntry(w http.ResponseWriter, _ *http.Request) {
@@ -154,18 +164,19 @@ func (m *member) addLastEntries(ctx context.Context, v view) (view, error) {
 		}
 	}
 	requests.Wait()
-	var err error
-	if v.self.Phase == PhaseVoter {
-		v.self.LastEntry, err = readLastEntry(m.disk.walDirectory)
+	if v.self.Phase != PhaseVoter {
+		return v, nil
 	}
+	end, err := readLastEntry(m.disk.walDirectory)
+	v.self.LastEntry, v.self.isLastEntryCurrent = end.LogPosition, true
 	return v, err
 }
 
 func (m *member) updateLastEntry(ctx context.Context, peer *Status) {
-	lastEntry, err := callPeer[LogPosition](ctx, m.security, http.MethodGet, peer.polledAddress, lastEntryPath, nil)
+	end, err := callPeer[logEnd](ctx, m.security, http.MethodGet, peer.polledAddress, lastEntryPath, nil)
 	switch {
 	case err == nil:
-		peer.LastEntry = lastEntry
+		peer.LastEntry, peer.savedTerm, peer.isLastEntryCurrent = end.LogPosition, end.SavedTerm, true
 	case peer.IsLeader():
 		// A leader has an entry of its own term.
 		peer.LastEntry, peer.isLastEntryUnknown = LogPosition{Term: peer.Term}, true

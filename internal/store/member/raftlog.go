@@ -18,6 +18,7 @@ import (
 
 // raftState is what the write-ahead log says about its member.
 type raftState struct {
+	clusterID uint64
 	memberID  uint64
 	term      uint64
 	lastEntry LogPosition
@@ -49,54 +50,65 @@ func readRaftState(walDirectory string) (raftState, error) {
 	}
 	var metadata etcdserverpb.Metadata
 	err = proto.Unmarshal(encodedMetadata, &metadata)
-	return raftState{memberID: metadata.GetNodeID(), term: hardState.GetTerm(), lastEntry: lastEntry}, err
+	return raftState{clusterID: metadata.GetClusterID(), memberID: metadata.GetNodeID(), term: hardState.GetTerm(), lastEntry: lastEntry}, err
 }
 
-// readLastEntry returns the end of a running etcd's log, which etcd does not export. It reads only the newest
+// logEnd is the last entry of a write-ahead log, and the Raft term that was saved with or after it.
+type logEnd struct {
+	LogPosition
+	SavedTerm uint64 `json:"saved_term"`
+}
+
+// readLastEntry returns the end of a running etcd's log, which etcd does not export. It reads back to the newest
 // segment that has an entry, and works while etcd is blocked in an fsync.
-func readLastEntry(walDirectory string) (LogPosition, error) {
+func readLastEntry(walDirectory string) (logEnd, error) {
 	names, err := fileutil.ReadDir(walDirectory, fileutil.WithExt(".wal"))
 	if err != nil {
-		return LogPosition{}, err
+		return logEnd{}, err
 	}
+	var savedTerm uint64
 	for _, name := range slices.Backward(names) {
-		lastEntry, err := readSegmentEnd(filepath.Join(walDirectory, name))
-		if err != nil || lastEntry.Index > 0 {
-			return lastEntry, err
+		end, err := readSegmentEnd(filepath.Join(walDirectory, name))
+		savedTerm = max(savedTerm, end.SavedTerm)
+		if err != nil || end.Index > 0 {
+			return logEnd{end.LogPosition, savedTerm}, err
 		}
 	}
-	return LogPosition{}, nil
+	return logEnd{SavedTerm: savedTerm}, nil
 }
 
 // readSegmentEnd returns the zero position for a segment without entries.
-func readSegmentEnd(path string) (LogPosition, error) {
+func readSegmentEnd(path string) (logEnd, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return LogPosition{}, err
+		return logEnd{}, err
 	}
 	defer file.Close()
-	var lastEntry LogPosition
+	var end logEnd
 	var record walpb.Record
+	var snapshot walpb.Snapshot
 	for decoder := wal.NewDecoder(fileutil.NewFileReader(file)); ; {
 		if err := decoder.Decode(&record); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			return lastEntry, nil
+			return end, nil
 		} else if err != nil {
-			return LogPosition{}, fmt.Errorf("read %q: %w", path, err)
+			return logEnd{}, fmt.Errorf("read %q: %w", path, err)
 		}
 		switch record.GetType() {
 		case wal.CrcType:
 			decoder.UpdateCRC(record.GetCrc())
 		case wal.EntryType:
 			entry := wal.MustUnmarshalEntry(record.Data)
-			lastEntry = LogPosition{Term: entry.GetTerm(), Index: entry.GetIndex()}
+			end.LogPosition = LogPosition{Term: entry.GetTerm(), Index: entry.GetIndex()}
 		case wal.SnapshotType:
-			var snapshot walpb.Snapshot
 			if err := proto.Unmarshal(record.Data, &snapshot); err != nil {
-				return LogPosition{}, fmt.Errorf("read %q: %w", path, err)
+				return logEnd{}, fmt.Errorf("read %q: %w", path, err)
 			}
-			// A snapshot beyond the last entry came from the leader and replaces the log.
-			if lastEntry.Index > 0 && snapshot.GetIndex() > lastEntry.Index {
-				lastEntry = LogPosition{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}
+		case wal.StateType:
+			state := wal.MustUnmarshalState(record.Data)
+			end.SavedTerm = state.GetTerm()
+			// A snapshot beyond the last entry came from the leader. It replaces the log once a hard state commits it.
+			if end.Index > 0 && snapshot.GetIndex() > end.Index && snapshot.GetIndex() <= state.GetCommit() {
+				end.LogPosition = LogPosition{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}
 			}
 		}
 	}

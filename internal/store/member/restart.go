@@ -3,64 +3,143 @@ package member
 import (
 	"context"
 	"fmt"
+	"sync"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
-// restartVerified starts etcd on a disk that the leader has verified.
-func (m *member) restartVerified() (*server, error) {
-	m.updateStatus(func(s *Status) { s.Phase = PhaseVoter })
-	return m.startServer(m.newEtcdConfig(m.config.Members))
+// fenceRequest asks the running member MemberID to adopt Term and Exclusions.
+type fenceRequest struct {
+	MemberID   uint64     `json:"member_id,string"`
+	Term       uint64     `json:"term"`
+	Exclusions Exclusions `json:"exclusions,omitempty"`
 }
 
-// restartUnverified starts etcd on a disk that may be old. Every Raft link is cut before etcd sends its first
-// message, and openSafeLinks opens them one by one.
-func (m *member) restartUnverified(ctx context.Context, v view, requiredEntry LogPosition) (*server, error) {
+// restartVerified starts etcd on a disk that the leader of leaderTerm has verified.
+func (m *member) restartVerified(ctx context.Context, leaderTerm uint64) (*server, error) {
+	running, err := m.restartIsolated(ctx, leaderTerm)
+	if err == nil {
+		running.openAllLinks()
+	}
+	return running, err
+}
+
+// restartUnverified starts etcd on a disk that may be old, if enough members answer. openSafeLinks then opens its
+// links one by one.
+func (m *member) restartUnverified(ctx context.Context, v view) (*server, error) {
+	v, err := m.completeView(ctx, v)
+	if err != nil {
+		return postponeStart(err)
+	}
+	requiredEntry, err := v.findRequiredEntry()
+	if err != nil {
+		return postponeStart(err)
+	}
 	m.logger.Info("restarting without a leader", "last_entry", v.self.LastEntry, "required_entry", requiredEntry, "forced", v.isForced())
+	return m.restartIsolated(ctx, v.selectFenceTerm(time.Now()))
+}
+
+// restartIsolated starts etcd with every Raft link cut, and keeps it from voting in term or below.
+func (m *member) restartIsolated(ctx context.Context, term uint64) (*server, error) {
 	m.updateStatus(func(s *Status) { s.Phase = PhaseVoter })
 	running, err := m.newServer(m.newEtcdConfig(m.config.Members))
 	if err != nil {
 		return nil, err
 	}
-	running.requiredEntry = requiredEntry
+	running.fence.term = term
 	running.isRestricted.Store(true)
-	for _, peer := range running.Cluster().Members() {
-		running.CutPeer(peer.ID)
-	}
+	running.cutUnsafeLinks()
+	// Raft accepts messages from NewServer on, and gets its first tick after Start.
+	err = running.Process(ctx, newAbstentionMessage(uint64(running.MemberID()), term))
 	running.Start()
-	if err := running.advanceTerm(ctx, v.getHighestTerm()+1); err != nil {
+	if err != nil {
 		running.stop()
 		return nil, fmt.Errorf("advance the Raft term: %w", err)
 	}
 	return running, nil
 }
 
-// advanceTerm keeps the member from voting again in a term for which its disk has forgotten the vote. Raft
-// adopts the higher term of any message, and MsgForgetLeader has no other effect on a member without a leader.
-func (s *server) advanceTerm(ctx context.Context, term uint64) error {
-	memberID := uint64(s.MemberID())
-	return s.Process(ctx, &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), From: &memberID, To: &memberID, Term: &term})
+// completeView turns the result of pollPeers into the input of the restart rules. Its error says what the member waits for.
+func (m *member) completeView(ctx context.Context, v view) (view, error) {
+	v, err := m.addLastEntries(ctx, v)
+	if err != nil {
+		return v, err
+	}
+	if v.self.Exclusions, err = m.addExclusions(v.mergeExclusions()); err != nil {
+		return v, err
+	}
+	if v.self.ForceRequested {
+		if err := m.decideForcedStart(&v); err != nil {
+			return v, err
+		}
+	}
+	return v.maskUnusableDisks(), v.checkExclusions()
 }
 
 // openSafeLinks opens the links that the restart rule allows now. Its error says what the member waits for.
 func (m *member) openSafeLinks(ctx context.Context, running *server) error {
-	v, err := m.addLastEntries(ctx, m.pollPeers(ctx))
+	// etcd opens a link to each member that the replay of its log adds.
+	running.cutUnsafeLinks()
+	v, err := m.completeView(ctx, m.pollPeers(ctx))
 	if err != nil {
 		return err
 	}
-	requiredEntry, err := v.findRequiredEntry()
-	if err == nil {
-		running.requiredEntry = requiredEntry
+	// Every entry that follows a forced start must have a term that its exclusions accept.
+	running.fence.term = max(running.fence.term, v.self.Exclusions.getHighestTerm())
+	if err := running.advanceTerm(ctx, running.fence.term); err != nil {
+		return err
 	}
-	for _, peer := range v.selectSafePeers(running.requiredEntry) {
+	safePeers, err := running.fence.selectLinks(v)
+	for _, peer := range safePeers {
 		running.safePeers.Store(types.ID(peer.MemberID).String(), true)
 		running.MendPeer(types.ID(peer.MemberID))
 	}
+	m.sendFence(ctx, running.fence, v)
 	return err
 }
 
-// openAllLinks ends the restriction of a member that has caught up.
+// sendFence sends f to the peers that lack it. The next poll shows which of them have adopted it.
+func (m *member) sendFence(ctx context.Context, f fence, v view) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	var requests sync.WaitGroup
+	for _, peer := range v.peers {
+		if f.isMissingAt(peer, v) {
+			request := fenceRequest{MemberID: peer.MemberID, Term: f.term, Exclusions: v.self.Exclusions}
+			requests.Go(func() { _, _ = postToPeer[struct{}](ctx, m.security, peer.polledAddress, fencePath, request) })
+		}
+	}
+	requests.Wait()
+}
+
+// adoptFence serves sendFence.
+func (m *member) adoptFence(ctx context.Context, running *server, request fenceRequest) error {
+	if request.MemberID != uint64(running.MemberID()) {
+		return fmt.Errorf("member_id is %x, and this member has %s", request.MemberID, running.MemberID())
+	}
+	if _, err := m.addExclusions(request.Exclusions); err != nil {
+		return err
+	}
+	return running.advanceTerm(ctx, request.Term)
+}
+
+func (s *server) advanceTerm(ctx context.Context, term uint64) error {
+	if getRaftStatus().GetTerm() >= term {
+		return nil
+	}
+	return s.Process(ctx, newTermMessage(uint64(s.MemberID()), term))
+}
+
+func (s *server) cutUnsafeLinks() {
+	for _, peer := range s.Cluster().Members() {
+		if !s.isLinkOpen(peer.ID.String()) {
+			s.CutPeer(peer.ID)
+		}
+	}
+}
+
+// openAllLinks ends the restriction of a member that is verified or has caught up.
 func (s *server) openAllLinks() {
 	s.isRestricted.Store(false)
 	for _, peer := range s.Cluster().Members() {

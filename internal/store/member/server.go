@@ -58,9 +58,9 @@ type server struct {
 	membershipMutex sync.Mutex
 
 	// While isRestricted is set, Raft runs only with safePeers, a set of hexadecimal member ids. See restart.go.
-	isRestricted  atomic.Bool
-	safePeers     sync.Map
-	requiredEntry LogPosition
+	isRestricted atomic.Bool
+	safePeers    sync.Map
+	fence        fence
 }
 
 // newEtcdConfig returns the configuration of a member of an existing cluster. etcd reads members only

@@ -33,6 +33,7 @@ func (m *member) loadDisk() error {
 		m.saved = *state
 		status.Phase, status.Members, status.Founders = PhaseWaiting, state.Members, state.Founders
 		status.LastEntry, status.Term = state.lastEntry, state.term
+		status.ClusterID, status.Exclusions = state.clusterID, state.exclusions
 	}
 	m.updateStatus(func(s *Status) { *s = status })
 	return nil
@@ -69,17 +70,9 @@ func (m *member) tryStart(ctx context.Context, v view) (*server, error) {
 		if !hasLeader {
 			return postponeStart(errors.New("the cluster has a leader that does not answer this member"))
 		}
-		return m.restartIfVerified(ctx, leader)
+		return m.restartIfVerified(ctx, v, leader)
 	}
-	v, err := m.addLastEntries(ctx, v)
-	if err != nil {
-		return nil, err
-	}
-	requiredEntry, err := v.findRequiredEntry()
-	if err != nil {
-		return postponeStart(err)
-	}
-	return m.restartUnverified(ctx, v, requiredEntry)
+	return m.restartUnverified(ctx, v)
 }
 
 func (m *member) createCluster(founders map[string]string) (*server, error) {
@@ -96,7 +89,7 @@ func (m *member) createCluster(founders map[string]string) (*server, error) {
 	return m.startServer(config)
 }
 
-func (m *member) restartIfVerified(ctx context.Context, leader Status) (*server, error) {
+func (m *member) restartIfVerified(ctx context.Context, v view, leader Status) (*server, error) {
 	result, err := callLeader[verdict](ctx, m.security, leader.Members[leader.Name], verifyPath, m.describeApplicant())
 	if err != nil {
 		return postponeStart(err)
@@ -104,8 +97,18 @@ func (m *member) restartIfVerified(ctx context.Context, leader Status) (*server,
 	if m.isCorrupt {
 		result.StaleReason = errCorrupt.Error()
 	}
+	if v.self.Exclusions, err = m.addExclusions(v.mergeExclusions()); err != nil {
+		return nil, err
+	}
+	if v.isExcluded(v.self) {
+		result.StaleReason = errExcluded.Error()
+	}
 	if result.StaleReason == "" {
-		return m.restartVerified()
+		if leaderTerm := max(result.Term, leader.Term); v.canResumeTerm(leaderTerm) {
+			return m.restartVerified(ctx, leaderTerm)
+		}
+		// A member has entered a later term, which ends that of the leader in any case.
+		return m.restartUnverified(ctx, v)
 	}
 	if err := m.checkNotReplaced(ctx, leader); err != nil {
 		return nil, err
@@ -146,7 +149,10 @@ func (m *member) joinAsLearner(ctx context.Context, leader Status) (*server, err
 	}
 	running, startError := m.startLearner(invited)
 	if startError == nil {
-		return running, nil
+		if _, startError = m.addExclusions(leader.Exclusions); startError == nil {
+			return running, nil
+		}
+		running.stop()
 	}
 	if err := m.resetDisk(); err != nil {
 		return nil, err

@@ -20,6 +20,7 @@ const (
 	lastEntryPath  = "/rsfu/last-entry"
 	digestPath     = "/rsfu/digest"
 	hashesPath     = "/rsfu/compaction-hashes"
+	fencePath      = "/rsfu/fence"
 	forceStartPath = "/rsfu/force-start"
 )
 
@@ -52,8 +53,13 @@ type Status struct {
 	Reason string `json:"reason,omitempty"`
 	// WaitsForAbsentMembers tells that only the answer of an absent member, or ForceStart, lets this one vote.
 	WaitsForAbsentMembers bool `json:"waits_for_absent_members,omitempty"`
-	// Forced is true from ForceStart until the member is ready.
-	Forced bool `json:"forced,omitempty"`
+	// ForceRequested is true from ForceStart until the member has excluded the absent ones, and Forced from then until it is ready.
+	ForceRequested bool `json:"force_requested,omitempty"`
+	Forced         bool `json:"forced,omitempty"`
+	// Exclusions are those that the member has saved.
+	Exclusions Exclusions `json:"exclusions,omitempty"`
+	// ClusterID is etcd's. It is 0 for an empty disk, and in the previous release.
+	ClusterID uint64 `json:"cluster_id,string"`
 	// MemberID, LeaderID and Term are Raft's. The ids are 0 while etcd is not running.
 	MemberID uint64 `json:"member_id,string"`
 	LeaderID uint64 `json:"leader_id,string"`
@@ -72,6 +78,9 @@ type Status struct {
 
 	// isLastEntryUnknown tells that this update failed, so LastEntry is only a lower bound.
 	isLastEntryUnknown bool
+	// isLastEntryCurrent tells that it succeeded. savedTerm is then the term in the member's write-ahead log.
+	isLastEntryCurrent bool
+	savedTerm          uint64
 	// polledAddress is the address at which the member answered pollPeers.
 	polledAddress string
 }
@@ -113,12 +122,16 @@ func (s Security) FetchStatus(ctx context.Context, peerAddress string) (Status, 
 func callLeader[T any](ctx context.Context, s Security, leaderAddress, path string, self applicant) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
-	body, err := json.Marshal(self)
+	return postToPeer[T](ctx, s, leaderAddress, path, self)
+}
+
+func postToPeer[T any](ctx context.Context, s Security, peerAddress, path string, request any) (T, error) {
+	body, err := json.Marshal(request)
 	if err != nil {
 		var none T
 		return none, err
 	}
-	return callPeer[T](ctx, s, http.MethodPost, leaderAddress, path, body)
+	return callPeer[T](ctx, s, http.MethodPost, peerAddress, path, body)
 }
 
 func callPeer[T any](ctx context.Context, s Security, method, peerAddress, path string, body []byte) (result T, err error) {

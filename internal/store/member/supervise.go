@@ -61,13 +61,16 @@ func (m *member) catchUp(ctx context.Context, running *server) error {
 				return err
 			}
 			if running.hasCaughtUp() {
+				m.updateStatus(func(s *Status) { s.WaitsForAbsentMembers, s.ForceRequested = false, false })
 				running.openAllLinks()
 				return nil
 			}
 		}
 		reason := errCatchingUp
 		if running.isRestricted.Load() {
-			if err := m.openSafeLinks(ctx, running); err != nil {
+			if err := m.openSafeLinks(ctx, running); errors.Is(err, errExcluded) {
+				return err
+			} else if err != nil {
 				reason = err
 			}
 		}

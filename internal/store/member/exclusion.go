@@ -1,0 +1,95 @@
+package member
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+var errExcluded = errors.New("the Raft log of this member ends before the forced start of the others, so it needs a leader to rejoin")
+
+// Exclusions maps the name of each member that a forced start left out to the fence term of that start. A log of that
+// member that ends in an earlier term may hold committed entries that the cluster has given up, and Raft cannot
+// reconcile those. Members save the exclusions of their cluster and never drop one. A value is immutable.
+type Exclusions map[string]uint64
+
+func (e Exclusions) merge(other Exclusions) Exclusions {
+	merged := make(Exclusions)
+	maps.Copy(merged, e)
+	for name, term := range other {
+		merged[name] = max(merged[name], term)
+	}
+	return merged
+}
+
+func (e Exclusions) contains(other Exclusions) bool {
+	return maps.Equal(e, e.merge(other))
+}
+
+func (e Exclusions) getHighestTerm() (highestTerm uint64) {
+	for _, term := range e {
+		highestTerm = max(highestTerm, term)
+	}
+	return highestTerm
+}
+
+// mergeExclusions returns the exclusions that any member of the cluster of self reports.
+func (v view) mergeExclusions() Exclusions {
+	merged := v.self.Exclusions
+	for _, peer := range v.peers {
+		if !v.isForeign(peer) {
+			merged = merged.merge(peer.Exclusions)
+		}
+	}
+	return merged
+}
+
+// excludeAbsentMembers returns the exclusions of a forced start in term.
+func (v view) excludeAbsentMembers(members map[string]string, term uint64) Exclusions {
+	exclusions := make(Exclusions)
+	for name := range members {
+		exclusions[name] = term
+	}
+	for _, present := range append(v.listAnswers(), v.self) {
+		delete(exclusions, present.Name)
+	}
+	return exclusions
+}
+
+// isForeign reports whether the disk of peer belongs to another cluster than that of self.
+func (v view) isForeign(peer Status) bool {
+	return peer.ClusterID != 0 && peer.ClusterID != v.self.ClusterID
+}
+
+func (v view) isExcluded(s Status) bool {
+	return (s.Phase == PhaseWaiting || s.Phase == PhaseVoter && s.isLastEntryCurrent) && s.LastEntry.Term < v.self.Exclusions[s.Name]
+}
+
+// checkExclusions fails while a link could connect an excluded log with the cluster.
+func (v view) checkExclusions() error {
+	if v.isExcluded(v.self) {
+		return errExcluded
+	}
+	for _, peer := range v.peers {
+		switch {
+		case v.isForeign(peer):
+		case peer.ForceRequested:
+			return fmt.Errorf("member %q is deciding which members its forced start excludes", peer.Name)
+		case peer.MemberID != 0 && v.isExcluded(peer):
+			return fmt.Errorf("member %q runs with a Raft log that ends before the forced start, and must stop", peer.Name)
+		}
+	}
+	return nil
+}
+
+// maskUnusableDisks returns v with each peer whose disk is foreign or excluded as an empty member.
+func (v view) maskUnusableDisks() view {
+	v.peers = slices.Clone(v.peers)
+	for index, peer := range v.peers {
+		if v.isForeign(peer) || v.isExcluded(peer) {
+			v.peers[index] = Status{Name: peer.Name, Phase: PhaseEmpty, Members: peer.Members, polledAddress: peer.polledAddress}
+		}
+	}
+	return v
+}
