@@ -1,6 +1,7 @@
 package etcdstore
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -58,7 +59,7 @@ func (s *Store) advanceAdoption(ctx context.Context, lost Generation) (isAdopted
 		}
 	}
 	if majority.generation == "" || majority.generation == lost {
-		return false, s.startGeneration(ctx, majority, lost)
+		return false, s.startGeneration(ctx, majority, lost, cmp.Or(identity.Format, finalizedFormat))
 	}
 	var generation recordpb.Generation
 	if err := decodeRecord(newEntry(generationKey, string(majority.generation)), &generation); err != nil {
@@ -69,12 +70,13 @@ func (s *Store) advanceAdoption(ctx context.Context, lost Generation) (isAdopted
 	return true, nil
 }
 
-// startGeneration writes a generation record, and the identity of an empty store, unless another node
-// has done so since majority was read.
-func (s *Store) startGeneration(ctx context.Context, majority viewReply, lost Generation) error {
+// startGeneration writes a generation record, unless another node has done so since majority was read. An empty
+// or rolled-back store also gets a new identity with format, so that no client resumes into another history.
+func (s *Store) startGeneration(ctx context.Context, majority viewReply, lost Generation, format uint32) error {
 	generation := &recordpb.Generation{Format: baseFormat, Id: rand.Text()}
 	// A store from a release without generations keeps the instance numbers of its rooms.
-	if majority.identity == "" || lost != "" {
+	isNewHistory := majority.identity == "" || lost != ""
+	if isNewHistory {
 		generation.InstanceOffset = time.Now().UnixMicro()
 	}
 	value, err := encodeRecord(generationKey, generation)
@@ -87,8 +89,8 @@ func (s *Store) startGeneration(ctx context.Context, majority viewReply, lost Ge
 		},
 		onSuccess: []clientv3.Op{clientv3.OpPut(generationKey, value)},
 	}
-	if majority.identity == "" {
-		identity, err := encodeRecord(identityKey, &recordpb.Identity{Format: finalizedFormat, StoreId: rand.Text()})
+	if isNewHistory {
+		identity, err := encodeRecord(identityKey, &recordpb.Identity{Format: format, StoreId: rand.Text()})
 		if err != nil {
 			return err
 		}

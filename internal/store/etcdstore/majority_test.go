@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/internal/store/etcdstore/recordpb"
 	"github.com/wovenleaf/rsfu/internal/store/storetest"
 )
 
@@ -116,4 +117,17 @@ func TestRollbackRenamesInstancesAndIsReportedOnce(t *testing.T) {
 	require.EqualValues(t, 1, reportCount.Load())
 	_, err := lost.readRevision(t.Context())
 	require.ErrorIs(t, err, store.ErrStoreLost)
+}
+
+func TestRollbackChangesTheStoreIDAndKeepsTheFormat(t *testing.T) {
+	lost := startSingleMember(t)
+	putRecord(t, lost, identityKey, &recordpb.Identity{Format: baseFormat, StoreId: lost.ID()})
+	s, err := Open(t.Context(), Config{Endpoints: lost.pool.endpoints, LostGeneration: lost.Generation()})
+	require.NoError(t, err)
+	defer s.Close()
+	require.NotEqual(t, lost.ID(), s.ID())
+	require.Equal(t, s.ID(), openStore(t, lost.pool.endpoints...).ID())
+	upgrade, err := s.ReadUpgrade(t.Context())
+	require.NoError(t, err)
+	require.False(t, upgrade.Finalized)
 }
