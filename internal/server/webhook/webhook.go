@@ -1,5 +1,5 @@
 // Package webhook sends a room's webhooks in the Standard Webhooks format. What to send, and when
-// to try again, is decided by package owner.
+// to try again, is decided by package replica.
 package webhook
 
 import (
@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -60,12 +61,21 @@ func NewSender(receiverURL string, key auth.Key) (*Sender, error) {
 		return nil, err
 	}
 	return &Sender{url: receiverURL, signer: signer, client: &http.Client{
-		Timeout: requestTimeout,
-		Transport: &http.Transport{
-			Proxy: http.ProxyFromEnvironment, MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, IdleConnTimeout: time.Minute,
-		},
+		Timeout: requestTimeout, Transport: newTransport(),
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}, nil
+}
+
+// newTransport returns a transport in which no connection outlives a failed attempt for long. HTTP/2 would keep a
+// dead connection after a timeout. A dial continues after its request has ended, so it needs its own timeouts.
+func newTransport() *http.Transport {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	return &http.Transport{
+		Protocols: &protocols, Proxy: http.ProxyFromEnvironment,
+		DialContext: (&net.Dialer{Timeout: requestTimeout}).DialContext, TLSHandshakeTimeout: requestTimeout,
+		MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, IdleConnTimeout: time.Minute,
+	}
 }
 
 // Send makes one attempt, which succeeds if the receiver answers with a 2xx status.
