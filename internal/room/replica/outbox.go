@@ -1,18 +1,22 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/room"
 )
 
-// An undelivered webhook keeps its batch, and every later one, in the store. These limits bound
-// what an unavailable receiver costs: beyond any of them the oldest webhooks are dropped.
+// An undelivered webhook keeps its batch, and every later one, in the store. These limits and those of the log
+// bound what an unavailable receiver costs: beyond any of them the oldest webhooks are dropped.
 const (
-	maxPendingWebhooks = 2000
 	maxWebhookEventLag = 10_000
-	maxWebhookAge      = time.Hour
+	// lastAttemptAge is the age from which a failed attempt drops a webhook, and maxWebhookAge the one at which it
+	// is dropped without an attempt.
+	lastAttemptAge = time.Hour
+	maxWebhookAge  = 2 * time.Hour
 )
 
 const (
@@ -45,8 +49,11 @@ type DeliveryResult struct {
 
 // outbox sends the committed webhooks in order, one at a time.
 type outbox struct {
-	// pending ends with the room's last committed webhook.
+	// pending has every webhook from the oldest undelivered one to the room's last committed one.
 	pending []room.Webhook
+	// passedNumber is the last webhook whose turn has passed. Up to it, only those in postponed are undelivered.
+	passedNumber uint64
+	postponed    []postponedWebhook
 	// inFlightNumber is the webhook that is being sent, or 0.
 	inFlightNumber                  uint64
 	backoff, retryAt, cursorSavedAt time.Duration
@@ -60,26 +67,46 @@ func (w *writer) handleDeliveryResult(input DeliveryResult) {
 	case w.outbox.probe.number != 0:
 		w.handleProbeResult(input)
 	case input.Err == nil:
-		w.finishWebhook(number)
-	case input.Refused && number > w.getDeliveryCursor():
+		w.outbox.backoff = 0
+		w.outbox.finishWebhook(number)
+	case number <= w.getDeliveryCursor():
+		// The webhook was dropped while it was in flight.
+		w.delayDelivery(input)
+	case w.getWebhookAge(number) > lastAttemptAge && input.RetryAfter == 0:
+		w.addTransition(Transition{Kind: TransitionWebhooksDropped, Detail: fmt.Sprintf("number %d: %v", number, input.Err)})
+		w.outbox.finishWebhook(number)
+	case number <= w.outbox.passedNumber:
+		w.postponeWebhook(number)
+		if !input.Refused {
+			w.delayDelivery(input)
+		}
+	case input.Refused:
 		w.handleRefusal(number, input)
 	default:
 		w.delayDelivery(input)
 	}
 }
 
-// finishWebhook removes the oldest webhook, which has number unless that was dropped while in flight.
-func (w *writer) finishWebhook(number uint64) {
-	w.outbox.backoff, w.outbox.probe.refusalCount = 0, 0
-	if number > w.getDeliveryCursor() {
-		w.outbox.pending = w.outbox.pending[1:]
+// finishWebhook ends the attempts for the webhook with number.
+func (b *outbox) finishWebhook(number uint64) {
+	b.postponed = slices.DeleteFunc(b.postponed, func(postponed postponedWebhook) bool { return postponed.number == number })
+	if number > b.passedNumber {
+		b.passedNumber, b.probe.refusalCount = number, 0
 	}
 }
 
-// getNextWebhook returns the probe, if there is one, or else the oldest webhook.
-func (b *outbox) getNextWebhook() room.Webhook {
-	firstNumber := b.pending[0].Number
-	return b.pending[max(b.probe.number, firstNumber)-firstNumber]
+// getWebhook returns the element of pending that has number.
+func (b *outbox) getWebhook(number uint64) room.Webhook {
+	return b.pending[number-b.pending[0].Number]
+}
+
+func (w *writer) getWebhookAge(number uint64) time.Duration {
+	return w.now.Sub(w.outbox.getWebhook(number).Time)
+}
+
+// getNextNumber returns the first webhook whose turn has not passed, which need not exist yet.
+func (w *writer) getNextNumber() uint64 {
+	return max(w.outbox.passedNumber, w.getDeliveryCursor()) + 1
 }
 
 // delayDelivery reports only the first of consecutive failures.
@@ -99,23 +126,34 @@ func (w *writer) getDeliveryCursor() uint64 {
 
 func (w *writer) advanceOutbox() {
 	w.dropOldWebhooks()
-	if w.config.Webhooks && len(w.outbox.pending) > 0 && w.outbox.inFlightNumber == 0 && w.uptime >= w.outbox.retryAt {
-		w.effects.Delivery = &Delivery{Epoch: w.position.Epoch, RoomInstance: w.state.Instance, Webhook: w.outbox.getNextWebhook()}
-		w.outbox.inFlightNumber = w.effects.Delivery.Number
+	if !w.config.Webhooks || w.outbox.inFlightNumber != 0 || w.uptime < w.outbox.retryAt {
+		return
+	}
+	if w.outbox.probe.number <= w.getNextNumber() {
+		w.outbox.probe.number = 0
+	}
+	if number := cmp.Or(w.outbox.probe.number, w.findDuePostponedNumber(), w.getNextNumber()); number <= w.state.LastWebhook {
+		w.effects.Delivery = &Delivery{Epoch: w.position.Epoch, RoomInstance: w.state.Instance, Webhook: w.outbox.getWebhook(number)}
+		w.outbox.inFlightNumber = number
 	}
 }
 
+// dropOldWebhooks removes the oldest elements of pending while they are finished or exceed a limit.
 func (w *writer) dropOldWebhooks() {
-	previousCursor := w.getDeliveryCursor()
+	var firstDropped, lastDropped uint64
 	for _, oldest := range w.outbox.pending {
-		if len(w.outbox.pending) <= maxPendingWebhooks && w.state.Sequence-oldest.Sequence <= maxWebhookEventLag &&
-			w.now.Sub(oldest.Time) <= maxWebhookAge && !w.log.retainsExcess(oldest.Sequence-1) {
-			break
+		if oldest.Number > w.outbox.passedNumber || w.outbox.isPostponed(oldest.Number) {
+			if w.state.Sequence-oldest.Sequence <= maxWebhookEventLag && w.now.Sub(oldest.Time) <= maxWebhookAge &&
+				!w.log.retainsExcess(oldest.Sequence-1) {
+				break
+			}
+			firstDropped, lastDropped = cmp.Or(firstDropped, oldest.Number), oldest.Number
+			w.outbox.finishWebhook(oldest.Number)
 		}
 		w.outbox.pending = w.outbox.pending[1:]
 	}
-	if cursor := w.getDeliveryCursor(); cursor > previousCursor {
-		w.addTransition(Transition{Kind: TransitionWebhooksDropped, Detail: fmt.Sprintf("numbers %d to %d", previousCursor+1, cursor)})
+	if lastDropped != 0 {
+		w.addTransition(Transition{Kind: TransitionWebhooksDropped, Detail: fmt.Sprintf("numbers %d to %d", firstDropped, lastDropped)})
 	}
 }
 

@@ -1,6 +1,9 @@
 package replica
 
-import "fmt"
+import (
+	"slices"
+	"time"
+)
 
 // minRefusalCount is the number of refusals of the oldest webhook after which later ones are tried. The backoff
 // spreads them over 4 to 8 s.
@@ -8,9 +11,9 @@ const minRefusalCount = 5
 
 // refusalProbe distinguishes a receiver that refuses some webhooks from one that refuses all, as with a wrong
 // secret. The status code cannot. A probe is a later webhook that is sent ahead of its turn. If the receiver
-// accepts it, each earlier one gets a last attempt, and the probe is sent again in its turn.
+// accepts it, each earlier one that it refuses again is postponed, and the probe is sent again in its turn.
 type refusalProbe struct {
-	// refusalCount counts the refusals since the last webhook that was delivered or skipped.
+	// refusalCount counts the refusals since the last webhook that was delivered or postponed.
 	refusalCount int
 	// number is the probe that is due or in flight, or 0.
 	number uint64
@@ -18,14 +21,48 @@ type refusalProbe struct {
 	highestNumber, acceptedNumber uint64
 }
 
-// handleRefusal handles a refusal of the oldest webhook, which has number.
+// minPostponement is the shortest delay of a postponed webhook. The delay is the webhook's age, up to maxRetryAfter.
+const minPostponement = 10 * time.Second
+
+// postponedWebhook is a refused webhook for which later ones do not wait. It is still repeated, because the
+// refusal may have come from one faulty replica of the receiver.
+type postponedWebhook struct {
+	number  uint64
+	retryAt time.Duration
+}
+
+func (w *writer) postponeWebhook(number uint64) {
+	w.outbox.finishWebhook(number)
+	delay := min(max(w.getWebhookAge(number), minPostponement), maxRetryAfter)
+	w.outbox.postponed = append(w.outbox.postponed, postponedWebhook{number: number, retryAt: w.uptime + delay})
+}
+
+func (b *outbox) isPostponed(number uint64) bool {
+	return slices.ContainsFunc(b.postponed, func(postponed postponedWebhook) bool { return postponed.number == number })
+}
+
+// findDuePostponedNumber returns a postponed webhook whose delay has passed, or 0. A new webhook has priority
+// while the receiver does not refuse it.
+func (w *writer) findDuePostponedNumber() uint64 {
+	if w.getNextNumber() <= w.state.LastWebhook && w.outbox.probe.refusalCount == 0 {
+		return 0
+	}
+	for _, postponed := range w.outbox.postponed {
+		if w.uptime >= postponed.retryAt {
+			return postponed.number
+		}
+	}
+	return 0
+}
+
+// handleRefusal handles a refusal of the webhook whose turn it is, which has number.
 func (w *writer) handleRefusal(number uint64, refusal DeliveryResult) {
 	probe := &w.outbox.probe
 	probe.refusalCount++
 	switch {
 	case number < probe.acceptedNumber:
-		w.addTransition(Transition{Kind: TransitionWebhooksDropped, Detail: fmt.Sprintf("number %d: %v", number, refusal.Err)})
-		w.finishWebhook(number)
+		w.outbox.backoff = 0
+		w.postponeWebhook(number)
 	case probe.refusalCount < minRefusalCount || number == w.state.LastWebhook:
 		w.delayDelivery(refusal)
 	case !w.startNewProbe():
@@ -44,9 +81,9 @@ func (w *writer) handleProbeResult(result DeliveryResult) {
 	}
 }
 
-// startNewProbe selects the first webhook after the oldest that has never been a probe.
+// startNewProbe selects the first webhook after the next one that has never been a probe.
 func (w *writer) startNewProbe() (started bool) {
-	number := max(w.outbox.probe.highestNumber, w.getDeliveryCursor()+1) + 1
+	number := max(w.outbox.probe.highestNumber, w.getNextNumber()) + 1
 	if number > w.state.LastWebhook {
 		return false
 	}

@@ -2,6 +2,8 @@ package replica_test
 
 import (
 	"errors"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -76,13 +78,13 @@ func TestCursorGetsItsOwnCommitOnlyAfterAnIdleMinute(t *testing.T) {
 	require.Empty(t, f.readStoredRoom().Webhooks)
 }
 
-func TestOldestWebhooksAreDroppedAboveTheCountLimit(t *testing.T) {
+func TestBacklogWithinTheLogLimitsIsDeliveredWhole(t *testing.T) {
 	f, alice := newWebhookFixture(t)
+	f.stepOwner(replica.DeliveryResult{Err: errors.New("status 503")})
 	f.toggleMute(alice, 2097)
-	f.confirmDeliveries(1)
-	require.Equal(t, []uint64{1, 101}, f.listDeliveryNumbers())
-	require.Contains(t, f.transitions, replica.TransitionWebhooksDropped)
-	require.LessOrEqual(t, len(f.readStoredRoom().EventCounts), 2000+32)
+	require.Len(t, f.runReceiver(new(1), time.Second, func(replica.Delivery) bool { return false }), 2100)
+	f.toggleMute(alice, 32)
+	require.LessOrEqual(t, len(f.readStoredRoom().EventCounts), 32)
 }
 
 func TestWebhooksAreDroppedAboveTheEventLagLimit(t *testing.T) {
@@ -94,10 +96,10 @@ func TestWebhooksAreDroppedAboveTheEventLagLimit(t *testing.T) {
 	require.Equal(t, []uint64{1, 4}, f.listDeliveryNumbers())
 }
 
-func TestUndeliveredWebhooksKeepAnEmptyRoomForAnHour(t *testing.T) {
+func TestUndeliveredWebhooksKeepAnEmptyRoomForAtMostTwoHours(t *testing.T) {
 	f, alice := newWebhookFixture(t)
 	f.stepOwner(alice.buildRequest(protocol.Request{ID: 1, Action: protocol.ActionLeave}))
-	f.now = f.now.Add(time.Hour - 2*time.Second)
+	f.now = f.now.Add(2*time.Hour - 2*time.Second)
 	f.advanceTime(2 * time.Second)
 	require.NotContains(t, f.transitions, replica.TransitionRoomDeleted)
 	f.advanceTime(tick)
@@ -120,12 +122,49 @@ func (f *fixture) runReceiver(answeredCount *int, duration time.Duration, refuse
 	return accepted
 }
 
-func TestRefusedWebhooksAreSkippedOnceALaterOneIsAccepted(t *testing.T) {
+func TestRefusedWebhooksArePostponedOnceALaterOneIsAccepted(t *testing.T) {
 	f, alice := newWebhookFixture(t)
 	f.toggleMute(alice, 100)
-	accepted := f.runReceiver(new(0), 10*time.Second, func(delivery replica.Delivery) bool { return delivery.Number >= 2 && delivery.Number <= 101 })
-	require.Equal(t, []uint64{1, 102, 102, 103}, accepted)
+	answeredCount, refuses := 0, func(delivery replica.Delivery) bool { return delivery.Number >= 2 && delivery.Number <= 101 }
+	require.Equal(t, []uint64{1, 102, 102, 103}, f.runReceiver(&answeredCount, 10*time.Second, refuses))
+
+	f.runReceiver(&answeredCount, 59*time.Minute, refuses)
+	require.NotContains(t, f.transitions, replica.TransitionWebhooksDropped)
+	f.runReceiver(&answeredCount, 13*time.Minute, refuses)
 	require.Contains(t, f.transitions, replica.TransitionWebhooksDropped)
+	require.Empty(t, f.readStoredRoom().Webhooks)
+	require.Less(t, answeredCount, 100*16)
+}
+
+func TestReceiverWithOneRefusingReplicaLosesNothing(t *testing.T) {
+	for seed := range uint64(20) {
+		f, alice := newWebhookFixture(t)
+		f.toggleMute(alice, 17)
+		answeredCount, random := 0, rand.New(rand.NewPCG(seed, 0))
+		f.runReceiver(&answeredCount, 10*time.Second, func(replica.Delivery) bool { return true })
+		accepted := f.runReceiver(&answeredCount, 20*time.Second, func(replica.Delivery) bool { return random.IntN(2) == 0 })
+		if seed%2 == 0 {
+			f.commitRejections(alice, 40, 1) // saves the cursor, and trims the log
+			answeredCount = len(f.deliveries)
+			f.startOwner(replica.Config{Webhooks: true})
+		}
+		accepted = append(accepted, f.runReceiver(&answeredCount, 2*time.Minute, func(replica.Delivery) bool { return false })...)
+		for number := range uint64(20) {
+			require.Contains(t, accepted, number+1, "seed %d", seed)
+		}
+	}
+}
+
+func TestWebhooksBehindAPermanentFailureAreDeliveredAfterItIsDropped(t *testing.T) {
+	f, _ := newWebhookFixture(t)
+	for range 62 {
+		if f.deliveries[len(f.deliveries)-1].Number == 1 {
+			f.stepOwner(replica.DeliveryResult{Err: errors.New("status 500")})
+			f.advanceTime(time.Minute)
+		}
+	}
+	f.confirmDeliveries(2)
+	require.Equal(t, []uint64{1, 2, 3}, slices.Compact(f.listDeliveryNumbers()))
 }
 
 func TestReceiverThatRefusesEverythingLosesNothingWithinAnHour(t *testing.T) {
