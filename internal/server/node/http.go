@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/forward"
+	"github.com/wovenleaf/rsfu/internal/platform/tcpsocket"
 	"github.com/wovenleaf/rsfu/internal/server/admin"
 	"github.com/wovenleaf/rsfu/internal/server/peer"
 	"github.com/wovenleaf/rsfu/internal/server/signaling"
@@ -24,6 +26,8 @@ const (
 	readTimeout = 5 * time.Second
 	// idleTimeout exceeds that of the peer client, which takes a reset connection for a crash.
 	idleTimeout = time.Minute
+	// writeTimeout bounds a handler and its response. It exceeds the 15 s for which an admin command is retried.
+	writeTimeout = time.Minute
 )
 
 // Status is the document that the peer port serves.
@@ -54,6 +58,13 @@ func (n *node) newClientHandler() http.Handler {
 	return mux
 }
 
+// newClientServer answers one request per connection, so that a client without a token cannot accumulate responses.
+func (n *node) newClientServer() *http.Server {
+	server := &http.Server{Handler: n.newClientHandler(), ConnState: n.signaling.TrackConnection}
+	server.SetKeepAlivesEnabled(false)
+	return server
+}
+
 // servePorts serves each listener of ports until stop is called.
 func (n *node) servePorts(ports ports) (stop func(), err error) {
 	peerHandler, err := peer.NewHandler(n.config.Key, n.self.Incarnation, string(n.storeID), n.sendToAgent, n.getStatus, n.executeCommand)
@@ -67,7 +78,7 @@ func (n *node) servePorts(ports ports) (stop func(), err error) {
 	servers := []*http.Server{
 		n.startHTTPServer(ports.peer, &http.Server{Handler: peerHandler}, slog.LevelWarn),
 		// Anyone can fail a TLS handshake on the client port, which must not fill the log.
-		n.startHTTPServer(ports.client, &http.Server{Handler: n.newClientHandler(), ConnState: n.signaling.TrackConnection}, slog.LevelDebug),
+		n.startHTTPServer(ports.client, n.newClientServer(), slog.LevelDebug),
 	}
 	if ports.admin != nil {
 		servers = append(servers, n.startHTTPServer(ports.admin, &http.Server{Handler: adminHandler}, slog.LevelWarn))
@@ -80,7 +91,11 @@ func (n *node) servePorts(ports ports) (stop func(), err error) {
 }
 
 func (n *node) startHTTPServer(listener net.Listener, server *http.Server, errorLevel slog.Level) *http.Server {
-	server.ReadTimeout, server.IdleTimeout, server.MaxHeaderBytes = readTimeout, idleTimeout, maxHeaderBytes
+	server.ReadTimeout, server.WriteTimeout, server.IdleTimeout, server.MaxHeaderBytes = readTimeout, writeTimeout, idleTimeout, maxHeaderBytes
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		tcpsocket.LimitUnsentBytes(conn, signaling.MaxUnsentBytes)
+		return ctx
+	}
 	server.ErrorLog = slog.NewLogLogger(n.logger.Handler(), errorLevel)
 	go func() {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

@@ -7,17 +7,21 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/wovenleaf/rsfu/internal/server/signaling"
 )
 
 // sendRawRequest returns what a server with a node's limits sends until it closes the connection.
 func sendRawRequest(t *testing.T, request string) (response string, err error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	n := &node{logger: slog.New(slog.DiscardHandler)}
-	defer n.startHTTPServer(listener, &http.Server{Handler: http.NotFoundHandler()}, slog.LevelDebug).Close()
+	n := &node{logger: slog.New(slog.DiscardHandler), signaling: signaling.NewServer(signaling.Config{Limits: signaling.DefaultLimits})}
+	defer n.startHTTPServer(listener, n.newClientServer(), slog.LevelDebug).Close()
 	connection, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
 	defer connection.Close()
@@ -39,4 +43,30 @@ func TestHeadersAreLimitedInSize(t *testing.T) {
 func TestIncompleteRequestIsClosed(t *testing.T) {
 	_, err := sendRawRequest(t, "GET / HTTP/1.1\r\n")
 	require.NoError(t, err)
+}
+
+func TestClientPortAnswersOneRequestPerConnection(t *testing.T) {
+	request := "GET /signal HTTP/1.1\r\nHost: node\r\nOrigin: https://" + strings.Repeat("a", 1000) + "\r\n"
+	response, _ := sendRawRequest(t, request+"\r\n"+request+"Connection: close\r\n\r\n")
+	require.Equal(t, 1, strings.Count(response, "403 Forbidden"))
+	require.Less(t, len(response), 1000)
+}
+
+func TestResponseThatIsNotReadTimesOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener, writeErrors := bufconn.Listen(1024), make(chan error, 1)
+		n := &node{logger: slog.New(slog.DiscardHandler)}
+		defer n.startHTTPServer(listener, &http.Server{Handler: http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+			_, err := response.Write(make([]byte, 1<<20))
+			writeErrors <- err
+		})}, slog.LevelDebug).Close()
+		connection, err := listener.Dial()
+		require.NoError(t, err)
+		_, err = io.WriteString(connection, "GET / HTTP/1.1\r\nHost: node\r\n\r\n")
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		require.Len(t, writeErrors, 1)
+		require.ErrorContains(t, <-writeErrors, "timeout")
+	})
 }

@@ -116,7 +116,7 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 // upgradeRequest returns a nil socket after it has refused the request, and a relay for an early hello.
 func (s *Server) upgradeRequest(response http.ResponseWriter, request *http.Request) (*socket, *earlyRelay) {
 	if origin := request.Header.Get("Origin"); !isOriginAllowed(origin, s.config.AllowedOrigins) {
-		http.Error(response, fmt.Sprintf("origin %q is not in allowed-origins", origin), http.StatusForbidden)
+		http.Error(response, fmt.Sprintf("origin %.300q is not in allowed-origins", origin), http.StatusForbidden)
 		return nil, nil
 	}
 	relay, subprotocol := s.acceptEarlyHello(request), protocol.Subprotocol

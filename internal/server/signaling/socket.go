@@ -22,8 +22,8 @@ import (
 // readBufferBytes holds a ping or a request. A larger message is read without the buffer.
 const readBufferBytes = 256
 
-// maxUnsentBytes keeps the backlog of a client that does not read out of the kernel, where no budget counts it.
-const maxUnsentBytes = 64 << 10
+// MaxUnsentBytes keeps the backlog of a client that does not read out of the kernel, where no budget counts it.
+const MaxUnsentBytes = 64 << 10
 
 // errClosedByPeer is not io.EOF, which between two fragments would pass for the end of the message.
 var errClosedByPeer = errors.New("the peer sent a close frame")
@@ -67,7 +67,7 @@ func acceptSocket(response http.ResponseWriter, request *http.Request, subprotoc
 		}
 		return nil, err
 	}
-	tcpsocket.LimitUnsentBytes(conn, maxUnsentBytes)
+	tcpsocket.LimitUnsentBytes(conn, MaxUnsentBytes)
 	_, isCompressed := compression.Accepted()
 	s := newSocket(conn, isCompressed)
 	s.hasSubprotocol = handshake.Protocol != ""
