@@ -3,9 +3,12 @@ package reload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -31,7 +34,8 @@ func Add[T any](group *Group, setting string, load func() (T, error)) (getValue 
 	return addEntry(group, setting, load, false)
 }
 
-// AddPartial is Add for a load whose result replaces the previous one also if it comes with an error.
+// AddPartial is Add for a load whose result replaces the previous one also if it comes with an error,
+// unless that error tells nothing about the files.
 func AddPartial[T any](group *Group, setting string, load func() (T, error)) (getValue func() T, err error) {
 	return addEntry(group, setting, load, true)
 }
@@ -40,7 +44,7 @@ func addEntry[T any](group *Group, setting string, load func() (T, error), accep
 	var current atomic.Pointer[T]
 	added := &entry{setting: setting, load: func() error {
 		value, err := load()
-		if err == nil || acceptsPartial {
+		if err == nil || acceptsPartial && !isTransient(err) {
 			current.Store(&value)
 		}
 		return err
@@ -50,6 +54,12 @@ func addEntry[T any](group *Group, setting string, load func() (T, error), accep
 	}
 	group.entries = append(group.entries, added)
 	return func() T { return *current.Load() }, nil
+}
+
+// isTransient reports whether err is a shortage of the process or a fault of the file system.
+func isTransient(err error) bool {
+	causes := []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EIO}
+	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
 // Run reloads the values until ctx ends. It logs when a value starts and stops failing to load.

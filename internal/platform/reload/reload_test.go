@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -39,4 +40,19 @@ func TestValueFollowsTheFileAndSurvivesAFailedLoad(t *testing.T) {
 		require.Equal(t, 1, strings.Count(log.String(), "reload failed"))
 		require.Equal(t, 1, strings.Count(log.String(), "reload recovered"))
 	})
+}
+
+func TestPartialValueSurvivesADescriptorShortage(t *testing.T) {
+	var group Group
+	value, loadError := "keys", error(nil)
+	getValue, err := AddPartial(&group, "token-keys", func() (string, error) { return value, loadError })
+	require.NoError(t, err)
+
+	value, loadError = "", &os.PathError{Op: "open", Err: syscall.EMFILE}
+	require.Error(t, group.entries[0].load())
+	require.Equal(t, "keys", getValue())
+
+	loadError = &os.PathError{Op: "open", Err: syscall.ENOENT}
+	require.Error(t, group.entries[0].load())
+	require.Empty(t, getValue())
 }

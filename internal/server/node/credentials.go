@@ -58,8 +58,20 @@ func (c *credentials) loadSignaling(config Config) error {
 	if config.SignalingCertificateFile == "" {
 		return nil
 	}
+	clientURL, err := url.Parse(config.AdvertisedURL)
+	if err != nil {
+		return err
+	}
+	var current *tls.Certificate
 	getCertificate, err := reload.Add(&c.files, "signaling-certificate-file", func() (*tls.Certificate, error) {
-		return certificate.ReadPair(config.SignalingCertificateFile, config.SignalingKeyFile)
+		pair, err := certificate.ReadPair(config.SignalingCertificateFile, config.SignalingKeyFile)
+		if err == nil && current != nil {
+			err = certificate.CheckReplacement(current.Leaf, pair.Leaf, clientURL.Hostname(), time.Now())
+		}
+		if err == nil {
+			current = pair
+		}
+		return pair, err
 	})
 	c.certificates["signaling"], c.signalingTLS = getCertificate, certificate.NewServerConfig(getCertificate)
 	return err

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/platform/certificate"
 )
 
 func TestRemovedTokenKeyIsRefusedAlthoughAnotherFileIsInvalid(t *testing.T) {
@@ -41,5 +42,34 @@ func TestRemovedTokenKeyIsRefusedAlthoughAnotherFileIsInvalid(t *testing.T) {
 
 		require.NoError(t, os.RemoveAll(directory))
 		require.ErrorContains(t, verifyAfterReload("kept"), "no key has the kid")
+	})
+}
+
+func TestSignalingCertificateIsNotReplacedByOneThatClientsRefuse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		authority, err := certificate.OpenAuthority(filepath.Join(directory, "ca"))
+		require.NoError(t, err)
+		require.NoError(t, authority.IssueHost(filepath.Join(directory, "expired"), certificate.Names{"a.example"}))
+		time.Sleep(3 * 365 * 24 * time.Hour)
+		for name, host := range map[string]string{"current": "a.example", "renewed": "a.example", "other node": "b.example"} {
+			require.NoError(t, authority.IssueHost(filepath.Join(directory, name), certificate.Names{host}))
+		}
+		current := filepath.Join(directory, "current")
+		loaded, err := loadCredentials(Config{AdvertisedURL: "wss://a.example:443", Security: Security{
+			SignalingCertificateFile: filepath.Join(current, certificate.CertFile), SignalingKeyFile: filepath.Join(current, certificate.KeyFile),
+		}})
+		require.NoError(t, err)
+		go loaded.files.Run(t.Context(), slog.New(slog.DiscardHandler))
+		first := loaded.certificates["signaling"]().Leaf
+
+		for _, name := range []string{"expired", "other node", "renewed"} {
+			require.NoError(t, os.RemoveAll(current))
+			require.NoError(t, os.Rename(filepath.Join(directory, name), current))
+			time.Sleep(time.Minute)
+			synctest.Wait()
+			require.Equal(t, name != "renewed", first.Equal(loaded.certificates["signaling"]().Leaf), name)
+			require.Equal(t, name != "renewed", loaded.files.FailedCount() == 1, name)
+		}
 	})
 }
