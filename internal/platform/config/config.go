@@ -53,10 +53,15 @@ func (File) BeforeResolve(parsed *kong.Context) error {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	parsed.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
-		if _, isSet := os.LookupEnv(getVariableName(flag)); isSet {
+		switch variable, isSet := os.LookupEnv(getVariableName(flag)); {
+		case !isSet:
+			return values[flag], nil
+		case variable == "" && values[flag] != nil && values[flag] != "":
+			// A template with a missing value gives an empty variable, which would turn the setting off.
+			return nil, fmt.Errorf("%s is empty, but %s sets %s; remove one of them", getVariableName(flag), path, flag.Name)
+		default:
 			return nil, nil
 		}
-		return values[flag], nil
 	}))
 	return nil
 }

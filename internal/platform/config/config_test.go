@@ -105,3 +105,15 @@ func TestErrorNamesTheVariable(t *testing.T) {
 	_, err := parseArguments("server", "--config", writeFile(t, "name: a\nresume-window: 1s"))
 	assert.ErrorContains(t, err, `RSFU_RESUME_WINDOW="30"`)
 }
+
+func TestEmptyVariableDoesNotOverrideTheFile(t *testing.T) {
+	t.Setenv("RSFU_STORE", "")
+	path := writeFile(t, "name: a\nstore: b")
+	_, err := parseArguments("server", "--config", path)
+	require.ErrorContains(t, err, "RSFU_STORE is empty, but "+path+" sets store")
+
+	_, err = parseArguments("server", "--config", path, "--store", "c")
+	require.NoError(t, err)
+	_, err = parseArguments("server", "--config", writeFile(t, "name: a"))
+	require.NoError(t, err)
+}
