@@ -3,6 +3,7 @@ package main
 import (
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -54,4 +55,16 @@ func TestKeygenAddsAHostAndReplacesNothing(t *testing.T) {
 
 	require.NoError(t, os.RemoveAll("rsfu-secrets/ca"))
 	assert.ErrorContains(t, runCommand([]string{"keygen", "c.example"}), "rsfu-secrets/ca is missing")
+}
+
+func TestGitIgnoresTheOutputOfKeygen(t *testing.T) {
+	patterns, err := os.ReadFile("../../.gitignore")
+	require.NoError(t, err)
+	t.Chdir(t.TempDir())
+	require.NoError(t, os.WriteFile(".gitignore", patterns, 0o600))
+	require.NoError(t, exec.Command("git", "init").Run())
+	require.NoError(t, runCommand([]string{"keygen", "a.example"}))
+	output, err := exec.Command("git", "status", "--porcelain").Output()
+	require.NoError(t, err)
+	require.Equal(t, "?? .gitignore\n", string(output))
 }
