@@ -5,11 +5,11 @@ import { createElement, getElement, setBadge, setClickHandler } from "./dom.js";
 
 const POLL_INTERVAL_MS = 400;
 
-/** Runs until `rsfu dev` stops responding. */
+/** The panel is empty while `rsfu dev` does not respond. */
 export async function runClusterPanel(): Promise<never> {
   let renderedText = "";
   for (;;) {
-    const cluster = await fetchCluster();
+    const cluster = await fetchCluster().catch(() => ({ nodes: [], rooms: [] }));
     const text = JSON.stringify(cluster);
     // Replacing an unchanged button would lose its focus, or a click in progress.
     if (text !== renderedText) {

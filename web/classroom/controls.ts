@@ -1,7 +1,7 @@
 /** The user's own tile, and the buttons that change what is published. */
 
 import { LocalTrack, type Session } from "../src/index.js";
-import { getElement, setClickHandler } from "./dom.js";
+import { getElement, setClickHandler, showError } from "./dom.js";
 import { Tile } from "./tile.js";
 
 /** Offers the audio of a tab only: that of the whole system would send the call back to its participants. */
@@ -14,8 +14,8 @@ export function showLocalParticipant(session: Session, name: string, tracks: Loc
   if (camera) tile.video.srcObject = new MediaStream([camera.source]);
 
   const renderState = (): void => {
-    const isMuted = microphone?.muted ?? true;
-    const isCameraOff = camera?.muted ?? true;
+    const isMuted = !isSending(microphone);
+    const isCameraOff = !isSending(camera);
     tile.renderState({ name: `${name} (you)`, badge: isMuted ? "muted" : "", showsVideo: !isCameraOff });
     renderToggle("microphone", isMuted, isMuted ? "Unmute" : "Mute");
     renderToggle("camera", isCameraOff, isCameraOff ? "Start camera" : "Stop camera");
@@ -28,17 +28,44 @@ export function showLocalParticipant(session: Session, name: string, tracks: Loc
       renderState();
       return change;
     });
+    session.on("localTrackUnpublished", (unpublished) => {
+      if (unpublished !== track) return;
+      track.source.stop();
+      getElement(id).hidden = true;
+      showError(`Your ${id} was disconnected, or a moderator has turned it off. Reload the page to try it again.`);
+      renderState();
+    });
   }
   session.on("localTrackUpdated", renderState);
+  session.on("ended", () => tile.remove());
   renderState();
+}
+
+function isSending(track: LocalTrack | undefined): boolean {
+  return track?.source.readyState === "live" && !track.muted;
 }
 
 export function enableScreenSharing(session: Session): void {
   const tracks = new Set<LocalTrack>();
+  const listMutedTracks = (): LocalTrack[] => [...tracks].filter((track) => track.muted);
+  const renderButtons = (): void => {
+    renderToggle("screen", tracks.size > 0, tracks.size > 0 ? "Stop sharing" : "Share screen");
+    getElement("unmute-screen").hidden = listMutedTracks().length === 0;
+  };
+  renderButtons();
+  // A moderator's mute of a device covers the screen too, and each kind needs its own unmute.
+  session.on("localTrackUpdated", (track) => {
+    if (tracks.has(track) && track.muted)
+      showError(`A moderator has muted your screen${track.kind === "screen" ? "" : "'s sound"}.`);
+    renderButtons();
+  });
+  setClickHandler(getElement("unmute-screen"), () =>
+    Promise.all(listMutedTracks().map((track) => session.setMuted(track, false))),
+  );
   session.on("localTrackUnpublished", (track) => {
     if (!tracks.delete(track)) return;
     track.source.stop();
-    if (tracks.size === 0) renderToggle("screen", false, "Share screen");
+    renderButtons();
   });
   session.on("ended", () => tracks.forEach((track) => track.source.stop()));
   setClickHandler(getElement("screen"), async () => {
@@ -49,7 +76,7 @@ export function enableScreenSharing(session: Session): void {
     for (const source of (await navigator.mediaDevices.getDisplayMedia(DISPLAY_OPTIONS)).getTracks()) {
       tracks.add(new LocalTrack(source, { kind: source.kind === "audio" ? "screen_audio" : "screen" }));
     }
-    renderToggle("screen", true, "Stop sharing");
+    renderButtons();
     const publishTrack = (track: LocalTrack): Promise<void> =>
       session.publish(track).catch((error: unknown) => {
         // The session may have ended while the user chose a screen.

@@ -22,8 +22,12 @@ export function setBadge(badge: HTMLElement, state: string): HTMLElement {
   return badge;
 }
 
+export function formatError(error: unknown): string {
+  return error instanceof Error ? error.message : String(error);
+}
+
 export function showError(error: unknown): void {
-  getElement("notice").textContent = error instanceof Error ? error.message : String(error);
+  getElement("notice").textContent = formatError(error);
 }
 
 /** Runs `action` on each click of `button`, and shows its failure. */

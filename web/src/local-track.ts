@@ -1,6 +1,7 @@
+import { recordTrackState } from "./mute-order.js";
 import type { TrackInfo, TrackKind } from "./protocol.js";
 import { generateRandomId } from "./random.js";
-import { loadMute } from "./saved-mute.js";
+import { loadMute, saveMute } from "./saved-mute.js";
 
 const TRACK_ID_BYTES = 10;
 
@@ -10,7 +11,7 @@ export interface LocalTrackOptions {
   /** Defaults to the kind of the source. Use `screen` and `screen_audio` for the tracks of `getDisplayMedia`. */
   kind?: TrackKind;
   /**
-   * A choice that the user has just made. By default, the track starts muted if its source is not `enabled`, or if
+   * A choice that the user has just made, which is saved. By default, the track starts muted if its source is not `enabled`, or if
    * the user last muted this kind of device in this tab, even before a reload or a crash.
    */
   muted?: boolean;
@@ -32,12 +33,19 @@ export class LocalTrack {
     this.kind = kind;
     this.source = source;
     source.enabled = !(muted ?? (!source.enabled || loadMute(kind)));
+    recordTrackState(this, typeof muted === "boolean");
+    if (typeof muted === "boolean") saveMute(kind, muted);
   }
 
   /** True if the user or a moderator has muted the track. */
   get muted(): boolean {
     return !this.source.enabled || tracksMutedByModerator.has(this);
   }
+}
+
+/** Checks an argument from JavaScript, before it changes any state. */
+export function assertLocalTrack(track: unknown): void {
+  if (!(track instanceof LocalTrack)) throw new TypeError(`track is ${String(track)}, expected a LocalTrack`);
 }
 
 /** Reports whether the moderator's mute has changed. */

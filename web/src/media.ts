@@ -135,9 +135,12 @@ export class MediaDriver {
   }
 
   readonly closeSupersededPeer = (): void => {
-    clearTimeout(this.#superseded?.timer);
-    this.#superseded?.peer.close();
+    if (!this.#superseded) return;
+    const { peer, timer } = this.#superseded;
+    clearTimeout(timer);
     this.#superseded = undefined;
+    this.#host.handleReceiversChanged();
+    peer.close();
   };
 
   #closeTransport(id: number, peer: Peer): void {

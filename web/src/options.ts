@@ -1,4 +1,4 @@
-import type { LocalTrack } from "./local-track.js";
+import { assertLocalTrack, type LocalTrack } from "./local-track.js";
 
 export interface JoinOptions {
   /** The ws:// or wss:// URLs of any nodes, or of a load balancer. */
@@ -36,6 +36,7 @@ export function resolveJoinOptions(options: JoinOptions): Required<JoinOptions> 
     throw new TypeError(`urls is ${JSON.stringify(urls)}, expected an array of one or more ws:// or wss:// URLs`);
   }
   if (typeof token !== "string") throw new TypeError(`token has the type ${typeof token}, expected a string`);
+  tracks.forEach(assertLocalTrack);
   if (!["all", "relay"].includes(iceTransportPolicy)) {
     throw new TypeError(`iceTransportPolicy is ${JSON.stringify(iceTransportPolicy)}, expected "all" or "relay"`);
   }

@@ -3,13 +3,14 @@
 import type { Emit } from "./emitter.js";
 import { RsfuError } from "./error.js";
 import { describeTrack, type LocalTrack, setModeratorMute } from "./local-track.js";
+import { hasMissedMute, recordMute, recordTrackState } from "./mute-order.js";
 import type { Change } from "./protocol.js";
-import { saveMute } from "./saved-mute.js";
+import { isDeviceKind, saveMute } from "./saved-mute.js";
 
 export interface PublicationEvents {
   /** A local track was unpublished: by the application, a moderator or a node, or because its source ended. */
   localTrackUnpublished: [track: LocalTrack];
-  /** A moderator has muted a local track, an unmute has lifted that, or an unmute was rejected. */
+  /** A moderator has muted a local track, an unmute has lifted that, an unmute was rejected, or the previous device's mute applies. */
   localTrackUpdated: [track: LocalTrack];
   /** A failure that the session has handled by itself. */
   warning: [error: unknown];
@@ -22,12 +23,17 @@ export interface PublicationHost {
   setSources: (sources: ReadonlyMap<string, MediaStreamTrack>) => void;
 }
 
+/** The session that added each source last. An earlier session must not disable it. */
+const sessionKeysBySource = new WeakMap<MediaStreamTrack, symbol>();
+
 export class Publications {
+  readonly #sessionKey = Symbol();
   readonly #host: PublicationHost;
   readonly #tracks = new Map<string, LocalTrack>();
   readonly #usedTrackIds = new Set<string>();
+  readonly #pendingPublishes = new Set<LocalTrack>();
   /** The unmute that is a track's latest choice and has no outcome, with the state that its rejection restores. */
-  readonly #pendingUnmutes = new Map<LocalTrack, { wasEnabled: boolean }>();
+  readonly #pendingUnmutes = new Map<LocalTrack, { restored: { isEnabled: boolean } }>();
   /** The unpublish requests that the SDK made by itself. The application's own `unpublish` shares their outcome. */
   readonly #withdrawals = new WeakMap<LocalTrack, Promise<void>>();
 
@@ -35,10 +41,19 @@ export class Publications {
     this.#host = host;
   }
 
+  /** Must precede the description of `track` in a join or a publish. */
+  applyMissedMute(track: LocalTrack): void {
+    if (!track.source.enabled || !hasMissedMute(track, this.#sessionKey)) return;
+    track.source.enabled = false;
+    // A listener's change must follow the join or publish.
+    queueMicrotask(() => this.#host.emit("localTrackUpdated", track));
+  }
+
   /** Adds a track without a request, because the join carries it. */
   addTrack(track: LocalTrack): void {
     this.#tracks.set(track.id, track);
     this.#usedTrackIds.add(track.id);
+    sessionKeysBySource.set(track.source, this.#sessionKey);
     this.#saveChoice(track);
     this.#routeSources();
   }
@@ -48,12 +63,17 @@ export class Publications {
       const message = `track ${track.id} has been published before; create a new LocalTrack`;
       throw new RsfuError({ code: "track_exists", message });
     }
+    this.applyMissedMute(track);
     this.addTrack(track);
+    this.#pendingPublishes.add(track);
     try {
       await this.#host.submitChange({ action: "publish", track: describeTrack(track) });
     } catch (error) {
+      if (this.#tracks.has(track.id)) this.#usedTrackIds.delete(track.id);
       this.removeTrack(track.id);
       throw error;
+    } finally {
+      this.#pendingPublishes.delete(track);
     }
   }
 
@@ -92,10 +112,31 @@ export class Publications {
   removeAllTracks(): void {
     this.#tracks.clear();
     this.#routeSources();
+    for (const track of this.#pendingUnmutes.keys()) this.#revertUnmute(track);
   }
 
-  /** Applies and saves the user's choice without a request. */
+  /** Applies and saves the user's choice without a request for `track`. */
   setMutedLocally(track: LocalTrack, muted: boolean): void {
+    if (muted) recordMute(track.kind, this.#sessionKey);
+    this.#applyChoice(track, muted);
+    if (muted && isDeviceKind(track.kind) && this.#usedTrackIds.has(track.id)) this.#muteReplacements(track);
+  }
+
+  /** In a change of device, the application's button refers to `previous` until both the publish and the unpublish are saved. */
+  #muteReplacements(previous: LocalTrack): void {
+    for (const track of this.#tracks.values()) {
+      const isReplacement = this.#pendingPublishes.has(track) || !this.#tracks.has(previous.id);
+      if (track.kind !== previous.kind || !isReplacement || !track.source.enabled) continue;
+      this.#applyChoice(track, true);
+      this.#host
+        .submitChange({ action: "mute", track_id: track.id })
+        .catch((error: unknown) => this.#host.emit("warning", error));
+      this.#host.emit("localTrackUpdated", track);
+    }
+  }
+
+  #applyChoice(track: LocalTrack, muted: boolean): void {
+    recordTrackState(track, true);
     this.#pendingUnmutes.delete(track);
     this.#setEnabled(track, !muted);
     this.#saveChoice(track);
@@ -105,20 +146,26 @@ export class Publications {
   async unmuteTrack(track: LocalTrack): Promise<void> {
     const outcome = this.#host.submitChange({ action: "unmute", track_id: track.id });
     if (!this.#tracks.has(track.id)) return outcome;
-    const unmute = { wasEnabled: this.#pendingUnmutes.get(track)?.wasEnabled ?? track.source.enabled };
+    const unmute = { restored: this.#pendingUnmutes.get(track)?.restored ?? { isEnabled: track.source.enabled } };
     this.#pendingUnmutes.set(track, unmute);
     this.#setEnabled(track, true);
-    const finishUnmute = (): boolean => this.#pendingUnmutes.get(track) === unmute && this.#pendingUnmutes.delete(track);
+    const isLatestChoice = (): boolean => this.#pendingUnmutes.get(track) === unmute;
     try {
       await outcome;
-      if (finishUnmute()) this.#saveChoice(track);
+      unmute.restored.isEnabled = true;
+      if (isLatestChoice() && this.#pendingUnmutes.delete(track)) this.#saveChoice(track);
     } catch (error) {
-      if (finishUnmute() && !unmute.wasEnabled) {
-        this.setMutedLocally(track, true);
-        this.#host.emit("localTrackUpdated", track);
-      }
+      if (isLatestChoice()) this.#revertUnmute(track);
       throw error;
     }
+  }
+
+  #revertUnmute(track: LocalTrack): void {
+    const wasEnabled = this.#pendingUnmutes.get(track)?.restored.isEnabled;
+    this.#pendingUnmutes.delete(track);
+    if (wasEnabled || sessionKeysBySource.get(track.source) !== this.#sessionKey) return;
+    this.#applyChoice(track, true);
+    this.#host.emit("localTrackUpdated", track);
   }
 
   applyModeratorMute(trackId: string, muted: boolean): void {

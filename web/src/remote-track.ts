@@ -23,7 +23,7 @@ export interface RemoteTrack {
   readonly paused: boolean;
   /**
    * The media for Web Audio or a recorder, or undefined while none is received. Every move to another link replaces it,
-   * and `trackUpdated` then follows.
+   * and `trackUpdated` then follows. The previous one is stopped.
    */
   readonly mediaStreamTrack: MediaStreamTrack | undefined;
   /** Plays the track in `element`, or in a new one, across every reconnect. Returns the element. */
@@ -47,6 +47,9 @@ export class RemoteTrackHandle implements RemoteTrack {
   readonly #choice = new ReceiverChoice();
   #receivers: readonly RTCRtpReceiver[] = [];
   #receiver?: RTCRtpReceiver;
+  /** The application's clone of the receiver's track, which later carries other participants' media. */
+  #clone?: MediaStreamTrack;
+  #silentPlayer?: HTMLMediaElement;
 
   constructor(
     readonly id: string,
@@ -59,7 +62,10 @@ export class RemoteTrackHandle implements RemoteTrack {
   }
 
   get mediaStreamTrack(): MediaStreamTrack | undefined {
-    return this.#receiver?.track;
+    if (this.#clone) return this.#clone;
+    this.#clone = this.#receiver?.track.clone();
+    if (this.#clone?.kind === "audio") this.#silentPlayer = playSilently(this.#clone);
+    return this.#clone;
   }
 
   attach(element: HTMLMediaElement = document.createElement(getMediaKind(this.kind))): HTMLMediaElement {
@@ -88,6 +94,7 @@ export class RemoteTrackHandle implements RemoteTrack {
     const [previous, previousReceivers] = [this.#receiver, this.#receivers];
     this.#receivers = receivers;
     this.#receiver = this.#choice.chooseReceiver(receivers, performance.now());
+    if (this.#receiver !== previous) this.#stopClone();
     for (const receiver of receivers) {
       receiverOwners.set(receiver, this);
       receiver.track.enabled = true;
@@ -103,9 +110,11 @@ export class RemoteTrackHandle implements RemoteTrack {
     return this.#receiver !== previous;
   }
 
-  dispose(): void {
-    this.setReceivers([]);
+  /** Reports whether `mediaStreamTrack` has changed. */
+  dispose(): boolean {
+    const hasChanged = this.setReceivers([]);
     for (const element of this.#elements) this.detach(element);
+    return hasChanged;
   }
 
   readonly startPlayback = (): void => {
@@ -126,10 +135,37 @@ export class RemoteTrackHandle implements RemoteTrack {
     const addedTracks = tracks.filter((track) => !previousTracks.includes(track));
     for (const track of addedTracks) this.#stream.addTrack(track);
     for (const track of previousTracks) {
-      if (!tracks.includes(track)) this.#stream.removeTrack(track);
+      if (!tracks.includes(track)) this.#removeStreamTrack(track);
     }
     if (addedTracks.length > 0) this.startPlayback();
   }
+
+  /** In Chromium, a receiver keeps the volume with which its track left a stream, and then plays without an element. */
+  #removeStreamTrack(track: MediaStreamTrack): void {
+    const elements = [...this.#elements].filter(({ srcObject }) => track.kind === "audio" && srcObject === this.#stream);
+    const volumes = new Map(elements.map((element) => [element, element.volume]));
+    for (const element of elements) element.volume = 0;
+    this.#stream.removeTrack(track);
+    for (const [element, volume] of volumes) element.volume = volume;
+  }
+
+  #stopClone(): void {
+    if (this.#silentPlayer) this.#silentPlayer.srcObject = null;
+    this.#clone?.stop();
+    this.#clone = this.#silentPlayer = undefined;
+  }
+}
+
+/** Chromium decodes remote audio only while an element plays some. Autoplay policies allow a muted video element. */
+function playSilently(track: MediaStreamTrack): HTMLMediaElement {
+  const element = Object.assign(document.createElement("video"), {
+    muted: true,
+    playsInline: true,
+    srcObject: new MediaStream([track]),
+  });
+  // Clearing `srcObject` rejects a pending `play`.
+  element.play().catch(() => undefined);
+  return element;
 }
 
 /** In Chromium, a second audio track of a playing stream is silent until the element's volume changes. */

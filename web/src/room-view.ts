@@ -145,7 +145,7 @@ export class RoomView {
       if (keptTracks.some(({ id }) => id === track.id)) continue;
       participant.tracks.delete(track.id);
       this.tracks.delete(track.id);
-      track.dispose();
+      if (track.dispose()) this.#emit("trackUpdated", track);
       this.#emit("trackUnpublished", track);
     }
   }

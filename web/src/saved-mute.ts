@@ -19,7 +19,13 @@ export function saveMute(kind: TrackKind, muted: boolean): void {
     unsavedMutes.delete(kind);
   } catch {
     unsavedMutes.set(kind, muted);
+    addEventListener("pagehide", retryUnsavedMutes);
   }
+}
+
+/** The application may have freed space in the storage. */
+function retryUnsavedMutes(): void {
+  for (const [kind, muted] of unsavedMutes) saveMute(kind, muted);
 }
 
 /** Reports whether a new track of `kind` must start muted. */
@@ -27,9 +33,21 @@ export function loadMute(kind: TrackKind): boolean {
   const key = STORAGE_KEYS[kind];
   if (!key) return false;
   try {
-    return unsavedMutes.get(kind) ?? sessionStorage.getItem(key) === "1";
+    return unsavedMutes.get(kind) ?? readStoredMute(key);
   } catch {
     // The user may have muted before this page was reloaded or restored.
     return performance.getEntriesByType("navigation").some((entry) => (entry as PerformanceNavigationTiming).type !== "navigate");
   }
+}
+
+/** Reserves the space of a missing key. It throws if the storage is full, and may thus have refused a mute. */
+function readStoredMute(key: string): boolean {
+  const value = sessionStorage.getItem(key);
+  if (value === null) sessionStorage.setItem(key, "0");
+  return value === "1";
+}
+
+/** Reports whether a mute of `kind` outlives its track. */
+export function isDeviceKind(kind: TrackKind): boolean {
+  return kind in STORAGE_KEYS;
 }

@@ -2,12 +2,12 @@ import { PendingCalls } from "./calls.js";
 import { Driver } from "./driver.js";
 import { Emitter } from "./emitter.js";
 import { RsfuError } from "./error.js";
-import { describeTrack, type LocalTrack } from "./local-track.js";
+import { assertLocalTrack, describeTrack, type LocalTrack } from "./local-track.js";
 import { type JoinOptions, resolveJoinOptions } from "./options.js";
 import type { Change, ErrorInfo, RoomEvent, Welcome } from "./protocol.js";
 import { type PublicationEvents, Publications } from "./publications.js";
 import { generateRandomId } from "./random.js";
-import type { RemoteParticipant, RemoteTrack } from "./remote-track.js";
+import { type RemoteParticipant, type RemoteTrack, RemoteTrackHandle } from "./remote-track.js";
 import { type RoomEvents, RoomView } from "./room-view.js";
 import type { ConnectionState, SessionEffect } from "./state/io.js";
 import type { Roster } from "./state/roster.js";
@@ -80,6 +80,7 @@ export class Session extends Emitter<SessionEvents> {
     if (!("RTCPeerConnection" in globalThis)) this.#endSession({ code: "browser_error", message: "WebRTC is unavailable" });
     const { signal } = this.#lifetime;
     signal.throwIfAborted();
+    for (const track of tracks) this.#publications.applyMissedMute(track);
     const join = { token, auto_subscribe: autoSubscribe, tracks: tracks.map(describeTrack) };
     this.#driver = new Driver(
       { urls, join, secret: generateRandomId(SECRET_BYTES), keepStandby: standby, getRandom: Math.random },
@@ -103,12 +104,14 @@ export class Session extends Emitter<SessionEvents> {
   }
 
   async publish(track: LocalTrack): Promise<void> {
+    assertLocalTrack(track);
     this.#getActiveDriver("publish");
     return this.#publications.publishTrack(track);
   }
 
   /** Stops sending at once. It does not stop the track's source. */
-  unpublish(track: LocalTrack): Promise<void> {
+  async unpublish(track: LocalTrack): Promise<void> {
+    assertLocalTrack(track);
     return this.#publications.unpublishTrack(track);
   }
 
@@ -117,6 +120,7 @@ export class Session extends Emitter<SessionEvents> {
    * microphone or camera also applies to the next `LocalTrack` of that kind in this tab. It may precede `join`.
    */
   async setMuted(track: LocalTrack, muted: boolean): Promise<void> {
+    assertLocalTrack(track);
     if (!this.#driver && this.#state !== "ended") {
       this.#publications.setMutedLocally(track, muted);
     } else if (muted) {
@@ -128,7 +132,8 @@ export class Session extends Emitter<SessionEvents> {
   }
 
   /** An unsubscription stops the playback at once. */
-  setSubscribed(track: RemoteTrack, subscribed: boolean): Promise<void> {
+  async setSubscribed(track: RemoteTrack, subscribed: boolean): Promise<void> {
+    if (!(track instanceof RemoteTrackHandle)) throw new TypeError("track has the wrong class, expected a RemoteTrack");
     const outcome = this.#submitChange({ action: subscribed ? "subscribe" : "unsubscribe", track_id: track.id });
     return subscribed ? outcome : this.#room.suspendTrackUntil(track.id, outcome);
   }

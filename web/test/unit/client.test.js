@@ -49,7 +49,7 @@ test("invalid arguments are refused with their name and value", async () => {
   await assert.rejects(join({ urls: ["http://localhost"] }), /urls is \["http:\/\/localhost"\]/);
   await assert.rejects(join({ token: undefined }), /token has the type undefined/);
   await assert.rejects(join({ timeoutMs: Infinity }), /timeoutMs is Infinity/);
-  await assert.rejects(new Session().unpublish({ id: "camera" }), /unpublish was called before join/);
+  await assert.rejects(new Session().unpublish(new LocalTrack({ kind: "video" })), /unpublish was called before join/);
   assert.throws(() => new LocalTrack({ kind: "audio" }, { kind: "screen" }), /kind is "screen" for a source of kind "audio"/);
 });
 

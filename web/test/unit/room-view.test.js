@@ -12,7 +12,8 @@ globalThis.MediaStream = class {
 };
 
 function createReceiver(kind) {
-  return { track: { kind, muted: false }, getSynchronizationSources: () => [] };
+  const track = { kind, muted: false, clone: () => ({ original: track, stop: () => {} }) };
+  return { track, getSynchronizationSources: () => [] };
 }
 
 function buildRoster({ kind, isSubscribed = true, muted = false, isPublished = true }) {
@@ -28,7 +29,7 @@ test("a track has its receiver only while subscribed, and other events do not re
   view.loadRoster(buildRoster({ kind: "video" }), "alice");
   for (const [type, isSubscribed] of Object.entries({ muted: true, unsubscribed: false, subscribed: true })) {
     view.applyEvent({ type, identity: "alice" }, buildRoster({ kind: "video", isSubscribed }));
-    assert.equal(view.tracks.get("device").mediaStreamTrack, isSubscribed ? receiver.track : undefined);
+    assert.equal(view.tracks.get("device").mediaStreamTrack?.original, isSubscribed ? receiver.track : undefined);
   }
   assert.equal(listReceivers.mock.callCount(), 2);
 });

@@ -11,11 +11,6 @@ var RsfuError = class extends Error {
   }
 };
 
-// src/random.ts
-function generateRandomId(byteCount) {
-  return Array.from(crypto.getRandomValues(new Uint8Array(byteCount)), (byte) => byte.toString(16).padStart(2, "0")).join("");
-}
-
 // src/saved-mute.ts
 var STORAGE_KEYS = { audio: "rsfu.muted.audio", video: "rsfu.muted.video" };
 var unsavedMutes = /* @__PURE__ */ new Map();
@@ -27,16 +22,47 @@ function saveMute(kind, muted) {
     unsavedMutes.delete(kind);
   } catch {
     unsavedMutes.set(kind, muted);
+    addEventListener("pagehide", retryUnsavedMutes);
   }
+}
+function retryUnsavedMutes() {
+  for (const [kind, muted] of unsavedMutes) saveMute(kind, muted);
 }
 function loadMute(kind) {
   const key = STORAGE_KEYS[kind];
   if (!key) return false;
   try {
-    return unsavedMutes.get(kind) ?? sessionStorage.getItem(key) === "1";
+    return unsavedMutes.get(kind) ?? readStoredMute(key);
   } catch {
     return performance.getEntriesByType("navigation").some((entry) => entry.type !== "navigate");
   }
+}
+function readStoredMute(key) {
+  const value = sessionStorage.getItem(key);
+  if (value === null) sessionStorage.setItem(key, "0");
+  return value === "1";
+}
+function isDeviceKind(kind) {
+  return kind in STORAGE_KEYS;
+}
+
+// src/mute-order.ts
+var lastMutes = /* @__PURE__ */ new Map();
+var trackStates = /* @__PURE__ */ new WeakMap();
+function recordMute(kind, sessionKey) {
+  lastMutes.set(kind, { sessionKey });
+}
+function recordTrackState(track, isChoice) {
+  trackStates.set(track, { precedingMute: lastMutes.get(track.kind), isChoice });
+}
+function hasMissedMute(track, sessionKey) {
+  const [mute, state] = [lastMutes.get(track.kind), trackStates.get(track)];
+  return mute !== state?.precedingMute && (!state?.isChoice || mute?.sessionKey === sessionKey) && loadMute(track.kind);
+}
+
+// src/random.ts
+function generateRandomId(byteCount) {
+  return Array.from(crypto.getRandomValues(new Uint8Array(byteCount)), (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
 
 // src/local-track.ts
@@ -56,12 +82,17 @@ var LocalTrack = class {
     this.kind = kind;
     this.source = source;
     source.enabled = !(muted ?? (!source.enabled || loadMute(kind)));
+    recordTrackState(this, typeof muted === "boolean");
+    if (typeof muted === "boolean") saveMute(kind, muted);
   }
   /** True if the user or a moderator has muted the track. */
   get muted() {
     return !this.source.enabled || tracksMutedByModerator.has(this);
   }
 };
+function assertLocalTrack(track) {
+  if (!(track instanceof LocalTrack)) throw new TypeError(`track is ${String(track)}, expected a LocalTrack`);
+}
 function setModeratorMute(track, muted) {
   const wasMuted = tracksMutedByModerator.delete(track);
   if (muted) tracksMutedByModerator.add(track);
@@ -578,9 +609,12 @@ var MediaDriver = class {
     return receivers.length === 0 && superseded ? [superseded] : receivers;
   }
   closeSupersededPeer = () => {
-    clearTimeout(this.#superseded?.timer);
-    this.#superseded?.peer.close();
+    if (!this.#superseded) return;
+    const { peer, timer } = this.#superseded;
+    clearTimeout(timer);
     this.#superseded = void 0;
+    this.#host.handleReceiversChanged();
+    peer.close();
   };
   #closeTransport(id, peer) {
     this.#transports.delete(id);
@@ -1795,6 +1829,7 @@ function resolveJoinOptions(options) {
     throw new TypeError(`urls is ${JSON.stringify(urls)}, expected an array of one or more ws:// or wss:// URLs`);
   }
   if (typeof token !== "string") throw new TypeError(`token has the type ${typeof token}, expected a string`);
+  tracks.forEach(assertLocalTrack);
   if (!["all", "relay"].includes(iceTransportPolicy)) {
     throw new TypeError(`iceTransportPolicy is ${JSON.stringify(iceTransportPolicy)}, expected "all" or "relay"`);
   }
@@ -1804,10 +1839,13 @@ function resolveJoinOptions(options) {
 }
 
 // src/publications.ts
+var sessionKeysBySource = /* @__PURE__ */ new WeakMap();
 var Publications = class {
+  #sessionKey = /* @__PURE__ */ Symbol();
   #host;
   #tracks = /* @__PURE__ */ new Map();
   #usedTrackIds = /* @__PURE__ */ new Set();
+  #pendingPublishes = /* @__PURE__ */ new Set();
   /** The unmute that is a track's latest choice and has no outcome, with the state that its rejection restores. */
   #pendingUnmutes = /* @__PURE__ */ new Map();
   /** The unpublish requests that the SDK made by itself. The application's own `unpublish` shares their outcome. */
@@ -1815,10 +1853,17 @@ var Publications = class {
   constructor(host) {
     this.#host = host;
   }
+  /** Must precede the description of `track` in a join or a publish. */
+  applyMissedMute(track) {
+    if (!track.source.enabled || !hasMissedMute(track, this.#sessionKey)) return;
+    track.source.enabled = false;
+    queueMicrotask(() => this.#host.emit("localTrackUpdated", track));
+  }
   /** Adds a track without a request, because the join carries it. */
   addTrack(track) {
     this.#tracks.set(track.id, track);
     this.#usedTrackIds.add(track.id);
+    sessionKeysBySource.set(track.source, this.#sessionKey);
     this.#saveChoice(track);
     this.#routeSources();
   }
@@ -1827,12 +1872,17 @@ var Publications = class {
       const message = `track ${track.id} has been published before; create a new LocalTrack`;
       throw new RsfuError({ code: "track_exists", message });
     }
+    this.applyMissedMute(track);
     this.addTrack(track);
+    this.#pendingPublishes.add(track);
     try {
       await this.#host.submitChange({ action: "publish", track: describeTrack(track) });
     } catch (error) {
+      if (this.#tracks.has(track.id)) this.#usedTrackIds.delete(track.id);
       this.removeTrack(track.id);
       throw error;
+    } finally {
+      this.#pendingPublishes.delete(track);
     }
   }
   unpublishTrack(track) {
@@ -1866,9 +1916,26 @@ var Publications = class {
   removeAllTracks() {
     this.#tracks.clear();
     this.#routeSources();
+    for (const track of this.#pendingUnmutes.keys()) this.#revertUnmute(track);
   }
-  /** Applies and saves the user's choice without a request. */
+  /** Applies and saves the user's choice without a request for `track`. */
   setMutedLocally(track, muted) {
+    if (muted) recordMute(track.kind, this.#sessionKey);
+    this.#applyChoice(track, muted);
+    if (muted && isDeviceKind(track.kind) && this.#usedTrackIds.has(track.id)) this.#muteReplacements(track);
+  }
+  /** In a change of device, the application's button refers to `previous` until both the publish and the unpublish are saved. */
+  #muteReplacements(previous) {
+    for (const track of this.#tracks.values()) {
+      const isReplacement = this.#pendingPublishes.has(track) || !this.#tracks.has(previous.id);
+      if (track.kind !== previous.kind || !isReplacement || !track.source.enabled) continue;
+      this.#applyChoice(track, true);
+      this.#host.submitChange({ action: "mute", track_id: track.id }).catch((error) => this.#host.emit("warning", error));
+      this.#host.emit("localTrackUpdated", track);
+    }
+  }
+  #applyChoice(track, muted) {
+    recordTrackState(track, true);
     this.#pendingUnmutes.delete(track);
     this.#setEnabled(track, !muted);
     this.#saveChoice(track);
@@ -1877,20 +1944,25 @@ var Publications = class {
   async unmuteTrack(track) {
     const outcome = this.#host.submitChange({ action: "unmute", track_id: track.id });
     if (!this.#tracks.has(track.id)) return outcome;
-    const unmute = { wasEnabled: this.#pendingUnmutes.get(track)?.wasEnabled ?? track.source.enabled };
+    const unmute = { restored: this.#pendingUnmutes.get(track)?.restored ?? { isEnabled: track.source.enabled } };
     this.#pendingUnmutes.set(track, unmute);
     this.#setEnabled(track, true);
-    const finishUnmute = () => this.#pendingUnmutes.get(track) === unmute && this.#pendingUnmutes.delete(track);
+    const isLatestChoice = () => this.#pendingUnmutes.get(track) === unmute;
     try {
       await outcome;
-      if (finishUnmute()) this.#saveChoice(track);
+      unmute.restored.isEnabled = true;
+      if (isLatestChoice() && this.#pendingUnmutes.delete(track)) this.#saveChoice(track);
     } catch (error) {
-      if (finishUnmute() && !unmute.wasEnabled) {
-        this.setMutedLocally(track, true);
-        this.#host.emit("localTrackUpdated", track);
-      }
+      if (isLatestChoice()) this.#revertUnmute(track);
       throw error;
     }
+  }
+  #revertUnmute(track) {
+    const wasEnabled = this.#pendingUnmutes.get(track)?.restored.isEnabled;
+    this.#pendingUnmutes.delete(track);
+    if (wasEnabled || sessionKeysBySource.get(track.source) !== this.#sessionKey) return;
+    this.#applyChoice(track, true);
+    this.#host.emit("localTrackUpdated", track);
   }
   applyModeratorMute(trackId, muted) {
     const track = this.#tracks.get(trackId);
@@ -1967,11 +2039,17 @@ var RemoteTrackHandle = class {
   #choice = new ReceiverChoice();
   #receivers = [];
   #receiver;
+  /** The application's clone of the receiver's track, which later carries other participants' media. */
+  #clone;
+  #silentPlayer;
   get subscribed() {
     return this.hasSubscription && this.pendingUnsubscribeCount === 0;
   }
   get mediaStreamTrack() {
-    return this.#receiver?.track;
+    if (this.#clone) return this.#clone;
+    this.#clone = this.#receiver?.track.clone();
+    if (this.#clone?.kind === "audio") this.#silentPlayer = playSilently(this.#clone);
+    return this.#clone;
   }
   attach(element = document.createElement(getMediaKind(this.kind))) {
     element.setAttribute("playsinline", "");
@@ -1996,6 +2074,7 @@ var RemoteTrackHandle = class {
     const [previous, previousReceivers] = [this.#receiver, this.#receivers];
     this.#receivers = receivers;
     this.#receiver = this.#choice.chooseReceiver(receivers, performance.now());
+    if (this.#receiver !== previous) this.#stopClone();
     for (const receiver of receivers) {
       receiverOwners.set(receiver, this);
       receiver.track.enabled = true;
@@ -2007,9 +2086,11 @@ var RemoteTrackHandle = class {
     }
     return this.#receiver !== previous;
   }
+  /** Reports whether `mediaStreamTrack` has changed. */
   dispose() {
-    this.setReceivers([]);
+    const hasChanged = this.setReceivers([]);
     for (const element of this.#elements) this.detach(element);
+    return hasChanged;
   }
   startPlayback = () => {
     if (!this.#receiver) return;
@@ -2026,11 +2107,33 @@ var RemoteTrackHandle = class {
     const addedTracks = tracks.filter((track) => !previousTracks.includes(track));
     for (const track of addedTracks) this.#stream.addTrack(track);
     for (const track of previousTracks) {
-      if (!tracks.includes(track)) this.#stream.removeTrack(track);
+      if (!tracks.includes(track)) this.#removeStreamTrack(track);
     }
     if (addedTracks.length > 0) this.startPlayback();
   }
+  /** In Chromium, a receiver keeps the volume with which its track left a stream, and then plays without an element. */
+  #removeStreamTrack(track) {
+    const elements = [...this.#elements].filter(({ srcObject }) => track.kind === "audio" && srcObject === this.#stream);
+    const volumes = new Map(elements.map((element) => [element, element.volume]));
+    for (const element of elements) element.volume = 0;
+    this.#stream.removeTrack(track);
+    for (const [element, volume] of volumes) element.volume = volume;
+  }
+  #stopClone() {
+    if (this.#silentPlayer) this.#silentPlayer.srcObject = null;
+    this.#clone?.stop();
+    this.#clone = this.#silentPlayer = void 0;
+  }
 };
+function playSilently(track) {
+  const element = Object.assign(document.createElement("video"), {
+    muted: true,
+    playsInline: true,
+    srcObject: new MediaStream([track])
+  });
+  element.play().catch(() => void 0);
+  return element;
+}
 function reapplyVolume(element) {
   const { volume } = element;
   element.volume = 0.99 * volume;
@@ -2141,7 +2244,7 @@ var RoomView = class {
       if (keptTracks.some(({ id }) => id === track.id)) continue;
       participant.tracks.delete(track.id);
       this.tracks.delete(track.id);
-      track.dispose();
+      if (track.dispose()) this.#emit("trackUpdated", track);
       this.#emit("trackUnpublished", track);
     }
   }
@@ -2182,6 +2285,7 @@ var Session = class extends Emitter {
     if (!("RTCPeerConnection" in globalThis)) this.#endSession({ code: "browser_error", message: "WebRTC is unavailable" });
     const { signal } = this.#lifetime;
     signal.throwIfAborted();
+    for (const track of tracks) this.#publications.applyMissedMute(track);
     const join = { token, auto_subscribe: autoSubscribe, tracks: tracks.map(describeTrack) };
     this.#driver = new Driver(
       { urls, join, secret: generateRandomId(SECRET_BYTES), keepStandby: standby, getRandom: Math.random },
@@ -2203,11 +2307,13 @@ var Session = class extends Emitter {
     }).finally(() => clearTimeout(timer));
   }
   async publish(track) {
+    assertLocalTrack(track);
     this.#getActiveDriver("publish");
     return this.#publications.publishTrack(track);
   }
   /** Stops sending at once. It does not stop the track's source. */
-  unpublish(track) {
+  async unpublish(track) {
+    assertLocalTrack(track);
     return this.#publications.unpublishTrack(track);
   }
   /**
@@ -2215,6 +2321,7 @@ var Session = class extends Emitter {
    * microphone or camera also applies to the next `LocalTrack` of that kind in this tab. It may precede `join`.
    */
   async setMuted(track, muted) {
+    assertLocalTrack(track);
     if (!this.#driver && this.#state !== "ended") {
       this.#publications.setMutedLocally(track, muted);
     } else if (muted) {
@@ -2225,7 +2332,8 @@ var Session = class extends Emitter {
     }
   }
   /** An unsubscription stops the playback at once. */
-  setSubscribed(track, subscribed) {
+  async setSubscribed(track, subscribed) {
+    if (!(track instanceof RemoteTrackHandle)) throw new TypeError("track has the wrong class, expected a RemoteTrack");
     const outcome = this.#submitChange({ action: subscribed ? "subscribe" : "unsubscribe", track_id: track.id });
     return subscribed ? outcome : this.#room.suspendTrackUntil(track.id, outcome);
   }

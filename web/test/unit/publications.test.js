@@ -1,0 +1,142 @@
+import assert from "node:assert/strict";
+import { beforeEach, test } from "node:test";
+
+import { LocalTrack, Session } from "../../dist/src/index.js";
+import { Publications } from "../../dist/src/publications.js";
+import { saveMute } from "../../dist/src/saved-mute.js";
+
+const storedValues = new Map();
+const page = new EventTarget();
+let isStorageFull;
+let reloadCount = 0;
+
+globalThis.addEventListener = page.addEventListener.bind(page);
+globalThis.sessionStorage = {
+  getItem: (key) => storedValues.get(key) ?? null,
+  setItem(key, value) {
+    if (isStorageFull && !storedValues.has(key)) throw new DOMException("storage is full", "QuotaExceededError");
+    storedValues.set(key, value);
+  },
+};
+
+beforeEach(() => {
+  isStorageFull = false;
+  saveMute("audio", false);
+  storedValues.clear();
+});
+
+function createMicrophone(options) {
+  return new LocalTrack({ kind: "audio", enabled: true }, options);
+}
+
+/** Returns publications with `tracks`. Their `changes` stay pending, and `sources` is what they send. */
+function createPublications(...tracks) {
+  const publications = new Publications({
+    emit: () => {},
+    submitChange: (change) => new Promise((resolve, reject) => publications.changes.push({ ...change, resolve, reject })),
+    setSources: (sources) => (publications.sources = sources),
+  });
+  publications.changes = [];
+  for (const track of tracks) publications.addTrack(track);
+  return publications;
+}
+
+/** A new instance of the module has only what is in the storage. */
+async function isMutedAfterReload(t) {
+  t.mock.method(performance, "getEntriesByType", () => [{ type: "reload" }]);
+  return (await import(`../../dist/src/saved-mute.js?${++reloadCount}`)).loadMute("audio");
+}
+
+for (const options of [{}, { muted: false }]) {
+  test(`a mute applies to a track that was created earlier with ${JSON.stringify(options)}`, async (t) => {
+    const [previous, next] = [createMicrophone(), createMicrophone(options)];
+    const publications = createPublications(previous);
+    publications.unpublishTrack(previous);
+    publications.setMutedLocally(previous, true);
+    publications.publishTrack(next);
+    assert.deepEqual([publications.changes.at(-1).track.muted, publications.sources.size], [true, 0]);
+    assert.equal(await isMutedAfterReload(t), true);
+  });
+}
+
+test("a choice after a mute is kept", async (t) => {
+  const previous = createMicrophone();
+  const publications = createPublications(previous);
+  publications.setMutedLocally(previous, true);
+  publications.unpublishTrack(previous);
+  publications.publishTrack(createMicrophone({ muted: false }));
+  assert.equal(publications.sources.size, 1);
+  assert.equal(await isMutedAfterReload(t), false);
+});
+
+for (const [pendingAction, expectedMuted] of Object.entries({ publish: true, unpublish: true, nothing: false })) {
+  test(`while ${pendingAction} is pending, the mute of a microphone covers a second one: ${expectedMuted}`, async () => {
+    const [previous, next] = [createMicrophone(), createMicrophone()];
+    const publications = createPublications(previous);
+    const published = publications.publishTrack(next);
+    if (pendingAction !== "publish") await Promise.all([publications.changes[0].resolve(), published]);
+    if (pendingAction === "unpublish") publications.unpublishTrack(previous);
+    publications.setMutedLocally(previous, true);
+    const isRequested = publications.changes.some((change) => change.action === "mute" && change.track_id === next.id);
+    assert.deepEqual([next.muted, isRequested, !publications.sources.has(next.id)], Array(3).fill(expectedMuted));
+  });
+}
+
+test("the option muted is saved before a join", async (t) => {
+  createMicrophone({ muted: true });
+  assert.equal(await isMutedAfterReload(t), true);
+});
+
+for (const staysFull of [true, false]) {
+  test(`a mute survives a reload if the storage ${staysFull ? "is" : "was"} full`, async (t) => {
+    isStorageFull = true;
+    createPublications().setMutedLocally(createMicrophone(), true);
+    isStorageFull = staysFull;
+    page.dispatchEvent(new Event("pagehide"));
+    assert.equal(await isMutedAfterReload(t), true);
+  });
+}
+
+for (const leavesFirst of [true, false]) {
+  test(`a session that ends ${leavesFirst ? "before" : "after"} the next join does not disable its source`, async () => {
+    const track = createMicrophone({ muted: true });
+    const previous = createPublications(track);
+    const unmute = previous.unmuteTrack(track);
+    if (leavesFirst) previous.removeAllTracks();
+    assert.equal(track.muted, leavesFirst);
+    createPublications(new LocalTrack(track.source, { muted: false }));
+    previous.removeAllTracks();
+    previous.changes[0].reject(new Error("outcome_unknown"));
+    await assert.rejects(unmute);
+    assert.equal(track.source.enabled, true);
+  });
+}
+
+test("an argument that is not a track is rejected without an effect", async () => {
+  const session = new Session();
+  const source = { id: "source", kind: "audio", enabled: true };
+  for (const method of ["publish", "unpublish", "setMuted", "setSubscribed"]) {
+    await assert.rejects(session[method](source, true), /TypeError: track .*expected a (Local|Remote)Track/);
+  }
+  await assert.rejects(session.join({ urls: ["ws://node"], token: "token", tracks: [source] }), /expected a LocalTrack/);
+  assert.equal(session.state, "connecting");
+});
+
+test("a rejected unmute does not undo a saved one", async () => {
+  const track = createMicrophone({ muted: true });
+  const publications = createPublications(track);
+  const unmutes = [publications.unmuteTrack(track), publications.unmuteTrack(track)];
+  publications.changes[0].resolve();
+  publications.changes[1].reject(new Error("rate_limited"));
+  await Promise.allSettled(unmutes);
+  assert.equal(track.muted, false);
+});
+
+test("a track whose publish was rejected can be published again", async () => {
+  const [track, publications] = [createMicrophone(), createPublications()];
+  const rejected = publications.publishTrack(track);
+  publications.changes[0].reject(new Error("rate_limited"));
+  await assert.rejects(rejected);
+  await Promise.all([publications.publishTrack(track), publications.changes[1]?.resolve()]);
+  assert.equal(publications.sources.size, 1);
+});
