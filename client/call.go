@@ -22,13 +22,25 @@ type Call struct {
 }
 
 // Wait returns the sequence of the change's event once it is saved. A *protocol.Error is a rejection:
-// the change has no effect. If ctx ends first, the change stays queued.
+// the change has no effect, except that a mute stays in force on this device. If ctx ends first, the change stays queued.
 func (c *Call) Wait(ctx context.Context) (sequence uint64, err error) {
+	if err := waitForClose(ctx, c.done); err != nil {
+		return 0, err
+	}
+	return c.sequence, c.err
+}
+
+// waitForClose returns the error of ctx only if channel is still open.
+func waitForClose(ctx context.Context, channel <-chan struct{}) error {
 	select {
-	case <-c.done:
-		return c.sequence, c.err
+	case <-channel:
 	case <-ctx.Done():
-		return 0, ctx.Err()
+	}
+	select {
+	case <-channel:
+		return nil
+	default:
+		return ctx.Err()
 	}
 }
 
@@ -38,7 +50,7 @@ func newFailedCall(err error) *Call {
 	return call
 }
 
-// Publish adds track to the session.
+// Publish adds track to the session. After a rejection, track can be published again.
 func (s *Session) Publish(track *LocalTrack) *Call {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -69,10 +81,13 @@ func (s *Session) SetMuted(trackID string, muted bool) *Call {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if track := s.tracks[trackID]; track != nil {
-		track.muted.Store(muted)
+	track := s.tracks[trackID]
+	if track == nil {
+		return s.submitRequestLocked(request)
 	}
-	return s.submitRequestLocked(request)
+	track.muted.Store(muted)
+	track.lastMuteCall = s.submitRequestLocked(request)
+	return track.lastMuteCall
 }
 
 // SetSubscribed starts or stops receiving another participant's track. After an unsubscribe, OnPacket gets
@@ -81,7 +96,6 @@ func (s *Session) SetSubscribed(trackID string, subscribed bool) *Call {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if subscribed {
-		s.remoteTracks.setUnsubscribe(trackID, nil)
 		return s.submitRequestLocked(protocol.Request{Action: protocol.ActionSubscribe, TrackID: trackID})
 	}
 	call := s.submitRequestLocked(protocol.Request{Action: protocol.ActionUnsubscribe, TrackID: trackID})
@@ -114,11 +128,14 @@ func (s *Session) completeCall(call *Call, outcome protocol.Outcome) {
 	call.sequence = outcome.Sequence
 	if outcome.Error != nil {
 		call.err = outcome.Error
-		s.remoteTracks.revertUnsubscribe(call)
 		if call.request.Action == protocol.ActionPublish {
-			s.removeTrack(call.request.Track.ID)
+			s.releaseRejectedTrack(call.request.Track.ID)
 		}
 	}
+	if track := s.tracks[call.request.TrackID]; track != nil {
+		track.completeMuteCall(call)
+	}
+	s.remoteTracks.completeUnsubscribe(call, s.isSubscribed)
 	close(call.done)
 }
 

@@ -43,9 +43,7 @@ func (d *driver) run(machine *clientstate.Client) {
 			inputs = append(inputs, clientstate.MediaReceived{Age: active.GetSilence()})
 		}
 		effects := machine.Step(time.Now(), inputs...)
-		s.mutex.Lock()
-		s.roster = machine.Roster()
-		s.mutex.Unlock()
+		s.setRoster(machine.Roster())
 		for _, effect := range effects {
 			s.config.Trace.reportEffect(effect)
 			d.executeSocketEffect(effect)
@@ -121,5 +119,6 @@ func (d *driver) reportEnd(reason error) {
 	d.hasReportedEnd = true
 	d.session.markEnded(reason)
 	callIfSet(d.session.config.OnStateChange, StateEnded)
-	close(d.session.done)
+	d.session.closeDone()
+	close(d.session.ended)
 }

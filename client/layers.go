@@ -30,6 +30,13 @@ func newLocalLayers(trackID string, config TrackConfig) []localLayer {
 	return layers
 }
 
+func (t *LocalTrack) resetLayers() {
+	for index := range t.layers {
+		t.layers[index].isStopped.Store(false)
+		t.layers[index].transport.Store(nil)
+	}
+}
+
 func (c *TrackConfig) validateLayerCount() error {
 	maxCount := 1
 	if c.Kind.IsVideo() {

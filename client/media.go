@@ -134,13 +134,11 @@ func (d *driver) buildMediaConfig(configured *mediaTransport, configure clientst
 	return mediaclient.Config{
 		Certificate: d.certificate, Local: configure.Local, Remote: configure.Remote, Dial: s.config.Dial,
 		OnPacket: func(trackID string, packet *rtp.Packet) {
-			if !s.isStopped() && s.allowsMedia(configured, trackID) && s.remoteTracks.admitPacket(transportID, trackID, &packet.Header) {
-				callIfSet(s.config.OnPacket, Packet{TrackID: trackID, Node: configured.nodeName, RTP: packet})
-			}
+			s.receivePacket(configured, transportID, Packet{TrackID: trackID, Node: configured.nodeName, RTP: packet})
 		},
 		OnDuplicate: s.config.Trace.reportDuplicate,
 		OnKeyframeRequest: func(trackID string) {
-			s.requestKeyframe(configured, trackID)
+			s.runMediaCallback(func() { s.requestKeyframe(configured, trackID) })
 		},
 		OnActivation: func(activation table.Activation) {
 			s.inbox.Put(clientstate.Activated{TransportID: transportID, Activation: protocol.Activation(activation)})

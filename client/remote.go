@@ -6,6 +6,7 @@ import (
 
 	"github.com/pion/rtp"
 
+	"github.com/wovenleaf/rsfu/internal/room/roster"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/sdk/splice"
 )
@@ -20,8 +21,16 @@ type remoteTracks struct {
 type remoteTrack struct {
 	// splicer is nil until a transport has negotiated the track.
 	splicer *splice.Splicer
-	// unsubscribe is the last SetSubscribed call if that unsubscribes and has not been rejected.
-	unsubscribe *Call
+	// unsubscribe is the last such call. It drops the packets until it has an outcome, which makes it
+	// completedUnsubscribe too, and the roster has the subscription.
+	unsubscribe, completedUnsubscribe *Call
+	// deferred are late packets of a previous node, which wait for the end of the current node's frame.
+	deferred []deferredPacket
+}
+
+type deferredPacket struct {
+	Packet
+	transportID uint64
 }
 
 // getTrack requires the mutex.
@@ -63,25 +72,97 @@ func (r *remoteTracks) setUnsubscribe(trackID string, call *Call) {
 	r.getTrack(trackID).unsubscribe = call
 }
 
-// revertUnsubscribe undoes rejected, unless a later call has superseded it.
-func (r *remoteTracks) revertUnsubscribe(rejected *Call) {
+// completeUnsubscribe leaves the track of call to the roster, unless call is not its last unsubscribe.
+func (r *remoteTracks) completeUnsubscribe(call *Call, isSubscribed func(trackID string) bool) {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if track := r.tracks[rejected.request.TrackID]; track != nil && track.unsubscribe == rejected {
-		track.unsubscribe = nil
+	track := r.tracks[call.request.TrackID]
+	isLast := track != nil && track.unsubscribe == call
+	if isLast {
+		track.completedUnsubscribe = call
+	}
+	r.mutex.Unlock()
+	if isLast {
+		r.followRoster(isSubscribed)
 	}
 }
 
-// admitPacket rewrites header, and reports whether the application receives its packet.
-func (r *remoteTracks) admitPacket(transportID uint64, trackID string, header *rtp.Header) bool {
+// followRoster delivers the tracks again that the room subscribes to after their last unsubscribe.
+func (r *remoteTracks) followRoster(isSubscribed func(trackID string) bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	for trackID, track := range r.tracks {
+		if track.unsubscribe != nil && track.unsubscribe == track.completedUnsubscribe && isSubscribed(trackID) {
+			track.unsubscribe = nil
+		}
+	}
+}
+
+func (r *remoteTracks) isUnsubscribed(trackID string) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.tracks[trackID] != nil && r.tracks[trackID].unsubscribe != nil
+}
+
+// splicePacket appends what the application receives because packet has arrived.
+func (r *remoteTracks) splicePacket(output []Packet, transportID uint64, packet Packet) []Packet {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	track, now := r.tracks[packet.TrackID], time.Now()
+	if track == nil || track.splicer == nil {
+		return output
+	}
+	if track.splicer.IsInFrame() && track.splicer.IsLate(now, transportID, &packet.RTP.Header) {
+		packet.RTP = packet.RTP.Clone()
+		track.deferred = append(track.deferred, deferredPacket{packet, transportID})
+		return output
+	}
+	if r.admitPacket(transportID, packet.TrackID, &packet.RTP.Header) {
+		output = append(output, packet)
+	}
+	if track.splicer.IsInFrame() {
+		return output
+	}
+	for _, late := range track.deferred {
+		if track.splicer.IsLate(now, late.transportID, &late.RTP.Header) && r.admitPacket(late.transportID, late.TrackID, &late.RTP.Header) {
+			output = append(output, late.Packet)
+		}
+	}
+	track.deferred = nil
+	return output
+}
+
+// admitPacket rewrites header, and reports whether the application receives its packet. It requires the mutex.
+func (r *remoteTracks) admitPacket(transportID uint64, trackID string, header *rtp.Header) bool {
 	track := r.tracks[trackID]
 	// A packet that is dropped must not move the timeline: it may be an old one from a stale replica.
-	if track == nil || track.splicer == nil || track.unsubscribe != nil {
-		return false
+	return track.unsubscribe == nil && track.splicer.RewriteHeader(time.Now(), transportID, header)
+}
+
+func (s *Session) receivePacket(source *mediaTransport, transportID uint64, packet Packet) {
+	isAllowed := s.allowsMedia(source, packet.TrackID) && !s.remoteTracks.isUnsubscribed(packet.TrackID)
+	if !source.FilterPacket(packet.RTP.SSRC, isAllowed) {
+		return
 	}
-	return track.splicer.RewriteHeader(time.Now(), transportID, header)
+	var buffer [1]Packet
+	for index, spliced := range s.remoteTracks.splicePacket(buffer[:0], transportID, packet) {
+		if index == 0 || !s.remoteTracks.isUnsubscribed(packet.TrackID) {
+			s.runMediaCallback(func() { callIfSet(s.config.OnPacket, spliced) })
+		}
+	}
+}
+
+func (s *Session) setRoster(next roster.Roster) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	hasChanged := next.Sequence != s.roster.Sequence
+	if s.roster = next; hasChanged {
+		s.remoteTracks.followRoster(s.isSubscribed)
+	}
+}
+
+// isSubscribed requires s.mutex.
+func (s *Session) isSubscribed(trackID string) bool {
+	return s.roster.IsSubscribed(s.identity, trackID)
 }
 
 // allowsMedia checks a packet from a replica other than the owner against the roster, which that replica may lag.

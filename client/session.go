@@ -28,7 +28,9 @@ type Session struct {
 	inbox  *mailbox.Mailbox[clientstate.Input]
 	route  atomic.Pointer[route]
 	joined chan struct{}
-	done   chan struct{}
+	// ended precedes done, which also waits for the media callbacks. Each holds mediaCallbackLock for reading.
+	ended, done       chan struct{}
+	mediaCallbackLock sync.RWMutex
 	// stopReason is set by Leave, Close and the end of the session. It stops media and changes at once.
 	stopReason atomic.Pointer[error]
 	// isAbandoned tells that Join has given up, so the application does not wait for the leave.
@@ -58,7 +60,7 @@ func Join(ctx context.Context, config Config) (*Session, error) {
 	select {
 	case <-session.joined:
 		return session, nil
-	case <-session.done:
+	case <-session.ended:
 		err = session.Err()
 	case <-ctx.Done():
 		session.mutex.Lock()
@@ -66,8 +68,8 @@ func Join(ctx context.Context, config Config) (*Session, error) {
 		session.mutex.Unlock()
 		session.isAbandoned.Store(true)
 		session.submitLeave()
-		<-session.done
 	}
+	<-session.done
 	session.releaseTracks(config.Tracks)
 	return nil, fmt.Errorf("join: %w", err)
 }
@@ -85,7 +87,7 @@ func startSession(config Config) (*Session, error) {
 	}
 	session := &Session{
 		config: config, state: StateConnecting, inbox: mailbox.New[clientstate.Input](),
-		joined: make(chan struct{}), done: make(chan struct{}),
+		joined: make(chan struct{}), ended: make(chan struct{}), done: make(chan struct{}),
 		tracks: map[string]*LocalTrack{}, calls: map[*Call]bool{},
 	}
 	session.route.Store(&route{})
@@ -145,14 +147,12 @@ func (s *Session) NotifyNetworkChange() {
 }
 
 // Leave stops sending and receiving at once, and ends the session after its earlier changes. If ctx ends
-// first, or no node confirms the leave within 30 s, it returns an error, and the session expires instead.
+// first, it returns that error, and the leave continues until Done is closed or Close is called. If no node
+// confirms the leave within 30 s, it returns an error, and the session expires instead.
 func (s *Session) Leave(ctx context.Context) error {
 	s.submitLeave()
-	select {
-	case <-ctx.Done():
-		s.Close()
-		return ctx.Err()
-	case <-s.done:
+	if err := waitForClose(ctx, s.ended); err != nil {
+		return err
 	}
 	if reason, isRefusal := errors.AsType[*protocol.Error](s.Err()); isRefusal && reason.Code == protocol.CodeSessionLeft {
 		return nil
@@ -173,6 +173,31 @@ func (s *Session) markStopped(reason error) {
 
 func (s *Session) isStopped() bool {
 	return s.stopReason.Load() != nil
+}
+
+// runMediaCallback runs callback unless the session has stopped.
+func (s *Session) runMediaCallback(callback func()) {
+	s.mediaCallbackLock.RLock()
+	defer s.mediaCallbackLock.RUnlock()
+	if !s.isStopped() {
+		callback()
+	}
+}
+
+// closeDone closes s.done of a stopped session, now or when its last media callback returns.
+func (s *Session) closeDone() {
+	closeAndUnlock := func() {
+		close(s.done)
+		s.mediaCallbackLock.Unlock()
+	}
+	if s.mediaCallbackLock.TryLock() {
+		closeAndUnlock()
+		return
+	}
+	go func() {
+		s.mediaCallbackLock.Lock()
+		closeAndUnlock()
+	}()
 }
 
 // Close stops sending and receiving at once, and drops the session's sockets without leaving. Others see

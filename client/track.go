@@ -53,6 +53,10 @@ type LocalTrack struct {
 	session                              atomic.Pointer[Session]
 	muted, mutedByModerator, unpublished atomic.Bool
 	layers                               []localLayer
+
+	// The session's mutex guards these. completedMuted is the state after the SetMuted calls that have an outcome.
+	completedMuted bool
+	lastMuteCall   *Call
 }
 
 // NewLocalTrack returns an unpublished track with a random id.
@@ -106,7 +110,7 @@ func (s *Session) addTrack(track *LocalTrack) error {
 	if !track.session.CompareAndSwap(nil, s) {
 		return fmt.Errorf("track %s has been published before; create a new LocalTrack", track.id)
 	}
-	s.tracks[track.id] = track
+	s.tracks[track.id], track.completedMuted, track.lastMuteCall = track, track.muted.Load(), nil
 	return nil
 }
 
@@ -114,6 +118,25 @@ func (s *Session) removeTrack(trackID string) {
 	if track := s.tracks[trackID]; track != nil {
 		track.unpublished.Store(true)
 		delete(s.tracks, trackID)
+	}
+}
+
+// releaseRejectedTrack undoes addTrack, and requires s.mutex.
+func (s *Session) releaseRejectedTrack(trackID string) {
+	if track := s.tracks[trackID]; track != nil {
+		delete(s.tracks, trackID)
+		track.session.Store(nil)
+		track.resetLayers()
+	}
+}
+
+// completeMuteCall undoes a rejected unmute, unless a later call has superseded it. A rejected mute stays.
+func (t *LocalTrack) completeMuteCall(call *Call) {
+	if action := call.request.Action; action == protocol.ActionMute || action == protocol.ActionUnmute && call.err == nil {
+		t.completedMuted = action == protocol.ActionMute
+	}
+	if call == t.lastMuteCall {
+		t.muted.Store(t.completedMuted)
 	}
 }
 

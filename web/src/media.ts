@@ -109,6 +109,7 @@ export class MediaDriver {
         return this.#reportOutput(id, negotiator.receiveMessage(effect.message));
       case "continueTransport":
         peer.setIceServers(effect.iceServers);
+        peer.verifyPath().catch((error: unknown) => this.#failTransport(id, error));
         return this.#reportOutput(id, negotiator.resumeNegotiation());
       case "closeTransport":
         return this.#closeTransport(id, peer);
@@ -172,7 +173,8 @@ export class MediaDriver {
   #reportOutput(transportId: number, operation: Promise<NegotiationOutput>): void {
     operation.then(
       (output) => {
-        this.#host.handleInput({ type: "negotiated", transportId, output });
+        const hasQueuedMessage = this.#transports.get(transportId)?.negotiator.hasQueuedMessage;
+        this.#host.handleInput({ type: "negotiated", transportId, output, hasQueuedMessage });
         this.#routeMedia();
         if (output.message?.reply && transportId === this.#selection.sendId) this.closeSupersededPeer();
       },

@@ -37,11 +37,17 @@ export class Negotiator {
   #negotiatedRestartCount = 0;
   #isOfferRequested = false;
   #lastOfferId = 0;
+  #queuedMessageCount = 0;
   #pending?: PendingOffer;
   #lastReply?: OfferReply;
 
   constructor(endpoint: SdpEndpoint) {
     this.#endpoint = endpoint;
+  }
+
+  /** True while a `receiveMessage` has no output. */
+  get hasQueuedMessage(): boolean {
+    return this.#queuedMessageCount > 0;
   }
 
   /** Sets the tracks to send. Changes merge into the next offer while one is outstanding. */
@@ -52,10 +58,13 @@ export class Negotiator {
 
   /** Handles the reply, then the offer, and only then makes the next local offer, so that neither side can starve. */
   receiveMessage({ reply, offer }: Negotiation): Promise<NegotiationOutput> {
+    this.#queuedMessageCount++;
     return this.#enqueueOperation(async () => {
       const rejection = reply && (await this.#receiveReply(reply));
       const ownReply = offer && (await this.#receiveOffer(offer));
-      return { ...this.#buildOutput(ownReply, await this.#createOfferIfNeeded()), rejection };
+      const ownOffer = await this.#createOfferIfNeeded();
+      this.#queuedMessageCount--;
+      return { ...this.#buildOutput(ownReply, ownOffer), rejection };
     });
   }
 

@@ -8,6 +8,9 @@ import { Uplink } from "./uplink.js";
 
 /** The codecs of a node. Offering only these keeps the SDP of a large room small. */
 const MIME_TYPES = ["audio/opus", "video/VP8"];
+const VERIFICATION_POLL_INTERVAL_MS = 100;
+/** Covers the ICE restart that follows a resume. */
+const VERIFICATION_TIMEOUT_MS = 2500;
 
 export interface PeerListener {
   handlePathChanged: (state: PathState) => void;
@@ -23,6 +26,7 @@ export class Peer implements SdpEndpoint {
   readonly #listener: PeerListener;
   readonly #uplinks: Uplink[] = [];
   #receivers = new Map<string, RTCRtpReceiver>();
+  #verificationCount = 0;
 
   constructor(transportId: number, configuration: RTCConfiguration, startKbps: number, listener: PeerListener) {
     this.startKbps = startKbps;
@@ -91,9 +95,7 @@ export class Peer implements SdpEndpoint {
   }
 
   canCarryTrack(trackId: string): boolean {
-    return (
-      this.#connection.connectionState === "connected" && this.#uplinks.some((uplink) => uplink.negotiatedTrackId === trackId)
-    );
+    return this.#isConnected() && this.#uplinks.some((uplink) => uplink.negotiatedTrackId === trackId);
   }
 
   /** Returns the receivers that have had a packet. */
@@ -111,6 +113,31 @@ export class Peer implements SdpEndpoint {
     return this.#receivers.get(trackId);
   }
 
+  /**
+   * Reports `connected` when the next packet has arrived, and `disconnected` if that takes long. The browser's own state
+   * lags by 5 s, and a successful ICE restart may fire no event.
+   */
+  async verifyPath(): Promise<void> {
+    const verificationIndex = ++this.#verificationCount;
+    let deadline = performance.now() + VERIFICATION_TIMEOUT_MS;
+    let previousCounts = await readReceivedCounts(this.#connection);
+    // In any other state, an event reports the next success.
+    while (this.#isConnected()) {
+      await new Promise((resolve) => setTimeout(resolve, VERIFICATION_POLL_INTERVAL_MS));
+      const counts = await readReceivedCounts(this.#connection);
+      if (verificationIndex !== this.#verificationCount || !this.#isConnected()) return;
+      const hasReceived = [...counts].some(([pairId, count]) => count > (previousCounts.get(pairId) ?? 0));
+      if (hasReceived) {
+        this.#listener.handlePathChanged("connected");
+        return;
+      }
+      previousCounts = counts;
+      if (performance.now() < deadline) continue;
+      deadline = Infinity;
+      this.#listener.handlePathChanged("disconnected");
+    }
+  }
+
   /** Takes effect with the next ICE restart. */
   setIceServers(iceServers: RTCIceServer[]): void {
     this.#connection.setConfiguration({ ...this.#connection.getConfiguration(), iceServers });
@@ -118,6 +145,10 @@ export class Peer implements SdpEndpoint {
 
   close(): void {
     this.#connection.close();
+  }
+
+  #isConnected(): boolean {
+    return this.#connection.connectionState === "connected";
   }
 
   /** Gives each link's receivers their own track ids, because Chromium ignores an added track whose id is in the stream. */
@@ -163,6 +194,15 @@ function createConnection(configuration: RTCConfiguration, listener: PeerListene
     restrictCodecs(transceiver);
   };
   return connection;
+}
+
+/** Returns a number for each candidate pair that grows with every packet from the node. */
+async function readReceivedCounts(connection: RTCPeerConnection): Promise<Map<string, number>> {
+  const counts = new Map<string, number>();
+  (await connection.getStats()).forEach(({ type, id, bytesReceived = 0, responsesReceived = 0 }: RTCIceCandidatePairStats) => {
+    if (type === "candidate-pair") counts.set(id, bytesReceived + responsesReceived);
+  });
+  return counts;
 }
 
 function restrictCodecs(transceiver: RTCRtpTransceiver): void {

@@ -92,9 +92,20 @@ func (r Roster) CountSubscriptions(identity string) (count int) {
 
 // AllowsMedia reports whether identity subscribes to the track trackID, and that track is not muted.
 func (r Roster) AllowsMedia(identity, trackID string) bool {
+	track, isSubscribed := r.findSubscription(identity, trackID)
+	return isSubscribed && !track.Muted
+}
+
+// IsSubscribed reports whether Subscriptions yields the track.
+func (r Roster) IsSubscribed(identity, trackID string) bool {
+	_, isSubscribed := r.findSubscription(identity, trackID)
+	return isSubscribed
+}
+
+func (r Roster) findSubscription(identity, trackID string) (protocol.Track, bool) {
 	track, publisher, found := r.FindTrack(trackID)
 	subscriber, _ := r.FindParticipant(identity)
-	return found && !track.Muted && publisher != identity && subscriber.AutoSubscribe != slices.Contains(subscriber.Exceptions, trackID)
+	return track, found && publisher != identity && subscriber.AutoSubscribe != slices.Contains(subscriber.Exceptions, trackID)
 }
 
 // Apply returns the roster after event, or an error if event cannot follow r.

@@ -37,6 +37,7 @@ type preferenceState struct {
 }
 
 func (c *Client) addSimulcastTrack(trackID string, layerCount int) {
+	c.simulcastTracks = slices.DeleteFunc(c.simulcastTracks, func(rejected simulcastTrack) bool { return rejected.id == trackID })
 	if layerCount > 1 {
 		c.simulcastTracks = append(c.simulcastTracks, simulcastTrack{id: trackID, layerCount: layerCount, demand: layerCount})
 	}

@@ -15,6 +15,10 @@ import (
 // after which the cluster removes an absent session by itself.
 const leaveTimeout = 30 * time.Second
 
+// leavingLinkTimeout is the silence after which a leaving client closes a link. The checks on its transport
+// would otherwise keep the session present. An owner closes its end after the same silence.
+const leavingLinkTimeout = 3 * time.Second
+
 // leave is the state of a client whose application has submitted protocol.ActionLeave.
 type leave struct {
 	deadline time.Duration
@@ -46,10 +50,22 @@ func (c *Client) isCanceledJoinPending() bool {
 
 // advanceLeave ends a client that has no session to remove, or no time left to remove it.
 func (c *Client) advanceLeave() {
+	c.closeSilentLinksIfLeaving()
 	if c.isJoinCanceled() && (!c.hasSentJoin || c.getRoomName() == "" && !c.isCanceledJoinPending()) {
 		c.endSession(&protocol.Error{Code: protocol.CodeSessionLeft})
 	} else if c.leave != nil && c.uptime >= c.leave.deadline {
 		c.endSession(protocol.Errorf(protocol.CodeLeaveTimeout, "no node confirmed the leave within %.0f s", leaveTimeout.Seconds()))
+	}
+}
+
+func (c *Client) closeSilentLinksIfLeaving() {
+	if c.leave == nil || c.uptime < c.leave.deadline-leaveTimeout+leavingLinkTimeout {
+		return
+	}
+	for _, l := range slices.Clone(c.links) {
+		if !c.hasReceivedWithin(l, leavingLinkTimeout) {
+			c.closeLink(l)
+		}
 	}
 }
 

@@ -83,6 +83,8 @@ type Conn struct {
 	receivers      map[uint32]*transport.Inbound
 	senders        map[uint32]*sender
 	sendersByTrack map[string]*sender
+	// minKeyframeIndexes has the index after the last packet that FilterPacket refused.
+	minKeyframeIndexes map[*transport.Inbound]uint64
 	// keyframeTrackIDs are the tracks for which OnKeyframeRequest is due.
 	keyframeTrackIDs []string
 	sendMeter        congestion.RateMeter
@@ -102,6 +104,7 @@ func Connect(config Config) *Conn {
 		config: config, cancel: cancel, handshakeDone: make(chan struct{}), wakeup: make(chan struct{}, 1),
 		state: Connecting, path: newPath(config), session: transport.NewSession(), receivedAt: time.Now(),
 		receivers: map[uint32]*transport.Inbound{}, senders: map[uint32]*sender{}, sendersByTrack: map[string]*sender{},
+		minKeyframeIndexes: map[*transport.Inbound]uint64{},
 	}
 	c.handshake = transport.NewHandshake(transport.HandshakeConfig{
 		IsClient: true, Certificate: config.Certificate, RemoteFingerprint: config.Remote.Fingerprint,
@@ -122,7 +125,7 @@ func (c *Conn) SetStreams(sending, receiving []table.Stream) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	rtpstream.ReconcileStreams(c.senders, sending, c.openSender, c.closeSender)
-	rtpstream.ReconcileStreams(c.receivers, receiving, c.session.OpenInbound, c.session.CloseInbound)
+	rtpstream.ReconcileStreams(c.receivers, receiving, c.session.OpenInbound, c.closeInbound)
 }
 
 // isIdle requires the mutex.

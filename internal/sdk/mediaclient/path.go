@@ -53,6 +53,8 @@ type path struct {
 	// candidateIndex is the remote candidate of socket, which isTCP tells apart from the UDP one.
 	candidateIndex int
 	isTCP          bool
+	// isUDPFiltered tells that UDP has answered checks, but has not carried the handshake.
+	isUDPFiltered bool
 	// searchAt is the earliest time of the next search for another path.
 	searchAt time.Time
 	buffer   []byte
@@ -108,7 +110,7 @@ func (c *Conn) computeDialTime() time.Time {
 // dialIfDue replaces the socket after Rebind, a failed dial or silence. The caller does not hold the mutex.
 func (c *Conn) dialIfDue(ctx context.Context) {
 	address, isDue := c.selectCandidate()
-	if !isDue {
+	if !isDue || c.redialBesideTCP(ctx) {
 		return
 	}
 	socket, err := c.dialCandidate(ctx, "udp", address)
@@ -153,6 +155,7 @@ func (c *Conn) replaceSocket(ctx context.Context, socket net.Conn) {
 		p.closeReplaced = p.closeReplaced[1:]
 	}
 	p.socketCount++
+	c.session.Estimator.Reset() // The new path may have another delay and capacity.
 	p.checker = transport.NewChecker(c.config.Local, c.config.Remote, p.socketCount)
 	p.socket, p.boundAt, p.checkAt, p.checkTimeout = socket, now, now, checkTimeoutMargin
 	ctx, p.closeSocket = context.WithCancel(ctx)
@@ -215,6 +218,7 @@ func (c *Conn) receiveSTUN(datagram []byte) {
 		time.AfterFunc(replacedSocketLifetime, closeSocket)
 	}
 	p.closeReplaced, p.silence.probeAt = nil, time.Time{}
+	c.detectFilteredUDP(now, roundTripTime)
 	if p.extension = 0; c.isIdle() {
 		p.extension = idleExtension
 	}

@@ -15,6 +15,10 @@ const (
 	// A search lasts probeTimeout. A transport on TCP looks for UDP every udpSearchInterval.
 	probeTimeout      = 2 * time.Second
 	udpSearchInterval = 10 * time.Second
+	// filteredHandshakeTimeout, plus handshakeRoundTripCount round trips, is how long a handshake may last on a UDP
+	// socket whose checks are answered. It leaves half of handshakeTimeout for TCP.
+	filteredHandshakeTimeout = 4 * time.Second
+	handshakeRoundTripCount  = 2
 )
 
 // searchIfDue probes the other candidates, and TCP, beside a socket that is unanswered. The caller does
@@ -23,7 +27,7 @@ func (c *Conn) searchIfDue(ctx context.Context) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	p, now := &c.path, time.Now()
-	if now.Before(p.searchAt) || !p.isReplaceableBy("udp") {
+	if now.Before(p.searchAt) || !p.isReplaceableBy("udp") && !c.needsTCP() {
 		return
 	}
 	if p.searchAt = now.Add(probeTimeout); p.isValidated {
@@ -33,10 +37,41 @@ func (c *Conn) searchIfDue(ctx context.Context) {
 		if p.isTCP || index != p.candidateIndex {
 			go c.probeCandidate(ctx, "udp", index, probeTimeout, func() bool { return p.isReplaceableBy("udp") })
 		}
-		if p.isReplaceableBy("tcp") {
-			go c.probeCandidate(ctx, "tcp", index, probeTimeout, func() bool { return p.isReplaceableBy("tcp") })
+		if isBetter := func() bool { return p.isReplaceableBy("tcp") || c.needsTCP() }; isBetter() {
+			go c.probeCandidate(ctx, "tcp", index, probeTimeout, isBetter)
 		}
 	}
+}
+
+// detectFilteredUDP follows an answered check. The caller holds the mutex.
+func (c *Conn) detectFilteredUDP(now time.Time, roundTripTime time.Duration) {
+	if p := &c.path; !p.isTCP {
+		p.isUDPFiltered = !c.session.HasKeys() && now.Sub(p.boundAt) >= filteredHandshakeTimeout+handshakeRoundTripCount*roundTripTime
+	}
+	if c.needsTCP() {
+		c.wakeControlLoop()
+	}
+}
+
+// needsTCP requires the mutex.
+func (c *Conn) needsTCP() bool {
+	return c.path.isUDPFiltered && !c.path.isTCP && !c.session.HasKeys()
+}
+
+// redialBesideTCP reports whether the transport is on TCP. It then keeps sending there until a new socket is
+// answered, because UDP is probably still blocked. The caller does not hold the mutex.
+func (c *Conn) redialBesideTCP(ctx context.Context) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	p, now := &c.path, time.Now()
+	if !p.isTCP {
+		return false
+	}
+	p.isValidated, p.boundAt, p.checkAt, p.searchAt = false, now, now, now.Add(searchTimeout)
+	socketCount := p.socketCount
+	go c.probeCandidate(ctx, "udp", p.candidateIndex, probeTimeout, func() bool { return p.isTCP })
+	go c.probeCandidate(ctx, "tcp", p.candidateIndex, probeTimeout, func() bool { return p.socketCount == socketCount })
+	return true
 }
 
 // isReplaceableBy reports whether a working path on network is better than the current one.
@@ -54,7 +89,7 @@ func (c *Conn) probeCandidate(ctx context.Context, network string, index int, ti
 	isAnswered := c.probeSocket(ctx, socket, network, timeout)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !isAnswered || !isBetter() {
+	if !isAnswered || !isBetter() || network == "udp" && c.path.isUDPFiltered {
 		_ = socket.Close()
 		return
 	}

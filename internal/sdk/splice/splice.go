@@ -39,9 +39,11 @@ type Splicer struct {
 	payloadType uint8
 	// highestIndex is an output sequence number, extended beyond 16 bits.
 	highestIndex int64
-	// timestamp is the highest output timestamp, and arrivedAt the time of its first packet.
+	// timestamp is the output timestamp of the current source's newest packet, and arrivedAt the time of its first packet.
 	timestamp uint32
 	arrivedAt time.Time
+	// hasMarker is that of the current source's newest packet, and usesMarkers tells that any packet had one.
+	hasMarker, usesMarkers bool
 }
 
 // source is one incoming stream.
@@ -81,7 +83,8 @@ func (s *Splicer) RewriteHeader(now time.Time, transportID uint64, header *rtp.H
 	if index < source.firstIndex {
 		return false
 	}
-	if index > source.highestIndex {
+	isNewest := index > source.highestIndex
+	if isNewest {
 		offset := s.highestIndex - source.highestIndex
 		source.continueSegment(offset)
 		source.highestIndex, source.lastTimestamp, s.highestIndex = index, header.Timestamp+source.timestampOffset, index+offset
@@ -90,19 +93,39 @@ func (s *Splicer) RewriteHeader(now time.Time, transportID uint64, header *rtp.H
 	header.SSRC, header.PayloadType = s.ssrc, s.payloadType
 	header.SequenceNumber = uint16(index + segment.indexOffset)
 	header.Timestamp += segment.timestampOffset
-	if source == s.getCurrentSource() && int32(header.Timestamp-s.timestamp) > 0 {
-		s.timestamp, s.arrivedAt = header.Timestamp, now
+	if isNewest && source == s.getCurrentSource() {
+		s.hasMarker, s.usesMarkers = header.Marker, s.usesMarkers || header.Marker
+		if header.Timestamp != s.timestamp {
+			s.timestamp, s.arrivedAt = header.Timestamp, now
+		}
 	}
 	return true
+}
+
+// IsInFrame reports whether the next output number is inside a video frame of the current source.
+func (s *Splicer) IsInFrame() bool {
+	return s.clockRate == videoClockRate && s.usesMarkers && !s.hasMarker
+}
+
+// IsLate reports whether a packet is from a replaced source, precedes the replacement, and would get the next output number.
+func (s *Splicer) IsLate(now time.Time, transportID uint64, header *rtp.Header) bool {
+	index := s.findSourceIndex(transportID, header.SSRC)
+	if index < 0 || index == len(s.sources)-1 {
+		return false
+	}
+	found := s.sources[index]
+	return found.extendSequenceNumber(header.SequenceNumber) > found.highestIndex && found.isLate(now, header)
+}
+
+func (s *Splicer) findSourceIndex(transportID uint64, ssrc uint32) int {
+	return slices.IndexFunc(s.sources, func(source *source) bool { return source.transportID == transportID && source.ssrc == ssrc })
 }
 
 func (s *Splicer) getCurrentSource() *source { return s.sources[len(s.sources)-1] }
 
 // selectSource returns the source of a packet, which becomes the current one unless the packet is late.
 func (s *Splicer) selectSource(now time.Time, transportID uint64, header *rtp.Header) *source {
-	sourceIndex := slices.IndexFunc(s.sources, func(source *source) bool {
-		return source.transportID == transportID && source.ssrc == header.SSRC
-	})
+	sourceIndex := s.findSourceIndex(transportID, header.SSRC)
 	if sourceIndex < 0 {
 		return s.addSource(now, transportID, header)
 	}

@@ -155,7 +155,7 @@ function handleInput(client: Client, input: Input): void {
     case "networkChanged":
       return handleNetworkChanged(client);
     case "negotiated":
-      return handleNegotiated(client, input.transportId, input.output);
+      return handleNegotiated(client, input.transportId, input.output, input.hasQueuedMessage);
     case "pathChanged":
       return handlePathChanged(client, input.transportId, input.state);
     case "mediaReceived":

@@ -35,7 +35,8 @@ export type Input =
   // Requests get the ids 1, 2, 3 and so on, in the order of these inputs.
   | { type: "submit"; change: Change }
   | { type: "networkChanged" }
-  | { type: "negotiated"; transportId: number; output: NegotiationOutput }
+  // `hasQueuedMessage` tells that a `negotiate` effect has no output yet.
+  | { type: "negotiated"; transportId: number; output: NegotiationOutput; hasQueuedMessage?: boolean }
   | { type: "pathChanged"; transportId: number; state: PathState }
   // The age of the last packet on the transport `sendId`. It is needed while `needsMediaAge` is true.
   | { type: "mediaReceived"; ageMs: number }
@@ -47,7 +48,7 @@ export type SocketEffect =
   | { type: "send"; generation: number; message: ClientMessage }
   | { type: "close"; generation: number };
 
-/** A transport responds with `negotiated` and `pathChanged` inputs. */
+/** A transport responds with `negotiated` and `pathChanged` inputs. After `continueTransport` it reports its verified path. */
 export type MediaEffect =
   | { type: "openTransport"; transportId: number; iceServers: RTCIceServer[] }
   | { type: "setIntent"; transportId: number; tracks: TrackInfo[] }

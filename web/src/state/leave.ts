@@ -4,10 +4,15 @@ import type { ErrorInfo } from "../protocol.js";
 import { readRoomClaim } from "../token.js";
 import { closeAttempts } from "./attempt.js";
 import type { Client } from "./client.js";
-import { closeLink } from "./link.js";
+import { closeLink, hasReceivedWithin } from "./link.js";
 
 /** The default resume window, after which the cluster removes an absent session by itself. */
 const LEAVE_TIMEOUT_MS = 30_000;
+/**
+ * The silence after which a leaving client closes a link. The checks on its transport would otherwise keep the session
+ * present. An owner closes its end after the same silence.
+ */
+const LEAVING_LINK_TIMEOUT_MS = 3000;
 
 export interface Leave {
   readonly deadline: number;
@@ -39,10 +44,18 @@ export function isCanceledJoinPending(client: Client): boolean {
 
 /** Ends a client that has no session to remove, or no time left to remove it. */
 export function advanceLeave(client: Client): void {
+  closeSilentLinksIfLeaving(client);
   if (isJoinCanceled(client) && (!client.hasSentJoin || (getRoomName(client) === "" && !isCanceledJoinPending(client)))) {
     endSession(client, { code: "session_left" });
   } else if (client.leave && client.uptime >= client.leave.deadline) {
     endSession(client, { code: "leave_timeout", message: `no node confirmed the leave within ${LEAVE_TIMEOUT_MS / 1000} s` });
+  }
+}
+
+function closeSilentLinksIfLeaving(client: Client): void {
+  if (!client.leave || client.uptime < client.leave.deadline - LEAVE_TIMEOUT_MS + LEAVING_LINK_TIMEOUT_MS) return;
+  for (const link of client.links.values()) {
+    if (!hasReceivedWithin(client, link, LEAVING_LINK_TIMEOUT_MS)) closeLink(client, link);
   }
 }
 

@@ -26,6 +26,7 @@ export function handleLinkMessage(client: Client, link: OpenLink, message: Serve
     link.pausedTrackIds = [];
     acceptOwner(client, link, epoch, message.welcome, 0);
   } else if (message.negotiation) {
+    link.transport.hasQueuedMessage = true;
     client.effects.push({ media: { type: "negotiate", transportId: link.transport.id, message: message.negotiation } });
   } else if (message.paused) {
     link.pausedTrackIds = message.paused.track_ids ?? [];

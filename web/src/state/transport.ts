@@ -24,6 +24,8 @@ export interface Transport {
   stableAt: number;
   isReady: boolean;
   hasPendingOffer: boolean;
+  /** The browser has yet to apply a message of the replica, which may end the pending offer. That can take seconds. */
+  hasQueuedMessage?: boolean;
   /** The replica has answered the tracks with which the transport began. */
   hasUplinks: boolean;
   offeredAt: number;
@@ -37,6 +39,8 @@ export function openTransport({ effects, uptime }: Client, id: number, iceServer
 /** Repeats what may have been lost with the previous connection, and restarts ICE in case the address has changed. */
 export function continueTransport(client: Client, transport: Transport, iceServers: RTCIceServer[]): void {
   transport.offeredAt = client.uptime;
+  // The driver verifies the path. A resume without an outage keeps the state meanwhile.
+  if (client.state !== "connected") transport.isReady = false;
   client.effects.push({ media: { type: "continueTransport", transportId: transport.id, iceServers } });
 }
 
@@ -66,7 +70,11 @@ function updateIntent(client: Client, transport: Transport): void {
 /** Offers a changed intent, and detects a stuck negotiation. */
 export function advanceNegotiation(client: Client, link: OpenLink): void {
   const { connection, transport } = link;
-  if (transport.hasPendingOffer && connection.receivedAt - transport.offeredAt >= NEGOTIATION_TIMEOUT_MS) {
+  if (
+    transport.hasPendingOffer &&
+    !transport.hasQueuedMessage &&
+    connection.receivedAt - transport.offeredAt >= NEGOTIATION_TIMEOUT_MS
+  ) {
     return closeLink(client, link);
   }
   updateIntent(client, transport);
@@ -81,13 +89,19 @@ function hasMedia(client: Client): boolean {
   return listIntendedTracks(client).length > 0 || countSubscriptions(roster, welcome.identity) > 0;
 }
 
-export function handleNegotiated(client: Client, transportId: number, output: NegotiationOutput): void {
+export function handleNegotiated(
+  client: Client,
+  transportId: number,
+  output: NegotiationOutput,
+  hasQueuedMessage?: boolean,
+): void {
   const link = findLinkByTransport(client, transportId);
   if (!link) return;
   const { message, rejection, hasPendingOffer } = output;
   link.transport.hasPendingOffer = hasPendingOffer;
   link.transport.hasUplinks ||= !hasPendingOffer;
-  if (message?.offer) link.transport.offeredAt = client.uptime;
+  if (message?.offer ?? link.transport.hasQueuedMessage) link.transport.offeredAt = client.uptime;
+  link.transport.hasQueuedMessage = hasQueuedMessage;
   // Without a connection the message is dropped, and `continueTransport` repeats it.
   if (message && isOpen(link)) sendOnLink(client, link, { negotiation: message });
   if (!rejection) return;

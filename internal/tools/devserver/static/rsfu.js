@@ -161,10 +161,15 @@ var Negotiator = class {
   #negotiatedRestartCount = 0;
   #isOfferRequested = false;
   #lastOfferId = 0;
+  #queuedMessageCount = 0;
   #pending;
   #lastReply;
   constructor(endpoint) {
     this.#endpoint = endpoint;
+  }
+  /** True while a `receiveMessage` has no output. */
+  get hasQueuedMessage() {
+    return this.#queuedMessageCount > 0;
   }
   /** Sets the tracks to send. Changes merge into the next offer while one is outstanding. */
   setIntent(tracks) {
@@ -173,10 +178,13 @@ var Negotiator = class {
   }
   /** Handles the reply, then the offer, and only then makes the next local offer, so that neither side can starve. */
   receiveMessage({ reply, offer }) {
+    this.#queuedMessageCount++;
     return this.#enqueueOperation(async () => {
       const rejection = reply && await this.#receiveReply(reply);
       const ownReply = offer && await this.#receiveOffer(offer);
-      return { ...this.#buildOutput(ownReply, await this.#createOfferIfNeeded()), rejection };
+      const ownOffer = await this.#createOfferIfNeeded();
+      this.#queuedMessageCount--;
+      return { ...this.#buildOutput(ownReply, ownOffer), rejection };
     });
   }
   /** Repeats the last reply and the outstanding offer for a new connection, and restarts ICE with the next offer. */
@@ -372,6 +380,8 @@ var Uplink = class {
 
 // src/peer.ts
 var MIME_TYPES = ["audio/opus", "video/VP8"];
+var VERIFICATION_POLL_INTERVAL_MS = 100;
+var VERIFICATION_TIMEOUT_MS = 2500;
 var Peer = class {
   /** Takes effect with the next remote description. A change overwrites the estimate that the connection has learned. */
   startKbps;
@@ -380,6 +390,7 @@ var Peer = class {
   #listener;
   #uplinks = [];
   #receivers = /* @__PURE__ */ new Map();
+  #verificationCount = 0;
   constructor(transportId, configuration, startKbps, listener) {
     this.startKbps = startKbps;
     this.#transportId = transportId;
@@ -437,7 +448,7 @@ var Peer = class {
     return this.#uplinks.some((uplink) => uplink.negotiatedTrackId === trackId && uplink.isActive);
   }
   canCarryTrack(trackId) {
-    return this.#connection.connectionState === "connected" && this.#uplinks.some((uplink) => uplink.negotiatedTrackId === trackId);
+    return this.#isConnected() && this.#uplinks.some((uplink) => uplink.negotiatedTrackId === trackId);
   }
   /** Returns the receivers that have had a packet. */
   listUsedReceivers() {
@@ -451,12 +462,38 @@ var Peer = class {
   findReceiver(trackId) {
     return this.#receivers.get(trackId);
   }
+  /**
+   * Reports `connected` when the next packet has arrived, and `disconnected` if that takes long. The browser's own state
+   * lags by 5 s, and a successful ICE restart may fire no event.
+   */
+  async verifyPath() {
+    const verificationIndex = ++this.#verificationCount;
+    let deadline = performance.now() + VERIFICATION_TIMEOUT_MS;
+    let previousCounts = await readReceivedCounts(this.#connection);
+    while (this.#isConnected()) {
+      await new Promise((resolve) => setTimeout(resolve, VERIFICATION_POLL_INTERVAL_MS));
+      const counts = await readReceivedCounts(this.#connection);
+      if (verificationIndex !== this.#verificationCount || !this.#isConnected()) return;
+      const hasReceived = [...counts].some(([pairId, count]) => count > (previousCounts.get(pairId) ?? 0));
+      if (hasReceived) {
+        this.#listener.handlePathChanged("connected");
+        return;
+      }
+      previousCounts = counts;
+      if (performance.now() < deadline) continue;
+      deadline = Infinity;
+      this.#listener.handlePathChanged("disconnected");
+    }
+  }
   /** Takes effect with the next ICE restart. */
   setIceServers(iceServers) {
     this.#connection.setConfiguration({ ...this.#connection.getConfiguration(), iceServers });
   }
   close() {
     this.#connection.close();
+  }
+  #isConnected() {
+    return this.#connection.connectionState === "connected";
   }
   /** Gives each link's receivers their own track ids, because Chromium ignores an added track whose id is in the stream. */
   #applyRemoteDescription(type, nodeSdp) {
@@ -497,6 +534,13 @@ function createConnection(configuration, listener) {
     restrictCodecs(transceiver);
   };
   return connection;
+}
+async function readReceivedCounts(connection) {
+  const counts = /* @__PURE__ */ new Map();
+  (await connection.getStats()).forEach(({ type, id, bytesReceived = 0, responsesReceived = 0 }) => {
+    if (type === "candidate-pair") counts.set(id, bytesReceived + responsesReceived);
+  });
+  return counts;
 }
 function restrictCodecs(transceiver) {
   const codecs = RTCRtpReceiver.getCapabilities(transceiver.receiver.track.kind)?.codecs ?? [];
@@ -586,6 +630,7 @@ var MediaDriver = class {
         return this.#reportOutput(id, negotiator.receiveMessage(effect.message));
       case "continueTransport":
         peer.setIceServers(effect.iceServers);
+        peer.verifyPath().catch((error) => this.#failTransport(id, error));
         return this.#reportOutput(id, negotiator.resumeNegotiation());
       case "closeTransport":
         return this.#closeTransport(id, peer);
@@ -643,7 +688,8 @@ var MediaDriver = class {
   #reportOutput(transportId, operation) {
     operation.then(
       (output) => {
-        this.#host.handleInput({ type: "negotiated", transportId, output });
+        const hasQueuedMessage = this.#transports.get(transportId)?.negotiator.hasQueuedMessage;
+        this.#host.handleInput({ type: "negotiated", transportId, output, hasQueuedMessage });
         this.#routeMedia();
         if (output.message?.reply && transportId === this.#selection.sendId) this.closeSupersededPeer();
       },
@@ -905,6 +951,7 @@ function readRoomClaim(token) {
 
 // src/state/leave.ts
 var LEAVE_TIMEOUT_MS = 3e4;
+var LEAVING_LINK_TIMEOUT_MS = 3e3;
 function startLeave(client) {
   if (client.leave) return;
   client.leave = { deadline: client.uptime + LEAVE_TIMEOUT_MS, cancelsJoin: !client.welcome };
@@ -917,10 +964,17 @@ function isCanceledJoinPending(client) {
   return isJoinCanceled(client) && client.attempts.some((attempt) => attempt.isJoin);
 }
 function advanceLeave(client) {
+  closeSilentLinksIfLeaving(client);
   if (isJoinCanceled(client) && (!client.hasSentJoin || getRoomName(client) === "" && !isCanceledJoinPending(client))) {
     endSession(client, { code: "session_left" });
   } else if (client.leave && client.uptime >= client.leave.deadline) {
     endSession(client, { code: "leave_timeout", message: `no node confirmed the leave within ${LEAVE_TIMEOUT_MS / 1e3} s` });
+  }
+}
+function closeSilentLinksIfLeaving(client) {
+  if (!client.leave || client.uptime < client.leave.deadline - LEAVE_TIMEOUT_MS + LEAVING_LINK_TIMEOUT_MS) return;
+  for (const link of client.links.values()) {
+    if (!hasReceivedWithin(client, link, LEAVING_LINK_TIMEOUT_MS)) closeLink(client, link);
   }
 }
 function endSession(client, error) {
@@ -1365,6 +1419,7 @@ function openTransport({ effects, uptime }, id, iceServers) {
 }
 function continueTransport(client, transport, iceServers) {
   transport.offeredAt = client.uptime;
+  if (client.state !== "connected") transport.isReady = false;
   client.effects.push({ media: { type: "continueTransport", transportId: transport.id, iceServers } });
 }
 function listIntendedTracks(client) {
@@ -1388,7 +1443,7 @@ function updateIntent(client, transport) {
 }
 function advanceNegotiation(client, link) {
   const { connection, transport } = link;
-  if (transport.hasPendingOffer && connection.receivedAt - transport.offeredAt >= NEGOTIATION_TIMEOUT_MS) {
+  if (transport.hasPendingOffer && !transport.hasQueuedMessage && connection.receivedAt - transport.offeredAt >= NEGOTIATION_TIMEOUT_MS) {
     return closeLink(client, link);
   }
   updateIntent(client, transport);
@@ -1399,13 +1454,14 @@ function hasMedia(client) {
   if (!welcome || roster.sequence < welcome.sequence) return true;
   return listIntendedTracks(client).length > 0 || countSubscriptions(roster, welcome.identity) > 0;
 }
-function handleNegotiated(client, transportId, output) {
+function handleNegotiated(client, transportId, output, hasQueuedMessage) {
   const link = findLinkByTransport(client, transportId);
   if (!link) return;
   const { message, rejection, hasPendingOffer } = output;
   link.transport.hasPendingOffer = hasPendingOffer;
   link.transport.hasUplinks ||= !hasPendingOffer;
-  if (message?.offer) link.transport.offeredAt = client.uptime;
+  if (message?.offer ?? link.transport.hasQueuedMessage) link.transport.offeredAt = client.uptime;
+  link.transport.hasQueuedMessage = hasQueuedMessage;
   if (message && isOpen(link)) sendOnLink(client, link, { negotiation: message });
   if (!rejection) return;
   for (const { id: trackId } of listIntendedTracks(client).filter(({ id }) => rejection.track_ids.includes(id))) {
@@ -1547,6 +1603,7 @@ function handleLinkMessage(client, link, message) {
     link.pausedTrackIds = [];
     acceptOwner(client, link, epoch, message.welcome, 0);
   } else if (message.negotiation) {
+    link.transport.hasQueuedMessage = true;
     client.effects.push({ media: { type: "negotiate", transportId: link.transport.id, message: message.negotiation } });
   } else if (message.paused) {
     link.pausedTrackIds = message.paused.track_ids ?? [];
@@ -1700,7 +1757,7 @@ function handleInput(client, input) {
     case "networkChanged":
       return handleNetworkChanged(client);
     case "negotiated":
-      return handleNegotiated(client, input.transportId, input.output);
+      return handleNegotiated(client, input.transportId, input.output, input.hasQueuedMessage);
     case "pathChanged":
       return handlePathChanged(client, input.transportId, input.state);
     case "mediaReceived":

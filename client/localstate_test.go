@@ -1,0 +1,152 @@
+package client
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/pion/rtp"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/room/roster"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+var rejection = protocol.Outcome{Error: &protocol.Error{Code: protocol.CodeRateLimited}}
+
+// loopback is a session that receives its own camera as bob's. The camera makes keyframes only on request.
+type loopback struct {
+	*Session
+	t             *testing.T
+	driver        *driver
+	camera        *LocalTrack
+	needsKeyframe atomic.Bool
+	// undecodableCount counts the interframes whose predecessor OnPacket did not get.
+	sentCount, receivedCount, undecodableCount, lastTimestamp atomic.Uint32
+}
+
+func newLoopback(t *testing.T, onPacket func()) *loopback {
+	l := &loopback{t: t}
+	l.camera = NewLocalTrack(TrackConfig{Kind: protocol.KindVideo, OnKeyframeRequest: func() { l.needsKeyframe.Store(true) }})
+	l.driver = connectTransports(t, []table.Stream{{TrackID: l.camera.id, Video: true, SSRC: 1, PayloadType: 96}}, func(packet Packet) {
+		if len(packet.RTP.Payload) == 0 {
+			return
+		}
+		if l.lastTimestamp.Swap(packet.RTP.Timestamp) != packet.RTP.Timestamp-1 && packet.RTP.Payload[1] != 0 {
+			l.undecodableCount.Add(1)
+		}
+		l.receivedCount.Add(1)
+		onPacket()
+	})
+	l.Session = l.driver.session
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.tracks, l.calls, l.done, l.identity = map[string]*LocalTrack{}, map[*Call]bool{}, make(chan struct{}), "alice"
+	l.ended = make(chan struct{})
+	require.NoError(t, l.addTrack(l.camera))
+	l.route.Store(&route{active: l.driver.transports[publisherID], primary: l.driver.transports[subscriberID]})
+	return l
+}
+
+func (l *loopback) setExceptions(sequence uint64, trackIDs ...string) {
+	l.setRoster(roster.New(sequence, []protocol.Participant{
+		{Identity: "alice", AutoSubscribe: true, Exceptions: trackIDs}, {Identity: "bob", Tracks: []protocol.Track{l.camera.describe()}},
+	}))
+}
+
+// sendFrames returns when counter has grown by count.
+func (l *loopback) sendFrames(counter *atomic.Uint32, count uint32) {
+	l.t.Helper()
+	expected := counter.Load() + count
+	require.Eventually(l.t, func() bool {
+		packet := rtp.Packet{Header: rtp.Header{Timestamp: l.sentCount.Add(1), Marker: true}, Payload: []byte{0x10, 1, 0, 0}}
+		if l.needsKeyframe.Swap(false) {
+			packet.Payload[1] = 0
+		}
+		_ = l.camera.WriteRTP(&packet) // It fails until DTLS connects.
+		return counter.Load() >= expected
+	}, 30*time.Second, 5*time.Millisecond)
+}
+
+func TestSavedUnsubscribeLastsUntilTheRosterSubscribes(t *testing.T) {
+	l := newLoopback(t, func() {})
+	call := l.SetSubscribed(l.camera.id, false)
+	l.setExceptions(1, l.camera.id)
+	l.completeCall(call, protocol.Outcome{Sequence: 1})
+	l.sendFrames(&l.sentCount, 40)
+	require.Zero(t, l.receivedCount.Load())
+
+	l.setExceptions(2)
+	l.sendFrames(&l.receivedCount, 1)
+}
+
+func TestRejectedSubscribeDoesNotEndAnUnsubscribe(t *testing.T) {
+	l := newLoopback(t, func() {})
+	l.setExceptions(1, l.camera.id)
+	l.completeCall(l.SetSubscribed(l.camera.id, false), protocol.Outcome{Sequence: 1})
+	l.completeCall(l.SetSubscribed(l.camera.id, true), rejection)
+	l.sendFrames(&l.sentCount, 100)
+	require.Zero(t, l.receivedCount.Load())
+}
+
+func TestVideoRestartsOnAKeyframeAfterAnUnsubscribeThatKeptItsDownlink(t *testing.T) {
+	l := newLoopback(t, func() {})
+	l.setExceptions(1)
+	l.sendFrames(&l.receivedCount, 10)
+	call := l.SetSubscribed(l.camera.id, false)
+	l.sendFrames(&l.sentCount, 20)
+	l.completeCall(call, protocol.Outcome{})
+	l.completeCall(l.SetSubscribed(l.camera.id, true), protocol.Outcome{})
+	l.sendFrames(&l.receivedCount, 10)
+	require.Zero(t, l.undecodableCount.Load())
+}
+
+func TestDoneWaitsForOnPacket(t *testing.T) {
+	release := make(chan struct{})
+	releaseCallback := sync.OnceFunc(func() { close(release) })
+	defer releaseCallback()
+	l := newLoopback(t, func() { <-release })
+	l.sendFrames(&l.receivedCount, 1)
+	l.driver.reportEnd(ErrClosed)
+	select {
+	case <-l.Done():
+		t.Fatal("Done is closed while OnPacket runs")
+	case <-time.After(50 * time.Millisecond):
+	}
+	require.ErrorIs(t, l.Leave(t.Context()), ErrClosed, "OnPacket may call Leave, which therefore must not wait for it")
+	releaseCallback()
+	<-l.Done()
+}
+
+func TestRejectedUnmuteRestoresTheLastEffectiveState(t *testing.T) {
+	l := newLoopback(t, func() {})
+	for _, firstOutcome := range []protocol.Outcome{rejection, {}} {
+		mute, first, second := l.SetMuted(l.camera.id, true), l.SetMuted(l.camera.id, false), l.SetMuted(l.camera.id, false)
+		l.completeCall(mute, rejection)
+		l.completeCall(first, firstOutcome)
+		require.False(t, l.camera.describe().Muted)
+		l.completeCall(second, rejection)
+		require.Equal(t, firstOutcome.Error != nil, l.camera.describe().Muted)
+	}
+}
+
+func TestLatePacketIsNumberedAfterTheNextNodesKeyframe(t *testing.T) {
+	var tracks remoteTracks
+	tracks.addStreams([]table.Stream{{TrackID: "camera", Video: true}})
+	var output []rtp.Header
+	for _, header := range []rtp.Header{
+		{SSRC: 1, SequenceNumber: 0, Timestamp: 0, Marker: true},
+		{SSRC: 2, SequenceNumber: 0, Timestamp: 2},
+		{SSRC: 1, SequenceNumber: 1, Timestamp: 1, Marker: true},
+		{SSRC: 2, SequenceNumber: 1, Timestamp: 2, Marker: true},
+	} {
+		for _, packet := range tracks.splicePacket(nil, uint64(header.SSRC), Packet{TrackID: "camera", RTP: &rtp.Packet{Header: header}}) {
+			require.EqualValues(t, len(output), packet.RTP.SequenceNumber)
+			output = append(output, packet.RTP.Header)
+		}
+	}
+	require.Len(t, output, 4)
+	require.Equal(t, output[1].Timestamp, output[2].Timestamp)
+}

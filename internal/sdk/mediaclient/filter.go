@@ -1,0 +1,34 @@
+package mediaclient
+
+import (
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/transport"
+)
+
+// FilterPacket reports whether OnPacket passes its current packet on, which has ssrc. After a video packet that is
+// not isAllowed, the following frames lack their reference. It then requests a keyframe and refuses packets until one starts.
+func (c *Conn) FilterPacket(ssrc uint32, isAllowed bool) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	inbound := c.receivers[ssrc]
+	if inbound == nil || !inbound.Stream().Video {
+		return isAllowed
+	}
+	if isAllowed && inbound.RandomAccessIndex() >= c.minKeyframeIndexes[inbound] {
+		return true
+	}
+	c.minKeyframeIndexes[inbound] = inbound.NextIndex()
+	if isAllowed && !inbound.IsAwaitingKeyframe() {
+		inbound.RequestKeyframe()
+		c.feedbackAt = time.Now()
+		c.wakeControlLoop()
+	}
+	return false
+}
+
+// closeInbound requires the mutex.
+func (c *Conn) closeInbound(inbound *transport.Inbound) {
+	delete(c.minKeyframeIndexes, inbound)
+	c.session.CloseInbound(inbound)
+}

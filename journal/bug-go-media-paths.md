@@ -1,0 +1,15 @@
+# The Go SDK chose paths that carry no media
+
+**Found by** the independent testers of the Go SDK and of public bug reports.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Behind a filter that passes STUN but not DTLS, it never tried TCP | An answered check validated UDP for good | A check that is answered 4 s into an unfinished handshake moves the transport to TCP |
+| On TCP, a false network hint lost 0.6 s of audio | A rebind sent on a new UDP socket at once | On TCP, a rebind probes both protocols and keeps its socket until one answers |
+| With a dialer that refuses UDP, a switch took 9 s | The failed dial left the search at the 10 s interval for UDP | The same probes |
+| `SendLimit` collapsed after a switch to a network with more delay | The estimator kept the old base delay | A new socket resets it, as a new address does on the node |
+
+**Cost.** A transport whose handshake stalled for another reason stays on TCP, because a check cannot show that a filter is gone. A false hint on a congested
+link removes the limit until the congestion is measured again.
+
+**Tests.** `TestConnWithoutUsableUDPConnectsAndRebindsOverTCP` and `TestNewSocketForgetsTheSendLimit`.
