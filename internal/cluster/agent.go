@@ -27,6 +27,8 @@ type Config struct {
 	Host, Zone string
 	// Capacity is the load that the node can carry, in the unit of EstimateLoad.
 	Capacity int64
+	// ResumeWindow is that of the node's rooms.
+	ResumeWindow time.Duration
 }
 
 // Agent acts for one node incarnation. Its times are on its run clock.
@@ -57,6 +59,8 @@ type Agent struct {
 	routes   map[string]*route
 	failures map[string]roomFailure
 	suspects map[string]*suspect // by incarnation
+	// relocations are indexed by room.
+	relocations map[string]relocationHistory
 	// replicas are indexed by room. pendingReplicas are those that advanceReplicas must visit.
 	replicas, pendingReplicas map[string]*localReplica
 	startedReplicaCount       uint64
@@ -66,8 +70,10 @@ type Agent struct {
 	permit            permit
 	heldConfirmations []heldConfirmation
 	unreported        unreportedSessions
-	// degraded and nodesChanged track what the running rooms have been told.
-	degraded, nodesChanged bool
+	// degraded, isWatchLagging and nodesChanged track what the running rooms have been told.
+	degraded, isWatchLagging, nodesChanged bool
+	// storeOutageAt is the last uptime at which no renewal had committed for storeOutageTimeout.
+	storeOutageAt time.Duration
 
 	// load and participantCount are sums over the running rooms.
 	load             int64
@@ -92,8 +98,8 @@ func New(config Config) *Agent {
 		replicas: map[string]*localReplica{}, pendingReplicas: map[string]*localReplica{},
 		moves: map[string]*move{}, standbyShares: map[string]int64{}, exchangeTargets: map[string]*exchangeTarget{},
 		running: map[string]*runningRoom{}, routes: map[string]*route{}, suspects: map[string]*suspect{},
-		failures: map[string]roomFailure{},
-		permit:   permit{votes: map[string]time.Time{}}, unreported: unreportedSessions{periods: map[waitingSession]waitingPeriod{}},
+		failures: map[string]roomFailure{}, relocations: map[string]relocationHistory{},
+		permit: permit{votes: map[string]time.Time{}}, unreported: unreportedSessions{periods: map[waitingSession]waitingPeriod{}},
 	}
 }
 
@@ -107,6 +113,7 @@ func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 		input.applyTo(a)
 	}
 	a.renewLease()
+	a.recordStoreOutage()
 	if a.directory.isLoaded() {
 		a.exchangeIndirectReports()
 		a.publishRecord()
@@ -121,6 +128,9 @@ func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 		a.sendFeeds()
 		a.drainRooms()
 		a.expireMoves()
+		if gap >= minStallDuration {
+			a.evacuateRooms()
+		}
 		a.rebalanceRooms()
 		a.sendHandovers()
 	}

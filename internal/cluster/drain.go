@@ -26,7 +26,7 @@ type drainState struct {
 	// exiting is set by a Drain with Exit, which cannot be undone.
 	exiting         bool
 	exitRequestedAt time.Duration
-	// progressAt is when a room last started its first preparation, or was handed over.
+	// progressAt is when a room last started its first preparation, rejected a target, or was handed over.
 	progressAt time.Duration
 	// fastClientCount is the number of clients in the rooms that were prepared within fastPreparationDuration.
 	fastClientCount int
@@ -37,6 +37,9 @@ type drainState struct {
 func (a *Agent) handleDrain(drain Drain) {
 	if !a.drain.active {
 		a.drain, a.record.nextAt = drainState{active: true, startedAt: a.uptime}, 0
+		for _, running := range a.running {
+			running.rejectedTargets = nil
+		}
 	}
 	if drain.Exit && !a.drain.exiting {
 		a.drain.exiting, a.drain.exitRequestedAt = true, a.uptime
@@ -96,7 +99,7 @@ func (a *Agent) needsDrainTarget(running *runningRoom) bool {
 	switch {
 	case move == nil:
 		return len(a.peers) > 0
-	case !a.canTakeRooms(move.target.Incarnation):
+	case !a.canTakeRooms(move.target.Incarnation), move.preparation == preparationRejected:
 		return true
 	case running.claimDeadline != 0:
 		return a.uptime >= running.claimDeadline
@@ -134,7 +137,9 @@ func (a *Agent) assignDrainTarget(running *runningRoom, plan drainPlan) {
 	if !slices.ContainsFunc(a.peers, isUntried) {
 		failedTargets = failedTargets[len(failedTargets)-1:]
 	}
-	nodes := preferNodes(a.peers, isUntried, isNotStalling, func(node *nodeEntry) bool { return !node.Overloaded })
+	// The session of a blocked page would expire on any node to which it has no transport.
+	keepsMediaOnlyClients := func(node *nodeEntry) bool { return running.size.HasMediaOnlyClient && node.URL == running.standbyURL }
+	nodes := preferNodes(a.peers, a.matchBestRejectedTarget(running), isUntried, keepsMediaOnlyClients, isNotStalling, func(node *nodeEntry) bool { return !node.Overloaded })
 	if balanced := filterNodes(nodes, func(node *nodeEntry) bool { return plan.staysBalanced(node, running.load) }); len(balanced) > 0 {
 		nodes = preferNodes(balanced, a.hasNewerVersion, a.hasStartedRecently, func(node *nodeEntry) bool { return node.URL == running.standbyURL })
 	}

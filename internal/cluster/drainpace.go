@@ -27,6 +27,8 @@ const (
 	preparationQueued
 	preparationStarted
 	preparationDone
+	// preparationRejected lasts until the room has its next target.
+	preparationRejected
 )
 
 // startPreparations tells the queued rooms their targets, the largest room first.
@@ -60,7 +62,6 @@ func (a *Agent) tryStartDrainClaim(running *runningRoom, move *move) bool {
 	if move.preparation == preparationQueued {
 		return false
 	}
-	// In a retry, the room does not wait for its clients again.
 	if move.preparation == preparationStarted && len(move.failedTargets) == 0 && a.uptime-move.preparingSince < fastPreparationDuration {
 		a.drain.fastClientCount += running.size.ParticipantCount
 	}

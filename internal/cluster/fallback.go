@@ -101,13 +101,13 @@ func (a *Agent) listFallbackURLs(running *runningRoom) (urls []string) {
 	return urls
 }
 
-// publishStatus tells the rooms when the lease starts or stops failing, or their fallbacks change.
+// publishStatus tells the rooms when the lease or the watch starts or stops failing, or their fallbacks change.
 func (a *Agent) publishStatus() {
-	degraded := a.isLeaseFailing()
-	if degraded == a.degraded && !a.nodesChanged {
+	degraded, isWatchLagging := a.isLeaseFailing(), a.directory.revision < a.lease.getRevisionAt(a.uptime-maxOwnerWatchLag)
+	if degraded == a.degraded && isWatchLagging == a.isWatchLagging && !a.nodesChanged {
 		return
 	}
-	a.degraded, a.nodesChanged = degraded, false
+	a.degraded, a.isWatchLagging, a.nodesChanged = degraded, isWatchLagging, false
 	for _, running := range a.listRunning() {
 		a.assignStandby(running)
 		a.sendStatus(running)
@@ -116,8 +116,12 @@ func (a *Agent) publishStatus() {
 
 func (a *Agent) sendStatus(running *runningRoom) {
 	a.updateStandby(running)
-	status := replica.Status{Degraded: a.degraded, FallbackURLs: a.listFallbackURLs(running), StandbyURL: running.getStandbyURL()}
-	if status.Degraded != running.status.Degraded || status.StandbyURL != running.status.StandbyURL || !slices.Equal(status.FallbackURLs, running.status.FallbackURLs) {
+	status := replica.Status{Degraded: a.degraded, IsWatchLagging: a.isWatchLagging, FallbackURLs: a.listFallbackURLs(running), StandbyURL: running.getStandbyURL()}
+	for _, url := range status.FallbackURLs {
+		status.FallbackNodes = append(status.FallbackNodes, a.peersByURL[url].Node)
+	}
+	if previous := running.status; status.Degraded != previous.Degraded || status.IsWatchLagging != previous.IsWatchLagging ||
+		status.StandbyURL != previous.StandbyURL || !slices.Equal(status.FallbackNodes, previous.FallbackNodes) {
 		running.status = status
 		a.emit(SendToRoom{Room: running.id.Name, Input: status})
 	}

@@ -25,11 +25,9 @@ func (a *Agent) handleRoomHandover(input RoomHandover) {
 	switch {
 	case !input.Handover.IsPrepared || a.uptime < running.claimDeadline:
 	case move == nil:
-		// The room asks only if the move disconnects none of its clients, so it needs no rate limit.
-		if !a.degraded {
-			a.requestClaim(running, *target, store.ClaimUnreachable)
-		}
+		a.requestClaim(running, *target, store.ClaimUnreachable)
 	case *target != move.target:
+	case a.drain.active && a.rejectDrainTarget(running, move, input.Handover.UnlinkedCount):
 	case a.drain.active && a.tryStartDrainClaim(running, move), !a.drain.active && a.uptime < move.deadline:
 		a.requestClaim(running, move.target, move.reason)
 	}

@@ -28,9 +28,11 @@ func (a *Agent) handleRoute(input Route) {
 		return
 	}
 	route := a.getRoute(input.Room)
-	route.hellos = append(route.hellos, &heldHello{
-		Attach: input.Attach, waitingClient: waitingClient{secretHash: room.HashSecret(input.Attach.Hello.Secret), arrivedAt: a.uptime},
-	})
+	waiting := waitingClient{secretHash: room.HashSecret(input.Attach.Hello.Secret), arrivedAt: a.uptime}
+	if claims := input.Attach.Claims; input.Attach.Hello.Join != nil && claims.ExpiresAt.After(a.now) {
+		waiting.join = &replica.WaitingJoin{SecretHash: waiting.secretHash, Identity: claims.Identity, IssuedAtMicroseconds: claims.IssuedAt.UnixMicro()}
+	}
+	route.hellos = append(route.hellos, &heldHello{Attach: input.Attach, waitingClient: waiting})
 }
 
 func (a *Agent) routePassiveHello(input Route) {
@@ -75,7 +77,7 @@ func (a *Agent) routeHello(name string, held *heldHello, needs *routeNeeds) (don
 		a.replyToHello(held, buildRedirect(entry.Ownership))
 	case !a.canClaim(entry):
 		if !a.drain.exiting {
-			a.addWaitingSession(entry.Ownership, held.secretHash)
+			a.addWaitingSession(entry.Ownership, held.waitingClient)
 		}
 		a.refuseHello(held, protocol.Errorf(protocol.CodeRetry, "node is draining"))
 	default:

@@ -17,7 +17,7 @@ type RoomID struct {
 // Probe asks a node for its incarnation, and reports the sessions that wait for it at the sender.
 type Probe struct {
 	Sender store.Node `json:"sender"`
-	// Draining tells that Sender claims no room.
+	// Draining tells that Sender claims no room, because it drains or lacks the store.
 	Draining bool          `json:"draining"`
 	Waiting  []WaitingRoom `json:"waiting"`
 }
@@ -26,6 +26,8 @@ type Probe struct {
 type WaitingRoom struct {
 	Room     string            `json:"room"`
 	Sessions []room.SecretHash `json:"sessions"`
+	// Joins describes those of Sessions whose Hellos are joins. Only a Probe has it.
+	Joins []replica.WaitingJoin `json:"joins,omitempty"`
 }
 
 // Handover asks a node to claim rooms. It has no reply: the sender sees the claims in the store.

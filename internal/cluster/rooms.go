@@ -33,6 +33,8 @@ type runningRoom struct {
 	standby      *follower
 	followers    []*follower
 	standbyCount uint64
+	// rejectedTargets are the nodes to which not every client could link in the current drain.
+	rejectedTargets []rejectedTarget
 	// hasLostFollower tells that a feed of this epoch had an unknown outcome.
 	hasLostFollower bool
 }
@@ -64,7 +66,10 @@ func (a *Agent) startRoom(name string, claim store.ClaimResult, previous ownerEn
 	local := a.getReplica(name)
 	local.makeCurrent(running.id.Epoch)
 	local.hasForwarded, a.running[name] = true, running
-	a.emit(SendToRoom{Room: name, Input: replica.Promote{Epoch: running.id.Epoch, Log: claim.Log}})
+	a.recordRelocation(claim.Ownership)
+	a.emit(SendToRoom{Room: name, Input: replica.Promote{
+		Epoch: running.id.Epoch, Log: claim.Log, RelocationCount: a.countRelocations(name), PreviousEpoch: previous.Epoch,
+	}})
 	// A node to which the clients already have links is the cheapest standby.
 	if running.reason != store.ClaimCrash && running.reason != store.ClaimLapse {
 		a.setStandby(running, local.linkedURL)
@@ -113,6 +118,7 @@ func (a *Agent) removeRunning(running *runningRoom) {
 }
 
 func (a *Agent) handleWatchResult(update store.Update) {
+	a.recordRelocations(update)
 	if a.directory.applyUpdate(a.uptime, update) {
 		a.handleNodesChange()
 	}

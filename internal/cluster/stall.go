@@ -3,6 +3,8 @@ package cluster
 import (
 	"slices"
 	"time"
+
+	"github.com/wovenleaf/rsfu/internal/store"
 )
 
 // A node is stalling from the last of stallLimit stalls within stallWindow, or from a WorkStuck, until
@@ -12,6 +14,10 @@ const (
 	minStallDuration = 200 * time.Millisecond
 	stallLimit       = 3
 	stallWindow      = 30 * time.Second
+	// A node with evacuationStallCount stalls within evacuationWindow also hands its rooms over. That many take
+	// longer than recordInterval, so peers that stall with it have published that.
+	evacuationStallCount = 6
+	evacuationWindow     = 4 * time.Second
 )
 
 // WorkStuck is the Input that the driver repeats while one of the node's goroutines does not finish its work.
@@ -38,6 +44,20 @@ func (s *stallHistory) recordStep(now time.Time, gap time.Duration) {
 
 func (a *Agent) isStalling() bool {
 	return a.now.Before(a.stalls.stallingUntil)
+}
+
+// evacuateRooms moves the rooms of a node that stalls for much of the time, but too briefly for any timeout.
+func (a *Agent) evacuateRooms() {
+	endTimes := a.stalls.endTimes
+	if a.drain.active || len(endTimes) < evacuationStallCount || a.now.Sub(endTimes[len(endTimes)-evacuationStallCount]) > evacuationWindow {
+		return
+	}
+	for _, running := range a.listRunning() {
+		standby := a.peersByURL[running.standbyURL]
+		if standby != nil && isNotStalling(standby) && hasSpareCapacity(standby) && a.moves[running.id.Name] == nil && a.uptime >= running.claimDeadline {
+			a.startMove(running, standby.Node, store.ClaimHandover)
+		}
+	}
 }
 
 func isNotStalling(node *nodeEntry) bool {

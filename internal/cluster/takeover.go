@@ -19,9 +19,13 @@ const (
 	unreachableTimeout = 1500 * time.Millisecond
 	// standbyHeadStart lets the standby, which carries the media, claim first when the store returns.
 	standbyHeadStart = 1200 * time.Millisecond
+	// storeOutageTimeout is the gap in the renewals that distinguishes an outage of the store from a stall.
+	storeOutageTimeout = 2 * time.Second
 	// unreachableMoveInterval keeps clients with opposite views from moving a room back and forth. A move restarts
 	// the resume window, whose default must also cover a repeated Hello, unreachableTimeout and a lagging watch.
 	unreachableMoveInterval = 20 * time.Second
+	// expiryAllowance, plus the resume window, is the time after a claim by which an absent session has expired.
+	expiryAllowance = 8 * time.Second
 )
 
 // suspect is an owner for which this node holds Hellos.
@@ -67,6 +71,8 @@ func (r *refusal) recordOutcome(now time.Time, outcome ProbeOutcome) ProbeOutcom
 type waitingClient struct {
 	secretHash room.SecretHash
 	arrivedAt  time.Duration
+	// join is nil for a resume.
+	join *replica.WaitingJoin
 }
 
 // decideTakeover returns the claim that the ownership rules allow for a client that cannot use the
@@ -76,8 +82,8 @@ func (a *Agent) decideTakeover(entry ownerEntry, waiting waitingClient) *store.C
 	if entry.Owner == a.self {
 		return a.buildClaim(previous, store.ClaimOrphan, nil)
 	}
-	suspect := a.addWaitingSession(entry.Ownership, waiting.secretHash)
-	if !a.isStandby(entry.Room) && !a.lease.hasBeenStable(a.now, a.uptime, standbyHeadStart) {
+	suspect := a.addWaitingSession(entry.Ownership, waiting)
+	if !a.isStandby(entry.Room) && !a.hasStandbyHadHeadStart(waiting) {
 		return nil
 	}
 	if suspect.crashed {
@@ -103,21 +109,40 @@ func (a *Agent) decideTakeover(entry ownerEntry, waiting waitingClient) *store.C
 	return a.buildClaim(previous, store.ClaimUnreachable, nil)
 }
 
+// hasStandbyHadHeadStart does not depend on stable renewals alone, which a store that stalls every second never allows.
+func (a *Agent) hasStandbyHadHeadStart(waiting waitingClient) bool {
+	return a.lease.hasBeenStable(a.now, a.uptime, standbyHeadStart) ||
+		a.uptime-max(waiting.arrivedAt, a.storeOutageAt) >= storeOutageTimeout+standbyHeadStart
+}
+
+func (a *Agent) recordStoreOutage() {
+	if a.now.Sub(a.lease.lastConfirmedTime) >= storeOutageTimeout {
+		a.storeOutageAt = a.uptime
+	}
+}
+
 // wouldReverseMove reports whether the room has recently moved to an owner that this node has never reached.
 // A standby has reached it, so the owner's silence there is a new failure.
 func (a *Agent) wouldReverseMove(entry ownerEntry) bool {
-	isRecent := entry.Reason == store.ClaimUnreachable && a.uptime-entry.seenAt < unreachableMoveInterval
+	interval := unreachableMoveInterval
+	if a.countRelocations(entry.Room) >= replica.RelocationBurst {
+		interval = max(interval, a.config.ResumeWindow+expiryAllowance)
+	}
+	isRecent := entry.Reason == store.ClaimUnreachable && a.uptime-entry.seenAt < interval
 	return isRecent && !a.isStandby(entry.Room)
 }
 
-func (a *Agent) addWaitingSession(ownership store.Ownership, hash room.SecretHash) *suspect {
+func (a *Agent) addWaitingSession(ownership store.Ownership, waiting waitingClient) *suspect {
 	found := a.suspects[ownership.Owner.Incarnation]
 	if found == nil {
 		found = &suspect{node: ownership.Owner, aliveAt: a.uptime}
 		a.suspects[ownership.Owner.Incarnation] = found
 	}
-	session := waitingSession{ownership.Room, hash}
+	session := waitingSession{ownership.Room, waiting.secretHash}
 	found.waiting = appendWaitingSession(found.waiting, session)
+	if last := &found.waiting[len(found.waiting)-1]; waiting.join != nil {
+		last.Joins = append(last.Joins, *waiting.join)
+	}
 	a.unreported.addSession(a.uptime, session)
 	return found
 }
@@ -129,14 +154,14 @@ func (a *Agent) investigateSuspects() {
 		switch {
 		case len(suspect.waiting) == 0 && !suspect.probe.inFlight:
 			if suspect.isAnswering {
-				a.unreported.removeSessions(suspect.probed)
+				a.recordAnsweredProbe(suspect.probed)
 			}
 			delete(a.suspects, incarnation)
 		case len(suspect.waiting) > 0 && !suspect.crashed:
 			a.readLeases()
 			if suspect.probe.tryStart(a.uptime, probeInterval) {
 				suspect.probed = suspect.waiting
-				a.emit(SendProbe{Target: suspect.node, Probe: Probe{Sender: a.self, Draining: a.drain.active, Waiting: suspect.waiting}})
+				a.emit(SendProbe{Target: suspect.node, Probe: Probe{Sender: a.self, Draining: a.drain.active || a.degraded, Waiting: suspect.waiting}})
 			}
 		}
 		suspect.waiting = nil
@@ -146,7 +171,7 @@ func (a *Agent) investigateSuspects() {
 func (a *Agent) handleProbe(probe Probe) {
 	for _, waiting := range probe.Waiting {
 		if running := a.running[waiting.Room]; running != nil {
-			a.emit(SendToRoom{Room: running.id.Name, Input: replica.Waiting{Node: probe.Sender, Draining: probe.Draining, Sessions: waiting.Sessions}})
+			a.emit(SendToRoom{Room: running.id.Name, Input: replica.Waiting{Node: probe.Sender, Draining: probe.Draining, Sessions: waiting.Sessions, Joins: waiting.Joins}})
 		}
 	}
 }
@@ -160,7 +185,7 @@ func (a *Agent) handleProbeResult(result ProbeResult) {
 	suspect.isAnswering = result.Outcome == ProbeAlive
 	switch result.Outcome {
 	case ProbeAlive:
-		a.unreported.removeSessions(suspect.probed)
+		a.recordAnsweredProbe(suspect.probed)
 		suspect.aliveAt = a.uptime
 	case ProbeCrashed:
 		suspect.crashed = true

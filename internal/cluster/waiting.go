@@ -20,6 +20,11 @@ const (
 	// indirectReportLifetime counts from a client's last Hello. It covers indirectReportDelay and a recordInterval.
 	indirectReportLifetime = 3 * time.Second
 	indirectReportInterval = 500 * time.Millisecond
+	// maxDirectoryAge is the age of the directory up to which an answered probe counts as delivered. Beyond it, the probed
+	// node may have lost the room long ago.
+	maxDirectoryAge = 600 * time.Millisecond
+	// maxOwnerWatchLag is the lag of the watch behind the renewals from which no session expires, because a report may be unread.
+	maxOwnerWatchLag = 2 * time.Second
 	// maxIndirectSessions bounds a node record to about 500 kB. It is above the participants of a full node.
 	maxIndirectSessions = 2000
 )
@@ -112,6 +117,13 @@ func appendWaitingSession(rooms []WaitingRoom, session waitingSession) []Waiting
 	last := &rooms[len(rooms)-1]
 	last.Sessions = append(last.Sessions, session.hash)
 	return rooms
+}
+
+// recordAnsweredProbe ends the indirect reports of the sessions in probed, if the probed node is known to own their rooms.
+func (a *Agent) recordAnsweredProbe(probed []WaitingRoom) {
+	if a.now.Sub(a.lease.getLastRequestTime(a.directory.revision)) < maxDirectoryAge {
+		a.unreported.removeSessions(probed)
+	}
 }
 
 // exchangeIndirectReports sends this node's report, and applies those in the other nodes' records.

@@ -29,7 +29,7 @@ func (w *writer) handleUnknownSession(attach Attach, hash room.SecretHash) {
 	case hasEnded:
 		w.refuseHello(attach, hash, &ended.Reason)
 	case attach.Hello.Join != nil:
-		w.queue = append(w.queue, command{hash: hash, identity: attach.Claims.Identity, join: &attach, heartbeatAt: w.uptime})
+		w.queue = append(w.queue, command{hash: hash, identity: attach.Claims.Identity, join: &attach, queuedAt: w.uptime, heartbeatAt: w.uptime})
 	case w.write != nil && w.write.batch != nil && !w.write.endsSession(hash):
 		// The write creates the session. Its client has canceled that join, and resumes in order to leave.
 		w.sendError(attach.Connection, protocol.Errorf(protocol.CodeRetry, "the commit of the join is unresolved"))
@@ -67,7 +67,7 @@ func (r *Replica) checkAttach(session *session, hello protocol.Hello) *protocol.
 func (r *Replica) attachSession(session *session, id ConnectionID, hello protocol.Hello) {
 	r.closeConnectionForReason(session, reasonDisplaced, protocol.Errorf(protocol.CodeRetry, "displaced by generation %d", hello.Generation))
 	isFirstAttach, resume := session.generation == 0, hello.Resume
-	session.generation, r.attached[id] = hello.Generation, session
+	session.generation, session.absentFor, r.attached[id] = hello.Generation, 0, session
 	session.connection = &connection{id: id, receivedAt: r.uptime, keepsLinks: hello.HasCapability(protocol.CapabilityLinks)}
 	keepsTransport := resume != nil && session.transport != nil && session.transport.generation == resume.TransportID
 	if !keepsTransport {
@@ -85,7 +85,7 @@ func (r *Replica) attachSession(session *session, id ConnectionID, hello protoco
 }
 
 func (w *writer) welcomeSession(session *session, hello protocol.Hello) {
-	session.hasResponded, session.absentFor, session.waiting = true, 0, nil
+	session.hasResponded, session.waiting = true, nil
 	welcome, reason := w.buildWelcome(session), reasonResumed
 	if hello.Join != nil {
 		welcome.Participants, reason = w.state.Participants(), reasonJoined

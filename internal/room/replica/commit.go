@@ -16,7 +16,11 @@ const (
 	// stallTimeout is how long a write may be unresolved before clients are told to retry. It is
 	// below the time for which a client waits for the reply to a Hello.
 	stallTimeout = time.Second
+	// maxUsualWriteDuration is two attempts of a write.
+	maxUsualWriteDuration = 4 * time.Second
 )
+
+var errWriteStalled = protocol.Errorf(protocol.CodeRetry, "the store has not confirmed a write for %s", stallTimeout)
 
 // write is the commit of a batch, a release or, with neither, the deletion of the room. It is repeated
 // unchanged until the store has saved or refused it.
@@ -26,9 +30,9 @@ type write struct {
 	commands []command
 	release  *store.Release
 
-	startedAt, stallReportedAt time.Duration
-	failed                     bool
-	failedAt                   time.Duration
+	startedAt, stallReportedAt, abandonedAt time.Duration
+	failed                                  bool
+	failedAt                                time.Duration
 }
 
 func (w *write) endsSession(hash room.SecretHash) bool {
@@ -104,7 +108,7 @@ func (w *writer) handleWriteResult(err error) {
 	case resolved.batch == nil:
 		w.endIdleRoom(TransitionRoomDeleted)
 	default:
-		w.write = nil
+		w.write, w.usualWriteDuration = nil, min(max(w.uptime-resolved.startedAt, w.usualWriteDuration*3/4), maxUsualWriteDuration)
 		w.publishCommit(resolved)
 	}
 }
@@ -145,18 +149,24 @@ func (w *writer) retryWrite() {
 		w.write.failed = false
 		w.emitWrite()
 	}
-	if !w.isWriteStalled() || w.uptime-w.write.stallReportedAt < stallTimeout {
+	if !w.isWriteStalled() {
+		return
+	}
+	// Unlike a request, a refused join or moderation leaves the queue. It would never commit if every write took that long.
+	if w.uptime-max(w.write.startedAt, w.write.abandonedAt) >= stallTimeout+w.usualWriteDuration {
+		w.write.abandonedAt = w.uptime
+		for _, join := range w.takeWaitingJoins() {
+			w.sendError(join.Connection, errWriteStalled)
+		}
+		w.abandonModerations(errWriteStalled)
+	}
+	if w.uptime-w.write.stallReportedAt < stallTimeout {
 		return
 	}
 	w.write.stallReportedAt = w.uptime
-	retry := protocol.Errorf(protocol.CodeRetry, "the store has not confirmed a write for %s", stallTimeout)
-	for _, join := range w.takeWaitingJoins() {
-		w.sendError(join.Connection, retry)
-	}
-	w.abandonModerations(retry)
 	for _, command := range slices.Concat(w.write.commands, w.queue) {
 		if command.request != nil {
-			w.sendOutcome(w.findSession(command.hash), protocol.Outcome{RequestID: command.request.ID, Error: retry})
+			w.sendOutcome(w.findSession(command.hash), protocol.Outcome{RequestID: command.request.ID, Error: errWriteStalled})
 		}
 	}
 }

@@ -20,7 +20,7 @@ func (w *writer) advanceExpiry(elapsed time.Duration) {
 		} else if canCommit {
 			session.laggingFor += elapsed
 		}
-		if session.connection == nil && canCommit && !w.isWaitingElsewhere(session) {
+		if session.connection == nil && canCommit && !w.status.IsWatchLagging && !w.isWaitingElsewhere(session) {
 			session.absentFor += min(elapsed, w.uptime-session.detachedAt)
 		}
 	}

@@ -72,6 +72,8 @@ type connection struct {
 	identity string
 	ping     protocol.Ping
 	silent   bool
+	// isMediaBlocked withholds the MediaReceived that accompanies each ping.
+	isMediaBlocked bool
 
 	messages  []protocol.ServerMessage
 	welcome   *protocol.Welcome
@@ -209,6 +211,9 @@ func (f *fixture) advanceTime(duration time.Duration) {
 		for _, id := range slices.Sorted(maps.Keys(f.connections)) {
 			if c := f.connections[id]; !c.silent && c.welcome != nil {
 				pings = append(pings, c.buildPing())
+				if !c.isMediaBlocked {
+					pings = append(pings, replica.MediaReceived{TransportID: uint64(c.id)})
+				}
 			}
 		}
 		f.stepOwner(pings...)

@@ -15,6 +15,8 @@ const (
 	linkWaitTimeout = 3200 * time.Millisecond
 	// ClaimTimeout is how long the target may take from the request to its claim.
 	ClaimTimeout = 1500 * time.Millisecond
+	// maxJoinHoldDuration limits how long a join waits for a handover, whose target may never claim.
+	maxJoinHoldDuration = 2 * ClaimTimeout
 	// reclaimDelay is how long a standby that the clients have followed may take to claim, before the owner
 	// reverses its activation.
 	reclaimDelay = 500 * time.Millisecond
@@ -27,22 +29,23 @@ type Handover struct {
 	Target *store.Node
 	// IsPrepared tells that Target should be asked to claim now. It is repeated until the room has moved.
 	IsPrepared bool
+	// UnlinkedCount is the number of clients that have not linked to Target within linkWaitTimeout.
+	UnlinkedCount int
 }
 
 type handover struct {
 	// target is nil while no handover is prepared.
 	target *store.Node
-	// isPlanned is set by a PrepareHandover, which arrived at plannedAt. Otherwise the target was chosen
-	// for clients that cannot reach this node, and last reported them at reportedAt.
+	// isPlanned is set by a PrepareHandover, which arrived at plannedAt. Otherwise the handover is a relocation.
 	isPlanned, isOptional bool
-	plannedAt, reportedAt time.Duration
+	plannedAt             time.Duration
 	// requestedAt is when the target was last asked to claim, if requested is set.
 	requested   bool
 	requestedAt time.Duration
 }
 
 func (w *writer) prepareHandover(request PrepareHandover) {
-	if !w.handover.isPlanned || w.handover.isOptional {
+	if !w.handover.isPlanned || w.handover.isOptional || *w.handover.target != request.Target {
 		w.handover.plannedAt = w.uptime
 	}
 	w.handover.isPlanned, w.handover.isOptional = true, request.Optional
@@ -63,36 +66,45 @@ func (w *writer) setHandoverTarget(target *store.Node) {
 
 func (w *writer) advanceHandover() {
 	switch {
-	case w.handover.target == nil:
 	case !w.handover.isPlanned:
-		if w.uptime-w.handover.reportedAt >= waitingReportTimeout {
-			w.cancelHandover()
-		}
+		w.advanceRelocation()
 	case w.areClientsLinked(), !w.handover.isOptional && w.uptime-w.handover.plannedAt >= linkWaitTimeout:
 		w.requestHandover()
 	}
 }
 
 // areClientsLinked reports whether every responsive client that can has a link to the target, and none is joining.
-// An optional handover also waits for the attached clients that are silent.
 func (w *writer) areClientsLinked() bool {
 	isJoin := func(command command) bool { return command.join != nil }
-	return (w.write == nil || !slices.ContainsFunc(w.write.commands, isJoin)) && !slices.ContainsFunc(w.sessions, func(session *session) bool {
-		isRequired := w.isResponsive(session) || w.handover.isOptional && session.connection != nil
-		return isRequired && session.connection.keepsLinks && session.connection.lastPing.ReadyURL != w.handover.target.URL
-	})
+	return (w.write == nil || !slices.ContainsFunc(w.write.commands, isJoin)) && w.countUnlinkedClients() == 0
+}
+
+// countUnlinkedClients counts the clients whose media the handover would interrupt. For an optional one, that includes
+// the attached clients that are silent.
+func (w *writer) countUnlinkedClients() (count int) {
+	for _, session := range w.sessions {
+		isRequired := w.isResponsive(session) && !w.lacksMedia(session) || w.handover.isOptional && session.connection != nil
+		if isRequired && session.connection.keepsLinks && session.connection.lastPing.ReadyURL != w.handover.target.URL {
+			count++
+		}
+	}
+	return count
 }
 
 func (w *writer) requestHandover() {
 	if !w.handover.requested || w.uptime-w.handover.requestedAt >= TickInterval/2 {
 		w.handover.requested, w.handover.requestedAt = true, w.uptime
-		w.effects.Handover = &Handover{Epoch: w.position.Epoch, Target: w.handover.target, IsPrepared: true}
+		w.effects.Handover = &Handover{Epoch: w.position.Epoch, Target: w.handover.target, IsPrepared: true, UnlinkedCount: w.countUnlinkedClients()}
 	}
 }
 
 // isHandoverImminent tells that a joiner would have no time to link to the target. It is redirected after the claim.
 func (w *writer) isHandoverImminent() bool {
 	return w.handover.requested && w.uptime-w.handover.requestedAt < ClaimTimeout
+}
+
+func (w *writer) isHeldForHandover(queued command) bool {
+	return queued.join != nil && w.isHandoverImminent() && w.uptime-queued.queuedAt < maxJoinHoldDuration
 }
 
 // reverseActivationIfDue asks for a new epoch if the standby has activated and cannot claim. Only a higher

@@ -50,6 +50,10 @@ type Status struct {
 	Degraded bool
 	// FallbackURLs are the nodes at which clients without a second link resume.
 	FallbackURLs []string
+	// FallbackNodes is parallel to FallbackURLs.
+	FallbackNodes []store.Node
+	// IsWatchLagging tells that the node may not have read the reports of waiting clients in other nodes' records.
+	IsWatchLagging bool
 	// StandbyURL is the node that follows the room, or empty.
 	StandbyURL string
 }
@@ -60,6 +64,8 @@ type Waiting struct {
 	// Draining tells that Node cannot take the room.
 	Draining bool
 	Sessions []room.SecretHash
+	// Joins describes those of Sessions whose Hellos are joins.
+	Joins []WaitingJoin
 }
 
 // PrepareHandover asks to prepare a handover to Target, instead of any earlier target.
@@ -99,7 +105,7 @@ func (input DeliveryResult) applyTo(r *Replica) {
 
 func (input Moderate) applyTo(r *Replica) {
 	if r.writer != nil {
-		r.writer.queue = append(r.writer.queue, command{moderation: &input})
+		r.writer.queueModeration(&input)
 	} else {
 		r.effects.ModerationReplies = append(r.effects.ModerationReplies, ModerationReply{Result: room.ModerationResult{Error: errNotOwner}, Tag: input.Tag})
 	}

@@ -20,6 +20,19 @@ type ModerationReply struct {
 	Tag      any
 }
 
+// queueModeration answers a repetition of a saved command at once. Behind slow writes, each one would time out.
+func (w *writer) queueModeration(input *Moderate) {
+	if w.write != nil && w.write.batch != nil {
+		trial := w.state.BeginBatch(w.position.Epoch, w.now)
+		recordCount := len(trial.Batch.Records)
+		if result := trial.Moderate(input.Command); len(trial.Batch.Records) == recordCount {
+			w.replyToModeration(input, result)
+			return
+		}
+	}
+	w.queue = append(w.queue, command{moderation: input})
+}
+
 // abandonModerations answers every waiting command with err. Those in flight may still commit.
 func (w *writer) abandonModerations(err *protocol.Error) {
 	for _, command := range w.takeCommands(func(command command) bool { return command.moderation != nil }) {

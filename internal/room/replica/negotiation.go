@@ -42,6 +42,12 @@ func (r *Replica) startNegotiation(session *session, keptTransport bool, firstOf
 }
 
 func (r *Replica) handleNegotiation(session *session, message protocol.Negotiation) {
+	if offer := message.Offer; offer != nil && offer.ID != 0 && offer.ID == session.connection.repliedOfferID {
+		// The connection delivers the first reply, which can be thousands of times larger than this message.
+		if message.Offer = nil; message.Reply == nil {
+			return
+		}
+	}
 	output, err := session.transport.negotiator.Receive(message)
 	if err != nil {
 		r.discardTransport(session, err)
@@ -69,6 +75,9 @@ func (r *Replica) applyNegotiation(session *session, output negotiation.Output) 
 	}
 	if output.Message == nil {
 		return
+	}
+	if reply := output.Message.Reply; reply != nil && session.connection != nil {
+		session.connection.repliedOfferID = reply.OfferID
 	}
 	if output.Message.Offer != nil {
 		session.transport.offeredAt = r.uptime

@@ -17,7 +17,7 @@ type MediaReceived struct{ TransportID uint64 }
 func (input MediaReceived) applyTo(r *Replica) {
 	for _, session := range r.sessions {
 		if session.transport != nil && uint64(session.transport.connection) == input.TransportID {
-			session.mediaReceivedAt, session.absentFor = r.uptime, 0
+			session.mediaReceivedAt, session.absentFor, session.mediaSilentFor = r.uptime, 0, 0
 		}
 	}
 }

@@ -22,8 +22,8 @@ type command struct {
 	request    *protocol.Request
 	moderation *Moderate
 
-	// heartbeatAt is when a join arrived or was last sent a heartbeat.
-	heartbeatAt time.Duration
+	// queuedAt is when a join arrived, and heartbeatAt when it arrived or was last sent a heartbeat.
+	queuedAt, heartbeatAt time.Duration
 	// outcome is set once the request is decided, and result once the moderation is.
 	outcome *protocol.Outcome
 	result  room.ModerationResult
@@ -64,7 +64,7 @@ func (w *writer) decideCommands(batch *room.BatchBuilder) (decided []command) {
 	blockedIdentities := map[string]bool{}
 	w.queue = slices.DeleteFunc(w.queue, func(command command) bool {
 		if len(batch.Batch.Records) >= maxBatchRecords || blockedIdentities[command.identity] ||
-			w.limiter.isExhausted(command.identity, w.uptime) || command.join != nil && w.isHandoverImminent() {
+			w.limiter.isExhausted(command.identity, w.uptime) || w.isHeldForHandover(command) {
 			blockedIdentities[command.identity] = true
 			return false
 		}

@@ -1,17 +1,50 @@
 package replica
 
-import "time"
+import (
+	"maps"
+	"slices"
+	"time"
 
+	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// This file finds the clients that the owner does not serve. relocation.go moves the room for them.
 const (
 	// waitingReportTimeout outlasts the gap in reports while a client replaces a held Hello.
 	waitingReportTimeout = 2 * time.Second
 	// unreachableHandoverDelay is how long a client must have waited before the room moves for it.
 	unreachableHandoverDelay = 500 * time.Millisecond
+	// joinHandoverDelay is the same for a join, whose client may still be dialing this node.
+	joinHandoverDelay = 2 * time.Second
+	// degradedHandoverDelay is how long another node must have had the store while this one has not. It exceeds
+	// the difference between two nodes' recoveries from a store outage.
+	degradedHandoverDelay = 2 * time.Second
+	// senderSilenceTimeout is how long a responsive client with an unmuted track may send no packet. It covers
+	// the fallback to TCP. mediaPresenceTimeout applies to any other client.
+	senderSilenceTimeout = 4 * time.Second
 )
+
+// WaitingJoin is a join that another node holds, with the claims of its verified, unexpired token.
+type WaitingJoin struct {
+	SecretHash room.SecretHash `json:"secret_hash"`
+	Identity   string          `json:"identity"`
+	// IssuedAtMicroseconds is a Unix time.
+	IssuedAtMicroseconds int64 `json:"issued_at_microseconds"`
+}
 
 // waitingPeriod is the time during which other nodes have reported a session as waiting.
 type waitingPeriod struct {
 	startedAt, reportedAt time.Duration
+}
+
+// reporter is a node that can claim the room. Its waitingPeriod is the time during which it has reported any client.
+type reporter struct {
+	waitingPeriod
+	node    store.Node
+	clients map[room.SecretHash]waitingPeriod
 }
 
 // isWaitingElsewhere reports whether the session's client has reached the cluster, but not this
@@ -20,32 +53,118 @@ func (w *writer) isWaitingElsewhere(session *session) bool {
 	return session.waiting != nil && w.uptime-session.waiting.reportedAt < waitingReportTimeout
 }
 
-// handleWaiting moves the room to the reporting node if that connects the waiting clients without
-// disconnecting any other.
 func (w *writer) handleWaiting(report Waiting) {
-	var longestWait time.Duration
+	var hashes []room.SecretHash
 	for _, hash := range report.Sessions {
-		session := w.findSession(hash)
-		if session == nil || w.isResponsive(session) {
-			continue
+		if session := w.findSession(hash); session != nil {
+			w.recordWaitingSession(session)
+			hashes = append(hashes, hash)
 		}
-		if !w.isWaitingElsewhere(session) {
-			session.waiting = &waitingPeriod{startedAt: w.uptime}
-		}
-		session.waiting.reportedAt, session.absentFor = w.uptime, 0
-		longestWait = max(longestWait, w.uptime-session.waiting.startedAt)
 	}
-	if report.Draining || longestWait < unreachableHandoverDelay || w.handover.isPlanned {
+	if report.Draining {
+		w.reporters = slices.DeleteFunc(w.reporters, func(known *reporter) bool { return known.node == report.Node })
 		return
 	}
-	if w.handover.target == nil {
-		w.setHandoverTarget(&report.Node)
+	for _, join := range report.Joins {
+		if w.wouldAdmitJoin(join) {
+			hashes = append(hashes, join.SecretHash)
+		}
 	}
-	if *w.handover.target != report.Node {
+	w.recordReporter(report.Node, hashes)
+}
+
+func (w *writer) recordWaitingSession(session *session) {
+	if w.isResponsive(session) {
 		return
 	}
-	w.handover.reportedAt = w.uptime
-	if w.areClientsLinked() {
-		w.requestHandover()
+	if !w.isWaitingElsewhere(session) {
+		session.waiting = &waitingPeriod{startedAt: w.uptime}
 	}
+	session.waiting.reportedAt, session.absentFor = w.uptime, 0
+}
+
+// wouldAdmitJoin keeps a banned or removed user from moving the room.
+func (w *writer) wouldAdmitJoin(join WaitingJoin) bool {
+	_, hasEnded := w.state.FindEndedSession(join.SecretHash)
+	claims := auth.Claims{Identity: join.Identity, IssuedAt: time.UnixMicro(join.IssuedAtMicroseconds), ExpiresAt: w.now.Add(time.Second)}
+	return !hasEnded && !w.state.BeginBatch(w.position.Epoch, w.now).WouldRefuseJoin(join.SecretHash, claims, protocol.Join{})
+}
+
+func (w *writer) recordReporter(node store.Node, hashes []room.SecretHash) {
+	known := w.findReporter(node)
+	if known == nil {
+		known = &reporter{waitingPeriod: waitingPeriod{startedAt: w.uptime}, node: node, clients: map[room.SecretHash]waitingPeriod{}}
+		w.reporters = append(w.reporters, known)
+	}
+	known.reportedAt = w.uptime
+	for _, hash := range hashes {
+		period, isKnown := known.clients[hash]
+		if !isKnown {
+			period.startedAt = w.uptime
+		}
+		period.reportedAt = w.uptime
+		known.clients[hash] = period
+	}
+}
+
+func (w *writer) findReporter(node store.Node) *reporter {
+	if index := slices.IndexFunc(w.reporters, func(known *reporter) bool { return known.node == node }); index >= 0 {
+		return w.reporters[index]
+	}
+	return nil
+}
+
+// advanceReachability drops outdated reports, and counts elapsed against the transports that should deliver packets.
+func (w *writer) advanceReachability(elapsed time.Duration) {
+	w.reporters = slices.DeleteFunc(w.reporters, func(known *reporter) bool {
+		maps.DeleteFunc(known.clients, func(_ room.SecretHash, period waitingPeriod) bool {
+			return w.uptime-period.reportedAt >= waitingReportTimeout
+		})
+		return len(known.clients) == 0
+	})
+	for _, session := range w.sessions {
+		if w.isResponsive(session) && session.transport.hasStreams {
+			session.mediaSilentFor += elapsed
+		}
+	}
+	if w.degradedFor += elapsed; !w.status.Degraded {
+		w.degradedFor = 0
+	}
+}
+
+// lacksMedia reports whether the session's client reaches this node by signaling only.
+func (w *writer) lacksMedia(session *session) bool {
+	if session.mediaSilentFor < senderSilenceTimeout || !w.isResponsive(session) {
+		return false
+	}
+	return session.mediaSilentFor >= mediaPresenceTimeout || session.transport.hasUnmutedUplink
+}
+
+// isOnlyReporterCommitting reports whether known has had the store for degradedHandoverDelay, and this node has not.
+func (w *writer) isOnlyReporterCommitting(known *reporter) bool {
+	return known != nil && min(w.degradedFor, known.reportedAt-known.startedAt) >= degradedHandoverDelay
+}
+
+// countWaitingClients counts the unserved clients that node has reported within maxAge.
+func (w *writer) countWaitingClients(node store.Node, maxAge time.Duration) (count int) {
+	known := w.findReporter(node)
+	if known == nil {
+		return 0
+	}
+	for hash, period := range known.clients {
+		if w.uptime-period.reportedAt < maxAge && (w.isOnlyReporterCommitting(known) || w.isClientDisconnected(hash, period)) {
+			count++
+		}
+	}
+	return count
+}
+
+// isClientDisconnected reports whether the client that one node has held for period cannot reach this one.
+func (w *writer) isClientDisconnected(hash room.SecretHash, period waitingPeriod) bool {
+	if session := w.findSession(hash); session != nil {
+		return w.isWaitingElsewhere(session) && session.waiting.reportedAt-session.waiting.startedAt >= unreachableHandoverDelay
+	}
+	hasHash := func(pending command) bool { return pending.hash == hash }
+	hasArrived := slices.ContainsFunc(w.queue, hasHash) || w.write != nil && slices.ContainsFunc(w.write.commands, hasHash)
+	return !hasArrived && period.reportedAt-period.startedAt >= joinHandoverDelay
 }

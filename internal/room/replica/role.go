@@ -18,6 +18,10 @@ type Position struct {
 type Promote struct {
 	Epoch int64
 	Log   store.Log
+	// RelocationCount is the number of the room's recent claims with store.ClaimUnreachable, including this one.
+	RelocationCount int
+	// PreviousEpoch is the epoch that the claim has replaced.
+	PreviousEpoch int64
 }
 
 // Follow is the Input that brings a replica that does not own the room to Position.
@@ -60,7 +64,7 @@ func (input Promote) applyTo(r *Replica) {
 	r.endOwnership(nil)
 	r.replaceState(restored.State, Position{Epoch: input.Epoch, Index: restored.LastIndex})
 	r.setActivation(protocol.Activation{Epoch: input.Epoch})
-	r.writer = newWriter(r, restored)
+	r.writer, r.ownedEpoch = newWriter(r, restored, input), input.Epoch
 	r.writer.welcomeLinks()
 	r.effects.Committed = &Committed{Position: r.position, State: r.state}
 }

@@ -53,14 +53,18 @@ type ownerState struct {
 	laggingFor time.Duration
 	// absentFor is the used part of the resume window.
 	absentFor time.Duration
-	waiting   *waitingPeriod
-	rejected  rejectedTracks
+	// mediaSilentFor is how long the client has been responsive since the last packet on any of its transports.
+	mediaSilentFor time.Duration
+	waiting        *waitingPeriod
+	rejected       rejectedTracks
 }
 
 type connection struct {
 	id                 ConnectionID
 	receivedAt, sentAt time.Duration
 	lastPing           protocol.Ping
+	// repliedOfferID is the last offer of the client whose reply was sent on this connection.
+	repliedOfferID uint64
 	// keepsLinks tells that the client has protocol.CapabilityLinks.
 	keepsLinks bool
 	// isPromoted tells that the connection is older than the writer.
@@ -146,7 +150,8 @@ func (r *Replica) advanceLinks() {
 	for _, session := range r.sessions {
 		switch {
 		case session.connection == nil:
-			if session.transport != nil && !r.isActive() && r.uptime-session.detachedAt >= passiveSilenceTimeout {
+			// The packets of a blocked page keep its session alive if this replica becomes the owner.
+			if session.transport != nil && !r.isActive() && r.uptime-max(session.detachedAt, session.mediaReceivedAt) >= passiveSilenceTimeout {
 				session.transport, r.tableChanged = nil, true
 			}
 		case r.uptime-session.connection.receivedAt >= timeout:

@@ -11,6 +11,8 @@ type Size struct {
 	// ReconnectingCount is the number of participants that cannot follow a move: they are within their resume
 	// window, or have only media.
 	ReconnectingCount int
+	// HasMediaOnlyClient tells that a client cannot signal, so it can make no new link.
+	HasMediaOnlyClient bool
 }
 
 // measureSize takes time proportional to the number of subscriptions in state.
@@ -33,6 +35,7 @@ func (w *writer) getSize() Size {
 	size := w.size
 	for _, session := range w.sessions {
 		if w.hasOnlyMedia(session) {
+			size.HasMediaOnlyClient = true
 			size.ReconnectingCount++
 		}
 	}

@@ -17,7 +17,7 @@ func (r *Replica) publishTable() {
 			continue
 		}
 		if session.transport.entry == nil {
-			session.transport.entry = r.buildTableEntry(session)
+			session.transport.setEntry(r.buildTableEntry(session))
 		}
 		if entry := session.transport.entry; entry != nil {
 			next.Transports = append(next.Transports, *entry)

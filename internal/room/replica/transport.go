@@ -32,6 +32,13 @@ type transport struct {
 	nextPassiveOfferAt time.Duration
 	// entry caches this transport's part of the forwarding table; nil means outdated.
 	entry *table.Transport
+	// hasStreams and hasUnmutedUplink describe the last entry that was built.
+	hasStreams, hasUnmutedUplink bool
+}
+
+func (t *transport) setEntry(entry *table.Transport) {
+	t.entry, t.hasStreams = entry, entry != nil && len(entry.Uplinks)+len(entry.Downlinks) > 0
+	t.hasUnmutedUplink = entry != nil && slices.ContainsFunc(entry.Uplinks, func(uplink table.Uplink) bool { return !uplink.Muted })
 }
 
 // MediaEndpoint is where a room's clients send media on this node.

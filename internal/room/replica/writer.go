@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -16,14 +17,17 @@ type writer struct {
 	// busyAt is the last uptime at which the room was not idle.
 	busyAt time.Duration
 
-	log     eventLog
-	queue   []command // not yet decided
-	write   *write    // the one store write in flight
-	limiter changeLimiter
-	// refusalLimiter is separate from limiter, so that an expired token cannot delay its identity's session.
-	refusalLimiter changeLimiter
-	outbox         outbox
-	handover       handover
+	log        eventLog
+	queue      []command // not yet decided
+	write      *write    // the one store write in flight
+	outbox     outbox
+	handover   handover
+	relocation relocation
+	reporters  []*reporter
+	// usualWriteDuration is a decaying maximum of the durations of the saved writes.
+	usualWriteDuration time.Duration
+	// degradedFor is how long status.Degraded has been set.
+	degradedFor time.Duration
 	// reclaimAt is when the writer reverses the activation that its clients report, or 0.
 	reclaimAt time.Duration
 	// size is that of the state at sizeSequence.
@@ -31,15 +35,20 @@ type writer struct {
 	sizeSequence uint64
 }
 
-func newWriter(r *Replica, restored *room.Restored) *writer {
+func newWriter(r *Replica, restored *room.Restored, promote Promote) *writer {
 	for _, session := range r.sessions {
 		stored, _ := r.state.FindSession(session.hash)
+		previous := session.ownerState
 		session.ownerState = ownerState{isInherited: true, lastQueuedID: stored.LastRequestID()}
+		if promote.PreviousEpoch != 0 && promote.PreviousEpoch == r.ownedEpoch {
+			// No other node has owned the room in between, so no client has had to move.
+			session.absentFor, session.laggingFor, session.mediaSilentFor = previous.absentFor, previous.laggingFor, previous.mediaSilentFor
+		}
 		session.appliedSequence = min(session.appliedSequence, r.state.Sequence)
 	}
 	return &writer{
 		Replica: r, startedAt: r.uptime, busyAt: r.uptime, log: newEventLog(restored), outbox: outbox{pending: restored.Webhooks, cursorSavedAt: r.uptime},
-		limiter: newChangeLimiter(r.config.ChangeRate), refusalLimiter: newChangeLimiter(r.config.ChangeRate),
+		relocation: relocation{previousCount: promote.RelocationCount, backoffs: map[store.Node]attemptBackoff{}},
 	}
 }
 
@@ -52,7 +61,9 @@ func (r *Replica) getWriter(epoch int64) *writer {
 }
 
 func (w *writer) advance(elapsed time.Duration) {
-	w.advanceExpiry(min(elapsed, w.uptime-w.startedAt))
+	elapsed = min(elapsed, w.uptime-w.startedAt)
+	w.advanceExpiry(elapsed)
+	w.advanceReachability(elapsed)
 	w.sendJoinHeartbeats()
 	w.advanceHandover()
 	w.reverseActivationIfDue()

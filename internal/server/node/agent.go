@@ -21,7 +21,9 @@ func (n *node) watchStore() {
 // runAgent drives the cluster.Agent until the incarnation ends or the drain, which starts when
 // drainSignal closes, is complete.
 func (n *node) runAgent(drainSignal <-chan struct{}) {
-	agent := cluster.New(cluster.Config{Node: n.self, Host: n.config.Host, Zone: n.config.Zone, Version: ReadVersion(), Capacity: n.config.Capacity})
+	agent := cluster.New(cluster.Config{
+		Node: n.self, Host: n.config.Host, Zone: n.config.Zone, Version: ReadVersion(), Capacity: n.config.Capacity, ResumeWindow: n.config.ResumeWindow,
+	})
 	ticker := time.NewTicker(cluster.TickInterval)
 	defer ticker.Stop()
 	isOverloaded := false

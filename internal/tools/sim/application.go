@@ -15,8 +15,9 @@ import (
 type application struct {
 	trackIDs []string
 	// trackKinds has every track that was ever created, by id.
-	trackKinds map[string]protocol.TrackKind
-	leaving    bool
+	trackKinds    map[string]protocol.TrackKind
+	leaving       bool
+	minTrackCount int
 }
 
 // buildToken returns an unsigned token, from which a client that cancels its join reads roomName.
@@ -85,7 +86,7 @@ func (c *client) drawRequest() protocol.Request {
 	case choice == 1 && len(c.trackIDs) > 0:
 		action := drawItem(w, []protocol.Action{protocol.ActionMute, protocol.ActionUnmute})
 		return protocol.Request{Action: action, TrackID: drawItem(w, c.trackIDs)}
-	case w.random.IntN(4) < len(c.trackIDs):
+	case w.random.IntN(4) < len(c.trackIDs) && len(c.trackIDs) > c.minTrackCount:
 		index := w.random.IntN(len(c.trackIDs))
 		request := protocol.Request{Action: protocol.ActionUnpublish, TrackID: c.trackIDs[index]}
 		c.trackIDs = slices.Delete(c.trackIDs, index, index+1)

@@ -23,13 +23,15 @@ type client struct {
 	timerAt      time.Duration
 	hasNoStandby bool
 
-	latency        time.Duration
-	outages        faultCount
-	partitions     map[*host]*faultCount
-	connections    []*connection // indexed by generation - 1
-	paths          []*mediaPath
-	selection      clientstate.SelectTransports
-	previousSendID uint64
+	latency    time.Duration
+	outages    faultCount
+	partitions map[*host]*faultCount
+	// mediaPartitions has the hosts that the client reaches by signaling only.
+	mediaPartitions []*host
+	connections     []*connection // indexed by generation - 1
+	paths           []*mediaPath
+	selection       clientstate.SelectTransports
+	previousSendID  uint64
 	// trackTransportIDs has the transport that carries each track until that of selection can.
 	trackTransportIDs map[string]uint64
 

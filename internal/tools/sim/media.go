@@ -53,7 +53,7 @@ func (c *client) findServerEnd(path *mediaPath) (*runningRoom, *table.Transport)
 		return nil, nil
 	}
 	host := c.world.findHost(path.Node.URL)
-	if !c.canReach(host) || !host.isRunning() {
+	if !c.canReach(host) || !host.isRunning() || slices.Contains(c.mediaPartitions, host) {
 		return nil, nil
 	}
 	for _, running := range slices.Backward(host.node.rooms) {

@@ -27,6 +27,8 @@ type host struct {
 	startCount                                                     int
 	storePartitions, peerPartitions, clientPartitions, watchStalls faultCount
 	heartbeatPartitions                                            faultCount
+	// storeReplyLosses let every store request commit and time out, as a link slower than storeTimeout does.
+	storeReplyLosses faultCount
 }
 
 func newHost(w *world, index int) *host {
@@ -90,7 +92,7 @@ func (h *host) startNode() {
 	self := store.Node{Node: protocol.Node{Name: h.name, Incarnation: fmt.Sprint(h.name, ".", h.startCount), URL: h.url}, PeerURL: h.url}
 	n := &node{
 		process: newProcess(w), host: h, self: self,
-		agent: cluster.New(cluster.Config{Node: self, Capacity: nodeCapacity}),
+		agent: cluster.New(cluster.Config{Node: self, Capacity: nodeCapacity, ResumeWindow: resumeWindow}),
 	}
 	n.watch = pipe{world: w, maxLatency: clusterLatency, isBlocked: func() bool { return w.store.isUnreachable(n) || h.watchStalls > 0 }}
 	h.node = n

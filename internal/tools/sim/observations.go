@@ -88,7 +88,7 @@ func (c *client) observeReachability() {
 func (c *client) canReachCommittingNode() bool {
 	w := c.world
 	canCommit := func(h *host) bool {
-		return h.isRunning() && !w.store.isUnreachable(h.node) && w.store.flakyFaults == 0
+		return h.isRunning() && !w.store.isUnreachable(h.node) && w.store.flakyFaults+h.storeReplyLosses == 0
 	}
 	if c.dead || c.pauses > 0 {
 		return false

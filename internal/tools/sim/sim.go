@@ -57,7 +57,14 @@ type world struct {
 }
 
 // Run simulates seed. If trace is not nil, it receives a line for every fault and message.
-func Run(seed uint64, trace io.Writer) (result Result) {
+func Run(seed uint64, trace io.Writer) Result {
+	return runSeed(seed, trace, (*world).scheduleEvents)
+}
+
+// eventScheduler schedules what happens in phase, and returns phase or a longer duration.
+type eventScheduler func(w *world, phase time.Duration) time.Duration
+
+func runSeed(seed uint64, trace io.Writer, scheduleEvents eventScheduler) (result Result) {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}, hasBackend: seed%3 == 0, blocksHeartbeats: seed%4 == 0}
 	w.store = &simulatedStore{world: w, Store: memstore.New()}
 	w.oracle = &oracle{world: w, rooms: map[string]*roomHistory{}, webhooks: map[int64][]replica.Delivery{}}
@@ -73,11 +80,11 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		_, _ = fmt.Fprint(digest, w.now, w.lastOrder, w.random.Uint64(), w.counts)
 		result.Counts, result.Digest = w.counts, digest.Sum64()
 	}()
-	w.runPhases()
+	w.runPhases(scheduleEvents)
 	return result
 }
 
-func (w *world) runPhases() {
+func (w *world) runPhases(scheduleEvents eventScheduler) {
 	// One run in eight is long enough for sessions to expire and rooms to be deleted.
 	isLong := w.random.IntN(8) == 0
 	faultPhase := w.drawDuration(5*time.Second, 15*time.Second)
@@ -95,7 +102,7 @@ func (w *world) runPhases() {
 			})
 		}
 	}
-	w.runFor(w.scheduleEvents(faultPhase))
+	w.runFor(scheduleEvents(w, faultPhase))
 
 	w.quiet, w.restartsImmediately = true, true
 	w.logf("quiet period starts")

@@ -38,6 +38,11 @@ func (s *simulatedStore) call(n *node, request func(store.Store) (deliver func()
 		return request(s)
 	}
 	w.schedule(w.drawDuration(0, clusterLatency), func() {
+		if n.host.storeReplyLosses > 0 {
+			execute()
+			w.schedule(storeTimeout, func() { n.execute(request(timeoutStore{})) })
+			return
+		}
 		if !s.isUnreachable(n) && (s.flakyFaults == 0 || w.random.IntN(3) > 0) {
 			deliver := execute()
 			w.schedule(w.drawDuration(0, clusterLatency), func() { n.execute(deliver) })

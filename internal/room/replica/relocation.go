@@ -1,0 +1,135 @@
+package replica
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+// A relocation is a handover for clients that the owner does not serve. The owner makes each candidate node its
+// standby in turn, and hands the room to the first one that serves more clients and disconnects none.
+const (
+	// maxRequestReportAge is how recent the report of a waiting client must be for a claim to be requested.
+	maxRequestReportAge = 3 * TickInterval
+	// mediaRecoveryDelay lets a client whose whole network has recovered connect here too, after it has to the target.
+	mediaRecoveryDelay = time.Second
+	// The delay before another attempt with the same node doubles, because each costs every client a handshake.
+	minAttemptBackoff = 2 * time.Second
+	maxAttemptBackoff = time.Minute
+	// A new owner relocates no earlier than relocationInterval times Promote.RelocationCount, or maxRelocationInterval.
+	// relocationInterval exceeds the time that the confirmation of a moderation can take.
+	relocationInterval    = 3 * time.Second
+	maxRelocationInterval = 15 * time.Second
+	// RelocationBurst is the Promote.RelocationCount from which a relocation also waits for the expiry of absent sessions.
+	RelocationBurst = 3
+)
+
+type relocation struct {
+	// previousCount is Promote.RelocationCount.
+	previousCount int
+	// The attempt with the handover's target started at startedAt. Another node may replace it from deadline on.
+	startedAt, deadline time.Duration
+	hasRequestedClaim   bool
+	backoffs            map[store.Node]attemptBackoff
+}
+
+type attemptBackoff struct{ delay, retryAt time.Duration }
+
+func (w *writer) advanceRelocation() {
+	candidates, current := w.listCandidates(), w.handover.target
+	isCandidate := current != nil && slices.Contains(candidates, *current)
+	if current == nil || w.uptime >= w.relocation.deadline || !isCandidate && !w.isHandoverImminent() {
+		w.selectRelocationTarget(candidates)
+	}
+	if target := w.handover.target; target != nil && slices.Contains(candidates, *target) && w.isRelocationPrepared(*target) {
+		if !w.relocation.hasRequestedClaim {
+			w.relocation.hasRequestedClaim, w.relocation.deadline = true, w.uptime+ClaimTimeout
+		}
+		w.requestHandover()
+	}
+}
+
+// listCandidates returns the nodes that may serve more clients than this one. Those at which most clients wait come
+// first, and among them the standby.
+func (w *writer) listCandidates() (nodes []store.Node) {
+	if !w.status.Degraded && slices.ContainsFunc(w.sessions, w.lacksMedia) && !w.isRelocationRateLimited() {
+		nodes = slices.Clone(w.status.FallbackNodes)
+	}
+	for _, known := range w.reporters {
+		if !slices.Contains(nodes, known.node) && w.countWaitingClients(known.node, waitingReportTimeout) > 0 &&
+			(w.isOnlyReporterCommitting(known) || !w.isRelocationRateLimited()) {
+			nodes = append(nodes, known.node)
+		}
+	}
+	if index := slices.IndexFunc(nodes, w.isDefaultStandby); index > 0 {
+		nodes[0], nodes[index] = nodes[index], nodes[0]
+	}
+	slices.SortStableFunc(nodes, func(x, y store.Node) int {
+		return cmp.Compare(w.countWaitingClients(y, waitingReportTimeout), w.countWaitingClients(x, waitingReportTimeout))
+	})
+	return nodes
+}
+
+// isDefaultStandby reports whether node is the standby when no handover is prepared.
+func (w *writer) isDefaultStandby(node store.Node) bool {
+	return len(w.status.FallbackNodes) > 0 && w.status.FallbackNodes[0] == node
+}
+
+// isRelocationRateLimited keeps a client from starving the room. Each move restarts every resume window.
+func (w *writer) isRelocationRateLimited() bool {
+	age, count := w.uptime-w.startedAt, w.relocation.previousCount
+	if age < min(time.Duration(count)*relocationInterval, maxRelocationInterval) {
+		return true
+	}
+	return count >= RelocationBurst && slices.ContainsFunc(w.sessions, func(session *session) bool {
+		return !session.hasResponded && session.waiting == nil && session.mediaReceivedAt <= w.startedAt
+	})
+}
+
+// selectRelocationTarget starts an attempt with the first candidate whose backoff is over. Without one, it waits at
+// the default standby or the current target, which costs nothing.
+func (w *writer) selectRelocationTarget(candidates []store.Node) {
+	backoffs, current := w.relocation.backoffs, w.handover.target
+	maps.DeleteFunc(backoffs, func(_ store.Node, backoff attemptBackoff) bool { return w.uptime-backoff.retryAt >= maxAttemptBackoff })
+	index := w.findDueCandidate(candidates)
+	if index >= 0 {
+		delay := min(max(2*backoffs[candidates[index]].delay, minAttemptBackoff), maxAttemptBackoff)
+		w.relocation.deadline = w.uptime + linkWaitTimeout
+		backoffs[candidates[index]] = attemptBackoff{delay: delay, retryAt: w.relocation.deadline + delay}
+	} else if index = slices.IndexFunc(candidates, w.isDefaultStandby); index < 0 && current != nil {
+		index = slices.Index(candidates, *current)
+	}
+	switch {
+	case index < 0 && current != nil:
+		w.cancelHandover()
+	case index >= 0 && (current == nil || *current != candidates[index]):
+		w.relocation.startedAt, w.relocation.hasRequestedClaim = w.uptime, false
+		w.setHandoverTarget(&candidates[index])
+	}
+}
+
+// findDueCandidate returns the index of the first candidate with the fewest attempts whose backoff is over, or -1.
+func (w *writer) findDueCandidate(candidates []store.Node) int {
+	bestIndex, backoffs := -1, w.relocation.backoffs
+	for index, node := range candidates {
+		if w.uptime >= backoffs[node].retryAt && (bestIndex < 0 || backoffs[node].delay < backoffs[candidates[bestIndex]].delay) {
+			bestIndex = index
+		}
+	}
+	return bestIndex
+}
+
+// isRelocationPrepared reports whether target serves a client that this node does not, and every one that it does.
+// A node without the store serves none.
+func (w *writer) isRelocationPrepared(target store.Node) bool {
+	if w.countWaitingClients(target, maxRequestReportAge) > 0 {
+		return w.isOnlyReporterCommitting(w.findReporter(target)) || w.areClientsLinked()
+	}
+	gainsMedia := func(session *session) bool {
+		return w.lacksMedia(session) && session.connection.lastPing.ReadyURL == target.URL
+	}
+	return w.uptime-w.relocation.startedAt >= mediaRecoveryDelay && slices.ContainsFunc(w.sessions, gainsMedia) && w.areClientsLinked()
+}

@@ -1,0 +1,127 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+var thirdNode = store.Node{Node: protocol.Node{Name: "third", Incarnation: "third", URL: "ws://third"}}
+
+func buildWaiting(node store.Node, identity string) replica.Waiting {
+	return replica.Waiting{Node: node, Sessions: []room.SecretHash{room.HashSecret(identity)}}
+}
+
+// repeatInputs delivers inputs on every tick of duration.
+func (f *fixture) repeatInputs(duration time.Duration, inputs ...replica.Input) {
+	for range duration / tick {
+		f.stepOwner(inputs...)
+		f.advanceTime(tick)
+	}
+}
+
+func (f *fixture) startRelocatedOwner(relocationCount int) {
+	log := f.claimRoom()
+	f.startReplica(replica.Config{})
+	f.stepOwner(replica.Promote{Epoch: f.epoch, Log: log, RelocationCount: relocationCount})
+}
+
+func TestRoomMovesToTheNodeThatItsClientsReachByMedia(t *testing.T) {
+	f := newLinkFixture(t)
+	f.stepOwner(replica.Status{StandbyURL: otherNode.URL, FallbackNodes: []store.Node{otherNode, thirdNode}})
+	alice, bob := f.joinRoom("alice"), f.joinRoom("bob")
+	alice.isMediaBlocked, bob.ping.ReadyURL = true, thirdNode.URL
+	f.advanceTime(9 * time.Second)
+	require.Nil(t, f.handover, "alice has media on no node")
+
+	alice.ping.ReadyURL = thirdNode.URL
+	f.advanceTime(tick)
+	require.Equal(t, &thirdNode, f.handover)
+}
+
+func TestRoomMovesToTheSecondReporterIfAClientCannotReachTheFirst(t *testing.T) {
+	f := newLinkFixture(t)
+	f.joinRoom("alice").ping.ReadyURL = thirdNode.URL
+	f.closeSocket(f.joinRoom("bob"))
+	f.repeatInputs(5*time.Second, buildWaiting(otherNode, "bob"), buildWaiting(thirdNode, "bob"))
+	require.Equal(t, &thirdNode, f.handover)
+}
+
+func TestRoomMovesForAWaitingJoinUnlessItIsBanned(t *testing.T) {
+	for identity, expected := range map[string]*store.Node{"alice": nil, "bob": &otherNode} {
+		f := newFixture(t)
+		f.stepOwner(buildModeration(room.ModerationBan))
+		report := buildWaiting(otherNode, identity)
+		report.Joins = []replica.WaitingJoin{{SecretHash: report.Sessions[0], Identity: identity, IssuedAtMicroseconds: f.now.UnixMicro()}}
+		f.repeatInputs(3*time.Second, report)
+		require.Equal(t, expected, f.handover)
+	}
+}
+
+func TestDegradedOwnerHandsOverToANodeThatHasHadTheStoreForTwoSeconds(t *testing.T) {
+	f := newLinkFixture(t)
+	f.joinRoom("alice")
+	f.stepOwner(replica.Status{Degraded: true})
+	report := buildWaiting(otherNode, "alice")
+	for range 10 {
+		report.Draining = !report.Draining
+		f.repeatInputs(1500*time.Millisecond, report)
+	}
+	require.Nil(t, f.handover)
+	f.repeatInputs(time.Second, report)
+	require.Equal(t, &otherNode, f.handover)
+}
+
+func TestIntervalBetweenRelocationsGrows(t *testing.T) {
+	for count, expected := range map[int]time.Duration{1: 3 * time.Second, 2: 6 * time.Second, 100: 15 * time.Second} {
+		f := newFixture(t)
+		f.joinRoom("alice")
+		f.startRelocatedOwner(count)
+		f.reportWaiting("alice", expected-tick)
+		require.Nil(t, f.handover)
+		f.reportWaiting("alice", tick)
+		require.Equal(t, &otherNode, f.handover)
+	}
+}
+
+func TestRepeatedRelocationWaitsForTheExpiryOfAnAbsentSession(t *testing.T) {
+	f := newFixture(t)
+	f.joinRoom("alice")
+	f.joinRoom("bob")
+	f.startRelocatedOwner(replica.RelocationBurst)
+	f.reportWaiting("alice", expiryTimeout-tick)
+	require.Nil(t, f.handover)
+	f.reportWaiting("alice", 2*tick)
+	require.Len(t, f.readStoredRoom().State.Sessions(), 1)
+	require.Equal(t, &otherNode, f.handover)
+}
+
+func TestResumeWindowContinuesOnlyIfNoOtherNodeHasOwnedTheRoom(t *testing.T) {
+	for otherClaimCount := range 2 {
+		f := newFixture(t)
+		f.closeSocket(f.joinRoom("alice"))
+		f.advanceTime(expiryTimeout - time.Second)
+		for range otherClaimCount {
+			f.claimRoom()
+		}
+		previousEpoch := f.epoch
+		log := f.claimRoom()
+		f.stepOwner(replica.Promote{Epoch: f.epoch, Log: log, PreviousEpoch: previousEpoch})
+		f.advanceTime(time.Second)
+		require.Len(t, f.readStoredRoom().State.Sessions(), otherClaimCount)
+	}
+}
+
+func TestNoSessionExpiresWhileTheWatchLags(t *testing.T) {
+	f := newFixture(t)
+	f.closeSocket(f.joinRoom("alice"))
+	f.stepOwner(replica.Status{IsWatchLagging: true})
+	f.advanceTime(2 * expiryTimeout)
+	require.Len(t, f.readStoredRoom().State.Sessions(), 1)
+}

@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"io"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+const (
+	// persistentFaultStart is when every client has linked to its standby.
+	persistentFaultStart    = joinDuration + 3*time.Second
+	persistentFaultDuration = 30 * time.Second
+	// serviceTimeout covers the worst combination: a move to a node that one client reaches by signaling only, the
+	// detection of that, and an attempt with each other node.
+	serviceTimeout = 25 * time.Second
+	// maxCommandDuration is how long a request or a moderation may be pending in a room that is served.
+	maxCommandDuration = 3 * time.Second
+)
+
+// RunPersistentFaults simulates seed with faults that leave one node fully reachable. Every room must be served
+// while those faults last.
+func RunPersistentFaults(seed uint64, trace io.Writer) Result {
+	return runSeed(seed, trace, (*world).schedulePersistentFaults)
+}
+
+func (w *world) schedulePersistentFaults(time.Duration) time.Duration {
+	w.schedule(persistentFaultStart, func() {
+		w.oracle.lastFaultEnd, w.oracle.mayChangePresence = w.now+persistentFaultDuration, true
+		if w.random.IntN(2) == 0 {
+			w.startClient(w.clients[0].claims.Room, "joiner")
+		}
+		for _, c := range w.clients {
+			c.publishPermanentTrack()
+		}
+		healthy := drawItem(w, w.hosts)
+		for _, faulty := range w.hosts {
+			if faulty != healthy {
+				fault{world: w, host: faulty, duration: persistentFaultDuration}.impairHost()
+			}
+		}
+	})
+	w.schedule(persistentFaultStart+serviceTimeout-maxCommandDuration, func() {
+		w.startModeration(w.clients[0].claims.Room, room.Moderation{Action: room.ModerationRemove, Identity: "absent"})
+	})
+	w.schedule(persistentFaultStart+serviceTimeout, w.checkService)
+	return persistentFaultStart + persistentFaultDuration
+}
+
+// publishPermanentTrack gives the client a stream for the whole run, so that it always needs a media path.
+func (c *client) publishPermanentTrack() {
+	c.minTrackCount = 1
+	if len(c.trackIDs) == 0 {
+		c.step(clientstate.Submit{Request: protocol.Request{Action: protocol.ActionPublish, Track: new(c.createTrack())}})
+	}
+}
+
+func (f fault) impairHost() {
+	clients := f.clients
+	if f.random.IntN(2) == 0 {
+		clients = []*client{drawItem(f.world, clients)}
+	}
+	kind := drawItem(f.world, []string{"store partition", "slow store link", "client partition", "media partition", "drain", "none"})
+	f.logf("FAULT %s (%s, %v)", kind, f.host.name, clients)
+	f.counts["persistent fault: "+kind]++
+	switch kind {
+	case "store partition":
+		f.apply(&f.host.storePartitions)
+	case "slow store link":
+		f.apply(&f.host.storeReplyLosses)
+	case "drain":
+		f.drainAndUndrain()
+	case "client partition":
+		for _, c := range clients {
+			f.apply(c.partitions[f.host])
+		}
+	case "media partition":
+		for _, c := range clients {
+			c.mediaPartitions = append(c.mediaPartitions, f.host)
+			f.schedule(f.duration, func() { c.mediaPartitions = nil })
+		}
+	}
+}
+
+func (w *world) checkService() {
+	if err := w.findModerationDivergence(); err != nil {
+		failf("%s after the faults began: %v", serviceTimeout, err)
+	}
+	for _, c := range w.clients {
+		c.checkService()
+		w.schedule(persistentFaultDuration-serviceTimeout-time.Millisecond, c.checkService)
+	}
+}
+
+func (c *client) checkService() {
+	if c.state != clientstate.StateConnected || !c.hasMediaAtOwner() {
+		failf("%s is %s, and has media at its owner: %t, although a node can serve the room", c, c.state, c.hasMediaAtOwner())
+	}
+	for id := range uint64(len(c.requests)) {
+		if request := c.requests[id+1]; !request.completed && c.world.now-request.requestedAt > maxCommandDuration {
+			failf("request %d of %s has no outcome, although a node can serve the room", id+1, c)
+		}
+	}
+	c.world.counts["client served during a fault"]++
+}
