@@ -72,6 +72,8 @@ type Agent struct {
 	unreported        unreportedSessions
 	// degraded, isWatchLagging and nodesChanged track what the running rooms have been told.
 	degraded, isWatchLagging, nodesChanged bool
+	// degradedChangedAt is when degraded last changed.
+	degradedChangedAt time.Duration
 	// storeOutageAt is the last uptime at which no renewal had committed for storeOutageTimeout.
 	storeOutageAt time.Duration
 

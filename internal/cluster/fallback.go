@@ -107,6 +107,9 @@ func (a *Agent) publishStatus() {
 	if degraded == a.degraded && isWatchLagging == a.isWatchLagging && !a.nodesChanged {
 		return
 	}
+	if degraded != a.degraded {
+		a.degradedChangedAt = a.uptime
+	}
 	a.degraded, a.isWatchLagging, a.nodesChanged = degraded, isWatchLagging, false
 	for _, running := range a.listRunning() {
 		a.assignStandby(running)

@@ -46,6 +46,8 @@ type FeedReply struct {
 	// IsRefused tells that the node is another incarnation, or is starting. Otherwise Rooms is parallel to Feed.Rooms.
 	IsRefused bool           `json:"refused"`
 	Rooms     []FeedProgress `json:"rooms"`
+	// CanClaim tells that the node is ready, and has had the store for degradedOwnerTimeout.
+	CanClaim bool `json:"can_claim"`
 }
 
 // FeedProgress describes a node's replica of one room.
@@ -160,6 +162,9 @@ func (input FeedResult) applyTo(a *Agent) {
 	for index, follower := range sent {
 		if target.followers[follower.room.id.Name] == follower {
 			a.recordProgress(follower, input.Reply.Rooms[index])
+			if input.Reply.CanClaim {
+				a.handOverIfDegraded(follower)
+			}
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 func (f *fixture) answerFeed(send cluster.SendFeed) cluster.FeedResult {
 	result := cluster.FeedResult{Incarnation: send.Target.Incarnation, Outcome: cluster.ProbeAlive}
+	result.Reply.CanClaim = f.canStandbyClaim
 	if outcome, found := f.feedOutcomes[send.Target]; found {
 		result.Outcome = outcome
 	}

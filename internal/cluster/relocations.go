@@ -7,6 +7,10 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
+// degradedOwnerTimeout is how long a degraded node keeps a room for which no client waits. It exceeds orphanTimeout,
+// so it matters only if the node's renewals commit and their replies time out.
+const degradedOwnerTimeout = 8 * time.Second
+
 // relocationRetention, plus the resume window, is the time without a relocation after which a room's count returns to 0.
 const relocationRetention = 30 * time.Second
 
@@ -43,4 +47,11 @@ func (a *Agent) countRelocations(roomName string) int {
 		return history.count
 	}
 	return 0
+}
+
+// handOverIfDegraded takes a follower whose node can claim.
+func (a *Agent) handOverIfDegraded(f *follower) {
+	if a.degraded && a.uptime-a.degradedChangedAt >= degradedOwnerTimeout && f.room.standby == f && a.uptime >= f.room.claimDeadline {
+		a.requestClaim(f.room, f.target.node, store.ClaimUnreachable)
+	}
 }

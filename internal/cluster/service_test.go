@@ -1,14 +1,17 @@
 package cluster_test
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 func TestNodeWithAnOutdatedDirectoryReportsAlthoughItsProbesAreAnswered(t *testing.T) {
@@ -57,4 +60,39 @@ func TestNodeThatStallsInCyclesHandsItsRoomsToAPeerThatDoesNot(t *testing.T) {
 		}
 		require.Equal(t, !isPeerStalling, len(filterRoomInputs[replica.PrepareHandover](f)) == 1)
 	}
+}
+
+func TestDegradedOwnerHandsOverARoomForWhichNoClientWaits(t *testing.T) {
+	f := newFixture(t, peerA)
+	id := f.createRooms(1)[0]
+	f.stepAgent(cluster.RoomCommitted{Room: id.Name, Committed: replica.Committed{Position: replica.Position{Epoch: id.Epoch, Index: 1}}})
+	f.renewalsFail = true
+	f.advanceTime(20 * time.Second)
+	require.Empty(t, filterEffects[cluster.SendHandover](f))
+
+	f.canStandbyClaim = true
+	f.advanceTime(2 * time.Second)
+	f.requireHandoverRequest(id, peerA, store.ClaimUnreachable)
+}
+
+func TestSessionsThatDoNotFitInAReportAreInTheNext(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.setOwner(peerA, store.ClaimCreate)
+	f.probeOutcome, f.renewalsFail, f.readsFail = cluster.ProbeSilent, true, true
+	f.advanceTime(time.Second)
+	var resumes []cluster.Input
+	for index := range 2100 {
+		hello := protocol.Hello{Resume: &protocol.Resume{}, Secret: strconv.Itoa(index)}
+		resumes = append(resumes, cluster.Route{Room: roomName, Attach: replica.Attach{Connection: replica.ConnectionID(index), Hello: hello}})
+	}
+	f.stepAgent(resumes...)
+	f.advanceTime(2 * time.Second)
+
+	reported := map[room.SecretHash]bool{}
+	for _, send := range filterEffects[cluster.SendWaitingReport](f)[:2] {
+		for _, hash := range send.Report.Waiting[0].Sessions {
+			reported[hash] = true
+		}
+	}
+	require.Zero(t, len(resumes)-len(reported))
 }

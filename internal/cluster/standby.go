@@ -33,6 +33,7 @@ type standbyRole struct {
 // handleFeed answers at once, so a reply shows the installation of an earlier feed.
 func (a *Agent) handleFeed(feed Feed) {
 	reply := FeedReply{IsRefused: feed.Incarnation != a.self.Incarnation || !a.directory.isLoaded()}
+	reply.CanClaim = a.IsReady() && a.uptime-a.degradedChangedAt >= degradedOwnerTimeout
 	for _, room := range feed.Rooms {
 		if !reply.IsRefused {
 			reply.Rooms = append(reply.Rooms, a.followRoom(feed.Owner, room))

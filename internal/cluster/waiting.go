@@ -50,7 +50,11 @@ type waitingSession struct {
 	hash room.SecretHash
 }
 
-type waitingPeriod struct{ startedAt, seenAt time.Duration }
+type waitingPeriod struct {
+	startedAt, seenAt time.Duration
+	// reportedAt is when a report last included the session, or 0.
+	reportedAt time.Duration
+}
 
 // unreportedSessions are the waiting sessions that no probe has carried to their owners.
 type unreportedSessions struct {
@@ -61,7 +65,9 @@ type unreportedSessions struct {
 }
 
 func (u *unreportedSessions) addSession(now time.Duration, session waitingSession) {
-	u.periods[session] = waitingPeriod{startedAt: cmp.Or(u.periods[session].startedAt, now), seenAt: now}
+	period := u.periods[session]
+	period.startedAt, period.seenAt = cmp.Or(period.startedAt, now), now
+	u.periods[session] = period
 }
 
 func (u *unreportedSessions) removeSessions(rooms []WaitingRoom) {
@@ -83,15 +89,22 @@ func (u *unreportedSessions) takeReport(now time.Duration, roomExists func(name 
 		}
 	}
 	if slices.SortFunc(sessions, compareWaitingSessions); len(sessions) > maxIndirectSessions {
+		// Sessions that do not fit come first in the next report, so none is omitted for a whole resume window.
+		getQueuedAt := func(session waitingSession) time.Duration {
+			return max(u.periods[session].startedAt, u.periods[session].reportedAt)
+		}
+		slices.SortStableFunc(sessions, func(x, y waitingSession) int { return cmp.Compare(getQueuedAt(x), getQueuedAt(y)) })
 		sessions = selectSessions(sessions, roomExists)
 	}
 	for _, session := range sessions {
-		rooms = appendWaitingSession(rooms, session)
+		period := u.periods[session]
+		period.reportedAt = now
+		rooms, u.periods[session] = appendWaitingSession(rooms, session), period
 	}
 	return rooms
 }
 
-// selectSessions returns maxIndirectSessions of the sorted sessions. A resume needs no token, so most may be invented.
+// selectSessions returns maxIndirectSessions of sessions, the earliest of each room. A resume needs no token, so most may be invented.
 // The rooms that exist therefore come first, and get equal shares.
 func selectSessions(sessions []waitingSession, roomExists func(name string) bool) []waitingSession {
 	ranks, roomSizes := make(map[waitingSession]int, len(sessions)), map[string]int{}
