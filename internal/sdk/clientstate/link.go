@@ -32,6 +32,8 @@ type connection struct {
 	receivedAt, nextPingAt time.Duration
 	// reported is the last ping, without its sequence.
 	reported protocol.Ping
+	// predatesNetworkChange tells that the connection, which was not the primary one, may use an address that is about to fail.
+	predatesNetworkChange bool
 	// replyDeadline, if not 0, closes the connection unless a message arrives before it.
 	replyDeadline time.Duration
 	preferences   preferenceState
@@ -60,6 +62,11 @@ func (c *Client) findLinkByTransport(transportID uint64) *link {
 // hasReceivedWithin reports whether l, which may be nil, has a connection whose last message is younger than timeout.
 func (c *Client) hasReceivedWithin(l *link, timeout time.Duration) bool {
 	return l != nil && l.connection != nil && c.uptime-l.connection.receivedAt < timeout
+}
+
+// hasCurrentConnection reports whether l, which may be nil, has a connection that needs no replacement.
+func (l *link) hasCurrentConnection() bool {
+	return l != nil && l.connection != nil && !l.connection.predatesNetworkChange
 }
 
 // attachLink gives the connection of welcomed to the link to the node that sent welcome.

@@ -34,8 +34,10 @@ func (c *Client) buildPing(l *link) (ping protocol.Ping) {
 		ping.OwnerSilent = ping.NeedsOwner && !c.isOwnerResponsive() && !c.isMediaFlowing()
 		return ping
 	}
-	if c.isStandbyUrgent() && c.findLinkByURL(c.welcome.Link.URL).isReady() {
-		ping.ReadyURL = c.welcome.Link.URL
+	if c.isStandbyUrgent() {
+		if target := c.findLinkByURL(c.welcome.Link.URL); target.isReady() && target.hasCurrentConnection() {
+			ping.ReadyURL = target.node.URL
+		}
 	}
 	if c.activeLink != nil && c.activeLink != l {
 		ping.Activation = c.activeLink.activation

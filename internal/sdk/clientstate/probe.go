@@ -6,6 +6,11 @@ func (c *Client) handleNetworkChanged() {
 	if c.isOwnerResponsive() {
 		c.probeStartedAt, c.primary.predatesProbe = new(c.uptime), true
 	}
+	for _, l := range c.links {
+		if l.connection != nil && !c.isPrimary(l) {
+			l.connection.predatesNetworkChange = true
+		}
+	}
 	c.closeAttempts(func(*attempt) bool { return true })
 	c.search, c.promotionDeadline = nil, 0
 	c.emit(RebindTransport{})

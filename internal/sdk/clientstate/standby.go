@@ -43,8 +43,7 @@ func (c *Client) dialStandbyIfDue() {
 		return
 	}
 	url := c.welcome.Link.URL
-	existing := c.findLinkByURL(url)
-	if (existing == nil || existing.connection == nil) && !slices.ContainsFunc(c.attempts, func(a *attempt) bool { return a.url == url }) {
+	if !c.findLinkByURL(url).hasCurrentConnection() && !slices.ContainsFunc(c.attempts, func(a *attempt) bool { return a.url == url }) {
 		c.startAttempt(url).isPassive = true
 	}
 }

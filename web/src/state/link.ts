@@ -24,6 +24,8 @@ export interface Connection {
   nextPingAt: number;
   /** The JSON of the last ping, without its sequence. */
   reported: string;
+  /** The connection, which was not the primary one, may use an address that is about to fail. */
+  predatesNetworkChange?: boolean;
   /** Closes the connection unless a message arrives before it. */
   replyDeadline?: number;
 }
@@ -37,6 +39,11 @@ export function isOpen(link: Link | undefined): link is OpenLink {
 /** Reports whether `link` has a connection, and a transport that carries packets or has none to carry. */
 export function isReady(link: Link | undefined): boolean {
   return isOpen(link) && link.transport.isReady;
+}
+
+/** Reports whether `link` has a connection that needs no replacement. */
+export function hasCurrentConnection(link: Link | undefined): boolean {
+  return isOpen(link) && !link.connection.predatesNetworkChange;
 }
 
 export function findLink(client: Client, matches: (link: Link) => boolean): Link | undefined {

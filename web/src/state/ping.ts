@@ -3,7 +3,7 @@
 import { PASSIVE_INTERVAL_MS, type Ping, PING_INTERVAL_MS } from "../protocol.js";
 import { hasResumePending } from "./attempt.js";
 import type { Client } from "./client.js";
-import { isOpen, isReady, type Link, sendOnLink } from "./link.js";
+import { hasCurrentConnection, isOpen, isReady, type Link, sendOnLink } from "./link.js";
 import { isMediaFlowing, isOwnerResponsive, isPrimary } from "./primary.js";
 import { MIN_HELLO_TIMEOUT_MS } from "./timers.js";
 
@@ -32,7 +32,7 @@ function buildPing(client: Client, link: Link): Omit<Ping, "sequence"> {
   const target = welcome?.link?.urgent ? links.get(welcome.link.url) : undefined;
   return {
     // The hello had no offer, so the transport may connect before it has the uplinks.
-    ready_url: isReady(target) && target?.transport.hasUplinks ? target.node.url : undefined,
+    ready_url: isReady(target) && hasCurrentConnection(target) && target?.transport.hasUplinks ? target.node.url : undefined,
     activation: activeLink === link ? undefined : activeLink?.activation,
   };
 }

@@ -5,13 +5,16 @@
 
 import { closeAttempts } from "./attempt.js";
 import type { Client } from "./client.js";
-import { isAttached, isOwnerResponsive } from "./primary.js";
+import { isAttached, isOwnerResponsive, isPrimary } from "./primary.js";
 import { RECONNECTING_TIMEOUT_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
 
 export function handleNetworkChanged(client: Client): void {
   if (client.primary && isOwnerResponsive(client)) {
     client.probeStartedAt = client.uptime;
     client.primary.predatesProbe = true;
+  }
+  for (const link of client.links.values()) {
+    if (link.connection && !isPrimary(client, link)) link.connection.predatesNetworkChange = true;
   }
   closeAttempts(client, () => true);
   client.search = undefined;

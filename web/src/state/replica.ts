@@ -4,7 +4,15 @@ import type { ServerMessage } from "../protocol.js";
 import { handleActivation, handleNewOwner } from "./activation.js";
 import { startAttempt } from "./attempt.js";
 import type { Client } from "./client.js";
-import { closeConnection, closeLink, type Connection, hasReceivedWithin, isOpen, type OpenLink } from "./link.js";
+import {
+  closeConnection,
+  closeLink,
+  type Connection,
+  hasCurrentConnection,
+  hasReceivedWithin,
+  isOpen,
+  type OpenLink,
+} from "./link.js";
 import { acceptOwner, handleOwnerMessage, isAttached, isPrimary } from "./primary.js";
 import { followRedirect } from "./search.js";
 import { getExpectedStandbyUrl } from "./standby.js";
@@ -68,7 +76,7 @@ export function dialStandbyIfDue(client: Client): void {
   const url = getExpectedStandbyUrl(client);
   if (client.search || !client.primary || url === undefined) return;
   if (client.leave?.cancelsJoin || client.uptime < client.nextStandbyAt) return;
-  if (!client.links.get(url)?.connection && !client.attempts.some((attempt) => attempt.url === url)) {
+  if (!hasCurrentConnection(client.links.get(url)) && !client.attempts.some((attempt) => attempt.url === url)) {
     startAttempt(client, url).isPassive = true;
   }
 }

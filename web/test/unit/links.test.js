@@ -151,3 +151,16 @@ test("only the paused tracks of the link in use are reported", async () => {
   assert.deepEqual(listPaused({ paused: { track_ids: ["camera"] } }), []);
   assert.deepEqual(listPaused(ACTIVATING_HEARTBEAT.message), ["camera"]);
 });
+
+test("a standby connection from before a network change is replaced before a move", async () => {
+  const runner = await createLinkedRunner();
+  const urgentLink = { received: 1, message: { epoch: 10, heartbeat: { link: { url: STANDBY.url, urgent: true } } } };
+  const standbyHeartbeat = { received: 2, message: { heartbeat: {} } };
+  const interval = [standbyHeartbeat, { ...OWNER_HEARTBEAT, for_ms: 300 }];
+  const effects = [];
+  for (const step of [{ network_changed: true }, ...interval, ...interval, urgentLink])
+    effects.push(...(await runner.runStep(step)));
+  assert.ok(!effects.some((effect) => effect.message?.ping?.ready_url));
+  assert.ok(effects.some((effect) => effect.dial && effect.url === STANDBY.url));
+  assert.ok(!effects.some((effect) => effect.close === 2));
+});

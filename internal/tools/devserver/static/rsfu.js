@@ -866,6 +866,9 @@ function isOpen(link) {
 function isReady(link) {
   return isOpen(link) && link.transport.isReady;
 }
+function hasCurrentConnection(link) {
+  return isOpen(link) && !link.connection.predatesNetworkChange;
+}
 function findLink(client, matches) {
   return [...client.links.values()].find(matches);
 }
@@ -1196,6 +1199,9 @@ function handleNetworkChanged(client) {
   if (client.primary && isOwnerResponsive(client)) {
     client.probeStartedAt = client.uptime;
     client.primary.predatesProbe = true;
+  }
+  for (const link of client.links.values()) {
+    if (link.connection && !isPrimary(client, link)) link.connection.predatesNetworkChange = true;
   }
   closeAttempts(client, () => true);
   client.search = void 0;
@@ -1586,7 +1592,7 @@ function buildPing(client, link) {
   const target = welcome?.link?.urgent ? links.get(welcome.link.url) : void 0;
   return {
     // The hello had no offer, so the transport may connect before it has the uplinks.
-    ready_url: isReady(target) && target?.transport.hasUplinks ? target.node.url : void 0,
+    ready_url: isReady(target) && hasCurrentConnection(target) && target?.transport.hasUplinks ? target.node.url : void 0,
     activation: activeLink === link ? void 0 : activeLink?.activation
   };
 }
@@ -1640,7 +1646,7 @@ function dialStandbyIfDue(client) {
   const url = getExpectedStandbyUrl(client);
   if (client.search || !client.primary || url === void 0) return;
   if (client.leave?.cancelsJoin || client.uptime < client.nextStandbyAt) return;
-  if (!client.links.get(url)?.connection && !client.attempts.some((attempt) => attempt.url === url)) {
+  if (!hasCurrentConnection(client.links.get(url)) && !client.attempts.some((attempt) => attempt.url === url)) {
     startAttempt(client, url).isPassive = true;
   }
 }
