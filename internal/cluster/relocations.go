@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -53,5 +54,23 @@ func (a *Agent) countRelocations(roomName string) int {
 func (a *Agent) handOverIfDegraded(f *follower) {
 	if a.degraded && a.uptime-a.degradedChangedAt >= degradedOwnerTimeout && f.room.standby == f && a.uptime >= f.room.claimDeadline {
 		a.requestClaim(f.room, f.target.node, store.ClaimUnreachable)
+	}
+}
+
+// handOverOrphans offers the rooms that this node owns but cannot load to each peer in turn. No other node takes
+// them by itself while this one's renewals commit.
+func (a *Agent) handOverOrphans() {
+	if !a.hasStoreOutage() || a.uptime < a.nextOrphanHandoverAt || len(a.peers) == 0 {
+		return
+	}
+	a.nextOrphanHandoverAt = a.uptime + sweepInterval
+	handover := Handover{Reason: store.ClaimOrphan}
+	for _, name := range slices.Sorted(maps.Keys(a.directory.roomsByOwner[a.self.Incarnation])) {
+		if entry := a.directory.getOwner(name); entry.Owner == a.self && a.replicas[name] == nil {
+			handover.Rooms = append(handover.Rooms, RoomID{Name: name, Epoch: entry.Epoch})
+		}
+	}
+	if len(handover.Rooms) > 0 {
+		a.handovers = append(a.handovers, SendHandover{Target: a.peers[int(a.uptime/sweepInterval)%len(a.peers)].Node, Handover: handover})
 	}
 }

@@ -51,7 +51,7 @@ func (a *Agent) advanceRoutes() {
 			a.takeRequestedClaim(route, &needs)
 		}
 		switch {
-		case needs.claim != nil && a.canClaim(a.directory.getOwner(name)):
+		case needs.claim != nil && a.canClaim(a.directory.getOwner(name)) && !a.hasStoreOutage():
 			a.startOperation(route, Claim{Claim: *needs.claim})
 		case needs.read:
 			a.startOperation(route, GetOwnership{Room: name})

@@ -115,8 +115,13 @@ func (a *Agent) hasStandbyHadHeadStart(waiting waitingClient) bool {
 		a.uptime-max(waiting.arrivedAt, a.storeOutageAt) >= storeOutageTimeout+standbyHeadStart
 }
 
+// hasStoreOutage forbids a claim, which could commit while its reply, and thus the room's log, never arrives.
+func (a *Agent) hasStoreOutage() bool {
+	return a.now.Sub(a.lease.lastConfirmedTime) >= storeOutageTimeout
+}
+
 func (a *Agent) recordStoreOutage() {
-	if a.now.Sub(a.lease.lastConfirmedTime) >= storeOutageTimeout {
+	if a.hasStoreOutage() {
 		a.storeOutageAt = a.uptime
 	}
 }
