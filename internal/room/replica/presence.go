@@ -24,6 +24,9 @@ func (input MediaReceived) applyTo(r *Replica) {
 
 // hasOnlyMedia reports whether the session has lost its connection while its transport still delivers packets.
 func (r *Replica) hasOnlyMedia(session *session) bool {
-	return session.connection == nil && session.mediaReceivedAt-session.signaledAt >= trailingMediaDuration &&
-		r.uptime-session.mediaReceivedAt < mediaPresenceTimeout
+	return session.connection == nil && session.mediaReceivedAt-session.signaledAt >= trailingMediaDuration && r.hasRecentMedia(session)
+}
+
+func (r *Replica) hasRecentMedia(session *session) bool {
+	return session.mediaReceivedAt != 0 && r.uptime-session.mediaReceivedAt < mediaPresenceTimeout
 }

@@ -126,10 +126,18 @@ func (w *writer) findDueCandidate(candidates []store.Node) int {
 // A node without the store serves none.
 func (w *writer) isRelocationPrepared(target store.Node) bool {
 	if w.countWaitingClients(target, maxRequestReportAge) > 0 {
-		return w.isOnlyReporterCommitting(w.findReporter(target)) || w.areClientsLinked()
+		return w.areClientsLinked() || w.isOnlyReporterCommitting(w.findReporter(target)) && !w.isStandbyUnreached(target)
 	}
 	gainsMedia := func(session *session) bool {
 		return w.lacksMedia(session) && session.connection.lastPing.ReadyURL == target.URL
 	}
 	return w.uptime-w.relocation.startedAt >= mediaRecoveryDelay && slices.ContainsFunc(w.sessions, gainsMedia) && w.areClientsLinked()
+}
+
+// isStandbyUnreached reports whether target is the default standby, and no client has reported a ready link to it in this attempt.
+func (w *writer) isStandbyUnreached(target store.Node) bool {
+	isLinked := func(session *session) bool {
+		return w.isResponsive(session) && session.connection.lastPing.ReadyURL == target.URL
+	}
+	return w.isDefaultStandby(target) && w.uptime-w.relocation.startedAt < linkWaitTimeout && !slices.ContainsFunc(w.sessions, isLinked)
 }

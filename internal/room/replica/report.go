@@ -45,6 +45,7 @@ func (r *Replica) publishReport() {
 }
 
 func (r *Replica) describeLinks(report *Report) {
+	canServeSilentClient := false
 	for _, session := range r.sessions {
 		if session.connection == nil {
 			report.HasSingleLinkClient = report.HasSingleLinkClient || r.isConnectedToOwner(session)
@@ -57,11 +58,17 @@ func (r *Replica) describeLinks(report *Report) {
 			report.Waiting = append(report.Waiting, session.hash)
 			if ping.OwnerSilent {
 				report.SilentCount++
+				canServeSilentClient = canServeSilentClient || r.mayHaveMediaPath(session)
 			}
 		}
 	}
 	// One report may have been queued by a stall of that client's own network.
-	report.IsOwnerSilent = report.SilentCount > 1 && 2*report.SilentCount > r.countPresentSessions(report.Waiting)
+	report.IsOwnerSilent = canServeSilentClient && report.SilentCount > 1 && 2*report.SilentCount > r.countPresentSessions(report.Waiting)
+}
+
+// mayHaveMediaPath reports whether the session's transport delivers packets, has none to deliver, or is still connecting.
+func (r *Replica) mayHaveMediaPath(session *session) bool {
+	return r.hasRecentMedia(session) || !session.transport.hasStreams || r.uptime-session.transport.createdAt < mediaRecoveryDelay
 }
 
 // countPresentSessions counts the sessions that are connected to the owner, or among waiting.
