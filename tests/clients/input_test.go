@@ -102,10 +102,10 @@ func TestClientThatStopsReadingIsDisconnected(t *testing.T) {
 		intent = append(intent, negotiation.Track{ID: rand.Text(), Video: true})
 	}
 	negotiator.SetIntent(intent)
-	// The node answers each repetition of the offer, which fills the socket buffers and then its queue.
+	// The node answers each offer, which fills the socket buffers and then its queue.
 	offer, socket := protocol.ClientMessage{Negotiation: negotiator.Negotiate().Message}, c.joinSocket(c.buildJoin("stalled"))
 	go func() {
-		for err := error(nil); err == nil; {
+		for err := error(nil); err == nil; offer.Negotiation.Offer.ID++ {
 			err = wsjson.Write(t.Context(), socket.Conn, offer)
 		}
 	}()

@@ -41,15 +41,11 @@ func TestClientsThatReadSlowlyOrNeverStayWithinAMemoryLimit(t *testing.T) {
 		socket, offer := c.joinSocket(hello), hello.Offer
 		go func() {
 			for wsjson.Write(t.Context(), socket.Conn, protocol.ClientMessage{Negotiation: &protocol.Negotiation{Offer: offer}}) == nil {
-				if isSlowReader {
-					offer.SDP = "v=0" // The node repeats its whole answer for a repeated offer id.
-				} else {
-					offer.ID++
-				}
+				offer.ID++
 			}
 		}()
 		go func() {
-			for err := error(nil); err == nil && isSlowReader; time.Sleep(20 * time.Millisecond) {
+			for err := error(nil); err == nil && isSlowReader; time.Sleep(500 * time.Millisecond) {
 				_, _, err = socket.Read(t.Context())
 			}
 		}()
