@@ -124,12 +124,12 @@ An independent review found that the pacer's commits had relaxed three checks.
 
 - **Video after a backlog on 1 Mbit/s never returns.** `TestQueueThatOutlastsTheHistoryIsDrained` had been moved to 1.2 Mbit/s, which hid this regression. The limit settles at 878 kbit/s, and audio plus one camera with
   its upgrade margin needs 889. The next probe is 1.2 times the measured capacity, so it fails, and a first probe raises nothing. The limit would also have to rise by `minCapacityGain`.
-  **This is not fixed.** The test again checks the audio and the queue at 1 Mbit/s, but not the video.
+  It was [fixed later](bug-video-flapping.md).
 - The small-link test could pass at 1 Mbit/s without any video. It again requires a camera, and passes.
 - A transport without feedback takes 120,259 bytes, and its bound was 120,000. A `downlink` now has 344 bytes, in the size class of 352. The bound had been raised to 122,000, and is now 121,000.
 
 ## Video lost on an unlimited link
-**This is not fixed.** On f5a533a, `reference-crash` with seed 403 had 16 violations of check 8, and `reference-pause` with seed 401 had 337. The other four runs had none.
+The false limits were [fixed later](bug-false-congestion.md). On f5a533a, `reference-crash` with seed 403 had 16 violations of check 8, and `reference-pause` with seed 401 had 337. The other four runs had none.
 We traced one subscriber of a 40-person room in each run. Both lost video about 5 s after the start, while 1,607 clients were joining and long before the fault. Their packets arrived tens of milliseconds apart and up to 0.8 s late,
 and then whole frames were missing up to the next keyframe. One subscriber was told of pauses until 8.5 s, and the other of none.
 

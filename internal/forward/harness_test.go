@@ -163,6 +163,8 @@ type testClient struct {
 	conn        *mediaclient.Conn
 	sentCount   uint32
 	allowsTCP   bool
+	// packetDelay is the duration of each OnPacket call. A client that has one uses its socket without a filter.
+	packetDelay time.Duration
 
 	state             atomic.Value
 	keyframeRequested atomic.Bool
@@ -183,12 +185,13 @@ func (c *testClient) startConn() {
 				return nil, errors.New("TCP is blocked")
 			}
 			socket, err := new(net.Dialer).DialContext(ctx, network, address)
-			if network == "tcp" {
+			if network == "tcp" || c.packetDelay > 0 {
 				return socket, err
 			}
 			return &filteredSocket{socket, c}, err
 		},
 		OnPacket: func(_ string, packet *rtp.Packet) {
+			time.Sleep(c.packetDelay)
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			number := binary.BigEndian.Uint32(packet.Payload[2:])

@@ -16,7 +16,7 @@ func (p *peer) allocateBandwidth() {
 		return
 	}
 	audioBitrate, streams := p.measureDownlinks(r.worker.videoStreams[:0])
-	requirements := layers.Allocate(estimator.Limit(), audioBitrate, streams, r.shedder.LimitCount(len(streams)))
+	requirements := p.pauseBackoff.AllocateStreams(r.now, estimator.Limit(), audioBitrate, streams, r.shedder.LimitCount(len(streams)))
 	estimator.ProbeIfDue(r.now, requirements.NextBitrate, requirements.FullBitrate)
 	var pausedTrackIDs []string
 	for index := range streams {

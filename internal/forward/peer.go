@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/layers"
 	"github.com/wovenleaf/rsfu/internal/rtc/pacing"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
@@ -43,6 +44,7 @@ type peer struct {
 
 	// pausedTrackIDs are the tracks that were last announced as paused, in sorted order.
 	pausedTrackIDs []string
+	pauseBackoff   layers.PauseBackoff
 	// hasUnhiddenVideo lasts from a change of the preferences until the next allocation.
 	hasUnhiddenVideo         bool
 	spokeAt                  time.Time

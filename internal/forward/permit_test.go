@@ -82,7 +82,7 @@ func TestCachedPacketsAreNotSentDuringOrAfterALapse(t *testing.T) {
 	room, d := startCachedStream(t)
 	countCachedSends := func() (packetCount int) {
 		room.router.processBatch(room.worker, room.now, &inputBatch{tasks: []func(){func() {
-			d.retransmitPacket(0)
+			d.retransmitPacket(0, false)
 			if d.canSend() {
 				d.startFromCache()
 			}
@@ -104,7 +104,7 @@ func TestLapseAfterEncryptionDiscardsTheBatch(t *testing.T) {
 		if limitsRoom {
 			setDeadline = room.LimitForwarding
 		}
-		d.retransmitPacket(0)
+		d.retransmitPacket(0, false)
 		d.peer.sendQueue(room.worker)
 		setDeadline(time.Now())
 		setDeadline(time.Now().Add(time.Hour))

@@ -47,7 +47,7 @@ func (p *peer) receiveReports(feedback transport.Feedback) {
 func (p *peer) serveRequests(feedback transport.Feedback) {
 	for ssrc, sequenceNumber := range feedback.LostPackets {
 		if d := p.downlinks[ssrc]; d != nil {
-			d.retransmitPacket(sequenceNumber)
+			d.retransmitPacket(sequenceNumber, false)
 		}
 	}
 	for _, ssrc := range feedback.KeyframeSSRCs {

@@ -32,7 +32,7 @@ func (u *uplink) probeTails() {
 		}
 		probe := u.tailProbes[d]
 		if probe.RecordSend(index, sentAt); probe.PollProbe(now, d.peer.session.RoundTripTime) && (isMoved || d.mayLackPacket(index)) {
-			d.retransmitPacket(uint16(index))
+			d.retransmitPacket(uint16(index), true)
 		}
 		u.tailProbes[d] = probe
 	}

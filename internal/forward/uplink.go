@@ -68,6 +68,7 @@ func (p *peer) receiveRTP(datagram *datagram) error {
 	u := p.uplinks[ssrc]
 	if u == nil {
 		if u = p.bindUplink(ssrc, datagram.data); u == nil {
+			p.session.DiscardRTP(datagram.arrivedAt, datagram.data, plaintext)
 			return errUnknownSSRC
 		}
 	}

@@ -92,9 +92,7 @@ func TestQueueThatOutlastsTheHistoryIsDrained(t *testing.T) {
 			link.runFor(40 * time.Second)
 			counts := link.runFor(10 * time.Second)
 			assert.Zero(t, counts.audioLost)
-			if bitrate > 1e6 { // At 1 Mbit/s the limit stays 1% too low for a camera: an open defect in journal/congestion.md.
-				assert.Positive(t, counts.maxPlaying)
-			}
+			assert.Positive(t, counts.maxPlaying)
 			assert.Less(t, link.idleAt.Sub(link.now), time.Second)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/layers"
 	"github.com/wovenleaf/rsfu/internal/rtc/pacing"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 )
@@ -66,6 +67,7 @@ type modelLink struct {
 	random                 *rand.Rand
 	now, idleAt, arrivalAt time.Time
 	estimator              Estimator
+	backoff                layers.PauseBackoff
 	pacer                  pacing.Pacer
 	recorder               Recorder
 	cameras                []modelCamera
@@ -149,25 +151,23 @@ func (l *modelLink) getLimit() float64 {
 	return l.estimator.Limit()
 }
 
-// allocateBandwidth plays the cameras that fit. A paused one needs a fifth of its bitrate to spare.
+// allocateBandwidth chooses the cameras that play, as a node does.
 func (l *modelLink) allocateBandwidth() {
-	cameraBitrate, used, nextBitrate := l.load.computeCameraBitrate(), l.load.computeAudioBitrate(), 0.0
+	streams := make([]layers.Stream, len(l.cameras))
 	for i := range l.cameras {
-		camera, required := &l.cameras[i], used+cameraBitrate
-		if camera.isPaused {
-			required += cameraBitrate / 5
-		}
-		if required <= l.getLimit() {
-			camera.isPaused, used = false, used+cameraBitrate
-			continue
-		}
-		if nextBitrate = used + 1.4*cameraBitrate; !camera.isPaused {
-			camera.isPaused, camera.needsKeyframe = true, true
+		streams[i] = layers.Stream{SSRC: uint32(i), Bitrate: l.load.computeCameraBitrate(), IsPaused: l.cameras[i].isPaused}
+	}
+	requirements := l.backoff.AllocateStreams(l.now, l.getLimit(), l.load.computeAudioBitrate(), streams, len(streams))
+	for _, stream := range streams {
+		camera := &l.cameras[stream.SSRC]
+		if stream.IsPaused && !camera.isPaused {
+			camera.needsKeyframe = true
 			l.pacer.PauseStream(&camera.sender)
 			l.counts.pauseCount++
 		}
+		camera.isPaused = stream.IsPaused
 	}
-	l.estimator.ProbeIfDue(l.now, nextBitrate, l.load.computeAudioBitrate()+float64(len(l.cameras))*cameraBitrate)
+	l.estimator.ProbeIfDue(l.now, requirements.NextBitrate, requirements.FullBitrate)
 }
 
 func (l *modelLink) queueFrames() (playingCount int) {

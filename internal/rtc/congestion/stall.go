@@ -10,7 +10,7 @@ const (
 	// stallsPerPacket is one stall of the sender and one of the receiver.
 	stallsPerPacket = 2
 	// maxStallDelay bounds the queue that stalls can hide.
-	maxStallDelay = 400 * time.Millisecond
+	maxStallDelay = maxHistoryAge
 	// stallDecayDivisor halves the stall delay in five windows.
 	stallDecayDivisor = 8
 )

@@ -22,6 +22,9 @@ type Requirements struct {
 // allocation is the state of one call of Allocate.
 type allocation struct {
 	limit, used float64
+	// isResumeBlocked is set by a stream that would play without its backoff. A later one that resumed in its place
+	// would be paused again when that ends.
+	isResumeBlocked bool
 	Requirements
 }
 
@@ -64,7 +67,10 @@ func (a *allocation) admitStream(s *Stream, mayPlay bool) bool {
 	s.wasPaused, s.previousLevel = s.IsPaused, s.Level
 	s.Level = s.findLowestLevel()
 	s.Bitrate, s.Demand = s.getBitrate(s.Level), s.Level.Spatial
-	if s.IsPaused = !a.fitsLevel(s, s.Level, 0, a.limit) || !mayPlay; !s.IsPaused {
+	s.exceedsLimit = a.used+s.Bitrate > a.limit
+	canPlay := (s.hasStableFit && !s.exceedsLimit || a.fitsLevel(s, s.Level, 0, a.limit)) && mayPlay
+	a.isResumeBlocked = a.isResumeBlocked || canPlay && s.isBackingOff
+	if s.IsPaused = !canPlay || s.wasPaused && a.isResumeBlocked; !s.IsPaused {
 		a.used += s.Bitrate
 	}
 	return !s.IsPaused

@@ -50,6 +50,9 @@ type Stream struct {
 
 	wasPaused     bool
 	previousLevel Level
+	// PauseBackoff sets isBackingOff, which keeps the stream paused, and hasStableFit, which waives upgradeMargin for
+	// its lowest level. It reads exceedsLimit, which is true if that level does not fit even without the margin.
+	isBackingOff, hasStableFit, exceedsLimit bool
 }
 
 // FindLargestUseful returns the smallest layer that has at least maxHeight, or else the last one.

@@ -26,6 +26,8 @@ type Packet struct {
 	// RandomAccess is true if a stream may start here: on any audio packet, and on the first packet of
 	// a video keyframe.
 	RandomAccess bool
+	// IsSpeculative marks a retransmission that no NACK has requested, and which is therefore no evidence of a loss.
+	IsSpeculative bool
 	// Protection is set by a Sender.
 	Protection Protection
 	// Shift is set by a Sender, and applied to a copy of Payload when the packet is encrypted.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -47,7 +48,7 @@ func (s *Session) EncryptRTP(now time.Time, buffer []byte, sender *rtpstream.Sen
 	buffer = binary.BigEndian.AppendUint32(buffer, packet.Timestamp)
 	buffer = binary.BigEndian.AppendUint32(buffer, stream.SSRC)
 	if id := stream.Extensions.TransportSequence; id != 0 {
-		number, found := s.assignTransportNumber(now, &sender.TransportNumbers, packet.Index, len(packet.Payload))
+		number, found := s.assignTransportNumber(now, &sender.TransportNumbers, packet)
 		if !found {
 			return nil
 		}
@@ -64,8 +65,8 @@ func (s *Session) EncryptRTP(now time.Time, buffer []byte, sender *rtpstream.Sen
 	return s.keys.localRTP.sealRTP(buffer, packet.Payload, stream.SSRC, packet.Index)
 }
 
-func (s *Session) assignTransportNumber(now time.Time, history *rtpstream.NumberHistory, index uint64, payloadBytes int) (number uint16, found bool) {
-	datagramBytes := rtpHeaderBytes + sequenceExtensionBytes + payloadBytes + authTagBytes
+func (s *Session) assignTransportNumber(now time.Time, history *rtpstream.NumberHistory, packet rtpstream.Packet) (number uint16, found bool) {
+	index, datagramBytes := packet.Index, rtpHeaderBytes+sequenceExtensionBytes+len(packet.Payload)+authTagBytes
 	if history.IsNew(index) {
 		number = s.Estimator.RecordSend(now, datagramBytes)
 		history.AddNumber(now, index, number)
@@ -75,7 +76,7 @@ func (s *Session) assignTransportNumber(now time.Time, history *rtpstream.Number
 	if found {
 		s.Estimator.RecordUnnumberedSend(now, datagramBytes)
 	}
-	if found && !isShared {
+	if found && !isShared && !packet.IsSpeculative {
 		s.Estimator.RecordRetransmission(number)
 	}
 	return number, found
@@ -102,10 +103,7 @@ func (s *Session) ReceiveRTP(now time.Time, datagram []byte, inbound *Inbound, p
 		return ErrReplayed
 	}
 	inbound.failureCount = 0
-	if number := packet.GetExtension(stream.Extensions.TransportSequence); len(number) == 2 {
-		s.arrivals.RecordArrival(now, binary.BigEndian.Uint16(number))
-		s.arrivalSSRC = stream.SSRC
-	}
+	s.recordArrival(now, &packet.Header, stream.Extensions.TransportSequence)
 	if !removePadding(packet) || packet.PayloadType != stream.PayloadType || len(packet.Payload) > MaxPayloadBytes {
 		return ErrMalformed
 	}
@@ -119,6 +117,33 @@ func (s *Session) ReceiveRTP(now time.Time, datagram []byte, inbound *Inbound, p
 	}
 	inbound.Receive(now, plaintext.Packet)
 	return nil
+}
+
+// DiscardRTP takes an SRTP datagram whose stream is not open, such as a track that is negotiated but not yet saved.
+// If it is authentic and no replay, transport-wide feedback reports its arrival, because the path did not lose it.
+func (s *Session) DiscardRTP(now time.Time, datagram []byte, plaintext *Plaintext) {
+	header := &plaintext.RTP.Header
+	headerBytes, err := header.Unmarshal(datagram)
+	if err != nil || s.arrivalExtensionID == 0 {
+		return
+	}
+	var newWindow rtpstream.ReplayWindow
+	window := cmp.Or(s.closedInbound.findWindow(header.SSRC), s.unopenedInbound.findWindow(header.SSRC), &newWindow)
+	index := window.EstimateIndex(header.SequenceNumber)
+	if !s.decryptPayload(datagram, headerBytes, index, plaintext) || !window.Accept(index) {
+		return
+	}
+	if window == &newWindow {
+		s.unopenedInbound.addWindow(header.SSRC, newWindow, maxClosedInboundCount)
+	}
+	s.recordArrival(now, header, s.arrivalExtensionID)
+}
+
+func (s *Session) recordArrival(now time.Time, header *rtp.Header, extensionID uint8) {
+	if number := header.GetExtension(extensionID); len(number) == 2 {
+		s.arrivals.RecordArrival(now, binary.BigEndian.Uint16(number))
+		s.arrivalSSRC = header.SSRC
+	}
 }
 
 // AuthenticateHeader reports whether datagram is an authentic SRTP packet from before its stream's second rollover.

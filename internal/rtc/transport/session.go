@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -36,9 +37,14 @@ type Session struct {
 	keys          *Keys
 	senders       rtpstream.SenderRegistry
 	closedInbound windowHistory
+	// unopenedInbound has the streams that DiscardRTP has seen and closedInbound lacks.
+	unopenedInbound windowHistory
 	// arrivalSSRC is the stream of the last packet in arrivals.
 	arrivals    congestion.Recorder
 	arrivalSSRC uint32
+	// arrivalExtensionID is the header extension with the transport-wide number, or 0. Bundled streams share it
+	// (RFC 9143, section 12).
+	arrivalExtensionID uint8
 
 	// feedbackSSRC is the sender of all outgoing SRTCP packets, and rtcpIndex is the last one's index.
 	feedbackSSRC, rtcpIndex uint32
@@ -82,6 +88,7 @@ func (s *Session) CloseSender(sender *rtpstream.Sender) {
 // OpenInbound starts an incoming stream. If its SSRC was closed recently, it keeps its replay window.
 func (s *Session) OpenInbound(stream table.Stream) *Inbound {
 	inbound := &Inbound{Receiver: rtpstream.NewReceiver(stream)}
+	s.arrivalExtensionID = cmp.Or(stream.Extensions.TransportSequence, s.arrivalExtensionID)
 	if window := s.closedInbound.findWindow(stream.SSRC); window != nil {
 		inbound.window = *window
 	}

@@ -31,16 +31,19 @@ type reader struct {
 	deferred        [][]byte
 	isHandshakeDone bool
 	plaintext       transport.Plaintext
+	// arrivedAt is when the last datagram that was read reached this host.
+	arrivedAt time.Time
 }
 
 // readSocket returns when socket is closed or broken. A connected socket reports each ICMP error once,
 // and remains usable.
 func (r *reader) readSocket(socket net.Conn) {
-	buffer := make([]byte, udp.MaxDatagramBytes)
+	buffer, arrivals := make([]byte, udp.MaxDatagramBytes), udp.NewArrivalReader(socket)
 	for {
-		byteCount, err := socket.Read(buffer)
+		byteCount, arrivedAt, err := arrivals.ReadWithArrival(buffer)
 		if err == nil {
 			r.mutex.Lock()
+			r.arrivedAt = arrivedAt
 			r.receiveDatagram(buffer[:byteCount])
 			r.mutex.Unlock()
 		} else if !isICMPError(err) {
@@ -82,7 +85,7 @@ func (r *reader) receiveDatagram(datagram []byte) {
 
 func (r *reader) deliverRTP(datagram []byte) {
 	config := &r.conn.config
-	switch trackID, err := r.conn.receiveRTP(datagram, &r.plaintext); {
+	switch trackID, err := r.conn.receiveRTP(r.arrivedAt, datagram, &r.plaintext); {
 	case err == nil && config.OnPacket != nil:
 		config.OnPacket(trackID, &r.plaintext.RTP)
 	case errors.Is(err, transport.ErrReplayed) && config.OnDuplicate != nil:
@@ -124,15 +127,18 @@ func (c *Conn) recoverDatagrams(parity []byte) [][]byte {
 }
 
 // receiveRTP decrypts datagram into plaintext.
-func (c *Conn) receiveRTP(datagram []byte, plaintext *transport.Plaintext) (trackID string, err error) {
+func (c *Conn) receiveRTP(arrivedAt time.Time, datagram []byte, plaintext *transport.Plaintext) (trackID string, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
 	inbound := c.receivers[transport.ReadSSRC(datagram)]
+	if inbound == nil {
+		c.session.DiscardRTP(arrivedAt, datagram, plaintext)
+	}
 	if inbound == nil || c.state == Failed {
 		return "", transport.ErrUnauthenticated
 	}
-	if err := c.session.ReceiveRTP(now, datagram, inbound, plaintext); err != nil {
+	if err := c.session.ReceiveRTP(arrivedAt, datagram, inbound, plaintext); err != nil {
 		return inbound.Stream().TrackID, err
 	}
 	c.recordActivity(now)

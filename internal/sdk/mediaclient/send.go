@@ -100,6 +100,7 @@ func (c *Conn) RepeatLastPacket(trackID string) {
 	index, _, _ := s.GetLastPacket()
 	for range lastPacketCopyCount {
 		if packet, ok := s.Retransmit(now, uint16(index), &s.cache, &c.session.RetransmissionBudget); ok {
+			packet.IsSpeculative = true
 			c.sendPacket(now, s, packet)
 		}
 	}

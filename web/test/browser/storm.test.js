@@ -29,21 +29,23 @@ function countPackets(participant) {
 
 test("a browser in a room of 40 follows a change storm and then receives every track", async (context) => {
   fixture.room = "storm-class-0";
+  // The page counts the changes as events, so it must be in the room before the first one.
+  const student = await fixture.joinRoom("student", { kinds: [] });
   const { urls } = await fixture.cluster.fetchCredentials(fixture.room, "student");
   const flags = [`--url=${urls}`, `--key-file=${fixture.cluster.directory}/key`, "--room-prefix=storm-"];
   const loadRun = promisify(execFile)(RSFU_BINARY, ["load", "run", join(import.meta.dirname, "storm.yaml"), ...flags]);
   context.after(() => loadRun.child.kill());
-  await fixture.cluster.getRoom(fixture.room);
-  const student = await fixture.joinRoom("student", { kinds: [] });
 
   const countChanges = () => application.record.events.filter((event) => event.request_id && event.type !== "left").length;
   await waitUntil("every change has arrived", async () => (await student.page.evaluate(countChanges)) >= CHANGE_COUNT, 60_000);
+  // The load tool's observer joins only after the scenario.
+  assert.equal(await student.page.evaluate(() => application.session.participants.size), CLASSMATE_COUNT);
   await waitUntil("every unmuted track receives packets", async () => {
     const earlierCounts = await countPackets(student);
     await sleep(PACKET_INTERVAL_MS);
-    return Object.entries(await countPackets(student)).every(([trackId, count]) => count > earlierCounts[trackId]);
+    const counts = Object.entries(await countPackets(student));
+    return counts.length > 0 && counts.every(([trackId, count]) => count > earlierCounts[trackId]);
   });
-  assert.equal(await student.page.evaluate(() => application.session.participants.size), CLASSMATE_COUNT);
 
   assert.match((await loadRun).stdout, / 0 violations/);
   const { warnings, states } = await student.getRecord();

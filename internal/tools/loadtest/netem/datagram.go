@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/pion/transport/v5/deadline"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/udp"
 )
 
 const (
@@ -27,14 +29,21 @@ type datagramConn interface {
 // atomic load per gate and packet.
 type gatedDatagramConn struct {
 	datagramConn
-	route path
+	arrivals udp.ArrivalReader
+	route    path
 }
 
 func (c *gatedDatagramConn) Read(buffer []byte) (int, error) {
+	size, _, err := c.ReadWithArrival(buffer)
+	return size, err
+}
+
+// ReadWithArrival implements udp.ArrivalReader.
+func (c *gatedDatagramConn) ReadWithArrival(buffer []byte) (int, time.Time, error) {
 	for {
-		size, err := c.datagramConn.Read(buffer)
+		size, arrivedAt, err := c.arrivals.ReadWithArrival(buffer)
 		if c.route.isOpen() || isLocalError(err) {
-			return size, err
+			return size, arrivedAt, err
 		}
 	}
 }
@@ -70,6 +79,8 @@ type delayQueue struct {
 	timer    *time.Timer
 	// head is the datagram for which an interrupted pop was waiting.
 	head *datagram
+	// lastArrival is that of the last datagram that was popped. Jitter does not let the next one overtake it.
+	lastArrival time.Time
 }
 
 func newDelayQueue(shaper *shaper, closed <-chan struct{}) *delayQueue {
@@ -78,8 +89,8 @@ func newDelayQueue(shaper *shaper, closed <-chan struct{}) *delayQueue {
 	}
 }
 
-func (q *delayQueue) push(payload []byte, err error) {
-	arrival, isDelivered := q.shaper.scheduleDatagram(time.Now(), len(payload))
+func (q *delayQueue) push(sentAt time.Time, payload []byte, err error) {
+	arrival, isDelivered := q.shaper.scheduleDatagram(sentAt, len(payload))
 	if !isDelivered {
 		return
 	}
@@ -101,7 +112,10 @@ func (q *delayQueue) pop(timeout <-chan struct{}) (*datagram, error) {
 		if head := q.head; head != nil {
 			delay := time.Until(head.arrival)
 			if delay <= 0 {
-				q.head = nil
+				if head.arrival.Before(q.lastArrival) {
+					head.arrival = q.lastArrival
+				}
+				q.head, q.lastArrival = nil, head.arrival
 				return head, nil
 			}
 			incoming = nil
@@ -149,25 +163,32 @@ func (c *shapedDatagramConn) sendDatagrams() {
 	}
 }
 
+// receiveDatagrams schedules by the kernel's arrival times, so a stall of this process does not overflow the link's buffer.
 func (c *shapedDatagramConn) receiveDatagrams() {
 	defer c.Close()
-	buffer := make([]byte, maxDatagramBytes)
+	buffer, arrivals := make([]byte, maxDatagramBytes), udp.NewArrivalReader(c.datagramConn)
 	for {
-		size, err := c.datagramConn.Read(buffer)
+		size, arrivedAt, err := arrivals.ReadWithArrival(buffer)
 		if isLocalError(err) {
 			return
 		}
-		c.inbound.push(buffer[:size], err)
+		c.inbound.push(arrivedAt, buffer[:size], err)
 	}
 }
 
 func (c *shapedDatagramConn) Read(buffer []byte) (int, error) {
+	size, _, err := c.ReadWithArrival(buffer)
+	return size, err
+}
+
+// ReadWithArrival implements udp.ArrivalReader.
+func (c *shapedDatagramConn) ReadWithArrival(buffer []byte) (int, time.Time, error) {
 	next, err := c.inbound.pop(c.readDeadline.Done())
 	if err != nil {
-		return 0, err
+		return 0, time.Time{}, err
 	}
 	defer datagramPool.Put(next)
-	return copy(buffer, next.payload), next.err
+	return copy(buffer, next.payload), next.arrival, next.err
 }
 
 func (c *shapedDatagramConn) Write(payload []byte) (int, error) {
@@ -175,7 +196,7 @@ func (c *shapedDatagramConn) Write(payload []byte) (int, error) {
 	case <-c.closed:
 		return 0, net.ErrClosed
 	default:
-		c.outbound.push(payload, nil)
+		c.outbound.push(time.Now(), payload, nil)
 		return len(payload), nil
 	}
 }

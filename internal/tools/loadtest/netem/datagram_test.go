@@ -22,7 +22,7 @@ func TestSetReadBufferReachesTheSocket(t *testing.T) {
 	client, _ := connectPair(t, link, "udp")
 	require.Implements(t, (*datagramConn)(nil), client)
 	socket := &bufferRecorder{datagramConn: client.(datagramConn)}
-	shaped := newShapedDatagramConn(&gatedDatagramConn{datagramConn: socket}, link.uplink, link.downlink)
+	shaped := newShapedDatagramConn(socket, link.uplink, link.downlink)
 	defer shaped.Close()
 
 	require.NoError(t, shaped.SetReadBuffer(65536))

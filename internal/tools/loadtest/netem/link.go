@@ -8,6 +8,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/udp"
 )
 
 // Profile describes a client link. The zero value is a perfect link.
@@ -106,7 +108,7 @@ func (l *Link) Dial(ctx context.Context, network, address string) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
-	gated := &gatedDatagramConn{datagramConn: socket.(datagramConn), route: append(route, &current.datagramGate)}
+	gated := &gatedDatagramConn{datagramConn: socket.(datagramConn), arrivals: udp.NewArrivalReader(socket), route: append(route, &current.datagramGate)}
 	if l.isPerfect {
 		return gated, nil
 	}

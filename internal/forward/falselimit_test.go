@@ -1,0 +1,92 @@
+package forward
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/transport"
+)
+
+func TestRepeatedLastPacketIsNotCountedAsLost(t *testing.T) {
+	room := newScreenRoom(t, 100e6, 1)
+	for range 60 {
+		room.needsKeyframe = true
+		room.runFor(500 * time.Millisecond)
+		require.False(t, room.getSubscriber().session.Estimator.IsLimited())
+	}
+	require.Positive(t, room.engine.Stats().Retransmissions)
+}
+
+func TestPacketsOfAnUnsavedTrackAreNotReportedAsLost(t *testing.T) {
+	room := newScreenRoom(t, 100e6, 1)
+	room.hasAudio, room.interframeInterval = true, 20*time.Millisecond
+	room.entries[0].Uplinks = room.entries[0].Uplinks[1:]
+	room.applyEntries()
+	closedSender, unopenedStream := room.participants[0].sender, room.screenStream
+	unopenedStream.SSRC = 999
+	for _, isClosed := range []bool{false, true} {
+		if room.participants[0].sender = closedSender; !isClosed {
+			room.participants[0].sender = room.participants[0].session.OpenSender(unopenedStream)
+		}
+		room.runFor(3 * time.Second)
+		require.False(t, room.participants[0].session.Estimator.IsLimited(), "isClosed %t", isClosed)
+	}
+	require.Empty(t, room.received)
+}
+
+func TestSubscriberThatReadsLateIsNotLimited(t *testing.T) {
+	t.Parallel()
+	room := startRoom(t)
+	publisher, subscriber := room.addPublisher(microphone), room.addSubscriber(microphone)
+	subscriber.packetDelay = 5 * time.Millisecond
+	room.connectClients()
+	const packetCount = 150
+	for range packetCount {
+		publisher.sendPacket(false)
+	}
+	subscriber.waitForPackets(packetCount)
+	isLimited := false
+	room.runOnWorker(func() {
+		isLimited = room.router.peersByUfrag[subscriber.entry.LocalUfrag].session.Estimator.IsLimited()
+	})
+	require.False(t, isLimited)
+}
+
+func TestNewSocketRemovesThePublishersLimit(t *testing.T) {
+	t.Parallel()
+	const congestedBitrate = 10e6
+	room := startRoom(t)
+	publisher := room.addPublisher(microphone)
+	room.connectClients()
+	datagramCount := 0
+	publisher.setFilter(func(_ net.Conn, _ bool, datagram []byte) bool {
+		datagramCount++
+		return transport.Classify(datagram) == transport.SRTP && datagramCount%2 == 0
+	})
+	waitUntil(t, "the publisher is limited", func() bool {
+		publisher.sendPacket(false)
+		return publisher.conn.GetSendLimit() < congestedBitrate
+	})
+	changeCount := room.engine.Stats().AddressChanges
+	publisher.conn.Rebind()
+	room.waitForStats("the address changes", func(s Stats) bool { return s.AddressChanges > changeCount })
+	require.Greater(t, publisher.conn.GetSendLimit(), congestedBitrate)
+}
+
+func TestPausedVideoDoesNotResumeAtTheNextDipOfItsBitrate(t *testing.T) {
+	room := newScreenRoom(t, 1e6, 125)
+	room.hasAudio = true
+	room.runFor(5 * time.Second)
+	screen := room.getSubscriber().downlinks[room.screenStream.SSRC]
+	for room.interframeInterval = 15 * time.Millisecond; !screen.isPaused; room.runStep() {
+		require.Less(t, room.elapsed, 10*time.Second)
+	}
+	room.interframeInterval = 0
+	room.runFor(1900 * time.Millisecond)
+	require.True(t, screen.isPaused)
+	room.runFor(300 * time.Millisecond)
+	require.False(t, screen.isPaused)
+}

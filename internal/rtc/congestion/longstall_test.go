@@ -1,0 +1,26 @@
+package congestion
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A starved receiver stalls once, and then falls further behind because it reads only one burst per time slice.
+func TestSlowRecoveryFromALongStallIsNoCongestion(t *testing.T) {
+	const (
+		packetInterval, stallDuration, sliceInterval = 2 * time.Millisecond, 700 * time.Millisecond, 120 * time.Millisecond
+		stallIndex, packetsPerSlice, sliceCount      = 500, 40, 4
+	)
+	var d detector
+	for index := range stallIndex + sliceCount*packetsPerSlice {
+		sentAt := time.Duration(index) * packetInterval
+		report := packetReport{arrivalTime: sentAt}
+		if index >= stallIndex {
+			report.arrivalTime = stallIndex*packetInterval + stallDuration + time.Duration((index-stallIndex)/packetsPerSlice)*sliceInterval
+		}
+		_, isCongested := d.addReport(startTime.Add(report.arrivalTime), sentPacket{wrapTime(sentAt), audioBytes}, report)
+		require.False(t, isCongested, "packet sent at %s", sentAt)
+	}
+}

@@ -1,0 +1,21 @@
+# Stalled processes were taken for congestion
+
+**Found by** CI, and earlier by the independent tester of the browser SDK. On 2 cores, the browser's storm test failed check 8: a video of 20 kbit/s was paused 6 times in 4.4 s on loopback.
+Beside 2 or 4 busy loops on those cores it failed 4 of 4 runs, mostly with frames missing on a lossless link.
+
+## Causes
+We logged every lowered limit in those runs: 10 to 26 per run, on links that lost nothing. The first guess, the overload shedder, did not act in any of them.
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| Most limits came from the rule for a small buffer: 15 ms of delay with loss. A stall supplied the delay, and **the node invented the loss**. It repeats the end of a keyframe that feedback has not confirmed, and every retransmission counted as a lost packet | A repetition without a NACK does not count. The Go SDK's repetition at a switch had the same fault | `TestRepeatedLastPacketIsNotCountedAsLost` |
+| Stalls delayed packets by 700 ms, and the allowance for them ended at 400 ms | It ends at 2 s, where the backlog detector takes over | `TestSlowRecoveryFromALongStallIsNoCongestion` |
+| The Go SDK reported the time at which it read a packet. A client that falls behind gradually then looks exactly like a bottleneck | It reports the kernel's `SO_TIMESTAMP`. The load tool's emulated links use it too, so a stall no longer overflows their buffer | `TestSubscriberThatReadsLateIsNotLimited`, `TestArrivalTimePrecedesALateRead` |
+
+The [flapping](bug-video-flapping.md) under such a limit was a separate fault. The test had a race too: it started the load before the page had joined, and so could miss changes.
+It now joins first, and no longer passes without any track.
+
+## Cost
+- After a long stall, a real queue without loss is detected later, until the larger allowance has decayed.
+- A Go subscriber whose `OnPacket` is too slow is limited only when it is 2 s behind or its socket overflows.
+- A socket that `Config.Dial` wraps, TCP and Windows still use the time of the read.
