@@ -90,3 +90,17 @@ func TestPausedVideoDoesNotResumeAtTheNextDipOfItsBitrate(t *testing.T) {
 	room.runFor(300 * time.Millisecond)
 	require.False(t, screen.isPaused)
 }
+
+func TestNodeWhoseBatchesSlowDownDoesNotLimitItsSubscriber(t *testing.T) {
+	room := newScreenRoom(t, 100e6, 1)
+	room.hasAudio = true
+	room.runFor(time.Second)
+	// The batch duration grows too gradually to look like a stall in the feedback.
+	for duration := time.Millisecond; duration < 400*time.Millisecond; duration += time.Millisecond {
+		room.sendDelay = duration
+		room.runStep()
+		room.router.now = time.Now().Add(-duration)
+		room.recordDelay(&inputBatch{})
+		require.False(t, room.getSubscriber().session.Estimator.IsLimited(), "batch duration %s", duration)
+	}
+}

@@ -16,6 +16,8 @@ const (
 	maxInputCount = 1024
 	// maxRetainedBytes is the largest buffer that an inputBatch keeps for reuse.
 	maxRetainedBytes = 128 << 10
+	// The send time of a batch's packets is its start. From minReportedBatchDuration on, the estimators get that error.
+	minReportedBatchDuration = 15 * time.Millisecond
 )
 
 // PauseHandler takes the complete, sorted set of a transport's paused video tracks whenever it changes.
@@ -172,10 +174,13 @@ func (r *Room) takeBatch() *inputBatch {
 }
 
 func (r *Room) recordDelay(batch *inputBatch) {
-	if len(batch.datagrams) == 0 {
-		return
+	now := time.Now()
+	if duration := now.Sub(r.router.now); duration >= minReportedBatchDuration {
+		for _, p := range r.router.peers {
+			p.session.Estimator.RecordSendDelay(duration)
+		}
 	}
-	if now := time.Now(); r.router.shedder.RecordBatch(now, now.Sub(batch.datagrams[0].arrivedAt)) {
+	if len(batch.datagrams) > 0 && r.router.shedder.RecordBatch(now, now.Sub(batch.datagrams[0].arrivedAt)) {
 		r.engine.overload.hasSaturatedRoom.Store(true)
 	}
 }

@@ -36,6 +36,8 @@ type screenRoom struct {
 	interframeInterval  time.Duration
 	hasAudio            bool
 	bitrate             float64
+	// sendDelay is the time from the start of a batch until its packets leave.
+	sendDelay time.Duration
 	// isLost drops a packet of the screen by its sequence number.
 	isLost func(sequenceNumber uint16) bool
 
@@ -150,7 +152,7 @@ func (r *screenRoom) transmitDatagram(data []byte) {
 	}
 	if queueDelay := max(r.idleAt.Sub(r.now), 0); queueDelay <= slowLinkQueue {
 		r.idleAt = r.now.Add(queueDelay + time.Duration(float64(8*(len(data)+28))/r.bitrate*float64(time.Second)))
-		r.downstream = append(r.downstream, delayedDatagram{r.idleAt.Add(slowLinkDelay), bytes.Clone(data)})
+		r.downstream = append(r.downstream, delayedDatagram{r.idleAt.Add(slowLinkDelay + r.sendDelay), bytes.Clone(data)})
 	}
 }
 

@@ -28,13 +28,20 @@ type stallMeter struct {
 
 func (m *stallMeter) addPacket(arrival, delay wrappedTime) {
 	if m.delayIncrease >= minStallDuration && arrival.subtract(m.arrival).Abs() <= maxBurstGap {
-		m.stallDelay = max(m.stallDelay, min(stallsPerPacket*m.delayIncrease, maxStallDelay))
+		m.addStall(m.delayIncrease)
 	}
 	if m.hasPacket {
 		m.delayIncrease = delay.subtract(m.delay)
 	}
 	m.hasPacket, m.arrival, m.delay = true, arrival, delay
 }
+
+func (m *stallMeter) addStall(duration time.Duration) {
+	m.stallDelay = max(m.stallDelay, min(stallsPerPacket*duration, maxStallDelay))
+}
+
+// RecordSendDelay tells that the last packets left up to delay after the time that RecordSend got.
+func (e *Estimator) RecordSendDelay(delay time.Duration) { e.detector.stalls.addStall(delay) }
 
 // endWindow returns the delay that recent stalls may have added to the window's packets.
 func (m *stallMeter) endWindow() time.Duration {
