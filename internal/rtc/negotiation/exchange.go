@@ -49,6 +49,7 @@ func (n *Negotiator) prepareExchange(operation Operation, base []section, text s
 // mergeSection returns s updated by the peer's section at the same index.
 func (e *exchange) mergeSection(s section, remote sdp.Section, trackIDs map[string]string) (section, error) {
 	isOffer := e.operation == RemoteOffer
+	remote.Mid = cmp.Or(remote.Mid, s.mid) // Only its index identifies a rejected section without a mid.
 	if s.mid != remote.Mid || s.kind != remote.Kind {
 		// Only an offer may append a section or recycle a rejected one.
 		if !isOffer || (s.mid != "" && !s.rejected) {

@@ -36,6 +36,7 @@ type Description struct {
 
 // Section is one media description.
 type Section struct {
+	// Mid may be empty in a rejected section.
 	Mid      string
 	Kind     Kind
 	Protocol string

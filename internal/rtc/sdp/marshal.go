@@ -116,7 +116,9 @@ func (w *writer) writeRejectedSection(s Section) {
 		format = "webrtc-datachannel"
 	}
 	w.writeLine("m=", string(s.Kind), " 0 ", s.Protocol, " ", format)
-	w.writeLine("a=mid:", s.Mid)
+	if s.Mid != "" {
+		w.writeLine("a=mid:", s.Mid)
+	}
 }
 
 // writeCandidates writes a complete candidate list, in descending priority.

@@ -38,11 +38,11 @@ func (d *Description) parseSectionHeaders(session *document) (indexByMid map[str
 	d.Sections = make([]Section, len(session.media))
 	indexByMid = make(map[string]int, len(d.Sections))
 	for index, media := range session.media {
-		mid, _ := media.attributes.find("mid")
-		if !isToken(mid) {
+		mid, hasMid := media.attributes.find("mid")
+		if !isToken(mid) && (hasMid || media.isEnabled()) {
 			return nil, fmt.Errorf("section %d has mid %.40q, expected a token of 1 to %d bytes", index, mid, maxTokenBytes)
 		}
-		if previous, found := indexByMid[mid]; found {
+		if previous, found := indexByMid[mid]; found && hasMid {
 			return nil, fmt.Errorf("sections %d and %d both have mid %q", previous, index, mid)
 		}
 		indexByMid[mid] = index
