@@ -81,6 +81,20 @@ type VP8Shift struct {
 	TL0Index  uint8
 }
 
+// addShift returns the numbers of d after shift.
+func (d VP8Descriptor) addShift(shift VP8Shift) VP8Shift {
+	return VP8Shift{d.PictureID + shift.PictureID, d.TL0Index + shift.TL0Index}
+}
+
+// computeShiftAfter returns the shift with which the keyframe of d follows a frame that had the numbers in last. It is
+// zero if d has no numbers.
+func (d VP8Descriptor) computeShiftAfter(last VP8Shift) VP8Shift {
+	if d.pictureOffset == 0 && d.tl0Offset == 0 {
+		return VP8Shift{}
+	}
+	return VP8Shift{last.PictureID + 1 - d.PictureID, last.TL0Index + 1 - d.TL0Index}
+}
+
 // ApplyShift modifies payload.
 func (s VP8Shift) ApplyShift(payload []byte) {
 	d, _ := ParseVP8Descriptor(payload)

@@ -20,7 +20,9 @@ type position struct {
 	nextIndex uint64
 	// timestamp and sentAt describe the packet before nextIndex. sentAt is zero if there is none.
 	timestamp uint32
-	sentAt    time.Time
+	// frameNumbers are the picture id and TL0 index of the last frame of a Sender without layers.
+	frameNumbers VP8Shift
+	sentAt       time.Time
 }
 
 // Sender rewrites the packets of a source into one outgoing stream.
@@ -37,8 +39,10 @@ type Sender struct {
 	// The offsets use modular arithmetic.
 	indexOffset     uint64
 	timestampOffset uint32
-	protected       protectedFrame
-	hasSegment      bool
+	// shift applies to a Sender without layers.
+	shift      VP8Shift
+	protected  protectedFrame
+	hasSegment bool
 	// filter is nil until EnableLayers. It lowers indexOffset for each packet that it drops.
 	filter *layerFilter
 
@@ -75,7 +79,7 @@ func (s *Sender) Rewrite(now time.Time, source Packet) (Packet, bool) {
 	}
 	packet := source
 	if s.filter == nil {
-		packet.Index += s.indexOffset
+		packet.Index, packet.Shift = packet.Index+s.indexOffset, s.shift
 	} else if !s.filterPacket(&packet) {
 		return Packet{}, false
 	}
@@ -84,11 +88,21 @@ func (s *Sender) Rewrite(now time.Time, source Packet) (Packet, bool) {
 		packet.Protection = s.selectProtection(now, packet)
 	}
 	if packet.Index >= s.nextIndex {
-		s.position = position{nextIndex: packet.Index + 1, timestamp: packet.Timestamp, sentAt: now}
+		s.nextIndex, s.timestamp, s.sentAt = packet.Index+1, packet.Timestamp, now
+		s.recordFrameNumbers(packet)
 	}
 	s.statistics.packetCount++
 	s.statistics.octetCount += uint32(len(packet.Payload))
 	return packet, true
+}
+
+func (s *Sender) recordFrameNumbers(packet Packet) {
+	if !s.stream.Video || s.filter != nil {
+		return
+	}
+	if descriptor, isFrameData := ParseVP8Descriptor(packet.Payload); isFrameData {
+		s.frameNumbers = descriptor.addShift(s.shift)
+	}
 }
 
 // Retransmit returns the packet that has sequenceNumber in the current segment, if the source's cache
@@ -132,6 +146,9 @@ func (s *Sender) startSegment(now time.Time, first Packet) {
 	}
 	if s.ProtectNextKeyframe(); s.sentAt.IsZero() {
 		return
+	}
+	if descriptor, _ := ParseVP8Descriptor(first.Payload); s.stream.Video {
+		s.shift = descriptor.computeShiftAfter(s.frameNumbers)
 	}
 	elapsedTicks := min(max(countClockTicks(s.stream, now.Sub(s.sentAt)), 1), maxTimestampStep)
 	sourceTicks := int64(int32(first.Timestamp + s.timestampOffset - s.timestamp))
