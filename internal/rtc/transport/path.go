@@ -9,9 +9,6 @@ import (
 const (
 	// maxAddressCount is how many authenticated addresses a Path remembers.
 	maxAddressCount = 8
-	// rememberedCheckCount is how many transaction ids are recognized as replays: at least two
-	// minutes of consent checks.
-	rememberedCheckCount = 128
 	// addressHoldDown is how long packets from a deselected address count as delayed ones.
 	addressHoldDown = 500 * time.Millisecond
 	// selectionTimeout exceeds the 2.7 s between Chromium's checks of its selected pair.
@@ -30,8 +27,8 @@ type Path[Address comparable] struct {
 	// receivedAt is the time of the last packet from selected.
 	receivedAt time.Time
 	// alternates are the other authenticated addresses, oldest first.
-	alternates   []pathAddress[Address]
-	recentChecks []transactionID
+	alternates []pathAddress[Address]
+	checks     transactionSet
 }
 
 type pathAddress[Address comparable] struct {
@@ -66,10 +63,9 @@ func (p *Path[Address]) Addresses() []Address {
 
 // ReceiveCheck records a connectivity check from source.
 func (p *Path[Address]) ReceiveCheck(now time.Time, source Address, check Check) PathUpdate[Address] {
-	if slices.Contains(p.recentChecks, check.id) {
+	if !p.checks.addID(check.id) {
 		return PathUpdate[Address]{}
 	}
-	p.recentChecks = appendBounded(p.recentChecks, check.id, rememberedCheckCount)
 	sender, evicted := p.addAddress(source, check.nomination)
 	sender.nomination = cmp.Or(check.nomination, sender.nomination)
 	isMoved := p.receivePacket(now, *sender, check.isNomination || now.Sub(p.receivedAt) > selectionTimeout)
