@@ -63,6 +63,7 @@ func (p *port) bindAddresses(ips []netip.Addr, listen listenFunc) error {
 			}
 			p.sockets, p.socketsByFamily[family] = append(p.sockets, socket), append(p.socketsByFamily[family], socket)
 		}
+		udp.ShareSendBuffers(p.sockets[len(p.sockets)-socketsPerAddress:])
 	}
 	return nil
 }

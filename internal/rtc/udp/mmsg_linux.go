@@ -167,8 +167,8 @@ func (w *batchWriter) writeMessages(messages []message) (failedDatagramCount int
 	for len(messages) > 0 {
 		sentCount, errno := w.call.transferMessages(w.encodeHeaders(messages))
 		if errno != 0 {
-			// sendmmsg reports an error only for its first message. The plain writer waits for buffer
-			// space (EAGAIN) and works where GSO does not: above the path MTU (EINVAL, EMSGSIZE) and on a
+			// sendmmsg reports an error only for its first message. The plain writer uses other sockets'
+			// buffers (EAGAIN) and works where GSO does not: above the path MTU (EINVAL, EMSGSIZE) and on a
 			// device without checksum offload (EIO).
 			w.useGSO, sentCount = w.useGSO && errno != unix.EIO, 1
 			failedDatagramCount += w.plain.writeMessages(messages[:1])

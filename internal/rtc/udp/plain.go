@@ -11,8 +11,24 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// WriteTo sends one datagram. It blocks while the socket's buffer is full.
+// WriteTo sends one datagram, through the sockets that ShareSendBuffers has linked to s if its own buffer is full.
+// It does not wait for space, because datagrams to an unreachable neighbor occupy the buffer for seconds.
 func (s *Socket) WriteTo(datagram []byte, route Route) error {
+	err := s.sendDatagram(datagram, route)
+	for other := s.next; errors.Is(err, unix.EAGAIN) && other != nil && other != s; other = other.next {
+		err = other.sendDatagram(datagram, route)
+	}
+	return err
+}
+
+// ShareSendBuffers takes sockets with one local address, before their first write.
+func ShareSendBuffers(sockets []*Socket) {
+	for index, socket := range sockets {
+		socket.next = sockets[(index+1)%len(sockets)]
+	}
+}
+
+func (s *Socket) sendDatagram(datagram []byte, route Route) error {
 	var destination unix.Sockaddr
 	if ip := route.Addr(); ip.Is4() {
 		destination = &unix.SockaddrInet4{Addr: ip.As4(), Port: int(route.Port())}
@@ -20,7 +36,7 @@ func (s *Socket) WriteTo(datagram []byte, route Route) error {
 		destination = &unix.SockaddrInet6{Addr: ip.As16(), Port: int(route.Port())}
 	}
 	return callWithDescriptor(s.rawConn, func(descriptor int) error {
-		return unix.Sendmsg(descriptor, datagram, []byte(route.getSourceControl()), destination, 0)
+		return unix.Sendmsg(descriptor, datagram, []byte(route.getSourceControl()), destination, unix.MSG_DONTWAIT)
 	})
 }
 

@@ -41,6 +41,8 @@ type Socket struct {
 	address   netip.AddrPort
 	reader    reader
 	newWriter func() writer
+	// next is the following socket in the ring of ShareSendBuffers, or nil.
+	next *Socket
 }
 
 // Listen binds a socket that uses the system's batched I/O, if it has any. Several sockets may bind one
