@@ -104,3 +104,17 @@ func TestNodeWhoseBatchesSlowDownDoesNotLimitItsSubscriber(t *testing.T) {
 		require.False(t, room.getSubscriber().session.Estimator.IsLimited(), "batch duration %s", duration)
 	}
 }
+
+func TestStalledPacerPausesVideoInsteadOfDelayingIt(t *testing.T) {
+	const stallDuration = 95 * time.Millisecond
+	room := newScreenRoom(t, 1e6, 125)
+	room.hasAudio = true
+	room.runFor(5 * time.Second)
+	screen := room.getSubscriber().downlinks[room.screenStream.SSRC]
+	for frameCount := 0; !screen.isPaused; frameCount++ {
+		require.Less(t, frameCount, 40, "the pacer sends 2 of each frame's 6 packets")
+		room.publishFrame(false, 6)
+		room.runStep()
+		room.now, room.elapsed = room.now.Add(stallDuration), room.elapsed+stallDuration
+	}
+}

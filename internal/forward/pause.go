@@ -16,7 +16,11 @@ func (p *peer) allocateBandwidth() {
 		return
 	}
 	audioBitrate, streams := p.measureDownlinks(r.worker.videoStreams[:0])
-	requirements := p.pauseBackoff.AllocateStreams(r.now, estimator.Limit(), audioBitrate, streams, r.shedder.LimitCount(len(streams)))
+	limit := estimator.Limit()
+	if p.pacer != nil {
+		limit *= p.pacer.GetUsableShare()
+	}
+	requirements := p.pauseBackoff.AllocateStreams(r.now, limit, audioBitrate, streams, r.shedder.LimitCount(len(streams)))
 	estimator.ProbeIfDue(r.now, requirements.NextBitrate, requirements.FullBitrate)
 	var pausedTrackIDs []string
 	for index := range streams {

@@ -16,6 +16,9 @@ const (
 	maxBurst = 20 * time.Millisecond
 	// maxDebt bounds how long packets that bypass the queues can delay those in them.
 	maxDebt = 200 * time.Millisecond
+	// The pacer's surplus over the limit makes up for toleratedStallTime. A further stallRecoveryTime halves the usable share.
+	toleratedStallTime = 200 * time.Millisecond
+	stallRecoveryTime  = 2 * time.Second
 	// datagramOverheadBytes are the IPv4, UDP, RTP and SRTP bytes around a payload.
 	datagramOverheadBytes = 64
 
@@ -38,6 +41,9 @@ type Pacer struct {
 	bitrate float64
 	// idleAt is when all that was sent has left at bitrate.
 	idleAt time.Time
+	// stallTime is how long the bitrate went unused, for lack of calls, since the queues were last empty at queuedAt.
+	stallTime time.Duration
+	queuedAt  time.Time
 
 	streams []*stream
 	// nextStreamIndex has the next turn.
@@ -58,11 +64,23 @@ func (p *Pacer) SetBitrate(now time.Time, bitrate float64) {
 // HasPackets reports whether a packet is queued.
 func (p *Pacer) HasPackets() bool { return p.queuedCount > 0 }
 
+// GetUsableShare returns the fraction of the link's limit that the streams may use. It is below 1 while stalls of the
+// sender have left a backlog, which would otherwise grow until packets are dropped.
+func (p *Pacer) GetUsableShare() float64 {
+	if p.queuedCount == 0 || p.stallTime <= toleratedStallTime {
+		return 1
+	}
+	return stallRecoveryTime.Seconds() / (stallRecoveryTime + p.stallTime - toleratedStallTime).Seconds()
+}
+
 // CanSend reports whether the bitrate allows another packet.
 func (p *Pacer) CanSend(now time.Time) bool { return p.bitrate > 0 && !p.idleAt.After(now) }
 
 // ChargePacket counts a packet that bypasses the queues, such as audio, against the bitrate.
 func (p *Pacer) ChargePacket(now time.Time, payloadBytes int) {
+	if p.queuedCount > 0 {
+		p.stallTime += max(min(now.Sub(p.idleAt), now.Sub(p.queuedAt))-maxBurst, 0)
+	}
 	transmissionTime := min(float64(8*(payloadBytes+datagramOverheadBytes))/p.bitrate, maxDebt.Seconds())
 	debt := max(p.idleAt.Sub(now), -maxBurst) + time.Duration(transmissionTime*float64(time.Second))
 	p.idleAt = now.Add(min(debt, maxDebt))
@@ -93,7 +111,7 @@ func (p *Pacer) AddPacket(now time.Time, sender *rtpstream.Sender, packet rtpstr
 	*e = entry{packet: packet, changedAt: now, isKeyframe: s.hasKeyframe && packet.Timestamp == s.keyframeTimestamp}
 	buffer = append(buffer, packet.Payload...)
 	e.packet.Payload, e.isRepair, s.nextIndex = buffer, packet.Index < s.nextIndex, max(s.nextIndex, packet.Index+1)
-	s.queued, p.queuedCount = insertEntry(s.queued, e), p.queuedCount+1
+	p.queueEntry(s, e)
 	return true
 }
 
@@ -138,7 +156,7 @@ func (p *Pacer) RepairPacket(now time.Time, sender *rtpstream.Sender, sequenceNu
 	}
 	e := s.retained[position]
 	e.changedAt, e.isRepair, s.retained = now, true, slices.Delete(s.retained, position, position+1)
-	s.queued, p.queuedCount = insertEntry(s.queued, e), p.queuedCount+1
+	p.queueEntry(s, e)
 	return true, true
 }
 
@@ -176,6 +194,13 @@ func (p *Pacer) ReleaseExpired(now time.Time) {
 			return isExpired
 		})
 	}
+}
+
+func (p *Pacer) queueEntry(s *stream, e *entry) {
+	if p.queuedCount == 0 {
+		p.stallTime, p.queuedAt = 0, e.changedAt
+	}
+	s.queued, p.queuedCount = insertEntry(s.queued, e), p.queuedCount+1
 }
 
 // discardUnstarted drops the packets of s below endIndex for good, unless their keyframe has started.
