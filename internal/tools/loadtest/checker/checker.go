@@ -21,8 +21,9 @@ const (
 	// observationMargin is the allowed difference between the time of a step inside a node and the
 	// time at which a client records it.
 	observationMargin = time.Second
-	// expiryTimeout is how long after the resume window a stable owner may take to expire a session.
-	expiryTimeout = 15 * time.Second
+	// expiryTimeout is how long after the resume window a stable owner may take to expire a session: the promised
+	// 7 s, and a margin each for the node's detection of the absence and for the event.
+	expiryTimeout = 7*time.Second + 2*observationMargin
 )
 
 // ErrMissingAudit is the only error with which Check also returns a valid Result.

@@ -18,10 +18,8 @@ func (r *room) findRestoreObstacles() (obstacles, quorumLosses intervalSet) {
 		case fault.Node != "":
 			faultsByNode[fault.Node] = append(faultsByNode[fault.Node], period)
 			obstacles = append(obstacles, interval{fault.Start, fault.Start})
-		case r.leavesQuorum(fault):
-			quorumLosses = append(quorumLosses, interval{fault.Start, fault.Start})
 		default:
-			quorumLosses = append(quorumLosses, period)
+			quorumLosses = append(quorumLosses, r.findQuorumLosses(fault)...)
 		}
 	}
 	if nodeCount := r.run.Settings.NodeCount; nodeCount > 0 && len(faultsByNode) == nodeCount {

@@ -6,9 +6,6 @@ import (
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 )
 
-// minRedundantMembers is the smallest store that has a quorum without one member.
-const minRedundantMembers = 3
-
 // findOutages sets the outage sets of a client that has joined.
 func (r *room) findOutages(c *client) {
 	var offline []interval
@@ -124,29 +121,39 @@ func (r *room) findNodeFaults(c *client, matches func(history.Fault) bool) []int
 	return periods
 }
 
-// findStoreOutages returns the periods in which a fault may have kept the store from committing. A
-// fault that certainly left a quorum counts only for settleTimeout, which covers an election. A
-// member may need as long after its fault to catch up.
+// findStoreOutages returns the periods in which a fault may have kept the store from committing: its start and
+// its quorum losses, each with settleTimeout for an election.
 func (r *room) findStoreOutages() (periods []interval) {
 	for _, fault := range r.faults {
 		if fault.StoreMember == "" {
 			continue
 		}
-		period := interval{fault.Start, fault.End}
-		if r.leavesQuorum(fault) {
-			period.end = min(period.end, period.start+settleTimeout)
+		for _, loss := range r.findQuorumLosses(fault) {
+			periods = append(periods, interval{loss.start, min(fault.End, loss.end+settleTimeout)})
 		}
-		periods = append(periods, period)
 	}
 	return periods
 }
 
-// leavesQuorum reports whether the other members certainly formed a quorum during the fault of one.
-func (r *room) leavesQuorum(fault history.Fault) bool {
-	vicinity := interval{fault.Start, fault.End}.expand(settleTimeout)
-	return r.run.Settings.StoreMemberCount >= minRedundantMembers && !slices.ContainsFunc(r.faults, func(other history.Fault) bool {
-		return other.StoreMember != "" && other.StoreMember != fault.StoreMember && vicinity.overlaps(interval{other.Start, other.End})
-	})
+// findQuorumLosses returns the start of a member's fault, and the parts of it in which the other members may have
+// formed no quorum. A member may need settleTimeout after its own fault to catch up.
+func (r *room) findQuorumLosses(fault history.Fault) intervalSet {
+	absencesByMember := map[string][]interval{}
+	for _, other := range r.faults {
+		if other.StoreMember != "" && other.StoreMember != fault.StoreMember {
+			absencesByMember[other.StoreMember] = append(absencesByMember[other.StoreMember], interval{other.Start, other.End + settleTimeout})
+		}
+	}
+	// periodsByCount[n] is when at least n other members were absent.
+	toleratedCount := max(r.run.Settings.StoreMemberCount-1, 0) / 2
+	periodsByCount := make([]intervalSet, toleratedCount+1)
+	periodsByCount[0] = intervalSet{{fault.Start, fault.End}}
+	for _, absences := range absencesByMember {
+		for count := toleratedCount; count > 0; count-- {
+			periodsByCount[count] = mergeIntervals(slices.Concat(periodsByCount[count], periodsByCount[count-1].intersect(absences...))...)
+		}
+	}
+	return append(periodsByCount[toleratedCount], interval{fault.Start, fault.Start})
 }
 
 // findUnstablePeriods returns the store outages, the faults of the room's nodes, the changes of owner

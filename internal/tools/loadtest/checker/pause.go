@@ -9,14 +9,13 @@ import (
 )
 
 // A history does not show whether a node lacked CPU time. So a stream whose link has the capacity may be
-// paused for an allowance plus maxPausedPercent of its time.
+// paused for an allowance.
 const (
 	// basePauseAllowance is the time in which a node recovers from shedding all video. It applies to a
 	// lossless link, where nothing else can cause a pause.
 	basePauseAllowance = 20 * time.Second
 	// lossyPauseAllowance applies where a node can mistake random loss or its own bursts for congestion.
 	lossyPauseAllowance = settleTimeout
-	maxPausedPercent    = 10
 )
 
 const (
@@ -100,7 +99,7 @@ func (r *room) checkPauses(s *stream, reachable intervalSet) {
 	}
 	records := evidence{s.getLastRun(), c.pauseRecords[len(c.pauseRecords)-1]}
 	carriable := reachable.intersect(interval{0, never}.subtract(c.congested)...)
-	if paused, total := carriable.intersect(s.pauses...).sumDurations(), carriable.sumDurations(); paused > allowance+total*maxPausedPercent/100 {
+	if paused, total := carriable.intersect(s.pauses...).sumDurations(), carriable.sumDurations(); paused > allowance+observationMargin {
 		r.reportViolation(checkPackets, c, records,
 			"track %s from %s was paused for %v of %v on a link that could carry it", s.track.id, s.track.publisher.Identity, paused, total)
 		return

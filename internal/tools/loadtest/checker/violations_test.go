@@ -252,8 +252,8 @@ var singleCheckHistories = []invalidHistory{
 		b.bob.expire(29*time.Second, 40*time.Second)
 		b.bob.refuseResume(protocol.CodeSessionExpired)
 	}},
-	{checks: []int{20}, detail: "had not expired 45s later", build: func(b *builder) {
-		b.bob.expire(46*time.Second, 50*time.Second)
+	{checks: []int{20}, detail: "had not expired 39s later", build: func(b *builder) {
+		b.bob.expire(40*time.Second, 50*time.Second)
 		b.bob.refuseResume(protocol.CodeSessionExpired)
 	}},
 	{checks: []int{20}, detail: "the session was absent from 3s", build: func(b *builder) {
