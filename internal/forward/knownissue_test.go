@@ -1,0 +1,29 @@
+package forward
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/transport"
+)
+
+// A process can be suspended between its last check of the permit and the system call.
+func TestKnownIssueOneWritePassesALapsedPermit(t *testing.T) {
+	room, d := startCachedStream(t)
+	room.worker.batches[ipv4].AllowWrite = func(datagramCount int) bool {
+		isAllowed := room.worker.allowWrite(datagramCount)
+		room.engine.PermitForwardingUntil(time.Now())
+		return isAllowed
+	}
+	d.retransmitPacket(0, false)
+	d.peer.sendQueue(room.worker)
+	room.worker.flushDatagrams()
+	hasMedia := false
+	waitUntil(t, "a packet arrives after the lapse", func() bool {
+		room.readDatagrams(room.participants[1], func(data []byte) { hasMedia = hasMedia || transport.Classify(data) == transport.SRTP })
+		return hasMedia
+	})
+	require.Zero(t, room.engine.Stats().Drops.NotPermitted)
+}

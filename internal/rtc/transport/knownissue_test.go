@@ -1,0 +1,42 @@
+package transport
+
+import (
+	"crypto"
+	"io"
+	"net/netip"
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+type panickingSigner struct{ crypto.Signer }
+
+func (panickingSigner) Sign(io.Reader, []byte, crypto.SignerOpts) ([]byte, error) {
+	panic("injected into a flight")
+}
+
+func TestKnownIssuePanicOnADTLSGoroutineEndsTheProcess(t *testing.T) {
+	const childVariable = "RSFU_DTLS_TEST_CHILD"
+	if os.Getenv(childVariable) != "" {
+		pair := newHandshakePair(t, NewHandshakeLimiter(1))
+		keyPair := &pair.serverConfig.Certificate.keyPair
+		keyPair.PrivateKey = panickingSigner{keyPair.PrivateKey.(crypto.Signer)}
+		pair.runHandshakes()
+		return
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), childVariable+"=1")
+	output, err := child.CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "panic: injected into a flight")
+}
+
+func TestKnownIssueCopyThatOvertakesACheckMovesThePath(t *testing.T) {
+	var path Path[netip.AddrPort]
+	client, check := createAddress(1), Check{id: transactionID{1}, isNomination: true}
+	path.ReceiveMedia(startTime, client)
+	require.True(t, path.ReceiveCheck(startTime, createAddress(2), check).Moved)
+	require.False(t, path.ReceiveCheck(startTime, client, check).Moved)
+}
