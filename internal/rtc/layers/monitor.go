@@ -46,13 +46,17 @@ type Monitor struct {
 	Layers       []Layer
 	states       [table.MaxLayers]layerState
 	stallTimeout time.Duration
-	receivedAt   time.Time
+	// interframeAt is the time of the last packet that was not part of a keyframe.
+	receivedAt, interframeAt time.Time
 }
 
 type layerState struct {
 	hasHeight, isMeasured, isStalled bool
 	// missedAt is the first packet of another layer since this one's last, or zero.
 	missedAt time.Time
+	// isInKeyframe is true if the frame of the last packet, which had frameTimestamp, is a keyframe.
+	isInKeyframe   bool
+	frameTimestamp uint32
 
 	windowStartedAt   time.Time
 	byteCounts        [FullFrameRate + 1]int
@@ -81,7 +85,10 @@ func (m *Monitor) AddSample(now time.Time, sample Sample) {
 	if !layer.IsLive {
 		layer.IsLive, state.windowStartedAt, state.byteCounts = true, now, [FullFrameRate + 1]int{}
 	}
-	m.detectStalls(now)
+	state.isInKeyframe = sample.StartsKeyframe || state.isInKeyframe && sample.Timestamp == state.frameTimestamp
+	if state.frameTimestamp = sample.Timestamp; !state.isInKeyframe {
+		m.detectStalls(now)
+	}
 	layer.IsLive, state.isStalled, state.missedAt, m.receivedAt = true, false, time.Time{}, now
 	if sample.Height != 0 {
 		layer.Height, state.hasHeight = sample.Height, true
@@ -107,9 +114,11 @@ func (m *Monitor) AdvanceTime(now time.Time) {
 	}
 }
 
-// detectStalls does not count a silence of all layers.
+// detectStalls does not count a silence of all layers. It runs only for interframes, because a static screen
+// sends a requested keyframe on that layer alone.
 func (m *Monitor) detectStalls(now time.Time) {
-	wasSilent := now.Sub(m.receivedAt) >= m.stallTimeout
+	wasSilent := now.Sub(m.interframeAt) >= m.stallTimeout
+	m.interframeAt = now
 	for spatial := range m.Layers {
 		if state := &m.states[spatial]; state.missedAt.IsZero() || wasSilent {
 			state.missedAt = now
