@@ -57,7 +57,6 @@ func TestSubscriberThatReadsLateIsNotLimited(t *testing.T) {
 
 func TestNewSocketRemovesThePublishersLimit(t *testing.T) {
 	t.Parallel()
-	const congestedBitrate = 10e6
 	room := startRoom(t)
 	publisher := room.addPublisher(microphone)
 	room.connectClients()

@@ -1,7 +1,6 @@
 package forward
 
 import (
-	"math"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -14,6 +13,9 @@ import (
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 	"github.com/wovenleaf/rsfu/internal/rtc/udp"
 )
+
+// congestedBitrate is above what a test publishes, and below the limit that the engine announces without congestion.
+const congestedBitrate = 10e6
 
 func TestCongestionPausesOnlyVideoAndItReturnsOnAKeyframe(t *testing.T) {
 	t.Parallel()
@@ -101,16 +103,16 @@ func TestPublisherLearnsItsLimitFromTheServersFeedback(t *testing.T) {
 	publisher := room.addPublisher(camera)
 	publisher.entry.Uplinks[0].Extensions.TransportSequence = 3
 	room.connectClients()
-	require.True(t, math.IsInf(publisher.conn.GetSendLimit(), 1))
+	require.Greater(t, publisher.conn.GetSendLimit(), congestedBitrate)
 
 	datagramCount := 0
 	publisher.setFilter(func(_ net.Conn, _ bool, datagram []byte) bool {
 		datagramCount++
 		return transport.Classify(datagram) == transport.SRTP && datagramCount%2 == 0
 	})
-	waitUntil(t, "the limit is finite", func() bool {
+	waitUntil(t, "the publisher is limited", func() bool {
 		publisher.sendPacket(true)
-		return !math.IsInf(publisher.conn.GetSendLimit(), 1)
+		return publisher.conn.GetSendLimit() < congestedBitrate
 	})
 }
 

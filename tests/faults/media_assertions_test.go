@@ -45,18 +45,16 @@ func assertMediaBeforeStore(t *testing.T, run *completedRun) {
 }
 
 // assertVideoPausedAndResumed applies to one room with a temporary bandwidth limit. Each limited client
-// must have been told of a pause, and have no paused track at some time after the measured phase. A lack
-// of CPU time may start a new pause then, which check 19 bounds.
+// must have been told of a pause, and later that no track is paused. Check 19 covers the delivery.
 func assertVideoPausedAndResumed(t *testing.T, run *completedRun) {
 	assert.Positive(t, run.VideoPauses, "video pauses")
-	recorded, records := run.readFirstRoom(t)
+	_, records := run.readFirstRoom(t)
 	var limitedClients []int
 	wasPaused, lastPausedTrackIDs := map[int]bool{}, map[int][]string{}
 	for _, record := range records {
 		switch {
 		case record.Kind == history.KindClient && record.Info.LosslessWhenQuiet:
 			limitedClients = append(limitedClients, record.Client)
-		case record.Time > recorded.Phases[history.MeasureEnd] && len(lastPausedTrackIDs[record.Client]) == 0:
 		case record.Kind == history.KindReceived && record.Received.Paused != nil:
 			lastPausedTrackIDs[record.Client] = record.Received.Paused.TrackIDs
 			wasPaused[record.Client] = wasPaused[record.Client] || len(record.Received.Paused.TrackIDs) > 0
