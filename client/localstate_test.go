@@ -142,11 +142,36 @@ func TestLatePacketIsNumberedAfterTheNextNodesKeyframe(t *testing.T) {
 		{SSRC: 1, SequenceNumber: 1, Timestamp: 1, Marker: true},
 		{SSRC: 2, SequenceNumber: 1, Timestamp: 2, Marker: true},
 	} {
-		for _, packet := range tracks.splicePacket(nil, uint64(header.SSRC), Packet{TrackID: "camera", RTP: &rtp.Packet{Header: header}}) {
+		packets, hasLatePacket := tracks.splicePacket(nil, uint64(header.SSRC), Packet{TrackID: "camera", RTP: &rtp.Packet{Header: header}})
+		require.Equal(t, len(packets) == 2, hasLatePacket)
+		for _, packet := range packets {
 			require.EqualValues(t, len(output), packet.RTP.SequenceNumber)
 			output = append(output, packet.RTP.Header)
 		}
 	}
 	require.Len(t, output, 4)
 	require.Equal(t, output[1].Timestamp, output[2].Timestamp)
+}
+
+// spliceBacklog returns the output timestamps for a replaced source that sends two frames 1 s late, and then returns.
+func spliceBacklog(t *testing.T, tracks *remoteTracks) (timestamps []uint32) {
+	tracks.addStreams([]table.Stream{{TrackID: "camera", Video: true}})
+	for _, header := range []rtp.Header{
+		{SSRC: 1, SequenceNumber: 0, Timestamp: 0}, {SSRC: 2, SequenceNumber: 0, Timestamp: 9000}, {SSRC: 2, SequenceNumber: 1, Timestamp: 99_000},
+		{SSRC: 1, SequenceNumber: 1, Timestamp: 3000}, {SSRC: 1, SequenceNumber: 2, Timestamp: 6000}, {SSRC: 1, SequenceNumber: 3, Timestamp: 102_000},
+	} {
+		header.Marker = true
+		packets, _ := tracks.splicePacket(nil, uint64(header.SSRC), Packet{TrackID: "camera", RTP: &rtp.Packet{Header: header}})
+		for _, packet := range packets {
+			require.EqualValues(t, len(timestamps), packet.RTP.SequenceNumber)
+			timestamps = append(timestamps, packet.RTP.Timestamp)
+		}
+	}
+	return timestamps
+}
+
+func TestBacklogOfAStalledNodeIsDropped(t *testing.T) {
+	timestamps := spliceBacklog(t, &remoteTracks{})
+	require.Len(t, timestamps, 4)
+	require.IsIncreasing(t, timestamps)
 }

@@ -74,6 +74,8 @@ func (d *driver) executeMediaEffect(effect clientstate.Effect) {
 		}
 		d.selection = effect
 		d.publishRoute()
+	case clientstate.MovePlanned:
+		d.session.remoteTracks.recordPlannedMove()
 	case clientstate.RebindTransport:
 		for _, open := range d.transports {
 			open.Rebind()

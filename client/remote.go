@@ -11,11 +11,16 @@ import (
 	"github.com/wovenleaf/rsfu/internal/sdk/splice"
 )
 
+// maxPlannedMoveDuration covers the owner's wait for links, the keyframes, and the previous node's last retransmissions.
+const maxPlannedMoveDuration = 8 * time.Second
+
 // remoteTracks decides which received packets reach the application, and with which headers. It outlives
 // the transports, and is safe for concurrent use.
 type remoteTracks struct {
 	mutex  sync.Mutex
 	tracks map[string]*remoteTrack
+	// Until plannedMoveEndsAt, no late packet is dropped.
+	plannedMoveEndsAt time.Time
 }
 
 type remoteTrack struct {
@@ -103,32 +108,39 @@ func (r *remoteTracks) isUnsubscribed(trackID string) bool {
 	return r.tracks[trackID] != nil && r.tracks[trackID].unsubscribe != nil
 }
 
-// splicePacket appends what the application receives because packet has arrived.
-func (r *remoteTracks) splicePacket(output []Packet, transportID uint64, packet Packet) []Packet {
+func (r *remoteTracks) recordPlannedMove() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.plannedMoveEndsAt = time.Now().Add(maxPlannedMoveDuration)
+}
+
+// splicePacket appends what the application receives because packet has arrived. hasLatePacket tells that
+// one of those precedes a packet that has a lower number.
+func (r *remoteTracks) splicePacket(output []Packet, transportID uint64, packet Packet) (_ []Packet, hasLatePacket bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	track, now := r.tracks[packet.TrackID], time.Now()
 	if track == nil || track.splicer == nil {
-		return output
+		return output, false
 	}
-	if track.splicer.IsInFrame() && track.splicer.IsLate(now, transportID, &packet.RTP.Header) {
+	switch isLate := track.splicer.IsLate(now, transportID, &packet.RTP.Header); {
+	case isLate && now.After(r.plannedMoveEndsAt) && track.splicer.DropIfStale(transportID, &packet.RTP.Header):
+	case isLate && track.splicer.IsInFrame():
 		packet.RTP = packet.RTP.Clone()
 		track.deferred = append(track.deferred, deferredPacket{packet, transportID})
-		return output
-	}
-	if r.admitPacket(transportID, packet.TrackID, &packet.RTP.Header) {
-		output = append(output, packet)
+	case r.admitPacket(transportID, packet.TrackID, &packet.RTP.Header):
+		output, hasLatePacket = append(output, packet), isLate
 	}
 	if track.splicer.IsInFrame() {
-		return output
+		return output, hasLatePacket
 	}
 	for _, late := range track.deferred {
 		if track.splicer.IsLate(now, late.transportID, &late.RTP.Header) && r.admitPacket(late.transportID, late.TrackID, &late.RTP.Header) {
-			output = append(output, late.Packet)
+			output, hasLatePacket = append(output, late.Packet), true
 		}
 	}
 	track.deferred = nil
-	return output
+	return output, hasLatePacket
 }
 
 // admitPacket rewrites header, and reports whether the application receives its packet. It requires the mutex.
@@ -144,7 +156,11 @@ func (s *Session) receivePacket(source *mediaTransport, transportID uint64, pack
 		return
 	}
 	var buffer [1]Packet
-	for index, spliced := range s.remoteTracks.splicePacket(buffer[:0], transportID, packet) {
+	output, hasLatePacket := s.remoteTracks.splicePacket(buffer[:0], transportID, packet)
+	if active := s.route.Load().active; hasLatePacket && active != nil {
+		active.ReportPictureLoss(packet.TrackID) // A decoder that ignores timestamps now has a wrong reference.
+	}
+	for index, spliced := range output {
 		if index == 0 || !s.remoteTracks.isUnsubscribed(packet.TrackID) {
 			s.runMediaCallback(func() { callIfSet(s.config.OnPacket, spliced) })
 		}

@@ -79,7 +79,7 @@ func (input MediaReceived) applyTo(c *Client) {
 }
 func (input Abort) applyTo(c *Client) { c.endSession(input.Err) }
 
-// Effect is a ModeratorMuteChanged, a LayerDemandChanged or one of the types below.
+// Effect is a ModeratorMuteChanged, a LayerDemandChanged, a MovePlanned or one of the types below.
 type Effect interface{ isEffect() }
 
 // Dial opens a WebSocket to the node at URL, and needs an Opened or a Closed.

@@ -14,11 +14,19 @@ const (
 	standbyJitter   = 800 * time.Millisecond
 )
 
+// MovePlanned is the Effect that announces a move in which the current replica keeps forwarding without a stall.
+type MovePlanned struct{}
+
+func (MovePlanned) isEffect() {}
+
 func (c *Client) nameStandby(named *protocol.Link) {
 	if c.welcome.Link = named; named != nil && named.URL == "" {
 		c.welcome.Link = nil
 	}
 	c.scheduleStandby(0)
+	if c.isStandbyUrgent() {
+		c.emit(MovePlanned{})
+	}
 }
 
 func (c *Client) isStandbyUrgent() bool {

@@ -19,12 +19,30 @@ func (c *Conn) FilterPacket(ssrc uint32, isAllowed bool) bool {
 		return true
 	}
 	c.minKeyframeIndexes[inbound] = inbound.NextIndex()
-	if isAllowed && !inbound.IsAwaitingKeyframe() {
+	if isAllowed {
+		c.reportPictureLoss(inbound)
+	}
+	return false
+}
+
+// ReportPictureLoss asks the server for a keyframe of the incoming trackID, until one starts.
+func (c *Conn) ReportPictureLoss(trackID string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, inbound := range c.receivers {
+		if inbound.Stream().TrackID == trackID {
+			c.reportPictureLoss(inbound)
+		}
+	}
+}
+
+// reportPictureLoss requires the mutex.
+func (c *Conn) reportPictureLoss(inbound *transport.Inbound) {
+	if inbound.Stream().Video && !inbound.IsAwaitingKeyframe() {
 		inbound.RequestKeyframe()
 		c.feedbackAt = time.Now()
 		c.wakeControlLoop()
 	}
-	return false
 }
 
 // closeInbound requires the mutex.

@@ -58,6 +58,8 @@ type source struct {
 	// endTimestamp is the first output timestamp of the source that replaced this one at replacedAt.
 	endTimestamp uint32
 	replacedAt   time.Time
+	// isStale is set from DropIfStale until the source returns.
+	isStale bool
 	// segments are sorted by firstIndex. A new one starts after packets of another source.
 	segments []segment
 }
@@ -117,6 +119,18 @@ func (s *Splicer) IsLate(now time.Time, transportID uint64, header *rtp.Header) 
 	return found.extendSequenceNumber(header.SequenceNumber) > found.highestIndex && found.isLate(now, header)
 }
 
+// DropIfStale reports whether a packet for which IsLate holds is from the backlog of a stalled node: it, or an
+// earlier one of its source, is more than maxDelayDifference behind the output. It then leaves no gap in the numbers.
+func (s *Splicer) DropIfStale(transportID uint64, header *rtp.Header) bool {
+	late := s.sources[s.findSourceIndex(transportID, header.SSRC)]
+	ageTicks := float64(int32(s.timestamp - header.Timestamp - late.timestampOffset))
+	if late.isStale = late.isStale || ageTicks > maxDelayDifference.Seconds()*s.clockRate; late.isStale {
+		late.highestIndex = late.extendSequenceNumber(header.SequenceNumber)
+		late.firstIndex = late.highestIndex + 1
+	}
+	return late.isStale
+}
+
 func (s *Splicer) findSourceIndex(transportID uint64, ssrc uint32) int {
 	return slices.IndexFunc(s.sources, func(source *source) bool { return source.transportID == transportID && source.ssrc == ssrc })
 }
@@ -167,6 +181,7 @@ func (s *Splicer) switchSource(now time.Time, next *source, firstTimestamp uint3
 	}
 	s.timestamp, s.arrivedAt = firstTimestamp+next.timestampOffset, now
 	previous := s.getCurrentSource()
+	next.isStale = false
 	previous.endTimestamp, previous.replacedAt = s.timestamp, now
 	s.sources = append(s.sources[max(len(s.sources)+1-maxSourceCount, 0):], next)
 }
