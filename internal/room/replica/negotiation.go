@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -16,9 +16,9 @@ const (
 	passiveOfferInterval = 500 * time.Millisecond
 	// idleOfferDelay avoids a collision with a client that publishes as soon as it is welcomed.
 	idleOfferDelay = 500 * time.Millisecond
+	// answerTimeoutPerTrack extends protocol.NegotiationTimeout for a large offer, which a browser applies slowly.
+	answerTimeoutPerTrack = 150 * time.Millisecond
 )
-
-var errOfferUnanswered = errors.New("offer was not answered within " + protocol.NegotiationTimeout.String())
 
 // startNegotiation continues or begins negotiation on a connection that was just welcomed.
 func (r *Replica) startNegotiation(session *session, keptTransport bool, firstOffer *protocol.Offer) {
@@ -63,8 +63,8 @@ func (r *Replica) advanceNegotiation(session *session) {
 	r.sendOfferIfDue(session)
 	r.offerIdleSectionIfDue(session)
 	// A silent client is not stuck: it may come back and answer.
-	if transport.negotiator.PendingOfferID() != 0 && session.connection.receivedAt-transport.offeredAt >= protocol.NegotiationTimeout {
-		r.discardTransport(session, errOfferUnanswered)
+	if transport.negotiator.PendingOfferID() != 0 && session.connection.receivedAt-transport.offeredAt >= transport.answerTimeout {
+		r.discardTransport(session, fmt.Errorf("offer was not answered within %s", transport.answerTimeout))
 	}
 }
 
@@ -79,8 +79,9 @@ func (r *Replica) applyNegotiation(session *session, output negotiation.Output) 
 	if reply := output.Message.Reply; reply != nil && session.connection != nil {
 		session.connection.repliedOfferID = reply.OfferID
 	}
-	if output.Message.Offer != nil {
+	if offer := output.Message.Offer; offer != nil {
 		session.transport.offeredAt = r.uptime
+		session.transport.answerTimeout = max(protocol.NegotiationTimeout, time.Duration(len(offer.Tracks))*answerTimeoutPerTrack)
 	}
 	r.sendToSession(session, protocol.ServerMessage{Negotiation: output.Message})
 }

@@ -27,7 +27,7 @@ func (r *Replica) publishTable() {
 }
 
 // buildTableEntry returns the streams that are both negotiated and committed, or nil before the
-// transport's first exchange.
+// transport's first exchange. An uplink that awaits its commit is muted, or its packets would be reported as lost.
 func (r *Replica) buildTableEntry(session *session) *table.Transport {
 	negotiator := session.transport.negotiator
 	remote, negotiated := negotiator.Remote()
@@ -41,6 +41,9 @@ func (r *Replica) buildTableEntry(session *session) *table.Transport {
 	}
 	participant, _ := r.state.FindParticipant(session.identity)
 	for _, stream := range negotiator.Receiving() {
+		if r.mayAwaitCommit(session, stream) {
+			entry.Uplinks = append(entry.Uplinks, table.Uplink{Stream: stream, Label: negotiator.GetLabel(stream), Muted: true})
+		}
 		for _, track := range participant.Tracks {
 			if track.ID == stream.TrackID && track.Kind.IsVideo() == stream.Video {
 				entry.Uplinks = append(entry.Uplinks, table.Uplink{
@@ -51,6 +54,14 @@ func (r *Replica) buildTableEntry(session *session) *table.Transport {
 	}
 	entry.Downlinks = r.listDownlinks(session.transport)
 	return entry
+}
+
+// mayAwaitCommit reports whether stream has no track in the room, and the grants of session allow one.
+func (r *Replica) mayAwaitCommit(session *session, stream table.Stream) bool {
+	_, _, isPublished := r.state.FindTrack(stream.TrackID)
+	saved, isLive := r.state.FindSession(session.hash)
+	return isLive && !isPublished &&
+		slices.ContainsFunc(saved.Grants.Publish, func(kind protocol.TrackKind) bool { return kind.IsVideo() == stream.Video })
 }
 
 // listDownlinks returns the negotiated streams that have a subscription. Usually that is all, and nothing is allocated.

@@ -28,6 +28,7 @@ type transport struct {
 	needsOffer      bool
 	intentChangedAt time.Duration
 	offeredAt       time.Duration
+	answerTimeout   time.Duration
 	// nextPassiveOfferAt applies while the replica is not active.
 	nextPassiveOfferAt time.Duration
 	// entry caches this transport's part of the forwarding table; nil means outdated.

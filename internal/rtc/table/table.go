@@ -33,7 +33,7 @@ type Transport struct {
 	// received nothing here. They may therefore start from a keyframe that has already arrived.
 	Resumed bool
 
-	// Uplinks are the streams from the client whose tracks are committed.
+	// Uplinks are the streams from the client. One whose track is not committed is muted.
 	Uplinks []Uplink
 	// Downlinks are the streams to the client whose subscriptions are committed. A downlink's track
 	// may have no uplink yet, and its uplink may move to another transport and SSRC.

@@ -1,0 +1,25 @@
+package replica_test
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+func TestAnswerTimeoutGrowsWithTheOffer(t *testing.T) {
+	for trackCount, timeout := range map[int]time.Duration{20: 3 * time.Second, 78: 11700 * time.Millisecond} {
+		f := newFixture(t)
+		for index := range trackCount {
+			f.joinRoom("student" + strconv.Itoa(index))
+		}
+		tutor := f.sendHello("tutor", protocol.Hello{Join: &protocol.Join{AutoSubscribe: true}, Generation: 1})
+		f.advanceTime(timeout - tick)
+		require.Empty(t, tutor.errorCode)
+		f.advanceTime(2 * tick)
+		require.Equal(t, protocol.CodeTransportFailed, tutor.errorCode)
+	}
+}
