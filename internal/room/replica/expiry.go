@@ -51,6 +51,8 @@ func (w *writer) decideSessionChanges(batch *room.BatchBuilder) {
 			batch.EndSession(session.hash, protocol.CodeSessionTooOld)
 		case session.connection != nil && !session.hasResponded:
 			// The link is from before the claim, and its client may have gone long ago.
+		case w.hasOnlySignaling(session):
+			w.decidePresence(batch, session, protocol.PresenceReconnecting)
 		case session.connection != nil || w.hasOnlyMedia(session):
 			w.decidePresence(batch, session, protocol.PresenceConnected)
 		case w.isHandoverImminent():

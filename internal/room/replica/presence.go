@@ -30,3 +30,12 @@ func (r *Replica) hasOnlyMedia(session *session) bool {
 func (r *Replica) hasRecentMedia(session *session) bool {
 	return session.mediaReceivedAt != 0 && r.uptime-session.mediaReceivedAt < mediaPresenceTimeout
 }
+
+// hasOnlySignaling reports whether the session has a connection and media to carry, but its transports deliver no packet.
+func (w *writer) hasOnlySignaling(session *session) bool {
+	if session.connection == nil || session.mediaSilentFor < mediaPresenceTimeout {
+		return false
+	}
+	participant, _ := w.state.FindParticipant(session.identity)
+	return len(participant.Tracks) > 0 || w.state.CountSubscriptions(session.identity) > 0
+}
