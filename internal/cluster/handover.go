@@ -34,7 +34,7 @@ func (a *Agent) handleRoomHandover(input RoomHandover) {
 }
 
 func (a *Agent) requestClaim(running *runningRoom, target store.Node, reason store.ClaimReason) {
-	running.claimDeadline = a.uptime + handoverTimeout
+	running.claimDeadline, running.isClaimRequested = a.uptime+handoverTimeout, true
 	index := slices.IndexFunc(a.handovers, func(send SendHandover) bool { return send.Target == target && send.Handover.Reason == reason })
 	if index < 0 {
 		index = len(a.handovers)

@@ -70,6 +70,8 @@ type MoveRoom struct {
 	Room      string
 	// TargetName is a node's name, or empty for the least utilized other node.
 	TargetName string
+	// Revision is as in ModerateRoom.
+	Revision int64
 }
 
 // OpenRoom asks that a room without an owner be claimed by the node that a join would get. It has no

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -34,13 +35,19 @@ type move struct {
 	preparingSince time.Duration
 	// request is the MoveRoom that awaits the result, if any.
 	request *MoveRoom
+	// cancelReason is set while a canceled move waits for the epoch that fences its target.
+	cancelReason string
 }
 
 func (a *Agent) handleMoveRoom(request MoveRoom) {
 	result, running := MoveFinished{RequestID: request.RequestID}, a.running[request.Room]
-	switch {
-	case running == nil:
+	if running == nil {
 		result.Err = fmt.Errorf("%w: node %q, room %q", ErrNotOwner, a.self.Name, request.Room)
+	} else {
+		result.Err = a.admitCommand(&running.moveCommands, running.id.Epoch, commandAttempt{revision: request.Revision})
+	}
+	switch {
+	case result.Err != nil:
 	case a.moves[request.Room] != nil:
 		result.Err = fmt.Errorf("%w to node %q, and waits until every client has connected there", ErrMoveInProgress, a.moves[request.Room].target.Name)
 	case request.TargetName == a.self.Name:
@@ -84,6 +91,8 @@ func (a *Agent) expireMoves() {
 	}
 	for _, name := range slices.Sorted(maps.Keys(a.moves)) {
 		switch running, move := a.running[name], a.moves[name]; {
+		case move.cancelReason != "":
+			a.reclaimRoom(running)
 		case a.uptime < running.claimDeadline:
 		case !a.canTakeRooms(move.target.Incarnation):
 			a.cancelMove(running, "is draining or not renewing its lease")
@@ -93,10 +102,16 @@ func (a *Agent) expireMoves() {
 	}
 }
 
+// cancelMove cannot recall a Handover. If one was sent, the move ends with the next claim: the target's, or this node's.
 func (a *Agent) cancelMove(running *runningRoom, targetProblem string) {
 	a.emit(SendToRoom{Room: running.id.Name, Input: replica.CancelHandover{}})
 	// A RoomHandover that crosses the cancellation must not start a handover for unreachable clients.
 	running.claimDeadline = a.uptime + handoverTimeout
+	if running.isClaimRequested {
+		a.moves[running.id.Name].cancelReason = targetProblem
+		a.reclaimRoom(running)
+		return
+	}
 	a.finishMove(running.id.Name, targetProblem)
 }
 
@@ -118,7 +133,7 @@ func (a *Agent) finishMove(name, targetProblem string) {
 	if entry.Owner == move.target {
 		result.Ownership = entry.Ownership
 	} else {
-		result.Err = fmt.Errorf("%w: node %q %s", ErrMoveFailed, move.target.Name, targetProblem)
+		result.Err = fmt.Errorf("%w: node %q %s", ErrMoveFailed, move.target.Name, cmp.Or(move.cancelReason, targetProblem))
 	}
 	a.emit(result)
 }

@@ -26,6 +26,10 @@ type runningRoom struct {
 	pinned       bool
 	confirmation confirmation
 
+	moderations, moveCommands commandHistory
+	// isClaimRequested tells that a Handover of this epoch has been sent, and may still arrive.
+	isClaimRequested bool
+
 	committed replica.Committed
 	// handoverTarget, if set, is fed instead of the node at standbyURL.
 	handoverTarget *store.Node

@@ -91,6 +91,8 @@ func TestWriteIsRepeatedAtTheNextOwnerUnderOneKey(t *testing.T) {
 	}
 	require.JSONEq(t, `{"sequence": 7, "session_count": 0}`, f.sendRequest("PUT", "/v1/rooms/algebra/bans/alice", "").Body.String())
 	require.Len(t, f.commands, 2)
+	require.Less(t, f.commands[0].Revision, f.commands[1].Revision)
+	f.commands[1].Revision = f.commands[0].Revision
 	require.Equal(t, f.commands[0], f.commands[1])
 
 	f.sendRequest("PUT", "/v1/rooms/algebra/bans/alice", "")

@@ -23,6 +23,7 @@ func (s *Server) forceDeleteRoom(request *http.Request) (any, error) {
 
 // sendToOwner replaces the owner's retry with a final error if the room's log is unreadable.
 func (s *Server) sendToOwner(ctx context.Context, ownership store.Ownership, command Command) (room.ModerationResult, error) {
+	command.Revision = ownership.Revision
 	result, err := s.sendCommand(ctx, ownership.Owner, command)
 	if reply, isReply := errors.AsType[*protocol.Error](err); isReply && !reply.IsFinal() {
 		if _, readErr := s.readState(ctx, ownership); readErr != nil && classifyError(readErr).Code == CodeUnreadableRoom {

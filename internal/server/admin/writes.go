@@ -20,6 +20,11 @@ type Command struct {
 	Moderation *room.Moderation `json:"moderation,omitempty"`
 	Move       *MoveRequest     `json:"move,omitempty"`
 	Draining   *bool            `json:"draining,omitempty"`
+	// Incarnation is the expected receiver of Draining.
+	Incarnation string `json:"incarnation,omitempty"`
+	// Revision is that of the read of the store that preceded this attempt. With it the receiver refuses an
+	// attempt that arrives late.
+	Revision int64 `json:"revision,omitempty"`
 }
 
 // CommandResult has an Error if the Command failed, and the other fields only for a Moderation.
@@ -110,14 +115,16 @@ func (s *Server) moveRoom(request *http.Request) (any, error) {
 	if err := decodeBody(request, command.Move); err != nil && request.ContentLength != 0 {
 		return nil, err
 	}
-	var firstOwner store.Node
+	var first store.Ownership
 	_, err := retryUntilFinal(ctx, func() (room.ModerationResult, error) {
 		ownership, err := s.readOwnership(ctx, command.Room)
 		if err == nil && ownership.Epoch == 0 {
 			err = protocol.Errorf(CodeNotFound, "no node runs room %q", command.Room)
 		}
-		firstOwner = cmp.Or(firstOwner, ownership.Owner)
-		if err != nil || ownership.Owner.Name == command.Move.Node || command.Move.Node == "" && ownership.Owner != firstOwner {
+		first = cmp.Or(first, ownership)
+		isAtTarget := ownership.Owner.Name == command.Move.Node || command.Move.Node == "" && ownership.Owner != first.Owner
+		// An owner that is the target from the start gets the command too, so that it refuses earlier moves.
+		if err != nil || isAtTarget && ownership.Epoch != first.Epoch {
 			return room.ModerationResult{}, err
 		}
 		return s.sendToOwner(ctx, ownership, command)
@@ -129,20 +136,24 @@ func (s *Server) moveRoom(request *http.Request) (any, error) {
 }
 
 // newDrainHandler returns a handler that succeeds once the node's record has the requested state, so
-// that placement on every node takes it into account.
+// that placement on every node takes it into account. The node gets the command even if its record has
+// that state from the start, so that it refuses earlier ones.
 func (s *Server) newDrainHandler(draining bool) handler {
 	return func(request *http.Request) (any, error) {
-		ctx := request.Context()
+		ctx, acknowledgedIncarnation := request.Context(), ""
 		return retryUntilFinal(ctx, func() (Node, error) {
 			records, err := s.readRecords(ctx)
 			if err != nil {
 				return Node{}, err
 			}
 			node, err := selectItem(request, "node", describeNodes(records))
-			if err != nil || node.Draining == draining {
+			if err != nil || node.Draining == draining && node.Incarnation == acknowledgedIncarnation {
 				return node, err
 			}
-			_, err = s.sendCommand(ctx, indexNodes(records)[node.Name].Node, Command{Draining: &draining})
+			command := Command{Draining: &draining, Incarnation: node.Incarnation, Revision: records.Revision}
+			if _, err = s.sendCommand(ctx, indexNodes(records)[node.Name].Node, command); err == nil {
+				acknowledgedIncarnation = node.Incarnation
+			}
 			return node, cmp.Or(err, fmt.Errorf("node %q has not updated its record", node.Name))
 		})
 	}

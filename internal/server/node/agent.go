@@ -87,6 +87,8 @@ func (n *node) executeAgentEffect(effect cluster.Effect) {
 		peer.SendFeedReply(effect)
 	case cluster.SendConfirmation:
 		effect.Tag.(chan []string) <- effect.ForwardingNodes
+	case cluster.SendCommandResult:
+		effect.Tag.(chan error) <- effect.Err
 	case cluster.MonitorNodes:
 		n.heartbeats.SetMembers(effect.Members)
 	case cluster.PermitForwarding:

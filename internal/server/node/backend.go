@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
-	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/server/admin"
 	"github.com/wovenleaf/rsfu/internal/server/webhook"
@@ -16,37 +15,51 @@ import (
 func (n *node) executeCommand(ctx context.Context, command admin.Command) (result admin.CommandResult) {
 	switch {
 	case command.Moderation != nil && command.Moderation.Validate() == nil:
-		return n.moderateRoom(ctx, command.Room, *command.Moderation)
+		return n.moderateRoom(ctx, command)
 	case command.Move != nil:
-		if err := n.moveRoom(ctx, command.Room, command.Move.Node); errors.Is(err, cluster.ErrNoTarget) {
+		if err := n.moveRoom(ctx, command.Room, command.Move.Node, command.Revision); errors.Is(err, cluster.ErrNoTarget) {
 			result.Error = protocol.Errorf(admin.CodeNoTarget, "%v", err)
 		} else if err != nil {
 			result.Error = protocol.Errorf(protocol.CodeRetry, "%v", err)
 		}
-	case command.Draining != nil && *command.Draining:
-		n.sendToAgent(cluster.Drain{})
 	case command.Draining != nil:
-		n.sendToAgent(cluster.Undrain{})
+		errs := make(chan error, 1)
+		n.sendToAgent(cluster.SetDraining{Draining: *command.Draining, Incarnation: command.Incarnation, Revision: command.Revision, Tag: errs})
+		if err := receiveError(ctx, errs); err != nil {
+			return admin.NewRetryResult("%v", err)
+		}
 	default:
 		result.Error = protocol.Errorf(admin.CodeInvalidRequest, "node %q does not support this command", n.self.Name)
 	}
 	return result
 }
 
-func (n *node) moderateRoom(ctx context.Context, roomName string, moderation room.Moderation) admin.CommandResult {
-	results := make(chan replica.ModerationReply, 1)
-	if driver := n.findRoomDriver(roomName); driver != nil {
-		driver.deliver(replica.Moderate{Command: moderation, Tag: results})
-		select {
-		case reply := <-results:
-			if reply.Result.Error != nil {
-				return admin.CommandResult{ModerationResult: reply.Result}
-			}
-			return n.confirmModeration(ctx, roomName, reply)
-		case <-ctx.Done():
-		}
+// receiveError waits for the error of a cluster.SendCommandResult.
+func receiveError(ctx context.Context, errs <-chan error) error {
+	select {
+	case err := <-errs:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	return admin.NewRetryResult("node %q does not run the room", n.self.Name)
+}
+
+func (n *node) moderateRoom(ctx context.Context, command admin.Command) admin.CommandResult {
+	errs, results := make(chan error, 1), make(chan replica.ModerationReply, 1)
+	moderate := replica.Moderate{Command: *command.Moderation, Tag: results}
+	n.sendToAgent(cluster.ModerateRoom{Room: command.Room, Moderate: moderate, Revision: command.Revision, Tag: errs})
+	if err := receiveError(ctx, errs); err != nil {
+		return admin.NewRetryResult("%v", err)
+	}
+	select {
+	case reply := <-results:
+		if reply.Result.Error != nil {
+			return admin.CommandResult{ModerationResult: reply.Result}
+		}
+		return n.confirmModeration(ctx, command.Room, reply)
+	case <-ctx.Done():
+		return admin.NewRetryResult("node %q does not run the room", n.self.Name)
+	}
 }
 
 // confirmModeration returns saved once no replica of the room can bypass it, and otherwise asks for a retry.

@@ -22,10 +22,10 @@ func (p *pendingMoves) deliverResult(result cluster.MoveFinished) {
 
 // moveRoom hands one of this node's rooms over to the node targetName, or to a chosen one if that is
 // empty, and waits for the result. The end of ctx does not cancel the move.
-func (n *node) moveRoom(ctx context.Context, roomName, targetName string) error {
+func (n *node) moveRoom(ctx context.Context, roomName, targetName string, revision int64) error {
 	requestID, results := n.moves.lastRequestID.Add(1), make(chan cluster.MoveFinished, 1)
 	n.moves.results.Store(requestID, results)
-	n.sendToAgent(cluster.MoveRoom{RequestID: requestID, Room: roomName, TargetName: targetName})
+	n.sendToAgent(cluster.MoveRoom{RequestID: requestID, Room: roomName, TargetName: targetName, Revision: revision})
 	select {
 	case result := <-results:
 		return result.Err

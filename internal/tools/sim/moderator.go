@@ -99,11 +99,7 @@ func (w *world) sendModeration(call *moderationCall) {
 		return
 	}
 	n := w.findHost(ownership.Owner.URL).node
-	n.execute(func() {
-		if running := n.findRoom(call.roomName); running != nil {
-			running.deliver(replica.Moderate{Command: call.Moderation, Tag: call})
-		}
-	})
+	n.sendToAgent(cluster.ModerateRoom{Room: call.roomName, Moderate: replica.Moderate{Command: call.Moderation, Tag: call}, Revision: ownership.Revision})
 }
 
 func (r *runningRoom) handleModerationReply(reply replica.ModerationReply) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -172,6 +173,10 @@ func (n *node) executeAgentEffect(effect cluster.Effect) {
 		effect.Tag.(func(cluster.ExchangeReply))(effect.Reply)
 	case cluster.SendConfirmation:
 		effect.Tag.(func([]string))(effect.ForwardingNodes)
+	case cluster.SendCommandResult:
+		if errors.Is(effect.Err, cluster.ErrStaleCommand) {
+			n.world.counts["moderation: stale attempt refused"]++
+		}
 	case cluster.PermitForwarding:
 		n.permitDeadline = effect.Deadline
 		n.checkConfirmedRestrictions()

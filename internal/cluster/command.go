@@ -1,0 +1,119 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/room/replica"
+)
+
+// A call that its sender has abandoned can still arrive: kernels retransmit, proxies buffer, and a paused process
+// reads its queue. Each attempt of an admin command therefore carries a store revision that was read just before it
+// was sent. The receiver refuses the attempt if that revision is old, or does not follow that of a conflicting command.
+
+// maxCommandAge is as far back as a node can convert a revision into a time.
+const maxCommandAge = orphanTimeout
+
+// ErrStaleCommand refuses an attempt of a command. A new attempt, with a newer revision, may succeed.
+var ErrStaleCommand = errors.New("command is expired or superseded")
+
+// ModerateRoom is the Input that passes Moderate to the owner of Room. It gets exactly one SendCommandResult.
+// If that has no error, the replica answers Moderate.
+type ModerateRoom struct {
+	Room     string
+	Moderate replica.Moderate
+	// Revision is 0 in the commands of the previous release, which are not ordered.
+	Revision int64
+	// Tag belongs to the driver.
+	Tag any
+}
+
+// SetDraining is the Input for an operator's Drain or Undrain. It gets exactly one SendCommandResult, which has
+// an error until the node has begun to write the state to its record.
+type SetDraining struct {
+	Draining bool
+	// Incarnation is the expected receiver. It and Revision are zero in the commands of the previous release.
+	Incarnation string
+	Revision    int64
+	// Tag belongs to the driver.
+	Tag any
+}
+
+// SendCommandResult is the Effect that answers the ModerateRoom or SetDraining that had Tag.
+type SendCommandResult struct {
+	Tag any
+	Err error
+}
+
+func (input ModerateRoom) applyTo(a *Agent) {
+	a.emit(SendCommandResult{Tag: input.Tag, Err: a.handleModerateRoom(input)})
+}
+
+func (input SetDraining) applyTo(a *Agent) {
+	a.emit(SendCommandResult{Tag: input.Tag, Err: a.handleSetDraining(input)})
+}
+
+func (SendCommandResult) isEffect() {}
+
+// commandHistory has the accepted attempts of one kind of command that are younger than maxCommandAge.
+type commandHistory []commandAttempt
+
+// commandAttempt conflicts with those that have the same identity. An empty identity conflicts with all.
+type commandAttempt struct {
+	identity string
+	revision int64
+}
+
+func (c commandAttempt) isSupersededBy(other commandAttempt) bool {
+	return other.revision >= c.revision && (c.identity == other.identity || c.identity == "" || other.identity == "")
+}
+
+// isExpired uses the real clock, so that a pause counts. A revision was read after the request of any renewal at or below it.
+func (a *Agent) isExpired(attempt commandAttempt) bool {
+	return a.now.Sub(a.lease.getLastRequestTime(attempt.revision)) > maxCommandAge
+}
+
+// admitCommand adds attempt to history, which starts at the revision firstRevision, or returns ErrStaleCommand.
+func (a *Agent) admitCommand(history *commandHistory, firstRevision int64, attempt commandAttempt) error {
+	if attempt.revision == 0 {
+		return nil
+	}
+	if attempt.revision < firstRevision || a.isExpired(attempt) || slices.ContainsFunc(*history, attempt.isSupersededBy) {
+		return fmt.Errorf("%w: node %q, store revision %d", ErrStaleCommand, a.self.Name, attempt.revision)
+	}
+	*history = append(slices.DeleteFunc(*history, func(earlier commandAttempt) bool {
+		return earlier.identity == attempt.identity || a.isExpired(earlier)
+	}), attempt)
+	return nil
+}
+
+func (a *Agent) handleModerateRoom(command ModerateRoom) error {
+	running := a.running[command.Room]
+	if running == nil {
+		return fmt.Errorf("%w: node %q, room %q", ErrNotOwner, a.self.Name, command.Room)
+	}
+	err := a.admitCommand(&running.moderations, running.id.Epoch, commandAttempt{command.Moderate.Command.Identity, command.Revision})
+	if err == nil {
+		a.emit(SendToRoom{Room: command.Room, Input: command.Moderate})
+	}
+	return err
+}
+
+func (a *Agent) handleSetDraining(command SetDraining) error {
+	if command.Incarnation != "" && command.Incarnation != a.self.Incarnation {
+		return fmt.Errorf("%w: incarnation is %q, expected %q", ErrStaleCommand, a.self.Incarnation, command.Incarnation)
+	}
+	if err := a.admitCommand(&a.drainCommands, 0, commandAttempt{revision: command.Revision}); err != nil {
+		return err
+	}
+	if command.Draining {
+		a.handleDrain(Drain{})
+	} else {
+		a.handleUndrain()
+	}
+	if a.writtenRecord.Draining != command.Draining || a.drain.active != command.Draining {
+		return fmt.Errorf("node %q has not updated its record", a.self.Name)
+	}
+	return nil
+}

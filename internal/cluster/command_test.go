@@ -1,0 +1,107 @@
+package cluster_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+// sendCommand returns the error of the SendCommandResult for input.
+func (f *fixture) sendCommand(input cluster.Input) error {
+	f.stepAgent(input)
+	results := filterEffects[cluster.SendCommandResult](f)
+	return results[len(results)-1].Err
+}
+
+// buildModeration returns an attempt that has just read the store. An empty identity stands for a close.
+func (f *fixture) buildModeration(id cluster.RoomID, identity string) cluster.ModerateRoom {
+	return cluster.ModerateRoom{Room: id.Name, Moderate: replica.Moderate{Command: room.Moderation{Identity: identity}}, Revision: f.readOwnership().Revision}
+}
+
+func TestOvertakenModerationIsRefusedIfItConflicts(t *testing.T) {
+	for _, test := range []struct {
+		earlier, later string
+		expected       error
+	}{
+		{"alice", "alice", cluster.ErrStaleCommand},
+		{"alice", "", cluster.ErrStaleCommand},
+		{"", "alice", cluster.ErrStaleCommand},
+		{"alice", "bob", nil},
+	} {
+		for _, interval := range []time.Duration{0, time.Second} {
+			f := newFixture(t)
+			id := f.createRooms(1)[0]
+			earlier := f.buildModeration(id, test.earlier)
+			f.advanceTime(interval)
+			require.NoError(t, f.sendCommand(f.buildModeration(id, test.later)))
+			f.effects = nil
+			require.ErrorIs(t, f.sendCommand(earlier), test.expected, "%+v", test)
+			require.Equal(t, test.expected == nil, len(filterRoomInputs[replica.Moderate](f)) == 1)
+		}
+	}
+}
+
+func TestModerationExpiresInTransitAndDuringAPause(t *testing.T) {
+	f := newFixture(t)
+	id := f.createRooms(1)[0]
+	delayed := f.buildModeration(id, "alice")
+	f.advanceTime(6 * time.Second)
+	require.ErrorIs(t, f.sendCommand(delayed), cluster.ErrStaleCommand)
+
+	queued := f.buildModeration(id, "alice")
+	f.now = f.now.Add(6 * time.Second)
+	require.ErrorIs(t, f.sendCommand(queued), cluster.ErrStaleCommand)
+	f.advanceTime(2 * tick)
+	require.NoError(t, f.sendCommand(f.buildModeration(id, "alice")))
+}
+
+func TestModerationFromBeforeTheEpochIsRefused(t *testing.T) {
+	f := newFixture(t, peerA)
+	previous := f.setOwner(peerA, store.ClaimCreate)
+	earlier := f.buildModeration(previous, "alice")
+	f.stepAgent(cluster.Handover{Rooms: []cluster.RoomID{previous}, Reason: store.ClaimHandover})
+	f.requireClaim(store.ClaimHandover)
+	require.ErrorIs(t, f.sendCommand(earlier), cluster.ErrStaleCommand)
+}
+
+func TestLateDrainIsRefused(t *testing.T) {
+	f := newFixture(t, peerA)
+	drain := cluster.SetDraining{Draining: true, Incarnation: localNode.Incarnation, Revision: f.readOwnership().Revision}
+	f.advanceTime(time.Second)
+	require.NoError(t, f.sendCommand(cluster.SetDraining{Incarnation: localNode.Incarnation, Revision: f.readOwnership().Revision}))
+	require.ErrorIs(t, f.sendCommand(drain), cluster.ErrStaleCommand)
+
+	f.advanceTime(time.Second)
+	drain.Incarnation, drain.Revision = "earlier incarnation", f.readOwnership().Revision
+	require.ErrorIs(t, f.sendCommand(drain), cluster.ErrStaleCommand)
+	require.False(t, f.agent.Status().Draining)
+}
+
+func TestLateMoveIsRefusedAfterAMoveToTheOwner(t *testing.T) {
+	f := newFixture(t, peerA)
+	name := f.createRooms(10)[0].Name
+	late := cluster.MoveRoom{RequestID: 1, Room: name, TargetName: peerA.Name, Revision: f.readOwnership().Revision}
+	f.advanceTime(time.Second)
+	f.stepAgent(cluster.MoveRoom{RequestID: 2, Room: name, TargetName: localNode.Name, Revision: f.readOwnership().Revision}, late)
+	f.requireMoveError(1, cluster.ErrStaleCommand)
+	require.Empty(t, filterRoomInputs[replica.PrepareHandover](f))
+}
+
+func TestFailedMoveFencesTheClaimThatItRequested(t *testing.T) {
+	f := newFixture(t, peerA)
+	id := f.createRooms(10)[0]
+	f.stepAgent(cluster.MoveRoom{RequestID: 1, Room: id.Name})
+	f.stepAgent(buildPrepared(id, peerA))
+	f.advanceTime(4 * time.Second)
+	f.requireMoveError(1, cluster.ErrMoveFailed)
+	late, err := f.store.Claim(t.Context(), store.Claim{Room: id.Name, PreviousEpoch: id.Epoch, Owner: peerA})
+	require.NoError(t, err)
+	require.False(t, late.Claimed)
+	require.Equal(t, localNode, late.Ownership.Owner)
+}
