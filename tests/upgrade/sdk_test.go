@@ -53,7 +53,7 @@ func startReleasedParticipant(t *testing.T, binary, token string, urls []string)
 
 // The room has one participant of each SDK, so one moves by the cold resume while the other has a standby link.
 func TestReleasedSDKSurvivesACrashAndADrain(t *testing.T) {
-	directory := extractRelease(t)
+	directory := extractRelease(t, releaseCommit)
 	require.NoError(t, os.CopyFS(filepath.Join(directory, "cmd", "participant"), os.DirFS("testdata/participant")))
 	binary := buildCommand(t, directory, "participant")
 	c := clustertest.Start(t, localcluster.Config{Binary: clustertest.BuildBinary(t)})

@@ -30,7 +30,9 @@ import (
 )
 
 const (
-	releaseCommit = "7e82ea8"
+	releaseCommit = "a57428b"
+	// baseFormatCommit is the last release whose new stores are not finalized.
+	baseFormatCommit = "7e82ea8"
 	// commitsPerStep exceeds the snapshot interval, so each owner rewrites its room's whole state.
 	commitsPerStep = 34
 )
@@ -40,14 +42,14 @@ var (
 	roomNames = []string{"algebra", "biology", "chemistry"}
 )
 
-// extractRelease returns a directory with the source of the release.
-func extractRelease(t *testing.T) string {
-	if err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", releaseCommit).Run(); err != nil {
-		t.Skipf("the git history lacks the release commit %s (try git fetch --unshallow): %v", releaseCommit, err)
+// extractRelease returns a directory with the source of the release at commit.
+func extractRelease(t *testing.T, commit string) string {
+	if err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", commit).Run(); err != nil {
+		t.Skipf("the git history lacks the release commit %s (try git fetch --unshallow): %v", commit, err)
 	}
 	directory := t.TempDir()
 	const script = `git -C ../.. archive "$0" | tar -x -C "$1"`
-	output, err := exec.CommandContext(t.Context(), "sh", "-c", script, releaseCommit, directory).CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "sh", "-c", script, commit, directory).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return directory
 }
@@ -158,8 +160,8 @@ func requireWebhooks(t *testing.T, messages *sync.Map, l *lesson) {
 	}
 }
 
-func TestUpgradeRollbackAndFinalization(t *testing.T) {
-	release, current := buildCommand(t, extractRelease(t), "rsfu"), clustertest.BuildBinary(t)
+func TestUpgradeRollbackAndSecondUpgrade(t *testing.T) {
+	release, current := buildCommand(t, extractRelease(t, releaseCommit), "rsfu"), clustertest.BuildBinary(t)
 	var messages sync.Map // by room and number
 	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		var message webhook.Message
@@ -176,27 +178,39 @@ func TestUpgradeRollbackAndFinalization(t *testing.T) {
 	}
 	waitForProgress(t, lessons)
 	for _, binary := range []string{current, release, current} {
-		for index, process := range c.ListProcesses() {
+		for _, process := range c.ListProcesses() {
 			require.NoError(t, process.Terminate(waiter.NewContext(t)))
 			process.SetBinary(binary)
 			require.NoError(t, process.Start(t.Context()))
 			waitForProgress(t, lessons)
-			if index == 0 && binary == current {
-				clustertest.RequireErrorCode(t, admin.CodeOldNodes, callAdmin(t, c, http.MethodPost, "upgrade", "finalize"))
-				output, err := runUpgradeCommand(t, c, "finalize")
-				require.Error(t, err)
-				require.Contains(t, output, admin.CodeOldNodes)
-				requireUpgradeOutput(t, c, "show", "false node-1,node-2")
-			}
 		}
 	}
-	requireUpgradeOutput(t, c, "show", "false -")
-	requireUpgradeOutput(t, c, "finalize", "true -")
-	requireUpgradeOutput(t, c, "show", "true -")
-	waitForProgress(t, lessons)
 	for _, l := range lessons {
 		requireWebhooks(t, &messages, l)
 		_, err := joinRoom(t, c, l.name, "banned", client.Config{})
 		clustertest.RequireErrorCode(t, protocol.CodeBanned, err)
 	}
+}
+
+func TestFinalizationWaitsForEveryNodeOfTheBaseFormat(t *testing.T) {
+	c := clustertest.Start(t, localcluster.Config{Binary: buildCommand(t, extractRelease(t, baseFormatCommit), "rsfu"), StoreMemberCount: 1})
+	lessons := []*lesson{startLesson(t, c, roomNames[0])}
+	for index, oldNodes := range []string{"node-1,node-2", "node-2", "-"} {
+		require.NoError(t, c.Nodes[index].Terminate(waiter.NewContext(t)))
+		c.Nodes[index].SetBinary(clustertest.BuildBinary(t))
+		require.NoError(t, c.Nodes[index].Start(t.Context()))
+		waitForProgress(t, lessons)
+		if oldNodes != "-" {
+			clustertest.RequireErrorCode(t, admin.CodeOldNodes, callAdmin(t, c, http.MethodPost, "upgrade", "finalize"))
+			output, err := runUpgradeCommand(t, c, "finalize")
+			require.Error(t, err)
+			require.Contains(t, output, admin.CodeOldNodes)
+		}
+		requireUpgradeOutput(t, c, "show", "false "+oldNodes)
+	}
+	requireUpgradeOutput(t, c, "finalize", "true -")
+	requireUpgradeOutput(t, c, "show", "true -")
+	waitForProgress(t, lessons)
+	_, err := joinRoom(t, c, roomNames[0], "banned", client.Config{})
+	clustertest.RequireErrorCode(t, protocol.CodeBanned, err)
 }
