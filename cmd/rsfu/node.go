@@ -14,6 +14,7 @@ type nodeCommand struct {
 	Show    nodeShowCommand    `cmd:"" help:"Show one node."`
 	Drain   nodeDrainCommand   `cmd:"" help:"Start handing over a node's rooms. The node keeps running."`
 	Undrain nodeUndrainCommand `cmd:"" help:"Let a drained node take rooms again."`
+	Remove  nodeRemoveCommand  `cmd:"" help:"State that a lost node has stopped. Make sure first that its machine is off."`
 }
 
 type nodeArgument struct {
@@ -25,7 +26,13 @@ type (
 	nodeShowCommand    nodeArgument
 	nodeDrainCommand   nodeArgument
 	nodeUndrainCommand nodeArgument
+	nodeRemoveCommand  nodeArgument
 )
+
+var removedNodeView = view[admin.RemovedNode]{
+	headings:  []string{"REMOVED NODE"},
+	listCells: func(node admin.RemovedNode) []any { return []any{node.Name} },
+}
 
 func (*nodeListCommand) Run(ctx context.Context, parent *nodeCommand) error {
 	return nodeView.printList(ctx, &parent.Flags, "nodes")
@@ -41,4 +48,8 @@ func (c *nodeDrainCommand) Run(ctx context.Context, parent *nodeCommand) error {
 
 func (c *nodeUndrainCommand) Run(ctx context.Context, parent *nodeCommand) error {
 	return nodeView.printResponse(ctx, &parent.Flags, admin.Call{Method: http.MethodDelete, Path: []string{"nodes", c.Node, "drain"}})
+}
+
+func (c *nodeRemoveCommand) Run(ctx context.Context, parent *nodeCommand) error {
+	return removedNodeView.printResponse(ctx, &parent.Flags, admin.Call{Method: http.MethodDelete, Path: []string{"nodes", c.Node}})
 }

@@ -82,7 +82,10 @@ spec:
             - {name: token-keys, mountPath: /etc/rsfu/token-keys}
             - {name: tls, mountPath: /etc/rsfu/tls}
             - {name: public-tls, mountPath: /etc/rsfu/public}
+            # It shows that a pod from before the machine's reboot has stopped.
+            - {name: machine-id, mountPath: /etc/machine-id, readOnly: true}
       volumes:
+        - {name: machine-id, hostPath: {path: /etc/machine-id, type: File}}
         - {name: machines, configMap: {name: machines}}
         - {name: cluster-key, secret: {secretName: cluster-key}}
         - {name: token-keys, secret: {secretName: token-keys}}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/platform/runclock"
+	"github.com/wovenleaf/rsfu/internal/platform/socketid"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -29,6 +30,8 @@ type Config struct {
 	Capacity int64
 	// ResumeWindow is that of the node's rooms.
 	ResumeWindow time.Duration
+	// PeerSocket is held for the life of the Agent.
+	PeerSocket socketid.ID
 }
 
 // Agent acts for one node incarnation. Its times are on its run clock.

@@ -3,8 +3,6 @@ package cluster
 import (
 	"slices"
 	"time"
-
-	"github.com/wovenleaf/rsfu/internal/store"
 )
 
 // A saved mute or ban is confirmed once no replica can bypass it. Any node may have one from an earlier epoch, so
@@ -51,20 +49,14 @@ type heldConfirmation struct {
 // confirmation is what a running room's owner knows about the room's earlier owners.
 type confirmation struct {
 	isComplete bool
-	// isCreated tells that any earlier owner had another instance of the room, which has been deleted or released.
-	isCreated bool
-	// informed has the incarnations that have recorded the claim and do not forward the room. refused has those
-	// whose address refused the last call. They get no request for a vote, but a firewall may hide one that still forwards.
-	informed, refused map[string]bool
+	// informed has the incarnations that have recorded the claim and do not forward the room.
+	informed map[string]bool
 	// completesAt is when the permits of the other nodes have expired, or 0 while those can extend them.
 	completesAt time.Duration
 }
 
-func newConfirmation(claim store.ClaimResult) confirmation {
-	return confirmation{
-		isCreated: claim.Ownership.Reason == store.ClaimCreate,
-		informed:  map[string]bool{}, refused: map[string]bool{},
-	}
+func newConfirmation() confirmation {
+	return confirmation{informed: map[string]bool{}}
 }
 
 func addClockDrift(duration time.Duration) time.Duration {
@@ -74,25 +66,19 @@ func addClockDrift(duration time.Duration) time.Duration {
 // recordExchange applies the result of an exchange that carried the claim of the room roomName.
 func (c *confirmation) recordExchange(roomName string, result ExchangeResult) {
 	incarnation := result.Request.Target.Incarnation
-	c.refused[incarnation] = result.Outcome == ProbeCrashed
 	if result.Outcome == ProbeAlive && !slices.ContainsFunc(result.Reply.Forwarding, func(id RoomID) bool { return id.Name == roomName }) {
 		c.informed[incarnation] = true
 	}
 }
 
 // canExtendPermit reports whether one of the uninformed nodes can collect its quorum among them.
-func (c *confirmation) canExtendPermit(uninformed []*nodeEntry) bool {
-	voterCount := countURLs(filterNodes(uninformed, func(node *nodeEntry) bool { return !c.refused[node.Incarnation] }))
-	// Without voters, only a node whose quorum is 1 could forward. Its refusal has to count as a crash, or a cluster of
-	// two could not confirm after one (journal/forwarding-permit.md).
-	return voterCount > 0 && slices.ContainsFunc(uninformed, func(node *nodeEntry) bool {
-		return voterCount >= node.Quorum || c.refused[node.Incarnation] && voterCount+1 == node.Quorum
-	})
+func canExtendPermit(uninformed []*nodeEntry) bool {
+	return slices.ContainsFunc(uninformed, func(node *nodeEntry) bool { return node.canCollectQuorum(uninformed) })
 }
 
 // advance completes the confirmation if none of the uninformed nodes can have a permit at the time now.
 func (c *confirmation) advance(now time.Duration, uninformed []*nodeEntry) {
-	if c.canExtendPermit(uninformed) {
+	if canExtendPermit(uninformed) {
 		c.completesAt = 0
 		return
 	}
@@ -134,9 +120,7 @@ func (a *Agent) advanceConfirmation(running *runningRoom) (names []string) {
 		return nil
 	}
 	uninformed := filterNodes(a.directory.listKnownNodes(), func(node *nodeEntry) bool {
-		// A node that had the store after a room's creation has seen the end of the earlier instance.
-		hadStore := running.confirmation.isCreated && a.leases.revisions[node.Incarnation] > running.id.Epoch
-		return !a.isSelf(node) && !running.confirmation.informed[node.Incarnation] && !hadStore
+		return !a.isSelf(node) && !running.confirmation.informed[node.Incarnation]
 	})
 	if running.confirmation.advance(a.uptime, uninformed); running.confirmation.isComplete {
 		return nil

@@ -34,16 +34,14 @@ func (f *fixture) confirmRoom(id cluster.RoomID, timeout time.Duration) (forward
 	}
 }
 
-func TestNewRoomNeedsNoCallToNodesThatHadTheStoreAfterItsCreation(t *testing.T) {
+// A node that renews its lease may have a stalled watch, and so forward an earlier instance of the room.
+func TestRenewalAfterTheCreationOfARoomConfirmsNothing(t *testing.T) {
 	f := newFixture(t, peerA, peerB)
 	id := f.createRooms(1)[0]
-	f.advanceTime(tick)
-	f.renewingPeers = nil
-	f.advanceTime(time.Minute)
-	nodes, elapsed := f.confirmRoom(id, 0)
-	require.Empty(t, nodes)
-	require.Zero(t, elapsed)
-	require.Empty(t, filterEffects[cluster.SendExchange](f))
+	f.setReachablePeers([]store.Node{peerA, peerB}, 0)
+	f.advanceTime(2 * time.Second)
+	nodes, _ := f.confirmRoom(id, time.Minute)
+	require.Equal(t, []string{peerA.Name, peerB.Name}, nodes)
 }
 
 func TestNewRoomIsUnconfirmedWhileAnIsolatedHalfMayForwardAnEarlierInstance(t *testing.T) {
@@ -80,12 +78,11 @@ func TestMovedRoomIsConfirmedOnceNoOtherNodeCanHaveAPermit(t *testing.T) {
 	}
 }
 
-func TestRefusingNodeDelaysAConfirmationByOnePermit(t *testing.T) {
+func TestRefusingNodeMayForwardBehindAFirewall(t *testing.T) {
 	f := newFixture(t, peerA)
 	f.exchangeOutcomes = map[store.Node]cluster.ProbeOutcome{peerA: cluster.ProbeCrashed}
-	nodes, elapsed := f.confirmRoom(f.takeOverRoom(peerA), time.Minute)
-	require.Empty(t, nodes)
-	require.Equal(t, 2250*time.Millisecond, elapsed)
+	nodes, _ := f.confirmRoom(f.takeOverRoom(peerA), time.Minute)
+	require.Equal(t, []string{peerA.Name}, nodes)
 }
 
 func TestRefusingNodeMayHaveTheVoteOfASilentOne(t *testing.T) {
@@ -109,9 +106,8 @@ func TestNodeThatStartsAfterASweepWaitsForTheIsolatedHalf(t *testing.T) {
 	nodes, _ := f.confirmRoom(id, time.Minute)
 	require.Equal(t, []string{peerB.Name, peerC.Name}, nodes)
 
-	nodes, _ = f.confirmRoom(id, 10*time.Minute)
-	require.Empty(t, nodes)
-	require.Len(t, f.store.ListRecords().Nodes, 1)
+	nodes, _ = f.confirmRoom(id, 11*time.Minute)
+	require.Equal(t, []string{peerB.Name, peerC.Name}, nodes)
 }
 
 func TestSilentNodeThatNeedsNoPermitPreventsAConfirmation(t *testing.T) {

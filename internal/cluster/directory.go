@@ -15,6 +15,8 @@ type directory struct {
 	nodes    map[string]*nodeEntry // by incarnation
 	// swept has the nodes that are no longer registered but may still run. Their firstSeenAt is that of the sweep.
 	swept map[string]*nodeEntry
+	// sweepRevision is the highest SweepRevision that the watch has delivered.
+	sweepRevision int64
 	// quorum is half of the nodes' addresses, rounded up.
 	quorum  int64
 	watched map[string]ownerEntry
@@ -129,8 +131,9 @@ func (d *directory) applyNodes(now time.Duration, update store.Update) (nodesCha
 		delete(other, record.Incarnation)
 		if target[record.Incarnation] == nil {
 			target[record.Incarnation] = newNodeEntry(record, now)
+			target[record.Incarnation].firstSeenRevision = update.Revision
 		}
-		target[record.Incarnation].NodeRecord = record
+		target[record.Incarnation].NodeRecord, d.sweepRevision = record, max(d.sweepRevision, record.SweepRevision)
 	}
 	if nodesChanged {
 		d.quorum = max((countURLs(slices.Collect(maps.Values(d.nodes)))+1)/2, 1)

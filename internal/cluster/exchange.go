@@ -18,6 +18,9 @@ type Exchange struct {
 	// after a rollback of the store, which keeps the store's id but makes revisions incomparable.
 	Incarnation string            `json:"incarnation"`
 	Ownerships  []store.Ownership `json:"ownerships"`
+	// Sender is the caller's incarnation, and Revision that of its watch.
+	Sender   string `json:"sender"`
+	Revision int64  `json:"revision"`
 	// Tag belongs to the receiver's driver.
 	Tag any `json:"-"`
 }
@@ -28,6 +31,8 @@ type ExchangeReply struct {
 	Ownerships []store.Ownership `json:"ownerships"`
 	// Forwarding lists the receiver's replicas that may still forward under an earlier epoch.
 	Forwarding []RoomID `json:"forwarding"`
+	// IsVoteRefused tells that the sender has been swept, and needs the store to extend its permit.
+	IsVoteRefused bool `json:"vote_refused"`
 }
 
 // ExchangeResult answers SendExchange. Reply counts only if Outcome is ProbeAlive.
@@ -92,6 +97,9 @@ func (a *Agent) sendExchange(target *exchangeTarget) {
 		for name := range a.replicas {
 			target.rooms[name] = true
 		}
+		for name := range a.permit.unverifiedRooms {
+			target.rooms[name] = true
+		}
 		// A claim may have committed long before its result arrives.
 		for name, route := range a.routes {
 			if route.operation.inFlight {
@@ -102,7 +110,7 @@ func (a *Agent) sendExchange(target *exchangeTarget) {
 		delete(a.exchangeTargets, target.node.Incarnation)
 		return
 	}
-	exchange := Exchange{Incarnation: target.node.Incarnation}
+	exchange := Exchange{Incarnation: target.node.Incarnation, Sender: a.self.Incarnation, Revision: a.directory.revision}
 	for _, name := range slices.Sorted(maps.Keys(target.rooms)) {
 		exchange.Ownerships = append(exchange.Ownerships, a.directory.getOwnership(name))
 	}
@@ -114,7 +122,7 @@ func (a *Agent) handleExchange(exchange Exchange) {
 	if exchange.Incarnation == a.self.Incarnation {
 		a.mergeOwnerships(exchange.Ownerships...)
 	}
-	reply := ExchangeReply{Forwarding: a.listRetiringRooms()}
+	reply := ExchangeReply{Forwarding: a.listRetiringRooms(), IsVoteRefused: a.directory.refusesVote(exchange.Sender, exchange.Revision)}
 	for _, received := range exchange.Ownerships {
 		if known := a.directory.getOwnership(received.Room); known.Epoch != received.Epoch {
 			reply.Ownerships = append(reply.Ownerships, known)
@@ -129,7 +137,9 @@ func (a *Agent) handleExchangeResult(result ExchangeResult) {
 	// Outside a vote this node relies on its watch: an earlier owner may have revisions from before a rollback of the store.
 	if result.Outcome == ProbeAlive && !target.voteRequestedAt.IsZero() {
 		a.mergeOwnerships(result.Reply.Ownerships...)
-		a.permit.recordVote(target.node.Incarnation, target.voteRequestedAt, a.getQuorum())
+		if !result.Reply.IsVoteRefused {
+			a.countVote(target.node.Incarnation, target.voteRequestedAt)
+		}
 	}
 	for _, sent := range result.Request.Exchange.Ownerships {
 		if running := a.findRunning(RoomID{Name: sent.Room, Epoch: sent.Epoch}); running != nil {

@@ -77,6 +77,7 @@ func TestStandbyThatFailsAFeedIsReplacedAndLaterReleased(t *testing.T) {
 func TestModerationIsConfirmedOnlyAfterTheStandbyHasInstalledIt(t *testing.T) {
 	f := newFixture(t, peerA)
 	id := f.createRooms(1)[0]
+	f.setReachablePeers([]store.Node{peerA}, 1)
 	f.advanceTime(2 * time.Second)
 	f.isStandbyStuck = true
 	f.commitBatch(id, 1)

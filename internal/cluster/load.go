@@ -45,12 +45,17 @@ func (a *Agent) setRoomSize(running *runningRoom, size replica.Size) {
 }
 
 func (a *Agent) buildRecord() store.NodeRecord {
-	return store.NodeRecord{
+	record := store.NodeRecord{
 		Node: a.self, Version: a.config.Version, Draining: a.drain.active,
 		Load: a.load, Capacity: a.config.Capacity, Overloaded: a.overloaded, Stalling: a.isStalling(),
 		Host: a.config.Host, Zone: a.config.Zone,
 		Quorum: a.directory.quorum, WaitingSessions: a.unreported.encoded,
+		KnownSweepRevision: a.directory.sweepRevision, PeerSocket: a.config.PeerSocket,
 	}
+	if a.drain.active {
+		record.DrainingRoomCount = a.Status().Rooms
+	}
+	return record
 }
 
 // publishRecord writes the node's record if the stored one is outdated, or was removed by a sweep

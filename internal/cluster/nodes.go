@@ -16,6 +16,10 @@ type nodeEntry struct {
 	incarnationHash uint64
 	// firstSeenAt is when this node learned of the incarnation.
 	firstSeenAt time.Duration
+	// firstSeenRevision is that of the watch at firstSeenAt.
+	firstSeenRevision int64
+	// removableAt is when the last permit ends to which a swept node has contributed, or 0 while it can extend one.
+	removableAt time.Duration
 	// hasLapsed tells that the last read of the leases found the node's lease older than leaseTimeout.
 	hasLapsed bool
 	refusal   refusal

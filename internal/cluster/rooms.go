@@ -53,7 +53,7 @@ func (RoomClaimed) isEffect() {}
 
 func (a *Agent) startRoom(name string, claim store.ClaimResult, previous ownerEntry) {
 	running := &runningRoom{
-		id: RoomID{Name: name, Epoch: claim.Ownership.Epoch}, reason: claim.Ownership.Reason, confirmation: newConfirmation(claim),
+		id: RoomID{Name: name, Epoch: claim.Ownership.Epoch}, reason: claim.Ownership.Reason, confirmation: newConfirmation(),
 	}
 	a.emit(RoomClaimed{Room: running.id, Reason: running.reason})
 	// The watch may have delivered a later claim before the reply to this one arrived.

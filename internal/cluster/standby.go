@@ -56,6 +56,7 @@ func (a *Agent) followRoom(owner store.Node, fed FeedRoom) (progress FeedProgres
 		}
 	case isStandby && (fed.Number < local.number || fed.Follow.Position.Index < local.receivedIndex):
 		// A later feed has overtaken this one.
+	case local == nil && !a.verifyFedRoom(fed.Room):
 	case fed.Follow.Snapshot != nil, isStandby && fed.Follow.Position.Index == local.receivedIndex+uint64(len(fed.Follow.Batches)):
 		local = a.getReplica(fed.Room)
 		if local.makeCurrent(epoch); !isStandby {

@@ -1,18 +1,16 @@
 package cluster
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/platform/socketid"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
-const (
-	sweepInterval = time.Second
-	// sweptNodeRetention is how long a swept node counts as isolated. After that it counts as gone.
-	sweptNodeRetention = 10 * time.Minute
-)
+const sweepInterval = time.Second
 
 // SweepNode is the Effect that unregisters a node whose lease has lapsed.
 type SweepNode struct{ Lapse store.Lapse }
@@ -61,23 +59,34 @@ func (a *Agent) sweepLapsedNodes() {
 	}
 	slices.Sort(incarnations)
 	for _, incarnation := range slices.Compact(incarnations) {
-		lapse := a.leases.findLapse(incarnation, limit)
-		if lapse == nil || !a.isSweeperOf(incarnation) {
-			continue
-		}
-		if node := a.directory.findKnownNode(incarnation); node == nil || a.isGone(node) {
+		lapse, node := a.leases.findLapse(incarnation, limit), a.directory.findKnownNode(incarnation)
+		switch {
+		case lapse == nil:
+		case node != nil && a.isSuccessorOf(node):
 			a.emit(RemoveNode{Lapse: *lapse})
-		} else if !node.Swept {
+		case !a.isSweeperOf(incarnation):
+		case node == nil || node.Swept && a.advanceRemoval(node):
+			a.emit(RemoveNode{Lapse: *lapse})
+		case !node.Swept:
 			a.emit(SweepNode{Lapse: *lapse})
 		}
 	}
 }
 
-// isGone reports whether a lapsed node no longer counts as isolated: a running node has its URL, or its retention is over.
-func (a *Agent) isGone(lapsed *nodeEntry) bool {
-	successor := a.peersByURL[lapsed.URL]
-	isReplaced := lapsed.URL == a.self.URL || successor != nil && successor != lapsed
-	return isReplaced || lapsed.Swept && a.uptime-lapsed.firstSeenAt > sweptNodeRetention
+// isSuccessorOf reports whether this node could not run unless lapsed had exited. A record of the previous release
+// has no PeerSocket, so only its URL is compared.
+func (a *Agent) isSuccessorOf(lapsed *nodeEntry) bool {
+	return lapsed.URL == a.self.URL && (lapsed.PeerSocket == socketid.ID{} || a.config.PeerSocket.Excludes(lapsed.PeerSocket))
+}
+
+// advanceRemoval reports whether no permit, its own included, can rest on a vote of swept any longer.
+func (a *Agent) advanceRemoval(swept *nodeEntry) bool {
+	if swept.canJoinQuorum(a.directory.listKnownNodes()) {
+		swept.removableAt = 0
+		return a.uptime-swept.firstSeenAt > addClockDrift(maxStorelessDuration)
+	}
+	swept.removableAt = cmp.Or(swept.removableAt, a.uptime+addClockDrift(permitDuration))
+	return a.uptime >= swept.removableAt
 }
 
 // isSweeperOf reports whether this is the one node that sweeps key, a room's name or an incarnation.

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/platform/socketid"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -86,7 +87,7 @@ type Upgrade struct {
 	// Finalized allows stored data that the previous release cannot read or would erase. It is never
 	// unset, and a new store starts with it.
 	Finalized bool
-	// OldNodes has the sorted names of the registered nodes that run the previous release.
+	// OldNodes has the sorted names of the nodes of the previous release that may be running, swept ones included.
 	OldNodes []string
 }
 
@@ -118,6 +119,14 @@ type NodeRecord struct {
 	// Swept tells that the node's lease has lapsed and it is no longer registered. The record remains because the
 	// node may be isolated and still forward. It has Draining, so that the previous release gives it no room.
 	Swept bool
+	// SweepRevision is the revision at which the store set Swept.
+	SweepRevision int64
+	// KnownSweepRevision is the highest SweepRevision that the node has seen.
+	KnownSweepRevision int64
+	// PeerSocket lets a later node on the same machine prove that this one has exited.
+	PeerSocket socketid.ID
+	// DrainingRoomCount is the number of rooms that a Draining node owns, or has handed over and still forwards.
+	DrainingRoomCount int64
 }
 
 // ClaimReason is the case of the ownership rules under which a room was claimed.

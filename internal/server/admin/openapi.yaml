@@ -2,7 +2,7 @@ openapi: 3.0.3
 info:
   title: rsfu admin API
   version: "1"
-  description: Any node answers any request. A write has been saved when it returns 200. After a 503 its outcome is unknown.
+  description: Any node answers any request. A write has been saved when it returns 200. After a 503 with the code retry its outcome is unknown. With the code unconfirmed it is saved, but a node that is cut off may not enforce it.
 servers:
   - url: /
 security:
@@ -12,7 +12,7 @@ paths:
   /v1/rooms:
     get:
       operationId: listRooms
-      summary: List the stored rooms, empty ones included, sorted by name.
+      summary: List the rooms that have an owner, sorted by name. An empty room is listed until it is released.
       parameters:
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/after"
@@ -165,6 +165,16 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Node"}
         default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removeNode
+      summary: State that a lost node has stopped, so that neither a moderation nor a finalization waits for it. Fails with 404 for any other node.
+      parameters:
+        - $ref: "#/components/parameters/node"
+      responses:
+        "200":
+          description: The node is no longer stored.
+          content: {application/json: {schema: {type: object, required: [name], properties: {name: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/nodes/{node}/drain:
     put:
       operationId: drainNode
@@ -316,7 +326,7 @@ components:
       properties:
         code:
           type: string
-          enum: [invalid_request, not_found, no_target, too_many_restrictions, idempotency_key_reused, unreadable_room, retry, unconfirmed]
+          enum: [invalid_request, not_found, no_target, old_nodes, too_many_restrictions, idempotency_key_reused, unreadable_room, retry, unconfirmed]
         message: {type: string}
     RoomPage:
       type: object

@@ -118,7 +118,7 @@ func describeNodes(records store.Update) map[string]Node {
 		nodes[name] = Node{
 			Node: record.Node.Node, Version: record.Version, Draining: record.Draining, Overloaded: record.Overloaded,
 			Stalling: record.Stalling, Host: record.Host, Zone: record.Zone,
-			Load: record.Load, Capacity: record.Capacity, RoomCount: roomCounts[record.Incarnation],
+			Load: record.Load, Capacity: record.Capacity, RoomCount: max(roomCounts[record.Incarnation], int(record.DrainingRoomCount)),
 		}
 	}
 	return nodes

@@ -30,6 +30,7 @@ type Store interface {
 	GetOwnership(ctx context.Context, room string) (store.Ownership, error)
 	ReadLog(ctx context.Context, room string) (store.Log, error)
 	ForceDeleteRoom(ctx context.Context, room string) error
+	RemoveNode(ctx context.Context, lapse store.Lapse) error
 	ReadUpgrade(ctx context.Context) (store.Upgrade, error)
 	FinalizeUpgrade(ctx context.Context) (store.Upgrade, error)
 	Watch(ctx context.Context, handle func(store.Update)) error
@@ -91,6 +92,7 @@ func (s *Server) listRoutes() map[string]handler {
 		"DELETE /v1/rooms/{room}/bans/{identity}":             s.newModerationHandler(room.ModerationUnban),
 		"GET /v1/nodes":                                       s.listNodes,
 		"GET /v1/nodes/{node}":                                s.getNode,
+		"DELETE /v1/nodes/{node}":                             s.removeNode,
 		"PUT /v1/nodes/{node}/drain":                          s.newDrainHandler(true),
 		"DELETE /v1/nodes/{node}/drain":                       s.newDrainHandler(false),
 		"GET /v1/upgrade":                                     s.getUpgrade,

@@ -7,7 +7,7 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// CodeOldNodes refuses to finalize an upgrade while a node of the previous release is registered.
+// CodeOldNodes refuses to finalize an upgrade while a node of the previous release may be running.
 const CodeOldNodes protocol.ErrorCode = "old_nodes"
 
 // Upgrade is the state of the upgrade from the previous release.
@@ -28,7 +28,7 @@ func (s *Server) getUpgrade(request *http.Request) (any, error) {
 func (s *Server) finalizeUpgrade(request *http.Request) (any, error) {
 	upgrade, err := s.store.FinalizeUpgrade(request.Context())
 	if err == nil && !upgrade.Finalized {
-		return nil, protocol.Errorf(CodeOldNodes, "nodes %q run the previous release; upgrade or stop them first", upgrade.OldNodes)
+		return nil, protocol.Errorf(CodeOldNodes, "nodes %q run the previous release; upgrade or stop them first, and run `rsfu node remove` for one that has crashed", upgrade.OldNodes)
 	}
 	return newUpgrade(upgrade), err
 }

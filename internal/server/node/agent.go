@@ -5,6 +5,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/cluster/storecall"
+	"github.com/wovenleaf/rsfu/internal/platform/socketid"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/server/peer"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -23,6 +24,7 @@ func (n *node) watchStore() {
 func (n *node) runAgent(drainSignal <-chan struct{}) {
 	agent := cluster.New(cluster.Config{
 		Node: n.self, Host: n.config.Host, Zone: n.config.Zone, Version: ReadVersion(), Capacity: n.config.Capacity, ResumeWindow: n.config.ResumeWindow,
+		PeerSocket: socketid.Read(n.config.PeerListenAddress),
 	})
 	ticker := time.NewTicker(cluster.TickInterval)
 	defer ticker.Stop()

@@ -71,7 +71,7 @@ func (n *node) confirmModeration(ctx context.Context, roomName string, saved rep
 		if len(nodeNames) == 0 {
 			return admin.CommandResult{ModerationResult: saved.Result}
 		}
-		result := admin.NewRetryResult("command is saved but unconfirmed: nodes %q may still forward the room", nodeNames)
+		result := admin.NewRetryResult("command is saved but unconfirmed: nodes %q may still forward the room; if one has stopped for good, run `rsfu node remove`", nodeNames)
 		result.IsUnconfirmed = true
 		return result
 	case <-ctx.Done():

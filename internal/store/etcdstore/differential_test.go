@@ -152,7 +152,13 @@ func (d *randomDriver) changeNode(store.Fence) string {
 // describeWatch describes everything that the watch has delivered.
 func (d *randomDriver) describeWatch() []string {
 	records := d.observer.WaitForEpoch(storetest.ClaimRoom(d.t, d.store, "last", 0))
-	lines := []string{fmt.Sprint(records.Nodes)}
+	nodes := map[string]store.NodeRecord{}
+	for incarnation, node := range records.Nodes {
+		// The two stores number their revisions differently.
+		node.SweepRevision = min(node.SweepRevision, 1)
+		nodes[incarnation] = node
+	}
+	lines := []string{fmt.Sprint(nodes)}
 	for _, ownership := range records.Changes {
 		lines = append(lines, d.describeOwnership(ownership))
 	}

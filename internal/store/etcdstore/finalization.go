@@ -56,10 +56,11 @@ func decodeUpgradeRecords(result outcome) (upgradeRecords, error) {
 	records := upgradeRecords{Upgrade: store.Upgrade{Finalized: identity.Format == finalizedFormat}, revision: result.revision}
 	for _, entry := range result.getEntries(1) {
 		var node recordpb.Node
-		if err = errors.Join(err, decodeRecord(entry, &node)); node.MaxFormat < finalizedFormat && !node.Swept {
+		if err = errors.Join(err, decodeRecord(entry, &node)); node.MaxFormat < finalizedFormat {
 			records.OldNodes = append(records.OldNodes, node.GetIncarnation().GetName())
 		}
 	}
 	slices.Sort(records.OldNodes)
+	records.OldNodes = slices.Compact(records.OldNodes)
 	return records, err
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store/etcdstore/recordpb"
 )
 
-func TestSweptNodeOfThePreviousReleaseDoesNotPreventFinalization(t *testing.T) {
+func TestSweptNodeOfThePreviousReleasePreventsFinalizationUntilItIsRemoved(t *testing.T) {
 	s := startSingleMember(t)
 	putRecord(t, s, identityKey, &recordpb.Identity{Format: baseFormat, StoreId: s.ID()})
 	putRecord(t, s, nodePrefix+"old-1", &recordpb.Node{Format: baseFormat, Incarnation: &recordpb.Incarnation{Name: "old", Id: "old-1"}})
@@ -18,6 +18,11 @@ func TestSweptNodeOfThePreviousReleaseDoesNotPreventFinalization(t *testing.T) {
 	require.Equal(t, store.Upgrade{OldNodes: []string{"old"}}, upgrade)
 
 	require.NoError(t, s.SweepNode(t.Context(), store.Lapse{Incarnation: "old-1"}))
+	upgrade, err = s.FinalizeUpgrade(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, store.Upgrade{OldNodes: []string{"old"}}, upgrade)
+
+	require.NoError(t, s.RemoveNode(t.Context(), store.Lapse{Incarnation: "old-1"}))
 	upgrade, err = s.FinalizeUpgrade(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, store.Upgrade{Finalized: true}, upgrade)

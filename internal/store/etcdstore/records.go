@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wovenleaf/rsfu/internal/platform/socketid"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/internal/store/etcdstore/recordpb"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -125,7 +126,7 @@ func decodeNodeRecord(entry *mvccpb.KeyValue) (store.NodeRecord, error) {
 	if err := decodeRecord(entry, &record); err != nil {
 		return store.NodeRecord{}, err
 	}
-	return store.NodeRecord{
+	node := store.NodeRecord{
 		Node:            decodeIncarnation(record.Incarnation),
 		Version:         record.Version,
 		Draining:        record.Draining,
@@ -138,5 +139,13 @@ func decodeNodeRecord(entry *mvccpb.KeyValue) (store.NodeRecord, error) {
 		Quorum:          record.Quorum,
 		WaitingSessions: record.WaitingSessions,
 		Swept:           record.Swept,
-	}, nil
+
+		KnownSweepRevision: record.KnownSweepRevision,
+		PeerSocket:         socketid.ID{Machine: record.MachineId, Boot: record.BootId, Address: record.SocketAddress},
+		DrainingRoomCount:  record.DrainingRoomCount,
+	}
+	if node.Swept {
+		node.SweepRevision = entry.ModRevision
+	}
+	return node, nil
 }

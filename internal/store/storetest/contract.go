@@ -236,7 +236,8 @@ func testNodeSweep(t *testing.T, s store.Store) {
 	require.NoError(t, s.SweepNode(t.Context(), lapse))
 	require.NotContains(t, StartObserver(t, s).GetRecords().Nodes, t.Name())
 
-	record := store.NodeRecord{Node: NewNode(t.Name()), Quorum: 2, WaitingSessions: "[]"}
+	record := store.NodeRecord{Node: NewNode(t.Name()), Quorum: 2, WaitingSessions: "[]", KnownSweepRevision: 3, DrainingRoomCount: 4}
+	record.PeerSocket.Machine, record.PeerSocket.Boot, record.PeerSocket.Address = "machine", "boot", "address"
 	require.NoError(t, s.PutNode(t.Context(), record))
 	revision := renewLease(t, s, t.Name())
 	require.NoError(t, s.SweepNode(t.Context(), store.Lapse{Incarnation: t.Name(), Revision: revision}))
@@ -244,8 +245,11 @@ func testNodeSweep(t *testing.T, s store.Store) {
 	require.Equal(t, record, observer.GetRecords().Nodes[t.Name()])
 
 	require.NoError(t, s.SweepNode(t.Context(), lapse))
-	expected := store.NodeRecord{Node: record.Node, Quorum: 2, Swept: true, Draining: true}
-	observer.WaitUntil(func(r Records) bool { return r.Nodes[t.Name()] == expected })
+	observer.WaitUntil(func(r Records) bool { return r.Nodes[t.Name()].Swept })
+	swept, expected := observer.GetRecords().Nodes[t.Name()], record
+	require.Greater(t, swept.SweepRevision, revision)
+	expected.Swept, expected.Draining, expected.WaitingSessions, expected.SweepRevision = true, true, "", swept.SweepRevision
+	require.Equal(t, expected, swept)
 	leases, err := s.ListLeases(t.Context())
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, leases[t.Name()], revision)

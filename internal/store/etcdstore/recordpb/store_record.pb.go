@@ -291,13 +291,19 @@ type Node struct {
 	Quorum          int64                  `protobuf:"varint,8,opt,name=quorum,proto3" json:"quorum,omitempty"`
 	WaitingSessions string                 `protobuf:"bytes,9,opt,name=waiting_sessions,json=waitingSessions,proto3" json:"waiting_sessions,omitempty"`
 	// The highest format that the node reads. A node that reads only format 1 leaves it unset.
-	MaxFormat     uint32 `protobuf:"varint,10,opt,name=max_format,json=maxFormat,proto3" json:"max_format,omitempty"`
-	Swept         bool   `protobuf:"varint,11,opt,name=swept,proto3" json:"swept,omitempty"`
-	Host          string `protobuf:"bytes,12,opt,name=host,proto3" json:"host,omitempty"`
-	Zone          string `protobuf:"bytes,13,opt,name=zone,proto3" json:"zone,omitempty"`
-	Stalling      bool   `protobuf:"varint,14,opt,name=stalling,proto3" json:"stalling,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxFormat          uint32 `protobuf:"varint,10,opt,name=max_format,json=maxFormat,proto3" json:"max_format,omitempty"`
+	Swept              bool   `protobuf:"varint,11,opt,name=swept,proto3" json:"swept,omitempty"`
+	Host               string `protobuf:"bytes,12,opt,name=host,proto3" json:"host,omitempty"`
+	Zone               string `protobuf:"bytes,13,opt,name=zone,proto3" json:"zone,omitempty"`
+	Stalling           bool   `protobuf:"varint,14,opt,name=stalling,proto3" json:"stalling,omitempty"`
+	KnownSweepRevision int64  `protobuf:"varint,16,opt,name=known_sweep_revision,json=knownSweepRevision,proto3" json:"known_sweep_revision,omitempty"`
+	// The parts of the socketid.ID of the peer port.
+	MachineId         string `protobuf:"bytes,17,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
+	BootId            string `protobuf:"bytes,18,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	SocketAddress     string `protobuf:"bytes,19,opt,name=socket_address,json=socketAddress,proto3" json:"socket_address,omitempty"`
+	DrainingRoomCount int64  `protobuf:"varint,20,opt,name=draining_room_count,json=drainingRoomCount,proto3" json:"draining_room_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -426,6 +432,41 @@ func (x *Node) GetStalling() bool {
 		return x.Stalling
 	}
 	return false
+}
+
+func (x *Node) GetKnownSweepRevision() int64 {
+	if x != nil {
+		return x.KnownSweepRevision
+	}
+	return 0
+}
+
+func (x *Node) GetMachineId() string {
+	if x != nil {
+		return x.MachineId
+	}
+	return ""
+}
+
+func (x *Node) GetBootId() string {
+	if x != nil {
+		return x.BootId
+	}
+	return ""
+}
+
+func (x *Node) GetSocketAddress() string {
+	if x != nil {
+		return x.SocketAddress
+	}
+	return ""
+}
+
+func (x *Node) GetDrainingRoomCount() int64 {
+	if x != nil {
+		return x.DrainingRoomCount
+	}
+	return 0
 }
 
 type Batch struct {
@@ -588,7 +629,7 @@ const file_store_record_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\vincarnation\x18\x02 \x01(\v2\x17.rsfu.store.IncarnationR\vincarnation\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x17\n" +
-	"\acall_id\x18\x04 \x01(\tR\x06callId\"\x9b\x03\n" +
+	"\acall_id\x18\x04 \x01(\tR\x06callId\"\xdc\x04\n" +
 	"\x04Node\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\vincarnation\x18\x02 \x01(\v2\x17.rsfu.store.IncarnationR\vincarnation\x12\x18\n" +
@@ -607,7 +648,13 @@ const file_store_record_proto_rawDesc = "" +
 	"\x05swept\x18\v \x01(\bR\x05swept\x12\x12\n" +
 	"\x04host\x18\f \x01(\tR\x04host\x12\x12\n" +
 	"\x04zone\x18\r \x01(\tR\x04zone\x12\x1a\n" +
-	"\bstalling\x18\x0e \x01(\bR\bstalling\"{\n" +
+	"\bstalling\x18\x0e \x01(\bR\bstalling\x120\n" +
+	"\x14known_sweep_revision\x18\x10 \x01(\x03R\x12knownSweepRevision\x12\x1d\n" +
+	"\n" +
+	"machine_id\x18\x11 \x01(\tR\tmachineId\x12\x17\n" +
+	"\aboot_id\x18\x12 \x01(\tR\x06bootId\x12%\n" +
+	"\x0esocket_address\x18\x13 \x01(\tR\rsocketAddress\x12.\n" +
+	"\x13draining_room_count\x18\x14 \x01(\x03R\x11drainingRoomCount\"{\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
