@@ -117,6 +117,9 @@ func (s *State) storeRestriction(restriction *Restriction) {
 func (s *State) storeClosure(closure Closure) {
 	s.closure = closure
 	s.restrictions = copyWithout(s.restrictions, func(restriction *Restriction) bool { return !restriction.Banned })
+	s.restrictions = convertAll(s.restrictions, func(banned *Restriction) *Restriction {
+		return &Restriction{Identity: banned.Identity, Banned: true, ExpiresAt: banned.ExpiresAt}
+	})
 }
 
 // forgetExpiredModeration drops the restrictions and the closure that have expired at the time now.
