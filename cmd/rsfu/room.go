@@ -10,7 +10,7 @@ import (
 
 type roomCommand struct {
 	Flags          adminFlags `embed:""`
-	IdempotencyKey string     `placeholder:"KEY" help:"Makes a repetition of a moderation command change nothing."`
+	IdempotencyKey string     `placeholder:"KEY" help:"Makes a repetition of a command change nothing."`
 
 	List         roomListCommand         `cmd:"" help:"List the rooms."`
 	Show         roomShowCommand         `cmd:"" help:"Show one room."`
@@ -111,11 +111,11 @@ func (c *roomCloseCommand) Run(ctx context.Context, parent *roomCommand) error {
 }
 
 func (c *roomMoveCommand) Run(ctx context.Context, parent *roomCommand) error {
-	call := admin.Call{Method: http.MethodPost, Path: []string{"rooms", c.Room, "move"}, Body: admin.MoveRequest{Node: c.Node}}
+	call := admin.Call{Method: http.MethodPost, Path: []string{"rooms", c.Room, "move"}, Body: admin.MoveRequest{Node: c.Node}, IdempotencyKey: parent.IdempotencyKey}
 	return roomView.printResponse(ctx, &parent.Flags, call)
 }
 
 func (c *roomForceDeleteCommand) Run(ctx context.Context, parent *roomCommand) error {
-	call := admin.Call{Method: http.MethodPost, Path: []string{"rooms", c.Room, "force-delete"}}
+	call := admin.Call{Method: http.MethodPost, Path: []string{"rooms", c.Room, "force-delete"}, IdempotencyKey: parent.IdempotencyKey}
 	return deletedRoomView.printResponse(ctx, &parent.Flags, call)
 }

@@ -24,7 +24,7 @@ func TestFailingRoomIsClaimedWithBackoffUntilItIsDeleted(t *testing.T) {
 	}
 	require.Equal(t, 10, claimCount)
 
-	require.NoError(t, f.store.ForceDeleteRoom(t.Context(), roomName))
+	require.NoError(t, f.store.ForceDeleteRoom(t.Context(), roomName, store.Receipt{}))
 	f.stepAgent()
 	f.sendJoin(roomName, localNode.Name)
 	require.Len(t, filterEffects[cluster.RoomClaimed](f), 1)

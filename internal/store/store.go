@@ -51,7 +51,12 @@ type Store interface {
 	DeleteRoom(ctx context.Context, fence Fence) error
 	// ForceDeleteRoom deletes a room's owner record and log without reading them, which fences its owner.
 	// It is the operator's remedy for an unreadable room, and succeeds if the room does not exist.
-	ForceDeleteRoom(ctx context.Context, room string) error
+	// If receipt has an ID, it is written with the deletion, and nothing is deleted if that ID exists.
+	ForceDeleteRoom(ctx context.Context, room string, receipt Receipt) error
+	// PutReceipt writes receipt unless its ID exists.
+	PutReceipt(ctx context.Context, receipt Receipt) error
+	// GetReceipt returns the Value of a receipt, or "" if there is none.
+	GetReceipt(ctx context.Context, id string) (string, error)
 	// ReleaseRoom deletes the owner record and keeps the log for the next claim. Repeating it returns ErrFenced.
 	ReleaseRoom(ctx context.Context, release Release) error
 	// GetOwnership reads a room's owner record, linearizably.
@@ -81,6 +86,12 @@ type Store interface {
 	// and returns only ctx.Err() or ErrStoreLost.
 	Watch(ctx context.Context, handle func(Update)) error
 }
+
+// MaxReceiptCount is the number of newer receipts at which one may be deleted.
+const MaxReceiptCount = 2000
+
+// Receipt records an admin request that leaves nothing in a room's log. Value is opaque here.
+type Receipt struct{ ID, Value string }
 
 // Upgrade is the state of the upgrade from the previous release.
 type Upgrade struct {

@@ -86,8 +86,12 @@ func decodeBody(request *http.Request, body any) error {
 }
 
 func validatePath(request *http.Request) error {
-	for _, parameter := range []string{"room", "identity", "node"} {
-		if value := request.PathValue(parameter); value != "" {
+	for _, parameter := range []string{"room", "identity", "node", idempotencyKeyHeader} {
+		value := request.PathValue(parameter)
+		if parameter == idempotencyKeyHeader {
+			value = request.Header.Get(parameter)
+		}
+		if value != "" {
 			if err := protocol.ValidateName(parameter, value); err != nil {
 				return protocol.Errorf(CodeInvalidRequest, "%v", err)
 			}

@@ -44,6 +44,7 @@ paths:
       summary: Erase a room that cannot run, with its sessions, restrictions and undelivered webhooks. It need not exist.
       parameters:
         - $ref: "#/components/parameters/room"
+        - $ref: "#/components/parameters/idempotencyKey"
       responses:
         "200":
           description: The room is no longer stored.
@@ -55,6 +56,7 @@ paths:
       summary: Hand the room over to another node. Repeating a move to a named node changes nothing.
       parameters:
         - $ref: "#/components/parameters/room"
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/MoveRequest"}}}}
       responses:
         "200": {$ref: "#/components/responses/Room"}
@@ -221,7 +223,7 @@ components:
       name: Idempotency-Key
       in: header
       schema: {type: string, maxLength: 256}
-      description: A repeated key returns the first result and changes nothing. A room remembers its last 1,000 keys.
+      description: A repeated key returns the first result and changes nothing. A room remembers its last 1,000 moderation keys, and the cluster its last 1,000 keys of moves and forced deletions.
 
   responses:
     Upgrade:

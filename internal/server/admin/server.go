@@ -29,7 +29,9 @@ var openAPIDocument []byte
 type Store interface {
 	GetOwnership(ctx context.Context, room string) (store.Ownership, error)
 	ReadLog(ctx context.Context, room string) (store.Log, error)
-	ForceDeleteRoom(ctx context.Context, room string) error
+	ForceDeleteRoom(ctx context.Context, room string, receipt store.Receipt) error
+	PutReceipt(ctx context.Context, receipt store.Receipt) error
+	GetReceipt(ctx context.Context, id string) (string, error)
 	RemoveNode(ctx context.Context, lapse store.Lapse) error
 	ReadUpgrade(ctx context.Context) (store.Upgrade, error)
 	FinalizeUpgrade(ctx context.Context) (store.Upgrade, error)

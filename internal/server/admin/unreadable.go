@@ -17,8 +17,12 @@ type DeletedRoom struct {
 
 // forceDeleteRoom writes to the store directly, because no node may be able to run the room.
 func (s *Server) forceDeleteRoom(request *http.Request) (any, error) {
-	ctx, name := request.Context(), request.PathValue("room")
-	return retryUntilFinal(ctx, func() (DeletedRoom, error) { return DeletedRoom{Name: name}, s.store.ForceDeleteRoom(ctx, name) })
+	ctx, deleted, id, deletion := request.Context(), DeletedRoom{Name: request.PathValue("room")}, getReceiptID(request), receipt{Command: "force-delete"}
+	_, err := retryUntilFinal(ctx, func() (any, error) { return nil, s.store.ForceDeleteRoom(ctx, deleted.Name, deletion.encode(id)) })
+	if err == nil && id != "" {
+		_, err = s.readReceipt(ctx, id, deletion.Command)
+	}
+	return deleted, err
 }
 
 // sendToOwner replaces the owner's retry with a final error if the room's log is unreadable.

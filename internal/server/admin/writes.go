@@ -103,36 +103,45 @@ func parseModeration(action room.ModerationAction, request *http.Request) (moder
 	if err != nil {
 		return moderation, err
 	}
-	if err := errors.Join(moderation.Validate(), protocol.ValidateName(idempotencyKeyHeader, moderation.IdempotencyKey)); err != nil {
+	if err := moderation.Validate(); err != nil {
 		return moderation, protocol.Errorf(CodeInvalidRequest, "%v", err)
 	}
 	return moderation, nil
 }
 
-// moveRoom succeeds once the owner is the requested node or, without one, any other than at the start.
 func (s *Server) moveRoom(request *http.Request) (any, error) {
-	ctx, command := request.Context(), Command{Room: request.PathValue("room"), Move: &MoveRequest{}}
+	command := Command{Room: request.PathValue("room"), Move: &MoveRequest{}}
 	if err := decodeBody(request, command.Move); err != nil && request.ContentLength != 0 {
 		return nil, err
 	}
-	var first store.Ownership
+	if id := getReceiptID(request); id != "" {
+		return s.moveRoomOnce(request, id, command)
+	}
+	return s.executeMove(request, command, "")
+}
+
+// executeMove succeeds once the owner is the requested node or, without one, any other than the incarnation
+// firstOwner. That defaults to the owner at the start.
+func (s *Server) executeMove(request *http.Request, command Command, firstOwner string) (Room, error) {
+	ctx, firstEpoch := request.Context(), int64(0)
 	_, err := retryUntilFinal(ctx, func() (room.ModerationResult, error) {
 		ownership, err := s.readOwnership(ctx, command.Room)
 		if err == nil && ownership.Epoch == 0 {
 			err = protocol.Errorf(CodeNotFound, "no node runs room %q", command.Room)
 		}
-		first = cmp.Or(first, ownership)
-		isAtTarget := ownership.Owner.Name == command.Move.Node || command.Move.Node == "" && ownership.Owner != first.Owner
+		firstOwner, firstEpoch = cmp.Or(firstOwner, ownership.Owner.Incarnation), cmp.Or(firstEpoch, ownership.Epoch)
+		isAtTarget := ownership.Owner.Name == command.Move.Node || command.Move.Node == "" && ownership.Owner.Incarnation != firstOwner
 		// An owner that is the target from the start gets the command too, so that it refuses earlier moves.
-		if err != nil || isAtTarget && ownership.Epoch != first.Epoch {
+		if err != nil || isAtTarget && ownership.Epoch != firstEpoch {
 			return room.ModerationResult{}, err
 		}
 		return s.sendToOwner(ctx, ownership, command)
 	})
 	if err != nil {
-		return nil, err
+		return Room{}, err
 	}
-	return s.getRoom(request)
+	ownership, state, err := s.readRoom(request)
+	return describeRoom(ownership, state), err
 }
 
 // newDrainHandler returns a handler that succeeds once the node's record has the requested state, so

@@ -18,6 +18,7 @@ const (
 	leasePrefix    = "rsfu/leases/"
 	logPrefix      = "rsfu/logs/"
 	expiryPrefix   = "rsfu/expiries/"
+	receiptPrefix  = "rsfu/receipts/"
 	deletionPrefix = "rsfu/deletions/"
 )
 

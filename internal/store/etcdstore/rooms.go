@@ -180,13 +180,20 @@ func (s *Store) DeleteRoom(ctx context.Context, fence store.Fence) error {
 
 // ForceDeleteRoom implements store.Store. The deletion requires that the room has not been claimed or
 // released since the call read the revision, so a late duplicate cannot delete a new room of that name.
-func (s *Store) ForceDeleteRoom(ctx context.Context, room string) error {
+func (s *Store) ForceDeleteRoom(ctx context.Context, room string, receipt store.Receipt) error {
 	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
 	defer cancel()
-	keys := newRoomKeys(room)
+	keys, receiptKey := newRoomKeys(room), receiptPrefix+receipt.ID
+	writes := []clientv3.Op{clientv3.OpDelete(keys.owner), clientv3.OpDelete(keys.logPrefix, clientv3.WithPrefix())}
+	if receipt.ID != "" {
+		if err := s.trimReceipts(ctx); err != nil {
+			return err
+		}
+		writes = append(writes, clientv3.OpPut(receiptKey, receipt.Value))
+	}
 	for {
-		current, err := s.executeOperations(ctx, requestTimeout, clientv3.OpGet(keys.owner, clientv3.WithKeysOnly()))
-		if err != nil {
+		current, err := s.executeOperations(ctx, requestTimeout, clientv3.OpGet(keys.owner, clientv3.WithKeysOnly()), clientv3.OpGet(receiptKey))
+		if err != nil || current.getModRevision(1) != 0 {
 			return err
 		}
 		conditions := []clientv3.Cmp{requireMissing(keys.owner), requireRevision(keys.logPrefix, "<", current.revision+1).WithPrefix()}
@@ -194,8 +201,8 @@ func (s *Store) ForceDeleteRoom(ctx context.Context, room string) error {
 			conditions = []clientv3.Cmp{requireRevision(keys.owner, "=", owners[0].ModRevision)}
 		}
 		result, err := s.execute(ctx, transaction{
-			conditions: conditions,
-			onSuccess:  []clientv3.Op{clientv3.OpDelete(keys.owner), clientv3.OpDelete(keys.logPrefix, clientv3.WithPrefix())},
+			conditions: append(conditions, requireMissing(receiptKey)),
+			onSuccess:  writes,
 			timeout:    bulkTimeout,
 		})
 		if err != nil || result.succeeded {

@@ -21,6 +21,7 @@ type Store struct {
 	// released has the rooms without an owner. They never expire, because the store has no clock.
 	released map[string]*room
 	leases   map[string]int64
+	receipts map[string]string
 	// nodes is in the order of each record's last write.
 	nodes []store.NodeRecord
 	// history has every change of an owner or node record, in revision order.
@@ -39,7 +40,9 @@ type room struct {
 
 // New returns an empty store.
 func New() *Store {
-	return &Store{revision: 1, rooms: make(map[string]*room), released: make(map[string]*room), leases: make(map[string]int64)}
+	return &Store{
+		revision: 1, rooms: make(map[string]*room), released: make(map[string]*room), leases: make(map[string]int64), receipts: make(map[string]string),
+	}
 }
 
 // Claim implements store.Store.
@@ -104,10 +107,36 @@ func (s *Store) DeleteRoom(_ context.Context, fence store.Fence) error {
 	return s.deleteOwnership(fence)
 }
 
-// ForceDeleteRoom implements store.Store.
-func (s *Store) ForceDeleteRoom(_ context.Context, room string) error {
+// GetReceipt implements store.Store.
+func (s *Store) GetReceipt(_ context.Context, id string) (string, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.receipts[id], nil
+}
+
+// PutReceipt implements store.Store.
+func (s *Store) PutReceipt(_ context.Context, receipt store.Receipt) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.addReceipt(receipt)
+	return nil
+}
+
+func (s *Store) addReceipt(receipt store.Receipt) (isAdded bool) {
+	_, exists := s.receipts[receipt.ID]
+	if !exists {
+		s.receipts[receipt.ID] = receipt.Value
+	}
+	return !exists
+}
+
+// ForceDeleteRoom implements store.Store.
+func (s *Store) ForceDeleteRoom(_ context.Context, room string, receipt store.Receipt) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if receipt.ID != "" && !s.addReceipt(receipt) {
+		return nil
+	}
 	if r, isOwned := s.rooms[room]; isOwned {
 		return s.deleteOwnership(store.Fence{Room: room, Epoch: r.ownership.Epoch, NextIndex: r.nextIndex})
 	}

@@ -32,6 +32,7 @@ func RunContract(t *testing.T, s store.Store) {
 		{"release", testRelease},
 		{"release with a snapshot", testReleaseWithSnapshot},
 		{"forced deletion", testForcedDeletion},
+		{"receipts", testReceipts},
 		{"commit size limit", testCommitSizeLimit},
 		{"room names are independent", testRoomNamesAreIndependent},
 		{"node removal", testNodeRemoval},

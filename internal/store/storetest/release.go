@@ -43,15 +43,32 @@ func testReleaseWithSnapshot(t *testing.T, s store.Store) {
 }
 
 func testForcedDeletion(t *testing.T, s store.Store) {
-	require.NoError(t, s.ForceDeleteRoom(t.Context(), t.Name()))
+	require.NoError(t, s.ForceDeleteRoom(t.Context(), t.Name(), store.Receipt{}))
 	for _, isReleased := range []bool{false, true} {
 		fence := ClaimRoom(t, s, t.Name(), 0)
 		AppendBatches(t, s, &fence, 2)
 		if isReleased {
 			require.NoError(t, s.ReleaseRoom(t.Context(), store.Release{Fence: fence, ExpiresAt: time.Now().Add(time.Hour)}))
 		}
-		require.NoError(t, s.ForceDeleteRoom(t.Context(), t.Name()))
+		require.NoError(t, s.ForceDeleteRoom(t.Context(), t.Name(), store.Receipt{}))
 		requireFenced(t, s, fence)
 		RequireLog(t, s, t.Name(), store.Log{})
+	}
+}
+
+func testReceipts(t *testing.T, s store.Store) {
+	deletion := store.Receipt{ID: "deletion", Value: "first"}
+	fence := ClaimRoom(t, s, t.Name(), 0)
+	require.NoError(t, s.ForceDeleteRoom(t.Context(), t.Name(), deletion))
+	requireFenced(t, s, fence)
+	fence = ClaimRoom(t, s, t.Name(), 0)
+	require.NoError(t, s.ForceDeleteRoom(t.Context(), t.Name(), deletion))
+	AppendBatches(t, s, &fence, 1)
+
+	for id, expected := range map[string]string{deletion.ID: "first", "move": "second"} {
+		require.NoError(t, s.PutReceipt(t.Context(), store.Receipt{ID: id, Value: "second"}))
+		value, err := s.GetReceipt(t.Context(), id)
+		require.NoError(t, err)
+		require.Equal(t, expected, value)
 	}
 }

@@ -1,0 +1,82 @@
+package admin
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"net/http"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// A move and a forced deletion leave nothing in the room's log, so the store keeps their idempotency keys. Each
+// key has a receipt from its first request and, for a move, another with the result.
+const resultReceiptSuffix = "/result"
+
+// receipt is the value of a store.Receipt.
+type receipt struct {
+	// Command tells requests with the same key apart.
+	Command string `json:"command"`
+	// FirstOwner is the incarnation that a move takes the room from.
+	FirstOwner string `json:"first_owner,omitempty"`
+	Result     *Room  `json:"result,omitempty"`
+}
+
+func (r receipt) encode(id string) store.Receipt {
+	value, _ := json.Marshal(r)
+	return store.Receipt{ID: id, Value: string(value)}
+}
+
+// getReceiptID returns "" for a request without an idempotency key.
+func getReceiptID(request *http.Request) string {
+	key := request.Header.Get(idempotencyKeyHeader)
+	if key == "" {
+		return ""
+	}
+	return fmt.Sprintf("%.16x", sha256.Sum256([]byte(request.PathValue("room")+"\n"+key)))
+}
+
+// readReceipt returns the zero receipt if there is none, and fails if it belongs to another command.
+func (s *Server) readReceipt(ctx context.Context, id, command string) (stored receipt, err error) {
+	value, err := retryUntilFinal(ctx, func() (string, error) { return s.store.GetReceipt(ctx, id) })
+	if err != nil || value == "" {
+		return stored, err
+	}
+	if err = json.Unmarshal([]byte(value), &stored); err == nil && stored.Command != command {
+		err = protocol.Errorf(room.CodeIdempotencyKeyReused, "idempotency key was used for a different command")
+	}
+	return stored, err
+}
+
+// saveReceipt returns the receipt that id has afterward: proposed, or an earlier one.
+func (s *Server) saveReceipt(ctx context.Context, id string, proposed receipt) (receipt, error) {
+	if _, err := retryUntilFinal(ctx, func() (any, error) { return nil, s.store.PutReceipt(ctx, proposed.encode(id)) }); err != nil {
+		return receipt{}, err
+	}
+	return s.readReceipt(ctx, id, proposed.Command)
+}
+
+// moveRoomOnce is executeMove for a request with the receipt id.
+func (s *Server) moveRoomOnce(request *http.Request, id string, command Command) (*Room, error) {
+	ctx, description := request.Context(), "move "+command.Move.Node
+	finished, err := s.readReceipt(ctx, id+resultReceiptSuffix, description)
+	if err != nil || finished.Result != nil {
+		return finished.Result, err
+	}
+	ownership, err := s.readOwnership(ctx, command.Room)
+	if err != nil {
+		return nil, err
+	}
+	started, err := s.saveReceipt(ctx, id, receipt{Command: description, FirstOwner: ownership.Owner.Incarnation})
+	if err != nil {
+		return nil, err
+	}
+	moved, err := s.executeMove(request, command, started.FirstOwner)
+	if err == nil {
+		finished, err = s.saveReceipt(ctx, id+resultReceiptSuffix, receipt{Command: description, Result: &moved})
+	}
+	return finished.Result, err
+}

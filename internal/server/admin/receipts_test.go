@@ -1,0 +1,43 @@
+package admin_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/server/admin"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+func TestRepeatedForcedDeletionKeepsTheReopenedRoom(t *testing.T) {
+	f := newFixture(t)
+	client, call := f.startClient(), admin.Call{Method: "POST", Path: []string{"rooms", "algebra", "force-delete"}, IdempotencyKey: "1"}
+	for expectedRoomCount := range 2 {
+		f.claimRoom("algebra", "first")
+		_, err := admin.SendCall[admin.DeletedRoom](t.Context(), client, call)
+		require.NoError(t, err)
+		require.Len(t, f.store.ListRecords().Ownerships, expectedRoomCount)
+	}
+}
+
+func TestRepeatedMoveReturnsTheFirstResult(t *testing.T) {
+	f := newFixture(t, "algebra")
+	f.handleCommand = func(store.Node) error {
+		f.claimRoom("algebra", fmt.Sprint("node-", len(f.commands)))
+		return nil
+	}
+	client, call := f.startClient(), admin.Call{Method: "POST", Path: []string{"rooms", "algebra", "move"}, IdempotencyKey: "1"}
+	for range 2 {
+		moved, err := admin.SendCall[admin.Room](t.Context(), client, call)
+		require.NoError(t, err)
+		require.Equal(t, "node-1", moved.Node)
+	}
+	require.Len(t, f.commands, 1)
+
+	call.Path[2] = "force-delete"
+	_, err := admin.SendCall[admin.DeletedRoom](t.Context(), client, call)
+	require.ErrorContains(t, err, string(room.CodeIdempotencyKeyReused))
+	require.Len(t, f.store.ListRecords().Ownerships, 1)
+}

@@ -1,0 +1,12 @@
+# A forced deletion and a move ignored their idempotency key
+
+Found by the independent tester of the admin API. A repeated forced deletion erased the reopened room and its ban. A repeated move without a target moved the room again.
+
+Keys were stored in the room's log, in which a move writes nothing and which a forced deletion erases. The command line did not send the key either.
+
+Refusing a key would leave a backend no safe retry. The store now keeps the last 2,000 receipts outside the logs. A deletion writes its receipt in its own transaction.
+A move first records the owner that the room is to leave, so that a repetition after a crash continues the same move, and then its result.
+
+The cost: a forced deletion with a key needs space in the store, so omit the key when the store is full. A node of the previous release still ignores the key.
+
+Tests: `internal/server/admin/receipts_test.go`, and `receipts` in the store's contract.
