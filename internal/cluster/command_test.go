@@ -105,3 +105,10 @@ func TestFailedMoveFencesTheClaimThatItRequested(t *testing.T) {
 	require.False(t, late.Claimed)
 	require.Equal(t, localNode, late.Ownership.Owner)
 }
+
+func TestFullClusterOpensARoomForAModeration(t *testing.T) {
+	f := newFixture(t)
+	f.createRooms(capacity)
+	f.stepAgent(cluster.OpenRoom{Room: roomName})
+	f.requireHandoverRequest(cluster.RoomID{Name: roomName}, localNode, store.ClaimCreate)
+}

@@ -37,8 +37,13 @@ func (a *Agent) placeRoom(name string, join replica.Attach) (store.Node, *protoc
 	}
 }
 
+// handleOpenRoom ignores a lack of capacity, because an empty room has no load.
 func (a *Agent) handleOpenRoom(request OpenRoom) {
-	if target, err := a.placeRoom(request.Room, replica.Attach{}); err == nil {
+	target, err := a.placeRoom(request.Room, replica.Attach{})
+	if active := a.listActiveNodes(); err != nil && len(active) > 0 {
+		target, err = slices.MinFunc(active, compareUtilization).Node, nil
+	}
+	if err == nil {
 		a.emit(SendHandover{Target: target, Handover: Handover{Reason: store.ClaimCreate, Rooms: []RoomID{{Name: request.Room}}}})
 	}
 }

@@ -1,10 +1,15 @@
 package admin
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
+	"net/url"
+	"path"
+	"slices"
 	"strings"
 
 	"github.com/wovenleaf/rsfu/internal/platform/textfile"
@@ -24,6 +29,7 @@ const (
 	CodeInvalidRequest protocol.ErrorCode = "invalid_request"
 	CodeNotFound       protocol.ErrorCode = "not_found"
 	CodeNoTarget       protocol.ErrorCode = "no_target"
+	CodeAmbiguousNode  protocol.ErrorCode = "ambiguous_node"
 	CodeUnconfirmed    protocol.ErrorCode = "unconfirmed"
 	CodeUnreadableRoom protocol.ErrorCode = "unreadable_room"
 )
@@ -34,7 +40,7 @@ func getStatus(code protocol.ErrorCode) int {
 		return http.StatusBadRequest
 	case CodeNotFound:
 		return http.StatusNotFound
-	case CodeNoTarget, CodeOldNodes, room.CodeTooManyRestrictions:
+	case CodeNoTarget, CodeAmbiguousNode, CodeOldNodes, room.CodeTooManyRestrictions:
 		return http.StatusConflict
 	case room.CodeIdempotencyKeyReused:
 		return http.StatusUnprocessableEntity
@@ -67,6 +73,15 @@ func writeJSON(response http.ResponseWriter, status int, body any) {
 	_ = json.NewEncoder(response).Encode(body)
 }
 
+var errEmptyBody = protocol.Errorf(CodeInvalidRequest, "body is not the expected JSON object: it is empty")
+
+func decodeOptionalBody(request *http.Request, body any) error {
+	if err := decodeBody(request, body); !errors.Is(err, errEmptyBody) {
+		return err
+	}
+	return nil
+}
+
 // decodeBody refuses unknown fields, null and trailing text, because each would silently withdraw a grant.
 func decodeBody(request *http.Request, body any) error {
 	data, err := io.ReadAll(request.Body)
@@ -74,6 +89,9 @@ func decodeBody(request *http.Request, body any) error {
 		return protocol.Errorf(CodeInvalidRequest, "read the body: %v", err)
 	}
 	text := textfile.Trim(string(data))
+	if text == "" {
+		return errEmptyBody
+	}
 	decoder := json.NewDecoder(strings.NewReader(text))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(body); err != nil {
@@ -85,13 +103,31 @@ func decodeBody(request *http.Request, body any) error {
 	return nil
 }
 
-func validatePath(request *http.Request) error {
-	for _, parameter := range []string{"room", "identity", "node", idempotencyKeyHeader} {
-		value := request.PathValue(parameter)
-		if parameter == idempotencyKeyHeader {
-			value = request.Header.Get(parameter)
+// validateRequest refuses a bad name, and a query parameter or a field that the route would ignore.
+func validateRequest(request *http.Request) error {
+	resource := path.Base(request.Pattern)
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	isList := slices.Contains([]string{"rooms", "participants", "restrictions", "nodes"}, resource)
+	for name, values := range query {
+		if !isList || name != "limit" && name != "after" || len(values) > 1 {
+			err = fmt.Errorf("query parameter %.80q is unknown or repeated", name)
 		}
-		if value != "" {
+	}
+	if key := request.Header.Get(idempotencyKeyHeader); key != "" {
+		err = errors.Join(err, protocol.ValidateName(idempotencyKeyHeader, key))
+	}
+	if err != nil {
+		return protocol.Errorf(CodeInvalidRequest, "%v", err)
+	}
+	if !slices.Contains([]string{"mute", "grants", "move"}, resource) {
+		err = decodeOptionalBody(request, &struct{}{})
+	}
+	return cmp.Or(validatePath(request), err)
+}
+
+func validatePath(request *http.Request) error {
+	for _, parameter := range []string{"room", "identity", "node"} {
+		if value := request.PathValue(parameter); value != "" {
 			if err := protocol.ValidateName(parameter, value); err != nil {
 				return protocol.Errorf(CodeInvalidRequest, "%v", err)
 			}

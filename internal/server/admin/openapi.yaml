@@ -216,7 +216,7 @@ components:
   parameters:
     room: {name: room, in: path, required: true, schema: {type: string}}
     identity: {name: identity, in: path, required: true, schema: {type: string}}
-    node: {name: node, in: path, required: true, schema: {type: string}}
+    node: {name: node, in: path, required: true, schema: {type: string}, description: A name. A listed node's incarnation works too.}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     after: {name: after, in: query, schema: {type: string}, description: The `next` of the previous page.}
     idempotencyKey:
@@ -328,7 +328,7 @@ components:
       properties:
         code:
           type: string
-          enum: [invalid_request, not_found, no_target, old_nodes, too_many_restrictions, idempotency_key_reused, unreadable_room, retry, unconfirmed]
+          enum: [invalid_request, not_found, no_target, ambiguous_node, old_nodes, too_many_restrictions, idempotency_key_reused, unreadable_room, retry, unconfirmed]
         message: {type: string}
     RoomPage:
       type: object

@@ -3,7 +3,9 @@ package admin
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,7 +15,7 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// maxConcurrentReads keeps a page of rooms from crowding out commits and lease renewals.
+// maxConcurrentReads keeps the pages of rooms from crowding out commits and lease renewals.
 const maxConcurrentReads = 8
 
 func (s *Server) listRooms(request *http.Request) (any, error) {
@@ -34,6 +36,10 @@ func (s *Server) listRooms(request *http.Request) (any, error) {
 	group.SetLimit(maxConcurrentReads)
 	for index, ownership := range page.Items {
 		group.Go(func() error {
+			if err := s.listReads.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			defer s.listReads.Release(1)
 			state, err := s.readState(ctx, ownership)
 			rooms[index] = describeRoom(ownership, state)
 			if err != nil && classifyError(err).Code == CodeUnreadableRoom {
@@ -88,7 +94,23 @@ func (s *Server) getNode(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return selectItem(request, "node", describeNodes(records))
+	return selectNode(request, records)
+}
+
+// selectNode returns the one node whose name or incarnation is in the request's path.
+func selectNode(request *http.Request, records store.Update) (Node, error) {
+	name := request.PathValue("node")
+	matches := slices.DeleteFunc(slices.Collect(maps.Values(describeNodes(records))), func(node Node) bool {
+		return node.Name != name && node.Incarnation != name
+	})
+	switch len(matches) {
+	case 0:
+		return Node{}, protocol.Errorf(CodeNotFound, "node %q was not found", name)
+	case 1:
+		return matches[0], nil
+	default:
+		return Node{}, protocol.Errorf(CodeAmbiguousNode, "%d nodes are named %q; use an incarnation from `rsfu node list --json` instead", len(matches), name)
+	}
 }
 
 // selectItem returns the item that a parameter of the request's path names.
@@ -100,8 +122,12 @@ func selectItem[T any](request *http.Request, parameter string, items map[string
 	return item, nil
 }
 
-// readRecords returns every owner and node record, as the first update of a watch lists them.
-func (s *Server) readRecords(ctx context.Context) (records store.Update, err error) {
+// readRecords returns every owner and node record.
+func (s *Server) readRecords(ctx context.Context) (store.Update, error) {
+	return s.records.getRecords(ctx, s.readFirstUpdate)
+}
+
+func (s *Server) readFirstUpdate(ctx context.Context) (records store.Update, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	err = s.store.Watch(ctx, func(update store.Update) {

@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"fmt"
+	"hash/crc32"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/room"
@@ -96,26 +98,31 @@ func describeRestrictions(state room.State) map[string]Restriction {
 	return restrictions
 }
 
-// indexNodes returns the records by name. A crashed incarnation's record remains for a few seconds, and
+// getNodeKey sorts by name, and tells apart two machines that have the same one. Its suffix needs no escaping in a query.
+func getNodeKey(node protocol.Node) string {
+	return fmt.Sprintf("%s!%08x", node.Name, crc32.ChecksumIEEE([]byte(node.URL)))
+}
+
+// indexNodes returns the records by getNodeKey. A crashed incarnation's record remains for a few seconds, and
 // precedes that of its successor.
 func indexNodes(records store.Update) map[string]store.NodeRecord {
 	nodes := map[string]store.NodeRecord{}
 	for _, record := range records.Nodes {
 		if !record.Swept {
-			nodes[record.Name] = record
+			nodes[getNodeKey(record.Node.Node)] = record
 		}
 	}
 	return nodes
 }
 
-// describeNodes returns the nodes by name.
+// describeNodes returns the nodes by getNodeKey.
 func describeNodes(records store.Update) map[string]Node {
 	nodes, roomCounts := map[string]Node{}, map[string]int{}
 	for _, ownership := range records.Ownerships {
 		roomCounts[ownership.Owner.Incarnation]++
 	}
-	for name, record := range indexNodes(records) {
-		nodes[name] = Node{
+	for key, record := range indexNodes(records) {
+		nodes[key] = Node{
 			Node: record.Node.Node, Version: record.Version, Draining: record.Draining, Overloaded: record.Overloaded,
 			Stalling: record.Stalling, Host: record.Host, Zone: record.Zone,
 			Load: record.Load, Capacity: record.Capacity, RoomCount: max(roomCounts[record.Incarnation], int(record.DrainingRoomCount)),

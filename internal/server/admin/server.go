@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/server/bearer"
@@ -49,6 +51,9 @@ type Server struct {
 	peers    Peers
 	openRoom func(roomName string)
 	mux      *http.ServeMux
+	records  *sharedRead
+	// listReads limits the logs that all pages of rooms read at a time.
+	listReads *semaphore.Weighted
 }
 
 // handler returns the body of a 200 response, or an error for writeError.
@@ -67,6 +72,7 @@ func NewServer(key auth.Key, roomStore Store, peers Peers, openRoom func(roomNam
 		return nil, err
 	}
 	s := &Server{store: roomStore, peers: peers, openRoom: openRoom, mux: http.NewServeMux()}
+	s.records, s.listReads = newSharedRead(), semaphore.NewWeighted(maxConcurrentReads)
 	for pattern, handle := range s.listRoutes() {
 		s.mux.Handle(pattern, bearer.RequireToken(token, handle))
 	}
@@ -107,13 +113,13 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 }
 
 func (handle handler) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	if err := validatePath(request); err != nil {
+	request.Body = http.MaxBytesReader(response, request.Body, maxBodyBytes)
+	if err := validateRequest(request); err != nil {
 		writeError(response, err)
 		return
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
 	defer cancel()
-	request.Body = http.MaxBytesReader(response, request.Body, maxBodyBytes)
 	body, err := handle(request.WithContext(ctx))
 	if err != nil {
 		writeError(response, err)

@@ -83,7 +83,7 @@ func (s *Server) attemptModeration(ctx context.Context, command Command) (result
 		}
 	}
 	s.openRoom(command.Room)
-	return result, fmt.Errorf("no node has claimed room %q; each may be draining or full", command.Room)
+	return result, fmt.Errorf("no node has claimed room %q; each may be draining", command.Room)
 }
 
 // parseModeration generates an idempotency key if the request has none, because the server retries too.
@@ -111,7 +111,7 @@ func parseModeration(action room.ModerationAction, request *http.Request) (moder
 
 func (s *Server) moveRoom(request *http.Request) (any, error) {
 	command := Command{Room: request.PathValue("room"), Move: &MoveRequest{}}
-	if err := decodeBody(request, command.Move); err != nil && request.ContentLength != 0 {
+	if err := decodeOptionalBody(request, command.Move); err != nil {
 		return nil, err
 	}
 	if id := getReceiptID(request); id != "" {
@@ -155,12 +155,12 @@ func (s *Server) newDrainHandler(draining bool) handler {
 			if err != nil {
 				return Node{}, err
 			}
-			node, err := selectItem(request, "node", describeNodes(records))
+			node, err := selectNode(request, records)
 			if err != nil || node.Draining == draining && node.Incarnation == acknowledgedIncarnation {
 				return node, err
 			}
 			command := Command{Draining: &draining, Incarnation: node.Incarnation, Revision: records.Revision}
-			if _, err = s.sendCommand(ctx, indexNodes(records)[node.Name].Node, command); err == nil {
+			if _, err = s.sendCommand(ctx, indexNodes(records)[getNodeKey(node.Node)].Node, command); err == nil {
 				acknowledgedIncarnation = node.Incarnation
 			}
 			return node, cmp.Or(err, fmt.Errorf("node %q has not updated its record", node.Name))

@@ -22,3 +22,35 @@ func TestCommandThatChangesNothingIsStillSent(t *testing.T) {
 		{Room: "algebra", Move: &admin.MoveRequest{Node: "first"}, Revision: revision},
 	}, f.commands)
 }
+
+func TestIgnoredInputIsRefused(t *testing.T) {
+	f := newFixture(t, "algebra")
+	for _, request := range [][3]string{
+		{"PUT", "/algebra/bans/alice", `{"duration": 60}`},
+		{"DELETE", "/algebra/participants/alice", `{"duration": 60}`},
+		{"POST", "/algebra/close", `{"duration": 60}`},
+		{"POST", "/algebra/force-delete", `{"duration": 60}`},
+		{"PUT", "/algebra/bans/alice?duration=60"},
+		{"GET", "?duration=60"},
+	} {
+		response := f.sendRequest(request[0], "/v1/rooms"+request[1], request[2])
+		require.Equal(t, http.StatusBadRequest, response.Code, request)
+		require.Contains(t, response.Body.String(), "duration")
+	}
+	require.Empty(t, f.commands)
+	require.Equal(t, http.StatusOK, f.sendRequest("PUT", "/v1/rooms/algebra/bans/alice", "{}").Code)
+}
+
+func TestNodesWithOneNameAreListedAndAddressedByIncarnation(t *testing.T) {
+	f := newFixture(t)
+	for index, incarnation := range []string{"first", "second"} {
+		node := store.Node{Node: protocol.Node{Name: "clone", Incarnation: incarnation, URL: "ws://" + incarnation}}
+		require.NoError(t, f.store.PutNode(t.Context(), store.NodeRecord{Node: node, DrainingRoomCount: int64(index)}))
+	}
+	nodes, err := admin.ListAll[admin.Node](t.Context(), f.startClient(), "nodes")
+	require.NoError(t, err)
+	require.Len(t, nodes, 2)
+	require.Equal(t, http.StatusConflict, f.sendRequest("PUT", "/v1/nodes/clone/drain", "").Code)
+	require.Empty(t, f.commands)
+	require.Contains(t, f.sendRequest("GET", "/v1/nodes/second", "").Body.String(), `"room_count":1`)
+}
