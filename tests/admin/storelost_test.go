@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 	"github.com/stretchr/testify/require"
@@ -53,6 +54,7 @@ func TestLostStoreIsReportedUntilTheBackendAcceptsIt(t *testing.T) {
 	require.Equal(t, lost, repeated)
 
 	tutor.WaitForEnd(protocol.CodeStoreLost)
+	c.requireRefusedJoin(c.signToken("banned", time.Now().Add(-30*time.Minute)), protocol.CodeInvalidToken)
 	c.joinParticipant("tutor")
 	_, after := r.receiveType(c, room.RoomStarted, http.StatusOK)
 	require.Greater(t, after.Data.RoomInstance, lost.Data.RoomInstance)

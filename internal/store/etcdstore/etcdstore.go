@@ -43,8 +43,8 @@ type Config struct {
 	// TLS holds the client certificate and the CA of the members, whose certificates must name the
 	// hosts in Endpoints. If it is nil, connections are plaintext.
 	TLS *tls.Config
-	// LostGeneration is that of an earlier Store that returned store.ErrStoreLost. If the store still has
-	// it, it was rolled back, and Open starts a new generation so that every node learns of the loss.
+	// LostGeneration is that of an earlier Store that returned store.ErrStoreLost. If the store has no later
+	// one, it was rolled back, and Open starts a new generation so that every node learns of the loss.
 	LostGeneration Generation
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
@@ -64,6 +64,10 @@ type Store struct {
 	instanceOffset int64
 	// hasSeenLoss tells that Config.LostGeneration was set.
 	hasSeenLoss bool
+	// followsLoss tells that this node, or the one that started the generation, knew an earlier one.
+	followsLoss bool
+	// renewals has the knownRevision of each incarnation's last renewal, with the time of its request.
+	renewals sync.Map
 
 	mutex     sync.Mutex
 	known     knownRevision
@@ -108,6 +112,14 @@ func (s *Store) Generation() Generation {
 // sums of an epoch and the start of a generation in microseconds do not overlap between generations.
 func (s *Store) InstanceOffset() int64 {
 	return s.instanceOffset
+}
+
+// GetLossTime returns the start of the generation if that is known to replace a lost one, or else the zero time.
+func (s *Store) GetLossTime() time.Time {
+	if !s.followsLoss {
+		return time.Time{}
+	}
+	return time.UnixMicro(s.instanceOffset)
 }
 
 // Close closes the connections. End the contexts of Watch and RunCompaction first.

@@ -58,26 +58,40 @@ func (s *Store) advanceAdoption(ctx context.Context, lost Generation) (isAdopted
 			return false, err
 		}
 	}
-	if majority.generation == "" || majority.generation == lost {
-		return false, s.startGeneration(ctx, majority, lost, cmp.Or(identity.Format, finalizedFormat))
-	}
-	var generation recordpb.Generation
-	if err := decodeRecord(newEntry(generationKey, string(majority.generation)), &generation); err != nil {
+	generation, err := decodeGeneration(majority.generation)
+	if err != nil {
 		return false, err
 	}
+	lostGeneration, err := decodeGeneration(lost)
+	if err != nil {
+		return false, err
+	}
+	if majority.generation == "" || lost != "" && generation.InstanceOffset <= lostGeneration.InstanceOffset {
+		return false, s.startGeneration(ctx, majority, lostGeneration.InstanceOffset, cmp.Or(identity.Format, finalizedFormat))
+	}
+	s.followsLoss = s.hasSeenLoss || generation.FollowsLoss
 	s.id, s.generation, s.instanceOffset = identity.StoreId, majority.generation, generation.InstanceOffset
 	s.recordRevision(majority.revision)
 	return true, nil
 }
 
+// decodeGeneration returns an empty record for "".
+func decodeGeneration(generation Generation) (*recordpb.Generation, error) {
+	record := &recordpb.Generation{}
+	if generation == "" {
+		return record, nil
+	}
+	return record, decodeRecord(newEntry(generationKey, string(generation)), record)
+}
+
 // startGeneration writes a generation record, unless another node has done so since majority was read. An empty
 // or rolled-back store also gets a new identity with format, so that no client resumes into another history.
-func (s *Store) startGeneration(ctx context.Context, majority viewReply, lost Generation, format uint32) error {
-	generation := &recordpb.Generation{Format: baseFormat, Id: rand.Text()}
+func (s *Store) startGeneration(ctx context.Context, majority viewReply, lostOffset int64, format uint32) error {
+	generation := &recordpb.Generation{Format: baseFormat, Id: rand.Text(), FollowsLoss: s.hasSeenLoss}
 	// A store from a release without generations keeps the instance numbers of its rooms.
-	isNewHistory := majority.identity == "" || lost != ""
+	isNewHistory := majority.identity == "" || s.hasSeenLoss
 	if isNewHistory {
-		generation.InstanceOffset = time.Now().UnixMicro()
+		generation.InstanceOffset = max(time.Now().UnixMicro(), lostOffset+1)
 	}
 	value, err := encodeRecord(generationKey, generation)
 	if err != nil {

@@ -10,12 +10,6 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store/etcdstore/recordpb"
 )
 
-// RenewLease implements store.Store.
-func (s *Store) RenewLease(ctx context.Context, incarnation string) (int64, error) {
-	result, err := s.executeOperations(ctx, requestTimeout, clientv3.OpPut(leasePrefix+incarnation, ""))
-	return result.revision, err
-}
-
 // ListLeases implements store.Store.
 func (s *Store) ListLeases(ctx context.Context) (map[string]int64, error) {
 	entries, _, err := s.readPrefix(ctx, leasePrefix, requestTimeout)

@@ -87,8 +87,10 @@ type Generation struct {
 	Id     string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// The start of the generation in Unix microseconds, or 0 in a store that is older than this record.
 	InstanceOffset int64 `protobuf:"varint,3,opt,name=instance_offset,json=instanceOffset,proto3" json:"instance_offset,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node that started the generation knew an earlier one.
+	FollowsLoss   bool `protobuf:"varint,4,opt,name=follows_loss,json=followsLoss,proto3" json:"follows_loss,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Generation) Reset() {
@@ -140,6 +142,13 @@ func (x *Generation) GetInstanceOffset() int64 {
 		return x.InstanceOffset
 	}
 	return 0
+}
+
+func (x *Generation) GetFollowsLoss() bool {
+	if x != nil {
+		return x.FollowsLoss
+	}
+	return false
 }
 
 type Incarnation struct {
@@ -614,12 +623,13 @@ const file_store_record_proto_rawDesc = "" +
 	"rsfu.store\"=\n" +
 	"\bIdentity\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x19\n" +
-	"\bstore_id\x18\x02 \x01(\tR\astoreId\"]\n" +
+	"\bstore_id\x18\x02 \x01(\tR\astoreId\"\x80\x01\n" +
 	"\n" +
 	"Generation\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12'\n" +
-	"\x0finstance_offset\x18\x03 \x01(\x03R\x0einstanceOffset\"^\n" +
+	"\x0finstance_offset\x18\x03 \x01(\x03R\x0einstanceOffset\x12!\n" +
+	"\ffollows_loss\x18\x04 \x01(\bR\vfollowsLoss\"^\n" +
 	"\vIncarnation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x10\n" +
