@@ -5,7 +5,7 @@ Both were recorded in the manual as limits, and raised again by a review.
 Lost bans cannot be restored, so a node now refuses every token from before the second in which the new generation started. The cost: everyone needs a new token after a loss,
 and a backend whose clock is slow waits for that difference.
 
-A node looked only at the store's revision, which the writes of other nodes raise again. After a reconnection, its renewal now also requires that its own lease is not older than its last
+A node looked only at the store's revision, which the writes of other nodes raise again. Its renewal now also requires that its own lease is not older than its last
 confirmed renewal. A missing lease is not evidence, because a sweep removes it after any long pause.
 
 One case remains: if no node survives the loss, the new store looks like a first installation. Treating every installation as a loss would send a false `store.lost`, and refuse

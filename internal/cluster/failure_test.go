@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/store"
 )
 
 func TestFailingRoomIsClaimedWithBackoffUntilItIsDeleted(t *testing.T) {

@@ -66,7 +66,7 @@ type Store struct {
 	hasSeenLoss bool
 	// followsLoss tells that this node, or the one that started the generation, knew an earlier one.
 	followsLoss bool
-	// renewals has the knownRevision of each incarnation's last renewal, with the time of its request.
+	// renewals has the knownRevision of each incarnation's last renewal.
 	renewals sync.Map
 
 	mutex     sync.Mutex

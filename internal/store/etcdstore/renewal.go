@@ -16,20 +16,7 @@ import (
 func (s *Store) RenewLease(ctx context.Context, incarnation string) (int64, error) {
 	value, _ := s.renewals.Load(incarnation)
 	last, _ := value.(knownRevision)
-	requestedAt := time.Now()
-	revision, err := s.writeLease(ctx, leasePrefix+incarnation, last)
-	if err == nil {
-		s.renewals.Store(incarnation, knownRevision{revision: revision, recordedAt: requestedAt})
-	}
-	return revision, err
-}
-
-func (s *Store) writeLease(ctx context.Context, key string, last knownRevision) (int64, error) {
-	// A rollback restarts a member, which breaks its connection.
-	if !s.pool.hasConnectedSince(last.recordedAt) {
-		result, err := s.executeOperations(ctx, requestTimeout, clientv3.OpPut(key, ""))
-		return result.revision, err
-	}
+	key := leasePrefix + incarnation
 	// A missing lease has been removed by a sweep.
 	isRolledBack := transaction{
 		conditions: []clientv3.Cmp{requireRevision(key, ">", 0), requireRevision(key, "<", last.revision)},
@@ -41,8 +28,13 @@ func (s *Store) writeLease(ctx context.Context, key string, last knownRevision) 
 		}
 		return result.revision, nil
 	}, isRolledBack.toOperation())
-	if errors.Is(err, errRevisionFell) && !errors.Is(err, store.ErrStoreLost) {
-		err = s.detectLoss(err, last)
+	switch {
+	case err == nil:
+		s.renewals.Store(incarnation, knownRevision{revision: revision, recordedAt: time.Now()})
+	case errors.Is(err, errRevisionFell) && !errors.Is(err, store.ErrStoreLost):
+		if err = s.detectLoss(err, last); !errors.Is(err, store.ErrStoreLost) {
+			s.renewals.Delete(incarnation)
+		}
 	}
 	return revision, err
 }
