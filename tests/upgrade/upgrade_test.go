@@ -178,6 +178,7 @@ func TestUpgradeRollbackAndSecondUpgrade(t *testing.T) {
 	}
 	waitForProgress(t, lessons)
 	for _, binary := range []string{current, release, current} {
+		runDocumentedStoreWait(t, c, binary)
 		for _, process := range c.ListProcesses() {
 			require.NoError(t, process.Terminate(waiter.NewContext(t)))
 			process.SetBinary(binary)
@@ -193,7 +194,9 @@ func TestUpgradeRollbackAndSecondUpgrade(t *testing.T) {
 }
 
 func TestFinalizationWaitsForEveryNodeOfTheBaseFormat(t *testing.T) {
-	c := clustertest.Start(t, localcluster.Config{Binary: buildCommand(t, extractRelease(t, baseFormatCommit), "rsfu"), StoreMemberCount: 1})
+	release := buildCommand(t, extractRelease(t, baseFormatCommit), "rsfu")
+	c := clustertest.Start(t, localcluster.Config{Binary: release, StoreMemberCount: 1})
+	runDocumentedStoreWait(t, c, release)
 	lessons := []*lesson{startLesson(t, c, roomNames[0])}
 	for index, oldNodes := range []string{"node-1,node-2", "node-2", "-"} {
 		require.NoError(t, c.Nodes[index].Terminate(waiter.NewContext(t)))

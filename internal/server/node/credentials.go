@@ -95,7 +95,8 @@ func (c *credentials) loadTURNSecret(config Config) error {
 		return turn.LoadIssuer(config.TURNURLs, config.TURNSecretFile)
 	})
 	c.issueICEServers = func(sessionID string) []protocol.ICEServer {
-		return []protocol.ICEServer{getIssuer().IssueCredentials(time.Now(), sessionID)}
+		// A client uses the credentials of its last Welcome for every later transport.
+		return []protocol.ICEServer{getIssuer().IssueCredentials(time.Now().Add(config.MaxSessionAge), sessionID)}
 	}
 	return err
 }

@@ -15,12 +15,7 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-const (
-	// credentialLifetime exceeds a class, because a client uses the credentials of its last Welcome
-	// for every later standby transport.
-	credentialLifetime = 6 * time.Hour
-	minSecretBytes     = 16
-)
+const minSecretBytes = 16
 
 // urlSyntax follows RFC 7065, and captures the port. A browser refuses to create a connection with any other URL.
 var urlSyntax = regexp.MustCompile(`^turns?:(?:[\w.-]+|\[[[:xdigit:]:]+\])(?::(\d+))?(?:\?transport=(?:udp|tcp))?$`)
@@ -60,8 +55,8 @@ func validateURL(url string) error {
 }
 
 // IssueCredentials returns credentials whose username names sessionID, and no person, in the TURN server's log.
-func (i *Issuer) IssueCredentials(now time.Time, sessionID string) protocol.ICEServer {
-	username := fmt.Sprintf("%d:%s", now.Add(credentialLifetime).Unix(), sessionID)
+func (i *Issuer) IssueCredentials(expiresAt time.Time, sessionID string) protocol.ICEServer {
+	username := fmt.Sprintf("%d:%s", expiresAt.Unix(), sessionID)
 	mac := hmac.New(sha1.New, i.secret)
 	mac.Write([]byte(username))
 	return protocol.ICEServer{URLs: i.urls, Username: username, Credential: base64.StdEncoding.EncodeToString(mac.Sum(nil))}

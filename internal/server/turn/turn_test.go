@@ -25,7 +25,7 @@ func TestCredentialIsTheHMACOfExpiryAndSession(t *testing.T) {
 	require.NoError(t, err)
 	// printf 1800021600:s1 | openssl dgst -sha1 -hmac 0123456789abcdef -binary | base64
 	expected := protocol.ICEServer{URLs: urls, Username: "1800021600:s1", Credential: "2Kxl/hncc6rZwxyNKm29BqysrGo="}
-	assert.Equal(t, expected, issuer.IssueCredentials(time.Unix(1_800_000_000, 0), "s1"))
+	assert.Equal(t, expected, issuer.IssueCredentials(time.Unix(1_800_021_600, 0), "s1"))
 }
 
 func TestInvalidSettingIsNamed(t *testing.T) {
