@@ -1,0 +1,20 @@
+package etcdstore
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
+)
+
+func TestKnownIssueLossThatNoNodeSurvivesIsNotDetected(t *testing.T) {
+	member := clustertest.StartStore(t, 1).Members[0]
+	lostID := openStore(t, member.Address).ID()
+	require.NoError(t, member.Wipe())
+	require.NoError(t, member.Start(t.Context()))
+	replacement := openStore(t, member.Address)
+	require.NotEqual(t, lostID, replacement.ID())
+	require.Zero(t, countLossReports(t, replacement))
+	require.Zero(t, replacement.GetLossTime())
+}
