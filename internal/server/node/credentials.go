@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"net/url"
@@ -96,7 +97,7 @@ func (c *credentials) loadTURNSecret(config Config) error {
 	})
 	c.issueICEServers = func(sessionID string) []protocol.ICEServer {
 		// A client uses the credentials of its last Welcome for every later transport.
-		return []protocol.ICEServer{getIssuer().IssueCredentials(time.Now().Add(config.MaxSessionAge), sessionID)}
+		return []protocol.ICEServer{getIssuer().IssueCredentials(time.Now().Add(cmp.Or(config.MaxSessionAge, auth.MaxTokenLifetime)), sessionID)}
 	}
 	return err
 }

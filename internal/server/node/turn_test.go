@@ -12,7 +12,9 @@ import (
 )
 
 func TestTURNCredentialsOutlastTheSession(t *testing.T) {
-	config := Config{TURNURLs: []string{"turn:turn.example.com"}, TURNSecretFile: filepath.Join(t.TempDir(), "turn.key"), MaxSessionAge: 30 * time.Hour}
+	var config Config
+	config.TURNURLs, config.TURNSecretFile = []string{"turn:turn.example.com"}, filepath.Join(t.TempDir(), "turn.key")
+	config.MaxSessionAge = 30 * time.Hour
 	require.NoError(t, os.WriteFile(config.TURNSecretFile, []byte("0123456789abcdef"), 0o600))
 	sessionEnd := time.Now().Add(config.MaxSessionAge)
 	loaded, err := loadCredentials(config)
