@@ -20,6 +20,8 @@ The agent refuses an attempt whose revision is over 5 s old, precedes the room's
 revision if it is still waiting. Drains and moves are always sent. A move that has asked its target to claim fails only after the owner has claimed the room again, so the
 store's fence refuses the late claim.
 
+A backend's request can queue at a paused node too, and has no revision. A node therefore answers writes with `retry` for 1 s after a pause of 2 s.
+
 Feeds and exchanges were already ordered by epoch and index. A late probe or waiting report can only extend a resume window.
 
 ## Cost
@@ -28,4 +30,4 @@ take one more attempt, 100 ms. Commands that pass through a node of the previous
 looks new, and only its idempotency key protects it.
 
 ## Tests
-`internal/cluster/command_test.go`, and `internal/server/admin/writes_test.go`.
+`internal/cluster/command_test.go`, and `writes_test.go` and `pause_test.go` in `internal/server/admin`.

@@ -116,7 +116,7 @@ func (n *node) newAdminHandler() (http.Handler, error) {
 		return nil, err
 	}
 	mux := http.NewServeMux()
-	mux.Handle("/v1/", api)
+	mux.Handle("/v1/", admin.RefuseQueuedWrites(n.ctx, api))
 	mux.Handle("/", monitoring)
 	return mux, nil
 }
