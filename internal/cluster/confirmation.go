@@ -23,6 +23,8 @@ type ConfirmRoom struct {
 	Room RoomID
 	// Index is the batch that every replica must have installed.
 	Index uint64
+	// Sequence is the last event that has to hold. For a repeated command it may precede the batch at Index.
+	Sequence uint64
 	// Tag belongs to the driver.
 	Tag any
 }
@@ -106,7 +108,7 @@ func (a *Agent) answerConfirmations() {
 
 // awaitFollowers returns the names of the nodes that have to act before the current epoch enforces held.
 func (a *Agent) awaitFollowers(running *runningRoom, held heldConfirmation) (names []string) {
-	names = a.pollFollowers(running, held.Index)
+	names = a.pollFollowers(running, held.ConfirmRoom)
 	if running.hasLostFollower || len(names) > 0 && a.uptime-held.arrivedAt >= followerTimeout {
 		a.reclaimRoom(running)
 		names = append(names, a.self.Name)
@@ -119,7 +121,7 @@ func (a *Agent) advanceConfirmation(running *runningRoom) (names []string) {
 	if running.confirmation.isComplete {
 		return nil
 	}
-	uninformed := filterNodes(a.directory.listKnownNodes(), func(node *nodeEntry) bool {
+	uninformed := filterNodes(append(a.directory.listKnownNodes(), a.directory.listDeletedNodes(a.uptime)...), func(node *nodeEntry) bool {
 		return !a.isSelf(node) && !running.confirmation.informed[node.Incarnation]
 	})
 	if running.confirmation.advance(a.uptime, uninformed); running.confirmation.isComplete {

@@ -15,6 +15,8 @@ type directory struct {
 	nodes    map[string]*nodeEntry // by incarnation
 	// swept has the nodes that are no longer registered but may still run. Their firstSeenAt is that of the sweep.
 	swept map[string]*nodeEntry
+	// deleted has the nodes whose records a sweep of the previous release may have deleted, as of their firstSeenAt.
+	deleted []*nodeEntry
 	// sweepRevision is the highest SweepRevision that the watch has delivered.
 	sweepRevision int64
 	// quorum is half of the nodes' addresses, rounded up.
@@ -116,6 +118,7 @@ func (d *directory) removeWatched(room string) {
 func (d *directory) applyNodes(now time.Duration, update store.Update) (nodesChanged bool) {
 	for _, incarnation := range d.listRemovedNodes(update) {
 		nodesChanged = nodesChanged || d.nodes[incarnation] != nil
+		d.rememberDeletedNode(now, incarnation)
 		delete(d.nodes, incarnation)
 		delete(d.swept, incarnation)
 	}

@@ -81,7 +81,7 @@ func TestModerationIsConfirmedOnlyAfterTheStandbyHasInstalledIt(t *testing.T) {
 	f.advanceTime(2 * time.Second)
 	f.isStandbyStuck = true
 	f.commitBatch(id, 1)
-	f.stepAgent(cluster.ConfirmRoom{Room: id, Index: 1})
+	f.stepAgent(cluster.ConfirmRoom{Room: id, Index: 1, Sequence: 1})
 	f.advanceTime(200 * time.Millisecond)
 	require.Empty(t, filterEffects[cluster.SendConfirmation](f))
 
@@ -95,7 +95,7 @@ func TestModerationFencesAStandbyThatDoesNotInstallIt(t *testing.T) {
 	id := f.createRooms(1)[0]
 	f.isStandbyStuck, f.effects = true, nil
 	f.commitBatch(id, 1)
-	f.stepAgent(cluster.ConfirmRoom{Room: id, Index: 1})
+	f.stepAgent(cluster.ConfirmRoom{Room: id, Index: 1, Sequence: 1})
 	f.advanceTime(300 * time.Millisecond)
 	require.Equal(t, store.ClaimReclaim, filterEffects[cluster.RoomClaimed](f)[0].Reason)
 	require.NotEmpty(t, filterEffects[cluster.SendConfirmation](f)[0].ForwardingNodes)

@@ -35,6 +35,8 @@ type follower struct {
 	wasSent, isFollowing bool
 	installedIndex       uint64
 	polledAt             time.Duration
+	// firstSequence is the last event of the first feed. The replica has no earlier state of this epoch.
+	firstSequence uint64
 }
 
 func (f *follower) markDue() {
@@ -51,6 +53,9 @@ func (f *follower) takeFeed() FeedRoom {
 		follow.Batches = f.unsent
 	default:
 		follow.Snapshot = committed.State.EncodeSnapshot()
+	}
+	if !f.wasSent {
+		f.firstSequence = committed.State.Sequence
 	}
 	f.sentIndex, f.unsent, f.unsentByteCount, f.wasSent = committed.Position.Index, nil, 0, true
 	return FeedRoom{Room: f.room.id.Name, Reason: f.room.reason, Number: f.number, Follow: follow}
@@ -150,10 +155,10 @@ func (a *Agent) removeFollower(f *follower) {
 	}
 }
 
-// pollFollowers asks the followers that may not have installed the batch at index, and returns their nodes' names.
-func (a *Agent) pollFollowers(running *runningRoom, index uint64) (names []string) {
+// pollFollowers asks the followers that may not enforce request, and returns their nodes' names.
+func (a *Agent) pollFollowers(running *runningRoom, request ConfirmRoom) (names []string) {
 	for _, f := range running.followers {
-		if !f.wasSent || f.installedIndex >= index {
+		if !f.wasSent || f.installedIndex >= request.Index || f.firstSequence >= request.Sequence {
 			continue
 		}
 		names = append(names, f.target.node.Name)

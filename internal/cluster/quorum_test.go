@@ -170,3 +170,29 @@ func TestDrainingNodePublishesARoomUntilItStopsForwarding(t *testing.T) {
 	f.advanceTime(2 * time.Second)
 	require.Zero(t, f.getPublishedRecord().DrainingRoomCount)
 }
+
+func TestSlowStandbyDelaysNoModerationThatItsFirstFeedIncludes(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.setReachablePeers([]store.Node{peerA}, 1)
+	id := f.createRooms(1)[0]
+	f.isStandbyStuck = true
+	committed := replica.Committed{Position: replica.Position{Epoch: id.Epoch, Index: 1}}
+	committed.State.Sequence = 7
+	f.stepAgent(cluster.RoomCommitted{Room: id.Name, Committed: committed})
+	f.stepAgent(cluster.ConfirmRoom{Room: id, Index: 1, Sequence: 7})
+	f.advanceTime(time.Second)
+	require.Equal(t, []cluster.SendConfirmation{{}}, filterEffects[cluster.SendConfirmation](f))
+	require.Len(t, filterEffects[cluster.RoomClaimed](f), 1)
+}
+
+func TestNodesThatThePreviousReleaseHasSweptPreventAConfirmation(t *testing.T) {
+	peers := []store.Node{peerA, peerB, peerC}
+	f := newFixture(t, peers...)
+	f.setReachablePeers(peers, 1)
+	for _, isolated := range peers[1:] {
+		f.putNode(store.NodeRecord{Node: isolated, Quorum: 2, PeerSocket: socketid.ID{Boot: isolated.Name}})
+		require.NoError(t, f.store.RemoveNode(t.Context(), store.Lapse{Incarnation: isolated.Incarnation, Revision: math.MaxInt64}))
+	}
+	nodes, _ := f.confirmRoom(f.createRooms(1)[0], time.Minute)
+	require.Equal(t, []string{peerB.Name, peerC.Name}, nodes)
+}

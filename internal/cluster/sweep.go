@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/platform/socketid"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -76,7 +75,7 @@ func (a *Agent) sweepLapsedNodes() {
 // isSuccessorOf reports whether this node could not run unless lapsed had exited. A record of the previous release
 // has no PeerSocket, so only its URL is compared.
 func (a *Agent) isSuccessorOf(lapsed *nodeEntry) bool {
-	return lapsed.URL == a.self.URL && (lapsed.PeerSocket == socketid.ID{} || a.config.PeerSocket.Excludes(lapsed.PeerSocket))
+	return lapsed.URL == a.self.URL && (!lapsed.hasPeerSocket() || a.config.PeerSocket.Excludes(lapsed.PeerSocket))
 }
 
 // advanceRemoval reports whether no permit, its own included, can rest on a vote of swept any longer.

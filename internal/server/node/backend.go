@@ -65,7 +65,9 @@ func (n *node) moderateRoom(ctx context.Context, command admin.Command) admin.Co
 // confirmModeration returns saved once no replica of the room can bypass it, and otherwise asks for a retry.
 func (n *node) confirmModeration(ctx context.Context, roomName string, saved replica.ModerationReply) admin.CommandResult {
 	replies := make(chan []string, 1)
-	n.sendToAgent(cluster.ConfirmRoom{Room: cluster.RoomID{Name: roomName, Epoch: saved.Position.Epoch}, Index: saved.Position.Index, Tag: replies})
+	n.sendToAgent(cluster.ConfirmRoom{
+		Room: cluster.RoomID{Name: roomName, Epoch: saved.Position.Epoch}, Index: saved.Position.Index, Sequence: saved.Result.Sequence, Tag: replies,
+	})
 	select {
 	case nodeNames := <-replies:
 		if len(nodeNames) == 0 {

@@ -123,7 +123,7 @@ func (r *runningRoom) handleModerationReply(reply replica.ModerationReply) {
 func (r *runningRoom) confirmModeration(call *moderationCall, reply replica.ModerationReply) {
 	w, id := r.node.world, cluster.RoomID{Name: r.id.Room, Epoch: reply.Position.Epoch}
 	history := w.oracle.getRoom(id.Name)
-	r.node.sendToAgent(cluster.ConfirmRoom{Room: id, Index: reply.Position.Index, Tag: func(forwardingNodes []string) {
+	r.node.sendToAgent(cluster.ConfirmRoom{Room: id, Index: reply.Position.Index, Sequence: reply.Result.Sequence, Tag: func(forwardingNodes []string) {
 		if len(forwardingNodes) > 0 {
 			w.counts["moderation: unconfirmed"]++
 			return

@@ -1,0 +1,8 @@
+# Beside a node of the previous release, an isolated half was forgotten after 5 s
+
+Found by the independent tester of operations. Two of four nodes were cut off, and a ban returned 200 while they kept forwarding.
+
+That release's sweep deletes a record, and the new nodes took every deletion for a node that has stopped. Writing the record again would only make the old node delete it again.
+While releases are mixed, a node now remembers such a node for 10 minutes, as that release does. The stricter rule needs every node upgraded.
+
+Test: `TestNodesThatThePreviousReleaseHasSweptPreventAConfirmation`.
