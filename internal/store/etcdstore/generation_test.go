@@ -38,7 +38,7 @@ func TestRenewalDetectsARollbackThatOtherWritesHaveHidden(t *testing.T) {
 	member := clustertest.StartStore(t, 1).Members[0]
 	s := openStore(t, member.Address)
 	renewLease := func() error {
-		_, err := s.RenewLease(t.Context(), "node")
+		_, err := s.RenewLease(t.Context(), t.Name())
 		return err
 	}
 	require.NoError(t, renewLease())
