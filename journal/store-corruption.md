@@ -14,4 +14,5 @@ The first three were judged from the source of etcd 3.7.4, and not measured.
 | Before serving, compare a digest from a concurrent transaction. Afterward, compare etcd's compaction hashes. A majority decides | **Chosen.** The second check costs no scan. An outvoted member erases its disk once the leader has committed without it |
 
 A running member can serve a damaged value until the next compaction. The checksums in the records cover that interval.
-The digest's duration on a database of hundreds of megabytes has not been measured. A peer that needs more than 5 s does not count.
+The digest's duration on a database of hundreds of megabytes has not been measured.
+The vote was later changed for [copies](bug-store-copied-damage.md) and [diverged revisions](bug-store-diverged-revision.md).

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/pkg/v3/ioutil"
@@ -21,6 +22,12 @@ type disk struct {
 	manifestPath   string
 	exclusionsPath string
 	lock           *fileutil.LockedFile
+
+	// See retention.go. copyMutex guards both paths and replacementCount, which grows whenever either is written.
+	replacedDirectory string
+	copyMarkerPath    string
+	copyMutex         sync.Mutex
+	replacementCount  int
 }
 
 // manifest is what a voter stores beside etcd's files.
@@ -51,11 +58,13 @@ func openDisk(directory string) (*disk, error) {
 	}
 	etcdDirectory := filepath.Join(directory, "rsfu-etcd")
 	return &disk{
-		etcdDirectory:  etcdDirectory,
-		manifestPath:   filepath.Join(datadir.ToMemberDir(etcdDirectory), "manifest.json"),
-		exclusionsPath: filepath.Join(datadir.ToMemberDir(etcdDirectory), "exclusions.json"),
-		walDirectory:   datadir.ToWALDir(etcdDirectory),
-		lock:           lock,
+		etcdDirectory:     etcdDirectory,
+		manifestPath:      filepath.Join(datadir.ToMemberDir(etcdDirectory), "manifest.json"),
+		exclusionsPath:    filepath.Join(datadir.ToMemberDir(etcdDirectory), "exclusions.json"),
+		replacedDirectory: filepath.Join(directory, "rsfu-replaced"),
+		copyMarkerPath:    filepath.Join(datadir.ToMemberDir(etcdDirectory), "unconfirmed-copy"),
+		walDirectory:      datadir.ToWALDir(etcdDirectory),
+		lock:              lock,
 	}, nil
 }
 

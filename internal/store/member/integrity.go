@@ -4,165 +4,231 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
-	"hash/maphash"
+	"maps"
 	"net/http"
+	"slices"
+	"strings"
+	"sync"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
-	"go.etcd.io/etcd/server/v3/storage/schema"
-	"google.golang.org/protobuf/proto"
 )
 
-// A member compares its database with the others' before it serves, and after each compaction. etcd's feature gates
-// for these two checks stay off, because they let one corrupt member stop healthy ones; see journal/store-corruption.md.
+// A member compares its database with the others' before it serves, and whenever a revision or the hash of a compaction
+// differs. etcd's feature gates for such checks stay off, because they let one corrupt member stop healthy ones; see
+// journal/store-corruption.md.
 
 const (
 	hashCheckInterval = 2 * time.Second
-	// digestPageSize is the number of revisions that computeDigest reads at once.
-	digestPageSize = 4000
+	// comparisonTimeout bounds one scan of every member's database.
+	comparisonTimeout = time.Minute
+	// comparisonPauseFactor is the ratio of the pause after a comparison to its duration.
+	comparisonPauseFactor = 10
+	// maxStartupComparisonCount lets a slow third member settle a difference before the client port opens.
+	maxStartupComparisonCount = 5
 )
 
 // errCorrupt marks a database that the member must replace with the leader's.
-var errCorrupt = errors.New("the database differs from that of a majority of the members")
+var errCorrupt = errors.New("the database is damaged, or differs from that of a majority of the members")
 
-// hashVote counts the members that report each hash of the same data.
-type hashVote struct {
-	memberCount int
-	counts      map[uint64]int
+// databaseProgress is the state of a voter that has applied every entry that was committed before the request.
+type databaseProgress struct {
+	Revision         int64               `json:"revision"`
+	CompactionHashes []mvcc.KeyValueHash `json:"compaction_hashes"`
 }
 
-func newHashVote(memberCount int, ownHash uint64) hashVote {
-	return hashVote{memberCount: memberCount, counts: map[uint64]int{ownHash: 1}}
+// progressPoll holds the progress of the other members by peer address, which they read between ownBefore and ownAfter.
+type progressPoll struct {
+	peers               map[string]databaseProgress
+	ownBefore, ownAfter databaseProgress
+	// unsupportedCount is the number of members that run the previous release. A scan can deadlock them.
+	unsupportedCount int
 }
 
-func (v hashVote) findMajority() (hash uint64, found bool) {
-	for hash, count := range v.counts {
-		if count > v.memberCount/2 {
-			return hash, true
+// hasDifference reports whether a peer's revision has diverged, or its hash of a compaction after checkedRevision.
+func (p progressPoll) hasDifference(checkedRevision int64) bool {
+	for _, peer := range p.peers {
+		if peer.Revision < p.ownBefore.Revision || peer.Revision > p.ownAfter.Revision {
+			return true
+		}
+		for _, own := range p.ownAfter.CompactionHashes {
+			if own.Revision > checkedRevision && slices.ContainsFunc(peer.CompactionHashes, func(other mvcc.KeyValueHash) bool {
+				return other.Revision == own.Revision && other.CompactRevision == own.CompactRevision && other.Hash != own.Hash
+			}) {
+				return true
+			}
 		}
 	}
-	return 0, false
+	return false
 }
 
-// compareHash returns errCorrupt if a majority of all members agrees on a hash other than ownHash. It returns as
-// soon as a majority agrees, so an unresponsive member does not delay it.
-func (m *member) compareHash(ctx context.Context, ownHash uint64, fetchHash func(ctx context.Context, address string) (uint64, error)) error {
-	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
-	defer cancel()
-	type reply struct {
-		hash uint64
-		err  error
+// getHighestRevision returns a revision that no member has compacted, even if the revisions have diverged.
+func (p progressPoll) getHighestRevision() int64 {
+	revision := p.ownAfter.Revision
+	for _, peer := range p.peers {
+		revision = max(revision, peer.Revision)
 	}
-	peers := m.server.Load().listMembers()
-	vote := newHashVote(len(peers), ownHash)
+	return revision
+}
+
+func (s *server) readProgress(ctx context.Context) (databaseProgress, error) {
+	if err := s.waitUntilCurrent(ctx); err != nil {
+		return databaseProgress{}, err
+	}
+	if !s.isVoter() {
+		return databaseProgress{}, errors.New("the member is not a voter")
+	}
+	return databaseProgress{s.KV().Rev(), s.KV().HashStorage().Hashes()}, nil
+}
+
+func (m *member) pollProgress(ctx context.Context, running *server) (poll progressPoll, err error) {
+	if poll.ownBefore, err = running.readProgress(ctx); err != nil {
+		return poll, err
+	}
+	peers := running.listMembers()
 	delete(peers, m.config.Name)
-	replies := make(chan reply, len(peers))
-	for _, address := range peers {
-		go func() {
-			hash, err := fetchHash(ctx, address)
-			replies <- reply{hash, err}
-		}()
+	poll.peers, poll.unsupportedCount = fetchFromPeers[databaseProgress](ctx, m.security, slices.Collect(maps.Values(peers)), progressPath, healthCheckTimeout)
+	poll.ownAfter, err = running.readProgress(ctx)
+	return poll, err
+}
+
+// fetchFromPeers returns the answers that arrive within timeout by address, and the number of peers that do not serve path.
+func fetchFromPeers[T any](ctx context.Context, s Security, addresses []string, path string, timeout time.Duration) (answers map[string]T, unsupportedCount int) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	answers = make(map[string]T)
+	var mutex sync.Mutex
+	var requests sync.WaitGroup
+	for _, address := range addresses {
+		requests.Go(func() {
+			answer, err := callPeer[T](ctx, s, http.MethodGet, address, path, nil)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err == nil {
+				answers[address] = answer
+			} else if errors.Is(err, errors.ErrUnsupported) {
+				unsupportedCount++
+			}
+		})
 	}
-	for range peers {
-		if next := <-replies; next.err == nil {
-			vote.counts[next.hash]++
-		}
-		if hash, found := vote.findMajority(); found && hash == ownHash {
-			return nil
-		} else if found {
-			return errCorrupt
-		}
+	requests.Wait()
+	return answers, unsupportedCount
+}
+
+// reportDatabase scans the database at revision. Some member has reached that, so every intact one has after a linearizable read.
+func (m *member) reportDatabase(ctx context.Context, running *server, revision int64) (databaseReport, error) {
+	if err := running.waitUntilCurrent(ctx); err != nil {
+		return databaseReport{}, err
 	}
-	if len(vote.counts) > 1 {
-		m.logger.Error("store databases differ, and no majority agrees", "member_counts_by_hash", vote.counts)
+	summary, err := summarizeDatabase(running.KV(), running.Backend(), revision)
+	if err != nil {
+		return databaseReport{}, err
+	}
+	if running.damagedCount.Swap(int64(summary.DamagedCount)) < int64(summary.DamagedCount) {
+		running.isComparisonDue.Store(true)
+	}
+	return databaseReport{summary, m.config.Name, uint64(running.MemberID()), m.disk.isCopy()}, nil
+}
+
+// fetchComparison has this member and the peers of poll scan their databases. It fails unless a majority answers.
+func (m *member) fetchComparison(ctx context.Context, running *server, poll progressPoll) (own databaseReport, c comparison, err error) {
+	revision := poll.getHighestRevision()
+	var scan sync.WaitGroup
+	scan.Go(func() { own, err = m.reportDatabase(ctx, running, revision) })
+	path := fmt.Sprintf("%s?revision=%d", reportPath, revision)
+	reports, _ := fetchFromPeers[databaseReport](ctx, m.security, slices.Collect(maps.Keys(poll.peers)), path, comparisonTimeout)
+	scan.Wait()
+	c = comparison{reports: append(slices.Collect(maps.Values(reports)), own), memberCount: max(len(m.config.Members), len(running.listMembers()))}
+	slices.SortFunc(c.reports, func(a, b databaseReport) int { return strings.Compare(a.Name, b.Name) })
+	if answerCount := len(c.reports) + poll.unsupportedCount; err == nil && answerCount <= c.memberCount/2 {
+		err = fmt.Errorf("comparing the databases needs %d members, and %d answered", c.memberCount/2+1, answerCount)
+	}
+	return own, c, err
+}
+
+// compareDatabases runs a comparison and acts on it. It returns errCorrupt when this member is to stop and copy the leader's database.
+func (m *member) compareDatabases(ctx context.Context, running *server, poll progressPoll) error {
+	replacementCount := m.disk.getReplacementCount()
+	own, c, err := m.fetchComparison(ctx, running, poll)
+	if err != nil {
+		return err
+	}
+	difference := c.checkAgreement(own)
+	if wasDifferent := running.isDatabaseDifferent.Swap(difference != nil); difference != nil && !wasDifferent {
+		m.logger.Error("store databases differ", "error", difference, "revision", poll.getHighestRevision())
+	}
+	switch {
+	case c.isConfirmed(own):
+		return m.disk.confirmDatabase(replacementCount, own.DamagedCount == 0)
+	case c.isCorrupt(own) && running.ensureLeaderAmong(ctx, c.listSources(own)) && c.canReplace(own):
+		return errCorrupt
+	case difference != nil && !own.HasRevision:
+		return fmt.Errorf("the revision of the database is behind that of another member: %s", errDatabasesDiffer.Error())
+	case difference != nil:
+		return errDatabasesDiffer
 	}
 	return nil
 }
 
-// verifyDatabase compares the current values of all keys with those of the other members.
-func (m *member) verifyDatabase(ctx context.Context, running *server) error {
-	revision := running.KV().Rev()
-	digest, err := running.computeDigest(revision)
-	if errors.Is(err, mvcc.ErrCompacted) {
-		return m.verifyDatabase(ctx, running)
+// ensureLeaderAmong reports whether one of sources leads, after a transfer of leadership if none did.
+func (s *server) ensureLeaderAmong(ctx context.Context, sources []databaseReport) bool {
+	leaderID := s.Lead()
+	if slices.ContainsFunc(sources, func(source databaseReport) bool { return source.MemberID == leaderID }) {
+		return true
 	}
-	return m.compareHash(ctx, digest, func(ctx context.Context, address string) (uint64, error) {
-		return callPeer[uint64](ctx, m.security, http.MethodGet, address, fmt.Sprintf("%s?revision=%d", digestPath, revision), nil)
-	})
+	ctx, cancel := context.WithTimeout(ctx, 2*s.Cfg.ElectionTimeout())
+	defer cancel()
+	return s.MoveLeader(ctx, leaderID, sources[0].MemberID) == nil
 }
 
-// runHashChecks compares the hashes that etcd computes during each compaction, until ctx ends or one is outvoted.
-func (m *member) runHashChecks(ctx context.Context, running *server) error {
-	var checkedRevision int64
-	for {
-		// The pause lets the other members finish the same compaction.
-		hashes := running.KV().HashStorage().Hashes()
-		if !sleep(ctx, hashCheckInterval) {
-			return ctx.Err()
+// verifyDatabase returns nil once the member may serve: a majority has answered, and the database agrees with
+// theirs or has a difference that cannot be repaired now.
+func (m *member) verifyDatabase(ctx context.Context, running *server) error {
+	for comparisonCount := 1; ; comparisonCount++ {
+		poll, err := m.pollProgress(ctx, running)
+		if err == nil {
+			running.comparedPeerCount = len(poll.peers)
+			err = m.compareDatabases(ctx, running, poll)
 		}
-		if len(hashes) == 0 || hashes[len(hashes)-1].Revision == checkedRevision {
-			continue
-		}
-		own := hashes[len(hashes)-1]
-		checkedRevision = own.Revision
-		err := m.compareHash(ctx, uint64(own.Hash), func(ctx context.Context, address string) (uint64, error) {
-			return m.fetchCompactionHash(ctx, address, own)
-		})
-		if err != nil {
+		if err == nil || errors.Is(err, errCorrupt) {
 			return err
 		}
+		if errors.Is(err, errDatabasesDiffer) && comparisonCount >= maxStartupComparisonCount {
+			return nil
+		}
+		m.setReadiness(err)
+		if !sleep(ctx, min(time.Duration(comparisonCount)*pollInterval, hashCheckInterval)) {
+			return ctx.Err()
+		}
 	}
 }
 
-// fetchCompactionHash returns the hash that the member at address has for the same revisions as own.
-func (m *member) fetchCompactionHash(ctx context.Context, address string, own mvcc.KeyValueHash) (uint64, error) {
-	hashes, err := callPeer[[]mvcc.KeyValueHash](ctx, m.security, http.MethodGet, address, hashesPath, nil)
-	if err != nil {
-		return 0, err
-	}
-	for _, hash := range hashes {
-		if hash.Revision == own.Revision && hash.CompactRevision == own.CompactRevision {
-			return uint64(hash.Hash), nil
+// runHashChecks compares the revisions, and the hashes that etcd computes during each compaction, until ctx ends or the
+// database is to be replaced. It scans the databases after a difference, until that is settled, and when a member returns.
+func (m *member) runHashChecks(ctx context.Context, running *server) error {
+	var checkedRevision int64
+	for pause := hashCheckInterval; sleep(ctx, pause); {
+		pause = hashCheckInterval
+		poll, err := m.pollProgress(ctx, running)
+		if err != nil {
+			continue
 		}
-	}
-	return 0, fmt.Errorf("the member at %s has no hash for revision %d", address, own.Revision)
-}
-
-// computeDigest sums the checksums of the keys that exist at revision, which the member must have applied. The result
-// does not depend on compaction, and the scan blocks no write. The only error is mvcc.ErrCompacted.
-func (s *server) computeDigest(revision int64) (uint64, error) {
-	// Paging is correct only for revisions that have left the write buffer.
-	s.KV().Commit()
-	transaction := s.Backend().ConcurrentReadTx()
-	transaction.RLock()
-	// Indexing by a hash of the key saves a copy of every key.
-	checksums, seed := make(map[uint64]uint32), maphash.MakeSeed()
-	start, end := mvcc.NewRevBytes(), mvcc.RevToBytes(mvcc.Revision{Main: revision + 1}, mvcc.NewRevBytes())
-	for {
-		revisions, values := transaction.UnsafeRange(schema.Key, start, end, digestPageSize)
-		if len(revisions) == 0 {
-			break
+		hasNewPeer := len(poll.peers) > running.comparedPeerCount
+		running.comparedPeerCount = len(poll.peers)
+		isDue := running.isComparisonDue.Swap(false) || running.isDatabaseDifferent.Load() || hasNewPeer && m.disk.needsConfirmation()
+		if !isDue && !poll.hasDifference(checkedRevision) {
+			continue
 		}
-		for index, value := range values {
-			var pair mvccpb.KeyValue
-			_ = proto.Unmarshal(value, &pair) // An undecodable value changes the digest, which reports it.
-			if key := maphash.Bytes(seed, pair.Key); mvcc.IsTombstone(revisions[index]) {
-				delete(checksums, key)
-			} else {
-				checksums[key] = crc32.ChecksumIEEE(value)
-			}
+		startTime := time.Now()
+		switch err := m.compareDatabases(ctx, running, poll); {
+		case errors.Is(err, errCorrupt):
+			return err
+		case err != nil:
+			running.isComparisonDue.Store(true)
+		default:
+			checkedRevision = running.KV().FirstRev()
 		}
-		start = append(append(start[:0], revisions[len(revisions)-1]...), 0)
+		pause = min(max(pause, comparisonPauseFactor*time.Since(startTime)), comparisonTimeout)
 	}
-	transaction.RUnlock()
-	if s.KV().FirstRev() > revision {
-		return 0, mvcc.ErrCompacted
-	}
-	var digest uint64
-	for _, checksum := range checksums {
-		digest += uint64(checksum)
-	}
-	return digest, nil
+	return ctx.Err()
 }

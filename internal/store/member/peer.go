@@ -35,9 +35,14 @@ func (m *member) servePeerPort() (*http.Server, error) {
 	mux.HandleFunc("POST "+forceStartPath, func(w http.ResponseWriter, _ *http.Request) { writeResult(w, struct{}{}, m.forceStart()) })
 	mux.Handle("POST "+fencePath, m.requireServer(m.handleFence))
 	mux.HandleFunc("GET "+lastEntryPath, m.handleLastEntry)
-	mux.Handle("GET "+digestPath, m.requireServer((*server).handleDigest))
+	mux.Handle("GET "+progressPath, m.requireServer((*server).handleProgress))
+	mux.Handle("GET "+reportPath, m.newReportHandler(func(report databaseReport) any { return report }))
+	mux.Handle("GET "+snapshotCheckPath, m.requireServer(m.handleSnapshotCheck))
+	// Only the previous release requests these two.
+	mux.Handle("GET "+digestPath, m.newReportHandler(func(report databaseReport) any { return report.Digest }))
 	mux.Handle("GET "+hashesPath, m.requireServer((*server).handleHashes))
 	mux.Handle("/metrics", m.newMetricsHandler())
+	mux.Handle("POST "+rafthttp.RaftSnapshotPrefix, m.requireServer(m.handleSnapshot))
 	mux.Handle("/", m.requireServer((*server).handleRaft))
 	httpServer := &http.Server{Handler: mux}
 	go func() { _ = httpServer.Serve(listener) }()
@@ -81,19 +86,25 @@ func (s *server) handleHashes(w http.ResponseWriter, _ *http.Request) {
 	writeResult(w, s.KV().HashStorage().Hashes(), nil)
 }
 
-func (s *server) handleDigest(w http.ResponseWriter, r *http.Request) {
-	revision, err := strconv.ParseInt(r.FormValue("revision"), 10, 64)
-	if err != nil {
-		http.Error(w, "revision: "+err.Error(), http.StatusBadRequest)
-		return
-	}
-	// The caller has applied revision, so this member has too after a linearizable read.
-	if err := s.LinearizableReadNotify(r.Context()); err != nil {
-		writeResult(w, nil, err)
-		return
-	}
-	digest, err := s.computeDigest(revision)
-	writeResult(w, digest, err)
+func (s *server) handleProgress(w http.ResponseWriter, r *http.Request) {
+	progress, err := s.readProgress(r.Context())
+	writeResult(w, progress, err)
+}
+
+func (m *member) handleSnapshotCheck(running *server, w http.ResponseWriter, r *http.Request) {
+	writeResult(w, struct{}{}, m.checkSnapshotSource(context.WithoutCancel(r.Context()), running))
+}
+
+func (m *member) newReportHandler(selectResult func(databaseReport) any) http.HandlerFunc {
+	return m.requireServer(func(running *server, w http.ResponseWriter, r *http.Request) {
+		revision, err := strconv.ParseInt(r.FormValue("revision"), 10, 64)
+		if err != nil {
+			http.Error(w, "revision: "+err.Error(), http.StatusBadRequest)
+			return
+		}
+		report, err := m.reportDatabase(r.Context(), running, revision)
+		writeResult(w, selectResult(report), err)
+	})
 }
 
 func newLeaderHandler[T any](m *member, decide func(*server, context.Context, applicant) (T, error)) http.HandlerFunc {

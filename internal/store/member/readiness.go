@@ -19,14 +19,22 @@ const (
 
 var errNoLeader = errors.New("the member has no leader")
 
-// checkHealth fails unless the member can serve reads and writes now. A linearizable read needs a leader with a
-// majority, and waits until this member has written and applied every committed entry.
+// checkHealth fails unless the member can serve reads and writes now.
 func (s *server) checkHealth(ctx context.Context) error {
 	if s.Lead() == 0 {
 		return errNoLeader
 	}
 	if alarms := s.Alarms(); len(alarms) > 0 {
 		return fmt.Errorf("the store refuses writes because of the alarm %s", alarms[0].Alarm)
+	}
+	return s.waitUntilCurrent(ctx)
+}
+
+// waitUntilCurrent makes a linearizable read. That needs a leader with a majority, and waits until this member has
+// written and applied every committed entry.
+func (s *server) waitUntilCurrent(ctx context.Context) error {
+	if s.Lead() == 0 {
+		return errNoLeader
 	}
 	ctx, cancel := context.WithTimeout(ctx, healthCheckTimeout)
 	defer cancel()

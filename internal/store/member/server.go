@@ -61,6 +61,12 @@ type server struct {
 	isRestricted atomic.Bool
 	safePeers    sync.Map
 	fence        fence
+
+	// See integrity.go. damagedCount is that of the last scan, and comparedPeerCount that of the last poll.
+	isDatabaseDifferent atomic.Bool
+	isComparisonDue     atomic.Bool
+	damagedCount        atomic.Int64
+	comparedPeerCount   int
 }
 
 // newEtcdConfig returns the configuration of a member of an existing cluster. etcd reads members only

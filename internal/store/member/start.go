@@ -114,6 +114,9 @@ func (m *member) restartIfVerified(ctx context.Context, v view, leader Status) (
 		return nil, err
 	}
 	m.logger.Warn("erasing a stale data directory", "reason", result.StaleReason)
+	if err := m.disk.retainDirectory(); err != nil {
+		return nil, fmt.Errorf("retain the stale data: %w", err)
+	}
 	if err := m.resetDisk(); err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -13,15 +14,18 @@ import (
 
 // Paths of the API that members serve on their peer port, beside etcd's.
 const (
-	statusPath     = "/rsfu/status"
-	verifyPath     = "/rsfu/verify"
-	joinPath       = "/rsfu/join"
-	barrierPath    = "/rsfu/barrier"
-	lastEntryPath  = "/rsfu/last-entry"
-	digestPath     = "/rsfu/digest"
-	hashesPath     = "/rsfu/compaction-hashes"
-	fencePath      = "/rsfu/fence"
-	forceStartPath = "/rsfu/force-start"
+	statusPath        = "/rsfu/status"
+	verifyPath        = "/rsfu/verify"
+	joinPath          = "/rsfu/join"
+	barrierPath       = "/rsfu/barrier"
+	lastEntryPath     = "/rsfu/last-entry"
+	progressPath      = "/rsfu/database-progress"
+	reportPath        = "/rsfu/database-report"
+	snapshotCheckPath = "/rsfu/snapshot-check"
+	digestPath        = "/rsfu/digest"
+	hashesPath        = "/rsfu/compaction-hashes"
+	fencePath         = "/rsfu/fence"
+	forceStartPath    = "/rsfu/force-start"
 )
 
 const (
@@ -149,6 +153,9 @@ func callPeer[T any](ctx context.Context, s Security, method, peerAddress, path 
 	content, err := io.ReadAll(io.LimitReader(response.Body, maxBodySize))
 	if err != nil {
 		return result, err
+	}
+	if response.StatusCode == http.StatusNotFound {
+		return result, fmt.Errorf("%s returned %s: %w", request.URL, response.Status, errors.ErrUnsupported)
 	}
 	if response.StatusCode != http.StatusOK {
 		return result, fmt.Errorf("%s returned %s: %s", request.URL, response.Status, bytes.TrimSpace(content))

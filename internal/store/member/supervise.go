@@ -89,6 +89,9 @@ func (m *member) runHealthChecks(ctx context.Context, running *server) error {
 		if reason == nil {
 			reason = m.recordForcedStart(ctx, running)
 		}
+		if reason == nil && running.isDatabaseDifferent.Load() {
+			reason = errDatabasesDiffer
+		}
 		m.setReadiness(reason)
 		if err := m.saveManifest(); err != nil {
 			return err

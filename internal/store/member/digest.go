@@ -1,0 +1,81 @@
+package member
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"hash/maphash"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wovenleaf/rsfu/internal/store/checksum"
+)
+
+// scanIntervalCount is the number of revision intervals in which summarizeDatabase reads the database.
+const scanIntervalCount = 4096
+
+// databaseSummary describes the keys that exist at one revision. It is equal on all intact members.
+type databaseSummary struct {
+	// HasRevision is false, and Digest 0, if the database has not reached that revision.
+	HasRevision bool   `json:"has_revision"`
+	Digest      uint64 `json:"digest"`
+	// DamagedCount is the number of keys whose damage shows without a comparison.
+	DamagedCount int `json:"damaged_count"`
+}
+
+// summarizeDatabase scans the database of keyStore at revision. The result does not depend on compaction, and the
+// only error is mvcc.ErrCompacted.
+//
+// The scan blocks no write. It must not call keyStore.Commit, which deadlocks outside etcd's apply goroutine, nor
+// take a lock of etcd's while its transaction is open, because a defragmentation holds them and waits for it.
+func summarizeDatabase(keyStore mvcc.KV, database backend.Backend, revision int64) (databaseSummary, error) {
+	lastRevision := min(revision, keyStore.Rev())
+	summary := databaseSummary{HasRevision: lastRevision == revision}
+	transaction := database.ConcurrentReadTx()
+	transaction.RLock()
+	defer transaction.RUnlock()
+	if compactedRevision, _ := mvcc.UnsafeReadScheduledCompact(transaction); compactedRevision > revision {
+		return databaseSummary{}, mvcc.ErrCompacted
+	}
+	type keyState struct {
+		sum       uint32
+		isDamaged bool
+	}
+	// Indexing by a hash of the key saves a copy of every key.
+	states, seed := make(map[uint64]keyState), maphash.MakeSeed()
+	intervalSize := lastRevision/scanIntervalCount + 1
+	for start := int64(0); start <= lastRevision; start += intervalSize {
+		// The result ends with the buffered revisions, which may repeat those of the file. A limit would skip others.
+		revisions, values := transaction.UnsafeRange(schema.Key, encodeRevision(start), encodeRevision(min(start+intervalSize, lastRevision+1)), 0)
+		for index, value := range values {
+			var pair mvccpb.KeyValue
+			err := proto.Unmarshal(value, &pair)
+			if key := maphash.Bytes(seed, pair.Key); mvcc.IsTombstone(revisions[index]) {
+				delete(states, key)
+			} else {
+				states[key] = keyState{crc32.ChecksumIEEE(value), err != nil || checksum.IsDamaged(pair.Key, pair.Value) || !hasMainRevision(revisions[index], pair.ModRevision)}
+			}
+		}
+	}
+	for _, state := range states {
+		if summary.HasRevision {
+			summary.Digest += uint64(state.sum)
+		}
+		if state.isDamaged {
+			summary.DamagedCount++
+		}
+	}
+	return summary, nil
+}
+
+func encodeRevision(revision int64) []byte {
+	return mvcc.RevToBytes(mvcc.Revision{Main: revision}, mvcc.NewRevBytes())
+}
+
+// hasMainRevision does not call mvcc.BytesToRev, which panics on damaged input.
+func hasMainRevision(encoded []byte, revision int64) bool {
+	return len(encoded) >= 8 && binary.BigEndian.Uint64(encoded) == uint64(revision)
+}

@@ -1,0 +1,128 @@
+package member_test
+
+import (
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/wovenleaf/rsfu/internal/store/checksum"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
+)
+
+// exceedRetainedEntries commits so many entries that a stopped member needs a snapshot.
+func (f *fixture) exceedRetainedEntries() {
+	var writers sync.WaitGroup
+	for range 64 {
+		writers.Go(func() {
+			for successCount := 0; successCount < 85 && f.ctx.Err() == nil; {
+				if _, err := f.store.RenewLease(f.ctx, "node"); err == nil {
+					successCount++
+				}
+			}
+		})
+	}
+	writers.Wait()
+}
+
+func (f *fixture) waitUntilReplaced(m *localcluster.Member, previousID uint64) {
+	f.t.Helper()
+	f.waitUntil(func() bool {
+		status := f.fetchStatus(m)
+		return status.Ready && status.MemberID != previousID
+	})
+}
+
+func hasReplacedData(m *localcluster.Member) bool {
+	_, err := os.Stat(filepath.Join(m.DataDirectory, "rsfu-replaced"))
+	return err == nil
+}
+
+func TestDamagedLeaderDoesNotOutvoteIntactMemberThroughSnapshot(t *testing.T) {
+	f := newFixture(t, "--history-retention", "1h")
+	damaged, intact, lagging := f.listByRole()
+	record := string(checksum.EncodeField([]byte("record"), []byte(banValue))) + banValue
+	_, err := f.openClient(damaged).Put(f.ctx, "record", record)
+	require.NoError(t, err)
+	lagging.Kill()
+	f.exceedRetainedEntries()
+	if f.fetchStatus(intact).IsLeader() {
+		damaged, intact = intact, damaged
+	}
+	damagedID, intactID := f.fetchStatus(damaged).MemberID, f.fetchStatus(intact).MemberID
+	f.writeBan(damaged)
+	damaged.Pause()
+	f.corruptBan(damaged)
+	damaged.Resume()
+
+	f.startMembers(lagging)
+	f.requireBan(lagging)
+	f.waitUntilReplaced(damaged, damagedID)
+	f.requireRecovery(f.Members...)
+	for _, m := range f.Members {
+		f.requireBan(m)
+	}
+	require.Equal(t, intactID, f.fetchStatus(intact).MemberID)
+}
+
+func TestReplacedDatabaseIsRetainedUntilThirdMemberConfirmsSnapshot(t *testing.T) {
+	f := newFixture(t)
+	first, second, lagging := f.listByRole()
+	lagging.Kill()
+	f.exceedRetainedEntries()
+	leader, follower := first, second
+	if f.fetchStatus(second).IsLeader() {
+		leader, follower = second, first
+	}
+	// The ban has no checksum, so nothing tells which of the two differing databases is intact.
+	followerID := f.fetchStatus(follower).MemberID
+	f.writeBan(leader)
+	leader.Pause()
+	f.corruptBan(leader)
+	leader.Resume()
+	f.launchUntilLogged(lagging, "no majority of independent databases agrees")
+	require.True(t, hasReplacedData(lagging))
+	require.False(t, f.fetchStatus(lagging).Ready)
+
+	f.writeBan(leader)
+	f.requireRecovery(f.Members...)
+	f.waitUntil(func() bool { return !hasReplacedData(lagging) })
+	require.Equal(t, followerID, f.fetchStatus(follower).MemberID)
+}
+
+func TestMemberWithDivergedRevisionReplacesItsDatabase(t *testing.T) {
+	t.Parallel()
+	for name, isStopped := range map[string]bool{"stopped": true, "running": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, "--history-retention", "1h")
+			leader, diverged, _ := f.listByRole()
+			divergedID, client := f.fetchStatus(diverged).MemberID, f.openClient(leader)
+			f.writeBan(diverged)
+			// This write removes the ban from the member's cached read buffer.
+			f.requireRecovery(diverged)
+			if isStopped {
+				require.NoError(t, diverged.Terminate(f.ctx))
+				f.corruptBan(diverged)
+			} else {
+				diverged.Pause()
+				f.corruptBan(diverged)
+				diverged.Resume()
+			}
+			for range 3 {
+				response, err := client.Txn(f.ctx).If(clientv3.Compare(clientv3.Value(banKey), "=", banValue)).Then(clientv3.OpPut("counter", "")).Commit()
+				require.NoError(t, err)
+				_, err = client.Compact(f.ctx, response.Header.Revision)
+				require.NoError(t, err)
+			}
+			if isStopped {
+				f.startMembers(diverged)
+				f.requireBan(diverged)
+			}
+			f.waitUntilReplaced(diverged, divergedID)
+			f.requireBan(diverged)
+		})
+	}
+}
