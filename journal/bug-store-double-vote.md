@@ -32,9 +32,12 @@ the leader has committed a new entry on a majority without B, which was still in
 
 ## Cost
 A restart without a leader takes one or two more polls of 100 ms, and terms become large numbers. Five members of which one is absent, one has a hung disk and
-one restarts now wait. Members of the previous release adopt no fence, so the rules hold once all members are upgraded.
+one restarts now wait. A member that stops before it has any entry of its leader's term, but after acknowledging older ones, rejoins with an empty disk.
+Members of the previous release adopt no fence, so the rules hold once all members are upgraded.
 
 ## Tests
 `TestRestartRulesKeepRaftSafe` runs the Raft library with these rules under seeded crashes, rollbacks, pauses and unbounded delays. It checks one leader per term, one vote per
 member and term, and one entry per index. Its polls and disk writes are atomic, and it drops an acknowledgement that is still in transit when the leader verifies its sender.
+The seeded schedules fail without the link rule or the leader's check of the term. They did not find the faults that need five members, so `fence_test.go` has one directed
+schedule for each: without the margin, without waiting for the others to adopt the term, and without the vote under a leader.
 `TestRestartWithoutLeaderSkipsTheTermsOfAbsentCandidates` checks the fence on processes.

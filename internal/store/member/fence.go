@@ -25,7 +25,7 @@ func (v view) selectFenceTerm(now time.Time) uint64 {
 
 // canResumeTerm reports whether self needs no fence after the leader of leaderTerm has verified it.
 func (v view) canResumeTerm(leaderTerm uint64) bool {
-	return v.maskUnusableDisks().getHighestTerm() <= leaderTerm
+	return max(v.maskUnusableDisks().getHighestTerm(), v.self.Exclusions.getHighestTerm()) <= leaderTerm
 }
 
 // fence is the state of a member whose Raft links are restricted.

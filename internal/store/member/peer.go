@@ -43,6 +43,7 @@ func (m *member) servePeerPort() (*http.Server, error) {
 	mux.Handle("GET "+hashesPath, m.requireServer((*server).handleHashes))
 	mux.Handle("/metrics", m.newMetricsHandler())
 	mux.Handle("POST "+rafthttp.RaftSnapshotPrefix, m.requireServer(m.handleSnapshot))
+	mux.Handle("GET /members", m.requireServer((*server).handleMembers))
 	mux.Handle("/", m.requireServer((*server).handleRaft))
 	httpServer := &http.Server{Handler: mux}
 	go func() { _ = httpServer.Serve(listener) }()
@@ -66,6 +67,15 @@ func (s *server) handleRaft(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	s.peerHandler.ServeHTTP(w, r)
+}
+
+// handleMembers serves only a current membership, because a joining etcd takes its id from the first peer that answers.
+func (s *server) handleMembers(w http.ResponseWriter, r *http.Request) {
+	if err := s.waitUntilCurrent(r.Context()); err != nil {
+		writeResult(w, nil, err)
+		return
+	}
+	s.handleRaft(w, r)
 }
 
 func (m *member) handleFence(running *server, w http.ResponseWriter, r *http.Request) {

@@ -54,6 +54,7 @@ func (m *member) setReadiness(reason error) {
 	m.updateStatus(func(s *Status) {
 		previous = *s
 		s.Ready, s.Reason, s.WaitsForAbsentMembers = reason == nil, text, errors.Is(reason, errMembersAbsent)
+		s.waitsForLog = errors.Is(reason, errLogUnavailable)
 	})
 	switch {
 	case text == previous.Reason:
@@ -80,6 +81,6 @@ func (m *member) newMetricsHandler() http.Handler {
 	registerFlag("rsfu_store_member_ready", "1 if the member can serve reads and writes now.",
 		func(s Status) bool { return s.Ready })
 	registerFlag("rsfu_store_member_waiting", "1 if the member may not vote until an absent member answers or an operator forces the start.",
-		func(s Status) bool { return s.WaitsForAbsentMembers })
+		func(s Status) bool { return s.WaitsForAbsentMembers || s.waitsForLog })
 	return promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, registry}, promhttp.HandlerOpts{})
 }

@@ -2,12 +2,18 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 )
+
+// expectedElectionCount is the number of election timeouts within which a restart normally has a leader.
+const expectedElectionCount = 10
+
+var errLogUnavailable = errors.New("repair its disk or its links, or stop it and see `rsfu store force-start --help`")
 
 // fenceRequest asks the running member MemberID to adopt Term and Exclusions.
 type fenceRequest struct {
@@ -47,7 +53,7 @@ func (m *member) restartIsolated(ctx context.Context, term uint64) (*server, err
 	if err != nil {
 		return nil, err
 	}
-	running.fence.term = term
+	running.fence.term, running.startTime = term, time.Now()
 	running.isRestricted.Store(true)
 	running.cutUnsafeLinks()
 	// Raft accepts messages from NewServer on, and gets its first tick after Start.
@@ -96,6 +102,10 @@ func (m *member) openSafeLinks(ctx context.Context, running *server) error {
 		running.MendPeer(types.ID(peer.MemberID))
 	}
 	m.sendFence(ctx, running.fence, v)
+	if awaited := v.findMostAdvanced(); err == nil && v.self.LeaderID == 0 && awaited.Name != v.self.Name &&
+		time.Since(running.startTime) > expectedElectionCount*m.config.ElectionTimeout {
+		return fmt.Errorf("member %q has the most advanced Raft log and has not been elected; %w", awaited.Name, errLogUnavailable)
+	}
 	return err
 }
 

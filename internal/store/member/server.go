@@ -61,12 +61,17 @@ type server struct {
 	isRestricted atomic.Bool
 	safePeers    sync.Map
 	fence        fence
+	startTime    time.Time
 
 	// See integrity.go. damagedCount is that of the last scan, and comparedPeerCount that of the last poll.
 	isDatabaseDifferent atomic.Bool
 	isComparisonDue     atomic.Bool
 	damagedCount        atomic.Int64
 	comparedPeerCount   int
+
+	// See space.go. These describe the last defragmentation.
+	isLiveDataTooLarge   bool
+	defragmentedRevision int64
 }
 
 // newEtcdConfig returns the configuration of a member of an existing cluster. etcd reads members only

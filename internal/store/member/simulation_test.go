@@ -16,7 +16,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-var scheduleCount = flag.Uint64("schedules", 150, "number of seeded schedules for each cluster size in TestRestartRulesKeepRaftSafe")
+var scheduleCount = flag.Uint64("schedules", 200, "number of seeded schedules for each cluster size in TestRestartRulesKeepRaftSafe")
 
 // simulatedDisk is immutable, so a copy of the struct is a disk image.
 type simulatedDisk struct {
@@ -37,6 +37,8 @@ type simulatedMember struct {
 	id     uint64
 	disk   simulatedDisk
 	images []simulatedDisk
+	// highestVoteTerm survives a rollback.
+	highestVoteTerm uint64
 	simulatedProcess
 }
 
@@ -50,6 +52,7 @@ type simulatedProcess struct {
 	// verifier is the leader that has proposed the entry barrier for this member.
 	verifier *raft.RawNode
 	barrier  string
+	isStale  bool
 }
 
 func (m *simulatedMember) isLinkOpen(peerID uint64) bool {
@@ -66,6 +69,11 @@ func (m *simulatedMember) getStatus() Status {
 	return status
 }
 
+func (m *simulatedMember) String() string {
+	status := m.getStatus()
+	return fmt.Sprintf("\nmember %d: %s, leader %d, state %v, last entry %v, fence %+v", m.id, status.Phase, status.LeaderID, m.disk.state, status.LastEntry, m.fence)
+}
+
 // simulation drives the Raft library with the restart rules. Any member crashes, and the disk of the first is rolled back.
 // A blocked link delays its messages without limit, and a paused member gets neither ticks nor messages.
 type simulation struct {
@@ -75,6 +83,12 @@ type simulation struct {
 	messages  []*raftpb.Message
 	isBlocked map[[2]uint64]bool
 	isPaused  map[uint64]bool
+	// The vote requests and entries of slowSenderID reach only the first member, so the others know less than that one.
+	slowSenderID uint64
+	// missesFence has the members whose fence requests are all lost.
+	missesFence map[uint64]bool
+	// stableStepCount is the number of steps before the next fault, in which a rolled-back member can restart.
+	stableStepCount int
 
 	proposalCount int
 	leaderIDs     map[uint64]uint64
@@ -85,7 +99,7 @@ type simulation struct {
 
 func newSimulation(t *testing.T, memberCount, seed uint64) *simulation {
 	s := &simulation{
-		t: t, random: rand.New(rand.NewPCG(seed, memberCount)), isBlocked: map[[2]uint64]bool{}, isPaused: map[uint64]bool{},
+		t: t, random: rand.New(rand.NewPCG(seed, memberCount)), isBlocked: map[[2]uint64]bool{}, isPaused: map[uint64]bool{}, missesFence: map[uint64]bool{},
 		leaderIDs: map[uint64]uint64{}, candidateIDs: map[[2]uint64]uint64{}, committedEntries: map[uint64]*raftpb.Entry{},
 	}
 	for index := range memberCount {
@@ -139,7 +153,7 @@ func (s *simulation) processReady(m *simulatedMember) (hasVoted bool) {
 				s.messages = append(s.messages, message)
 				if message.GetType() == raftpb.MsgVoteResp && !message.GetReject() {
 					s.recordVote(message)
-					hasVoted = true
+					hasVoted, m.highestVoteTerm = true, max(m.highestVoteTerm, message.GetTerm())
 				}
 			}
 		}
@@ -147,6 +161,11 @@ func (s *simulation) processReady(m *simulatedMember) (hasVoted bool) {
 			s.recordCommit(m, entry)
 		}
 		m.node.Advance(ready)
+		for _, message := range ready.Messages {
+			if message.GetType() == raftpb.MsgSnap {
+				m.node.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
+			}
+		}
 	}
 	return hasVoted
 }
@@ -197,7 +216,7 @@ func (s *simulation) pollPeers(m *simulatedMember) {
 		m.safePeers[peer.MemberID] = true
 	}
 	for _, peer := range v.peers {
-		if m.fence.isMissingAt(peer, v) && s.random.IntN(4) > 0 {
+		if m.fence.isMissingAt(peer, v) && !s.missesFence[peer.MemberID] && s.random.IntN(4) > 0 {
 			require.NoError(s.t, s.members[peer.MemberID-1].node.Step(newTermMessage(peer.MemberID, m.fence.term)))
 		}
 	}
@@ -218,7 +237,7 @@ func (s *simulation) tryStart(m *simulatedMember, v view) {
 		}) {
 			return
 		}
-		if verifyLog(status, applicant{MemberID: m.id, LastEntry: v.self.LastEntry}).StaleReason != "" {
+		if m.isStale = verifyLog(status, applicant{MemberID: m.id, LastEntry: v.self.LastEntry}).StaleReason != ""; m.isStale {
 			// A real member would rejoin under a new id. This one waits for the next leader.
 			return
 		}
@@ -234,6 +253,7 @@ func (s *simulation) tryStart(m *simulatedMember, v view) {
 	if _, err := v.findRequiredEntry(); err == nil {
 		// The rules must hold with a stopped clock.
 		term := v.selectFenceTerm(time.Unix(0, 0))
+		require.GreaterOrEqual(s.t, term, m.highestVoteTerm, "the fence term is below a forgotten vote")
 		s.startRaft(m, term, &fence{term: term})
 	}
 }
@@ -247,6 +267,7 @@ func (s *simulation) crashMember(m *simulatedMember) {
 }
 
 func (s *simulation) changeNetwork() {
+	s.slowSenderID = s.random.Uint64N(uint64(len(s.members)) + 1)
 	blockedShare := []float64{0, 0.2, 0.5}[s.random.IntN(3)]
 	for _, m := range s.members {
 		s.isPaused[m.id] = s.random.Float64() < blockedShare/3
@@ -259,7 +280,8 @@ func (s *simulation) changeNetwork() {
 func (s *simulation) deliverMessage(hasFaults bool) {
 	var indexes []int
 	for index, message := range s.messages {
-		if s.isReachable(message.GetFrom(), message.GetTo()) && !s.isPaused[message.GetFrom()] {
+		isDelayed := message.GetFrom() == s.slowSenderID && message.GetTo() != 1 && (message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgApp)
+		if !isDelayed && s.isReachable(message.GetFrom(), message.GetTo()) {
 			indexes = append(indexes, index)
 		}
 	}
@@ -279,17 +301,22 @@ func (s *simulation) deliverMessage(hasFaults bool) {
 	if hasFaults && m.id == 1 && (hasVoted && s.random.IntN(2) == 0 || len(message.Entries) > 0 && s.random.IntN(8) == 0) {
 		s.crashMember(m)
 		s.changeNetwork()
-		s.isPaused[message.GetFrom()] = s.random.IntN(2) == 0
+		s.isPaused[message.GetFrom()] = s.random.IntN(4) > 0
+		s.slowSenderID, s.stableStepCount = message.GetFrom(), s.random.IntN(600)
 	}
 }
 
 func (s *simulation) runStep(hasFaults bool) {
 	m, choice := s.members[s.random.IntN(len(s.members))], s.random.IntN(1000)
+	s.stableStepCount--
+	hasFaults = hasFaults && s.stableStepCount < 0
 	switch {
 	case choice < 2 && hasFaults:
 		s.crashMember(m)
 	case choice < 10 && hasFaults:
 		s.changeNetwork()
+	case choice < 14 && choice >= 10:
+		s.slowSenderID = 0
 	case choice < 800 || s.isPaused[m.id]:
 		s.deliverMessage(hasFaults)
 	case m.node == nil || m.fence != nil && choice < 920:
@@ -319,9 +346,9 @@ func TestRestartRulesKeepRaftSafe(t *testing.T) {
 				clear(s.isBlocked)
 				clear(s.isPaused)
 				expectedIndex := uint64(len(s.committedEntries)) + 3
-				isBehind := func(m *simulatedMember) bool { return m.disk.state.GetCommit() < expectedIndex }
+				isBehind := func(m *simulatedMember) bool { return !m.isStale && m.disk.state.GetCommit() < expectedIndex }
 				for stepCount := 0; slices.ContainsFunc(s.members[1:], isBehind); stepCount++ {
-					require.Less(t, stepCount, 100_000, "the members with intact disks do not commit after the last fault")
+					require.Less(t, stepCount, 100_000, "the members with intact disks do not commit after the last fault: %v", s.members)
 					s.runStep(false)
 				}
 			})

@@ -36,6 +36,21 @@ func (f *fixture) waitUntilReplaced(m *localcluster.Member, previousID uint64) {
 	})
 }
 
+// corruptServedBan returns when the running member m serves a damaged ban from a database with no commit in progress.
+func (f *fixture) corruptServedBan(m *localcluster.Member) {
+	client := f.openClient(m)
+	f.waitUntil(func() bool {
+		f.corruptBan(m)
+		// A defragmentation commits the database, and the write then discards the cached read buffer.
+		_, err := client.Defragment(f.ctx, m.Address)
+		if err == nil {
+			_, err = client.Put(f.ctx, "probe", "")
+		}
+		response, readError := client.Get(f.ctx, banKey)
+		return err == nil && readError == nil && string(response.Kvs[0].Value) != banValue
+	})
+}
+
 func hasReplacedData(m *localcluster.Member) bool {
 	_, err := os.Stat(filepath.Join(m.DataDirectory, "rsfu-replaced"))
 	return err == nil
@@ -54,9 +69,7 @@ func TestDamagedLeaderDoesNotOutvoteIntactMemberThroughSnapshot(t *testing.T) {
 	}
 	damagedID, intactID := f.fetchStatus(damaged).MemberID, f.fetchStatus(intact).MemberID
 	f.writeBan(damaged)
-	damaged.Pause()
-	f.corruptBan(damaged)
-	damaged.Resume()
+	f.corruptServedBan(damaged)
 
 	f.startMembers(lagging)
 	f.requireBan(lagging)
@@ -69,7 +82,8 @@ func TestDamagedLeaderDoesNotOutvoteIntactMemberThroughSnapshot(t *testing.T) {
 }
 
 func TestReplacedDatabaseIsRetainedUntilThirdMemberConfirmsSnapshot(t *testing.T) {
-	f := newFixture(t)
+	// The leader must not change while the test runs.
+	f := newFixture(t, "--election-timeout", "5s")
 	first, second, lagging := f.listByRole()
 	lagging.Kill()
 	f.exceedRetainedEntries()
@@ -80,12 +94,10 @@ func TestReplacedDatabaseIsRetainedUntilThirdMemberConfirmsSnapshot(t *testing.T
 	// The ban has no checksum, so nothing tells which of the two differing databases is intact.
 	followerID := f.fetchStatus(follower).MemberID
 	f.writeBan(leader)
-	leader.Pause()
-	f.corruptBan(leader)
-	leader.Resume()
+	f.corruptServedBan(leader)
 	f.launchUntilLogged(lagging, "no majority of independent databases agrees")
 	require.True(t, hasReplacedData(lagging))
-	require.False(t, f.fetchStatus(lagging).Ready)
+	f.waitUntil(func() bool { return !f.fetchStatus(lagging).Ready })
 
 	f.writeBan(leader)
 	f.requireRecovery(f.Members...)
@@ -101,15 +113,9 @@ func TestMemberWithDivergedRevisionReplacesItsDatabase(t *testing.T) {
 			leader, diverged, _ := f.listByRole()
 			divergedID, client := f.fetchStatus(diverged).MemberID, f.openClient(leader)
 			f.writeBan(diverged)
-			// This write removes the ban from the member's cached read buffer.
-			f.requireRecovery(diverged)
+			f.corruptServedBan(diverged)
 			if isStopped {
 				require.NoError(t, diverged.Terminate(f.ctx))
-				f.corruptBan(diverged)
-			} else {
-				diverged.Pause()
-				f.corruptBan(diverged)
-				diverged.Resume()
 			}
 			for range 3 {
 				response, err := client.Txn(f.ctx).If(clientv3.Compare(clientv3.Value(banKey), "=", banValue)).Then(clientv3.OpPut("counter", "")).Commit()

@@ -8,13 +8,14 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
 
 const (
 	spaceCheckInterval = 500 * time.Millisecond
-	// A database below maxFileShare of the quota has room for writes. Only live data below maxLiveShare is worth
-	// defragmenting; the gap between the two keeps a nearly full store from defragmenting in a loop.
+	// A database below maxFileShare of the quota has room for writes. A defragmented one must be below
+	// maxLiveShare; the gap between the two keeps a nearly full store from defragmenting in a loop.
 	maxFileShare = 0.95
 	maxLiveShare = 0.9
 )
@@ -64,13 +65,30 @@ func (s *server) recoverSpace(ctx context.Context) error {
 
 func (s *server) shrinkDatabase() error {
 	database, quota := s.Backend(), float64(s.Cfg.QuotaBackendBytes)
-	if float64(database.Size()) < maxFileShare*quota {
+	if !s.isLiveDataTooLarge && float64(database.Size()) < maxFileShare*quota {
 		return nil
 	}
 	// The pages that a compaction has freed count as used until the next commit.
 	database.ForceCommit()
-	if float64(database.SizeInUse()) >= maxLiveShare*quota {
+	// Partly empty pages count as used too, so only a defragmentation measures the live data. It shrinks only by a compaction.
+	compactedRevision := readCompactedRevision(database)
+	if !s.isLiveDataTooLarge || compactedRevision != s.defragmentedRevision {
+		if err := s.Defragment(); err != nil {
+			return err
+		}
+		s.defragmentedRevision = compactedRevision
+	}
+	if s.isLiveDataTooLarge = float64(database.SizeInUse()) >= maxLiveShare*quota; s.isLiveDataTooLarge {
 		return fmt.Errorf("live data exceeds %.0f%% of the quota of %d MiB; raise --quota-mib", 100*maxLiveShare, s.Cfg.QuotaBackendBytes>>20)
 	}
-	return s.Defragment()
+	return nil
+}
+
+// readCompactedRevision returns the revision of the last compaction that has finished.
+func readCompactedRevision(database backend.Backend) int64 {
+	transaction := database.ConcurrentReadTx()
+	transaction.RLock()
+	defer transaction.RUnlock()
+	revision, _ := mvcc.UnsafeReadFinishedCompact(transaction)
+	return revision
 }

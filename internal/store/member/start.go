@@ -68,6 +68,9 @@ func (m *member) tryStart(ctx context.Context, v view) (*server, error) {
 	// A member whose disk hangs claims to lead forever, so only a leader that a majority follows is awaited.
 	if v.hasLeaderMajority() {
 		if !hasLeader {
+			leader, hasLeader = m.findLeadingSuccessor(ctx, v)
+		}
+		if !hasLeader {
 			return postponeStart(errors.New("the cluster has a leader that does not answer this member"))
 		}
 		return m.restartIfVerified(ctx, v, leader)
@@ -123,6 +126,16 @@ func (m *member) restartIfVerified(ctx context.Context, v view, leader Status) (
 	return m.joinAsLearner(ctx, leader)
 }
 
+// findLeadingSuccessor returns a leader that has this member's name, which pollPeers omits.
+func (m *member) findLeadingSuccessor(ctx context.Context, v view) (Status, bool) {
+	for _, peer := range v.peers {
+		if successor, err := m.security.FetchStatus(ctx, peer.Members[m.config.Name]); err == nil && successor.IsLeader() {
+			return successor, true
+		}
+	}
+	return Status{}, false
+}
+
 // checkNotReplaced fails if another machine has taken this member's name. Rejoining would evict that machine.
 func (m *member) checkNotReplaced(ctx context.Context, leader Status) error {
 	address, isListed := leader.Members[m.config.Name]
@@ -164,7 +177,7 @@ func (m *member) joinAsLearner(ctx context.Context, leader Status) (*server, err
 }
 
 // startLearner can fail transiently, because etcd fetches the membership from any one peer, which may
-// be down or may not have applied the invitation yet.
+// be down or, in the previous release, may not have applied the invitation yet.
 func (m *member) startLearner(invited invitation) (*server, error) {
 	running, err := m.startServer(m.newEtcdConfig(invited.Members))
 	if err != nil {

@@ -80,7 +80,9 @@ type Status struct {
 	// LastEntry is the end of the log before etcd started. addLastEntries updates it for a running member.
 	LastEntry LogPosition `json:"last_entry"`
 
-	// isLastEntryUnknown tells that this update failed, so LastEntry is only a lower bound.
+	// waitsForLog tells that Reason is errLogUnavailable.
+	waitsForLog bool
+	// isLastEntryUnknown tells that the update of LastEntry failed, so LastEntry is only a lower bound.
 	isLastEntryUnknown bool
 	// isLastEntryCurrent tells that it succeeded. savedTerm is then the term in the member's write-ahead log.
 	isLastEntryCurrent bool

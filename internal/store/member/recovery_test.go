@@ -1,0 +1,61 @@
+package member_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
+)
+
+func TestStoreWithPartlyEmptyPagesClearsItsAlarm(t *testing.T) {
+	t.Parallel()
+	f := openFixture(t, clustertest.StartStore(t, 1, "--quota-mib", "2", "--history-retention", "1h"))
+	client := f.openClient(f.Members[0])
+	// Each page holds keys of both prefixes, so deleting one prefix frees no page.
+	var err error
+	for index := 0; err == nil; {
+		var writes []clientv3.Op
+		for range 99 {
+			index++
+			writes = append(writes, clientv3.OpPut(fmt.Sprint(index%3 == 0, index), strings.Repeat("x", 200)))
+		}
+		_, err = client.Txn(f.ctx).Then(writes...).Commit()
+		if err == nil {
+			// This commits the database and frees its unused pages, so that the quota counts only the keys.
+			_, err = client.Defragment(f.ctx, f.Members[0].Address)
+		}
+	}
+	require.ErrorIs(t, err, rpctypes.ErrNoSpace)
+	f.waitUntil(func() bool { return strings.Contains(f.Members[0].FormatLogTail(), "raise --quota-mib") })
+	_, err = client.Delete(f.ctx, "true", clientv3.WithPrefix())
+	require.NoError(t, err)
+	f.waitUntilWritable()
+}
+
+func TestReplacedMachineStopsWhileItsSuccessorLeads(t *testing.T) {
+	t.Parallel()
+	// clustertest would fail the test for the exit that it expects.
+	cluster, err := localcluster.Start(t.Context(), localcluster.Config{Binary: clustertest.BuildBinary(t), Directory: t.TempDir(), StoreMemberCount: 3})
+	require.NoError(t, err)
+	defer cluster.Close()
+	f := openFixture(t, cluster)
+	leader, predecessor, other := f.listByRole()
+	successor, err := f.AddReplacement(predecessor)
+	require.NoError(t, err)
+	predecessor.Kill()
+	f.startMembers(successor)
+	clients := []*clientv3.Client{f.openClient(leader), f.openClient(other)}
+	f.waitUntil(func() bool {
+		for _, client := range clients {
+			_, _ = client.MoveLeader(f.ctx, f.fetchStatus(successor).MemberID) // Only the leader accepts it.
+		}
+		return f.fetchStatus(successor).IsLeader()
+	})
+	require.ErrorContains(t, predecessor.Start(f.ctx), "was replaced by the machine at "+successor.PeerAddress)
+}
