@@ -143,7 +143,7 @@ func (m *member) saveManifest() error {
 		return nil
 	}
 	m.saved.manifest = next
-	if err := m.disk.writeManifest(next); err != nil {
+	if err := m.disk.writeManifest(&m.saved.manifest); err != nil {
 		return fmt.Errorf("write the manifest in %q: %w", m.config.DataDirectory, err)
 	}
 	return nil
