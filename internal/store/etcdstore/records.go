@@ -2,9 +2,7 @@ package etcdstore
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -13,6 +11,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/platform/socketid"
 	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/internal/store/checksum"
 	"github.com/wovenleaf/rsfu/internal/store/etcdstore/recordpb"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -24,15 +23,9 @@ const (
 	finalizedFormat = 2
 )
 
-// A record starts with a checksum, encoded as the fixed32 field 15, which the previous release ignores.
-// That release's records have none, and start with the tag of field 1.
-const (
-	checksumTag       = 15<<3 | byte(protowire.Fixed32Type)
-	formatTag         = 1<<3 | byte(protowire.VarintType)
-	checksumFieldSize = 5
-)
-
-var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+// A record starts with a checksum, which the previous release ignores. That release's records have none, and
+// start with the tag of field 1.
+const formatTag = 1<<3 | byte(protowire.VarintType)
 
 type versionedRecord interface {
 	proto.Message
@@ -45,13 +38,7 @@ func encodeRecord(key string, record versionedRecord) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("encode %s: %w", proto.MessageName(record), err)
 	}
-	return string(encodeChecksum([]byte(key), fields)) + string(fields), nil
-}
-
-// encodeChecksum covers the key too, so that damage cannot move a record to another room or index.
-func encodeChecksum(key, fields []byte) []byte {
-	checksum := crc32.Update(crc32.Checksum(key, castagnoliTable), castagnoliTable, fields)
-	return binary.LittleEndian.AppendUint32([]byte{checksumTag}, checksum)
+	return string(checksum.EncodeField([]byte(key), fields)) + string(fields), nil
 }
 
 // verifyChecksum returns the fields of entry that follow its checksum, if it has one.
@@ -59,8 +46,8 @@ func verifyChecksum(entry *mvccpb.KeyValue) (fields []byte, isIntact bool) {
 	if len(entry.Value) > 0 && entry.Value[0] == formatTag {
 		return entry.Value, true
 	}
-	fields = entry.Value[min(checksumFieldSize, len(entry.Value)):]
-	return fields, bytes.HasPrefix(entry.Value, encodeChecksum(entry.Key, fields))
+	fields = entry.Value[min(checksum.FieldSize, len(entry.Value)):]
+	return fields, bytes.HasPrefix(entry.Value, checksum.EncodeField(entry.Key, fields))
 }
 
 func decodeRecord(entry *mvccpb.KeyValue, record versionedRecord) error {
