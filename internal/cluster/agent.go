@@ -65,6 +65,8 @@ type Agent struct {
 	suspects map[string]*suspect // by incarnation
 	// relocations are indexed by room.
 	relocations map[string]relocationHistory
+	// canceledJoins are refused if they arrive late.
+	canceledJoins canceledJoins
 	// replicas are indexed by room. pendingReplicas are those that advanceReplicas must visit.
 	replicas, pendingReplicas map[string]*localReplica
 	startedReplicaCount       uint64

@@ -20,6 +20,8 @@ type heldHello struct {
 	// verifying tells that a store operation started after the Hello arrived, and verified that it
 	// finished: the directory is then at least as new as anything that the client has seen.
 	verifying, verified bool
+	// hasSeenOwner tells that the room had an owner while the Hello was held.
+	hasSeenOwner bool
 }
 
 func (a *Agent) handleRoute(input Route) {
@@ -55,7 +57,16 @@ func (a *Agent) routeHello(name string, held *heldHello, needs *routeNeeds) (don
 	canCreate := held.Hello.Join != nil && held.Claims.ExpiresAt.After(a.now)
 	// The client of a canceled join was never welcomed, so its epoch does not protect it from a stale owner.
 	cancelsJoin := held.Hello.Resume != nil && held.Hello.Resume.Sequence == 0
+	if cancelsJoin {
+		a.canceledJoins.recordResume(a.uptime, held.secretHash, held.Hello.Generation)
+	}
+	held.hasSeenOwner = held.hasSeenOwner || entry.Epoch != 0
 	switch {
+	case a.canceledJoins.containsHello(held):
+		a.refuseHello(held, protocol.Errorf(protocol.CodeRetry, "a later resume has canceled the join"))
+	case entry.Epoch == 0 && held.hasSeenOwner && held.Hello.Join != nil:
+		// Another copy of the join may have committed in the deleted room.
+		a.refuseHello(held, protocol.Errorf(protocol.CodeRetry, "room was deleted while the join waited"))
 	case !held.verified && (held.Hello.Epoch > entry.Epoch || cancelsJoin || entry.Epoch == 0 && !canCreate):
 		needs.read = true
 		if a.degraded {

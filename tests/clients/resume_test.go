@@ -46,6 +46,20 @@ func TestSlowFirstReconnectDoesNotDisplaceTheSecond(t *testing.T) {
 	assert.Nil(t, second.readUntil(func(message protocol.ServerMessage) bool { return message.Outcome != nil }).Outcome.Error)
 }
 
+func TestJoinOnAnOlderConnectionDoesNotReplaceTheSession(t *testing.T) {
+	c := startCluster(t)
+	delayed := c.dialSocket()
+	current := c.joinSocket(c.buildJoin("student"))
+	join := c.buildJoin("student")
+	delayed.sendMessage(protocol.ClientMessage{Hello: join})
+	reply := delayed.readUntil(func(message protocol.ServerMessage) bool { return message.Heartbeat == nil })
+	require.Nil(t, reply.Welcome)
+	require.Equal(t, protocol.CodeRetry, reply.Error.Code)
+
+	c.joinSocket(join)
+	assert.Equal(t, protocol.CodeSessionReplaced, current.readError().Code)
+}
+
 // replyLosingConn completes the WebSocket upgrade, and then fails instead of delivering a welcome.
 type replyLosingConn struct {
 	net.Conn

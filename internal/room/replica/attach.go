@@ -35,6 +35,7 @@ func (w *writer) handleUnknownSession(attach Attach, hash room.SecretHash) {
 		w.sendError(attach.Connection, protocol.Errorf(protocol.CodeRetry, "the commit of the join is unresolved"))
 	default:
 		// This needs no commit: a join that committed under this epoch or an earlier one is part of the state.
+		w.withdrawQueuedJoins(hash)
 		w.refuseHello(attach, hash, protocol.Errorf(protocol.CodeSessionNotFound, "room has no session with this secret"))
 	}
 }

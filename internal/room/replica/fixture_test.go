@@ -42,6 +42,8 @@ type fixture struct {
 	epoch int64
 	// tokenIssuedAt is the iat of every join.
 	tokenIssuedAt time.Time
+	// helloDelay is the age of each connection when its Hello arrives.
+	helloDelay time.Duration
 
 	// keepsLinks gives every Hello protocol.CapabilityLinks.
 	keepsLinks       bool
@@ -238,7 +240,7 @@ func (f *fixture) openConnection(identity string, hello protocol.Hello) *connect
 		hello.Capabilities = []string{protocol.CapabilityLinks}
 	}
 	claims := auth.Claims{Room: roomName, Identity: identity, Grants: auth.AllGrants(), IssuedAt: f.tokenIssuedAt, ExpiresAt: f.now.Add(tokenLifetime)}
-	f.stepOwner(replica.Attach{Connection: c.id, Hello: hello, Claims: claims})
+	f.stepOwner(replica.Attach{Connection: c.id, Hello: hello, Claims: claims, AcceptedAt: f.now.Add(-f.helloDelay)})
 	return c
 }
 

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
@@ -20,6 +22,8 @@ type Attach struct {
 	Hello      protocol.Hello
 	// Claims are those of a join's authentic token, which may have expired.
 	Claims auth.Claims
+	// AcceptedAt is when the node received the upgrade request of a join. Its client sent the Hello after that.
+	AcceptedAt time.Time
 }
 
 // Receive delivers a validated message that followed the Hello.

@@ -29,6 +29,10 @@ const (
 	cursorSaveDelay = time.Minute
 )
 
+// maxIdentityBacklog is the number of one identity's webhooks that may wait for a working receiver. Beyond it that
+// identity's changes wait, so that it cannot push the others' webhooks past a limit.
+const maxIdentityBacklog = 500
+
 // Delivery is a webhook of the room's instance RoomInstance.
 type Delivery struct {
 	// Epoch is for the DeliveryResult.
@@ -93,6 +97,23 @@ func (b *outbox) finishWebhook(number uint64) {
 	if number > b.passedNumber {
 		b.passedNumber, b.probe.refusalCount = number, 0
 	}
+}
+
+// isBacklogged reports whether identity has reached maxIdentityBacklog. Nobody waits for a receiver that fails.
+func (b *outbox) isBacklogged(identity string) bool {
+	if identity == "" || b.backoff != 0 || b.inFlightNumber == 0 {
+		return false
+	}
+	waitingCount := 0
+	for _, webhook := range slices.Backward(b.pending) {
+		if webhook.Number <= b.passedNumber {
+			break
+		}
+		if webhook.Identity == identity {
+			waitingCount++
+		}
+	}
+	return waitingCount >= maxIdentityBacklog
 }
 
 // getWebhook returns the element of pending that has number.

@@ -190,3 +190,16 @@ func TestRetryAfterDelaysTheNextAttemptUpToALimit(t *testing.T) {
 		require.Len(t, f.deliveries, 2)
 	}
 }
+
+func TestIdentityThatOutpacesAWorkingReceiverWaitsAlone(t *testing.T) {
+	f, alice := newWebhookFixture(t)
+	f.toggleMute(alice, 600)
+	require.Len(t, alice.outcomes, 498)
+	require.NotNil(t, f.joinRoom("bob").welcome)
+	f.confirmDeliveries(2)
+	require.Len(t, alice.outcomes, 499)
+
+	f.stepOwner(replica.DeliveryResult{Err: errors.New("status 503")})
+	f.toggleMute(alice, 100)
+	require.Len(t, alice.outcomes, 599)
+}

@@ -59,12 +59,12 @@ func (w *writer) handleRequest(session *session, request protocol.Request) {
 }
 
 // decideCommands moves commands from the queue into batch. Those of an identity that has exceeded
-// its rate stay queued, in their order, as do joins just before a handover.
+// its rate or its share of the outbox stay queued, in their order, as do joins just before a handover.
 func (w *writer) decideCommands(batch *room.BatchBuilder) (decided []command) {
 	blockedIdentities := map[string]bool{}
 	w.queue = slices.DeleteFunc(w.queue, func(command command) bool {
 		if len(batch.Batch.Records) >= maxBatchRecords || blockedIdentities[command.identity] ||
-			w.limiter.isExhausted(command.identity, w.uptime) || w.isHeldForHandover(command) {
+			w.limiter.isExhausted(command.identity, w.uptime) || w.isHeldForHandover(command) || w.outbox.isBacklogged(command.identity) {
 			blockedIdentities[command.identity] = true
 			return false
 		}
@@ -100,6 +100,10 @@ func (w *writer) decideJoin(batch *room.BatchBuilder, command *command) {
 			return
 		}
 		w.refusalLimiter.chargeCost(command.identity, joinCost, w.uptime)
+	} else if w.mayReplaceLaterSession(batch.State, command) {
+		w.sendError(command.join.Connection, errOutdatedJoin)
+		command.join = nil
+		return
 	}
 	if batch.Join(command.hash, claims, join) {
 		w.limiter.chargeCost(command.identity, joinCost, w.uptime)

@@ -40,9 +40,10 @@ func TestRequestsAboveTheRateAreDelayedAndDelayNobodyElse(t *testing.T) {
 func TestRepeatedJoinsOfOneIdentityShareItsRate(t *testing.T) {
 	f := newLimitedFixture(t)
 	claims := auth.Claims{Identity: "alice", ExpiresAt: f.now.Add(tokenLifetime)}
+	acceptedAt := f.now.Add(time.Second) // No connection is older than a session, so only the rate holds a join.
 	for id := range replica.ConnectionID(30) {
 		f.connections[id] = &connection{id: id}
-		f.stepOwner(replica.Attach{Connection: id, Claims: claims, Hello: protocol.Hello{Join: &protocol.Join{}, Secret: strconv.Itoa(int(id)), Generation: 1}})
+		f.stepOwner(replica.Attach{Connection: id, AcceptedAt: acceptedAt, Claims: claims, Hello: protocol.Hello{Join: &protocol.Join{}, Secret: strconv.Itoa(int(id)), Generation: 1}})
 	}
 	require.EqualValues(t, 20, f.readStoredRoom().State.Sequence)
 	f.advanceTime(time.Second)

@@ -26,6 +26,8 @@ type session struct {
 	hash     room.SecretHash
 	identity string
 	joinedAt time.Time
+	// knownSince is when this Replica learned of the session. Unlike joinedAt, it is on this node's monotonic clock.
+	knownSince time.Time
 	// number is unique among the sessions that this Replica has had.
 	number uint32
 	// generation is the highest one attached to this Replica, or 0.
@@ -97,7 +99,7 @@ func (r *Replica) reconcileSessions(appliedSequence uint64) {
 		if r.findSession(stored.SecretHash) == nil {
 			r.lastSessionNumber++
 			r.sessions = append(r.sessions, &session{
-				hash: stored.SecretHash, identity: stored.Identity, joinedAt: stored.JoinedAt, number: r.lastSessionNumber,
+				hash: stored.SecretHash, identity: stored.Identity, joinedAt: stored.JoinedAt, knownSince: r.now, number: r.lastSessionNumber,
 				appliedSequence: appliedSequence, ownerState: ownerState{lastQueuedID: stored.LastRequestID()},
 			})
 		}

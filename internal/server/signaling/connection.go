@@ -44,6 +44,7 @@ type connection struct {
 	relay      *earlyRelay
 	secret     string
 	generation uint64
+	acceptedAt time.Time
 
 	mutex      sync.Mutex
 	deliver    func(replica.Input)

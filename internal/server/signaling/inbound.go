@@ -92,6 +92,7 @@ func (s *Server) readHello(id replica.ConnectionID, connection *connection) (clu
 	if resume := message.Hello.Resume; resume != nil {
 		return cluster.Route{Room: resume.Room, Attach: attach}, nil
 	}
+	attach.AcceptedAt = connection.acceptedAt
 	// An expired token may belong to a join that has committed. Only the room's owner can tell.
 	attach.Claims, err = s.config.VerifyToken(message.Hello.Join.Token, time.Now())
 	if err != nil && !errors.Is(err, auth.ErrTokenExpired) {

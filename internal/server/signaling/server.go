@@ -83,6 +83,7 @@ func NewServer(config Config) *Server {
 }
 
 func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	acceptedAt := time.Now()
 	permit := s.admitRequest(response, request)
 	if permit == nil {
 		return
@@ -95,6 +96,7 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 	}
 
 	connection := newConnection(socket, permit, s.budget)
+	connection.acceptedAt = acceptedAt
 	s.mutex.Lock()
 	s.lastID++
 	id := s.lastID

@@ -13,6 +13,11 @@ import (
 
 // application is the user of a client: it makes random changes, valid or not.
 type application struct {
+	// joinDelay is how long the network delays the first Hello, during which the user reloads the page.
+	joinDelay time.Duration
+	// successorIndex is the first client that started after that Hello, or 0.
+	successorIndex int
+
 	trackIDs []string
 	// trackKinds has every track that was ever created, by id.
 	trackKinds    map[string]protocol.TrackKind
@@ -29,6 +34,21 @@ func buildToken(roomName string) string {
 func (f fault) cancelJoin() {
 	f.startClient(f.client.claims.Room, fmt.Sprint("visitor-", len(f.clients)))
 	f.schedule(f.drawDuration(0, time.Second), f.clients[len(f.clients)-1].leaveRoom)
+}
+
+// delayJoin reloads a page twice. The first reload's Hello can arrive after the second has joined.
+func (f fault) delayJoin() {
+	f.reloadClient()
+	f.clients[len(f.clients)-1].joinDelay = min(f.duration, 5*time.Second)
+}
+
+func (c *client) abandonJoin() {
+	if w := c.world; !w.quiet {
+		c.dead, c.successorIndex = true, len(w.clients)
+		w.applyFault(&c.outages, c.joinDelay)
+		w.oracle.lastFaultEnd = max(w.oracle.lastFaultEnd, w.now+c.joinDelay)
+		w.startClient(c.claims.Room, c.claims.Identity)
+	}
 }
 
 func (c *client) createTrack() protocol.Track {

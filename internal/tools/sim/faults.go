@@ -55,6 +55,7 @@ var faultKinds = []faultKind{
 	{"client vanishes", fault.killClient},
 	{"client leaves", func(f fault) { f.client.leaveRoom() }},
 	{"canceled join", fault.cancelJoin},
+	{"delayed join", fault.delayJoin},
 	{"false network hint", func(f fault) { f.client.step(clientstate.NetworkChanged{}) }},
 }
 

@@ -65,6 +65,7 @@ type connection struct {
 	id           replica.ConnectionID
 	room         *runningRoom
 	serverClosed bool
+	acceptedAt   time.Time
 }
 
 func (c *client) dialHost(generation uint64, target *host) *connection {
@@ -77,7 +78,10 @@ func (c *client) dialHost(generation uint64, target *host) *connection {
 		}
 		conn.node.connections = append(conn.node.connections, conn)
 		conn.id = replica.ConnectionID(len(conn.node.connections) - 1)
-		conn.node.execute(func() { conn.deliverToClient(clientstate.Opened{Generation: generation}) })
+		conn.node.execute(func() {
+			conn.acceptedAt = conn.node.readClock()
+			conn.deliverToClient(clientstate.Opened{Generation: generation})
+		})
 	})
 	return conn
 }
@@ -88,6 +92,9 @@ func (conn *connection) deliverToClient(input clientstate.Input) {
 
 func (conn *connection) sendToServer(message protocol.ClientMessage) {
 	conn.logMessage("client sends", message, message.Ping != nil)
+	if message.Hello != nil && conn.client.joinDelay > 0 {
+		conn.client.abandonJoin()
+	}
 	conn.up.send(func() { conn.node.execute(func() { conn.node.receiveMessage(conn, message) }) })
 }
 

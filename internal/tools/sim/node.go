@@ -235,7 +235,7 @@ func (n *node) receiveMessage(conn *connection, message protocol.ClientMessage) 
 	case message.Hello != nil:
 		attach := replica.Attach{Connection: conn.id, Hello: *message.Hello}
 		if message.Hello.Join != nil {
-			attach.Claims = conn.client.claims
+			attach.Claims, attach.AcceptedAt = conn.client.claims, conn.acceptedAt
 		}
 		n.sendToAgent(cluster.Route{Room: conn.client.claims.Room, Attach: attach})
 	default:

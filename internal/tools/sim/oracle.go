@@ -85,7 +85,11 @@ func (o *oracle) checkNewEvent(history *roomHistory, event protocol.Event) {
 			failf("%s joined twice", joiner)
 		}
 		if event.Type == protocol.EventReplaced {
-			history.clients[event.Identity].endReason = protocol.CodeSessionReplaced
+			replaced := history.clients[event.Identity]
+			if joiner.successorIndex > 0 && replaced.index >= joiner.successorIndex {
+				failf("the abandoned join of %s replaced the later session of %s", joiner, replaced)
+			}
+			replaced.endReason = protocol.CodeSessionReplaced
 		}
 		joiner.joined, history.clients[event.Identity] = true, joiner
 		o.adoptStoredGrants(history, joiner, event)

@@ -1,0 +1,33 @@
+package cluster_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+func TestJoinIsRefusedAfterTheResumeThatCanceledIt(t *testing.T) {
+	f, claims := newFixture(t, peerA), auth.Claims{Room: roomName, Node: localNode.Name}
+	f.requireError(f.sendHello(protocol.Hello{Resume: &protocol.Resume{}, Generation: 2}, claims), protocol.CodeSessionNotFound)
+	f.advanceTime(5 * time.Second)
+	f.requireError(f.sendHello(protocol.Hello{Join: &protocol.Join{}, Generation: 1}, claims), protocol.CodeRetry)
+	f.requireNoClaim()
+
+	f.sendHello(protocol.Hello{Join: &protocol.Join{}, Generation: 3}, claims)
+	f.requireClaim(store.ClaimCreate)
+}
+
+func TestHeldJoinDoesNotRecreateADeletedRoom(t *testing.T) {
+	f := newFixture(t, peerA)
+	id := f.setOwner(peerA, store.ClaimCreate)
+	held := f.sendHello(protocol.Hello{Join: &protocol.Join{}, Suspects: []string{peerA.Incarnation}}, auth.Claims{Room: roomName})
+	require.NoError(t, f.store.DeleteRoom(t.Context(), store.Fence{Room: roomName, Epoch: id.Epoch, NextIndex: 1}))
+	f.advanceTime(tick)
+	f.requireError(held, protocol.CodeRetry)
+	f.requireNoClaim()
+}
