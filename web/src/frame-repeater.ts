@@ -7,11 +7,15 @@
 const REPEAT_INTERVAL_MS = 1000;
 
 export class FrameRepeater {
-  #sources: MediaStreamTrack[] = [];
+  #sources: CanvasCaptureMediaStreamTrack[] = [];
   #timer?: number;
 
   setSources(sources: Iterable<MediaStreamTrack>): void {
-    this.#sources = [...sources].filter((source) => "canvas" in source);
+    const previousSources = this.#sources;
+    this.#sources = [...sources].filter((source): source is CanvasCaptureMediaStreamTrack => "canvas" in source);
+    for (const source of this.#sources) {
+      if (!previousSources.includes(source)) redrawCanvas(source.canvas);
+    }
     if (this.#sources.length > 0) {
       this.#timer ??= setInterval(this.repeatFrames, REPEAT_INTERVAL_MS);
     } else {
@@ -28,4 +32,21 @@ export class FrameRepeater {
       setTimeout(() => (sink.srcObject = null), REPEAT_INTERVAL_MS);
     }
   };
+}
+
+/** Rewrites one pixel. Chromium captures a canvas only when it is drawn, so an earlier picture gives no frame to repeat. */
+function redrawCanvas(canvas: HTMLCanvasElement): void {
+  try {
+    // A blank canvas may have no context yet, and `getContext` would choose its type for the application.
+    const context = hasPicture(canvas) ? canvas.getContext("2d") : null;
+    context?.putImageData(context.getImageData(0, 0, 1, 1), 0, 0);
+  } catch {
+    // The canvas has no area, or a worker draws it. Its next drawing is captured.
+  }
+}
+
+function hasPicture(canvas: HTMLCanvasElement): boolean {
+  const copy = new OffscreenCanvas(canvas.width, canvas.height).getContext("2d");
+  copy?.drawImage(canvas, 0, 0);
+  return copy?.getImageData(0, 0, canvas.width, canvas.height).data.some((value) => value !== 0) ?? false;
 }

@@ -6,7 +6,7 @@ import { Peer } from "./peer.js";
 import { adjustStartBitrate, DEFAULT_START_KBPS } from "./start-bitrate.js";
 import type { Input, MediaEffect, TransportSelection } from "./state/io.js";
 
-/** Bounds how long a superseded peer waits for the next transport's receivers. */
+/** Bounds how long a superseded peer waits for the next transport's receivers, except in an outage. */
 const SUPERSEDED_PEER_TIMEOUT_MS = 2000;
 /** Separates the replacements of transports while a browser operation keeps failing. */
 const MIN_FAILURE_INTERVAL_MS = 1000;
@@ -144,13 +144,22 @@ export class MediaDriver {
     peer.close();
   };
 
+  /** Keeps the peer during an outage, in which it holds the last frames and reaches no node. */
+  readonly #expireSupersededPeer = (): void => {
+    const superseded = this.#superseded;
+    if (!superseded) return;
+    const hasPath = [superseded, ...this.#transports.values()].some(({ peer }) => peer.isConnected());
+    if (hasPath || superseded.peer.isClosed) this.closeSupersededPeer();
+    else superseded.timer = setTimeout(this.#expireSupersededPeer, SUPERSEDED_PEER_TIMEOUT_MS);
+  };
+
   #closeTransport(id: number, peer: Peer): void {
     this.#transports.delete(id);
     if (peer.listUsedReceivers().length > 0) {
       const previous = this.#superseded;
       clearTimeout(previous?.timer);
       const stopped = peer.setSources(new Map()).catch(() => peer.close());
-      this.#superseded = { peer, stopped, timer: setTimeout(this.closeSupersededPeer, SUPERSEDED_PEER_TIMEOUT_MS) };
+      this.#superseded = { peer, stopped, timer: setTimeout(this.#expireSupersededPeer, SUPERSEDED_PEER_TIMEOUT_MS) };
       this.#routeMedia();
       previous?.peer.close();
     } else {

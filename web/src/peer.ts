@@ -39,6 +39,10 @@ export class Peer implements SdpEndpoint {
     return this.#connection.signalingState === "closed";
   }
 
+  isConnected(): boolean {
+    return this.#connection.connectionState === "connected";
+  }
+
   async createOffer(tracks: readonly TrackInfo[], restartsIce: boolean): Promise<Omit<Offer, "id">> {
     this.#assignUplinks(tracks);
     const sdp = await this.#applyLocalDescription(await this.#connection.createOffer({ iceRestart: restartsIce }));
@@ -95,7 +99,7 @@ export class Peer implements SdpEndpoint {
   }
 
   canCarryTrack(trackId: string): boolean {
-    return this.#isConnected() && this.#uplinks.some((uplink) => uplink.negotiatedTrackId === trackId);
+    return this.isConnected() && this.#uplinks.some((uplink) => uplink.negotiatedTrackId === trackId);
   }
 
   /** Returns the receivers that have had a packet. */
@@ -122,10 +126,10 @@ export class Peer implements SdpEndpoint {
     let deadline = performance.now() + VERIFICATION_TIMEOUT_MS;
     let previousCounts = await readReceivedCounts(this.#connection);
     // In any other state, an event reports the next success.
-    while (this.#isConnected()) {
+    while (this.isConnected()) {
       await new Promise((resolve) => setTimeout(resolve, VERIFICATION_POLL_INTERVAL_MS));
       const counts = await readReceivedCounts(this.#connection);
-      if (verificationIndex !== this.#verificationCount || !this.#isConnected()) return;
+      if (verificationIndex !== this.#verificationCount || !this.isConnected()) return;
       const hasReceived = [...counts].some(([pairId, count]) => count > (previousCounts.get(pairId) ?? 0));
       if (hasReceived) {
         this.#listener.handlePathChanged("connected");
@@ -145,10 +149,6 @@ export class Peer implements SdpEndpoint {
 
   close(): void {
     this.#connection.close();
-  }
-
-  #isConnected(): boolean {
-    return this.#connection.connectionState === "connected";
   }
 
   /** Gives each link's receivers their own track ids, because Chromium ignores an added track whose id is in the stream. */

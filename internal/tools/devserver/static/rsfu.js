@@ -132,7 +132,11 @@ var FrameRepeater = class {
   #sources = [];
   #timer;
   setSources(sources) {
+    const previousSources = this.#sources;
     this.#sources = [...sources].filter((source) => "canvas" in source);
+    for (const source of this.#sources) {
+      if (!previousSources.includes(source)) redrawCanvas(source.canvas);
+    }
     if (this.#sources.length > 0) {
       this.#timer ??= setInterval(this.repeatFrames, REPEAT_INTERVAL_MS);
     } else {
@@ -149,6 +153,18 @@ var FrameRepeater = class {
     }
   };
 };
+function redrawCanvas(canvas) {
+  try {
+    const context = hasPicture(canvas) ? canvas.getContext("2d") : null;
+    context?.putImageData(context.getImageData(0, 0, 1, 1), 0, 0);
+  } catch {
+  }
+}
+function hasPicture(canvas) {
+  const copy = new OffscreenCanvas(canvas.width, canvas.height).getContext("2d");
+  copy?.drawImage(canvas, 0, 0);
+  return copy?.getImageData(0, 0, canvas.width, canvas.height).data.some((value) => value !== 0) ?? false;
+}
 
 // src/negotiator.ts
 var Negotiator = class {
@@ -400,6 +416,9 @@ var Peer = class {
   get isClosed() {
     return this.#connection.signalingState === "closed";
   }
+  isConnected() {
+    return this.#connection.connectionState === "connected";
+  }
   async createOffer(tracks, restartsIce) {
     this.#assignUplinks(tracks);
     const sdp = await this.#applyLocalDescription(await this.#connection.createOffer({ iceRestart: restartsIce }));
@@ -448,7 +467,7 @@ var Peer = class {
     return this.#uplinks.some((uplink) => uplink.negotiatedTrackId === trackId && uplink.isActive);
   }
   canCarryTrack(trackId) {
-    return this.#isConnected() && this.#uplinks.some((uplink) => uplink.negotiatedTrackId === trackId);
+    return this.isConnected() && this.#uplinks.some((uplink) => uplink.negotiatedTrackId === trackId);
   }
   /** Returns the receivers that have had a packet. */
   listUsedReceivers() {
@@ -470,10 +489,10 @@ var Peer = class {
     const verificationIndex = ++this.#verificationCount;
     let deadline = performance.now() + VERIFICATION_TIMEOUT_MS;
     let previousCounts = await readReceivedCounts(this.#connection);
-    while (this.#isConnected()) {
+    while (this.isConnected()) {
       await new Promise((resolve) => setTimeout(resolve, VERIFICATION_POLL_INTERVAL_MS));
       const counts = await readReceivedCounts(this.#connection);
-      if (verificationIndex !== this.#verificationCount || !this.#isConnected()) return;
+      if (verificationIndex !== this.#verificationCount || !this.isConnected()) return;
       const hasReceived = [...counts].some(([pairId, count]) => count > (previousCounts.get(pairId) ?? 0));
       if (hasReceived) {
         this.#listener.handlePathChanged("connected");
@@ -491,9 +510,6 @@ var Peer = class {
   }
   close() {
     this.#connection.close();
-  }
-  #isConnected() {
-    return this.#connection.connectionState === "connected";
   }
   /** Gives each link's receivers their own track ids, because Chromium ignores an added track whose id is in the stream. */
   #applyRemoteDescription(type, nodeSdp) {
@@ -661,13 +677,21 @@ var MediaDriver = class {
     this.#host.handleReceiversChanged();
     peer.close();
   };
+  /** Keeps the peer during an outage, in which it holds the last frames and reaches no node. */
+  #expireSupersededPeer = () => {
+    const superseded = this.#superseded;
+    if (!superseded) return;
+    const hasPath = [superseded, ...this.#transports.values()].some(({ peer }) => peer.isConnected());
+    if (hasPath || superseded.peer.isClosed) this.closeSupersededPeer();
+    else superseded.timer = setTimeout(this.#expireSupersededPeer, SUPERSEDED_PEER_TIMEOUT_MS);
+  };
   #closeTransport(id, peer) {
     this.#transports.delete(id);
     if (peer.listUsedReceivers().length > 0) {
       const previous = this.#superseded;
       clearTimeout(previous?.timer);
       const stopped = peer.setSources(/* @__PURE__ */ new Map()).catch(() => peer.close());
-      this.#superseded = { peer, stopped, timer: setTimeout(this.closeSupersededPeer, SUPERSEDED_PEER_TIMEOUT_MS) };
+      this.#superseded = { peer, stopped, timer: setTimeout(this.#expireSupersededPeer, SUPERSEDED_PEER_TIMEOUT_MS) };
       this.#routeMedia();
       previous?.peer.close();
     } else {
