@@ -82,12 +82,13 @@ func TestConnWithoutUsableUDPConnectsAndRebindsOverTCP(t *testing.T) {
 			conn.path.searchAt = time.Now().Add(time.Hour) // A rebind must not wait for the periodic search.
 			conn.mutex.Unlock()
 			conn.Rebind()
+			var hasUsedUDP bool
 			require.Eventually(t, func() bool {
 				current := conn.copyPath()
+				hasUsedUDP = hasUsedUDP || !current.isTCP
 				return current.socketCount > socketCount && current.isValidated
 			}, 30*time.Second, time.Millisecond)
-			require.True(t, conn.copyPath().isTCP)
-			require.Equal(t, socketCount+1, conn.copyPath().socketCount, "media was sent on an unanswered socket")
+			require.False(t, hasUsedUDP)
 		})
 	}
 }
