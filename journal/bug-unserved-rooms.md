@@ -10,6 +10,7 @@ The independent testers of the core, the operator's tools, field conditions and 
 | Only a joining client cannot reach the owner | The owner ignored a reported secret without a session |
 | The owner's store replies time out, or the store stalls for 350 ms every 2 s | Its lease never counted as lapsed, and a degraded owner requested no handover |
 | The first reporting node lacks the store, or a classmate cannot reach it | That node stayed the only target |
+| The owner cannot call the node at which a client waits | The request to claim had no other path. It is now also in the owner's node record |
 | The owner is stopped for 350 ms of every 400 ms | No timeout is reached |
 
 ## Options

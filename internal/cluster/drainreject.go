@@ -44,7 +44,7 @@ func (r *runningRoom) findBestRejectedTarget() store.Node {
 func (a *Agent) canTryAnotherTarget(running *runningRoom) bool {
 	hasTime := !a.drain.exiting || a.uptime-a.drain.exitRequestedAt < exitSearchTimeout
 	return hasTime && len(running.rejectedTargets) < maxRejectedTargets &&
-		slices.ContainsFunc(a.peers, func(node *nodeEntry) bool { return !running.hasRejected(node.Node) })
+		slices.ContainsFunc(a.peers, func(node *nodeEntry) bool { return !running.hasRejected(node.Node) && a.acceptsFeeds(node) })
 }
 
 // matchBestRejectedTarget returns a filter that matches no node, unless the room has just rejected its last target.

@@ -28,6 +28,8 @@ type WaitingRoom struct {
 	Sessions []room.SecretHash `json:"sessions"`
 	// Joins describes those of Sessions whose Hellos are joins. Only a Probe has it.
 	Joins []replica.WaitingJoin `json:"joins,omitempty"`
+	// ClaimRequest is set only in the node record of the room's owner.
+	ClaimRequest *ClaimRequest `json:"claim_request,omitempty"`
 }
 
 // Handover asks a node to claim rooms. It has no reply: the sender sees the claims in the store.

@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -95,4 +96,21 @@ func TestSessionsThatDoNotFitInAReportAreInTheNext(t *testing.T) {
 		}
 	}
 	require.Zero(t, len(resumes)-len(reported))
+}
+
+func TestOwnerThatCannotCallTheTargetRequestsTheClaimThroughTheStore(t *testing.T) {
+	owner := newFixture(t, peerA)
+	owner.feedOutcomes = map[store.Node]cluster.ProbeOutcome{peerA: cluster.ProbeSilent}
+	owner.sendJoin(roomName, localNode.Name)
+	id := owner.requireClaim(store.ClaimCreate).Room
+	owner.stepAgent(buildPrepared(id, peerA))
+	owner.advanceTime(time.Second)
+
+	target := newFixture(t, peerA)
+	require.Equal(t, id, target.setOwner(peerA, store.ClaimCreate))
+	target.sendResume(peerA.Incarnation)
+	report := strings.ReplaceAll(owner.getPublishedRecord().WaitingSessions, peerA.Incarnation, localNode.Incarnation)
+	target.putNode(store.NodeRecord{Node: peerA, WaitingSessions: report})
+	target.advanceTime(time.Second)
+	target.requireClaim(store.ClaimUnreachable)
 }

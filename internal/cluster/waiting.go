@@ -150,6 +150,7 @@ func (a *Agent) exchangeIndirectReports() {
 		// A node that does not renew its lease cannot withdraw its report either.
 		if node.WaitingSessions != "" && !node.hasLapsed && json.Unmarshal([]byte(node.WaitingSessions), &rooms) == nil {
 			a.deliverWaitingRooms(rooms)
+			a.applyClaimRequests(rooms)
 		}
 	}
 	a.sendIndirectReport()
@@ -159,11 +160,13 @@ func (a *Agent) sendIndirectReport() {
 	maps.DeleteFunc(a.unreported.periods, func(session waitingSession, _ waitingPeriod) bool { return a.running[session.room] != nil })
 	a.unreported.encoded = ""
 	rooms := a.unreported.takeReport(a.uptime, func(name string) bool { return a.directory.getOwner(name).Epoch != 0 })
+	if published := slices.Concat(rooms, a.listClaimRequests()); len(published) > 0 {
+		encoded, _ := json.Marshal(published) // Strings, numbers and hashes always encode.
+		a.unreported.encoded = string(encoded)
+	}
 	if len(rooms) == 0 {
 		return
 	}
-	encoded, _ := json.Marshal(rooms) // Strings and hashes always encode.
-	a.unreported.encoded = string(encoded)
 	for _, node := range slices.SortedFunc(maps.Values(a.directory.nodes), compareIncarnation) {
 		if !a.isSelf(node) && a.degraded {
 			a.emit(SendWaitingReport{Target: node.Node, Report: WaitingReport{Waiting: rooms}})

@@ -85,7 +85,7 @@ func (w *writer) isRelocationRateLimited() bool {
 		return true
 	}
 	return count >= RelocationBurst && slices.ContainsFunc(w.sessions, func(session *session) bool {
-		return !session.hasResponded && session.waiting == nil && session.mediaReceivedAt <= w.startedAt
+		return session.isInherited && !session.hasResponded && session.waiting == nil && session.mediaReceivedAt <= w.startedAt
 	})
 }
 
@@ -125,13 +125,30 @@ func (w *writer) findDueCandidate(candidates []store.Node) int {
 // isRelocationPrepared reports whether target serves a client that this node does not, and every one that it does.
 // A node without the store serves none.
 func (w *writer) isRelocationPrepared(target store.Node) bool {
-	if w.countWaitingClients(target, maxRequestReportAge) > 0 {
-		return w.areClientsLinked() || w.isOnlyReporterCommitting(w.findReporter(target)) && !w.isStandbyUnreached(target)
+	gainCount := w.countWaitingClients(target, maxRequestReportAge)
+	if gainCount > 0 && w.isOnlyReporterCommitting(w.findReporter(target)) {
+		return w.areClientsLinked() || !w.isStandbyUnreached(target)
 	}
-	gainsMedia := func(session *session) bool {
-		return w.lacksMedia(session) && session.connection.lastPing.ReadyURL == target.URL
+	// A node that has accepted no feed by its second attempt is of the previous release, or cannot be called.
+	isUnfed := w.status.StandbyURL != target.URL && w.relocation.backoffs[target].delay > minAttemptBackoff && w.uptime-w.relocation.startedAt >= ClaimTimeout
+	unverifiedCount := 0
+	for _, session := range w.sessions {
+		switch {
+		case w.lacksMedia(session):
+			if session.connection.lastPing.ReadyURL == target.URL && w.uptime-w.relocation.startedAt >= mediaRecoveryDelay {
+				gainCount++
+			}
+		case w.isResponsive(session) && (isUnfed || !session.connection.keepsLinks):
+			unverifiedCount++
+		}
 	}
-	return w.uptime-w.relocation.startedAt >= mediaRecoveryDelay && slices.ContainsFunc(w.sessions, gainsMedia) && w.areClientsLinked()
+	return gainCount > 0 && (isUnfed || w.areClientsLinked()) && w.mayMoveUnverifiedClients(unverifiedCount, gainCount)
+}
+
+// mayMoveUnverifiedClients takes the number of served clients that cannot link to the target before the move. One
+// move may disconnect them, and the next may undo it. Any later one must serve more clients even if it does.
+func (w *writer) mayMoveUnverifiedClients(unverifiedCount, gainCount int) bool {
+	return w.relocation.previousCount == 0 || gainCount > unverifiedCount || w.relocation.previousCount == 1 && gainCount == unverifiedCount
 }
 
 // isStandbyUnreached reports whether target is the default standby, and no client has reported a ready link to it in this attempt.

@@ -125,3 +125,24 @@ func TestNoSessionExpiresWhileTheWatchLags(t *testing.T) {
 	f.advanceTime(2 * expiryTimeout)
 	require.Len(t, f.readStoredRoom().State.Sessions(), 1)
 }
+
+func TestClientsWithoutLinksCannotMoveARoomBackAndForth(t *testing.T) {
+	for count, expected := range []*store.Node{&otherNode, &otherNode, nil} {
+		f := newFixture(t)
+		f.startRelocatedOwner(count)
+		f.joinRoom("alice")
+		f.closeSocket(f.joinRoom("bob"))
+		f.reportWaiting("bob", time.Minute)
+		require.Equal(t, expected, f.handover)
+	}
+}
+
+func TestRoomMovesToAReporterThatAcceptsNoFeed(t *testing.T) {
+	f := newLinkFixture(t)
+	f.joinRoom("alice")
+	f.closeSocket(f.joinRoom("bob"))
+	f.repeatInputs(5*time.Second, buildWaiting(thirdNode, "bob"))
+	require.Nil(t, f.handover)
+	f.repeatInputs(time.Second, buildWaiting(thirdNode, "bob"))
+	require.Equal(t, &thirdNode, f.handover)
+}
