@@ -1,0 +1,45 @@
+package cluster_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+// A second failure in the same store outage therefore stops the room's media.
+func TestKnownIssueActivatedStandbyNamesNoSuccessorInAStoreOutage(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.becomeStandby(roomName, peerA)
+	f.renewalsFail = true
+	f.advanceTime(3 * time.Second)
+	f.stepAgent(cluster.NodeSuspected{Incarnation: peerA.Incarnation, HasCrashed: true})
+	f.advanceTime(time.Minute)
+	require.Len(t, filterRoomInputs[replica.Activate](f), 1)
+	require.Empty(t, filterEffects[cluster.SendFeed](f))
+}
+
+func TestKnownIssueNodeWithoutTheStoreGivesItsOnlyClientNoMedia(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.setOwner(peerA, store.ClaimCreate)
+	f.renewalsFail = true
+	f.sendResume(peerA.Incarnation)
+	f.advanceTime(time.Minute)
+	require.NotEmpty(t, filterEffects[cluster.SendProbe](f))
+	require.Empty(t, filterRoomInputs[replica.Attach](f))
+}
+
+// Video stays on the previous owner until its next keyframe, so a later keyframe loses the packets before it.
+func TestKnownIssueDrainedOwnerForwardsForAtMostTwoSeconds(t *testing.T) {
+	f := newFixture(t, peerA)
+	id := f.createRooms(1)[0]
+	f.stepAgent(cluster.Drain{})
+	f.claimRoom(id, peerA)
+	require.Empty(t, filterRoomInputs[replica.Stop](f))
+	f.advanceTime(2 * time.Second)
+	require.Len(t, filterRoomInputs[replica.Stop](f), 1)
+}
