@@ -13,7 +13,7 @@ A join waited without limit for a handover whose target never claims.
 
 ## Fix
 The interval is 3 s per recent move, at most 15 s. From the third move on, the owner first lets absent sessions expire. Windows and rate limits continue when a node claims its own room again.
-A handover holds a join for at most 3 s.
+A handover holds a join, or a change to `reconnecting`, for at most 3 s.
 
 The cost is that a client that needs a fourth move in quick succession can wait for one resume window. It keeps its session.
 

@@ -23,6 +23,7 @@ The independent testers of the core, the operator's tools, field conditions and 
 lacks the store. A drain tries up to three targets. Heartbeats had already fixed the stalling node in clusters of three. A node now also hands over by itself, for clusters of two or without UDP.
 
 Reading found two twins. A node that is not the standby claimed nothing, even after a crash, while the store stalled every second. A degraded owner kept a room for which no client waits, so its bans failed.
+A path that drops only the node's replies still delivers connectivity checks, so a packet now counts only after the handshake (`TestTransportWhoseRepliesAreDroppedReportsNoActivity`).
 
 The new simulator run found a third in 6 of its first 100 seeds. A node whose store replies time out took rooms, by rebalancing or as a standby, and then claimed them forever without receiving their logs.
 A node with no confirmed renewal for 2 s now claims nothing, and offers such rooms to its peers.

@@ -39,6 +39,8 @@ type FeedRoom struct {
 	// Number counts the standbys that the owner has named under its epoch. 0 releases the receiver.
 	Number uint64         `json:"number"`
 	Follow replica.Follow `json:"follow"`
+	// IsReversal stops the standby of Number if it has activated. An owner without the store cannot start a new epoch instead.
+	IsReversal bool `json:"reversal,omitzero"`
 }
 
 // FeedReply answers a Feed.

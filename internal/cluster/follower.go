@@ -33,6 +33,7 @@ type follower struct {
 	unsentByteCount int
 	// wasSent tells that the node may have a replica, and isFollowing that it has confirmed one.
 	wasSent, isFollowing bool
+	needsReversal        bool
 	installedIndex       uint64
 	polledAt             time.Duration
 	// firstSequence is the last event of the first feed. The replica has no earlier state of this epoch.
@@ -58,7 +59,9 @@ func (f *follower) takeFeed() FeedRoom {
 		f.firstSequence = committed.State.Sequence
 	}
 	f.sentIndex, f.unsent, f.unsentByteCount, f.wasSent = committed.Position.Index, nil, 0, true
-	return FeedRoom{Room: f.room.id.Name, Reason: f.room.reason, Number: f.number, Follow: follow}
+	fed := FeedRoom{Room: f.room.id.Name, Reason: f.room.reason, Number: f.number, Follow: follow, IsReversal: f.needsReversal}
+	f.needsReversal = false
+	return fed
 }
 
 func (input RoomCommitted) applyTo(a *Agent) {
@@ -173,7 +176,12 @@ func (a *Agent) pollFollowers(running *runningRoom, request ConfirmRoom) (names 
 func (input ReverseActivation) applyTo(a *Agent) {
 	if running, local := a.running[input.Room], a.replicas[input.Room]; running != nil && a.uptime >= local.reclaimableAt {
 		local.reclaimableAt = a.uptime + minReversalInterval
-		a.reclaimRoom(running)
+		if !a.degraded {
+			a.reclaimRoom(running)
+		} else if running.standby != nil && a.now.Before(a.permit.deadline) {
+			running.standby.needsReversal = true
+			running.standby.markDue()
+		}
 	}
 }
 

@@ -15,6 +15,8 @@ const (
 	standbyTimeout = 5 * feedRefreshInterval
 	// minStandbyAge ignores the reports of silence that clients sent before they heard of the current owner.
 	minStandbyAge = 1500 * time.Millisecond
+	// yieldDelay lets a standby that was paused renew its permit, and its clients report a silent owner.
+	yieldDelay = 1500 * time.Millisecond
 )
 
 // standbyRole is the state of a replica that an owner has named as its standby. It is zero for any other one.
@@ -28,6 +30,8 @@ type standbyRole struct {
 	fedAt         time.Duration
 	// claimReason is set by the activation.
 	claimReason store.ClaimReason
+	// yieldsAt is when an activated standby without a permit stops, or 0.
+	yieldsAt time.Duration
 }
 
 // handleFeed answers at once, so a reply shows the installation of an earlier feed.
@@ -49,6 +53,8 @@ func (a *Agent) followRoom(owner store.Node, fed FeedRoom) (progress FeedProgres
 	isStandby := local != nil && local.epoch == epoch && local.number != 0
 	switch {
 	case a.directory.getOwner(fed.Room).Epoch != epoch:
+	case fed.IsReversal && isStandby && fed.Number == local.number && local.claimReason != "":
+		a.retireReplica(local, false)
 	case fed.Number == 0:
 		if isStandby && local.claimReason == "" {
 			// The owner may name this node again while its clients still report their links as ready.
@@ -120,6 +126,10 @@ func (a *Agent) advanceTakeover(local *localReplica) {
 	if local.number == 0 {
 		return
 	}
+	if a.shouldYieldToOwner(local) {
+		a.retireReplica(local, false)
+		return
+	}
 	var claim *store.Claim
 	for _, hash := range local.report.Waiting {
 		claim = a.decideTakeover(entry, waitingClient{secretHash: hash, arrivedAt: local.waitingSince})
@@ -133,6 +143,19 @@ func (a *Agent) advanceTakeover(local *localReplica) {
 	if claim != nil {
 		a.getRoute(name).requestedClaim = claim
 	}
+}
+
+// shouldYieldToOwner reports whether an activated standby may not forward, while all of its clients hear the owner.
+// They return there once it has stopped.
+func (a *Agent) shouldYieldToOwner(local *localReplica) bool {
+	if local.claimReason == "" || a.now.Before(a.permit.deadline) || len(local.report.Waiting) == 0 || local.report.SilentCount > 0 {
+		local.yieldsAt = 0
+		return false
+	}
+	if local.yieldsAt == 0 {
+		local.yieldsAt = a.uptime + yieldDelay
+	}
+	return a.uptime >= local.yieldsAt
 }
 
 // isStandby reports whether the room's current owner has named this node.

@@ -5,14 +5,15 @@ import "time"
 // activityInterval is the shortest time between two calls of an ActivityHandler for one transport.
 const activityInterval = 500 * time.Millisecond
 
-// ActivityHandler is told that a transport has received an authenticated packet. It must not block.
+// ActivityHandler is told that a transport has received an authenticated packet after its handshake. It must not block.
 type ActivityHandler func(transportID uint64)
 
 // SetActivityHandler replaces the room's handler. A room without one reports nothing.
 func (r *Room) SetActivityHandler(handle ActivityHandler) { r.activityHandler.Store(&handle) }
 
 func (p *peer) reportActivity() {
-	if p.router.now.Before(p.nextActivityAt) {
+	// Connectivity checks also arrive on a path that drops every reply, on which no handshake finishes.
+	if p.router.now.Before(p.nextActivityAt) || !p.session.HasKeys() {
 		return
 	}
 	p.nextActivityAt = p.router.now.Add(activityInterval)

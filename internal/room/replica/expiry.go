@@ -55,7 +55,7 @@ func (w *writer) decideSessionChanges(batch *room.BatchBuilder) {
 			w.decidePresence(batch, session, protocol.PresenceReconnecting)
 		case session.connection != nil || w.hasOnlyMedia(session):
 			w.decidePresence(batch, session, protocol.PresenceConnected)
-		case w.isHandoverImminent():
+		case w.isHandoverImminent() && w.uptime-session.detachedAt < maxHandoverHoldDuration:
 			// The client may have left for the new owner.
 		case session.isInherited && w.uptime-w.startedAt < silenceTimeout:
 			// A client without a link here needs a cold resume, and may still be served by the previous owner.

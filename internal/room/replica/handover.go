@@ -15,11 +15,13 @@ const (
 	linkWaitTimeout = 3200 * time.Millisecond
 	// ClaimTimeout is how long the target may take from the request to its claim.
 	ClaimTimeout = 1500 * time.Millisecond
-	// maxJoinHoldDuration limits how long a join waits for a handover, whose target may never claim.
-	maxJoinHoldDuration = 2 * ClaimTimeout
+	// maxHandoverHoldDuration limits how long a join or a change of presence waits for a handover, whose target may never claim.
+	maxHandoverHoldDuration = 2 * ClaimTimeout
 	// reclaimDelay is how long a standby that the clients have followed may take to claim, before the owner
 	// reverses its activation.
 	reclaimDelay = 500 * time.Millisecond
+	// splitTimeout is the same without the store. It covers the cold resume of a client that has no link to the standby.
+	splitTimeout = 3 * time.Second
 )
 
 // Handover describes the node to which the owner intends to move the room. That node must become the standby.
@@ -104,15 +106,18 @@ func (w *writer) isHandoverImminent() bool {
 }
 
 func (w *writer) isHeldForHandover(queued command) bool {
-	return queued.join != nil && w.isHandoverImminent() && w.uptime-queued.queuedAt < maxJoinHoldDuration
+	return queued.join != nil && w.isHandoverImminent() && w.uptime-queued.queuedAt < maxHandoverHoldDuration
 }
 
 // reverseActivationIfDue asks for a new epoch if the standby has activated and cannot claim. Only a higher
 // epoch makes the publishers return, so two replicas cannot alternate.
 func (w *writer) reverseActivationIfDue() {
-	isReported := slices.ContainsFunc(w.sessions, func(session *session) bool {
-		return w.isResponsive(session) && session.connection.lastPing.Activation.Compare(w.activation) > 0
-	})
+	isReported := slices.ContainsFunc(w.sessions, w.sendsToStandby)
+	if !isReported || !w.status.Degraded || !w.canReuniteClients() {
+		w.unsplitAt = w.uptime
+	} else if w.uptime-w.unsplitAt >= splitTimeout {
+		w.unsplitAt, w.effects.NeedsReclaim = w.uptime, true
+	}
 	switch {
 	case !isReported || w.status.Degraded:
 		w.reclaimAt = 0
@@ -121,4 +126,20 @@ func (w *writer) reverseActivationIfDue() {
 	case w.uptime >= w.reclaimAt:
 		w.reclaimAt, w.effects.NeedsReclaim = 0, true
 	}
+}
+
+func (w *writer) sendsToStandby(session *session) bool {
+	return w.isResponsive(session) && session.connection.lastPing.Activation.Compare(w.activation) > 0
+}
+
+// canReuniteClients reports whether some client still sends here, and every connected one could.
+func (w *writer) canReuniteClients() bool {
+	hasSender := false
+	for _, session := range w.sessions {
+		if w.isConnectedToOwner(session) && (!w.isResponsive(session) || w.lacksMedia(session)) {
+			return false
+		}
+		hasSender = hasSender || w.isResponsive(session) && !w.sendsToStandby(session)
+	}
+	return hasSender
 }

@@ -146,3 +146,16 @@ func TestRoomMovesToAReporterThatAcceptsNoFeed(t *testing.T) {
 	f.repeatInputs(time.Second, buildWaiting(thirdNode, "bob"))
 	require.Equal(t, &thirdNode, f.handover)
 }
+
+func TestDegradedOwnerReversesAnActivationThatSplitsClientsWhoAllReachIt(t *testing.T) {
+	for _, isCarolSilent := range []bool{false, true} {
+		f := newLinkFixture(t)
+		f.joinRoom("alice").ping.Activation = protocol.Activation{Epoch: f.epoch, Number: 1}
+		f.joinRoom("bob")
+		f.joinRoom("carol").silent = isCarolSilent
+		f.writesBlocked = true
+		f.stepOwner(replica.Status{Degraded: true})
+		f.advanceTime(5 * time.Second)
+		require.Equal(t, !isCarolSilent, f.needsReclaim)
+	}
+}

@@ -75,3 +75,12 @@ func TestBlockedPageKeepsItsSessionOnThePromotedStandby(t *testing.T) {
 	f.repeatInputs(2*expiryTimeout, connectivityCheck)
 	require.Len(t, f.readStoredRoom().State.Sessions(), 1)
 }
+
+func TestPresenceChangesIfTheTargetOfAHandoverNeverClaims(t *testing.T) {
+	f := newFixture(t)
+	alice := f.joinRoom("alice")
+	f.stepOwner(replica.PrepareHandover{Target: otherNode})
+	f.closeSocket(alice)
+	f.advanceTime(3 * time.Second)
+	require.Equal(t, protocol.PresenceReconnecting, f.readPresence("alice"))
+}

@@ -30,6 +30,8 @@ type writer struct {
 	degradedFor time.Duration
 	// reclaimAt is when the writer reverses the activation that its clients report, or 0.
 	reclaimAt time.Duration
+	// unsplitAt is the last uptime at which the clients were not split between this degraded node and the standby.
+	unsplitAt time.Duration
 	// size is that of the state at sizeSequence.
 	size         Size
 	sizeSequence uint64
@@ -47,7 +49,7 @@ func newWriter(r *Replica, restored *room.Restored, promote Promote) *writer {
 		session.appliedSequence = min(session.appliedSequence, r.state.Sequence)
 	}
 	return &writer{
-		Replica: r, startedAt: r.uptime, busyAt: r.uptime, log: newEventLog(restored), outbox: outbox{pending: restored.Webhooks, cursorSavedAt: r.uptime},
+		Replica: r, startedAt: r.uptime, unsplitAt: r.uptime, busyAt: r.uptime, log: newEventLog(restored), outbox: outbox{pending: restored.Webhooks, cursorSavedAt: r.uptime},
 		relocation: relocation{previousCount: promote.RelocationCount, backoffs: map[store.Node]attemptBackoff{}},
 	}
 }

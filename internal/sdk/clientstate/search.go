@@ -119,6 +119,9 @@ func (c *Client) listFirstURLs() []string {
 
 // needsHello reports whether the node at url has neither a Hello nor a link that is known to work.
 func (c *Client) needsHello(url string) bool {
+	if c.keepsStandbyInSearch() && slices.ContainsFunc(c.attempts, func(a *attempt) bool { return a.isPassive && a.url == url }) {
+		return false
+	}
 	l := c.findLinkByURL(url)
 	return !c.hasHelloAt(url) && (!c.hasReceivedWithin(l, silenceTimeout) || c.isPrimary(l) && c.isProbing())
 }

@@ -45,12 +45,21 @@ func (c *Client) scheduleStandby(urgentDelay time.Duration) {
 	}
 }
 
-// dialStandbyIfDue leaves the standby to the search, if there is one.
+// keepsStandbyInSearch reports whether the owner responds but cannot commit. The standby would hold an ordinary
+// Hello without making a link.
+func (c *Client) keepsStandbyInSearch() bool {
+	return c.isOwnerResponsive() && c.primary.degraded
+}
+
+// dialStandbyIfDue leaves the standby to a search for an owner that does not respond.
 func (c *Client) dialStandbyIfDue() {
-	if c.search != nil || c.primary == nil || !c.isStandbyExpected() || c.isJoinCanceled() || c.uptime < c.nextStandbyAt {
+	if c.search != nil && !c.keepsStandbyInSearch() || c.primary == nil || !c.isStandbyExpected() || c.isJoinCanceled() || c.uptime < c.nextStandbyAt {
 		return
 	}
 	url := c.welcome.Link.URL
+	if c.search != nil {
+		c.closeAttempts(func(held *attempt) bool { return held.url == url && !held.isPassive && held.replied })
+	}
 	if !c.findLinkByURL(url).hasCurrentConnection() && !slices.ContainsFunc(c.attempts, func(a *attempt) bool { return a.url == url }) {
 		c.startAttempt(url).isPassive = true
 	}

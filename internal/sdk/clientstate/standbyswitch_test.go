@@ -25,3 +25,13 @@ func TestStandbyConnectionFromBeforeANetworkChangeIsReplacedBeforeAMove(t *testi
 	f.stepClient(clientstate.PathChanged{TransportID: generation, State: clientstate.PathConnected})
 	require.Equal(t, standbyURL, f.getLastMessage(joinGeneration).Ping.ReadyURL)
 }
+
+func TestClientLinksToItsStandbyWhileTheOwnerIsDegraded(t *testing.T) {
+	f := newFixture(t)
+	degraded := buildReceived(joinGeneration, firstEpoch, protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{Degraded: true}})
+	f.stepClient(degraded)
+	held := f.completeDial(standbyURL)
+	f.effects = nil
+	f.advanceTime(3*protocol.PingInterval, degraded, buildReceived(held.Generation, 0, protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{}}))
+	require.True(t, f.completeDial(standbyURL).Passive)
+}

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"context"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/room"
@@ -95,8 +97,8 @@ func (w *world) checkService() {
 }
 
 func (c *client) checkService() {
-	if c.state != clientstate.StateConnected || !c.hasMediaAtOwner() {
-		failf("%s is %s, and has media at its owner: %t, although a node can serve the room", c, c.state, c.hasMediaAtOwner())
+	if c.state != clientstate.StateConnected || !c.hasWorkingPaths() {
+		failf("%s is %s, and has working paths: %t, although a node can serve the room", c, c.state, c.hasWorkingPaths())
 	}
 	for id := range uint64(len(c.requests)) {
 		if request := c.requests[id+1]; !request.completed && c.world.now-request.requestedAt > maxCommandDuration {
@@ -104,4 +106,14 @@ func (c *client) checkService() {
 		}
 	}
 	c.world.counts["client served during a fault"]++
+}
+
+// hasWorkingPaths checks the path on which the client sends, and the one to the owner. They differ just after a claim.
+func (c *client) hasWorkingPaths() bool {
+	ownership, _ := c.world.store.GetOwnership(context.Background(), c.claims.Room)
+	active, _ := c.findServerEnd(c.findPath(c.selection.SendID))
+	return active != nil && active.mayForward() && slices.ContainsFunc(c.paths, func(path *mediaPath) bool {
+		running, _ := c.findServerEnd(path)
+		return running != nil && running.node.self == ownership.Owner
+	})
 }

@@ -2,7 +2,7 @@
 
 import type { ServerMessage } from "../protocol.js";
 import { handleActivation, handleNewOwner } from "./activation.js";
-import { startAttempt } from "./attempt.js";
+import { closeAttempts, startAttempt } from "./attempt.js";
 import type { Client } from "./client.js";
 import {
   closeConnection,
@@ -14,7 +14,7 @@ import {
   type OpenLink,
 } from "./link.js";
 import { acceptOwner, handleOwnerMessage, isAttached, isPrimary } from "./primary.js";
-import { followRedirect } from "./search.js";
+import { followRedirect, keepsStandbyInSearch } from "./search.js";
 import { getExpectedStandbyUrl } from "./standby.js";
 import { ABANDON_TIMEOUT_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
 import { advanceNegotiation } from "./transport.js";
@@ -74,8 +74,9 @@ function hasTimedOut({ uptime }: Client, { receivedAt, replyDeadline = Infinity 
 /** Leaves the standby to the search, if there is one. */
 export function dialStandbyIfDue(client: Client): void {
   const url = getExpectedStandbyUrl(client);
-  if (client.search || !client.primary || url === undefined) return;
+  if ((client.search && !keepsStandbyInSearch(client)) || !client.primary || url === undefined) return;
   if (client.leave?.cancelsJoin || client.uptime < client.nextStandbyAt) return;
+  if (client.search) closeAttempts(client, (held) => held.url === url && !held.isPassive && held.hasReplied);
   if (!hasCurrentConnection(client.links.get(url)) && !client.attempts.some((attempt) => attempt.url === url)) {
     startAttempt(client, url).isPassive = true;
   }

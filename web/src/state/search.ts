@@ -58,10 +58,16 @@ export function isAwaitingPromotion({ promotionDeadline, uptime }: Client): bool
   return uptime < promotionDeadline;
 }
 
+/** Reports whether the owner responds but cannot commit. The standby would hold an ordinary hello without making a link. */
+export function keepsStandbyInSearch(client: Client): boolean {
+  return isOwnerResponsive(client) && client.primary?.isDegraded === true;
+}
+
 /** Reports whether the node at `url` has neither a hello nor a link that is known to work. */
 function needsHello(client: Client, url: string): boolean {
   const link = client.links.get(url);
   if (hasHelloAt(client, url)) return false;
+  if (keepsStandbyInSearch(client) && client.attempts.some((attempt) => attempt.isPassive && attempt.url === url)) return false;
   return !hasReceivedWithin(client, link, SILENCE_TIMEOUT_MS) || (isPrimary(client, link) && isProbing(client));
 }
 

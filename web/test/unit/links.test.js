@@ -164,3 +164,13 @@ test("a standby connection from before a network change is replaced before a mov
   assert.ok(effects.some((effect) => effect.dial && effect.url === STANDBY.url));
   assert.ok(!effects.some((effect) => effect.close === 2));
 });
+
+test("a client links to its standby while the owner is degraded", async () => {
+  const runner = await createLinkedRunner();
+  const degraded = { received: 1, message: { epoch: 10, heartbeat: { degraded: true } } };
+  const [held] = await collectEffects(runner, "dial", { closed: 2 }, degraded);
+  await collectEffects(runner, "hello", { opened: held }, { received: held, message: { heartbeat: {} } });
+  const dial = (await runner.runStep({ ...degraded, for_ms: 500 })).find((effect) => effect.url === STANDBY.url)?.dial;
+  const [hello] = await collectEffects(runner, "hello", { opened: dial });
+  assert.equal(hello?.passive, true);
+});

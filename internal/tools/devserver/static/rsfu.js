@@ -1278,9 +1278,13 @@ function advanceSearch(client) {
 function isAwaitingPromotion({ promotionDeadline, uptime }) {
   return uptime < promotionDeadline;
 }
+function keepsStandbyInSearch(client) {
+  return isOwnerResponsive(client) && client.primary?.isDegraded === true;
+}
 function needsHello(client, url) {
   const link = client.links.get(url);
   if (hasHelloAt(client, url)) return false;
+  if (keepsStandbyInSearch(client) && client.attempts.some((attempt) => attempt.isPassive && attempt.url === url)) return false;
   return !hasReceivedWithin(client, link, SILENCE_TIMEOUT_MS) || isPrimary(client, link) && isProbing(client);
 }
 function dialDueTargets(client, search) {
@@ -1668,8 +1672,9 @@ function hasTimedOut({ uptime }, { receivedAt, replyDeadline = Infinity }) {
 }
 function dialStandbyIfDue(client) {
   const url = getExpectedStandbyUrl(client);
-  if (client.search || !client.primary || url === void 0) return;
+  if (client.search && !keepsStandbyInSearch(client) || !client.primary || url === void 0) return;
   if (client.leave?.cancelsJoin || client.uptime < client.nextStandbyAt) return;
+  if (client.search) closeAttempts(client, (held) => held.url === url && !held.isPassive && held.hasReplied);
   if (!hasCurrentConnection(client.links.get(url)) && !client.attempts.some((attempt) => attempt.url === url)) {
     startAttempt(client, url).isPassive = true;
   }
