@@ -78,6 +78,8 @@ type Client struct {
 	// primary is nil unless the session is attached to the owner, through ownerLink.
 	primary       *attachment
 	nextStandbyAt time.Duration
+	// ownerStableAt is transport.stableAt across all transports to an owner.
+	ownerStableAt time.Duration
 	// servedAt is the arrival of the last message in StateConnected.
 	servedAt time.Duration
 	// mediaDeadline is when the media of activeLink counts as silent.

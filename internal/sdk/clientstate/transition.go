@@ -22,6 +22,8 @@ func (c *Client) setOwnerLink(l *link) {
 		c.reportTransitions(previous, transition)
 	}
 	if c.ownerLink = l; l != nil && l.transport.negotiator.PendingOfferID() != 0 {
+		// A collision outlives its transport, so the chain of offers does not start anew.
+		l.transport.stableAt = min(l.transport.stableAt, c.ownerStableAt)
 		c.reportTransitions(l, negotiation.Transition{
 			Operation: negotiation.LocalOffer, From: negotiation.Stable, To: negotiation.HaveLocalOffer, OfferID: l.transport.negotiator.PendingOfferID(),
 		})

@@ -60,6 +60,11 @@ func (c *Client) recordStableStates() {
 			l.transport.stableAt = c.uptime
 		}
 	}
+	if c.welcome == nil {
+		c.ownerStableAt = c.uptime
+	} else if c.ownerLink != nil {
+		c.ownerStableAt = c.ownerLink.transport.stableAt
+	}
 }
 
 // continueTransport repeats what may have been lost with the link's previous connection, whose loss may

@@ -71,6 +71,8 @@ export interface Client {
   /** Set while the session is attached to the owner, through `ownerLink`. */
   primary?: Attachment;
   nextStandbyAt: number;
+  /** `Transport.stableAt` across all transports to an owner. */
+  ownerStableAt?: number;
   /** The arrival of the last message in the state `connected`. */
   servedAt: number;
   /** When the media of `activeLink` counts as silent. */

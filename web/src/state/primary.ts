@@ -57,6 +57,9 @@ export function acceptOwner(client: Client, link: OpenLink, epoch: number, welco
   client.promotionDeadline = 0;
   client.primary = { lastSentId };
   client.ownerLink = link;
+  // A collision outlives its transport, so the chain of offers does not start anew.
+  if (link.transport.hasPendingOffer)
+    link.transport.stableAt = Math.min(link.transport.stableAt, client.ownerStableAt ?? Infinity);
   link.activation = { epoch };
   connection.nextPingAt = Math.min(connection.nextPingAt, client.uptime + PING_INTERVAL_MS);
   client.effects.push({ session: { type: "attached", epoch, welcome, roster: client.roster } });

@@ -50,10 +50,13 @@ function listIntendedTracks(client: Client): TrackInfo[] {
   return requests.predictTracks(welcome ? listTracks(roster, welcome.identity) : []);
 }
 
-export function recordStableStates({ links, uptime }: Client): void {
+export function recordStableStates(client: Client): void {
+  const { links, uptime, ownerLink } = client;
   for (const { transport } of links.values()) {
     if (!transport.hasPendingOffer) transport.stableAt = uptime;
   }
+  if (!client.welcome) client.ownerStableAt = uptime;
+  else if (ownerLink) client.ownerStableAt = ownerLink.transport.stableAt;
 }
 
 /** Passes the intent to `transport`, unless its chain of offers must end first. */

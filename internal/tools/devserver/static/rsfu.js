@@ -1152,6 +1152,8 @@ function acceptOwner(client, link, epoch, welcome, lastSentId) {
   client.promotionDeadline = 0;
   client.primary = { lastSentId };
   client.ownerLink = link;
+  if (link.transport.hasPendingOffer)
+    link.transport.stableAt = Math.min(link.transport.stableAt, client.ownerStableAt ?? Infinity);
   link.activation = { epoch };
   connection.nextPingAt = Math.min(connection.nextPingAt, client.uptime + PING_INTERVAL_MS);
   client.effects.push({ session: { type: "attached", epoch, welcome, roster: client.roster } });
@@ -1461,10 +1463,13 @@ function listIntendedTracks(client) {
   if (isJoinCanceled(client)) return [];
   return requests.predictTracks(welcome ? listTracks(roster, welcome.identity) : []);
 }
-function recordStableStates({ links, uptime }) {
+function recordStableStates(client) {
+  const { links, uptime, ownerLink } = client;
   for (const { transport } of links.values()) {
     if (!transport.hasPendingOffer) transport.stableAt = uptime;
   }
+  if (!client.welcome) client.ownerStableAt = uptime;
+  else if (ownerLink) client.ownerStableAt = ownerLink.transport.stableAt;
 }
 function updateIntent(client, transport) {
   const tracks = listIntendedTracks(client);
