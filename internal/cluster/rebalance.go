@@ -82,7 +82,7 @@ func (a *Agent) findRebalanceTarget(round int64, meanUtilization float64) *nodeE
 		}
 		if utilization > meanUtilization {
 			sources = append(sources, node)
-		} else if hasSpareCapacity(node) && isNotStalling(node) && a.acceptsFeeds(node) {
+		} else if hasSpareCapacity(node) && isNotStalling(node) {
 			targets = append(targets, node)
 		}
 	}
