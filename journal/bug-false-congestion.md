@@ -11,6 +11,7 @@ We logged every lowered limit in those runs: 10 to 26 per run, on links that los
 | Most limits came from the rule for a small buffer: 15 ms of delay with loss. A stall supplied the delay, and **the node invented the loss**. It repeats the end of a keyframe that feedback has not confirmed, and every retransmission counted as a lost packet | A repetition without a NACK does not count. The Go SDK's repetition at a switch had the same fault | `TestRepeatedLastPacketIsNotCountedAsLost` |
 | Stalls delayed packets by 700 ms, and the allowance for them ended at 400 ms | It ends at 2 s, where the backlog detector takes over | `TestSlowRecoveryFromALongStallIsNoCongestion` |
 | A packet's send time is the start of its batch, so batches that became slower looked like a growing queue | The node adds a slow batch's duration to the allowance | `TestNodeWhoseBatchesSlowDownDoesNotLimitItsSubscriber` |
+| In 1 of 20 later runs, one second without enough CPU time made the shedder act, and the run took 22 s longer | The first recovery doubles its step and takes 5 s. A real overload overshoots once more | `TestShedderRecoversQuicklyUnlessTheOverloadReturns` |
 | The Go SDK reported the time at which it read a packet. A client that falls behind gradually then looks exactly like a bottleneck | It reports the kernel's `SO_TIMESTAMP`. The load tool's emulated links use it too, so a stall no longer overflows their buffer | `TestSubscriberThatReadsLateIsNotLimited`, `TestArrivalTimePrecedesALateRead` |
 
 The [flapping](bug-video-flapping.md) under such a limit was a separate fault. The test had a race too: it started the load before the page had joined, and so could miss changes.

@@ -15,6 +15,9 @@ const (
 	// batch within half of maxBatchDelay.
 	shedFactor   = 0.6
 	recoveryStep = 0.05
+	// The step doubles with each such period, because a brief lack of CPU time is likelier than too much load. That
+	// does not hold for shedding within recurrenceWindow of the last step.
+	recurrenceWindow = 30 * time.Second
 	// At maxVideoDelay all video is shed at once, and from then on audio that has waited maxAudioDelay.
 	maxVideoDelay = 250 * time.Millisecond
 	maxAudioDelay = time.Second
@@ -24,6 +27,10 @@ const (
 // sheds nothing.
 type Shedder struct {
 	shedShare float64
+	// The next step restores recoveryStep plus extraStep, which grows unless isRecurring. The last was at restoredAt.
+	extraStep   float64
+	isRecurring bool
+	restoredAt  time.Time
 
 	periodEndsAt time.Time
 	batchCount   int
@@ -41,16 +48,29 @@ func (s *Shedder) RecordBatch(now time.Time, delay time.Duration) (isSaturated b
 		return false
 	}
 	s.batchCount = 0
+	if s.minDelay >= maxBatchDelay {
+		s.extraStep, s.isRecurring = 0, now.Sub(s.restoredAt) < recurrenceWindow
+	}
 	switch {
 	case s.minDelay >= maxVideoDelay:
 		s.shedShare = 1
 	case s.minDelay >= maxBatchDelay:
 		s.shedShare = 1 - (1-s.shedShare)*shedFactor
 	case s.minDelay < maxBatchDelay/2:
-		s.shedShare = max(s.shedShare-recoveryStep, 0)
+		s.restoreVideo(now)
 		return false
 	}
 	return s.IsShedding()
+}
+
+func (s *Shedder) restoreVideo(now time.Time) {
+	if !s.IsShedding() {
+		return
+	}
+	step := recoveryStep + s.extraStep
+	if s.shedShare, s.restoredAt = max(s.shedShare-step, 0), now; !s.isRecurring {
+		s.extraStep += step
+	}
 }
 
 // IsTooLate reports whether a packet that has spent delay in the server is to be dropped. That keeps a
