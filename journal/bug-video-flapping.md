@@ -13,6 +13,9 @@ A paused video resumed as soon as it had 20% of its own bitrate to spare, which 
 `layers.PauseBackoff` keeps a video paused for 2, 4 and then 8 s, and waives the margin for one that has fitted throughout 8 s.
 A margin on the total bitrate would have made the second fault worse. One backoff per subscriber would not have stopped a screen and the cameras from displacing each other.
 
+The backoff exposed a third fault. In `large-keyframes` and `screen-limited`, a screen of 2.5 Mbit/s was paused for 6 to 8 s on links of 5 Mbit/s. The keyframes for a few joiners, averaged over only 1 to 2 s,
+raised its measured bitrate above the limit. They are now averaged over 6 s (`TestKeyframesForSeveralJoinersDoNotPauseAScreenThatFits`).
+
 **Cost.** A video that was paused repeatedly returns up to 8 s later while its link is still limited.
 
 **Tests.** `TestPausedVideoDoesNotResumeAtTheNextDipOfItsBitrate` and `internal/rtc/layers/backoff_test.go`. `TestQueueThatOutlastsTheHistoryIsDrained` again requires video at 1 Mbit/s,

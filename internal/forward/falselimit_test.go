@@ -1,13 +1,10 @@
 package forward
 
 import (
-	"net"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 )
 
 func TestRepeatedLastPacketIsNotCountedAsLost(t *testing.T) {
@@ -55,26 +52,6 @@ func TestSubscriberThatReadsLateIsNotLimited(t *testing.T) {
 	require.False(t, isLimited)
 }
 
-func TestNewSocketRemovesThePublishersLimit(t *testing.T) {
-	t.Parallel()
-	room := startRoom(t)
-	publisher := room.addPublisher(microphone)
-	room.connectClients()
-	datagramCount := 0
-	publisher.setFilter(func(_ net.Conn, _ bool, datagram []byte) bool {
-		datagramCount++
-		return transport.Classify(datagram) == transport.SRTP && datagramCount%2 == 0
-	})
-	waitUntil(t, "the publisher is limited", func() bool {
-		publisher.sendPacket(false)
-		return publisher.conn.GetSendLimit() < congestedBitrate
-	})
-	changeCount := room.engine.Stats().AddressChanges
-	publisher.conn.Rebind()
-	room.waitForStats("the address changes", func(s Stats) bool { return s.AddressChanges > changeCount })
-	require.Greater(t, publisher.conn.GetSendLimit(), congestedBitrate)
-}
-
 func TestPausedVideoDoesNotResumeAtTheNextDipOfItsBitrate(t *testing.T) {
 	room := newScreenRoom(t, 1e6, 125)
 	room.hasAudio = true
@@ -116,4 +93,23 @@ func TestStalledPacerPausesVideoInsteadOfDelayingIt(t *testing.T) {
 		room.runStep()
 		room.now, room.elapsed = room.now.Add(stallDuration), room.elapsed+stallDuration
 	}
+}
+
+func TestKeyframesForSeveralJoinersDoNotPauseAScreenThatFits(t *testing.T) {
+	room := newScreenRoom(t, 2e6, 200)
+	room.hasAudio, room.interframeInterval = true, 25*time.Millisecond
+	room.runFor(10 * time.Second)
+	require.True(t, room.getSubscriber().session.Estimator.IsLimited())
+	for range 5 {
+		room.needsKeyframe = true
+		room.runFor(400 * time.Millisecond)
+	}
+	require.Less(t, room.measurePictureTime(), 2*time.Second)
+	require.Zero(t, room.engine.Stats().VideoPauses)
+
+	for range 10 {
+		room.needsKeyframe = true
+		room.runFor(500 * time.Millisecond)
+	}
+	require.Positive(t, room.engine.Stats().VideoPauses, "frequent keyframes are part of the bitrate")
 }

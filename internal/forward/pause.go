@@ -48,7 +48,7 @@ func (p *peer) measureDownlinks(streams []layers.Stream) (audioBitrate float64, 
 				stream.Layers, stream.Bitrate = s.monitor.Layers, s.monitor.Layers[d.level.Spatial].Bitrates[d.level.Temporal]
 			}
 		} else if source != nil {
-			stream.Bitrate = source.meter.GetBitrate(p.router.now)
+			stream.Bitrate = source.meter.GetBitrate(p.router.now) + source.keyframeMeter.GetBitrate(p.router.now)
 		}
 		if source != nil {
 			stream.IsScreen, stream.SpokeAt = source.isScreen, source.peer.spokeAt

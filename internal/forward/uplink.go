@@ -27,6 +27,7 @@ type uplink struct {
 	track          *track
 	cache          rtpstream.Cache
 	meter          congestion.RateMeter
+	keyframeMeter  congestion.BurstMeter
 	isScreen       bool
 	keyframeFilter rtpstream.KeyframeFilter
 	// tailProbes is nil unless the stream has recently become silent.
@@ -102,10 +103,14 @@ func (p *peer) receiveRTP(datagram *datagram) error {
 }
 
 // measureBitrate omits the first frame and occasional keyframes. They would overstate the rate, and so pause a stream
-// that a pacer can deliver.
+// that a pacer can deliver. For the same reason, further keyframes are averaged over a longer time.
 func (u *uplink) measureBitrate(packet rtpstream.Packet, datagramBytes int) {
 	now := u.peer.router.now
-	if isOmitted := u.Stream().Video && u.keyframeFilter.IsOccasional(now, packet); !isOmitted && !u.IsInStartFrame(now, packet) {
+	switch {
+	case u.Stream().Video && u.keyframeFilter.IsOccasional(now, packet), u.IsInStartFrame(now, packet):
+	case u.keyframeFilter.IsKeyframe(now, packet):
+		u.keyframeMeter.AddDatagram(now, datagramBytes)
+	default:
 		u.meter.AddDatagram(now, datagramBytes)
 	}
 }

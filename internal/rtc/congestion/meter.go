@@ -1,12 +1,17 @@
 package congestion
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// meterPeriod makes a RateMeter average over 1 to 2 s, which spreads a keyframe.
 	meterPeriod = time.Second
 	// minMeterDuration keeps the first frame of a stream from counting as a high rate.
 	minMeterDuration = 300 * time.Millisecond
+	// burstTimeConstant is about the time in which a pacer catches up after a large keyframe.
+	burstTimeConstant = 6 * time.Second
 )
 
 // RateMeter measures the bitrate of a stream. The zero value is ready to use.
@@ -32,4 +37,20 @@ func (m *RateMeter) AddDatagram(now time.Time, datagramBytes int) {
 func (m *RateMeter) GetBitrate(now time.Time) float64 {
 	duration := max(m.previousDuration+min(now.Sub(m.startedAt), time.Hour), minMeterDuration)
 	return float64(8*(m.previousByteCount+m.byteCount)) / duration.Seconds()
+}
+
+// BurstMeter measures the long-term bitrate of rare bursts as an exponential average. The zero value is ready to use.
+type BurstMeter struct {
+	bitrate   float64
+	updatedAt time.Time
+}
+
+// AddDatagram records a datagram of a burst.
+func (m *BurstMeter) AddDatagram(now time.Time, datagramBytes int) {
+	m.bitrate, m.updatedAt = m.GetBitrate(now)+float64(8*(datagramBytes+packetOverheadBytes))/burstTimeConstant.Seconds(), now
+}
+
+// GetBitrate returns the rate in bits per second.
+func (m *BurstMeter) GetBitrate(now time.Time) float64 {
+	return m.bitrate * math.Exp(-now.Sub(m.updatedAt).Seconds()/burstTimeConstant.Seconds())
 }
