@@ -25,7 +25,7 @@ A backend's request can queue at a paused node too, and has no revision. A node 
 Feeds and exchanges were already ordered by epoch and index. A late probe or waiting report can only extend a resume window.
 
 ## Cost
-A move to the current owner and an undrain of a running node need that node to answer. A failed move starts a new epoch. Concurrent commands about one identity can
+A move to the current owner and an undrain of a running node need that node to answer. A failed move starts a new epoch, in which an SDK of the previous release reconnects once. Concurrent commands about one identity can
 take one more attempt, 100 ms. Commands that pass through a node of the previous release are not ordered. A request that is delayed between the backend and the node
 looks new, and only its idempotency key protects it.
 

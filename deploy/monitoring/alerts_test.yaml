@@ -18,6 +18,7 @@ tests:
       - {series: 'rsfu_node_info{instance="b", node_host="only", node_zone="only"}', values: 1x15}
       - {series: 'rsfu_room_claims_total{reason="handover"}', values: 0+1x15}
       - {series: 'rsfu_room_claims_total{reason="rebalance"}', values: 0+1x15}
+      - {series: 'rsfu_room_claims_total{reason="reclaim"}', values: 0+1x15}
       - {series: 'rsfu_room_claims_total{reason="crash"}', values: 3x15}
       - {series: rsfu_room_failures_total, values: 1x15}
       - {series: 'rsfu_store_duration_seconds_bucket{operation="renewal", le="0.128"}', values: 0+600x15}

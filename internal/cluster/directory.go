@@ -118,7 +118,6 @@ func (d *directory) removeWatched(room string) {
 func (d *directory) applyNodes(now time.Duration, update store.Update) (nodesChanged bool) {
 	for _, incarnation := range d.listRemovedNodes(update) {
 		nodesChanged = nodesChanged || d.nodes[incarnation] != nil
-		d.rememberDeletedNode(now, incarnation)
 		delete(d.nodes, incarnation)
 		delete(d.swept, incarnation)
 	}

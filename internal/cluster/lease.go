@@ -135,7 +135,10 @@ func (a *Agent) handleListLeasesResult(result ListLeasesResult) {
 	a.leases.revisions, a.leases.limits = result.Leases, a.leases.requestedLimits
 	hasChanged := false
 	for incarnation, node := range a.directory.nodes {
-		node.refusal.recordRenewal(a.lease.getLastRequestTime(result.Leases[incarnation]))
+		renewedAt := a.lease.getLastRequestTime(result.Leases[incarnation])
+		if node.refusal.recordRenewal(renewedAt); !renewedAt.IsZero() {
+			node.renewedAt = renewedAt
+		}
 		if hasLapsed := a.leases.findLapse(incarnation, a.leases.limits.lease) != nil; hasLapsed != node.hasLapsed {
 			node.hasLapsed, hasChanged = hasLapsed, true
 		}

@@ -20,6 +20,8 @@ type nodeEntry struct {
 	firstSeenRevision int64
 	// removableAt is when the last permit ends to which a swept node has contributed, or 0 while it can extend one.
 	removableAt time.Duration
+	// renewedAt precedes the last renewal of the node's lease that this node has read.
+	renewedAt time.Time
 	// hasLapsed tells that the last read of the leases found the node's lease older than leaseTimeout.
 	hasLapsed bool
 	refusal   refusal

@@ -22,6 +22,11 @@ func (f *fixture) findStoredRecord(node store.Node) (record store.NodeRecord, fo
 	return record, false
 }
 
+func (f *fixture) restartAgent(peerSocket socketid.ID) {
+	f.agent = cluster.New(cluster.Config{Node: localNode, Capacity: capacity, PeerSocket: peerSocket})
+	f.stepAgent(cluster.WatchResult{Update: f.store.ListRecords()})
+}
+
 // losePeer lets node be swept, and returns the revision of the sweep.
 func (f *fixture) losePeer(node store.Node) int64 {
 	f.renewingPeers = slices.DeleteFunc(slices.Clone(f.renewingPeers), func(peer store.Node) bool { return peer == node })
@@ -134,8 +139,7 @@ func TestNodeAtAReusedURLCountsAsStoppedOnlyOnTheSameMachine(t *testing.T) {
 			previous.Incarnation = "previous"
 			f.putNode(store.NodeRecord{Node: previous, Quorum: 1, PeerSocket: test.previous})
 			f.exchangeOutcomes = map[store.Node]cluster.ProbeOutcome{previous: cluster.ProbeCrashed}
-			f.agent = cluster.New(cluster.Config{Node: localNode, Capacity: capacity, PeerSocket: own})
-			f.stepAgent(cluster.WatchResult{Update: f.store.ListRecords()})
+			f.restartAgent(own)
 			nodes, _ := f.confirmRoom(f.createRooms(1)[0], 10*time.Second)
 			require.Equal(t, test.isConfirmed, len(nodes) == 0)
 		})
@@ -186,13 +190,26 @@ func TestSlowStandbyDelaysNoModerationThatItsFirstFeedIncludes(t *testing.T) {
 }
 
 func TestNodesThatThePreviousReleaseHasSweptPreventAConfirmation(t *testing.T) {
-	peers := []store.Node{peerA, peerB, peerC}
-	f := newFixture(t, peers...)
-	f.setReachablePeers(peers, 1)
-	for _, isolated := range peers[1:] {
-		f.putNode(store.NodeRecord{Node: isolated, Quorum: 2, PeerSocket: socketid.ID{Boot: isolated.Name}})
-		require.NoError(t, f.store.RemoveNode(t.Context(), store.Lapse{Incarnation: isolated.Incarnation, Revision: math.MaxInt64}))
+	// Nodes whose leases are new have deleted their own records at exit.
+	for leaseAge, expected := range map[time.Duration][]string{0: nil, 5 * time.Second: {peerB.Name, peerC.Name}} {
+		peers := []store.Node{peerA, peerB, peerC}
+		f := newFixture(t, peers...)
+		f.setReachablePeers(peers, 1)
+		f.renewingPeers = peers[:1]
+		f.advanceTime(leaseAge)
+		for _, deleted := range peers[1:] {
+			f.putNode(store.NodeRecord{Node: deleted, Quorum: 2, PeerSocket: socketid.ID{Boot: deleted.Name}})
+			require.NoError(t, f.store.RemoveNode(t.Context(), store.Lapse{Incarnation: deleted.Incarnation, Revision: math.MaxInt64}))
+		}
+		nodes, _ := f.confirmRoom(f.createRooms(1)[0], time.Minute)
+		require.Equal(t, expected, nodes)
 	}
-	nodes, _ := f.confirmRoom(f.createRooms(1)[0], time.Minute)
-	require.Equal(t, []string{peerB.Name, peerC.Name}, nodes)
+}
+
+func TestMoveToThePreviousReleaseWaitsForNoLink(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.restartAgent(socketid.ID{Boot: "boot"})
+	f.stepAgent(cluster.MoveRoom{Room: f.createRooms(1)[0].Name, TargetName: peerA.Name})
+	requests := filterRoomInputs[replica.PrepareHandover](f)
+	require.Equal(t, replica.PrepareHandover{Target: peerA}, requests[len(requests)-1])
 }

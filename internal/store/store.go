@@ -128,7 +128,8 @@ type NodeRecord struct {
 	// WaitingSessions reports clients that have reached the node to owners that it cannot call. It is opaque here.
 	WaitingSessions string
 	// Swept tells that the node's lease has lapsed and it is no longer registered. The record remains because the
-	// node may be isolated and still forward. It has Draining, so that the previous release gives it no room.
+	// node may be isolated and still forward. It has Draining, so that the previous release gives it no room,
+	// and no Capacity, so that a drained node of that release sees a difference and writes its record again.
 	Swept bool
 	// SweepRevision is the revision at which the store set Swept.
 	SweepRevision int64

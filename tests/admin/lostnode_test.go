@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"encoding/json"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,4 +44,17 @@ func TestModerationIsConfirmedAfterEveryNodeHasCrashedAndRestarted(t *testing.T)
 		_, err := c.attemptCommand("room", "mute", roomName, "student")
 		return err == nil
 	})
+}
+
+func TestDrainOutlastsALostStore(t *testing.T) {
+	c := startCluster(t)
+	drained := runJSONCommand[admin.Node](c, "node", "drain", c.Nodes[0].Name)
+	require.NoError(t, c.Members[0].Wipe())
+	require.NoError(t, c.Members[0].Start(newContext(t)))
+	var restarted admin.Node
+	waitUntil(t, "the node has a new incarnation", func() bool {
+		output, err := c.attemptCommand("node", "show", drained.Name, "--json")
+		return err == nil && json.Unmarshal([]byte(output), &restarted) == nil && restarted.Incarnation != drained.Incarnation
+	})
+	require.True(t, restarted.Draining)
 }

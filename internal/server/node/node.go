@@ -72,9 +72,9 @@ func Run(ctx context.Context, config Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go credentials.files.Run(ctx, config.Logger)
-	var generation etcdstore.Generation
+	var previous incarnationState
 	for ctx.Err() == nil {
-		err := runIncarnation(ctx, config, credentials, &generation)
+		err := runIncarnation(ctx, config, credentials, &previous)
 		if errors.Is(err, store.ErrStoreLost) {
 			config.Logger.Error("store lost; all rooms dropped", "error", err)
 		} else if !errors.Is(err, context.Canceled) {
@@ -84,8 +84,14 @@ func Run(ctx context.Context, config Config) error {
 	return nil
 }
 
-// runIncarnation replaces generation, which is that of the lost store of the previous incarnation, if any.
-func runIncarnation(ctx context.Context, config Config, credentials *credentials, generation *etcdstore.Generation) error {
+// incarnationState is what an incarnation whose store is lost passes to the next.
+type incarnationState struct {
+	generation etcdstore.Generation
+	isDraining bool
+}
+
+// runIncarnation replaces previous with its own state.
+func runIncarnation(ctx context.Context, config Config, credentials *credentials, previous *incarnationState) error {
 	var ports ports
 	defer ports.close()
 	if err := ports.open(config, credentials); err != nil {
@@ -98,13 +104,13 @@ func runIncarnation(ctx context.Context, config Config, credentials *credentials
 	}
 	defer engine.Close()
 	etcd, err := etcdstore.Open(ctx, etcdstore.Config{
-		Endpoints: config.StoreEndpoints, ShuffleEndpoints: true, TLS: credentials.dialTLS, Logger: config.Logger, LostGeneration: *generation,
+		Endpoints: config.StoreEndpoints, ShuffleEndpoints: true, TLS: credentials.dialTLS, Logger: config.Logger, LostGeneration: previous.generation,
 	})
 	if err != nil {
 		return fmt.Errorf("open the store: %w", err)
 	}
 	defer etcd.Close()
-	*generation = etcd.Generation()
+	previous.generation = etcd.Generation()
 
 	n, err := newNode(config, credentials, etcd, engine)
 	if err != nil {
@@ -122,7 +128,11 @@ func runIncarnation(ctx context.Context, config Config, credentials *credentials
 	n.tasks.Go(n.runWatchdog)
 	n.tasks.Go(func() { n.heartbeats.Run(n.ctx, n.self.Node, n.reportHealthEvent) })
 	n.tasks.Go(func() { n.gcPolicy.Run(n.ctx) })
+	if previous.isDraining {
+		n.sendToAgent(cluster.Drain{})
+	}
 	n.runAgent(ctx.Done())
+	previous.isDraining = n.agentStatus.Load().Draining
 	n.shutDown()
 	return context.Cause(n.ctx)
 }

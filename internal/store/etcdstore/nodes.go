@@ -63,7 +63,7 @@ func (s *Store) SweepNode(ctx context.Context, lapse store.Lapse) error {
 		if err := decodeOptionalRecord(result, 0, &record); err != nil || record.Format == 0 || record.Swept {
 			return nil, err
 		}
-		record.Swept, record.Draining, record.WaitingSessions = true, true, ""
+		record.Swept, record.Draining, record.Capacity, record.WaitingSessions = true, true, 0, ""
 		value, err := encodeRecord(key, &record)
 		return &transaction{
 			conditions: []clientv3.Cmp{requireLapse(lapse), requireRevision(key, "=", result.getModRevision(0))},

@@ -262,7 +262,7 @@ func (s *Store) SweepNode(_ context.Context, lapse store.Lapse) error {
 	index := slices.IndexFunc(s.nodes, func(record store.NodeRecord) bool { return record.Incarnation == lapse.Incarnation && !record.Swept })
 	if index >= 0 && s.hasLapsed(lapse) {
 		record := s.nodes[index]
-		record.Swept, record.Draining, record.WaitingSessions, record.SweepRevision = true, true, "", s.revision+1
+		record.Swept, record.Draining, record.Capacity, record.WaitingSessions, record.SweepRevision = true, true, 0, "", s.revision+1
 		s.writeNodeRecord(record)
 	}
 	return nil

@@ -237,7 +237,7 @@ func testNodeSweep(t *testing.T, s store.Store) {
 	require.NoError(t, s.SweepNode(t.Context(), lapse))
 	require.NotContains(t, StartObserver(t, s).GetRecords().Nodes, t.Name())
 
-	record := store.NodeRecord{Node: NewNode(t.Name()), Quorum: 2, WaitingSessions: "[]", KnownSweepRevision: 3, DrainingRoomCount: 4}
+	record := store.NodeRecord{Node: NewNode(t.Name()), Quorum: 2, WaitingSessions: "[]", Capacity: 5, KnownSweepRevision: 3, DrainingRoomCount: 4}
 	record.PeerSocket.Machine, record.PeerSocket.Boot, record.PeerSocket.Address = "machine", "boot", "address"
 	require.NoError(t, s.PutNode(t.Context(), record))
 	revision := renewLease(t, s, t.Name())
@@ -250,6 +250,7 @@ func testNodeSweep(t *testing.T, s store.Store) {
 	swept, expected := observer.GetRecords().Nodes[t.Name()], record
 	require.Greater(t, swept.SweepRevision, revision)
 	expected.Swept, expected.Draining, expected.WaitingSessions, expected.SweepRevision = true, true, "", swept.SweepRevision
+	expected.Capacity = 0
 	require.Equal(t, expected, swept)
 	leases, err := s.ListLeases(t.Context())
 	require.NoError(t, err)
