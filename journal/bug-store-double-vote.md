@@ -22,15 +22,18 @@ B is the restarted member. The argument assumes that no other disk has forgotten
    a member whose acknowledgement preceded the read. The first case needs no disk write, so three members still restart beside a hung disk.
 3. The most advanced of those logs therefore has every committed entry, and [the link rule](store-restart-rule.md) elects no log behind it.
 
-**Under a leader** of term L. A fence here would cost an election at every restart. B votes for itself in L, and so casts no new vote in L or below. If B or any answer
-is above L, B takes the other path. What remains is a forgotten vote in a term above L, for a candidate that does not answer. B may vote in that term again, but the first vote is void:
-the leader has committed a new entry on a majority without B, which was still in L when it acknowledged that entry, and afterward refuses a request whose log lacks it.
+**Under a leader** of term L, which has committed an entry without B. A candidate saves its term before it asks for a vote. If all other members answer and none is
+above L, B has therefore granted no vote above L. It votes for itself in L, and so grants no new vote in L or below. Otherwise it takes the path above.
+
+The first version skipped the fence beside an absent member, because a candidate whose request predates the leader's new entry cannot win. 2 of 10,000 seeded schedules with five members
+then had a second vote in one term. The rule that needs no such argument was chosen.
 
 ## Related faults
 - The leader compared only the index of an old log with what the member had acknowledged. A longer log of an earlier term passed, and the next heartbeat committed its wrong entries.
 - A running member reported a snapshot as its last entry before a hard state had made it valid.
 
 ## Cost
+With one of five members absent, each restart of another costs an election, and stops writes as a failed leader does.
 A restart without a leader takes one or two more polls of 100 ms, and terms become large numbers. Five members of which one is absent, one has a hung disk and
 one restarts now wait. A member that stops before it has any entry of its leader's term, but after acknowledging older ones, rejoins with an empty disk.
 Members of the previous release adopt no fence, so the rules hold once all members are upgraded.
@@ -38,6 +41,7 @@ Members of the previous release adopt no fence, so the rules hold once all membe
 ## Tests
 `TestRestartRulesKeepRaftSafe` runs the Raft library with these rules under seeded crashes, rollbacks, pauses and unbounded delays. It checks one leader per term, one vote per
 member and term, and one entry per index. Its polls and disk writes are atomic, and it drops an acknowledgement that is still in transit when the leader verifies its sender.
-The seeded schedules fail without the link rule or the leader's check of the term. They did not find the faults that need five members, so `fence_test.go` has one directed
-schedule for each: without the margin, without waiting for the others to adopt the term, and without the vote under a leader.
+The seeded schedules fail without the link rule or the leader's check of the term. They rarely or never find the faults that need five members, so `fence_test.go` has one directed
+schedule for each: without the margin, without waiting for the others to adopt the term, and without either rule under a leader.
+CI runs 64 seeds for each of three and five members. `-schedules 10000` passed once.
 `TestRestartWithoutLeaderSkipsTheTermsOfAbsentCandidates` checks the fence on processes.

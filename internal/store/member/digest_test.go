@@ -45,6 +45,7 @@ func TestSummaryDoesNotDependOnBuffersOrCompaction(t *testing.T) {
 		}
 	}
 	// This read caches the buffer, whose revisions the commit then also writes to the file.
+	keyStore.Read(mvcc.ConcurrentReadTxMode, traceutil.TODO()).End()
 	revision := keyStore.Rev()
 	buffered := requireSummary(t, keyStore, database, revision)
 	keyStore.Commit()

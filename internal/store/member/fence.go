@@ -23,9 +23,11 @@ func (v view) selectFenceTerm(now time.Time) uint64 {
 	return max(v.getHighestTerm()+termMargin, uint64(max(now.UnixNano(), 0)))
 }
 
-// canResumeTerm reports whether self needs no fence after the leader of leaderTerm has verified it.
+// canResumeTerm reports whether self needs no fence after the leader of leaderTerm has verified it. A candidate
+// saves its term before it requests a vote, so the answers of all other members bound the terms in which self has voted.
 func (v view) canResumeTerm(leaderTerm uint64) bool {
-	return max(v.maskUnusableDisks().getHighestTerm(), v.self.Exclusions.getHighestTerm()) <= leaderTerm
+	v = v.maskUnusableDisks()
+	return len(v.listAnswers()) >= v.memberCount-1 && max(v.getHighestTerm(), v.self.Exclusions.getHighestTerm()) <= leaderTerm
 }
 
 // fence is the state of a member whose Raft links are restricted.

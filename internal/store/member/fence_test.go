@@ -27,6 +27,18 @@ func (s *simulation) deliverAmong(memberIDs []uint64, delayedTypes ...raftpb.Mes
 	}
 }
 
+// restartUnderLeader rolls member 1 back to image and restarts it while member 2 leads members 3 and 4.
+func (s *simulation) restartUnderLeader(image simulatedDisk) {
+	restored := s.members[0]
+	restored.simulatedProcess, restored.disk = simulatedProcess{}, image
+	for attemptCount := 0; restored.node == nil; attemptCount++ {
+		require.Less(s.t, attemptCount, 100)
+		s.deliverAmong([]uint64{2, 3, 4})
+		s.pollPeers(restored)
+		s.processReady(s.members[1])
+	}
+}
+
 func TestVerifiedMemberDoesNotVoteAgainInTheTermOfItsLeader(t *testing.T) {
 	s := newSimulation(t, 5, 0)
 	restored, leader, rival := s.members[0], s.members[1], s.members[4]
@@ -37,13 +49,7 @@ func TestVerifiedMemberDoesNotVoteAgainInTheTermOfItsLeader(t *testing.T) {
 	s.deliverAmong([]uint64{1, 2, 3, 4, 5}, raftpb.MsgVote)
 	s.deliverAmong([]uint64{4, 5})
 	s.deliverAmong([]uint64{1, 2, 3}, raftpb.MsgApp)
-	restored.simulatedProcess, restored.disk = simulatedProcess{}, restored.images[0]
-	for attemptCount := 0; restored.node == nil; attemptCount++ {
-		require.Less(t, attemptCount, 100)
-		s.deliverAmong([]uint64{2, 3, 4})
-		s.pollPeers(restored)
-		s.processReady(leader)
-	}
+	s.restartUnderLeader(restored.images[0])
 	require.Nil(t, restored.fence)
 	s.deliverAmong([]uint64{1, 5})
 	require.Equal(t, raft.StateCandidate, rival.node.BasicStatus().RaftState)
@@ -96,6 +102,22 @@ func TestAbsentLeaderCannotCountForgottenAcknowledgement(t *testing.T) {
 	s.electWithout(absent, image)
 	s.deliverAmong([]uint64{2, 3})
 	require.Equal(t, commitIndex, absent.disk.state.GetCommit())
+}
+
+func TestVerifiedMemberSkipsTheTermOfAbsentCandidate(t *testing.T) {
+	s := newSimulation(t, 5, 0)
+	restored, leader, absent := s.members[0], s.members[1], s.members[4]
+	require.NoError(t, leader.node.Campaign())
+	s.processReady(leader)
+	s.deliverAmong([]uint64{1, 2, 3, 4, 5})
+	image := restored.disk
+	require.NoError(t, absent.node.Campaign())
+	s.processReady(absent)
+	s.deliverAmong([]uint64{1, 4, 5}, raftpb.MsgVote)
+	s.deliverAmong([]uint64{1, 5})
+	s.isPaused[absent.id] = true
+	s.restartUnderLeader(image)
+	require.GreaterOrEqual(t, restored.getStatus().Term, restored.highestVoteTerm)
 }
 
 func TestFenceMustBeSavedOnlyWhileMemberIsAbsent(t *testing.T) {

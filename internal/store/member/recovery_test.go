@@ -13,27 +13,33 @@ import (
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 )
 
+// fillPackedStore writes keys until the only member is full for good. Every third key starts with "true".
+func (f *fixture) fillPackedStore(client *clientv3.Client, valueSize int) (keyCount int) {
+	var err error
+	for err == nil {
+		var writes []clientv3.Op
+		// A transaction is so small that the store refuses it only above the size at which the alarm would clear.
+		for range 20_000 / valueSize {
+			keyCount++
+			writes = append(writes, clientv3.OpPut(fmt.Sprint(keyCount%3 == 0, keyCount), strings.Repeat("x", valueSize)))
+		}
+		if _, err = client.Txn(f.ctx).Then(writes...).Commit(); err == nil {
+			// This commits the database and frees its unused pages, so that the quota counts only the keys.
+			_, err = client.Defragment(f.ctx, f.Members[0].Address)
+		}
+	}
+	require.ErrorIs(f.t, err, rpctypes.ErrNoSpace)
+	f.waitUntil(func() bool { return strings.Contains(f.Members[0].FormatLogTail(), "raise --quota-mib") })
+	return keyCount
+}
+
 func TestStoreWithPartlyEmptyPagesClearsItsAlarm(t *testing.T) {
 	t.Parallel()
 	f := openFixture(t, clustertest.StartStore(t, 1, "--quota-mib", "2", "--history-retention", "1h"))
 	client := f.openClient(f.Members[0])
 	// Each page holds keys of both prefixes, so deleting one prefix frees no page.
-	var err error
-	for index := 0; err == nil; {
-		var writes []clientv3.Op
-		for range 99 {
-			index++
-			writes = append(writes, clientv3.OpPut(fmt.Sprint(index%3 == 0, index), strings.Repeat("x", 200)))
-		}
-		_, err = client.Txn(f.ctx).Then(writes...).Commit()
-		if err == nil {
-			// This commits the database and frees its unused pages, so that the quota counts only the keys.
-			_, err = client.Defragment(f.ctx, f.Members[0].Address)
-		}
-	}
-	require.ErrorIs(t, err, rpctypes.ErrNoSpace)
-	f.waitUntil(func() bool { return strings.Contains(f.Members[0].FormatLogTail(), "raise --quota-mib") })
-	_, err = client.Delete(f.ctx, "true", clientv3.WithPrefix())
+	f.fillPackedStore(client, 200)
+	_, err := client.Delete(f.ctx, "true", clientv3.WithPrefix())
 	require.NoError(t, err)
 	f.waitUntilWritable()
 }

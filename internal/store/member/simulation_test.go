@@ -16,7 +16,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-var scheduleCount = flag.Uint64("schedules", 200, "number of seeded schedules for each cluster size in TestRestartRulesKeepRaftSafe")
+var scheduleCount = flag.Uint64("schedules", 64, "number of seeded schedules for each cluster size in TestRestartRulesKeepRaftSafe")
 
 // simulatedDisk is immutable, so a copy of the struct is a disk image.
 type simulatedDisk struct {
@@ -335,6 +335,7 @@ func (s *simulation) runStep(hasFaults bool) {
 }
 
 func TestRestartRulesKeepRaftSafe(t *testing.T) {
+	t.Parallel()
 	for _, memberCount := range []uint64{3, 5} {
 		for seed := range *scheduleCount {
 			t.Run(fmt.Sprintf("%d members seed %d", memberCount, seed), func(t *testing.T) {

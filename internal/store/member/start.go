@@ -110,7 +110,6 @@ func (m *member) restartIfVerified(ctx context.Context, v view, leader Status) (
 		if leaderTerm := max(result.Term, leader.Term); v.canResumeTerm(leaderTerm) {
 			return m.restartVerified(ctx, leaderTerm)
 		}
-		// A member has entered a later term, which ends that of the leader in any case.
 		return m.restartUnverified(ctx, v)
 	}
 	if err := m.checkNotReplaced(ctx, leader); err != nil {
