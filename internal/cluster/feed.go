@@ -54,7 +54,8 @@ type FeedReply struct {
 
 // FeedProgress describes a node's replica of one room.
 type FeedProgress struct {
-	HasReplica bool `json:"has_replica"`
+	HasReplica  bool `json:"has_replica"`
+	IsActivated bool `json:"activated,omitzero"`
 	// ReceivedIndex is the batch after which the next feed may continue, or 0.
 	ReceivedIndex uint64 `json:"received_index"`
 	// Installed is the position of the replica's forwarding table.

@@ -18,7 +18,7 @@ func (f *fixture) answerFeed(send cluster.SendFeed) cluster.FeedResult {
 		result.Outcome = outcome
 	}
 	for _, room := range send.Feed.Rooms {
-		progress := cluster.FeedProgress{HasReplica: room.Number != 0, ReceivedIndex: room.Follow.Position.Index}
+		progress := cluster.FeedProgress{HasReplica: room.Number != 0, IsActivated: f.isStandbyActivated, ReceivedIndex: room.Follow.Position.Index}
 		if !f.isStandbyStuck {
 			progress.Installed = room.Follow.Position
 		}

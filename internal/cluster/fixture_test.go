@@ -53,10 +53,10 @@ type fixture struct {
 	exchangeOutcomes map[store.Node]cluster.ProbeOutcome
 
 	// feedOutcomes overrides the answer to the feeds of its nodes. isStandbyStuck makes standbys install nothing.
-	feedOutcomes    map[store.Node]cluster.ProbeOutcome
-	isStandbyStuck  bool
-	canStandbyClaim bool
-	replicaIDs      map[string]cluster.ReplicaID
+	feedOutcomes                        map[store.Node]cluster.ProbeOutcome
+	isStandbyStuck                      bool
+	canStandbyClaim, isStandbyActivated bool
+	replicaIDs                          map[string]cluster.ReplicaID
 
 	lastConnectionID replica.ConnectionID
 	effects          []cluster.Effect

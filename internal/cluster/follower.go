@@ -12,6 +12,9 @@ import (
 // minReversalInterval limits the claims that the reports of a room's clients can cause.
 const minReversalInterval = 3 * time.Second
 
+// unverifiedReversalInterval limits those of them that no follower has confirmed, because a report may be false.
+const unverifiedReversalInterval = time.Minute
+
 // RoomCommitted is the Input that carries a replica.Effects.Committed.
 type RoomCommitted struct {
 	Room      string
@@ -32,10 +35,10 @@ type follower struct {
 	unsent          [][]byte
 	unsentByteCount int
 	// wasSent tells that the node may have a replica, and isFollowing that it has confirmed one.
-	wasSent, isFollowing bool
-	needsReversal        bool
-	installedIndex       uint64
-	polledAt             time.Duration
+	wasSent, isFollowing       bool
+	isActivated, needsReversal bool
+	installedIndex             uint64
+	polledAt                   time.Duration
 	// firstSequence is the last event of the first feed. The replica has no earlier state of this epoch.
 	firstSequence uint64
 }
@@ -110,6 +113,7 @@ func (r *runningRoom) getStandbyURL() string {
 }
 
 func (a *Agent) recordProgress(f *follower, progress FeedProgress) {
+	f.isActivated = progress.IsActivated
 	if f.installedIndex = 0; progress.Installed.Epoch == f.room.id.Epoch {
 		f.installedIndex = progress.Installed.Index
 	}
@@ -174,15 +178,28 @@ func (a *Agent) pollFollowers(running *runningRoom, request ConfirmRoom) (names 
 }
 
 func (input ReverseActivation) applyTo(a *Agent) {
-	if running, local := a.running[input.Room], a.replicas[input.Room]; running != nil && a.uptime >= local.reclaimableAt {
-		local.reclaimableAt = a.uptime + minReversalInterval
-		if !a.degraded {
-			a.reclaimRoom(running)
-		} else if running.standby != nil && a.now.Before(a.permit.deadline) {
-			running.standby.needsReversal = true
-			running.standby.markDue()
-		}
+	running, local := a.running[input.Room], a.replicas[input.Room]
+	if running == nil || a.uptime < local.reclaimableAt {
+		return
 	}
+	if a.uptime < local.trustsReportsAt && !running.mayHaveActivatedFollower() {
+		// The room repeats this input, so the replies decide the next one.
+		for _, f := range running.followers {
+			f.markDue()
+		}
+		return
+	}
+	local.reclaimableAt, local.trustsReportsAt = a.uptime+minReversalInterval, a.uptime+unverifiedReversalInterval
+	if !a.degraded {
+		a.reclaimRoom(running)
+	} else if running.standby != nil && a.now.Before(a.permit.deadline) {
+		running.standby.needsReversal = true
+		running.standby.markDue()
+	}
+}
+
+func (r *runningRoom) mayHaveActivatedFollower() bool {
+	return r.hasLostFollower || slices.ContainsFunc(r.followers, func(f *follower) bool { return f.isActivated })
 }
 
 // reclaimRoom starts a new epoch on this node, which retires every replica that it does not feed.

@@ -80,6 +80,8 @@ type localReplica struct {
 	linkedURL string
 	// reclaimableAt limits how often clients can make the owner reverse an activation.
 	reclaimableAt time.Duration
+	// Before trustsReportsAt, a follower must confirm that activation.
+	trustsReportsAt time.Duration
 	// waitingSince is when report.Waiting was last empty.
 	waitingSince time.Duration
 	standbyRole

@@ -50,3 +50,21 @@ func TestOwnerWithoutTheStoreReversesAnActivationByItsFeed(t *testing.T) {
 	standby.stepAgent(cluster.Feed{Incarnation: localNode.Incarnation, Owner: peerA, Rooms: rooms})
 	require.Len(t, filterRoomInputs[replica.Stop](standby), 1)
 }
+
+func TestRepeatedReportOfAnActivationNeedsTheStandbysConfirmation(t *testing.T) {
+	f := newFixture(t, peerA)
+	name := f.createRooms(1)[0].Name
+	countReclaims := func(reportCount int) int {
+		for range reportCount {
+			claims := filterEffects[cluster.RoomClaimed](f)
+			f.commitBatch(claims[len(claims)-1].Room, 1)
+			f.setRoomLoad(claims[len(claims)-1].Room, 1)
+			f.advanceTime(500 * time.Millisecond)
+			f.stepAgent(cluster.ReverseActivation{Room: name})
+		}
+		return len(filterEffects[cluster.RoomClaimed](f)) - 1
+	}
+	require.Equal(t, 1, countReclaims(40))
+	f.isStandbyActivated = true
+	require.Equal(t, 2, countReclaims(2))
+}

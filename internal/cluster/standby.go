@@ -75,7 +75,7 @@ func (a *Agent) followRoom(owner store.Node, fed FeedRoom) (progress FeedProgres
 		}
 	}
 	if local = a.replicas[fed.Room]; local != nil {
-		progress = FeedProgress{HasReplica: true, Installed: local.report.Position, ReceivedIndex: local.receivedIndex}
+		progress = FeedProgress{HasReplica: true, IsActivated: local.claimReason != "", Installed: local.report.Position, ReceivedIndex: local.receivedIndex}
 	}
 	return progress
 }
