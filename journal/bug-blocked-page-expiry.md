@@ -8,3 +8,4 @@ It now keeps a transport while packets arrive, so they count as presence once it
 The page still sends its media to the previous owner until the dialog closes. It expires if the room moves to a node to which it has no transport, because no node can then tell it from a closed page.
 
 Tests: `TestBlockedPageKeepsItsSessionOnThePromotedStandby` and `TestDrainPrefersTheStandbyForARoomWithABlockedPage`.
+In Chromium, a page that had been blocked for 25 s kept its session through a restart of its owner, and through a crash (one run each, with a resume window of 5 s).

@@ -8,4 +8,4 @@ Letting each of them block the move would end the loop. But a student who cannot
 The owner now counts those clients as unverified. It risks one move, the next owner may undo it, and any later move must connect more clients than it could disconnect.
 The cost, with opposite views, is one interruption of at least 3 s for the clients that had been served.
 
-Test: `TestClientsWithoutLinksCannotMoveARoomBackAndForth`.
+Test: `TestClientsWithoutLinksCannotMoveARoomBackAndForth`. The tester's case now has two moves.

@@ -9,3 +9,4 @@ Never refusing a join would keep its client at an owner that has lost the store.
 A command whose receipt is saved is answered at once. The cost is that a join waits up to 4 s longer for `retry` if a slow store then fails.
 
 Tests: `TestJoinAndModerationCommitBehindSlowWrites` and `TestRepeatedModerationDoesNotWaitForTheWriteInFlight`.
+In a rerun of the tester's case, the join took 1.5 s, and two bans 5.5 and 3.3 s.

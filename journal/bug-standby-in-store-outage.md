@@ -12,3 +12,4 @@ A higher activation number for the owner would have changed the protocol. Stoppi
 A standby without a permit does not stop unconditionally: if the owner is dead, its links restore the media as soon as its permit returns. A stop costs every client a new handshake with the standby.
 
 Tests: `TestClientLinksToItsStandbyWhileTheOwnerIsDegraded` and its counterpart in `web/test/unit/links.test.js`, `TestDegradedOwnerReversesAnActivationThatSplitsClientsWhoAllReachIt`, and `cluster/reversal_test.go`.
+The three cases had no media for their 20 s. One rerun each had gaps of 0.55, 3.98 and 1.56 s.

@@ -174,3 +174,18 @@ test("a client links to its standby while the owner is degraded", async () => {
   const [hello] = await collectEffects(runner, "hello", { opened: dial });
   assert.equal(hello?.passive, true);
 });
+
+test("a chain of offers does not restart on a new owner", async () => {
+  const runner = await createLinkedRunner();
+  const buildPublish = (id) => ({ submit: { action: "publish", track: { id, kind: "video" } } });
+  const buildReply = (offerId, epoch) => ({
+    received: 2,
+    message: { epoch, negotiation: { reply: { offer_id: offerId, outcome: "answered", sdp: "" } } },
+  });
+  const promotion = { received: 2, message: { epoch: 20, welcome: buildWelcome(STANDBY, 2) } };
+  await collectEffects(runner, "select", buildPublish("first"), buildReply(2), { ...OWNER_HEARTBEAT, for_ms: 1100 });
+  await collectEffects(runner, "select", buildPublish("second"), promotion, buildPublish("third"));
+  const hasOffer = async (step) => (await runner.runStep(step, true)).some((effect) => effect.message?.negotiation?.offer);
+  assert.equal(await hasOffer(buildReply(3, 20)), false);
+  assert.equal(await hasOffer({ for_ms: 50 }), true);
+});
