@@ -12,7 +12,8 @@ A join waited without limit for a handover whose target never claims.
 - **An interval that grows with the number of recent moves.** Chosen. Every node counts them from the owner records that it watches, so nothing new is stored or sent.
 
 ## Fix
-The interval is 3 s per recent move, at most 15 s. From the third move on, the owner first lets absent sessions expire. Windows and rate limits continue when a node claims its own room again.
+The interval is 3 s per recent move, at most 15 s. From the third move on, the owner first lets absent sessions expire. Resume windows continue when a node claims its own room again.
+The first version kept the rate limits too. The simulator showed that this charges a request twice if its commit was fenced, so [those claims are limited](bug-false-activation-report.md) instead.
 A handover holds a join, or a change to `reconnecting`, for at most 3 s.
 
 The cost is that a client that needs a fourth move in quick succession can wait for one resume window. It keeps its session.

@@ -56,9 +56,6 @@ type Replica struct {
 	writer *writer
 	// ownedEpoch is the epoch of the last writer.
 	ownedEpoch int64
-	// The limiters outlive a writer, because a client can cause a new epoch. refusalLimiter is separate from
-	// limiter, so that an expired token cannot delay its identity's session.
-	limiter, refusalLimiter changeLimiter
 	// activation is zero while publishers send to another replica.
 	activation protocol.Activation
 	// mergesOffersAt is the uptime from which a replica that is not active may delay offers again.
@@ -87,7 +84,6 @@ type Replica struct {
 func New(config Config) *Replica {
 	return &Replica{
 		config: config, attached: map[ConnectionID]*session{}, syncGroups: map[string]uint32{}, isVideoByTrackID: map[string]bool{},
-		limiter: newChangeLimiter(config.ChangeRate), refusalLimiter: newChangeLimiter(config.ChangeRate),
 	}
 }
 

@@ -17,13 +17,16 @@ type writer struct {
 	// busyAt is the last uptime at which the room was not idle.
 	busyAt time.Duration
 
-	log        eventLog
-	queue      []command // not yet decided
-	write      *write    // the one store write in flight
-	outbox     outbox
-	handover   handover
-	relocation relocation
-	reporters  []*reporter
+	log     eventLog
+	queue   []command // not yet decided
+	write   *write    // the one store write in flight
+	limiter changeLimiter
+	// refusalLimiter is separate from limiter, so that an expired token cannot delay its identity's session.
+	refusalLimiter changeLimiter
+	outbox         outbox
+	handover       handover
+	relocation     relocation
+	reporters      []*reporter
 	// usualWriteDuration is a decaying maximum of the durations of the saved writes.
 	usualWriteDuration time.Duration
 	// degradedFor is how long status.Degraded has been set.
@@ -50,6 +53,7 @@ func newWriter(r *Replica, restored *room.Restored, promote Promote) *writer {
 	}
 	return &writer{
 		Replica: r, startedAt: r.uptime, unsplitAt: r.uptime, busyAt: r.uptime, log: newEventLog(restored), outbox: outbox{pending: restored.Webhooks, cursorSavedAt: r.uptime},
+		limiter: newChangeLimiter(r.config.ChangeRate), refusalLimiter: newChangeLimiter(r.config.ChangeRate),
 		relocation: relocation{previousCount: promote.RelocationCount, backoffs: map[store.Node]attemptBackoff{}},
 	}
 }
