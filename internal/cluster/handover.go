@@ -25,22 +25,29 @@ func (a *Agent) handleRoomHandover(input RoomHandover) {
 	switch {
 	case !input.Handover.IsPrepared || a.uptime < running.claimDeadline:
 	case move == nil:
-		a.requestClaim(running, *target, store.ClaimUnreachable)
+		a.requestClaim(running, *target, store.ClaimUnreachable, input.Handover.LinkLimits)
 	case *target != move.target:
 	case a.drain.active && a.rejectDrainTarget(running, move, input.Handover.UnlinkedCount):
 	case a.drain.active && a.tryStartDrainClaim(running, move), !a.drain.active && a.uptime < move.deadline:
-		a.requestClaim(running, move.target, move.reason)
+		a.requestClaim(running, move.target, move.reason, input.Handover.LinkLimits)
 	}
 }
 
-func (a *Agent) requestClaim(running *runningRoom, target store.Node, reason store.ClaimReason) {
+func (a *Agent) requestClaim(running *runningRoom, target store.Node, reason store.ClaimReason, limits replica.LinkLimits) {
 	running.claimDeadline, running.isClaimRequested = a.uptime+handoverTimeout, true
 	index := slices.IndexFunc(a.handovers, func(send SendHandover) bool { return send.Target == target && send.Handover.Reason == reason })
 	if index < 0 {
 		index = len(a.handovers)
 		a.handovers = append(a.handovers, SendHandover{Target: target, Handover: Handover{Reason: reason}})
 	}
-	a.handovers[index].Handover.Rooms = append(a.handovers[index].Handover.Rooms, running.id)
+	handover := &a.handovers[index].Handover
+	if handover.Rooms = append(handover.Rooms, running.id); len(limits) == 0 {
+		return
+	}
+	if handover.LinkLimits == nil {
+		handover.LinkLimits = map[string]replica.LinkLimits{}
+	}
+	handover.LinkLimits[running.id.Name] = limits
 }
 
 func (a *Agent) sendHandovers() {
@@ -55,7 +62,7 @@ func (a *Agent) handleHandover(handover Handover) {
 		route := a.getRoute(id.Name)
 		route.requestedClaim, route.negotiationDeadline = a.buildClaim(id, handover.Reason, nil), a.uptime+negotiationWaitTimeout
 		if a.isStandby(id.Name) {
-			a.emit(SendToRoom{Room: id.Name, Input: replica.ExpectHandover{}})
+			a.emit(SendToRoom{Room: id.Name, Input: replica.ExpectHandover{LinkLimits: handover.LinkLimits[id.Name]}})
 		}
 	}
 }

@@ -36,6 +36,8 @@ type WaitingRoom struct {
 type Handover struct {
 	Rooms  []RoomID          `json:"rooms"`
 	Reason store.ClaimReason `json:"reason"`
+	// LinkLimits is keyed by room name.
+	LinkLimits map[string]replica.LinkLimits `json:"link_limits,omitempty"`
 }
 
 // Input is a Probe or Handover from a peer, one of the types below, or one that is declared beside its mechanism.

@@ -53,7 +53,7 @@ func (a *Agent) countRelocations(roomName string) int {
 // handOverIfDegraded takes a follower whose node can claim.
 func (a *Agent) handOverIfDegraded(f *follower) {
 	if a.degraded && a.uptime-a.degradedChangedAt >= degradedOwnerTimeout && f.room.standby == f && a.uptime >= f.room.claimDeadline {
-		a.requestClaim(f.room, f.target.node, store.ClaimUnreachable)
+		a.requestClaim(f.room, f.target.node, store.ClaimUnreachable, nil)
 	}
 }
 

@@ -19,10 +19,14 @@ func (p *peer) applyLimit(previousLimit float64) {
 	if p.session.Estimator.Limit() >= previousLimit {
 		return
 	}
+	p.startPacer()
+	p.allocateBandwidth()
+}
+
+func (p *peer) startPacer() {
 	if p.pacer == nil {
 		p.pacer, p.router.pacedPeers = &pacing.Pacer{}, append(p.router.pacedPeers, p)
 	}
-	p.allocateBandwidth()
 }
 
 // schedulePacers adds the peers with paced packets or padding to the batch's output, and removes the pacers that

@@ -44,6 +44,7 @@ type peer struct {
 
 	// pausedTrackIDs are the tracks that were last announced as paused, in sorted order.
 	pausedTrackIDs []string
+	reportedLimit  float64
 	pauseBackoff   layers.PauseBackoff
 	// hasUnhiddenVideo lasts from a change of the preferences until the next allocation.
 	hasUnhiddenVideo         bool
@@ -76,6 +77,7 @@ func newPeer(r *router) *peer {
 func (p *peer) applyEntry(entry table.Transport) {
 	p.reconcileUplinks(entry.Uplinks)
 	p.isResuming = p.isResuming || entry.Resumed && !p.entry.Resumed
+	p.adoptLimit(entry.InheritedLimit)
 	p.applyPreferences(entry.Preferences)
 	p.reconcileDownlinks(entry.Downlinks)
 	p.isResuming = p.isResuming && len(entry.Downlinks) == 0
@@ -177,6 +179,7 @@ func (p *peer) runTimers() {
 	if p.isActive {
 		p.repairHorizon = p.session.Estimator.UpdateRepairHorizon(now)
 		p.allocateBandwidth()
+		p.reportLimit()
 	}
 	if p.pacer != nil {
 		p.pacer.ReleaseExpired(now)

@@ -28,6 +28,7 @@ type PauseHandler func(transportID uint64, trackIDs []string)
 type Room struct {
 	engine          *Engine
 	pauseHandler    atomic.Pointer[PauseHandler]
+	limitHandler    atomic.Pointer[LimitHandler]
 	demandHandler   atomic.Pointer[DemandHandler]
 	activityHandler atomic.Pointer[ActivityHandler]
 	transportCount  atomic.Int64

@@ -33,6 +33,7 @@ type Handover struct {
 	IsPrepared bool
 	// UnlinkedCount is the number of clients that have not linked to Target within linkWaitTimeout.
 	UnlinkedCount int
+	LinkLimits    LinkLimits
 }
 
 type handover struct {
@@ -97,6 +98,7 @@ func (w *writer) requestHandover() {
 	if !w.handover.requested || w.uptime-w.handover.requestedAt >= TickInterval/2 {
 		w.handover.requested, w.handover.requestedAt = true, w.uptime
 		w.effects.Handover = &Handover{Epoch: w.position.Epoch, Target: w.handover.target, IsPrepared: true, UnlinkedCount: w.countUnlinkedClients()}
+		w.effects.Handover.LinkLimits = w.collectLinkLimits()
 	}
 }
 

@@ -39,9 +39,12 @@ type Activate struct{ Activation protocol.Activation }
 
 // ExpectHandover is the Input that tells a standby that its node is about to claim the room. The claim waits
 // until every link is negotiated.
-type ExpectHandover struct{}
+type ExpectHandover struct{ LinkLimits LinkLimits }
 
-func (ExpectHandover) applyTo(r *Replica) { r.mergesOffersAt = r.uptime + ClaimTimeout }
+func (input ExpectHandover) applyTo(r *Replica) {
+	r.mergesOffersAt = r.uptime + ClaimTimeout
+	r.inheritLinkLimits(input.LinkLimits)
+}
 
 // Demote is the Input that reports a later epoch than the replica's. NewOwner is nil if the room was deleted.
 // The replica keeps its links, and forwards what still reaches it.

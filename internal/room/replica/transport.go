@@ -23,6 +23,8 @@ type transport struct {
 	// subscriptions are the committed ones, which the negotiated streams follow with a delay.
 	subscriptions  []negotiation.Track
 	pausedTrackIDs []string
+	linkLimit      float64
+	inheritedLimit table.InheritedLimit
 	layerCounts    map[string]int
 	// needsOffer has been set since intentChangedAt.
 	needsOffer      bool

@@ -56,6 +56,12 @@ func (e *Estimator) Limit() float64 {
 // IsLimited reports whether Limit is finite.
 func (e *Estimator) IsLimited() bool { return e.isLimited }
 
+// AdoptLimit replaces the limit with one that another sender has found on the same link.
+func (e *Estimator) AdoptLimit(now time.Time, limit float64) {
+	e.limitState = limitState{}
+	e.lowerLimit(now, limit/capacityFraction, capacityFraction)
+}
+
 // GetPacingBitrate returns the rate not to exceed at any time. If needsPadding, the sender must also reach it.
 func (e *Estimator) GetPacingBitrate(now time.Time) (bitrate float64, needsPadding bool) {
 	if e.probe.isSending(now.Sub(e.epoch)) {

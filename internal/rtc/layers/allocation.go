@@ -1,6 +1,9 @@
 package layers
 
-import "cmp"
+import (
+	"cmp"
+	"math"
+)
 
 const (
 	// upgradeMargin is the fraction of its new bitrate that a stream needs to spare in order to resume or move up,
@@ -96,7 +99,9 @@ func (a *allocation) upgradeStream(s *Stream, limit float64) (isUpgraded bool) {
 		found = a.fitsLevel(s, next, s.Bitrate, limit)
 	} else {
 		for spatial := s.Level.Spatial + 1; !found && spatial <= s.getLargestUseful(); spatial++ {
-			if next = s.findEntryLevel(spatial); !a.fitsLevel(s, next, s.Bitrate, limit) {
+			// Nothing is known of any layer before the track's first keyframe.
+			isUnknown := s.Layers[spatial] == Layer{} && !math.IsInf(a.limit, 1)
+			if next = s.findEntryLevel(spatial); isUnknown || !a.fitsLevel(s, next, s.Bitrate, limit) {
 				break
 			}
 			s.Demand, found = max(s.Demand, spatial), s.Layers[spatial].IsLive

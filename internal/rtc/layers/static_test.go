@@ -17,3 +17,9 @@ func TestKeyframesOfOneLayerDoNotStallTheOthers(t *testing.T) {
 	}
 	require.True(t, monitor.Layers[1].IsLive)
 }
+
+func TestLimitedLinkDemandsNoLayerOfUnknownBitrate(t *testing.T) {
+	streams := []Stream{{Layers: NewMonitor(3, false).Layers}}
+	Allocate(400e3, 0, streams, 1)
+	require.Zero(t, streams[0].Demand)
+}

@@ -39,6 +39,15 @@ type Transport struct {
 	// may have no uplink yet, and its uplink may move to another transport and SSRC.
 	Downlinks   []Stream
 	Preferences Preferences
+	// InheritedLimit replaces the limit on the downlinks whenever it changes.
+	InheritedLimit InheritedLimit
+}
+
+// InheritedLimit is the limit on a client's link, in bits per second, that the owner of Epoch had at its handover.
+// The zero value is none.
+type InheritedLimit struct {
+	Epoch   int64
+	Bitrate float64
 }
 
 // Stream is the RTP stream of one track, or of one of its spatial layers, on one transport.

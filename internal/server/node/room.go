@@ -82,6 +82,9 @@ func (d *roomDriver) runReplica() (err error) {
 	d.media.SetPauseHandler(func(transportID uint64, trackIDs []string) {
 		d.deliver(replica.Paused{TransportID: transportID, TrackIDs: trackIDs})
 	})
+	d.media.SetLimitHandler(func(transportID uint64, bitrate float64) {
+		d.deliver(replica.LinkLimit{TransportID: transportID, Bitrate: bitrate})
+	})
 	d.media.SetDemandHandler(func(transportID uint64, layerCounts map[string]int) {
 		d.deliver(replica.LayerDemand{TransportID: transportID, Counts: layerCounts})
 	})
