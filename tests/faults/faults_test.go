@@ -55,13 +55,14 @@ var testCases = []testCase{
 	{name: "owner-unreachable-by-clients", assertions: []assertion{assertTakeover, assertAllRestored(scenario.PartitionNode)}},
 	{name: "continuous-renegotiation", assertions: []assertion{assertCollisionsSettled}},
 	{name: "change-storm", assertions: []assertion{assertCollisionsSettled}},
-	{name: "paused-owner", assertions: []assertion{assertTakeover, assertStaleWritesRefused, assertAllRestored(scenario.PauseNode)}},
+	{name: "paused-owner", assertions: []assertion{assertTakeover, assertAllRestored(scenario.PauseNode)}},
 	{name: "owner-partitioned-from-store", assertions: []assertion{assertTakeover, assertAllRestored(scenario.PartitionNode)}},
 	{name: "full-partition", assertions: []assertion{assertTakeover, assertAllRestored(scenario.PartitionNode)}},
 	{name: "owner-crash", assertions: []assertion{assertTakeover, assertDurabilityChecked, assertAllRestored(scenario.KillNode)}},
 	{name: "wiped-store-member", assertions: []assertion{assertDurabilityChecked}},
 	{name: "killed-store-leader", assertions: []assertion{assertDurabilityChecked}},
 	{name: "owner-restart", assertions: []assertion{assertHandover, assertAllRestored(scenario.RestartNode)}},
+	{name: "stale-writes", assertions: []assertion{assertTakeover, assertStaleWritesRefused}},
 }
 
 func TestScenarios(t *testing.T) {
