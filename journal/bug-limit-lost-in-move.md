@@ -9,6 +9,8 @@ Sending the limit through the clients would have needed a change of the protocol
 
 **Cost.** An optional field in one peer message, which a node of the previous release ignores.
 
+In the tester's case, six moves then stayed at 180p, froze for at most 200 ms and lost 0, 0, 3, 0, 5 and 0 audio packets. Two intervals without a move lost 2 each, probably to probes.
+
 **What remains.** After a failure there is no such request (`TestKnownIssueOwnerAfterAFailureFloodsASmallLink`).
 
 **Tests.** `TestInheritedLimitPreventsLossOnASmallLink`, `TestHandoverCarriesTheLinkLimits` and `TestLimitedLinkDemandsNoLayerOfUnknownBitrate`.

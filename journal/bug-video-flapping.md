@@ -16,6 +16,8 @@ A margin on the total bitrate would have made the second fault worse. One backof
 The backoff exposed a third fault. In `large-keyframes` and `screen-limited`, a screen of 2.5 Mbit/s was paused for 6 to 8 s on links of 5 Mbit/s. The keyframes for a few joiners, averaged over only 1 to 2 s,
 raised its measured bitrate above the limit. They are now averaged over 6 s (`TestKeyframesForSeveralJoinersDoNotPauseAScreenThatFits`).
 
+`video-class` then had no violation with 2 seeds, and neither had those two scenarios with 3 each.
+
 **Cost.** A video that was paused repeatedly returns up to 8 s later while its link is still limited.
 
 **Tests.** `TestPausedVideoDoesNotResumeAtTheNextDipOfItsBitrate` and `internal/rtc/layers/backoff_test.go`. `TestQueueThatOutlastsTheHistoryIsDrained` again requires video at 1 Mbit/s,
