@@ -24,7 +24,7 @@ A node without the store starts a standby only after a vote that named its room.
 
 ## Cost
 After half of the nodes or more have crashed, every moderation is `unconfirmed` until they restart on their machines or `rsfu node remove` is run. That includes one crashed
-node of two, and a container that restarts in a new network namespace. The first moderation of every room calls every node. A swept node forwards nothing until it reaches the store.
+node of two, and a container that restarts with a new network namespace and a new copy of the key file. The first moderation of every room calls every node. A swept node forwards nothing until it reaches the store.
 Nodes of the previous release do not follow the rule. Two machines with one `/etc/machine-id` and one URL are taken for one.
 
 ## Tests

@@ -6,6 +6,7 @@ Keys were stored in the room's log, in which a move writes nothing and which a f
 
 Refusing a key would leave a backend no safe retry. The store now keeps the last 2,000 receipts outside the logs. A deletion writes its receipt in its own transaction.
 A move first records the owner that the room is to leave, so that a repetition after a crash continues the same move, and then its result.
+The tester of this fix found that such a repetition still sent the command to the new owner, which moved the room on. It now returns at once.
 
 The cost: a forced deletion with a key needs space in the store, so omit the key when the store is full. A node of the previous release still ignores the key.
 

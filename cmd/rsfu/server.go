@@ -72,6 +72,7 @@ func (c *serverCommand) Run(ctx context.Context) error {
 		RoomSettings:       c.Rooms,
 		StoreEndpoints:     c.Store,
 		Key:                key,
+		KeyPath:            c.KeyFile,
 		Media: forward.Config{
 			BindIPs: c.MediaIP, AdvertisedIPs: c.AdvertiseMediaIP, Port: c.MediaPort,
 			MaxWorkerCount: int(c.MediaWorkers), MaxAudioKbps: c.MaxAudioKbps, MaxVideoKbps: c.MaxVideoKbps,

@@ -17,6 +17,8 @@ type ID struct {
 	Boot    string
 	// Address has the network namespace and the bound address.
 	Address string
+	// Lock is a result of AcquireLock. Unlike Address, it survives the restart of a container.
+	Lock string
 }
 
 // Read returns the ID of the socket that this process has bound to address, without SO_REUSEPORT.
@@ -42,7 +44,7 @@ func hashFile(path string) string {
 // Excludes reports whether no other process can hold other while this one holds id.
 func (id ID) Excludes(other ID) bool {
 	if id.Boot == other.Boot {
-		return id.Boot != "" && id.Address == other.Address
+		return id.Boot != "" && (id.Address == other.Address || id.Lock != "" && id.Lock == other.Lock)
 	}
 	return id.Machine != "" && id.Machine == other.Machine
 }

@@ -1,14 +1,19 @@
 package admin_test
 
 import (
+	"context"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/server/admin"
 	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/internal/store/storetest"
 )
 
 func TestRepeatedForcedDeletionKeepsTheReopenedRoom(t *testing.T) {
@@ -40,4 +45,22 @@ func TestRepeatedMoveReturnsTheFirstResult(t *testing.T) {
 	_, err := admin.SendCall[admin.DeletedRoom](t.Context(), client, call)
 	require.ErrorContains(t, err, string(room.CodeIdempotencyKeyReused))
 	require.Len(t, f.store.ListRecords().Ownerships, 1)
+}
+
+func TestRetryOfAnUnansweredMoveDoesNotMoveAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.handleCommand = func(store.Node) error { return context.DeadlineExceeded }
+		var epoch int64
+		for index, expectedStatus := range []int{http.StatusServiceUnavailable, http.StatusOK} {
+			claim, err := f.store.Claim(t.Context(), store.Claim{Room: "algebra", PreviousEpoch: epoch, Owner: storetest.NewNode(fmt.Sprint("node-", index))})
+			require.NoError(t, err)
+			epoch, f.commands = claim.Ownership.Epoch, nil
+			request, response := httptest.NewRequest("POST", "/v1/rooms/algebra/move", nil), httptest.NewRecorder()
+			request.Header = http.Header{"Authorization": {"Bearer " + f.secret}, "Idempotency-Key": {"1"}}
+			f.server.ServeHTTP(response, request)
+			require.Equal(t, expectedStatus, response.Code)
+		}
+		require.Empty(t, f.commands)
+	})
 }

@@ -132,7 +132,7 @@ func (s *Server) executeMove(request *http.Request, command Command, firstOwner 
 		firstOwner, firstEpoch = cmp.Or(firstOwner, ownership.Owner.Incarnation), cmp.Or(firstEpoch, ownership.Epoch)
 		isAtTarget := ownership.Owner.Name == command.Move.Node || command.Move.Node == "" && ownership.Owner.Incarnation != firstOwner
 		// An owner that is the target from the start gets the command too, so that it refuses earlier moves.
-		if err != nil || isAtTarget && ownership.Epoch != firstEpoch {
+		if err != nil || isAtTarget && (ownership.Epoch != firstEpoch || command.Move.Node == "") {
 			return room.ModerationResult{}, err
 		}
 		return s.sendToOwner(ctx, ownership, command)

@@ -22,9 +22,13 @@ func (n *node) watchStore() {
 // runAgent drives the cluster.Agent until the incarnation ends or the drain, which starts when
 // drainSignal closes, is complete.
 func (n *node) runAgent(drainSignal <-chan struct{}) {
+	peerSocket := socketid.Read(n.config.PeerListenAddress)
+	lock, releaseLock := socketid.AcquireLock(n.config.KeyPath, n.self.URL)
+	defer releaseLock()
+	peerSocket.Lock = lock
 	agent := cluster.New(cluster.Config{
 		Node: n.self, Host: n.config.Host, Zone: n.config.Zone, Version: ReadVersion(), Capacity: n.config.Capacity, ResumeWindow: n.config.ResumeWindow,
-		PeerSocket: socketid.Read(n.config.PeerListenAddress),
+		PeerSocket: peerSocket,
 	})
 	ticker := time.NewTicker(cluster.TickInterval)
 	defer ticker.Stop()

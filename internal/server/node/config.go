@@ -51,6 +51,7 @@ type Config struct {
 
 	StoreEndpoints []string
 	Key            auth.Key
+	KeyPath        string // optional; locked while the node runs
 	Media          forward.Config
 	ResumeWindow   time.Duration
 	Logger         *slog.Logger

@@ -156,7 +156,7 @@ func newNode(config Config, credentials *credentials, roomStore *etcdstore.Store
 	}
 	n.signaling = signaling.NewServer(signaling.Config{
 		StoreID:     n.storeID,
-		VerifyToken: refuseEarlierTokens(roomStore.GetLossTime(), credentials.verifyToken), Route: n.sendToAgent, Logger: n.logger,
+		VerifyToken: refuseEarlierTokens(roomStore.GetLossTime, credentials.verifyToken), Route: n.sendToAgent, Logger: n.logger,
 		AllowedOrigins: config.AllowedOrigins, TrustedProxies: config.TrustedProxies, Limits: signaling.DefaultLimits,
 	})
 	if n.webhooks, err = webhook.NewSender(config.WebhookURL, config.Key); err != nil {
@@ -178,7 +178,7 @@ func (n *node) shutDown() {
 	}
 	n.tasks.Go(func() { n.signaling.Shutdown(ctx, protocol.Errorf(protocol.CodeRetry, "node is stopping")) })
 	if err := n.store.RemoveNode(ctx, store.Lapse{Incarnation: n.self.Incarnation, Revision: math.MaxInt64}); err != nil {
-		n.logger.Warn("lease not removed; another node's sweep will remove it", "error", err)
+		n.logger.Warn("record not removed; the other nodes will count this one as lost", "error", err)
 	}
 	n.tasks.Wait()
 	n.logger.Info("node stopped")

@@ -22,11 +22,11 @@ func (n *node) reportStoreLoss(roomStore *etcdstore.Store) {
 
 type tokenVerifier = func(token string, now time.Time) (auth.Claims, error)
 
-// refuseEarlierTokens refuses the tokens from before the second of lossTime, because the lost store may have revoked them.
-func refuseEarlierTokens(lossTime time.Time, verify tokenVerifier) tokenVerifier {
+// refuseEarlierTokens refuses the tokens from before the second of a loss, because the lost store may have revoked them.
+func refuseEarlierTokens(getLossTime func() time.Time, verify tokenVerifier) tokenVerifier {
 	return func(token string, now time.Time) (auth.Claims, error) {
 		claims, err := verify(token, now)
-		if err == nil && claims.IssuedAt.Before(lossTime.Truncate(time.Second)) {
+		if lossTime := getLossTime(); err == nil && claims.IssuedAt.Before(lossTime.Truncate(time.Second)) {
 			return auth.Claims{}, fmt.Errorf("token's iat precedes the loss of the store at %s", lossTime.UTC().Format(time.RFC3339))
 		}
 		return claims, err

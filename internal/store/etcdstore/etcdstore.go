@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -64,8 +65,8 @@ type Store struct {
 	instanceOffset int64
 	// hasSeenLoss tells that Config.LostGeneration was set.
 	hasSeenLoss bool
-	// followsLoss tells that this node, or the one that started the generation, knew an earlier one.
-	followsLoss bool
+	// followsLoss tells that lossKey has the generation.
+	followsLoss atomic.Bool
 	// renewals has the knownRevision of each incarnation's last renewal.
 	renewals sync.Map
 
@@ -116,7 +117,7 @@ func (s *Store) InstanceOffset() int64 {
 
 // GetLossTime returns the start of the generation if that is known to replace a lost one, or else the zero time.
 func (s *Store) GetLossTime() time.Time {
-	if !s.followsLoss {
+	if !s.followsLoss.Load() {
 		return time.Time{}
 	}
 	return time.UnixMicro(s.instanceOffset)

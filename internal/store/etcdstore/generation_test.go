@@ -53,3 +53,12 @@ func TestRenewalDetectsARollbackThatOtherWritesHaveHidden(t *testing.T) {
 	}
 	waitForError(t, store.ErrStoreLost, renewLease)
 }
+
+func TestNodeThatCreatedTheNewStoreLearnsOfTheLossFromASurvivor(t *testing.T) {
+	lost, restarted := startSingleMember(t), startSingleMember(t)
+	survivor, err := Open(t.Context(), Config{Endpoints: restarted.pool.endpoints, LostGeneration: lost.Generation()})
+	require.NoError(t, err)
+	defer survivor.Close()
+	advanceRevision(t, restarted)
+	require.NotZero(t, restarted.GetLossTime())
+}

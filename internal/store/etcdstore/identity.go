@@ -69,10 +69,26 @@ func (s *Store) advanceAdoption(ctx context.Context, lost Generation) (isAdopted
 	if majority.generation == "" || lost != "" && generation.InstanceOffset <= lostGeneration.InstanceOffset {
 		return false, s.startGeneration(ctx, majority, lostGeneration.InstanceOffset, cmp.Or(identity.Format, finalizedFormat))
 	}
-	s.followsLoss = s.hasSeenLoss || generation.FollowsLoss
+	if err := s.shareLoss(ctx, majority); err != nil {
+		return false, err
+	}
 	s.id, s.generation, s.instanceOffset = identity.StoreId, majority.generation, generation.InstanceOffset
 	s.recordRevision(majority.revision)
 	return true, nil
+}
+
+// shareLoss writes lossKey if this node has seen the loss, which the one that started the generation may not have.
+// Otherwise it reads that key, as every renewal does again.
+func (s *Store) shareLoss(ctx context.Context, majority viewReply) error {
+	operations := []clientv3.Op{clientv3.OpGet(lossKey)}
+	if s.hasSeenLoss {
+		operations = append(operations, clientv3.OpPut(lossKey, string(majority.generation)))
+	}
+	response, err := s.pool.newKVClient(majority.memberIndex).Txn(ctx).If(requireValue(generationKey, string(majority.generation))).Then(operations...).Commit()
+	if err == nil && response.Succeeded {
+		s.followsLoss.Store(s.hasSeenLoss || outcome{responses: response.Responses}.hasValue(string(majority.generation)))
+	}
+	return err
 }
 
 // decodeGeneration returns an empty record for "".
@@ -87,7 +103,7 @@ func decodeGeneration(generation Generation) (*recordpb.Generation, error) {
 // startGeneration writes a generation record, unless another node has done so since majority was read. An empty
 // or rolled-back store also gets a new identity with format, so that no client resumes into another history.
 func (s *Store) startGeneration(ctx context.Context, majority viewReply, lostOffset int64, format uint32) error {
-	generation := &recordpb.Generation{Format: baseFormat, Id: rand.Text(), FollowsLoss: s.hasSeenLoss}
+	generation := &recordpb.Generation{Format: baseFormat, Id: rand.Text()}
 	// A store from a release without generations keeps the instance numbers of its rooms.
 	isNewHistory := majority.identity == "" || s.hasSeenLoss
 	if isNewHistory {

@@ -9,6 +9,8 @@ import (
 const (
 	identityKey   = "rsfu/identity"
 	generationKey = "rsfu/generation"
+	// lossKey has the Generation that is known to replace a lost one.
+	lossKey       = "rsfu/loss"
 	lossReportKey = "rsfu/loss-report"
 	sweepKey      = "rsfu/expiry-sweep"
 	// recordPrefix is the only watched range.

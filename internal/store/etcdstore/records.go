@@ -128,7 +128,7 @@ func decodeNodeRecord(entry *mvccpb.KeyValue) (store.NodeRecord, error) {
 		Swept:           record.Swept,
 
 		KnownSweepRevision: record.KnownSweepRevision,
-		PeerSocket:         socketid.ID{Machine: record.MachineId, Boot: record.BootId, Address: record.SocketAddress},
+		PeerSocket:         socketid.ID{Machine: record.MachineId, Boot: record.BootId, Address: record.SocketAddress, Lock: record.SocketLock},
 		DrainingRoomCount:  record.DrainingRoomCount,
 	}
 	if node.Swept {

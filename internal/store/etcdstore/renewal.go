@@ -26,8 +26,11 @@ func (s *Store) RenewLease(ctx context.Context, incarnation string) (int64, erro
 		if result.getNested(0).succeeded {
 			return 0, fmt.Errorf("%w: key %q is older than its renewal at %d", errRevisionFell, key, last.revision)
 		}
+		if result.getValue(1) == string(s.generation) {
+			s.followsLoss.Store(true)
+		}
 		return result.revision, nil
-	}, isRolledBack.toOperation())
+	}, isRolledBack.toOperation(), clientv3.OpGet(lossKey))
 	switch {
 	case err == nil:
 		s.renewals.Store(incarnation, knownRevision{revision: revision, recordedAt: time.Now()})

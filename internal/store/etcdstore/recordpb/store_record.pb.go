@@ -87,10 +87,8 @@ type Generation struct {
 	Id     string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// The start of the generation in Unix microseconds, or 0 in a store that is older than this record.
 	InstanceOffset int64 `protobuf:"varint,3,opt,name=instance_offset,json=instanceOffset,proto3" json:"instance_offset,omitempty"`
-	// The node that started the generation knew an earlier one.
-	FollowsLoss   bool `protobuf:"varint,4,opt,name=follows_loss,json=followsLoss,proto3" json:"follows_loss,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Generation) Reset() {
@@ -142,13 +140,6 @@ func (x *Generation) GetInstanceOffset() int64 {
 		return x.InstanceOffset
 	}
 	return 0
-}
-
-func (x *Generation) GetFollowsLoss() bool {
-	if x != nil {
-		return x.FollowsLoss
-	}
-	return false
 }
 
 type Incarnation struct {
@@ -310,6 +301,7 @@ type Node struct {
 	MachineId         string `protobuf:"bytes,17,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
 	BootId            string `protobuf:"bytes,18,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	SocketAddress     string `protobuf:"bytes,19,opt,name=socket_address,json=socketAddress,proto3" json:"socket_address,omitempty"`
+	SocketLock        string `protobuf:"bytes,21,opt,name=socket_lock,json=socketLock,proto3" json:"socket_lock,omitempty"`
 	DrainingRoomCount int64  `protobuf:"varint,20,opt,name=draining_room_count,json=drainingRoomCount,proto3" json:"draining_room_count,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -471,6 +463,13 @@ func (x *Node) GetSocketAddress() string {
 	return ""
 }
 
+func (x *Node) GetSocketLock() string {
+	if x != nil {
+		return x.SocketLock
+	}
+	return ""
+}
+
 func (x *Node) GetDrainingRoomCount() int64 {
 	if x != nil {
 		return x.DrainingRoomCount
@@ -623,13 +622,12 @@ const file_store_record_proto_rawDesc = "" +
 	"rsfu.store\"=\n" +
 	"\bIdentity\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x19\n" +
-	"\bstore_id\x18\x02 \x01(\tR\astoreId\"\x80\x01\n" +
+	"\bstore_id\x18\x02 \x01(\tR\astoreId\"]\n" +
 	"\n" +
 	"Generation\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12'\n" +
-	"\x0finstance_offset\x18\x03 \x01(\x03R\x0einstanceOffset\x12!\n" +
-	"\ffollows_loss\x18\x04 \x01(\bR\vfollowsLoss\"^\n" +
+	"\x0finstance_offset\x18\x03 \x01(\x03R\x0einstanceOffset\"^\n" +
 	"\vIncarnation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x10\n" +
@@ -639,7 +637,7 @@ const file_store_record_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\vincarnation\x18\x02 \x01(\v2\x17.rsfu.store.IncarnationR\vincarnation\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x17\n" +
-	"\acall_id\x18\x04 \x01(\tR\x06callId\"\xdc\x04\n" +
+	"\acall_id\x18\x04 \x01(\tR\x06callId\"\xfd\x04\n" +
 	"\x04Node\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\vincarnation\x18\x02 \x01(\v2\x17.rsfu.store.IncarnationR\vincarnation\x12\x18\n" +
@@ -663,7 +661,9 @@ const file_store_record_proto_rawDesc = "" +
 	"\n" +
 	"machine_id\x18\x11 \x01(\tR\tmachineId\x12\x17\n" +
 	"\aboot_id\x18\x12 \x01(\tR\x06bootId\x12%\n" +
-	"\x0esocket_address\x18\x13 \x01(\tR\rsocketAddress\x12.\n" +
+	"\x0esocket_address\x18\x13 \x01(\tR\rsocketAddress\x12\x1f\n" +
+	"\vsocket_lock\x18\x15 \x01(\tR\n" +
+	"socketLock\x12.\n" +
 	"\x13draining_room_count\x18\x14 \x01(\x03R\x11drainingRoomCount\"{\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
