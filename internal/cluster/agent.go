@@ -75,7 +75,7 @@ type Agent struct {
 	exchangeTargets   map[string]*exchangeTarget
 	permit            permit
 	heldConfirmations []heldConfirmation
-	drainCommands     commandHistory
+	drainCommands     drainHistory
 	unreported        unreportedSessions
 	// degraded, isWatchLagging and nodesChanged track what the running rooms have been told.
 	degraded, isWatchLagging, nodesChanged bool

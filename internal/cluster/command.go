@@ -18,6 +18,9 @@ const maxCommandAge = orphanTimeout
 // ErrStaleCommand refuses an attempt of a command. A new attempt, with a newer revision, may succeed.
 var ErrStaleCommand = errors.New("command is expired or superseded")
 
+// ErrSupersededRequest refuses every attempt of a request after a later request has set the opposite state.
+var ErrSupersededRequest = errors.New("a later request has set the opposite state")
+
 // ModerateRoom is the Input that passes Moderate to the owner of Room. It gets exactly one SendCommandResult.
 // If that has no error, the replica answers Moderate.
 type ModerateRoom struct {
@@ -36,6 +39,8 @@ type SetDraining struct {
 	// Incarnation is the expected receiver. It and Revision are zero in the commands of the previous release.
 	Incarnation string
 	Revision    int64
+	// FirstRevision is the Revision of the request's first attempt.
+	FirstRevision int64
 	// Tag belongs to the driver.
 	Tag any
 }
@@ -58,6 +63,13 @@ func (SendCommandResult) isEffect() {}
 
 // commandHistory has the accepted attempts of one kind of command that are younger than maxCommandAge.
 type commandHistory []commandAttempt
+
+// drainHistory orders requests as well as attempts, because a node that was cut off repeats a request that its sender has abandoned.
+type drainHistory struct {
+	attempts commandHistory
+	// firstRevision is the highest SetDraining.FirstRevision.
+	firstRevision int64
+}
 
 // commandAttempt conflicts with those that have the same identity. An empty identity conflicts with all.
 type commandAttempt struct {
@@ -104,9 +116,13 @@ func (a *Agent) handleSetDraining(command SetDraining) error {
 	if command.Incarnation != "" && command.Incarnation != a.self.Incarnation {
 		return fmt.Errorf("%w: incarnation is %q, expected %q", ErrStaleCommand, a.self.Incarnation, command.Incarnation)
 	}
-	if err := a.admitCommand(&a.drainCommands, 0, commandAttempt{revision: command.Revision}); err != nil {
+	if err := a.admitCommand(&a.drainCommands.attempts, 0, commandAttempt{revision: command.Revision}); err != nil {
 		return err
 	}
+	if command.FirstRevision != 0 && command.FirstRevision < a.drainCommands.firstRevision && command.Draining != a.drain.active {
+		return ErrSupersededRequest
+	}
+	a.drainCommands.firstRevision = max(a.drainCommands.firstRevision, command.FirstRevision)
 	if command.Draining {
 		a.handleDrain(Drain{})
 	} else {

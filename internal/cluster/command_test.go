@@ -112,3 +112,14 @@ func TestFullClusterOpensARoomForAModeration(t *testing.T) {
 	f.stepAgent(cluster.OpenRoom{Room: roomName})
 	f.requireHandoverRequest(cluster.RoomID{Name: roomName}, localNode, store.ClaimCreate)
 }
+
+func TestNewAttemptOfASupersededDrainIsRefused(t *testing.T) {
+	f := newFixture(t, peerA)
+	drain := cluster.SetDraining{Draining: true, FirstRevision: f.readOwnership().Revision}
+	f.advanceTime(time.Second)
+	require.NoError(t, f.sendCommand(cluster.SetDraining{Revision: f.readOwnership().Revision, FirstRevision: f.readOwnership().Revision}))
+	f.advanceTime(10 * time.Second)
+	drain.Revision = f.readOwnership().Revision
+	require.ErrorIs(t, f.sendCommand(drain), cluster.ErrSupersededRequest)
+	require.False(t, f.agent.Status().Draining)
+}

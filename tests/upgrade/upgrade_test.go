@@ -160,9 +160,9 @@ func requireWebhooks(t *testing.T, messages *sync.Map, l *lesson) {
 	}
 }
 
-func TestUpgradeRollbackAndSecondUpgrade(t *testing.T) {
-	release, current := buildCommand(t, extractRelease(t, releaseCommit), "rsfu"), clustertest.BuildBinary(t)
-	var messages sync.Map // by room and number
+// startClusterWithReceiver also returns the webhooks, by room and number.
+func startClusterWithReceiver(t *testing.T, binary string) (*localcluster.Cluster, *sync.Map) {
+	var messages sync.Map
 	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		var message webhook.Message
 		if json.NewDecoder(request.Body).Decode(&message) == nil {
@@ -171,7 +171,12 @@ func TestUpgradeRollbackAndSecondUpgrade(t *testing.T) {
 		}
 	}))
 	t.Cleanup(receiver.Close)
-	c := clustertest.Start(t, localcluster.Config{Binary: release, NodeArguments: []string{"--webhook-url", receiver.URL}})
+	return clustertest.Start(t, localcluster.Config{Binary: binary, NodeArguments: []string{"--webhook-url", receiver.URL}}), &messages
+}
+
+func TestUpgradeRollbackAndSecondUpgrade(t *testing.T) {
+	release, current := buildCommand(t, extractRelease(t, releaseCommit), "rsfu"), clustertest.BuildBinary(t)
+	c, messages := startClusterWithReceiver(t, release)
 	var lessons []*lesson
 	for _, name := range roomNames {
 		lessons = append(lessons, startLesson(t, c, name))
@@ -187,7 +192,7 @@ func TestUpgradeRollbackAndSecondUpgrade(t *testing.T) {
 		}
 	}
 	for _, l := range lessons {
-		requireWebhooks(t, &messages, l)
+		requireWebhooks(t, messages, l)
 		_, err := joinRoom(t, c, l.name, "banned", client.Config{})
 		clustertest.RequireErrorCode(t, protocol.CodeBanned, err)
 	}
@@ -195,7 +200,7 @@ func TestUpgradeRollbackAndSecondUpgrade(t *testing.T) {
 
 func TestFinalizationWaitsForEveryNodeOfTheBaseFormat(t *testing.T) {
 	release := buildCommand(t, extractRelease(t, baseFormatCommit), "rsfu")
-	c := clustertest.Start(t, localcluster.Config{Binary: release, StoreMemberCount: 1})
+	c, messages := startClusterWithReceiver(t, release)
 	runDocumentedStoreWait(t, c, release)
 	lessons := []*lesson{startLesson(t, c, roomNames[0])}
 	for index, oldNodes := range []string{"node-1,node-2", "node-2", "-"} {
@@ -214,6 +219,7 @@ func TestFinalizationWaitsForEveryNodeOfTheBaseFormat(t *testing.T) {
 	requireUpgradeOutput(t, c, "finalize", "true -")
 	requireUpgradeOutput(t, c, "show", "true -")
 	waitForProgress(t, lessons)
+	requireWebhooks(t, messages, lessons[0])
 	_, err := joinRoom(t, c, roomNames[0], "banned", client.Config{})
 	clustertest.RequireErrorCode(t, protocol.CodeBanned, err)
 }

@@ -30,6 +30,7 @@ const (
 	CodeNotFound       protocol.ErrorCode = "not_found"
 	CodeNoTarget       protocol.ErrorCode = "no_target"
 	CodeAmbiguousNode  protocol.ErrorCode = "ambiguous_node"
+	CodeSuperseded     protocol.ErrorCode = "superseded"
 	CodeUnconfirmed    protocol.ErrorCode = "unconfirmed"
 	CodeUnreadableRoom protocol.ErrorCode = "unreadable_room"
 )
@@ -40,7 +41,7 @@ func getStatus(code protocol.ErrorCode) int {
 		return http.StatusBadRequest
 	case CodeNotFound:
 		return http.StatusNotFound
-	case CodeNoTarget, CodeAmbiguousNode, CodeOldNodes, room.CodeTooManyRestrictions:
+	case CodeNoTarget, CodeSuperseded, CodeAmbiguousNode, CodeOldNodes, room.CodeTooManyRestrictions:
 		return http.StatusConflict
 	case room.CodeIdempotencyKeyReused:
 		return http.StatusUnprocessableEntity

@@ -183,6 +183,7 @@ paths:
       summary: Start handing over the node's rooms. The drain is complete when room_count is 0.
       parameters:
         - $ref: "#/components/parameters/node"
+        - $ref: "#/components/parameters/idempotencyKey"
       responses:
         "200": {$ref: "#/components/responses/Node"}
         default: {$ref: "#/components/responses/Error"}
@@ -191,6 +192,7 @@ paths:
       summary: Let the node take rooms again.
       parameters:
         - $ref: "#/components/parameters/node"
+        - $ref: "#/components/parameters/idempotencyKey"
       responses:
         "200": {$ref: "#/components/responses/Node"}
         default: {$ref: "#/components/responses/Error"}
@@ -223,7 +225,7 @@ components:
       name: Idempotency-Key
       in: header
       schema: {type: string, maxLength: 256}
-      description: A repeated key returns the first result and changes nothing. A room remembers its last 1,000 moderation keys, and the cluster its last 1,000 keys of moves and forced deletions.
+      description: A repeated key returns the first result and changes nothing. A room remembers its last 1,000 moderation keys, and the cluster its last 1,000 keys of moves, drains and forced deletions.
 
   responses:
     Upgrade:
@@ -328,7 +330,7 @@ components:
       properties:
         code:
           type: string
-          enum: [invalid_request, not_found, no_target, ambiguous_node, old_nodes, too_many_restrictions, idempotency_key_reused, unreadable_room, retry, unconfirmed]
+          enum: [invalid_request, not_found, no_target, superseded, ambiguous_node, old_nodes, too_many_restrictions, idempotency_key_reused, unreadable_room, retry, unconfirmed]
         message: {type: string}
     RoomPage:
       type: object

@@ -12,7 +12,7 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// A move and a forced deletion leave nothing in the room's log, so the store keeps their idempotency keys. Each
+// A move, a forced deletion and a drain leave nothing in a room's log, so the store keeps their idempotency keys. Each
 // key has a receipt from its first request and, for a move, another with the result.
 const resultReceiptSuffix = "/result"
 
@@ -23,6 +23,8 @@ type receipt struct {
 	// FirstOwner is the incarnation that a move takes the room from.
 	FirstOwner string `json:"first_owner,omitempty"`
 	Result     *Room  `json:"result,omitempty"`
+	// FirstRevision is that of a drain's Command.
+	FirstRevision int64 `json:"first_revision,omitempty"`
 }
 
 func (r receipt) encode(id string) store.Receipt {
@@ -57,6 +59,16 @@ func (s *Server) saveReceipt(ctx context.Context, id string, proposed receipt) (
 		return receipt{}, err
 	}
 	return s.readReceipt(ctx, id, proposed.Command)
+}
+
+// saveFirstRevision returns revision, unless an earlier request had the same key.
+func (s *Server) saveFirstRevision(request *http.Request, revision int64) (int64, error) {
+	id := getReceiptID(request)
+	if id == "" {
+		return revision, nil
+	}
+	first, err := s.saveReceipt(request.Context(), id, receipt{Command: request.Method + " " + request.URL.Path, FirstRevision: revision})
+	return first.FirstRevision, err
 }
 
 // moveRoomOnce is executeMove for a request with the receipt id.

@@ -64,3 +64,14 @@ func TestRetryOfAnUnansweredMoveDoesNotMoveAgain(t *testing.T) {
 		require.Empty(t, f.commands)
 	})
 }
+
+func TestRepeatedUndrainKeepsItsFirstRevision(t *testing.T) {
+	f, node := newFixture(t), storetest.NewNode("first")
+	client, call := f.startClient(), admin.Call{Method: "DELETE", Path: []string{"nodes", node.Name, "drain"}, IdempotencyKey: "1"}
+	for range 2 {
+		require.NoError(t, f.store.PutNode(t.Context(), store.NodeRecord{Node: node}))
+		_, err := admin.SendCall[admin.Node](t.Context(), client, call)
+		require.NoError(t, err)
+	}
+	require.Equal(t, f.commands[0].Revision, f.commands[1].FirstRevision)
+}

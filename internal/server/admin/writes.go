@@ -25,6 +25,8 @@ type Command struct {
 	// Revision is that of the read of the store that preceded this attempt. With it the receiver refuses an
 	// attempt that arrives late.
 	Revision int64 `json:"revision,omitempty"`
+	// FirstRevision is the Revision of the first attempt of a Draining, or of the first request with its key.
+	FirstRevision int64 `json:"first_revision,omitempty"`
 }
 
 // CommandResult has an Error if the Command failed, and the other fields only for a Moderation.
@@ -149,7 +151,7 @@ func (s *Server) executeMove(request *http.Request, command Command, firstOwner 
 // that state from the start, so that it refuses earlier ones.
 func (s *Server) newDrainHandler(draining bool) handler {
 	return func(request *http.Request) (any, error) {
-		ctx, acknowledgedIncarnation := request.Context(), ""
+		ctx, acknowledgedIncarnation, firstRevision := request.Context(), "", int64(0)
 		return retryUntilFinal(ctx, func() (Node, error) {
 			records, err := s.readRecords(ctx)
 			if err != nil {
@@ -159,7 +161,12 @@ func (s *Server) newDrainHandler(draining bool) handler {
 			if err != nil || node.Draining == draining && node.Incarnation == acknowledgedIncarnation {
 				return node, err
 			}
-			command := Command{Draining: &draining, Incarnation: node.Incarnation, Revision: records.Revision}
+			if firstRevision == 0 {
+				if firstRevision, err = s.saveFirstRevision(request, records.Revision); err != nil {
+					return node, err
+				}
+			}
+			command := Command{Draining: &draining, Incarnation: node.Incarnation, Revision: records.Revision, FirstRevision: firstRevision}
 			if _, err = s.sendCommand(ctx, indexNodes(records)[getNodeKey(node.Node)].Node, command); err == nil {
 				acknowledgedIncarnation = node.Incarnation
 			}

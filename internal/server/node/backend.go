@@ -24,8 +24,12 @@ func (n *node) executeCommand(ctx context.Context, command admin.Command) (resul
 		}
 	case command.Draining != nil:
 		errs := make(chan error, 1)
-		n.sendToAgent(cluster.SetDraining{Draining: *command.Draining, Incarnation: command.Incarnation, Revision: command.Revision, Tag: errs})
-		if err := receiveError(ctx, errs); err != nil {
+		n.sendToAgent(cluster.SetDraining{
+			Draining: *command.Draining, Incarnation: command.Incarnation, Revision: command.Revision, FirstRevision: command.FirstRevision, Tag: errs,
+		})
+		if err := receiveError(ctx, errs); errors.Is(err, cluster.ErrSupersededRequest) {
+			result.Error = protocol.Errorf(admin.CodeSuperseded, "%v", err)
+		} else if err != nil {
 			return admin.NewRetryResult("%v", err)
 		}
 	default:
