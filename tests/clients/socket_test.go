@@ -19,8 +19,12 @@ type rawSocket struct {
 }
 
 func (c *testCluster) dialSocket() *rawSocket {
+	return c.dialSocketAt(c.Nodes[0].URL)
+}
+
+func (c *testCluster) dialSocketAt(nodeURL string) *rawSocket {
 	options := &websocket.DialOptions{Subprotocols: []string{protocol.Subprotocol}}
-	conn, _, err := websocket.Dial(newContext(c.t), c.Nodes[0].URL+protocol.Path, options)
+	conn, _, err := websocket.Dial(newContext(c.t), nodeURL+protocol.Path, options)
 	require.NoError(c.t, err)
 	conn.SetReadLimit(protocol.MaxMessageBytes)
 	c.t.Cleanup(func() { _ = conn.CloseNow() })

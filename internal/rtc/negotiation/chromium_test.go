@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -21,7 +22,7 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-var chromiumPath = flag.String("chromium", "", "path of the Chromium binary for TestLiveChromium")
+var chromiumPath = flag.String("chromium", "chromium-headless-shell", "path of the Chromium binary for TestLiveChromium")
 
 func readChromiumSDP(t *testing.T, name string) string {
 	data, err := os.ReadFile("../sdp/testdata/chromium-" + name + ".sdp")
@@ -52,8 +53,8 @@ func TestRecordedChromiumOfferAndAnswer(t *testing.T) {
 
 // TestLiveChromium runs testdata/chromium.html, in which RTCPeerConnections are the clients.
 func TestLiveChromium(t *testing.T) {
-	if *chromiumPath == "" {
-		t.Skip("the -chromium flag is not set")
+	if _, err := exec.LookPath(*chromiumPath); err != nil {
+		t.Skip(err)
 	}
 	results := make(chan string, 1)
 	mux := http.NewServeMux()
@@ -114,7 +115,9 @@ func startChromium(ctx context.Context, t *testing.T, url string) {
 	if os.Geteuid() == 0 {
 		command.Args = append(command.Args, "--no-sandbox")
 	}
-	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
+	// Debian's command is a script that does not pass signals on.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 	// Wait returns when the child processes too have closed this pipe, and so left the profile directory.
 	command.Stderr = io.Discard
 	command.WaitDelay = 30 * time.Second
