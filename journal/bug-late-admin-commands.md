@@ -23,7 +23,7 @@ store's fence refuses the late claim.
 A backend's request can queue at a paused node too, and has no revision. A node therefore answers writes with `retry` for 1 s after a pause of 2 s.
 
 The tester of this fix found that a node which had been cut off repeated an abandoned drain with a fresh revision. Drains are now also ordered by the revision of their first attempt,
-which the store keeps under the idempotency key.
+which the store keeps under the idempotency key. A move stops once another request with its key has been answered.
 
 Feeds and exchanges were already ordered by epoch and index. A late probe or waiting report can only extend a resume window.
 

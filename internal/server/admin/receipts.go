@@ -71,6 +71,17 @@ func (s *Server) saveFirstRevision(request *http.Request, revision int64) (int64
 	return first.FirstRevision, err
 }
 
+// isMoveFinished reports whether another request with the same key has been answered. An attempt asks after it has read
+// its revision, so either it stops, or any move that follows that answer supersedes it.
+func (s *Server) isMoveFinished(request *http.Request) (bool, error) {
+	id := getReceiptID(request)
+	if id == "" {
+		return false, nil
+	}
+	result, err := s.store.GetReceipt(request.Context(), id+resultReceiptSuffix)
+	return result != "", err
+}
+
 // moveRoomOnce is executeMove for a request with the receipt id.
 func (s *Server) moveRoomOnce(request *http.Request, id string, command Command) (*Room, error) {
 	ctx, description := request.Context(), "move "+command.Move.Node

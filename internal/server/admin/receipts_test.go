@@ -2,6 +2,7 @@ package admin_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -74,4 +75,22 @@ func TestRepeatedUndrainKeepsItsFirstRevision(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Equal(t, f.commands[0].Revision, f.commands[1].FirstRevision)
+}
+
+func TestAbandonedMoveStopsOnceItsRepetitionIsAnswered(t *testing.T) {
+	f := newFixture(t, "algebra")
+	client := f.startClient()
+	call := admin.Call{Method: "POST", Path: []string{"rooms", "algebra", "move"}, Body: admin.MoveRequest{Node: "second"}, IdempotencyKey: "1"}
+	f.handleCommand = func(store.Node) error {
+		if len(f.commands) > 1 {
+			f.claimRoom("algebra", "second")
+			return nil
+		}
+		_, err := admin.SendCall[admin.Room](t.Context(), client, call)
+		f.claimRoom("algebra", "first")
+		return errors.Join(err, context.DeadlineExceeded)
+	}
+	_, err := admin.SendCall[admin.Room](t.Context(), client, call)
+	require.NoError(t, err)
+	require.Equal(t, "first", f.store.ListRecords().Ownerships[0].Owner.Name)
 }

@@ -137,6 +137,9 @@ func (s *Server) executeMove(request *http.Request, command Command, firstOwner 
 		if err != nil || isAtTarget && (ownership.Epoch != firstEpoch || command.Move.Node == "") {
 			return room.ModerationResult{}, err
 		}
+		if isFinished, err := s.isMoveFinished(request); isFinished || err != nil {
+			return room.ModerationResult{}, err
+		}
 		return s.sendToOwner(ctx, ownership, command)
 	})
 	if err != nil {
