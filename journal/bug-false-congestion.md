@@ -23,3 +23,8 @@ Afterward the test passed 20 of 20 runs on 2 cores, 10 of 10 beside one busy loo
 - After a long stall, a real queue without loss is detected later, until the larger allowance has decayed.
 - A Go subscriber whose `OnPacket` is too slow is limited only when it is 2 s behind or its socket overflows.
 - A socket that `Config.Dial` wraps, TCP and Windows still use the time of the read.
+
+## What remains
+With a quarter of their rooms on 8 contended cores, `reference-crash` (seed 403) and `reference-pause` (seed 401) had 79 and 13 violations before the fix, and none after it.
+Seed 402 had 10, while the load generator was starved. The backlog detector limited one subscriber, which then lost frames outside a pause, probably where a keyframe replaced the pacer's backlog.
+`TestKnownIssueReceiverThatStaysSecondsBehindIsLimited` shows that limit.
