@@ -18,6 +18,7 @@ func (input MediaReceived) applyTo(r *Replica) {
 	for _, session := range r.sessions {
 		if session.transport != nil && uint64(session.transport.connection) == input.TransportID {
 			session.mediaReceivedAt, session.absentFor, session.mediaSilentFor = r.uptime, 0, 0
+			session.transport.hasConnected = true
 		}
 	}
 }

@@ -18,7 +18,7 @@ type Report struct {
 
 	// The other fields are set by a replica that does not own the room.
 
-	// IsNegotiating tells that a responsive link lacks one of its subscriptions.
+	// IsNegotiating tells that a responsive link lacks one of its subscriptions, or its handshake.
 	IsNegotiating bool
 	// HasSingleLinkClient tells that a session that is connected to the owner has no link here.
 	HasSingleLinkClient bool
@@ -52,7 +52,7 @@ func (r *Replica) describeLinks(report *Report) {
 			continue
 		}
 		if r.uptime-session.connection.receivedAt < protocol.PassiveInterval+unresponsiveTimeout {
-			report.IsNegotiating = report.IsNegotiating || session.transport.needsOffer || session.transport.negotiator.PendingOfferID() != 0
+			report.IsNegotiating = report.IsNegotiating || session.transport.isNegotiating()
 		}
 		if ping := session.connection.lastPing; ping.NeedsOwner && r.isResponsive(session) {
 			report.Waiting = append(report.Waiting, session.hash)

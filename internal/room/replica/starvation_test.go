@@ -84,3 +84,14 @@ func TestPresenceChangesIfTheTargetOfAHandoverNeverClaims(t *testing.T) {
 	f.advanceTime(3 * time.Second)
 	require.Equal(t, protocol.PresenceReconnecting, f.readPresence("alice"))
 }
+
+func TestStandbyIsNotPreparedBeforeTheHandshakeOfALinkWithStreams(t *testing.T) {
+	f := newLinkFixture(t)
+	f.joinRoom("alice")
+	f.startReplica(replica.Config{})
+	f.stepOwner(replica.Follow{Position: f.committed.Position, Instance: f.committed.State.Instance, Snapshot: f.committed.State.EncodeSnapshot()})
+	alice := f.resumeSession("alice", 2, protocol.Resume{})
+	require.True(t, f.report.IsNegotiating)
+	f.stepOwner(replica.MediaReceived{TransportID: uint64(alice.id)})
+	require.False(t, f.report.IsNegotiating)
+}

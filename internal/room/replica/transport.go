@@ -37,6 +37,14 @@ type transport struct {
 	entry *table.Transport
 	// hasStreams and hasUnmutedUplink describe the last entry that was built.
 	hasStreams, hasUnmutedUplink bool
+	// hasConnected is set by the first MediaReceived.
+	hasConnected bool
+}
+
+// isNegotiating reports whether the transport cannot carry one of its streams yet. A client reports a link as
+// ready without a handshake if it had no stream at that time.
+func (t *transport) isNegotiating() bool {
+	return t.needsOffer || t.negotiator.PendingOfferID() != 0 || t.hasStreams && !t.hasConnected
 }
 
 func (t *transport) setEntry(entry *table.Transport) {

@@ -18,6 +18,8 @@ const (
 	// serviceTimeout covers the worst combination: a move to a node that one client reaches by signaling only, the
 	// detection of that, and an attempt with each other node.
 	serviceTimeout = 25 * time.Second
+	// activationTimeout is how long after a claim a client may still send to the previous owner.
+	activationTimeout = 300 * time.Millisecond
 	// maxCommandDuration is how long a request or a moderation may be pending in a room that is served.
 	maxCommandDuration = 3 * time.Second
 )
@@ -92,13 +94,20 @@ func (w *world) checkService() {
 	}
 	for _, c := range w.clients {
 		c.checkService()
-		w.schedule(persistentFaultDuration-serviceTimeout-time.Millisecond, c.checkService)
+		w.schedule(persistentFaultDuration-serviceTimeout-2*activationTimeout, c.checkService)
 	}
 }
 
 func (c *client) checkService() {
 	if c.state != clientstate.StateConnected || !c.hasWorkingPaths() {
 		failf("%s is %s, and has working paths: %t, although a node can serve the room", c, c.state, c.hasWorkingPaths())
+	}
+	if !c.hasMediaAtOwner() {
+		c.world.schedule(activationTimeout, func() {
+			if !c.hasMediaAtOwner() {
+				failf("%s has not sent to its owner for %s", c, activationTimeout)
+			}
+		})
 	}
 	for id := range uint64(len(c.requests)) {
 		if request := c.requests[id+1]; !request.completed && c.world.now-request.requestedAt > maxCommandDuration {
