@@ -53,14 +53,15 @@ type fixture struct {
 	writesBlocked bool
 	pendingWrite  func() error
 
-	commits      []store.Commit
-	releases     []store.Release
-	transitions  []replica.TransitionKind
-	table        table.Table
-	handover     *store.Node
-	report       replica.Report
-	committed    replica.Committed
-	needsReclaim bool
+	commits       []store.Commit
+	releases      []store.Release
+	transitions   []replica.TransitionKind
+	table         table.Table
+	handover      *store.Node
+	attemptTarget *store.Node
+	report        replica.Report
+	committed     replica.Committed
+	needsReclaim  bool
 
 	// sessionTransitions have the form "kind: reason".
 	sessionTransitions []string
@@ -137,6 +138,9 @@ func (f *fixture) stepOwner(inputs ...replica.Input) {
 	}
 	if effects.Table != nil {
 		f.table = *effects.Table
+	}
+	if effects.Handover != nil {
+		f.attemptTarget = effects.Handover.Target
 	}
 	if effects.Handover != nil && effects.Handover.IsPrepared {
 		f.handover = effects.Handover.Target

@@ -19,6 +19,8 @@ const (
 	// The delay before another attempt with the same node doubles, because each costs every client a handshake.
 	minAttemptBackoff = 2 * time.Second
 	maxAttemptBackoff = time.Minute
+	// maxReporterBackoff applies to a node that an unserved client is known to reach.
+	maxReporterBackoff = 8 * time.Second
 	// A new owner relocates no earlier than relocationInterval times Promote.RelocationCount, or maxRelocationInterval.
 	// relocationInterval exceeds the time that the confirmation of a moderation can take.
 	relocationInterval    = 3 * time.Second
@@ -36,7 +38,11 @@ type relocation struct {
 	backoffs            map[store.Node]attemptBackoff
 }
 
-type attemptBackoff struct{ delay, retryAt time.Duration }
+type attemptBackoff struct {
+	delay, retryAt time.Duration
+	// unservedCount is the highest of any attempt, and sessionCount that of the last one.
+	unservedCount, sessionCount int
+}
 
 func (w *writer) advanceRelocation() {
 	candidates, current := w.listCandidates(), w.handover.target
@@ -55,12 +61,12 @@ func (w *writer) advanceRelocation() {
 // listCandidates returns the nodes that may serve more clients than this one. Those at which most clients wait come
 // first, and among them the standby.
 func (w *writer) listCandidates() (nodes []store.Node) {
-	if !w.status.Degraded && slices.ContainsFunc(w.sessions, w.lacksMedia) && !w.isRelocationRateLimited() {
+	if !w.status.Degraded && slices.ContainsFunc(w.sessions, w.lacksMedia) && w.mayRelocate() {
 		nodes = slices.Clone(w.status.FallbackNodes)
 	}
 	for _, known := range w.reporters {
 		if !slices.Contains(nodes, known.node) && w.countWaitingClients(known.node, waitingReportTimeout) > 0 &&
-			(w.isOnlyReporterCommitting(known) || !w.isRelocationRateLimited()) {
+			(w.isOnlyReporterCommitting(known) || w.mayRelocate()) {
 			nodes = append(nodes, known.node)
 		}
 	}
@@ -76,6 +82,12 @@ func (w *writer) listCandidates() (nodes []store.Node) {
 // isDefaultStandby reports whether node is the standby when no handover is prepared.
 func (w *writer) isDefaultStandby(node store.Node) bool {
 	return len(w.status.FallbackNodes) > 0 && w.status.FallbackNodes[0] == node
+}
+
+// mayRelocate is false while a client is served without signaling, as a blocked page is. It could not follow the room.
+func (w *writer) mayRelocate() bool {
+	cannotFollow := func(session *session) bool { return w.hasOnlyMedia(session) && !w.isWaitingElsewhere(session) }
+	return !slices.ContainsFunc(w.sessions, cannotFollow) && !w.isRelocationRateLimited()
 }
 
 // isRelocationRateLimited keeps a client from starving the room. Each move restarts every resume window.
@@ -98,7 +110,10 @@ func (w *writer) selectRelocationTarget(candidates []store.Node) {
 	if index >= 0 {
 		delay := min(max(2*backoffs[candidates[index]].delay, minAttemptBackoff), maxAttemptBackoff)
 		w.relocation.deadline = w.uptime + linkWaitTimeout
-		backoffs[candidates[index]] = attemptBackoff{delay: delay, retryAt: w.relocation.deadline + delay}
+		backoffs[candidates[index]] = attemptBackoff{
+			delay: delay, retryAt: w.relocation.deadline + delay, sessionCount: len(w.sessions),
+			unservedCount: max(backoffs[candidates[index]].unservedCount, w.countUnservedClients(candidates[index])),
+		}
 	} else if index = slices.IndexFunc(candidates, w.isDefaultStandby); index < 0 && current != nil {
 		index = slices.Index(candidates, *current)
 	}
@@ -115,11 +130,31 @@ func (w *writer) selectRelocationTarget(candidates []store.Node) {
 func (w *writer) findDueCandidate(candidates []store.Node) int {
 	bestIndex, backoffs := -1, w.relocation.backoffs
 	for index, node := range candidates {
-		if w.uptime >= backoffs[node].retryAt && (bestIndex < 0 || backoffs[node].delay < backoffs[candidates[bestIndex]].delay) {
+		if w.isAttemptDue(node) && (bestIndex < 0 || backoffs[node].delay < backoffs[candidates[bestIndex]].delay) {
 			bestIndex = index
 		}
 	}
 	return bestIndex
+}
+
+// isAttemptDue ends a backoff early if more clients need node, or if one that may have prevented the move has left.
+func (w *writer) isAttemptDue(node store.Node) bool {
+	backoff := w.relocation.backoffs[node]
+	if w.countWaitingClients(node, waitingReportTimeout) > 0 {
+		backoff.retryAt -= max(backoff.delay-maxReporterBackoff, 0)
+	}
+	return w.uptime >= backoff.retryAt || w.countUnservedClients(node) > backoff.unservedCount || len(w.sessions) < backoff.sessionCount
+}
+
+// countUnservedClients counts the clients that a move to node could help.
+func (w *writer) countUnservedClients(node store.Node) int {
+	count := w.countWaitingClients(node, waitingReportTimeout)
+	for _, session := range w.sessions {
+		if w.lacksMedia(session) {
+			count++
+		}
+	}
+	return count
 }
 
 // isRelocationPrepared reports whether target serves a client that this node does not, and every one that it does.

@@ -159,3 +159,29 @@ func TestDegradedOwnerReversesAnActivationThatSplitsClientsWhoAllReachIt(t *test
 		require.Equal(t, !isCarolSilent, f.needsReclaim)
 	}
 }
+
+func TestAnotherUnservedClientEndsTheBackoffOfACandidate(t *testing.T) {
+	f := newLinkFixture(t)
+	f.stepOwner(replica.Status{StandbyURL: otherNode.URL, FallbackNodes: []store.Node{otherNode, thirdNode}})
+	f.joinRoom("alice").isMediaBlocked = true
+	bob := f.joinRoom("bob")
+	f.advanceTime(100 * time.Second)
+	require.Equal(t, &otherNode, f.attemptTarget)
+
+	bob.isMediaBlocked, bob.ping.ReadyURL = true, thirdNode.URL
+	f.advanceTime(9 * time.Second)
+	require.Equal(t, &thirdNode, f.handover)
+}
+
+func TestRoomIsNotRelocatedAwayFromABlockedPage(t *testing.T) {
+	f := newLinkFixture(t)
+	alice := f.joinRoom("alice")
+	alice.silent = true
+	f.closeSocket(f.joinRoom("bob"))
+	packet := replica.MediaReceived{TransportID: uint64(alice.id)}
+	f.repeatInputs(4*time.Second, packet)
+	f.repeatInputs(time.Minute, packet, buildWaiting(otherNode, "bob"))
+	require.Nil(t, f.handover)
+	f.reportWaiting("bob", 8*time.Second)
+	require.Equal(t, &otherNode, f.handover)
+}
