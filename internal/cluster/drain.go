@@ -137,8 +137,7 @@ func (a *Agent) assignDrainTarget(running *runningRoom, plan drainPlan) {
 	if !slices.ContainsFunc(a.peers, isUntried) {
 		failedTargets = failedTargets[len(failedTargets)-1:]
 	}
-	// The session of a blocked page would expire on any node to which it has no transport.
-	keepsMediaOnlyClients := func(node *nodeEntry) bool { return running.size.HasMediaOnlyClient && node.URL == running.standbyURL }
+	keepsMediaOnlyClients := func(node *nodeEntry) bool { return running.isOnlyTargetOfBlockedPage(node.Node) }
 	nodes := preferNodes(a.peers, a.matchBestRejectedTarget(running), isUntried, keepsMediaOnlyClients, isNotStalling, func(node *nodeEntry) bool { return !node.Overloaded })
 	if balanced := filterNodes(nodes, func(node *nodeEntry) bool { return plan.staysBalanced(node, running.load) }); len(balanced) > 0 {
 		nodes = preferNodes(balanced, a.hasNewerVersion, a.hasStartedRecently, func(node *nodeEntry) bool { return node.URL == running.standbyURL })

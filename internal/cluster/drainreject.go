@@ -23,6 +23,9 @@ type rejectedTarget struct {
 
 // rejectDrainTarget takes a room that is prepared for current, and reports whether it gets another target.
 func (a *Agent) rejectDrainTarget(running *runningRoom, current *move, unlinkedCount int) bool {
+	if running.isOnlyTargetOfBlockedPage(current.target) {
+		unlinkedCount = 0
+	}
 	if current.preparation == preparationStarted && unlinkedCount > 0 && !running.hasRejected(current.target) {
 		running.rejectedTargets = slices.Insert(running.rejectedTargets, 0, rejectedTarget{node: current.target, unlinkedCount: unlinkedCount})
 		if a.canTryAnotherTarget(running) || running.findBestRejectedTarget() != current.target {
@@ -30,6 +33,11 @@ func (a *Agent) rejectDrainTarget(running *runningRoom, current *move, unlinkedC
 		}
 	}
 	return current.preparation == preparationRejected
+}
+
+// isOnlyTargetOfBlockedPage reports whether a client that cannot signal would expire on any target but node.
+func (r *runningRoom) isOnlyTargetOfBlockedPage(node store.Node) bool {
+	return r.size.HasMediaOnlyClient && node.URL == r.standbyURL
 }
 
 func (r *runningRoom) hasRejected(node store.Node) bool {

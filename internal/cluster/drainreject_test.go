@@ -48,11 +48,13 @@ func TestDrainChoosesTheTargetThatMostClientsReach(t *testing.T) {
 
 func TestDrainPrefersTheStandbyForARoomWithABlockedPage(t *testing.T) {
 	f := newFixture(t, peerA)
-	f.setRoomSize(f.createRooms(1)[0], replica.Size{HasMediaOnlyClient: true})
+	id := f.createRooms(1)[0]
+	f.setRoomSize(id, replica.Size{HasMediaOnlyClient: true})
 	f.addPeer(peerB)
 	f.putNode(store.NodeRecord{Node: peerB, Version: "v2.0.0"})
 	f.stepAgent(cluster.Drain{})
-	require.Equal(t, peerA, filterRoomInputs[replica.PrepareHandover](f)[0].Target)
+	require.Equal(t, peerA, f.finishPreparation(id, 1))
+	f.requireHandoverRequest(id, peerA, store.ClaimHandover)
 }
 
 func TestRelocationCountIncludesRecentClaimsOfOtherNodes(t *testing.T) {

@@ -43,3 +43,9 @@ func TestKnownIssueDrainedOwnerForwardsForAtMostTwoSeconds(t *testing.T) {
 	f.advanceTime(2 * time.Second)
 	require.Len(t, filterRoomInputs[replica.Stop](f), 1)
 }
+
+func TestKnownIssueOnlyThreeNodesAreCandidatesForAClientWithoutMedia(t *testing.T) {
+	f := newFixture(t, peerA, peerB, peerC, peerD)
+	f.createRooms(1)
+	require.Len(t, filterRoomInputs[replica.Status](f)[0].FallbackNodes, 3)
+}

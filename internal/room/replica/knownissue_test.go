@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/room/replica"
+	"github.com/wovenleaf/rsfu/internal/store"
 )
 
 func TestKnownIssueBlockedPageExpiresOnANodeWithoutItsTransport(t *testing.T) {
@@ -20,4 +21,18 @@ func TestKnownIssueBlockedPageExpiresOnANodeWithoutItsTransport(t *testing.T) {
 	f.startOwner(replica.Config{})
 	f.repeatInputs(expiryTimeout, packet)
 	require.Empty(t, f.readStoredRoom().State.Sessions())
+}
+
+func TestKnownIssueMediaThatReturnsToOneNodeWaitsForTheBackoff(t *testing.T) {
+	f := newLinkFixture(t)
+	f.stepOwner(replica.Status{StandbyURL: otherNode.URL, FallbackNodes: []store.Node{otherNode, thirdNode}})
+	alice := f.joinRoom("alice")
+	alice.isMediaBlocked = true
+	f.advanceTime(100 * time.Second)
+
+	alice.ping.ReadyURL = thirdNode.URL
+	f.advanceTime(30 * time.Second)
+	require.Nil(t, f.handover)
+	f.advanceTime(35 * time.Second)
+	require.Equal(t, &thirdNode, f.handover)
 }
