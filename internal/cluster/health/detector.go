@@ -12,8 +12,9 @@ import (
 const (
 	// Interval is the time between two heartbeats of a node.
 	Interval = 20 * time.Millisecond
-	// SilenceTimeout is how long no new heartbeat of a node may be known before it is suspected.
-	SilenceTimeout = 100 * time.Millisecond
+	// SilenceTimeout is how long no new heartbeat of a node may be known before it is suspected. A busy host
+	// delays a process by over 100 ms, which is no reason to move its rooms.
+	SilenceTimeout = 260 * time.Millisecond
 	// maxCountedStep is the most silence that one Step counts. The rest is a stall of this node or its machine.
 	maxCountedStep = Interval * 3 / 2
 	// connectivityTimeout is how long a heartbeat from a third node shows that this node's network works.

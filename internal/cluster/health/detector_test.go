@@ -147,7 +147,7 @@ func TestCutBetweenTwoNodesIsNoFailure(t *testing.T) {
 }
 
 func TestIsolatedNodeSuspectsNobody(t *testing.T) {
-	for _, duration := range []time.Duration{200 * time.Millisecond, 10 * time.Second} {
+	for _, duration := range []time.Duration{2 * health.SilenceTimeout, 10 * time.Second} {
 		n := startNetwork(3)
 		n.isolateNode("a", duration)
 		// The network returns for one node first, which does not hear the other either.
@@ -220,4 +220,13 @@ func TestReplayedHeartbeatDoesNotHideAFailure(t *testing.T) {
 		n.advanceTime(health.Interval)
 	}
 	require.Contains(t, n.events, "b: a silent")
+}
+
+func TestSchedulingDelayIsNoFailure(t *testing.T) {
+	n := startNetwork(3)
+	n.nodes["a"].isPaused = true
+	n.advanceTime(240 * time.Millisecond)
+	n.nodes["a"].isPaused = false
+	n.advanceTime(time.Second)
+	require.Empty(t, n.events)
 }
