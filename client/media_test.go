@@ -98,9 +98,9 @@ func TestDroppedPacketDoesNotMoveATracksTimeline(t *testing.T) {
 	var tracks remoteTracks
 	tracks.addStreams([]table.Stream{{TrackID: "audio"}})
 	tracks.setUnsubscribe("audio", &Call{})
-	require.False(t, tracks.admitPacket(1, "audio", &rtp.Header{Timestamp: 100}))
+	require.False(t, tracks.admitPacket(1, "audio", &rtp.Packet{Header: rtp.Header{Timestamp: 100}}))
 	tracks.setUnsubscribe("audio", nil)
-	header := rtp.Header{Timestamp: 4e9}
-	require.True(t, tracks.admitPacket(2, "audio", &header))
-	require.Equal(t, uint32(4e9), header.Timestamp)
+	packet := rtp.Packet{Header: rtp.Header{Timestamp: 4e9}}
+	require.True(t, tracks.admitPacket(2, "audio", &packet))
+	require.Equal(t, uint32(4e9), packet.Timestamp)
 }

@@ -128,14 +128,14 @@ func (r *remoteTracks) splicePacket(output []Packet, transportID uint64, packet 
 	case isLate && track.splicer.IsInFrame():
 		packet.RTP = packet.RTP.Clone()
 		track.deferred = append(track.deferred, deferredPacket{packet, transportID})
-	case r.admitPacket(transportID, packet.TrackID, &packet.RTP.Header):
+	case r.admitPacket(transportID, packet.TrackID, packet.RTP):
 		output, hasLatePacket = append(output, packet), isLate
 	}
 	if track.splicer.IsInFrame() {
 		return output, hasLatePacket
 	}
 	for _, late := range track.deferred {
-		if track.splicer.IsLate(now, late.transportID, &late.RTP.Header) && r.admitPacket(late.transportID, late.TrackID, &late.RTP.Header) {
+		if track.splicer.IsLate(now, late.transportID, &late.RTP.Header) && r.admitPacket(late.transportID, late.TrackID, late.RTP) {
 			output, hasLatePacket = append(output, late.Packet), true
 		}
 	}
@@ -143,11 +143,11 @@ func (r *remoteTracks) splicePacket(output []Packet, transportID uint64, packet 
 	return output, hasLatePacket
 }
 
-// admitPacket rewrites header, and reports whether the application receives its packet. It requires the mutex.
-func (r *remoteTracks) admitPacket(transportID uint64, trackID string, header *rtp.Header) bool {
+// admitPacket rewrites packet, and reports whether the application receives it. It requires the mutex.
+func (r *remoteTracks) admitPacket(transportID uint64, trackID string, packet *rtp.Packet) bool {
 	track := r.tracks[trackID]
 	// A packet that is dropped must not move the timeline: it may be an old one from a stale replica.
-	return track.unsubscribe == nil && track.splicer.RewriteHeader(time.Now(), transportID, header)
+	return track.unsubscribe == nil && track.splicer.RewritePacket(time.Now(), transportID, packet)
 }
 
 func (s *Session) receivePacket(source *mediaTransport, transportID uint64, packet Packet) {

@@ -18,6 +18,8 @@ raised its measured bitrate above the limit. They are now averaged over 6 s (`Te
 
 `video-class` then had no violation with 2 seeds, and neither had those two scenarios with 3 each.
 
+An independent tester of this fix found that one video's backoff kept every later video paused, for up to 5.9 s on an almost idle link. It now only reserves its own bitrate, and lasts at most 4 s on such a link.
+
 **Cost.** A video that was paused repeatedly returns up to 8 s later while its link is still limited.
 
 **Tests.** `TestPausedVideoDoesNotResumeAtTheNextDipOfItsBitrate` and `internal/rtc/layers/backoff_test.go`. `TestQueueThatOutlastsTheHistoryIsDrained` again requires video at 1 Mbit/s,

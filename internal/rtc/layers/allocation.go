@@ -25,9 +25,10 @@ type Requirements struct {
 // allocation is the state of one call of Allocate.
 type allocation struct {
 	limit, used float64
-	// isResumeBlocked is set by a stream that would play without its backoff. A later one that resumed in its place
+	// These are reserved for the streams that would play without their backoff. A later one that resumed in their place
 	// would be paused again when that ends.
-	isResumeBlocked bool
+	reservedBitrate float64
+	reservedCount   int
 	Requirements
 }
 
@@ -42,7 +43,7 @@ func Allocate(limit, audioBitrate float64, streams []Stream, maxPlayingCount int
 	for class, rest := splitClass(streams); len(class) > 0; class, rest = splitClass(rest) {
 		classLimit := a.used + classShare*(limit-a.used)
 		for index := range class {
-			if a.admitStream(&class[index], maxPlayingCount > 0) {
+			if a.admitStream(&class[index], maxPlayingCount) {
 				maxPlayingCount--
 			}
 		}
@@ -65,15 +66,20 @@ func splitClass(streams []Stream) (class, rest []Stream) {
 }
 
 // admitStream gives s its lowest level, and reports whether it plays.
-func (a *allocation) admitStream(s *Stream, mayPlay bool) bool {
+func (a *allocation) admitStream(s *Stream, freeCount int) bool {
 	a.FullBitrate += s.getBitrate(Level{s.getLargestUseful(), FullFrameRate})
 	s.wasPaused, s.previousLevel = s.IsPaused, s.Level
 	s.Level = s.findLowestLevel()
 	s.Bitrate, s.Demand = s.getBitrate(s.Level), s.Level.Spatial
 	s.exceedsLimit = a.used+s.Bitrate > a.limit
-	canPlay := (s.hasStableFit && !s.exceedsLimit || a.fitsLevel(s, s.Level, 0, a.limit)) && mayPlay
-	a.isResumeBlocked = a.isResumeBlocked || canPlay && s.isBackingOff
-	if s.IsPaused = !canPlay || s.wasPaused && a.isResumeBlocked; !s.IsPaused {
+	canPlay := (s.hasStableFit && !s.exceedsLimit || a.fitsLevel(s, s.Level, 0, a.limit)) && freeCount > 0
+	if s.wasPaused {
+		canPlay = canPlay && freeCount > a.reservedCount && a.used+a.reservedBitrate+s.Bitrate <= a.limit
+	}
+	if canPlay && s.isBackingOff {
+		a.reservedBitrate, a.reservedCount = a.reservedBitrate+s.Bitrate, a.reservedCount+1
+	}
+	if s.IsPaused = !canPlay || s.isBackingOff; !s.IsPaused {
 		a.used += s.Bitrate
 	}
 	return !s.IsPaused

@@ -13,6 +13,9 @@ const (
 	minPauseDuration    = 2 * time.Second
 	maxPauseDuration    = 8 * time.Second
 	resumeTrialDuration = 2 * maxPauseDuration
+	// maxIdlePauseDuration applies instead while all streams together need at most idleShare of the limit.
+	maxIdlePauseDuration = 4 * time.Second
+	idleShare            = 0.5
 )
 
 // PauseBackoff keeps one subscriber's streams from flapping. upgradeMargin alone cannot, because the sum of all
@@ -35,10 +38,17 @@ type pauseRecord struct {
 // A stream that has fitted throughout maxPauseDuration resumes without upgradeMargin.
 func (b *PauseBackoff) AllocateStreams(now time.Time, limit, audioBitrate float64, streams []Stream, maxPlayingCount int) Requirements {
 	isLimited := !math.IsInf(limit, 1) || maxPlayingCount < len(streams)
+	totalBitrate, maxDuration := audioBitrate, maxPauseDuration
+	for index := range streams {
+		totalBitrate += streams[index].Bitrate
+	}
+	if totalBitrate <= idleShare*limit && maxPlayingCount >= len(streams) {
+		maxDuration = maxIdlePauseDuration
+	}
 	for index := range streams {
 		s := &streams[index]
 		record, found := b.records[s.SSRC]
-		s.isBackingOff = isLimited && s.IsPaused && now.Sub(record.pausedAt) < record.duration && s.getClass() <= record.class
+		s.isBackingOff = isLimited && s.IsPaused && now.Sub(record.pausedAt) < min(record.duration, maxDuration) && s.getClass() <= record.class
 		s.hasStableFit = found && s.IsPaused && now.Sub(record.exceededAt) >= maxPauseDuration
 	}
 	requirements := Allocate(limit, audioBitrate, streams, maxPlayingCount)

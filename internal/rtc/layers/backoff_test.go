@@ -56,3 +56,23 @@ func TestNoOtherStreamResumesInPlaceOfOneInBackoff(t *testing.T) {
 	backoff.AllocateStreams(startTime.Add(time.Second), 150, 0, streams, 2)
 	require.True(t, streams[0].IsPaused && streams[1].IsPaused)
 }
+
+func TestBackoffDoesNotDelayAnotherStreamThatAlsoFits(t *testing.T) {
+	var backoff PauseBackoff
+	streams := []Stream{{SSRC: 1, Bitrate: 100, IsScreen: true}, {SSRC: 2, Bitrate: 100, IsPaused: true}}
+	backoff.AllocateStreams(startTime, 250, 200, streams, 2)
+	backoff.AllocateStreams(startTime.Add(time.Second), 250, 0, streams, 2)
+	require.Equal(t, []bool{true, false}, []bool{streams[0].IsPaused, streams[1].IsPaused})
+}
+
+func TestBackoffIsShorterOnAMostlyIdleLink(t *testing.T) {
+	var backoff PauseBackoff
+	streams := []Stream{{SSRC: 1}}
+	for now := startTime; now.Sub(startTime) < time.Minute; now = now.Add(11 * time.Second) {
+		streams[0].Bitrate = 2000
+		backoff.AllocateStreams(now, 1000, 0, streams, 1)
+		streams[0].Bitrate = 50
+		backoff.AllocateStreams(now.Add(4*time.Second), 1000, 0, streams, 1)
+		require.False(t, streams[0].IsPaused)
+	}
+}

@@ -81,14 +81,14 @@ type VP8Shift struct {
 	TL0Index  uint8
 }
 
-// addShift returns the numbers of d after shift.
-func (d VP8Descriptor) addShift(shift VP8Shift) VP8Shift {
+// AddShift returns the numbers of d after shift.
+func (d VP8Descriptor) AddShift(shift VP8Shift) VP8Shift {
 	return VP8Shift{d.PictureID + shift.PictureID, d.TL0Index + shift.TL0Index}
 }
 
-// computeShiftAfter returns the shift with which the keyframe of d follows a frame that had the numbers in last. It is
+// ComputeShiftAfter returns the shift with which the keyframe of d follows a frame that had the numbers in last. It is
 // zero if d has no numbers.
-func (d VP8Descriptor) computeShiftAfter(last VP8Shift) VP8Shift {
+func (d VP8Descriptor) ComputeShiftAfter(last VP8Shift) VP8Shift {
 	if d.pictureOffset == 0 && d.tl0Offset == 0 {
 		return VP8Shift{}
 	}

@@ -72,7 +72,7 @@ func (s *Sender) SwitchSource(minSourceIndex uint64, previous, next ClockReferen
 func (f *layerFilter) startSegment(first Packet) {
 	f.runs, f.maxLayer, f.isDropping = f.runs[:0], f.targetLayer, false
 	if descriptor, _ := ParseVP8Descriptor(first.Payload); f.hasOutput {
-		f.shift = descriptor.computeShiftAfter(f.last)
+		f.shift = descriptor.ComputeShiftAfter(f.last)
 	}
 }
 
@@ -122,7 +122,7 @@ func (s *Sender) assignIndexes(source Packet, descriptor VP8Descriptor, isFrameD
 	}
 	if isFrameData {
 		f.isDropping, f.droppedTimestamp = isDropped, source.Timestamp
-		f.last, f.hasOutput = descriptor.addShift(f.shift), true
+		f.last, f.hasOutput = descriptor.AddShift(f.shift), true
 	}
 }
 

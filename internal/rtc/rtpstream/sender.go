@@ -101,7 +101,7 @@ func (s *Sender) recordFrameNumbers(packet Packet) {
 		return
 	}
 	if descriptor, isFrameData := ParseVP8Descriptor(packet.Payload); isFrameData {
-		s.frameNumbers = descriptor.addShift(s.shift)
+		s.frameNumbers = descriptor.AddShift(s.shift)
 	}
 }
 
@@ -148,7 +148,7 @@ func (s *Sender) startSegment(now time.Time, first Packet) {
 		return
 	}
 	if descriptor, _ := ParseVP8Descriptor(first.Payload); s.stream.Video {
-		s.shift = descriptor.computeShiftAfter(s.frameNumbers)
+		s.shift = descriptor.ComputeShiftAfter(s.frameNumbers)
 	}
 	elapsedTicks := min(max(countClockTicks(s.stream, now.Sub(s.sentAt)), 1), maxTimestampStep)
 	sourceTicks := int64(int32(first.Timestamp + s.timestampOffset - s.timestamp))

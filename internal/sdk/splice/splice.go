@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/pion/rtp"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 )
 
 const (
@@ -44,6 +46,9 @@ type Splicer struct {
 	arrivedAt time.Time
 	// hasMarker is that of the current source's newest packet, and usesMarkers tells that any packet had one.
 	hasMarker, usesMarkers bool
+	// frameNumbers are the output picture id and TL0 index of the newest frame, which came from frameSource.
+	frameNumbers rtpstream.VP8Shift
+	frameSource  *source
 }
 
 // source is one incoming stream.
@@ -62,6 +67,7 @@ type source struct {
 	isStale bool
 	// segments are sorted by firstIndex. A new one starts after packets of another source.
 	segments []segment
+	shift    rtpstream.VP8Shift
 }
 
 type segment struct {

@@ -1,0 +1,25 @@
+package splice_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pion/rtp"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/sdk/splice"
+)
+
+func TestPictureIDContinuesAcrossSourcesThatNumberDifferently(t *testing.T) {
+	splicer, sequenceNumbers := splice.New(true), map[uint64]uint16{}
+	for frame, transportID := range []uint64{0, 0, 1, 1, 0, 0} {
+		number := byte(frame) + 100*byte(transportID)
+		packet := rtp.Packet{
+			Header:  rtp.Header{SequenceNumber: sequenceNumbers[transportID], Timestamp: uint32(frame) * 90_000},
+			Payload: []byte{0x90, 0xc0, 0x80, number, number, 0},
+		}
+		sequenceNumbers[transportID]++
+		require.True(t, splicer.RewritePacket(time.Unix(int64(frame), 0), transportID, &packet))
+		require.Equal(t, []byte{0x90, 0xc0, 0x80, byte(frame), byte(frame), 0}, packet.Payload)
+	}
+}
