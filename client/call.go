@@ -91,7 +91,8 @@ func (s *Session) SetMuted(trackID string, muted bool) *Call {
 }
 
 // SetSubscribed starts or stops receiving another participant's track. After an unsubscribe, OnPacket gets
-// no further packet of the track, whether or not the session is connected. One may be in progress.
+// no further packet of the track, whether or not the session is connected. One may be in progress. A later
+// subscribe takes effect once both are saved.
 func (s *Session) SetSubscribed(trackID string, subscribed bool) *Call {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -13,7 +13,9 @@ after each expiry spends part of the resume window on dials that cannot finish. 
 **Fix.** The oldest pending dial of each URL gets 12 s, and later ones 2.5 s. A URL still has at most six open dials. The dial of a standby is
 the only one of its URL, so it gets 12 s too. A browser runs one WebSocket handshake per address at a time, so a long dial from an outage
 could block the next. The browser SDK closes such a handshake when its HTTP probe shows that the node responds much faster.
+The tester of this fix showed that one stalled node behind a shared proxy still delayed a join by 12 s, so in a browser the first dials of a search keep their 3 s.
 
 **Cost.** A dial that needs 2.5 to 3 s succeeds only as the oldest one. A standby dial that is lost in an outage waits for the kernel's next SYN, or 12 s.
+Later in a search, a stalled node can still block a browser's other dials through the same proxy for up to 12 s.
 
 **Tests.** `TestResumeWithHighRoundTripTime`, `TestStandbyLinkWithHighRoundTripTime`, and web/test/unit/latency.test.js and sockets.test.js.

@@ -9,7 +9,8 @@
 | With a dialer that refuses UDP, a switch took 9 s | The failed dial left the search at the 10 s interval for UDP | The same probes |
 | `SendLimit` collapsed after a switch to a network with more delay | The estimator kept the old base delay | A new socket resets it, as a new address does on the node |
 
-**Cost.** A transport whose handshake stalled for another reason stays on TCP, because a check cannot show that a filter is gone. A false hint on a congested
+**Cost.** A transport whose handshake stalled for another reason stays on TCP while that works, because a check cannot show that a filter is gone.
+The first version stayed there even when TCP was dead, and repeated a failed dial only every 2 s, as the tester of this fix showed. A false hint on a congested
 link removes the limit until the congestion is measured again.
 
 **Tests.** `TestConnWithoutUsableUDPConnectsAndRebindsOverTCP` and `TestNewSocketForgetsTheSendLimit`.

@@ -12,8 +12,9 @@ A missing key counted as unmuted, although the storage may have refused it.
 Muting every track of a kind would break applications with two cameras.
 
 **Fix.** A join or publish applies a mute that is newer than the track's own state. A mute also covers a track of its kind whose publish is pending, and every one
-if the muted track is already unpublished. The option is saved. The first read reserves the key, a full storage counts as a blocked one, and a refused write is repeated at `pagehide`.
+if the muted track is already unpublished. A track with the option `muted` yields only in the last case. `muted: true` is saved at once; the first version saved `false` too,
+and the tester of this fix showed that a microphone test then erased a mute. The first read reserves the key, a full storage counts as a blocked one, and a refused write is repeated at `pagehide`.
 
-**Cost.** An application that mutes the old device while it publishes the new one gets both muted, with `localTrackUpdated`.
+**Cost.** An application that mutes the old device while it publishes the new one gets both muted, with `localTrackUpdated`, unless it passes `muted: false`.
 
 **Test.** web/test/unit/publications.test.js.

@@ -9,8 +9,8 @@ import { showRemoteParticipants } from "./remote-tiles.js";
 
 /** A reload joins again with the stored identity, which replaces the session without a `left` event. */
 const LOGIN_STORAGE_KEY = "login";
-/** Outlives the login, so that the next join replaces a session whose leave has reached no node. */
-const IDENTITY_STORAGE_KEY = "identity";
+/** Precedes a name. Its identity outlives the login, so that the next join replaces a session whose leave has reached no node. */
+const IDENTITY_KEY_PREFIX = "identity.";
 const DEVICE_CONSTRAINTS = { microphone: { audio: true }, camera: { video: { width: 640, height: 360 } } };
 
 const joinForm = getElement("join-form") as HTMLFormElement;
@@ -38,7 +38,7 @@ async function joinClass(login: Login): Promise<void> {
   session.on("ended", (reason) => {
     for (const track of tracks) track.source.stop();
     // The identity now belongs to a duplicate of this tab.
-    if (reason.code === "session_replaced") sessionStorage.removeItem(IDENTITY_STORAGE_KEY);
+    if (reason.code === "session_replaced") sessionStorage.removeItem(IDENTITY_KEY_PREFIX + login.name);
     showJoinForm(login, reason.code === "session_left" ? "" : `The session has ended (${reason.message}).`);
   });
   showLocalParticipant(session, login.name, tracks);
@@ -78,8 +78,8 @@ function startJoin(login: Login): void {
 joinForm.onsubmit = (event) => {
   event.preventDefault();
   const { name, room } = Object.fromEntries(new FormData(joinForm)) as Omit<Login, "identity">;
-  const identity = sessionStorage.getItem(IDENTITY_STORAGE_KEY) ?? crypto.randomUUID();
-  sessionStorage.setItem(IDENTITY_STORAGE_KEY, identity);
+  const identity = sessionStorage.getItem(IDENTITY_KEY_PREFIX + name.trim()) ?? crypto.randomUUID();
+  sessionStorage.setItem(IDENTITY_KEY_PREFIX + name.trim(), identity);
   startJoin({ name: name.trim(), room: room.trim(), identity });
 };
 

@@ -11,7 +11,7 @@ export interface LocalTrackOptions {
   /** Defaults to the kind of the source. Use `screen` and `screen_audio` for the tracks of `getDisplayMedia`. */
   kind?: TrackKind;
   /**
-   * A choice that the user has just made, which is saved. By default, the track starts muted if its source is not `enabled`, or if
+   * A choice that the user has just made. By default, the track starts muted if its source is not `enabled`, or if
    * the user last muted this kind of device in this tab, even before a reload or a crash.
    */
   muted?: boolean;
@@ -34,7 +34,8 @@ export class LocalTrack {
     this.source = source;
     source.enabled = !(muted ?? (!source.enabled || loadMute(kind)));
     recordTrackState(this, typeof muted === "boolean");
-    if (typeof muted === "boolean") saveMute(kind, muted);
+    // An unmute is saved at the publish, which knows the session's other tracks.
+    if (muted) saveMute(kind, true);
   }
 
   /** True if the user or a moderator has muted the track. */

@@ -3,9 +3,9 @@
 import type { Emit } from "./emitter.js";
 import { RsfuError } from "./error.js";
 import { describeTrack, type LocalTrack, setModeratorMute } from "./local-track.js";
-import { hasMissedMute, recordMute, recordTrackState } from "./mute-order.js";
+import { findLaterMute, isStateChosen, recordMute, recordTrackState } from "./mute-order.js";
 import type { Change } from "./protocol.js";
-import { isDeviceKind, saveMute } from "./saved-mute.js";
+import { isDeviceKind, loadMute, saveMute } from "./saved-mute.js";
 
 export interface PublicationEvents {
   /** A local track was unpublished: by the application, a moderator or a node, or because its source ended. */
@@ -43,7 +43,11 @@ export class Publications {
 
   /** Must precede the description of `track` in a join or a publish. */
   applyMissedMute(track: LocalTrack): void {
-    if (!track.source.enabled || !hasMissedMute(track, this.#sessionKey)) return;
+    const mutedTrack = findLaterMute(track);
+    if (!track.source.enabled || !mutedTrack || !loadMute(track.kind)) return;
+    // A choice yields only to the mute of a device that `track` replaces.
+    const isReplacement = this.#usedTrackIds.has(mutedTrack.id) && !this.#tracks.has(mutedTrack.id);
+    if (isStateChosen(track) && !isReplacement) return;
     track.source.enabled = false;
     // A listener's change must follow the join or publish.
     queueMicrotask(() => this.#host.emit("localTrackUpdated", track));
@@ -112,12 +116,11 @@ export class Publications {
   removeAllTracks(): void {
     this.#tracks.clear();
     this.#routeSources();
-    for (const track of this.#pendingUnmutes.keys()) this.#revertUnmute(track);
   }
 
   /** Applies and saves the user's choice without a request for `track`. */
   setMutedLocally(track: LocalTrack, muted: boolean): void {
-    if (muted) recordMute(track.kind, this.#sessionKey);
+    if (muted) recordMute(track);
     this.#applyChoice(track, muted);
     if (muted && isDeviceKind(track.kind) && this.#usedTrackIds.has(track.id)) this.#muteReplacements(track);
   }
@@ -125,7 +128,7 @@ export class Publications {
   /** In a change of device, the application's button refers to `previous` until both the publish and the unpublish are saved. */
   #muteReplacements(previous: LocalTrack): void {
     for (const track of this.#tracks.values()) {
-      const isReplacement = this.#pendingPublishes.has(track) || !this.#tracks.has(previous.id);
+      const isReplacement = (this.#pendingPublishes.has(track) && !isStateChosen(track)) || !this.#tracks.has(previous.id);
       if (track.kind !== previous.kind || !isReplacement || !track.source.enabled) continue;
       this.#applyChoice(track, true);
       this.#host
@@ -148,12 +151,13 @@ export class Publications {
     if (!this.#tracks.has(track.id)) return outcome;
     const unmute = { restored: this.#pendingUnmutes.get(track)?.restored ?? { isEnabled: track.source.enabled } };
     this.#pendingUnmutes.set(track, unmute);
+    recordTrackState(track, true);
     this.#setEnabled(track, true);
     const isLatestChoice = (): boolean => this.#pendingUnmutes.get(track) === unmute;
     try {
       await outcome;
       unmute.restored.isEnabled = true;
-      if (isLatestChoice() && this.#pendingUnmutes.delete(track)) this.#saveChoice(track);
+      if (isLatestChoice() && this.#pendingUnmutes.delete(track) && !findLaterMute(track)) this.#saveChoice(track);
     } catch (error) {
       if (isLatestChoice()) this.#revertUnmute(track);
       throw error;

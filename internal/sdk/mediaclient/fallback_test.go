@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,6 +20,8 @@ import (
 // firewall passes TCP. Of UDP it passes only STUN, if passesSTUN.
 type firewall struct {
 	passesSTUN, refusesDial bool
+	// refusedTCPCount is how many of the next TCP dials fail.
+	refusedTCPCount atomic.Int32
 }
 
 type filteredSocket struct {
@@ -35,6 +38,9 @@ func (s filteredSocket) Write(datagram []byte) (int, error) {
 
 func (f *firewall) dialSocket(ctx context.Context, network, address string) (net.Conn, error) {
 	if network == "tcp" {
+		if f.refusedTCPCount.Add(-1) >= 0 {
+			return nil, errors.ErrUnsupported
+		}
 		return new(net.Dialer).DialContext(ctx, network, address)
 	}
 	if f.refusesDial {
@@ -88,7 +94,17 @@ func TestConnWithoutUsableUDPConnectsAndRebindsOverTCP(t *testing.T) {
 				hasUsedUDP = hasUsedUDP || !current.isTCP
 				return current.socketCount > socketCount && current.isValidated
 			}, 30*time.Second, time.Millisecond)
-			require.False(t, hasUsedUDP)
+			require.False(t, hasUsedUDP && !network.passesSTUN)
+			if network.passesSTUN {
+				network.refusedTCPCount.Store(1e6)
+				conn.copyPath().closeSocket()
+				require.Eventually(t, func() bool { return !conn.copyPath().isTCP }, 10*time.Second, time.Millisecond, "UDP must replace a dead TCP path")
+			} else {
+				network.refusedTCPCount.Store(20)
+				socketCount = conn.copyPath().socketCount
+				conn.copyPath().closeSocket()
+				require.Eventually(t, func() bool { return conn.copyPath().socketCount > socketCount }, 10*time.Second, time.Millisecond, "a failed dial must be repeated soon")
+			}
 		})
 	}
 }

@@ -68,10 +68,20 @@ func (c *Conn) redialBesideTCP(ctx context.Context) bool {
 		return false
 	}
 	p.isValidated, p.boundAt, p.checkAt, p.searchAt = false, now, now, now.Add(searchTimeout)
-	socketCount := p.socketCount
 	go c.probeCandidate(ctx, "udp", p.candidateIndex, probeTimeout, func() bool { return p.isTCP })
-	go c.probeCandidate(ctx, "tcp", p.candidateIndex, probeTimeout, func() bool { return p.socketCount == socketCount })
+	go c.redialTCP(ctx, p.candidateIndex, p.socketCount, now)
 	return true
+}
+
+// redialTCP replaces the socket with the number socketCount. It retries until a socket is answered, or boundAt changes.
+func (c *Conn) redialTCP(ctx context.Context, candidateIndex int, socketCount uint32, boundAt time.Time) {
+	for isDue := true; isDue && ctx.Err() == nil; {
+		c.probeCandidate(ctx, "tcp", candidateIndex, probeTimeout, func() bool { return c.path.socketCount == socketCount })
+		time.Sleep(redialInterval)
+		c.mutex.Lock()
+		isDue = !c.path.isValidated && c.path.boundAt.Equal(boundAt)
+		c.mutex.Unlock()
+	}
 }
 
 // isReplaceableBy reports whether a working path on network is better than the current one.
@@ -89,7 +99,7 @@ func (c *Conn) probeCandidate(ctx context.Context, network string, index int, ti
 	isAnswered := c.probeSocket(ctx, socket, network, timeout)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !isAnswered || !isBetter() || network == "udp" && c.path.isUDPFiltered {
+	if !isAnswered || !isBetter() || network == "udp" && c.path.isUDPFiltered && !c.path.isReplaceableBy("tcp") {
 		_ = socket.Close()
 		return
 	}

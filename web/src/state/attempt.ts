@@ -6,6 +6,11 @@ import { DIAL_TIMEOUT_MS, FIRST_RETRY_DELAY_MS, MIN_HELLO_TIMEOUT_MS } from "./t
 
 /** Applies to the oldest dial of each URL. It allows six round trips of 2 s, for an HTTP probe, TCP, TLS and the upgrade. */
 const MAX_DIAL_TIMEOUT_MS = 12_000;
+/**
+ * Replaces `MAX_DIAL_TIMEOUT_MS` until a dial of the search has timed out. A browser runs one handshake per address at a
+ * time, so a stalled node blocks the others behind its proxy.
+ */
+const FIRST_DIAL_TIMEOUT_MS = 3000;
 /** Applies once a hello of the search has timed out, so that an overloaded node does not welcome only connections that have closed. */
 const MAX_HELLO_TIMEOUT_MS = 5000;
 
@@ -60,10 +65,13 @@ export function closeAttempt(client: Client, closed: Attempt): void {
 export function expireAttempts(client: Client): void {
   const { search } = client;
   const helloTimeout = search && !search.hasHelloExpired ? MIN_HELLO_TIMEOUT_MS : MAX_HELLO_TIMEOUT_MS;
+  const hasDialExpired = search?.hasDialExpired;
   const dialedUrls = new Set<string>();
-  closeAttempts(client, ({ receivedAt, hasSentHello, url }) => {
-    const dialTimeout = dialedUrls.has(url) ? DIAL_TIMEOUT_MS : MAX_DIAL_TIMEOUT_MS;
+  closeAttempts(client, ({ receivedAt, hasSentHello, isPassive, url }) => {
+    const oldestDialTimeout = search && (!hasDialExpired || isPassive) ? FIRST_DIAL_TIMEOUT_MS : MAX_DIAL_TIMEOUT_MS;
+    const dialTimeout = dialedUrls.has(url) ? DIAL_TIMEOUT_MS : oldestDialTimeout;
     const isExpired = client.uptime - receivedAt >= (hasSentHello ? helloTimeout : dialTimeout);
+    if (isExpired && !hasSentHello && !isPassive && !dialedUrls.has(url) && search) search.hasDialExpired = true;
     if (!isExpired && !hasSentHello) dialedUrls.add(url);
     if (isExpired && hasSentHello && search) search.hasHelloExpired = true;
     return isExpired;

@@ -28,6 +28,7 @@ export interface Search {
   readonly targets: Map<string, Target>;
   /** The incarnations that failed the client, oldest first. */
   suspects: string[];
+  hasDialExpired?: boolean;
   hasHelloExpired?: boolean;
 }
 

@@ -43,6 +43,12 @@ test("a reload after an unconfirmed Leave shows the form, and the next join repl
   assert.equal(await page.$eval("form", ({ hidden }) => hidden), false);
   await submitForm(page, "Ada", fixture.room);
   await tutor.waitForEvent({ type: "replaced", identity });
+
+  await page.locator("#leave").click();
+  await page.waitForSelector("form:not([hidden])");
+  await submitForm(page, "Bob", fixture.room);
+  const findJoin = async () => (await tutor.getRecord()).events.find(({ participant }) => participant?.name === "Bob");
+  assert.notEqual((await waitUntil("Bob has joined", findJoin)).identity, identity);
 });
 
 test("a screen that a moderator's mute covers can be unmuted, and a withdrawn device is shown as off", async () => {

@@ -20,3 +20,9 @@ for (const roundTripMs of [1100, 2000]) {
     });
   }
 }
+
+test("the first dial of a search releases the browser's handshake lock after 3 s", () => {
+  const client = createClient(new TraceRunner().client.config, 0);
+  for (let now = 0; now < 3000; now += 50) stepClient(client, now, []);
+  assert.deepEqual(stepClient(client, 3000, [])[0], { socket: { type: "close", generation: 1 } });
+});

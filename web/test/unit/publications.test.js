@@ -103,7 +103,6 @@ for (const leavesFirst of [true, false]) {
     const previous = createPublications(track);
     const unmute = previous.unmuteTrack(track);
     if (leavesFirst) previous.removeAllTracks();
-    assert.equal(track.muted, leavesFirst);
     createPublications(new LocalTrack(track.source, { muted: false }));
     previous.removeAllTracks();
     previous.changes[0].reject(new Error("outcome_unknown"));
@@ -140,3 +139,33 @@ test("a track whose publish was rejected can be published again", async () => {
   await Promise.all([publications.publishTrack(track), publications.changes[1]?.resolve()]);
   assert.equal(publications.sources.size, 1);
 });
+
+test("an unmuted track that is not published keeps the saved mute", async (t) => {
+  const microphone = createMicrophone();
+  createPublications(microphone).setMutedLocally(microphone, true);
+  createMicrophone({ muted: false });
+  assert.equal(await isMutedAfterReload(t), true);
+});
+
+for (const mutesFirst of [true, false]) {
+  test(`a second device keeps its option if a published one is muted ${mutesFirst ? "before" : "during"} its publish`, () => {
+    const [first, second] = [createMicrophone(), createMicrophone({ muted: false })];
+    const publications = createPublications(first);
+    if (mutesFirst) publications.setMutedLocally(first, true);
+    publications.publishTrack(second);
+    if (!mutesFirst) publications.setMutedLocally(first, true);
+    assert.equal(second.muted, false);
+  });
+}
+
+for (const mutesNext of [false, true]) {
+  test(`an unmute that is saved after leave holds, ${mutesNext ? "but keeps a later mute" : "also for the next track"}`, async (t) => {
+    const track = createMicrophone({ muted: true });
+    const publications = createPublications(track);
+    const unmute = publications.unmuteTrack(track);
+    publications.removeAllTracks();
+    if (mutesNext) createPublications().setMutedLocally(createMicrophone(), true);
+    await Promise.all([publications.changes[0].resolve(), unmute]);
+    assert.deepEqual([track.muted, await isMutedAfterReload(t)], [false, mutesNext]);
+  });
+}

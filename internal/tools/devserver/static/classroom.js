@@ -262,7 +262,7 @@ function removeTile(subject) {
 
 // classroom/main.ts
 var LOGIN_STORAGE_KEY = "login";
-var IDENTITY_STORAGE_KEY = "identity";
+var IDENTITY_KEY_PREFIX = "identity.";
 var DEVICE_CONSTRAINTS = { microphone: { audio: true }, camera: { video: { width: 640, height: 360 } } };
 var joinForm = getElement("join-form");
 async function captureTracks() {
@@ -285,7 +285,7 @@ async function joinClass(login) {
   session.on("warning", console.warn);
   session.on("ended", (reason) => {
     for (const track of tracks) track.source.stop();
-    if (reason.code === "session_replaced") sessionStorage.removeItem(IDENTITY_STORAGE_KEY);
+    if (reason.code === "session_replaced") sessionStorage.removeItem(IDENTITY_KEY_PREFIX + login.name);
     showJoinForm(login, reason.code === "session_left" ? "" : `The session has ended (${reason.message}).`);
   });
   showLocalParticipant(session, login.name, tracks);
@@ -321,8 +321,8 @@ function startJoin(login) {
 joinForm.onsubmit = (event) => {
   event.preventDefault();
   const { name, room } = Object.fromEntries(new FormData(joinForm));
-  const identity = sessionStorage.getItem(IDENTITY_STORAGE_KEY) ?? crypto.randomUUID();
-  sessionStorage.setItem(IDENTITY_STORAGE_KEY, identity);
+  const identity = sessionStorage.getItem(IDENTITY_KEY_PREFIX + name.trim()) ?? crypto.randomUUID();
+  sessionStorage.setItem(IDENTITY_KEY_PREFIX + name.trim(), identity);
   startJoin({ name: name.trim(), room: room.trim(), identity });
 };
 var storedLogin = sessionStorage.getItem(LOGIN_STORAGE_KEY);

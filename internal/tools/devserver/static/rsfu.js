@@ -11,6 +11,28 @@ var RsfuError = class extends Error {
   }
 };
 
+// src/mute-order.ts
+var lastMutes = /* @__PURE__ */ new Map();
+var trackStates = /* @__PURE__ */ new WeakMap();
+function recordMute({ id, kind }) {
+  lastMutes.set(kind, { track: { id, kind } });
+}
+function recordTrackState(track, isChoice) {
+  trackStates.set(track, { precedingMute: lastMutes.get(track.kind), isChoice });
+}
+function findLaterMute(track) {
+  const mute = lastMutes.get(track.kind);
+  return mute === trackStates.get(track)?.precedingMute ? void 0 : mute?.track;
+}
+function isStateChosen(track) {
+  return trackStates.get(track)?.isChoice ?? false;
+}
+
+// src/random.ts
+function generateRandomId(byteCount) {
+  return Array.from(crypto.getRandomValues(new Uint8Array(byteCount)), (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
+
 // src/saved-mute.ts
 var STORAGE_KEYS = { audio: "rsfu.muted.audio", video: "rsfu.muted.video" };
 var unsavedMutes = /* @__PURE__ */ new Map();
@@ -46,25 +68,6 @@ function isDeviceKind(kind) {
   return kind in STORAGE_KEYS;
 }
 
-// src/mute-order.ts
-var lastMutes = /* @__PURE__ */ new Map();
-var trackStates = /* @__PURE__ */ new WeakMap();
-function recordMute(kind, sessionKey) {
-  lastMutes.set(kind, { sessionKey });
-}
-function recordTrackState(track, isChoice) {
-  trackStates.set(track, { precedingMute: lastMutes.get(track.kind), isChoice });
-}
-function hasMissedMute(track, sessionKey) {
-  const [mute, state] = [lastMutes.get(track.kind), trackStates.get(track)];
-  return mute !== state?.precedingMute && (!state?.isChoice || mute?.sessionKey === sessionKey) && loadMute(track.kind);
-}
-
-// src/random.ts
-function generateRandomId(byteCount) {
-  return Array.from(crypto.getRandomValues(new Uint8Array(byteCount)), (byte) => byte.toString(16).padStart(2, "0")).join("");
-}
-
 // src/local-track.ts
 var TRACK_ID_BYTES = 10;
 var tracksMutedByModerator = /* @__PURE__ */ new WeakSet();
@@ -83,7 +86,7 @@ var LocalTrack = class {
     this.source = source;
     source.enabled = !(muted ?? (!source.enabled || loadMute(kind)));
     recordTrackState(this, typeof muted === "boolean");
-    if (typeof muted === "boolean") saveMute(kind, muted);
+    if (muted) saveMute(kind, true);
   }
   /** True if the user or a moderator has muted the track. */
   get muted() {
@@ -925,6 +928,7 @@ function closeLink(client, link) {
 
 // src/state/attempt.ts
 var MAX_DIAL_TIMEOUT_MS = 12e3;
+var FIRST_DIAL_TIMEOUT_MS = 3e3;
 var MAX_HELLO_TIMEOUT_MS = 5e3;
 function startAttempt(client, url) {
   const generation = ++client.lastGeneration;
@@ -954,10 +958,13 @@ function closeAttempt(client, closed) {
 function expireAttempts(client) {
   const { search } = client;
   const helloTimeout = search && !search.hasHelloExpired ? MIN_HELLO_TIMEOUT_MS : MAX_HELLO_TIMEOUT_MS;
+  const hasDialExpired = search?.hasDialExpired;
   const dialedUrls = /* @__PURE__ */ new Set();
-  closeAttempts(client, ({ receivedAt, hasSentHello, url }) => {
-    const dialTimeout = dialedUrls.has(url) ? DIAL_TIMEOUT_MS : MAX_DIAL_TIMEOUT_MS;
+  closeAttempts(client, ({ receivedAt, hasSentHello, isPassive, url }) => {
+    const oldestDialTimeout = search && (!hasDialExpired || isPassive) ? FIRST_DIAL_TIMEOUT_MS : MAX_DIAL_TIMEOUT_MS;
+    const dialTimeout = dialedUrls.has(url) ? DIAL_TIMEOUT_MS : oldestDialTimeout;
     const isExpired = client.uptime - receivedAt >= (hasSentHello ? helloTimeout : dialTimeout);
+    if (isExpired && !hasSentHello && !isPassive && !dialedUrls.has(url) && search) search.hasDialExpired = true;
     if (!isExpired && !hasSentHello) dialedUrls.add(url);
     if (isExpired && hasSentHello && search) search.hasHelloExpired = true;
     return isExpired;
@@ -1952,7 +1959,10 @@ var Publications = class {
   }
   /** Must precede the description of `track` in a join or a publish. */
   applyMissedMute(track) {
-    if (!track.source.enabled || !hasMissedMute(track, this.#sessionKey)) return;
+    const mutedTrack = findLaterMute(track);
+    if (!track.source.enabled || !mutedTrack || !loadMute(track.kind)) return;
+    const isReplacement = this.#usedTrackIds.has(mutedTrack.id) && !this.#tracks.has(mutedTrack.id);
+    if (isStateChosen(track) && !isReplacement) return;
     track.source.enabled = false;
     queueMicrotask(() => this.#host.emit("localTrackUpdated", track));
   }
@@ -2013,18 +2023,17 @@ var Publications = class {
   removeAllTracks() {
     this.#tracks.clear();
     this.#routeSources();
-    for (const track of this.#pendingUnmutes.keys()) this.#revertUnmute(track);
   }
   /** Applies and saves the user's choice without a request for `track`. */
   setMutedLocally(track, muted) {
-    if (muted) recordMute(track.kind, this.#sessionKey);
+    if (muted) recordMute(track);
     this.#applyChoice(track, muted);
     if (muted && isDeviceKind(track.kind) && this.#usedTrackIds.has(track.id)) this.#muteReplacements(track);
   }
   /** In a change of device, the application's button refers to `previous` until both the publish and the unpublish are saved. */
   #muteReplacements(previous) {
     for (const track of this.#tracks.values()) {
-      const isReplacement = this.#pendingPublishes.has(track) || !this.#tracks.has(previous.id);
+      const isReplacement = this.#pendingPublishes.has(track) && !isStateChosen(track) || !this.#tracks.has(previous.id);
       if (track.kind !== previous.kind || !isReplacement || !track.source.enabled) continue;
       this.#applyChoice(track, true);
       this.#host.submitChange({ action: "mute", track_id: track.id }).catch((error) => this.#host.emit("warning", error));
@@ -2043,12 +2052,13 @@ var Publications = class {
     if (!this.#tracks.has(track.id)) return outcome;
     const unmute = { restored: this.#pendingUnmutes.get(track)?.restored ?? { isEnabled: track.source.enabled } };
     this.#pendingUnmutes.set(track, unmute);
+    recordTrackState(track, true);
     this.#setEnabled(track, true);
     const isLatestChoice = () => this.#pendingUnmutes.get(track) === unmute;
     try {
       await outcome;
       unmute.restored.isEnabled = true;
-      if (isLatestChoice() && this.#pendingUnmutes.delete(track)) this.#saveChoice(track);
+      if (isLatestChoice() && this.#pendingUnmutes.delete(track) && !findLaterMute(track)) this.#saveChoice(track);
     } catch (error) {
       if (isLatestChoice()) this.#revertUnmute(track);
       throw error;
