@@ -28,7 +28,8 @@ A path that drops only the node's replies still delivers connectivity checks, so
 The new simulator run found a third in 6 of its first 100 seeds. A node whose store replies time out took rooms, by rebalancing or as a standby, and then claimed them forever without receiving their logs.
 A node with no confirmed renewal for 2 s now claims nothing, and offers such rooms to its peers.
 
-The first version had two gaps, which the independent tester of these fixes pointed to. It moved a room away from a blocked page. And one client's lasting fault raised the backoff that a later fault then waited for.
+The first version had gaps, which the independent tester of these fixes pointed to. It moved a room away from a blocked page. And one client's lasting fault raised the backoff that a later fault then waited for.
+It also took a report for proof of a media path, and a silent standby connection for a ready one. A standby without that path now defers, and both SDKs require a recent message.
 
 ## Cost
 A client whose media reaches no node makes its class try two other standbys, at intervals that grow to a minute. A room has no negotiated standby at the start of each attempt.

@@ -28,6 +28,8 @@ type WaitingRoom struct {
 	Sessions []room.SecretHash `json:"sessions"`
 	// Joins describes those of Sessions whose Hellos are joins. Only a Probe has it.
 	Joins []replica.WaitingJoin `json:"joins,omitempty"`
+	// DefersClaim asks the owner to try other nodes first. Only a Probe has it.
+	DefersClaim bool `json:"defers_claim,omitzero"`
 	// ClaimRequest is set only in the node record of the room's owner.
 	ClaimRequest *ClaimRequest `json:"claim_request,omitempty"`
 }

@@ -114,3 +114,17 @@ func TestOwnerThatCannotCallTheTargetRequestsTheClaimThroughTheStore(t *testing.
 	target.advanceTime(time.Second)
 	target.requireClaim(store.ClaimUnreachable)
 }
+
+func TestStandbyWithoutAMediaPathLeavesTheRoomToOtherNodesAtFirst(t *testing.T) {
+	standby := newFixture(t, peerA)
+	standby.sendReport(standby.becomeStandby(roomName, peerA), replica.Report{Waiting: waitingRooms[0].Sessions, LacksMediaPath: true})
+	standby.advanceTime(5 * time.Second)
+	probes := filterEffects[cluster.SendProbe](standby)
+
+	owner := newFixture(t, peerA)
+	owner.sendJoin(roomName, localNode.Name)
+	owner.stepAgent(probes[0].Probe, probes[len(probes)-1].Probe)
+	reports := filterRoomInputs[replica.Waiting](owner)
+	require.True(t, reports[0].Draining)
+	require.False(t, reports[1].Draining)
+}

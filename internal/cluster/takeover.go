@@ -19,6 +19,8 @@ const (
 	unreachableTimeout = 1500 * time.Millisecond
 	// standbyHeadStart lets the standby, which carries the media, claim first when the store returns.
 	standbyHeadStart = 1200 * time.Millisecond
+	// deferredClaimDelay is how long a standby that a waiting client's media does not reach leaves the room to other nodes.
+	deferredClaimDelay = 4 * time.Second
 	// storeOutageTimeout is the gap in the renewals that distinguishes an outage of the store from a stall.
 	storeOutageTimeout = 2 * time.Second
 	// unreachableMoveInterval keeps clients with opposite views from moving a room back and forth. A move restarts
@@ -145,7 +147,9 @@ func (a *Agent) addWaitingSession(ownership store.Ownership, waiting waitingClie
 	}
 	session := waitingSession{ownership.Room, waiting.secretHash}
 	found.waiting = appendWaitingSession(found.waiting, session)
-	if last := &found.waiting[len(found.waiting)-1]; waiting.join != nil {
+	last, local := &found.waiting[len(found.waiting)-1], a.replicas[ownership.Room]
+	last.DefersClaim = local != nil && local.report.LacksMediaPath && a.uptime-local.waitingSince < deferredClaimDelay
+	if waiting.join != nil {
 		last.Joins = append(last.Joins, *waiting.join)
 	}
 	a.unreported.addSession(a.uptime, session)
@@ -176,7 +180,9 @@ func (a *Agent) investigateSuspects() {
 func (a *Agent) handleProbe(probe Probe) {
 	for _, waiting := range probe.Waiting {
 		if running := a.running[waiting.Room]; running != nil {
-			a.emit(SendToRoom{Room: running.id.Name, Input: replica.Waiting{Node: probe.Sender, Draining: probe.Draining, Sessions: waiting.Sessions, Joins: waiting.Joins}})
+			a.emit(SendToRoom{Room: running.id.Name, Input: replica.Waiting{
+				Node: probe.Sender, Draining: probe.Draining || waiting.DefersClaim, Sessions: waiting.Sessions, Joins: waiting.Joins,
+			}})
 		}
 	}
 }

@@ -27,6 +27,8 @@ type Report struct {
 	Waiting       []room.SecretHash
 	SilentCount   int
 	IsOwnerSilent bool
+	// LacksMediaPath tells that a client in Waiting reaches this node by signaling only.
+	LacksMediaPath bool
 }
 
 func (r *Replica) publishReport() {
@@ -39,6 +41,7 @@ func (r *Replica) publishReport() {
 	previous := r.reported
 	if report.Position != previous.Position || report.IsOwner != previous.IsOwner || report.Size != previous.Size ||
 		report.IsNegotiating != previous.IsNegotiating || report.HasSingleLinkClient != previous.HasSingleLinkClient ||
+		report.LacksMediaPath != previous.LacksMediaPath ||
 		report.SilentCount != previous.SilentCount || report.IsOwnerSilent != previous.IsOwnerSilent || !slices.Equal(report.Waiting, previous.Waiting) {
 		r.reported, r.effects.Report = report, &report
 	}
@@ -56,6 +59,7 @@ func (r *Replica) describeLinks(report *Report) {
 		}
 		if ping := session.connection.lastPing; ping.NeedsOwner && r.isResponsive(session) {
 			report.Waiting = append(report.Waiting, session.hash)
+			report.LacksMediaPath = report.LacksMediaPath || !r.mayHaveMediaPath(session)
 			if ping.OwnerSilent {
 				report.SilentCount++
 				canServeSilentClient = canServeSilentClient || r.mayHaveMediaPath(session)

@@ -2,6 +2,9 @@ package clientstate
 
 import "github.com/wovenleaf/rsfu/protocol"
 
+// passiveSilenceTimeout is the silence after which a standby has missed a heartbeat.
+const passiveSilenceTimeout = protocol.PassiveInterval + silenceTimeout
+
 // sendPings does not wait for the interval with a change, for which a move may be waiting.
 func (c *Client) sendPings() {
 	for _, l := range c.links {
@@ -35,7 +38,7 @@ func (c *Client) buildPing(l *link) (ping protocol.Ping) {
 		return ping
 	}
 	if c.isStandbyUrgent() {
-		if target := c.findLinkByURL(c.welcome.Link.URL); target.isReady() && target.hasCurrentConnection() {
+		if target := c.findLinkByURL(c.welcome.Link.URL); target.isReady() && target.hasCurrentConnection() && c.hasReceivedWithin(target, passiveSilenceTimeout) {
 			ping.ReadyURL = target.node.URL
 		}
 	}

@@ -35,3 +35,12 @@ func TestClientLinksToItsStandbyWhileTheOwnerIsDegraded(t *testing.T) {
 	f.advanceTime(3*protocol.PingInterval, degraded, buildReceived(held.Generation, 0, protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{}}))
 	require.True(t, f.completeDial(standbyURL).Passive)
 }
+
+func TestStandbyThatHasMissedAHeartbeatIsNotReady(t *testing.T) {
+	f := newFixture(t)
+	f.connectStandby()
+	f.receiveFromOwner(protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{Link: &protocol.Link{URL: standbyURL, Urgent: true}}})
+	require.Equal(t, standbyURL, f.getLastMessage(joinGeneration).Ping.ReadyURL)
+	f.advanceTime(protocol.PassiveInterval+silenceTimeout, buildOwnerHeartbeat())
+	require.Empty(t, f.getLastMessage(joinGeneration).Ping.ReadyURL)
+}

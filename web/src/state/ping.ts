@@ -3,9 +3,9 @@
 import { PASSIVE_INTERVAL_MS, type Ping, PING_INTERVAL_MS } from "../protocol.js";
 import { hasResumePending } from "./attempt.js";
 import type { Client } from "./client.js";
-import { hasCurrentConnection, isOpen, isReady, type Link, sendOnLink } from "./link.js";
+import { hasCurrentConnection, hasReceivedWithin, isOpen, isReady, type Link, sendOnLink } from "./link.js";
 import { isMediaFlowing, isOwnerResponsive, isPrimary } from "./primary.js";
-import { MIN_HELLO_TIMEOUT_MS } from "./timers.js";
+import { MIN_HELLO_TIMEOUT_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
 
 /** Does not wait for the interval with a change, for which a move may be waiting. */
 export function sendPings(client: Client): void {
@@ -30,9 +30,10 @@ function buildPing(client: Client, link: Link): Omit<Ping, "sequence"> {
   }
   const { activeLink, links, welcome } = client;
   const target = welcome?.link?.urgent ? links.get(welcome.link.url) : undefined;
+  const isAlive = hasCurrentConnection(target) && hasReceivedWithin(client, target, PASSIVE_INTERVAL_MS + SILENCE_TIMEOUT_MS);
   return {
     // The hello had no offer, so the transport may connect before it has the uplinks.
-    ready_url: isReady(target) && hasCurrentConnection(target) && target?.transport.hasUplinks ? target.node.url : undefined,
+    ready_url: isReady(target) && isAlive && target?.transport.hasUplinks ? target.node.url : undefined,
     activation: activeLink === link ? undefined : activeLink?.activation,
   };
 }

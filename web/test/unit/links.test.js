@@ -189,3 +189,11 @@ test("a chain of offers does not restart on a new owner", async () => {
   assert.equal(await hasOffer(buildReply(3, 20)), false);
   assert.equal(await hasOffer({ for_ms: 50 }), true);
 });
+
+test("a standby that has missed a heartbeat is not ready", async () => {
+  const runner = await createLinkedRunner();
+  const urgentLink = { received: 1, message: { epoch: 10, heartbeat: { link: { url: STANDBY.url, urgent: true } } } };
+  assert.deepEqual(await collectEffects(runner, "ping", { ...OWNER_HEARTBEAT, for_ms: 2500 }, urgentLink), []);
+  const [ping] = await collectEffects(runner, "ping", { received: 2, message: { heartbeat: {} } });
+  assert.equal(ping.ready_url, STANDBY.url);
+});

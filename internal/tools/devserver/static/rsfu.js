@@ -1630,9 +1630,10 @@ function buildPing(client, link) {
   }
   const { activeLink, links, welcome } = client;
   const target = welcome?.link?.urgent ? links.get(welcome.link.url) : void 0;
+  const isAlive = hasCurrentConnection(target) && hasReceivedWithin(client, target, PASSIVE_INTERVAL_MS + SILENCE_TIMEOUT_MS);
   return {
     // The hello had no offer, so the transport may connect before it has the uplinks.
-    ready_url: isReady(target) && hasCurrentConnection(target) && target?.transport.hasUplinks ? target.node.url : void 0,
+    ready_url: isReady(target) && isAlive && target?.transport.hasUplinks ? target.node.url : void 0,
     activation: activeLink === link ? void 0 : activeLink?.activation
   };
 }
