@@ -19,9 +19,13 @@ It now joins first, and no longer passes without any track.
 
 Afterward the test passed 20 of 20 runs on 2 cores, 10 of 10 beside one busy loop and 10 of 10 beside two, without any limit.
 
+An independent tester of this fix found two regressions:
+
+- Probes used the larger allowance too, so after one stall they built a queue of 2 s on a limited link. Theirs now ends at 100 ms (`TestProbeAfterAStallDoesNotFloodALimitedLink`).
+- The kernel's times hid a slow `OnPacket`, and audio came up to 3.7 s late. The SDK now adds the wait for its callbacks (`TestSubscriberWithASlowCallbackIsLimited`).
+
 ## Cost
 - After a long stall, a real queue without loss is detected later, until the larger allowance has decayed.
-- A Go subscriber whose `OnPacket` is too slow is limited only when it is 2 s behind or its socket overflows.
 - A socket that `Config.Dial` wraps, TCP and Windows still use the time of the read.
 
 ## What remains

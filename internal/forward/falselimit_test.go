@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -38,7 +39,7 @@ func TestSubscriberThatReadsLateIsNotLimited(t *testing.T) {
 	t.Parallel()
 	room := startRoom(t)
 	publisher, subscriber := room.addPublisher(microphone), room.addSubscriber(microphone)
-	subscriber.packetDelay = 5 * time.Millisecond
+	subscriber.readDelay = 5 * time.Millisecond
 	room.connectClients()
 	const packetCount = 150
 	for range packetCount {
@@ -112,4 +113,21 @@ func TestKeyframesForSeveralJoinersDoNotPauseAScreenThatFits(t *testing.T) {
 		room.runFor(500 * time.Millisecond)
 	}
 	require.Positive(t, room.engine.Stats().VideoPauses, "frequent keyframes are part of the bitrate")
+}
+
+func TestSubscriberWithASlowCallbackIsLimited(t *testing.T) {
+	t.Parallel()
+	room := startRoom(t)
+	var isLimited atomic.Bool
+	room.SetLimitHandler(func(uint64, float64) { isLimited.Store(true) })
+	publisher, subscriber := room.addPublisher(microphone), room.addSubscriber(microphone)
+	subscriber.packetDelay, subscriber.readDelay = 5*time.Millisecond, time.Nanosecond // A filter would hide the arrival times.
+	room.connectClients()
+	waitUntil(t, "a backlog of under 1 s causes a limit", func() bool {
+		for range 150 {
+			publisher.sendPacket(false)
+		}
+		subscriber.waitForPackets(publisher.sentCount)
+		return isLimited.Load()
+	})
 }

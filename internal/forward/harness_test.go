@@ -163,8 +163,8 @@ type testClient struct {
 	conn        *mediaclient.Conn
 	sentCount   uint32
 	allowsTCP   bool
-	// packetDelay is the duration of each OnPacket call. A client that has one uses its socket without a filter.
-	packetDelay time.Duration
+	// packetDelay is the duration of each OnPacket call, and readDelay that of each read. The latter disables filter.
+	packetDelay, readDelay time.Duration
 
 	state             atomic.Value
 	keyframeRequested atomic.Bool
@@ -185,8 +185,11 @@ func (c *testClient) startConn() {
 				return nil, errors.New("TCP is blocked")
 			}
 			socket, err := new(net.Dialer).DialContext(ctx, network, address)
-			if network == "tcp" || c.packetDelay > 0 {
+			if network == "tcp" {
 				return socket, err
+			}
+			if c.readDelay > 0 {
+				return &delayedSocket{socket, udp.NewArrivalReader(socket), c.readDelay}, err
 			}
 			return &filteredSocket{socket, c}, err
 		},
@@ -280,6 +283,17 @@ func (c *testClient) dropFirstTransmissions(sequenceNumbers ...uint16) {
 		sequenceNumbers = slices.Delete(sequenceNumbers, i, i+1)
 		return true
 	})
+}
+
+type delayedSocket struct {
+	net.Conn
+	arrivals udp.ArrivalReader
+	delay    time.Duration
+}
+
+func (s *delayedSocket) ReadWithArrival(buffer []byte) (int, time.Time, error) {
+	time.Sleep(s.delay)
+	return s.arrivals.ReadWithArrival(buffer)
 }
 
 type filteredSocket struct {

@@ -18,6 +18,8 @@ const (
 	minProbeTimeout = 2 * time.Second
 	maxProbeTimeout = 8 * time.Second
 	raiseTrialTime  = 2 * maxProbeTimeout
+	// maxProbeStallDelay bounds the queue that probes can build unnoticed after a stall.
+	maxProbeStallDelay = 100 * time.Millisecond
 	// minCapacityGain keeps the error of a measurement from raising the limit.
 	minCapacityGain = 1.08
 
@@ -140,7 +142,7 @@ func (e *Estimator) computeStallAllowance() time.Duration {
 	if e.probeTimeout > minProbeTimeout {
 		return 0
 	}
-	return e.detector.stalls.stallDelay
+	return min(e.detector.stalls.stallDelay, maxProbeStallDelay)
 }
 
 func (e *Estimator) lowerLimit(now time.Time, capacity, fraction float64) {

@@ -45,3 +45,15 @@ func TestShedderRecoversQuicklyUnlessTheOverloadReturns(t *testing.T) {
 	now = now.Add(time.Minute)
 	require.Equal(t, 5*time.Second, measureRecoveryTime())
 }
+
+func TestProbeAfterAStallDoesNotFloodALimitedLink(t *testing.T) {
+	for phase := range 10 {
+		link := newLoadedLink(groupLoad, 1e6, 2*time.Second)
+		link.runFor(10*time.Second + time.Duration(phase)*200*time.Millisecond)
+		link.stalledUntil = link.now.Add(800 * time.Millisecond)
+		for range 80 {
+			link.runFor(100 * time.Millisecond)
+			require.Less(t, link.idleAt.Sub(link.now), 400*time.Millisecond, "phase %d", phase)
+		}
+	}
+}

@@ -20,6 +20,8 @@ const (
 	maxDeferredDatagrams = 512
 	// keyDerivationTimeout is how long reading pauses for the keys after the server's last flight.
 	keyDerivationTimeout = 100 * time.Millisecond
+	// The part of an OnPacket call above maxCallbackDuration counts as a stall.
+	maxCallbackDuration = 14 * time.Millisecond
 )
 
 // reader handles the datagrams of all sockets, one at a time.
@@ -31,7 +33,8 @@ type reader struct {
 	deferred        [][]byte
 	isHandshakeDone bool
 	plaintext       transport.Plaintext
-	// arrivedAt is when the last datagram that was read reached this host.
+	// arrivedAt is when the last datagram would have been read without stalls of the process. That includes its
+	// wait for earlier OnPacket calls, so that the server limits an application that is too slow.
 	arrivedAt time.Time
 }
 
@@ -43,7 +46,9 @@ func (r *reader) readSocket(socket net.Conn) {
 		byteCount, arrivedAt, err := arrivals.ReadWithArrival(buffer)
 		if err == nil {
 			r.mutex.Lock()
-			r.arrivedAt = arrivedAt
+			if arrivedAt.After(r.arrivedAt) {
+				r.arrivedAt = arrivedAt
+			}
 			r.receiveDatagram(buffer[:byteCount])
 			r.mutex.Unlock()
 		} else if !isICMPError(err) {
@@ -87,7 +92,9 @@ func (r *reader) deliverRTP(datagram []byte) {
 	config := &r.conn.config
 	switch trackID, err := r.conn.receiveRTP(r.arrivedAt, datagram, &r.plaintext); {
 	case err == nil && config.OnPacket != nil:
+		calledAt := time.Now()
 		config.OnPacket(trackID, &r.plaintext.RTP)
+		r.arrivedAt = r.arrivedAt.Add(min(time.Since(calledAt), maxCallbackDuration))
 	case errors.Is(err, transport.ErrReplayed) && config.OnDuplicate != nil:
 		config.OnDuplicate(trackID)
 	}

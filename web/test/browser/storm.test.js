@@ -38,14 +38,13 @@ test("a browser in a room of 40 follows a change storm and then receives every t
 
   const countChanges = () => application.record.events.filter((event) => event.request_id && event.type !== "left").length;
   await waitUntil("every change has arrived", async () => (await student.page.evaluate(countChanges)) >= CHANGE_COUNT, 60_000);
-  // The load tool's observer joins only after the scenario.
-  assert.equal(await student.page.evaluate(() => application.session.participants.size), CLASSMATE_COUNT);
   await waitUntil("every unmuted track receives packets", async () => {
     const earlierCounts = await countPackets(student);
     await sleep(PACKET_INTERVAL_MS);
     const counts = Object.entries(await countPackets(student));
     return counts.length > 0 && counts.every(([trackId, count]) => count > earlierCounts[trackId]);
   });
+  assert.equal(await student.page.evaluate(() => application.session.participants.size), CLASSMATE_COUNT);
 
   assert.match((await loadRun).stdout, / 0 violations/);
   const { warnings, states } = await student.getRecord();

@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/udp"
 )
 
 type bufferRecorder struct {
@@ -22,7 +24,7 @@ func TestSetReadBufferReachesTheSocket(t *testing.T) {
 	client, _ := connectPair(t, link, "udp")
 	require.Implements(t, (*datagramConn)(nil), client)
 	socket := &bufferRecorder{datagramConn: client.(datagramConn)}
-	shaped := newShapedDatagramConn(socket, link.uplink, link.downlink)
+	shaped := newShapedDatagramConn(&gatedDatagramConn{datagramConn: socket, arrivals: udp.NewArrivalReader(socket)}, link.uplink, link.downlink)
 	defer shaped.Close()
 
 	require.NoError(t, shaped.SetReadBuffer(65536))
