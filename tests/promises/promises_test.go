@@ -51,7 +51,10 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		t.Logf("fault %.2fs to %.2fs: %s %v", fault.Start.Seconds(), fault.End.Seconds(), fault.Kind, slices.Concat(fault.Nodes, fault.Members))
 	}
 	reportResult(t, result)
-	for _, promise := range []checker.Promise{checker.Durability, checker.SingleOrder, checker.PacketIntegrity, checker.Webhooks} {
+	for _, promise := range []checker.Promise{
+		checker.Resume, checker.GaplessEvents, checker.ExactlyOnce, checker.Durability, checker.SingleOrder, checker.SingleOwner, checker.Fencing,
+		checker.OfferOutcome, checker.RequestOutcome, checker.PacketIntegrity, checker.PacketPrivacy, checker.Moderation, checker.Webhooks,
+	} {
 		require.NotZero(t, result.CaseCounts[promise], "the run did not test %s", promise)
 	}
 }

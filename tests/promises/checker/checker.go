@@ -43,7 +43,7 @@ const (
 
 const (
 	resumeWindow  = 30 * time.Second
-	expiryTimeout = 45 * time.Second
+	expiryTimeout = 39 * time.Second
 	leaveTimeout  = 30 * time.Second
 	// settleTimeout bounds a negotiation, and whatever waits for one, such as the start of a stream.
 	settleTimeout = 5 * time.Second
