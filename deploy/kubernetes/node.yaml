@@ -61,6 +61,8 @@ spec:
           env:
             - {name: RSFU_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: MACHINE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+            # The default capacity follows this, which would otherwise count all of the machine's cores.
+            - {name: GOMAXPROCS, valueFrom: {resourceFieldRef: {resource: requests.cpu}}}
           ports:
             - {name: signaling, containerPort: 7880}
             - {name: peer, containerPort: 7881}

@@ -23,6 +23,8 @@ spec:
   replicas: 3
   # A new store needs all of its members.
   podManagementPolicy: Parallel
+  # With Parallel, a rolling update deletes a pod while an earlier one is down, and the store then has no majority.
+  updateStrategy: {type: OnDelete}
   minReadySeconds: 10
   selector: {matchLabels: {app: rsfu-store}}
   template:
