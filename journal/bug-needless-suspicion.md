@@ -11,6 +11,9 @@ and lost no packet. The loss is therefore not explained.
 
 **Fix.** The timeout is 260 ms. The same three runs then had no activation. A timeout that adapts to earlier gaps would not cover the first one.
 
+The independent tester of this fix showed that a node that is stopped for 150 ms of every 160 then kept its rooms, with violations in 3 of 3 runs.
+Five silences of 100 ms within 2 s therefore count as a failure too (`TestFrequentShortStallsAreAFailure`).
+
 **Cost.** A paused node or a lost host is suspected 160 ms later. A killed process is still detected by its closed port.
 
 **Test.** `TestSchedulingDelayIsNoFailure`. The short isolation of `TestIsolatedNodeSuspectsNobody` is still twice the timeout.

@@ -6,12 +6,15 @@
 | --- | --- | --- |
 | A receiver answered 404 for 10 s, and then to half of the requests for 20 s. It lost 32 to 49 of 400 webhooks | After an accepted probe, one more refusal dropped a webhook | That webhook is postponed, and repeated until it is an hour old. The delivery cursor stays before it, so a new owner repeats it too |
 | 46 to 74 of 100 webhooks behind a permanent 500 were never sent | They reached the age limit during the backoff of the first | After an hour, only a failed attempt drops a webhook, and the next one is sent at once. The limit without an attempt is two hours |
-| One student's rejoins, at 36 webhooks a second, erased 13 of a classmate's 20 | The limit of 2,000 dropped the oldest, whoever had filled the queue | That limit is gone; the log's limits still bound a room at 8 MiB. An identity with 500 waiting webhooks is paced by the receiver, unless that fails |
+| One student's rejoins, at 36 webhooks a second, erased 13 of a classmate's 20 | The limit of 2,000 dropped the oldest, whoever had filled the queue | That limit is gone; the log's limits still bound a room at 8 MiB. An identity with 500 waiting webhooks is slowed to 4 a second, unless the receiver fails |
 
 **Rejected.** Counting only 400, 413 and 422 as refusals does not help a receiver whose replica has the wrong secret. Dropping after several refusals between accepted
 probes either blocks the room for minutes per webhook, or still loses some. Probing past a 5xx would break the order that such receivers are promised.
 
-**Cost.** Such an identity now waits for the receiver. A receiver that always refuses one type gets each such webhook about 13 more times, its empty rooms run for an hour, and a move repeats up to an hour of webhooks.
+**Regressions of the first version,** found by the independent tester of these fixes. It held an identity until fewer than 500 of its webhooks waited, so a reload after a receiver's outage took 45 s.
+And a new owner needed five refusals for each postponed webhook again, so 12 of them delayed new ones by 66 s. `TestOnlyTheFirstOfManyRefusalsDelaysLaterWebhooks` covers the second. The delay is now 5 s, for the first refusal; the repetitions remain.
+
+**Cost.** A receiver that always refuses one type gets each such webhook about 13 more times, its empty rooms run for an hour, and a move repeats up to an hour of webhooks.
 
 **Tests.** `TestIdentityThatOutpacesAWorkingReceiverWaitsAlone`, `TestReceiverWithOneRefusingReplicaLosesNothing`, `TestWebhooksBehindAPermanentFailureAreDeliveredAfterItIsDropped` and `TestBacklogWithinTheLogLimitsIsDeliveredWhole`.
 The last replaces the test of the removed limit. Two other tests now expect the later drop.

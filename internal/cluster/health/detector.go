@@ -15,6 +15,10 @@ const (
 	// SilenceTimeout is how long no new heartbeat of a node may be known before it is suspected. A busy host
 	// delays a process by over 100 ms, which is no reason to move its rooms.
 	SilenceTimeout = 260 * time.Millisecond
+	// A node is also suspected at the last of stallLimit silences of minStallDuration within stallWindow.
+	minStallDuration = 100 * time.Millisecond
+	stallLimit       = 5
+	stallWindow      = 2 * time.Second
 	// maxCountedStep is the most silence that one Step counts. The rest is a stall of this node or its machine.
 	maxCountedStep = Interval * 3 / 2
 	// connectivityTimeout is how long a heartbeat from a third node shows that this node's network works.
@@ -79,6 +83,9 @@ type peer struct {
 	silence       time.Duration
 	hasProgressed bool
 	isRefusing    bool
+	// stallTimes are when the recent silences reached minStallDuration. isStalled tells that the current one has.
+	stallTimes []time.Duration
+	isStalled  bool
 
 	isSuspected          bool
 	suspectedAt, backoff time.Duration
@@ -175,7 +182,8 @@ func (p *peer) applyEcho(now time.Duration, echo Report) {
 
 func (p *peer) updateSuspicion(now time.Duration) (verdict Verdict, hasChanged bool) {
 	// Silence grows in steps of about Interval, so it is rounded to the nearest.
-	isSilent := p.silence+Interval/2 >= SilenceTimeout
+	silence := p.silence + Interval/2
+	isSilent := p.countStalls(now, silence >= minStallDuration) >= stallLimit || silence >= SilenceTimeout
 	hasFailed := isSilent || p.isRefusing
 	switch {
 	case p.isSuspected && hasFailed:
@@ -191,6 +199,17 @@ func (p *peer) updateSuspicion(now time.Duration) (verdict Verdict, hasChanged b
 		return Silent, true
 	}
 	return 0, false
+}
+
+// countStalls returns the number of stalls within stallWindow, or 0 unless the node isStalled now.
+func (p *peer) countStalls(now time.Duration, isStalled bool) int {
+	if isStalled && !p.isStalled {
+		p.stallTimes = append(slices.DeleteFunc(p.stallTimes, func(at time.Duration) bool { return now-at > stallWindow }), now)
+	}
+	if p.isStalled = isStalled; !isStalled {
+		return 0
+	}
+	return len(p.stallTimes)
 }
 
 func (p *peer) startSuspicion(now time.Duration) {

@@ -230,3 +230,16 @@ func TestSchedulingDelayIsNoFailure(t *testing.T) {
 	n.advanceTime(time.Second)
 	require.Empty(t, n.events)
 }
+
+func TestFrequentShortStallsAreAFailure(t *testing.T) {
+	for runDuration, expected := range map[time.Duration][]string{health.Interval: {"b: a silent", "c: a silent"}, time.Second: nil} {
+		n := startNetwork(3)
+		for range 50 {
+			n.nodes["a"].isPaused = true
+			n.advanceTime(140 * time.Millisecond)
+			n.nodes["a"].isPaused = false
+			n.advanceTime(runDuration)
+		}
+		require.Equal(t, expected, n.events)
+	}
+}

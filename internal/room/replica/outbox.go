@@ -29,9 +29,12 @@ const (
 	cursorSaveDelay = time.Minute
 )
 
-// maxIdentityBacklog is the number of one identity's webhooks that may wait for a working receiver. Beyond it that
-// identity's changes wait, so that it cannot push the others' webhooks past a limit.
-const maxIdentityBacklog = 500
+// An identity with maxIdentityBacklog waiting webhooks may cause one more per backloggedInterval, so that it
+// cannot push the others' webhooks past a limit.
+const (
+	maxIdentityBacklog = 500
+	backloggedInterval = 250 * time.Millisecond
+)
 
 // Delivery is a webhook of the room's instance RoomInstance.
 type Delivery struct {
@@ -99,21 +102,25 @@ func (b *outbox) finishWebhook(number uint64) {
 	}
 }
 
-// isBacklogged reports whether identity has reached maxIdentityBacklog. Nobody waits for a receiver that fails.
-func (b *outbox) isBacklogged(identity string) bool {
+// isBacklogged reports whether the next change of identity must wait at the time now. It never waits for a
+// receiver that fails.
+func (b *outbox) isBacklogged(identity string, now time.Time) bool {
 	if identity == "" || b.backoff != 0 || b.inFlightNumber == 0 {
 		return false
 	}
-	waitingCount := 0
-	for _, webhook := range slices.Backward(b.pending) {
-		if webhook.Number <= b.passedNumber {
-			break
+	var lastBatchTime time.Time
+	waitingCount, delay := 0, time.Duration(0)
+	for _, webhook := range b.pending {
+		if webhook.Number <= b.passedNumber || webhook.Identity != identity {
+			continue
 		}
-		if webhook.Identity == identity {
-			waitingCount++
+		if !webhook.Time.Equal(lastBatchTime) {
+			lastBatchTime, delay = webhook.Time, 0
 		}
+		waitingCount, delay = waitingCount+1, delay+backloggedInterval
 	}
-	return waitingCount >= maxIdentityBacklog
+	// An earlier owner's clock may be ahead.
+	return waitingCount >= maxIdentityBacklog && now.Sub(lastBatchTime).Abs() < delay
 }
 
 // getWebhook returns the element of pending that has number.

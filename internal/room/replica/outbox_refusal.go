@@ -6,7 +6,7 @@ import (
 )
 
 // minRefusalCount is the number of refusals of the oldest webhook after which later ones are tried. The backoff
-// spreads them over 4 to 8 s.
+// spreads them over 4 to 8 s. One is enough while another webhook is postponed.
 const minRefusalCount = 5
 
 // refusalProbe distinguishes a receiver that refuses some webhooks from one that refuses all, as with a wrong
@@ -63,7 +63,7 @@ func (w *writer) handleRefusal(number uint64, refusal DeliveryResult) {
 	case number < probe.acceptedNumber:
 		w.outbox.backoff = 0
 		w.postponeWebhook(number)
-	case probe.refusalCount < minRefusalCount || number == w.state.LastWebhook:
+	case probe.refusalCount < minRefusalCount && len(w.outbox.postponed) == 0 || number == w.state.LastWebhook:
 		w.delayDelivery(refusal)
 	case !w.startNewProbe():
 		// The receiver may have been repaired since it refused every later webhook.

@@ -193,13 +193,26 @@ func TestRetryAfterDelaysTheNextAttemptUpToALimit(t *testing.T) {
 
 func TestIdentityThatOutpacesAWorkingReceiverWaitsAlone(t *testing.T) {
 	f, alice := newWebhookFixture(t)
-	f.toggleMute(alice, 600)
+	toggleEveryTick := func(count int) {
+		for range count {
+			f.advanceTime(tick)
+			f.toggleMute(alice, 1)
+		}
+	}
+	toggleEveryTick(498)
 	require.Len(t, alice.outcomes, 498)
+	toggleEveryTick(300)
+	require.Len(t, alice.outcomes, 598)
 	require.NotNil(t, f.joinRoom("bob").welcome)
-	f.confirmDeliveries(2)
-	require.Len(t, alice.outcomes, 499)
 
 	f.stepOwner(replica.DeliveryResult{Err: errors.New("status 503")})
+	countAtFailure := len(alice.outcomes)
+	toggleEveryTick(100)
+	require.Len(t, alice.outcomes, countAtFailure+100)
+}
+
+func TestOnlyTheFirstOfManyRefusalsDelaysLaterWebhooks(t *testing.T) {
+	f, alice := newWebhookFixture(t)
 	f.toggleMute(alice, 100)
-	require.Len(t, alice.outcomes, 599)
+	require.Contains(t, f.runReceiver(new(0), 10*time.Second, func(delivery replica.Delivery) bool { return delivery.Number%2 == 0 }), uint64(103))
 }

@@ -64,7 +64,7 @@ func (w *writer) decideCommands(batch *room.BatchBuilder) (decided []command) {
 	blockedIdentities := map[string]bool{}
 	w.queue = slices.DeleteFunc(w.queue, func(command command) bool {
 		if len(batch.Batch.Records) >= maxBatchRecords || blockedIdentities[command.identity] ||
-			w.limiter.isExhausted(command.identity, w.uptime) || w.isHeldForHandover(command) || w.outbox.isBacklogged(command.identity) {
+			w.limiter.isExhausted(command.identity, w.uptime) || w.isHeldForHandover(command) || w.outbox.isBacklogged(command.identity, w.now) {
 			blockedIdentities[command.identity] = true
 			return false
 		}
