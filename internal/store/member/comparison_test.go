@@ -33,7 +33,7 @@ func TestComparisonRules(t *testing.T) {
 		"two of five do not answer": {5, []databaseReport{intact, intact, different}, []string{"differ", "differ", "differ"}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := comparison{test.reports, test.memberCount}
+			c := comparison{reports: test.reports, memberCount: test.memberCount}
 			for index := range c.reports {
 				c.reports[index].Name = string(rune('a' + index))
 			}
@@ -53,4 +53,12 @@ func TestComparisonRules(t *testing.T) {
 			require.Equal(t, test.expected, actions)
 		})
 	}
+}
+
+func TestMemberOfPreviousReleaseCountsTowardRunningMajority(t *testing.T) {
+	intact := databaseReport{Name: "a", databaseSummary: databaseSummary{HasRevision: true, Digest: 1}}
+	damaged := databaseReport{Name: "b", databaseSummary: databaseSummary{HasRevision: true, Digest: 2, DamagedCount: 1}}
+	c := comparison{reports: []databaseReport{intact, damaged}, memberCount: 3, unsupportedCount: 1}
+	require.True(t, c.canReplace(damaged))
+	require.False(t, c.canReplace(intact))
 }

@@ -120,6 +120,11 @@ func (m *member) reportDatabase(ctx context.Context, running *server, revision i
 	if err := running.waitUntilCurrent(ctx); err != nil {
 		return databaseReport{}, err
 	}
+	return m.scanDatabase(running, revision)
+}
+
+// scanDatabase needs neither a leader nor a majority.
+func (m *member) scanDatabase(running *server, revision int64) (databaseReport, error) {
 	summary, err := summarizeDatabase(running.KV(), running.Backend(), revision)
 	if err != nil {
 		return databaseReport{}, err
@@ -138,7 +143,11 @@ func (m *member) fetchComparison(ctx context.Context, running *server, poll prog
 	path := fmt.Sprintf("%s?revision=%d", reportPath, revision)
 	reports, _ := fetchFromPeers[databaseReport](ctx, m.security, slices.Collect(maps.Keys(poll.peers)), path, comparisonTimeout)
 	scan.Wait()
-	c = comparison{reports: append(slices.Collect(maps.Values(reports)), own), memberCount: max(len(m.config.Members), len(running.listMembers()))}
+	c = comparison{
+		reports:          append(slices.Collect(maps.Values(reports)), own),
+		memberCount:      max(len(m.config.Members), len(running.listMembers())),
+		unsupportedCount: poll.unsupportedCount,
+	}
 	slices.SortFunc(c.reports, func(a, b databaseReport) int { return strings.Compare(a.Name, b.Name) })
 	if answerCount := len(c.reports) + poll.unsupportedCount; err == nil && answerCount <= c.memberCount/2 {
 		err = fmt.Errorf("comparing the databases needs %d members, and %d answered", c.memberCount/2+1, answerCount)

@@ -51,17 +51,18 @@ func (m *member) admitSnapshot(running *server, r *http.Request) error {
 	return m.disk.markCopy()
 }
 
-// checkSnapshotSource fails if this member has damaged records, and another one can replace them.
+// checkSnapshotSource fails if this member has damaged records, and another one can replace them. It must
+// not require a linearizable read: a new leader serves none before its first commit, which may need the snapshot's receiver.
 func (m *member) checkSnapshotSource(ctx context.Context, running *server) error {
-	own, err := m.reportDatabase(ctx, running, running.KV().Rev())
+	own, err := m.scanDatabase(running, running.KV().Rev())
 	if err != nil || own.DamagedCount == 0 {
 		return err
 	}
+	var c comparison
 	poll, err := m.pollProgress(ctx, running)
-	if err != nil {
-		return err
+	if err == nil {
+		own, c, err = m.fetchComparison(ctx, running, poll)
 	}
-	own, c, err := m.fetchComparison(ctx, running, poll)
 	// Without a majority, only the snapshot lets the store commit. A member that is absent keeps its records.
 	if err == nil && c.isCorrupt(own) {
 		running.ensureLeaderAmong(ctx, c.listSources(own))

@@ -51,25 +51,34 @@ func (f *fixture) corruptServedBan(m *localcluster.Member) {
 	})
 }
 
+const recordKey = "record"
+
+// corruptServedRecord is corruptServedBan, and also damages a record that has a checksum.
+func (f *fixture) corruptServedRecord(m *localcluster.Member) {
+	record := string(checksum.EncodeField([]byte(recordKey), []byte(banValue))) + banValue
+	_, err := f.openClient(m).Put(f.ctx, recordKey, record)
+	require.NoError(f.t, err)
+	f.writeBan(m)
+	f.corruptServedBan(m)
+}
+
 func hasReplacedData(m *localcluster.Member) bool {
 	_, err := os.Stat(filepath.Join(m.DataDirectory, "rsfu-replaced"))
 	return err == nil
 }
 
 func TestDamagedLeaderDoesNotOutvoteIntactMemberThroughSnapshot(t *testing.T) {
-	f := newFixture(t, "--history-retention", "1h")
+	// The damaged member must still lead when the snapshot is sent.
+	f := newFixture(t, "--history-retention", "1h", "--election-timeout", "5s")
 	damaged, intact, lagging := f.listByRole()
-	record := string(checksum.EncodeField([]byte("record"), []byte(banValue))) + banValue
-	_, err := f.openClient(damaged).Put(f.ctx, "record", record)
-	require.NoError(t, err)
 	lagging.Kill()
 	f.exceedRetainedEntries()
 	if f.fetchStatus(intact).IsLeader() {
 		damaged, intact = intact, damaged
 	}
 	damagedID, intactID := f.fetchStatus(damaged).MemberID, f.fetchStatus(intact).MemberID
-	f.writeBan(damaged)
-	f.corruptServedBan(damaged)
+	f.corruptServedRecord(damaged)
+	require.True(t, f.fetchStatus(damaged).IsLeader())
 
 	f.startMembers(lagging)
 	f.requireBan(lagging)
@@ -129,6 +138,35 @@ func TestMemberWithDivergedRevisionReplacesItsDatabase(t *testing.T) {
 			}
 			f.waitUntilReplaced(diverged, divergedID)
 			f.requireBan(diverged)
+		})
+	}
+}
+
+func TestMajorityCommitsAlthoughOneOfItsMembersNeedsSnapshot(t *testing.T) {
+	t.Parallel()
+	for name, isDamaged := range map[string]bool{"intact sender": false, "damaged sender": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, "--history-retention", "1h")
+			sender, erased, lagging := f.listByRole()
+			lagging.Kill()
+			f.exceedRetainedEntries()
+			f.commitBatch()
+			if isDamaged {
+				f.corruptServedRecord(sender)
+			}
+			require.NoError(t, erased.Wipe())
+			require.NoError(t, erased.Launch())
+			require.NoError(t, lagging.Launch())
+			if isDamaged {
+				// Every database now descends from the damaged one, so only a new write repairs the keys.
+				client := f.openClient(sender)
+				f.waitUntil(func() bool { return f.fetchStatus(erased).MemberID != 0 })
+				f.waitUntil(func() bool {
+					_, err := client.Txn(f.ctx).Then(clientv3.OpDelete(recordKey), clientv3.OpDelete(banKey)).Commit()
+					return err == nil
+				})
+			}
+			f.requireRecovery(f.Members...)
 		})
 	}
 }
