@@ -13,4 +13,7 @@ generation would compare clocks.
 **Fix.** The transaction that starts a generation after a loss also writes a new store id, with the same format. Nodes of the previous release read it from the same record.
 The client gets `other_store`, and ends with `store_lost` after 30 s.
 
+**Remaining.** If a node of the previous release starts the generation, the id stays. The independent tester of this fix saw 3 of 12 such clients resume into the other history.
+Starting a second generation would report the loss twice, and was not built. `TestKnownIssueRollbackThatThePreviousReleaseDetectsKeepsTheStoreID` shows it.
+
 **Test.** `TestRollbackChangesTheStoreIDAndKeepsTheFormat`.
