@@ -95,3 +95,12 @@ func TestStandbyIsNotPreparedBeforeTheHandshakeOfALinkWithStreams(t *testing.T) 
 	f.stepOwner(replica.MediaReceived{TransportID: uint64(alice.id)})
 	require.False(t, f.report.IsNegotiating)
 }
+
+func TestResumeWithoutMediaRestartsTheResumeWindow(t *testing.T) {
+	f := newFixture(t)
+	f.closeSocket(f.joinRoom("alice"))
+	f.advanceTime(expiryTimeout - time.Second)
+	f.closeSocket(f.resumeSession("alice", 2, protocol.Resume{}))
+	f.advanceTime(expiryTimeout - time.Second)
+	require.Len(t, f.readStoredRoom().State.Sessions(), 1)
+}

@@ -57,11 +57,7 @@ func (c *client) observeReachability() {
 	if c.pauses > 0 && !c.hasMediaAtOwner() {
 		reachesCluster, blocked = false, true
 	}
-	peersPartitioned := slices.ContainsFunc(w.hosts, func(h *host) bool { return h.peerPartitions > 0 })
 	switch {
-	case reachesCluster && !c.dead && c.state != clientstate.StateConnected && peersPartitioned:
-		// The client waits at a node that cannot tell the owner. That counts only if it then goes away.
-		c.awayFor += reachabilityInterval
 	case reachesCluster && !c.dead:
 		if c.onlineFor += reachabilityInterval; c.onlineFor >= minOnlineTime {
 			c.awayFor = 0
