@@ -20,7 +20,7 @@ const resultReceiptSuffix = "/result"
 type receipt struct {
 	// Command tells requests with the same key apart.
 	Command string `json:"command"`
-	// FirstOwner is the incarnation that a move takes the room from.
+	// FirstOwner is the incarnation that a move takes the room from, or that a drain is for.
 	FirstOwner string `json:"first_owner,omitempty"`
 	Result     *Room  `json:"result,omitempty"`
 	// FirstRevision is that of a drain's Command.
@@ -61,14 +61,13 @@ func (s *Server) saveReceipt(ctx context.Context, id string, proposed receipt) (
 	return s.readReceipt(ctx, id, proposed.Command)
 }
 
-// saveFirstRevision returns revision, unless an earlier request had the same key.
-func (s *Server) saveFirstRevision(request *http.Request, revision int64) (int64, error) {
+// saveDrainReceipt returns the receipt of the first request with the same key. Without a key it has no FirstOwner.
+func (s *Server) saveDrainReceipt(request *http.Request, revision int64, incarnation string) (receipt, error) {
 	id := getReceiptID(request)
 	if id == "" {
-		return revision, nil
+		return receipt{FirstRevision: revision}, nil
 	}
-	first, err := s.saveReceipt(request.Context(), id, receipt{Command: request.Method + " " + request.URL.Path, FirstRevision: revision})
-	return first.FirstRevision, err
+	return s.saveReceipt(request.Context(), id, receipt{Command: request.Method + " " + request.URL.Path, FirstOwner: incarnation, FirstRevision: revision})
 }
 
 // isMoveFinished reports whether another request with the same key has been answered. An attempt asks after it has read

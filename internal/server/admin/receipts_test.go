@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -75,6 +76,21 @@ func TestRepeatedUndrainKeepsItsFirstRevision(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Equal(t, f.commands[0].Revision, f.commands[1].FirstRevision)
+}
+
+func TestRepeatedDrainDoesNotDrainTheRestartedNode(t *testing.T) {
+	f, node := newFixture(t), storetest.NewNode("first")
+	client, call := f.startClient(), admin.Call{Method: "PUT", Path: []string{"nodes", node.Name, "drain"}, IdempotencyKey: "1"}
+	require.NoError(t, f.store.PutNode(t.Context(), store.NodeRecord{Node: node, Draining: true}))
+	_, err := admin.SendCall[admin.Node](t.Context(), client, call)
+	require.NoError(t, err)
+
+	require.NoError(t, f.store.RemoveNode(t.Context(), store.Lapse{Incarnation: node.Incarnation, Revision: math.MaxInt64}))
+	node.Incarnation = "first-2"
+	require.NoError(t, f.store.PutNode(t.Context(), store.NodeRecord{Node: node}))
+	_, err = admin.SendCall[admin.Node](t.Context(), client, call)
+	require.ErrorContains(t, err, "has restarted")
+	require.Len(t, f.commands, 1)
 }
 
 func TestAbandonedMoveStopsOnceItsRepetitionIsAnswered(t *testing.T) {

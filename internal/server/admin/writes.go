@@ -154,7 +154,7 @@ func (s *Server) executeMove(request *http.Request, command Command, firstOwner 
 // that state from the start, so that it refuses earlier ones.
 func (s *Server) newDrainHandler(draining bool) handler {
 	return func(request *http.Request) (any, error) {
-		ctx, acknowledgedIncarnation, firstRevision := request.Context(), "", int64(0)
+		ctx, acknowledgedIncarnation, first := request.Context(), "", receipt{}
 		return retryUntilFinal(ctx, func() (Node, error) {
 			records, err := s.readRecords(ctx)
 			if err != nil {
@@ -164,12 +164,15 @@ func (s *Server) newDrainHandler(draining bool) handler {
 			if err != nil || node.Draining == draining && node.Incarnation == acknowledgedIncarnation {
 				return node, err
 			}
-			if firstRevision == 0 {
-				if firstRevision, err = s.saveFirstRevision(request, records.Revision); err != nil {
+			if first.FirstRevision == 0 {
+				if first, err = s.saveDrainReceipt(request, records.Revision, node.Incarnation); err != nil {
 					return node, err
 				}
 			}
-			command := Command{Draining: &draining, Incarnation: node.Incarnation, Revision: records.Revision, FirstRevision: firstRevision}
+			if draining && first.FirstOwner != "" && first.FirstOwner != node.Incarnation {
+				return node, protocol.Errorf(CodeSuperseded, "node %q has restarted since the first request with this key", node.Name)
+			}
+			command := Command{Draining: &draining, Incarnation: node.Incarnation, Revision: records.Revision, FirstRevision: first.FirstRevision}
 			if _, err = s.sendCommand(ctx, indexNodes(records)[getNodeKey(node.Node)].Node, command); err == nil {
 				acknowledgedIncarnation = node.Incarnation
 			}
