@@ -20,8 +20,10 @@ const (
 	maxDeferredDatagrams = 512
 	// keyDerivationTimeout is how long reading pauses for the keys after the server's last flight.
 	keyDerivationTimeout = 100 * time.Millisecond
-	// The part of an OnPacket call above maxCallbackDuration counts as a stall.
+	// The part of an OnPacket call above maxCallbackDuration counts as a stall. Within slowCallbackWindow of
+	// another such call, only the part above that window does.
 	maxCallbackDuration = 14 * time.Millisecond
+	slowCallbackWindow  = 100 * time.Millisecond
 )
 
 // reader handles the datagrams of all sockets, one at a time.
@@ -33,6 +35,8 @@ type reader struct {
 	deferred        [][]byte
 	isHandshakeDone bool
 	plaintext       transport.Plaintext
+	// slowCallbackAt is the end of the last OnPacket call that exceeded maxCallbackDuration.
+	slowCallbackAt time.Time
 	// arrivedAt is when the last datagram would have been read without stalls of the process. That includes its
 	// wait for earlier OnPacket calls, so that the server limits an application that is too slow.
 	arrivedAt time.Time
@@ -94,10 +98,21 @@ func (r *reader) deliverRTP(datagram []byte) {
 	case err == nil && config.OnPacket != nil:
 		calledAt := time.Now()
 		config.OnPacket(trackID, &r.plaintext.RTP)
-		r.arrivedAt = r.arrivedAt.Add(min(time.Since(calledAt), maxCallbackDuration))
+		r.recordCallback(calledAt, time.Now())
 	case errors.Is(err, transport.ErrReplayed) && config.OnDuplicate != nil:
 		config.OnDuplicate(trackID)
 	}
+}
+
+func (r *reader) recordCallback(calledAt, returnedAt time.Time) {
+	duration, limit := returnedAt.Sub(calledAt), maxCallbackDuration
+	if calledAt.Sub(r.slowCallbackAt) < slowCallbackWindow {
+		limit = slowCallbackWindow
+	}
+	if duration > maxCallbackDuration {
+		r.slowCallbackAt = returnedAt
+	}
+	r.arrivedAt = r.arrivedAt.Add(min(duration, limit))
 }
 
 func (r *reader) receiveDTLS(datagram []byte) {
