@@ -61,12 +61,12 @@ func (w *writer) advanceRelocation() {
 // listCandidates returns the nodes that may serve more clients than this one. Those at which most clients wait come
 // first, and among them the standby.
 func (w *writer) listCandidates() (nodes []store.Node) {
-	if !w.status.Degraded && slices.ContainsFunc(w.sessions, w.lacksMedia) && w.mayRelocate() {
-		nodes = slices.Clone(w.status.FallbackNodes)
+	if !w.status.Degraded && slices.ContainsFunc(w.sessions, w.lacksMedia) {
+		nodes = slices.DeleteFunc(slices.Clone(w.status.FallbackNodes), func(node store.Node) bool { return !w.mayRelocateTo(node) })
 	}
 	for _, known := range w.reporters {
 		if !slices.Contains(nodes, known.node) && w.countWaitingClients(known.node, waitingReportTimeout) > 0 &&
-			(w.isOnlyReporterCommitting(known) || w.mayRelocate()) {
+			(w.isOnlyReporterCommitting(known) || w.mayRelocateTo(known.node)) {
 			nodes = append(nodes, known.node)
 		}
 	}
@@ -84,10 +84,17 @@ func (w *writer) isDefaultStandby(node store.Node) bool {
 	return len(w.status.FallbackNodes) > 0 && w.status.FallbackNodes[0] == node
 }
 
-// mayRelocate is false while a client is served without signaling, as a blocked page is. It could not follow the room.
-func (w *writer) mayRelocate() bool {
-	cannotFollow := func(session *session) bool { return w.hasOnlyMedia(session) && !w.isWaitingElsewhere(session) }
-	return !slices.ContainsFunc(w.sessions, cannotFollow) && !w.isRelocationRateLimited()
+// mayRelocateTo requires that node would serve more clients than would expire there. A client that is served without
+// signaling, as a blocked page is, has a transport only to the standby of the last owner to which it responded.
+func (w *writer) mayRelocateTo(node store.Node) bool {
+	expiringCount := 0
+	for _, session := range w.sessions {
+		hasTransport := session.hasResponded && w.isDefaultStandby(node)
+		if w.hasOnlyMedia(session) && !w.isWaitingElsewhere(session) && !hasTransport {
+			expiringCount++
+		}
+	}
+	return w.countUnservedClients(node) > expiringCount && !w.isRelocationRateLimited()
 }
 
 // isRelocationRateLimited keeps a client from starving the room. Each move restarts every resume window.

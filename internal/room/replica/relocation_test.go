@@ -185,3 +185,20 @@ func TestRoomIsNotRelocatedAwayFromABlockedPage(t *testing.T) {
 	f.reportWaiting("bob", 8*time.Second)
 	require.Equal(t, &otherNode, f.handover)
 }
+
+func TestRoomWithABlockedPageMovesToItsStandbyOrForMoreClients(t *testing.T) {
+	for target, identities := range map[store.Node][]string{otherNode: {"bob"}, thirdNode: {"bob", "carol"}} {
+		f := newLinkFixture(t)
+		f.stepOwner(replica.Status{StandbyURL: otherNode.URL, FallbackNodes: []store.Node{otherNode, thirdNode}})
+		alice := f.joinRoom("alice")
+		alice.silent = true
+		inputs := []replica.Input{replica.MediaReceived{TransportID: uint64(alice.id)}}
+		f.repeatInputs(4*time.Second, inputs...)
+		for _, identity := range identities {
+			f.closeSocket(f.joinRoom(identity))
+			inputs = append(inputs, buildWaiting(target, identity))
+		}
+		f.repeatInputs(time.Second, inputs...)
+		require.Equal(t, &target, f.handover)
+	}
+}
