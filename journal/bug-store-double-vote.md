@@ -41,7 +41,8 @@ Members of the previous release adopt no fence, so the rules hold once all membe
 ## Tests
 `TestRestartRulesKeepRaftSafe` runs the Raft library with these rules under seeded crashes, rollbacks, pauses and unbounded delays. It checks one leader per term, one vote per
 member and term, and one entry per index. Its polls and disk writes are atomic, and it drops an acknowledgement that is still in transit when the leader verifies its sender.
+Raft would panic on the restarted member after such an acknowledgement. The simulation has its own copy of `tryStart`, and no CheckQuorum, log compaction, membership change or forced start.
 The seeded schedules fail without the link rule or the leader's check of the term. They rarely or never find the faults that need five members, so `fence_test.go` has one directed
 schedule for each: without the margin, without waiting for the others to adopt the term, and without either rule under a leader.
 CI runs 64 seeds for each of three and five members. `-schedules 10000` passed once.
-`TestRestartWithoutLeaderSkipsTheTermsOfAbsentCandidates` checks the fence on processes.
+`TestRestartWithoutLeaderSkipsTheTermsOfAbsentCandidates` checks that processes adopt a fence term. The clock alone satisfies it, so only `fence_test.go` covers the margin.

@@ -1,6 +1,7 @@
 package member_test
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,6 +49,40 @@ func TestAbsentMemberReturnsFromLaterElections(t *testing.T) {
 	restoreDisk()
 	f.forceStartWithoutLastBatch(stale, lagging)
 	f.launchUntilLogged(absent, "erasing a stale data directory")
+	f.requireRecovery(f.Members...)
+}
+
+// forceStartOnOldImage returns a function that gives stale the disk that it had before its rollback, with the batch that was given up.
+func (f *fixture) forceStartOnOldImage() (absent, stale, lagging *localcluster.Member, restoreNewerDisk func()) {
+	absent, stale, lagging = f.listByRole()
+	restoreOldDisk := clustertest.BackUpDisk(f.t, stale)
+	f.requireRecovery(f.Members...)
+	lagging.Kill()
+	f.commitBatch()
+	absent.Kill()
+	stale.Kill()
+	imageDirectory := f.t.TempDir()
+	require.NoError(f.t, os.CopyFS(imageDirectory, os.DirFS(stale.DataDirectory)))
+	restoreOldDisk()
+	f.forceStartWithoutLastBatch(stale, lagging)
+	return absent, stale, lagging, func() {
+		require.NoError(f.t, stale.Wipe())
+		require.NoError(f.t, os.CopyFS(stale.DataDirectory, os.DirFS(imageDirectory)))
+	}
+}
+
+func TestImageOfForcedMemberIsExcludedAfterAbsentMemberHasRejoined(t *testing.T) {
+	f := newFixture(t)
+	absent, stale, lagging, restoreNewerDisk := f.forceStartOnOldImage()
+	f.startMembers(absent)
+	staleID := f.fetchStatus(stale).MemberID
+	absent.Kill()
+	lagging.Kill()
+	restoreNewerDisk()
+	f.launchUntilLogged(stale, "store member waiting")
+	require.NoError(t, absent.Launch())
+	require.NoError(t, lagging.Launch())
+	f.waitUntilReplaced(stale, staleID)
 	f.requireRecovery(f.Members...)
 }
 

@@ -117,7 +117,8 @@ func TestVerifiedMemberSkipsTheTermOfAbsentCandidate(t *testing.T) {
 	s.deliverAmong([]uint64{1, 5})
 	s.isPaused[absent.id] = true
 	s.restartUnderLeader(image)
-	require.GreaterOrEqual(t, restored.getStatus().Term, restored.highestVoteTerm)
+	require.Equal(t, absent.getStatus().Term, restored.highestVoteTerm)
+	require.Greater(t, restored.getStatus().Term, restored.highestVoteTerm)
 }
 
 func TestFenceMustBeSavedOnlyWhileMemberIsAbsent(t *testing.T) {

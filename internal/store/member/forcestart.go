@@ -73,6 +73,30 @@ func (m *member) addExclusions(added Exclusions) (Exclusions, error) {
 	return merged, nil
 }
 
+// extendExclusions applies the exclusion of this member to all members once it has rejoined as a voter. An image of a forced
+// member may also hold entries that were given up, and a majority now has logs of the new history without that member.
+func (m *member) extendExclusions(ctx context.Context, running *server) error {
+	saved := m.getStatus().Exclusions
+	term := saved[m.config.Name]
+	// running.Term is that of the last applied entry.
+	if term == 0 || running.Term() < term {
+		return nil
+	}
+	added := make(Exclusions)
+	for name := range m.config.Members {
+		added[name] = term
+	}
+	if saved.contains(added) {
+		return nil
+	}
+	if _, err := m.addExclusions(added); err != nil {
+		return err
+	}
+	// A peer that misses this request copies the exclusions at its next start.
+	m.sendFence(ctx, fence{}, m.pollPeers(ctx).maskUnusableDisks())
+	return nil
+}
+
 // recordForcedStart writes forcedTermKey if this start was forced, and then withdraws the permission.
 func (m *member) recordForcedStart(ctx context.Context, running *server) error {
 	if !m.getStatus().Forced {

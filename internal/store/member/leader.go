@@ -40,13 +40,19 @@ type invitation struct {
 	Members  map[string]string `json:"members"`
 }
 
-// commitBarrier commits an entry and returns the leader's Raft status. If the applicant is not
-// running, every committed entry is then on a majority that excludes it, and its disk is redundant.
-func (s *server) commitBarrier(ctx context.Context) (raft.Status, error) {
+// commitEntry returns once this member has saved and applied a new entry.
+func (s *server) commitEntry(ctx context.Context) error {
 	// A leader without a majority steps down within two election timeouts and never commits.
 	ctx, cancel := context.WithTimeout(ctx, 2*s.Cfg.ElectionTimeout())
 	defer cancel()
-	if _, err := s.DeleteRange(ctx, &etcdserverpb.DeleteRangeRequest{Key: []byte(barrierKey)}); err != nil {
+	_, err := s.DeleteRange(ctx, &etcdserverpb.DeleteRangeRequest{Key: []byte(barrierKey)})
+	return err
+}
+
+// commitBarrier commits an entry and returns the leader's Raft status. If the applicant is not
+// running, every committed entry is then on a majority that excludes it, and its disk is redundant.
+func (s *server) commitBarrier(ctx context.Context) (raft.Status, error) {
+	if err := s.commitEntry(ctx); err != nil {
 		return raft.Status{}, fmt.Errorf("commit without the applicant: %w", err)
 	}
 	status := getRaftStatus()

@@ -44,7 +44,9 @@ func TestWaitForMostAdvancedLogNamesItsMember(t *testing.T) {
 	f.waitUntil(func() bool {
 		return strings.Contains(f.fetchStatus(stale).Reason, `"`+awaited.Name+`" has the most advanced`)
 	})
-	require.Contains(t, f.fetchMetrics(stale), "\nrsfu_store_member_waiting 1\n")
+	f.waitUntil(func() bool {
+		return strings.Contains(f.fetchMetrics(stale), "\nrsfu_store_member_waiting 1\n") && !f.fetchStatus(stale).WaitsForAbsentMembers
+	})
 
 	awaited.Kill()
 	f.waitUntil(func() bool { return member.Security{}.ForceStart(f.ctx, stale.PeerAddress) == nil })

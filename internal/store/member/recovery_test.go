@@ -65,3 +65,18 @@ func TestReplacedMachineStopsWhileItsSuccessorLeads(t *testing.T) {
 	})
 	require.ErrorContains(t, predecessor.Start(f.ctx), "was replaced by the machine at "+successor.PeerAddress)
 }
+
+func TestPromotionOfReadyMemberSurvivesCrashOfIdleStore(t *testing.T) {
+	f := newFixture(t, "--history-retention", "1h")
+	intact, promoted, erased := f.listByRole()
+	require.NoError(t, promoted.Wipe())
+	f.startMembers(promoted)
+	for _, m := range f.Members {
+		m.Kill()
+	}
+	require.NoError(t, erased.Wipe())
+	for _, m := range f.Members {
+		require.NoError(t, m.Launch())
+	}
+	f.requireRecovery(intact, promoted, erased)
+}

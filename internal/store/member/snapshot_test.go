@@ -68,17 +68,17 @@ func hasReplacedData(m *localcluster.Member) bool {
 }
 
 func TestDamagedLeaderDoesNotOutvoteIntactMemberThroughSnapshot(t *testing.T) {
-	// The damaged member must still lead when the snapshot is sent.
-	f := newFixture(t, "--history-retention", "1h", "--election-timeout", "5s")
+	f := newFixture(t, "--history-retention", "1h")
 	damaged, intact, lagging := f.listByRole()
 	lagging.Kill()
 	f.exceedRetainedEntries()
-	if f.fetchStatus(intact).IsLeader() {
-		damaged, intact = intact, damaged
-	}
 	damagedID, intactID := f.fetchStatus(damaged).MemberID, f.fetchStatus(intact).MemberID
 	f.corruptServedRecord(damaged)
-	require.True(t, f.fetchStatus(damaged).IsLeader())
+	for client := f.openClient(intact); !f.fetchStatus(damaged).IsLeader(); {
+		// After a failure the loop repeats the transfer.
+		_, _ = client.MoveLeader(f.ctx, damagedID)
+		require.NoError(t, f.ctx.Err())
+	}
 
 	f.startMembers(lagging)
 	f.requireBan(lagging)

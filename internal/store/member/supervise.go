@@ -52,6 +52,7 @@ func (m *member) superviseServer(ctx context.Context, running *server) error {
 
 // catchUp returns when the member is a voter that has applied an entry proposed after its start.
 func (m *member) catchUp(ctx context.Context, running *server) error {
+	wasLearner := m.getStatus().Phase == PhaseLearner
 	for {
 		if m.getStatus().Phase == PhaseLearner && m.promoteSelf(ctx, running) {
 			m.updateStatus(func(s *Status) { s.Phase = PhaseVoter })
@@ -60,7 +61,8 @@ func (m *member) catchUp(ctx context.Context, running *server) error {
 			if err := m.saveManifest(); err != nil {
 				return err
 			}
-			if running.hasCaughtUp() {
+			// etcd syncs the commit index only with a later entry. Until then, a crash makes this member a learner again.
+			if running.hasCaughtUp() && (!wasLearner || running.commitEntry(ctx) == nil) {
 				m.updateStatus(func(s *Status) { s.WaitsForAbsentMembers, s.ForceRequested = false, false })
 				running.openAllLinks()
 				return nil
@@ -88,6 +90,9 @@ func (m *member) runHealthChecks(ctx context.Context, running *server) error {
 		reason := running.checkHealth(ctx)
 		if reason == nil {
 			reason = m.recordForcedStart(ctx, running)
+		}
+		if reason == nil {
+			reason = m.extendExclusions(ctx, running)
 		}
 		if reason == nil && running.isDatabaseDifferent.Load() {
 			reason = errDatabasesDiffer
