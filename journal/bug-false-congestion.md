@@ -23,7 +23,7 @@ An independent tester of this fix found two regressions:
 
 - Probes used the larger allowance too, so after one stall they built a queue of 2 s on a limited link. Theirs now ends at 100 ms (`TestProbeAfterAStallDoesNotFloodALimitedLink`).
 - The kernel's times hid a slow `OnPacket`, and audio came up to 3.7 s late. The SDK now adds the wait for its callbacks (`TestSubscriberWithASlowCallbackIsLimited`).
-  The next tester showed 4.6 s with calls of 40 ms, of which only 14 ms counted. Repeated slow calls now count in full (`TestOnlyRepeatedSlowCallbacksCountInFull`).
+  The next tester showed 4.6 s with calls of 40 ms, of which only 14 ms counted. Repeated slow calls now count for up to 100 ms (`TestOnlyRepeatedSlowCallbacksCountInFull`).
 
 ## Cost
 - After a long stall, a real queue without loss is detected later, until the larger allowance has decayed.
