@@ -7,6 +7,8 @@
 | 20 | An expiry after 45 s, where 37 s are promised | 39 s, which includes two margins for observation | `TestEachCheckFailsByItself` |
 | 8 | Pauses without congestion for 20 s plus 10% of the run | 21 s: one documented recovery from overload, and the margin | `TestPauseAllowanceDoesNotGrowWithTheRun` |
 | 3, 5, 20 | No deadline throughout the faults of any two store members that were within 5 s of each other | No deadline only while a majority may be absent | `TestOnlyTheLossOfAMajorityIsAQuorumLoss` |
+| 3 | 5 s until a crashed node's clients are served, where 2 s are promised | 2 s, for an RTT of up to 200 ms and without a second fault | `TestMissedDeadlineIsAViolation` |
 
-**Not fixed.** Check 3 fails a restore at 5 s, and the target for a restart is 2 s. The check also covers pauses, partitions and slow links on any hardware, for which nothing promises 2 s.
-`TestKnownIssueRestoreAboveTwoSecondsIsNoViolation` shows the gap. A history also still lacks evidence of whether a node was overloaded, so one needless pause of 20 s passes.
+A limit of 2 s for every restore was rejected: check 3 also covers overlapping faults, links with 400 ms and 10% loss, and keyframes that take a second to send, for which nothing promises 2 s.
+
+**Not fixed.** A history lacks evidence of whether a node was overloaded, so one needless pause of 20 s passes. The report counts it as an exemption and as frozen video.

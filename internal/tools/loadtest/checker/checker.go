@@ -18,6 +18,10 @@ const (
 	// settleTimeout is the promised bound on a collision and on the presence event of an outage. It
 	// also bounds whatever waits for a negotiation, such as the start of a stream.
 	settleTimeout = 5 * time.Second
+	// reconnectTimeout is the promised time in which the clients of a crashed node are served again. It applies to
+	// links of up to maxReconnectRTT, which leaves half of it for the five round trips of a cold resume.
+	reconnectTimeout = 2 * time.Second
+	maxReconnectRTT  = 200 * time.Millisecond
 	// observationMargin is the allowed difference between the time of a step inside a node and the
 	// time at which a client records it.
 	observationMargin = time.Second

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -69,10 +70,23 @@ func (r *room) findStoreObstacles(fault history.Fault, clients ...*client) inter
 	return nil
 }
 
+// missesReconnectTimeout reports whether fault is a crash after which c waited for reconnectTimeout, although
+// neither c nor another process had a fault then or in the settleTimeout before.
+func (r *room) missesReconnectTimeout(c *client, fault history.Fault, resumed history.Time) bool {
+	if fault.Action != history.KillNode || c.RTT > maxReconnectRTT || resumed-fault.Start < reconnectTimeout {
+		return false
+	}
+	period := interval{fault.Start - settleTimeout, fault.Start + reconnectTimeout}
+	return !slices.ContainsFunc(r.faults, func(other history.Fault) bool {
+		isSame := other.Node == fault.Node && other.Start == fault.Start
+		return !isSame && (other.Client == 0 || other.Client == c.number) && period.overlaps(interval{other.Start, other.End})
+	})
+}
+
 // checkResumeDeadline checks the time until a replica served c, and the time until an owner did.
 func (r *room) checkResumeDeadline(c *client, fault history.Fault, recovered recovery) {
 	start := getRestoreStart(fault)
-	if !r.checkRestoreDeadline(fault, recovered.resumed, c.offline, r.findStoreObstacles(fault, c)) {
+	if r.missesReconnectTimeout(c, fault, recovered.resumed) || !r.checkRestoreDeadline(fault, recovered.resumed, c.offline, r.findStoreObstacles(fault, c)) {
 		r.reportViolation(checkMediaRestored, c, evidence{recovered.getEvidence(c)},
 			"the session was served again only %v after %s at %v", recovered.resumed-start, fault.Action, fault.Start)
 	} else if recovered.attached > recovered.resumed && recovered.attached < c.end && !r.checkRestoreDeadline(fault, recovered.attached, c.offline, r.quorumLosses) {

@@ -16,6 +16,11 @@ func TestMissedDeadlineIsAViolation(t *testing.T) {
 			b.advance(19 * time.Second)
 			b.resumeAll()
 		}},
+		"resume after a crash alone": {checks: []int{3}, detail: "served again only 3s after kill_node", build: func(b *builder) {
+			b.killOwner()
+			b.advance(3 * time.Second)
+			b.resumeAll()
+		}},
 		"paused owner keeps its room beside a paused member": {checks: []int{3}, detail: "only 6s after pause_node", build: func(b *builder) {
 			defer b.pauseStoreMember("store-0")()
 			defer b.recorder.StartFault(history.Fault{Action: history.PauseNode, Node: b.node.Name})()
@@ -68,6 +73,16 @@ func TestDeadlineStartsAgainWhenTheStoreHasAQuorum(t *testing.T) {
 
 	assert.Empty(t, result.Violations)
 	assert.Equal(t, 2+3, result.Exemptions[exemptLateRestore], "sessions and streams")
+}
+
+func TestCrashBesideAnotherFaultHasTheLongerDeadline(t *testing.T) {
+	b := newBuilder(t)
+	endPause := b.pauseStoreMember("store-0")
+	b.killOwner()
+	b.advance(3 * time.Second)
+	endPause()
+	b.resumeAll()
+	assert.Empty(t, b.finishRun().Violations)
 }
 
 func TestNoRestoreIsDueWhileEveryNodeHasAFault(t *testing.T) {
