@@ -60,6 +60,9 @@ func ListReplicaInputs(id ReplicaID, effects replica.Effects) (inputs []Input) {
 	if effects.NeedsReclaim {
 		inputs = append(inputs, ReverseActivation{Room: id.Room})
 	}
+	if len(effects.MediaOnlySessions) > 0 {
+		inputs = append(inputs, MediaOnlyReport{Room: id.Room, Sessions: effects.MediaOnlySessions})
+	}
 	return inputs
 }
 

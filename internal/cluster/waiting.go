@@ -45,6 +45,19 @@ type SendWaitingReport struct {
 func (input WaitingReport) applyTo(a *Agent) { a.handleWaitingReport(input) }
 func (SendWaitingReport) isEffect()          {}
 
+// MediaOnlyReport is the Input that carries a replica.Effects.MediaOnlySessions, also of a replica that has been stopped.
+type MediaOnlyReport struct {
+	Room     string
+	Sessions []room.SecretHash
+}
+
+func (input MediaOnlyReport) applyTo(a *Agent) {
+	a.deliverWaitingRooms([]WaitingRoom{{Room: input.Room, Sessions: input.Sessions}})
+	for _, hash := range input.Sessions {
+		a.unreported.addSession(a.uptime, waitingSession{input.Room, hash})
+	}
+}
+
 type waitingSession struct {
 	room string
 	hash room.SecretHash

@@ -124,3 +124,14 @@ func TestReportInTheRecordOfALapsedNodeIsIgnored(t *testing.T) {
 	f.advanceTime(time.Second)
 	require.Empty(t, filterRoomInputs[replica.Waiting](f))
 }
+
+func TestMediaOnlySessionIsReportedToItsOwner(t *testing.T) {
+	report := cluster.ListReplicaInputs(cluster.ReplicaID{Room: roomName}, replica.Effects{MediaOnlySessions: waitingRooms[0].Sessions})
+	requireReportReachesOwner(t, func(f *fixture) { f.stepAgent(report...) })
+
+	f := newFixture(t, peerA)
+	f.setOwner(peerA, store.ClaimCreate)
+	f.stepAgent(report...)
+	f.advanceTime(1500 * time.Millisecond)
+	requireRecordReachesOwner(t, f.getPublishedRecord())
+}

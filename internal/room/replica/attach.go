@@ -10,7 +10,7 @@ import (
 func (r *Replica) handleAttach(attach Attach) {
 	hash := room.HashSecret(attach.Hello.Secret)
 	switch session := r.findSession(hash); {
-	case r.writer == nil && (session == nil || attach.Hello.Join != nil || !attach.Hello.HasCapability(protocol.CapabilityLinks)):
+	case r.writer == nil && (session == nil || r.isStopped || attach.Hello.Join != nil || !attach.Hello.HasCapability(protocol.CapabilityLinks)):
 		// This replica may lag, so only the owner gives a final answer.
 		r.sendError(attach.Connection, errNotOwner)
 	case session == nil:

@@ -62,11 +62,13 @@ type fixture struct {
 	report        replica.Report
 	committed     replica.Committed
 	needsReclaim  bool
+	isStopped     bool
 
 	// sessionTransitions have the form "kind: reason".
 	sessionTransitions []string
 	moderationResults  []room.ModerationResult
 	deliveries         []replica.Delivery
+	mediaOnlySessions  []room.SecretHash
 }
 
 // connection records what one client received. It sends ping on every tick unless it is silent.
@@ -130,6 +132,7 @@ func (f *fixture) stepOwner(inputs ...replica.Input) {
 	}
 	effects := f.owner.Step(f.now, inputs...)
 	f.needsReclaim = f.needsReclaim || effects.NeedsReclaim
+	f.isStopped, f.mediaOnlySessions = effects.Stopped, append(f.mediaOnlySessions, effects.MediaOnlySessions...)
 	if effects.Report != nil {
 		f.report = *effects.Report
 	}

@@ -158,12 +158,14 @@ type Effects struct {
 	Commit  *store.Commit
 	Release *store.Release
 	Delete  *store.Fence
-	// The next four are for the node's agent, after Table is installed. Each may be unset.
+	// The next five are for the node's agent, after Table is installed. Each may be unset.
 	Committed *Committed
 	Report    *Report
 	Handover  *Handover
 	// NeedsReclaim asks the node to claim the room again.
 	NeedsReclaim bool
+	// MediaOnlySessions send packets but no messages to this replica, which does not own the room.
+	MediaOnlySessions []room.SecretHash
 	// ModerationReplies must go out after Table is installed.
 	ModerationReplies []ModerationReply
 	// Delivery, if set, is a webhook to send. It needs exactly one DeliveryResult.

@@ -10,7 +10,8 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
-func TestKnownIssueBlockedPageExpiresOnANodeWithoutItsTransport(t *testing.T) {
+// No node can then tell the page from a closed one.
+func TestKnownIssueBlockedPageExpiresOnceItsNodesHaveStopped(t *testing.T) {
 	f := newFixture(t)
 	alice := f.joinRoom("alice")
 	alice.silent = true

@@ -19,6 +19,7 @@ func (input MediaReceived) applyTo(r *Replica) {
 		if session.transport != nil && uint64(session.transport.connection) == input.TransportID {
 			session.mediaReceivedAt, session.absentFor, session.mediaSilentFor = r.uptime, 0, 0
 			session.transport.hasConnected = true
+			r.reportIfMediaOnly(session)
 		}
 	}
 }

@@ -56,7 +56,8 @@ func (w *writer) isWaitingElsewhere(session *session) bool {
 func (w *writer) handleWaiting(report Waiting) {
 	var hashes []room.SecretHash
 	for _, hash := range report.Sessions {
-		if session := w.findSession(hash); session != nil {
+		// A report without a Node may only repeat what the session's packets show here.
+		if session := w.findSession(hash); session != nil && (report.Node != store.Node{} || !w.hasOnlyMedia(session)) {
 			w.recordWaitingSession(session)
 			hashes = append(hashes, hash)
 		}

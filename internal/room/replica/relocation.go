@@ -84,8 +84,8 @@ func (w *writer) isDefaultStandby(node store.Node) bool {
 	return len(w.status.FallbackNodes) > 0 && w.status.FallbackNodes[0] == node
 }
 
-// mayRelocateTo requires that node would serve more clients than would expire there. A client that is served without
-// signaling, as a blocked page is, has a transport only to the standby of the last owner to which it responded.
+// mayRelocateTo requires that node would serve more clients than would have no transport there. A client that is served
+// without signaling, as a blocked page is, has one only to the standby of the last owner to which it responded.
 func (w *writer) mayRelocateTo(node store.Node) bool {
 	expiringCount := 0
 	for _, session := range w.sessions {

@@ -60,8 +60,9 @@ type Replica struct {
 	activation protocol.Activation
 	// mergesOffersAt is the uptime from which a replica that is not active may delay offers again.
 	mergesOffersAt time.Duration
-	// isStopped makes the replica refuse every input.
-	isStopped bool
+	// isStopped makes the replica refuse every input but MediaReceived. It may keep sessions until lingerDeadline.
+	isStopped      bool
+	lingerDeadline time.Duration
 
 	sessions          []*session
 	attached          map[ConnectionID]*session
@@ -95,6 +96,7 @@ func (r *Replica) Step(now time.Time, inputs ...Input) Effects {
 	for _, input := range inputs {
 		input.applyTo(r)
 	}
+	r.expireLingeringTransports()
 	r.advanceLinks()
 	if r.writer != nil {
 		r.writer.advance(elapsed)
@@ -103,7 +105,7 @@ func (r *Replica) Step(now time.Time, inputs ...Input) Effects {
 	r.publishReport()
 
 	effects := r.effects
-	effects.Stopped = r.isStopped
+	effects.Stopped = r.isStopped && len(r.sessions) == 0
 	r.effects, r.hasUrgentMessages = Effects{}, false
 	return effects
 }

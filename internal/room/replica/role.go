@@ -50,10 +50,10 @@ func (input ExpectHandover) applyTo(r *Replica) {
 // The replica keeps its links, and forwards what still reaches it.
 type Demote struct{ NewOwner *protocol.Redirect }
 
-// Stop is the Input that ends the replica.
+// Stop is the Input that ends the replica's connections and forwarding.
 type Stop struct{}
 
-func (Stop) applyTo(r *Replica) { r.stop() }
+func (Stop) applyTo(r *Replica) { r.stopAndLinger() }
 
 func (input Promote) applyTo(r *Replica) {
 	if r.isStopped {
