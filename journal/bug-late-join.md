@@ -21,8 +21,12 @@ that the owner learned of after that upgrade gets `retry`. Only a live client re
 Without a later session, the late join created a participant that expired after 33 s. A node now remembers a canceling resume for at least 10 s, and the owner removes the join from its queue.
 A join that was held while its room was deleted gets `retry` too. It recreated a force-deleted room, whose client then got `invalid_message`.
 
-**Remaining.** If the room does not exist and the resume reaches another node than the join, that participant still appears until it expires.
+If the room did not exist, the resume could reach another node than the join. Sending it to the node that placement chooses fails, because that choice depends on loads, suspects and the token.
+Calling every node would let anyone multiply requests. The node now publishes the cancellation in its record, which it writes at most once a second, and answers only once the store has it.
+Any claim of the room then follows that record, and a join waits until the watch has reached the claim. If the watch lags by 600 ms, a join passes only if it is under 1.5 s old, which is how long the SDKs wait for its reply.
+Refusing all of them would have kept slow clients from creating a room on that node.
 
 **Cost.** One more dial for the second of two simultaneous joins of one identity, and for a reload that waits at a node without a replica while it takes the room.
+The cancellation for a room without an owner takes a store write, and up to 1 s. Above 256 in 10 s on one node, it waits or gets `retry`.
 
-**Tests.** `joinorder_test.go`, `canceledjoins_test.go`, `TestJoinOnAnOlderConnectionDoesNotReplaceTheSession`, and the simulator's fault `delayed join`.
+**Tests.** `joinorder_test.go`, `canceledjoins_test.go`, `TestCanceledFirstJoinIsRefusedAtAnotherNode`, `TestJoinOnAnOlderConnectionDoesNotReplaceTheSession`, and the simulator's fault `delayed join`.

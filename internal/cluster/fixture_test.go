@@ -58,6 +58,8 @@ type fixture struct {
 	canStandbyClaim, isStandbyActivated bool
 	replicaIDs                          map[string]cluster.ReplicaID
 
+	// helloDelay is the age of each connection when its Hello arrives.
+	helloDelay       time.Duration
 	lastConnectionID replica.ConnectionID
 	effects          []cluster.Effect
 }
@@ -164,7 +166,7 @@ func (f *fixture) setOwner(node store.Node, reason store.ClaimReason) cluster.Ro
 func (f *fixture) sendHello(hello protocol.Hello, claims auth.Claims) replica.ConnectionID {
 	f.lastConnectionID++
 	hello.Secret, claims.ExpiresAt = secret, f.now.Add(time.Hour)
-	f.stepAgent(cluster.Route{Room: claims.Room, Attach: replica.Attach{Connection: f.lastConnectionID, Hello: hello, Claims: claims}})
+	f.stepAgent(cluster.Route{Room: claims.Room, Attach: replica.Attach{Connection: f.lastConnectionID, Hello: hello, Claims: claims, AcceptedAt: f.now.Add(-f.helloDelay)}})
 	return f.lastConnectionID
 }
 

@@ -57,9 +57,7 @@ func (a *Agent) routeHello(name string, held *heldHello, needs *routeNeeds) (don
 	canCreate := held.Hello.Join != nil && held.Claims.ExpiresAt.After(a.now)
 	// The client of a canceled join was never welcomed, so its epoch does not protect it from a stale owner.
 	cancelsJoin := held.Hello.Resume != nil && held.Hello.Resume.Sequence == 0
-	if cancelsJoin {
-		a.canceledJoins.recordResume(a.uptime, held.secretHash, held.Hello.Generation)
-	}
+	isCancellationPending := cancelsJoin && !a.publishCancellation(held)
 	held.hasSeenOwner = held.hasSeenOwner || entry.Epoch != 0
 	switch {
 	case a.canceledJoins.containsHello(held):
@@ -73,6 +71,10 @@ func (a *Agent) routeHello(name string, held *heldHello, needs *routeNeeds) (don
 			a.unreported.addSession(a.uptime, waitingSession{name, held.secretHash})
 		}
 		return false
+	case entry.Epoch == 0 && isCancellationPending:
+		return false
+	case a.running[name] != nil && held.Hello.Join != nil && a.directory.revision < entry.Epoch:
+		return a.routeJoinAheadOfWatch(entry, held)
 	case a.running[name] != nil:
 		a.deliverHello(a.running[name], held.Attach)
 	case a.isActivated(name) && held.Hello.Resume != nil && held.Hello.Resume.Sequence > 0 && held.Hello.HasCapability(protocol.CapabilityLinks):

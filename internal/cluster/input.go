@@ -32,6 +32,8 @@ type WaitingRoom struct {
 	DefersClaim bool `json:"defers_claim,omitzero"`
 	// ClaimRequest is set only in the node record of the room's owner.
 	ClaimRequest *ClaimRequest `json:"claim_request,omitempty"`
+	// Cancellations is set only in a node record, in an element without a Room.
+	Cancellations []Cancellation `json:"cancellations,omitempty"`
 }
 
 // Handover asks a node to claim rooms. It has no reply: the sender sees the claims in the store.

@@ -173,7 +173,7 @@ func (a *Agent) sendIndirectReport() {
 	maps.DeleteFunc(a.unreported.periods, func(session waitingSession, _ waitingPeriod) bool { return a.running[session.room] != nil })
 	a.unreported.encoded = ""
 	rooms := a.unreported.takeReport(a.uptime, func(name string) bool { return a.directory.getOwner(name).Epoch != 0 })
-	if published := slices.Concat(rooms, a.listClaimRequests()); len(published) > 0 {
+	if published := slices.Concat(rooms, a.listClaimRequests(), a.canceledJoins.listPublished(a.uptime)); len(published) > 0 {
 		encoded, _ := json.Marshal(published) // Strings, numbers and hashes always encode.
 		a.unreported.encoded = string(encoded)
 	}

@@ -8,14 +8,14 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-func TestKnownIssueCanceledFirstJoinArrivesAtAnotherNode(t *testing.T) {
+func TestCanceledFirstJoinIsRefusedAtAnotherNode(t *testing.T) {
 	c := startCluster(t)
 	join := c.buildJoin("student")
-	canceling := c.dialSocketAt(c.Nodes[1].URL)
+	joining, canceling := c.dialSocketAt(c.Nodes[0].URL), c.dialSocketAt(c.Nodes[1].URL)
 	resume := &protocol.Resume{Room: roomName, Requests: []protocol.Request{{ID: 1, Action: protocol.ActionLeave}}}
 	canceling.sendMessage(protocol.ClientMessage{Hello: &protocol.Hello{Resume: resume, Secret: join.Secret, Generation: 2}})
 	require.Equal(t, protocol.CodeSessionNotFound, canceling.readError().Code)
 
-	c.joinSocket(join)
-	require.Len(t, c.readRoom().State.Participants(), 1, "the known issue is fixed; update the README")
+	joining.sendMessage(protocol.ClientMessage{Hello: join})
+	require.Equal(t, protocol.CodeRetry, joining.readError().Code)
 }
