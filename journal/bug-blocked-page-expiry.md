@@ -6,7 +6,19 @@ Such a page cannot make a new link, but it has one to the standby, on which the 
 It now keeps a transport while packets arrive, so they count as presence once it owns the room. A drain prefers the standby for a room with such a page, even if a classmate cannot link there.
 Forbidding every relocation meanwhile left whole classes without media, as an independent tester showed. The room may move to its standby, and elsewhere for more clients than it has blocked pages.
 
-The page still sends its media to the previous owner until the dialog closes. It expires if the room moves to a node to which it has no transport, because no node can then tell it from a closed page.
+The page still sends its media to the previous owner until the dialog closes.
 
-Tests: `TestBlockedPageKeepsItsSessionOnThePromotedStandby` and `TestDrainPrefersTheStandbyForARoomWithABlockedPage`.
+It still expired on a node to which it had no transport. We had taken that as unavoidable, but its earlier nodes still receive its checks.
+
+| Option | Problem |
+| --- | --- |
+| A longer resume window for a page that is blocked at the move | A page that is closed meanwhile leaves late, and a dialog under 3 s old is not known |
+| Refuse such moves | Failures and drains cannot be refused |
+| Every replica reports such packets, also after it has stopped | Chosen. The node record already carries reports of waiting sessions, also to an owner of the previous release |
+
+A stopped replica keeps those transports without streams, so it cannot bypass a moderation. The cost is that the transports of a stopped replica close up to 7 s later, and that a page
+that is closed in this state leaves up to 6.5 s later. The limit of an hour keeps a removed client from accumulating replicas.
+The page expires if both of its nodes exit, as in a rolling restart. Its browser then sends nothing to any running process, exactly as a closed page does, so no rule can keep one and expire the other.
+
+Tests: `linger_test.go`, `TestMediaOnlySessionIsReportedToItsOwner`, `TestBlockedPageKeepsItsSessionOnThePromotedStandby` and `TestDrainPrefersTheStandbyForARoomWithABlockedPage`.
 In Chromium, a page that had been blocked for 25 s kept its session through a restart of its owner, and through a crash (one run each, with a resume window of 5 s).
