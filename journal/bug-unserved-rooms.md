@@ -32,7 +32,7 @@ The first version had gaps, which the independent tester of these fixes pointed 
 It also took a report for proof of a media path, and a silent standby connection for a ready one. A standby without that path now defers, and both SDKs require a recent message.
 
 ## Cost
-A client whose media reaches no node makes its class try two other standbys, at intervals that grow to a minute. A room has no negotiated standby at the start of each attempt.
+A client whose media reaches no node makes its class try two other standbys, at intervals that grow to a minute. A room has no negotiated standby at the start of each attempt. [A later fix](bug-relocation-releases-standby.md) removes both costs.
 A drain takes up to 9.6 s longer for a room with a client that links to no target.
 
 ## Tests

@@ -195,7 +195,7 @@ type Ping struct {
 // Heartbeat proves that a node is alive when it has nothing else to send. A node that holds a Hello
 // sends empty ones.
 type Heartbeat struct {
-	// Degraded tells that the owner cannot commit. It holds until a heartbeat without it.
+	// Degraded tells that the owner cannot commit, or tests which nodes the client reaches. It holds until a heartbeat without it.
 	Degraded bool `json:"degraded,omitzero"`
 	// FallbackURLs, if not empty, replace those of the Welcome.
 	FallbackURLs []string `json:"fallback_urls,omitempty"`

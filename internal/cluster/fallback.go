@@ -119,11 +119,20 @@ func (a *Agent) publishStatus() {
 
 func (a *Agent) sendStatus(running *runningRoom) {
 	a.updateStandby(running)
-	status := replica.Status{Degraded: a.degraded, IsWatchLagging: a.isWatchLagging, FallbackURLs: a.listFallbackURLs(running), StandbyURL: running.getStandbyURL()}
+	status := replica.Status{Degraded: a.degraded, IsWatchLagging: a.isWatchLagging, FallbackURLs: a.listFallbackURLs(running)}
+	status.StandbyURL, status.CandidateURL = running.standby.getLinkURL(), running.candidate.getLinkURL()
 	for _, url := range status.FallbackURLs {
 		status.FallbackNodes = append(status.FallbackNodes, a.peersByURL[url].Node)
 	}
+	if running.size.HasClientWithoutMedia {
+		for _, node := range slices.SortedFunc(slices.Values(a.peers), orderByHash(running.id.Name)) {
+			if !slices.Contains(status.FallbackURLs, node.URL) && !a.runsPreviousRelease(node) {
+				status.OtherNodes = append(status.OtherNodes, node.Node)
+			}
+		}
+	}
 	if previous := running.status; status.Degraded != previous.Degraded || status.IsWatchLagging != previous.IsWatchLagging ||
+		status.CandidateURL != previous.CandidateURL || !slices.Equal(status.OtherNodes, previous.OtherNodes) ||
 		status.StandbyURL != previous.StandbyURL || !slices.Equal(status.FallbackNodes, previous.FallbackNodes) {
 		running.status = status
 		a.emit(SendToRoom{Room: running.id.Name, Input: status})

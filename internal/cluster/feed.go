@@ -41,6 +41,8 @@ type FeedRoom struct {
 	Follow replica.Follow `json:"follow"`
 	// IsReversal stops the standby of Number if it has activated. An owner without the store cannot start a new epoch instead.
 	IsReversal bool `json:"reversal,omitzero"`
+	// IsCandidate tells that the receiver is the target of a relocation, and that another node takes the room if the owner fails.
+	IsCandidate bool `json:"candidate,omitzero"`
 }
 
 // FeedReply answers a Feed.

@@ -63,7 +63,7 @@ func (f *follower) takeFeed() FeedRoom {
 	}
 	f.sentIndex, f.unsent, f.unsentByteCount, f.wasSent = committed.Position.Index, nil, 0, true
 	fed := FeedRoom{Room: f.room.id.Name, Reason: f.room.reason, Number: f.number, Follow: follow, IsReversal: f.needsReversal}
-	f.needsReversal = false
+	fed.IsCandidate, f.needsReversal = f.room.candidate == f, false
 	return fed
 }
 
@@ -73,43 +73,62 @@ func (input RoomCommitted) applyTo(a *Agent) {
 		return
 	}
 	running.committed = input.Committed
-	if standby := running.standby; standby != nil {
-		// A gap makes the next feed a snapshot.
-		if batch := input.Committed.Batch; batch != nil && standby.sentIndex != 0 && standby.unsentByteCount < maxFeedBytes {
-			standby.unsent, standby.unsentByteCount = append(standby.unsent, batch), standby.unsentByteCount+len(batch)
+	for _, f := range running.followers {
+		if f.number == 0 {
+			continue
 		}
-		standby.markDue()
+		// A gap makes the next feed a snapshot.
+		if batch := input.Committed.Batch; batch != nil && f.sentIndex != 0 && f.unsentByteCount < maxFeedBytes {
+			f.unsent, f.unsentByteCount = append(f.unsent, batch), f.unsentByteCount+len(batch)
+		}
+		f.markDue()
 	}
 }
 
-// updateStandby feeds the target of the room's handover, or else the node that placement has chosen.
+// updateStandby feeds the target of the room's handover, and the node that placement has chosen unless the handover is planned.
 func (a *Agent) updateStandby(running *runningRoom) {
-	expected := running.handoverTarget
-	if chosen := a.peersByURL[running.standbyURL]; expected == nil && chosen != nil {
-		expected = &chosen.Node
+	standby, candidate := running.handoverTarget, (*store.Node)(nil)
+	if chosen := a.peersByURL[running.standbyURL]; chosen != nil && (standby == nil || running.isRelocation && *standby != chosen.Node) {
+		standby, candidate = &chosen.Node, standby
 	}
-	if previous := running.standby; previous != nil && (expected == nil || previous.target.node != *expected) {
+	a.assignFollower(running, &running.standby, standby)
+	a.assignFollower(running, &running.candidate, candidate)
+}
+
+// assignFollower gives role, which is a field of running, to the node expected, or to none if that is nil.
+func (a *Agent) assignFollower(running *runningRoom, role **follower, expected *store.Node) {
+	if previous := *role; previous != nil && (expected == nil || previous.target.node != *expected) {
 		a.releaseFollower(previous)
 	}
-	if running.standby != nil || expected == nil {
+	if *role != nil || expected == nil {
 		return
 	}
 	target := a.getFeedTarget(*expected)
-	standby := cmp.Or(target.followers[running.id.Name], &follower{room: running, target: target})
+	named := cmp.Or(target.followers[running.id.Name], &follower{room: running, target: target})
 	if target.followers[running.id.Name] == nil {
-		target.followers[running.id.Name], running.followers = standby, append(running.followers, standby)
+		target.followers[running.id.Name], running.followers = named, append(running.followers, named)
 	}
+	named.clearRole()
 	running.standbyCount++
-	running.standby, standby.number, standby.sentIndex, standby.isFollowing = standby, running.standbyCount, 0, false
-	standby.markDue()
+	*role, named.number, named.sentIndex, named.isFollowing = named, running.standbyCount, 0, false
+	named.markDue()
 }
 
-// getStandbyURL returns the node to which clients may link, or "".
-func (r *runningRoom) getStandbyURL() string {
-	if r.standby == nil || !r.standby.isFollowing {
+func (f *follower) clearRole() {
+	if f.room.standby == f {
+		f.room.standby = nil
+	}
+	if f.room.candidate == f {
+		f.room.candidate = nil
+	}
+}
+
+// getLinkURL returns the node of f, which may be nil, once clients may link to it. Otherwise it returns "".
+func (f *follower) getLinkURL() string {
+	if f == nil || !f.isFollowing {
 		return ""
 	}
-	return r.standby.target.node.URL
+	return f.target.node.URL
 }
 
 func (a *Agent) recordProgress(f *follower, progress FeedProgress) {
@@ -123,11 +142,11 @@ func (a *Agent) recordProgress(f *follower, progress FeedProgress) {
 			a.removeFollower(f)
 		}
 	case isFollowing != f.isFollowing:
-		if f.isFollowing = isFollowing; isFollowing {
-			a.replicas[f.room.id.Name].linkedURL = f.target.node.URL
-		} else {
+		if f.isFollowing = isFollowing; !isFollowing {
 			f.sentIndex = 0
 			f.markDue()
+		} else if f.room.standby == f {
+			a.replicas[f.room.id.Name].linkedURL = f.target.node.URL
 		}
 		a.sendStatus(f.room)
 	case !isFollowing:
@@ -145,9 +164,8 @@ func (a *Agent) loseFollower(f *follower) {
 }
 
 func (a *Agent) releaseFollower(f *follower) {
-	if f.number = 0; f.room.standby == f {
-		f.room.standby = nil
-	}
+	f.number = 0
+	f.clearRole()
 	if f.markDue(); !f.wasSent {
 		a.removeFollower(f)
 	}
@@ -157,9 +175,7 @@ func (a *Agent) removeFollower(f *follower) {
 	delete(f.target.followers, f.room.id.Name)
 	delete(f.target.due, f.room.id.Name)
 	f.room.followers = slices.DeleteFunc(f.room.followers, func(other *follower) bool { return other == f })
-	if f.room.standby == f {
-		f.room.standby = nil
-	}
+	f.clearRole()
 }
 
 // pollFollowers asks the followers that may not enforce request, and returns their nodes' names.

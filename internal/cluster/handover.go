@@ -20,7 +20,7 @@ func (a *Agent) handleRoomHandover(input RoomHandover) {
 	if running == nil {
 		return
 	}
-	running.handoverTarget = target
+	running.handoverTarget, running.isRelocation = target, input.Handover.IsRelocation
 	a.sendStatus(running)
 	switch {
 	case !input.Handover.IsPrepared || a.uptime < running.claimDeadline:

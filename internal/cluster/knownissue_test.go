@@ -1,7 +1,6 @@
 package cluster_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -43,23 +42,4 @@ func TestKnownIssueDrainedOwnerForwardsForAtMostTwoSeconds(t *testing.T) {
 	require.Empty(t, filterRoomInputs[replica.Stop](f))
 	f.advanceTime(2 * time.Second)
 	require.Len(t, filterRoomInputs[replica.Stop](f), 1)
-}
-
-func TestKnownIssueOnlyThreeNodesAreCandidatesForAClientWithoutMedia(t *testing.T) {
-	f := newFixture(t, peerA, peerB, peerC, peerD)
-	f.createRooms(1)
-	require.Len(t, filterRoomInputs[replica.Status](f)[0].FallbackNodes, 3)
-}
-
-// If the owner fails during the attempt, the room goes to a node that its clients may not reach.
-func TestKnownIssueRelocationAttemptReleasesTheWorkingStandby(t *testing.T) {
-	f := newFixture(t, peerA)
-	id := f.createRooms(1)[0]
-	f.commitBatch(id, 1)
-	f.addPeer(peerB)
-	f.effects = nil
-	f.stepAgent(cluster.RoomHandover{Room: id, Handover: replica.Handover{Target: &peerB}})
-	require.True(t, slices.ContainsFunc(filterEffects[cluster.SendFeed](f), func(send cluster.SendFeed) bool {
-		return send.Target == peerA && len(send.Feed.Rooms) == 1 && send.Feed.Rooms[0].Number == 0
-	}))
 }

@@ -30,8 +30,9 @@ func (a *Agent) handleRoomSize(running *runningRoom, size replica.Size) {
 	if size == running.size {
 		return
 	}
+	changesCandidates := size.HasClientWithoutMedia != running.size.HasClientWithoutMedia
 	a.setRoomSize(running, size)
-	if a.spreadStandby(running) {
+	if a.spreadStandby(running) || changesCandidates {
 		a.sendStatus(running)
 	}
 }

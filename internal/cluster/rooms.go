@@ -31,12 +31,13 @@ type runningRoom struct {
 	isClaimRequested bool
 
 	committed replica.Committed
-	// handoverTarget, if set, is fed instead of the node at standbyURL.
+	// handoverTarget, if set, is fed instead of the node at standbyURL, or beside it if isRelocation is set.
 	handoverTarget *store.Node
-	// standby, which may be nil, is one of followers. standbyCount counts the namings.
-	standby      *follower
-	followers    []*follower
-	standbyCount uint64
+	isRelocation   bool
+	// standby and candidate, which may be nil, are among followers. standbyCount counts the namings.
+	standby, candidate *follower
+	followers          []*follower
+	standbyCount       uint64
 	// rejectedTargets are the nodes to which not every client could link in the current drain.
 	rejectedTargets []rejectedTarget
 	// hasLostFollower tells that a feed of this epoch had an unknown outcome.

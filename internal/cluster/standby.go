@@ -23,6 +23,8 @@ const (
 type standbyRole struct {
 	// number counts the namings of the replica's epoch, from 1.
 	number uint64
+	// isCandidate is FeedRoom.IsCandidate. Such a replica never activates.
+	isCandidate bool
 	// namedAt is the time of the first feed.
 	namedAt time.Duration
 	// receivedIndex is the last batch that the replica has been sent, at fedAt.
@@ -69,6 +71,7 @@ func (a *Agent) followRoom(owner store.Node, fed FeedRoom) (progress FeedProgres
 			local.namedAt = a.uptime
 		}
 		local.number, local.receivedIndex, local.fedAt, local.linkedURL = fed.Number, fed.Follow.Position.Index, a.uptime, owner.URL
+		local.isCandidate = fed.IsCandidate
 		a.removeLimitIfCurrent(local)
 		if fed.Follow.Snapshot != nil || len(fed.Follow.Batches) > 0 {
 			a.emit(SendToRoom{Room: fed.Room, Input: fed.Follow})
@@ -105,7 +108,7 @@ func (a *Agent) activateStandbys(incarnation string, reason store.ClaimReason) {
 // activateStandby makes the publishers send here, which needs neither the store nor SDP. The claim follows.
 // A wrong activation costs a move between two negotiated links, and nothing else.
 func (a *Agent) activateStandby(local *localReplica, reason store.ClaimReason) {
-	if local.number != 0 && local.claimReason == "" {
+	if local.number != 0 && !local.isCandidate && local.claimReason == "" {
 		local.claimReason, local.hasForwarded, a.pendingReplicas[local.id.Room] = reason, true, local
 		a.emit(SendToRoom{Room: local.id.Room, Input: replica.Activate{Activation: protocol.Activation{Epoch: local.epoch, Number: local.number}}})
 	}

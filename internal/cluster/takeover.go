@@ -88,6 +88,10 @@ func (a *Agent) decideTakeover(entry ownerEntry, waiting waitingClient) *store.C
 	if !a.isStandby(entry.Room) && !a.hasStandbyHadHeadStart(waiting) {
 		return nil
 	}
+	// A candidate already has waiting clients when the owner fails, so it could overtake the standby.
+	if local := a.replicas[entry.Room]; local != nil && local.isCandidate && a.uptime-suspect.aliveAt < standbyHeadStart {
+		return nil
+	}
 	if suspect.crashed {
 		return a.buildClaim(previous, store.ClaimCrash, nil)
 	}

@@ -24,11 +24,13 @@ const (
 	splitTimeout = 3 * time.Second
 )
 
-// Handover describes the node to which the owner intends to move the room. That node must become the standby.
+// Handover describes the node to which the owner intends to move the room. That node must follow the room.
 type Handover struct {
 	Epoch int64
 	// Target is nil if the room is to stay.
 	Target *store.Node
+	// IsRelocation tells that the clients may not reach Target, so it must not replace the standby.
+	IsRelocation bool
 	// IsPrepared tells that Target should be asked to claim now. It is repeated until the room has moved.
 	IsPrepared bool
 	// UnlinkedCount is the number of clients that have not linked to Target within linkWaitTimeout.
@@ -61,7 +63,7 @@ func (w *writer) cancelHandover() {
 }
 
 func (w *writer) setHandoverTarget(target *store.Node) {
-	w.handover.target, w.effects.Handover = target, &Handover{Epoch: w.position.Epoch, Target: target}
+	w.handover.target, w.effects.Handover = target, &Handover{Epoch: w.position.Epoch, Target: target, IsRelocation: !w.handover.isPlanned}
 	for _, session := range w.sessions {
 		w.sendHeartbeat(session, protocol.Heartbeat{Link: w.nameStandby(session)})
 	}
@@ -82,12 +84,16 @@ func (w *writer) areClientsLinked() bool {
 	return (w.write == nil || !slices.ContainsFunc(w.write.commands, isJoin)) && w.countUnlinkedClients() == 0
 }
 
-// countUnlinkedClients counts the clients whose media the handover would interrupt. For an optional one, that includes
+// isUnlinked reports whether the handover would interrupt the session's media. For an optional one, that includes
 // the attached clients that are silent.
+func (w *writer) isUnlinked(session *session) bool {
+	isRequired := w.isResponsive(session) && !w.lacksMedia(session) || w.handover.isOptional && session.connection != nil
+	return isRequired && session.connection.keepsLinks && session.connection.lastPing.ReadyURL != w.handover.target.URL
+}
+
 func (w *writer) countUnlinkedClients() (count int) {
 	for _, session := range w.sessions {
-		isRequired := w.isResponsive(session) && !w.lacksMedia(session) || w.handover.isOptional && session.connection != nil
-		if isRequired && session.connection.keepsLinks && session.connection.lastPing.ReadyURL != w.handover.target.URL {
+		if w.isUnlinked(session) {
 			count++
 		}
 	}
@@ -98,7 +104,7 @@ func (w *writer) requestHandover() {
 	if !w.handover.requested || w.uptime-w.handover.requestedAt >= TickInterval/2 {
 		w.handover.requested, w.handover.requestedAt = true, w.uptime
 		w.effects.Handover = &Handover{Epoch: w.position.Epoch, Target: w.handover.target, IsPrepared: true, UnlinkedCount: w.countUnlinkedClients()}
-		w.effects.Handover.LinkLimits = w.collectLinkLimits()
+		w.effects.Handover.IsRelocation, w.effects.Handover.LinkLimits = !w.handover.isPlanned, w.collectLinkLimits()
 	}
 }
 

@@ -60,6 +60,10 @@ type Status struct {
 	IsWatchLagging bool
 	// StandbyURL is the node that follows the room, or empty.
 	StandbyURL string
+	// CandidateURL is the target of a relocation that follows the room beside the standby, or empty.
+	CandidateURL string
+	// OtherNodes can take the room, and are not in FallbackNodes. It is empty without Size.HasClientWithoutMedia.
+	OtherNodes []store.Node
 }
 
 // Waiting reports that another node holds resumes of these sessions because they cannot reach this one.

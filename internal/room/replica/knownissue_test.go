@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 // No node can then tell the page from a closed one.
@@ -24,16 +26,17 @@ func TestKnownIssueBlockedPageExpiresOnceItsNodesHaveStopped(t *testing.T) {
 	require.Empty(t, f.readStoredRoom().State.Sessions())
 }
 
-func TestKnownIssueMediaThatReturnsToOneNodeWaitsForTheBackoff(t *testing.T) {
+func TestKnownIssueClientWithoutMediaTriesOneNodeAtATime(t *testing.T) {
 	f := newLinkFixture(t)
-	f.stepOwner(replica.Status{StandbyURL: otherNode.URL, FallbackNodes: []store.Node{otherNode, thirdNode}})
+	var nodes []store.Node
+	for index := range 20 {
+		nodes = append(nodes, store.Node{Node: protocol.Node{URL: fmt.Sprint("ws://node-", index)}})
+	}
+	f.stepOwner(replica.Status{OtherNodes: nodes})
 	alice := f.joinRoom("alice")
-	alice.isMediaBlocked = true
-	f.advanceTime(100 * time.Second)
-
-	alice.ping.ReadyURL = thirdNode.URL
-	f.advanceTime(30 * time.Second)
+	alice.isMediaBlocked, alice.ping.ReadyURL = true, nodes[19].URL
+	f.advanceTime(time.Minute)
 	require.Nil(t, f.handover)
-	f.advanceTime(35 * time.Second)
-	require.Equal(t, &thirdNode, f.handover)
+	f.advanceTime(7 * time.Second)
+	require.Equal(t, &nodes[19], f.handover)
 }

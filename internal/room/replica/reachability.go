@@ -141,6 +141,11 @@ func (w *writer) lacksMedia(session *session) bool {
 	return session.mediaSilentFor >= mediaPresenceTimeout || session.transport.hasUnmutedUplink
 }
 
+// hasClientWithoutMedia ignores the clients that cannot test another node's media path by a link.
+func (w *writer) hasClientWithoutMedia() bool {
+	return slices.ContainsFunc(w.sessions, func(session *session) bool { return w.lacksMedia(session) && session.connection.keepsLinks })
+}
+
 // isOnlyReporterCommitting reports whether known has had the store for degradedHandoverDelay, and this node has not.
 func (w *writer) isOnlyReporterCommitting(known *reporter) bool {
 	return known != nil && min(w.degradedFor, known.reportedAt-known.startedAt) >= degradedHandoverDelay

@@ -9,18 +9,18 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
-// A relocation is a handover for clients that the owner does not serve. The owner makes each candidate node its
-// standby in turn, and hands the room to the first one that serves more clients and disconnects none.
+// A relocation is a handover for clients that the owner does not serve. The owner feeds each candidate node
+// in turn, and hands the room to the first one that serves more clients and disconnects none.
 const (
 	// maxRequestReportAge is how recent the report of a waiting client must be for a claim to be requested.
 	maxRequestReportAge = 3 * TickInterval
 	// mediaRecoveryDelay lets a client whose whole network has recovered connect here too, after it has to the target.
 	mediaRecoveryDelay = time.Second
-	// The delay before another attempt with the same node doubles, because each costs every client a handshake.
+	// The delay before another attempt with the same node doubles, because each costs a snapshot and handshakes.
 	minAttemptBackoff = 2 * time.Second
-	maxAttemptBackoff = time.Minute
-	// maxReporterBackoff applies to a node that an unserved client is known to reach.
-	maxReporterBackoff = 8 * time.Second
+	maxAttemptBackoff = 8 * time.Second
+	// backoffRetention applies to a node that is no longer a candidate.
+	backoffRetention = time.Minute
 	// A new owner relocates no earlier than relocationInterval times Promote.RelocationCount, or maxRelocationInterval.
 	// relocationInterval exceeds the time that the confirmation of a moderation can take.
 	relocationInterval    = 3 * time.Second
@@ -33,24 +33,33 @@ type relocation struct {
 	// previousCount is Promote.RelocationCount.
 	previousCount int
 	// The attempt with the handover's target started at startedAt. Another node may replace it from deadline on.
-	startedAt, deadline time.Duration
-	hasRequestedClaim   bool
-	backoffs            map[store.Node]attemptBackoff
+	startedAt, deadline                   time.Duration
+	hasRequestedClaim, involvesAllClients bool
+	backoffs                              map[store.Node]attemptBackoff
 }
 
 type attemptBackoff struct {
 	delay, retryAt time.Duration
 	// unservedCount is the highest of any attempt, and sessionCount that of the last one.
 	unservedCount, sessionCount int
+	// unlinkedSession, which may have ended, was served and did not link to the node in time.
+	unlinkedSession *session
 }
 
 func (w *writer) advanceRelocation() {
 	candidates, current := w.listCandidates(), w.handover.target
 	isCandidate := current != nil && slices.Contains(candidates, *current)
+	if current != nil && w.uptime >= w.relocation.deadline {
+		w.recordUnlinkedClient(*current)
+	}
 	if current == nil || w.uptime >= w.relocation.deadline || !isCandidate && !w.isHandoverImminent() {
 		w.selectRelocationTarget(candidates)
 	}
-	if target := w.handover.target; target != nil && slices.Contains(candidates, *target) && w.isRelocationPrepared(*target) {
+	target := w.handover.target
+	if target == nil || !slices.Contains(candidates, *target) {
+		return
+	}
+	if w.advanceVerification(*target); w.isRelocationPrepared(*target) {
 		if !w.relocation.hasRequestedClaim {
 			w.relocation.hasRequestedClaim, w.relocation.deadline = true, w.uptime+ClaimTimeout
 		}
@@ -61,8 +70,8 @@ func (w *writer) advanceRelocation() {
 // listCandidates returns the nodes that may serve more clients than this one. Those at which most clients wait come
 // first, and among them the standby.
 func (w *writer) listCandidates() (nodes []store.Node) {
-	if !w.status.Degraded && slices.ContainsFunc(w.sessions, w.lacksMedia) {
-		nodes = slices.DeleteFunc(slices.Clone(w.status.FallbackNodes), func(node store.Node) bool { return !w.mayRelocateTo(node) })
+	if !w.status.Degraded && w.hasClientWithoutMedia() {
+		nodes = slices.DeleteFunc(slices.Concat(w.status.FallbackNodes, w.status.OtherNodes), func(node store.Node) bool { return !w.mayRelocateTo(node) })
 	}
 	for _, known := range w.reporters {
 		if !slices.Contains(nodes, known.node) && w.countWaitingClients(known.node, waitingReportTimeout) > 0 &&
@@ -112,13 +121,15 @@ func (w *writer) isRelocationRateLimited() bool {
 // the default standby or the current target, which costs nothing.
 func (w *writer) selectRelocationTarget(candidates []store.Node) {
 	backoffs, current := w.relocation.backoffs, w.handover.target
-	maps.DeleteFunc(backoffs, func(_ store.Node, backoff attemptBackoff) bool { return w.uptime-backoff.retryAt >= maxAttemptBackoff })
+	maps.DeleteFunc(backoffs, func(node store.Node, backoff attemptBackoff) bool {
+		return w.uptime-backoff.retryAt >= backoffRetention && !slices.Contains(candidates, node)
+	})
 	index := w.findDueCandidate(candidates)
 	if index >= 0 {
 		delay := min(max(2*backoffs[candidates[index]].delay, minAttemptBackoff), maxAttemptBackoff)
 		w.relocation.deadline = w.uptime + linkWaitTimeout
 		backoffs[candidates[index]] = attemptBackoff{
-			delay: delay, retryAt: w.relocation.deadline + delay, sessionCount: len(w.sessions),
+			delay: delay, retryAt: w.relocation.deadline + delay, sessionCount: len(w.sessions), unlinkedSession: backoffs[candidates[index]].unlinkedSession,
 			unservedCount: max(backoffs[candidates[index]].unservedCount, w.countUnservedClients(candidates[index])),
 		}
 	} else if index = slices.IndexFunc(candidates, w.isDefaultStandby); index < 0 && current != nil {
@@ -128,29 +139,31 @@ func (w *writer) selectRelocationTarget(candidates []store.Node) {
 	case index < 0 && current != nil:
 		w.cancelHandover()
 	case index >= 0 && (current == nil || *current != candidates[index]):
-		w.relocation.startedAt, w.relocation.hasRequestedClaim = w.uptime, false
+		w.relocation.startedAt, w.relocation.hasRequestedClaim, w.relocation.involvesAllClients = w.uptime, false, false
 		w.setHandoverTarget(&candidates[index])
 	}
 }
 
-// findDueCandidate returns the index of the first candidate with the fewest attempts whose backoff is over, or -1.
+// findDueCandidate returns the index of the first of the candidates that have been due for longest, or -1.
 func (w *writer) findDueCandidate(candidates []store.Node) int {
-	bestIndex, backoffs := -1, w.relocation.backoffs
+	bestIndex, bestRetryAt := -1, w.uptime+1
 	for index, node := range candidates {
-		if w.isAttemptDue(node) && (bestIndex < 0 || backoffs[node].delay < backoffs[candidates[bestIndex]].delay) {
-			bestIndex = index
+		if retryAt := w.getRetryTime(node); retryAt < bestRetryAt {
+			bestIndex, bestRetryAt = index, retryAt
 		}
 	}
 	return bestIndex
 }
 
-// isAttemptDue ends a backoff early if more clients need node, or if one that may have prevented the move has left.
-func (w *writer) isAttemptDue(node store.Node) bool {
+// getRetryTime returns 0 if more clients need node, or if one that may have prevented the move has left. So it does
+// for a likely node that is overdue, which would otherwise wait for an attempt with every node of a large cluster.
+func (w *writer) getRetryTime(node store.Node) time.Duration {
 	backoff := w.relocation.backoffs[node]
-	if w.countWaitingClients(node, waitingReportTimeout) > 0 {
-		backoff.retryAt -= max(backoff.delay-maxReporterBackoff, 0)
+	isLikely := w.isDefaultStandby(node) || w.countWaitingClients(node, waitingReportTimeout) > 0
+	if w.countUnservedClients(node) > backoff.unservedCount || len(w.sessions) < backoff.sessionCount || isLikely && w.uptime-backoff.retryAt >= maxAttemptBackoff {
+		return 0
 	}
-	return w.uptime >= backoff.retryAt || w.countUnservedClients(node) > backoff.unservedCount || len(w.sessions) < backoff.sessionCount
+	return backoff.retryAt
 }
 
 // countUnservedClients counts the clients that a move to node could help.
@@ -165,14 +178,12 @@ func (w *writer) countUnservedClients(node store.Node) int {
 }
 
 // isRelocationPrepared reports whether target serves a client that this node does not, and every one that it does.
-// A node without the store serves none.
+// A node without the store serves none. The clients that can make no link must reach target, or be outnumbered.
 func (w *writer) isRelocationPrepared(target store.Node) bool {
 	gainCount := w.countWaitingClients(target, maxRequestReportAge)
 	if gainCount > 0 && w.isOnlyReporterCommitting(w.findReporter(target)) {
 		return w.areClientsLinked() || !w.isStandbyUnreached(target)
 	}
-	// A node that has accepted no feed by its second attempt is of the previous release, or cannot be called.
-	isUnfed := w.status.StandbyURL != target.URL && w.relocation.backoffs[target].delay > minAttemptBackoff && w.uptime-w.relocation.startedAt >= ClaimTimeout
 	unverifiedCount := 0
 	for _, session := range w.sessions {
 		switch {
@@ -180,17 +191,11 @@ func (w *writer) isRelocationPrepared(target store.Node) bool {
 			if session.connection.lastPing.ReadyURL == target.URL && w.uptime-w.relocation.startedAt >= mediaRecoveryDelay {
 				gainCount++
 			}
-		case w.isResponsive(session) && (isUnfed || !session.connection.keepsLinks):
+		case w.cannotLink(session, target) && !w.hasReachedTarget(session):
 			unverifiedCount++
 		}
 	}
-	return gainCount > 0 && (isUnfed || w.areClientsLinked()) && w.mayMoveUnverifiedClients(unverifiedCount, gainCount)
-}
-
-// mayMoveUnverifiedClients takes the number of served clients that cannot link to the target before the move. One
-// move may disconnect them, and the next may undo it. Any later one must serve more clients even if it does.
-func (w *writer) mayMoveUnverifiedClients(unverifiedCount, gainCount int) bool {
-	return w.relocation.previousCount == 0 || gainCount > unverifiedCount || w.relocation.previousCount == 1 && gainCount == unverifiedCount
+	return gainCount > unverifiedCount && (w.isUnfed(target) || w.areClientsLinked())
 }
 
 // isStandbyUnreached reports whether target is the default standby, and no client has reported a ready link to it in this attempt.

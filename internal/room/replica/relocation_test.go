@@ -126,27 +126,6 @@ func TestNoSessionExpiresWhileTheWatchLags(t *testing.T) {
 	require.Len(t, f.readStoredRoom().State.Sessions(), 1)
 }
 
-func TestClientsWithoutLinksCannotMoveARoomBackAndForth(t *testing.T) {
-	for count, expected := range []*store.Node{&otherNode, &otherNode, nil} {
-		f := newFixture(t)
-		f.startRelocatedOwner(count)
-		f.joinRoom("alice")
-		f.closeSocket(f.joinRoom("bob"))
-		f.reportWaiting("bob", time.Minute)
-		require.Equal(t, expected, f.handover)
-	}
-}
-
-func TestRoomMovesToAReporterThatAcceptsNoFeed(t *testing.T) {
-	f := newLinkFixture(t)
-	f.joinRoom("alice")
-	f.closeSocket(f.joinRoom("bob"))
-	f.repeatInputs(5*time.Second, buildWaiting(thirdNode, "bob"))
-	require.Nil(t, f.handover)
-	f.repeatInputs(time.Second, buildWaiting(thirdNode, "bob"))
-	require.Equal(t, &thirdNode, f.handover)
-}
-
 func TestDegradedOwnerReversesAnActivationThatSplitsClientsWhoAllReachIt(t *testing.T) {
 	for _, isCarolSilent := range []bool{false, true} {
 		f := newLinkFixture(t)
@@ -166,10 +145,13 @@ func TestAnotherUnservedClientEndsTheBackoffOfACandidate(t *testing.T) {
 	f.joinRoom("alice").isMediaBlocked = true
 	bob := f.joinRoom("bob")
 	f.advanceTime(100 * time.Second)
-	require.Equal(t, &otherNode, f.attemptTarget)
+	require.Equal(t, &thirdNode, f.attemptTarget)
+	for *f.attemptTarget == thirdNode {
+		f.advanceTime(tick)
+	}
 
-	bob.isMediaBlocked, bob.ping.ReadyURL = true, thirdNode.URL
-	f.advanceTime(9 * time.Second)
+	f.closeSocket(bob)
+	f.repeatInputs(4*time.Second, buildWaiting(thirdNode, "bob"))
 	require.Equal(t, &thirdNode, f.handover)
 }
 

@@ -69,6 +69,8 @@ type connection struct {
 	repliedOfferID uint64
 	// keepsLinks tells that the client has protocol.CapabilityLinks.
 	keepsLinks bool
+	// isLinkUrgent is the last protocol.Link.Urgent that was sent.
+	isLinkUrgent bool
 	// isPromoted tells that the connection is older than the writer.
 	isPromoted bool
 }

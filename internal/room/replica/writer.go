@@ -132,5 +132,8 @@ func (w *writer) nameStandby(session *session) *protocol.Link {
 	if session.connection == nil || !session.connection.keepsLinks {
 		return nil
 	}
-	return &protocol.Link{URL: w.status.StandbyURL, Urgent: w.handover.target != nil && w.handover.target.URL == w.status.StandbyURL}
+	if session.connection.isLinkUrgent = w.isAskedToLink(session); session.connection.isLinkUrgent {
+		return &protocol.Link{URL: w.handover.target.URL, Urgent: true}
+	}
+	return &protocol.Link{URL: w.status.StandbyURL}
 }

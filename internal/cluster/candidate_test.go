@@ -1,0 +1,59 @@
+package cluster_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+func (f *fixture) getLastStatus() replica.Status {
+	statuses := filterRoomInputs[replica.Status](f)
+	return statuses[len(statuses)-1]
+}
+
+func TestEveryNodeIsACandidateForAClientWithoutMedia(t *testing.T) {
+	f := newFixture(t, peerA, peerB, peerC, peerD)
+	id := f.createRooms(1)[0]
+	require.Empty(t, f.getLastStatus().OtherNodes)
+	f.setRoomSize(id, replica.Size{HasClientWithoutMedia: true})
+	require.ElementsMatch(t, []store.Node{peerA, peerB, peerC, peerD}, append(f.getLastStatus().OtherNodes, f.getLastStatus().FallbackNodes...))
+}
+
+func TestRelocationAttemptKeepsTheStandby(t *testing.T) {
+	f := newFixture(t, peerA)
+	id := f.createRooms(1)[0]
+	f.commitBatch(id, 1)
+	f.addPeer(peerB)
+	f.stepAgent(cluster.RoomHandover{Room: id, Handover: replica.Handover{Target: &peerB, IsRelocation: true}})
+	require.Equal(t, peerA.URL, f.getLastStatus().StandbyURL)
+	require.Equal(t, peerB.URL, f.getLastStatus().CandidateURL)
+
+	f.effects = nil
+	f.commitBatch(id, 2)
+	feeds := filterEffects[cluster.SendFeed](f)
+	require.Len(t, feeds, 2)
+	for _, send := range feeds {
+		require.Equal(t, [][]byte{{2}}, send.Feed.Rooms[0].Follow.Batches)
+		require.Equal(t, send.Target == peerB, send.Feed.Rooms[0].IsCandidate)
+	}
+}
+
+func TestCandidateLeavesACrashedOwnersRoomToTheStandbyAtFirst(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	id := f.setOwner(peerA, store.ClaimCreate)
+	follow := replica.Follow{Position: replica.Position{Epoch: id.Epoch, Index: 1}, Snapshot: []byte("state")}
+	f.stepAgent(cluster.Feed{Incarnation: localNode.Incarnation, Owner: peerA, Rooms: []cluster.FeedRoom{{Room: id.Name, Number: 2, Follow: follow, IsCandidate: true}}})
+	f.sendResume(peerA.Incarnation)
+	f.probeOutcome = cluster.ProbeCrashed
+	f.stepAgent(cluster.NodeSuspected{Incarnation: peerA.Incarnation, HasCrashed: true})
+	f.advanceTime(time.Second)
+	require.Empty(t, filterRoomInputs[replica.Activate](f))
+	f.requireNoClaim()
+	f.advanceTime(300 * time.Millisecond)
+	f.requireClaim(store.ClaimCrash)
+}

@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// This file verifies that the clients reach the target of a relocation. A client drops its link to the standby 3 s
+// after another node is named. An attempt therefore involves the whole room only once it is likely to succeed.
+
+// isAskedToLink reports whether the session's client is to link to the handover's target.
+func (w *writer) isAskedToLink(session *session) bool {
+	switch target := w.handover.target; {
+	case target == nil || !w.isFollowing(*target):
+		return false
+	case target.URL == w.status.StandbyURL || w.relocation.involvesAllClients:
+		return true
+	default:
+		return w.lacksMedia(session) || session == w.relocation.backoffs[*target].unlinkedSession
+	}
+}
+
+func (w *writer) isFollowing(node store.Node) bool {
+	return node.URL == w.status.StandbyURL || node.URL == w.status.CandidateURL
+}
+
+// advanceVerification involves all clients once an unserved one has reached target, and so has the one that last failed to.
+func (w *writer) advanceVerification(target store.Node) {
+	hasGain := w.countWaitingClients(target, waitingReportTimeout) > 0 || slices.ContainsFunc(w.sessions, func(session *session) bool {
+		return w.lacksMedia(session) && session.connection.lastPing.ReadyURL == target.URL
+	})
+	unlinked := w.relocation.backoffs[target].unlinkedSession
+	if !w.relocation.involvesAllClients && hasGain && (unlinked == nil || !w.isUnlinked(unlinked)) {
+		w.relocation.involvesAllClients, w.relocation.deadline = true, w.uptime+linkWaitTimeout
+	}
+	for _, session := range w.sessions {
+		if open := session.connection; open != nil && open.keepsLinks && open.isLinkUrgent != w.isAskedToLink(session) {
+			w.sendHeartbeat(session, protocol.Heartbeat{Link: w.nameStandby(session)})
+		}
+	}
+}
+
+// recordUnlinkedClient runs at the deadline of an attempt. All but one of the served clients return to the standby.
+func (w *writer) recordUnlinkedClient(target store.Node) {
+	if index := slices.IndexFunc(w.sessions, w.isUnlinked); index >= 0 && w.relocation.involvesAllClients && w.isFollowing(target) {
+		backoff := w.relocation.backoffs[target]
+		backoff.unlinkedSession = w.sessions[index]
+		w.relocation.backoffs[target], w.relocation.involvesAllClients = backoff, false
+	}
+}
+
+// isUnfed reports whether target has accepted no feed by its second attempt. It is of the previous release, or cannot be called.
+func (w *writer) isUnfed(target store.Node) bool {
+	return !w.isFollowing(target) && w.relocation.backoffs[target].delay > minAttemptBackoff && w.uptime-w.relocation.startedAt >= ClaimTimeout
+}
+
+// cannotLink reports whether the session is served, and would move to target by a cold resume.
+func (w *writer) cannotLink(session *session, target store.Node) bool {
+	return w.isResponsive(session) && !w.lacksMedia(session) && (!session.connection.keepsLinks || w.isUnfed(target))
+}
+
+// isAskedToSearch reports whether the session's heartbeats are degraded, although the node is not. Every SDK then
+// keeps its connection and sends a Hello to its fallback nodes, which report it.
+func (w *writer) isAskedToSearch(session *session) bool {
+	target := w.handover.target
+	return target != nil && !w.handover.isPlanned && w.relocation.involvesAllClients && w.uptime < w.relocation.deadline && w.cannotLink(session, *target)
+}
+
+// hasReachedTarget reports whether the handover's target holds a Hello of the session.
+func (w *writer) hasReachedTarget(session *session) (isReported bool) {
+	if known := w.findReporter(*w.handover.target); known != nil {
+		_, isReported = known.clients[session.hash]
+	}
+	return isReported
+}
+
+// addSearchRequest makes heartbeat ask for a search that includes the handover's target, if that is due.
+func (w *writer) addSearchRequest(session *session, heartbeat *protocol.Heartbeat) {
+	if !w.isAskedToSearch(session) {
+		return
+	}
+	if heartbeat.Degraded = true; !slices.Contains(w.status.FallbackURLs, w.handover.target.URL) {
+		heartbeat.FallbackURLs = append(slices.Clone(w.status.FallbackURLs), w.handover.target.URL)
+	}
+}

@@ -1,0 +1,86 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/room/replica"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+var standbyLink, candidateLink = protocol.Link{URL: otherNode.URL}, protocol.Link{URL: thirdNode.URL, Urgent: true}
+
+func newCandidateFixture(t *testing.T) *fixture {
+	f := newLinkFixture(t)
+	f.stepOwner(replica.Status{StandbyURL: otherNode.URL, CandidateURL: thirdNode.URL, FallbackNodes: []store.Node{otherNode}, OtherNodes: []store.Node{thirdNode}})
+	return f
+}
+
+// listLinks returns the links that heartbeats have named, the newest first.
+func (c *connection) listLinks() (links []protocol.Link) {
+	for _, message := range c.messages {
+		if message.Heartbeat != nil && message.Heartbeat.Link != nil {
+			links = append([]protocol.Link{*message.Heartbeat.Link}, links...)
+		}
+	}
+	return links
+}
+
+func TestServedClientsKeepTheirStandbyUntilAClientWithoutMediaReachesTheCandidate(t *testing.T) {
+	f := newCandidateFixture(t)
+	alice, bob := f.joinRoom("alice"), f.joinRoom("bob")
+	alice.isMediaBlocked = true
+	f.advanceTime(100 * time.Second)
+	require.True(t, f.report.Size.HasClientWithoutMedia)
+	require.Contains(t, alice.listLinks(), candidateLink)
+	require.NotContains(t, bob.listLinks(), candidateLink)
+
+	alice.ping.ReadyURL, bob.ping.ReadyURL = thirdNode.URL, thirdNode.URL
+	f.advanceTime(10 * time.Second)
+	require.Contains(t, bob.listLinks(), candidateLink)
+	require.Equal(t, &thirdNode, f.handover)
+}
+
+func TestOnlyOneServedClientRepeatsAFailedAttempt(t *testing.T) {
+	f := newCandidateFixture(t)
+	alice, carol := f.joinRoom("alice"), f.joinRoom("carol")
+	f.closeSocket(f.joinRoom("bob"))
+	report := buildWaiting(thirdNode, "bob")
+	f.repeatInputs(time.Second, report)
+	require.Equal(t, candidateLink, carol.listLinks()[0])
+	f.repeatInputs(3*time.Second, report)
+	require.Equal(t, standbyLink, carol.listLinks()[0])
+	carol.messages = nil
+	f.repeatInputs(time.Minute, report)
+	require.NotContains(t, carol.listLinks(), candidateLink)
+
+	alice.ping.ReadyURL = thirdNode.URL
+	f.repeatInputs(tick, report)
+	require.Equal(t, candidateLink, carol.listLinks()[0])
+	require.Nil(t, f.handover)
+	carol.ping.ReadyURL = thirdNode.URL
+	f.repeatInputs(tick, report)
+	require.Equal(t, &thirdNode, f.handover)
+}
+
+func TestClientThatCannotLinkMustReachTheTargetWithAHello(t *testing.T) {
+	// With keepsLinks it is the target that accepts no feed.
+	for _, keepsLinks := range []bool{false, true} {
+		f := newFixture(t)
+		f.keepsLinks = keepsLinks
+		alice := f.joinRoom("alice")
+		f.closeSocket(f.joinRoom("bob"))
+		f.repeatInputs(time.Minute, buildWaiting(thirdNode, "bob"))
+		require.Nil(t, f.handover)
+		request := &protocol.Heartbeat{Degraded: true, FallbackURLs: []string{thirdNode.URL}}
+		require.Contains(t, alice.messages, protocol.ServerMessage{Epoch: f.epoch, Heartbeat: request})
+
+		f.repeatInputs(tick, buildWaiting(thirdNode, "bob"), buildWaiting(thirdNode, "alice"))
+		require.Equal(t, &thirdNode, f.handover)
+		f.advanceTime(5 * time.Second)
+		require.False(t, alice.heartbeat.Degraded)
+	}
+}
