@@ -6,6 +6,6 @@
 
 **Cause.** Only the node's memory ordered drains, and a restart empties it.
 
-**Fix.** The key's receipt names the incarnation, and a drain of any other gets 409 `superseded`. A drain without a key still follows the name.
+**Fix.** The key's receipt names the incarnation, and a drain of any other gets 409 `superseded`. A drain without a key still follows the name, unless it has a [precondition](bug-late-admin-commands.md), as those of `rsfu node drain` do.
 
 **Test.** `TestRepeatedDrainDoesNotDrainTheRestartedNode`.

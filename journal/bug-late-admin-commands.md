@@ -34,3 +34,24 @@ looks new, and only its idempotency key protects it.
 
 ## Tests
 `internal/cluster/command_test.go`, and `writes_test.go` and `pause_test.go` in `internal/server/admin`.
+
+## A request that is delayed before the node
+Found by the independent tester of these fixes: `rsfu node drain` timed out behind a proxy, the operator restarted the node, and the request then drained the new process.
+An abandoned `room unban`, `move`, `force-delete`, `node undrain` or `node remove` undid later changes likewise.
+
+1. **Let the command line send a key.** The first guess. A key orders only the repetitions of a request that has arrived, and this one is the first to arrive.
+2. **A deadline on the sender's clock.** An interrupted command returns before its deadline.
+3. **Record every write in the store.** It adds a write to each moderation, and still cannot tell when a request was sent.
+4. **The sender fetches the revision.** Built. The node answers `Rsfu-Precondition: 0` with a revision, and uses the value in the repetition as that of the attempt, so the
+   agent's rules above apply unchanged. Retries move to the sender, because a node cannot know that anyone still waits. A node of the previous release executes the first
+   request, so no version check is needed. A forced deletion reaches no agent, and compares a checksum of the log's positions.
+
+**No fix exists for a request without the header.** In one run a backend sends an unban, abandons it and sends a ban, and a proxy delivers the unban last. In another it sends the
+ban and then the unban. Every node receives the same bytes at the same times, and the second run must end unbanned. `TestKnownIssueRequestThatIsDelayedBeforeTheNodeFollowsALaterOne` shows it.
+
+A late `upgrade finalize` is not ordered: no command is its opposite, and it fails while an old node runs. A forced deletion checks its precondition just before its transaction, not in it.
+
+**Cost.** A write of the command line takes one more round trip and store read, and one more attempt (100 ms) if it opens a room. It fails if an attempt needs over 5 s to reach the owner,
+or, for a forced deletion, if the room commits during every round trip for 15 s.
+
+**Tests.** `tests/admin/late_test.go` and `internal/server/admin/precondition_test.go`.

@@ -75,7 +75,7 @@ func (v view[T]) printResponse(ctx context.Context, flags *adminFlags, call admi
 	if err != nil {
 		return err
 	}
-	item, err := admin.SendCall[T](ctx, client, call)
+	item, err := admin.SendOrderedCall[T](ctx, client, call)
 	if err != nil {
 		return err
 	}

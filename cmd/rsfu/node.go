@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"net/http"
 
 	"github.com/wovenleaf/rsfu/internal/server/admin"
@@ -42,12 +43,16 @@ func (c *nodeShowCommand) Run(ctx context.Context, parent *nodeCommand) error {
 	return nodeView.printResponse(ctx, &parent.Flags, admin.Call{Method: http.MethodGet, Path: []string{"nodes", c.Node}})
 }
 
+func (c *nodeCommand) sendDrainCall(ctx context.Context, method, nodeName string) error {
+	return nodeView.printResponse(ctx, &c.Flags, admin.Call{Method: method, Path: []string{"nodes", nodeName, "drain"}, IdempotencyKey: rand.Text()})
+}
+
 func (c *nodeDrainCommand) Run(ctx context.Context, parent *nodeCommand) error {
-	return nodeView.printResponse(ctx, &parent.Flags, admin.Call{Method: http.MethodPut, Path: []string{"nodes", c.Node, "drain"}})
+	return parent.sendDrainCall(ctx, http.MethodPut, c.Node)
 }
 
 func (c *nodeUndrainCommand) Run(ctx context.Context, parent *nodeCommand) error {
-	return nodeView.printResponse(ctx, &parent.Flags, admin.Call{Method: http.MethodDelete, Path: []string{"nodes", c.Node, "drain"}})
+	return parent.sendDrainCall(ctx, http.MethodDelete, c.Node)
 }
 
 func (c *nodeRemoveCommand) Run(ctx context.Context, parent *nodeCommand) error {

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"net/http"
 
 	"github.com/wovenleaf/rsfu/internal/server/admin"
@@ -63,9 +65,14 @@ type roomMoveCommand struct {
 	Node string `arg:"" optional:"" help:"Name of the target. Default: the owner chooses one."`
 }
 
+// getIdempotencyKey generates a key if the operator gave none, because a call is repeated.
+func (c *roomCommand) getIdempotencyKey() string {
+	return cmp.Or(c.IdempotencyKey, rand.Text())
+}
+
 // sendModeration calls a path below /v1/rooms.
 func (c *roomCommand) sendModeration(ctx context.Context, method string, body any, path ...string) error {
-	call := admin.Call{Method: method, Path: append([]string{"rooms"}, path...), Body: body, IdempotencyKey: c.IdempotencyKey}
+	call := admin.Call{Method: method, Path: append([]string{"rooms"}, path...), Body: body, IdempotencyKey: c.getIdempotencyKey()}
 	return moderationView.printResponse(ctx, &c.Flags, call)
 }
 
@@ -111,10 +118,11 @@ func (c *roomCloseCommand) Run(ctx context.Context, parent *roomCommand) error {
 }
 
 func (c *roomMoveCommand) Run(ctx context.Context, parent *roomCommand) error {
-	call := admin.Call{Method: http.MethodPost, Path: []string{"rooms", c.Room, "move"}, Body: admin.MoveRequest{Node: c.Node}, IdempotencyKey: parent.IdempotencyKey}
+	call := admin.Call{Method: http.MethodPost, Path: []string{"rooms", c.Room, "move"}, Body: admin.MoveRequest{Node: c.Node}, IdempotencyKey: parent.getIdempotencyKey()}
 	return roomView.printResponse(ctx, &parent.Flags, call)
 }
 
+// Run generates no idempotency key, because a full store could not save it.
 func (c *roomForceDeleteCommand) Run(ctx context.Context, parent *roomCommand) error {
 	call := admin.Call{Method: http.MethodPost, Path: []string{"rooms", c.Room, "force-delete"}, IdempotencyKey: parent.IdempotencyKey}
 	return deletedRoomView.printResponse(ctx, &parent.Flags, call)

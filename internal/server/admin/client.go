@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -39,25 +41,51 @@ type Call struct {
 func SendCall[T any](ctx context.Context, client Client, call Call) (output T, err error) {
 	ctx, cancel := context.WithTimeout(ctx, clientTimeout)
 	defer cancel()
+	output, _, err = attemptCall[T](ctx, client, call, "")
+	return output, err
+}
+
+// SendOrderedCall is SendCall with a precondition: if a write is abandoned and arrives late, it undoes no later one.
+// It repeats call, which therefore needs an IdempotencyKey if a repetition could change anything.
+func SendOrderedCall[T any](ctx context.Context, client Client, call Call) (output T, err error) {
+	ctx, cancel := context.WithTimeout(ctx, clientTimeout)
+	defer cancel()
+	var unconfirmed error
+	for precondition, startTime := initialPrecondition, time.Now(); precondition != "" && time.Since(startTime) < requestTimeout; {
+		if output, precondition, err = attemptCall[T](ctx, client, call, precondition); err == nil {
+			return output, nil
+		}
+		if classifyError(err).Code == CodeUnconfirmed {
+			unconfirmed = err
+		}
+	}
+	return output, cmp.Or(unconfirmed, err)
+}
+
+// attemptCall sends one request. nextPrecondition is empty unless the server asks for a repetition.
+func attemptCall[T any](ctx context.Context, client Client, call Call, precondition string) (output T, nextPrecondition string, err error) {
 	request, err := client.buildRequest(ctx, call)
 	if err != nil {
-		return output, err
+		return output, "", err
+	}
+	if precondition != "" {
+		request.Header.Set(preconditionHeader, precondition)
 	}
 	response, err := client.HTTP.Do(request)
 	if err != nil {
-		return output, err
+		return output, "", err
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusOK {
 		err = json.NewDecoder(response.Body).Decode(&output)
-		return output, err
+		return output, "", err
 	}
 	var refusal protocol.Error
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxBodyBytes))
 	if json.Unmarshal(body, &refusal) != nil || refusal.Code == "" {
-		return output, fmt.Errorf("%s %s returned %s: %.120q", call.Method, request.URL.Redacted(), response.Status, bytes.TrimSpace(body))
+		return output, "", fmt.Errorf("%s %s returned %s: %.120q", call.Method, request.URL.Redacted(), response.Status, bytes.TrimSpace(body))
 	}
-	return output, &refusal
+	return output, response.Header.Get(preconditionHeader), &refusal
 }
 
 // ListAll returns the items of every page of the list at path.

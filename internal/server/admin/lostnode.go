@@ -19,6 +19,9 @@ func (s *Server) removeNode(request *http.Request) (any, error) {
 		records, err := s.readRecords(ctx)
 		for _, record := range records.Nodes {
 			if record.Name == name && record.Swept && err == nil {
+				if precondition := getPrecondition(ctx); precondition != 0 && (precondition < record.SweepRevision || precondition > records.Revision) {
+					return RemovedNode{}, errOutdatedPrecondition
+				}
 				wasFound, err = true, s.store.RemoveNode(ctx, store.Lapse{Incarnation: record.Incarnation, Revision: record.SweepRevision})
 			}
 		}

@@ -2,18 +2,19 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"time"
 )
 
 // retryDelay is short against a failover, which takes 0.1 to 6 s.
 const retryDelay = 100 * time.Millisecond
 
-// retryUntilFinal repeats attempt until it succeeds or returns a final *protocol.Error. If ctx ends first,
-// it returns the last error.
+// retryUntilFinal repeats attempt until it succeeds or returns a final *protocol.Error or a preconditionError.
+// If ctx ends first, it returns the last error.
 func retryUntilFinal[T any](ctx context.Context, attempt func() (T, error)) (T, error) {
 	for {
 		result, err := attempt()
-		if err == nil || classifyError(err).IsFinal() {
+		if err == nil || classifyError(err).IsFinal() || errors.As(err, new(preconditionError)) {
 			return result, err
 		}
 		select {

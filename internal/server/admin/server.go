@@ -74,7 +74,7 @@ func NewServer(key auth.Key, roomStore Store, peers Peers, openRoom func(roomNam
 	s := &Server{store: roomStore, peers: peers, openRoom: openRoom, mux: http.NewServeMux()}
 	s.records, s.listReads = newSharedRead(), semaphore.NewWeighted(maxConcurrentReads)
 	for pattern, handle := range s.listRoutes() {
-		s.mux.Handle(pattern, bearer.RequireToken(token, handle))
+		s.mux.Handle(pattern, bearer.RequireToken(token, s.applyPrecondition(handle)))
 	}
 	s.mux.HandleFunc("GET /v1/openapi.yaml", func(response http.ResponseWriter, _ *http.Request) {
 		response.Header().Set("Content-Type", "application/yaml")

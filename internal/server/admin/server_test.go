@@ -67,9 +67,13 @@ func (f *fixture) claimRoom(roomName, nodeName string) {
 	require.NoError(f.t, err)
 }
 
-func (f *fixture) sendRequest(method, path, body string) *httptest.ResponseRecorder {
+// sendRequest takes headers as pairs of a name and a value.
+func (f *fixture) sendRequest(method, path, body string, headers ...string) *httptest.ResponseRecorder {
 	request, response := httptest.NewRequest(method, path, strings.NewReader(body)), httptest.NewRecorder()
 	request.Header.Set("Authorization", "Bearer "+f.secret)
+	for header := range slices.Chunk(headers, 2) {
+		request.Header.Set(header[0], header[1])
+	}
 	f.server.ServeHTTP(response, request)
 	return response
 }

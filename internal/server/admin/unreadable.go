@@ -18,7 +18,12 @@ type DeletedRoom struct {
 // forceDeleteRoom writes to the store directly, because no node may be able to run the room.
 func (s *Server) forceDeleteRoom(request *http.Request) (any, error) {
 	ctx, deleted, id, deletion := request.Context(), DeletedRoom{Name: request.PathValue("room")}, getReceiptID(request), receipt{Command: "force-delete"}
-	_, err := retryUntilFinal(ctx, func() (any, error) { return nil, s.store.ForceDeleteRoom(ctx, deleted.Name, deletion.encode(id)) })
+	_, err := retryUntilFinal(ctx, func() (any, error) {
+		if precondition := getPrecondition(ctx); precondition != 0 && precondition != s.readRoomChecksum(ctx, deleted.Name) {
+			return nil, errOutdatedPrecondition
+		}
+		return nil, s.store.ForceDeleteRoom(ctx, deleted.Name, deletion.encode(id))
+	})
 	if err == nil && id != "" {
 		_, err = s.readReceipt(ctx, id, deletion.Command)
 	}

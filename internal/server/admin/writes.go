@@ -181,7 +181,14 @@ func (s *Server) newDrainHandler(draining bool) handler {
 	}
 }
 
+// sendCommand replaces the Revision of command with the request's precondition, if it has one.
 func (s *Server) sendCommand(ctx context.Context, target store.Node, command Command) (room.ModerationResult, error) {
+	precondition := getPrecondition(ctx)
+	if precondition > command.Revision {
+		// It is from a lost store, and would supersede every later command.
+		return room.ModerationResult{}, errOutdatedPrecondition
+	}
+	command.Revision = cmp.Or(precondition, command.Revision)
 	result, err := s.peers.SendCommand(ctx, target, command)
 	switch {
 	case err != nil:
@@ -190,6 +197,9 @@ func (s *Server) sendCommand(ctx context.Context, target store.Node, command Com
 		err = unconfirmedError(result.Error.Message)
 	case result.Error != nil:
 		err = result.Error
+	}
+	if err != nil && precondition != 0 {
+		err = preconditionError{err}
 	}
 	return result.ModerationResult, err
 }

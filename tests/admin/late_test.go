@@ -1,0 +1,74 @@
+package admin_test
+
+import (
+	"bytes"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/server/admin"
+)
+
+// abandonCommand runs a command through a proxy that answers 504 in place of forwarding the first request that
+// could change something. deliverRequest forwards that request, and waits for its response.
+func (c *testCluster) abandonCommand(arguments ...string) (deliverRequest func()) {
+	target, err := url.Parse(c.Nodes[2].AdminURL)
+	require.NoError(c.t, err)
+	forwarder, delayed := httputil.NewSingleHostReverseProxy(target), make(chan *http.Request, 1)
+	proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.Header.Get("Rsfu-Precondition") == "0" {
+			forwarder.ServeHTTP(response, request)
+			return
+		}
+		body, _ := io.ReadAll(request.Body)
+		copied := httptest.NewRequest(request.Method, request.RequestURI, bytes.NewReader(body))
+		maps.Copy(copied.Header, request.Header)
+		delayed <- copied
+		response.WriteHeader(http.StatusGatewayTimeout)
+	}))
+	defer proxy.Close()
+	output, _ := c.attemptCommand(append(arguments, "--admin-url", proxy.URL)...)
+	require.Contains(c.t, output, "504")
+	return func() { forwarder.ServeHTTP(httptest.NewRecorder(), <-delayed) }
+}
+
+func TestAbandonedCommandDoesNotUndoALaterOne(t *testing.T) {
+	c := startCluster(t)
+	c.joinParticipant("tutor")
+	c.runCommand("room", "ban", roomName, "student")
+	for _, test := range []struct {
+		abandoned, later, read []string
+		expected               string
+	}{
+		{[]string{"room", "unban", roomName, "student"}, []string{"room", "ban", roomName, "student"}, []string{"room", "restrictions", roomName}, `"banned": true`},
+		{[]string{"room", "move", roomName, "node-1"}, []string{"room", "move", roomName, "node-2"}, []string{"room", "show", roomName}, `"node": "node-2"`},
+		{[]string{"node", "undrain", "node-1"}, []string{"node", "drain", "node-1"}, []string{"node", "show", "node-1"}, `"draining": true`},
+		{[]string{"room", "force-delete", roomName}, []string{"room", "ban", roomName, "visitor"}, []string{"room", "restrictions", roomName}, "visitor"},
+	} {
+		deliverRequest := c.abandonCommand(test.abandoned...)
+		c.runCommand(test.later...)
+		deliverRequest()
+		output, _ := c.attemptCommand(append(test.read, "--json")...)
+		t.Run(test.abandoned[1], func(t *testing.T) { require.Contains(t, output, test.expected) })
+	}
+}
+
+func TestAbandonedDrainDoesNotDrainTheRestartedNode(t *testing.T) {
+	c := startCluster(t)
+	node := c.Nodes[0]
+	first := runJSONCommand[admin.Node](c, "node", "show", node.Name)
+	deliverRequest := c.abandonCommand("node", "drain", node.Name)
+	node.Kill()
+	require.NoError(t, node.Start(t.Context()))
+	waitUntil(t, "the node has a new incarnation", func() bool {
+		return runJSONCommand[admin.Node](c, "node", "show", node.Name).Incarnation != first.Incarnation
+	})
+	deliverRequest()
+	require.False(t, runJSONCommand[admin.Node](c, "node", "show", node.Name).Draining)
+}
