@@ -11,3 +11,14 @@ The tester of this fix found that such a repetition still sent the command to th
 The cost: a forced deletion with a key needs space in the store, so omit the key when the store is full. A node of the previous release still ignores the key.
 
 Tests: `internal/server/admin/receipts_test.go`, and `receipts` in the store's contract.
+
+## A refused request took effect later, and one key served two commands
+Both were leads of the tester of this fix. A move got 409 `no_target`, and a repetition with its key moved the room once the target was back. The same held for every 404, and that was worse:
+a backend repeated a close until it was answered with 404, and the delayed original then closed the next lesson. Only successes had a receipt. A 404, `no_target` and `ambiguous_node` now get one before
+they are returned, and each attempt of a moderation reads its key's receipt.
+
+A ban's key was accepted for a forced deletion, because the room's log and the store's receipts were never compared. A move and a forced deletion now read the log's keys.
+
+The cost: a moderation with a key takes one more store read, and its 404 a write, which counts toward the 1,000 keys. Two different commands that use one key at the same instant can still both succeed.
+
+Tests: `TestRefusedRequestStaysRefusedUnderItsKey` and `TestKeyOfAModerationIsRefusedForOtherCommandsAndTheReverse`.

@@ -76,7 +76,7 @@ type Undrain struct{}
 type MoveRoom struct {
 	RequestID uint64
 	Room      string
-	// TargetName is a node's name, or empty for the least utilized other node.
+	// TargetName is a node's name or incarnation, or empty for the least utilized other node.
 	TargetName string
 	// Revision is as in ModerateRoom.
 	Revision int64

@@ -50,7 +50,7 @@ func (a *Agent) handleMoveRoom(request MoveRoom) {
 	case result.Err != nil:
 	case a.moves[request.Room] != nil:
 		result.Err = fmt.Errorf("%w to node %q, and waits until every client has connected there", ErrMoveInProgress, a.moves[request.Room].target.Name)
-	case request.TargetName == a.self.Name:
+	case request.TargetName == a.self.Name || request.TargetName == a.self.Incarnation:
 		result.Ownership = a.directory.getOwner(request.Room).Ownership
 	default:
 		var target *nodeEntry
@@ -65,10 +65,10 @@ func (a *Agent) handleMoveRoom(request MoveRoom) {
 	a.emit(result)
 }
 
-// findMoveTarget returns the peer with the given name or, if name is empty, the least utilized one.
+// findMoveTarget returns the peer with the given name or incarnation or, if name is empty, the least utilized one.
 func (a *Agent) findMoveTarget(name string) (*nodeEntry, error) {
 	if name != "" {
-		if target := findNode(a.peers, func(node *nodeEntry) bool { return node.Name == name }); target != nil {
+		if target := findNode(a.peers, func(node *nodeEntry) bool { return node.Name == name || node.Incarnation == name }); target != nil {
 			return target, nil
 		}
 		return nil, fmt.Errorf("%w: node %q is unknown, draining or not renewing its lease", ErrNoTarget, name)

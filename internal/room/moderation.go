@@ -106,6 +106,16 @@ type Receipt struct {
 	expiresAt time.Time
 }
 
+// HasReceipt reports whether the room remembers a Moderation with idempotencyKey.
+func (s State) HasReceipt(idempotencyKey string) bool {
+	_, found := s.findReceipt(computeDigest(idempotencyKey))
+	return found
+}
+
+func (s State) findReceipt(keyDigest digest) (*Receipt, bool) {
+	return findFirst(s.receipts, func(receipt *Receipt) bool { return receipt.keyDigest == keyDigest })
+}
+
 // Moderate accepts or rejects a valid command. For a known idempotency key it records nothing.
 func (b *BatchBuilder) Moderate(command Moderation) ModerationResult {
 	receipt := &Receipt{
@@ -114,7 +124,7 @@ func (b *BatchBuilder) Moderate(command Moderation) ModerationResult {
 			command.Action, command.Identity, command.Kinds, command.Grants.Publish, command.Grants.Subscribe)),
 		expiresAt: b.Batch.Time.Add(command.Action.getReceiptRetention()),
 	}
-	if stored, found := findFirst(b.State.receipts, func(other *Receipt) bool { return other.keyDigest == receipt.keyDigest }); found {
+	if stored, found := b.State.findReceipt(receipt.keyDigest); found {
 		if stored.commandDigest != receipt.commandDigest {
 			return ModerationResult{Error: protocol.Errorf(CodeIdempotencyKeyReused, "idempotency key was used for a different command")}
 		}

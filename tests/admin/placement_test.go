@@ -17,6 +17,9 @@ func TestMoveToANamedNodeIsIdempotent(t *testing.T) {
 	require.Regexp(t, roomName+` +2 +node-1 `, c.runCommand("room", "list"))
 	tutor.waitForAudioFrom(student)
 
+	target := runJSONCommand[admin.Node](c, "node", "show", "node-2")
+	require.Equal(t, target.Name, runJSONCommand[admin.Room](c, "room", "move", roomName, target.Incarnation).Node)
+
 	output, err := c.attemptCommand("room", "move", roomName, "node-9")
 	require.Error(t, err)
 	require.Regexp(t, `no_target.*node-9`, output)

@@ -225,7 +225,7 @@ components:
       name: Idempotency-Key
       in: header
       schema: {type: string, maxLength: 256}
-      description: A repeated key returns the first result and changes nothing. A room remembers its last 1,000 moderation keys, and the cluster its last 1,000 keys of moves, drains and forced deletions.
+      description: A repeated key returns the first result and changes nothing. A room remembers its last 1,000 moderation keys, and the cluster its last 1,000 keys of moves, drains, forced deletions and commands to absent rooms.
 
   responses:
     Upgrade:
@@ -317,7 +317,7 @@ components:
     MoveRequest:
       type: object
       properties:
-        node: {type: string, description: The target. By default the owner chooses one.}
+        node: {type: string, description: The target's name or incarnation. By default the owner chooses one.}
     ModerationResult:
       type: object
       required: [sequence, session_count]

@@ -86,7 +86,10 @@ func (s *Server) listNodes(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return selectPage(request, describeNodes(records))
+	// A name precedes its own keys, but a page after that name must not repeat it.
+	nodes, after := describeNodes(records), request.URL.Query().Get("after")
+	maps.DeleteFunc(nodes, func(_ string, node Node) bool { return node.Name == after })
+	return selectPage(request, nodes)
 }
 
 func (s *Server) getNode(request *http.Request) (any, error) {
@@ -94,12 +97,11 @@ func (s *Server) getNode(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return selectNode(request, records)
+	return selectNode(request.PathValue("node"), records)
 }
 
-// selectNode returns the one node whose name or incarnation is in the request's path.
-func selectNode(request *http.Request, records store.Update) (Node, error) {
-	name := request.PathValue("node")
+// selectNode returns the one node whose name or incarnation is name.
+func selectNode(name string, records store.Update) (Node, error) {
 	matches := slices.DeleteFunc(slices.Collect(maps.Values(describeNodes(records))), func(node Node) bool {
 		return node.Name != name && node.Incarnation != name
 	})

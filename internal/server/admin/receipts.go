@@ -1,19 +1,21 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// A move, a forced deletion and a drain leave nothing in a room's log, so the store keeps their idempotency keys. Each
-// key has a receipt from its first request and, for a move, another with the result.
+// A move, a forced deletion, a drain and a moderation of an absent room leave nothing in a room's log, so the store
+// keeps their idempotency keys. Each key has a receipt from its first request and, for a move, another with the result.
 const resultReceiptSuffix = "/result"
 
 // receipt is the value of a store.Receipt.
@@ -25,7 +27,11 @@ type receipt struct {
 	Result     *Room  `json:"result,omitempty"`
 	// FirstRevision is that of a drain's Command.
 	FirstRevision int64 `json:"first_revision,omitempty"`
+	// Refusal is the response to every request with the key.
+	Refusal *protocol.Error `json:"refusal,omitempty"`
 }
+
+var errKeyReused = protocol.Errorf(room.CodeIdempotencyKeyReused, "idempotency key was used for a different command")
 
 func (r receipt) encode(id string) store.Receipt {
 	value, _ := json.Marshal(r)
@@ -41,24 +47,58 @@ func getReceiptID(request *http.Request) string {
 	return fmt.Sprintf("%.16x", sha256.Sum256([]byte(request.PathValue("room")+"\n"+key)))
 }
 
-// readReceipt returns the zero receipt if there is none, and fails if it belongs to another command.
+// readReceipt returns the zero receipt if there is none, and fails if it belongs to another command or has a Refusal.
 func (s *Server) readReceipt(ctx context.Context, id, command string) (stored receipt, err error) {
 	value, err := retryUntilFinal(ctx, func() (string, error) { return s.store.GetReceipt(ctx, id) })
 	if err != nil || value == "" {
 		return stored, err
 	}
 	if err = json.Unmarshal([]byte(value), &stored); err == nil && stored.Command != command {
-		err = protocol.Errorf(room.CodeIdempotencyKeyReused, "idempotency key was used for a different command")
+		err = errKeyReused
+	} else if stored.Refusal != nil {
+		err = stored.Refusal
 	}
 	return stored, err
 }
 
 // saveReceipt returns the receipt that id has afterward: proposed, or an earlier one.
 func (s *Server) saveReceipt(ctx context.Context, id string, proposed receipt) (receipt, error) {
+	if stored, err := s.readReceipt(ctx, id, proposed.Command); err != nil || stored.Command != "" {
+		return stored, err
+	}
 	if _, err := retryUntilFinal(ctx, func() (any, error) { return nil, s.store.PutReceipt(ctx, proposed.encode(id)) }); err != nil {
 		return receipt{}, err
 	}
 	return s.readReceipt(ctx, id, proposed.Command)
+}
+
+// saveRefusal returns err. If that is a refusal that depends on the cluster's state, it first becomes the receipt id,
+// so that a delayed request with the same key does not take effect after it.
+func (s *Server) saveRefusal(ctx context.Context, id, command string, err error) error {
+	if id == "" || err == nil || !slices.Contains([]protocol.ErrorCode{CodeNotFound, CodeNoTarget, CodeAmbiguousNode}, classifyError(err).Code) {
+		return err
+	}
+	_, receiptErr := s.saveReceipt(ctx, id, receipt{Command: command, Refusal: classifyError(err)})
+	return cmp.Or(receiptErr, err)
+}
+
+// refuseModerationKey fails if the room's log has the request's key. An unreadable log must not prevent a forced deletion.
+func (s *Server) refuseModerationKey(request *http.Request) error {
+	key := request.Header.Get(idempotencyKeyHeader)
+	if key == "" {
+		return nil
+	}
+	if log, err := s.store.ReadLog(request.Context(), request.PathValue("room")); err == nil {
+		if restored, err := room.Restore(log); err == nil && restored.State.HasReceipt(key) {
+			return errKeyReused
+		}
+	}
+	return nil
+}
+
+// describeRequest returns the Command of the receipt of a drain or a moderation.
+func describeRequest(request *http.Request) string {
+	return request.Method + " " + request.URL.Path
 }
 
 // saveDrainReceipt returns the receipt of the first request with the same key. Without a key it has no FirstOwner.
@@ -67,7 +107,7 @@ func (s *Server) saveDrainReceipt(request *http.Request, revision int64, incarna
 	if id == "" {
 		return receipt{FirstRevision: revision}, nil
 	}
-	return s.saveReceipt(request.Context(), id, receipt{Command: request.Method + " " + request.URL.Path, FirstOwner: incarnation, FirstRevision: revision})
+	return s.saveReceipt(request.Context(), id, receipt{Command: describeRequest(request), FirstOwner: incarnation, FirstRevision: revision})
 }
 
 // isMoveFinished reports whether another request with the same key has been answered. An attempt asks after it has read
@@ -89,7 +129,7 @@ func (s *Server) moveRoomOnce(request *http.Request, id string, command Command)
 		return finished.Result, err
 	}
 	ownership, err := s.readOwnership(ctx, command.Room)
-	if err != nil {
+	if err = cmp.Or(err, s.refuseModerationKey(request)); err != nil {
 		return nil, err
 	}
 	started, err := s.saveReceipt(ctx, id, receipt{Command: description, FirstOwner: ownership.Owner.Incarnation})
@@ -97,8 +137,9 @@ func (s *Server) moveRoomOnce(request *http.Request, id string, command Command)
 		return nil, err
 	}
 	moved, err := s.executeMove(request, command, started.FirstOwner)
-	if err == nil {
-		finished, err = s.saveReceipt(ctx, id+resultReceiptSuffix, receipt{Command: description, Result: &moved})
+	if err != nil {
+		return nil, s.saveRefusal(ctx, id+resultReceiptSuffix, description, err)
 	}
+	finished, err = s.saveReceipt(ctx, id+resultReceiptSuffix, receipt{Command: description, Result: &moved})
 	return finished.Result, err
 }

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/server/admin"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/internal/store/storetest"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 func TestRepeatedForcedDeletionKeepsTheReopenedRoom(t *testing.T) {
@@ -109,4 +111,42 @@ func TestAbandonedMoveStopsOnceItsRepetitionIsAnswered(t *testing.T) {
 	_, err := admin.SendCall[admin.Room](t.Context(), client, call)
 	require.NoError(t, err)
 	require.Equal(t, "first", f.store.ListRecords().Ownerships[0].Owner.Name)
+}
+
+func TestRefusedRequestStaysRefusedUnderItsKey(t *testing.T) {
+	for _, test := range []struct {
+		method, path, body string
+		status             int
+	}{
+		{"POST", "/v1/rooms/algebra/move", `{"node": "second"}`, 409},
+		{"POST", "/v1/rooms/later/move", "", 404},
+		{"POST", "/v1/rooms/later/close", "", 404},
+		{"DELETE", "/v1/rooms/later/bans/alice", "", 404},
+		{"PUT", "/v1/nodes/second/drain", "", 404},
+	} {
+		t.Run(test.path, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t, "algebra")
+				f.results = []admin.CommandResult{{ModerationResult: room.ModerationResult{Error: protocol.Errorf(admin.CodeNoTarget, "unknown")}}}
+				first := f.sendRequest(test.method, test.path, test.body, "Idempotency-Key", "1")
+				require.Equal(t, test.status, first.Code)
+
+				f.commands, f.results = nil, nil
+				f.claimRoom("later", "first")
+				require.NoError(t, f.store.PutNode(t.Context(), store.NodeRecord{Node: store.Node{Node: protocol.Node{Name: "second", Incarnation: "second-1"}}}))
+				require.Equal(t, first.Body.String(), f.sendRequest(test.method, test.path, test.body, "Idempotency-Key", "1").Body.String())
+				require.Empty(t, f.commands)
+			})
+		})
+	}
+}
+
+func TestKeyOfAModerationIsRefusedForOtherCommandsAndTheReverse(t *testing.T) {
+	f := newFixture(t)
+	f.storeReleasedRoom("algebra", time.Now())
+	for _, action := range []string{"force-delete", "move"} {
+		require.Equal(t, http.StatusUnprocessableEntity, f.sendRequest("POST", "/v1/rooms/algebra/"+action, "", "Idempotency-Key", "ban").Code)
+	}
+	require.Equal(t, http.StatusOK, f.sendRequest("POST", "/v1/rooms/algebra/force-delete", "", "Idempotency-Key", "deletion").Code)
+	require.Equal(t, http.StatusUnprocessableEntity, f.sendRequest("PUT", "/v1/rooms/algebra/bans/alice", "", "Idempotency-Key", "deletion").Code)
 }

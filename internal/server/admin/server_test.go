@@ -38,16 +38,21 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, roomNames ...string) *fixture {
-	f, key := &fixture{t: t, store: memstore.New(), handleCommand: func(store.Node) error { return nil }}, auth.GenerateKey()
-	var err error
-	f.secret, err = admin.DeriveToken(key)
-	require.NoError(t, err)
-	f.server, err = admin.NewServer(key, newerFormatStore{f.store}, f, func(roomName string) { f.claimRoom(roomName, "first") })
-	require.NoError(t, err)
+	f := &fixture{t: t, store: memstore.New(), handleCommand: func(store.Node) error { return nil }}
+	f.createServer(newerFormatStore{f.store})
 	for _, name := range roomNames {
 		f.claimRoom(name, "first")
 	}
 	return f
+}
+
+func (f *fixture) createServer(roomStore admin.Store) {
+	key := auth.GenerateKey()
+	var err error
+	f.secret, err = admin.DeriveToken(key)
+	require.NoError(f.t, err)
+	f.server, err = admin.NewServer(key, roomStore, f, func(roomName string) { f.claimRoom(roomName, "first") })
+	require.NoError(f.t, err)
 }
 
 func (f *fixture) SendCommand(_ context.Context, target store.Node, command admin.Command) (admin.CommandResult, error) {
@@ -190,7 +195,7 @@ func TestAnyValidNameIsAddressable(t *testing.T) {
 func (f *fixture) storeReleasedRoom(roomName string, bannedAt time.Time) {
 	fence := storetest.ClaimRoom(f.t, f.store, roomName, 0)
 	batch := room.State{}.BeginBatch(fence.Epoch, bannedAt)
-	batch.Moderate(room.Moderation{Action: room.ModerationBan, Identity: "alice"})
+	batch.Moderate(room.Moderation{IdempotencyKey: "ban", Action: room.ModerationBan, Identity: "alice"})
 	require.NoError(f.t, f.store.Commit(f.t.Context(), store.Commit{Fence: fence, Data: batch.Batch.Encode()}))
 	fence.NextIndex++
 	require.NoError(f.t, f.store.ReleaseRoom(f.t.Context(), store.Release{Fence: fence}))

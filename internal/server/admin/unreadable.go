@@ -18,6 +18,9 @@ type DeletedRoom struct {
 // forceDeleteRoom writes to the store directly, because no node may be able to run the room.
 func (s *Server) forceDeleteRoom(request *http.Request) (any, error) {
 	ctx, deleted, id, deletion := request.Context(), DeletedRoom{Name: request.PathValue("room")}, getReceiptID(request), receipt{Command: "force-delete"}
+	if err := s.refuseModerationKey(request); err != nil {
+		return nil, err
+	}
 	_, err := retryUntilFinal(ctx, func() (any, error) {
 		if precondition := getPrecondition(ctx); precondition != 0 && precondition != s.readRoomChecksum(ctx, deleted.Name) {
 			return nil, errOutdatedPrecondition

@@ -52,15 +52,16 @@ func (s *Server) newModerationHandler(action room.ModerationAction) handler {
 		if err != nil {
 			return nil, err
 		}
-		return s.moderateRoom(request.Context(), Command{Room: request.PathValue("room"), Moderation: &moderation})
+		result, err := s.moderateRoom(request, Command{Room: request.PathValue("room"), Moderation: &moderation})
+		return result, s.saveRefusal(request.Context(), getReceiptID(request), describeRequest(request), err)
 	}
 }
 
-// moderateRoom repeats command until it is confirmed or rejected. If ctx ends first, the error tells whether it was saved.
-func (s *Server) moderateRoom(ctx context.Context, command Command) (room.ModerationResult, error) {
+// moderateRoom repeats command until it is confirmed or rejected. If request ends first, the error tells whether it was saved.
+func (s *Server) moderateRoom(request *http.Request, command Command) (room.ModerationResult, error) {
 	var unconfirmed unconfirmedError
-	result, err := retryUntilFinal(ctx, func() (room.ModerationResult, error) {
-		result, err := s.attemptModeration(ctx, command)
+	result, err := retryUntilFinal(request.Context(), func() (room.ModerationResult, error) {
+		result, err := s.attemptModeration(request, command)
 		errors.As(err, &unconfirmed)
 		return result, err
 	})
@@ -71,8 +72,13 @@ func (s *Server) moderateRoom(ctx context.Context, command Command) (room.Modera
 }
 
 // attemptModeration opens a room that has no owner if it is stored, or if command has to hold at its first join.
-func (s *Server) attemptModeration(ctx context.Context, command Command) (result room.ModerationResult, err error) {
+func (s *Server) attemptModeration(request *http.Request, command Command) (result room.ModerationResult, err error) {
+	ctx := request.Context()
 	ownership, err := s.readOwnership(ctx, command.Room)
+	if id := getReceiptID(request); id != "" && err == nil {
+		// This follows the read of the revision, as in isMoveFinished.
+		_, err = s.readReceipt(ctx, id, describeRequest(request))
+	}
 	if err != nil {
 		return result, err
 	}
@@ -126,13 +132,17 @@ func (s *Server) moveRoom(request *http.Request) (any, error) {
 // firstOwner. That defaults to the owner at the start.
 func (s *Server) executeMove(request *http.Request, command Command, firstOwner string) (Room, error) {
 	ctx, firstEpoch := request.Context(), int64(0)
+	if err := s.refuseAmbiguousTarget(ctx, command.Move.Node); err != nil {
+		return Room{}, err
+	}
 	_, err := retryUntilFinal(ctx, func() (room.ModerationResult, error) {
 		ownership, err := s.readOwnership(ctx, command.Room)
 		if err == nil && ownership.Epoch == 0 {
 			err = protocol.Errorf(CodeNotFound, "no node runs room %q", command.Room)
 		}
 		firstOwner, firstEpoch = cmp.Or(firstOwner, ownership.Owner.Incarnation), cmp.Or(firstEpoch, ownership.Epoch)
-		isAtTarget := ownership.Owner.Name == command.Move.Node || command.Move.Node == "" && ownership.Owner.Incarnation != firstOwner
+		isAtTarget := ownership.Owner.Name == command.Move.Node || command.Move.Node != "" && ownership.Owner.Incarnation == command.Move.Node ||
+			command.Move.Node == "" && ownership.Owner.Incarnation != firstOwner
 		// An owner that is the target from the start gets the command too, so that it refuses earlier moves.
 		if err != nil || isAtTarget && (ownership.Epoch != firstEpoch || command.Move.Node == "") {
 			return room.ModerationResult{}, err
@@ -149,18 +159,30 @@ func (s *Server) executeMove(request *http.Request, command Command, firstOwner 
 	return describeRoom(ownership, state), err
 }
 
+// refuseAmbiguousTarget leaves an unknown target to the owner.
+func (s *Server) refuseAmbiguousTarget(ctx context.Context, name string) error {
+	if name == "" {
+		return nil
+	}
+	records, err := retryUntilFinal(ctx, func() (store.Update, error) { return s.readRecords(ctx) })
+	if _, selectErr := selectNode(name, records); selectErr != nil && classifyError(selectErr).Code == CodeAmbiguousNode {
+		return selectErr
+	}
+	return err
+}
+
 // newDrainHandler returns a handler that succeeds once the node's record has the requested state, so
 // that placement on every node takes it into account. The node gets the command even if its record has
 // that state from the start, so that it refuses earlier ones.
 func (s *Server) newDrainHandler(draining bool) handler {
 	return func(request *http.Request) (any, error) {
 		ctx, acknowledgedIncarnation, first := request.Context(), "", receipt{}
-		return retryUntilFinal(ctx, func() (Node, error) {
+		node, err := retryUntilFinal(ctx, func() (Node, error) {
 			records, err := s.readRecords(ctx)
 			if err != nil {
 				return Node{}, err
 			}
-			node, err := selectNode(request, records)
+			node, err := selectNode(request.PathValue("node"), records)
 			if err != nil || node.Draining == draining && node.Incarnation == acknowledgedIncarnation {
 				return node, err
 			}
@@ -178,6 +200,7 @@ func (s *Server) newDrainHandler(draining bool) handler {
 			}
 			return node, cmp.Or(err, fmt.Errorf("node %q has not updated its record", node.Name))
 		})
+		return node, s.saveRefusal(ctx, getReceiptID(request), describeRequest(request), err)
 	}
 }
 

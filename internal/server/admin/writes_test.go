@@ -1,6 +1,8 @@
 package admin_test
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"testing"
 
@@ -8,6 +10,8 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/server/admin"
 	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/internal/store/memstore"
+	"github.com/wovenleaf/rsfu/internal/store/storetest"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -51,6 +55,37 @@ func TestNodesWithOneNameAreListedAndAddressedByIncarnation(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, nodes, 2)
 	require.Equal(t, http.StatusConflict, f.sendRequest("PUT", "/v1/nodes/clone/drain", "").Code)
+	f.claimRoom("algebra", "other")
+	require.Contains(t, f.sendRequest("POST", "/v1/rooms/algebra/move", `{"node": "clone"}`).Body.String(), admin.CodeAmbiguousNode)
 	require.Empty(t, f.commands)
 	require.Contains(t, f.sendRequest("GET", "/v1/nodes/second", "").Body.String(), `"room_count":1`)
+}
+
+func TestPageAfterANodeNameOmitsThatNode(t *testing.T) {
+	f, first, second := newFixture(t), storetest.NewNode("first"), storetest.NewNode("second")
+	for _, node := range []store.Node{first, second} {
+		require.NoError(t, f.store.PutNode(t.Context(), store.NodeRecord{Node: node}))
+	}
+	page := f.sendRequest("GET", "/v1/nodes?after="+first.Name, "").Body.String()
+	require.NotContains(t, page, first.Name)
+	require.Contains(t, page, second.Name)
+}
+
+// renewingStore renews a lease just before its removal.
+type renewingStore struct{ *memstore.Store }
+
+func (s renewingStore) RemoveNode(ctx context.Context, lapse store.Lapse) error {
+	_, err := s.RenewLease(ctx, lapse.Incarnation)
+	return errors.Join(err, s.Store.RemoveNode(ctx, lapse))
+}
+
+func TestRemovalOfANodeSucceedsOnlyIfItsRecordIsDeleted(t *testing.T) {
+	f, node := newFixture(t), storetest.NewNode("first")
+	f.storeSweptNode(node)
+	f.createServer(renewingStore{f.store})
+	require.Equal(t, http.StatusNotFound, f.sendRequest("DELETE", "/v1/nodes/"+node.Name, "").Code)
+
+	f.createServer(f.store)
+	require.Equal(t, http.StatusOK, f.sendRequest("DELETE", "/v1/nodes/"+node.Name, "").Code)
+	require.Empty(t, f.store.ListRecords().Nodes)
 }
