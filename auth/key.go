@@ -27,11 +27,26 @@ const MinKeyBytes = 32
 type Key struct {
 	// secret is a pointer so that printing a struct that contains a Key shows only an address.
 	secret *string
+	// secondary is set while a cluster's key is being replaced.
+	secondary *Key
+}
+
+// WithSecondary returns a key that signs like k, and also verifies the tokens of secondary.
+func (k Key) WithSecondary(secondary Key) Key {
+	return Key{secret: k.secret, secondary: &Key{secret: secondary.secret}}
+}
+
+// ListKeys returns k and its secondary key, if it has one.
+func (k Key) ListKeys() []Key {
+	if k.secondary == nil {
+		return []Key{k}
+	}
+	return []Key{k, *k.secondary}
 }
 
 // GenerateKey returns a key of at least 256 random bits.
 func GenerateKey() Key {
-	return Key{new(rand.Text() + rand.Text())}
+	return Key{secret: new(rand.Text() + rand.Text())}
 }
 
 // ParseKey returns the key whose secret is text without surrounding white space or byte order mark.
@@ -43,7 +58,7 @@ func ParseKey(text string) (Key, error) {
 	if len(secret) < MinKeyBytes {
 		return Key{}, fmt.Errorf("key has %d bytes, expected at least %d", len(secret), MinKeyBytes)
 	}
-	return Key{&secret}, nil
+	return Key{secret: &secret}, nil
 }
 
 // ReadKeyFile parses the file at path with ParseKey.
@@ -81,6 +96,18 @@ func (k Key) DeriveSecret(purpose string) (string, error) {
 	// The signing input of a JWT has no space, so the result is never a token's signature.
 	mac.Write([]byte("rsfu " + purpose))
 	return hex.EncodeToString(mac.Sum(nil)), nil
+}
+
+// DeriveSecrets returns the DeriveSecret of each of ListKeys.
+func (k Key) DeriveSecrets(purpose string) (secrets []string, err error) {
+	for _, key := range k.ListKeys() {
+		secret, err := key.DeriveSecret(purpose)
+		if err != nil {
+			return nil, err
+		}
+		secrets = append(secrets, secret)
+	}
+	return secrets, nil
 }
 
 func (k Key) toTokenKey() tokenKey {

@@ -100,7 +100,11 @@ func (s *Signer) Sign(claims Claims) (string, error) {
 // Verify checks token at the time now. With ErrTokenExpired it also returns the authentic claims,
 // which still identify the session of a join that is being retried.
 func (k Key) Verify(token string, now time.Time) (Claims, error) {
-	return verifyToken(token, now, k.toTokenKey().getVerificationMaterial)
+	claims, err := verifyToken(token, now, k.toTokenKey().getVerificationMaterial)
+	if k.secondary != nil && errors.Is(err, jwt.ErrTokenSignatureInvalid) {
+		return k.secondary.Verify(token, now)
+	}
+	return claims, err
 }
 
 // verifyToken leaves it to findKey to pin the algorithm.

@@ -15,7 +15,7 @@ import (
 )
 
 func TestAdminCommandVerifiesTheNodeWithTheCAFile(t *testing.T) {
-	server := httptest.NewTLSServer(bearer.RequireToken("token", http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+	server := httptest.NewTLSServer(bearer.RequireToken([]string{"token"}, http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
 		_, _ = io.WriteString(response, `{"items": []}`)
 	})))
 	defer server.Close()

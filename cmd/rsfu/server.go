@@ -23,6 +23,8 @@ type serverCommand struct {
 	Store   []string `required:"" placeholder:"HOST:PORT" help:"Client addresses of the store members, or of a dedicated etcd cluster."`
 	KeyFile string   `required:"" help:"File with the cluster's key: at least 32 bytes of random text."`
 
+	SecondaryKeyFile string `placeholder:"FILE" help:"File with another key that is accepted while the cluster's key is replaced."`
+
 	Host string `placeholder:"NAME" help:"Machine that runs this node. Standbys are on another one. Default: the host name."`
 	Zone string `placeholder:"NAME" help:"Availability zone of this node. Standbys are in another one, and admission reserves the largest. Default: none."`
 
@@ -51,6 +53,13 @@ func (c *serverCommand) Run(ctx context.Context) error {
 	key, err := auth.ReadKeyFile(c.KeyFile)
 	if err != nil {
 		return fmt.Errorf("--key-file: %w", err)
+	}
+	if c.SecondaryKeyFile != "" {
+		secondaryKey, err := auth.ReadKeyFile(c.SecondaryKeyFile)
+		if err != nil {
+			return fmt.Errorf("--secondary-key-file: %w", err)
+		}
+		key = key.WithSecondary(secondaryKey)
 	}
 	hugepage.AdviseHeap()
 	fdtable.Reserve()

@@ -64,17 +64,17 @@ func DeriveToken(key auth.Key) (string, error) {
 	return key.DeriveSecret(TokenPurpose)
 }
 
-// NewServer returns a server that accepts the bearer token DeriveToken(key). openRoom asks, without
+// NewServer returns a server that accepts the DeriveToken of each of key.ListKeys. openRoom asks, without
 // waiting, that some node claim a room that has no owner.
 func NewServer(key auth.Key, roomStore Store, peers Peers, openRoom func(roomName string)) (*Server, error) {
-	token, err := DeriveToken(key)
+	tokens, err := key.DeriveSecrets(TokenPurpose)
 	if err != nil {
 		return nil, err
 	}
 	s := &Server{store: roomStore, peers: peers, openRoom: openRoom, mux: http.NewServeMux()}
 	s.records, s.listReads = newSharedRead(), semaphore.NewWeighted(maxConcurrentReads)
 	for pattern, handle := range s.listRoutes() {
-		s.mux.Handle(pattern, bearer.RequireToken(token, s.applyPrecondition(handle)))
+		s.mux.Handle(pattern, bearer.RequireToken(tokens, s.applyPrecondition(handle)))
 	}
 	s.mux.HandleFunc("GET /v1/openapi.yaml", func(response http.ResponseWriter, _ *http.Request) {
 		response.Header().Set("Content-Type", "application/yaml")

@@ -28,8 +28,10 @@ const (
 type Monitor struct {
 	// descriptor is not registered with Go's poller, so that a datagram wakes no thread. Run reads it once per interval.
 	descriptor int
-	secret     []byte
-	startTime  time.Time
+	// secret authenticates sent heartbeats, and any of acceptedSecrets received ones.
+	secret          []byte
+	acceptedSecrets [][]byte
+	startTime       time.Time
 	// updates are applied to the detector by Run.
 	updates *mailbox.Mailbox[func(*health.Detector)]
 
@@ -53,9 +55,13 @@ type outgoingHeartbeat struct {
 
 // Listen binds the UDP port of address.
 func Listen(address netip.AddrPort, key auth.Key) (*Monitor, error) {
-	secret, err := key.DeriveSecret(secretPurpose)
+	secrets, err := key.DeriveSecrets(secretPurpose)
 	if err != nil {
 		return nil, err
+	}
+	var acceptedSecrets [][]byte
+	for _, secret := range secrets {
+		acceptedSecrets = append(acceptedSecrets, []byte(secret))
 	}
 	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
 	if err != nil {
@@ -67,7 +73,7 @@ func Listen(address netip.AddrPort, key auth.Key) (*Monitor, error) {
 		return nil, err
 	}
 	return &Monitor{
-		descriptor: descriptor, secret: []byte(secret), startTime: time.Now(),
+		descriptor: descriptor, secret: acceptedSecrets[0], acceptedSecrets: acceptedSecrets, startTime: time.Now(),
 		updates: mailbox.New[func(*health.Detector)](), receivers: map[string]*receiver{},
 	}, nil
 }
@@ -141,8 +147,11 @@ func (m *Monitor) readHeartbeats() (heartbeats []health.Heartbeat) {
 		if err != nil {
 			break
 		}
-		if heartbeat, err := health.DecodeHeartbeat(m.secret, m.buffer[:size]); err == nil {
-			heartbeats = append(heartbeats, heartbeat)
+		for _, secret := range m.acceptedSecrets {
+			if heartbeat, err := health.DecodeHeartbeat(secret, m.buffer[:size]); err == nil {
+				heartbeats = append(heartbeats, heartbeat)
+				break
+			}
 		}
 	}
 	return heartbeats

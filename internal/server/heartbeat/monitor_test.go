@@ -47,7 +47,11 @@ func startNode(t *testing.T, key auth.Key, name string) *testNode {
 // startCluster returns three nodes once the first has echoed a heartbeat of the second.
 func startCluster(t *testing.T) (first, second *testNode) {
 	key := auth.GenerateKey()
-	first, second, third := startNode(t, key, "first"), startNode(t, key, "second"), startNode(t, key, "third")
+	return startClusterWithKeys(t, key, key)
+}
+
+func startClusterWithKeys(t *testing.T, firstKey, otherKey auth.Key) (first, second *testNode) {
+	first, second, third := startNode(t, firstKey, "first"), startNode(t, otherKey, "second"), startNode(t, otherKey, "third")
 	first.SetMembers([]health.Member{second.member, third.member})
 	second.SetMembers([]health.Member{first.member, third.member})
 	third.SetMembers([]health.Member{first.member, second.member})
@@ -65,6 +69,11 @@ func (n *testNode) requireEvent(t *testing.T, expected health.Event) {
 	case <-time.After(testTimeout):
 		require.Fail(t, "no event", "expected %+v", expected)
 	}
+}
+
+func TestHeartbeatOfTheSecondaryKeyIsAccepted(t *testing.T) {
+	oldKey, newKey := auth.GenerateKey(), auth.GenerateKey()
+	startClusterWithKeys(t, newKey.WithSecondary(oldKey), oldKey.WithSecondary(newKey))
 }
 
 func TestSuspendedNodeIsSilent(t *testing.T) {

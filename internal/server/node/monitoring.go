@@ -21,8 +21,8 @@ func (n *node) newMonitoringHandler() (http.Handler, error) {
 	if n.config.AdminListenAddress.Addr().IsLoopback() {
 		return mux, nil
 	}
-	token, err := n.config.Key.DeriveSecret(MetricsPurpose)
-	return bearer.RequireToken(token, mux), err
+	tokens, err := n.config.Key.DeriveSecrets(MetricsPurpose)
+	return bearer.RequireToken(tokens, mux), err
 }
 
 func (n *node) takeSnapshot() metrics.Snapshot {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/cluster"
@@ -30,7 +31,7 @@ const (
 // NewHandler returns the peer API of incarnation, which uses the store storeID. It passes requests to deliver,
 // which must not block, and serves the result of getStatus as JSON.
 func NewHandler(key auth.Key, incarnation, storeID string, deliver func(cluster.Input), getStatus func() any, execute CommandExecutor) (http.Handler, error) {
-	token, err := key.DeriveSecret(tokenPurpose)
+	tokens, err := key.DeriveSecrets(tokenPurpose)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +47,7 @@ func NewHandler(key auth.Key, incarnation, storeID string, deliver func(cluster.
 	mux.HandleFunc("GET "+statusPath, func(response http.ResponseWriter, _ *http.Request) {
 		writeJSON(response, getStatus())
 	})
-	return bearer.RequireToken(token, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+	return bearer.RequireToken(tokens, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		response.Header().Set(incarnationHeader, incarnation)
 		mux.ServeHTTP(response, request)
 	})), nil
@@ -56,12 +57,17 @@ func NewHandler(key auth.Key, incarnation, storeID string, deliver func(cluster.
 // this address if it belonged to one of their peers, as after the store was lost and recreated.
 func requireStore(storeID string, next http.Handler) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
-		if senderStoreID := request.Header.Get(storeHeader); senderStoreID != storeID {
+		if senderStoreID := request.Header.Get(storeHeader); trimKeyHash(senderStoreID) != trimKeyHash(storeID) {
 			http.Error(response, fmt.Sprintf("sender's store id %q differs from this node's, %q", senderStoreID, storeID), http.StatusMisdirectedRequest)
 			return
 		}
 		next.ServeHTTP(response, request)
 	}
+}
+
+// trimKeyHash returns the part of a signaling.StoreID that does not change when the cluster's key is replaced.
+func trimKeyHash(storeID string) string {
+	return storeID[strings.IndexByte(storeID, '.')+1:]
 }
 
 func newInputHandler[T cluster.Input](deliver func(cluster.Input)) http.HandlerFunc {

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
@@ -37,9 +38,9 @@ func DeriveSecret(key auth.Key) (string, error) {
 
 // Sender posts signed messages to one URL. It is safe for concurrent use.
 type Sender struct {
-	url    string
-	signer *standardwebhooks.Webhook
-	client *http.Client
+	url     string
+	signers []*standardwebhooks.Webhook
+	client  *http.Client
 }
 
 // ValidateURL checks a receiver's URL. It may contain a credential, so no error of this package quotes it.
@@ -52,15 +53,19 @@ func ValidateURL(receiverURL string) error {
 
 // NewSender returns a sender to receiverURL, which must pass ValidateURL before Send is called.
 func NewSender(receiverURL string, key auth.Key) (*Sender, error) {
-	secret, err := DeriveSecret(key)
-	if err != nil {
-		return nil, err
+	var signers []*standardwebhooks.Webhook
+	for _, signingKey := range key.ListKeys() {
+		secret, err := DeriveSecret(signingKey)
+		if err != nil {
+			return nil, err
+		}
+		signer, err := standardwebhooks.NewWebhook(secret)
+		if err != nil {
+			return nil, err
+		}
+		signers = append(signers, signer)
 	}
-	signer, err := standardwebhooks.NewWebhook(secret)
-	if err != nil {
-		return nil, err
-	}
-	return &Sender{url: receiverURL, signer: signer, client: &http.Client{
+	return &Sender{url: receiverURL, signers: signers, client: &http.Client{
 		Timeout: requestTimeout, Transport: newTransport(),
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}, nil
@@ -103,9 +108,11 @@ func (s *Sender) buildRequest(ctx context.Context, message Message, now time.Tim
 		return nil, err
 	}
 	id := message.deriveID()
-	signature, err := s.signer.Sign(id, now, body)
-	if err != nil {
-		return nil, err
+	signatures := make([]string, len(s.signers))
+	for index, signer := range s.signers {
+		if signatures[index], err = signer.Sign(id, now, body); err != nil {
+			return nil, err
+		}
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.url, bytes.NewReader(body))
 	if err != nil {
@@ -114,6 +121,6 @@ func (s *Sender) buildRequest(ctx context.Context, message Message, now time.Tim
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set(standardwebhooks.HeaderWebhookID, id)
 	request.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
-	request.Header.Set(standardwebhooks.HeaderWebhookSignature, signature)
+	request.Header.Set(standardwebhooks.HeaderWebhookSignature, strings.Join(signatures, " "))
 	return request, nil
 }
