@@ -15,3 +15,10 @@ TLS handshakes held every slot of `MaxConnsPerHost`.
 **Cost.** A node has at most 256 requests in flight to an HTTPS receiver too. A receiver must accept HTTP/1.1.
 
 **Tests.** `TestConnectionOfAnUnansweredAttemptIsNotReused` and `TestStalledHandshakesReleaseTheirConnections`.
+
+## The wait for a connection counted as the receiver's time
+A lead of the tester of this fix. With over 256 busy rooms, a request waited inside net/http, under its timeout. A receiver that answered in 10 s then had 5 s, so
+webhooks that it accepted counted as failed. Requests now wait before their timeout starts, and are signed after the wait.
+
+The cost: with a receiver that never answers, each further 256 rooms delay an attempt by 15 s. `TestUnresponsiveReceiverIsLimitedInConnectionsAndTime` expected the waiting
+requests to fail unsent, and now expects 15 s for each. `TestWaitForAConnectionDoesNotShortenTheTimeout` shows the bug.

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/wovenleaf/rsfu/auth"
 )
@@ -41,6 +42,8 @@ type Sender struct {
 	url     string
 	signers []*standardwebhooks.Webhook
 	client  *http.Client
+	// attempts queues requests outside the client, whose timeout would include the wait for a connection.
+	attempts *semaphore.Weighted
 }
 
 // ValidateURL checks a receiver's URL. It may contain a credential, so no error of this package quotes it.
@@ -65,7 +68,7 @@ func NewSender(receiverURL string, key auth.Key) (*Sender, error) {
 		}
 		signers = append(signers, signer)
 	}
-	return &Sender{url: receiverURL, signers: signers, client: &http.Client{
+	return &Sender{url: receiverURL, signers: signers, attempts: semaphore.NewWeighted(maxConnections), client: &http.Client{
 		Timeout: requestTimeout, Transport: newTransport(),
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}, nil
@@ -85,6 +88,10 @@ func newTransport() *http.Transport {
 
 // Send makes one attempt, which succeeds if the receiver answers with a 2xx status.
 func (s *Sender) Send(ctx context.Context, message Message) error {
+	if err := s.attempts.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.attempts.Release(1)
 	request, err := s.buildRequest(ctx, message, time.Now())
 	if err != nil {
 		return err
