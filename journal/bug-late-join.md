@@ -27,6 +27,7 @@ Any claim of the room then follows that record, and a join waits until the watch
 Refusing all of them would have kept slow clients from creating a room on that node.
 
 **Cost.** One more dial for the second of two simultaneous joins of one identity, and for a reload that waits at a node without a replica while it takes the room.
-The cancellation for a room without an owner takes a store write, and up to 1 s. Above 256 in 10 s on one node, it waits or gets `retry`.
+The cancellation for a room without an owner takes a store write, and up to 1 s. Above 64 in 10 s on one node, it waits or gets `retry`.
+The first version allowed 256 whole hashes, with which anyone could have made every node broadcast 40 kB a second.
 
 **Tests.** `joinorder_test.go`, `canceledjoins_test.go`, `TestCanceledFirstJoinIsRefusedAtAnotherNode`, `TestJoinOnAnOlderConnectionDoesNotReplaceTheSession`, and the simulator's fault `delayed join`.

@@ -2,10 +2,9 @@ package cluster
 
 import (
 	"encoding/json"
-	"slices"
+	"maps"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -15,71 +14,64 @@ import (
 const (
 	// minCancellationRetention covers the 5 s in which an open connection may send its Hello, and holdTimeout.
 	minCancellationRetention = 10 * time.Second
-	// maxPublishedCancellations bounds their part of a node record to about 100 kB.
-	maxPublishedCancellations = 256
+	// maxPublishedCancellations bounds their part of a node record, which every node watches, to 3 kB.
+	maxPublishedCancellations = 64
 	// minJoinTimeout is how long an SDK waits for the reply to a join before it cancels it elsewhere.
 	minJoinTimeout = 1500 * time.Millisecond
 )
 
-// Cancellation refuses the joins with SecretHash below Generation.
-type Cancellation struct {
-	SecretHash room.SecretHash `json:"secret_hash"`
-	Generation uint64          `json:"generation"`
-}
+// Cancellations has, by session id, the generation below which joins are refused.
+type Cancellations map[string]uint64
 
 type publishedCancellation struct {
-	Cancellation
-	expiresAt time.Duration
+	generation uint64
+	expiresAt  time.Duration
 	// isStored tells that the watch has delivered a record with it.
 	isStored bool
 }
 
 type canceledJoins struct {
-	// current and previous have the generations of all nodes' recent cancellations.
-	current, previous map[room.SecretHash]uint64
+	// current and previous have the recent cancellations of all nodes, and published those of this one.
+	current, previous Cancellations
 	rotateAt          time.Duration
-	// published are those of this node.
-	published []*publishedCancellation
+	published         map[string]*publishedCancellation
 }
 
-func (c *canceledJoins) recordResume(uptime time.Duration, hash room.SecretHash, generation uint64) {
+func (c *canceledJoins) recordResume(uptime time.Duration, sessionID string, generation uint64) {
 	if uptime >= c.rotateAt {
-		c.previous, c.current, c.rotateAt = c.current, map[room.SecretHash]uint64{}, uptime+minCancellationRetention
+		c.previous, c.current, c.rotateAt = c.current, Cancellations{}, uptime+minCancellationRetention
 	}
-	c.current[hash] = max(c.current[hash], generation)
+	c.current[sessionID] = max(c.current[sessionID], generation)
 }
 
 func (c *canceledJoins) containsHello(held *heldHello) bool {
-	return held.Hello.Join != nil && held.Hello.Generation < max(c.current[held.secretHash], c.previous[held.secretHash])
-}
-
-func (c *canceledJoins) findPublished(hash room.SecretHash) *publishedCancellation {
-	if index := slices.IndexFunc(c.published, func(entry *publishedCancellation) bool { return entry.SecretHash == hash }); index >= 0 {
-		return c.published[index]
+	if held.Hello.Join == nil {
+		return false
 	}
-	return nil
+	sessionID := held.secretHash.DeriveSessionID()
+	return held.Hello.Generation < max(c.current[sessionID], c.previous[sessionID])
 }
 
 // listPublished drops the expired cancellations, and returns the others' element of the node record, if any.
 func (c *canceledJoins) listPublished(uptime time.Duration) []WaitingRoom {
-	if c.published = slices.DeleteFunc(c.published, func(entry *publishedCancellation) bool { return uptime >= entry.expiresAt }); len(c.published) == 0 {
+	maps.DeleteFunc(c.published, func(_ string, entry *publishedCancellation) bool { return uptime >= entry.expiresAt })
+	if len(c.published) == 0 {
 		return nil
 	}
-	var element WaitingRoom
-	for _, entry := range c.published {
-		element.Cancellations = append(element.Cancellations, entry.Cancellation)
+	cancellations := Cancellations{}
+	for sessionID, entry := range c.published {
+		cancellations[sessionID] = entry.generation
 	}
-	return []WaitingRoom{element}
+	return []WaitingRoom{{Cancellations: cancellations}}
 }
 
 // publishCancellation reports whether the store has the cancellation of held, which every later claim then follows.
 func (a *Agent) publishCancellation(held *heldHello) (isStored bool) {
-	c := &a.canceledJoins
-	c.recordResume(a.uptime, held.secretHash, held.Hello.Generation)
-	entry := c.findPublished(held.secretHash)
+	c, sessionID := &a.canceledJoins, held.secretHash.DeriveSessionID()
+	c.recordResume(a.uptime, sessionID, held.Hello.Generation)
+	entry := c.published[sessionID]
 	if entry == nil && len(c.published) < maxPublishedCancellations {
-		cancellation := Cancellation{SecretHash: held.secretHash, Generation: held.Hello.Generation}
-		c.published = append(c.published, &publishedCancellation{Cancellation: cancellation, expiresAt: a.uptime + minCancellationRetention})
+		c.published[sessionID] = &publishedCancellation{generation: held.Hello.Generation, expiresAt: a.uptime + minCancellationRetention}
 		a.unreported.nextReportAt = a.uptime
 	}
 	return entry != nil && entry.isStored
@@ -89,15 +81,15 @@ func (a *Agent) publishCancellation(held *heldHello) (isStored bool) {
 func (a *Agent) recordCancellations(update store.Update) {
 	for _, record := range update.Nodes {
 		var elements []struct {
-			Cancellations []Cancellation `json:"cancellations"`
+			Cancellations Cancellations `json:"cancellations"`
 		}
 		if record.WaitingSessions == "" || json.Unmarshal([]byte(record.WaitingSessions), &elements) != nil {
 			continue
 		}
 		for _, element := range elements {
-			for _, stored := range element.Cancellations {
-				a.canceledJoins.recordResume(a.uptime, stored.SecretHash, stored.Generation)
-				if entry := a.canceledJoins.findPublished(stored.SecretHash); entry != nil {
+			for sessionID, generation := range element.Cancellations {
+				a.canceledJoins.recordResume(a.uptime, sessionID, generation)
+				if entry := a.canceledJoins.published[sessionID]; entry != nil {
 					entry.isStored = true
 				}
 			}

@@ -33,7 +33,7 @@ type WaitingRoom struct {
 	// ClaimRequest is set only in the node record of the room's owner.
 	ClaimRequest *ClaimRequest `json:"claim_request,omitempty"`
 	// Cancellations is set only in a node record, in an element without a Room.
-	Cancellations []Cancellation `json:"cancellations,omitempty"`
+	Cancellations Cancellations `json:"cancellations,omitempty"`
 }
 
 // Handover asks a node to claim rooms. It has no reply: the sender sees the claims in the store.
