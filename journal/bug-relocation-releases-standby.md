@@ -19,3 +19,11 @@ With that backoff the first four nodes would always be due, so the node that has
 A client has one spare link, so a cluster of 60 nodes of which its media reaches one can take 3 minutes.
 
 **Tests.** `replica/verification_test.go` and `cluster/candidate_test.go`.
+
+| Case on five nodes | Before | After |
+| --- | --- | --- |
+| Crash while one client has no media (2 runs) | 6.1 and 6.2 s | 0.25 and 0.27 s |
+| Crash while one client waits at a node that the class cannot reach (3 runs) | No media in 40 s | 0.20 to 0.25 s |
+| A client's media reaches only the fourth other node | No media in 40 s | 18 s |
+
+**Open.** The owner does not learn that no client's media reaches its standby. After a crash that node takes the room and then relocates it, which took 5.2 s.

@@ -13,3 +13,6 @@ A standby without a permit does not stop unconditionally: if the owner is dead, 
 
 Tests: `TestClientLinksToItsStandbyWhileTheOwnerIsDegraded` and its counterpart in `web/test/unit/links.test.js`, `TestDegradedOwnerReversesAnActivationThatSplitsClientsWhoAllReachIt`, and `cluster/reversal_test.go`.
 The three cases had no media for their 20 s. One rerun each had gaps of 0.55, 3.98 and 1.56 s.
+
+Two limits remain. An activated standby names no successor, because the owner would not know of that replica, and could confirm a moderation that it bypasses.
+A node that is drained or lacks the store cannot serve a client by itself, because publishers send to one replica and nodes relay no media.

@@ -45,3 +45,5 @@ A drain takes up to 9.6 s longer for a room with a client that links to no targe
 | Reload without a route to the owner | No join in 40 s | Media 4.1 s after the fault |
 | Store replies time out | No mute or join in 40 s, and 503 for a ban | All succeed |
 | Stalling store, owner cut off from it | No mute in 20 s | 2.8 s |
+
+This fix made the replica tests' fixture add a packet to every ping. Packets alone keep a session present, so that weakened the tests of expiry. Only the tests that need media now enable it.

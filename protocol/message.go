@@ -83,6 +83,8 @@ type Hello struct {
 	// Suspects lists the node incarnations that the client cannot reach or that cannot commit.
 	// A node holds the Hello instead of redirecting it to one of them.
 	Suspects []string `json:"suspects,omitempty"`
+	// StandbyURL is that of the last Link. If that node has failed with the owner, no other waits for its claim.
+	StandbyURL string `json:"standby_url,omitempty"`
 	// Redirected tells that a Redirect named this node, which therefore does not place the room
 	// on another one.
 	Redirected bool `json:"redirected,omitzero"`
@@ -186,6 +188,8 @@ type Ping struct {
 	ReadyURL string `json:"ready_url,omitempty"`
 	// Activation tells the owner that the client sends to another replica.
 	Activation Activation `json:"activation,omitzero"`
+	// MediaSilent tells the owner that the client has stopped receiving on their transport.
+	MediaSilent bool `json:"media_silent,omitzero"`
 	// NeedsOwner tells another replica that the client has no owner that responds and can commit.
 	NeedsOwner bool `json:"needs_owner,omitzero"`
 	// OwnerSilent adds that the client receives neither messages nor media.

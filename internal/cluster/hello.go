@@ -30,7 +30,7 @@ func (a *Agent) handleRoute(input Route) {
 		return
 	}
 	route := a.getRoute(input.Room)
-	waiting := waitingClient{secretHash: room.HashSecret(input.Attach.Hello.Secret), arrivedAt: a.uptime}
+	waiting := waitingClient{secretHash: room.HashSecret(input.Attach.Hello.Secret), arrivedAt: a.uptime, standbyURL: input.Attach.Hello.StandbyURL}
 	if claims := input.Attach.Claims; input.Attach.Hello.Join != nil && claims.ExpiresAt.After(a.now) {
 		waiting.join = &replica.WaitingJoin{SecretHash: waiting.secretHash, Identity: claims.Identity, IssuedAtMicroseconds: claims.IssuedAt.UnixMicro()}
 	}

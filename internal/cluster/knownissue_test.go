@@ -43,3 +43,11 @@ func TestKnownIssueDrainedOwnerForwardsForAtMostTwoSeconds(t *testing.T) {
 	f.advanceTime(2 * time.Second)
 	require.Len(t, filterRoomInputs[replica.Stop](f), 1)
 }
+
+// The class then has no media until that node has relocated the room.
+func TestKnownIssueStandbyWithoutAMediaPathTakesACrashedOwnersRoom(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.sendReport(f.becomeStandby(roomName, peerA), replica.Report{LacksMediaPath: true})
+	f.stepAgent(cluster.NodeSuspected{Incarnation: peerA.Incarnation, HasCrashed: true})
+	f.requireClaim(store.ClaimCrash)
+}

@@ -73,6 +73,8 @@ func (r *refusal) recordOutcome(now time.Time, outcome ProbeOutcome) ProbeOutcom
 type waitingClient struct {
 	secretHash room.SecretHash
 	arrivedAt  time.Duration
+	// standbyURL is protocol.Hello.StandbyURL.
+	standbyURL string
 	// join is nil for a resume.
 	join *replica.WaitingJoin
 }
@@ -86,7 +88,7 @@ func (a *Agent) decideTakeover(entry ownerEntry, waiting waitingClient) *store.C
 	}
 	suspect := a.addWaitingSession(entry.Ownership, waiting)
 	if !a.isStandby(entry.Room) && !a.hasStandbyHadHeadStart(waiting) {
-		return nil
+		return a.decideEarlyTakeover(previous, suspect, waiting)
 	}
 	// A candidate already has waiting clients when the owner fails, so it could overtake the standby.
 	if local := a.replicas[entry.Room]; local != nil && local.isCandidate && a.uptime-suspect.aliveAt < standbyHeadStart {

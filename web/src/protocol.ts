@@ -97,6 +97,8 @@ export interface Hello {
   pending_generations?: number[];
   epoch?: number;
   suspects?: string[];
+  /** If this node has failed with the owner, no other waits for its claim. */
+  standby_url?: string;
   redirected?: boolean;
 }
 
@@ -112,6 +114,8 @@ export interface Ping {
   ready_url?: string;
   /** Tells the owner that the client sends to another replica. */
   activation?: Activation;
+  /** Tells the owner that the client has stopped receiving on their transport. */
+  media_silent?: boolean;
   /** Tells another replica that the client has no owner that responds and can commit. */
   needs_owner?: boolean;
   /** Adds that the client receives neither messages nor media. */

@@ -45,6 +45,8 @@ type fixture struct {
 	// helloDelay is the age of each connection when its Hello arrives.
 	helloDelay time.Duration
 
+	// sendsMedia adds a MediaReceived to each ping. It is off by default, because packets alone keep a session present.
+	sendsMedia bool
 	// keepsLinks gives every Hello protocol.CapabilityLinks.
 	keepsLinks       bool
 	lastConnectionID replica.ConnectionID
@@ -77,7 +79,7 @@ type connection struct {
 	identity string
 	ping     protocol.Ping
 	silent   bool
-	// isMediaBlocked withholds the MediaReceived that accompanies each ping.
+	// isMediaBlocked withholds the MediaReceived of fixture.sendsMedia.
 	isMediaBlocked bool
 
 	messages  []protocol.ServerMessage
@@ -220,7 +222,7 @@ func (f *fixture) advanceTime(duration time.Duration) {
 		for _, id := range slices.Sorted(maps.Keys(f.connections)) {
 			if c := f.connections[id]; !c.silent && c.welcome != nil {
 				pings = append(pings, c.buildPing())
-				if !c.isMediaBlocked {
+				if f.sendsMedia && !c.isMediaBlocked {
 					pings = append(pings, replica.MediaReceived{TransportID: uint64(c.id)})
 				}
 			}

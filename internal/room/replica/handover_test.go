@@ -77,6 +77,7 @@ func TestHandoverProceedsWithoutLinksAfterATimeout(t *testing.T) {
 
 func TestOptionalHandoverWaitsForLinksUntilItIsCanceled(t *testing.T) {
 	f := newLinkFixture(t)
+	f.sendsMedia = true
 	alice := f.joinRoom("alice")
 	f.stepOwner(replica.PrepareHandover{Target: otherNode, Optional: true})
 	f.advanceTime(10 * time.Second)
@@ -91,6 +92,7 @@ func TestOptionalHandoverWaitsForLinksUntilItIsCanceled(t *testing.T) {
 
 func TestPartlyUnreachableRoomMovesOnlyWhenConnectedClientsHaveALink(t *testing.T) {
 	f := newLinkFixture(t)
+	f.sendsMedia = true
 	alice := f.joinRoom("alice")
 	f.closeSocket(f.joinRoom("bob"))
 	f.reportWaiting("bob", 5*time.Second)
@@ -103,6 +105,7 @@ func TestPartlyUnreachableRoomMovesOnlyWhenConnectedClientsHaveALink(t *testing.
 
 func TestOwnerReversesAnActivationOnlyIfItCanCommit(t *testing.T) {
 	f := newLinkFixture(t)
+	f.sendsMedia = true
 	alice := f.joinRoom("alice")
 	alice.ping.Activation = protocol.Activation{Epoch: f.epoch, Number: 1}
 	f.stepOwner(replica.Status{Degraded: true})

@@ -70,6 +70,7 @@ func TestNextOwnerContinuesAtTheSavedCursor(t *testing.T) {
 
 func TestCursorGetsItsOwnCommitOnlyAfterAnIdleMinute(t *testing.T) {
 	f, _ := newWebhookFixture(t)
+	f.sendsMedia = true
 	f.confirmDeliveries(3)
 	f.advanceTime(time.Minute - tick)
 	require.Len(t, f.commits, 1)

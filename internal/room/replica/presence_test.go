@@ -22,6 +22,7 @@ func (f *fixture) sendMedia(c *connection, duration time.Duration) {
 
 func TestSessionWithOnlyMediaIsPresentAndCanBeModerated(t *testing.T) {
 	f := newFixture(t)
+	f.sendsMedia = true
 	alice, bob := f.joinRoom("alice"), f.joinRoom("bob")
 	alice.silent = true
 	f.sendMedia(alice, 2*time.Minute)
@@ -37,6 +38,7 @@ func TestSessionWithOnlyMediaIsPresentAndCanBeModerated(t *testing.T) {
 
 func TestResumeWindowStartsAtTheLastPacket(t *testing.T) {
 	f := newFixture(t)
+	f.sendsMedia = true
 	alice, bob := f.joinRoom("alice"), f.joinRoom("bob")
 	alice.silent = true
 	f.sendMedia(alice, time.Minute)

@@ -25,6 +25,8 @@ const (
 	// senderSilenceTimeout is how long a responsive client with an unmuted track may send no packet. It covers
 	// the fallback to TCP. mediaPresenceTimeout applies to any other client.
 	senderSilenceTimeout = 4 * time.Second
+	// downlinkSilenceTimeout is the same from a protocol.Ping.MediaSilent, which follows 2.5 s of silence or more.
+	downlinkSilenceTimeout = 1500 * time.Millisecond
 )
 
 // WaitingJoin is a join that another node holds, with the claims of its verified, unexpired token.
@@ -127,14 +129,22 @@ func (w *writer) advanceReachability(elapsed time.Duration) {
 		if w.isResponsive(session) && session.transport.hasStreams {
 			session.mediaSilentFor += elapsed
 		}
+		if !w.isResponsive(session) || !session.connection.lastPing.MediaSilent {
+			session.downlinkSilentFor = 0
+		} else if w.uptime-session.mediaReceivedAt < trailingMediaDuration {
+			session.downlinkSilentFor += elapsed
+		}
 	}
 	if w.degradedFor += elapsed; !w.status.Degraded {
 		w.degradedFor = 0
 	}
 }
 
-// lacksMedia reports whether the session's client reaches this node by signaling only.
+// lacksMedia reports whether the session's client reaches this node by signaling, but not by media in both directions.
 func (w *writer) lacksMedia(session *session) bool {
+	if session.downlinkSilentFor >= downlinkSilenceTimeout {
+		return w.isResponsive(session)
+	}
 	if session.mediaSilentFor < senderSilenceTimeout || !w.isResponsive(session) {
 		return false
 	}

@@ -34,6 +34,7 @@ func (f *fixture) startRelocatedOwner(relocationCount int) {
 
 func TestRoomMovesToTheNodeThatItsClientsReachByMedia(t *testing.T) {
 	f := newLinkFixture(t)
+	f.sendsMedia = true
 	f.stepOwner(replica.Status{StandbyURL: otherNode.URL, FallbackNodes: []store.Node{otherNode, thirdNode}})
 	alice, bob := f.joinRoom("alice"), f.joinRoom("bob")
 	alice.isMediaBlocked, bob.ping.ReadyURL = true, thirdNode.URL
@@ -47,6 +48,7 @@ func TestRoomMovesToTheNodeThatItsClientsReachByMedia(t *testing.T) {
 
 func TestRoomMovesToTheSecondReporterIfAClientCannotReachTheFirst(t *testing.T) {
 	f := newLinkFixture(t)
+	f.sendsMedia = true
 	f.joinRoom("alice").ping.ReadyURL = thirdNode.URL
 	f.closeSocket(f.joinRoom("bob"))
 	f.repeatInputs(5*time.Second, buildWaiting(otherNode, "bob"), buildWaiting(thirdNode, "bob"))
@@ -66,6 +68,7 @@ func TestRoomMovesForAWaitingJoinUnlessItIsBanned(t *testing.T) {
 
 func TestDegradedOwnerHandsOverToANodeThatHasHadTheStoreForTwoSeconds(t *testing.T) {
 	f := newLinkFixture(t)
+	f.sendsMedia = true
 	f.joinRoom("alice")
 	f.stepOwner(replica.Status{Degraded: true})
 	report := buildWaiting(otherNode, "alice")
@@ -129,6 +132,7 @@ func TestNoSessionExpiresWhileTheWatchLags(t *testing.T) {
 func TestDegradedOwnerReversesAnActivationThatSplitsClientsWhoAllReachIt(t *testing.T) {
 	for _, isCarolSilent := range []bool{false, true} {
 		f := newLinkFixture(t)
+		f.sendsMedia = true
 		f.joinRoom("alice").ping.Activation = protocol.Activation{Epoch: f.epoch, Number: 1}
 		f.joinRoom("bob")
 		f.joinRoom("carol").silent = isCarolSilent
@@ -141,6 +145,7 @@ func TestDegradedOwnerReversesAnActivationThatSplitsClientsWhoAllReachIt(t *test
 
 func TestAnotherUnservedClientEndsTheBackoffOfACandidate(t *testing.T) {
 	f := newLinkFixture(t)
+	f.sendsMedia = true
 	f.stepOwner(replica.Status{StandbyURL: otherNode.URL, FallbackNodes: []store.Node{otherNode, thirdNode}})
 	f.joinRoom("alice").isMediaBlocked = true
 	bob := f.joinRoom("bob")
@@ -183,4 +188,17 @@ func TestRoomWithABlockedPageMovesToItsStandbyOrForMoreClients(t *testing.T) {
 		f.repeatInputs(time.Second, inputs...)
 		require.Equal(t, &target, f.handover)
 	}
+}
+
+func TestRoomMovesIfOnlyItsOutgoingMediaIsDropped(t *testing.T) {
+	f := newCandidateFixture(t)
+	alice := f.joinRoom("alice")
+	alice.ping.ReadyURL = otherNode.URL
+	for range 9 {
+		alice.ping.MediaSilent = !alice.ping.MediaSilent
+		f.advanceTime(time.Second)
+	}
+	require.Nil(t, f.attemptTarget)
+	f.advanceTime(1500 * time.Millisecond)
+	require.Equal(t, &otherNode, f.handover)
 }

@@ -57,8 +57,10 @@ type ownerState struct {
 	absentFor time.Duration
 	// mediaSilentFor is how long the client has been responsive since the last packet on any of its transports.
 	mediaSilentFor time.Duration
-	waiting        *waitingPeriod
-	rejected       rejectedTracks
+	// downlinkSilentFor is how long the client has sent protocol.Ping.MediaSilent while its own packets arrived.
+	downlinkSilentFor time.Duration
+	waiting           *waitingPeriod
+	rejected          rejectedTracks
 }
 
 type connection struct {

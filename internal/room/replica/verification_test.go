@@ -15,6 +15,7 @@ var standbyLink, candidateLink = protocol.Link{URL: otherNode.URL}, protocol.Lin
 
 func newCandidateFixture(t *testing.T) *fixture {
 	f := newLinkFixture(t)
+	f.sendsMedia = true
 	f.stepOwner(replica.Status{StandbyURL: otherNode.URL, CandidateURL: thirdNode.URL, FallbackNodes: []store.Node{otherNode}, OtherNodes: []store.Node{thirdNode}})
 	return f
 }
@@ -70,7 +71,7 @@ func TestClientThatCannotLinkMustReachTheTargetWithAHello(t *testing.T) {
 	// With keepsLinks it is the target that accepts no feed.
 	for _, keepsLinks := range []bool{false, true} {
 		f := newFixture(t)
-		f.keepsLinks = keepsLinks
+		f.keepsLinks, f.sendsMedia = keepsLinks, true
 		alice := f.joinRoom("alice")
 		f.closeSocket(f.joinRoom("bob"))
 		f.repeatInputs(time.Minute, buildWaiting(thirdNode, "bob"))

@@ -134,6 +134,9 @@ func (c *Client) buildHello(opened *attempt) *protocol.Hello {
 	if c.search != nil && !opened.isPassive {
 		hello.Suspects = slices.Clone(c.search.suspects)
 		hello.Redirected = c.search.addTarget(opened.url, c.uptime).incarnation != ""
+		if c.welcome != nil && c.welcome.Link != nil {
+			hello.StandbyURL = c.welcome.Link.URL
+		}
 	}
 	c.setIntent(opened.negotiator)
 	if message := opened.negotiator.Negotiate().Message; message != nil {

@@ -37,6 +37,7 @@ func (c *Client) buildPing(l *link) (ping protocol.Ping) {
 		ping.OwnerSilent = ping.NeedsOwner && !c.isOwnerResponsive() && !c.isMediaFlowing()
 		return ping
 	}
+	ping.MediaSilent = l.transport.isSilent
 	if c.isStandbyUrgent() {
 		if target := c.findLinkByURL(c.welcome.Link.URL); target.isReady() && target.hasCurrentConnection() && c.hasReceivedWithin(target, passiveSilenceTimeout) {
 			ping.ReadyURL = target.node.URL

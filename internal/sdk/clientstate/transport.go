@@ -21,6 +21,8 @@ type transport struct {
 	// stableAt is the last uptime at which a Step began without an outstanding offer.
 	stableAt time.Duration
 	ready    bool
+	// isSilent tells that the last PathChanged was PathDisconnected.
+	isSilent bool
 }
 
 // newTransport returns the transport whose first offer was in the Hello of welcomed.
@@ -140,6 +142,6 @@ func (c *Client) handlePathChanged(change PathChanged) {
 	case change.State == PathFailed:
 		c.closeLink(l)
 	default:
-		l.transport.ready = change.State == PathConnected
+		l.transport.ready, l.transport.isSilent = change.State == PathConnected, change.State == PathDisconnected
 	}
 }

@@ -45,6 +45,7 @@ function buildHello(client: Client, opened: Attempt): Hello {
     passive: isPassive,
     capabilities: [CAPABILITY_LINKS],
     suspects: search?.suspects,
+    standby_url: search ? welcome?.link?.url : undefined,
     redirected: search?.targets.get(url)?.incarnation !== undefined,
   };
   if (!welcome && !isJoinCanceled(client)) return { ...hello, join: config.join };

@@ -35,5 +35,6 @@ function buildPing(client: Client, link: Link): Omit<Ping, "sequence"> {
     // The hello had no offer, so the transport may connect before it has the uplinks.
     ready_url: isReady(target) && isAlive && target?.transport.hasUplinks ? target.node.url : undefined,
     activation: activeLink === link ? undefined : activeLink?.activation,
+    media_silent: link.transport.isSilent ? true : undefined,
   };
 }

@@ -23,6 +23,8 @@ export interface Transport {
   /** The last time at which a step began without an outstanding offer. */
   stableAt: number;
   isReady: boolean;
+  /** The last state of the path was `disconnected`. */
+  isSilent?: boolean;
   hasPendingOffer: boolean;
   /** The browser has yet to apply a message of the replica, which may end the pending offer. That can take seconds. */
   hasQueuedMessage?: boolean;
@@ -118,5 +120,6 @@ export function handlePathChanged(client: Client, transportId: number, state: Pa
   const link = findLinkByTransport(client, transportId);
   if (!link) return;
   link.transport.isReady = state === "connected";
+  link.transport.isSilent = state === "disconnected";
   if (state === "failed") closeLink(client, link);
 }
