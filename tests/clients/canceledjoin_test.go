@@ -17,5 +17,8 @@ func TestCanceledFirstJoinIsRefusedAtAnotherNode(t *testing.T) {
 	require.Equal(t, protocol.CodeSessionNotFound, canceling.readError().Code)
 
 	joining.sendMessage(protocol.ClientMessage{Hello: join})
-	require.Equal(t, protocol.CodeRetry, joining.readError().Code)
+	reply := joining.readUntil(func(message protocol.ServerMessage) bool { return message.Heartbeat == nil })
+	require.Nil(t, reply.Welcome)
+	require.NotNil(t, reply.Error)
+	require.Equal(t, protocol.CodeRetry, reply.Error.Code)
 }
