@@ -9,6 +9,24 @@ A counter in the check would have protected only the Go SDK.
 
 **Cost.** 4 bytes per check: 14 kB an hour at one check a second, and at most about 1 MB for a client that floods.
 
-**What remains.** Nothing in ICE or SRTP authenticates a source address, so a copy that overtakes its original still counts as the original.
-
 **Test.** `TestCheckFromADayAgoDoesNotMoveThePath`.
+
+## A copy that overtakes its original
+**Found by** the developer of that fix. The copy moved the path, the original was dropped as a replay, and the hold-down then ignored the client for 500 ms. A copy of an SRTP or SRTCP packet did the same.
+
+| Option | Verdict |
+| --- | --- |
+| No hold-down | Delayed packets of a browser's old network would move its stream back |
+| Challenge the new address, as QUIC does | An ICE-lite agent sends no checks, and whoever copies packets can relay the challenge |
+| Send to both addresses for a while | It doubles the traffic of a client that changes between two pairs on one link |
+| **Reverse a move when its datagram also arrives from the previous address** | Built |
+
+**Why no rule can be complete.** Nothing in ICE or SRTP authenticates a source address. The node sees a datagram from X, and then the same one from A. Either the client is at A and a copy came first,
+or it has moved to X and someone repeats its packets with the forged source A. A rule that always returns to A lets the second party hold a moved client's stream there for good, without even being fast.
+The reversal is therefore limited to 500 ms after A's last new packet. A client that receives more than 16 packets a second sends feedback more often than that.
+
+**Cost.** Someone who sees a browser's new path and forges its old address can delay its switch by up to 500 ms. The Go SDK's nomination numbers prevent that.
+
+**What remains.** A client that was silent for 500 ms, or all of whose packets are overtaken for that long (`TestKnownIssueCopyThatOvertakesASilentClientMovesThePath`).
+
+**Tests.** `TestOriginalReversesTheMoveOfACopyThatOvertookIt`, `TestOnlyTheMovingDatagramReversesAMove` and `TestReplaysFromTheOldAddressDelayASwitchByAtMostTheHoldDown`.

@@ -37,6 +37,9 @@ func (r *router) receiveDatagrams(datagrams []datagram) {
 
 // receiveDatagram handles one datagram, or returns why it was dropped.
 func (r *router) receiveDatagram(d *datagram) error {
+	if p := d.peer; p != nil && p.router == r && !p.isClosed && p.path.ReverseMove(r.now, d.source, d.data) {
+		p.changeAddress(d.source, 0)
+	}
 	if d.protocol == transport.STUN {
 		return r.receiveSTUN(d)
 	}

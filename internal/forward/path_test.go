@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/rtc/sdp"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 	"github.com/wovenleaf/rsfu/internal/rtc/udp"
 )
@@ -135,4 +137,37 @@ func TestReplacedSocketIsReadUntilTheServerAnswersTheNewOne(t *testing.T) {
 		publisher.sendPacket(true)
 	}
 	subscriber.waitForPackets(publisher.sentCount)
+}
+
+func TestOriginalReversesTheMoveOfACopyThatOvertookIt(t *testing.T) {
+	for name, buildDatagram := range map[string]func(*steppedRoom) ([]byte, error){
+		"STUN": func(room *steppedRoom) ([]byte, error) {
+			return transport.NewChecker(sdp.Endpoint{}, sdp.Endpoint{Ufrag: "server"}, 1).BuildRequest(room.now)
+		},
+		"SRTP": func(room *steppedRoom) ([]byte, error) {
+			client := room.participants[0]
+			client.nextIndex++
+			return client.session.EncryptRTP(room.now, client.buffers[0][:0], client.sender, rtpstream.Packet{Index: client.nextIndex, Payload: room.payload}), nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			room := newSteppedRoom(t, 2)
+			room.entries[0].LocalUfrag = "server"
+			room.entries = room.entries[:1] // The second socket is the third party's.
+			room.engine.index.replaceUfrags(room.Room, nil, room.entries)
+			room.installKeys()
+			client, thirdParty := room.participants[0].socket.LocalAddress(), room.participants[1].socket.LocalAddress()
+			for _, sources := range [][]netip.AddrPort{{client}, {thirdParty, client}, {thirdParty, client}} {
+				data, err := buildDatagram(room)
+				require.NoError(t, err)
+				for _, source := range sources {
+					room.engine.routeDatagram(newDatagram(room.now, clientAddress{Route: udp.Route{AddrPort: source}}, data), func(*Room) {})
+					batch := room.takeBatch()
+					room.router.processBatch(room.worker, room.now, batch)
+					batch.reset()
+					require.Equal(t, source, room.router.peersByUfrag["server"].address.AddrPort)
+				}
+			}
+		})
+	}
 }

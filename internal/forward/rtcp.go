@@ -18,7 +18,7 @@ func (p *peer) receiveRTCP(datagram *datagram) error {
 		p.engine.index.addSSRC(*p.feedbackSSRC, p)
 	}
 	if feedback.IsNewest {
-		p.applyPathUpdate(datagram.source, p.path.ReceiveMedia(p.router.now, datagram.source))
+		p.applyPathUpdate(datagram.source, p.path.ReceiveMedia(p.router.now, datagram.source, datagram.data))
 	}
 	p.receiveReports(feedback)
 	if p.isActive {

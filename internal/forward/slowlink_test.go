@@ -82,7 +82,7 @@ func newScreenRoom(t *testing.T, bitrate float64, keyframePacketCount int) *scre
 	r.installKeys()
 	r.router.activation = table.Activation{Epoch: 1} // The publisher sends to this node.
 	for key, p := range r.router.peers {
-		p.path.ReceiveMedia(r.now, clientAddress{Route: udp.Route{AddrPort: r.getAddress(int(key.transportID))}})
+		p.path.ReceiveMedia(r.now, clientAddress{Route: udp.Route{AddrPort: r.getAddress(int(key.transportID))}}, nil)
 		p.isActive = true
 	}
 	return r

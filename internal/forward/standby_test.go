@@ -20,7 +20,7 @@ func (r *steppedRoom) runIdleBatches(duration time.Duration, activation table.Ac
 	for range duration / rtpstream.FeedbackInterval {
 		for _, p := range r.router.peers {
 			if p.receivedAt = r.now; !p.isActive {
-				p.applyPathUpdate(p.address, p.path.ReceiveMedia(r.now, p.address))
+				p.applyPathUpdate(p.address, p.path.ReceiveMedia(r.now, p.address, nil))
 			}
 		}
 		r.forwardFrames(0)

@@ -77,7 +77,7 @@ func (p *peer) receiveRTP(datagram *datagram) error {
 		return err
 	}
 	if plaintext.IsNewest {
-		p.applyPathUpdate(datagram.source, p.path.ReceiveMedia(p.router.now, datagram.source))
+		p.applyPathUpdate(datagram.source, p.path.ReceiveMedia(p.router.now, datagram.source, datagram.data))
 	}
 	if p.isActive && p.session.IsTransportFeedbackDue() {
 		p.scheduleSend()

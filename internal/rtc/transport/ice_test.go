@@ -57,11 +57,11 @@ func TestPathSelection(t *testing.T) {
 	require.Equal(t, kept, path.ReceiveCheck(now, cellular, Check{id: transactionID{2}}), "check of a backup pair")
 	require.Equal(t, moved, path.ReceiveCheck(now, cellular, nomination))
 	require.Equal(t, PathUpdate[netip.AddrPort]{}, path.ReceiveCheck(now, other, nomination), "replayed check")
-	require.Equal(t, kept, path.ReceiveMedia(now, wifi), "delayed media")
+	require.Equal(t, kept, path.ReceiveMedia(now, wifi, nil), "delayed media")
 	require.Equal(t, kept, path.ReceiveCheck(now, wifi, Check{id: transactionID{4}, isNomination: true}), "delayed check")
 	require.Equal(t, []netip.AddrPort{cellular, wifi}, path.Addresses())
 	now = now.Add(addressHoldDown)
-	require.Equal(t, moved, path.ReceiveMedia(now, wifi), "return to the old address")
+	require.Equal(t, moved, path.ReceiveMedia(now, wifi, nil), "return to the old address")
 	now = now.Add(selectionTimeout + 1)
 	require.Equal(t, moved, path.ReceiveCheck(now, other, Check{id: transactionID{5}}), "check while the selected address is silent")
 }
@@ -79,20 +79,20 @@ func TestPathFollowsTheHighestNomination(t *testing.T) {
 	require.True(t, sendCheck(third, 3))
 	now = now.Add(2 * selectionTimeout)
 	require.False(t, sendCheck(first, 1), "delayed check")
-	require.False(t, path.ReceiveMedia(now, first).Moved, "delayed media")
+	require.False(t, path.ReceiveMedia(now, first, nil).Moved, "delayed media")
 	require.False(t, sendCheck(probed, 0), "probe while the selected address is silent")
-	require.True(t, path.ReceiveMedia(now, second).Moved, "delayed media of a socket whose check was lost")
+	require.True(t, path.ReceiveMedia(now, second, nil).Moved, "delayed media of a socket whose check was lost")
 	require.False(t, sendCheck(second, 2))
-	require.True(t, path.ReceiveMedia(now, third).Moved, "return without a hold-down")
-	require.True(t, path.ReceiveMedia(now, rebound).Moved, "rebinding by a NAT")
+	require.True(t, path.ReceiveMedia(now, third, nil).Moved, "return without a hold-down")
+	require.True(t, path.ReceiveMedia(now, rebound, nil).Moved, "rebinding by a NAT")
 }
 
 func TestPathEvictsOldestAddress(t *testing.T) {
 	var path Path[netip.AddrPort]
 	for port := range uint16(maxAddressCount) {
-		require.Zero(t, path.ReceiveMedia(startTime, createAddress(port+1)).Evicted)
+		require.Zero(t, path.ReceiveMedia(startTime, createAddress(port+1), nil).Evicted)
 	}
-	require.Equal(t, createAddress(1), path.ReceiveMedia(startTime, createAddress(100)).Evicted)
+	require.Equal(t, createAddress(1), path.ReceiveMedia(startTime, createAddress(100), nil).Evicted)
 	require.Len(t, path.Addresses(), maxAddressCount)
 }
 

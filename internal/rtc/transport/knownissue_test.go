@@ -33,10 +33,12 @@ func TestKnownIssuePanicOnADTLSGoroutineEndsTheProcess(t *testing.T) {
 	require.Contains(t, string(output), "panic: injected into a flight")
 }
 
-func TestKnownIssueCopyThatOvertakesACheckMovesThePath(t *testing.T) {
+// The same datagrams arrive if the client has moved, and a third party repeats its check from the old address.
+func TestKnownIssueCopyThatOvertakesASilentClientMovesThePath(t *testing.T) {
 	var path Path[netip.AddrPort]
 	client, check := createAddress(1), Check{id: transactionID{1}, isNomination: true}
-	path.ReceiveMedia(startTime, client)
-	require.True(t, path.ReceiveCheck(startTime, createAddress(2), check).Moved)
-	require.False(t, path.ReceiveCheck(startTime, client, check).Moved)
+	path.ReceiveMedia(startTime, client, nil)
+	now := startTime.Add(addressHoldDown)
+	require.True(t, path.ReceiveCheck(now, createAddress(2), check).Moved)
+	require.False(t, path.ReverseMove(now, client, check.datagram))
 }

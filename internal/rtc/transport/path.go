@@ -2,6 +2,7 @@ package transport
 
 import (
 	"cmp"
+	"hash/crc32"
 	"slices"
 	"time"
 )
@@ -29,6 +30,19 @@ type Path[Address comparable] struct {
 	// alternates are the other authenticated addresses, oldest first.
 	alternates []pathAddress[Address]
 	checks     transactionSet
+	lastMove   reversibleMove[Address]
+}
+
+// reversibleMove is a move whose datagram may be a third party's copy that has overtaken the original.
+type reversibleMove[Address comparable] struct {
+	previous Address
+	// receivedAt is the time of the last packet from previous. Until addressHoldDown later, the move can be reversed.
+	receivedAt time.Time
+	checksum   uint32
+}
+
+func (m reversibleMove[Address]) isReversible(now time.Time) bool {
+	return now.Sub(m.receivedAt) < addressHoldDown
 }
 
 type pathAddress[Address comparable] struct {
@@ -68,14 +82,33 @@ func (p *Path[Address]) ReceiveCheck(now time.Time, source Address, check Check)
 	}
 	sender, evicted := p.addAddress(source, check.nomination)
 	sender.nomination = cmp.Or(check.nomination, sender.nomination)
-	isMoved := p.receivePacket(now, *sender, check.isNomination || now.Sub(p.receivedAt) > selectionTimeout)
+	isMoved := p.receivePacket(now, *sender, check.datagram, check.isNomination || now.Sub(p.receivedAt) > selectionTimeout)
 	return PathUpdate[Address]{Accepted: true, Moved: isMoved, Evicted: evicted}
 }
 
-// ReceiveMedia records an authenticated SRTP or SRTCP packet that is the newest of its SSRC.
-func (p *Path[Address]) ReceiveMedia(now time.Time, source Address) PathUpdate[Address] {
+// ReceiveMedia records an authenticated SRTP or SRTCP datagram that is the newest of its SSRC.
+func (p *Path[Address]) ReceiveMedia(now time.Time, source Address, datagram []byte) PathUpdate[Address] {
 	sender, evicted := p.addAddress(source, p.selected.nomination)
-	return PathUpdate[Address]{Accepted: true, Moved: p.receivePacket(now, *sender, true), Evicted: evicted}
+	return PathUpdate[Address]{Accepted: true, Moved: p.receivePacket(now, *sender, datagram, true), Evicted: evicted}
+}
+
+// ReverseMove selects source again if another address has just displaced it with the same datagram.
+//
+// That other address may be the client's, and source forged. It therefore gets no hold-down, and datagram does not
+// count as a packet from source, so replays hold the path there no longer than a hold-down would.
+func (p *Path[Address]) ReverseMove(now time.Time, source Address, datagram []byte) (isReversed bool) {
+	move := p.lastMove
+	if source != move.previous || !move.isReversible(now) || crc32.ChecksumIEEE(datagram) != move.checksum {
+		return false
+	}
+	i := slices.IndexFunc(p.alternates, func(a pathAddress[Address]) bool {
+		return a.address == source && a.nomination == p.selected.nomination
+	})
+	if i >= 0 {
+		p.selected, p.alternates[i] = p.alternates[i], p.selected
+		p.receivedAt, p.lastMove = move.receivedAt, reversibleMove[Address]{}
+	}
+	return i >= 0
 }
 
 // addAddress returns the entry of source, which it creates with nomination if there is none.
@@ -96,12 +129,15 @@ func (p *Path[Address]) addAddress(source Address, nomination uint32) (entry *pa
 	return &p.alternates[len(p.alternates)-1], evicted
 }
 
-func (p *Path[Address]) receivePacket(now time.Time, sender pathAddress[Address], maySelect bool) (isMoved bool) {
+func (p *Path[Address]) receivePacket(now time.Time, sender pathAddress[Address], datagram []byte, maySelect bool) (isMoved bool) {
 	switch {
 	case sender.address == p.selected.address:
 		isMoved = p.receivedAt.IsZero()
 	case sender.nomination > p.selected.nomination,
 		sender.nomination == p.selected.nomination && maySelect && now.Sub(sender.deselectedAt) >= addressHoldDown:
+		if !p.lastMove.isReversible(now) {
+			p.lastMove = reversibleMove[Address]{p.selected.address, p.receivedAt, crc32.ChecksumIEEE(datagram)}
+		}
 		p.selected.deselectedAt = now
 		p.alternates = append(slices.DeleteFunc(p.alternates, func(a pathAddress[Address]) bool { return a.address == sender.address }), p.selected)
 		p.selected, isMoved = sender, true

@@ -21,6 +21,8 @@ type Check struct {
 	// UsesParity is the value for Session.UsesParity.
 	UsesParity bool
 	id         transactionID
+	// datagram is valid until the Responder's next call.
+	datagram []byte
 	// isNomination is true if the check has the USE-CANDIDATE attribute.
 	isNomination bool
 	// nomination is the value of the NOMINATION attribute, or 0 if there is none.
@@ -53,7 +55,7 @@ func (r *Responder) AnswerRequest(localPassword string, source netip.AddrPort) (
 	if integrity.Check(&r.request) != nil {
 		return Check{}, nil, ErrUnauthenticated
 	}
-	check = Check{id: r.request.TransactionID, isNomination: r.request.Contains(stun.AttrUseCandidate)}
+	check = Check{id: r.request.TransactionID, datagram: r.request.Raw, isNomination: r.request.Contains(stun.AttrUseCandidate)}
 	check.UsesParity = r.request.Contains(parityAttribute)
 	if attribute, _ := r.request.Attributes.Get(nominationAttribute); len(attribute.Value) == 4 {
 		check.nomination = binary.BigEndian.Uint32(attribute.Value)
