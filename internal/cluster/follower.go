@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -50,7 +51,7 @@ func (f *follower) markDue() {
 // takeFeed returns what the follower has not been sent.
 func (f *follower) takeFeed() FeedRoom {
 	committed := f.room.committed
-	follow := replica.Follow{Position: committed.Position, Instance: committed.State.Instance}
+	follow := replica.Follow{Position: committed.Position, Instance: committed.State.Instance, LinkLimits: f.room.linkLimits}
 	switch {
 	case f.number == 0:
 	case f.sentIndex != 0 && f.sentIndex+uint64(len(f.unsent)) == committed.Position.Index:
@@ -83,6 +84,13 @@ func (input RoomCommitted) applyTo(a *Agent) {
 		}
 		f.markDue()
 	}
+}
+
+func (r *runningRoom) setLinkLimits(limits replica.LinkLimits) {
+	if r.standby != nil && !maps.Equal(limits, r.linkLimits) {
+		r.standby.markDue()
+	}
+	r.linkLimits = limits
 }
 
 // updateStandby feeds the target of the room's handover, and the node that placement has chosen unless the handover is planned.

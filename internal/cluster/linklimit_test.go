@@ -18,3 +18,18 @@ func TestHandoverCarriesTheLinkLimits(t *testing.T) {
 	f.stepAgent(prepared)
 	require.Equal(t, prepared.Handover.LinkLimits, filterEffects[cluster.SendHandover](f)[0].Handover.LinkLimits[roomName])
 }
+
+func TestFeedCarriesEachChangeOfTheLinkLimits(t *testing.T) {
+	owner, standby := newFixture(t, peerA), newFixture(t, peerA)
+	ownedID, fedID := owner.createRooms(1)[0], standby.becomeStandby(roomName, peerA)
+	owner.commitBatch(ownedID, 1)
+	for index, limits := range []replica.LinkLimits{{"alice": 400e3}, nil} {
+		owner.sendReport(ownedID, replica.Report{IsOwner: true, LinkLimits: limits})
+		for range 2 {
+			standby.deliverFeed(peerA, fedID, 1, owner.getLastFeed().Feed.Rooms[0].Follow)
+		}
+		follows := filterRoomInputs[replica.Follow](standby)[1:]
+		require.Len(t, follows, index+1)
+		require.Equal(t, limits, follows[index].LinkLimits)
+	}
+}

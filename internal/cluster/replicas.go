@@ -186,6 +186,7 @@ func (input ReplicaReport) applyTo(a *Agent) {
 		return
 	case running != nil:
 		a.handleRoomSize(running, input.Report.Size)
+		running.setLinkLimits(input.Report.LinkLimits)
 	}
 	a.removeLimitIfCurrent(local)
 }

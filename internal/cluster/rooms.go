@@ -30,7 +30,8 @@ type runningRoom struct {
 	// isClaimRequested tells that a Handover of this epoch has been sent, and may still arrive.
 	isClaimRequested bool
 
-	committed replica.Committed
+	committed  replica.Committed
+	linkLimits replica.LinkLimits
 	// handoverTarget, if set, is fed instead of the node at standbyURL, or beside it if isRelocation is set.
 	handoverTarget *store.Node
 	isRelocation   bool

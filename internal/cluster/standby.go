@@ -30,6 +30,8 @@ type standbyRole struct {
 	// receivedIndex is the last batch that the replica has been sent, at fedAt.
 	receivedIndex uint64
 	fedAt         time.Duration
+	// linkLimits are the last ones that the replica has been sent.
+	linkLimits replica.LinkLimits
 	// claimReason is set by the activation.
 	claimReason store.ClaimReason
 	// yieldsAt is when an activated standby without a permit stops, or 0.
@@ -73,7 +75,8 @@ func (a *Agent) followRoom(owner store.Node, fed FeedRoom) (progress FeedProgres
 		local.number, local.receivedIndex, local.fedAt, local.linkedURL = fed.Number, fed.Follow.Position.Index, a.uptime, owner.URL
 		local.isCandidate = fed.IsCandidate
 		a.removeLimitIfCurrent(local)
-		if fed.Follow.Snapshot != nil || len(fed.Follow.Batches) > 0 {
+		if fed.Follow.Snapshot != nil || len(fed.Follow.Batches) > 0 || !maps.Equal(fed.Follow.LinkLimits, local.linkLimits) {
+			local.linkLimits = fed.Follow.LinkLimits
 			a.emit(SendToRoom{Room: fed.Room, Input: fed.Follow})
 		}
 	}

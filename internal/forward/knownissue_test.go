@@ -6,13 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 )
-
-func TestKnownIssueOwnerAfterAFailureFloodsASmallLink(t *testing.T) {
-	require.Positive(t, countFirstKeyframeRepairs(t, table.InheritedLimit{}))
-}
 
 // A process can be suspended between its last check of the permit and the system call.
 func TestKnownIssueOneWritePassesALapsedPermit(t *testing.T) {

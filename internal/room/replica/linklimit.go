@@ -8,8 +8,8 @@ type LinkLimit struct {
 	Bitrate     float64
 }
 
-// LinkLimits has the nonzero limits of a room by identity. A handover passes them to its target, which would
-// otherwise flood those links until it detects the congestion.
+// LinkLimits has the nonzero limits of a room by identity. The owner passes them to its standby, which would
+// otherwise flood those links from its activation until it detects the congestion.
 type LinkLimits map[string]float64
 
 func (input LinkLimit) applyTo(r *Replica) {
@@ -20,21 +20,32 @@ func (input LinkLimit) applyTo(r *Replica) {
 	}
 }
 
-func (r *Replica) collectLinkLimits() LinkLimits {
-	limits := LinkLimits{}
+// collectLinkLimits returns nil if no link is limited.
+func (r *Replica) collectLinkLimits() (limits LinkLimits) {
 	for _, session := range r.sessions {
 		if session.transport != nil && session.transport.linkLimit > 0 {
+			if limits == nil {
+				limits = LinkLimits{}
+			}
 			limits[session.identity] = session.transport.linkLimit
 		}
 	}
 	return limits
 }
 
-func (r *Replica) inheritLinkLimits(limits LinkLimits) {
+// recordOwnerLimits does nothing on an active replica, which measures the links itself.
+func (r *Replica) recordOwnerLimits(limits LinkLimits) {
+	if !r.isActive() {
+		r.ownerLimits = limits
+	}
+}
+
+func (r *Replica) inheritLinkLimits() {
 	for _, session := range r.sessions {
-		if bitrate, transport := limits[session.identity], session.transport; bitrate > 0 && transport != nil {
+		if bitrate, transport := r.ownerLimits[session.identity], session.transport; bitrate > 0 && transport != nil {
 			transport.inheritedLimit = table.InheritedLimit{Epoch: r.position.Epoch, Bitrate: bitrate}
 			transport.entry, r.tableChanged = nil, true
 		}
 	}
+	r.ownerLimits = nil
 }

@@ -58,6 +58,8 @@ type Replica struct {
 	ownedEpoch int64
 	// activation is zero while publishers send to another replica.
 	activation protocol.Activation
+	// ownerLimits are the last ones that an owner has sent. The next activation applies them.
+	ownerLimits LinkLimits
 	// mergesOffersAt is the uptime from which a replica that is not active may delay offers again.
 	mergesOffersAt time.Duration
 	// isStopped makes the replica refuse every input but MediaReceived. It may keep sessions until lingerDeadline.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/wovenleaf/rsfu/internal/room"
@@ -13,8 +14,9 @@ type Report struct {
 	Position Position
 	// IsOwner is cleared by a Demote, by the store's fence, and by the deletion or release of the room.
 	IsOwner bool
-	// Size is set by an owner.
-	Size Size
+	// Size and LinkLimits are set by an owner.
+	Size       Size
+	LinkLimits LinkLimits
 
 	// The other fields are set by a replica that does not own the room.
 
@@ -34,14 +36,14 @@ type Report struct {
 func (r *Replica) publishReport() {
 	report := Report{Position: r.position, IsOwner: r.writer != nil}
 	if report.IsOwner {
-		report.Size = r.writer.getSize()
+		report.Size, report.LinkLimits = r.writer.getSize(), r.collectLinkLimits()
 	} else {
 		r.describeLinks(&report)
 	}
 	previous := r.reported
 	if report.Position != previous.Position || report.IsOwner != previous.IsOwner || report.Size != previous.Size ||
 		report.IsNegotiating != previous.IsNegotiating || report.HasSingleLinkClient != previous.HasSingleLinkClient ||
-		report.LacksMediaPath != previous.LacksMediaPath ||
+		report.LacksMediaPath != previous.LacksMediaPath || !maps.Equal(report.LinkLimits, previous.LinkLimits) ||
 		report.SilentCount != previous.SilentCount || report.IsOwnerSilent != previous.IsOwnerSilent || !slices.Equal(report.Waiting, previous.Waiting) {
 		r.reported, r.effects.Report = report, &report
 	}

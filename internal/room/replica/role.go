@@ -32,6 +32,8 @@ type Follow struct {
 	// from the replica's position.
 	Snapshot []byte   `json:"snapshot,omitempty"`
 	Batches  [][]byte `json:"batches,omitempty"`
+	// LinkLimits are the owner's current ones.
+	LinkLimits LinkLimits `json:"link_limits,omitempty"`
 }
 
 // Activate is the Input that makes a standby ask the publishers to send to it, before it owns the room.
@@ -43,7 +45,7 @@ type ExpectHandover struct{ LinkLimits LinkLimits }
 
 func (input ExpectHandover) applyTo(r *Replica) {
 	r.mergesOffersAt = r.uptime + ClaimTimeout
-	r.inheritLinkLimits(input.LinkLimits)
+	r.recordOwnerLimits(input.LinkLimits)
 }
 
 // Demote is the Input that reports a later epoch than the replica's. NewOwner is nil if the room was deleted.
@@ -76,6 +78,7 @@ func (input Follow) applyTo(r *Replica) {
 	if r.isStopped {
 		return
 	}
+	r.recordOwnerLimits(input.LinkLimits)
 	if input.Snapshot != nil {
 		restored, err := room.Restore(store.Log{Snapshot: input.Snapshot, SnapshotIndex: input.Position.Index})
 		if err != nil {
@@ -127,7 +130,9 @@ func (input Activate) applyTo(r *Replica) {
 }
 
 func (r *Replica) setActivation(activation protocol.Activation) {
-	r.activation, r.tableChanged = activation, true
+	if r.activation, r.tableChanged = activation, true; r.isActive() {
+		r.inheritLinkLimits()
+	}
 }
 
 func (r *Replica) isActive() bool {
