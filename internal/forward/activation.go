@@ -40,6 +40,8 @@ func (r *router) applyActivation(activation table.Activation) {
 		p.startAnnouncement()
 		if r.isActivated() {
 			p.expectKeyframes()
+		} else {
+			p.session.Estimator.CancelProbe()
 		}
 	}
 }
@@ -53,6 +55,10 @@ func (p *peer) expectKeyframes() {
 }
 
 func (r *router) isActivated() bool { return r.activation != table.Activation{} }
+
+// isDeactivated reports whether the room has been active and no longer is. Another node then uses its clients' links,
+// which the padding of a probe would overflow.
+func (r *router) isDeactivated() bool { return !r.isActivated() && !r.activatedAt.IsZero() }
 
 func (p *peer) startAnnouncement() {
 	r := p.router

@@ -24,3 +24,17 @@ func TestInheritedLimitPreventsLossOnASmallLink(t *testing.T) {
 	require.Positive(t, countFirstKeyframeRepairs(t, table.InheritedLimit{}))
 	require.Zero(t, countFirstKeyframeRepairs(t, table.InheritedLimit{Epoch: 1, Bitrate: 900e3}))
 }
+
+func TestDeactivatedRoomSendsNoPadding(t *testing.T) {
+	room := newScreenRoom(t, 1e6, 2)
+	room.hasAudio, room.entries[1].InheritedLimit = true, table.InheritedLimit{Epoch: 1, Bitrate: 900e3}
+	room.applyEntries()
+	room.runFor(2200 * time.Millisecond)
+	paddingCount := room.paddingCount
+	require.Positive(t, paddingCount)
+
+	room.applyEntries()
+	room.next.table.Activation = table.Activation{}
+	room.runFor(3 * time.Second)
+	require.Equal(t, paddingCount, room.paddingCount)
+}

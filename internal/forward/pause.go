@@ -21,7 +21,9 @@ func (p *peer) allocateBandwidth() {
 		limit *= p.pacer.GetUsableShare()
 	}
 	requirements := p.pauseBackoff.AllocateStreams(r.now, limit, audioBitrate, streams, r.shedder.LimitCount(len(streams)))
-	estimator.ProbeIfDue(r.now, requirements.NextBitrate, requirements.FullBitrate)
+	if !r.isDeactivated() {
+		estimator.ProbeIfDue(r.now, requirements.NextBitrate, requirements.FullBitrate)
+	}
 	var pausedTrackIDs []string
 	for index := range streams {
 		stream := &streams[index]

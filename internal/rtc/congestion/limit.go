@@ -92,6 +92,9 @@ func (e *Estimator) ProbeIfDue(now time.Time, nextBitrate, demand float64) {
 	}
 }
 
+// CancelProbe ends a running probe without a result.
+func (e *Estimator) CancelProbe() { e.probe = probe{} }
+
 func (e *Estimator) raiseUntested(now time.Time, nextBitrate float64) {
 	if e.limit > demandGain*max(e.capacity, e.demand) {
 		e.isLimited = false
