@@ -33,3 +33,10 @@ An independent tester of this fix found two regressions:
 With a quarter of their rooms on 8 contended cores, `reference-crash` (seed 403) and `reference-pause` (seed 401) had 79 and 13 violations before the fix, and none after it.
 Seed 402 had 10, while the load generator was starved. The backlog detector limited one subscriber, which then lost frames outside a pause, probably where a keyframe replaced the pacer's backlog.
 `TestKnownIssueReceiverThatStaysSecondsBehindIsLimited` shows that limit.
+
+## A receiver that is seconds behind
+The backlog detector also limited a receiver that was catching up after a stall, if that took over a second. It now lets one alone that reports at least 1.5 times as many packets as are sent
+(`TestReceiverThatCatchesUpAfterAStallIsNotLimited`). The cost is that such a backlog lasts up to 1.5 times as long as under the limit.
+
+For a receiver that does not catch up, no fix is possible: whoever reads no faster than packets arrive must lose some, or stay behind. We considered ignoring late feedback whose arrival times show no queue.
+Audio would then be late by as much as the socket's buffer holds, and be lost with the video when that overflows. The limit loses only video.

@@ -87,7 +87,7 @@ func (e *Estimator) ReceiveFeedback(now time.Time, message []byte) {
 	})
 	if !isStale {
 		e.backlog, e.feedbackDelay = backlogDetector{}, wrapTime(now.Sub(e.epoch)).subtract(newest.sentAt)
-	} else if packetsPerSecond, isCongested := e.backlog.addFeedback(now, staleCount); isCongested {
+	} else if packetsPerSecond, isCongested := e.backlog.addFeedback(now, staleCount, e.history.nextIndex); isCongested {
 		e.lowerLimit(now, 8*packetsPerSecond*e.history.computeMeanBytes(), backlogFraction)
 	}
 	// Behind a long queue, a probe would succeed before its feedback could arrive.
