@@ -14,6 +14,7 @@
 
 **Fix.** The owner feeds the candidate beside the standby ([rules](../docs/architecture.md#relocation)). An attempt now costs one client's handshake, so every node is a candidate and the backoff ends at 8 s.
 With that backoff the first four nodes would always be due, so the node that has been due for longest is tried first.
+The first version failed 3 of 2,500 further simulator seeds: each additional unserved client put a standby without the store ahead of the untried nodes. A reclaim, as for a moderation, restarted the search too.
 
 **Cost.** A client whose media reaches no node makes a handshake every 3.2 s, and its room sends a snapshot as often. A client that tests a candidate has no link to the standby, and resumes cold after a crash.
 A client has one spare link, so a cluster of 60 nodes of which its media reaches one can take 3 minutes.

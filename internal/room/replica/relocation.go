@@ -155,15 +155,21 @@ func (w *writer) findDueCandidate(candidates []store.Node) int {
 	return bestIndex
 }
 
-// getRetryTime returns 0 if more clients need node, or if one that may have prevented the move has left. So it does
-// for a likely node that is overdue, which would otherwise wait for an attempt with every node of a large cluster.
+// getRetryTime returns 0 for an untried node. So it does for a likely one that is overdue, which would otherwise wait for an
+// attempt with every node of a large cluster. A backoff ends early if more clients need node, or if one that may have
+// prevented the move has left.
 func (w *writer) getRetryTime(node store.Node) time.Duration {
-	backoff := w.relocation.backoffs[node]
-	isLikely := w.isDefaultStandby(node) || w.countWaitingClients(node, waitingReportTimeout) > 0
-	if w.countUnservedClients(node) > backoff.unservedCount || len(w.sessions) < backoff.sessionCount || isLikely && w.uptime-backoff.retryAt >= maxAttemptBackoff {
+	backoff, isReporter := w.relocation.backoffs[node], w.countWaitingClients(node, waitingReportTimeout) > 0
+	switch {
+	case (isReporter || w.isDefaultStandby(node)) && w.uptime-backoff.retryAt >= maxAttemptBackoff:
 		return 0
+	case w.countUnservedClients(node) <= backoff.unservedCount && len(w.sessions) >= backoff.sessionCount:
+		return backoff.retryAt
+	case isReporter:
+		return min(backoff.retryAt, time.Nanosecond) // It follows only the untried nodes.
+	default:
+		return min(backoff.retryAt, w.uptime)
 	}
-	return backoff.retryAt
 }
 
 // countUnservedClients counts the clients that a move to node could help.

@@ -202,3 +202,21 @@ func TestRoomMovesIfOnlyItsOutgoingMediaIsDropped(t *testing.T) {
 	f.advanceTime(1500 * time.Millisecond)
 	require.Equal(t, &otherNode, f.handover)
 }
+
+func TestUntriedCandidatePrecedesOneThatHasNotClaimed(t *testing.T) {
+	for _, isReclaimed := range []bool{false, true} {
+		f := newCandidateFixture(t)
+		alice, bob := f.joinRoom("alice"), f.joinRoom("bob")
+		alice.isMediaBlocked, alice.ping.ReadyURL, bob.ping.ReadyURL = true, otherNode.URL, otherNode.URL
+		f.advanceTime(time.Second)
+		bob.isMediaBlocked = true
+		f.advanceTime(5 * time.Second)
+		require.Equal(t, &otherNode, f.handover)
+		if previousEpoch := f.epoch; isReclaimed {
+			log := f.claimRoom()
+			f.stepOwner(replica.Promote{Epoch: f.epoch, Log: log, PreviousEpoch: previousEpoch}, replica.Status{FallbackNodes: []store.Node{otherNode, thirdNode}})
+		}
+		f.advanceTime(time.Second)
+		require.Equal(t, &thirdNode, f.attemptTarget)
+	}
+}

@@ -41,11 +41,15 @@ type writer struct {
 }
 
 func newWriter(r *Replica, restored *room.Restored, promote Promote) *writer {
+	isReclaim := promote.PreviousEpoch != 0 && promote.PreviousEpoch == r.ownedEpoch
+	if !isReclaim {
+		r.attemptBackoffs = map[store.Node]attemptBackoff{}
+	}
 	for _, session := range r.sessions {
 		stored, _ := r.state.FindSession(session.hash)
 		previous := session.ownerState
 		session.ownerState = ownerState{isInherited: true, lastQueuedID: stored.LastRequestID()}
-		if promote.PreviousEpoch != 0 && promote.PreviousEpoch == r.ownedEpoch {
+		if isReclaim {
 			// No other node has owned the room in between, so no client has had to move.
 			session.absentFor, session.laggingFor, session.mediaSilentFor = previous.absentFor, previous.laggingFor, previous.mediaSilentFor
 		}
@@ -54,7 +58,7 @@ func newWriter(r *Replica, restored *room.Restored, promote Promote) *writer {
 	return &writer{
 		Replica: r, startedAt: r.uptime, unsplitAt: r.uptime, busyAt: r.uptime, log: newEventLog(restored), outbox: outbox{pending: restored.Webhooks, cursorSavedAt: r.uptime},
 		limiter: newChangeLimiter(r.config.ChangeRate), refusalLimiter: newChangeLimiter(r.config.ChangeRate),
-		relocation: relocation{previousCount: promote.RelocationCount, backoffs: map[store.Node]attemptBackoff{}},
+		relocation: relocation{previousCount: promote.RelocationCount, backoffs: r.attemptBackoffs},
 	}
 }
 
@@ -99,6 +103,9 @@ func (w *writer) welcomeLinks() {
 // abandonClients runs once the replica has dropped w. Nothing is acknowledged any more, although a write in
 // flight may be saved. newOwner may be nil.
 func (w *writer) abandonClients(newOwner *protocol.Redirect) {
+	if w.handover.target != nil && !w.relocation.hasRequestedClaim {
+		delete(w.attemptBackoffs, *w.handover.target) // The attempt has no result.
+	}
 	lastMessage := protocol.ServerMessage{Error: errNotOwner}
 	if newOwner != nil {
 		lastMessage = protocol.ServerMessage{Redirect: newOwner}
