@@ -15,10 +15,8 @@ The other waits for a commit or a linearizable read have no such cycle. The comp
 `/members` and the join serve a learner, which no quorum counts. A disk is verified only under a leader that a majority follows without it.
 
 ## Cost
-A leader with a damaged record passes it on when the store cannot commit within 2 s without the receiver. The checksums repair both from an intact member later, unless that member needs a snapshot too.
-The independent tester of this fix showed that it then accepts the damage, in 2 of 2 runs, because it sends no report until it is current. A plain refusal would leave it behind for good.
-The steps: pause one member for 5,600 entries, kill the second, invert a bit of a ban on the leader, resume the first, commit 7,000 entries, and start the second.
-The room then answers `unreadable_room`. No fix has been tried, and no test shows it yet: a first version killed the lagging member, which cannot restart beside a dead one, and a second did not finish in 30 s.
+A leader with a damaged record passes it on when the store cannot commit within 2 s without the receiver. The checksums repair both from an intact member later.
+If that member needed a snapshot too, it [accepted the damage](bug-store-damaged-snapshot.md).
 
 ## Test
 `TestMajorityCommitsAlthoughOneOfItsMembersNeedsSnapshot`, with an intact and a damaged sender.

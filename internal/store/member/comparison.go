@@ -16,6 +16,8 @@ type databaseReport struct {
 	// IsCopy tells that the database came from a leader's snapshot, and has not been confirmed since. It then
 	// shares any damage of that leader.
 	IsCopy bool `json:"is_copy"`
+	// IsRepaired tells that the copy arrived with damaged records, which may have changed the results of transactions.
+	IsRepaired bool `json:"is_repaired,omitempty"`
 }
 
 // comparison holds the reports for one revision, that of this member included. Its methods are the rules for
@@ -58,9 +60,19 @@ func (c comparison) listSources(target databaseReport) []databaseReport {
 		if source.databaseSummary == target.databaseSummary || source.DamagedCount > target.DamagedCount {
 			return true
 		}
-		repairsDamage := target.DamagedCount > 0 && source.DamagedCount == 0 && source.HasRevision
-		return !repairsDamage && !c.hasIndependentMajority(source.databaseSummary)
+		return !c.repairsDamage(source, target) && !c.hasIndependentMajority(source.databaseSummary)
 	})
+}
+
+// repairsDamage reports whether the checksums alone decide for source. A repaired copy ranks between a damaged database and an intact one.
+func (c comparison) repairsDamage(source, target databaseReport) bool {
+	switch {
+	case source.DamagedCount > 0 || !source.HasRevision:
+		return false
+	case source.IsRepaired:
+		return target.DamagedCount > 0 && !c.isCorrupt(source)
+	}
+	return target.DamagedCount > 0 || target.IsRepaired
 }
 
 func (c comparison) isCorrupt(report databaseReport) bool {

@@ -51,12 +51,11 @@ func summarizeDatabase(keyStore mvcc.KV, database backend.Backend, revision int6
 		// The result ends with the buffered revisions, which may repeat those of the file. A limit would skip others.
 		revisions, values := transaction.UnsafeRange(schema.Key, encodeRevision(start), encodeRevision(min(start+intervalSize, lastRevision+1)), 0)
 		for index, value := range values {
-			var pair mvccpb.KeyValue
-			err := proto.Unmarshal(value, &pair)
+			pair, isDamaged := decodeRecord(revisions[index], value)
 			if key := maphash.Bytes(seed, pair.Key); mvcc.IsTombstone(revisions[index]) {
 				delete(states, key)
 			} else {
-				states[key] = keyState{crc32.ChecksumIEEE(value), err != nil || checksum.IsDamaged(pair.Key, pair.Value) || !hasMainRevision(revisions[index], pair.ModRevision)}
+				states[key] = keyState{crc32.ChecksumIEEE(value), isDamaged}
 			}
 		}
 	}
@@ -69,6 +68,13 @@ func summarizeDatabase(keyStore mvcc.KV, database backend.Backend, revision int6
 		}
 	}
 	return summary, nil
+}
+
+// decodeRecord decodes what etcd stores under the encoded revision. A tombstone has only a key, and never counts as damaged.
+func decodeRecord(revision, record []byte) (pair *mvccpb.KeyValue, isDamaged bool) {
+	pair = &mvccpb.KeyValue{}
+	err := proto.Unmarshal(record, pair)
+	return pair, !mvcc.IsTombstone(revision) && (err != nil || checksum.IsDamaged(pair.Key, pair.Value) || !hasMainRevision(revision, pair.ModRevision))
 }
 
 func encodeRevision(revision int64) []byte {

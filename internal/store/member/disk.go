@@ -24,9 +24,10 @@ type disk struct {
 	exclusionsPath string
 	lock           *fileutil.LockedFile
 
-	// See retention.go. copyMutex guards both paths and replacementCount, which grows whenever either is written.
+	// See retention.go. copyMutex guards these paths and replacementCount, which grows whenever one is written.
 	replacedDirectory string
 	copyMarkerPath    string
+	repairMarkerPath  string
 	copyMutex         sync.Mutex
 	replacementCount  int
 }
@@ -66,6 +67,7 @@ func openDisk(directory string) (*disk, error) {
 		exclusionsPath:    filepath.Join(datadir.ToMemberDir(etcdDirectory), "exclusions.json"),
 		replacedDirectory: filepath.Join(directory, "rsfu-replaced"),
 		copyMarkerPath:    filepath.Join(datadir.ToMemberDir(etcdDirectory), "unconfirmed-copy"),
+		repairMarkerPath:  filepath.Join(datadir.ToMemberDir(etcdDirectory), "unconfirmed-repair"),
 		walDirectory:      datadir.ToWALDir(etcdDirectory),
 		lock:              lock,
 	}, nil

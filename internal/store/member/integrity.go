@@ -35,6 +35,8 @@ var errCorrupt = errors.New("the database is damaged, or differs from that of a 
 type databaseProgress struct {
 	Revision         int64               `json:"revision"`
 	CompactionHashes []mvcc.KeyValueHash `json:"compaction_hashes"`
+	// IsRepaired is that of databaseReport.
+	IsRepaired bool `json:"is_repaired,omitempty"`
 }
 
 // progressPoll holds the progress of the other members by peer address, which they read between ownBefore and ownAfter.
@@ -62,6 +64,10 @@ func (p progressPoll) hasDifference(checkedRevision int64) bool {
 	return false
 }
 
+func (p progressPoll) hasRepairedPeer() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(p.peers)), func(peer databaseProgress) bool { return peer.IsRepaired })
+}
+
 // getHighestRevision returns a revision that no member has compacted, even if the revisions have diverged.
 func (p progressPoll) getHighestRevision() int64 {
 	revision := p.ownAfter.Revision
@@ -78,7 +84,7 @@ func (s *server) readProgress(ctx context.Context) (databaseProgress, error) {
 	if !s.isVoter() {
 		return databaseProgress{}, errors.New("the member is not a voter")
 	}
-	return databaseProgress{s.KV().Rev(), s.KV().HashStorage().Hashes()}, nil
+	return databaseProgress{Revision: s.KV().Rev(), CompactionHashes: s.KV().HashStorage().Hashes()}, nil
 }
 
 func (m *member) pollProgress(ctx context.Context, running *server) (poll progressPoll, err error) {
@@ -132,7 +138,7 @@ func (m *member) scanDatabase(running *server, revision int64) (databaseReport, 
 	if running.damagedCount.Swap(int64(summary.DamagedCount)) < int64(summary.DamagedCount) {
 		running.isComparisonDue.Store(true)
 	}
-	return databaseReport{summary, m.config.Name, uint64(running.MemberID()), m.disk.isCopy()}, nil
+	return databaseReport{summary, m.config.Name, uint64(running.MemberID()), m.disk.isCopy(), m.disk.isRepaired()}, nil
 }
 
 // fetchComparison has this member and the peers of poll scan their databases. It fails unless a majority answers.
@@ -225,7 +231,8 @@ func (m *member) runHashChecks(ctx context.Context, running *server) error {
 		hasNewPeer := len(poll.peers) > running.comparedPeerCount
 		running.comparedPeerCount = len(poll.peers)
 		isDue := running.isComparisonDue.Swap(false) || running.isDatabaseDifferent.Load() || hasNewPeer && m.disk.needsConfirmation()
-		if !isDue && !poll.hasDifference(checkedRevision) {
+		isRepairable := running.damagedCount.Load() > 0 && poll.hasRepairedPeer()
+		if !isDue && !isRepairable && !poll.hasDifference(checkedRevision) {
 			continue
 		}
 		startTime := time.Now()

@@ -35,7 +35,7 @@ func (m *member) servePeerPort() (*http.Server, error) {
 	mux.HandleFunc("POST "+forceStartPath, func(w http.ResponseWriter, _ *http.Request) { writeResult(w, struct{}{}, m.forceStart()) })
 	mux.Handle("POST "+fencePath, m.requireServer(m.handleFence))
 	mux.HandleFunc("GET "+lastEntryPath, m.handleLastEntry)
-	mux.Handle("GET "+progressPath, m.requireServer((*server).handleProgress))
+	mux.Handle("GET "+progressPath, m.requireServer(m.handleProgress))
 	mux.Handle("GET "+reportPath, m.newReportHandler(func(report databaseReport) any { return report }))
 	mux.Handle("GET "+snapshotCheckPath, m.requireServer(m.handleSnapshotCheck))
 	// Only the previous release requests these two.
@@ -96,8 +96,9 @@ func (s *server) handleHashes(w http.ResponseWriter, _ *http.Request) {
 	writeResult(w, s.KV().HashStorage().Hashes(), nil)
 }
 
-func (s *server) handleProgress(w http.ResponseWriter, r *http.Request) {
-	progress, err := s.readProgress(r.Context())
+func (m *member) handleProgress(running *server, w http.ResponseWriter, r *http.Request) {
+	progress, err := running.readProgress(r.Context())
+	progress.IsRepaired = m.disk.isRepaired()
 	writeResult(w, progress, err)
 }
 

@@ -37,11 +37,20 @@ func (d *disk) retainPath(path string, transfer func(oldPath, newPath string) er
 	return transfer(path, retainedPath)
 }
 
-func (d *disk) markCopy() error {
+func (d *disk) markCopy(isRepaired bool) error {
 	d.copyMutex.Lock()
 	defer d.copyMutex.Unlock()
 	d.replacementCount++
+	if isRepaired {
+		if err := writeJSONFile(d.repairMarkerPath, true); err != nil {
+			return err
+		}
+	}
 	return writeJSONFile(d.copyMarkerPath, true)
+}
+
+func (d *disk) isRepaired() bool {
+	return hasPath(d.repairMarkerPath)
 }
 
 func (d *disk) isCopy() bool {
@@ -65,7 +74,7 @@ func (d *disk) confirmDatabase(replacementCount int, isIntact bool) error {
 	if replacementCount != d.replacementCount {
 		return nil
 	}
-	if err := os.RemoveAll(d.copyMarkerPath); err != nil || !isIntact {
+	if err := errors.Join(os.RemoveAll(d.repairMarkerPath), os.RemoveAll(d.copyMarkerPath)); err != nil || !isIntact {
 		return err
 	}
 	return os.RemoveAll(d.replacedDirectory)

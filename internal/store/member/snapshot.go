@@ -1,40 +1,44 @@
 package member
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"strings"
-	"sync"
 )
 
 // admittedBody is a snapshot that ends with the error of admit, if any. etcd then discards it, and the leader sends
 // another. admit cannot run earlier, because it may take longer than a receiver may stop reading.
 type admittedBody struct {
 	io.ReadCloser
-	admit func() error
+	admit func(path string) error
 }
 
-func (b admittedBody) Read(buffer []byte) (int, error) {
-	size, err := b.ReadCloser.Read(buffer)
-	if errors.Is(err, io.EOF) {
-		err = cmp.Or(b.admit(), err)
+// WriteTo is called by the io.Copy with which etcd saves the database to a temporary file, before it syncs and renames that.
+func (b admittedBody) WriteTo(destination io.Writer) (int64, error) {
+	file, isFile := destination.(*os.File)
+	if !isFile {
+		return 0, fmt.Errorf("the destination of the snapshot is %T, expected *os.File", destination)
 	}
-	return size, err
+	size, err := io.Copy(file, b.ReadCloser)
+	if err != nil {
+		return size, err
+	}
+	return size, b.admit(file.Name())
 }
 
 func (m *member) handleSnapshot(running *server, w http.ResponseWriter, r *http.Request) {
 	// The listener's read timeout cancels the context 5 s after the end of the body.
 	r = r.WithContext(context.WithoutCancel(r.Context()))
-	r.Body = admittedBody{r.Body, sync.OnceValue(func() error { return m.admitSnapshot(running, r) })}
+	r.Body = admittedBody{r.Body, func(path string) error { return m.admitSnapshot(running, r, path) }}
 	running.handleRaft(w, r)
 }
 
-// admitSnapshot runs before etcd installs the leader's database from request r.
-func (m *member) admitSnapshot(running *server, r *http.Request) error {
+// admitSnapshot runs before etcd installs the leader's database from request r, which it has saved at path.
+func (m *member) admitSnapshot(running *server, r *http.Request, path string) error {
 	ctx, cancel := context.WithTimeout(r.Context(), 2*comparisonTimeout)
 	defer cancel()
 	// A new learner knows no member yet, so only the request names its sender.
@@ -42,13 +46,20 @@ func (m *member) admitSnapshot(running *server, r *http.Request) error {
 	if _, err := callPeer[struct{}](ctx, m.security, http.MethodGet, address, snapshotCheckPath, nil); err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		return fmt.Errorf("check the sender of the snapshot: %w", err)
 	}
+	repairedCount, err := repairSnapshot(path, running.Backend())
+	if err != nil {
+		return fmt.Errorf("repair the snapshot: %w", err)
+	}
+	if repairedCount > 0 {
+		m.logger.Warn("repaired damaged records of a snapshot", "count", repairedCount, "sender", address)
+	}
 	if m.getStatus().Phase == PhaseVoter {
 		if err := m.disk.retainDatabase(); err != nil {
 			m.logger.Warn("the database that a snapshot replaces is not retained", "error", err)
 		}
 	}
 	defer running.isComparisonDue.Store(true)
-	return m.disk.markCopy()
+	return m.disk.markCopy(repairedCount > 0)
 }
 
 // checkSnapshotSource fails if this member has damaged records, and another one can replace them. It must
@@ -63,7 +74,8 @@ func (m *member) checkSnapshotSource(ctx context.Context, running *server) error
 	if err == nil {
 		own, c, err = m.fetchComparison(ctx, running, poll)
 	}
-	// Without a majority, only the snapshot lets the store commit. A member that is absent keeps its records.
+	// Without a majority, only the snapshot lets the store commit. A member that is absent or behind keeps
+	// its records; see repairSnapshot.
 	if err == nil && c.isCorrupt(own) {
 		running.ensureLeaderAmong(ctx, c.listSources(own))
 		return fmt.Errorf("the database has %d damaged records", own.DamagedCount)

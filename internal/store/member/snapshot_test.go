@@ -55,11 +55,17 @@ const recordKey = "record"
 
 // corruptServedRecord is corruptServedBan, and also damages a record that has a checksum.
 func (f *fixture) corruptServedRecord(m *localcluster.Member) {
-	record := string(checksum.EncodeField([]byte(recordKey), []byte(banValue))) + banValue
-	_, err := f.openClient(m).Put(f.ctx, recordKey, record)
-	require.NoError(f.t, err)
+	f.writeRecord(m)
 	f.writeBan(m)
 	f.corruptServedBan(m)
+}
+
+// writeRecord returns once m has applied a record with a checksum, which corruptBan damages too.
+func (f *fixture) writeRecord(m *localcluster.Member) (record string) {
+	record = string(checksum.EncodeField([]byte(recordKey), []byte(banValue))) + banValue
+	_, err := f.openClient(m).Put(f.ctx, recordKey, record)
+	require.NoError(f.t, err)
+	return record
 }
 
 func hasReplacedData(m *localcluster.Member) bool {
@@ -169,4 +175,28 @@ func TestMajorityCommitsAlthoughOneOfItsMembersNeedsSnapshot(t *testing.T) {
 			f.requireRecovery(f.Members...)
 		})
 	}
+}
+
+func TestDamagedSnapshotDoesNotReplaceTheLastIntactRecord(t *testing.T) {
+	f := newFixture(t, "--history-retention", "1h")
+	first, second, lagging := f.listByRole()
+	record := f.writeRecord(lagging)
+	f.writeBan(lagging)
+	lagging.Kill()
+	f.exceedRetainedEntries()
+	// This is the state after the second member has copied the first one's damage.
+	f.corruptServedBan(first)
+	f.corruptServedBan(second)
+	_, err := f.openClient(first).Delete(f.ctx, banKey)
+	require.NoError(t, err)
+
+	f.startMembers(lagging)
+	for _, m := range []*localcluster.Member{lagging, first, second} {
+		client := f.openClient(m)
+		f.waitUntil(func() bool {
+			response, err := client.Get(f.ctx, recordKey)
+			return err == nil && string(response.Kvs[0].Value) == record
+		})
+	}
+	f.requireRecovery(f.Members...)
 }

@@ -1,0 +1,84 @@
+package member
+
+import (
+	"bytes"
+	"errors"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+
+	"github.com/wovenleaf/rsfu/internal/store/checksum"
+)
+
+// repairSnapshot replaces each damaged record in the database file at path with its intact version in database, if
+// there is one. A revision is immutable and equal on all members, so database may be any number of entries behind.
+func repairSnapshot(path string, database backend.Backend) (repairedCount int, err error) {
+	damaged, err := readDamagedRecords(path)
+	if err != nil {
+		return 0, err
+	}
+	originals := readOriginals(database, damaged)
+	if len(originals) == 0 {
+		return 0, nil
+	}
+	snapshot, err := bbolt.Open(path, 0o600, &bbolt.Options{NoFreelistSync: true})
+	if err != nil {
+		return 0, err
+	}
+	defer snapshot.Close()
+	return len(originals), snapshot.Update(func(transaction *bbolt.Tx) error {
+		for revision, original := range originals {
+			if err := transaction.Bucket(schema.Key.Name()).Put([]byte(revision), original); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// readDamagedRecords returns the damaged records of the database file at path by their encoded revisions.
+func readDamagedRecords(path string) (map[string][]byte, error) {
+	snapshot, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true})
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	damaged := make(map[string][]byte)
+	return damaged, snapshot.View(func(transaction *bbolt.Tx) error {
+		bucket := transaction.Bucket(schema.Key.Name())
+		if bucket == nil {
+			return errors.New("the database has no bucket of keys")
+		}
+		return bucket.ForEach(func(revision, record []byte) error {
+			if _, isDamaged := decodeRecord(revision, record); isDamaged {
+				damaged[string(revision)] = bytes.Clone(record)
+			}
+			return nil
+		})
+	})
+}
+
+// readOriginals returns the intact versions that database has of the records in damaged.
+func readOriginals(database backend.Backend, damaged map[string][]byte) map[string][]byte {
+	transaction := database.ConcurrentReadTx()
+	transaction.RLock()
+	defer transaction.RUnlock()
+	originals := make(map[string][]byte)
+	for revision, record := range damaged {
+		if _, candidates := transaction.UnsafeRange(schema.Key, []byte(revision), nil, 0); len(candidates) > 0 && isOriginal([]byte(revision), candidates[0], record) {
+			originals[revision] = bytes.Clone(candidates[0])
+		}
+	}
+	return originals
+}
+
+// isOriginal reports whether candidate is intact, and damaged still has its size and either its key or its checksum.
+// A database whose revision has diverged holds another record at revision.
+func isOriginal(revision, candidate, damaged []byte) bool {
+	pair, isDamaged := decodeRecord(revision, candidate)
+	if isDamaged || len(candidate) != len(damaged) {
+		return false
+	}
+	return bytes.Contains(damaged, pair.Key) || len(pair.Value) >= checksum.FieldSize && bytes.Contains(damaged, checksum.EncodeField(pair.Key, pair.Value[checksum.FieldSize:]))
+}

@@ -1,0 +1,70 @@
+package member
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/lease"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wovenleaf/rsfu/internal/store/checksum"
+)
+
+func addChecksum(key, fields string) []byte {
+	return append(checksum.EncodeField([]byte(key), []byte(fields)), fields...)
+}
+
+func TestRepairReplacesOnlyTheRecordsThatTheReceiverHas(t *testing.T) {
+	sender, senderDatabase := openKeyStore(t)
+	receiver, receiverDatabase := openKeyStore(t)
+	for _, key := range []string{"shared", "diverged-a", "later"} {
+		sender.Put([]byte(key), addChecksum(key, "fields"), lease.NoLease)
+	}
+	for _, key := range []string{"shared", "diverged-b"} {
+		receiver.Put([]byte(key), addChecksum(key, "fields"), lease.NoLease)
+	}
+	var content bytes.Buffer
+	snapshot := senderDatabase.Snapshot()
+	_, err := snapshot.WriteTo(&content)
+	require.NoError(t, err)
+	require.NoError(t, snapshot.Close())
+	path := filepath.Join(t.TempDir(), "snapshot")
+	require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(content.Bytes(), []byte("fields"), []byte("FIELDS")), 0o600))
+
+	repairedCount, err := repairSnapshot(path, receiverDatabase)
+	require.NoError(t, err)
+	require.Equal(t, 1, repairedCount)
+	damaged, err := readDamagedRecords(path)
+	require.NoError(t, err)
+	require.Len(t, damaged, 2)
+	for _, record := range damaged {
+		require.NotContains(t, string(record), "shared")
+	}
+}
+
+func TestOriginalIsRecognizedAfterEachInvertedBit(t *testing.T) {
+	original, err := proto.Marshal(&mvccpb.KeyValue{Key: []byte("key"), Value: addChecksum("key", "fields"), CreateRevision: 7, ModRevision: 7, Version: 1})
+	require.NoError(t, err)
+	for bit := range 8 * len(original) {
+		damaged := bytes.Clone(original)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		require.True(t, isOriginal(encodeRevision(7), original, damaged), "bit %d", bit)
+	}
+}
+
+// The damage may have changed the results of transactions, which a repair of the record does not undo.
+func TestRepairedCopyYieldsToDatabaseThatWasNeverDamaged(t *testing.T) {
+	damaged := databaseReport{Name: "a", databaseSummary: databaseSummary{HasRevision: true, Digest: 1, DamagedCount: 1}}
+	repaired := databaseReport{Name: "b", databaseSummary: databaseSummary{HasRevision: true, Digest: 2}, IsCopy: true, IsRepaired: true}
+	intact := databaseReport{Name: "c", databaseSummary: databaseSummary{HasRevision: true, Digest: 3}}
+	c := comparison{reports: []databaseReport{damaged, repaired}, memberCount: 3}
+	require.Equal(t, []databaseReport{repaired}, c.listSources(damaged))
+	c.reports = append(c.reports, intact)
+	require.Equal(t, []databaseReport{intact}, c.listSources(damaged))
+	require.Equal(t, []databaseReport{intact}, c.listSources(repaired))
+	require.Empty(t, c.listSources(intact))
+}
