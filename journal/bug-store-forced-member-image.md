@@ -10,14 +10,24 @@ All three then restarted, the first on the disk that it had before its rollback.
 | Option | Verdict |
 | --- | --- |
 | Exclude every member's earlier logs after the first commit | With the absent member still away, one harmless rollback would lose the majority of the disks |
-| Exclude the logs that pass the forced start's last entry | Exact, but needs a new saved format and peer message. Not tried |
+| Exclude the logs that pass the forced start's last entry | **Added later**, for the time before an absent member has rejoined |
 | A member that has rejoined as a voter extends its own exclusion to all members | **Chosen** |
 
 More than a majority then has logs of the new history, so any one disk may count as empty. The member saves the exclusions and sends them to the others before it is ready.
 
-## Cost and what stays open
-A harmless image from before the forced start is now erased too. Until an absent member has rejoined, the image is still accepted,
-as `TestKnownIssueImageOfForcedMemberStartsBeforeAbsentMemberHasRejoined` shows.
+## Before an absent member has rejoined
+The first fix left this time open. The guess that closing it needs a new format was wrong: the forced start saves its last entry as one more key of the exclusions, which members already
+save and copy before any link opens. A log that passes that entry and ends before the fence term counts as empty.
 
-## Test
-`TestImageOfForcedMemberIsExcludedAfterAbsentMemberHasRejoined`.
+The rule applies only once some log has an entry of the new history. Every forced member has each committed one, and a restart needs the answer of another forced member, so none is missed.
+Without that condition, forcing a start beside a leader that was only cut off would exclude its follower, whose log still grows, and so lose a majority of the disks.
+For the same reason, a member that has opened a link is not checked again.
+
+## Cost and limits
+Before an absent member has rejoined, the store waits beside such an image, as it does beside an emptied forced member. Afterward a harmless image is erased too.
+
+By reasoning, one image is still accepted: it ends in an earlier term than the forced log, and yet has committed entries that this log lacks. The forced log must then end with uncommitted entries
+of a deposed leader, and the image must be taken while its member receives over 1 MB of older entries from a later leader.
+
+## Tests
+`TestImageOfForcedMemberIsExcludedAfterAbsentMemberHasRejoined`, `TestImageOfForcedMemberIsExcludedBeforeAbsentMemberHasRejoined` and `TestForcedStartExcludesOnlyTheImagesWithAbandonedEntries`.

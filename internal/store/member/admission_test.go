@@ -81,3 +81,15 @@ func TestLinkIsSafeIfEitherEndHasTheRequiredEntry(t *testing.T) {
 	require.Equal(t, []Status{c}, view{a, []Status{b, c}, 3}.selectSafePeers(c.LastEntry))
 	require.Equal(t, []Status{a, b}, view{c, []Status{a, b}, 3}.selectSafePeers(c.LastEntry))
 }
+
+func TestForcedStartExcludesOnlyTheImagesWithAbandonedEntries(t *testing.T) {
+	self, image := newStatus("a", PhaseWaiting, 10), newStatus("b", PhaseWaiting, 5)
+	self.Exclusions = view{self, []Status{image}, 3}.excludeAbsentMembers(self.Members, 100)
+	for lastEntry, isAbandoned := range map[LogPosition]bool{{2, 5}: false, {2, 10}: false, {1, 12}: false, {101, 11}: false, {2, 11}: true, {3, 8}: true} {
+		image.LastEntry = lastEntry
+		self.LastEntry = LogPosition{2, 10}
+		require.False(t, view{self, []Status{image}, 3}.isExcluded(image), "%v before the first new entry", lastEntry)
+		self.LastEntry = LogPosition{101, 11}
+		require.Equal(t, isAbandoned, view{self, []Status{image}, 3}.isExcluded(image), lastEntry)
+	}
+}

@@ -12,7 +12,13 @@ var errExcluded = errors.New("the Raft log of this member ends before the forced
 // Exclusions maps the name of each member that a forced start left out to the fence term of that start. A log of that
 // member that ends in an earlier term may hold committed entries that the cluster has given up, and Raft cannot
 // reconcile those. Members save the exclusions of their cluster and never drop one. A value is immutable.
+//
+// An image of a forced member may hold such entries too. A key in lastEntryKeyFormat therefore maps the end of the most
+// advanced log of that start to the same term.
 type Exclusions map[string]uint64
+
+// lastEntryKeyFormat takes a term and an index. It has characters that no member name may contain.
+const lastEntryKeyFormat = "after=%d,%d"
 
 func (e Exclusions) merge(other Exclusions) Exclusions {
 	merged := make(Exclusions)
@@ -47,7 +53,8 @@ func (v view) mergeExclusions() Exclusions {
 
 // excludeAbsentMembers returns the exclusions of a forced start in term.
 func (v view) excludeAbsentMembers(members map[string]string, term uint64) Exclusions {
-	exclusions := make(Exclusions)
+	lastEntry := v.findMostAdvanced().LastEntry
+	exclusions := Exclusions{fmt.Sprintf(lastEntryKeyFormat, lastEntry.Term, lastEntry.Index): term}
 	for name := range members {
 		exclusions[name] = term
 	}
@@ -62,7 +69,27 @@ func (v view) isForeign(peer Status) bool {
 	return peer.ClusterID != 0 && peer.ClusterID != v.self.ClusterID
 }
 
+// hasAbandonedEntries reports whether the log of s continues past the last entry of a forced start, in a term before
+// that start. This counts only once some log has an entry of the new history: until then, s can still be elected.
+func (v view) hasAbandonedEntries(s Status) bool {
+	for key, term := range v.self.Exclusions {
+		var lastEntry LogPosition
+		if _, err := fmt.Sscanf(key, lastEntryKeyFormat, &lastEntry.Term, &lastEntry.Index); err != nil {
+			continue
+		}
+		hasNewHistory := v.self.LastEntry.Term >= term ||
+			slices.ContainsFunc(v.peers, func(peer Status) bool { return !v.isForeign(peer) && peer.LastEntry.Term >= term })
+		if hasNewHistory && s.LastEntry.Term < term && s.LastEntry.compare(lastEntry) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func (v view) isExcluded(s Status) bool {
+	if s.Phase == PhaseWaiting && v.hasAbandonedEntries(s) {
+		return true
+	}
 	return (s.Phase == PhaseWaiting || s.Phase == PhaseVoter && s.isLastEntryCurrent) && s.LastEntry.Term < v.self.Exclusions[s.Name]
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/store/member"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 )
@@ -83,6 +84,25 @@ func TestImageOfForcedMemberIsExcludedAfterAbsentMemberHasRejoined(t *testing.T)
 	require.NoError(t, absent.Launch())
 	require.NoError(t, lagging.Launch())
 	f.waitUntilReplaced(stale, staleID)
+	f.requireRecovery(f.Members...)
+}
+
+func TestImageOfForcedMemberIsExcludedBeforeAbsentMemberHasRejoined(t *testing.T) {
+	f := newFixture(t)
+	absent, stale, lagging, restoreNewerDisk := f.forceStartOnOldImage()
+	lagging.Kill()
+	stale.Kill()
+	currentDirectory := stale.DataDirectory + ".current"
+	require.NoError(t, os.Rename(stale.DataDirectory, currentDirectory))
+	restoreNewerDisk()
+	f.launchUntilLogged(lagging, "store member waiting")
+	f.launchUntilLogged(absent, "store member waiting")
+	f.launchUntilLogged(stale, "ends before the forced start")
+	require.Equal(t, member.PhaseWaiting, f.fetchStatus(stale).Phase)
+
+	require.NoError(t, stale.Wipe())
+	require.NoError(t, os.Rename(currentDirectory, stale.DataDirectory))
+	f.startMembers(stale)
 	f.requireRecovery(f.Members...)
 }
 

@@ -16,14 +16,3 @@ func TestKnownIssueQuotaCountsPageOverhead(t *testing.T) {
 	keyCount := f.fillPackedStore(f.openClient(f.Members[0]), valueSize)
 	require.Less(t, keyCount*(valueSize+maxKeyAndHeaderSize), 2<<20*9/10)
 }
-
-// Until an absent member has rejoined, a forced member starts Raft on an image with entries that the forced start gave up.
-func TestKnownIssueImageOfForcedMemberStartsBeforeAbsentMemberHasRejoined(t *testing.T) {
-	f := newFixture(t)
-	absent, stale, lagging, restoreNewerDisk := f.forceStartOnOldImage()
-	lagging.Kill()
-	restoreNewerDisk()
-	f.launchUntilLogged(lagging, "store member waiting")
-	f.launchUntilLogged(absent, "store member waiting")
-	f.launchUntilLogged(stale, "required_entry")
-}

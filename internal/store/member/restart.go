@@ -91,6 +91,10 @@ func (m *member) openSafeLinks(ctx context.Context, running *server) error {
 	if err != nil {
 		return err
 	}
+	// The first entry after a forced start may have been written since this member started.
+	if !running.fence.isEstablished && v.hasAbandonedEntries(v.self) {
+		return errExcluded
+	}
 	// Every entry that follows a forced start must have a term that its exclusions accept.
 	running.fence.term = max(running.fence.term, v.self.Exclusions.getHighestTerm())
 	if err := running.advanceTerm(ctx, running.fence.term); err != nil {
