@@ -24,6 +24,7 @@ B is the restarted member. The argument assumes that no other disk has forgotten
 
 **Under a leader** of term L, which has committed an entry without B. A candidate saves its term before it asks for a vote. If all other members answer and none is
 above L, B has therefore granted no vote above L. It votes for itself in L, and so grants no new vote in L or below. Otherwise it takes the path above.
+It also [leaves term L](bug-store-late-acknowledgement.md), in which an acknowledgement that it has forgotten may still arrive.
 
 The first version skipped the fence beside an absent member, because a candidate whose request predates the leader's new entry cannot win. 2 of 10,000 seeded schedules with five members
 then had a second vote in one term. The rule that needs no such argument was chosen.
@@ -40,8 +41,8 @@ Members of the previous release adopt no fence, so the rules hold once all membe
 
 ## Tests
 `TestRestartRulesKeepRaftSafe` runs the Raft library with these rules under seeded crashes, rollbacks, pauses and unbounded delays. It checks one leader per term, one vote per
-member and term, and one entry per index. Its polls and disk writes are atomic, and it drops an acknowledgement that is still in transit when the leader verifies its sender.
-Raft would panic on the restarted member after such an acknowledgement. The simulation has its own copy of `tryStart`, and no CheckQuorum, log compaction, membership change or forced start.
+member and term, and one entry per index. Its polls and disk writes are atomic.
+The simulation has its own copy of `tryStart`, and no CheckQuorum, log compaction, membership change or forced start.
 The seeded schedules fail without the link rule or the leader's check of the term. They rarely or never find the faults that need five members, so `fence_test.go` has one directed
 schedule for each: without the margin, without waiting for the others to adopt the term, and without either rule under a leader.
 CI runs 64 seeds for each of three and five members. `-schedules 10000` passed once.

@@ -95,6 +95,12 @@ func newTermMessage(memberID, term uint64) *raftpb.Message {
 	return &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), From: &memberID, To: &memberID, Term: &term}
 }
 
+// newReelectionMessage returns a message after which memberID, the leader of term, steps down and campaigns at once, as
+// the target of a leadership transfer does. It campaigns in term+2, so Raft ignores a duplicate.
+func newReelectionMessage(memberID, term uint64) *raftpb.Message {
+	return &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &memberID, To: &memberID, Term: new(term + 1)}
+}
+
 // newAbstentionMessage returns a message after which memberID, which has just started, grants no new vote in term
 // or below. It votes for itself, which elects nobody, because Raft campaigns only in a new term.
 func newAbstentionMessage(memberID, term uint64) *raftpb.Message {

@@ -55,6 +55,28 @@ func TestVerifiedMemberDoesNotVoteAgainInTheTermOfItsLeader(t *testing.T) {
 	require.Equal(t, raft.StateCandidate, rival.node.BasicStatus().RaftState)
 }
 
+func TestVerifiedMemberIgnoresTheTermOfItsLateAcknowledgement(t *testing.T) {
+	s := newSimulation(t, 5, 0)
+	restored, leader, memberIDs := s.members[0], s.members[1], []uint64{1, 2, 3, 4, 5}
+	require.NoError(t, leader.node.Campaign())
+	s.processReady(leader)
+	s.deliverAmong(memberIDs)
+	image := restored.disk
+	s.proposeEntry(leader)
+	s.processReady(leader)
+	s.deliverAmong([]uint64{1, 2}, raftpb.MsgAppResp)
+	s.restartUnderLeader(image)
+	s.deliverAmong([]uint64{1, 2}, raftpb.MsgApp, raftpb.MsgTimeoutNow)
+	require.Greater(t, leader.node.Status().Progress[1].Match, restored.disk.getLastEntry().Index)
+
+	// This heartbeat commits the forgotten entry.
+	leader.node.Tick()
+	s.processReady(leader)
+	require.NotPanics(t, func() { s.deliverAmong(memberIDs) })
+	require.True(t, leader.getStatus().IsLeader())
+	require.Equal(t, leader.disk.getLastEntry(), restored.disk.getLastEntry())
+}
+
 // electWithout rolls member 1 back to image and restarts it while absent is paused. Members 1, 4 and 5 then elect 4.
 func (s *simulation) electWithout(absent *simulatedMember, image simulatedDisk) {
 	restored, candidate := s.members[0], s.members[3]

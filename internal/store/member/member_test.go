@@ -129,8 +129,11 @@ func TestIntactMembersKeepTheirIDs(t *testing.T) {
 		storetest.StartObserver(t, f.openStore(m.Address))
 		require.NoError(t, m.Terminate(f.ctx))
 		f.commitBatch()
+		leader, _, _ := f.listByRole()
+		previousTerm := f.fetchStatus(leader).Term
 		f.startMembers(m)
 		require.Equal(t, memberID, f.fetchStatus(m).MemberID)
+		require.Greater(t, f.fetchStatus(m).Term, previousTerm, "an acknowledgement from before the restart is still valid")
 	}
 	f.requireRecovery(f.Members...)
 }

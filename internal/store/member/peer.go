@@ -34,6 +34,7 @@ func (m *member) servePeerPort() (*http.Server, error) {
 	mux.Handle("POST "+barrierPath, newLeaderHandler(m, (*server).appendEntry))
 	mux.HandleFunc("POST "+forceStartPath, func(w http.ResponseWriter, _ *http.Request) { writeResult(w, struct{}{}, m.forceStart()) })
 	mux.Handle("POST "+fencePath, m.requireServer(m.handleFence))
+	mux.Handle("POST "+reelectionPath, m.requireServer((*server).handleReelection))
 	mux.HandleFunc("GET "+lastEntryPath, m.handleLastEntry)
 	mux.Handle("GET "+progressPath, m.requireServer(m.handleProgress))
 	mux.Handle("GET "+reportPath, m.newReportHandler(func(report databaseReport) any { return report }))
@@ -80,11 +81,26 @@ func (s *server) handleMembers(w http.ResponseWriter, r *http.Request) {
 
 func (m *member) handleFence(running *server, w http.ResponseWriter, r *http.Request) {
 	var request fenceRequest
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodySize)).Decode(&request); err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
-		return
+	if decodeRequest(w, r, &request) {
+		writeResult(w, struct{}{}, m.adoptFence(r.Context(), running, request))
 	}
-	writeResult(w, struct{}{}, m.adoptFence(r.Context(), running, request))
+}
+
+func (s *server) handleReelection(w http.ResponseWriter, r *http.Request) {
+	var request reelectionRequest
+	if decodeRequest(w, r, &request) {
+		// Process refuses a message to another member id.
+		writeResult(w, struct{}{}, s.Process(r.Context(), newReelectionMessage(request.MemberID, request.Term)))
+	}
+}
+
+// decodeRequest reports whether the body of r is valid. Otherwise it has answered r.
+func decodeRequest(w http.ResponseWriter, r *http.Request, request any) bool {
+	err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodySize)).Decode(request)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+	}
+	return err == nil
 }
 
 func (m *member) handleLastEntry(w http.ResponseWriter, _ *http.Request) {
@@ -121,8 +137,7 @@ func (m *member) newReportHandler(selectResult func(databaseReport) any) http.Ha
 func newLeaderHandler[T any](m *member, decide func(*server, context.Context, applicant) (T, error)) http.HandlerFunc {
 	return m.requireServer(func(running *server, w http.ResponseWriter, r *http.Request) {
 		var a applicant
-		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodySize)).Decode(&a); err != nil {
-			http.Error(w, err.Error(), http.StatusBadRequest)
+		if !decodeRequest(w, r, &a) {
 			return
 		}
 		if err := m.config.checkName(a.Name); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 )
 
 const (
@@ -38,7 +39,12 @@ func (s *server) waitUntilCurrent(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, healthCheckTimeout)
 	defer cancel()
-	if err := s.LinearizableReadNotify(ctx); err != nil {
+	err := s.LinearizableReadNotify(ctx)
+	// The restart of another member causes an election, which cancels the read.
+	for errors.Is(err, etcderrors.ErrLeaderChanged) {
+		err = s.LinearizableReadNotify(ctx)
+	}
+	if err != nil {
 		return fmt.Errorf("a linearizable read failed: %w", err)
 	}
 	return nil

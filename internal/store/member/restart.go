@@ -22,13 +22,36 @@ type fenceRequest struct {
 	Exclusions Exclusions `json:"exclusions,omitempty"`
 }
 
-// restartVerified starts etcd on a disk that the leader of leaderTerm has verified.
-func (m *member) restartVerified(ctx context.Context, leaderTerm uint64) (*server, error) {
+// reelectionRequest asks the leader MemberID to end Term.
+type reelectionRequest struct {
+	MemberID uint64 `json:"member_id,string"`
+	Term     uint64 `json:"term"`
+}
+
+// restartVerified starts etcd on a disk that leader has verified in leaderTerm. An acknowledgement that the disk has forgotten
+// may still reach leader in that term, so the member takes part only from the next one.
+func (m *member) restartVerified(ctx context.Context, leader Status, leaderTerm uint64) (*server, error) {
 	running, err := m.restartIsolated(ctx, leaderTerm)
-	if err == nil {
-		running.openAllLinks()
+	if err != nil {
+		return nil, err
 	}
-	return running, err
+	// After a failed request, the higher term ends leaderTerm at the cost of an election timeout. Under a leader of the
+	// previous release, each step of an upgrade would have that cost.
+	if err := m.requestReelection(ctx, leader, leaderTerm); !errors.Is(err, errors.ErrUnsupported) {
+		if err := running.advanceTerm(ctx, leaderTerm+1); err != nil {
+			running.stop()
+			return nil, fmt.Errorf("advance the Raft term: %w", err)
+		}
+	}
+	running.openAllLinks()
+	return running, nil
+}
+
+func (m *member) requestReelection(ctx context.Context, leader Status, leaderTerm uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	_, err := postToPeer[struct{}](ctx, m.security, leader.getPeerAddress(), reelectionPath, reelectionRequest{leader.MemberID, leaderTerm})
+	return err
 }
 
 // restartUnverified starts etcd on a disk that may be old, if enough members answer. openSafeLinks then opens its

@@ -241,12 +241,11 @@ func (s *simulation) tryStart(m *simulatedMember, v view) {
 			// A real member would rejoin under a new id. This one waits for the next leader.
 			return
 		}
-		// An acknowledgement that arrives after the verdict makes Raft panic on the restarted member.
-		s.messages = slices.DeleteFunc(s.messages, func(message *raftpb.Message) bool {
-			return message.GetType() == raftpb.MsgAppResp && message.GetFrom() == m.id && message.GetTo() == verifier.id
-		})
 		if v.canResumeTerm(status.GetTerm()) {
 			s.startRaft(m, status.GetTerm(), nil)
+			// The request for a reelection is delayed like any message.
+			s.messages = append(s.messages, newReelectionMessage(verifier.id, status.GetTerm()))
+			require.NoError(s.t, m.node.Step(newTermMessage(m.id, status.GetTerm()+1)))
 			return
 		}
 	}

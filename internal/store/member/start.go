@@ -108,7 +108,7 @@ func (m *member) restartIfVerified(ctx context.Context, v view, leader Status) (
 	}
 	if result.StaleReason == "" {
 		if leaderTerm := max(result.Term, leader.Term); v.canResumeTerm(leaderTerm) {
-			return m.restartVerified(ctx, leaderTerm)
+			return m.restartVerified(ctx, leader, leaderTerm)
 		}
 		return m.restartUnverified(ctx, v)
 	}

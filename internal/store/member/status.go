@@ -24,6 +24,7 @@ const (
 	snapshotCheckPath = "/rsfu/snapshot-check"
 	digestPath        = "/rsfu/digest"
 	hashesPath        = "/rsfu/compaction-hashes"
+	reelectionPath    = "/rsfu/reelection"
 	fencePath         = "/rsfu/fence"
 	forceStartPath    = "/rsfu/force-start"
 )
