@@ -10,5 +10,12 @@ The independent tester of the store found each on unchanged processes.
 | The quota alarm stayed with live data at 72% | Partly empty pages counted as live data | A member defragments once for each compaction during the alarm, and judges afterward. A store that is really full pays for that defragmentation too | `TestStoreWithPartlyEmptyPagesClearsItsAlarm` |
 | A replaced machine did not exit while its successor led | It dropped every answer with its own name | It asks the address that the others list for its name | `TestReplacedMachineStopsWhileItsSuccessorLeads` |
 
-The quota still counts the unused end of each page. In the tester's case the store is now full for good when keys, values and their headers take 77% of the quota, and their
-defragmented pages 91%. At that ratio, 90% of such data would not fit into the quota at all. `TestKnownIssueQuotaCountsPageOverhead` shows it.
+## The quota and page overhead
+After that fix the quota still counted the unused end of each page. The tester's store was full for good when keys, values and their headers took 77% of the quota, and their
+defragmented pages 91%. At that ratio, 90% of such data does not fit into a file of the quota's size, so no threshold on the file can keep the promise.
+
+etcd's quota cannot change while it runs, and a restart may have to wait for other members. The member therefore gives etcd three times the quota, and makes etcd's check itself. After a defragmentation it sums
+the records. If they take less than 90%, it exempts just enough page overhead to leave 10% of the quota for writes. Exempting all overhead would let every store's file pass the quota after its first alarm.
+
+The cost: the file of a nearly full store can exceed `--quota-mib`, and the previous release then needs a higher quota after a rollback. The exemption is not saved, so a restart causes one more alarm.
+The test is `TestAlarmClearsUntilLiveDataTakesNinetyPercentOfQuota`.

@@ -14,7 +14,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store/checksum"
 )
 
-// scanIntervalCount is the number of revision intervals in which summarizeDatabase reads the database.
+// scanIntervalCount is the number of revision intervals in which visitRecords reads the database.
 const scanIntervalCount = 4096
 
 // databaseSummary describes the keys that exist at one revision. It is equal on all intact members.
@@ -46,19 +46,14 @@ func summarizeDatabase(keyStore mvcc.KV, database backend.Backend, revision int6
 	}
 	// Indexing by a hash of the key saves a copy of every key.
 	states, seed := make(map[uint64]keyState), maphash.MakeSeed()
-	intervalSize := lastRevision/scanIntervalCount + 1
-	for start := int64(0); start <= lastRevision; start += intervalSize {
-		// The result ends with the buffered revisions, which may repeat those of the file. A limit would skip others.
-		revisions, values := transaction.UnsafeRange(schema.Key, encodeRevision(start), encodeRevision(min(start+intervalSize, lastRevision+1)), 0)
-		for index, value := range values {
-			pair, isDamaged := decodeRecord(revisions[index], value)
-			if key := maphash.Bytes(seed, pair.Key); mvcc.IsTombstone(revisions[index]) {
-				delete(states, key)
-			} else {
-				states[key] = keyState{crc32.ChecksumIEEE(value), isDamaged}
-			}
+	visitRecords(transaction, lastRevision, func(revision, record []byte) {
+		pair, isDamaged := decodeRecord(revision, record)
+		if key := maphash.Bytes(seed, pair.Key); mvcc.IsTombstone(revision) {
+			delete(states, key)
+		} else {
+			states[key] = keyState{crc32.ChecksumIEEE(record), isDamaged}
 		}
-	}
+	})
 	for _, state := range states {
 		if summary.HasRevision {
 			summary.Digest += uint64(state.sum)
@@ -68,6 +63,18 @@ func summarizeDatabase(keyStore mvcc.KV, database backend.Backend, revision int6
 		}
 	}
 	return summary, nil
+}
+
+// visitRecords calls visit for each record up to lastRevision, with its encoded revision. It may repeat the last records.
+func visitRecords(transaction backend.UnsafeReader, lastRevision int64, visit func(revision, record []byte)) {
+	intervalSize := lastRevision/scanIntervalCount + 1
+	for start := int64(0); start <= lastRevision; start += intervalSize {
+		// The result ends with the buffered revisions, which may repeat those of the file. A limit would skip others.
+		revisions, records := transaction.UnsafeRange(schema.Key, encodeRevision(start), encodeRevision(min(start+intervalSize, lastRevision+1)), 0)
+		for index, record := range records {
+			visit(revisions[index], record)
+		}
+	}
 }
 
 // decodeRecord decodes what etcd stores under the encoded revision. A tombstone has only a key, and never counts as damaged.

@@ -88,5 +88,11 @@ func (m *member) newMetricsHandler() http.Handler {
 		func(s Status) bool { return s.Ready })
 	registerFlag("rsfu_store_member_waiting", "1 if the member may not vote until an absent member answers or an operator forces the start.",
 		func(s Status) bool { return s.WaitsForAbsentMembers || s.waitsForLog })
-	return promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, registry}, promhttp.HandlerOpts{})
+	handler := promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, registry}, promhttp.HandlerOpts{})
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if running := m.server.Load(); running != nil {
+			running.resetQuotaMetric()
+		}
+		handler.ServeHTTP(w, r)
+	})
 }

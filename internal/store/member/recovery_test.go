@@ -4,33 +4,46 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/wovenleaf/rsfu/internal/store/storetest"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 )
 
 // fillPackedStore writes keys until the only member is full for good. Every third key starts with "true".
 func (f *fixture) fillPackedStore(client *clientv3.Client, valueSize int) (keyCount int) {
-	var err error
-	for err == nil {
+	for !strings.Contains(f.Members[0].FormatLogTail(), "raise --quota-mib") {
 		var writes []clientv3.Op
 		// A transaction is so small that the store refuses it only above the size at which the alarm would clear.
-		for range 20_000 / valueSize {
-			keyCount++
-			writes = append(writes, clientv3.OpPut(fmt.Sprint(keyCount%3 == 0, keyCount), strings.Repeat("x", valueSize)))
+		for index := keyCount; index < keyCount+20_000/valueSize; index++ {
+			writes = append(writes, clientv3.OpPut(fmt.Sprint(index%3 == 0, index), strings.Repeat("x", valueSize)))
 		}
-		if _, err = client.Txn(f.ctx).Then(writes...).Commit(); err == nil {
-			// This commits the database and frees its unused pages, so that the quota counts only the keys.
-			_, err = client.Defragment(f.ctx, f.Members[0].Address)
+		if _, err := client.Txn(f.ctx).Then(writes...).Commit(); err != nil {
+			require.ErrorIs(f.t, err, rpctypes.ErrNoSpace)
+			time.Sleep(storetest.PollInterval)
+			continue
 		}
+		keyCount += len(writes)
+		// This commits the database and frees its unused pages, so that the quota counts only the keys.
+		_, err := client.Defragment(f.ctx, f.Members[0].Address)
+		require.NoError(f.t, err)
 	}
-	require.ErrorIs(f.t, err, rpctypes.ErrNoSpace)
-	f.waitUntil(func() bool { return strings.Contains(f.Members[0].FormatLogTail(), "raise --quota-mib") })
 	return keyCount
+}
+
+func TestAlarmClearsUntilLiveDataTakesNinetyPercentOfQuota(t *testing.T) {
+	t.Parallel()
+	// Two of these records fill two thirds of a page.
+	const quota, valueSize, maxKeyAndHeaderSize = 1 << 20, 1300, 50
+	f := openFixture(t, clustertest.StartStore(t, 1, "--quota-mib", "1"))
+	keyCount := f.fillPackedStore(f.openClient(f.Members[0]), valueSize)
+	require.Greater(t, keyCount*(valueSize+maxKeyAndHeaderSize), quota*9/10)
+	require.Less(t, keyCount*valueSize, quota)
 }
 
 func TestStoreWithPartlyEmptyPagesClearsItsAlarm(t *testing.T) {

@@ -72,6 +72,8 @@ type server struct {
 	// See space.go. These describe the last defragmentation.
 	isLiveDataTooLarge   bool
 	defragmentedRevision int64
+	// exemptSize is the page overhead, in bytes, that would leave live data below maxLiveShare no room for writes.
+	exemptSize atomic.Int64
 }
 
 // newEtcdConfig returns the configuration of a member of an existing cluster. etcd reads members only
@@ -96,7 +98,7 @@ func (m *member) newEtcdConfig(members map[string]string) etcdconfig.ServerConfi
 		CompactionBatchLimit:    compactionBatchLimit,
 		CompactionSleepInterval: compactionSleepInterval,
 		BackendBatchInterval:    databaseCommitInterval,
-		QuotaBackendBytes:       cmp.Or(m.config.QuotaMiB<<20, storage.DefaultQuotaBytes),
+		QuotaBackendBytes:       etcdQuotaFactor * cmp.Or(m.config.QuotaMiB<<20, storage.DefaultQuotaBytes),
 		// The strict check refuses membership changes until peers have been connected for 5 s. The
 		// leader proves its majority with a commit instead (see commitBarrier).
 		StrictReconfigCheck: false,
@@ -163,7 +165,7 @@ func (m *member) openClientPort(ctx context.Context, running *server) (waitForFa
 	if err != nil {
 		return nil, fmt.Errorf("client listen address %q: %w", m.config.ListenAddress, err)
 	}
-	running.clientServer = v3rpc.Server(running.EtcdServer, tlsConfig, nil,
+	running.clientServer = v3rpc.Server(running.EtcdServer, tlsConfig, running.enforceQuota,
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: embed.DefaultGRPCKeepAliveInterval, Timeout: embed.DefaultGRPCKeepAliveTimeout}),
 		grpc.StaticStreamWindowSize(store.FlowControlWindowBytes), grpc.StaticConnWindowSize(store.FlowControlWindowBytes),

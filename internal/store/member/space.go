@@ -1,6 +1,7 @@
 package member
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,17 +9,57 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"google.golang.org/grpc"
 )
 
 const (
 	spaceCheckInterval = 500 * time.Millisecond
-	// A database below maxFileShare of the quota has room for writes. A defragmented one must be below
+	// etcd's quota is fixed while it runs, and counts the unused end of each page. The member therefore raises the alarm itself,
+	// and gives etcd this multiple of the quota. Unfavorable record sizes fill about a third of the defragmented pages.
+	etcdQuotaFactor = 3
+	// A database below maxFileShare of the quota has room for writes. The live data of a larger one must be below
 	// maxLiveShare; the gap between the two keeps a nearly full store from defragmenting in a loop.
 	maxFileShare = 0.95
 	maxLiveShare = 0.9
 )
+
+func (s *server) getQuota() int64 {
+	return s.Cfg.QuotaBackendBytes / etcdQuotaFactor
+}
+
+// checkQuota raises etcd's NOSPACE alarm, and fails, if the database reaches the quota with addedSize more bytes.
+func (s *server) checkQuota(ctx context.Context, addedSize int) error {
+	if s.Backend().Size()-s.exemptSize.Load()+int64(addedSize) < s.getQuota() {
+		return nil
+	}
+	if len(s.listSpaceAlarms()) == 0 {
+		// After a failure the next check repeats the request.
+		_, _ = s.Alarm(ctx, &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_ACTIVATE, MemberID: uint64(s.MemberID()), Alarm: etcdserverpb.AlarmType_NOSPACE})
+	}
+	return rpctypes.ErrGRPCNoSpace
+}
+
+// enforceQuota is a gRPC interceptor that applies checkQuota to each request that adds data.
+func (s *server) enforceQuota(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	switch request.(type) {
+	case *etcdserverpb.PutRequest, *etcdserverpb.TxnRequest:
+		if addedSize := new(storage.BackendQuota).Cost(request); addedSize > 0 {
+			if err := s.checkQuota(ctx, addedSize); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return handle(ctx, request)
+}
+
+// resetQuotaMetric makes etcd_server_quota_backend_bytes report the quota without etcdQuotaFactor. Only this constructor sets it.
+func (s *server) resetQuotaMetric() {
+	storage.NewBackendQuota(s.Logger(), s.getQuota(), nil, "member")
+}
 
 // runSpaceRecovery clears etcd's NOSPACE alarm whenever the live data fits the quota, until ctx ends.
 func (m *member) runSpaceRecovery(ctx context.Context, running *server) {
@@ -26,6 +67,7 @@ func (m *member) runSpaceRecovery(ctx context.Context, running *server) {
 	for sleep(ctx, spaceCheckInterval) {
 		if len(running.listSpaceAlarms()) == 0 {
 			loggedError = ""
+			_ = running.checkQuota(ctx, 0) // The database also grows by the requests to other members.
 		} else if err := running.recoverSpace(ctx); err != nil && err.Error() != loggedError {
 			loggedError = err.Error()
 			m.logger.Error("store is full", "error", err)
@@ -64,8 +106,8 @@ func (s *server) recoverSpace(ctx context.Context) error {
 }
 
 func (s *server) shrinkDatabase() error {
-	database, quota := s.Backend(), float64(s.Cfg.QuotaBackendBytes)
-	if !s.isLiveDataTooLarge && float64(database.Size()) < maxFileShare*quota {
+	database, quota := s.Backend(), float64(s.getQuota())
+	if !s.isLiveDataTooLarge && float64(database.Size()-s.exemptSize.Load()) < maxFileShare*quota {
 		return nil
 	}
 	// The pages that a compaction has freed count as used until the next commit.
@@ -77,11 +119,30 @@ func (s *server) shrinkDatabase() error {
 			return err
 		}
 		s.defragmentedRevision = compactedRevision
+		maxLiveSize := int64(maxLiveShare * quota)
+		if s.isLiveDataTooLarge = measureRecords(s.KV(), database) >= maxLiveSize; !s.isLiveDataTooLarge {
+			s.exemptSize.Store(max(0, database.Size()-maxLiveSize))
+		}
 	}
-	if s.isLiveDataTooLarge = float64(database.SizeInUse()) >= maxLiveShare*quota; s.isLiveDataTooLarge {
-		return fmt.Errorf("live data exceeds %.0f%% of the quota of %d MiB; raise --quota-mib", 100*maxLiveShare, s.Cfg.QuotaBackendBytes>>20)
+	if s.isLiveDataTooLarge {
+		return fmt.Errorf("live data exceeds %.0f%% of the quota of %d MiB; raise --quota-mib", 100*maxLiveShare, s.getQuota()>>20)
 	}
 	return nil
+}
+
+// measureRecords returns the size in bytes of the keys, the values and their headers in database.
+func measureRecords(keyStore mvcc.KV, database backend.Backend) (size int64) {
+	lastRevision := keyStore.Rev()
+	transaction := database.ConcurrentReadTx()
+	transaction.RLock()
+	defer transaction.RUnlock()
+	var countedRevision []byte
+	visitRecords(transaction, lastRevision, func(revision, record []byte) {
+		if bytes.Compare(revision, countedRevision) > 0 {
+			countedRevision, size = revision, size+int64(len(revision)+len(record))
+		}
+	})
+	return size
 }
 
 // readCompactedRevision returns the revision of the last compaction that has finished.
