@@ -87,6 +87,7 @@ func Run(ctx context.Context, config Config) error {
 // incarnationState is what an incarnation whose store is lost passes to the next.
 type incarnationState struct {
 	generation etcdstore.Generation
+	storeID    string
 	isDraining bool
 }
 
@@ -104,13 +105,14 @@ func runIncarnation(ctx context.Context, config Config, credentials *credentials
 	}
 	defer engine.Close()
 	etcd, err := etcdstore.Open(ctx, etcdstore.Config{
-		Endpoints: config.StoreEndpoints, ShuffleEndpoints: true, TLS: credentials.dialTLS, Logger: config.Logger, LostGeneration: previous.generation,
+		Endpoints: config.StoreEndpoints, ShuffleEndpoints: true, TLS: credentials.dialTLS, Logger: config.Logger,
+		LostGeneration: previous.generation, LostID: previous.storeID,
 	})
 	if err != nil {
 		return fmt.Errorf("open the store: %w", err)
 	}
 	defer etcd.Close()
-	previous.generation = etcd.Generation()
+	previous.generation, previous.storeID = etcd.Generation(), etcd.ID()
 
 	n, err := newNode(config, credentials, etcd, engine)
 	if err != nil {

@@ -20,6 +20,10 @@ import (
 // when a node finds that it was rolled back. It is the value of generationKey.
 type Generation string
 
+// maxRestoredSessionAge exceeds the time from the start of a generation until the restored sessions have expired or resumed.
+// A later change of the store's id would end the sessions of the new history, and prevent no resume.
+const maxRestoredSessionAge = 2 * time.Minute
+
 // storeView is one member's answer to the question which store it belongs to. A missing key is "".
 type storeView struct {
 	clusterID  uint64
@@ -28,9 +32,9 @@ type storeView struct {
 }
 
 // adoptStore waits until a majority of the members name one store, and creates the records that it lacks.
-func (s *Store) adoptStore(ctx context.Context, lost Generation) error {
+func (s *Store) adoptStore(ctx context.Context, lost Generation, lostID string) error {
 	for {
-		isAdopted, err := s.advanceAdoption(ctx, lost)
+		isAdopted, err := s.advanceAdoption(ctx, lost, lostID)
 		if isAdopted || errors.Is(err, store.ErrUnreadableRecord) {
 			return err
 		}
@@ -45,7 +49,7 @@ func (s *Store) adoptStore(ctx context.Context, lost Generation) error {
 }
 
 // advanceAdoption adopts the store, or makes one write after which the members must be asked again.
-func (s *Store) advanceAdoption(ctx context.Context, lost Generation) (isAdopted bool, err error) {
+func (s *Store) advanceAdoption(ctx context.Context, lost Generation, lostID string) (isAdopted bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	majority, err := s.readMajorityView(ctx)
@@ -66,8 +70,10 @@ func (s *Store) advanceAdoption(ctx context.Context, lost Generation) (isAdopted
 	if err != nil {
 		return false, err
 	}
-	if majority.generation == "" || lost != "" && generation.InstanceOffset <= lostGeneration.InstanceOffset {
-		return false, s.startGeneration(ctx, majority, lostGeneration.InstanceOffset, cmp.Or(identity.Format, finalizedFormat))
+	// A node of the previous release starts a generation without a new id.
+	hasLostID := identity.StoreId == lostID && time.Since(time.UnixMicro(generation.InstanceOffset)) < maxRestoredSessionAge
+	if majority.generation == "" || lost != "" && (generation.InstanceOffset <= lostGeneration.InstanceOffset || hasLostID) {
+		return false, s.startGeneration(ctx, majority, max(generation.InstanceOffset, lostGeneration.InstanceOffset), cmp.Or(identity.Format, finalizedFormat))
 	}
 	if err := s.shareLoss(ctx, majority); err != nil {
 		return false, err
