@@ -142,6 +142,7 @@ func (d *driver) buildMediaConfig(configured *mediaTransport, configure clientst
 		OnKeyframeRequest: func(trackID string) {
 			s.runMediaCallback(func() { s.requestKeyframe(configured, trackID) })
 		},
+		OnUnconfirmedTail: func(trackID string) { s.repeatLastPacket(configured, trackID) },
 		OnActivation: func(activation table.Activation) {
 			s.inbox.Put(clientstate.Activated{TransportID: transportID, Activation: protocol.Activation(activation)})
 		},

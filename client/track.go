@@ -91,11 +91,15 @@ func (t *LocalTrack) WriteLayerRTP(layer int, packet *rtp.Packet) error {
 		return ErrNotSending
 	}
 	route, stream := session.route.Load(), &t.layers[layer]
-	if t.muted.Load() || t.mutedByModerator.Load() || stream.isStopped.Load() {
+	if t.isWithheld(stream) {
 		route.recordDroppedPacket(stream)
 		return ErrNotSending
 	}
 	return route.writeRTP(stream, packet)
+}
+
+func (t *LocalTrack) isWithheld(layer *localLayer) bool {
+	return t.muted.Load() || t.mutedByModerator.Load() || layer.isStopped.Load()
 }
 
 func (t *LocalTrack) describe() protocol.Track {
@@ -168,5 +172,17 @@ func (s *Session) requestKeyframe(requester *mediaTransport, streamName string) 
 		track.config.OnLayerKeyframeRequest(layer)
 	case track.config.OnKeyframeRequest != nil:
 		track.config.OnKeyframeRequest()
+	}
+}
+
+// repeatLastPacket does nothing unless WriteLayerRTP would send the stream on source.
+func (s *Session) repeatLastPacket(source *mediaTransport, streamName string) {
+	trackID, layer := table.ParseName(streamName)
+	track := s.findTrack(trackID)
+	if track == nil || s.isStopped() || track.unpublished.Load() {
+		return
+	}
+	if stream := &track.layers[layer]; !track.isWithheld(stream) && stream.transport.Load() == source {
+		source.RepeatLastPacket(streamName)
 	}
 }

@@ -185,8 +185,9 @@ func (p *peer) runTimers() {
 		p.pacer.ReleaseExpired(now)
 	}
 	for _, u := range p.uplinks {
-		u.cache.ReleaseIfIdle(now)
-		u.probeTails()
+		if u.probeTails(); u.tailProbes == nil || !p.router.isActivated() {
+			u.cache.ReleaseIfIdle(now)
+		}
 	}
 	p.retryLimitedStarts()
 }

@@ -149,7 +149,7 @@ func (u *uplink) forwardPacket(packet rtpstream.Packet) {
 		}
 	}
 	u.cachePacket(packet, repairHorizon)
-	if r := u.peer.router; u.isScreen && packet.RandomAccess {
+	if r := u.peer.router; u.isScreen {
 		r.tailProbesEndAt = r.now.Add(rtpstream.MaxRepairAge)
 	}
 	u.scheduleFeedback()

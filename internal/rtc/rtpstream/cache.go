@@ -94,6 +94,14 @@ func (c *Cache) FindRecent(now time.Time, index uint64, maxAge time.Duration) (p
 	return c.findPacket(now, index, 0, maxAge)
 }
 
+// getMaxRepairAge is longer for the newest packet, whose loss no later one reveals.
+func (c *Cache) getMaxRepairAge(index uint64) time.Duration {
+	if index+1 == c.nextIndex {
+		return TailRepairTime
+	}
+	return MaxRepairAge
+}
+
 // findPacket is FindRecent, but also omits a packet that was added out of order less than minLateAge ago.
 func (c *Cache) findPacket(now time.Time, index uint64, minLateAge, maxAge time.Duration) (packet Packet, found bool) {
 	sinceEpoch := now.Sub(c.epoch)

@@ -115,7 +115,7 @@ func (s *Sender) Retransmit(now time.Time, sequenceNumber uint16, cache *Cache, 
 	if !s.hasSegment || !isInSegment || !s.cacheLookups.takeTokens(now, retransmissionLimit, 1) {
 		return Packet{}, false
 	}
-	source, found := cache.findPacket(now, sourceIndex, budget.minRoundTripTime, MaxRepairAge)
+	source, found := cache.findPacket(now, sourceIndex, budget.minRoundTripTime, cache.getMaxRepairAge(sourceIndex))
 	if !found || !budget.bucket.takeTokens(now, retransmissionLimit, 1) {
 		return Packet{}, false
 	}

@@ -150,6 +150,9 @@ func TestRetransmissionIsIdenticalAndLimited(t *testing.T) {
 	_, ok = sender.Retransmit(startTime.Add(retransmissionLimit.interval), 0, &cache, &budget)
 	require.True(t, ok)
 	_, ok = sender.Retransmit(startTime.Add(MaxRepairAge), 0, &cache, &budget)
+	require.True(t, ok, "the packet is the newest")
+	cache.Add(startTime, Packet{Index: 301})
+	_, ok = sender.Retransmit(startTime.Add(MaxRepairAge), 0, &cache, &budget)
 	require.False(t, ok, "the packet is too old")
 }
 

@@ -7,7 +7,10 @@ const (
 	// interval of transport-wide feedback.
 	TailProbeDelay = 150 * time.Millisecond
 	// maxTailProbeCount bounds the copies of one packet. Each doubles the delay.
-	maxTailProbeCount = 3
+	maxTailProbeCount = 6
+	// TailRepairTime is how long after a video's last packet that may be repeated. It exceeds the outage after which
+	// a node requests a keyframe.
+	TailRepairTime = 15 * time.Second
 )
 
 // TailProbe times the repetitions of the last packet of a stream that has become silent. A receiver notices a loss

@@ -50,6 +50,8 @@ type Config struct {
 	// The remaining callbacks are invoked one at a time, on the control goroutine.
 	OnKeyframeRequest func(trackID string)
 	OnStateChange     func(State)
+	// OnUnconfirmedTail asks for RepeatLastPacket, because the server may lack the end of a video that has become silent.
+	OnUnconfirmedTail func(trackID string)
 	// OnActivation gets the activation that the server announces, whenever that is higher than the last one.
 	OnActivation func(table.Activation)
 }

@@ -26,6 +26,7 @@ type controlEffects struct {
 	repeatsState     bool
 	activation       table.Activation
 	keyframeTrackIDs []string
+	tailTrackIDs     []string
 	retransmitFlight bool
 	// timeout is the time until the next timer expires.
 	timeout time.Duration
@@ -68,6 +69,11 @@ func (c *Conn) applyEffects(effects, reported controlEffects) {
 	if effects.activation != reported.activation && c.config.OnActivation != nil {
 		c.config.OnActivation(effects.activation)
 	}
+	if c.config.OnUnconfirmedTail != nil {
+		for _, trackID := range effects.tailTrackIDs {
+			c.config.OnUnconfirmedTail(trackID)
+		}
+	}
 	if c.config.OnKeyframeRequest != nil {
 		for _, trackID := range effects.keyframeTrackIDs {
 			c.config.OnKeyframeRequest(trackID)
@@ -79,7 +85,7 @@ func (c *Conn) runTimers(ctx context.Context) controlEffects {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
-	effects := controlEffects{activation: c.activation}
+	effects := controlEffects{activation: c.activation, tailTrackIDs: c.pollTailProbes(now)}
 	// Checks repeat within maxCheckTimeout on a silent path, so these timeouts need no timer.
 	if silence := now.Sub(c.receivedAt) - c.path.extension; silence >= failureTimeout {
 		c.state = Failed
@@ -117,7 +123,9 @@ func (c *Conn) buildReports(now time.Time) []rtcp.Packet {
 	}
 	packets := c.session.AppendReceiverReports(nil, receptionReports)
 	for _, s := range c.senders {
-		s.cache.ReleaseIfIdle(now)
+		if !s.mayRepeatTail(now) {
+			s.cache.ReleaseIfIdle(now)
+		}
 		if report := s.BuildReport(now, s.clock); report != nil {
 			packets = append(packets, report)
 		}

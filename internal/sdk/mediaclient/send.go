@@ -32,10 +32,17 @@ type sender struct {
 	needsKeyframe       bool
 	keyframeRequestedAt time.Time
 	earlyKeyframe       earlyKeyframe
+	tailProbe           rtpstream.TailProbe
 }
 
 func (s *sender) recordDroppedPacket() {
 	s.needsKeyframe = s.Stream().Video && s.nextSourceIndex > 0
+}
+
+// mayRepeatTail reports whether s is a video whose last packet is still of use.
+func (s *sender) mayRepeatTail(now time.Time) bool {
+	_, sentAt, found := s.GetLastPacket()
+	return found && s.Stream().Video && !s.needsKeyframe && now.Sub(sentAt) < rtpstream.TailRepairTime
 }
 
 // RecordDroppedPacket tells c that the caller withheld a packet of trackID, such as a muted one.
@@ -88,8 +95,8 @@ func (c *Conn) RequestKeyframe(trackID string) {
 	}
 }
 
-// RepeatLastPacket is for a track that moves between transports, where no other packet reveals a loss at its
-// end or start. The server can request the packets before the repeated one.
+// RepeatLastPacket is for a track that moves between transports or becomes silent, where no other packet reveals a
+// loss at its end or start. The server can request the packets before the repeated one.
 func (c *Conn) RepeatLastPacket(trackID string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -133,6 +140,18 @@ func (c *Conn) requestKeyframeIfDue(now time.Time, s *sender) {
 	if now.Sub(s.keyframeRequestedAt) >= keyframeRequestInterval {
 		c.requestKeyframe(s)
 	}
+}
+
+// pollTailProbes returns the tracks for which OnUnconfirmedTail is due.
+func (c *Conn) pollTailProbes(now time.Time) (trackIDs []string) {
+	for trackID, s := range c.sendersByTrack {
+		index, sentAt, _ := s.GetLastPacket()
+		s.tailProbe.RecordSend(index, sentAt)
+		if s.mayRepeatTail(now) && c.session.MayLackLastPacket(now, s.Sender, false) && s.tailProbe.PollProbe(now, c.session.RoundTripTime) {
+			trackIDs = append(trackIDs, trackID)
+		}
+	}
+	return trackIDs
 }
 
 func (c *Conn) sendPacket(now time.Time, s *sender, packet rtpstream.Packet) {
