@@ -12,6 +12,13 @@ A suspended node wakes with packets in its sockets. If it renews its permit befo
 The permit is checked at the start of a batch and again before each write. A suspension between that check and the system call can still release one write.
 Bytes that a TCP socket has accepted cannot be recalled, and those that waited in a publisher's own buffer count as new.
 
+## Why that write cannot be prevented
+Every check precedes the packet's departure, and the machine can be suspended in between. A deadline in the kernel, such as `SO_TXTIME` with the ETF queueing discipline, needs the operator to configure the interface,
+and only moves the gap to the driver of a paused virtual machine. To a subscriber, the late write is the same as a packet that a router has delayed, which no sender can recall.
+The only alternative is to confirm no moderation while any node is silent, and so none after a lost host.
+
+The write holds only packets that reached the node under the permit. A confirmation waits for the permit's end, so nothing that was captured after the confirmation is in it.
+
 # Who may still forward
 
 With its exemptions removed, the simulator failed 3 of 100,000 seeds at 72e9542, and an independent review found five more faults. The first of those, a stuck lost room
