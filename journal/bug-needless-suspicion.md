@@ -7,7 +7,7 @@
 **Cause (inferred).** A node was suspected after 100 ms without a heartbeat. The run's logs were not kept.
 
 **Attempts to reproduce it.** Beside a loop of `go build` on the same 2 cores, three runs of 43 s had no activation. With three pauses of 180 ms, three runs had 6 or 7 activations each,
-and lost no packet. The loss is therefore not explained.
+and lost no packet. The loss was [explained later](bug-loss-on-lossless-links.md#store-outage).
 
 **Fix.** The timeout is 260 ms. The same three runs then had no activation. A timeout that adapts to earlier gaps would not cover the first one.
 

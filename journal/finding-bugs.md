@@ -116,7 +116,7 @@ rebuilt with a new key looks the same. A new key with the same store is accepted
 With about 300 clients, each of four runs showed a stream that started, stopped and started again after a quick resubscribe. The table had resumed a negotiated stream that the outstanding offer was removing. It no longer does.
 
 After that, three runs on machines with spare time had no violation. Four runs on a machine that stalled for up to 390 ms had some. We traced three: a client that negotiated after the handover's 1 s, a last packet on the
-old transport that met an injected loss, and a start after 1.02 s. Most others were a track's last packet before a mute or unpublish, and are not traced.
+old transport that met an injected loss, and a start after 1.02 s. Most others were a track's last packet before a mute or unpublish; see [the likely cause](bug-loss-on-lossless-links.md#the-last-packet-before-a-mute).
 
 ## Faults that the checker does not know of
 An injected fault excuses the gaps around it. Starving a run of CPU time from outside excuses nothing, and found [six more faults](overload.md).

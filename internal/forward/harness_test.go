@@ -165,6 +165,8 @@ type testClient struct {
 	allowsTCP   bool
 	// packetDelay is the duration of each OnPacket call, and readDelay that of each read. The latter disables filter.
 	packetDelay, readDelay time.Duration
+	// wrapSocket, if set, replaces readDelay and filter.
+	wrapSocket func(*net.UDPConn) net.Conn
 
 	state             atomic.Value
 	keyframeRequested atomic.Bool
@@ -187,6 +189,9 @@ func (c *testClient) startConn() {
 			socket, err := new(net.Dialer).DialContext(ctx, network, address)
 			if network == "tcp" {
 				return socket, err
+			}
+			if c.wrapSocket != nil && err == nil {
+				return c.wrapSocket(socket.(*net.UDPConn)), nil
 			}
 			if c.readDelay > 0 {
 				return &delayedSocket{socket, udp.NewArrivalReader(socket), c.readDelay}, err

@@ -27,3 +27,15 @@ func TestKnownIssueOneWritePassesALapsedPermit(t *testing.T) {
 	})
 	require.Zero(t, room.engine.Stats().Drops.NotPermitted)
 }
+
+// A batch applies its table first, so a mute also stops the packets that arrived just before it.
+func TestKnownIssueMuteDropsThePacketsThatAreQueuedBeforeIt(t *testing.T) {
+	room := newScreenRoom(t, 100e6, 2)
+	room.runFor(time.Second)
+	room.publishFrame(false, 1)
+	room.entries[0].Uplinks[0].Muted = true
+	room.applyEntries()
+	room.runFor(time.Second)
+	require.Len(t, room.received, 2)
+	require.EqualValues(t, 1, room.engine.Stats().Drops.Muted)
+}

@@ -62,6 +62,15 @@ func (r *reader) readSocket(socket net.Conn) {
 	}
 }
 
+// hasBacklog reports whether a datagram waits in socket, or is being handled. It does not block.
+func (r *reader) hasBacklog(socket net.Conn) bool {
+	if udp.HasUnreadDatagram(socket) || !r.mutex.TryLock() {
+		return true
+	}
+	r.mutex.Unlock()
+	return false
+}
+
 func isICMPError(err error) bool {
 	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.EHOSTUNREACH) ||
 		errors.Is(err, syscall.ENETUNREACH) || errors.Is(err, syscall.EMSGSIZE)

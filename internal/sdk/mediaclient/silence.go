@@ -16,7 +16,8 @@ const (
 )
 
 // silenceDetector finds a change of network that nobody has reported: the socket is silent, but a new one is
-// answered. A stalled server or an outage never causes a move, because the current socket recovers first.
+// answered. An outage causes no move, because the current socket recovers first. Neither does a reader that is behind:
+// the new socket's packets would overtake its backlog.
 type silenceDetector struct {
 	// rtpReceivedAt is zero once a check has followed the last RTP packet.
 	rtpReceivedAt time.Time
@@ -63,7 +64,7 @@ func (c *Conn) detectSilence(ctx context.Context, now time.Time) (timeout time.D
 	d.probeAt = now.Add(timeout)
 	socketCount := c.path.socketCount
 	go c.probeCandidate(ctx, "udp", c.path.candidateIndex, silenceProbeTimeout, func() bool {
-		return c.path.socketCount == socketCount && !c.receivedAt.After(now)
+		return c.path.socketCount == socketCount && !c.receivedAt.After(now) && !c.reader.hasBacklog(c.path.socket)
 	})
 	return timeout
 }

@@ -19,9 +19,10 @@ const (
 	maxQueuedDatagrams = 4096
 )
 
-// datagramConn is a connected UDP socket. The SDK sizes the kernel's receive buffer through it.
+// datagramConn is a connected UDP socket. The SDK sizes and inspects the kernel's receive buffer through it.
 type datagramConn interface {
 	net.Conn
+	syscall.Conn
 	SetReadBuffer(bytes int) error
 }
 
