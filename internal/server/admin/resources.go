@@ -104,13 +104,18 @@ func getNodeKey(node protocol.Node) string {
 }
 
 // indexNodes returns the records by getNodeKey. A crashed incarnation's record remains for a few seconds, and
-// precedes that of its successor.
+// precedes that of its successor. One that may still run on another machine stays, under a longer key.
 func indexNodes(records store.Update) map[string]store.NodeRecord {
 	nodes := map[string]store.NodeRecord{}
 	for _, record := range records.Nodes {
-		if !record.Swept {
-			nodes[getNodeKey(record.Node.Node)] = record
+		if record.Swept {
+			continue
 		}
+		key := getNodeKey(record.Node.Node)
+		if earlier := nodes[key]; earlier.PeerSocket.Boot != "" && record.PeerSocket.Boot != "" && !record.PeerSocket.Excludes(earlier.PeerSocket) {
+			nodes[key+earlier.Incarnation] = earlier
+		}
+		nodes[key] = record
 	}
 	return nodes
 }

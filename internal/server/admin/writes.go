@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -195,7 +196,8 @@ func (s *Server) newDrainHandler(draining bool) handler {
 				return node, protocol.Errorf(CodeSuperseded, "node %q has restarted since the first request with this key", node.Name)
 			}
 			command := Command{Draining: &draining, Incarnation: node.Incarnation, Revision: records.Revision, FirstRevision: first.FirstRevision}
-			if _, err = s.sendCommand(ctx, indexNodes(records)[getNodeKey(node.Node)].Node, command); err == nil {
+			index := slices.IndexFunc(records.Nodes, func(record store.NodeRecord) bool { return record.Incarnation == node.Incarnation })
+			if _, err = s.sendCommand(ctx, records.Nodes[index].Node, command); err == nil {
 				acknowledgedIncarnation = node.Incarnation
 			}
 			return node, cmp.Or(err, fmt.Errorf("node %q has not updated its record", node.Name))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/platform/socketid"
 	"github.com/wovenleaf/rsfu/internal/server/admin"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/internal/store/memstore"
@@ -88,4 +89,19 @@ func TestRemovalOfANodeSucceedsOnlyIfItsRecordIsDeleted(t *testing.T) {
 	f.createServer(f.store)
 	require.Equal(t, http.StatusOK, f.sendRequest("DELETE", "/v1/nodes/"+node.Name, "").Code)
 	require.Empty(t, f.store.ListRecords().Nodes)
+}
+
+func TestNodeWithTheSameNameAndURLHidesOnlyOneOnItsMachine(t *testing.T) {
+	f := newFixture(t)
+	for _, incarnation := range []string{"a1", "b1", "b2"} {
+		node, machine := store.Node{Node: protocol.Node{Name: "clone", Incarnation: incarnation, URL: "ws://clone"}}, incarnation[:1]
+		require.NoError(t, f.store.PutNode(t.Context(), store.NodeRecord{Node: node, PeerSocket: socketid.ID{Machine: machine, Boot: machine}}))
+	}
+	for name, expectedStatus := range map[string]int{"clone": 409, "a1": 200, "b1": 404, "b2": 200} {
+		f.handleCommand = func(target store.Node) error {
+			require.Equal(t, name, target.Incarnation)
+			return nil
+		}
+		require.Equal(t, expectedStatus, f.sendRequest("DELETE", "/v1/nodes/"+name+"/drain", "").Code, name)
+	}
 }
