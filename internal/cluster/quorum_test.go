@@ -55,6 +55,24 @@ func TestSweptNodeCannotExtendItsPermitWithItsOwnVote(t *testing.T) {
 	require.False(t, f.hasPermit())
 }
 
+func TestSweptNodeCountsNoVoteOfANodeThatHasNotSeenTheSweep(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	require.NoError(t, f.store.SweepNode(t.Context(), store.Lapse{Incarnation: localNode.Incarnation, Revision: math.MaxInt64}))
+	// The node loses the store after this update, so only its exchanges are executed.
+	inputs := []cluster.Input{cluster.WatchResult{Update: f.store.ReadUpdates(f.watchRevision)}}
+	for range 3 * time.Second / tick {
+		f.now = f.now.Add(tick)
+		effects := f.agent.Step(f.now, inputs...)
+		f.effects, inputs = append(f.effects, effects...), nil
+		for _, effect := range effects {
+			if send, isExchange := effect.(cluster.SendExchange); isExchange {
+				inputs = append(inputs, cluster.ExchangeResult{Request: send, Outcome: cluster.ProbeAlive})
+			}
+		}
+	}
+	require.False(t, f.hasPermit())
+}
+
 func TestSweptNodeGetsNoVoteUntilItsWatchShowsItRegisteredAgain(t *testing.T) {
 	f := newFixture(t, peerA)
 	isRefused := func(revision int64) bool {
@@ -128,11 +146,12 @@ func TestNodeAtAReusedURLCountsAsStoppedOnlyOnTheSameMachine(t *testing.T) {
 		previous    socketid.ID
 		isConfirmed bool
 	}{
-		"restart":         {own, true},
-		"reboot":          {socketid.ID{Machine: "machine", Boot: "other", Address: "address"}, true},
-		"other machine":   {socketid.ID{Machine: "other", Boot: "other", Address: "address"}, false},
-		"other namespace": {socketid.ID{Machine: "machine", Boot: "boot", Address: "other"}, false},
-		"unnamed machine": {socketid.ID{Boot: "other", Address: "address"}, false},
+		"restart":          {own, true},
+		"reboot":           {socketid.ID{Machine: "machine", Boot: "other", Address: "address"}, true},
+		"previous release": {socketid.ID{}, true},
+		"other machine":    {socketid.ID{Machine: "other", Boot: "other", Address: "address"}, false},
+		"other namespace":  {socketid.ID{Machine: "machine", Boot: "boot", Address: "other"}, false},
+		"unnamed machine":  {socketid.ID{Boot: "other", Address: "address"}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, previous := newFixture(t), localNode

@@ -1,0 +1,42 @@
+package etcdstore
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+func TestOnlyReceiptsWithMaxReceiptCountNewerOnesAreDeleted(t *testing.T) {
+	s := startSingleMember(t)
+	// The order of these ids differs from that of their writes.
+	oldIDs := []string{"z", "a"}
+	for _, id := range oldIDs {
+		require.NoError(t, s.PutReceipt(t.Context(), store.Receipt{ID: id, Value: id}))
+	}
+	var writes []clientv3.Op
+	for remainingCount := store.MaxReceiptCount - 2; remainingCount > 0; remainingCount-- {
+		if writes = append(writes, clientv3.OpPut(fmt.Sprint(receiptPrefix, "m", remainingCount), "value")); remainingCount%100 == 1 {
+			_, err := s.executeOperations(t.Context(), bulkTimeout, writes...)
+			require.NoError(t, err)
+			writes = nil
+		}
+	}
+	readOldValues := func() (values string) {
+		for _, id := range oldIDs {
+			value, err := s.GetReceipt(t.Context(), id)
+			require.NoError(t, err)
+			values += value
+		}
+		return values
+	}
+	require.NoError(t, s.PutReceipt(t.Context(), store.Receipt{ID: "first", Value: "value"}))
+	require.Equal(t, "za", readOldValues())
+	require.NoError(t, s.PutReceipt(t.Context(), store.Receipt{ID: "second", Value: "value"}))
+	require.Equal(t, "a", readOldValues())
+	require.NoError(t, s.ForceDeleteRoom(t.Context(), "algebra", store.Receipt{ID: "third", Value: "value"}))
+	require.Empty(t, readOldValues())
+}
