@@ -19,6 +19,8 @@ const adminTimeout = 6 * time.Second
 // adminRequest has a path below that of a room.
 type adminRequest struct {
 	method, path, body, key string
+	// precondition, if set, is sent and then replaced with that of the reply.
+	precondition *string
 }
 
 // commandRequests have a format verb for the identity.
@@ -43,11 +45,17 @@ func (r *room) callAdminAPI(ctx context.Context, node *localcluster.Node, call a
 	if call.key != "" {
 		request.Header.Set("Idempotency-Key", call.key)
 	}
+	if call.precondition != nil {
+		request.Header.Set("Rsfu-Precondition", *call.precondition)
+	}
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return 0
 	}
 	defer response.Body.Close()
+	if next := response.Header.Get("Rsfu-Precondition"); next != "" {
+		*call.precondition = next
+	}
 	if json.NewDecoder(response.Body).Decode(reply) != nil {
 		return 0
 	}

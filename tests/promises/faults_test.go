@@ -54,6 +54,13 @@ func (r *run) injectFaults(active context.Context) {
 	for index := range *roomCount {
 		startSeries(fmt.Sprintf("clients-%d", index), clientFaults, 5)
 	}
+	// Other faults can prevent an interception, so each of these also occurs before they start.
+	for _, kind := range slices.Sorted(maps.Keys(lateFaults)) {
+		if pattern.MatchString(kind) {
+			lateFaults[kind](&injection{r, kind, newGenerator(kind), active})
+		}
+	}
+	startSeries("late", lateFaults, 3)
 	series.Wait()
 	<-active.Done()
 }

@@ -2,6 +2,7 @@ package promises_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/netem"
@@ -14,6 +15,8 @@ type network struct {
 	storeGates, peerGates [][]*netem.Gate
 	// memberGates block the connections that other members open to each member.
 	memberGates []*netem.Gate
+	// peerInterceptor, if set, removes the data between nodes for which it returns true.
+	peerInterceptor atomic.Pointer[func(peerAddress string, data []byte) bool]
 }
 
 func newNetwork(t *testing.T) *network {
@@ -30,7 +33,11 @@ func (n *network) RoutePeer(_ int, peerAddress string) (string, error) {
 	for source := range n.peerGates {
 		sourceGates[fmt.Sprintf("rsfu/node-%d", source)] = appendGate(&n.peerGates[source])
 	}
-	return n.startProxy(netem.ProxyConfig{Target: peerAddress, Gate: &netem.Gate{}, SourceGates: sourceGates, RelaysDatagrams: true})
+	interceptData := func(data []byte) bool {
+		interceptor := n.peerInterceptor.Load()
+		return interceptor != nil && (*interceptor)(peerAddress, data)
+	}
+	return n.startProxy(netem.ProxyConfig{Target: peerAddress, Gate: &netem.Gate{}, SourceGates: sourceGates, RelaysDatagrams: true, InterceptData: interceptData})
 }
 
 func (n *network) routeMember(peerAddress string) (string, error) {

@@ -39,6 +39,8 @@ type participant struct {
 	nodeIndex, standbyIndex atomic.Int64
 	// reloadRequests makes the workload join again at once.
 	reloadRequests chan struct{}
+	// lateHello is the fault, if any, that the next reload carries out.
+	lateHello atomic.Pointer[injection]
 
 	// faultLock is held during a fault of the participant's network, and guards faults.
 	faultLock sync.Mutex
@@ -174,7 +176,7 @@ func (p *participant) runWorkload(active, calls context.Context) {
 		case isReloadRequested && p.faultLock.TryLock():
 			p.closeSession()
 			p.faultLock.Unlock()
-			p.joinRoom(calls, true)
+			p.joinAfterReload(calls)
 		case session == nil || session.Err() != nil:
 			p.joinRoom(calls, choice < 50)
 		case p.index == 0 || choice >= 5:

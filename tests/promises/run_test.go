@@ -41,8 +41,8 @@ type run struct {
 	// adminToken authorizes requests to the admin API.
 	adminToken string
 	rooms      []*room
-	// ledger is a room that has bans and no participant.
-	ledger *room
+	// ledger is a room that has bans and no participant. lateLedger is another, whose commands belong to lateFaults.
+	ledger, lateLedger *room
 	// nodeLocks are held during each node's fault.
 	nodeLocks []sync.RWMutex
 	// storeLock is held during each fault of the store.
@@ -76,7 +76,7 @@ func startRun(t *testing.T) *run {
 	for index := range *roomCount {
 		r.rooms = append(r.rooms, newRoom(r, fmt.Sprintf("room-%d", index), max(*largestRoomSize/(index+1), 3)))
 	}
-	r.ledger = newRoom(r, "ledger", 0)
+	r.ledger, r.lateLedger = newRoom(r, "ledger", 0), newRoom(r, "late-ledger", 0)
 	return r
 }
 
@@ -92,6 +92,7 @@ func (r *run) recordHistory() *history.History {
 	defer cancelCalls()
 	callTimer := time.AfterFunc(recoveryTimeout, cancelCalls)
 	r.visitRooms(func(room *room) { room.joinParticipants(calls) })
+	r.lateLedger.sendCommand(calls, newGenerator("late-ledger"), history.Ban, permanentlyBanned, "")
 	require.True(r.t, callTimer.Stop(), "the first joins took longer than %v", recoveryTimeout)
 
 	active, cancel := context.WithTimeout(calls, *duration)
@@ -109,7 +110,7 @@ func (r *run) recordHistory() *history.History {
 	r.record.Quiet.Start = r.readClock()
 	time.Sleep(quietDuration)
 	r.record.Quiet.End = r.readClock()
-	r.rooms = append(r.rooms, r.ledger)
+	r.rooms = append(r.rooms, r.ledger, r.lateLedger)
 	r.visitRooms((*room).auditState)
 	for _, room := range r.rooms {
 		r.record.Rooms = append(r.record.Rooms, room.finishRecord())

@@ -26,6 +26,8 @@ type ProxyConfig struct {
 	// RelaysDatagrams also relays UDP to Target, at the same port numbers, in that direction only and without RTT.
 	// The first line of a datagram selects among SourceGates.
 	RelaysDatagrams bool
+	// InterceptData, if set, gets each read from a source. The target does not get those for which it returns true.
+	InterceptData func(data []byte) bool
 }
 
 // Proxy relays TCP connections from a loopback port. A connection hangs while one of its gates is
@@ -75,6 +77,9 @@ func (p *Proxy) Close() {
 func (p *Proxy) serveConn(ctx context.Context, conn net.Conn) {
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	route, reader := p.selectRoute(conn)
+	if p.config.InterceptData != nil {
+		reader = interceptedReader{reader, p.config.InterceptData}
+	}
 	source := readStream(conn, reader, &shaper{delay: p.config.RTT / 2})
 	defer source.close()
 	defer context.AfterFunc(ctx, source.close)()
@@ -103,4 +108,18 @@ func (p *Proxy) selectRoute(conn net.Conn) (path, io.Reader) {
 		}
 	}
 	return route, io.MultiReader(&inspected, conn)
+}
+
+// interceptedReader applies ProxyConfig.InterceptData.
+type interceptedReader struct {
+	source        io.Reader
+	interceptData func(data []byte) bool
+}
+
+func (r interceptedReader) Read(buffer []byte) (int, error) {
+	for {
+		if size, err := r.source.Read(buffer); err != nil || !r.interceptData(buffer[:size]) {
+			return size, err
+		}
+	}
 }
