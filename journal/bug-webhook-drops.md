@@ -18,3 +18,11 @@ And a new owner needed five refusals for each postponed webhook again, so 12 of 
 
 **Tests.** `TestIdentityThatOutpacesAWorkingReceiverWaitsAlone`, `TestReceiverWithOneRefusingReplicaLosesNothing`, `TestWebhooksBehindAPermanentFailureAreDeliveredAfterItIsDropped` and `TestBacklogWithinTheLogLimitsIsDeliveredWhole`.
 The last replaces the test of the removed limit. Two other tests now expect the later drop.
+
+## A move repeated every webhook since the oldest postponed one
+**Found by** the independent tester of these fixes. The log had only the cursor, which a postponed webhook holds for up to an hour, so a new owner sent all later ones again, ahead of new ones.
+
+A batch now lists the numbers that have finished behind a postponed one since the previous batch, and a new owner postpones the others up to the highest. A new kind of record would make the room
+unreadable for the previous release, which ignores a field and only repeats as before. Storing the postponed set in every batch would cost up to 10,000 numbers a commit.
+
+**Cost.** About 2 bytes for each such webhook, and at most one more commit a minute. **Test.** `TestNextOwnerRepeatsOnlyThePostponedWebhooks`.

@@ -17,9 +17,10 @@ const formatVersion = 1
 // Encode returns the stored form of the batch, without its epoch, which the store keeps.
 func (b Batch) Encode() []byte {
 	return marshalMessage(&roompb.Batch{
-		FormatVersion: formatVersion,
-		TimeUnixMs:    b.Time.UnixMilli(),
-		Records:       convertAll(b.Records, encodeRecord),
+		FormatVersion:    formatVersion,
+		TimeUnixMs:       b.Time.UnixMilli(),
+		Records:          convertAll(b.Records, encodeRecord),
+		FinishedWebhooks: b.FinishedWebhooks,
 	})
 }
 

@@ -16,6 +16,8 @@ type Restored struct {
 	Events []protocol.Event
 	// Webhooks are those after State.DeliveryCursor.
 	Webhooks []Webhook
+	// FinishedWebhooks are those of the untrimmed batches.
+	FinishedWebhooks []uint64
 	// EventCounts has the number of events in each untrimmed batch, and ByteCounts its stored size.
 	EventCounts, ByteCounts []int
 	// LastIndex is the index of the last batch, and SnapshotIndex that of the stored snapshot.
@@ -50,7 +52,10 @@ func DecodeBatch(stored store.Batch) (Batch, error) {
 	if err := unmarshalMessage(stored.Data, &message); err != nil {
 		return Batch{}, err
 	}
-	return Batch{Epoch: stored.Epoch, Time: time.UnixMilli(message.TimeUnixMs), Records: convertAll(message.Records, decodeRecord)}, nil
+	return Batch{
+		Epoch: stored.Epoch, Time: time.UnixMilli(message.TimeUnixMs),
+		Records: convertAll(message.Records, decodeRecord), FinishedWebhooks: message.FinishedWebhooks,
+	}, nil
 }
 
 func (r *Restored) replayBatch(stored store.Batch) error {
@@ -61,6 +66,7 @@ func (r *Restored) replayBatch(stored store.Batch) error {
 	events := batch.Events()
 	r.Events = append(r.Events, events...)
 	r.Webhooks = append(r.Webhooks, batch.Webhooks()...)
+	r.FinishedWebhooks = append(r.FinishedWebhooks, batch.FinishedWebhooks...)
 	r.EventCounts = append(r.EventCounts, len(events))
 	r.ByteCounts = append(r.ByteCounts, len(stored.Data))
 	if stored.Index <= r.SnapshotIndex {

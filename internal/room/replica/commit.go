@@ -55,7 +55,7 @@ func (w *writer) startWrite() {
 	w.decideSessionChanges(batch)
 	w.appendWebhooks(batch)
 	w.saveDeliveryCursor(batch)
-	if len(batch.Batch.Records) == 0 {
+	if len(batch.Batch.Records) == 0 && len(batch.Batch.FinishedWebhooks) == 0 {
 		w.answerCommands(commands)
 		return
 	}

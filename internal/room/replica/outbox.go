@@ -27,6 +27,8 @@ const (
 	maxRetryAfter = 10 * time.Minute
 	// cursorSaveDelay is how long the delivery cursor waits for another change before it gets its own commit.
 	cursorSaveDelay = time.Minute
+	// maxFinishedCount bounds the FinishedWebhooks of one batch, which must fit beside the largest snapshot.
+	maxFinishedCount = 4096
 )
 
 // An identity with maxIdentityBacklog waiting webhooks may cause one more per backloggedInterval, so that it
@@ -61,10 +63,26 @@ type outbox struct {
 	// passedNumber is the last webhook whose turn has passed. Up to it, only those in postponed are undelivered.
 	passedNumber uint64
 	postponed    []postponedWebhook
+	// unsavedNumbers are the FinishedWebhooks of the next batches, in the order in which they finished.
+	unsavedNumbers []uint64
 	// inFlightNumber is the webhook that is being sent, or 0.
 	inFlightNumber                  uint64
 	backoff, retryAt, cursorSavedAt time.Duration
 	probe                           refusalProbe
+}
+
+// newOutbox postpones each webhook that a finished one has passed.
+func newOutbox(restored *room.Restored, uptime time.Duration) outbox {
+	b, isFinished := outbox{pending: restored.Webhooks, cursorSavedAt: uptime}, map[uint64]bool{}
+	for _, number := range restored.FinishedWebhooks {
+		b.passedNumber, isFinished[number] = max(b.passedNumber, number), true
+	}
+	for _, webhook := range b.pending {
+		if webhook.Number < b.passedNumber && !isFinished[webhook.Number] {
+			b.postponed = append(b.postponed, postponedWebhook{number: webhook.Number})
+		}
+	}
+	return b
 }
 
 func (w *writer) handleDeliveryResult(input DeliveryResult) {
@@ -75,13 +93,13 @@ func (w *writer) handleDeliveryResult(input DeliveryResult) {
 		w.handleProbeResult(input)
 	case input.Err == nil:
 		w.outbox.backoff = 0
-		w.outbox.finishWebhook(number)
+		w.outbox.recordLastAttempt(number)
 	case number <= w.getDeliveryCursor():
 		// The webhook was dropped while it was in flight.
 		w.delayDelivery(input)
 	case w.getWebhookAge(number) > lastAttemptAge && input.RetryAfter == 0:
 		w.addTransition(Transition{Kind: TransitionWebhooksDropped, Detail: fmt.Sprintf("number %d: %v", number, input.Err)})
-		w.outbox.finishWebhook(number)
+		w.outbox.recordLastAttempt(number)
 	case number <= w.outbox.passedNumber:
 		w.postponeWebhook(number)
 		if !input.Refused {
@@ -99,6 +117,14 @@ func (b *outbox) finishWebhook(number uint64) {
 	b.postponed = slices.DeleteFunc(b.postponed, func(postponed postponedWebhook) bool { return postponed.number == number })
 	if number > b.passedNumber {
 		b.passedNumber, b.probe.refusalCount = number, 0
+	}
+}
+
+// recordLastAttempt finishes the webhook with number, and has that saved if the cursor cannot pass it.
+func (b *outbox) recordLastAttempt(number uint64) {
+	b.finishWebhook(number)
+	if slices.ContainsFunc(b.postponed, func(postponed postponedWebhook) bool { return postponed.number < number }) {
+		b.unsavedNumbers = append(b.unsavedNumbers, number)
 	}
 }
 
@@ -190,6 +216,8 @@ func (w *writer) saveDeliveryCursor(batch *room.BatchBuilder) {
 	if len(batch.Batch.Records) > 0 || w.uptime-w.outbox.cursorSavedAt >= cursorSaveDelay {
 		w.outbox.cursorSavedAt = w.uptime
 		batch.AdvanceDeliveryCursor(w.getDeliveryCursor())
+		count := min(len(w.outbox.unsavedNumbers), maxFinishedCount)
+		batch.Batch.FinishedWebhooks, w.outbox.unsavedNumbers = w.outbox.unsavedNumbers[:count], w.outbox.unsavedNumbers[count:]
 	}
 }
 

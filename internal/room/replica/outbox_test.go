@@ -217,3 +217,18 @@ func TestOnlyTheFirstOfManyRefusalsDelaysLaterWebhooks(t *testing.T) {
 	f.toggleMute(alice, 100)
 	require.Contains(t, f.runReceiver(new(0), 10*time.Second, func(delivery replica.Delivery) bool { return delivery.Number%2 == 0 }), uint64(103))
 }
+
+func TestNextOwnerRepeatsOnlyThePostponedWebhooks(t *testing.T) {
+	f, alice := newWebhookFixture(t)
+	f.sendsMedia = true
+	f.toggleMute(alice, 100)
+	answeredCount, refuses := 0, func(delivery replica.Delivery) bool { return delivery.Number == 2 || delivery.Number == 50 }
+	f.runReceiver(&answeredCount, 70*time.Second, refuses)
+
+	f.startOwner(replica.Config{Webhooks: true})
+	require.Empty(t, f.runReceiver(&answeredCount, 10*time.Second, refuses))
+
+	answeredCount = len(f.deliveries)
+	f.startOwner(replica.Config{Webhooks: true})
+	require.Equal(t, []uint64{2, 50}, f.runReceiver(&answeredCount, 10*time.Second, func(replica.Delivery) bool { return false }))
+}

@@ -56,7 +56,7 @@ func newWriter(r *Replica, restored *room.Restored, promote Promote) *writer {
 		session.appliedSequence = min(session.appliedSequence, r.state.Sequence)
 	}
 	return &writer{
-		Replica: r, startedAt: r.uptime, unsplitAt: r.uptime, busyAt: r.uptime, log: newEventLog(restored), outbox: outbox{pending: restored.Webhooks, cursorSavedAt: r.uptime},
+		Replica: r, startedAt: r.uptime, unsplitAt: r.uptime, busyAt: r.uptime, log: newEventLog(restored), outbox: newOutbox(restored, r.uptime),
 		limiter: newChangeLimiter(r.config.ChangeRate), refusalLimiter: newChangeLimiter(r.config.ChangeRate),
 		relocation: relocation{previousCount: promote.RelocationCount, backoffs: r.attemptBackoffs},
 	}

@@ -29,8 +29,10 @@ type Batch struct {
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	TimeUnixMs    int64                  `protobuf:"varint,2,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
 	Records       []*Record              `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Numbers after the delivery cursor that need no further attempt. A reader that ignores them repeats those webhooks.
+	FinishedWebhooks []uint64 `protobuf:"varint,4,rep,packed,name=finished_webhooks,json=finishedWebhooks,proto3" json:"finished_webhooks,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -80,6 +82,13 @@ func (x *Batch) GetTimeUnixMs() int64 {
 func (x *Batch) GetRecords() []*Record {
 	if x != nil {
 		return x.Records
+	}
+	return nil
+}
+
+func (x *Batch) GetFinishedWebhooks() []uint64 {
+	if x != nil {
+		return x.FinishedWebhooks
 	}
 	return nil
 }
@@ -1454,12 +1463,13 @@ var File_room_proto protoreflect.FileDescriptor
 const file_room_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"room.proto\x12\trsfu.room\"}\n" +
+	"room.proto\x12\trsfu.room\"\xaa\x01\n" +
 	"\x05Batch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
 	"timeUnixMs\x12+\n" +
-	"\arecords\x18\x03 \x03(\v2\x11.rsfu.room.RecordR\arecords\"\xbe\x03\n" +
+	"\arecords\x18\x03 \x03(\v2\x11.rsfu.room.RecordR\arecords\x12+\n" +
+	"\x11finished_webhooks\x18\x04 \x03(\x04R\x10finishedWebhooks\"\xbe\x03\n" +
 	"\x06Record\x12&\n" +
 	"\x05event\x18\x01 \x01(\v2\x10.rsfu.room.EventR\x05event\x128\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x16.rsfu.room.CredentialsR\vcredentials\x122\n" +
