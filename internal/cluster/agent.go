@@ -75,6 +75,7 @@ type Agent struct {
 	exchangeTargets   map[string]*exchangeTarget
 	permit            permit
 	heldConfirmations []heldConfirmation
+	former            formerCluster
 	drainCommands     drainHistory
 	unreported        unreportedSessions
 	// degraded, isWatchLagging and nodesChanged track what the running rooms have been told.
@@ -134,6 +135,7 @@ func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 		a.investigateSuspects()
 		a.publishStatus()
 		a.extendPermit()
+		a.advanceFormerNodes()
 		a.answerConfirmations()
 		a.sendExchanges()
 		a.sendFeeds()

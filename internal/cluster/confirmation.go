@@ -95,7 +95,7 @@ func (a *Agent) answerConfirmations() {
 		names, running := []string{a.self.Name}, a.findRunning(held.Room)
 		// The quorums in the node records must be at least as new as the claim.
 		if running != nil && a.directory.revision >= held.Room.Epoch {
-			names = append(a.awaitFollowers(running, held), a.advanceConfirmation(running)...)
+			names = slices.Concat(a.awaitFollowers(running, held), a.advanceConfirmation(running), a.former.listNames())
 			slices.Sort(names)
 		}
 		if len(names) > 0 && running != nil && a.uptime-held.arrivedAt < confirmationHoldTimeout {

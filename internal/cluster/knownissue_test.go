@@ -51,3 +51,14 @@ func TestKnownIssueStandbyWithoutAMediaPathTakesACrashedOwnersRoom(t *testing.T)
 	f.stepAgent(cluster.NodeSuspected{Incarnation: peerA.Incarnation, HasCrashed: true})
 	f.requireClaim(store.ClaimCrash)
 }
+
+// Only a process that has seen the loss knows the nodes that may still forward under the old store.
+func TestKnownIssueNodeThatStartsAfterAStoreLossConfirmsWithoutTheFormerNodes(t *testing.T) {
+	survivor := newFixture(t)
+	survivor.stepAgent(newFixture(t, peerA, peerB).agent.ListFormerNodes())
+	survivor.advanceTime(5 * time.Second)
+
+	started := startAgent(t, survivor.store)
+	nodes, _ := started.confirmRoom(started.createRooms(1)[0], time.Second)
+	require.Empty(t, nodes)
+}

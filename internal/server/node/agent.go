@@ -20,8 +20,8 @@ func (n *node) watchStore() {
 }
 
 // runAgent drives the cluster.Agent until the incarnation ends or the drain, which starts when
-// drainSignal closes, is complete.
-func (n *node) runAgent(drainSignal <-chan struct{}) {
+// drainSignal closes, is complete. It returns the stopped agent.
+func (n *node) runAgent(drainSignal <-chan struct{}) *cluster.Agent {
 	peerSocket := socketid.Read(n.config.PeerListenAddress)
 	lock, releaseLock := socketid.AcquireLock(n.config.KeyPath, n.self.URL)
 	defer releaseLock()
@@ -38,7 +38,7 @@ func (n *node) runAgent(drainSignal <-chan struct{}) {
 	for !agent.CanExit() {
 		select {
 		case <-n.ctx.Done():
-			return
+			return agent
 		case <-drainSignal:
 			drainSignal = nil
 			n.logger.Info("node draining", "rooms", agent.Status().Rooms)
@@ -67,6 +67,7 @@ func (n *node) runAgent(drainSignal <-chan struct{}) {
 			n.setAgentStatus(status)
 		}
 	}
+	return agent
 }
 
 func (n *node) executeAgentEffect(effect cluster.Effect) {

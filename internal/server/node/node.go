@@ -89,6 +89,7 @@ type incarnationState struct {
 	generation etcdstore.Generation
 	storeID    string
 	isDraining bool
+	nodes      cluster.FormerNodes
 }
 
 // runIncarnation replaces previous with its own state.
@@ -133,7 +134,8 @@ func runIncarnation(ctx context.Context, config Config, credentials *credentials
 	if previous.isDraining {
 		n.sendToAgent(cluster.Drain{})
 	}
-	n.runAgent(ctx.Done())
+	n.sendToAgent(previous.nodes)
+	previous.nodes = n.runAgent(ctx.Done()).ListFormerNodes()
 	previous.isDraining = n.agentStatus.Load().Draining
 	n.shutDown()
 	return context.Cause(n.ctx)
