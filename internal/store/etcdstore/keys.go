@@ -2,6 +2,7 @@ package etcdstore
 
 import (
 	"fmt"
+	"hash/crc32"
 	"net/url"
 )
 
@@ -18,11 +19,17 @@ const (
 	ownerPrefix    = recordPrefix + "owners/"
 	nodePrefix     = recordPrefix + "nodes/"
 	leasePrefix    = "rsfu/leases/"
+	renewalPrefix  = "rsfu/renewals/"
 	logPrefix      = "rsfu/logs/"
 	expiryPrefix   = "rsfu/expiries/"
 	receiptPrefix  = "rsfu/receipts/"
 	deletionPrefix = "rsfu/deletions/"
 )
+
+// formatRenewalCounterKey returns one of 65,536 keys. None is ever deleted, so only a rollback lowers its version.
+func formatRenewalCounterKey(incarnation string) string {
+	return fmt.Sprintf("%s%04x", renewalPrefix, crc32.ChecksumIEEE([]byte(incarnation))&0xffff)
+}
 
 // roomKeys holds the keys of one room.
 type roomKeys struct {

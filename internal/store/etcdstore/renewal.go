@@ -11,33 +11,48 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
+// confirmedRenewal is what a renewal has left in the store.
+type confirmedRenewal struct {
+	knownRevision
+	// counterVersion is the number of writes of the key from formatRenewalCounterKey.
+	counterVersion int64
+}
+
 // RenewLease implements store.Store. It also detects a rollback that the writes of other nodes have hidden from the
-// store's revision: the lease is then older than its last confirmed renewal.
+// store's revision: the lease or the renewal counter is then older than the last confirmed renewal. It compares both,
+// because a sweep may have removed the lease, and another incarnation may share the counter.
 func (s *Store) RenewLease(ctx context.Context, incarnation string) (int64, error) {
 	value, _ := s.renewals.Load(incarnation)
-	last, _ := value.(knownRevision)
-	key := leasePrefix + incarnation
-	// A missing lease has been removed by a sweep.
-	isRolledBack := transaction{
+	last, _ := value.(confirmedRenewal)
+	key, counterKey := leasePrefix+incarnation, formatRenewalCounterKey(incarnation)
+	isLeaseRolledBack := transaction{
 		conditions: []clientv3.Cmp{requireRevision(key, ">", 0), requireRevision(key, "<", last.revision)},
-		onFailure:  []clientv3.Op{clientv3.OpPut(key, "")},
+		onFailure:  []clientv3.Op{clientv3.OpPut(key, ""), clientv3.OpPut(counterKey, "")},
 	}
-	revision, err := executeAndDecode(ctx, s, requestTimeout, func(result outcome) (int64, error) {
-		if result.getNested(0).succeeded {
-			return 0, fmt.Errorf("%w: key %q is older than its renewal at %d", errRevisionFell, key, last.revision)
+	isCounterRolledBack := transaction{
+		conditions: []clientv3.Cmp{clientv3.Compare(clientv3.Version(counterKey), "<", last.counterVersion)},
+		onFailure:  []clientv3.Op{isLeaseRolledBack.toOperation()},
+	}
+	renewal, err := executeAndDecode(ctx, s, requestTimeout, func(result outcome) (renewal confirmedRenewal, _ error) {
+		if check := result.getNested(0); check.succeeded || check.getNested(0).succeeded {
+			return renewal, fmt.Errorf("%w: the renewal of key %q at %d is missing", errRevisionFell, key, last.revision)
 		}
 		if result.getValue(1) == string(s.generation) {
 			s.followsLoss.Store(true)
 		}
-		return result.revision, nil
-	}, isRolledBack.toOperation(), clientv3.OpGet(lossKey))
+		renewal.knownRevision = knownRevision{revision: result.revision, recordedAt: time.Now()}
+		for _, counter := range result.getEntries(2) {
+			renewal.counterVersion = counter.Version
+		}
+		return renewal, nil
+	}, isCounterRolledBack.toOperation(), clientv3.OpGet(lossKey), clientv3.OpGet(counterKey))
 	switch {
 	case err == nil:
-		s.renewals.Store(incarnation, knownRevision{revision: revision, recordedAt: time.Now()})
+		s.renewals.Store(incarnation, renewal)
 	case errors.Is(err, errRevisionFell) && !errors.Is(err, store.ErrStoreLost):
-		if err = s.detectLoss(err, last); !errors.Is(err, store.ErrStoreLost) {
+		if err = s.detectLoss(err, last.knownRevision); !errors.Is(err, store.ErrStoreLost) {
 			s.renewals.Delete(incarnation)
 		}
 	}
-	return revision, err
+	return renewal.revision, err
 }
