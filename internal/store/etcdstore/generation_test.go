@@ -20,7 +20,9 @@ func reopenAfterLoss(t *testing.T, lost *Store) *Store {
 }
 
 func countLossReports(t *testing.T, s *Store) (count int) {
-	s.ReportLoss(t.Context(), requestTimeout, func(context.Context) error { count++; return nil })
+	reporter := lossReporter{store: s, send: func(context.Context) error { count++; return nil }}
+	_, err := reporter.runRound(t.Context())
+	require.NoError(t, err)
 	return count
 }
 

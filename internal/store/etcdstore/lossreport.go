@@ -16,8 +16,9 @@ import (
 const reportedValue = "reported"
 
 // ReportLoss calls send, on one node at a time, until a call succeeds or ctx ends, if any node has seen
-// the loss that started this generation. Every node runs it after Open. interval separates the attempts of
-// the whole cluster, and must exceed the duration of send.
+// the loss that started this generation. Every node runs it after Open. Without a known loss it keeps polling, because
+// the node that has seen one may arrive later. interval separates the attempts of the whole cluster, and must exceed
+// the duration of send.
 func (s *Store) ReportLoss(ctx context.Context, interval time.Duration, send func(context.Context) error) {
 	reporter := lossReporter{store: s, send: send}
 	for {
@@ -25,7 +26,7 @@ func (s *Store) ReportLoss(ctx context.Context, interval time.Duration, send fun
 		if isDone || ctx.Err() != nil || errors.Is(err, store.ErrStoreLost) {
 			return
 		}
-		if err != nil {
+		if err != nil && (s.followsLoss.Load() || reporter.attemptRevision != 0) {
 			s.logger.Warn("report of the lost store failed", "error", err)
 		}
 		if !sleep(ctx, interval) {
@@ -50,7 +51,9 @@ func (r *lossReporter) runRound(ctx context.Context) (isDone bool, err error) {
 	}
 	revision := read.getModRevision(0)
 	switch isOfThisGeneration := revision > read.getModRevision(1); {
-	case !isOfThisGeneration && !r.store.hasSeenLoss, isOfThisGeneration && read.hasValue(reportedValue):
+	case !isOfThisGeneration && !r.store.followsLoss.Load():
+		return false, nil
+	case isOfThisGeneration && read.hasValue(reportedValue):
 		return true, nil
 	case isOfThisGeneration && revision != r.attemptRevision:
 		r.attemptRevision = revision

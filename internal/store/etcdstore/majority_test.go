@@ -101,8 +101,7 @@ func TestStoreIDThatIsCorruptOnAMajorityIsNeitherAdoptedNorReplaced(t *testing.T
 func TestRollbackRenamesInstancesAndIsReportedOnce(t *testing.T) {
 	lost := startSingleMember(t)
 	var reportCount atomic.Int64
-	lost.ReportLoss(t.Context(), requestTimeout, func(context.Context) error { reportCount.Add(1); return nil })
-	require.Zero(t, reportCount.Load())
+	require.Zero(t, countLossReports(t, lost))
 	var nodes sync.WaitGroup
 	for range 3 {
 		s, err := Open(t.Context(), Config{Endpoints: lost.pool.endpoints, LostGeneration: lost.Generation()})
