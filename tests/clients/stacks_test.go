@@ -15,12 +15,13 @@ import (
 // systemPython is the interpreter that finds the modules of Debian's packages.
 const systemPython = "/usr/bin/python3"
 
-// stackMessage is one line of a peer script's input or output: an "offer" or an "answer" with its SDP, or
-// "decoded" with the Kind of a remote track that plays.
+// stackMessage is one line of a peer script's input or output: an "offer" or an "answer" with its SDP,
+// "decoded" with the Kind of a remote track that plays, or "error" with its Text.
 type stackMessage struct {
 	Type string `json:"type"`
 	SDP  string `json:"sdp,omitempty"`
 	Kind string `json:"kind,omitempty"`
+	Text string `json:"text,omitempty"`
 }
 
 // stackPeer connects the WebRTC stack of a script in testdata to a node.
@@ -30,6 +31,8 @@ type stackPeer struct {
 	output       *json.Decoder
 	socket       *rawSocket
 	decodedKinds []string
+	// offeredTrackCount is the number of tracks in the last answered offer.
+	offeredTrackCount int
 }
 
 func startStackPeer(t *testing.T, name string) *stackPeer {
@@ -83,13 +86,18 @@ func (p *stackPeer) negotiate() {
 		require.NoError(p.t, p.input.Encode(stackMessage{Type: "offer", SDP: offer.SDP}))
 		reply := &protocol.OfferReply{OfferID: offer.ID, Outcome: protocol.OfferAnswered, SDP: p.readDescription()}
 		p.socket.sendMessage(protocol.ClientMessage{Negotiation: &protocol.Negotiation{Reply: reply}})
+		p.offeredTrackCount = len(offer.Tracks)
+	}
+}
+
+func requireStacks(t *testing.T) {
+	if exec.CommandContext(t.Context(), systemPython, "-c", "import aiortc, gi; gi.require_version('GstWebRTC', '1.0')").Run() != nil {
+		t.Skip("aiortc or GStreamer is not installed; .ci/packages lists the Debian packages")
 	}
 }
 
 func TestGStreamerAndAiortcDecodeEachOthersTracks(t *testing.T) {
-	if exec.CommandContext(t.Context(), systemPython, "-c", "import aiortc, gi; gi.require_version('GstWebRTC', '1.0')").Run() != nil {
-		t.Skip("aiortc or GStreamer is not installed; .ci/packages lists the Debian packages")
-	}
+	requireStacks(t)
 	c := startCluster(t)
 	gstreamer, aiortc := startStackPeer(t, "gstreamer"), startStackPeer(t, "aiortc")
 	gstreamerOffer, aiortcOffer := gstreamer.readDescription(), aiortc.readDescription()

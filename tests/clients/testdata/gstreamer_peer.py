@@ -28,6 +28,7 @@ def call_peer(signal, argument):
     promise.wait()
     reply = promise.get_reply()
     if reply and reply.has_field("error"):
+        send_message(type="error", text=str(reply.get_value("error")))
         sys.exit(f"{signal}: {reply.get_value('error')}")
     return reply and reply.copy()
 
