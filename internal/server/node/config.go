@@ -5,17 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/netip"
-	"net/url"
 	"os"
 	"regexp"
 	"runtime"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/forward"
+	"github.com/wovenleaf/rsfu/internal/platform/config"
 	"github.com/wovenleaf/rsfu/internal/server/webhook"
 )
 
@@ -115,9 +115,12 @@ func resolveURL(setting, advertised string, listenAddress netip.AddrPort, scheme
 		}
 		return schemes[0] + "://" + listenAddress.String(), nil
 	}
-	parsed, err := url.Parse(advertised)
-	if err != nil || !slices.Contains(schemes, parsed.Scheme) || parsed.Hostname() == "" {
+	parsed, isValid := config.ParseURL(advertised, schemes...)
+	if !isValid {
 		return "", fmt.Errorf("%s is %q, expected %s://HOST:PORT", setting, advertised, strings.Join(schemes, " or "))
+	}
+	if net.ParseIP(parsed.Hostname()).IsUnspecified() {
+		return "", fmt.Errorf("%s is %q, whose host is an unspecified address", setting, advertised)
 	}
 	return strings.TrimSuffix(advertised, "/"), nil
 }

@@ -42,6 +42,11 @@ func TestInvalidConfigNamesTheSetting(t *testing.T) {
 		`advertise-url is "http://node"`:    func(c *Config) { c.AdvertisedURL = "http://node" },
 		`advertise-url is "ws://:7000"`:     func(c *Config) { c.AdvertisedURL = "ws://:7000" },
 		`advertise-url is "127.0.0.1:7000"`: func(c *Config) { c.AdvertisedURL = "127.0.0.1:7000" },
+		`advertise-url is "ws://a:99999"`:   func(c *Config) { c.AdvertisedURL = "ws://a:99999" },
+		`advertise-url is "ws://a:0"`:       func(c *Config) { c.AdvertisedURL = "ws://a:0" },
+		`advertise-url is "ws://0.0.0.0"`:   func(c *Config) { c.AdvertisedURL = "ws://0.0.0.0" },
+		`peer-url is "http://[::]:7001"`:    func(c *Config) { c.AdvertisedPeerURL = "http://[::]:7001" },
+		"webhook-url: expected":             func(c *Config) { c.WebhookURL = "http://a:99999/" },
 		`advertise-peer-url is "ws://node"`: func(c *Config) { c.AdvertisedPeerURL = "ws://node" },
 	} {
 		config := newValidConfig()

@@ -11,7 +11,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -20,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/platform/config"
 )
 
 const (
@@ -48,8 +48,8 @@ type Sender struct {
 
 // ValidateURL checks a receiver's URL. It may contain a credential, so no error of this package quotes it.
 func ValidateURL(receiverURL string) error {
-	if parsed, err := url.Parse(receiverURL); err != nil || parsed.Hostname() == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
-		return errors.New("expected https://HOST/PATH or http://HOST/PATH")
+	if _, isValid := config.ParseURL(receiverURL, "http", "https"); !isValid {
+		return errors.New("expected https://HOST/PATH or http://HOST/PATH, with any port from 1 to 65535")
 	}
 	return nil
 }

@@ -7,11 +7,13 @@ import (
 	"net"
 	"net/url"
 	"path/filepath"
+	"reflect"
 	"slices"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
 	"github.com/wovenleaf/rsfu/internal/platform/certificate"
+	"github.com/wovenleaf/rsfu/internal/platform/textfile"
 )
 
 // Security selects mutual TLS for every connection of a member. The zero value selects plaintext.
@@ -37,11 +39,29 @@ func LoadSecurity(directory string) (Security, error) {
 		SkipClientSANVerify: true,
 		MinVersion:          tls.VersionTLS13,
 	}
+	setPairParser(&files)
 	client, err := files.ClientConfig()
 	if err != nil {
 		return Security{}, fmt.Errorf("TLS directory %q: %w", directory, err)
 	}
+	authorities, err := certificate.ReadAuthorities(files.TrustedCAFile)
+	if err != nil {
+		return Security{}, err
+	}
+	if !authorities.Equal(client.RootCAs) {
+		return Security{}, fmt.Errorf("etcd skips a certificate of %s; remove any byte order mark or space before its BEGIN line", files.TrustedCAFile)
+	}
 	return Security{files: files, client: client}, nil
+}
+
+// setPairParser makes etcd accept the same certificate and key files as a node. Its Raft transport takes only
+// a TLSInfo, whose parser field is not exported.
+func setPairParser(files *transport.TLSInfo) {
+	parsePair := func(chain, key []byte) (tls.Certificate, error) {
+		return tls.X509KeyPair([]byte(textfile.Trim(string(chain))), []byte(textfile.Trim(string(key))))
+	}
+	field := reflect.ValueOf(files).Elem().FieldByName("parseFunc")
+	reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Set(reflect.ValueOf(parsePair))
 }
 
 // GetClientConfig returns the configuration for connecting to either port, or nil for plaintext.

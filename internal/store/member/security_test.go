@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,6 +39,20 @@ func dialTLS(t *testing.T, address string, config *tls.Config) *tls.Conn {
 	return conn
 }
 
+// addBOMAndCRLF rewrites the file at path as a Windows editor saves it.
+func addBOMAndCRLF(t *testing.T, path string) {
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, []byte("\uFEFF"+strings.ReplaceAll(string(text), "\n", "\r\n")), 0o600))
+}
+
+func TestAuthorityThatEtcdWouldSkipIsAnError(t *testing.T) {
+	directory, _ := issueCertificate(t, filepath.Join(t.TempDir(), "authority"))
+	addBOMAndCRLF(t, filepath.Join(directory, certificate.CAFile))
+	_, err := member.LoadSecurity(directory)
+	require.ErrorContains(t, err, "byte order mark")
+}
+
 func TestMutualTLS(t *testing.T) {
 	t.Parallel()
 	authorityDirectory := filepath.Join(t.TempDir(), "authority")
@@ -69,6 +84,7 @@ func TestMutualTLS(t *testing.T) {
 	t.Run("a renewed certificate is served without a restart", func(t *testing.T) {
 		renewedDirectory, renewed := issueCertificate(t, authorityDirectory)
 		for _, name := range []string{certificate.CertFile, certificate.KeyFile} {
+			addBOMAndCRLF(t, filepath.Join(renewedDirectory, name))
 			require.NoError(t, os.Rename(filepath.Join(renewedDirectory, name), filepath.Join(directory, name)))
 		}
 		for _, address := range addresses {
