@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 )
 
@@ -38,4 +39,9 @@ func TestKnownIssueMuteDropsThePacketsThatAreQueuedBeforeIt(t *testing.T) {
 	room.runFor(time.Second)
 	require.Len(t, room.received, 2)
 	require.EqualValues(t, 1, room.engine.Stats().Drops.Muted)
+}
+
+// The transport of a cold resume is new, so it inherits no limit.
+func TestKnownIssueColdResumeFloodsASmallLink(t *testing.T) {
+	require.Positive(t, countFirstKeyframeRepairs(t, table.InheritedLimit{}))
 }

@@ -21,7 +21,6 @@ func countFirstKeyframeRepairs(t *testing.T, inherited table.InheritedLimit) uin
 }
 
 func TestInheritedLimitPreventsLossOnASmallLink(t *testing.T) {
-	require.Positive(t, countFirstKeyframeRepairs(t, table.InheritedLimit{}))
 	require.Zero(t, countFirstKeyframeRepairs(t, table.InheritedLimit{Epoch: 1, Bitrate: 900e3}))
 }
 
