@@ -25,6 +25,8 @@ A counter in the check would have protected only the Go SDK.
 or it has moved to X and someone repeats its packets with the forged source A. A rule that always returns to A lets the second party hold a moved client's stream there for good, without even being fast.
 The reversal is therefore limited to 500 ms after A's last new packet. A client that receives more than 16 packets a second sends feedback more often than that.
 
+On a real cluster, a copy of each check of a Go client came 8 ms before the original for 8 s. The longest gap in its media was 546 and 540 ms in two runs without the reversal, and 41 and 44 ms with it.
+
 **Cost.** Someone who sees a browser's new path and forges its old address can delay its switch by up to 500 ms. The Go SDK's nomination numbers prevent that.
 
 **What remains.** A client that was silent for 500 ms, or all of whose packets are overtaken for that long (`TestKnownIssueCopyThatOvertakesASilentClientMovesThePath`).
