@@ -14,3 +14,15 @@ The first version stayed there even when TCP was dead, and repeated a failed dia
 link removes the limit until the congestion is measured again.
 
 **Tests.** `TestConnWithoutUsableUDPConnectsAndRebindsOverTCP` and `TestNewSocketForgetsTheSendLimit`.
+
+## The transport stayed on filtered UDP
+
+**Found by** a developer, while restoring an assertion of that test which had been disabled for the filter that passes only STUN.
+
+**Symptom.** After TCP had failed for a moment, the transport moved to UDP, whose checks were answered. It stayed there for good, `connected` and without media.
+
+**Cause.** Only an unfinished handshake counted as evidence of a filter, and the handshake had finished over TCP.
+
+**Fix.** A transport that has fallen back to TCP because of a filter keeps probing TCP every 2 s while it is on UDP, and returns when TCP answers.
+
+**Cost.** Such a transport prefers TCP even on a later network without the filter.

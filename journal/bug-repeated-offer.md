@@ -7,5 +7,6 @@ Charging the reply would still allow useless work. A connection delivers in orde
 The same tester showed that a banned student's standby tickets displaced the class's standbys. Replicas have no tickets: a link needs a live session, and a session has one link per replica.
 
 Two tests of clients that do not read had used this amplification to fill the node's queue. They now send new offers, which are throttled, so the slow reader takes a message every 500 ms instead of every 20 ms.
+A review found that weaker. The memory test therefore also has the original client, which must get one reply, and one that reads every 20 ms while it sends smaller offers, which must be disconnected.
 
 Test: `TestRepeatedOfferIsAnsweredOncePerConnection`.

@@ -94,11 +94,14 @@ func TestConnWithoutUsableUDPConnectsAndRebindsOverTCP(t *testing.T) {
 				hasUsedUDP = hasUsedUDP || !current.isTCP
 				return current.socketCount > socketCount && current.isValidated
 			}, 30*time.Second, time.Millisecond)
-			require.False(t, hasUsedUDP && !network.passesSTUN)
+			require.False(t, hasUsedUDP)
 			if network.passesSTUN {
 				network.refusedTCPCount.Store(1e6)
 				conn.copyPath().closeSocket()
 				require.Eventually(t, func() bool { return !conn.copyPath().isTCP }, 10*time.Second, time.Millisecond, "UDP must replace a dead TCP path")
+				require.Eventually(t, func() bool { return conn.copyPath().isValidated }, 10*time.Second, time.Millisecond)
+				network.refusedTCPCount.Store(0)
+				require.Eventually(t, func() bool { return conn.copyPath().isTCP }, 10*time.Second, time.Millisecond, "TCP must replace the filtered UDP path again")
 			} else {
 				network.refusedTCPCount.Store(20)
 				socketCount = conn.copyPath().socketCount

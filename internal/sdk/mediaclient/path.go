@@ -55,6 +55,9 @@ type path struct {
 	isTCP          bool
 	// isUDPFiltered tells that UDP has answered checks, but has not carried the handshake.
 	isUDPFiltered bool
+	// prefersTCP tells that TCP has replaced such a socket. No check can show that the filter is gone, so UDP is
+	// then used only while TCP is unanswered.
+	prefersTCP bool
 	// searchAt is the earliest time of the next search for another path.
 	searchAt time.Time
 	buffer   []byte
@@ -146,6 +149,7 @@ func (c *Conn) dialCandidate(ctx context.Context, network string, address netip.
 func (c *Conn) replaceSocket(ctx context.Context, socket net.Conn) {
 	p, now := &c.path, time.Now()
 	_, p.isTCP = socket.(*icetcp.Conn)
+	p.prefersTCP = p.prefersTCP || p.isTCP && p.isUDPFiltered
 	p.isValidated, p.searchAt = false, now.Add(searchTimeout)
 	if p.socket != nil {
 		p.closeReplaced = append(p.closeReplaced, p.closeSocket)

@@ -30,7 +30,7 @@ func (c *Conn) searchIfDue(ctx context.Context) {
 	if now.Before(p.searchAt) || !p.isReplaceableBy("udp") && !c.needsTCP() {
 		return
 	}
-	if p.searchAt = now.Add(probeTimeout); p.isValidated {
+	if p.searchAt = now.Add(probeTimeout); p.isValidated && !c.needsTCP() {
 		p.searchAt = now.Add(udpSearchInterval)
 	}
 	for index := range c.config.Remote.Candidates {
@@ -45,7 +45,7 @@ func (c *Conn) searchIfDue(ctx context.Context) {
 
 // detectFilteredUDP follows an answered check. The caller holds the mutex.
 func (c *Conn) detectFilteredUDP(now time.Time, roundTripTime time.Duration) {
-	if p := &c.path; !p.isTCP {
+	if p := &c.path; !p.isTCP && !p.prefersTCP {
 		p.isUDPFiltered = !c.session.HasKeys() && now.Sub(p.boundAt) >= filteredHandshakeTimeout+handshakeRoundTripCount*roundTripTime
 	}
 	if c.needsTCP() {
@@ -55,7 +55,7 @@ func (c *Conn) detectFilteredUDP(now time.Time, roundTripTime time.Duration) {
 
 // needsTCP requires the mutex.
 func (c *Conn) needsTCP() bool {
-	return c.path.isUDPFiltered && !c.path.isTCP && !c.session.HasKeys()
+	return c.path.isUDPFiltered && !c.path.isTCP && (c.path.prefersTCP || !c.session.HasKeys())
 }
 
 // redialBesideTCP reports whether the transport is on TCP. It then keeps sending there until a new socket is
