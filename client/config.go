@@ -43,7 +43,7 @@ type Config struct {
 	// or the server lacks the capacity. They continue by themselves, at a keyframe.
 	OnPausedChange func(trackIDs []string)
 	// OnPacket receives the packets of subscribed tracks as they arrive, on a media goroutine. Calls
-	// for an old and a new transport can overlap.
+	// for different tracks can overlap.
 	OnPacket func(Packet)
 
 	// Dial opens "tcp" connections for signaling, and "udp" or "tcp" ones for media. The default

@@ -4,15 +4,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
 )
 
-// A planned move drops no packet, so a frame that the previous node delivers late is numbered after newer ones.
+// A planned move drops no packet, so a frame that follows a silence of over reorderTimeout is numbered after newer ones.
 func TestKnownIssueLateFrameOfAPlannedMoveIsOutOfOrder(t *testing.T) {
-	d := driver{session: &Session{}}
-	d.executeMediaEffect(clientstate.MovePlanned{})
-	timestamps := spliceBacklog(t, &d.session.remoteTracks)
-	require.Len(t, timestamps, 6)
-	require.Less(t, timestamps[3], timestamps[2])
+	frameIndexes, _ := playPlannedMove(t, []frameArrival{{0, 1, 0}, {20, 1, 1}, {60, 2, 3}, {1000, 2, 50}, {1010, 1, 2}}, nil)
+	require.Equal(t, []int{0, 1, 3, 50, 2}, frameIndexes)
 }

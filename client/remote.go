@@ -31,6 +31,11 @@ type remoteTrack struct {
 	unsubscribe, completedUnsubscribe *Call
 	// deferred are late packets of a previous node, which wait for the end of the current node's frame.
 	deferred []deferredPacket
+
+	// deliveryMutex keeps the OnPacket calls in the order of the splicer's output, and guards reorder.
+	// It is locked before remoteTracks.mutex.
+	deliveryMutex sync.Mutex
+	reorder       reorderBuffer
 }
 
 type deferredPacket struct {
@@ -46,6 +51,12 @@ func (r *remoteTracks) getTrack(trackID string) *remoteTrack {
 	if r.tracks[trackID] == nil {
 		r.tracks[trackID] = &remoteTrack{}
 	}
+	return r.tracks[trackID]
+}
+
+func (r *remoteTracks) findTrack(trackID string) *remoteTrack {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	return r.tracks[trackID]
 }
 
@@ -123,6 +134,16 @@ func (r *remoteTracks) splicePacket(output []Packet, transportID uint64, packet 
 	if track == nil || track.splicer == nil {
 		return output, false
 	}
+	if !track.holdPacket(now, transportID, packet, now.Before(r.plannedMoveEndsAt)) {
+		output, hasLatePacket = r.appendPacket(output, now, transportID, packet)
+	}
+	output, hasLateDuePacket := r.appendDuePackets(output, now, track)
+	return output, hasLatePacket || hasLateDuePacket
+}
+
+// appendPacket is splicePacket for a packet that is not held. It requires the mutex.
+func (r *remoteTracks) appendPacket(output []Packet, now time.Time, transportID uint64, packet Packet) (_ []Packet, hasLatePacket bool) {
+	track := r.tracks[packet.TrackID]
 	switch isLate := track.splicer.IsLate(now, transportID, &packet.RTP.Header); {
 	case isLate && now.After(r.plannedMoveEndsAt) && track.splicer.DropIfStale(transportID, &packet.RTP.Header):
 	case isLate && track.splicer.IsInFrame():
@@ -152,19 +173,34 @@ func (r *remoteTracks) admitPacket(transportID uint64, trackID string, packet *r
 
 func (s *Session) receivePacket(source *mediaTransport, transportID uint64, packet Packet) {
 	isAllowed := s.allowsMedia(source, packet.TrackID) && !s.remoteTracks.isUnsubscribed(packet.TrackID)
-	if !source.FilterPacket(packet.RTP.SSRC, isAllowed) {
+	if source.FilterPacket(packet.RTP.SSRC, isAllowed) {
+		s.acceptPacket(transportID, packet)
+	}
+}
+
+func (s *Session) acceptPacket(transportID uint64, packet Packet) {
+	track := s.remoteTracks.findTrack(packet.TrackID)
+	if track == nil {
 		return
 	}
+	track.deliveryMutex.Lock()
+	defer track.deliveryMutex.Unlock()
 	var buffer [1]Packet
 	output, hasLatePacket := s.remoteTracks.splicePacket(buffer[:0], transportID, packet)
+	s.deliverPackets(packet.TrackID, track, output, hasLatePacket)
+}
+
+// deliverPackets requires track.deliveryMutex.
+func (s *Session) deliverPackets(trackID string, track *remoteTrack, output []Packet, hasLatePacket bool) {
 	if active := s.route.Load().active; hasLatePacket && active != nil {
-		active.ReportPictureLoss(packet.TrackID) // A decoder that ignores timestamps now has a wrong reference.
+		active.ReportPictureLoss(trackID) // A decoder that ignores timestamps now has a wrong reference.
 	}
 	for index, spliced := range output {
-		if index == 0 || !s.remoteTracks.isUnsubscribed(packet.TrackID) {
+		if index == 0 || !s.remoteTracks.isUnsubscribed(trackID) {
 			s.runMediaCallback(func() { callIfSet(s.config.OnPacket, spliced) })
 		}
 	}
+	s.scheduleRelease(trackID, track)
 }
 
 func (s *Session) setRoster(next roster.Roster) {

@@ -15,3 +15,19 @@ The browser has a decoder for each link.
 **Cost.** A move with a late frame takes one more keyframe. Until that arrives, a decoder that ignores timestamps has a wrong reference.
 
 **Tests.** `TestBacklogOfAStalledNodeIsDropped`. `TestKnownIssueLateFrameOfAPlannedMoveIsOutOfOrder` shows what remains.
+
+## Late frames of a planned move
+
+The same tester's finding remained for planned moves, which drop nothing: a frame that the new node had overtaken was numbered after newer ones.
+
+**Options.** Dropping it breaks the promise that a planned restart loses no packet. Holding every new stream for a fixed time delays every move.
+A message that names the old stream's last packet can be late itself.
+
+**Fix.** In a planned move, the SDK holds the new node's packets if they skip something: a picture id, the end of a frame, or otherwise over 1.5 times the last timestamp step.
+It releases them when the old node has filled the gap, or has been silent for 250 ms. `OnPacket` calls of one track no longer overlap, which could reorder them too.
+
+**Cost.** A gap that is never filled delays the track by 250 ms once.
+
+**What remains.** A receiver cannot tell a lost frame from a late one, so order, no loss and a bounded delay cannot all hold. A frame that follows a longer silence is still delivered out of order.
+
+**Test.** `TestPlannedMoveDeliversFramesInOrder`.

@@ -44,6 +44,8 @@ type Splicer struct {
 	// timestamp is the output timestamp of the current source's newest packet, and arrivedAt the time of its first packet.
 	timestamp uint32
 	arrivedAt time.Time
+	// timestampStep is the last increase of timestamp within one source.
+	timestampStep uint32
 	// hasMarker is that of the current source's newest packet, and usesMarkers tells that any packet had one.
 	hasMarker, usesMarkers bool
 	// frameNumbers are the output picture id and TL0 index of the newest frame, which came from frameSource.
@@ -104,7 +106,7 @@ func (s *Splicer) RewriteHeader(now time.Time, transportID uint64, header *rtp.H
 	if isNewest && source == s.getCurrentSource() {
 		s.hasMarker, s.usesMarkers = header.Marker, s.usesMarkers || header.Marker
 		if header.Timestamp != s.timestamp {
-			s.timestamp, s.arrivedAt = header.Timestamp, now
+			s.timestamp, s.timestampStep, s.arrivedAt = header.Timestamp, header.Timestamp-s.timestamp, now
 		}
 	}
 	return true

@@ -1,0 +1,83 @@
+package client
+
+import "time"
+
+const (
+	// reorderTimeout is the silence of the previous node after which the next node's packets stop waiting for it.
+	reorderTimeout = 250 * time.Millisecond
+	// maxHeldPacketCount is 3 s of video at 3 Mbit/s.
+	maxHeldPacketCount = 1024
+)
+
+// reorderBuffer holds the first packets of the next node in a planned move, while the previous node delivers earlier ones.
+type reorderBuffer struct {
+	held     []deferredPacket
+	deadline time.Time
+	// timer releases the packets if no other one arrives.
+	timer *time.Timer
+}
+
+// holdPacket reports whether packet has to wait.
+func (t *remoteTrack) holdPacket(now time.Time, transportID uint64, packet Packet, isMovePlanned bool) bool {
+	b := &t.reorder
+	switch {
+	case len(b.held) > 0 && b.held[0].transportID == transportID:
+	case len(b.held) > 0:
+		b.deadline = now.Add(reorderTimeout)
+		return false
+	case isMovePlanned && t.splicer.MayOvertake(now, transportID, packet.RTP):
+		b.deadline = now.Add(reorderTimeout)
+	default:
+		return false
+	}
+	packet.RTP = packet.RTP.Clone()
+	b.held = append(b.held, deferredPacket{packet, transportID})
+	return true
+}
+
+// takeDuePackets removes the held packets if their wait has ended.
+func (t *remoteTrack) takeDuePackets(now time.Time) (due []deferredPacket) {
+	b := &t.reorder
+	if len(b.held) == 0 {
+		return nil
+	}
+	if first := b.held[0]; !now.Before(b.deadline) || len(b.held) >= maxHeldPacketCount || !t.splicer.MayOvertake(now, first.transportID, first.RTP) {
+		due, b.held = b.held, nil
+	}
+	return due
+}
+
+// scheduleRelease requires track.deliveryMutex.
+func (s *Session) scheduleRelease(trackID string, track *remoteTrack) {
+	b := &track.reorder
+	if len(b.held) == 0 || b.timer != nil {
+		return
+	}
+	b.timer = time.AfterFunc(time.Until(b.deadline), func() {
+		track.deliveryMutex.Lock()
+		defer track.deliveryMutex.Unlock()
+		b.timer = nil
+		output, hasLatePacket := s.remoteTracks.releasePackets(trackID, track)
+		s.deliverPackets(trackID, track, output, hasLatePacket)
+	})
+}
+
+// releasePackets is splicePacket for the deadline of the held packets. It discards those of a track that was removed.
+func (r *remoteTracks) releasePackets(trackID string, track *remoteTrack) (_ []Packet, hasLatePacket bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.tracks[trackID] != track {
+		track.reorder.held = nil
+	}
+	return r.appendDuePackets(nil, time.Now(), track)
+}
+
+// appendDuePackets requires the mutex.
+func (r *remoteTracks) appendDuePackets(output []Packet, now time.Time, track *remoteTrack) (_ []Packet, hasLatePacket bool) {
+	for _, due := range track.takeDuePackets(now) {
+		var isLate bool
+		output, isLate = r.appendPacket(output, now, due.transportID, due.Packet)
+		hasLatePacket = hasLatePacket || isLate
+	}
+	return output, hasLatePacket
+}

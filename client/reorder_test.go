@@ -1,0 +1,77 @@
+package client
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/pion/rtp"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
+)
+
+// frameArrival is a frame of one packet. Frames are 20 ms apart.
+type frameArrival struct{ milliseconds, transportID, frameIndex int }
+
+// playPlannedMove returns the frame indexes and the times of the OnPacket calls. A track with getPictureID is video.
+func playPlannedMove(t *testing.T, arrivals []frameArrival, getPictureID func(frameIndex int) int) (frameIndexes, milliseconds []int) {
+	synctest.Test(t, func(t *testing.T) {
+		var mutex sync.Mutex
+		start, frameTicks := time.Now(), 960
+		if getPictureID != nil {
+			frameTicks = 1800
+		}
+		s := &Session{config: Config{OnPacket: func(packet Packet) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			assert.EqualValues(t, len(frameIndexes), packet.RTP.SequenceNumber)
+			frameIndexes = append(frameIndexes, int(packet.RTP.Timestamp)/frameTicks)
+			milliseconds = append(milliseconds, int(time.Since(start).Milliseconds()))
+		}}}
+		s.route.Store(&route{})
+		s.remoteTracks.addStreams([]table.Stream{{TrackID: "track", Video: getPictureID != nil}})
+		(&driver{session: s}).executeMediaEffect(clientstate.MovePlanned{})
+		packetCounts := map[int]uint16{}
+		for _, arrival := range arrivals {
+			time.Sleep(time.Duration(arrival.milliseconds)*time.Millisecond - time.Since(start))
+			packet := &rtp.Packet{Header: rtp.Header{
+				SSRC: uint32(arrival.transportID), SequenceNumber: packetCounts[arrival.transportID], Timestamp: uint32(arrival.frameIndex * frameTicks), Marker: true,
+			}}
+			if packetCounts[arrival.transportID]++; getPictureID != nil {
+				packet.Payload = []byte{0x90, 0x80, 0x80, byte(getPictureID(arrival.frameIndex)), 0}
+			}
+			s.acceptPacket(uint64(arrival.transportID), Packet{TrackID: "track", RTP: packet})
+		}
+		time.Sleep(time.Minute)
+	})
+	return frameIndexes, milliseconds
+}
+
+func TestPlannedMoveDeliversFramesInOrder(t *testing.T) {
+	for name, test := range map[string]struct {
+		arrivals             []frameArrival
+		getPictureID         func(frameIndex int) int
+		expectedMilliseconds []int
+	}{
+		"consecutive audio does not wait": {[]frameArrival{{0, 1, 0}, {20, 1, 1}, {40, 2, 2}}, nil, []int{0, 20, 40}},
+		"audio waits for a late packet":   {[]frameArrival{{0, 1, 0}, {20, 1, 1}, {60, 2, 3}, {80, 2, 4}, {90, 1, 2}}, nil, []int{0, 20, 90, 90, 90}},
+		"each late packet extends the wait": {
+			[]frameArrival{{0, 1, 0}, {20, 1, 1}, {80, 2, 4}, {300, 1, 2}, {500, 1, 3}}, nil, []int{0, 20, 300, 500, 500},
+		},
+		"a lost packet ends the wait after reorderTimeout": {[]frameArrival{{0, 1, 0}, {20, 1, 1}, {60, 2, 3}}, nil, []int{0, 20, 310}},
+		"consecutive picture ids do not wait after a pause": {
+			[]frameArrival{{0, 1, 0}, {20, 1, 1}, {180, 2, 9}}, func(frameIndex int) int { return min(frameIndex, 2) }, []int{0, 20, 180},
+		},
+		"a skipped picture id waits despite a short timestamp step": {
+			[]frameArrival{{0, 1, 0}, {200, 1, 10}, {240, 2, 12}, {300, 1, 11}}, func(frameIndex int) int { return max(frameIndex, 9) }, []int{0, 200, 300, 300},
+		},
+	} {
+		frameIndexes, milliseconds := playPlannedMove(t, test.arrivals, test.getPictureID)
+		require.IsIncreasing(t, frameIndexes, name)
+		require.Equal(t, test.expectedMilliseconds, milliseconds, name)
+	}
+}
