@@ -15,7 +15,28 @@ the only one of its URL, so it gets 12 s too. A browser runs one WebSocket hands
 could block the next. The browser SDK closes such a handshake when its HTTP probe shows that the node responds much faster.
 The tester of this fix showed that one stalled node behind a shared proxy still delayed a join by 12 s, so in a browser the first dials of a search keep their 3 s.
 
-**Cost.** A dial that needs 2.5 to 3 s succeeds only as the oldest one. A standby dial that is lost in an outage waits for the kernel's next SYN, or 12 s.
-Later in a search, a stalled node can still block a browser's other dials through the same proxy for up to 12 s.
+**Cost.** A dial that needs 2.5 to 3 s succeeds only as the oldest one.
 
 **Tests.** `TestResumeWithHighRoundTripTime`, `TestStandbyLinkWithHighRoundTripTime`, and web/test/unit/latency.test.js and sockets.test.js.
+
+## Stalled dials lasted longer after this fix
+
+**Found by** the tester of this fix.
+
+**Symptoms.** Behind HAProxy with round robin and one stopped node of three, Chromium joined in 5.1 to 6.3 s, and in 3.1 to 4.2 s with the SDK of a57428b (12 joins each).
+Both SDKs repeated a stalled dial of the standby only after 12 s.
+
+**Causes.** The guess was the 12 s timeout, but a log of every request showed that each stalled handshake was closed after 2.5 s. Each closure then caused one more probe.
+Two probes and a handshake make three requests, so the balancer gave five handshakes in a row to the same node. The release has the same resonance with two nodes: 3.1 to 6.2 s.
+The standby had no second dial while one was pending.
+
+**Options.** A random delay only makes the resonance unlikely. A shorter timeout for handshakes would fail those at an overloaded node.
+
+**Fix.** While a handshake is pending, the browser reuses a successful probe for 5 s, so its handshakes are consecutive requests. A probe also closes the stalled handshakes of other URLs
+with its host. Both SDKs dial the standby again after 2.5 s, beside the first dial.
+
+**Result.** The joins took 2.6 s with three nodes and 3.2 s with two (12 each).
+
+**Cost.** A standby can have two open dials. Nodes with different host names at one proxy address can still block each other for 12 s late in a search, because a page cannot see addresses.
+
+**Tests.** `TestStalledStandbyDialIsRepeated` and web/test/unit/stalled-node.test.js.

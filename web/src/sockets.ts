@@ -14,13 +14,29 @@ const PROBE_PATH = "/livez";
 /** DNS, TCP, TLS and the upgrade. A probe takes at least one. */
 const HANDSHAKE_ROUND_TRIP_COUNT = 4;
 
+interface SocketEntry {
+  socket: WebSocket;
+  url: string;
+  startTime: number;
+}
+
+interface ProbeResult {
+  durationMs: number;
+  expiryTime: number;
+}
+
 export class SocketDriver {
   readonly #handleInput: (input: Input) => void;
   readonly #handleRefusedUrl: (error: unknown) => void;
   readonly #refusedUrls = new Set<string>();
   readonly #probes = new Map<number, AbortController>();
-  readonly #sockets = new Map<number, { socket: WebSocket; url: string; startTime: number }>();
+  readonly #sockets = new Map<number, SocketEntry>();
   readonly #probingEndTimes = new Map<string, number>();
+  /**
+   * The last successful probe of each URL, which later dials reuse while a handshake is pending. A fixed number of probes
+   * between two handshakes can make a round-robin load balancer send every handshake to the same stalled node.
+   */
+  readonly #probeResults = new Map<string, ProbeResult>();
 
   /** `handleRefusedUrl` is called once for each URL that the WebSocket constructor refuses, such as ws:// on an HTTPS page. */
   constructor(handleInput: (input: Input) => void, handleRefusedUrl: (error: unknown) => void) {
@@ -49,7 +65,11 @@ export class SocketDriver {
 
   #dialNode(generation: number, url: string): void {
     const startTime = performance.now();
-    if (startTime >= (this.#probingEndTimes.get(url) ?? 0)) return this.#openSocket(generation, url);
+    const needsProbe = startTime < (this.#probingEndTimes.get(url) ?? 0);
+    const hasHandshake = this.#listHandshakes().some((handshake) => handshake.url === url);
+    if (!needsProbe && !hasHandshake) return this.#openSocket(generation, url);
+    const result = this.#probeResults.get(url);
+    if (hasHandshake && result && startTime < result.expiryTime) return this.#openProbedSocket(generation, url, result);
     const probe = new AbortController();
     this.#probes.set(generation, probe);
     fetch(url.replace(/^ws/, "http") + PROBE_PATH, {
@@ -60,19 +80,31 @@ export class SocketDriver {
     })
       .then(() => {
         if (probe.signal.aborted) return;
-        this.#closeStalledHandshakes(url, performance.now() - startTime);
-        this.#openSocket(generation, url);
+        const newResult = { durationMs: performance.now() - startTime, expiryTime: startTime + PROBING_PERIOD_MS };
+        this.#probeResults.set(url, newResult);
+        this.#openProbedSocket(generation, url, newResult);
       })
-      .catch(() => this.#handleInput({ type: "closed", generation }));
+      .catch(() => {
+        if (needsProbe || probe.signal.aborted) this.#handleInput({ type: "closed", generation });
+        else this.#openSocket(generation, url);
+      });
   }
 
-  /** A browser runs one WebSocket handshake per address at a time (RFC 6455, 4.1), so one from an outage would block the next. */
-  #closeStalledHandshakes(probedUrl: string, probeDurationMs: number): void {
-    const timeoutMs = Math.max(DIAL_TIMEOUT_MS, HANDSHAKE_ROUND_TRIP_COUNT * probeDurationMs);
-    for (const { socket, url, startTime } of this.#sockets.values()) {
-      const isStalled = socket.readyState === WebSocket.CONNECTING && performance.now() - startTime >= timeoutMs;
-      if (url === probedUrl && isStalled) socket.close();
+  #listHandshakes(): SocketEntry[] {
+    return [...this.#sockets.values()].filter(({ socket }) => socket.readyState === WebSocket.CONNECTING);
+  }
+
+  /**
+   * A browser runs one WebSocket handshake per address at a time (RFC 6455, 4.1). One from an outage, or to a stalled node
+   * behind the same proxy, would block the new one, so it is closed first.
+   */
+  #openProbedSocket(generation: number, url: string, { durationMs }: ProbeResult): void {
+    const timeoutMs = Math.max(DIAL_TIMEOUT_MS, HANDSHAKE_ROUND_TRIP_COUNT * durationMs);
+    for (const handshake of this.#listHandshakes()) {
+      const isStalled = performance.now() - handshake.startTime >= timeoutMs;
+      if (isStalled && getHost(handshake.url) === getHost(url)) handshake.socket.close();
     }
+    this.#openSocket(generation, url);
   }
 
   #createSocket(url: string): WebSocket | undefined {
@@ -91,6 +123,7 @@ export class SocketDriver {
     if (!socket) return this.#handleInput({ type: "closed", generation });
     socket.onopen = () => {
       this.#probingEndTimes.delete(url);
+      this.#probeResults.delete(url);
       this.#handleInput({ type: "opened", generation });
     };
     socket.onclose = () => this.#handleInput({ type: "closed", generation });
@@ -103,4 +136,8 @@ export class SocketDriver {
 
 function normalizeUrl(url: string): string {
   return url.replace(/\/$/, "");
+}
+
+function getHost(url: string): string | undefined {
+  return url.split("/")[2];
 }

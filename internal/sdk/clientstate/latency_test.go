@@ -47,3 +47,15 @@ func TestStandbyLinkWithHighRoundTripTime(t *testing.T) {
 	require.NotNil(t, hello)
 	require.True(t, hello.Passive)
 }
+
+func TestStalledStandbyDialIsRepeated(t *testing.T) {
+	for outage := 2 * time.Second; outage <= 14*time.Second; outage += time.Second {
+		f := newFixture(t)
+		f.advanceTime(outage, buildOwnerHeartbeat())
+		require.LessOrEqual(t, len(f.listDialedURLs())-len(filterEffects[clientstate.Close](f)), 2, "open dials")
+		f.effects = nil // These dials never complete.
+		hello := f.runSlowDials(tick, 4*time.Second, buildOwnerHeartbeat())
+		require.NotNil(t, hello, "outage %s", outage)
+		require.True(t, hello.Passive)
+	}
+}

@@ -60,7 +60,13 @@ func (c *Client) dialStandbyIfDue() {
 	if c.search != nil {
 		c.closeAttempts(func(held *attempt) bool { return held.url == url && !held.isPassive && held.replied })
 	}
-	if !c.findLinkByURL(url).hasCurrentConnection() && !slices.ContainsFunc(c.attempts, func(a *attempt) bool { return a.url == url }) {
+	isInProgress := func(a *attempt) bool { return a.url == url && !c.isSlowStandbyDial(a) }
+	if !c.findLinkByURL(url).hasCurrentConnection() && !slices.ContainsFunc(c.attempts, isInProgress) {
 		c.startAttempt(url).isPassive = true
 	}
+}
+
+// isSlowStandbyDial reports whether a may have stalled. It continues beside the next dial, in case the link is only slow.
+func (c *Client) isSlowStandbyDial(a *attempt) bool {
+	return a.isPassive && !a.sentHello() && c.uptime-a.receivedAt >= dialTimeout
 }

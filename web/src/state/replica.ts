@@ -2,7 +2,7 @@
 
 import type { ServerMessage } from "../protocol.js";
 import { handleActivation, handleNewOwner } from "./activation.js";
-import { closeAttempts, startAttempt } from "./attempt.js";
+import { type Attempt, closeAttempts, startAttempt } from "./attempt.js";
 import type { Client } from "./client.js";
 import {
   closeConnection,
@@ -16,7 +16,7 @@ import {
 import { acceptOwner, handleOwnerMessage, isAttached, isPrimary } from "./primary.js";
 import { followRedirect, keepsStandbyInSearch } from "./search.js";
 import { getExpectedStandbyUrl } from "./standby.js";
-import { ABANDON_TIMEOUT_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
+import { ABANDON_TIMEOUT_MS, DIAL_TIMEOUT_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
 import { advanceNegotiation } from "./transport.js";
 
 /** How long a link stays open after its last use, for the packets of publishers that switch later, and for retransmissions. */
@@ -77,7 +77,13 @@ export function dialStandbyIfDue(client: Client): void {
   if ((client.search && !keepsStandbyInSearch(client)) || !client.primary || url === undefined) return;
   if (client.leave?.cancelsJoin || client.uptime < client.nextStandbyAt) return;
   if (client.search) closeAttempts(client, (held) => held.url === url && !held.isPassive && held.hasReplied);
-  if (!hasCurrentConnection(client.links.get(url)) && !client.attempts.some((attempt) => attempt.url === url)) {
+  const isInProgress = (attempt: Attempt): boolean => attempt.url === url && !isSlowStandbyDial(client, attempt);
+  if (!hasCurrentConnection(client.links.get(url)) && !client.attempts.some(isInProgress)) {
     startAttempt(client, url).isPassive = true;
   }
+}
+
+/** Reports whether a dial may have stalled. It continues beside the next one, in case the link is only slow. */
+function isSlowStandbyDial({ uptime }: Client, { isPassive = false, hasSentHello, receivedAt }: Attempt): boolean {
+  return isPassive && !hasSentHello && uptime - receivedAt >= DIAL_TIMEOUT_MS;
 }
