@@ -17,3 +17,11 @@ The Go SDK labels each packet by its negotiated SSRC, and has no such object.
 **Cost.** Elements fire `volumechange` at each removal.
 
 **Test.** web/test/browser/remote-track.test.js.
+
+## The same for video in Firefox
+
+The independent tester of the clients saw a removed participant's last screen frame in a classmate's new element, until the classmate's first frame.
+Firefox gives a receiver's last frame to every new sink.
+
+In Firefox, a video receiver that has changed its track is now used only after `getSynchronizationSources` shows a new RTP timestamp. That is polled, so the first picture can be 250 ms later.
+web/test/unit/firefox.test.js shows it.

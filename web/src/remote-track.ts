@@ -1,3 +1,4 @@
+import { isFirefox } from "./firefox.js";
 import { getMediaKind, type Presence, type TrackKind } from "./protocol.js";
 import { ReceiverChoice } from "./receiver-choice.js";
 
@@ -35,6 +36,11 @@ export interface RemoteTrack {
 
 /** The track that took each receiver last. A node reuses a section, and thus its receiver, for another track. */
 const receiverOwners = new WeakMap<RTCRtpReceiver, RemoteTrack>();
+/**
+ * The video receivers that have had no frame since they changed their track, with the RTP timestamp of their last one.
+ * Firefox shows that frame in every new element.
+ */
+const staleFrameTimestamps = new WeakMap<RTCRtpReceiver, number | undefined>();
 
 export class RemoteTrackHandle implements RemoteTrack {
   muted = false;
@@ -86,19 +92,18 @@ export class RemoteTrackHandle implements RemoteTrack {
   }
 
   /**
-   * Plays the track from `receivers`, of which the first is preferred, and silences its other receivers. It changes the
+   * Plays the track from `candidates`, of which the first is preferred, and silences its other receivers. It changes the
    * tracks of the one stream, so that an element keeps its last frame instead of reloading. It reports whether
    * `mediaStreamTrack` has changed.
    */
-  setReceivers(receivers: readonly RTCRtpReceiver[]): boolean {
+  setReceivers(candidates: readonly RTCRtpReceiver[]): boolean {
+    for (const receiver of candidates) this.#takeReceiver(receiver);
+    const receivers = candidates.filter((receiver) => !staleFrameTimestamps.has(receiver));
     const [previous, previousReceivers] = [this.#receiver, this.#receivers];
     this.#receivers = receivers;
     this.#receiver = this.#choice.chooseReceiver(receivers, performance.now());
     if (this.#receiver !== previous) this.#stopClone();
-    for (const receiver of receivers) {
-      receiverOwners.set(receiver, this);
-      receiver.track.enabled = true;
-    }
+    for (const receiver of receivers) receiver.track.enabled = true;
     // Audio plays from every link that has had a packet, so a move loses none.
     const playing = receivers.filter((other) => other === this.#receiver || (other.track.kind === "audio" && !other.track.muted));
     this.#setStreamTracks(playing.map(({ track }) => track));
@@ -129,10 +134,23 @@ export class RemoteTrackHandle implements RemoteTrack {
     }
   };
 
+  #takeReceiver(receiver: RTCRtpReceiver): void {
+    const previousOwner = receiverOwners.get(receiver) ?? this;
+    receiverOwners.set(receiver, this);
+    const getTimestamp = (): number | undefined => receiver.getSynchronizationSources()[0]?.rtpTimestamp;
+    if (previousOwner !== this && receiver.track.kind === "video" && isFirefox()) {
+      staleFrameTimestamps.set(receiver, getTimestamp());
+    } else if (staleFrameTimestamps.has(receiver) && ![undefined, staleFrameTimestamps.get(receiver)].includes(getTimestamp())) {
+      staleFrameTimestamps.delete(receiver);
+    }
+  }
+
   /** Adds before it removes, because an element ends when its stream has no track. */
   #setStreamTracks(tracks: readonly MediaStreamTrack[]): void {
     const previousTracks = this.#stream.getTracks();
     const addedTracks = tracks.filter((track) => !previousTracks.includes(track));
+    // Firefox never renders a video track that was added beside another one.
+    if (addedTracks[0]?.kind === "video" && isFirefox()) previousTracks.forEach((track) => this.#stream.removeTrack(track));
     for (const track of addedTracks) this.#stream.addTrack(track);
     for (const track of previousTracks) {
       if (!tracks.includes(track)) this.#removeStreamTrack(track);

@@ -1,5 +1,7 @@
 /** The driver of one sending section. */
 
+import { isFirefox } from "./firefox.js";
+
 /** Covers the first frames, which an encoder scales down by its start bitrate alone. It takes 28 s to scale up again. */
 const RESOLUTION_HOLD_MS = 1000;
 /** A negotiation that ends between `getParameters` and `setParameters` makes the second fail. */
@@ -66,7 +68,9 @@ export class Uplink {
   #enqueueUpdate(): Promise<void> {
     this.#lastUpdate = this.#lastUpdate.then(async () => {
       if (this.negotiatedTrackId !== undefined) await this.#applyParameters(MAX_PARAMETER_ATTEMPT_COUNT);
-      await this.#attachSource(this.#source);
+      // Firefox sends audio even if the encoding is not active.
+      const needsDetach = !this.#isActive && this.kind === "audio" && isFirefox();
+      await this.#attachSource(needsDetach ? null : this.#source);
     });
     return this.#lastUpdate;
   }

@@ -1,0 +1,70 @@
+// CI has no Firefox, so these tests model the behavior that was observed in Firefox 153.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { RemoteTrackHandle } from "../../dist/src/remote-track.js";
+import { Uplink } from "../../dist/src/uplink.js";
+
+Object.defineProperty(globalThis, "navigator", { value: { userAgent: "Mozilla/5.0 Gecko/20100101 Firefox/153.0" } });
+
+/** Renders a video track only if it is added to an empty stream. */
+globalThis.MediaStream = class {
+  #tracks = new Set();
+  addTrack(track) {
+    if (this.#tracks.size === 0) this.renderedTrack = track;
+    this.#tracks.add(track);
+  }
+  removeTrack(track) {
+    this.#tracks.delete(track);
+  }
+  getTracks() {
+    return [...this.#tracks];
+  }
+};
+
+function createReceiver() {
+  const receiver = {
+    track: { kind: "video" },
+    sources: [{ rtpTimestamp: 1 }],
+    getSynchronizationSources: () => receiver.sources,
+  };
+  return receiver;
+}
+
+function attachTrack(id) {
+  const track = new RemoteTrackHandle(id, "video", {});
+  return [track, track.attach({ setAttribute() {}, async play() {} }).srcObject];
+}
+
+test("an element renders the next link's video", () => {
+  const [track, stream] = attachTrack("camera");
+  const [first, second] = [createReceiver(), createReceiver()];
+  track.setReceivers([first, second]);
+  track.setReceivers([second, first]);
+  assert.equal(stream.renderedTrack, second.track);
+});
+
+test("a reused receiver is shown only after a frame of its new track", () => {
+  const [[screen], [camera, stream], receiver] = [attachTrack("screen"), attachTrack("camera"), createReceiver()];
+  screen.setReceivers([receiver]);
+  screen.dispose();
+  for (receiver.sources of [receiver.sources, receiver.sources, []]) {
+    camera.setReceivers([receiver]);
+    assert.deepEqual(stream.getTracks(), []);
+  }
+  receiver.sources = [{ rtpTimestamp: 2 }];
+  camera.setReceivers([receiver]);
+  assert.deepEqual(stream.getTracks(), [{ kind: "video", enabled: true }]);
+});
+
+test("only an active sender has the microphone", async () => {
+  const sender = { track: null, getParameters: () => ({ encodings: [] }), replaceTrack: (track) => (sender.track = track) };
+  const microphone = { kind: "audio" };
+  const uplink = new Uplink({ addTransceiver: () => ({ sender, receiver: { track: { kind: "audio" } } }) }, "audio");
+  await uplink.setSource(microphone);
+  for (const isActive of [false, true, false]) {
+    await uplink.setActive(isActive, false);
+    assert.equal(sender.track, isActive ? microphone : null);
+  }
+});
