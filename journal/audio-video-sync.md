@@ -50,10 +50,23 @@ It delays audio and not video, so that video is the stream that waits.
 
 Some planned handovers first showed a skew that rose again and then overshot, once to −319 ms. We guessed a step in the mapping, but a log of every report showed none.
 The publisher's bitrate target had collapsed to 30 kbit/s, and its pacer queued the video. That happened in 2 of 4 runs with transport-wide feedback, which also covers the
-delayed audio, and in none of 4 without, at a load average of 14 to 33. The test now removes that extension from the publisher's SDP.
+delayed audio, and in none of 4 without, at a load average of 14 to 33. The test therefore removed that extension from the publisher's SDP for a time.
+It has the feedback again, and passed 3 of 3 runs at a load average of over 50 on 32 cores.
+
+## A move discarded the delay
+
+A move gives the browser new receivers, which started without the added delay. The skew returned to 420 to 440 ms, and was corrected again in 11 to 13 s.
+
+The SDK now reads the jitter buffers of the playing link once a second. If a track waits 80 ms or more for the other one of its group, its receivers on other links get that difference as `jitterBufferTarget`.
+
+| Choice | Reason |
+| --- | --- |
+| Carry the difference, not the whole delay | The other track's buffer starts anew too, so the part that only matched it would make video late |
+| Lower it by 1 ms a second, and remove it after 2 minutes | Chromium builds its own delay only while it measures a skew. With a constant target, that took 21 s at a skew of 118 ms and about 45 s at 50 ms |
+
+The cost is one `getStats` a second, and a pause of the waiting track for its delay: with 400 ms, video froze for 394 to 520 ms at four moves. sync.test.js checks the first second after each move.
 
 ## Open
 
-- A move gives the browser new receivers, which start without the extra delay. The skew returns and is corrected again. Copying the delay to `jitterBufferTarget` was not tried.
 - After two of the four logged collapses of the publisher's bitrate, the subscriber's video delay kept growing, to 789 and 825 ms where about 470 ms was right. One earlier
   overshoot of that shape ended after 18 s. We did not find the cause in Chromium.

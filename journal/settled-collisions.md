@@ -19,6 +19,13 @@ Less its longest silence, no collision took more than 1.93 s. So the guess was w
 A client cannot settle alone. A local rollback is unsafe, because the owner may have answered. Discarding the transport makes it stable, but stops media that
 still flows while only signaling is down. Neither was built, and the 5 s still exclude time without a connection.
 
+## Why no protocol settles during an outage
+
+After a rollback the client must offer its track again, or that offer is lost. Let the network fail just after it has sent that offer, and consider two runs. In the first the offer is dropped.
+In the second it arrives, and the answer is dropped. The client receives the same messages in both, so it is in the same state after 5 s, while the owner has the track only in the second.
+Any stable state of the client therefore contradicts the owner in one run. More messages only move the argument to the last one, as in the two generals' problem.
+What a protocol can bound is the time after the outage. Both sides repeat their last reply and their pending offer with the resume, so that needs no timeout.
+
 ## The simulator's clock
 
 The simulator's clock advanced only when a message of the owner arrived, by at most 500 ms. An owner that stopped answering, or a client that reconnected slowly, was therefore

@@ -5,6 +5,7 @@
 
 /** Bounds how long a late joiner waits for a picture. */
 const REPEAT_INTERVAL_MS = 1000;
+const RESTYLE_DURATION_MS = 100;
 
 export class FrameRepeater {
   #sources: CanvasCaptureMediaStreamTrack[] = [];
@@ -41,7 +42,9 @@ function redrawCanvas(canvas: HTMLCanvasElement): void {
     const context = hasPicture(canvas) ? canvas.getContext("2d") : null;
     context?.putImageData(context.getImageData(0, 0, 1, 1), 0, 0);
   } catch {
-    // The canvas has no area, or a worker draws it. Its next drawing is captured.
+    // The canvas has no area, or is transferred. Chromium captures a displayed one when its `image-rendering` changes.
+    const rendering = getComputedStyle(canvas).imageRendering === "pixelated" ? "auto" : "pixelated";
+    canvas.animate({ imageRendering: [rendering, rendering] }, RESTYLE_DURATION_MS);
   }
 }
 

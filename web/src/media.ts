@@ -3,6 +3,7 @@
 import { FrameRepeater } from "./frame-repeater.js";
 import { type NegotiationOutput, Negotiator } from "./negotiator.js";
 import { Peer } from "./peer.js";
+import { PlayoutDelayCarrier } from "./playout-delay.js";
 import { adjustStartBitrate, DEFAULT_START_KBPS } from "./start-bitrate.js";
 import type { Input, MediaEffect, TransportSelection } from "./state/io.js";
 
@@ -30,6 +31,7 @@ export class MediaDriver {
   #superseded?: { peer: Peer; timer: number; stopped: Promise<void> };
   #selection: TransportSelection = {};
   readonly #repeater = new FrameRepeater();
+  readonly #playoutDelays = new PlayoutDelayCarrier();
   #startKbps = DEFAULT_START_KBPS;
   #nextReceiverPollTime = 0;
   #nextEstimatePollTime = 0;
@@ -80,8 +82,17 @@ export class MediaDriver {
     if (now >= this.#nextEstimatePollTime) {
       this.#nextEstimatePollTime = now + ESTIMATE_POLL_INTERVAL_MS;
       // The statistics of a connection that has closed meanwhile are not needed.
-      this.#carryEstimate().catch(() => undefined);
+      Promise.all([this.#carryEstimate(), this.#measurePlayoutDelays()]).catch(() => undefined);
     }
+  }
+
+  async #measurePlayoutDelays(): Promise<void> {
+    const peer = this.#transports.get(this.#selection.sendId)?.peer;
+    if (peer && peer.listUsedReceivers().length > 0) this.#carryPlayoutDelays(await peer.getStats());
+  }
+
+  #carryPlayoutDelays(report?: RTCStatsReport): void {
+    this.#playoutDelays.updateReceivers([...this.#transports.values()].flatMap(({ peer }) => peer.listReceiverSamples(report)));
   }
 
   /** Gives the idle transports the estimate of the sending one. Only a remote description can set it, so they offer again. */
@@ -208,6 +219,7 @@ export class MediaDriver {
 
   #routeMedia(): void {
     this.#routeSources();
+    this.#carryPlayoutDelays();
     this.#host.handleReceiversChanged();
   }
 

@@ -1,6 +1,7 @@
 /** The driver of one RTCPeerConnection. */
 
 import type { SdpEndpoint } from "./negotiator.js";
+import { type JitterBufferStats, parseGroupIds, type ReceiverSample } from "./playout-delay.js";
 import { getMediaKind, type Offer, type TrackInfo } from "./protocol.js";
 import { FULL_RESOLUTION_KBPS, insertStartBitrate, readEstimateKbps } from "./start-bitrate.js";
 import type { PathState } from "./state/io.js";
@@ -26,6 +27,7 @@ export class Peer implements SdpEndpoint {
   readonly #listener: PeerListener;
   readonly #uplinks: Uplink[] = [];
   #receivers = new Map<string, RTCRtpReceiver>();
+  #groupIds = parseGroupIds("");
   #verificationCount = 0;
 
   constructor(transportId: number, configuration: RTCConfiguration, startKbps: number, listener: PeerListener) {
@@ -61,6 +63,7 @@ export class Peer implements SdpEndpoint {
   async answerOffer({ sdp, tracks = {} }: Offer): Promise<string> {
     await this.#applyRemoteDescription("offer", sdp);
     this.#receivers = new Map();
+    this.#groupIds = parseGroupIds(sdp);
     for (const { mid, receiver } of this.#connection.getTransceivers()) {
       const trackId = mid === null ? undefined : tracks[mid];
       if (trackId) this.#receivers.set(trackId, receiver);
@@ -111,6 +114,24 @@ export class Peer implements SdpEndpoint {
   async getEstimateKbps(): Promise<number | undefined> {
     const report = await this.#uplinks.find((uplink) => uplink.sendsVideo)?.transceiver.sender.getStats();
     return report && readEstimateKbps(report);
+  }
+
+  listReceiverSamples(report?: RTCStatsReport): ReceiverSample[] {
+    const statsByTrack = new Map<string, JitterBufferStats>();
+    report?.forEach((stats: RTCInboundRtpStreamStats) => {
+      if (stats.type === "inbound-rtp") statsByTrack.set(stats.trackIdentifier, stats);
+    });
+    const mids = new Map(this.#connection.getTransceivers().map(({ receiver, mid }) => [receiver, mid]));
+    return [...this.#receivers].map(([trackId, receiver]) => ({
+      trackId,
+      receiver,
+      groupId: this.#groupIds.get(mids.get(receiver)),
+      stats: statsByTrack.get(receiver.track.id),
+    }));
+  }
+
+  getStats(): Promise<RTCStatsReport> {
+    return this.#connection.getStats();
   }
 
   findReceiver(trackId: string): RTCRtpReceiver | undefined {

@@ -28,6 +28,23 @@ test("a canvas that was drawn before its capture is sent, and one without a cont
   );
 });
 
+test("a displayed, transferred canvas that was drawn before its capture is sent", async () => {
+  const options = { kinds: [], standby: false };
+  const [tutor, student] = [await fixture.joinRoom("tutor", options), await fixture.joinRoom("student", options)];
+  await tutor.page.evaluate(async () => {
+    const { LocalTrack } = await import("@wovenleaf/rsfu");
+    const slide = document.body.appendChild(document.createElement("canvas"));
+    slide.context = Object.assign(slide.transferControlToOffscreen().getContext("2d"), { fillStyle: "#00ff00" });
+    slide.context.fillRect(0, 0, slide.width, slide.height);
+    for (let count = 0; count < 30; count++) await new Promise(requestAnimationFrame);
+    await application.session.publish(new LocalTrack(slide.captureStream().getTracks()[0], { kind: "screen" }));
+  });
+  await student.waitForEvent({ type: "published" });
+  await waitUntil("the element shows the slide", () =>
+    student.page.evaluate(() => application.findPlayer("screen").readPixel()[1] > 200),
+  );
+});
+
 test("an element keeps its last frame while its failed link has no successor", async () => {
   const relay = await fixture.startRelay();
   const [, student] = await fixture.joinPair({ relay, standby: false });

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { useFixture } from "../support/fixture.js";
-import { joinWithDelayedAudio, waitForSynchronization } from "../support/synchronization.js";
+import { joinWithDelayedAudio, MAX_SKEW_MS, measureSkewMs, waitForSynchronization } from "../support/synchronization.js";
 
 const fixture = useFixture();
 
@@ -16,6 +16,8 @@ test("video waits for late audio, also after a takeover and a planned move", asy
     await fixture.cluster.runNodeAction(owner, action);
     await student.waitForEpochAfter(epoch);
     await student.waitForPlayback(2);
+    const skewMs = await measureSkewMs(student, ["audio", "video"]);
+    assert.equal(skewMs > 2 * MAX_SKEW_MS, false, `the ${action} discarded the delay: audio lags by ${skewMs} ms`);
     await waitForSynchronization(context, student, ["audio", "video"]);
   }
 });

@@ -4,7 +4,6 @@ import { waitUntil } from "./wait.js";
 
 /** Those that Chromium and Firefox offer. */
 const OPUS_PAYLOAD_TYPES = [111, 109];
-const TRANSPORT_SEQUENCE_PATTERN = /a=extmap:[^\\]*transport-wide-cc[^\\]*\\r\\n/g;
 const AUDIO_DELAY_MS = 400;
 export const MAX_SKEW_MS = 120;
 const SAMPLE_INTERVAL_MS = 1000;
@@ -17,8 +16,6 @@ export async function joinWithDelayedAudio(fixture) {
   const relay = await fixture.startRelay();
   relay.getUplinkDelayMs = (packet) =>
     packet[0] >> 6 === 2 && OPUS_PAYLOAD_TYPES.includes(packet[1] & 0x7f) ? AUDIO_DELAY_MS : 0;
-  // With transport-wide feedback, the tutor could take the late audio for congestion and queue its video.
-  relay.inspectMessage = (_, message) => JSON.parse(JSON.stringify(message).replace(TRANSPORT_SEQUENCE_PATTERN, ""));
   const [tutor, student] = [await fixture.joinRoom("tutor", { relay }), await fixture.joinRoom("student", { kinds: [] })];
   await student.waitForPlayback(2);
   return [tutor, student];

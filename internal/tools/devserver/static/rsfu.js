@@ -131,6 +131,7 @@ var PendingCalls = class {
 
 // src/frame-repeater.ts
 var REPEAT_INTERVAL_MS = 1e3;
+var RESTYLE_DURATION_MS = 100;
 var FrameRepeater = class {
   #sources = [];
   #timer;
@@ -161,6 +162,8 @@ function redrawCanvas(canvas) {
     const context = hasPicture(canvas) ? canvas.getContext("2d") : null;
     context?.putImageData(context.getImageData(0, 0, 1, 1), 0, 0);
   } catch {
+    const rendering = getComputedStyle(canvas).imageRendering === "pixelated" ? "auto" : "pixelated";
+    canvas.animate({ imageRendering: [rendering, rendering] }, RESTYLE_DURATION_MS);
   }
 }
 function hasPicture(canvas) {
@@ -275,6 +278,61 @@ function haveSameIds(first, second) {
   return first.length === second.length && first.every(({ id }) => second.some((track) => track.id === id));
 }
 
+// src/playout-delay.ts
+var MIN_CARRIED_DELAY_MS = 80;
+var MAX_TARGET_MS = 4e3;
+var INITIAL_BUFFER_DELAY_MS = 40;
+var DECAY_RATE = 1e-3;
+var CARRY_DURATION_MS = 12e4;
+var PlayoutDelayCarrier = class {
+  #delays = /* @__PURE__ */ new Map();
+  /** Takes every receiver of every transport. */
+  updateReceivers(samples) {
+    const measurements = samples.flatMap((sample) => this.#recordSample(sample) ?? []);
+    for (const measurement of measurements) measurement.delay.nextTargetMs = computeNextTargetMs(measurement, measurements);
+    for (const { trackId, receiver } of samples) {
+      const delay = this.#delays.get(trackId);
+      const targetMs = delay?.receiver === receiver ? computeRemainingTargetMs(delay) : delay?.nextTargetMs ?? 0;
+      if ((receiver.jitterBufferTarget ?? 0) !== targetMs) receiver.jitterBufferTarget = targetMs || null;
+    }
+    if (measurements.length === 0) return;
+    const trackIds = new Set(samples.map(({ trackId }) => trackId));
+    for (const trackId of this.#delays.keys()) {
+      if (!trackIds.has(trackId)) this.#delays.delete(trackId);
+    }
+  }
+  #recordSample({ trackId, receiver, groupId, stats }) {
+    if (!stats) return void 0;
+    const delay = this.#delays.get(trackId);
+    if (delay?.receiver !== receiver) {
+      const nextTargetMs = delay?.nextTargetMs ?? 0;
+      this.#delays.set(trackId, { receiver, stats, startTime: stats.timestamp, initialTargetMs: nextTargetMs, nextTargetMs });
+      return void 0;
+    }
+    const previous = delay.stats;
+    delay.stats = stats;
+    const getIncrease = (name) => (stats[name] ?? 0) - (previous[name] ?? 0);
+    const emittedCount = getIncrease("jitterBufferEmittedCount");
+    if (emittedCount <= 0) return void 0;
+    const targetMs = 1e3 * getIncrease("jitterBufferTargetDelay") / emittedCount;
+    return { delay, groupId, targetMs, minimumMs: 1e3 * getIncrease("jitterBufferMinimumDelay") / emittedCount };
+  }
+};
+function computeNextTargetMs({ delay, groupId, targetMs, minimumMs }, measurements) {
+  if (targetMs - minimumMs < MIN_CARRIED_DELAY_MS) return 0;
+  const { kind } = delay.receiver.track;
+  const paired = measurements.find((other) => other.groupId === groupId && other.delay.receiver.track.kind !== kind);
+  const differenceMs = paired ? Math.round(targetMs - paired.targetMs) : 0;
+  return differenceMs < MIN_CARRIED_DELAY_MS ? 0 : Math.min(differenceMs + INITIAL_BUFFER_DELAY_MS, MAX_TARGET_MS);
+}
+function computeRemainingTargetMs({ initialTargetMs, startTime, stats }) {
+  const elapsedMs = stats.timestamp - startTime;
+  return elapsedMs >= 0 && elapsedMs < CARRY_DURATION_MS ? Math.max(Math.round(initialTargetMs - DECAY_RATE * elapsedMs), 0) : 0;
+}
+function parseGroupIds(sdp) {
+  return new Map(sdp.split("\nm=").map((section) => [/^a=mid:(\S+)/m.exec(section)?.[1], /^a=msid:(\S+)/m.exec(section)?.[1]]));
+}
+
 // src/protocol.ts
 var SIGNAL_PATH = "/signal";
 var SUBPROTOCOL = "rsfu.v1";
@@ -316,6 +374,11 @@ function readEstimateKbps(report) {
     if (pair?.availableOutgoingBitrate) return pair.availableOutgoingBitrate / 1e3;
   }
   return void 0;
+}
+
+// src/firefox.ts
+function isFirefox() {
+  return typeof navigator !== "undefined" && navigator.userAgent.includes("Firefox/");
 }
 
 // src/uplink.ts
@@ -372,7 +435,8 @@ var Uplink = class {
   #enqueueUpdate() {
     this.#lastUpdate = this.#lastUpdate.then(async () => {
       if (this.negotiatedTrackId !== void 0) await this.#applyParameters(MAX_PARAMETER_ATTEMPT_COUNT);
-      await this.#attachSource(this.#source);
+      const needsDetach = !this.#isActive && this.kind === "audio" && isFirefox();
+      await this.#attachSource(needsDetach ? null : this.#source);
     });
     return this.#lastUpdate;
   }
@@ -409,6 +473,7 @@ var Peer = class {
   #listener;
   #uplinks = [];
   #receivers = /* @__PURE__ */ new Map();
+  #groupIds = parseGroupIds("");
   #verificationCount = 0;
   constructor(transportId, configuration, startKbps, listener) {
     this.startKbps = startKbps;
@@ -438,6 +503,7 @@ var Peer = class {
   async answerOffer({ sdp, tracks = {} }) {
     await this.#applyRemoteDescription("offer", sdp);
     this.#receivers = /* @__PURE__ */ new Map();
+    this.#groupIds = parseGroupIds(sdp);
     for (const { mid, receiver } of this.#connection.getTransceivers()) {
       const trackId = mid === null ? void 0 : tracks[mid];
       if (trackId) this.#receivers.set(trackId, receiver);
@@ -480,6 +546,22 @@ var Peer = class {
   async getEstimateKbps() {
     const report = await this.#uplinks.find((uplink) => uplink.sendsVideo)?.transceiver.sender.getStats();
     return report && readEstimateKbps(report);
+  }
+  listReceiverSamples(report) {
+    const statsByTrack = /* @__PURE__ */ new Map();
+    report?.forEach((stats) => {
+      if (stats.type === "inbound-rtp") statsByTrack.set(stats.trackIdentifier, stats);
+    });
+    const mids = new Map(this.#connection.getTransceivers().map(({ receiver, mid }) => [receiver, mid]));
+    return [...this.#receivers].map(([trackId, receiver]) => ({
+      trackId,
+      receiver,
+      groupId: this.#groupIds.get(mids.get(receiver)),
+      stats: statsByTrack.get(receiver.track.id)
+    }));
+  }
+  getStats() {
+    return this.#connection.getStats();
   }
   findReceiver(trackId) {
     return this.#receivers.get(trackId);
@@ -579,6 +661,7 @@ var MediaDriver = class {
   #superseded;
   #selection = {};
   #repeater = new FrameRepeater();
+  #playoutDelays = new PlayoutDelayCarrier();
   #startKbps = DEFAULT_START_KBPS;
   #nextReceiverPollTime = 0;
   #nextEstimatePollTime = 0;
@@ -623,8 +706,15 @@ var MediaDriver = class {
     }
     if (now >= this.#nextEstimatePollTime) {
       this.#nextEstimatePollTime = now + ESTIMATE_POLL_INTERVAL_MS;
-      this.#carryEstimate().catch(() => void 0);
+      Promise.all([this.#carryEstimate(), this.#measurePlayoutDelays()]).catch(() => void 0);
     }
+  }
+  async #measurePlayoutDelays() {
+    const peer = this.#transports.get(this.#selection.sendId)?.peer;
+    if (peer && peer.listUsedReceivers().length > 0) this.#carryPlayoutDelays(await peer.getStats());
+  }
+  #carryPlayoutDelays(report) {
+    this.#playoutDelays.updateReceivers([...this.#transports.values()].flatMap(({ peer }) => peer.listReceiverSamples(report)));
   }
   /** Gives the idle transports the estimate of the sending one. Only a remote description can set it, so they offer again. */
   async #carryEstimate() {
@@ -738,6 +828,7 @@ var MediaDriver = class {
   }
   #routeMedia() {
     this.#routeSources();
+    this.#carryPlayoutDelays();
     this.#host.handleReceiversChanged();
   }
   /** Every transport has the sources. Each is encoded by one, which starts only when the others have stopped. */
@@ -795,6 +886,11 @@ var SocketDriver = class {
   #probes = /* @__PURE__ */ new Map();
   #sockets = /* @__PURE__ */ new Map();
   #probingEndTimes = /* @__PURE__ */ new Map();
+  /**
+   * The last successful probe of each URL, which later dials reuse while a handshake is pending. A fixed number of probes
+   * between two handshakes can make a round-robin load balancer send every handshake to the same stalled node.
+   */
+  #probeResults = /* @__PURE__ */ new Map();
   /** `handleRefusedUrl` is called once for each URL that the WebSocket constructor refuses, such as ws:// on an HTTPS page. */
   constructor(handleInput2, handleRefusedUrl) {
     this.#handleInput = handleInput2;
@@ -819,7 +915,11 @@ var SocketDriver = class {
   }
   #dialNode(generation, url) {
     const startTime = performance.now();
-    if (startTime >= (this.#probingEndTimes.get(url) ?? 0)) return this.#openSocket(generation, url);
+    const needsProbe = startTime < (this.#probingEndTimes.get(url) ?? 0);
+    const hasHandshake = this.#listHandshakes().some((handshake) => handshake.url === url);
+    if (!needsProbe && !hasHandshake) return this.#openSocket(generation, url);
+    const result = this.#probeResults.get(url);
+    if (hasHandshake && result && startTime < result.expiryTime) return this.#openProbedSocket(generation, url, result);
     const probe = new AbortController();
     this.#probes.set(generation, probe);
     fetch(url.replace(/^ws/, "http") + PROBE_PATH, {
@@ -829,17 +929,28 @@ var SocketDriver = class {
       signal: probe.signal
     }).then(() => {
       if (probe.signal.aborted) return;
-      this.#closeStalledHandshakes(url, performance.now() - startTime);
-      this.#openSocket(generation, url);
-    }).catch(() => this.#handleInput({ type: "closed", generation }));
+      const newResult = { durationMs: performance.now() - startTime, expiryTime: startTime + PROBING_PERIOD_MS };
+      this.#probeResults.set(url, newResult);
+      this.#openProbedSocket(generation, url, newResult);
+    }).catch(() => {
+      if (needsProbe || probe.signal.aborted) this.#handleInput({ type: "closed", generation });
+      else this.#openSocket(generation, url);
+    });
   }
-  /** A browser runs one WebSocket handshake per address at a time (RFC 6455, 4.1), so one from an outage would block the next. */
-  #closeStalledHandshakes(probedUrl, probeDurationMs) {
-    const timeoutMs = Math.max(DIAL_TIMEOUT_MS, HANDSHAKE_ROUND_TRIP_COUNT * probeDurationMs);
-    for (const { socket, url, startTime } of this.#sockets.values()) {
-      const isStalled = socket.readyState === WebSocket.CONNECTING && performance.now() - startTime >= timeoutMs;
-      if (url === probedUrl && isStalled) socket.close();
+  #listHandshakes() {
+    return [...this.#sockets.values()].filter(({ socket }) => socket.readyState === WebSocket.CONNECTING);
+  }
+  /**
+   * A browser runs one WebSocket handshake per address at a time (RFC 6455, 4.1). One from an outage, or to a stalled node
+   * behind the same proxy, would block the new one, so it is closed first.
+   */
+  #openProbedSocket(generation, url, { durationMs }) {
+    const timeoutMs = Math.max(DIAL_TIMEOUT_MS, HANDSHAKE_ROUND_TRIP_COUNT * durationMs);
+    for (const handshake of this.#listHandshakes()) {
+      const isStalled = performance.now() - handshake.startTime >= timeoutMs;
+      if (isStalled && getHost(handshake.url) === getHost(url)) handshake.socket.close();
     }
+    this.#openSocket(generation, url);
   }
   #createSocket(url) {
     try {
@@ -856,6 +967,7 @@ var SocketDriver = class {
     if (!socket) return this.#handleInput({ type: "closed", generation });
     socket.onopen = () => {
       this.#probingEndTimes.delete(url);
+      this.#probeResults.delete(url);
       this.#handleInput({ type: "opened", generation });
     };
     socket.onclose = () => this.#handleInput({ type: "closed", generation });
@@ -866,6 +978,9 @@ var SocketDriver = class {
 };
 function normalizeUrl(url) {
   return url.replace(/\/$/, "");
+}
+function getHost(url) {
+  return url.split("/")[2];
 }
 
 // src/state/standby.ts
@@ -1688,9 +1803,13 @@ function dialStandbyIfDue(client) {
   if (client.search && !keepsStandbyInSearch(client) || !client.primary || url === void 0) return;
   if (client.leave?.cancelsJoin || client.uptime < client.nextStandbyAt) return;
   if (client.search) closeAttempts(client, (held) => held.url === url && !held.isPassive && held.hasReplied);
-  if (!hasCurrentConnection(client.links.get(url)) && !client.attempts.some((attempt) => attempt.url === url)) {
+  const isInProgress = (attempt) => attempt.url === url && !isSlowStandbyDial(client, attempt);
+  if (!hasCurrentConnection(client.links.get(url)) && !client.attempts.some(isInProgress)) {
     startAttempt(client, url).isPassive = true;
   }
+}
+function isSlowStandbyDial({ uptime }, { isPassive = false, hasSentHello, receivedAt }) {
+  return isPassive && !hasSentHello && uptime - receivedAt >= DIAL_TIMEOUT_MS;
 }
 
 // src/state/requests.ts
@@ -2128,6 +2247,7 @@ var ReceiverChoice = class {
 
 // src/remote-track.ts
 var receiverOwners = /* @__PURE__ */ new WeakMap();
+var staleFrameTimestamps = /* @__PURE__ */ new WeakMap();
 var RemoteTrackHandle = class {
   constructor(id, kind, participant) {
     this.id = id;
@@ -2174,19 +2294,18 @@ var RemoteTrackHandle = class {
     return this.#receiver?.getStats();
   }
   /**
-   * Plays the track from `receivers`, of which the first is preferred, and silences its other receivers. It changes the
+   * Plays the track from `candidates`, of which the first is preferred, and silences its other receivers. It changes the
    * tracks of the one stream, so that an element keeps its last frame instead of reloading. It reports whether
    * `mediaStreamTrack` has changed.
    */
-  setReceivers(receivers) {
+  setReceivers(candidates) {
+    for (const receiver of candidates) this.#takeReceiver(receiver);
+    const receivers = candidates.filter((receiver) => !staleFrameTimestamps.has(receiver));
     const [previous, previousReceivers] = [this.#receiver, this.#receivers];
     this.#receivers = receivers;
     this.#receiver = this.#choice.chooseReceiver(receivers, performance.now());
     if (this.#receiver !== previous) this.#stopClone();
-    for (const receiver of receivers) {
-      receiverOwners.set(receiver, this);
-      receiver.track.enabled = true;
-    }
+    for (const receiver of receivers) receiver.track.enabled = true;
     const playing = receivers.filter((other) => other === this.#receiver || other.track.kind === "audio" && !other.track.muted);
     this.#setStreamTracks(playing.map(({ track }) => track));
     for (const receiver of previousReceivers) {
@@ -2209,10 +2328,21 @@ var RemoteTrackHandle = class {
       element.play().catch(() => addEventListener("click", this.startPlayback, { once: true, capture: true }));
     }
   };
+  #takeReceiver(receiver) {
+    const previousOwner = receiverOwners.get(receiver) ?? this;
+    receiverOwners.set(receiver, this);
+    const getTimestamp = () => receiver.getSynchronizationSources()[0]?.rtpTimestamp;
+    if (previousOwner !== this && receiver.track.kind === "video" && isFirefox()) {
+      staleFrameTimestamps.set(receiver, getTimestamp());
+    } else if (staleFrameTimestamps.has(receiver) && ![void 0, staleFrameTimestamps.get(receiver)].includes(getTimestamp())) {
+      staleFrameTimestamps.delete(receiver);
+    }
+  }
   /** Adds before it removes, because an element ends when its stream has no track. */
   #setStreamTracks(tracks) {
     const previousTracks = this.#stream.getTracks();
     const addedTracks = tracks.filter((track) => !previousTracks.includes(track));
+    if (addedTracks[0]?.kind === "video" && isFirefox()) previousTracks.forEach((track) => this.#stream.removeTrack(track));
     for (const track of addedTracks) this.#stream.addTrack(track);
     for (const track of previousTracks) {
       if (!tracks.includes(track)) this.#removeStreamTrack(track);
