@@ -95,6 +95,7 @@ func TestConnWithoutUsableUDPConnectsAndRebindsOverTCP(t *testing.T) {
 				return current.socketCount > socketCount && current.isValidated
 			}, 30*time.Second, time.Millisecond)
 			require.False(t, hasUsedUDP)
+			require.Never(t, func() bool { return !conn.copyPath().isTCP }, 200*time.Millisecond, time.Millisecond, "a later answer on UDP must not replace TCP")
 			if network.passesSTUN {
 				network.refusedTCPCount.Store(1e6)
 				conn.copyPath().closeSocket()
