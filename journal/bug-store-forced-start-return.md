@@ -30,6 +30,7 @@ the forced term exceeds the absent member's.
 
 ## Cost
 The absent member's disk can no longer replace a forced member's: if one of those is lost before it has rejoined, a majority of the disks is lost.
+That holds from the decision on. With five members and a forced one killed before the first entry, the other four waited, and recovered with all data when it returned.
 A member of the previous release ignores exclusions. Under a leader the key still stops it; without one, the others wait until it is stopped.
 
 ## Tests
