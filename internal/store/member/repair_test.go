@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/lease"
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wovenleaf/rsfu/internal/store/checksum"
@@ -67,4 +68,13 @@ func TestRepairedCopyYieldsToDatabaseThatWasNeverDamaged(t *testing.T) {
 	require.Equal(t, []databaseReport{intact}, c.listSources(damaged))
 	require.Equal(t, []databaseReport{intact}, c.listSources(repaired))
 	require.Empty(t, c.listSources(intact))
+}
+
+func TestSnapshotIsObsoleteOnlyUpToTheCommitIndex(t *testing.T) {
+	message := &raftpb.Message{Snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(uint64(7))}}}
+	envelope, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, 8), message)
+	require.NoError(t, err)
+	require.True(t, isSnapshotObsolete(envelope, 7))
+	require.False(t, isSnapshotObsolete(envelope, 6))
+	require.False(t, isSnapshotObsolete(nil, 7))
 }

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,13 +9,28 @@ import (
 	"net/http"
 	"os"
 	"strings"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 )
 
 // admittedBody is a snapshot that ends with the error of admit, if any. etcd then discards it, and the leader sends
 // another. admit cannot run earlier, because it may take longer than a receiver may stop reading.
 type admittedBody struct {
 	io.ReadCloser
-	admit func(path string) error
+	envelope *bytes.Buffer
+	admit    func(path string) error
+}
+
+// Read is called only for the Raft message that precedes the database, and copies it to envelope.
+func (b admittedBody) Read(buffer []byte) (int, error) {
+	return io.TeeReader(b.ReadCloser, b.envelope).Read(buffer)
+}
+
+// isSnapshotObsolete reports whether Raft ignores the snapshot in envelope, which is a length of 8 bytes and a message.
+func isSnapshotObsolete(envelope []byte, commitIndex uint64) bool {
+	var message raftpb.Message
+	return len(envelope) > 8 && proto.Unmarshal(envelope[8:], &message) == nil && message.GetSnapshot().GetMetadata().GetIndex() <= commitIndex
 }
 
 // WriteTo is called by the io.Copy with which etcd saves the database to a temporary file, before it syncs and renames that.
@@ -33,18 +49,23 @@ func (b admittedBody) WriteTo(destination io.Writer) (int64, error) {
 func (m *member) handleSnapshot(running *server, w http.ResponseWriter, r *http.Request) {
 	// The listener's read timeout cancels the context 5 s after the end of the body.
 	r = r.WithContext(context.WithoutCancel(r.Context()))
-	r.Body = admittedBody{r.Body, func(path string) error { return m.admitSnapshot(running, r, path) }}
+	var envelope bytes.Buffer
+	r.Body = admittedBody{r.Body, &envelope, func(path string) error { return m.admitSnapshot(running, r, envelope.Bytes(), path) }}
 	running.handleRaft(w, r)
 }
 
 // admitSnapshot runs before etcd installs the leader's database from request r, which it has saved at path.
-func (m *member) admitSnapshot(running *server, r *http.Request, path string) error {
+func (m *member) admitSnapshot(running *server, r *http.Request, envelope []byte, path string) error {
 	ctx, cancel := context.WithTimeout(r.Context(), 2*comparisonTimeout)
 	defer cancel()
 	// A new learner knows no member yet, so only the request names its sender.
 	_, address, _ := strings.Cut(r.Header.Get("X-PeerURLs"), "://")
 	if _, err := callPeer[struct{}](ctx, m.security, http.MethodGet, address, snapshotCheckPath, nil); err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		return fmt.Errorf("check the sender of the snapshot: %w", err)
+	}
+	// An election can cause a needless snapshot, which must not cost this member its vote in comparisons.
+	if isSnapshotObsolete(envelope, getRaftStatus().GetCommit()) {
+		return nil
 	}
 	repairedCount, err := repairSnapshot(path, running.Backend())
 	if err != nil {
