@@ -22,3 +22,9 @@ A ban's key was accepted for a forced deletion, because the room's log and the s
 The cost: a moderation with a key takes one more store read, and its 404 a write, which counts toward the 1,000 keys. Two different commands that use one key at the same instant can still both succeed.
 
 Tests: `TestRefusedRequestStaysRefusedUnderItsKey` and `TestKeyOfAModerationIsRefusedForOtherCommandsAndTheReverse`.
+
+## A forced deletion without a key ran twice
+A lead of the independent tester of the recorded histories, who also showed the forgotten 404 above on a cluster. If the store's reply was lost, the node repeated the deletion, and erased a room that had reopened meanwhile.
+The node now generates a receipt. A full store refuses any write, so there the deletion omits it and can still run twice.
+
+Tests: `TestForcedDeletionWithoutAKeyIsNotRepeatedAfterALostReply` and `TestForcedDeletionOmitsAnOptionalReceiptInAFullStore`.

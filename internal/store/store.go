@@ -91,7 +91,11 @@ type Store interface {
 const MaxReceiptCount = 2000
 
 // Receipt records an admin request that leaves nothing in a room's log. Value is opaque here.
-type Receipt struct{ ID, Value string }
+type Receipt struct {
+	ID, Value string
+	// IsOptional lets ForceDeleteRoom omit the receipt if the store is full.
+	IsOptional bool
+}
 
 // Upgrade is the state of the upgrade from the previous release.
 type Upgrade struct {

@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"context"
 	"errors"
 	"math"
 	"net/http"
@@ -27,7 +28,7 @@ func (f *fixture) RoundTrip(request *http.Request) (*http.Response, error) {
 
 func (f *fixture) sendOrderedCall(method string, path ...string) error {
 	client := admin.Client{URL: "http://node", Token: f.secret, HTTP: &http.Client{Transport: f}}
-	_, err := admin.SendOrderedCall[any](f.t.Context(), client, admin.Call{Method: method, Path: path, IdempotencyKey: "1"})
+	_, err := admin.SendOrderedCall[any](f.t.Context(), client, admin.Call{Method: method, Path: path})
 	return err
 }
 
@@ -71,5 +72,35 @@ func TestLateRemovalKeepsANodeThatWasLostAfterIt(t *testing.T) {
 		require.Equal(t, http.StatusServiceUnavailable, f.sendRequest("DELETE", "/v1/nodes/"+node.Name, "", preconditionHeader, precondition).Code)
 		require.Len(t, f.store.ListRecords().Nodes, 1)
 		require.NoError(t, f.sendOrderedCall("DELETE", "nodes", node.Name))
+	})
+}
+
+// lostReplyStore loses the reply to its first forced deletion, after which it calls reopenRoom.
+type lostReplyStore struct {
+	admin.Store
+	reopenRoom func()
+}
+
+func (s *lostReplyStore) ForceDeleteRoom(ctx context.Context, roomName string, receipt store.Receipt) error {
+	err := s.Store.ForceDeleteRoom(ctx, roomName, receipt)
+	if s.reopenRoom != nil {
+		s.reopenRoom()
+		s.reopenRoom, err = nil, context.DeadlineExceeded
+	}
+	return err
+}
+
+func TestForcedDeletionWithoutAKeyIsNotRepeatedAfterALostReply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, hasPrecondition := range []bool{false, true} {
+			f := newFixture(t, "algebra")
+			f.createServer(&lostReplyStore{f.store, func() { f.storeReleasedRoom("algebra", time.Now()) }})
+			if hasPrecondition {
+				require.NoError(t, f.sendOrderedCall("POST", "rooms", "algebra", "force-delete"))
+			} else {
+				require.Equal(t, http.StatusOK, f.sendRequest("POST", "/v1/rooms/algebra/force-delete", "").Code)
+			}
+			require.Contains(t, f.sendRequest("GET", "/v1/rooms/algebra/restrictions", "").Body.String(), "alice")
+		}
 	})
 }

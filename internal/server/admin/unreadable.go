@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"net/http"
 
@@ -21,11 +23,17 @@ func (s *Server) forceDeleteRoom(request *http.Request) (any, error) {
 	if err := s.refuseModerationKey(request); err != nil {
 		return nil, err
 	}
+	// The server and the store repeat a deletion whose reply is lost, so it needs a receipt without a key too.
+	proposed := deletion.encode(cmp.Or(id, rand.Text()))
+	proposed.IsOptional = id == ""
 	_, err := retryUntilFinal(ctx, func() (any, error) {
 		if precondition := getPrecondition(ctx); precondition != 0 && precondition != s.readRoomChecksum(ctx, deleted.Name) {
+			if stored, err := s.store.GetReceipt(ctx, proposed.ID); stored != "" || err != nil {
+				return nil, err
+			}
 			return nil, errOutdatedPrecondition
 		}
-		return nil, s.store.ForceDeleteRoom(ctx, deleted.Name, deletion.encode(id))
+		return nil, s.store.ForceDeleteRoom(ctx, deleted.Name, proposed)
 	})
 	if err == nil && id != "" {
 		_, err = s.readReceipt(ctx, id, deletion.Command)

@@ -5,9 +5,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/internal/store/storetest"
 )
 
 func TestOnlyReceiptsWithMaxReceiptCountNewerOnesAreDeleted(t *testing.T) {
@@ -39,4 +41,16 @@ func TestOnlyReceiptsWithMaxReceiptCountNewerOnesAreDeleted(t *testing.T) {
 	require.Equal(t, "a", readOldValues())
 	require.NoError(t, s.ForceDeleteRoom(t.Context(), "algebra", store.Receipt{ID: "third", Value: "value"}))
 	require.Empty(t, readOldValues())
+}
+
+func TestForcedDeletionOmitsAnOptionalReceiptInAFullStore(t *testing.T) {
+	s := startSingleMember(t)
+	storetest.ClaimRoom(t, s, "algebra", 0)
+	request := &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_ACTIVATE, Alarm: etcdserverpb.AlarmType_NOSPACE}
+	_, err := etcdserverpb.NewMaintenanceClient(s.pool.connections[0]).Alarm(t.Context(), request)
+	require.NoError(t, err)
+	require.NoError(t, s.ForceDeleteRoom(t.Context(), "algebra", store.Receipt{ID: "generated", Value: "value", IsOptional: true}))
+	ownership, err := s.GetOwnership(t.Context(), "algebra")
+	require.NoError(t, err)
+	require.Zero(t, ownership.Epoch)
 }

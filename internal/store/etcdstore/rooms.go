@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 
@@ -205,7 +206,9 @@ func (s *Store) ForceDeleteRoom(ctx context.Context, room string, receipt store.
 			onSuccess:  writes,
 			timeout:    bulkTimeout,
 		})
-		if err != nil || result.succeeded {
+		if errors.Is(err, rpctypes.ErrNoSpace) && receipt.IsOptional && writes[len(writes)-1].IsPut() {
+			writes = writes[:len(writes)-1]
+		} else if err != nil || result.succeeded {
 			return err
 		}
 	}
