@@ -55,3 +55,6 @@ A late `upgrade finalize` is not ordered: no command is its opposite, and it fai
 or, for a forced deletion, if the room commits during every round trip for 15 s.
 
 **Tests.** `tests/admin/late_test.go` and `internal/server/admin/precondition_test.go`.
+
+**A regression of the first version,** found by its author. A ban opens an absent room, and then needs a precondition from after that claim. The owner deleted the empty room after 1 s, so over a slow link every repetition
+opened it again. A room that had no owner now waits 5 s for its first commit. `TestBanOverASlowLinkOpensTheRoom` shows it.

@@ -75,6 +75,7 @@ func (a *Agent) startRoom(name string, claim store.ClaimResult, previous ownerEn
 	a.recordRelocation(claim.Ownership)
 	a.emit(SendToRoom{Room: name, Input: replica.Promote{
 		Epoch: running.id.Epoch, Log: claim.Log, RelocationCount: a.countRelocations(name), PreviousEpoch: previous.Epoch,
+		IsOpened: running.reason == store.ClaimCreate,
 	}})
 	// A node to which the clients already have links is the cheapest standby.
 	if running.reason != store.ClaimCrash && running.reason != store.ClaimLapse {

@@ -9,18 +9,23 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/server/admin"
 )
 
+func (c *testCluster) newAdminForwarder() http.Handler {
+	target, err := url.Parse(c.Nodes[2].AdminURL)
+	require.NoError(c.t, err)
+	return httputil.NewSingleHostReverseProxy(target)
+}
+
 // abandonCommand runs a command through a proxy that answers 504 in place of forwarding the first request that
 // could change something. deliverRequest forwards that request, and waits for its response.
 func (c *testCluster) abandonCommand(arguments ...string) (deliverRequest func()) {
-	target, err := url.Parse(c.Nodes[2].AdminURL)
-	require.NoError(c.t, err)
-	forwarder, delayed := httputil.NewSingleHostReverseProxy(target), make(chan *http.Request, 1)
+	forwarder, delayed := c.newAdminForwarder(), make(chan *http.Request, 1)
 	proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if request.Header.Get("Rsfu-Precondition") == "0" {
 			forwarder.ServeHTTP(response, request)
@@ -71,4 +76,15 @@ func TestAbandonedDrainDoesNotDrainTheRestartedNode(t *testing.T) {
 	})
 	deliverRequest()
 	require.False(t, runJSONCommand[admin.Node](c, "node", "show", node.Name).Draining)
+}
+
+func TestBanOverASlowLinkOpensTheRoom(t *testing.T) {
+	c := startCluster(t)
+	forwarder := c.newAdminForwarder()
+	proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		time.Sleep(1200 * time.Millisecond)
+		forwarder.ServeHTTP(response, request)
+	}))
+	defer proxy.Close()
+	c.runCommand("room", "ban", roomName, "student", "--admin-url", proxy.URL)
 }

@@ -117,7 +117,7 @@ func (w *writer) handleWriteResult(err error) {
 func (w *writer) publishCommit(saved *write) {
 	events := saved.batch.Batch.Events()
 	w.state, w.hasUrgentMessages = saved.batch.State, true
-	w.position.Index = saved.commit.NextIndex
+	w.position.Index, w.awaitsFirstCommit = saved.commit.NextIndex, false
 	w.effects.Committed = &Committed{Position: w.position, State: w.state, Batch: saved.commit.Data}
 	w.log.appendCommit(saved.commit, events)
 	w.outbox.pending = append(w.outbox.pending, saved.batch.Batch.Webhooks()...)

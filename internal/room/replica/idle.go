@@ -13,7 +13,14 @@ const IdleTimeout = 3 * time.Minute
 // claimGrace lets the Hello or the command for which a room was claimed arrive.
 const claimGrace = time.Second
 
+// openGrace replaces claimGrace in a room that had no owner. A command needs a revision from after the claim, which
+// takes several reads of the store and, with a precondition, a round trip to its sender.
+const openGrace = 5 * time.Second
+
 func (w *writer) isIdle() bool {
+	if w.awaitsFirstCommit && w.uptime-w.startedAt < openGrace {
+		return false
+	}
 	return len(w.sessions) == 0 && len(w.queue) == 0 && len(w.outbox.pending) == 0 && w.uptime-w.startedAt >= claimGrace
 }
 

@@ -22,6 +22,8 @@ type Promote struct {
 	RelocationCount int
 	// PreviousEpoch is the epoch that the claim has replaced.
 	PreviousEpoch int64
+	// IsOpened tells that the room had no owner, and was claimed for a join or a command.
+	IsOpened bool
 }
 
 // Follow is the Input that brings a replica that does not own the room to Position.

@@ -16,6 +16,8 @@ type writer struct {
 	startedAt time.Duration
 	// busyAt is the last uptime at which the room was not idle.
 	busyAt time.Duration
+	// awaitsFirstCommit is Promote.IsOpened until this writer has committed.
+	awaitsFirstCommit bool
 
 	log     eventLog
 	queue   []command // not yet decided
@@ -57,7 +59,7 @@ func newWriter(r *Replica, restored *room.Restored, promote Promote) *writer {
 	}
 	return &writer{
 		Replica: r, startedAt: r.uptime, unsplitAt: r.uptime, busyAt: r.uptime, log: newEventLog(restored), outbox: newOutbox(restored, r.uptime),
-		limiter: newChangeLimiter(r.config.ChangeRate), refusalLimiter: newChangeLimiter(r.config.ChangeRate),
+		limiter: newChangeLimiter(r.config.ChangeRate), refusalLimiter: newChangeLimiter(r.config.ChangeRate), awaitsFirstCommit: promote.IsOpened,
 		relocation: relocation{previousCount: promote.RelocationCount, backoffs: r.attemptBackoffs},
 	}
 }
