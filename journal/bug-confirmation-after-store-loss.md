@@ -16,6 +16,8 @@
 
 **Cost.** The first moderation after a loss can wait about 3 s. If half of the nodes are gone for good and their URLs are not reused, moderation is saved but `unconfirmed` until the survivors restart, or for 27 hours.
 
+The independent tester of the store found that the 503 then advised `rsfu node remove`, which answered 404. It now names the node to restart.
+
 **Open.** A process that starts after the loss does not know the former nodes.
 
 **Test.** `TestModerationWaitsForTheNodesOfALostStore`.

@@ -35,6 +35,8 @@ type SendConfirmation struct {
 	// ForwardingNodes has the names of the nodes that may still forward the room under an earlier state.
 	// The room is confirmed if there are none.
 	ForwardingNodes []string
+	// HasFormerNodes tells that some of them belong to a lost store, so only this process knows them.
+	HasFormerNodes bool
 }
 
 func (input ConfirmRoom) applyTo(a *Agent) {
@@ -101,7 +103,7 @@ func (a *Agent) answerConfirmations() {
 		if len(names) > 0 && running != nil && a.uptime-held.arrivedAt < confirmationHoldTimeout {
 			return false
 		}
-		a.emit(SendConfirmation{Tag: held.Tag, ForwardingNodes: slices.Compact(names)})
+		a.emit(SendConfirmation{Tag: held.Tag, ForwardingNodes: slices.Compact(names), HasFormerNodes: len(a.former.nodes) > 0})
 		return true
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
 )
 
 func TestModerationWaitsForTheNodesOfALostStore(t *testing.T) {
@@ -13,6 +15,7 @@ func TestModerationWaitsForTheNodesOfALostStore(t *testing.T) {
 	id := f.createRooms(1)[0]
 	nodes, _ := f.confirmRoom(id, time.Minute)
 	require.Equal(t, []string{peerA.Name, peerB.Name}, nodes)
+	require.True(t, filterEffects[cluster.SendConfirmation](f)[0].HasFormerNodes)
 
 	successor := peerA
 	successor.Incarnation = "peer-a-2"

@@ -23,7 +23,7 @@ func (s *Server) removeNode(request *http.Request) (any, error) {
 	}
 	lostRecords := slices.DeleteFunc(slices.Clone(records.Nodes), func(record store.NodeRecord) bool { return record.Name != name || !record.Swept })
 	if len(lostRecords) == 0 {
-		return nil, protocol.Errorf(CodeNotFound, "no node %q is lost: it is listed, or is known to have stopped", name)
+		return nil, protocol.Errorf(CodeNotFound, "no node %q is lost: it is listed, is known to have stopped, or never ran with this store", name)
 	}
 	for _, record := range lostRecords {
 		if precondition := getPrecondition(ctx); precondition != 0 && (precondition < record.SweepRevision || precondition > records.Revision) {

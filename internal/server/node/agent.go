@@ -93,7 +93,7 @@ func (n *node) executeAgentEffect(effect cluster.Effect) {
 	case cluster.SendFeedReply:
 		peer.SendFeedReply(effect)
 	case cluster.SendConfirmation:
-		effect.Tag.(chan []string) <- effect.ForwardingNodes
+		effect.Tag.(chan cluster.SendConfirmation) <- effect
 	case cluster.SendCommandResult:
 		effect.Tag.(chan error) <- effect.Err
 	case cluster.MonitorNodes:

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
@@ -68,16 +69,20 @@ func (n *node) moderateRoom(ctx context.Context, command admin.Command) admin.Co
 
 // confirmModeration returns saved once no replica of the room can bypass it, and otherwise asks for a retry.
 func (n *node) confirmModeration(ctx context.Context, roomName string, saved replica.ModerationReply) admin.CommandResult {
-	replies := make(chan []string, 1)
+	replies := make(chan cluster.SendConfirmation, 1)
 	n.sendToAgent(cluster.ConfirmRoom{
 		Room: cluster.RoomID{Name: roomName, Epoch: saved.Position.Epoch}, Index: saved.Position.Index, Sequence: saved.Result.Sequence, Tag: replies,
 	})
 	select {
-	case nodeNames := <-replies:
-		if len(nodeNames) == 0 {
+	case reply := <-replies:
+		if len(reply.ForwardingNodes) == 0 {
 			return admin.CommandResult{ModerationResult: saved.Result}
 		}
-		result := admin.NewRetryResult("command is saved but unconfirmed: nodes %q may still forward the room; if one has stopped for good, run `rsfu node remove`", nodeNames)
+		remedy := "if one has stopped for good, run `rsfu node remove`"
+		if reply.HasFormerNodes {
+			remedy = fmt.Sprintf("if those of the lost store have stopped for good, restart node %q", n.self.Name)
+		}
+		result := admin.NewRetryResult("command is saved but unconfirmed: nodes %q may still forward the room; %s", reply.ForwardingNodes, remedy)
 		result.IsUnconfirmed = true
 		return result
 	case <-ctx.Done():
