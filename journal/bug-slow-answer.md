@@ -10,7 +10,6 @@ unanswered for 3 s, and the next transport starts with the same offer.
 **Options.** Offering the tracks in batches would add round trips to every join and restore.
 
 **Fix.** The node allows 150 ms a track, and at least 3 s. The SDK's timeout does not run while a message of the node waits for the browser.
-A page whose main thread is blocked for 3 s still loses its socket, and resumes on the same transport.
 
 The [recorded limit](sdp-subset.md) of 400 sections in a browser's offer does not apply to the SDK, which offers only Opus and VP8.
 

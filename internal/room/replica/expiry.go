@@ -20,8 +20,8 @@ func (w *writer) advanceExpiry(elapsed time.Duration) {
 		} else if canCommit {
 			session.laggingFor += elapsed
 		}
-		if session.connection == nil && canCommit && !w.status.IsWatchLagging && !w.isWaitingElsewhere(session) {
-			session.absentFor += min(elapsed, w.uptime-session.detachedAt)
+		if (session.connection == nil || w.hasOnlyMedia(session)) && canCommit && !w.status.IsWatchLagging && !w.isWaitingElsewhere(session) {
+			session.absentFor += min(elapsed, w.uptime-min(session.detachedAt, session.signaledAt+silenceTimeout))
 		}
 	}
 }
@@ -49,7 +49,7 @@ func (w *writer) decideSessionChanges(batch *room.BatchBuilder) {
 			batch.EndSession(session.hash, protocol.CodeSessionLagging)
 		case w.isTooOld(session):
 			batch.EndSession(session.hash, protocol.CodeSessionTooOld)
-		case session.connection != nil && !session.hasResponded:
+		case session.connection != nil && !session.hasResponded && !w.hasOnlyMedia(session):
 			// The link is from before the claim, and its client may have gone long ago.
 		case w.hasOnlySignaling(session):
 			w.decidePresence(batch, session, protocol.PresenceReconnecting)

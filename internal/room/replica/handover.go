@@ -87,7 +87,7 @@ func (w *writer) areClientsLinked() bool {
 // isUnlinked reports whether the handover would interrupt the session's media. For an optional one, that includes
 // the attached clients that are silent.
 func (w *writer) isUnlinked(session *session) bool {
-	isRequired := w.isResponsive(session) && !w.lacksMedia(session) || w.handover.isOptional && session.connection != nil
+	isRequired := w.isResponsive(session) && !w.lacksMedia(session) || w.handover.isOptional && w.hasSignaling(session)
 	return isRequired && session.connection.keepsLinks && session.connection.lastPing.ReadyURL != w.handover.target.URL
 }
 

@@ -24,9 +24,18 @@ func (input MediaReceived) applyTo(r *Replica) {
 	}
 }
 
-// hasOnlyMedia reports whether the session has lost its connection while its transport still delivers packets.
-func (r *Replica) hasOnlyMedia(session *session) bool {
-	return session.connection == nil && session.mediaReceivedAt-session.signaledAt >= trailingMediaDuration && r.hasRecentMedia(session)
+// hasSignaling reports whether the session has a connection whose client has sent a message within silenceTimeout.
+func (w *writer) hasSignaling(session *session) bool {
+	return session.connection != nil && w.uptime-session.connection.receivedAt < silenceTimeout
+}
+
+// hasOnlyMedia reports whether the session's connection is closed or silent while its transport still delivers packets.
+func (w *writer) hasOnlyMedia(session *session) bool {
+	signaledAt := session.signaledAt
+	if session.connection != nil {
+		signaledAt = session.connection.receivedAt
+	}
+	return !w.hasSignaling(session) && session.mediaReceivedAt-signaledAt >= trailingMediaDuration && w.hasRecentMedia(session)
 }
 
 func (r *Replica) hasRecentMedia(session *session) bool {

@@ -48,3 +48,23 @@ func TestResumeWindowStartsAtTheLastPacket(t *testing.T) {
 	f.sendMedia(bob, time.Second)
 	require.Equal(t, protocol.CodeSessionExpired, bob.events[1].Reason)
 }
+
+func TestBlockedPageKeepsItsConnectionWhileItsMediaArrives(t *testing.T) {
+	f := newFixture(t)
+	f.sendsMedia = true
+	alice, bob := f.joinRoom("alice"), f.joinRoom("bob")
+	alice.silent = true
+	f.sendMedia(alice, time.Minute)
+	f.advanceTime(5 * time.Second)
+	alice.silent, alice.isMediaBlocked = false, true
+	f.advanceTime(time.Second)
+	require.Empty(t, alice.errorCode)
+	require.Empty(t, bob.events)
+	require.Zero(t, f.report.Size.ReconnectingCount)
+
+	alice.silent = true
+	f.advanceTime(3500 * time.Millisecond)
+	require.Equal(t, protocol.CodeRetry, alice.errorCode)
+	f.advanceTime(32 * time.Second)
+	require.Len(t, bob.events, 1, "the earlier silence must not shorten the resume window")
+}

@@ -15,8 +15,8 @@ const (
 	heartbeatIdle = 200*time.Millisecond - TickInterval/2
 	// unresponsiveTimeout is the silence after which a client counts as unable to reach this node.
 	unresponsiveTimeout = 2 * protocol.PingInterval
-	// silenceTimeout closes a connection to the owner whose client has missed six pings. passiveSilenceTimeout
-	// closes any other one, and then its transport.
+	// silenceTimeout closes a connection to the owner whose client has missed six pings, unless its media
+	// still arrives, as that of a blocked page does. passiveSilenceTimeout closes any other one, and then its transport.
 	silenceTimeout        = 3 * time.Second
 	passiveSilenceTimeout = 5 * protocol.PassiveInterval
 )
@@ -123,6 +123,9 @@ func (r *Replica) handleMessage(id ConnectionID, message protocol.ClientMessage)
 		// The answer may be queued behind this message.
 		session.transport.offeredAt = r.uptime
 	}
+	if r.writer != nil && !r.writer.hasSignaling(session) {
+		session.absentFor = 0 // The end of the silence counts as a resume.
+	}
 	session.connection.receivedAt, session.hasResponded, session.waiting = r.uptime, true, nil
 	switch {
 	case message.Request != nil && r.writer == nil:
@@ -160,7 +163,7 @@ func (r *Replica) advanceLinks() {
 			if session.transport != nil && !r.isActive() && r.uptime-max(session.detachedAt, session.mediaReceivedAt) >= passiveSilenceTimeout {
 				session.transport, r.tableChanged = nil, true
 			}
-		case r.uptime-session.connection.receivedAt >= timeout:
+		case r.uptime-session.connection.receivedAt >= timeout && (r.writer == nil || !r.writer.hasOnlyMedia(session)):
 			r.closeConnectionForReason(session, reasonSilenceTimeout, protocol.Errorf(protocol.CodeRetry, "no message for %s", timeout))
 		default:
 			r.advanceNegotiation(session)

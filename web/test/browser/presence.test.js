@@ -10,9 +10,13 @@ const SILENCE_MS = 10_000;
 
 const fixture = useFixture("--resume-window=2s");
 
-test("a page that a dialog blocks keeps its session while its media flows", async () => {
-  const pair = await fixture.joinPair();
+test("a page that a dialog blocks keeps its session and its connection while its media flows", async () => {
+  const relay = await fixture.startRelay();
+  const pair = [await fixture.joinRoom("tutor", { relay }), await fixture.joinRoom("student")];
   const [tutor, student] = pair;
+  await waitForPairPlayback(pair);
+  let hasReceivedError = false;
+  relay.inspectMessage = (_, { error }) => void (hasReceivedError ||= error?.message === "no message for 3s");
   const opened = new Promise((resolve) => tutor.page.once("dialog", resolve));
   const answered = tutor.page.evaluate(() => confirm("End the exercise?"));
   const dialog = await opened;
@@ -21,6 +25,7 @@ test("a page that a dialog blocks keeps its session while its media flows", asyn
   await answered;
   await waitForPairPlayback(pair);
   for (const participant of pair) await participant.assertContinuity();
+  assert.equal(hasReceivedError, false, "the owner closed the connection");
 });
 
 test("a browser without signaling keeps its session while its media flows, and a moderator can mute it", async () => {
