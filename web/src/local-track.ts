@@ -6,6 +6,8 @@ import { loadMute, saveMute } from "./saved-mute.js";
 const TRACK_ID_BYTES = 10;
 
 const tracksMutedByModerator = new WeakSet<LocalTrack>();
+/** Those of them whose user has asked to unmute. They appear unmuted, so that a button can cancel that, but are not sent yet. */
+const tracksAwaitingUnmute = new WeakSet<LocalTrack>();
 
 export interface LocalTrackOptions {
   /** Defaults to the kind of the source. Use `screen` and `screen_audio` for the tracks of `getDisplayMedia`. */
@@ -38,9 +40,9 @@ export class LocalTrack {
     if (muted) saveMute(kind, true);
   }
 
-  /** True if the user or a moderator has muted the track. */
+  /** True if the user or a moderator has muted the track, and the user has not asked to unmute it since. */
   get muted(): boolean {
-    return !this.source.enabled || tracksMutedByModerator.has(this);
+    return !this.source.enabled || (hasModeratorMute(this) && !tracksAwaitingUnmute.has(this));
   }
 }
 
@@ -49,11 +51,24 @@ export function assertLocalTrack(track: unknown): void {
   if (!(track instanceof LocalTrack)) throw new TypeError(`track is ${String(track)}, expected a LocalTrack`);
 }
 
-/** Reports whether the moderator's mute has changed. */
+export function hasModeratorMute(track: LocalTrack): boolean {
+  return tracksMutedByModerator.has(track);
+}
+
+export function recordUnmuteRequest(track: LocalTrack): void {
+  if (hasModeratorMute(track)) tracksAwaitingUnmute.add(track);
+}
+
+/** Reports whether `track` was waiting for the end of a moderator's mute. */
+export function clearUnmuteRequest(track: LocalTrack): boolean {
+  return tracksAwaitingUnmute.delete(track);
+}
+
+/** Reports whether the moderator's mute has changed, or has superseded an unmute. */
 export function setModeratorMute(track: LocalTrack, muted: boolean): boolean {
   const wasMuted = tracksMutedByModerator.delete(track);
   if (muted) tracksMutedByModerator.add(track);
-  return muted !== wasMuted;
+  return clearUnmuteRequest(track) || muted !== wasMuted;
 }
 
 export function describeTrack({ id, kind, muted }: LocalTrack): TrackInfo {

@@ -2,7 +2,14 @@
 
 import type { Emit } from "./emitter.js";
 import { RsfuError } from "./error.js";
-import { describeTrack, type LocalTrack, setModeratorMute } from "./local-track.js";
+import {
+  clearUnmuteRequest,
+  describeTrack,
+  hasModeratorMute,
+  type LocalTrack,
+  recordUnmuteRequest,
+  setModeratorMute,
+} from "./local-track.js";
 import { findLaterMute, isStateChosen, recordMute, recordTrackState } from "./mute-order.js";
 import type { Change } from "./protocol.js";
 import { isDeviceKind, loadMute, saveMute } from "./saved-mute.js";
@@ -141,6 +148,7 @@ export class Publications {
   #applyChoice(track: LocalTrack, muted: boolean): void {
     recordTrackState(track, true);
     this.#pendingUnmutes.delete(track);
+    clearUnmuteRequest(track);
     this.#setEnabled(track, !muted);
     this.#saveChoice(track);
   }
@@ -152,6 +160,7 @@ export class Publications {
     const unmute = { restored: this.#pendingUnmutes.get(track)?.restored ?? { isEnabled: track.source.enabled } };
     this.#pendingUnmutes.set(track, unmute);
     recordTrackState(track, true);
+    recordUnmuteRequest(track);
     this.#setEnabled(track, true);
     const isLatestChoice = (): boolean => this.#pendingUnmutes.get(track) === unmute;
     try {
@@ -167,6 +176,7 @@ export class Publications {
   #revertUnmute(track: LocalTrack): void {
     const wasEnabled = this.#pendingUnmutes.get(track)?.restored.isEnabled;
     this.#pendingUnmutes.delete(track);
+    if (clearUnmuteRequest(track) && wasEnabled) this.#host.emit("localTrackUpdated", track);
     if (wasEnabled || sessionKeysBySource.get(track.source) !== this.#sessionKey) return;
     this.#applyChoice(track, true);
     this.#host.emit("localTrackUpdated", track);
@@ -191,7 +201,7 @@ export class Publications {
   }
 
   #routeSources(): void {
-    const unmutedTracks = [...this.#tracks.values()].filter((track) => !track.muted);
+    const unmutedTracks = [...this.#tracks.values()].filter((track) => !track.muted && !hasModeratorMute(track));
     this.#host.setSources(new Map(unmutedTracks.map((track) => [track.id, track.source])));
   }
 }

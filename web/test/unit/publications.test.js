@@ -169,3 +169,19 @@ for (const mutesNext of [false, true]) {
     assert.deepEqual([track.muted, await isMutedAfterReload(t)], [false, mutesNext]);
   });
 }
+
+for (const [name, endUnmute] of Object.entries({
+  "a toggle": (publications, track) => publications.setMutedLocally(track, !track.muted),
+  "a rejection": ({ changes }) => changes[0].reject(new Error("forbidden")),
+  "another moderation": (publications, track) => publications.applyModeratorMute(track.id, true),
+})) {
+  test(`a queued unmute after a moderator's mute is visible but not sent, until ${name}`, async () => {
+    const track = createMicrophone();
+    const publications = createPublications(track);
+    publications.applyModeratorMute(track.id, true);
+    publications.unmuteTrack(track).catch(() => undefined);
+    assert.deepEqual([track.muted, publications.sources.size], [false, 0]);
+    await endUnmute(publications, track);
+    assert.deepEqual([track.muted, publications.sources.size], [true, 0]);
+  });
+}

@@ -71,6 +71,7 @@ function isDeviceKind(kind) {
 // src/local-track.ts
 var TRACK_ID_BYTES = 10;
 var tracksMutedByModerator = /* @__PURE__ */ new WeakSet();
+var tracksAwaitingUnmute = /* @__PURE__ */ new WeakSet();
 var LocalTrack = class {
   /** The id under which other participants see the track. */
   id = generateRandomId(TRACK_ID_BYTES);
@@ -88,18 +89,27 @@ var LocalTrack = class {
     recordTrackState(this, typeof muted === "boolean");
     if (muted) saveMute(kind, true);
   }
-  /** True if the user or a moderator has muted the track. */
+  /** True if the user or a moderator has muted the track, and the user has not asked to unmute it since. */
   get muted() {
-    return !this.source.enabled || tracksMutedByModerator.has(this);
+    return !this.source.enabled || hasModeratorMute(this) && !tracksAwaitingUnmute.has(this);
   }
 };
 function assertLocalTrack(track) {
   if (!(track instanceof LocalTrack)) throw new TypeError(`track is ${String(track)}, expected a LocalTrack`);
 }
+function hasModeratorMute(track) {
+  return tracksMutedByModerator.has(track);
+}
+function recordUnmuteRequest(track) {
+  if (hasModeratorMute(track)) tracksAwaitingUnmute.add(track);
+}
+function clearUnmuteRequest(track) {
+  return tracksAwaitingUnmute.delete(track);
+}
 function setModeratorMute(track, muted) {
   const wasMuted = tracksMutedByModerator.delete(track);
   if (muted) tracksMutedByModerator.add(track);
-  return muted !== wasMuted;
+  return clearUnmuteRequest(track) || muted !== wasMuted;
 }
 function describeTrack({ id, kind, muted }) {
   return { id, kind, muted };
@@ -1633,6 +1643,7 @@ function handlePathChanged(client, transportId, state) {
   const link = findLinkByTransport(client, transportId);
   if (!link) return;
   link.transport.isReady = state === "connected";
+  link.transport.isSilent = state === "disconnected";
   if (state === "failed") closeLink(client, link);
 }
 
@@ -1660,6 +1671,7 @@ function buildHello(client, opened) {
     passive: isPassive,
     capabilities: [CAPABILITY_LINKS],
     suspects: search?.suspects,
+    standby_url: search ? welcome?.link?.url : void 0,
     redirected: search?.targets.get(url)?.incarnation !== void 0
   };
   if (!welcome && !isJoinCanceled(client)) return { ...hello, join: config.join };
@@ -1749,7 +1761,8 @@ function buildPing(client, link) {
   return {
     // The hello had no offer, so the transport may connect before it has the uplinks.
     ready_url: isReady(target) && isAlive && target?.transport.hasUplinks ? target.node.url : void 0,
-    activation: activeLink === link ? void 0 : activeLink?.activation
+    activation: activeLink === link ? void 0 : activeLink?.activation,
+    media_silent: link.transport.isSilent ? true : void 0
   };
 }
 
@@ -2163,6 +2176,7 @@ var Publications = class {
   #applyChoice(track, muted) {
     recordTrackState(track, true);
     this.#pendingUnmutes.delete(track);
+    clearUnmuteRequest(track);
     this.#setEnabled(track, !muted);
     this.#saveChoice(track);
   }
@@ -2173,6 +2187,7 @@ var Publications = class {
     const unmute = { restored: this.#pendingUnmutes.get(track)?.restored ?? { isEnabled: track.source.enabled } };
     this.#pendingUnmutes.set(track, unmute);
     recordTrackState(track, true);
+    recordUnmuteRequest(track);
     this.#setEnabled(track, true);
     const isLatestChoice = () => this.#pendingUnmutes.get(track) === unmute;
     try {
@@ -2187,6 +2202,7 @@ var Publications = class {
   #revertUnmute(track) {
     const wasEnabled = this.#pendingUnmutes.get(track)?.restored.isEnabled;
     this.#pendingUnmutes.delete(track);
+    if (clearUnmuteRequest(track) && wasEnabled) this.#host.emit("localTrackUpdated", track);
     if (wasEnabled || sessionKeysBySource.get(track.source) !== this.#sessionKey) return;
     this.#applyChoice(track, true);
     this.#host.emit("localTrackUpdated", track);
@@ -2207,7 +2223,7 @@ var Publications = class {
     saveMute(track.kind, isMuted);
   }
   #routeSources() {
-    const unmutedTracks = [...this.#tracks.values()].filter((track) => !track.muted);
+    const unmutedTracks = [...this.#tracks.values()].filter((track) => !track.muted && !hasModeratorMute(track));
     this.#host.setSources(new Map(unmutedTracks.map((track) => [track.id, track.source])));
   }
 };
