@@ -44,7 +44,7 @@ An abandoned `room unban`, `move`, `force-delete`, `node undrain` or `node remov
 3. **Record every write in the store.** It adds a write to each moderation, and still cannot tell when a request was sent.
 4. **The sender fetches the revision.** Built. The node answers `Rsfu-Precondition: 0` with a revision, and uses the value in the repetition as that of the attempt, so the
    agent's rules above apply unchanged. Retries move to the sender, because a node cannot know that anyone still waits. A node of the previous release executes the first
-   request, so no version check is needed. A forced deletion reaches no agent, and compares a checksum of the log's positions.
+   request, so no version check is needed. A forced deletion reaches no agent, and compares a checksum of the room's instance and its limits on tokens.
 
 **No fix exists for a request without the header.** In one run a backend sends an unban, abandons it and sends a ban, and a proxy delivers the unban last. In another it sends the
 ban and then the unban. Every node receives the same bytes at the same times, and the second run must end unbanned. `TestKnownIssueRequestThatIsDelayedBeforeTheNodeFollowsALaterOne` shows it.
@@ -52,9 +52,13 @@ ban and then the unban. Every node receives the same bytes at the same times, an
 A late `upgrade finalize` is not ordered: no command is its opposite, and it fails while an old node runs. A forced deletion checks its precondition just before its transaction, not in it.
 
 **Cost.** A write of the command line takes one more round trip and store read, and one more attempt (100 ms) if it opens a room. It fails if an attempt needs over 5 s to reach the owner,
-or, for a forced deletion, if the room commits during every round trip for 15 s.
+or if a conflicting command arrives during every round trip for 15 s.
 
 **Tests.** `tests/admin/late_test.go` and `internal/server/admin/precondition_test.go`.
 
 **A regression of the first version,** found by its author. A ban opens an absent room, and then needs a precondition from after that claim. The owner deleted the empty room after 1 s, so over a slow link every repetition
 opened it again. A room that had no owner now waits 5 s for its first commit. `TestBanOverASlowLinkOpensTheRoom` shows it.
+
+**Two more,** found by the independent tester of this fix at a round trip of 150 ms. A forced deletion never succeeded in a room with 20 commits a second, because its checksum covered the log's positions.
+And ten mutes a second superseded every attempt of a ban or a close. The checksum now covers only what limits tokens, and a mute supersedes only mutes. The cost: a late close or deletion forgets a later mute,
+together with its session. Tests: `TestPreconditionOfAForcedDeletionHoldsUntilTokensAreLimited` and `TestMuteSupersedesOnlyMutes`.

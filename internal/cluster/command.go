@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 )
 
@@ -75,10 +76,13 @@ type drainHistory struct {
 type commandAttempt struct {
 	identity string
 	revision int64
+	// isMute marks an attempt that supersedes only mutes. Otherwise frequent mutes would starve a ban or a close from
+	// a distant sender. Only a close forgets a mute, and it ends the muted session.
+	isMute bool
 }
 
 func (c commandAttempt) isSupersededBy(other commandAttempt) bool {
-	return other.revision >= c.revision && (c.identity == other.identity || c.identity == "" || other.identity == "")
+	return other.revision >= c.revision && (c.isMute || !other.isMute) && (c.identity == other.identity || c.identity == "" || other.identity == "")
 }
 
 // isExpired uses the real clock, so that a pause counts. A revision was read after the request of any renewal at or below it.
@@ -95,7 +99,7 @@ func (a *Agent) admitCommand(history *commandHistory, firstRevision int64, attem
 		return fmt.Errorf("%w: node %q, store revision %d", ErrStaleCommand, a.self.Name, attempt.revision)
 	}
 	*history = append(slices.DeleteFunc(*history, func(earlier commandAttempt) bool {
-		return earlier.identity == attempt.identity || a.isExpired(earlier)
+		return earlier.identity == attempt.identity && earlier.isMute == attempt.isMute || a.isExpired(earlier)
 	}), attempt)
 	return nil
 }
@@ -105,7 +109,8 @@ func (a *Agent) handleModerateRoom(command ModerateRoom) error {
 	if running == nil {
 		return fmt.Errorf("%w: node %q, room %q", ErrNotOwner, a.self.Name, command.Room)
 	}
-	err := a.admitCommand(&running.moderations, running.id.Epoch, commandAttempt{command.Moderate.Command.Identity, command.Revision})
+	moderation := command.Moderate.Command
+	err := a.admitCommand(&running.moderations, running.id.Epoch, commandAttempt{moderation.Identity, command.Revision, moderation.Action == room.ModerationMute})
 	if err == nil {
 		a.emit(SendToRoom{Room: command.Room, Input: command.Moderate})
 	}

@@ -123,3 +123,27 @@ func TestNewAttemptOfASupersededDrainIsRefused(t *testing.T) {
 	require.ErrorIs(t, f.sendCommand(drain), cluster.ErrSupersededRequest)
 	require.False(t, f.agent.Status().Draining)
 }
+
+func TestMuteSupersedesOnlyMutes(t *testing.T) {
+	f := newFixture(t)
+	id := f.createRooms(1)[0]
+	f.advanceTime(time.Second)
+	for _, attempt := range []struct {
+		action         room.ModerationAction
+		identity       string
+		revisionOffset int64
+		expected       error
+	}{
+		{room.ModerationMute, "alice", 5, nil},
+		{room.ModerationBan, "alice", 2, nil},
+		{room.ModerationMute, "alice", 4, cluster.ErrStaleCommand},
+		{room.ModerationMute, "alice", 6, nil},
+		{room.ModerationUnban, "alice", 1, cluster.ErrStaleCommand},
+		{room.ModerationClose, "", 3, nil},
+	} {
+		f.effects = nil
+		moderate := replica.Moderate{Command: room.Moderation{Action: attempt.action, Identity: attempt.identity}}
+		f.stepAgent(cluster.ModerateRoom{Room: id.Name, Moderate: moderate, Revision: id.Epoch + attempt.revisionOffset})
+		require.ErrorIs(t, filterEffects[cluster.SendCommandResult](f)[0].Err, attempt.expected, attempt)
+	}
+}

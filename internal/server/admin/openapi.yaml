@@ -35,6 +35,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/room"
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/precondition"
       responses:
         "200": {$ref: "#/components/responses/ModerationResult"}
         default: {$ref: "#/components/responses/Error"}
@@ -45,6 +46,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/room"
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/precondition"
       responses:
         "200":
           description: The room is no longer stored.
@@ -57,6 +59,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/room"
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/precondition"
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/MoveRequest"}}}}
       responses:
         "200": {$ref: "#/components/responses/Room"}
@@ -89,6 +92,7 @@ paths:
         - $ref: "#/components/parameters/room"
         - $ref: "#/components/parameters/identity"
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/precondition"
       responses:
         "200": {$ref: "#/components/responses/ModerationResult"}
         default: {$ref: "#/components/responses/Error"}
@@ -100,6 +104,7 @@ paths:
         - $ref: "#/components/parameters/room"
         - $ref: "#/components/parameters/identity"
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/precondition"
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/MuteRequest"}}}}
       responses:
         "200": {$ref: "#/components/responses/ModerationResult"}
@@ -112,6 +117,7 @@ paths:
         - $ref: "#/components/parameters/room"
         - $ref: "#/components/parameters/identity"
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/precondition"
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Grants"}}}}
       responses:
         "200": {$ref: "#/components/responses/ModerationResult"}
@@ -135,6 +141,7 @@ paths:
         - $ref: "#/components/parameters/room"
         - $ref: "#/components/parameters/identity"
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/precondition"
       responses:
         "200": {$ref: "#/components/responses/ModerationResult"}
         default: {$ref: "#/components/responses/Error"}
@@ -145,6 +152,7 @@ paths:
         - $ref: "#/components/parameters/room"
         - $ref: "#/components/parameters/identity"
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/precondition"
       responses:
         "200": {$ref: "#/components/responses/ModerationResult"}
         default: {$ref: "#/components/responses/Error"}
@@ -171,6 +179,7 @@ paths:
       operationId: removeNode
       summary: State that a lost node has stopped, so that neither a moderation nor a finalization waits for it. Fails with 404 for any other node.
       parameters:
+        - $ref: "#/components/parameters/precondition"
         - $ref: "#/components/parameters/node"
       responses:
         "200":
@@ -184,6 +193,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/node"
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/precondition"
       responses:
         "200": {$ref: "#/components/responses/Node"}
         default: {$ref: "#/components/responses/Error"}
@@ -193,6 +203,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/node"
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/precondition"
       responses:
         "200": {$ref: "#/components/responses/Node"}
         default: {$ref: "#/components/responses/Error"}
@@ -221,6 +232,11 @@ components:
     node: {name: node, in: path, required: true, schema: {type: string}, description: A name. A listed node's incarnation works too.}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     after: {name: after, in: query, schema: {type: string}, description: The `next` of the previous page.}
+    precondition:
+      name: Rsfu-Precondition
+      in: header
+      schema: {type: integer, format: int64, minimum: 0}
+      description: Keeps an abandoned write from undoing a later one. Send 0, and repeat the write with the value in this header of each 503 that has one.
     idempotencyKey:
       name: Idempotency-Key
       in: header

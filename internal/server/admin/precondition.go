@@ -78,14 +78,18 @@ func (s *Server) readPrecondition(request *http.Request) (int64, error) {
 	return ownership.Revision, err
 }
 
-// readRoomChecksum returns the precondition of a forced deletion, which has no receiver to order it. It is positive,
-// and changes with every commit. A read error counts as a state, because it must not prevent the deletion.
+// readRoomChecksum returns the precondition of a forced deletion, which has no receiver to order it. It is positive, and
+// changes with the room's instance and its limits on tokens. A read error counts as a state, because it must not prevent the deletion.
 func (s *Server) readRoomChecksum(ctx context.Context, roomName string) int64 {
 	log, err := s.store.ReadLog(ctx, roomName)
 	checksum := fnv.New32a()
 	_, _ = fmt.Fprintln(checksum, err == nil)
-	for _, batch := range log.Batches {
-		_, _ = fmt.Fprintln(checksum, log.InstanceOffset, batch.Epoch, batch.Index)
+	if state, isReadable := restoreIfReadable(log); isReadable {
+		_, _ = fmt.Fprintln(checksum, state.Instance, state.DescribeTokenLimits())
+	} else {
+		for _, batch := range log.Batches {
+			_, _ = fmt.Fprintln(checksum, log.InstanceOffset, batch.Epoch, batch.Index)
+		}
 	}
 	return int64(checksum.Sum32()) + 1
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/server/admin"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/internal/store/storetest"
@@ -101,6 +102,28 @@ func TestForcedDeletionWithoutAKeyIsNotRepeatedAfterALostReply(t *testing.T) {
 				require.Equal(t, http.StatusOK, f.sendRequest("POST", "/v1/rooms/algebra/force-delete", "").Code)
 			}
 			require.Contains(t, f.sendRequest("GET", "/v1/rooms/algebra/restrictions", "").Body.String(), "alice")
+		}
+	})
+}
+
+func TestPreconditionOfAForcedDeletionHoldsUntilTokensAreLimited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const path = "/v1/rooms/algebra/force-delete"
+		for action, expectedStatus := range map[room.ModerationAction]int{
+			room.ModerationMute: 200, room.ModerationBan: 503, room.ModerationRemove: 503, room.ModerationSetGrants: 503, room.ModerationClose: 503,
+		} {
+			f := newFixture(t)
+			fence := storetest.ClaimRoom(t, f.store, "algebra", 0)
+			commitModeration := func(moderation room.Moderation) {
+				batch := room.State{}.BeginBatch(fence.Epoch, time.Now())
+				batch.Moderate(moderation)
+				require.NoError(t, f.store.Commit(t.Context(), store.Commit{Fence: fence, Data: batch.Batch.Encode()}))
+				fence.NextIndex++
+			}
+			commitModeration(room.Moderation{Action: room.ModerationSetGrants, Identity: "bob"})
+			precondition := f.sendRequest("POST", path, "", preconditionHeader, "0").Header().Get(preconditionHeader)
+			commitModeration(room.Moderation{Action: action, Identity: "alice"})
+			require.Equal(t, expectedStatus, f.sendRequest("POST", path, "", preconditionHeader, precondition).Code, action)
 		}
 	})
 }

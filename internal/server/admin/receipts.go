@@ -89,7 +89,7 @@ func (s *Server) refuseModerationKey(request *http.Request) error {
 		return nil
 	}
 	if log, err := s.store.ReadLog(request.Context(), request.PathValue("room")); err == nil {
-		if restored, err := room.Restore(log); err == nil && restored.State.HasReceipt(key) {
+		if state, _ := restoreIfReadable(log); state.HasReceipt(key) {
 			return errKeyReused
 		}
 	}

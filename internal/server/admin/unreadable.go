@@ -41,6 +41,15 @@ func (s *Server) forceDeleteRoom(request *http.Request) (any, error) {
 	return deleted, err
 }
 
+// restoreIfReadable counts a log whose replay panics as unreadable, because a forced deletion is the remedy for it.
+func restoreIfReadable(log store.Log) (state room.State, isReadable bool) {
+	defer func() { _ = recover() }()
+	if restored, err := room.Restore(log); err == nil {
+		return restored.State, true
+	}
+	return state, false
+}
+
 // sendToOwner replaces the owner's retry with a final error if the room's log is unreadable.
 func (s *Server) sendToOwner(ctx context.Context, ownership store.Ownership, command Command) (room.ModerationResult, error) {
 	command.Revision = ownership.Revision
