@@ -20,7 +20,15 @@ That must have the same size, and the same key or checksum, because a receiver w
 A repair alone would hide evidence: a damaged key or generation changes the results of transactions, so the repaired copy may still be wrong. It is therefore marked until it is confirmed,
 and yields to any different database that was never damaged.
 
+## The mark was not enough
+The independent tester of this fix put the bit into `rsfu/generation`, and lost all 11 confirmed bans in 2 of 2 runs. The sender had skipped transactions. The repaired copy served its lower revision,
+the nodes declared the store lost, and its snapshot later replaced the intact member's database.
+
+The receiver now repairs neither that record nor one whose revisions or version are damaged, so the copy stays recognizably damaged.
+Refusing such a snapshot was tried first, and deadlocked in 3 of 3 runs: the returning intact member waits for a commit, which needs the receiver.
+
 ## Cost and limits
+Such a record therefore still reaches a member that needs a snapshot, whose old database then stays in `rsfu-replaced`.
 Each snapshot costs its receiver one more scan. If the receiver can repair only some of the records, the databases differ, and no member is ready until the remaining ones are deleted.
 A member that erases its disk has no records to repair from. Its old database stays in `rsfu-replaced`.
 

@@ -5,11 +5,16 @@ import (
 	"errors"
 
 	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/wovenleaf/rsfu/internal/store/checksum"
 )
+
+// generationKey is compared by every transaction of a node. A database in which it is damaged has skipped confirmed ones.
+const generationKey = "rsfu/generation"
 
 // repairSnapshot replaces each damaged record in the database file at path with its intact version in database, if
 // there is one. A revision is immutable and equal on all members, so database may be any number of entries behind.
@@ -19,6 +24,13 @@ func repairSnapshot(path string, database backend.Backend) (repairedCount int, e
 		return 0, err
 	}
 	originals := readOriginals(database, damaged)
+	for revision, original := range originals {
+		pair, _ := decodeRecord([]byte(revision), original)
+		// The sender may have decided transactions by these fields, so the evidence of its damage must stay.
+		if string(pair.Key) == generationKey || hasOtherMetadata(damaged[revision], pair) {
+			delete(originals, revision)
+		}
+	}
 	if len(originals) == 0 {
 		return 0, nil
 	}
@@ -81,4 +93,12 @@ func isOriginal(revision, candidate, damaged []byte) bool {
 		return false
 	}
 	return bytes.Contains(damaged, pair.Key) || len(pair.Value) >= checksum.FieldSize && bytes.Contains(damaged, checksum.EncodeField(pair.Key, pair.Value[checksum.FieldSize:]))
+}
+
+// hasOtherMetadata reports whether damaged has other revisions or another version than original. etcd exits when it
+// reads a record that does not decode, so such a record has decided no transaction.
+func hasOtherMetadata(damaged []byte, original *mvccpb.KeyValue) bool {
+	var pair mvccpb.KeyValue
+	return proto.Unmarshal(damaged, &pair) == nil &&
+		(pair.CreateRevision != original.CreateRevision || pair.ModRevision != original.ModRevision || pair.Version != original.Version)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/lease"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -17,6 +18,32 @@ import (
 
 func addChecksum(key, fields string) []byte {
 	return append(checksum.EncodeField([]byte(key), []byte(fields)), fields...)
+}
+
+func saveDamagedSnapshot(t *testing.T, database backend.Backend, original, replacement string) string {
+	var content bytes.Buffer
+	snapshot := database.Snapshot()
+	_, err := snapshot.WriteTo(&content)
+	require.NoError(t, err)
+	require.NoError(t, snapshot.Close())
+	path := filepath.Join(t.TempDir(), "snapshot")
+	require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(content.Bytes(), []byte(original), []byte(replacement)), 0o600))
+	return path
+}
+
+func TestRepairHidesNoDamageThatDecidesTransactions(t *testing.T) {
+	keyStore, database := openKeyStore(t)
+	keyStore.Put([]byte("owner"), addChecksum("owner", "node"), lease.NoLease)
+	keyStore.Put([]byte(generationKey), addChecksum(generationKey, "fields"), lease.NoLease)
+	// The key is followed by create_revision and mod_revision.
+	for original, replacement := range map[string]string{"fields": "FIELDS", "owner\x10\x02\x18\x02": "owner\x10\x02\x18\x03"} {
+		path := saveDamagedSnapshot(t, database, original, replacement)
+		_, err := repairSnapshot(path, database)
+		require.NoError(t, err)
+		damaged, err := readDamagedRecords(path)
+		require.NoError(t, err)
+		require.Len(t, damaged, 1)
+	}
 }
 
 func TestRepairReplacesOnlyTheRecordsThatTheReceiverHas(t *testing.T) {
@@ -28,13 +55,7 @@ func TestRepairReplacesOnlyTheRecordsThatTheReceiverHas(t *testing.T) {
 	for _, key := range []string{"shared", "diverged-b"} {
 		receiver.Put([]byte(key), addChecksum(key, "fields"), lease.NoLease)
 	}
-	var content bytes.Buffer
-	snapshot := senderDatabase.Snapshot()
-	_, err := snapshot.WriteTo(&content)
-	require.NoError(t, err)
-	require.NoError(t, snapshot.Close())
-	path := filepath.Join(t.TempDir(), "snapshot")
-	require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(content.Bytes(), []byte("fields"), []byte("FIELDS")), 0o600))
+	path := saveDamagedSnapshot(t, senderDatabase, "fields", "FIELDS")
 
 	repairedCount, err := repairSnapshot(path, receiverDatabase)
 	require.NoError(t, err)
