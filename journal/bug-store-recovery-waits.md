@@ -17,5 +17,9 @@ defragmented pages 91%. At that ratio, 90% of such data does not fit into a file
 etcd's quota cannot change while it runs, and a restart may have to wait for other members. The member therefore gives etcd three times the quota, and makes etcd's check itself. After a defragmentation it sums
 the records. If they take less than 90%, it exempts just enough page overhead to leave 10% of the quota for writes. Exempting all overhead would let every store's file pass the quota after its first alarm.
 
-The cost: the file of a nearly full store can exceed `--quota-mib`, and the previous release then needs a higher quota after a rollback. The exemption is not saved, so a restart causes one more alarm.
-The test is `TestAlarmClearsUntilLiveDataTakesNinetyPercentOfQuota`.
+The cost: the file of a nearly full store can exceed `--quota-mib`, and the previous release then needs a higher quota after a rollback.
+
+The independent tester of this fix showed that a restart forgot the exemption, and so stopped a working store whose live data had passed 90%. A member that starts without an alarm now derives an
+exemption from its file. Saving it would not cover a replaced member.
+
+The tests are `TestAlarmClearsUntilLiveDataTakesNinetyPercentOfQuota` and `TestRestartWithFileAboveQuotaRaisesNoAlarm`.

@@ -46,6 +46,26 @@ func TestAlarmClearsUntilLiveDataTakesNinetyPercentOfQuota(t *testing.T) {
 	require.Less(t, keyCount*valueSize, quota)
 }
 
+func TestRestartWithFileAboveQuotaRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
+	f := openFixture(t, clustertest.StartStore(t, 1))
+	m := f.Members[0]
+	client := f.openClient(m)
+	// These records take 93% of 1 MiB, and their pages more than all of it.
+	for batchIndex := range 10 {
+		var writes []clientv3.Op
+		for index := range 73 {
+			writes = append(writes, clientv3.OpPut(fmt.Sprint(batchIndex, index), strings.Repeat("x", 1300)))
+		}
+		_, err := client.Txn(f.ctx).Then(writes...).Commit()
+		require.NoError(t, err)
+	}
+	require.NoError(t, m.Terminate(f.ctx))
+	f.appendArguments(m, "--quota-mib 1")
+	require.NoError(t, m.Launch())
+	f.requireRecovery(m)
+}
+
 func TestStoreWithPartlyEmptyPagesClearsItsAlarm(t *testing.T) {
 	t.Parallel()
 	f := openFixture(t, clustertest.StartStore(t, 1, "--quota-mib", "2", "--history-retention", "1h"))

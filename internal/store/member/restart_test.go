@@ -103,13 +103,18 @@ func TestOldDiskDoesNotElectLaggingMember(t *testing.T) {
 	}
 }
 
+// appendArguments applies to the later starts of m.
+func (f *fixture) appendArguments(m *localcluster.Member, arguments string) {
+	script := filepath.Join(f.t.TempDir(), "rsfu")
+	require.NoError(f.t, os.WriteFile(script, []byte("#!/bin/sh\nexec '"+clustertest.BuildBinary(f.t)+"' \"$@\" "+arguments+"\n"), 0o700))
+	m.SetBinary(script)
+}
+
 // The intact member answers but would not campaign for 50 s, so the other two have time to elect each other.
 func TestOnlyTheMostAdvancedLogCanLead(t *testing.T) {
 	f := newFixture(t)
 	intact, stale, lagging := f.loseLastBatch("*/*")
-	script := filepath.Join(t.TempDir(), "rsfu")
-	require.NoError(t, os.WriteFile(script, []byte("#!/bin/sh\nexec '"+clustertest.BuildBinary(t)+"' \"$@\" --election-timeout 50s\n"), 0o700))
-	intact.SetBinary(script)
+	f.appendArguments(intact, "--election-timeout 50s")
 	f.launchUntilWaiting(stale, lagging)
 	require.NoError(t, intact.Launch())
 	f.waitUntil(func() bool { return f.fetchStatus(stale).MemberID != 0 && f.fetchStatus(lagging).MemberID != 0 })

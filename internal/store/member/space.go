@@ -31,6 +31,14 @@ func (s *server) getQuota() int64 {
 	return s.Cfg.QuotaBackendBytes / etcdQuotaFactor
 }
 
+// restoreExemptSize keeps a member that starts with a file above the quota from raising the alarm of a working store.
+func (s *server) restoreExemptSize() {
+	database, quota := s.Backend(), s.getQuota()
+	if database.Size() >= quota && len(s.listSpaceAlarms()) == 0 && measureRecords(s.KV(), database) < quota {
+		s.exemptSize.Store(database.Size() - int64(maxFileShare*float64(quota)))
+	}
+}
+
 // checkQuota raises etcd's NOSPACE alarm, and fails, if the database reaches the quota with addedSize more bytes.
 func (s *server) checkQuota(ctx context.Context, addedSize int) error {
 	if s.Backend().Size()-s.exemptSize.Load()+int64(addedSize) < s.getQuota() {

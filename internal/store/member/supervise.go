@@ -36,6 +36,7 @@ func (m *member) superviseServer(ctx context.Context, running *server) error {
 		if err := m.verifyDatabase(ctx, running); err != nil {
 			return err
 		}
+		running.restoreExemptSize()
 		history := compactor.Compactor{Server: running, ErrCompacted: mvcc.ErrCompacted, Interval: m.config.HistoryRetention, Logger: m.logger}
 		go history.Run(ctx) // Only stopping etcd interrupts the wait for a compaction.
 		tasks.Go(func() error { m.runSpaceRecovery(ctx, running); return nil })
