@@ -13,10 +13,9 @@ generation would compare clocks.
 **Fix.** The transaction that starts a generation after a loss also writes a new store id, with the same format. Nodes of the previous release read it from the same record.
 The client gets `other_store`, and ends with `store_lost` after 30 s.
 
-**Beside the previous release.** If one of its nodes started the generation, the id stayed. The independent tester of this fix saw 3 of 12 such clients resume into the other history.
-A node that finds the lost id in a later generation now starts one more. Changing only the id would split the cluster, because nodes read it once per generation.
+**Remaining.** If a node of the previous release starts the generation, the id stays. The independent tester of this fix saw 3 of 12 such clients resume into the other history.
+Changing only the id would split the cluster, because nodes read it once per generation. Commit 395021c started a second generation instead, and was reverted.
+Its independent tester showed that a node which returned late ended 4 of 4 sessions of the new history, and that bans then stayed `unconfirmed` in 6 of 9 runs.
+`TestKnownIssueRollbackThatThePreviousReleaseDetectsKeepsTheStoreID` shows it.
 
-The cost is a second loss for the nodes that had adopted the first generation: sessions that joined between the two end, and the backend can get a second `store.lost`.
-A node that learns of the loss over 2 minutes late keeps the id, because the restored sessions are gone by then under the default resume window. If no node of this release sees the loss, the behavior is that of the previous one.
-
-**Tests.** `TestRollbackChangesTheStoreIDAndKeepsTheFormat` and `TestRollbackThatThePreviousReleaseDetectsChangesTheStoreID`.
+**Test.** `TestRollbackChangesTheStoreIDAndKeepsTheFormat`.

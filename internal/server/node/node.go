@@ -87,7 +87,6 @@ func Run(ctx context.Context, config Config) error {
 // incarnationState is what an incarnation whose store is lost passes to the next.
 type incarnationState struct {
 	generation etcdstore.Generation
-	storeID    string
 	isDraining bool
 	nodes      cluster.FormerNodes
 }
@@ -106,14 +105,13 @@ func runIncarnation(ctx context.Context, config Config, credentials *credentials
 	}
 	defer engine.Close()
 	etcd, err := etcdstore.Open(ctx, etcdstore.Config{
-		Endpoints: config.StoreEndpoints, ShuffleEndpoints: true, TLS: credentials.dialTLS, Logger: config.Logger,
-		LostGeneration: previous.generation, LostID: previous.storeID,
+		Endpoints: config.StoreEndpoints, ShuffleEndpoints: true, TLS: credentials.dialTLS, Logger: config.Logger, LostGeneration: previous.generation,
 	})
 	if err != nil {
 		return fmt.Errorf("open the store: %w", err)
 	}
 	defer etcd.Close()
-	previous.generation, previous.storeID = etcd.Generation(), etcd.ID()
+	previous.generation = etcd.Generation()
 
 	n, err := newNode(config, credentials, etcd, engine)
 	if err != nil {

@@ -47,8 +47,6 @@ type Config struct {
 	// LostGeneration is that of an earlier Store that returned store.ErrStoreLost. If the store has no later
 	// one, it was rolled back, and Open starts a new generation so that every node learns of the loss.
 	LostGeneration Generation
-	// LostID is the ID of that Store.
-	LostID string
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -94,7 +92,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 			return s.executeOperations(groupContext, requestTimeout, operations...)
 		},
 	}
-	if err := s.adoptStore(ctx, config.LostGeneration, config.LostID); err != nil {
+	if err := s.adoptStore(ctx, config.LostGeneration); err != nil {
 		_ = s.Close()
 		return nil, fmt.Errorf("open the store at %v: %w", config.Endpoints, err)
 	}

@@ -3,17 +3,15 @@ package etcdstore
 import (
 	"context"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/store"
-	"github.com/wovenleaf/rsfu/internal/store/etcdstore/recordpb"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 )
 
 func reopenAfterLoss(t *testing.T, lost *Store) *Store {
-	s, err := Open(t.Context(), Config{Endpoints: lost.pool.endpoints, LostGeneration: lost.Generation(), LostID: lost.ID()})
+	s, err := Open(t.Context(), Config{Endpoints: lost.pool.endpoints, LostGeneration: lost.Generation()})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = s.Close() })
 	return s
@@ -36,26 +34,6 @@ func TestReturnToAnEarlierGenerationStartsANewOne(t *testing.T) {
 	require.Greater(t, restored.InstanceOffset(), later.InstanceOffset())
 	require.Equal(t, 1, countLossReports(t, restored))
 	require.NotZero(t, openStore(t, restored.pool.endpoints...).GetLossTime(), "a node that starts later knows of the loss")
-}
-
-// startGenerationAsPreviousRelease keeps the store's id.
-func startGenerationAsPreviousRelease(t *testing.T, s *Store, age time.Duration) {
-	putRecord(t, s, generationKey, &recordpb.Generation{Format: baseFormat, Id: age.String(), InstanceOffset: time.Now().Add(-age).UnixMicro()})
-}
-
-func TestRollbackThatThePreviousReleaseDetectsChangesTheStoreID(t *testing.T) {
-	t.Parallel()
-	lost := startSingleMember(t)
-	startGenerationAsPreviousRelease(t, lost, 0)
-	first, second := reopenAfterLoss(t, lost), reopenAfterLoss(t, lost)
-	require.NotEqual(t, lost.ID(), first.ID())
-	require.Equal(t, first.Generation(), second.Generation())
-
-	// A node that was cut off for long ends no session of the new history.
-	startGenerationAsPreviousRelease(t, first, 2*time.Hour)
-	isolated := openStore(t, lost.pool.endpoints...)
-	startGenerationAsPreviousRelease(t, isolated, time.Hour)
-	require.Equal(t, isolated.ID(), reopenAfterLoss(t, isolated).ID())
 }
 
 func TestRenewalDetectsARollbackThatOtherWritesHaveHidden(t *testing.T) {

@@ -20,10 +20,6 @@ import (
 // when a node finds that it was rolled back. It is the value of generationKey.
 type Generation string
 
-// maxRestoredSessionAge exceeds the time from the start of a generation until the restored sessions have expired or resumed.
-// A later change of the store's id would end the sessions of the new history, and prevent no resume.
-const maxRestoredSessionAge = 2 * time.Minute
-
 // storeView is one member's answer to the question which store it belongs to. A missing key is "".
 type storeView struct {
 	clusterID  uint64
@@ -32,9 +28,9 @@ type storeView struct {
 }
 
 // adoptStore waits until a majority of the members name one store, and creates the records that it lacks.
-func (s *Store) adoptStore(ctx context.Context, lost Generation, lostID string) error {
+func (s *Store) adoptStore(ctx context.Context, lost Generation) error {
 	for {
-		isAdopted, err := s.advanceAdoption(ctx, lost, lostID)
+		isAdopted, err := s.advanceAdoption(ctx, lost)
 		if isAdopted || errors.Is(err, store.ErrUnreadableRecord) {
 			return err
 		}
@@ -49,7 +45,7 @@ func (s *Store) adoptStore(ctx context.Context, lost Generation, lostID string) 
 }
 
 // advanceAdoption adopts the store, or makes one write after which the members must be asked again.
-func (s *Store) advanceAdoption(ctx context.Context, lost Generation, lostID string) (isAdopted bool, err error) {
+func (s *Store) advanceAdoption(ctx context.Context, lost Generation) (isAdopted bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	majority, err := s.readMajorityView(ctx)
@@ -70,10 +66,8 @@ func (s *Store) advanceAdoption(ctx context.Context, lost Generation, lostID str
 	if err != nil {
 		return false, err
 	}
-	// A node of the previous release starts a generation without a new id.
-	hasLostID := identity.StoreId == lostID && time.Since(time.UnixMicro(generation.InstanceOffset)) < maxRestoredSessionAge
-	if majority.generation == "" || lost != "" && (generation.InstanceOffset <= lostGeneration.InstanceOffset || hasLostID) {
-		return false, s.startGeneration(ctx, majority, max(generation.InstanceOffset, lostGeneration.InstanceOffset), cmp.Or(identity.Format, finalizedFormat))
+	if majority.generation == "" || lost != "" && generation.InstanceOffset <= lostGeneration.InstanceOffset {
+		return false, s.startGeneration(ctx, majority, lostGeneration.InstanceOffset, cmp.Or(identity.Format, finalizedFormat))
 	}
 	if err := s.shareLoss(ctx, majority); err != nil {
 		return false, err
