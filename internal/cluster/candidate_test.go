@@ -43,12 +43,17 @@ func TestRelocationAttemptKeepsTheStandby(t *testing.T) {
 	}
 }
 
-func TestCandidateLeavesACrashedOwnersRoomToTheStandbyAtFirst(t *testing.T) {
+func newCandidateFixture(t *testing.T) *fixture {
 	f := newFixture(t, peerA, peerB)
 	id := f.setOwner(peerA, store.ClaimCreate)
 	follow := replica.Follow{Position: replica.Position{Epoch: id.Epoch, Index: 1}, Snapshot: []byte("state")}
 	f.stepAgent(cluster.Feed{Incarnation: localNode.Incarnation, Owner: peerA, Rooms: []cluster.FeedRoom{{Room: id.Name, Number: 2, Follow: follow, IsCandidate: true}}})
 	f.sendResume(peerA.Incarnation)
+	return f
+}
+
+func TestCandidateLeavesACrashedOwnersRoomToTheStandbyAtFirst(t *testing.T) {
+	f := newCandidateFixture(t)
 	f.probeOutcome = cluster.ProbeCrashed
 	f.stepAgent(cluster.NodeSuspected{Incarnation: peerA.Incarnation, HasCrashed: true})
 	f.advanceTime(time.Second)
@@ -56,4 +61,39 @@ func TestCandidateLeavesACrashedOwnersRoomToTheStandbyAtFirst(t *testing.T) {
 	f.requireNoClaim()
 	f.advanceTime(300 * time.Millisecond)
 	f.requireClaim(store.ClaimCrash)
+}
+
+func TestCandidateClaimsAfterTheStandbyWhenTheStoreReturns(t *testing.T) {
+	f := newCandidateFixture(t)
+	f.probeOutcome, f.renewalsFail = cluster.ProbeCrashed, true
+	f.advanceTime(1500 * time.Millisecond)
+	f.renewalsFail = false
+	f.advanceTime(time.Second)
+	f.requireNoClaim()
+	f.advanceTime(500 * time.Millisecond)
+	f.requireClaim(store.ClaimCrash)
+}
+
+func TestNodeThatHeldAHelloBeforeTheCrashClaimsAfterTheStandby(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.setOwner(peerA, store.ClaimCreate)
+	f.probeOutcome = cluster.ProbeAlive
+	f.sendResume(peerA.Incarnation)
+	f.advanceTime(time.Second)
+	f.probeOutcome = cluster.ProbeCrashed
+	f.advanceTime(time.Second)
+	f.requireNoClaim()
+	f.advanceTime(300 * time.Millisecond)
+	f.requireClaim(store.ClaimCrash)
+}
+
+func TestNodeThatHeldAHelloBeforeTheCrashSendsNoClaimToAStalledStore(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.setOwner(peerA, store.ClaimCreate)
+	f.probeOutcome = cluster.ProbeAlive
+	f.sendResume(peerA.Incarnation)
+	f.advanceTime(2500 * time.Millisecond)
+	f.probeOutcome, f.renewalsFail = cluster.ProbeCrashed, true
+	f.advanceTime(2 * time.Second)
+	f.requireNoClaim()
 }

@@ -40,6 +40,12 @@ type suspect struct {
 	aliveAt     time.Duration
 	// waiting is collected anew in every Step, and probed is what the last probe carried.
 	waiting, probed []WaitingRoom
+	// answered is what the last answered probe carried.
+	answered []WaitingRoom
+}
+
+func (s *suspect) hasAnsweredForRoom(name string) bool {
+	return slices.ContainsFunc(s.answered, func(waiting WaitingRoom) bool { return waiting.Room == name })
 }
 
 // refusal tracks the refused probes of one node. They prove a crash until the node renews its lease after one:
@@ -87,12 +93,18 @@ func (a *Agent) decideTakeover(entry ownerEntry, waiting waitingClient) *store.C
 		return a.buildClaim(previous, store.ClaimOrphan, nil)
 	}
 	suspect := a.addWaitingSession(entry.Ownership, waiting)
-	if !a.isStandby(entry.Room) && !a.hasStandbyHadHeadStart(waiting) {
-		return a.decideEarlyTakeover(previous, suspect, waiting)
+	// A candidate or another node at which a client waited before the owner's failure could overtake the standby.
+	isCandidate := a.isStandby(entry.Room) && a.replicas[entry.Room].isCandidate
+	hasWaitedBeforeCrash := suspect.crashed && !a.isStandby(entry.Room) && suspect.hasAnsweredForRoom(entry.Room)
+	if isCandidate || hasWaitedBeforeCrash {
+		if a.uptime-suspect.aliveAt < standbyHeadStart {
+			return nil
+		}
+		// The wait before the failure is no part of the standby's head start.
+		waiting.arrivedAt = max(waiting.arrivedAt, suspect.aliveAt)
 	}
-	// A candidate already has waiting clients when the owner fails, so it could overtake the standby.
-	if local := a.replicas[entry.Room]; local != nil && local.isCandidate && a.uptime-suspect.aliveAt < standbyHeadStart {
-		return nil
+	if (isCandidate || !a.isStandby(entry.Room)) && !a.hasStandbyHadHeadStart(waiting) {
+		return a.decideEarlyTakeover(previous, suspect, waiting)
 	}
 	if suspect.crashed {
 		return a.buildClaim(previous, store.ClaimCrash, nil)
@@ -203,7 +215,7 @@ func (a *Agent) handleProbeResult(result ProbeResult) {
 	switch result.Outcome {
 	case ProbeAlive:
 		a.recordAnsweredProbe(suspect.probed)
-		suspect.aliveAt = a.uptime
+		suspect.aliveAt, suspect.answered = a.uptime, suspect.probed
 	case ProbeCrashed:
 		suspect.crashed = true
 		a.activateStandbys(result.Incarnation, store.ClaimCrash)
