@@ -40,3 +40,31 @@ func TestKnownIssueClientWithoutMediaTriesOneNodeAtATime(t *testing.T) {
 	f.advanceTime(7 * time.Second)
 	require.Equal(t, &nodes[19], f.handover)
 }
+
+// An SDK of the previous release makes no link and reports no media state.
+func TestKnownIssueRelocationIgnoresTheMediaOfAClientWithoutLinks(t *testing.T) {
+	f := newFixture(t)
+	f.sendsMedia = true
+	f.joinRoom("alice")
+	f.closeSocket(f.joinRoom("bob"))
+	f.repeatInputs(time.Minute, buildWaiting(thirdNode, "bob"))
+	f.repeatInputs(tick, buildWaiting(thirdNode, "bob"), buildWaiting(thirdNode, "alice"))
+	require.Equal(t, &thirdNode, f.handover, "a Hello alone verifies the target")
+
+	f = newCandidateFixture(t)
+	f.keepsLinks, f.sendsMedia = false, false
+	f.joinRoom("alice").isMediaBlocked = true
+	f.advanceTime(time.Minute)
+	require.False(t, f.report.Size.HasClientWithoutMedia, "the new owner does not detect the missing media")
+}
+
+func TestKnownIssueRoomDoesNotMoveForMediaIfNoNodeAcceptsAFeed(t *testing.T) {
+	f := newLinkFixture(t)
+	f.stepOwner(replica.Status{FallbackNodes: []store.Node{otherNode, thirdNode}})
+	alice := f.joinRoom("alice")
+	alice.isMediaBlocked = true
+	f.advanceTime(time.Minute)
+	require.True(t, f.report.Size.HasClientWithoutMedia)
+	require.NotContains(t, alice.listLinks(), candidateLink)
+	require.Nil(t, f.handover)
+}
