@@ -32,3 +32,14 @@ On a real cluster, a copy of each check of a Go client came 8 ms before the orig
 **What remains.** A client that was silent for 500 ms, or all of whose packets are overtaken for that long (`TestKnownIssueCopyThatOvertakesASilentClientMovesThePath`).
 
 **Tests.** `TestOriginalReversesTheMoveOfACopyThatOvertookIt`, `TestOnlyTheMovingDatagramReversesAMove` and `TestReplaysFromTheOldAddressDelayASwitchByAtMostTheHoldDown`.
+
+## Regression: a keyframe storm
+**Found by** the independent tester of the media fixes. With 30% of a publisher's packets copied, it sent about 200 keyframes in 10 s, and a subscriber with 2 Mbit/s lost much of the video.
+
+**Cause.** The reversal gave the copy's address no hold-down, so each copy moved the path twice, and each move requests keyframes and resets the estimator.
+
+**Fix.** After a reversal, that address is selected only once the client's has been silent for 500 ms. A plain hold-down would still allow four moves a second. The bound on a forged delay of a switch is unchanged.
+
+**What remains.** Each new source address of copies still moves the path once.
+
+**Test.** `TestOvertakingCopiesMoveThePathOnlyOnce`.

@@ -157,6 +157,7 @@ func TestOriginalReversesTheMoveOfACopyThatOvertookIt(t *testing.T) {
 			room.engine.index.replaceUfrags(room.Room, nil, room.entries)
 			room.installKeys()
 			client, thirdParty := room.participants[0].socket.LocalAddress(), room.participants[1].socket.LocalAddress()
+			var selected []netip.AddrPort
 			for _, sources := range [][]netip.AddrPort{{client}, {thirdParty, client}, {thirdParty, client}} {
 				data, err := buildDatagram(room)
 				require.NoError(t, err)
@@ -165,9 +166,10 @@ func TestOriginalReversesTheMoveOfACopyThatOvertookIt(t *testing.T) {
 					batch := room.takeBatch()
 					room.router.processBatch(room.worker, room.now, batch)
 					batch.reset()
-					require.Equal(t, source, room.router.peersByUfrag["server"].address.AddrPort)
+					selected = append(selected, room.router.peersByUfrag["server"].address.AddrPort)
 				}
 			}
+			require.Equal(t, []netip.AddrPort{client, thirdParty, client, client, client}, selected)
 		})
 	}
 }

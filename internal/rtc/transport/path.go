@@ -22,6 +22,7 @@ const (
 //   - a replayed check;
 //   - a packet from an address whose nomination the client has superseded, however late it arrives;
 //   - a packet from an address that was deselected within addressHoldDown, for clients that do not number nominations;
+//   - a packet from an address whose move was reversed, until the selected one has been silent for addressHoldDown;
 //   - a check without USE-CANDIDATE while the selected address is in use: full ICE agents send those on their backup pairs.
 type Path[Address comparable] struct {
 	selected pathAddress[Address]
@@ -51,6 +52,8 @@ type pathAddress[Address comparable] struct {
 	// a NAT's rebinding, starts with that of the selected one.
 	nomination   uint32
 	deselectedAt time.Time
+	// isReversed lasts from the reversal of a move to the address until the next move to it.
+	isReversed bool
 }
 
 // PathUpdate is the effect of one packet on a Path.
@@ -94,7 +97,7 @@ func (p *Path[Address]) ReceiveMedia(now time.Time, source Address, datagram []b
 
 // ReverseMove selects source again if another address has just displaced it with the same datagram.
 //
-// That other address may be the client's, and source forged. It therefore gets no hold-down, and datagram does not
+// That other address may be the client's, and source forged. Therefore datagram does not
 // count as a packet from source, so replays hold the path there no longer than a hold-down would.
 func (p *Path[Address]) ReverseMove(now time.Time, source Address, datagram []byte) (isReversed bool) {
 	move := p.lastMove
@@ -105,6 +108,7 @@ func (p *Path[Address]) ReverseMove(now time.Time, source Address, datagram []by
 		return a.address == source && a.nomination == p.selected.nomination
 	})
 	if i >= 0 {
+		p.selected.isReversed = true
 		p.selected, p.alternates[i] = p.alternates[i], p.selected
 		p.receivedAt, p.lastMove = move.receivedAt, reversibleMove[Address]{}
 	}
@@ -130,6 +134,7 @@ func (p *Path[Address]) addAddress(source Address, nomination uint32) (entry *pa
 }
 
 func (p *Path[Address]) receivePacket(now time.Time, sender pathAddress[Address], datagram []byte, maySelect bool) (isMoved bool) {
+	maySelect = maySelect && (!sender.isReversed || now.Sub(p.receivedAt) >= addressHoldDown)
 	switch {
 	case sender.address == p.selected.address:
 		isMoved = p.receivedAt.IsZero()
@@ -138,7 +143,7 @@ func (p *Path[Address]) receivePacket(now time.Time, sender pathAddress[Address]
 		if !p.lastMove.isReversible(now) {
 			p.lastMove = reversibleMove[Address]{p.selected.address, p.receivedAt, crc32.ChecksumIEEE(datagram)}
 		}
-		p.selected.deselectedAt = now
+		p.selected.deselectedAt, sender.isReversed = now, false
 		p.alternates = append(slices.DeleteFunc(p.alternates, func(a pathAddress[Address]) bool { return a.address == sender.address }), p.selected)
 		p.selected, isMoved = sender, true
 	default:

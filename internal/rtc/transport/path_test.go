@@ -30,7 +30,19 @@ func TestReplaysFromTheOldAddressDelayASwitchByAtMostTheHoldDown(t *testing.T) {
 	for number := range byte(10) {
 		now = now.Add(addressHoldDown / 5)
 		path.ReceiveMedia(now, cellular, []byte{number})
-		require.Equal(t, now.Sub(startTime) < addressHoldDown, path.ReverseMove(now, wifi, []byte{number}))
+		path.ReverseMove(now, wifi, []byte{number})
+		require.Equal(t, now.Sub(startTime) < addressHoldDown, path.Addresses()[0] == wifi)
 	}
 	require.Equal(t, cellular, path.Addresses()[0])
+}
+
+func TestOvertakingCopiesMoveThePathOnlyOnce(t *testing.T) {
+	var path Path[netip.AddrPort]
+	client, thirdParty, now := createAddress(1), createAddress(2), startTime
+	for number := range byte(20) {
+		path.ReceiveMedia(now, client, nil)
+		now = now.Add(addressHoldDown / 5)
+		require.Equal(t, number == 0, path.ReceiveMedia(now, thirdParty, []byte{number}).Moved)
+		require.Equal(t, number == 0, path.ReverseMove(now, client, []byte{number}))
+	}
 }
