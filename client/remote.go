@@ -31,6 +31,8 @@ type remoteTrack struct {
 	unsubscribe, completedUnsubscribe *Call
 	// deferred are late packets of a previous node, which wait for the end of the current node's frame.
 	deferred []deferredPacket
+	// isMuted follows the roster. hasMuteGap lasts from a mute until the first packet after the unmute.
+	isMuted, hasMuteGap bool
 
 	// deliveryMutex keeps the OnPacket calls in the order of the splicer's output, and guards reorder.
 	// It is locked before remoteTracks.mutex.
@@ -119,6 +121,21 @@ func (r *remoteTracks) isUnsubscribed(trackID string) bool {
 	return r.tracks[trackID] != nil && r.tracks[trackID].unsubscribe != nil
 }
 
+func (r *remoteTracks) recordMutes(current roster.Roster) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for trackID, track := range r.tracks {
+		published, _, _ := current.FindTrack(trackID)
+		track.isMuted, track.hasMuteGap = published.Muted, track.hasMuteGap || published.Muted
+	}
+}
+
+func (r *remoteTracks) isMutedOrUnsubscribed(track *remoteTrack) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return track.isMuted || track.unsubscribe != nil
+}
+
 func (r *remoteTracks) recordPlannedMove() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -196,7 +213,7 @@ func (s *Session) deliverPackets(trackID string, track *remoteTrack, output []Pa
 		active.ReportPictureLoss(trackID) // A decoder that ignores timestamps now has a wrong reference.
 	}
 	for index, spliced := range output {
-		if index == 0 || !s.remoteTracks.isUnsubscribed(trackID) {
+		if index == 0 || !s.remoteTracks.isMutedOrUnsubscribed(track) {
 			s.runMediaCallback(func() { callIfSet(s.config.OnPacket, spliced) })
 		}
 	}
@@ -209,6 +226,7 @@ func (s *Session) setRoster(next roster.Roster) {
 	hasChanged := next.Sequence != s.roster.Sequence
 	if s.roster = next; hasChanged {
 		s.remoteTracks.followRoster(s.isSubscribed)
+		s.remoteTracks.recordMutes(next)
 	}
 }
 

@@ -17,10 +17,13 @@ type reorderBuffer struct {
 	timer *time.Timer
 }
 
-// holdPacket reports whether packet has to wait.
+// holdPacket reports whether packet has to wait. A mute discards the held packets, and its gap causes no wait.
 func (t *remoteTrack) holdPacket(now time.Time, transportID uint64, packet Packet, isMovePlanned bool) bool {
 	b := &t.reorder
 	switch {
+	case t.hasMuteGap:
+		b.held, t.hasMuteGap = nil, t.isMuted
+		return false
 	case len(b.held) > 0 && b.held[0].transportID == transportID:
 	case len(b.held) > 0:
 		b.deadline = now.Add(reorderTimeout)
@@ -62,11 +65,11 @@ func (s *Session) scheduleRelease(trackID string, track *remoteTrack) {
 	})
 }
 
-// releasePackets is splicePacket for the deadline of the held packets. It discards those of a track that was removed.
+// releasePackets is splicePacket for the deadline of the held packets. It discards those of a track that was removed or muted.
 func (r *remoteTracks) releasePackets(trackID string, track *remoteTrack) (_ []Packet, hasLatePacket bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.tracks[trackID] != track {
+	if r.tracks[trackID] != track || track.hasMuteGap {
 		track.reorder.held = nil
 	}
 	return r.appendDuePackets(nil, time.Now(), track)

@@ -10,12 +10,17 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/room/roster"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 // frameArrival is a frame of one packet. Frames are 20 ms apart.
 type frameArrival struct{ milliseconds, transportID, frameIndex int }
+
+// These values of frameIndex stand for roster events.
+const muteEvent, unmuteEvent = -1, -2
 
 // playPlannedMove returns the frame indexes and the times of the OnPacket calls. A track with getPictureID is video.
 func playPlannedMove(t *testing.T, arrivals []frameArrival, getPictureID func(frameIndex int) int) (frameIndexes, milliseconds []int) {
@@ -38,6 +43,11 @@ func playPlannedMove(t *testing.T, arrivals []frameArrival, getPictureID func(fr
 		packetCounts := map[int]uint16{}
 		for _, arrival := range arrivals {
 			time.Sleep(time.Duration(arrival.milliseconds)*time.Millisecond - time.Since(start))
+			if arrival.frameIndex < 0 {
+				tracks := []protocol.Track{{ID: "track", Muted: arrival.frameIndex == muteEvent}}
+				s.setRoster(roster.New(s.roster.Sequence+1, []protocol.Participant{{Identity: "tutor", Tracks: tracks}}))
+				continue
+			}
 			packet := &rtp.Packet{Header: rtp.Header{
 				SSRC: uint32(arrival.transportID), SequenceNumber: packetCounts[arrival.transportID], Timestamp: uint32(arrival.frameIndex * frameTicks), Marker: true,
 			}}
@@ -59,6 +69,18 @@ func TestPlannedMoveDeliversFramesInOrder(t *testing.T) {
 	}{
 		"consecutive audio does not wait": {[]frameArrival{{0, 1, 0}, {20, 1, 1}, {40, 2, 2}}, nil, []int{0, 20, 40}},
 		"audio waits for a late packet":   {[]frameArrival{{0, 1, 0}, {20, 1, 1}, {60, 2, 3}, {80, 2, 4}, {90, 1, 2}}, nil, []int{0, 20, 90, 90, 90}},
+		"the gap of a mute does not wait": {
+			[]frameArrival{{0, 1, 0}, {10, 0, muteEvent}, {20, 1, 1}, {390, 0, unmuteEvent}, {400, 2, 20}}, nil, []int{0, 20, 400},
+		},
+		"a mute discards the held packets": {
+			[]frameArrival{{0, 1, 0}, {20, 1, 1}, {60, 2, 3}, {70, 0, muteEvent}}, nil, []int{0, 20},
+		},
+		"a late packet releases none after a mute": {
+			[]frameArrival{{0, 1, 0}, {20, 1, 1}, {60, 2, 3}, {70, 0, muteEvent}, {80, 1, 2}}, nil, []int{0, 20, 80},
+		},
+		"an earlier mute does not prevent the wait": {
+			[]frameArrival{{0, 0, muteEvent}, {0, 0, unmuteEvent}, {0, 1, 0}, {20, 1, 1}, {60, 2, 3}, {90, 1, 2}}, nil, []int{0, 20, 90, 90},
+		},
 		"each late packet extends the wait": {
 			[]frameArrival{{0, 1, 0}, {20, 1, 1}, {80, 2, 4}, {300, 1, 2}, {500, 1, 3}}, nil, []int{0, 20, 300, 500, 500},
 		},

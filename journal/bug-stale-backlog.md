@@ -31,3 +31,15 @@ It releases them when the old node has filled the gap, or has been silent for 25
 **What remains.** A receiver cannot tell a lost frame from a late one, so order, no loss and a bounded delay cannot all hold. A frame that follows a longer silence is still delivered out of order.
 
 **Test.** `TestPlannedMoveDeliversFramesInOrder`.
+
+## Regression: the wait and mutes
+
+**Found by** the independent tester of the media fixes. An unmute soon after a planned move was held for 250 ms, and the held packets reached `OnPacket` after a moderator's mute.
+
+**Cause.** A mute's timestamp gap looks like undelivered packets, and the release did not check for a mute.
+
+**Fix.** The roster tells the two apart, which timestamps cannot. Nothing waits from a mute until the first packet after the unmute, and a mute discards what is held.
+
+**Cost.** A mute during a wait loses the held packets, which were sent before it.
+
+**Test.** The mute cases of `TestPlannedMoveDeliversFramesInOrder`.
