@@ -23,11 +23,5 @@ The Go SDK labels each packet by its negotiated SSRC, and has no such object.
 The independent tester of the clients saw a removed participant's last screen frame in a classmate's new element, until the classmate's first frame.
 Firefox gives a receiver's last frame to every new sink.
 
-In Firefox, a video receiver that has changed its track is now used only after `getSynchronizationSources` shows a new RTP timestamp. That is polled, so the first picture can be 250 ms later.
+In Firefox, a receiver that has changed its track is now used only once it has media of the new one. The [first version of that test](bug-firefox-previous-presenter.md) was too weak.
 web/test/unit/firefox.test.js shows it.
-
-## Still open in Firefox
-
-The independent tester of the SDKs let one participant unpublish just as another published. The new track showed the old picture in 7 of 48 swaps with delayed media, and played a short tail of the old sound in 28 of 60.
-Chromium did so in 0 of 36. The node reuses the section at once, and `#takeReceiver` takes a late frame of the old stream for the new track's first one.
-A trial that identified the new track by its SSRC was clean in 36 of 36 swaps. It is not part of this version.

@@ -1,8 +1,9 @@
 /** The driver of one RTCPeerConnection. */
 
 import type { SdpEndpoint } from "./negotiator.js";
-import { type JitterBufferStats, parseGroupIds, type ReceiverSample } from "./playout-delay.js";
+import type { JitterBufferStats, ReceiverSample } from "./playout-delay.js";
 import { getMediaKind, type Offer, type TrackInfo } from "./protocol.js";
+import { recordOfferedSsrc } from "./reused-receiver.js";
 import { FULL_RESOLUTION_KBPS, insertStartBitrate, readEstimateKbps } from "./start-bitrate.js";
 import type { PathState } from "./state/io.js";
 import { Uplink } from "./uplink.js";
@@ -12,6 +13,8 @@ const MIME_TYPES = ["audio/opus", "video/VP8"];
 const VERIFICATION_POLL_INTERVAL_MS = 100;
 /** Covers the ICE restart that follows a resume. */
 const VERIFICATION_TIMEOUT_MS = 2500;
+
+type ValuesByMid = Map<string | null | undefined, string | undefined>;
 
 export interface PeerListener {
   handlePathChanged: (state: PathState) => void;
@@ -27,7 +30,7 @@ export class Peer implements SdpEndpoint {
   readonly #listener: PeerListener;
   readonly #uplinks: Uplink[] = [];
   #receivers = new Map<string, RTCRtpReceiver>();
-  #groupIds = parseGroupIds("");
+  #groupIds: ValuesByMid = new Map();
   #verificationCount = 0;
 
   constructor(transportId: number, configuration: RTCConfiguration, startKbps: number, listener: PeerListener) {
@@ -63,10 +66,12 @@ export class Peer implements SdpEndpoint {
   async answerOffer({ sdp, tracks = {} }: Offer): Promise<string> {
     await this.#applyRemoteDescription("offer", sdp);
     this.#receivers = new Map();
-    this.#groupIds = parseGroupIds(sdp);
+    this.#groupIds = matchSections(sdp, /^a=msid:(\S+)/m);
+    const ssrcs = matchSections(sdp, /^a=ssrc:(\d+)/m);
     for (const { mid, receiver } of this.#connection.getTransceivers()) {
       const trackId = mid === null ? undefined : tracks[mid];
       if (trackId) this.#receivers.set(trackId, receiver);
+      recordOfferedSsrc(receiver, Number(ssrcs.get(mid)));
     }
     return this.#applyLocalDescription(await this.#connection.createAnswer());
   }
@@ -229,4 +234,9 @@ async function readReceivedCounts(connection: RTCPeerConnection): Promise<Map<st
 function restrictCodecs(transceiver: RTCRtpTransceiver): void {
   const codecs = RTCRtpReceiver.getCapabilities(transceiver.receiver.track.kind)?.codecs ?? [];
   transceiver.setCodecPreferences(codecs.filter((codec) => MIME_TYPES.includes(codec.mimeType)));
+}
+
+/** Returns the first group of `pattern` in each section of `sdp`. */
+function matchSections(sdp: string, pattern: RegExp): ValuesByMid {
+  return new Map(sdp.split("\nm=").map((section) => [/^a=mid:(\S+)/m.exec(section)?.[1], pattern.exec(section)?.[1]]));
 }

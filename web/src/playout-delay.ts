@@ -100,8 +100,3 @@ function computeRemainingTargetMs({ initialTargetMs, startTime, stats }: TrackDe
   const elapsedMs = stats.timestamp - startTime;
   return elapsedMs >= 0 && elapsedMs < CARRY_DURATION_MS ? Math.max(Math.round(initialTargetMs - DECAY_RATE * elapsedMs), 0) : 0;
 }
-
-/** Returns the stream id of each section's msid, by mid. */
-export function parseGroupIds(sdp: string): Map<string | null | undefined, string | undefined> {
-  return new Map(sdp.split("\nm=").map((section) => [/^a=mid:(\S+)/m.exec(section)?.[1], /^a=msid:(\S+)/m.exec(section)?.[1]]));
-}

@@ -1,6 +1,7 @@
 import { isFirefox } from "./firefox.js";
 import { getMediaKind, type Presence, type TrackKind } from "./protocol.js";
 import { ReceiverChoice } from "./receiver-choice.js";
+import { pollStaleMedia, recordReuse } from "./reused-receiver.js";
 
 /** Another member of the room. The object stays the same from `participantJoined` to `participantLeft`. */
 export interface RemoteParticipant {
@@ -36,11 +37,6 @@ export interface RemoteTrack {
 
 /** The track that took each receiver last. A node reuses a section, and thus its receiver, for another track. */
 const receiverOwners = new WeakMap<RTCRtpReceiver, RemoteTrack>();
-/**
- * The video receivers that have had no frame since they changed their track, with the RTP timestamp of their last one.
- * Firefox shows that frame in every new element.
- */
-const staleFrameTimestamps = new WeakMap<RTCRtpReceiver, number | undefined>();
 
 export class RemoteTrackHandle implements RemoteTrack {
   muted = false;
@@ -98,7 +94,7 @@ export class RemoteTrackHandle implements RemoteTrack {
    */
   setReceivers(candidates: readonly RTCRtpReceiver[]): boolean {
     for (const receiver of candidates) this.#takeReceiver(receiver);
-    const receivers = candidates.filter((receiver) => !staleFrameTimestamps.has(receiver));
+    const receivers = candidates.filter((receiver) => !pollStaleMedia(receiver));
     const [previous, previousReceivers] = [this.#receiver, this.#receivers];
     this.#receivers = receivers;
     this.#receiver = this.#choice.chooseReceiver(receivers, performance.now());
@@ -137,12 +133,7 @@ export class RemoteTrackHandle implements RemoteTrack {
   #takeReceiver(receiver: RTCRtpReceiver): void {
     const previousOwner = receiverOwners.get(receiver) ?? this;
     receiverOwners.set(receiver, this);
-    const getTimestamp = (): number | undefined => receiver.getSynchronizationSources()[0]?.rtpTimestamp;
-    if (previousOwner !== this && receiver.track.kind === "video" && isFirefox()) {
-      staleFrameTimestamps.set(receiver, getTimestamp());
-    } else if (staleFrameTimestamps.has(receiver) && ![undefined, staleFrameTimestamps.get(receiver)].includes(getTimestamp())) {
-      staleFrameTimestamps.delete(receiver);
-    }
+    if (previousOwner !== this && isFirefox()) recordReuse(receiver);
   }
 
   /** Adds before it removes, because an element ends when its stream has no track. */

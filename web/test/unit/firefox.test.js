@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { RemoteTrackHandle } from "../../dist/src/remote-track.js";
+import { recordOfferedSsrc } from "../../dist/src/reused-receiver.js";
 import { Uplink } from "../../dist/src/uplink.js";
 
 Object.defineProperty(globalThis, "navigator", { value: { userAgent: "Mozilla/5.0 Gecko/20100101 Firefox/153.0" } });
@@ -26,7 +27,7 @@ globalThis.MediaStream = class {
 function createReceiver() {
   const receiver = {
     track: { kind: "video" },
-    sources: [{ rtpTimestamp: 1 }],
+    sources: [{ source: 7, rtpTimestamp: 1 }],
     getSynchronizationSources: () => receiver.sources,
   };
   return receiver;
@@ -49,11 +50,12 @@ test("a reused receiver is shown only after a frame of its new track", () => {
   const [[screen], [camera, stream], receiver] = [attachTrack("screen"), attachTrack("camera"), createReceiver()];
   screen.setReceivers([receiver]);
   screen.dispose();
-  for (receiver.sources of [receiver.sources, receiver.sources, []]) {
+  recordOfferedSsrc(receiver, 8);
+  for (receiver.sources of [receiver.sources, receiver.sources, [{ source: 7, rtpTimestamp: 5 }], []]) {
     camera.setReceivers([receiver]);
     assert.deepEqual(stream.getTracks(), []);
   }
-  receiver.sources = [{ rtpTimestamp: 2 }];
+  receiver.sources = [{ source: 8, rtpTimestamp: 2 }];
   camera.setReceivers([receiver]);
   assert.deepEqual(stream.getTracks(), [{ kind: "video", enabled: true }]);
 });
@@ -67,4 +69,16 @@ test("only an active sender has the microphone", async () => {
     await uplink.setActive(isActive, false);
     assert.equal(sender.track, isActive ? microphone : null);
   }
+});
+
+test("a reused audio receiver plays only after its jitter buffer has drained", (context) => {
+  const clock = context.mock.method(performance, "now", () => 0);
+  const [[previous], [next, stream], receiver] = [attachTrack("previous"), attachTrack("next"), createReceiver()];
+  receiver.track.kind = "audio";
+  previous.setReceivers([receiver]);
+  next.setReceivers([receiver]);
+  assert.equal(stream.getTracks().length, 0);
+  clock.mock.mockImplementation(() => 1000);
+  next.setReceivers([receiver]);
+  assert.equal(stream.getTracks().length, 1);
 });

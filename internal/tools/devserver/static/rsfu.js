@@ -288,61 +288,6 @@ function haveSameIds(first, second) {
   return first.length === second.length && first.every(({ id }) => second.some((track) => track.id === id));
 }
 
-// src/playout-delay.ts
-var MIN_CARRIED_DELAY_MS = 80;
-var MAX_TARGET_MS = 4e3;
-var INITIAL_BUFFER_DELAY_MS = 40;
-var DECAY_RATE = 1e-3;
-var CARRY_DURATION_MS = 12e4;
-var PlayoutDelayCarrier = class {
-  #delays = /* @__PURE__ */ new Map();
-  /** Takes every receiver of every transport. */
-  updateReceivers(samples) {
-    const measurements = samples.flatMap((sample) => this.#recordSample(sample) ?? []);
-    for (const measurement of measurements) measurement.delay.nextTargetMs = computeNextTargetMs(measurement, measurements);
-    for (const { trackId, receiver } of samples) {
-      const delay = this.#delays.get(trackId);
-      const targetMs = delay?.receiver === receiver ? computeRemainingTargetMs(delay) : delay?.nextTargetMs ?? 0;
-      if ((receiver.jitterBufferTarget ?? 0) !== targetMs) receiver.jitterBufferTarget = targetMs || null;
-    }
-    if (measurements.length === 0) return;
-    const trackIds = new Set(samples.map(({ trackId }) => trackId));
-    for (const trackId of this.#delays.keys()) {
-      if (!trackIds.has(trackId)) this.#delays.delete(trackId);
-    }
-  }
-  #recordSample({ trackId, receiver, groupId, stats }) {
-    if (!stats) return void 0;
-    const delay = this.#delays.get(trackId);
-    if (delay?.receiver !== receiver) {
-      const nextTargetMs = delay?.nextTargetMs ?? 0;
-      this.#delays.set(trackId, { receiver, stats, startTime: stats.timestamp, initialTargetMs: nextTargetMs, nextTargetMs });
-      return void 0;
-    }
-    const previous = delay.stats;
-    delay.stats = stats;
-    const getIncrease = (name) => (stats[name] ?? 0) - (previous[name] ?? 0);
-    const emittedCount = getIncrease("jitterBufferEmittedCount");
-    if (emittedCount <= 0) return void 0;
-    const targetMs = 1e3 * getIncrease("jitterBufferTargetDelay") / emittedCount;
-    return { delay, groupId, targetMs, minimumMs: 1e3 * getIncrease("jitterBufferMinimumDelay") / emittedCount };
-  }
-};
-function computeNextTargetMs({ delay, groupId, targetMs, minimumMs }, measurements) {
-  if (targetMs - minimumMs < MIN_CARRIED_DELAY_MS) return 0;
-  const { kind } = delay.receiver.track;
-  const paired = measurements.find((other) => other.groupId === groupId && other.delay.receiver.track.kind !== kind);
-  const differenceMs = paired ? Math.round(targetMs - paired.targetMs) : 0;
-  return differenceMs < MIN_CARRIED_DELAY_MS ? 0 : Math.min(differenceMs + INITIAL_BUFFER_DELAY_MS, MAX_TARGET_MS);
-}
-function computeRemainingTargetMs({ initialTargetMs, startTime, stats }) {
-  const elapsedMs = stats.timestamp - startTime;
-  return elapsedMs >= 0 && elapsedMs < CARRY_DURATION_MS ? Math.max(Math.round(initialTargetMs - DECAY_RATE * elapsedMs), 0) : 0;
-}
-function parseGroupIds(sdp) {
-  return new Map(sdp.split("\nm=").map((section) => [/^a=mid:(\S+)/m.exec(section)?.[1], /^a=msid:(\S+)/m.exec(section)?.[1]]));
-}
-
 // src/protocol.ts
 var SIGNAL_PATH = "/signal";
 var SUBPROTOCOL = "rsfu.v1";
@@ -361,6 +306,25 @@ function compareActivations(first, second) {
 }
 function isFinalError(error) {
   return !["retry", "no_capacity", "transport_failed", "other_store", "other_cluster"].includes(error.code);
+}
+
+// src/reused-receiver.ts
+var AUDIO_DRAIN_MS = 1e3;
+var offeredSsrcs = /* @__PURE__ */ new WeakMap();
+var reuseTimes = /* @__PURE__ */ new WeakMap();
+function recordOfferedSsrc(receiver, ssrc) {
+  offeredSsrcs.set(receiver, ssrc);
+}
+function recordReuse(receiver) {
+  reuseTimes.set(receiver, performance.now());
+}
+function pollStaleMedia(receiver) {
+  const reuseTime = reuseTimes.get(receiver);
+  if (reuseTime === void 0) return false;
+  const isDrained = receiver.track.kind === "audio" && performance.now() - reuseTime >= AUDIO_DRAIN_MS;
+  const hasNewMedia = receiver.getSynchronizationSources().some(({ source }) => source === offeredSsrcs.get(receiver));
+  if (isDrained || hasNewMedia) reuseTimes.delete(receiver);
+  return reuseTimes.has(receiver);
 }
 
 // src/start-bitrate.ts
@@ -483,7 +447,7 @@ var Peer = class {
   #listener;
   #uplinks = [];
   #receivers = /* @__PURE__ */ new Map();
-  #groupIds = parseGroupIds("");
+  #groupIds = /* @__PURE__ */ new Map();
   #verificationCount = 0;
   constructor(transportId, configuration, startKbps, listener) {
     this.startKbps = startKbps;
@@ -513,10 +477,12 @@ var Peer = class {
   async answerOffer({ sdp, tracks = {} }) {
     await this.#applyRemoteDescription("offer", sdp);
     this.#receivers = /* @__PURE__ */ new Map();
-    this.#groupIds = parseGroupIds(sdp);
+    this.#groupIds = matchSections(sdp, /^a=msid:(\S+)/m);
+    const ssrcs = matchSections(sdp, /^a=ssrc:(\d+)/m);
     for (const { mid, receiver } of this.#connection.getTransceivers()) {
       const trackId = mid === null ? void 0 : tracks[mid];
       if (trackId) this.#receivers.set(trackId, receiver);
+      recordOfferedSsrc(receiver, Number(ssrcs.get(mid)));
     }
     return this.#applyLocalDescription(await this.#connection.createAnswer());
   }
@@ -656,6 +622,61 @@ async function readReceivedCounts(connection) {
 function restrictCodecs(transceiver) {
   const codecs = RTCRtpReceiver.getCapabilities(transceiver.receiver.track.kind)?.codecs ?? [];
   transceiver.setCodecPreferences(codecs.filter((codec) => MIME_TYPES.includes(codec.mimeType)));
+}
+function matchSections(sdp, pattern) {
+  return new Map(sdp.split("\nm=").map((section) => [/^a=mid:(\S+)/m.exec(section)?.[1], pattern.exec(section)?.[1]]));
+}
+
+// src/playout-delay.ts
+var MIN_CARRIED_DELAY_MS = 80;
+var MAX_TARGET_MS = 4e3;
+var INITIAL_BUFFER_DELAY_MS = 40;
+var DECAY_RATE = 1e-3;
+var CARRY_DURATION_MS = 12e4;
+var PlayoutDelayCarrier = class {
+  #delays = /* @__PURE__ */ new Map();
+  /** Takes every receiver of every transport. */
+  updateReceivers(samples) {
+    const measurements = samples.flatMap((sample) => this.#recordSample(sample) ?? []);
+    for (const measurement of measurements) measurement.delay.nextTargetMs = computeNextTargetMs(measurement, measurements);
+    for (const { trackId, receiver } of samples) {
+      const delay = this.#delays.get(trackId);
+      const targetMs = delay?.receiver === receiver ? computeRemainingTargetMs(delay) : delay?.nextTargetMs ?? 0;
+      if ((receiver.jitterBufferTarget ?? 0) !== targetMs) receiver.jitterBufferTarget = targetMs || null;
+    }
+    if (measurements.length === 0) return;
+    const trackIds = new Set(samples.map(({ trackId }) => trackId));
+    for (const trackId of this.#delays.keys()) {
+      if (!trackIds.has(trackId)) this.#delays.delete(trackId);
+    }
+  }
+  #recordSample({ trackId, receiver, groupId, stats }) {
+    if (!stats) return void 0;
+    const delay = this.#delays.get(trackId);
+    if (delay?.receiver !== receiver) {
+      const nextTargetMs = delay?.nextTargetMs ?? 0;
+      this.#delays.set(trackId, { receiver, stats, startTime: stats.timestamp, initialTargetMs: nextTargetMs, nextTargetMs });
+      return void 0;
+    }
+    const previous = delay.stats;
+    delay.stats = stats;
+    const getIncrease = (name) => (stats[name] ?? 0) - (previous[name] ?? 0);
+    const emittedCount = getIncrease("jitterBufferEmittedCount");
+    if (emittedCount <= 0) return void 0;
+    const targetMs = 1e3 * getIncrease("jitterBufferTargetDelay") / emittedCount;
+    return { delay, groupId, targetMs, minimumMs: 1e3 * getIncrease("jitterBufferMinimumDelay") / emittedCount };
+  }
+};
+function computeNextTargetMs({ delay, groupId, targetMs, minimumMs }, measurements) {
+  if (targetMs - minimumMs < MIN_CARRIED_DELAY_MS) return 0;
+  const { kind } = delay.receiver.track;
+  const paired = measurements.find((other) => other.groupId === groupId && other.delay.receiver.track.kind !== kind);
+  const differenceMs = paired ? Math.round(targetMs - paired.targetMs) : 0;
+  return differenceMs < MIN_CARRIED_DELAY_MS ? 0 : Math.min(differenceMs + INITIAL_BUFFER_DELAY_MS, MAX_TARGET_MS);
+}
+function computeRemainingTargetMs({ initialTargetMs, startTime, stats }) {
+  const elapsedMs = stats.timestamp - startTime;
+  return elapsedMs >= 0 && elapsedMs < CARRY_DURATION_MS ? Math.max(Math.round(initialTargetMs - DECAY_RATE * elapsedMs), 0) : 0;
 }
 
 // src/media.ts
@@ -2263,7 +2284,6 @@ var ReceiverChoice = class {
 
 // src/remote-track.ts
 var receiverOwners = /* @__PURE__ */ new WeakMap();
-var staleFrameTimestamps = /* @__PURE__ */ new WeakMap();
 var RemoteTrackHandle = class {
   constructor(id, kind, participant) {
     this.id = id;
@@ -2316,7 +2336,7 @@ var RemoteTrackHandle = class {
    */
   setReceivers(candidates) {
     for (const receiver of candidates) this.#takeReceiver(receiver);
-    const receivers = candidates.filter((receiver) => !staleFrameTimestamps.has(receiver));
+    const receivers = candidates.filter((receiver) => !pollStaleMedia(receiver));
     const [previous, previousReceivers] = [this.#receiver, this.#receivers];
     this.#receivers = receivers;
     this.#receiver = this.#choice.chooseReceiver(receivers, performance.now());
@@ -2347,12 +2367,7 @@ var RemoteTrackHandle = class {
   #takeReceiver(receiver) {
     const previousOwner = receiverOwners.get(receiver) ?? this;
     receiverOwners.set(receiver, this);
-    const getTimestamp = () => receiver.getSynchronizationSources()[0]?.rtpTimestamp;
-    if (previousOwner !== this && receiver.track.kind === "video" && isFirefox()) {
-      staleFrameTimestamps.set(receiver, getTimestamp());
-    } else if (staleFrameTimestamps.has(receiver) && ![void 0, staleFrameTimestamps.get(receiver)].includes(getTimestamp())) {
-      staleFrameTimestamps.delete(receiver);
-    }
+    if (previousOwner !== this && isFirefox()) recordReuse(receiver);
   }
   /** Adds before it removes, because an element ends when its stream has no track. */
   #setStreamTracks(tracks) {
