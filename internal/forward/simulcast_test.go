@@ -44,8 +44,8 @@ type browserLayer struct {
 type layerSubscriber struct {
 	vp8test.Decoder
 	context *srtp.Context
-	// seen has the datagrams that arrived. A protected frame and the last packet of a stopped layer have copies.
-	seen map[string]bool
+	// lastDatagram may be repeated in a later batch, as the tail probe of a stopped layer.
+	lastDatagram string
 }
 
 func createStandardContext(t testing.TB) *srtp.Context {
@@ -70,7 +70,7 @@ func newSimulcastRoom(t *testing.T, maxHeights ...uint16) *simulcastRoom {
 	for index, maxHeight := range maxHeights {
 		r.entries[index+1] = table.Transport{ID: uint64(index + 1), Downlinks: []table.Stream{{TrackID: camera, Video: true, SSRC: 200, PayloadType: 96}}}
 		r.entries[index+1].Preferences.Default.MaxHeight = maxHeight
-		r.subscribers = append(r.subscribers, &layerSubscriber{context: createStandardContext(t), seen: map[string]bool{}})
+		r.subscribers = append(r.subscribers, &layerSubscriber{context: createStandardContext(t)})
 	}
 	r.installKeys()
 	r.sendFrames(time.Second)
@@ -139,11 +139,12 @@ func (r *simulcastRoom) receiveDatagrams() {
 		}
 	})
 	for index, subscriber := range r.subscribers {
+		seen := map[string]bool{subscriber.lastDatagram: true} // A protected frame has duplicates.
 		r.readDatagrams(r.participants[index+1], func(data []byte) {
-			if transport.Classify(data) != transport.SRTP || subscriber.seen[string(data)] {
+			if transport.Classify(data) != transport.SRTP || seen[string(data)] {
 				return
 			}
-			subscriber.seen[string(data)] = true
+			seen[string(data)], subscriber.lastDatagram = true, string(data)
 			plaintext, err := subscriber.context.DecryptRTP(nil, data, nil)
 			require.NoError(r.t, err)
 			var packet rtp.Packet

@@ -186,7 +186,12 @@ func TestRepairedSourceLossesLeaveNoGapBetweenDroppedFrames(t *testing.T) {
 	})
 }
 
+// AllocsPerRun also counts the runtime's occasional allocations. One in the code under test shows in every run.
 func TestRewritingLayersDoesNotAllocate(t *testing.T) {
+	require.Zero(t, min(countRewriteAllocations(t), countRewriteAllocations(t), countRewriteAllocations(t), countRewriteAllocations(t)))
+}
+
+func countRewriteAllocations(t *testing.T) float64 {
 	session, encoder, now := newLoopbackSession(t), vp8test.Encoder{}, startTime
 	sender, buffer := session.OpenSender(layeredStream), make([]byte, 0, udp.MaxDatagramBytes)
 	sender.EnableLayers()
@@ -196,9 +201,7 @@ func TestRewritingLayersDoesNotAllocate(t *testing.T) {
 		payloads = append(payloads, encoder.EncodeFrame(0, frame == 0, 1, 1000)[0].Payload)
 	}
 	index, sentCount := uint64(0), 0
-	// AllocsPerRun also counts the runtime's occasional allocations, which its integer mean over runCount removes.
-	const runCount = 5
-	require.Zero(t, testing.AllocsPerRun(runCount, func() {
+	allocationCount := testing.AllocsPerRun(1, func() {
 		for range 10_000 {
 			source := rtpstream.Packet{Index: index, Timestamp: 3000 * uint32(index), RandomAccess: index == 0, Payload: payloads[index%8]}
 			if packet, ok := sender.Rewrite(now, source); ok && session.EncryptRTP(now, buffer, sender, packet) != nil {
@@ -206,6 +209,7 @@ func TestRewritingLayersDoesNotAllocate(t *testing.T) {
 			}
 			index, now = index+1, now.Add(33*time.Millisecond)
 		}
-	}))
-	require.Equal(t, (runCount+1)*5_000, sentCount)
+	})
+	require.Equal(t, 10_000, sentCount)
+	return allocationCount
 }
