@@ -40,6 +40,6 @@ On a real cluster, a copy of each check of a Go client came 8 ms before the orig
 
 **Fix.** After a reversal, that address is selected only once the client's has been silent for 500 ms. A plain hold-down would still allow four moves a second. The bound on a forged delay of a switch is unchanged.
 
-**What remains.** Each new source address of copies still moves the path once.
+Copies with [changing source ports](bug-copies-from-many-ports.md) needed a further fix.
 
 **Test.** `TestOvertakingCopiesMoveThePathOnlyOnce`.

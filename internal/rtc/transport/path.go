@@ -22,7 +22,7 @@ const (
 //   - a replayed check;
 //   - a packet from an address whose nomination the client has superseded, however late it arrives;
 //   - a packet from an address that was deselected within addressHoldDown, for clients that do not number nominations;
-//   - a packet from an address whose move was reversed, until the selected one has been silent for addressHoldDown;
+//   - after a reversed move, a packet from any other address, until the selected one has been silent for addressHoldDown;
 //   - a check without USE-CANDIDATE while the selected address is in use: full ICE agents send those on their backup pairs.
 type Path[Address comparable] struct {
 	selected pathAddress[Address]
@@ -52,8 +52,8 @@ type pathAddress[Address comparable] struct {
 	// a NAT's rebinding, starts with that of the selected one.
 	nomination   uint32
 	deselectedAt time.Time
-	// isReversed lasts from the reversal of a move to the address until the next move to it.
-	isReversed bool
+	// isCopied lasts from a reversal that restores the address until the next move to it. Copies can have any source.
+	isCopied bool
 }
 
 // PathUpdate is the effect of one packet on a Path.
@@ -108,8 +108,8 @@ func (p *Path[Address]) ReverseMove(now time.Time, source Address, datagram []by
 		return a.address == source && a.nomination == p.selected.nomination
 	})
 	if i >= 0 {
-		p.selected.isReversed = true
 		p.selected, p.alternates[i] = p.alternates[i], p.selected
+		p.selected.isCopied = true
 		p.receivedAt, p.lastMove = move.receivedAt, reversibleMove[Address]{}
 	}
 	return i >= 0
@@ -134,7 +134,7 @@ func (p *Path[Address]) addAddress(source Address, nomination uint32) (entry *pa
 }
 
 func (p *Path[Address]) receivePacket(now time.Time, sender pathAddress[Address], datagram []byte, maySelect bool) (isMoved bool) {
-	maySelect = maySelect && (!sender.isReversed || now.Sub(p.receivedAt) >= addressHoldDown)
+	maySelect = maySelect && (!p.selected.isCopied || now.Sub(p.receivedAt) >= addressHoldDown)
 	switch {
 	case sender.address == p.selected.address:
 		isMoved = p.receivedAt.IsZero()
@@ -143,7 +143,7 @@ func (p *Path[Address]) receivePacket(now time.Time, sender pathAddress[Address]
 		if !p.lastMove.isReversible(now) {
 			p.lastMove = reversibleMove[Address]{p.selected.address, p.receivedAt, crc32.ChecksumIEEE(datagram)}
 		}
-		p.selected.deselectedAt, sender.isReversed = now, false
+		p.selected.deselectedAt, sender.isCopied = now, false
 		p.alternates = append(slices.DeleteFunc(p.alternates, func(a pathAddress[Address]) bool { return a.address == sender.address }), p.selected)
 		p.selected, isMoved = sender, true
 	default:

@@ -37,12 +37,31 @@ func TestReplaysFromTheOldAddressDelayASwitchByAtMostTheHoldDown(t *testing.T) {
 }
 
 func TestOvertakingCopiesMoveThePathOnlyOnce(t *testing.T) {
-	var path Path[netip.AddrPort]
-	client, thirdParty, now := createAddress(1), createAddress(2), startTime
-	for number := range byte(20) {
-		path.ReceiveMedia(now, client, nil)
-		now = now.Add(addressHoldDown / 5)
-		require.Equal(t, number == 0, path.ReceiveMedia(now, thirdParty, []byte{number}).Moved)
-		require.Equal(t, number == 0, path.ReverseMove(now, client, []byte{number}))
+	for _, sourceCount := range []int{1, 3, 20} {
+		var path Path[netip.AddrPort]
+		client, now := createAddress(1), startTime
+		for number := range 20 {
+			path.ReceiveMedia(now, client, nil)
+			now = now.Add(addressHoldDown / 5)
+			datagram := []byte{byte(number)}
+			require.Equal(t, number == 0, path.ReceiveMedia(now, createAddress(uint16(2+number%sourceCount)), datagram).Moved, "%d sources", sourceCount)
+			require.Equal(t, number == 0, path.ReverseMove(now, client, datagram), "%d sources", sourceCount)
+		}
 	}
+}
+
+func TestCopiesDelayOnlyTheNextSwitchWithoutANominationNumber(t *testing.T) {
+	var path Path[netip.AddrPort]
+	wifi, cellular, datagram := createAddress(1), createAddress(3), []byte{1}
+	path.ReceiveMedia(startTime, wifi, nil)
+	path.ReceiveMedia(startTime, createAddress(2), datagram)
+	require.True(t, path.ReverseMove(startTime, wifi, datagram))
+	numbered := path
+	numbered.alternates = nil
+	require.True(t, numbered.ReceiveCheck(startTime, cellular, Check{nomination: 1}).Moved)
+
+	now := startTime.Add(addressHoldDown)
+	require.False(t, path.ReceiveMedia(now.Add(-1), cellular, nil).Moved)
+	require.True(t, path.ReceiveMedia(now, cellular, nil).Moved)
+	require.True(t, path.ReceiveMedia(now, createAddress(4), nil).Moved)
 }
