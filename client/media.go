@@ -72,6 +72,9 @@ func (d *driver) executeMediaEffect(effect clientstate.Effect) {
 		if effect.SendID != 0 && effect.SendID != d.selection.SendID {
 			d.session.config.Trace.reportActivated(effect)
 		}
+		if effect.Activation.Number != 0 {
+			d.session.remoteTracks.recordSuspectedOwner()
+		}
 		d.selection = effect
 		d.publishRoute()
 	case clientstate.MovePlanned:

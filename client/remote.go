@@ -21,6 +21,8 @@ type remoteTracks struct {
 	tracks map[string]*remoteTrack
 	// Until plannedMoveEndsAt, no late packet is dropped.
 	plannedMoveEndsAt time.Time
+	// isOwnerSuspected lasts from a standby's activation until the next planned move. No packet waits for such an owner.
+	isOwnerSuspected bool
 }
 
 type remoteTrack struct {
@@ -139,7 +141,13 @@ func (r *remoteTracks) isMutedOrUnsubscribed(track *remoteTrack) bool {
 func (r *remoteTracks) recordPlannedMove() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.plannedMoveEndsAt = time.Now().Add(maxPlannedMoveDuration)
+	r.plannedMoveEndsAt, r.isOwnerSuspected = time.Now().Add(maxPlannedMoveDuration), false
+}
+
+func (r *remoteTracks) recordSuspectedOwner() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isOwnerSuspected = true
 }
 
 // splicePacket appends what the application receives because packet has arrived. hasLatePacket tells that
@@ -151,7 +159,7 @@ func (r *remoteTracks) splicePacket(output []Packet, transportID uint64, packet 
 	if track == nil || track.splicer == nil {
 		return output, false
 	}
-	if !track.holdPacket(now, transportID, packet, now.Before(r.plannedMoveEndsAt)) {
+	if !track.holdPacket(now, transportID, packet, now.Before(r.plannedMoveEndsAt) && !r.isOwnerSuspected) {
 		output, hasLatePacket = r.appendPacket(output, now, transportID, packet)
 	}
 	output, hasLateDuePacket := r.appendDuePackets(output, now, track)

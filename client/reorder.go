@@ -39,12 +39,13 @@ func (t *remoteTrack) holdPacket(now time.Time, transportID uint64, packet Packe
 }
 
 // takeDuePackets removes the held packets if their wait has ended.
-func (t *remoteTrack) takeDuePackets(now time.Time) (due []deferredPacket) {
+func (t *remoteTrack) takeDuePackets(now time.Time, isOwnerSuspected bool) (due []deferredPacket) {
 	b := &t.reorder
 	if len(b.held) == 0 {
 		return nil
 	}
-	if first := b.held[0]; !now.Before(b.deadline) || len(b.held) >= maxHeldPacketCount || !t.splicer.MayOvertake(now, first.transportID, first.RTP) {
+	hasExpired := isOwnerSuspected || !now.Before(b.deadline) || len(b.held) >= maxHeldPacketCount
+	if first := b.held[0]; hasExpired || !t.splicer.MayOvertake(now, first.transportID, first.RTP) {
 		due, b.held = b.held, nil
 	}
 	return due
@@ -77,7 +78,7 @@ func (r *remoteTracks) releasePackets(trackID string, track *remoteTrack) (_ []P
 
 // appendDuePackets requires the mutex.
 func (r *remoteTracks) appendDuePackets(output []Packet, now time.Time, track *remoteTrack) (_ []Packet, hasLatePacket bool) {
-	for _, due := range track.takeDuePackets(now) {
+	for _, due := range track.takeDuePackets(now, r.isOwnerSuspected) {
 		var isLate bool
 		output, isLate = r.appendPacket(output, now, due.transportID, due.Packet)
 		hasLatePacket = hasLatePacket || isLate

@@ -19,8 +19,8 @@ import (
 // frameArrival is a frame of one packet. Frames are 20 ms apart.
 type frameArrival struct{ milliseconds, transportID, frameIndex int }
 
-// These values of frameIndex stand for roster events.
-const muteEvent, unmuteEvent = -1, -2
+// These values of frameIndex stand for roster events, the activation of a standby, and another planned move.
+const muteEvent, unmuteEvent, activationEvent, moveEvent = -1, -2, -3, -4
 
 // playPlannedMove returns the frame indexes and the times of the OnPacket calls. A track with getPictureID is video.
 func playPlannedMove(t *testing.T, arrivals []frameArrival, getPictureID func(frameIndex int) int) (frameIndexes, milliseconds []int) {
@@ -39,11 +39,19 @@ func playPlannedMove(t *testing.T, arrivals []frameArrival, getPictureID func(fr
 		}}}
 		s.route.Store(&route{})
 		s.remoteTracks.addStreams([]table.Stream{{TrackID: "track", Video: getPictureID != nil}})
-		(&driver{session: s}).executeMediaEffect(clientstate.MovePlanned{})
+		d := &driver{session: s}
+		d.executeMediaEffect(clientstate.MovePlanned{})
 		packetCounts := map[int]uint16{}
 		for _, arrival := range arrivals {
 			time.Sleep(time.Duration(arrival.milliseconds)*time.Millisecond - time.Since(start))
-			if arrival.frameIndex < 0 {
+			switch arrival.frameIndex {
+			case activationEvent:
+				d.executeMediaEffect(clientstate.SelectTransports{Activation: protocol.Activation{Epoch: 1, Number: 1}})
+				continue
+			case moveEvent:
+				d.executeMediaEffect(clientstate.MovePlanned{})
+				continue
+			case muteEvent, unmuteEvent:
 				tracks := []protocol.Track{{ID: "track", Muted: arrival.frameIndex == muteEvent}}
 				s.setRoster(roster.New(s.roster.Sequence+1, []protocol.Participant{{Identity: "tutor", Tracks: tracks}}))
 				continue
@@ -80,6 +88,15 @@ func TestPlannedMoveDeliversFramesInOrder(t *testing.T) {
 		},
 		"an earlier mute does not prevent the wait": {
 			[]frameArrival{{0, 0, muteEvent}, {0, 0, unmuteEvent}, {0, 1, 0}, {20, 1, 1}, {60, 2, 3}, {90, 1, 2}}, nil, []int{0, 20, 90, 90},
+		},
+		"a crash during the move causes no wait": {
+			[]frameArrival{{0, 1, 0}, {20, 1, 1}, {90, 0, activationEvent}, {100, 2, 5}}, nil, []int{0, 20, 100},
+		},
+		"an activation that a packet has overtaken ends the wait": {
+			[]frameArrival{{0, 1, 0}, {20, 1, 1}, {100, 2, 5}, {110, 0, activationEvent}, {120, 2, 6}}, nil, []int{0, 20, 120, 120},
+		},
+		"an earlier crash does not prevent the wait": {
+			[]frameArrival{{0, 0, activationEvent}, {0, 0, moveEvent}, {0, 1, 0}, {20, 1, 1}, {60, 2, 3}, {90, 1, 2}}, nil, []int{0, 20, 90, 90},
 		},
 		"each late packet extends the wait": {
 			[]frameArrival{{0, 1, 0}, {20, 1, 1}, {80, 2, 4}, {300, 1, 2}, {500, 1, 3}}, nil, []int{0, 20, 300, 500, 500},
