@@ -12,4 +12,4 @@
 
 **Cost.** A dead connection of a client with working media stays open until the client resumes or its queue overflows. A page without any media still loses its connection, and a standby closes its own after 10 s.
 
-**Tests.** `TestBlockedPageKeepsItsConnectionWhileItsMediaArrives` and web/test/browser/presence.test.js.
+**Tests.** `TestBlockedPageKeepsItsConnectionWhileItsMediaArrives` and web/test/browser/presence.test.js. `TestKnownIssueBlockedPageWithoutMediaLosesItsConnection` shows [what remains](bug-blocked-page-without-media.md).

@@ -68,3 +68,15 @@ func TestKnownIssueRoomDoesNotMoveForMediaIfNoNodeAcceptsAFeed(t *testing.T) {
 	require.NotContains(t, alice.listLinks(), candidateLink)
 	require.Nil(t, f.handover)
 }
+
+// Only media tells a blocked page from a dead connection.
+func TestKnownIssueBlockedPageWithoutMediaLosesItsConnection(t *testing.T) {
+	f := newFixture(t)
+	alice := f.openConnection("alice", protocol.Hello{Join: &protocol.Join{}, Generation: 1})
+	alice.silent = true
+	f.advanceTime(2500 * time.Millisecond)
+	require.Empty(t, alice.errorCode)
+	f.advanceTime(time.Second)
+	require.Equal(t, protocol.CodeRetry, alice.errorCode)
+	require.Len(t, f.readStoredRoom().State.Sessions(), 1)
+}
