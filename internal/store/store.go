@@ -52,6 +52,7 @@ type Store interface {
 	// ForceDeleteRoom deletes a room's owner record and log without reading them, which fences its owner.
 	// It is the operator's remedy for an unreadable room, and succeeds if the room does not exist.
 	// If receipt has an ID, it is written with the deletion, and nothing is deleted if that ID exists.
+	// Without a Condition in receipt, it returns ErrFenced if the room is claimed during the call.
 	ForceDeleteRoom(ctx context.Context, room string, receipt Receipt) error
 	// PutReceipt writes receipt unless its ID exists.
 	PutReceipt(ctx context.Context, receipt Receipt) error
@@ -95,6 +96,16 @@ type Receipt struct {
 	ID, Value string
 	// IsOptional lets ForceDeleteRoom omit the receipt if the store is full.
 	IsOptional bool
+	// Condition, if set, must hold unless ID exists. Otherwise the call changes nothing and returns ErrFenced.
+	Condition *RoomUnchanged
+}
+
+// RoomUnchanged is the condition that neither the owner record nor the log of Room has an entry from after Revision.
+type RoomUnchanged struct {
+	Room     string
+	Revision int64
+	// IgnoresCommits omits the log of a room that has an owner record. Only ForceDeleteRoom supports it.
+	IgnoresCommits bool
 }
 
 // Upgrade is the state of the upgrade from the previous release.

@@ -19,8 +19,26 @@ func (s *Store) PutReceipt(ctx context.Context, receipt store.Receipt) error {
 		return err
 	}
 	key := receiptPrefix + receipt.ID
-	_, err := s.execute(ctx, transaction{conditions: []clientv3.Cmp{requireMissing(key)}, onSuccess: []clientv3.Op{clientv3.OpPut(key, receipt.Value)}})
+	write := transaction{onSuccess: []clientv3.Op{clientv3.OpPut(key, receipt.Value)}}
+	if receipt.Condition != nil {
+		write.conditions = requireUnchanged(*receipt.Condition)
+	}
+	return s.executeWithoutReceipt(ctx, key, write)
+}
+
+// executeWithoutReceipt runs write unless receiptKey exists. It returns store.ErrFenced if only the conditions of write fail.
+func (s *Store) executeWithoutReceipt(ctx context.Context, receiptKey string, write transaction) error {
+	write.conditions, write.onFailure = append(write.conditions, requireMissing(receiptKey)), []clientv3.Op{clientv3.OpGet(receiptKey)}
+	result, err := s.execute(ctx, write)
+	if err == nil && !result.succeeded && result.getModRevision(0) == 0 {
+		return store.ErrFenced
+	}
 	return err
+}
+
+func requireUnchanged(condition store.RoomUnchanged) []clientv3.Cmp {
+	keys := newRoomKeys(condition.Room)
+	return []clientv3.Cmp{requireRevision(keys.owner, "<", condition.Revision+1), requireRevision(keys.logPrefix, "<", condition.Revision+1).WithPrefix()}
 }
 
 // trimReceipts deletes all but the newest store.MaxReceiptCount.

@@ -1,6 +1,7 @@
 package etcdstore
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -179,8 +180,8 @@ func (s *Store) DeleteRoom(ctx context.Context, fence store.Fence) error {
 	return s.deleteOwnership(ctx, fence, clientv3.OpDelete(newRoomKeys(fence.Room).logPrefix, clientv3.WithPrefix()))
 }
 
-// ForceDeleteRoom implements store.Store. The deletion requires that the room has not been claimed or
-// released since the call read the revision, so a late duplicate cannot delete a new room of that name.
+// ForceDeleteRoom implements store.Store. The deletion requires that the room has not been claimed
+// since the revision of its condition, so a late duplicate cannot delete a new room of that name.
 func (s *Store) ForceDeleteRoom(ctx context.Context, room string, receipt store.Receipt) error {
 	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
 	defer cancel()
@@ -192,26 +193,21 @@ func (s *Store) ForceDeleteRoom(ctx context.Context, room string, receipt store.
 		}
 		writes = append(writes, clientv3.OpPut(receiptKey, receipt.Value))
 	}
-	for {
-		current, err := s.executeOperations(ctx, requestTimeout, clientv3.OpGet(keys.owner, clientv3.WithKeysOnly()), clientv3.OpGet(receiptKey))
-		if err != nil || current.getModRevision(1) != 0 {
-			return err
-		}
-		conditions := []clientv3.Cmp{requireMissing(keys.owner), requireRevision(keys.logPrefix, "<", current.revision+1).WithPrefix()}
-		if owners := current.getEntries(0); len(owners) > 0 {
-			conditions = []clientv3.Cmp{requireRevision(keys.owner, "=", owners[0].ModRevision)}
-		}
-		result, err := s.execute(ctx, transaction{
-			conditions: append(conditions, requireMissing(receiptKey)),
-			onSuccess:  writes,
-			timeout:    bulkTimeout,
-		})
-		if errors.Is(err, rpctypes.ErrNoSpace) && receipt.IsOptional && writes[len(writes)-1].IsPut() {
-			writes = writes[:len(writes)-1]
-		} else if err != nil || result.succeeded {
-			return err
-		}
+	current, err := s.executeOperations(ctx, requestTimeout, clientv3.OpGet(keys.owner, clientv3.WithKeysOnly()), clientv3.OpGet(receiptKey))
+	if err != nil || current.getModRevision(1) != 0 {
+		return err
 	}
+	condition := cmp.Or(receipt.Condition, &store.RoomUnchanged{Room: room, Revision: current.revision, IgnoresCommits: true})
+	write := transaction{conditions: requireUnchanged(*condition), onSuccess: writes, timeout: bulkTimeout}
+	if epoch := current.getModRevision(0); condition.IgnoresCommits && epoch != 0 && epoch <= condition.Revision {
+		write.conditions = []clientv3.Cmp{requireRevision(keys.owner, "=", epoch)}
+	}
+	err = s.executeWithoutReceipt(ctx, receiptKey, write)
+	if errors.Is(err, rpctypes.ErrNoSpace) && receipt.IsOptional && receipt.ID != "" {
+		write.onSuccess = writes[:len(writes)-1]
+		err = s.executeWithoutReceipt(ctx, receiptKey, write)
+	}
+	return err
 }
 
 // deleteOwnership deletes the owner record and runs logOperations, if fence holds.

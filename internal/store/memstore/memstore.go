@@ -36,6 +36,8 @@ type room struct {
 	ownership store.Ownership
 	log       store.Log
 	nextIndex uint64
+	// commitRevision is that of the last commit.
+	commitRevision int64
 }
 
 // New returns an empty store.
@@ -76,6 +78,7 @@ func (s *Store) Commit(_ context.Context, commit store.Commit) error {
 	case exists && r.matchesFence(commit.Fence):
 		s.revision++
 		r.applyCommit(commit)
+		r.commitRevision = s.revision
 		return nil
 	case exists && r.hasBatch(commit.NextIndex, commit.Epoch):
 		return nil
@@ -118,24 +121,38 @@ func (s *Store) GetReceipt(_ context.Context, id string) (string, error) {
 func (s *Store) PutReceipt(_ context.Context, receipt store.Receipt) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.addReceipt(receipt)
-	return nil
+	_, err := s.addReceipt(receipt)
+	return err
 }
 
-func (s *Store) addReceipt(receipt store.Receipt) (isAdded bool) {
-	_, exists := s.receipts[receipt.ID]
-	if !exists {
+// addReceipt only checks the condition of a receipt without an ID.
+func (s *Store) addReceipt(receipt store.Receipt) (isNew bool, err error) {
+	if _, exists := s.receipts[receipt.ID]; exists {
+		return false, nil
+	}
+	if receipt.Condition != nil && !s.isUnchanged(*receipt.Condition) {
+		return false, store.ErrFenced
+	}
+	if receipt.ID != "" {
 		s.receipts[receipt.ID] = receipt.Value
 	}
-	return !exists
+	return true, nil
+}
+
+func (s *Store) isUnchanged(condition store.RoomUnchanged) bool {
+	if r, isOwned := s.rooms[condition.Room]; isOwned {
+		return r.ownership.Epoch <= condition.Revision && (condition.IgnoresCommits || r.commitRevision <= condition.Revision)
+	}
+	r := s.released[condition.Room]
+	return r == nil || r.commitRevision <= condition.Revision
 }
 
 // ForceDeleteRoom implements store.Store.
 func (s *Store) ForceDeleteRoom(_ context.Context, room string, receipt store.Receipt) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if receipt.ID != "" && !s.addReceipt(receipt) {
-		return nil
+	if isNew, err := s.addReceipt(receipt); !isNew {
+		return err
 	}
 	if r, isOwned := s.rooms[room]; isOwned {
 		return s.deleteOwnership(store.Fence{Room: room, Epoch: r.ownership.Epoch, NextIndex: r.nextIndex})

@@ -33,6 +33,7 @@ func RunContract(t *testing.T, s store.Store) {
 		{"release with a snapshot", testReleaseWithSnapshot},
 		{"forced deletion", testForcedDeletion},
 		{"receipts", testReceipts},
+		{"receipt conditions", testReceiptConditions},
 		{"commit size limit", testCommitSizeLimit},
 		{"room names are independent", testRoomNamesAreIndependent},
 		{"node removal", testNodeRemoval},

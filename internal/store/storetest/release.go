@@ -72,3 +72,38 @@ func testReceipts(t *testing.T, s store.Store) {
 		require.Equal(t, expected, value)
 	}
 }
+
+func testReceiptConditions(t *testing.T, s store.Store) {
+	buildReceipt := func(id string) store.Receipt {
+		ownership, err := s.GetOwnership(t.Context(), t.Name())
+		require.NoError(t, err)
+		return store.Receipt{ID: id, Value: id, Condition: &store.RoomUnchanged{Room: t.Name(), Revision: ownership.Revision}}
+	}
+	requireRefusal := func(receipt store.Receipt) {
+		require.ErrorIs(t, s.PutReceipt(t.Context(), receipt), store.ErrFenced)
+		require.ErrorIs(t, s.ForceDeleteRoom(t.Context(), t.Name(), receipt), store.ErrFenced)
+		value, err := s.GetReceipt(t.Context(), receipt.ID)
+		require.NoError(t, err)
+		require.Empty(t, value)
+	}
+	saved, beforeClaim := buildReceipt("saved"), buildReceipt("before claim")
+	require.NoError(t, s.PutReceipt(t.Context(), saved))
+	fence := ClaimRoom(t, s, t.Name(), 0)
+	require.NoError(t, s.PutReceipt(t.Context(), saved))
+	beforeClaim.Condition.IgnoresCommits = true
+	requireRefusal(beforeClaim)
+
+	beforeCommit := buildReceipt("before commit")
+	AppendBatches(t, s, &fence, 1)
+	requireRefusal(beforeCommit)
+	require.NoError(t, s.ReleaseRoom(t.Context(), store.Release{Fence: fence, ExpiresAt: time.Now().Add(time.Hour)}))
+	beforeCommit.Condition.IgnoresCommits = true
+	requireRefusal(beforeCommit)
+
+	fence.Epoch = ClaimRoom(t, s, t.Name(), 0).Epoch
+	deletion := buildReceipt("conditional deletion")
+	AppendBatches(t, s, &fence, 1)
+	deletion.Condition.IgnoresCommits = true
+	require.NoError(t, s.ForceDeleteRoom(t.Context(), t.Name(), deletion))
+	RequireLog(t, s, t.Name(), store.Log{})
+}
