@@ -232,3 +232,14 @@ func TestMoveToThePreviousReleaseWaitsForNoLink(t *testing.T) {
 	requests := filterRoomInputs[replica.PrepareHandover](f)
 	require.Equal(t, replica.PrepareHandover{Target: peerA}, requests[len(requests)-1])
 }
+
+func TestDrainedNodeSweepsOnlyIfEveryRunningNodeIsDrained(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.stepAgent(cluster.Drain{})
+	f.renewingPeers = []store.Node{peerA}
+	f.advanceTime(7 * time.Second)
+	require.Empty(t, filterEffects[cluster.SweepNode](f))
+
+	f.publishKnownSweep(0, 2, peerA)
+	f.losePeer(peerB)
+}

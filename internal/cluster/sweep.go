@@ -63,7 +63,8 @@ func (a *Agent) sweepLapsedNodes() {
 		case lapse == nil:
 		case node != nil && a.isSuccessorOf(node):
 			a.emit(RemoveNode{Lapse: *lapse})
-		case !a.isSweeperOf(incarnation):
+		// If every running node is drained, each of them sweeps.
+		case len(a.peers) > 0 && !a.isSweeperOf(incarnation):
 		case node == nil || node.Swept && a.advanceRemoval(node):
 			a.emit(RemoveNode{Lapse: *lapse})
 		case !node.Swept:
