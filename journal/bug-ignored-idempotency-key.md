@@ -25,6 +25,6 @@ Tests: `TestRefusedRequestStaysRefusedUnderItsKey` and `TestKeyOfAModerationIsRe
 
 ## A forced deletion without a key ran twice
 A lead of the independent tester of the recorded histories, who also showed the forgotten 404 above on a cluster. If the store's reply was lost, the node repeated the deletion, and erased a room that had reopened meanwhile.
-The node now generates a receipt. A full store refuses any write, so there the deletion omits it and can still run twice.
+The node now generates a receipt. A full store refuses any write, so there the deletion omits it, and [recognizes the reopened room instead](bug-repeated-deletion-in-full-store.md).
 
 Tests: `TestForcedDeletionWithoutAKeyIsNotRepeatedAfterALostReply` and `TestForcedDeletionOmitsAnOptionalReceiptInAFullStore`.

@@ -49,7 +49,7 @@ An abandoned `room unban`, `move`, `force-delete`, `node undrain` or `node remov
 **No fix exists for a request without the header.** In one run a backend sends an unban, abandons it and sends a ban, and a proxy delivers the unban last. In another it sends the
 ban and then the unban. Every node receives the same bytes at the same times, and the second run must end unbanned. `TestKnownIssueRequestThatIsDelayedBeforeTheNodeFollowsALaterOne` shows it.
 
-A late `upgrade finalize` is not ordered: no command is its opposite, and it fails while an old node runs. A forced deletion checks its precondition just before its transaction, not in it.
+A late `upgrade finalize` is not ordered: no command is its opposite, and it fails while an old node runs.
 
 **Cost.** A write of the command line takes one more round trip and store read, and one more attempt (100 ms) if it opens a room. It fails if an attempt needs over 5 s to reach the owner,
 or if a conflicting command arrives during every round trip for 15 s.
@@ -60,5 +60,5 @@ or if a conflicting command arrives during every round trip for 15 s.
 opened it again. A room that had no owner now waits 5 s for its first commit. `TestBanOverASlowLinkOpensTheRoom` shows it.
 
 **Two more,** found by the independent tester of this fix at a round trip of 150 ms. A forced deletion never succeeded in a room with 20 commits a second, because its checksum covered the log's positions.
-And ten mutes a second superseded every attempt of a ban or a close. The checksum now covers only what limits tokens, and a mute supersedes only mutes. The cost: a late close or deletion forgets a later mute,
-together with its session. Tests: `TestPreconditionOfAForcedDeletionHoldsUntilTokensAreLimited` and `TestMuteSupersedesOnlyMutes`.
+And ten mutes a second superseded every attempt of a ban or a close. The checksum now covers only what limits tokens, and a mute supersedes only mutes. That let [a late close forget a mute](bug-late-close-forgets-mute.md)
+and [a late deletion end the next lesson](bug-late-forced-deletion.md), and [a reservation](bug-starved-admin-write.md) has replaced it.

@@ -29,6 +29,8 @@ type ModerateRoom struct {
 	Moderate replica.Moderate
 	// Revision is 0 in the commands of the previous release, which are not ordered.
 	Revision int64
+	// HasPrecondition tells that each attempt takes a round trip to the request's sender.
+	HasPrecondition bool
 	// Tag belongs to the driver.
 	Tag any
 }
@@ -76,13 +78,16 @@ type drainHistory struct {
 type commandAttempt struct {
 	identity string
 	revision int64
-	// isMute marks an attempt that supersedes only mutes. Otherwise frequent mutes would starve a ban or a close from
-	// a distant sender. Only a close forgets a mute, and it ends the muted session.
+	// isMute marks an attempt that supersedes only mutes and closes, because no other command forgets a mute.
 	isMute bool
 }
 
 func (c commandAttempt) isSupersededBy(other commandAttempt) bool {
-	return other.revision >= c.revision && (c.isMute || !other.isMute) && (c.identity == other.identity || c.identity == "" || other.identity == "")
+	return other.revision >= c.revision && c.canUndo(other)
+}
+
+func (c commandAttempt) canUndo(other commandAttempt) bool {
+	return c.identity == "" || other.identity == "" || c.identity == other.identity && (c.isMute || !other.isMute)
 }
 
 // isExpired uses the real clock, so that a pause counts. A revision was read after the request of any renewal at or below it.
@@ -110,11 +115,19 @@ func (a *Agent) handleModerateRoom(command ModerateRoom) error {
 		return fmt.Errorf("%w: node %q, room %q", ErrNotOwner, a.self.Name, command.Room)
 	}
 	moderation := command.Moderate.Command
-	err := a.admitCommand(&running.moderations, running.id.Epoch, commandAttempt{moderation.Identity, command.Revision, moderation.Action == room.ModerationMute})
-	if err == nil {
-		a.emit(SendToRoom{Room: command.Room, Input: command.Moderate})
+	key, attempt := moderation.IdempotencyKey, commandAttempt{moderation.Identity, command.Revision, moderation.Action == room.ModerationMute}
+	if running.reservations.blocksAttempt(a.uptime, key, attempt) {
+		return fmt.Errorf("%w: node %q awaits the next attempt of a conflicting command", ErrStaleCommand, a.self.Name)
 	}
-	return err
+	if err := a.admitCommand(&running.moderations, running.id.Epoch, attempt); err != nil {
+		if (command.HasPrecondition || attempt.identity == "") && !a.isExpired(attempt) && attempt.revision >= running.id.Epoch {
+			running.reservations.recordRefusal(a.uptime, key, attempt)
+		}
+		return err
+	}
+	running.reservations.removeKey(a.uptime, key)
+	a.emit(SendToRoom{Room: command.Room, Input: command.Moderate})
+	return nil
 }
 
 func (a *Agent) handleSetDraining(command SetDraining) error {

@@ -124,7 +124,7 @@ func TestNewAttemptOfASupersededDrainIsRefused(t *testing.T) {
 	require.False(t, f.agent.Status().Draining)
 }
 
-func TestMuteSupersedesOnlyMutes(t *testing.T) {
+func TestMuteSupersedesOnlyMutesAndCloses(t *testing.T) {
 	f := newFixture(t)
 	id := f.createRooms(1)[0]
 	f.advanceTime(time.Second)
@@ -139,7 +139,8 @@ func TestMuteSupersedesOnlyMutes(t *testing.T) {
 		{room.ModerationMute, "alice", 4, cluster.ErrStaleCommand},
 		{room.ModerationMute, "alice", 6, nil},
 		{room.ModerationUnban, "alice", 1, cluster.ErrStaleCommand},
-		{room.ModerationClose, "", 3, nil},
+		{room.ModerationClose, "", 3, cluster.ErrStaleCommand},
+		{room.ModerationClose, "", 7, nil},
 	} {
 		f.effects = nil
 		moderate := replica.Moderate{Command: room.Moderation{Action: attempt.action, Identity: attempt.identity}}

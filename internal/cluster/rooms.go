@@ -27,6 +27,7 @@ type runningRoom struct {
 	confirmation confirmation
 
 	moderations, moveCommands commandHistory
+	reservations              reservations
 	// isClaimRequested tells that a Handover of this epoch has been sent, and may still arrive.
 	isClaimRequested bool
 

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/auth"
@@ -110,6 +111,20 @@ type Receipt struct {
 func (s State) HasReceipt(idempotencyKey string) bool {
 	_, found := s.findReceipt(computeDigest(idempotencyKey))
 	return found
+}
+
+// DescribeVersion returns text that changes with the instance, with each Moderation, and when the oldest session ends
+// or an empty room gets one. Other joins and the participants' requests leave it unchanged.
+func (s State) DescribeVersion() string {
+	var lastReceipt Receipt
+	if len(s.receipts) > 0 {
+		lastReceipt = *s.receipts[len(s.receipts)-1]
+	}
+	var occupancy any = s.Sequence
+	if len(s.sessions) > 0 {
+		occupancy = slices.MinFunc(s.sessions, func(x, y *Session) int { return x.JoinedAt.Compare(y.JoinedAt) }).SecretHash
+	}
+	return fmt.Sprint(s.Instance, lastReceipt.keyDigest, lastReceipt.expiresAt.UnixMilli(), occupancy)
 }
 
 func (s State) findReceipt(keyDigest digest) (*Receipt, bool) {

@@ -1,7 +1,6 @@
 package room
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/wovenleaf/rsfu/auth"
@@ -66,17 +65,6 @@ func (r *Restriction) applyMutes(track protocol.Track) protocol.Track {
 // Restrictions returns those that hold at the time now, least recently changed first. They must not be modified.
 func (s State) Restrictions(now time.Time) []*Restriction {
 	return copyWithout(s.restrictions, func(restriction *Restriction) bool { return !restriction.ExpiresAt.After(now) })
-}
-
-// DescribeTokenLimits returns text that changes with the closure and with each command about an identity whose tokens are limited.
-func (s State) DescribeTokenLimits() string {
-	limits := map[string]string{}
-	for _, restriction := range s.restrictions {
-		if restriction.limitsTokens() {
-			limits[restriction.Identity] = fmt.Sprint(restriction.Grants, restriction.Banned, restriction.RemovedAt.UnixMilli(), restriction.ExpiresAt.UnixMilli())
-		}
-	}
-	return fmt.Sprint(s.closure.ClosedAt.UnixMilli(), limits)
 }
 
 // findRestriction returns a copy of the identity's restriction, or else an empty one.

@@ -6,6 +6,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,4 +29,14 @@ func TestKnownIssueRequestThatIsDelayedBeforeTheNodeFollowsALaterOne(t *testing.
 	require.NoError(t, err)
 	require.Contains(t, status, "200")
 	require.Equal(t, room.ModerationUnban, f.commands[1].Moderation.Action)
+}
+
+func TestKnownIssueLateTransactionOfABusyRoomsDeletionErasesALaterBan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, "algebra")
+		deleteRoom := f.delayDeletion(3)
+		f.commitChanges(buildModeration(room.ModerationBan))
+		require.NoError(t, deleteRoom())
+		require.Empty(t, f.readLog().Batches)
+	})
 }

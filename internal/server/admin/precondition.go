@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -70,22 +71,26 @@ func (s *Server) applyPrecondition(handle handler) http.HandlerFunc {
 
 // readPrecondition returns the precondition that holds for request now.
 func (s *Server) readPrecondition(request *http.Request) (int64, error) {
-	// No room has the empty name, so this record cannot be unreadable.
-	ownership, err := s.readOwnership(request.Context(), "")
+	revision, err := s.readRevision(request.Context())
 	if err == nil && strings.HasSuffix(request.Pattern, "/force-delete") {
-		return s.readRoomChecksum(request.Context(), request.PathValue("room")), nil
+		return computeRoomChecksum(s.store.ReadLog(request.Context(), request.PathValue("room"))), nil
 	}
+	return revision, err
+}
+
+func (s *Server) readRevision(ctx context.Context) (int64, error) {
+	// No room has the empty name, so this record cannot be unreadable.
+	ownership, err := s.readOwnership(ctx, "")
 	return ownership.Revision, err
 }
 
-// readRoomChecksum returns the precondition of a forced deletion, which has no receiver to order it. It is positive, and
-// changes with the room's instance and its limits on tokens. A read error counts as a state, because it must not prevent the deletion.
-func (s *Server) readRoomChecksum(ctx context.Context, roomName string) int64 {
-	log, err := s.store.ReadLog(ctx, roomName)
+// computeRoomChecksum returns the precondition of a forced deletion, which has no receiver to order it. It is positive, and
+// changes as room.State.DescribeVersion does. A readErr counts as a state, because it must not prevent the deletion.
+func computeRoomChecksum(log store.Log, readErr error) int64 {
 	checksum := fnv.New32a()
-	_, _ = fmt.Fprintln(checksum, err == nil)
+	_, _ = fmt.Fprintln(checksum, readErr == nil)
 	if state, isReadable := restoreIfReadable(log); isReadable {
-		_, _ = fmt.Fprintln(checksum, state.Instance, state.DescribeTokenLimits())
+		_, _ = fmt.Fprintln(checksum, state.DescribeVersion())
 	} else {
 		for _, batch := range log.Batches {
 			_, _ = fmt.Fprintln(checksum, log.InstanceOffset, batch.Epoch, batch.Index)

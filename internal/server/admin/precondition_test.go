@@ -1,7 +1,6 @@
 package admin_test
 
 import (
-	"context"
 	"errors"
 	"math"
 	"net/http"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/server/admin"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/internal/store/storetest"
@@ -73,57 +71,5 @@ func TestLateRemovalKeepsANodeThatWasLostAfterIt(t *testing.T) {
 		require.Equal(t, http.StatusServiceUnavailable, f.sendRequest("DELETE", "/v1/nodes/"+node.Name, "", preconditionHeader, precondition).Code)
 		require.Len(t, f.store.ListRecords().Nodes, 1)
 		require.NoError(t, f.sendOrderedCall("DELETE", "nodes", node.Name))
-	})
-}
-
-// lostReplyStore loses the reply to its first forced deletion, after which it calls reopenRoom.
-type lostReplyStore struct {
-	admin.Store
-	reopenRoom func()
-}
-
-func (s *lostReplyStore) ForceDeleteRoom(ctx context.Context, roomName string, receipt store.Receipt) error {
-	err := s.Store.ForceDeleteRoom(ctx, roomName, receipt)
-	if s.reopenRoom != nil {
-		s.reopenRoom()
-		s.reopenRoom, err = nil, context.DeadlineExceeded
-	}
-	return err
-}
-
-func TestForcedDeletionWithoutAKeyIsNotRepeatedAfterALostReply(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		for _, hasPrecondition := range []bool{false, true} {
-			f := newFixture(t, "algebra")
-			f.createServer(&lostReplyStore{f.store, func() { f.storeReleasedRoom("algebra", time.Now()) }})
-			if hasPrecondition {
-				require.NoError(t, f.sendOrderedCall("POST", "rooms", "algebra", "force-delete"))
-			} else {
-				require.Equal(t, http.StatusOK, f.sendRequest("POST", "/v1/rooms/algebra/force-delete", "").Code)
-			}
-			require.Contains(t, f.sendRequest("GET", "/v1/rooms/algebra/restrictions", "").Body.String(), "alice")
-		}
-	})
-}
-
-func TestPreconditionOfAForcedDeletionHoldsUntilTokensAreLimited(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const path = "/v1/rooms/algebra/force-delete"
-		for action, expectedStatus := range map[room.ModerationAction]int{
-			room.ModerationMute: 200, room.ModerationBan: 503, room.ModerationRemove: 503, room.ModerationSetGrants: 503, room.ModerationClose: 503,
-		} {
-			f := newFixture(t)
-			fence := storetest.ClaimRoom(t, f.store, "algebra", 0)
-			commitModeration := func(moderation room.Moderation) {
-				batch := room.State{}.BeginBatch(fence.Epoch, time.Now())
-				batch.Moderate(moderation)
-				require.NoError(t, f.store.Commit(t.Context(), store.Commit{Fence: fence, Data: batch.Batch.Encode()}))
-				fence.NextIndex++
-			}
-			commitModeration(room.Moderation{Action: room.ModerationSetGrants, Identity: "bob"})
-			precondition := f.sendRequest("POST", path, "", preconditionHeader, "0").Header().Get(preconditionHeader)
-			commitModeration(room.Moderation{Action: action, Identity: "alice"})
-			require.Equal(t, expectedStatus, f.sendRequest("POST", path, "", preconditionHeader, precondition).Code, action)
-		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -15,7 +16,7 @@ import (
 )
 
 // A move, a forced deletion, a drain and a moderation of an absent room leave nothing in a room's log, so the store
-// keeps their idempotency keys. Each key has a receipt from its first request and, for a move, another with the result.
+// keeps their idempotency keys. Each key has a receipt from its first request and, for a move or a refused drain, another with the result.
 const resultReceiptSuffix = "/result"
 
 // receipt is the value of a store.Receipt.
@@ -29,13 +30,16 @@ type receipt struct {
 	FirstRevision int64 `json:"first_revision,omitempty"`
 	// Refusal is the response to every request with the key.
 	Refusal *protocol.Error `json:"refusal,omitempty"`
+
+	// condition is that of the write, and is not stored.
+	condition *store.RoomUnchanged
 }
 
 var errKeyReused = protocol.Errorf(room.CodeIdempotencyKeyReused, "idempotency key was used for a different command")
 
 func (r receipt) encode(id string) store.Receipt {
 	value, _ := json.Marshal(r)
-	return store.Receipt{ID: id, Value: string(value)}
+	return store.Receipt{ID: id, Value: string(value), Condition: r.condition}
 }
 
 // getReceiptID returns "" for a request without an idempotency key.
@@ -47,8 +51,19 @@ func getReceiptID(request *http.Request) string {
 	return fmt.Sprintf("%.16x", sha256.Sum256([]byte(request.PathValue("room")+"\n"+key)))
 }
 
+// getResultReceiptID returns "" for a request without an idempotency key.
+func getResultReceiptID(request *http.Request) string {
+	if id := getReceiptID(request); id != "" {
+		return id + resultReceiptSuffix
+	}
+	return ""
+}
+
 // readReceipt returns the zero receipt if there is none, and fails if it belongs to another command or has a Refusal.
 func (s *Server) readReceipt(ctx context.Context, id, command string) (stored receipt, err error) {
+	if id == "" {
+		return stored, nil
+	}
 	value, err := retryUntilFinal(ctx, func() (string, error) { return s.store.GetReceipt(ctx, id) })
 	if err != nil || value == "" {
 		return stored, err
@@ -66,20 +81,50 @@ func (s *Server) saveReceipt(ctx context.Context, id string, proposed receipt) (
 	if stored, err := s.readReceipt(ctx, id, proposed.Command); err != nil || stored.Command != "" {
 		return stored, err
 	}
-	if _, err := retryUntilFinal(ctx, func() (any, error) { return nil, s.store.PutReceipt(ctx, proposed.encode(id)) }); err != nil {
+	if _, err := retryUntilFinal(ctx, func() (any, error) { return nil, s.store.PutReceipt(ctx, proposed.encode(id)) }); errors.Is(err, store.ErrFenced) {
+		return receipt{}, fmt.Errorf("room %q was claimed after revision %d", proposed.condition.Room, proposed.condition.Revision)
+	} else if err != nil {
 		return receipt{}, err
 	}
 	return s.readReceipt(ctx, id, proposed.Command)
 }
 
-// saveRefusal returns err. If that is a refusal that depends on the cluster's state, it first becomes the receipt id,
-// so that a delayed request with the same key does not take effect after it.
-func (s *Server) saveRefusal(ctx context.Context, id, command string, err error) error {
-	if id == "" || err == nil || !slices.Contains([]protocol.ErrorCode{CodeNotFound, CodeNoTarget, CodeAmbiguousNode}, classifyError(err).Code) {
+// isStateRefusal reports whether err is a refusal that depends on the cluster's state.
+func isStateRefusal(err error) bool {
+	return err != nil && slices.Contains([]protocol.ErrorCode{CodeNotFound, CodeNoTarget, CodeAmbiguousNode}, classifyError(err).Code)
+}
+
+// saveRefusal returns err. If isStateRefusal(err), it first becomes the receipt id, so that a delayed request with
+// the same key does not take effect after it. If condition fails, the error asks for another attempt.
+func (s *Server) saveRefusal(ctx context.Context, id, command string, condition *store.RoomUnchanged, err error) error {
+	if id == "" || !isStateRefusal(err) {
 		return err
 	}
-	_, receiptErr := s.saveReceipt(ctx, id, receipt{Command: command, Refusal: classifyError(err)})
+	_, receiptErr := s.saveReceipt(ctx, id, receipt{Command: command, Refusal: classifyError(err), condition: condition})
 	return cmp.Or(receiptErr, err)
+}
+
+// requireUnclaimed returns the condition of a refusal for a room without an owner. After a claim, another request
+// with the same key may already have passed its read of the receipt.
+func requireUnclaimed(ownership store.Ownership) *store.RoomUnchanged {
+	return &store.RoomUnchanged{Room: ownership.Room, Revision: ownership.Revision}
+}
+
+// saveDrainRefusal is saveRefusal for the err that an attempt of a drain has derived from the records at revision.
+func (s *Server) saveDrainRefusal(request *http.Request, revision int64, err error) error {
+	ctx, id, command := request.Context(), getReceiptID(request), describeRequest(request)
+	if id == "" {
+		return err
+	}
+	first, receiptErr := s.saveReceipt(ctx, id, receipt{Command: command, Refusal: classifyError(err)})
+	switch {
+	case receiptErr != nil:
+		return receiptErr
+	case first.FirstRevision > revision:
+		return fmt.Errorf("another request with this key has found the node after revision %d", revision)
+	default:
+		return s.saveRefusal(ctx, getResultReceiptID(request), command, nil, err)
+	}
 }
 
 // refuseModerationKey fails if the room's log has the request's key. An unreadable log must not prevent a forced deletion.
@@ -99,6 +144,11 @@ func (s *Server) refuseModerationKey(request *http.Request) error {
 // describeRequest returns the Command of the receipt of a drain or a moderation.
 func describeRequest(request *http.Request) string {
 	return request.Method + " " + request.URL.Path
+}
+
+// describeMove returns the Command of the receipts of a move.
+func describeMove(command Command) string {
+	return "move " + command.Move.Node
 }
 
 // saveDrainReceipt returns the receipt of the first request with the same key. Without a key it has no FirstOwner.
@@ -123,7 +173,7 @@ func (s *Server) isMoveFinished(request *http.Request) (bool, error) {
 
 // moveRoomOnce is executeMove for a request with the receipt id.
 func (s *Server) moveRoomOnce(request *http.Request, id string, command Command) (*Room, error) {
-	ctx, description := request.Context(), "move "+command.Move.Node
+	ctx, description := request.Context(), describeMove(command)
 	finished, err := s.readReceipt(ctx, id+resultReceiptSuffix, description)
 	if err != nil || finished.Result != nil {
 		return finished.Result, err
@@ -137,9 +187,12 @@ func (s *Server) moveRoomOnce(request *http.Request, id string, command Command)
 		return nil, err
 	}
 	moved, err := s.executeMove(request, command, started.FirstOwner)
-	if err != nil {
-		return nil, s.saveRefusal(ctx, id+resultReceiptSuffix, description, err)
+	result := receipt{Command: description, Result: &moved}
+	if isStateRefusal(err) {
+		result = receipt{Command: description, Refusal: classifyError(err)}
+	} else if err != nil {
+		return nil, err
 	}
-	finished, err = s.saveReceipt(ctx, id+resultReceiptSuffix, receipt{Command: description, Result: &moved})
+	finished, err = s.saveReceipt(ctx, id+resultReceiptSuffix, result)
 	return finished.Result, err
 }

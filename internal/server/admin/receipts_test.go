@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -149,4 +150,69 @@ func TestKeyOfAModerationIsRefusedForOtherCommandsAndTheReverse(t *testing.T) {
 	}
 	require.Equal(t, http.StatusOK, f.sendRequest("POST", "/v1/rooms/algebra/force-delete", "", "Idempotency-Key", "deletion").Code)
 	require.Equal(t, http.StatusUnprocessableEntity, f.sendRequest("PUT", "/v1/rooms/algebra/bans/alice", "", "Idempotency-Key", "deletion").Code)
+}
+
+// delayedReceiptStore calls beforeWrite before its first PutReceipt with a refusal.
+type delayedReceiptStore struct {
+	admin.Store
+	beforeWrite func()
+}
+
+func (s *delayedReceiptStore) PutReceipt(ctx context.Context, receipt store.Receipt) error {
+	if beforeWrite := s.beforeWrite; beforeWrite != nil && strings.Contains(receipt.Value, "refusal") {
+		s.beforeWrite = nil
+		beforeWrite()
+	}
+	return s.Store.PutReceipt(ctx, receipt)
+}
+
+func TestRefusalDoesNotFollowTheSuccessOfAnotherRequestWithItsKey(t *testing.T) {
+	for _, test := range []struct{ method, path, body string }{
+		{"POST", "/v1/rooms/later/close", ""},
+		{"POST", "/v1/rooms/later/move", `{"node": "second"}`},
+		{"POST", "/v1/rooms/algebra/move", `{"node": "second"}`},
+		{"DELETE", "/v1/nodes/second/drain", ""},
+	} {
+		t.Run(test.path, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t, "algebra")
+				f.results = []admin.CommandResult{{ModerationResult: room.ModerationResult{Error: protocol.Errorf(admin.CodeNoTarget, "unknown")}}}
+				requireSuccess := func() {
+					require.Equal(t, http.StatusOK, f.sendRequest(test.method, test.path, test.body, "Idempotency-Key", "1").Code)
+				}
+				f.createServer(&delayedReceiptStore{f.store, func() {
+					f.results = nil
+					f.claimRoom("later", "second")
+					require.NoError(t, f.store.PutNode(t.Context(), store.NodeRecord{Node: storetest.NewNode("second")}))
+					requireSuccess()
+				}})
+				requireSuccess()
+				requireSuccess()
+			})
+		})
+	}
+}
+
+func TestMoveOfARoomThatOpensBeforeItsRefusalIsSavedIsExecuted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.createServer(&delayedReceiptStore{f.store, func() { f.claimRoom("later", "first") }})
+		require.Equal(t, http.StatusOK, f.sendRequest("POST", "/v1/rooms/later/move", `{"node": "second"}`, "Idempotency-Key", "1").Code)
+	})
+}
+
+func TestRefusalOfARepeatedDrainIsSaved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, node := newFixture(t), storetest.NewNode("first")
+		sendDrain := func() int { return f.sendRequest("PUT", "/v1/nodes/first/drain", "", "Idempotency-Key", "1").Code }
+		require.NoError(t, f.store.PutNode(t.Context(), store.NodeRecord{Node: node}))
+		require.Equal(t, http.StatusServiceUnavailable, sendDrain())
+		f.storeSweptNode(node)
+		require.Equal(t, http.StatusNotFound, sendDrain())
+
+		f.commands = nil
+		require.NoError(t, f.store.PutNode(t.Context(), store.NodeRecord{Node: node}))
+		require.Equal(t, http.StatusNotFound, sendDrain())
+		require.Empty(t, f.commands)
+	})
 }

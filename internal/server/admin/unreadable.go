@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"net/http"
 
 	"github.com/wovenleaf/rsfu/internal/room"
@@ -23,22 +24,78 @@ func (s *Server) forceDeleteRoom(request *http.Request) (any, error) {
 	if err := s.refuseModerationKey(request); err != nil {
 		return nil, err
 	}
-	// The server and the store repeat a deletion whose reply is lost, so it needs a receipt without a key too.
-	proposed := deletion.encode(cmp.Or(id, rand.Text()))
-	proposed.IsOptional = id == ""
-	_, err := retryUntilFinal(ctx, func() (any, error) {
-		if precondition := getPrecondition(ctx); precondition != 0 && precondition != s.readRoomChecksum(ctx, deleted.Name) {
-			if stored, err := s.store.GetReceipt(ctx, proposed.ID); stored != "" || err != nil {
-				return nil, err
-			}
-			return nil, errOutdatedPrecondition
-		}
-		return nil, s.store.ForceDeleteRoom(ctx, deleted.Name, proposed)
-	})
+	// The server and the store repeat a deletion whose reply is lost, so it has a receipt without a key too.
+	attempts := forcedDeletion{server: s, roomName: deleted.Name, receipt: deletion.encode(cmp.Or(id, rand.Text()))}
+	attempts.receipt.IsOptional = id == ""
+	_, err := retryUntilFinal(ctx, func() (any, error) { return nil, attempts.attemptDeletion(ctx) })
 	if err == nil && id != "" {
-		_, err = s.readReceipt(ctx, id, deletion.Command)
+		_, err = s.saveReceipt(ctx, id, deletion)
 	}
 	return deleted, err
+}
+
+// maxStrictDeletionCount is how often a change of the room may refuse a forced deletion before that ignores commits.
+const maxStrictDeletionCount = 3
+
+// forcedDeletion has the state of one request's attempts. Each transaction requires that the room is unchanged since
+// it was checked, so one that arrives late erases nothing newer.
+type forcedDeletion struct {
+	server   *Server
+	roomName string
+	receipt  store.Receipt
+	// firstRevision precedes the first transaction.
+	firstRevision int64
+	refusalCount  int
+}
+
+func (d *forcedDeletion) attemptDeletion(ctx context.Context) error {
+	revision, err := d.server.readRevision(ctx)
+	if err != nil {
+		return err
+	}
+	if isDeleted, err := d.checkRoom(ctx, revision); isDeleted || err != nil {
+		return err
+	}
+	if err = d.server.store.ForceDeleteRoom(ctx, d.roomName, d.receipt); errors.Is(err, store.ErrFenced) {
+		d.refusalCount++
+		return fmt.Errorf("room %q has changed after revision %d", d.roomName, d.receipt.Condition.Revision)
+	}
+	return err
+}
+
+// checkRoom reads the room after revision, and sets the condition of the next transaction. isDeleted tells that the
+// room has been empty since firstRevision. In a full store that is the only trace of a deletion whose reply was lost.
+func (d *forcedDeletion) checkRoom(ctx context.Context, revision int64) (isDeleted bool, err error) {
+	isRepeated, precondition := d.firstRevision != 0, getPrecondition(ctx)
+	if isRepeated || precondition != 0 {
+		log, readErr := d.server.store.ReadLog(ctx, d.roomName)
+		state, _ := restoreIfReadable(log)
+		switch {
+		case isRepeated && readErr != nil && !store.IsPermanent(readErr):
+			revision = d.receipt.Condition.Revision
+		case isRepeated && state.Instance-log.InstanceOffset > d.firstRevision:
+			return true, nil
+		case isRepeated && readErr == nil && len(log.Batches) == 0:
+			// At most an owner record remains, and any commit belongs to the next instance.
+			d.refusalCount = 0
+		case precondition != 0 && precondition != computeRoomChecksum(log, readErr):
+			if stored, err := d.server.store.GetReceipt(ctx, d.receipt.ID); stored != "" || err != nil {
+				return err == nil, err
+			}
+			d.reportRefusal(ctx)
+			return false, errOutdatedPrecondition
+		}
+	}
+	d.firstRevision = cmp.Or(d.firstRevision, revision)
+	d.receipt.Condition = &store.RoomUnchanged{Room: d.roomName, Revision: revision, IgnoresCommits: d.refusalCount >= maxStrictDeletionCount}
+	return false, nil
+}
+
+// reportRefusal lets the owner, if it runs the room, delay the moderations that would outdate the next precondition too.
+func (d *forcedDeletion) reportRefusal(ctx context.Context) {
+	if ownership, err := d.server.store.GetOwnership(ctx, d.roomName); err == nil && ownership.Epoch != 0 {
+		_, _ = d.server.peers.SendCommand(ctx, ownership.Owner, Command{Room: d.roomName, RefusedDeletion: &struct{}{}})
+	}
 }
 
 // restoreIfReadable counts a log whose replay panics as unreadable, because a forced deletion is the remedy for it.

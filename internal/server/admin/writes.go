@@ -16,16 +16,20 @@ import (
 
 // Command is a write that one node has to carry out. Exactly one of the pointers is set.
 type Command struct {
-	// Room is set with Moderation and Move, which go to its owner.
+	// Room is set with Moderation, Move and RefusedDeletion, which go to its owner.
 	Room       string           `json:"room,omitempty"`
 	Moderation *room.Moderation `json:"moderation,omitempty"`
 	Move       *MoveRequest     `json:"move,omitempty"`
 	Draining   *bool            `json:"draining,omitempty"`
+	// RefusedDeletion tells the owner that the precondition of a forced deletion was outdated.
+	RefusedDeletion *struct{} `json:"refused_deletion,omitempty"`
 	// Incarnation is the expected receiver of Draining.
 	Incarnation string `json:"incarnation,omitempty"`
 	// Revision is that of the read of the store that preceded this attempt. With it the receiver refuses an
 	// attempt that arrives late.
 	Revision int64 `json:"revision,omitempty"`
+	// HasPrecondition tells that each attempt takes a round trip to the request's sender.
+	HasPrecondition bool `json:"has_precondition,omitempty"`
 	// FirstRevision is the Revision of the first attempt of a Draining, or of the first request with its key.
 	FirstRevision int64 `json:"first_revision,omitempty"`
 }
@@ -53,8 +57,7 @@ func (s *Server) newModerationHandler(action room.ModerationAction) handler {
 		if err != nil {
 			return nil, err
 		}
-		result, err := s.moderateRoom(request, Command{Room: request.PathValue("room"), Moderation: &moderation})
-		return result, s.saveRefusal(request.Context(), getReceiptID(request), describeRequest(request), err)
+		return s.moderateRoom(request, Command{Room: request.PathValue("room"), Moderation: &moderation})
 	}
 }
 
@@ -76,9 +79,9 @@ func (s *Server) moderateRoom(request *http.Request, command Command) (room.Mode
 func (s *Server) attemptModeration(request *http.Request, command Command) (result room.ModerationResult, err error) {
 	ctx := request.Context()
 	ownership, err := s.readOwnership(ctx, command.Room)
-	if id := getReceiptID(request); id != "" && err == nil {
+	if err == nil {
 		// This follows the read of the revision, as in isMoveFinished.
-		_, err = s.readReceipt(ctx, id, describeRequest(request))
+		_, err = s.readReceipt(ctx, getReceiptID(request), describeRequest(request))
 	}
 	if err != nil {
 		return result, err
@@ -88,7 +91,7 @@ func (s *Server) attemptModeration(request *http.Request, command Command) (resu
 	}
 	if !command.Moderation.Action.LimitsIdentity() {
 		if _, err := s.readState(ctx, ownership); err != nil {
-			return result, err
+			return result, s.saveRefusal(ctx, getReceiptID(request), describeRequest(request), requireUnclaimed(ownership), err)
 		}
 	}
 	s.openRoom(command.Room)
@@ -140,6 +143,7 @@ func (s *Server) executeMove(request *http.Request, command Command, firstOwner 
 		ownership, err := s.readOwnership(ctx, command.Room)
 		if err == nil && ownership.Epoch == 0 {
 			err = protocol.Errorf(CodeNotFound, "no node runs room %q", command.Room)
+			return room.ModerationResult{}, s.saveRefusal(ctx, getResultReceiptID(request), describeMove(command), requireUnclaimed(ownership), err)
 		}
 		firstOwner, firstEpoch = cmp.Or(firstOwner, ownership.Owner.Incarnation), cmp.Or(firstEpoch, ownership.Epoch)
 		isAtTarget := ownership.Owner.Name == command.Move.Node || command.Move.Node != "" && ownership.Owner.Incarnation == command.Move.Node ||
@@ -178,14 +182,20 @@ func (s *Server) refuseAmbiguousTarget(ctx context.Context, name string) error {
 func (s *Server) newDrainHandler(draining bool) handler {
 	return func(request *http.Request) (any, error) {
 		ctx, acknowledgedIncarnation, first := request.Context(), "", receipt{}
-		node, err := retryUntilFinal(ctx, func() (Node, error) {
+		return retryUntilFinal(ctx, func() (Node, error) {
 			records, err := s.readRecords(ctx)
+			if err == nil {
+				_, err = s.readReceipt(ctx, getResultReceiptID(request), describeRequest(request))
+			}
 			if err != nil {
 				return Node{}, err
 			}
 			node, err := selectNode(request.PathValue("node"), records)
-			if err != nil || node.Draining == draining && node.Incarnation == acknowledgedIncarnation {
-				return node, err
+			if err != nil {
+				return node, s.saveDrainRefusal(request, records.Revision, err)
+			}
+			if node.Draining == draining && node.Incarnation == acknowledgedIncarnation {
+				return node, nil
 			}
 			if first.FirstRevision == 0 {
 				if first, err = s.saveDrainReceipt(request, records.Revision, node.Incarnation); err != nil {
@@ -202,7 +212,6 @@ func (s *Server) newDrainHandler(draining bool) handler {
 			}
 			return node, cmp.Or(err, fmt.Errorf("node %q has not updated its record", node.Name))
 		})
-		return node, s.saveRefusal(ctx, getReceiptID(request), describeRequest(request), err)
 	}
 }
 
@@ -213,7 +222,7 @@ func (s *Server) sendCommand(ctx context.Context, target store.Node, command Com
 		// It is from a lost store, and would supersede every later command.
 		return room.ModerationResult{}, errOutdatedPrecondition
 	}
-	command.Revision = cmp.Or(precondition, command.Revision)
+	command.Revision, command.HasPrecondition = cmp.Or(precondition, command.Revision), precondition != 0
 	result, err := s.peers.SendCommand(ctx, target, command)
 	switch {
 	case err != nil:

@@ -23,6 +23,8 @@ func (n *node) executeCommand(ctx context.Context, command admin.Command) (resul
 		} else if err != nil {
 			result.Error = protocol.Errorf(protocol.CodeRetry, "%v", err)
 		}
+	case command.RefusedDeletion != nil:
+		n.sendToAgent(cluster.RefusedDeletion{Room: command.Room})
 	case command.Draining != nil:
 		errs := make(chan error, 1)
 		n.sendToAgent(cluster.SetDraining{
@@ -52,7 +54,7 @@ func receiveError(ctx context.Context, errs <-chan error) error {
 func (n *node) moderateRoom(ctx context.Context, command admin.Command) admin.CommandResult {
 	errs, results := make(chan error, 1), make(chan replica.ModerationReply, 1)
 	moderate := replica.Moderate{Command: *command.Moderation, Tag: results}
-	n.sendToAgent(cluster.ModerateRoom{Room: command.Room, Moderate: moderate, Revision: command.Revision, Tag: errs})
+	n.sendToAgent(cluster.ModerateRoom{Room: command.Room, Moderate: moderate, Revision: command.Revision, HasPrecondition: command.HasPrecondition, Tag: errs})
 	if err := receiveError(ctx, errs); err != nil {
 		return admin.NewRetryResult("%v", err)
 	}

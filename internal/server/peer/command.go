@@ -27,7 +27,7 @@ func (execute CommandExecutor) ServeHTTP(response http.ResponseWriter, request *
 // SendCommand implements admin.Peers.
 func (c *Client) SendCommand(ctx context.Context, target store.Node, command admin.Command) (result admin.CommandResult, err error) {
 	timeout := placementCommandTimeout
-	if command.Moderation != nil {
+	if command.Moderation != nil || command.RefusedDeletion != nil {
 		// The room of a paused owner moves within a second, and the command has to follow it.
 		timeout = c.timeout
 	}

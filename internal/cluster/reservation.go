@@ -1,0 +1,56 @@
+package cluster
+
+import (
+	"slices"
+	"time"
+)
+
+// An attempt in transit cannot be told from an abandoned one, so a conflicting command always supersedes it. Frequent
+// commands would therefore starve a distant sender. Once two attempts of a request are refused, the owner refuses the
+// conflicting commands instead, until the third arrives. Safety does not depend on this.
+
+// deletionKey stands for the idempotency key of every forced deletion. It is no valid key.
+const deletionKey = "\xff"
+
+// RefusedDeletion is the Input that reports an outdated precondition of a forced deletion of Room.
+type RefusedDeletion struct{ Room string }
+
+func (input RefusedDeletion) applyTo(a *Agent) {
+	if running := a.running[input.Room]; running != nil && !running.reservations.blocksAttempt(a.uptime, deletionKey, commandAttempt{}) {
+		running.reservations.recordRefusal(a.uptime, deletionKey, commandAttempt{})
+	}
+}
+
+// reservation is the last refused attempt of the request with the idempotency key.
+type reservation struct {
+	key       string
+	attempt   commandAttempt
+	refusedAt time.Duration
+	// blocksUntil is 0 after every other refusal, so that a request that never succeeds does not starve the others.
+	blocksUntil time.Duration
+}
+
+type reservations []reservation
+
+func (r *reservations) blocksAttempt(uptime time.Duration, key string, attempt commandAttempt) bool {
+	return slices.ContainsFunc(*r, func(other reservation) bool {
+		return uptime < other.blocksUntil && other.key != key && other.attempt.canUndo(attempt)
+	})
+}
+
+// recordRefusal waits for the next attempt twice as long as this one took.
+func (r *reservations) recordRefusal(uptime time.Duration, key string, attempt commandAttempt) {
+	refused := reservation{key: key, attempt: attempt, refusedAt: uptime}
+	for _, previous := range *r {
+		if interval := uptime - previous.refusedAt; previous.key == key && previous.blocksUntil == 0 && interval < maxCommandAge {
+			refused.blocksUntil = uptime + min(2*interval, maxCommandAge)
+		}
+	}
+	r.removeKey(uptime, key)
+	*r = append(*r, refused)
+}
+
+// removeKey also removes the expired reservations.
+func (r *reservations) removeKey(uptime time.Duration, key string) {
+	*r = slices.DeleteFunc(*r, func(other reservation) bool { return other.key == key || uptime-other.refusedAt >= maxCommandAge })
+}

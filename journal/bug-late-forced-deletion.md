@@ -1,0 +1,29 @@
+# An abandoned forced deletion ended the next lesson
+
+**Found by** the independent tester of the recorded histories.
+
+**Symptom.** A forced deletion got its precondition while the stored room was empty. A tutor joined 7 s later, and the delayed request then ended the lesson. A precondition also held again after a ban and an unban.
+
+**Cause.** The checksum covered only the room's instance and its current limits on tokens. Neither changes with a new lesson, and the limits can return to an earlier value.
+
+| Option | Problem |
+| --- | --- |
+| Cover the log's position | It never holds in a room with 20 commits a second |
+| Cover whether the room has participants | That is the same in two consecutive lessons |
+| A time limit | It compares the clocks of two nodes, and a lesson can start within it |
+| Cover the last command's receipt and the oldest session or, in an empty room, the last event | Chosen |
+
+**Fix.** `State.DescribeVersion`. Each command appends a receipt, so no value returns. A room whose oldest session lives has not been empty.
+Frequent commands would now starve the deletion, which [a reservation](bug-starved-admin-write.md) prevents.
+
+The check also preceded the store's transaction by any time. That transaction now requires that the room has neither a claim nor a commit from after the check.
+
+**Open.** A room that always has a commit in flight would refuse every such transaction, so after three refusals it requires only the same owner. If that transaction is delayed on its way to the store, it erases
+later commands. An etcd transaction cannot tell a command's commit from a participant's, unless each moderation writes one more key, which a node of a57428b would not.
+Fencing the owner first would stop the commits, but the owner claims the room again at once, and a deletion that is then refused would have interrupted the lesson. Neither was built.
+`TestKnownIssueLateTransactionOfABusyRoomsDeletionErasesALaterBan` shows it.
+
+**Cost.** One more store read, and up to three more attempts of 100 ms in a busy room. A distant sender's deletion gets `retry` for as long as the oldest session ends during every round trip.
+
+**Tests.** `TestPreconditionOfAForcedDeletionHoldsUntilACommandOrTheNextLesson`, `TestLateTransactionOfAForcedDeletionKeepsALaterBan`, `TestForcedDeletionSucceedsIfACommitPrecedesEachTransaction`,
+and `receipt conditions` in the store's contract.
