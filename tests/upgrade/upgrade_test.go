@@ -60,6 +60,23 @@ func buildCommand(t *testing.T, directory, name string) (binary string) {
 	return filepath.Join(directory, name)
 }
 
+// releaseBinary is the result of buildRelease. No test that calls it is parallel.
+var releaseBinary string
+
+// buildRelease builds the server of releaseCommit once, beside that of clustertest.BuildBinary.
+func buildRelease(t *testing.T) string {
+	if releaseBinary == "" {
+		content, err := os.ReadFile(buildCommand(t, extractRelease(t, releaseCommit), "rsfu"))
+		require.NoError(t, err)
+		path, err := filepath.Abs(filepath.Join("..", "..", "bin", "rsfu-"+releaseCommit))
+		require.NoError(t, err)
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
+		require.NoError(t, os.WriteFile(path, content, 0o755))
+		releaseBinary = path
+	}
+	return releaseBinary
+}
+
 // lesson is a room in which the tutor sends audio and the student keeps changing its mute flag.
 type lesson struct {
 	name                     string
@@ -175,7 +192,7 @@ func startClusterWithReceiver(t *testing.T, binary string) (*localcluster.Cluste
 }
 
 func TestUpgradeRollbackAndSecondUpgrade(t *testing.T) {
-	release, current := buildCommand(t, extractRelease(t, releaseCommit), "rsfu"), clustertest.BuildBinary(t)
+	release, current := buildRelease(t), clustertest.BuildBinary(t)
 	c, messages := startClusterWithReceiver(t, release)
 	var lessons []*lesson
 	for _, name := range roomNames {
