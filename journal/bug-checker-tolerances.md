@@ -11,4 +11,4 @@
 
 A limit of 2 s for every restore was rejected: check 3 also covers overlapping faults, links with 400 ms and 10% loss, and keyframes that take a second to send, for which nothing promises 2 s.
 
-**Not fixed.** A history lacks evidence of whether a node was overloaded, so one needless pause of 20 s passes. The report counts it as an exemption and as frozen video.
+One needless pause of 20 s still passed, which needed [evidence of overload](bug-checker-needless-pause.md) in the history.

@@ -67,7 +67,7 @@ func (m *member) sendPacket(track protocol.Track) {
 		if isReachable && subscriber.droppedTrackID != track.ID &&
 			participant != nil && isSubscribed(participant, m.state[m.identity], track.ID) {
 			packet.Height = source.height
-			subscriber.record.RecordPacketReceived(track.ID, node.Name, packet, m.now)
+			subscriber.record.RecordPacketReceived(track.ID, node.Name, packet, m.now+subscriber.queueDelay)
 		}
 	}
 }

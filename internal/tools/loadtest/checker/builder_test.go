@@ -49,7 +49,9 @@ type member struct {
 	isConnected, hasEnded                               bool
 	// droppedTrackID names a track whose packets do not reach this client.
 	droppedTrackID string
-	sections       []section
+	// queueDelay is added to the arrival times of its packets.
+	queueDelay time.Duration
+	sections   []section
 	// standby is nil unless the member has a passive link.
 	standby  *standbyLink
 	offerIDs [sideCount]uint64

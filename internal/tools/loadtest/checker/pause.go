@@ -8,11 +8,10 @@ import (
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 )
 
-// A history does not show whether a node lacked CPU time. So a stream whose link has the capacity may be
-// paused for an allowance.
+// A stream whose link has the capacity may be paused for an allowance.
 const (
 	// basePauseAllowance is the time in which a node recovers from shedding all video. It applies to a
-	// lossless link, where nothing else can cause a pause.
+	// lossless link, and only after a cause that the history shows.
 	basePauseAllowance = 20 * time.Second
 	// lossyPauseAllowance applies where a node can mistake random loss or its own bursts for congestion.
 	lossyPauseAllowance = settleTimeout
@@ -104,6 +103,11 @@ func (r *room) checkPauses(s *stream, reachable intervalSet) {
 			"track %s from %s was paused for %v of %v on a link that could carry it", s.track.id, s.track.publisher.Identity, paused, total)
 		return
 	}
+	if paused := r.findNeedlessPauses(s).intersect(carriable...).sumDurations(); paused > observationMargin {
+		r.reportViolation(checkPackets, c, records,
+			"track %s from %s was paused for %v on a lossless link, without a delay or an outage before it", s.track.id, s.track.publisher.Identity, paused)
+		return
+	}
 	if period, isFlapping := findFlapping(s.pauses); isFlapping {
 		r.reportViolation(checkPackets, c, records,
 			"track %s from %s was paused %d times between %v and %v", s.track.id, s.track.publisher.Identity, flappingPauseCount, period.start, period.end)
@@ -116,6 +120,19 @@ func (r *room) checkPauses(s *stream, reachable intervalSet) {
 			r.countExemption(exemptPauseInAllowance)
 		}
 	}
+}
+
+// findNeedlessPauses returns the parts of the pauses on a lossless link that follow neither delayed packets in the
+// room, which a lack of CPU time causes, nor an outage of the subscriber, which loses packets.
+func (r *room) findNeedlessPauses(s *stream) intervalSet {
+	if s.subscriber.Lossy || !r.run.HasDelayRecords {
+		return nil
+	}
+	var recoveries []interval
+	for _, cause := range slices.Concat(r.delayed, s.subscriber.mediaOutages) {
+		recoveries = append(recoveries, interval{cause.start - observationMargin, cause.end + basePauseAllowance})
+	}
+	return s.pauses.intersect(interval{0, never}.subtract(mergeIntervals(recoveries...))...)
 }
 
 func findFlapping(pauses intervalSet) (period interval, found bool) {

@@ -29,6 +29,15 @@ func (m *member) pauseTrack(trackID string, duration time.Duration) {
 	m.advance(3 * time.Second)
 }
 
+// queuePackets makes the packets of duration arrive 40 ms late, as from an overloaded node.
+func (m *member) queuePackets(duration time.Duration) {
+	m.advance(packetInterval)
+	m.queueDelay = 40 * time.Millisecond
+	m.advance(duration)
+	m.queueDelay = 0
+	m.advance(packetInterval)
+}
+
 // The three tracks of a builder need 15 kbit/s.
 const smallLinkKbps, largeLinkKbps = 12, 30
 
@@ -43,6 +52,7 @@ func TestPausedPacketsAndExemptionsAreCounted(t *testing.T) {
 	carol := b.joinWithDownlink(smallLinkKbps)
 	carol.dropPackets("voice")
 	carol.pauseTrack("camera", 2*time.Second)
+	b.bob.queuePackets(time.Second)
 	b.bob.pauseTrack("camera", time.Second)
 	result := b.finishRun()
 
@@ -53,7 +63,14 @@ func TestPausedPacketsAndExemptionsAreCounted(t *testing.T) {
 
 func TestAnnouncedPauseExcusesMissingVideo(t *testing.T) {
 	for name, build := range map[string]func(b *builder){
-		"within the allowance": func(b *builder) { b.bob.pauseTrack("camera", basePauseAllowance) },
+		"within the allowance after a delay": func(b *builder) {
+			b.bob.queuePackets(time.Second)
+			b.bob.pauseTrack("camera", basePauseAllowance)
+		},
+		"after another client's delay": func(b *builder) {
+			b.join(history.ClientInfo{Identity: "carol"}).queuePackets(time.Second)
+			b.bob.pauseTrack("camera", settleTimeout)
+		},
 		"directly after a takeover": func(b *builder) {
 			b.killOwner()
 			b.resumeAll()
@@ -118,6 +135,18 @@ var invalidPauseHistories = map[string]invalidHistory{
 		b.killOwner()
 		b.resumeAll()
 	}},
+	"without a delay": {checks: []int{8}, detail: "without a delay or an outage", build: func(b *builder) {
+		b.bob.pauseTrack("camera", 2*time.Second)
+	}},
+	"after one late frame": {checks: []int{8}, detail: "without a delay or an outage", build: func(b *builder) {
+		b.bob.queuePackets(packetInterval)
+		b.bob.pauseTrack("camera", 2*time.Second)
+	}},
+	"long after a delay": {checks: []int{8}, detail: "without a delay or an outage", build: func(b *builder) {
+		b.bob.queuePackets(time.Second)
+		b.advance(basePauseAllowance)
+		b.bob.pauseTrack("camera", 3*time.Second)
+	}},
 	"beyond the allowance": {checks: []int{8}, detail: "was paused for 25s", build: func(b *builder) {
 		b.bob.pauseTrack("camera", 25*time.Second)
 	}},
@@ -127,6 +156,7 @@ var invalidPauseHistories = map[string]invalidHistory{
 		}
 	}},
 	"permanent on a lossless link": {checks: []int{19}, detail: "delivered nothing", build: func(b *builder) {
+		b.bob.queuePackets(time.Second)
 		b.bob.startPause("camera")
 	}},
 	"permanent after a temporary limit": {checks: []int{8, 19}, detail: "delivered nothing", build: func(b *builder) {

@@ -41,7 +41,10 @@ func TestPlayoutCountsFrozenVideoAndMissingAudio(t *testing.T) {
 			b.resumeWithoutKeyframe()
 			b.setKeyframeRequests(true)
 		}},
-		"announced pause":   {2100, 0, func(b *builder) { b.bob.pauseTrack("camera", 2*time.Second) }},
+		"announced pause": {2100, 0, func(b *builder) {
+			b.bob.queuePackets(time.Second)
+			b.bob.pauseTrack("camera", 2*time.Second)
+		}},
 		"short video stall": {0, 0, func(b *builder) { b.bob.delayPackets("camera", 200*time.Millisecond) }},
 		"long video stall":  {400, 0, func(b *builder) { b.bob.delayPackets("camera", 400*time.Millisecond) }},
 		"short audio stall": {0, 0, func(b *builder) { b.bob.delayPackets("microphone", 200*time.Millisecond) }},

@@ -29,6 +29,8 @@ type room struct {
 	restoreObstacles, quorumLosses intervalSet
 	// losslessHandovers are the periods whose outages permit no packet loss.
 	losslessHandovers []interval
+	// delayed is when the packets of any stream may have waited in a queue.
+	delayed []interval
 	// unclaimedJoins are the join events of sessions that no client holds. replayLog sets them.
 	unclaimedJoins []*logEntry
 
@@ -80,6 +82,9 @@ func (r *room) addRecord(record *history.Record) error {
 			return errors.New("second audit")
 		}
 		r.audit = record
+		return nil
+	case history.KindDelayed:
+		r.delayed = append(r.delayed, interval{record.Time, record.Time + history.DelayRecordInterval})
 		return nil
 	case history.KindPacketsSent:
 		return r.getTrack(record.TrackID).addSentRun(record.Packets)

@@ -67,6 +67,8 @@ type Run struct {
 	End      Time           `json:"end"`
 	Faults   []Fault        `json:"faults"`
 	Rooms    []RoomFile     `json:"rooms"`
+	// HasDelayRecords is false for a history of a release that wrote no records of KindDelayed.
+	HasDelayRecords bool `json:"has_delay_records,omitempty"`
 	// FilteredDuplicateCount is the number of duplicate packets that the SDKs dropped in the measured phase.
 	FilteredDuplicateCount uint64 `json:"filtered_duplicates"`
 }
@@ -200,6 +202,7 @@ const (
 	KindPacketsSent     Kind = "packets_sent"     // TrackID, Packets
 	KindPacketsReceived Kind = "packets_received" // TrackID, Packets
 	KindCorruptPacket   Kind = "corrupt_packet"   // TrackID, Error
+	KindDelayed         Kind = "delayed"          // TrackID
 	KindAudit           Kind = "audit"            // Audit; Client is 0
 )
 

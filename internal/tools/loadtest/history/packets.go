@@ -93,6 +93,8 @@ type streamSet struct {
 	mutex   sync.Mutex
 	streams map[string]*stream
 	closed  bool
+	// nextDelayRecordAt limits the records of KindDelayed.
+	nextDelayRecordAt Time
 }
 
 type stream struct {
@@ -100,6 +102,7 @@ type stream struct {
 	open     bool
 	corrupt  bool
 	keyframe keyframeAssembler
+	delay    delayDetector
 }
 
 func (s *streamSet) getStream(trackID string) *stream {
@@ -121,6 +124,9 @@ func (s *streamSet) addPacket(client *Client, trackID, node string, packet Packe
 		return
 	}
 	stream := s.getStream(trackID)
+	if s.kind == KindPacketsReceived {
+		s.recordDelay(client, trackID, stream, packet.Sent, arrival)
+	}
 	run := &stream.run
 	if !stream.open || !run.isContinuedBy(packet, node, arrival) ||
 		run.isSplitAt(Time(client.boundary.Load()), packet) ||

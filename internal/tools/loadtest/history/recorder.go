@@ -159,7 +159,7 @@ func (r *Recorder) Close(parts ...Part) error {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	run := Run{Version: Version, Settings: r.run.Settings, Phases: r.run.Phases, End: r.Now()}
+	run := Run{Version: Version, Settings: r.run.Settings, Phases: r.run.Phases, End: r.Now(), HasDelayRecords: true}
 	for _, part := range append([]Part{ownPart}, parts...) {
 		if err := run.addPart(r.directory, part); err != nil {
 			return err
