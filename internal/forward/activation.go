@@ -40,6 +40,7 @@ func (r *router) applyActivation(activation table.Activation) {
 		p.startAnnouncement()
 		if r.isActivated() {
 			p.expectKeyframes()
+			p.expectStoppedClocks()
 		} else {
 			p.session.Estimator.CancelProbe()
 		}
@@ -51,6 +52,17 @@ func (p *peer) expectKeyframes() {
 	for _, u := range p.uplinks {
 		u.ExpectKeyframe(p.router.now)
 		u.scheduleFeedback()
+	}
+}
+
+// expectStoppedClocks covers a publisher that returns to this node. Firefox stops the RTP clock of audio on an unused link.
+func (p *peer) expectStoppedClocks() {
+	for _, u := range p.uplinks {
+		if !u.Stream().Video && u.IsSilent(p.router.now) {
+			for _, d := range u.track.downlinks {
+				d.ExpectStoppedClock()
+			}
+		}
 	}
 }
 

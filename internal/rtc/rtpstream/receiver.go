@@ -143,11 +143,14 @@ func (r *Receiver) ExpectRestart() { r.isRestarting = true }
 // ExpectKeyframe is ExpectRestart for a source that sends a keyframe unasked. If the stream is silent, r requests one
 // only when that is overdue.
 func (r *Receiver) ExpectKeyframe(now time.Time) {
-	if r.ExpectRestart(); now.Sub(r.arrivedAt) >= minRestartSilence {
+	if r.ExpectRestart(); r.IsSilent(now) {
 		r.DiscardSenderReport()
 		r.awaitKeyframe(now)
 	}
 }
+
+// IsSilent reports whether no new packet has arrived for minRestartSilence.
+func (r *Receiver) IsSilent(now time.Time) bool { return now.Sub(r.arrivedAt) >= minRestartSilence }
 
 // awaitKeyframe continues as if a keyframe request had been sent at now.
 func (r *Receiver) awaitKeyframe(now time.Time) {

@@ -43,6 +43,8 @@ type Sender struct {
 	shift      VP8Shift
 	protected  protectedFrame
 	hasSegment bool
+	// needsClockCheck lasts from ExpectStoppedClock until the next new packet.
+	needsClockCheck bool
 	// filter is nil until EnableLayers. It lowers indexOffset for each packet that it drops.
 	filter *layerFilter
 
@@ -66,10 +68,19 @@ func (s *Sender) Restart(minSourceIndex uint64) {
 	s.hasSegment, s.minSourceIndex = false, minSourceIndex
 }
 
+// ExpectStoppedClock tells s that its source has paused, and that its RTP clock may have stopped meanwhile. If so, the
+// next packet starts a segment. Otherwise the segment continues, so that a loss before that packet is repaired.
+func (s *Sender) ExpectStoppedClock() { s.needsClockCheck = true }
+
 // Rewrite returns the outgoing form of a source packet, or false if it must be dropped.
 func (s *Sender) Rewrite(now time.Time, source Packet) (Packet, bool) {
 	if s.hasSegment {
 		s.limitGap(now, source.Index)
+	}
+	if s.needsClockCheck && s.hasSegment && source.Index >= s.nextIndex-s.indexOffset {
+		if s.needsClockCheck = false; s.hasClockStopped(now, source) {
+			s.Restart(source.Index)
+		}
 	}
 	if source.Index < s.minSourceIndex || !s.hasSegment && !source.RandomAccess {
 		return Packet{}, false
@@ -141,6 +152,7 @@ func (s *Sender) limitGap(now time.Time, sourceIndex uint64) {
 // synchronization. Otherwise it advances the timestamp by the time since the last packet.
 func (s *Sender) startSegment(now time.Time, first Packet) {
 	s.hasSegment, s.minSourceIndex, s.indexOffset = true, first.Index, s.nextIndex-first.Index
+	s.needsClockCheck = false
 	if s.filter != nil {
 		s.filter.startSegment(first)
 	}
@@ -150,11 +162,20 @@ func (s *Sender) startSegment(now time.Time, first Packet) {
 	if descriptor, _ := ParseVP8Descriptor(first.Payload); s.stream.Video {
 		s.shift = descriptor.ComputeShiftAfter(s.frameNumbers)
 	}
-	elapsedTicks := min(max(countClockTicks(s.stream, now.Sub(s.sentAt)), 1), maxTimestampStep)
-	sourceTicks := int64(int32(first.Timestamp + s.timestampOffset - s.timestamp))
-	wasClockStopped := sourceTicks <= elapsedTicks/2
+	elapsedTicks, sourceTicks := s.measurePause(now, first)
 	deviation := max(sourceTicks-elapsedTicks, elapsedTicks-sourceTicks)
-	if wasClockStopped || deviation > countClockTicks(s.stream, maxDelayVariation) {
+	if s.hasClockStopped(now, first) || deviation > countClockTicks(s.stream, maxDelayVariation) {
 		s.timestampOffset = s.timestamp + uint32(elapsedTicks) - first.Timestamp
 	}
+}
+
+// measurePause returns the time from the last packet until next, by the local clock and by the source's.
+func (s *Sender) measurePause(now time.Time, next Packet) (elapsedTicks, sourceTicks int64) {
+	elapsedTicks = min(max(countClockTicks(s.stream, now.Sub(s.sentAt)), 1), maxTimestampStep)
+	return elapsedTicks, int64(int32(next.Timestamp + s.timestampOffset - s.timestamp))
+}
+
+func (s *Sender) hasClockStopped(now time.Time, next Packet) bool {
+	elapsedTicks, sourceTicks := s.measurePause(now, next)
+	return sourceTicks <= elapsedTicks/2
 }

@@ -638,7 +638,12 @@ var PlayoutDelayCarrier = class {
   /** Takes every receiver of every transport. */
   updateReceivers(samples) {
     const measurements = samples.flatMap((sample) => this.#recordSample(sample) ?? []);
-    for (const measurement of measurements) measurement.delay.nextTargetMs = computeNextTargetMs(measurement, measurements);
+    for (const measurement of measurements) {
+      const { delay } = measurement;
+      const paired = findPairedMeasurement(measurement, measurements);
+      if (paired && isDelayExcessive(delay, paired.delay)) delay.initialTargetMs = 0;
+      delay.nextTargetMs = computeNextTargetMs(measurement, paired);
+    }
     for (const { trackId, receiver } of samples) {
       const delay = this.#delays.get(trackId);
       const targetMs = delay?.receiver === receiver ? computeRemainingTargetMs(delay) : delay?.nextTargetMs ?? 0;
@@ -667,10 +672,15 @@ var PlayoutDelayCarrier = class {
     return { delay, groupId, targetMs, minimumMs: 1e3 * getIncrease("jitterBufferMinimumDelay") / emittedCount };
   }
 };
-function computeNextTargetMs({ delay, groupId, targetMs, minimumMs }, measurements) {
+function findPairedMeasurement({ delay, groupId }, measurements) {
+  return measurements.find((other) => other.groupId === groupId && other.delay.receiver.track.kind !== delay.receiver.track.kind);
+}
+function isDelayExcessive(delay, paired) {
+  const lagMs = (paired.stats.estimatedPlayoutTimestamp ?? NaN) - (delay.stats.estimatedPlayoutTimestamp ?? NaN);
+  return lagMs > computeRemainingTargetMs(delay) / 2;
+}
+function computeNextTargetMs({ targetMs, minimumMs }, paired) {
   if (targetMs - minimumMs < MIN_CARRIED_DELAY_MS) return 0;
-  const { kind } = delay.receiver.track;
-  const paired = measurements.find((other) => other.groupId === groupId && other.delay.receiver.track.kind !== kind);
   const differenceMs = paired ? Math.round(targetMs - paired.targetMs) : 0;
   return differenceMs < MIN_CARRIED_DELAY_MS ? 0 : Math.min(differenceMs + INITIAL_BUFFER_DELAY_MS, MAX_TARGET_MS);
 }
@@ -973,13 +983,16 @@ var SocketDriver = class {
   }
   /**
    * A browser runs one WebSocket handshake per address at a time (RFC 6455, 4.1). One from an outage, or to a stalled node
-   * behind the same proxy, would block the new one, so it is closed first.
+   * behind the same proxy, would block the new one, so it is closed first. A page cannot see addresses, so other hosts are
+   * suspected only if a handshake of `url` is overdue too.
    */
   #openProbedSocket(generation, url, { durationMs }) {
     const timeoutMs = Math.max(DIAL_TIMEOUT_MS, HANDSHAKE_ROUND_TRIP_COUNT * durationMs);
-    for (const handshake of this.#listHandshakes()) {
-      const isStalled = performance.now() - handshake.startTime >= timeoutMs;
-      if (isStalled && getHost(handshake.url) === getHost(url)) handshake.socket.close();
+    const [handshakes, now] = [this.#listHandshakes(), performance.now()];
+    const isBlocked = handshakes.some((handshake) => handshake.url === url && now - handshake.startTime >= timeoutMs / 2);
+    for (const handshake of handshakes) {
+      const isStalled = now - handshake.startTime >= timeoutMs;
+      if (isStalled && (isBlocked || getHost(handshake.url) === getHost(url))) handshake.socket.close();
     }
     this.#openSocket(generation, url);
   }
