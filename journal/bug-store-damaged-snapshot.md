@@ -28,7 +28,7 @@ The receiver now repairs neither that record nor one whose revisions or version 
 Refusing such a snapshot was tried first, and deadlocked in 3 of 3 runs: the returning intact member waits for a commit, which needs the receiver.
 
 ## Cost and limits
-Such a record therefore still reaches a member that needs a snapshot, whose old database then stays in `rsfu-replaced`.
+Such a record still reached a member that needed a snapshot, until the leader [withheld that](bug-store-diverged-snapshot.md).
 Each snapshot costs its receiver one more scan. If the receiver can repair only some of the records, the databases differ, and no member is ready until the remaining ones are deleted.
 A member that erases its disk has no records to repair from. Its old database stays in `rsfu-replaced`.
 

@@ -25,7 +25,7 @@ Each restart of a member costs one round of votes, in which the others can repor
 
 The election can also make the leader send a current follower a needless snapshot, as in 8 of 30 restarts with 15 clusters on 2 cores. By reading, the follower answers a late append of the old term
 with an acknowledgement of index 0. Raft ignores that snapshot, but the follower at first marked its database as a copy, so in 4 of 30 runs a damaged third member was not repaired.
-A snapshot at or below the commit index now leaves no mark, and 30 of 30 runs were repaired. The transfer remains.
+A snapshot at or below the commit index now leaves no mark, and 30 of 30 runs were repaired. The transfer was [ended later](bug-store-needless-snapshot.md).
 
 ## Tests
 `TestVerifiedMemberIgnoresTheTermOfItsLateAcknowledgement`, `TestRestartRulesKeepRaftSafe`, which now delivers these messages, and `TestIntactMembersKeepTheirIDs`, which checks the term on processes.

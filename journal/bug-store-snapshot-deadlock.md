@@ -16,7 +16,7 @@ The other waits for a commit or a linearizable read have no such cycle. The comp
 
 ## Cost
 A leader with a damaged record passes it on when the store cannot commit within 2 s without the receiver. The checksums repair both from an intact member later.
-If that member needed a snapshot too, it [accepted the damage](bug-store-damaged-snapshot.md).
+If that member needed a snapshot too, it [accepted the damage](bug-store-damaged-snapshot.md). Such a leader now [waits for the absent member](bug-store-diverged-snapshot.md).
 
 ## Test
 `TestMajorityCommitsAlthoughOneOfItsMembersNeedsSnapshot`, with an intact and a damaged sender.

@@ -91,11 +91,15 @@ func (m *member) pollProgress(ctx context.Context, running *server) (poll progre
 	if poll.ownBefore, err = running.readProgress(ctx); err != nil {
 		return poll, err
 	}
-	peers := running.listMembers()
-	delete(peers, m.config.Name)
-	poll.peers, poll.unsupportedCount = fetchFromPeers[databaseProgress](ctx, m.security, slices.Collect(maps.Values(peers)), progressPath, healthCheckTimeout)
+	poll.peers, poll.unsupportedCount = fetchFromPeers[databaseProgress](ctx, m.security, m.listPeerAddresses(running), progressPath, healthCheckTimeout)
 	poll.ownAfter, err = running.readProgress(ctx)
 	return poll, err
+}
+
+func (m *member) listPeerAddresses(running *server) []string {
+	peers := running.listMembers()
+	delete(peers, m.config.Name)
+	return slices.Collect(maps.Values(peers))
 }
 
 // fetchFromPeers returns the answers that arrive within timeout by address, and the number of peers that do not serve path.

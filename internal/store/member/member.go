@@ -155,6 +155,7 @@ func (m *member) getStatus() Status {
 		raftStatus := getRaftStatus()
 		status.ClusterID, status.MemberID = uint64(running.Cluster().ID()), uint64(running.MemberID())
 		status.LeaderID, status.Term, status.Members = raftStatus.Lead, raftStatus.GetTerm(), running.listMembers()
+		status.WithholdsSnapshot = raftStatus.GetCommit() > 0 && running.withheldIndex.Load() == raftStatus.GetCommit()
 		if status.Ready && status.LeaderID == 0 {
 			status.Ready, status.Reason = false, errNoLeader.Error()
 		}

@@ -119,7 +119,8 @@ func (m *member) handleProgress(running *server, w http.ResponseWriter, r *http.
 }
 
 func (m *member) handleSnapshotCheck(running *server, w http.ResponseWriter, r *http.Request) {
-	writeResult(w, struct{}{}, m.checkSnapshotSource(context.WithoutCancel(r.Context()), running))
+	source, err := m.checkSnapshotSource(context.WithoutCancel(r.Context()), running)
+	writeResult(w, source, err)
 }
 
 func (m *member) newReportHandler(selectResult func(databaseReport) any) http.HandlerFunc {

@@ -2,6 +2,8 @@ package member
 
 import (
 	"bytes"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,7 +12,6 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/storage/backend"
-	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wovenleaf/rsfu/internal/store/checksum"
@@ -91,11 +92,30 @@ func TestRepairedCopyYieldsToDatabaseThatWasNeverDamaged(t *testing.T) {
 	require.Empty(t, c.listSources(intact))
 }
 
-func TestSnapshotIsObsoleteOnlyUpToTheCommitIndex(t *testing.T) {
-	message := &raftpb.Message{Snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(uint64(7))}}}
-	envelope, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, 8), message)
-	require.NoError(t, err)
-	require.True(t, isSnapshotObsolete(envelope, 7))
-	require.False(t, isSnapshotObsolete(envelope, 6))
-	require.False(t, isSnapshotObsolete(nil, 7))
+func TestDamagedMemberIsTheOnlySourceOnlyIfAllOthersLackItsCommit(t *testing.T) {
+	self, lagging := newStatus("a", PhaseVoter, 9000), newStatus("b", PhaseVoter, 10)
+	checkBeside := func(peers ...Status) error { return view{self, append(peers, lagging), 3}.checkOnlySource(8000) }
+	require.ErrorContains(t, checkBeside(), "1 of the 2 other members answered")
+	require.ErrorContains(t, checkBeside(newStatus("c", PhaseWaiting, 8000)), `"c" also has`)
+	require.NoError(t, checkBeside(newStatus("c", PhaseWaiting, 20)))
+	require.NoError(t, checkBeside(newStatus("c", PhaseEmpty, 0)))
+	foreign := newStatus("c", PhaseWaiting, 8000)
+	foreign.ClusterID = 7
+	require.NoError(t, checkBeside(foreign))
+}
+
+func TestSnapshotInheritsTheRepairMarkOfItsSender(t *testing.T) {
+	_, database := openKeyStore(t)
+	for _, isRepaired := range []bool{false, true} {
+		sender := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { writeResult(w, snapshotSource{isRepaired}, nil) }))
+		defer sender.Close()
+		storage, err := openDisk(t.TempDir())
+		require.NoError(t, err)
+		defer storage.lock.Close()
+		require.NoError(t, os.MkdirAll(storage.walDirectory, 0o700))
+		receiver := member{disk: storage}
+		require.NoError(t, receiver.admitSnapshot(t.Context(), sender.URL, saveDamagedSnapshot(t, database, "", ""), database))
+		require.True(t, storage.isCopy())
+		require.Equal(t, isRepaired, storage.isRepaired())
+	}
 }

@@ -68,6 +68,8 @@ type server struct {
 	isComparisonDue     atomic.Bool
 	damagedCount        atomic.Int64
 	comparedPeerCount   int
+	// withheldIndex is the commit index at which the last checkSnapshotSource failed, or 0 if it succeeded.
+	withheldIndex atomic.Uint64
 
 	// See space.go. These describe the last defragmentation.
 	isLiveDataTooLarge   bool

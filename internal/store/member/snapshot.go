@@ -10,27 +10,28 @@ import (
 	"os"
 	"strings"
 
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 )
 
-// admittedBody is a snapshot that ends with the error of admit, if any. etcd then discards it, and the leader sends
+var (
+	errSnapshotObsolete = errors.New("this member has committed the index of the snapshot")
+	errSnapshotWithheld = errors.New("the member withholds the snapshot of its damaged database, and nothing has committed since; start any absent member")
+)
+
+// admittedBody is a snapshot that ends with the error of checkMessage or admit, if any. etcd then discards it, and the leader sends
 // another. admit cannot run earlier, because it may take longer than a receiver may stop reading.
 type admittedBody struct {
 	io.ReadCloser
-	envelope *bytes.Buffer
-	admit    func(path string) error
+	envelope     *bytes.Buffer
+	checkMessage func(*raftpb.Message) error
+	admit        func(path string) error
 }
 
 // Read is called only for the Raft message that precedes the database, and copies it to envelope.
 func (b admittedBody) Read(buffer []byte) (int, error) {
 	return io.TeeReader(b.ReadCloser, b.envelope).Read(buffer)
-}
-
-// isSnapshotObsolete reports whether Raft ignores the snapshot in envelope, which is a length of 8 bytes and a message.
-func isSnapshotObsolete(envelope []byte, commitIndex uint64) bool {
-	var message raftpb.Message
-	return len(envelope) > 8 && proto.Unmarshal(envelope[8:], &message) == nil && message.GetSnapshot().GetMetadata().GetIndex() <= commitIndex
 }
 
 // WriteTo is called by the io.Copy with which etcd saves the database to a temporary file, before it syncs and renames that.
@@ -39,7 +40,20 @@ func (b admittedBody) WriteTo(destination io.Writer) (int64, error) {
 	if !isFile {
 		return 0, fmt.Errorf("the destination of the snapshot is %T, expected *os.File", destination)
 	}
+	// The envelope is a length of 8 bytes and a message.
+	b.envelope.Next(8)
+	var message raftpb.Message
+	if err := proto.Unmarshal(b.envelope.Bytes(), &message); err != nil {
+		return 0, fmt.Errorf("decode the Raft message of the snapshot: %w", err)
+	}
+	if err := b.checkMessage(&message); err != nil {
+		return 0, err
+	}
 	size, err := io.Copy(file, b.ReadCloser)
+	if err == nil {
+		// Entries can arrive during the transfer.
+		err = b.checkMessage(&message)
+	}
 	if err != nil {
 		return size, err
 	}
@@ -48,26 +62,42 @@ func (b admittedBody) WriteTo(destination io.Writer) (int64, error) {
 
 func (m *member) handleSnapshot(running *server, w http.ResponseWriter, r *http.Request) {
 	// The listener's read timeout cancels the context 5 s after the end of the body.
-	r = r.WithContext(context.WithoutCancel(r.Context()))
-	var envelope bytes.Buffer
-	r.Body = admittedBody{r.Body, &envelope, func(path string) error { return m.admitSnapshot(running, r, envelope.Bytes(), path) }}
+	ctx := context.WithoutCancel(r.Context())
+	r = r.WithContext(ctx)
+	r.Body = admittedBody{
+		ReadCloser: r.Body, envelope: new(bytes.Buffer),
+		checkMessage: func(message *raftpb.Message) error { return running.refuseObsoleteSnapshot(ctx, message) },
+		admit: func(path string) error {
+			// A new learner knows no member yet, so only the request names its sender.
+			err := m.admitSnapshot(ctx, r.Header.Get("X-PeerURLs"), path, running.Backend())
+			if err == nil {
+				running.isComparisonDue.Store(true)
+			}
+			return err
+		},
+	}
 	running.handleRaft(w, r)
 }
 
-// admitSnapshot runs before etcd installs the leader's database from request r, which it has saved at path.
-func (m *member) admitSnapshot(running *server, r *http.Request, envelope []byte, path string) error {
-	ctx, cancel := context.WithTimeout(r.Context(), 2*comparisonTimeout)
-	defer cancel()
-	// A new learner knows no member yet, so only the request names its sender.
-	_, address, _ := strings.Cut(r.Header.Get("X-PeerURLs"), "://")
-	if _, err := callPeer[struct{}](ctx, m.security, http.MethodGet, address, snapshotCheckPath, nil); err != nil && !errors.Is(err, errors.ErrUnsupported) {
-		return fmt.Errorf("check the sender of the snapshot: %w", err)
-	}
-	// An election can cause a needless snapshot, which must not cost this member its vote in comparisons.
-	if isSnapshotObsolete(envelope, getRaftStatus().GetCommit()) {
+// refuseObsoleteSnapshot fails if Raft ignores the snapshot in message, as it does one that an election has caused. Raft
+// still gets the message, because its answer, the commit index, makes the leader send entries again.
+func (s *server) refuseObsoleteSnapshot(ctx context.Context, message *raftpb.Message) error {
+	if message.GetSnapshot().GetMetadata().GetIndex() > getRaftStatus().GetCommit() {
 		return nil
 	}
-	repairedCount, err := repairSnapshot(path, running.Backend())
+	return errors.Join(errSnapshotObsolete, s.Process(ctx, message))
+}
+
+// admitSnapshot runs before etcd replaces database with that of the member at senderURL, which it has saved at path.
+func (m *member) admitSnapshot(ctx context.Context, senderURL, path string, database backend.Backend) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*comparisonTimeout)
+	defer cancel()
+	_, address, _ := strings.Cut(senderURL, "://")
+	source, err := callPeer[snapshotSource](ctx, m.security, http.MethodGet, address, snapshotCheckPath, nil)
+	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
+		return fmt.Errorf("check the sender of the snapshot: %w", err)
+	}
+	repairedCount, err := repairSnapshot(path, database)
 	if err != nil {
 		return fmt.Errorf("repair the snapshot: %w", err)
 	}
@@ -79,27 +109,71 @@ func (m *member) admitSnapshot(running *server, r *http.Request, envelope []byte
 			m.logger.Warn("the database that a snapshot replaces is not retained", "error", err)
 		}
 	}
-	defer running.isComparisonDue.Store(true)
-	return m.disk.markCopy(repairedCount > 0)
+	return m.disk.markCopy(repairedCount > 0 || source.IsRepaired)
 }
 
-// checkSnapshotSource fails if this member has damaged records, and another one can replace them. It must
-// not require a linearizable read: a new leader serves none before its first commit, which may need the snapshot's receiver.
-func (m *member) checkSnapshotSource(ctx context.Context, running *server) error {
+// snapshotSource is the answer of a member whose snapshot may be installed.
+type snapshotSource struct {
+	// IsRepaired is that of databaseReport. The receiver inherits it.
+	IsRepaired bool `json:"is_repaired,omitempty"`
+}
+
+// checkSnapshotSource fails if this member has or had damaged records, and another one may have a better database. An intact member
+// must not require a linearizable read: a new leader serves none before its first commit, which may need the snapshot's receiver.
+func (m *member) checkSnapshotSource(ctx context.Context, running *server) (snapshotSource, error) {
 	own, err := m.scanDatabase(running, running.KV().Rev())
-	if err != nil || own.DamagedCount == 0 {
-		return err
+	if err == nil && (own.DamagedCount > 0 || own.IsRepaired) {
+		if err = m.checkOtherSources(ctx, running); err != nil {
+			err = fmt.Errorf("the database has %d damaged records, and is_repaired is %t: %w", own.DamagedCount, own.IsRepaired, err)
+		}
 	}
+	if commitIndex := getRaftStatus().GetCommit(); err == nil {
+		running.withheldIndex.Store(0)
+	} else if running.withheldIndex.Swap(commitIndex) != commitIndex {
+		m.logger.Error("store member withholds its snapshot", "error", err)
+	}
+	return snapshotSource{own.IsRepaired}, err
+}
+
+// checkOtherSources fails if another member is to send the snapshot. If that member runs, it gets the leadership.
+func (m *member) checkOtherSources(ctx context.Context, running *server) error {
+	var own databaseReport
 	var c comparison
 	poll, err := m.pollProgress(ctx, running)
 	if err == nil {
 		own, c, err = m.fetchComparison(ctx, running, poll)
 	}
-	// Without a majority, only the snapshot lets the store commit. A member that is absent or behind keeps
-	// its records; see repairSnapshot.
-	if err == nil && c.isCorrupt(own) {
+	if err == nil {
+		// A member that is absent or behind keeps its records; see repairSnapshot.
+		if !c.isCorrupt(own) {
+			return nil
+		}
 		running.ensureLeaderAmong(ctx, c.listSources(own))
-		return fmt.Errorf("the database has %d damaged records", own.DamagedCount)
+		return errors.New("another member has an intact database")
+	}
+	v := view{self: m.getStatus(), memberCount: max(len(m.config.Members), len(running.listMembers()))}
+	statuses, _ := fetchFromPeers[Status](ctx, m.security, m.listPeerAddresses(running), statusPath, statusTimeout)
+	for address, peer := range statuses {
+		peer.polledAddress = address
+		v.peers = append(v.peers, peer)
+	}
+	if v, err = m.addLastEntries(ctx, v); err != nil {
+		return err
+	}
+	return v.checkOnlySource(getRaftStatus().GetCommit())
+}
+
+// checkOnlySource fails unless self is known to be the only member that has the entry at commitIndex. Damage can have changed the
+// results of transactions, so a snapshot of self could lack confirmed changes, and new commits would leave that other member behind.
+func (v view) checkOnlySource(commitIndex uint64) error {
+	answers := v.maskUnusableDisks().listAnswers()
+	if len(answers) < v.memberCount-1 {
+		return fmt.Errorf("%d of the %d other members answered; start the others, with an empty data directory if theirs is lost", len(answers), v.memberCount-1)
+	}
+	for _, peer := range answers {
+		if peer.LastEntry.Index >= commitIndex {
+			return fmt.Errorf("member %q also has Raft index %d", peer.Name, commitIndex)
+		}
 	}
 	return nil
 }

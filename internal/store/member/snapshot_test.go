@@ -1,13 +1,25 @@
 package member_test
 
 import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/version"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/wovenleaf/rsfu/internal/store/checksum"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
@@ -80,11 +92,7 @@ func TestDamagedLeaderDoesNotOutvoteIntactMemberThroughSnapshot(t *testing.T) {
 	f.exceedRetainedEntries()
 	damagedID, intactID := f.fetchStatus(damaged).MemberID, f.fetchStatus(intact).MemberID
 	f.corruptServedRecord(damaged)
-	for client := f.openClient(intact); !f.fetchStatus(damaged).IsLeader(); {
-		// After a failure the loop repeats the transfer.
-		_, _ = client.MoveLeader(f.ctx, damagedID)
-		require.NoError(t, f.ctx.Err())
-	}
+	f.moveLeadership(intact, damaged)
 
 	f.startMembers(lagging)
 	f.requireBan(lagging)
@@ -198,5 +206,71 @@ func TestDamagedSnapshotDoesNotReplaceTheLastIntactRecord(t *testing.T) {
 			return err == nil && string(response.Kvs[0].Value) == record
 		})
 	}
+	f.requireRecovery(f.Members...)
+}
+
+func (f *fixture) moveLeadership(source, target *localcluster.Member) {
+	for client := f.openClient(source); !f.fetchStatus(target).IsLeader(); {
+		// After a failure the loop repeats the transfer.
+		_, _ = client.MoveLeader(f.ctx, f.fetchStatus(target).MemberID)
+		require.NoError(f.t, f.ctx.Err())
+	}
+}
+
+func TestDamagedLeaderWithholdsItsSnapshotUntilAbsentMemberReturns(t *testing.T) {
+	f := newFixture(t, "--history-retention", "1h")
+	intact, damaged, lagging := f.listByRole()
+	damagedID := f.fetchStatus(damaged).MemberID
+	lagging.Pause()
+	// A new leader sends no entries into the socket of a member that has not answered it.
+	f.moveLeadership(intact, damaged)
+	f.exceedRetainedEntries()
+	f.corruptServedRecord(damaged)
+	// The damaged member skips this write.
+	response, err := f.openClient(intact).Txn(f.ctx).If(clientv3.Compare(clientv3.Value(banKey), "=", banValue)).Then(clientv3.OpPut("confirmed", "")).Commit()
+	require.NoError(t, err)
+	require.True(t, response.Succeeded)
+	intact.Kill()
+
+	lagging.Resume()
+	f.waitUntil(func() bool { return f.fetchStatus(damaged).WithholdsSnapshot || hasReplacedData(lagging) })
+	require.False(t, hasReplacedData(lagging))
+	f.waitUntil(func() bool { return strings.Contains(f.fetchStatus(damaged).Reason, "withholds") })
+	require.NoError(t, intact.Launch())
+	f.waitUntilReplaced(damaged, damagedID)
+	f.requireRecovery(f.Members...)
+	for _, m := range f.Members {
+		read, err := f.openClient(m).Get(f.ctx, "confirmed")
+		require.NoError(t, err)
+		require.Len(t, read.Kvs, 1)
+	}
+}
+
+func TestObsoleteSnapshotIsRefusedBeforeItsTransfer(t *testing.T) {
+	f := newFixture(t)
+	leader, follower, _ := f.listByRole()
+	f.requireRecovery(follower)
+	sender := f.fetchStatus(leader)
+	message, err := proto.Marshal(&raftpb.Message{
+		Type: raftpb.MsgSnap.Enum(), From: &sender.MemberID, To: new(f.fetchStatus(follower).MemberID), Term: &sender.Term,
+		Snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(uint64(2)), Term: &sender.Term}},
+	})
+	require.NoError(t, err)
+	// The database exceeds the socket buffers.
+	database := bytes.NewReader(make([]byte, 64<<20))
+	body := io.MultiReader(bytes.NewReader(binary.BigEndian.AppendUint64(nil, uint64(len(message)))), bytes.NewReader(message), database)
+	request, err := http.NewRequestWithContext(f.ctx, http.MethodPost, "http://"+follower.PeerAddress+rafthttp.RaftSnapshotPrefix, body)
+	require.NoError(t, err)
+	request.Header.Set("X-Etcd-Cluster-ID", strconv.FormatUint(sender.ClusterID, 16))
+	request.Header.Set("X-Server-Version", version.Version)
+	request.Header.Set("X-Min-Cluster-Version", version.MinClusterVersion)
+	request.Header.Set("X-PeerURLs", "http://"+leader.PeerAddress)
+	connection, err := net.Dial("tcp", follower.PeerAddress)
+	require.NoError(t, err)
+	defer connection.Close()
+	require.Error(t, request.Write(connection))
+	require.Greater(t, database.Len(), 32<<20)
+	require.Contains(t, f.fetchMetrics(follower), fmt.Sprintf(`etcd_network_snapshot_receive_failures{From="%x"}`, sender.MemberID))
+	require.False(t, hasReplacedData(follower))
 	f.requireRecovery(f.Members...)
 }

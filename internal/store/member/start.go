@@ -94,6 +94,10 @@ func (m *member) createCluster(founders map[string]string) (*server, error) {
 
 func (m *member) restartIfVerified(ctx context.Context, v view, leader Status) (*server, error) {
 	result, err := callLeader[verdict](ctx, m.security, leader.Members[leader.Name], verifyPath, m.describeApplicant())
+	if err != nil && leader.WithholdsSnapshot {
+		// The commit that verifies this member needs a follower that waits for this member's database.
+		return m.restartUnverified(ctx, v)
+	}
 	if err != nil {
 		return postponeStart(err)
 	}

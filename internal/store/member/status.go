@@ -61,6 +61,8 @@ type Status struct {
 	// ForceRequested is true from ForceStart until the member has excluded the absent ones, and Forced from then until it is ready.
 	ForceRequested bool `json:"force_requested,omitempty"`
 	Forced         bool `json:"forced,omitempty"`
+	// WithholdsSnapshot tells that the member's last snapshot was not to be installed, and that nothing has committed since.
+	WithholdsSnapshot bool `json:"withholds_snapshot,omitempty"`
 	// Exclusions are those that the member has saved.
 	Exclusions Exclusions `json:"exclusions,omitempty"`
 	// ClusterID is etcd's. It is 0 for an empty disk, and in the previous release.

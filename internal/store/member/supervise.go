@@ -89,6 +89,9 @@ func (m *member) catchUp(ctx context.Context, running *server) error {
 func (m *member) runHealthChecks(ctx context.Context, running *server) error {
 	for {
 		reason := running.checkHealth(ctx)
+		if m.getStatus().WithholdsSnapshot {
+			reason = errSnapshotWithheld
+		}
 		if reason == nil {
 			reason = m.recordForcedStart(ctx, running)
 		}
