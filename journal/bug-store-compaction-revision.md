@@ -1,16 +1,25 @@
-# A damaged compaction revision is not repaired once a snapshot has copied it
+# A damaged compaction revision was not repaired once a snapshot had copied it
 
-A lead of the independent tester of the store, reproduced on processes by inverting one bit of etcd's `scheduledCompactRev`. It is open.
-
-etcd raises its revision to that value when it starts, and the value has no checksum.
+A lead of the independent tester of the store, reproduced on processes by inverting one bit of etcd's `scheduledCompactRev`.
 
 | Damaged member | Result |
 | --- | --- |
-| Keeps running | The next compaction overwrites the value |
-| Restarts beside two current members | They outvote it, and it replaces its database |
-| Leads after a restart of all, and a second member needs its snapshot | No member is ready. Those two keep serving, and the intact one does not. The confirmed ban stayed readable |
+| Kept running | The next compaction overwrote the value |
+| Restarted beside two current members | They outvoted it, and it replaced its database |
+| Led after a restart of all, and a second member needed its snapshot | No member was ready, because a copy [has no vote](bug-store-copied-damage.md) |
 
-In the last case a copy has no vote, so [nothing decides](bug-store-copied-damage.md), and an operator must choose the database to keep.
-A member could count a compaction revision above its highest record as damage. That was not built: it depends on etcd keeping the tombstone of a compacted revision, and a wrong verdict erases an intact disk.
+## Cause
+etcd raises its revision to that value whenever it opens a database, and the value has no checksum. After the first new write, nothing shows which revision is right.
 
-The test is `TestKnownIssueCopiedCompactionRevisionIsNotRepaired`.
+## Fix
+Before etcd opens a file, at a start or from a snapshot, the member lowers both compaction revisions to that of the last record. Every revision has a record, and etcd 3.7 keeps those of the compacted
+revision, tombstones included (`keyIndex.doCompact`). A lower value than the last record's could hide an interrupted compaction from watchers.
+
+An earlier plan counted the value as damage, and was dropped because a wrong verdict erases an intact disk. A wrong repair would only lower one member's revision, which the comparison detects.
+
+## Cost
+One more read-only opening of the file, which reads a few pages. A repaired member discards its history, so its watchers read all records again.
+
+## Tests
+`TestDamagedCompactionRevisionDoesNotRaiseTheRevisionAtStart` on a process, `TestDamagedCompactionRevisionOfSnapshotDoesNotRaiseTheRevision`, and `TestIntactCompactionRevisionIsNotRepaired`, which checks the assumption about etcd.
+In the case of the last row, all members are now ready, and none erases its disk.

@@ -10,6 +10,7 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 )
 
 const banKey, banValue = "ban", "banned-student"
@@ -35,12 +36,17 @@ func (f *fixture) writeBan(m *localcluster.Member) {
 
 // corruptBan inverts one bit in each copy of the ban in the database file of m.
 func (f *fixture) corruptBan(m *localcluster.Member) {
+	f.invertBit(m, banValue, 0)
+}
+
+// invertBit inverts the lowest bit of the byte at distance from each copy of pattern in the database file of m.
+func (f *fixture) invertBit(m *localcluster.Member, pattern string, distance int) {
 	for path, content := range f.readFiles(m, "snap/db") {
 		file, err := os.OpenFile(path, os.O_WRONLY, 0)
 		require.NoError(f.t, err)
 		for offset := range content {
-			if bytes.HasPrefix(content[offset:], []byte(banValue)) {
-				_, err := file.WriteAt([]byte{content[offset] ^ 1}, int64(offset))
+			if bytes.HasPrefix(content[offset:], []byte(pattern)) {
+				_, err := file.WriteAt([]byte{content[offset+distance] ^ 1}, int64(offset+distance))
 				require.NoError(f.t, err)
 			}
 		}
@@ -87,4 +93,22 @@ func TestRunningLeaderReplacesItsCorruptDatabase(t *testing.T) {
 	f.requireBan(leader)
 	f.requireRecovery(f.Members...)
 	require.Equal(t, followerID, f.fetchStatus(follower).MemberID)
+}
+
+func TestDamagedCompactionRevisionDoesNotRaiseTheRevisionAtStart(t *testing.T) {
+	t.Parallel()
+	f := openFixture(t, clustertest.StartStore(t, 1, "--history-retention", "1h"))
+	m := f.Members[0]
+	client := f.openClient(m)
+	before, err := client.Put(f.ctx, banKey, banValue)
+	require.NoError(t, err)
+	_, err = client.Compact(f.ctx, before.Header.Revision)
+	require.NoError(t, err)
+	require.NoError(t, m.Terminate(f.ctx))
+	const key = "scheduledCompactRev"
+	f.invertBit(m, key, len(key)+4)
+	f.startMembers(m)
+	after, err := client.Get(f.ctx, banKey)
+	require.NoError(t, err)
+	require.Equal(t, before.Header.Revision, after.Header.Revision)
 }

@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -104,17 +105,23 @@ func TestDamagedMemberIsTheOnlySourceOnlyIfAllOthersLackItsCommit(t *testing.T) 
 	require.NoError(t, checkBeside(foreign))
 }
 
+// receiveSnapshot admits the file at path from a sender that answers with source, and returns the receiver's disk.
+func receiveSnapshot(t *testing.T, source snapshotSource, path string, database backend.Backend) *disk {
+	sender := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { writeResult(w, source, nil) }))
+	defer sender.Close()
+	storage, err := openDisk(t.TempDir())
+	require.NoError(t, err)
+	defer storage.lock.Close()
+	require.NoError(t, os.MkdirAll(storage.walDirectory, 0o700))
+	receiver := member{disk: storage, logger: slog.New(slog.DiscardHandler)}
+	require.NoError(t, receiver.admitSnapshot(t.Context(), sender.URL, path, database))
+	return storage
+}
+
 func TestSnapshotInheritsTheRepairMarkOfItsSender(t *testing.T) {
 	_, database := openKeyStore(t)
 	for _, isRepaired := range []bool{false, true} {
-		sender := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { writeResult(w, snapshotSource{isRepaired}, nil) }))
-		defer sender.Close()
-		storage, err := openDisk(t.TempDir())
-		require.NoError(t, err)
-		defer storage.lock.Close()
-		require.NoError(t, os.MkdirAll(storage.walDirectory, 0o700))
-		receiver := member{disk: storage}
-		require.NoError(t, receiver.admitSnapshot(t.Context(), sender.URL, saveDamagedSnapshot(t, database, "", ""), database))
+		storage := receiveSnapshot(t, snapshotSource{isRepaired}, saveDamagedSnapshot(t, database, "", ""), database)
 		require.True(t, storage.isCopy())
 		require.Equal(t, isRepaired, storage.isRepaired())
 	}

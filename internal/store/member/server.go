@@ -140,6 +140,9 @@ func newEtcdLogger() *zap.Logger {
 
 // newServer opens etcd's files. etcd sends no Raft message before Start.
 func (m *member) newServer(config etcdconfig.ServerConfig) (*server, error) {
+	if err := m.repairDatabaseFile(config.BackendPath()); err != nil {
+		return nil, err
+	}
 	etcd, err := etcdserver.NewServer(config)
 	if err != nil {
 		return nil, fmt.Errorf("start etcd: %w", err)

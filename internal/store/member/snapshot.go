@@ -97,6 +97,9 @@ func (m *member) admitSnapshot(ctx context.Context, senderURL, path string, data
 	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		return fmt.Errorf("check the sender of the snapshot: %w", err)
 	}
+	if err := m.repairDatabaseFile(path); err != nil {
+		return err
+	}
 	repairedCount, err := repairSnapshot(path, database)
 	if err != nil {
 		return fmt.Errorf("repair the snapshot: %w", err)
