@@ -26,8 +26,7 @@ For the same reason, a member that has opened a link is not checked again.
 ## Cost and limits
 Before an absent member has rejoined, the store waits beside such an image, as it does beside an emptied forced member. Afterward a harmless image is erased too.
 
-By reasoning, one image is still accepted: it ends in an earlier term than the forced log, and yet has committed entries that this log lacks. The forced log must then end with uncommitted entries
-of a deposed leader, and the image must be taken while its member receives over 1 MB of older entries from a later leader.
+An image that [ends in an earlier term than the forced log](bug-store-forced-image-of-earlier-term.md) needed one more rule.
 
 ## Tests
 `TestImageOfForcedMemberIsExcludedAfterAbsentMemberHasRejoined`, `TestImageOfForcedMemberIsExcludedBeforeAbsentMemberHasRejoined` and `TestForcedStartExcludesOnlyTheImagesWithAbandonedEntries`.

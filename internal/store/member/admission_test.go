@@ -93,3 +93,16 @@ func TestForcedStartExcludesOnlyTheImagesWithAbandonedEntries(t *testing.T) {
 		require.Equal(t, isAbandoned, view{self, []Status{image}, 3}.isExcluded(image), lastEntry)
 	}
 }
+
+// The forced log ends with an uncommitted entry of term 2. The leader of term 3 committed other entries of term 1 instead.
+func TestForcedStartExcludesTheImageThatFollowedALaterLeader(t *testing.T) {
+	self, image := newStatus("a", PhaseWaiting, 10), newStatus("b", PhaseWaiting, 5)
+	self.Exclusions = view{self, []Status{image}, 3}.excludeAbsentMembers(self.Members, 100)
+	self.LastEntry, image.LastEntry = LogPosition{101, 11}, LogPosition{1, 12}
+	for term, isAbandoned := range map[uint64]bool{1: false, 2: false, 3: true, 99: true, 101: false} {
+		image.Term = term
+		require.Equal(t, isAbandoned, view{self, []Status{image}, 3}.isExcluded(image), "term %d", term)
+	}
+	image.LastEntry, image.Term = LogPosition{2, 9}, 3
+	require.False(t, view{self, []Status{image}, 3}.isExcluded(image), "a prefix of the forced log")
+}

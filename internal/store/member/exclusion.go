@@ -69,8 +69,8 @@ func (v view) isForeign(peer Status) bool {
 	return peer.ClusterID != 0 && peer.ClusterID != v.self.ClusterID
 }
 
-// hasAbandonedEntries reports whether the log of s continues past the last entry of a forced start, in a term before
-// that start. This counts only once some log has an entry of the new history: until then, s can still be elected.
+// hasAbandonedEntries reports whether the log of s ends in a term before a forced start, and may have committed entries that
+// the forced log lacks. This counts only once some log has an entry of the new history: until then, s can still be elected.
 func (v view) hasAbandonedEntries(s Status) bool {
 	for key, term := range v.self.Exclusions {
 		var lastEntry LogPosition
@@ -79,7 +79,10 @@ func (v view) hasAbandonedEntries(s Status) bool {
 		}
 		hasNewHistory := v.self.LastEntry.Term >= term ||
 			slices.ContainsFunc(v.peers, func(peer Status) bool { return !v.isForeign(peer) && peer.LastEntry.Term >= term })
-		if hasNewHistory && s.LastEntry.Term < term && s.LastEntry.compare(lastEntry) > 0 {
+		// A later leader may have sent s older entries that are not in the forced log. The current disk of a forced member
+		// is not in such a term, because it has voted for the leader of the new history.
+		mayHaveDiverged := s.LastEntry.Term < lastEntry.Term && lastEntry.Term < s.Term && s.Term < term
+		if hasNewHistory && s.LastEntry.Term < term && (s.LastEntry.compare(lastEntry) > 0 || mayHaveDiverged) {
 			return true
 		}
 	}
