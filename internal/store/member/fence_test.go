@@ -155,3 +155,34 @@ func TestFenceMustBeSavedOnlyWhileMemberIsAbsent(t *testing.T) {
 	v.peers = v.peers[:3]
 	require.ErrorContains(t, (&fence{term: 9}).checkAdoption(v), "needs 3 other members that have saved Raft term 9")
 }
+
+func TestMemberThatStopsWhileItCatchesUpIsNotStale(t *testing.T) {
+	s := newSimulation(t, 5, 0)
+	stopped, leader, majorityIDs := s.members[0], s.members[1], []uint64{2, 3, 4}
+	require.NoError(t, leader.node.Campaign())
+	s.processReady(leader)
+	s.deliverAmong(majorityIDs)
+	// Each of these entries fills a message.
+	for range 3 {
+		require.NoError(t, leader.node.Propose(make([]byte, 1<<20)))
+	}
+	s.processReady(leader)
+	s.deliverAmong(majorityIDs)
+	s.restartUnderLeader(stopped.disk)
+	s.deliverAmong(majorityIDs)
+	s.messages = nil
+	for leader.node.Status().Progress[1].Match == 0 {
+		if len(s.messages) == 0 {
+			leader.node.Tick()
+			s.processReady(leader)
+		}
+		s.deliverMessage(false)
+	}
+	require.Less(t, stopped.disk.getLastEntry().Term, leader.getStatus().Term)
+	previousRelease := applicant{MemberID: 1, LastEntry: stopped.disk.getLastEntry()}
+	require.NotEmpty(t, verifyLog(leader.node.Status(), previousRelease).StaleReason)
+
+	s.restartUnderLeader(stopped.disk)
+	s.deliverAmong([]uint64{1, 2, 3, 4, 5})
+	require.Equal(t, leader.disk.getLastEntry(), stopped.disk.getLastEntry())
+}

@@ -24,6 +24,8 @@ type applicant struct {
 	// The remaining fields describe its disk, if that is not empty.
 	MemberID  uint64      `json:"member_id,string"`
 	LastEntry LogPosition `json:"last_entry"`
+	// SkipsTerm tells that the applicant takes part only in terms after the leader's. The previous release omits it.
+	SkipsTerm bool `json:"skips_term,omitempty"`
 }
 
 // verdict is the leader's judgement of an applicant's disk.
@@ -96,10 +98,10 @@ func (s *server) verifyDisk(ctx context.Context, a applicant) (verdict, error) {
 
 // verifyLog checks that the applicant still has the entries that it acknowledged to the leader with this status.
 func verifyLog(status raft.Status, a applicant) verdict {
-	// acknowledgedIndex is 0 if the applicant has not run under this leader. A log that ends in an earlier
-	// term may hold other entries up to that index, which the next heartbeat would commit.
+	// acknowledgedIndex is 0 if the applicant has not run under this leader. A log that ends in an earlier term is that of a
+	// member that stopped while it caught up, or holds other entries up to that index, which a heartbeat of this term would commit.
 	acknowledgedIndex := status.Progress[a.MemberID].Match
-	if acknowledgedIndex > a.LastEntry.Index || acknowledgedIndex > 0 && a.LastEntry.Term < status.GetTerm() {
+	if acknowledgedIndex > a.LastEntry.Index || acknowledgedIndex > 0 && a.LastEntry.Term < status.GetTerm() && !a.SkipsTerm {
 		return verdict{StaleReason: fmt.Sprintf("the member acknowledged Raft index %d in term %d, and its log ends at %d in term %d",
 			acknowledgedIndex, status.GetTerm(), a.LastEntry.Index, a.LastEntry.Term)}
 	}

@@ -237,7 +237,7 @@ func (s *simulation) tryStart(m *simulatedMember, v view) {
 		}) {
 			return
 		}
-		if m.isStale = verifyLog(status, applicant{MemberID: m.id, LastEntry: v.self.LastEntry}).StaleReason != ""; m.isStale {
+		if m.isStale = verifyLog(status, applicant{MemberID: m.id, LastEntry: v.self.LastEntry, SkipsTerm: true}).StaleReason != ""; m.isStale {
 			// A real member would rejoin under a new id. This one waits for the next leader.
 			return
 		}

@@ -208,5 +208,6 @@ func (m *member) describeApplicant() applicant {
 		Nonce:       m.getStatus().Nonce,
 		MemberID:    m.saved.memberID,
 		LastEntry:   m.saved.lastEntry,
+		SkipsTerm:   true,
 	}
 }
