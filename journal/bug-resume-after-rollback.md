@@ -18,4 +18,8 @@ Changing only the id would split the cluster, because nodes read it once per gen
 Its independent tester showed that a node which returned late ended 4 of 4 sessions of the new history, and that bans then stayed `unconfirmed` in 6 of 9 runs.
 `TestKnownIssueRollbackThatThePreviousReleaseDetectsKeepsTheStoreID` shows it.
 
+**Why no fix keeps the sessions.** A node of the previous release accepts a resume by the id that it read when it adopted the generation. After it has started the generation itself, with the old id,
+a client can resume through it into a room that it owns before any upgraded node has run at all. Afterward, the only write that makes it read the id again is another generation, which ends all its sessions.
+Upgraded nodes could refuse such resumes only by using another id than the old nodes, and then sessions of the new history could not move between the releases. The issue ends with the upgrade of the last node.
+
 **Test.** `TestRollbackChangesTheStoreIDAndKeepsTheFormat`.
