@@ -72,6 +72,9 @@ func (d *forcedDeletion) checkRoom(ctx context.Context, revision int64) (isDelet
 		state, _ := restoreIfReadable(log)
 		switch {
 		case isRepeated && readErr != nil && !store.IsPermanent(readErr):
+			if precondition != 0 && precondition != computeRoomChecksum(log, readErr) {
+				return false, readErr
+			}
 			revision = d.receipt.Condition.Revision
 		case isRepeated && state.Instance-log.InstanceOffset > d.firstRevision:
 			return true, nil

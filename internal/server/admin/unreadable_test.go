@@ -214,3 +214,21 @@ func TestForcedDeletionWithALostReplyAsksForNoNewPrecondition(t *testing.T) {
 		require.Equal(t, http.StatusOK, f.sendRequest("POST", deletionPath, "", preconditionHeader, precondition).Code)
 	})
 }
+
+func TestFailedReadsDoNotBypassThePreconditionOfAForcedDeletion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, "algebra")
+		intercepted := &interceptedStore{Store: f.store}
+		intercepted.intercept = func(callIndex int, deleteRoom func() error) error {
+			if callIndex == 0 {
+				f.commitChanges(buildModeration(room.ModerationBan))
+				intercepted.failedReadCount = 5
+			}
+			return deleteRoom()
+		}
+		f.createServer(intercepted)
+		precondition := f.sendRequest("POST", deletionPath, "", preconditionHeader, "0").Header().Get(preconditionHeader)
+		require.Equal(t, http.StatusServiceUnavailable, f.sendRequest("POST", deletionPath, "", preconditionHeader, precondition).Code)
+		require.NotEmpty(t, f.readLog().Batches)
+	})
+}
