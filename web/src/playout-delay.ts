@@ -16,6 +16,8 @@ const CARRY_DURATION_MS = 120_000;
 
 export interface JitterBufferStats {
   timestamp: number;
+  /** The capture time of what plays now, by the publisher's clock. It needs sender reports, so a new receiver has none. */
+  estimatedPlayoutTimestamp?: number;
   jitterBufferEmittedCount?: number;
   jitterBufferMinimumDelay?: number;
   jitterBufferTargetDelay?: number;
@@ -55,7 +57,12 @@ export class PlayoutDelayCarrier {
   /** Takes every receiver of every transport. */
   updateReceivers(samples: readonly ReceiverSample[]): void {
     const measurements = samples.flatMap((sample) => this.#recordSample(sample) ?? []);
-    for (const measurement of measurements) measurement.delay.nextTargetMs = computeNextTargetMs(measurement, measurements);
+    for (const measurement of measurements) {
+      const { delay } = measurement;
+      const paired = findPairedMeasurement(measurement, measurements);
+      if (paired && isDelayExcessive(delay, paired.delay)) delay.initialTargetMs = 0;
+      delay.nextTargetMs = computeNextTargetMs(measurement, paired);
+    }
     for (const { trackId, receiver } of samples) {
       const delay = this.#delays.get(trackId);
       const targetMs = delay?.receiver === receiver ? computeRemainingTargetMs(delay) : (delay?.nextTargetMs ?? 0);
@@ -87,11 +94,19 @@ export class PlayoutDelayCarrier {
   }
 }
 
+function findPairedMeasurement({ delay, groupId }: Measurement, measurements: Measurement[]): Measurement | undefined {
+  return measurements.find((other) => other.groupId === groupId && other.delay.receiver.track.kind !== delay.receiver.track.kind);
+}
+
+/** Reports whether the track would be nearer to `paired` without its carried delay, as when the skew ended with the move. */
+function isDelayExcessive(delay: TrackDelay, paired: TrackDelay): boolean {
+  const lagMs = (paired.stats.estimatedPlayoutTimestamp ?? NaN) - (delay.stats.estimatedPlayoutTimestamp ?? NaN);
+  return lagMs > computeRemainingTargetMs(delay) / 2;
+}
+
 /** Omits the delay that only matches the other track's jitter buffer, because that starts anew too. */
-function computeNextTargetMs({ delay, groupId, targetMs, minimumMs }: Measurement, measurements: Measurement[]): number {
+function computeNextTargetMs({ targetMs, minimumMs }: Measurement, paired?: Measurement): number {
   if (targetMs - minimumMs < MIN_CARRIED_DELAY_MS) return 0;
-  const { kind } = delay.receiver.track;
-  const paired = measurements.find((other) => other.groupId === groupId && other.delay.receiver.track.kind !== kind);
   const differenceMs = paired ? Math.round(targetMs - paired.targetMs) : 0;
   return differenceMs < MIN_CARRIED_DELAY_MS ? 0 : Math.min(differenceMs + INITIAL_BUFFER_DELAY_MS, MAX_TARGET_MS);
 }
