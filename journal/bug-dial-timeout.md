@@ -37,6 +37,6 @@ with its host. Both SDKs dial the standby again after 2.5 s, beside the first di
 
 **Result.** The joins took 2.6 s with three nodes and 3.2 s with two (12 each).
 
-**Cost.** A standby can have two open dials. Nodes with different host names at one proxy address can still block each other for 12 s late in a search, because a page cannot see addresses.
+**Cost.** A standby can have two open dials. Nodes with different host names at one proxy address needed [another fix](bug-shared-proxy-address.md).
 
 **Tests.** `TestStalledStandbyDialIsRepeated` and web/test/unit/stalled-node.test.js.

@@ -96,13 +96,17 @@ export class SocketDriver {
 
   /**
    * A browser runs one WebSocket handshake per address at a time (RFC 6455, 4.1). One from an outage, or to a stalled node
-   * behind the same proxy, would block the new one, so it is closed first.
+   * behind the same proxy, would block the new one, so it is closed first. A page cannot see addresses, so other hosts are
+   * suspected only if a handshake of `url` is overdue too.
    */
   #openProbedSocket(generation: number, url: string, { durationMs }: ProbeResult): void {
     const timeoutMs = Math.max(DIAL_TIMEOUT_MS, HANDSHAKE_ROUND_TRIP_COUNT * durationMs);
-    for (const handshake of this.#listHandshakes()) {
-      const isStalled = performance.now() - handshake.startTime >= timeoutMs;
-      if (isStalled && getHost(handshake.url) === getHost(url)) handshake.socket.close();
+    const [handshakes, now] = [this.#listHandshakes(), performance.now()];
+    // The state machine may cancel each handshake of `url` before it reaches `timeoutMs`.
+    const isBlocked = handshakes.some((handshake) => handshake.url === url && now - handshake.startTime >= timeoutMs / 2);
+    for (const handshake of handshakes) {
+      const isStalled = now - handshake.startTime >= timeoutMs;
+      if (isStalled && (isBlocked || getHost(handshake.url) === getHost(url))) handshake.socket.close();
     }
     this.#openSocket(generation, url);
   }

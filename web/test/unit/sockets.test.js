@@ -50,3 +50,14 @@ test("a URL that the WebSocket constructor refuses fails its dials, with one war
   dialNode(2, "ws://node");
   assert.deepEqual(inputs, ["SecurityError", { type: "closed", generation: 1 }, { type: "closed", generation: 2 }]);
 });
+
+test("a slow handshake of another host is kept while a responsive node refuses its own", async (t) => {
+  const fixture = createFixture(t, 50);
+  fixture.dialNode(1, "wss://distant");
+  for (let generation = 2; fixture.now < 10_000; generation++, fixture.now += 500) {
+    fixture.dialNode(generation, "wss://refusing");
+    await setImmediate();
+    fixture.sockets.at(-1).close();
+  }
+  assert.equal(fixture.sockets[0].readyState, 0);
+});

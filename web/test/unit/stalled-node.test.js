@@ -9,8 +9,9 @@ import { TraceRunner } from "../support/trace-runner.js";
 const TICK_MS = 10;
 
 /**
- * Runs a client and its sockets in a model of a browser, which has one handshake per host at a time. `isStalled` gets the
- * URL and the time of each request. The node ws://owner welcomes a join. Returns the time of the first hello at another URL.
+ * Runs a client and its sockets in a model of a browser, which has one handshake per address at a time. Subdomains share
+ * an address. `isStalled` gets the URL and the time of each request. The node ws://owner welcomes a join. Returns the time
+ * of the first hello at another URL.
  */
 async function measureHelloTime(context, urls, isStalled) {
   let now = 0;
@@ -19,7 +20,7 @@ async function measureHelloTime(context, urls, isStalled) {
     static CONNECTING = 0;
     readyState = 0;
     constructor(url) {
-      sockets.push(Object.assign(this, { url, host: new URL(url).host }));
+      sockets.push(Object.assign(this, { url, host: new URL(url).host.split(".").at(-1) }));
     }
     send() {
       this.hasHello = true;
@@ -70,5 +71,13 @@ test("a stalled dial of the standby is repeated", async (context) => {
   for (let outageMs = 2000; outageMs <= 14_000; outageMs += 2000) {
     const helloTime = await measureHelloTime(context, ["ws://owner"], (url, now) => now < outageMs && url.includes("standby"));
     assert.ok(helloTime <= outageMs + 4000, `the hello was sent at ${helloTime} ms after an outage of ${outageMs} ms`);
+  }
+});
+
+test("a stalled node does not block another host name of its address late in a search", async (context) => {
+  for (let outageMs = 4000; outageMs <= 22_000; outageMs += 1000) {
+    const isStalled = (url, now) => now < outageMs || url.includes("stalled");
+    const helloTime = await measureHelloTime(context, ["ws://stalled.proxy", "ws://working.proxy"], isStalled);
+    assert.ok(helloTime <= outageMs + 3200, `the hello was sent at ${helloTime} ms after an outage of ${outageMs} ms`);
   }
 });
