@@ -1,9 +1,6 @@
 package forward
 
-import "time"
-
-// activityInterval is the shortest time between two calls of an ActivityHandler for one transport.
-const activityInterval = 500 * time.Millisecond
+import "github.com/wovenleaf/rsfu/internal/rtc/table"
 
 // ActivityHandler is told that a transport has received an authenticated packet after its handshake. It must not block.
 type ActivityHandler func(transportID uint64)
@@ -16,7 +13,7 @@ func (p *peer) reportActivity() {
 	if p.router.now.Before(p.nextActivityAt) || !p.session.HasKeys() {
 		return
 	}
-	p.nextActivityAt = p.router.now.Add(activityInterval)
+	p.nextActivityAt = p.router.now.Add(table.ActivityInterval)
 	if handle := p.router.room.activityHandler.Load(); handle != nil {
 		(*handle)(p.entry.ID)
 	}

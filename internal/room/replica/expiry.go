@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -21,9 +22,19 @@ func (w *writer) advanceExpiry(elapsed time.Duration) {
 			session.laggingFor += elapsed
 		}
 		if (session.connection == nil || w.hasOnlyMedia(session)) && canCommit && !w.status.IsWatchLagging && !w.isWaitingElsewhere(session) {
-			session.absentFor += min(elapsed, w.uptime-min(session.detachedAt, session.signaledAt+silenceTimeout))
+			session.absentFor += min(elapsed, max(w.uptime-session.getAbsenceStart(), 0))
 		}
 	}
+}
+
+// getAbsenceStart returns the uptime from which the session has neither signaling nor media. Packets may follow the
+// last MediaReceived for table.ActivityInterval without another one.
+func (s *session) getAbsenceStart() time.Duration {
+	startedAt := min(s.detachedAt, s.signaledAt+silenceTimeout)
+	if s.mediaReceivedAt == 0 {
+		return startedAt
+	}
+	return max(startedAt, s.mediaReceivedAt+table.ActivityInterval)
 }
 
 // reportEndedSessions tells each session that is no longer stored why it ended.

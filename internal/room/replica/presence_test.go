@@ -8,6 +8,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -45,7 +46,9 @@ func TestResumeWindowStartsAtTheLastPacket(t *testing.T) {
 	f.sendMedia(bob, 32*time.Second)
 	require.Len(t, bob.events, 1)
 	require.Equal(t, protocol.PresenceReconnecting, bob.events[0].Presence)
-	f.sendMedia(bob, time.Second)
+	f.advanceTime(time.Second + table.ActivityInterval - tick)
+	require.Len(t, bob.events, 1, "the last packet may have followed the last report by table.ActivityInterval")
+	f.advanceTime(tick)
 	require.Equal(t, protocol.CodeSessionExpired, bob.events[1].Reason)
 }
 

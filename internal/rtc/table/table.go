@@ -3,6 +3,11 @@
 // packages can build it.
 package table
 
+import "time"
+
+// ActivityInterval is the shortest time between two reports of the engine that a transport has received a packet.
+const ActivityInterval = 500 * time.Millisecond
+
 // Table lists the transports of one room. A transport that the next table omits is closed.
 type Table struct {
 	Transports []Transport

@@ -16,9 +16,6 @@ const (
 	pathFailureTimeout    = pathDisconnectTimeout + 10*time.Second
 )
 
-// activityInterval equals that of package forward.
-const activityInterval = 500 * time.Millisecond
-
 // mediaPath models a transport without its packets: it works while a running, reachable node has it
 // in a forwarding table.
 type mediaPath struct {
@@ -89,7 +86,7 @@ func (p *mediaPath) findEntry(forwarding table.Table) *table.Transport {
 
 // reportActivity tells the owner at the end of a working path that packets arrive, as package forward does.
 func (c *client) reportActivity(path *mediaPath) {
-	if c.world.now-path.reportedAt < activityInterval {
+	if c.world.now-path.reportedAt < table.ActivityInterval {
 		return
 	}
 	path.reportedAt = c.world.now
