@@ -85,3 +85,13 @@ func TestFencedDeleteKeepsTheRoom(t *testing.T) {
 	require.NotContains(t, f.transitions, replica.TransitionRoomDeleted)
 	require.False(t, f.report.IsOwner)
 }
+
+func TestOpenedRoomWaitsFiveSecondsForItsCommand(t *testing.T) {
+	f := newFixture(t)
+	log := f.claimRoom()
+	f.stepOwner(replica.Promote{Epoch: f.epoch, Log: log, IsOpened: true})
+	f.advanceTime(5*time.Second - tick)
+	require.True(t, f.report.IsOwner)
+	f.advanceTime(tick)
+	require.Contains(t, f.transitions, replica.TransitionRoomDeleted)
+}

@@ -220,3 +220,29 @@ func TestUntriedCandidatePrecedesOneThatHasNotClaimed(t *testing.T) {
 		require.Equal(t, &thirdNode, f.attemptTarget)
 	}
 }
+
+func TestClientsWithoutLinksCannotMoveARoomBackAndForth(t *testing.T) {
+	for count := range replica.RelocationBurst + 1 {
+		f := newFixture(t)
+		f.sendsMedia = true
+		f.startRelocatedOwner(count)
+		f.joinRoom("alice")
+		f.closeSocket(f.joinRoom("bob"))
+		f.reportWaiting("bob", time.Minute)
+		require.Nil(t, f.handover, "relocation count %d", count)
+		f.repeatInputs(tick, buildWaiting(otherNode, "bob"), buildWaiting(otherNode, "alice"))
+		require.Equal(t, &otherNode, f.handover, "relocation count %d", count)
+	}
+}
+
+func TestRoomMovesToAReporterThatAcceptsNoFeed(t *testing.T) {
+	f := newLinkFixture(t)
+	f.sendsMedia = true
+	f.joinRoom("alice")
+	f.closeSocket(f.joinRoom("bob"))
+	reports := []replica.Input{buildWaiting(thirdNode, "bob"), buildWaiting(thirdNode, "alice")}
+	f.repeatInputs(5*time.Second, reports...)
+	require.Nil(t, f.handover)
+	f.repeatInputs(time.Second, reports...)
+	require.Equal(t, &thirdNode, f.handover)
+}
