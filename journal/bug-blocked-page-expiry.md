@@ -23,3 +23,4 @@ The page expires if both of its nodes exit, as in a rolling restart. Its browser
 Tests: `linger_test.go`, `TestMediaOnlySessionIsReportedToItsOwner`, `TestBlockedPageKeepsItsSessionOnThePromotedStandby` and `TestDrainPrefersTheStandbyForARoomWithABlockedPage`.
 In Chromium, a page that had been blocked for 25 s kept its session through a restart of its owner, and through a crash (one run each, with a resume window of 5 s).
 With that window, a blocked page whose room an operator moved twice expired before the change, and now kept its session for the 45 s of the run.
+`TestKnownIssueBlockedPageExpiresOnceItsNodesHaveStopped` shows the case that remains open.
