@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -67,4 +68,16 @@ func TestStoreFullOfLiveDataIsNotReadyUntilThatShrinks(t *testing.T) {
 	require.NoError(t, err)
 	f.waitUntilWritable()
 	f.requireRecovery(f.Members...)
+}
+
+// The test acts as a member of the previous release, which raises the alarm whenever its file has the size of the quota.
+func TestKnownIssueAlarmOfThePreviousReleaseIsClearedRepeatedly(t *testing.T) {
+	t.Parallel()
+	f := openFixture(t, clustertest.StartStore(t, 1))
+	maintenance := etcdserverpb.NewMaintenanceClient(f.openClient(f.Members[0]).ActiveConnection())
+	for range 2 {
+		_, err := maintenance.Alarm(f.ctx, &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: etcdserverpb.AlarmType_NOSPACE})
+		require.NoError(t, err)
+		f.waitUntilWritable()
+	}
 }
