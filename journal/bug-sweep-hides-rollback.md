@@ -21,6 +21,8 @@ and a missing lease is also what an ordinary partition leaves.
 the node last saw. In one history a version never falls, so no sweep, partition or shared key can cause a false loss. A version also does not depend on the revision of
 the member that reported it. The verdict needs a majority of the members and a new connection, like the lease's.
 
+It now compares the key's revision, [whose damage a member detects](bug-renewal-counter-version.md), and needs no read.
+
 **Cost.** A second empty put and a read in each renewal's transaction. Each start of a node leaves at most one 18-byte key, up to 65,536.
 
 **Limit.** Another incarnation with the same hash can raise the counter again. The lease is still compared, so a miss needs both that collision and a removed lease, on every surviving node.

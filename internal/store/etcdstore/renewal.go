@@ -11,46 +11,36 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
-// confirmedRenewal is what a renewal has left in the store.
-type confirmedRenewal struct {
-	knownRevision
-	// counterVersion is the number of writes of the key from formatRenewalCounterKey.
-	counterVersion int64
-}
-
 // RenewLease implements store.Store. It also detects a rollback that the writes of other nodes have hidden from the
 // store's revision: the lease or the renewal counter is then older than the last confirmed renewal. It compares both,
-// because a sweep may have removed the lease, and another incarnation may share the counter.
+// because a sweep may have removed the lease, and another incarnation may share the counter. It does not use the counter's
+// version, whose damage no member detects: a threshold from one damaged member would fail on all the intact ones.
 func (s *Store) RenewLease(ctx context.Context, incarnation string) (int64, error) {
 	value, _ := s.renewals.Load(incarnation)
-	last, _ := value.(confirmedRenewal)
+	last, _ := value.(knownRevision)
 	key, counterKey := leasePrefix+incarnation, formatRenewalCounterKey(incarnation)
 	isLeaseRolledBack := transaction{
 		conditions: []clientv3.Cmp{requireRevision(key, ">", 0), requireRevision(key, "<", last.revision)},
 		onFailure:  []clientv3.Op{clientv3.OpPut(key, ""), clientv3.OpPut(counterKey, "")},
 	}
 	isCounterRolledBack := transaction{
-		conditions: []clientv3.Cmp{clientv3.Compare(clientv3.Version(counterKey), "<", last.counterVersion)},
+		conditions: []clientv3.Cmp{requireRevision(counterKey, "<", last.revision)},
 		onFailure:  []clientv3.Op{isLeaseRolledBack.toOperation()},
 	}
-	renewal, err := executeAndDecode(ctx, s, requestTimeout, func(result outcome) (renewal confirmedRenewal, _ error) {
+	renewal, err := executeAndDecode(ctx, s, requestTimeout, func(result outcome) (renewal knownRevision, _ error) {
 		if check := result.getNested(0); check.succeeded || check.getNested(0).succeeded {
 			return renewal, fmt.Errorf("%w: the renewal of key %q at %d is missing", errRevisionFell, key, last.revision)
 		}
 		if result.getValue(1) == string(s.generation) {
 			s.followsLoss.Store(true)
 		}
-		renewal.knownRevision = knownRevision{revision: result.revision, recordedAt: time.Now()}
-		for _, counter := range result.getEntries(2) {
-			renewal.counterVersion = counter.Version
-		}
-		return renewal, nil
-	}, isCounterRolledBack.toOperation(), clientv3.OpGet(lossKey), clientv3.OpGet(counterKey))
+		return knownRevision{revision: result.revision, recordedAt: time.Now()}, nil
+	}, isCounterRolledBack.toOperation(), clientv3.OpGet(lossKey))
 	switch {
 	case err == nil:
 		s.renewals.Store(incarnation, renewal)
 	case errors.Is(err, errRevisionFell) && !errors.Is(err, store.ErrStoreLost):
-		if err = s.detectLoss(err, last.knownRevision); !errors.Is(err, store.ErrStoreLost) {
+		if err = s.detectLoss(err, last); !errors.Is(err, store.ErrStoreLost) {
 			s.renewals.Delete(incarnation)
 		}
 	}

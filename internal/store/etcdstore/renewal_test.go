@@ -45,3 +45,20 @@ func TestRemovedNodeDistinguishesARollbackFromARestart(t *testing.T) {
 		waitForError(t, store.ErrStoreLost, newRenewal(incarnation))
 	}
 }
+
+// An intact member has a lower version than the damaged one that answered the last renewal.
+func TestRenewalDoesNotDependOnTheVersionOfItsCounter(t *testing.T) {
+	t.Parallel()
+	s := startSingleMember(t)
+	client, counterKey := s.pool.newKVClient(0), formatRenewalCounterKey("node")
+	for range 3 {
+		_, err := s.RenewLease(t.Context(), "node")
+		require.NoError(t, err)
+	}
+	_, err := client.Delete(t.Context(), counterKey)
+	require.NoError(t, err)
+	_, err = client.Put(t.Context(), counterKey, "")
+	require.NoError(t, err)
+	_, err = s.RenewLease(t.Context(), "node")
+	require.NoError(t, err)
+}
