@@ -13,3 +13,4 @@
 **Cost.** Beside frequent mutes, a close takes up to three round trips with a precondition.
 
 **Tests.** `TestMuteSupersedesOnlyMutesAndCloses`, and `mute` in `TestPreconditionOfAForcedDeletionHoldsUntilACommandOrTheNextLesson`. They replace two tests that required the bug.
+`TestAbandonedCommandDoesNotUndoALaterOne` has both commands on real nodes.

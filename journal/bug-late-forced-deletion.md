@@ -23,7 +23,8 @@ later commands. An etcd transaction cannot tell a command's commit from a partic
 Fencing the owner first would stop the commits, but the owner claims the room again at once, and a deletion that is then refused would have interrupted the lesson. Neither was built.
 `TestKnownIssueLateTransactionOfABusyRoomsDeletionErasesALaterBan` shows it.
 
-**Cost.** One more store read, and up to three more attempts of 100 ms in a busy room. A distant sender's deletion gets `retry` for as long as the oldest session ends during every round trip.
+**Cost.** One more store read, and up to three more attempts of 100 ms in a busy room. A distant sender's deletion gets `retry` for as long as the oldest session ends during every round trip
+(`TestKnownIssueForcedDeletionFailsWhileEachRoundTripEndsTheOldestSession`). A close is not affected.
 
 **Tests.** `TestPreconditionOfAForcedDeletionHoldsUntilACommandOrTheNextLesson`, `TestLateTransactionOfAForcedDeletionKeepsALaterBan`, `TestForcedDeletionSucceedsIfACommitPrecedesEachTransaction`,
 and `receipt conditions` in the store's contract.

@@ -10,6 +10,9 @@
 
 A move had the same race, and returned its own `no_target` although another copy had saved a success. It now returns the saved result. A drain repeats its attempt if another copy has found the node since its own read.
 
-**Cost.** Two more comparisons in the receipt's transaction. A move that another node is executing can still complete after a copy has saved `no_target`.
+**Cost.** Two more comparisons in the receipt's transaction.
+
+**Open.** A move that one copy has sent can complete after a concurrent copy has saved `no_target`, and both then return that. `TestKnownIssueMoveCompletesAfterAConcurrentCopyIsRefused` shows it.
+The owner refuses a second move of a moving room with `retry`, so the target must become available between the two calls. No fix was tried.
 
 **Tests.** `TestRefusalDoesNotFollowTheSuccessOfAnotherRequestWithItsKey`, `TestMoveOfARoomThatOpensBeforeItsRefusalIsSavedIsExecuted`, and `receipt conditions` in the store's contract.

@@ -55,6 +55,8 @@ func TestAbandonedCommandDoesNotUndoALaterOne(t *testing.T) {
 		{[]string{"room", "move", roomName, "node-1"}, []string{"room", "move", roomName, "node-2"}, []string{"room", "show", roomName}, `"node": "node-2"`},
 		{[]string{"node", "undrain", "node-1"}, []string{"node", "drain", "node-1"}, []string{"node", "show", "node-1"}, `"draining": true`},
 		{[]string{"room", "force-delete", roomName}, []string{"room", "ban", roomName, "visitor"}, []string{"room", "restrictions", roomName}, "visitor"},
+		{[]string{"room", "close", roomName}, []string{"room", "mute", roomName, "guest", "--kinds", "audio"}, []string{"room", "restrictions", roomName}, "guest"},
+		{[]string{"room", "force-delete", roomName}, []string{"room", "mute", roomName, "parent", "--kinds", "audio"}, []string{"room", "restrictions", roomName}, "parent"},
 	} {
 		deliverRequest := c.abandonCommand(test.abandoned...)
 		c.runCommand(test.later...)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"net"
+	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/server/admin"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 func TestKnownIssueRequestThatIsDelayedBeforeTheNodeFollowsALaterOne(t *testing.T) {
@@ -39,4 +43,32 @@ func TestKnownIssueLateTransactionOfABusyRoomsDeletionErasesALaterBan(t *testing
 		require.NoError(t, deleteRoom())
 		require.Empty(t, f.readLog().Batches)
 	})
+}
+
+func TestKnownIssueForcedDeletionFailsWhileEachRoundTripEndsTheOldestSession(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, precondition := newFixture(t, "algebra"), "0"
+		f.commitChanges(buildJoin("0"))
+		for index := range 10 {
+			response := f.sendRequest("POST", deletionPath, "", preconditionHeader, precondition)
+			require.Equal(t, http.StatusServiceUnavailable, response.Code)
+			precondition = response.Header().Get(preconditionHeader)
+			f.commitChanges(buildJoin(fmt.Sprint(index+1)), buildLeave(fmt.Sprint(index)))
+		}
+	})
+}
+
+func TestKnownIssueMoveCompletesAfterAConcurrentCopyIsRefused(t *testing.T) {
+	f := newFixture(t, "algebra")
+	requireRefusal := func() {
+		require.Equal(t, http.StatusConflict, f.sendRequest("POST", "/v1/rooms/algebra/move", `{"node": "second"}`, "Idempotency-Key", "1").Code)
+	}
+	f.handleCommand = func(store.Node) error {
+		f.results = []admin.CommandResult{{ModerationResult: room.ModerationResult{Error: protocol.Errorf(admin.CodeNoTarget, "unknown")}}}
+		requireRefusal()
+		f.claimRoom("algebra", "second")
+		return nil
+	}
+	requireRefusal()
+	require.Equal(t, "second", f.store.ListRecords().Ownerships[0].Owner.Name)
 }
