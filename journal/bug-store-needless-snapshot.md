@@ -15,9 +15,10 @@ The follower received and saved the whole database, and its sender scanned itsel
 
 ## Fix
 The message precedes the database. If its index is committed, the receiver passes it to Raft, which answers with the commit index, and ends the request. Without that answer, a leader that has no other acknowledgement would send the snapshot again.
+The snapshot can be ahead of the follower for a moment, so the receiver repeats the check after each MiB.
 
 ## Cost
-The leader still starts the request, fills the socket buffer, and counts a failed snapshot.
+The leader still starts the request, fills the socket buffer, and counts a failed snapshot. A small database can arrive before the entries, and is then installed like any snapshot, as in 1 of 25 restarts on an overloaded machine.
 
-## Test
-`TestObsoleteSnapshotIsRefusedBeforeItsTransfer`, on processes.
+## Tests
+`TestObsoleteSnapshotIsRefusedBeforeItsTransfer` on processes, and `TestTransferEndsOnceItsSnapshotIsObsolete`.

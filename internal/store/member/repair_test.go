@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -13,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wovenleaf/rsfu/internal/store/checksum"
@@ -125,4 +127,19 @@ func TestSnapshotInheritsTheRepairMarkOfItsSender(t *testing.T) {
 		require.True(t, storage.isCopy())
 		require.Equal(t, isRepaired, storage.isRepaired())
 	}
+}
+
+func TestTransferEndsOnceItsSnapshotIsObsolete(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "snapshot"))
+	require.NoError(t, err)
+	defer file.Close()
+	database := bytes.NewReader(make([]byte, 4*snapshotChunkSize))
+	size, err := admittedBody{ReadCloser: io.NopCloser(database), envelope: new(bytes.Buffer), checkMessage: func(*raftpb.Message) error {
+		if int64(database.Len()) < database.Size() {
+			return errSnapshotObsolete
+		}
+		return nil
+	}}.WriteTo(file)
+	require.ErrorIs(t, err, errSnapshotObsolete)
+	require.EqualValues(t, snapshotChunkSize, size)
 }

@@ -15,6 +15,8 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
+const snapshotChunkSize = 1 << 20
+
 var (
 	errSnapshotObsolete = errors.New("this member has committed the index of the snapshot")
 	errSnapshotWithheld = errors.New("the member withholds the snapshot of its damaged database, and nothing has committed since; start any absent member")
@@ -46,18 +48,19 @@ func (b admittedBody) WriteTo(destination io.Writer) (int64, error) {
 	if err := proto.Unmarshal(b.envelope.Bytes(), &message); err != nil {
 		return 0, fmt.Errorf("decode the Raft message of the snapshot: %w", err)
 	}
-	if err := b.checkMessage(&message); err != nil {
-		return 0, err
+	// The check is repeated, because entries can arrive during the transfer.
+	for size, isComplete := int64(0), false; ; {
+		if err := b.checkMessage(&message); err != nil {
+			return size, err
+		}
+		if isComplete {
+			return size, b.admit(file.Name())
+		}
+		chunkSize, err := io.CopyN(file, b.ReadCloser, snapshotChunkSize)
+		if size, isComplete = size+chunkSize, errors.Is(err, io.EOF); err != nil && !isComplete {
+			return size, err
+		}
 	}
-	size, err := io.Copy(file, b.ReadCloser)
-	if err == nil {
-		// Entries can arrive during the transfer.
-		err = b.checkMessage(&message)
-	}
-	if err != nil {
-		return size, err
-	}
-	return size, b.admit(file.Name())
 }
 
 func (m *member) handleSnapshot(running *server, w http.ResponseWriter, r *http.Request) {
