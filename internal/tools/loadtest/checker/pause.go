@@ -13,6 +13,8 @@ const (
 	// basePauseAllowance is the time in which a node recovers from shedding all video. It applies to a
 	// lossless link, and only after a cause that the history shows.
 	basePauseAllowance = 20 * time.Second
+	// baselineLead is how long before a pause a stream must have delivered, so that its delay without overload is known.
+	baselineLead = 2 * time.Second
 	// lossyPauseAllowance applies where a node can mistake random loss or its own bursts for congestion.
 	lossyPauseAllowance = settleTimeout
 )
@@ -123,16 +125,29 @@ func (r *room) checkPauses(s *stream, reachable intervalSet) {
 }
 
 // findNeedlessPauses returns the parts of the pauses on a lossless link that follow neither delayed packets in the
-// room, which a lack of CPU time causes, nor an outage of the subscriber, which loses packets.
+// room, which a lack of CPU time causes, nor an outage of the subscriber, which loses packets. It omits the pause
+// of a stream that had only just started, because no packet could have shown a delay.
 func (r *room) findNeedlessPauses(s *stream) intervalSet {
 	if s.subscriber.Lossy || !r.run.HasDelayRecords {
 		return nil
 	}
+	causes := slices.Concat(r.delayed, s.subscriber.mediaOutages)
+	for _, pause := range s.pauses {
+		if !s.hasArrivalIn(interval{pause.start - baselineLead - observationMargin, pause.start - baselineLead}) {
+			causes = append(causes, interval{pause.start, pause.start})
+		}
+	}
 	var recoveries []interval
-	for _, cause := range slices.Concat(r.delayed, s.subscriber.mediaOutages) {
+	for _, cause := range causes {
 		recoveries = append(recoveries, interval{cause.start - observationMargin, cause.end + basePauseAllowance})
 	}
 	return s.pauses.intersect(interval{0, never}.subtract(mergeIntervals(recoveries...))...)
+}
+
+func (s *stream) hasArrivalIn(period interval) bool {
+	return slices.ContainsFunc(s.runs, func(record *history.Record) bool {
+		return period.overlaps(interval{record.Packets.FirstArrival, record.Packets.LastArrival})
+	})
 }
 
 func findFlapping(pauses intervalSet) (period interval, found bool) {

@@ -64,10 +64,15 @@ func TestPausedPacketsAndExemptionsAreCounted(t *testing.T) {
 func TestAnnouncedPauseExcusesMissingVideo(t *testing.T) {
 	for name, build := range map[string]func(b *builder){
 		"within the allowance after a delay": func(b *builder) {
+			b.advance(baselineLead)
 			b.bob.queuePackets(time.Second)
 			b.bob.pauseTrack("camera", basePauseAllowance)
 		},
+		"at the start of a stream": func(b *builder) {
+			b.join(history.ClientInfo{Identity: "carol"}).pauseTrack("camera", settleTimeout)
+		},
 		"after another client's delay": func(b *builder) {
+			b.advance(baselineLead)
 			b.join(history.ClientInfo{Identity: "carol"}).queuePackets(time.Second)
 			b.bob.pauseTrack("camera", settleTimeout)
 		},
@@ -136,9 +141,11 @@ var invalidPauseHistories = map[string]invalidHistory{
 		b.resumeAll()
 	}},
 	"without a delay": {checks: []int{8}, detail: "without a delay or an outage", build: func(b *builder) {
+		b.advance(baselineLead)
 		b.bob.pauseTrack("camera", 2*time.Second)
 	}},
 	"after one late frame": {checks: []int{8}, detail: "without a delay or an outage", build: func(b *builder) {
+		b.advance(baselineLead)
 		b.bob.queuePackets(packetInterval)
 		b.bob.pauseTrack("camera", 2*time.Second)
 	}},
