@@ -145,7 +145,11 @@ func (r *Room) markScheduled() bool {
 
 func (r *Room) run(w *worker) {
 	batch := r.takeBatch()
-	r.router.processBatch(w, time.Now(), batch)
+	now := time.Now()
+	if len(batch.datagrams) > 0 && r.router.shedder.RecordWait(now, now.Sub(batch.datagrams[0].arrivedAt)) {
+		r.engine.overload.hasSaturatedRoom.Store(true)
+	}
+	r.router.processBatch(w, now, batch)
 	r.recordDelay(batch)
 	r.engine.inputBudget.releaseBatch(batch)
 	batch.reset()

@@ -18,7 +18,8 @@ const (
 	// The step doubles with each such period, because a brief lack of CPU time is likelier than too much load. That
 	// does not hold for shedding within recurrenceWindow of the last step.
 	recurrenceWindow = 30 * time.Second
-	// At maxVideoDelay all video is shed at once, and from then on audio that has waited maxAudioDelay.
+	// At maxVideoDelay all video is shed at once. If a batch without video takes maxAudioDelay, so is audio that has
+	// waited that long.
 	maxVideoDelay = 250 * time.Millisecond
 	maxAudioDelay = time.Second
 )
@@ -35,6 +36,26 @@ type Shedder struct {
 	periodEndsAt time.Time
 	batchCount   int
 	minDelay     time.Duration
+
+	// The last batch started at lastStartAt, after lastWait.
+	lastStartAt time.Time
+	lastWait    time.Duration
+	// isAudioLate is true if the last batch had no video and took maxAudioDelay.
+	isAudioLate bool
+}
+
+// RecordWait precedes a batch, and takes the time for which its oldest packet has waited. It sheds all video, and
+// reports true, if this wait is longer than the previous one and that was at least maxVideoDelay.
+//
+// A long wait makes the next batch larger, so the period of RecordBatch could last many seconds. One stall does not
+// count twice, because the batches that it has delayed start together.
+func (s *Shedder) RecordWait(now time.Time, wait time.Duration) (isSaturated bool) {
+	isSaturated = s.lastWait >= maxVideoDelay && wait > s.lastWait && now.Sub(s.lastStartAt) >= maxVideoDelay
+	if s.lastStartAt, s.lastWait = now, wait; isSaturated {
+		s.batchCount = 0
+		s.shedVideo(now, 1)
+	}
+	return isSaturated
 }
 
 // RecordBatch takes the time that the oldest packet of a batch has spent in the server. It reports whether
@@ -44,23 +65,25 @@ func (s *Shedder) RecordBatch(now time.Time, delay time.Duration) (isSaturated b
 		s.periodEndsAt, s.minDelay = now.Add(shedPeriod), delay
 	}
 	s.minDelay = min(s.minDelay, delay)
+	s.isAudioLate = s.shedShare == 1 && delay >= maxAudioDelay
 	if s.batchCount < minShedBatchCount || now.Before(s.periodEndsAt) {
 		return false
 	}
 	s.batchCount = 0
-	if s.minDelay >= maxBatchDelay {
-		s.extraStep, s.isRecurring = 0, now.Sub(s.restoredAt) < recurrenceWindow
-	}
 	switch {
 	case s.minDelay >= maxVideoDelay:
-		s.shedShare = 1
+		s.shedVideo(now, 1)
 	case s.minDelay >= maxBatchDelay:
-		s.shedShare = 1 - (1-s.shedShare)*shedFactor
+		s.shedVideo(now, 1-(1-s.shedShare)*shedFactor)
 	case s.minDelay < maxBatchDelay/2:
 		s.restoreVideo(now)
 		return false
 	}
 	return s.IsShedding()
+}
+
+func (s *Shedder) shedVideo(now time.Time, share float64) {
+	s.shedShare, s.extraStep, s.isRecurring = share, 0, now.Sub(s.restoredAt) < recurrenceWindow
 }
 
 func (s *Shedder) restoreVideo(now time.Time) {
@@ -76,7 +99,7 @@ func (s *Shedder) restoreVideo(now time.Time) {
 // IsTooLate reports whether a packet that has spent delay in the server is to be dropped. That keeps a
 // node that cannot even carry the audio responsive to connectivity checks.
 func (s *Shedder) IsTooLate(delay time.Duration) bool {
-	return s.shedShare == 1 && delay >= maxAudioDelay
+	return s.isAudioLate && delay >= maxAudioDelay
 }
 
 // IsShedding reports whether LimitCount may reduce a count.
