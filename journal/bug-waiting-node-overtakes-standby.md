@@ -19,5 +19,4 @@ The first version still failed with a 6 s pause of the store: the wait before th
 | It reaches three | 4 of 21 | 0 of 16 |
 | It reaches three, and the store pauses for 6 s | 3 of 3 | 0 of 12 |
 
-**Open.** A `hello` that first reaches a node between the crash and the standby's claim looks like a plain crash, and can still win.
-The room then stays there, because a relocation disconnects no served client, and the student reaches none of the class's nodes. Both follow from the code; no run showed the first.
+A `hello` that first reaches a node after the crash has [its own entry](bug-first-hello-overtakes-standby.md).

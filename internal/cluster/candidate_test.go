@@ -6,9 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 func (f *fixture) getLastStatus() replica.Status {
@@ -96,4 +98,23 @@ func TestNodeThatHeldAHelloBeforeTheCrashSendsNoClaimToAStalledStore(t *testing.
 	f.probeOutcome, f.renewalsFail = cluster.ProbeCrashed, true
 	f.advanceTime(2 * time.Second)
 	f.requireNoClaim()
+}
+
+func TestNodeThatGetsAHelloAfterTheCrashClaimsAfterTheStandby(t *testing.T) {
+	for _, hasStandbyFailed := range []bool{false, true} {
+		f := newFixture(t, peerA, peerB, peerC)
+		f.setOwner(peerA, store.ClaimCreate)
+		f.probeOutcome = cluster.ProbeCrashed
+		if hasStandbyFailed {
+			f.stepAgent(cluster.NodeSuspected{Incarnation: peerB.Incarnation, HasCrashed: true})
+		}
+		hello := protocol.Hello{Resume: &protocol.Resume{Sequence: 1}, Suspects: []string{peerA.Incarnation}, StandbyURL: peerB.URL}
+		f.sendHello(hello, auth.Claims{Room: roomName})
+		if !hasStandbyFailed {
+			f.advanceTime(300*time.Millisecond - tick)
+			f.requireNoClaim()
+			f.advanceTime(tick)
+		}
+		f.requireClaim(store.ClaimCrash)
+	}
 }

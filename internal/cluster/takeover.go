@@ -19,6 +19,9 @@ const (
 	unreachableTimeout = 1500 * time.Millisecond
 	// standbyHeadStart lets the standby, which carries the media, claim first when the store returns.
 	standbyHeadStart = 1200 * time.Millisecond
+	// crashHeadStart is the same after a crash, for a node at which no client waited before. A standby that is later
+	// would be suspected itself.
+	crashHeadStart = 300 * time.Millisecond
 	// deferredClaimDelay is how long a standby that a waiting client's media does not reach leaves the room to other nodes.
 	deferredClaimDelay = 4 * time.Second
 	// storeOutageTimeout is the gap in the renewals that distinguishes an outage of the store from a stall.
@@ -107,6 +110,9 @@ func (a *Agent) decideTakeover(entry ownerEntry, waiting waitingClient) *store.C
 		return a.decideEarlyTakeover(previous, suspect, waiting)
 	}
 	if suspect.crashed {
+		if a.uptime-suspect.aliveAt < crashHeadStart && a.mayHaveOtherStandby(entry, waiting) {
+			return nil
+		}
 		return a.buildClaim(previous, store.ClaimCrash, nil)
 	}
 	if lapse := a.leases.findLapse(entry.Owner.Incarnation, a.leases.limits.lease); lapse != nil {
@@ -127,6 +133,18 @@ func (a *Agent) decideTakeover(entry ownerEntry, waiting waitingClient) *store.C
 		return nil
 	}
 	return a.buildClaim(previous, store.ClaimUnreachable, nil)
+}
+
+// mayHaveOtherStandby reports whether another running node may be the standby of the room in entry. A join, and an
+// SDK of the previous release, name none.
+func (a *Agent) mayHaveOtherStandby(entry ownerEntry, waiting waitingClient) bool {
+	owner := a.directory.nodes[entry.Owner.Incarnation]
+	if a.isStandby(entry.Room) || owner == nil || a.runsPreviousRelease(owner) || a.hasStandbyFailed(waiting.standbyURL) {
+		return false
+	}
+	return slices.ContainsFunc(a.peers, func(node *nodeEntry) bool {
+		return node.URL != owner.URL && !node.isSuspected && !a.runsPreviousRelease(node)
+	})
 }
 
 // hasStandbyHadHeadStart does not depend on stable renewals alone, which a store that stalls every second never allows.
