@@ -33,9 +33,11 @@ type relocation struct {
 	// previousCount is Promote.RelocationCount.
 	previousCount int
 	// The attempt with the handover's target started at startedAt. Another node may replace it from deadline on.
-	startedAt, deadline                   time.Duration
-	hasRequestedClaim, involvesAllClients bool
-	backoffs                              map[store.Node]attemptBackoff
+	startedAt, deadline time.Duration
+	hasRequestedClaim   bool
+	// An attempt first involves the served clients that cannot link, and then all.
+	involvesColdClients, involvesAllClients bool
+	backoffs                                map[store.Node]attemptBackoff
 }
 
 type attemptBackoff struct {
@@ -139,7 +141,8 @@ func (w *writer) selectRelocationTarget(candidates []store.Node) {
 	case index < 0 && current != nil:
 		w.cancelHandover()
 	case index >= 0 && (current == nil || *current != candidates[index]):
-		w.relocation.startedAt, w.relocation.hasRequestedClaim, w.relocation.involvesAllClients = w.uptime, false, false
+		w.relocation.startedAt, w.relocation.hasRequestedClaim = w.uptime, false
+		w.relocation.involvesColdClients, w.relocation.involvesAllClients = false, false
 		w.setHandoverTarget(&candidates[index])
 	}
 }
@@ -190,18 +193,10 @@ func (w *writer) isRelocationPrepared(target store.Node) bool {
 	if gainCount > 0 && w.isOnlyReporterCommitting(w.findReporter(target)) {
 		return w.areClientsLinked() || !w.isStandbyUnreached(target)
 	}
-	unverifiedCount := 0
-	for _, session := range w.sessions {
-		switch {
-		case w.lacksMedia(session):
-			if session.connection.lastPing.ReadyURL == target.URL && w.uptime-w.relocation.startedAt >= mediaRecoveryDelay {
-				gainCount++
-			}
-		case w.cannotLink(session, target) && !w.hasReachedTarget(session):
-			unverifiedCount++
-		}
+	if w.uptime-w.relocation.startedAt >= mediaRecoveryDelay {
+		gainCount += w.countMediaGains(target)
 	}
-	return gainCount > unverifiedCount && (w.isUnfed(target) || w.areClientsLinked())
+	return gainCount > w.countUnverifiedClients(target) && (w.isUnfed(target) || w.areClientsLinked())
 }
 
 // isStandbyUnreached reports whether target is the default standby, and no client has reported a ready link to it in this attempt.

@@ -26,14 +26,18 @@ func (w *writer) isFollowing(node store.Node) bool {
 	return node.URL == w.status.StandbyURL || node.URL == w.status.CandidateURL
 }
 
-// advanceVerification involves all clients once an unserved one has reached target, and so has the one that last failed to.
+// advanceVerification involves the served clients once an unserved one has reached target, and so has the one that last
+// failed to. Those with links keep their standby for as long as the others prevent the move.
 func (w *writer) advanceVerification(target store.Node) {
-	hasGain := w.countWaitingClients(target, waitingReportTimeout) > 0 || slices.ContainsFunc(w.sessions, func(session *session) bool {
-		return w.lacksMedia(session) && session.connection.lastPing.ReadyURL == target.URL
-	})
-	unlinked := w.relocation.backoffs[target].unlinkedSession
-	if !w.relocation.involvesAllClients && hasGain && (unlinked == nil || !w.isUnlinked(unlinked)) {
-		w.relocation.involvesAllClients, w.relocation.deadline = true, w.uptime+linkWaitTimeout
+	gainCount := w.countWaitingClients(target, waitingReportTimeout) + w.countMediaGains(target)
+	unlinked, isPrevented := w.relocation.backoffs[target].unlinkedSession, w.countUnverifiedClients(target) >= max(gainCount, 1)
+	switch {
+	case w.relocation.involvesAllClients:
+		w.relocation.involvesAllClients = !isPrevented || w.uptime < w.relocation.deadline
+	case gainCount == 0 || unlinked != nil && w.isUnlinked(unlinked):
+	case !w.relocation.involvesColdClients || !isPrevented:
+		w.relocation.involvesColdClients, w.relocation.involvesAllClients = true, !isPrevented
+		w.relocation.deadline = w.uptime + linkWaitTimeout
 	}
 	for _, session := range w.sessions {
 		if open := session.connection; open != nil && open.keepsLinks && open.isLinkUrgent != w.isAskedToLink(session) {
@@ -47,8 +51,28 @@ func (w *writer) recordUnlinkedClient(target store.Node) {
 	if index := slices.IndexFunc(w.sessions, w.isUnlinked); index >= 0 && w.relocation.involvesAllClients && w.isFollowing(target) {
 		backoff := w.relocation.backoffs[target]
 		backoff.unlinkedSession = w.sessions[index]
-		w.relocation.backoffs[target], w.relocation.involvesAllClients = backoff, false
+		w.relocation.backoffs[target], w.relocation.involvesColdClients, w.relocation.involvesAllClients = backoff, false, false
 	}
+}
+
+// countMediaGains counts the clients that lack media here, and have a ready link to target.
+func (w *writer) countMediaGains(target store.Node) (count int) {
+	for _, session := range w.sessions {
+		if w.lacksMedia(session) && session.connection.lastPing.ReadyURL == target.URL {
+			count++
+		}
+	}
+	return count
+}
+
+// countUnverifiedClients counts the clients that cannot link to target, and whose Hello it does not hold.
+func (w *writer) countUnverifiedClients(target store.Node) (count int) {
+	for _, session := range w.sessions {
+		if w.cannotLink(session, target) && !w.hasReachedTarget(session) {
+			count++
+		}
+	}
+	return count
 }
 
 // isUnfed reports whether target has accepted no feed by its second attempt. It is of the previous release, or cannot be called.
@@ -65,7 +89,7 @@ func (w *writer) cannotLink(session *session, target store.Node) bool {
 // keeps its connection and sends a Hello to its fallback nodes, which report it.
 func (w *writer) isAskedToSearch(session *session) bool {
 	target := w.handover.target
-	return target != nil && !w.handover.isPlanned && w.relocation.involvesAllClients && w.uptime < w.relocation.deadline && w.cannotLink(session, *target)
+	return target != nil && !w.handover.isPlanned && w.relocation.involvesColdClients && w.uptime < w.relocation.deadline && w.cannotLink(session, *target)
 }
 
 // hasReachedTarget reports whether the handover's target holds a Hello of the session.

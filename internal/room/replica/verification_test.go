@@ -85,3 +85,23 @@ func TestClientThatCannotLinkMustReachTheTargetWithAHello(t *testing.T) {
 		require.False(t, alice.heartbeat.Degraded)
 	}
 }
+
+func TestServedClientsKeepTheirStandbyWhileAClientWithoutLinksPreventsTheMove(t *testing.T) {
+	f := newCandidateFixture(t)
+	carol := f.joinRoom("carol")
+	carol.ping.ReadyURL, f.keepsLinks = thirdNode.URL, false
+	f.joinRoom("alice")
+	f.closeSocket(f.joinRoom("bob"))
+	f.repeatInputs(time.Minute, buildWaiting(thirdNode, "bob"))
+	require.NotContains(t, carol.listLinks(), candidateLink)
+
+	carol.ping.ReadyURL = ""
+	f.repeatInputs(tick, buildWaiting(thirdNode, "bob"), buildWaiting(thirdNode, "alice"))
+	require.Equal(t, candidateLink, carol.listLinks()[0])
+	carol.ping.ReadyURL = thirdNode.URL
+	f.repeatInputs(tick, buildWaiting(thirdNode, "bob"), buildWaiting(thirdNode, "alice"))
+	require.Equal(t, &thirdNode, f.handover)
+
+	f.repeatInputs(5*time.Second, buildWaiting(thirdNode, "bob"))
+	require.Equal(t, standbyLink, carol.listLinks()[0], "the target has not claimed, and alice no longer reaches it")
+}
