@@ -47,6 +47,8 @@ type fixture struct {
 	renewalsFail bool
 	// readsFail drops its reads of owner records.
 	readsFail bool
+	// claimsFail drops its claims.
+	claimsFail bool
 	// isWatchStalled withholds the updates of the watch.
 	isWatchStalled bool
 	// exchangeOutcomes answers the exchanges with its nodes. The test answers all others.
@@ -108,6 +110,9 @@ func (f *fixture) executeEffect(effect cluster.Effect) cluster.Input {
 		return nil
 	}
 	if _, isRead := effect.(cluster.GetOwnership); isRead && f.readsFail {
+		return nil
+	}
+	if _, isClaim := effect.(cluster.Claim); isClaim && f.claimsFail {
 		return nil
 	}
 	switch effect := effect.(type) {

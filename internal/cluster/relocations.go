@@ -66,7 +66,7 @@ func (a *Agent) handOverOrphans() {
 	a.nextOrphanHandoverAt = a.uptime + sweepInterval
 	handover := Handover{Reason: store.ClaimOrphan}
 	for _, name := range slices.Sorted(maps.Keys(a.directory.roomsByOwner[a.self.Incarnation])) {
-		if entry := a.directory.getOwner(name); entry.Owner == a.self && a.replicas[name] == nil {
+		if entry := a.directory.getOwner(name); entry.Owner == a.self && a.running[name] == nil {
 			handover.Rooms = append(handover.Rooms, RoomID{Name: name, Epoch: entry.Epoch})
 		}
 	}

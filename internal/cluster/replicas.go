@@ -13,6 +13,7 @@ import (
 // A replica is current while it has the newest epoch that its node knows, as the owner or as the standby. Any
 // other one is retiring: it may forward until the permit that the node had then expires. Unless the new
 // epoch makes it current again by that time, it stops. confirmation.go relies on this.
+// The exception is an epoch of this node whose log has not arrived: see lostclaim.go.
 
 // ReplicaID identifies one run of a replica on this node.
 type ReplicaID struct {
@@ -77,6 +78,8 @@ type localReplica struct {
 	// deadline is set from its retirement until it has installed the table of a later epoch.
 	deadline   time.Time
 	isRetiring bool
+	// precedesOwnClaim tells that it was current until a claim of this node, and that no other node has claimed since.
+	precedesOwnClaim bool
 	// hasForwarded tells that it has been active, so packets may still reach it.
 	hasForwarded bool
 	// linkedURL is the other node to which its clients last had links.
@@ -110,7 +113,7 @@ func (a *Agent) findReplica(id ReplicaID) *localReplica {
 
 // makeCurrent records that the replica has been sent the state of epoch.
 func (l *localReplica) makeCurrent(epoch int64) {
-	l.epoch, l.knownEpoch, l.isRetiring = epoch, epoch, false
+	l.epoch, l.knownEpoch, l.isRetiring, l.precedesOwnClaim = epoch, epoch, false, false
 }
 
 // mergeOwnerships applies owner records that did not come from the watch.
@@ -132,6 +135,7 @@ func (a *Agent) retireIfOutdated(name string) {
 		demote.NewOwner = &protocol.Redirect{Node: entry.Owner.Node, Epoch: entry.Epoch}
 	}
 	a.emit(SendToRoom{Room: name, Input: demote})
+	local.precedesOwnClaim = entry.Owner == a.self && (local.deadline.IsZero() || local.precedesOwnClaim)
 	a.retireReplica(local, entry.Epoch != 0)
 }
 
@@ -194,9 +198,13 @@ func (input ReplicaReport) applyTo(a *Agent) {
 // removeLimitIfCurrent ends the retirement of a replica that has a role again, and has installed a table of its epoch.
 func (a *Agent) removeLimitIfCurrent(local *localReplica) {
 	if !local.deadline.IsZero() && local.report.Position.Epoch == local.epoch {
-		local.deadline = time.Time{}
-		a.emit(LimitForwarding{Room: local.id.Room})
+		a.removeLimit(local)
 	}
+}
+
+func (a *Agent) removeLimit(local *localReplica) {
+	local.deadline = time.Time{}
+	a.emit(LimitForwarding{Room: local.id.Room})
 }
 
 func (input ReplicaStopped) applyTo(a *Agent) {
@@ -215,10 +223,7 @@ func (a *Agent) advanceReplicas() {
 		case !local.deadline.IsZero() && !a.now.Before(local.deadline):
 			a.stopReplica(local)
 		case local.isRetiring && a.directory.getOwner(name).Owner == a.self && local.knownEpoch != local.epoch:
-			// The result of this node's claim may be lost. A new claim in time keeps the links.
-			if route := a.getRoute(name); !route.operation.inFlight {
-				route.requestedClaim = a.buildClaim(RoomID{Name: name, Epoch: local.knownEpoch}, store.ClaimOrphan, nil)
-			}
+			a.recoverLostClaim(local)
 		case local.claimReason != "" || len(local.report.Waiting) > 0:
 			a.advanceTakeover(local)
 		case local.deadline.IsZero():

@@ -72,7 +72,7 @@ func (a *Agent) startRoom(name string, claim store.ClaimResult, previous ownerEn
 	}
 	local := a.getReplica(name)
 	local.makeCurrent(running.id.Epoch)
-	local.hasForwarded, a.running[name] = true, running
+	local.hasForwarded, local.standbyRole, a.running[name] = true, standbyRole{}, running
 	a.recordRelocation(claim.Ownership)
 	a.emit(SendToRoom{Room: name, Input: replica.Promote{
 		Epoch: running.id.Epoch, Log: claim.Log, RelocationCount: a.countRelocations(name), PreviousEpoch: previous.Epoch,

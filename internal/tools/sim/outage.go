@@ -47,7 +47,8 @@ func (w *world) listDeliveredFlows() (flows []flow) {
 	return flows
 }
 
-func (w *world) checkRestoredFlows(expected []flow) {
+// requireFlows checks those of expected whose tracks are still published.
+func (w *world) requireFlows(expected []flow) {
 	delivered := w.listDeliveredFlows()
 	for _, key := range expected {
 		isPublished := slices.ContainsFunc(w.clients, func(c *client) bool { return slices.Contains(c.trackIDs, key.trackID) })
@@ -56,6 +57,10 @@ func (w *world) checkRestoredFlows(expected []flow) {
 		}
 		w.counts["stream restored in a store outage"]++
 	}
+}
+
+func (w *world) checkRestoredFlows(expected []flow) {
+	w.requireFlows(expected)
 	c := w.clients[0]
 	activeURL := c.selection.URL
 	w.schedule(outageStart+outageDuration+2*time.Second-w.now, func() {

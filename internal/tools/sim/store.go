@@ -26,6 +26,8 @@ type simulatedStore struct {
 	world *world
 	// While there are flaky faults, a third of the requests time out.
 	outages, flakyFaults faultCount
+	// losesClaimReply, if set, reports whether the reply to a claim that has committed is lost.
+	losesClaimReply func(store.Claim) bool
 }
 
 // call runs request against the store, and then the function that it returns on the node. If the
@@ -66,6 +68,15 @@ func (s *simulatedStore) call(n *node, request func(store.Store) (deliver func()
 
 func (s *simulatedStore) isUnreachable(n *node) bool {
 	return s.outages > 0 || n.host.storePartitions > 0
+}
+
+// Claim applies losesClaimReply.
+func (s *simulatedStore) Claim(ctx context.Context, claim store.Claim) (store.ClaimResult, error) {
+	result, err := s.Store.Claim(ctx, claim)
+	if result.Claimed && s.losesClaimReply != nil && s.losesClaimReply(claim) {
+		return store.ClaimResult{}, errStoreTimeout
+	}
+	return result, err
 }
 
 // Commit shows every saved batch to the oracle.
