@@ -17,6 +17,9 @@ import (
 // scanIntervalCount is the number of revision intervals in which visitRecords reads the database.
 const scanIntervalCount = 4096
 
+// lossKey holds a copy of the value of generationKey.
+const lossKey = "rsfu/loss"
+
 // databaseSummary describes the keys that exist at one revision. It is equal on all intact members.
 type databaseSummary struct {
 	// HasRevision is false, and Digest 0, if the database has not reached that revision.
@@ -81,7 +84,15 @@ func visitRecords(transaction backend.UnsafeReader, lastRevision int64, visit fu
 func decodeRecord(revision, record []byte) (pair *mvccpb.KeyValue, isDamaged bool) {
 	pair = &mvccpb.KeyValue{}
 	err := proto.Unmarshal(record, pair)
-	return pair, !mvcc.IsTombstone(revision) && (err != nil || checksum.IsDamaged(pair.Key, pair.Value) || !hasMainRevision(revision, pair.ModRevision))
+	return pair, !mvcc.IsTombstone(revision) && (err != nil || checksum.IsDamaged(getChecksumKey(pair.Key), pair.Value) || !hasMainRevision(revision, pair.ModRevision))
+}
+
+// getChecksumKey returns the key that the checksum in the value of key covers.
+func getChecksumKey(key []byte) []byte {
+	if string(key) == lossKey {
+		return []byte(generationKey)
+	}
+	return key
 }
 
 func encodeRevision(revision int64) []byte {

@@ -2,6 +2,7 @@ package member_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
+	"github.com/wovenleaf/rsfu/internal/store/etcdstore"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 )
@@ -111,4 +113,17 @@ func TestDamagedCompactionRevisionDoesNotRaiseTheRevisionAtStart(t *testing.T) {
 	after, err := client.Get(f.ctx, banKey)
 	require.NoError(t, err)
 	require.Equal(t, before.Header.Revision, after.Header.Revision)
+}
+
+func TestRecordsOfAStoreLossAreNotDamaged(t *testing.T) {
+	t.Parallel()
+	f := openFixture(t, clustertest.StartStore(t, 1))
+	m := f.Members[0]
+	survivor, err := etcdstore.Open(f.ctx, etcdstore.Config{Endpoints: f.StoreEndpoints(), LostGeneration: f.store.Generation()})
+	require.NoError(t, err)
+	defer survivor.Close()
+	response, err := f.openClient(m).Get(f.ctx, "rsfu/loss")
+	require.NoError(t, err)
+	require.Len(t, response.Kvs, 1)
+	require.Contains(t, f.fetchText(m, fmt.Sprint("/rsfu/database-report?revision=", response.Header.Revision)), `"damaged_count":0`)
 }

@@ -92,7 +92,7 @@ func isOriginal(revision, candidate, damaged []byte) bool {
 	if isDamaged || len(candidate) != len(damaged) {
 		return false
 	}
-	return bytes.Contains(damaged, pair.Key) || len(pair.Value) >= checksum.FieldSize && bytes.Contains(damaged, checksum.EncodeField(pair.Key, pair.Value[checksum.FieldSize:]))
+	return bytes.Contains(damaged, pair.Key) || len(pair.Value) >= checksum.FieldSize && bytes.Contains(damaged, checksum.EncodeField(getChecksumKey(pair.Key), pair.Value[checksum.FieldSize:]))
 }
 
 // hasOtherMetadata reports whether damaged has other revisions or another version than original. etcd exits when it

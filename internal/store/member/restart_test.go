@@ -24,14 +24,18 @@ import (
 )
 
 func (f *fixture) fetchMetrics(m *localcluster.Member) string {
-	request, err := http.NewRequestWithContext(f.ctx, http.MethodGet, "http://"+m.PeerAddress+"/metrics", nil)
+	return f.fetchText(m, "/metrics")
+}
+
+func (f *fixture) fetchText(m *localcluster.Member, path string) string {
+	request, err := http.NewRequestWithContext(f.ctx, http.MethodGet, "http://"+m.PeerAddress+path, nil)
 	require.NoError(f.t, err)
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(f.t, err)
 	defer response.Body.Close()
-	metrics, err := io.ReadAll(response.Body)
+	text, err := io.ReadAll(response.Body)
 	require.NoError(f.t, err)
-	return string(metrics)
+	return string(text)
 }
 
 func (f *fixture) launchUntilWaiting(members ...*localcluster.Member) {
