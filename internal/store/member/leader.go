@@ -140,7 +140,8 @@ func (s *server) removePredecessor(ctx context.Context, a applicant) error {
 			continue
 		}
 		if address := getPeerAddress(predecessor); address != a.PeerAddress {
-			if _, err := s.security.FetchStatus(ctx, address); err == nil {
+			// The applicant itself answers at another spelling of its address.
+			if occupant, err := s.security.FetchStatus(ctx, address); err == nil && occupant.Nonce != a.Nonce {
 				return fmt.Errorf("member %q is still running at %s", a.Name, address)
 			}
 		}

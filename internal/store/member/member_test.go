@@ -247,3 +247,14 @@ func TestReplacementAtNewAddress(t *testing.T) {
 	f.forceStart(other)
 	f.requireRecovery(other, replacement)
 }
+
+func TestMemberRejoinsUnderAnotherSpellingOfItsAddress(t *testing.T) {
+	f := newFixture(t)
+	leader, respelled, other := f.listByRole()
+	address := strings.Replace(respelled.PeerAddress, "127.0.0.1", "localhost", 1)
+	respelled.Kill()
+	f.appendArguments(respelled, "--members "+respelled.Name+"="+address+","+leader.Name+"="+leader.PeerAddress+","+other.Name+"="+other.PeerAddress)
+	require.NoError(t, respelled.Launch())
+	f.requireRecovery(f.Members...)
+	require.Equal(t, address, f.fetchStatus(leader).Members[respelled.Name])
+}
