@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/wovenleaf/rsfu/internal/platform/reload"
 	"github.com/wovenleaf/rsfu/internal/platform/textfile"
@@ -56,8 +57,14 @@ func verifyChain(pair *tls.Certificate, authorities *x509.CertPool, hostName str
 	for _, intermediate := range intermediates {
 		options.Intermediates.AddCert(intermediate)
 	}
-	_, err = pair.Leaf.Verify(options)
-	return err
+	// Verify accepts any one of several KeyUsages, and a host needs both.
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		options.KeyUsages = []x509.ExtKeyUsage{usage}
+		if _, err := pair.Leaf.Verify(options); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // NewServerConfig returns the configuration of a server that requires a client certificate.
@@ -104,7 +111,8 @@ func ReadAuthorities(path string) (*x509.CertPool, error) {
 		return nil, err
 	}
 	pool := x509.NewCertPool()
-	if !pool.AppendCertsFromPEM([]byte(text)) {
+	// Each appended file can bring a byte order mark, which would hide its first certificate.
+	if !pool.AppendCertsFromPEM([]byte(strings.ReplaceAll(text, "\uFEFF", ""))) {
 		return nil, fmt.Errorf("%s has no PEM certificate", path)
 	}
 	return pool, nil
