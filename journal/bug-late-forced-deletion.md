@@ -16,14 +16,15 @@
 **Fix.** `State.DescribeVersion`. Each command appends a receipt, so no value returns. A room whose oldest session lives has not been empty.
 Frequent commands would now starve the deletion, which [a reservation](bug-starved-admin-write.md) prevents.
 
-The check also preceded the store's transaction by any time. That transaction now requires that the room has neither a claim nor a commit from after the check.
+The same role also showed that the check preceded the store's transaction by any time: a transaction that was retransmitted after an outage of 1.5 s erased a confirmed ban, 5 of 5. That transaction now requires that the room has neither a claim nor a commit from after the check.
 
-**Open.** A room that always has a commit in flight would refuse every such transaction, so after three refusals it requires only the same owner. If that transaction is delayed on its way to the store, it erases
+**Open.** A room that always has a commit in flight would refuse every such transaction, so after 2 s of refusals it requires only the same owner. If that transaction is delayed on its way to the store, it erases
 later commands. An etcd transaction cannot tell a command's commit from a participant's, unless each moderation writes one more key, which a node of a57428b would not.
 Fencing the owner first would stop the commits, but the owner claims the room again at once, and a deletion that is then refused would have interrupted the lesson. Neither was built.
+The first version relaxed the condition after three refusals, which a room with some idle time between its commits can cause by chance.
 `TestKnownIssueLateTransactionOfABusyRoomsDeletionErasesALaterBan` shows it.
 
-**Cost.** One more store read, and up to three more attempts of 100 ms in a busy room. A distant sender's deletion gets `retry` for as long as the oldest session ends during every round trip
+**Cost.** One more store read, and up to 2 s more in a busy room. A distant sender's deletion gets `retry` for as long as the oldest session ends during every round trip
 (`TestKnownIssueForcedDeletionFailsWhileEachRoundTripEndsTheOldestSession`). A close is not affected.
 
 **Tests.** `TestPreconditionOfAForcedDeletionHoldsUntilACommandOrTheNextLesson`, `TestLateTransactionOfAForcedDeletionKeepsALaterBan`, `TestForcedDeletionSucceedsIfACommitPrecedesEachTransaction`,

@@ -38,11 +38,14 @@ func (r *reservations) blocksAttempt(uptime time.Duration, key string, attempt c
 	})
 }
 
-// recordRefusal waits for the next attempt twice as long as this one took.
+// recordRefusal waits for the next attempt twice as long as this one took. A deletion in a busy room takes seconds more.
 func (r *reservations) recordRefusal(uptime time.Duration, key string, attempt commandAttempt) {
 	refused := reservation{key: key, attempt: attempt, refusedAt: uptime}
 	for _, previous := range *r {
 		if interval := uptime - previous.refusedAt; previous.key == key && previous.blocksUntil == 0 && interval < maxCommandAge {
+			if key == deletionKey {
+				interval = maxCommandAge
+			}
 			refused.blocksUntil = uptime + min(2*interval, maxCommandAge)
 		}
 	}

@@ -65,6 +65,8 @@ func TestRefusedDeletionsDelayModerationsForALimitedTime(t *testing.T) {
 		f.stepAgent(cluster.RefusedDeletion{Room: id.Name})
 		requireMutes(areAdmitted)
 	}
-	requireMutes(false)
+	for range 4 {
+		requireMutes(false)
+	}
 	requireMutes(true)
 }

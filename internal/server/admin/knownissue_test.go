@@ -38,7 +38,8 @@ func TestKnownIssueRequestThatIsDelayedBeforeTheNodeFollowsALaterOne(t *testing.
 func TestKnownIssueLateTransactionOfABusyRoomsDeletionErasesALaterBan(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, "algebra")
-		deleteRoom := f.delayDeletion(3)
+		// These attempts take 110 ms each, and just exceed 2 s.
+		deleteRoom := f.delayDeletion(20)
 		f.commitChanges(buildModeration(room.ModerationBan))
 		require.NoError(t, deleteRoom())
 		require.Empty(t, f.readLog().Batches)

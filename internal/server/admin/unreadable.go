@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -34,8 +35,9 @@ func (s *Server) forceDeleteRoom(request *http.Request) (any, error) {
 	return deleted, err
 }
 
-// maxStrictDeletionCount is how often a change of the room may refuse a forced deletion before that ignores commits.
-const maxStrictDeletionCount = 3
+// maxStrictDeletionDuration is how long changes of the room may refuse a forced deletion before that ignores commits.
+// The owner's reservation for the deletion outlasts it.
+const maxStrictDeletionDuration = 2 * time.Second
 
 // forcedDeletion has the state of one request's attempts. Each transaction requires that the room is unchanged since
 // it was checked, so one that arrives late erases nothing newer.
@@ -45,7 +47,9 @@ type forcedDeletion struct {
 	receipt  store.Receipt
 	// firstRevision precedes the first transaction.
 	firstRevision int64
-	refusalCount  int
+	// firstRefusalTime is zero until a change of the room refuses a transaction.
+	firstRefusalTime time.Time
+	ignoresCommits   bool
 }
 
 func (d *forcedDeletion) attemptDeletion(ctx context.Context) error {
@@ -57,7 +61,8 @@ func (d *forcedDeletion) attemptDeletion(ctx context.Context) error {
 		return err
 	}
 	if err = d.server.store.ForceDeleteRoom(ctx, d.roomName, d.receipt); errors.Is(err, store.ErrFenced) {
-		d.refusalCount++
+		d.firstRefusalTime = cmp.Or(d.firstRefusalTime, time.Now())
+		d.ignoresCommits = time.Since(d.firstRefusalTime) >= maxStrictDeletionDuration
 		return fmt.Errorf("room %q has changed after revision %d", d.roomName, d.receipt.Condition.Revision)
 	}
 	return err
@@ -80,7 +85,7 @@ func (d *forcedDeletion) checkRoom(ctx context.Context, revision int64) (isDelet
 			return true, nil
 		case isRepeated && readErr == nil && len(log.Batches) == 0:
 			// At most an owner record remains, and any commit belongs to the next instance.
-			d.refusalCount = 0
+			d.ignoresCommits = false
 		case precondition != 0 && precondition != computeRoomChecksum(log, readErr):
 			if stored, err := d.server.store.GetReceipt(ctx, d.receipt.ID); stored != "" || err != nil {
 				return err == nil, err
@@ -90,7 +95,7 @@ func (d *forcedDeletion) checkRoom(ctx context.Context, revision int64) (isDelet
 		}
 	}
 	d.firstRevision = cmp.Or(d.firstRevision, revision)
-	d.receipt.Condition = &store.RoomUnchanged{Room: d.roomName, Revision: revision, IgnoresCommits: d.refusalCount >= maxStrictDeletionCount}
+	d.receipt.Condition = &store.RoomUnchanged{Room: d.roomName, Revision: revision, IgnoresCommits: d.ignoresCommits}
 	return false, nil
 }
 

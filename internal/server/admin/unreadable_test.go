@@ -41,10 +41,10 @@ func buildModeration(action room.ModerationAction) roomChange {
 	}
 }
 
-// commitChanges commits as the room's current owner, one change a second.
+// commitChanges commits as the room's current owner, one change every 10 ms.
 func (f *fixture) commitChanges(changes ...roomChange) {
 	for _, change := range changes {
-		time.Sleep(time.Second)
+		time.Sleep(10 * time.Millisecond)
 		ownership, err := f.store.GetOwnership(f.t.Context(), "algebra")
 		require.NoError(f.t, err)
 		log := f.readLog()
@@ -192,10 +192,12 @@ func (f *fixture) delayDeletion(overtakenCount int) (deleteRoom func() error) {
 
 func TestLateTransactionOfAForcedDeletionKeepsALaterBan(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, "algebra")
-		deleteRoom := f.delayDeletion(0)
-		f.commitChanges(buildModeration(room.ModerationBan))
-		require.ErrorIs(t, deleteRoom(), store.ErrFenced)
+		for _, overtakenCount := range []int{0, 10} {
+			f := newFixture(t, "algebra")
+			deleteRoom := f.delayDeletion(overtakenCount)
+			f.commitChanges(buildModeration(room.ModerationBan))
+			require.ErrorIs(t, deleteRoom(), store.ErrFenced)
+		}
 	})
 }
 
@@ -222,7 +224,7 @@ func TestFailedReadsDoNotBypassThePreconditionOfAForcedDeletion(t *testing.T) {
 		intercepted.intercept = func(callIndex int, deleteRoom func() error) error {
 			if callIndex == 0 {
 				f.commitChanges(buildModeration(room.ModerationBan))
-				intercepted.failedReadCount = 5
+				intercepted.failedReadCount = 50
 			}
 			return deleteRoom()
 		}
