@@ -83,6 +83,9 @@ func (s *Session) SetMuted(trackID string, muted bool) *Call {
 	defer s.mutex.Unlock()
 	track := s.tracks[trackID]
 	if track == nil {
+		if muted {
+			s.muteRejectedTrack(trackID)
+		}
 		return s.submitRequestLocked(request)
 	}
 	track.muted.Store(muted)

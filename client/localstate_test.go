@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/pion/rtp"
 	"github.com/stretchr/testify/require"
@@ -44,7 +45,7 @@ func newLoopback(t *testing.T, onPacket func()) *loopback {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.tracks, l.calls, l.done, l.identity = map[string]*LocalTrack{}, map[*Call]bool{}, make(chan struct{}), "alice"
-	l.ended = make(chan struct{})
+	l.ended, l.rejectedTracks = make(chan struct{}), map[string]weak.Pointer[LocalTrack]{}
 	require.NoError(t, l.addTrack(l.camera))
 	l.route.Store(&route{active: l.driver.transports[publisherID], primary: l.driver.transports[subscriberID]})
 	return l
@@ -129,6 +130,34 @@ func TestRejectedUnmuteRestoresTheLastEffectiveState(t *testing.T) {
 		require.False(t, l.camera.describe().Muted)
 		l.completeCall(second, rejection)
 		require.Equal(t, firstOutcome.Error != nil, l.camera.describe().Muted)
+	}
+}
+
+func TestMuteOutlastsARejectedPublish(t *testing.T) {
+	l := newLoopback(t, func() {})
+	for name, test := range map[string]struct {
+		isMuted, expectedMuted bool
+		// These are the arguments of SetMuted before and after the publish's outcome.
+		before, after []bool
+	}{
+		"no mute":                      {after: []bool{false}},
+		"a mute after the outcome":     {after: []bool{true}, expectedMuted: true},
+		"an unmute before the outcome": {isMuted: true, before: []bool{false}, expectedMuted: true},
+		"an unmute after the outcome":  {isMuted: true, after: []bool{false}, expectedMuted: true},
+		"a mute and an unmute":         {before: []bool{true, false}, expectedMuted: true},
+	} {
+		track := NewLocalTrack(TrackConfig{Kind: protocol.KindAudio, Muted: test.isMuted})
+		calls := []*Call{l.Publish(track)}
+		for _, muted := range test.before {
+			calls = append(calls, l.SetMuted(track.id, muted))
+		}
+		for _, call := range calls {
+			l.completeCall(call, rejection)
+		}
+		for _, muted := range test.after {
+			l.completeCall(l.SetMuted(track.id, muted), rejection)
+		}
+		require.Equal(t, test.expectedMuted, l.Publish(track).request.Track.Muted, name)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"weak"
 
 	"github.com/pion/rtp"
 
@@ -115,6 +116,7 @@ func (s *Session) addTrack(track *LocalTrack) error {
 		return fmt.Errorf("track %s has been published before; create a new LocalTrack", track.id)
 	}
 	s.tracks[track.id], track.completedMuted, track.lastMuteCall = track, track.muted.Load(), nil
+	delete(s.rejectedTracks, track.id)
 	return nil
 }
 
@@ -125,12 +127,28 @@ func (s *Session) removeTrack(trackID string) {
 	}
 }
 
-// releaseRejectedTrack undoes addTrack, and requires s.mutex.
+// releaseRejectedTrack undoes addTrack, and requires s.mutex. The SetMuted calls that follow the publish will be
+// rejected too, so only their mutes stay.
 func (s *Session) releaseRejectedTrack(trackID string) {
-	if track := s.tracks[trackID]; track != nil {
-		delete(s.tracks, trackID)
-		track.session.Store(nil)
-		track.resetLayers()
+	track := s.tracks[trackID]
+	if track == nil {
+		return
+	}
+	isMuted := track.completedMuted
+	for call := range s.calls {
+		isMuted = isMuted || call.request.Action == protocol.ActionMute && call.request.TrackID == trackID
+	}
+	track.muted.Store(isMuted)
+	delete(s.tracks, trackID)
+	s.rejectedTracks[trackID] = weak.Make(track)
+	track.session.Store(nil)
+	track.resetLayers()
+}
+
+// muteRejectedTrack ignores a track that another session has published since. It requires s.mutex.
+func (s *Session) muteRejectedTrack(trackID string) {
+	if track := s.rejectedTracks[trackID].Value(); track != nil && track.session.Load() == nil {
+		track.muted.Store(true)
 	}
 }
 
