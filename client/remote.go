@@ -36,10 +36,12 @@ type remoteTrack struct {
 	// isMuted follows the roster. hasMuteGap lasts from a mute until the first packet after the unmute.
 	isMuted, hasMuteGap bool
 
-	// deliveryMutex keeps the OnPacket calls in the order of the splicer's output, and guards reorder.
+	// deliveryMutex keeps the OnPacket calls in the order of the splicer's output, and guards the following fields.
 	// It is locked before remoteTracks.mutex.
 	deliveryMutex sync.Mutex
 	reorder       reorderBuffer
+	// hasDiscardedPacket is set for a packet that its transport has received, and so does not repair.
+	hasDiscardedPacket bool
 }
 
 type deferredPacket struct {
@@ -193,7 +195,12 @@ func (r *remoteTracks) appendPacket(output []Packet, now time.Time, transportID 
 func (r *remoteTracks) admitPacket(transportID uint64, trackID string, packet *rtp.Packet) bool {
 	track := r.tracks[trackID]
 	// A packet that is dropped must not move the timeline: it may be an old one from a stale replica.
-	return track.unsubscribe == nil && track.splicer.RewritePacket(time.Now(), transportID, packet)
+	if track.unsubscribe != nil {
+		return false
+	}
+	hasNumber := track.splicer.RewritePacket(time.Now(), transportID, packet)
+	track.hasDiscardedPacket = track.hasDiscardedPacket || !hasNumber
+	return hasNumber
 }
 
 func (s *Session) receivePacket(source *mediaTransport, transportID uint64, packet Packet) {
@@ -217,9 +224,11 @@ func (s *Session) acceptPacket(transportID uint64, packet Packet) {
 
 // deliverPackets requires track.deliveryMutex.
 func (s *Session) deliverPackets(trackID string, track *remoteTrack, output []Packet, hasLatePacket bool) {
-	if active := s.route.Load().active; hasLatePacket && active != nil {
-		active.ReportPictureLoss(trackID) // A decoder that ignores timestamps now has a wrong reference.
+	// After a late packet, a decoder that ignores timestamps has a wrong reference.
+	if active := s.route.Load().active; (hasLatePacket || track.hasDiscardedPacket) && active != nil {
+		active.ReportPictureLoss(trackID)
 	}
+	track.hasDiscardedPacket = false
 	for index, spliced := range output {
 		if index == 0 || !s.remoteTracks.isMutedOrUnsubscribed(track) {
 			s.runMediaCallback(func() { callIfSet(s.config.OnPacket, spliced) })

@@ -1,0 +1,48 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pion/rtp"
+	"github.com/stretchr/testify/require"
+)
+
+// newIdleLoopback returns a loopback whose camera has stopped after some frames, and whose subscriber's transport is the active one.
+func newIdleLoopback(t *testing.T) *loopback {
+	l := newLoopback(t, func() {})
+	l.setExceptions(1)
+	l.sendFrames(&l.receivedCount, 10)
+	subscriber := l.driver.transports[subscriberID]
+	l.route.Store(&route{active: subscriber, primary: subscriber})
+	// The publisher's transport ignores a request that its last keyframe may answer.
+	time.Sleep(500 * time.Millisecond)
+	l.needsKeyframe.Store(false)
+	return l
+}
+
+func (l *loopback) waitForKeyframeRequest() {
+	l.t.Helper()
+	require.Eventually(l.t, l.needsKeyframe.Load, 10*time.Second, time.Millisecond, "no keyframe was requested")
+}
+
+// acceptFrame passes a frame of one packet to the splicer, as if a transport had received it.
+func (l *loopback) acceptFrame(transportID uint64, sequenceNumber uint16, timestamp uint32, isKeyframe bool) {
+	packet := &rtp.Packet{
+		Header: rtp.Header{SSRC: uint32(transportID), SequenceNumber: sequenceNumber, Timestamp: timestamp, Marker: true}, Payload: []byte{0x10, 1, 0, 0},
+	}
+	if isKeyframe {
+		packet.Payload[1] = 0
+	}
+	l.acceptPacket(transportID, Packet{TrackID: l.camera.id, RTP: packet})
+}
+
+func TestRetransmittedKeyframeWithoutANumberIsRequestedAgain(t *testing.T) {
+	t.Parallel()
+	l := newIdleLoopback(t)
+	l.acceptFrame(10, 0, 1000, true)
+	l.acceptFrame(11, 0, 2000, true)
+	l.acceptFrame(10, 50, 9000, false)
+	l.acceptFrame(10, 1, 3000, true)
+	l.waitForKeyframeRequest()
+}
