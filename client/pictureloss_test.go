@@ -6,6 +6,9 @@ import (
 
 	"github.com/pion/rtp"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/room/roster"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 // newIdleLoopback returns a loopback whose camera has stopped after some frames, and whose subscriber's transport is the active one.
@@ -44,5 +47,16 @@ func TestRetransmittedKeyframeWithoutANumberIsRequestedAgain(t *testing.T) {
 	l.acceptFrame(11, 0, 2000, true)
 	l.acceptFrame(10, 50, 9000, false)
 	l.acceptFrame(10, 1, 3000, true)
+	l.waitForKeyframeRequest()
+}
+
+func TestKeyframeThatAMuteDiscardsIsRequestedAgain(t *testing.T) {
+	t.Parallel()
+	l := newIdleLoopback(t)
+	l.acceptFrame(10, 0, 1000, true)
+	l.acceptFrame(10, 1, 2000, false)
+	l.remoteTracks.recordPlannedMove()
+	l.acceptFrame(11, 0, 9000, true)
+	l.remoteTracks.recordMutes(roster.New(2, []protocol.Participant{{Identity: "bob", Tracks: []protocol.Track{{ID: l.camera.id, Muted: true}}}}))
 	l.waitForKeyframeRequest()
 }

@@ -224,16 +224,18 @@ func (s *Session) acceptPacket(transportID uint64, packet Packet) {
 
 // deliverPackets requires track.deliveryMutex.
 func (s *Session) deliverPackets(trackID string, track *remoteTrack, output []Packet, hasLatePacket bool) {
+	for index, spliced := range output {
+		if index == 0 || !s.remoteTracks.isMutedOrUnsubscribed(track) {
+			s.runMediaCallback(func() { callIfSet(s.config.OnPacket, spliced) })
+		} else {
+			track.hasDiscardedPacket = true
+		}
+	}
 	// After a late packet, a decoder that ignores timestamps has a wrong reference.
 	if active := s.route.Load().active; (hasLatePacket || track.hasDiscardedPacket) && active != nil {
 		active.ReportPictureLoss(trackID)
 	}
 	track.hasDiscardedPacket = false
-	for index, spliced := range output {
-		if index == 0 || !s.remoteTracks.isMutedOrUnsubscribed(track) {
-			s.runMediaCallback(func() { callIfSet(s.config.OnPacket, spliced) })
-		}
-	}
 	s.scheduleRelease(trackID, track)
 }
 

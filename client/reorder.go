@@ -22,7 +22,8 @@ func (t *remoteTrack) holdPacket(now time.Time, transportID uint64, packet Packe
 	b := &t.reorder
 	switch {
 	case t.hasMuteGap:
-		b.held, t.hasMuteGap = nil, t.isMuted
+		t.discardHeldPackets()
+		t.hasMuteGap = t.isMuted
 		return false
 	case len(b.held) > 0 && b.held[0].transportID == transportID:
 	case len(b.held) > 0:
@@ -36,6 +37,12 @@ func (t *remoteTrack) holdPacket(now time.Time, transportID uint64, packet Packe
 	packet.RTP = packet.RTP.Clone()
 	b.held = append(b.held, deferredPacket{packet, transportID})
 	return true
+}
+
+// discardHeldPackets causes a keyframe request, because the packets may follow an unmute whose event has not arrived.
+func (t *remoteTrack) discardHeldPackets() {
+	t.hasDiscardedPacket = t.hasDiscardedPacket || len(t.reorder.held) > 0
+	t.reorder.held = nil
 }
 
 // takeDuePackets removes the held packets if their wait has ended.
@@ -71,7 +78,7 @@ func (r *remoteTracks) releasePackets(trackID string, track *remoteTrack) (_ []P
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.tracks[trackID] != track || track.hasMuteGap {
-		track.reorder.held = nil
+		track.discardHeldPackets()
 	}
 	return r.appendDuePackets(nil, time.Now(), track)
 }

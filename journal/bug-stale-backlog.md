@@ -40,6 +40,6 @@ It releases them when the old node has filled the gap, or has been silent for 25
 
 **Fix.** The roster tells the two apart, which timestamps cannot. Nothing waits from a mute until the first packet after the unmute, and a mute discards what is held.
 
-**Cost.** A mute during a wait loses the held packets, which were sent before it.
+**Cost.** A mute during a wait loses the held packets, which [can include a keyframe](bug-mute-discards-keyframe.md).
 
 **Test.** The mute cases of `TestPlannedMoveDeliversFramesInOrder`.
