@@ -53,6 +53,7 @@ func (d *driver) run(machine *clientstate.Client) {
 			}
 			_, d.hasEnded = effect.(clientstate.Ended)
 		}
+		s.requestFilteredKeyframes()
 	}
 }
 

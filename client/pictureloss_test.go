@@ -60,3 +60,14 @@ func TestKeyframeThatAMuteDiscardsIsRequestedAgain(t *testing.T) {
 	l.remoteTracks.recordMutes(roster.New(2, []protocol.Participant{{Identity: "bob", Tracks: []protocol.Track{{ID: l.camera.id, Muted: true}}}}))
 	l.waitForKeyframeRequest()
 }
+
+func TestFrameThatAnUnsubscribeDroppedIsRequestedWithoutANextPacket(t *testing.T) {
+	t.Parallel()
+	l := newIdleLoopback(t)
+	call := l.SetSubscribed(l.camera.id, false)
+	require.NoError(t, l.driver.transports[publisherID].WriteRTP(l.camera.id, &rtp.Packet{Payload: []byte{0x10, 1, 0, 0}}))
+	require.Eventually(t, func() bool { return len(l.driver.transports[subscriberID].ListFilteredTracks()) > 0 }, 10*time.Second, time.Millisecond)
+	l.completeCall(call, protocol.Outcome{})
+	l.requestFilteredKeyframes()
+	l.waitForKeyframeRequest()
+}

@@ -204,9 +204,25 @@ func (r *remoteTracks) admitPacket(transportID uint64, trackID string, packet *r
 }
 
 func (s *Session) receivePacket(source *mediaTransport, transportID uint64, packet Packet) {
-	isAllowed := s.allowsMedia(source, packet.TrackID) && !s.remoteTracks.isUnsubscribed(packet.TrackID)
-	if source.FilterPacket(packet.RTP.SSRC, isAllowed) {
+	if source.FilterPacket(packet.RTP.SSRC, s.acceptsTrack(source, packet.TrackID)) {
 		s.acceptPacket(transportID, packet)
+	}
+}
+
+func (s *Session) acceptsTrack(source *mediaTransport, trackID string) bool {
+	return s.allowsMedia(source, trackID) && !s.remoteTracks.isUnsubscribed(trackID)
+}
+
+// requestFilteredKeyframes restarts the videos that are accepted again. A static one has no next packet that would.
+func (s *Session) requestFilteredKeyframes() {
+	active := s.route.Load().active
+	if active == nil {
+		return
+	}
+	for _, trackID := range active.ListFilteredTracks() {
+		if s.acceptsTrack(active, trackID) {
+			active.ReportPictureLoss(trackID)
+		}
 	}
 }
 

@@ -25,6 +25,18 @@ func (c *Conn) FilterPacket(ssrc uint32, isAllowed bool) bool {
 	return false
 }
 
+// ListFilteredTracks returns the videos for which FilterPacket refuses packets until a keyframe.
+func (c *Conn) ListFilteredTracks() (trackIDs []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for inbound, minIndex := range c.minKeyframeIndexes {
+		if inbound.RandomAccessIndex() < minIndex {
+			trackIDs = append(trackIDs, inbound.Stream().TrackID)
+		}
+	}
+	return trackIDs
+}
+
 // ReportPictureLoss asks the server for a keyframe of the incoming trackID, until one starts.
 func (c *Conn) ReportPictureLoss(trackID string) {
 	c.mutex.Lock()
