@@ -88,6 +88,9 @@ func (d *driver) notifyApplication(effect clientstate.Effect) {
 	case clientstate.Completed:
 		if call, hasCall := effect.Tag.(*Call); hasCall {
 			s.completeCall(call, effect.Outcome)
+			if call.request.Action == protocol.ActionUnmute && effect.Outcome.Error == nil {
+				s.requestLayerKeyframes(call.request.TrackID)
+			}
 		}
 	case clientstate.ModeratorMuteChanged:
 		s.setModeratorMute(effect.TrackID, effect.Muted)

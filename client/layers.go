@@ -81,3 +81,15 @@ func (s *Session) applyLayerDemand(demand clientstate.LayerDemandChanged) {
 	}
 	callIfSet(track.config.OnLayerDemand, demand.LayerCount)
 }
+
+// requestLayerKeyframes follows the end of a mute. A node requests only the layer that it waits for, and takes one
+// that it has never received for stopped.
+func (s *Session) requestLayerKeyframes(trackID string) {
+	track, active := s.findTrack(trackID), s.route.Load().active
+	if track == nil || active == nil || len(track.layers) == 1 {
+		return
+	}
+	for index := range track.layers {
+		active.RepeatKeyframeRequest(track.layers[index].name)
+	}
+}

@@ -95,6 +95,15 @@ func (c *Conn) RequestKeyframe(trackID string) {
 	}
 }
 
+// RepeatKeyframeRequest is RequestKeyframe without the interval, for when the server may have dropped the last keyframe.
+func (c *Conn) RepeatKeyframeRequest(trackID string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if s := c.sendersByTrack[trackID]; s != nil {
+		c.requestKeyframe(s)
+	}
+}
+
 // RepeatLastPacket is for a track that moves between transports or becomes silent, where no other packet reveals a
 // loss at its end or start. The server can request the packets before the repeated one.
 func (c *Conn) RepeatLastPacket(trackID string) {

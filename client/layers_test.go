@@ -1,0 +1,37 @@
+package client
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+func TestSavedUnmuteRequestsAKeyframeOfEveryLayer(t *testing.T) {
+	t.Parallel()
+	l := newIdleLoopback(t)
+	var requestCounts [3]atomic.Int32
+	screen := NewLocalTrack(TrackConfig{
+		Kind: protocol.KindScreen, Muted: true, LayerCount: len(requestCounts), OnLayerKeyframeRequest: func(layer int) { requestCounts[layer].Add(1) },
+	})
+	l.Publish(screen)
+	waitForRequests := func(expectedCount int32) {
+		for layer := range requestCounts {
+			require.Eventually(t, func() bool { return requestCounts[layer].Load() == expectedCount }, 10*time.Second, time.Millisecond, "layer %d", layer)
+		}
+	}
+	// The node has none of these streams, so it requests no keyframe.
+	var streams []table.Stream
+	for layer := range uint8(len(requestCounts)) {
+		streams = append(streams, table.Stream{TrackID: screen.id, Video: true, SSRC: 10 + uint32(layer), Layer: layer, PayloadType: 96})
+	}
+	l.route.Load().active.SetStreams(streams, nil)
+	waitForRequests(1)
+	l.driver.notifyApplication(clientstate.Completed{Tag: l.SetMuted(screen.id, false)})
+	waitForRequests(2)
+}
