@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/room/roster"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -70,4 +71,26 @@ func TestFrameThatAnUnsubscribeDroppedIsRequestedWithoutANextPacket(t *testing.T
 	l.completeCall(call, protocol.Outcome{})
 	l.requestFilteredKeyframes()
 	l.waitForKeyframeRequest()
+}
+
+func TestReplacedNodeReturnsOnlyWithAKeyframe(t *testing.T) {
+	const interframe, keyframe = 1, 0
+	var tracks remoteTracks
+	tracks.addStreams([]table.Stream{{TrackID: "camera", Video: true}})
+	var packetCounts [2]uint16
+	var transportIDs []uint64
+	for _, frame := range []struct {
+		transportID uint64
+		index       uint32
+		kind        byte
+	}{{0, 0, keyframe}, {1, 1, keyframe}, {0, 1, interframe}, {0, 2, interframe}, {1, 2, interframe}, {0, 3, keyframe}, {0, 4, interframe}} {
+		header := rtp.Header{SequenceNumber: packetCounts[frame.transportID], Timestamp: 900 * frame.index, Marker: true}
+		packetCounts[frame.transportID]++
+		output, _ := tracks.splicePacket(nil, frame.transportID, Packet{TrackID: "camera", RTP: &rtp.Packet{Header: header, Payload: []byte{0x10, frame.kind, 0, 0}}})
+		for _, packet := range output {
+			require.EqualValues(t, len(transportIDs), packet.RTP.SequenceNumber)
+			transportIDs = append(transportIDs, frame.transportID)
+		}
+	}
+	require.Equal(t, []uint64{0, 1, 1, 0, 0}, transportIDs)
 }

@@ -173,6 +173,9 @@ func (r *remoteTracks) appendPacket(output []Packet, now time.Time, transportID 
 	track := r.tracks[packet.TrackID]
 	switch isLate := track.splicer.IsLate(now, transportID, &packet.RTP.Header); {
 	case isLate && now.After(r.plannedMoveEndsAt) && track.splicer.DropIfStale(transportID, &packet.RTP.Header):
+	case track.splicer.DropIfSuperseded(now, transportID, packet.RTP):
+		// If the publisher does send to that node, the keyframe returns the track to it.
+		track.hasDiscardedPacket = track.hasDiscardedPacket || len(packet.RTP.Payload) > 0
 	case isLate && track.splicer.IsInFrame():
 		packet.RTP = packet.RTP.Clone()
 		track.deferred = append(track.deferred, deferredPacket{packet, transportID})

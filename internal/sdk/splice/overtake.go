@@ -17,7 +17,7 @@ func (s *Splicer) MayOvertake(now time.Time, transportID uint64, packet *rtp.Pac
 	// A new source inherits the offsets of the current one.
 	next := s.getCurrentSource()
 	if index := s.findSourceIndex(transportID, packet.SSRC); index >= 0 {
-		if next = s.sources[index]; next.isLate(now, &packet.Header) {
+		if next = s.sources[index]; next.isLate(now, &packet.Header) || s.isSuperseded(now, next, packet) {
 			return false
 		}
 	}
@@ -35,4 +35,21 @@ func (s *Splicer) MayOvertake(now time.Time, transportID uint64, packet *rtp.Pac
 		}
 	}
 	return step > 1.5*float64(s.timestampStep)
+}
+
+// DropIfSuperseded reports whether packet continues a replaced source beyond its end, as while a publisher moves
+// its layers one at a time. It then leaves no gap in the numbers.
+func (s *Splicer) DropIfSuperseded(now time.Time, transportID uint64, packet *rtp.Packet) bool {
+	index := s.findSourceIndex(transportID, packet.SSRC)
+	if index < 0 || index == len(s.sources)-1 || !s.isSuperseded(now, s.sources[index], packet) {
+		return false
+	}
+	s.sources[index].skipPacket(&packet.Header)
+	return true
+}
+
+// isSuperseded relies on a video returning to a node with a keyframe. After a gap, that may have been lost.
+func (s *Splicer) isSuperseded(now time.Time, replaced *source, packet *rtp.Packet) bool {
+	isNext := replaced.extendSequenceNumber(packet.SequenceNumber) == replaced.highestIndex+1
+	return s.frameSource != nil && isNext && !replaced.isLate(now, &packet.Header) && !rtpstream.StartsVP8Keyframe(packet.Payload)
 }

@@ -133,8 +133,7 @@ func (s *Splicer) DropIfStale(transportID uint64, header *rtp.Header) bool {
 	late := s.sources[s.findSourceIndex(transportID, header.SSRC)]
 	ageTicks := float64(int32(s.timestamp - header.Timestamp - late.timestampOffset))
 	if late.isStale = late.isStale || ageTicks > maxDelayDifference.Seconds()*s.clockRate; late.isStale {
-		late.highestIndex = late.extendSequenceNumber(header.SequenceNumber)
-		late.firstIndex = late.highestIndex + 1
+		late.skipPacket(header)
 	}
 	return late.isStale
 }
@@ -192,6 +191,12 @@ func (s *Splicer) switchSource(now time.Time, next *source, firstTimestamp uint3
 	next.isStale = false
 	previous.endTimestamp, previous.replacedAt = s.timestamp, now
 	s.sources = append(s.sources[max(len(s.sources)+1-maxSourceCount, 0):], next)
+}
+
+// skipPacket gives no number to the packet with header, or to any earlier one.
+func (s *source) skipPacket(header *rtp.Header) {
+	s.highestIndex = s.extendSequenceNumber(header.SequenceNumber)
+	s.firstIndex = s.highestIndex + 1
 }
 
 func (s *source) extendSequenceNumber(sequenceNumber uint16) int64 {
