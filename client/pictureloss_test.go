@@ -2,6 +2,7 @@ package client
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/pion/rtp"
@@ -57,8 +58,13 @@ func TestKeyframeThatAMuteDiscardsIsRequestedAgain(t *testing.T) {
 	l.acceptFrame(10, 0, 1000, true)
 	l.acceptFrame(10, 1, 2000, false)
 	l.remoteTracks.recordPlannedMove()
+	track := l.remoteTracks.findTrack(l.camera.id)
+	track.deliveryMutex.Lock()
+	track.reorder.timer = time.NewTimer(time.Hour) // It prevents a release before the mute.
+	track.deliveryMutex.Unlock()
 	l.acceptFrame(11, 0, 9000, true)
 	l.remoteTracks.recordMutes(roster.New(2, []protocol.Participant{{Identity: "bob", Tracks: []protocol.Track{{ID: l.camera.id, Muted: true}}}}))
+	l.acceptFrame(11, 1, 10_000, false)
 	l.waitForKeyframeRequest()
 }
 
@@ -73,7 +79,9 @@ func TestFrameThatAnUnsubscribeDroppedIsRequestedWithoutANextPacket(t *testing.T
 	l.waitForKeyframeRequest()
 }
 
-func TestReplacedNodeReturnsOnlyWithAKeyframe(t *testing.T) {
+func TestReplacedNodeReturnsOnlyWithAKeyframe(t *testing.T) { synctest.Test(t, spliceStaggeredMove) }
+
+func spliceStaggeredMove(t *testing.T) {
 	const interframe, keyframe = 1, 0
 	var tracks remoteTracks
 	tracks.addStreams([]table.Stream{{TrackID: "camera", Video: true}})
