@@ -55,6 +55,7 @@ func (s *Session) SetVideoPreferences(preferences protocol.Preferences) error {
 		return err
 	}
 	preferences.Tracks = maps.Clone(preferences.Tracks)
+	s.remoteTracks.recordPreferences(preferences)
 	s.inbox.Put(clientstate.SetPreferences{Preferences: &preferences})
 	return nil
 }

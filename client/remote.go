@@ -9,6 +9,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/room/roster"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/sdk/splice"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 // maxPlannedMoveDuration covers the owner's wait for links, the keyframes, and the previous node's last retransmissions.
@@ -23,6 +24,7 @@ type remoteTracks struct {
 	plannedMoveEndsAt time.Time
 	// isOwnerSuspected lasts from a standby's activation until the next planned move. No packet waits for such an owner.
 	isOwnerSuspected bool
+	preferences      protocol.Preferences
 }
 
 type remoteTrack struct {
@@ -35,6 +37,8 @@ type remoteTrack struct {
 	deferred []deferredPacket
 	// isMuted follows the roster. hasMuteGap lasts from a mute until the first packet after the unmute.
 	isMuted, hasMuteGap bool
+	// hasPauseGap lasts from an unsubscribe, or from hiding the video, until the first packet after that has ended.
+	isVideo, hasPauseGap bool
 
 	// deliveryMutex keeps the OnPacket calls in the order of the splicer's output, and guards the following fields.
 	// It is locked before remoteTracks.mutex.
@@ -71,7 +75,7 @@ func (r *remoteTracks) addStreams(streams []table.Stream) {
 	defer r.mutex.Unlock()
 	for _, stream := range streams {
 		if track := r.getTrack(stream.TrackID); track.splicer == nil {
-			track.splicer = splice.New(stream.Video)
+			track.splicer, track.isVideo = splice.New(stream.Video), stream.Video
 		}
 	}
 }
@@ -91,7 +95,23 @@ func (r *remoteTracks) retainTracks(trackIDs map[string]bool) {
 func (r *remoteTracks) setUnsubscribe(trackID string, call *Call) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.getTrack(trackID).unsubscribe = call
+	track := r.getTrack(trackID)
+	track.unsubscribe, track.hasPauseGap = call, true
+}
+
+func (r *remoteTracks) recordPreferences(preferences protocol.Preferences) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.preferences = preferences
+	for trackID, track := range r.tracks {
+		track.hasPauseGap = track.hasPauseGap || r.isHidden(trackID)
+	}
+}
+
+// isHidden requires the mutex.
+func (r *remoteTracks) isHidden(trackID string) bool {
+	preference, found := r.preferences.Tracks[trackID]
+	return r.tracks[trackID].isVideo && (preference.Hidden || !found && r.preferences.Default.Hidden)
 }
 
 // completeUnsubscribe leaves the track of call to the roster, unless call is not its last unsubscribe.
@@ -161,7 +181,9 @@ func (r *remoteTracks) splicePacket(output []Packet, transportID uint64, packet 
 	if track == nil || track.splicer == nil {
 		return output, false
 	}
-	if !track.holdPacket(now, transportID, packet, now.Before(r.plannedMoveEndsAt) && !r.isOwnerSuspected) {
+	mayWait := now.Before(r.plannedMoveEndsAt) && !r.isOwnerSuspected && !track.hasPauseGap
+	track.hasPauseGap = track.hasPauseGap && r.isHidden(packet.TrackID)
+	if !track.holdPacket(now, transportID, packet, mayWait) {
 		output, hasLatePacket = r.appendPacket(output, now, transportID, packet)
 	}
 	output, hasLateDuePacket := r.appendDuePackets(output, now, track)

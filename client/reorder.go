@@ -18,7 +18,7 @@ type reorderBuffer struct {
 }
 
 // holdPacket reports whether packet has to wait. A mute discards the held packets, and its gap causes no wait.
-func (t *remoteTrack) holdPacket(now time.Time, transportID uint64, packet Packet, isMovePlanned bool) bool {
+func (t *remoteTrack) holdPacket(now time.Time, transportID uint64, packet Packet, mayWait bool) bool {
 	b := &t.reorder
 	switch {
 	case t.hasMuteGap:
@@ -29,7 +29,7 @@ func (t *remoteTrack) holdPacket(now time.Time, transportID uint64, packet Packe
 	case len(b.held) > 0:
 		b.deadline = now.Add(reorderTimeout)
 		return false
-	case isMovePlanned && t.splicer.MayOvertake(now, transportID, packet.RTP):
+	case mayWait && t.splicer.MayOvertake(now, transportID, packet.RTP):
 		b.deadline = now.Add(reorderTimeout)
 	default:
 		return false

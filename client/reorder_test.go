@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/platform/mailbox"
 	"github.com/wovenleaf/rsfu/internal/room/roster"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
@@ -19,8 +20,16 @@ import (
 // frameArrival is a frame of one packet. Frames are 20 ms apart.
 type frameArrival struct{ milliseconds, transportID, frameIndex int }
 
-// These values of frameIndex stand for roster events, the activation of a standby, and another planned move.
-const muteEvent, unmuteEvent, activationEvent, moveEvent = -1, -2, -3, -4
+// These values of frameIndex stand for events.
+const (
+	muteEvent = -1 - iota
+	unmuteEvent
+	activationEvent
+	moveEvent
+	hideEvent
+	showEvent
+	resubscribeEvent
+)
 
 // playPlannedMove returns the frame indexes and the times of the OnPacket calls. A track with getPictureID is video.
 func playPlannedMove(t *testing.T, arrivals []frameArrival, getPictureID func(frameIndex int) int) (frameIndexes, milliseconds []int) {
@@ -30,7 +39,7 @@ func playPlannedMove(t *testing.T, arrivals []frameArrival, getPictureID func(fr
 		if getPictureID != nil {
 			frameTicks = 1800
 		}
-		s := &Session{config: Config{OnPacket: func(packet Packet) {
+		s := &Session{inbox: mailbox.New[clientstate.Input](), config: Config{OnPacket: func(packet Packet) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			assert.EqualValues(t, len(frameIndexes), packet.RTP.SequenceNumber)
@@ -50,6 +59,13 @@ func playPlannedMove(t *testing.T, arrivals []frameArrival, getPictureID func(fr
 				continue
 			case moveEvent:
 				d.executeMediaEffect(clientstate.MovePlanned{})
+				continue
+			case hideEvent, showEvent:
+				require.NoError(t, s.SetVideoPreferences(protocol.Preferences{Default: protocol.VideoPreference{Hidden: arrival.frameIndex == hideEvent}}))
+				continue
+			case resubscribeEvent:
+				s.remoteTracks.setUnsubscribe("track", &Call{})
+				s.remoteTracks.findTrack("track").unsubscribe = nil
 				continue
 			case muteEvent, unmuteEvent:
 				tracks := []protocol.Track{{ID: "track", Muted: arrival.frameIndex == muteEvent}}
@@ -104,6 +120,17 @@ func TestPlannedMoveDeliversFramesInOrder(t *testing.T) {
 		"a lost packet ends the wait after reorderTimeout": {[]frameArrival{{0, 1, 0}, {20, 1, 1}, {60, 2, 3}}, nil, []int{0, 20, 310}},
 		"consecutive picture ids do not wait after a pause": {
 			[]frameArrival{{0, 1, 0}, {20, 1, 1}, {180, 2, 9}}, func(frameIndex int) int { return min(frameIndex, 2) }, []int{0, 20, 180},
+		},
+		"picture ids that the previous node has shifted do not wait": {
+			[]frameArrival{{0, 1, 0}, {20, 1, 1}, {40, 2, 2}}, func(frameIndex int) int { return frameIndex + 21*(frameIndex/2) }, []int{0, 20, 40},
+		},
+		"the gap of an unsubscribe does not wait": {[]frameArrival{{0, 1, 0}, {10, 0, resubscribeEvent}, {400, 2, 20}}, nil, []int{0, 400}},
+		"the gap of a hidden video does not wait": {
+			[]frameArrival{{0, 1, 0}, {10, 0, hideEvent}, {20, 1, 1}, {390, 0, showEvent}, {400, 2, 20}}, func(frameIndex int) int { return frameIndex }, []int{0, 20, 400},
+		},
+		"audio waits while videos are hidden": {[]frameArrival{{0, 0, hideEvent}, {0, 1, 0}, {20, 1, 1}, {60, 2, 3}, {90, 1, 2}}, nil, []int{0, 20, 90, 90}},
+		"an earlier unsubscribe does not prevent the wait": {
+			[]frameArrival{{0, 0, resubscribeEvent}, {0, 1, 0}, {20, 1, 1}, {60, 2, 3}, {90, 1, 2}}, nil, []int{0, 20, 90, 90},
 		},
 		"a skipped picture id waits despite a short timestamp step": {
 			[]frameArrival{{0, 1, 0}, {200, 1, 10}, {240, 2, 12}, {300, 1, 11}}, func(frameIndex int) int { return max(frameIndex, 9) }, []int{0, 200, 300, 300},

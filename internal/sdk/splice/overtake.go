@@ -30,7 +30,7 @@ func (s *Splicer) MayOvertake(now time.Time, transportID uint64, packet *rtp.Pac
 	}
 	if descriptor, isFrameData := rtpstream.ParseVP8Descriptor(packet.Payload); isFrameData && s.frameSource != nil {
 		pictureStep := (descriptor.AddShift(next.shift).PictureID - s.frameNumbers.PictureID) & pictureIDMask
-		if pictureStep > 0 && pictureStep <= maxSkippedFrames {
+		if pictureStep > 0 && pictureStep <= maxSkippedFrames && canSpanFrames(uint32(step), pictureStep) {
 			return pictureStep > 1
 		}
 	}

@@ -12,12 +12,14 @@ const (
 	// maxSkippedFrames is how many picture ids a replaced source may still deliver.
 	maxSkippedFrames = 32
 	pictureIDMask    = 0x7fff
+	// minFrameTicks is the frame interval at 125 frames a second.
+	minFrameTicks = videoClockRate / 125
 )
 
 // RewritePacket is RewriteHeader, and also continues the picture id and TL0 index in a VP8 payload. Each node
 // closes the gaps of its own pauses, so two sources can number one frame differently.
 func (s *Splicer) RewritePacket(now time.Time, transportID uint64, packet *rtp.Packet) bool {
-	ssrc := packet.SSRC
+	ssrc, previousTimestamp := packet.SSRC, s.timestamp
 	if !s.RewriteHeader(now, transportID, &packet.Header) {
 		return false
 	}
@@ -29,7 +31,8 @@ func (s *Splicer) RewritePacket(now time.Time, transportID uint64, packet *rtp.P
 	if source == s.getCurrentSource() && packet.SequenceNumber == uint16(s.highestIndex) {
 		if previous := s.frameSource; previous != nil && previous != source {
 			source.shift = descriptor.ComputeShiftAfter(s.frameNumbers)
-			if (previous.shift.PictureID-source.shift.PictureID)&pictureIDMask <= maxSkippedFrames {
+			skippedCount := (previous.shift.PictureID - source.shift.PictureID) & pictureIDMask
+			if skippedCount <= maxSkippedFrames && canSpanFrames(packet.Timestamp-previousTimestamp, skippedCount) {
 				source.shift = previous.shift
 			}
 		}
@@ -37,4 +40,9 @@ func (s *Splicer) RewritePacket(now time.Time, transportID uint64, packet *rtp.P
 	}
 	source.shift.ApplyShift(packet.Payload)
 	return true
+}
+
+// canSpanFrames tells skipped frames from a difference in the nodes' numbering, which takes no time.
+func canSpanFrames(ticks uint32, frameCount uint16) bool {
+	return ticks >= minFrameTicks*uint32(frameCount)
 }

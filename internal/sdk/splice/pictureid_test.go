@@ -23,3 +23,13 @@ func TestPictureIDContinuesAcrossSourcesThatNumberDifferently(t *testing.T) {
 		require.Equal(t, []byte{0x90, 0xc0, 0x80, byte(frame), byte(frame), 0}, packet.Payload)
 	}
 }
+
+func TestPictureIDSkipsOnlyAsManyFramesAsTheTimestampsAllow(t *testing.T) {
+	for timestamp, expectedID := range map[uint32]byte{3000: 1, 22 * 3000: 22} {
+		splicer := splice.New(true)
+		splicer.RewritePacket(time.Unix(0, 0), 1, &rtp.Packet{Payload: []byte{0x90, 0x80, 0x80, 0, 0}})
+		packet := rtp.Packet{Header: rtp.Header{Timestamp: timestamp}, Payload: []byte{0x90, 0x80, 0x80, 22, 0}}
+		splicer.RewritePacket(time.UnixMilli(int64(timestamp/90)), 2, &packet)
+		require.Equal(t, expectedID, packet.Payload[3])
+	}
+}
