@@ -36,7 +36,7 @@ func (a *Agent) ListFormerNodes() (records FormerNodes) {
 func (a *Agent) advanceFormerNodes() {
 	a.former.nodes = slices.DeleteFunc(a.former.nodes, func(former *nodeEntry) bool {
 		isSuccessor := func(node *nodeEntry) bool {
-			return node.URL == former.URL && node.Incarnation != former.Incarnation && !node.renewedAt.IsZero()
+			return node.URL == former.URL && !node.renewedAt.IsZero()
 		}
 		return a.uptime > addClockDrift(maxStorelessDuration) || slices.ContainsFunc(a.directory.listKnownNodes(), isSuccessor)
 	})

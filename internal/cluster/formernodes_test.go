@@ -24,3 +24,11 @@ func TestModerationWaitsForTheNodesOfALostStore(t *testing.T) {
 	require.Empty(t, nodes)
 	require.Greater(t, elapsed, 2*time.Second, "the permit of peerB must expire")
 }
+
+// The watch of the lost generation has delivered the records of two nodes that detected the loss earlier.
+func TestNodeThatRenewsInTheNewStoreIsNoFormerNode(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.stepAgent(newFixture(t, peerA, peerB).agent.ListFormerNodes())
+	f.confirmRoom(f.createRooms(1)[0], 4*time.Second)
+	require.False(t, filterEffects[cluster.SendConfirmation](f)[0].HasFormerNodes)
+}
