@@ -47,7 +47,7 @@ func TestRetransmittedKeyframeWithoutANumberIsRequestedAgain(t *testing.T) {
 	l := newIdleLoopback(t)
 	l.acceptFrame(10, 0, 1000, true)
 	l.acceptFrame(11, 0, 2000, true)
-	l.acceptFrame(10, 50, 9000, false)
+	l.acceptFrame(10, 50, 9000, true)
 	l.acceptFrame(10, 1, 3000, true)
 	l.waitForKeyframeRequest()
 }
@@ -91,7 +91,12 @@ func spliceStaggeredMove(t *testing.T) {
 		transportID uint64
 		index       uint32
 		kind        byte
-	}{{0, 0, keyframe}, {1, 1, keyframe}, {0, 1, interframe}, {0, 2, interframe}, {1, 2, interframe}, {0, 3, keyframe}, {0, 4, interframe}} {
+		lostCount   uint16
+	}{
+		{0, 0, keyframe, 0}, {1, 1, keyframe, 0}, {0, 1, interframe, 0}, {0, 2, interframe, 0}, {1, 2, interframe, 0},
+		{0, 3, keyframe, 0}, {0, 4, interframe, 0}, {1, 5, interframe, 50}, {1, 6, interframe, 0}, {1, 7, keyframe, 0},
+	} {
+		packetCounts[frame.transportID] += frame.lostCount
 		header := rtp.Header{SequenceNumber: packetCounts[frame.transportID], Timestamp: 900 * frame.index, Marker: true}
 		packetCounts[frame.transportID]++
 		output, _ := tracks.splicePacket(nil, frame.transportID, Packet{TrackID: "camera", RTP: &rtp.Packet{Header: header, Payload: []byte{0x10, frame.kind, 0, 0}}})
@@ -100,5 +105,5 @@ func spliceStaggeredMove(t *testing.T) {
 			transportIDs = append(transportIDs, frame.transportID)
 		}
 	}
-	require.Equal(t, []uint64{0, 1, 1, 0, 0}, transportIDs)
+	require.Equal(t, []uint64{0, 1, 1, 0, 0, 1}, transportIDs)
 }

@@ -9,8 +9,8 @@ The transport had received the retransmitted keyframe, so it requested none.
 
 **Options.** Keeping the gap would repair it, but would show loss, and repeat frames, after every return that lost nothing. The first packet after the gap does not tell the two apart.
 
-**Fix.** The SDK requests a keyframe whenever the splicer drops a packet of a video.
+**Fix.** The SDK requests a keyframe whenever the splicer drops a packet of a video. After such a gap, the splicer also drops the interframes until that keyframe.
 
-**Cost.** One more keyframe in that case. The interframes before it lack their reference, and only their timestamps show the outage.
+**Cost.** One more keyframe in that case. Only the timestamps show the outage.
 
-**Test.** `TestRetransmittedKeyframeWithoutANumberIsRequestedAgain`.
+**Test.** `TestRetransmittedKeyframeWithoutANumberIsRequestedAgain` and `TestReplacedNodeReturnsOnlyWithAKeyframe`.

@@ -48,8 +48,9 @@ func (s *Splicer) DropIfSuperseded(now time.Time, transportID uint64, packet *rt
 	return true
 }
 
-// isSuperseded relies on a video returning to a node with a keyframe. After a gap, that may have been lost.
+// isSuperseded relies on a video returning to a node with a keyframe. After a short gap, that can still be
+// retransmitted. A long gap gets no numbers.
 func (s *Splicer) isSuperseded(now time.Time, replaced *source, packet *rtp.Packet) bool {
-	isNext := replaced.extendSequenceNumber(packet.SequenceNumber) == replaced.highestIndex+1
-	return s.frameSource != nil && isNext && !replaced.isLate(now, &packet.Header) && !rtpstream.StartsVP8Keyframe(packet.Payload)
+	gap := replaced.extendSequenceNumber(packet.SequenceNumber) - replaced.highestIndex - 1
+	return s.frameSource != nil && (gap == 0 || gap > maxInitialLoss) && !replaced.isLate(now, &packet.Header) && !rtpstream.StartsVP8Keyframe(packet.Payload)
 }
