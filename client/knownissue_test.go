@@ -11,3 +11,10 @@ func TestKnownIssueLateFrameOfAPlannedMoveIsOutOfOrder(t *testing.T) {
 	frameIndexes, _ := playPlannedMove(t, []frameArrival{{0, 1, 0}, {20, 1, 1}, {60, 2, 3}, {1000, 2, 50}, {1010, 1, 2}}, nil)
 	require.Equal(t, []int{0, 1, 3, 50, 2}, frameIndexes)
 }
+
+// The previous node has closed the picture ids of two withheld frames, which the timestamps would allow as late ones.
+func TestKnownIssueShortEarlierPauseDelaysAPlannedMove(t *testing.T) {
+	getPictureID := func(frameIndex int) int { return min(frameIndex/2, 1) + 3*(frameIndex/4) }
+	_, milliseconds := playPlannedMove(t, []frameArrival{{0, 1, 0}, {40, 1, 2}, {80, 2, 4}}, getPictureID)
+	require.Equal(t, []int{0, 40, 330}, milliseconds)
+}

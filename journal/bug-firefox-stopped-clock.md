@@ -17,11 +17,11 @@ on that link fitted one line through the reports from before and after.
 | **Check the clock at the first packet after an activation** | Chosen |
 
 **Fix.** When a replica activates, each downlink of a silent audio uplink starts a segment at its next packet, if the source's clock has stopped.
-The forwarded mapping then stepped by 8 to 92 ms in three returns, on an overloaded machine.
+The forwarded mapping then stepped by 8 to 92 ms in three returns, on an overloaded machine. In a quieter run, the listener's two buffers stayed within 70 ms of each other.
 
 **Cost.** If Firefox's first packet after a return is lost, it is not retransmitted.
 
 **Limit.** The check needs an activation after 1 s of silence. It misses a quicker return, and a return to an owner whose activated standby failed before its claim.
 The step is then as long as that absence.
 
-**Test.** `TestAudioTimestampsCoverThePauseOfAReturningPublisher`.
+**Test.** `TestAudioTimestampsCoverThePauseOfAReturningPublisher`. `TestKnownIssueQuickReturnKeepsAStoppedAudioClock` shows the limit.

@@ -17,3 +17,4 @@ Only a mute marked a timestamp gap as a pause.
 **Limit.** An earlier pause of up to four frames at 25 a second still looks like late frames, and so does a pause for lack of bandwidth.
 
 **Tests.** `TestPictureIDSkipsOnlyAsManyFramesAsTheTimestampsAllow`, and the cases of pauses in `TestPlannedMoveDeliversFramesInOrder`.
+`TestKnownIssueShortEarlierPauseDelaysAPlannedMove` shows the limit.

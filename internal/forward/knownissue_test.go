@@ -45,3 +45,8 @@ func TestKnownIssueMuteDropsThePacketsThatAreQueuedBeforeIt(t *testing.T) {
 func TestKnownIssueColdResumeFloodsASmallLink(t *testing.T) {
 	require.Positive(t, countFirstKeyframeRepairs(t, table.InheritedLimit{}))
 }
+
+func TestKnownIssueQuickReturnKeepsAStoppedAudioClock(t *testing.T) {
+	const stoppedTicks = 2 * audioPacketTicks
+	require.EqualValues(t, stoppedTicks, forwardAfterPause(t, 800*time.Millisecond, 3, stoppedTicks).timestamp)
+}

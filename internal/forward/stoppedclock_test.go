@@ -12,39 +12,36 @@ import (
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 )
 
+const audioTicksPerMs, audioPacketTicks = 48, 960
+
+type forwardedHeader struct {
+	sequenceNumber uint16
+	timestamp      uint32
+}
+
+// forwardAfterPause returns the output for the publisher's third packet, which has timestamp and follows the first by
+// pause. The second is lost. The room's epoch changes from 1 to epoch just before.
+func forwardAfterPause(t *testing.T, pause time.Duration, epoch int64, timestamp uint32) (forwarded forwardedHeader) {
+	room := newScreenRoom(t, 1e6, 1)
+	room.publishPacket(room.audioSender, rtpstream.Packet{Payload: make([]byte, 80)})
+	room.runFor(pause - slowLinkStep)
+	room.applyEntries()
+	room.next.table.Activation = table.Activation{Epoch: epoch}
+	room.runStep()
+	room.publishPacket(room.audioSender, rtpstream.Packet{Index: 2, Timestamp: timestamp, Payload: make([]byte, 80)})
+	room.runStep()
+	for _, datagram := range room.downstream {
+		if data := datagram.data; transport.Classify(data) == transport.SRTP && transport.ReadSSRC(data) == room.audioStream.SSRC {
+			forwarded = forwardedHeader{binary.BigEndian.Uint16(data[2:]), binary.BigEndian.Uint32(data[4:])}
+		}
+	}
+	return forwarded
+}
+
 func TestAudioTimestampsCoverThePauseOfAReturningPublisher(t *testing.T) {
 	t.Parallel()
-	const pauseTicks, packetTicks = 5 * 48_000, 960
-	type header struct {
-		sequenceNumber uint16
-		timestamp      uint32
-	}
-	// The publisher's packet with index 1 is lost in each case.
-	for name, test := range map[string]struct {
-		epoch     int64
-		timestamp uint32
-		expected  header
-	}{
-		"a stopped clock gets an offset":        {3, 2 * packetTicks, header{1, pauseTicks}},
-		"a running clock keeps the loss":        {3, pauseTicks + packetTicks, header{2, pauseTicks + packetTicks}},
-		"a backlog without a move is unchanged": {1, 2 * packetTicks, header{2, 2 * packetTicks}},
-	} {
-		room := newScreenRoom(t, 1e6, 1)
-		forwardAudio := func(index uint64, timestamp uint32) (forwarded header) {
-			room.publishPacket(room.audioSender, rtpstream.Packet{Index: index, Timestamp: timestamp, Payload: make([]byte, 80)})
-			room.runStep()
-			for _, datagram := range room.downstream {
-				if data := datagram.data; transport.Classify(data) == transport.SRTP && transport.ReadSSRC(data) == room.audioStream.SSRC {
-					forwarded = header{binary.BigEndian.Uint16(data[2:]), binary.BigEndian.Uint32(data[4:])}
-				}
-			}
-			return forwarded
-		}
-		forwardAudio(0, 0)
-		room.runFor(5*time.Second - 2*slowLinkStep)
-		room.applyEntries()
-		room.next.table.Activation = table.Activation{Epoch: test.epoch}
-		room.runStep()
-		require.Equal(t, test.expected, forwardAudio(2, test.timestamp), name)
-	}
+	const pause, runningTicks, stoppedTicks = 5 * time.Second, 5000 * audioTicksPerMs, 2 * audioPacketTicks
+	require.Equal(t, forwardedHeader{1, runningTicks}, forwardAfterPause(t, pause, 3, stoppedTicks), "a stopped clock gets an offset")
+	require.Equal(t, forwardedHeader{2, runningTicks}, forwardAfterPause(t, pause, 3, runningTicks), "a running clock keeps the loss")
+	require.Equal(t, forwardedHeader{2, stoppedTicks}, forwardAfterPause(t, pause, 1, stoppedTicks), "a backlog without a move is unchanged")
 }
