@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
+	"github.com/wovenleaf/rsfu/internal/rtc/udp"
 )
 
 // A process can be suspended between its last check of the permit and the system call.
@@ -39,6 +41,22 @@ func TestKnownIssueMuteDropsThePacketsThatAreQueuedBeforeIt(t *testing.T) {
 	room.runFor(time.Second)
 	require.Len(t, room.received, 2)
 	require.EqualValues(t, 1, room.engine.Stats().Drops.Muted)
+}
+
+// A node that is over a second late even without video drops packets, although no link has lost any.
+func TestKnownIssueSaturatedNodeDropsPackets(t *testing.T) {
+	room := newSteppedRoom(t, 2)
+	room.connectPeers()
+	for range 5 {
+		room.now = room.now.Add(time.Second)
+		room.router.shedder.RecordBatch(room.now, time.Second)
+	}
+	client := room.participants[0]
+	data := client.session.EncryptRTP(room.now, client.buffers[0][:0], client.sender, rtpstream.Packet{Index: client.nextIndex, Payload: room.payload})
+	source := clientAddress{Route: udp.Route{AddrPort: client.socket.LocalAddress()}}
+	room.engine.routeDatagram(newDatagram(room.now.Add(-time.Second), source, data), func(*Room) {})
+	room.forwardFrames(0)
+	require.EqualValues(t, 1, room.engine.Stats().Drops.Overload)
 }
 
 // The transport of a cold resume is new, so it inherits no limit.

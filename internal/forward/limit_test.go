@@ -57,6 +57,18 @@ func TestDelayedRoomShedsVideo(t *testing.T) {
 	}
 }
 
+func TestRoomShedsVideoAtItsSecondLateBatch(t *testing.T) {
+	t.Parallel()
+	room := newSteppedRoom(t, 0)
+	for index, wait := range []time.Duration{time.Second, time.Hour} {
+		time.Sleep(time.Duration(index) * 300 * time.Millisecond)
+		require.True(t, room.queueDatagram(datagram{arrivedAt: time.Now().Add(-wait), data: []byte{0}}))
+		room.run(room.worker)
+		require.Equal(t, index == 1, room.router.shedder.IsShedding())
+	}
+	require.True(t, room.engine.IsOverloaded())
+}
+
 func TestPublisherAboveItsBitrateLimitIsNotForwarded(t *testing.T) {
 	room := newSteppedRoom(t, 2)
 	room.connectPeers()
