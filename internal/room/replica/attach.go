@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/wovenleaf/rsfu/internal/room"
@@ -19,7 +20,7 @@ func (r *Replica) handleAttach(attach Attach) {
 		if err := r.checkAttach(session, attach.Hello); err != nil {
 			r.sendError(attach.Connection, err)
 		} else {
-			r.attachSession(session, attach.Connection, attach.Hello)
+			r.attachSession(session, attach)
 		}
 	}
 }
@@ -65,7 +66,9 @@ func (r *Replica) checkAttach(session *session, hello protocol.Hello) *protocol.
 	}
 }
 
-func (r *Replica) attachSession(session *session, id ConnectionID, hello protocol.Hello) {
+func (r *Replica) attachSession(session *session, attach Attach) {
+	id, hello := attach.Connection, attach.Hello
+	session.roundTripTime = cmp.Or(attach.HelloDelay, session.roundTripTime)
 	r.closeConnectionForReason(session, reasonDisplaced, protocol.Errorf(protocol.CodeRetry, "displaced by generation %d", hello.Generation))
 	isFirstAttach, resume := session.generation == 0, hello.Resume
 	session.generation, session.absentFor, r.attached[id] = hello.Generation, 0, session

@@ -249,7 +249,7 @@ func (f *fixture) openConnection(identity string, hello protocol.Hello) *connect
 		hello.Capabilities = []string{protocol.CapabilityLinks}
 	}
 	claims := auth.Claims{Room: roomName, Identity: identity, Grants: auth.AllGrants(), IssuedAt: f.tokenIssuedAt, ExpiresAt: f.now.Add(tokenLifetime)}
-	f.stepOwner(replica.Attach{Connection: c.id, Hello: hello, Claims: claims, AcceptedAt: f.now.Add(-f.helloDelay)})
+	f.stepOwner(replica.Attach{Connection: c.id, Hello: hello, Claims: claims, AcceptedAt: f.now.Add(-f.helloDelay), HelloDelay: f.helloDelay})
 	return c
 }
 

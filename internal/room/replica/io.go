@@ -24,6 +24,8 @@ type Attach struct {
 	Claims auth.Claims
 	// AcceptedAt is when the node received the upgrade request of a join. Its client sent the Hello after that.
 	AcceptedAt time.Time
+	// HelloDelay is the time from the upgrade request to the Hello, which is one round trip. It is 0 for an early hello.
+	HelloDelay time.Duration
 }
 
 // Receive delivers a validated message that followed the Hello.

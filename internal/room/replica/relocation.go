@@ -42,6 +42,7 @@ type relocation struct {
 
 type attemptBackoff struct {
 	delay, retryAt time.Duration
+	attemptCount   int
 	// unservedCount is the highest of any attempt, and sessionCount that of the last one.
 	unservedCount, sessionCount int
 	// unlinkedSession, which may have ended, was served and did not link to the node in time.
@@ -51,6 +52,9 @@ type attemptBackoff struct {
 func (w *writer) advanceRelocation() {
 	candidates, current := w.listCandidates(), w.handover.target
 	isCandidate := current != nil && slices.Contains(candidates, *current)
+	if current != nil && w.shouldShortenAttempt(candidates) {
+		w.relocation.deadline = w.uptime
+	}
 	if current != nil && w.uptime >= w.relocation.deadline {
 		w.recordUnlinkedClient(*current)
 	}
@@ -128,12 +132,7 @@ func (w *writer) selectRelocationTarget(candidates []store.Node) {
 	})
 	index := w.findDueCandidate(candidates)
 	if index >= 0 {
-		delay := min(max(2*backoffs[candidates[index]].delay, minAttemptBackoff), maxAttemptBackoff)
-		w.relocation.deadline = w.uptime + linkWaitTimeout
-		backoffs[candidates[index]] = attemptBackoff{
-			delay: delay, retryAt: w.relocation.deadline + delay, sessionCount: len(w.sessions), unlinkedSession: backoffs[candidates[index]].unlinkedSession,
-			unservedCount: max(backoffs[candidates[index]].unservedCount, w.countUnservedClients(candidates[index])),
-		}
+		w.startAttempt(candidates[index])
 	} else if index = slices.IndexFunc(candidates, w.isDefaultStandby); index < 0 && current != nil {
 		index = slices.Index(candidates, *current)
 	}
@@ -145,6 +144,27 @@ func (w *writer) selectRelocationTarget(candidates []store.Node) {
 		w.relocation.involvesColdClients, w.relocation.involvesAllClients = false, false
 		w.setHandoverTarget(&candidates[index])
 	}
+}
+
+// shouldShortenAttempt reports whether an attempt has had no result for linkWaitTimeout, while a further client waits at another candidate.
+func (w *writer) shouldShortenAttempt(candidates []store.Node) bool {
+	hasFurtherClient := func(node store.Node) bool {
+		return node != *w.handover.target && w.countWaitingClients(node, waitingReportTimeout) > 0 &&
+			w.countUnservedClients(node) > w.relocation.backoffs[node].unservedCount
+	}
+	return !w.relocation.involvesColdClients && w.uptime-w.relocation.startedAt >= linkWaitTimeout && slices.ContainsFunc(candidates, hasFurtherClient)
+}
+
+// startAttempt sets the deadline of an attempt with node, and the backoff that follows it.
+func (w *writer) startAttempt(node store.Node) {
+	backoff := w.relocation.backoffs[node]
+	backoff.attemptCount++
+	isAwaited := func(session *session) bool { return w.lacksMedia(session) || session == backoff.unlinkedSession }
+	w.relocation.deadline = w.uptime + w.getLinkTimeout(backoff.attemptCount, isAwaited)
+	backoff.delay = min(max(2*backoff.delay, minAttemptBackoff), maxAttemptBackoff)
+	backoff.retryAt, backoff.sessionCount = w.relocation.deadline+backoff.delay, len(w.sessions)
+	backoff.unservedCount = max(backoff.unservedCount, w.countUnservedClients(node))
+	w.relocation.backoffs[node] = backoff
 }
 
 // findDueCandidate returns the index of the first of the candidates that have been due for longest, or -1.

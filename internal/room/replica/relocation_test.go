@@ -144,20 +144,28 @@ func TestDegradedOwnerReversesAnActivationThatSplitsClientsWhoAllReachIt(t *test
 }
 
 func TestAnotherUnservedClientEndsTheBackoffOfACandidate(t *testing.T) {
-	f := newLinkFixture(t)
-	f.sendsMedia = true
-	f.stepOwner(replica.Status{StandbyURL: otherNode.URL, FallbackNodes: []store.Node{otherNode, thirdNode}})
-	f.joinRoom("alice").isMediaBlocked = true
-	bob := f.joinRoom("bob")
-	f.advanceTime(100 * time.Second)
-	require.Equal(t, &thirdNode, f.attemptTarget)
-	for *f.attemptTarget == thirdNode {
-		f.advanceTime(tick)
-	}
+	// Each attempt of the longest period is tested, because they differ in duration.
+	for attemptCount := 1; attemptCount <= 10; attemptCount++ {
+		f := newLinkFixture(t)
+		f.sendsMedia = true
+		f.stepOwner(replica.Status{StandbyURL: otherNode.URL, FallbackNodes: []store.Node{otherNode, thirdNode}})
+		f.joinRoom("alice").isMediaBlocked = true
+		bob := f.joinRoom("bob")
+		for range attemptCount {
+			f.waitForAttempt(thirdNode)
+			f.waitForAttempt(otherNode)
+		}
 
-	f.closeSocket(bob)
-	f.repeatInputs(4*time.Second, buildWaiting(thirdNode, "bob"))
-	require.Equal(t, &thirdNode, f.handover)
+		f.closeSocket(bob)
+		f.repeatInputs(4*time.Second, buildWaiting(thirdNode, "bob"))
+		require.Equal(t, &thirdNode, f.handover, "after %d attempts", attemptCount)
+	}
+}
+
+func (f *fixture) waitForAttempt(node store.Node) {
+	for deadline := f.now.Add(15 * time.Second); f.attemptTarget == nil || *f.attemptTarget != node; f.advanceTime(tick) {
+		require.True(f.t, f.now.Before(deadline), "no attempt with %s", node.Name)
+	}
 }
 
 func TestRoomIsNotRelocatedAwayFromABlockedPage(t *testing.T) {

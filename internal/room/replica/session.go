@@ -40,6 +40,8 @@ type session struct {
 	detachedAt      time.Duration
 	// signaledAt is the arrival of the previous connection's last message, and mediaReceivedAt that of the last MediaReceived.
 	signaledAt, mediaReceivedAt time.Duration
+	// roundTripTime is the last Attach.HelloDelay other than 0.
+	roundTripTime time.Duration
 	ownerState
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -9,6 +10,30 @@ import (
 
 // This file verifies that the clients reach the target of a relocation. A client drops its link to the standby 3 s
 // after another node is named. An attempt therefore involves the whole room only once it is likely to succeed.
+
+const (
+	// linkRoundTripCount covers the heartbeat, TCP, TLS, the upgrade, the Hello, ICE, DTLS and the ping.
+	linkRoundTripCount = 10
+	maxLinkTimeout     = 20 * time.Second
+	// One in longAttemptPeriod attempts with a node lasts longAttemptTimeout, because a round trip may have grown since
+	// its Hello. The first is in the middle of the period.
+	longAttemptPeriod  = 8
+	longAttemptTimeout = 12 * time.Second
+)
+
+// getLinkTimeout returns how long the clients that match isAwaited may take to link, in a node's attempt number attemptCount.
+func (w *writer) getLinkTimeout(attemptCount int, isAwaited func(*session) bool) time.Duration {
+	timeout := linkWaitTimeout
+	if attemptCount%longAttemptPeriod == longAttemptPeriod/2 {
+		timeout = longAttemptTimeout
+	}
+	for _, session := range w.sessions {
+		if isAwaited(session) {
+			timeout = max(timeout, linkRoundTripCount*session.roundTripTime)
+		}
+	}
+	return min(timeout, maxLinkTimeout)
+}
 
 // isAskedToLink reports whether the session's client is to link to the handover's target.
 func (w *writer) isAskedToLink(session *session) bool {
@@ -37,7 +62,7 @@ func (w *writer) advanceVerification(target store.Node) {
 	case gainCount == 0 || unlinked != nil && w.isUnlinked(unlinked):
 	case !w.relocation.involvesColdClients || !isPrevented:
 		w.relocation.involvesColdClients, w.relocation.involvesAllClients = true, !isPrevented
-		w.relocation.deadline = w.uptime + linkWaitTimeout
+		w.relocation.deadline = w.uptime + w.getLinkTimeout(w.relocation.backoffs[target].attemptCount, w.isResponsive)
 	}
 	for _, session := range w.sessions {
 		if open := session.connection; open != nil && open.keepsLinks && open.isLinkUrgent != w.isAskedToLink(session) {

@@ -105,3 +105,47 @@ func TestServedClientsKeepTheirStandbyWhileAClientWithoutLinksPreventsTheMove(t 
 	f.repeatInputs(5*time.Second, buildWaiting(thirdNode, "bob"))
 	require.Equal(t, standbyLink, carol.listLinks()[0], "the target has not claimed, and alice no longer reaches it")
 }
+
+// measureRelocation returns how long a room takes to move for alice's media. Each client links to thirdNode once that has
+// been named for its entry in linkDurations, and to no other node.
+func (f *fixture) measureRelocation(alice *connection, linkDurations map[*connection]time.Duration) (elapsed time.Duration) {
+	alice.isMediaBlocked = true
+	namedFor := map[*connection]time.Duration{}
+	for ; f.handover == nil && elapsed < 2*time.Minute; elapsed += tick {
+		f.advanceTime(tick)
+		for c, duration := range linkDurations {
+			if links := c.listLinks(); len(links) == 0 || links[0] != candidateLink {
+				namedFor[c], c.ping.ReadyURL = 0, ""
+			} else if namedFor[c] += tick; namedFor[c] >= duration {
+				c.ping.ReadyURL = thirdNode.URL
+			}
+		}
+	}
+	return elapsed
+}
+
+func TestRelocationWaitsForTheLinkOfADistantClient(t *testing.T) {
+	const roundTripTime = time.Second
+	for name, test := range map[string]struct {
+		distantIdentity   string
+		helloDelay, limit time.Duration
+	}{
+		"unserved client":                 {"alice", roundTripTime, 25 * time.Second},
+		"served client":                   {"bob", roundTripTime, 18 * time.Second},
+		"round trip grew after the Hello": {"alice", 0, time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newCandidateFixture(t)
+			clients, linkDurations := map[string]*connection{}, map[*connection]time.Duration{}
+			for _, identity := range []string{"alice", "bob"} {
+				linkDuration := tick
+				if f.helloDelay = 0; identity == test.distantIdentity {
+					f.helloDelay, linkDuration = test.helloDelay, 9*roundTripTime
+				}
+				clients[identity] = f.joinRoom(identity)
+				linkDurations[clients[identity]] = linkDuration
+			}
+			require.Less(t, f.measureRelocation(clients["alice"], linkDurations), test.limit)
+		})
+	}
+}

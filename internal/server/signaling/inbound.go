@@ -88,7 +88,7 @@ func (s *Server) readHello(id replica.ConnectionID, connection *connection) (clu
 		return cluster.Route{}, err
 	}
 	connection.chargeDelivery(byteCount)
-	attach := replica.Attach{Connection: id, Hello: *message.Hello}
+	attach := replica.Attach{Connection: id, Hello: *message.Hello, HelloDelay: time.Since(connection.acceptedAt)}
 	if resume := message.Hello.Resume; resume != nil {
 		return cluster.Route{Room: resume.Room, Attach: attach}, nil
 	}
