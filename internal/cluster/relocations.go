@@ -21,6 +21,8 @@ type relocationHistory struct {
 	count     int
 	lastEpoch int64
 	expiresAt time.Duration
+	// abandonedURLs are the owners that those claims have replaced, the latest last.
+	abandonedURLs []string
 }
 
 // recordRelocations takes an update that the directory has not applied yet.
@@ -30,24 +32,32 @@ func (a *Agent) recordRelocations(update store.Update) {
 	}
 	for _, ownership := range update.Ownerships {
 		if a.directory.isLoaded() && ownership.Epoch != a.directory.watched[ownership.Room].Epoch {
-			a.recordRelocation(ownership)
+			a.recordRelocation(ownership, a.directory.watched[ownership.Room].Owner)
 		}
 	}
 }
 
-func (a *Agent) recordRelocation(ownership store.Ownership) {
+func (a *Agent) recordRelocation(ownership store.Ownership, previousOwner store.Node) {
 	if ownership.Reason == store.ClaimUnreachable && ownership.Epoch > a.relocations[ownership.Room].lastEpoch {
+		history := a.getRelocations(ownership.Room)
+		urls := slices.DeleteFunc(slices.Clone(history.abandonedURLs), func(url string) bool { return url == previousOwner.URL })
 		a.relocations[ownership.Room] = relocationHistory{
-			count: a.countRelocations(ownership.Room) + 1, lastEpoch: ownership.Epoch, expiresAt: a.uptime + a.config.ResumeWindow + relocationRetention,
+			count: history.count + 1, lastEpoch: ownership.Epoch, expiresAt: a.uptime + a.config.ResumeWindow + relocationRetention,
+			abandonedURLs: append(urls, previousOwner.URL),
 		}
 	}
+}
+
+// getRelocations returns the zero history for an expired one.
+func (a *Agent) getRelocations(roomName string) relocationHistory {
+	if history := a.relocations[roomName]; a.uptime < history.expiresAt {
+		return history
+	}
+	return relocationHistory{}
 }
 
 func (a *Agent) countRelocations(roomName string) int {
-	if history := a.relocations[roomName]; a.uptime < history.expiresAt {
-		return history.count
-	}
-	return 0
+	return a.getRelocations(roomName).count
 }
 
 // handOverIfDegraded takes a follower whose node can claim.

@@ -73,10 +73,10 @@ func (a *Agent) startRoom(name string, claim store.ClaimResult, previous ownerEn
 	local := a.getReplica(name)
 	local.makeCurrent(running.id.Epoch)
 	local.hasForwarded, local.standbyRole, a.running[name] = true, standbyRole{}, running
-	a.recordRelocation(claim.Ownership)
+	a.recordRelocation(claim.Ownership, previous.Owner)
 	a.emit(SendToRoom{Room: name, Input: replica.Promote{
 		Epoch: running.id.Epoch, Log: claim.Log, RelocationCount: a.countRelocations(name), PreviousEpoch: previous.Epoch,
-		IsOpened: running.reason == store.ClaimCreate,
+		IsOpened: running.reason == store.ClaimCreate, AbandonedURLs: a.getRelocations(name).abandonedURLs,
 	}})
 	// A node to which the clients already have links is the cheapest standby.
 	if running.reason != store.ClaimCrash && running.reason != store.ClaimLapse {

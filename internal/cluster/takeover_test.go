@@ -160,3 +160,11 @@ func TestOwnerHandsOverToWaitingClientsRightAfterAnUnreachableMove(t *testing.T)
 	f.stepAgent(buildPrepared(id, peerA))
 	f.requireHandoverRequest(id, peerA, store.ClaimUnreachable)
 }
+
+func TestNewOwnerKnowsTheNodesThatTheRoomHasLeft(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.setOwner(peerA, store.ClaimCreate)
+	f.setOwner(peerB, store.ClaimUnreachable)
+	f.stepAgent(cluster.Handover{Rooms: []cluster.RoomID{f.setOwner(peerA, store.ClaimUnreachable)}, Reason: store.ClaimUnreachable})
+	require.Equal(t, []string{peerB.URL, peerA.URL}, filterRoomInputs[replica.Promote](f)[0].AbandonedURLs)
+}

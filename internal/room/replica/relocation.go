@@ -30,8 +30,9 @@ const (
 )
 
 type relocation struct {
-	// previousCount is Promote.RelocationCount.
+	// previousCount is Promote.RelocationCount, and abandonedURLs is Promote.AbandonedURLs.
 	previousCount int
+	abandonedURLs []string
 	// The attempt with the handover's target started at startedAt. Another node may replace it from deadline on.
 	startedAt, deadline time.Duration
 	hasRequestedClaim   bool
@@ -74,7 +75,7 @@ func (w *writer) advanceRelocation() {
 }
 
 // listCandidates returns the nodes that may serve more clients than this one. Those at which most clients wait come
-// first, and among them the standby.
+// first. Among them, those that the room has recently left come last, and otherwise the standby is the first.
 func (w *writer) listCandidates() (nodes []store.Node) {
 	if !w.status.Degraded && w.hasClientWithoutMedia() {
 		nodes = slices.DeleteFunc(slices.Concat(w.status.FallbackNodes, w.status.OtherNodes), func(node store.Node) bool { return !w.mayRelocateTo(node) })
@@ -89,7 +90,12 @@ func (w *writer) listCandidates() (nodes []store.Node) {
 		nodes[0], nodes[index] = nodes[index], nodes[0]
 	}
 	slices.SortStableFunc(nodes, func(x, y store.Node) int {
-		return cmp.Compare(w.countWaitingClients(y, waitingReportTimeout), w.countWaitingClients(x, waitingReportTimeout))
+		count := w.countWaitingClients(x, waitingReportTimeout)
+		if order := cmp.Compare(w.countWaitingClients(y, waitingReportTimeout), count); order != 0 || count == 0 {
+			return order
+		}
+		// A waiting client's media is not verified, so the room could alternate between two nodes that lack it.
+		return cmp.Compare(slices.Index(w.relocation.abandonedURLs, x.URL), slices.Index(w.relocation.abandonedURLs, y.URL))
 	})
 	return nodes
 }

@@ -254,3 +254,24 @@ func TestRoomMovesToAReporterThatAcceptsNoFeed(t *testing.T) {
 	f.repeatInputs(time.Second, reports...)
 	require.Equal(t, &thirdNode, f.handover)
 }
+
+func TestRoomReturnsLastToANodeThatItHasLeft(t *testing.T) {
+	for _, test := range []struct {
+		abandonedURLs []string
+		expected      store.Node
+	}{
+		{nil, otherNode},
+		{[]string{otherNode.URL}, thirdNode},
+		{[]string{thirdNode.URL, otherNode.URL}, thirdNode},
+		{[]string{otherNode.URL, thirdNode.URL}, otherNode},
+	} {
+		f := newFixture(t)
+		f.joinRoom("alice")
+		log := f.claimRoom()
+		f.startReplica(replica.Config{})
+		status := replica.Status{StandbyURL: otherNode.URL, FallbackNodes: []store.Node{otherNode, thirdNode}}
+		f.stepOwner(replica.Promote{Epoch: f.epoch, Log: log, RelocationCount: 1, AbandonedURLs: test.abandonedURLs}, status)
+		f.repeatInputs(4*time.Second, buildWaiting(otherNode, "alice"), buildWaiting(thirdNode, "alice"))
+		require.Equal(t, test.expected, *f.attemptTarget, "abandoned %v", test.abandonedURLs)
+	}
+}

@@ -60,7 +60,7 @@ func newWriter(r *Replica, restored *room.Restored, promote Promote) *writer {
 	return &writer{
 		Replica: r, startedAt: r.uptime, unsplitAt: r.uptime, busyAt: r.uptime, log: newEventLog(restored), outbox: newOutbox(restored, r.uptime),
 		limiter: newChangeLimiter(r.config.ChangeRate), refusalLimiter: newChangeLimiter(r.config.ChangeRate), awaitsFirstCommit: promote.IsOpened,
-		relocation: relocation{previousCount: promote.RelocationCount, backoffs: r.attemptBackoffs},
+		relocation: relocation{previousCount: promote.RelocationCount, abandonedURLs: promote.AbandonedURLs, backoffs: r.attemptBackoffs},
 	}
 }
 
