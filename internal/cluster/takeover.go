@@ -214,6 +214,7 @@ func (a *Agent) investigateSuspects() {
 }
 
 func (a *Agent) handleProbe(probe Probe) {
+	a.reportEndedSessions(probe)
 	for _, waiting := range probe.Waiting {
 		if running := a.running[waiting.Room]; running != nil {
 			a.emit(SendToRoom{Room: running.id.Name, Input: replica.Waiting{

@@ -34,6 +34,8 @@ type WaitingReport struct {
 	Waiting []WaitingRoom `json:"waiting"`
 	// Relayed tells that the sender passes on another node's report. Such a report is not passed on again.
 	Relayed bool `json:"relayed"`
+	// Ended is set, instead of Waiting, by an owner that answers a Probe.
+	Ended []EndedSession `json:"ended,omitempty"`
 }
 
 // SendWaitingReport is the Effect that calls a peer. The call may be lost.
@@ -189,6 +191,7 @@ func (a *Agent) sendIndirectReport() {
 
 // handleWaitingReport passes a report on by both ways that this node may have: the store, and a call to the owner.
 func (a *Agent) handleWaitingReport(report WaitingReport) {
+	a.refuseEndedSessions(report.Ended)
 	a.deliverWaitingRooms(report.Waiting)
 	if report.Relayed {
 		return
