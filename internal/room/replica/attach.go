@@ -89,7 +89,7 @@ func (r *Replica) attachSession(session *session, attach Attach) {
 }
 
 func (w *writer) welcomeSession(session *session, hello protocol.Hello) {
-	session.hasResponded, session.waiting = true, nil
+	session.hasResponded, session.waiting, session.connection.welcomedAt = true, nil, w.uptime
 	welcome, reason := w.buildWelcome(session), reasonResumed
 	if hello.Join != nil {
 		welcome.Participants, reason = w.state.Participants(), reasonJoined

@@ -77,7 +77,9 @@ func (w *writer) handleWaiting(report Waiting) {
 }
 
 func (w *writer) recordWaitingSession(session *session) {
-	if w.isResponsive(session) {
+	// A client withdraws its other Hellos, and starts its pings, only once the Welcome has arrived.
+	isWelcomeInFlight := session.connection != nil && w.uptime-session.connection.welcomedAt < session.roundTripTime+unresponsiveTimeout
+	if w.isResponsive(session) || isWelcomeInFlight {
 		return
 	}
 	if !w.isWaitingElsewhere(session) {

@@ -163,7 +163,7 @@ func TestAnotherUnservedClientEndsTheBackoffOfACandidate(t *testing.T) {
 }
 
 func (f *fixture) waitForAttempt(node store.Node) {
-	for deadline := f.now.Add(15 * time.Second); f.attemptTarget == nil || *f.attemptTarget != node; f.advanceTime(tick) {
+	for deadline := f.now.Add(30 * time.Second); f.attemptTarget == nil || *f.attemptTarget != node; f.advanceTime(tick) {
 		require.True(f.t, f.now.Before(deadline), "no attempt with %s", node.Name)
 	}
 }
@@ -274,4 +274,15 @@ func TestRoomReturnsLastToANodeThatItHasLeft(t *testing.T) {
 		f.repeatInputs(4*time.Second, buildWaiting(otherNode, "alice"), buildWaiting(thirdNode, "alice"))
 		require.Equal(t, test.expected, *f.attemptTarget, "abandoned %v", test.abandonedURLs)
 	}
+}
+
+func TestRoomDoesNotMoveBeforeADistantClientCanAnswerItsWelcome(t *testing.T) {
+	f := newFixture(t)
+	f.helloDelay = 2 * time.Second
+	alice := f.joinRoom("alice")
+	alice.silent = true
+	f.reportWaiting("alice", f.helloDelay+protocol.PingInterval)
+	require.Nil(t, f.attemptTarget)
+	f.reportWaiting("alice", 1500*time.Millisecond)
+	require.Equal(t, &otherNode, f.handover)
 }

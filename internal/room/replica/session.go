@@ -68,7 +68,9 @@ type ownerState struct {
 type connection struct {
 	id                 ConnectionID
 	receivedAt, sentAt time.Duration
-	lastPing           protocol.Ping
+	// welcomedAt is when the owner sent its Welcome.
+	welcomedAt time.Duration
+	lastPing   protocol.Ping
 	// repliedOfferID is the last offer of the client whose reply was sent on this connection.
 	repliedOfferID uint64
 	// keepsLinks tells that the client has protocol.CapabilityLinks.

@@ -91,7 +91,7 @@ func (w *writer) welcomeLinks() {
 			continue
 		}
 		// The client has been sending pings at the passive interval.
-		session.connection.receivedAt, session.transport.offeredAt = w.uptime, w.uptime
+		session.connection.receivedAt, session.connection.welcomedAt, session.transport.offeredAt = w.uptime, w.uptime, w.uptime
 		session.connection.lastPing, session.connection.isPromoted = protocol.Ping{}, true
 		w.addSessionTransition(session, TransitionSessionAttached, reasonResumed, "")
 		w.sendToSession(session, protocol.ServerMessage{Welcome: w.buildWelcome(session)})
