@@ -4,7 +4,7 @@
 
 **Symptom.** A client whose media reaches only the fourth other node had it back after 18 s. With 20 nodes it can take over a minute.
 
-**Cause.** Only a link verifies a media path, and a client keeps one spare link. Each attempt lasts 3.2 s, which is a handshake at a round trip of 400 ms.
+**Cause.** Only a link verifies a media path, and a client keeps one spare link. Each attempt lasts [at least 3.2 s](bug-distant-client-blocks-relocation.md).
 
 | Option | Problem |
 | --- | --- |

@@ -80,3 +80,12 @@ func TestKnownIssueBlockedPageWithoutMediaLosesItsConnection(t *testing.T) {
 	require.Equal(t, protocol.CodeRetry, alice.errorCode)
 	require.Len(t, f.readStoredRoom().State.Sessions(), 1)
 }
+
+// A path that drops large packets delivers a held Hello's heartbeats, but no Welcome.
+func TestKnownIssueClientThatReceivesNoWelcomeKeepsMovingItsRoom(t *testing.T) {
+	f := newFixture(t)
+	f.startRelocatedOwner(100)
+	f.joinRoom("alice").silent = true
+	f.reportWaiting("alice", 15*time.Second+tick)
+	require.Equal(t, &otherNode, f.handover)
+}

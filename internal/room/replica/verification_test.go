@@ -149,3 +149,14 @@ func TestRelocationWaitsForTheLinkOfADistantClient(t *testing.T) {
 		})
 	}
 }
+
+func TestLongAttemptEndsForAClientThatWaitsAtAnotherNode(t *testing.T) {
+	f := newCandidateFixture(t)
+	bob := f.joinRoom("bob")
+	f.helloDelay = 2 * time.Second
+	f.joinRoom("alice").isMediaBlocked = true
+	f.waitForAttempt(otherNode)
+	f.closeSocket(bob)
+	f.repeatInputs(4*time.Second, buildWaiting(thirdNode, "bob"))
+	require.Equal(t, &thirdNode, f.handover)
+}
