@@ -16,7 +16,7 @@ type databaseReport struct {
 	// IsCopy tells that the database came from a leader's snapshot, and has not been confirmed since. It then
 	// shares any damage of that leader.
 	IsCopy bool `json:"is_copy"`
-	// IsRepaired tells that the copy, or one that it descends from, arrived with damaged records, which may have changed the results of transactions.
+	// IsRepaired tells that the database, or one that it descends from, has had damaged records, which may have changed the results of transactions.
 	IsRepaired bool `json:"is_repaired,omitempty"`
 }
 

@@ -172,6 +172,12 @@ func (m *member) compareDatabases(ctx context.Context, running *server, poll pro
 	if err != nil {
 		return err
 	}
+	// A later write can replace the damaged record, and does not undo the transactions that it has changed.
+	if own.DamagedCount > 0 && !own.IsRepaired && c.isCorrupt(own) {
+		if err := m.disk.markCopy(true); err != nil {
+			m.logger.Warn("the damaged database is not marked", "error", err)
+		}
+	}
 	difference := c.checkAgreement(own)
 	if wasDifferent := running.isDatabaseDifferent.Swap(difference != nil); difference != nil && !wasDifferent {
 		m.logger.Error("store databases differ", "error", difference, "revision", poll.getHighestRevision())

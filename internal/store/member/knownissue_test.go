@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/lease"
 )
 
 // Member c answers, and its disk keeps it from being elected. The logs of a and b are intact, which neither can know.
@@ -14,4 +15,17 @@ func TestKnownIssueHungDiskWithTheLongestLogBlocksARestart(t *testing.T) {
 	requiredEntry, err := v.findRequiredEntry()
 	require.NoError(t, err)
 	require.Equal(t, []Status{hung}, v.selectSafePeers(requiredEntry))
+}
+
+// The leader has skipped a write because of a damaged record, which was replaced before any scan.
+func TestKnownIssueDivergenceWithoutADamagedRecordSpreadsBySnapshot(t *testing.T) {
+	leader, database := openKeyStore(t)
+	leader.Put([]byte("owner"), addChecksum("other", "node"), lease.NoLease)
+	require.Equal(t, 1, requireSummary(t, leader, database, leader.Rev()).DamagedCount)
+	diverged := requireSummary(t, leader, database, leader.Put([]byte("owner"), addChecksum("owner", "node"), lease.NoLease))
+	require.Zero(t, diverged.DamagedCount, "checkSnapshotSource passes")
+
+	intact := databaseSummary{HasRevision: true, Digest: diverged.Digest + 1}
+	c := comparison{memberCount: 3, reports: []databaseReport{{databaseSummary: diverged}, {databaseSummary: diverged, IsCopy: true}, {databaseSummary: intact}}}
+	require.ErrorContains(t, c.checkAgreement(c.reports[2]), "no majority of independent databases agrees")
 }

@@ -274,3 +274,19 @@ func TestObsoleteSnapshotIsRefusedBeforeItsTransfer(t *testing.T) {
 	require.False(t, hasReplacedData(follower))
 	f.requireRecovery(f.Members...)
 }
+
+func TestDivergedMemberStillYieldsAfterItsDamagedRecordIsDeleted(t *testing.T) {
+	f := newFixture(t, "--history-retention", "1h")
+	intact, diverged, absent := f.listByRole()
+	absent.Kill()
+	f.corruptServedRecord(diverged)
+	client := f.openClient(intact)
+	_, err := client.Txn(f.ctx).If(clientv3.Compare(clientv3.Value(banKey), "=", banValue)).Then(clientv3.OpPut("confirmed", "")).Commit()
+	require.NoError(t, err)
+	f.waitUntil(func() bool { return strings.Contains(f.fetchStatus(diverged).Reason, "store databases differ") })
+	_, err = client.Delete(f.ctx, recordKey)
+	require.NoError(t, err)
+	_, err = f.openClient(diverged).Get(f.ctx, recordKey)
+	require.NoError(t, err)
+	require.Contains(t, f.fetchText(diverged, "/rsfu/snapshot-check"), "has 0 damaged records, and is_repaired is true")
+}
