@@ -23,6 +23,8 @@ A sender that has damaged records or a repair mark, and cannot run a comparison,
 A refusal had been tried before, and deadlocked: the returning member waited for the leader to commit without it. The leader now reports `withholds_snapshot` until its commit index advances. A member whose verification
 fails under such a leader takes the fenced restart, which is safe at any time and needs no commit. The comparison then moves the leadership to it.
 
+The first version read its commit index after the answers. In one run a damaged snapshot was accepted as the absent member returned, by reading because that member was committing entries meanwhile. The index is now read first.
+
 A snapshot also inherits its sender's repair mark. A copy of a repaired copy used to rank as never damaged.
 
 ## Cost

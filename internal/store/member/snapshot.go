@@ -157,6 +157,8 @@ func (m *member) checkOtherSources(ctx context.Context, running *server) error {
 		running.ensureLeaderAmong(ctx, c.listSources(own))
 		return errors.New("another member has an intact database")
 	}
+	// A later commit index could exceed the answer of a member that is catching up.
+	commitIndex := getRaftStatus().GetCommit()
 	v := view{self: m.getStatus(), memberCount: max(len(m.config.Members), len(running.listMembers()))}
 	statuses, _ := fetchFromPeers[Status](ctx, m.security, m.listPeerAddresses(running), statusPath, statusTimeout)
 	for address, peer := range statuses {
@@ -166,7 +168,7 @@ func (m *member) checkOtherSources(ctx context.Context, running *server) error {
 	if v, err = m.addLastEntries(ctx, v); err != nil {
 		return err
 	}
-	return v.checkOnlySource(getRaftStatus().GetCommit())
+	return v.checkOnlySource(commitIndex)
 }
 
 // checkOnlySource fails unless self is known to be the only member that has the entry at commitIndex. Damage can have changed the
