@@ -42,3 +42,18 @@ func TestKnownIssueCopyThatOvertakesASilentClientMovesThePath(t *testing.T) {
 	require.True(t, path.ReceiveCheck(now, createAddress(2), check).Moved)
 	require.False(t, path.ReverseMove(now, client, check.datagram))
 }
+
+// The same datagrams arrive if the third party is selected, and the client is usually first.
+func TestKnownIssueCopiesThatAreUsuallyFirstHoldThePath(t *testing.T) {
+	var path Path[netip.AddrPort]
+	client, thirdParty := createAddress(1), createAddress(2)
+	for number := range byte(100) {
+		if number%10 < 3 {
+			path.ReceiveMedia(startTime, client, []byte{number})
+		} else {
+			path.ReceiveMedia(startTime, thirdParty, []byte{number})
+			path.ReverseMove(startTime, client, []byte{number})
+		}
+	}
+	require.Equal(t, thirdParty, path.Addresses()[0])
+}

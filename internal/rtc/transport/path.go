@@ -12,6 +12,8 @@ const (
 	maxAddressCount = 8
 	// addressHoldDown is how long packets from a deselected address count as delayed ones.
 	addressHoldDown = 500 * time.Millisecond
+	// minWinningLead is reached in about 30 packets by an address that is first with 70% of them. With 30%, it takes 100,000.
+	minWinningLead = 12
 	// selectionTimeout exceeds the 2.7 s between Chromium's checks of its selected pair.
 	selectionTimeout = 3 * time.Second
 )
@@ -22,7 +24,8 @@ const (
 //   - a replayed check;
 //   - a packet from an address whose nomination the client has superseded, however late it arrives;
 //   - a packet from an address that was deselected within addressHoldDown, for clients that do not number nominations;
-//   - after a reversed move, a packet from any other address, until the selected one has been silent for addressHoldDown;
+//   - after a reversed move, a packet from any other address, until the selected one has been silent for addressHoldDown
+//     or that address has minWinningLead;
 //   - a check without USE-CANDIDATE while the selected address is in use: full ICE agents send those on their backup pairs.
 type Path[Address comparable] struct {
 	selected pathAddress[Address]
@@ -32,6 +35,8 @@ type Path[Address comparable] struct {
 	alternates []pathAddress[Address]
 	checks     transactionSet
 	lastMove   reversibleMove[Address]
+	// isContested lasts from a reversal, which shows that someone copies the packets, until a move for a nomination or a silence.
+	isContested bool
 }
 
 // reversibleMove is a move whose datagram may be a third party's copy that has overtaken the original.
@@ -52,8 +57,8 @@ type pathAddress[Address comparable] struct {
 	// a NAT's rebinding, starts with that of the selected one.
 	nomination   uint32
 	deselectedAt time.Time
-	// isCopied lasts from a reversal that restores the address until the next move to it. Copies can have any source.
-	isCopied bool
+	// lead is how many more of the recent packets have come first from this address than from the contested selected one.
+	lead int
 }
 
 // PathUpdate is the effect of one packet on a Path.
@@ -85,14 +90,14 @@ func (p *Path[Address]) ReceiveCheck(now time.Time, source Address, check Check)
 	}
 	sender, evicted := p.addAddress(source, check.nomination)
 	sender.nomination = cmp.Or(check.nomination, sender.nomination)
-	isMoved := p.receivePacket(now, *sender, check.datagram, check.isNomination || now.Sub(p.receivedAt) > selectionTimeout)
+	isMoved := p.receivePacket(now, sender, check.datagram, check.isNomination || now.Sub(p.receivedAt) > selectionTimeout)
 	return PathUpdate[Address]{Accepted: true, Moved: isMoved, Evicted: evicted}
 }
 
 // ReceiveMedia records an authenticated SRTP or SRTCP datagram that is the newest of its SSRC.
 func (p *Path[Address]) ReceiveMedia(now time.Time, source Address, datagram []byte) PathUpdate[Address] {
 	sender, evicted := p.addAddress(source, p.selected.nomination)
-	return PathUpdate[Address]{Accepted: true, Moved: p.receivePacket(now, *sender, datagram, true), Evicted: evicted}
+	return PathUpdate[Address]{Accepted: true, Moved: p.receivePacket(now, sender, datagram, true), Evicted: evicted}
 }
 
 // ReverseMove selects source again if another address has just displaced it with the same datagram.
@@ -109,8 +114,7 @@ func (p *Path[Address]) ReverseMove(now time.Time, source Address, datagram []by
 	})
 	if i >= 0 {
 		p.selected, p.alternates[i] = p.alternates[i], p.selected
-		p.selected.isCopied = true
-		p.receivedAt, p.lastMove = move.receivedAt, reversibleMove[Address]{}
+		p.receivedAt, p.lastMove, p.isContested = move.receivedAt, reversibleMove[Address]{}, true
 	}
 	return i >= 0
 }
@@ -133,22 +137,40 @@ func (p *Path[Address]) addAddress(source Address, nomination uint32) (entry *pa
 	return &p.alternates[len(p.alternates)-1], evicted
 }
 
-func (p *Path[Address]) receivePacket(now time.Time, sender pathAddress[Address], datagram []byte, maySelect bool) (isMoved bool) {
-	maySelect = maySelect && (!p.selected.isCopied || now.Sub(p.receivedAt) >= addressHoldDown)
+func (p *Path[Address]) receivePacket(now time.Time, sender *pathAddress[Address], datagram []byte, maySelect bool) (isMoved bool) {
 	switch {
 	case sender.address == p.selected.address:
-		isMoved = p.receivedAt.IsZero()
-	case sender.nomination > p.selected.nomination,
-		sender.nomination == p.selected.nomination && maySelect && now.Sub(sender.deselectedAt) >= addressHoldDown:
-		if !p.lastMove.isReversible(now) {
+		if isMoved = p.receivedAt.IsZero(); p.isContested {
+			p.reduceLeads(1)
+		}
+		p.receivedAt = now
+		return isMoved
+	case sender.nomination > p.selected.nomination:
+		p.lastMove, p.isContested = reversibleMove[Address]{}, false
+	case sender.nomination < p.selected.nomination || !maySelect:
+		return false
+	case p.isContested && now.Sub(p.receivedAt) < addressHoldDown:
+		if sender.lead++; sender.lead < minWinningLead {
+			return false
+		}
+		p.lastMove = reversibleMove[Address]{} // A late copy from the displaced address would reverse the move.
+	case now.Sub(sender.deselectedAt) < addressHoldDown:
+		return false
+	default:
+		if p.isContested = false; !p.lastMove.isReversible(now) {
 			p.lastMove = reversibleMove[Address]{p.selected.address, p.receivedAt, crc32.ChecksumIEEE(datagram)}
 		}
-		p.selected.deselectedAt, sender.isCopied = now, false
-		p.alternates = append(slices.DeleteFunc(p.alternates, func(a pathAddress[Address]) bool { return a.address == sender.address }), p.selected)
-		p.selected, isMoved = sender, true
-	default:
-		return false
 	}
-	p.receivedAt = now
-	return isMoved
+	p.reduceLeads(minWinningLead)
+	next := *sender
+	p.selected.deselectedAt = now
+	p.alternates = append(slices.DeleteFunc(p.alternates, func(a pathAddress[Address]) bool { return a.address == next.address }), p.selected)
+	p.selected, p.receivedAt = next, now
+	return true
+}
+
+func (p *Path[Address]) reduceLeads(count int) {
+	for i := range p.alternates {
+		p.alternates[i].lead = max(p.alternates[i].lead-count, 0)
+	}
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -64,4 +65,34 @@ func TestCopiesDelayOnlyTheNextSwitchWithoutANominationNumber(t *testing.T) {
 	require.False(t, path.ReceiveMedia(now.Add(-1), cellular, nil).Moved)
 	require.True(t, path.ReceiveMedia(now, cellular, nil).Moved)
 	require.True(t, path.ReceiveMedia(now, createAddress(4), nil).Moved)
+}
+
+// Every datagram arrives from both addresses, and 3 of 10 come first from the third party.
+func TestAddressThatIsUsuallyFirstWinsAContestedPath(t *testing.T) {
+	client, thirdParty := createAddress(1), createAddress(2)
+	for _, initial := range []netip.AddrPort{client, thirdParty} {
+		var path Path[netip.AddrPort]
+		path.ReceiveMedia(startTime, initial, nil)
+		for number := range 250 {
+			now, datagram := startTime.Add(time.Duration(number)*20*time.Millisecond), []byte{byte(number)}
+			first, second := client, thirdParty
+			if number%10 >= 7 {
+				first, second = second, first
+			}
+			isMoved := path.ReceiveMedia(now, first, datagram).Moved
+			if path.ReverseMove(now, second, datagram); number >= 30 {
+				require.False(t, isMoved, "packet %d", number)
+				require.Equal(t, client, path.Addresses()[0], "packet %d", number)
+			}
+		}
+	}
+}
+
+func TestCopyJustAfterANumberedSwitchIsReversed(t *testing.T) {
+	var path Path[netip.AddrPort]
+	cellular, datagram := createAddress(2), []byte{1}
+	path.ReceiveMedia(startTime, createAddress(1), nil)
+	require.True(t, path.ReceiveCheck(startTime, cellular, Check{nomination: 1}).Moved)
+	require.True(t, path.ReceiveMedia(startTime, createAddress(3), datagram).Moved)
+	require.True(t, path.ReverseMove(startTime, cellular, datagram))
 }
