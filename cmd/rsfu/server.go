@@ -40,7 +40,7 @@ type serverCommand struct {
 	MediaIP          []netip.Addr `default:"127.0.0.1" placeholder:"IP" help:"Addresses that the media port binds: IPv4, IPv6 or one of each. Default: 127.0.0.1."`
 	AdvertiseMediaIP []netip.Addr `placeholder:"IP" help:"Addresses to which clients send media, in order of preference. Default: --media-ip."`
 	MediaPort        uint16       `default:"7900" help:"UDP and TCP port for media. 0 picks a free one."`
-	MediaWorkers     uint16       `placeholder:"COUNT" help:"Most threads that forward at once. Default: three quarters of the cores."`
+	MediaWorkers     uint16       `placeholder:"COUNT" help:"Most threads that forward at once. Default: three quarters of the cores, or both of two."`
 	MaxAudioKbps     int          `placeholder:"KBPS" help:"Limit on the audio of one publisher. Default: 1000."`
 	MaxVideoKbps     int          `placeholder:"KBPS" help:"Limit on the video of one publisher. Default: 10000."`
 

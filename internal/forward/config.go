@@ -28,7 +28,7 @@ type Config struct {
 	AdvertisedIPs []netip.Addr
 	// Port serves UDP and TCP. If it is 0, the system chooses one.
 	Port uint16
-	// MaxWorkerCount by default leaves one core to the dispatcher, and a quarter to signaling and leases.
+	// MaxWorkerCount by default leaves one core to the dispatcher, and a quarter to signaling and leases, from 4 cores on.
 	MaxWorkerCount int
 	// MaxAudioKbps and MaxVideoKbps limit the sum of one publisher's tracks.
 	MaxAudioKbps, MaxVideoKbps int
@@ -37,6 +37,16 @@ type Config struct {
 	ReportProgress func()
 	// Watchdog, if set, checks the dispatcher and the workers.
 	Watchdog *watchdog.Watchdog
+
+	// nominalWorkerCount is the number of workers to which their utilization refers.
+	nominalWorkerCount int
+}
+
+// resolveWorkerCounts gives 2 or 3 cores a second worker by default. The dispatcher runs no large batch, so a node
+// that has fallen behind would otherwise forward on one core, and drop audio while another is idle.
+func (c *Config) resolveWorkerCounts(coreCount int) {
+	c.nominalWorkerCount = cmp.Or(c.MaxWorkerCount, max(coreCount*3/4-1, 1))
+	c.MaxWorkerCount = cmp.Or(c.MaxWorkerCount, max(c.nominalWorkerCount, min(coreCount, 2)))
 }
 
 // resolve fills in the defaults and validates c.
@@ -44,7 +54,7 @@ func (c *Config) resolve() error {
 	if len(c.AdvertisedIPs) == 0 {
 		c.AdvertisedIPs = c.BindIPs
 	}
-	c.MaxWorkerCount = cmp.Or(c.MaxWorkerCount, max(runtime.GOMAXPROCS(0)*3/4-1, 1))
+	c.resolveWorkerCounts(runtime.GOMAXPROCS(0))
 	c.MaxAudioKbps = cmp.Or(c.MaxAudioKbps, defaultMaxAudioKbps)
 	c.MaxVideoKbps = cmp.Or(c.MaxVideoKbps, defaultMaxVideoKbps)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))

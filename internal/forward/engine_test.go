@@ -38,3 +38,13 @@ func TestOverloadFollowsUtilizationAndShedding(t *testing.T) {
 	monitor.hasSaturatedRoom.Store(true)
 	require.True(t, measurePeriod(0.1))
 }
+
+func TestTwoCoresGetASecondWorkerWithoutAHigherOverloadThreshold(t *testing.T) {
+	for _, test := range []struct{ coreCount, configuredCount, expectedMax, expectedNominal int }{
+		{1, 0, 1, 1}, {2, 0, 2, 1}, {3, 0, 2, 1}, {4, 0, 2, 2}, {32, 0, 23, 23}, {2, 1, 1, 1}, {2, 5, 5, 5},
+	} {
+		config := Config{MaxWorkerCount: test.configuredCount}
+		config.resolveWorkerCounts(test.coreCount)
+		require.Equal(t, []int{test.expectedMax, test.expectedNominal}, []int{config.MaxWorkerCount, config.nominalWorkerCount}, "%+v", test)
+	}
+}

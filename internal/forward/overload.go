@@ -28,7 +28,7 @@ type overloadMonitor struct {
 // IsOverloaded reports whether the workers were nearly saturated, or a room's packets waited too long for them,
 // in the last period between calls. The caller polls it.
 func (e *Engine) IsOverloaded() bool {
-	return e.overload.update(time.Now(), e.config.MaxWorkerCount)
+	return e.overload.update(time.Now(), e.config.nominalWorkerCount)
 }
 
 func (m *overloadMonitor) update(now time.Time, workerCount int) (isOverloaded bool) {
