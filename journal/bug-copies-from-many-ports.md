@@ -11,4 +11,6 @@ A budget for the keyframes alone would have left the resets and the diverted pac
 
 **Cost.** After a copy, the browser's next network switch waits until its old address has been silent for 500 ms. The Go SDK numbers its sockets, and does not wait.
 
+On real processes, 30% copies from a new port each caused 205 to 230 keyframes in 10 s before the fix, and 1 after it. [Late copies](bug-late-copy-holds-path.md) needed a further rule.
+
 **Tests.** `TestOvertakingCopiesMoveThePathOnlyOnce` and `TestCopiesDelayOnlyTheNextSwitchWithoutANominationNumber`.

@@ -23,7 +23,10 @@ The node asked for keyframes, discarded its send history, and took the feedback 
 Two runs after the fix had 76 and 68 address changes, no limited subscriber and no violation. The machine was less busy than before, so that proves little.
 A third one overlapped with a second load test, had a load average near 200, and had 10,942 violations.
 
-**What remains.** A saturated machine still loses packets. Some limits followed loss that the feedback reported and the kernel did not count, which we did not explain.
+A later trace found [another cause](bug-late-shedding.md).
+
+**What remains.** A saturated machine still loses packets (`TestKnownIssueSaturatedNodeDropsPackets`), because a node that cannot even forward the audio must drop some or fall behind without bound.
+Some limits followed loss that the feedback reported and the kernel did not count, which we did not explain.
 Publishers still limit themselves when a node reads late, because the node reports the time of its read.
 
 **Test.** `TestClientWithUnreadPacketsKeepsItsSocket`.
@@ -33,7 +36,8 @@ We stopped two nodes for 400 ms each from outside. All 24 runs had activations, 
 which it forwarded when it woke. The Go SDK [drops such a backlog](bug-stale-backlog.md) if it is over 250 ms behind. Without that rule, 15 of 16 runs lost nothing, and one lost 4 packets.
 That also explains why the failed run's largest delay was 245 ms, and why pauses of 180 ms [lost nothing](bug-needless-suspicion.md).
 
-The rule stays: a stall is an outage, and its media would play out of order. The test thus fails whenever other work keeps a node from running for 260 ms.
+The rule stays: a stall is an outage, and its media would play out of order. The test thus fails whenever other work keeps a node from running for 260 ms (`TestKnownIssueShortStallOfTheOwnerLosesItsBacklog`).
+Reserving sequence numbers for the backlog would keep the order, but nobody knows how many video packets a stalled node holds.
 
 ## The fault tests beside other work
 Beside 4 busy loops on their 2 cores, no scenario had a violation. Beside three compilers and bursts of 24 busy loops, 20 of the 21 tests passed. In `change-storm`, the node was overloaded again every few seconds,

@@ -27,3 +27,5 @@ A deferred call that blocks would stop a panic from ending the process. The defe
 
 We then read the code that the fuzzer cannot reach with valid keys: the decryption of AES-GCM, ChaCha20-Poly1305 and CBC records, and the reassembly of fragments. We found no unchecked length.
 Option 2 thus remains the only complete fix within one process. It would replace a crash that nobody has seen, and that a standby covers, with new authentication code that we cannot test against Safari. We did not build it.
+
+**Test.** `TestKnownIssuePanicOnADTLSGoroutineEndsTheProcess`.
