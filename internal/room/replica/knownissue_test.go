@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -88,4 +89,16 @@ func TestKnownIssueClientThatReceivesNoWelcomeKeepsMovingItsRoom(t *testing.T) {
 	f.joinRoom("alice").silent = true
 	f.reportWaiting("alice", 15*time.Second+tick)
 	require.Equal(t, &otherNode, f.handover)
+}
+
+// A refusal must commit before it is sent, and only a join that reaches the owner commits one.
+func TestKnownIssueRefusableJoinThatWaitsElsewhereGetsNoRefusal(t *testing.T) {
+	f := newFixture(t)
+	f.stepOwner(buildModeration(room.ModerationBan))
+	report := buildWaiting(otherNode, "alice")
+	report.Joins = []replica.WaitingJoin{{SecretHash: report.Sessions[0], Identity: "alice", IssuedAtMicroseconds: f.now.UnixMicro()}}
+	f.repeatInputs(time.Minute, report)
+	_, isRefused := f.readStoredRoom().State.FindEndedSession(report.Sessions[0])
+	require.False(t, isRefused)
+	require.Nil(t, f.handover)
 }
