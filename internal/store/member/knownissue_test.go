@@ -29,3 +29,10 @@ func TestKnownIssueDivergenceWithoutADamagedRecordSpreadsBySnapshot(t *testing.T
 	c := comparison{memberCount: 3, reports: []databaseReport{{databaseSummary: diverged}, {databaseSummary: diverged, IsCopy: true}, {databaseSummary: intact}}}
 	require.ErrorContains(t, c.checkAgreement(c.reports[2]), "no majority of independent databases agrees")
 }
+
+func TestKnownIssueReplacementAtANewAddressDoesNotReleaseAWithheldSnapshot(t *testing.T) {
+	replacement := newStatus("c", PhaseEmpty, 0)
+	replacement.Members["c"] = "new:1"
+	v := view{newStatus("a", PhaseVoter, 9000), []Status{newStatus("b", PhaseVoter, 10), replacement}, 3}
+	require.ErrorContains(t, v.checkOnlySource(8000), "1 of the 2 other members answered")
+}

@@ -105,6 +105,15 @@ func TestDamagedMemberIsTheOnlySourceOnlyIfAllOthersLackItsCommit(t *testing.T) 
 	foreign := newStatus("c", PhaseWaiting, 8000)
 	foreign.ClusterID = 7
 	require.NoError(t, checkBeside(foreign))
+	lagging.Forced = true
+	require.NoError(t, checkBeside())
+}
+
+func TestDamagedLeaderYieldsToARunningVoterThatHasItsCommit(t *testing.T) {
+	lagging, current, withholding := newStatus("b", PhaseVoter, 10), newStatus("c", PhaseVoter, 8000), newStatus("d", PhaseVoter, 8000)
+	lagging.MemberID, current.MemberID, withholding.MemberID, withholding.WithholdsSnapshot = 2, 3, 4, true
+	v := view{newStatus("a", PhaseVoter, 9000), []Status{lagging, current, withholding, newStatus("e", PhaseWaiting, 8000)}, 5}
+	require.Equal(t, []databaseReport{{MemberID: 3}}, v.listSuccessors(8000))
 }
 
 // receiveSnapshot admits the file at path from a sender that answers with source, and returns the receiver's disk.

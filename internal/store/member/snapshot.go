@@ -168,15 +168,30 @@ func (m *member) checkOtherSources(ctx context.Context, running *server) error {
 	if v, err = m.addLastEntries(ctx, v); err != nil {
 		return err
 	}
+	// With five members, one that runs can have every entry although no majority can commit or compare.
+	if successors := v.listSuccessors(commitIndex); len(successors) > 0 {
+		running.ensureLeaderAmong(ctx, successors)
+	}
 	return v.checkOnlySource(commitIndex)
+}
+
+// listSuccessors returns the running voters that have the entry at commitIndex, and do not withhold their own snapshots.
+func (v view) listSuccessors(commitIndex uint64) (successors []databaseReport) {
+	for _, peer := range v.maskUnusableDisks().listAnswers() {
+		if peer.Phase == PhaseVoter && peer.MemberID != 0 && peer.LastEntry.Index >= commitIndex && !peer.WithholdsSnapshot {
+			successors = append(successors, databaseReport{MemberID: peer.MemberID})
+		}
+	}
+	return successors
 }
 
 // checkOnlySource fails unless self is known to be the only member that has the entry at commitIndex. Damage can have changed the
 // results of transactions, so a snapshot of self could lack confirmed changes, and new commits would leave that other member behind.
 func (v view) checkOnlySource(commitIndex uint64) error {
 	answers := v.maskUnusableDisks().listAnswers()
-	if len(answers) < v.memberCount-1 {
-		return fmt.Errorf("%d of the %d other members answered; start the others, with an empty data directory if theirs is lost", len(answers), v.memberCount-1)
+	// A forced start has given up the data of the absent members.
+	if len(answers) < v.memberCount-1 && !v.isForced() {
+		return fmt.Errorf("%d of the %d other members answered; start the others, with an empty data directory if theirs is lost, or restart the running ones and force the start", len(answers), v.memberCount-1)
 	}
 	for _, peer := range answers {
 		if peer.LastEntry.Index >= commitIndex {

@@ -70,6 +70,9 @@ func (m *member) catchUp(ctx context.Context, running *server) error {
 			}
 		}
 		reason := errCatchingUp
+		if m.getStatus().WithholdsSnapshot {
+			reason = errSnapshotWithheld
+		}
 		if running.isRestricted.Load() {
 			if err := m.openSafeLinks(ctx, running); errors.Is(err, errExcluded) {
 				return err
