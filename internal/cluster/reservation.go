@@ -12,6 +12,10 @@ import (
 // deletionKey stands for the idempotency key of every forced deletion. It is no valid key.
 const deletionKey = "\xff"
 
+// maxContenderCount is the number of other refused requests about one identity up to which a request gets a reservation.
+// Reservations admit one request per round trip, so those of a burst would delay every other command for seconds.
+const maxContenderCount = 2
+
 // RefusedDeletion is the Input that reports an outdated precondition of a forced deletion of Room.
 type RefusedDeletion struct{ Room string }
 
@@ -50,7 +54,19 @@ func (r *reservations) recordRefusal(uptime time.Duration, key string, attempt c
 		}
 	}
 	r.removeKey(uptime, key)
+	if r.countContenders(attempt.identity) > maxContenderCount {
+		refused.blocksUntil = 0
+	}
 	*r = append(*r, refused)
+}
+
+func (r *reservations) countContenders(identity string) (contenderCount int) {
+	for _, other := range *r {
+		if other.attempt.identity == identity {
+			contenderCount++
+		}
+	}
+	return contenderCount
 }
 
 // removeKey also removes the expired reservations.

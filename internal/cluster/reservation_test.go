@@ -54,6 +54,20 @@ func TestThirdAttemptOfADistantSenderIsNotSuperseded(t *testing.T) {
 	}
 }
 
+func TestBurstOfRefusedMutesDelaysNoBan(t *testing.T) {
+	f := newFixture(t)
+	id := f.createRooms(1)[0]
+	for range 2 {
+		attempt := f.buildAttempt(id, room.ModerationMute, "alice")
+		f.countAdmitted(id, room.ModerationMute, "alice")
+		for _, key := range []string{"a", "b", "c", "d"} {
+			attempt.Moderate.Command.IdempotencyKey, attempt.HasPrecondition = key, true
+			require.ErrorIs(t, f.sendCommand(attempt), cluster.ErrStaleCommand)
+		}
+	}
+	require.NoError(t, f.sendCommand(f.buildAttempt(id, room.ModerationBan, "alice")))
+}
+
 func TestRefusedDeletionsDelayModerationsForALimitedTime(t *testing.T) {
 	f := newFixture(t)
 	id := f.createRooms(1)[0]
