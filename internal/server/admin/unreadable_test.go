@@ -103,6 +103,30 @@ func TestPreconditionOfAForcedDeletionHoldsUntilACommandOrTheNextLesson(t *testi
 	}
 }
 
+func TestMuteOnAnOwnerOfThePreviousReleaseKeepsThePreconditionOfAForcedDeletion(t *testing.T) {
+	mute := buildModeration(room.ModerationMute)
+	for name, test := range map[string]struct {
+		changes        []roomChange
+		expectedStatus int
+	}{
+		"mute":        {[]roomChange{mute}, http.StatusOK},
+		"ban":         {[]roomChange{buildModeration(room.ModerationBan), mute}, http.StatusServiceUnavailable},
+		"removal":     {[]roomChange{buildModeration(room.ModerationRemove)}, http.StatusServiceUnavailable},
+		"close":       {[]roomChange{buildModeration(room.ModerationClose)}, http.StatusServiceUnavailable},
+		"next lesson": {[]roomChange{buildLeave("tutor"), buildJoin("bob")}, http.StatusServiceUnavailable},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, "algebra")
+			f.results = []admin.CommandResult{{ModerationResult: room.ModerationResult{Error: protocol.Errorf(admin.CodeInvalidRequest, "unsupported")}}}
+			f.commitChanges(buildJoin("tutor"))
+			precondition := f.sendRequest("POST", deletionPath, "", preconditionHeader, "0").Header().Get(preconditionHeader)
+			f.commitChanges(test.changes...)
+			require.Equal(t, test.expectedStatus, f.sendRequest("POST", deletionPath, "", preconditionHeader, precondition).Code, name)
+			require.Equal(t, test.expectedStatus == http.StatusOK, len(f.readLog().Batches) == 0, name)
+		})
+	}
+}
+
 // interceptedStore passes each forced deletion to intercept. If it is full, it saves no receipt.
 type interceptedStore struct {
 	admin.Store
