@@ -9,11 +9,6 @@ The first fix marked the loss in the generation record. Its tester showed that a
 A node looked only at the store's revision, which the writes of other nodes raise again. Its renewal now also requires that its own lease is not older than its last
 confirmed renewal. A missing lease is not evidence, because a sweep removes it after any long pause.
 
-One case remains: if no node survives the loss, the new store looks like a first installation. Treating every installation as a loss would send a false `store.lost`, and refuse
-the tokens that a backend has issued ahead of it.
-
-No detection is possible. Nodes keep nothing on disk, so after such a loss every disk, flag and process is as in a first installation, and after such a rollback as in a plain restart.
-Refusing every token from before a store's creation was tried: it takes one line, and `tests/admin` passes with it. It was not kept. It refuses valid tokens at each first installation, those of a backend with a slow clock
-included, and covers no rollback. The backend would still get no `store.lost`, so it would not restore the ban, and a new token would admit the user.
+If no node survives the loss, the new store looks like a first installation. [That case](bug-loss-without-a-survivor.md) is partly open.
 
 Tests: `TestLostStoreIsReportedUntilTheBackendAcceptsIt` and `TestRenewalDetectsARollbackThatOtherWritesHaveHidden`.

@@ -59,3 +59,9 @@ func TestLostStoreIsReportedUntilTheBackendAcceptsIt(t *testing.T) {
 	_, after := r.receiveType(c, room.RoomStarted, http.StatusOK)
 	require.Greater(t, after.Data.RoomInstance, lost.Data.RoomInstance)
 }
+
+func TestStoreThatKnowsOfNoLossRefusesEarlierTokens(t *testing.T) {
+	c := startCluster(t)
+	c.requireRefusedJoin(c.signToken("banned", time.Now().Add(-30*time.Minute)), protocol.CodeInvalidToken)
+	c.joinParticipant("tutor")
+}

@@ -158,7 +158,7 @@ func newNode(config Config, credentials *credentials, roomStore *etcdstore.Store
 	}
 	n.signaling = signaling.NewServer(signaling.Config{
 		StoreID:     n.storeID,
-		VerifyToken: refuseEarlierTokens(roomStore.GetLossTime, credentials.verifyToken), Route: n.sendToAgent, Logger: n.logger,
+		VerifyToken: refuseEarlierTokens(roomStore.GetStartTime(), roomStore.GetLossTime, credentials.verifyToken), Route: n.sendToAgent, Logger: n.logger,
 		AllowedOrigins: config.AllowedOrigins, TrustedProxies: config.TrustedProxies, Limits: signaling.DefaultLimits,
 	})
 	if n.webhooks, err = webhook.NewSender(config.WebhookURL, config.Key); err != nil {

@@ -22,13 +22,26 @@ func (n *node) reportStoreLoss(roomStore *etcdstore.Store) {
 
 type tokenVerifier = func(token string, now time.Time) (auth.Claims, error)
 
+// creationLeeway is how long before the start of a store with no known loss an accepted token may be signed. It covers a
+// backend that signs during the first start, or whose clock is behind.
+const creationLeeway = time.Minute
+
 // refuseEarlierTokens refuses the tokens from before the second of a loss, because the lost store may have revoked them.
-func refuseEarlierTokens(getLossTime func() time.Time, verify tokenVerifier) tokenVerifier {
+// A loss that no node survives looks like a first installation, so any store also refuses the tokens from before
+// startTime, less creationLeeway.
+func refuseEarlierTokens(startTime time.Time, getLossTime func() time.Time, verify tokenVerifier) tokenVerifier {
 	return func(token string, now time.Time) (auth.Claims, error) {
 		claims, err := verify(token, now)
-		if lossTime := getLossTime(); err == nil && claims.IssuedAt.Before(lossTime.Truncate(time.Second)) {
+		if err != nil {
+			return claims, err
+		}
+		if lossTime := getLossTime(); claims.IssuedAt.Before(lossTime.Truncate(time.Second)) {
 			return auth.Claims{}, fmt.Errorf("token's iat precedes the loss of the store at %s", lossTime.UTC().Format(time.RFC3339))
 		}
-		return claims, err
+		// A limit after now is from a wrong clock, and would refuse every token.
+		if limit := startTime.Add(-creationLeeway); claims.IssuedAt.Before(limit) && limit.Before(now) {
+			return auth.Claims{}, fmt.Errorf("token's iat precedes the creation of the store at %s", startTime.UTC().Format(time.RFC3339))
+		}
+		return claims, nil
 	}
 }

@@ -120,6 +120,12 @@ func (s *Store) GetLossTime() time.Time {
 	if !s.followsLoss.Load() {
 		return time.Time{}
 	}
+	return s.GetStartTime()
+}
+
+// GetStartTime returns the start of the generation, by the clock of the node that started it. It is the Unix epoch
+// for a store from a release without generations.
+func (s *Store) GetStartTime() time.Time {
 	return time.UnixMicro(s.instanceOffset)
 }
 

@@ -1,0 +1,25 @@
+# A loss that no node survived admitted every old token
+
+**Found by** a review. The journal then claimed that no detection is possible, and the independent tester of the operator's tools refuted that.
+
+**Symptom.** The store is lost while all nodes restart. No `store.lost` is sent, and a banned or removed user joins with a token of up to 48 hours before.
+
+**Cause.** Only a running node remembers the old generation. Evidence exists elsewhere too, but each source has a cost:
+
+| Option | Result |
+| --- | --- |
+| Refuse every token from before a store's creation | Tried earlier. It refuses a token that a script signs while the cluster first starts, and the first tokens of a backend whose clock is behind |
+| The same, with a leeway of one minute | Built |
+| Take the old `store_id` of a resuming client as a loss | Not built. Any client can invent one, and a node of another cluster with the same key gets real ones at a reused address. Its `store.lost` would make the backend end the live sessions of the other cluster, whose instance numbers are lower. It also needs a client that resumes before the banned user joins |
+| Send `store.lost` for every new store | Not built. It has the same effect on a backend that serves two clusters |
+| Let each node save the generation | Not built. It would work, for rollbacks too, unless the nodes' disks are lost with the store's. But nodes have no data directory, so it needs a new setting and a volume, and protects no existing deployment |
+
+**Fix.** A node refuses a token whose `iat` is more than a minute before the start of the generation, which is already stored. It skips the check while that limit is in the future, because a creator whose
+clock was ahead would otherwise lock everyone out. A resume has no token, so an upgrade keeps its sessions.
+
+**Cost.** Tokens that were signed ahead of a first installation, or for an earlier run of `rsfu dev`, get `invalid_token`. A backend that is more than a minute behind waits for the rest of that difference.
+If the creator's clock was ahead, the earlier tokens become invalid once, when the real time reaches the limit.
+
+**Still open.** No `store.lost` is sent, so the backend does not restore its bans and a new token admits the user. So does a token from the last minute before the creation, and any token after a rollback.
+
+**Tests.** `TestNewStoreRefusesTokensFromBeforeItsCreation` and `TestStoreThatKnowsOfNoLossRefusesEarlierTokens`. `TestKnownIssueLossThatNoNodeSurvivesIsNotDetected` shows the rest.
