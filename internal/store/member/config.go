@@ -45,7 +45,7 @@ type Config struct {
 }
 
 func (c Config) validate() error {
-	if err := c.checkName(c.Name); err != nil {
+	if err := checkName(c.Members, c.Name); err != nil {
 		return err
 	}
 	if c.ElectionTimeout < minElectionTimeout || c.ElectionTimeout > maxElectionTimeout {
@@ -66,9 +66,9 @@ func (c Config) validate() error {
 	return c.checkPlaintextAddresses()
 }
 
-func (c Config) checkName(name string) error {
-	if _, ok := c.Members[name]; !ok {
-		return fmt.Errorf("member name %q is not among the members %q", name, slices.Sorted(maps.Keys(c.Members)))
+func checkName(members map[string]string, name string) error {
+	if _, ok := members[name]; !ok {
+		return fmt.Errorf("member name %q is not among the members %q", name, slices.Sorted(maps.Keys(members)))
 	}
 	return nil
 }

@@ -97,17 +97,25 @@ func (m *member) extendExclusions(ctx context.Context, running *server) error {
 	return nil
 }
 
-// recordForcedStart writes forcedTermKey if this start was forced, and then withdraws the permission.
+// endForcedStart withdraws the permission of a forced start once a majority follows a leader. It needs no write, which a
+// full store would refuse.
+func (m *member) endForcedStart(ctx context.Context, running *server) {
+	if m.getStatus().Forced && running.waitUntilCurrent(ctx) == nil {
+		m.logger.Warn("store started by force", "term", running.Term())
+		m.updateStatus(func(s *Status) { s.Forced, s.isForcedStartUnrecorded = false, true })
+	}
+}
+
+// recordForcedStart writes forcedTermKey if this start was forced.
 func (m *member) recordForcedStart(ctx context.Context, running *server) error {
-	if !m.getStatus().Forced {
+	if status := m.getStatus(); !status.Forced && !status.isForcedStartUnrecorded {
 		return nil
 	}
 	term := strconv.FormatUint(running.Term(), 10)
 	if _, err := running.Put(ctx, &etcdserverpb.PutRequest{Key: []byte(forcedTermKey), Value: []byte(term)}); err != nil {
 		return fmt.Errorf("record the forced start: %w", err)
 	}
-	m.logger.Warn("store started by force", "term", term)
-	m.updateStatus(func(s *Status) { s.Forced = false })
+	m.updateStatus(func(s *Status) { s.Forced, s.isForcedStartUnrecorded = false, false })
 	return nil
 }
 

@@ -21,6 +21,8 @@ type applicant struct {
 	Name        string `json:"name"`
 	PeerAddress string `json:"peer_address"`
 	Nonce       string `json:"nonce"`
+	// MemberNames are those of its Config.Members, which it saves when it joins. The previous release omits them.
+	MemberNames []string `json:"member_names,omitempty"`
 	// The remaining fields describe its disk, if that is not empty.
 	MemberID  uint64      `json:"member_id,string"`
 	LastEntry LogPosition `json:"last_entry"`
@@ -77,7 +79,8 @@ func (s *server) appendEntry(ctx context.Context, _ applicant) (struct{}, error)
 }
 
 // verifyDisk compares the applicant's disk with what the leader knows about that member.
-func (s *server) verifyDisk(ctx context.Context, a applicant) (verdict, error) {
+// exclusionTerm is the leader's exclusion of the applicant, which stands in for forcedTermKey while the store is full.
+func (s *server) verifyDisk(ctx context.Context, a applicant, exclusionTerm uint64) (verdict, error) {
 	status, err := s.commitBarrier(ctx)
 	if err != nil {
 		return verdict{}, err
@@ -86,6 +89,7 @@ func (s *server) verifyDisk(ctx context.Context, a applicant) (verdict, error) {
 	if err != nil {
 		return verdict{}, fmt.Errorf("read %q: %w", forcedTermKey, err)
 	}
+	forcedTerm = max(forcedTerm, exclusionTerm)
 	registered := s.Cluster().Member(types.ID(a.MemberID))
 	switch {
 	case registered == nil || getPeerAddress(registered) != a.PeerAddress:

@@ -60,6 +60,11 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	if len(config.Members) > 1 {
+		if err := connectionSecurity.checkKeyUsage(); err != nil {
+			return err
+		}
+	}
 	storage, err := openDisk(config.DataDirectory)
 	if err != nil {
 		return err

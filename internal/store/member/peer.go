@@ -29,8 +29,17 @@ func (m *member) servePeerPort() (*http.Server, error) {
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+statusPath, func(w http.ResponseWriter, _ *http.Request) { writeResult(w, m.getStatus(), nil) })
-	mux.Handle("POST "+verifyPath, newLeaderHandler(m, (*server).verifyDisk))
-	mux.Handle("POST "+joinPath, newLeaderHandler(m, (*server).replaceMember))
+	mux.Handle("POST "+verifyPath, newLeaderHandler(m, func(running *server, ctx context.Context, a applicant) (verdict, error) {
+		return running.verifyDisk(ctx, a, m.getStatus().Exclusions[a.Name])
+	}))
+	mux.Handle("POST "+joinPath, newLeaderHandler(m, func(running *server, ctx context.Context, a applicant) (invitation, error) {
+		for _, name := range a.MemberNames {
+			if err := m.checkMemberName(name); err != nil {
+				return invitation{}, fmt.Errorf("--members of %q: %w", a.Name, err)
+			}
+		}
+		return running.replaceMember(ctx, a)
+	}))
 	mux.Handle("POST "+barrierPath, newLeaderHandler(m, (*server).appendEntry))
 	mux.HandleFunc("POST "+forceStartPath, func(w http.ResponseWriter, _ *http.Request) { writeResult(w, struct{}{}, m.forceStart()) })
 	mux.Handle("POST "+fencePath, m.requireServer(m.handleFence))
@@ -141,7 +150,7 @@ func newLeaderHandler[T any](m *member, decide func(*server, context.Context, ap
 		if !decodeRequest(w, r, &a) {
 			return
 		}
-		if err := m.config.checkName(a.Name); err != nil {
+		if err := m.checkMemberName(a.Name); err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		}
@@ -150,6 +159,16 @@ func newLeaderHandler[T any](m *member, decide func(*server, context.Context, ap
 		result, err := decide(running, ctx, a)
 		writeResult(w, result, err)
 	})
+}
+
+// checkMemberName fails unless the disk or the running etcd lists name. Config.Members counts only for an empty disk,
+// because an edited flag must not add a member to a majority.
+func (m *member) checkMemberName(name string) error {
+	members := maps.Clone(m.getStatus().Members)
+	m.mutex.Lock()
+	maps.Copy(members, m.status.Members)
+	m.mutex.Unlock()
+	return checkName(members, name)
 }
 
 func writeResult(w http.ResponseWriter, result any, err error) {
@@ -172,7 +191,7 @@ func (m *member) pollPeers(ctx context.Context) view {
 	for address := range m.knownAddresses {
 		requests.Go(func() {
 			peer, err := m.security.FetchStatus(ctx, address)
-			if err != nil || peer.Name == self.Name || m.config.checkName(peer.Name) != nil {
+			if err != nil || peer.Name == self.Name || m.checkMemberName(peer.Name) != nil {
 				return
 			}
 			mutex.Lock()

@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 )
 
@@ -68,6 +70,40 @@ func TestStoreFullOfLiveDataIsNotReadyUntilThatShrinks(t *testing.T) {
 	require.NoError(t, err)
 	f.waitUntilWritable()
 	f.requireRecovery(f.Members...)
+}
+
+func TestForcedStartOfAFullStoreCoversOneStart(t *testing.T) {
+	f := newFixture(t, "--quota-mib", "2")
+	f.fillStore(f.openClient(f.Members[0]), math.MaxInt)
+	absent, present := f.Members[2], f.Members[:2]
+	absentStatus := f.fetchStatus(absent)
+	for _, m := range present {
+		f.waitUntil(func() bool { return strings.Contains(f.fetchStatus(m).Reason, "NOSPACE") })
+	}
+	for _, m := range f.Members {
+		m.Kill()
+	}
+	f.forceStart(present...)
+	for _, m := range present {
+		f.waitUntil(func() bool { return strings.Contains(f.fetchStatus(m).Reason, "NOSPACE") })
+		require.False(t, f.fetchStatus(m).Forced)
+	}
+
+	// A member of the previous release ignores exclusions, and relies on the leader's verdict.
+	applicant := fmt.Sprintf(`{"name": %q, "peer_address": %q, "member_id": "%d", "last_entry": {"term": %d}}`,
+		absent.Name, absent.PeerAddress, absentStatus.MemberID, absentStatus.Term)
+	var verdict string
+	f.waitUntil(func() bool {
+		return slices.ContainsFunc(present, func(m *localcluster.Member) bool {
+			var status int
+			status, verdict = f.postJSON(m, "/rsfu/verify", applicant)
+			return status == http.StatusOK
+		})
+	})
+	require.Contains(t, verdict, "before the forced start")
+
+	present[1].Kill()
+	f.launchUntilWaiting(present[1])
 }
 
 // The test acts as a member of the previous release, which raises the alarm whenever its file has the size of the quota.

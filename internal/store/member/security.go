@@ -2,6 +2,7 @@ package member
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"maps"
 	"net"
@@ -52,6 +53,23 @@ func LoadSecurity(directory string) (Security, error) {
 		return Security{}, fmt.Errorf("etcd skips a certificate of %s; remove any byte order mark or space before its BEGIN line", files.TrustedCAFile)
 	}
 	return Security{files: files, client: client}, nil
+}
+
+// checkKeyUsage fails if the other members would refuse the certificate as that of a client or of a server.
+func (s Security) checkKeyUsage() error {
+	if s.client == nil {
+		return nil
+	}
+	pair, err := certificate.ReadPair(s.files.CertFile, s.files.KeyFile)
+	if err != nil {
+		return err
+	}
+	usages := pair.Leaf.ExtKeyUsage
+	if len(usages) == 0 || slices.Contains(usages, x509.ExtKeyUsageAny) ||
+		slices.Contains(usages, x509.ExtKeyUsageServerAuth) && slices.Contains(usages, x509.ExtKeyUsageClientAuth) {
+		return nil
+	}
+	return fmt.Errorf("extended key usage of %s must allow both server and client use", s.files.CertFile)
 }
 
 // setPairParser makes etcd accept the same certificate and key files as a node. Its Raft transport takes only

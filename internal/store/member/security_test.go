@@ -2,7 +2,10 @@ package member_test
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"os"
 	"path/filepath"
 	"strings"
@@ -51,6 +54,21 @@ func TestAuthorityThatEtcdWouldSkipIsAnError(t *testing.T) {
 	addBOMAndCRLF(t, filepath.Join(directory, certificate.CAFile))
 	_, err := member.LoadSecurity(directory)
 	require.ErrorContains(t, err, "byte order mark")
+}
+
+func TestMemberRefusesItsCertificateWithoutClientUse(t *testing.T) {
+	directory, pair := issueCertificate(t, filepath.Join(t.TempDir(), "authority"))
+	pair.Leaf.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
+	encoded, err := x509.CreateCertificate(rand.Reader, pair.Leaf, pair.Leaf, pair.Leaf.PublicKey, pair.PrivateKey)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, certificate.CertFile), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), 0o600))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorContains(t, member.Run(ctx, member.Config{
+		Name: "a", DataDirectory: t.TempDir(), Members: map[string]string{"a": "127.0.0.1:1", "b": "127.0.0.1:2"}, TLSDirectory: directory,
+		ListenAddress: "127.0.0.1:0", AdvertisedAddress: "127.0.0.1:3", PeerListenAddress: "127.0.0.1:0",
+		ElectionTimeout: time.Second, HistoryRetention: time.Second,
+	}), "both server and client use")
 }
 
 func TestMutualTLS(t *testing.T) {

@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 )
 
 // errPostponed marks an error after which starting etcd is tried again.
@@ -18,7 +20,7 @@ func postponeStart(reason error) (*server, error) {
 func (m *member) loadDisk() error {
 	state, err := m.disk.readState()
 	if err != nil {
-		return fmt.Errorf("%w; if the other members are ready, empty the data directory to rejoin them", err)
+		return fmt.Errorf("%w; if the disks of the other members are intact, empty the data directory to rejoin them", err)
 	}
 	status := Status{Name: m.config.Name, Phase: PhaseEmpty, Members: m.config.Members, Nonce: rand.Text(), Reason: "the member is starting"}
 	m.saved = savedState{}
@@ -206,6 +208,7 @@ func (m *member) describeApplicant() applicant {
 		Name:        m.config.Name,
 		PeerAddress: m.config.Members[m.config.Name],
 		Nonce:       m.getStatus().Nonce,
+		MemberNames: slices.Sorted(maps.Keys(m.config.Members)),
 		MemberID:    m.saved.memberID,
 		LastEntry:   m.saved.lastEntry,
 		SkipsTerm:   true,

@@ -58,7 +58,7 @@ type Status struct {
 	Reason string `json:"reason,omitempty"`
 	// WaitsForAbsentMembers tells that only the answer of an absent member, or ForceStart, lets this one vote.
 	WaitsForAbsentMembers bool `json:"waits_for_absent_members,omitempty"`
-	// ForceRequested is true from ForceStart until the member has excluded the absent ones, and Forced from then until it is ready.
+	// ForceRequested is true from ForceStart until the member has excluded the absent ones, and Forced from then until the store has a leader.
 	ForceRequested bool `json:"force_requested,omitempty"`
 	Forced         bool `json:"forced,omitempty"`
 	// WithholdsSnapshot tells that the member's last snapshot was not to be installed, and that nothing has committed since.
@@ -83,6 +83,8 @@ type Status struct {
 	// LastEntry is the end of the log before etcd started. addLastEntries updates it for a running member.
 	LastEntry LogPosition `json:"last_entry"`
 
+	// isForcedStartUnrecorded tells that Forced has ended, and that forcedTermKey is still to be written.
+	isForcedStartUnrecorded bool
 	// waitsForLog tells that Reason is errLogUnavailable.
 	waitsForLog bool
 	// isLastEntryUnknown tells that the update of LastEntry failed, so LastEntry is only a lower bound.

@@ -91,6 +91,7 @@ func (m *member) catchUp(ctx context.Context, running *server) error {
 // runHealthChecks keeps the readiness and the manifest of a voter current until ctx ends.
 func (m *member) runHealthChecks(ctx context.Context, running *server) error {
 	for {
+		m.endForcedStart(ctx, running)
 		reason := running.checkHealth(ctx)
 		if m.getStatus().WithholdsSnapshot {
 			reason = errSnapshotWithheld
