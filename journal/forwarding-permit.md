@@ -9,7 +9,8 @@ A suspended node wakes with packets in its sockets. If it renews its permit befo
 3. **Give each datagram the last time at which its socket was seen empty.** Built. It may also drop the first packets after a renewal, which the keyframe
    request covers. Under a flood, reading more datagrams than the buffer holds counts as empty.
 
-The permit is checked at the start of a batch and again before each write. A suspension between that check and the system call can still release one write.
+The permit is checked at the start of a batch and again before each write. A suspension between that check and the system call can still release that write.
+Each worker and each TCP connection writes independently, so one suspension can release one batch of datagrams per worker and one write per TCP connection.
 Bytes that a TCP socket has accepted cannot be recalled, and those that waited in a publisher's own buffer count as new.
 
 ## Why that write cannot be prevented
@@ -17,7 +18,7 @@ Every check precedes the packet's departure, and the machine can be suspended in
 and only moves the gap to the driver of a paused virtual machine. To a subscriber, the late write is the same as a packet that a router has delayed, which no sender can recall.
 The only alternative is to confirm no moderation while any node is silent, and so none after a lost host.
 
-The write holds only packets that reached the node under the permit. A confirmation waits for the permit's end, so nothing that was captured after the confirmation is in it.
+Such a write holds only packets that reached the node under the permit. A confirmation waits for the permit's end, so nothing that was captured after the confirmation is in it.
 
 # Who may still forward
 

@@ -21,6 +21,8 @@ still flows while only signaling is down. Neither was built, and the 5 s still e
 
 ## Why no protocol settles during an outage
 
+This holds only if the transport, and so its media, must survive the outage. A client that discards the transport is stable at once, which was rejected above for its cost.
+
 After a rollback the client must offer its track again, or that offer is lost. Let the network fail just after it has sent that offer, and consider two runs. In the first the offer is dropped.
 In the second it arrives, and the answer is dropped. The client receives the same messages in both, so it is in the same state after 5 s, while the owner has the track only in the second.
 Any stable state of the client therefore contradicts the owner in one run. More messages only move the argument to the last one, as in the two generals' problem.
