@@ -74,7 +74,18 @@ func (s *Session) Unpublish(trackID string) *Call {
 // SetMuted mutes or unmutes one of the session's tracks. No packet that is written after a mute
 // leaves the device, whether or not the session is connected. An unmute also lifts a moderator's mute, but
 // only one whose event has arrived; otherwise it is rejected with protocol.CodeMutedByModerator.
+//
+// A mute of a LocalTrack that is not published yet fails, but the track is muted for its next publish.
 func (s *Session) SetMuted(trackID string, muted bool) *Call {
+	call, successor := s.submitMute(trackID, muted)
+	if successor != nil {
+		successor.SetMuted(trackID, muted)
+	}
+	return call
+}
+
+// submitMute also returns the result of muteExternalTrack, so that no caller holds the mutexes of two sessions.
+func (s *Session) submitMute(trackID string, muted bool) (_ *Call, successor *Session) {
 	request := protocol.Request{Action: protocol.ActionUnmute, TrackID: trackID}
 	if muted {
 		request.Action = protocol.ActionMute
@@ -84,13 +95,13 @@ func (s *Session) SetMuted(trackID string, muted bool) *Call {
 	track := s.tracks[trackID]
 	if track == nil {
 		if muted {
-			s.muteRejectedTrack(trackID)
+			successor = s.muteExternalTrack(trackID)
 		}
-		return s.submitRequestLocked(request)
+		return s.submitRequestLocked(request), successor
 	}
 	track.muted.Store(muted)
 	track.lastMuteCall = s.submitRequestLocked(request)
-	return track.lastMuteCall
+	return track.lastMuteCall, nil
 }
 
 // SetSubscribed starts or stops receiving another participant's track. After an unsubscribe, OnPacket gets

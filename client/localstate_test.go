@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-	"weak"
 
 	"github.com/pion/rtp"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/room/roster"
@@ -45,7 +45,7 @@ func newLoopback(t *testing.T, onPacket func()) *loopback {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.tracks, l.calls, l.done, l.identity = map[string]*LocalTrack{}, map[*Call]bool{}, make(chan struct{}), "alice"
-	l.ended, l.rejectedTracks = make(chan struct{}), map[string]weak.Pointer[LocalTrack]{}
+	l.ended = make(chan struct{})
 	require.NoError(t, l.addTrack(l.camera))
 	l.route.Store(&route{active: l.driver.transports[publisherID], primary: l.driver.transports[subscriberID]})
 	return l
@@ -159,6 +159,30 @@ func TestMuteOutlastsARejectedPublish(t *testing.T) {
 		}
 		require.Equal(t, test.expectedMuted, l.Publish(track).request.Track.Muted, name)
 	}
+}
+
+func TestMuteAppliesToATrackOutsideTheSession(t *testing.T) {
+	ended, next := newLoopback(t, func() {}), newLoopback(t, func() {})
+	ended.markEnded(ErrClosed)
+	for name, muteTrack := range map[string]func(*LocalTrack){
+		"through the ended session": func(track *LocalTrack) { ended.SetMuted(track.id, true) },
+		"through the next session":  func(track *LocalTrack) { next.completeCall(next.SetMuted(track.id, true), rejection) },
+	} {
+		track := NewLocalTrack(TrackConfig{Kind: protocol.KindAudio})
+		ended.Publish(track)
+		muteTrack(track)
+		assert.True(t, next.Publish(track).request.Track.Muted, name)
+	}
+
+	ended.SetMuted(next.camera.id, true)
+	require.True(t, next.camera.describe().Muted, "during the next Join, the application has only the ended session")
+	require.NotNil(t, next.camera.lastMuteCall, "the room must learn of the mute")
+}
+
+func TestMuteOfAnotherLiveSessionsTrackHasNoEffect(t *testing.T) {
+	first, second := newLoopback(t, func() {}), newLoopback(t, func() {})
+	first.SetMuted(second.camera.id, true)
+	require.False(t, second.camera.describe().Muted)
 }
 
 func TestLatePacketIsNumberedAfterTheNextNodesKeyframe(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"weak"
 
 	"github.com/wovenleaf/rsfu/internal/platform/mailbox"
 	"github.com/wovenleaf/rsfu/internal/platform/securerand"
@@ -43,9 +42,7 @@ type Session struct {
 	roster   roster.Roster
 	identity string
 	tracks   map[string]*LocalTrack
-	// rejectedTracks are those whose publish was rejected. SetMuted is the only way to mute one before its next publish.
-	rejectedTracks map[string]weak.Pointer[LocalTrack]
-	calls          map[*Call]bool
+	calls    map[*Call]bool
 	// err is the last connection error until the session ends, and then the reason.
 	err error
 }
@@ -91,7 +88,7 @@ func startSession(config Config) (*Session, error) {
 	session := &Session{
 		config: config, state: StateConnecting, inbox: mailbox.New[clientstate.Input](),
 		joined: make(chan struct{}), ended: make(chan struct{}), done: make(chan struct{}),
-		tracks: map[string]*LocalTrack{}, rejectedTracks: map[string]weak.Pointer[LocalTrack]{}, calls: map[*Call]bool{},
+		tracks: map[string]*LocalTrack{}, calls: map[*Call]bool{},
 	}
 	session.route.Store(&route{})
 	if config.VideoPreferences != nil {

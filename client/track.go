@@ -4,6 +4,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"runtime"
+	"sync"
 	"sync/atomic"
 	"weak"
 
@@ -60,11 +62,23 @@ type LocalTrack struct {
 	lastMuteCall   *Call
 }
 
+// localTracks maps the id of each reachable LocalTrack to its weak.Pointer. SetMuted takes an id, and is the only
+// way to mute a track, even one that is in no session.
+var localTracks sync.Map
+
+func findLocalTrack(trackID string) *LocalTrack {
+	value, _ := localTracks.Load(trackID)
+	pointer, _ := value.(weak.Pointer[LocalTrack])
+	return pointer.Value()
+}
+
 // NewLocalTrack returns an unpublished track with a random id.
 func NewLocalTrack(config TrackConfig) *LocalTrack {
 	track := &LocalTrack{id: rand.Text()[:trackIDLength], config: config}
 	track.layers = newLocalLayers(track.id, config)
 	track.muted.Store(config.Muted)
+	localTracks.Store(track.id, weak.Make(track))
+	runtime.AddCleanup(track, func(trackID string) { localTracks.Delete(trackID) }, track.id)
 	return track
 }
 
@@ -116,7 +130,6 @@ func (s *Session) addTrack(track *LocalTrack) error {
 		return fmt.Errorf("track %s has been published before; create a new LocalTrack", track.id)
 	}
 	s.tracks[track.id], track.completedMuted, track.lastMuteCall = track, track.muted.Load(), nil
-	delete(s.rejectedTracks, track.id)
 	return nil
 }
 
@@ -140,16 +153,24 @@ func (s *Session) releaseRejectedTrack(trackID string) {
 	}
 	track.muted.Store(isMuted)
 	delete(s.tracks, trackID)
-	s.rejectedTracks[trackID] = weak.Make(track)
 	track.session.Store(nil)
 	track.resetLayers()
 }
 
-// muteRejectedTrack ignores a track that another session has published since. It requires s.mutex.
-func (s *Session) muteRejectedTrack(trackID string) {
-	if track := s.rejectedTracks[trackID].Value(); track != nil && track.session.Load() == nil {
-		track.muted.Store(true)
+// muteExternalTrack mutes a track that is not in s.tracks, if it is in no session. If s has stopped and another session
+// has the track, as during the next Join, it returns that one, which must mute it. It requires s.mutex.
+func (s *Session) muteExternalTrack(trackID string) (successor *Session) {
+	track := findLocalTrack(trackID)
+	if track == nil {
+		return nil
 	}
+	switch owner := track.session.Load(); {
+	case owner == nil:
+		track.muted.Store(true)
+	case owner != s && s.isStopped():
+		return owner
+	}
+	return nil
 }
 
 // completeMuteCall undoes a rejected unmute, unless a later call has superseded it. A rejected mute stays.

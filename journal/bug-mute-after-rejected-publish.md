@@ -8,8 +8,8 @@
 
 **Options.** A `LocalTrack` method to mute would be a new API, and existing programs would still lose the mute.
 
-**Fix.** The session keeps a weak reference to each rejected track, through which `SetMuted` mutes it. At the rejection, pending unmutes are undone and pending mutes stay.
+**Fix.** `SetMuted` mutes the rejected track through a [weak reference](bug-mute-of-a-track-in-no-session.md). At the rejection, pending unmutes are undone and pending mutes stay.
 
-**Cost.** An unmute before the retry is rejected with `track_not_found` and has no effect, so it must follow the retry. Each rejected track leaves a map entry until the session ends.
+**Cost.** An unmute before the retry is rejected with `track_not_found` and has no effect, so it must follow the retry.
 
 **Test.** `TestMuteOutlastsARejectedPublish`.
