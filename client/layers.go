@@ -77,7 +77,8 @@ func (s *Session) applyLayerDemand(demand clientstate.LayerDemandChanged) {
 		layer, isStopped := &track.layers[index], index >= demand.LayerCount
 		if wasStopped := layer.isStopped.Swap(isStopped); wasStopped && !isStopped && active != nil {
 			active.RecordDroppedPacket(layer.name)
-			active.RequestKeyframe(layer.name)
+			// The interval may have begun with a request that was discarded because the layer was stopped.
+			active.RepeatKeyframeRequest(layer.name)
 		}
 	}
 	callIfSet(track.config.OnLayerDemand, demand.LayerCount)

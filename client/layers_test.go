@@ -34,4 +34,14 @@ func TestSavedUnmuteRequestsAKeyframeOfEveryLayer(t *testing.T) {
 	waitForRequests(1)
 	l.driver.notifyApplication(clientstate.Completed{Tag: l.SetMuted(screen.id, false)})
 	waitForRequests(2)
+
+	// The unmute's request for a stopped layer is discarded, and must not suppress that of its restart.
+	l.applyLayerDemand(clientstate.LayerDemandChanged{TrackID: screen.id, LayerCount: 1})
+	active, topLayer := l.route.Load().active, screen.layers[2].name
+	active.RepeatKeyframeRequest(topLayer)
+	// Requests are served in order, so layer 0's shows that the one before it has been discarded.
+	active.RepeatKeyframeRequest(screen.layers[0].name)
+	require.Eventually(t, func() bool { return requestCounts[0].Load() == 3 }, 10*time.Second, time.Millisecond)
+	l.applyLayerDemand(clientstate.LayerDemandChanged{TrackID: screen.id, LayerCount: 3})
+	waitForRequests(3)
 }
