@@ -73,7 +73,7 @@ func TestStoreFullOfLiveDataIsNotReadyUntilThatShrinks(t *testing.T) {
 }
 
 func TestForcedStartOfAFullStoreCoversOneStart(t *testing.T) {
-	f := newFixture(t, "--quota-mib", "2")
+	f := newFixture(t, "--quota-mib", "8")
 	f.fillStore(f.openClient(f.Members[0]), math.MaxInt)
 	absent, present := f.Members[2], f.Members[:2]
 	absentStatus := f.fetchStatus(absent)
@@ -85,8 +85,10 @@ func TestForcedStartOfAFullStoreCoversOneStart(t *testing.T) {
 	}
 	f.forceStart(present...)
 	for _, m := range present {
-		f.waitUntil(func() bool { return strings.Contains(f.fetchStatus(m).Reason, "NOSPACE") })
-		require.False(t, f.fetchStatus(m).Forced)
+		f.waitUntil(func() bool {
+			status := f.fetchStatus(m)
+			return strings.Contains(status.Reason, "NOSPACE") && !status.Forced
+		})
 	}
 
 	// A member of the previous release ignores exclusions, and relies on the leader's verdict.
