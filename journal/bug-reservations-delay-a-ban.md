@@ -12,4 +12,4 @@
 
 **Cost.** Frequent commands can starve four or more distant senders that write about one identity at once.
 
-**Test.** `TestBurstOfRefusedMutesDelaysNoBan`.
+**Test.** `TestBurstOfRefusedMutesDelaysNoBan`. `TestKnownIssueFrequentCommandsStarveFourDistantSenders` shows the cost.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
@@ -61,4 +62,17 @@ func TestKnownIssueNodeThatStartsAfterAStoreLossConfirmsWithoutTheFormerNodes(t 
 	started := startAgent(t, survivor.store)
 	nodes, _ := started.confirmRoom(started.createRooms(1)[0], time.Second)
 	require.Empty(t, nodes)
+}
+
+func TestKnownIssueFrequentCommandsStarveFourDistantSenders(t *testing.T) {
+	f := newFixture(t)
+	id := f.createRooms(1)[0]
+	for range 5 {
+		attempt := f.buildAttempt(id, room.ModerationBan, "bob")
+		f.countAdmitted(id, room.ModerationSetGrants, "bob")
+		for _, key := range []string{"a", "b", "c", "d"} {
+			attempt.Moderate.Command.IdempotencyKey, attempt.HasPrecondition = key, true
+			require.ErrorIs(t, f.sendCommand(attempt), cluster.ErrStaleCommand)
+		}
+	}
 }
