@@ -98,9 +98,9 @@ func TestDroppedPacketDoesNotMoveATracksTimeline(t *testing.T) {
 	var tracks remoteTracks
 	tracks.addStreams([]table.Stream{{TrackID: "audio"}})
 	tracks.setUnsubscribe("audio", &Call{})
-	require.False(t, tracks.admitPacket(1, "audio", &rtp.Packet{Header: rtp.Header{Timestamp: 100}}))
+	require.False(t, tracks.admitPacket(time.Now(), 1, "audio", &rtp.Packet{Header: rtp.Header{Timestamp: 100}}))
 	tracks.setUnsubscribe("audio", nil)
 	packet := rtp.Packet{Header: rtp.Header{Timestamp: 4e9}}
-	require.True(t, tracks.admitPacket(2, "audio", &packet))
+	require.True(t, tracks.admitPacket(time.Now(), 2, "audio", &packet))
 	require.Equal(t, uint32(4e9), packet.Timestamp)
 }

@@ -51,6 +51,7 @@ type remoteTrack struct {
 type deferredPacket struct {
 	Packet
 	transportID uint64
+	arrivedAt   time.Time
 }
 
 // getTrack requires the mutex.
@@ -190,7 +191,7 @@ func (r *remoteTracks) splicePacket(output []Packet, transportID uint64, packet 
 	return output, hasLatePacket || hasLateDuePacket
 }
 
-// appendPacket is splicePacket for a packet that is not held. It requires the mutex.
+// appendPacket is splicePacket for a packet that arrived at now and is not held any longer. It requires the mutex.
 func (r *remoteTracks) appendPacket(output []Packet, now time.Time, transportID uint64, packet Packet) (_ []Packet, hasLatePacket bool) {
 	track := r.tracks[packet.TrackID]
 	switch isLate := track.splicer.IsLate(now, transportID, &packet.RTP.Header); {
@@ -200,15 +201,15 @@ func (r *remoteTracks) appendPacket(output []Packet, now time.Time, transportID 
 		track.hasDiscardedPacket = track.hasDiscardedPacket || len(packet.RTP.Payload) > 0
 	case isLate && track.splicer.IsInFrame():
 		packet.RTP = packet.RTP.Clone()
-		track.deferred = append(track.deferred, deferredPacket{packet, transportID})
-	case r.admitPacket(transportID, packet.TrackID, packet.RTP):
+		track.deferred = append(track.deferred, deferredPacket{packet, transportID, now})
+	case r.admitPacket(now, transportID, packet.TrackID, packet.RTP):
 		output, hasLatePacket = append(output, packet), isLate
 	}
 	if track.splicer.IsInFrame() {
 		return output, hasLatePacket
 	}
 	for _, late := range track.deferred {
-		if track.splicer.IsLate(now, late.transportID, &late.RTP.Header) && r.admitPacket(late.transportID, late.TrackID, late.RTP) {
+		if track.splicer.IsLate(now, late.transportID, &late.RTP.Header) && r.admitPacket(now, late.transportID, late.TrackID, late.RTP) {
 			output, hasLatePacket = append(output, late.Packet), true
 		}
 	}
@@ -217,13 +218,13 @@ func (r *remoteTracks) appendPacket(output []Packet, now time.Time, transportID 
 }
 
 // admitPacket rewrites packet, and reports whether the application receives it. It requires the mutex.
-func (r *remoteTracks) admitPacket(transportID uint64, trackID string, packet *rtp.Packet) bool {
+func (r *remoteTracks) admitPacket(now time.Time, transportID uint64, trackID string, packet *rtp.Packet) bool {
 	track := r.tracks[trackID]
 	// A packet that is dropped must not move the timeline: it may be an old one from a stale replica.
 	if track.unsubscribe != nil {
 		return false
 	}
-	hasNumber := track.splicer.RewritePacket(time.Now(), transportID, packet)
+	hasNumber := track.splicer.RewritePacket(now, transportID, packet)
 	track.hasDiscardedPacket = track.hasDiscardedPacket || !hasNumber
 	return hasNumber
 }

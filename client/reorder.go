@@ -35,7 +35,7 @@ func (t *remoteTrack) holdPacket(now time.Time, transportID uint64, packet Packe
 		return false
 	}
 	packet.RTP = packet.RTP.Clone()
-	b.held = append(b.held, deferredPacket{packet, transportID})
+	b.held = append(b.held, deferredPacket{packet, transportID, now})
 	return true
 }
 
@@ -87,7 +87,7 @@ func (r *remoteTracks) releasePackets(trackID string, track *remoteTrack) (_ []P
 func (r *remoteTracks) appendDuePackets(output []Packet, now time.Time, track *remoteTrack) (_ []Packet, hasLatePacket bool) {
 	for _, due := range track.takeDuePackets(now, r.isOwnerSuspected) {
 		var isLate bool
-		output, isLate = r.appendPacket(output, now, due.transportID, due.Packet)
+		output, isLate = r.appendPacket(output, due.arrivedAt, due.transportID, due.Packet)
 		hasLatePacket = hasLatePacket || isLate
 	}
 	return output, hasLatePacket

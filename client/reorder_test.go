@@ -141,3 +141,48 @@ func TestPlannedMoveDeliversFramesInOrder(t *testing.T) {
 		require.Equal(t, test.expectedMilliseconds, milliseconds, name)
 	}
 }
+
+func TestExpiredWaitKeepsTheTimestamps(t *testing.T) {
+	frameIndexes, _ := playPlannedMove(t, []frameArrival{{0, 1, 0}, {20, 1, 1}, {190, 2, 3}}, nil)
+	require.Equal(t, []int{0, 1, 3}, frameIndexes)
+}
+
+// Node 2's path is 305 ms slower than node 1's. Frames are 20 ms apart, and only the first on each node is a keyframe.
+func TestPlannedMoveToAFasterPathKeepsTheLateFrames(t *testing.T) {
+	for name, test := range map[string]struct {
+		clockOffset  uint32
+		transportIDs []uint64
+	}{
+		"different clocks":              {1 << 29, []uint64{2, 1}},
+		"a return to a different clock": {1 << 29, []uint64{1, 2, 1}},
+		"a return after a new offset":   {0, []uint64{1, 2, 1}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			const framesPerNode = 50
+			var frameIndexes, expectedIndexes []int
+			var timestamps []uint32
+			s := &Session{config: Config{OnPacket: func(packet Packet) {
+				frameIndexes, timestamps = append(frameIndexes, int(packet.RTP.Payload[2])), append(timestamps, packet.RTP.Timestamp)
+			}}}
+			s.route.Store(&route{})
+			s.remoteTracks.addStreams([]table.Stream{{TrackID: "track", Video: true}})
+			s.remoteTracks.recordPlannedMove()
+			var packetCounts [3]uint16
+			for index := range framesPerNode * len(test.transportIDs) {
+				transportID := test.transportIDs[index/framesPerNode]
+				packet := &rtp.Packet{Payload: []byte{0x10, byte(min(index%framesPerNode, 1)), byte(index), 0}, Header: rtp.Header{
+					SequenceNumber: packetCounts[transportID], Timestamp: uint32(1800*index) + uint32(transportID-1)*test.clockOffset, Marker: true,
+				}}
+				packetCounts[transportID]++
+				expectedIndexes = append(expectedIndexes, index)
+				time.AfterFunc(time.Duration(20*index+305*int(transportID-1))*time.Millisecond, func() {
+					s.acceptPacket(transportID, Packet{TrackID: "track", RTP: packet})
+				})
+			}
+			time.Sleep(time.Minute)
+			synctest.Wait()
+			assert.Equal(t, expectedIndexes, frameIndexes, name)
+			assert.IsIncreasing(t, timestamps, name)
+		})
+	}
+}

@@ -1,12 +1,16 @@
 package splice
 
 import (
+	"math"
 	"time"
 
 	"github.com/pion/rtp"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 )
+
+// silentFrameCount is the number of frame intervals without a frame after which a video source appears to have ended.
+const silentFrameCount = 3
 
 // MayOvertake reports whether packet would make its transport the current source, although the current one
 // appears not to have delivered everything that precedes packet.
@@ -22,7 +26,12 @@ func (s *Splicer) MayOvertake(now time.Time, transportID uint64, packet *rtp.Pac
 		}
 	}
 	step := float64(int32(packet.Timestamp + next.timestampOffset - s.timestamp))
-	if step <= 0 || step > maxLateness.Seconds()*s.clockRate {
+	isDistant := math.Abs(step) > maxLateness.Seconds()*s.clockRate
+	if s.frameSource != nil && (isDistant || next.timestampOffset != s.getCurrentSource().timestampOffset) {
+		// The sources have different RTP clocks, as a browser's links do, so step does not order their frames.
+		return s.IsInFrame() || !s.isSilent(now)
+	}
+	if step <= 0 || isDistant {
 		return false
 	}
 	if s.IsInFrame() {
@@ -35,6 +44,11 @@ func (s *Splicer) MayOvertake(now time.Time, transportID uint64, packet *rtp.Pac
 		}
 	}
 	return step > 1.5*float64(s.timestampStep)
+}
+
+// isSilent reports whether the current source has begun no frame for silentFrameCount intervals or maxDelayDifference.
+func (s *Splicer) isSilent(now time.Time) bool {
+	return now.Sub(s.arrivedAt).Seconds() >= min(silentFrameCount*float64(s.timestampStep)/s.clockRate, maxDelayDifference.Seconds())
 }
 
 // DropIfSuperseded reports whether packet continues a replaced source beyond its end, as while a publisher moves
