@@ -121,6 +121,9 @@ func TestPlannedMoveDeliversFramesInOrder(t *testing.T) {
 		"consecutive picture ids do not wait after a pause": {
 			[]frameArrival{{0, 1, 0}, {20, 1, 1}, {180, 2, 9}}, func(frameIndex int) int { return min(frameIndex, 2) }, []int{0, 20, 180},
 		},
+		"consecutive picture ids wait while the previous node delivers": {
+			[]frameArrival{{0, 1, 0}, {20, 1, 1}, {30, 2, 3}, {40, 1, 2}}, func(frameIndex int) int { return min(frameIndex, 2) }, []int{0, 20, 40, 40},
+		},
 		"picture ids that the previous node has shifted do not wait": {
 			[]frameArrival{{0, 1, 0}, {20, 1, 1}, {40, 2, 2}}, func(frameIndex int) int { return frameIndex + 21*(frameIndex/2) }, []int{0, 20, 40},
 		},

@@ -37,13 +37,15 @@ func (s *Splicer) MayOvertake(now time.Time, transportID uint64, packet *rtp.Pac
 	if s.IsInFrame() {
 		return true
 	}
+	skipsTime := step > 1.5*float64(s.timestampStep)
 	if descriptor, isFrameData := rtpstream.ParseVP8Descriptor(packet.Payload); isFrameData && s.frameSource != nil {
 		pictureStep := (descriptor.AddShift(next.shift).PictureID - s.frameNumbers.PictureID) & pictureIDMask
 		if pictureStep > 0 && pictureStep <= maxSkippedFrames && canSpanFrames(uint32(step), pictureStep) {
-			return pictureStep > 1
+			// Two nodes can number frames differently, so consecutive ids do not outweigh a source that still delivers.
+			return pictureStep > 1 || skipsTime && !s.isSilent(now)
 		}
 	}
-	return step > 1.5*float64(s.timestampStep)
+	return skipsTime
 }
 
 // isSilent reports whether the current source has begun no frame for silentFrameCount intervals or maxDelayDifference.
