@@ -12,7 +12,7 @@ Each address has its own count, so copies from changing ports never reach it.
 
 In the tester's case, the longest gap of 20 clients fell from 6.5 to 0.7 s, and the fewest audio packets of 500 rose from 5 to 447.
 
-**Cost.** A copier that is first with over half of the packets now gets the stream. Before, it needed all of them for 500 ms.
+**Cost.** A copier that is first with over half of the packets now gets the stream. Before, it needed all of them for 500 ms. [One burst](bug-burst-of-copies-wins-path.md) is enough for a short diversion.
 
 **Why both cannot be avoided.** When every datagram arrives from two addresses, a selected client that is first with 30% looks the same as a selected copier that is first with 30%. A rule keeps both or neither.
 We prefer the faster path, because the other rule lets a slow copier hold the stream. `TestKnownIssueCopiesThatAreUsuallyFirstHoldThePath` shows what remains.

@@ -21,9 +21,11 @@ We first guessed at the SDK's silence probes, which caused under a tenth of the 
 | **Two growing waits, measured before each batch** | 0, 0 | 98, 106 | 1.0, 0.5 |
 | The same with a [second worker](bug-idle-core-in-overload.md) | 0, 0, 0 | 41, 58, 35 | 0.6, 0.8, 0.7 |
 
+With each node pinned to 2 cores of its own, one run with both fixes had no violation and no pause. One before them had 189 for missing packets, but the machine was twice as busy and the generator fell behind.
+
 **Cost.** A burst of joins sheds video more often. An overload within 30 s of that counts as a recurrence, from which video takes 20 s to return.
 
-**What remains.** Both `two-core-*` scenarios still fail on this machine, because the survivors pause video for over 21 s (`TestKnownIssueReturningOverloadPausesVideoForOver21Seconds`).
+**What remains.** Both `two-core-*` scenarios still fail on this machine without that pinning, because the survivors pause video for over 21 s (`TestKnownIssueReturningOverloadPausesVideoForOver21Seconds`).
 A faster recovery would overload them again sooner.
 
 **Tests.** `TestShedderActsBeforeAGrowingWaitReachesASecond`, `TestRoomShedsVideoAtItsSecondLateBatch` and `TestShedderDropsAudioOnlyIfSheddingVideoIsNotEnough`.

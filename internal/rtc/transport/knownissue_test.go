@@ -57,3 +57,15 @@ func TestKnownIssueCopiesThatAreUsuallyFirstHoldThePath(t *testing.T) {
 	}
 	require.Equal(t, thirdParty, path.Addresses()[0])
 }
+
+// One keyframe has more than minWinningLead packets.
+func TestKnownIssueBurstOfEarlyCopiesWinsAContestedPath(t *testing.T) {
+	var path Path[netip.AddrPort]
+	client, thirdParty := createAddress(1), createAddress(2)
+	path.ReceiveMedia(startTime, client, nil)
+	for number := range byte(1 + minWinningLead) {
+		path.ReceiveMedia(startTime, thirdParty, []byte{number})
+		path.ReverseMove(startTime, client, []byte{number})
+	}
+	require.Equal(t, thirdParty, path.Addresses()[0])
+}

@@ -12,7 +12,7 @@ const (
 	maxAddressCount = 8
 	// addressHoldDown is how long packets from a deselected address count as delayed ones.
 	addressHoldDown = 500 * time.Millisecond
-	// minWinningLead is reached in about 30 packets by an address that is first with 70% of them. With 30%, it takes 100,000.
+	// minWinningLead is reached in about 30 packets by an address that is first with 70% of them. One burst can reach it too.
 	minWinningLead = 12
 	// selectionTimeout exceeds the 2.7 s between Chromium's checks of its selected pair.
 	selectionTimeout = 3 * time.Second
