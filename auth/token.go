@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/wovenleaf/rsfu/protocol"
@@ -70,6 +72,12 @@ type jwtClaims struct {
 	Node   string `json:"node,omitempty"`
 }
 
+// UnmarshalJSON matches claim names by case (RFC 7519, section 7.3), which the parser's encoding/json does not.
+func (c *jwtClaims) UnmarshalJSON(data []byte) error {
+	type fields jwtClaims
+	return json.Unmarshal(data, (*fields)(c), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+}
+
 // Sign returns an HS256 token for claims, without a kid header.
 func (k Key) Sign(claims Claims) (string, error) {
 	return (&Signer{key: k.toTokenKey()}).Sign(claims)
@@ -114,8 +122,13 @@ func verifyToken(token string, now time.Time, findKey jwt.Keyfunc) (Claims, erro
 	}
 	var parsed jwtClaims
 	// The parser has one leeway for both nbf and exp, so the times are validated below.
-	if _, err := jwt.ParseWithClaims(token, &parsed, findKey, jwt.WithoutClaimsValidation()); err != nil {
+	decoded, err := jwt.ParseWithClaims(token, &parsed, findKey, jwt.WithoutClaimsValidation())
+	if err != nil {
 		return Claims{}, err
+	}
+	// RFC 7515, section 4.1.11.
+	if decoded.Header["crit"] != nil {
+		return Claims{}, errors.New("token has a crit header, and no extension is supported")
 	}
 	if parsed.ExpiresAt == nil {
 		return Claims{}, errors.New("exp claim is required")

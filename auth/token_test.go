@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"encoding/base64"
 	"maps"
 	"testing"
 	"time"
@@ -80,4 +81,36 @@ func TestAudienceAndNotBefore(t *testing.T) {
 			require.ErrorContains(t, err, test.expectedError, test.overrides)
 		}
 	}
+}
+
+// signPayload keeps the order and the spelling of the claims in payload.
+func signPayload(t *testing.T, key Key, header, payload string) string {
+	t.Helper()
+	secret, err := key.getSecret()
+	require.NoError(t, err)
+	content := base64.RawURLEncoding.EncodeToString([]byte(header)) + "." + base64.RawURLEncoding.EncodeToString([]byte(payload))
+	signature, err := jwt.SigningMethodHS256.Sign(content, secret)
+	require.NoError(t, err)
+	return content + "." + base64.RawURLEncoding.EncodeToString(signature)
+}
+
+const payloadPrefix = `{"room":"algebra","sub":"alice","iat":1800000000.5,"exp":1800003600`
+
+func TestClaimNamesAreCaseSensitive(t *testing.T) {
+	key, now := GenerateKey(), time.UnixMilli(1_800_000_000_500)
+	expected := Claims{Room: "algebra", Identity: "alice", IssuedAt: now, ExpiresAt: time.Unix(1_800_003_600, 0)}
+	for _, claim := range []string{
+		`"Room":"B 12"`, `"Room":12`, `"Sub":"bob"`, `"Name":{"first":"Alice"}`, `"EXP":1800007200`,
+		`"grants":{"subscribe":false,"Subscribe":true}`, `"room":"algebra"`, `"note":"\ud83d"`,
+	} {
+		claims, err := key.Verify(signPayload(t, key, `{"alg":"HS256"}`, payloadPrefix+","+claim+"}"), now)
+		require.NoError(t, err, claim)
+		require.Equal(t, expected, claims, claim)
+	}
+}
+
+func TestCriticalHeaderIsRefused(t *testing.T) {
+	key := GenerateKey()
+	_, err := key.Verify(signPayload(t, key, `{"alg":"HS256","crit":["once"],"once":true}`, payloadPrefix+"}"), time.Unix(1_800_000_001, 0))
+	require.ErrorContains(t, err, "crit header")
 }
