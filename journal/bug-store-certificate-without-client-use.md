@@ -8,6 +8,8 @@
 
 **Fix.** A member of several exits at startup unless the extended key usage allows both uses. It checks neither the chain nor the expiry, because a running member accepts a replacement for those.
 
+**Cost.** A member with such a certificate exits instead of waiting.
+
 **Limit.** etcd reads a renewed certificate at each handshake, where nothing checks it.
 
 **Test.** `TestMemberRefusesItsCertificateWithoutClientUse`.

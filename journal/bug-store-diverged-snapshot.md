@@ -23,16 +23,14 @@ A sender that has damaged records or a repair mark, and cannot run a comparison,
 A refusal had been tried before, and deadlocked: the returning member waited for the leader to commit without it. The leader now reports `withholds_snapshot` until its commit index advances. A member whose verification
 fails under such a leader takes the fenced restart, which is safe at any time and needs no commit. The comparison then moves the leadership to it.
 
-The first version read its commit index after the answers. In one run a damaged snapshot was accepted as the absent member returned, by reading because that member was committing entries meanwhile. The index is now read first.
-
-A snapshot also inherits its sender's repair mark. A copy of a repaired copy used to rank as never damaged.
+The first version [read its commit index too late](bug-store-late-commit-index.md). A snapshot also [inherits its sender's repair mark](bug-store-copy-of-repaired-copy.md).
 
 ## Cost
 With one member dead, one damaged and one 5,000 entries behind, the store commits nothing until the first answers, even if the damage is in one harmless value. A returning member of the previous release does not know the new field, and waits until it is upgraded.
-A leader of that release still sends its damage.
+A leader of that release still sends its damage, and a receiver of that release [still installs it](bug-store-snapshot-to-previous-release.md).
 
 ## Tests
-`TestDamagedLeaderWithholdsItsSnapshotUntilAbsentMemberReturns` on processes, `TestDamagedMemberIsTheOnlySourceOnlyIfAllOthersLackItsCommit` and `TestSnapshotInheritsTheRepairMarkOfItsSender`.
+`TestDamagedLeaderWithholdsItsSnapshotUntilAbsentMemberReturns` on processes, and `TestDamagedMemberIsTheOnlySourceOnlyIfAllOthersLackItsCommit`.
 
 The tester's wait for 7,000 entries still cannot end, since no running member has the confirmed bans. With that wait limited to 35 s, nothing commits while C is dead, no node logs a loss or exits,
 and afterward all members are ready and no ban is missing.

@@ -12,4 +12,4 @@ Without a comparison, the leader transfers its leadership to a running voter tha
 One election.
 
 ## Test
-`TestDamagedLeaderYieldsToARunningVoterThatHasItsCommit` covers the choice of the member. Only the tester's case covers the transfer.
+`TestDamagedLeaderOfFiveTransfersLeadershipWithoutAComparison` on processes. `TestDamagedLeaderYieldsToARunningVoterThatHasItsCommit` covers the choice of the member.

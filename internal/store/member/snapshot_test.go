@@ -6,16 +6,13 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/etcd/api/v3/version"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/raft/v3/raftpb"
@@ -259,11 +256,7 @@ func TestObsoleteSnapshotIsRefusedBeforeItsTransfer(t *testing.T) {
 	// The database exceeds the socket buffers.
 	database := bytes.NewReader(make([]byte, 64<<20))
 	body := io.MultiReader(bytes.NewReader(binary.BigEndian.AppendUint64(nil, uint64(len(message)))), bytes.NewReader(message), database)
-	request, err := http.NewRequestWithContext(f.ctx, http.MethodPost, "http://"+follower.PeerAddress+rafthttp.RaftSnapshotPrefix, body)
-	require.NoError(t, err)
-	request.Header.Set("X-Etcd-Cluster-ID", strconv.FormatUint(sender.ClusterID, 16))
-	request.Header.Set("X-Server-Version", version.Version)
-	request.Header.Set("X-Min-Cluster-Version", version.MinClusterVersion)
+	request := f.newRaftRequest(follower, rafthttp.RaftSnapshotPrefix, body)
 	request.Header.Set("X-PeerURLs", "http://"+leader.PeerAddress)
 	connection, err := net.Dial("tcp", follower.PeerAddress)
 	require.NoError(t, err)
