@@ -1,4 +1,4 @@
-# Mutes starved a forced deletion if the owner ran a57428b
+# Mutes starve a forced deletion if the owner runs a57428b
 
 **Found by** the independent tester of the admin fixes. It was a regression of [an earlier fix](bug-late-close-forgets-mute.md).
 
@@ -6,8 +6,9 @@
 
 **Cause.** Each mute outdates the precondition. An upgraded owner [delays mutes](bug-starved-admin-write.md) for the third attempt, but a57428b refuses that request.
 
-**Fix.** The precondition has a second checksum, of the lesson, the closure and the limits on tokens. It suffices if the owner refuses the request as unknown. Accepting any value then would let a late deletion end the next lesson.
+**Attempt.** b06fdfa added a second checksum, of the lesson, the closure and the limits on tokens, which sufficed if the owner refused the request as unknown. The deletion then succeeded in 6 of 6 runs.
+But a late one could forget a mute, and [erased a repeated ban](bug-late-deletion-erases-repeated-ban.md). Lost data is worse than a refusal, so it was reverted.
 
-**Cost.** While a57428b owns the room, an abandoned forced deletion can forget a later mute, or pass a ban and its unban. Frequent bans or grants still starve it there.
+**Still open.** It needs an upgrade in progress. `rsfu room close` works there, and ends the lesson that causes the mutes.
 
-**Test.** `TestMuteOnAnOwnerOfThePreviousReleaseKeepsThePreconditionOfAForcedDeletion`.
+**Test.** `TestKnownIssueMutesStarveAForcedDeletionOnAnOwnerOfThePreviousRelease`.

@@ -120,26 +120,11 @@ func (s State) DescribeVersion() string {
 	if len(s.receipts) > 0 {
 		lastReceipt = *s.receipts[len(s.receipts)-1]
 	}
-	return fmt.Sprint(s.describeLesson(), lastReceipt.keyDigest, lastReceipt.expiresAt.UnixMilli())
-}
-
-// DescribeVersionWithoutMutes is DescribeVersion for only the commands that close the room or limit tokens.
-func (s State) DescribeVersionWithoutMutes() string {
-	limits := map[string]string{}
-	for _, restriction := range s.restrictions {
-		if restriction.limitsTokens() {
-			limits[restriction.Identity] = fmt.Sprint(restriction.Grants, restriction.Banned, restriction.RemovedAt.UnixMilli())
-		}
-	}
-	return fmt.Sprint(s.describeLesson(), s.closure.ClosedAt.UnixMilli(), limits)
-}
-
-func (s State) describeLesson() string {
 	var occupancy any = s.Sequence
 	if len(s.sessions) > 0 {
 		occupancy = slices.MinFunc(s.sessions, func(x, y *Session) int { return x.JoinedAt.Compare(y.JoinedAt) }).SecretHash
 	}
-	return fmt.Sprintln(s.Instance, occupancy)
+	return fmt.Sprint(s.Instance, lastReceipt.keyDigest, lastReceipt.expiresAt.UnixMilli(), occupancy)
 }
 
 func (s State) findReceipt(keyDigest digest) (*Receipt, bool) {

@@ -73,3 +73,13 @@ func TestKnownIssueMoveCompletesAfterAConcurrentCopyIsRefused(t *testing.T) {
 	requireRefusal()
 	require.Equal(t, "second", f.store.ListRecords().Ownerships[0].Owner.Name)
 }
+
+func TestKnownIssueMutesStarveAForcedDeletionOnAnOwnerOfThePreviousRelease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, "algebra")
+		f.commitChanges(buildJoin("tutor"))
+		for range 10 {
+			require.Equal(t, http.StatusServiceUnavailable, f.deleteBesidePreviousRelease(buildModeration(room.ModerationMute)))
+		}
+	})
+}

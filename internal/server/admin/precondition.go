@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -74,7 +73,7 @@ func (s *Server) applyPrecondition(handle handler) http.HandlerFunc {
 func (s *Server) readPrecondition(request *http.Request) (int64, error) {
 	revision, err := s.readRevision(request.Context())
 	if err == nil && strings.HasSuffix(request.Pattern, "/force-delete") {
-		return int64(computeRoomChecksum(s.store.ReadLog(request.Context(), request.PathValue("room")))), nil
+		return computeRoomChecksum(s.store.ReadLog(request.Context(), request.PathValue("room"))), nil
 	}
 	return revision, err
 }
@@ -85,32 +84,17 @@ func (s *Server) readRevision(ctx context.Context) (int64, error) {
 	return ownership.Revision, err
 }
 
-// roomChecksum is the precondition of a forced deletion, which has no receiver to order it. It is positive. Its low 32 bits
-// change as room.State.DescribeVersion does, and the others as DescribeVersionWithoutMutes does.
-type roomChecksum int64
-
-func (c roomChecksum) matchesVersion(precondition int64) bool {
-	return uint32(c) == uint32(precondition)
-}
-
-func (c roomChecksum) matchesWithoutMutes(precondition int64) bool {
-	return int64(c)>>32 == precondition>>32
-}
-
-// computeRoomChecksum counts a readErr as a state, because it must not prevent the deletion.
-func computeRoomChecksum(log store.Log, readErr error) roomChecksum {
-	state, isReadable := restoreIfReadable(log)
-	hashVersion := func(describe func(room.State) string) roomChecksum {
-		checksum := fnv.New32a()
-		_, _ = fmt.Fprintln(checksum, readErr == nil)
-		if isReadable {
-			_, _ = fmt.Fprintln(checksum, describe(state))
-		} else {
-			for _, batch := range log.Batches {
-				_, _ = fmt.Fprintln(checksum, log.InstanceOffset, batch.Epoch, batch.Index)
-			}
+// computeRoomChecksum returns the precondition of a forced deletion, which has no receiver to order it. It is positive, and
+// changes as room.State.DescribeVersion does. A readErr counts as a state, because it must not prevent the deletion.
+func computeRoomChecksum(log store.Log, readErr error) int64 {
+	checksum := fnv.New32a()
+	_, _ = fmt.Fprintln(checksum, readErr == nil)
+	if state, isReadable := restoreIfReadable(log); isReadable {
+		_, _ = fmt.Fprintln(checksum, state.DescribeVersion())
+	} else {
+		for _, batch := range log.Batches {
+			_, _ = fmt.Fprintln(checksum, log.InstanceOffset, batch.Epoch, batch.Index)
 		}
-		return roomChecksum(checksum.Sum32())
 	}
-	return (hashVersion(room.State.DescribeVersionWithoutMutes)>>2+1)<<32 | hashVersion(room.State.DescribeVersion)
+	return int64(checksum.Sum32()) + 1
 }

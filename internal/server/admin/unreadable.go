@@ -77,7 +77,7 @@ func (d *forcedDeletion) checkRoom(ctx context.Context, revision int64) (isDelet
 		state, _ := restoreIfReadable(log)
 		switch {
 		case isRepeated && readErr != nil && !store.IsPermanent(readErr):
-			if precondition != 0 && !computeRoomChecksum(log, readErr).matchesVersion(precondition) {
+			if precondition != 0 && precondition != computeRoomChecksum(log, readErr) {
 				return false, readErr
 			}
 			revision = d.receipt.Condition.Revision
@@ -86,14 +86,12 @@ func (d *forcedDeletion) checkRoom(ctx context.Context, revision int64) (isDelet
 		case isRepeated && readErr == nil && len(log.Batches) == 0:
 			// At most an owner record remains, and any commit belongs to the next instance.
 			d.ignoresCommits = false
-		case precondition != 0 && !computeRoomChecksum(log, readErr).matchesVersion(precondition):
+		case precondition != 0 && precondition != computeRoomChecksum(log, readErr):
 			if stored, err := d.server.store.GetReceipt(ctx, d.receipt.ID); stored != "" || err != nil {
 				return err == nil, err
 			}
-			// An owner of the previous release delays no mutes, so they would outdate every precondition.
-			if isUnsupported := d.reportRefusal(ctx); !isUnsupported || !computeRoomChecksum(log, readErr).matchesWithoutMutes(precondition) {
-				return false, errOutdatedPrecondition
-			}
+			d.reportRefusal(ctx)
+			return false, errOutdatedPrecondition
 		}
 	}
 	d.firstRevision = cmp.Or(d.firstRevision, revision)
@@ -102,14 +100,10 @@ func (d *forcedDeletion) checkRoom(ctx context.Context, revision int64) (isDelet
 }
 
 // reportRefusal lets the owner, if it runs the room, delay the moderations that would outdate the next precondition too.
-// isUnsupported tells that the owner has refused the report as an unknown command.
-func (d *forcedDeletion) reportRefusal(ctx context.Context) (isUnsupported bool) {
-	ownership, err := d.server.store.GetOwnership(ctx, d.roomName)
-	if err != nil || ownership.Epoch == 0 {
-		return false
+func (d *forcedDeletion) reportRefusal(ctx context.Context) {
+	if ownership, err := d.server.store.GetOwnership(ctx, d.roomName); err == nil && ownership.Epoch != 0 {
+		_, _ = d.server.peers.SendCommand(ctx, ownership.Owner, Command{Room: d.roomName, RefusedDeletion: &struct{}{}})
 	}
-	result, err := d.server.peers.SendCommand(ctx, ownership.Owner, Command{Room: d.roomName, RefusedDeletion: &struct{}{}})
-	return err == nil && result.Error != nil && result.Error.Code == CodeInvalidRequest
 }
 
 // restoreIfReadable counts a log whose replay panics as unreadable, because a forced deletion is the remedy for it.

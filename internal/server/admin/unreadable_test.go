@@ -103,28 +103,21 @@ func TestPreconditionOfAForcedDeletionHoldsUntilACommandOrTheNextLesson(t *testi
 	}
 }
 
-func TestMuteOnAnOwnerOfThePreviousReleaseKeepsThePreconditionOfAForcedDeletion(t *testing.T) {
-	mute := buildModeration(room.ModerationMute)
-	for name, test := range map[string]struct {
-		changes        []roomChange
-		expectedStatus int
-	}{
-		"mute":        {[]roomChange{mute}, http.StatusOK},
-		"ban":         {[]roomChange{buildModeration(room.ModerationBan), mute}, http.StatusServiceUnavailable},
-		"removal":     {[]roomChange{buildModeration(room.ModerationRemove)}, http.StatusServiceUnavailable},
-		"close":       {[]roomChange{buildModeration(room.ModerationClose)}, http.StatusServiceUnavailable},
-		"next lesson": {[]roomChange{buildLeave("tutor"), buildJoin("bob")}, http.StatusServiceUnavailable},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			f := newFixture(t, "algebra")
-			f.results = []admin.CommandResult{{ModerationResult: room.ModerationResult{Error: protocol.Errorf(admin.CodeInvalidRequest, "unsupported")}}}
-			f.commitChanges(buildJoin("tutor"))
-			precondition := f.sendRequest("POST", deletionPath, "", preconditionHeader, "0").Header().Get(preconditionHeader)
-			f.commitChanges(test.changes...)
-			require.Equal(t, test.expectedStatus, f.sendRequest("POST", deletionPath, "", preconditionHeader, precondition).Code, name)
-			require.Equal(t, test.expectedStatus == http.StatusOK, len(f.readLog().Batches) == 0, name)
-		})
-	}
+// deleteBesidePreviousRelease commits change between the two steps of a forced deletion, whose room's owner refuses RefusedDeletion as a57428b does.
+func (f *fixture) deleteBesidePreviousRelease(change roomChange) (status int) {
+	precondition := f.sendRequest("POST", deletionPath, "", preconditionHeader, "0").Header().Get(preconditionHeader)
+	f.commitChanges(change)
+	f.results = []admin.CommandResult{{ModerationResult: room.ModerationResult{Error: protocol.Errorf(admin.CodeInvalidRequest, "unsupported")}}}
+	return f.sendRequest("POST", deletionPath, "", preconditionHeader, precondition).Code
+}
+
+func TestLateForcedDeletionKeepsARepeatedBanOnAnOwnerOfThePreviousRelease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, ban := newFixture(t, "algebra"), buildModeration(room.ModerationBan)
+		f.commitChanges(buildJoin("tutor"), ban)
+		require.Equal(t, http.StatusServiceUnavailable, f.deleteBesidePreviousRelease(ban))
+		require.NotEmpty(t, f.readLog().Batches)
+	})
 }
 
 // interceptedStore passes each forced deletion to intercept. If it is full, it saves no receipt.
