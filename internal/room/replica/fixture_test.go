@@ -75,10 +75,12 @@ type fixture struct {
 
 // connection records what one client received. It sends ping on every tick unless it is silent.
 type connection struct {
-	id       replica.ConnectionID
-	identity string
-	ping     protocol.Ping
-	silent   bool
+	// firstPingAt is one round trip after the Hello arrived.
+	firstPingAt time.Time
+	id          replica.ConnectionID
+	identity    string
+	ping        protocol.Ping
+	silent      bool
 	// isMediaBlocked withholds the MediaReceived of fixture.sendsMedia.
 	isMediaBlocked bool
 
@@ -220,7 +222,7 @@ func (f *fixture) advanceTime(duration time.Duration) {
 		f.now = f.now.Add(tick)
 		var pings []replica.Input
 		for _, id := range slices.Sorted(maps.Keys(f.connections)) {
-			if c := f.connections[id]; !c.silent && c.welcome != nil {
+			if c := f.connections[id]; !c.silent && c.welcome != nil && !f.now.Before(c.firstPingAt) {
 				pings = append(pings, c.buildPing())
 				if f.sendsMedia && !c.isMediaBlocked {
 					pings = append(pings, replica.MediaReceived{TransportID: uint64(c.id)})
@@ -242,7 +244,7 @@ func (f *fixture) sendHello(identity string, hello protocol.Hello) *connection {
 // openConnection sends hello, whose default secret is the identity.
 func (f *fixture) openConnection(identity string, hello protocol.Hello) *connection {
 	f.lastConnectionID++
-	c := &connection{id: f.lastConnectionID, identity: identity}
+	c := &connection{id: f.lastConnectionID, identity: identity, firstPingAt: f.now.Add(f.helloDelay)}
 	f.connections[c.id] = c
 	hello.Secret = cmp.Or(hello.Secret, identity)
 	if f.keepsLinks {

@@ -17,7 +17,9 @@ const (
 	waitingReportTimeout = 2 * time.Second
 	// unreachableHandoverDelay is how long a client must have waited before the room moves for it.
 	unreachableHandoverDelay = 500 * time.Millisecond
-	// joinHandoverDelay is the same for a join, whose client may still be dialing this node.
+	// dialRoundTripCount covers TCP, TLS, the upgrade and the Hello.
+	dialRoundTripCount = 4
+	// joinHandoverDelay replaces unreachableHandoverDelay for a join, whose client may still be dialing this node.
 	joinHandoverDelay = 2 * time.Second
 	// degradedHandoverDelay is how long another node must have had the store while this one has not. It exceeds
 	// the difference between two nodes' recoveries from a store outage.
@@ -180,7 +182,12 @@ func (w *writer) countWaitingClients(node store.Node, maxAge time.Duration) (cou
 // isClientDisconnected reports whether the client that one node has held for period cannot reach this one.
 func (w *writer) isClientDisconnected(hash room.SecretHash, period waitingPeriod) bool {
 	if session := w.findSession(hash); session != nil {
-		return w.isWaitingElsewhere(session) && session.waiting.reportedAt-session.waiting.startedAt >= unreachableHandoverDelay
+		delay := unreachableHandoverDelay
+		if session.mediaSilentFor >= senderSilenceTimeout {
+			// A client without media closes its connection and dials again. Another node may have its Hello first.
+			delay = max(delay, dialRoundTripCount*session.roundTripTime)
+		}
+		return w.isWaitingElsewhere(session) && session.waiting.reportedAt-session.waiting.startedAt >= delay
 	}
 	hasHash := func(pending command) bool { return pending.hash == hash }
 	hasArrived := slices.ContainsFunc(w.queue, hasHash) || w.write != nil && slices.ContainsFunc(w.write.commands, hasHash)

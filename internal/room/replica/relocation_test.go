@@ -286,3 +286,16 @@ func TestRoomDoesNotMoveBeforeADistantClientCanAnswerItsWelcome(t *testing.T) {
 	f.reportWaiting("alice", 1500*time.Millisecond)
 	require.Equal(t, &otherNode, f.handover)
 }
+
+func TestRoomDoesNotMoveWhileADistantClientWithoutMediaDialsAgain(t *testing.T) {
+	f := newCandidateFixture(t)
+	f.helloDelay = 1500 * time.Millisecond
+	alice := f.joinRoom("alice")
+	alice.isMediaBlocked = true
+	f.advanceTime(11 * time.Second)
+	f.closeSocket(alice)
+	f.reportWaiting("alice", 3*f.helloDelay)
+	require.Nil(t, f.handover)
+	f.reportWaiting("alice", 2*f.helloDelay)
+	require.Equal(t, &otherNode, f.handover)
+}
