@@ -16,7 +16,7 @@
 **Fix.** Each step of an attempt lasts ten round trips of the slowest client for which it waits, from 3.2 s to 20 s. A round trip may grow after the `hello`, so the fourth attempt with a node, and every eighth after it, lasts at least 12 s.
 A step that has had no result for 3.2 s ends when a further client waits at another node.
 
-**Cost.** Nodes that a distant client cannot reach take longer to rule out: at 500 ms the tester's case took 18 s instead of at most 11 s. A search that has failed three times slows by a third on average.
+**Cost.** Nodes that a distant client cannot reach take longer to rule out: at 500 ms the tester's case took 18 s instead of at most 11 s. A search that has failed three times slows by a third on average. These long attempts [delayed near clients](bug-long-attempts-delay-near-clients.md), and are now spread over the rounds.
 
 **Tests.** `TestRelocationWaitsForTheLinkOfADistantClient` and `TestLongAttemptEndsForAClientThatWaitsAtAnotherNode`.
 `TestAnotherUnservedClientEndsTheBackoffOfACandidate` assumed which node is tried after 100 s. It now makes its check after each of ten attempts.

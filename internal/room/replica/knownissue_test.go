@@ -102,3 +102,14 @@ func TestKnownIssueRefusableJoinThatWaitsElsewhereGetsNoRefusal(t *testing.T) {
 	require.False(t, isRefused)
 	require.Nil(t, f.handover)
 }
+
+// The owner cannot tell a client that does not reach a node from one whose round trip has grown since its Hello.
+func TestKnownIssueNearClientWaitsForALongAttempt(t *testing.T) {
+	f := newSearchFixture(t)
+	f.waitForAttempt(otherNode)
+	for range 3 * 3 {
+		f.measureAttempt()
+	}
+	require.Equal(t, 12*time.Second, f.measureAttempt())
+	require.Equal(t, 5*time.Second, measureAttemptAfterDelayedHello(t))
+}

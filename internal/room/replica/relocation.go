@@ -35,15 +35,20 @@ type relocation struct {
 	abandonedURLs []string
 	// The attempt with the handover's target started at startedAt. Another node may replace it from deadline on.
 	startedAt, deadline time.Duration
-	hasRequestedClaim   bool
+	// measuredDeadline is deadline without the extension to longAttemptTimeout.
+	measuredDeadline  time.Duration
+	hasRequestedClaim bool
 	// An attempt first involves the served clients that cannot link, and then all.
 	involvesColdClients, involvesAllClients bool
 	backoffs                                map[store.Node]attemptBackoff
+	// nextLongAttemptOffset is the attemptBackoff.longAttemptOffset of the next untried node other than the standby.
+	nextLongAttemptOffset int
 }
 
 type attemptBackoff struct {
 	delay, retryAt time.Duration
-	attemptCount   int
+	// longAttemptOffset delays the node's long attempts, so that those of different nodes are in different rounds.
+	attemptCount, longAttemptOffset int
 	// unservedCount is the highest of any attempt, and sessionCount that of the last one.
 	unservedCount, sessionCount int
 	// unlinkedSession, which may have ended, was served and did not link to the node in time.
@@ -53,8 +58,8 @@ type attemptBackoff struct {
 func (w *writer) advanceRelocation() {
 	candidates, current := w.listCandidates(), w.handover.target
 	isCandidate := current != nil && slices.Contains(candidates, *current)
-	if current != nil && w.shouldShortenAttempt(candidates) {
-		w.relocation.deadline = w.uptime
+	if current != nil {
+		w.shortenAttempt(candidates)
 	}
 	if current != nil && w.uptime >= w.relocation.deadline {
 		w.recordUnlinkedClient(*current)
@@ -136,6 +141,9 @@ func (w *writer) selectRelocationTarget(candidates []store.Node) {
 	maps.DeleteFunc(backoffs, func(node store.Node, backoff attemptBackoff) bool {
 		return w.uptime-backoff.retryAt >= backoffRetention && !slices.Contains(candidates, node)
 	})
+	if len(backoffs) == 0 {
+		w.relocation.nextLongAttemptOffset = 0
+	}
 	index := w.findDueCandidate(candidates)
 	if index >= 0 {
 		w.startAttempt(candidates[index])
@@ -152,21 +160,31 @@ func (w *writer) selectRelocationTarget(candidates []store.Node) {
 	}
 }
 
-// shouldShortenAttempt reports whether an attempt has had no result for linkWaitTimeout, while a further client waits at another candidate.
-func (w *writer) shouldShortenAttempt(candidates []store.Node) bool {
-	hasFurtherClient := func(node store.Node) bool {
-		return node != *w.handover.target && w.countWaitingClients(node, waitingReportTimeout) > 0 &&
-			w.countUnservedClients(node) > w.relocation.backoffs[node].unservedCount
+// shortenAttempt advances the deadline while another candidate has not been tried for a further unserved client. A long
+// attempt loses its extension. If that client waits at the candidate, any attempt ends after linkWaitTimeout without a result.
+func (w *writer) shortenAttempt(candidates []store.Node) {
+	for _, node := range candidates {
+		if node == *w.handover.target || w.countUnservedClients(node) <= w.relocation.backoffs[node].unservedCount {
+			continue
+		}
+		if !w.relocation.hasRequestedClaim {
+			w.relocation.deadline = min(w.relocation.deadline, w.relocation.measuredDeadline)
+		}
+		if !w.relocation.involvesColdClients && w.uptime-w.relocation.startedAt >= linkWaitTimeout && w.countWaitingClients(node, waitingReportTimeout) > 0 {
+			w.relocation.deadline = w.uptime
+		}
 	}
-	return !w.relocation.involvesColdClients && w.uptime-w.relocation.startedAt >= linkWaitTimeout && slices.ContainsFunc(candidates, hasFurtherClient)
 }
 
 // startAttempt sets the deadline of an attempt with node, and the backoff that follows it.
 func (w *writer) startAttempt(node store.Node) {
-	backoff := w.relocation.backoffs[node]
+	backoff, isKnown := w.relocation.backoffs[node]
+	if !isKnown {
+		backoff.longAttemptOffset = w.allocateLongAttemptOffset(node)
+	}
 	backoff.attemptCount++
 	isAwaited := func(session *session) bool { return w.lacksMedia(session) || session == backoff.unlinkedSession }
-	w.relocation.deadline = w.uptime + w.getLinkTimeout(backoff.attemptCount, isAwaited)
+	w.setLinkDeadline(backoff, isAwaited)
 	backoff.delay = min(max(2*backoff.delay, minAttemptBackoff), maxAttemptBackoff)
 	backoff.retryAt, backoff.sessionCount = w.relocation.deadline+backoff.delay, len(w.sessions)
 	backoff.unservedCount = max(backoff.unservedCount, w.countUnservedClients(node))

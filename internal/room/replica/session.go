@@ -40,7 +40,7 @@ type session struct {
 	detachedAt      time.Duration
 	// signaledAt is the arrival of the previous connection's last message, and mediaReceivedAt that of the last MediaReceived.
 	signaledAt, mediaReceivedAt time.Duration
-	// roundTripTime is the last Attach.HelloDelay other than 0.
+	// roundTripTime is the last Attach.HelloDelay other than 0, and at most the time from a Welcome to the next Ping.
 	roundTripTime time.Duration
 	ownerState
 }
@@ -142,6 +142,7 @@ func (r *Replica) handleMessage(id ConnectionID, message protocol.ClientMessage)
 		r.handlePreferences(session, *message.Preferences)
 	case message.Ping != nil:
 		r.recordAppliedSequence(session, message.Ping.Sequence)
+		r.limitRoundTripTime(session)
 		if session.connection.lastPing = *message.Ping; message.Ping.NeedsOwner {
 			r.sendHeartbeat(session, protocol.Heartbeat{})
 		}

@@ -16,23 +16,43 @@ const (
 	linkRoundTripCount = 10
 	maxLinkTimeout     = 20 * time.Second
 	// One in longAttemptPeriod attempts with a node lasts longAttemptTimeout, because a round trip may have grown since
-	// its Hello. The first is in the middle of the period.
+	// its Hello. The first node's is in the middle of the period, and each further node's is one round later.
 	longAttemptPeriod  = 8
 	longAttemptTimeout = 12 * time.Second
 )
 
-// getLinkTimeout returns how long the clients that match isAwaited may take to link, in a node's attempt number attemptCount.
-func (w *writer) getLinkTimeout(attemptCount int, isAwaited func(*session) bool) time.Duration {
+// setLinkDeadline sets how long the clients that match isAwaited may take to link, in the attempt that backoff last counted.
+func (w *writer) setLinkDeadline(backoff attemptBackoff, isAwaited func(*session) bool) {
 	timeout := linkWaitTimeout
-	if attemptCount%longAttemptPeriod == longAttemptPeriod/2 {
-		timeout = longAttemptTimeout
-	}
 	for _, session := range w.sessions {
 		if isAwaited(session) {
 			timeout = max(timeout, linkRoundTripCount*session.roundTripTime)
 		}
 	}
-	return min(timeout, maxLinkTimeout)
+	deadline := w.uptime + min(timeout, maxLinkTimeout)
+	w.relocation.deadline, w.relocation.measuredDeadline = deadline, deadline
+	if (backoff.attemptCount-backoff.longAttemptOffset)%longAttemptPeriod == longAttemptPeriod/2 {
+		w.relocation.deadline = max(deadline, w.uptime+longAttemptTimeout)
+	}
+}
+
+// allocateLongAttemptOffset gives the last offset to the standby, to which the clients had links before the first attempt.
+func (w *writer) allocateLongAttemptOffset(node store.Node) int {
+	const standbyOffset = longAttemptPeriod - 1
+	if w.isDefaultStandby(node) {
+		return standbyOffset
+	}
+	offset := w.relocation.nextLongAttemptOffset
+	w.relocation.nextLongAttemptOffset = (offset + 1) % standbyOffset
+	return offset
+}
+
+// limitRoundTripTime runs at each Ping, which a client sends only after its Welcome. A Hello that was retransmitted, or
+// sent late, overstates the round trip. The pings of a promoted connection may precede its last Welcome.
+func (r *Replica) limitRoundTripTime(session *session) {
+	if open := session.connection; r.writer != nil && open.keepsLinks && !open.isPromoted {
+		session.roundTripTime = min(session.roundTripTime, r.uptime-open.welcomedAt)
+	}
 }
 
 // isAskedToLink reports whether the session's client is to link to the handover's target.
@@ -62,7 +82,7 @@ func (w *writer) advanceVerification(target store.Node) {
 	case gainCount == 0 || unlinked != nil && w.isUnlinked(unlinked):
 	case !w.relocation.involvesColdClients || !isPrevented:
 		w.relocation.involvesColdClients, w.relocation.involvesAllClients = true, !isPrevented
-		w.relocation.deadline = w.uptime + w.getLinkTimeout(w.relocation.backoffs[target].attemptCount, w.isResponsive)
+		w.setLinkDeadline(w.relocation.backoffs[target], w.isResponsive)
 	}
 	for _, session := range w.sessions {
 		if open := session.connection; open != nil && open.keepsLinks && open.isLinkUrgent != w.isAskedToLink(session) {

@@ -160,3 +160,77 @@ func TestLongAttemptEndsForAClientThatWaitsAtAnotherNode(t *testing.T) {
 	f.repeatInputs(4*time.Second, buildWaiting(thirdNode, "bob"))
 	require.Equal(t, &thirdNode, f.handover)
 }
+
+// newSearchFixture returns a room with three candidates, none of which alice's media reaches.
+func newSearchFixture(t *testing.T) *fixture {
+	f := newLinkFixture(t)
+	f.sendsMedia = true
+	f.stepOwner(replica.Status{OtherNodes: []store.Node{otherNode, thirdNode, {Node: protocol.Node{URL: "ws://fourth"}}}})
+	f.joinRoom("alice").isMediaBlocked = true
+	return f
+}
+
+// measureAttempt returns the time until the owner tries another node.
+func (f *fixture) measureAttempt() (elapsed time.Duration) {
+	for target := *f.attemptTarget; *f.attemptTarget == target && elapsed < time.Minute; elapsed += tick {
+		f.advanceTime(tick)
+	}
+	return elapsed
+}
+
+func TestRoundOfAttemptsHasAtMostOneLongAttempt(t *testing.T) {
+	f := newSearchFixture(t)
+	f.waitForAttempt(otherNode)
+	var durations []time.Duration
+	longAttemptCounts := map[store.Node]int{}
+	for range 3 * 16 {
+		target := *f.attemptTarget
+		if durations = append(durations, f.measureAttempt()); durations[len(durations)-1] >= 12*time.Second {
+			longAttemptCounts[target]++
+		}
+	}
+	for index := range len(durations) - 2 {
+		require.Less(t, durations[index]+durations[index+1]+durations[index+2], 23*time.Second, "durations %v", durations)
+	}
+	require.Len(t, longAttemptCounts, 3)
+}
+
+func TestLongAttemptEndsForAFurtherClientWithoutMedia(t *testing.T) {
+	f := newSearchFixture(t)
+	bob := f.joinRoom("bob")
+	for range 3 {
+		f.waitForAttempt(otherNode)
+		f.waitForAttempt(thirdNode)
+	}
+	f.waitForAttempt(otherNode)
+	bob.isMediaBlocked = true
+	require.Less(t, f.measureAttempt(), 5*time.Second)
+}
+
+func TestLongAttemptThatInvolvesClientsWithoutLinksEndsForAFurtherClient(t *testing.T) {
+	f := newCandidateFixture(t)
+	bob, carol := f.joinRoom("bob"), f.joinRoom("carol")
+	f.keepsLinks = false
+	f.joinRoom("alice")
+	f.closeSocket(bob)
+	f.repeatInputs(time.Second, buildWaiting(thirdNode, "bob"))
+	// The fourth attempt with thirdNode starts after three of 3.2 s, and backoffs of 2, 4 and 8 s.
+	f.repeatInputs(24*time.Second, buildWaiting(thirdNode, "bob"))
+	f.closeSocket(carol)
+	f.repeatInputs(4*time.Second, buildWaiting(thirdNode, "bob"), buildWaiting(otherNode, "carol"))
+	require.Equal(t, &otherNode, f.attemptTarget)
+}
+
+// measureAttemptAfterDelayedHello returns the duration of an attempt for a near client whose Hello took 1.2 s.
+func measureAttemptAfterDelayedHello(t *testing.T) time.Duration {
+	f := newCandidateFixture(t)
+	f.helloDelay = 1200 * time.Millisecond
+	alice := f.joinRoom("alice")
+	alice.isMediaBlocked, alice.firstPingAt = true, f.now.Add(protocol.PingInterval)
+	f.waitForAttempt(otherNode)
+	return f.measureAttempt()
+}
+
+func TestFirstPingLimitsTheRoundTripOfADelayedHello(t *testing.T) {
+	require.LessOrEqual(t, measureAttemptAfterDelayedHello(t), 5*time.Second)
+}
