@@ -69,3 +69,31 @@ test("an offer does not time out while the browser is applying the node's messag
     assert.equal(client.links.size, expectedLinkCount);
   }
 });
+
+const PATH_DISCONNECTED = { ...PATH_CONNECTED, state: "disconnected" };
+const HEARTBEAT = buildReceived({ heartbeat: {} });
+
+function countIceRestarts(client, ...inputs) {
+  return stepClient(client, client.now + 50, inputs).filter(({ media }) => media?.type === "restartIce").length;
+}
+
+test("a disconnected path restarts ICE once, after the node's next message", () => {
+  const client = createConnectedClient();
+  const steps = [[PATH_DISCONNECTED], [], [HEARTBEAT], [PATH_DISCONNECTED], [HEARTBEAT]];
+  assert.deepEqual(
+    steps.map((inputs) => countIceRestarts(client, ...inputs)),
+    [0, 0, 1, 0, 0],
+  );
+});
+
+test("a path that recovers before the node's next message does not restart ICE", () => {
+  const client = createConnectedClient();
+  for (const input of [PATH_DISCONNECTED, PATH_CONNECTED, HEARTBEAT]) assert.equal(countIceRestarts(client, input), 0);
+});
+
+test("known issue: a broken media flow keeps its transport until the browser reports it", () => {
+  const client = createConnectedClient();
+  const heartbeat = buildReceived({ heartbeat: { degraded: true } });
+  while (client.now < 25_000) assert.equal(countIceRestarts(client, heartbeat), 0);
+  assert.deepEqual([client.links.size, client.ownerLink.transport.id, client.ownerLink.transport.isReady], [1, 1, true]);
+});
