@@ -13,7 +13,9 @@
 **Fix.** A client records when every packet of a stream has been 20 ms late for 100 ms. A node sheds video at 40 ms for 1 s. The allowance on a lossless link now covers only
 the 20 s after such a record in the room, or after an outage of the subscriber. A history of an earlier release is judged as before.
 
-The first version reported three pauses in `two-core-crash` that an overload during the joins had caused, before any packet could show it. A pause in a stream's first 2 s of delivery therefore has the allowance too.
+The first version reported three pauses in `two-core-crash` that an overload during the joins had caused, before any packet could show it. A pause of a stream that delivered nothing between 3 and 2 s before it therefore has the allowance too.
+That includes a stream that starts again after a mute, a new subscription or another pause, so a needless pause passes there. Limiting it to the first start could fail a correct run:
+a room whose tracks were all silent during an overload has no packet that could show the delay either.
 
 **Cost.** At most one record a second per client. Earlier releases cannot check a history that has one.
 

@@ -126,7 +126,7 @@ func (r *room) checkPauses(s *stream, reachable intervalSet) {
 
 // findNeedlessPauses returns the parts of the pauses on a lossless link that follow neither delayed packets in the
 // room, which a lack of CPU time causes, nor an outage of the subscriber, which loses packets. It omits the pause
-// of a stream that had only just started, because no packet could have shown a delay.
+// of a stream that did not deliver baselineLead before it, because no packet may have shown a delay.
 func (r *room) findNeedlessPauses(s *stream) intervalSet {
 	if s.subscriber.Lossy || !r.run.HasDelayRecords {
 		return nil
