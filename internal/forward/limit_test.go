@@ -60,6 +60,11 @@ func TestDelayedRoomShedsVideo(t *testing.T) {
 func TestRoomShedsVideoAtItsSecondLateBatch(t *testing.T) {
 	t.Parallel()
 	room := newSteppedRoom(t, 0)
+	var cpuTime time.Duration
+	room.engine.config.readCPUTime = func() time.Duration {
+		cpuTime += time.Hour
+		return cpuTime
+	}
 	for index, wait := range []time.Duration{time.Second, time.Hour} {
 		time.Sleep(time.Duration(index) * 300 * time.Millisecond)
 		require.True(t, room.queueDatagram(datagram{arrivedAt: time.Now().Add(-wait), data: []byte{0}}))

@@ -3,6 +3,7 @@ package forward
 import (
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -29,6 +30,17 @@ type overloadMonitor struct {
 // in the last period between calls. The caller polls it.
 func (e *Engine) IsOverloaded() bool {
 	return e.overload.update(time.Now(), e.config.nominalWorkerCount)
+}
+
+// readCPUTimePerWorker does not advance while the process is stalled, unlike busyTime.
+func (e *Engine) readCPUTimePerWorker() time.Duration {
+	return e.config.readCPUTime() / time.Duration(e.config.nominalWorkerCount)
+}
+
+func readProcessCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for invalid arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func (m *overloadMonitor) update(now time.Time, workerCount int) (isOverloaded bool) {

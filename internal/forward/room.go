@@ -146,7 +146,7 @@ func (r *Room) markScheduled() bool {
 func (r *Room) run(w *worker) {
 	batch := r.takeBatch()
 	now := time.Now()
-	if len(batch.datagrams) > 0 && r.router.shedder.RecordWait(now, now.Sub(batch.datagrams[0].arrivedAt)) {
+	if len(batch.datagrams) > 0 && r.router.shedder.RecordWait(now, now.Sub(batch.datagrams[0].arrivedAt), r.engine.readCPUTimePerWorker) {
 		r.engine.overload.hasSaturatedRoom.Store(true)
 	}
 	r.router.processBatch(w, now, batch)

@@ -22,6 +22,8 @@ const (
 	// waited that long.
 	maxVideoDelay = 250 * time.Millisecond
 	maxAudioDelay = time.Second
+	// A process that uses less than minCPUShare of its workers' time between two late batches is stalled, not overloaded.
+	minCPUShare = 0.5
 )
 
 // Shedder limits the video of a room whose packets wait for the server's processors. The zero value
@@ -37,20 +39,28 @@ type Shedder struct {
 	batchCount   int
 	minDelay     time.Duration
 
-	// The last batch started at lastStartAt, after lastWait.
+	// The last batch started at lastStartAt, after lastWait. lastCPUTime is valid if that was at least maxVideoDelay.
 	lastStartAt time.Time
 	lastWait    time.Duration
+	lastCPUTime time.Duration
 	// isAudioLate is true if the last batch had no video and took maxAudioDelay.
 	isAudioLate bool
 }
 
 // RecordWait precedes a batch, and takes the time for which its oldest packet has waited. It sheds all video, and
 // reports true, if this wait is longer than the previous one and that was at least maxVideoDelay.
+// It also requires minCPUShare between the two batches. readCPUTime returns the CPU time of the process per worker,
+// and is called only for a wait of at least maxVideoDelay.
 //
 // A long wait makes the next batch larger, so the period of RecordBatch could last many seconds. One stall does not
 // count twice, because the batches that it has delayed start together.
-func (s *Shedder) RecordWait(now time.Time, wait time.Duration) (isSaturated bool) {
-	isSaturated = s.lastWait >= maxVideoDelay && wait > s.lastWait && now.Sub(s.lastStartAt) >= maxVideoDelay
+func (s *Shedder) RecordWait(now time.Time, wait time.Duration, readCPUTime func() time.Duration) (isSaturated bool) {
+	if wait >= maxVideoDelay {
+		cpuTime, elapsed := readCPUTime(), now.Sub(s.lastStartAt)
+		isGrowing := s.lastWait >= maxVideoDelay && wait > s.lastWait && elapsed >= maxVideoDelay
+		isSaturated = isGrowing && float64(cpuTime-s.lastCPUTime) >= minCPUShare*float64(elapsed)
+		s.lastCPUTime = cpuTime
+	}
 	if s.lastStartAt, s.lastWait = now, wait; isSaturated {
 		s.batchCount = 0
 		s.shedVideo(now, 1)

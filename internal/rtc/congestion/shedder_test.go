@@ -13,7 +13,7 @@ type timedBatch struct{ start, wait, duration time.Duration }
 func recordBatches(shedder *Shedder, batches ...timedBatch) {
 	for _, batch := range batches {
 		start := startTime.Add(batch.start * time.Millisecond)
-		shedder.RecordWait(start, batch.wait*time.Millisecond)
+		shedder.RecordWait(start, batch.wait*time.Millisecond, func() time.Duration { return batch.start * time.Millisecond })
 		shedder.RecordBatch(start.Add(batch.duration*time.Millisecond), (batch.wait+batch.duration)*time.Millisecond)
 	}
 }
@@ -31,6 +31,17 @@ func TestShedderActsBeforeAGrowingWaitReachesASecond(t *testing.T) {
 		var shedder Shedder
 		recordBatches(&shedder, test.batches...)
 		require.Equal(t, test.expectedCount, shedder.LimitCount(24), name)
+	}
+}
+
+func TestShedderDistinguishesConsecutiveStallsFromOverload(t *testing.T) {
+	for cpuMilliseconds, isOverload := range map[int]bool{0: false, 40: false, 209: false, 210: true, 840: true} {
+		var shedder Shedder
+		shedder.RecordWait(startTime, 300*time.Millisecond, func() time.Duration { return time.Hour })
+		isSaturated := shedder.RecordWait(startTime.Add(420*time.Millisecond), 400*time.Millisecond,
+			func() time.Duration { return time.Hour + time.Duration(cpuMilliseconds)*time.Millisecond })
+		require.Equal(t, isOverload, isSaturated, "%d ms of CPU time in 420 ms", cpuMilliseconds)
+		require.Equal(t, isOverload, shedder.IsShedding())
 	}
 }
 
