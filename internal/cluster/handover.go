@@ -29,6 +29,7 @@ func (a *Agent) handleRoomHandover(input RoomHandover) {
 	case *target != move.target:
 	case a.drain.active && a.rejectDrainTarget(running, move, input.Handover.UnlinkedCount):
 	case a.drain.active && a.tryStartDrainClaim(running, move), !a.drain.active && a.uptime < move.deadline:
+		a.emit(SendToRoom{Room: running.id.Name, Input: replica.HoldNewStreams{}})
 		a.requestClaim(running, move.target, move.reason, input.Handover.LinkLimits)
 	}
 }

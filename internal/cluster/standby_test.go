@@ -127,6 +127,18 @@ func TestHandoverTargetWaitsBrieflyForItsLinks(t *testing.T) {
 	f.requireClaim(store.ClaimHandover)
 }
 
+func TestOwnerHoldsNewStreamsOnlyForAPlannedClaim(t *testing.T) {
+	f := newFixture(t, peerA)
+	id := f.createRooms(1)[0]
+	f.stepAgent(buildPrepared(id, peerA))
+	require.Len(t, filterEffects[cluster.SendHandover](f), 1, "a relocation")
+	f.advanceTime(replica.ClaimTimeout)
+	f.stepAgent(cluster.MoveRoom{Room: id.Name, TargetName: peerA.Name})
+	require.Empty(t, filterRoomInputs[replica.HoldNewStreams](f))
+	f.stepAgent(buildPrepared(id, peerA))
+	require.Len(t, filterRoomInputs[replica.HoldNewStreams](f), 1)
+}
+
 func TestStandbyWithoutTheStoreDoesNotSplitARoomOnABriefSuspicion(t *testing.T) {
 	f := newFixture(t, peerA, peerB)
 	id := f.becomeStandby(roomName, peerA)

@@ -47,6 +47,19 @@ type handover struct {
 	// requestedAt is when the target was last asked to claim, if requested is set.
 	requested   bool
 	requestedAt time.Duration
+	// holdsStreamsUntil is the uptime at which the last HoldNewStreams expires.
+	holdsStreamsUntil time.Duration
+}
+
+// HoldNewStreams is the Input that tells the owner that its node has asked the target of a planned move to claim.
+// Publish and subscribe requests then stay queued for up to ClaimTimeout. Otherwise they could keep the target
+// negotiating beyond its timeout, and a stream that flows here would be missing there when its publisher switches.
+type HoldNewStreams struct{}
+
+func (HoldNewStreams) applyTo(r *Replica) {
+	if r.writer != nil {
+		r.writer.handover.holdsStreamsUntil = r.uptime + ClaimTimeout
+	}
 }
 
 func (w *writer) prepareHandover(request PrepareHandover) {
@@ -114,6 +127,9 @@ func (w *writer) isHandoverImminent() bool {
 }
 
 func (w *writer) isHeldForHandover(queued command) bool {
+	if queued.addsStream() {
+		return w.uptime < w.handover.holdsStreamsUntil && w.uptime-queued.queuedAt < ClaimTimeout
+	}
 	return queued.join != nil && w.isHandoverImminent() && w.uptime-queued.queuedAt < maxHandoverHoldDuration
 }
 

@@ -51,6 +51,34 @@ func TestHandoverHoldsOnlyJoins(t *testing.T) {
 	require.Equal(t, newOwner, bob.messages[0].Redirect)
 }
 
+func TestPlannedMoveHoldsNewStreamsForAtMostTheClaimTimeout(t *testing.T) {
+	for _, request := range []protocol.Request{
+		{ID: 1, Action: protocol.ActionPublish, Track: &protocol.Track{ID: "camera", Kind: protocol.KindVideo}},
+		{ID: 1, Action: protocol.ActionSubscribe, TrackID: "bob"},
+	} {
+		t.Run(string(request.Action), func(t *testing.T) {
+			f := newLinkFixture(t)
+			alice, bob := f.joinRoom("alice"), f.joinRoom("bob")
+			f.advanceTime(2 * time.Second)
+			f.stepOwner(replica.PrepareHandover{Target: otherNode}, replica.HoldNewStreams{})
+			f.stepOwner(alice.buildRequest(request), bob.buildMute(1))
+			require.Len(t, bob.outcomes, 1)
+			f.advanceTime(replica.ClaimTimeout - tick)
+			require.Empty(t, alice.outcomes)
+
+			f.stepOwner(replica.HoldNewStreams{})
+			f.advanceTime(tick)
+			require.Len(t, alice.outcomes, 1, "a repeated request to claim does not extend the delay")
+
+			request.ID++
+			f.stepOwner(alice.buildRequest(request))
+			require.Len(t, alice.outcomes, 1)
+			f.stepOwner(replica.CancelHandover{})
+			require.Len(t, alice.outcomes, 2)
+		})
+	}
+}
+
 func TestDemotedOwnerKeepsLinksAndForwarding(t *testing.T) {
 	f := newLinkFixture(t)
 	alice := f.joinRoom("alice")

@@ -22,7 +22,7 @@ type command struct {
 	request    *protocol.Request
 	moderation *Moderate
 
-	// queuedAt is when a join arrived, and heartbeatAt when it arrived or was last sent a heartbeat.
+	// queuedAt is when a join or a request arrived, and heartbeatAt when a join arrived or was last sent a heartbeat.
 	queuedAt, heartbeatAt time.Duration
 	// outcome is set once the request is decided, and result once the moderation is.
 	outcome *protocol.Outcome
@@ -31,6 +31,10 @@ type command struct {
 
 func (c command) changesTracks() bool {
 	return c.join != nil || c.request != nil && (c.request.Action == protocol.ActionPublish || c.request.Action == protocol.ActionUnpublish)
+}
+
+func (c command) addsStream() bool {
+	return c.request != nil && (c.request.Action == protocol.ActionPublish || c.request.Action == protocol.ActionSubscribe)
 }
 
 func (w *writer) handleRequest(session *session, request protocol.Request) {
@@ -54,12 +58,12 @@ func (w *writer) handleRequest(session *session, request protocol.Request) {
 			"more than %d requests are without an outcome", protocol.MaxPendingRequests))
 	default:
 		session.lastQueuedID = request.ID
-		w.queue = append(w.queue, command{hash: session.hash, identity: session.identity, request: &request})
+		w.queue = append(w.queue, command{hash: session.hash, identity: session.identity, request: &request, queuedAt: w.uptime})
 	}
 }
 
 // decideCommands moves commands from the queue into batch. Those of an identity that has exceeded
-// its rate or its share of the outbox stay queued, in their order, as do joins just before a handover.
+// its rate or its share of the outbox stay queued, in their order, as do joins and new streams just before a handover.
 func (w *writer) decideCommands(batch *room.BatchBuilder) (decided []command) {
 	blockedIdentities := map[string]bool{}
 	w.queue = slices.DeleteFunc(w.queue, func(command command) bool {

@@ -73,6 +73,11 @@ func TestSeedsKeepPromises(t *testing.T) {
 	}
 }
 
+// In this seed, publications keep the target of a drain negotiating for over a second unless the owner holds them.
+func TestPublishingDuringAPlannedMoveLosesNoPacket(t *testing.T) {
+	require.NoError(t, sim.Run(3095499, nil).Violation)
+}
+
 func TestSameSeedGivesSameRun(t *testing.T) {
 	digests := map[uint64]bool{}
 	const count = 50
