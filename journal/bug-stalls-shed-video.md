@@ -13,7 +13,7 @@ If the load generator was stopped too, no packet showed a delay, and check 8 rig
 
 | The tester's cases, on a busy machine | Runs with pauses | Failed runs |
 | --- | --- | --- |
-| Without the condition | 8 of 8 | 6 |
+| Without the condition | 9 of 9 | 7 |
 | With it | 0 of 9 | 0 |
 
 `two-core-crash` with seed 601 had no violation for missing packets in 2 runs. Both had long pauses, as before, and the generator fell behind.
