@@ -1,4 +1,4 @@
-# A browser waited for `failed` before it replaced a broken media flow
+# A browser waits for `failed` before it replaces a broken media flow
 
 **Found by** the independent tester of the backend interfaces.
 
@@ -7,8 +7,8 @@
 **Cause.** Only a resume restarted ICE. `disconnected` was merely reported to the owner, and the transport was replaced at `failed`.
 The Go SDK does not have this bug, because it replaces a socket after 2 s of silence.
 
-**Fix.** Every link, the standby's too, restarts ICE once when its path becomes `disconnected`. It first waits for the node's next message and for the end of a pending offer.
-So no offer is sent during an outage or to a stalled node, where it would time out and close the link. The cost is one offer, which is needless if the path recovers by itself.
+**Attempt.** With 910d34d, every link restarted ICE once when its path became `disconnected`. It first waited for the node's next message and for the end of a pending offer.
+So no offer was sent during an outage or to a stalled node, where it would time out and close the link.
 
 | Browser, path, fault | Before | After |
 | --- | --- | --- |
@@ -18,9 +18,10 @@ So no offer is sent during an outage or to a stalled node, where it would time o
 | Firefox, TURN over UDP, coturn restart | 9 to 15 s | 11.2 s, 1 run |
 | Firefox, ICE-TCP, reset | 27 to 30 s | 30.3 s, 1 run |
 
-**What remains.** The SDK still depends on the browser to notice. That takes Chromium about 5 s, so the owner has moved the room by then. Firefox is not helped: over TCP its page stays `connected` until about `failed`.
+It was reverted, because [it could end a live session](bug-unanswered-ice-restart.md), which is worse than a slow recovery. It can return once a node keeps answering checks for its previous credentials.
+It also depended on the browser to notice. That takes Chromium about 5 s, so the owner has moved the room by then. Firefox was not helped: over TCP its page stays `connected` until about `failed`.
 
 **Options, not tried.** The owner's `degraded` could trigger the restart, but a store outage sets it too, and would restart ICE in every browser.
 The SDK could watch the counters of the candidate pair, but a transport without media receives only every few seconds, so that needs timeouts measured for each browser.
 
-**Tests.** web/test/unit/transport.test.js, whose known-issue test shows that the SDK keeps a transport for which the browser reports nothing.
+**Tests.** web/test/unit/transport.test.js, whose known-issue test shows that the SDK keeps a disconnected transport.

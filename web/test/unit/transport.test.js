@@ -70,30 +70,14 @@ test("an offer does not time out while the browser is applying the node's messag
   }
 });
 
-const PATH_DISCONNECTED = { ...PATH_CONNECTED, state: "disconnected" };
-const HEARTBEAT = buildReceived({ heartbeat: {} });
-
-function countIceRestarts(client, ...inputs) {
-  return stepClient(client, client.now + 50, inputs).filter(({ media }) => media?.type === "restartIce").length;
-}
-
-test("a disconnected path restarts ICE once, after the node's next message", () => {
-  const client = createConnectedClient();
-  const steps = [[PATH_DISCONNECTED], [], [HEARTBEAT], [PATH_DISCONNECTED], [HEARTBEAT]];
-  assert.deepEqual(
-    steps.map((inputs) => countIceRestarts(client, ...inputs)),
-    [0, 0, 1, 0, 0],
-  );
-});
-
-test("a path that recovers before the node's next message does not restart ICE", () => {
-  const client = createConnectedClient();
-  for (const input of [PATH_DISCONNECTED, PATH_CONNECTED, HEARTBEAT]) assert.equal(countIceRestarts(client, input), 0);
-});
-
-test("known issue: a broken media flow keeps its transport until the browser reports it", () => {
+test("known issue: a disconnected path gets no ICE restart and keeps its transport until it has failed", () => {
   const client = createConnectedClient();
   const heartbeat = buildReceived({ heartbeat: { degraded: true } });
-  while (client.now < 25_000) assert.equal(countIceRestarts(client, heartbeat), 0);
-  assert.deepEqual([client.links.size, client.ownerLink.transport.id, client.ownerLink.transport.isReady], [1, 1, true]);
+  const effects = stepClient(client, client.now + 50, [{ ...PATH_CONNECTED, state: "disconnected" }]);
+  while (client.now < 25_000) effects.push(...stepClient(client, client.now + 50, [heartbeat]));
+  assert.deepEqual(
+    effects.filter(({ media }) => media && !["setIntent", "selectTransports"].includes(media.type)),
+    [],
+  );
+  assert.deepEqual([client.links.size, client.ownerLink.transport.id], [1, 1]);
 });

@@ -782,8 +782,6 @@ var MediaDriver = class {
         peer.setIceServers(effect.iceServers);
         peer.verifyPath().catch((error) => this.#failTransport(id, error));
         return this.#reportOutput(id, negotiator.resumeNegotiation());
-      case "restartIce":
-        return this.#reportOutput(id, negotiator.resumeNegotiation());
       case "closeTransport":
         return this.#closeTransport(id, peer);
     }
@@ -1623,7 +1621,6 @@ function openTransport({ effects, uptime }, id, iceServers) {
 }
 function continueTransport(client, transport, iceServers) {
   transport.offeredAt = client.uptime;
-  transport.disconnectedAt = void 0;
   if (client.state !== "connected") transport.isReady = false;
   client.effects.push({ media: { type: "continueTransport", transportId: transport.id, iceServers } });
 }
@@ -1655,13 +1652,7 @@ function advanceNegotiation(client, link) {
     return closeLink(client, link);
   }
   updateIntent(client, transport);
-  restartIceIfDisconnected(client, link);
   transport.isReady ||= !hasMedia(client);
-}
-function restartIceIfDisconnected(client, { connection, transport }) {
-  if (transport.hasPendingOffer || connection.receivedAt <= (transport.disconnectedAt ?? Infinity)) return;
-  transport.disconnectedAt = void 0;
-  client.effects.push({ media: { type: "restartIce", transportId: transport.id } });
 }
 function hasMedia(client) {
   const { roster, welcome } = client;
@@ -1686,8 +1677,6 @@ function handlePathChanged(client, transportId, state) {
   const link = findLinkByTransport(client, transportId);
   if (!link) return;
   link.transport.isReady = state === "connected";
-  if (state !== "disconnected") link.transport.disconnectedAt = void 0;
-  else if (!link.transport.isSilent) link.transport.disconnectedAt = client.uptime;
   link.transport.isSilent = state === "disconnected";
   if (state === "failed") closeLink(client, link);
 }
