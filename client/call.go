@@ -75,33 +75,52 @@ func (s *Session) Unpublish(trackID string) *Call {
 // leaves the device, whether or not the session is connected. An unmute also lifts a moderator's mute, but
 // only one whose event has arrived; otherwise it is rejected with protocol.CodeMutedByModerator.
 //
-// A mute of a LocalTrack that is not published yet fails, but the track is muted for its next publish.
+// Until a LocalTrack is published, that is, until its Join returns or its Publish succeeds, a mute through any other
+// session fails, but mutes the track. After that, only the track's own session can mute it.
 func (s *Session) SetMuted(trackID string, muted bool) *Call {
-	call, successor := s.submitMute(trackID, muted)
-	if successor != nil {
-		successor.SetMuted(trackID, muted)
+	call, owner := s.submitMute(trackID, muted)
+	for owner != nil {
+		owner = owner.muteUnpublishedTrack(trackID)
 	}
 	return call
 }
 
 // submitMute also returns the result of muteExternalTrack, so that no caller holds the mutexes of two sessions.
-func (s *Session) submitMute(trackID string, muted bool) (_ *Call, successor *Session) {
-	request := protocol.Request{Action: protocol.ActionUnmute, TrackID: trackID}
-	if muted {
-		request.Action = protocol.ActionMute
+func (s *Session) submitMute(trackID string, muted bool) (_ *Call, owner *Session) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if muted && s.tracks[trackID] == nil {
+		owner = s.muteExternalTrack(trackID)
 	}
+	return s.submitMuteLocked(trackID, muted), owner
+}
+
+// muteUnpublishedTrack applies another session's mute. If s has released the track, it returns the result of muteExternalTrack.
+func (s *Session) muteUnpublishedTrack(trackID string) (owner *Session) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	track := s.tracks[trackID]
 	if track == nil {
-		if muted {
-			successor = s.muteExternalTrack(trackID)
-		}
-		return s.submitRequestLocked(request), successor
+		return s.muteExternalTrack(trackID)
+	}
+	if !track.isPublished {
+		s.submitMuteLocked(trackID, true)
+	}
+	return nil
+}
+
+func (s *Session) submitMuteLocked(trackID string, muted bool) *Call {
+	request := protocol.Request{Action: protocol.ActionUnmute, TrackID: trackID}
+	if muted {
+		request.Action = protocol.ActionMute
+	}
+	track := s.tracks[trackID]
+	if track == nil {
+		return s.submitRequestLocked(request)
 	}
 	track.muted.Store(muted)
 	track.lastMuteCall = s.submitRequestLocked(request)
-	return track.lastMuteCall, nil
+	return track.lastMuteCall
 }
 
 // SetSubscribed starts or stops receiving another participant's track. After an unsubscribe, OnPacket gets
@@ -146,6 +165,8 @@ func (s *Session) completeCall(call *Call, outcome protocol.Outcome) {
 		if call.request.Action == protocol.ActionPublish {
 			s.releaseRejectedTrack(call.request.Track.ID)
 		}
+	} else if call.request.Action == protocol.ActionPublish {
+		s.markPublished(call.request.Track.ID)
 	}
 	if track := s.tracks[call.request.TrackID]; track != nil {
 		track.completeMuteCall(call)

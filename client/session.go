@@ -59,6 +59,11 @@ func Join(ctx context.Context, config Config) (*Session, error) {
 	}
 	select {
 	case <-session.joined:
+		session.mutex.Lock()
+		defer session.mutex.Unlock()
+		for trackID := range session.tracks {
+			session.markPublished(trackID)
+		}
 		return session, nil
 	case <-session.ended:
 		err = session.Err()
@@ -105,11 +110,16 @@ func startSession(config Config) (*Session, error) {
 		machineConfig.URLs = append(machineConfig.URLs, strings.TrimSuffix(url, "/"))
 	}
 	for _, track := range config.Tracks {
-		if err := session.addTrack(track); err != nil {
+		// addTrack exposes the session to a mute through another one.
+		session.mutex.Lock()
+		err := session.addTrack(track)
+		description := track.describe()
+		session.mutex.Unlock()
+		if err != nil {
 			session.releaseTracks(config.Tracks)
 			return nil, err
 		}
-		machineConfig.Join.Tracks = append(machineConfig.Join.Tracks, track.describe())
+		machineConfig.Join.Tracks = append(machineConfig.Join.Tracks, description)
 		machineConfig.LayerCounts[track.id] = track.config.LayerCount
 	}
 	go newDriver(session, certificate).run(clientstate.New(machineConfig))

@@ -57,9 +57,14 @@ type LocalTrack struct {
 	muted, mutedByModerator, unpublished atomic.Bool
 	layers                               []localLayer
 
+	// claimMutex orders a mute of a track that is in no session with addTrack. No other mutex is acquired under it.
+	claimMutex sync.Mutex
+
 	// The session's mutex guards these. completedMuted is the state after the SetMuted calls that have an outcome.
 	completedMuted bool
 	lastMuteCall   *Call
+	// isPublished is set when the track's Join returns or its Publish succeeds.
+	isPublished bool
 }
 
 // localTracks maps the id of each reachable LocalTrack to its weak.Pointer. SetMuted takes an id, and is the only
@@ -121,16 +126,25 @@ func (t *LocalTrack) describe() protocol.Track {
 	return protocol.Track{ID: t.id, Kind: t.config.Kind, Muted: t.muted.Load()}
 }
 
-// addTrack and removeTrack require s.mutex once the session has started.
+// addTrack and removeTrack require s.mutex.
 func (s *Session) addTrack(track *LocalTrack) error {
 	if err := errors.Join(track.describe().Validate(), track.config.validateLayerCount()); err != nil {
 		return err
 	}
+	track.claimMutex.Lock()
+	defer track.claimMutex.Unlock()
 	if !track.session.CompareAndSwap(nil, s) {
 		return fmt.Errorf("track %s has been published before; create a new LocalTrack", track.id)
 	}
 	s.tracks[track.id], track.completedMuted, track.lastMuteCall = track, track.muted.Load(), nil
 	return nil
+}
+
+// markPublished requires s.mutex.
+func (s *Session) markPublished(trackID string) {
+	if track := s.tracks[trackID]; track != nil {
+		track.isPublished = true
+	}
 }
 
 func (s *Session) removeTrack(trackID string) {
@@ -152,24 +166,31 @@ func (s *Session) releaseRejectedTrack(trackID string) {
 		isMuted = isMuted || call.request.Action == protocol.ActionMute && call.request.TrackID == trackID
 	}
 	track.muted.Store(isMuted)
-	delete(s.tracks, trackID)
-	track.session.Store(nil)
-	track.resetLayers()
+	s.releaseTrack(track)
 }
 
-// muteExternalTrack mutes a track that is not in s.tracks, if it is in no session. If s has stopped and another session
-// has the track, as during the next Join, it returns that one, which must mute it. It requires s.mutex.
-func (s *Session) muteExternalTrack(trackID string) (successor *Session) {
+// releaseTrack keeps only the user's mute, and resets the track before another session can add it. It requires s.mutex.
+func (s *Session) releaseTrack(track *LocalTrack) {
+	delete(s.tracks, track.id)
+	track.mutedByModerator.Store(false)
+	track.unpublished.Store(false)
+	track.resetLayers()
+	track.session.Store(nil)
+}
+
+// muteExternalTrack mutes a track that is not in s.tracks. If another session has the track, it returns that
+// one instead. It requires s.mutex.
+func (s *Session) muteExternalTrack(trackID string) (owner *Session) {
 	track := findLocalTrack(trackID)
 	if track == nil {
 		return nil
 	}
-	switch owner := track.session.Load(); {
-	case owner == nil:
-		track.muted.Store(true)
-	case owner != s && s.isStopped():
+	track.claimMutex.Lock()
+	defer track.claimMutex.Unlock()
+	if owner = track.session.Load(); owner != nil && owner != s {
 		return owner
 	}
+	track.muted.Store(true)
 	return nil
 }
 
@@ -193,8 +214,12 @@ func (s *Session) setModeratorMute(trackID string, muted bool) {
 
 // releaseTracks lets another Join use the tracks of one that failed.
 func (s *Session) releaseTracks(tracks []*LocalTrack) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for _, track := range tracks {
-		track.session.CompareAndSwap(s, nil)
+		if track.session.Load() == s {
+			s.releaseTrack(track)
+		}
 	}
 }
 

@@ -1,0 +1,85 @@
+package client
+
+import (
+	"context"
+	"net"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/platform/mailbox"
+	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+func newOfflineSession() *Session {
+	session := &Session{inbox: mailbox.New[clientstate.Input](), tracks: map[string]*LocalTrack{}, calls: map[*Call]bool{}}
+	session.route.Store(&route{})
+	return session
+}
+
+// runFailingJoin calls onDial during a Join with track, and then cancels the Join.
+func runFailingJoin(t *testing.T, track *LocalTrack, onDial func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	onFirstDial := sync.OnceFunc(onDial)
+	_, err := Join(ctx, Config{URLs: []string{"ws://127.0.0.1:1"}, Token: "token", Tracks: []*LocalTrack{track},
+		Dial: func(context.Context, string, string) (net.Conn, error) {
+			onFirstDial()
+			cancel()
+			return nil, net.ErrClosed
+		}})
+	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestMuteThroughALiveSessionHoldsDuringTheNextJoin(t *testing.T) {
+	track := NewLocalTrack(TrackConfig{Kind: protocol.KindAudio})
+	runFailingJoin(t, track, func() { newOfflineSession().SetMuted(track.id, true) })
+	require.True(t, track.describe().Muted)
+}
+
+// This test relies on the race detector.
+func TestMuteIsSafeWhileJoinAddsTheTrack(t *testing.T) {
+	ended := newOfflineSession()
+	ended.markEnded(ErrClosed)
+	for range 20 {
+		track := NewLocalTrack(TrackConfig{Kind: protocol.KindAudio})
+		var group sync.WaitGroup
+		hasDialed := make(chan struct{})
+		group.Go(func() {
+			for {
+				ended.SetMuted(track.id, true)
+				select {
+				case <-hasDialed:
+					return
+				default:
+				}
+			}
+		})
+		runFailingJoin(t, track, func() { close(hasDialed) })
+		group.Wait()
+		require.True(t, track.describe().Muted)
+	}
+}
+
+func TestFailedJoinResetsItsTracks(t *testing.T) {
+	track := NewLocalTrack(TrackConfig{Kind: protocol.KindVideo, LayerCount: 2})
+	var failed *Session
+	applyRestrictions := func() {
+		failed.setModeratorMute(track.id, true)
+		failed.applyLayerDemand(clientstate.LayerDemandChanged{TrackID: track.id, LayerCount: 1})
+	}
+	runFailingJoin(t, track, func() {
+		failed = track.session.Load()
+		applyRestrictions()
+		failed.Unpublish(track.id)
+	})
+	assert.False(t, track.unpublished.Load())
+	assert.Nil(t, track.session.Load())
+	assert.False(t, track.mutedByModerator.Load())
+	assert.False(t, track.layers[1].isStopped.Load())
+	applyRestrictions()
+	assert.False(t, track.isWithheld(&track.layers[1]), "the leave in the background must not affect a released track")
+}
