@@ -18,3 +18,8 @@ func TestKnownIssueShortEarlierPauseDelaysAPlannedMove(t *testing.T) {
 	_, milliseconds := playPlannedMove(t, []frameArrival{{0, 1, 0}, {40, 1, 2}, {80, 2, 4}}, getPictureID)
 	require.Equal(t, []int{0, 40, 330}, milliseconds)
 }
+
+// The previous node's late frames have used the timestamps that the next node's keyframe would get by its arrival.
+func TestKnownIssueVideoOfAnotherClockLeadsAfterAMoveToAFasterPath(t *testing.T) {
+	require.Equal(t, []int{0, 90, 50, 10, 0}, measureVideoLeads(t, []int{130, 0, 0, 0, 0}))
+}

@@ -189,3 +189,39 @@ func TestPlannedMoveToAFasterPathKeepsTheLateFrames(t *testing.T) {
 		})
 	}
 }
+
+// measureVideoLeads plays 1 s of video from each of several nodes, whose paths have delays and whose RTP clocks differ.
+// It returns, for each node, the output timestamp minus the arrival time of its last frame, relative to the first node.
+func measureVideoLeads(t *testing.T, delayMilliseconds []int) (leadMilliseconds []int) {
+	synctest.Test(t, func(t *testing.T) {
+		const framesPerNode = 25
+		var timestamps []uint32
+		s := &Session{config: Config{OnPacket: func(packet Packet) { timestamps = append(timestamps, packet.RTP.Timestamp) }}}
+		s.route.Store(&route{})
+		s.remoteTracks.addStreams([]table.Stream{{TrackID: "track", Video: true}})
+		for index := range framesPerNode * len(delayMilliseconds) {
+			nodeIndex := index / framesPerNode
+			packet := &rtp.Packet{Payload: []byte{0x10, byte(min(index%framesPerNode, 1)), 0, 0}, Header: rtp.Header{
+				SequenceNumber: uint16(index % framesPerNode), Timestamp: uint32(3600*index + nodeIndex<<27), Marker: true,
+			}}
+			time.AfterFunc(time.Duration(40*index+delayMilliseconds[nodeIndex])*time.Millisecond, func() {
+				s.remoteTracks.recordPlannedMove()
+				s.acceptPacket(uint64(nodeIndex+1), Packet{TrackID: "track", RTP: packet})
+			})
+		}
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		require.Len(t, timestamps, framesPerNode*len(delayMilliseconds))
+		require.IsIncreasing(t, timestamps)
+		for nodeIndex, delay := range delayMilliseconds {
+			index := (nodeIndex+1)*framesPerNode - 1
+			leadMilliseconds = append(leadMilliseconds, int(timestamps[index]+45)/90-40*index-delay+delayMilliseconds[0])
+		}
+	})
+	return leadMilliseconds
+}
+
+func TestMovesToFasterPathsDoNotAccumulateAVideoLead(t *testing.T) {
+	leads := measureVideoLeads(t, []int{130, 0, 60, 130, 0, 60, 130, 0, 60, 130})
+	require.Zero(t, leads[len(leads)-1], "leads are %v ms", leads)
+}

@@ -10,6 +10,6 @@
 
 **Fix.** If two sources' timestamps are not comparable, the next node's video waits until the previous node has begun no frame for three frame intervals, or for 250 ms.
 
-**Cost.** In such a move the picture can pause for that long. A frame that is later still is dropped. Frames that a publisher sends on both links are delivered twice.
+**Cost.** In such a move the picture can pause for that long. A frame that is later still is dropped. Frames that a publisher sends on both links are delivered twice. The video's timestamps [lead the audio's](bug-video-lead-after-a-faster-path.md) afterward.
 
 **Test.** `TestPlannedMoveToAFasterPathKeepsTheLateFrames`.

@@ -62,6 +62,8 @@ type source struct {
 	firstIndex int64
 	// timestampOffset applies from highestIndex on, and lastTimestamp is that packet's output timestamp.
 	timestampOffset, lastTimestamp uint32
+	// leadTicks is how far timestampOffset puts the output ahead of the arrival times. The next new offset subtracts it.
+	leadTicks float64
 	// endTimestamp is the first output timestamp of the source that replaced this one at replacedAt.
 	endTimestamp uint32
 	replacedAt   time.Time
@@ -173,25 +175,30 @@ func (s *Splicer) addSource(now time.Time, transportID uint64, first *rtp.Header
 		return added
 	}
 	// Nodes usually forward the publisher's timestamps unchanged.
-	added.timestampOffset = s.getCurrentSource().timestampOffset
+	added.timestampOffset, added.leadTicks = s.getCurrentSource().timestampOffset, s.getCurrentSource().leadTicks
 	s.switchSource(now, added, first.Timestamp)
 	return added
 }
 
 // switchSource makes next the current source. It keeps the timestamp offset of next if that continues the
-// output. Otherwise firstTimestamp follows the output's last timestamp by the time between them.
+// output. Otherwise firstTimestamp follows the output's last timestamp by the time between them, less the current
+// source's leadTicks. That time is negative for a packet that was held while the current source delivered.
 func (s *Splicer) switchSource(now time.Time, next *source, firstTimestamp uint32) {
-	elapsedTicks := min(max(now.Sub(s.arrivedAt).Seconds()*s.clockRate, 1), maxTimestampStep)
+	previous, elapsedTicks := s.getCurrentSource(), now.Sub(s.arrivedAt).Seconds()*s.clockRate
+	maxDifferenceTicks := maxDelayDifference.Seconds() * s.clockRate
 	step := float64(int32(firstTimestamp + next.timestampOffset - s.timestamp))
-	if step <= 0 || math.Abs(step-elapsedTicks) > maxDelayDifference.Seconds()*s.clockRate {
-		next.timestampOffset = s.timestamp + uint32(elapsedTicks) - firstTimestamp
+	if step <= 0 || math.Abs(step-clampStep(elapsedTicks)) > maxDifferenceTicks {
+		targetStep := elapsedTicks - previous.leadTicks
+		next.timestampOffset = s.timestamp + uint32(clampStep(targetStep)) - firstTimestamp
+		next.leadTicks = min(max(-targetStep, 0), maxDifferenceTicks)
 	}
 	s.timestamp, s.arrivedAt = firstTimestamp+next.timestampOffset, now
-	previous := s.getCurrentSource()
 	next.isStale = false
 	previous.endTimestamp, previous.replacedAt = s.timestamp, now
 	s.sources = append(s.sources[max(len(s.sources)+1-maxSourceCount, 0):], next)
 }
+
+func clampStep(ticks float64) float64 { return min(max(ticks, 1), maxTimestampStep) }
 
 // skipPacket gives no number to the packet with header, or to any earlier one.
 func (s *source) skipPacket(header *rtp.Header) {
