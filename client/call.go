@@ -75,12 +75,12 @@ func (s *Session) Unpublish(trackID string) *Call {
 // leaves the device, whether or not the session is connected. An unmute also lifts a moderator's mute, but
 // only one whose event has arrived; otherwise it is rejected with protocol.CodeMutedByModerator.
 //
-// Until a LocalTrack is published, that is, until its Join returns or its Publish succeeds, a mute through any other
-// session fails, but mutes the track. After that, only the track's own session can mute it.
+// A mute through another session than the track's fails, but mutes the track, unless another identity has published
+// it. A track is published once its Join returns or its Publish succeeds.
 func (s *Session) SetMuted(trackID string, muted bool) *Call {
 	call, owner := s.submitMute(trackID, muted)
 	for owner != nil {
-		owner = owner.muteUnpublishedTrack(trackID)
+		owner = owner.applyForwardedMute(trackID, s.getIdentity())
 	}
 	return call
 }
@@ -95,15 +95,22 @@ func (s *Session) submitMute(trackID string, muted bool) (_ *Call, owner *Sessio
 	return s.submitMuteLocked(trackID, muted), owner
 }
 
-// muteUnpublishedTrack applies another session's mute. If s has released the track, it returns the result of muteExternalTrack.
-func (s *Session) muteUnpublishedTrack(trackID string) (owner *Session) {
+func (s *Session) getIdentity() string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.identity
+}
+
+// applyForwardedMute applies the mute of another session, which has callerIdentity. If s has released the track, it
+// returns the result of muteExternalTrack.
+func (s *Session) applyForwardedMute(trackID, callerIdentity string) (owner *Session) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	track := s.tracks[trackID]
 	if track == nil {
 		return s.muteExternalTrack(trackID)
 	}
-	if !track.isPublished {
+	if !track.isPublished || callerIdentity == s.identity {
 		s.submitMuteLocked(trackID, true)
 	}
 	return nil

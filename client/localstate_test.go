@@ -179,8 +179,11 @@ func TestMuteAppliesToATrackOutsideTheSession(t *testing.T) {
 	require.NotNil(t, next.camera.lastMuteCall, "the room must learn of the mute")
 }
 
-func TestMuteOfAnotherSessionsPublishedTrackHasNoEffect(t *testing.T) {
+func TestMuteOfAnotherUsersPublishedTrackHasNoEffect(t *testing.T) {
 	first, second := newLoopback(t, func() {}), newLoopback(t, func() {})
+	second.mutex.Lock()
+	second.identity = "tutor"
+	second.mutex.Unlock()
 	second.completeCall(&Call{request: protocol.Request{Action: protocol.ActionPublish, Track: new(second.camera.describe())}, done: make(chan struct{})}, protocol.Outcome{})
 	first.SetMuted(second.camera.id, true)
 	require.False(t, second.camera.describe().Muted)

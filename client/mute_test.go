@@ -40,6 +40,17 @@ func TestMuteThroughALiveSessionHoldsDuringTheNextJoin(t *testing.T) {
 	require.True(t, track.describe().Muted)
 }
 
+// A mute that begins during the next Join or Publish can take effect after it.
+func TestMuteThroughTheUsersPreviousSessionReachesAPublishedTrack(t *testing.T) {
+	previous, next := newOfflineSession(), newOfflineSession()
+	previous.identity, next.identity = "alice", "alice"
+	track := NewLocalTrack(TrackConfig{Kind: protocol.KindAudio})
+	next.completeCall(next.Publish(track), protocol.Outcome{})
+	previous.SetMuted(track.id, true)
+	require.True(t, track.describe().Muted)
+	require.NotNil(t, track.lastMuteCall, "the room must learn of the mute")
+}
+
 // This test relies on the race detector.
 func TestMuteIsSafeWhileJoinAddsTheTrack(t *testing.T) {
 	ended := newOfflineSession()

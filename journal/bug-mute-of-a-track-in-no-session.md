@@ -8,8 +8,8 @@
 
 **Options.** Remembering each muted id in the session would not reach the next session.
 
-**Fix.** The process keeps a weak reference to each `LocalTrack`, through which `SetMuted` mutes one that is in no session. A session passes a mute on to the one that has the track, [until the track is published](bug-mute-forwarded-on-the-wrong-condition.md).
+**Fix.** The process keeps a weak reference to each `LocalTrack`, through which `SetMuted` mutes one that is in no session. A session passes a mute on to the one that has the track, [unless another identity has published it](bug-mute-forwarded-on-the-wrong-condition.md).
 
 **Cost.** One map entry for each `LocalTrack`, until it is garbage collected. An unmute before the publish still has no effect.
 
-**Tests.** `TestMuteAppliesToATrackOutsideTheSession`, `TestMuteOfAnotherSessionsPublishedTrackHasNoEffect`.
+**Tests.** `TestMuteAppliesToATrackOutsideTheSession`, `TestMuteOfAnotherUsersPublishedTrackHasNoEffect`.
