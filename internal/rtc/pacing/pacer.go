@@ -26,7 +26,7 @@ const (
 	maxQueuedCount = 1024
 	// maxSpareCount bounds the entries that are kept for reuse.
 	maxSpareCount = 256
-	// A keyframe replaces the packets before it if its stream's queue is maxBacklogAge old.
+	// A keyframe replaces the packets before it if its stream's queue is maxBacklogAge old, or its delta frames take as long to send.
 	maxBacklogAge = 200 * time.Millisecond
 	// A sent packet is kept for retentionTime if it is part of a keyframe or has waited maxBacklogAge, because it
 	// may outlast the source's cache or its segment. So is a retransmission, to recognize repeated NACKs.
@@ -95,7 +95,7 @@ func (p *Pacer) AddPacket(now time.Time, sender *rtpstream.Sender, packet rtpstr
 		p.streams = append(p.streams, s)
 	}
 	if packet.RandomAccess && packet.Index >= s.keyframeIndex {
-		if len(s.queued) > 0 && now.Sub(s.queued[0].changedAt) >= maxBacklogAge {
+		if p.hasBacklog(now, s) {
 			p.discardUnstarted(s, packet.Index)
 		}
 		s.hasKeyframe, s.keyframeIndex, s.keyframeTimestamp = true, packet.Index, packet.Timestamp
@@ -201,6 +201,21 @@ func (p *Pacer) queueEntry(s *stream, e *entry) {
 		p.stallTime, p.queuedAt = 0, e.changedAt
 	}
 	s.queued, p.queuedCount = insertEntry(s.queued, e), p.queuedCount+1
+}
+
+// hasBacklog reports whether a packet of s has waited maxBacklogAge, or its delta frames take that long even at the whole
+// bitrate. The first packet need not be the oldest, because a retransmission goes to the front.
+func (p *Pacer) hasBacklog(now time.Time, s *stream) bool {
+	byteCount := 0
+	for _, e := range s.queued {
+		if now.Sub(e.changedAt) >= maxBacklogAge {
+			return true
+		}
+		if !e.isKeyframe {
+			byteCount += len(e.packet.Payload) + datagramOverheadBytes
+		}
+	}
+	return p.bitrate > 0 && float64(8*byteCount) >= p.bitrate*maxBacklogAge.Seconds()
 }
 
 // discardUnstarted drops the packets of s below endIndex for good, unless their keyframe has started.

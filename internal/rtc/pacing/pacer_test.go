@@ -81,6 +81,28 @@ func TestKeyframeReplacesABacklogButNotAStartedKeyframe(t *testing.T) {
 	require.Equal(t, []uint64{28, 29, 40}, p.sent[0][28:])
 }
 
+func TestKeyframeReplacesARecentBacklogThatTakesLongToSend(t *testing.T) {
+	const packetCount = uint64(maxBacklogAge / packetDuration)
+	for queuedCount, expectedCount := range map[uint64]int{packetCount - 1: int(packetCount), packetCount + 1: 1} {
+		p := newTestPacer()
+		p.addFrame(0, 0, queuedCount, false)
+		p.addFrame(0, queuedCount, 1, true)
+		p.runFor(time.Second)
+		require.Len(t, p.sent[0], expectedCount)
+		require.Equal(t, queuedCount, p.sent[0][expectedCount-1])
+	}
+}
+
+func TestKeyframeReplacesAnOldBacklogBehindARetransmission(t *testing.T) {
+	p := newTestPacer()
+	p.addFrame(0, 1, 5, false)
+	p.now = p.now.Add(maxBacklogAge)
+	p.addFrame(0, 0, 1, false) // A retransmission.
+	p.addFrame(0, 6, 1, true)
+	p.runFor(time.Second)
+	require.Equal(t, []uint64{6}, p.sent[0])
+}
+
 func TestRepairPrecedesTheQueueAndIsSentOnce(t *testing.T) {
 	const roundTripTime, firstIndex = 50 * time.Millisecond, 65_530
 	p := newTestPacer()
