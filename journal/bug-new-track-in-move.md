@@ -1,6 +1,6 @@
 # A planned move interrupted a track that had just been published
 
-**Found by** the lead, in one of 100,000 simulator seeds (3095499): "lost a packet of track-0-2". It has not been reproduced on real processes.
+**Found by** a long run of the simulator, in one of 100,000 seeds (3095499): "lost a packet of track-0-2". It has not been reproduced on real processes.
 
 **Cause.** The target of a planned move defers its claim while any link is negotiating, but for at most 1 s. The owner went on committing publications, so some link was negotiating throughout that second.
 The last track was committed 0.36 s before the claim. A distant subscriber had answered the owner's offer and received the track, but its answer to the target was still on its way when the publisher switched.
