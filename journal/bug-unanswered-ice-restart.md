@@ -9,6 +9,6 @@ Without a standby the session expired, in 5 of 5 runs. With the SDK before that 
 
 **Fix.** 910d34d is reverted. The cost is that [a broken media flow recovers slowly](bug-broken-media-flow.md) again.
 
-**Not tried.** The node could answer checks for its previous credentials until one arrives with the new ones. By the code, the restart of a resume has the same window of one round trip. Nobody has run that case.
+**Not tried.** The node could answer checks for its previous credentials until one arrives with the new ones. [The restart of a resume](bug-ice-restart-drops-previous-credentials.md) has the same window of one round trip.
 
 **Test.** The known-issue test of web/test/unit/transport.test.js fails if a disconnected path restarts ICE.
