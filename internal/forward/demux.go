@@ -77,7 +77,7 @@ func (r *router) receiveSTUN(d *datagram) error {
 	if p == nil || p.isClosed {
 		return transport.ErrUnauthenticated
 	}
-	check, response, err := responder.AnswerRequest(p.entry.LocalPassword, d.source.AddrPort)
+	check, response, err := responder.AnswerRequest(p.getPassword(localUfrag), d.source.AddrPort)
 	if err != nil {
 		return err
 	}
@@ -93,4 +93,14 @@ func (r *router) receiveSTUN(d *datagram) error {
 	}
 	p.applyPathUpdate(d.source, update)
 	return nil
+}
+
+// getPassword returns the password of localUfrag, which is one of p's keys in router.peersByUfrag.
+func (p *peer) getPassword(localUfrag []byte) string {
+	for _, previous := range p.entry.PreviousCredentials {
+		if previous.Ufrag == string(localUfrag) {
+			return previous.Password
+		}
+	}
+	return p.entry.LocalPassword
 }

@@ -124,10 +124,14 @@ func (x *index) replaceUfrags(room *Room, previous, next []table.Transport) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	for i := range previous {
-		delete(x.byUfrag, previous[i].LocalUfrag)
+		for credentials := range previous[i].ListCredentials {
+			delete(x.byUfrag, credentials.Ufrag)
+		}
 	}
 	for i := range next {
-		x.byUfrag[next[i].LocalUfrag] = room
+		for credentials := range next[i].ListCredentials {
+			x.byUfrag[credentials.Ufrag] = room
+		}
 	}
 }
 

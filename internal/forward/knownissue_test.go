@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
-	"github.com/wovenleaf/rsfu/internal/rtc/sdp"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 	"github.com/wovenleaf/rsfu/internal/rtc/udp"
@@ -68,17 +67,4 @@ func TestKnownIssueColdResumeFloodsASmallLink(t *testing.T) {
 func TestKnownIssueQuickReturnKeepsAStoppedAudioClock(t *testing.T) {
 	const stoppedTicks = 2 * audioPacketTicks
 	require.EqualValues(t, stoppedTicks, forwardAfterPause(t, 800*time.Millisecond, 3, stoppedTicks).timestamp)
-}
-
-// A browser checks with the previous credentials until it has applied the answer to its ICE restart.
-func TestKnownIssueICERestartRefusesChecksBeforeItsAnswerIsApplied(t *testing.T) {
-	room := startRoom(t)
-	publisher, _ := room.startTrack(microphone)
-	request, err := transport.NewChecker(sdp.Endpoint{Ufrag: "restarted"}, publisher.getServerEndpoint(), 2).BuildRequest(time.Now())
-	require.NoError(t, err)
-	publisher.entry.LocalUfrag, publisher.entry.LocalPassword = "restarted", "new password"
-	room.applyEntries()
-	dropCount := room.engine.Stats().Drops.Unauthenticated
-	writeDatagram(t, room.dialWorker(), request)
-	room.waitForStats("the check is refused", func(s Stats) bool { return s.Drops.Unauthenticated > dropCount })
 }

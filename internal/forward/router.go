@@ -110,7 +110,10 @@ func (r *router) applyTable(next table.Table) {
 			p = newPeer(r)
 		}
 		delete(previousPeers, key)
-		r.peers[key], r.peersByUfrag[entry.LocalUfrag] = p, p
+		r.peers[key] = p
+		for credentials := range entry.ListCredentials {
+			r.peersByUfrag[credentials.Ufrag] = p
+		}
 		entry.Uplinks = p.bindings.resolveUplinks(entry.Uplinks)
 		p.applyEntry(entry)
 		for _, stream := range entry.Uplinks {

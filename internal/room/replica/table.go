@@ -38,7 +38,7 @@ func (r *Replica) buildTableEntry(session *session) *table.Transport {
 	entry := &table.Transport{
 		ID: uint64(session.transport.connection), Resumed: session.transport.resumed, Preferences: session.preferences,
 		LocalUfrag: local.Ufrag, LocalPassword: local.Password, RemoteUfrag: remote.Ufrag, RemoteFingerprint: remote.Fingerprint,
-		InheritedLimit: session.transport.inheritedLimit,
+		PreviousCredentials: negotiator.GetPreviousCredentials(), InheritedLimit: session.transport.inheritedLimit,
 	}
 	participant, _ := r.state.FindParticipant(session.identity)
 	for _, stream := range negotiator.Receiving() {

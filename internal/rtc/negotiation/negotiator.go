@@ -20,6 +20,8 @@ type Negotiator struct {
 	bundleTag          string
 	sending, receiving []table.Stream
 	local, remote      sdp.Endpoint
+	// previousCredentials are the local ones before the last ICE restarts, newest first.
+	previousCredentials []table.Credentials
 	// labels is keyed by stream name.
 	labels map[string]table.Label
 
@@ -52,6 +54,7 @@ func New(config Config) *Negotiator {
 func (n *Negotiator) Reset() {
 	fresh := New(n.config)
 	fresh.local, fresh.remote, fresh.sessionID, fresh.version = n.local, n.remote, n.sessionID, n.version
+	fresh.previousCredentials = n.previousCredentials
 	*n = *fresh
 }
 
@@ -133,6 +136,9 @@ func (n *Negotiator) Receiving() []table.Stream { return n.receiving }
 
 // Local returns this side's endpoint. Its credentials change when the peer restarts ICE.
 func (n *Negotiator) Local() sdp.Endpoint { return n.local }
+
+// GetPreviousCredentials returns a table.Transport.PreviousCredentials. The result is immutable.
+func (n *Negotiator) GetPreviousCredentials() []table.Credentials { return n.previousCredentials }
 
 // Remote returns the peer's endpoint, or false until an exchange has accepted a section.
 func (n *Negotiator) Remote() (sdp.Endpoint, bool) { return n.remote, n.remote.Fingerprint != "" }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/sdp"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
 )
 
 const (
@@ -14,6 +15,9 @@ const (
 	ufragLength = 16
 	// passwordLength gives 142 bits; RFC 8445 requires 128.
 	passwordLength = 24
+	// maxPreviousCredentialCount bounds the replaced credentials that stay valid. A browser checks with them until it has
+	// applied the answer to its ICE restart, and Chromium continues on a pair that they have made writable.
+	maxPreviousCredentialCount = 4
 )
 
 func (n *Negotiator) generateCredentials() {
@@ -78,6 +82,8 @@ func (n *Negotiator) applyTransport(operation Operation, remote sdp.Description,
 	n.remote = remote.Endpoint
 	credentialsChanged := previous.Ufrag != n.remote.Ufrag || previous.Password != n.remote.Password
 	if credentialsChanged && known && operation == RemoteOffer {
+		retained := n.previousCredentials[:min(len(n.previousCredentials), maxPreviousCredentialCount-1)]
+		n.previousCredentials = append([]table.Credentials{{Ufrag: n.local.Ufrag, Password: n.local.Password}}, retained...)
 		n.generateCredentials()
 	}
 	if credentialsChanged || !slices.Equal(previous.Candidates, n.remote.Candidates) {

@@ -31,7 +31,9 @@ type Transport struct {
 	// LocalUfrag is random, and therefore unique on the node.
 	LocalUfrag    string
 	LocalPassword string
-	RemoteUfrag   string
+	// PreviousCredentials are the local ones that ICE restarts have replaced. Checks may still use them.
+	PreviousCredentials []Credentials
+	RemoteUfrag         string
 	// RemoteFingerprint has the form of the SDP attribute: "sha-256 AB:CD:...".
 	RemoteFingerprint string
 	// Resumed tells that the client had its first downlinks at the room's previous owner and has
@@ -46,6 +48,23 @@ type Transport struct {
 	Preferences Preferences
 	// InheritedLimit replaces the limit on the downlinks whenever it changes.
 	InheritedLimit InheritedLimit
+}
+
+// Credentials are one side's ICE ufrag and password.
+type Credentials struct {
+	Ufrag, Password string
+}
+
+// ListCredentials yields the local credentials that authenticate a check, the current ones first.
+func (t *Transport) ListCredentials(yield func(Credentials) bool) {
+	if !yield(Credentials{Ufrag: t.LocalUfrag, Password: t.LocalPassword}) {
+		return
+	}
+	for _, credentials := range t.PreviousCredentials {
+		if !yield(credentials) {
+			return
+		}
+	}
 }
 
 // InheritedLimit is the limit on a client's link, in bits per second, that the owner of Epoch had at its handover.
