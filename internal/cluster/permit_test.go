@@ -94,3 +94,19 @@ func TestVoteCoversARoomWhoseClaimIsUnanswered(t *testing.T) {
 	f.advanceTime(500 * time.Millisecond)
 	require.Len(t, filterEffects[cluster.SendExchange](f)[0].Exchange.Ownerships, 1)
 }
+
+// The survivor cannot tell this from its own isolation behind a rejecting firewall, in which the others confirm a ban.
+func TestKnownIssueOnlySurvivorOfThreeStopsForwardingInAStoreOutage(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.createRooms(1)
+	f.exchangeOutcomes = map[store.Node]cluster.ProbeOutcome{peerA: cluster.ProbeCrashed, peerB: cluster.ProbeCrashed}
+	f.renewingPeers = nil
+	f.advanceTime(3 * time.Second)
+	require.True(t, f.hasPermit())
+	f.renewalsFail = true
+	f.advanceTime(2 * time.Second)
+	require.False(t, f.hasPermit())
+	f.renewalsFail = false
+	f.advanceTime(time.Second)
+	require.True(t, f.hasPermit())
+}
