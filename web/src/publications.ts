@@ -12,7 +12,7 @@ import {
 } from "./local-track.js";
 import { findLaterMute, isStateChosen, recordMute, recordTrackState } from "./mute-order.js";
 import type { Change } from "./protocol.js";
-import { isDeviceKind, loadMute, saveMute } from "./saved-mute.js";
+import { getSavedMuteCount, isDeviceKind, loadMute, saveMute } from "./saved-mute.js";
 
 export interface PublicationEvents {
   /** A local track was unpublished: by the application, a moderator or a node, or because its source ended. */
@@ -62,6 +62,8 @@ export class Publications {
 
   /** Adds a track without a request, because the join carries it. */
   addTrack(track: LocalTrack): void {
+    // An earlier session may have ended before it saw the end of a moderator's mute.
+    if (!track.muted) setModeratorMute(track, false);
     this.#tracks.set(track.id, track);
     this.#usedTrackIds.add(track.id);
     sessionKeysBySource.set(track.source, this.#sessionKey);
@@ -162,11 +164,13 @@ export class Publications {
     recordTrackState(track, true);
     recordUnmuteRequest(track);
     this.#setEnabled(track, true);
+    const muteCount = getSavedMuteCount(track.kind);
     const isLatestChoice = (): boolean => this.#pendingUnmutes.get(track) === unmute;
     try {
       await outcome;
       unmute.restored.isEnabled = true;
-      if (isLatestChoice() && this.#pendingUnmutes.delete(track) && !findLaterMute(track)) this.#saveChoice(track);
+      const hasLaterMute = getSavedMuteCount(track.kind) > muteCount;
+      if (isLatestChoice() && this.#pendingUnmutes.delete(track) && !hasLaterMute) this.#saveChoice(track);
     } catch (error) {
       if (isLatestChoice()) this.#revertUnmute(track);
       throw error;

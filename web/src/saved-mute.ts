@@ -9,10 +9,17 @@ const STORAGE_KEYS: Partial<Record<TrackKind, string>> = { audio: "rsfu.muted.au
 
 /** The choices that `sessionStorage` refused, as it does in a frame whose cookies are blocked. */
 const unsavedMutes = new Map<TrackKind, boolean>();
+const muteCounts = new Map<TrackKind, number>();
+
+/** Returns how often this page has saved a mute of `kind`. */
+export function getSavedMuteCount(kind: TrackKind): number {
+  return muteCounts.get(kind) ?? 0;
+}
 
 export function saveMute(kind: TrackKind, muted: boolean): void {
   const key = STORAGE_KEYS[kind];
   if (!key) return;
+  if (muted) muteCounts.set(kind, getSavedMuteCount(kind) + 1);
   try {
     // Both values have one length, so that a mute cannot exceed the quota when it overwrites an unmute.
     sessionStorage.setItem(key, muted ? "1" : "0");

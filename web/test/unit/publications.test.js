@@ -185,3 +185,29 @@ for (const [name, endUnmute] of Object.entries({
     assert.deepEqual([track.muted, publications.sources.size], [true, 0]);
   });
 }
+
+for (const [name, muteNextTrack] of Object.entries({
+  "the option of a new track": () => createMicrophone({ muted: true }),
+  "a disabled source in the next session": () => createPublications(new LocalTrack({ kind: "audio", enabled: false })),
+})) {
+  test(`an unmute that is saved after leave keeps a later mute by ${name}`, async (t) => {
+    const track = createMicrophone({ muted: true });
+    const publications = createPublications(track);
+    const unmute = publications.unmuteTrack(track);
+    publications.removeAllTracks();
+    muteNextTrack();
+    await Promise.all([publications.changes[0].resolve(), unmute]);
+    assert.equal(await isMutedAfterReload(t), true);
+  });
+}
+
+for (const unmutes of [false, true]) {
+  test(`the next session sends a track that a moderator had muted only if it appears unmuted: ${unmutes}`, () => {
+    const track = createMicrophone();
+    const publications = createPublications(track);
+    publications.applyModeratorMute(track.id, true);
+    if (unmutes) publications.unmuteTrack(track);
+    publications.removeAllTracks();
+    assert.deepEqual([track.muted, createPublications(track).sources.size], [!unmutes, Number(unmutes)]);
+  });
+}

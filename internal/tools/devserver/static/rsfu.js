@@ -36,9 +36,14 @@ function generateRandomId(byteCount) {
 // src/saved-mute.ts
 var STORAGE_KEYS = { audio: "rsfu.muted.audio", video: "rsfu.muted.video" };
 var unsavedMutes = /* @__PURE__ */ new Map();
+var muteCounts = /* @__PURE__ */ new Map();
+function getSavedMuteCount(kind) {
+  return muteCounts.get(kind) ?? 0;
+}
 function saveMute(kind, muted) {
   const key = STORAGE_KEYS[kind];
   if (!key) return;
+  if (muted) muteCounts.set(kind, getSavedMuteCount(kind) + 1);
   try {
     sessionStorage.setItem(key, muted ? "1" : "0");
     unsavedMutes.delete(kind);
@@ -2135,6 +2140,7 @@ var Publications = class {
   }
   /** Adds a track without a request, because the join carries it. */
   addTrack(track) {
+    if (!track.muted) setModeratorMute(track, false);
     this.#tracks.set(track.id, track);
     this.#usedTrackIds.add(track.id);
     sessionKeysBySource.set(track.source, this.#sessionKey);
@@ -2223,11 +2229,13 @@ var Publications = class {
     recordTrackState(track, true);
     recordUnmuteRequest(track);
     this.#setEnabled(track, true);
+    const muteCount = getSavedMuteCount(track.kind);
     const isLatestChoice = () => this.#pendingUnmutes.get(track) === unmute;
     try {
       await outcome;
       unmute.restored.isEnabled = true;
-      if (isLatestChoice() && this.#pendingUnmutes.delete(track) && !findLaterMute(track)) this.#saveChoice(track);
+      const hasLaterMute = getSavedMuteCount(track.kind) > muteCount;
+      if (isLatestChoice() && this.#pendingUnmutes.delete(track) && !hasLaterMute) this.#saveChoice(track);
     } catch (error) {
       if (isLatestChoice()) this.#revertUnmute(track);
       throw error;
