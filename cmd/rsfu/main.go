@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"strconv"
 	"syscall"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 
@@ -67,6 +68,12 @@ func printHelp(options kong.HelpOptions, parsed *kong.Context) error {
 }
 
 func runCommand(arguments []string) error {
+	for _, argument := range arguments {
+		// The parser would replace the invalid bytes, which gives another name.
+		if !utf8.ValidString(argument) {
+			return fmt.Errorf("argument %q is not valid UTF-8", argument)
+		}
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	parser := kong.Must(&commandLine{},

@@ -44,3 +44,8 @@ func TestStoreStatusOfAnotherPortNamesThePeerPort(t *testing.T) {
 	defer server.Close()
 	require.ErrorContains(t, runCommand([]string{"store-status", server.Listener.Addr().String()}), "--peer-listen")
 }
+
+func TestArgumentThatIsNotUTF8IsRefused(t *testing.T) {
+	err := runCommand([]string{"token", "--room=algebra", "--identity", "Jos\xe9"})
+	require.ErrorContains(t, err, `argument "Jos\xe9" is not valid UTF-8`)
+}
