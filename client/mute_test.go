@@ -3,8 +3,11 @@ package client
 import (
 	"context"
 	"net"
+	"runtime/pprof"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -73,6 +76,51 @@ func TestMuteIsSafeWhileJoinAddsTheTrack(t *testing.T) {
 		group.Wait()
 		require.True(t, track.describe().Muted)
 	}
+}
+
+// interleaveWithClaim runs call while a competitor holds track.claimMutex. It runs finishClaim, the rest of the
+// competitor's step, once call waits for a mutex in the method methodName of Session, or has returned without waiting.
+func interleaveWithClaim(t *testing.T, track *LocalTrack, methodName string, call, finishClaim func()) {
+	returned := make(chan struct{})
+	track.claimMutex.Lock()
+	go func() {
+		call()
+		close(returned)
+	}()
+	require.Eventually(t, func() bool {
+		var dump strings.Builder
+		_ = pprof.Lookup("goroutine").WriteTo(&dump, 2)
+		for stack := range strings.SplitSeq(dump.String(), "\n\n") {
+			if strings.Contains(stack, "[sync.Mutex.Lock") && strings.Contains(stack, "(*Session)."+methodName) {
+				return true
+			}
+		}
+		select {
+		case <-returned:
+			return true
+		default:
+			return false
+		}
+	}, time.Minute, time.Millisecond)
+	finishClaim()
+	track.claimMutex.Unlock()
+	<-returned
+}
+
+func TestPublishAnnouncesAConcurrentMute(t *testing.T) {
+	next, track := newOfflineSession(), NewLocalTrack(TrackConfig{Kind: protocol.KindAudio})
+	var publish *Call
+	interleaveWithClaim(t, track, "addTrack", func() { publish = next.Publish(track) }, func() { track.muted.Store(true) })
+	require.True(t, publish.request.Track.Muted)
+}
+
+func TestMuteFollowsAConcurrentPublish(t *testing.T) {
+	next, track := newOfflineSession(), NewLocalTrack(TrackConfig{Kind: protocol.KindAudio})
+	interleaveWithClaim(t, track, "muteExternalTrack", func() { newOfflineSession().SetMuted(track.id, true) }, func() {
+		track.session.Store(next)
+		next.tracks[track.id] = track
+	})
+	require.NotNil(t, track.lastMuteCall, "the room must learn of the mute")
 }
 
 func TestFailedJoinResetsItsTracks(t *testing.T) {

@@ -10,4 +10,4 @@
 
 **Cost.** One mutex for each track, which no packet takes.
 
-**Test.** `TestMuteIsSafeWhileJoinAddsTheTrack`, under the race detector. The race with `Publish` has no deterministic test.
+**Tests.** `TestMuteIsSafeWhileJoinAddsTheTrack`, under the race detector. `TestPublishAnnouncesAConcurrentMute` and `TestMuteFollowsAConcurrentPublish` force both orders of the race with `Publish`: each holds the track's mutex in place of one side, while the other side runs.
