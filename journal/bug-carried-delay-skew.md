@@ -12,6 +12,8 @@ Subtracting the measured lag would do so twice while a jitter buffer still drain
 **Fix.** The SDK compares the `estimatedPlayoutTimestamp` of both tracks. It drops the carried delay if the track lags by over half of it, so the skew cannot grow by that.
 In one run each, the skew was within 120 ms after 4 s instead of 13 s, and video then waited 45 ms instead of 410 ms. A skew that persisted kept its delay.
 
+**Cost.** No further statistics are read. Once dropped, the delay does not return, so if a sample wrongly shows a lag, Chromium needs about 12 s to restore 400 ms. A browser without `estimatedPlayoutTimestamp` keeps the delay for 2 minutes, as before.
+
 **What remains.** The new receivers have no such timestamps until they have had sender reports, so nothing can tell the two cases apart before that. That took 3 s, and 6 s on an overloaded machine.
 
 **Tests.** web/test/unit/playout-delay.test.js, whose known-issue test shows what remains.
