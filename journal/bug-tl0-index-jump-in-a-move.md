@@ -1,13 +1,18 @@
-# The TL0 index can be off by one after a move (open)
+# The TL0 index was off by one after a move
 
 **Found by** a fixer of the Go SDK, in random runs with overlapping moves and a strict VP8 checker.
 
 **Symptom.** At a Go subscriber, the keyframe of a simulcast camera after a move had the next picture id, but a TL0 index that was off by one: 4 times in 446 episodes. No frame was missing.
 
-**Cause.** If the picture ids of two sources agree, `RewritePacket` keeps the previous source's whole shift, although their TL0 indexes may differ. This was read, and fits the traces.
+**Cause.** If the picture ids of two sources agreed, `RewritePacket` kept the previous source's whole shift, although their TL0 indexes may differ.
 
-**Options.** Using the computed TL0 shift is right only if the first packet is of the base temporal layer, so it needs that condition. It was not tried.
+**Options.** The computed TL0 shift is right only if the first packet is of the base temporal layer, and no frame is skipped.
 
-**Unexplained.** The same runs had 20 picture id steps of 2 at a keyframe, most of them on a static screen. In 2, a camera frame was absent before a keyframe of the same node. The frame may have gone to a node that the room left at once. No test shows this.
+**Fix.** Under those conditions, the splicer uses the computed shift.
 
-**Test.** `TestKnownIssueTL0IndexJumpsIfOnlyThePictureIDsAgree`.
+**Cost.** None known.
+
+**What remains.** If the picture id [appears to skip frames](bug-pause-taken-for-late-frames.md), the TL0 index skips with it.
+The same runs also lacked two camera frames before a keyframe, and another had a jump of the picture id by 48. [Quick returns](bug-quick-return-loses-a-frame.md) and [their held packets](bug-held-packets-outlast-a-return.md) reproduce both symptoms; the original runs were not traced.
+
+**Test.** `TestTL0IndexContinuesIfOnlyThePictureIDsAgree`.

@@ -22,12 +22,3 @@ func TestKnownIssueShortStallOfTheOwnerLosesItsBacklog(t *testing.T) {
 	require.True(t, splicer.IsLate(time.UnixMilli(20*lastFrame), 1, backlog))
 	require.True(t, splicer.DropIfStale(1, backlog))
 }
-
-// Two nodes agree on the picture ids but not on the TL0 indexes. The second keyframe should have the TL0 index 1.
-func TestKnownIssueTL0IndexJumpsIfOnlyThePictureIDsAgree(t *testing.T) {
-	splicer := splice.New(true)
-	splicer.RewritePacket(time.UnixMilli(0), 1, &rtp.Packet{Payload: []byte{0x90, 0xc0, 0x80, 0, 0, 0}})
-	packet := rtp.Packet{Header: rtp.Header{Timestamp: 3600}, Payload: []byte{0x90, 0xc0, 0x80, 1, 2, 0}}
-	splicer.RewritePacket(time.UnixMilli(40), 2, &packet)
-	require.Equal(t, []byte{0x90, 0xc0, 0x80, 1, 2, 0}, packet.Payload)
-}

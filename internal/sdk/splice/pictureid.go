@@ -32,7 +32,9 @@ func (s *Splicer) RewritePacket(now time.Time, transportID uint64, packet *rtp.P
 		if previous := s.frameSource; previous != nil && previous != source {
 			source.shift = descriptor.ComputeShiftAfter(s.frameNumbers)
 			skippedCount := (previous.shift.PictureID - source.shift.PictureID) & pictureIDMask
-			if skippedCount <= maxSkippedFrames && canSpanFrames(packet.Timestamp-previousTimestamp, skippedCount) {
+			// The next frame of the base layer has the next TL0 index, even if the sources agree only on the picture ids.
+			isNextBaseFrame := skippedCount == 0 && descriptor.TemporalLayer == 0
+			if !isNextBaseFrame && skippedCount <= maxSkippedFrames && canSpanFrames(packet.Timestamp-previousTimestamp, skippedCount) {
 				source.shift = previous.shift
 			}
 		}

@@ -33,3 +33,17 @@ func TestPictureIDSkipsOnlyAsManyFramesAsTheTimestampsAllow(t *testing.T) {
 		require.Equal(t, expectedID, packet.Payload[3])
 	}
 }
+
+func TestTL0IndexContinuesIfOnlyThePictureIDsAgree(t *testing.T) {
+	for name, test := range map[string]struct{ pictureID, temporalLayer, tl0Index, expectedIndex byte }{
+		"the next frame of the base layer":  {1, 0, 2, 1},
+		"the next frame of an upper layer":  {1, 1, 0, 0},
+		"a frame that follows skipped ones": {5, 0, 2, 2},
+	} {
+		splicer := splice.New(true)
+		splicer.RewritePacket(time.UnixMilli(0), 1, &rtp.Packet{Payload: []byte{0x90, 0xe0, 0x80, 0, 0, 0, 0}})
+		packet := rtp.Packet{Header: rtp.Header{Timestamp: 3600}, Payload: []byte{0x90, 0xe0, 0x80, test.pictureID, test.tl0Index, test.temporalLayer << 6, 0}}
+		splicer.RewritePacket(time.UnixMilli(40), 2, &packet)
+		require.Equal(t, []byte{test.pictureID, test.expectedIndex}, packet.Payload[3:5], name)
+	}
+}
