@@ -79,6 +79,7 @@ func (d *driver) executeMediaEffect(effect clientstate.Effect) {
 		d.publishRoute()
 	case clientstate.MovePlanned:
 		d.session.remoteTracks.recordPlannedMove()
+		d.session.remoteTracks.expectReturns(d.selection.PrimaryID)
 	case clientstate.RebindTransport:
 		for _, open := range d.transports {
 			open.Rebind()

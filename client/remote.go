@@ -167,6 +167,16 @@ func (r *remoteTracks) recordPlannedMove() {
 	r.plannedMoveEndsAt, r.isOwnerSuspected = time.Now().Add(maxPlannedMoveDuration), false
 }
 
+func (r *remoteTracks) expectReturns(ownerTransportID uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, track := range r.tracks {
+		if track.splicer != nil {
+			track.splicer.ExpectReturn(ownerTransportID)
+		}
+	}
+}
+
 func (r *remoteTracks) recordSuspectedOwner() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -184,11 +194,16 @@ func (r *remoteTracks) splicePacket(output []Packet, transportID uint64, packet 
 	}
 	mayWait := now.Before(r.plannedMoveEndsAt) && !r.isOwnerSuspected && !track.hasPauseGap
 	track.hasPauseGap = track.hasPauseGap && r.isHidden(packet.TrackID)
+	var hasLateHeldPacket bool
+	if track.followsHeldPackets(transportID, packet) {
+		track.reorder.deadline = now
+		output, hasLateHeldPacket = r.appendDuePackets(output, now, track)
+	}
 	if !track.holdPacket(now, transportID, packet, mayWait) {
 		output, hasLatePacket = r.appendPacket(output, now, transportID, packet)
 	}
 	output, hasLateDuePacket := r.appendDuePackets(output, now, track)
-	return output, hasLatePacket || hasLateDuePacket
+	return output, hasLateHeldPacket || hasLatePacket || hasLateDuePacket
 }
 
 // appendPacket is splicePacket for a packet that arrived at now and is not held any longer. It requires the mutex.

@@ -29,7 +29,7 @@ func (t *remoteTrack) holdPacket(now time.Time, transportID uint64, packet Packe
 	case len(b.held) > 0:
 		b.deadline = now.Add(reorderTimeout)
 		return false
-	case mayWait && t.splicer.MayOvertake(now, transportID, packet.RTP):
+	case mayWait && (t.splicer.MayOvertake(now, transportID, packet.RTP) || t.splicer.OpenGap(transportID, packet.RTP)):
 		b.deadline = now.Add(reorderTimeout)
 	default:
 		return false
@@ -37,6 +37,12 @@ func (t *remoteTrack) holdPacket(now time.Time, transportID uint64, packet Packe
 	packet.RTP = packet.RTP.Clone()
 	b.held = append(b.held, deferredPacket{packet, transportID, now})
 	return true
+}
+
+// followsHeldPackets reports whether packet ends the wait of another transport's packets, and comes after them.
+func (t *remoteTrack) followsHeldPackets(transportID uint64, packet Packet) bool {
+	held := t.reorder.held
+	return len(held) > 0 && held[0].transportID != transportID && !t.hasMuteGap && t.splicer.FollowsHeldPackets(packet.RTP, &held[len(held)-1].RTP.Header)
 }
 
 // discardHeldPackets causes a keyframe request, because the packets may follow an unmute whose event has not arrived.

@@ -20,7 +20,7 @@ import (
 // frameArrival is a frame of one packet. Frames are 20 ms apart.
 type frameArrival struct{ milliseconds, transportID, frameIndex int }
 
-// These values of frameIndex stand for events.
+// These values of frameIndex stand for events. The transportID of a moveEvent is that of the owner.
 const (
 	muteEvent = -1 - iota
 	unmuteEvent
@@ -58,6 +58,7 @@ func playPlannedMove(t *testing.T, arrivals []frameArrival, getPictureID func(fr
 				d.executeMediaEffect(clientstate.SelectTransports{Activation: protocol.Activation{Epoch: 1, Number: 1}})
 				continue
 			case moveEvent:
+				d.selection.PrimaryID = uint64(arrival.transportID)
 				d.executeMediaEffect(clientstate.MovePlanned{})
 				continue
 			case hideEvent, showEvent:

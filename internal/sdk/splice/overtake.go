@@ -9,14 +9,18 @@ import (
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 )
 
-// silentFrameCount is the number of frame intervals without a frame after which a video source appears to have ended.
-const silentFrameCount = 3
+const (
+	// silentFrameCount is the number of frame intervals without a frame after which a video source appears to have ended.
+	silentFrameCount = 3
+	// maxStepRatio is how many times the last timestamp step a packet may advance without appearing to skip another.
+	maxStepRatio = 1.5
+)
 
 // MayOvertake reports whether packet would make its transport the current source, although the current one
-// appears not to have delivered everything that precedes packet.
+// appears not to have delivered everything that precedes packet. For the current source, it reports whether a gap is open.
 func (s *Splicer) MayOvertake(now time.Time, transportID uint64, packet *rtp.Packet) bool {
-	if len(s.sources) == 0 || s.getCurrentSource().transportID == transportID {
-		return false
+	if len(s.sources) == 0 || s.isCurrentTransport(transportID) {
+		return s.gapTicks > 0
 	}
 	// A new source inherits the offsets of the current one.
 	next := s.getCurrentSource()
@@ -37,7 +41,7 @@ func (s *Splicer) MayOvertake(now time.Time, transportID uint64, packet *rtp.Pac
 	if s.IsInFrame() {
 		return true
 	}
-	skipsTime := step > 1.5*float64(s.timestampStep)
+	skipsTime := step > maxStepRatio*float64(s.timestampStep)
 	if descriptor, isFrameData := rtpstream.ParseVP8Descriptor(packet.Payload); isFrameData && s.frameSource != nil {
 		pictureStep := (descriptor.AddShift(next.shift).PictureID - s.frameNumbers.PictureID) & pictureIDMask
 		if pictureStep > 0 && pictureStep <= maxSkippedFrames && canSpanFrames(uint32(step), pictureStep) {

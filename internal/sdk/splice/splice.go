@@ -26,6 +26,8 @@ const (
 	maxDelayDifference = 250 * time.Millisecond
 	// maxLateness is how long a replaced source may still deliver packets from before its replacement.
 	maxLateness = 3 * time.Second
+	// maxBacklogAge replaces maxLateness if both sources have one RTP clock. It is far below the wrap of a timestamp.
+	maxBacklogAge = time.Minute
 	// maxReordering is the distance from which a sequence number is taken for a newer one.
 	maxReordering = 1 << 15
 )
@@ -51,6 +53,10 @@ type Splicer struct {
 	// frameNumbers are the output picture id and TL0 index of the newest frame, which came from frameSource.
 	frameNumbers rtpstream.VP8Shift
 	frameSource  *source
+	// expectsReturn lasts from ExpectReturn until OpenGap or the next source.
+	expectsReturn bool
+	// gapTicks is the step to the packet for which OpenGap was true, or 0 once the output has advanced.
+	gapTicks int32
 }
 
 // source is one incoming stream.
@@ -67,6 +73,8 @@ type source struct {
 	// endTimestamp is the first output timestamp of the source that replaced this one at replacedAt.
 	endTimestamp uint32
 	replacedAt   time.Time
+	// sharesClock tells that the source that replaced this one has its timestampOffset.
+	sharesClock bool
 	// isStale is set from DropIfStale until the source returns.
 	isStale bool
 	// segments are sorted by firstIndex. A new one starts after packets of another source.
@@ -106,6 +114,7 @@ func (s *Splicer) RewriteHeader(now time.Time, transportID uint64, header *rtp.H
 	header.SequenceNumber = uint16(index + segment.indexOffset)
 	header.Timestamp += segment.timestampOffset
 	if isNewest && source == s.getCurrentSource() {
+		s.gapTicks = 0
 		s.hasMarker, s.usesMarkers = header.Marker, s.usesMarkers || header.Marker
 		if header.Timestamp != s.timestamp {
 			s.timestamp, s.timestampStep, s.arrivedAt = header.Timestamp, header.Timestamp-s.timestamp, now
@@ -183,18 +192,22 @@ func (s *Splicer) addSource(now time.Time, transportID uint64, first *rtp.Header
 // switchSource makes next the current source. It keeps the timestamp offset of next if that continues the
 // output. Otherwise firstTimestamp follows the output's last timestamp by the time between them, less the current
 // source's leadTicks. That time is negative for a packet that was held while the current source delivered.
+// A packet in an open gap has the current source's RTP clock, and gets its offset.
 func (s *Splicer) switchSource(now time.Time, next *source, firstTimestamp uint32) {
 	previous, elapsedTicks := s.getCurrentSource(), now.Sub(s.arrivedAt).Seconds()*s.clockRate
 	maxDifferenceTicks := maxDelayDifference.Seconds() * s.clockRate
 	step := float64(int32(firstTimestamp + next.timestampOffset - s.timestamp))
-	if step <= 0 || math.Abs(step-clampStep(elapsedTicks)) > maxDifferenceTicks {
+	if s.isInGap(firstTimestamp) {
+		next.timestampOffset, next.leadTicks = previous.timestampOffset, previous.leadTicks
+	} else if step <= 0 || math.Abs(step-clampStep(elapsedTicks)) > maxDifferenceTicks {
 		targetStep := elapsedTicks - previous.leadTicks
 		next.timestampOffset = s.timestamp + uint32(clampStep(targetStep)) - firstTimestamp
 		next.leadTicks = min(max(-targetStep, 0), maxDifferenceTicks)
 	}
 	s.timestamp, s.arrivedAt = firstTimestamp+next.timestampOffset, now
-	next.isStale = false
+	next.isStale, s.expectsReturn = false, false
 	previous.endTimestamp, previous.replacedAt = s.timestamp, now
+	previous.sharesClock = previous.timestampOffset == next.timestampOffset
 	s.sources = append(s.sources[max(len(s.sources)+1-maxSourceCount, 0):], next)
 }
 
@@ -212,9 +225,13 @@ func (s *source) extendSequenceNumber(sequenceNumber uint16) int64 {
 
 // isLate reports whether a packet of a replaced source precedes the replacement, or continues a frame.
 func (s *source) isLate(now time.Time, header *rtp.Header) bool {
-	timestamp := header.Timestamp + s.timestampOffset
+	timestamp, timeout := header.Timestamp+s.timestampOffset, maxLateness
+	// A shared clock has not stopped, so a packet between the two sources is a backlog and not a return.
+	if s.sharesClock && int32(timestamp-s.lastTimestamp) >= 0 {
+		timeout = maxBacklogAge
+	}
 	return s.extendSequenceNumber(header.SequenceNumber) <= s.highestIndex ||
-		now.Sub(s.replacedAt) < maxLateness && (timestamp == s.lastTimestamp || int32(timestamp-s.endTimestamp) < 0)
+		now.Sub(s.replacedAt) < timeout && (timestamp == s.lastTimestamp || int32(timestamp-s.endTimestamp) < 0)
 }
 
 // continueSegment makes indexOffset and timestampOffset apply above highestIndex.
