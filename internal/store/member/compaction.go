@@ -1,15 +1,33 @@
 package member
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/grpc"
+
+	"github.com/wovenleaf/rsfu/internal/store/compactor"
 )
 
+// newRetentionInterceptor returns a gRPC interceptor that makes a node lose each election for a compaction that would discard
+// history before retention is over. It stops doing so while half of the quota is in use, so that history does not fill the store.
+func (s *server) newRetentionInterceptor(retention time.Duration) grpc.UnaryServerInterceptor {
+	return func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		transaction, _ := request.(*etcdserverpb.TxnRequest)
+		if retention > compactor.NodeInterval && compactor.IsElection(transaction) && s.Backend().SizeInUse() < s.getQuota()/2 {
+			compactor.FailElection(transaction)
+		}
+		return handle(ctx, request)
+	}
+}
+
 // repairCompactionRevisions lowers each compaction revision in the database file at path to the revision of the last record, and
-// reports whether one was above that. These values have no checksum, and etcd raises its revision to them when it opens the file.
+// reports whether one was above that or malformed. These values have no checksum, and etcd raises its revision to them when it opens the file.
 //
 // An intact value is never above it: every revision has a record, and a compaction keeps those of its own revision, tombstones included.
 func repairCompactionRevisions(path string) (isRepaired bool, err error) {
@@ -50,7 +68,7 @@ func findDamagedCompactionRevisions(path string) (damagedKeys [][]byte, lastRevi
 			lastRevision = int64(binary.BigEndian.Uint64(encoded))
 		}
 		for _, key := range [][]byte{schema.ScheduledCompactKeyName, schema.FinishedCompactKeyName} {
-			if encoded := metadata.Get(key); len(encoded) >= 8 && binary.BigEndian.Uint64(encoded) > uint64(lastRevision) {
+			if encoded := metadata.Get(key); encoded != nil && (!isValidRevision(encoded) || binary.BigEndian.Uint64(encoded) > uint64(lastRevision)) {
 				damagedKeys = append(damagedKeys, key)
 			}
 		}

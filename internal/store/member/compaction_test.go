@@ -44,3 +44,18 @@ func TestDamagedCompactionRevisionOfSnapshotDoesNotRaiseTheRevision(t *testing.T
 		require.NoError(t, installed.Close())
 	}
 }
+
+func TestMalformedCompactionRevisionOfSnapshotIsRepaired(t *testing.T) {
+	sender, database := openKeyStore(t)
+	revision := sender.Put([]byte("key"), nil, lease.NoLease)
+	mvcc.SetScheduledCompact(database.BatchTx(), revision)
+	prefix := "scheduledCompactRev" + string(encodeRevision(revision)[:8])
+	path := saveDamagedSnapshot(t, database, prefix+"_", prefix+"^")
+	receiveSnapshot(t, snapshotSource{}, path, database)
+
+	installed := backend.NewDefaultBackend(zap.NewNop(), path)
+	receiver := mvcc.NewStore(zap.NewNop(), installed, &lease.FakeLessor{}, mvcc.StoreConfig{})
+	require.Equal(t, revision, receiver.Rev())
+	require.NoError(t, receiver.Close())
+	require.NoError(t, installed.Close())
+}

@@ -25,23 +25,33 @@ type databaseSummary struct {
 	// HasRevision is false, and Digest 0, if the database has not reached that revision.
 	HasRevision bool   `json:"has_revision"`
 	Digest      uint64 `json:"digest"`
-	// DamagedCount is the number of keys whose damage shows without a comparison.
+	// DamagedCount is the number of keys whose damage shows without a comparison, and of records that etcd cannot restore.
 	DamagedCount int `json:"damaged_count"`
 }
 
 // summarizeDatabase scans the database of keyStore at revision. The result does not depend on compaction, and the
 // only error is mvcc.ErrCompacted.
-//
-// The scan blocks no write. It must not call keyStore.Commit, which deadlocks outside etcd's apply goroutine, nor
-// take a lock of etcd's while its transaction is open, because a defragmentation holds them and waits for it.
 func summarizeDatabase(keyStore mvcc.KV, database backend.Backend, revision int64) (databaseSummary, error) {
-	lastRevision := min(revision, keyStore.Rev())
-	summary := databaseSummary{HasRevision: lastRevision == revision}
+	summary, scheduledRevision := summarizeRecords(database, revision, min(revision, keyStore.Rev()))
+	// scheduledRevision has no checksum. etcd sets FirstRev before it, and only that refuses reads.
+	if scheduledRevision > uint64(revision) && keyStore.FirstRev() > revision {
+		return databaseSummary{}, mvcc.ErrCompacted
+	}
+	return summary, nil
+}
+
+// summarizeRecords scans database up to lastRevision. It also returns the revision of the last compaction that had begun by then.
+//
+// The scan blocks no write. It must not call the key store's Commit, which deadlocks outside etcd's apply goroutine, nor
+// take a lock of etcd's while its transaction is open, because a defragmentation holds them and waits for it.
+func summarizeRecords(database backend.Backend, revision, lastRevision int64) (summary databaseSummary, scheduledRevision uint64) {
+	summary.HasRevision = lastRevision == revision
 	transaction := database.ConcurrentReadTx()
 	transaction.RLock()
 	defer transaction.RUnlock()
-	if compactedRevision, _ := mvcc.UnsafeReadScheduledCompact(transaction); compactedRevision > revision {
-		return databaseSummary{}, mvcc.ErrCompacted
+	// mvcc.UnsafeReadScheduledCompact panics on damaged input.
+	if _, values := transaction.UnsafeRange(schema.Meta, schema.ScheduledCompactKeyName, nil, 0); len(values) > 0 && len(values[0]) >= 8 {
+		scheduledRevision = binary.BigEndian.Uint64(values[0])
 	}
 	type keyState struct {
 		sum       uint32
@@ -51,7 +61,10 @@ func summarizeDatabase(keyStore mvcc.KV, database backend.Backend, revision int6
 	states, seed := make(map[uint64]keyState), maphash.MakeSeed()
 	visitRecords(transaction, lastRevision, func(revision, record []byte) {
 		pair, isDamaged := decodeRecord(revision, record)
-		if key := maphash.Bytes(seed, pair.Key); mvcc.IsTombstone(revision) {
+		if isDamaged && !canRestoreRecord(revision, record) {
+			// Such a record stops etcd even after its key has been overwritten.
+			states[maphash.Bytes(seed, revision)] = keyState{isDamaged: true}
+		} else if key := maphash.Bytes(seed, pair.Key); mvcc.IsTombstone(revision) {
 			delete(states, key)
 		} else {
 			states[key] = keyState{crc32.ChecksumIEEE(record), isDamaged}
@@ -65,7 +78,7 @@ func summarizeDatabase(keyStore mvcc.KV, database backend.Backend, revision int6
 			summary.DamagedCount++
 		}
 	}
-	return summary, nil
+	return summary, scheduledRevision
 }
 
 // visitRecords calls visit for each record up to lastRevision, with its encoded revision. It may repeat the last records.
@@ -80,11 +93,24 @@ func visitRecords(transaction backend.UnsafeReader, lastRevision int64, visit fu
 	}
 }
 
-// decodeRecord decodes what etcd stores under the encoded revision. A tombstone has only a key, and never counts as damaged.
+// decodeRecord decodes what etcd stores under the encoded revision. A tombstone has only a key, and no checksum.
 func decodeRecord(revision, record []byte) (pair *mvccpb.KeyValue, isDamaged bool) {
 	pair = &mvccpb.KeyValue{}
-	err := proto.Unmarshal(record, pair)
-	return pair, !mvcc.IsTombstone(revision) && (err != nil || checksum.IsDamaged(getChecksumKey(pair.Key), pair.Value) || !hasMainRevision(revision, pair.ModRevision))
+	if err := proto.Unmarshal(record, pair); err != nil || !isValidRevision(revision) {
+		return pair, true
+	}
+	return pair, !mvcc.IsTombstone(revision) && (checksum.IsDamaged(getChecksumKey(pair.Key), pair.Value) || !hasMainRevision(revision, pair.ModRevision))
+}
+
+// canRestoreRecord is false if etcd exits when it opens a database with record under the encoded revision.
+func canRestoreRecord(revision, record []byte) bool {
+	return isValidRevision(revision) && proto.Unmarshal(record, &mvccpb.KeyValue{}) == nil
+}
+
+// isValidRevision reports whether mvcc.BytesToRev accepts encoded: two non-negative integers of 8 bytes with a separator
+// between them, and an optional mark.
+func isValidRevision(encoded []byte) bool {
+	return (len(encoded) == 17 || len(encoded) == 18) && encoded[0] < 0x80 && encoded[8] == '_' && encoded[9] < 0x80
 }
 
 // getChecksumKey returns the key that the checksum in the value of key covers.

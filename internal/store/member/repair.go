@@ -3,6 +3,7 @@ package member
 import (
 	"bytes"
 	"errors"
+	"fmt"
 
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -18,6 +19,7 @@ const generationKey = "rsfu/generation"
 
 // repairSnapshot replaces each damaged record in the database file at path with its intact version in database, if
 // there is one. A revision is immutable and equal on all members, so database may be any number of entries behind.
+// It fails if a record remains that etcd cannot restore.
 func repairSnapshot(path string, database backend.Backend) (repairedCount int, err error) {
 	damaged, err := readDamagedRecords(path)
 	if err != nil {
@@ -29,6 +31,11 @@ func repairSnapshot(path string, database backend.Backend) (repairedCount int, e
 		// The sender may have decided transactions by these fields, so the evidence of its damage must stay.
 		if string(pair.Key) == generationKey || hasOtherMetadata(damaged[revision], pair) {
 			delete(originals, revision)
+		}
+	}
+	for revision, record := range damaged {
+		if originals[revision] == nil && !canRestoreRecord([]byte(revision), record) {
+			return 0, fmt.Errorf("the record at revision %x cannot be decoded, and this member has no version to replace it", revision)
 		}
 	}
 	if len(originals) == 0 {

@@ -152,3 +152,20 @@ func TestTransferEndsOnceItsSnapshotIsObsolete(t *testing.T) {
 	require.ErrorIs(t, err, errSnapshotObsolete)
 	require.EqualValues(t, snapshotChunkSize, size)
 }
+
+func TestSnapshotThatEtcdCannotOpenIsRefused(t *testing.T) {
+	sender, senderDatabase := openKeyStore(t)
+	_, receiverDatabase := openKeyStore(t)
+	putRevision := sender.Put([]byte("key"), nil, lease.NoLease)
+	_, deletionRevision := sender.DeleteRange([]byte("key"), nil)
+	// 0x0a is the tag of the key, and 0x0f has no valid wire type.
+	replacements := map[string]string{"\x0a\x03key": "\x0f\x03key"}
+	for _, revision := range []int64{putRevision, deletionRevision} {
+		main := string(encodeRevision(revision)[:8])
+		replacements[main+"_"], replacements[main+"_\x00"] = main+"^", main+"_\x80"
+	}
+	for original, replacement := range replacements {
+		_, err := repairSnapshot(saveDamagedSnapshot(t, senderDatabase, original, replacement), receiverDatabase)
+		require.ErrorContains(t, err, "cannot be decoded", "%q", replacement)
+	}
+}

@@ -283,3 +283,45 @@ func TestDivergedMemberStillYieldsAfterItsDamagedRecordIsDeleted(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, f.fetchText(diverged, "/rsfu/snapshot-check"), "has 0 damaged records, and is_repaired is true")
 }
+
+// damageRunningMember inverts a bit as invertBit does, and returns when the running member m reads that change from its file.
+func (f *fixture) damageRunningMember(m *localcluster.Member, pattern string, distance int) {
+	// A defragmentation leaves one copy of each record, and no commit in progress.
+	_, err := f.openClient(m).Defragment(f.ctx, m.Address)
+	require.NoError(f.t, err)
+	f.invertBit(m, pattern, distance)
+}
+
+func TestDamagedCompactionRevisionDoesNotWithholdTheSnapshot(t *testing.T) {
+	f := newFixture(t, "--history-retention", "1h")
+	sender, erased, lagging := f.listByRole()
+	lagging.Kill()
+	f.exceedRetainedEntries()
+	_, err := f.openClient(sender).Compact(f.ctx, 2, clientv3.WithCompactPhysical())
+	require.NoError(t, err)
+	require.NoError(t, erased.Wipe())
+	const key = "scheduledCompactRev"
+	f.damageRunningMember(sender, key, len(key)+4)
+	// No compaction can overwrite the value, because each commit needs the snapshot.
+	require.NoError(t, erased.Launch())
+	require.NoError(t, lagging.Launch())
+	f.requireRecovery(f.Members...)
+}
+
+func TestDamagedRevisionKeyOfTheLeaderDoesNotStopTheSnapshotReceiver(t *testing.T) {
+	f := newFixture(t, "--history-retention", "1h")
+	damaged, intact, lagging := f.listByRole()
+	lagging.Kill()
+	f.exceedRetainedEntries()
+	damagedID, client := f.fetchStatus(damaged).MemberID, f.openClient(damaged)
+	overwritten, err := client.Put(f.ctx, banKey, "")
+	require.NoError(t, err)
+	f.writeBan(damaged)
+	f.moveLeadership(intact, damaged)
+	f.damageRunningMember(damaged, string(binary.BigEndian.AppendUint64(nil, uint64(overwritten.Header.Revision)))+"_", 8)
+
+	f.startMembers(lagging)
+	f.requireBan(lagging)
+	f.waitUntilReplaced(damaged, damagedID)
+	f.requireRecovery(f.Members...)
+}
