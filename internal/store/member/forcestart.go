@@ -75,6 +75,7 @@ func (m *member) addExclusions(added Exclusions) (Exclusions, error) {
 
 // extendExclusions applies the exclusion of this member to all members once it has rejoined as a voter. An image of a forced
 // member may also hold entries that were given up, and a majority now has logs of the new history without that member.
+// It needs no write, which a full store would refuse.
 func (m *member) extendExclusions(ctx context.Context, running *server) error {
 	saved := m.getStatus().Exclusions
 	term := saved[m.config.Name]
@@ -88,6 +89,9 @@ func (m *member) extendExclusions(ctx context.Context, running *server) error {
 	}
 	if saved.contains(added) {
 		return nil
+	}
+	if err := running.waitUntilCurrent(ctx); err != nil {
+		return err
 	}
 	if _, err := m.addExclusions(added); err != nil {
 		return err

@@ -3,17 +3,18 @@ package member_test
 import (
 	"fmt"
 	"io"
-	"math"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/wovenleaf/rsfu/internal/store/storetest"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 )
@@ -39,6 +40,17 @@ func (f *fixture) fillStore(client *clientv3.Client, keyCount int) {
 	require.ErrorIs(f.t, err, rpctypes.ErrNoSpace)
 }
 
+// fillStoreWithLiveData returns once m reports an alarm that it cannot clear. Free pages can raise an earlier alarm, which clears.
+func (f *fixture) fillStoreWithLiveData(m *localcluster.Member) {
+	client := f.openClient(m)
+	for index := 0; !strings.Contains(m.FormatLogTail(), "raise --quota-mib"); index++ {
+		if _, err := client.Put(f.ctx, fmt.Sprint("filler/", index), strings.Repeat("x", 64<<10)); err != nil {
+			require.ErrorIs(f.t, err, rpctypes.ErrNoSpace)
+			time.Sleep(storetest.PollInterval)
+		}
+	}
+}
+
 func (f *fixture) waitUntilWritable() {
 	for _, m := range f.Members {
 		client := f.openClient(m)
@@ -60,8 +72,7 @@ func TestStoreFullOfLiveDataIsNotReadyUntilThatShrinks(t *testing.T) {
 	f := newFixture(t, "--quota-mib", "8")
 	leader, _, _ := f.listByRole()
 	client := f.openClient(leader)
-	f.fillStore(client, math.MaxInt)
-	f.waitUntil(func() bool { return strings.Contains(leader.FormatLogTail(), "raise --quota-mib") })
+	f.fillStoreWithLiveData(leader)
 	for _, m := range f.Members {
 		f.waitUntil(func() bool { return strings.Contains(f.fetchStatus(m).Reason, "NOSPACE") })
 		require.Contains(t, f.fetchMetrics(m), "\nrsfu_store_member_ready 0\n")
@@ -74,7 +85,7 @@ func TestStoreFullOfLiveDataIsNotReadyUntilThatShrinks(t *testing.T) {
 
 func TestForcedStartOfAFullStoreCoversOneStart(t *testing.T) {
 	f := newFixture(t, "--quota-mib", "8")
-	f.fillStore(f.openClient(f.Members[0]), math.MaxInt)
+	f.fillStoreWithLiveData(f.Members[0])
 	absent, present := f.Members[2], f.Members[:2]
 	absentStatus := f.fetchStatus(absent)
 	for _, m := range present {
@@ -106,6 +117,27 @@ func TestForcedStartOfAFullStoreCoversOneStart(t *testing.T) {
 
 	present[1].Kill()
 	f.launchUntilWaiting(present[1])
+}
+
+func TestRejoinedMemberOfAFullStoreExcludesEveryEarlierImage(t *testing.T) {
+	f := newFixture(t, "--quota-mib", "8")
+	f.fillStoreWithLiveData(f.Members[0])
+	absent, present := f.Members[2], f.Members[:2]
+	for _, m := range present {
+		f.waitUntil(func() bool { return strings.Contains(f.fetchStatus(m).Reason, "NOSPACE") })
+	}
+	for _, m := range f.Members {
+		m.Kill()
+	}
+	f.forceStart(present...)
+	for _, m := range present {
+		f.waitUntil(func() bool { return strings.Contains(f.fetchStatus(m).Reason, "NOSPACE") })
+	}
+	require.NoError(t, absent.Launch())
+	f.waitUntil(func() bool {
+		exclusions := f.fetchStatus(absent).Exclusions
+		return exclusions[present[0].Name] != 0 && exclusions[present[1].Name] != 0
+	})
 }
 
 // The test acts as a member of the previous release, which raises the alarm whenever its file has the size of the quota.

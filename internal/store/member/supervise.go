@@ -99,8 +99,8 @@ func (m *member) runHealthChecks(ctx context.Context, running *server) error {
 		if reason == nil {
 			reason = m.recordForcedStart(ctx, running)
 		}
-		if reason == nil {
-			reason = m.extendExclusions(ctx, running)
+		if err := m.extendExclusions(ctx, running); reason == nil {
+			reason = err
 		}
 		if reason == nil && running.isDatabaseDifferent.Load() {
 			reason = errDatabasesDiffer
