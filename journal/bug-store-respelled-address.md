@@ -8,8 +8,12 @@ Another address makes the member its own replacement. The leader refuses a repla
 ## Fix
 The leader compares the nonce in that answer with the applicant's. The member still erases its disk, which is safe under a leader that commits without it, and is the only path that changes a member's address.
 
+## Under a leader of a57428b
+A review suspected that the wait remained under such a leader, which compares no nonce, and a run on processes confirmed it. While an applicant asks that leader to join, it now refuses the status requests whose `Host` is its predecessor's address.
+Such a request reaches it only if that address is its own, so a predecessor on another machine still answers. The member then became ready.
+
 ## Cost
 None.
 
-## Test
-`TestMemberRejoinsUnderAnotherSpellingOfItsAddress`.
+## Tests
+`TestMemberRejoinsUnderAnotherSpellingOfItsAddress` and `TestRespelledMemberDoesNotAnswerThePreviousReleaseAtItsOldAddress`.

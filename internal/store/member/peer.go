@@ -28,7 +28,7 @@ func (m *member) servePeerPort() (*http.Server, error) {
 		return nil, fmt.Errorf("peer listen address %q: %w", m.config.PeerListenAddress, err)
 	}
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET "+statusPath, func(w http.ResponseWriter, _ *http.Request) { writeResult(w, m.getStatus(), nil) })
+	mux.HandleFunc("GET "+statusPath, m.handleStatus)
 	mux.Handle("POST "+verifyPath, newLeaderHandler(m, func(running *server, ctx context.Context, a applicant) (verdict, error) {
 		return running.verifyDisk(ctx, a, m.getStatus().Exclusions[a.Name])
 	}))
@@ -58,6 +58,14 @@ func (m *member) servePeerPort() (*http.Server, error) {
 	httpServer := &http.Server{Handler: mux}
 	go func() { _ = httpServer.Serve(listener) }()
 	return httpServer, nil
+}
+
+func (m *member) handleStatus(w http.ResponseWriter, r *http.Request) {
+	var err error
+	if address := m.predecessorAddress.Load(); address != nil && r.Host == *address {
+		err = fmt.Errorf("member %q has moved from %s to %s", m.config.Name, r.Host, m.config.Members[m.config.Name])
+	}
+	writeResult(w, m.getStatus(), err)
 }
 
 // requireServer returns a handler that fails while etcd is not running.

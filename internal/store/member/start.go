@@ -158,8 +158,18 @@ func (m *member) checkNotReplaced(ctx context.Context, leader Status) error {
 		m.config.Name, address, m.config.DataDirectory)
 }
 
+// requestInvitation asks leader to add this member. A leader of the previous release refuses while anything answers at the
+// address of the member's predecessor, which may be another spelling of its own, so handleStatus does not answer there.
+func (m *member) requestInvitation(ctx context.Context, leader Status) (invitation, error) {
+	if address := leader.Members[m.config.Name]; leader.ClusterID == 0 && address != m.config.Members[m.config.Name] {
+		m.predecessorAddress.Store(&address)
+		defer m.predecessorAddress.Store(nil)
+	}
+	return callLeader[invitation](ctx, m.security, leader.Members[leader.Name], joinPath, m.describeApplicant())
+}
+
 func (m *member) joinAsLearner(ctx context.Context, leader Status) (*server, error) {
-	invited, err := callLeader[invitation](ctx, m.security, leader.Members[leader.Name], joinPath, m.describeApplicant())
+	invited, err := m.requestInvitation(ctx, leader)
 	if err != nil {
 		return postponeStart(err)
 	}
