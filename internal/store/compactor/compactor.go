@@ -18,6 +18,8 @@ import (
 const (
 	// Key has an empty value. Its revision tells when a compaction was last known to run.
 	Key = "rsfu/compaction"
+	// NodeInterval is the Interval of a node. It exceeds the default of `rsfu store`, so nodes compact only an external etcd.
+	NodeInterval = 30 * time.Second
 	// roundTimeout bounds the time for which an unresponsive member can delay the next compaction.
 	roundTimeout = 2 * time.Minute
 )
@@ -61,10 +63,7 @@ func (c Compactor) RunRound(ctx context.Context, previousRevision int64) (int64,
 	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
 	if previousRevision != 0 {
-		election, err := c.writeKey(ctx, &etcdserverpb.Compare{
-			Key: []byte(Key), Target: etcdserverpb.Compare_MOD, Result: etcdserverpb.Compare_LESS,
-			TargetUnion: &etcdserverpb.Compare_ModRevision{ModRevision: previousRevision + 1},
-		})
+		election, err := c.writeKey(ctx, requireKeyBefore(previousRevision+1))
 		if err != nil {
 			return 0, err
 		}
@@ -80,6 +79,23 @@ func (c Compactor) RunRound(ctx context.Context, previousRevision int64) (int64,
 	read := &etcdserverpb.RequestOp_RequestRange{RequestRange: &etcdserverpb.RangeRequest{Key: []byte(Key)}}
 	response, err := c.Server.Txn(ctx, &etcdserverpb.TxnRequest{Success: []*etcdserverpb.RequestOp{{Request: read}}})
 	return response.GetHeader().GetRevision(), err
+}
+
+func requireKeyBefore(revision int64) *etcdserverpb.Compare {
+	return &etcdserverpb.Compare{
+		Key: []byte(Key), Target: etcdserverpb.Compare_MOD, Result: etcdserverpb.Compare_LESS,
+		TargetUnion: &etcdserverpb.Compare_ModRevision{ModRevision: revision},
+	}
+}
+
+// IsElection reports whether request, which may be nil, decides if its sender starts a compaction.
+func IsElection(request *etcdserverpb.TxnRequest) bool {
+	return len(request.GetCompare()) == 1 && string(request.GetCompare()[0].GetKey()) == Key
+}
+
+// FailElection gives request a condition that never holds.
+func FailElection(request *etcdserverpb.TxnRequest) {
+	request.Compare[0] = requireKeyBefore(0)
 }
 
 // compactAndWait rewrites Key until the member has finished every compaction up to revision.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -13,8 +12,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store/compactor"
 )
 
-// compactionInterval exceeds the default interval of `rsfu store`, so nodes compact only an external etcd.
-const compactionInterval = 30 * time.Second
+const compactionInterval = compactor.NodeInterval
 
 // RunCompaction discards etcd's old revisions, of all keys, and the expired logs of released rooms, until
 // ctx ends. Any number of nodes may run it: each costs a few small requests per interval, and one of

@@ -2,7 +2,9 @@ package etcdstore
 
 import (
 	"context"
+	"errors"
 	"net"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -172,8 +174,31 @@ func readAtRevision(t *testing.T, s *Store, revision int64) error {
 	return err
 }
 
+// startCompactableMember is startSingleMember with the longest retention beside which nodes compact.
+func startCompactableMember(t *testing.T) *Store {
+	t.Helper()
+	return openStore(t, clustertest.StartStore(t, 1, "--history-retention", compactionInterval.String()).StoreEndpoints()...)
+}
+
+func TestNodeCompactsDespiteALongerRetentionOnlyAtHalfOfTheQuota(t *testing.T) {
+	s := openStore(t, clustertest.StartStore(t, 1, "--history-retention", "1h", "--quota-mib", "16").StoreEndpoints()...)
+	first, second := advanceRevision(t, s), advanceRevision(t, s)
+	_, err := s.newCompactor().RunRound(t.Context(), second)
+	require.NoError(t, err)
+	require.NoError(t, readAtRevision(t, s, first))
+
+	for range 9 {
+		_, err := s.pool.newKVClient(0).Put(t.Context(), "filler", strings.Repeat("x", 1<<20))
+		require.NoError(t, err)
+	}
+	require.Eventually(t, func() bool {
+		_, err := s.newCompactor().RunRound(t.Context(), second)
+		return err == nil && errors.Is(readAtRevision(t, s, first), rpctypes.ErrCompacted)
+	}, storetest.Timeout, storetest.PollInterval)
+}
+
 func TestOneNodeCompactsInEachInterval(t *testing.T) {
-	s := startSingleMember(t)
+	s := startCompactableMember(t)
 	first, second, third := advanceRevision(t, s), advanceRevision(t, s), advanceRevision(t, s)
 	_, err := s.newCompactor().RunRound(t.Context(), second)
 	require.NoError(t, err)
@@ -201,7 +226,7 @@ func TestMemberCompactsByItself(t *testing.T) {
 }
 
 func TestWatchResetsAfterCompaction(t *testing.T) {
-	s := startSingleMember(t)
+	s := startCompactableMember(t)
 	ctx, cancel := context.WithTimeout(t.Context(), storetest.Timeout)
 	defer cancel()
 	var updates []store.Update

@@ -2,10 +2,8 @@ package etcdstore
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/wovenleaf/rsfu/internal/store/etcdstore/recordpb"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
@@ -30,13 +28,4 @@ func TestKnownIssueRollbackThatThePreviousReleaseDetectsKeepsTheStoreID(t *testi
 	require.NoError(t, err)
 	defer s.Close()
 	require.Equal(t, lost.ID(), s.ID())
-}
-
-func TestKnownIssueNodeCompactsDespiteALongerRetention(t *testing.T) {
-	s := openStore(t, clustertest.StartStore(t, 1, "--history-retention", "1h").StoreEndpoints()...)
-	first, second := advanceRevision(t, s), advanceRevision(t, s)
-	require.Less(t, s.newCompactor().Interval, time.Hour)
-	_, err := s.newCompactor().RunRound(t.Context(), second)
-	require.NoError(t, err)
-	require.ErrorIs(t, readAtRevision(t, s, first), rpctypes.ErrCompacted)
 }

@@ -174,6 +174,7 @@ func (m *member) openClientPort(ctx context.Context, running *server) (waitForFa
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: embed.DefaultGRPCKeepAliveInterval, Timeout: embed.DefaultGRPCKeepAliveTimeout}),
 		grpc.StaticStreamWindowSize(store.FlowControlWindowBytes), grpc.StaticConnWindowSize(store.FlowControlWindowBytes),
+		grpc.ChainUnaryInterceptor(running.newRetentionInterceptor(m.config.HistoryRetention)),
 		grpc.ChainStreamInterceptor(mergeWatchEvents))
 	ctx, fail := context.WithCancelCause(ctx)
 	go func() { fail(running.clientServer.Serve(listener)) }()
