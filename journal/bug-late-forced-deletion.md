@@ -18,14 +18,20 @@ Frequent commands would now starve the deletion, which [a reservation](bug-starv
 
 The same role also showed that the check preceded the store's transaction by any time: a transaction that was retransmitted after an outage of 1.5 s erased a confirmed ban, 5 of 5. That transaction now requires that the room has neither a claim nor a commit from after the check.
 
-**Open.** A room that always has a commit in flight would refuse every such transaction, so after 2 s of refusals it requires only the same owner. If that transaction is delayed on its way to the store, it erases
-later commands. An etcd transaction cannot tell a command's commit from a participant's, unless each moderation writes one more key, which a node of a57428b would not.
-Fencing the owner first would stop the commits, but the owner claims the room again at once, and a deletion that is then refused would have interrupted the lesson. Neither was built.
-The first version relaxed the condition after three refusals, which a room with some idle time between its commits can cause by chance.
-`TestKnownIssueLateTransactionOfABusyRoomsDeletionErasesALaterBan` shows it.
+**A busy room.** A room that always has a commit in flight refuses every such transaction, so after 2 s of refusals it required only the same owner. When a proxy held that transaction, it erased a ban that was confirmed meanwhile, and the student joined.
 
-**Cost.** One more store read, and up to 2 s more in a busy room. A distant sender's deletion gets `retry` for as long as the oldest session ends during every round trip
+| Option | Problem |
+| --- | --- |
+| Relax the condition after three refusals | A room with some idle time between its commits can cause those by chance |
+| Fence the owner first | It claims the room again at once, and a deletion that is then refused has interrupted the lesson |
+| Write one more key with each commit that changes `State.DescribeVersion` | Chosen |
+
+The relaxed transaction requires that `rsfu/versions/ROOM` is unchanged. Each claim writes that key too, so one that is older than the owner record shows an owner of a57428b, beside which the transaction stays strict.
+The key is outside the log, because a57428b decodes every key there. In the same run, with an owner of either release, the deletion now gets 503 and the student stays banned.
+
+**Cost.** One more store read, and up to 2 s more in a busy room. Each running room has one more empty key, which stays behind if a node of a57428b releases or deletes the room.
+A room on a node of a57428b that always has a commit in flight cannot be deleted by force: the request gets `retry` after 15 s. A distant sender's deletion gets `retry` for as long as the oldest session ends during every round trip
 (`TestKnownIssueForcedDeletionFailsWhileEachRoundTripEndsTheOldestSession`). A close is not affected.
 
 **Tests.** `TestPreconditionOfAForcedDeletionHoldsUntilACommandOrTheNextLesson`, `TestLateTransactionOfAForcedDeletionKeepsALaterBan`, `TestForcedDeletionSucceedsIfACommitPrecedesEachTransaction`,
-and `receipt conditions` in the store's contract.
+`TestOnlyCommitsThatOutdateAForcedDeletionChangeTheVersion`, `TestForcedDeletionIgnoresNoCommitOfThePreviousRelease`, and `receipt conditions` in the store's contract.

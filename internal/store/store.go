@@ -104,7 +104,8 @@ type Receipt struct {
 type RoomUnchanged struct {
 	Room     string
 	Revision int64
-	// IgnoresCommits omits the log of a room that has an owner record. Only ForceDeleteRoom supports it.
+	// IgnoresCommits omits the commits without ChangesVersion of a room that has an owner record, unless that owner runs the
+	// previous release, which does not tell them apart. Only ForceDeleteRoom supports it.
 	IgnoresCommits bool
 }
 
@@ -247,6 +248,8 @@ type Commit struct {
 	// TrimBelow deletes the batches with a lower index. It requires Snapshot and is at most
 	// Fence.NextIndex.
 	TrimBelow uint64
+	// ChangesVersion tells that the batch outdates every RoomUnchanged, also one with IgnoresCommits.
+	ChangesVersion bool
 }
 
 // Release leaves a room without an owner.

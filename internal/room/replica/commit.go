@@ -59,7 +59,7 @@ func (w *writer) startWrite() {
 		w.answerCommands(commands)
 		return
 	}
-	commit.Data = batch.Batch.Encode()
+	commit.Data, commit.ChangesVersion = batch.Batch.Encode(), batch.State.DescribeVersion() != w.state.DescribeVersion()
 	if w.log.isSnapshotDue() {
 		commit.Snapshot = batch.State.EncodeSnapshot()
 		commit.TrimBelow = w.log.findTrimIndex(w.getTrimmableSequence(batch.State))

@@ -82,3 +82,16 @@ func TestWelcomeHasTheCurrentGrants(t *testing.T) {
 	f.stepOwner(input)
 	require.Equal(t, input.Command.Grants, f.resumeSession("alice", 2, protocol.Resume{}).welcome.Grants)
 }
+
+func TestOnlyCommitsThatOutdateAForcedDeletionChangeTheVersion(t *testing.T) {
+	f := newFixture(t)
+	requireChange := func(expected bool) { require.Equal(t, expected, f.commits[len(f.commits)-1].ChangesVersion) }
+	alice := f.joinRoom("alice")
+	requireChange(true)
+	f.joinRoom("bob")
+	requireChange(false)
+	f.stepOwner(alice.buildMute(1))
+	requireChange(false)
+	f.stepOwner(buildModeration(room.ModerationMute))
+	requireChange(true)
+}

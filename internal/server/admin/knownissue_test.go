@@ -35,17 +35,6 @@ func TestKnownIssueRequestThatIsDelayedBeforeTheNodeFollowsALaterOne(t *testing.
 	require.Equal(t, room.ModerationUnban, f.commands[1].Moderation.Action)
 }
 
-func TestKnownIssueLateTransactionOfABusyRoomsDeletionErasesALaterBan(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, "algebra")
-		// These attempts take 110 ms each, and just exceed 2 s.
-		deleteRoom := f.delayDeletion(20)
-		f.commitChanges(buildModeration(room.ModerationBan))
-		require.NoError(t, deleteRoom())
-		require.Empty(t, f.readLog().Batches)
-	})
-}
-
 func TestKnownIssueForcedDeletionFailsWhileEachRoundTripEndsTheOldestSession(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, precondition := newFixture(t, "algebra"), "0"

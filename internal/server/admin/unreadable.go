@@ -35,8 +35,8 @@ func (s *Server) forceDeleteRoom(request *http.Request) (any, error) {
 	return deleted, err
 }
 
-// maxStrictDeletionDuration is how long changes of the room may refuse a forced deletion before that ignores commits.
-// The owner's reservation for the deletion outlasts it.
+// maxStrictDeletionDuration is how long changes of the room may refuse a forced deletion before that ignores the commits
+// that leave room.State.DescribeVersion unchanged. The owner's reservation for the deletion outlasts it.
 const maxStrictDeletionDuration = 2 * time.Second
 
 // forcedDeletion has the state of one request's attempts. Each transaction requires that the room is unchanged since
@@ -61,6 +61,9 @@ func (d *forcedDeletion) attemptDeletion(ctx context.Context) error {
 		return err
 	}
 	if err = d.server.store.ForceDeleteRoom(ctx, d.roomName, d.receipt); errors.Is(err, store.ErrFenced) {
+		if d.ignoresCommits {
+			d.reportRefusal(ctx)
+		}
 		d.firstRefusalTime = cmp.Or(d.firstRefusalTime, time.Now())
 		d.ignoresCommits = time.Since(d.firstRefusalTime) >= maxStrictDeletionDuration
 		return fmt.Errorf("room %q has changed after revision %d", d.roomName, d.receipt.Condition.Revision)

@@ -54,7 +54,8 @@ func (f *fixture) commitChanges(changes ...roomChange) {
 		change(batch)
 		require.NotEmpty(f.t, batch.Batch.Records)
 		fence := store.Fence{Room: "algebra", Epoch: ownership.Epoch, NextIndex: uint64(len(log.Batches) + 1)}
-		require.NoError(f.t, f.store.Commit(f.t.Context(), store.Commit{Fence: fence, Data: batch.Batch.Encode()}))
+		changesVersion := batch.State.DescribeVersion() != restored.State.DescribeVersion()
+		require.NoError(f.t, f.store.Commit(f.t.Context(), store.Commit{Fence: fence, Data: batch.Batch.Encode(), ChangesVersion: changesVersion}))
 	}
 }
 
@@ -209,7 +210,8 @@ func (f *fixture) delayDeletion(overtakenCount int) (deleteRoom func() error) {
 
 func TestLateTransactionOfAForcedDeletionKeepsALaterBan(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for _, overtakenCount := range []int{0, 10} {
+		// These attempts take 110 ms each, so 20 just exceed 2 s.
+		for _, overtakenCount := range []int{0, 10, 20} {
 			f := newFixture(t, "algebra")
 			deleteRoom := f.delayDeletion(overtakenCount)
 			f.commitChanges(buildModeration(room.ModerationBan))

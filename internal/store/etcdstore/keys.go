@@ -21,6 +21,7 @@ const (
 	leasePrefix    = "rsfu/leases/"
 	renewalPrefix  = "rsfu/renewals/"
 	logPrefix      = "rsfu/logs/"
+	versionPrefix  = "rsfu/versions/"
 	expiryPrefix   = "rsfu/expiries/"
 	receiptPrefix  = "rsfu/receipts/"
 	deletionPrefix = "rsfu/deletions/"
@@ -34,6 +35,9 @@ func formatRenewalCounterKey(incarnation string) string {
 // roomKeys holds the keys of one room.
 type roomKeys struct {
 	owner string
+	// version is empty, and is deleted with owner. Each claim and each commit with ChangesVersion writes it, except
+	// those of the previous release.
+	version string
 	// logPrefix covers snapshot and batchPrefix.
 	logPrefix   string
 	snapshot    string
@@ -41,11 +45,12 @@ type roomKeys struct {
 }
 
 // newRoomKeys escapes room wherever it is part of a prefix, so that no room's range contains a key
-// of another. The owner key is only ever matched exactly.
+// of another. The owner and version keys are only ever matched exactly.
 func newRoomKeys(room string) roomKeys {
 	prefix := logPrefix + url.PathEscape(room) + "/"
 	return roomKeys{
 		owner:       ownerPrefix + room,
+		version:     versionPrefix + room,
 		logPrefix:   prefix,
 		snapshot:    prefix + "snapshot",
 		batchPrefix: prefix + "batches/",

@@ -54,3 +54,15 @@ func TestForcedDeletionOmitsAnOptionalReceiptInAFullStore(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, ownership.Epoch)
 }
+
+func TestForcedDeletionIgnoresNoCommitOfThePreviousRelease(t *testing.T) {
+	s := startSingleMember(t)
+	fence := storetest.ClaimRoom(t, s, "room", 0)
+	// A claim of the previous release writes only the owner record.
+	claim, err := s.pool.newKVClient(0).Put(t.Context(), newRoomKeys("room").owner, "", clientv3.WithIgnoreValue())
+	require.NoError(t, err)
+	fence.Epoch = claim.Header.Revision
+	storetest.AppendBatches(t, s, &fence, 1)
+	deletion := store.Receipt{Condition: &store.RoomUnchanged{Room: "room", Revision: fence.Epoch, IgnoresCommits: true}}
+	require.ErrorIs(t, s.ForceDeleteRoom(t.Context(), "room", deletion), store.ErrFenced)
+}

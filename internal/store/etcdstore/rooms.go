@@ -19,7 +19,7 @@ import (
 
 // A commit names at most maxCommitKeyCount keys, each with less than maxKeyOverhead bytes of framing.
 const (
-	maxCommitKeyCount = 8
+	maxCommitKeyCount = 9
 	maxKeyOverhead    = 48
 )
 
@@ -42,7 +42,7 @@ func (s *Store) Claim(ctx context.Context, claim store.Claim) (store.ClaimResult
 	// log if the record is this call's. In the failure branch, a duplicate of this call wrote it.
 	readLog := []clientv3.Op{clientv3.OpGet(keys.logPrefix, clientv3.WithPrefix(), clientv3.WithLimit(claimPageSize))}
 	readOwner := clientv3.OpGet(keys.owner)
-	write.onSuccess = []clientv3.Op{clientv3.OpPut(keys.owner, record), readOwner, clientv3.OpTxn(nil, readLog, nil)}
+	write.onSuccess = []clientv3.Op{clientv3.OpPut(keys.owner, record), clientv3.OpPut(keys.version, ""), readOwner, clientv3.OpTxn(nil, readLog, nil)}
 	write.onFailure = []clientv3.Op{readOwner, clientv3.OpTxn([]clientv3.Cmp{requireValue(keys.owner, record)}, readLog, nil)}
 	// A majority that cannot read the log still reports the owner record.
 	var claimed atomic.Pointer[store.Ownership]
@@ -118,6 +118,9 @@ func buildCommit(commit store.Commit) (roomTransaction, error) {
 		}
 		writes = append(writes, clientv3.OpPut(keys.snapshot, snapshot))
 	}
+	if commit.ChangesVersion {
+		writes = append(writes, clientv3.OpPut(keys.version, ""))
+	}
 	if commit.TrimBelow > 0 {
 		writes = append(writes, clientv3.OpDelete(keys.batchPrefix, clientv3.WithRange(keys.formatBatchKey(commit.TrimBelow))))
 	}
@@ -186,21 +189,23 @@ func (s *Store) ForceDeleteRoom(ctx context.Context, room string, receipt store.
 	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
 	defer cancel()
 	keys, receiptKey := newRoomKeys(room), receiptPrefix+receipt.ID
-	writes := []clientv3.Op{clientv3.OpDelete(keys.owner), clientv3.OpDelete(keys.logPrefix, clientv3.WithPrefix())}
+	writes := []clientv3.Op{clientv3.OpDelete(keys.owner), clientv3.OpDelete(keys.version), clientv3.OpDelete(keys.logPrefix, clientv3.WithPrefix())}
 	if receipt.ID != "" {
 		if err := s.trimReceipts(ctx); err != nil {
 			return err
 		}
 		writes = append(writes, clientv3.OpPut(receiptKey, receipt.Value))
 	}
-	current, err := s.executeOperations(ctx, requestTimeout, clientv3.OpGet(keys.owner, clientv3.WithKeysOnly()), clientv3.OpGet(receiptKey))
+	current, err := s.executeOperations(ctx, requestTimeout,
+		clientv3.OpGet(keys.owner, clientv3.WithKeysOnly()), clientv3.OpGet(receiptKey), clientv3.OpGet(keys.version))
 	if err != nil || current.getModRevision(1) != 0 {
 		return err
 	}
 	condition := cmp.Or(receipt.Condition, &store.RoomUnchanged{Room: room, Revision: current.revision, IgnoresCommits: true})
 	write := transaction{conditions: requireUnchanged(*condition), onSuccess: writes, timeout: bulkTimeout}
-	if epoch := current.getModRevision(0); condition.IgnoresCommits && epoch != 0 && epoch <= condition.Revision {
-		write.conditions = []clientv3.Cmp{requireRevision(keys.owner, "=", epoch)}
+	// A version key from before the epoch shows an owner of the previous release.
+	if epoch := current.getModRevision(0); condition.IgnoresCommits && epoch != 0 && epoch <= current.getModRevision(2) {
+		write.conditions = []clientv3.Cmp{requireRevision(keys.owner, "=", epoch), requireRevision(keys.version, "<", condition.Revision+1)}
 	}
 	err = s.executeWithoutReceipt(ctx, receiptKey, write)
 	if errors.Is(err, rpctypes.ErrNoSpace) && receipt.IsOptional && receipt.ID != "" {
@@ -220,7 +225,7 @@ func (s *Store) deleteOwnership(ctx context.Context, fence store.Fence, logOpera
 	keys := newRoomKeys(fence.Room)
 	result, err := s.execute(ctx, transaction{
 		conditions: requireFence(keys, fence),
-		onSuccess:  append([]clientv3.Op{clientv3.OpDelete(keys.owner), clientv3.OpPut(deletionKey, callID)}, logOperations...),
+		onSuccess:  append([]clientv3.Op{clientv3.OpDelete(keys.owner), clientv3.OpDelete(keys.version), clientv3.OpPut(deletionKey, callID)}, logOperations...),
 		onFailure:  []clientv3.Op{clientv3.OpGet(deletionKey)},
 	})
 	if err != nil {

@@ -36,8 +36,8 @@ type room struct {
 	ownership store.Ownership
 	log       store.Log
 	nextIndex uint64
-	// commitRevision is that of the last commit.
-	commitRevision int64
+	// commitRevision is that of the last commit, and versionRevision that of the last one with ChangesVersion.
+	commitRevision, versionRevision int64
 }
 
 // New returns an empty store.
@@ -79,6 +79,9 @@ func (s *Store) Commit(_ context.Context, commit store.Commit) error {
 		s.revision++
 		r.applyCommit(commit)
 		r.commitRevision = s.revision
+		if commit.ChangesVersion {
+			r.versionRevision = s.revision
+		}
 		return nil
 	case exists && r.hasBatch(commit.NextIndex, commit.Epoch):
 		return nil
@@ -141,7 +144,7 @@ func (s *Store) addReceipt(receipt store.Receipt) (isNew bool, err error) {
 
 func (s *Store) isUnchanged(condition store.RoomUnchanged) bool {
 	if r, isOwned := s.rooms[condition.Room]; isOwned {
-		return r.ownership.Epoch <= condition.Revision && (condition.IgnoresCommits || r.commitRevision <= condition.Revision)
+		return max(r.ownership.Epoch, r.versionRevision) <= condition.Revision && (condition.IgnoresCommits || r.commitRevision <= condition.Revision)
 	}
 	r := s.released[condition.Room]
 	return r == nil || r.commitRevision <= condition.Revision

@@ -101,6 +101,13 @@ func testReceiptConditions(t *testing.T, s store.Store) {
 	requireRefusal(beforeCommit)
 
 	fence.Epoch = ClaimRoom(t, s, t.Name(), 0).Epoch
+	beforeVersion := buildReceipt("before version")
+	commit, _ := NewCommit(fence)
+	commit.ChangesVersion, beforeVersion.Condition.IgnoresCommits = true, true
+	require.NoError(t, s.Commit(t.Context(), commit))
+	fence.NextIndex++
+	requireRefusal(beforeVersion)
+
 	deletion := buildReceipt("conditional deletion")
 	AppendBatches(t, s, &fence, 1)
 	deletion.Condition.IgnoresCommits = true
