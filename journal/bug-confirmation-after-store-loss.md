@@ -18,13 +18,16 @@
 
 The independent tester of the store found that the 503 then advised `rsfu node remove`, which answered 404. It now names the node to restart.
 
-**Open.** A process that starts after the loss does not know the former nodes. `TestKnownIssueNodeThatStartsAfterAStoreLossConfirmsWithoutTheFormerNodes` shows it.
+**A node that starts after the loss** confirmed at once, although a survivor knew better. Copying the former nodes into the store was rejected, because the copies would outlive the survivor and a restart would no longer end the wait.
+Instead a survivor sets `has_former_nodes` in its own record, and no node confirms while an unswept record has it. The 503 names that survivor.
+The wait now applies to the rooms of every node. It lasts up to 1 s longer, the interval of a record's writes, or until the sweep if the survivor crashes. A node of a57428b neither sets nor reads the field.
+
+**Open.** Nothing tells a node of the former nodes while no survivor is registered in the new store. `TestKnownIssueNodeThatStartsAfterAStoreLossConfirmsWithoutTheFormerNodes` shows it.
 
 **Why no complete fix exists.** A node keeps nothing on disk, and learns of other nodes only from the store. Until a survivor has reached the new store, a starting node has the same settings,
 records and messages as in a first installation, in which it must confirm. No wait is long enough, because the old nodes forward without a store for 24 hours, and they must: they cannot tell a loss from an outage.
 
-Once a survivor has reached the new store, it could publish the former nodes, which would cover later starts only. That is not built. The records would outlive the survivor, so after a loss of half of the hosts
-every node would answer `unconfirmed` for 27 hours, and a restart would no longer end that. Stop the old nodes that cannot reach the new store before you start others.
+Stop the old nodes that cannot reach the new store before you start others.
 
-**Test.** `TestModerationWaitsForTheNodesOfALostStore`.
+**Tests.** `TestModerationWaitsForTheNodesOfALostStore` and `TestNodeThatStartsAfterAStoreLossWaitsForTheFormerNodesOfASurvivor`.
 The tester's case now returns 503 `unconfirmed`. With one node cut off it returns 200 after 3.3 s, and no packet follows.

@@ -35,8 +35,8 @@ type SendConfirmation struct {
 	// ForwardingNodes has the names of the nodes that may still forward the room under an earlier state.
 	// The room is confirmed if there are none.
 	ForwardingNodes []string
-	// HasFormerNodes tells that some of them belong to a lost store, so only this process knows them.
-	HasFormerNodes bool
+	// Survivor is set if some of them belong to a lost store. It names a node whose process knows them.
+	Survivor string
 }
 
 func (input ConfirmRoom) applyTo(a *Agent) {
@@ -95,15 +95,16 @@ func (c *confirmation) advance(now time.Duration, uninformed []*nodeEntry) {
 func (a *Agent) answerConfirmations() {
 	a.heldConfirmations = slices.DeleteFunc(a.heldConfirmations, func(held heldConfirmation) bool {
 		names, running := []string{a.self.Name}, a.findRunning(held.Room)
+		formerNames, survivor := a.describeFormerNodes()
 		// The quorums in the node records must be at least as new as the claim.
 		if running != nil && a.directory.revision >= held.Room.Epoch {
-			names = slices.Concat(a.awaitFollowers(running, held), a.advanceConfirmation(running), a.former.listNames())
+			names = slices.Concat(a.awaitFollowers(running, held), a.advanceConfirmation(running), formerNames)
 			slices.Sort(names)
 		}
 		if len(names) > 0 && running != nil && a.uptime-held.arrivedAt < confirmationHoldTimeout {
 			return false
 		}
-		a.emit(SendConfirmation{Tag: held.Tag, ForwardingNodes: slices.Compact(names), HasFormerNodes: len(a.former.nodes) > 0})
+		a.emit(SendConfirmation{Tag: held.Tag, ForwardingNodes: slices.Compact(names), Survivor: survivor})
 		return true
 	})
 }

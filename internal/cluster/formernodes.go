@@ -45,9 +45,19 @@ func (a *Agent) advanceFormerNodes() {
 	}
 }
 
-func (c *formerCluster) listNames() (names []string) {
-	for _, node := range c.nodes {
+// describeFormerNodes names the nodes of a lost store that may still forward, and a registered node that knows them.
+// The sweep of that node's record ends the wait, so that a restart is the remedy for nodes that have stopped for good.
+func (a *Agent) describeFormerNodes() (names []string, survivor string) {
+	for _, node := range a.former.nodes {
 		names = append(names, node.Name)
 	}
-	return names
+	if len(names) > 0 {
+		return names, a.self.Name
+	}
+	for _, node := range a.directory.nodes {
+		if node.HasFormerNodes && !a.isSelf(node) {
+			names, survivor = append(names, "former peers of "+node.Name), max(survivor, node.Name)
+		}
+	}
+	return names, survivor
 }

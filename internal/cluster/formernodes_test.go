@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/store"
 )
 
 func TestModerationWaitsForTheNodesOfALostStore(t *testing.T) {
@@ -15,7 +16,7 @@ func TestModerationWaitsForTheNodesOfALostStore(t *testing.T) {
 	id := f.createRooms(1)[0]
 	nodes, _ := f.confirmRoom(id, time.Minute)
 	require.Equal(t, []string{peerA.Name, peerB.Name}, nodes)
-	require.True(t, filterEffects[cluster.SendConfirmation](f)[0].HasFormerNodes)
+	require.Equal(t, localNode.Name, filterEffects[cluster.SendConfirmation](f)[0].Survivor)
 
 	successor := peerA
 	successor.Incarnation = "peer-a-2"
@@ -30,5 +31,26 @@ func TestNodeThatRenewsInTheNewStoreIsNoFormerNode(t *testing.T) {
 	f := newFixture(t, peerA, peerB)
 	f.stepAgent(newFixture(t, peerA, peerB).agent.ListFormerNodes())
 	f.confirmRoom(f.createRooms(1)[0], 4*time.Second)
-	require.False(t, filterEffects[cluster.SendConfirmation](f)[0].HasFormerNodes)
+	require.Empty(t, filterEffects[cluster.SendConfirmation](f)[0].Survivor)
+}
+
+func TestNodeThatStartsAfterAStoreLossWaitsForTheFormerNodesOfASurvivor(t *testing.T) {
+	survivor := newFixture(t)
+	survivor.stepAgent(newFixture(t, peerA, peerB).agent.ListFormerNodes())
+	survivor.advanceTime(2 * time.Second)
+	record := survivor.getPublishedRecord()
+	record.Node = peerC
+
+	started := newFixture(t, peerC)
+	started.putNode(record)
+	started.setReachablePeers([]store.Node{peerC}, 1)
+	id := started.createRooms(1)[0]
+	nodes, _ := started.confirmRoom(id, time.Minute)
+	require.Equal(t, []string{"former peers of " + peerC.Name}, nodes)
+	require.Equal(t, peerC.Name, filterEffects[cluster.SendConfirmation](started)[0].Survivor)
+
+	// The operator stops the survivor.
+	started.renewingPeers = nil
+	nodes, _ = started.confirmRoom(id, time.Minute)
+	require.Empty(t, nodes)
 }

@@ -53,13 +53,16 @@ func TestKnownIssueStandbyWithoutAMediaPathTakesACrashedOwnersRoom(t *testing.T)
 	f.requireClaim(store.ClaimCrash)
 }
 
-// Only a process that has seen the loss knows the nodes that may still forward under the old store.
+// No node of the lost store has reached the new one, so nothing tells the started node of them.
 func TestKnownIssueNodeThatStartsAfterAStoreLossConfirmsWithoutTheFormerNodes(t *testing.T) {
-	survivor := newFixture(t)
-	survivor.stepAgent(newFixture(t, peerA, peerB).agent.ListFormerNodes())
-	survivor.advanceTime(5 * time.Second)
+	former := newFixture(t, peerA, peerB)
+	former.createRooms(1)
+	former.setReachablePeers([]store.Node{peerA, peerB}, 1)
+	former.renewalsFail = true
+	former.advanceTime(time.Minute)
+	require.True(t, former.hasPermit())
 
-	started := startAgent(t, survivor.store)
+	started := newFixture(t)
 	nodes, _ := started.confirmRoom(started.createRooms(1)[0], time.Second)
 	require.Empty(t, nodes)
 }

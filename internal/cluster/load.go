@@ -51,7 +51,7 @@ func (a *Agent) buildRecord() store.NodeRecord {
 		Load: a.load, Capacity: a.config.Capacity, Overloaded: a.overloaded, Stalling: a.isStalling(),
 		Host: a.config.Host, Zone: a.config.Zone,
 		Quorum: a.directory.quorum, WaitingSessions: a.unreported.encoded,
-		KnownSweepRevision: a.directory.sweepRevision, PeerSocket: a.config.PeerSocket,
+		KnownSweepRevision: a.directory.sweepRevision, PeerSocket: a.config.PeerSocket, HasFormerNodes: len(a.former.nodes) > 0,
 	}
 	if a.drain.active {
 		record.DrainingRoomCount = a.Status().Rooms

@@ -155,6 +155,8 @@ type NodeRecord struct {
 	PeerSocket socketid.ID
 	// DrainingRoomCount is the number of rooms that a Draining node owns, or has handed over and still forwards.
 	DrainingRoomCount int64
+	// HasFormerNodes tells that the node knows nodes of a lost store that may still forward.
+	HasFormerNodes bool
 }
 
 // ClaimReason is the case of the ownership rules under which a room was claimed.

@@ -81,8 +81,8 @@ func (n *node) confirmModeration(ctx context.Context, roomName string, saved rep
 			return admin.CommandResult{ModerationResult: saved.Result}
 		}
 		remedy := "if one has stopped for good, run `rsfu node remove`"
-		if reply.HasFormerNodes {
-			remedy = fmt.Sprintf("if those of the lost store have stopped for good, restart node %q", n.self.Name)
+		if reply.Survivor != "" {
+			remedy = fmt.Sprintf("if those of the lost store have stopped for good, restart node %q", reply.Survivor)
 		}
 		result := admin.NewRetryResult("command is saved but unconfirmed: nodes %q may still forward the room; %s", reply.ForwardingNodes, remedy)
 		result.IsUnconfirmed = true

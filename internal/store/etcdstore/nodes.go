@@ -31,7 +31,7 @@ func (s *Store) PutNode(ctx context.Context, record store.NodeRecord) error {
 		Format: baseFormat, MaxFormat: finalizedFormat, Incarnation: encodeIncarnation(record.Node),
 		Version: record.Version, Draining: record.Draining, Load: record.Load, Capacity: record.Capacity, Overloaded: record.Overloaded,
 		Quorum: record.Quorum, WaitingSessions: record.WaitingSessions, Host: record.Host, Zone: record.Zone, Stalling: record.Stalling,
-		KnownSweepRevision: record.KnownSweepRevision, DrainingRoomCount: record.DrainingRoomCount,
+		KnownSweepRevision: record.KnownSweepRevision, DrainingRoomCount: record.DrainingRoomCount, HasFormerNodes: record.HasFormerNodes,
 		MachineId: record.PeerSocket.Machine, BootId: record.PeerSocket.Boot, SocketAddress: record.PeerSocket.Address, SocketLock: record.PeerSocket.Lock,
 	})
 	if err != nil {

@@ -130,6 +130,7 @@ func decodeNodeRecord(entry *mvccpb.KeyValue) (store.NodeRecord, error) {
 		KnownSweepRevision: record.KnownSweepRevision,
 		PeerSocket:         socketid.ID{Machine: record.MachineId, Boot: record.BootId, Address: record.SocketAddress, Lock: record.SocketLock},
 		DrainingRoomCount:  record.DrainingRoomCount,
+		HasFormerNodes:     record.HasFormerNodes,
 	}
 	if node.Swept {
 		node.SweepRevision = entry.ModRevision

@@ -303,6 +303,7 @@ type Node struct {
 	SocketAddress     string `protobuf:"bytes,19,opt,name=socket_address,json=socketAddress,proto3" json:"socket_address,omitempty"`
 	SocketLock        string `protobuf:"bytes,21,opt,name=socket_lock,json=socketLock,proto3" json:"socket_lock,omitempty"`
 	DrainingRoomCount int64  `protobuf:"varint,20,opt,name=draining_room_count,json=drainingRoomCount,proto3" json:"draining_room_count,omitempty"`
+	HasFormerNodes    bool   `protobuf:"varint,22,opt,name=has_former_nodes,json=hasFormerNodes,proto3" json:"has_former_nodes,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -477,6 +478,13 @@ func (x *Node) GetDrainingRoomCount() int64 {
 	return 0
 }
 
+func (x *Node) GetHasFormerNodes() bool {
+	if x != nil {
+		return x.HasFormerNodes
+	}
+	return false
+}
+
 type Batch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
@@ -637,7 +645,7 @@ const file_store_record_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\vincarnation\x18\x02 \x01(\v2\x17.rsfu.store.IncarnationR\vincarnation\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x17\n" +
-	"\acall_id\x18\x04 \x01(\tR\x06callId\"\xfd\x04\n" +
+	"\acall_id\x18\x04 \x01(\tR\x06callId\"\xa7\x05\n" +
 	"\x04Node\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\vincarnation\x18\x02 \x01(\v2\x17.rsfu.store.IncarnationR\vincarnation\x12\x18\n" +
@@ -664,7 +672,8 @@ const file_store_record_proto_rawDesc = "" +
 	"\x0esocket_address\x18\x13 \x01(\tR\rsocketAddress\x12\x1f\n" +
 	"\vsocket_lock\x18\x15 \x01(\tR\n" +
 	"socketLock\x12.\n" +
-	"\x13draining_room_count\x18\x14 \x01(\x03R\x11drainingRoomCount\"{\n" +
+	"\x13draining_room_count\x18\x14 \x01(\x03R\x11drainingRoomCount\x12(\n" +
+	"\x10has_former_nodes\x18\x16 \x01(\bR\x0ehasFormerNodes\"{\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
