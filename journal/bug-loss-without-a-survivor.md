@@ -22,4 +22,12 @@ If the creator's clock was ahead, the earlier tokens become invalid once, when t
 
 **Still open.** No `store.lost` is sent, so the backend does not restore its bans and a new token admits the user. So does a token from the last minute before the creation, and any token after a rollback.
 
+**Why the store and the nodes cannot fix it.** Take a copy of all members' disks, and two histories that end with a start of every process at the same time:
+
+1. Everything was stopped when the copy was taken.
+2. The cluster ran on and confirmed a ban. Then it stopped, and the copy was restored.
+
+Every process has the same disk, settings and clock in both, because a node has no disk. The first must send no `store.lost` and must accept the students' tokens, so the second does the same.
+With empty disks, the first history is a first installation. Only state outside the store tells them apart: a client's, which cannot be trusted, or a new volume for each node, which an existing deployment lacks and which a restore of whole machines rolls back too.
+
 **Tests.** `TestNewStoreRefusesTokensFromBeforeItsCreation` and `TestStoreThatKnowsOfNoLossRefusesEarlierTokens`. `TestKnownIssueLossThatNoNodeSurvivesIsNotDetected` shows the rest.
