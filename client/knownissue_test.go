@@ -40,7 +40,9 @@ func TestKnownIssueMuchSlowerPathShiftsTheTimestamps(t *testing.T) {
 }
 
 // A small layer has moved to node 2 at frame 1, and the room has returned before the large layer left node 1.
-func TestKnownIssueQuickReturnOfASimulcastVideoLosesFrames(t *testing.T) { synctest.Test(t, spliceSimulcastReturn) }
+func TestKnownIssueQuickReturnOfASimulcastVideoLosesFrames(t *testing.T) {
+	synctest.Test(t, spliceSimulcastReturn)
+}
 
 func spliceSimulcastReturn(t *testing.T) {
 	const keyframe, interframe = 0, 1

@@ -37,7 +37,17 @@ which it forwarded when it woke. The Go SDK [drops such a backlog](bug-stale-bac
 That also explains why the failed run's largest delay was 245 ms, and why pauses of 180 ms [lost nothing](bug-needless-suspicion.md).
 
 The rule stays: a stall is an outage, and its media would play out of order. The test thus fails whenever other work keeps a node from running for 260 ms (`TestKnownIssueShortStallOfTheOwnerLosesItsBacklog`).
-Reserving sequence numbers for the backlog would keep the order, but nobody knows how many video packets a stalled node holds.
+
+We built two alternatives, and stopped one of two nodes six times for 600 ms, with 10 rooms of one publisher and one subscriber:
+
+| Rule | Audio packets | Video packets |
+| --- | --- | --- |
+| Drop the backlog | 1,182 lost | 1,212 lost |
+| Deliver it with the next sequence numbers | 1,200 out of order | 1,222 out of order, which gives a decoder wrong references |
+| Reserve a sequence number for each audio packet that the timestamps skip | None lost, and all numbered in order | 1,218 lost |
+
+Reserving works only for audio with one RTP clock, because nobody knows how many video packets a stalled node holds. It also shows every mute or silence at a move as loss, and a node that returns can then put new packets into the reserved numbers.
+It failed three tests of the promise that sequence numbers continue across a move, and was not kept.
 
 ## The fault tests beside other work
 Beside 4 busy loops on their 2 cores, no scenario had a violation. Beside three compilers and bursts of 24 busy loops, 20 of the 21 tests passed. In `change-storm`, the node was overloaded again every few seconds,
