@@ -70,5 +70,5 @@ The cost is one `getStats` a second, and a pause of the waiting track for its de
 
 - After two of the four logged collapses of the publisher's bitrate, the subscriber's video delay kept growing, to 789 and 825 ms where about 470 ms was right. One earlier
   overshoot of that shape ended after 18 s. We did not find the cause in Chromium.
-- In one run of Firefox 153, a move left a skew of 160 to 215 ms. That rose to 460 ms for a few seconds before it was corrected, as it also did after the join. The cause is unknown, and no test shows it: CI has no Firefox, and the unit tests do not model its jitter buffers.
+- A move [prolongs a skew that the browser has not finished correcting](bug-move-before-synchronization.md).
 - If the skew ends with the move, the carried delay is [wrong until the first sender reports](bug-carried-delay-skew.md).

@@ -27,9 +27,9 @@ function listSamples(receivers, seconds, videoLagMs) {
 }
 
 /** Returns the video receiver of the next link, for which the delay of the first link has been carried. */
-function playMove(videoLagsMs) {
+function playMove(videoLagsMs, firstVideoLagMs = 0) {
   const [carrier, first, next] = [new PlayoutDelayCarrier(), createReceivers(), createReceivers()];
-  for (const seconds of [0, 1]) carrier.updateReceivers(listSamples(first, seconds, 0));
+  for (const seconds of [0, 1]) carrier.updateReceivers(listSamples(first, seconds, firstVideoLagMs));
   videoLagsMs.forEach((videoLagMs, seconds) => carrier.updateReceivers(listSamples(next, seconds, videoLagMs)));
   return next.video;
 }
@@ -45,4 +45,10 @@ test("a carried delay ends when sender reports show that the skew has ended", ()
 
 test("known issue: a carried delay whose skew has ended stays until the first sender reports", () => {
   assert.equal(playMove([undefined, undefined]).jitterBufferTarget, SKEW_MS + BUFFER_DELAY_MS - 1);
+});
+
+test("known issue: a carried delay omits the skew that the browser has yet to correct", () => {
+  const videoLagMs = -200;
+  const { jitterBufferTarget } = playMove(Array(10).fill(videoLagMs), videoLagMs);
+  assert.equal(jitterBufferTarget, SKEW_MS + BUFFER_DELAY_MS - 9);
 });
