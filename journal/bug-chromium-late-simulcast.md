@@ -6,8 +6,9 @@
 
 **Cause.** Chromium gives a new transceiver the extensions that were negotiated for its kind. The node offers neither MID nor RID in its own video sections.
 
-**Not built.** Offering both made the tester's case work. But it changes the offer to every subscriber, the ids must not collide with those that each client chooses in the same BUNDLE group,
-and the node sends no MID. That needs tests with Firefox, GStreamer, aiortc and the previous release's SDKs.
+**Attempt, not kept.** With both extensions in the node's video sections, Chromium accepted its offer. The tests of pion, GStreamer and aiortc passed, and so did 200 collisions in Chromium and in Firefox.
+But the failure returned once the page had made an offer of its own, such as for a microphone, because the node's answer omits the extensions from a section without RIDs.
+A complete fix must repeat them in every answer, so that every browser would send a MID with its video, and must keep their ids apart from those that each client chooses. That changes every client's transport for a case with a workaround.
 
 **Workaround.** See [the protocol](../docs/protocol.md#simulcast-and-preferences).
 

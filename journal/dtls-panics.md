@@ -26,6 +26,6 @@ that code. The fuzzer does not sign its edits, so it does not cover a client tha
 A deferred call that blocks would stop a panic from ending the process. The deferred calls of both goroutines only close channels, cancel a private context and release a wait group, so none of them runs our code.
 
 We then read the code that the fuzzer cannot reach with valid keys: the decryption of AES-GCM, ChaCha20-Poly1305 and CBC records, and the reassembly of fragments. We found no unchecked length.
-Option 2 thus remains the only complete fix within one process. It would replace a crash that nobody has seen, and that a standby covers, with new authentication code that we cannot test against Safari. We did not build it.
+Option 2 thus remains the only complete fix within one process. It would replace a crash that nobody has seen, and that a standby covers, with new authentication code that we cannot test against Safari. We did not build it. No later release of pion/dtls v3 exists.
 
 **Test.** `TestKnownIssuePanicOnADTLSGoroutineEndsTheProcess`.
