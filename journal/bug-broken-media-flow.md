@@ -7,8 +7,8 @@
 **Cause.** Only a resume restarted ICE. `disconnected` was merely reported to the owner, and the transport was replaced at `failed`.
 The Go SDK does not have this bug, because it replaces a socket after 2 s of silence.
 
-**Attempt.** With 910d34d, every link restarted ICE once when its path became `disconnected`. It first waited for the node's next message and for the end of a pending offer.
-So no offer was sent during an outage or to a stalled node, where it would time out and close the link.
+**Fix.** Every link restarts ICE once when its path becomes `disconnected`. It first waits for the node's next message and for the end of a pending offer.
+So no offer is sent during an outage or to a stalled node, where it would time out and close the link. The first version, 910d34d, gave:
 
 | Browser, path, fault | Before | After |
 | --- | --- | --- |
@@ -18,10 +18,22 @@ So no offer was sent during an outage or to a stalled node, where it would time 
 | Firefox, TURN over UDP, coturn restart | 9 to 15 s | 11.2 s, 1 run |
 | Firefox, ICE-TCP, reset | 27 to 30 s | 30.3 s, 1 run |
 
-It was reverted, because [it could end a live session](bug-unanswered-ice-restart.md), which is worse than a slow recovery. It can return once a node keeps answering checks for its previous credentials.
-It also depended on the browser to notice. That takes Chromium about 5 s, so the owner has moved the room by then. Firefox was not helped: over TCP its page stays `connected` until about `failed`.
+It was reverted, because [it could end a live session](bug-unanswered-ice-restart.md). It returned once nodes [kept their previous credentials](bug-ice-restart-drops-previous-credentials.md).
+They announce that as the capability `previous_credentials`, and a link to any other node makes no such restart. These runs had Chromium, a standby and a busy machine:
+
+| Fault | Longest gap without the restart | With it |
+| --- | --- | --- |
+| UDP flows dropped, also while offers cross | 14.0 and 14.4 s | 5.6 to 7.8 s, 4 runs |
+| All UDP blocked for 12, 20 or 35 s | At most 0.2 s more than that | The same |
+
+Firefox had its media back 5.9 s after its UDP flows were dropped, in one run.
+
+**Cost.** One more offer, and new ports, for each link whose path is `disconnected`. If the restart finds no path, Firefox reports `failed` sooner and needs a new transport.
+After outages of 11, 16 and 22 s, it delivered 2, 13 and 17 fewer of the next 540 video frames.
+
+**What remains.** The browser must notice the break. That takes Chromium about 5 s, so the owner has moved the room by then. Firefox over TCP stays `connected` until about `failed`.
 
 **Options, not tried.** The owner's `degraded` could trigger the restart, but a store outage sets it too, and would restart ICE in every browser.
 The SDK could watch the counters of the candidate pair, but a transport without media receives only every few seconds, so that needs timeouts measured for each browser.
 
-**Tests.** web/test/unit/transport.test.js, whose known-issue test shows that the SDK keeps a disconnected transport.
+**Tests.** web/test/unit/transport.test.js, whose known-issue test shows what remains.

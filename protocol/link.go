@@ -9,6 +9,10 @@ import "cmp"
 // without it is redirected when the room moves, and resumes with a new transport.
 const CapabilityLinks = "links"
 
+// CapabilityPreviousCredentials in Welcome.Capabilities tells that the node still answers checks with the
+// credentials that an ICE restart has replaced.
+const CapabilityPreviousCredentials = "previous_credentials"
+
 // Link names the standby: the node at which the client keeps a second link.
 type Link struct {
 	// URL is empty while the room has no standby.

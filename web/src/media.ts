@@ -122,6 +122,8 @@ export class MediaDriver {
         peer.setIceServers(effect.iceServers);
         peer.verifyPath().catch((error: unknown) => this.#failTransport(id, error));
         return this.#reportOutput(id, negotiator.resumeNegotiation());
+      case "restartIce":
+        return this.#reportOutput(id, negotiator.resumeNegotiation());
       case "closeTransport":
         return this.#closeTransport(id, peer);
     }

@@ -11,6 +11,8 @@ export const MAX_TRACKS_PER_PARTICIPANT = 8;
 export const MAX_SUSPECTS = 16;
 /** Tells that the client keeps links to several replicas. */
 export const CAPABILITY_LINKS = "links";
+/** Tells that the node still answers checks with the credentials that an ICE restart has replaced. */
+export const CAPABILITY_PREVIOUS_CREDENTIALS = "previous_credentials";
 
 export type TrackKind = "audio" | "video" | "screen" | "screen_audio";
 
@@ -169,6 +171,7 @@ export interface Welcome {
   ice_servers?: RTCIceServer[];
   sequence: number;
   participants?: ParticipantInfo[];
+  capabilities?: string[];
 }
 
 export interface Redirect {

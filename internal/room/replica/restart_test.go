@@ -21,6 +21,7 @@ func TestTableKeepsTheCredentialsOfTheLastICERestarts(t *testing.T) {
 	negotiator.SetIntent([]negotiation.Track{{ID: "alice"}})
 	first := negotiator.Negotiate().Message.Offer
 	c := f.openConnection("alice", protocol.Hello{Join: &protocol.Join{}, Generation: 1, Offer: first})
+	require.Contains(t, c.welcome.Capabilities, "previous_credentials")
 	var expected []table.Credentials
 	for restartCount := range uint64(retainedCount + 2) {
 		entry := f.table.Transports[0]

@@ -2,6 +2,7 @@
 
 import {
   CAPABILITY_LINKS,
+  CAPABILITY_PREVIOUS_CREDENTIALS,
   type ErrorInfo,
   type Hello,
   isFinalError,
@@ -118,6 +119,7 @@ function attachLink(client: Client, { generation }: Attempt, welcome: Welcome, i
   };
   const connection = { generation, receivedAt: uptime, nextPingAt: uptime + PING_INTERVAL_MS, reported: "{}" };
   const attached = Object.assign(link, { connection, pausedTrackIds: [], usedAt: uptime });
+  attached.transport.keepsPreviousCredentials = welcome.capabilities?.includes(CAPABILITY_PREVIOUS_CREDENTIALS);
   links.set(node.url, attached);
   return attached;
 }

@@ -53,6 +53,7 @@ export type MediaEffect =
   | { type: "openTransport"; transportId: number; iceServers: RTCIceServer[] }
   | { type: "setIntent"; transportId: number; tracks: TrackInfo[] }
   | { type: "negotiate"; transportId: number; message: Negotiation }
+  | { type: "restartIce"; transportId: number }
   | { type: "continueTransport"; transportId: number; iceServers: RTCIceServer[] }
   | { type: "closeTransport"; transportId: number }
   | { type: "selectTransports"; selection: TransportSelection };

@@ -25,6 +25,10 @@ export interface Transport {
   isReady: boolean;
   /** The last state of the path was `disconnected`. */
   isSilent?: boolean;
+  /** When the path became `disconnected`, until ICE has been restarted for that. */
+  disconnectedAt?: number;
+  /** The node has `CAPABILITY_PREVIOUS_CREDENTIALS`. Otherwise a lost answer to an ICE restart breaks a working path. */
+  keepsPreviousCredentials?: boolean;
   hasPendingOffer: boolean;
   /** The browser has yet to apply a message of the replica, which may end the pending offer. That can take seconds. */
   hasQueuedMessage?: boolean;
@@ -41,6 +45,7 @@ export function openTransport({ effects, uptime }: Client, id: number, iceServer
 /** Repeats what may have been lost with the previous connection, and restarts ICE in case the address has changed. */
 export function continueTransport(client: Client, transport: Transport, iceServers: RTCIceServer[]): void {
   transport.offeredAt = client.uptime;
+  transport.disconnectedAt = undefined;
   // The driver verifies the path. A resume without an outage keeps the state meanwhile.
   if (client.state !== "connected") transport.isReady = false;
   client.effects.push({ media: { type: "continueTransport", transportId: transport.id, iceServers } });
@@ -83,8 +88,20 @@ export function advanceNegotiation(client: Client, link: OpenLink): void {
     return closeLink(client, link);
   }
   updateIntent(client, transport);
+  restartIceIfDisconnected(client, link);
   // A transport without media stays ready during its first handshake, which is not a reconnect.
   transport.isReady ||= !hasMedia(client);
+}
+
+/**
+ * Restarts ICE once for each `disconnected`, because `failed` follows only after 10 s or more. It waits for a later
+ * message on the connection: during an outage or a stall of the node, the offer would time out and close the link.
+ */
+function restartIceIfDisconnected(client: Client, { connection, transport }: OpenLink): void {
+  if (!transport.keepsPreviousCredentials || transport.hasPendingOffer) return;
+  if (connection.receivedAt <= (transport.disconnectedAt ?? Infinity)) return;
+  transport.disconnectedAt = undefined;
+  client.effects.push({ media: { type: "restartIce", transportId: transport.id } });
 }
 
 /** Reports whether the session may have a track to send or receive. */
@@ -120,6 +137,8 @@ export function handlePathChanged(client: Client, transportId: number, state: Pa
   const link = findLinkByTransport(client, transportId);
   if (!link) return;
   link.transport.isReady = state === "connected";
+  if (state !== "disconnected") link.transport.disconnectedAt = undefined;
+  else if (!link.transport.isSilent) link.transport.disconnectedAt = client.uptime;
   link.transport.isSilent = state === "disconnected";
   if (state === "failed") closeLink(client, link);
 }

@@ -17,15 +17,16 @@ function buildReceived(message, generation = 1) {
   return { type: "received", generation, message: { epoch: 10, ...message } };
 }
 
-function welcomeLastDial(client) {
+function welcomeLastDial(client, capabilities) {
   const generation = client.lastGeneration;
-  stepClient(client, client.now, [{ type: "opened", generation }, buildReceived({ welcome: { ...WELCOME } }, generation)]);
+  const welcome = { ...WELCOME, capabilities };
+  stepClient(client, client.now, [{ type: "opened", generation }, buildReceived({ welcome }, generation)]);
 }
 
-function createConnectedClient() {
+function createConnectedClient(capabilities) {
   const client = createClient(new TraceRunner().client.config, 0);
   stepClient(client, 0, []);
-  welcomeLastDial(client);
+  welcomeLastDial(client, capabilities);
   stepClient(client, 0, [PATH_CONNECTED]);
   return client;
 }
@@ -70,7 +71,7 @@ test("an offer does not time out while the browser is applying the node's messag
   }
 });
 
-test("known issue: a disconnected path gets no ICE restart and keeps its transport until it has failed", () => {
+test("a disconnected path to a node that drops previous credentials gets no ICE restart and keeps its transport", () => {
   const client = createConnectedClient();
   const heartbeat = buildReceived({ heartbeat: { degraded: true } });
   const effects = stepClient(client, client.now + 50, [{ ...PATH_CONNECTED, state: "disconnected" }]);
@@ -80,4 +81,33 @@ test("known issue: a disconnected path gets no ICE restart and keeps its transpo
     [],
   );
   assert.deepEqual([client.links.size, client.ownerLink.transport.id], [1, 1]);
+});
+
+const CAPABILITIES = ["previous_credentials"];
+const PATH_DISCONNECTED = { ...PATH_CONNECTED, state: "disconnected" };
+const HEARTBEAT = buildReceived({ heartbeat: {} });
+
+function countIceRestarts(client, ...inputs) {
+  return stepClient(client, client.now + 50, inputs).filter(({ media }) => media?.type === "restartIce").length;
+}
+
+test("a disconnected path restarts ICE once, after the node's next message", () => {
+  const client = createConnectedClient(CAPABILITIES);
+  const steps = [[PATH_DISCONNECTED], [], [HEARTBEAT], [PATH_DISCONNECTED], [HEARTBEAT]];
+  assert.deepEqual(
+    steps.map((inputs) => countIceRestarts(client, ...inputs)),
+    [0, 0, 1, 0, 0],
+  );
+});
+
+test("a path that recovers before the node's next message does not restart ICE", () => {
+  const client = createConnectedClient(CAPABILITIES);
+  for (const input of [PATH_DISCONNECTED, PATH_CONNECTED, HEARTBEAT]) assert.equal(countIceRestarts(client, input), 0);
+});
+
+test("known issue: a broken media flow keeps its transport until the browser reports it", () => {
+  const client = createConnectedClient(CAPABILITIES);
+  const heartbeat = buildReceived({ heartbeat: { degraded: true } });
+  while (client.now < 25_000) assert.equal(countIceRestarts(client, heartbeat), 0);
+  assert.deepEqual([client.links.size, client.ownerLink.transport.id, client.ownerLink.transport.isReady], [1, 1, true]);
 });

@@ -303,6 +303,7 @@ var MAX_PENDING_REQUESTS = 32;
 var MAX_TRACKS_PER_PARTICIPANT = 8;
 var MAX_SUSPECTS = 16;
 var CAPABILITY_LINKS = "links";
+var CAPABILITY_PREVIOUS_CREDENTIALS = "previous_credentials";
 function getMediaKind(kind) {
   return kind === "video" || kind === "screen" ? "video" : "audio";
 }
@@ -786,6 +787,8 @@ var MediaDriver = class {
       case "continueTransport":
         peer.setIceServers(effect.iceServers);
         peer.verifyPath().catch((error) => this.#failTransport(id, error));
+        return this.#reportOutput(id, negotiator.resumeNegotiation());
+      case "restartIce":
         return this.#reportOutput(id, negotiator.resumeNegotiation());
       case "closeTransport":
         return this.#closeTransport(id, peer);
@@ -1626,6 +1629,7 @@ function openTransport({ effects, uptime }, id, iceServers) {
 }
 function continueTransport(client, transport, iceServers) {
   transport.offeredAt = client.uptime;
+  transport.disconnectedAt = void 0;
   if (client.state !== "connected") transport.isReady = false;
   client.effects.push({ media: { type: "continueTransport", transportId: transport.id, iceServers } });
 }
@@ -1657,7 +1661,14 @@ function advanceNegotiation(client, link) {
     return closeLink(client, link);
   }
   updateIntent(client, transport);
+  restartIceIfDisconnected(client, link);
   transport.isReady ||= !hasMedia(client);
+}
+function restartIceIfDisconnected(client, { connection, transport }) {
+  if (!transport.keepsPreviousCredentials || transport.hasPendingOffer) return;
+  if (connection.receivedAt <= (transport.disconnectedAt ?? Infinity)) return;
+  transport.disconnectedAt = void 0;
+  client.effects.push({ media: { type: "restartIce", transportId: transport.id } });
 }
 function hasMedia(client) {
   const { roster, welcome } = client;
@@ -1682,6 +1693,8 @@ function handlePathChanged(client, transportId, state) {
   const link = findLinkByTransport(client, transportId);
   if (!link) return;
   link.transport.isReady = state === "connected";
+  if (state !== "disconnected") link.transport.disconnectedAt = void 0;
+  else if (!link.transport.isSilent) link.transport.disconnectedAt = client.uptime;
   link.transport.isSilent = state === "disconnected";
   if (state === "failed") closeLink(client, link);
 }
@@ -1772,6 +1785,7 @@ function attachLink(client, { generation }, welcome, iceServers) {
   };
   const connection = { generation, receivedAt: uptime, nextPingAt: uptime + PING_INTERVAL_MS, reported: "{}" };
   const attached = Object.assign(link, { connection, pausedTrackIds: [], usedAt: uptime });
+  attached.transport.keepsPreviousCredentials = welcome.capabilities?.includes(CAPABILITY_PREVIOUS_CREDENTIALS);
   links.set(node.url, attached);
   return attached;
 }
