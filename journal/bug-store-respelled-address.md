@@ -6,7 +6,7 @@ Found by the independent tester of operations, in 2 of 2 runs, and in the previo
 Another address makes the member its own replacement. The leader refuses a replacement while the old address answers, and here the applicant itself answered there.
 
 ## Fix
-The leader compares the nonce in that answer with the applicant's. The member still erases its disk, which is safe under a leader that commits without it, and is the only path that changes a member's address.
+The leader compares the nonce in that answer with the applicant's. The member still erases its disk, which is safe under a leader that commits without it.
 
 ## Under a leader of a57428b
 A review suspected that the wait remained under such a leader, which compares no nonce, and a run on processes confirmed it. While an applicant asks that leader to join, it now refuses the status requests whose `Host` is its predecessor's address.

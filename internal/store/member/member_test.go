@@ -290,3 +290,60 @@ func TestRespelledMemberDoesNotAnswerThePreviousReleaseAtItsOldAddress(t *testin
 	f.waitUntil(func() bool { return len(results) > 0 })
 	require.ErrorContains(t, <-results, "has moved")
 }
+
+func TestMemberThatRestartsWithoutALeaderRegistersItsNewAddress(t *testing.T) {
+	f := newFixture(t)
+	previous, first, second := f.listByRole()
+	memberID := f.fetchStatus(previous).MemberID
+	for _, m := range f.Members {
+		m.Kill()
+	}
+	moved, err := f.AddReplacement(previous)
+	require.NoError(t, err)
+	require.NoError(t, os.CopyFS(moved.DataDirectory, os.DirFS(previous.DataDirectory)))
+	// The flags of the others must name the new address, because each needs an answer from there.
+	for _, m := range []*localcluster.Member{first, second} {
+		f.appendArguments(m, "--members "+previous.Name+"="+moved.PeerAddress+","+first.Name+"="+first.PeerAddress+","+second.Name+"="+second.PeerAddress)
+		f.launchUntilLogged(m, "restarting without a leader needs")
+	}
+	require.NoError(t, moved.Launch())
+	f.waitUntil(func() bool { return f.fetchStatus(moved).Ready })
+	require.Equal(t, moved.PeerAddress, f.fetchStatus(moved).Members[previous.Name])
+	require.Equal(t, memberID, f.fetchStatus(moved).MemberID)
+	f.requireRecovery(first, second, moved)
+
+	firstClient, secondClient := f.openClient(first), f.openClient(second)
+	f.waitUntil(func() bool {
+		// Only the leader accepts the request.
+		_, _ = firstClient.MoveLeader(f.ctx, memberID)
+		_, _ = secondClient.MoveLeader(f.ctx, memberID)
+		return f.fetchStatus(moved).IsLeader()
+	})
+	first.Kill()
+	require.NoError(t, first.Launch())
+	f.requireRecovery(first, second, moved)
+}
+
+func TestKnownIssueMembersThatAllMoveElectNoLeader(t *testing.T) {
+	f := newFixture(t)
+	first, second, lagging := f.listByRole()
+	lagging.Kill()
+	f.commitBatch()
+	var movedMembers []*localcluster.Member
+	var entries []string
+	for _, previous := range []*localcluster.Member{lagging, first, second} {
+		previous.Kill()
+		moved, err := f.AddReplacement(previous)
+		require.NoError(t, err)
+		require.NoError(t, os.CopyFS(moved.DataDirectory, os.DirFS(previous.DataDirectory)))
+		movedMembers, entries = append(movedMembers, moved), append(entries, previous.Name+"="+moved.PeerAddress)
+	}
+	for _, m := range movedMembers {
+		f.appendArguments(m, "--members "+strings.Join(entries, ","))
+		require.NoError(t, m.Launch())
+	}
+	f.waitUntil(func() bool {
+		reason := f.fetchStatus(movedMembers[0]).Reason
+		return strings.Contains(reason, "has not been elected") && strings.Contains(reason, "at "+lagging.PeerAddress+", and --members has it at")
+	})
+}

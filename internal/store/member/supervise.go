@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,6 +81,9 @@ func (m *member) catchUp(ctx context.Context, running *server) error {
 				reason = err
 			}
 		}
+		if err := m.checkAddress(running); err != nil {
+			reason = fmt.Errorf("%w; %w", reason, err)
+		}
 		m.setReadiness(reason)
 		m.requestEntry(ctx, running)
 		if !sleep(ctx, pollInterval) {
@@ -90,8 +94,12 @@ func (m *member) catchUp(ctx context.Context, running *server) error {
 
 // runHealthChecks keeps the readiness and the manifest of a voter current until ctx ends.
 func (m *member) runHealthChecks(ctx context.Context, running *server) error {
+	addressError := m.checkAddress(running)
 	for {
 		m.endForcedStart(ctx, running)
+		if addressError != nil {
+			addressError = m.updateAddress(ctx, running)
+		}
 		reason := running.checkHealth(ctx)
 		if m.getStatus().WithholdsSnapshot {
 			reason = errSnapshotWithheld
@@ -105,7 +113,7 @@ func (m *member) runHealthChecks(ctx context.Context, running *server) error {
 		if reason == nil && running.isDatabaseDifferent.Load() {
 			reason = errDatabasesDiffer
 		}
-		m.setReadiness(reason)
+		m.setReadiness(cmp.Or(reason, addressError))
 		if err := m.saveManifest(); err != nil {
 			return err
 		}
