@@ -49,3 +49,8 @@ func TestArgumentThatIsNotUTF8IsRefused(t *testing.T) {
 	err := runCommand([]string{"token", "--room=algebra", "--identity", "Jos\xe9"})
 	require.ErrorContains(t, err, `argument "Jos\xe9" is not valid UTF-8`)
 }
+
+func TestEmptyValueDoesNotSelectADevelopmentDefault(t *testing.T) {
+	assert.ErrorContains(t, runCommand([]string{"server", "--token-keys", ""}), "--token-keys: value is empty")
+	assert.ErrorContains(t, runCommand([]string{"store", "--members", ""}), "--members: value is empty")
+}

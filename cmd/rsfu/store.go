@@ -29,7 +29,7 @@ type storeRunCommand struct {
 
 	Name             string            `default:"store-0" help:"Name of this member."`
 	DataDirectory    string            `required:"" placeholder:"DIRECTORY" help:"Directory for this member's data."`
-	Members          map[string]string `mapsep:"," placeholder:"NAME=HOST:PORT,..." help:"Advertised peer address of every member, this one included (default: only this one, at --peer-listen)."`
+	Members          map[string]string `mapsep:"," notempty:"" placeholder:"NAME=HOST:PORT,..." help:"Advertised peer address of every member, this one included (default: only this one, at --peer-listen)."`
 	Listen           string            `default:"127.0.0.1:2379" help:"IP:PORT on which to serve nodes."`
 	AdvertiseAddress string            `placeholder:"HOST:PORT" help:"Address at which others reach --listen (default: --listen)."`
 	PeerListen       string            `default:"127.0.0.1:2380" help:"IP:PORT on which to serve the other members."`

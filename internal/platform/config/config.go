@@ -22,6 +22,7 @@ type File struct {
 }
 
 // BindEnvironment gives every flag of a command with a File its variable: RSFU_KEY_FILE for --key-file.
+// It also adds the checks of checkValue.
 func BindEnvironment() kong.Option {
 	return kong.PostBuild(func(parser *kong.Kong) error {
 		for _, command := range parser.Model.Leaves(false) {
@@ -31,6 +32,7 @@ func BindEnvironment() kong.Option {
 			for _, flag := range command.Flags {
 				flag.Envs = []string{getVariableName(flag)}
 				flag.Tag.Envs = flag.Envs
+				addValueChecks(flag)
 			}
 		}
 		return nil
@@ -51,6 +53,11 @@ func (File) BeforeResolve(parsed *kong.Context) error {
 	values, err := parseFile(text, flags)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
+	}
+	for _, element := range parsed.Path {
+		if flag := element.Flag; values[flag] != nil && values[flag] != "" && parsed.FlagValue(flag) == "" {
+			return fmt.Errorf("--%s is empty, but %s sets it; remove one of them", flag.Name, path)
+		}
 	}
 	parsed.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
 		switch variable, isSet := os.LookupEnv(getVariableName(flag)); {

@@ -21,8 +21,10 @@ type addressList []string
 type settings struct {
 	Name         string `required:""`
 	Store        addressList
-	Members      map[string]string `mapsep:","`
+	Members      map[string]string `mapsep:"," notempty:""`
 	Listen       netip.AddrPort
+	Port         uint16
+	Capacity     int64
 	ResumeWindow time.Duration `default:"30s"`
 }
 
@@ -116,4 +118,44 @@ func TestEmptyVariableDoesNotOverrideTheFile(t *testing.T) {
 	require.NoError(t, err)
 	_, err = parseArguments("server", "--config", writeFile(t, "name: a"))
 	require.NoError(t, err)
+}
+
+func TestEmptyFlagDoesNotOverrideTheFile(t *testing.T) {
+	path := writeFile(t, "name: a")
+	_, err := parseArguments("server", "--config", path, "--name=")
+	require.ErrorContains(t, err, "--name is empty, but "+path+" sets it")
+}
+
+func TestAmbiguousValueIsRefusedFromEverySource(t *testing.T) {
+	for _, test := range []struct{ key, value, expected string }{
+		{"members", "", "value is empty"},
+		{"members", "a=a:1,b=b:1,a=c:1", `duplicate name "a"`},
+		{"port", "0100", `leading zero but got "0100"`},
+		{"capacity", "012000", `leading zero but got "012000"`},
+	} {
+		t.Run(test.expected, func(t *testing.T) {
+			_, err := parseArguments("server", "--name=a", "--"+test.key, test.value)
+			require.ErrorContains(t, err, test.expected)
+			_, err = parseArguments("server", "--name=a", "--config", writeFile(t, test.key+": '"+test.value+"'"))
+			require.ErrorContains(t, err, test.expected)
+			require.ErrorContains(t, err, "line 1: "+test.key)
+			t.Setenv("RSFU_"+strings.ToUpper(test.key), test.value)
+			_, err = parseArguments("server", "--name=a")
+			require.ErrorContains(t, err, test.expected)
+		})
+	}
+}
+
+func TestRepeatedFlagDoesNotRepeatAName(t *testing.T) {
+	_, err := parseArguments("server", "--name=a", "--members=a=a:1", "--members=a=b:1")
+	require.ErrorContains(t, err, `duplicate name "a"`)
+}
+
+func TestUnambiguousValuesAreAccepted(t *testing.T) {
+	t.Setenv("RSFU_MEMBERS", "a=environment:1")
+	parsed, err := parseArguments("server", "--config", writeFile(t, "name: a\nmembers: {a: 'file:1'}"),
+		"--members=a=a:1", "--members=b=b:1", "--port=0", "--capacity=12_000", "--resume-window=010s")
+	require.NoError(t, err)
+	expected := settings{Name: "a", Members: map[string]string{"a": "a:1", "b": "b:1"}, Capacity: 12_000, ResumeWindow: 10 * time.Second}
+	assert.Equal(t, expected, parsed.Server.Settings)
 }

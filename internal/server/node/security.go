@@ -16,7 +16,7 @@ type Security struct {
 	SignalingKeyFile         string             `placeholder:"FILE" and:"signaling" help:"PEM private key of that certificate."`
 	TrustedProxies           signaling.Proxies  `placeholder:"CIDR" help:"Networks of the proxies that terminate TLS for --listen, and whose X-Forwarded-For counts."`
 	AllowedOrigins           []signaling.Origin `placeholder:"ORIGIN" help:"Origins of the pages that may connect, such as https://*.example.com. Default: loopback origins if --listen is on loopback."`
-	TokenKeysDirectory       string             `name:"token-keys" placeholder:"DIRECTORY" help:"Directory with the keys that verify tokens: KID.pem for a public key, KID.key for an HS256 secret. Default: --key-file verifies them."`
+	TokenKeysDirectory       string             `name:"token-keys" notempty:"" placeholder:"DIRECTORY" help:"Directory with the keys that verify tokens: KID.pem for a public key, KID.key for an HS256 secret. Default: --key-file verifies them."`
 	TURNURLs                 []string           `name:"turn-urls" placeholder:"URL" and:"turn" help:"turn: or turns: URLs of an external TURN server, for which clients get credentials."`
 	TURNSecretFile           string             `placeholder:"FILE" and:"turn" help:"File with that server's static-auth-secret."`
 }
