@@ -3,12 +3,15 @@ package admin_test
 import (
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 )
 
 func TestModerationAndWebhooksWorkWhileTheClusterKeyIsReplaced(t *testing.T) {
@@ -29,4 +32,15 @@ func TestModerationAndWebhooksWorkWhileTheClusterKeyIsReplaced(t *testing.T) {
 		return err == nil
 	})
 	c.joinParticipant("tutor")
+}
+
+func TestNodeWithAnotherKeyDoesNotStart(t *testing.T) {
+	c, keyPath := startCluster(t), filepath.Join(t.TempDir(), "other.key")
+	require.NoError(t, auth.WriteKeyFile(keyPath, auth.GenerateKey()))
+	output, err := exec.CommandContext(newContext(t), clustertest.BuildBinary(t), "server",
+		"--name=added", "--key-file="+keyPath, "--store="+strings.Join(c.StoreEndpoints(), ","), "--media-port=0",
+		"--listen=127.0.0.1:0", "--advertise-url=ws://127.0.0.1:1", "--peer-listen=127.0.0.1:0", "--advertise-peer-url=http://127.0.0.1:1").CombinedOutput()
+	require.Contains(t, string(output), "key-file has another key than the running node")
+	require.EqualError(t, err, "exit status 2")
+	require.NotContains(t, c.runCommand("node", "list"), "added")
 }

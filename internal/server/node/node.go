@@ -86,6 +86,7 @@ func Run(ctx context.Context, config Config) error {
 
 // incarnationState is what an incarnation whose store is lost passes to the next.
 type incarnationState struct {
+	hasRun     bool
 	generation etcdstore.Generation
 	isDraining bool
 	nodes      cluster.FormerNodes
@@ -123,6 +124,14 @@ func runIncarnation(ctx context.Context, config Config, credentials *credentials
 		return err
 	}
 	defer stopServing()
+	// The survivor of a lost store must continue, because it may be the only node that can report the loss.
+	if !previous.hasRun {
+		if err := checkClusterKey(ctx, etcd, n.peers.CheckKey); err != nil {
+			n.stop(err)
+			return err
+		}
+	}
+	previous.hasRun = true
 	n.tasks.Go(func() { etcd.RunCompaction(n.ctx) })
 	n.tasks.Go(func() { n.reportStoreLoss(etcd) })
 	n.tasks.Go(n.watchStore)

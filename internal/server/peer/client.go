@@ -20,6 +20,9 @@ import (
 // idleTimeout closes connections that are not in use. It exceeds the longest time between two feeds.
 const idleTimeout = 10 * time.Second
 
+// ErrKeyRefused means that the target has the caller's cluster key neither as its key nor as its secondary key.
+var ErrKeyRefused = errors.New("cluster key refused")
+
 // Client calls the peer API of other nodes.
 type Client struct {
 	http   *http.Client
@@ -88,6 +91,15 @@ func (c *Client) GetStatus(ctx context.Context, peerURL string, status any) erro
 	return err
 }
 
+// CheckKey returns nil if the incarnation target accepts the caller's key, and ErrKeyRefused if the process at its address does not.
+func (c *Client) CheckKey(ctx context.Context, target store.Node) error {
+	incarnation, err := c.call(ctx, c.timeout, http.MethodGet, target.PeerURL+statusPath, nil, nil)
+	if err == nil && incarnation != target.Incarnation {
+		return fmt.Errorf("%s has incarnation %q, expected %q", target.PeerURL, incarnation, target.Incarnation)
+	}
+	return err
+}
+
 func (c *Client) call(ctx context.Context, timeout time.Duration, method, url string, input, output any) (incarnation string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -110,7 +122,11 @@ func (c *Client) call(ctx context.Context, timeout time.Duration, method, url st
 	incarnation = response.Header.Get(incarnationHeader)
 	if response.StatusCode >= http.StatusMultipleChoices {
 		text, _ := io.ReadAll(io.LimitReader(response.Body, 256))
-		return incarnation, fmt.Errorf("%s returned %s: %s", url, response.Status, bytes.TrimSpace(text))
+		err := fmt.Errorf("%s returned %s: %s", url, response.Status, bytes.TrimSpace(text))
+		if response.StatusCode == http.StatusUnauthorized {
+			err = fmt.Errorf("%w: %w", ErrKeyRefused, err)
+		}
+		return incarnation, err
 	}
 	if output != nil {
 		err = json.NewDecoder(response.Body).Decode(output)

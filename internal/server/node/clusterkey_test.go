@@ -1,0 +1,98 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/server/peer"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// keyCheckStore has one node for each entry of results, which is that node's answer to a key check.
+type keyCheckStore struct {
+	store.Store
+	results      map[string]error
+	renewingName string
+	leaseError   error
+	revision     int64
+}
+
+func (s *keyCheckStore) Watch(ctx context.Context, handle func(store.Update)) error {
+	update := store.Update{Reset: true}
+	for name := range s.results {
+		update.Nodes = append(update.Nodes, store.NodeRecord{Node: store.Node{Node: protocol.Node{Name: name, Incarnation: name}}})
+	}
+	handle(update)
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func (s *keyCheckStore) ListLeases(context.Context) (map[string]int64, error) {
+	s.revision++
+	leases := map[string]int64{}
+	for name := range s.results {
+		leases[name] = 1
+	}
+	leases[s.renewingName] = s.revision
+	return leases, s.leaseError
+}
+
+func (s *keyCheckStore) checkKey(_ context.Context, node store.Node) error {
+	if errors.Is(s.results[node.Name], context.DeadlineExceeded) {
+		time.Sleep(time.Second)
+	}
+	return s.results[node.Name]
+}
+
+func TestKeyCheckFailsOnlyIfARunningNodeRefusesAndNoneAccepts(t *testing.T) {
+	refused, silent := peer.ErrKeyRefused, context.DeadlineExceeded
+	for name, test := range map[string]struct {
+		results          map[string]error
+		expectedError    string
+		expectedDuration time.Duration
+	}{
+		"first node":            {},
+		"one accepts":           {results: map[string]error{"renewing": refused, "accepting": nil, "silent": silent}},
+		"refusal without lease": {results: map[string]error{"crashed": refused}, expectedDuration: 5 * time.Second},
+		"refusal": {
+			results:       map[string]error{"renewing": refused, "crashed": refused, "silent": silent},
+			expectedError: `running node "renewing"`, expectedDuration: time.Second + leasePollInterval,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				roomStore, startTime := &keyCheckStore{results: test.results, renewingName: "renewing"}, time.Now()
+				err := checkClusterKey(t.Context(), roomStore, roomStore.checkKey)
+				if test.expectedError == "" {
+					require.NoError(t, err)
+				} else {
+					require.ErrorContains(t, err, test.expectedError)
+				}
+				require.Equal(t, test.expectedDuration, time.Since(startTime))
+				// The bubble requires that the calls to silent nodes have ended.
+				time.Sleep(time.Second)
+			})
+		})
+	}
+}
+
+func TestRefusedKeyStopsTheProcessIfTheStoreIsLostDuringTheCheck(t *testing.T) {
+	roomStore := &keyCheckStore{results: map[string]error{"a": peer.ErrKeyRefused}, leaseError: store.ErrStoreLost}
+	err := checkClusterKey(t.Context(), roomStore, roomStore.checkKey)
+	require.ErrorContains(t, err, `node "a" refuses`)
+	require.NotErrorIs(t, err, store.ErrStoreLost)
+}
+
+// A node that reaches no peer has to start, so it cannot learn that the running nodes have another key.
+func TestKnownIssueKeyOfANodeThatReachesNoPeerIsNotChecked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		roomStore := &keyCheckStore{results: map[string]error{"a": context.DeadlineExceeded}, renewingName: "a"}
+		require.NoError(t, checkClusterKey(t.Context(), roomStore, roomStore.checkKey))
+	})
+}

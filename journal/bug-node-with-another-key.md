@@ -1,0 +1,29 @@
+# A node with another cluster key ran rooms that nobody could moderate
+
+**Found by** the independent tester of the operator's tools.
+
+**Symptom.** After a key replacement, a node was added from the original `rsfu-secrets/shared`. It was ready, logged no warning, and took 6 of 16 new rooms.
+A ban in those rooms and a drain of the node failed with `401 Unauthorized` after 15 s, and none of their webhooks passed the signature check.
+
+**Cause.** The store needs only the host certificate, and nothing compared a starting node's key with that of the others. The documented replacement also left the old key in the directory from which nodes are added.
+
+**Options.**
+1. **Correct the steps only.** Any other wrong file would do the same.
+2. **Save a hash of the key in the store.** That changes a stored format, nodes of a57428b would not maintain it, and a lost key would lock the operator out.
+3. **Stay running but unregistered.** That is a new state, in which clients' requests have nobody to answer them.
+4. **Ask the peers before registering, and exit.** Built. It also works against nodes of a57428b.
+
+**Fix.** A starting process calls the peer port of every node that has a record. It exits if one answers 401 and none accepts the key, so the nodes of a cluster that is already split can still restart.
+A refusal counts only if that node renews its lease within 5 s, because the address in an old record or a restored backup may belong to another cluster.
+A node that continues after a lost store is not checked again. The replacement has a fifth step, which updates `rsfu-secrets/shared`.
+
+**Cost.**
+- A start reads the records once more and waits for one peer's answer, or for 1 s if every peer is silent.
+- The replacement of a57428b, one restart of each node with only the new key, no longer passes `/readyz` at the first node. If the operator stops there, the other nodes keep the rooms.
+  If not, the restarted nodes exit until the last old one has stopped, so that one carries every room. With three nodes and a supervisor, all 9 sessions survived, with a gap of up to 1.6 s.
+- If all nodes are down and the one with the wrong key starts first, the others exit until it is stopped. Their error names it.
+
+**Still open.** A node that reaches no peer starts unchecked, because it may be the only node that some clients reach. Nor does a node check that it accepts its peers' keys,
+which matters only if the steps of a replacement are run out of order.
+
+**Tests.** `TestNodeWithAnotherKeyDoesNotStart`, `TestKeyCheckFailsOnlyIfARunningNodeRefusesAndNoneAccepts` and `TestKnownIssueKeyOfANodeThatReachesNoPeerIsNotChecked`.
