@@ -20,10 +20,14 @@ const (
 // closes the gaps of its own pauses, so two sources can number one frame differently.
 func (s *Splicer) RewritePacket(now time.Time, transportID uint64, packet *rtp.Packet) bool {
 	ssrc, previousTimestamp := packet.SSRC, s.timestamp
+	descriptor, isFrameData := rtpstream.ParseVP8Descriptor(packet.Payload)
+	if isFrameData && packet.SequenceNumber > maxInitialLoss && s.findSourceIndex(transportID, ssrc) < 0 && !s.canStartSource(packet) {
+		// A node starts video on a keyframe, so this source's start is lost. One unused number shows that.
+		s.addSource(now, transportID, &packet.Header).highestIndex--
+	}
 	if !s.RewriteHeader(now, transportID, &packet.Header) {
 		return false
 	}
-	descriptor, isFrameData := rtpstream.ParseVP8Descriptor(packet.Payload)
 	if s.clockRate != videoClockRate || !isFrameData {
 		return true
 	}

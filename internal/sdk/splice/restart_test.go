@@ -18,3 +18,16 @@ func TestMoveContinuesTheTimestampsOfARestartedEncoder(t *testing.T) {
 	splicer.RewriteHeader(time.UnixMilli(40), 2, &header)
 	require.Equal(t, uint32(960), header.Timestamp)
 }
+
+func TestLostStartOfTheNextNodesVideoLeavesAGap(t *testing.T) {
+	const keyframe, interframe = 0, 1
+	for kind, expectedSequenceNumber := range map[byte]uint16{keyframe: 1, interframe: 2} {
+		splicer := splice.New(true)
+		splicer.RewritePacket(time.Unix(0, 0), 1, &rtp.Packet{Payload: []byte{0x10, keyframe, 0, 0}})
+		for index := range uint16(2) {
+			packet := rtp.Packet{Header: rtp.Header{SequenceNumber: 50 + index, Timestamp: 180_000}, Payload: []byte{0x10, kind, 0, 0}}
+			require.True(t, splicer.RewritePacket(time.Unix(2, 0), 2, &packet))
+			require.Equal(t, expectedSequenceNumber+index, packet.SequenceNumber)
+		}
+	}
+}
