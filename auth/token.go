@@ -75,7 +75,23 @@ type jwtClaims struct {
 // UnmarshalJSON matches claim names by case (RFC 7519, section 7.3), which the parser's encoding/json does not.
 func (c *jwtClaims) UnmarshalJSON(data []byte) error {
 	type fields jwtClaims
-	return json.Unmarshal(data, (*fields)(c), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	var encoded struct {
+		Room     jsontext.Value `json:"room"`
+		Identity jsontext.Value `json:"sub"`
+	}
+	options := json.JoinOptions(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	if err := cmp.Or(json.Unmarshal(data, (*fields)(c), options), json.Unmarshal(data, &encoded, options)); err != nil {
+		return err
+	}
+	return errors.Join(validateEncoding("room", encoded.Room), validateEncoding("sub", encoded.Identity))
+}
+
+// validateEncoding refuses text that decoding replaces with U+FFFD, which would make different values equal.
+func validateEncoding(claim string, value jsontext.Value) error {
+	if len(value) > 0 && !value.IsValid() {
+		return fmt.Errorf("%s claim has invalid UTF-8 or an unpaired surrogate", claim)
+	}
+	return nil
 }
 
 // Sign returns an HS256 token for claims, without a kid header.
@@ -162,17 +178,8 @@ func (c jwtClaims) validateNotBefore(now, issuedAt time.Time) error {
 	return nil
 }
 
-// validatePathName also refuses the names that HTTP clients and routers remove from a path, even if they are
-// percent-encoded. The admin API could not moderate them.
-func validatePathName(field, value string) error {
-	if value == "/" || value == "." || value == ".." {
-		return fmt.Errorf("%s is %q, which cannot be a segment of a URL path", field, value)
-	}
-	return protocol.ValidateName(field, value)
-}
-
 func (c Claims) validate(now time.Time) error {
-	errs := []error{validatePathName("room", c.Room), validatePathName("identity", c.Identity)}
+	errs := []error{protocol.ValidatePathName("room", c.Room), protocol.ValidatePathName("identity", c.Identity)}
 	if c.Name != "" {
 		errs = append(errs, protocol.ValidateName("name", c.Name))
 	}

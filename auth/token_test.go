@@ -109,6 +109,26 @@ func TestClaimNamesAreCaseSensitive(t *testing.T) {
 	}
 }
 
+func TestRoomAndIdentityWithInvalidUnicodeAreRefused(t *testing.T) {
+	key := GenerateKey()
+	verifyClaim := func(name, text string) (Claims, error) {
+		return key.Verify(signPayload(t, key, `{"alg":"HS256"}`, payloadPrefix+`,"`+name+`":"`+text+`"}`), time.Unix(1_800_000_001, 0))
+	}
+	for _, name := range []string{"room", "sub"} {
+		for _, text := range []string{`a\ud83d`, `a\ude00`, `\ud83da`, `\ud83d\ud83d`, "Ren\xe9", "\xed\xa0\xbd"} {
+			_, err := verifyClaim(name, text)
+			require.ErrorContains(t, err, name+" claim has invalid UTF-8", "%q", text)
+		}
+		for _, text := range []string{`\ud83d\ude00`, `\ufffd`, "\ufffd", `\\ud83d`, "René"} {
+			_, err := verifyClaim(name, text)
+			require.NoError(t, err, "%q", text)
+		}
+	}
+	claims, err := verifyClaim("name", `Alice \ud83d`)
+	require.NoError(t, err, "a truncated display name is no key")
+	require.Equal(t, "Alice \ufffd", claims.Name)
+}
+
 func TestCriticalHeaderIsRefused(t *testing.T) {
 	key := GenerateKey()
 	_, err := key.Verify(signPayload(t, key, `{"alg":"HS256","crit":["once"],"once":true}`, payloadPrefix+"}"), time.Unix(1_800_000_001, 0))

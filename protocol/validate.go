@@ -82,6 +82,15 @@ func ValidateName(field, value string) error {
 	return nil
 }
 
+// ValidatePathName checks a room name or an identity. Beyond ValidateName, it refuses the names that HTTP clients and
+// routers remove from a path, even if they are percent-encoded. The admin API could not address them.
+func ValidatePathName(field, value string) error {
+	if value == "/" || value == "." || value == ".." {
+		return fmt.Errorf("%s is %q, which cannot be a segment of a URL path", field, value)
+	}
+	return ValidateName(field, value)
+}
+
 // ValidateTrackID checks the syntax of a track id.
 func ValidateTrackID(id string) error {
 	if !trackIDPattern.MatchString(id) {
