@@ -12,7 +12,6 @@ A move had the same race, and returned its own `no_target` although another copy
 
 **Cost.** Two more comparisons in the receipt's transaction.
 
-**Open.** A move that one copy has sent can complete after a concurrent copy has saved `no_target`, and both then return that. `TestKnownIssueMoveCompletesAfterAConcurrentCopyIsRefused` shows it.
-The owner refuses a second move of a moving room with `retry`, so the target must become available between the two calls. No fix was tried.
+**Related.** A move could also [complete after another copy had saved `no_target`](bug-refused-move-completes.md).
 
 **Tests.** `TestRefusalDoesNotFollowTheSuccessOfAnotherRequestWithItsKey`, `TestMoveOfARoomThatOpensBeforeItsRefusalIsSavedIsExecuted`, and `receipt conditions` in the store's contract.

@@ -80,6 +80,8 @@ type MoveRoom struct {
 	TargetName string
 	// Revision is as in ModerateRoom.
 	Revision int64
+	// ReceiptID, if set, is shared by the requests with one idempotency key. After ErrNoTarget for one, all get that error.
+	ReceiptID string
 }
 
 // OpenRoom asks that a room without an owner be claimed by the node that a join would get. It has no

@@ -15,6 +15,9 @@ import (
 // moveTimeout ends a move that is not part of a drain. The room then stays.
 const moveTimeout = 4 * time.Second
 
+// maxRefusedMoves is the number of moves whose receipts the store keeps.
+const maxRefusedMoves = store.MaxReceiptCount / 2
+
 // The errors of a MoveFinished.
 var (
 	ErrNotOwner       = errors.New("node does not own the room")
@@ -48,6 +51,9 @@ func (a *Agent) handleMoveRoom(request MoveRoom) {
 	}
 	switch {
 	case result.Err != nil:
+	case slices.Contains(running.refusedMoveIDs, request.ReceiptID):
+		// The sender of the earlier attempt may be saving its error as the result.
+		result.Err = fmt.Errorf("%w: an earlier request with this idempotency key found none", ErrNoTarget)
 	case a.moves[request.Room] != nil:
 		result.Err = fmt.Errorf("%w to node %q, and waits until every client has connected there", ErrMoveInProgress, a.moves[request.Room].target.Name)
 	case request.TargetName == a.self.Name || request.TargetName == a.self.Incarnation:
@@ -60,6 +66,9 @@ func (a *Agent) handleMoveRoom(request MoveRoom) {
 				a.emit(SendToRoom{Room: request.Room, Input: replica.PrepareHandover{Target: target.Node}})
 			}
 			return
+		}
+		if excessCount := max(len(running.refusedMoveIDs)+1-maxRefusedMoves, 0); request.ReceiptID != "" {
+			running.refusedMoveIDs = append(running.refusedMoveIDs[excessCount:], request.ReceiptID)
 		}
 	}
 	a.emit(result)

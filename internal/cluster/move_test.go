@@ -75,3 +75,20 @@ func TestMoveFailsIfAnotherNodeClaimsTheRoom(t *testing.T) {
 	f.claimRoom(id, peerB)
 	f.requireMoveError(1, cluster.ErrMoveFailed)
 }
+
+func TestMoveStaysRefusedUnderItsReceiptID(t *testing.T) {
+	f := newFixture(t)
+	name := f.createRooms(1)[0].Name
+	for _, id := range []string{"", "first"} {
+		f.stepAgent(cluster.MoveRoom{Room: name, TargetName: peerA.Name, ReceiptID: id})
+	}
+	f.addPeer(peerA)
+	f.stepAgent(cluster.MoveRoom{Room: name, TargetName: peerA.Name, ReceiptID: "first"})
+	results := filterEffects[cluster.MoveFinished](f)
+	require.Len(t, results, 3)
+	require.ErrorIs(t, results[2].Err, cluster.ErrNoTarget)
+	require.Empty(t, filterRoomInputs[replica.PrepareHandover](f))
+
+	f.stepAgent(cluster.MoveRoom{Room: name, TargetName: peerA.Name})
+	require.Len(t, filterRoomInputs[replica.PrepareHandover](f), 1)
+}

@@ -28,6 +28,8 @@ type runningRoom struct {
 
 	moderations, moveCommands commandHistory
 	reservations              reservations
+	// refusedMoveIDs has the MoveRoom.ReceiptID of the last maxRefusedMoves that got ErrNoTarget.
+	refusedMoveIDs []string
 	// isClaimRequested tells that a Handover of this epoch has been sent, and may still arrive.
 	isClaimRequested bool
 

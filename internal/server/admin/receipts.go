@@ -82,7 +82,7 @@ func (s *Server) saveReceipt(ctx context.Context, id string, proposed receipt) (
 		return stored, err
 	}
 	if _, err := retryUntilFinal(ctx, func() (any, error) { return nil, s.store.PutReceipt(ctx, proposed.encode(id)) }); errors.Is(err, store.ErrFenced) {
-		return receipt{}, fmt.Errorf("room %q was claimed after revision %d", proposed.condition.Room, proposed.condition.Revision)
+		return receipt{}, fmt.Errorf("room %q has changed after revision %d", proposed.condition.Room, proposed.condition.Revision)
 	} else if err != nil {
 		return receipt{}, err
 	}
@@ -104,10 +104,25 @@ func (s *Server) saveRefusal(ctx context.Context, id, command string, condition 
 	return cmp.Or(receiptErr, err)
 }
 
-// requireUnclaimed returns the condition of a refusal for a room without an owner. After a claim, another request
-// with the same key may already have passed its read of the receipt.
+// requireUnclaimed returns the condition of a refusal that depends on ownership. After a claim, another request
+// with the same key may already have passed its read of the receipt. A commit also fails the condition.
 func requireUnclaimed(ownership store.Ownership) *store.RoomUnchanged {
 	return &store.RoomUnchanged{Room: ownership.Room, Revision: ownership.Revision}
+}
+
+// saveMoveRefusal is saveRefusal for the refusal of the owner in ownership. Only that owner refuses the other requests
+// with the key until it is saved, so a claim causes another attempt.
+func (s *Server) saveMoveRefusal(request *http.Request, command Command, ownership store.Ownership, refusal error) error {
+	ctx, id := request.Context(), getResultReceiptID(request)
+	err := s.saveRefusal(ctx, id, describeMove(command), requireUnclaimed(ownership), refusal)
+	if classifyError(err).IsFinal() {
+		return err
+	}
+	// The commits of a busy room would fail the condition in every attempt.
+	if current, readErr := s.readOwnership(ctx, command.Room); readErr != nil || current.Epoch != ownership.Epoch {
+		return err
+	}
+	return s.saveRefusal(ctx, id, describeMove(command), nil, refusal)
 }
 
 // saveDrainRefusal is saveRefusal for the err that an attempt of a drain has derived from the records at revision.
@@ -182,7 +197,14 @@ func (s *Server) moveRoomOnce(request *http.Request, id string, command Command)
 	if err = cmp.Or(err, s.refuseModerationKey(request)); err != nil {
 		return nil, err
 	}
-	started, err := s.saveReceipt(ctx, id, receipt{Command: description, FirstOwner: ownership.Owner.Incarnation})
+	// Only the first request can be refused as ambiguous, because a later one may follow a move that has been sent.
+	first := receipt{Command: description, FirstOwner: ownership.Owner.Incarnation}
+	if err := s.refuseAmbiguousTarget(ctx, command.Move.Node); isStateRefusal(err) {
+		first.Refusal = classifyError(err)
+	} else if err != nil {
+		return nil, err
+	}
+	started, err := s.saveReceipt(ctx, id, first)
 	if err != nil {
 		return nil, err
 	}

@@ -201,6 +201,68 @@ func TestMoveOfARoomThatOpensBeforeItsRefusalIsSavedIsExecuted(t *testing.T) {
 	})
 }
 
+func TestRefusalOfAMoveIsNotSavedAfterAClaim(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, "algebra")
+		f.handleCommand = func(store.Node) error {
+			f.claimRoom("algebra", "second")
+			return protocol.Errorf(admin.CodeNoTarget, "unknown")
+		}
+		for range 2 {
+			require.Equal(t, http.StatusOK, f.sendRequest("POST", "/v1/rooms/algebra/move", `{"node": "second"}`, "Idempotency-Key", "1").Code)
+		}
+	})
+}
+
+func TestMoveOfABusyRoomIsRefusedInOneAttempt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, "algebra")
+		f.handleCommand = func(store.Node) error {
+			f.commitChanges(buildJoin(fmt.Sprint(len(f.commands))))
+			return protocol.Errorf(admin.CodeNoTarget, "unknown")
+		}
+		require.Equal(t, http.StatusConflict, f.sendRequest("POST", "/v1/rooms/algebra/move", `{"node": "second"}`, "Idempotency-Key", "1").Code)
+		require.Len(t, f.commands, 1)
+	})
+}
+
+func TestOnlyTheFirstMoveWithAKeyIsRefusedAsAmbiguous(t *testing.T) {
+	f := newFixture(t, "algebra")
+	addNode := func(incarnation string) {
+		node := store.Node{Node: protocol.Node{Name: "clone", Incarnation: incarnation, URL: "ws://" + incarnation}}
+		require.NoError(t, f.store.PutNode(t.Context(), store.NodeRecord{Node: node}))
+	}
+	sendMove := func(key string) int {
+		return f.sendRequest("POST", "/v1/rooms/algebra/move", `{"node": "clone"}`, "Idempotency-Key", key).Code
+	}
+	addNode("a")
+	f.handleCommand = func(store.Node) error {
+		f.handleCommand = func(store.Node) error { return nil }
+		addNode("b")
+		f.claimRoom("algebra", "clone")
+		require.Equal(t, http.StatusOK, sendMove("1"))
+		return nil
+	}
+	require.Equal(t, http.StatusOK, sendMove("1"))
+	require.Equal(t, http.StatusConflict, sendMove("2"))
+}
+
+func TestMovesWithOneKeyShareTheirReceiptID(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, "algebra")
+		sendMove := func(key string) string {
+			f.commands = nil
+			f.sendRequest("POST", "/v1/rooms/algebra/move", `{"node": "second"}`, "Idempotency-Key", key)
+			return f.commands[0].ReceiptID
+		}
+		f.handleCommand = func(store.Node) error { return context.DeadlineExceeded }
+		id := sendMove("1")
+		require.Equal(t, id, sendMove("1"))
+		require.NotEqual(t, id, sendMove("2"))
+		require.Empty(t, sendMove(""))
+	})
+}
+
 func TestRefusalOfARepeatedDrainIsSaved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, node := newFixture(t), storetest.NewNode("first")

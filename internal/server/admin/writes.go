@@ -32,6 +32,8 @@ type Command struct {
 	HasPrecondition bool `json:"has_precondition,omitempty"`
 	// FirstRevision is the Revision of the first attempt of a Draining, or of the first request with its key.
 	FirstRevision int64 `json:"first_revision,omitempty"`
+	// ReceiptID identifies the idempotency key of a Move, if it has one.
+	ReceiptID string `json:"receipt_id,omitempty"`
 }
 
 // CommandResult has an Error if the Command failed, and the other fields only for a Moderation.
@@ -93,6 +95,8 @@ func (s *Server) attemptModeration(request *http.Request, command Command) (resu
 		if _, err := s.readState(ctx, ownership); err != nil {
 			return result, s.saveRefusal(ctx, getReceiptID(request), describeRequest(request), requireUnclaimed(ownership), err)
 		}
+	} else if err := protocol.ValidatePathName("room", command.Room); err != nil {
+		return result, protocol.Errorf(CodeInvalidRequest, "%v", err)
 	}
 	s.openRoom(command.Room)
 	return result, fmt.Errorf("no node has claimed room %q; each may be draining", command.Room)
@@ -122,12 +126,15 @@ func parseModeration(action room.ModerationAction, request *http.Request) (moder
 }
 
 func (s *Server) moveRoom(request *http.Request) (any, error) {
-	command := Command{Room: request.PathValue("room"), Move: &MoveRequest{}}
+	command := Command{Room: request.PathValue("room"), Move: &MoveRequest{}, ReceiptID: getReceiptID(request)}
 	if err := decodeOptionalBody(request, command.Move); err != nil {
 		return nil, err
 	}
-	if id := getReceiptID(request); id != "" {
-		return s.moveRoomOnce(request, id, command)
+	if command.ReceiptID != "" {
+		return s.moveRoomOnce(request, command.ReceiptID, command)
+	}
+	if err := s.refuseAmbiguousTarget(request.Context(), command.Move.Node); err != nil {
+		return nil, err
 	}
 	return s.executeMove(request, command, "")
 }
@@ -136,9 +143,6 @@ func (s *Server) moveRoom(request *http.Request) (any, error) {
 // firstOwner. That defaults to the owner at the start.
 func (s *Server) executeMove(request *http.Request, command Command, firstOwner string) (Room, error) {
 	ctx, firstEpoch := request.Context(), int64(0)
-	if err := s.refuseAmbiguousTarget(ctx, command.Move.Node); err != nil {
-		return Room{}, err
-	}
 	_, err := retryUntilFinal(ctx, func() (room.ModerationResult, error) {
 		ownership, err := s.readOwnership(ctx, command.Room)
 		if err == nil && ownership.Epoch == 0 {
@@ -155,7 +159,11 @@ func (s *Server) executeMove(request *http.Request, command Command, firstOwner 
 		if isFinished, err := s.isMoveFinished(request); isFinished || err != nil {
 			return room.ModerationResult{}, err
 		}
-		return s.sendToOwner(ctx, ownership, command)
+		result, err := s.sendToOwner(ctx, ownership, command)
+		if isStateRefusal(err) {
+			err = s.saveMoveRefusal(request, command, ownership, err)
+		}
+		return result, err
 	})
 	if err != nil {
 		return Room{}, err

@@ -18,7 +18,7 @@ func (n *node) executeCommand(ctx context.Context, command admin.Command) (resul
 	case command.Moderation != nil && command.Moderation.Validate() == nil:
 		return n.moderateRoom(ctx, command)
 	case command.Move != nil:
-		if err := n.moveRoom(ctx, command.Room, command.Move.Node, command.Revision); errors.Is(err, cluster.ErrNoTarget) {
+		if err := n.moveRoom(ctx, command); errors.Is(err, cluster.ErrNoTarget) {
 			result.Error = protocol.Errorf(admin.CodeNoTarget, "%v", err)
 		} else if err != nil {
 			result.Error = protocol.Errorf(protocol.CodeRetry, "%v", err)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/server/admin"
 )
 
 // pendingMoves connects each cluster.MoveRoom to the caller that waits for its result.
@@ -20,12 +21,11 @@ func (p *pendingMoves) deliverResult(result cluster.MoveFinished) {
 	channel.(chan cluster.MoveFinished) <- result
 }
 
-// moveRoom hands one of this node's rooms over to the node targetName, or to a chosen one if that is
-// empty, and waits for the result. The end of ctx does not cancel the move.
-func (n *node) moveRoom(ctx context.Context, roomName, targetName string, revision int64) error {
+// moveRoom executes command.Move for one of this node's rooms, and waits for the result. The end of ctx does not cancel the move.
+func (n *node) moveRoom(ctx context.Context, command admin.Command) error {
 	requestID, results := n.moves.lastRequestID.Add(1), make(chan cluster.MoveFinished, 1)
 	n.moves.results.Store(requestID, results)
-	n.sendToAgent(cluster.MoveRoom{RequestID: requestID, Room: roomName, TargetName: targetName, Revision: revision})
+	n.sendToAgent(cluster.MoveRoom{RequestID: requestID, Room: command.Room, TargetName: command.Move.Node, Revision: command.Revision, ReceiptID: command.ReceiptID})
 	select {
 	case result := <-results:
 		return result.Err
