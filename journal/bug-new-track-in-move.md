@@ -15,6 +15,6 @@ The clients send the held requests to the new owner, as after any move. Takeover
 On real processes, we restarted the owner of eight rooms of six, with 90 changes a minute and half of the clients at a round trip of 300 ms, six times for each build on a busy machine.
 The time until a change kept its median of 304 ms, and its p99 rose from 571 to 1,107 ms. The median move of a run took 1.0 to 1.7 s before, and 1.1 to 1.3 s after. Neither build had a violation, and each lost 756 packets that the checks exclude.
 
-**Limits.** The claim still does not wait over 1 s for a slow client. From reading the code, a commit that is in flight when the target is asked can also reach it only with the claim, and so be offered there that much later. No seed has shown either.
+**Limits.** The claim still does not wait over 1 s for a slow client, which `TestKnownIssueSlowNegotiationInAPlannedMoveLosesPackets` shows in the simulator. From reading the code, a commit that is in flight when the target is asked can also reach it only with the claim, and so be offered there that much later. No random seed has shown either.
 
 **Tests.** `TestPublishingDuringAPlannedMoveLosesNoPacket`, `TestPlannedMoveHoldsNewStreamsForAtMostTheClaimTimeout` and `TestOwnerHoldsNewStreamsOnlyForAPlannedClaim`.

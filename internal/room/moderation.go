@@ -212,6 +212,13 @@ func (b *BatchBuilder) changeGrants(identity string, grants *protocol.Grants) {
 	}
 }
 
+// WouldSubscribe reports whether command would restore the automatic subscriptions of a live session.
+func (s State) WouldSubscribe(command Moderation) bool {
+	index, live := s.SearchIdentity(command.Identity)
+	return live && command.Action == ModerationSetGrants && command.Grants.Subscribe &&
+		s.sessions[index].RequestedAutoSubscribe && !s.sessions[index].Grants.Subscribe && !s.HasReceipt(command.IdempotencyKey)
+}
+
 // closeRoom ends every session, and revokes every earlier token.
 func (b *BatchBuilder) closeRoom() {
 	closedAt := getLatestTime(b.State.closure.ClosedAt, b.getLatestIssueTime(""))

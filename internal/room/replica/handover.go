@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -52,7 +53,7 @@ type handover struct {
 }
 
 // HoldNewStreams is the Input that tells the owner that its node has asked the target of a planned move to claim.
-// Publish and subscribe requests then stay queued for up to ClaimTimeout. Otherwise they could keep the target
+// Publish and subscribe requests, and grants that subscribe, then stay queued for up to ClaimTimeout. Otherwise they could keep the target
 // negotiating beyond its timeout, and a stream that flows here would be missing there when its publisher switches.
 type HoldNewStreams struct{}
 
@@ -126,8 +127,8 @@ func (w *writer) isHandoverImminent() bool {
 	return w.handover.requested && w.uptime-w.handover.requestedAt < ClaimTimeout
 }
 
-func (w *writer) isHeldForHandover(queued command) bool {
-	if queued.addsStream() {
+func (w *writer) isHeldForHandover(state room.State, queued command) bool {
+	if queued.addsStream(state) {
 		return w.uptime < w.handover.holdsStreamsUntil && w.uptime-queued.queuedAt < ClaimTimeout
 	}
 	return queued.join != nil && w.isHandoverImminent() && w.uptime-queued.queuedAt < maxHandoverHoldDuration

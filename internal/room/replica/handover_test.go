@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -77,6 +78,27 @@ func TestPlannedMoveHoldsNewStreamsForAtMostTheClaimTimeout(t *testing.T) {
 			require.Len(t, alice.outcomes, 2)
 		})
 	}
+}
+
+func TestPlannedMoveHoldsAGrantThatSubscribes(t *testing.T) {
+	f := newLinkFixture(t)
+	f.sendHello("alice", protocol.Hello{Join: &protocol.Join{AutoSubscribe: true}, Generation: 1})
+	buildGrant := func(key string, grants protocol.Grants) replica.Moderate {
+		return replica.Moderate{Command: room.Moderation{IdempotencyKey: key, Action: room.ModerationSetGrants, Identity: "alice", Grants: grants}}
+	}
+	f.advanceTime(2 * time.Second)
+	f.stepOwner(replica.PrepareHandover{Target: otherNode}, replica.HoldNewStreams{})
+	f.stepOwner(buildGrant("unchanged", protocol.Grants{Subscribe: true}), buildGrant("withdrawal", protocol.Grants{}))
+	require.Len(t, f.moderationResults, 2)
+
+	f.stepOwner(buildGrant("grant", protocol.Grants{Subscribe: true}), buildGrant("later withdrawal", protocol.Grants{}))
+	f.advanceTime(replica.ClaimTimeout - tick)
+	require.Len(t, f.moderationResults, 2)
+	f.stepOwner(replica.HoldNewStreams{})
+	f.advanceTime(tick)
+	require.Len(t, f.moderationResults, 4)
+	alice, _ := f.readStoredRoom().State.FindParticipant("alice")
+	require.False(t, alice.AutoSubscribe, "the moderations keep their order")
 }
 
 func TestDemotedOwnerKeepsLinksAndForwarding(t *testing.T) {

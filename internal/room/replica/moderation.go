@@ -30,7 +30,7 @@ func (w *writer) queueModeration(input *Moderate) {
 			return
 		}
 	}
-	w.queue = append(w.queue, command{moderation: input})
+	w.queue = append(w.queue, command{moderation: input, queuedAt: w.uptime})
 }
 
 // abandonModerations answers every waiting command with err. Those in flight may still commit.

@@ -22,7 +22,7 @@ type command struct {
 	request    *protocol.Request
 	moderation *Moderate
 
-	// queuedAt is when a join or a request arrived, and heartbeatAt when a join arrived or was last sent a heartbeat.
+	// queuedAt is when the command arrived, and heartbeatAt when a join arrived or was last sent a heartbeat.
 	queuedAt, heartbeatAt time.Duration
 	// outcome is set once the request is decided, and result once the moderation is.
 	outcome *protocol.Outcome
@@ -33,7 +33,11 @@ func (c command) changesTracks() bool {
 	return c.join != nil || c.request != nil && (c.request.Action == protocol.ActionPublish || c.request.Action == protocol.ActionUnpublish)
 }
 
-func (c command) addsStream() bool {
+// addsStream reports whether c may start a stream if it is applied to state.
+func (c command) addsStream(state room.State) bool {
+	if c.moderation != nil {
+		return state.WouldSubscribe(c.moderation.Command)
+	}
 	return c.request != nil && (c.request.Action == protocol.ActionPublish || c.request.Action == protocol.ActionSubscribe)
 }
 
@@ -64,11 +68,12 @@ func (w *writer) handleRequest(session *session, request protocol.Request) {
 
 // decideCommands moves commands from the queue into batch. Those of an identity that has exceeded
 // its rate or its share of the outbox stay queued, in their order, as do joins and new streams just before a handover.
+// Moderations have no identity here, so they all keep their order.
 func (w *writer) decideCommands(batch *room.BatchBuilder) (decided []command) {
 	blockedIdentities := map[string]bool{}
 	w.queue = slices.DeleteFunc(w.queue, func(command command) bool {
 		if len(batch.Batch.Records) >= maxBatchRecords || blockedIdentities[command.identity] ||
-			w.limiter.isExhausted(command.identity, w.uptime) || w.isHeldForHandover(command) || w.outbox.isBacklogged(command.identity, w.now) {
+			w.limiter.isExhausted(command.identity, w.uptime) || w.isHeldForHandover(batch.State, command) || w.outbox.isBacklogged(command.identity, w.now) {
 			blockedIdentities[command.identity] = true
 			return false
 		}
