@@ -10,6 +10,6 @@
 A stored reason is committed, so it holds even if that owner is stale. A session that is no longer remembered gets `session_not_found` only if the owner's epoch and sequence are at least the client's, because an older state may precede the join.
 
 **Cost.** One more peer call for each such probe, with an optional field in an existing message. A node of the previous release neither sends nor uses it.
-A join that the owner would refuse, but has never seen, [still waits](bug-waiting-join-not-refused.md).
+A [join that the owner has never seen](bug-waiting-join-not-refused.md) and a [client at a drained node](bug-ended-session-at-drained-node.md) needed fixes of their own.
 
 **Test.** `TestHeldHelloOfAnEndedSessionGetsItsFinalError`. The tester's case now ends with `session_expired` (2 of 2).

@@ -28,5 +28,7 @@ Clients at 600 and 1,000 ms still get their move in 11 to 21 s.
 **Cost.** If a client's round trip has grown since its `hello`, the node that it reaches gets a long attempt between the fourth and the eleventh round, instead of the fourth.
 
 **Open.** A near client still waits 8.8 s more for each long attempt in its round. After a delayed `hello`, each attempt lasts about 5 s, because the first ping follows the `welcome` by 500 ms. `TestKnownIssueNearClientWaitsForALongAttempt` shows both.
+A round has an attempt with every node, so with 20 candidates the first long attempt starts after more than 3 minutes. A client whose round trip has grown beyond about 320 ms since its `hello`, and whose media does not reach the owner, can wait that long.
+`TestKnownIssueLongAttemptsStartLateInALargeCluster` shows that delay. Earlier long attempts would bring back the regression above, and measuring the round trip continuously was not built.
 
 **Tests.** `TestRoundOfAttemptsHasAtMostOneLongAttempt`, `TestLongAttemptEndsForAFurtherClientWithoutMedia`, `TestLongAttemptThatInvolvesClientsWithoutLinksEndsForAFurtherClient` and `TestFirstPingLimitsTheRoundTripOfADelayedHello`.

@@ -67,6 +67,8 @@ type Agent struct {
 	relocations map[string]relocationHistory
 	// canceledJoins are refused if they arrive late.
 	canceledJoins canceledJoins
+	// endedSessions has the owners' recent reports to a draining node.
+	endedSessions map[waitingSession]endedSessionReport
 	// replicas are indexed by room. pendingReplicas are those that advanceReplicas must visit.
 	replicas, pendingReplicas map[string]*localReplica
 	startedReplicaCount       uint64
@@ -108,7 +110,7 @@ func New(config Config) *Agent {
 		replicas: map[string]*localReplica{}, pendingReplicas: map[string]*localReplica{},
 		moves: map[string]*move{}, standbyShares: map[string]int64{}, exchangeTargets: map[string]*exchangeTarget{},
 		running: map[string]*runningRoom{}, routes: map[string]*route{}, suspects: map[string]*suspect{},
-		failures: map[string]roomFailure{}, relocations: map[string]relocationHistory{},
+		failures: map[string]roomFailure{}, relocations: map[string]relocationHistory{}, endedSessions: map[waitingSession]endedSessionReport{},
 		canceledJoins: canceledJoins{published: map[string]*publishedCancellation{}},
 		permit:        permit{votes: map[string]time.Time{}}, unreported: unreportedSessions{periods: map[waitingSession]waitingPeriod{}},
 	}

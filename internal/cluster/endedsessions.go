@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
@@ -20,6 +21,15 @@ type EndedSession struct {
 	Reason   *protocol.Error `json:"reason,omitempty"`
 	Epoch    int64           `json:"epoch"`
 	Sequence uint64          `json:"sequence"`
+}
+
+// endedSessionRetention covers a client's delay between two Hellos, and its slowest dial.
+const endedSessionRetention = 15 * time.Second
+
+// endedSessionReport awaits a client's next Hello, because a draining node has refused the one that it reported.
+type endedSessionReport struct {
+	EndedSession
+	expiresAt time.Duration
 }
 
 // reportEndedSessions tells the sender of probe which of its sessions are not live.
@@ -52,6 +62,9 @@ func listEndedSessions(committed replica.Committed, waiting WaitingRoom) (sessio
 
 func (a *Agent) refuseEndedSessions(sessions []EndedSession) {
 	for _, session := range sessions {
+		if a.drain.active && len(a.endedSessions) < maxIndirectSessions {
+			a.endedSessions[waitingSession{session.Room, session.SecretHash}] = endedSessionReport{session, a.uptime + endedSessionRetention}
+		}
 		if route := a.routes[session.Room]; route != nil {
 			route.hellos = slices.DeleteFunc(route.hellos, func(held *heldHello) bool {
 				err := session.findRefusal(held)
@@ -62,6 +75,14 @@ func (a *Agent) refuseEndedSessions(sessions []EndedSession) {
 			})
 		}
 	}
+}
+
+// getDrainRefusal returns the error for a Hello that a draining node does not hold.
+func (a *Agent) getDrainRefusal(roomName string, held *heldHello) *protocol.Error {
+	if err := a.endedSessions[waitingSession{roomName, held.secretHash}].findRefusal(held); err != nil {
+		return err
+	}
+	return protocol.Errorf(protocol.CodeRetry, "node is draining")
 }
 
 // findRefusal returns the final error for held, or nil. A state that is older than what the client has seen may

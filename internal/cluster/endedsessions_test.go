@@ -58,3 +58,27 @@ func TestHeldHelloOfAnEndedSessionGetsItsFinalError(t *testing.T) {
 		})
 	}
 }
+
+func TestDrainingNodeGivesAnEndedSessionItsFinalError(t *testing.T) {
+	f := newFixture(t, peerA)
+	id := f.setOwner(peerA, store.ClaimCreate)
+	f.stepAgent(cluster.Drain{})
+	requireResumeError := func(code protocol.ErrorCode) { f.requireError(f.sendResume(peerA.Incarnation), code) }
+	reportSession := func(hash room.SecretHash, reason *protocol.Error, sequence uint64) {
+		session := cluster.EndedSession{Room: roomName, SecretHash: hash, Reason: reason, Epoch: id.Epoch, Sequence: sequence}
+		f.stepAgent(cluster.WaitingReport{Relayed: true, Ended: []cluster.EndedSession{session}})
+		f.advanceTime(time.Second)
+	}
+	banned := protocol.Errorf(protocol.CodeBanned, "identity is banned")
+	reportSession(room.HashSecret("another secret"), banned, 2)
+	reportSession(room.HashSecret(secret), nil, 0)
+	requireResumeError(protocol.CodeRetry)
+	require.NotEmpty(t, filterEffects[cluster.SendProbe](f))
+
+	reportSession(room.HashSecret(secret), nil, 2)
+	requireResumeError(protocol.CodeSessionNotFound)
+	reportSession(room.HashSecret(secret), banned, 2)
+	requireResumeError(protocol.CodeBanned)
+	f.advanceTime(15 * time.Second)
+	requireResumeError(protocol.CodeRetry)
+}

@@ -31,8 +31,11 @@ func (a *Agent) handleRoute(input Route) {
 	}
 	route := a.getRoute(input.Room)
 	waiting := waitingClient{secretHash: room.HashSecret(input.Attach.Hello.Secret), arrivedAt: a.uptime, standbyURL: input.Attach.Hello.StandbyURL}
-	if claims := input.Attach.Claims; input.Attach.Hello.Join != nil && claims.ExpiresAt.After(a.now) {
-		waiting.join = &replica.WaitingJoin{SecretHash: waiting.secretHash, Identity: claims.Identity, IssuedAtMicroseconds: claims.IssuedAt.UnixMicro()}
+	if claims := input.Attach.Claims; input.Attach.Hello.Join != nil {
+		waiting.join = &replica.WaitingJoin{
+			SecretHash: waiting.secretHash, Identity: claims.Identity,
+			IssuedAtMicroseconds: claims.IssuedAt.UnixMicro(), ExpiresAtMicroseconds: claims.ExpiresAt.UnixMicro(),
+		}
 	}
 	route.hellos = append(route.hellos, &heldHello{Attach: input.Attach, waitingClient: waiting})
 }
@@ -92,7 +95,7 @@ func (a *Agent) routeHello(name string, held *heldHello, needs *routeNeeds) (don
 		if !a.drain.exiting {
 			a.addWaitingSession(entry.Ownership, held.waitingClient)
 		}
-		a.refuseHello(held, protocol.Errorf(protocol.CodeRetry, "node is draining"))
+		a.refuseHello(held, a.getDrainRefusal(name, held))
 	default:
 		if claim := a.decideTakeover(entry, held.waitingClient); claim != nil {
 			needs.claim = claim

@@ -160,6 +160,7 @@ func (a *Agent) exchangeIndirectReports() {
 		return
 	}
 	a.unreported.nextReportAt = a.uptime + indirectReportInterval
+	maps.DeleteFunc(a.endedSessions, func(_ waitingSession, report endedSessionReport) bool { return a.uptime >= report.expiresAt })
 	for _, node := range slices.SortedFunc(maps.Values(a.directory.nodes), compareIncarnation) {
 		var rooms []WaitingRoom
 		// A node that does not renew its lease cannot withdraw its report either.

@@ -53,6 +53,7 @@ func (w *writer) startWrite() {
 	batch := w.state.BeginBatch(w.position.Epoch, w.now)
 	commands := w.decideCommands(batch)
 	w.decideSessionChanges(batch)
+	w.refuseWaitingJoins(batch)
 	w.appendWebhooks(batch)
 	w.saveDeliveryCursor(batch)
 	if len(batch.Batch.Records) == 0 && len(batch.Batch.FinishedWebhooks) == 0 {

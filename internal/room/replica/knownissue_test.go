@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -91,18 +90,6 @@ func TestKnownIssueClientThatReceivesNoWelcomeKeepsMovingItsRoom(t *testing.T) {
 	require.Equal(t, &otherNode, f.handover)
 }
 
-// A refusal must commit before it is sent, and only a join that reaches the owner commits one.
-func TestKnownIssueRefusableJoinThatWaitsElsewhereGetsNoRefusal(t *testing.T) {
-	f := newFixture(t)
-	f.stepOwner(buildModeration(room.ModerationBan))
-	report := buildWaiting(otherNode, "alice")
-	report.Joins = []replica.WaitingJoin{{SecretHash: report.Sessions[0], Identity: "alice", IssuedAtMicroseconds: f.now.UnixMicro()}}
-	f.repeatInputs(time.Minute, report)
-	_, isRefused := f.readStoredRoom().State.FindEndedSession(report.Sessions[0])
-	require.False(t, isRefused)
-	require.Nil(t, f.handover)
-}
-
 // The owner cannot tell a client that does not reach a node from one whose round trip has grown since its Hello.
 func TestKnownIssueNearClientWaitsForALongAttempt(t *testing.T) {
 	f := newSearchFixture(t)
@@ -112,4 +99,21 @@ func TestKnownIssueNearClientWaitsForALongAttempt(t *testing.T) {
 	}
 	require.Equal(t, 12*time.Second, f.measureAttempt())
 	require.Equal(t, 5*time.Second, measureAttemptAfterDelayedHello(t))
+}
+
+// A client whose round trip has grown since its Hello can link only in a long attempt.
+func TestKnownIssueLongAttemptsStartLateInALargeCluster(t *testing.T) {
+	f := newSearchFixture(t)
+	var nodes []store.Node
+	for index := range 20 {
+		nodes = append(nodes, store.Node{Node: protocol.Node{URL: fmt.Sprint("ws://node-", index)}})
+	}
+	f.stepOwner(replica.Status{OtherNodes: nodes})
+	f.waitForAttempt(nodes[0])
+	var elapsed time.Duration
+	for duration := f.measureAttempt(); duration < 12*time.Second; duration = f.measureAttempt() {
+		elapsed += duration
+		require.Less(t, elapsed, 4*time.Minute)
+	}
+	require.Greater(t, elapsed, 3*time.Minute)
 }

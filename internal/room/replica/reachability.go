@@ -31,12 +31,21 @@ const (
 	downlinkSilenceTimeout = 1500 * time.Millisecond
 )
 
-// WaitingJoin is a join that another node holds, with the claims of its verified, unexpired token.
+// WaitingJoin is a join that another node holds, with the claims of its verified token.
 type WaitingJoin struct {
 	SecretHash room.SecretHash `json:"secret_hash"`
 	Identity   string          `json:"identity"`
-	// IssuedAtMicroseconds is a Unix time.
-	IssuedAtMicroseconds int64 `json:"issued_at_microseconds"`
+	// IssuedAtMicroseconds and ExpiresAtMicroseconds are Unix times. A sender that omits the latter reports only unexpired tokens.
+	IssuedAtMicroseconds  int64 `json:"issued_at_microseconds"`
+	ExpiresAtMicroseconds int64 `json:"expires_at_microseconds,omitempty"`
+}
+
+func (j WaitingJoin) buildClaims(now time.Time) auth.Claims {
+	claims := auth.Claims{Identity: j.Identity, IssuedAt: time.UnixMicro(j.IssuedAtMicroseconds), ExpiresAt: now.Add(time.Second)}
+	if j.ExpiresAtMicroseconds != 0 {
+		claims.ExpiresAt = time.UnixMicro(j.ExpiresAtMicroseconds)
+	}
+	return claims
 }
 
 // waitingPeriod is the time during which other nodes have reported a session as waiting.
@@ -66,14 +75,16 @@ func (w *writer) handleWaiting(report Waiting) {
 			hashes = append(hashes, hash)
 		}
 	}
-	if report.Draining {
-		w.reporters = slices.DeleteFunc(w.reporters, func(known *reporter) bool { return known.node == report.Node })
-		return
-	}
 	for _, join := range report.Joins {
 		if w.wouldAdmitJoin(join) {
 			hashes = append(hashes, join.SecretHash)
+		} else if len(w.refusableJoins) < maxBatchRecords && !slices.Contains(w.refusableJoins, join) {
+			w.refusableJoins = append(w.refusableJoins, join)
 		}
+	}
+	if report.Draining {
+		w.reporters = slices.DeleteFunc(w.reporters, func(known *reporter) bool { return known.node == report.Node })
+		return
 	}
 	w.recordReporter(report.Node, hashes)
 }
@@ -93,8 +104,21 @@ func (w *writer) recordWaitingSession(session *session) {
 // wouldAdmitJoin keeps a banned or removed user from moving the room.
 func (w *writer) wouldAdmitJoin(join WaitingJoin) bool {
 	_, hasEnded := w.state.FindEndedSession(join.SecretHash)
-	claims := auth.Claims{Identity: join.Identity, IssuedAt: time.UnixMicro(join.IssuedAtMicroseconds), ExpiresAt: w.now.Add(time.Second)}
-	return !hasEnded && !w.state.BeginBatch(w.position.Epoch, w.now).WouldRefuseJoin(join.SecretHash, claims, protocol.Join{})
+	return !hasEnded && !w.state.BeginBatch(w.position.Epoch, w.now).WouldRefuseJoin(join.SecretHash, join.buildClaims(w.now), protocol.Join{})
+}
+
+// refuseWaitingJoins records the refusals of joins that other nodes hold, and learn of in the reply to their next report.
+// A join that is left out here is reported again.
+func (w *writer) refuseWaitingJoins(batch *room.BatchBuilder) {
+	for _, join := range w.refusableJoins {
+		claims := join.buildClaims(w.now)
+		if len(batch.Batch.Records) < maxBatchRecords && !w.refusalLimiter.isExhausted(join.Identity, w.uptime) &&
+			batch.WouldRefuseJoin(join.SecretHash, claims, protocol.Join{}) {
+			w.refusalLimiter.chargeCost(join.Identity, joinCost, w.uptime)
+			batch.Join(join.SecretHash, claims, protocol.Join{})
+		}
+	}
+	w.refusableJoins = nil
 }
 
 func (w *writer) recordReporter(node store.Node, hashes []room.SecretHash) {

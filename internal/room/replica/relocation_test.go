@@ -299,3 +299,35 @@ func TestRoomDoesNotMoveWhileADistantClientWithoutMediaDialsAgain(t *testing.T) 
 	f.reportWaiting("alice", 2*f.helloDelay)
 	require.Equal(t, &otherNode, f.handover)
 }
+
+func TestRefusableJoinThatWaitsElsewhereIsRefused(t *testing.T) {
+	for name, test := range map[string]struct {
+		identity   string
+		lifetime   time.Duration
+		isDraining bool
+		expected   protocol.ErrorCode
+	}{
+		"banned":           {identity: "alice", lifetime: time.Hour, expected: protocol.CodeBanned},
+		"at draining node": {identity: "alice", lifetime: time.Hour, isDraining: true, expected: protocol.CodeBanned},
+		"expired token":    {identity: "bob", lifetime: -time.Second, expected: protocol.CodeTokenExpired},
+		"admissible":       {identity: "bob", lifetime: time.Hour, isDraining: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.stepOwner(buildModeration(room.ModerationBan))
+			report := buildWaiting(otherNode, test.identity)
+			report.Draining, report.Joins = test.isDraining, []replica.WaitingJoin{{
+				SecretHash: report.Sessions[0], Identity: test.identity,
+				IssuedAtMicroseconds: f.now.UnixMicro(), ExpiresAtMicroseconds: f.now.Add(test.lifetime).UnixMicro(),
+			}}
+			f.repeatInputs(10*time.Second, report)
+			state := f.readStoredRoom().State
+			ended, isRefused := state.FindEndedSession(report.Sessions[0])
+			if require.Equal(t, test.expected != "", isRefused); isRefused {
+				require.Equal(t, test.expected, ended.Reason.Code)
+			}
+			require.Zero(t, state.Sequence, "a report admits nobody")
+			require.Nil(t, f.handover)
+		})
+	}
+}

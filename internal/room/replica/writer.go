@@ -29,6 +29,8 @@ type writer struct {
 	handover       handover
 	relocation     relocation
 	reporters      []*reporter
+	// refusableJoins wait at other nodes, and would not be admitted.
+	refusableJoins []WaitingJoin
 	// usualWriteDuration is a decaying maximum of the durations of the saved writes.
 	usualWriteDuration time.Duration
 	// degradedFor is how long status.Degraded has been set.
