@@ -11,4 +11,4 @@
 **Cost.** If such a client then loses its signaling too, the room moves after four round trips instead of 500 ms. Nothing changes up to a round trip of 125 ms.
 
 **Test.** `TestRoomDoesNotMoveWhileADistantClientWithoutMediaDialsAgain`. On real processes, none of 5 rooms moved at 1.5 s.
-At 800 ms, one of 3 rooms moved once, 5 s after the media was blocked, as often as before the fix. That move did not repeat, and its cause was not traced.
+At 800 ms, one of 3 rooms moved once, 5 s after the media was blocked, as often as before the fix. That move did not repeat, and its likely cause was [found later](bug-outdated-link-report-moves-room.md).

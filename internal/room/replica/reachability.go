@@ -207,8 +207,11 @@ func (w *writer) countWaitingClients(node store.Node, maxAge time.Duration) (cou
 func (w *writer) isClientDisconnected(hash room.SecretHash, period waitingPeriod) bool {
 	if session := w.findSession(hash); session != nil {
 		delay := unreachableHandoverDelay
-		if session.mediaSilentFor >= senderSilenceTimeout {
-			// A client without media closes its connection and dials again. Another node may have its Hello first.
+		hasClosed := session.connection == nil && session.detachedAt-session.signaledAt < silenceTimeout
+		hasClosedBeforeMedia := hasClosed && session.transport != nil && !session.transport.hasConnected
+		if session.mediaSilentFor >= senderSilenceTimeout || hasClosedBeforeMedia {
+			// A client without media closes its connection and dials again, as does one whose Welcome is too late.
+			// Another node may have its Hello first.
 			delay = max(delay, dialRoundTripCount*session.roundTripTime)
 		}
 		return w.isWaitingElsewhere(session) && session.waiting.reportedAt-session.waiting.startedAt >= delay

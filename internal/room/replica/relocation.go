@@ -237,8 +237,11 @@ func (w *writer) isRelocationPrepared(target store.Node) bool {
 	if gainCount > 0 && w.isOnlyReporterCommitting(w.findReporter(target)) {
 		return w.areClientsLinked() || !w.isStandbyUnreached(target)
 	}
-	if w.uptime-w.relocation.startedAt >= mediaRecoveryDelay {
-		gainCount += w.countMediaGains(target)
+	for _, session := range w.sessions {
+		// A distant client's report of a ready link outlasts the loss of that link by up to a round trip more.
+		if w.gainsMedia(session, target) && w.uptime-w.relocation.startedAt >= mediaRecoveryDelay+session.roundTripTime {
+			gainCount++
+		}
 	}
 	return gainCount > w.countUnverifiedClients(target) && (w.isUnfed(target) || w.areClientsLinked())
 }

@@ -300,6 +300,32 @@ func TestRoomDoesNotMoveWhileADistantClientWithoutMediaDialsAgain(t *testing.T) 
 	require.Equal(t, &otherNode, f.handover)
 }
 
+func TestRoomDoesNotMoveWhileADistantClientRepeatsItsHello(t *testing.T) {
+	f := newCandidateFixture(t)
+	f.helloDelay = 1500 * time.Millisecond
+	alice := f.joinRoom("alice")
+	alice.silent, alice.isMediaBlocked = true, true
+	f.advanceTime(f.helloDelay)
+	f.closeSocket(alice)
+	f.reportWaiting("alice", 3*f.helloDelay)
+	require.Nil(t, f.handover)
+	f.reportWaiting("alice", 2*f.helloDelay)
+	require.Equal(t, &otherNode, f.handover)
+}
+
+func TestRoomDoesNotMoveForAnOutdatedReportOfADistantClient(t *testing.T) {
+	for reportDuration, expected := range map[time.Duration]*store.Node{2 * time.Second: nil, 3 * time.Second: &otherNode} {
+		f := newCandidateFixture(t)
+		f.helloDelay = 1500 * time.Millisecond
+		alice := f.joinRoom("alice")
+		f.advanceTime(5 * time.Second)
+		alice.isMediaBlocked, alice.ping.ReadyURL = true, otherNode.URL
+		f.waitForAttempt(otherNode)
+		f.advanceTime(reportDuration)
+		require.Equal(t, expected, f.handover)
+	}
+}
+
 func TestRefusableJoinThatWaitsElsewhereIsRefused(t *testing.T) {
 	for name, test := range map[string]struct {
 		identity   string

@@ -100,10 +100,14 @@ func (w *writer) recordUnlinkedClient(target store.Node) {
 	}
 }
 
-// countMediaGains counts the clients that lack media here, and have a ready link to target.
+// gainsMedia reports whether the session's client lacks media here, and has a ready link to target.
+func (w *writer) gainsMedia(session *session, target store.Node) bool {
+	return w.lacksMedia(session) && session.connection.lastPing.ReadyURL == target.URL
+}
+
 func (w *writer) countMediaGains(target store.Node) (count int) {
 	for _, session := range w.sessions {
-		if w.lacksMedia(session) && session.connection.lastPing.ReadyURL == target.URL {
+		if w.gainsMedia(session, target) {
 			count++
 		}
 	}
