@@ -20,7 +20,8 @@ const (
 )
 
 // playLateBacklog returns the indexes of the output packets. clockOffset is the difference of the nodes' RTP clocks.
-func playLateBacklog(t *testing.T, clockOffset uint32) (indexes []byte) {
+// Packet 0 arrives at firstArrivalMilliseconds.
+func playLateBacklog(t *testing.T, clockOffset uint32, firstArrivalMilliseconds int) (indexes []byte) {
 	synctest.Test(t, func(*testing.T) {
 		var tracks remoteTracks
 		tracks.addStreams([]table.Stream{{TrackID: "audio"}})
@@ -36,7 +37,7 @@ func playLateBacklog(t *testing.T, clockOffset uint32) (indexes []byte) {
 				indexes = append(indexes, packet.RTP.Payload[0])
 			}
 		}
-		receivePacket(0, 0)
+		receivePacket(firstArrivalMilliseconds, 0)
 		for index := standbyFirstIndex; index < backlogArrivalIndex; index++ {
 			receivePacket(20*index, index)
 		}
@@ -50,5 +51,6 @@ func playLateBacklog(t *testing.T, clockOffset uint32) (indexes []byte) {
 }
 
 func TestLateBacklogDoesNotReplaceTheCurrentNode(t *testing.T) {
-	require.Equal(t, []byte{199, 200, 201}, playLateBacklog(t, 0))
+	require.Equal(t, []byte{199, 200, 201}, playLateBacklog(t, 0, 0))
+	require.Equal(t, []byte{199, 200, 201}, playLateBacklog(t, 0, 20*standbyFirstIndex-10), "the stall has delayed packet 0 too")
 }

@@ -30,7 +30,7 @@ func TestKnownIssueVideoOfAnotherClockLeadsAfterAMoveToAFasterPath(t *testing.T)
 
 // A backlog of another RTP clock resembles the return of a publisher whose clock has stopped. Packet 200 is lost.
 func TestKnownIssueLateBacklogOfAnotherClockReplacesTheCurrentNode(t *testing.T) {
-	require.Equal(t, []byte{199, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 201}, playLateBacklog(t, 1<<29))
+	require.Equal(t, []byte{199, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 201}, playLateBacklog(t, 1<<29, 0))
 }
 
 // Node 2's path is 360 ms slower, so it appears to have another RTP clock. Its frames get the timestamps of frames 20 and 21.

@@ -1,4 +1,4 @@
-# A backlog that was over 3 s late replaced the current node
+# A stalled owner's backlog replaced the current node
 
 **Found by** the load tool. `slow-node-300-10` with seed 701 lost one packet at one or two subscribers, in 2 of 6 runs on a busy machine.
 
@@ -11,8 +11,13 @@ The later backlog therefore became the current source, with new timestamps. The 
 
 **Fix.** If both nodes have one timestamp offset, the clock has not stopped. A packet whose timestamp lies between their streams then counts as late for a minute.
 
-**Cost.** Such a backlog is dropped like an earlier one, instead of being played 3 s late. It was sent during the outage.
+**A second cause.** A smaller copy of the scenario had failed in 3 of 8 runs, and still failed in 4 of 35. The stalled node's last packet had arrived 13 ms before the standby's first, whose timestamp was 320 ms later.
+The splicer took that for another RTP clock, so the backlog lay beyond the standby's start. A stopped clock cannot be ahead of the arrival times, so such a step of up to 3 s now keeps the timestamp offset.
+Then 35 of 40 runs passed. The other five ran at the same time on a saturated machine, and the two that lacked packets had delays of seconds and lost them before any takeover.
 
-**What remains.** A browser's links have different clocks, so its backlog still replaces the current node.
+**Cost.** Such a backlog is dropped like any other, instead of being played late. It was sent during the outage.
+In about 1 of 17,000 moves, a browser's next video clock falls into those 3 s by chance, and the timestamps skip that far.
+
+**What remains.** A browser's links have different clocks, so its backlog can still replace the current node.
 
 **Tests.** `TestLateBacklogDoesNotReplaceTheCurrentNode`. `TestKnownIssueLateBacklogOfAnotherClockReplacesTheCurrentNode` shows what remains.

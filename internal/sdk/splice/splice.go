@@ -197,9 +197,11 @@ func (s *Splicer) switchSource(now time.Time, next *source, firstTimestamp uint3
 	previous, elapsedTicks := s.getCurrentSource(), now.Sub(s.arrivedAt).Seconds()*s.clockRate
 	maxDifferenceTicks := maxDelayDifference.Seconds() * s.clockRate
 	step := float64(int32(firstTimestamp + next.timestampOffset - s.timestamp))
+	// A stalled node's last packet can arrive just before the next node's first. A stopped clock cannot be ahead like that.
+	followsStall := next.timestampOffset == previous.timestampOffset && step > clampStep(elapsedTicks) && step <= maxLateness.Seconds()*s.clockRate
 	if s.isInGap(firstTimestamp) {
 		next.timestampOffset, next.leadTicks = previous.timestampOffset, previous.leadTicks
-	} else if step <= 0 || math.Abs(step-clampStep(elapsedTicks)) > maxDifferenceTicks {
+	} else if step <= 0 || !followsStall && math.Abs(step-clampStep(elapsedTicks)) > maxDifferenceTicks {
 		targetStep := elapsedTicks - previous.leadTicks
 		next.timestampOffset = s.timestamp + uint32(clampStep(targetStep)) - firstTimestamp
 		next.leadTicks = min(max(-targetStep, 0), maxDifferenceTicks)
