@@ -13,7 +13,7 @@ The later backlog therefore became the current source, with new timestamps. The 
 
 **A second cause.** A smaller copy of the scenario had failed in 3 of 8 runs, and still failed in 4 of 35. The stalled node's last packet had arrived 13 ms before the standby's first, whose timestamp was 320 ms later.
 The splicer took that for another RTP clock, so the backlog lay beyond the standby's start. A stopped clock cannot be ahead of the arrival times, so such a step of up to 3 s now keeps the timestamp offset.
-Then 35 of 40 runs passed. The other five ran at the same time on a saturated machine, and the two that lacked packets had delays of seconds and lost them before any takeover.
+Then 39 of 45 runs passed. The other six ran on a saturated machine. Three of them lacked packets, among delays of seconds and at least 10 s from the takeover.
 
 **Cost.** Such a backlog is dropped like any other, instead of being played late. It was sent during the outage.
 In about 1 of 17,000 moves, a browser's next video clock falls into those 3 s by chance, and the timestamps skip that far.
