@@ -214,6 +214,10 @@ func (a *Agent) investigateSuspects() {
 }
 
 func (a *Agent) handleProbe(probe Probe) {
+	// The previous release does not report that it lacks the store too. It claims a room by itself if it has the store.
+	if sender := a.directory.nodes[probe.Sender.Incarnation]; a.degraded && sender != nil && a.runsPreviousRelease(sender) {
+		probe.Draining = true
+	}
 	a.reportEndedSessions(probe)
 	for _, waiting := range probe.Waiting {
 		if running := a.running[waiting.Room]; running != nil {

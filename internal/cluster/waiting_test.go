@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/platform/socketid"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -134,4 +135,28 @@ func TestMediaOnlySessionIsReportedToItsOwner(t *testing.T) {
 	f.stepAgent(report...)
 	f.advanceTime(1500 * time.Millisecond)
 	requireRecordReachesOwner(t, f.getPublishedRecord())
+}
+
+func TestOwnerWithoutTheStoreRequestsNoClaimFromThePreviousRelease(t *testing.T) {
+	for name, test := range map[string]struct {
+		senderSocket                   socketid.ID
+		renewalsFail, expectedDraining bool
+	}{
+		"previous release in an outage": {renewalsFail: true, expectedDraining: true},
+		"previous release":              {},
+		"upgraded node in an outage":    {senderSocket: socketid.ID{Boot: peerA.Name}, renewalsFail: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, peerA)
+			f.restartAgent(socketid.ID{Boot: localNode.Name})
+			f.putNode(store.NodeRecord{Node: peerA, PeerSocket: test.senderSocket})
+			f.advanceTime(3 * time.Second)
+			f.sendJoin(roomName, localNode.Name)
+			f.renewalsFail = test.renewalsFail
+			f.advanceTime(3 * time.Second)
+			f.stepAgent(cluster.Probe{Sender: peerA, Waiting: waitingRooms})
+			expected := replica.Waiting{Node: peerA, Draining: test.expectedDraining, Sessions: waitingRooms[0].Sessions}
+			require.Equal(t, []replica.Waiting{expected}, filterRoomInputs[replica.Waiting](f))
+		})
+	}
 }

@@ -1,0 +1,15 @@
+# During an upgrade, a store outage moved rooms to a node of a57428b
+
+**Found by** the independent tester of the recorded histories.
+
+**Symptom.** One of three nodes ran a57428b, and the store was down for 5 to 9 s. When it returned, the old node claimed 3 to 5 rooms of the others, in 3 of 3 runs. Their clients resumed cold, and some streams lost 1 to 5 packets.
+With one release on all nodes, no room moved.
+
+**Cause.** The clients of an owner without the store try other nodes, which report them to the owner. An upgraded node marks its report if it lacks the store too, and a57428b does not.
+The owner took the unmarked report for that of a node with the store, and asked it to claim.
+
+**Fix.** An owner without the store treats a report of the previous release as marked. If that node does have the store, it claims the room by its own rule, for the owner's lapsed lease.
+
+**Cost.** None was measured. With only the owner cut off from the store, and an old node as the only other one, a change was acknowledged after at most 619 and 705 ms before the fix, and 631 and 660 ms after it.
+
+**Test.** `TestOwnerWithoutTheStoreRequestsNoClaimFromThePreviousRelease`. The tester's three runs then had no such claim.
