@@ -1,4 +1,4 @@
-# A room moved although both copies of the move got `no_target` (partly open)
+# A room moved although both copies of the move got `no_target`
 
 **Found by** the developer of the [related fix](bug-success-then-not-found.md), from the code. It was later reproduced on real processes, by delaying the owner's reply to one copy while the target was undrained.
 
@@ -10,10 +10,10 @@
 `ambiguous_node` had the same race. Only the first request with a key can now get it.
 Saving a provisional refusal and then fencing the other copies would need a third receipt for each key, and a second call to the owner.
 
-**Cost.** One optional field, which the previous release neither sends nor reads, and up to 1,000 ids in a running room. A busy room's `no_target` takes a second transaction.
+**Cost.** One optional field, which the previous release neither sends nor reads, and up to 1,000 ids in a running room.
 
-**Open.** The receipt's condition also fails for a commit. Our first version therefore starved: with about 200 changes a second, `no_target` took 0.6 to 12.5 s on a busy machine.
-After a failed condition, the node now reads the owner again and saves the refusal without one. If the room gets a new owner between those two steps, the target becomes available, and another copy reaches that owner, the old symptom remains.
-`TestKnownIssueNewOwnerOfABusyRoomExecutesARefusedMove` shows it; no run on real processes has. Support for `IgnoresCommits` in the store's `PutReceipt` would close it.
+**Two earlier versions.** In the first, the receipt's condition also failed for a commit, so it starved: with about 200 changes a second, `no_target` took 0.6 to 12.5 s on a busy machine.
+The second read the owner again after a failed condition, and saved the refusal without one. A claim between those two steps left the old symptom, which only a unit test showed.
+The condition now compares only the owner record (`IgnoresLog`).
 
-**Tests.** `TestMoveStaysRefusedUnderItsReceiptID`, `TestMovesWithOneKeyShareTheirReceiptID`, `TestRefusalOfAMoveIsNotSavedAfterAClaim`, `TestMoveOfABusyRoomIsRefusedInOneAttempt` and `TestOnlyTheFirstMoveWithAKeyIsRefusedAsAmbiguous`.
+**Tests.** `TestMoveStaysRefusedUnderItsReceiptID`, `TestMovesWithOneKeyShareTheirReceiptID`, `TestRefusalOfAMoveIsNotSavedAfterAClaim`, `TestRefusalOfABusyRoomsMoveIsNotSavedAfterAClaim`, `TestMoveOfABusyRoomIsRefusedInOneAttempt` and `TestOnlyTheFirstMoveWithAKeyIsRefusedAsAmbiguous`.

@@ -107,6 +107,8 @@ type RoomUnchanged struct {
 	// IgnoresCommits omits the commits without ChangesVersion of a room that has an owner record, unless that owner runs the
 	// previous release, which does not tell them apart. Only ForceDeleteRoom supports it.
 	IgnoresCommits bool
+	// IgnoresLog leaves only the condition that the room has no owner from after Revision. Only PutReceipt supports it.
+	IgnoresLog bool
 }
 
 // Upgrade is the state of the upgrade from the previous release.

@@ -2,21 +2,16 @@ package admin_test
 
 import (
 	"bufio"
-	"context"
 	"fmt"
 	"net"
 	"net/http"
 	"strings"
-	"sync"
 	"testing"
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/room"
-	"github.com/wovenleaf/rsfu/internal/server/admin"
-	"github.com/wovenleaf/rsfu/internal/store"
-	"github.com/wovenleaf/rsfu/protocol"
 )
 
 func TestKnownIssueRequestThatIsDelayedBeforeTheNodeFollowsALaterOne(t *testing.T) {
@@ -58,46 +53,4 @@ func TestKnownIssueMutesStarveAForcedDeletionOnAnOwnerOfThePreviousRelease(t *te
 			require.Equal(t, http.StatusServiceUnavailable, f.deleteBesidePreviousRelease(buildModeration(room.ModerationMute)))
 		}
 	})
-}
-
-// claimingStore calls beforePut before it saves a refusal without a condition.
-type claimingStore struct {
-	admin.Store
-	beforePut func()
-}
-
-func (s claimingStore) PutReceipt(ctx context.Context, receipt store.Receipt) error {
-	if receipt.Condition == nil && strings.Contains(receipt.Value, string(admin.CodeNoTarget)) {
-		s.beforePut()
-	}
-	return s.Store.PutReceipt(ctx, receipt)
-}
-
-// The receipt's condition cannot tell a commit from a claim, and a new owner does not know its predecessor's refusal.
-func TestKnownIssueNewOwnerOfABusyRoomExecutesARefusedMove(t *testing.T) {
-	f := newFixture(t, "algebra")
-	requireRefusal := func() {
-		require.Equal(t, http.StatusConflict, f.sendRequest("POST", "/v1/rooms/algebra/move", `{"node": "second"}`, "Idempotency-Key", "1").Code)
-	}
-	isSent, isSaved := make(chan struct{}), make(chan struct{})
-	var secondCopy sync.WaitGroup
-	f.createServer(claimingStore{f.store, func() {
-		f.claimRoom("algebra", "third")
-		secondCopy.Go(requireRefusal)
-		<-isSent
-	}})
-	f.handleCommand = func(owner store.Node) error {
-		if owner.Name == "first" {
-			f.commitChanges(buildJoin("1"))
-			return protocol.Errorf(admin.CodeNoTarget, "unknown")
-		}
-		close(isSent)
-		<-isSaved
-		f.claimRoom("algebra", "second")
-		return nil
-	}
-	requireRefusal()
-	close(isSaved)
-	secondCopy.Wait()
-	require.Equal(t, "second", f.store.ListRecords().Ownerships[0].Owner.Name)
 }

@@ -113,16 +113,10 @@ func requireUnclaimed(ownership store.Ownership) *store.RoomUnchanged {
 // saveMoveRefusal is saveRefusal for the refusal of the owner in ownership. Only that owner refuses the other requests
 // with the key until it is saved, so a claim causes another attempt.
 func (s *Server) saveMoveRefusal(request *http.Request, command Command, ownership store.Ownership, refusal error) error {
-	ctx, id := request.Context(), getResultReceiptID(request)
-	err := s.saveRefusal(ctx, id, describeMove(command), requireUnclaimed(ownership), refusal)
-	if classifyError(err).IsFinal() {
-		return err
-	}
+	condition := requireUnclaimed(ownership)
 	// The commits of a busy room would fail the condition in every attempt.
-	if current, readErr := s.readOwnership(ctx, command.Room); readErr != nil || current.Epoch != ownership.Epoch {
-		return err
-	}
-	return s.saveRefusal(ctx, id, describeMove(command), nil, refusal)
+	condition.IgnoresLog = true
+	return s.saveRefusal(request.Context(), getResultReceiptID(request), describeMove(command), condition, refusal)
 }
 
 // saveDrainRefusal is saveRefusal for the err that an attempt of a drain has derived from the records at revision.

@@ -226,6 +226,37 @@ func TestMoveOfABusyRoomIsRefusedInOneAttempt(t *testing.T) {
 	})
 }
 
+// claimingStore calls beforePut before it saves a refusal that the room's commits do not prevent.
+type claimingStore struct {
+	admin.Store
+	beforePut func()
+}
+
+func (s claimingStore) PutReceipt(ctx context.Context, receipt store.Receipt) error {
+	if (receipt.Condition == nil || receipt.Condition.IgnoresLog) && strings.Contains(receipt.Value, string(admin.CodeNoTarget)) {
+		s.beforePut()
+	}
+	return s.Store.PutReceipt(ctx, receipt)
+}
+
+// The new owner does not know its predecessor's refusal, so it may be executing another copy of the move.
+func TestRefusalOfABusyRoomsMoveIsNotSavedAfterAClaim(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, "algebra")
+		f.createServer(claimingStore{f.store, func() { f.claimRoom("algebra", "third") }})
+		f.handleCommand = func(owner store.Node) error {
+			if owner.Name == "first" {
+				f.commitChanges(buildJoin("1"))
+				return protocol.Errorf(admin.CodeNoTarget, "unknown")
+			}
+			f.claimRoom("algebra", "second")
+			return nil
+		}
+		require.Equal(t, http.StatusOK, f.sendRequest("POST", "/v1/rooms/algebra/move", `{"node": "second"}`, "Idempotency-Key", "1").Code)
+		require.Equal(t, "second", f.store.ListRecords().Ownerships[0].Owner.Name)
+	})
+}
+
 func TestOnlyTheFirstMoveWithAKeyIsRefusedAsAmbiguous(t *testing.T) {
 	f := newFixture(t, "algebra")
 	addNode := func(incarnation string) {

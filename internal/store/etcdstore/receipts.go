@@ -38,7 +38,11 @@ func (s *Store) executeWithoutReceipt(ctx context.Context, receiptKey string, wr
 
 func requireUnchanged(condition store.RoomUnchanged) []clientv3.Cmp {
 	keys := newRoomKeys(condition.Room)
-	return []clientv3.Cmp{requireRevision(keys.owner, "<", condition.Revision+1), requireRevision(keys.logPrefix, "<", condition.Revision+1).WithPrefix()}
+	conditions := []clientv3.Cmp{requireRevision(keys.owner, "<", condition.Revision+1)}
+	if condition.IgnoresLog {
+		return conditions
+	}
+	return append(conditions, requireRevision(keys.logPrefix, "<", condition.Revision+1).WithPrefix())
 }
 
 // trimReceipts deletes all but the newest store.MaxReceiptCount.

@@ -143,6 +143,9 @@ func (s *Store) addReceipt(receipt store.Receipt) (isNew bool, err error) {
 }
 
 func (s *Store) isUnchanged(condition store.RoomUnchanged) bool {
+	if r := s.rooms[condition.Room]; condition.IgnoresLog {
+		return r == nil || r.ownership.Epoch <= condition.Revision
+	}
 	if r, isOwned := s.rooms[condition.Room]; isOwned {
 		return max(r.ownership.Epoch, r.versionRevision) <= condition.Revision && (condition.IgnoresCommits || r.commitRevision <= condition.Revision)
 	}

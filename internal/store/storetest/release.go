@@ -92,6 +92,8 @@ func testReceiptConditions(t *testing.T, s store.Store) {
 	require.NoError(t, s.PutReceipt(t.Context(), saved))
 	beforeClaim.Condition.IgnoresCommits = true
 	requireRefusal(beforeClaim)
+	beforeClaim.Condition.IgnoresLog = true
+	require.ErrorIs(t, s.PutReceipt(t.Context(), beforeClaim), store.ErrFenced)
 
 	beforeCommit := buildReceipt("before commit")
 	AppendBatches(t, s, &fence, 1)
@@ -107,6 +109,8 @@ func testReceiptConditions(t *testing.T, s store.Store) {
 	require.NoError(t, s.Commit(t.Context(), commit))
 	fence.NextIndex++
 	requireRefusal(beforeVersion)
+	beforeVersion.Condition.IgnoresLog = true
+	require.NoError(t, s.PutReceipt(t.Context(), beforeVersion))
 
 	deletion := buildReceipt("conditional deletion")
 	AppendBatches(t, s, &fence, 1)
