@@ -80,7 +80,7 @@ func (n *node) confirmModeration(ctx context.Context, roomName string, saved rep
 		if len(reply.ForwardingNodes) == 0 {
 			return admin.CommandResult{ModerationResult: saved.Result}
 		}
-		remedy := "if one has stopped for good, run `rsfu node remove`"
+		remedy := "repeat the command, and run `rsfu node remove` only for one that has crashed and will not restart"
 		if reply.Survivor != "" {
 			remedy = fmt.Sprintf("if those of the lost store have stopped for good, restart node %q", reply.Survivor)
 		}
