@@ -1,5 +1,6 @@
 /** Carries out the socket effects of the state machine. */
 
+import { isFirefox } from "./firefox.js";
 import { type ServerMessage, SIGNAL_PATH, SUBPROTOCOL } from "./protocol.js";
 import type { Input, SocketEffect } from "./state/io.js";
 import { DIAL_TIMEOUT_MS } from "./state/timers.js";
@@ -10,6 +11,11 @@ import { DIAL_TIMEOUT_MS } from "./state/timers.js";
  * The period ends, because a content security policy may forbid that request.
  */
 const PROBING_PERIOD_MS = 5000;
+/**
+ * The period while Firefox is offline. Its delay grows by half with each failure, and behind a proxy all ports of a host
+ * share it. This period ends too, because `navigator.onLine` can be false although the nodes are reachable.
+ */
+const OFFLINE_PROBING_PERIOD_MS = 15_000;
 const PROBE_PATH = "/livez";
 /** DNS, TCP, TLS and the upgrade. A probe takes at least one. */
 const HANDSHAKE_ROUND_TRIP_COUNT = 4;
@@ -31,12 +37,15 @@ export class SocketDriver {
   readonly #refusedUrls = new Set<string>();
   readonly #probes = new Map<number, AbortController>();
   readonly #sockets = new Map<number, SocketEntry>();
-  readonly #probingEndTimes = new Map<string, number>();
+  /** The creation time of the last WebSocket of each URL, until one opens. */
+  readonly #probingStartTimes = new Map<string, number>();
   /**
    * The last successful probe of each URL, which later dials reuse while a handshake is pending. A fixed number of probes
    * between two handshakes can make a round-robin load balancer send every handshake to the same stalled node.
    */
   readonly #probeResults = new Map<string, ProbeResult>();
+  /** `navigator.onLine` is ignored unless it was true when the last WebSocket opened. */
+  #wasFirefoxOnline = false;
 
   /** `handleRefusedUrl` is called once for each URL that the WebSocket constructor refuses, such as ws:// on an HTTPS page. */
   constructor(handleInput: (input: Input) => void, handleRefusedUrl: (error: unknown) => void) {
@@ -65,7 +74,8 @@ export class SocketDriver {
 
   #dialNode(generation: number, url: string): void {
     const startTime = performance.now();
-    const needsProbe = startTime < (this.#probingEndTimes.get(url) ?? 0);
+    const periodMs = this.#wasFirefoxOnline && !navigator.onLine ? OFFLINE_PROBING_PERIOD_MS : PROBING_PERIOD_MS;
+    const needsProbe = startTime < (this.#probingStartTimes.get(url) ?? -Infinity) + periodMs;
     const hasHandshake = this.#listHandshakes().some((handshake) => handshake.url === url);
     if (!needsProbe && !hasHandshake) return this.#openSocket(generation, url);
     const result = this.#probeResults.get(url);
@@ -126,7 +136,8 @@ export class SocketDriver {
     const socket = this.#createSocket(url);
     if (!socket) return this.#handleInput({ type: "closed", generation });
     socket.onopen = () => {
-      this.#probingEndTimes.delete(url);
+      this.#wasFirefoxOnline = isFirefox() && navigator.onLine;
+      this.#probingStartTimes.delete(url);
       this.#probeResults.delete(url);
       this.#handleInput({ type: "opened", generation });
     };
@@ -134,7 +145,7 @@ export class SocketDriver {
     socket.onmessage = ({ data }: MessageEvent<string>) =>
       this.#handleInput({ type: "received", generation, message: JSON.parse(data) as ServerMessage });
     this.#sockets.set(generation, { socket, url, startTime: performance.now() });
-    this.#probingEndTimes.set(url, performance.now() + PROBING_PERIOD_MS);
+    this.#probingStartTimes.set(url, performance.now());
   }
 }
 

@@ -61,3 +61,30 @@ test("a slow handshake of another host is kept while a responsive node refuses i
   }
   assert.equal(fixture.sockets[0].readyState, 0);
 });
+
+for (const [userAgent, wasOnline, isOnline, expectedTimes] of [
+  ["Firefox/140.0", true, false, [0, 15_000]],
+  ["Firefox/140.0", true, true, [0, 5000, 10_000, 15_000]],
+  ["Firefox/140.0", false, false, [0, 5000, 10_000, 15_000]],
+  ["Chrome/140.0", true, false, [0, 5000, 10_000, 15_000]],
+]) {
+  test(`with failing probes, ${userAgent} dials at ${expectedTimes} ms if onLine was ${wasOnline} and is ${isOnline}`, async (t) => {
+    const fixture = createFixture(t, 0);
+    const navigator = { userAgent, onLine: wasOnline };
+    Object.defineProperty(globalThis, "navigator", { value: navigator, configurable: true });
+    t.after(() => delete globalThis.navigator);
+    fetch.mock.mockImplementation(() => Promise.reject(new TypeError("NetworkError")));
+    fixture.dialNode(1, "wss://node");
+    fixture.sockets[0].onopen();
+    fixture.sockets.pop().close();
+    navigator.onLine = isOnline;
+    const dialTimes = [];
+    for (let generation = 2; fixture.now < 20_000; generation++, fixture.now += 500) {
+      fixture.dialNode(generation, "wss://node");
+      await setImmediate();
+      if (fixture.sockets.length > 0) dialTimes.push(fixture.now);
+      fixture.sockets.pop()?.close();
+    }
+    assert.deepEqual(dialTimes, expectedTimes);
+  });
+}

@@ -926,6 +926,7 @@ var DIAL_TIMEOUT_MS = 2500;
 
 // src/sockets.ts
 var PROBING_PERIOD_MS = 5e3;
+var OFFLINE_PROBING_PERIOD_MS = 15e3;
 var PROBE_PATH = "/livez";
 var HANDSHAKE_ROUND_TRIP_COUNT = 4;
 var SocketDriver = class {
@@ -934,12 +935,15 @@ var SocketDriver = class {
   #refusedUrls = /* @__PURE__ */ new Set();
   #probes = /* @__PURE__ */ new Map();
   #sockets = /* @__PURE__ */ new Map();
-  #probingEndTimes = /* @__PURE__ */ new Map();
+  /** The creation time of the last WebSocket of each URL, until one opens. */
+  #probingStartTimes = /* @__PURE__ */ new Map();
   /**
    * The last successful probe of each URL, which later dials reuse while a handshake is pending. A fixed number of probes
    * between two handshakes can make a round-robin load balancer send every handshake to the same stalled node.
    */
   #probeResults = /* @__PURE__ */ new Map();
+  /** `navigator.onLine` is ignored unless it was true when the last WebSocket opened. */
+  #wasFirefoxOnline = false;
   /** `handleRefusedUrl` is called once for each URL that the WebSocket constructor refuses, such as ws:// on an HTTPS page. */
   constructor(handleInput2, handleRefusedUrl) {
     this.#handleInput = handleInput2;
@@ -964,7 +968,8 @@ var SocketDriver = class {
   }
   #dialNode(generation, url) {
     const startTime = performance.now();
-    const needsProbe = startTime < (this.#probingEndTimes.get(url) ?? 0);
+    const periodMs = this.#wasFirefoxOnline && !navigator.onLine ? OFFLINE_PROBING_PERIOD_MS : PROBING_PERIOD_MS;
+    const needsProbe = startTime < (this.#probingStartTimes.get(url) ?? -Infinity) + periodMs;
     const hasHandshake = this.#listHandshakes().some((handshake) => handshake.url === url);
     if (!needsProbe && !hasHandshake) return this.#openSocket(generation, url);
     const result = this.#probeResults.get(url);
@@ -1018,14 +1023,15 @@ var SocketDriver = class {
     const socket = this.#createSocket(url);
     if (!socket) return this.#handleInput({ type: "closed", generation });
     socket.onopen = () => {
-      this.#probingEndTimes.delete(url);
+      this.#wasFirefoxOnline = isFirefox() && navigator.onLine;
+      this.#probingStartTimes.delete(url);
       this.#probeResults.delete(url);
       this.#handleInput({ type: "opened", generation });
     };
     socket.onclose = () => this.#handleInput({ type: "closed", generation });
     socket.onmessage = ({ data }) => this.#handleInput({ type: "received", generation, message: JSON.parse(data) });
     this.#sockets.set(generation, { socket, url, startTime: performance.now() });
-    this.#probingEndTimes.set(url, performance.now() + PROBING_PERIOD_MS);
+    this.#probingStartTimes.set(url, performance.now());
   }
 };
 function normalizeUrl(url) {
