@@ -48,7 +48,7 @@ function chooseBadge(participant: RemoteParticipant, tracks: RemoteTrack[]): str
 }
 
 function isPlaying(track: RemoteTrack): boolean {
-  return !track.muted && !track.paused;
+  return track.subscribed && !track.muted && !track.paused;
 }
 
 function removeTile(subject: RemoteParticipant | RemoteTrack): void {

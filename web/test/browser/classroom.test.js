@@ -45,6 +45,16 @@ test("markup in a display name or a room name is shown as text", async () => {
   }
 });
 
+test("a tile hides its video while the subscribe grant is withdrawn", async () => {
+  const tutor = await fixture.joinRoom("tutor", { kinds: ["video"] });
+  const student = await joinClassroom("Ada", fixture.room);
+  const video = await student.waitForSelector(".tile:nth-child(2) video", { visible: true });
+  const findStudent = async () => (await tutor.getRecord()).events.find(({ identity }) => identity !== "tutor");
+  const { identity } = await waitUntil("the student has joined", findStudent);
+  await fixture.cluster.moderateRoom("grant", fixture.room, identity, "--publish=audio,video", "--no-subscribe");
+  await waitUntil("the video is hidden", () => video.isHidden());
+});
+
 /** Each loads the classroom again with the storage of `page`, which gets no `pagehide` event. */
 const TAB_RESTORES = {
   async crash(page) {

@@ -253,7 +253,7 @@ function chooseBadge(participant, tracks) {
   return tracks.some((track) => track.kind === "audio" && !track.muted) ? "" : "muted";
 }
 function isPlaying(track) {
-  return !track.muted && !track.paused;
+  return track.subscribed && !track.muted && !track.paused;
 }
 function removeTile(subject) {
   tiles.get(subject)?.remove();
