@@ -65,6 +65,9 @@ type jwtClaims struct {
 	jwt.RegisteredClaims
 	// IssuedAtSeconds hides the iat of RegisteredClaims, which drops the fraction of a second.
 	IssuedAtSeconds float64 `json:"iat"`
+	// IgnoredIssuer and IgnoredID hide the iss and jti of RegisteredClaims, which accept only strings.
+	IgnoredIssuer jsontext.Value `json:"iss,omitempty"`
+	IgnoredID     jsontext.Value `json:"jti,omitempty"`
 
 	Room   string `json:"room"`
 	Name   string `json:"name,omitempty"`

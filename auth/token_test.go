@@ -134,3 +134,19 @@ func TestCriticalHeaderIsRefused(t *testing.T) {
 	_, err := key.Verify(signPayload(t, key, `{"alg":"HS256","crit":["once"],"once":true}`, payloadPrefix+"}"), time.Unix(1_800_000_001, 0))
 	require.ErrorContains(t, err, "crit header")
 }
+
+func TestIssuerAndIDOfAnyTypeAreIgnored(t *testing.T) {
+	key, now := GenerateKey(), time.Unix(1_800_000_001, 0)
+	for _, claim := range []string{`"jti":17`, `"jti":"a"`, `"iss":17`, `"iss":["a"]`, `"iss":{"id":1}`, `"iss":null`} {
+		_, err := key.Verify(signPayload(t, key, `{"alg":"HS256"}`, payloadPrefix+","+claim+"}"), now)
+		require.NoError(t, err, claim)
+	}
+
+	token, err := key.Sign(Claims{Room: "algebra", Identity: "alice", ExpiresAt: time.Now().Add(time.Hour)})
+	require.NoError(t, err)
+	signed := jwt.MapClaims{}
+	_, _, err = jwt.NewParser().ParseUnverified(token, signed)
+	require.NoError(t, err)
+	require.NotContains(t, signed, "iss")
+	require.NotContains(t, signed, "jti")
+}
