@@ -48,7 +48,8 @@ export type RoomEvent = { sequence: number; epoch: number; identity: string; req
   | { type: "published"; track: TrackInfo }
   | { type: "moderator_muted"; kinds: TrackKind[] }
   | { type: "grants_changed"; grants: { publish?: TrackKind[]; subscribe?: boolean }; auto_subscribe?: boolean }
-  | { type: "unpublished" | "muted" | "unmuted" | "subscribed" | "unsubscribed"; track_id: string }
+  | { type: "unpublished"; track_id: string; reason?: string }
+  | { type: "muted" | "unmuted" | "subscribed" | "unsubscribed"; track_id: string }
 );
 
 export type Change =

@@ -42,6 +42,10 @@ func (c *Client) reportModeration(before roster.Roster, event protocol.Event) {
 		case event.Type == protocol.EventGrantsChanged && !event.Grants.CanPublish(track.Kind):
 			c.markIntentOutdated()
 			c.reportWithdrawnGrant(track)
+		case event.Type == protocol.EventUnpublished && event.Reason != "" && event.TrackID == track.ID && !c.isUnpublishPending(track.ID):
+			// The reply that rejected the track was lost with its connection.
+			c.markIntentOutdated()
+			c.emit(TrackRejected{TrackID: track.ID, Reason: "the server unpublished the track: " + string(event.Reason)})
 		}
 	}
 	if event.Type == protocol.EventPublished && event.Track.Muted && !c.isMutedPublishPending(event.RequestID) {
@@ -52,6 +56,12 @@ func (c *Client) reportModeration(before roster.Roster, event protocol.Event) {
 func (c *Client) isMutedPublishPending(requestID uint64) bool {
 	return slices.ContainsFunc(c.getSendableRequests(), func(pending pendingRequest) bool {
 		return pending.ID == requestID && pending.Action == protocol.ActionPublish && pending.Track.Muted
+	})
+}
+
+func (c *Client) isUnpublishPending(trackID string) bool {
+	return slices.ContainsFunc(c.pending, func(pending pendingRequest) bool {
+		return pending.Action == protocol.ActionUnpublish && pending.TrackID == trackID
 	})
 }
 

@@ -45,3 +45,16 @@ func TestTrackWithoutAGrantIsNoLongerOffered(t *testing.T) {
 	require.Equal(t, microphone.ID, filterEffects[clientstate.TrackRejected](f)[0].TrackID)
 	require.Empty(t, f.getLastMessage(joinGeneration).Negotiation.Offer.Tracks)
 }
+
+func TestTrackThatTheServerUnpublishedIsReportedUnlessAnUnpublishIsPending(t *testing.T) {
+	event := protocol.Event{Type: protocol.EventUnpublished, TrackID: microphone.ID, Reason: protocol.CodeTrackRejected}
+	f := newFixture(t)
+	f.receiveOwnEvent(event)
+	require.Len(t, filterEffects[clientstate.TrackRejected](f), 1)
+	require.Empty(t, f.getLastMessage(joinGeneration).Negotiation.Offer.Tracks)
+
+	f = newFixture(t)
+	f.stepClient(clientstate.Submit{Request: protocol.Request{Action: protocol.ActionUnpublish, TrackID: microphone.ID}})
+	f.receiveOwnEvent(event)
+	require.Empty(t, filterEffects[clientstate.TrackRejected](f))
+}

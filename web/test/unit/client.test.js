@@ -42,6 +42,21 @@ test("a gap in the events ends the session", async () => {
   assert.equal(effects.at(-1).ended.message, "presence event 3 cannot follow the roster at sequence 1");
 });
 
+test("a track that the server has unpublished is removed, although no reply has rejected it", async () => {
+  const runner = await createJoinedRunner();
+  const events = [
+    { type: "published", track: { id: "camera", kind: "video" } },
+    { type: "published", track: { id: "screen", kind: "screen" } },
+    { type: "unpublished", track_id: "camera", reason: "track_rejected" },
+    { type: "unpublished", track_id: "screen" },
+  ].map((event, index) => ({ ...event, sequence: index + 2, identity: "alice" }));
+  const effects = await runner.runStep({ received: 1, message: { epoch: 10, events } });
+  assert.deepEqual(
+    effects.filter((effect) => effect.track_removed),
+    [{ track_removed: "camera" }],
+  );
+});
+
 test("invalid arguments are refused with their name and value", async () => {
   const join = (options) => new Session().join({ urls: ["ws://localhost"], token: "token", ...options });
   await assert.rejects(join({ urls: [] }), /urls is \[\]/);

@@ -1210,6 +1210,7 @@ function reportModeration(client, previousTracks, event) {
   for (const track of previousTracks) {
     if (event.type === "moderator_muted" && event.kinds.includes(track.kind)) reportModeratorMute(client, track.id, true);
     if (event.type === "grants_changed" && !event.grants.publish?.includes(track.kind)) reportRevokedTrack(client, track);
+    if (event.type === "unpublished" && event.reason && event.track_id === track.id) reportRevokedTrack(client, track);
   }
   if (event.type === "unmuted") reportModeratorMute(client, event.track_id, false);
   if (event.type === "published" && event.track.muted) {
