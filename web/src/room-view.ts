@@ -33,6 +33,8 @@ export class RoomView {
   readonly #emit: Emit<RoomEvents>;
   readonly #listReceivers: ListReceivers;
   #localIdentity = "";
+  /** May name a track before its event, which can arrive later on another link. */
+  #pausedTrackIds: readonly string[] = [];
   /** Any listener may close the view, so this is checked after every event that precedes an addition. */
   #isClosed = false;
 
@@ -77,6 +79,7 @@ export class RoomView {
   }
 
   setPausedTracks(trackIds: readonly string[]): void {
+    this.#pausedTrackIds = trackIds;
     for (const track of this.tracks.values()) {
       if (track.paused === trackIds.includes(track.id)) continue;
       track.paused = !track.paused;
@@ -129,6 +132,7 @@ export class RoomView {
     const existing = participant.tracks.get(id);
     if (this.#isClosed || (existing?.muted === muted && existing.hasSubscription === hasSubscription)) return;
     const track = Object.assign(existing ?? new RemoteTrackHandle(id, kind, participant), { muted, hasSubscription });
+    if (!existing) track.paused = this.#pausedTrackIds.includes(id);
     participant.tracks.set(id, track);
     this.tracks.set(id, track);
     this.#routeReceiver(track);

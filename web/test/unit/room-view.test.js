@@ -53,3 +53,14 @@ for (const [kind, expectedCount] of Object.entries({ audio: 2, video: 1 })) {
     assertPlaying("bob", { isPublished: false }, [false, false], 0);
   });
 }
+
+test("a track is paused if the pause arrived before its event", () => {
+  const view = new RoomView(
+    () => {},
+    () => [],
+  );
+  view.loadRoster(buildRoster({ kind: "video", isPublished: false }), "alice");
+  view.setPausedTracks(["device"]);
+  view.applyEvent({ type: "published", identity: "bob" }, buildRoster({ kind: "video" }));
+  assert.equal(view.tracks.get("device").paused, true);
+});

@@ -2458,6 +2458,8 @@ var RoomView = class {
   #emit;
   #listReceivers;
   #localIdentity = "";
+  /** May name a track before its event, which can arrive later on another link. */
+  #pausedTrackIds = [];
   /** Any listener may close the view, so this is checked after every event that precedes an addition. */
   #isClosed = false;
   constructor(emit, listReceivers) {
@@ -2495,6 +2497,7 @@ var RoomView = class {
     return outcome.finally(() => this.#addPendingUnsubscribes(track, -1));
   }
   setPausedTracks(trackIds) {
+    this.#pausedTrackIds = trackIds;
     for (const track of this.tracks.values()) {
       if (track.paused === trackIds.includes(track.id)) continue;
       track.paused = !track.paused;
@@ -2541,6 +2544,7 @@ var RoomView = class {
     const existing = participant.tracks.get(id);
     if (this.#isClosed || existing?.muted === muted && existing.hasSubscription === hasSubscription) return;
     const track = Object.assign(existing ?? new RemoteTrackHandle(id, kind, participant), { muted, hasSubscription });
+    if (!existing) track.paused = this.#pausedTrackIds.includes(id);
     participant.tracks.set(id, track);
     this.tracks.set(id, track);
     this.#routeReceiver(track);
