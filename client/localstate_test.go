@@ -161,6 +161,23 @@ func TestMuteOutlastsARejectedPublish(t *testing.T) {
 	}
 }
 
+func TestTrackThatWasUnpublishedBeforeItsRejectionCanBePublishedAgain(t *testing.T) {
+	l, other := newLoopback(t, func() {}), newLoopback(t, func() {})
+	for _, isMuted := range []bool{false, true} {
+		track := NewLocalTrack(TrackConfig{Kind: protocol.KindAudio})
+		publish, unpublish := l.Publish(track), l.Unpublish(track.id)
+		if isMuted {
+			other.SetMuted(track.id, true)
+		}
+		l.completeCall(publish, rejection)
+		retry := l.Publish(track)
+		require.NoError(t, retry.err)
+		l.completeCall(unpublish, rejection)
+		require.Equal(t, isMuted, retry.request.Track.Muted)
+		require.False(t, track.unpublished.Load())
+	}
+}
+
 func TestMuteAppliesToATrackOutsideTheSession(t *testing.T) {
 	ended, next := newLoopback(t, func() {}), newLoopback(t, func() {})
 	ended.markEnded(ErrClosed)

@@ -157,11 +157,12 @@ func (s *Session) removeTrack(trackID string) {
 // releaseRejectedTrack undoes addTrack, and requires s.mutex. The SetMuted calls that follow the publish will be
 // rejected too, so only their mutes stay.
 func (s *Session) releaseRejectedTrack(trackID string) {
-	track := s.tracks[trackID]
-	if track == nil {
+	// An Unpublish before the outcome has removed the track from s.tracks. Its later mutes may have no call in s.
+	track := findLocalTrack(trackID)
+	if track == nil || track.session.Load() != s {
 		return
 	}
-	isMuted := track.completedMuted
+	isMuted := track.completedMuted || track.muted.Load()
 	for call := range s.calls {
 		isMuted = isMuted || call.request.Action == protocol.ActionMute && call.request.TrackID == trackID
 	}
