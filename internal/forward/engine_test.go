@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestStartRejectsInvalidConfig(t *testing.T) {
@@ -47,4 +48,21 @@ func TestTwoCoresGetASecondWorkerWithoutAHigherOverloadThreshold(t *testing.T) {
 		config.resolveWorkerCounts(test.coreCount)
 		require.Equal(t, []int{test.expectedMax, test.expectedNominal}, []int{config.MaxWorkerCount, config.nominalWorkerCount}, "%+v", test)
 	}
+}
+
+func TestCPUTimePerWorkerFollowsTheProcessClock(t *testing.T) {
+	const tolerance = 10 * time.Millisecond
+	readProcessClock := func() time.Duration {
+		var value unix.Timespec
+		require.NoError(t, unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &value))
+		return time.Duration(value.Nano())
+	}
+	engine := newSteppedRoom(t, 0).engine
+	before := readProcessClock()
+	for before < 20*tolerance {
+		before = readProcessClock()
+	}
+	total := time.Duration(engine.config.nominalWorkerCount) * engine.readCPUTimePerWorker()
+	require.Greater(t, total, before-tolerance)
+	require.Less(t, total, readProcessClock()+tolerance)
 }
