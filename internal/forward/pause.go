@@ -3,10 +3,15 @@ package forward
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/layers"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 )
+
+// maxPeakWait is how long packets may wait in the pacer before a single-layer video that slightly exceeds the limit is
+// paused. The bitrate of a few frames a second varies too much to decide that alone.
+const maxPeakWait = 500 * time.Millisecond
 
 // allocateBandwidth chooses the layers of p's video downlinks, pauses those for which its link or the node has no
 // capacity, and resumes the others.
@@ -42,6 +47,7 @@ func (p *peer) allocateBandwidth() {
 
 // measureDownlinks omits hidden video, and gives a stream without a source the bitrate 0.
 func (p *peer) measureDownlinks(streams []layers.Stream) (audioBitrate float64, _ []layers.Stream) {
+	canQueuePeak := p.pacer != nil && p.pacer.GetLongestWait(p.router.now) < maxPeakWait
 	for ssrc, d := range p.downlinks {
 		stream := layers.Stream{SSRC: ssrc, Preference: d.preference, IsPaused: d.isPaused, Level: d.level}
 		source := d.track.source
@@ -51,6 +57,7 @@ func (p *peer) measureDownlinks(streams []layers.Stream) (audioBitrate float64, 
 			}
 		} else if source != nil {
 			stream.Bitrate = source.meter.GetBitrate(p.router.now) + source.keyframeMeter.GetBitrate(p.router.now)
+			stream.MayExceedLimit = canQueuePeak
 		}
 		if source != nil {
 			stream.IsScreen, stream.SpokeAt = source.isScreen, source.peer.spokeAt

@@ -111,7 +111,7 @@ func (u *uplink) measureBitrate(packet rtpstream.Packet, datagramBytes int) {
 	case u.keyframeFilter.IsKeyframe(now, packet):
 		u.keyframeMeter.AddDatagram(now, datagramBytes)
 	default:
-		u.meter.AddDatagram(now, datagramBytes)
+		u.meter.AddFrameDatagram(now, packet.Timestamp, datagramBytes)
 	}
 }
 

@@ -26,7 +26,10 @@ type detector struct {
 	stalls               stallMeter
 	loss                 lossMeter
 	overflow             overflowDetector
+	busy                 busyMeter
 	congestedWindowCount int
+	// Until hasLosslessWindow, the base delay may include a full queue.
+	hasLosslessWindow bool
 	// recentDelay is the least one-way delay of the last window, and queueDelay its excess over the base delay.
 	recentDelay wrappedTime
 	queueDelay  time.Duration
@@ -43,8 +46,8 @@ type window struct {
 }
 
 // addReport returns the rate at which the path delivers, in bits per second, if report completes
-// the evidence that it is congested.
-func (d *detector) addReport(now time.Time, sent sentPacket, report packetReport) (capacity float64, isCongested bool) {
+// the evidence that it is congested. Unless isLimited, the sender's bursts can overflow a path that is idle between them.
+func (d *detector) addReport(now time.Time, sent sentPacket, report packetReport, isLimited bool) (capacity float64, isCongested bool) {
 	w := &d.window
 	if report.isLost {
 		w.lostCount++
@@ -55,17 +58,25 @@ func (d *detector) addReport(now time.Time, sent sentPacket, report packetReport
 	delay := arrival - sent.sentAt
 	d.stalls.addPacket(arrival, delay)
 	if w.receivedCount++; w.receivedCount == 1 {
-		w.firstArrival, w.minDelay = arrival, delay
+		w.firstArrival, w.minDelay, d.busy.lastArrival = arrival, delay, arrival
 		return 0, false
 	}
 	w.byteCount += int(sent.byteCount)
 	w.minDelay = selectEarlier(w.minDelay, delay)
+	baseDelay := w.minDelay
+	if d.hasBaseDelay() {
+		baseDelay = selectEarlier(baseDelay, selectEarlier(d.baseDelays[0], d.baseDelays[1]))
+	}
+	d.busy.addArrival(sent, arrival, baseDelay)
 	// The duration wraps to a negative value after a long silence.
 	duration := arrival.subtract(w.firstArrival).Abs()
 	if duration < minWindowDuration || w.receivedCount+w.lostCount < minWindowPackets && duration < maxWindowDuration {
 		return 0, false
 	}
 	capacity = float64(8*w.byteCount) / duration.Seconds()
+	if busyBitrate := d.busy.endWindow(); !isLimited {
+		capacity = max(capacity, busyBitrate)
+	}
 	return capacity, d.endWindow(now)
 }
 
@@ -78,13 +89,14 @@ func (d *detector) endWindow(now time.Time) (isCongested bool) {
 		d.congestedWindowCount = 0
 	}
 	d.window, d.recentDelay, d.queueDelay = window{}, w.minDelay, queueDelay
+	d.hasLosslessWindow = d.hasLosslessWindow || w.lostCount == 0
 	return d.loss.addWindow(w.lossCount, hasQueue) || d.congestedWindowCount >= minCongestedWindowCount
 }
 
 // discardEvidence follows a change of the send rate. It keeps what is known about the idle path.
 func (d *detector) discardEvidence() {
 	d.window, d.overflow, d.congestedWindowCount, d.loss.surplus = window{}, overflowDetector{}, 0, 0
-	d.stalls = stallMeter{stallDelay: d.stalls.stallDelay}
+	d.stalls, d.busy = stallMeter{stallDelay: d.stalls.stallDelay}, busyMeter{}
 }
 
 func (d *detector) hasBaseDelay() bool { return !d.periodEndsAt.IsZero() }

@@ -31,6 +31,7 @@ type Estimator struct {
 	history  sendHistory
 	detector detector
 	backlog  backlogDetector
+	verifier limitVerifier
 	horizon  repairHorizon
 	// feedbackDelay is the age of the newest packet in the last feedback.
 	feedbackDelay time.Duration
@@ -103,10 +104,15 @@ func (e *Estimator) addReport(now time.Time, sent sentPacket, report packetRepor
 		if e.probe.addReport(sent, report) {
 			e.finishProbe(now)
 		}
-	} else if capacity, isCongested := e.detector.addReport(now, sent, report); isCongested {
+	} else if capacity, isCongested := e.detector.addReport(now, sent, report, e.isLimited); isCongested {
 		e.lowerLimit(now, capacity, capacityFraction)
 		// The packets in flight tell nothing about the new limit.
 		e.history.discardPackets()
+		e.verifier = limitVerifier{isPending: !e.detector.hasLosslessWindow}
+	} else if capacity, isTooHigh := e.verifier.addReport(sent, report, e.Limit()); isTooHigh {
+		e.lowerLimit(now, capacity, capacityFraction)
+		e.history.discardPackets()
+		e.detector.loss = lossMeter{}
 	}
 }
 

@@ -20,7 +20,7 @@ func TestSlowRecoveryFromALongStallIsNoCongestion(t *testing.T) {
 		if index >= stallIndex {
 			report.arrivalTime = stallIndex*packetInterval + stallDuration + time.Duration((index-stallIndex)/packetsPerSlice)*sliceInterval
 		}
-		_, isCongested := d.addReport(startTime.Add(report.arrivalTime), sentPacket{wrapTime(sentAt), audioBytes}, report)
+		_, isCongested := d.addReport(startTime.Add(report.arrivalTime), sentPacket{wrapTime(sentAt), audioBytes}, report, false)
 		require.False(t, isCongested, "packet sent at %s", sentAt)
 	}
 }

@@ -9,6 +9,8 @@ const (
 	// upgradeMargin is the fraction of its new bitrate that a stream needs to spare in order to resume or move up,
 	// so that the next fluctuation does not undo that.
 	upgradeMargin = 0.2
+	// peakMargin is the fraction of its bitrate that a playing stream with MayExceedLimit may lack.
+	peakMargin = 0.2
 	// classShare is the fraction of the remaining bandwidth that a class may use for upgrades before the lower
 	// classes have got their lowest levels.
 	classShare = 0.5
@@ -72,7 +74,8 @@ func (a *allocation) admitStream(s *Stream, freeCount int) bool {
 	s.Level = s.findLowestLevel()
 	s.Bitrate, s.Demand = s.getBitrate(s.Level), s.Level.Spatial
 	s.exceedsLimit = a.used+s.Bitrate > a.limit
-	canPlay := (s.hasStableFit && !s.exceedsLimit || a.fitsLevel(s, s.Level, 0, a.limit)) && freeCount > 0
+	isPeak := s.MayExceedLimit && !s.wasPaused && a.used+(1-peakMargin)*s.Bitrate <= a.limit
+	canPlay := (s.hasStableFit && !s.exceedsLimit || a.fitsLevel(s, s.Level, 0, a.limit) || isPeak) && freeCount > 0
 	if s.wasPaused {
 		canPlay = canPlay && freeCount > a.reservedCount && a.used+a.reservedBitrate+s.Bitrate <= a.limit
 	}

@@ -42,6 +42,8 @@ type Stream struct {
 	IsScreen   bool
 	// SpokeAt is when its publisher last spoke.
 	SpokeAt time.Time
+	// MayExceedLimit tells that the sender can queue a peak of the bitrate, which then needs no pause.
+	MayExceedLimit bool
 
 	IsPaused bool
 	Level    Level

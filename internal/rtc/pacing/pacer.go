@@ -28,6 +28,8 @@ const (
 	maxSpareCount = 256
 	// A keyframe replaces the packets before it if its stream's queue is maxBacklogAge old, or its delta frames take as long to send.
 	maxBacklogAge = 200 * time.Millisecond
+	// maxCatchUpTime bounds how long a backlog of delta frames suppresses keyframe requests. It can last much longer.
+	maxCatchUpTime = 2 * time.Second
 	// A sent packet is kept for retentionTime if it is part of a keyframe or has waited maxBacklogAge, because it
 	// may outlast the source's cache or its segment. So is a retransmission, to recognize repeated NACKs.
 	retentionTime = 1500 * time.Millisecond
@@ -64,6 +66,16 @@ func (p *Pacer) SetBitrate(now time.Time, bitrate float64) {
 // HasPackets reports whether a packet is queued.
 func (p *Pacer) HasPackets() bool { return p.queuedCount > 0 }
 
+// GetLongestWait returns the time for which the oldest packet in any queue has waited, or 0.
+func (p *Pacer) GetLongestWait(now time.Time) (wait time.Duration) {
+	for _, s := range p.streams {
+		for _, e := range s.queued {
+			wait = max(wait, now.Sub(e.changedAt))
+		}
+	}
+	return wait
+}
+
 // GetUsableShare returns the fraction of the link's limit that the streams may use. It is below 1 while stalls of the
 // sender have left a backlog, which would otherwise grow until packets are dropped.
 func (p *Pacer) GetUsableShare() float64 {
@@ -91,7 +103,7 @@ func (p *Pacer) AddPacket(now time.Time, sender *rtpstream.Sender, packet rtpstr
 	s := p.findStream(sender)
 	if s == nil {
 		lastIndex, _, _ := sender.GetLastPacket()
-		s = &stream{sender: sender, nextIndex: lastIndex}
+		s = &stream{sender: sender, nextIndex: lastIndex, backlogStartedAt: now}
 		p.streams = append(p.streams, s)
 	}
 	if packet.RandomAccess && packet.Index >= s.keyframeIndex {
@@ -132,6 +144,9 @@ func (p *Pacer) TakePacket(now time.Time) (sender *rtpstream.Sender, packet rtps
 	if isDelayed {
 		s.delayedAt = now
 	}
+	if e.isKeyframe || !isDelayed && !e.isRepair {
+		s.backlogStartedAt = now
+	}
 	if isDelayed || e.isRepair {
 		e.changedAt, s.retained = now, insertEntry(s.retained, e)
 	} else {
@@ -162,10 +177,15 @@ func (p *Pacer) RepairPacket(now time.Time, sender *rtpstream.Sender, sequenceNu
 
 // IsCatchingUp reports whether sender's stream has a keyframe or a backlog queued, or had within holdTime.
 // The receiver cannot have decoded those yet, so its keyframe requests would only add to the backlog.
+// A backlog counts for maxCatchUpTime. A receiver that still asks then has lost a frame, and a keyframe replaces the backlog.
 func (p *Pacer) IsCatchingUp(now time.Time, sender *rtpstream.Sender, holdTime time.Duration) bool {
 	s := p.findStream(sender)
-	return s != nil && (now.Sub(s.delayedAt) < holdTime ||
-		slices.ContainsFunc(s.queued, func(e *entry) bool { return e.isKeyframe || now.Sub(e.changedAt) >= maxBacklogAge }))
+	if s == nil {
+		return false
+	}
+	isRecent := now.Sub(s.backlogStartedAt) < maxCatchUpTime
+	return isRecent && now.Sub(s.delayedAt) < holdTime ||
+		slices.ContainsFunc(s.queued, func(e *entry) bool { return e.isKeyframe || isRecent && now.Sub(e.changedAt) >= maxBacklogAge })
 }
 
 // PauseStream discards the queue of sender, except for the rest of a keyframe that has started.

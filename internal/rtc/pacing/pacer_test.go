@@ -144,3 +144,22 @@ func TestSteadyStreamDoesNotAllocate(t *testing.T) {
 	runSeconds()
 	require.Zero(t, testing.AllocsPerRun(10, runSeconds))
 }
+
+// Check 3 of a load test allows 5 s without a picture, and this backlog lasts over 10 s.
+func TestBacklogSuppressesKeyframeRequestsForTwoSecondsAfterAKeyframe(t *testing.T) {
+	// The pacer sends 1.08 times the limit, which the stream uses up.
+	const framePacketCount, frameInterval = 25, 27 * packetDuration
+	const backlogCount = uint64(time.Second / packetDuration)
+	for isKeyframe, expected := range map[bool]time.Duration{false: 2200 * time.Millisecond, true: 3 * time.Second} {
+		p := newTestPacer()
+		startedAt := p.now
+		p.addFrame(0, 0, backlogCount, isKeyframe)
+		for index := backlogCount; p.now.Sub(startedAt) < 6*time.Second; index += framePacketCount {
+			p.addFrame(0, index, framePacketCount, false)
+			p.runFor(frameInterval)
+			elapsed := p.now.Sub(startedAt)
+			require.Equal(t, elapsed < expected, p.IsCatchingUp(p.now, &p.senders[0], 300*time.Millisecond), "isKeyframe %t, after %s", isKeyframe, elapsed)
+		}
+		require.True(t, p.HasPackets())
+	}
+}

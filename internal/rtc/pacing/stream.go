@@ -19,6 +19,8 @@ type stream struct {
 	nextIndex uint64
 	// delayedAt is when the last packet of a keyframe or a backlog was sent.
 	delayedAt time.Time
+	// backlogStartedAt is when the last packet of a keyframe, or the last new packet that was not delayed, was sent.
+	backlogStartedAt time.Time
 
 	// The newest keyframe that was queued has keyframeTimestamp, and the last one that was sent from, startedTimestamp.
 	hasKeyframe, hasStarted             bool

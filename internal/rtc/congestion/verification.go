@@ -1,0 +1,42 @@
+package congestion
+
+import "time"
+
+const (
+	// verificationPeriod is shorter than minProbeTimeout, and averages out the retransmissions that were lost.
+	verificationPeriod = time.Second
+	// A limit is too high if the path loses minVerificationLoss of a rate of at least minVerificationLoad times the limit.
+	minVerificationLoss = 0.03
+	minVerificationLoad = 0.85
+)
+
+// limitVerifier tests a limit once, if the path has lost packets in every window so far. Its queue may then have been
+// full from the start. The detector cannot see such a queue, and would take its overflow for random loss.
+type limitVerifier struct {
+	isPending bool
+	lossCount
+	firstArrival time.Duration
+	byteCount    int
+}
+
+// addReport returns the rate at which the path delivers, in bits per second, if report completes the evidence that
+// limit is too high.
+func (v *limitVerifier) addReport(sent sentPacket, report packetReport, limit float64) (capacity float64, isTooHigh bool) {
+	switch {
+	case !v.isPending:
+		return 0, false
+	case report.isLost:
+		v.lostCount++
+		return 0, false
+	case v.receivedCount == 0:
+		*v = limitVerifier{isPending: true, lossCount: lossCount{receivedCount: 1}, firstArrival: report.arrivalTime}
+		return 0, false
+	}
+	v.receivedCount, v.byteCount = v.receivedCount+1, v.byteCount+int(sent.byteCount)
+	duration := (report.arrivalTime - v.firstArrival).Abs()
+	if v.isPending = duration < verificationPeriod; v.isPending {
+		return 0, false
+	}
+	capacity, loss := float64(8*v.byteCount)/duration.Seconds(), float64(v.lostCount)/v.countPackets()
+	return capacity, loss >= minVerificationLoss && capacity >= (1-loss)*minVerificationLoad*limit && capacityFraction*capacity < limit
+}
