@@ -21,10 +21,27 @@ The samples are small, and the scenario itself shows no gain: it failed 2 of 9 r
 
 **Cost.** A keyframe discards delta frames up to 200 ms sooner than before, and scans its stream's queue once.
 
-**What remains.** We read two of the four remaining failures. In one, a 180p stream lost ten frames at the switch, and then stayed up to 1 s behind, with further losses and retransmissions. Its next keyframe came after 6 s.
-The node ignores a subscriber's keyframe requests while its stream has a backlog, and a backlog of 1 s takes over 10 s to drain (`TestKnownIssueBacklogSuppressesKeyframeRequestsForOverFiveSeconds`).
-That is the likely cause. In the other, the tutor's 360p keyframe replaced the backlog but never arrived whole. Frames completed out of order, as after losses, and fell 8 s behind until the link recovered after 15 s.
-A failure before the fix looked the same. We did not find out why losses continue under the limit. One untested guess is that the estimator counts lost retransmissions as delivered bytes, and so overestimates the capacity.
-Accepting the keyframe requests would end the backlog, but lets a slow link cause keyframes for everyone. Lowering the allocation during a backlog would pause more video. We tried neither.
-
 **Tests.** `TestKeyframeReplacesARecentBacklogThatTakesLongToSend` and `TestKeyframeReplacesAnOldBacklogBehindARetransmission`.
+
+## Losses that continued under the limit
+In the remaining failures, a stream stayed seconds behind and kept losing packets, once for 15 s. A build that logged each window of feedback caught that state:
+
+1. The first estimate after the switch was 2,071 kbit/s on a link of 1,500. It came from six packets, to which lost retransmissions probably added bytes.
+2. The link's queue was already full when the new estimator saw its first packet. The base delay included it, so the detector saw a queue of only 10 ms.
+3. The detector therefore learned the steady loss of 18% as random, just below the 20% that count as congestion anyway. The limit stayed until the link changed.
+4. Retransmissions filled the pacer with over 200 packets, and the node ignored the subscriber's keyframe requests because of that backlog.
+
+**Fix.** If every window before a limit has lost packets, the next second is measured once, and can lower the limit. A backlog suppresses keyframe requests for at most 2 s after it began, or after the last packet of a keyframe.
+A more exact first estimate alone would not do, because any error of over 3% keeps the queue full. Repeating the measurement would shrink the limit of a link with random loss without end.
+
+| `video-class-switch`, seeds 701 to 704 | Longest restore time of each run, s | Missing audio in seeds 702 to 704, s per participant-hour |
+| --- | --- | --- |
+| Before | 15.0, 4.1, 2.0, 1.7 | 61, 46, 46 |
+| After | 1.3, 2.2, 2.2, 2.1 | 75, 60, 62 |
+
+The load average was 88 to 200, and highest in the first run. None of 8 runs of the scenario with the fix, and 4 of the copy with three switches, took over 3.9 s. The samples are small.
+
+**Cost.** A limit that was right or too low can fall once more, by up to about a third, until the next probes. In the link model with 2 to 10% random loss, the mean number of playing cameras changed by -2% to +6%.
+A subscriber with a lasting backlog can cause a keyframe for everyone about every 2 s. The higher missing audio in the table is unexplained: four further runs had a mean of 54 with the estimator's changes, and 51 without them.
+
+**Tests.** `TestOverestimateOfALinkWhoseQueueWasAlwaysFullIsCorrected`, `TestRandomLossLowersALimitAtMostOnce` and `TestBacklogSuppressesKeyframeRequestsForTwoSecondsAfterAKeyframe`.

@@ -28,4 +28,7 @@ With each node pinned to 2 cores of its own, one run with both fixes had no viol
 **What remains.** Both `two-core-*` scenarios still fail on this machine without that pinning, because the survivors pause video for over 21 s (`TestKnownIssueReturningOverloadPausesVideoForOver21Seconds`).
 A faster recovery would overload them again sooner.
 
-**Tests.** `TestShedderActsBeforeAGrowingWaitReachesASecond`, `TestRoomShedsVideoAtItsSecondLateBatch` and `TestShedderDropsAudioOnlyIfSheddingVideoIsNotEnough`.
+The early rule needs half of all workers' CPU time. In `BenchmarkForwarding`, a tenth of a room's work is serial, so one room alone cannot reach that with more than 11 workers, and only the rule of four batches applies.
+By that profile, the room would have to send over 2 million packets a second. We kept the rule, because a lower share would take two stalls of a busy node for an overload.
+
+**Tests.** `TestCPUTimePerWorkerFollowsTheProcessClock`, `TestShedderActsBeforeAGrowingWaitReachesASecond`, `TestRoomShedsVideoAtItsSecondLateBatch` and `TestShedderDropsAudioOnlyIfSheddingVideoIsNotEnough`.

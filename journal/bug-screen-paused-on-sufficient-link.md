@@ -1,15 +1,41 @@
-# A screen is paused on a link that can carry it (open)
+# A screen was paused on a link that could carry it
 
 **Found by** the independent tester of the pacer.
 
 **Symptom.** A screen of 600 kbit/s and 5 frames a second, with keyframes of 30 kB, was paused for 6 to 14 s in total on a lossless link of 950 kbit/s, without a fault. Check 8 failed in 4 of 4 runs, and in 0 of 4 on 3 Mbit/s.
 Late joins make it worse. With more varied frame sizes and a planned restart, f25e9c2 failed in 3 of 3 runs too.
 
-**Cause.** Not established. The guess is that the stream's measured bitrate, with its keyframes, sometimes exceeds the limit, and that each resume requests another keyframe.
+**Cause.** We guessed at the keyframes that each resume requests. A build that logged every estimate and allocation showed three other causes:
 
-**Unexplained.** With that planned restart, these rooms lost 1,500 to 4,300 video packets in 7 of 11 runs, and none in 3 runs of f25e9c2. No check reported it. It may be a pause that is not announced across the move, and it may be a regression.
+1. Frames overflowed the link's queue, which drained between them. The first estimate counted that idle time, and was as low as 311 kbit/s.
+2. A stream's rate counted six frames in the time of five, and so jumped by up to a third at the start of each period.
+3. Five to ten frames are a small sample. Any peak above the limit paused the video for 2 to 8 s, although the pacer held only a frame or two.
 
-**To reproduce it,** run this scenario with `--seed 1`. No fix was tried, and no test shows it.
+**Fix.** The first estimate uses the packets that waited behind their predecessors. Later ones do not, so that a limit that is too high still falls.
+A stream's rate covers whole frames with their intervals. A playing single-layer video is not paused while 80% of it fits and no packet in the pacer has waited 500 ms.
+With only the first two changes, frames that vary by 80% still failed check 8.
+
+Both builds ran side by side with seeds 1 to 4, on 32 cores at a load average of over 200, where the generator fell behind. The second variant has `size_variation: 0.8` and `restart_node` at 15 s.
+
+| Variant | Runs that failed check 8, before and after | Pauses before | Pauses after |
+| --- | --- | --- | --- |
+| As below | 4, 1 | 66, 61, 52, 77 | 2, 4, 2, 0 |
+| With a restart | 4, 2 | 103, 115, 95, 87 | 23, 10, 5, 12 |
+
+We repeated those three failing seeds and a fifth at a load average of 150, where the generator kept up. All four passed, with 0 to 3 pauses.
+`video-slow-link`, `video-random-loss`, `video-slides`, `video-class`, `screen-limited`, `class-weak-link` and `hd-limited-crash` had no violation with the fix.
+`large-keyframes`, `class-bandwidth-drop` and `phone-steady` failed with both builds at a load average of over 200, except for one seed of the first, which both passed.
+
+**Cost.** A video that needs up to 25% more than it has can be 500 ms late before it is paused.
+
+**What remains.** A few first estimates are still 30 to 50% too low, probably because of retransmissions, which have no feedback. That pauses the video once, until the next probe.
+
+**The packets lost in a planned restart.** These rooms reported 1,500 to 4,300 lost video packets, without a violation for them. That was no regression: f25e9c2 had it in 2 of 4 later runs.
+In two histories with 1,858 and 3,455, every gap of over 30 packets near the restart coincided with an announced pause. The smaller ones are few, and nearly all directly precede one.
+The report counts a paused packet as lost if its gap is near an outage, and a move is one. With the fix, the same two seeds reported 243 and 220.
+
+**Tests.** `TestFirstLimitOmitsTheIdleTimeBetweenFrames`, `TestRateMeterDoesNotOverstateAStreamOfFewFrames`, `TestScreenIsPausedForALastingExcessButNotForAPeak` and `TestScreenFarAboveTheLimitIsPausedWithinASecond`.
+The scenario, with `--seed 1`:
 
 ```yaml
 name: variants
