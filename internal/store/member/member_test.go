@@ -254,7 +254,7 @@ func TestMemberRejoinsUnderAnotherSpellingOfItsAddress(t *testing.T) {
 	leader, respelled, other := f.listByRole()
 	address := strings.Replace(respelled.PeerAddress, "127.0.0.1", "localhost", 1)
 	respelled.Kill()
-	f.appendArguments(respelled, "--members "+respelled.Name+"="+address+","+leader.Name+"="+leader.PeerAddress+","+other.Name+"="+other.PeerAddress)
+	f.replaceMembers(respelled, respelled.Name+"="+address+","+leader.Name+"="+leader.PeerAddress+","+other.Name+"="+other.PeerAddress)
 	require.NoError(t, respelled.Launch())
 	f.requireRecovery(f.Members...)
 	require.Equal(t, address, f.fetchStatus(leader).Members[respelled.Name])
@@ -285,7 +285,7 @@ func TestRespelledMemberDoesNotAnswerThePreviousReleaseAtItsOldAddress(t *testin
 			w.WriteHeader(http.StatusServiceUnavailable)
 		},
 	})
-	f.appendArguments(respelled, "--members "+respelled.Name+"="+address+","+leader.Name+"="+leader.PeerAddress+","+other.Name+"="+other.PeerAddress)
+	f.replaceMembers(respelled, respelled.Name+"="+address+","+leader.Name+"="+leader.PeerAddress+","+other.Name+"="+other.PeerAddress)
 	require.NoError(t, respelled.Launch())
 	f.waitUntil(func() bool { return len(results) > 0 })
 	require.ErrorContains(t, <-results, "has moved")
@@ -303,7 +303,7 @@ func TestMemberThatRestartsWithoutALeaderRegistersItsNewAddress(t *testing.T) {
 	require.NoError(t, os.CopyFS(moved.DataDirectory, os.DirFS(previous.DataDirectory)))
 	// The flags of the others must name the new address, because each needs an answer from there.
 	for _, m := range []*localcluster.Member{first, second} {
-		f.appendArguments(m, "--members "+previous.Name+"="+moved.PeerAddress+","+first.Name+"="+first.PeerAddress+","+second.Name+"="+second.PeerAddress)
+		f.replaceMembers(m, previous.Name+"="+moved.PeerAddress+","+first.Name+"="+first.PeerAddress+","+second.Name+"="+second.PeerAddress)
 		f.launchUntilLogged(m, "restarting without a leader needs")
 	}
 	require.NoError(t, moved.Launch())
@@ -339,7 +339,7 @@ func TestKnownIssueMembersThatAllMoveElectNoLeader(t *testing.T) {
 		movedMembers, entries = append(movedMembers, moved), append(entries, previous.Name+"="+moved.PeerAddress)
 	}
 	for _, m := range movedMembers {
-		f.appendArguments(m, "--members "+strings.Join(entries, ","))
+		f.replaceMembers(m, strings.Join(entries, ","))
 		require.NoError(t, m.Launch())
 	}
 	f.waitUntil(func() bool {

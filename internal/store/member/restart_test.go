@@ -109,8 +109,17 @@ func TestOldDiskDoesNotElectLaggingMember(t *testing.T) {
 
 // appendArguments applies to the later starts of m.
 func (f *fixture) appendArguments(m *localcluster.Member, arguments string) {
+	f.rewriteArguments(m, `set -- "$@" `+arguments)
+}
+
+// replaceMembers sets --members for the later starts of m.
+func (f *fixture) replaceMembers(m *localcluster.Member, members string) {
+	f.rewriteArguments(m, `for next; do shift; [ "$previous" != --members ] || next=`+members+`; previous=$next; set -- "$@" "$next"; done`)
+}
+
+func (f *fixture) rewriteArguments(m *localcluster.Member, shellCommand string) {
 	script := filepath.Join(f.t.TempDir(), "rsfu")
-	require.NoError(f.t, os.WriteFile(script, []byte("#!/bin/sh\nexec '"+clustertest.BuildBinary(f.t)+"' \"$@\" "+arguments+"\n"), 0o700))
+	require.NoError(f.t, os.WriteFile(script, []byte("#!/bin/sh\n"+shellCommand+"\nexec '"+clustertest.BuildBinary(f.t)+"' \"$@\"\n"), 0o700))
 	m.SetBinary(script)
 }
 
