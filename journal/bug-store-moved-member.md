@@ -13,14 +13,18 @@ Only a restart under a leader compared a member's address with the registered on
 | --- | --- |
 | Call the leader at the address at which it answered | The comparison of databases and etcd's promotion of a learner would still miss it |
 | Erase the disk and rejoin, as under a leader | Two moved members would stop together, and a sound disk is lost |
-| Change the address with etcd's `UpdateMember` | Built |
+| Change the address with etcd's `UpdateMember` | Built in 89a8296, and taken out. See below |
+| Report the member as not ready, with the step that repairs it | Built |
+
+The independent tester of that commit found two regressions in `UpdateMember`. If all members were killed within 250 ms of the update, their manifests disagreed on the address, and the store did not restart without `force-start` (3 of 8 runs, and 0 of 6 before).
+If the old machine started too, it could register its own address again, after which the store stayed down (2 of 12 runs).
 
 ## Fix
-A voter whose registered address is not the configured one updates it, and is not ready until then. It first checks that it answers at the new address and that no process of its name answers at the old one, so a mistyped flag or a copied disk changes nothing.
+A voter that does not answer at its registered address is not ready. Its reason names both addresses, and asks for another restart under a leader, which is the existing way to replace a member.
 
 ## Cost and limits
-One more Raft entry. If all members move, none reaches another, and nothing can commit the change. Each then names both addresses in its reason, and the original addresses recover the store.
+That restart is the operator's job. Until then a moved member that leads still blocks the restart of another. If all members move, none reaches another, and nothing can commit the change. Each then names both addresses in its reason, and the original addresses recover the store.
 If two of three move and one of them leads, the other stays not ready in the same way. etcd takes the addresses for Raft only from its membership, and does not export its transport.
 
 ## Tests
-`TestMemberThatRestartsWithoutALeaderRegistersItsNewAddress`. `TestKnownIssueMembersThatAllMoveElectNoLeader` shows the limit.
+`TestMemberThatRestartsWithoutALeaderAtANewAddressIsNotReadyUntilItRejoins`. `TestKnownIssueMembersThatAllMoveElectNoLeader` shows the limit.

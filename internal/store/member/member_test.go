@@ -291,10 +291,9 @@ func TestRespelledMemberDoesNotAnswerThePreviousReleaseAtItsOldAddress(t *testin
 	require.ErrorContains(t, <-results, "has moved")
 }
 
-func TestMemberThatRestartsWithoutALeaderRegistersItsNewAddress(t *testing.T) {
+func TestMemberThatRestartsWithoutALeaderAtANewAddressIsNotReadyUntilItRejoins(t *testing.T) {
 	f := newFixture(t)
 	previous, first, second := f.listByRole()
-	memberID := f.fetchStatus(previous).MemberID
 	for _, m := range f.Members {
 		m.Kill()
 	}
@@ -307,21 +306,16 @@ func TestMemberThatRestartsWithoutALeaderRegistersItsNewAddress(t *testing.T) {
 		f.launchUntilLogged(m, "restarting without a leader needs")
 	}
 	require.NoError(t, moved.Launch())
-	f.waitUntil(func() bool { return f.fetchStatus(moved).Ready })
-	require.Equal(t, moved.PeerAddress, f.fetchStatus(moved).Members[previous.Name])
-	require.Equal(t, memberID, f.fetchStatus(moved).MemberID)
-	f.requireRecovery(first, second, moved)
-
-	firstClient, secondClient := f.openClient(first), f.openClient(second)
 	f.waitUntil(func() bool {
-		// Only the leader accepts the request.
-		_, _ = firstClient.MoveLeader(f.ctx, memberID)
-		_, _ = secondClient.MoveLeader(f.ctx, memberID)
-		return f.fetchStatus(moved).IsLeader()
+		return strings.Contains(f.fetchStatus(moved).Reason, "restart this member while the others are ready") && f.fetchStatus(first).Ready && f.fetchStatus(second).Ready
 	})
-	first.Kill()
-	require.NoError(t, first.Launch())
+	require.False(t, f.fetchStatus(moved).Ready)
+
+	moved.Kill()
+	f.requireRecovery(first, second)
+	require.NoError(t, moved.Launch())
 	f.requireRecovery(first, second, moved)
+	require.Equal(t, moved.PeerAddress, f.fetchStatus(first).Members[previous.Name])
 }
 
 func TestKnownIssueMembersThatAllMoveElectNoLeader(t *testing.T) {

@@ -98,7 +98,7 @@ func (m *member) runHealthChecks(ctx context.Context, running *server) error {
 	for {
 		m.endForcedStart(ctx, running)
 		if addressError != nil {
-			addressError = m.updateAddress(ctx, running)
+			addressError = m.checkReachability(ctx, running)
 		}
 		reason := running.checkHealth(ctx)
 		if m.getStatus().WithholdsSnapshot {
