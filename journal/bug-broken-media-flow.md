@@ -26,10 +26,10 @@ They announce that as the capability `previous_credentials`, and a link to any o
 | UDP flows dropped, also while offers cross | 14.0 and 14.4 s | 5.6 to 7.8 s, 4 runs |
 | All UDP blocked for 12, 20 or 35 s | At most 0.2 s more than that | The same |
 
-Firefox had its media back 5.9 s after its UDP flows were dropped, in one run.
+**Firefox makes no such restart.** With it, media was back 6 to 10 s after the UDP flows were dropped. But the independent tester of this fix found that a restart during an outage of UDP makes the path `failed` after about 11 s,
+whereas the previous path recovers by itself for about 20 s. If signaling then failed for 50 s, the session ended in 2 of 2 runs, and in 0 of 3 without the restart. A slow recovery is the lesser bug. `web/test/unit/media.test.js` tests this.
 
-**Cost.** One more offer, and new ports, for each link whose path is `disconnected`. If the restart finds no path, Firefox reports `failed` sooner and needs a new transport.
-After outages of 11, 16 and 22 s, it delivered 2, 13 and 17 fewer of the next 540 video frames.
+**Cost.** One more offer, and new ports, for each link whose path is `disconnected`.
 
 **What remains.** The browser must notice the break. That takes Chromium about 5 s, so the owner has moved the room by then. Firefox over TCP stays `connected` until about `failed`.
 

@@ -14,6 +14,8 @@
 
 **Fix.** One line in `addTrack` of the browser SDK. The Go SDK refuses a track that was published before.
 
+The independent tester of that fix found a twin: an unmute through the next session before its `join` resolved, and left the track muted. It now counts as a requested unmute too, and has its own test.
+
 **Cost.** None is known.
 
 **Test.** "the next session sends a track that a moderator had muted only if it appears unmuted" in `web/test/unit/publications.test.js`, which failed without the fix.

@@ -1,5 +1,6 @@
 /** Carries out the media effects of the state machine, and routes tracks to and from the transports of all links. */
 
+import { isFirefox } from "./firefox.js";
 import { FrameRepeater } from "./frame-repeater.js";
 import { type NegotiationOutput, Negotiator } from "./negotiator.js";
 import { Peer } from "./peer.js";
@@ -123,6 +124,8 @@ export class MediaDriver {
         peer.verifyPath().catch((error: unknown) => this.#failTransport(id, error));
         return this.#reportOutput(id, negotiator.resumeNegotiation());
       case "restartIce":
+        // Firefox gives up the previous path at a restart, and fails sooner than that path may recover.
+        if (isFirefox()) return;
         return this.#reportOutput(id, negotiator.resumeNegotiation());
       case "closeTransport":
         return this.#closeTransport(id, peer);

@@ -131,6 +131,7 @@ export class Publications {
   setMutedLocally(track: LocalTrack, muted: boolean): void {
     if (muted) recordMute(track);
     this.#applyChoice(track, muted);
+    if (!muted) recordUnmuteRequest(track);
     if (muted && isDeviceKind(track.kind) && this.#usedTrackIds.has(track.id)) this.#muteReplacements(track);
   }
 

@@ -211,3 +211,13 @@ for (const unmutes of [false, true]) {
     assert.deepEqual([track.muted, createPublications(track).sources.size], [!unmutes, Number(unmutes)]);
   });
 }
+
+test("an unmute before the next join ends the previous room's moderator's mute", () => {
+  const track = createMicrophone();
+  const [previous, next] = [createPublications(track), createPublications()];
+  previous.applyModeratorMute(track.id, true);
+  previous.removeAllTracks();
+  next.setMutedLocally(track, false);
+  next.addTrack(track);
+  assert.deepEqual([track.muted, next.sources.size], [false, 1]);
+});

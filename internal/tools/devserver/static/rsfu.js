@@ -144,6 +144,11 @@ var PendingCalls = class {
   }
 };
 
+// src/firefox.ts
+function isFirefox() {
+  return typeof navigator !== "undefined" && navigator.userAgent.includes("Firefox/");
+}
+
 // src/frame-repeater.ts
 var REPEAT_INTERVAL_MS = 1e3;
 var RESTYLE_DURATION_MS = 100;
@@ -354,11 +359,6 @@ function readEstimateKbps(report) {
     if (pair?.availableOutgoingBitrate) return pair.availableOutgoingBitrate / 1e3;
   }
   return void 0;
-}
-
-// src/firefox.ts
-function isFirefox() {
-  return typeof navigator !== "undefined" && navigator.userAgent.includes("Firefox/");
 }
 
 // src/uplink.ts
@@ -789,6 +789,7 @@ var MediaDriver = class {
         peer.verifyPath().catch((error) => this.#failTransport(id, error));
         return this.#reportOutput(id, negotiator.resumeNegotiation());
       case "restartIce":
+        if (isFirefox()) return;
         return this.#reportOutput(id, negotiator.resumeNegotiation());
       case "closeTransport":
         return this.#closeTransport(id, peer);
@@ -2222,6 +2223,7 @@ var Publications = class {
   setMutedLocally(track, muted) {
     if (muted) recordMute(track);
     this.#applyChoice(track, muted);
+    if (!muted) recordUnmuteRequest(track);
     if (muted && isDeviceKind(track.kind) && this.#usedTrackIds.has(track.id)) this.#muteReplacements(track);
   }
   /** In a change of device, the application's button refers to `previous` until both the publish and the unpublish are saved. */
