@@ -40,7 +40,7 @@ func TestNodeWithAnotherKeyDoesNotStart(t *testing.T) {
 	output, err := exec.CommandContext(newContext(t), clustertest.BuildBinary(t), "server",
 		"--name=added", "--key-file="+keyPath, "--store="+strings.Join(c.StoreEndpoints(), ","), "--media-port=0",
 		"--listen=127.0.0.1:0", "--advertise-url=ws://127.0.0.1:1", "--peer-listen=127.0.0.1:0", "--advertise-peer-url=http://127.0.0.1:1").CombinedOutput()
-	require.Contains(t, string(output), "key-file has another key than the running node")
+	require.Contains(t, string(output), "key-file has another key than the running nodes")
 	require.EqualError(t, err, "exit status 2")
 	require.NotContains(t, c.runCommand("node", "list"), "added")
 }

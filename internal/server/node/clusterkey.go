@@ -16,14 +16,17 @@ const (
 	leasePollInterval = 100 * time.Millisecond
 )
 
+// minRefusalCount keeps one node with a wrong key, if it starts first, from stopping all others.
+const minRefusalCount = 2
+
 // keyChecker has the contract of peer.Client.CheckKey.
 type keyChecker func(context.Context, store.Node) error
 
-// checkClusterKey fails if a running node of roomStore refuses this node's key, and none accepts it.
+// checkClusterKey fails if minRefusalCount running nodes of roomStore refuse this node's key, and none accepts it.
 // The rooms of such a node could not be moderated or drained through the others.
 func checkClusterKey(ctx context.Context, roomStore store.Store, checkKey keyChecker) error {
 	refusingNodes := listRefusingNodes(ctx, readNodes(ctx, roomStore), checkKey)
-	if len(refusingNodes) == 0 {
+	if len(refusingNodes) < minRefusalCount {
 		return ctx.Err()
 	}
 	// The address in the record of a crashed node, or in a restored backup, may belong to another cluster.
@@ -37,10 +40,14 @@ func checkClusterKey(ctx context.Context, roomStore store.Store, checkKey keyChe
 		if firstLeases == nil {
 			firstLeases = leases
 		}
+		var runningNames []string
 		for _, node := range refusingNodes {
 			if leases[node.Incarnation] > firstLeases[node.Incarnation] {
-				return fmt.Errorf("key-file has another key than the running node %q; give both the cluster's key, or replace it in the steps of docs/security.md", node.Name)
+				runningNames = append(runningNames, node.Name)
 			}
+		}
+		if len(runningNames) >= minRefusalCount {
+			return fmt.Errorf("key-file has another key than the running nodes %q; give all the cluster's key, or replace it in the steps of docs/security.md", runningNames)
 		}
 		select {
 		case <-time.After(leasePollInterval):

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,12 +16,12 @@ import (
 )
 
 // keyCheckStore has one node for each entry of results, which is that node's answer to a key check.
+// The nodes whose names start with "renewing" renew their leases.
 type keyCheckStore struct {
 	store.Store
-	results      map[string]error
-	renewingName string
-	leaseError   error
-	revision     int64
+	results    map[string]error
+	leaseError error
+	revision   int64
 }
 
 func (s *keyCheckStore) Watch(ctx context.Context, handle func(store.Update)) error {
@@ -37,9 +38,10 @@ func (s *keyCheckStore) ListLeases(context.Context) (map[string]int64, error) {
 	s.revision++
 	leases := map[string]int64{}
 	for name := range s.results {
-		leases[name] = 1
+		if leases[name] = 1; strings.HasPrefix(name, "renewing") {
+			leases[name] = s.revision
+		}
 	}
-	leases[s.renewingName] = s.revision
 	return leases, s.leaseError
 }
 
@@ -50,7 +52,7 @@ func (s *keyCheckStore) checkKey(_ context.Context, node store.Node) error {
 	return s.results[node.Name]
 }
 
-func TestKeyCheckFailsOnlyIfARunningNodeRefusesAndNoneAccepts(t *testing.T) {
+func TestKeyCheckFailsOnlyIfTwoRunningNodesRefuseAndNoneAccepts(t *testing.T) {
 	refused, silent := peer.ErrKeyRefused, context.DeadlineExceeded
 	for name, test := range map[string]struct {
 		results          map[string]error
@@ -58,16 +60,17 @@ func TestKeyCheckFailsOnlyIfARunningNodeRefusesAndNoneAccepts(t *testing.T) {
 		expectedDuration time.Duration
 	}{
 		"first node":            {},
-		"one accepts":           {results: map[string]error{"renewing": refused, "accepting": nil, "silent": silent}},
-		"refusal without lease": {results: map[string]error{"crashed": refused}, expectedDuration: 5 * time.Second},
-		"refusal": {
-			results:       map[string]error{"renewing": refused, "crashed": refused, "silent": silent},
-			expectedError: `running node "renewing"`, expectedDuration: time.Second + leasePollInterval,
+		"one accepts":           {results: map[string]error{"renewing-1": refused, "renewing-2": refused, "accepting": nil, "silent": silent}},
+		"refusal without lease": {results: map[string]error{"renewing": refused, "crashed": refused}, expectedDuration: 5 * time.Second},
+		"one refusal":           {results: map[string]error{"renewing": refused}},
+		"two refusals": {
+			results:       map[string]error{"renewing-1": refused, "renewing-2": refused, "crashed": refused, "silent": silent},
+			expectedError: `running nodes ["renewing-`, expectedDuration: time.Second + leasePollInterval,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				roomStore, startTime := &keyCheckStore{results: test.results, renewingName: "renewing"}, time.Now()
+				roomStore, startTime := &keyCheckStore{results: test.results}, time.Now()
 				err := checkClusterKey(t.Context(), roomStore, roomStore.checkKey)
 				if test.expectedError == "" {
 					require.NoError(t, err)
@@ -83,16 +86,16 @@ func TestKeyCheckFailsOnlyIfARunningNodeRefusesAndNoneAccepts(t *testing.T) {
 }
 
 func TestRefusedKeyStopsTheProcessIfTheStoreIsLostDuringTheCheck(t *testing.T) {
-	roomStore := &keyCheckStore{results: map[string]error{"a": peer.ErrKeyRefused}, leaseError: store.ErrStoreLost}
+	roomStore := &keyCheckStore{results: map[string]error{"a": peer.ErrKeyRefused, "b": peer.ErrKeyRefused}, leaseError: store.ErrStoreLost}
 	err := checkClusterKey(t.Context(), roomStore, roomStore.checkKey)
-	require.ErrorContains(t, err, `node "a" refuses`)
+	require.ErrorContains(t, err, "refuses the key")
 	require.NotErrorIs(t, err, store.ErrStoreLost)
 }
 
-// A node that reaches no peer has to start, so it cannot learn that the running nodes have another key.
-func TestKnownIssueKeyOfANodeThatReachesNoPeerIsNotChecked(t *testing.T) {
+// A node that reaches at most one peer has to start, because it cannot learn which key the cluster has.
+func TestKnownIssueKeyOfANodeThatReachesOnePeerIsNotChecked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		roomStore := &keyCheckStore{results: map[string]error{"a": context.DeadlineExceeded}, renewingName: "a"}
+		roomStore := &keyCheckStore{results: map[string]error{"renewing-1": peer.ErrKeyRefused, "renewing-2": context.DeadlineExceeded}}
 		require.NoError(t, checkClusterKey(t.Context(), roomStore, roomStore.checkKey))
 	})
 }
