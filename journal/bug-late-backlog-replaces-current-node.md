@@ -18,6 +18,11 @@ Then 39 of 45 runs passed. The other six ran on a saturated machine. Three of th
 **Cost.** Such a backlog is dropped like any other, instead of being played late. It was sent during the outage.
 In about 1 of 17,000 moves, a browser's next video clock falls into those 3 s by chance, and the timestamps skip that far.
 
+The crash of a node whose path is over 250 ms longer than its standby's looks like such a stall. Its audio in flight, 15 packets for 300 ms, is now dropped instead of delivered out of order.
+
+**A regression of the second fix.** The independent tester of it found that a crash of the distant node no longer took back the delay that a crash of the near one had added to the timestamps. After eight crashes they had drifted by about 1 s, against 0.2 s before.
+The kept excess now counts as a lead, which the next new offset subtracts. After a real stall, that makes one later new offset too small, by at most its outage. `TestCrashesBetweenANearAndADistantNodeAccumulateNoDrift` shows it.
+
 **What remains.** A browser's links have different clocks, so its backlog can still replace the current node.
 
 **Tests.** `TestLateBacklogDoesNotReplaceTheCurrentNode`. `TestKnownIssueLateBacklogOfAnotherClockReplacesTheCurrentNode` shows what remains.

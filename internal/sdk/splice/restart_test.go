@@ -31,3 +31,23 @@ func TestLostStartOfTheNextNodesVideoLeavesAGap(t *testing.T) {
 		}
 	}
 }
+
+func TestPacketFromBeforeALostStartReusesNoSequenceNumber(t *testing.T) {
+	splicer := splice.New(false)
+	require.True(t, splicer.RewriteHeader(time.Unix(0, 0), 1, &rtp.Header{}))
+	require.True(t, splicer.RewriteHeader(time.Unix(2, 0), 2, &rtp.Header{SequenceNumber: 50, Timestamp: 96_000}))
+	require.False(t, splicer.RewriteHeader(time.Unix(2, 0), 2, &rtp.Header{SequenceNumber: 49, Timestamp: 95_040}))
+}
+
+// Every other node has a path that is 300 ms longer. Each outage omits 400 ms of the publisher's audio.
+func TestCrashesBetweenANearAndADistantNodeAccumulateNoDrift(t *testing.T) {
+	splicer := splice.New(false)
+	for nodeIndex := range int64(8) {
+		for packetIndex := range int64(2) {
+			sentMilliseconds := 1400*nodeIndex + 1000*packetIndex
+			header := rtp.Header{SequenceNumber: uint16(packetIndex), Timestamp: uint32(48 * sentMilliseconds)}
+			require.True(t, splicer.RewriteHeader(time.UnixMilli(sentMilliseconds+300*(nodeIndex%2)), uint64(nodeIndex), &header))
+			require.InDelta(t, sentMilliseconds, header.Timestamp/48, 301, "node %d", nodeIndex)
+		}
+	}
+}

@@ -183,6 +183,10 @@ func (s *Splicer) addSource(now time.Time, transportID uint64, first *rtp.Header
 		s.sources, s.timestamp, s.arrivedAt = []*source{added}, first.Timestamp, now
 		return added
 	}
+	if added.highestIndex >= 0 {
+		// The numbers below belong to the previous source.
+		added.firstIndex = added.highestIndex + 1
+	}
 	// Nodes usually forward the publisher's timestamps unchanged.
 	added.timestampOffset, added.leadTicks = s.getCurrentSource().timestampOffset, s.getCurrentSource().leadTicks
 	s.switchSource(now, added, first.Timestamp)
@@ -205,6 +209,9 @@ func (s *Splicer) switchSource(now time.Time, next *source, firstTimestamp uint3
 		targetStep := elapsedTicks - previous.leadTicks
 		next.timestampOffset = s.timestamp + uint32(clampStep(targetStep)) - firstTimestamp
 		next.leadTicks = min(max(-targetStep, 0), maxDifferenceTicks)
+	} else if excessTicks := step - clampStep(elapsedTicks); excessTicks > maxDifferenceTicks {
+		// The cause may be a faster path and not a stall, so a later move to a slower one must not add its delay.
+		next.leadTicks = excessTicks
 	}
 	s.timestamp, s.arrivedAt = firstTimestamp+next.timestampOffset, now
 	next.isStale, s.expectsReturn = false, false
