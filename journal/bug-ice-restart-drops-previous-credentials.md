@@ -22,5 +22,6 @@ With the answer lost and no signaling for 50 s, the page was heard with a longes
 **Replayed checks.** A transport has one set of [seen transactions](bug-replayed-check.md) for all of its credentials, so a check from before a restart still cannot move the path. The rules for addresses are unchanged.
 
 **Cost.** A restart no longer revokes a password. Only the session's own signaling carries it, and it ends with the transport. A transport has up to four more entries in two maps. A node of a57428b still has the bug.
+A check that the node never answered, such as a transport's first, is not in its set of seen checks. The independent tester of this fix showed that its copy [diverts the stream of a silent client](bug-replayed-check.md), and that a restart no longer ends that possibility.
 
 **Tests.** `TestICERestartAnswersChecksWithPreviousCredentials`, `TestCheckFromBeforeAnICERestartDoesNotMoveThePath`, `TestIndexReleasesPreviousCredentials` and `TestTableKeepsTheCredentialsOfTheLastICERestarts`.
