@@ -17,6 +17,6 @@ An empty `tls-directory` or `signaling-certificate-file` needs no check: off loo
 
 **Fix.** The process does not start, and names the setting. One check covers flags, variables and the file.
 
-**Cost.** A configuration that has such a value must be corrected before the upgrade.
+**Cost.** A configuration that has such a value must be corrected before the upgrade, also if a flag overrides the empty value.
 
 **Tests.** `TestAmbiguousValueIsRefusedFromEverySource`, `TestRepeatedFlagDoesNotRepeatAName`, `TestEmptyFlagDoesNotOverrideTheFile` and `TestEmptyValueDoesNotSelectADevelopmentDefault`.

@@ -18,7 +18,8 @@ A refusal counts only if that node renews its lease within 5 s, because the addr
 A node that continues after a lost store is not checked again. The replacement has a fifth step, which updates `rsfu-secrets/shared`.
 
 **Cost.**
-- A start reads the records once more and waits for one peer's answer, or for 1 s if every peer is silent.
+- A start reads the records once more and waits for one peer's answer, or for 1 s if every peer is silent. A restart of the last running node then interrupts media for 2.4 to 2.6 s, instead of 1.4 to 1.6 s.
+- If two recorded addresses refuse the key and their nodes do not renew a lease, the start takes 5 s longer, and fails if the store is down meanwhile.
 - The replacement of a57428b, one restart of each node with only the new key, no longer passes `/readyz` at the first node. If the operator stops there, the other nodes keep the rooms.
   If not, the restarted nodes exit while two old ones run, so those carry every room. In the first version, with three nodes and a supervisor, all 9 sessions survived, with a gap of up to 1.6 s.
 - If all nodes are down and two with one wrong key start first, the others exit until one of those is stopped. Their error names both.

@@ -125,3 +125,11 @@ func TestInvalidBodyIsNotDelivered(t *testing.T) {
 	}
 	require.Empty(t, inputs.TakeAll())
 }
+
+func TestKeyIsAcceptedOnlyByTheRunningIncarnation(t *testing.T) {
+	server, _ := startPeer(t)
+	current, client := newProbe(server.URL, "current").Target, newTestClient(t, clusterKey)
+	require.NoError(t, client.CheckKey(t.Context(), current))
+	require.ErrorContains(t, client.CheckKey(t.Context(), newProbe(server.URL, "previous").Target), `expected "previous"`)
+	require.ErrorIs(t, newTestClient(t, auth.GenerateKey()).CheckKey(t.Context(), current), ErrKeyRefused)
+}
