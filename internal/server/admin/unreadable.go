@@ -29,6 +29,10 @@ func (s *Server) forceDeleteRoom(request *http.Request) (any, error) {
 	attempts := forcedDeletion{server: s, roomName: deleted.Name, receipt: deletion.encode(cmp.Or(id, rand.Text()))}
 	attempts.receipt.IsOptional = id == ""
 	_, err := retryUntilFinal(ctx, func() (any, error) { return nil, attempts.attemptDeletion(ctx) })
+	if errors.Is(err, context.DeadlineExceeded) && attempts.refusalCount > 0 {
+		// The request's timeout usually ends an attempt in a store call, whose error alone would blame the store.
+		err = fmt.Errorf("changes of room %q refused %d attempts to delete it, and the last attempt timed out: %w", deleted.Name, attempts.refusalCount, err)
+	}
 	if err == nil && id != "" {
 		_, err = s.saveReceipt(ctx, id, deletion)
 	}
@@ -49,6 +53,7 @@ type forcedDeletion struct {
 	firstRevision int64
 	// firstRefusalTime is zero until a change of the room refuses a transaction.
 	firstRefusalTime time.Time
+	refusalCount     int
 	ignoresCommits   bool
 }
 
@@ -64,6 +69,7 @@ func (d *forcedDeletion) attemptDeletion(ctx context.Context) error {
 		if d.ignoresCommits {
 			d.reportRefusal(ctx)
 		}
+		d.refusalCount++
 		d.firstRefusalTime = cmp.Or(d.firstRefusalTime, time.Now())
 		d.ignoresCommits = time.Since(d.firstRefusalTime) >= maxStrictDeletionDuration
 		return fmt.Errorf("room %q has changed after revision %d", d.roomName, d.receipt.Condition.Revision)

@@ -253,3 +253,19 @@ func TestFailedReadsDoNotBypassThePreconditionOfAForcedDeletion(t *testing.T) {
 		require.NotEmpty(t, f.readLog().Batches)
 	})
 }
+
+func TestTimeoutOfAForcedDeletionNamesItsRefusals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, "algebra")
+		f.commitChanges(buildJoin("tutor"))
+		f.createServer(&interceptedStore{Store: f.store, intercept: func(callIndex int, _ func() error) error {
+			if callIndex < 3 {
+				return store.ErrFenced
+			}
+			return context.DeadlineExceeded
+		}})
+		response := f.sendRequest("POST", deletionPath, "")
+		require.Equal(t, http.StatusServiceUnavailable, response.Code)
+		require.Contains(t, response.Body.String(), "refused 3 attempts")
+	})
+}
