@@ -1,6 +1,7 @@
 package member
 
 import (
+	"bytes"
 	"encoding/binary"
 	"hash/crc32"
 	"hash/maphash"
@@ -16,6 +17,9 @@ import (
 
 // scanIntervalCount is the number of revision intervals in which visitRecords reads the database.
 const scanIntervalCount = 4096
+
+// orderCheckBatchSize is the number of records that hasUnorderedRevisions reads at a time.
+const orderCheckBatchSize = 1 << 16
 
 // lossKey holds a copy of the value of generationKey.
 const lossKey = "rsfu/loss"
@@ -78,7 +82,33 @@ func summarizeRecords(database backend.Backend, revision, lastRevision int64) (s
 			summary.DamagedCount++
 		}
 	}
+	if hasUnorderedRevisions(transaction, orderCheckBatchSize) {
+		summary.DamagedCount++
+	}
 	return summary, scheduledRevision
+}
+
+// hasUnorderedRevisions reports whether the encoded revisions in the file do not ascend. bbolt panics when it opens such a file,
+// and visitRecords ends an interval at a revision that is too high, without visiting it. UnsafeForEach would block etcd's reads.
+func hasUnorderedRevisions(transaction backend.UnsafeReader, batchSize int64) bool {
+	for start, end := []byte{0}, []byte{0xff, 0xff}; ; {
+		// The buffered revisions follow those of the file and may repeat them. A limit of 1 selects the first buffered one, if any.
+		firstRevisions, firstRecords := transaction.UnsafeRange(schema.Key, start, end, 1)
+		revisions, records := transaction.UnsafeRange(schema.Key, start, end, batchSize)
+		next := start
+		for index := 1; index < len(revisions); index++ {
+			if bytes.Equal(revisions[index], firstRevisions[0]) && bytes.Equal(records[index], firstRecords[0]) {
+				break
+			}
+			if next = revisions[index]; bytes.Compare(revisions[index-1], next) >= 0 {
+				return true
+			}
+		}
+		if bytes.Compare(next, start) <= 0 {
+			return false
+		}
+		start = next
+	}
 }
 
 // visitRecords calls visit for each record up to lastRevision, with its encoded revision. It may repeat the last records.

@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/server/v3/lease"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.uber.org/zap"
 )
 
 // Member c answers, and its disk keeps it from being elected. The logs of a and b are intact, which neither can know.
@@ -35,4 +37,18 @@ func TestKnownIssueReplacementAtANewAddressDoesNotReleaseAWithheldSnapshot(t *te
 	replacement.Members["c"] = "new:1"
 	v := view{newStatus("a", PhaseVoter, 9000), []Status{newStatus("b", PhaseVoter, 10), replacement}, 3}
 	require.ErrorContains(t, v.checkOnlySource(8000), "1 of the 2 other members answered")
+}
+
+// The raised revision is still in order, and beyond the range of the scan.
+func TestKnownIssueRaisedRevisionOfTheLastRecordIsNotDetected(t *testing.T) {
+	leader, database := openKeyStore(t)
+	revision := leader.Put([]byte("key"), addChecksum("key", "value"), lease.NoLease)
+	path := saveDamagedSnapshot(t, database, string(encodeRevision(revision)), string(encodeRevision(revision|1<<32)))
+	_, err := repairSnapshot(path, database)
+	require.NoError(t, err, "the receiver accepts the snapshot")
+
+	damaged := backend.NewDefaultBackend(zap.NewNop(), path)
+	summary, _ := summarizeRecords(damaged, revision, revision)
+	require.NoError(t, damaged.Close())
+	require.Equal(t, databaseSummary{HasRevision: true}, summary, "the scan finds neither the record nor damage")
 }

@@ -69,7 +69,13 @@ func readDamagedRecords(path string) (map[string][]byte, error) {
 		if bucket == nil {
 			return errors.New("the database has no bucket of keys")
 		}
+		var previous []byte
 		return bucket.ForEach(func(revision, record []byte) error {
+			// bbolt panics when it opens such a file for writing.
+			if bytes.Compare(previous, revision) >= 0 {
+				return fmt.Errorf("revision %x cannot be decoded: it is out of order after revision %x", revision, previous)
+			}
+			previous = revision
 			if _, isDamaged := decodeRecord(revision, record); isDamaged {
 				damaged[string(revision)] = bytes.Clone(record)
 			}

@@ -2,19 +2,24 @@ package member
 
 import (
 	"bytes"
+	"encoding/binary"
 	"io"
 	"log/slog"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wovenleaf/rsfu/internal/store/checksum"
@@ -168,4 +173,68 @@ func TestSnapshotThatEtcdCannotOpenIsRefused(t *testing.T) {
 		_, err := repairSnapshot(saveDamagedSnapshot(t, senderDatabase, original, replacement), receiverDatabase)
 		require.ErrorContains(t, err, "cannot be decoded", "%q", replacement)
 	}
+}
+
+func TestUnorderedRevisionIsDamageAndItsSnapshotIsRefused(t *testing.T) {
+	sender, senderDatabase := openKeyStore(t)
+	_, receiverDatabase := openKeyStore(t)
+	for index := range 10 {
+		sender.Put([]byte{byte(index)}, nil, lease.NoLease)
+	}
+	// The file must have a freelist, or bbolt would not open its damaged copy for the scan.
+	path := saveDamagedSnapshot(t, senderDatabase, "", "")
+	file, err := bbolt.Open(path, 0o600, nil)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for _, revision := range []int64{2, 7, 9, 6 | 1<<32, 6 | math.MinInt64} {
+		replacement := append(binary.BigEndian.AppendUint64(nil, uint64(revision)), '_')
+		require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(content, encodeRevision(6)[:9], replacement), 0o600))
+		_, err := repairSnapshot(path, receiverDatabase)
+		require.ErrorContains(t, err, "out of order", "revision %x", revision)
+
+		damaged := backend.NewDefaultBackend(zap.NewNop(), path)
+		summary, _ := summarizeRecords(damaged, sender.Rev(), sender.Rev())
+		require.NoError(t, damaged.Close())
+		require.Positive(t, summary.DamagedCount, "revision %x", revision)
+	}
+}
+
+func TestBufferedRevisionsThatRepeatTheFileAreNotUnordered(t *testing.T) {
+	// Each bit of a mask selects one revision.
+	listRevisions := func(mask int) (revisions [][]byte) {
+		for revision := range int64(5) {
+			if mask>>revision&1 == 1 {
+				revisions = append(revisions, encodeRevision(revision))
+			}
+		}
+		return revisions
+	}
+	for fileMask := range 32 {
+		for bufferMask := range 32 {
+			for batchSize := int64(2); batchSize <= 11; batchSize++ {
+				reader := bufferedReader{file: listRevisions(fileMask), buffer: listRevisions(bufferMask)}
+				require.False(t, hasUnorderedRevisions(reader, batchSize), "file %b, buffer %b, batch size %d", fileMask, bufferMask, batchSize)
+			}
+		}
+	}
+	unordered := append(listRevisions(0b10111), encodeRevision(3))
+	require.True(t, hasUnorderedRevisions(bufferedReader{file: unordered, buffer: [][]byte{encodeRevision(9)}}, 4), "in the second batch")
+}
+
+// bufferedReader combines ranges as etcd's read transaction does: buffer uses the limit first, and follows file in the result.
+type bufferedReader struct {
+	backend.UnsafeReader
+	file, buffer [][]byte
+}
+
+func (r bufferedReader) UnsafeRange(_ backend.Bucket, start, _ []byte, limit int64) (keys, values [][]byte) {
+	selectRange := func(revisions [][]byte, count int) [][]byte {
+		index, _ := slices.BinarySearchFunc(revisions, start, bytes.Compare)
+		return revisions[index:min(index+count, len(revisions))]
+	}
+	buffered := selectRange(r.buffer, int(limit))
+	keys = slices.Concat(selectRange(r.file, int(limit)-len(buffered)), buffered)
+	return keys, keys
 }
