@@ -1,4 +1,4 @@
-# During an upgrade, a store outage moved rooms to a node of a57428b
+# During an upgrade, a store outage moved rooms to a node of a57428b (partly open)
 
 **Found by** the independent tester of the recorded histories.
 
@@ -8,8 +8,12 @@ With one release on all nodes, no room moved.
 **Cause.** The clients of an owner without the store try other nodes, which report them to the owner. An upgraded node marks its report if it lacks the store too, and a57428b does not.
 The owner took the unmarked report for that of a node with the store, and asked it to claim.
 
-**Fix.** An owner without the store treats a report of the previous release as marked. If that node does have the store, it claims the room by its own rule, for the owner's lapsed lease.
+**Fix.** An owner without the store treats a report of the previous release as marked, for 8 s. If that node does have the store, it claims the room by its own rule, for the owner's lapsed lease.
 
-**Cost.** None was measured. With only the owner cut off from the store, and an old node as the only other one, a change was acknowledged after at most 619 and 705 ms before the fix, and 631 and 660 ms after it.
+**A regression of the first version.** It had no time limit. The independent tester of this fix delayed only the store's replies to the owner, by 2.5 to 10 s. Its lease then did not lapse, and the room made no change in 40 s, in 5 of 5 runs. It had moved after 6 s before.
 
-**Test.** `TestOwnerWithoutTheStoreRequestsNoClaimFromThePreviousRelease`. The tester's three runs then had no such claim.
+**Open.** The owner cannot tell that case from an outage of the whole store, so an outage of over about 9 s still moves rooms. `TestKnownIssueLongStoreOutageMovesARoomToThePreviousRelease` shows it.
+
+**Cost.** With such late replies, and only old nodes to move to, the room moves up to 8 s later. With only the owner cut off from the store, and an old node as the only other one, a change was acknowledged after at most 619 and 705 ms before the fix, and 631 and 660 ms after it.
+
+**Test.** `TestOwnerWithoutTheStoreRequestsNoClaimFromThePreviousRelease`. With the first version, the finder's three runs had no such claim.

@@ -214,8 +214,10 @@ func (a *Agent) investigateSuspects() {
 }
 
 func (a *Agent) handleProbe(probe Probe) {
-	// The previous release does not report that it lacks the store too. It claims a room by itself if it has the store.
-	if sender := a.directory.nodes[probe.Sender.Incarnation]; a.degraded && sender != nil && a.runsPreviousRelease(sender) {
+	// The previous release does not report that it lacks the store too. It claims a room by itself only if this
+	// node's lease lapses, so after degradedOwnerTimeout its report has to count.
+	isRecentlyDegraded := a.degraded && a.uptime-a.degradedChangedAt < degradedOwnerTimeout
+	if sender := a.directory.nodes[probe.Sender.Incarnation]; isRecentlyDegraded && sender != nil && a.runsPreviousRelease(sender) {
 		probe.Draining = true
 	}
 	a.reportEndedSessions(probe)

@@ -137,26 +137,28 @@ func TestMediaOnlySessionIsReportedToItsOwner(t *testing.T) {
 	requireRecordReachesOwner(t, f.getPublishedRecord())
 }
 
+// canReporterClaim returns whether an owner that has been without the store for outage lets a node with senderSocket claim.
+func canReporterClaim(t *testing.T, senderSocket socketid.ID, outage time.Duration) bool {
+	f := newFixture(t, peerA)
+	f.restartAgent(socketid.ID{Boot: localNode.Name})
+	f.putNode(store.NodeRecord{Node: peerA, PeerSocket: senderSocket})
+	f.advanceTime(3 * time.Second)
+	f.sendJoin(roomName, localNode.Name)
+	f.renewalsFail = true
+	f.advanceTime(outage)
+	f.stepAgent(cluster.Probe{Sender: peerA, Waiting: waitingRooms})
+	reports := filterRoomInputs[replica.Waiting](f)
+	require.Len(t, reports, 1)
+	return !reports[0].Draining
+}
+
 func TestOwnerWithoutTheStoreRequestsNoClaimFromThePreviousRelease(t *testing.T) {
-	for name, test := range map[string]struct {
-		senderSocket                   socketid.ID
-		renewalsFail, expectedDraining bool
-	}{
-		"previous release in an outage": {renewalsFail: true, expectedDraining: true},
-		"previous release":              {},
-		"upgraded node in an outage":    {senderSocket: socketid.ID{Boot: peerA.Name}, renewalsFail: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, peerA)
-			f.restartAgent(socketid.ID{Boot: localNode.Name})
-			f.putNode(store.NodeRecord{Node: peerA, PeerSocket: test.senderSocket})
-			f.advanceTime(3 * time.Second)
-			f.sendJoin(roomName, localNode.Name)
-			f.renewalsFail = test.renewalsFail
-			f.advanceTime(3 * time.Second)
-			f.stepAgent(cluster.Probe{Sender: peerA, Waiting: waitingRooms})
-			expected := replica.Waiting{Node: peerA, Draining: test.expectedDraining, Sessions: waitingRooms[0].Sessions}
-			require.Equal(t, []replica.Waiting{expected}, filterRoomInputs[replica.Waiting](f))
-		})
-	}
+	require.False(t, canReporterClaim(t, socketid.ID{}, 3*time.Second))
+	require.True(t, canReporterClaim(t, socketid.ID{}, 0))
+	require.True(t, canReporterClaim(t, socketid.ID{Boot: peerA.Name}, 3*time.Second), "an upgraded node marks its own report")
+}
+
+// The owner cannot tell this from its own store replies being late, in which case the room must move.
+func TestKnownIssueLongStoreOutageMovesARoomToThePreviousRelease(t *testing.T) {
+	require.True(t, canReporterClaim(t, socketid.ID{}, 12*time.Second))
 }

@@ -357,3 +357,12 @@ func TestRefusableJoinThatWaitsElsewhereIsRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestReportedJoinIsNotAdmittedByAnUnbanInTheSameBatch(t *testing.T) {
+	f := newFixture(t)
+	f.stepOwner(buildModeration(room.ModerationBan))
+	report := buildWaiting(otherNode, "alice")
+	report.Joins = []replica.WaitingJoin{{SecretHash: report.Sessions[0], Identity: "alice", IssuedAtMicroseconds: f.now.Add(time.Second).UnixMicro()}}
+	f.stepOwner(report, buildModeration(room.ModerationUnban))
+	require.Zero(t, f.readStoredRoom().State.Sequence)
+}
