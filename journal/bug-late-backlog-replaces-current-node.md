@@ -23,6 +23,8 @@ The crash of a node whose path is over 250 ms longer than its standby's looks li
 **A regression of the second fix.** The independent tester of it found that a crash of the distant node no longer took back the delay that a crash of the near one had added to the timestamps. After eight crashes they had drifted by about 1 s, against 0.2 s before.
 The kept excess now counts as a lead, which the next new offset subtracts. After a real stall, that makes one later new offset too small, by at most its outage. `TestCrashesBetweenANearAndADistantNodeAccumulateNoDrift` shows it.
 
+**A regression of the first fix.** The same tester replayed a clip of 4 s with its own timestamps. A room that returned one period later was taken for a backlog, which lost 25 frames in 100 moves. A backward step of the timestamps now ends the longer limit. `TestReturnWithARepeatedTimestampIsNoBacklog` shows it.
+
 **What remains.** A browser's links have different clocks, so its backlog can still replace the current node.
 
 **Tests.** `TestLateBacklogDoesNotReplaceTheCurrentNode`. `TestKnownIssueLateBacklogOfAnotherClockReplacesTheCurrentNode` shows what remains.

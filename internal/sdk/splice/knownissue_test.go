@@ -22,3 +22,22 @@ func TestKnownIssueShortStallOfTheOwnerLosesItsBacklog(t *testing.T) {
 	require.True(t, splicer.IsLate(time.UnixMilli(20*lastFrame), 1, backlog))
 	require.True(t, splicer.DropIfStale(1, backlog))
 }
+
+// mayAudioOvertake gives node 1 two packets that are lastStep ms apart, and node 2 one whose timestamp is nextStep ms later.
+func mayAudioOvertake(lastStep, nextStep int) bool {
+	splicer, now := splice.New(false), time.UnixMilli(int64(lastStep))
+	splicer.RewriteHeader(time.UnixMilli(0), 1, &rtp.Header{})
+	splicer.RewriteHeader(now, 1, &rtp.Header{SequenceNumber: 1, Timestamp: uint32(48 * lastStep)})
+	return splicer.MayOvertake(now, 2, &rtp.Packet{Header: rtp.Header{Timestamp: uint32(48 * (lastStep + nextStep))}})
+}
+
+// The silence counts as the usual step, so the next node's packet does not appear to skip any.
+func TestKnownIssueAudioAfterASilenceDoesNotWait(t *testing.T) {
+	require.True(t, mayAudioOvertake(20, 100))
+	require.False(t, mayAudioOvertake(1200, 100))
+}
+
+// Only node 1 has added the 1.5 s of a mute to the timestamps of a clock that had stopped.
+func TestKnownIssueAudioOfAnotherClockDoesNotWait(t *testing.T) {
+	require.False(t, mayAudioOvertake(20, 100-1500))
+}

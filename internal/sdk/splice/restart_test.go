@@ -51,3 +51,12 @@ func TestCrashesBetweenANearAndADistantNodeAccumulateNoDrift(t *testing.T) {
 		}
 	}
 }
+
+// The publisher repeats a clip of 4 s with the clip's own timestamps.
+func TestReturnWithARepeatedTimestampIsNoBacklog(t *testing.T) {
+	splicer := splice.New(false)
+	splicer.RewriteHeader(time.UnixMilli(0), 1, &rtp.Header{Timestamp: 48 * 1000})
+	splicer.RewriteHeader(time.UnixMilli(100), 2, &rtp.Header{Timestamp: 48 * 1100})
+	splicer.RewriteHeader(time.UnixMilli(3000), 2, &rtp.Header{SequenceNumber: 1})
+	require.False(t, splicer.IsLate(time.UnixMilli(4020), 1, &rtp.Header{SequenceNumber: 1, Timestamp: 48 * 1020}))
+}

@@ -116,6 +116,12 @@ func (s *Splicer) RewriteHeader(now time.Time, transportID uint64, header *rtp.H
 	if isNewest && source == s.getCurrentSource() {
 		s.gapTicks = 0
 		s.hasMarker, s.usesMarkers = header.Marker, s.usesMarkers || header.Marker
+		if int32(header.Timestamp-s.timestamp) < 0 {
+			// The publisher has restarted its timestamps, so they no longer tell a backlog from a return.
+			for _, replaced := range s.sources {
+				replaced.sharesClock = false
+			}
+		}
 		if header.Timestamp != s.timestamp {
 			s.timestamp, s.timestampStep, s.arrivedAt = header.Timestamp, header.Timestamp-s.timestamp, now
 		}
