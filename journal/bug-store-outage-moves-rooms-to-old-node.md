@@ -14,6 +14,6 @@ The owner took the unmarked report for that of a node with the store, and asked 
 
 **Open.** The owner cannot tell that case from an outage of the whole store, so an outage of over about 9 s still moves rooms. `TestKnownIssueLongStoreOutageMovesARoomToThePreviousRelease` shows it.
 
-**Cost.** With such late replies, and only old nodes to move to, the room moves up to 8 s later. With only the owner cut off from the store, and an old node as the only other one, a change was acknowledged after at most 619 and 705 ms before the fix, and 631 and 660 ms after it.
+**Cost.** With such late replies, and only old nodes to move to, the room moves 8 s later. In that tester's case the longest change took 14 s instead of 6 s, which still exceeds the case's limit. We kept the fix, because that is a delay, and the other a loss. With only the owner cut off from the store, and an old node as the only other one, a change was acknowledged after at most 619 and 705 ms before the fix, and 631 and 660 ms after it.
 
-**Test.** `TestOwnerWithoutTheStoreRequestsNoClaimFromThePreviousRelease`. With the first version, the finder's three runs had no such claim.
+**Test.** `TestOwnerWithoutTheStoreRequestsNoClaimFromThePreviousRelease`. The finder's three runs passed with both versions.
