@@ -28,7 +28,24 @@ We repeated those three failing seeds and a fifth at a load average of 150, wher
 
 **Cost.** A video that needs up to 25% more than it has can be 500 ms late before it is paused.
 
-**What remains.** A few first estimates are still 30 to 50% too low, probably because of retransmissions, which have no feedback. That pauses the video once, until the next probe.
+**What remains (open).** About one first estimate in eight is 30 to 58% too low. A build that logged every datagram showed why, in six runs of the scenario below at a load average of 150 to 175.
+Until it has a limit, the node does not pace, so retransmissions leave in bursts and compete with the next frame for the link's queue. They have no feedback of their own.
+The estimator adds at most 1,500 bytes of them (`maxUnpacedBytes`) to the next new packet, and loses those too if that packet is lost. So it counts the time that the link spends on retransmissions, but few of their bytes.
+
+| Build | Seeds | First estimates | Range, kbit/s | Over 30% too low | Over 30% too high | Pauses |
+| --- | --- | --- | --- | --- | --- | --- |
+| Only logging added | 1 to 6 | 228 | 402 to 1,226 | 27 | 0 | 17 |
+| No retransmission before the first limit | 1, 2, 3, 5 | 168 | 912 to 960 | 0 | 0 | 0 |
+| `maxUnpacedBytes` of 60,000 | 1, 5 | 76 | 482 to 1,774 | 2 | 17 | 3 |
+
+We also replayed the logged datagrams through a model of the queue. With the retransmissions that it delivered, the 27 low estimates become 836 to 1,251 kbit/s, and 21 of them 928 to 998.
+Neither variant is a fix. The first lost 1,687 to 2,380 packets a run instead of at most 57. The second counts retransmissions that the link dropped.
+
+Each of the 17 pauses followed one of the 27 low estimates. Fifteen lasted about 2 s, and the others 5.4 and 6.0 s. The longest failed check 8, although the generator kept up.
+No probe ends such a pause in these rooms, which have no audio: the node raises the limit untested after 2 s without a packet.
+The two long pauses began within 0.5 s of the time for the first probe. Their length fits a probe that got too little feedback, and so waited for its timeout of 3.5 s and 2 s more. The build did not log that timeout.
+
+`TestKnownIssueRetransmissionsLowerTheFirstLimit` shows the low estimate on the link model: the first limit is 405 kbit/s, and 853 if the same datagrams all have feedback.
 
 **The packets lost in a planned restart.** These rooms reported 1,500 to 4,300 lost video packets, without a violation for them. That was no regression: f25e9c2 had it in 2 of 4 later runs.
 In two histories with 1,858 and 3,455, every gap of over 30 packets near the restart coincided with an announced pause. The smaller ones are few, and nearly all directly precede one.
