@@ -210,7 +210,9 @@ func (c *Client) canAcceptWelcome(welcomed *attempt, message protocol.ServerMess
 	// The node has displaced this connection if it has welcomed a later one.
 	isDisplaced := existing != nil && existing.connection != nil && existing.connection.generation > welcomed.generation
 	isFromStandby := message.Epoch == 0 && c.welcome != nil
-	return welcomed.sentHello() && hasTransport && !isDisplaced && (isFromStandby || message.Epoch >= max(c.epoch, 1))
+	// No replay follows the Welcome of a join, so only a resume can continue a roster that is behind it.
+	skipsEvents := welcomed.isJoin && c.welcome != nil && message.Welcome.Sequence > c.roster.Sequence
+	return welcomed.sentHello() && hasTransport && !isDisplaced && !skipsEvents && (isFromStandby || message.Epoch >= max(c.epoch, 1))
 }
 
 func (c *Client) acceptWelcome(welcomed *attempt, epoch int64, welcome protocol.Welcome) {

@@ -93,6 +93,8 @@ function canAcceptWelcome(client: Client, welcomed: Attempt, epoch: number, welc
   // The node has displaced this connection if it has welcomed a later one.
   const isDisplaced = (existing?.connection?.generation ?? 0) > welcomed.generation;
   const isFromStandby = epoch === 0 && client.welcome !== undefined;
+  // No replay follows the welcome of a join, so only a resume can continue a roster that is behind it.
+  if (welcomed.isJoin && client.welcome && welcome.sequence > client.roster.sequence) return false;
   return welcomed.hasSentHello && hasTransport && !isDisplaced && (isFromStandby || epoch >= Math.max(client.epoch, 1));
 }
 

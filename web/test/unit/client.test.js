@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { LocalTrack, Session } from "../../dist/src/index.js";
-import { stepClient } from "../../dist/src/state/client.js";
+import { createClient, stepClient } from "../../dist/src/state/client.js";
 import { TraceRunner } from "../support/trace-runner.js";
 
 async function createJoinedRunner() {
@@ -72,4 +72,38 @@ test("a leave before the join ends the session, and the join rejects", async () 
   const session = new Session();
   await session.leave();
   await assert.rejects(session.join({ urls: ["ws://node.invalid"], token: "token" }), { code: "session_left" });
+});
+
+test("the welcome of a second join at a later sequence leads to a resume", () => {
+  const client = createClient({ ...new TraceRunner().client.config, urls: ["ws://balancer"] }, 0);
+  const node = { url: "ws://owner", incarnation: "owner" };
+  let now = 0;
+  const applyInput = (input) => stepClient(client, now, [input]).flatMap(({ socket }) => socket ?? []);
+  const openNextDial = (url) => {
+    for (const deadline = now + 2000; now < deadline;) {
+      const dial = stepClient(client, (now += 50), []).find(({ socket }) => socket?.type === "dial" && socket.url === url);
+      if (dial)
+        return applyInput({ type: "opened", generation: dial.socket.generation }).find(({ message }) => message).message.hello;
+    }
+    assert.fail(`no dial of ${url}`);
+  };
+  const receiveMessage = ({ generation }, message) => applyInput({ type: "received", generation, message });
+  const receiveWelcome = (hello, sequence) => {
+    const welcome = { identity: "alice", transport_id: hello.generation, node, sequence, participants: [{ identity: "alice" }] };
+    return receiveMessage(hello, { epoch: 10, welcome });
+  };
+  receiveMessage(openNextDial("ws://balancer"), { redirect: { node, epoch: 10 } });
+  const first = openNextDial("ws://balancer");
+  const second = openNextDial(node.url);
+  assert.ok(second.join && second.generation > first.generation);
+
+  receiveWelcome(first, 1);
+  applyInput({ type: "closed", generation: first.generation });
+  assert.ok(receiveWelcome(second, 2).some(({ type, generation }) => type === "close" && generation === second.generation));
+
+  const resume = openNextDial(node.url);
+  assert.equal(resume.resume.sequence, 1);
+  receiveWelcome(resume, 2);
+  receiveMessage(resume, { epoch: 10, events: [{ sequence: 2, type: "presence", identity: "alice" }] });
+  assert.equal(client.roster.sequence, 2);
 });

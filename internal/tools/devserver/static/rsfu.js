@@ -1770,6 +1770,7 @@ function canAcceptWelcome(client, welcomed, epoch, welcome) {
   const hasTransport = [welcomed.generation, existing?.transport.id].includes(welcome.transport_id);
   const isDisplaced = (existing?.connection?.generation ?? 0) > welcomed.generation;
   const isFromStandby = epoch === 0 && client.welcome !== void 0;
+  if (welcomed.isJoin && client.welcome && welcome.sequence > client.roster.sequence) return false;
   return welcomed.hasSentHello && hasTransport && !isDisplaced && (isFromStandby || epoch >= Math.max(client.epoch, 1));
 }
 function acceptWelcome(client, welcomed, epoch, welcome) {
