@@ -89,7 +89,10 @@ func (a *Agent) advanceRemoval(swept *nodeEntry) bool {
 	return a.uptime >= swept.removableAt
 }
 
-// isSweeperOf reports whether this is the one node that sweeps key, a room's name or an incarnation.
+// isSweeperOf reports whether this node sweeps key, a room's name or an incarnation. If the first node by hash is stalling,
+// its renewals may never be stable enough to judge a lease, so the first other one sweeps too. The stalling node
+// keeps its share, because the previous release leaves it to that node.
 func (a *Agent) isSweeperOf(key string) bool {
-	return !a.drain.active && a.isSelf(slices.MinFunc(a.listActiveNodes(), orderByHash(key)))
+	nodes, order := a.listActiveNodes(), orderByHash(key)
+	return !a.drain.active && (a.isSelf(slices.MinFunc(nodes, order)) || a.isSelf(slices.MinFunc(preferNodes(nodes, isNotStalling), order)))
 }

@@ -1,0 +1,41 @@
+package cluster_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+const orphanCount = 20
+
+// createOrphans gives orphanCount rooms to peerA, which then stops renewing its lease.
+func (f *fixture) createOrphans(renewingPeers ...store.Node) {
+	for index := range orphanCount {
+		_, err := f.store.Claim(f.t.Context(), store.Claim{Room: fmt.Sprint("orphan-", index), Owner: peerA, Reason: store.ClaimCreate})
+		require.NoError(f.t, err)
+	}
+	f.renewingPeers = renewingPeers
+}
+
+func TestShareOfAStallingPeerIsSwept(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.putNode(store.NodeRecord{Node: peerB, Quorum: 2, Stalling: true})
+	f.createOrphans(peerB)
+	f.advanceTime(8 * time.Second)
+	require.Len(t, filterEffects[cluster.RoomClaimed](f), orphanCount)
+	require.NotEmpty(t, filterEffects[cluster.SweepNode](f))
+}
+
+func TestStallingNodeKeepsItsShareOfTheSweep(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.stepAgent(cluster.WorkStuck{})
+	f.createOrphans(peerB)
+	f.advanceTime(8 * time.Second)
+	require.NotEmpty(t, filterEffects[cluster.RoomClaimed](f))
+	require.Less(t, len(filterEffects[cluster.RoomClaimed](f)), orphanCount)
+}
