@@ -16,16 +16,16 @@ const (
 	leasePollInterval = 100 * time.Millisecond
 )
 
-// minRefusalCount keeps one node with a wrong key, if it starts first, from stopping all others.
-const minRefusalCount = 2
-
 // keyChecker has the contract of peer.Client.CheckKey.
 type keyChecker func(context.Context, store.Node) error
 
-// checkClusterKey fails if minRefusalCount running nodes of roomStore refuse this node's key, and none accepts it.
+// checkClusterKey fails if most nodes of roomStore are running and refuse this node's key, and none accepts it.
 // The rooms of such a node could not be moderated or drained through the others.
 func checkClusterKey(ctx context.Context, roomStore store.Store, checkKey keyChecker) error {
-	refusingNodes := listRefusingNodes(ctx, readNodes(ctx, roomStore), checkKey)
+	nodes := readNodes(ctx, roomStore)
+	// Crashed nodes count, so that a few with a wrong key that start first do not stop all others.
+	minRefusalCount := max(len(nodes)/2+1, 2)
+	refusingNodes := listRefusingNodes(ctx, nodes, checkKey)
 	if len(refusingNodes) < minRefusalCount {
 		return ctx.Err()
 	}

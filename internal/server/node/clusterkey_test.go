@@ -52,7 +52,7 @@ func (s *keyCheckStore) checkKey(_ context.Context, node store.Node) error {
 	return s.results[node.Name]
 }
 
-func TestKeyCheckFailsOnlyIfTwoRunningNodesRefuseAndNoneAccepts(t *testing.T) {
+func TestKeyCheckFailsOnlyIfMostNodesRefuseAndNoneAccepts(t *testing.T) {
 	refused, silent := peer.ErrKeyRefused, context.DeadlineExceeded
 	for name, test := range map[string]struct {
 		results          map[string]error
@@ -63,8 +63,12 @@ func TestKeyCheckFailsOnlyIfTwoRunningNodesRefuseAndNoneAccepts(t *testing.T) {
 		"one accepts":           {results: map[string]error{"renewing-1": refused, "renewing-2": refused, "accepting": nil, "silent": silent}},
 		"refusal without lease": {results: map[string]error{"renewing": refused, "crashed": refused}, expectedDuration: 5 * time.Second},
 		"one refusal":           {results: map[string]error{"renewing": refused}},
-		"two refusals": {
-			results:       map[string]error{"renewing-1": refused, "renewing-2": refused, "crashed": refused, "silent": silent},
+		"half refuse": {
+			results:          map[string]error{"renewing-1": refused, "renewing-2": refused, "silent-1": silent, "silent-2": silent},
+			expectedDuration: time.Second,
+		},
+		"most refuse": {
+			results:       map[string]error{"renewing-1": refused, "renewing-2": refused, "renewing-3": refused, "crashed": refused, "silent": silent},
 			expectedError: `running nodes ["renewing-`, expectedDuration: time.Second + leasePollInterval,
 		},
 	} {
@@ -97,5 +101,13 @@ func TestKnownIssueKeyOfANodeThatReachesOnePeerIsNotChecked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		roomStore := &keyCheckStore{results: map[string]error{"renewing-1": peer.ErrKeyRefused, "renewing-2": context.DeadlineExceeded}}
 		require.NoError(t, checkClusterKey(t.Context(), roomStore, roomStore.checkKey))
+	})
+}
+
+// The previous incarnation has exited and removed its record, so nothing shows that its key was the cluster's.
+func TestKnownIssueTwoNodesWithAWrongKeyStopTheOnlyCorrectOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		roomStore := &keyCheckStore{results: map[string]error{"renewing-1": peer.ErrKeyRefused, "renewing-2": peer.ErrKeyRefused}}
+		require.ErrorContains(t, checkClusterKey(t.Context(), roomStore, roomStore.checkKey), "another key than the running nodes")
 	})
 }
