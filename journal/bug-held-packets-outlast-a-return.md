@@ -1,6 +1,6 @@
 # Held packets outlasted the room's return
 
-**Found by** a fixer of the Go SDK, in a trace of [quick returns](bug-quick-return-loses-a-frame.md).
+**Found by** the developer of the Go SDK, in a trace of [quick returns](bug-quick-return-loses-a-frame.md).
 
 **Symptom.** A Go subscriber lost the frames of a short stay on a faster node. Or it got them seconds later, at the next move, followed by a jump of the picture id by 42 or 75.
 

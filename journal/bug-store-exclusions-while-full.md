@@ -1,6 +1,6 @@
 # A full store did not exclude the images from before a forced start
 
-A lead of a review of the store's fixes, reproduced on processes.
+Found by an independent reviewer of the store's fixes, and reproduced on processes.
 
 ## Symptom
 The start of a full store was forced, and the absent member rejoined. A minute later it had not extended its exclusion to the other members, so [an image of a forced member](bug-store-forced-member-image.md) was not excluded as documented.

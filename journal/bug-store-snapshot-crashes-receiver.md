@@ -1,6 +1,6 @@
 # One damaged byte of the leader crashed the member that received its snapshot
 
-A lead of a review of the store's fixes, reproduced on processes.
+Found by an independent reviewer of the store's fixes, and reproduced on processes.
 
 ## Symptom
 One bit of the separator in a revision key of the leader's database was inverted. A member that needed a snapshot exited with `panic: invalid separator in bucket key`.

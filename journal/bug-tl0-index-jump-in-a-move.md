@@ -1,6 +1,6 @@
 # The TL0 index was off by one after a move
 
-**Found by** a fixer of the Go SDK, in random runs with overlapping moves and a strict VP8 checker.
+**Found by** the developer of the Go SDK, in random runs with overlapping moves and a strict VP8 checker.
 
 **Symptom.** At a Go subscriber, the keyframe of a simulcast camera after a move had the next picture id, but a TL0 index that was off by one: 4 times in 446 episodes. No frame was missing.
 

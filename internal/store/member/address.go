@@ -27,5 +27,5 @@ func (m *member) checkReachability(ctx context.Context, running *server) error {
 	if occupant, err := m.security.FetchStatus(ctx, running.listMembers()[m.config.Name]); err == nil && occupant.Nonce == m.getStatus().Nonce {
 		return nil
 	}
-	return fmt.Errorf("%w; restart this member while the others are ready, so that it rejoins at the new address", difference)
+	return fmt.Errorf("%w; restart this member while the others are ready, so that it rejoins at the new address; if one waits for this member, that takes two restarts", difference)
 }

@@ -260,6 +260,19 @@ func TestMemberRejoinsUnderAnotherSpellingOfItsAddress(t *testing.T) {
 	require.Equal(t, address, f.fetchStatus(leader).Members[respelled.Name])
 }
 
+func TestRespelledMemberThatRestartsWithoutALeaderIsReady(t *testing.T) {
+	f := newFixture(t)
+	first, respelled, second := f.listByRole()
+	for _, m := range f.Members {
+		m.Kill()
+	}
+	address := strings.Replace(respelled.PeerAddress, "127.0.0.1", "localhost", 1)
+	f.replaceMembers(respelled, respelled.Name+"="+address+","+first.Name+"="+first.PeerAddress+","+second.Name+"="+second.PeerAddress)
+	f.launchUntilWaiting(first, respelled)
+	f.startMembers(second)
+	f.requireRecovery(f.Members...)
+}
+
 // The fake leader acts as one of the previous release, which refuses a join while anything answers at the old address.
 func TestRespelledMemberDoesNotAnswerThePreviousReleaseAtItsOldAddress(t *testing.T) {
 	f := newFixture(t)
