@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** "a track is paused if the pause arrived before its event" in `web/test/unit/room-view.test.js`.
+**Test.** "a track follows the last pause before its event" in `web/test/unit/room-view.test.js`.

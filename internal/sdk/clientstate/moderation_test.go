@@ -58,3 +58,12 @@ func TestTrackThatTheServerUnpublishedIsReportedUnlessAnUnpublishIsPending(t *te
 	f.receiveOwnEvent(event)
 	require.Empty(t, filterEffects[clientstate.TrackRejected](f))
 }
+
+func TestTrackThatTheServerUnpublishedLeavesTheOthers(t *testing.T) {
+	f := newFixture(t)
+	f.receiveOwnEvent(protocol.Event{Type: protocol.EventPublished, Track: &protocol.Track{ID: "camera", Kind: protocol.KindVideo}})
+	f.receiveOwnEvent(protocol.Event{Type: protocol.EventUnpublished, TrackID: "camera", Reason: protocol.CodeTrackRejected})
+	rejected := filterEffects[clientstate.TrackRejected](f)
+	require.Len(t, rejected, 1)
+	require.Equal(t, "camera", rejected[0].TrackID)
+}

@@ -54,13 +54,16 @@ for (const [kind, expectedCount] of Object.entries({ audio: 2, video: 1 })) {
   });
 }
 
-test("a track is paused if the pause arrived before its event", () => {
-  const view = new RoomView(
-    () => {},
-    () => [],
-  );
-  view.loadRoster(buildRoster({ kind: "video", isPublished: false }), "alice");
-  view.setPausedTracks(["device"]);
-  view.applyEvent({ type: "published", identity: "bob" }, buildRoster({ kind: "video" }));
-  assert.equal(view.tracks.get("device").paused, true);
-});
+for (const laterPausedIds of [["device"], []]) {
+  test(`a track follows the last pause before its event, which lists ${JSON.stringify(laterPausedIds)}`, () => {
+    const view = new RoomView(
+      () => {},
+      () => [],
+    );
+    view.loadRoster(buildRoster({ kind: "video", isPublished: false }), "alice");
+    view.setPausedTracks(["device"]);
+    view.setPausedTracks(laterPausedIds);
+    view.applyEvent({ type: "published", identity: "bob" }, buildRoster({ kind: "video" }));
+    assert.equal(view.tracks.get("device").paused, laterPausedIds.length > 0);
+  });
+}
