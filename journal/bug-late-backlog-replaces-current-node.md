@@ -25,6 +25,8 @@ The kept excess now counts as a lead, which the next new offset subtracts. After
 
 **A regression of the first fix.** The same tester replayed a clip of 4 s with its own timestamps. A room that returned one period later was taken for a backlog, which lost 25 frames in 100 moves. A backward step of the timestamps now ends the longer limit. `TestReturnWithARepeatedTimestampIsNoBacklog` shows it.
 
-**What remains.** A browser's links have different clocks, so its backlog can still replace the current node.
+**What remains.** If the timestamps restart between a stall and its backlog, that backlog counts as a return, and the current node's audio is dropped for 2.7 s. Another tester showed that in 4 to 9 of 50 stalls with a clip of 8 s, and in none without the last change.
+We kept the change, because this needs a stall and a delay of over 3 s, and the loss that it prevents needs only planned moves. `TestKnownIssueBacklogAfterRestartedTimestampsDropsTheCurrentNode` shows it.
+A browser's links have different clocks, so its backlog can still replace the current node.
 
 **Tests.** `TestLateBacklogDoesNotReplaceTheCurrentNode`. `TestKnownIssueLateBacklogOfAnotherClockReplacesTheCurrentNode` shows what remains.

@@ -13,7 +13,7 @@ Our first version took the share away from the stalling node. But a57428b does n
 
 **Cost.** Two nodes can try the same claim, of which the store accepts one.
 
-**What remains.** Gaps that come from the node's link to the store do not set the flag, and a node of a57428b neither sets nor reads it. The sweep continues after 2 s without such a gap.
+**What remains.** Gaps that come from the node's link to the store do not set the flag, and a node of a57428b neither sets nor reads it. The independent tester of this fix saw that such a node can also be chosen as the second sweeper, and that there is none if all survivors stall. The sweep continues after 2 s without such a gap.
 Letting every node sweep after a delay would cover that, but all nodes would then repeat each claim that keeps failing, every second. We did not try it.
 
 **Tests.** `TestShareOfAStallingPeerIsSwept`, `TestStallingNodeKeepsItsShareOfTheSweep` and `TestKnownIssueNodeWithRepeatedRenewalGapsDoesNotSweep`.

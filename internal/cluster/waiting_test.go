@@ -149,6 +149,7 @@ func canReporterClaim(t *testing.T, senderSocket socketid.ID, outage time.Durati
 	f.stepAgent(cluster.Probe{Sender: peerA, Waiting: waitingRooms})
 	reports := filterRoomInputs[replica.Waiting](f)
 	require.Len(t, reports, 1)
+	require.Equal(t, replica.Waiting{Node: peerA, Draining: reports[0].Draining, Sessions: waitingRooms[0].Sessions}, reports[0])
 	return !reports[0].Draining
 }
 

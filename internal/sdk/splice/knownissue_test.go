@@ -41,3 +41,15 @@ func TestKnownIssueAudioAfterASilenceDoesNotWait(t *testing.T) {
 func TestKnownIssueAudioOfAnotherClockDoesNotWait(t *testing.T) {
 	require.False(t, mayAudioOvertake(20, 100-1500))
 }
+
+// The publisher's clip restarts before the stalled node 1 delivers its backlog, which then counts as a return.
+func TestKnownIssueBacklogAfterRestartedTimestampsDropsTheCurrentNode(t *testing.T) {
+	splicer := splice.New(false)
+	splicer.RewriteHeader(time.UnixMilli(0), 1, &rtp.Header{Timestamp: 48 * 7000})
+	splicer.RewriteHeader(time.UnixMilli(300), 2, &rtp.Header{Timestamp: 48 * 7300})
+	splicer.RewriteHeader(time.UnixMilli(5100), 2, &rtp.Header{SequenceNumber: 1, Timestamp: 48 * 4100})
+	current := &rtp.Header{SequenceNumber: 2, Timestamp: 48 * 4120}
+	splicer.RewriteHeader(time.UnixMilli(5110), 1, &rtp.Header{SequenceNumber: 1, Timestamp: 48 * 7020})
+	require.True(t, splicer.IsLate(time.UnixMilli(5120), 2, current))
+	require.True(t, splicer.DropIfStale(2, current))
+}

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -51,4 +52,27 @@ func TestKnownIssueRaisedRevisionOfTheLastRecordIsNotDetected(t *testing.T) {
 	summary, _ := summarizeRecords(damaged, revision, revision)
 	require.NoError(t, damaged.Close())
 	require.Equal(t, databaseSummary{HasRevision: true}, summary, "the scan finds neither the record nor damage")
+}
+
+// The next batch starts at the raised revision, which is beyond its successors.
+func TestKnownIssueRaisedRevisionAtTheEndOfABatchIsNotCounted(t *testing.T) {
+	reader := bufferedReader{file: [][]byte{encodeRevision(0), encodeRevision(1), encodeRevision(2), encodeRevision(3 | 1<<32), encodeRevision(4)}}
+	require.True(t, hasUnorderedRevisions(reader, 5))
+	require.False(t, hasUnorderedRevisions(reader, 4))
+}
+
+// A tombstone has no value, and so no checksum that covers its key.
+func TestKnownIssueDamagedKeyOfATombstoneIsNotDetected(t *testing.T) {
+	leader, database := openKeyStore(t)
+	leader.Put([]byte("deleted"), addChecksum("deleted", "value"), lease.NoLease)
+	_, revision := leader.DeleteRange([]byte("deleted"), nil)
+	// The file has the revision, its tombstone mark, and then the record, whose only field is the key.
+	tombstone := string(encodeRevision(revision)) + "t\x0a\x07"
+	path := saveDamagedSnapshot(t, database, tombstone+"deleted", tombstone+"damaged")
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Contains(t, string(content), tombstone+"damaged")
+	damagedRecords, err := readDamagedRecords(path)
+	require.NoError(t, err)
+	require.Empty(t, damagedRecords)
 }
