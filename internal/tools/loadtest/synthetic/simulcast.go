@@ -47,6 +47,8 @@ func ConvertToSentFrame(first history.Packet) history.Packet {
 type FrameAssembler struct {
 	// frames is indexed by the frame's number modulo assemblyWindow.
 	frames [assemblyWindow]partialFrame
+	// hiddenKeyframeNumbers has each layer's newest complete keyframe of which another layer was reported, or 0.
+	hiddenKeyframeNumbers [len(layerRates)]uint64
 }
 
 type partialFrame struct {
@@ -58,12 +60,10 @@ type partialFrame struct {
 type partialLayer struct {
 	arrived      []bool
 	arrivedCount int
-	// isHiddenKeyframe tells that this is a complete keyframe, but another layer of the frame was reported.
-	isHiddenKeyframe bool
 }
 
-// AddPacket returns the frame that packet completes, if it is the first complete layer of that frame. A frame
-// counts as a keyframe if it follows one that was not reported. A packet that has arrived before is an error.
+// AddPacket returns the frame that packet completes, if it is the first complete layer of that frame. The first
+// frame that is decodable from an unreported keyframe counts as a keyframe. A packet that has arrived before is an error.
 func (a *FrameAssembler) AddPacket(packet history.Packet) (frame history.Packet, isComplete bool, err error) {
 	partial, layerIndex := &a.frames[packet.Number%assemblyWindow], GetLayer(packet)
 	if packet.Number < partial.number {
@@ -83,12 +83,29 @@ func (a *FrameAssembler) AddPacket(packet history.Packet) (frame history.Packet,
 	if layer.arrivedCount++; layer.arrivedCount < packet.Count {
 		return frame, false, nil
 	}
-	previous := &a.frames[(packet.Number-1)%assemblyWindow]
-	isKeyframe := packet.Keyframe || previous.number == packet.Number-1 && previous.layers[layerIndex].isHiddenKeyframe
 	if partial.isReported {
-		layer.isHiddenKeyframe = isKeyframe
+		if packet.Keyframe {
+			a.hiddenKeyframeNumbers[layerIndex] = max(a.hiddenKeyframeNumbers[layerIndex], packet.Number)
+		}
 		return frame, false, nil
 	}
+	isKeyframe := a.takeHiddenKeyframe(layerIndex, packet.Number) || packet.Keyframe
 	partial.isReported = true
 	return history.Packet{Number: packet.Number, Sent: packet.Sent, Keyframe: isKeyframe, Count: 1, Height: packet.Height}, true, nil
+}
+
+// takeHiddenKeyframe clears the layer's hidden keyframe and returns true if all frames from it up to number are complete.
+func (a *FrameAssembler) takeHiddenKeyframe(layerIndex int, number uint64) bool {
+	keyframeNumber := a.hiddenKeyframeNumbers[layerIndex]
+	if keyframeNumber == 0 || keyframeNumber >= number {
+		return false
+	}
+	for current := keyframeNumber; current < number; current++ {
+		partial := &a.frames[current%assemblyWindow]
+		if layer := &partial.layers[layerIndex]; partial.number != current || layer.arrived == nil || layer.arrivedCount < len(layer.arrived) {
+			return false
+		}
+	}
+	a.hiddenKeyframeNumbers[layerIndex] = 0
+	return true
 }

@@ -59,3 +59,41 @@ func TestAssemblerReportsEachFrameOnceAndRejectsARepeatedPacket(t *testing.T) {
 	_, _, err := assembler.AddPacket(history.Packet{Number: 3, Height: 360, Count: 2})
 	assert.ErrorContains(t, err, "delivered twice")
 }
+
+func TestAssemblerCountsARepairedKeyframeOnceAllLaterFramesAreComplete(t *testing.T) {
+	for name, test := range map[string]struct {
+		missing           history.Packet
+		expectedKeyframes []uint64
+	}{
+		"all packets arrive":         {expectedKeyframes: []uint64{3}},
+		"the keyframe is incomplete": {missing: history.Packet{Number: 1, Height: 360, Count: 2, Index: 1, Keyframe: true}},
+		"a later frame is absent":    {missing: history.Packet{Number: 2, Height: 360, Count: 1}},
+		"a later frame is partial":   {missing: history.Packet{Number: 3, Height: 360, Count: 2, Index: 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var assembler FrameAssembler
+			var keyframes []uint64
+			for _, packet := range []history.Packet{
+				{Number: 1, Height: 180, Count: 1},
+				{Number: 1, Height: 360, Count: 2, Keyframe: true},
+				{Number: 2, Height: 360, Count: 1},
+				{Number: 3, Height: 360, Count: 2},
+				{Number: 1, Height: 360, Count: 2, Index: 1, Keyframe: true},
+				{Number: 4, Height: 360, Count: 1},
+				{Number: 3, Height: 360, Count: 2, Index: 1},
+				{Number: 5, Height: 360, Count: 1},
+				{Number: 6, Height: 360, Count: 1},
+			} {
+				if packet == test.missing {
+					continue
+				}
+				frame, _, err := assembler.AddPacket(packet)
+				require.NoError(t, err)
+				if frame.Keyframe {
+					keyframes = append(keyframes, frame.Number)
+				}
+			}
+			assert.Equal(t, test.expectedKeyframes, keyframes)
+		})
+	}
+}
