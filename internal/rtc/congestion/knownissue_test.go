@@ -66,3 +66,9 @@ func TestKnownIssueRetransmissionsLowerTheFirstLimit(t *testing.T) {
 	require.InEpsilon(t, 0.5*numberedLimit, unnumberedLimit, 0.2)
 	require.Less(t, unnumberedLimit, 0.8*screenBitrate)
 }
+
+// The verification takes the random loss for the overflow of a queue that was full from the start.
+func TestKnownIssueRandomLossLowersACorrectLimit(t *testing.T) {
+	firstLimit, lastLimit := measureLimitsUnderLoss(t, 30*time.Millisecond, 0)
+	require.InEpsilon(t, 0.75*firstLimit, lastLimit, 0.1)
+}

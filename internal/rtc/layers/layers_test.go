@@ -152,3 +152,11 @@ func TestDemandRisesAtOnceAndFallsAfterTheHoldTime(t *testing.T) {
 	}
 	require.Equal(t, []int{2, 2, 1, 3, 3, 2}, []int{updateCount(0, 0), updateCount(2, 0), updateCount(3, 0), updateCount(4, 2), updateCount(6, 1), updateCount(7, 0)})
 }
+
+func TestStreamWithAPeakPlaysOnlyWhileEightyPercentOfItFits(t *testing.T) {
+	for limit, isPaused := range map[float64]bool{910e3: false, 890e3: true} {
+		streams := []Stream{{SSRC: 1, Bitrate: 1e6, MayExceedLimit: true}}
+		Allocate(limit, 100e3, streams, 1)
+		require.Equal(t, isPaused, streams[0].IsPaused, "limit %.0f", limit)
+	}
+}
