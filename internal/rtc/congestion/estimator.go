@@ -108,7 +108,7 @@ func (e *Estimator) addReport(now time.Time, sent sentPacket, report packetRepor
 		e.lowerLimit(now, capacity, capacityFraction)
 		// The packets in flight tell nothing about the new limit.
 		e.history.discardPackets()
-		e.verifier = limitVerifier{isPending: !e.detector.hasLosslessWindow}
+		e.verifier = limitVerifier{isPending: !e.detector.hasLosslessWindow && e.detector.queueDelay < maxQueueDelay}
 	} else if capacity, isTooHigh := e.verifier.addReport(sent, report, e.Limit()); isTooHigh {
 		e.lowerLimit(now, capacity, capacityFraction)
 		e.history.discardPackets()

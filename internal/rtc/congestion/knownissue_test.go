@@ -67,8 +67,9 @@ func TestKnownIssueRetransmissionsLowerTheFirstLimit(t *testing.T) {
 	require.Less(t, unnumberedLimit, 0.8*screenBitrate)
 }
 
-// The verification takes the random loss for the overflow of a queue that was full from the start.
-func TestKnownIssueRandomLossLowersACorrectLimit(t *testing.T) {
+// A queue of less than maxQueueDelay looks like one that was full from the start, so the verification takes the
+// random loss for its overflow.
+func TestKnownIssueRandomLossLowersACorrectLimitBehindAShortQueue(t *testing.T) {
 	firstLimit, lastLimit := measureLimitsUnderLoss(t, 30*time.Millisecond, 0)
 	require.InEpsilon(t, 0.75*firstLimit, lastLimit, 0.1)
 }

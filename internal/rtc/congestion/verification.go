@@ -10,8 +10,9 @@ const (
 	minVerificationLoad = 0.85
 )
 
-// limitVerifier tests a limit once, if the path has lost packets in every window so far. Its queue may then have been
-// full from the start. The detector cannot see such a queue, and would take its overflow for random loss.
+// limitVerifier tests a limit once, if the path has lost packets in every window so far and shows less than
+// maxQueueDelay. Its queue may then have been full from the start. The detector cannot see such a queue, and would take
+// its overflow for random loss.
 type limitVerifier struct {
 	isPending bool
 	lossCount

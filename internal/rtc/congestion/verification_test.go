@@ -39,3 +39,8 @@ func TestLimitIsNotVerifiedAfterALosslessWindow(t *testing.T) {
 	firstLimit, lastLimit := measureLimitsUnderLoss(t, 30*time.Millisecond, time.Second)
 	require.InDelta(t, firstLimit, lastLimit, 1)
 }
+
+func TestRandomLossKeepsALimitBehindAVisibleQueue(t *testing.T) {
+	firstLimit, lastLimit := measureLimitsUnderLoss(t, 100*time.Millisecond, 0)
+	require.InDelta(t, firstLimit, lastLimit, 1)
+}
