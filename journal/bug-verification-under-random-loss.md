@@ -14,7 +14,7 @@
 | Restore the limit if the loss has not halved a second later | 6, 2, 3, 2, 5, 2, 3 | 23 | 42 |
 | Verify only if less than 50 ms of queue is visible | 4, 4, 3, 2, 3, 3, 5 | 24 | 52 |
 
-**Fix.** The last option, which is one condition. The first needs more state, keeps the wrong limit for a second, and failed check 19 in two runs for a reason that we did not investigate.
+**Fix.** The last option, which is one condition. Restoring needs more state, and keeps the wrong limit for a second. With two further seeds, the fix had 2 and 0 violations, the unchanged server 9 and 6, and the server before the verification 5 and 9.
 The verification exists for a queue that the base delay hides, and the detector can find a queue of 50 ms by itself.
 
 **Cost.** An overestimate behind a visible queue waits for the detector, as it did before the verification. In the link model, 66 combinations of queue length, initial fill and overestimate lost the same fraction of audio with and without the change.
