@@ -93,3 +93,11 @@ func TestKnownIssueLossySwitchLowersTheFirstLimit(t *testing.T) {
 	require.InEpsilon(t, 0.9*bitrate, measureFirstLimit(0), 0.1)
 	require.Less(t, measureFirstLimit(0.1), 0.6*bitrate)
 }
+
+// The packet was captured before a suspension, so its timestamp looks like that of a stopped clock.
+// The suspension is added to the timestamp offset, although the next packets' timestamps include it.
+func TestKnownIssueDelayedPacketAfterASuspensionShiftsTheTimestamps(t *testing.T) {
+	const suspension, capturedTicks = 12 * time.Second, 2 * audioPacketTicks
+	shift := forwardAfterPause(t, suspension, 3, capturedTicks).timestamp - capturedTicks
+	require.InEpsilon(t, suspension.Seconds()*48_000, shift, 0.01)
+}
