@@ -23,3 +23,5 @@ The verification exists for a queue that the base delay hides, and the detector 
 **Still open.** A link with random loss and a queue of less than 50 ms can still get a limit about a quarter too low, until the next probes. The remaining violations in the table were not investigated; the tester saw 1 to 3 per run with no verification at all.
 
 **Tests.** `TestRandomLossKeepsALimitBehindAVisibleQueue`, `TestLimitIsNotVerifiedAfterALosslessWindow` and `TestKnownIssueRandomLossLowersACorrectLimitBehindAShortQueue`.
+
+The independent tester of this fix also saw check 8 fail on that link with 5% loss (4 violations in 6 runs, and 12 in 4 runs of bbc96e9) and with none (1 in 6 runs, and 1 in 4). The cause was not found, and the test above does not show it.

@@ -97,3 +97,12 @@ func TestAssemblerCountsARepairedKeyframeOnceAllLaterFramesAreComplete(t *testin
 		})
 	}
 }
+
+func TestAssemblerDoesNotCountAnUnreportedDeltaFrameAsAKeyframe(t *testing.T) {
+	var assembler FrameAssembler
+	for _, packet := range []history.Packet{{Number: 1, Height: 180, Count: 1}, {Number: 1, Height: 360, Count: 1}, {Number: 2, Height: 360, Count: 1}} {
+		frame, _, err := assembler.AddPacket(packet)
+		require.NoError(t, err)
+		assert.False(t, frame.Keyframe, "frame %d", packet.Number)
+	}
+}
