@@ -55,6 +55,9 @@ func (f Feedback) LostPackets(yield func(ssrc uint32, sequenceNumber uint16) boo
 
 // ReceiveRTCP decrypts an SRTCP datagram into the buffer of plaintext and parses it. It does not modify datagram.
 func (s *Session) ReceiveRTCP(now time.Time, datagram []byte, plaintext *Plaintext) (Feedback, error) {
+	if !s.HasKeys() {
+		return Feedback{}, ErrUnauthenticated
+	}
 	ssrc := ReadSSRC(datagram)
 	decrypted, index, err := s.keys.remoteRTCP.openRTCP(plaintext.buffer[:0], datagram, ssrc)
 	if err != nil {

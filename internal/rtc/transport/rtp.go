@@ -156,6 +156,9 @@ func (s *Session) AuthenticateHeader(datagram []byte, plaintext *Plaintext) bool
 }
 
 func (s *Session) decryptPayload(datagram []byte, headerBytes int, index uint64, plaintext *Plaintext) (isAuthentic bool) {
+	if !s.HasKeys() {
+		return false
+	}
 	payload, err := s.keys.remoteRTP.openRTP(plaintext.buffer[:0], datagram, headerBytes, plaintext.RTP.SSRC, index)
 	plaintext.RTP.Payload = payload
 	return err == nil

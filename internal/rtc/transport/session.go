@@ -22,7 +22,7 @@ const (
 )
 
 // Session is the SRTP and SRTCP state of one transport. Streams may be opened and closed at any time.
-// Encryption and decryption require HasKeys.
+// Encryption requires HasKeys. Without keys, no incoming packet is authentic.
 type Session struct {
 	// RoundTripTime paces repeated feedback. The caller updates it.
 	RoundTripTime time.Duration

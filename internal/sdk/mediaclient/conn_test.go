@@ -120,3 +120,30 @@ func TestWriteRTPRejectsUnsendablePackets(t *testing.T) {
 	require.ErrorIs(t, conn.WriteRTP("microphone", &rtp.Packet{}), ErrNotSending)
 	require.ErrorContains(t, conn.WriteRTP("microphone", &rtp.Packet{Payload: make([]byte, 1465)}), "1465 bytes, expected at most 1464")
 }
+
+func TestPacketsAfterAbortedHandshakeAreDropped(t *testing.T) {
+	marshalRTP := func(ssrc uint32) []byte {
+		datagram, err := (&rtp.Packet{Header: rtp.Header{Version: 2, PayloadType: 111, SSRC: ssrc}, Payload: make([]byte, 100)}).Marshal()
+		require.NoError(t, err)
+		return datagram
+	}
+	for name, datagram := range map[string][]byte{
+		"open stream":    marshalRTP(1),
+		"unknown stream": marshalRTP(2),
+		"SRTCP":          append([]byte{0x80, 201}, make([]byte, 100)...),
+		"parity":         append([]byte{8, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 1, 0, 112}, marshalRTP(2)...),
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				conn := new(silentNetwork).connectTo(t, "127.0.0.1:1")
+				conn.SetStreams(nil, []table.Stream{{TrackID: "microphone", SSRC: 1, Extensions: table.Extensions{TransportSequence: 3}}})
+				conn.reader.receiveDatagram(datagram) // It is deferred until the handshake ends.
+
+				conn.Close()
+				<-conn.handshakeDone
+				require.NotPanics(t, func() { conn.reader.receiveDatagram(datagram) })
+				advanceClock(handshakeTimeout)
+			})
+		})
+	}
+}
