@@ -142,3 +142,18 @@ func TestFailedJoinResetsItsTracks(t *testing.T) {
 	applyRestrictions()
 	assert.False(t, track.isWithheld(&track.layers[1]), "the leave in the background must not affect a released track")
 }
+
+func TestModeratorMuteHoldsForACloneInTheNextRoom(t *testing.T) {
+	previous, next, track := newOfflineSession(), newOfflineSession(), NewLocalTrack(TrackConfig{Kind: protocol.KindAudio})
+	previous.completeCall(previous.Publish(track), protocol.Outcome{})
+	earlierClone := track.Clone()
+	require.False(t, earlierClone.Muted())
+	previous.setModeratorMute(track.id, true)
+	previous.markEnded(ErrClosed)
+	for _, clone := range []*LocalTrack{earlierClone, track.Clone(), track.Clone().Clone()} {
+		require.True(t, next.Publish(clone).request.Track.Muted)
+		require.True(t, clone.isWithheld(&clone.layers[0]))
+		next.completeCall(next.SetMuted(clone.id, false), protocol.Outcome{})
+		require.False(t, clone.Muted())
+	}
+}

@@ -48,7 +48,8 @@ type TrackConfig struct {
 	OnLayerDemand func(layerCount int)
 }
 
-// LocalTrack is a source of media. It can be published once, and stays valid across reconnects.
+// LocalTrack is a source of media. It can be published once, and stays valid across reconnects. Clone continues it
+// in another room.
 type LocalTrack struct {
 	id     string
 	config TrackConfig
@@ -56,6 +57,8 @@ type LocalTrack struct {
 	session                              atomic.Pointer[Session]
 	muted, mutedByModerator, unpublished atomic.Bool
 	layers                               []localLayer
+	// original is the track that Clone was called on, until this one is added to a session.
+	original atomic.Pointer[LocalTrack]
 
 	// claimMutex orders a mute of a track that is in no session with addTrack. No other mutex is acquired under it.
 	claimMutex sync.Mutex
@@ -85,6 +88,22 @@ func NewLocalTrack(config TrackConfig) *LocalTrack {
 	localTracks.Store(track.id, weak.Make(track))
 	runtime.AddCleanup(track, func(trackID string) { localTracks.Delete(trackID) }, track.id)
 	return track
+}
+
+// Clone returns an unpublished track of the same source, with a new id, for another publish or the next room. It
+// starts muted if t is Muted at the time of this call or of that publish, and stays so until SetMuted unmutes it.
+func (t *LocalTrack) Clone() *LocalTrack {
+	config := t.config
+	config.Muted = t.Muted()
+	clone := NewLocalTrack(config)
+	clone.original.Store(t)
+	return clone
+}
+
+// Muted reports whether the user or a moderator has muted the track. A moderator's mute lasts until an unmute is saved.
+func (t *LocalTrack) Muted() bool {
+	original := t.original.Load()
+	return t.muted.Load() || t.mutedByModerator.Load() || original != nil && original.Muted()
 }
 
 // ID returns the id under which other participants see the track.
@@ -134,7 +153,10 @@ func (s *Session) addTrack(track *LocalTrack) error {
 	track.claimMutex.Lock()
 	defer track.claimMutex.Unlock()
 	if !track.session.CompareAndSwap(nil, s) {
-		return fmt.Errorf("track %s has been published before; create a new LocalTrack", track.id)
+		return fmt.Errorf("track %s has been published before; publish its Clone", track.id)
+	}
+	if original := track.original.Swap(nil); original != nil && original.Muted() {
+		track.muted.Store(true)
 	}
 	s.tracks[track.id], track.completedMuted, track.lastMuteCall = track, track.muted.Load(), nil
 	return nil

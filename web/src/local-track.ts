@@ -5,16 +5,12 @@ import { loadMute, saveMute } from "./saved-mute.js";
 
 const TRACK_ID_BYTES = 10;
 
-const tracksMutedByModerator = new WeakSet<LocalTrack>();
-/** Those of them whose user has asked to unmute. They appear unmuted, so that a button can cancel that, but are not sent yet. */
-const tracksAwaitingUnmute = new WeakSet<LocalTrack>();
-
 export interface LocalTrackOptions {
   /** Defaults to the kind of the source. Use `screen` and `screen_audio` for the tracks of `getDisplayMedia`. */
   kind?: TrackKind;
   /**
    * A choice that the user has just made. By default, the track starts muted if its source is not `enabled`, or if
-   * the user last muted this kind of device in this tab, even before a reload or a crash.
+   * the user or a moderator last muted this kind of device in this tab, even before a reload or a crash.
    */
   muted?: boolean;
 }
@@ -42,33 +38,13 @@ export class LocalTrack {
 
   /** True if the user or a moderator has muted the track, and the user has not asked to unmute it since. */
   get muted(): boolean {
-    return !this.source.enabled || (hasModeratorMute(this) && !tracksAwaitingUnmute.has(this));
+    return !this.source.enabled;
   }
 }
 
 /** Checks an argument from JavaScript, before it changes any state. */
 export function assertLocalTrack(track: unknown): void {
   if (!(track instanceof LocalTrack)) throw new TypeError(`track is ${String(track)}, expected a LocalTrack`);
-}
-
-export function hasModeratorMute(track: LocalTrack): boolean {
-  return tracksMutedByModerator.has(track);
-}
-
-export function recordUnmuteRequest(track: LocalTrack): void {
-  if (hasModeratorMute(track)) tracksAwaitingUnmute.add(track);
-}
-
-/** Reports whether `track` was waiting for the end of a moderator's mute. */
-export function clearUnmuteRequest(track: LocalTrack): boolean {
-  return tracksAwaitingUnmute.delete(track);
-}
-
-/** Reports whether the moderator's mute has changed, or has superseded an unmute. */
-export function setModeratorMute(track: LocalTrack, muted: boolean): boolean {
-  const wasMuted = tracksMutedByModerator.delete(track);
-  if (muted) tracksMutedByModerator.add(track);
-  return clearUnmuteRequest(track) || muted !== wasMuted;
 }
 
 export function describeTrack({ id, kind, muted }: LocalTrack): TrackInfo {

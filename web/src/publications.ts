@@ -2,14 +2,7 @@
 
 import type { Emit } from "./emitter.js";
 import { RsfuError } from "./error.js";
-import {
-  clearUnmuteRequest,
-  describeTrack,
-  hasModeratorMute,
-  type LocalTrack,
-  recordUnmuteRequest,
-  setModeratorMute,
-} from "./local-track.js";
+import { describeTrack, type LocalTrack } from "./local-track.js";
 import { findLaterMute, isStateChosen, recordMute, recordTrackState } from "./mute-order.js";
 import type { Change } from "./protocol.js";
 import { getSavedMuteCount, isDeviceKind, loadMute, saveMute } from "./saved-mute.js";
@@ -39,6 +32,8 @@ export class Publications {
   readonly #tracks = new Map<string, LocalTrack>();
   readonly #usedTrackIds = new Set<string>();
   readonly #pendingPublishes = new Set<LocalTrack>();
+  /** The tracks that the node discards until an unmute is saved. They are not sent, even if their user has asked to unmute. */
+  readonly #moderatedTracks = new WeakSet<LocalTrack>();
   /** The unmute that is a track's latest choice and has no outcome, with the state that its rejection restores. */
   readonly #pendingUnmutes = new Map<LocalTrack, { restored: { isEnabled: boolean } }>();
   /** The unpublish requests that the SDK made by itself. The application's own `unpublish` shares their outcome. */
@@ -62,8 +57,6 @@ export class Publications {
 
   /** Adds a track without a request, because the join carries it. */
   addTrack(track: LocalTrack): void {
-    // An earlier session may have ended before it saw the end of a moderator's mute.
-    if (!track.muted) setModeratorMute(track, false);
     this.#tracks.set(track.id, track);
     this.#usedTrackIds.add(track.id);
     sessionKeysBySource.set(track.source, this.#sessionKey);
@@ -131,7 +124,6 @@ export class Publications {
   setMutedLocally(track: LocalTrack, muted: boolean): void {
     if (muted) recordMute(track);
     this.#applyChoice(track, muted);
-    if (!muted) recordUnmuteRequest(track);
     if (muted && isDeviceKind(track.kind) && this.#usedTrackIds.has(track.id)) this.#muteReplacements(track);
   }
 
@@ -151,7 +143,6 @@ export class Publications {
   #applyChoice(track: LocalTrack, muted: boolean): void {
     recordTrackState(track, true);
     this.#pendingUnmutes.delete(track);
-    clearUnmuteRequest(track);
     this.#setEnabled(track, !muted);
     this.#saveChoice(track);
   }
@@ -163,7 +154,6 @@ export class Publications {
     const unmute = { restored: this.#pendingUnmutes.get(track)?.restored ?? { isEnabled: track.source.enabled } };
     this.#pendingUnmutes.set(track, unmute);
     recordTrackState(track, true);
-    recordUnmuteRequest(track);
     this.#setEnabled(track, true);
     const muteCount = getSavedMuteCount(track.kind);
     const isLatestChoice = (): boolean => this.#pendingUnmutes.get(track) === unmute;
@@ -181,16 +171,28 @@ export class Publications {
   #revertUnmute(track: LocalTrack): void {
     const wasEnabled = this.#pendingUnmutes.get(track)?.restored.isEnabled;
     this.#pendingUnmutes.delete(track);
-    if (clearUnmuteRequest(track) && wasEnabled) this.#host.emit("localTrackUpdated", track);
     if (wasEnabled || sessionKeysBySource.get(track.source) !== this.#sessionKey) return;
     this.#applyChoice(track, true);
     this.#host.emit("localTrackUpdated", track);
   }
 
+  /** A moderator's mute disables the source and is saved like the user's own, so that it also holds in the next room. */
   applyModeratorMute(trackId: string, muted: boolean): void {
     const track = this.#tracks.get(trackId);
-    if (!track || !setModeratorMute(track, muted)) return;
-    this.#routeSources();
+    if (!track) return;
+    const pendingUnmute = this.#pendingUnmutes.get(track);
+    if (muted) {
+      this.#moderatedTracks.add(track);
+      if (pendingUnmute) pendingUnmute.restored.isEnabled = false;
+      recordMute(track);
+      this.#setEnabled(track, false);
+      this.#saveChoice(track);
+    } else if (this.#moderatedTracks.delete(track)) {
+      // The node accepts an unmute that was pending at the mute if the user had seen the moderation, as for a new track.
+      this.#setEnabled(track, track.source.enabled || pendingUnmute !== undefined);
+    } else {
+      return;
+    }
     this.#host.emit("localTrackUpdated", track);
   }
 
@@ -206,7 +208,7 @@ export class Publications {
   }
 
   #routeSources(): void {
-    const unmutedTracks = [...this.#tracks.values()].filter((track) => !track.muted && !hasModeratorMute(track));
+    const unmutedTracks = [...this.#tracks.values()].filter((track) => !track.muted && !this.#moderatedTracks.has(track));
     this.#host.setSources(new Map(unmutedTracks.map((track) => [track.id, track.source])));
   }
 }

@@ -9,6 +9,7 @@ import { type PublicationEvents, Publications } from "./publications.js";
 import { generateRandomId } from "./random.js";
 import { type RemoteParticipant, type RemoteTrack, RemoteTrackHandle } from "./remote-track.js";
 import { type RoomEvents, RoomView } from "./room-view.js";
+import { saveMute } from "./saved-mute.js";
 import type { ConnectionState, SessionEffect } from "./state/io.js";
 import type { Roster } from "./state/roster.js";
 
@@ -202,6 +203,10 @@ export class Session extends Emitter<SessionEvents> {
       case "attached":
         return this.#handleAttached(effect.welcome, effect.epoch, effect.roster);
       case "applied":
+        // This covers the kinds without a track, such as those of a session that is leaving.
+        if (effect.event.type === "moderator_muted" && effect.event.identity === this.#attachment?.identity) {
+          for (const kind of effect.event.kinds) saveMute(kind, true);
+        }
         this.#room.applyEvent(effect.event, effect.roster);
         return this.emit("roomEvent", effect.event);
       case "completed":

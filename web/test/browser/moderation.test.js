@@ -35,3 +35,18 @@ test("a moderator's mute, change of grants and ban stop the browser from sending
   await moderateStudent("ban");
   assert.equal(await waitUntil("the session ends", async () => (await student.getRecord()).endCode), "banned");
 });
+
+test("a moderator's mute holds in the next room, for the same camera and for a microphone that was not published", async () => {
+  const student = await fixture.joinRoom("student", { kinds: ["video"] });
+  await fixture.cluster.moderateRoom("mute", fixture.room, "student", "--kinds=audio,video");
+  await student.waitForEvent({ type: "moderator_muted" });
+  const credentials = await fixture.cluster.fetchCredentials(`${fixture.room}-breakout`, "student");
+  const mutes = await student.page.evaluate(async ({ token, urls }) => {
+    const { LocalTrack, Session } = await import("@wovenleaf/rsfu");
+    await application.session.leave();
+    const tracks = [new LocalTrack(application.localTracks.video.source), await application.captureTrack("audio")];
+    await new Session().join({ token, urls, tracks });
+    return tracks.map(({ muted }) => muted);
+  }, credentials);
+  assert.deepEqual(mutes, [true, true]);
+});

@@ -221,3 +221,46 @@ test("an unmute before the next join ends the previous room's moderator's mute",
   next.addTrack(track);
   assert.deepEqual([track.muted, next.sources.size], [false, 1]);
 });
+
+for (const [name, createNextTrack] of Object.entries({
+  "the same source": ({ source, kind }) => new LocalTrack(source, { kind }),
+  "another capture of the device": () => createMicrophone(),
+})) {
+  test(`a moderator's mute holds in the next room for ${name}, until the user unmutes`, async (t) => {
+    const track = createMicrophone();
+    const previous = createPublications(track);
+    previous.applyModeratorMute(track.id, true);
+    previous.removeAllTracks();
+    const nextTrack = createNextTrack(track);
+    const next = createPublications(nextTrack);
+    assert.deepEqual([nextTrack.muted, next.sources.size, await isMutedAfterReload(t)], [true, 0, true]);
+    await Promise.all([next.unmuteTrack(nextTrack), next.changes[0].resolve()]);
+    assert.deepEqual([nextTrack.muted, next.sources.size, await isMutedAfterReload(t)], [false, 1, false]);
+  });
+}
+
+test("a moderator's mute of a screen holds for a new track of the same capture", () => {
+  const screen = new LocalTrack({ kind: "video", enabled: true }, { kind: "screen" });
+  createPublications(screen).applyModeratorMute(screen.id, true);
+  assert.equal(new LocalTrack(screen.source, { kind: "screen" }).muted, true);
+});
+
+test("a moderator's mute holds for a track that was created before it, for the next room", () => {
+  const [track, nextTrack] = [createMicrophone(), createMicrophone()];
+  createPublications(track).applyModeratorMute(track.id, true);
+  createPublications().publishTrack(nextTrack);
+  assert.equal(nextTrack.muted, true);
+});
+
+for (const isAccepted of [true, false]) {
+  test(`an unmute that is pending at a moderator's mute takes effect only if the node accepts it: ${isAccepted}`, async () => {
+    const track = createMicrophone();
+    const publications = createPublications(track);
+    const unmute = publications.unmuteTrack(track);
+    publications.applyModeratorMute(track.id, true);
+    if (isAccepted) publications.applyModeratorMute(track.id, false);
+    publications.changes[0][isAccepted ? "resolve" : "reject"]();
+    await Promise.allSettled([unmute]);
+    assert.deepEqual([track.muted, publications.sources.size], [!isAccepted, Number(isAccepted)]);
+  });
+}

@@ -75,8 +75,6 @@ function isDeviceKind(kind) {
 
 // src/local-track.ts
 var TRACK_ID_BYTES = 10;
-var tracksMutedByModerator = /* @__PURE__ */ new WeakSet();
-var tracksAwaitingUnmute = /* @__PURE__ */ new WeakSet();
 var LocalTrack = class {
   /** The id under which other participants see the track. */
   id = generateRandomId(TRACK_ID_BYTES);
@@ -96,25 +94,11 @@ var LocalTrack = class {
   }
   /** True if the user or a moderator has muted the track, and the user has not asked to unmute it since. */
   get muted() {
-    return !this.source.enabled || hasModeratorMute(this) && !tracksAwaitingUnmute.has(this);
+    return !this.source.enabled;
   }
 };
 function assertLocalTrack(track) {
   if (!(track instanceof LocalTrack)) throw new TypeError(`track is ${String(track)}, expected a LocalTrack`);
-}
-function hasModeratorMute(track) {
-  return tracksMutedByModerator.has(track);
-}
-function recordUnmuteRequest(track) {
-  if (hasModeratorMute(track)) tracksAwaitingUnmute.add(track);
-}
-function clearUnmuteRequest(track) {
-  return tracksAwaitingUnmute.delete(track);
-}
-function setModeratorMute(track, muted) {
-  const wasMuted = tracksMutedByModerator.delete(track);
-  if (muted) tracksMutedByModerator.add(track);
-  return clearUnmuteRequest(track) || muted !== wasMuted;
 }
 function describeTrack({ id, kind, muted }) {
   return { id, kind, muted };
@@ -2145,6 +2129,8 @@ var Publications = class {
   #tracks = /* @__PURE__ */ new Map();
   #usedTrackIds = /* @__PURE__ */ new Set();
   #pendingPublishes = /* @__PURE__ */ new Set();
+  /** The tracks that the node discards until an unmute is saved. They are not sent, even if their user has asked to unmute. */
+  #moderatedTracks = /* @__PURE__ */ new WeakSet();
   /** The unmute that is a track's latest choice and has no outcome, with the state that its rejection restores. */
   #pendingUnmutes = /* @__PURE__ */ new Map();
   /** The unpublish requests that the SDK made by itself. The application's own `unpublish` shares their outcome. */
@@ -2163,7 +2149,6 @@ var Publications = class {
   }
   /** Adds a track without a request, because the join carries it. */
   addTrack(track) {
-    if (!track.muted) setModeratorMute(track, false);
     this.#tracks.set(track.id, track);
     this.#usedTrackIds.add(track.id);
     sessionKeysBySource.set(track.source, this.#sessionKey);
@@ -2224,7 +2209,6 @@ var Publications = class {
   setMutedLocally(track, muted) {
     if (muted) recordMute(track);
     this.#applyChoice(track, muted);
-    if (!muted) recordUnmuteRequest(track);
     if (muted && isDeviceKind(track.kind) && this.#usedTrackIds.has(track.id)) this.#muteReplacements(track);
   }
   /** In a change of device, the application's button refers to `previous` until both the publish and the unpublish are saved. */
@@ -2240,7 +2224,6 @@ var Publications = class {
   #applyChoice(track, muted) {
     recordTrackState(track, true);
     this.#pendingUnmutes.delete(track);
-    clearUnmuteRequest(track);
     this.#setEnabled(track, !muted);
     this.#saveChoice(track);
   }
@@ -2251,7 +2234,6 @@ var Publications = class {
     const unmute = { restored: this.#pendingUnmutes.get(track)?.restored ?? { isEnabled: track.source.enabled } };
     this.#pendingUnmutes.set(track, unmute);
     recordTrackState(track, true);
-    recordUnmuteRequest(track);
     this.#setEnabled(track, true);
     const muteCount = getSavedMuteCount(track.kind);
     const isLatestChoice = () => this.#pendingUnmutes.get(track) === unmute;
@@ -2268,15 +2250,26 @@ var Publications = class {
   #revertUnmute(track) {
     const wasEnabled = this.#pendingUnmutes.get(track)?.restored.isEnabled;
     this.#pendingUnmutes.delete(track);
-    if (clearUnmuteRequest(track) && wasEnabled) this.#host.emit("localTrackUpdated", track);
     if (wasEnabled || sessionKeysBySource.get(track.source) !== this.#sessionKey) return;
     this.#applyChoice(track, true);
     this.#host.emit("localTrackUpdated", track);
   }
+  /** A moderator's mute disables the source and is saved like the user's own, so that it also holds in the next room. */
   applyModeratorMute(trackId, muted) {
     const track = this.#tracks.get(trackId);
-    if (!track || !setModeratorMute(track, muted)) return;
-    this.#routeSources();
+    if (!track) return;
+    const pendingUnmute = this.#pendingUnmutes.get(track);
+    if (muted) {
+      this.#moderatedTracks.add(track);
+      if (pendingUnmute) pendingUnmute.restored.isEnabled = false;
+      recordMute(track);
+      this.#setEnabled(track, false);
+      this.#saveChoice(track);
+    } else if (this.#moderatedTracks.delete(track)) {
+      this.#setEnabled(track, track.source.enabled || pendingUnmute !== void 0);
+    } else {
+      return;
+    }
     this.#host.emit("localTrackUpdated", track);
   }
   #setEnabled(track, enabled) {
@@ -2289,7 +2282,7 @@ var Publications = class {
     saveMute(track.kind, isMuted);
   }
   #routeSources() {
-    const unmutedTracks = [...this.#tracks.values()].filter((track) => !track.muted && !hasModeratorMute(track));
+    const unmutedTracks = [...this.#tracks.values()].filter((track) => !track.muted && !this.#moderatedTracks.has(track));
     this.#host.setSources(new Map(unmutedTracks.map((track) => [track.id, track.source])));
   }
 };
@@ -2711,6 +2704,9 @@ var Session = class extends Emitter {
       case "attached":
         return this.#handleAttached(effect.welcome, effect.epoch, effect.roster);
       case "applied":
+        if (effect.event.type === "moderator_muted" && effect.event.identity === this.#attachment?.identity) {
+          for (const kind of effect.event.kinds) saveMute(kind, true);
+        }
         this.#room.applyEvent(effect.event, effect.roster);
         return this.emit("roomEvent", effect.event);
       case "completed":
