@@ -40,6 +40,8 @@ const (
 	CodeRateLimited ErrorCode = "rate_limited"
 	// CodeMutedByModerator rejects an unmute that was requested before the client applied a moderator's mute.
 	CodeMutedByModerator ErrorCode = "muted_by_moderator"
+	// CodeNotFinalized rejects a request whose data the cluster can store only once its upgrade is finalized.
+	CodeNotFinalized ErrorCode = "not_finalized"
 )
 
 // Reasons for which a session ends. All are final.

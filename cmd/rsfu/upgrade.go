@@ -12,7 +12,7 @@ type upgradeCommand struct {
 	Flags adminFlags `embed:""`
 
 	Show     upgradeShowCommand     `cmd:"" help:"Show whether the upgrade is finalized, and the nodes that run the previous release."`
-	Finalize upgradeFinalizeCommand `cmd:"" help:"Enable stored format 2. This ends rollback to a release that reads only format 1."`
+	Finalize upgradeFinalizeCommand `cmd:"" help:"Enable stored format 3. This ends rollback to the previous release."`
 }
 
 type (

@@ -12,6 +12,8 @@ type Batch struct {
 	// Time is the owner's wall clock. It is compared with tokens, and decides what is forgotten.
 	Time    time.Time
 	Records []Record
+	// IsFinalized tells that the batch has format 3.
+	IsFinalized bool
 	// FinishedWebhooks are numbers that were delivered or dropped while an earlier one held the delivery cursor.
 	// No snapshot has them, because the log is not trimmed past that cursor.
 	FinishedWebhooks []uint64

@@ -19,7 +19,7 @@ type BatchBuilder struct {
 
 // BeginBatch starts the batch that follows s.
 func (s State) BeginBatch(epoch int64, now time.Time) *BatchBuilder {
-	builder := &BatchBuilder{Batch: Batch{Epoch: epoch, Time: roundToStored(now)}, State: s}
+	builder := &BatchBuilder{Batch: Batch{Epoch: epoch, Time: roundToStored(now), IsFinalized: s.IsFinalized}, State: s}
 	builder.State.startBatch(builder.Batch)
 	return builder
 }

@@ -21,10 +21,7 @@ func unmarshalMessage(data []byte, message versionedMessage) error {
 	if err := proto.Unmarshal(data, message); err != nil {
 		return err
 	}
-	if version := message.GetFormatVersion(); version != formatVersion {
-		return fmt.Errorf("format version is %d, but this release reads version %d", version, formatVersion)
-	}
-	return nil
+	return checkFormat(message.GetFormatVersion())
 }
 
 func decodeSnapshot(data []byte) (State, error) {
@@ -38,6 +35,7 @@ func decodeSnapshot(data []byte) (State, error) {
 	}
 	state := State{
 		Instance:       snapshot.Instance,
+		IsFinalized:    snapshot.FormatVersion == finalizedFormat,
 		LastWebhook:    snapshot.LastWebhook,
 		DeliveryCursor: snapshot.DeliveryCursor,
 		ended:          convertAll(snapshot.EndedSessions, decodeEndedSession),

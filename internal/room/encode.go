@@ -10,14 +10,10 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// formatVersion is written into every batch and snapshot. It rises when an older reader would
-// misread the data; adding a field that an older reader may ignore does not change it.
-const formatVersion = 1
-
 // Encode returns the stored form of the batch, without its epoch, which the store keeps.
 func (b Batch) Encode() []byte {
 	return marshalMessage(&roompb.Batch{
-		FormatVersion:    formatVersion,
+		FormatVersion:    selectFormat(b.IsFinalized),
 		TimeUnixMs:       b.Time.UnixMilli(),
 		Records:          convertAll(b.Records, encodeRecord),
 		FinishedWebhooks: b.FinishedWebhooks,
@@ -33,7 +29,7 @@ func (s State) EncodeSnapshot() []byte {
 		}
 	}
 	snapshot := &roompb.Snapshot{
-		FormatVersion:  formatVersion,
+		FormatVersion:  selectFormat(s.IsFinalized),
 		Instance:       s.Instance - s.instanceOffset,
 		Sequence:       s.Sequence,
 		EndedSessions:  convertAll(s.ended, encodeEndedSession),

@@ -53,7 +53,7 @@ func DecodeBatch(stored store.Batch) (Batch, error) {
 		return Batch{}, err
 	}
 	return Batch{
-		Epoch: stored.Epoch, Time: time.UnixMilli(message.TimeUnixMs),
+		Epoch: stored.Epoch, Time: time.UnixMilli(message.TimeUnixMs), IsFinalized: message.FormatVersion == finalizedFormat,
 		Records: convertAll(message.Records, decodeRecord), FinishedWebhooks: message.FinishedWebhooks,
 	}, nil
 }

@@ -226,8 +226,8 @@ func TestRestoreRejectsInvalidLogs(t *testing.T) {
 		return store.Log{Batches: []store.Batch{{Index: index, Data: marshalMessage(&roompb.Batch{FormatVersion: version, Records: records})}}}
 	}
 	for expected, log := range map[string]store.Log{
-		"snapshot at index 4: format version is 2, but this release reads version 1": newSnapshotLog(2),
-		"batch 1: format version is 2, but this release reads version 1":             newBatchLog(1, 2),
+		"snapshot at index 4: format version is 2, but this release reads versions 1 and 3": newSnapshotLog(2),
+		"batch 1: format version is 2, but this release reads versions 1 and 3":             newBatchLog(1, 2),
 
 		"batch 2: expected index 1": newBatchLog(2, 1),
 		"batch 1: record is empty":  newBatchLog(1, 1, &roompb.Record{}),

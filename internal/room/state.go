@@ -27,6 +27,8 @@ type State struct {
 	Instance int64
 	// instanceOffset is store.Log.InstanceOffset. A snapshot stores Instance without it.
 	instanceOffset int64
+	// IsFinalized tells that the room has a batch of format 3. Only then may it store what the previous release cannot read.
+	IsFinalized bool
 	// LastWebhook is the number of the last Webhook. Those up to DeliveryCursor are delivered or dropped.
 	LastWebhook, DeliveryCursor uint64
 
@@ -93,6 +95,7 @@ func (s State) ApplyBatch(batch Batch) (State, error) {
 
 func (s *State) startBatch(batch Batch) {
 	s.Instance = cmp.Or(s.Instance, s.instanceOffset+batch.Epoch)
+	s.IsFinalized = s.IsFinalized || batch.IsFinalized
 	s.ended = copyWithout(s.ended, func(ended *EndedSession) bool { return !ended.ExpiresAt.After(batch.Time) })
 	s.forgetExpiredModeration(batch.Time)
 }

@@ -77,6 +77,8 @@ type Store interface {
 	// does nothing.
 	RemoveNode(ctx context.Context, lapse Lapse) error
 
+	// IsFinalized returns Upgrade.Finalized as of the last RenewLease or later, without a request. It never returns to false.
+	IsFinalized() bool
 	// ReadUpgrade reads the state of the upgrade from the previous release.
 	ReadUpgrade(ctx context.Context) (Upgrade, error)
 	// FinalizeUpgrade finalizes it unless there are OldNodes, and returns the resulting state.
@@ -113,7 +115,7 @@ type RoomUnchanged struct {
 
 // Upgrade is the state of the upgrade from the previous release.
 type Upgrade struct {
-	// Finalized allows stored data that the previous release cannot read or would erase. It is never
+	// Finalized allows stored format 3: data that the previous release cannot read or would erase. It is never
 	// unset, and a new store starts with it.
 	Finalized bool
 	// OldNodes has the sorted names of the nodes of the previous release that may be running, swept ones included.

@@ -50,7 +50,7 @@ func (w *writer) startWrite() {
 		return
 	}
 
-	batch := w.state.BeginBatch(w.position.Epoch, w.now)
+	batch := w.beginBatch()
 	commands := w.decideCommands(batch)
 	w.decideSessionChanges(batch)
 	w.refuseWaitingJoins(batch)

@@ -37,7 +37,7 @@ func (w *writer) startIdleWrite(fence store.Fence) (started bool) {
 	case w.uptime-w.busyAt < IdleTimeout && !w.state.HasOnlyClosure(w.now):
 		return false
 	case w.log.snapshotIndex != w.log.lastIndex:
-		batch := w.state.BeginBatch(w.position.Epoch, w.now)
+		batch := w.beginBatch()
 		commit := store.Commit{Fence: fence, Data: batch.Batch.Encode(), Snapshot: batch.State.EncodeSnapshot(), TrimBelow: fence.NextIndex}
 		w.write = &write{commit: commit, batch: batch}
 	default:

@@ -23,7 +23,7 @@ type ModerationReply struct {
 // queueModeration answers a repetition of a saved command at once. Behind slow writes, each one would time out.
 func (w *writer) queueModeration(input *Moderate) {
 	if w.write != nil && w.write.batch != nil {
-		trial := w.state.BeginBatch(w.position.Epoch, w.now)
+		trial := w.beginBatch()
 		recordCount := len(trial.Batch.Records)
 		if result := trial.Moderate(input.Command); len(trial.Batch.Records) == recordCount {
 			w.replyToModeration(input, result)

@@ -53,6 +53,8 @@ type Replica struct {
 	// state is the committed state at position.
 	state    room.State
 	position Position
+	// storeStatus is the last one that the driver has sent.
+	storeStatus StoreStatus
 	// writer is nil unless the node owns the room.
 	writer *writer
 	// ownedEpoch is the epoch of the last writer.

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"net/http"
+	"time"
 
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -9,6 +10,9 @@ import (
 
 // CodeOldNodes refuses to finalize an upgrade while a node of the previous release may be running.
 const CodeOldNodes protocol.ErrorCode = "old_nodes"
+
+// finalizationDelay is three lease renewals, by which the other nodes learn of the finalization before its caller does.
+const finalizationDelay = 300 * time.Millisecond
 
 // Upgrade is the state of the upgrade from the previous release.
 type Upgrade struct {
@@ -29,6 +33,9 @@ func (s *Server) finalizeUpgrade(request *http.Request) (any, error) {
 	upgrade, err := s.store.FinalizeUpgrade(request.Context())
 	if err == nil && !upgrade.Finalized {
 		return nil, protocol.Errorf(CodeOldNodes, "nodes %q run the previous release; upgrade or stop them first, and run `rsfu node remove` for one that has crashed", upgrade.OldNodes)
+	}
+	if err == nil {
+		time.Sleep(finalizationDelay)
 	}
 	return newUpgrade(upgrade), err
 }

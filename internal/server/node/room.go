@@ -25,6 +25,8 @@ type roomDriver struct {
 	inbox *mailbox.Mailbox[replica.Input]
 	// epoch is that of the replica's last report.
 	epoch int64
+	// storeStatus is the last one that the replica was given.
+	storeStatus replica.StoreStatus
 	// connections are those that the replica was given, and must be closed if it fails.
 	connections map[replica.ConnectionID]bool
 }
@@ -111,7 +113,7 @@ func (d *roomDriver) stepUntilStopped(machine *replica.Replica) error {
 		}
 		d.node.heartbeats.SendIfDue()
 		probe.Begin()
-		effects := machine.Step(time.Now(), d.takeInputs()...)
+		effects := machine.Step(time.Now(), d.prependStoreStatus(d.takeInputs())...)
 		if effects.Table != nil {
 			d.media.Update(*effects.Table)
 		}
@@ -148,6 +150,16 @@ func (d *roomDriver) takeInputs() []replica.Input {
 		}
 	}
 	return inputs
+}
+
+// prependStoreStatus adds the store's status to inputs if it has changed.
+func (d *roomDriver) prependStoreStatus(inputs []replica.Input) []replica.Input {
+	status := replica.StoreStatus{IsFinalized: d.node.store.IsFinalized()}
+	if status == d.storeStatus {
+		return inputs
+	}
+	d.storeStatus = status
+	return slices.Insert(inputs, 0, replica.Input(status))
 }
 
 func (d *roomDriver) executeEffects(effects replica.Effects) {

@@ -67,6 +67,8 @@ type Store struct {
 	hasSeenLoss bool
 	// followsLoss tells that lossKey has the generation.
 	followsLoss atomic.Bool
+	// isFinalized tells that identityKey has been read with finalizedFormat.
+	isFinalized atomic.Bool
 	// renewals has the knownRevision of each incarnation's last renewal.
 	renewals sync.Map
 

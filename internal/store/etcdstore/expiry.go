@@ -34,16 +34,16 @@ func (s *Store) ReleaseRoom(ctx context.Context, release store.Release) error {
 
 // buildSnapshotMerge returns the operations that move a snapshot into the last batch, because each key
 // of a released room slows every compaction. result has read the identity, that batch and the snapshot.
-// There are none before finalization, or if the snapshot belongs to an earlier batch.
+// There are none in a store of baseFormat, or if the snapshot belongs to an earlier batch.
 func buildSnapshotMerge(keys roomKeys, result outcome) ([]clientv3.Op, error) {
 	var identity recordpb.Identity
 	var batch recordpb.Batch
 	var snapshot recordpb.Snapshot
 	err := errors.Join(decodeOptionalRecord(result, 0, &identity), decodeOptionalRecord(result, 1, &batch), decodeOptionalRecord(result, 2, &snapshot))
-	if err != nil || identity.Format < finalizedFormat || snapshot.Index == 0 || snapshot.Index != batch.Index {
+	if err != nil || identity.Format < mergedSnapshotFormat || snapshot.Index == 0 || snapshot.Index != batch.Index {
 		return nil, err
 	}
-	batch.Format, batch.Snapshot = finalizedFormat, snapshot.Data
+	batch.Format, batch.Snapshot = mergedSnapshotFormat, snapshot.Data
 	batchKey := keys.formatBatchKey(batch.Index)
 	merged, err := encodeRecord(batchKey, &batch)
 	return []clientv3.Op{clientv3.OpPut(batchKey, merged), clientv3.OpDelete(keys.snapshot)}, err

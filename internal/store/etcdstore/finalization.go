@@ -17,6 +17,17 @@ type upgradeRecords struct {
 	revision int64
 }
 
+// IsFinalized implements store.Store.
+func (s *Store) IsFinalized() bool {
+	return s.isFinalized.Load()
+}
+
+func (s *Store) recordFormat(identity *recordpb.Identity) {
+	if identity.Format == finalizedFormat {
+		s.isFinalized.Store(true)
+	}
+}
+
 // ReadUpgrade implements store.Store.
 func (s *Store) ReadUpgrade(ctx context.Context) (store.Upgrade, error) {
 	records, err := s.readUpgradeRecords(ctx)
@@ -24,7 +35,7 @@ func (s *Store) ReadUpgrade(ctx context.Context) (store.Upgrade, error) {
 }
 
 // FinalizeUpgrade implements store.Store. It raises the format of the identity, after which a node of the
-// previous release can neither write nor start.
+// previous release cannot start. Store members need no check, because they do not interpret records.
 func (s *Store) FinalizeUpgrade(ctx context.Context) (store.Upgrade, error) {
 	identity, err := encodeRecord(identityKey, &recordpb.Identity{Format: finalizedFormat, StoreId: s.id})
 	if err != nil {

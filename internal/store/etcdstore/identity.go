@@ -73,6 +73,7 @@ func (s *Store) advanceAdoption(ctx context.Context, lost Generation) (isAdopted
 		return false, err
 	}
 	s.id, s.generation, s.instanceOffset = identity.StoreId, majority.generation, generation.InstanceOffset
+	s.recordFormat(&identity)
 	s.recordRevision(majority.revision)
 	return true, nil
 }

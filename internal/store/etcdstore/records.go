@@ -17,14 +17,16 @@ import (
 )
 
 const (
-	// baseFormat is the format that the previous release reads too.
+	// baseFormat is the format that every release reads.
 	baseFormat = 1
-	// finalizedFormat adds Batch.snapshot. It is written only in a store whose identity has this format.
-	finalizedFormat = 2
+	// mergedSnapshotFormat adds Batch.snapshot. It is the highest format that the previous release reads.
+	mergedSnapshotFormat = 2
+	// finalizedFormat adds room data that the previous release would erase or refuse. A format above baseFormat
+	// is written only in a store whose identity has at least that format.
+	finalizedFormat = 3
 )
 
-// A record starts with a checksum, which the previous release ignores. That release's records have none, and
-// start with the tag of field 1.
+// A record starts with a checksum. The records of the earliest releases have none, and start with the tag of field 1.
 const formatTag = 1<<3 | byte(protowire.VarintType)
 
 type versionedRecord interface {

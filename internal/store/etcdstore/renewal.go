@@ -9,6 +9,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/internal/store/etcdstore/recordpb"
 )
 
 // RenewLease implements store.Store. It also detects a rollback that the writes of other nodes have hidden from the
@@ -27,6 +28,11 @@ func (s *Store) RenewLease(ctx context.Context, incarnation string) (int64, erro
 		conditions: []clientv3.Cmp{requireRevision(counterKey, "<", last.revision)},
 		onFailure:  []clientv3.Op{isLeaseRolledBack.toOperation()},
 	}
+	operations := []clientv3.Op{isCounterRolledBack.toOperation(), clientv3.OpGet(lossKey)}
+	readsFormat := !s.IsFinalized()
+	if readsFormat {
+		operations = append(operations, clientv3.OpGet(identityKey))
+	}
 	renewal, err := executeAndDecode(ctx, s, requestTimeout, func(result outcome) (renewal knownRevision, _ error) {
 		if check := result.getNested(0); check.succeeded || check.getNested(0).succeeded {
 			return renewal, fmt.Errorf("%w: the renewal of key %q at %d is missing", errRevisionFell, key, last.revision)
@@ -34,8 +40,12 @@ func (s *Store) RenewLease(ctx context.Context, incarnation string) (int64, erro
 		if result.getValue(1) == string(s.generation) {
 			s.followsLoss.Store(true)
 		}
+		// A damaged identity must not fail the renewal.
+		if identity := new(recordpb.Identity); readsFormat && decodeOptionalRecord(result, 2, identity) == nil {
+			s.recordFormat(identity)
+		}
 		return knownRevision{revision: result.revision, recordedAt: time.Now()}, nil
-	}, isCounterRolledBack.toOperation(), clientv3.OpGet(lossKey))
+	}, operations...)
 	switch {
 	case err == nil:
 		s.renewals.Store(incarnation, renewal)

@@ -232,7 +232,12 @@ func (s *Store) ListRooms(context.Context) ([]string, error) {
 	return slices.Sorted(maps.Keys(s.rooms)), nil
 }
 
-// ReadUpgrade implements store.Store. A store in memory is always new.
+// IsFinalized implements store.Store. A store in memory is always new.
+func (*Store) IsFinalized() bool {
+	return true
+}
+
+// ReadUpgrade implements store.Store.
 func (*Store) ReadUpgrade(context.Context) (store.Upgrade, error) {
 	return store.Upgrade{Finalized: true}, nil
 }
