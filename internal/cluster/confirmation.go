@@ -124,7 +124,7 @@ func (a *Agent) advanceConfirmation(running *runningRoom) (names []string) {
 	if running.confirmation.isComplete {
 		return nil
 	}
-	uninformed := filterNodes(append(a.directory.listKnownNodes(), a.directory.listDeletedNodes(a.uptime)...), func(node *nodeEntry) bool {
+	uninformed := filterNodes(a.directory.listKnownNodes(), func(node *nodeEntry) bool {
 		return !a.isSelf(node) && !running.confirmation.informed[node.Incarnation]
 	})
 	if running.confirmation.advance(a.uptime, uninformed); running.confirmation.isComplete {

@@ -15,8 +15,6 @@ type directory struct {
 	nodes    map[string]*nodeEntry // by incarnation
 	// swept has the nodes that are no longer registered but may still run. Their firstSeenAt is that of the sweep.
 	swept map[string]*nodeEntry
-	// deleted has the nodes whose records a sweep of the previous release may have deleted, as of their firstSeenAt.
-	deleted []*nodeEntry
 	// sweepRevision is the highest SweepRevision that the watch has delivered.
 	sweepRevision int64
 	// quorum is half of the nodes' addresses, rounded up.

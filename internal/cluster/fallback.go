@@ -126,7 +126,7 @@ func (a *Agent) sendStatus(running *runningRoom) {
 	}
 	if running.size.HasClientWithoutMedia {
 		for _, node := range slices.SortedFunc(slices.Values(a.peers), orderByHash(running.id.Name)) {
-			if !slices.Contains(status.FallbackURLs, node.URL) && !a.runsPreviousRelease(node) {
+			if !slices.Contains(status.FallbackURLs, node.URL) {
 				status.OtherNodes = append(status.OtherNodes, node.Node)
 			}
 		}

@@ -106,7 +106,7 @@ func (a *Agent) getFeedTarget(node store.Node) *feedTarget {
 	return a.feedTargets[node.Incarnation]
 }
 
-// acceptsFeeds reports whether node is not known to fail them, as a node of the previous release does.
+// acceptsFeeds reports whether node is not known to fail them.
 func (a *Agent) acceptsFeeds(node *nodeEntry) bool {
 	target := a.feedTargets[node.Incarnation]
 	return target == nil || !target.hasFailed

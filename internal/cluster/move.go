@@ -62,9 +62,6 @@ func (a *Agent) handleMoveRoom(request MoveRoom) {
 		var target *nodeEntry
 		if target, result.Err = a.findMoveTarget(request.TargetName); result.Err == nil {
 			a.startMove(running, target.Node, store.ClaimHandover).request = &request
-			if a.runsPreviousRelease(target) {
-				a.emit(SendToRoom{Room: request.Room, Input: replica.PrepareHandover{Target: target.Node}})
-			}
 			return
 		}
 		if excessCount := max(len(running.refusedMoveIDs)+1-maxRefusedMoves, 0); request.ReceiptID != "" {
@@ -83,8 +80,7 @@ func (a *Agent) findMoveTarget(name string) (*nodeEntry, error) {
 		return nil, fmt.Errorf("%w: node %q is unknown, draining or not renewing its lease", ErrNoTarget, name)
 	}
 	if nodes := filterNodes(a.peers, hasSpareCapacity); len(nodes) > 0 {
-		isUpgraded := func(node *nodeEntry) bool { return !a.runsPreviousRelease(node) }
-		return slices.MinFunc(preferNodes(nodes, isUpgraded), compareUtilization), nil
+		return slices.MinFunc(nodes, compareUtilization), nil
 	}
 	return nil, fmt.Errorf("%w: no other node has spare capacity", ErrNoTarget)
 }

@@ -146,12 +146,12 @@ func TestNodeAtAReusedURLCountsAsStoppedOnlyOnTheSameMachine(t *testing.T) {
 		previous    socketid.ID
 		isConfirmed bool
 	}{
-		"restart":          {own, true},
-		"reboot":           {socketid.ID{Machine: "machine", Boot: "other", Address: "address"}, true},
-		"previous release": {socketid.ID{}, true},
-		"other machine":    {socketid.ID{Machine: "other", Boot: "other", Address: "address"}, false},
-		"other namespace":  {socketid.ID{Machine: "machine", Boot: "boot", Address: "other"}, false},
-		"unnamed machine":  {socketid.ID{Boot: "other", Address: "address"}, false},
+		"restart":         {own, true},
+		"reboot":          {socketid.ID{Machine: "machine", Boot: "other", Address: "address"}, true},
+		"outside Linux":   {socketid.ID{}, true},
+		"other machine":   {socketid.ID{Machine: "other", Boot: "other", Address: "address"}, false},
+		"other namespace": {socketid.ID{Machine: "machine", Boot: "boot", Address: "other"}, false},
+		"unnamed machine": {socketid.ID{Boot: "other", Address: "address"}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, previous := newFixture(t), localNode
@@ -206,31 +206,6 @@ func TestSlowStandbyDelaysNoModerationThatItsFirstFeedIncludes(t *testing.T) {
 	f.advanceTime(time.Second)
 	require.Equal(t, []cluster.SendConfirmation{{}}, filterEffects[cluster.SendConfirmation](f))
 	require.Len(t, filterEffects[cluster.RoomClaimed](f), 1)
-}
-
-func TestNodesThatThePreviousReleaseHasSweptPreventAConfirmation(t *testing.T) {
-	// Nodes whose leases are new have deleted their own records at exit.
-	for leaseAge, expected := range map[time.Duration][]string{0: nil, 5 * time.Second: {peerB.Name, peerC.Name}} {
-		peers := []store.Node{peerA, peerB, peerC}
-		f := newFixture(t, peers...)
-		f.setReachablePeers(peers, 1)
-		f.renewingPeers = peers[:1]
-		f.advanceTime(leaseAge)
-		for _, deleted := range peers[1:] {
-			f.putNode(store.NodeRecord{Node: deleted, Quorum: 2, PeerSocket: socketid.ID{Boot: deleted.Name}})
-			require.NoError(t, f.store.RemoveNode(t.Context(), store.Lapse{Incarnation: deleted.Incarnation, Revision: math.MaxInt64}))
-		}
-		nodes, _ := f.confirmRoom(f.createRooms(1)[0], time.Minute)
-		require.Equal(t, expected, nodes)
-	}
-}
-
-func TestMoveToThePreviousReleaseWaitsForNoLink(t *testing.T) {
-	f := newFixture(t, peerA)
-	f.restartAgent(socketid.ID{Boot: "boot"})
-	f.stepAgent(cluster.MoveRoom{Room: f.createRooms(1)[0].Name, TargetName: peerA.Name})
-	requests := filterRoomInputs[replica.PrepareHandover](f)
-	require.Equal(t, replica.PrepareHandover{Target: peerA}, requests[len(requests)-1])
 }
 
 func TestDrainedNodeSweepsOnlyIfEveryRunningNodeIsDrained(t *testing.T) {

@@ -130,7 +130,6 @@ func (a *Agent) removeRunning(running *runningRoom) {
 func (a *Agent) handleWatchResult(update store.Update) {
 	a.recordRelocations(update)
 	a.recordCancellations(update)
-	a.rememberDeletedNodes(update)
 	if a.directory.applyUpdate(a.uptime, update) {
 		a.handleNodesChange()
 	}

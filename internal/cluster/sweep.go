@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/platform/socketid"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -73,10 +74,10 @@ func (a *Agent) sweepLapsedNodes() {
 	}
 }
 
-// isSuccessorOf reports whether this node could not run unless lapsed had exited. A record of the previous release
-// has no PeerSocket, so only its URL is compared.
+// isSuccessorOf reports whether this node could not run unless lapsed had exited. Outside Linux a record has no
+// PeerSocket, so only its URL is compared.
 func (a *Agent) isSuccessorOf(lapsed *nodeEntry) bool {
-	return lapsed.URL == a.self.URL && (!lapsed.hasPeerSocket() || a.config.PeerSocket.Excludes(lapsed.PeerSocket))
+	return lapsed.URL == a.self.URL && (lapsed.PeerSocket == socketid.ID{} || a.config.PeerSocket.Excludes(lapsed.PeerSocket))
 }
 
 // advanceRemoval reports whether no permit, its own included, can rest on a vote of swept any longer.
@@ -89,10 +90,8 @@ func (a *Agent) advanceRemoval(swept *nodeEntry) bool {
 	return a.uptime >= swept.removableAt
 }
 
-// isSweeperOf reports whether this node sweeps key, a room's name or an incarnation. If the first node by hash is stalling,
-// its renewals may never be stable enough to judge a lease, so the first other one sweeps too. The stalling node
-// keeps its share, because the previous release leaves it to that node.
+// isSweeperOf reports whether this node sweeps key, a room's name or an incarnation. A stalling node leaves its share
+// to the others, because leases age slowly on its clock.
 func (a *Agent) isSweeperOf(key string) bool {
-	nodes, order := a.listActiveNodes(), orderByHash(key)
-	return !a.drain.active && (a.isSelf(slices.MinFunc(nodes, order)) || a.isSelf(slices.MinFunc(preferNodes(nodes, isNotStalling), order)))
+	return !a.drain.active && a.isSelf(slices.MinFunc(preferNodes(a.listActiveNodes(), isNotStalling), orderByHash(key)))
 }

@@ -30,12 +30,3 @@ func TestShareOfAStallingPeerIsSwept(t *testing.T) {
 	require.Len(t, filterEffects[cluster.RoomClaimed](f), orphanCount)
 	require.NotEmpty(t, filterEffects[cluster.SweepNode](f))
 }
-
-func TestStallingNodeKeepsItsShareOfTheSweep(t *testing.T) {
-	f := newFixture(t, peerA, peerB)
-	f.stepAgent(cluster.WorkStuck{})
-	f.createOrphans(peerB)
-	f.advanceTime(8 * time.Second)
-	require.NotEmpty(t, filterEffects[cluster.RoomClaimed](f))
-	require.Less(t, len(filterEffects[cluster.RoomClaimed](f)), orphanCount)
-}

@@ -135,16 +135,13 @@ func (a *Agent) decideTakeover(entry ownerEntry, waiting waitingClient) *store.C
 	return a.buildClaim(previous, store.ClaimUnreachable, nil)
 }
 
-// mayHaveOtherStandby reports whether another running node may be the standby of the room in entry. A join, and an
-// SDK of the previous release, name none.
+// mayHaveOtherStandby reports whether another running node may be the standby of the room in entry. A join names none.
 func (a *Agent) mayHaveOtherStandby(entry ownerEntry, waiting waitingClient) bool {
 	owner := a.directory.nodes[entry.Owner.Incarnation]
-	if a.isStandby(entry.Room) || owner == nil || a.runsPreviousRelease(owner) || a.hasStandbyFailed(waiting.standbyURL) {
+	if a.isStandby(entry.Room) || owner == nil || a.hasStandbyFailed(waiting.standbyURL) {
 		return false
 	}
-	return slices.ContainsFunc(a.peers, func(node *nodeEntry) bool {
-		return node.URL != owner.URL && !node.isSuspected && !a.runsPreviousRelease(node)
-	})
+	return slices.ContainsFunc(a.peers, func(node *nodeEntry) bool { return node.URL != owner.URL && !node.isSuspected })
 }
 
 // hasStandbyHadHeadStart does not depend on stable renewals alone, which a store that stalls every second never allows.
@@ -214,12 +211,6 @@ func (a *Agent) investigateSuspects() {
 }
 
 func (a *Agent) handleProbe(probe Probe) {
-	// The previous release does not report that it lacks the store too. It claims a room by itself only if this
-	// node's lease lapses, so after degradedOwnerTimeout its report has to count.
-	isRecentlyDegraded := a.degraded && a.uptime-a.degradedChangedAt < degradedOwnerTimeout
-	if sender := a.directory.nodes[probe.Sender.Incarnation]; isRecentlyDegraded && sender != nil && a.runsPreviousRelease(sender) {
-		probe.Draining = true
-	}
 	a.reportEndedSessions(probe)
 	for _, waiting := range probe.Waiting {
 		if running := a.running[waiting.Room]; running != nil {

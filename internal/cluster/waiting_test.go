@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
-	"github.com/wovenleaf/rsfu/internal/platform/socketid"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -135,31 +134,4 @@ func TestMediaOnlySessionIsReportedToItsOwner(t *testing.T) {
 	f.stepAgent(report...)
 	f.advanceTime(1500 * time.Millisecond)
 	requireRecordReachesOwner(t, f.getPublishedRecord())
-}
-
-// canReporterClaim returns whether an owner that has been without the store for outage lets a node with senderSocket claim.
-func canReporterClaim(t *testing.T, senderSocket socketid.ID, outage time.Duration) bool {
-	f := newFixture(t, peerA)
-	f.restartAgent(socketid.ID{Boot: localNode.Name})
-	f.putNode(store.NodeRecord{Node: peerA, PeerSocket: senderSocket})
-	f.advanceTime(3 * time.Second)
-	f.sendJoin(roomName, localNode.Name)
-	f.renewalsFail = true
-	f.advanceTime(outage)
-	f.stepAgent(cluster.Probe{Sender: peerA, Waiting: waitingRooms})
-	reports := filterRoomInputs[replica.Waiting](f)
-	require.Len(t, reports, 1)
-	require.Equal(t, replica.Waiting{Node: peerA, Draining: reports[0].Draining, Sessions: waitingRooms[0].Sessions}, reports[0])
-	return !reports[0].Draining
-}
-
-func TestOwnerWithoutTheStoreRequestsNoClaimFromThePreviousRelease(t *testing.T) {
-	require.False(t, canReporterClaim(t, socketid.ID{}, 3*time.Second))
-	require.True(t, canReporterClaim(t, socketid.ID{}, 0))
-	require.True(t, canReporterClaim(t, socketid.ID{Boot: peerA.Name}, 3*time.Second), "an upgraded node marks its own report")
-}
-
-// The owner cannot tell this from its own store replies being late, in which case the room must move.
-func TestKnownIssueLongStoreOutageMovesARoomToThePreviousRelease(t *testing.T) {
-	require.True(t, canReporterClaim(t, socketid.ID{}, 12*time.Second))
 }
