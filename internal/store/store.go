@@ -73,9 +73,15 @@ type Store interface {
 	PutNode(ctx context.Context, record NodeRecord) error
 	// SweepNode marks the record of an incarnation as swept if lapse holds, and otherwise does nothing.
 	SweepNode(ctx context.Context, lapse Lapse) error
-	// RemoveNode deletes the record and the lease of an incarnation if lapse holds, and otherwise
+	// RemoveNode deletes the record, the lease and the unread reports of an incarnation if lapse holds, and otherwise
 	// does nothing.
 	RemoveNode(ctx context.Context, lapse Lapse) error
+
+	// PutReports writes reports, which are indexed by the incarnation of their recipient, under keys that no node watches.
+	// Each replaces the unread one from sender. A recipient without a node record gets none.
+	PutReports(ctx context.Context, sender string, reports map[string][]byte) error
+	// TakeReports returns and deletes the oldest MaxReportCount reports for recipient. If it fails, some may be deleted.
+	TakeReports(ctx context.Context, recipient string) ([][]byte, error)
 
 	// IsFinalized returns Upgrade.Finalized as of the last RenewLease or later, without a request. It never returns to false.
 	IsFinalized() bool
@@ -89,6 +95,9 @@ type Store interface {
 	// and returns only ctx.Err() or ErrStoreLost.
 	Watch(ctx context.Context, handle func(Update)) error
 }
+
+// MaxReportCount keeps a transaction with reports below etcd's limit of 128 operations.
+const MaxReportCount = 100
 
 // MaxReceiptCount is the number of newer receipts at which one may be deleted.
 const MaxReceiptCount = 2000
@@ -145,8 +154,10 @@ type NodeRecord struct {
 	// Quorum is how many nodes, itself included, the node must reach to forward media without the store.
 	// A node that publishes 0 forwards unconditionally.
 	Quorum int64
-	// WaitingSessions reports clients that have reached the node to owners that it cannot call. It is opaque here.
+	// WaitingSessions has the node's canceled joins, and its reports for nodes without ReadsReports. It is opaque here.
 	WaitingSessions string
+	// ReadsReports tells that the node calls TakeReports. The previous release does not.
+	ReadsReports bool
 	// Swept tells that the node's lease has lapsed and it is no longer registered. The record remains because the
 	// node may be isolated and still forward. It has Draining, so that the previous release gives it no room,
 	// and no Capacity, so that a drained node of that release sees a difference and writes its record again.

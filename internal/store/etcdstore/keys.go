@@ -23,6 +23,7 @@ const (
 	logPrefix      = "rsfu/logs/"
 	versionPrefix  = "rsfu/versions/"
 	expiryPrefix   = "rsfu/expiries/"
+	reportPrefix   = "rsfu/reports/"
 	receiptPrefix  = "rsfu/receipts/"
 	deletionPrefix = "rsfu/deletions/"
 )

@@ -32,7 +32,8 @@ func (s *Store) PutNode(ctx context.Context, record store.NodeRecord) error {
 		Version: record.Version, Draining: record.Draining, Load: record.Load, Capacity: record.Capacity, Overloaded: record.Overloaded,
 		Quorum: record.Quorum, WaitingSessions: record.WaitingSessions, Host: record.Host, Zone: record.Zone, Stalling: record.Stalling,
 		KnownSweepRevision: record.KnownSweepRevision, DrainingRoomCount: record.DrainingRoomCount, HasFormerNodes: record.HasFormerNodes,
-		MachineId: record.PeerSocket.Machine, BootId: record.PeerSocket.Boot, SocketAddress: record.PeerSocket.Address, SocketLock: record.PeerSocket.Lock,
+		ReadsReports: record.ReadsReports,
+		MachineId:    record.PeerSocket.Machine, BootId: record.PeerSocket.Boot, SocketAddress: record.PeerSocket.Address, SocketLock: record.PeerSocket.Lock,
 	})
 	if err != nil {
 		return err
@@ -83,6 +84,7 @@ func (s *Store) RemoveNode(ctx context.Context, lapse store.Lapse) error {
 		onSuccess: []clientv3.Op{
 			clientv3.OpDelete(nodePrefix + lapse.Incarnation),
 			clientv3.OpDelete(leasePrefix + lapse.Incarnation),
+			clientv3.OpDelete(formatReportPrefix(lapse.Incarnation), clientv3.WithPrefix()),
 		},
 	})
 	return err

@@ -127,6 +127,7 @@ func decodeNodeRecord(entry *mvccpb.KeyValue) (store.NodeRecord, error) {
 		Zone:            record.Zone,
 		Quorum:          record.Quorum,
 		WaitingSessions: record.WaitingSessions,
+		ReadsReports:    record.ReadsReports,
 		Swept:           record.Swept,
 
 		KnownSweepRevision: record.KnownSweepRevision,

@@ -22,6 +22,8 @@ type Store struct {
 	released map[string]*room
 	leases   map[string]int64
 	receipts map[string]string
+	// reports is in the order of their writes.
+	reports []report
 	// nodes is in the order of each record's last write.
 	nodes []store.NodeRecord
 	// history has every change of an owner or node record, in revision order.
@@ -305,6 +307,7 @@ func (s *Store) RemoveNode(_ context.Context, lapse store.Lapse) error {
 	}
 	_, hadLease := s.leases[lapse.Incarnation]
 	delete(s.leases, lapse.Incarnation)
+	s.reports = slices.DeleteFunc(s.reports, func(stored report) bool { return stored.recipient == lapse.Incarnation })
 	hadRecord := s.deleteNodeRecord(lapse.Incarnation)
 	if hadLease || hadRecord {
 		s.revision++

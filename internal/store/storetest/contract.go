@@ -38,6 +38,8 @@ func RunContract(t *testing.T, s store.Store) {
 		{"room names are independent", testRoomNamesAreIndependent},
 		{"node removal", testNodeRemoval},
 		{"node sweep", testNodeSweep},
+		{"reports", testReports},
+		{"report count limit", testReportCountLimit},
 		{"watch", testWatch},
 		{"watch cancellation", testWatchCancellation},
 	} {
@@ -239,6 +241,7 @@ func testNodeSweep(t *testing.T, s store.Store) {
 	require.NotContains(t, StartObserver(t, s).GetRecords().Nodes, t.Name())
 
 	record := store.NodeRecord{Node: NewNode(t.Name()), Quorum: 2, WaitingSessions: "[]", Capacity: 5, KnownSweepRevision: 3, DrainingRoomCount: 4, HasFormerNodes: true}
+	record.ReadsReports = true
 	record.PeerSocket.Machine, record.PeerSocket.Boot, record.PeerSocket.Address, record.PeerSocket.Lock = "machine", "boot", "address", "lock"
 	require.NoError(t, s.PutNode(t.Context(), record))
 	revision := renewLease(t, s, t.Name())

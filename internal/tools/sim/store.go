@@ -143,6 +143,14 @@ func (timeoutStore) RenewLease(context.Context, string) (int64, error) {
 	return 0, errStoreTimeout
 }
 
+func (timeoutStore) PutReports(context.Context, string, map[string][]byte) error {
+	return errStoreTimeout
+}
+
+func (timeoutStore) TakeReports(context.Context, string) ([][]byte, error) {
+	return nil, errStoreTimeout
+}
+
 func (timeoutStore) ListLeases(context.Context) (map[string]int64, error) {
 	return nil, errStoreTimeout
 }

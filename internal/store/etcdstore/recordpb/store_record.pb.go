@@ -304,6 +304,7 @@ type Node struct {
 	SocketLock        string `protobuf:"bytes,21,opt,name=socket_lock,json=socketLock,proto3" json:"socket_lock,omitempty"`
 	DrainingRoomCount int64  `protobuf:"varint,20,opt,name=draining_room_count,json=drainingRoomCount,proto3" json:"draining_room_count,omitempty"`
 	HasFormerNodes    bool   `protobuf:"varint,22,opt,name=has_former_nodes,json=hasFormerNodes,proto3" json:"has_former_nodes,omitempty"`
+	ReadsReports      bool   `protobuf:"varint,30,opt,name=reads_reports,json=readsReports,proto3" json:"reads_reports,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -485,6 +486,65 @@ func (x *Node) GetHasFormerNodes() bool {
 	return false
 }
 
+func (x *Node) GetReadsReports() bool {
+	if x != nil {
+		return x.ReadsReports
+	}
+	return false
+}
+
+type Report struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Report) Reset() {
+	*x = Report{}
+	mi := &file_store_record_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Report) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Report) ProtoMessage() {}
+
+func (x *Report) ProtoReflect() protoreflect.Message {
+	mi := &file_store_record_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Report.ProtoReflect.Descriptor instead.
+func (*Report) Descriptor() ([]byte, []int) {
+	return file_store_record_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Report) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *Report) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type Batch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
@@ -499,7 +559,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_store_record_proto_msgTypes[5]
+	mi := &file_store_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +571,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_store_record_proto_msgTypes[5]
+	mi := &file_store_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +584,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_store_record_proto_rawDescGZIP(), []int{5}
+	return file_store_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Batch) GetFormat() uint32 {
@@ -573,7 +633,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_store_record_proto_msgTypes[6]
+	mi := &file_store_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +645,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_store_record_proto_msgTypes[6]
+	mi := &file_store_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +658,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_store_record_proto_rawDescGZIP(), []int{6}
+	return file_store_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Snapshot) GetFormat() uint32 {
@@ -645,7 +705,7 @@ const file_store_record_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\vincarnation\x18\x02 \x01(\v2\x17.rsfu.store.IncarnationR\vincarnation\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x17\n" +
-	"\acall_id\x18\x04 \x01(\tR\x06callId\"\xa7\x05\n" +
+	"\acall_id\x18\x04 \x01(\tR\x06callId\"\xcc\x05\n" +
 	"\x04Node\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\vincarnation\x18\x02 \x01(\v2\x17.rsfu.store.IncarnationR\vincarnation\x12\x18\n" +
@@ -673,7 +733,11 @@ const file_store_record_proto_rawDesc = "" +
 	"\vsocket_lock\x18\x15 \x01(\tR\n" +
 	"socketLock\x12.\n" +
 	"\x13draining_room_count\x18\x14 \x01(\x03R\x11drainingRoomCount\x12(\n" +
-	"\x10has_former_nodes\x18\x16 \x01(\bR\x0ehasFormerNodes\"{\n" +
+	"\x10has_former_nodes\x18\x16 \x01(\bR\x0ehasFormerNodes\x12#\n" +
+	"\rreads_reports\x18\x1e \x01(\bR\freadsReports\"4\n" +
+	"\x06Report\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"{\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
@@ -697,15 +761,16 @@ func file_store_record_proto_rawDescGZIP() []byte {
 	return file_store_record_proto_rawDescData
 }
 
-var file_store_record_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_store_record_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_store_record_proto_goTypes = []any{
 	(*Identity)(nil),    // 0: rsfu.store.Identity
 	(*Generation)(nil),  // 1: rsfu.store.Generation
 	(*Incarnation)(nil), // 2: rsfu.store.Incarnation
 	(*Owner)(nil),       // 3: rsfu.store.Owner
 	(*Node)(nil),        // 4: rsfu.store.Node
-	(*Batch)(nil),       // 5: rsfu.store.Batch
-	(*Snapshot)(nil),    // 6: rsfu.store.Snapshot
+	(*Report)(nil),      // 5: rsfu.store.Report
+	(*Batch)(nil),       // 6: rsfu.store.Batch
+	(*Snapshot)(nil),    // 7: rsfu.store.Snapshot
 }
 var file_store_record_proto_depIdxs = []int32{
 	2, // 0: rsfu.store.Owner.incarnation:type_name -> rsfu.store.Incarnation
@@ -728,7 +793,7 @@ func file_store_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_record_proto_rawDesc), len(file_store_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
