@@ -86,6 +86,9 @@ func (r *router) receiveSTUN(d *datagram) error {
 	if update.Accepted {
 		p.checks.recordCheck(r.now)
 		p.session.UsesParity = check.UsesParity
+		if !p.session.HasKeys() {
+			p.session.UsesPacketIDs = check.UsesPacketIDs
+		}
 		r.engine.index.addAddress(d.source, p)
 		if d.source.tcp != nil {
 			d.source.tcp.isPending.Store(false)

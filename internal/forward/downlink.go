@@ -142,6 +142,9 @@ func (d *downlink) retransmitPacket(sequenceNumber uint16, isSpeculative bool) {
 	}
 }
 
+// queueCachedPacket drops a copy that the subscriber could not tell from its original.
 func (d *downlink) queueCachedPacket(packet rtpstream.Packet) {
-	d.peer.queueRTP(&d.Sender, d.peer.router.worker.retainPacket(packet))
+	if !packet.ID.IsCopy() || d.peer.session.UsesPacketIDs {
+		d.peer.queueRTP(&d.Sender, d.peer.router.worker.retainPacket(packet))
+	}
 }

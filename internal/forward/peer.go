@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/hedge"
 	"github.com/wovenleaf/rsfu/internal/rtc/layers"
 	"github.com/wovenleaf/rsfu/internal/rtc/pacing"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
@@ -52,6 +53,8 @@ type peer struct {
 	audioBudget, videoBudget rtpstream.BitrateBudget
 
 	announcement announcement
+	// hedgeWindow is opened by the client's silence reports.
+	hedgeWindow hedge.Window
 
 	path   transport.Path[clientAddress]
 	checks checkHistory

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/congestion"
+	"github.com/wovenleaf/rsfu/internal/rtc/hedge"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 )
 
@@ -41,6 +42,9 @@ type router struct {
 	// isPermitted is true if the current batch may forward, in the period that began at permitStart.
 	isPermitted bool
 	permitStart time.Time
+	// hedgeWindow is opened by the owner's late heartbeats. hasSilenceReports is true if a peer's window may be open.
+	hedgeWindow       hedge.Window
+	hasSilenceReports bool
 
 	// worker runs the current batch, which started at now.
 	worker *worker
@@ -75,6 +79,7 @@ func (r *router) processBatch(w *worker, now time.Time, batch *inputBatch) {
 			}
 		}
 		r.updateLayerDemand()
+		r.closeSilenceReports()
 	}
 	r.receiveDatagrams(batch.datagrams)
 	r.advanceReplays()

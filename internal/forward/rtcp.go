@@ -23,6 +23,7 @@ func (p *peer) receiveRTCP(datagram *datagram) error {
 	p.receiveReports(feedback)
 	if p.isActive {
 		p.serveRequests(feedback)
+		p.receiveSilenceReport(feedback.Silence)
 	}
 	return nil
 }

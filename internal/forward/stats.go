@@ -15,6 +15,8 @@ type Stats struct {
 	PacketsOut uint64 `json:"packets_out"`
 	// Retransmissions counts the packets sent in response to subscribers' NACKs.
 	Retransmissions uint64 `json:"retransmissions"`
+	// HedgedPackets counts the copies of audio packets that were forwarded in place of another node.
+	HedgedPackets uint64 `json:"hedged_packets"`
 	// NACKs and KeyframeRequests count the messages sent to publishers.
 	NACKs             uint64 `json:"nacks"`
 	KeyframeRequests  uint64 `json:"keyframe_requests"`
@@ -60,6 +62,7 @@ const (
 	packetsIn
 	packetsOut
 	retransmissions
+	hedgedPackets
 	nacks
 	keyframeRequests
 	handshakes
@@ -93,6 +96,7 @@ func (e *Engine) Stats() Stats {
 		packetsIn:            &stats.PacketsIn,
 		packetsOut:           &stats.PacketsOut,
 		retransmissions:      &stats.Retransmissions,
+		hedgedPackets:        &stats.HedgedPackets,
 		nacks:                &stats.NACKs,
 		keyframeRequests:     &stats.KeyframeRequests,
 		handshakes:           &stats.Handshakes,

@@ -34,6 +34,8 @@ type uplink struct {
 	tailProbes map[*downlink]rtpstream.TailProbe
 	// isQueued is true while the uplink is in router.feedbackQueue.
 	isQueued bool
+	// isCopying is true if the newest packet is a copy; see hedge.go.
+	isCopying bool
 	// retentionExtendedUntil is zero until the first extendRetention.
 	retentionExtendedUntil time.Time
 }
@@ -138,6 +140,11 @@ func (u *uplink) detectSpeech(header *rtp.Header) {
 }
 
 func (u *uplink) forwardPacket(packet rtpstream.Packet) {
+	if packet.ID.IsCopy() {
+		u.receiveCopy(packet)
+		return
+	}
+	u.endCopying(packet)
 	if s := u.track.simulcast; s != nil {
 		s.receivePacket(u, packet)
 	}

@@ -86,6 +86,7 @@ type peer struct {
 	// stallTimes are when the recent silences reached minStallDuration. isStalled tells that the current one has.
 	stallTimes []time.Duration
 	isStalled  bool
+	lateness   lateness
 
 	isSuspected          bool
 	suspectedAt, backoff time.Duration
@@ -139,6 +140,7 @@ func (d *Detector) Step(now time.Duration, heartbeats []Heartbeat) (events []Eve
 		if verdict, hasChanged := p.updateSuspicion(now); hasChanged {
 			events = append(events, Event{Incarnation: p.Incarnation, Verdict: verdict})
 		}
+		p.lateness.recordStep(countedStep, p.hasProgressed)
 		p.hasProgressed, p.isRefusing = false, false
 	}
 	return events

@@ -22,6 +22,7 @@ type Packet struct {
 	// Index is the SRTP packet index: the rollover counter followed by the 16-bit sequence number.
 	Index     uint64
 	Timestamp uint32
+	ID        PacketID
 	Marker    bool
 	// RandomAccess is true if a stream may start here: on any audio packet, and on the first packet of
 	// a video keyframe.

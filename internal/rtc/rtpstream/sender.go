@@ -164,7 +164,9 @@ func (s *Sender) startSegment(now time.Time, first Packet) {
 	}
 	elapsedTicks, sourceTicks := s.measurePause(now, first)
 	deviation := max(sourceTicks-elapsedTicks, elapsedTicks-sourceTicks)
-	if s.hasClockStopped(now, first) || deviation > countClockTicks(s.stream, maxDelayVariation) {
+	if first.ID.IsValid() {
+		s.timestampOffset = 0 // The publisher keeps the timeline, which must be the same through every node.
+	} else if s.hasClockStopped(now, first) || deviation > countClockTicks(s.stream, maxDelayVariation) {
 		s.timestampOffset = s.timestamp + uint32(elapsedTicks) - first.Timestamp
 	}
 }

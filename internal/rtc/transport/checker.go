@@ -43,6 +43,7 @@ func NewChecker(local, remote sdp.Endpoint, nomination uint32) *Checker {
 		stun.RawAttribute{Type: stun.AttrICEControlling, Value: binary.BigEndian.AppendUint64(nil, rand.Uint64())},
 		stun.RawAttribute{Type: stun.AttrPriority, Value: binary.BigEndian.AppendUint32(nil, checkPriority)},
 		stun.RawAttribute{Type: parityAttribute},
+		stun.RawAttribute{Type: packetIDAttribute},
 	}
 	if nomination != 0 {
 		attributes = append(attributes, stun.RawAttribute{Type: stun.AttrUseCandidate},

@@ -18,9 +18,9 @@ type transactionID = [stun.TransactionIDSize]byte
 
 // Check is an authenticated ICE connectivity check.
 type Check struct {
-	// UsesParity is the value for Session.UsesParity.
-	UsesParity bool
-	id         transactionID
+	// UsesParity and UsesPacketIDs are the values for a Session.
+	UsesParity, UsesPacketIDs bool
+	id                        transactionID
 	// datagram is valid until the Responder's next call.
 	datagram []byte
 	// isNomination is true if the check has the USE-CANDIDATE attribute.
@@ -56,12 +56,13 @@ func (r *Responder) AnswerRequest(localPassword string, source netip.AddrPort) (
 		return Check{}, nil, ErrUnauthenticated
 	}
 	check = Check{id: r.request.TransactionID, datagram: r.request.Raw, isNomination: r.request.Contains(stun.AttrUseCandidate)}
-	check.UsesParity = r.request.Contains(parityAttribute)
+	check.UsesParity, check.UsesPacketIDs = r.request.Contains(parityAttribute), r.request.Contains(packetIDAttribute)
 	if attribute, _ := r.request.Attributes.Get(nominationAttribute); len(attribute.Value) == 4 {
 		check.nomination = binary.BigEndian.Uint32(attribute.Value)
 	}
 	mappedAddress := &stun.XORMappedAddress{IP: source.Addr().AsSlice(), Port: int(source.Port())}
-	err = r.response.Build(stun.BindingSuccess, stun.NewTransactionIDSetter(check.id), mappedAddress, integrity, stun.Fingerprint)
+	err = r.response.Build(stun.BindingSuccess, stun.NewTransactionIDSetter(check.id), mappedAddress, packetIDEcho(check.UsesPacketIDs),
+		integrity, stun.Fingerprint)
 	return check, r.response.Raw, err
 }
 

@@ -37,7 +37,9 @@ type Feedback struct {
 	MaxBitrate float64
 	// Activation is the one that the server announces, or zero.
 	Activation table.Activation
-	nacks      []*rtcp.TransportLayerNack
+	// Silence is how long the client has received nothing from the active replica, or 0.
+	Silence time.Duration
+	nacks   []*rtcp.TransportLayerNack
 }
 
 // LostPackets is an iterator over the packets that NACKs request.
@@ -107,6 +109,8 @@ func (s *Session) parseMessage(now time.Time, header rtcp.Header, data []byte, f
 		s.Estimator.ReceiveFeedback(now, data)
 	case isActivation:
 		feedback.Activation = activation
+	case header.Type == rtcp.TypeApplicationDefined:
+		feedback.Silence = max(feedback.Silence, parseSilenceReport(header, data))
 	case packet != nil && packet.Unmarshal(data) != nil:
 		return ErrMalformed
 	default:

@@ -47,7 +47,8 @@ func (s *Session) EncryptRTP(now time.Time, buffer []byte, sender *rtpstream.Sen
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(packet.Index))
 	buffer = binary.BigEndian.AppendUint32(buffer, packet.Timestamp)
 	buffer = binary.BigEndian.AppendUint32(buffer, stream.SSRC)
-	if id := stream.Extensions.TransportSequence; id != 0 {
+	// A copy has no transport-wide number, because an estimate from audio alone would limit the link after an activation.
+	if id := stream.Extensions.TransportSequence; id != 0 && !packet.ID.IsCopy() {
 		number, found := s.assignTransportNumber(now, &sender.TransportNumbers, packet)
 		if !found {
 			return nil
@@ -56,6 +57,9 @@ func (s *Session) EncryptRTP(now time.Time, buffer []byte, sender *rtpstream.Sen
 		// One word with one element of two bytes, and a byte of padding (RFC 8285, section 4.2).
 		buffer = binary.BigEndian.AppendUint16(buffer, rtp.ExtensionProfileOneByte)
 		buffer = append(buffer, 0, 1, id<<4|1, byte(number>>8), byte(number), 0)
+	}
+	if packet.ID.IsValid() && s.UsesPacketIDs {
+		buffer = appendPacketID(buffer, packet.ID)
 	}
 	if packet.Shift != (rtpstream.VP8Shift{}) {
 		// Other subscribers share the payload, so its copy is rewritten and then encrypted in place.
@@ -111,6 +115,9 @@ func (s *Session) ReceiveRTP(now time.Time, datagram []byte, inbound *Inbound, p
 	plaintext.Packet = rtpstream.Packet{
 		Index: index, Timestamp: packet.Timestamp, Marker: packet.Marker, Payload: packet.Payload,
 		RandomAccess: !stream.Video || rtpstream.StartsVP8Keyframe(packet.Payload),
+	}
+	if s.UsesPacketIDs && !stream.Video {
+		plaintext.Packet.ID = ReadPacketID(packet)
 	}
 	if s.UsesParity && stream.Video {
 		inbound.retainDatagram(now, plaintext.Packet, datagram)

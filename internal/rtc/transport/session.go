@@ -33,6 +33,9 @@ type Session struct {
 
 	// UsesParity tells that the other end sends and accepts parity. The caller sets it.
 	UsesParity bool
+	// UsesPacketIDs tells that the other end understands rtpstream.PacketID. It is part of what EncryptRTP writes, so the
+	// caller must not change it once that has got a packet with an id.
+	UsesPacketIDs bool
 
 	keys          *Keys
 	senders       rtpstream.SenderRegistry

@@ -222,6 +222,7 @@ func (c *Conn) receiveSTUN(datagram []byte) {
 		time.AfterFunc(replacedSocketLifetime, closeSocket)
 	}
 	p.closeReplaced, p.silence.probeAt = nil, time.Time{}
+	c.session.UsesPacketIDs = c.session.UsesPacketIDs || p.checker.ServerUsesPacketIDs()
 	c.detectFilteredUDP(now, roundTripTime)
 	if p.extension = 0; c.isIdle() {
 		p.extension = idleExtension

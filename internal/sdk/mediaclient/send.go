@@ -58,6 +58,10 @@ func (c *Conn) RecordDroppedPacket(trackID string) {
 // SSRC, payload type and sequence number are the stream's own. It returns ErrNotSending unless c is
 // connected and trackID is negotiated, and for video from a dropped packet until the next keyframe.
 func (c *Conn) WriteRTP(trackID string, packet *rtp.Packet) error {
+	return c.writeRTP(trackID, packet, 0)
+}
+
+func (c *Conn) writeRTP(trackID string, packet *rtp.Packet, id rtpstream.PacketID) error {
 	if len(packet.Payload) > transport.MaxPayloadBytes {
 		return fmt.Errorf("the RTP payload has %d bytes, expected at most %d", len(packet.Payload), transport.MaxPayloadBytes)
 	}
@@ -69,7 +73,7 @@ func (c *Conn) WriteRTP(trackID string, packet *rtp.Packet) error {
 	}
 	// An uplink may start on any packet, so Rewrite drops none. The server waits for the keyframe.
 	source := rtpstream.Packet{
-		Index: s.nextSourceIndex, Timestamp: packet.Timestamp, Marker: packet.Marker, RandomAccess: true, Payload: packet.Payload,
+		Index: s.nextSourceIndex, Timestamp: packet.Timestamp, Marker: packet.Marker, RandomAccess: true, ID: id, Payload: packet.Payload,
 	}
 	s.nextSourceIndex++
 	c.recordMedia(now)

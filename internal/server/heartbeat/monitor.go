@@ -26,6 +26,9 @@ const (
 
 // Monitor sends and receives the heartbeats of one incarnation.
 type Monitor struct {
+	// ReportLateness, if it is set before Run, gets the results of health.Detector.PollLateness. It must not block.
+	ReportLateness func(health.Lateness)
+
 	// descriptor is not registered with Go's poller, so that a datagram wakes no thread. Run reads it once per interval.
 	descriptor int
 	// secret authenticates sent heartbeats, and any of acceptedSecrets received ones.
@@ -74,7 +77,7 @@ func Listen(address netip.AddrPort, key auth.Key) (*Monitor, error) {
 	}
 	return &Monitor{
 		descriptor: descriptor, secret: acceptedSecrets[0], acceptedSecrets: acceptedSecrets, startTime: time.Now(),
-		updates: mailbox.New[func(*health.Detector)](), receivers: map[string]*receiver{},
+		updates: mailbox.New[func(*health.Detector)](), receivers: map[string]*receiver{}, ReportLateness: func(health.Lateness) {},
 	}, nil
 }
 
@@ -132,6 +135,9 @@ func (m *Monitor) Run(ctx context.Context, self protocol.Node, reportEvent func(
 		now := time.Since(m.startTime)
 		for _, event := range detector.Step(now, m.readHeartbeats()) {
 			reportEvent(event)
+		}
+		for _, lateness := range detector.PollLateness() {
+			m.ReportLateness(lateness)
 		}
 		heartbeat, members := detector.BuildHeartbeat()
 		m.outgoing.Store(&outgoingHeartbeat{Heartbeat: heartbeat, senderName: self.Name, receivers: m.updateReceivers(ctx, members)})

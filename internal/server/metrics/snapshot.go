@@ -84,6 +84,7 @@ func (s sink) addMedia(stats forward.Stats) {
 	s.addCounter("rsfu_media_received_packets_total", "Packets received.", stats.PacketsIn)
 	s.addCounter("rsfu_media_sent_packets_total", "SRTP and SRTCP packets sent.", stats.PacketsOut)
 	s.addCounter("rsfu_media_retransmissions_total", "Packets sent again for a subscriber's NACK.", stats.Retransmissions)
+	s.addCounter("rsfu_media_hedged_packets_total", "Audio packets forwarded in place of another node.", stats.HedgedPackets)
 	s.addCounter("rsfu_media_nacks_total", "NACKs sent to publishers.", stats.NACKs)
 	s.addCounter("rsfu_media_keyframe_requests_total", "Keyframe requests sent to publishers.", stats.KeyframeRequests)
 	s.addCounter("rsfu_media_handshakes_total", "Completed DTLS handshakes.", stats.Handshakes)

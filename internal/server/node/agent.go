@@ -82,6 +82,8 @@ func (n *node) executeAgentEffect(effect cluster.Effect) {
 		n.startReplica(effect.Replica)
 	case cluster.LimitForwarding:
 		n.findRoomDriver(effect.Room).media.LimitForwarding(effect.Deadline)
+	case cluster.HedgeAudio:
+		n.hedgeAudio(effect)
 	case cluster.SendToRoom:
 		n.findRoomDriver(effect.Room).deliver(effect.Input)
 	case cluster.SendToClient:

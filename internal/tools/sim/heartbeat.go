@@ -40,6 +40,9 @@ func (m *monitor) runInterval() {
 	for _, event := range m.detector.Step(now, m.received) {
 		m.reportEvent(event)
 	}
+	for _, lateness := range m.detector.PollLateness() {
+		n.sendToAgent(cluster.NodeLate(lateness))
+	}
 	m.received = m.received[:0]
 	heartbeat, receivers := m.detector.BuildHeartbeat()
 	heartbeat.Timestamp = now

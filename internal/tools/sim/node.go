@@ -153,6 +153,8 @@ func (n *node) executeAgentEffect(effect cluster.Effect) {
 	case cluster.LimitForwarding:
 		n.findRoom(effect.Room).deadline = effect.Deadline
 		n.checkConfirmedRestrictions()
+	case cluster.HedgeAudio:
+		n.checkHedgedRooms(effect)
 	case cluster.SendToRoom:
 		n.findRoom(effect.Room).deliver(effect.Input)
 	case cluster.SendToClient:

@@ -1,0 +1,34 @@
+package cluster
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/cluster/health"
+)
+
+// NodeLate is the Input for a node whose heartbeats have become late, or are on time again.
+type NodeLate health.Lateness
+
+// HedgeAudio is the Effect that starts the hedging of Rooms, whose owner has been silent for Silence. A Silence of 0
+// ends it. Hedging changes no state of the room or of the cluster.
+type HedgeAudio struct {
+	Rooms   []string
+	Silence time.Duration
+}
+
+func (HedgeAudio) isEffect() {}
+
+func (input NodeLate) applyTo(a *Agent) {
+	var rooms []string
+	for name, local := range a.replicas {
+		isWaiting := local.number != 0 && !local.isCandidate && local.claimReason == ""
+		if isWaiting && a.directory.getOwner(name).Owner.Incarnation == input.Incarnation {
+			rooms = append(rooms, name)
+		}
+	}
+	if len(rooms) > 0 {
+		slices.Sort(rooms)
+		a.emit(HedgeAudio{Rooms: rooms, Silence: input.Silence})
+	}
+}

@@ -1,0 +1,143 @@
+package forward
+
+import (
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/hedge"
+	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
+)
+
+// Copies of audio packets pass through an uplink's cache and its downlinks' Senders as originals do. A mute, a new
+// subscription and a lapsed permit therefore make the earlier copies unreachable, and no index is sent with two contents.
+
+// maxReplayCount bounds the copies that one replay sends per stream. It is hedge.MaxReplayAge in packets of 10 ms.
+const maxReplayCount = 60
+
+// HedgeAudio tells the room of a standby that its owner's heartbeats have been missing for silence. The room forwards
+// the publishers' copies for hedge.WindowDuration, or until a call with a silence of 0.
+func (r *Room) HedgeAudio(silence time.Duration) {
+	r.submitTask(func() {
+		if router := r.router; silence == 0 {
+			router.hedgeWindow.Close(router.now)
+		} else if !router.isActivated() {
+			router.replayCopies(router.hedgeWindow.Open(router.now, silence))
+		}
+	})
+}
+
+// hedgeAfterActivation covers the time until the publishers follow the activation. Only a standby's activation has a
+// number. It follows a failure, whose start the standby may have missed.
+func (r *router) hedgeAfterActivation() {
+	r.hedgeWindow.Close(r.now)
+	if r.activation.Number != 0 {
+		r.replayCopies(hedge.MaxReplayAge)
+	} else if r.isActivated() {
+		r.replayCopies(hedge.ReplayMargin)
+	}
+}
+
+// receiveSilenceReport handles the report that p's link to the active replica has delivered nothing for silence.
+func (p *peer) receiveSilenceReport(silence time.Duration) {
+	r := p.router
+	if silence == 0 || r.isActivated() {
+		return
+	}
+	// The silence began at the other replica one round trip earlier than the report suggests.
+	p.replayCopies(p.hedgeWindow.Open(r.now, silence+p.session.RoundTripTime))
+	r.hasSilenceReports = true
+}
+
+// isHedged reports whether p receives the copies that arrive now.
+func (p *peer) isHedged() bool {
+	r := p.router
+	return p.session.UsesPacketIDs && (r.isActivated() || r.hedgeWindow.IsOpen(r.now) || p.hedgeWindow.IsOpen(r.now))
+}
+
+// closeSilenceReports lets receiveCopy skip the downlinks again once no peer's window is open.
+func (r *router) closeSilenceReports() {
+	if !r.hasSilenceReports {
+		return
+	}
+	for _, p := range r.peers {
+		if p.hedgeWindow.IsOpen(r.now) {
+			return
+		}
+	}
+	r.hasSilenceReports = false
+}
+
+func (r *router) replayCopies(maxAge time.Duration) {
+	for _, p := range r.peers {
+		p.replayCopies(maxAge)
+	}
+}
+
+// replayCopies sends the copies that are younger than maxAge and that p has not been sent.
+func (p *peer) replayCopies(maxAge time.Duration) {
+	if maxAge == 0 || !p.session.UsesPacketIDs {
+		return
+	}
+	for _, d := range p.downlinks {
+		if u := d.track.source; u != nil && u.isCopying && d.canSend() {
+			d.replayCopies(maxAge)
+		}
+	}
+}
+
+func (d *downlink) replayCopies(maxAge time.Duration) {
+	now, u := d.peer.router.now, d.track.source
+	endIndex, nextIndex := u.NextIndex(), d.GetNextSourceIndex()
+	firstIndex := u.findFirstRecentIndex(max(nextIndex+maxReplayCount, endIndex)-maxReplayCount, maxAge)
+	if firstIndex > nextIndex {
+		d.Restart(firstIndex) // A gap would make the subscriber ask for the copies that were withheld.
+	}
+	for index := firstIndex; index < endIndex; index++ {
+		if source, found := u.cache.Find(now, index); found {
+			if packet, ok := d.Rewrite(now, source); ok {
+				d.peer.engine.incrementCounter(hedgedPackets)
+				d.queueCachedPacket(packet)
+			}
+		}
+	}
+}
+
+// findFirstRecentIndex returns the lowest index from minIndex on whose packet is younger than maxAge, or else the next index.
+func (u *uplink) findFirstRecentIndex(minIndex uint64, maxAge time.Duration) uint64 {
+	for index := minIndex; index < u.NextIndex(); index++ {
+		if _, found := u.cache.FindRecent(u.peer.router.now, index, maxAge); found {
+			return index
+		}
+	}
+	return max(minIndex, u.NextIndex())
+}
+
+// receiveCopy is forwardPacket for a copy.
+func (u *uplink) receiveCopy(packet rtpstream.Packet) {
+	r := u.peer.router
+	if packet.Index+1 == u.NextIndex() {
+		u.isCopying = true
+	}
+	if r.isActivated() || r.hedgeWindow.IsOpen(r.now) || r.hasSilenceReports {
+		for _, d := range u.track.downlinks {
+			if d.canSend() && d.peer.isHedged() {
+				r.engine.incrementCounter(hedgedPackets)
+				d.forwardPacket(packet)
+			}
+		}
+	}
+	u.cachePacket(packet, hedge.MaxReplayAge)
+	u.scheduleFeedback()
+}
+
+// endCopying precedes the forwarding of an original. The downlinks from which copies were withheld continue at that packet.
+func (u *uplink) endCopying(original rtpstream.Packet) {
+	if !u.isCopying || original.Index+1 != u.NextIndex() {
+		return
+	}
+	u.isCopying = false
+	for _, d := range u.track.downlinks {
+		if !d.peer.isHedged() {
+			d.Restart(original.Index)
+		}
+	}
+}

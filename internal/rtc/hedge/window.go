@@ -1,0 +1,60 @@
+// Package hedge holds the decisions of hedged audio. A publisher sends the original of each audio packet to the
+// active replica, and a copy to every other one. A standby forwards copies only during a Window, and a subscriber
+// merges them with the originals by their rtpstream.PacketID. journal/hedged-audio.md has the measurements.
+//
+// The package is pure: callers pass the time and do the I/O. No type is safe for concurrent use.
+package hedge
+
+import "time"
+
+const (
+	// ReplayMargin is how much earlier than its last sign of life the owner may have stopped delivering. It covers
+	// the owner's batch interval, and the difference between the delays of a publisher's two links.
+	ReplayMargin = 100 * time.Millisecond
+	// MaxReplayAge is the age from which a copy is no longer forwarded.
+	MaxReplayAge = 600 * time.Millisecond
+
+	// WindowDuration is how long one trigger keeps a Window open. It exceeds the time from a late heartbeat to the
+	// activation, and three intervals between silence reports.
+	WindowDuration = 350 * time.Millisecond
+
+	// A Window forwards the audio of at most one second in costFactor, after a burst of maxBurst. False alarms
+	// therefore add a tenth to a room's audio at most, however many nodes have them.
+	costFactor = 10
+	maxBurst   = 2 * time.Second
+)
+
+// Window is the period in which a standby forwards copies, to a room or to one subscriber. The zero value is closed,
+// and has its full budget.
+type Window struct {
+	closesAt time.Time
+	// budgetFullAt is when the time that has been charged will have been earned again.
+	budgetFullAt time.Time
+}
+
+// IsOpen reports whether copies are forwarded at now.
+func (w *Window) IsOpen(now time.Time) bool { return now.Before(w.closesAt) }
+
+// Open opens or extends w, because the owner has been silent for silence. It does nothing if that exceeds the budget.
+// The caller must first forward the copies that are younger than replayAge, which is 0 unless w has just opened.
+func (w *Window) Open(now time.Time, silence time.Duration) (replayAge time.Duration) {
+	closesAt := now.Add(WindowDuration)
+	duration := closesAt.Sub(w.closesAt)
+	if !w.IsOpen(now) {
+		replayAge = min(silence+ReplayMargin, MaxReplayAge, now.Sub(w.closesAt))
+		duration = replayAge + WindowDuration
+	}
+	debt := max(w.budgetFullAt.Sub(now), 0) + costFactor*duration
+	if debt > costFactor*maxBurst {
+		return 0
+	}
+	w.closesAt, w.budgetFullAt = closesAt, now.Add(debt)
+	return replayAge
+}
+
+// Close ends w, and returns its unused time to the budget.
+func (w *Window) Close(now time.Time) {
+	if w.IsOpen(now) {
+		w.closesAt, w.budgetFullAt = now, w.budgetFullAt.Add(-costFactor*w.closesAt.Sub(now))
+	}
+}
