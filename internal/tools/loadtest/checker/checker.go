@@ -146,6 +146,7 @@ func (m *Measurements) add(other Measurements) {
 	m.RestoreMedia.merge(other.RestoreMedia)
 	m.RestoreAudio.merge(other.RestoreAudio)
 	m.RestoreChange.merge(other.RestoreChange)
+	m.Interruptions.merge(other.Interruptions)
 	m.Playout.add(other.Playout)
 	m.Publish = append(m.Publish, other.Publish...)
 	m.Join = append(m.Join, other.Join...)

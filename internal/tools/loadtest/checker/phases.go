@@ -49,6 +49,7 @@ func (r *room) measureRestore(c *client, fault history.Fault, recovered recovery
 	changes := c.listChangeRestores(fault, max(restored, recovered.attached))
 	m := &r.result.Measurements
 	m.Restore.add(fault.Action, restored-start)
+	r.measureInterruption(c, fault, restored)
 	m.RestoreAudio.add(fault.Action, audio...)
 	m.RestoreChange.add(fault.Action, changes...)
 	if fault.Client == 0 {

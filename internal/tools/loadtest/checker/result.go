@@ -55,7 +55,9 @@ type Measurements struct {
 	// RestoreAudio is Restore for the audio streams alone, whether or not the session has resumed.
 	// RestoreChange runs until the acknowledgement, for each change that was made during a restore.
 	RestoreAudio, RestoreChange SamplesByAction[time.Duration]
-	Playout                     Playout
+	// Interruptions has one sample for each of Restore.
+	Interruptions SamplesByAction[Interruption]
+	Playout       Playout
 
 	Join []time.Duration
 	// Publish has, per subscriber, the time from a publish call until the track delivered usable media.

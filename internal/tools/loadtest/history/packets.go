@@ -44,6 +44,8 @@ type PacketRun struct {
 	// FrameCount is the number of frames that start in the run. It and PayloadBytes are set for sent packets only.
 	FrameCount   uint64 `json:"frames,omitempty"`
 	PayloadBytes uint64 `json:"bytes,omitempty"`
+	// KeyframeTimes are the send times of the keyframes that start in the run, for sent packets only.
+	KeyframeTimes []Time `json:"keyframes,omitempty"`
 
 	// The remaining fields are set for received packets only.
 
@@ -53,10 +55,13 @@ type PacketRun struct {
 	Height       int    `json:"height,omitempty"`
 	// KeyframeArrival is the arrival of the run's first packet that completed a keyframe.
 	KeyframeArrival Time `json:"keyframe_arrival,omitempty"`
+	// LongestGap is the longest time between two arrivals of the run. The second one was at LongestGapEnd.
+	LongestGap    time.Duration `json:"longest_gap,omitempty"`
+	LongestGapEnd Time          `json:"longest_gap_end,omitempty"`
 }
 
 // RecordPacketSent precedes WriteRTP for every generated packet, whatever WriteRTP then returns.
-// It allocates only when a run ends, and takes only a lock of this client.
+// It allocates only for a keyframe and when a run ends, and takes only a lock of this client.
 func (c *Client) RecordPacketSent(trackID string, packet Packet) {
 	c.sent.addPacket(c, trackID, "", packet, 0)
 }
@@ -134,12 +139,17 @@ func (s *streamSet) addPacket(client *Client, trackID, node string, packet Packe
 		s.recordRun(client, trackID, stream)
 		*run = PacketRun{First: packet.Number, FirstSent: packet.Sent, FirstArrival: arrival, Node: node, Height: packet.Height}
 		stream.open = true
+	} else if gap := arrival - run.LastArrival; gap > run.LongestGap {
+		run.LongestGap, run.LongestGapEnd = gap, arrival
 	}
 	run.Last, run.LastSent, run.LastArrival = packet.Number, packet.Sent, arrival
 	if s.kind == KindPacketsSent {
 		run.PayloadBytes += uint64(packet.PayloadBytes)
 		if packet.Index == 0 {
 			run.FrameCount++
+		}
+		if packet.Index == 0 && packet.Keyframe {
+			run.KeyframeTimes = append(run.KeyframeTimes, packet.Sent)
 		}
 	} else if packet.Keyframe && stream.keyframe.addPacket(packet) && run.KeyframeArrival == 0 {
 		run.KeyframeArrival = arrival

@@ -41,6 +41,8 @@ type Verdict struct {
 	Restore       map[string]distribution.Summary `json:"restore_ms"`
 	RestoreAudio  map[string]distribution.Summary `json:"restore_audio_ms"`
 	RestoreChange map[string]distribution.Summary `json:"restore_change_ms"`
+	// Interruptions has an entry for each action with samples.
+	Interruptions map[string][]Interruption `json:"interruptions"`
 	Playout
 
 	Join                        distribution.Summary `json:"join_ms"`
@@ -190,6 +192,7 @@ func NewVerdict(run *history.Run, result *checker.Result) Verdict {
 		Restore:       summarizeByAction(run, measured.Restore),
 		RestoreAudio:  summarizeByAction(run, measured.RestoreAudio),
 		RestoreChange: summarizeByAction(run, measured.RestoreChange),
+		Interruptions: summarizeInterruptions(measured.Interruptions),
 		Playout:       summarizePlayout(measured.Playout),
 
 		Join:                        distribution.Summarize(measured.Join),

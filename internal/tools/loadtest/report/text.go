@@ -162,6 +162,7 @@ func writePhaseTable(text *strings.Builder, title string, phases []Phase) {
 
 func (v *Verdict) writeConclusion(text *strings.Builder) {
 	v.writePhases(text)
+	v.writeInterruptions(text)
 	v.writeRestoreTimes(text, "Until move complete (ms)", true)
 	v.writeRestoreTimes(text, "Restore time (ms)", false)
 	text.WriteString("\n")

@@ -40,7 +40,7 @@ func appendLayerHeader(buffer, header []byte, content history.Packet) []byte {
 // ConvertToSentFrame returns the record of the frame that the first packet of layer 0 starts. Its size is
 // that of layer 0, which is all that a link must carry.
 func ConvertToSentFrame(first history.Packet) history.Packet {
-	return history.Packet{Number: first.Number, Sent: first.Sent, Count: 1, PayloadBytes: first.PayloadBytes * first.Count}
+	return history.Packet{Number: first.Number, Sent: first.Sent, Keyframe: first.Keyframe, Count: 1, PayloadBytes: first.PayloadBytes * first.Count}
 }
 
 // FrameAssembler turns the received packets of one simulcast track into frames. The zero value is ready for use.
