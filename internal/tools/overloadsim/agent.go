@@ -1,0 +1,180 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/cluster/storecall"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+const (
+	resumeWindow = 30 * time.Second
+	// nodeCapacity is the default for 8 cores.
+	nodeCapacity = 24_000
+	// stuckTimeout and watchdogInterval approximate package watchdog.
+	stuckTimeout     = 1100 * time.Millisecond
+	watchdogInterval = 200 * time.Millisecond
+	// recordScanInterval is how often the agent is charged for decoding the JSON inside all node records again. It
+	// does that within a step, so no input or effect shows it.
+	recordScanInterval = 500 * time.Millisecond
+)
+
+// agentDriver runs a cluster.Agent. The effects of a step wait until the processor has paid for it.
+type agentDriver struct {
+	node    *node
+	machine *cluster.Agent
+	inbox   []cluster.Input
+	// inboxWork is what the inputs in inbox add to the cost of their step.
+	inboxWork work
+	isTickDue bool
+	step      *pendingStep
+
+	// recordByteCounts has the size of the JSON inside each node's record, by incarnation.
+	recordByteCounts map[string]int
+	nextScanAt       time.Duration
+}
+
+type pendingStep struct {
+	inputs  []cluster.Input
+	effects []cluster.Effect
+	// peerByteCounts is parallel to effects.
+	peerByteCounts []int
+	remainingCost  time.Duration
+	elapsed        time.Duration
+}
+
+func newAgentDriver(n *node) *agentDriver {
+	return &agentDriver{node: n, recordByteCounts: map[string]int{}, machine: cluster.New(cluster.Config{
+		Node: n.self, Host: n.self.Name, Zone: fmt.Sprint("zone-", n.zone), Capacity: nodeCapacity, ResumeWindow: resumeWindow,
+	})}
+}
+
+func (d *agentDriver) deliverInput(input cluster.Input) {
+	d.inbox = append(d.inbox, input)
+	switch input := input.(type) {
+	case cluster.WatchResult:
+		d.inboxWork[agentRecord] += len(input.Update.Ownerships) + len(input.Update.Nodes)
+		for _, record := range input.Update.Nodes {
+			d.recordByteCounts[record.Incarnation] = len(record.WaitingSessions)
+			d.inboxWork[agentDecodedByte] += len(record.WaitingSessions) / 2
+		}
+		for _, incarnation := range input.Update.RemovedNodes {
+			delete(d.recordByteCounts, incarnation)
+		}
+	case cluster.ListLeasesResult:
+		d.inboxWork[agentRecord] += len(input.Leases)
+	}
+}
+
+// deliverPeerInput delivers an input that was decoded from byteCount bytes.
+func (d *agentDriver) deliverPeerInput(input cluster.Input, byteCount int) {
+	d.inboxWork[agentPeerByte] += byteCount
+	d.deliverInput(input)
+}
+
+func (d *agentDriver) isStuck() bool {
+	return d.step != nil && d.step.elapsed >= stuckTimeout
+}
+
+// runTick spends credit on steps, and returns the rest.
+func (d *agentDriver) runTick(credit time.Duration) time.Duration {
+	d.isTickDue = d.isTickDue || d.node.world.isDue(cluster.TickInterval, d.node.index)
+	for d.step != nil || d.isTickDue || len(d.inbox) > 0 {
+		if d.step == nil {
+			d.startStep()
+		}
+		if d.step.remainingCost > credit {
+			d.step.remainingCost -= credit
+			d.runWatchdog()
+			return 0
+		}
+		credit -= d.step.remainingCost
+		d.finishStep()
+	}
+	return credit
+}
+
+func (d *agentDriver) runWatchdog() {
+	if d.step.elapsed += tickDuration; d.isStuck() && (d.step.elapsed-stuckTimeout)%watchdogInterval == 0 {
+		d.deliverInput(cluster.WorkStuck{})
+	}
+	if d.step.elapsed == stuckTimeout {
+		d.node.counts.events[stuckAgents]++
+	}
+}
+
+func (d *agentDriver) startStep() {
+	n, w := d.node, d.node.world
+	step, stepWork := &pendingStep{inputs: d.inbox}, d.inboxWork
+	d.step, d.inbox, d.inboxWork, d.isTickDue = step, nil, work{}, false
+	cpuTime := w.calibration.measureCPUTime(func() { step.effects = d.machine.Step(w.readClock(), step.inputs...) })
+
+	stepWork[agentStep], stepWork[agentInput], stepWork[agentEffect] = 1, len(step.inputs), len(step.effects)
+	for _, effect := range step.effects {
+		byteCount := countPeerBytes(effect)
+		step.peerByteCounts = append(step.peerByteCounts, byteCount)
+		stepWork[agentPeerByte] += byteCount
+	}
+	if w.getUptime() >= d.nextScanAt {
+		d.nextScanAt = w.getUptime() + recordScanInterval
+		for _, byteCount := range d.recordByteCounts {
+			stepWork[agentDecodedByte] += byteCount
+		}
+	}
+	if w.chargesWork {
+		step.remainingCost = stepWork.getCost()
+		n.counts.add(&counts{work: stepWork, longestStep: step.remainingCost})
+		w.calibration.recordStep(&stepWork, cpuTime)
+	}
+}
+
+func (d *agentDriver) finishStep() {
+	step := d.step
+	d.step = nil
+	for index, effect := range step.effects {
+		d.executeEffect(effect, step.peerByteCounts[index])
+	}
+	for _, input := range step.inputs {
+		if stopped, isStopped := input.(cluster.ReplicaStopped); isStopped {
+			d.node.removeReplica(stopped.Replica)
+		}
+	}
+}
+
+func (d *agentDriver) executeEffect(effect cluster.Effect, peerByteCount int) {
+	switch n := d.node; effect := effect.(type) {
+	case cluster.RoomClaimed:
+	case cluster.StartReplica:
+		n.startReplica(effect.Replica)
+	case cluster.LimitForwarding:
+		n.replicas[effect.Room].deadline = effect.Deadline
+	case cluster.SendToRoom:
+		n.replicas[effect.Room].deliverInput(effect.Input)
+	case cluster.SendToClient:
+		n.sendToClient(effect.Connection, effect.Message)
+	case cluster.PermitForwarding:
+		n.permitDeadline = effect.Deadline
+	case cluster.MonitorNodes:
+		n.detector.SetMembers(effect.Members)
+	default:
+		if peerByteCount > 0 {
+			n.peers.executeEffect(effect, peerByteCount)
+		} else {
+			d.callStore(effect)
+		}
+	}
+}
+
+func (d *agentDriver) callStore(effect cluster.Effect) {
+	d.node.callStore(effect, func(target store.Store) (reply any, deliver func()) {
+		result, _ := storecall.Execute(context.Background(), target, effect)
+		return result, func() {
+			if result != nil {
+				d.deliverInput(result)
+			}
+		}
+	})
+}

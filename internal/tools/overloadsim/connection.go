@@ -1,0 +1,128 @@
+package main
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
+	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// handshakeRoundTrips covers TCP, TLS and the upgrade, or ICE and DTLS.
+const handshakeRoundTrips = 3
+
+// connection is one WebSocket.
+type connection struct {
+	client     *client
+	node       *node
+	generation uint64
+	// isSevered drops everything, as after a change of the client's address.
+	isSevered bool
+
+	// These belong to the client. upTick is the arrival of its last message, which later ones cannot overtake.
+	hasReachedServer, isClosedAtClient bool
+	upTick                             int
+
+	// These belong to the node.
+	id         replica.ConnectionID
+	isOpen     bool
+	driver     *replicaDriver
+	acceptedAt time.Time
+	downTick   int
+}
+
+// startDial does nothing if the client cancels the dial before its link has carried the first round trips.
+func (conn *connection) startDial() {
+	c := conn.client
+	c.shard.counts.events[clientDials]++
+	delayTicks := c.getSendTick() - c.shard.world.tick + 2*c.latencyTicks
+	if conn.node.state == nodeCrashed {
+		c.shard.scheduleCall(delayTicks, func() { conn.receiveInput(clientstate.Closed{Generation: conn.generation}) })
+		return
+	}
+	c.shard.scheduleCall(delayTicks+2*(handshakeRoundTrips-2)*c.latencyTicks, func() {
+		if conn.hasReachedServer = !conn.isClosedAtClient; conn.hasReachedServer {
+			conn.sendToServer(conn.acceptConnection)
+		}
+	})
+}
+
+func (conn *connection) closeAtClient() {
+	if conn.isClosedAtClient = true; conn.hasReachedServer {
+		conn.sendToServer(conn.receiveClose)
+	}
+}
+
+func (conn *connection) drawArrivalTick(lastTick *int, random *rand.Rand) int {
+	*lastTick = max(*lastTick, conn.node.drawTransmissionTick(conn.client.getSendTick(), random)+conn.client.latencyTicks)
+	return *lastTick
+}
+
+func (conn *connection) sendToServer(job func()) {
+	if s := conn.client.shard; !conn.isSevered {
+		s.sendMessage(conn.node.actor, conn.drawArrivalTick(&conn.upTick, s.random), func() { conn.node.queueJob(job) })
+	}
+}
+
+func (conn *connection) sendInputToClient(input clientstate.Input) {
+	if n := conn.node; !conn.isSevered {
+		n.sendMessage(conn.client.shard.actor, conn.drawArrivalTick(&conn.downTick, n.random), func() { conn.receiveInput(input) })
+	}
+}
+
+func (conn *connection) receiveInput(input clientstate.Input) {
+	if !conn.isClosedAtClient {
+		conn.client.deliverInput(input)
+	}
+}
+
+func (conn *connection) acceptConnection() {
+	n := conn.node
+	n.chargeWork(clientHandshake, 1)
+	conn.id, conn.isOpen, conn.acceptedAt = replica.ConnectionID(len(n.connections)), true, n.world.readClock()
+	n.connections = append(n.connections, conn)
+	conn.sendInputToClient(clientstate.Opened{Generation: conn.generation})
+}
+
+func (n *node) sendToClient(id replica.ConnectionID, message protocol.ServerMessage) {
+	conn := n.connections[id]
+	if conn == nil {
+		return
+	}
+	n.chargeWork(clientMessage, 1)
+	conn.sendInputToClient(clientstate.Received{Generation: conn.generation, URL: n.self.URL, Message: message})
+	if message.IsLast() {
+		conn.closeAtServer()
+	}
+}
+
+func (conn *connection) closeAtServer() {
+	conn.isOpen, conn.node.connections[conn.id] = false, nil
+	conn.sendInputToClient(clientstate.Closed{Generation: conn.generation})
+}
+
+func (conn *connection) receiveMessage(message protocol.ClientMessage) {
+	n := conn.node
+	switch n.chargeWork(clientMessage, 1); {
+	case !conn.isOpen:
+	case conn.driver != nil:
+		conn.driver.deliverInput(replica.Receive{Connection: conn.id, Message: message})
+	case message.Hello != nil:
+		attach := replica.Attach{Connection: conn.id, Hello: *message.Hello, HelloDelay: n.world.readClock().Sub(conn.acceptedAt)}
+		if message.Hello.Join != nil {
+			attach.Claims, attach.AcceptedAt = conn.client.claims, conn.acceptedAt
+		}
+		n.agent.deliverInput(cluster.Route{Room: conn.client.claims.Room, Attach: attach})
+	}
+}
+
+func (conn *connection) receiveClose() {
+	conn.isOpen, conn.node.connections[conn.id] = false, nil
+	if conn.driver != nil {
+		conn.driver.deliverInput(replica.Detach{Connection: conn.id})
+	} else {
+		conn.node.agent.deliverInput(cluster.Disconnect{Room: conn.client.claims.Room, Connection: conn.id})
+	}
+}

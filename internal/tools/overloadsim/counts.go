@@ -1,0 +1,53 @@
+package main
+
+import "time"
+
+// counter is an event or an amount that the model reports.
+type counter int
+
+const (
+	clientDials counter = iota
+	peerDials
+	peerCalls
+	voteCalls
+	peerBytes
+	storeCalls
+	// storeBytes are the requests and replies, and watchBytes what the store sends on all watches.
+	storeBytes
+	watchBytes
+	stuckAgents
+	suspicions
+	saturatedLinks
+	endedSessions
+	// The next three are sampled samplesPerSecond times a second, among the clients whose own link works.
+	samplesWithoutMedia
+	samplesReconnecting
+	samplesWithLateChange
+
+	counterCount
+)
+
+// counts has what happened in a period of time.
+type counts struct {
+	events [counterCount]int
+	work   work
+	// longestStep is the highest cost of one step of an agent.
+	longestStep time.Duration
+}
+
+func (c *counts) add(other *counts) {
+	for index, count := range other.events {
+		c.events[index] += count
+	}
+	c.work.add(&other.work)
+	c.longestStep = max(c.longestStep, other.longestStep)
+}
+
+// takeCounts returns the sum of all actors' counts since the last call.
+func (w *world) takeCounts() (sum counts) {
+	for _, a := range w.actors {
+		sum.add(&a.counts)
+		a.counts = counts{}
+	}
+	return sum
+}

@@ -1,0 +1,148 @@
+package main
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/room/replica"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
+)
+
+// The model has no packets. A transport works while a running node has it in a forwarding table and the client's link is up.
+const (
+	// These two equal the timeouts of package mediaclient.
+	pathDisconnectTimeout = 2500 * time.Millisecond
+	pathFailureTimeout    = pathDisconnectTimeout + 10*time.Second
+)
+
+type transportKey struct{ serverUfrag, clientUfrag string }
+
+// serverTransport is an entry of a replica's forwarding table.
+type serverTransport struct {
+	driver    *replicaDriver
+	key       transportKey
+	id        uint64
+	isRemoved bool
+}
+
+func (d *replicaDriver) installTable(next *table.Table) {
+	n, previous := d.node, d.transports
+	for _, transport := range previous {
+		transport.isRemoved = true
+	}
+	d.activation, d.transports = next.Activation, make([]*serverTransport, 0, len(next.Transports))
+	for index := range next.Transports {
+		entry := &next.Transports[index]
+		key := transportKey{entry.LocalUfrag, entry.RemoteUfrag}
+		transport := n.transports[key]
+		if transport == nil || transport.driver != d {
+			transport = &serverTransport{driver: d, key: key}
+			n.transports[key] = transport
+		}
+		transport.id, transport.isRemoved = entry.ID, false
+		d.transports = append(d.transports, transport)
+	}
+	for _, transport := range previous {
+		if transport.isRemoved && n.transports[transport.key] == transport {
+			delete(n.transports, transport.key)
+		}
+	}
+}
+
+func (d *replicaDriver) isForwarding() bool {
+	now := d.node.world.readClock()
+	return d.activation.Epoch != 0 && now.Before(d.node.permitDeadline) && (d.deadline.IsZero() || now.Before(d.deadline))
+}
+
+// mediaPath is a client's end of a transport.
+type mediaPath struct {
+	transportID uint64
+	node        *node
+	key         transportKey
+	server      *serverTransport
+
+	hasStartedHandshake, hasKeys, isConnected bool
+	receivedTick, reportedTick                int
+}
+
+func (c *client) findPath(transportID uint64) *mediaPath {
+	if index := slices.IndexFunc(c.paths, func(path *mediaPath) bool { return path.transportID == transportID }); index >= 0 {
+		return c.paths[index]
+	}
+	return nil
+}
+
+func (c *client) configurePath(configure clientstate.ConfigureTransport) {
+	if w := c.shard.world; c.findPath(configure.TransportID) == nil {
+		c.paths = append(c.paths, &mediaPath{
+			transportID: configure.TransportID, node: w.nodesByURL[configure.Node.URL],
+			key: transportKey{configure.Remote.Ufrag, configure.Local.Ufrag}, receivedTick: w.tick,
+		})
+	}
+}
+
+// isPathWorking also starts the handshake of a path whose packets have begun to arrive.
+func (c *client) isPathWorking(path *mediaPath) bool {
+	if path.node.state != nodeRunning || c.getSendTick() > c.shard.world.tick {
+		return false
+	}
+	if path.server == nil || path.server.isRemoved {
+		if path.server = path.node.transports[path.key]; path.server == nil {
+			return false
+		}
+	}
+	if !path.hasStartedHandshake {
+		c.startHandshake(path)
+	}
+	return path.hasKeys
+}
+
+func (c *client) startHandshake(path *mediaPath) {
+	n, w := path.node, c.shard.world
+	path.hasStartedHandshake = true
+	c.shard.sendMessage(n.actor, w.tick+(2*handshakeRoundTrips-1)*c.latencyTicks, func() {
+		n.queueJob(func() {
+			n.chargeWork(dtlsHandshake, 1)
+			n.sendMessage(c.shard.actor, w.tick+c.latencyTicks, func() {
+				path.hasKeys = true
+				c.queueStep()
+			})
+		})
+	})
+}
+
+// receivePackets also tells the replica that the client's packets arrive, as package forward does.
+func (c *client) receivePackets(path *mediaPath) {
+	tick, server := c.shard.world.tick, path.server
+	path.receivedTick = tick
+	if tick-path.reportedTick >= toTicks(table.ActivityInterval) {
+		path.reportedTick = tick
+		c.shard.sendMessage(path.node.actor, tick+c.latencyTicks, func() { server.driver.deliverInput(replica.MediaReceived{TransportID: server.id}) })
+	}
+	if path.transportID == c.sendID && server.driver.isForwarding() {
+		c.mediaTick, c.inbox = tick, append(c.inbox, clientstate.MediaReceived{})
+	}
+}
+
+// pollPaths adds the inputs that the client's transports have for its next step.
+func (c *client) pollPaths() {
+	for _, path := range c.paths {
+		isWorking := c.isPathWorking(path)
+		if isWorking {
+			c.receivePackets(path)
+		}
+		change := clientstate.PathChanged{TransportID: path.transportID}
+		switch silence := toDuration(c.shard.world.tick - path.receivedTick); {
+		case isWorking && !path.isConnected:
+			change.State = clientstate.PathConnected
+		case silence >= pathFailureTimeout:
+			change.State = clientstate.PathFailed
+		case silence >= pathDisconnectTimeout && path.isConnected:
+			change.State = clientstate.PathDisconnected
+		default:
+			continue
+		}
+		path.isConnected, c.inbox = isWorking, append(c.inbox, change)
+	}
+}

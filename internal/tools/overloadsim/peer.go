@@ -1,0 +1,162 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+const (
+	// maxIdleConnections is http.DefaultMaxIdleConnsPerHost, which peer.Client uses.
+	maxIdleConnections = 2
+	// headerBytes approximates the HTTP headers and TLS framing of a request or a response.
+	headerBytes = 200
+)
+
+// peerClient does what package peer does.
+type peerClient struct {
+	node *node
+	link rateLimit
+	// idleCounts has the number of idle connections to each node, by its index.
+	idleCounts []int
+}
+
+// replyFunc is the Tag of a request that the receiver's agent answers.
+type replyFunc func(reply any, byteCount int)
+
+func newPeerClient(n *node) *peerClient {
+	return &peerClient{node: n, link: rateLimit{unitsPerSecond: peerBytesPerSecond}, idleCounts: make([]int, n.world.nodeCount)}
+}
+
+// countPeerBytes returns the size of the body that effect sends to a peer, or 0 if it sends none.
+func countPeerBytes(effect cluster.Effect) int {
+	switch effect := effect.(type) {
+	case cluster.SendProbe:
+		return countJSONBytes(effect.Probe)
+	case cluster.SendWaitingReport:
+		return countJSONBytes(effect.Report)
+	case cluster.SendHandover:
+		return countJSONBytes(effect.Handover)
+	case cluster.SendExchange:
+		return countJSONBytes(effect.Exchange)
+	case cluster.SendExchangeReply:
+		return countJSONBytes(effect.Reply)
+	case cluster.SendFeed:
+		return countJSONBytes(effect.Feed)
+	case cluster.SendFeedReply:
+		return countJSONBytes(effect.Reply)
+	}
+	return 0
+}
+
+// executeEffect carries out an effect for which countPeerBytes has returned byteCount.
+func (c *peerClient) executeEffect(effect cluster.Effect, byteCount int) {
+	switch effect := effect.(type) {
+	case cluster.SendProbe:
+		c.notifyPeer(effect.Target, effect.Probe, byteCount, func(outcome cluster.ProbeOutcome, _ any) cluster.Input {
+			return cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: outcome}
+		})
+	case cluster.SendWaitingReport:
+		c.notifyPeer(effect.Target, effect.Report, byteCount, nil)
+	case cluster.SendHandover:
+		c.notifyPeer(effect.Target, effect.Handover, byteCount, nil)
+	case cluster.SendExchange:
+		c.node.counts.events[voteCalls]++
+		c.callPeer(effect.Target, byteCount, func(sendReply replyFunc) cluster.Input {
+			exchange := effect.Exchange
+			exchange.Tag = sendReply
+			return exchange
+		}, func(outcome cluster.ProbeOutcome, body any) cluster.Input {
+			reply, _ := body.(cluster.ExchangeReply)
+			return cluster.ExchangeResult{Request: effect, Outcome: outcome, Reply: reply}
+		})
+	case cluster.SendFeed:
+		c.callPeer(effect.Target, byteCount, func(sendReply replyFunc) cluster.Input {
+			feed := effect.Feed
+			feed.Tag = sendReply
+			return feed
+		}, func(outcome cluster.ProbeOutcome, body any) cluster.Input {
+			reply, _ := body.(cluster.FeedReply)
+			return cluster.FeedResult{Incarnation: effect.Target.Incarnation, Outcome: outcome, Reply: reply}
+		})
+	case cluster.SendExchangeReply:
+		effect.Tag.(replyFunc)(effect.Reply, byteCount)
+	case cluster.SendFeedReply:
+		effect.Tag.(replyFunc)(effect.Reply, byteCount)
+	default:
+		panic(fmt.Sprintf("%T is not a peer effect", effect))
+	}
+}
+
+// resultFunc returns the input that tells the caller's agent of the end of a call. reply is nil unless the peer sent one.
+type resultFunc func(outcome cluster.ProbeOutcome, reply any) cluster.Input
+
+// notifyPeer makes a call that the peer answers without waiting for its agent.
+func (c *peerClient) notifyPeer(target store.Node, input cluster.Input, byteCount int, buildResult resultFunc) {
+	c.callPeer(target, byteCount, func(sendReply replyFunc) cluster.Input {
+		sendReply(nil, 0)
+		return input
+	}, buildResult)
+}
+
+// callPeer passes the result of buildRequest to the agent of target. buildResult may be nil.
+func (c *peerClient) callPeer(target store.Node, byteCount int, buildRequest func(replyFunc) cluster.Input, buildResult resultFunc) {
+	n, w := c.node, c.node.world
+	peer, deadlineTick, isFinished := w.nodesByURL[target.PeerURL], w.tick+toTicks(cluster.ProbeTimeout), false
+	finishCall := func(outcome cluster.ProbeOutcome, reply any, replyByteCount int) {
+		if isFinished {
+			return
+		}
+		// Only a call that is answered in time keeps its connection.
+		if isFinished = true; outcome == cluster.ProbeAlive {
+			c.idleCounts[peer.index] = min(c.idleCounts[peer.index]+1, maxIdleConnections)
+		}
+		if n.chargeWork(jsonByte, replyByteCount); buildResult != nil {
+			n.agent.deliverPeerInput(buildResult(outcome, reply), replyByteCount)
+		}
+	}
+	n.counts.events[peerCalls]++
+	if peer.state == nodeCrashed {
+		n.scheduleCall(1, func() { n.queueJob(func() { finishCall(cluster.ProbeCrashed, nil, 0) }) })
+		return
+	}
+	n.scheduleCall(deadlineTick-w.tick, func() { n.queueJob(func() { finishCall(cluster.ProbeSilent, nil, 0) }) })
+	n.queueJob(func() {
+		if w.tick >= deadlineTick {
+			return
+		}
+		handshakeCount := c.acquireConnection(peer)
+		n.chargeWork(peerCall, 1)
+		c.transmitMessage(peer, byteCount, deadlineTick, func() {
+			peer.chargeWork(peerHandshake, handshakeCount)
+			peer.chargeWork(peerCall, 1)
+			peer.chargeWork(jsonByte, byteCount)
+			peer.agent.deliverPeerInput(buildRequest(func(reply any, replyByteCount int) {
+				peer.peers.transmitMessage(n, replyByteCount, deadlineTick, func() { finishCall(cluster.ProbeAlive, reply, replyByteCount) })
+			}), byteCount)
+		})
+	})
+}
+
+// acquireConnection returns the number of handshakes that a call to peer needs.
+func (c *peerClient) acquireConnection(peer *node) (handshakeCount int) {
+	if c.idleCounts[peer.index] > 0 {
+		c.idleCounts[peer.index]--
+		return 0
+	}
+	c.node.counts.events[peerDials]++
+	c.node.chargeWork(peerHandshake, 1)
+	return 1
+}
+
+// transmitMessage encodes byteCount bytes, and runs job on peer when they arrive, unless the link is busy until deadlineTick.
+func (c *peerClient) transmitMessage(peer *node, byteCount, deadlineTick int, job func()) {
+	n := c.node
+	if n.chargeWork(jsonByte, byteCount); c.link.idleAt >= toDuration(deadlineTick) {
+		return
+	}
+	n.counts.events[peerBytes] += headerBytes + byteCount
+	tick := c.link.reserve(n.world.tick, headerBytes+byteCount)
+	n.sendMessage(peer.actor, peer.drawTransmissionTick(n.drawTransmissionTick(tick, n.random), n.random)+1, func() { peer.queueJob(job) })
+}

@@ -1,0 +1,92 @@
+package main
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// warmupDuration covers the joins and the links to the standbys.
+	warmupDuration = 7 * time.Second
+	// baselineSeconds spans a refresh of every feed.
+	baselineSeconds = 2
+	// recoverySeconds is the time after the end of a trigger in which the cluster must return to its steady cost.
+	recoverySeconds = 10
+)
+
+// result is what happened in one run.
+type result struct {
+	fault       fault
+	nodeCount   int
+	clientCount int
+	// faultyNodes are those that the fault hit. affectedClientCount counts the clients that had a link to one of them,
+	// or whose own network failed.
+	faultyNodes         []*node
+	affectedClientCount int
+	// baseline has the seconds before the fault, and seconds those from its start on.
+	baseline, seconds []second
+}
+
+// second is what happened in one second of a run.
+type second struct {
+	counts
+	claims []claim
+	// recordByteCount is the size of all node records at its end.
+	recordByteCount int
+	stallingCount   int
+}
+
+// runFault warms a new cluster up, injects f, and runs until afterSeconds after its end. It passes each second from
+// the baseline on to reportSecond, with its end relative to the start of the fault.
+func runFault(config config, f fault, afterSeconds int, reportSecond func(endSeconds int, s *second)) *result {
+	w := newWorld(config)
+	w.advanceClock(warmupDuration)
+	w.chargesWork = true
+	w.takeSecond()
+	runSeconds := func(first, end int) (seconds []second) {
+		for index := first; index < end; index++ {
+			w.advanceClock(time.Second)
+			seconds = append(seconds, w.takeSecond())
+			reportSecond(index+1, &seconds[len(seconds)-1])
+		}
+		return seconds
+	}
+	r := &result{fault: f, nodeCount: config.nodeCount, baseline: runSeconds(-baselineSeconds, 0)}
+	r.faultyNodes = f.inject(w, f.duration)
+	for _, c := range w.listClients() {
+		r.clientCount++
+		isAffected := func(conn *connection) bool { return conn.isSevered || slices.Contains(r.faultyNodes, conn.node) }
+		if c.linkFault != (linkFault{}) || slices.ContainsFunc(c.connections, isAffected) {
+			r.affectedClientCount++
+		}
+	}
+	r.seconds = runSeconds(0, f.getSeconds()+afterSeconds)
+	return r
+}
+
+// getSeconds returns the duration of f, rounded up.
+func (f fault) getSeconds() int {
+	return int((f.duration + time.Second - 1) / time.Second)
+}
+
+// takeSecond returns what has happened since the last call.
+func (w *world) takeSecond() second {
+	s := second{counts: w.takeCounts(), claims: w.store.claims}
+	w.store.claims = nil
+	for _, record := range w.store.records.ListRecords().Nodes {
+		if s.recordByteCount += countJSONBytes(record); record.Stalling {
+			s.stallingCount++
+		}
+	}
+	return s
+}
+
+// sumSeconds returns the total of seconds, with the largest of their sizes.
+func sumSeconds(seconds []second) (sum second) {
+	for _, s := range seconds {
+		sum.add(&s.counts)
+		sum.claims = append(sum.claims, s.claims...)
+		sum.recordByteCount, sum.stallingCount = max(sum.recordByteCount, s.recordByteCount), max(sum.stallingCount, s.stallingCount)
+	}
+	return sum
+}

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+var wallClockStart = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// config describes the simulated cluster.
+type config struct {
+	nodeCount int
+	// roomScale is the fraction of 100 rooms and 750 clients per node.
+	roomScale float64
+	// seedURLCount is the number of nodes that a client is configured with, or 0 for all.
+	seedURLCount int
+	// slowdown is the time that work takes, as a multiple of its cost. It stands for media, garbage collection and a busy host.
+	slowdown float64
+	seed     uint64
+	// calibration, if set, also receives the real CPU time of every step.
+	calibration *calibration
+}
+
+// peakConfig is the cluster that rsfu is designed for: 60 nodes, 6,000 rooms and 45,000 clients.
+var peakConfig = config{nodeCount: 60, roomScale: 1, slowdown: 3, seed: 1}
+
+// world is one simulated cluster with its clients.
+type world struct {
+	config
+	tick   int
+	random *rand.Rand
+	// chargesWork is false during the warmup, whose joins are ten times as dense as real ones.
+	chargesWork bool
+	// actions run between two ticks, so they may change any actor. They are indexed by tick.
+	actions map[int][]func()
+
+	actors     []*actor
+	store      *storeActor
+	nodes      []*node
+	nodesByURL map[string]*node
+	shards     []*shard
+	// rooms has the clients of each room.
+	rooms map[string][]*client
+}
+
+func newWorld(config config) *world {
+	w := &world{
+		config: config, random: rand.New(rand.NewPCG(config.seed, 0)), actions: map[int][]func(){},
+		nodesByURL: map[string]*node{}, rooms: map[string][]*client{},
+	}
+	w.store = newStoreActor(w)
+	for index := range config.nodeCount {
+		n := newNode(w, index)
+		w.nodes, w.nodesByURL[n.self.URL] = append(w.nodes, n), n
+	}
+	for _, home := range w.nodes {
+		w.shards = append(w.shards, newShard(w, home))
+	}
+	for _, a := range w.actors {
+		a.outboxes = [2][][]message{make([][]message, len(w.actors)), make([][]message, len(w.actors))}
+	}
+	return w
+}
+
+func (w *world) forkRandom() *rand.Rand   { return rand.New(rand.NewPCG(w.random.Uint64(), 0)) }
+func (w *world) getUptime() time.Duration { return toDuration(w.tick) }
+func (w *world) readClock() time.Time     { return wallClockStart.Add(w.getUptime()) }
+
+// isDue reports whether a timer with the given interval and a phase of offset ticks fires in this tick.
+func (w *world) isDue(interval time.Duration, offset int) bool {
+	return (w.tick+offset)%toTicks(interval) == 0
+}
+
+func (w *world) scheduleAction(delay time.Duration, run func()) {
+	tick := w.tick + toTicks(delay)
+	w.actions[tick] = append(w.actions[tick], run)
+}
+
+// advanceClock runs the ticks of duration. Clients read the state of the nodes, so they run in a phase of their own.
+func (w *world) advanceClock(duration time.Duration) {
+	for range toTicks(duration) {
+		for index := 0; index < len(w.actions[w.tick]); index++ {
+			w.actions[w.tick][index]()
+		}
+		delete(w.actions, w.tick)
+		w.store.runTick()
+		runInParallel(w.nodes, (*node).runTick)
+		runInParallel(w.shards, (*shard).runTick)
+		w.tick++
+	}
+}
+
+func runInParallel[T any](items []T, run func(T)) {
+	var takenCount atomic.Int64
+	var workers sync.WaitGroup
+	for range min(runtime.GOMAXPROCS(0), len(items)) {
+		workers.Go(func() {
+			for index := int(takenCount.Add(1)) - 1; index < len(items); index = int(takenCount.Add(1)) - 1 {
+				run(items[index])
+			}
+		})
+	}
+	workers.Wait()
+}
