@@ -146,7 +146,7 @@ func (d *agentDriver) finishStep() {
 
 func (d *agentDriver) executeEffect(effect cluster.Effect, peerByteCount int) {
 	switch n := d.node; effect := effect.(type) {
-	case cluster.RoomClaimed:
+	case cluster.RoomClaimed, cluster.HedgeAudio:
 	case cluster.StartReplica:
 		n.startReplica(effect.Replica)
 	case cluster.LimitForwarding:
