@@ -82,6 +82,7 @@ linters:
           files:
             - "**/internal/room/**"
             - "**/internal/cluster/*.go"
+            - "**/internal/cluster/budget/**"
             - "**/internal/cluster/health/**"
             - "**/internal/sdk/clientstate/**"
             - "**/internal/sdk/splice/**"

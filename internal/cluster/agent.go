@@ -12,6 +12,7 @@ package cluster
 import (
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/budget"
 	"github.com/wovenleaf/rsfu/internal/platform/runclock"
 	"github.com/wovenleaf/rsfu/internal/platform/socketid"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -94,7 +95,8 @@ type Agent struct {
 	standbyShares map[string]int64
 	overloaded    bool
 
-	moves map[string]*move // by the name of a running room
+	budget *budget.Budget
+	moves  map[string]*move // by the name of a running room
 	// handovers are the requests of this Step, one per target and reason.
 	handovers      []SendHandover
 	drain          drainState
@@ -108,7 +110,7 @@ func New(config Config) *Agent {
 	return &Agent{
 		self: config.Node, config: config, directory: newDirectory(), feedTargets: map[string]*feedTarget{},
 		replicas: map[string]*localReplica{}, pendingReplicas: map[string]*localReplica{},
-		moves: map[string]*move{}, standbyShares: map[string]int64{}, exchangeTargets: map[string]*exchangeTarget{},
+		budget: budget.New(), moves: map[string]*move{}, standbyShares: map[string]int64{}, exchangeTargets: map[string]*exchangeTarget{},
 		running: map[string]*runningRoom{}, routes: map[string]*route{}, suspects: map[string]*suspect{},
 		failures: map[string]roomFailure{}, relocations: map[string]relocationHistory{}, endedSessions: map[waitingSession]endedSessionReport{},
 		canceledJoins: canceledJoins{published: map[string]*publishedCancellation{}},

@@ -13,7 +13,7 @@ import (
 // takeOverRoom lets the lease of failedOwner lapse, and claims its room for a client.
 func (f *fixture) takeOverRoom(failedOwner store.Node, survivors ...store.Node) cluster.RoomID {
 	f.setOwner(failedOwner, store.ClaimCreate)
-	f.renewingPeers = survivors
+	f.renewingPeers, f.probeOutcome = survivors, cluster.ProbeSilent
 	f.sendResume(failedOwner.Incarnation)
 	f.advanceTime(time.Second)
 	return f.requireClaim(store.ClaimLapse).Room

@@ -58,6 +58,14 @@ func (d *directory) getOwnership(room string) store.Ownership {
 	return ownership
 }
 
+// getLargestRoomCount returns the highest number of rooms that one node owns.
+func (d *directory) getLargestRoomCount() (count int) {
+	for _, rooms := range d.roomsByOwner {
+		count = max(count, len(rooms))
+	}
+	return count
+}
+
 // applyRead merges the result of a read, a claim or an Exchange.
 func (d *directory) applyRead(now time.Duration, ownership store.Ownership) {
 	room := ownership.Room

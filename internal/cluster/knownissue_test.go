@@ -79,19 +79,3 @@ func TestKnownIssueFrequentCommandsStarveFourDistantSenders(t *testing.T) {
 		}
 	}
 }
-
-// The node neither lapses nor publishes that it stalls, so its peers leave their share of the sweep to it.
-func TestKnownIssueNodeWithRepeatedRenewalGapsDoesNotSweep(t *testing.T) {
-	f := newFixture(t, peerA)
-	f.createOrphans()
-	for range 30 {
-		f.renewalsFail = true
-		f.advanceTime(300 * time.Millisecond)
-		f.renewalsFail = false
-		f.advanceTime(time.Second)
-	}
-	f.requireNoClaim()
-	require.False(t, f.getPublishedRecord().Stalling)
-	f.advanceTime(4 * time.Second)
-	require.Len(t, filterEffects[cluster.RoomClaimed](f), orphanCount)
-}

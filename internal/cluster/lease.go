@@ -1,41 +1,54 @@
 package cluster
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
+// The age of another node's lease is measured on the store clock, which runs only while this node's own renewals
+// commit. A stall of the store, or a pause of this node, therefore ages no lease.
 const (
 	renewInterval = 100 * time.Millisecond
-	// leaseTimeout is how long a lease may go without a renewal before a client can have its rooms
-	// taken over. It is below the client's silence timeout, so a held Hello need not wait for it.
-	leaseTimeout = 400 * time.Millisecond
-	// orphanTimeout is the same for rooms that no client asks for.
-	orphanTimeout = 5 * time.Second
-	// degradedTimeout is how long the node's own renewals may fail before it tells its clients.
-	degradedTimeout = 600 * time.Millisecond
-	// A node judges other leases only after its own renewals have committed with no gap above
-	// maxRenewalGap for stablePeriod. A store stall stops all leases, and must not move any room.
+	// maxRenewalGap is the longest time between two confirmed renewals that the store clock counts in full.
 	maxRenewalGap = 300 * time.Millisecond
-	stablePeriod  = 2 * time.Second
+
+	// leaseTimeout is the age from which a client can have a room taken from an owner that shows no sign of running.
+	// It is below the client's silence timeout, so a held Hello need not wait for it.
+	leaseTimeout = 400 * time.Millisecond
+	// liveLeaseTimeout is the age from which the standbys take the rooms of a running owner, within the budget.
+	liveLeaseTimeout = 2 * time.Second
+	// maxIsolationDuration is the age from which they need no budget. It precedes the sweep, whose claims would make
+	// every client resume.
+	maxIsolationDuration = orphanTimeout - sweepInterval
+	// orphanTimeout is the age from which the sweep takes the remaining rooms.
+	orphanTimeout = 5 * time.Second
+	// renewalRetention also covers the duration of a read of the leases.
+	renewalRetention = 2 * orphanTimeout
+
+	// degradedTimeout is how long the node's own renewals may fail before the node counts as degraded.
+	degradedTimeout = 600 * time.Millisecond
 )
 
-// ownLease is the recent history of the node's own renewals. It converts an age into a store
-// revision, so that no two clocks are ever compared.
+// ownLease is the recent history of the node's own renewals. It converts a store revision into an age, so that
+// no two nodes' clocks are ever compared.
 type ownLease struct {
 	nextRenewalAt time.Duration
-	renewals      []renewal // oldest first, back to orphanTimeout
+	renewals      []renewal // oldest first
 	// lastConfirmedTime is not on the run clock, so that the node's own pause counts as a gap.
 	lastConfirmedTime time.Time
 	stableSince       time.Duration
+	// storeTime is the store clock at lastConfirmedTime.
+	storeTime time.Duration
 }
 
 type renewal struct {
 	requestedAt time.Time
-	confirmedAt time.Duration
-	revision    int64
+	// confirmedAt is on the run clock, and storeTime is the same instant on the store clock.
+	confirmedAt, storeTime time.Duration
+	revision               int64
 }
 
 func (a *Agent) renewLease() {
@@ -49,24 +62,45 @@ func (l *ownLease) recordRenewal(now time.Time, uptime time.Duration, result Ren
 	if len(l.renewals) > 0 && result.Revision <= l.renewals[len(l.renewals)-1].revision {
 		return
 	}
-	if now.Sub(l.lastConfirmedTime) > maxRenewalGap {
-		l.stableSince = uptime
+	gap := now.Sub(l.lastConfirmedTime)
+	if gap > maxRenewalGap {
+		gap, l.stableSince = renewInterval, uptime
 	}
-	l.lastConfirmedTime = now
-	l.renewals = append(l.renewals, renewal{requestedAt: result.RequestedAt, confirmedAt: uptime, revision: result.Revision})
-	for len(l.renewals) > 1 && uptime-l.renewals[1].confirmedAt >= orphanTimeout {
+	l.lastConfirmedTime, l.storeTime = now, l.storeTime+gap
+	l.renewals = append(l.renewals, renewal{requestedAt: result.RequestedAt, confirmedAt: uptime, storeTime: l.storeTime, revision: result.Revision})
+	for l.storeTime-l.renewals[0].storeTime > renewalRetention {
 		l.renewals = l.renewals[1:]
 	}
 }
 
+// countRenewalsUpTo returns the number of retained renewals at or below revision.
+func (l *ownLease) countRenewalsUpTo(revision int64) int {
+	index, isFound := slices.BinarySearchFunc(l.renewals, revision, func(r renewal, revision int64) int { return cmp.Compare(r.revision, revision) })
+	if isFound {
+		index++
+	}
+	return index
+}
+
 // getLastRequestTime returns when the last renewal at or below revision was requested, or the zero time.
 func (l *ownLease) getLastRequestTime(revision int64) time.Time {
-	for _, renewal := range slices.Backward(l.renewals) {
-		if renewal.revision <= revision {
-			return renewal.requestedAt
-		}
+	if count := l.countRenewalsUpTo(revision); count > 0 {
+		return l.renewals[count-1].requestedAt
 	}
 	return time.Time{}
+}
+
+// getAge returns a lower bound of the age that revision had at storeTime.
+func (l *ownLease) getAge(revision int64, storeTime time.Duration) time.Duration {
+	if count := l.countRenewalsUpTo(revision); count < len(l.renewals) {
+		return max(storeTime-l.renewals[count].storeTime, 0)
+	}
+	return 0
+}
+
+// readStoreClock returns the store clock at the time now.
+func (l *ownLease) readStoreClock(now time.Time) time.Duration {
+	return l.storeTime + min(now.Sub(l.lastConfirmedTime), renewInterval)
 }
 
 // getRevisionAt returns the revision of the last renewal that was confirmed by uptime, or 0.
@@ -89,70 +123,83 @@ func (a *Agent) isLeaseFailing() bool {
 	return len(renewals) == 0 || a.uptime-renewals[len(renewals)-1].confirmedAt >= degradedTimeout
 }
 
-// getLapseRevision returns a revision that is at least age old: a lease below it has not been renewed
-// for that long, although this node's was. It returns 0, below which no lease is, if the node cannot tell.
-func (a *Agent) getLapseRevision(age time.Duration) int64 {
-	if !a.lease.hasBeenStable(a.now, a.uptime, stablePeriod) {
-		return 0
-	}
-	return a.lease.getRevisionAt(a.uptime - age)
-}
-
 // leaseList is the last read of all leases.
 type leaseList struct {
 	read poll
-	// requestedLimits were computed when the read in flight was requested, and limits when that of
-	// revisions was. A limit from after the read would make a healthy lease look lapsed.
-	requestedLimits, limits lapseLimits
-	revisions               map[string]int64
+	// requestedAt is the store clock at the request of the read in flight. Ages refer to the request, because a
+	// later time would make a healthy lease look lapsed.
+	requestedAt time.Duration
+	// byIncarnation is empty after a failed read. absent stands for every lease that the read did not find.
+	byIncarnation map[string]otherLease
+	absent        otherLease
 }
 
-// lapseLimits are the revisions below which a lease counts as lapsed.
-type lapseLimits struct {
-	// lease and orphan are the results of getLapseRevision for leaseTimeout and orphanTimeout.
-	lease, orphan int64
-	// silent is for an owner that does not answer probes either. It is leaseTimeout old, also after a store stall.
-	silent int64
+type otherLease struct {
+	revision int64
+	age      time.Duration
 }
 
 // readLeases requests the lease list, unless it was requested less than renewInterval ago.
 func (a *Agent) readLeases() {
 	if a.leases.read.tryStart(a.uptime, renewInterval) {
-		a.leases.requestedLimits = lapseLimits{
-			lease: a.getLapseRevision(leaseTimeout), orphan: a.getLapseRevision(orphanTimeout),
-			silent: a.lease.getRevisionAt(a.uptime - leaseTimeout),
-		}
+		a.leases.requestedAt = a.lease.readStoreClock(a.now)
 		a.emit(ListLeases{})
 	}
 }
 
-func (a *Agent) handleListLeasesResult(result ListLeasesResult) {
-	a.leases.read.finish()
+func (l *leaseList) recordRead(result ListLeasesResult, own *ownLease) {
+	l.read.finish()
+	l.byIncarnation, l.absent = make(map[string]otherLease, len(result.Leases)), otherLease{}
 	if result.Err != nil {
-		a.leases.limits = lapseLimits{}
 		return
 	}
-	a.leases.revisions, a.leases.limits = result.Leases, a.leases.requestedLimits
+	l.absent.age = own.getAge(0, l.requestedAt)
+	for incarnation, revision := range result.Leases {
+		l.byIncarnation[incarnation] = otherLease{revision: revision, age: own.getAge(revision, l.requestedAt)}
+	}
+}
+
+func (a *Agent) handleListLeasesResult(result ListLeasesResult) {
+	if a.leases.recordRead(result, &a.lease); result.Err != nil {
+		return
+	}
 	hasChanged := false
 	for incarnation, node := range a.directory.nodes {
 		renewedAt := a.lease.getLastRequestTime(result.Leases[incarnation])
 		if node.refusal.recordRenewal(renewedAt); !renewedAt.IsZero() {
 			node.renewedAt = renewedAt
 		}
-		if hasLapsed := a.leases.findLapse(incarnation, a.leases.limits.lease) != nil; hasLapsed != node.hasLapsed {
+		// A lapse replaces every standby on the node, so a short one counts only with a second sign of a failure.
+		age := a.leases.getLease(incarnation).age
+		if hasLapsed := age >= liveLeaseTimeout || age >= leaseTimeout && node.isSuspected && !node.isHeard; hasLapsed != node.hasLapsed {
 			node.hasLapsed, hasChanged = hasLapsed, true
 		}
 	}
 	if hasChanged {
 		a.handleNodesChange()
 	}
+	a.claimFromIsolatedOwners()
 }
 
-// findLapse returns the condition under which to act against an incarnation whose lease was below
-// limit, or nil if it was not. The store evaluates the condition again.
-func (l *leaseList) findLapse(incarnation string, limit int64) *store.Lapse {
-	if l.revisions[incarnation] >= limit {
-		return nil
+func (l *leaseList) getLease(incarnation string) otherLease {
+	return cmp.Or(l.byIncarnation[incarnation], l.absent)
+}
+
+// findLapse returns the condition under which to act against an incarnation whose lease had at least minAge,
+// or nil if it had not. The store refuses the action if the lease has been renewed since the read.
+func (l *leaseList) findLapse(incarnation string, minAge time.Duration) *store.Lapse {
+	if lease := l.getLease(incarnation); lease.age >= minAge {
+		return &store.Lapse{Incarnation: incarnation, Revision: lease.revision + 1}
 	}
-	return &store.Lapse{Incarnation: incarnation, Revision: limit}
+	return nil
+}
+
+// countLapsed counts the nodes whose leases had at least minAge.
+func (l *leaseList) countLapsed(nodes map[string]*nodeEntry, minAge time.Duration) (count int) {
+	for incarnation := range nodes {
+		if l.getLease(incarnation).age >= minAge {
+			count++
+		}
+	}
+	return count
 }

@@ -22,11 +22,13 @@ type nodeEntry struct {
 	removableAt time.Duration
 	// renewedAt precedes the last renewal of the node's lease that this node has read.
 	renewedAt time.Time
-	// hasLapsed tells that the last read of the leases found the node's lease older than leaseTimeout.
+	// hasLapsed tells that the last read of the leases found the node's lease too old for it to take rooms.
 	hasLapsed bool
 	refusal   refusal
 	// isSuspected lasts from a NodeSuspected to the NodeRecovered.
 	isSuspected bool
+	// isHeard is the value of the last NodeHeard.
+	isHeard bool
 }
 
 func newNodeEntry(record store.NodeRecord, now time.Duration) *nodeEntry {

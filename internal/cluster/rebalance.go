@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/budget"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -58,8 +59,8 @@ func (a *Agent) postponeRebalancing(previousPeers []*nodeEntry) {
 }
 
 func (a *Agent) canRebalance() bool {
-	isStable := a.getLapseRevision(leaseTimeout) != 0 && a.uptime >= max(a.lease.stableSince+rebalanceDelay, a.rebalanceAt)
-	return isStable && len(a.moves) == 0 && !a.drain.active && a.canTakeRooms(a.self.Incarnation)
+	return a.lease.hasBeenStable(a.now, a.uptime, rebalanceDelay) && a.uptime >= a.rebalanceAt &&
+		len(a.moves) == 0 && !a.drain.active && a.canTakeRooms(a.self.Incarnation)
 }
 
 // canRebalanceRoom skips a room with a reconnecting participant, who would lose its transport and whose
@@ -93,7 +94,7 @@ func (a *Agent) findRebalanceTarget(round int64, meanUtilization float64) *nodeE
 	if rotatedCount := min(outlierCount+1, max(len(sources), len(targets))); round%2 == 1 && index >= 0 && index < rotatedCount {
 		index = int((int64(index) + round/2) % int64(rotatedCount))
 	}
-	if index < 0 || index >= len(targets) {
+	if index < 0 || index >= len(targets) || a.leases.findLapse(targets[index].Incarnation, leaseTimeout) != nil {
 		return nil
 	}
 	return targets[index]
@@ -136,7 +137,8 @@ func (a *Agent) moveExcessRooms(pair nodePair) {
 		return
 	}
 	for _, running := range rooms {
-		if len(a.moves) < maxMovesPerRound && pair.isImbalanced() && fits(running) {
+		move := budget.Move{Room: running.id.Name, Target: pair.target.Incarnation, IsDeferrable: true}
+		if len(a.moves) < maxMovesPerRound && pair.isImbalanced() && fits(running) && a.budget.TryMove(a.uptime, move) {
 			a.startMove(running, pair.target.Node, store.ClaimRebalance)
 			pair.source.Load -= running.load
 			pair.target.Load += running.load

@@ -75,6 +75,7 @@ func TestRebalancingIsPostponed(t *testing.T) {
 	}{
 		"node failure": {func(f *fixture) {
 			f.renewingPeers = []store.Node{peerA}
+			f.stepAgent(cluster.NodeSuspected{Incarnation: peerB.Incarnation})
 		}, rebalanceDelay},
 		"store stall": {func(f *fixture) {
 			f.renewalsFail = true

@@ -8,9 +8,9 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
-// degradedOwnerTimeout is how long a degraded node keeps a room for which no client waits. It exceeds orphanTimeout,
-// so it matters only if the node's renewals commit and their replies time out.
-const degradedOwnerTimeout = 8 * time.Second
+// degradedOwnerTimeout is how long a degraded node keeps a room for which no client waits. By then its
+// standbys have claimed, unless the node's renewals commit and their replies time out.
+const degradedOwnerTimeout = orphanTimeout
 
 // relocationRetention, plus the resume window, is the time without a relocation after which a room's count returns to 0.
 const relocationRetention = 30 * time.Second

@@ -81,7 +81,7 @@ func (a *Agent) startRoom(name string, claim store.ClaimResult, previous ownerEn
 		IsOpened: running.reason == store.ClaimCreate, AbandonedURLs: a.getRelocations(name).abandonedURLs,
 	}})
 	// A node to which the clients already have links is the cheapest standby.
-	if running.reason != store.ClaimCrash && running.reason != store.ClaimLapse {
+	if running.reason != store.ClaimCrash && running.reason != store.ClaimLapse && running.reason != store.ClaimIsolated {
 		a.setStandby(running, local.linkedURL)
 	}
 	a.assignStandby(running)
@@ -129,6 +129,7 @@ func (a *Agent) removeRunning(running *runningRoom) {
 
 func (a *Agent) handleWatchResult(update store.Update) {
 	a.recordRelocations(update)
+	a.chargeOptionalClaims(update)
 	a.recordCancellations(update)
 	if a.directory.applyUpdate(a.uptime, update) {
 		a.handleNodesChange()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/budget"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -49,13 +50,17 @@ func (a *Agent) isStalling() bool {
 // evacuateRooms moves the rooms of a node that stalls for much of the time, but too briefly for any timeout.
 func (a *Agent) evacuateRooms() {
 	endTimes := a.stalls.endTimes
-	if a.drain.active || len(endTimes) < evacuationStallCount || a.now.Sub(endTimes[len(endTimes)-evacuationStallCount]) > evacuationWindow {
+	// A node without the store, or with a late watch, cannot tell whether its standbys stall too.
+	if a.drain.active || a.degraded || a.isWatchLagging || len(endTimes) < evacuationStallCount || a.now.Sub(endTimes[len(endTimes)-evacuationStallCount]) > evacuationWindow {
 		return
 	}
 	for _, running := range a.listRunning() {
 		standby := a.peersByURL[running.standbyURL]
-		if standby != nil && isNotStalling(standby) && hasSpareCapacity(standby) && a.moves[running.id.Name] == nil && a.uptime >= running.claimDeadline {
-			a.startMove(running, standby.Node, store.ClaimHandover)
+		if standby == nil || standby.Stalling || !hasSpareCapacity(standby) || a.moves[running.id.Name] != nil || a.uptime < running.claimDeadline {
+			continue
+		}
+		if a.budget.TryMove(a.uptime, budget.Move{Room: running.id.Name, Target: standby.Incarnation}) {
+			a.startMove(running, standby.Node, store.ClaimEvacuation)
 		}
 	}
 }

@@ -38,6 +38,10 @@ type standbyRole struct {
 	yieldsAt time.Duration
 }
 
+func (s *standbyRole) canActivate() bool {
+	return s.number != 0 && !s.isCandidate && s.claimReason == ""
+}
+
 // handleFeed answers at once, so a reply shows the installation of an earlier feed.
 func (a *Agent) handleFeed(feed Feed) {
 	reply := FeedReply{IsRefused: feed.Incarnation != a.self.Incarnation || !a.directory.isLoaded()}
@@ -111,7 +115,7 @@ func (a *Agent) activateStandbys(incarnation string, reason store.ClaimReason) {
 // activateStandby makes the publishers send here, which needs neither the store nor SDP. The claim follows.
 // A wrong activation costs a move between two negotiated links, and nothing else.
 func (a *Agent) activateStandby(local *localReplica, reason store.ClaimReason) {
-	if local.number != 0 && !local.isCandidate && local.claimReason == "" {
+	if local.canActivate() {
 		local.claimReason, local.hasForwarded, a.pendingReplicas[local.id.Room] = reason, true, local
 		a.emit(SendToRoom{Room: local.id.Room, Input: replica.Activate{Activation: protocol.Activation{Epoch: local.epoch, Number: local.number}}})
 	}
@@ -140,7 +144,8 @@ func (a *Agent) advanceTakeover(local *localReplica) {
 	for _, hash := range local.report.Waiting {
 		claim = a.decideTakeover(entry, waitingClient{secretHash: hash, arrivedAt: local.waitingSince})
 	}
-	if local.report.IsOwnerSilent && local.report.Position.Epoch == local.epoch && a.uptime-local.namedAt >= minStandbyAge {
+	if local.report.IsOwnerSilent && local.report.Position.Epoch == local.epoch && a.uptime-local.namedAt >= minStandbyAge &&
+		local.canActivate() && a.shouldReplaceSilentOwner(entry) {
 		a.activateStandby(local, store.ClaimUnreachable)
 	}
 	if local.claimReason != "" {

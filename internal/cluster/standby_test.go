@@ -61,7 +61,7 @@ func TestStandbyActivatesWhenMostClientsReportSilence(t *testing.T) {
 	f.sendReport(id, report)
 	f.requireNoClaim()
 
-	report.IsOwnerSilent = true
+	report.IsOwnerSilent, report.SilentCount = true, 2
 	f.sendReport(id, report)
 	require.Equal(t, []replica.Activate{{Activation: protocol.Activation{Epoch: id.Epoch, Number: 1}}}, filterRoomInputs[replica.Activate](f))
 	f.requireClaim(store.ClaimUnreachable)

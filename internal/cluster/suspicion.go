@@ -21,12 +21,28 @@ type NodeSuspected struct {
 // NodeRecovered is the Input for a suspected node that has been heard again for a while.
 type NodeRecovered struct{ Incarnation string }
 
+// NodeHeard is the Input that tells whether a node's heartbeats currently arrive, directly or through a partner.
+type NodeHeard struct {
+	Incarnation string
+	IsHeard     bool
+}
+
 // ConvertHealthEvent returns the Input for event.
 func ConvertHealthEvent(event health.Event) Input {
-	if event.Verdict == health.Recovered {
+	switch event.Verdict {
+	case health.Heard, health.Unheard:
+		return NodeHeard{Incarnation: event.Incarnation, IsHeard: event.Verdict == health.Heard}
+	case health.Recovered:
 		return NodeRecovered{Incarnation: event.Incarnation}
+	default:
+		return NodeSuspected{Incarnation: event.Incarnation, HasCrashed: event.Verdict == health.Refused}
 	}
-	return NodeSuspected{Incarnation: event.Incarnation, HasCrashed: event.Verdict == health.Refused}
+}
+
+func (input NodeHeard) applyTo(a *Agent) {
+	if node := a.directory.nodes[input.Incarnation]; node != nil {
+		node.isHeard = input.IsHeard
+	}
 }
 
 func (MonitorNodes) isEffect() {}

@@ -24,10 +24,11 @@ func (a *Agent) sweepOrphans() {
 		return
 	}
 	a.nextSweepAt = a.uptime + sweepInterval
+	a.budget.Resize(a.uptime, len(a.directory.nodes), a.directory.getLargestRoomCount())
 	a.expireStandbys()
 	a.readLeases()
 	for incarnation, rooms := range a.directory.roomsByOwner {
-		if incarnation == a.self.Incarnation || a.leases.findLapse(incarnation, a.leases.limits.orphan) != nil {
+		if incarnation == a.self.Incarnation || a.leases.findLapse(incarnation, orphanTimeout) != nil {
 			for name := range rooms {
 				a.claimIfOrphaned(name)
 			}
@@ -41,25 +42,24 @@ func (a *Agent) claimIfOrphaned(name string) {
 		return
 	}
 	entry := a.directory.getOwner(name)
-	lapse := a.leases.findLapse(entry.Owner.Incarnation, a.leases.limits.orphan)
+	lapse := a.leases.findLapse(entry.Owner.Incarnation, orphanTimeout)
 	if entry.Epoch != 0 && (entry.Owner == a.self || lapse != nil && a.isSweeperOf(name)) {
 		a.getRoute(name).requestedClaim = a.buildClaim(RoomID{Name: name, Epoch: entry.Epoch}, store.ClaimOrphan, lapse)
 	}
 }
 
 func (a *Agent) sweepLapsedNodes() {
-	limit := a.leases.limits.orphan
 	// A lagging watch may not have delivered the record of a lapsed node.
-	if a.directory.revision < limit {
+	if a.directory.revision < a.lease.getRevisionAt(a.uptime-orphanTimeout) {
 		return
 	}
-	incarnations := slices.Collect(maps.Keys(a.leases.revisions))
+	incarnations := slices.Collect(maps.Keys(a.leases.byIncarnation))
 	for _, node := range a.directory.listKnownNodes() {
 		incarnations = append(incarnations, node.Incarnation)
 	}
 	slices.Sort(incarnations)
 	for _, incarnation := range slices.Compact(incarnations) {
-		lapse, node := a.leases.findLapse(incarnation, limit), a.directory.findKnownNode(incarnation)
+		lapse, node := a.leases.findLapse(incarnation, orphanTimeout), a.directory.findKnownNode(incarnation)
 		switch {
 		case lapse == nil:
 		case node != nil && a.isSuccessorOf(node):

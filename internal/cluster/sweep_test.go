@@ -30,3 +30,15 @@ func TestShareOfAStallingPeerIsSwept(t *testing.T) {
 	require.Len(t, filterEffects[cluster.RoomClaimed](f), orphanCount)
 	require.NotEmpty(t, filterEffects[cluster.SweepNode](f))
 }
+
+func TestNodeWithRepeatedRenewalGapsSweeps(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.createOrphans()
+	for range 8 {
+		f.renewalsFail = true
+		f.advanceTime(300 * time.Millisecond)
+		f.renewalsFail = false
+		f.advanceTime(time.Second)
+	}
+	require.Len(t, filterEffects[cluster.RoomClaimed](f), orphanCount)
+}

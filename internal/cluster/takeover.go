@@ -115,8 +115,8 @@ func (a *Agent) decideTakeover(entry ownerEntry, waiting waitingClient) *store.C
 		}
 		return a.buildClaim(previous, store.ClaimCrash, nil)
 	}
-	if lapse := a.leases.findLapse(entry.Owner.Incarnation, a.leases.limits.lease); lapse != nil {
-		return a.buildClaim(previous, store.ClaimLapse, lapse)
+	if claim := a.decideLeaseTakeover(entry, waiting); claim != nil {
+		return claim
 	}
 	if a.uptime-max(waiting.arrivedAt, suspect.aliveAt) < unreachableTimeout {
 		return nil
@@ -126,13 +126,46 @@ func (a *Agent) decideTakeover(entry ownerEntry, waiting waitingClient) *store.C
 		a.activateIfWitnessed(entry)
 		return nil
 	}
-	if lapse := a.leases.findLapse(entry.Owner.Incarnation, a.leases.limits.silent); lapse != nil {
+	if lapse := a.leases.findLapse(entry.Owner.Incarnation, leaseTimeout); lapse != nil && !a.isOwnerRunning(entry.Owner.Incarnation) {
 		return a.buildClaim(previous, store.ClaimLapse, lapse)
 	}
-	if a.wouldReverseMove(entry) {
+	if a.wouldReverseMove(entry) || !a.tryOptionalClaim(entry.Room) {
 		return nil
 	}
 	return a.buildClaim(previous, store.ClaimUnreachable, nil)
+}
+
+// decideLeaseTakeover returns a claim if the lease of the owner in entry has lapsed, or nil. It leaves the room to
+// another node that is its running standby, which hears the owner's heartbeats and has the clients' links.
+func (a *Agent) decideLeaseTakeover(entry ownerEntry, waiting waitingClient) *store.Claim {
+	owner := entry.Owner.Incarnation
+	lapse := a.leases.findLapse(owner, leaseTimeout)
+	if lapse == nil {
+		return nil
+	}
+	hasOtherStandby := !a.isStandby(entry.Room) && waiting.standbyURL != "" && waiting.standbyURL != a.self.URL && !a.hasStandbyFailed(waiting.standbyURL)
+	switch node := a.directory.nodes[owner]; {
+	case hasOtherStandby && (node == nil || !node.isSuspected) && a.leases.findLapse(owner, orphanTimeout) == nil:
+		return nil
+	case a.isOwnerRunning(owner):
+		return a.decideIsolationTakeover(entry)
+	default:
+		return a.buildClaim(RoomID{Name: entry.Room, Epoch: entry.Epoch}, store.ClaimLapse, lapse)
+	}
+}
+
+// isOwnerRunning reports whether an owner for which clients wait sends heartbeats or answers probes. One that is
+// not suspected has probeInterval for its first answer.
+func (a *Agent) isOwnerRunning(incarnation string) bool {
+	node, probed := a.directory.nodes[incarnation], a.suspects[incarnation]
+	switch {
+	case node != nil && (node.isHeard || node.isSuspected):
+		return node.isHeard
+	case probed.isAnswering:
+		return a.uptime-probed.aliveAt < leaseTimeout
+	default:
+		return a.uptime-probed.aliveAt < probeInterval
+	}
 }
 
 // mayHaveOtherStandby reports whether another running node may be the standby of the room in entry. A join names none.

@@ -24,7 +24,7 @@ func TestCrashedOwnerIsReplacedImmediatelyAndIsNotCalled(t *testing.T) {
 func TestLapsedLeaseIsClaimedUnderAStoreCondition(t *testing.T) {
 	f := newFixture(t, peerA)
 	f.setOwner(peerA, store.ClaimCreate)
-	f.renewingPeers = nil
+	f.renewingPeers, f.probeOutcome = nil, cluster.ProbeSilent
 	f.sendResume(peerA.Incarnation)
 	f.advanceTime(400*time.Millisecond - tick)
 	f.requireNoClaim()
@@ -34,7 +34,7 @@ func TestLapsedLeaseIsClaimedUnderAStoreCondition(t *testing.T) {
 	require.Equal(t, peerA.Incarnation, filterEffects[cluster.Claim](f)[0].Claim.Lapse.Incarnation)
 }
 
-func TestNoLeaseLapsesUntilOwnRenewalsAreStable(t *testing.T) {
+func TestGapInOwnRenewalsAgesNoLease(t *testing.T) {
 	for name, interruptRenewals := range map[string]func(*fixture){
 		"store stall": func(f *fixture) {
 			f.renewalsFail = true
@@ -50,11 +50,11 @@ func TestNoLeaseLapsesUntilOwnRenewalsAreStable(t *testing.T) {
 			f.advanceTime(200 * time.Millisecond) // The last renewal in the store is now this node's.
 			interruptRenewals(f)
 			f.sendResume(peerA.Incarnation)
-			f.advanceTime(2*time.Second - tick)
+			f.advanceTime(1700*time.Millisecond - tick) // The 200 ms count toward the 2 s, and the gap as one renewal interval.
 			f.requireNoClaim()
 
-			f.advanceTime(250 * time.Millisecond)
-			f.requireClaim(store.ClaimLapse)
+			f.advanceTime(500 * time.Millisecond)
+			f.requireClaim(store.ClaimIsolated)
 		})
 	}
 }

@@ -184,6 +184,8 @@ const (
 	ClaimCrash       ClaimReason = "crash"
 	ClaimSuspected   ClaimReason = "suspected"
 	ClaimUnreachable ClaimReason = "unreachable"
+	ClaimIsolated    ClaimReason = "isolated"
+	ClaimEvacuation  ClaimReason = "evacuation"
 	ClaimHandover    ClaimReason = "handover"
 	ClaimRebalance   ClaimReason = "rebalance"
 	ClaimOrphan      ClaimReason = "orphan"

@@ -55,7 +55,16 @@ const (
 	Refused
 	// Recovered follows either, once the node has been heard for its backoff.
 	Recovered
+	// Heard means that a new heartbeat of the node has been known within SilenceTimeout. It alternates with
+	// Unheard, independently of the other verdicts. Unheard alone is no suspicion: the cause may be at this node.
+	Heard
+	Unheard
 )
+
+// IsSuspicion reports whether v is Silent or Refused.
+func (v Verdict) IsSuspicion() bool {
+	return v == Silent || v == Refused
+}
 
 // Event reports a change. Silent or Refused alternates with Recovered, and needs earlier heartbeats in both directions.
 type Event struct {
@@ -83,6 +92,9 @@ type peer struct {
 	silence       time.Duration
 	hasProgressed bool
 	isRefusing    bool
+	// progressedAt is when latest last rose. isHeard is the state of the last Heard or Unheard.
+	progressedAt time.Duration
+	isHeard      bool
 	// stallTimes are when the recent silences reached minStallDuration. isStalled tells that the current one has.
 	stallTimes []time.Duration
 	isStalled  bool
@@ -133,9 +145,12 @@ func (d *Detector) Step(now time.Duration, heartbeats []Heartbeat) (events []Eve
 			p.sendUntil = now + lingerDuration
 		}
 		if p.hasProgressed {
-			p.silence = 0
+			p.silence, p.progressedAt = 0, now
 		} else if (now < p.monitorUntil || p.isSuspected) && d.hearsOtherNode(p) {
 			p.silence += countedStep
+		}
+		if verdict, hasChanged := p.updateHeard(now); hasChanged {
+			events = append(events, Event{Incarnation: p.Incarnation, Verdict: verdict})
 		}
 		if verdict, hasChanged := p.updateSuspicion(now); hasChanged {
 			events = append(events, Event{Incarnation: p.Incarnation, Verdict: verdict})
@@ -180,6 +195,15 @@ func (p *peer) applyEcho(now time.Duration, echo Report) {
 	if (echo.IsPartner || p.IsPartner) && echo.Timestamp > 0 {
 		p.monitorUntil = echo.Timestamp + monitorDuration
 	}
+}
+
+func (p *peer) updateHeard(now time.Duration) (verdict Verdict, hasChanged bool) {
+	wasHeard := p.isHeard
+	p.isHeard = p.latest > 0 && now-p.progressedAt < SilenceTimeout
+	if p.isHeard {
+		return Heard, !wasHeard
+	}
+	return Unheard, wasHeard
 }
 
 func (p *peer) updateSuspicion(now time.Duration) (verdict Verdict, hasChanged bool) {

@@ -20,6 +20,8 @@ type network struct {
 	isCut func(sender, receiver string) bool
 	// events has entries of the form "judge: node verdict".
 	events []string
+	// heard is indexed by the judge and the node.
+	heard map[[2]string]bool
 }
 
 type testNode struct {
@@ -32,7 +34,7 @@ var verdictNames = map[health.Verdict]string{health.Silent: "silent", health.Ref
 
 // newNetwork returns nodes that are all partners, and have not exchanged a heartbeat.
 func newNetwork(nodeCount int) *network {
-	n := &network{nodes: map[string]*testNode{}, names: []string{"a", "b", "c", "d"}[:nodeCount]}
+	n := &network{heard: map[[2]string]bool{}, nodes: map[string]*testNode{}, names: []string{"a", "b", "c", "d"}[:nodeCount]}
 	for _, name := range n.names {
 		n.nodes[name] = &testNode{Detector: health.NewDetector(name)}
 		n.setPartners(name, n.names...)
@@ -66,6 +68,10 @@ func (n *network) advanceTime(duration time.Duration) {
 		for _, name := range running {
 			node := n.nodes[name]
 			for _, event := range node.Step(n.now, node.received) {
+				if event.Verdict == health.Heard || event.Verdict == health.Unheard {
+					n.heard[[2]string{name, event.Incarnation}] = event.Verdict == health.Heard
+					continue
+				}
 				n.events = append(n.events, fmt.Sprintf("%s: %s %s", name, event.Incarnation, verdictNames[event.Verdict]))
 			}
 			node.received = nil
@@ -107,6 +113,16 @@ func TestPausedNodeIsSuspectedOnceAndSuspectsNobody(t *testing.T) {
 	n.nodes["a"].isPaused = false
 	n.advanceTime(5 * time.Second)
 	require.Equal(t, []string{"b: a recovered", "c: a recovered"}, n.events)
+}
+
+func TestNodeIsHeardWhileItsHeartbeatsArriveDirectlyOrThroughAPartner(t *testing.T) {
+	for nodeCount, isHeardAfterCut := range map[int]bool{2: false, 3: true} {
+		n, pair := startNetwork(nodeCount), [2]string{"b", "a"}
+		require.True(t, n.heard[pair])
+		n.isCut = func(sender, receiver string) bool { return sender == "a" && receiver == "b" }
+		n.advanceTime(health.SilenceTimeout)
+		require.Equal(t, isHeardAfterCut, n.heard[pair])
+	}
 }
 
 func TestClosedPortIsSuspectedAtOnceWithoutAThirdNode(t *testing.T) {

@@ -38,7 +38,11 @@ func startNode(t *testing.T, key auth.Key, name string) *testNode {
 		member: health.Member{Incarnation: name, PeerURL: fmt.Sprint("http://127.0.0.1:", address.(*syscall.SockaddrInet4).Port), IsPartner: true},
 	}
 	run.Go(func() {
-		monitor.Run(ctx, protocol.Node{Name: name, Incarnation: name}, func(event health.Event) { n.events <- event })
+		monitor.Run(ctx, protocol.Node{Name: name, Incarnation: name}, func(event health.Event) {
+			if event.Verdict != health.Heard && event.Verdict != health.Unheard {
+				n.events <- event
+			}
+		})
 	})
 	t.Cleanup(func() { n.stopRun(); n.closePort() })
 	return n

@@ -51,7 +51,7 @@ func New(takeSnapshot func() Snapshot) *Metrics {
 func (m *Metrics) createSeries() {
 	for _, reason := range []store.ClaimReason{
 		store.ClaimCreate, store.ClaimLapse, store.ClaimCrash, store.ClaimSuspected, store.ClaimUnreachable,
-		store.ClaimHandover, store.ClaimRebalance, store.ClaimOrphan, store.ClaimReclaim,
+		store.ClaimHandover, store.ClaimRebalance, store.ClaimOrphan, store.ClaimReclaim, store.ClaimIsolated, store.ClaimEvacuation,
 	} {
 		m.claims.WithLabelValues(string(reason))
 	}

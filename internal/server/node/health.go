@@ -9,6 +9,8 @@ func (n *node) reportHealthEvent(event health.Event) {
 	n.sendToAgent(cluster.ConvertHealthEvent(event))
 	if event.Verdict == health.Recovered {
 		n.logger.Info("node recovered", "incarnation", event.Incarnation)
+	}
+	if !event.Verdict.IsSuspicion() {
 		return
 	}
 	n.gcPolicy.ReportBurst()

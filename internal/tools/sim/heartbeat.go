@@ -10,6 +10,10 @@ import (
 // socketBufferCapacity is how many heartbeats wait for a paused node. Later ones are dropped.
 const socketBufferCapacity = 64
 
+var verdictNames = map[health.Verdict]string{
+	health.Silent: "silent", health.Refused: "refused", health.Recovered: "recovered", health.Heard: "heard", health.Unheard: "unheard",
+}
+
 // monitor does what package heartbeat does for one incarnation. Its steps do not count toward a
 // trap, which would otherwise rarely fall between two effects.
 type monitor struct {
@@ -62,7 +66,7 @@ func (h *host) dropsHeartbeats() bool {
 }
 
 func (m *monitor) reportEvent(event health.Event) {
-	w, verdict := m.node.world, map[health.Verdict]string{health.Silent: "silent", health.Refused: "refused", health.Recovered: "recovered"}[event.Verdict]
+	w, verdict := m.node.world, verdictNames[event.Verdict]
 	w.logf("%s finds %s %s", m.node.self.Incarnation, event.Incarnation, verdict)
 	w.counts["suspicion: "+verdict]++
 	m.node.sendToAgent(cluster.ConvertHealthEvent(event))

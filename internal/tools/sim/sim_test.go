@@ -26,7 +26,7 @@ const maxReportedViolations = 50
 
 // expectedCounts must all occur, or the run has not tested what it is for.
 var expectedCounts = append(sim.ListFaultNames(),
-	"claim: create", "claim: crash", "claim: lease_lapsed", "claim: unreachable", "claim: handover", "claim: orphan",
+	"claim: create", "claim: crash", "claim: lease_lapsed", "claim: isolated", "claim: unreachable", "claim: handover", "claim: orphan",
 	"claim: rebalance", "claim: reclaim", "move succeeded", "move failed",
 	"claim: suspected", "suspicion: silent", "suspicion: refused", "standby activated", "packet checked during a move",
 	"fault during a move", "packet checked after a mute", "stale write refused", "store: reply lost", "store: request landed late",

@@ -1,0 +1,86 @@
+package budget_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/cluster/budget"
+)
+
+// newPeakBudget returns the budget of 60 nodes with 100 rooms each.
+func newPeakBudget() *budget.Budget {
+	b := budget.New()
+	b.Resize(0, 60, 100)
+	return b
+}
+
+// countGrants asks for 1,000 new rooms at the time now, spread over targetCount nodes.
+func countGrants(b *budget.Budget, now time.Duration, targetCount int, isDeferrable bool) (count int) {
+	for index := range 1000 {
+		move := budget.Move{Room: fmt.Sprint(now, isDeferrable, index), Target: fmt.Sprint(index % targetCount), IsDeferrable: isDeferrable}
+		if b.TryMove(now, move) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestClusterAndTargetHaveABurstAndARate(t *testing.T) {
+	for targetCount, burst := range map[int]int{60: 200, 1: 50} {
+		b := newPeakBudget()
+		require.Equal(t, burst, countGrants(b, 0, targetCount, false))
+		require.Equal(t, burst/10, countGrants(b, 2*time.Second, targetCount, false))
+	}
+}
+
+func TestAllRoomsOfOneNodeFitInASmallCluster(t *testing.T) {
+	for nodeCount := 2; nodeCount <= 9; nodeCount++ {
+		b := budget.New()
+		b.Resize(0, nodeCount, 400)
+		require.GreaterOrEqual(t, countGrants(b, 0, nodeCount-1, false), 400)
+	}
+}
+
+func TestDeferrableMovesLeaveHalfOfTheBudget(t *testing.T) {
+	b := newPeakBudget()
+	require.Equal(t, 100, countGrants(b, 0, 60, true))
+	require.Equal(t, 100, countGrants(b, 0, 60, false))
+}
+
+func TestMovesOfOtherNodesSpendTheBudgetWithABoundedDebt(t *testing.T) {
+	b := newPeakBudget()
+	for index := range 6000 {
+		b.RecordMove(0, budget.Move{Room: fmt.Sprint("other-", index), Target: "other"})
+	}
+	require.Zero(t, countGrants(b, 20*time.Second, 60, false))
+	require.Equal(t, 10, countGrants(b, 21*time.Second, 60, false))
+}
+
+func TestBackoffOfARoomDoublesAndEnds(t *testing.T) {
+	b, move := newPeakBudget(), budget.Move{Room: "algebra", Target: "a"}
+	var seconds []int
+	for second := range 100 {
+		if now := time.Duration(second) * time.Second; b.TryMove(now, move) {
+			b.RecordMove(now, move)
+			seconds = append(seconds, second)
+		}
+	}
+	require.Equal(t, []int{0, 4, 12, 28, 60, 92}, seconds)
+
+	const later = 10 * time.Minute
+	b.Resize(later, 60, 100)
+	b.RecordMove(later, move)
+	require.True(t, b.TryMove(later+4*time.Second, move))
+}
+
+func TestGrantedMoveIsChargedOnce(t *testing.T) {
+	b, move := newPeakBudget(), budget.Move{Room: "algebra", Target: "0"}
+	require.True(t, b.TryMove(0, move))
+	require.True(t, b.TryMove(0, move), "the claim may be repeated")
+	b.RecordMove(0, move)
+	require.False(t, b.TryMove(0, move))
+	require.Equal(t, 49, countGrants(b, 0, 1, false))
+}

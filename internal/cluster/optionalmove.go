@@ -1,0 +1,89 @@
+package cluster
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/cluster/budget"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+// A move away from a node that still runs is optional, and needs a grant of the budget.
+const (
+	// Late leases are common if more than one node, and more than one in commonLatenessDivisor, has one.
+	commonLatenessDivisor = 10
+	// An owner may be unreachable if clients report its silence in one of every silentRoomDivisor rooms.
+	silentRoomDivisor = 4
+)
+
+func isOptionalClaim(reason store.ClaimReason) bool {
+	return reason == store.ClaimUnreachable || reason == store.ClaimIsolated || reason == store.ClaimEvacuation || reason == store.ClaimRebalance
+}
+
+// chargeOptionalClaims takes an update that the directory has not applied yet.
+func (a *Agent) chargeOptionalClaims(update store.Update) {
+	for _, ownership := range update.Ownerships {
+		if a.directory.isLoaded() && isOptionalClaim(ownership.Reason) && ownership.Epoch != a.directory.watched[ownership.Room].Epoch {
+			a.budget.RecordMove(a.uptime, budget.Move{Room: ownership.Room, Target: ownership.Owner.Incarnation})
+		}
+	}
+}
+
+// tryOptionalClaim reports whether the budget lets this node take the room name from a running owner.
+func (a *Agent) tryOptionalClaim(name string) bool {
+	return a.budget.TryMove(a.uptime, budget.Move{Room: name, Target: a.self.Incarnation})
+}
+
+// claimFromIsolatedOwners takes the rooms whose standby this node is from the owners that have lost the store.
+// Their media continues under votes, so no client asks for that.
+func (a *Agent) claimFromIsolatedOwners() {
+	if a.leases.countLapsed(a.directory.nodes, liveLeaseTimeout) == 0 {
+		return
+	}
+	for _, name := range slices.Sorted(maps.Keys(a.replicas)) {
+		if local := a.replicas[name]; local.canActivate() && !a.drain.active {
+			if claim := a.decideIsolationTakeover(a.directory.getOwner(name)); claim != nil {
+				a.getRoute(name).requestedClaim = claim
+			}
+		}
+	}
+}
+
+// decideIsolationTakeover returns a claim of the room in entry, whose owner may still forward it, or nil.
+func (a *Agent) decideIsolationTakeover(entry ownerEntry) *store.Claim {
+	owner := entry.Owner.Incarnation
+	lapse := a.leases.findLapse(owner, liveLeaseTimeout)
+	if lapse == nil {
+		return nil
+	}
+	if a.leases.findLapse(owner, maxIsolationDuration) == nil {
+		hasSpareCapacity := !a.overloaded && a.load < a.config.Capacity && !a.isStalling()
+		if !hasSpareCapacity || a.isLatenessCommon() || !a.tryOptionalClaim(entry.Room) {
+			return nil
+		}
+	}
+	return a.buildClaim(RoomID{Name: entry.Room, Epoch: entry.Epoch}, store.ClaimIsolated, lapse)
+}
+
+// isLatenessCommon reports whether so many leases are late that the cause is probably in the store or the network.
+func (a *Agent) isLatenessCommon() bool {
+	nodes := a.directory.nodes
+	lateCount := a.leases.countLapsed(nodes, leaseTimeout) - a.leases.countLapsed(nodes, orphanTimeout)
+	return lateCount > max(1, len(nodes)/commonLatenessDivisor)
+}
+
+// shouldReplaceSilentOwner takes a room in which most clients receive nothing from the owner in entry. If the owner serves
+// other rooms, the cause is probably at the clients, and the owner relocates the room if it does not hear them either.
+func (a *Agent) shouldReplaceSilentOwner(entry ownerEntry) bool {
+	if !a.isOwnerRunning(entry.Owner.Incarnation) {
+		return true
+	}
+	roomCount, silentRoomCount := 0, 0
+	for name := range a.directory.roomsByOwner[entry.Owner.Incarnation] {
+		if local := a.replicas[name]; local != nil && local.number != 0 {
+			roomCount++
+			silentRoomCount += min(local.report.SilentCount, 1)
+		}
+	}
+	return silentRoomCount*silentRoomDivisor >= roomCount && a.tryOptionalClaim(entry.Room)
+}
