@@ -36,6 +36,9 @@ spec:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - {topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {app: rsfu-store}}}
+      # A volume keeps its member in the first zone. minDomains makes a member wait instead of sharing one of two zones.
+      topologySpreadConstraints:
+        - {maxSkew: 1, minDomains: 3, topologyKey: topology.kubernetes.io/zone, whenUnsatisfiable: DoNotSchedule, labelSelector: {matchLabels: {app: rsfu-store}}}
       securityContext:
         runAsNonRoot: true
         runAsUser: 65532
