@@ -47,7 +47,7 @@ An abandoned `room unban`, `move`, `force-delete`, `node undrain` or `node remov
    request, so no version check is needed. A forced deletion reaches no agent, and compares a checksum of the room's instance and its limits on tokens.
 
 **No fix exists for a request without the header.** In one run a backend sends an unban, abandons it and sends a ban, and a proxy delivers the unban last. In another it sends the
-ban and then the unban. Every node receives the same bytes at the same times, and the second run must end unbanned. `TestKnownIssueRequestThatIsDelayedBeforeTheNodeFollowsALaterOne` shows it.
+ban and then the unban. Every node receives the same bytes at the same times, and the second run must end unbanned. Such a request now [gets its precondition in a redirect](plain-admin-writes.md).
 
 A late `upgrade finalize` is not ordered: no command is its opposite, and it fails while an old node runs.
 

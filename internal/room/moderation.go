@@ -22,6 +22,7 @@ const (
 const (
 	CodeIdempotencyKeyReused protocol.ErrorCode = "idempotency_key_reused"
 	CodeTooManyRestrictions  protocol.ErrorCode = "too_many_restrictions"
+	CodePreconditionRequired protocol.ErrorCode = "precondition_required"
 )
 
 // ModerationAction is the change that a Moderation asks for.
@@ -37,9 +38,10 @@ const (
 	ModerationClose     ModerationAction = "close"
 )
 
-// LimitsIdentity reports whether a restricts an identity's tokens, and therefore keeps even an empty room stored.
-func (a ModerationAction) LimitsIdentity() bool {
-	return a == ModerationSetGrants || a == ModerationRemove || a == ModerationBan
+// OpensRoom reports whether a matters before a room's first join: it restricts an identity's tokens or, as an unban,
+// must stop a late ban.
+func (a ModerationAction) OpensRoom() bool {
+	return a != ModerationMute && a != ModerationClose
 }
 
 // getReceiptRetention returns how long the idempotency key of a command keeps an empty room stored.
@@ -59,6 +61,8 @@ type Moderation struct {
 	Identity string               `json:"identity,omitempty"`
 	Kinds    []protocol.TrackKind `json:"kinds,omitempty"` // ModerationMute
 	Grants   protocol.Grants      `json:"grants,omitzero"` // ModerationSetGrants
+	// IsUnordered tells that the request had no precondition, so it may have been sent before any saved command.
+	IsUnordered bool `json:"unordered,omitempty"`
 }
 
 // Validate checks that m has the fields that its action needs.
@@ -99,6 +103,11 @@ func computeDigest(text string) digest {
 	return digest(sum[:])
 }
 
+// computeDigest tells commands with the same idempotency key apart. Its result is stored.
+func (m Moderation) computeDigest() digest {
+	return computeDigest(fmt.Sprintf("%s\n%s\n%s\n%s\n%t", m.Action, m.Identity, m.Kinds, m.Grants.Publish, m.Grants.Subscribe))
+}
+
 // Receipt stores the result of a Moderation under its idempotency key.
 type Receipt struct {
 	keyDigest, commandDigest digest
@@ -131,12 +140,19 @@ func (s State) findReceipt(keyDigest digest) (*Receipt, bool) {
 	return findFirst(s.receipts, func(receipt *Receipt) bool { return receipt.keyDigest == keyDigest })
 }
 
+// couldUndoUnban reports whether command bans an identity whose unban the room remembers and that is not banned again.
+func (s State) couldUndoUnban(command Moderation) bool {
+	if restriction, _ := s.findRestriction(command.Identity); command.Action != ModerationBan || restriction.Banned {
+		return false
+	}
+	unbanDigest := Moderation{Action: ModerationUnban, Identity: command.Identity}.computeDigest()
+	return slices.ContainsFunc(s.receipts, func(receipt *Receipt) bool { return receipt.commandDigest == unbanDigest })
+}
+
 // Moderate accepts or rejects a valid command. For a known idempotency key it records nothing.
 func (b *BatchBuilder) Moderate(command Moderation) ModerationResult {
 	receipt := &Receipt{
-		keyDigest: computeDigest(command.IdempotencyKey),
-		commandDigest: computeDigest(fmt.Sprintf("%s\n%s\n%s\n%s\n%t",
-			command.Action, command.Identity, command.Kinds, command.Grants.Publish, command.Grants.Subscribe)),
+		keyDigest: computeDigest(command.IdempotencyKey), commandDigest: command.computeDigest(),
 		expiresAt: b.Batch.Time.Add(command.Action.getReceiptRetention()),
 	}
 	if stored, found := b.State.findReceipt(receipt.keyDigest); found {
@@ -144,6 +160,9 @@ func (b *BatchBuilder) Moderate(command Moderation) ModerationResult {
 			return ModerationResult{Error: protocol.Errorf(CodeIdempotencyKeyReused, "idempotency key was used for a different command")}
 		}
 		return stored.result
+	}
+	if command.IsUnordered && b.State.couldUndoUnban(command) {
+		return ModerationResult{Error: protocol.Errorf(CodePreconditionRequired, "ban may have been sent before an unban of its identity")}
 	}
 	previousSequence := b.State.Sequence
 	if command.Action == ModerationClose {

@@ -8,6 +8,8 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -89,4 +91,57 @@ func TestBanOverASlowLinkOpensTheRoom(t *testing.T) {
 	}))
 	defer proxy.Close()
 	c.runCommand("room", "ban", roomName, "student", "--admin-url", proxy.URL)
+}
+
+// abandonPlainRequest sends a request without a precondition through a proxy that forwards the first forwardedCount
+// requests, and answers the next with 504. deliverRequest forwards that one, and waits for its response.
+func (c *testCluster) abandonPlainRequest(method, path, body string, forwardedCount int) (deliverRequest func()) {
+	forwarder, delayed := c.newAdminForwarder(), make(chan *http.Request, 1)
+	var requestCount atomic.Int64
+	proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1) <= int64(forwardedCount) {
+			forwarder.ServeHTTP(response, request)
+			return
+		}
+		copied := httptest.NewRequest(request.Method, request.RequestURI, strings.NewReader(body))
+		maps.Copy(copied.Header, request.Header)
+		delayed <- copied
+		response.WriteHeader(http.StatusGatewayTimeout)
+	}))
+	defer proxy.Close()
+	require.Equal(c.t, http.StatusGatewayTimeout, c.sendPlainRequest(proxy.URL, method, path, body))
+	return func() { forwarder.ServeHTTP(httptest.NewRecorder(), <-delayed) }
+}
+
+func (c *testCluster) sendPlainRequest(baseURL, method, path, body string) (status int) {
+	request, err := http.NewRequestWithContext(c.t.Context(), method, baseURL+"/v1/rooms/"+url.PathEscape(roomName)+path, strings.NewReader(body))
+	require.NoError(c.t, err)
+	token, err := admin.DeriveToken(c.Key)
+	require.NoError(c.t, err)
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(c.t, err)
+	require.NoError(c.t, response.Body.Close())
+	return response.StatusCode
+}
+
+func TestAbandonedPlainRequestDoesNotUndoALaterOne(t *testing.T) {
+	c := startCluster(t)
+	c.joinParticipant("tutor")
+	ban, unban := [3]string{"PUT", "/bans/student"}, [3]string{"DELETE", "/bans/student"}
+	for forwardedCount := range 2 {
+		for _, test := range []struct{ abandoned, later [3]string }{
+			{unban, ban},
+			{[3]string{"PUT", "/participants/guest/grants", `{"publish": ["audio"]}`}, [3]string{"PUT", "/participants/guest/grants", `{}`}},
+			{[3]string{"POST", "/close"}, [3]string{"POST", "/participants/parent/mute", `{"kinds": ["audio"]}`}},
+			{[3]string{"POST", "/force-delete"}, unban},
+			{ban, unban},
+		} {
+			deliverRequest := c.abandonPlainRequest(test.abandoned[0], test.abandoned[1], test.abandoned[2], forwardedCount)
+			require.Equal(t, http.StatusOK, c.sendPlainRequest(c.Nodes[1].AdminURL, test.later[0], test.later[1], test.later[2]), test)
+			expected := c.runCommand("room", "restrictions", roomName, "--json")
+			deliverRequest()
+			require.Equal(t, expected, c.runCommand("room", "restrictions", roomName, "--json"), "%v after %d requests", test, forwardedCount)
+		}
+	}
 }

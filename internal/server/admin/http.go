@@ -63,9 +63,19 @@ func classifyError(err error) *protocol.Error {
 	return protocol.Errorf(protocol.CodeRetry, "%v", err)
 }
 
+// isTransient reports whether a repetition of the request may succeed after err.
+func isTransient(err error) bool {
+	return err != nil && getStatus(classifyError(err).Code) == http.StatusServiceUnavailable
+}
+
 func writeError(response http.ResponseWriter, err error) {
 	coded := classifyError(err)
-	writeJSON(response, getStatus(coded.Code), coded)
+	status := getStatus(coded.Code)
+	if redirect, isRedirect := errors.AsType[redirectError](err); isRedirect {
+		response.Header().Set("Location", redirect.location)
+		status = http.StatusTemporaryRedirect
+	}
+	writeJSON(response, status, coded)
 }
 
 func writeJSON(response http.ResponseWriter, status int, body any) {

@@ -2,7 +2,7 @@ openapi: 3.0.3
 info:
   title: rsfu admin API
   version: "1"
-  description: Any node answers any request. A write has been saved when it returns 200. After a 503 with the code retry its outcome is unknown. With the code unconfirmed it is saved, but a node that is cut off may not enforce it.
+  description: Any node answers any request. A write has been saved when it returns 200. Clients must follow 307 redirects, which give a write its precondition. After a 503 with the code retry its outcome is unknown. With the code unconfirmed it is saved, but a node that is cut off may not enforce it.
 servers:
   - url: /
 security:
@@ -236,7 +236,7 @@ components:
       name: Rsfu-Precondition
       in: header
       schema: {type: integer, format: int64, minimum: 0}
-      description: Keeps an abandoned write from undoing a later one. Send 0, and repeat the write with the value in this header of each 503 that has one.
+      description: Replaces the redirects of a write. Send 0, and repeat the write with the value in this header of each 503 that has one.
     idempotencyKey:
       name: Idempotency-Key
       in: header
@@ -251,7 +251,7 @@ components:
     Participant: {description: The participant., content: {application/json: {schema: {$ref: "#/components/schemas/Participant"}}}}
     Node: {description: The node., content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}}
     ModerationResult: {description: The command is saved and enforced., content: {application/json: {schema: {$ref: "#/components/schemas/ModerationResult"}}}}
-    Error: {description: A refusal or a failure., content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
+    Error: {description: "A refusal, a failure, or a 307 that asks for the same request at its Location.", content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
 
   schemas:
     Upgrade:
@@ -346,7 +346,7 @@ components:
       properties:
         code:
           type: string
-          enum: [invalid_request, not_found, no_target, superseded, ambiguous_node, old_nodes, too_many_restrictions, idempotency_key_reused, unreadable_room, retry, unconfirmed]
+          enum: [invalid_request, not_found, no_target, superseded, ambiguous_node, old_nodes, too_many_restrictions, idempotency_key_reused, unreadable_room, precondition_required, retry, unconfirmed]
         message: {type: string}
     RoomPage:
       type: object

@@ -25,6 +25,10 @@ const (
 // preconditionKey is the context key of a request's precondition.
 type preconditionKey struct{}
 
+func withPrecondition(ctx context.Context, precondition int64) context.Context {
+	return context.WithValue(ctx, preconditionKey{}, precondition)
+}
+
 // getPrecondition returns 0 for a request without one.
 func getPrecondition(ctx context.Context) int64 {
 	precondition, _ := ctx.Value(preconditionKey{}).(int64)
@@ -38,12 +42,16 @@ func (e preconditionError) Unwrap() error { return e.error }
 
 var errOutdatedPrecondition = preconditionError{protocol.Errorf(protocol.CodeRetry, "%s is outdated", preconditionHeader)}
 
-// applyPrecondition serves a write. If that has a precondition and may be repeated, the response has the next one.
+// applyPrecondition serves a request. If that is a write and may be repeated, the response has the next precondition.
 func (s *Server) applyPrecondition(handle handler) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
 		text := request.Header.Get(preconditionHeader)
-		if text == "" || request.Method == http.MethodGet {
+		if request.Method == http.MethodGet || request.Method == http.MethodHead {
 			handle.ServeHTTP(response, request)
+			return
+		}
+		if text == "" {
+			s.serveRedirectedWrite(handle, response, request)
 			return
 		}
 		handler(func(request *http.Request) (body any, err error) {
@@ -52,8 +60,8 @@ func (s *Server) applyPrecondition(handle handler) http.HandlerFunc {
 				return nil, protocol.Errorf(CodeInvalidRequest, "%s is %.80q, expected 0 or the value of a response", preconditionHeader, text)
 			}
 			if err = errOutdatedPrecondition; precondition != 0 {
-				body, err = handle(request.WithContext(context.WithValue(request.Context(), preconditionKey{}, int64(precondition))))
-				if err == nil || getStatus(classifyError(err).Code) != http.StatusServiceUnavailable {
+				body, err = handle(request.WithContext(withPrecondition(request.Context(), int64(precondition))))
+				if !isTransient(err) {
 					return body, err
 				}
 				time.Sleep(retryDelay)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -61,10 +60,7 @@ func TestRetryOfAnUnansweredMoveDoesNotMoveAgain(t *testing.T) {
 			claim, err := f.store.Claim(t.Context(), store.Claim{Room: "algebra", PreviousEpoch: epoch, Owner: storetest.NewNode(fmt.Sprint("node-", index))})
 			require.NoError(t, err)
 			epoch, f.commands = claim.Ownership.Epoch, nil
-			request, response := httptest.NewRequest("POST", "/v1/rooms/algebra/move", nil), httptest.NewRecorder()
-			request.Header = http.Header{"Authorization": {"Bearer " + f.secret}, "Idempotency-Key": {"1"}}
-			f.server.ServeHTTP(response, request)
-			require.Equal(t, expectedStatus, response.Code)
+			require.Equal(t, expectedStatus, f.sendRequest("POST", "/v1/rooms/algebra/move", "", "Idempotency-Key", "1").Code)
 		}
 		require.Empty(t, f.commands)
 	})
@@ -122,7 +118,7 @@ func TestRefusedRequestStaysRefusedUnderItsKey(t *testing.T) {
 		{"POST", "/v1/rooms/algebra/move", `{"node": "second"}`, 409},
 		{"POST", "/v1/rooms/later/move", "", 404},
 		{"POST", "/v1/rooms/later/close", "", 404},
-		{"DELETE", "/v1/rooms/later/bans/alice", "", 404},
+		{"POST", "/v1/rooms/later/participants/alice/mute", `{"kinds": ["audio"]}`, 404},
 		{"PUT", "/v1/nodes/second/drain", "", 404},
 	} {
 		t.Run(test.path, func(t *testing.T) {

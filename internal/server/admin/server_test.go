@@ -72,8 +72,17 @@ func (f *fixture) claimRoom(roomName, nodeName string) {
 	require.NoError(f.t, err)
 }
 
-// sendRequest takes headers as pairs of a name and a value.
+// sendRequest follows as many redirects as Go's HTTP client does.
 func (f *fixture) sendRequest(method, path, body string, headers ...string) *httptest.ResponseRecorder {
+	response := f.sendAttempt(method, path, body, headers...)
+	for redirectCount := 0; response.Code == http.StatusTemporaryRedirect && redirectCount < 9; redirectCount++ {
+		response = f.sendAttempt(method, path+response.Header().Get("Location"), body, headers...)
+	}
+	return response
+}
+
+// sendAttempt takes headers as pairs of a name and a value.
+func (f *fixture) sendAttempt(method, path, body string, headers ...string) *httptest.ResponseRecorder {
 	request, response := httptest.NewRequest(method, path, strings.NewReader(body)), httptest.NewRecorder()
 	request.Header.Set("Authorization", "Bearer "+f.secret)
 	for header := range slices.Chunk(headers, 2) {
@@ -153,7 +162,9 @@ func TestBadRequestsAreRefusedBeforeAnyCommand(t *testing.T) {
 		{"PUT", "/v1/rooms/%2E%2E/bans/alice", ``, 400, "segment of a URL path"},
 		{"DELETE", "/v1/rooms/%2E/participants/alice", ``, 400, "segment of a URL path"},
 		{"PUT", "/v1/rooms/%2E%2E/participants/alice/grants", `{}`, 400, "segment of a URL path"},
-		{"DELETE", "/v1/rooms/%2E%2E/bans/alice", ``, 404, "not_found"},
+		{"DELETE", "/v1/rooms/%2E%2E/bans/alice", ``, 400, "segment of a URL path"},
+		{"POST", "/v1/rooms/%2E%2E/close", ``, 404, "not_found"},
+		{"POST", "/v1/rooms/algebra/close?attempt=now", ``, 400, "value in a redirect"},
 		{"GET", "/v1/rooms/" + strings.Repeat("x", 257), ``, 400, "257 bytes"},
 		{"GET", "/v1/rooms?limit=1001", ``, 400, "1001"},
 		{"GET", "/v1/rooms?limit=0", ``, 400, "limit"},
@@ -212,7 +223,7 @@ func TestReleasedRoomCanBeReadAndModeratedUntilItExpires(t *testing.T) {
 	f.storeReleasedRoom("expired", time.Now().Add(-auth.MaxTokenLifetime))
 	require.JSONEq(t, `{"items": []}`, f.sendRequest("GET", "/v1/rooms", "").Body.String())
 	require.Contains(t, f.sendRequest("GET", "/v1/rooms/algebra/restrictions", "").Body.String(), `"banned":true`)
-	require.Equal(t, http.StatusNotFound, f.sendRequest("DELETE", "/v1/rooms/expired/bans/alice", "").Code)
+	require.Equal(t, http.StatusNotFound, f.sendRequest("POST", "/v1/rooms/expired/close", "").Code)
 	require.Equal(t, http.StatusOK, f.sendRequest("DELETE", "/v1/rooms/algebra/bans/alice", "").Code)
 	require.Len(t, f.commands, 1)
 }

@@ -75,6 +75,7 @@ func TestPreconditionOfAForcedDeletionHoldsUntilACommandOrTheNextLesson(t *testi
 		"others join and leave": {before: tutor, after: []roomChange{buildJoin("alice"), buildJoin("bob"), buildLeave("bob")}, holds: true},
 		"mute":                  {before: tutor, after: []roomChange{buildModeration(room.ModerationMute)}},
 		"ban":                   {before: tutor, after: []roomChange{ban}},
+		"repeated ban":          {before: []roomChange{tutor[0], ban}, after: []roomChange{ban}},
 		"ban and unban":         {before: tutor, after: []roomChange{ban, buildModeration(room.ModerationUnban)}},
 		"removal":               {before: tutor, after: []roomChange{buildModeration(room.ModerationRemove)}},
 		"grants":                {before: tutor, after: []roomChange{buildModeration(room.ModerationSetGrants)}},
@@ -104,23 +105,6 @@ func TestPreconditionOfAForcedDeletionHoldsUntilACommandOrTheNextLesson(t *testi
 	}
 }
 
-// deleteBesidePreviousRelease commits change between the two steps of a forced deletion, whose room's owner refuses RefusedDeletion as a57428b does.
-func (f *fixture) deleteBesidePreviousRelease(change roomChange) (status int) {
-	precondition := f.sendRequest("POST", deletionPath, "", preconditionHeader, "0").Header().Get(preconditionHeader)
-	f.commitChanges(change)
-	f.results = []admin.CommandResult{{ModerationResult: room.ModerationResult{Error: protocol.Errorf(admin.CodeInvalidRequest, "unsupported")}}}
-	return f.sendRequest("POST", deletionPath, "", preconditionHeader, precondition).Code
-}
-
-func TestLateForcedDeletionKeepsARepeatedBanOnAnOwnerOfThePreviousRelease(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f, ban := newFixture(t, "algebra"), buildModeration(room.ModerationBan)
-		f.commitChanges(buildJoin("tutor"), ban)
-		require.Equal(t, http.StatusServiceUnavailable, f.deleteBesidePreviousRelease(ban))
-		require.NotEmpty(t, f.readLog().Batches)
-	})
-}
-
 // interceptedStore passes each forced deletion to intercept. If it is full, it saves no receipt.
 type interceptedStore struct {
 	admin.Store
@@ -147,8 +131,8 @@ func (s *interceptedStore) ReadLog(ctx context.Context, roomName string) (store.
 }
 
 // requireDeletion sends a forced deletion without a key, which must be answered with 200.
-func (f *fixture) requireDeletion(hasPrecondition bool) {
-	if hasPrecondition {
+func (f *fixture) requireDeletion(usesHeader bool) {
+	if usesHeader {
 		require.NoError(f.t, f.sendOrderedCall("POST", "rooms", "algebra", "force-delete"))
 	} else {
 		require.Equal(f.t, http.StatusOK, f.sendRequest("POST", deletionPath, "").Code)
@@ -158,7 +142,7 @@ func (f *fixture) requireDeletion(hasPrecondition bool) {
 func TestForcedDeletionWithoutAKeyIsNotRepeatedAfterALostReply(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for _, template := range []interceptedStore{{}, {isFull: true}, {isFull: true, failedReadCount: 2}} {
-			for _, hasPrecondition := range []bool{false, true} {
+			for _, usesHeader := range []bool{false, true} {
 				f := newFixture(t, "algebra")
 				f.commitChanges(buildJoin("tutor"))
 				intercepted := &interceptedStore{Store: f.store, isFull: template.isFull}
@@ -171,8 +155,8 @@ func TestForcedDeletionWithoutAKeyIsNotRepeatedAfterALostReply(t *testing.T) {
 					return context.DeadlineExceeded
 				}
 				f.createServer(intercepted)
-				f.requireDeletion(hasPrecondition)
-				require.Contains(t, f.sendRequest("GET", "/v1/rooms/algebra/restrictions", "").Body.String(), "alice", "%+v %t", template, hasPrecondition)
+				f.requireDeletion(usesHeader)
+				require.Contains(t, f.sendRequest("GET", "/v1/rooms/algebra/restrictions", "").Body.String(), "alice", "%+v %t", template, usesHeader)
 			}
 		}
 	})
@@ -180,14 +164,14 @@ func TestForcedDeletionWithoutAKeyIsNotRepeatedAfterALostReply(t *testing.T) {
 
 func TestForcedDeletionSucceedsIfACommitPrecedesEachTransaction(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for _, hasPrecondition := range []bool{false, true} {
+		for _, usesHeader := range []bool{false, true} {
 			f := newFixture(t, "algebra")
 			f.commitChanges(buildJoin("tutor"))
 			f.createServer(&interceptedStore{Store: f.store, intercept: func(_ int, deleteRoom func() error) error {
 				f.commitChanges(buildJoin(rand.Text()))
 				return deleteRoom()
 			}})
-			f.requireDeletion(hasPrecondition)
+			f.requireDeletion(usesHeader)
 			require.Empty(t, f.readLog().Batches)
 		}
 	})

@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -77,7 +76,7 @@ func (s *Server) moderateRoom(request *http.Request, command Command) (room.Mode
 	return result, err
 }
 
-// attemptModeration opens a room that has no owner if it is stored, or if command has to hold at its first join.
+// attemptModeration opens a room that has no owner if it is stored, or if command has to be remembered before its first join.
 func (s *Server) attemptModeration(request *http.Request, command Command) (result room.ModerationResult, err error) {
 	ctx := request.Context()
 	ownership, err := s.readOwnership(ctx, command.Room)
@@ -91,7 +90,7 @@ func (s *Server) attemptModeration(request *http.Request, command Command) (resu
 	if ownership.Epoch != 0 {
 		return s.sendToOwner(ctx, ownership, command)
 	}
-	if !command.Moderation.Action.LimitsIdentity() {
+	if !command.Moderation.Action.OpensRoom() {
 		if _, err := s.readState(ctx, ownership); err != nil {
 			return result, s.saveRefusal(ctx, getReceiptID(request), describeRequest(request), requireUnclaimed(ownership), err)
 		}
@@ -102,11 +101,10 @@ func (s *Server) attemptModeration(request *http.Request, command Command) (resu
 	return result, fmt.Errorf("no node has claimed room %q; each may be draining", command.Room)
 }
 
-// parseModeration generates an idempotency key if the request has none, because the server retries too.
 func parseModeration(action room.ModerationAction, request *http.Request) (moderation room.Moderation, err error) {
 	moderation = room.Moderation{
-		IdempotencyKey: cmp.Or(request.Header.Get(idempotencyKeyHeader), rand.Text()),
-		Action:         action, Identity: request.PathValue("identity"),
+		IdempotencyKey: getModerationKey(request), IsUnordered: getPrecondition(request.Context()) == 0,
+		Action: action, Identity: request.PathValue("identity"),
 	}
 	switch action {
 	case room.ModerationMute:

@@ -23,8 +23,8 @@ func TestCommandThatChangesNothingIsStillSent(t *testing.T) {
 	require.Equal(t, http.StatusOK, f.sendRequest("POST", "/v1/rooms/algebra/move", `{"node": "first"}`).Code)
 	revision := f.store.ListRecords().Revision
 	require.Equal(t, []admin.Command{
-		{Draining: new(false), Incarnation: "first-1", Revision: revision, FirstRevision: revision},
-		{Room: "algebra", Move: &admin.MoveRequest{Node: "first"}, Revision: revision},
+		{Draining: new(false), Incarnation: "first-1", Revision: revision, FirstRevision: revision, HasPrecondition: true},
+		{Room: "algebra", Move: &admin.MoveRequest{Node: "first"}, Revision: revision, HasPrecondition: true},
 	}, f.commands)
 }
 
