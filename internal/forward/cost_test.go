@@ -78,6 +78,7 @@ func newSteppedRoom(t testing.TB, participantCount int) *steppedRoom {
 		t.Cleanup(func() { socket.Close() })
 		session := transport.NewSession()
 		session.SetKeys(createKeys(t))
+		session.RepeatsDatagrams = true
 		r.participants = append(r.participants, &steppedParticipant{socket: socket, session: session, sender: session.OpenSender(stream)})
 	}
 	return r

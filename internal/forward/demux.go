@@ -85,7 +85,7 @@ func (r *router) receiveSTUN(d *datagram) error {
 	update := p.path.ReceiveCheck(r.now, d.source, check)
 	if update.Accepted {
 		p.checks.recordCheck(r.now)
-		p.session.UsesParity = check.UsesParity
+		p.session.UsesParity, p.session.RepeatsDatagrams = check.UsesParity, check.UsesParity
 		if !p.session.HasKeys() {
 			p.session.UsesPacketIDs = check.UsesPacketIDs
 		}

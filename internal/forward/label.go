@@ -3,6 +3,8 @@ package forward
 import (
 	"slices"
 
+	"github.com/pion/rtp"
+
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 )
 
@@ -17,6 +19,8 @@ type labelBindings struct {
 	ssrcByLabel map[table.Label]uint32
 	// usedSSRCs keeps a late or replayed packet from undoing a newer binding.
 	usedSSRCs map[uint32]bool
+	// rtxSSRCByLabel has the last SSRC that retransmitted each layer.
+	rtxSSRCByLabel map[table.Label]uint32
 }
 
 // resolveUplinks returns uplinks with the SSRCs that are bound, and without those that still have none.
@@ -46,16 +50,31 @@ func (p *peer) bindUplink(ssrc uint32, datagram []byte) *uplink {
 		return nil
 	}
 	index := slices.IndexFunc(b.uplinks, func(entry table.Uplink) bool {
-		return entry.Label.RID != "" && entry.Label.RID == string(plaintext.RTP.GetExtension(entry.Extensions.RID)) &&
-			entry.Label.MID == string(plaintext.RTP.GetExtension(entry.Extensions.MID))
+		return plaintext.RTP.PayloadType == entry.PayloadType && hasLabel(&plaintext.RTP.Header, entry, entry.Extensions.RID)
 	})
 	if index < 0 {
 		return nil
 	}
 	if b.usedSSRCs == nil {
-		b.ssrcByLabel, b.usedSSRCs = map[table.Label]uint32{}, map[uint32]bool{}
+		b.ssrcByLabel, b.rtxSSRCByLabel, b.usedSSRCs = map[table.Label]uint32{}, map[table.Label]uint32{}, map[uint32]bool{}
 	}
 	b.ssrcByLabel[b.uplinks[index].Label], b.usedSSRCs[ssrc] = ssrc, true
 	p.router.applyTable(p.router.table)
 	return p.uplinks[ssrc]
+}
+
+// matchRTX reports whether the SSRC in an authenticated header retransmits entry, which resolveUplinks has returned.
+// It binds an SSRC whose header names the layer.
+func (b *labelBindings) matchRTX(entry table.Uplink, header *rtp.Header) bool {
+	if !b.usedSSRCs[header.SSRC] && len(b.usedSSRCs) < maxBoundSSRCs && hasLabel(header, entry, entry.Extensions.RepairedRID) {
+		b.rtxSSRCByLabel[entry.Label], b.usedSSRCs[header.SSRC] = header.SSRC, true
+	}
+	ssrc, isBound := b.rtxSSRCByLabel[entry.Label]
+	return isBound && ssrc == header.SSRC
+}
+
+// hasLabel reports whether header has the MID of entry, and its RID in the extension with ridExtensionID.
+func hasLabel(header *rtp.Header, entry table.Uplink, ridExtensionID uint8) bool {
+	return entry.Label.RID != "" && entry.Label.RID == string(header.GetExtension(ridExtensionID)) &&
+		entry.Label.MID == string(header.GetExtension(entry.Extensions.MID))
 }

@@ -119,6 +119,9 @@ func (r *router) applyTable(next table.Table) {
 		for credentials := range entry.ListCredentials {
 			r.peersByUfrag[credentials.Ufrag] = p
 		}
+		for _, uplink := range entry.Uplinks {
+			p.session.ExpectInbound(uplink.Stream)
+		}
 		entry.Uplinks = p.bindings.resolveUplinks(entry.Uplinks)
 		p.applyEntry(entry)
 		for _, stream := range entry.Uplinks {

@@ -37,7 +37,7 @@ type Drops struct {
 	Malformed uint64 `json:"malformed"`
 	// Unauthenticated datagrams match no transport's credentials or keys.
 	Unauthenticated uint64 `json:"unauthenticated"`
-	// Replayed includes redundant retransmissions.
+	// Replayed includes redundant retransmissions, which a browser also sends to probe its link.
 	Replayed uint64 `json:"replayed"`
 	// UnknownSSRC datagrams come from a client's address but belong to none of its uplinks.
 	UnknownSSRC uint64 `json:"unknown_ssrc"`

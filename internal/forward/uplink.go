@@ -2,6 +2,7 @@ package forward
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -67,22 +68,19 @@ func (p *peer) closeUplink(u *uplink) {
 // receiveRTP decrypts datagram and forwards it. A muted uplink is decrypted too, which keeps its
 // rollover counter and the client's address current.
 func (p *peer) receiveRTP(datagram *datagram) error {
-	ssrc, plaintext := transport.ReadSSRC(datagram.data), &p.router.worker.plaintext
-	u := p.uplinks[ssrc]
-	if u == nil {
-		if u = p.bindUplink(ssrc, datagram.data); u == nil {
-			p.session.DiscardRTP(datagram.arrivedAt, datagram.data, plaintext)
-			return errUnknownSSRC
-		}
+	plaintext := &p.router.worker.plaintext
+	u, err := p.decryptRTP(datagram, plaintext)
+	if p.isActive && p.session.IsTransportFeedbackDue() {
+		p.scheduleSend()
 	}
-	if err := p.session.ReceiveRTP(datagram.arrivedAt, datagram.data, u.Inbound, plaintext); err != nil {
+	if errors.Is(err, transport.ErrOnlyPadding) {
+		return nil
+	}
+	if err != nil {
 		return err
 	}
 	if plaintext.IsNewest {
 		p.applyPathUpdate(datagram.source, p.path.ReceiveMedia(p.router.now, datagram.source, datagram.data))
-	}
-	if p.isActive && p.session.IsTransportFeedbackDue() {
-		p.scheduleSend()
 	}
 	switch {
 	case u.track.source != u:
@@ -102,6 +100,18 @@ func (p *peer) receiveRTP(datagram *datagram) error {
 		u.forwardPacket(p.router.worker.retainPacket(plaintext.Packet))
 	}
 	return nil
+}
+
+// decryptRTP returns the uplink whose packet plaintext then has.
+func (p *peer) decryptRTP(datagram *datagram, plaintext *transport.Plaintext) (*uplink, error) {
+	ssrc := transport.ReadSSRC(datagram.data)
+	u := p.uplinks[ssrc]
+	if u == nil {
+		if u = p.bindUplink(ssrc, datagram.data); u == nil {
+			return p.receiveUnboundRTP(datagram, plaintext)
+		}
+	}
+	return u, p.session.ReceiveRTP(datagram.arrivedAt, datagram.data, u.Inbound, plaintext)
 }
 
 // measureBitrate omits the first frame and occasional keyframes. They would overstate the rate, and so pause a stream

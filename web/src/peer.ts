@@ -10,6 +10,8 @@ import { Uplink } from "./uplink.js";
 
 /** The codecs of a node. Offering only these keeps the SDP of a large room small. */
 const MIME_TYPES = ["audio/opus", "video/VP8"];
+/** Without it, a node requests no lost video: the browser would repeat the packet's AES-GCM nonce with another header. */
+const RTX_MIME_TYPE = "video/rtx";
 const VERIFICATION_POLL_INTERVAL_MS = 100;
 /** Covers the ICE restart that follows a resume. */
 const VERIFICATION_TIMEOUT_MS = 2500;
@@ -203,7 +205,7 @@ export class Peer implements SdpEndpoint {
     const idle = this.#uplinks.find((uplink) => !uplink.offeredTrackId && uplink.kind === kind);
     if (idle) return idle;
     const uplink = new Uplink(this.#connection, kind);
-    restrictCodecs(uplink.transceiver);
+    restrictCodecs(uplink.transceiver, [...MIME_TYPES, RTX_MIME_TYPE]);
     this.#uplinks.push(uplink);
     return uplink;
   }
@@ -217,7 +219,7 @@ function createConnection(configuration: RTCConfiguration, listener: PeerListene
   };
   connection.ontrack = ({ track, transceiver }) => {
     track.onunmute = listener.handleMediaArrived;
-    restrictCodecs(transceiver);
+    restrictCodecs(transceiver, MIME_TYPES);
   };
   return connection;
 }
@@ -231,9 +233,9 @@ async function readReceivedCounts(connection: RTCPeerConnection): Promise<Map<st
   return counts;
 }
 
-function restrictCodecs(transceiver: RTCRtpTransceiver): void {
+function restrictCodecs(transceiver: RTCRtpTransceiver, mimeTypes: string[]): void {
   const codecs = RTCRtpReceiver.getCapabilities(transceiver.receiver.track.kind)?.codecs ?? [];
-  transceiver.setCodecPreferences(codecs.filter((codec) => MIME_TYPES.includes(codec.mimeType)));
+  transceiver.setCodecPreferences(codecs.filter((codec) => mimeTypes.includes(codec.mimeType)));
 }
 
 /** Returns the first group of `pattern` in each section of `sdp`. */

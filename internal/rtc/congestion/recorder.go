@@ -15,6 +15,8 @@ const (
 	maxFeedbackInterval = 2 * time.Second
 	// maxStatusCount keeps a message below 1,000 bytes. A longer gap is not reported.
 	maxStatusCount = 400
+	// maxRepeatedLead is how far the number of a repeated packet may be ahead of all others.
+	maxRepeatedLead = 16
 	// maxPendingCount bounds a Recorder whose feedback is not collected.
 	maxPendingCount = 8 * maxStatusCount
 
@@ -49,6 +51,13 @@ func (r *Recorder) RecordArrival(now time.Time, sequenceNumber uint16) {
 		r.arrivals = append(r.arrivals, notReceived)
 	}
 	r.arrivals[index], r.arrivedAt = int64(now.Sub(r.epoch)/tickDuration), now
+}
+
+// RecordRepeatedArrival is RecordArrival for a packet that a third party may have replayed. Its number never restarts r.
+func (r *Recorder) RecordRepeatedArrival(now time.Time, sequenceNumber uint16) {
+	if index := int(sequenceNumber - r.firstSequenceNumber); !r.epoch.IsZero() && index < min(len(r.arrivals)+maxRepeatedLead, maxPendingCount) {
+		r.RecordArrival(now, sequenceNumber)
+	}
 }
 
 // IsFeedbackDue can become true only in RecordArrival, so feedback needs no timer.

@@ -35,8 +35,11 @@ func TestRecordedChromiumOfferAndAnswer(t *testing.T) {
 	server.SetIntent(buildTracks("a1", "v1"))
 	server.mustReceive(t, nil, &protocol.Offer{ID: 1, SDP: readChromiumSDP(t, "offer"), Tracks: map[string]string{"0": "microphone", "1": "camera"}})
 	expected := []table.Stream{
-		{TrackID: "microphone", SSRC: 3944429383, PayloadType: 111, Extensions: table.Extensions{TransportSequence: 3, AudioLevel: 1}},
-		{TrackID: "camera", Video: true, SSRC: 3721254149, PayloadType: 96, Extensions: table.Extensions{TransportSequence: 3}},
+		{TrackID: "microphone", SSRC: 3944429383, PayloadType: 111, Extensions: table.Extensions{AudioLevel: 1}},
+		{
+			TrackID: "camera", Video: true, SSRC: 3721254149, PayloadType: 96, RTXSSRC: 14068367, RTXPayloadType: 97,
+			Extensions: table.Extensions{TransportSequence: 3, MID: 4, RID: 10, RepairedRID: 11},
+		},
 	}
 	assert.Equal(t, expected, server.Receiving())
 
@@ -46,7 +49,7 @@ func TestRecordedChromiumOfferAndAnswer(t *testing.T) {
 	answer = strings.NewReplacer("u0", "0", "u1", "1", parseSDP(t, answer).Endpoint.Fingerprint, remote.Fingerprint).Replace(answer)
 	server.mustReceive(t, &protocol.OfferReply{OfferID: 1, Outcome: protocol.OfferAnswered, SDP: answer}, nil)
 	expected[0].SSRC, expected[1].SSRC = 1665270928, 2240364303
-	expected[0].Extensions.TransportSequence, expected[1].Extensions.TransportSequence = 0, 0
+	expected[1].RTXSSRC, expected[1].RTXPayloadType, expected[1].Extensions = 0, 0, table.Extensions{MID: 4, RID: 10}
 	assert.Equal(t, expected, server.Receiving())
 	assert.Equal(t, []string{"a1", "v1"}, listTrackIDs(server.Sending()))
 }

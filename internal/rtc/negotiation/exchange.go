@@ -14,6 +14,7 @@ const declinedReason = "the peer's description does not receive on the track's s
 type exchange struct {
 	// operation is RemoteOffer or RemoteAnswer.
 	operation Operation
+	role      Role
 	remote    sdp.Description
 	sections  []section
 	// declined holds the ids of the local tracks that remote does not receive.
@@ -37,7 +38,7 @@ func (n *Negotiator) prepareExchange(operation Operation, base []section, text s
 	if count < len(base) || (count > len(base) && operation == RemoteAnswer) {
 		return exchange{}, fmt.Errorf("SDP has %d sections, the local description has %d", count, len(base))
 	}
-	e := exchange{operation: operation, remote: remote, sections: make([]section, count), declined: map[string]bool{}}
+	e := exchange{operation: operation, role: n.config.Role, remote: remote, sections: make([]section, count), declined: map[string]bool{}}
 	for index, remoteSection := range remote.Sections {
 		if e.sections[index], err = e.mergeSection(getSection(base, index), remoteSection, trackIDs); err != nil {
 			return exchange{}, fmt.Errorf("section %d: %w", index, err)
@@ -66,9 +67,18 @@ func (e *exchange) mergeSection(s section, remote sdp.Section, trackIDs map[stri
 		return s, nil
 	}
 	s.rejected, s.remoteSends, s.remotePayloadType = remote.Rejected, remote.Sends, remote.PayloadType
-	s.extensions, s.rids, s.remote = remote.Extensions, remote.RIDs, source{trackID: s.remote.trackID}
+	isUplink := e.role == Impolite && !s.owned
+	s.extensions, s.rids, s.remote = selectExtensions(remote.Extensions, s.kind, isUplink), remote.RIDs, source{trackID: s.remote.trackID}
 	if s.hasRemoteTrack() {
 		s.remote.ssrc, s.remote.upperSSRCs, s.remote.rids = remote.SSRC, remote.UpperSSRCs, remote.RIDs
+	}
+	if e.role == Polite || remote.RTXPayloadType == 0 {
+		s.rtxPayloadType = 0
+	} else if isOffer {
+		s.rtxPayloadType = remote.RTXPayloadType
+	}
+	if s.hasRemoteTrack() && s.rtxPayloadType != 0 {
+		s.remote.rtxSSRCs = remote.RTXSSRCs
 	}
 	if s.local.ssrc != 0 && !remote.Receives {
 		e.declined[s.local.trackID] = true
@@ -163,6 +173,7 @@ func (set sourceSet) add(s source) {
 // commitExchange makes e the stable state.
 func (n *Negotiator) commitExchange(e exchange, output *Output) {
 	n.applyTransport(e.operation, e.remote, output)
+	n.recordExtensionIDs(e.remote)
 	n.setStableSections(e.sections, output)
 	n.intent.rejectTracks(e.declined, declinedReason, output)
 }

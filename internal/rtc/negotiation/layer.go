@@ -18,13 +18,18 @@ func (n *Negotiator) allocateSource(track Track) source {
 
 func (s *source) isActive() bool { return s.ssrc != 0 || s.rids != "" }
 
-// listSSRCs yields the declared SSRCs, from the smallest layer.
+// listSSRCs yields the declared SSRCs, from the smallest layer, and then those of RTX.
 func (s *source) listSSRCs(yield func(uint32) bool) {
 	if s.ssrc == 0 || !yield(s.ssrc) {
 		return
 	}
 	for _, ssrc := range s.upperSSRCs.GetSSRCs() {
 		if !yield(ssrc) {
+			return
+		}
+	}
+	for _, ssrc := range s.rtxSSRCs {
+		if ssrc != 0 && !yield(ssrc) {
 			return
 		}
 	}
@@ -44,9 +49,14 @@ func (s *section) appendStreams(streams []table.Stream, from source, payloadType
 		TrackID: from.trackID, Video: s.kind == sdp.Video, LayerCount: from.countLayers(),
 		SSRC: from.ssrc, PayloadType: payloadType, Extensions: s.extensions,
 	}
-	streams = append(streams, stream)
-	for stream.Layer = 1; stream.Layer < stream.LayerCount; stream.Layer++ {
-		stream.SSRC = from.upperSSRCs[stream.Layer-1]
+	for ; stream.Layer < max(stream.LayerCount, 1); stream.Layer++ {
+		if stream.Layer > 0 {
+			stream.SSRC = from.upperSSRCs[stream.Layer-1]
+		}
+		stream.RTXSSRC, stream.RTXPayloadType = from.rtxSSRCs[stream.Layer], 0
+		if stream.RTXSSRC != 0 || from.rids != "" {
+			stream.RTXPayloadType = s.rtxPayloadType
+		}
 		streams = append(streams, stream)
 	}
 	return streams

@@ -22,6 +22,8 @@ type Negotiator struct {
 	local, remote      sdp.Endpoint
 	// previousCredentials are the local ones before the last ICE restarts, newest first.
 	previousCredentials []table.Credentials
+	// extensionIDs has the ids that the peer has proposed, also for extensions that this side has declined.
+	extensionIDs table.Extensions
 	// labels is keyed by stream name.
 	labels map[string]table.Label
 

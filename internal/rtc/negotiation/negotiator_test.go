@@ -66,7 +66,9 @@ func TestPublishCyclesReuseSectionsWithFreshSSRCs(t *testing.T) {
 		for cycle := range 1000 {
 			offer := h.setIntent(role, fmt.Sprint("v", cycle)).Message.Offer
 			h.deliverAll()
-			sizes[len(numberPattern.ReplaceAllString(offer.SDP, "0"))] = true
+			if cycle > 0 { // The server's first offer also has the RTX that this client declines.
+				sizes[len(numberPattern.ReplaceAllString(offer.SDP, "0"))] = true
+			}
 			ssrcs[h.peers[role].Sending()[0].SSRC] = true
 			h.setIntent(role)
 			h.deliverAll()

@@ -1,7 +1,6 @@
 package negotiation
 
 import (
-	"cmp"
 	"slices"
 	"strconv"
 
@@ -14,6 +13,8 @@ const (
 	// serverMidPrefix separates the server's mids from the numeric mids of clients.
 	serverMidPrefix = "s"
 	maxPayloadType  = 127
+	// rtxKind marks a payload type of retransmissions.
+	rtxKind sdp.Kind = "rtx"
 )
 
 // pendingOffer is an unanswered local offer and the sections that it proposes.
@@ -106,6 +107,7 @@ type layout struct {
 	kindByPayloadType map[uint8]sdp.Kind
 	// extensions has the ids that any section uses.
 	extensions table.Extensions
+	hasVideo   bool
 }
 
 func newLayout(sections []section) *layout {
@@ -117,8 +119,10 @@ func newLayout(sections []section) *layout {
 	}
 	for index, s := range sections {
 		l.kindByPayloadType[s.localPayloadType] = s.kind
-		l.extensions.TransportSequence = cmp.Or(l.extensions.TransportSequence, s.extensions.TransportSequence)
-		l.extensions.AudioLevel = cmp.Or(l.extensions.AudioLevel, s.extensions.AudioLevel)
+		if s.rtxPayloadType != 0 {
+			l.kindByPayloadType[s.rtxPayloadType] = rtxKind
+		}
+		l.extensions, l.hasVideo = sdp.MergeExtensions(l.extensions, s.extensions), l.hasVideo || s.kind == sdp.Video && !s.rejected
 		switch {
 		case !s.owned:
 			l.remoteMids[s.mid] = true
@@ -148,13 +152,19 @@ func (n *Negotiator) allocateSection(l *layout, track Track) (index int) {
 		index = len(l.sections)
 		l.sections = append(l.sections, section{})
 	}
+	// Chromium gives a new transceiver only the extensions of the first one of its kind, and pion only its codecs. The
+	// server's first video section therefore lists what a client needs in order to publish later: simulcast and RTX.
+	isFirstVideo := kind == sdp.Video && !l.hasVideo && n.config.Role == Impolite
 	l.sections[index] = section{
 		mid:              n.allocateMid(l.remoteMids),
 		kind:             kind,
 		protocol:         sdp.ProtocolSRTP,
 		owned:            true,
 		localPayloadType: l.allocatePayloadType(kind, payloadType),
-		extensions:       l.allocateExtensions(kind),
+		extensions:       n.allocateExtensions(l, kind, isFirstVideo),
+	}
+	if isFirstVideo {
+		l.hasVideo, l.sections[index].rtxPayloadType = true, l.allocatePayloadType(rtxKind, payloadType+1)
 	}
 	return index
 }
@@ -170,22 +180,6 @@ func (l *layout) allocatePayloadType(kind sdp.Kind, preferred uint8) uint8 {
 	}
 	l.kindByPayloadType[payloadType] = kind
 	return payloadType
-}
-
-// allocateExtensions returns the ids that are in use, or else the default ones if they are free. Within a
-// BUNDLE group an extension has one id, and an id names one extension.
-func (l *layout) allocateExtensions(kind sdp.Kind) table.Extensions {
-	extensions := l.extensions
-	if extensions.AudioLevel != sdp.TransportSequenceID {
-		extensions.TransportSequence = cmp.Or(extensions.TransportSequence, sdp.TransportSequenceID)
-	}
-	if extensions.TransportSequence != sdp.AudioLevelID {
-		extensions.AudioLevel = cmp.Or(extensions.AudioLevel, sdp.AudioLevelID)
-	}
-	if kind != sdp.Audio {
-		extensions.AudioLevel = 0
-	}
-	return extensions
 }
 
 // allocateMid returns a mid that this side has never used and that is not in remoteMids.

@@ -54,9 +54,13 @@ func (c *pionClient) publishTrack(id string, video bool) (*webrtc.RTPSender, tab
 	require.NoError(c.t, err)
 	sender, err := c.AddTrack(track)
 	require.NoError(c.t, err)
-	ssrc := uint32(sender.GetParameters().Encodings[0].SSRC)
-	// pion offers transport-cc with the id 4.
-	return sender, table.Stream{TrackID: id, Video: video, SSRC: ssrc, PayloadType: payloadType, Extensions: table.Extensions{TransportSequence: 4}}
+	encoding := sender.GetParameters().Encodings[0]
+	stream := table.Stream{TrackID: id, Video: video, SSRC: uint32(encoding.SSRC), PayloadType: payloadType}
+	if video {
+		stream.RTXSSRC, stream.RTXPayloadType = uint32(encoding.RTX.SSRC), 97
+		stream.Extensions = table.Extensions{MID: 1, RID: 2, RepairedRID: 3, TransportSequence: 4}
+	}
+	return sender, stream
 }
 
 func (c *pionClient) applyLocalDescription(description webrtc.SessionDescription, err error) string {
@@ -130,7 +134,7 @@ func TestPionAnswersFirst(t *testing.T) {
 	c.exchangeClientOffer(nil)
 	c.exchangeServerOffer()
 	c.exchangeServerOffer("v2")
-	camera.Extensions.TransportSequence = sdp.TransportSequenceID
+	camera.Extensions = c.server.sections[0].extensions
 	assert.Equal(t, []table.Stream{camera}, c.server.Receiving())
 	assert.Equal(t, []string{"s0", "0"}, c.server.listMids())
 }

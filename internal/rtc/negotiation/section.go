@@ -19,7 +19,9 @@ type section struct {
 	rejected bool
 	// Each description names the payload type that its author expects to receive.
 	localPayloadType, remotePayloadType uint8
-	// extensions are those of the latest description, which an answer repeats or omits.
+	// rtxPayloadType is that of the retransmissions that this side receives, or 0.
+	rtxPayloadType uint8
+	// extensions are those of the peer's latest description that this side accepts.
 	extensions table.Extensions
 	// rids are those of the peer's latest description. A browser drops the layers that a description omits, even
 	// on an idle section.
@@ -36,6 +38,7 @@ type source struct {
 	trackID    string
 	ssrc       uint32
 	upperSSRCs sdp.UpperSSRCs
+	rtxSSRCs   sdp.RTXSSRCs
 	rids       sdp.RIDList
 	// syncGroup is 0 in a remote source.
 	syncGroup uint32
@@ -56,14 +59,15 @@ func (s *section) describe(operation Operation, role Role) sdp.Section {
 		// An offer receives on the peer's idle sections too. If "inactive" crossed a browser's offer to send
 		// there again, the browser would not repeat that offer. The server does so on its own as well,
 		// because pion never receives again on a section that two offers have made inactive.
-		Receives:    s.remoteSends || (operation == LocalOffer && s.local.ssrc == 0 && (!s.owned || role == Impolite)),
-		PayloadType: s.localPayloadType,
-		Extensions:  s.extensions,
-		SSRC:        s.local.ssrc,
-		UpperSSRCs:  s.local.upperSSRCs,
-		RIDs:        s.rids,
-		SyncGroup:   s.local.syncGroup,
-		TrackID:     s.local.trackID,
+		Receives:       s.remoteSends || (operation == LocalOffer && s.local.ssrc == 0 && (!s.owned || role == Impolite)),
+		PayloadType:    s.localPayloadType,
+		RTXPayloadType: s.rtxPayloadType,
+		Extensions:     s.extensions,
+		SSRC:           s.local.ssrc,
+		UpperSSRCs:     s.local.upperSSRCs,
+		RIDs:           s.rids,
+		SyncGroup:      s.local.syncGroup,
+		TrackID:        s.local.trackID,
 	}
 }
 

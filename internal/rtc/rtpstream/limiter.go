@@ -25,17 +25,21 @@ var (
 
 // tokenBucket is the state of a rateLimit. The zero value is full.
 type tokenBucket struct {
-	fullAt time.Time
+	// fullAt is in nanoseconds of Unix time, which takes a third of a time.Time. Each downlink has three buckets.
+	fullAt int64
 }
 
 // takeTokens removes count tokens, or none if there are fewer.
 func (b *tokenBucket) takeTokens(now time.Time, limit rateLimit, count int) bool {
-	refillTime := max(b.fullAt.Sub(now), 0) + time.Duration(count)*limit.interval
-	if refillTime > time.Duration(limit.burst)*limit.interval {
-		return false
+	nowNanoseconds, capacity := now.UnixNano(), time.Duration(limit.burst)*limit.interval
+	// A step of the wall clock can only fill or empty the bucket.
+	debt := min(max(time.Duration(b.fullAt-nowNanoseconds), 0), capacity)
+	isAllowed := debt+time.Duration(count)*limit.interval <= capacity
+	if isAllowed {
+		debt += time.Duration(count) * limit.interval
 	}
-	b.fullAt = now.Add(refillTime)
-	return true
+	b.fullAt = nowNanoseconds + int64(debt)
+	return isAllowed
 }
 
 // RetransmissionBudget limits the retransmissions of all Senders of one transport. The zero value

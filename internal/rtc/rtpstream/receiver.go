@@ -53,6 +53,9 @@ const (
 
 // Receiver tracks one incoming stream and decides which feedback to send for it.
 type Receiver struct {
+	// OmitsNACKs makes a missing packet count as lost once the time for one NACK has passed.
+	OmitsNACKs bool
+
 	stream    table.Stream
 	nextIndex uint64
 	// arrivedAt is the arrival time of the packet before nextIndex.
@@ -182,7 +185,7 @@ func (r *Receiver) NeedsFeedback() bool { return r.IsRepairing() || r.keyframes.
 
 // AppendFeedback appends the NACK and the picture loss indication (PLI) that are due, if any.
 func (r *Receiver) AppendFeedback(packets []rtcp.Packet, now time.Time, roundTripTime time.Duration, senderSSRC uint32) []rtcp.Packet {
-	if sequenceNumbers := r.pollMissing(now, roundTripTime); len(sequenceNumbers) > 0 {
+	if sequenceNumbers := r.pollMissing(now, roundTripTime); len(sequenceNumbers) > 0 && !r.OmitsNACKs {
 		packets = append(packets, &rtcp.TransportLayerNack{
 			SenderSSRC: senderSSRC, MediaSSRC: r.stream.SSRC, Nacks: rtcp.NackPairsFromSequenceNumbers(sequenceNumbers),
 		})
@@ -261,7 +264,7 @@ func (r *Receiver) pollMissing(now time.Time, roundTripTime time.Duration) (sequ
 	remaining := r.missing[:0]
 	for _, m := range r.missing {
 		isDue := !now.Before(m.dueAt)
-		if isDue && m.attemptCount == maxNACKAttempts {
+		if isDue && (m.attemptCount == maxNACKAttempts || r.OmitsNACKs && m.attemptCount > 0) {
 			r.abandonPacket(m.index)
 			continue
 		}

@@ -1,5 +1,5 @@
 // Package sdp reads and writes the subset of SDP that a bundled Opus and VP8 transport needs.
-// Streams are identified by SSRC, except for a browser's simulcast layers. RTX is not negotiated.
+// Streams are identified by SSRC, except for a browser's simulcast layers.
 // The package is pure.
 package sdp
 
@@ -49,7 +49,11 @@ type Section struct {
 	Sends, Receives bool
 	// PayloadType is that of Opus in an audio section and of VP8 in a video section.
 	PayloadType uint8
-	Extensions  table.Extensions
+	// RTXPayloadType is that of retransmissions, or 0. Marshal does not write RTXSSRCs, because only browsers and
+	// other stacks send RTX.
+	RTXPayloadType uint8
+	RTXSSRCs       RTXSSRCs
+	Extensions     table.Extensions
 	// SSRC is the author's primary stream, or 0 if it declares none.
 	SSRC uint32
 	// UpperSSRCs are the layers above SSRC in a SIM group, followed by zeros.

@@ -81,7 +81,11 @@ func (w *writer) writeBundleGroup(d Description) {
 
 func (w *writer) writeSection(s Section) {
 	payloadType := formatDecimal(s.PayloadType)
-	w.writeLine("m=", string(s.Kind), " 9 ", s.Protocol, " ", payloadType)
+	formats := payloadType
+	if s.RTXPayloadType != 0 {
+		formats += " " + formatDecimal(s.RTXPayloadType)
+	}
+	w.writeLine("m=", string(s.Kind), " 9 ", s.Protocol, " ", formats)
 	w.writeLine("a=mid:", s.Mid)
 	w.writeLine("a=", s.Direction())
 	w.writeLine("a=rtcp-mux")
@@ -93,6 +97,7 @@ func (w *writer) writeSection(s Section) {
 	} else {
 		w.writeLine("a=fmtp:", payloadType, " minptime=10;useinbandfec=1")
 	}
+	w.writeRTX(s)
 	w.writeSource(s)
 	w.writeLayers(s)
 }

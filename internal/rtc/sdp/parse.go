@@ -128,7 +128,10 @@ func (s *Section) parseMedia(media media, defaultDirection string) (err error) {
 	if s.SSRC, err = parsePrimarySSRC(media.attributes); err != nil {
 		return err
 	}
-	return s.parseLayers(media.attributes)
+	if err = s.parseLayers(media.attributes); err != nil {
+		return err
+	}
+	return s.parseRTX(media)
 }
 
 // findPayloadType returns the payload type of the first rtpmap for the codec of media's kind,
@@ -140,8 +143,7 @@ func findPayloadType(media media) (payloadType uint8, found bool) {
 	}
 	for value := range media.attributes.findAll("rtpmap") {
 		if format, encoding, _ := strings.Cut(value, " "); strings.EqualFold(encoding, expected) {
-			number, err := strconv.ParseUint(format, 10, 7)
-			return uint8(number), err == nil && media.hasFormat(format) && !conflictsWithRTCP(number)
+			return media.parsePayloadType(format)
 		}
 	}
 	return 0, false

@@ -75,8 +75,11 @@ func TestParseReadsChromiumOffer(t *testing.T) {
 	offer, err := Parse(readTestdata(t, "chromium-offer.sdp"))
 	require.NoError(t, err)
 	assert.Equal(t, []Section{
-		{Mid: "0", Kind: Audio, Protocol: ProtocolSRTP, Sends: true, PayloadType: 111, SSRC: 3944429383, Extensions: table.Extensions{TransportSequence: 3, AudioLevel: 1}},
-		{Mid: "1", Kind: Video, Protocol: ProtocolSRTP, Sends: true, PayloadType: 96, SSRC: 3721254149, Extensions: table.Extensions{TransportSequence: 3}},
+		{Mid: "0", Kind: Audio, Protocol: ProtocolSRTP, Sends: true, PayloadType: 111, SSRC: 3944429383, Extensions: table.Extensions{TransportSequence: 3, AudioLevel: 1, MID: 4}},
+		{
+			Mid: "1", Kind: Video, Protocol: ProtocolSRTP, Sends: true, PayloadType: 96, SSRC: 3721254149, RTXPayloadType: 97, RTXSSRCs: RTXSSRCs{14068367},
+			Extensions: table.Extensions{TransportSequence: 3, MID: 4, RID: 10, RepairedRID: 11},
+		},
 	}, offer.Sections)
 	assert.Equal(t, SetupActpass, offer.Setup)
 	assert.Equal(t, "9Yby", offer.Endpoint.Ufrag)
@@ -87,6 +90,9 @@ func TestParseReadsChromiumOffer(t *testing.T) {
 func TestParseReadsSectionVariants(t *testing.T) {
 	setRejected := func(s *Section) { *s = Section{Mid: s.Mid, Kind: s.Kind, Protocol: s.Protocol, Rejected: true} }
 	setUnsupported := func(s *Section) { setRejected(s); s.SendsUnsupportedCodec = true }
+	withRTX := func(parameters, group string) []string {
+		return []string{"SAVPF 96", "SAVPF 96 97", "a=mid:s1", "a=mid:s1\r\na=rtpmap:97 rtx/90000\r\na=fmtp:97 " + parameters + "\r\na=ssrc-group:" + group}
+	}
 	for name, test := range map[string]struct {
 		oldNew       []string
 		editExpected func(*Section)
@@ -103,6 +109,12 @@ func TestParseReadsSectionVariants(t *testing.T) {
 		"default direction":     {[]string{"a=sendonly\r\n", ""}, func(s *Section) { s.Receives = true }},
 		"session direction":     {[]string{"a=sendonly\r\n", "", "a=ice-lite", "a=inactive"}, func(s *Section) { s.Sends = false }},
 		"repair SSRC first":     {[]string{"1001 cname:1", "1001 cname:x\r\na=ssrc-group:FID 5 1001"}, func(s *Section) { s.SSRC = 5 }},
+		"RTX":                   {withRTX("apt=96", "FID 1001 7"), func(s *Section) { s.RTXPayloadType, s.RTXSSRCs[0] = 97, 7 }},
+		"RTX with rtx-time":     {withRTX("rtx-time=3000; apt=96", "FID 1001 7"), func(s *Section) { s.RTXPayloadType, s.RTXSSRCs[0] = 97, 7 }},
+		"RTX of another codec":  {withRTX("apt=102", "FID 1001 7"), func(*Section) {}},
+		"RTX of declared layers": {withRTX("apt=96", "SIM 1001 5\r\na=ssrc-group:FID 5 8\r\na=ssrc-group:FID 1001 7"), func(s *Section) {
+			s.RTXPayloadType, s.UpperSSRCs[0], s.RTXSSRCs = 97, 5, RTXSSRCs{7, 8}
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			expected := Section{Mid: "s1", Kind: Video, Protocol: ProtocolSRTP, Sends: true, PayloadType: 96, SSRC: 1001}
@@ -169,6 +181,7 @@ func FuzzParse(f *testing.F) {
 		}
 		for index := range expected.Sections {
 			expected.Sections[index].SendsUnsupportedCodec = false // Marshal disables such a section.
+			expected.Sections[index].RTXSSRCs = RTXSSRCs{}
 		}
 		actual, err := Parse(expected.Marshal())
 		require.NoError(t, err)

@@ -34,7 +34,7 @@ func (l RIDList) SplitRIDs() []string {
 	return strings.Split(string(l), ";")
 }
 
-// parseLayers ignores the layers beyond table.MaxLayers. It keeps the MID and RID extensions only together with RIDs.
+// parseLayers ignores the layers beyond table.MaxLayers.
 func (s *Section) parseLayers(attributes attributeList) error {
 	if s.Kind == Video && s.Extensions.MID != 0 && s.Extensions.RID != 0 {
 		s.RIDs = parseRIDs(attributes)
@@ -43,7 +43,6 @@ func (s *Section) parseLayers(attributes attributeList) error {
 		s.SSRC = 0 // Firefox declares SSRCs too, without relating them to the ids.
 		return nil
 	}
-	s.Extensions.MID, s.Extensions.RID = 0, 0
 	for value := range attributes.findAll("ssrc-group") {
 		if members, found := strings.CutPrefix(value, "SIM "); found && s.Kind == Video {
 			return s.parseSimulcastGroup(strings.SplitN(members, " ", table.MaxLayers+1))

@@ -11,8 +11,8 @@ import (
 var relevantKeys = map[string]bool{
 	"group": true, "ice-lite": true, "ice-ufrag": true, "ice-pwd": true, "fingerprint": true, "setup": true, "candidate": true,
 	"mid": true, "bundle-only": true, "rtcp-mux": true, "rtpmap": true, "extmap": true, "ssrc": true, "ssrc-group": true,
-	"simulcast": true,
-	"sendrecv":  true, "sendonly": true, "recvonly": true, "inactive": true,
+	"simulcast": true, "fmtp": true,
+	"sendrecv": true, "sendonly": true, "recvonly": true, "inactive": true,
 }
 
 // document is the lines of a description that Parse reads, as substrings of its text. A general parser
@@ -90,6 +90,12 @@ func (m *media) parseLine(value string) (err error) {
 		return errors.New("expected a kind, a port and a protocol")
 	}
 	return nil
+}
+
+// parsePayloadType reports whether format is a usable payload type that the "m=" line lists.
+func (m *media) parsePayloadType(format string) (payloadType uint8, isValid bool) {
+	number, err := strconv.ParseUint(format, 10, 7)
+	return uint8(number), err == nil && m.hasFormat(format) && !conflictsWithRTCP(number)
 }
 
 func (m *media) hasFormat(expected string) bool {

@@ -82,16 +82,18 @@ type Stream struct {
 	// Layer counts from the smallest of LayerCount spatial layers. Both are 0 unless the track is simulcast.
 	Layer, LayerCount uint8
 	// SSRC is 0 in an uplink that has a Label.
-	SSRC        uint32
-	PayloadType uint8
-	Extensions  Extensions
+	SSRC uint32
+	// RTXSSRC carries the retransmissions (RFC 4588), unless RTXPayloadType is 0. It is 0 in an uplink that has a Label.
+	RTXSSRC                     uint32
+	PayloadType, RTXPayloadType uint8
+	Extensions                  Extensions
 }
 
 // Extensions holds the ids of the negotiated RTP header extensions, from 1 to 14, or 0 for an absent one.
 type Extensions struct {
 	TransportSequence, AudioLevel uint8
-	// MID and RID are negotiated only for streams with a Label.
-	MID, RID uint8
+	// MID, RID and RepairedRID are used only by uplinks with a Label.
+	MID, RID, RepairedRID uint8
 }
 
 // Uplink is a stream from a publisher. Nothing is forwarded from a muted one.

@@ -15,6 +15,7 @@ var (
 	ErrMalformed       = errors.New("malformed packet")
 	ErrUnauthenticated = errors.New("packet failed authentication")
 	ErrReplayed        = errors.New("packet index was already received")
+	ErrOnlyPadding     = errors.New("packet has only padding")
 	ErrRateLimited     = errors.New("feedback exceeds its rate limit")
 )
 

@@ -24,6 +24,7 @@ const (
 // Keys holds the SRTP and SRTCP ciphers of both directions. Only one Session may use them.
 type Keys struct {
 	localRTP, remoteRTP, localRTCP, remoteRTCP packetCipher
+	usesGCM                                    bool
 }
 
 // packetCipher protects one direction of SRTP or of SRTCP. Unlike an srtp.Context it keeps no state per SSRC,
@@ -38,7 +39,7 @@ type packetCipher interface {
 
 // NewKeys derives the ciphers of profile from master keys and salts.
 func NewKeys(profile srtp.ProtectionProfile, master srtp.SessionKeys) (*Keys, error) {
-	var keys Keys
+	keys := Keys{usesGCM: profile != srtp.ProtectionProfileAes128CmHmacSha1_80}
 	var errs [4]error
 	keys.localRTP, errs[0] = deriveCipher(profile, master.LocalMasterKey, master.LocalMasterSalt, 0)
 	keys.localRTCP, errs[1] = deriveCipher(profile, master.LocalMasterKey, master.LocalMasterSalt, rtcpLabelOffset)

@@ -11,14 +11,15 @@ import (
 // nominationAttribute is NOMINATION of draft-thatcher-ice-renomination, with the number that libwebrtc and pion use.
 const nominationAttribute stun.AttrType = 0xC001
 
-// parityAttribute is empty and not registered. It tells that the client sends and accepts parity.
+// parityAttribute is empty and not registered. It tells that the client sends and accepts parity, and
+// that its retransmissions are identical to their originals.
 const parityAttribute stun.AttrType = 0xFEC0
 
 type transactionID = [stun.TransactionIDSize]byte
 
 // Check is an authenticated ICE connectivity check.
 type Check struct {
-	// UsesParity and UsesPacketIDs are the values for a Session.
+	// UsesParity and UsesPacketIDs are the values for a Session. UsesParity implies RepeatsDatagrams.
 	UsesParity, UsesPacketIDs bool
 	id                        transactionID
 	// datagram is valid until the Responder's next call.

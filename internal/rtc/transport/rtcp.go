@@ -155,8 +155,10 @@ func (f *Feedback) addPacket(packet rtcp.Packet) {
 	}
 }
 
-// AppendFeedback appends the NACK and the keyframe request that are due for inbound, if any.
+// AppendFeedback appends the NACK and the keyframe request that are due for inbound, if any. It omits a NACK
+// that could make the other end reuse a nonce.
 func (s *Session) AppendFeedback(packets []rtcp.Packet, now time.Time, inbound *Inbound) []rtcp.Packet {
+	inbound.OmitsNACKs = !s.isRetransmissionSafe(inbound)
 	return inbound.AppendFeedback(packets, now, s.RoundTripTime, s.feedbackSSRC)
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/pion/rtp"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/rtc/udp"
 )
 
@@ -57,6 +58,8 @@ func (s *Session) EncryptRTP(now time.Time, buffer []byte, sender *rtpstream.Sen
 		// One word with one element of two bytes, and a byte of padding (RFC 8285, section 4.2).
 		buffer = binary.BigEndian.AppendUint16(buffer, rtp.ExtensionProfileOneByte)
 		buffer = append(buffer, 0, 1, id<<4|1, byte(number>>8), byte(number), 0)
+	} else {
+		s.Estimator.RecordUnnumberedSend(now, rtpHeaderBytes+len(packet.Payload)+authTagBytes)
 	}
 	if packet.ID.IsValid() && s.UsesPacketIDs {
 		buffer = appendPacketID(buffer, packet.ID)
@@ -104,18 +107,21 @@ func (s *Session) ReceiveRTP(now time.Time, datagram []byte, inbound *Inbound, p
 		}
 	}
 	if !inbound.window.Accept(index) {
+		// A needless retransmission may have a new transport-wide number, which the path has not lost.
+		if number, found := readTransportNumber(&packet.Header, stream.Extensions.TransportSequence); found {
+			s.arrivals.RecordRepeatedArrival(now, number)
+		}
 		return ErrReplayed
 	}
 	inbound.failureCount = 0
 	s.recordArrival(now, &packet.Header, stream.Extensions.TransportSequence)
-	if !removePadding(packet) || packet.PayloadType != stream.PayloadType || len(packet.Payload) > MaxPayloadBytes {
+	if !removePadding(packet) {
 		return ErrMalformed
 	}
-	plaintext.IsNewest = index+1 == inbound.window.NextIndex()
-	plaintext.Packet = rtpstream.Packet{
-		Index: index, Timestamp: packet.Timestamp, Marker: packet.Marker, Payload: packet.Payload,
-		RandomAccess: !stream.Video || rtpstream.StartsVP8Keyframe(packet.Payload),
+	if err := plaintext.readPacket(stream, index); err != nil {
+		return err
 	}
+	plaintext.IsNewest = index+1 == inbound.window.NextIndex()
 	if s.UsesPacketIDs && !stream.Video {
 		plaintext.Packet.ID = ReadPacketID(packet)
 	}
@@ -126,31 +132,52 @@ func (s *Session) ReceiveRTP(now time.Time, datagram []byte, inbound *Inbound, p
 	return nil
 }
 
-// DiscardRTP takes an SRTP datagram whose stream is not open, such as a track that is negotiated but not yet saved.
-// If it is authentic and no replay, transport-wide feedback reports its arrival, because the path did not lose it.
-func (s *Session) DiscardRTP(now time.Time, datagram []byte, plaintext *Plaintext) {
+// readPacket derives Packet from RTP, which has no padding.
+func (p *Plaintext) readPacket(stream table.Stream, index uint64) error {
+	if p.RTP.PayloadType != stream.PayloadType || len(p.RTP.Payload) > MaxPayloadBytes {
+		return ErrMalformed
+	}
+	p.Packet = rtpstream.Packet{
+		Index: index, Timestamp: p.RTP.Timestamp, Marker: p.RTP.Marker, Payload: p.RTP.Payload,
+		RandomAccess: !stream.Video || rtpstream.StartsVP8Keyframe(p.RTP.Payload),
+	}
+	return nil
+}
+
+// ReceiveUnboundRTP takes an SRTP datagram whose SSRC is not that of an open stream, such as RTX or a track that is
+// negotiated but not yet saved. If it is authentic and no replay, plaintext.RTP has it, and transport-wide feedback
+// reports its arrival, because the path did not lose it.
+func (s *Session) ReceiveUnboundRTP(now time.Time, datagram []byte, plaintext *Plaintext) (isAccepted bool) {
 	header := &plaintext.RTP.Header
 	headerBytes, err := header.Unmarshal(datagram)
-	if err != nil || s.arrivalExtensionID == 0 {
-		return
+	if err != nil {
+		return false
 	}
 	var newWindow rtpstream.ReplayWindow
 	window := cmp.Or(s.closedInbound.findWindow(header.SSRC), s.unopenedInbound.findWindow(header.SSRC), &newWindow)
 	index := window.EstimateIndex(header.SequenceNumber)
 	if !s.decryptPayload(datagram, headerBytes, index, plaintext) || !window.Accept(index) {
-		return
+		return false
 	}
 	if window == &newWindow {
 		s.unopenedInbound.addWindow(header.SSRC, newWindow, maxClosedInboundCount)
 	}
 	s.recordArrival(now, header, s.arrivalExtensionID)
+	return true
 }
 
 func (s *Session) recordArrival(now time.Time, header *rtp.Header, extensionID uint8) {
-	if number := header.GetExtension(extensionID); len(number) == 2 {
-		s.arrivals.RecordArrival(now, binary.BigEndian.Uint16(number))
+	if number, found := readTransportNumber(header, extensionID); found {
+		s.arrivals.RecordArrival(now, number)
 		s.arrivalSSRC = header.SSRC
 	}
+}
+
+func readTransportNumber(header *rtp.Header, extensionID uint8) (number uint16, found bool) {
+	if value := header.GetExtension(extensionID); len(value) == 2 {
+		return binary.BigEndian.Uint16(value), true
+	}
+	return 0, false
 }
 
 // AuthenticateHeader reports whether datagram is an authentic SRTP packet from before its stream's second rollover.

@@ -36,11 +36,13 @@ type Session struct {
 	// UsesPacketIDs tells that the other end understands rtpstream.PacketID. It is part of what EncryptRTP writes, so the
 	// caller must not change it once that has got a packet with an id.
 	UsesPacketIDs bool
+	// RepeatsDatagrams tells that the other end's retransmissions are identical to their originals. The caller sets it.
+	RepeatsDatagrams bool
 
 	keys          *Keys
 	senders       rtpstream.SenderRegistry
 	closedInbound windowHistory
-	// unopenedInbound has the streams that DiscardRTP has seen and closedInbound lacks.
+	// unopenedInbound has the streams that ReceiveUnboundRTP has seen and closedInbound lacks, such as those of RTX.
 	unopenedInbound windowHistory
 	// arrivalSSRC is the stream of the last packet in arrivals.
 	arrivals    congestion.Recorder
@@ -88,10 +90,15 @@ func (s *Session) CloseSender(sender *rtpstream.Sender) {
 	s.senders.CloseSender(sender)
 }
 
+// ExpectInbound takes a negotiated stream whose SSRC may be unknown, so that feedback covers the padding that precedes it.
+func (s *Session) ExpectInbound(stream table.Stream) {
+	s.arrivalExtensionID = cmp.Or(stream.Extensions.TransportSequence, s.arrivalExtensionID)
+}
+
 // OpenInbound starts an incoming stream. If its SSRC was closed recently, it keeps its replay window.
 func (s *Session) OpenInbound(stream table.Stream) *Inbound {
 	inbound := &Inbound{Receiver: rtpstream.NewReceiver(stream)}
-	s.arrivalExtensionID = cmp.Or(stream.Extensions.TransportSequence, s.arrivalExtensionID)
+	s.ExpectInbound(stream)
 	if window := s.closedInbound.findWindow(stream.SSRC); window != nil {
 		inbound.window = *window
 	}

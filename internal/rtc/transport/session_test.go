@@ -203,7 +203,7 @@ func TestSessionWithoutKeysRejectsEveryPacket(t *testing.T) {
 	datagram, inbound := encryptIndex(sender, 0), session.OpenInbound(audioStream)
 	require.ErrorIs(t, session.ReceiveRTP(startTime, datagram, inbound, &Plaintext{}), ErrUnauthenticated)
 	require.False(t, session.AuthenticateHeader(datagram, &Plaintext{}))
-	require.NotPanics(t, func() { session.DiscardRTP(startTime, datagram, &Plaintext{}) })
+	require.NotPanics(t, func() { session.ReceiveUnboundRTP(startTime, datagram, &Plaintext{}) })
 	var reports datagramList
 	require.NoError(t, sender.SendRTCP([]rtcp.Packet{&rtcp.PictureLossIndication{}}, &reports))
 	_, err := session.ReceiveRTCP(startTime, reports[0], &Plaintext{})

@@ -116,7 +116,7 @@ func Connect(config Config) *Conn {
 			c.path.WriteDatagram(datagram)
 		},
 	})
-	c.reader.conn, c.session.UsesParity = c, true
+	c.reader.conn, c.session.UsesParity, c.session.RepeatsDatagrams = c, true, true
 	go c.runHandshake(ctx)
 	go c.runControlLoop(ctx)
 	return c

@@ -24,6 +24,8 @@ export class Relay {
   inspectMessage = () => {};
   /** Returns the delay of a UDP packet from the browser. */
   getUplinkDelayMs = () => 0;
+  /** Gets the sender, a UDP packet and the node's port, and returns whether the packet passes. */
+  filterPacket = () => true;
   #relayUrls = new Map();
   #nodeUrls = new Map();
   #udpRelays = new Map();
@@ -114,6 +116,7 @@ export class Relay {
       const port = udpRelay.listen(Number(nodePort), {
         isBlocked: () => this.isDown || this.isTcpOnly,
         getUplinkDelayMs: (packet) => this.getUplinkDelayMs(packet),
+        filterPacket: (sender, packet) => this.filterPacket(sender, packet, nodePort),
       });
       this.#udpRelays.set(nodePort, { udpRelay, port });
       this.#cleanups.push(() => udpRelay.stop());

@@ -427,6 +427,7 @@ var Uplink = class {
 
 // src/peer.ts
 var MIME_TYPES = ["audio/opus", "video/VP8"];
+var RTX_MIME_TYPE = "video/rtx";
 var VERIFICATION_POLL_INTERVAL_MS = 100;
 var VERIFICATION_TIMEOUT_MS = 2500;
 var Peer = class {
@@ -585,7 +586,7 @@ var Peer = class {
     const idle = this.#uplinks.find((uplink2) => !uplink2.offeredTrackId && uplink2.kind === kind);
     if (idle) return idle;
     const uplink = new Uplink(this.#connection, kind);
-    restrictCodecs(uplink.transceiver);
+    restrictCodecs(uplink.transceiver, [...MIME_TYPES, RTX_MIME_TYPE]);
     this.#uplinks.push(uplink);
     return uplink;
   }
@@ -598,7 +599,7 @@ function createConnection(configuration, listener) {
   };
   connection.ontrack = ({ track, transceiver }) => {
     track.onunmute = listener.handleMediaArrived;
-    restrictCodecs(transceiver);
+    restrictCodecs(transceiver, MIME_TYPES);
   };
   return connection;
 }
@@ -609,9 +610,9 @@ async function readReceivedCounts(connection) {
   });
   return counts;
 }
-function restrictCodecs(transceiver) {
+function restrictCodecs(transceiver, mimeTypes) {
   const codecs = RTCRtpReceiver.getCapabilities(transceiver.receiver.track.kind)?.codecs ?? [];
-  transceiver.setCodecPreferences(codecs.filter((codec) => MIME_TYPES.includes(codec.mimeType)));
+  transceiver.setCodecPreferences(codecs.filter((codec) => mimeTypes.includes(codec.mimeType)));
 }
 function matchSections(sdp, pattern) {
   return new Map(sdp.split("\nm=").map((section) => [/^a=mid:(\S+)/m.exec(section)?.[1], pattern.exec(section)?.[1]]));
