@@ -81,8 +81,9 @@ type Agent struct {
 	former            formerCluster
 	drainCommands     drainHistory
 	unreported        unreportedSessions
-	// degraded, isWatchLagging and nodesChanged track what the running rooms have been told.
-	degraded, isWatchLagging, nodesChanged bool
+	reports           reportState
+	// degraded, hasReportLag and nodesChanged track what the running rooms have been told.
+	degraded, hasReportLag, nodesChanged bool
 	// degradedChangedAt is when degraded last changed.
 	degradedChangedAt time.Duration
 	// storeOutageAt is the last uptime at which no renewal had committed for storeOutageTimeout.
@@ -114,7 +115,7 @@ func New(config Config) *Agent {
 		running: map[string]*runningRoom{}, routes: map[string]*route{}, suspects: map[string]*suspect{},
 		failures: map[string]roomFailure{}, relocations: map[string]relocationHistory{}, endedSessions: map[waitingSession]endedSessionReport{},
 		canceledJoins: canceledJoins{published: map[string]*publishedCancellation{}},
-		permit:        permit{votes: map[string]time.Time{}}, unreported: unreportedSessions{periods: map[waitingSession]waitingPeriod{}},
+		permit:        permit{votes: map[string]time.Time{}}, unreported: unreportedSessions{}, reports: reportState{published: map[string][]WaitingRoom{}},
 	}
 }
 
@@ -130,7 +131,7 @@ func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 	a.renewLease()
 	a.recordStoreOutage()
 	if a.directory.isLoaded() {
-		a.exchangeIndirectReports()
+		a.exchangeReports()
 		a.publishRecord()
 		a.sweepOrphans()
 		a.handOverOrphans()

@@ -1,11 +1,9 @@
 package cluster
 
 import (
-	"encoding/json"
 	"maps"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -72,24 +70,18 @@ func (a *Agent) publishCancellation(held *heldHello) (isStored bool) {
 	entry := c.published[sessionID]
 	if entry == nil && len(c.published) < maxPublishedCancellations {
 		c.published[sessionID] = &publishedCancellation{generation: held.Hello.Generation, expiresAt: a.uptime + minCancellationRetention}
-		a.unreported.nextReportAt = a.uptime
+		a.reports.nextReportAt = a.uptime
 	}
 	return entry != nil && entry.isStored
 }
 
-// recordCancellations applies those in the node records of update.
-func (a *Agent) recordCancellations(update store.Update) {
-	for _, record := range update.Nodes {
-		var elements []struct {
-			Cancellations Cancellations `json:"cancellations"`
-		}
-		if record.WaitingSessions == "" || json.Unmarshal([]byte(record.WaitingSessions), &elements) != nil {
-			continue
-		}
+// recordPublished applies the cancellations in the node records that the watch has delivered.
+func (c *canceledJoins) recordPublished(uptime time.Duration, published map[string][]WaitingRoom) {
+	for _, elements := range published {
 		for _, element := range elements {
 			for sessionID, generation := range element.Cancellations {
-				a.canceledJoins.recordResume(a.uptime, sessionID, generation)
-				if entry := a.canceledJoins.published[sessionID]; entry != nil {
+				c.recordResume(uptime, sessionID, generation)
+				if entry := c.published[sessionID]; entry != nil {
 					entry.isStored = true
 				}
 			}

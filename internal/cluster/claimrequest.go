@@ -26,7 +26,7 @@ func (a *Agent) needsClaimRequest(running *runningRoom) bool {
 	return target != nil && !a.acceptsFeeds(target)
 }
 
-// applyClaimRequests takes the report in a node's record. A record can be outdated, so a client must still wait here.
+// applyClaimRequests takes a report, which can be outdated, so a client must still wait here.
 func (a *Agent) applyClaimRequests(rooms []WaitingRoom) {
 	for _, waiting := range rooms {
 		request, route := waiting.ClaimRequest, a.routes[waiting.Room]

@@ -101,16 +101,16 @@ func (a *Agent) listFallbackURLs(running *runningRoom) (urls []string) {
 	return urls
 }
 
-// publishStatus tells the rooms when the lease or the watch starts or stops failing, or their fallbacks change.
+// publishStatus tells the rooms when the lease or the read of the reports starts or stops failing, or their fallbacks change.
 func (a *Agent) publishStatus() {
-	degraded, isWatchLagging := a.isLeaseFailing(), a.directory.revision < a.lease.getRevisionAt(a.uptime-maxOwnerWatchLag)
-	if degraded == a.degraded && isWatchLagging == a.isWatchLagging && !a.nodesChanged {
+	degraded, hasReportLag := a.isLeaseFailing(), a.mayHaveUnreadReports()
+	if degraded == a.degraded && hasReportLag == a.hasReportLag && !a.nodesChanged {
 		return
 	}
 	if degraded != a.degraded {
 		a.degradedChangedAt = a.uptime
 	}
-	a.degraded, a.isWatchLagging, a.nodesChanged = degraded, isWatchLagging, false
+	a.degraded, a.hasReportLag, a.nodesChanged = degraded, hasReportLag, false
 	for _, running := range a.listRunning() {
 		a.assignStandby(running)
 		a.sendStatus(running)
@@ -119,7 +119,7 @@ func (a *Agent) publishStatus() {
 
 func (a *Agent) sendStatus(running *runningRoom) {
 	a.updateStandby(running)
-	status := replica.Status{Degraded: a.degraded, IsWatchLagging: a.isWatchLagging, FallbackURLs: a.listFallbackURLs(running)}
+	status := replica.Status{Degraded: a.degraded, MayHaveUnreadReports: a.hasReportLag, FallbackURLs: a.listFallbackURLs(running)}
 	status.StandbyURL, status.CandidateURL = running.standby.getLinkURL(), running.candidate.getLinkURL()
 	for _, url := range status.FallbackURLs {
 		status.FallbackNodes = append(status.FallbackNodes, a.peersByURL[url].Node)
@@ -131,7 +131,7 @@ func (a *Agent) sendStatus(running *runningRoom) {
 			}
 		}
 	}
-	if previous := running.status; status.Degraded != previous.Degraded || status.IsWatchLagging != previous.IsWatchLagging ||
+	if previous := running.status; status.Degraded != previous.Degraded || status.MayHaveUnreadReports != previous.MayHaveUnreadReports ||
 		status.CandidateURL != previous.CandidateURL || !slices.Equal(status.OtherNodes, previous.OtherNodes) ||
 		status.StandbyURL != previous.StandbyURL || !slices.Equal(status.FallbackNodes, previous.FallbackNodes) {
 		running.status = status

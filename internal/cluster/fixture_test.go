@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -47,6 +48,8 @@ type fixture struct {
 	renewalsFail bool
 	// readsFail drops its reads of owner records.
 	readsFail bool
+	// reportReadsFail drops its reads of reports.
+	reportReadsFail bool
 	// claimsFail drops its claims.
 	claimsFail bool
 	// isWatchStalled withholds the updates of the watch.
@@ -78,7 +81,7 @@ func startAgent(t testing.TB, roomStore *memstore.Store, peers ...store.Node) *f
 		replicaIDs: map[string]cluster.ReplicaID{}, renewingPeers: peers, probeOutcome: cluster.ProbeAlive,
 		agent: cluster.New(cluster.Config{Node: localNode, Host: localHost, Zone: localZone, Version: "v1.9.0", Capacity: capacity}),
 	}
-	f.stepAgent(cluster.WatchResult{Update: f.store.ListRecords()})
+	f.stepAgent(cluster.DecodeWatchUpdate(f.store.ListRecords()))
 	for _, peer := range peers {
 		f.putNode(store.NodeRecord{Node: peer, Quorum: int64(len(peers)/2 + 1)})
 	}
@@ -98,7 +101,7 @@ func (f *fixture) stepAgent(inputs ...cluster.Input) {
 	}
 	if update := f.store.ReadUpdates(f.watchRevision); update.Revision > f.watchRevision && !f.isWatchStalled {
 		f.watchRevision = update.Revision
-		results = append(results, cluster.WatchResult{Update: update})
+		results = append(results, cluster.DecodeWatchUpdate(update))
 	}
 	if len(results) > 0 {
 		f.stepAgent(results...)
@@ -112,11 +115,15 @@ func (f *fixture) executeEffect(effect cluster.Effect) cluster.Input {
 	if _, isRead := effect.(cluster.GetOwnership); isRead && f.readsFail {
 		return nil
 	}
+	if _, isRead := effect.(cluster.TakeReports); isRead && f.reportReadsFail {
+		return cluster.TakeReportsResult{Err: context.DeadlineExceeded}
+	}
 	if _, isClaim := effect.(cluster.Claim); isClaim && f.claimsFail {
 		return nil
 	}
 	switch effect := effect.(type) {
-	case cluster.RenewLease, cluster.ListLeases, cluster.PutNode, cluster.SweepNode, cluster.RemoveNode, cluster.GetOwnership, cluster.Claim:
+	case cluster.RenewLease, cluster.ListLeases, cluster.PutNode, cluster.SweepNode, cluster.RemoveNode, cluster.GetOwnership, cluster.Claim,
+		cluster.PutReports, cluster.TakeReports:
 		result, err := storecall.Execute(f.t.Context(), f.store, effect)
 		require.NoError(f.t, err)
 		return result

@@ -30,7 +30,7 @@ type WaitingRoom struct {
 	Joins []replica.WaitingJoin `json:"joins,omitempty"`
 	// DefersClaim asks the owner to try other nodes first. Only a Probe has it.
 	DefersClaim bool `json:"defers_claim,omitzero"`
-	// ClaimRequest is set only in the node record of the room's owner.
+	// ClaimRequest is set only in a report of the room's owner.
 	ClaimRequest *ClaimRequest `json:"claim_request,omitempty"`
 	// Cancellations is set only in a node record, in an element without a Room.
 	Cancellations Cancellations `json:"cancellations,omitempty"`
@@ -91,8 +91,12 @@ type OpenRoom struct{ Room string }
 // MediaOverload reports whether the node's measured utilization is too high for more rooms.
 type MediaOverload struct{ Overloaded bool }
 
-// WatchResult delivers one update of the store's watch.
-type WatchResult struct{ Update store.Update }
+// WatchResult delivers one update of the store's watch. DecodeWatchUpdate builds it.
+type WatchResult struct {
+	Update store.Update
+	// published has the decoded store.NodeRecord.WaitingSessions of Update, by incarnation.
+	published map[string][]WaitingRoom
+}
 
 // RenewLeaseResult reports a renewal that committed. One that failed is not reported.
 type RenewLeaseResult struct {
@@ -152,7 +156,11 @@ func (Undrain) applyTo(a *Agent)             { a.handleUndrain() }
 func (input MoveRoom) applyTo(a *Agent)      { a.handleMoveRoom(input) }
 func (input OpenRoom) applyTo(a *Agent)      { a.handleOpenRoom(input) }
 func (input MediaOverload) applyTo(a *Agent) { a.overloaded = input.Overloaded }
-func (input WatchResult) applyTo(a *Agent)   { a.handleWatchResult(input.Update) }
+func (input WatchResult) applyTo(a *Agent) {
+	a.reports.recordPublished(input)
+	a.canceledJoins.recordPublished(a.uptime, input.published)
+	a.handleWatchResult(input.Update)
+}
 func (input RenewLeaseResult) applyTo(a *Agent) {
 	a.lease.recordRenewal(a.now, a.uptime, input)
 }

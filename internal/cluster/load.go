@@ -50,7 +50,7 @@ func (a *Agent) buildRecord() store.NodeRecord {
 		Node: a.self, Version: a.config.Version, Draining: a.drain.active,
 		Load: a.load, Capacity: a.config.Capacity, Overloaded: a.overloaded, Stalling: a.isStalling(),
 		Host: a.config.Host, Zone: a.config.Zone,
-		Quorum: a.directory.quorum, WaitingSessions: a.unreported.encoded,
+		Quorum: a.directory.quorum, WaitingSessions: a.reports.encoded, ReadsReports: true,
 		KnownSweepRevision: a.directory.sweepRevision, PeerSocket: a.config.PeerSocket, HasFormerNodes: len(a.former.nodes) > 0,
 	}
 	if a.drain.active {

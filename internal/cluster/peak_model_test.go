@@ -80,7 +80,7 @@ func (m *model) resetCounters() {
 
 func (m *model) startNode(name string, nodeCapacity int64) {
 	m.startCount++
-	node := &modelNode{replicaIDs: map[string]cluster.ReplicaID{}, Node: buildNode(name), inbox: []cluster.Input{cluster.WatchResult{Update: m.store.ListRecords()}}}
+	node := &modelNode{replicaIDs: map[string]cluster.ReplicaID{}, Node: buildNode(name), inbox: []cluster.Input{cluster.DecodeWatchUpdate(m.store.ListRecords())}}
 	node.Incarnation = fmt.Sprint(name, ".", m.startCount)
 	node.agent = cluster.New(cluster.Config{Node: node.Node, Capacity: nodeCapacity})
 	m.nodes = append(m.nodes, node)
@@ -143,7 +143,7 @@ func (m *model) runTick() {
 		m.watchRevision = update.Revision
 		m.recordWriteCount += len(update.Nodes)
 		for _, node := range m.nodes {
-			node.sendInput(cluster.WatchResult{Update: update})
+			node.sendInput(cluster.DecodeWatchUpdate(update))
 		}
 	}
 }

@@ -24,7 +24,7 @@ func (f *fixture) findStoredRecord(node store.Node) (record store.NodeRecord, fo
 
 func (f *fixture) restartAgent(peerSocket socketid.ID) {
 	f.agent = cluster.New(cluster.Config{Node: localNode, Capacity: capacity, PeerSocket: peerSocket})
-	f.stepAgent(cluster.WatchResult{Update: f.store.ListRecords()})
+	f.stepAgent(cluster.DecodeWatchUpdate(f.store.ListRecords()))
 }
 
 // losePeer lets node be swept, and returns the revision of the sweep.
@@ -47,7 +47,7 @@ func TestSweptNodeCannotExtendItsPermitWithItsOwnVote(t *testing.T) {
 	f := newFixture(t, peerA)
 	require.NoError(t, f.store.SweepNode(t.Context(), store.Lapse{Incarnation: localNode.Incarnation, Revision: math.MaxInt64}))
 	// The node is cut off after this update, so no effect is executed.
-	f.agent.Step(f.now, cluster.WatchResult{Update: f.store.ReadUpdates(f.watchRevision)})
+	f.agent.Step(f.now, cluster.DecodeWatchUpdate(f.store.ReadUpdates(f.watchRevision)))
 	for range 2 * time.Second / tick {
 		f.now = f.now.Add(tick)
 		f.effects = append(f.effects, f.agent.Step(f.now)...)
@@ -59,7 +59,7 @@ func TestSweptNodeCountsNoVoteOfANodeThatHasNotSeenTheSweep(t *testing.T) {
 	f := newFixture(t, peerA, peerB)
 	require.NoError(t, f.store.SweepNode(t.Context(), store.Lapse{Incarnation: localNode.Incarnation, Revision: math.MaxInt64}))
 	// The node loses the store after this update, so only its exchanges are executed.
-	inputs := []cluster.Input{cluster.WatchResult{Update: f.store.ReadUpdates(f.watchRevision)}}
+	inputs := []cluster.Input{cluster.DecodeWatchUpdate(f.store.ReadUpdates(f.watchRevision))}
 	for range 3 * time.Second / tick {
 		f.now = f.now.Add(tick)
 		effects := f.agent.Step(f.now, inputs...)

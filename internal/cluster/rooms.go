@@ -130,7 +130,6 @@ func (a *Agent) removeRunning(running *runningRoom) {
 func (a *Agent) handleWatchResult(update store.Update) {
 	a.recordRelocations(update)
 	a.chargeOptionalClaims(update)
-	a.recordCancellations(update)
 	if a.directory.applyUpdate(a.uptime, update) {
 		a.handleNodesChange()
 	}

@@ -90,7 +90,7 @@ func TestSessionsThatDoNotFitInAReportAreInTheNext(t *testing.T) {
 	f.advanceTime(2 * time.Second)
 
 	reported := map[room.SecretHash]bool{}
-	for _, send := range filterEffects[cluster.SendWaitingReport](f)[:2] {
+	for _, send := range listRelayCalls(f)[:2] {
 		for _, hash := range send.Report.Waiting[0].Sessions {
 			reported[hash] = true
 		}
@@ -99,20 +99,27 @@ func TestSessionsThatDoNotFitInAReportAreInTheNext(t *testing.T) {
 }
 
 func TestOwnerThatCannotCallTheTargetRequestsTheClaimThroughTheStore(t *testing.T) {
-	owner := newFixture(t, peerA)
-	owner.feedOutcomes = map[store.Node]cluster.ProbeOutcome{peerA: cluster.ProbeSilent}
-	owner.sendJoin(roomName, localNode.Name)
-	id := owner.requireClaim(store.ClaimCreate).Room
-	owner.stepAgent(buildPrepared(id, peerA))
-	owner.advanceTime(time.Second)
+	for _, readsReports := range []bool{true, false} {
+		owner := newFixture(t, peerA)
+		owner.putNode(store.NodeRecord{Node: peerA, ReadsReports: readsReports})
+		owner.feedOutcomes = map[store.Node]cluster.ProbeOutcome{peerA: cluster.ProbeSilent}
+		owner.sendJoin(roomName, localNode.Name)
+		id := owner.requireClaim(store.ClaimCreate).Room
+		owner.stepAgent(buildPrepared(id, peerA))
+		owner.advanceTime(time.Second)
 
-	target := newFixture(t, peerA)
-	require.Equal(t, id, target.setOwner(peerA, store.ClaimCreate))
-	target.sendResume(peerA.Incarnation)
-	report := strings.ReplaceAll(owner.getPublishedRecord().WaitingSessions, peerA.Incarnation, localNode.Incarnation)
-	target.putNode(store.NodeRecord{Node: peerA, WaitingSessions: report})
-	target.advanceTime(time.Second)
-	target.requireClaim(store.ClaimUnreachable)
+		target := newFixture(t, peerA)
+		epoch := target.setOwner(peerA, store.ClaimCreate).Epoch
+		target.sendResume(peerA.Incarnation)
+		replacer := strings.NewReplacer(peerA.Incarnation, localNode.Incarnation, `"epoch":`+strconv.FormatInt(id.Epoch, 10), `"epoch":`+strconv.FormatInt(epoch, 10))
+		if readsReports {
+			target.putReport(replacer.Replace(owner.takeReport(peerA)))
+		} else {
+			target.putNode(store.NodeRecord{Node: peerA, WaitingSessions: replacer.Replace(owner.getPublishedRecord().WaitingSessions)})
+		}
+		target.advanceTime(time.Second)
+		target.requireClaim(store.ClaimUnreachable)
+	}
 }
 
 func TestStandbyWithoutAMediaPathLeavesTheRoomToOtherNodesAtFirst(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 var waitingRooms = []cluster.WaitingRoom{{Room: roomName, Sessions: []room.SecretHash{room.HashSecret(secret)}}}
 
 // requireReportReachesOwner starts an owner, lets deliver pass it a report, and asserts that the session counts as waiting.
-func requireReportReachesOwner(t *testing.T, deliver func(*fixture)) {
+func requireReportReachesOwner(t testing.TB, deliver func(*fixture)) {
 	f := newFixture(t, peerA)
 	f.sendJoin(roomName, localNode.Name)
 	deliver(f)
@@ -31,7 +31,7 @@ func requireRecordReachesOwner(t *testing.T, record store.NodeRecord) {
 	requireReportReachesOwner(t, func(f *fixture) { f.putNode(record) })
 }
 
-func TestDrainedNodeThatCannotCallTheOwnerReportsThroughTheStore(t *testing.T) {
+func TestOwnerOfThePreviousReleaseGetsItsReportInTheNodeRecord(t *testing.T) {
 	f := newFixture(t, peerA)
 	f.setOwner(peerA, store.ClaimCreate)
 	f.probeOutcome = cluster.ProbeSilent
@@ -53,25 +53,14 @@ func TestNodeWithoutTheStoreReportsThroughAPeer(t *testing.T) {
 	require.Contains(t, filterEffects[cluster.SendWaitingReport](f), cluster.SendWaitingReport{Target: peerB, Report: cluster.WaitingReport{Waiting: waitingRooms}})
 }
 
-func TestPeerPassesAReportOnByACallAndThroughTheStore(t *testing.T) {
-	f := newFixture(t, peerA, peerB)
-	f.setOwner(peerA, store.ClaimCreate)
-	f.stepAgent(cluster.WaitingReport{Waiting: waitingRooms})
-	f.advanceTime(time.Second)
-	requireRecordReachesOwner(t, f.getPublishedRecord())
-	sends := filterEffects[cluster.SendWaitingReport](f)
-	require.Len(t, sends, 1)
-	require.Equal(t, peerA, sends[0].Target)
-	requireReportReachesOwner(t, func(f *fixture) { f.stepAgent(sends[0].Report) })
-}
-
 func TestSessionThatAProbeReportsStaysOutOfTheStore(t *testing.T) {
-	f := newFixture(t, peerA)
+	f := newReportFixture(t, peerA)
 	f.setOwner(peerA, store.ClaimCreate)
 	f.effects = nil
 	f.sendResume(peerA.Incarnation)
 	f.advanceTime(10 * time.Second)
 	require.Empty(t, filterEffects[cluster.PutNode](f))
+	require.Empty(t, filterEffects[cluster.PutReports](f))
 }
 
 func TestNodeThatCannotReadTheOwnerRecordReportsThroughAPeer(t *testing.T) {
@@ -102,7 +91,7 @@ func TestResumesOfUnknownSessionsDoNotDisplaceAnotherRoomFromAReport(t *testing.
 			f.sendResume(peerA.Incarnation)
 			f.advanceTime(1500 * time.Millisecond)
 
-			report, sessionCount := filterEffects[cluster.SendWaitingReport](f)[0].Report, 0
+			report, sessionCount := listRelayCalls(f)[0].Report, 0
 			for _, waiting := range report.Waiting {
 				sessionCount += len(waiting.Sessions)
 			}
@@ -129,9 +118,9 @@ func TestMediaOnlySessionIsReportedToItsOwner(t *testing.T) {
 	report := cluster.ListReplicaInputs(cluster.ReplicaID{Room: roomName}, replica.Effects{MediaOnlySessions: waitingRooms[0].Sessions})
 	requireReportReachesOwner(t, func(f *fixture) { f.stepAgent(report...) })
 
-	f := newFixture(t, peerA)
+	f := newReportFixture(t, peerA)
 	f.setOwner(peerA, store.ClaimCreate)
 	f.stepAgent(report...)
 	f.advanceTime(1500 * time.Millisecond)
-	requireRecordReachesOwner(t, f.getPublishedRecord())
+	requireStoredReportReachesOwner(f)
 }

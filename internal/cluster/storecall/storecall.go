@@ -3,6 +3,7 @@ package storecall
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
@@ -24,6 +25,11 @@ func Execute(ctx context.Context, target store.Store, effect cluster.Effect) (cl
 		return cluster.ListLeasesResult{Leases: leases, Err: err}, err
 	case cluster.PutNode:
 		return cluster.PutNodeResult{}, target.PutNode(ctx, effect.Record)
+	case cluster.PutReports:
+		return cluster.PutReportsResult{}, putReports(ctx, target, effect)
+	case cluster.TakeReports:
+		reports, err := target.TakeReports(ctx, effect.Recipient)
+		return cluster.TakeReportsResult{Waiting: decodeReports(reports), Err: err}, err
 	case cluster.SweepNode:
 		return nil, target.SweepNode(ctx, effect.Lapse)
 	case cluster.RemoveNode:
@@ -37,4 +43,25 @@ func Execute(ctx context.Context, target store.Store, effect cluster.Effect) (cl
 	default:
 		panic(fmt.Sprintf("storecall: %T is not a store effect", effect))
 	}
+}
+
+func putReports(ctx context.Context, target store.Store, effect cluster.PutReports) (err error) {
+	reports := make(map[string][]byte, len(effect.Reports))
+	for recipient, rooms := range effect.Reports {
+		if reports[recipient], err = json.Marshal(rooms); err != nil {
+			return fmt.Errorf("encode the report for %s: %w", recipient, err)
+		}
+	}
+	return target.PutReports(ctx, effect.Sender, reports)
+}
+
+// decodeReports skips a malformed report, so that it cannot block the others.
+func decodeReports(reports [][]byte) (waiting []cluster.WaitingRoom) {
+	for _, data := range reports {
+		var rooms []cluster.WaitingRoom
+		if json.Unmarshal(data, &rooms) == nil {
+			waiting = append(waiting, rooms...)
+		}
+	}
+	return waiting
 }

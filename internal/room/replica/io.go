@@ -58,8 +58,8 @@ type Status struct {
 	FallbackURLs []string
 	// FallbackNodes is parallel to FallbackURLs.
 	FallbackNodes []store.Node
-	// IsWatchLagging tells that the node may not have read the reports of waiting clients in other nodes' records.
-	IsWatchLagging bool
+	// MayHaveUnreadReports tells that the node may not have read the reports of waiting clients that the store has for it.
+	MayHaveUnreadReports bool
 	// StandbyURL is the node that follows the room, or empty.
 	StandbyURL string
 	// CandidateURL is the target of a relocation that follows the room beside the standby, or empty.

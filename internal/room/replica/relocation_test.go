@@ -124,7 +124,7 @@ func TestResumeWindowContinuesOnlyIfNoOtherNodeHasOwnedTheRoom(t *testing.T) {
 func TestNoSessionExpiresWhileTheWatchLags(t *testing.T) {
 	f := newFixture(t)
 	f.closeSocket(f.joinRoom("alice"))
-	f.stepOwner(replica.Status{IsWatchLagging: true})
+	f.stepOwner(replica.Status{MayHaveUnreadReports: true})
 	f.advanceTime(2 * expiryTimeout)
 	require.Len(t, f.readStoredRoom().State.Sessions(), 1)
 }

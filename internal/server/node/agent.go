@@ -16,7 +16,7 @@ func (n *node) sendToAgent(input cluster.Input) {
 }
 
 func (n *node) watchStore() {
-	n.checkStoreError(n.store.Watch(n.ctx, func(update store.Update) { n.sendToAgent(cluster.WatchResult{Update: update}) }))
+	n.checkStoreError(n.store.Watch(n.ctx, func(update store.Update) { n.sendToAgent(cluster.DecodeWatchUpdate(update)) }))
 }
 
 // runAgent drives the cluster.Agent until the incarnation ends or the drain, which starts when
@@ -118,7 +118,7 @@ func (n *node) executeAgentCall(effect cluster.Effect) {
 	case cluster.SendFeed:
 		n.sendToAgent(n.peers.SendFeed(n.ctx, effect))
 	case cluster.SendWaitingReport:
-		// Reports go to every node during a partition, so failures are expected. The next report repeats this one.
+		// Reports are sent during a partition, so failures are expected. The next report repeats this one.
 		_ = n.peers.SendWaitingReport(n.ctx, effect)
 	case cluster.SendHandover:
 		if err := n.peers.SendHandover(n.ctx, effect); err != nil && n.ctx.Err() == nil {

@@ -117,7 +117,7 @@ func (n *node) sendWatchUpdate(update store.Update) {
 	n.watchRevision = update.Revision
 	n.watch.send(func() {
 		n.hasDirectory = true
-		n.sendToAgent(cluster.WatchResult{Update: update})
+		n.sendToAgent(cluster.DecodeWatchUpdate(update))
 	})
 }
 

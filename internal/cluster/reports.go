@@ -1,0 +1,228 @@
+package cluster
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+// A report of waiting sessions goes only to their owner, so its cost does not grow with the cluster. A node that has the
+// store writes it under a key that only the owner reads. Any other node calls the owner, and a few relays that do the same for it.
+const (
+	reportInterval = 500 * time.Millisecond
+	// maxDirectoryAge is the age of the directory up to which this node relies on it to name a room's owner.
+	maxDirectoryAge = 600 * time.Millisecond
+	// maxReportLag is the time without a read of the reports, or the lag of the watch, from which no session expires.
+	maxReportLag = 2 * time.Second
+	// minRelayCount is the number of relays of one report, unless more are needed to try every node in half a resume window.
+	minRelayCount = 2
+)
+
+// WaitingReport is the Input with which a peer reports sessions outside a Probe.
+type WaitingReport struct {
+	Waiting []WaitingRoom `json:"waiting"`
+	// Relayed tells that the report is addressed to the owner of its rooms. Any other one is passed on.
+	Relayed bool `json:"relayed"`
+	// Ended is set, instead of Waiting, by an owner that answers a Probe.
+	Ended []EndedSession `json:"ended,omitempty"`
+}
+
+// SendWaitingReport is the Effect that calls a peer. The call may be lost.
+type SendWaitingReport struct {
+	Target store.Node
+	Report WaitingReport
+}
+
+// PutReports is the Effect that writes Reports, which are indexed by the incarnation of their recipient.
+type PutReports struct {
+	Sender  string
+	Reports map[string][]WaitingRoom
+}
+
+// PutReportsResult answers PutReports, whatever its outcome.
+type PutReportsResult struct{}
+
+// TakeReports is the Effect that reads and deletes the reports for Recipient.
+type TakeReports struct{ Recipient string }
+
+// TakeReportsResult answers TakeReports.
+type TakeReportsResult struct {
+	Waiting []WaitingRoom
+	Err     error
+}
+
+func (SendWaitingReport) isEffect() {}
+func (PutReports) isEffect()        {}
+func (TakeReports) isEffect()       {}
+
+// DecodeWatchUpdate returns the Input for update. A driver calls it outside the agent's goroutine, because a record of the
+// previous release can have 500 kB of JSON.
+func DecodeWatchUpdate(update store.Update) WatchResult {
+	result := WatchResult{Update: update}
+	for _, record := range update.Nodes {
+		var rooms []WaitingRoom
+		if record.WaitingSessions != "" && json.Unmarshal([]byte(record.WaitingSessions), &rooms) == nil {
+			if result.published == nil {
+				result.published = map[string][]WaitingRoom{}
+			}
+			result.published[record.Incarnation] = rooms
+		}
+	}
+	return result
+}
+
+// reportState is the state of a node's reports, in both directions.
+type reportState struct {
+	nextReportAt time.Duration
+	write, read  poll
+	// readAt is the arrival of the last successful read.
+	readAt time.Duration
+	// relayIndex is the position of the next relay in this node's order of its peers.
+	relayIndex int
+	// published has the decoded store.NodeRecord.WaitingSessions of each node, and encoded is that of this one.
+	published map[string][]WaitingRoom
+	encoded   string
+}
+
+func (r *reportState) recordPublished(result WatchResult) {
+	for _, record := range result.Update.Nodes {
+		delete(r.published, record.Incarnation)
+	}
+	maps.Copy(r.published, result.published)
+}
+
+func (r *reportState) publishRooms(rooms []WaitingRoom) {
+	r.encoded = ""
+	if len(rooms) > 0 {
+		encoded, _ := json.Marshal(rooms) // Strings, numbers and hashes always encode.
+		r.encoded = string(encoded)
+	}
+}
+
+// selectRelays returns the next few of peers, in turn.
+func (r *reportState) selectRelays(peers []*nodeEntry, resumeWindow time.Duration) (relays []store.Node) {
+	roundCount := max(int(resumeWindow/2/reportInterval), 1)
+	for range min(max(minRelayCount, (len(peers)+roundCount-1)/roundCount), len(peers)) {
+		r.relayIndex = (r.relayIndex + 1) % len(peers)
+		relays = append(relays, peers[r.relayIndex].Node)
+	}
+	return relays
+}
+
+func (PutReportsResult) applyTo(a *Agent) { a.reports.write.finish() }
+
+func (input TakeReportsResult) applyTo(a *Agent) {
+	if a.reports.read.finish(); input.Err == nil {
+		a.reports.readAt = a.uptime
+		a.deliverWaitingRooms(input.Waiting)
+	}
+}
+
+// applyTo keeps only the newest report of each session, for the next reportInterval.
+func (input WaitingReport) applyTo(a *Agent) {
+	a.refuseEndedSessions(input.Ended)
+	a.deliverWaitingRooms(input.Waiting)
+	for _, waiting := range input.Waiting {
+		if !input.Relayed && a.directory.getOwner(waiting.Room).Epoch != 0 {
+			a.unreported.addPeerSessions(a.uptime, waiting)
+		}
+	}
+}
+
+// isDirectoryCurrent reports whether the store has recently confirmed the directory. Otherwise a node that it names as
+// an owner may have lost the room long ago.
+func (a *Agent) isDirectoryCurrent() bool {
+	return a.now.Sub(a.lease.getLastRequestTime(a.directory.revision)) < maxDirectoryAge
+}
+
+// recordAnsweredProbe ends the indirect reports of the sessions in probed, if the probed node is known to own their rooms.
+func (a *Agent) recordAnsweredProbe(probed []WaitingRoom) {
+	if a.isDirectoryCurrent() {
+		a.unreported.removeSessions(probed)
+	}
+}
+
+// mayHaveUnreadReports includes the watch, which delivers the reports of the previous release.
+func (a *Agent) mayHaveUnreadReports() bool {
+	return a.uptime-a.reports.readAt >= maxReportLag || a.directory.revision < a.lease.getRevisionAt(a.uptime-maxReportLag)
+}
+
+// exchangeReports sends this node's reports, and reads those for it.
+func (a *Agent) exchangeReports() {
+	if a.reports.read.tryStart(a.uptime, reportInterval) {
+		a.emit(TakeReports{Recipient: a.self.Incarnation})
+	}
+	if a.uptime < a.reports.nextReportAt {
+		return
+	}
+	a.reports.nextReportAt = a.uptime + reportInterval
+	maps.DeleteFunc(a.endedSessions, func(_ waitingSession, report endedSessionReport) bool { return a.uptime >= report.expiresAt })
+	for _, incarnation := range slices.Sorted(maps.Keys(a.reports.published)) {
+		// A node that does not renew its lease cannot withdraw its report either.
+		if node := a.directory.nodes[incarnation]; node == nil {
+			delete(a.reports.published, incarnation)
+		} else if !node.hasLapsed {
+			a.deliverWaitingRooms(a.reports.published[incarnation])
+		}
+	}
+	maps.DeleteFunc(a.unreported, func(session waitingSession, _ waitingPeriod) bool { return a.running[session.room] != nil })
+	rooms, localRooms := a.unreported.takeReport(a.uptime, func(name string) bool { return a.directory.getOwner(name).Epoch != 0 })
+	reports := a.directory.groupByOwner(rooms)
+	if delete(reports, a.self.Incarnation); len(rooms) > 0 && !a.isDirectoryCurrent() {
+		a.sendReports(reports, localRooms)
+	}
+	for _, request := range a.listClaimRequests() {
+		reports[request.ClaimRequest.Incarnation] = append(reports[request.ClaimRequest.Incarnation], request)
+	}
+	a.writeReports(reports)
+}
+
+// groupByOwner returns the rooms that have an owner, by its incarnation.
+func (d *directory) groupByOwner(rooms []WaitingRoom) map[string][]WaitingRoom {
+	reports := map[string][]WaitingRoom{}
+	for _, waiting := range rooms {
+		if entry := d.getOwner(waiting.Room); entry.Epoch != 0 {
+			reports[entry.Owner.Incarnation] = append(reports[entry.Owner.Incarnation], waiting)
+		}
+	}
+	return reports
+}
+
+// sendReports calls each owner with its part of reports, and the next relays with localRooms.
+func (a *Agent) sendReports(reports map[string][]WaitingRoom, localRooms []WaitingRoom) {
+	for _, incarnation := range slices.Sorted(maps.Keys(reports)) {
+		rooms := reports[incarnation]
+		a.emit(SendWaitingReport{Target: a.directory.getOwner(rooms[0].Room).Owner, Report: WaitingReport{Waiting: rooms, Relayed: true}})
+	}
+	if len(localRooms) > 0 {
+		peers := slices.DeleteFunc(slices.SortedFunc(maps.Values(a.directory.nodes), orderByHash(a.self.Incarnation)), a.isSelf)
+		for _, relay := range a.reports.selectRelays(peers, a.config.ResumeWindow) {
+			a.emit(SendWaitingReport{Target: relay, Report: WaitingReport{Waiting: localRooms}})
+		}
+	}
+}
+
+// writeReports writes reports to the store. Those for nodes of the previous release go into this node's record.
+func (a *Agent) writeReports(reports map[string][]WaitingRoom) {
+	var published []WaitingRoom
+	for _, incarnation := range slices.Sorted(maps.Keys(reports)) {
+		if node := a.directory.findKnownNode(incarnation); node != nil && !node.ReadsReports {
+			published = append(published, reports[incarnation]...)
+			delete(reports, incarnation)
+		}
+	}
+	a.reports.publishRooms(append(published, a.canceledJoins.listPublished(a.uptime)...))
+	if len(reports) > 0 && !a.degraded && a.reports.write.tryStart(a.uptime, 0) {
+		a.emit(PutReports{Sender: a.self.Incarnation, Reports: reports})
+	}
+}
+
+// deliverWaitingRooms suspends the expiry of sessions whose node is unknown, and therefore cannot take the room.
+// It also applies the claim requests among rooms.
+func (a *Agent) deliverWaitingRooms(rooms []WaitingRoom) {
+	a.handleProbe(Probe{Draining: true, Waiting: rooms})
+	a.applyClaimRequests(rooms)
+}
