@@ -2,9 +2,7 @@ package upgrade_test
 
 import (
 	"encoding/json"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -51,11 +49,9 @@ func startReleasedParticipant(t *testing.T, binary, token string, urls []string)
 	}
 }
 
-// The room has one participant of each SDK, so one moves by the cold resume while the other has a standby link.
+// The room has one participant of each SDK.
 func TestReleasedSDKSurvivesACrashAndADrain(t *testing.T) {
-	directory := extractRelease(t, releaseCommit)
-	require.NoError(t, os.CopyFS(filepath.Join(directory, "cmd", "participant"), os.DirFS("testdata/participant")))
-	binary := buildCommand(t, directory, "participant")
+	binary := buildRelease(t, releaseCommit, "participant")
 	c := clustertest.Start(t, localcluster.Config{Binary: clustertest.BuildBinary(t)})
 	getReleasedStatus := startReleasedParticipant(t, binary, signToken(t, c, "algebra", "released"), c.URLs())
 

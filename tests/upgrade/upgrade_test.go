@@ -29,53 +29,13 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-const (
-	releaseCommit = "a57428b"
-	// baseFormatCommit is the last release whose new stores are not finalized.
-	baseFormatCommit = "7e82ea8"
-	// commitsPerStep exceeds the snapshot interval, so each owner rewrites its room's whole state.
-	commitsPerStep = 34
-)
+// commitsPerStep exceeds the snapshot interval, so each owner rewrites its room's whole state.
+const commitsPerStep = 34
 
 var (
 	waiter    = clustertest.Waiter{Timeout: time.Minute, PollInterval: 20 * time.Millisecond}
 	roomNames = []string{"algebra", "biology", "chemistry"}
 )
-
-// extractRelease returns a directory with the source of the release at commit.
-func extractRelease(t *testing.T, commit string) string {
-	if err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", commit).Run(); err != nil {
-		t.Skipf("the git history lacks the release commit %s (try git fetch --unshallow): %v", commit, err)
-	}
-	directory := t.TempDir()
-	const script = `git -C ../.. archive "$0" | tar -x -C "$1"`
-	output, err := exec.CommandContext(t.Context(), "sh", "-c", script, commit, directory).CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return directory
-}
-
-func buildCommand(t *testing.T, directory, name string) (binary string) {
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-C", directory, "-buildvcs=false", "-o", name, "./cmd/"+name).CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return filepath.Join(directory, name)
-}
-
-// releaseBinary is the result of buildRelease. No test that calls it is parallel.
-var releaseBinary string
-
-// buildRelease builds the server of releaseCommit once, beside that of clustertest.BuildBinary.
-func buildRelease(t *testing.T) string {
-	if releaseBinary == "" {
-		content, err := os.ReadFile(buildCommand(t, extractRelease(t, releaseCommit), "rsfu"))
-		require.NoError(t, err)
-		path, err := filepath.Abs(filepath.Join("..", "..", "bin", "rsfu-"+releaseCommit))
-		require.NoError(t, err)
-		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
-		require.NoError(t, os.WriteFile(path, content, 0o755))
-		releaseBinary = path
-	}
-	return releaseBinary
-}
 
 // lesson is a room in which the tutor sends audio and the student keeps changing its mute flag.
 type lesson struct {
@@ -100,11 +60,14 @@ func joinRoom(t *testing.T, c *localcluster.Cluster, roomName, identity string, 
 	return session, err
 }
 
-func callAdmin(t *testing.T, c *localcluster.Cluster, method string, path ...string) error {
+func sendAdminCall(t *testing.T, c *localcluster.Cluster, call admin.Call) (reply any, err error) {
 	token, err := admin.DeriveToken(c.Key)
 	require.NoError(t, err)
-	api := admin.Client{URL: c.Nodes[0].AdminURL, Token: token, HTTP: http.DefaultClient}
-	_, err = admin.SendCall[any](t.Context(), api, admin.Call{Method: method, Path: path})
+	return admin.SendCall[any](t.Context(), admin.Client{URL: c.Nodes[0].AdminURL, Token: token, HTTP: http.DefaultClient}, call)
+}
+
+func callAdmin(t *testing.T, c *localcluster.Cluster, method string, path ...string) error {
+	_, err := sendAdminCall(t, c, admin.Call{Method: method, Path: path})
 	return err
 }
 
@@ -178,7 +141,7 @@ func requireWebhooks(t *testing.T, messages *sync.Map, l *lesson) {
 }
 
 // startClusterWithReceiver also returns the webhooks, by room and number.
-func startClusterWithReceiver(t *testing.T, binary string) (*localcluster.Cluster, *sync.Map) {
+func startClusterWithReceiver(t *testing.T, config localcluster.Config) (*localcluster.Cluster, *sync.Map) {
 	var messages sync.Map
 	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		var message webhook.Message
@@ -188,16 +151,21 @@ func startClusterWithReceiver(t *testing.T, binary string) (*localcluster.Cluste
 		}
 	}))
 	t.Cleanup(receiver.Close)
-	return clustertest.Start(t, localcluster.Config{Binary: binary, NodeArguments: []string{"--webhook-url", receiver.URL}}), &messages
+	config.NodeArguments = []string{"--webhook-url", receiver.URL}
+	return clustertest.Start(t, config), &messages
 }
 
 func TestUpgradeRollbackAndSecondUpgrade(t *testing.T) {
-	release, current := buildRelease(t), clustertest.BuildBinary(t)
-	c, messages := startClusterWithReceiver(t, release)
+	release, current := buildRelease(t, releaseCommit, "rsfu"), clustertest.BuildBinary(t)
+	c, messages := startClusterWithReceiver(t, localcluster.Config{Binary: release})
 	var lessons []*lesson
 	for _, name := range roomNames {
 		lessons = append(lessons, startLesson(t, c, name))
 	}
+	// Two participants with the release's SDK share a room of their own.
+	participant := buildRelease(t, releaseCommit, "participant")
+	getReleasedStatus := startReleasedParticipant(t, participant, signToken(t, c, "drama", "tutor"), c.URLs())
+	startReleasedParticipant(t, participant, signToken(t, c, "drama", "student"), c.URLs())
 	waitForProgress(t, lessons)
 	for _, binary := range []string{current, release, current} {
 		runDocumentedStoreWait(t, c, binary)
@@ -205,7 +173,13 @@ func TestUpgradeRollbackAndSecondUpgrade(t *testing.T) {
 			require.NoError(t, process.Terminate(waiter.NewContext(t)))
 			process.SetBinary(binary)
 			require.NoError(t, process.Start(t.Context()))
+			before := getReleasedStatus()
 			waitForProgress(t, lessons)
+			waiter.WaitUntil(t, "the released SDK commits changes and receives audio", func() bool {
+				status := getReleasedStatus()
+				require.Zero(t, status.LeftCount, "sessions that ended")
+				return status.CommitCount > before.CommitCount && status.PacketCount > before.PacketCount
+			})
 		}
 	}
 	for _, l := range lessons {
@@ -215,10 +189,9 @@ func TestUpgradeRollbackAndSecondUpgrade(t *testing.T) {
 	}
 }
 
-func TestFinalizationWaitsForEveryNodeOfTheBaseFormat(t *testing.T) {
-	release := buildCommand(t, extractRelease(t, baseFormatCommit), "rsfu")
-	c, messages := startClusterWithReceiver(t, release)
-	runDocumentedStoreWait(t, c, release)
+func TestFinalizationWaitsForEveryNodeOfTheRelease(t *testing.T) {
+	release := buildRelease(t, releaseCommit, "rsfu")
+	c, messages := startClusterWithReceiver(t, localcluster.Config{Binary: release})
 	lessons := []*lesson{startLesson(t, c, roomNames[0])}
 	for index, oldNodes := range []string{"node-1,node-2", "node-2", "-"} {
 		require.NoError(t, c.Nodes[index].Terminate(waiter.NewContext(t)))
