@@ -21,8 +21,8 @@ const (
 	MaxTokenLifetime = 48 * time.Hour
 	// MaxTokenBytes limits an encoded token.
 	MaxTokenBytes = 8 << 10
-	// maxClockSkew limits how far iat may be in the future, where no removal or closing revokes the token.
-	maxClockSkew = 5 * time.Minute
+	// MaxClockSkew limits how far iat may be ahead of a node's clock.
+	MaxClockSkew = 5 * time.Minute
 	// notBeforeLeeway is how long before its nbf a token is accepted (RFC 7519, section 4.1.5).
 	notBeforeLeeway = time.Minute
 	// Audience must be among the values of a token's aud claim, if it has one (RFC 7519, section 4.1.3).
@@ -194,8 +194,8 @@ func (c Claims) validateTimes(now time.Time) error {
 	switch issuedAt, lifetime := c.IssuedAt.Unix(), c.ExpiresAt.Sub(c.IssuedAt); {
 	case issuedAt == 0:
 		return errors.New("iat claim is required: the time of signing, in Unix seconds")
-	case issuedAt < 0 || c.IssuedAt.Sub(now) > maxClockSkew:
-		return fmt.Errorf("iat is %d, expected Unix seconds at most %s after %d", issuedAt, maxClockSkew, now.Unix())
+	case issuedAt < 0 || c.IssuedAt.Sub(now) > MaxClockSkew:
+		return fmt.Errorf("iat is %d, expected Unix seconds at most %s after %d", issuedAt, MaxClockSkew, now.Unix())
 	case c.ExpiresAt.IsZero():
 		return errors.New("expiry is required")
 	case lifetime > MaxTokenLifetime:

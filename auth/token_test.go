@@ -32,14 +32,14 @@ func TestTokenCannotOutliveARevocationThatFollowsItsIssue(t *testing.T) {
 
 func TestIssuedAtKeepsMillisecondsAndIsNotInTheFuture(t *testing.T) {
 	key, now := GenerateKey(), time.Unix(time.Now().Unix(), 123e6)
-	for _, expected := range []time.Time{now, now.Add(maxClockSkew - time.Second)} {
+	for _, expected := range []time.Time{now, now.Add(MaxClockSkew - time.Second)} {
 		token, err := key.Sign(Claims{Room: "algebra", Identity: "alice", IssuedAt: expected, ExpiresAt: now.Add(time.Hour)})
 		require.NoError(t, err)
 		claims, err := key.Verify(token, now)
 		require.NoError(t, err)
 		require.Equal(t, expected, claims.IssuedAt)
 	}
-	for _, issuedAt := range []time.Time{now.Add(maxClockSkew + time.Second), time.Unix(now.UnixMilli(), 0), time.Unix(-1, 0)} {
+	for _, issuedAt := range []time.Time{now.Add(MaxClockSkew + time.Second), time.Unix(now.UnixMilli(), 0), time.Unix(-1, 0)} {
 		_, err := key.Verify(signUnvalidated(t, key, issuedAt, now.Add(time.Hour)), now)
 		require.ErrorContains(t, err, "expected Unix seconds")
 	}

@@ -1,6 +1,8 @@
 package room
 
 import (
+	"time"
+
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/room/roompb"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -21,6 +23,7 @@ func encodeRestriction(restriction *Restriction) *roompb.Restriction {
 		Grants:        convertOptional(restriction.Grants, encodeGrants),
 		Banned:        restriction.Banned,
 		RemovedUnixMs: encodeTime(restriction.RemovedAt),
+		RemovalLeadMs: restriction.removalLead.Milliseconds(),
 		ExpiryUnixMs:  encodeTime(restriction.ExpiresAt),
 
 		MaxTokenIssuedUnixMs: encodeTime(restriction.widenedTokens.maxIssuedAt),
@@ -39,6 +42,7 @@ func decodeRestriction(stored *roompb.Restriction) *Restriction {
 		RemovedAt: decodeTime(stored.RemovedUnixMs),
 		ExpiresAt: decodeTime(stored.ExpiryUnixMs),
 
+		removalLead:   time.Duration(stored.RemovalLeadMs) * time.Millisecond,
 		widenedTokens: decodeWidenedTokens(stored),
 	}
 }
@@ -62,11 +66,14 @@ func decodeFutureToken(stored *roompb.FutureToken) *futureToken {
 }
 
 func encodeClosure(closure *Closure) *roompb.Closure {
-	return &roompb.Closure{ClosedUnixMs: encodeTime(closure.ClosedAt), ExpiryUnixMs: encodeTime(closure.ExpiresAt)}
+	return &roompb.Closure{ClosedUnixMs: encodeTime(closure.ClosedAt), ExpiryUnixMs: encodeTime(closure.ExpiresAt), KnownLeadMs: closure.knownLead.Milliseconds()}
 }
 
 func decodeClosure(stored *roompb.Closure) *Closure {
-	return &Closure{ClosedAt: decodeTime(stored.GetClosedUnixMs()), ExpiresAt: decodeTime(stored.GetExpiryUnixMs())}
+	return &Closure{
+		ClosedAt: decodeTime(stored.GetClosedUnixMs()), ExpiresAt: decodeTime(stored.GetExpiryUnixMs()),
+		knownLead: time.Duration(stored.GetKnownLeadMs()) * time.Millisecond,
+	}
 }
 
 func encodeReceipt(receipt *Receipt) *roompb.Receipt {

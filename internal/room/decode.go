@@ -147,6 +147,7 @@ func decodeEndedSession(stored *roompb.EndedSession) *EndedSession {
 		Reason:       protocol.Error{Code: protocol.ErrorCode(stored.ErrorCode), Message: stored.ErrorMessage},
 		LastSequence: stored.LastSequence,
 		ExpiresAt:    time.UnixMilli(stored.ExpiryUnixMs),
+		clockLead:    time.Duration(stored.ClockLeadMs) * time.Millisecond,
 	}
 	copy(ended.SecretHash[:], stored.SecretHash)
 	return ended

@@ -140,6 +140,7 @@ func encodeEndedSession(ended *EndedSession) *roompb.EndedSession {
 		ErrorMessage: ended.Reason.Message,
 		LastSequence: ended.LastSequence,
 		ExpiryUnixMs: ended.ExpiresAt.UnixMilli(),
+		ClockLeadMs:  ended.clockLead.Milliseconds(),
 	}
 }
 

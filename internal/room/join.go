@@ -16,7 +16,7 @@ func (b *BatchBuilder) Join(hash SecretHash, claims auth.Claims, join protocol.J
 	restriction, _ := b.State.findRestriction(claims.Identity)
 	grants, join := restriction.restrictJoin(claims, join)
 	if err := b.checkJoin(claims, grants, join); err != nil {
-		b.appendRecord(Record{Refusal: &EndedSession{SecretHash: hash, Reason: *err, ExpiresAt: b.Batch.Time}})
+		b.appendRecord(Record{Refusal: b.newRefusal(hash, claims, *err)})
 		return false
 	}
 	event := protocol.Event{Type: protocol.EventJoined, Identity: claims.Identity, Participant: &protocol.Participant{
@@ -64,7 +64,7 @@ func (b *BatchBuilder) checkJoin(claims auth.Claims, grants auth.Grants, join pr
 	if !claims.ExpiresAt.After(b.Batch.Time) {
 		return NewTokenExpiredError(claims)
 	}
-	if err := b.State.checkRestrictions(claims); err != nil {
+	if err := b.State.checkRestrictions(claims, b.Batch.Time); err != nil {
 		return err
 	}
 	if _, replaces := b.State.FindParticipant(claims.Identity); !replaces && len(b.State.sessions) >= protocol.MaxParticipants {

@@ -189,7 +189,8 @@ func (b *BatchBuilder) moderateIdentity(command Moderation) *protocol.Error {
 		restriction.Grants, restriction.widenedTokens = new(withdrawScreenKinds(command.Grants)), b.selectCurrentTokens(command.Identity)
 		b.changeGrants(command.Identity, restriction.Grants)
 	case ModerationRemove:
-		restriction.RemovedAt = getLatestTime(restriction.RemovedAt, latestIssueTime)
+		removal := b.newRevocation(command.Identity, restriction.getRevocation())
+		restriction.RemovedAt, restriction.removalLead, latestIssueTime = removal.limit, removal.knownLead, removal.limit
 		b.removeParticipant(command.Identity, protocol.CodeSessionRemoved)
 	case ModerationBan:
 		restriction.Banned = true
@@ -240,9 +241,9 @@ func (s State) WouldSubscribe(command Moderation) bool {
 
 // closeRoom ends every session, and revokes every earlier token.
 func (b *BatchBuilder) closeRoom() {
-	closedAt := getLatestTime(b.State.closure.ClosedAt, b.getLatestIssueTime(""))
+	closing := b.newRevocation("", b.State.closure.getRevocation())
 	for _, session := range b.State.sessions {
 		b.removeParticipant(session.Identity, protocol.CodeRoomClosed)
 	}
-	b.appendRecord(Record{Closure: &Closure{ClosedAt: closedAt, ExpiresAt: closedAt.Add(auth.MaxTokenLifetime)}})
+	b.appendRecord(Record{Closure: &Closure{ClosedAt: closing.limit, ExpiresAt: closing.limit.Add(auth.MaxTokenLifetime), knownLead: closing.knownLead}})
 }

@@ -205,8 +205,8 @@ func TestRevocationCoversAUsedTokenWhoseIssueTimeIsAhead(t *testing.T) {
 			moderateIdentity(builder, "carol", action)
 			moderateIdentity(builder, "carol", action)
 			require.Equal(t, protocol.CodeTokenRevoked, attemptJoin(builder, "carol", skew), action)
-			require.Equal(t, startTime.Add(skew+auth.MaxTokenLifetime), builder.State.GetExpiry(), action)
-			require.Empty(t, attemptJoin(builder, "carol", skew+time.Second), action)
+			require.Equal(t, startTime.Add(skew+time.Second+auth.MaxTokenLifetime), builder.State.GetExpiry(), action)
+			require.Empty(t, attemptJoin(builder, "carol", skew+time.Second+time.Millisecond), action)
 		}
 	}
 }

@@ -51,6 +51,7 @@ func applyRandomCommand(t *rapid.T, builder *BatchBuilder) {
 	if command >= 10 || len(builder.State.Sessions()) == 0 {
 		claims := newClaims(rapid.SampledFrom([]string{"alice", "anna", "bob", "carol"}).Draw(t, "identity"))
 		claims.ExpiresAt = builder.Batch.Time.Add(time.Duration(rapid.Int64Range(0, int64(time.Hour)).Draw(t, "lifetime")))
+		claims.IssuedAt = builder.Batch.Time.Add(time.Duration(rapid.IntRange(-1, 2).Draw(t, "clockLead")) * 15 * time.Second)
 		builder.Join(SecretHash{rapid.Byte().Draw(t, "hash")}, claims, protocol.Join{
 			AutoSubscribe: rapid.Bool().Draw(t, "autoSubscribe"),
 			Tracks:        newTracks(claims.Identity[:1], rapid.IntRange(0, 3).Draw(t, "trackCount")),
@@ -147,7 +148,7 @@ func TestLargestCommitFitsTheStoreRequestLimit(t *testing.T) {
 	// Copies stand in for the restrictions that only present participants can get.
 	state.restrictions = append(state.restrictions, state.restrictions[:maxKnownIdentities-maxRestrictions]...)
 	for _, ended := range state.ended {
-		ended.futureToken = &futureToken{issuedAt: startTime}
+		ended.futureToken, ended.clockLead = &futureToken{issuedAt: startTime}, auth.MaxClockSkew
 	}
 
 	builder = state.BeginBatch(1<<40, startTime)

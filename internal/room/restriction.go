@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/wovenleaf/rsfu/auth"
@@ -26,6 +27,8 @@ type Restriction struct {
 	Banned        bool
 	// RemovedAt, if set, revokes the tokens that were issued until then.
 	RemovedAt time.Time
+	// removalLead is the revocation.knownLead of RemovedAt.
+	removalLead time.Duration
 	// ExpiresAt is when every token from before the last command has expired.
 	ExpiresAt time.Time
 }
@@ -39,6 +42,16 @@ type Mute struct {
 // Closure revokes, until ExpiresAt, every token that was issued until ClosedAt.
 type Closure struct {
 	ClosedAt, ExpiresAt time.Time
+	// knownLead is the revocation.knownLead of ClosedAt.
+	knownLead time.Duration
+}
+
+func (r *Restriction) getRevocation() revocation {
+	return revocation{limit: r.RemovedAt, knownLead: r.removalLead}
+}
+
+func (c Closure) getRevocation() revocation {
+	return revocation{limit: c.ClosedAt, knownLead: c.knownLead}
 }
 
 // limitsTokens reports whether deleting the room would let a valid token do more than r allows.
@@ -93,17 +106,12 @@ func (s State) countKnownIdentities() int {
 }
 
 // checkRestrictions refuses a join that a ban, a removal or a closure forbids.
-func (s State) checkRestrictions(claims auth.Claims) *protocol.Error {
+func (s State) checkRestrictions(claims auth.Claims, now time.Time) *protocol.Error {
 	restriction, _ := s.findRestriction(claims.Identity)
 	if restriction.Banned {
 		return protocol.Errorf(protocol.CodeBanned, "identity is banned from the room")
 	}
-	for _, revokedAt := range []time.Time{restriction.RemovedAt, s.closure.ClosedAt} {
-		if !revokedAt.IsZero() && !claims.IssuedAt.After(revokedAt) {
-			return protocol.Errorf(protocol.CodeTokenRevoked, "token's iat is not after the removal or closing at %s", revokedAt.UTC().Format(time.RFC3339Nano))
-		}
-	}
-	return nil
+	return cmp.Or(restriction.getRevocation().checkToken(claims, now), s.closure.getRevocation().checkToken(claims, now), s.findRefusal(claims))
 }
 
 func (s *State) storeRestriction(restriction *Restriction) {

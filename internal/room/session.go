@@ -63,6 +63,8 @@ type EndedSession struct {
 	// LastSequence is the event that ended the session, or 0 if its join was refused.
 	LastSequence uint64
 	ExpiresAt    time.Time
-	// futureToken is set if the session ended before its token's iat.
+	// futureToken is set if the session ended, or its token was revoked, before that token's iat.
 	futureToken *futureToken
+	// clockLead is how far the token's iat was ahead of the owner's clock at the join.
+	clockLead time.Duration
 }

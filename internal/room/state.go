@@ -137,6 +137,7 @@ func (s *State) applyEvent(now time.Time, event protocol.Event, credentials *Cre
 			LastSequence: event.Sequence,
 			ExpiresAt:    s.sessions[index].TokenExpiry,
 			futureToken:  s.sessions[index].findFutureToken(now),
+			clockLead:    s.sessions[index].getClockLead(),
 		})
 		s.sessions = slices.Concat(s.sessions[:index], s.sessions[index+1:])
 	}

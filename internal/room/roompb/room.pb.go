@@ -881,13 +881,15 @@ func (x *Outcome) GetErrorMessage() string {
 }
 
 type EndedSession struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SecretHash    []byte                 `protobuf:"bytes,1,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
-	ErrorCode     string                 `protobuf:"bytes,2,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
-	ErrorMessage  string                 `protobuf:"bytes,3,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
-	LastSequence  uint64                 `protobuf:"varint,4,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
-	ExpiryUnixMs  int64                  `protobuf:"varint,5,opt,name=expiry_unix_ms,json=expiryUnixMs,proto3" json:"expiry_unix_ms,omitempty"`
-	FutureToken   *FutureToken           `protobuf:"bytes,6,opt,name=future_token,json=futureToken,proto3" json:"future_token,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	SecretHash   []byte                 `protobuf:"bytes,1,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
+	ErrorCode    string                 `protobuf:"bytes,2,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
+	ErrorMessage string                 `protobuf:"bytes,3,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	LastSequence uint64                 `protobuf:"varint,4,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	ExpiryUnixMs int64                  `protobuf:"varint,5,opt,name=expiry_unix_ms,json=expiryUnixMs,proto3" json:"expiry_unix_ms,omitempty"`
+	FutureToken  *FutureToken           `protobuf:"bytes,6,opt,name=future_token,json=futureToken,proto3" json:"future_token,omitempty"`
+	// How far the token's iat was ahead of the owner's clock at the join.
+	ClockLeadMs   int64 `protobuf:"varint,7,opt,name=clock_lead_ms,json=clockLeadMs,proto3" json:"clock_lead_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -964,7 +966,14 @@ func (x *EndedSession) GetFutureToken() *FutureToken {
 	return nil
 }
 
-// FutureToken is the token of a session that ended before the token's iat.
+func (x *EndedSession) GetClockLeadMs() int64 {
+	if x != nil {
+		return x.ClockLeadMs
+	}
+	return 0
+}
+
+// FutureToken is the token of a session that ended, or a join that was revoked, before the token's iat.
 type FutureToken struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	IdentityDigest []byte                 `protobuf:"bytes,1,opt,name=identity_digest,json=identityDigest,proto3" json:"identity_digest,omitempty"`
@@ -1080,8 +1089,10 @@ type Restriction struct {
 	// The latest iat and exp of the tokens that grants may widen.
 	MaxTokenIssuedUnixMs int64 `protobuf:"varint,7,opt,name=max_token_issued_unix_ms,json=maxTokenIssuedUnixMs,proto3" json:"max_token_issued_unix_ms,omitempty"`
 	MaxTokenExpiryUnixMs int64 `protobuf:"varint,8,opt,name=max_token_expiry_unix_ms,json=maxTokenExpiryUnixMs,proto3" json:"max_token_expiry_unix_ms,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The lead of the backend's clock that removed_unix_ms includes.
+	RemovalLeadMs int64 `protobuf:"varint,9,opt,name=removal_lead_ms,json=removalLeadMs,proto3" json:"removal_lead_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Restriction) Reset() {
@@ -1170,6 +1181,13 @@ func (x *Restriction) GetMaxTokenExpiryUnixMs() int64 {
 	return 0
 }
 
+func (x *Restriction) GetRemovalLeadMs() int64 {
+	if x != nil {
+		return x.RemovalLeadMs
+	}
+	return 0
+}
+
 type Mute struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
@@ -1223,9 +1241,11 @@ func (x *Mute) GetSequence() uint64 {
 }
 
 type Closure struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClosedUnixMs  int64                  `protobuf:"varint,1,opt,name=closed_unix_ms,json=closedUnixMs,proto3" json:"closed_unix_ms,omitempty"`
-	ExpiryUnixMs  int64                  `protobuf:"varint,2,opt,name=expiry_unix_ms,json=expiryUnixMs,proto3" json:"expiry_unix_ms,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ClosedUnixMs int64                  `protobuf:"varint,1,opt,name=closed_unix_ms,json=closedUnixMs,proto3" json:"closed_unix_ms,omitempty"`
+	ExpiryUnixMs int64                  `protobuf:"varint,2,opt,name=expiry_unix_ms,json=expiryUnixMs,proto3" json:"expiry_unix_ms,omitempty"`
+	// The lead of the backend's clock that closed_unix_ms includes.
+	KnownLeadMs   int64 `protobuf:"varint,3,opt,name=known_lead_ms,json=knownLeadMs,proto3" json:"known_lead_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1270,6 +1290,13 @@ func (x *Closure) GetClosedUnixMs() int64 {
 func (x *Closure) GetExpiryUnixMs() int64 {
 	if x != nil {
 		return x.ExpiryUnixMs
+	}
+	return 0
+}
+
+func (x *Closure) GetKnownLeadMs() int64 {
+	if x != nil {
+		return x.KnownLeadMs
 	}
 	return 0
 }
@@ -1542,7 +1569,7 @@ const file_room_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x03 \x01(\tR\terrorCode\x12#\n" +
-	"\rerror_message\x18\x04 \x01(\tR\ferrorMessage\"\xf9\x01\n" +
+	"\rerror_message\x18\x04 \x01(\tR\ferrorMessage\"\x9d\x02\n" +
 	"\fEndedSession\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12\x1d\n" +
@@ -1551,13 +1578,14 @@ const file_room_proto_rawDesc = "" +
 	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\x12#\n" +
 	"\rlast_sequence\x18\x04 \x01(\x04R\flastSequence\x12$\n" +
 	"\x0eexpiry_unix_ms\x18\x05 \x01(\x03R\fexpiryUnixMs\x129\n" +
-	"\ffuture_token\x18\x06 \x01(\v2\x16.rsfu.room.FutureTokenR\vfutureToken\"\\\n" +
+	"\ffuture_token\x18\x06 \x01(\v2\x16.rsfu.room.FutureTokenR\vfutureToken\x12\"\n" +
+	"\rclock_lead_ms\x18\a \x01(\x03R\vclockLeadMs\"\\\n" +
 	"\vFutureToken\x12'\n" +
 	"\x0fidentity_digest\x18\x01 \x01(\fR\x0eidentityDigest\x12$\n" +
 	"\x0eissued_unix_ms\x18\x02 \x01(\x03R\fissuedUnixMs\"K\n" +
 	"\x06Grants\x12#\n" +
 	"\rpublish_kinds\x18\x01 \x03(\tR\fpublishKinds\x12\x1c\n" +
-	"\tsubscribe\x18\x02 \x01(\bR\tsubscribe\"\xd1\x02\n" +
+	"\tsubscribe\x18\x02 \x01(\bR\tsubscribe\"\xf9\x02\n" +
 	"\vRestriction\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12%\n" +
 	"\x05mutes\x18\x02 \x03(\v2\x0f.rsfu.room.MuteR\x05mutes\x12)\n" +
@@ -1566,13 +1594,15 @@ const file_room_proto_rawDesc = "" +
 	"\x0fremoved_unix_ms\x18\x05 \x01(\x03R\rremovedUnixMs\x12$\n" +
 	"\x0eexpiry_unix_ms\x18\x06 \x01(\x03R\fexpiryUnixMs\x126\n" +
 	"\x18max_token_issued_unix_ms\x18\a \x01(\x03R\x14maxTokenIssuedUnixMs\x126\n" +
-	"\x18max_token_expiry_unix_ms\x18\b \x01(\x03R\x14maxTokenExpiryUnixMs\"6\n" +
+	"\x18max_token_expiry_unix_ms\x18\b \x01(\x03R\x14maxTokenExpiryUnixMs\x12&\n" +
+	"\x0fremoval_lead_ms\x18\t \x01(\x03R\rremovalLeadMs\"6\n" +
 	"\x04Mute\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"U\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"y\n" +
 	"\aClosure\x12$\n" +
 	"\x0eclosed_unix_ms\x18\x01 \x01(\x03R\fclosedUnixMs\x12$\n" +
-	"\x0eexpiry_unix_ms\x18\x02 \x01(\x03R\fexpiryUnixMs\"\xc8\x01\n" +
+	"\x0eexpiry_unix_ms\x18\x02 \x01(\x03R\fexpiryUnixMs\x12\"\n" +
+	"\rknown_lead_ms\x18\x03 \x01(\x03R\vknownLeadMs\"\xc8\x01\n" +
 	"\aReceipt\x12\x1d\n" +
 	"\n" +
 	"key_digest\x18\x01 \x01(\fR\tkeyDigest\x12%\n" +
