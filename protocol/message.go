@@ -32,7 +32,6 @@ type ClientMessage struct {
 	Request     *Request     `json:"request,omitzero"`
 	Negotiation *Negotiation `json:"negotiation,omitzero"`
 	Ping        *Ping        `json:"ping,omitzero"`
-	// Preferences are only for a node whose Welcome has CapabilityLayers.
 	Preferences *Preferences `json:"preferences,omitzero"`
 }
 

@@ -2,7 +2,8 @@ package protocol
 
 import "fmt"
 
-// CapabilityLayers in Welcome.Capabilities tells that the node accepts simulcast tracks and Preferences.
+// CapabilityLayers in Welcome.Capabilities tells that the node accepts simulcast tracks and Preferences. Every node
+// lists it, because the Go SDK of 22e1635 requires that.
 const CapabilityLayers = "layers"
 
 const (

@@ -1,5 +1,6 @@
 /** Carries out the media effects of the state machine, and routes tracks to and from the transports of all links. */
 
+import type { OutgoingTrack } from "./encodings.js";
 import { isFirefox } from "./firefox.js";
 import { FrameRepeater } from "./frame-repeater.js";
 import { type NegotiationOutput, Negotiator } from "./negotiator.js";
@@ -36,7 +37,7 @@ export class MediaDriver {
   #startKbps = DEFAULT_START_KBPS;
   #nextReceiverPollTime = 0;
   #nextEstimatePollTime = 0;
-  #sources: ReadonlyMap<string, MediaStreamTrack> = new Map();
+  #sources: ReadonlyMap<string, OutgoingTrack> = new Map();
   #nextFailureTime = 0;
   #routeCount = 0;
 
@@ -133,9 +134,9 @@ export class MediaDriver {
   }
 
   /** Sets the media to send, by track id. */
-  setSources(sources: ReadonlyMap<string, MediaStreamTrack>): void {
+  setSources(sources: ReadonlyMap<string, OutgoingTrack>): void {
     this.#sources = sources;
-    this.#repeater.setSources(sources.values());
+    this.#repeater.setSources([...sources.values()].map(({ source }) => source));
     this.#routeSources();
   }
 

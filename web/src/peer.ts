@@ -1,8 +1,9 @@
 /** The driver of one RTCPeerConnection. */
 
+import type { OutgoingTrack } from "./encodings.js";
 import type { SdpEndpoint } from "./negotiator.js";
 import type { JitterBufferStats, ReceiverSample } from "./playout-delay.js";
-import { getMediaKind, type Offer, type TrackInfo } from "./protocol.js";
+import type { Offer, TrackInfo, TrackKind } from "./protocol.js";
 import { recordOfferedSsrc } from "./reused-receiver.js";
 import { FULL_RESOLUTION_KBPS, insertStartBitrate, readEstimateKbps } from "./start-bitrate.js";
 import type { PathState } from "./state/io.js";
@@ -15,6 +16,7 @@ const RTX_MIME_TYPE = "video/rtx";
 const VERIFICATION_POLL_INTERVAL_MS = 100;
 /** Covers the ICE restart that follows a resume. */
 const VERIFICATION_TIMEOUT_MS = 2500;
+const SECTION_SEPARATOR = "\nm=";
 
 type ValuesByMid = Map<string | null | undefined, string | undefined>;
 
@@ -89,8 +91,8 @@ export class Peer implements SdpEndpoint {
   }
 
   /** Detaches at once what is not in `sources`, by track id. The negotiated ones are attached by the next `setActiveTracks`. */
-  async setSources(sources: ReadonlyMap<string, MediaStreamTrack>): Promise<void> {
-    await Promise.all(this.#uplinks.map((uplink) => uplink.setSource(sources.get(uplink.negotiatedTrackId ?? "") ?? null)));
+  async setSources(sources: ReadonlyMap<string, OutgoingTrack>): Promise<void> {
+    await Promise.all(this.#uplinks.map((uplink) => uplink.setTrack(sources.get(uplink.negotiatedTrackId ?? ""))));
   }
 
   /** Encodes the negotiated tracks for which `isActive` is true, and stops encoding the others. */
@@ -181,7 +183,14 @@ export class Peer implements SdpEndpoint {
 
   /** Gives each link's receivers their own track ids, because Chromium ignores an added track whose id is in the stream. */
   #applyRemoteDescription(type: RTCSdpType, nodeSdp: string): Promise<void> {
-    const sdp = insertStartBitrate(nodeSdp, this.startKbps).replace(/^a=msid:\S+ \S+/gm, `$&.${this.#transportId}`);
+    const sections = nodeSdp.split(SECTION_SEPARATOR).map((section) => {
+      const mid = readMid(section);
+      return this.#uplinks.find(({ transceiver }) => transceiver.mid === mid)?.pauseInactiveLayers(section) ?? section;
+    });
+    const sdp = insertStartBitrate(sections.join(SECTION_SEPARATOR), this.startKbps).replace(
+      /^a=msid:\S+ \S+/gm,
+      `$&.${this.#transportId}`,
+    );
     return this.#connection.setRemoteDescription({ type, sdp });
   }
 
@@ -196,13 +205,13 @@ export class Peer implements SdpEndpoint {
     }
     for (const { id, kind } of tracks) {
       if (this.#uplinks.some((uplink) => uplink.offeredTrackId === id)) continue;
-      this.#allocateUplink(getMediaKind(kind)).offeredTrackId = id;
+      this.#allocateUplink(kind).offeredTrackId = id;
     }
     for (const { transceiver, offeredTrackId } of this.#uplinks) transceiver.direction = offeredTrackId ? "sendonly" : "inactive";
   }
 
-  #allocateUplink(kind: string): Uplink {
-    const idle = this.#uplinks.find((uplink) => !uplink.offeredTrackId && uplink.kind === kind);
+  #allocateUplink(kind: TrackKind): Uplink {
+    const idle = this.#uplinks.find((uplink) => !uplink.offeredTrackId && uplink.canCarryKind(kind));
     if (idle) return idle;
     const uplink = new Uplink(this.#connection, kind);
     restrictCodecs(uplink.transceiver, [...MIME_TYPES, RTX_MIME_TYPE]);
@@ -240,5 +249,9 @@ function restrictCodecs(transceiver: RTCRtpTransceiver, mimeTypes: string[]): vo
 
 /** Returns the first group of `pattern` in each section of `sdp`. */
 function matchSections(sdp: string, pattern: RegExp): ValuesByMid {
-  return new Map(sdp.split("\nm=").map((section) => [/^a=mid:(\S+)/m.exec(section)?.[1], pattern.exec(section)?.[1]]));
+  return new Map(sdp.split(SECTION_SEPARATOR).map((section) => [readMid(section), pattern.exec(section)?.[1]]));
+}
+
+function readMid(section: string): string | undefined {
+  return /^a=mid:(\S+)/m.exec(section)?.[1];
 }

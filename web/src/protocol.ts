@@ -9,10 +9,10 @@ export const NEGOTIATION_TIMEOUT_MS = 3000;
 export const MAX_PENDING_REQUESTS = 32;
 export const MAX_TRACKS_PER_PARTICIPANT = 8;
 export const MAX_SUSPECTS = 16;
+export const MAX_LAYERS = 3;
+export const MAX_PREFERENCES = 800;
 /** Tells that the client keeps links to several replicas. */
 export const CAPABILITY_LINKS = "links";
-/** Tells that the node still answers checks with the credentials that an ICE restart has replaced. */
-export const CAPABILITY_PREVIOUS_CREDENTIALS = "previous_credentials";
 
 export type TrackKind = "audio" | "video" | "screen" | "screen_audio";
 
@@ -125,7 +125,24 @@ export interface Ping {
   owner_silent?: boolean;
 }
 
-export type ClientMessage = { hello: Hello } | { request: Request } | { negotiation: Negotiation } | { ping: Ping };
+/** How a subscriber shows one video. */
+export interface VideoPreference {
+  /** 0 to 255. A limited link serves the highest first. */
+  priority?: number;
+  /** Excludes the layers above the smallest one with at least this height. */
+  max_height?: number;
+  /** Stops the video without ending the subscription. */
+  hidden?: boolean;
+}
+
+export interface Preferences {
+  default?: VideoPreference;
+  /** By track id. */
+  tracks?: Record<string, VideoPreference>;
+}
+
+export type ClientMessage =
+  { preferences: Preferences } | { hello: Hello } | { request: Request } | { negotiation: Negotiation } | { ping: Ping };
 
 export interface NodeInfo {
   name: string;
@@ -189,6 +206,8 @@ export interface ServerMessage {
   negotiation?: Negotiation;
   heartbeat?: Heartbeat;
   paused?: { track_ids?: string[] };
+  /** How many layers of each of the client's tracks the replica needs, from the smallest. */
+  layers?: { counts?: Record<string, number> };
   /** The room has moved. The connection stays open as a link to a replica. */
   new_owner?: Redirect;
   redirect?: Redirect;

@@ -1,6 +1,7 @@
 /** The session's own tracks: which are published, which are muted, and thus which sources are sent. */
 
 import type { Emit } from "./emitter.js";
+import type { OutgoingTrack } from "./encodings.js";
 import { RsfuError } from "./error.js";
 import { describeTrack, type LocalTrack } from "./local-track.js";
 import { findLaterMute, isStateChosen, recordMute, recordTrackState } from "./mute-order.js";
@@ -20,7 +21,7 @@ export interface PublicationHost {
   emit: Emit<PublicationEvents>;
   submitChange: (change: Change) => Promise<void>;
   /** Sets the media to send, by track id. */
-  setSources: (sources: ReadonlyMap<string, MediaStreamTrack>) => void;
+  setSources: (sources: ReadonlyMap<string, OutgoingTrack>) => void;
 }
 
 /** The session that added each source last. An earlier session must not disable it. */
@@ -38,6 +39,9 @@ export class Publications {
   readonly #pendingUnmutes = new Map<LocalTrack, { restored: { isEnabled: boolean } }>();
   /** The unpublish requests that the SDK made by itself. The application's own `unpublish` shares their outcome. */
   readonly #withdrawals = new WeakMap<LocalTrack, Promise<void>>();
+  readonly #layerDemands = new WeakMap<LocalTrack, number>();
+  /** The result of `#describeSettings` at the last poll. */
+  #routedSettings = "";
 
   constructor(host: PublicationHost) {
     this.#host = host;
@@ -98,11 +102,26 @@ export class Publications {
     this.removeTrack(trackId);
   }
 
-  /** Must be called periodically, because `MediaStreamTrack.stop` fires no event. */
-  withdrawEndedTracks(): void {
+  /** Must be called periodically, because neither `MediaStreamTrack.stop` nor a change of size fires an event. */
+  pollSources(): void {
     for (const { id, source } of this.#tracks.values()) {
       if (source.readyState === "ended") this.withdrawTrack(id);
     }
+    const settings = this.#describeSettings();
+    if (settings === this.#routedSettings) return;
+    this.#routedSettings = settings;
+    this.#routeSources();
+  }
+
+  #describeSettings(): string {
+    const settings = [...this.#tracks.values()].map(({ source, maxKbps }) => ({ ...source.getSettings(), maxKbps }));
+    return JSON.stringify(settings, ["width", "height", "maxKbps"]);
+  }
+
+  setLayerDemand(trackId: string, layerCount: number): void {
+    const track = this.#tracks.get(trackId);
+    if (track) this.#layerDemands.set(track, layerCount);
+    this.#routeSources();
   }
 
   /** Removes a track without a request. */
@@ -209,6 +228,10 @@ export class Publications {
 
   #routeSources(): void {
     const unmutedTracks = [...this.#tracks.values()].filter((track) => !track.muted && !this.#moderatedTracks.has(track));
-    this.#host.setSources(new Map(unmutedTracks.map((track) => [track.id, track.source])));
+    const describeSource = (track: LocalTrack): OutgoingTrack => {
+      const { source, kind, maxKbps } = track;
+      return { source, kind, maxKbps, layerDemand: this.#layerDemands.get(track) };
+    };
+    this.#host.setSources(new Map(unmutedTracks.map((track) => [track.id, describeSource(track)])));
   }
 }

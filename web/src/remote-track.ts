@@ -1,7 +1,10 @@
+import { ElementWatcher } from "./element-watcher.js";
 import { isFirefox } from "./firefox.js";
 import { getMediaKind, type Presence, type TrackKind } from "./protocol.js";
 import { ReceiverChoice } from "./receiver-choice.js";
 import { pollStaleMedia, recordReuse } from "./reused-receiver.js";
+
+const MAX_PRIORITY = 255;
 
 /** Another member of the room. The object stays the same from `participantJoined` to `participantLeft`. */
 export interface RemoteParticipant {
@@ -23,12 +26,17 @@ export interface RemoteTrack {
   readonly subscribed: boolean;
   /** The node withholds this video because the client's link is congested. It resumes by itself. */
   readonly paused: boolean;
+  /** 0 to 255, initially 0. A limited link serves videos by priority, then screens, then the cameras of those who speak. */
+  priority: number;
   /**
    * The media for Web Audio or a recorder, or undefined while none is received. Every move to another link replaces it,
-   * and `trackUpdated` then follows. The previous one is stopped.
+   * and `trackUpdated` then follows. The previous one is stopped. Once it is read, elements no longer limit the video.
    */
   readonly mediaStreamTrack: MediaStreamTrack | undefined;
-  /** Plays the track in `element`, or in a new one, across every reconnect. Returns the element. */
+  /**
+   * Plays the track in `element`, or in a new one, across every reconnect. Returns the element. A video arrives in the
+   * size that its largest visible element needs, and stops while all of its elements are hidden.
+   */
   attach(element?: HTMLMediaElement): HTMLMediaElement;
   detach(element: HTMLMediaElement): void;
   /** Returns the statistics of the current receiver, if there is one. Each link has its own. */
@@ -46,6 +54,10 @@ export class RemoteTrackHandle implements RemoteTrack {
   pendingUnsubscribeCount = 0;
   readonly #stream = new MediaStream();
   readonly #elements = new Set<HTMLMediaElement>();
+  readonly #watchers = new Map<HTMLMediaElement, ElementWatcher>();
+  readonly #handlePreferenceChange: () => void;
+  #priority = 0;
+  #hasOtherConsumer = false;
   readonly #choice = new ReceiverChoice();
   #receivers: readonly RTCRtpReceiver[] = [];
   #receiver?: RTCRtpReceiver;
@@ -57,7 +69,28 @@ export class RemoteTrackHandle implements RemoteTrack {
     readonly id: string,
     readonly kind: TrackKind,
     readonly participant: RemoteParticipant,
-  ) {}
+    handlePreferenceChange: () => void,
+  ) {
+    this.#handlePreferenceChange = handlePreferenceChange;
+  }
+
+  get priority(): number {
+    return this.#priority;
+  }
+
+  set priority(priority: number) {
+    if (!Number.isInteger(priority) || priority < 0 || priority > MAX_PRIORITY) {
+      throw new TypeError(`priority is ${priority}, expected an integer from 0 to ${MAX_PRIORITY}`);
+    }
+    this.#priority = priority;
+    this.#handlePreferenceChange();
+  }
+
+  /** Implements `ShownVideo`. */
+  measureHeight(): number {
+    if (this.#hasOtherConsumer || this.#watchers.size === 0) return Infinity;
+    return Math.max(...[...this.#watchers.values()].map((watcher) => watcher.measureHeight()));
+  }
 
   get subscribed(): boolean {
     return this.hasSubscription && this.pendingUnsubscribeCount === 0;
@@ -65,6 +98,8 @@ export class RemoteTrackHandle implements RemoteTrack {
 
   get mediaStreamTrack(): MediaStreamTrack | undefined {
     if (this.#clone) return this.#clone;
+    if (!this.#hasOtherConsumer) this.#handlePreferenceChange();
+    this.#hasOtherConsumer = true;
     this.#clone = this.#receiver?.track.clone();
     if (this.#clone?.kind === "audio") this.#silentPlayer = playSilently(this.#clone);
     return this.#clone;
@@ -74,12 +109,17 @@ export class RemoteTrackHandle implements RemoteTrack {
     element.setAttribute("playsinline", "");
     element.srcObject = this.#stream;
     this.#elements.add(element);
+    if (getMediaKind(this.kind) === "video" && !this.#watchers.has(element)) {
+      this.#watchers.set(element, new ElementWatcher(element as HTMLVideoElement, this.#handlePreferenceChange));
+    }
     this.startPlayback();
     return element;
   }
 
   detach(element: HTMLMediaElement): void {
     this.#elements.delete(element);
+    this.#watchers.get(element)?.stop();
+    if (this.#watchers.delete(element)) this.#handlePreferenceChange();
     if (element.srcObject === this.#stream) element.srcObject = null;
   }
 

@@ -1,7 +1,15 @@
 /** Keeps the application's participant and track objects in step with the roster. */
 
 import type { Emit } from "./emitter.js";
-import type { ParticipantInfo, Presence, RoomEvent, TrackInfo } from "./protocol.js";
+import { buildPreferences } from "./preferences.js";
+import {
+  getMediaKind,
+  type ParticipantInfo,
+  type Preferences,
+  type Presence,
+  type RoomEvent,
+  type TrackInfo,
+} from "./protocol.js";
 import { type RemoteParticipant, type RemoteTrack, RemoteTrackHandle } from "./remote-track.js";
 import { isSubscribed, type Roster } from "./state/roster.js";
 
@@ -32,15 +40,19 @@ export class RoomView {
   readonly tracks = new Map<string, RemoteTrackHandle>();
   readonly #emit: Emit<RoomEvents>;
   readonly #listReceivers: ListReceivers;
+  readonly #setPreferences: (preferences: Preferences) => void;
+  #preferencesJson = JSON.stringify(buildPreferences([]));
+  #isPreferenceUpdateQueued = false;
   #localIdentity = "";
   /** May name a track before its event, which can arrive later on another link. */
   #pausedTrackIds: readonly string[] = [];
   /** Any listener may close the view, so this is checked after every event that precedes an addition. */
   #isClosed = false;
 
-  constructor(emit: Emit<RoomEvents>, listReceivers: ListReceivers) {
+  constructor(emit: Emit<RoomEvents>, listReceivers: ListReceivers, setPreferences: (preferences: Preferences) => void) {
     this.#emit = emit;
     this.#listReceivers = listReceivers;
+    this.#setPreferences = setPreferences;
   }
 
   loadRoster(roster: Roster, localIdentity: string): void {
@@ -99,6 +111,19 @@ export class RoomView {
     for (const track of this.tracks.values()) track.startPlayback();
   }
 
+  /** Measures in a microtask, once the application has placed the elements of all new tracks. */
+  readonly #queuePreferenceUpdate = (): void => {
+    if (this.#isPreferenceUpdateQueued) return;
+    this.#isPreferenceUpdateQueued = true;
+    queueMicrotask(() => {
+      this.#isPreferenceUpdateQueued = false;
+      const preferences = buildPreferences([...this.tracks.values()].filter(({ kind }) => getMediaKind(kind) === "video"));
+      const json = JSON.stringify(preferences);
+      if (json !== this.#preferencesJson && !this.#isClosed) this.#setPreferences(preferences);
+      this.#preferencesJson = json;
+    });
+  };
+
   #addPendingUnsubscribes(track: RemoteTrackHandle, count: number): void {
     const wasSubscribed = track.subscribed;
     track.pendingUnsubscribeCount += count;
@@ -131,7 +156,10 @@ export class RoomView {
   #reconcileTrack(participant: ParticipantHandle, { id, kind, muted = false }: TrackInfo, hasSubscription: boolean): void {
     const existing = participant.tracks.get(id);
     if (this.#isClosed || (existing?.muted === muted && existing.hasSubscription === hasSubscription)) return;
-    const track = Object.assign(existing ?? new RemoteTrackHandle(id, kind, participant), { muted, hasSubscription });
+    const track = Object.assign(existing ?? new RemoteTrackHandle(id, kind, participant, this.#queuePreferenceUpdate), {
+      muted,
+      hasSubscription,
+    });
     if (!existing) track.paused = this.#pausedTrackIds.includes(id);
     participant.tracks.set(id, track);
     this.tracks.set(id, track);

@@ -47,7 +47,11 @@ export interface SessionEvents extends RoomEvents, PublicationEvents {
  */
 export class Session extends Emitter<SessionEvents> {
   readonly #calls = new PendingCalls();
-  readonly #room = new RoomView(this.emit, (trackId, isMuted) => this.#driver?.media.listReceivers(trackId, isMuted) ?? []);
+  readonly #room = new RoomView(
+    this.emit,
+    (trackId, isMuted) => this.#driver?.media.listReceivers(trackId, isMuted) ?? [],
+    (preferences) => this.#driver?.queueInput({ type: "setPreferences", preferences }),
+  );
   readonly #publications = new Publications({
     emit: this.emit,
     submitChange: (change) => this.#submitChange(change),
@@ -87,7 +91,7 @@ export class Session extends Emitter<SessionEvents> {
       { urls, join, secret: generateRandomId(SECRET_BYTES), keepStandby: standby, getRandom: Math.random },
       {
         handleEffect: (effect) => this.#handleEffect(effect),
-        pollSources: () => this.#publications.withdrawEndedTracks(),
+        pollSources: () => this.#publications.pollSources(),
         handleReceiversChanged: () => this.#room.routeReceivers(),
         handleError: (error) => this.emit("warning", error),
       },
@@ -213,6 +217,8 @@ export class Session extends Emitter<SessionEvents> {
         return this.#calls.completeCall(effect.outcome);
       case "paused":
         return this.#room.setPausedTracks(effect.trackIds);
+      case "layerDemandChanged":
+        return this.#publications.setLayerDemand(effect.trackId, effect.layerCount);
       case "trackRejected":
         this.emit("warning", new Error(`track ${effect.trackId} was rejected: ${effect.reason}`));
         return this.#publications.withdrawTrack(effect.trackId);

@@ -1,20 +1,33 @@
 /** The driver of one sending section. */
 
+import { listRids, type OutgoingTrack, planLayers } from "./encodings.js";
 import { isFirefox } from "./firefox.js";
+import { getMediaKind, type TrackKind } from "./protocol.js";
 
 /** Covers the first frames, which an encoder scales down by its start bitrate alone. It takes 28 s to scale up again. */
 const RESOLUTION_HOLD_MS = 1000;
 /** A negotiation that ends between `getParameters` and `setParameters` makes the second fail. */
 const MAX_PARAMETER_ATTEMPT_COUNT = 3;
+/** Matches the header extensions that identify a simulcast layer and its retransmissions. */
+const LAYER_EXTENSION_PATTERN = /:sdes:(mid|(repaired-)?rtp-stream-id)$/;
 
-/** It is reused for another track and never stopped: stopping the first section stops the bundle. */
+/** The part of "WebRTC Extensions" that Chromium has. */
+interface HeaderExtensionControl {
+  getHeaderExtensionsToNegotiate?: () => { uri: string; direction: RTCRtpTransceiverDirection }[];
+  setHeaderExtensionsToNegotiate?: (extensions: { uri: string; direction: RTCRtpTransceiverDirection }[]) => void;
+}
+
+/** It is reused for another track of its kind and never stopped: stopping the first section stops the bundle. */
 export class Uplink {
   readonly transceiver: RTCRtpTransceiver;
   /** The track in the last offer, which may have been rolled back. */
   offeredTrackId?: string;
   /** The track that the node attributes this section's packets to. */
   negotiatedTrackId?: string;
-  #source: MediaStreamTrack | null = null;
+  readonly #rids: string[];
+  #track?: OutgoingTrack;
+  /** The number of active encodings in the last parameters. */
+  #activeCount = 0;
   #attachedSource: MediaStreamTrack | null = null;
   #isActive = false;
   #holdsResolution = false;
@@ -22,8 +35,22 @@ export class Uplink {
   #lastUpdate: Promise<void> = Promise.resolve();
 
   /** Uses `addTransceiver`, because `addTrack` would take one of the node's sections. */
-  constructor(connection: RTCPeerConnection, kind: string) {
-    this.transceiver = connection.addTransceiver(kind, { direction: "sendonly", sendEncodings: [{ active: false }] });
+  constructor(connection: RTCPeerConnection, kind: TrackKind) {
+    this.#rids = listRids(kind);
+    const sendEncodings = this.#rids.length > 0 ? this.#rids.map((rid) => ({ rid, active: false })) : [{ active: false }];
+    this.transceiver = connection.addTransceiver(getMediaKind(kind), { direction: "sendonly", sendEncodings });
+    if (this.#rids.length > 0) enableLayerExtensions(this.transceiver as HeaderExtensionControl);
+  }
+
+  /** The layers of a section cannot change. */
+  canCarryKind(kind: TrackKind): boolean {
+    return listRids(kind).join() === this.#rids.join();
+  }
+
+  /** Marks the inactive layers as paused in a node's `section`. Chromium would otherwise start them with each description. */
+  pauseInactiveLayers(section: string): string {
+    const layers = this.#rids.map((rid, index) => (index < this.#activeCount ? rid : `~${rid}`));
+    return isFirefox() ? section : section.replace(/^a=simulcast:recv \S+/m, `a=simulcast:recv ${layers.join(";")}`);
   }
 
   get kind(): string {
@@ -38,10 +65,10 @@ export class Uplink {
     return this.#isActive && this.#attachedSource?.kind === "video";
   }
 
-  /** Detaches the previous source before it returns. A new source is attached by the next `setActive`. */
-  async setSource(source: MediaStreamTrack | null): Promise<void> {
-    this.#source = source;
-    if (this.#attachedSource !== source) await this.#attachSource(null);
+  /** Detaches the previous source before it returns. The next `setActive` applies the rest of `track`. */
+  async setTrack(track: OutgoingTrack | undefined): Promise<void> {
+    this.#track = track;
+    if (this.#attachedSource !== track?.source) await this.#attachSource(null);
   }
 
   /**
@@ -70,7 +97,7 @@ export class Uplink {
       if (this.negotiatedTrackId !== undefined) await this.#applyParameters(MAX_PARAMETER_ATTEMPT_COUNT);
       // Firefox sends audio even if the encoding is not active.
       const needsDetach = !this.#isActive && this.kind === "audio" && isFirefox();
-      await this.#attachSource(needsDetach ? null : this.#source);
+      await this.#attachSource(needsDetach ? null : (this.#track?.source ?? null));
     });
     return this.#lastUpdate;
   }
@@ -78,12 +105,7 @@ export class Uplink {
   async #applyParameters(attemptCount: number): Promise<void> {
     const { sender } = this.transceiver;
     const parameters = sender.getParameters();
-    const isApplied =
-      parameters.encodings.every(({ active }) => active === this.#isActive) &&
-      (parameters.degradationPreference === "maintain-resolution") === this.#holdsResolution;
-    if (isApplied) return;
-    for (const encoding of parameters.encodings) encoding.active = this.#isActive;
-    parameters.degradationPreference = this.#holdsResolution ? "maintain-resolution" : undefined;
+    if (!this.#updateParameters(parameters)) return;
     try {
       await sender.setParameters(parameters);
     } catch (error) {
@@ -92,9 +114,40 @@ export class Uplink {
     }
   }
 
+  /** Reports whether it has changed `parameters`. Without a track, as during a mute, the layers stay as they are. */
+  #updateParameters(parameters: RTCRtpSendParameters): boolean {
+    const { encodings } = parameters;
+    const track = this.#track;
+    const describeParameters = (): string => JSON.stringify([encodings, parameters.degradationPreference ?? null]);
+    const previous = describeParameters();
+    const layers = track && planLayers(track, track.source.getSettings(), encodings.length);
+    for (const [index, encoding] of encodings.entries()) {
+      if (layers) {
+        const { scaleResolutionDownBy, maxBitrate, maxFramerate } = layers[index] ?? layers.at(-1) ?? {};
+        Object.assign(encoding, { scaleResolutionDownBy, maxBitrate, maxFramerate });
+      }
+      const isNeeded = layers
+        ? index < Math.min(layers.length, track.layerDemand ?? Infinity)
+        : index === 0 || encoding.active === true;
+      encoding.active = this.#isActive && isNeeded;
+    }
+    this.#activeCount = encodings.filter(({ active }) => active).length;
+    parameters.degradationPreference = this.#holdsResolution || track?.kind === "screen" ? "maintain-resolution" : undefined;
+    return describeParameters() !== previous;
+  }
+
   async #attachSource(source: MediaStreamTrack | null): Promise<void> {
     if (source === this.#attachedSource) return;
     this.#attachedSource = source;
     await this.transceiver.sender.replaceTrack(source);
   }
+}
+
+/** Once Chromium receives a video, it offers only the extensions of that section, and refuses its own simulcast offer. */
+function enableLayerExtensions(transceiver: HeaderExtensionControl): void {
+  const extensions = transceiver.getHeaderExtensionsToNegotiate?.() ?? [];
+  for (const extension of extensions) {
+    if (LAYER_EXTENSION_PATTERN.test(extension.uri)) extension.direction = "sendrecv";
+  }
+  transceiver.setHeaderExtensionsToNegotiate?.(extensions);
 }

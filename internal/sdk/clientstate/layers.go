@@ -31,9 +31,8 @@ type simulcastTrack struct {
 
 // preferenceState is what one connection has been told since its last Welcome.
 type preferenceState struct {
-	isSupported bool
-	sent        *protocol.Preferences
-	nextSendAt  time.Duration
+	sent       *protocol.Preferences
+	nextSendAt time.Duration
 }
 
 func (c *Client) addSimulcastTrack(trackID string, layerCount int) {
@@ -72,29 +71,21 @@ func (c *Client) reportLayerDemand() {
 	}
 	for index := range c.simulcastTracks {
 		track := &c.simulcastTracks[index]
-		if count := min(c.activeLink.getLayerDemand(track.id), track.layerCount); count > 0 && count != track.demand {
+		if count := min(c.activeLink.layerCounts[track.id], track.layerCount); count > 0 && count != track.demand {
 			track.demand = count
 			c.emit(LayerDemandChanged{TrackID: track.id, LayerCount: count})
 		}
 	}
 }
 
-// getLayerDemand returns 0 if the replica has not decided. One without protocol.CapabilityLayers takes only the smallest layer.
-func (l *link) getLayerDemand(trackID string) int {
-	if l.connection != nil && !l.connection.preferences.isSupported {
-		return max(l.layerCounts[trackID], 1)
-	}
-	return l.layerCounts[trackID]
-}
-
-// restartPreferences sends the preferences ahead of any answer that follows welcome, so that no video starts too large.
-func (c *Client) restartPreferences(l *link, welcome *protocol.Welcome) {
-	l.connection.preferences = preferenceState{isSupported: welcome.HasCapability(protocol.CapabilityLayers)}
+// restartPreferences sends the preferences ahead of any answer that follows a Welcome, so that no video starts too large.
+func (c *Client) restartPreferences(l *link) {
+	l.connection.preferences = preferenceState{}
 	c.sendPreferencesIfDue(l)
 }
 
 func (c *Client) hasUnsentPreferences(l *link) bool {
-	return l.connection != nil && l.connection.preferences.isSupported && l.connection.preferences.sent != c.preferences
+	return l.connection != nil && l.connection.preferences.sent != c.preferences
 }
 
 func (c *Client) sendPreferencesIfDue(l *link) {

@@ -84,7 +84,7 @@ func (c *Client) attachLink(welcomed *attempt, welcome protocol.Welcome) *link {
 	}
 	attached.connection = &connection{generation: welcomed.generation, receivedAt: c.uptime, nextPingAt: c.uptime + protocol.PingInterval}
 	attached.pausedTrackIDs, attached.usedAt = nil, c.uptime
-	c.restartPreferences(attached, &welcome)
+	c.restartPreferences(attached)
 	return attached
 }
 
@@ -101,7 +101,7 @@ func (c *Client) handleLinkMessage(l *link, message protocol.ServerMessage) {
 	switch {
 	case message.Welcome != nil && message.Epoch >= c.epoch:
 		l.pausedTrackIDs = nil
-		c.restartPreferences(l, message.Welcome)
+		c.restartPreferences(l)
 		c.acceptOwner(l, message.Epoch, *message.Welcome, 0)
 	case message.Negotiation != nil:
 		c.handleNegotiation(l, *message.Negotiation)

@@ -32,6 +32,7 @@ type traceStep struct {
 	Opened, Closed, Received uint64
 	Message                  protocol.ServerMessage
 	Submit                   *protocol.Request
+	Preferences              *protocol.Preferences
 	PathConnected            uint64 `json:"path_connected"`
 	PathDisconnected         uint64 `json:"path_disconnected"`
 	NetworkChanged           bool   `json:"network_changed"`
@@ -122,7 +123,13 @@ func (r *traceRunner) buildInputs(step traceStep) []clientstate.Input {
 	case step.Received != 0:
 		return []clientstate.Input{clientstate.Received{Generation: step.Received, Message: r.insertSDP(step.Message)}}
 	case step.Submit != nil:
-		return []clientstate.Input{clientstate.Submit{Request: *step.Submit}}
+		submit := clientstate.Submit{Request: *step.Submit}
+		if track := step.Submit.Track; track != nil && track.Kind == protocol.KindVideo {
+			submit.LayerCount = protocol.MaxLayers
+		}
+		return []clientstate.Input{submit}
+	case step.Preferences != nil:
+		return []clientstate.Input{clientstate.SetPreferences{Preferences: step.Preferences}}
 	case step.PathConnected != 0:
 		return []clientstate.Input{clientstate.PathChanged{TransportID: step.PathConnected, State: clientstate.PathConnected}}
 	case step.PathDisconnected != 0:
@@ -197,6 +204,8 @@ func describeEffect(effect clientstate.Effect) jsonObject {
 		return jsonObject{"completed": effect.Outcome}
 	case clientstate.ModeratorMuteChanged:
 		return jsonObject{"moderator_mute": effect.TrackID, "muted": effect.Muted}
+	case clientstate.LayerDemandChanged:
+		return jsonObject{"layer_demand": effect.TrackID, "count": effect.LayerCount}
 	case clientstate.TrackRejected:
 		return jsonObject{"track_removed": effect.TrackID}
 	case clientstate.StateChanged:

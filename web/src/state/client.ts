@@ -7,11 +7,12 @@
  * `getNextTimeout`, and carries out the returned effects in order. All times are in milliseconds.
  */
 
-import type { Join, ServerMessage, Welcome } from "../protocol.js";
+import type { Join, Preferences, ServerMessage, Welcome } from "../protocol.js";
 import { selectActiveLink } from "./activation.js";
 import { type Attempt, findAttempt } from "./attempt.js";
 import { handleAttemptMessage, handleOpened } from "./hello.js";
 import type { ConnectionState, Effect, Input, TransportSelection } from "./io.js";
+import { hasUnsentPreferences, reportLayerDemand } from "./layers.js";
 import { advanceLeave, endSession, type Leave, startLeave } from "./leave.js";
 import { closeConnection, findLink, findLinkByGeneration, hasReceivedWithin, isOpen, type Link } from "./link.js";
 import { sendPings } from "./ping.js";
@@ -77,9 +78,12 @@ export interface Client {
   servedAt: number;
   /** When the media of `activeLink` counts as silent. */
   mediaDeadline: number;
-  /** This and `pausedTrackIds` are the last ones that were reported. */
+  /** Undefined until the first `setPreferences`. */
+  preferences?: Preferences;
+  /** This, `pausedTrackIds` and `layerDemand` are the last ones that were reported. */
   selection: TransportSelection;
   pausedTrackIds: string[];
+  layerDemand: Map<string, number>;
 }
 
 /** Returns a client that starts joining at its first step. */
@@ -104,6 +108,7 @@ export function createClient(config: ClientConfig, now: number): Client {
     mediaDeadline: 0,
     selection: {},
     pausedTrackIds: [],
+    layerDemand: new Map(),
   };
 }
 
@@ -121,6 +126,7 @@ export function stepClient(client: Client, now: number, inputs: readonly Input[]
     sendRequests(client);
     advanceLinks(client);
     selectActiveLink(client);
+    reportLayerDemand(client);
     advanceSearch(client);
     dialStandbyIfDue(client);
     sendPings(client);
@@ -131,8 +137,11 @@ export function stepClient(client: Client, now: number, inputs: readonly Input[]
 
 /** Returns how long the driver may wait for an input before the next step. */
 export function getNextTimeout(client: Client): number {
-  const isIntentHeld = findLink(client, (link) => isOpen(link) && link.transport.isIntentHeld === true);
-  if (!isAttached(client) || client.search || isIntentHeld) return SEARCH_TICK_INTERVAL_MS;
+  const waitingLink = findLink(
+    client,
+    (link) => isOpen(link) && (link.transport.isIntentHeld === true || hasUnsentPreferences(client, link)),
+  );
+  if (!isAttached(client) || client.search || waitingLink) return SEARCH_TICK_INTERVAL_MS;
   if (!hasReceivedWithin(client, client.ownerLink, SILENCE_TIMEOUT_MS)) return SEARCH_TICK_INTERVAL_MS;
   const { receivedAt, nextPingAt } = client.ownerLink.connection;
   return Math.min(MAX_CLOCK_STEP_MS, receivedAt + SILENCE_TIMEOUT_MS - client.uptime, nextPingAt - client.uptime);
@@ -154,6 +163,9 @@ function handleInput(client: Client, input: Input): void {
     case "submit":
       if (input.change.action === "leave") startLeave(client);
       return client.requests.addRequest(input.change, client.roster.sequence);
+    case "setPreferences":
+      client.preferences = input.preferences;
+      return;
     case "networkChanged":
       return handleNetworkChanged(client);
     case "negotiated":

@@ -2,7 +2,6 @@
 
 import {
   CAPABILITY_LINKS,
-  CAPABILITY_PREVIOUS_CREDENTIALS,
   type ErrorInfo,
   type Hello,
   isFinalError,
@@ -13,6 +12,7 @@ import {
 import { handleActivation } from "./activation.js";
 import { type Attempt, closeAttempt, closeAttempts, findAttempt } from "./attempt.js";
 import type { Client } from "./client.js";
+import { restartPreferences } from "./layers.js";
 import { getRoomName, handleFinalError, isJoinCanceled } from "./leave.js";
 import { closeConnection, closeLink, type OpenLink } from "./link.js";
 import { acceptOwner } from "./primary.js";
@@ -121,7 +121,7 @@ function attachLink(client: Client, { generation }: Attempt, welcome: Welcome, i
   };
   const connection = { generation, receivedAt: uptime, nextPingAt: uptime + PING_INTERVAL_MS, reported: "{}" };
   const attached = Object.assign(link, { connection, pausedTrackIds: [], usedAt: uptime });
-  attached.transport.keepsPreviousCredentials = welcome.capabilities?.includes(CAPABILITY_PREVIOUS_CREDENTIALS);
   links.set(node.url, attached);
+  restartPreferences(client, attached);
   return attached;
 }

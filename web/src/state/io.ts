@@ -7,6 +7,7 @@ import type {
   ErrorInfo,
   Negotiation,
   Outcome,
+  Preferences,
   RoomEvent,
   ServerMessage,
   TrackInfo,
@@ -34,6 +35,8 @@ export type Input =
   | { type: "closed"; generation: number }
   // Requests get the ids 1, 2, 3 and so on, in the order of these inputs.
   | { type: "submit"; change: Change }
+  // `preferences` must not be modified afterward.
+  | { type: "setPreferences"; preferences: Preferences }
   | { type: "networkChanged" }
   // `hasQueuedMessage` tells that a `negotiate` effect has no output yet.
   | { type: "negotiated"; transportId: number; output: NegotiationOutput; hasQueuedMessage?: boolean }
@@ -64,6 +67,8 @@ export type SessionEffect =
   | { type: "applied"; event: RoomEvent; roster: Roster }
   | { type: "completed"; outcome: Outcome }
   | { type: "paused"; trackIds: string[] }
+  // Subscribers need only the `layerCount` smallest layers of the track.
+  | { type: "layerDemandChanged"; trackId: string; layerCount: number }
   | { type: "trackRejected"; trackId: string; reason: string }
   | { type: "trackRevoked"; trackId: string }
   | { type: "moderatorMuteChanged"; trackId: string; muted: boolean }

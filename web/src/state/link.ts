@@ -1,6 +1,6 @@
 /** A link is the client's connection and transport to one replica of the room. There is one per node URL. */
 
-import type { Activation, ClientMessage, NodeInfo } from "../protocol.js";
+import type { Activation, ClientMessage, NodeInfo, Preferences } from "../protocol.js";
 import type { Client } from "./client.js";
 import { getExpectedStandbyUrl, scheduleStandby } from "./standby.js";
 import { FIRST_RETRY_DELAY_MS } from "./timers.js";
@@ -14,6 +14,8 @@ export interface Link {
   /** The highest one that the replica has announced. Its epoch is 0 if there is none. */
   activation: Activation;
   pausedTrackIds: string[];
+  /** The counts of the replica's last `layers` message, by track id. */
+  layerCounts?: Record<string, number>;
   usedAt: number;
 }
 
@@ -24,6 +26,8 @@ export interface Connection {
   nextPingAt: number;
   /** The JSON of the last ping, without its sequence. */
   reported: string;
+  /** The last preferences since the last welcome, and the earliest time for the next ones. */
+  sentPreferences?: { preferences: Preferences; nextSendAt: number };
   /** The connection, which was not the primary one, may use an address that is about to fail. */
   predatesNetworkChange?: boolean;
   /** Closes the connection unless a message arrives before it. */

@@ -4,6 +4,7 @@ import type { ServerMessage } from "../protocol.js";
 import { handleActivation, handleNewOwner } from "./activation.js";
 import { type Attempt, closeAttempts, startAttempt } from "./attempt.js";
 import type { Client } from "./client.js";
+import { restartPreferences, sendPreferencesIfDue } from "./layers.js";
 import {
   closeConnection,
   closeLink,
@@ -32,12 +33,15 @@ export function handleLinkMessage(client: Client, link: OpenLink, message: Serve
   if (isPrimary(client, link) && epoch === 0 && !message.error) client.primary = undefined;
   if (message.welcome && epoch >= client.epoch) {
     link.pausedTrackIds = [];
+    restartPreferences(client, link);
     acceptOwner(client, link, epoch, message.welcome, 0);
   } else if (message.negotiation) {
     link.transport.hasQueuedMessage = true;
     client.effects.push({ media: { type: "negotiate", transportId: link.transport.id, message: message.negotiation } });
   } else if (message.paused) {
     link.pausedTrackIds = message.paused.track_ids ?? [];
+  } else if (message.layers) {
+    link.layerCounts = message.layers.counts;
   } else if (message.new_owner) {
     handleNewOwner(client, message.new_owner);
   } else if (message.redirect) {
@@ -63,6 +67,7 @@ export function advanceLinks(client: Client): void {
     } else if (!link.connection || client.uptime - link.usedAt >= UNUSED_LINK_TIMEOUT_MS) {
       closeLink(client, link);
     }
+    if (isOpen(link)) sendPreferencesIfDue(client, link);
     if (isOpen(link)) advanceNegotiation(client, link);
   }
 }

@@ -27,8 +27,6 @@ export interface Transport {
   isSilent?: boolean;
   /** When the path became `disconnected`, until ICE has been restarted for that. */
   disconnectedAt?: number;
-  /** The node has `CAPABILITY_PREVIOUS_CREDENTIALS`. Otherwise a lost answer to an ICE restart breaks a working path. */
-  keepsPreviousCredentials?: boolean;
   hasPendingOffer: boolean;
   /** The browser has yet to apply a message of the replica, which may end the pending offer. That can take seconds. */
   hasQueuedMessage?: boolean;
@@ -51,7 +49,7 @@ export function continueTransport(client: Client, transport: Transport, iceServe
   client.effects.push({ media: { type: "continueTransport", transportId: transport.id, iceServers } });
 }
 
-function listIntendedTracks(client: Client): TrackInfo[] {
+export function listIntendedTracks(client: Client): TrackInfo[] {
   const { requests, roster, welcome } = client;
   if (isJoinCanceled(client)) return [];
   return requests.predictTracks(welcome ? listTracks(roster, welcome.identity) : []);
@@ -98,7 +96,7 @@ export function advanceNegotiation(client: Client, link: OpenLink): void {
  * message on the connection: during an outage or a stall of the node, the offer would time out and close the link.
  */
 function restartIceIfDisconnected(client: Client, { connection, transport }: OpenLink): void {
-  if (!transport.keepsPreviousCredentials || transport.hasPendingOffer) return;
+  if (transport.hasPendingOffer) return;
   if (connection.receivedAt <= (transport.disconnectedAt ?? Infinity)) return;
   transport.disconnectedAt = undefined;
   client.effects.push({ media: { type: "restartIce", transportId: transport.id } });

@@ -113,8 +113,8 @@ export class Application {
   }
 
   /** Publishes a canvas that is drawn once. */
-  publishSlide(color) {
-    const canvas = document.body.appendChild(document.createElement("canvas"));
+  publishSlide(color, size = {}) {
+    const canvas = document.body.appendChild(Object.assign(document.createElement("canvas"), size));
     const context = Object.assign(canvas.getContext("2d"), { fillStyle: color });
     const [source] = canvas.captureStream().getTracks();
     context.fillRect(0, 0, canvas.width, canvas.height);

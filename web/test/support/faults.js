@@ -1,6 +1,5 @@
 /* global application */
 
-import { waitForPairPlayback } from "./fixture.js";
 import { waitUntil } from "./wait.js";
 
 /**
@@ -18,12 +17,12 @@ export async function measureGaps(participants, startTime) {
 }
 
 /** Applies `action` to the owner of the fixture's room, waits until `pair` plays through another node, and repairs the node. */
-export async function measureOwnerFault({ cluster, room }, pair, action) {
+export async function measureOwnerFault({ cluster, room }, pair, action, trackCount = 2) {
   const { owner, epoch } = await cluster.getRoom(room);
   const startTime = Date.now();
   await cluster.runNodeAction(owner, action);
   for (const participant of pair) await participant.waitForEpochAfter(epoch);
-  await waitForPairPlayback(pair);
+  await Promise.all(pair.map((participant) => participant.waitForPlayback(trackCount)));
   const gaps = await measureGaps(pair, startTime);
   await repairNode(cluster, owner, action);
   return gaps;
@@ -33,6 +32,7 @@ export async function measureOwnerFault({ cluster, room }, pair, action) {
 export async function measureResolutionRestore(fixture, action) {
   const tutor = await fixture.joinRoom("tutor", { kinds: ["video"], camera: { width: 1280, height: 720, frameRate: 10 } });
   const student = await fixture.joinRoom("student", { kinds: [] });
+  await student.setVideoStyle("height: 720px");
   await student.waitForPlayback(1);
   for (const participant of [tutor, student]) await participant.waitForStandby();
   await waitUntil("the standby has the estimate", () =>

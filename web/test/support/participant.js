@@ -58,6 +58,20 @@ export class Participant {
     }, intervalMs);
   }
 
+  /** Sets the CSS declarations of every video element, now and later. */
+  setVideoStyle(declarations) {
+    return this.page.evaluate((rule) => void (document.querySelector("style").textContent = rule), `video { ${declarations} }`);
+  }
+
+  /** Returns the RTP stream ids of the layers of `kind` that are encoded. */
+  listActiveRids(kind) {
+    return this.page.evaluate((kind) => {
+      const senders = application.connections.flatMap((connection) => connection.getSenders());
+      const ownSenders = senders.filter(({ track }) => track === application.localTracks[kind].source);
+      return ownSenders.flatMap((sender) => sender.getParameters().encodings).flatMap(({ rid, active }) => (active ? rid : []));
+    }, kind);
+  }
+
   getInboundStats(kind) {
     return this.page.evaluate((kind) => application.findPlayer(kind).getInboundStats(), kind);
   }

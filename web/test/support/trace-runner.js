@@ -57,6 +57,7 @@ function buildInputs(step) {
   if (step.closed) return [{ type: "closed", generation: step.closed }];
   if (step.received) return [{ type: "received", generation: step.received, message: step.message }];
   if (step.submit) return [{ type: "submit", change: step.submit }];
+  if (step.preferences) return [{ type: "setPreferences", preferences: step.preferences }];
   if (step.path_connected) return [{ type: "pathChanged", transportId: step.path_connected, state: "connected" }];
   if (step.path_disconnected) return [{ type: "pathChanged", transportId: step.path_disconnected, state: "disconnected" }];
   return step.network_changed ? [{ type: "networkChanged" }] : [];
@@ -74,6 +75,8 @@ function describeEffect(effect) {
       return { close_transport: effect.transportId };
     case "selectTransports":
       return { select: { send: effect.selection.sendId, primary: effect.selection.primaryId } };
+    case "layerDemandChanged":
+      return { layer_demand: effect.trackId, count: effect.layerCount };
     case "applied":
       return { applied: effect.event.sequence };
     case "completed":

@@ -9,6 +9,12 @@ import { Uplink } from "../../dist/src/uplink.js";
 
 Object.defineProperty(globalThis, "navigator", { value: { userAgent: "Mozilla/5.0 Gecko/20100101 Firefox/153.0" } });
 
+globalThis.document = new EventTarget();
+globalThis.ResizeObserver = globalThis.IntersectionObserver = class {
+  observe() {}
+  disconnect() {}
+};
+
 /** Renders a video track only if it is added to an empty stream. */
 globalThis.MediaStream = class {
   #tracks = new Set();
@@ -34,8 +40,8 @@ function createReceiver() {
 }
 
 function attachTrack(id) {
-  const track = new RemoteTrackHandle(id, "video", {});
-  return [track, track.attach({ setAttribute() {}, async play() {} }).srcObject];
+  const track = new RemoteTrackHandle(id, "video", {}, () => {});
+  return [track, track.attach({ setAttribute() {}, addEventListener() {}, async play() {} }).srcObject];
 }
 
 test("an element renders the next link's video", () => {
@@ -64,7 +70,7 @@ test("only an active sender has the microphone", async () => {
   const sender = { track: null, getParameters: () => ({ encodings: [] }), replaceTrack: (track) => (sender.track = track) };
   const microphone = { kind: "audio" };
   const uplink = new Uplink({ addTransceiver: () => ({ sender, receiver: { track: { kind: "audio" } } }) }, "audio");
-  await uplink.setSource(microphone);
+  await uplink.setTrack({ source: microphone, kind: "audio" });
   for (const isActive of [false, true, false]) {
     await uplink.setActive(isActive, false);
     assert.equal(sender.track, isActive ? microphone : null);

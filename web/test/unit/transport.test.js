@@ -17,16 +17,15 @@ function buildReceived(message, generation = 1) {
   return { type: "received", generation, message: { epoch: 10, ...message } };
 }
 
-function welcomeLastDial(client, capabilities) {
+function welcomeLastDial(client) {
   const generation = client.lastGeneration;
-  const welcome = { ...WELCOME, capabilities };
-  stepClient(client, client.now, [{ type: "opened", generation }, buildReceived({ welcome }, generation)]);
+  stepClient(client, client.now, [{ type: "opened", generation }, buildReceived({ welcome: { ...WELCOME } }, generation)]);
 }
 
-function createConnectedClient(capabilities) {
+function createConnectedClient() {
   const client = createClient(new TraceRunner().client.config, 0);
   stepClient(client, 0, []);
-  welcomeLastDial(client, capabilities);
+  welcomeLastDial(client);
   stepClient(client, 0, [PATH_CONNECTED]);
   return client;
 }
@@ -71,19 +70,6 @@ test("an offer does not time out while the browser is applying the node's messag
   }
 });
 
-test("a disconnected path to a node that drops previous credentials gets no ICE restart and keeps its transport", () => {
-  const client = createConnectedClient();
-  const heartbeat = buildReceived({ heartbeat: { degraded: true } });
-  const effects = stepClient(client, client.now + 50, [{ ...PATH_CONNECTED, state: "disconnected" }]);
-  while (client.now < 25_000) effects.push(...stepClient(client, client.now + 50, [heartbeat]));
-  assert.deepEqual(
-    effects.filter(({ media }) => media && !["setIntent", "selectTransports"].includes(media.type)),
-    [],
-  );
-  assert.deepEqual([client.links.size, client.ownerLink.transport.id], [1, 1]);
-});
-
-const CAPABILITIES = ["previous_credentials"];
 const PATH_DISCONNECTED = { ...PATH_CONNECTED, state: "disconnected" };
 const HEARTBEAT = buildReceived({ heartbeat: {} });
 
@@ -92,7 +78,7 @@ function countIceRestarts(client, ...inputs) {
 }
 
 test("a disconnected path restarts ICE once, after the node's next message", () => {
-  const client = createConnectedClient(CAPABILITIES);
+  const client = createConnectedClient();
   const steps = [[PATH_DISCONNECTED], [], [HEARTBEAT], [PATH_DISCONNECTED], [HEARTBEAT]];
   assert.deepEqual(
     steps.map((inputs) => countIceRestarts(client, ...inputs)),
@@ -101,12 +87,12 @@ test("a disconnected path restarts ICE once, after the node's next message", () 
 });
 
 test("a path that recovers before the node's next message does not restart ICE", () => {
-  const client = createConnectedClient(CAPABILITIES);
+  const client = createConnectedClient();
   for (const input of [PATH_DISCONNECTED, PATH_CONNECTED, HEARTBEAT]) assert.equal(countIceRestarts(client, input), 0);
 });
 
 test("known issue: a broken media flow keeps its transport until the browser reports it", () => {
-  const client = createConnectedClient(CAPABILITIES);
+  const client = createConnectedClient();
   const heartbeat = buildReceived({ heartbeat: { degraded: true } });
   while (client.now < 25_000) assert.equal(countIceRestarts(client, heartbeat), 0);
   assert.deepEqual([client.links.size, client.ownerLink.transport.id, client.ownerLink.transport.isReady], [1, 1, true]);

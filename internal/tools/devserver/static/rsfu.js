@@ -75,22 +75,37 @@ function isDeviceKind(kind) {
 
 // src/local-track.ts
 var TRACK_ID_BYTES = 10;
+var MIN_KBPS = 6;
+var MAX_KBPS = 1e6;
 var LocalTrack = class {
   /** The id under which other participants see the track. */
   id = generateRandomId(TRACK_ID_BYTES);
   kind;
   /** The application owns the source and stops it. One that is not `enabled` is published muted. */
   source;
-  constructor(source, { kind = source.kind, muted } = {}) {
+  #maxKbps;
+  constructor(source, { kind = source.kind, muted, maxKbps } = {}) {
     const allowedKinds = source.kind === "audio" ? ["audio", "screen_audio"] : ["video", "screen"];
     if (!allowedKinds.includes(kind)) {
       throw new TypeError(`kind is "${kind}" for a source of kind "${source.kind}", expected ${allowedKinds.join(" or ")}`);
     }
+    this.maxKbps = maxKbps;
     this.kind = kind;
     this.source = source;
+    if (kind === "screen") source.contentHint ||= "detail";
     source.enabled = !(muted ?? (!source.enabled || loadMute(kind)));
     recordTrackState(this, typeof muted === "boolean");
     if (muted) saveMute(kind, true);
+  }
+  /** The bitrate of all layers together, or undefined for a default that suits the source. A change applies within 0.5 s. */
+  get maxKbps() {
+    return this.#maxKbps;
+  }
+  set maxKbps(maxKbps) {
+    if (maxKbps !== void 0 && !(typeof maxKbps === "number" && maxKbps >= MIN_KBPS && maxKbps <= MAX_KBPS)) {
+      throw new TypeError(`maxKbps is ${maxKbps}, expected undefined or a number from ${MIN_KBPS} to ${MAX_KBPS}`);
+    }
+    this.#maxKbps = maxKbps;
   }
   /** True if the user or a moderator has muted the track, and the user has not asked to unmute it since. */
   get muted() {
@@ -282,27 +297,6 @@ function haveSameIds(first, second) {
   return first.length === second.length && first.every(({ id }) => second.some((track) => track.id === id));
 }
 
-// src/protocol.ts
-var SIGNAL_PATH = "/signal";
-var SUBPROTOCOL = "rsfu.v1";
-var PING_INTERVAL_MS = 500;
-var PASSIVE_INTERVAL_MS = 2e3;
-var NEGOTIATION_TIMEOUT_MS = 3e3;
-var MAX_PENDING_REQUESTS = 32;
-var MAX_TRACKS_PER_PARTICIPANT = 8;
-var MAX_SUSPECTS = 16;
-var CAPABILITY_LINKS = "links";
-var CAPABILITY_PREVIOUS_CREDENTIALS = "previous_credentials";
-function getMediaKind(kind) {
-  return kind === "video" || kind === "screen" ? "video" : "audio";
-}
-function compareActivations(first, second) {
-  return first.epoch - second.epoch || (first.number ?? 0) - (second.number ?? 0);
-}
-function isFinalError(error) {
-  return !["retry", "no_capacity", "transport_failed", "other_store", "other_cluster"].includes(error.code);
-}
-
 // src/reused-receiver.ts
 var AUDIO_DRAIN_MS = 1e3;
 var offeredSsrcs = /* @__PURE__ */ new WeakMap();
@@ -345,16 +339,79 @@ function readEstimateKbps(report) {
   return void 0;
 }
 
+// src/encodings.ts
+var RIDS = { video: ["q", "h", "f"], screen: ["q", "f"] };
+var MIN_PIXEL_COUNTS = [480 * 270, 960 * 540];
+var NOMINAL_PIXEL_COUNT = 320 * 180;
+var NOMINAL_BITRATE = 15e4;
+var BITRATE_EXPONENT = 0.8125;
+var MIN_CAMERA_BITRATE = 1e5;
+var SCREEN_LAYERS = [
+  { scaleResolutionDownBy: 1, maxBitrate: 4e5, maxFramerate: 5 },
+  { scaleResolutionDownBy: 1, maxBitrate: 25e5 }
+];
+var MIN_BITRATE_SHARE = 0.4;
+function listRids(kind) {
+  return RIDS[kind] ?? [];
+}
+function planLayers({ kind, maxKbps }, size, encodingCount) {
+  const layers = listFullLayers(kind, size).slice(-encodingCount);
+  return maxKbps === void 0 ? layers : limitLayers(layers, 1e3 * maxKbps);
+}
+function listFullLayers(kind, { width = 0, height = 0 }) {
+  if (kind === "screen") return SCREEN_LAYERS;
+  if (kind !== "video") return [{}];
+  if (width * height === 0) return [{ scaleResolutionDownBy: 1 }];
+  const upperCount = MIN_PIXEL_COUNTS.filter((pixelCount) => width * height >= pixelCount).length;
+  return [4, 2, 1].slice(-1 - upperCount).map((scale) => {
+    const bitrate = NOMINAL_BITRATE * (width * height / scale ** 2 / NOMINAL_PIXEL_COUNT) ** BITRATE_EXPONENT;
+    return { scaleResolutionDownBy: scale, maxBitrate: Math.round(Math.max(bitrate, MIN_CAMERA_BITRATE)) };
+  });
+}
+function limitLayers(layers, maxBitrate) {
+  const [lowerLayers, largest] = [layers.slice(0, -1), layers.at(-1)];
+  const remainder = lowerLayers.reduce((rest, layer) => rest - (layer.maxBitrate ?? 0), maxBitrate);
+  if (lowerLayers.length > 0 && remainder < MIN_BITRATE_SHARE * (largest?.maxBitrate ?? 0))
+    return limitLayers(lowerLayers, maxBitrate);
+  return [...lowerLayers, { ...largest, maxBitrate: Math.round(remainder) }];
+}
+
+// src/protocol.ts
+var SIGNAL_PATH = "/signal";
+var SUBPROTOCOL = "rsfu.v1";
+var PING_INTERVAL_MS = 500;
+var PASSIVE_INTERVAL_MS = 2e3;
+var NEGOTIATION_TIMEOUT_MS = 3e3;
+var MAX_PENDING_REQUESTS = 32;
+var MAX_TRACKS_PER_PARTICIPANT = 8;
+var MAX_SUSPECTS = 16;
+var MAX_LAYERS = 3;
+var MAX_PREFERENCES = 800;
+var CAPABILITY_LINKS = "links";
+function getMediaKind(kind) {
+  return kind === "video" || kind === "screen" ? "video" : "audio";
+}
+function compareActivations(first, second) {
+  return first.epoch - second.epoch || (first.number ?? 0) - (second.number ?? 0);
+}
+function isFinalError(error) {
+  return !["retry", "no_capacity", "transport_failed", "other_store", "other_cluster"].includes(error.code);
+}
+
 // src/uplink.ts
 var RESOLUTION_HOLD_MS = 1e3;
 var MAX_PARAMETER_ATTEMPT_COUNT = 3;
+var LAYER_EXTENSION_PATTERN = /:sdes:(mid|(repaired-)?rtp-stream-id)$/;
 var Uplink = class {
   transceiver;
   /** The track in the last offer, which may have been rolled back. */
   offeredTrackId;
   /** The track that the node attributes this section's packets to. */
   negotiatedTrackId;
-  #source = null;
+  #rids;
+  #track;
+  /** The number of active encodings in the last parameters. */
+  #activeCount = 0;
   #attachedSource = null;
   #isActive = false;
   #holdsResolution = false;
@@ -362,7 +419,19 @@ var Uplink = class {
   #lastUpdate = Promise.resolve();
   /** Uses `addTransceiver`, because `addTrack` would take one of the node's sections. */
   constructor(connection, kind) {
-    this.transceiver = connection.addTransceiver(kind, { direction: "sendonly", sendEncodings: [{ active: false }] });
+    this.#rids = listRids(kind);
+    const sendEncodings = this.#rids.length > 0 ? this.#rids.map((rid) => ({ rid, active: false })) : [{ active: false }];
+    this.transceiver = connection.addTransceiver(getMediaKind(kind), { direction: "sendonly", sendEncodings });
+    if (this.#rids.length > 0) enableLayerExtensions(this.transceiver);
+  }
+  /** The layers of a section cannot change. */
+  canCarryKind(kind) {
+    return listRids(kind).join() === this.#rids.join();
+  }
+  /** Marks the inactive layers as paused in a node's `section`. Chromium would otherwise start them with each description. */
+  pauseInactiveLayers(section) {
+    const layers = this.#rids.map((rid, index) => index < this.#activeCount ? rid : `~${rid}`);
+    return isFirefox() ? section : section.replace(/^a=simulcast:recv \S+/m, `a=simulcast:recv ${layers.join(";")}`);
   }
   get kind() {
     return this.transceiver.receiver.track.kind;
@@ -373,10 +442,10 @@ var Uplink = class {
   get sendsVideo() {
     return this.#isActive && this.#attachedSource?.kind === "video";
   }
-  /** Detaches the previous source before it returns. A new source is attached by the next `setActive`. */
-  async setSource(source) {
-    this.#source = source;
-    if (this.#attachedSource !== source) await this.#attachSource(null);
+  /** Detaches the previous source before it returns. The next `setActive` applies the rest of `track`. */
+  async setTrack(track) {
+    this.#track = track;
+    if (this.#attachedSource !== track?.source) await this.#attachSource(null);
   }
   /**
    * Starts or stops the encoder, and resolves when the browser has done so. Unlike `replaceTrack`, this keeps the RTP
@@ -400,17 +469,14 @@ var Uplink = class {
     this.#lastUpdate = this.#lastUpdate.then(async () => {
       if (this.negotiatedTrackId !== void 0) await this.#applyParameters(MAX_PARAMETER_ATTEMPT_COUNT);
       const needsDetach = !this.#isActive && this.kind === "audio" && isFirefox();
-      await this.#attachSource(needsDetach ? null : this.#source);
+      await this.#attachSource(needsDetach ? null : this.#track?.source ?? null);
     });
     return this.#lastUpdate;
   }
   async #applyParameters(attemptCount) {
     const { sender } = this.transceiver;
     const parameters = sender.getParameters();
-    const isApplied = parameters.encodings.every(({ active }) => active === this.#isActive) && parameters.degradationPreference === "maintain-resolution" === this.#holdsResolution;
-    if (isApplied) return;
-    for (const encoding of parameters.encodings) encoding.active = this.#isActive;
-    parameters.degradationPreference = this.#holdsResolution ? "maintain-resolution" : void 0;
+    if (!this.#updateParameters(parameters)) return;
     try {
       await sender.setParameters(parameters);
     } catch (error) {
@@ -418,18 +484,45 @@ var Uplink = class {
       await this.#applyParameters(attemptCount - 1);
     }
   }
+  /** Reports whether it has changed `parameters`. Without a track, as during a mute, the layers stay as they are. */
+  #updateParameters(parameters) {
+    const { encodings } = parameters;
+    const track = this.#track;
+    const describeParameters = () => JSON.stringify([encodings, parameters.degradationPreference ?? null]);
+    const previous = describeParameters();
+    const layers = track && planLayers(track, track.source.getSettings(), encodings.length);
+    for (const [index, encoding] of encodings.entries()) {
+      if (layers) {
+        const { scaleResolutionDownBy, maxBitrate, maxFramerate } = layers[index] ?? layers.at(-1) ?? {};
+        Object.assign(encoding, { scaleResolutionDownBy, maxBitrate, maxFramerate });
+      }
+      const isNeeded = layers ? index < Math.min(layers.length, track.layerDemand ?? Infinity) : index === 0 || encoding.active === true;
+      encoding.active = this.#isActive && isNeeded;
+    }
+    this.#activeCount = encodings.filter(({ active }) => active).length;
+    parameters.degradationPreference = this.#holdsResolution || track?.kind === "screen" ? "maintain-resolution" : void 0;
+    return describeParameters() !== previous;
+  }
   async #attachSource(source) {
     if (source === this.#attachedSource) return;
     this.#attachedSource = source;
     await this.transceiver.sender.replaceTrack(source);
   }
 };
+function enableLayerExtensions(transceiver) {
+  const extensions = transceiver.getHeaderExtensionsToNegotiate?.() ?? [];
+  for (const extension of extensions) {
+    if (LAYER_EXTENSION_PATTERN.test(extension.uri)) extension.direction = "sendrecv";
+  }
+  transceiver.setHeaderExtensionsToNegotiate?.(extensions);
+}
 
 // src/peer.ts
 var MIME_TYPES = ["audio/opus", "video/VP8"];
 var RTX_MIME_TYPE = "video/rtx";
 var VERIFICATION_POLL_INTERVAL_MS = 100;
 var VERIFICATION_TIMEOUT_MS = 2500;
+var SECTION_SEPARATOR = "\nm=";
 var Peer = class {
   /** Takes effect with the next remote description. A change overwrites the estimate that the connection has learned. */
   startKbps;
@@ -487,7 +580,7 @@ var Peer = class {
   }
   /** Detaches at once what is not in `sources`, by track id. The negotiated ones are attached by the next `setActiveTracks`. */
   async setSources(sources) {
-    await Promise.all(this.#uplinks.map((uplink) => uplink.setSource(sources.get(uplink.negotiatedTrackId ?? "") ?? null)));
+    await Promise.all(this.#uplinks.map((uplink) => uplink.setTrack(sources.get(uplink.negotiatedTrackId ?? ""))));
   }
   /** Encodes the negotiated tracks for which `isActive` is true, and stops encoding the others. */
   async setActiveTracks(isActive) {
@@ -565,7 +658,14 @@ var Peer = class {
   }
   /** Gives each link's receivers their own track ids, because Chromium ignores an added track whose id is in the stream. */
   #applyRemoteDescription(type, nodeSdp) {
-    const sdp = insertStartBitrate(nodeSdp, this.startKbps).replace(/^a=msid:\S+ \S+/gm, `$&.${this.#transportId}`);
+    const sections = nodeSdp.split(SECTION_SEPARATOR).map((section) => {
+      const mid = readMid(section);
+      return this.#uplinks.find(({ transceiver }) => transceiver.mid === mid)?.pauseInactiveLayers(section) ?? section;
+    });
+    const sdp = insertStartBitrate(sections.join(SECTION_SEPARATOR), this.startKbps).replace(
+      /^a=msid:\S+ \S+/gm,
+      `$&.${this.#transportId}`
+    );
     return this.#connection.setRemoteDescription({ type, sdp });
   }
   async #applyLocalDescription(description) {
@@ -578,12 +678,12 @@ var Peer = class {
     }
     for (const { id, kind } of tracks) {
       if (this.#uplinks.some((uplink) => uplink.offeredTrackId === id)) continue;
-      this.#allocateUplink(getMediaKind(kind)).offeredTrackId = id;
+      this.#allocateUplink(kind).offeredTrackId = id;
     }
     for (const { transceiver, offeredTrackId } of this.#uplinks) transceiver.direction = offeredTrackId ? "sendonly" : "inactive";
   }
   #allocateUplink(kind) {
-    const idle = this.#uplinks.find((uplink2) => !uplink2.offeredTrackId && uplink2.kind === kind);
+    const idle = this.#uplinks.find((uplink2) => !uplink2.offeredTrackId && uplink2.canCarryKind(kind));
     if (idle) return idle;
     const uplink = new Uplink(this.#connection, kind);
     restrictCodecs(uplink.transceiver, [...MIME_TYPES, RTX_MIME_TYPE]);
@@ -615,7 +715,10 @@ function restrictCodecs(transceiver, mimeTypes) {
   transceiver.setCodecPreferences(codecs.filter((codec) => mimeTypes.includes(codec.mimeType)));
 }
 function matchSections(sdp, pattern) {
-  return new Map(sdp.split("\nm=").map((section) => [/^a=mid:(\S+)/m.exec(section)?.[1], pattern.exec(section)?.[1]]));
+  return new Map(sdp.split(SECTION_SEPARATOR).map((section) => [readMid(section), pattern.exec(section)?.[1]]));
+}
+function readMid(section) {
+  return /^a=mid:(\S+)/m.exec(section)?.[1];
 }
 
 // src/playout-delay.ts
@@ -783,7 +886,7 @@ var MediaDriver = class {
   /** Sets the media to send, by track id. */
   setSources(sources) {
     this.#sources = sources;
-    this.#repeater.setSources(sources.values());
+    this.#repeater.setSources([...sources.values()].map(({ source }) => source));
     this.#routeSources();
   }
   /**
@@ -1588,32 +1691,6 @@ function isReplicaAlive(client, link) {
   return hasReceivedWithin(client, link, RECONNECTING_TIMEOUT_MS);
 }
 
-// src/state/refusal.ts
-var REFUSAL_TIMEOUTS_MS = /* @__PURE__ */ new Map([
-  // These two wait for the default resume window.
-  ["invalid_token", 3e4],
-  ["other_store", 3e4],
-  // The session's own cluster may only be down, so this exceeds any outage for which a user waits.
-  ["other_cluster", 36e5]
-]);
-function isWrongClusterRefusal(message) {
-  return REFUSAL_TIMEOUTS_MS.has(message.error?.code);
-}
-function handleRefusal(client, refused, error) {
-  const { refusedSince, search, uptime } = client;
-  const firstRefusedAt = refusedSince.get(error.code) ?? uptime;
-  refusedSince.set(error.code, firstRefusedAt);
-  const hasTimedOut2 = uptime - firstRefusedAt >= (REFUSAL_TIMEOUTS_MS.get(error.code) ?? Infinity);
-  const isTokenRefusal = error.code === "invalid_token";
-  if (isTokenRefusal && search) addTarget(search, refused.url, uptime).hasRefusedToken = true;
-  if (isTokenRefusal && (hasTimedOut2 || hasEveryTargetRefusedToken(client))) endSession(client, error);
-  else if (hasTimedOut2) endSession(client, { code: "store_lost", message: "only nodes of another store reply" });
-  else failAttempt(client, refused);
-}
-function hasEveryTargetRefusedToken({ search }) {
-  return search !== void 0 && [...search.targets.values()].every((target) => target.hasRefusedToken);
-}
-
 // src/state/transport.ts
 var MAX_OFFER_CHAIN_DURATION_MS = 1e3;
 function openTransport({ effects, uptime }, id, iceServers) {
@@ -1658,7 +1735,7 @@ function advanceNegotiation(client, link) {
   transport.isReady ||= !hasMedia(client);
 }
 function restartIceIfDisconnected(client, { connection, transport }) {
-  if (!transport.keepsPreviousCredentials || transport.hasPendingOffer) return;
+  if (transport.hasPendingOffer) return;
   if (connection.receivedAt <= (transport.disconnectedAt ?? Infinity)) return;
   transport.disconnectedAt = void 0;
   client.effects.push({ media: { type: "restartIce", transportId: transport.id } });
@@ -1690,6 +1767,59 @@ function handlePathChanged(client, transportId, state) {
   else if (!link.transport.isSilent) link.transport.disconnectedAt = client.uptime;
   link.transport.isSilent = state === "disconnected";
   if (state === "failed") closeLink(client, link);
+}
+
+// src/state/layers.ts
+var PREFERENCES_INTERVAL_MS = 100;
+function restartPreferences(client, link) {
+  link.connection.sentPreferences = void 0;
+  sendPreferencesIfDue(client, link);
+}
+function hasUnsentPreferences(client, { connection }) {
+  return connection !== void 0 && connection.sentPreferences?.preferences !== client.preferences;
+}
+function sendPreferencesIfDue(client, link) {
+  const { preferences, uptime } = client;
+  if (!preferences || !hasUnsentPreferences(client, link) || uptime < (link.connection.sentPreferences?.nextSendAt ?? 0)) return;
+  link.connection.sentPreferences = { preferences, nextSendAt: uptime + PREFERENCES_INTERVAL_MS };
+  sendOnLink(client, link, { preferences });
+}
+function reportLayerDemand(client) {
+  const previousCounts = client.layerDemand;
+  client.layerDemand = /* @__PURE__ */ new Map();
+  for (const { id: trackId, kind } of listIntendedTracks(client)) {
+    if (getMediaKind(kind) !== "video") continue;
+    const previousCount = previousCounts.get(trackId) ?? MAX_LAYERS;
+    const layerCount = Math.min(client.activeLink?.layerCounts?.[trackId] ?? previousCount, MAX_LAYERS);
+    client.layerDemand.set(trackId, layerCount);
+    if (layerCount !== previousCount) client.effects.push({ session: { type: "layerDemandChanged", trackId, layerCount } });
+  }
+}
+
+// src/state/refusal.ts
+var REFUSAL_TIMEOUTS_MS = /* @__PURE__ */ new Map([
+  // These two wait for the default resume window.
+  ["invalid_token", 3e4],
+  ["other_store", 3e4],
+  // The session's own cluster may only be down, so this exceeds any outage for which a user waits.
+  ["other_cluster", 36e5]
+]);
+function isWrongClusterRefusal(message) {
+  return REFUSAL_TIMEOUTS_MS.has(message.error?.code);
+}
+function handleRefusal(client, refused, error) {
+  const { refusedSince, search, uptime } = client;
+  const firstRefusedAt = refusedSince.get(error.code) ?? uptime;
+  refusedSince.set(error.code, firstRefusedAt);
+  const hasTimedOut2 = uptime - firstRefusedAt >= (REFUSAL_TIMEOUTS_MS.get(error.code) ?? Infinity);
+  const isTokenRefusal = error.code === "invalid_token";
+  if (isTokenRefusal && search) addTarget(search, refused.url, uptime).hasRefusedToken = true;
+  if (isTokenRefusal && (hasTimedOut2 || hasEveryTargetRefusedToken(client))) endSession(client, error);
+  else if (hasTimedOut2) endSession(client, { code: "store_lost", message: "only nodes of another store reply" });
+  else failAttempt(client, refused);
+}
+function hasEveryTargetRefusedToken({ search }) {
+  return search !== void 0 && [...search.targets.values()].every((target) => target.hasRefusedToken);
 }
 
 // src/state/hello.ts
@@ -1779,8 +1909,8 @@ function attachLink(client, { generation }, welcome, iceServers) {
   };
   const connection = { generation, receivedAt: uptime, nextPingAt: uptime + PING_INTERVAL_MS, reported: "{}" };
   const attached = Object.assign(link, { connection, pausedTrackIds: [], usedAt: uptime });
-  attached.transport.keepsPreviousCredentials = welcome.capabilities?.includes(CAPABILITY_PREVIOUS_CREDENTIALS);
   links.set(node.url, attached);
+  restartPreferences(client, attached);
   return attached;
 }
 
@@ -1823,12 +1953,15 @@ function handleLinkMessage(client, link, message) {
   if (isPrimary(client, link) && epoch === 0 && !message.error) client.primary = void 0;
   if (message.welcome && epoch >= client.epoch) {
     link.pausedTrackIds = [];
+    restartPreferences(client, link);
     acceptOwner(client, link, epoch, message.welcome, 0);
   } else if (message.negotiation) {
     link.transport.hasQueuedMessage = true;
     client.effects.push({ media: { type: "negotiate", transportId: link.transport.id, message: message.negotiation } });
   } else if (message.paused) {
     link.pausedTrackIds = message.paused.track_ids ?? [];
+  } else if (message.layers) {
+    link.layerCounts = message.layers.counts;
   } else if (message.new_owner) {
     handleNewOwner(client, message.new_owner);
   } else if (message.redirect) {
@@ -1852,6 +1985,7 @@ function advanceLinks(client) {
     } else if (!link.connection || client.uptime - link.usedAt >= UNUSED_LINK_TIMEOUT_MS) {
       closeLink(client, link);
     }
+    if (isOpen(link)) sendPreferencesIfDue(client, link);
     if (isOpen(link)) advanceNegotiation(client, link);
   }
 }
@@ -1938,7 +2072,8 @@ function createClient(config, now) {
     servedAt: 0,
     mediaDeadline: 0,
     selection: {},
-    pausedTrackIds: []
+    pausedTrackIds: [],
+    layerDemand: /* @__PURE__ */ new Map()
   };
 }
 function stepClient(client, now, inputs) {
@@ -1953,6 +2088,7 @@ function stepClient(client, now, inputs) {
     sendRequests(client);
     advanceLinks(client);
     selectActiveLink(client);
+    reportLayerDemand(client);
     advanceSearch(client);
     dialStandbyIfDue(client);
     sendPings(client);
@@ -1961,8 +2097,11 @@ function stepClient(client, now, inputs) {
   return client.effects.splice(0);
 }
 function getNextTimeout(client) {
-  const isIntentHeld = findLink(client, (link) => isOpen(link) && link.transport.isIntentHeld === true);
-  if (!isAttached(client) || client.search || isIntentHeld) return SEARCH_TICK_INTERVAL_MS;
+  const waitingLink = findLink(
+    client,
+    (link) => isOpen(link) && (link.transport.isIntentHeld === true || hasUnsentPreferences(client, link))
+  );
+  if (!isAttached(client) || client.search || waitingLink) return SEARCH_TICK_INTERVAL_MS;
   if (!hasReceivedWithin(client, client.ownerLink, SILENCE_TIMEOUT_MS)) return SEARCH_TICK_INTERVAL_MS;
   const { receivedAt, nextPingAt } = client.ownerLink.connection;
   return Math.min(MAX_CLOCK_STEP_MS, receivedAt + SILENCE_TIMEOUT_MS - client.uptime, nextPingAt - client.uptime);
@@ -1981,6 +2120,9 @@ function handleInput(client, input) {
     case "submit":
       if (input.change.action === "leave") startLeave(client);
       return client.requests.addRequest(input.change, client.roster.sequence);
+    case "setPreferences":
+      client.preferences = input.preferences;
+      return;
     case "networkChanged":
       return handleNetworkChanged(client);
     case "negotiated":
@@ -2136,6 +2278,9 @@ var Publications = class {
   #pendingUnmutes = /* @__PURE__ */ new Map();
   /** The unpublish requests that the SDK made by itself. The application's own `unpublish` shares their outcome. */
   #withdrawals = /* @__PURE__ */ new WeakMap();
+  #layerDemands = /* @__PURE__ */ new WeakMap();
+  /** The result of `#describeSettings` at the last poll. */
+  #routedSettings = "";
   constructor(host) {
     this.#host = host;
   }
@@ -2187,11 +2332,24 @@ var Publications = class {
     this.#withdrawals.set(track, outcome);
     this.removeTrack(trackId);
   }
-  /** Must be called periodically, because `MediaStreamTrack.stop` fires no event. */
-  withdrawEndedTracks() {
+  /** Must be called periodically, because neither `MediaStreamTrack.stop` nor a change of size fires an event. */
+  pollSources() {
     for (const { id, source } of this.#tracks.values()) {
       if (source.readyState === "ended") this.withdrawTrack(id);
     }
+    const settings = this.#describeSettings();
+    if (settings === this.#routedSettings) return;
+    this.#routedSettings = settings;
+    this.#routeSources();
+  }
+  #describeSettings() {
+    const settings = [...this.#tracks.values()].map(({ source, maxKbps }) => ({ ...source.getSettings(), maxKbps }));
+    return JSON.stringify(settings, ["width", "height", "maxKbps"]);
+  }
+  setLayerDemand(trackId, layerCount) {
+    const track = this.#tracks.get(trackId);
+    if (track) this.#layerDemands.set(track, layerCount);
+    this.#routeSources();
   }
   /** Removes a track without a request. */
   removeTrack(trackId) {
@@ -2284,8 +2442,89 @@ var Publications = class {
   }
   #routeSources() {
     const unmutedTracks = [...this.#tracks.values()].filter((track) => !track.muted && !this.#moderatedTracks.has(track));
-    this.#host.setSources(new Map(unmutedTracks.map((track) => [track.id, track.source])));
+    const describeSource = (track) => {
+      const { source, kind, maxKbps } = track;
+      return { source, kind, maxKbps, layerDemand: this.#layerDemands.get(track) };
+    };
+    this.#host.setSources(new Map(unmutedTracks.map((track) => [track.id, describeSource(track)])));
   }
+};
+
+// src/element-watcher.ts
+var DEFAULT_WIDTH = 300;
+var DEFAULT_HEIGHT = 150;
+var PICTURE_IN_PICTURE_SELECTOR = ":is(:picture-in-picture)";
+var VIEWPORT_MARGIN = "200px";
+var HIDE_DELAY_MS = 1e3;
+var MAX_PIXEL_RATIO = 2;
+var ElementWatcher = class {
+  #element;
+  #handleChange;
+  #lifetime = new AbortController();
+  #isInViewport = true;
+  #isHidden = false;
+  #hideTimer;
+  /** The last size that differed from the video's own, and that the page has therefore set. */
+  #styledSize;
+  /** `handleChange` is called when the result of `measureHeight` may have changed. */
+  constructor(element, handleChange) {
+    this.#element = element;
+    this.#handleChange = handleChange;
+    const { signal } = this.#lifetime;
+    const handleIntersection = (entries) => {
+      this.#isInViewport = entries.at(-1)?.isIntersecting ?? true;
+      this.#updateVisibility();
+    };
+    const observers = [
+      new ResizeObserver(this.#updateVisibility),
+      new IntersectionObserver(handleIntersection, { rootMargin: VIEWPORT_MARGIN })
+    ];
+    for (const observer of observers) observer.observe(element);
+    signal.onabort = () => observers.forEach((observer) => observer.disconnect());
+    for (const type of ["resize", "enterpictureinpicture", "leavepictureinpicture"]) {
+      element.addEventListener(type, this.#updateVisibility, { signal });
+    }
+    document.addEventListener("visibilitychange", this.#updateVisibility, { signal });
+    this.#updateVisibility();
+  }
+  stop() {
+    this.#lifetime.abort();
+    clearTimeout(this.#hideTimer);
+  }
+  /** Returns the rows of pixels that the element can show: 0 while it is hidden, and Infinity if its size is no limit. */
+  measureHeight() {
+    const element = this.#element;
+    if (!this.#isLaidOutByPage()) return Infinity;
+    if (this.#isHidden) return 0;
+    const { clientWidth, clientHeight, videoWidth, videoHeight } = element;
+    const { width, height } = clientHeight > 0 ? { width: clientWidth, height: clientHeight } : this.#styledSize ?? {};
+    if (width === void 0 || height === void 0) return Infinity;
+    if (width !== (videoWidth || DEFAULT_WIDTH) || height !== (videoHeight || DEFAULT_HEIGHT))
+      this.#styledSize = { width, height };
+    else if (width !== this.#styledSize?.width && height !== this.#styledSize?.height) return Infinity;
+    const heightAtFullWidth = videoWidth > 0 ? width * videoHeight / videoWidth : height;
+    const isCropped = !["contain", "scale-down"].includes(getComputedStyle(element).objectFit);
+    return Math.max(1, (isCropped ? Math.max : Math.min)(height, heightAtFullWidth)) * Math.min(devicePixelRatio, MAX_PIXEL_RATIO);
+  }
+  /** An element outside the document feeds something else, such as a canvas. */
+  #isLaidOutByPage() {
+    const element = this.#element;
+    return element.isConnected && element.ownerDocument === document && !element.matches(PICTURE_IN_PICTURE_SELECTOR);
+  }
+  #updateVisibility = () => {
+    const isVisible = this.#isInViewport && (!document.hidden || isFirefox());
+    if (isVisible) {
+      clearTimeout(this.#hideTimer);
+      this.#hideTimer = void 0;
+      this.#isHidden = false;
+    } else {
+      this.#hideTimer ??= setTimeout(() => {
+        this.#isHidden = true;
+        this.#handleChange();
+      }, HIDE_DELAY_MS);
+    }
+    this.#handleChange();
+  };
 };
 
 // src/receiver-choice.ts
@@ -2322,12 +2561,14 @@ var ReceiverChoice = class {
 };
 
 // src/remote-track.ts
+var MAX_PRIORITY = 255;
 var receiverOwners = /* @__PURE__ */ new WeakMap();
 var RemoteTrackHandle = class {
-  constructor(id, kind, participant) {
+  constructor(id, kind, participant, handlePreferenceChange) {
     this.id = id;
     this.kind = kind;
     this.participant = participant;
+    this.#handlePreferenceChange = handlePreferenceChange;
   }
   id;
   kind;
@@ -2339,17 +2580,38 @@ var RemoteTrackHandle = class {
   pendingUnsubscribeCount = 0;
   #stream = new MediaStream();
   #elements = /* @__PURE__ */ new Set();
+  #watchers = /* @__PURE__ */ new Map();
+  #handlePreferenceChange;
+  #priority = 0;
+  #hasOtherConsumer = false;
   #choice = new ReceiverChoice();
   #receivers = [];
   #receiver;
   /** The application's clone of the receiver's track, which later carries other participants' media. */
   #clone;
   #silentPlayer;
+  get priority() {
+    return this.#priority;
+  }
+  set priority(priority) {
+    if (!Number.isInteger(priority) || priority < 0 || priority > MAX_PRIORITY) {
+      throw new TypeError(`priority is ${priority}, expected an integer from 0 to ${MAX_PRIORITY}`);
+    }
+    this.#priority = priority;
+    this.#handlePreferenceChange();
+  }
+  /** Implements `ShownVideo`. */
+  measureHeight() {
+    if (this.#hasOtherConsumer || this.#watchers.size === 0) return Infinity;
+    return Math.max(...[...this.#watchers.values()].map((watcher) => watcher.measureHeight()));
+  }
   get subscribed() {
     return this.hasSubscription && this.pendingUnsubscribeCount === 0;
   }
   get mediaStreamTrack() {
     if (this.#clone) return this.#clone;
+    if (!this.#hasOtherConsumer) this.#handlePreferenceChange();
+    this.#hasOtherConsumer = true;
     this.#clone = this.#receiver?.track.clone();
     if (this.#clone?.kind === "audio") this.#silentPlayer = playSilently(this.#clone);
     return this.#clone;
@@ -2358,11 +2620,16 @@ var RemoteTrackHandle = class {
     element.setAttribute("playsinline", "");
     element.srcObject = this.#stream;
     this.#elements.add(element);
+    if (getMediaKind(this.kind) === "video" && !this.#watchers.has(element)) {
+      this.#watchers.set(element, new ElementWatcher(element, this.#handlePreferenceChange));
+    }
     this.startPlayback();
     return element;
   }
   detach(element) {
     this.#elements.delete(element);
+    this.#watchers.get(element)?.stop();
+    if (this.#watchers.delete(element)) this.#handlePreferenceChange();
     if (element.srcObject === this.#stream) element.srcObject = null;
   }
   async getStats() {
@@ -2448,20 +2715,44 @@ function reapplyVolume(element) {
   element.volume = volume;
 }
 
+// src/preferences.ts
+var MAX_ENLARGEMENT = 1.2;
+var HEIGHT_STEP = 30;
+var MAX_HEIGHT = 4320;
+var MAX_SCREEN_THUMBNAIL_HEIGHT = 270;
+function buildPreferences(videos) {
+  const entries = [...videos].map((video) => [video.id, buildPreference(video)]);
+  const nonDefaultEntries = entries.filter(([, preference]) => Object.keys(preference).length > 0);
+  return { tracks: Object.fromEntries(nonDefaultEntries.slice(0, MAX_PREFERENCES)) };
+}
+function buildPreference(video) {
+  const height = video.measureHeight();
+  if (height === 0) return { hidden: true };
+  const preference = video.priority > 0 ? { priority: video.priority } : {};
+  if (height <= (video.kind === "screen" ? MAX_SCREEN_THUMBNAIL_HEIGHT : MAX_HEIGHT)) {
+    preference.max_height = HEIGHT_STEP * Math.ceil(height / MAX_ENLARGEMENT / HEIGHT_STEP);
+  }
+  return preference;
+}
+
 // src/room-view.ts
 var RoomView = class {
   participants = /* @__PURE__ */ new Map();
   tracks = /* @__PURE__ */ new Map();
   #emit;
   #listReceivers;
+  #setPreferences;
+  #preferencesJson = JSON.stringify(buildPreferences([]));
+  #isPreferenceUpdateQueued = false;
   #localIdentity = "";
   /** May name a track before its event, which can arrive later on another link. */
   #pausedTrackIds = [];
   /** Any listener may close the view, so this is checked after every event that precedes an addition. */
   #isClosed = false;
-  constructor(emit, listReceivers) {
+  constructor(emit, listReceivers, setPreferences) {
     this.#emit = emit;
     this.#listReceivers = listReceivers;
+    this.#setPreferences = setPreferences;
   }
   loadRoster(roster, localIdentity) {
     this.#localIdentity = localIdentity;
@@ -2511,6 +2802,18 @@ var RoomView = class {
   resumePlayback() {
     for (const track of this.tracks.values()) track.startPlayback();
   }
+  /** Measures in a microtask, once the application has placed the elements of all new tracks. */
+  #queuePreferenceUpdate = () => {
+    if (this.#isPreferenceUpdateQueued) return;
+    this.#isPreferenceUpdateQueued = true;
+    queueMicrotask(() => {
+      this.#isPreferenceUpdateQueued = false;
+      const preferences = buildPreferences([...this.tracks.values()].filter(({ kind }) => getMediaKind(kind) === "video"));
+      const json = JSON.stringify(preferences);
+      if (json !== this.#preferencesJson && !this.#isClosed) this.#setPreferences(preferences);
+      this.#preferencesJson = json;
+    });
+  };
   #addPendingUnsubscribes(track, count) {
     const wasSubscribed = track.subscribed;
     track.pendingUnsubscribeCount += count;
@@ -2540,7 +2843,10 @@ var RoomView = class {
   #reconcileTrack(participant, { id, kind, muted = false }, hasSubscription) {
     const existing = participant.tracks.get(id);
     if (this.#isClosed || existing?.muted === muted && existing.hasSubscription === hasSubscription) return;
-    const track = Object.assign(existing ?? new RemoteTrackHandle(id, kind, participant), { muted, hasSubscription });
+    const track = Object.assign(existing ?? new RemoteTrackHandle(id, kind, participant, this.#queuePreferenceUpdate), {
+      muted,
+      hasSubscription
+    });
     if (!existing) track.paused = this.#pausedTrackIds.includes(id);
     participant.tracks.set(id, track);
     this.tracks.set(id, track);
@@ -2567,7 +2873,11 @@ var SECRET_BYTES = 20;
 var LEAVE_TIMEOUT_MS2 = 3e3;
 var Session = class extends Emitter {
   #calls = new PendingCalls();
-  #room = new RoomView(this.emit, (trackId, isMuted) => this.#driver?.media.listReceivers(trackId, isMuted) ?? []);
+  #room = new RoomView(
+    this.emit,
+    (trackId, isMuted) => this.#driver?.media.listReceivers(trackId, isMuted) ?? [],
+    (preferences) => this.#driver?.queueInput({ type: "setPreferences", preferences })
+  );
   #publications = new Publications({
     emit: this.emit,
     submitChange: (change) => this.#submitChange(change),
@@ -2603,7 +2913,7 @@ var Session = class extends Emitter {
       { urls, join, secret: generateRandomId(SECRET_BYTES), keepStandby: standby, getRandom: Math.random },
       {
         handleEffect: (effect) => this.#handleEffect(effect),
-        pollSources: () => this.#publications.withdrawEndedTracks(),
+        pollSources: () => this.#publications.pollSources(),
         handleReceiversChanged: () => this.#room.routeReceivers(),
         handleError: (error2) => this.emit("warning", error2)
       },
@@ -2714,6 +3024,8 @@ var Session = class extends Emitter {
         return this.#calls.completeCall(effect.outcome);
       case "paused":
         return this.#room.setPausedTracks(effect.trackIds);
+      case "layerDemandChanged":
+        return this.#publications.setLayerDemand(effect.trackId, effect.layerCount);
       case "trackRejected":
         this.emit("warning", new Error(`track ${effect.trackId} was rejected: ${effect.reason}`));
         return this.#publications.withdrawTrack(effect.trackId);
