@@ -53,12 +53,12 @@ type Agent struct {
 	// partners are the peers from which standbys are drawn.
 	partners []*nodeEntry
 	// rebalanceAt is the earliest time at which rebalancing may continue.
-	rebalanceAt          time.Duration
-	record               poll // writes of the node's own record
-	writtenRecord        store.NodeRecord
-	recordWrittenAt      time.Duration
-	nextSweepAt          time.Duration
-	nextOrphanHandoverAt time.Duration
+	rebalanceAt         time.Duration
+	record              poll // writes of the node's own record
+	writtenRecord       store.NodeRecord
+	recordWrittenAt     time.Duration
+	nextSweepAt         time.Duration
+	nextClaimerSearchAt time.Duration
 
 	running  map[string]*runningRoom
 	routes   map[string]*route
@@ -134,7 +134,7 @@ func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 		a.exchangeReports()
 		a.publishRecord()
 		a.sweepOrphans()
-		a.handOverOrphans()
+		a.searchForClaimer()
 		a.advanceReplicas()
 		a.advanceRoutes()
 		a.investigateSuspects()

@@ -50,7 +50,7 @@ type FeedReply struct {
 	// IsRefused tells that the node is another incarnation, or is starting. Otherwise Rooms is parallel to Feed.Rooms.
 	IsRefused bool           `json:"refused"`
 	Rooms     []FeedProgress `json:"rooms"`
-	// CanClaim tells that the node is ready, and has had the store for degradedOwnerTimeout.
+	// CanClaim tells that the node is ready, has had the store for degradedOwnerTimeout, and finds that few others lack it.
 	CanClaim bool `json:"can_claim"`
 }
 
@@ -93,7 +93,9 @@ type feedTarget struct {
 	call poll
 	// isReachable tells that the last call succeeded. Until then the feeds are empty. hasFailed tells that it failed.
 	isReachable, hasFailed bool
-	refreshAt              time.Duration
+	// canClaim is FeedReply.CanClaim of the last call. isPollDue requests a call even if no room is due.
+	canClaim, isPollDue bool
+	refreshAt           time.Duration
 	// followers and due are indexed by room. inFlight is parallel to the rooms of the call.
 	followers, due map[string]*follower
 	inFlight       []*follower
@@ -125,7 +127,8 @@ func (a *Agent) sendFeeds() {
 				a.removeFollower(lost)
 			}
 			delete(a.feedTargets, incarnation)
-		case !target.isReachable && target.call.tryStart(a.uptime, feedRetryInterval), target.isReachable && len(target.due) > 0 && target.call.tryStart(a.uptime, 0):
+		case !target.isReachable && target.call.tryStart(a.uptime, feedRetryInterval),
+			target.isReachable && (len(target.due) > 0 || target.isPollDue) && target.call.tryStart(a.uptime, 0):
 			a.sendFeed(target)
 		}
 	}
@@ -133,6 +136,7 @@ func (a *Agent) sendFeeds() {
 
 func (a *Agent) sendFeed(target *feedTarget) {
 	feed, byteCount := Feed{Incarnation: target.node.Incarnation, Owner: a.self}, 0
+	target.isPollDue = false
 	for _, name := range slices.Sorted(maps.Keys(target.due)) {
 		if !target.isReachable || byteCount >= maxFeedBytes {
 			break
@@ -152,7 +156,7 @@ func (input FeedResult) applyTo(a *Agent) {
 	target := a.feedTargets[input.Incarnation]
 	sent, hadFailed := target.inFlight, target.hasFailed
 	target.inFlight, target.hasFailed = nil, input.Outcome != ProbeAlive || input.Reply.IsRefused || len(input.Reply.Rooms) != len(sent)
-	target.isReachable = !target.hasFailed
+	target.isReachable, target.canClaim = !target.hasFailed, !target.hasFailed && input.Reply.CanClaim
 	target.call.finish()
 	if target.hasFailed != hadFailed {
 		a.handleNodesChange()
@@ -167,9 +171,9 @@ func (input FeedResult) applyTo(a *Agent) {
 	for index, follower := range sent {
 		if target.followers[follower.room.id.Name] == follower {
 			a.recordProgress(follower, input.Reply.Rooms[index])
-			if input.Reply.CanClaim {
-				a.handOverIfDegraded(follower)
-			}
 		}
+	}
+	if target.canClaim {
+		a.handOverIfDegraded(target)
 	}
 }

@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 
 func (f *fixture) answerFeed(send cluster.SendFeed) cluster.FeedResult {
 	result := cluster.FeedResult{Incarnation: send.Target.Incarnation, Outcome: cluster.ProbeAlive}
-	result.Reply.CanClaim = f.canStandbyClaim
+	result.Reply.CanClaim = f.canStandbyClaim && !slices.Contains(f.degradedPeers, send.Target)
 	if outcome, found := f.feedOutcomes[send.Target]; found {
 		result.Outcome = outcome
 	}

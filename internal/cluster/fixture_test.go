@@ -61,7 +61,9 @@ type fixture struct {
 	feedOutcomes                        map[store.Node]cluster.ProbeOutcome
 	isStandbyStuck                      bool
 	canStandbyClaim, isStandbyActivated bool
-	replicaIDs                          map[string]cluster.ReplicaID
+	// degradedPeers cannot claim, whatever canStandbyClaim is.
+	degradedPeers []store.Node
+	replicaIDs    map[string]cluster.ReplicaID
 
 	// helloDelay is the age of each connection when its Hello arrives.
 	helloDelay       time.Duration

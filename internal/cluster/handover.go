@@ -60,6 +60,10 @@ func (a *Agent) sendHandovers() {
 
 func (a *Agent) handleHandover(handover Handover) {
 	for _, id := range handover.Rooms {
+		// The sender lacks the store, so its own budget is outdated. It repeats the request.
+		if handover.Reason == store.ClaimIsolated && !a.tryOptionalClaim(id.Name) {
+			continue
+		}
 		route := a.getRoute(id.Name)
 		route.requestedClaim, route.negotiationDeadline = a.buildClaim(id, handover.Reason, nil), a.uptime+negotiationWaitTimeout
 		if a.isStandby(id.Name) {

@@ -175,3 +175,29 @@ func TestTakeoverFromAFailedOwnerNeedsNoBudget(t *testing.T) {
 		f.requireClaim(reason)
 	}
 }
+
+func TestDegradedOwnerReplacesAStandbyThatCannotClaim(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	id := f.createRooms(1)[0]
+	f.commitBatch(id, 1)
+	standby, other := f.getLastFeed().Target, peerA
+	if standby == peerA {
+		other = peerB
+	}
+	f.canStandbyClaim, f.degradedPeers, f.renewalsFail = true, []store.Node{standby}, true
+	f.advanceTime(2 * time.Second)
+	require.Empty(t, filterEffects[cluster.SendHandover](f))
+	f.advanceTime(2100 * time.Millisecond)
+	f.requireHandoverRequest(id, other, store.ClaimIsolated)
+}
+
+func TestNodeOffersNoClaimWhileLatenessIsCommon(t *testing.T) {
+	for renewingCount, expected := range map[int]bool{2: true, 1: false} {
+		peers := []store.Node{peerC, peerB, peerA}
+		f := newFixture(t, peers...)
+		id := f.becomeStandby(roomName, peerA)
+		f.renewingPeers = peers[:renewingCount]
+		f.advanceTime(1900 * time.Millisecond)
+		require.Equal(t, expected, f.deliverFeed(peerA, id, 1, replica.Follow{}).CanClaim)
+	}
+}

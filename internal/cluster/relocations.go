@@ -8,10 +8,6 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
-// degradedOwnerTimeout is how long a degraded node keeps a room for which no client waits. By then its
-// standbys have claimed, unless the node's renewals commit and their replies time out.
-const degradedOwnerTimeout = orphanTimeout
-
 // relocationRetention, plus the resume window, is the time without a relocation after which a room's count returns to 0.
 const relocationRetention = 30 * time.Second
 
@@ -58,29 +54,4 @@ func (a *Agent) getRelocations(roomName string) relocationHistory {
 
 func (a *Agent) countRelocations(roomName string) int {
 	return a.getRelocations(roomName).count
-}
-
-// handOverIfDegraded takes a follower whose node can claim.
-func (a *Agent) handOverIfDegraded(f *follower) {
-	if a.degraded && a.uptime-a.degradedChangedAt >= degradedOwnerTimeout && f.room.standby == f && a.uptime >= f.room.claimDeadline {
-		a.requestClaim(f.room, f.target.node, store.ClaimUnreachable, nil)
-	}
-}
-
-// handOverOrphans offers the rooms that this node owns but cannot load to each peer in turn. No other node takes
-// them by itself while this one's renewals commit.
-func (a *Agent) handOverOrphans() {
-	if !a.hasStoreOutage() || a.uptime < a.nextOrphanHandoverAt || len(a.peers) == 0 {
-		return
-	}
-	a.nextOrphanHandoverAt = a.uptime + sweepInterval
-	handover := Handover{Reason: store.ClaimOrphan}
-	for _, name := range slices.Sorted(maps.Keys(a.directory.roomsByOwner[a.self.Incarnation])) {
-		if entry := a.directory.getOwner(name); entry.Owner == a.self && a.running[name] == nil {
-			handover.Rooms = append(handover.Rooms, RoomID{Name: name, Epoch: entry.Epoch})
-		}
-	}
-	if len(handover.Rooms) > 0 {
-		a.handovers = append(a.handovers, SendHandover{Target: a.peers[int(a.uptime/sweepInterval)%len(a.peers)].Node, Handover: handover})
-	}
 }

@@ -73,7 +73,7 @@ func TestDegradedOwnerHandsOverARoomForWhichNoClientWaits(t *testing.T) {
 
 	f.canStandbyClaim = true
 	f.advanceTime(2 * time.Second)
-	f.requireHandoverRequest(id, peerA, store.ClaimUnreachable)
+	f.requireHandoverRequest(id, peerA, store.ClaimIsolated)
 }
 
 func TestSessionsThatDoNotFitInAReportAreInTheNext(t *testing.T) {

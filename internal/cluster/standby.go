@@ -45,7 +45,7 @@ func (s *standbyRole) canActivate() bool {
 // handleFeed answers at once, so a reply shows the installation of an earlier feed.
 func (a *Agent) handleFeed(feed Feed) {
 	reply := FeedReply{IsRefused: feed.Incarnation != a.self.Incarnation || !a.directory.isLoaded()}
-	reply.CanClaim = a.IsReady() && a.uptime-a.degradedChangedAt >= degradedOwnerTimeout
+	reply.CanClaim = a.IsReady() && a.uptime-a.degradedChangedAt >= degradedOwnerTimeout && !a.isLatenessCommon()
 	for _, room := range feed.Rooms {
 		if !reply.IsRefused {
 			reply.Rooms = append(reply.Rooms, a.followRoom(feed.Owner, room))
