@@ -143,7 +143,7 @@ export class Uplink {
   }
 }
 
-/** Once Chromium receives a video, it offers only the extensions of that section, and refuses its own simulcast offer. */
+/** Chromium offers only the extensions of the first video section, which lacks these if a node of 22e1635 has made it. */
 function enableLayerExtensions(transceiver: HeaderExtensionControl): void {
   const extensions = transceiver.getHeaderExtensionsToNegotiate?.() ?? [];
   for (const extension of extensions) {

@@ -31,9 +31,12 @@ const FIREFOX_OPTIONS = {
 };
 
 /** Starts a headless browser with a fake camera and microphone. */
-export function launchBrowser() {
+export function launchBrowser(chromiumArguments = []) {
   const executablePath = execFileSync("which", [BROWSER_COMMAND], { encoding: "utf8" }).trim();
-  return puppeteer.launch({ executablePath, ...(IS_FIREFOX ? FIREFOX_OPTIONS : CHROMIUM_OPTIONS) });
+  return puppeteer.launch({
+    executablePath,
+    ...(IS_FIREFOX ? FIREFOX_OPTIONS : { args: [...CHROMIUM_OPTIONS.args, ...chromiumArguments] }),
+  });
 }
 
 /** Opens `url` in a window of its own, so that the page is visible. It collects uncaught errors in `page.errors`. */

@@ -12,11 +12,16 @@ export class Fixture {
   room = randomUUID();
   #pages = [];
   #relays = [];
+  #chromiumArguments;
+
+  constructor(chromiumArguments) {
+    this.#chromiumArguments = chromiumArguments;
+  }
 
   async start(...nodeArguments) {
     this.site = await startSite();
     this.cluster = await DevCluster.start(...nodeArguments);
-    this.browser = await launchBrowser();
+    this.browser = await launchBrowser(this.#chromiumArguments);
   }
 
   async stop() {

@@ -1,8 +1,10 @@
 import { once } from "node:events";
 import { createServer } from "node:http";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { WebSocket, WebSocketServer } from "ws";
 
+import { EmulatedLink } from "./emulated-link.js";
 import { UdpRelay } from "./udp-relay.js";
 
 const NODE_URL_PATTERN = /ws:\/\/127\.0\.0\.1:\d+/g;
@@ -26,6 +28,7 @@ export class Relay {
   getUplinkDelayMs = () => 0;
   /** Gets the sender, a UDP packet and the node's port, and returns whether the packet passes. */
   filterPacket = () => true;
+  link = new EmulatedLink();
   #relayUrls = new Map();
   #nodeUrls = new Map();
   #udpRelays = new Map();
@@ -96,7 +99,9 @@ export class Relay {
     const addressIndex = this.#addressIndex;
     let lastDelivery = Promise.resolve();
     const queueDelivery = (deliver) => {
-      if (!this.#dropsSignaling && addressIndex === this.#addressIndex) lastDelivery = lastDelivery.then(deliver);
+      if (this.#dropsSignaling || addressIndex !== this.#addressIndex) return;
+      const delayMs = this.link[sender === "node" ? "downlink" : "uplink"].getMessageDelayMs();
+      lastDelivery = Promise.all([lastDelivery, delayMs > 0 && sleep(delayMs)]).then(deliver);
     };
     source.on("close", () => queueDelivery(() => destination.close()));
     source.on("message", (data) =>
@@ -114,6 +119,7 @@ export class Relay {
     if (!this.#udpRelays.has(nodePort)) {
       const udpRelay = new UdpRelay();
       const port = udpRelay.listen(Number(nodePort), {
+        link: this.link,
         isBlocked: () => this.isDown || this.isTcpOnly,
         getUplinkDelayMs: (packet) => this.getUplinkDelayMs(packet),
         filterPacket: (sender, packet) => this.filterPacket(sender, packet, nodePort),

@@ -11,16 +11,18 @@ export class UdpRelay {
   #deadPorts = new Set();
 
   /** Returns the port that leads to `nodePort`. Packets are dropped while `isBlocked` returns true. */
-  async listen(nodePort, { isBlocked, getUplinkDelayMs, filterPacket }) {
+  async listen(nodePort, { isBlocked, getUplinkDelayMs, filterPacket, link }) {
     this.#listener.on("message", (packet, source) => {
       const canPass = () => !isBlocked() && !this.#deadPorts.has(source.port);
       if (!this.#mappings.has(source.port)) {
-        const sendReply = (reply) =>
-          canPass() && filterPacket("node", reply) && this.#listener.send(reply, source.port, source.address);
+        const deliverReply = (reply) =>
+          this.#mappings.has(source.port) && this.#listener.send(reply, source.port, source.address);
+        const sendReply = (reply) => canPass() && filterPacket("node", reply) && link.downlink.sendDatagram(reply, deliverReply);
         this.#mappings.set(source.port, createSocket("udp4", sendReply).bind(0, MEDIA_IP));
       }
       if (!filterPacket("browser", packet)) return;
-      const sendPacket = () => canPass() && this.#mappings.get(source.port)?.send(packet, nodePort, MEDIA_IP);
+      const deliverPacket = () => this.#mappings.get(source.port)?.send(packet, nodePort, MEDIA_IP);
+      const sendPacket = () => canPass() && link.uplink.sendDatagram(packet, deliverPacket);
       const delayMs = getUplinkDelayMs(packet);
       if (delayMs > 0) setTimeout(sendPacket, delayMs);
       else sendPacket();

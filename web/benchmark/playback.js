@@ -1,0 +1,41 @@
+// Turns the frames that an element has presented into figures.
+
+/** A longer gap between two frames counts as time without a picture. */
+const MAX_FRAME_GAP_MS = 1000;
+
+export function getMedian(values) {
+  return values.toSorted((first, second) => first - second)[values.length >> 1];
+}
+
+export function summarizeFrames(allFrames, startTime, endTime) {
+  const frames = allFrames.filter(({ time }) => time > startTime && time <= endTime);
+  const previousTime = allFrames.findLast(({ time }) => time <= startTime)?.time ?? startTime;
+  const times = [previousTime, ...frames.map(({ time }) => time), endTime];
+  const gapsMs = times.slice(1).map((time, index) => time - times[index]);
+  const absentMs = gapsMs.reduce(
+    (sum, gapMs, index) => sum + (gapMs > MAX_FRAME_GAP_MS ? times[index + 1] - Math.max(times[index], startTime) : 0),
+    0,
+  );
+  const frameCount = frames.length > 0 ? frames.at(-1).presentedFrames - frames[0].presentedFrames + 1 : 0;
+  return {
+    noPicturePercent: Number(((100 * absentMs) / (endTime - startTime)).toFixed(1)),
+    framesPerSecond: Number(((1000 * frameCount) / (endTime - startTime)).toFixed(1)),
+    medianHeight: getMedian(frames.map(({ height }) => height)) ?? 0,
+    longestGapMs: Math.round(Math.max(...gapsMs)),
+  };
+}
+
+/** Returns the time from `startTime` until the first of the frames that all have `height`, or Infinity. */
+export function measureTimeToHeight(frames, startTime, height) {
+  const firstFrame = frames[frames.findLastIndex((frame) => frame.height < height) + 1];
+  return Math.max(0, Math.round((firstFrame?.time ?? Infinity) - startTime));
+}
+
+/** Compares two results of `describePlayers` that have the same link. */
+export function computeAudioLossPercent(startPlayers, endPlayers) {
+  const sumField = (field) =>
+    Object.keys(endPlayers)
+      .filter((name) => name.endsWith(" audio"))
+      .reduce((sum, name) => sum + (endPlayers[name].stats?.[field] ?? 0) - (startPlayers[name]?.stats?.[field] ?? 0), 0);
+  return Number(((100 * sumField("packetsLost")) / (sumField("packetsLost") + sumField("packetsReceived"))).toFixed(2));
+}
