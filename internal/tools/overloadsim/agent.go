@@ -7,6 +7,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/cluster/storecall"
+	"github.com/wovenleaf/rsfu/internal/platform/runclock"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -34,6 +35,7 @@ type agentDriver struct {
 
 	// recordByteCounts has the size of the JSON inside each node's record, by incarnation.
 	recordByteCounts map[string]int
+	clock            runclock.Clock
 	nextScanAt       time.Duration
 }
 
@@ -59,7 +61,7 @@ func (d *agentDriver) deliverInput(input cluster.Input) {
 		d.inboxWork[agentRecord] += len(input.Update.Ownerships) + len(input.Update.Nodes)
 		for _, record := range input.Update.Nodes {
 			d.recordByteCounts[record.Incarnation] = len(record.WaitingSessions)
-			d.inboxWork[agentDecodedByte] += len(record.WaitingSessions) / 2
+			d.inboxWork[agentDecodedByte] += len(record.WaitingSessions) / 3 // it decodes only the cancellations
 		}
 		for _, incarnation := range input.Update.RemovedNodes {
 			delete(d.recordByteCounts, incarnation)
@@ -118,8 +120,8 @@ func (d *agentDriver) startStep() {
 		step.peerByteCounts = append(step.peerByteCounts, byteCount)
 		stepWork[agentPeerByte] += byteCount
 	}
-	if w.getUptime() >= d.nextScanAt {
-		d.nextScanAt = w.getUptime() + recordScanInterval
+	if uptime, _ := d.clock.Advance(w.readClock()); uptime >= d.nextScanAt && len(d.recordByteCounts) > 0 {
+		d.nextScanAt = uptime + recordScanInterval
 		for _, byteCount := range d.recordByteCounts {
 			stepWork[agentDecodedByte] += byteCount
 		}

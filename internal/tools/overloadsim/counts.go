@@ -19,8 +19,9 @@ const (
 	suspicions
 	saturatedLinks
 	endedSessions
-	// The next three are sampled samplesPerSecond times a second, among the clients whose own link works.
+	// The next four are sampled samplesPerSecond times a second, among the clients whose own link works.
 	samplesWithoutMedia
+	unaffectedSamplesWithoutMedia
 	samplesReconnecting
 	samplesWithLateChange
 

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"maps"
 	"slices"
 	"time"
 )
@@ -11,6 +10,9 @@ const (
 	slowLinkPeriod   = 6 * time.Second
 	slowLinkStall    = 1500 * time.Millisecond
 	slowRoomFraction = 0.04
+	// joinedRoomFraction gives a twentieth more clients.
+	joinedRoomFraction = 0.19
+	zoneLossDelay      = 2 * time.Second
 	// starvedCores is about what a full node needs when nothing happens.
 	starvedCores = 0.35
 
@@ -30,21 +32,45 @@ type fault struct {
 	duration time.Duration
 	// inject starts the fault, and returns the nodes that it hits.
 	inject func(w *world, duration time.Duration) []*node
+	allowance
 }
 
+// allowance is the part of the cluster's reaction that depends on the kind of fault.
+type allowance struct {
+	// mayMoveRooms tells that the nodes that the fault hits may lose their rooms.
+	mayMoveRooms bool
+	// needsVotes tells that those nodes keep forwarding without the store.
+	needsVotes bool
+	// These two are means over the affected clients.
+	dialsPerClient   float64
+	timeWithoutMedia time.Duration
+}
+
+// A client whose owner or standby is replaced dials the new standby, and may have dialed the failed node and one other.
+var (
+	isolationAllowance = allowance{mayMoveRooms: true, needsVotes: true, dialsPerClient: 2}
+	failoverAllowance  = allowance{mayMoveRooms: true, dialsPerClient: 3, timeWithoutMedia: 50 * time.Millisecond}
+)
+
 var faults = []fault{
-	{"none", "nothing fails", 0, func(*world, time.Duration) []*node { return nil }},
-	{"store-stall", "the whole store stops", 6 * time.Second, stallStore},
-	{"store-loss", "a fifth of the nodes lose the store", 3 * time.Second, stallStoreLinks},
-	{"store-loss-one", "one node loses the store", 6 * time.Second, stallOneStoreLink},
-	{"full-links", "a fifth of the nodes' links fill, and so does that of any node that inherits too many clients", 3 * time.Second, saturateLinks},
-	{"crash", "one node crashes", 0, crashNode},
-	{"pause", "one node stops, and continues", 3 * time.Second, pauseNode},
-	{"zone-loss", "a third of the nodes never answer again", 0, loseZone},
-	{"starved-node", "one node has just the CPU time that it needs when nothing happens", 10 * time.Second, starveNode},
-	{"slow-clients", "the links of the clients of 4% of the rooms stop for 1.5 s in every 6 s", 18 * time.Second, slowDownClients},
-	{"network-switch", "every client changes its address", 0, switchNetworks},
-	{"client-outage", "every client is offline", 10 * time.Second, disconnectClients},
+	{"none", "nothing fails", 0, func(*world, time.Duration) []*node { return nil }, allowance{}},
+	{"store-stall", "the whole store stops", 6 * time.Second, stallStore, allowance{needsVotes: true}},
+	{"store-stall-joins", "the whole store stops, and a twentieth more clients join", 6 * time.Second, stallStoreWithJoins,
+		allowance{needsVotes: true, dialsPerClient: 0.6, timeWithoutMedia: 100 * time.Millisecond}},
+	{"store-stall-zone-loss", "the whole store stops, and 2 s later a third of the nodes are lost", 6 * time.Second, stallStoreAndLoseZone,
+		allowance{mayMoveRooms: true, needsVotes: true, dialsPerClient: 3, timeWithoutMedia: 50 * time.Millisecond}},
+	{"store-loss", "a fifth of the nodes lose the store", 3 * time.Second, stallStoreLinks, isolationAllowance},
+	{"store-loss-one", "one node loses the store", 6 * time.Second, stallOneStoreLink, isolationAllowance},
+	{"full-links", "a fifth of the nodes' links fill, and so does that of any node that inherits too many clients", 3 * time.Second, saturateLinks,
+		allowance{mayMoveRooms: true, needsVotes: true, dialsPerClient: 3, timeWithoutMedia: 50 * time.Millisecond}},
+	{"crash", "one node crashes", 0, crashNode, failoverAllowance},
+	{"pause", "one node stops, and continues", 3 * time.Second, pauseNode, failoverAllowance},
+	{"zone-loss", "a third of the nodes never answer again", 0, loseZone, failoverAllowance},
+	{"starved-node", "one node has just the CPU time that it needs when nothing happens", 10 * time.Second, starveNode, failoverAllowance},
+	{"slow-clients", "the links of the clients of 4% of the rooms stop for 1.5 s in every 6 s", 18 * time.Second, slowDownClients,
+		allowance{dialsPerClient: 15, timeWithoutMedia: 50 * time.Millisecond}},
+	{"network-switch", "every client changes its address", 0, switchNetworks, allowance{dialsPerClient: 4, timeWithoutMedia: 50 * time.Millisecond}},
+	{"client-outage", "every client is offline", 10 * time.Second, disconnectClients, allowance{dialsPerClient: 25, timeWithoutMedia: 700 * time.Millisecond}},
 }
 
 func findFault(name string) (found fault, exists bool) {
@@ -77,6 +103,30 @@ func stallLinks(nodes []*node, duration time.Duration, lossRate float64) []*node
 
 func stallStore(w *world, duration time.Duration) []*node {
 	return stallLinks(w.nodes, duration, 0)
+}
+
+// stallStoreWithJoins adds a client to some of the rooms, and as many clients in new rooms.
+func stallStoreWithJoins(w *world, duration time.Duration) []*node {
+	for _, s := range w.shards {
+		for _, clients := range s.rooms {
+			if w.random.Float64() >= joinedRoomFraction {
+				continue
+			}
+			joiners := []*client{s.addClient(clients[0].claims.Room, len(clients), clients[0].latencyTicks, 0, duration)}
+			if w.random.IntN(publisherCount) == 0 {
+				joiners = append(joiners, s.addRoom(publisherCount, 0, duration)...)
+			}
+			for _, c := range joiners {
+				c.firstSampleTick, c.isAffected = w.tick+toTicks(duration), true
+			}
+		}
+	}
+	return stallStore(w, duration)
+}
+
+func stallStoreAndLoseZone(w *world, duration time.Duration) []*node {
+	w.scheduleAction(zoneLossDelay, func() { loseZone(w, 0) })
+	return stallStore(w, duration)
 }
 
 func stallStoreLinks(w *world, duration time.Duration) []*node {
@@ -142,14 +192,16 @@ func starveNode(w *world, duration time.Duration) []*node {
 }
 
 func slowDownClients(w *world, duration time.Duration) []*node {
-	for _, room := range slices.Sorted(maps.Keys(w.rooms)) {
-		if w.random.Float64() >= slowRoomFraction {
-			continue
-		}
-		periodTicks := toTicks(slowLinkPeriod)
-		roomFault := linkFault{w.tick + w.random.IntN(periodTicks), w.tick + toTicks(duration), periodTicks, toTicks(slowLinkStall)}
-		for _, c := range w.rooms[room] {
-			c.linkFault = roomFault
+	periodTicks := toTicks(slowLinkPeriod)
+	for _, s := range w.shards {
+		for _, clients := range s.rooms {
+			if w.random.Float64() >= slowRoomFraction {
+				continue
+			}
+			roomFault := linkFault{w.tick + w.random.IntN(periodTicks), w.tick + toTicks(duration), periodTicks, toTicks(slowLinkStall)}
+			for _, c := range clients {
+				c.impairLink(roomFault)
+			}
 		}
 	}
 	return nil
@@ -165,7 +217,7 @@ func switchNetworks(w *world, _ time.Duration) []*node {
 func disconnectClients(w *world, duration time.Duration) []*node {
 	ticks := toTicks(duration)
 	for _, c := range w.listClients() {
-		c.linkFault = linkFault{w.tick, w.tick + ticks, ticks, ticks}
+		c.impairLink(linkFault{w.tick, w.tick + ticks, ticks, ticks})
 	}
 	return nil
 }

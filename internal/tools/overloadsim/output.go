@@ -66,6 +66,17 @@ func formatClaims(claims []claim) string {
 	return strings.Join(parts, " ")
 }
 
+func writeChecks(output io.Writer, checks []check) {
+	fmt.Fprintf(output, "\n%-42s %12s %12s\n", "check", "value", "limit")
+	for _, c := range checks {
+		verdict := ""
+		if c.hasFailed() {
+			verdict = "  FAILED"
+		}
+		fmt.Fprintf(output, "%-42s %12.6g %12.6g%s\n", c.name, c.value, c.limit, verdict)
+	}
+}
+
 // writeWorkTable shows where the nodes' CPU time went, before the fault and from its start on.
 func writeWorkTable(output io.Writer, r *result) {
 	baseline, total := sumSeconds(r.baseline), sumSeconds(r.seconds)

@@ -19,8 +19,7 @@ type result struct {
 	fault       fault
 	nodeCount   int
 	clientCount int
-	// faultyNodes are those that the fault hit. affectedClientCount counts the clients that had a link to one of them,
-	// or whose own network failed.
+	// faultyNodes are those that the fault hit.
 	faultyNodes         []*node
 	affectedClientCount int
 	// baseline has the seconds before the fault, and seconds those from its start on.
@@ -55,8 +54,8 @@ func runFault(config config, f fault, afterSeconds int, reportSecond func(endSec
 	r.faultyNodes = f.inject(w, f.duration)
 	for _, c := range w.listClients() {
 		r.clientCount++
-		isAffected := func(conn *connection) bool { return conn.isSevered || slices.Contains(r.faultyNodes, conn.node) }
-		if c.linkFault != (linkFault{}) || slices.ContainsFunc(c.connections, isAffected) {
+		isFaulty := func(conn *connection) bool { return slices.Contains(r.faultyNodes, conn.node) }
+		if c.isAffected = c.isAffected || slices.ContainsFunc(c.connections, isFaulty); c.isAffected {
 			r.affectedClientCount++
 		}
 	}

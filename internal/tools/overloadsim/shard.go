@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
@@ -32,30 +31,44 @@ var oneWayLatencies = []time.Duration{
 // shard runs the clients of the rooms that are pinned to one node.
 type shard struct {
 	*actor
+	home     *node
+	seedURLs []string
+	// rooms has the clients of each room.
+	rooms                  [][]*client
 	clients, queuedClients []*client
 }
 
 func newShard(w *world, home *node) *shard {
-	s := &shard{actor: w.addActor()}
-	urls := []string{home.self.URL}
+	s := &shard{actor: w.addActor(), home: home, seedURLs: []string{home.self.URL}}
 	for _, index := range s.random.Perm(w.nodeCount) {
-		if index != home.index && len(urls) != w.seedURLCount {
-			urls = append(urls, w.nodes[index].self.URL)
+		if index != home.index && len(s.seedURLs) != w.seedURLCount {
+			s.seedURLs = append(s.seedURLs, w.nodes[index].self.URL)
 		}
 	}
 	for _, group := range roomGroups {
 		for range int(math.Round(float64(group.count) * w.roomScale)) {
-			room := fmt.Sprintf("lesson-%016x-%d", s.random.Uint64(), len(w.rooms))
-			latencyTicks := toTicks(oneWayLatencies[s.random.IntN(len(oneWayLatencies))])
-			for index := range group.size {
-				c := newClient(s, room, index, home, slices.Clip(urls))
-				c.latencyTicks = latencyTicks
-				s.clients, w.rooms[room] = append(s.clients, c), append(w.rooms[room], c)
-				s.scheduleCall(toTicks(firstJoinTime)+s.random.IntN(toTicks(lastJoinTime-firstJoinTime)), c.queueStep)
-			}
+			s.addRoom(group.size, firstJoinTime, lastJoinTime)
 		}
 	}
 	return s
+}
+
+// addRoom returns size clients that join a new room between minDelay and maxDelay from now.
+func (s *shard) addRoom(size int, minDelay, maxDelay time.Duration) (clients []*client) {
+	room := fmt.Sprintf("lesson-%016x", s.random.Uint64())
+	latencyTicks := toTicks(oneWayLatencies[s.random.IntN(len(oneWayLatencies))])
+	for index := range size {
+		clients = append(clients, s.addClient(room, index, latencyTicks, minDelay, maxDelay))
+	}
+	s.rooms = append(s.rooms, clients)
+	return clients
+}
+
+func (s *shard) addClient(room string, index, latencyTicks int, minDelay, maxDelay time.Duration) *client {
+	c := newClient(s, room, index, latencyTicks)
+	s.clients = append(s.clients, c)
+	s.scheduleCall(toTicks(minDelay)+s.random.IntN(toTicks(maxDelay-minDelay)), c.queueStep)
+	return c
 }
 
 func (s *shard) runTick() {
@@ -72,11 +85,13 @@ func (s *shard) runTick() {
 func (s *shard) sampleClients() {
 	tick, events := s.world.tick, &s.counts.events
 	for _, c := range s.clients {
-		if tick < c.linkFault.endTick {
+		if tick < c.firstSampleTick {
 			continue
 		}
-		if tick-c.mediaTick > toTicks(mediaTimeout) {
-			events[samplesWithoutMedia]++
+		if tick-max(c.mediaTick, c.firstSampleTick) > toTicks(mediaTimeout) {
+			if events[samplesWithoutMedia]++; !c.isAffected {
+				events[unaffectedSamplesWithoutMedia]++
+			}
 		}
 		if c.state != clientstate.StateConnected {
 			events[samplesReconnecting]++

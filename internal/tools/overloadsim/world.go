@@ -42,14 +42,12 @@ type world struct {
 	nodes      []*node
 	nodesByURL map[string]*node
 	shards     []*shard
-	// rooms has the clients of each room.
-	rooms map[string][]*client
 }
 
 func newWorld(config config) *world {
 	w := &world{
 		config: config, random: rand.New(rand.NewPCG(config.seed, 0)), actions: map[int][]func(){},
-		nodesByURL: map[string]*node{}, rooms: map[string][]*client{},
+		nodesByURL: map[string]*node{},
 	}
 	w.store = newStoreActor(w)
 	for index := range config.nodeCount {

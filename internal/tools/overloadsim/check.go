@@ -1,0 +1,119 @@
+package main
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+// The limits that hold for every fault. docs/overload-model.md explains them.
+const (
+	maxStepCost = 10 * time.Millisecond
+	// A node without the store may ask every node for votesPerSecond votes of bytesPerVote, until voteTailSeconds after the fault.
+	votesPerSecond  = 2
+	bytesPerVote    = 1000
+	voteTailSeconds = 1
+	// An affected client may cause these, as its room's log and standby move and as other nodes report it.
+	peerCallsPerClient  = 1
+	peerBytesPerClient  = 3000
+	storeBytesPerClient = 2000
+	cpuTimePerClient    = 10 * time.Millisecond
+	// A faulty node may cause these, as the others probe it and read the leases.
+	peerCallsPerNode  = 300
+	storeBytesPerNode = 1_000_000
+	// Every node may receive these on its watch, for a claim and for the changes of load that follow from it.
+	watchBytesPerClaim = 1000
+	// watchBytesPerNode is the same for the changes of a faulty node's record.
+	watchBytesPerNode = 10_000
+	// maxRecordGrowth limits the size of the node records, and steadyFactor any steady cost, relative to the baseline.
+	maxRecordGrowth = 1.5
+	steadyFactor    = 1.25
+)
+
+// check compares one count of a run with its limit.
+type check struct {
+	name         string
+	value, limit float64
+}
+
+func (c check) hasFailed() bool { return c.value > c.limit }
+
+// listChecks returns the invariants of the cluster's reaction to the fault.
+func (r *result) listChecks() []check {
+	return slices.Concat(r.checkService(), r.checkMoves(), r.checkCost(), r.checkRecovery())
+}
+
+func (r *result) checkService() []check {
+	total := sumSeconds(r.seconds)
+	return []check{
+		{"sessions ended", float64(total.events[endedSessions]), 0},
+		{"client-seconds without media", float64(total.events[samplesWithoutMedia]) / samplesPerSecond, float64(r.affectedClientCount) * r.fault.timeWithoutMedia.Seconds()},
+		{"client-seconds without media, unaffected", float64(total.events[unaffectedSamplesWithoutMedia]) / samplesPerSecond, 0},
+		{"longest step of an agent, ms", 1e3 * total.longestStep.Seconds(), 1e3 * maxStepCost.Seconds()},
+	}
+}
+
+// checkMoves allows rebalancing to even out the rooms that the fault has moved, but not to move one of them again.
+func (r *result) checkMoves() []check {
+	var forcedCount, needlessCount, rebalanceCount, repeatedCount float64
+	hasMoved := map[string]bool{}
+	for _, c := range sumSeconds(r.seconds).claims {
+		switch {
+		case c.owner == c.previousOwner:
+			continue
+		case c.reason == store.ClaimRebalance:
+			rebalanceCount++
+		case r.fault.mayMoveRooms && slices.Contains(r.faultyNodes, c.previousOwner):
+			forcedCount++
+		default:
+			needlessCount++
+		}
+		if hasMoved[c.room] {
+			repeatedCount++
+		}
+		hasMoved[c.room] = true
+	}
+	return []check{
+		{"needless moves", needlessCount, 0},
+		{"repeated moves", repeatedCount, 0},
+		{"rebalancing moves", rebalanceCount, forcedCount},
+	}
+}
+
+// checkCost limits the totals to the steady cost, plus amounts that follow from the size of the fault.
+func (r *result) checkCost() []check {
+	baseline, total := sumSeconds(r.baseline), sumSeconds(r.seconds)
+	steadyScale := steadyFactor * float64(len(r.seconds)) / float64(len(r.baseline))
+	checkCounter := func(name string, c counter, extra float64) check {
+		return check{name, float64(total.events[c]), steadyScale*float64(baseline.events[c]) + extra}
+	}
+	clients, nodes, votes := float64(r.affectedClientCount), float64(len(r.faultyNodes)), 0.0
+	if r.fault.needsVotes {
+		votes = nodes * float64(r.nodeCount*votesPerSecond*(r.fault.getSeconds()+voteTailSeconds))
+	}
+	dials := clients * r.fault.dialsPerClient
+	voteCost := 2 * (peerCall.getCost(1) + agentStep.getCost(1) + jsonByte.getCost(bytesPerVote))
+	extraSeconds := clients*cpuTimePerClient.Seconds() + dials*clientHandshake.getCost(1).Seconds() + votes*voteCost.Seconds()
+	return []check{
+		checkCounter("client dials", clientDials, dials),
+		checkCounter("peer calls", peerCalls, votes+clients*peerCallsPerClient+nodes*peerCallsPerNode),
+		checkCounter("peer bytes", peerBytes, votes*bytesPerVote+clients*peerBytesPerClient),
+		checkCounter("store bytes", storeBytes, clients*storeBytesPerClient+nodes*storeBytesPerNode),
+		checkCounter("watch bytes", watchBytes, float64(r.nodeCount)*(float64(len(total.claims))*watchBytesPerClaim+nodes*watchBytesPerNode)),
+		{"bytes in node records", float64(total.recordByteCount), maxRecordGrowth * float64(baseline.recordByteCount)},
+		{"CPU seconds", total.work.getCost().Seconds(), steadyScale*baseline.work.getCost().Seconds() + extraSeconds},
+	}
+}
+
+// checkRecovery compares the last seconds of the run with the baseline. Rebalancing may continue.
+func (r *result) checkRecovery() []check {
+	baseline, last := sumSeconds(r.baseline), sumSeconds(r.seconds[len(r.seconds)-len(r.baseline):])
+	claims := slices.DeleteFunc(last.claims, func(c claim) bool { return c.reason == store.ClaimRebalance })
+	unservedCount := last.events[samplesWithoutMedia] + last.events[samplesReconnecting] + last.events[samplesWithLateChange]
+	return []check{
+		{"at the end: samples of unserved clients", float64(unservedCount), 0},
+		{"at the end: claims", float64(len(claims)), 0},
+		{"at the end: CPU seconds", last.work.getCost().Seconds(), steadyFactor * baseline.work.getCost().Seconds()},
+	}
+}
