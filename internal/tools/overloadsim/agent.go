@@ -7,7 +7,6 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/cluster/storecall"
-	"github.com/wovenleaf/rsfu/internal/platform/runclock"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -18,9 +17,6 @@ const (
 	// stuckTimeout and watchdogInterval approximate package watchdog.
 	stuckTimeout     = 1100 * time.Millisecond
 	watchdogInterval = 200 * time.Millisecond
-	// recordScanInterval is how often the agent is charged for decoding the JSON inside all node records again. It
-	// does that within a step, so no input or effect shows it.
-	recordScanInterval = 500 * time.Millisecond
 )
 
 // agentDriver runs a cluster.Agent. The effects of a step wait until the processor has paid for it.
@@ -32,11 +28,6 @@ type agentDriver struct {
 	inboxWork work
 	isTickDue bool
 	step      *pendingStep
-
-	// recordByteCounts has the size of the JSON inside each node's record, by incarnation.
-	recordByteCounts map[string]int
-	clock            runclock.Clock
-	nextScanAt       time.Duration
 }
 
 type pendingStep struct {
@@ -49,7 +40,7 @@ type pendingStep struct {
 }
 
 func newAgentDriver(n *node) *agentDriver {
-	return &agentDriver{node: n, recordByteCounts: map[string]int{}, machine: cluster.New(cluster.Config{
+	return &agentDriver{node: n, machine: cluster.New(cluster.Config{
 		Node: n.self, Host: n.self.Name, Zone: fmt.Sprint("zone-", n.zone), Capacity: nodeCapacity, ResumeWindow: resumeWindow,
 	})}
 }
@@ -59,13 +50,6 @@ func (d *agentDriver) deliverInput(input cluster.Input) {
 	switch input := input.(type) {
 	case cluster.WatchResult:
 		d.inboxWork[agentRecord] += len(input.Update.Ownerships) + len(input.Update.Nodes)
-		for _, record := range input.Update.Nodes {
-			d.recordByteCounts[record.Incarnation] = len(record.WaitingSessions)
-			d.inboxWork[agentDecodedByte] += len(record.WaitingSessions) / 3 // it decodes only the cancellations
-		}
-		for _, incarnation := range input.Update.RemovedNodes {
-			delete(d.recordByteCounts, incarnation)
-		}
 	case cluster.ListLeasesResult:
 		d.inboxWork[agentRecord] += len(input.Leases)
 	}
@@ -119,12 +103,6 @@ func (d *agentDriver) startStep() {
 		byteCount := countPeerBytes(effect)
 		step.peerByteCounts = append(step.peerByteCounts, byteCount)
 		stepWork[agentPeerByte] += byteCount
-	}
-	if uptime, _ := d.clock.Advance(w.readClock()); uptime >= d.nextScanAt && len(d.recordByteCounts) > 0 {
-		d.nextScanAt = uptime + recordScanInterval
-		for _, byteCount := range d.recordByteCounts {
-			stepWork[agentDecodedByte] += byteCount
-		}
 	}
 	if w.chargesWork {
 		step.remainingCost = stepWork.getCost()

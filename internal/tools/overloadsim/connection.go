@@ -10,8 +10,12 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// handshakeRoundTrips covers TCP, TLS and the upgrade, or ICE and DTLS.
-const handshakeRoundTrips = 3
+const (
+	// handshakeRoundTrips covers TCP, TLS and the upgrade, or ICE and DTLS.
+	handshakeRoundTrips = 3
+	// acceptQueueCapacity is the default of Linux. A dial that finds the queue full gets no answer.
+	acceptQueueCapacity = 4096
+)
 
 // connection is one WebSocket.
 type connection struct {
@@ -26,11 +30,11 @@ type connection struct {
 	upTick                             int
 
 	// These belong to the node.
-	id         replica.ConnectionID
-	isOpen     bool
-	driver     *replicaDriver
-	acceptedAt time.Time
-	downTick   int
+	id                 replica.ConnectionID
+	isAdmitted, isOpen bool
+	driver             *replicaDriver
+	acceptedAt         time.Time
+	downTick           int
 }
 
 // startDial does nothing if the client cancels the dial before its link has carried the first round trips.
@@ -44,7 +48,7 @@ func (conn *connection) startDial() {
 	}
 	c.shard.scheduleCall(delayTicks+2*(handshakeRoundTrips-2)*c.latencyTicks, func() {
 		if conn.hasReachedServer = !conn.isClosedAtClient; conn.hasReachedServer {
-			conn.sendToServer(conn.acceptConnection)
+			conn.transmitToServer(conn.queueAccept)
 		}
 	})
 }
@@ -60,10 +64,19 @@ func (conn *connection) drawArrivalTick(lastTick *int, random *rand.Rand) int {
 	return *lastTick
 }
 
-func (conn *connection) sendToServer(job func()) {
+// transmitToServer runs handleArrival on the node, without waiting for its processor.
+func (conn *connection) transmitToServer(handleArrival func()) {
 	if s := conn.client.shard; !conn.isSevered {
-		s.sendMessage(conn.node.actor, conn.drawArrivalTick(&conn.upTick, s.random), func() { conn.node.queueJob(job) })
+		s.sendMessage(conn.node.actor, conn.drawArrivalTick(&conn.upTick, s.random), handleArrival)
 	}
+}
+
+func (conn *connection) sendToServer(job func()) {
+	conn.transmitToServer(func() {
+		if conn.isAdmitted {
+			conn.node.queueJob(job)
+		}
+	})
 }
 
 func (conn *connection) sendInputToClient(input clientstate.Input) {
@@ -78,8 +91,17 @@ func (conn *connection) receiveInput(input clientstate.Input) {
 	}
 }
 
+func (conn *connection) queueAccept() {
+	n := conn.node
+	if conn.isAdmitted = n.acceptQueueLength < acceptQueueCapacity; conn.isAdmitted {
+		n.acceptQueueLength++
+		n.queueJob(conn.acceptConnection)
+	}
+}
+
 func (conn *connection) acceptConnection() {
 	n := conn.node
+	n.acceptQueueLength--
 	n.chargeWork(clientHandshake, 1)
 	conn.id, conn.isOpen, conn.acceptedAt = replica.ConnectionID(len(n.connections)), true, n.world.readClock()
 	n.connections = append(n.connections, conn)
