@@ -35,7 +35,7 @@ func (r *room) findRestoreObstacles() (obstacles, quorumLosses intervalSet) {
 
 // interruptsClients excludes the faults during which a node keeps serving its clients.
 func interruptsClients(fault history.Fault) bool {
-	return !history.IsPlannedRestart(fault.Action) && (fault.Action != history.PartitionNode || isClientPartition(fault))
+	return !history.IsPlannedRestart(fault.Action) && !history.IsSlowdown(fault.Action) && (fault.Action != history.PartitionNode || isClientPartition(fault))
 }
 
 // checkRestoreDeadline reports whether the wait from fault until restored stayed below settleTimeout. The

@@ -202,7 +202,12 @@ func (r *room) findDegradedPeriods(c *client) []interval {
 
 // findAbsences returns the periods after its join in which c certainly sent nothing.
 func (r *room) findAbsences(c *client) intervalSet {
-	absences := slices.Clone(c.offline)
+	var absences []interval
+	for _, fault := range r.faults {
+		if fault.Client == c.number && !history.IsSlowdown(fault.Action) {
+			absences = append(absences, interval{fault.Start, fault.End})
+		}
+	}
 	if c.closed != nil {
 		absences = append(absences, interval{c.closed.Time, never})
 	}

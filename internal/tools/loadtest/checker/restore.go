@@ -106,7 +106,7 @@ func (c *client) findRecovery(fault history.Fault) (recovery, bool) {
 
 // findNodeRecovery finds the move to another replica or a later epoch. A paused or partitioned node may keep its room.
 func findNodeRecovery(fault history.Fault, current *selection, later []*selection) (recovery, bool) {
-	maySurvive := fault.Action == history.PauseNode || fault.Action == history.PartitionNode
+	maySurvive := fault.Action == history.PauseNode || fault.Action == history.PartitionNode || history.IsSlowdown(fault.Action)
 	for i, next := range later {
 		hasMoved := next.getNode() != current.getNode()
 		hasLaterEpoch := current.attachment != nil && next.attachment != nil && next.attachment.getEpoch() != current.attachment.getEpoch()

@@ -90,11 +90,19 @@ const (
 	PauseStoreMember  = "pause_store_member"
 	SwitchNetwork     = "switch_network"
 	DisconnectClients = "disconnect_clients"
+	StarveNode        = "starve_node"
+	LimitNodeLink     = "limit_node_link"
+	StarveClients     = "starve_clients"
 )
 
 // IsPlannedRestart reports whether action lets the node hand its rooms over.
 func IsPlannedRestart(action string) bool {
 	return action == RestartNode || action == RollingRestart
+}
+
+// IsSlowdown reports whether the target of action keeps running and reachable, with less capacity.
+func IsSlowdown(action string) bool {
+	return action == StarveNode || action == LimitNodeLink || action == StarveClients
 }
 
 // The values of Fault.From.

@@ -78,11 +78,11 @@ func (r *Run) validateFaults() error {
 	for i, fault := range r.Faults {
 		var hasTarget bool
 		switch fault.Action {
-		case KillNode, RestartNode, RollingRestart, PauseNode, PartitionNode:
+		case KillNode, RestartNode, RollingRestart, PauseNode, PartitionNode, StarveNode, LimitNodeLink:
 			hasTarget = fault.Node != ""
 		case KillStoreMember, PauseStoreMember:
 			hasTarget = fault.StoreMember != ""
-		case SwitchNetwork, DisconnectClients:
+		case SwitchNetwork, DisconnectClients, StarveClients:
 			hasTarget = fault.Room != "" && fault.Client > 0
 		}
 		if !hasTarget || fault.End < fault.Start {

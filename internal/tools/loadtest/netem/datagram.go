@@ -27,11 +27,13 @@ type datagramConn interface {
 }
 
 // gatedDatagramConn is a UDP socket that drops packets while its route is blocked. It costs one
-// atomic load per gate and packet.
+// atomic load per filter and packet.
 type gatedDatagramConn struct {
 	datagramConn
-	arrivals udp.ArrivalReader
-	route    path
+	arrivals              udp.ArrivalReader
+	writeRoute, readRoute path
+	// remoteLink may limit the rate of what the socket receives. Its delay takes effect only in a shapedDatagramConn.
+	remoteLink *Filter
 }
 
 func (c *gatedDatagramConn) Read(buffer []byte) (int, error) {
@@ -43,14 +45,20 @@ func (c *gatedDatagramConn) Read(buffer []byte) (int, error) {
 func (c *gatedDatagramConn) ReadWithArrival(buffer []byte) (int, time.Time, error) {
 	for {
 		size, arrivedAt, err := c.arrivals.ReadWithArrival(buffer)
-		if c.route.isOpen() || isLocalError(err) {
+		if isLocalError(err) {
 			return size, arrivedAt, err
+		}
+		if !c.readRoute.isOpen() {
+			continue
+		}
+		if delay, isDelivered := c.remoteLink.queueDatagram(size); isDelivered {
+			return size, arrivedAt.Add(delay), err
 		}
 	}
 }
 
 func (c *gatedDatagramConn) Write(payload []byte) (int, error) {
-	if !c.route.isOpen() {
+	if !c.writeRoute.isOpen() {
 		return len(payload), nil
 	}
 	return c.datagramConn.Write(payload)

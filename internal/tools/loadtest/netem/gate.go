@@ -8,23 +8,65 @@ import (
 	"time"
 )
 
-// Gate is a point at which traffic can be dropped silently. The zero value passes traffic.
+// Gate is a point in front of a host at which traffic can be dropped silently, as by a stateful firewall. Incoming
+// applies to the datagrams that the host receives, and to both directions of the connections that it accepts. Outgoing
+// applies to the datagrams that it sends and the connections that it opens. The zero value passes traffic.
 type Gate struct {
+	Incoming, Outgoing Filter
+}
+
+// Block drops all traffic until the matching Unblock.
+func (g *Gate) Block() {
+	g.Incoming.Block()
+	g.Outgoing.Block()
+}
+
+// Unblock ends one Block.
+func (g *Gate) Unblock() {
+	g.Incoming.Unblock()
+	g.Outgoing.Unblock()
+}
+
+// Filter is one direction of a Gate. It has no pointers, so processes can share it.
+type Filter struct {
 	blockCount atomic.Int32
+	// kbps is the rate limit or 0, and idleAt the Unix time in nanoseconds at which its queue is empty.
+	kbps, idleAt atomic.Int64
 }
 
 // Block drops traffic until the matching Unblock. Calls nest, so that faults can overlap.
-func (g *Gate) Block() { g.blockCount.Add(1) }
+func (f *Filter) Block() { f.blockCount.Add(1) }
 
 // Unblock ends one Block.
-func (g *Gate) Unblock() { g.blockCount.Add(-1) }
+func (f *Filter) Unblock() { f.blockCount.Add(-1) }
 
-// path is the gates that a connection's traffic crosses.
-type path []*Gate
+// SetRateLimit limits the datagrams that all Links together receive through f. 0 removes the limit.
+func (f *Filter) SetRateLimit(kbps int64) { f.kbps.Store(kbps) }
+
+// queueDatagram returns how long a UDP payload of size bytes waits behind the rate limit.
+func (f *Filter) queueDatagram(size int) (delay time.Duration, isDelivered bool) {
+	kbps := f.kbps.Load()
+	if kbps == 0 {
+		return 0, true
+	}
+	transmission := int64(size+udpHeaderBytes) * 8 * int64(time.Millisecond) / kbps
+	for {
+		idleAt, now := f.idleAt.Load(), time.Now().UnixNano()
+		if delay = time.Duration(max(idleAt-now, 0)); delay > maxQueueDelay {
+			return 0, false
+		}
+		if f.idleAt.CompareAndSwap(idleAt, now+int64(delay)+transmission) {
+			return delay, true
+		}
+	}
+}
+
+// path is the filters that a connection's traffic crosses.
+type path []*Filter
 
 func (p path) isOpen() bool {
-	for _, gate := range p {
-		if gate.blockCount.Load() > 0 {
+	for _, filter := range p {
+		if filter.blockCount.Load() > 0 {
 			return false
 		}
 	}

@@ -61,7 +61,7 @@ func NewLink(profile Profile, random *rand.Rand, findGate GateFinder) *Link {
 func (l *Link) Detach(isUDPBlocked bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.source.gate.Block()
+	l.source.filter.Block()
 	l.source = newSource(l.random, isUDPBlocked)
 	l.detachCount++
 }
@@ -97,10 +97,11 @@ func (l *Link) Dial(ctx context.Context, network, address string) (net.Conn, err
 	if isDetached {
 		return nil, &net.OpError{Op: "dial", Net: network, Err: syscall.ENETUNREACH}
 	}
-	route := path{&l.Gate, &current.gate}
-	if gate := l.findGate(network, address); gate != nil {
-		route = append(route, gate)
+	destination := l.findGate(network, address)
+	if destination == nil {
+		destination = &Gate{}
 	}
+	route := path{&l.Outgoing, &current.filter, &destination.Incoming}
 	if strings.HasPrefix(network, "tcp") {
 		return l.dialStream(ctx, network, address, route)
 	}
@@ -108,7 +109,10 @@ func (l *Link) Dial(ctx context.Context, network, address string) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
-	gated := &gatedDatagramConn{datagramConn: socket.(datagramConn), arrivals: udp.NewArrivalReader(socket), route: append(route, &current.datagramGate)}
+	gated := &gatedDatagramConn{
+		datagramConn: socket.(datagramConn), arrivals: udp.NewArrivalReader(socket), remoteLink: &destination.Outgoing,
+		writeRoute: append(route, &current.datagramFilter), readRoute: path{&l.Incoming, &current.filter, &destination.Outgoing, &current.datagramFilter},
+	}
 	if l.isPerfect {
 		return gated, nil
 	}

@@ -191,3 +191,44 @@ func BenchmarkReceiveDatagram(b *testing.B) {
 		})
 	}
 }
+
+func TestOneDirectionOfADestinationCanBeBlocked(t *testing.T) {
+	var destination Gate
+	link := newTestLink(t, Profile{}, &destination)
+	client, server := connectPair(t, link, "udp")
+	destination.Outgoing.Block()
+	writeText(t, server, "lost")
+	_, err := readText(client, silenceTimeout)
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	writeText(t, client, "delivered")
+	requireText(t, server, "delivered")
+	streamClient, streamServer := connectPair(t, link, "tcp")
+	writeText(t, streamServer, "a reply on an accepted connection")
+	requireText(t, streamClient, "a reply on an accepted connection")
+
+	destination.Outgoing.Unblock()
+	destination.Incoming.Block()
+	writeText(t, client, "lost")
+	writeText(t, server, "delivered")
+	requireText(t, client, "delivered")
+	_, err = readText(server, silenceTimeout)
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+}
+
+func TestRateLimitOfADestinationIsSharedByAllLinks(t *testing.T) {
+	var destination Gate
+	first, firstServer := connectPair(t, newTestLink(t, Profile{}, &destination), "udp")
+	second, secondServer := connectPair(t, newTestLink(t, Profile{}, &destination), "udp")
+	// One datagram fills the link for 8 s.
+	destination.Outgoing.SetRateLimit(1)
+	writeText(t, firstServer, string(make([]byte, 1000)))
+	_, err := first.Read(make([]byte, maxDatagramBytes))
+	require.NoError(t, err)
+	writeText(t, secondServer, "lost")
+	_, err = readText(second, silenceTimeout)
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+
+	destination.Outgoing.SetRateLimit(0)
+	writeText(t, secondServer, "delivered")
+	requireText(t, second, "delivered")
+}

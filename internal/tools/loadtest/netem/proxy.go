@@ -16,7 +16,7 @@ import (
 type ProxyConfig struct {
 	// Target is the TCP address to which connections are relayed.
 	Target string
-	// Gate is crossed by every connection.
+	// Gate is that of Target. Every connection crosses it.
 	Gate *Gate
 	// RTT is added to every round trip, half in each direction.
 	RTT time.Duration
@@ -97,14 +97,14 @@ func (p *Proxy) serveConn(ctx context.Context, conn net.Conn) {
 
 // selectRoute returns the gates of conn, and a reader of all its data, including what was inspected.
 func (p *Proxy) selectRoute(conn net.Conn) (path, io.Reader) {
-	route := path{p.config.Gate}
+	route := path{&p.config.Gate.Incoming}
 	if p.config.SourceGates == nil {
 		return route, conn
 	}
 	var inspected bytes.Buffer
 	if request, err := http.ReadRequest(bufio.NewReader(io.TeeReader(conn, &inspected))); err == nil {
 		if gate := p.config.SourceGates[request.UserAgent()]; gate != nil {
-			route = append(route, gate)
+			route = append(route, &gate.Outgoing)
 		}
 	}
 	return route, io.MultiReader(&inspected, conn)

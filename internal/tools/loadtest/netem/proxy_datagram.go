@@ -36,10 +36,10 @@ func (p *Proxy) relayDatagrams(ctx context.Context, socket net.PacketConn) {
 		if err != nil {
 			return
 		}
-		route := path{p.config.Gate}
+		route := path{&p.config.Gate.Incoming}
 		source, _, _ := bytes.Cut(buffer[:size], []byte("\n"))
 		if gate := p.config.SourceGates[string(source)]; gate != nil {
-			route = append(route, gate)
+			route = append(route, &gate.Outgoing)
 		}
 		if route.isOpen() {
 			_, _ = socket.WriteTo(buffer[:size], target)

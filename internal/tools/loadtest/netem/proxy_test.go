@@ -75,7 +75,10 @@ func TestHTTPProxyHangsInPartitionAndResetsForDeadTarget(t *testing.T) {
 	})
 	require.NoError(t, requestEcho(t, proxy, "isolated", deliveryTimeout))
 
-	source.Block()
+	source.Incoming.Block()
+	target.Outgoing.Block()
+	require.NoError(t, requestEcho(t, proxy, "isolated", deliveryTimeout))
+	source.Outgoing.Block()
 	require.ErrorIs(t, requestEcho(t, proxy, "isolated", silenceTimeout), context.DeadlineExceeded)
 	require.NoError(t, requestEcho(t, proxy, "other", deliveryTimeout))
 	target.Block()

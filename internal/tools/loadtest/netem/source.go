@@ -10,16 +10,16 @@ import (
 
 // source is a client's attachment to one network.
 type source struct {
-	// gate is crossed by all its sockets, and datagramGate by those for UDP.
-	gate, datagramGate Gate
-	loopbackIP         netip.Addr
+	// filter is crossed by all its sockets, and datagramFilter by those for UDP.
+	filter, datagramFilter Filter
+	loopbackIP             netip.Addr
 }
 
 func newSource(random *rand.Rand, isUDPBlocked bool) *source {
 	drawOctet := func() byte { return byte(1 + random.IntN(254)) }
 	s := &source{loopbackIP: netip.AddrFrom4([4]byte{127, drawOctet(), drawOctet(), drawOctet()})}
 	if isUDPBlocked {
-		s.datagramGate.Block()
+		s.datagramFilter.Block()
 	}
 	return s
 }

@@ -15,7 +15,7 @@ var historyStates = map[client.State]history.State{
 
 func (p *Participant) newTrace() *client.Trace {
 	return &client.Trace{
-		Sent: p.record.RecordSent, Received: p.record.RecordReceived, Closed: p.record.RecordDisconnected,
+		Sent: p.record.RecordSent, Received: p.handleReceived, Closed: p.record.RecordDisconnected,
 		Requested: p.record.RecordRequested, Completed: p.record.RecordCompleted,
 		Attached: p.handleAttached, Activated: p.record.RecordActivated, Transition: p.handleTransition,
 		Duplicate: p.environment.Recorder.RecordFilteredDuplicate,

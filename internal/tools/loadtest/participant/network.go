@@ -56,3 +56,8 @@ func (p *Participant) SwitchNetwork(notify, isUDPBlocked bool) (end func()) {
 		}
 	}
 }
+
+// RecordStarvation notes that the participant's process lacks CPU time until end is called. Join must have been called.
+func (p *Participant) RecordStarvation() (end func()) {
+	return p.record.StartFault(history.StarveClients)
+}

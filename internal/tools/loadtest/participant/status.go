@@ -33,7 +33,8 @@ type Status struct {
 	// IsConnected tells that the SDK reports signaling and media as working.
 	IsConnected bool
 	// Node is the name of the node that sent the last welcome.
-	Node string
+	Node     string
+	Location RoomLocation
 
 	sequence         uint64
 	pausedTrackIDs   []string

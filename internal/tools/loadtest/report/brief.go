@@ -14,6 +14,9 @@ var faultDescriptions = map[string]string{
 	history.PartitionNode:     "A server was partitioned",
 	history.RestartNode:       "A server restarted",
 	history.RollingRestart:    "Every server restarted",
+	history.StarveNode:        "A server lacked CPU time",
+	history.LimitNodeLink:     "A server's link was full",
+	history.StarveClients:     "Clients lacked CPU time",
 	history.SwitchNetwork:     "Clients changed networks",
 	history.DisconnectClients: "Clients went offline",
 }

@@ -70,6 +70,7 @@ func (r *Report) addLiveResults(other *Report) {
 		}
 	}
 	r.addUsage(other.Usage)
+	r.addCoordination(other.Coordination)
 }
 
 func (u *Usage) addUsage(other Usage) {

@@ -87,6 +87,7 @@ type Report struct {
 	Verdict
 	Ownership
 	Usage
+	Coordination
 	Samples Samples `json:"-"`
 
 	AddedGap distribution.Summary `json:"added_gap_ms"`

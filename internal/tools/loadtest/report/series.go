@@ -13,6 +13,14 @@ type ClusterSample struct {
 	Seconds      float64        `json:"seconds"`
 	Nodes        []NodeSample   `json:"nodes"`
 	StoreMembers []MemberSample `json:"store_members"`
+	// Counters and MovesByReason are sums over the cluster since the first sample.
+	Counters      map[string]float64 `json:"counters"`
+	MovesByReason map[string]int     `json:"moves_by_reason"`
+	// These two are as in Coordination, since the previous sample.
+	LongestAgentStep  float64 `json:"longest_agent_step_ms"`
+	LongestAgentQueue float64 `json:"longest_agent_queue"`
+	// Disconnected is the number of participants that are joining or reconnecting.
+	Disconnected int `json:"disconnected"`
 }
 
 // ProcessSample is what the system reports about a process. A dead one has no memory or descriptors.

@@ -35,6 +35,7 @@ func (r *Report) FormatSummary() string {
 	r.writeViolations(&text)
 	r.writeNodes(&text)
 	r.writeTrend(&text)
+	r.writeCoordination(&text)
 	r.writeGroups(&text)
 	r.writeLatencies(&text)
 	writeRow(&text, "added gap", r.AddedGap)

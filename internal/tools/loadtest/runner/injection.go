@@ -38,6 +38,12 @@ func (i *injection) execute() error {
 		return i.applyToNode(i.Node, i.pauseNode)
 	case scenario.PartitionNode:
 		return i.applyToNode(i.Node, i.partitionNode)
+	case scenario.StarveNode:
+		return i.applyToNode(i.Node, i.starveNode)
+	case scenario.LimitNodeLink:
+		return i.applyToNode(i.Node, i.limitNodeLink)
+	case scenario.StarveClients:
+		return i.starveClients()
 	case scenario.KillStoreMember:
 		return i.killMember()
 	case scenario.PauseStoreMember:

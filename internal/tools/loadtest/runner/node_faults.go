@@ -14,17 +14,35 @@ import (
 // handoverTail is how long after a node's exit the added gap of its streams is still measured.
 const handoverTail = 2 * time.Second
 
-// applyToNode resolves selector, an index or scenario.BusiestNode, and runs action on that node.
+// applyToNode resolves selector, which is as scenario.Event.Node, and runs action on that node.
 func (i *injection) applyToNode(selector int, action func(index int, startFault faultStarter) error) error {
 	census, err := i.workers.CountParticipants(i.recovery)
 	if err != nil {
 		return err
 	}
 	index, counts := selector, i.cluster.orderByNode(census.Present)
-	if selector == scenario.BusiestNode {
+	switch selector {
+	case scenario.BusiestNode:
 		index = slices.Index(counts, slices.Max(counts))
+	case scenario.OwnerNode, scenario.StandbyNode:
+		if index, err = i.findReplicaNode(); err != nil || index < 0 {
+			return err
+		}
 	}
 	return action(index, i.newNodeFaultStarter(index, counts[index]))
+}
+
+// findReplicaNode returns the index of the owner or the standby of Event.Room, or -1 after a warning if it has none.
+func (i *injection) findReplicaNode() (index int, err error) {
+	location, err := i.workers.LocateRoom(i.recovery, i.scenario.RoomPrefix+i.Room)
+	role, url := "owner", location.OwnerURL
+	if i.Node == scenario.StandbyNode {
+		role, url = "standby", location.StandbyURL
+	}
+	if index = slices.Index(i.cluster.URLs(), url); index < 0 && err == nil {
+		i.warnf("%s at %s was skipped, because no participant of %s knew its %s", i.Action, i.At, i.Room, role)
+	}
+	return index, err
 }
 
 func (i *injection) newNodeFault(name string) history.Fault {
@@ -40,6 +58,9 @@ func (i *injection) newNodeFaultStarter(index, participantCount int) faultStarte
 	description := fmt.Sprintf("%s with %d participants", fault.Node, participantCount)
 	if fault.From != nil {
 		description += ", from " + strings.Join(fault.From, " and ")
+	}
+	if i.Direction != "" {
+		description += ", " + string(i.Direction) + " only"
 	}
 	return i.newFaultStarter(fault, description)
 }
@@ -105,13 +126,9 @@ func (i *injection) pauseNode(index int, startFault faultStarter) error {
 
 func (i *injection) partitionNode(index int, startFault faultStarter) error {
 	endFault := startFault()
-	for _, side := range i.From {
-		i.cluster.router.gates[side][index].Block()
-	}
+	unblock := i.cluster.router.blockTraffic(index, i.From, i.Direction)
 	wait.For(i.phase, i.For)
-	for _, side := range i.From {
-		i.cluster.router.gates[side][index].Unblock()
-	}
+	unblock()
 	endFault()
 	i.progress.printf("< the partition of %s has ended", i.cluster.nodes[index].name)
 	return nil

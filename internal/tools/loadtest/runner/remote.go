@@ -25,8 +25,8 @@ type Remote struct {
 // checkScenario returns an error if s needs more than a client's access to the cluster.
 func (r *Remote) checkScenario(s *scenario.Scenario) error {
 	for _, event := range s.ExpandEvents() {
-		if r.HasExternalFaults && event.Node == scenario.BusiestNode {
-			return fmt.Errorf("%s at %s has node: busiest, expected an index for an external fault", event.Action, event.At)
+		if r.HasExternalFaults && event.Node < 0 {
+			return fmt.Errorf("%s at %s selects its node when it fires, expected an index for an external fault", event.Action, event.At)
 		}
 		if !r.HasExternalFaults && !event.Action.IsClientAction() {
 			return fmt.Errorf("%s at %s needs control over the cluster's processes, which a run against a running cluster does not have", event.Action, event.At)

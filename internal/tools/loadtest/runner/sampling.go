@@ -17,6 +17,7 @@ const (
 	minSampleInterval        = time.Second
 	minSampleIntervalPerNode = 50 * time.Millisecond
 	maxSampleCount           = 240
+	offsetResolution         = 10 * time.Millisecond
 )
 
 // sampleClusterPeriodically takes the first sample at the start of the phase.
@@ -26,29 +27,63 @@ func (t *timeline) sampleClusterPeriodically() error {
 		return err
 	}
 	interval := max(minSampleInterval, minSampleIntervalPerNode*time.Duration(len(t.cluster.nodes)), t.scenario.Duration/maxSampleCount)
+	sampler := clusterSampler{timeline: t, peers: peers}
 	for offset := time.Duration(0); offset < t.scenario.Duration && t.waitUntil(offset); offset = time.Since(t.start).Truncate(interval) + interval {
-		t.series = append(t.series, t.sampleCluster(peers))
+		sample, err := sampler.takeSample(offset)
+		if err != nil {
+			return err
+		}
+		t.series = append(t.series, sample)
 	}
 	return nil
 }
 
-func (t *timeline) sampleCluster(peers *peer.Client) report.ClusterSample {
-	sample := report.ClusterSample{Seconds: time.Since(t.start).Round(time.Millisecond).Seconds(), Nodes: make([]report.NodeSample, len(t.cluster.Nodes))}
+// clusterSampler has what consecutive samples share.
+type clusterSampler struct {
+	*timeline
+	peers  *peer.Client
+	totals metricTotals
+	// origin has the first values of the counters that are no metrics.
+	origin map[string]float64
+}
+
+func (s *clusterSampler) takeSample(offset time.Duration) (report.ClusterSample, error) {
+	nodes, members := s.cluster.Nodes, s.cluster.Members
+	// A sample that is on time has its scheduled offset, so that it precedes an event with the same offset.
+	sample := report.ClusterSample{Seconds: max(offset, time.Since(s.start).Truncate(offsetResolution)).Seconds(), Nodes: make([]report.NodeSample, len(nodes))}
+	counters := map[string]float64{report.ClientDials: float64(s.workers.Shared.DialCount.Load())}
+	scrapes := make([]*scrape, len(nodes)+len(members))
 	var requests sync.WaitGroup
-	for index, node := range t.cluster.Nodes {
+	for index, node := range nodes {
 		sample.Nodes[index].ProcessSample = sampleProcess(node.Process)
+		counters[report.NodeCPUSeconds] += sample.Nodes[index].CPUSeconds
 		if node.IsActive() {
-			requests.Go(func() { sample.Nodes[index].NodeStatus = fetchNodeStatus(t.recovery, peers, node) })
+			requests.Go(func() { sample.Nodes[index].NodeStatus = fetchNodeStatus(s.recovery, s.peers, node) })
 		}
+		requests.Go(func() { scrapes[index] = fetchMetrics(s.recovery, node.AdminURL, node.GetPID()) })
 	}
-	for _, member := range t.cluster.Members {
+	for index, member := range members {
+		requests.Go(func() {
+			scrapes[len(nodes)+index] = fetchMetrics(s.recovery, "http://"+member.PeerAddress, member.GetPID())
+		})
 		databaseBytes, diskBytes := member.MeasureDisk()
 		sample.StoreMembers = append(sample.StoreMembers, report.MemberSample{
 			ProcessSample: sampleProcess(member.Process), DatabaseBytes: databaseBytes, DiskBytes: diskBytes,
 		})
 	}
+	census, err := s.workers.CountParticipants(s.recovery)
+	for node, count := range census.Present {
+		sample.Disconnected += count - census.Connected[node]
+	}
 	requests.Wait()
-	return sample
+	s.totals.addScrapes(scrapes, &sample)
+	if s.origin == nil {
+		s.origin = counters
+	}
+	for key, value := range counters {
+		sample.Counters[key] = value - s.origin[key]
+	}
+	return sample, err
 }
 
 func sampleProcess(process *localcluster.Process) report.ProcessSample {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/report"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/wait"
 )
 
@@ -35,6 +36,8 @@ type timeline struct {
 	mutex          sync.Mutex
 	faultsByAction map[string]int
 	addedGaps      []time.Duration
+	// faultPeriod is nil until an event has ended.
+	faultPeriod *report.FaultPeriod
 }
 
 func startTimeline(ctx context.Context, r *run, start time.Time) *timeline {
@@ -56,10 +59,25 @@ func startTimeline(ctx context.Context, r *run, start time.Time) *timeline {
 			if err := injection.execute(); err != nil {
 				return fmt.Errorf("%s at %s: %w", event.Action, event.At, err)
 			}
+			t.extendFaultPeriod(event)
 			return nil
 		})
 	}
 	return t
+}
+
+// extendFaultPeriod runs when event has been undone. A crash without a restart ends when it happens.
+func (t *timeline) extendFaultPeriod(event scenario.Event) {
+	period := report.FaultPeriod{Start: event.At.Seconds(), End: time.Since(t.start).Seconds()}
+	if event.RestartAfter == scenario.MaxDuration {
+		period.End = period.Start
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.faultPeriod != nil {
+		period = report.FaultPeriod{Start: min(period.Start, t.faultPeriod.Start), End: max(period.End, t.faultPeriod.End)}
+	}
+	t.faultPeriod = &period
 }
 
 func (t *timeline) startTask(task func()) {
@@ -83,6 +101,7 @@ func (t *timeline) finish(ctx context.Context) error {
 	t.result.Samples.AddedGaps = t.addedGaps
 	t.result.Samples.PacketCounts = t.packetCounts
 	t.result.Series = t.series
+	t.result.Coordination = report.SummarizeCoordination(t.series, t.faultPeriod)
 	t.result.FaultsByAction = t.faultsByAction
 	for _, count := range t.faultsByAction {
 		t.result.FaultsInjected += count

@@ -2,12 +2,17 @@ package scenario
 
 import (
 	"slices"
+	"strconv"
+	"strings"
 	"time"
+
+	"go.yaml.in/yaml/v3"
 )
 
 const (
-	maxBurstChanges = 1000
-	minMeanInterval = 100 * time.Millisecond
+	maxBurstChanges                  = 1000
+	minMeanInterval                  = 100 * time.Millisecond
+	minStarvedCores, maxStarvedCores = 0.001, 64
 )
 
 // basicActions are those that RandomFaults can draw.
@@ -24,13 +29,16 @@ var actionKeys = map[Action]struct{ required, optional []string }{
 	RestartNode:       {[]string{"node"}, []string{"restart_after", "rollback"}},
 	RollingRestart:    {[]string{"interval"}, []string{"rollback"}},
 	PauseNode:         {[]string{"node", "for"}, []string{"cycle"}},
-	PartitionNode:     {[]string{"node", "for", "from"}, nil},
+	PartitionNode:     {[]string{"node", "for", "from"}, []string{"direction"}},
+	StarveNode:        {[]string{"node", "for", "cores"}, nil},
+	LimitNodeLink:     {[]string{"node", "for", "down_kbps"}, nil},
 	KillStoreMember:   {[]string{"member"}, []string{"restart_after", "wipe"}},
 	PauseStoreMember:  {[]string{"member", "for"}, nil},
 	SwitchNetwork:     {[]string{"fraction"}, []string{"rooms", "gap", "over", "notify", "udp_blocked"}},
-	DisconnectClients: {[]string{"fraction", "for"}, []string{"rooms", "over"}},
+	DisconnectClients: {[]string{"fraction", "for"}, []string{"rooms", "over", "cycle"}},
 	ChangeBurst:       {[]string{"fraction", "changes"}, []string{"rooms", "over"}},
 	LimitBandwidth:    {[]string{"fraction", "down_kbps", "for"}, []string{"rooms", "over", "switch"}},
+	StarveClients:     {[]string{"rooms", "for", "cores"}, nil},
 	RandomFaults:      {[]string{"for", "mean_interval"}, []string{"actions"}},
 }
 
@@ -59,8 +67,11 @@ func (s *Scenario) parseEvent(v value) Event {
 		v.failf("key action is required")
 		return Event{}
 	}
-	event := Event{Action: parseChoice(action, append(slices.Clone(basicActions), LimitBandwidth, RandomFaults))}
+	event := Event{Action: parseChoice(action, append(slices.Clone(basicActions), StarveNode, LimitNodeLink, LimitBandwidth, StarveClients, RandomFaults))}
 	event.Notify = event.Action == SwitchNetwork
+	if event.Action == StarveClients {
+		event.Fraction = 1
+	}
 	if event.Action == KillNode || event.Action == KillStoreMember {
 		event.RestartAfter = MaxDuration
 	}
@@ -77,14 +88,13 @@ func (s *Scenario) parseEvent(v value) Event {
 }
 
 func (s *Scenario) newParameterParsers(e *Event) map[string]func(value) {
-	nodeKeywords := map[string]int{"busiest": BusiestNode}
 	memberKeywords := map[string]int{"leader": LeaderMember}
 	if e.Action == PauseStoreMember {
 		memberKeywords["all"] = AllMembers
 	}
 	return map[string]func(value){
 		"at":            func(v value) { e.At = v.parseDuration(0, s.Duration) },
-		"node":          func(v value) { e.Node = v.parseIndex(s.Cluster.NodeCount, nodeKeywords) },
+		"node":          func(v value) { e.Node, e.Room = s.parseNodeSelector(v) },
 		"member":        func(v value) { e.Member = v.parseIndex(s.Cluster.StoreMemberCount, memberKeywords) },
 		"restart_after": func(v value) { e.RestartAfter = v.parseDuration(0, MaxDuration) },
 		"for":           func(v value) { e.For = v.parseDuration(0, MaxDuration) },
@@ -92,6 +102,8 @@ func (s *Scenario) newParameterParsers(e *Event) map[string]func(value) {
 		"interval":      func(v value) { e.Interval = v.parseDuration(0, MaxDuration) },
 		"mean_interval": func(v value) { e.Interval = v.parseDuration(minMeanInterval, MaxDuration) },
 		"from":          func(v value) { e.From = parseChoices(v, allSides) },
+		"direction":     func(v value) { e.Direction = parseChoice(v, []Direction{Outgoing, Incoming}) },
+		"cores":         func(v value) { e.Cores = v.parseNumber(minStarvedCores, maxStarvedCores) },
 		"wipe":          func(v value) { e.Wipe = v.parseBool() },
 		"fraction":      func(v value) { e.Fraction = v.parseFraction() },
 		"rooms":         func(v value) { e.Group = parseChoice(v, s.listGroupNames()) },
@@ -107,6 +119,33 @@ func (s *Scenario) newParameterParsers(e *Event) map[string]func(value) {
 	}
 }
 
+// parseNodeSelector returns the values of Event.Node and Event.Room.
+func (s *Scenario) parseNodeSelector(v value) (node int, room string) {
+	if v.node.Kind != yaml.MappingNode {
+		return v.parseIndex(s.Cluster.NodeCount, map[string]int{"busiest": BusiestNode}), ""
+	}
+	if keyCount := len(v.parseMapping()); keyCount != 1 {
+		v.failf("got %d keys, expected either owner_of or standby_of", keyCount)
+	}
+	v.parseFields(
+		optional("owner_of", func(v value) { node, room = OwnerNode, s.parseRoomName(v) }),
+		optional("standby_of", func(v value) { node, room = StandbyNode, s.parseRoomName(v) }),
+	)
+	return node, room
+}
+
+func (s *Scenario) parseRoomName(v value) string {
+	for _, group := range s.Groups {
+		suffix, hasPrefix := strings.CutPrefix(v.node.Value, group.Name+"-")
+		index, err := strconv.Atoi(suffix)
+		if hasPrefix && err == nil && suffix == strconv.Itoa(index) && index >= 0 && index < group.RoomCount*s.countWaves(&group) {
+			return v.node.Value
+		}
+	}
+	v.reject("a room of the scenario, such as %s-0", s.Groups[0].Name)
+	return ""
+}
+
 func (c *PauseCycle) parse(v value) {
 	v.parseFields(
 		required("stop", func(v value) { c.Stop = v.parseDuration(time.Millisecond, MaxDuration) }),
@@ -117,6 +156,9 @@ func (c *PauseCycle) parse(v value) {
 func (s *Scenario) validateEvent(v value, event Event) {
 	if event.Wipe && !s.Cluster.toleratesMemberLoss() {
 		v.failf("wipe needs a quorum of other members, but store_members is %d", s.Cluster.StoreMemberCount)
+	}
+	if event.Direction == Incoming && slices.Contains(event.From, SideStore) {
+		v.failf("direction is incoming and from lists store, but the store opens no connection to a node")
 	}
 }
 

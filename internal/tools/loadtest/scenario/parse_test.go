@@ -52,6 +52,24 @@ func TestParseReadsEveryKeyAndAppliesDefaults(t *testing.T) {
 	}, parseText(t, completeText))
 }
 
+func TestParseReadsSlowdownsAndTargetsByRole(t *testing.T) {
+	parsed := parseText(t, `{duration: 9s, rooms: [{name: a, size: 2}, {name: a-b, count: 2, size: 2}], events: [
+		{at: 0s, action: starve_node, node: {owner_of: a-b-1}, for: 1s, cores: 0.5},
+		{at: 0s, action: limit_node_link, node: {standby_of: a-0}, for: 1s, down_kbps: 900},
+		{at: 0s, action: partition_node, node: 1, for: 1s, from: [peers], direction: outgoing},
+		{at: 0s, action: starve_clients, rooms: a, for: 1s, cores: 0.1}]}`)
+	assert.Equal(t, []Event{
+		{Action: StarveNode, Node: OwnerNode, Room: "a-b-1", For: time.Second, Cores: 0.5},
+		{Action: LimitNodeLink, Node: StandbyNode, Room: "a-0", For: time.Second, DownKbps: 900},
+		{Action: PartitionNode, Node: 1, For: time.Second, From: []Side{SidePeers}, Direction: Outgoing},
+		{Action: StarveClients, Group: "a", Fraction: 1, For: time.Second, Cores: 0.1},
+	}, parsed.Events)
+	for _, p := range parsed.ExpandParticipants() {
+		assert.True(t, p.IsRateLimited)
+		assert.Equal(t, p.Group.Name == "a", p.IsStarved)
+	}
+}
+
 func TestParseAcceptsByteOrderMarkCRLFAndBlankLines(t *testing.T) {
 	variant := "\ufeff" + strings.ReplaceAll(completeText, "\n", "\r\n\r\n")
 	assert.Equal(t, parseText(t, completeText), parseText(t, variant))
@@ -87,6 +105,11 @@ func TestParseNamesLineKeyAndValue(t *testing.T) {
 		{"kill_node", "kill", `events[0].action: got "kill", expected one of kill_node`},
 		{"node: 3", "node: 4", `events[1].node: got "4", expected busiest or an index from 0 to 3`},
 		{"node: 3", "node: 3, for: 1s", "events[1].for: unknown key"},
+		{"node: 3", "node: {owner_of: seminar-10}", `events[1].node.owner_of: got "seminar-10", expected a room of the scenario, such as seminar-0`},
+		{"node: 3", "node: {standby_of: pair}", `events[1].node.standby_of: got "pair"`},
+		{"node: 3", "node: {owner_of: pair-0, standby_of: pair-0}", "got 2 keys, expected either owner_of or standby_of"},
+		{"[store, clients]", "[store, clients], direction: incoming", "the store opens no connection to a node"},
+		{"change_burst, fraction: 1, changes: 5", "starve_clients, rooms: pair, for: 1s, cores: 0", `cores: got "0", expected a number from 0.001 to 64`},
 		{"[store, clients]", "[]", "events[4].from: got a list of 0 items"},
 		{"member: leader", "member: all", `events[5].member: got "all"`},
 		{"rooms: pair", "rooms: pairs", `events[7].rooms: got "pairs", expected one of seminar, pair`},
@@ -131,7 +154,8 @@ func FuzzParse(f *testing.F) {
 		}
 		require.NotEmpty(t, parsed.ExpandParticipants())
 		for _, event := range parsed.ExpandEvents() {
-			require.Contains(t, basicActions, event.Action)
+			require.NotEqual(t, RandomFaults, event.Action)
+			require.Contains(t, actionKeys, event.Action)
 			require.LessOrEqual(t, event.At, parsed.Duration)
 			require.Less(t, event.Node, parsed.Cluster.NodeCount)
 		}

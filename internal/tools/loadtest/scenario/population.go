@@ -24,8 +24,10 @@ type Participant struct {
 	IsAudioMuted bool
 	// IsSilent marks a participant whose tracks stay muted.
 	IsSilent bool
-	// IsRateLimited marks a participant that some LimitBandwidth event selects.
+	// IsRateLimited marks a participant that some LimitBandwidth event selects, or whose node's link may be limited.
 	IsRateLimited bool
+	// IsStarved marks a participant of the group of some StarveClients event.
+	IsStarved bool
 	// RemoteVideoCount and RemoteTrackCount are the cameras, and the tracks of all kinds, that
 	// the others in its room publish.
 	RemoteVideoCount, RemoteTrackCount int
@@ -55,9 +57,18 @@ func (s *Scenario) ExpandParticipants() (participants []Participant) {
 		}
 	}
 	for _, event := range s.Events {
-		if event.Action == LimitBandwidth {
+		switch event.Action {
+		case LimitBandwidth:
 			for _, index := range event.SelectRateLimited(participants) {
 				participants[index].IsRateLimited = true
+			}
+		case LimitNodeLink:
+			for index := range participants {
+				participants[index].IsRateLimited = true
+			}
+		case StarveClients:
+			for index, p := range participants {
+				participants[index].IsStarved = p.IsStarved || p.Group.Name == event.Group
 			}
 		}
 	}

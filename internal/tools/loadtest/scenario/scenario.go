@@ -53,7 +53,7 @@ type FsyncDelay struct {
 	CallInterval int
 }
 
-// PauseCycle divides a pause into alternating periods. The zero value is one continuous pause.
+// PauseCycle divides a pause or an outage into alternating periods. The zero value is one continuous pause.
 type PauseCycle struct {
 	Stop, Run time.Duration
 }
@@ -161,6 +161,9 @@ const (
 	AllMembers = -4
 	// Unlimited subscribes to every video track.
 	Unlimited = -5
+	// OwnerNode and StandbyNode select the node that has that role for Event.Room when the event fires.
+	OwnerNode   = -6
+	StandbyNode = -7
 )
 
 // Action is the type of an Event.
@@ -173,19 +176,22 @@ const (
 	RollingRestart    Action = "rolling_restart"
 	PauseNode         Action = "pause_node"
 	PartitionNode     Action = "partition_node"
+	StarveNode        Action = "starve_node"
+	LimitNodeLink     Action = "limit_node_link"
 	KillStoreMember   Action = "kill_store_member"
 	PauseStoreMember  Action = "pause_store_member"
 	SwitchNetwork     Action = "switch_network"
 	DisconnectClients Action = "disconnect_clients"
 	ChangeBurst       Action = "change_burst"
 	LimitBandwidth    Action = "limit_bandwidth"
+	StarveClients     Action = "starve_clients"
 	// RandomFaults stands for events of the other actions. See Scenario.ExpandEvents.
 	RandomFaults Action = "random_faults"
 )
 
 // IsClientAction reports whether the action needs no control over the cluster's processes.
 func (a Action) IsClientAction() bool {
-	return a == SwitchNetwork || a == DisconnectClients || a == ChangeBurst || a == LimitBandwidth
+	return a == SwitchNetwork || a == DisconnectClients || a == ChangeBurst || a == LimitBandwidth || a == StarveClients
 }
 
 // Side is what a partition separates a node from.
@@ -198,12 +204,23 @@ const (
 	SideClients Side = "clients"
 )
 
+// Direction limits a partition to the traffic that a node starts, or to the traffic that others start. The zero value is both.
+type Direction string
+
+// Directions.
+const (
+	Outgoing Direction = "outgoing"
+	Incoming Direction = "incoming"
+)
+
 // Event is one action in the measured phase. Only the parameters of its Action are set.
 type Event struct {
 	At     time.Duration
 	Action Action
-	// Node is an index or BusiestNode.
+	// Node is an index, BusiestNode, OwnerNode or StandbyNode.
 	Node int
+	// Room lacks Scenario.RoomPrefix.
+	Room string
 	// Member is an index, LeaderMember or AllMembers.
 	Member int
 	// RestartAfter is the time from the exit to the next start. It is MaxDuration for a process
@@ -212,16 +229,20 @@ type Event struct {
 	For          time.Duration
 	Cycle        PauseCycle
 	// Interval is the interval of a RollingRestart, or the mean interval of RandomFaults.
-	Interval time.Duration
-	From     []Side
-	Wipe     bool
-	Fraction float64
+	Interval  time.Duration
+	From      []Side
+	Direction Direction
+	Wipe      bool
+	Fraction  float64
 	// Group limits a client action to one group, unless it is empty.
 	Group       string
 	Gap, Over   time.Duration
 	Notify      bool
 	ChangeCount int
-	DownKbps    float64
+	// DownKbps limits the rate toward each client or, for LimitNodeLink, toward all clients of the node.
+	DownKbps float64
+	// Cores is the CPU time per second of a starved process.
+	Cores float64
 	// UDPBlocked describes the network after a SwitchNetwork. With nil, it is like the group's.
 	UDPBlocked *bool
 	// IsSwitch makes the start and the end of a LimitBandwidth a change of networks.

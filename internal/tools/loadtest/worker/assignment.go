@@ -3,6 +3,7 @@ package worker
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -31,17 +32,19 @@ type share struct {
 	participantCount int
 	// clientCount and packetRate are those at one time.
 	clientCount, packetRate float64
+	// starvedGroup, unless it is empty, has all the rooms. Its workers run no others.
+	starvedGroup string
 }
 
 func (s *share) add(other share) {
-	s.rooms = append(s.rooms, other.rooms...)
+	s.rooms, s.starvedGroup = append(s.rooms, other.rooms...), other.starvedGroup
 	s.participantCount += other.participantCount
 	s.clientCount += other.clientCount
 	s.packetRate += other.packetRate
 }
 
 // assignRooms returns each worker's share. With an options.Count of 0, the number follows from the load
-// and from coreCount. No share is empty.
+// and from coreCount. Each starved group adds workers of its own. No share is empty.
 func assignRooms(participants []scenario.Participant, options Options, coreCount int) ([]share, error) {
 	rooms := estimateRoomLoads(participants)
 	slices.SortStableFunc(rooms, func(a, b share) int { return cmp.Compare(b.packetRate, a.packetRate) })
@@ -49,13 +52,37 @@ func assignRooms(participants []scenario.Participant, options Options, coreCount
 	if err != nil {
 		return nil, err
 	}
+	roomsByStarvedGroup := map[string][]share{}
+	for _, room := range rooms {
+		roomsByStarvedGroup[room.starvedGroup] = append(roomsByStarvedGroup[room.starvedGroup], room)
+	}
+	var shares []share
+	for _, groupName := range slices.Sorted(maps.Keys(roomsByStarvedGroup)) {
+		workerCount := options.Count
+		if groupName != "" {
+			workerCount = 0
+		}
+		added, err := divideRooms(roomsByStarvedGroup[groupName], workerCount, coreCount)
+		if err != nil {
+			return nil, err
+		}
+		shares = append(shares, added...)
+	}
+	if len(shares) > maxCount {
+		return nil, fmt.Errorf("the load and the starved groups need %d workers, the limit is %d", len(shares), maxCount)
+	}
+	return shares, nil
+}
+
+// divideRooms takes rooms in descending order of their packet rates, and a workerCount that may be 0 as in Options.
+func divideRooms(rooms []share, workerCount, coreCount int) ([]share, error) {
 	var total share
 	for _, room := range rooms {
 		total.add(room)
 	}
 	// The margin of one room guarantees that each room finds a worker with space for it.
 	minCount := int(math.Ceil(total.clientCount / (maxClients - protocol.MaxParticipants)))
-	workerCount := cmp.Or(options.Count, max(minCount, min(int(math.Ceil(total.packetRate/targetPacketRate)), coreCount/minCoreCount, maxCount)))
+	workerCount = cmp.Or(workerCount, max(minCount, min(int(math.Ceil(total.packetRate/targetPacketRate)), coreCount/minCoreCount, maxCount)))
 	if workerCount < minCount || workerCount > maxCount {
 		return nil, fmt.Errorf("worker count is %d, expected %d to %d for %.0f clients", workerCount, minCount, maxCount, total.clientCount)
 	}
@@ -87,9 +114,11 @@ func estimateRoomLoads(participants []scenario.Participant) (rooms []share) {
 		if index == 0 || p.Room != participants[index-1].Room {
 			rooms = append(rooms, share{rooms: []string{p.Room}})
 		}
-		rooms[len(rooms)-1].add(share{
-			participantCount: 1, clientCount: p.ConcurrentShare, packetRate: p.ConcurrentShare * estimatePacketRate(p, sizes[p.Room]),
-		})
+		load := share{participantCount: 1, clientCount: p.ConcurrentShare, packetRate: p.ConcurrentShare * estimatePacketRate(p, sizes[p.Room])}
+		if p.IsStarved {
+			load.starvedGroup = p.Group.Name
+		}
+		rooms[len(rooms)-1].add(load)
 	}
 	return rooms
 }

@@ -31,6 +31,17 @@ func TestRoomsAreAssignedOnceAndBalancedByPacketRate(t *testing.T) {
 	assert.Len(t, slices.Compact(slices.Sorted(slices.Values(rooms))), 202)
 }
 
+func TestStarvedGroupHasItsOwnWorker(t *testing.T) {
+	parsed, err := scenario.Parse(strings.NewReader(`{duration: 1h, rooms: [{name: slow, count: 2, size: 2}, {name: other, count: 2, size: 2}],
+		events: [{at: 0s, action: starve_clients, rooms: slow, for: 1s, cores: 0.1}]}`))
+	require.NoError(t, err)
+	shares, err := assignRooms(parsed.ExpandParticipants(), Options{Count: 2}, 8)
+	require.NoError(t, err)
+	require.Len(t, shares, 3)
+	assert.Equal(t, []string{"", "", "slow"}, []string{shares[0].starvedGroup, shares[1].starvedGroup, shares[2].starvedGroup})
+	assert.Equal(t, []string{"slow-0", "slow-1"}, shares[2].rooms)
+}
+
 func TestDefaultWorkerCountFollowsLoadAndCores(t *testing.T) {
 	for groups, expectedCount := range map[string]int{
 		"{size: 3, publish: {audio: 1}}":                                    1,

@@ -7,6 +7,7 @@ import (
 	"net/rpc/jsonrpc"
 	"os"
 	"os/exec"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -21,6 +22,9 @@ type process struct {
 	// exited is closed after exitError has been set.
 	exited    chan struct{}
 	exitError error
+
+	pauseMutex sync.Mutex
+	pauseCount int
 }
 
 func startProcess(commandLine []string, coreCount int) (*process, error) {

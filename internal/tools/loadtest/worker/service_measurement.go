@@ -8,6 +8,7 @@ import (
 
 	systemprocess "github.com/shirou/gopsutil/v4/process"
 
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/distribution"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/participant"
 )
 
@@ -72,7 +73,11 @@ func (m *Measurement) addTimings(groupName string, timings participant.Timings) 
 func (s *service) TakeMeasurement(_ none, measurement *Measurement) error {
 	*measurement = newMeasurement()
 	for _, p := range s.participants {
-		measurement.addTimings(p.Plan.Group.Name, p.Meter.TakeTimings())
+		timings := p.Meter.TakeTimings()
+		if p.Plan.IsStarved {
+			timings.PacingLag = distribution.Histogram{} // the scenario causes it
+		}
+		measurement.addTimings(p.Plan.Group.Name, timings)
 	}
 	return nil
 }

@@ -135,7 +135,9 @@ func (m *measuredPhase) applyAction(event scenario.Event, p *participant.Partici
 		defer p.SwitchNetwork(event.Notify, *cmp.Or(event.UDPBlocked, &p.Plan.Network.UDPBlocked))()
 		wait.For(m.active, event.Gap)
 	case scenario.DisconnectClients:
-		defer p.Disconnect()()
+		m.disconnectParticipant(event, p)
+	case scenario.StarveClients:
+		defer p.RecordStarvation()()
 		wait.For(m.active, event.For)
 	case scenario.LimitBandwidth:
 		endLimit := p.LimitBandwidth(event.DownKbps)
@@ -150,6 +152,17 @@ func (m *measuredPhase) applyAction(event scenario.Event, p *participant.Partici
 		switchNetwork()
 	case scenario.ChangeBurst:
 		p.ChangeTracks(event.ChangeCount)
+	}
+}
+
+// disconnectParticipant records each outage of a cycle as a fault of its own.
+func (m *measuredPhase) disconnectParticipant(event scenario.Event, p *participant.Participant) {
+	ctx, cancel := context.WithTimeout(m.active, event.For)
+	defer cancel()
+	for isDue := true; isDue; isDue = event.Cycle.Stop > 0 && wait.For(ctx, event.Cycle.Run) && p.GetStatus().IsPresent() {
+		reconnect := p.Disconnect()
+		wait.For(ctx, cmp.Or(event.Cycle.Stop, event.For))
+		reconnect()
 	}
 }
 

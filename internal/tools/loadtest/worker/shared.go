@@ -20,6 +20,8 @@ type SharedState struct {
 	Marks history.Marks
 	// ClientGates[i] is crossed by all traffic between the clients and node i.
 	ClientGates [scenario.MaxNodes]netem.Gate
+	// DialCount is the number of TCP connections that the clients have started to open.
+	DialCount atomic.Uint64
 
 	workers [maxCount]struct {
 		_           cpu.CacheLinePad

@@ -73,10 +73,13 @@ func (t Target) openStore(ctx context.Context) (*etcdstore.Store, error) {
 	return etcd, nil
 }
 
-// newGateFinder covers the nodes' signaling and media addresses.
+// newGateFinder covers the nodes' signaling and media addresses. It sees every dial, and counts those of TCP.
 func (t Target) newGateFinder(shared *SharedState) netem.GateFinder {
 	logs := nodelog.NewScanner(t.NodeLogPaths)
 	return func(network, address string) *netem.Gate {
+		if network == "tcp" {
+			shared.DialCount.Add(1)
+		}
 		if len(t.NodeLogPaths) == 0 {
 			return nil
 		}
