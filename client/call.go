@@ -125,7 +125,7 @@ func (s *Session) submitMuteLocked(trackID string, muted bool) *Call {
 	if track == nil {
 		return s.submitRequestLocked(request)
 	}
-	track.muted.Store(muted)
+	track.storeMute(&track.muted, muted)
 	track.lastMuteCall = s.submitRequestLocked(request)
 	return track.lastMuteCall
 }

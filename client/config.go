@@ -32,6 +32,9 @@ type Config struct {
 	// NoStandby saves the link to a second node. Restoring the call after a server's
 	// crash then takes about four more round trips; see docs/performance.md.
 	NoStandby bool
+	// NoAudioCopies saves the copy of each unmuted audio track that goes to the second node, about 30 kbit/s plus the
+	// track's bitrate. Subscribers then lose the audio of a server's outage; see docs/media.md.
+	NoAudioCopies bool
 
 	// OnEvent receives every change of the room after the join, once and in the room's order.
 	OnEvent       func(protocol.Event)
@@ -78,7 +81,7 @@ type Packet struct {
 	// RTP is valid only during the call of OnPacket. A track keeps its SSRC, and its sequence numbers and
 	// timestamps continue when the room moves to another node: the timestamp advances by the time between
 	// the two nodes' packets. If the old node's last packet arrives after the new node's first, it has a
-	// higher sequence number and a lower timestamp.
+	// higher sequence number and a lower timestamp. A Go publisher's audio always has the numbers of its own order.
 	RTP *rtp.Packet
 }
 

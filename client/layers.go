@@ -19,6 +19,7 @@ type localLayer struct {
 	isStopped atomic.Bool
 	// transport is the one on which the layer's last packet was written.
 	transport atomic.Pointer[mediaTransport]
+	audio     audioSource
 }
 
 func newLocalLayers(trackID string, config TrackConfig) []localLayer {

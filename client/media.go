@@ -30,20 +30,23 @@ type mediaTransport struct {
 type route struct {
 	// active is the transport to send on, and primary the one to the owner. Either may be nil.
 	active, primary *mediaTransport
+	// standbys are all transports but active. They get copies of the audio if sendsCopies is set.
+	standbys    []*mediaTransport
+	sendsCopies bool
 }
 
-// writeRTP sends packet on exactly one transport, which also serves its retransmissions.
-func (r *route) writeRTP(layer *localLayer, packet *rtp.Packet) error {
+// writeRTP sends packet on exactly one transport, which also serves its retransmissions. id may be 0.
+func (r *route) writeRTP(layer *localLayer, packet *rtp.Packet, id rtpstream.PacketID) (isIdentified bool, err error) {
 	previous := layer.transport.Load()
 	switch {
 	case r.active == nil:
 		r.recordDroppedPacket(layer)
-		return ErrNotSending
+		return false, ErrNotSending
 	case previous == r.active:
 	case previous != nil && layer.isVideo && !rtpstream.StartsVP8Keyframe(packet.Payload):
 		r.active.RequestKeyframe(layer.name)
 	default:
-		if err := r.active.WriteRTP(layer.name, packet); previous == nil || !errors.Is(err, ErrNotSending) {
+		if isIdentified, err := r.active.WriteIdentifiedRTP(layer.name, packet, id); previous == nil || !errors.Is(err, ErrNotSending) {
 			if layer.transport.Store(r.active); previous != nil {
 				previous.RepeatLastPacket(layer.name)
 				if !layer.isVideo {
@@ -51,10 +54,10 @@ func (r *route) writeRTP(layer *localLayer, packet *rtp.Packet) error {
 					r.active.RepeatLastPacket(layer.name)
 				}
 			}
-			return err
+			return isIdentified, err
 		}
 	}
-	return previous.WriteRTP(layer.name, packet)
+	return previous.WriteIdentifiedRTP(layer.name, packet, id)
 }
 
 func (r *route) recordDroppedPacket(layer *localLayer) {
@@ -92,13 +95,19 @@ func (d *driver) executeMediaEffect(effect clientstate.Effect) {
 		if closed := d.transports[effect.TransportID]; closed != nil {
 			delete(d.transports, effect.TransportID)
 			closed.Close()
+			d.publishRoute()
 		}
 	}
 }
 
 // publishRoute asks for the keyframes with which video moves to a newly active transport.
 func (d *driver) publishRoute() {
-	next := &route{active: d.transports[d.selection.SendID], primary: d.transports[d.selection.PrimaryID]}
+	next := &route{active: d.transports[d.selection.SendID], primary: d.transports[d.selection.PrimaryID], sendsCopies: !d.session.config.NoAudioCopies}
+	for _, open := range d.transports {
+		if open != next.active {
+			next.standbys = append(next.standbys, open)
+		}
+	}
 	if previous := d.session.route.Swap(next); next.active != nil && next.active != previous.active {
 		for _, stream := range next.active.sending {
 			next.active.RequestKeyframe(stream.GetName())

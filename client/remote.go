@@ -7,7 +7,9 @@ import (
 	"github.com/pion/rtp"
 
 	"github.com/wovenleaf/rsfu/internal/room/roster"
+	"github.com/wovenleaf/rsfu/internal/rtc/hedge"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 	"github.com/wovenleaf/rsfu/internal/sdk/splice"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -30,6 +32,9 @@ type remoteTracks struct {
 type remoteTrack struct {
 	// splicer is nil until a transport has negotiated the track.
 	splicer *splice.Splicer
+	// merger precedes splicer for the audio packets that have an identity, as the last one did if isMerged.
+	merger   hedge.Merger
+	isMerged bool
 	// unsubscribe is the last such call. It drops the packets until it has an outcome, which makes it
 	// completedUnsubscribe too, and the roster has the subscription.
 	unsubscribe, completedUnsubscribe *Call
@@ -171,7 +176,7 @@ func (r *remoteTracks) expectReturns(ownerTransportID uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, track := range r.tracks {
-		if track.splicer != nil {
+		if track.splicer != nil && !track.isMerged {
 			track.splicer.ExpectReturn(ownerTransportID)
 		}
 	}
@@ -245,6 +250,9 @@ func (r *remoteTracks) admitPacket(now time.Time, transportID uint64, trackID st
 }
 
 func (s *Session) receivePacket(source *mediaTransport, transportID uint64, packet Packet) {
+	if transport.ReadPacketID(packet.RTP).IsValid() && source == s.route.Load().active {
+		s.silenceReporter.recordAudio(s)
+	}
 	if source.FilterPacket(packet.RTP.SSRC, s.acceptsTrack(source, packet.TrackID)) {
 		s.acceptPacket(transportID, packet)
 	}
@@ -274,6 +282,11 @@ func (s *Session) acceptPacket(transportID uint64, packet Packet) {
 	}
 	track.deliveryMutex.Lock()
 	defer track.deliveryMutex.Unlock()
+	transportID, isNew := s.remoteTracks.mergePacket(track, transportID, packet.RTP)
+	if !isNew {
+		s.config.Trace.reportDuplicate(packet.TrackID)
+		return
+	}
 	var buffer [1]Packet
 	output, hasLatePacket := s.remoteTracks.splicePacket(buffer[:0], transportID, packet)
 	s.deliverPackets(packet.TrackID, track, output, hasLatePacket)

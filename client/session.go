@@ -34,8 +34,9 @@ type Session struct {
 	// stopReason is set by Leave, Close and the end of the session. It stops media and changes at once.
 	stopReason atomic.Pointer[error]
 	// isAbandoned tells that Join has given up, so the application does not wait for the leave.
-	isAbandoned  atomic.Bool
-	remoteTracks remoteTracks
+	isAbandoned     atomic.Bool
+	remoteTracks    remoteTracks
+	silenceReporter silenceReporter
 
 	mutex    sync.Mutex
 	state    State

@@ -134,7 +134,11 @@ func (t *LocalTrack) WriteLayerRTP(layer int, packet *rtp.Packet) error {
 		route.recordDroppedPacket(stream)
 		return ErrNotSending
 	}
-	return route.writeRTP(stream, packet)
+	if !stream.isVideo {
+		return route.writeAudio(stream, packet)
+	}
+	_, err := route.writeRTP(stream, packet, 0)
+	return err
 }
 
 func (t *LocalTrack) isWithheld(layer *localLayer) bool {
@@ -231,7 +235,7 @@ func (s *Session) setModeratorMute(trackID string, muted bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if track := s.tracks[trackID]; track != nil {
-		track.mutedByModerator.Store(muted)
+		track.storeMute(&track.mutedByModerator, muted)
 	}
 }
 

@@ -16,13 +16,15 @@ const maxReplayCount = 60
 // HedgeAudio tells the room of a standby that its owner's heartbeats have been missing for silence. The room forwards
 // the publishers' copies for hedge.WindowDuration, or until a call with a silence of 0.
 func (r *Room) HedgeAudio(silence time.Duration) {
-	r.submitTask(func() {
-		if router := r.router; silence == 0 {
-			router.hedgeWindow.Close(router.now)
-		} else if !router.isActivated() {
-			router.replayCopies(router.hedgeWindow.Open(router.now, silence))
-		}
-	})
+	r.submitTask(func() { r.router.hedgeAudio(silence) })
+}
+
+func (r *router) hedgeAudio(silence time.Duration) {
+	if silence == 0 {
+		r.hedgeWindow.Close(r.now)
+	} else if !r.isActivated() {
+		r.replayCopies(r.hedgeWindow.Open(r.now, silence))
+	}
 }
 
 // hedgeAfterActivation covers the time until the publishers follow the activation. Only a standby's activation has a
@@ -72,14 +74,15 @@ func (r *router) replayCopies(maxAge time.Duration) {
 	}
 }
 
-// replayCopies sends the copies that are younger than maxAge and that p has not been sent.
+// replayCopies sends the copies that are younger than maxAge plus a round trip, and that p has not been sent.
 func (p *peer) replayCopies(maxAge time.Duration) {
 	if maxAge == 0 || !p.session.UsesPacketIDs {
 		return
 	}
 	for _, d := range p.downlinks {
 		if u := d.track.source; u != nil && u.isCopying && d.canSend() {
-			d.replayCopies(maxAge)
+			// The owner may not have finished the repair of a loss on either link.
+			d.replayCopies(min(maxAge+max(p.session.RoundTripTime, u.peer.session.RoundTripTime), hedge.MaxReplayAge))
 		}
 	}
 }

@@ -155,7 +155,7 @@ func (d *Detector) Step(now time.Duration, heartbeats []Heartbeat) (events []Eve
 		if verdict, hasChanged := p.updateSuspicion(now); hasChanged {
 			events = append(events, Event{Incarnation: p.Incarnation, Verdict: verdict})
 		}
-		p.lateness.recordStep(countedStep, p.hasProgressed)
+		p.lateness.recordStep(countedStep, p.hasProgressed, p.isRefusing)
 		p.hasProgressed, p.isRefusing = false, false
 	}
 	return events
@@ -168,6 +168,7 @@ func (d *Detector) applyHeartbeat(heartbeat Heartbeat) {
 	}
 	sender.received, sender.heardUntil = heartbeat.Timestamp, d.now+connectivityTimeout
 	sender.recordTimestamp(heartbeat.Timestamp)
+	sender.lateness.isMediaSilent = heartbeat.IsMediaSilent
 	for _, report := range heartbeat.Reports {
 		if report.Node == d.self {
 			sender.applyEcho(d.now, report)

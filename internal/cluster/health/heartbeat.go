@@ -23,6 +23,8 @@ const (
 	reportSize  = 17
 	macSize     = 16
 	flagPartner = 1
+	// flagMediaSilent is Heartbeat.IsMediaSilent. It is set in every report, because the header has no flags.
+	flagMediaSilent = 2
 	// maxReportCount keeps a datagram with the longest name within MaxDatagramSize.
 	maxReportCount = 52
 	// MaxDatagramSize is below the MTU of any IP network.
@@ -47,6 +49,8 @@ type Heartbeat struct {
 	Timestamp time.Duration
 	// Reports has one entry for each receiver, up to maxReportCount. A receiver without one does not monitor the sender.
 	Reports []Report
+	// IsMediaSilent is the result of the sender's MediaSilenceDetector.
+	IsMediaSilent bool
 }
 
 // Report is the sender's view of one other node.
@@ -68,6 +72,9 @@ func (h Heartbeat) Encode(secret []byte, senderName string) []byte {
 		if report.IsPartner {
 			flags = flagPartner
 		}
+		if h.IsMediaSilent {
+			flags |= flagMediaSilent
+		}
 		datagram = appendFields(datagram, report.Node, report.Timestamp, flags)
 	}
 	return append(datagram, computeMAC(secret, datagram)...)
@@ -88,6 +95,7 @@ func DecodeHeartbeat(secret, datagram []byte) (Heartbeat, error) {
 	for index := range heartbeat.Reports {
 		node, timestamp, flags := readFields(body[headerSize+index*reportSize:])
 		heartbeat.Reports[index] = Report{Node: node, Timestamp: timestamp, IsPartner: flags&flagPartner != 0}
+		heartbeat.IsMediaSilent = flags&flagMediaSilent != 0
 	}
 	return heartbeat, nil
 }

@@ -11,38 +11,42 @@ const (
 	maxLateShare = 0.75
 )
 
-// Lateness reports that the heartbeats of a node have become late, or are on time again. Unlike a suspicion it moves
-// no room, so it has no backoff.
+// Lateness reports that a node may have stopped forwarding, or forwards again: its heartbeats are late or tell that its media
+// port is silent, or its port is closed. Unlike a suspicion it moves no room, so it has no backoff.
 type Lateness struct {
 	Incarnation string
-	// Silence is the time since the node's last heartbeat, or 0 once another one is known.
+	// Silence is how long the node may not have forwarded, or 0 once it does again.
 	Silence time.Duration
 }
 
 // lateness is the state of one peer.
 type lateness struct {
 	// silence counts even while no third node is heard, unlike peer.silence.
-	silence    time.Duration
-	isReported bool
+	silence time.Duration
+	// isMediaSilent is that of the node's last heartbeat, and isRefusing tells that its port was closed in the last Step.
+	isMediaSilent, isRefusing bool
+	isReported                bool
 }
 
-func (l *lateness) recordStep(countedStep time.Duration, hasProgressed bool) {
-	if l.silence += countedStep; hasProgressed {
+func (l *lateness) recordStep(countedStep time.Duration, hasProgressed, isRefusing bool) {
+	if l.silence, l.isRefusing = l.silence+countedStep, isRefusing; hasProgressed {
 		l.silence = 0
 	}
 }
+
+func (l *lateness) isLate() bool { return l.silence >= LateTimeout || l.isMediaSilent || l.isRefusing }
 
 // PollLateness returns the changes since its last call. The driver calls it after each Step.
 func (d *Detector) PollLateness() (changes []Lateness) {
 	isCommon := d.isLatenessCommon()
 	for _, p := range d.peers {
 		switch l := &p.lateness; {
-		case l.isReported && l.silence == 0:
+		case l.isReported && l.silence == 0 && !l.isLate():
 			l.isReported = false
 			changes = append(changes, Lateness{Incarnation: p.Incarnation})
-		case !l.isReported && l.silence >= LateTimeout && d.now < p.monitorUntil && !isCommon:
+		case !l.isReported && l.isLate() && d.now < p.monitorUntil && !isCommon:
 			l.isReported = true
-			changes = append(changes, Lateness{Incarnation: p.Incarnation, Silence: l.silence})
+			changes = append(changes, Lateness{Incarnation: p.Incarnation, Silence: max(l.silence, LateTimeout)})
 		}
 	}
 	return changes
@@ -52,7 +56,7 @@ func (d *Detector) isLatenessCommon() bool {
 	monitoredCount, lateCount := 0, 0
 	for _, p := range d.peers {
 		if d.now < p.monitorUntil {
-			if monitoredCount++; p.lateness.silence >= LateTimeout {
+			if monitoredCount++; p.lateness.isLate() {
 				lateCount++
 			}
 		}

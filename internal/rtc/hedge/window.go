@@ -18,9 +18,9 @@ const (
 	// activation, and three intervals between silence reports.
 	WindowDuration = 350 * time.Millisecond
 
-	// A Window forwards the audio of at most one second in costFactor, after a burst of maxBurst. False alarms
-	// therefore add a tenth to a room's audio at most, however many nodes have them.
-	costFactor = 10
+	// A Window covers at most one second in costFactor, after a burst of maxBurst. That bounds what false alarms add to
+	// a room's audio, however many nodes have them.
+	costFactor = 20
 	maxBurst   = 2 * time.Second
 )
 

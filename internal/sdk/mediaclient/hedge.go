@@ -10,20 +10,31 @@ import (
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 )
 
-// UsesPacketIDs reports whether the server has advertised packet ids. It does not become false again.
-func (c *Conn) UsesPacketIDs() bool {
+// WriteIdentifiedRTP is WriteRTP for a packet with an identity, and reports whether that was sent too. It is omitted unless the
+// server has advertised packet ids, and it fits the datagram. A copy is then not sent at all.
+func (c *Conn) WriteIdentifiedRTP(trackID string, packet *rtp.Packet, id rtpstream.PacketID) (isIdentified bool, err error) {
+	if isIdentified = id.IsValid() && len(packet.Payload) <= transport.MaxIdentifiedPayloadBytes && c.usesPacketIDs(); isIdentified {
+		err = c.writeRTP(trackID, packet, id)
+		return err == nil, err
+	}
+	if id.IsCopy() {
+		return false, ErrNotSending
+	}
+	return false, c.WriteRTP(trackID, packet)
+}
+
+// usesPacketIDs does not become false again.
+func (c *Conn) usesPacketIDs() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.session.UsesPacketIDs
 }
 
-// WriteIdentifiedRTP is WriteRTP for an audio packet with an identity. It returns ErrNotSending unless UsesPacketIDs.
-// The payload must not exceed transport.MaxIdentifiedPayloadBytes.
-func (c *Conn) WriteIdentifiedRTP(trackID string, packet *rtp.Packet, id rtpstream.PacketID) error {
-	if len(packet.Payload) > transport.MaxIdentifiedPayloadBytes || !c.UsesPacketIDs() {
-		return ErrNotSending
-	}
-	return c.writeRTP(trackID, packet, id)
+// HasBacklog reports whether a received datagram waits in the socket, or is being handled.
+func (c *Conn) HasBacklog() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.reader.hasBacklog(c.path.socket)
 }
 
 // ReportSilence asks the server to forward its copies of the audio, because the active replica has delivered nothing for silence.

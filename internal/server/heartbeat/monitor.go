@@ -28,6 +28,8 @@ const (
 type Monitor struct {
 	// ReportLateness, if it is set before Run, gets the results of health.Detector.PollLateness. It must not block.
 	ReportLateness func(health.Lateness)
+	// CountMediaPackets, if it is set before Run, returns the number of datagrams that the media port has read.
+	CountMediaPackets func() uint64
 
 	// descriptor is not registered with Go's poller, so that a datagram wakes no thread. Run reads it once per interval.
 	descriptor int
@@ -45,9 +47,10 @@ type Monitor struct {
 	isSuspended atomic.Bool
 
 	// The remaining fields belong to Run. receivers is indexed by incarnation.
-	receivers  map[string]*receiver
-	goroutines sync.WaitGroup
-	buffer     [health.MaxDatagramSize]byte
+	receivers    map[string]*receiver
+	goroutines   sync.WaitGroup
+	mediaSilence health.MediaSilenceDetector
+	buffer       [health.MaxDatagramSize]byte
 }
 
 type outgoingHeartbeat struct {
@@ -77,7 +80,8 @@ func Listen(address netip.AddrPort, key auth.Key) (*Monitor, error) {
 	}
 	return &Monitor{
 		descriptor: descriptor, secret: acceptedSecrets[0], acceptedSecrets: acceptedSecrets, startTime: time.Now(),
-		updates: mailbox.New[func(*health.Detector)](), receivers: map[string]*receiver{}, ReportLateness: func(health.Lateness) {},
+		updates: mailbox.New[func(*health.Detector)](), receivers: map[string]*receiver{},
+		ReportLateness: func(health.Lateness) {}, CountMediaPackets: func() uint64 { return 0 },
 	}, nil
 }
 
@@ -133,13 +137,15 @@ func (m *Monitor) Run(ctx context.Context, self protocol.Node, reportEvent func(
 		}
 		// The clock is read before the socket, so that a stall between the two is not counted as silence.
 		now := time.Since(m.startTime)
-		for _, event := range detector.Step(now, m.readHeartbeats()) {
-			reportEvent(event)
-		}
+		events := detector.Step(now, m.readHeartbeats())
 		for _, lateness := range detector.PollLateness() {
 			m.ReportLateness(lateness)
 		}
+		for _, event := range events {
+			reportEvent(event)
+		}
 		heartbeat, members := detector.BuildHeartbeat()
+		heartbeat.IsMediaSilent = m.mediaSilence.Step(now, m.CountMediaPackets())
 		m.outgoing.Store(&outgoingHeartbeat{Heartbeat: heartbeat, senderName: self.Name, receivers: m.updateReceivers(ctx, members)})
 		m.SendIfDue()
 		timer.Reset(health.Interval - time.Since(m.startTime)%health.Interval)

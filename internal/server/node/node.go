@@ -136,7 +136,7 @@ func runIncarnation(ctx context.Context, config Config, credentials *credentials
 	n.tasks.Go(func() { n.reportStoreLoss(etcd) })
 	n.tasks.Go(n.watchStore)
 	n.tasks.Go(n.runWatchdog)
-	n.heartbeats.ReportLateness = n.reportLateness
+	n.heartbeats.ReportLateness, n.heartbeats.CountMediaPackets = n.reportLateness, n.countMediaPackets
 	n.tasks.Go(func() { n.heartbeats.Run(n.ctx, n.self.Node, n.reportHealthEvent) })
 	n.tasks.Go(func() { n.gcPolicy.Run(n.ctx) })
 	if previous.isDraining {

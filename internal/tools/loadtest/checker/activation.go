@@ -69,7 +69,9 @@ func (r *room) checkSingleForwarder() {
 	runsByTrack := map[string][]*history.Record{}
 	for _, c := range r.clients {
 		for trackID, s := range c.streams {
-			runsByTrack[trackID] = append(runsByTrack[trackID], s.runs...)
+			if s.track.isVideo {
+				runsByTrack[trackID] = append(runsByTrack[trackID], s.runs...)
+			}
 		}
 	}
 	for _, trackID := range slices.Sorted(maps.Keys(runsByTrack)) {

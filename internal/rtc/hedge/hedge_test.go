@@ -1,0 +1,106 @@
+package hedge_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pion/rtp"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/hedge"
+	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
+)
+
+const packetInterval = 20 * time.Millisecond
+
+var startTime = time.Unix(1000, 0)
+
+func TestWindowReplaysOnlyWhatItHasWithheld(t *testing.T) {
+	var window hedge.Window
+	require.False(t, window.IsOpen(startTime))
+	require.Equal(t, 140*time.Millisecond, window.Open(startTime, 40*time.Millisecond))
+	require.Zero(t, window.Open(startTime.Add(packetInterval), time.Second))
+	window.Close(startTime.Add(2 * packetInterval))
+	require.False(t, window.IsOpen(startTime.Add(2*packetInterval)))
+	require.Equal(t, packetInterval, window.Open(startTime.Add(3*packetInterval), time.Second))
+	require.Equal(t, hedge.MaxReplayAge, window.Open(startTime.Add(time.Hour), time.Hour))
+}
+
+func TestFalseAlarmsCoverATwentiethOfTheTime(t *testing.T) {
+	const duration = 10 * time.Minute
+	for name, step := range map[string]func(window *hedge.Window, now time.Time, index int) time.Duration{
+		"continuous reports": func(window *hedge.Window, now time.Time, _ int) time.Duration { return window.Open(now, time.Hour) },
+		"short stalls": func(window *hedge.Window, now time.Time, index int) time.Duration {
+			if index%10 == 0 {
+				return window.Open(now, 40*time.Millisecond)
+			}
+			window.Close(now)
+			return 0
+		},
+	} {
+		var window hedge.Window
+		var covered time.Duration
+		for index := range int(duration / packetInterval) {
+			now := startTime.Add(time.Duration(index) * packetInterval)
+			if covered += step(&window, now, index); window.IsOpen(now) {
+				covered += packetInterval
+			}
+		}
+		require.InEpsilon(t, duration/20, covered, 0.1, name)
+	}
+}
+
+// mergeNumbers returns the sequence numbers relative to the first, and -1 for a dropped packet. A negative number follows a pause.
+func mergeNumbers(firstNumber int, numbers ...int) (output []int) {
+	var merger hedge.Merger
+	for index, number := range numbers {
+		header := rtp.Header{SSRC: uint32(7 + index), SequenceNumber: uint16(500 + 100*index)}
+		if !merger.MergePacket(rtpstream.NewPacketID(uint64(firstNumber+max(number, -number))), &header, number < 0) || header.SSRC != 7 {
+			output = append(output, -1)
+		} else {
+			output = append(output, int(header.SequenceNumber)-500)
+		}
+	}
+	return output
+}
+
+func TestMergerDeliversEachPacketOnceWithItsOwnNumber(t *testing.T) {
+	for _, firstNumber := range []int{0, 65_534, rtpstream.PacketNumberCount - 2} {
+		require.Equal(t, []int{0, 1, 4, -1, 2, 3, -1, 5}, mergeNumbers(firstNumber, 0, 1, 4, 1, 2, 3, 4, 5))
+		require.Equal(t, []int{0, 1, -1, 2, -1, 3}, mergeNumbers(firstNumber, 0, -50, 49, 51, 50, -52), "a pause leaves no gap")
+		require.Equal(t, []int{0, 1, 2}, mergeNumbers(firstNumber, 0, 40_000, 40_001), "a long gap is closed")
+		require.Equal(t, []int{0, 2000, -1, -1}, mergeNumbers(firstNumber, 0, 2000, 0, 1), "an old packet may be a duplicate")
+	}
+}
+
+// listReportTimes delivers audio until 1 s, and other packets until otherEnd. It returns milliseconds.
+func listReportTimes(audioInterval, otherEnd time.Duration) (times []int) {
+	var monitor hedge.SilenceMonitor
+	var receivedAt, pollAt time.Duration
+	for elapsed := time.Duration(0); elapsed < 10*time.Second; elapsed += packetInterval {
+		hasAudio := elapsed <= time.Second && elapsed%audioInterval == 0
+		if hasAudio && monitor.RecordAudio(startTime.Add(elapsed)) {
+			pollAt = elapsed + hedge.SilenceTimeout
+		}
+		if hasAudio || elapsed <= otherEnd {
+			receivedAt = elapsed
+		}
+		if pollAt > 0 && elapsed >= pollAt {
+			isReported, timeout := monitor.Poll(startTime.Add(elapsed), elapsed-receivedAt)
+			if pollAt = elapsed + timeout; timeout == 0 {
+				pollAt = 0
+			}
+			if isReported {
+				times = append(times, int(elapsed.Milliseconds()))
+			}
+		}
+	}
+	return times
+}
+
+func TestSilenceIsReportedOnlyIfItInterruptsAudio(t *testing.T) {
+	times := listReportTimes(packetInterval, 0)
+	require.Equal(t, []int{1100, 1200, 3000}, []int{times[0], times[1], times[len(times)-1]})
+	require.Empty(t, listReportTimes(packetInterval, 2*time.Second), "the speaker has muted")
+	require.Empty(t, listReportTimes(400*time.Millisecond, 0), "discontinuous transmission")
+}
