@@ -4,6 +4,7 @@ package metrics
 
 import (
 	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -17,10 +18,11 @@ import (
 
 // Metrics are the metrics of one incarnation.
 type Metrics struct {
-	roomFailures, suspicions         prometheus.Counter
-	registry                         *prometheus.Registry
-	claims, transitions, storeErrors *prometheus.CounterVec
-	storeDurations                   *prometheus.HistogramVec
+	roomFailures, suspicions              prometheus.Counter
+	registry                              *prometheus.Registry
+	claims, transitions, storeErrors      *prometheus.CounterVec
+	storeDurations                        *prometheus.HistogramVec
+	agentStepDurations, agentQueueLengths prometheus.Histogram
 }
 
 // New returns metrics that call takeSnapshot at each scrape.
@@ -42,6 +44,14 @@ func New(takeSnapshot func() Snapshot) *Metrics {
 			Name: "rsfu_store_duration_seconds", Help: "Latency of store operations, failed ones included.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 12),
 		}, []string{"operation"}),
+		agentStepDurations: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "rsfu_agent_step_duration_seconds", Help: "Duration of the steps of the node's cluster agent.",
+			Buckets: []float64{0.0001, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1},
+		}),
+		agentQueueLengths: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "rsfu_agent_queue_length", Help: "Inputs that waited for the cluster agent at the start of each step.",
+			Buckets: prometheus.ExponentialBuckets(1, 4, 8),
+		}),
 	}
 	m.createSeries()
 	return m
@@ -72,6 +82,12 @@ func (m *Metrics) NewHandler() http.Handler {
 // CountClaim records that the node started a room.
 func (m *Metrics) CountClaim(reason store.ClaimReason) {
 	m.claims.WithLabelValues(string(reason)).Inc()
+}
+
+// RecordAgentStep records a step of the cluster.Agent, before which queueLength inputs had waited.
+func (m *Metrics) RecordAgentStep(duration time.Duration, queueLength int) {
+	m.agentStepDurations.Observe(duration.Seconds())
+	m.agentQueueLengths.Observe(float64(queueLength))
 }
 
 // CountSuspicion records that the node suspected another.

@@ -8,6 +8,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/forward"
 	"github.com/wovenleaf/rsfu/internal/server/admission"
+	"github.com/wovenleaf/rsfu/internal/server/peer"
 	"github.com/wovenleaf/rsfu/internal/server/signaling"
 )
 
@@ -20,6 +21,7 @@ type Snapshot struct {
 	Signaling                        signaling.Stats
 	TCPAdmission, WebSocketAdmission admission.Stats
 	Media                            forward.Stats
+	Peer                             peer.Stats
 	// CertificateExpiries are indexed by the certificate's role.
 	CertificateExpiries map[string]time.Time
 }
@@ -54,6 +56,9 @@ func (s sink) addNode(snapshot Snapshot) {
 	s.addGauge("rsfu_capacity", "Value of --capacity.", status.Capacity)
 	s.addGauge("rsfu_failed_reloads", "Certificates and keys whose files are invalid now.", snapshot.FailedReloadCount)
 	s.addCounter("rsfu_dropped_log_lines_total", "Lines that a blocked or closed standard error did not accept.", snapshot.DroppedLogLineCount)
+	s.addCounter("rsfu_peer_dials_total", "Connections that this node tried to open to other nodes.", snapshot.Peer.DialCount)
+	s.addCounter("rsfu_peer_sent_bytes_total", "Bytes of this node's calls to other nodes.", snapshot.Peer.SentBytes)
+	s.addCounter("rsfu_peer_received_bytes_total", "Bytes of the replies to those calls.", snapshot.Peer.ReceivedBytes)
 	for role, expiry := range snapshot.CertificateExpiries {
 		s.addGauge("rsfu_certificate_expiry_timestamp_seconds", "When a certificate in use expires.", expiry.Unix(), "certificate", role)
 	}

@@ -53,7 +53,7 @@ func (n *node) runAgent(drainSignal <-chan struct{}) *cluster.Agent {
 		}
 		n.heartbeats.SendIfDue()
 		probe.Begin()
-		inputs := n.agentInbox.TakeAll()
+		start, inputs := time.Now(), n.agentInbox.TakeAll()
 		for _, effect := range agent.Step(time.Now(), inputs...) {
 			n.executeAgentEffect(effect)
 		}
@@ -63,6 +63,7 @@ func (n *node) runAgent(drainSignal <-chan struct{}) *cluster.Agent {
 			}
 		}
 		probe.End()
+		n.metrics.RecordAgentStep(time.Since(start), len(inputs))
 		if status := agent.Status(); status != *n.agentStatus.Load() {
 			n.setAgentStatus(status)
 		}

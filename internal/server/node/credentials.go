@@ -10,6 +10,7 @@ import (
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/platform/certificate"
 	"github.com/wovenleaf/rsfu/internal/platform/reload"
+	"github.com/wovenleaf/rsfu/internal/server/peer"
 	"github.com/wovenleaf/rsfu/internal/server/turn"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -48,7 +49,7 @@ func (c *credentials) loadHost(config Config) error {
 	if err != nil {
 		return err
 	}
-	c.certificates["host"], c.peerTLS, c.dialTLS = host.GetCertificate, host.NewServerConfig(), host.NewClientConfig()
+	c.certificates["host"], c.peerTLS, c.dialTLS = host.GetCertificate, peer.EnableHTTP2(host.NewServerConfig()), host.NewClientConfig()
 	if !config.AdminListenAddress.Addr().IsLoopback() {
 		c.adminTLS = certificate.NewServerConfig(host.GetCertificate)
 	}

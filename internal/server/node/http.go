@@ -24,7 +24,7 @@ const (
 	maxHeaderBytes = 32 << 10
 	// readTimeout bounds a TLS handshake and the reading of a request, but not a WebSocket.
 	readTimeout = 5 * time.Second
-	// idleTimeout exceeds that of the peer client, which takes a reset connection for a crash.
+	// idleTimeout exceeds that of the peer client, so that no call crosses the close of its connection.
 	idleTimeout = time.Minute
 	// writeTimeout bounds a handler and its response. It exceeds the 15 s for which an admin command is retried.
 	writeTimeout = time.Minute

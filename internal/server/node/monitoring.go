@@ -30,7 +30,7 @@ func (n *node) takeSnapshot() metrics.Snapshot {
 	return metrics.Snapshot{
 		Version: ReadVersion(), Host: n.config.Host, Zone: n.config.Zone,
 		Status: *n.agentStatus.Load(), DroppedLogLineCount: n.config.GetDroppedLogLineCount(),
-		Signaling: n.signaling.Stats(), TCPAdmission: tcp, WebSocketAdmission: webSocket, Media: n.engine.Stats(),
+		Signaling: n.signaling.Stats(), TCPAdmission: tcp, WebSocketAdmission: webSocket, Media: n.engine.Stats(), Peer: n.peers.Stats(),
 		FailedReloadCount: n.credentials.files.FailedCount(), CertificateExpiries: n.credentials.getCertificateExpiries(),
 	}
 }

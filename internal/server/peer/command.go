@@ -31,6 +31,6 @@ func (c *Client) SendCommand(ctx context.Context, target store.Node, command adm
 		// The room of a paused owner moves within a second, and the command has to follow it.
 		timeout = c.timeout
 	}
-	_, err = c.call(ctx, timeout, http.MethodPost, target.PeerURL+commandPath, command, &result)
+	_, err = c.call(ctx, timeout, http.MethodPost, target.PeerURL, commandPath, command, &result)
 	return result, err
 }

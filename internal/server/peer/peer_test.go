@@ -44,7 +44,6 @@ func newTLSClient(t *testing.T, key auth.Key, config *tls.Config) *Client {
 	client, err := NewClient(key, "node-1", clusterStoreID, config)
 	require.NoError(t, err)
 	client.timeout = 30 * time.Second
-	client.http.Transport.(*http.Transport).TLSHandshakeTimeout = 0
 	return client
 }
 

@@ -30,7 +30,7 @@ func TestCertificateErrorIsNotACrash(t *testing.T) {
 	handler, err := NewHandler(clusterKey, "current", clusterStoreID, func(cluster.Input) {}, nil, nil)
 	require.NoError(t, err)
 	server := httptest.NewUnstartedServer(handler)
-	server.Listener = tls.NewListener(server.Listener, host.NewServerConfig())
+	server.Listener = tls.NewListener(server.Listener, EnableHTTP2(host.NewServerConfig()))
 	server.Start()
 	defer server.Close()
 	sendProbe := func(config *tls.Config, incarnation string) cluster.ProbeOutcome {
