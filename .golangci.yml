@@ -88,6 +88,7 @@ linters:
             - "**/internal/sdk/splice/**"
             - "**/internal/rtc/negotiation/**"
             - "**/internal/rtc/sdp/**"
+            - "**/internal/rtc/codec/**"
             - "**/internal/rtc/rtpstream/**"
             - "**/internal/rtc/congestion/**"
             - "**/internal/rtc/layers/**"

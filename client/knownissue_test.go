@@ -7,6 +7,7 @@ import (
 	"github.com/pion/rtp"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 )
 
@@ -47,7 +48,7 @@ func TestKnownIssueQuickReturnOfASimulcastVideoLosesFrames(t *testing.T) {
 func spliceSimulcastReturn(t *testing.T) {
 	const keyframe, interframe = 0, 1
 	var tracks remoteTracks
-	tracks.addStreams([]table.Stream{{TrackID: "camera", Video: true}})
+	tracks.addStreams([]table.Stream{{TrackID: "camera", Codec: codec.VP8}})
 	var packetCounts [3]uint16
 	var frameIndexes []byte
 	for _, frame := range []struct{ transportID, index, kind byte }{

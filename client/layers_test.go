@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -28,7 +29,7 @@ func TestSavedUnmuteRequestsAKeyframeOfEveryLayer(t *testing.T) {
 	// The node has none of these streams, so it requests no keyframe.
 	var streams []table.Stream
 	for layer := range uint8(len(requestCounts)) {
-		streams = append(streams, table.Stream{TrackID: screen.id, Video: true, SSRC: 10 + uint32(layer), Layer: layer, PayloadType: 96})
+		streams = append(streams, table.Stream{TrackID: screen.id, Codec: codec.VP8, SSRC: 10 + uint32(layer), Layer: layer, PayloadType: 96})
 	}
 	l.route.Load().active.SetStreams(streams, nil)
 	waitForRequests(1)

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/room/roster"
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -31,7 +32,7 @@ type loopback struct {
 func newLoopback(t *testing.T, onPacket func()) *loopback {
 	l := &loopback{t: t}
 	l.camera = NewLocalTrack(TrackConfig{Kind: protocol.KindVideo, OnKeyframeRequest: func() { l.needsKeyframe.Store(true) }})
-	l.driver = connectTransports(t, []table.Stream{{TrackID: l.camera.id, Video: true, SSRC: 1, PayloadType: 96}}, func(packet Packet) {
+	l.driver = connectTransports(t, []table.Stream{{TrackID: l.camera.id, Codec: codec.VP8, SSRC: 1, PayloadType: 96}}, func(packet Packet) {
 		if len(packet.RTP.Payload) == 0 {
 			return
 		}
@@ -211,7 +212,7 @@ func TestMuteOfAnotherUsersPublishedTrackHasNoEffect(t *testing.T) {
 
 func TestLatePacketIsNumberedAfterTheNextNodesKeyframe(t *testing.T) {
 	var tracks remoteTracks
-	tracks.addStreams([]table.Stream{{TrackID: "camera", Video: true}})
+	tracks.addStreams([]table.Stream{{TrackID: "camera", Codec: codec.VP8}})
 	var output []rtp.Header
 	for _, header := range []rtp.Header{
 		{SSRC: 1, SequenceNumber: 0, Timestamp: 0, Marker: true},
@@ -232,7 +233,7 @@ func TestLatePacketIsNumberedAfterTheNextNodesKeyframe(t *testing.T) {
 
 // spliceBacklog returns the output timestamps for a replaced source that sends two frames 1 s late, and then returns.
 func spliceBacklog(t *testing.T, tracks *remoteTracks) (timestamps []uint32) {
-	tracks.addStreams([]table.Stream{{TrackID: "camera", Video: true}})
+	tracks.addStreams([]table.Stream{{TrackID: "camera", Codec: codec.VP8}})
 	for _, header := range []rtp.Header{
 		{SSRC: 1, SequenceNumber: 0, Timestamp: 0}, {SSRC: 2, SequenceNumber: 0, Timestamp: 9000}, {SSRC: 2, SequenceNumber: 1, Timestamp: 99_000},
 		{SSRC: 1, SequenceNumber: 1, Timestamp: 3000}, {SSRC: 1, SequenceNumber: 2, Timestamp: 6000}, {SSRC: 1, SequenceNumber: 3, Timestamp: 102_000},

@@ -5,6 +5,7 @@ import (
 
 	"github.com/pion/rtp"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
@@ -43,7 +44,7 @@ func (r *route) writeRTP(layer *localLayer, packet *rtp.Packet, id rtpstream.Pac
 		r.recordDroppedPacket(layer)
 		return false, ErrNotSending
 	case previous == r.active:
-	case previous != nil && layer.isVideo && !rtpstream.StartsVP8Keyframe(packet.Payload):
+	case previous != nil && layer.isVideo && !codec.GetDefault(layer.isVideo).ParsePayload(packet.Payload).StartsKeyframe():
 		r.active.RequestKeyframe(layer.name)
 	default:
 		if isIdentified, err := r.active.WriteIdentifiedRTP(layer.name, packet, id); previous == nil || !errors.Is(err, ErrNotSending) {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/room/roster"
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -84,7 +85,7 @@ func TestReplacedNodeReturnsOnlyWithAKeyframe(t *testing.T) { synctest.Test(t, s
 func spliceStaggeredMove(t *testing.T) {
 	const interframe, keyframe = 1, 0
 	var tracks remoteTracks
-	tracks.addStreams([]table.Stream{{TrackID: "camera", Video: true}})
+	tracks.addStreams([]table.Stream{{TrackID: "camera", Codec: codec.VP8}})
 	var packetCounts [2]uint16
 	var transportIDs []uint64
 	for _, frame := range []struct {

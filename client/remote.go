@@ -81,7 +81,7 @@ func (r *remoteTracks) addStreams(streams []table.Stream) {
 	defer r.mutex.Unlock()
 	for _, stream := range streams {
 		if track := r.getTrack(stream.TrackID); track.splicer == nil {
-			track.splicer, track.isVideo = splice.New(stream.Video), stream.Video
+			track.splicer, track.isVideo = splice.New(stream.Codec), stream.IsVideo()
 		}
 	}
 }

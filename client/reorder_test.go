@@ -12,6 +12,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/platform/mailbox"
 	"github.com/wovenleaf/rsfu/internal/room/roster"
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -47,7 +48,7 @@ func playPlannedMove(t *testing.T, arrivals []frameArrival, getPictureID func(fr
 			milliseconds = append(milliseconds, int(time.Since(start).Milliseconds()))
 		}}}
 		s.route.Store(&route{})
-		s.remoteTracks.addStreams([]table.Stream{{TrackID: "track", Video: getPictureID != nil}})
+		s.remoteTracks.addStreams([]table.Stream{{TrackID: "track", Codec: codec.GetDefault(getPictureID != nil)}})
 		d := &driver{session: s}
 		d.executeMediaEffect(clientstate.MovePlanned{})
 		packetCounts := map[int]uint16{}
@@ -169,7 +170,7 @@ func TestPlannedMoveToAFasterPathKeepsTheLateFrames(t *testing.T) {
 				frameIndexes, timestamps = append(frameIndexes, int(packet.RTP.Payload[2])), append(timestamps, packet.RTP.Timestamp)
 			}}}
 			s.route.Store(&route{})
-			s.remoteTracks.addStreams([]table.Stream{{TrackID: "track", Video: true}})
+			s.remoteTracks.addStreams([]table.Stream{{TrackID: "track", Codec: codec.VP8}})
 			s.remoteTracks.recordPlannedMove()
 			var packetCounts [3]uint16
 			for index := range framesPerNode * len(test.transportIDs) {
@@ -199,7 +200,7 @@ func measureVideoLeads(t *testing.T, delayMilliseconds []int) (leadMilliseconds 
 		var timestamps []uint32
 		s := &Session{config: Config{OnPacket: func(packet Packet) { timestamps = append(timestamps, packet.RTP.Timestamp) }}}
 		s.route.Store(&route{})
-		s.remoteTracks.addStreams([]table.Stream{{TrackID: "track", Video: true}})
+		s.remoteTracks.addStreams([]table.Stream{{TrackID: "track", Codec: codec.VP8}})
 		for index := range framesPerNode * len(delayMilliseconds) {
 			nodeIndex := index / framesPerNode
 			packet := &rtp.Packet{Payload: []byte{0x10, byte(min(index%framesPerNode, 1)), 0, 0}, Header: rtp.Header{

@@ -59,7 +59,7 @@ func (p *peer) expectKeyframes() {
 // expectStoppedClocks covers a publisher that returns to this node. Firefox stops the RTP clock of audio on an unused link.
 func (p *peer) expectStoppedClocks() {
 	for _, u := range p.uplinks {
-		if !u.Stream().Video && u.IsSilent(p.router.now) {
+		if !u.Stream().IsVideo() && u.IsSilent(p.router.now) {
 			for _, d := range u.track.downlinks {
 				d.ExpectStoppedClock()
 			}

@@ -7,7 +7,7 @@ const announcedShare = 0.85
 
 // allowDatagram enforces the bitrate limits on a publisher that ignores appendBitrateLimit.
 func (p *peer) allowDatagram(u *uplink, byteCount int) bool {
-	if u.Stream().Video {
+	if u.Stream().IsVideo() {
 		return p.videoBudget.AllowDatagram(p.router.now, byteCount, p.engine.config.MaxVideoKbps)
 	}
 	return p.audioBudget.AllowDatagram(p.router.now, byteCount, p.engine.config.MaxAudioKbps)
@@ -19,7 +19,7 @@ func (p *peer) appendBitrateLimit(packets []rtcp.Packet) []rtcp.Packet {
 	var videoSSRCs []uint32
 	bitrate := announcedShare * 1000 * float64(p.engine.config.MaxVideoKbps)
 	for ssrc, u := range p.uplinks {
-		if u.Stream().Video {
+		if u.Stream().IsVideo() {
 			videoSSRCs = append(videoSSRCs, ssrc)
 		} else {
 			bitrate += u.meter.GetBitrate(p.router.now)

@@ -14,6 +14,7 @@ import (
 	"github.com/pion/srtp/v3"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/congestion"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
@@ -67,7 +68,7 @@ func newSteppedRoom(t testing.TB, participantCount int) *steppedRoom {
 	r := &steppedRoom{Room: engine.OpenRoom(), t: t, worker: newWorker(engine), now: time.Now(), payload: append([]byte{0x10}, make([]byte, 624)...)}
 	var streams []table.Stream
 	for i := range participantCount {
-		streams = append(streams, table.Stream{TrackID: fmt.Sprint(camera, i), Video: true, SSRC: uint32(i), PayloadType: 96, Extensions: table.Extensions{TransportSequence: transportSequenceID}})
+		streams = append(streams, table.Stream{TrackID: fmt.Sprint(camera, i), Codec: codec.VP8, SSRC: uint32(i), PayloadType: 96, Extensions: table.Extensions{TransportSequence: transportSequenceID}})
 	}
 	for i, stream := range streams {
 		r.entries = append(r.entries, table.Transport{
@@ -200,7 +201,7 @@ func TestPublishCyclesDoNotGrowMemory(t *testing.T) {
 	runCycles := func(cycleCount int) (heapBytes int) {
 		for range cycleCount {
 			ssrc++
-			stream := table.Stream{TrackID: fmt.Sprint("screen", ssrc), Video: true, SSRC: ssrc, PayloadType: 96}
+			stream := table.Stream{TrackID: fmt.Sprint("screen", ssrc), Codec: codec.VP8, SSRC: ssrc, PayloadType: 96}
 			publisher.session.CloseSender(publisher.sender)
 			publisher.sender, publisher.nextIndex = publisher.session.OpenSender(stream), 0
 			room.entries[0].Uplinks, room.entries[1].Downlinks = []table.Uplink{{Stream: stream}}, []table.Stream{stream}

@@ -27,14 +27,14 @@ type downlink struct {
 	isStartLimited bool
 	// isReplaying withholds the source packets from replayIndex on, which a replay sends.
 	isReplaying bool
+	preference  table.Preference
+	// level and demand are as in layers.Stream. The downlink reaches level at a keyframe.
+	level  layers.Level
+	demand uint8
 	// Sender is not a pointer, which saves a cache miss per packet.
 	rtpstream.Sender
 	keyframeBudget rtpstream.KeyframeBudget
-	preference     table.Preference
-	// level and demand are as in layers.Stream. The downlink reaches level at a keyframe.
-	level       layers.Level
-	demand      uint8
-	replayIndex uint64
+	replayIndex    uint64
 }
 
 func (p *peer) reconcileDownlinks(streams []table.Stream) {
@@ -45,10 +45,10 @@ func (p *peer) reconcileDownlinks(streams []table.Stream) {
 
 func (p *peer) openDownlink(stream table.Stream) *downlink {
 	d := &downlink{Sender: *p.session.OpenSender(stream), peer: p, track: p.router.getTrack(stream)}
-	d.mayStartFromCache = p.isResuming && stream.Video
+	d.mayStartFromCache = p.isResuming && stream.IsVideo()
 	d.track.downlinks = append(d.track.downlinks, d)
 	d.restoreKeyframeBudget()
-	if stream.Video {
+	if stream.IsVideo() {
 		d.preference = p.entry.Preferences.GetPreference(stream.TrackID)
 		d.isPaused = d.preference.Hidden
 		d.selectFirstLayer()
@@ -132,7 +132,7 @@ func (d *downlink) backfillPackets(firstIndex uint64) {
 
 func (d *downlink) retransmitPacket(sequenceNumber uint16, isSpeculative bool) {
 	p := d.peer
-	if d.track.source == nil || !p.router.isPermitted || !d.Stream().Video && p.session.Estimator.IsQueueing() || d.repairFromPacer(sequenceNumber) {
+	if d.track.source == nil || !p.router.isPermitted || !d.Stream().IsVideo() && p.session.Estimator.IsQueueing() || d.repairFromPacer(sequenceNumber) {
 		return
 	}
 	if packet, ok := d.Retransmit(p.router.now, sequenceNumber, &d.track.source.cache, &p.session.RetransmissionBudget); ok {

@@ -16,7 +16,7 @@ import (
 	"github.com/pion/rtp"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/sdp"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
@@ -41,7 +41,7 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 func createStream(trackID string, ssrc uint32) table.Stream {
 	extensions := table.Extensions{TransportSequence: sdp.TransportSequenceID}
 	if trackID == camera {
-		return table.Stream{TrackID: trackID, Video: true, SSRC: ssrc, PayloadType: 96, Extensions: extensions}
+		return table.Stream{TrackID: trackID, Codec: codec.VP8, SSRC: ssrc, PayloadType: 96, Extensions: extensions}
 	}
 	return table.Stream{TrackID: trackID, SSRC: ssrc, PayloadType: 111, Extensions: extensions}
 }
@@ -203,7 +203,7 @@ func (c *testClient) startConn() {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			number := binary.BigEndian.Uint32(packet.Payload[2:])
-			c.received = append(c.received, receivedPacket{number, packet.SequenceNumber, rtpstream.StartsVP8Keyframe(packet.Payload)})
+			c.received = append(c.received, receivedPacket{number, packet.SequenceNumber, codec.VP8.ParsePayload(packet.Payload).StartsKeyframe()})
 		},
 		OnActivation: func(activation table.Activation) {
 			c.mutex.Lock()

@@ -17,7 +17,7 @@ type closedDownlink struct {
 }
 
 func (d *downlink) saveKeyframeBudget() {
-	if stream := d.Stream(); stream.Video {
+	if stream := d.Stream(); stream.IsVideo() {
 		d.peer.closedDownlinks[stream.TrackID] = closedDownlink{d.keyframeBudget, d.peer.router.now}
 	}
 }

@@ -36,7 +36,7 @@ type output struct {
 // queueRTP needs a payload that is valid until the end of the batch.
 func (p *peer) queueRTP(sender *rtpstream.Sender, packet rtpstream.Packet) {
 	queue := &p.queue.audio
-	if sender.Stream().Video {
+	if sender.Stream().IsVideo() {
 		if p.pacer != nil {
 			p.paceVideo(sender, packet)
 			return

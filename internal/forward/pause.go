@@ -62,7 +62,7 @@ func (p *peer) measureDownlinks(streams []layers.Stream) (audioBitrate float64, 
 		if source != nil {
 			stream.IsScreen, stream.SpokeAt = source.isScreen, source.peer.spokeAt
 		}
-		if !d.Stream().Video {
+		if !d.Stream().IsVideo() {
 			audioBitrate += stream.Bitrate
 		} else if !d.preference.Hidden {
 			streams = append(streams, stream)
@@ -78,7 +78,7 @@ func (p *peer) applyPreferences(preferences table.Preferences) {
 	}
 	p.entry.Preferences = preferences
 	for _, d := range p.downlinks {
-		if !d.Stream().Video {
+		if !d.Stream().IsVideo() {
 			continue
 		}
 		wasHidden := d.preference.Hidden

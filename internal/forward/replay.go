@@ -48,7 +48,7 @@ func (p *peer) resumeDownlinks(gapAge time.Duration) {
 
 // findGap finds none during a replay, whose first packets are older than age.
 func (d *downlink) findGap(age time.Duration) (gap rtpstream.Gap, found bool) {
-	if d.track.source == nil || !d.canSend() || d.IsWaiting() || d.isReplaying || !d.Stream().Video || age > maxReplayAge {
+	if d.track.source == nil || !d.canSend() || d.IsWaiting() || d.isReplaying || !d.Stream().IsVideo() || age > maxReplayAge {
 		return rtpstream.Gap{}, false
 	}
 	return d.track.source.cache.FindGap(d.peer.router.now, age)

@@ -21,7 +21,7 @@ func (d *downlink) getRepairHorizon() time.Duration {
 
 // cachePacket adds packet to the cache. repairHorizon is the highest of the track's downlinks.
 func (u *uplink) cachePacket(packet rtpstream.Packet, repairHorizon time.Duration) {
-	if u.retentionExtendedUntil.IsZero() && u.peer.entry.Resumed && u.Stream().Video {
+	if u.retentionExtendedUntil.IsZero() && u.peer.entry.Resumed && u.Stream().IsVideo() {
 		u.extendRetention() // Subscribers that resume later start from the first keyframe.
 	}
 	now, retention := u.peer.router.now, repairHorizon+retentionMargin

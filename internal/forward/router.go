@@ -149,7 +149,7 @@ func (r *router) updateTracks(sources map[*track]*uplink) {
 
 // getTrack returns the track of stream, which it creates if necessary.
 func (r *router) getTrack(stream table.Stream) *track {
-	key := trackKey{stream.TrackID, stream.Video, stream.Layer}
+	key := trackKey{stream.TrackID, stream.Codec, stream.Layer}
 	if r.tracks[key] == nil {
 		r.tracks[key] = &track{}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/pion/srtp/v3"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 	"github.com/wovenleaf/rsfu/internal/rtc/udp"
@@ -41,7 +42,7 @@ type browserRoom struct {
 
 func createBrowserUplink() table.Uplink {
 	return table.Uplink{Stream: table.Stream{
-		TrackID: camera, Video: true, SSRC: browserSSRC, PayloadType: 96, RTXSSRC: browserRTXSSRC, RTXPayloadType: rtxPayloadType,
+		TrackID: camera, Codec: codec.VP8, SSRC: browserSSRC, PayloadType: 96, RTXSSRC: browserRTXSSRC, RTXPayloadType: rtxPayloadType,
 		Extensions: table.Extensions{TransportSequence: transportSequenceID},
 	}}
 }
@@ -53,7 +54,7 @@ func newBrowserRoom(t *testing.T, uplink table.Uplink) *browserRoom {
 		datagrams: map[uint16][]byte{},
 	}
 	r.entries[0] = table.Transport{Uplinks: []table.Uplink{uplink}}
-	r.entries[1] = table.Transport{ID: 1, Downlinks: []table.Stream{{TrackID: camera, Video: true, SSRC: 200, PayloadType: 96}}}
+	r.entries[1] = table.Transport{ID: 1, Downlinks: []table.Stream{{TrackID: camera, Codec: codec.VP8, SSRC: 200, PayloadType: 96}}}
 	r.installKeys()
 	r.router.activation = table.Activation{Epoch: 1}
 	for _, p := range r.router.peers {
@@ -255,4 +256,17 @@ func TestNeedlessRetransmissionWithANewNumberIsConfirmed(t *testing.T) {
 		room.runFor(100 * time.Millisecond)
 	}
 	require.Greater(t, room.arrivalCount, 40-8)
+}
+
+func TestPaddingOnTheMediaSSRCIsNeitherForwardedNorMeasured(t *testing.T) {
+	room := newBrowserRoom(t, createBrowserUplink())
+	for number := range uint16(30) {
+		room.sendOriginal(rtp.Packet{Header: rtp.Header{SequenceNumber: 1001 + number, Padding: true, PaddingSize: 200}})
+		room.runFor(10 * time.Millisecond)
+	}
+	require.Zero(t, room.router.peers[peerKey{}].uplinks[browserSSRC].meter.GetBitrate(room.now))
+	room.sendOriginal(room.buildFrame(1031, false))
+	room.runFor(10 * time.Millisecond)
+	require.Len(t, room.received, 2)
+	require.Equal(t, room.received[0].SequenceNumber+1, room.received[1].SequenceNumber)
 }

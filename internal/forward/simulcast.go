@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/layers"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
@@ -30,6 +31,7 @@ type simulcast struct {
 
 type simulcastConfig struct {
 	transportID uint64
+	codec       codec.Codec
 	layerCount  uint8
 	isScreen    bool
 }
@@ -40,7 +42,7 @@ func (r *router) reconcileSimulcasts(next table.Table) {
 	for index := range next.Transports {
 		for _, entry := range next.Transports[index].Uplinks {
 			if entry.LayerCount > 0 {
-				configs[entry.TrackID] = simulcastConfig{next.Transports[index].ID, entry.LayerCount, entry.Screen}
+				configs[entry.TrackID] = simulcastConfig{next.Transports[index].ID, entry.Codec, entry.LayerCount, entry.Screen}
 			}
 		}
 	}
@@ -60,7 +62,7 @@ func (r *router) reconcileSimulcasts(next table.Table) {
 func (r *router) openSimulcast(trackID string, config simulcastConfig) *simulcast {
 	s := &simulcast{simulcastConfig: config, monitor: layers.NewMonitor(int(config.layerCount), config.isScreen)}
 	for layer := range config.layerCount {
-		t := r.getTrack(table.Stream{TrackID: trackID, Video: true, Layer: layer})
+		t := r.getTrack(table.Stream{TrackID: trackID, Codec: config.codec, Layer: layer})
 		t.simulcast, t.layer, s.tracks = s, layer, append(s.tracks, t)
 	}
 	for _, d := range slices.Clone(s.tracks[0].downlinks) {
@@ -94,16 +96,15 @@ func (s *simulcast) findSource() *uplink {
 
 // receivePacket runs before u forwards packet, so that the downlinks that switch to it get it.
 func (s *simulcast) receivePacket(u *uplink, packet rtpstream.Packet) {
-	descriptor, isFrameData := rtpstream.ParseVP8Descriptor(packet.Payload)
-	if !isFrameData {
+	if !packet.HasData() {
 		return
 	}
 	sample := layers.Sample{
-		Level:     layers.Level{Spatial: u.track.layer, Temporal: descriptor.TemporalLayer},
+		Level:     layers.Level{Spatial: u.track.layer, Temporal: packet.TemporalLayer},
 		Timestamp: packet.Timestamp, ByteCount: headerBytes + len(packet.Payload), StartsKeyframe: packet.RandomAccess,
 	}
 	if packet.RandomAccess {
-		sample.Height = descriptor.ReadKeyframeHeight(packet.Payload)
+		sample.Height = s.codec.ReadSize(packet.Payload).Height
 	}
 	s.monitor.AddSample(u.peer.router.now, sample)
 	if packet.RandomAccess && packet.Index == u.RandomAccessIndex() && packet.Index >= u.track.firstIndex {

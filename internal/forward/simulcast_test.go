@@ -9,6 +9,7 @@ import (
 	"github.com/pion/srtp/v3"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 	"github.com/wovenleaf/rsfu/internal/rtc/udp"
@@ -63,12 +64,12 @@ func newSimulcastRoom(t *testing.T, maxHeights ...uint16) *simulcastRoom {
 		r.layers[layer] = browserLayer{ssrc: uint32(50 + layer), sequenceNumber: 1000, hasLabel: true}
 		r.layers[layer].encoder = vp8test.Encoder{Height: 180 << layer, PictureID: uint16(999 * layer), TL0Index: uint8(77 * layer)}
 		r.entries[0].Uplinks = append(r.entries[0].Uplinks, table.Uplink{Label: table.Label{MID: publisherMID, RID: rid}, Stream: table.Stream{
-			TrackID: camera, Video: true, Layer: uint8(layer), LayerCount: 3, PayloadType: 96,
+			TrackID: camera, Codec: codec.VP8, Layer: uint8(layer), LayerCount: 3, PayloadType: 96,
 			Extensions: table.Extensions{MID: midExtensionID, RID: ridExtensionID},
 		}})
 	}
 	for index, maxHeight := range maxHeights {
-		r.entries[index+1] = table.Transport{ID: uint64(index + 1), Downlinks: []table.Stream{{TrackID: camera, Video: true, SSRC: 200, PayloadType: 96}}}
+		r.entries[index+1] = table.Transport{ID: uint64(index + 1), Downlinks: []table.Stream{{TrackID: camera, Codec: codec.VP8, SSRC: 200, PayloadType: 96}}}
 		r.entries[index+1].Preferences.Default.MaxHeight = maxHeight
 		r.subscribers = append(r.subscribers, &layerSubscriber{context: createStandardContext(t)})
 	}
@@ -188,7 +189,7 @@ func TestUnusedLayersStopAndRestartOnDemandWithoutARequest(t *testing.T) {
 func TestSubscriberLeavesALayerThatThePublisherCannotSend(t *testing.T) {
 	room := newSimulcastRoom(t, 0)
 	room.maxLayerCount = 2
-	room.router.tracks[trackKey{camera, true, 2}].requestKeyframe()
+	room.router.tracks[trackKey{camera, codec.VP8, 2}].requestKeyframe()
 	room.sendFrames(time.Second)
 	require.Equal(t, []uint16{360}, room.listHeights())
 	requestCount := room.layers[2].requestCount

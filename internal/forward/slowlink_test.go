@@ -168,7 +168,7 @@ func (r *screenRoom) runSubscriber() {
 		if session.ReceiveRTP(arrived.arrivesAt, arrived.data, inbound, &r.plaintext) != nil {
 			continue
 		}
-		if packet := r.plaintext.Packet; inbound.Stream().Video {
+		if packet := r.plaintext.Packet; inbound.Stream().IsVideo() {
 			packet.Payload = nil
 			r.received[packet.Index] = packet
 		} else {

@@ -8,7 +8,7 @@ import "github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 func (u *uplink) probeTails() {
 	now := u.peer.router.now
 	isMoved := !u.peer.router.isActivated() && now.Before(u.peer.router.tailProbesEndAt)
-	if silence := u.GetSilence(now); !u.Stream().Video && !isMoved || u.track.source != u || silence < rtpstream.TailProbeDelay || silence > rtpstream.TailRepairTime {
+	if silence := u.GetSilence(now); !u.Stream().IsVideo() && !isMoved || u.track.source != u || silence < rtpstream.TailProbeDelay || silence > rtpstream.TailRepairTime {
 		u.tailProbes = nil
 		return
 	}

@@ -1,10 +1,12 @@
 package forward
 
-// trackKey includes the kind, so that a reused track id never feeds one codec into another's stream.
+import "github.com/wovenleaf/rsfu/internal/rtc/codec"
+
+// trackKey includes the codec, so that a reused track id never feeds one codec into another's stream.
 type trackKey struct {
-	id      string
-	isVideo bool
-	layer   uint8
+	id    string
+	codec codec.Codec
+	layer uint8
 }
 
 // track connects a publisher's uplink to its subscribers' downlinks.

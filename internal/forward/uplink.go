@@ -9,6 +9,7 @@ import (
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/congestion"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
@@ -114,12 +115,12 @@ func (p *peer) decryptRTP(datagram *datagram, plaintext *transport.Plaintext) (*
 	return u, p.session.ReceiveRTP(datagram.arrivedAt, datagram.data, u.Inbound, plaintext)
 }
 
-// measureBitrate omits the first frame and occasional keyframes. They would overstate the rate, and so pause a stream
-// that a pacer can deliver. For the same reason, further keyframes are averaged over a longer time.
+// measureBitrate omits padding, the first frame and occasional keyframes. They would overstate the rate, and so pause a
+// stream that a pacer can deliver. For the same reason, further keyframes are averaged over a longer time.
 func (u *uplink) measureBitrate(packet rtpstream.Packet, datagramBytes int) {
 	now := u.peer.router.now
 	switch {
-	case u.Stream().Video && u.keyframeFilter.IsOccasional(now, packet), u.IsInStartFrame(now, packet):
+	case packet.Part == codec.Padding, u.Stream().IsVideo() && u.keyframeFilter.IsOccasional(now, packet), u.IsInStartFrame(now, packet):
 	case u.keyframeFilter.IsKeyframe(now, packet):
 		u.keyframeMeter.AddDatagram(now, datagramBytes)
 	default:
@@ -142,7 +143,7 @@ func (p *peer) receiveParity(parity *datagram) (err error) {
 
 // detectSpeech counts audio without a level as speech.
 func (u *uplink) detectSpeech(header *rtp.Header) {
-	if stream := u.Stream(); !stream.Video {
+	if stream := u.Stream(); !stream.IsVideo() {
 		if level := header.GetExtension(stream.Extensions.AudioLevel); len(level) == 0 || level[0]&audioLevelMask <= maxSpeechLevel {
 			u.peer.spokeAt = u.peer.router.now
 		}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/platform/securerand"
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/negotiation"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -99,7 +100,7 @@ func TestClientThatStopsReadingIsDisconnected(t *testing.T) {
 	negotiator := negotiation.New(negotiation.Config{Fingerprint: certificate.Fingerprint(), Random: securerand.New()})
 	var intent []negotiation.Track
 	for range protocol.MaxTracksPerParticipant {
-		intent = append(intent, negotiation.Track{ID: rand.Text(), Video: true})
+		intent = append(intent, negotiation.Track{ID: rand.Text(), Codec: codec.VP8})
 	}
 	negotiator.SetIntent(intent)
 	// The node answers each offer, which fills the socket buffers and then its queue.

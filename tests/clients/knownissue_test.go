@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -53,7 +54,7 @@ print(len(sys.argv) - 1 - frame_count, end="")`
 	countUndeliveredFrames := func(packetCounts ...uint64) string {
 		arguments, registry := []string{"-c", script}, new(rtpstream.SenderRegistry)
 		for trackIndex, packetCount := range packetCounts {
-			sender := registry.OpenSender(table.Stream{SSRC: uint32(trackIndex + 1), Video: true})
+			sender := registry.OpenSender(table.Stream{SSRC: uint32(trackIndex + 1), Codec: codec.VP8})
 			for index := range packetCount {
 				packet, _ := sender.Rewrite(time.Now(), rtpstream.Packet{Index: index, RandomAccess: true})
 				arguments = append(arguments, fmt.Sprint(packet.Index))

@@ -9,15 +9,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/room/replica"
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/negotiation"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-func buildVideoOffer(offerID uint64, trackID, codec string) *protocol.Offer {
+func buildVideoOffer(offerID uint64, trackID, encoding string) *protocol.Offer {
 	negotiator := negotiation.New(negotiation.Config{Fingerprint: fingerprint, Random: rand.New(rand.NewPCG(1, 1))})
-	negotiator.SetIntent([]negotiation.Track{{ID: trackID, Video: true}})
+	negotiator.SetIntent([]negotiation.Track{{ID: trackID, Codec: codec.VP8}})
 	offer := *negotiator.Negotiate().Message.Offer
-	offer.ID, offer.SDP = offerID, strings.ReplaceAll(offer.SDP, "VP8", codec)
+	offer.ID, offer.SDP = offerID, strings.ReplaceAll(offer.SDP, "VP8", encoding)
 	return &offer
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/platform/runclock"
 	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/negotiation"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -79,9 +80,9 @@ type Replica struct {
 	tableChanged bool
 	// hasUrgentMessages defers offers to the next Step, so that what this one sends is not delayed.
 	hasUrgentMessages bool
-	// isVideoByTrackID is the buffer of listDownlinks, and trackBuffer that of refreshSubscriptions.
-	isVideoByTrackID map[string]bool
-	trackBuffer      []negotiation.Track
+	// codecByTrackID is the buffer of listDownlinks, and trackBuffer that of refreshSubscriptions.
+	codecByTrackID map[string]codec.Codec
+	trackBuffer    []negotiation.Track
 
 	// reported is the last Effects.Report.
 	reported Report
@@ -91,7 +92,7 @@ type Replica struct {
 // New returns a replica of an empty room.
 func New(config Config) *Replica {
 	return &Replica{
-		config: config, attached: map[ConnectionID]*session{}, syncGroups: map[string]uint32{}, isVideoByTrackID: map[string]bool{},
+		config: config, attached: map[ConnectionID]*session{}, syncGroups: map[string]uint32{}, codecByTrackID: map[string]codec.Codec{},
 	}
 }
 

@@ -46,7 +46,7 @@ func (r *Replica) buildTableEntry(session *session) *table.Transport {
 			entry.Uplinks = append(entry.Uplinks, table.Uplink{Stream: stream, Label: negotiator.GetLabel(stream), Muted: true})
 		}
 		for _, track := range participant.Tracks {
-			if track.ID == stream.TrackID && track.Kind.IsVideo() == stream.Video {
+			if track.ID == stream.TrackID && track.Kind.IsVideo() == stream.IsVideo() {
 				entry.Uplinks = append(entry.Uplinks, table.Uplink{
 					Stream: stream, Label: negotiator.GetLabel(stream), Muted: track.Muted, Screen: track.Kind == protocol.KindScreen,
 				})
@@ -62,19 +62,19 @@ func (r *Replica) mayAwaitCommit(session *session, stream table.Stream) bool {
 	_, _, isPublished := r.state.FindTrack(stream.TrackID)
 	saved, isLive := r.state.FindSession(session.hash)
 	return isLive && !isPublished &&
-		slices.ContainsFunc(saved.Grants.Publish, func(kind protocol.TrackKind) bool { return kind.IsVideo() == stream.Video })
+		slices.ContainsFunc(saved.Grants.Publish, func(kind protocol.TrackKind) bool { return kind.IsVideo() == stream.IsVideo() })
 }
 
 // listDownlinks returns the negotiated streams that have a subscription. Usually that is all, and nothing is allocated.
 // A renewed subscription does not resume a stream that is ending, which would start, stop and start again.
 func (r *Replica) listDownlinks(transport *transport) []table.Stream {
-	clear(r.isVideoByTrackID)
+	clear(r.codecByTrackID)
 	for _, track := range transport.subscriptions {
-		r.isVideoByTrackID[track.ID] = track.Video
+		r.codecByTrackID[track.ID] = track.Codec
 	}
 	isUnsubscribed := func(stream table.Stream) bool {
-		isVideo, found := r.isVideoByTrackID[stream.TrackID]
-		return !found || isVideo != stream.Video || transport.negotiator.IsEnding(stream)
+		subscribedCodec, found := r.codecByTrackID[stream.TrackID]
+		return !found || subscribedCodec != stream.Codec || transport.negotiator.IsEnding(stream)
 	}
 	streams := transport.negotiator.Sending()
 	if slices.ContainsFunc(streams, isUnsubscribed) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/negotiation"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -92,7 +93,7 @@ func (r *Replica) refreshSubscriptions(session *session) {
 	transport.entry, r.tableChanged = nil, true
 	r.trackBuffer = r.trackBuffer[:0]
 	for track := range r.state.Subscriptions(session.identity) {
-		r.trackBuffer = append(r.trackBuffer, negotiation.Track{ID: track.ID, Video: track.Kind.IsVideo(), SyncGroup: r.syncGroups[track.ID]})
+		r.trackBuffer = append(r.trackBuffer, negotiation.Track{ID: track.ID, Codec: codec.GetDefault(track.Kind.IsVideo()), SyncGroup: r.syncGroups[track.ID]})
 	}
 	if slices.Equal(r.trackBuffer, transport.subscriptions) {
 		return

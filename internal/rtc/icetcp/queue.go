@@ -21,7 +21,7 @@ const (
 
 // ClassifyStream returns the class of the stream's RTP packets.
 func ClassifyStream(stream table.Stream) Class {
-	if stream.Video {
+	if stream.IsVideo() {
 		return Video
 	}
 	return Audio

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -37,7 +38,7 @@ func TestRecordedChromiumOfferAndAnswer(t *testing.T) {
 	expected := []table.Stream{
 		{TrackID: "microphone", SSRC: 3944429383, PayloadType: 111, Extensions: table.Extensions{AudioLevel: 1}},
 		{
-			TrackID: "camera", Video: true, SSRC: 3721254149, PayloadType: 96, RTXSSRC: 14068367, RTXPayloadType: 97,
+			TrackID: "camera", Codec: codec.VP8, SSRC: 3721254149, PayloadType: 96, RTXSSRC: 14068367, RTXPayloadType: 97,
 			Extensions: table.Extensions{TransportSequence: 3, MID: 4, RID: 10, RepairedRID: 11},
 		},
 	}

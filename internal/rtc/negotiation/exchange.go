@@ -59,7 +59,7 @@ func (e *exchange) mergeSection(s section, remote sdp.Section, trackIDs map[stri
 		s = section{mid: remote.Mid, kind: remote.Kind}
 	}
 	if isOffer {
-		s.protocol, s.localPayloadType = remote.Protocol, remote.PayloadType
+		s.protocol, s.codec, s.localPayloadType = remote.Protocol, remote.Codec, remote.PayloadType
 		if err := s.updateRemoteTrackID(remote, trackIDs); err != nil {
 			return section{}, err
 		}
@@ -105,7 +105,7 @@ func (s *section) hasRemoteTrack() bool {
 	return s.remoteSends && s.remote.trackID != ""
 }
 
-// checkCodecs returns the ids of the offered tracks that have neither Opus nor VP8, and the error of the first.
+// checkCodecs returns the ids of the offered tracks that have no supported codec, and the error of the first.
 func checkCodecs(offer sdp.Description, trackIDByMid map[string]string) (trackIDs []string, firstErr error) {
 	for _, s := range offer.Sections {
 		if id, isNamed := trackIDByMid[s.Mid]; isNamed && s.SendsUnsupportedCodec {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/sdp"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -64,7 +65,7 @@ func getOtherRole(role Role) Role { return Impolite - role }
 // buildTracks returns a video track for each id that starts with "v", and otherwise an audio track.
 func buildTracks(ids ...string) (tracks []Track) {
 	for _, id := range ids {
-		tracks = append(tracks, Track{ID: id, Video: strings.HasPrefix(id, "v")})
+		tracks = append(tracks, Track{ID: id, Codec: codec.GetDefault(strings.HasPrefix(id, "v"))})
 	}
 	return tracks
 }

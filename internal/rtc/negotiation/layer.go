@@ -1,7 +1,6 @@
 package negotiation
 
 import (
-	"github.com/wovenleaf/rsfu/internal/rtc/sdp"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 )
 
@@ -46,7 +45,7 @@ func (s *source) countLayers() uint8 {
 // appendStreams appends one stream for each layer of from.
 func (s *section) appendStreams(streams []table.Stream, from source, payloadType uint8) []table.Stream {
 	stream := table.Stream{
-		TrackID: from.trackID, Video: s.kind == sdp.Video, LayerCount: from.countLayers(),
+		TrackID: from.trackID, Codec: s.codec, LayerCount: from.countLayers(),
 		SSRC: from.ssrc, PayloadType: payloadType, Extensions: s.extensions,
 	}
 	for ; stream.Layer < max(stream.LayerCount, 1); stream.Layer++ {

@@ -6,13 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
 func TestDeclaredLayersReachThePeer(t *testing.T) {
 	client, server := newPeer(Polite), newPeer(Impolite)
-	client.SetIntent([]Track{{ID: "camera", Video: true, LayerCount: 3}})
+	client.SetIntent([]Track{{ID: "camera", Codec: codec.VP8, LayerCount: 3}})
 	reply := server.mustReceive(t, nil, client.Negotiate().Message.Offer).Message.Reply
 	require.Nil(t, client.mustReceive(t, reply, nil).Message, "the intent is met")
 	require.Len(t, client.Sending(), 3)
@@ -33,7 +34,7 @@ func TestRIDsAreAcceptedAndRepeated(t *testing.T) {
 	require.Len(t, server.Receiving(), 3)
 	stream := server.Receiving()[1]
 	require.Equal(t, table.Stream{
-		TrackID: "camera", Video: true, Layer: 1, LayerCount: 3, PayloadType: 96, RTXPayloadType: 97,
+		TrackID: "camera", Codec: codec.VP8, Layer: 1, LayerCount: 3, PayloadType: 96, RTXPayloadType: 97,
 		Extensions: table.Extensions{TransportSequence: 3, MID: 4, RID: 10, RepairedRID: 11},
 	}, stream)
 	require.Equal(t, table.Label{MID: "1", RID: "h"}, server.GetLabel(stream))

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 )
 
 func runForBothRoles(t *testing.T, test func(t *testing.T, h *harness, role Role)) {
@@ -27,7 +29,7 @@ func TestEmptyTransportNegotiatesNothing(t *testing.T) {
 
 func TestSetIntentCopiesAndDeduplicatesTracks(t *testing.T) {
 	client := newPeer(Polite)
-	tracks := []Track{{ID: "a"}, {ID: "a", Video: true}}
+	tracks := []Track{{ID: "a"}, {ID: "a", Codec: codec.VP8}}
 	client.SetIntent(tracks)
 	tracks[0].ID = "modified"
 	assert.Equal(t, map[string]string{"0": "a"}, client.Negotiate().Message.Offer.Tracks)
@@ -36,9 +38,9 @@ func TestSetIntentCopiesAndDeduplicatesTracks(t *testing.T) {
 func TestTrackThatChangesKindMovesToAnotherSection(t *testing.T) {
 	h := newHarness(t)
 	h.setIntent(Impolite, "a")
-	h.peers[Impolite].SetIntent([]Track{{ID: "a", Video: true}})
+	h.peers[Impolite].SetIntent([]Track{{ID: "a", Codec: codec.VP8}})
 	h.deliverAll()
-	assert.True(t, h.peers[Polite].Receiving()[0].Video)
+	assert.True(t, h.peers[Polite].Receiving()[0].IsVideo())
 }
 
 func TestTrackThatChangesSyncGroupGetsFreshSSRC(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/sdp"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -13,8 +14,6 @@ const (
 	// serverMidPrefix separates the server's mids from the numeric mids of clients.
 	serverMidPrefix = "s"
 	maxPayloadType  = 127
-	// rtxKind marks a payload type of retransmissions.
-	rtxKind sdp.Kind = "rtx"
 )
 
 // pendingOffer is an unanswered local offer and the sections that it proposes.
@@ -101,26 +100,32 @@ type layout struct {
 	sections []section
 	// idle and recyclable hold the ascending indexes of the owned sections without a track, and of
 	// the owned sections that are rejected.
-	idle              map[sdp.Kind][]int
-	recyclable        []int
-	remoteMids        map[string]bool
-	kindByPayloadType map[uint8]sdp.Kind
+	idle                map[codec.Codec][]int
+	recyclable          []int
+	remoteMids          map[string]bool
+	formatByPayloadType map[uint8]payloadFormat
 	// extensions has the ids that any section uses.
 	extensions table.Extensions
 	hasVideo   bool
 }
 
+// payloadFormat is what a payload type names: a codec, or the retransmissions of one.
+type payloadFormat struct {
+	codec codec.Codec
+	isRTX bool
+}
+
 func newLayout(sections []section) *layout {
 	l := &layout{
-		sections:          sections,
-		idle:              map[sdp.Kind][]int{},
-		remoteMids:        map[string]bool{},
-		kindByPayloadType: map[uint8]sdp.Kind{},
+		sections:            sections,
+		idle:                map[codec.Codec][]int{},
+		remoteMids:          map[string]bool{},
+		formatByPayloadType: map[uint8]payloadFormat{},
 	}
 	for index, s := range sections {
-		l.kindByPayloadType[s.localPayloadType] = s.kind
+		l.formatByPayloadType[s.localPayloadType] = payloadFormat{codec: s.codec}
 		if s.rtxPayloadType != 0 {
-			l.kindByPayloadType[s.rtxPayloadType] = rtxKind
+			l.formatByPayloadType[s.rtxPayloadType] = payloadFormat{codec: s.codec, isRTX: true}
 		}
 		l.extensions, l.hasVideo = sdp.MergeExtensions(l.extensions, s.extensions), l.hasVideo || s.kind == sdp.Video && !s.rejected
 		switch {
@@ -129,7 +134,7 @@ func newLayout(sections []section) *layout {
 		case s.rejected:
 			l.recyclable = append(l.recyclable, index)
 		case s.local.ssrc == 0:
-			l.idle[s.kind] = append(l.idle[s.kind], index)
+			l.idle[s.codec] = append(l.idle[s.codec], index)
 		}
 	}
 	return l
@@ -138,12 +143,9 @@ func newLayout(sections []section) *layout {
 // allocateSection returns the index of an idle section for track. If there is none it creates one,
 // at the index of a rejected section if possible.
 func (n *Negotiator) allocateSection(l *layout, track Track) (index int) {
-	kind, payloadType := sdp.Audio, sdp.OpusPayloadType
-	if track.Video {
-		kind, payloadType = sdp.Video, sdp.VP8PayloadType
-	}
-	if idle := l.idle[kind]; len(idle) > 0 {
-		l.idle[kind] = idle[1:]
+	kind, payloadType := sdp.GetKind(track.Codec), track.Codec.GetDefaultPayloadType()
+	if idle := l.idle[track.Codec]; len(idle) > 0 {
+		l.idle[track.Codec] = idle[1:]
 		return idle[0]
 	}
 	if len(l.recyclable) > 0 {
@@ -159,26 +161,27 @@ func (n *Negotiator) allocateSection(l *layout, track Track) (index int) {
 		mid:              n.allocateMid(l.remoteMids),
 		kind:             kind,
 		protocol:         sdp.ProtocolSRTP,
+		codec:            track.Codec,
 		owned:            true,
-		localPayloadType: l.allocatePayloadType(kind, payloadType),
+		localPayloadType: l.allocatePayloadType(payloadFormat{codec: track.Codec}, payloadType),
 		extensions:       n.allocateExtensions(l, kind, isFirstVideo),
 	}
 	if isFirstVideo {
-		l.hasVideo, l.sections[index].rtxPayloadType = true, l.allocatePayloadType(rtxKind, payloadType+1)
+		l.hasVideo, l.sections[index].rtxPayloadType = true, l.allocatePayloadType(payloadFormat{codec: track.Codec, isRTX: true}, payloadType+1)
 	}
 	return index
 }
 
-// allocatePayloadType returns the first payload type from preferred that no other kind uses. Within
+// allocatePayloadType returns the first payload type from preferred that no other format uses. Within
 // a BUNDLE group a payload type names one codec.
-func (l *layout) allocatePayloadType(kind sdp.Kind, preferred uint8) uint8 {
+func (l *layout) allocatePayloadType(format payloadFormat, preferred uint8) uint8 {
 	payloadType := preferred
 	for ; payloadType < maxPayloadType; payloadType++ {
-		if user, used := l.kindByPayloadType[payloadType]; !used || user == kind {
+		if user, used := l.formatByPayloadType[payloadType]; !used || user == format {
 			break
 		}
 	}
-	l.kindByPayloadType[payloadType] = kind
+	l.formatByPayloadType[payloadType] = format
 	return payloadType
 }
 

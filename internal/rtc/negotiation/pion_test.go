@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/internal/rtc/sdp"
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -46,16 +46,16 @@ func newPionClient(t *testing.T) *pionClient {
 
 // publishTrack returns the sender and the stream that the server is expected to receive.
 func (c *pionClient) publishTrack(id string, video bool) (*webrtc.RTPSender, table.Stream) {
-	mimeType, payloadType := webrtc.MimeTypeOpus, sdp.OpusPayloadType
+	mimeType, payloadType := webrtc.MimeTypeOpus, codec.Opus.GetDefaultPayloadType()
 	if video {
-		mimeType, payloadType = webrtc.MimeTypeVP8, sdp.VP8PayloadType
+		mimeType, payloadType = webrtc.MimeTypeVP8, codec.VP8.GetDefaultPayloadType()
 	}
 	track, err := webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: mimeType}, id, "stream")
 	require.NoError(c.t, err)
 	sender, err := c.AddTrack(track)
 	require.NoError(c.t, err)
 	encoding := sender.GetParameters().Encodings[0]
-	stream := table.Stream{TrackID: id, Video: video, SSRC: uint32(encoding.SSRC), PayloadType: payloadType}
+	stream := table.Stream{TrackID: id, Codec: codec.GetDefault(video), SSRC: uint32(encoding.SSRC), PayloadType: payloadType}
 	if video {
 		stream.RTXSSRC, stream.RTXPayloadType = uint32(encoding.RTX.SSRC), 97
 		stream.Extensions = table.Extensions{MID: 1, RID: 2, RepairedRID: 3, TransportSequence: 4}

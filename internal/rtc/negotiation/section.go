@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/sdp"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 )
@@ -13,6 +14,7 @@ type section struct {
 	mid      string
 	kind     sdp.Kind
 	protocol string
+	codec    codec.Codec
 	// owned tells that this side created the section. A side sends only on sections that it owns,
 	// but accepts the peer's streams on any.
 	owned    bool
@@ -45,7 +47,7 @@ type source struct {
 }
 
 func (s *section) getLocalTrack() Track {
-	return Track{ID: s.local.trackID, Video: s.kind == sdp.Video, LayerCount: s.local.countLayers(), SyncGroup: s.local.syncGroup}
+	return Track{ID: s.local.trackID, Codec: s.codec, LayerCount: s.local.countLayers(), SyncGroup: s.local.syncGroup}
 }
 
 // describe returns the section as it appears in a LocalOffer or a LocalAnswer.
@@ -60,6 +62,7 @@ func (s *section) describe(operation Operation, role Role) sdp.Section {
 		// there again, the browser would not repeat that offer. The server does so on its own as well,
 		// because pion never receives again on a section that two offers have made inactive.
 		Receives:       s.remoteSends || (operation == LocalOffer && s.local.ssrc == 0 && (!s.owned || role == Impolite)),
+		Codec:          s.codec,
 		PayloadType:    s.localPayloadType,
 		RTXPayloadType: s.rtxPayloadType,
 		Extensions:     s.extensions,

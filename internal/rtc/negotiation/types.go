@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -51,7 +52,7 @@ const (
 // Track is a track to send. ID must satisfy protocol.ValidateTrackID.
 type Track struct {
 	ID    string
-	Video bool
+	Codec codec.Codec
 	// LayerCount is 0, or 2 to table.MaxLayers for simulcast video.
 	LayerCount uint8
 	// SyncGroup is equal for the tracks that the peer is to play in synchronization. A track whose group

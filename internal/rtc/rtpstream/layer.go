@@ -3,6 +3,8 @@ package rtpstream
 import (
 	"slices"
 	"time"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 )
 
 const (
@@ -12,8 +14,8 @@ const (
 	maxSharedClockSkew = 100 * time.Millisecond
 )
 
-// layerFilter drops the upper temporal layers of a Sender's source, and closes the gaps that they leave in the
-// indexes and picture ids.
+// layerFilter drops the padding and the upper temporal layers of a Sender's source, and closes the gaps that they
+// leave in the indexes and frame numbers.
 //
 // It divides a segment into runs of source indexes that have output indexes. A run only ever grows at its end, and an
 // output packet is a function of its source packet and its run. One output index therefore never has two contents.
@@ -22,13 +24,9 @@ type layerFilter struct {
 	runs []run
 	// maxLayer follows targetLayer at the frames at which a decoder can.
 	maxLayer, targetLayer uint8
-	shift                 VP8Shift
 	// droppedTimestamp is that of the newest frame, if isDropping.
 	isDropping       bool
 	droppedTimestamp uint32
-	// last has the highest output numbers that are taken, if hasOutput.
-	last      VP8Shift
-	hasOutput bool
 }
 
 // run describes the source indexes from firstIndex up to endIndex.
@@ -39,15 +37,22 @@ type run struct {
 
 type runMapping struct {
 	indexOffset uint64
-	shift       VP8Shift
+	shift       codec.FrameNumbers
 	maxLayer    uint8
 }
 
-// EnableLayers makes s rewrite VP8 picture ids and TL0 indexes, so that they continue from segment to segment,
-// and obey SetTemporalLayer. The caller must call Restart next.
+// EnableLayers makes s obey SetTemporalLayer.
 func (s *Sender) EnableLayers() {
 	if s.filter == nil {
-		s.filter, s.hasSegment = &layerFilter{targetLayer: MaxTemporalLayer}, false
+		s.startFilter()
+	}
+}
+
+// startFilter creates a filter whose only run has what the current segment has sent.
+func (s *Sender) startFilter() {
+	s.filter = &layerFilter{maxLayer: codec.MaxTemporalLayer, targetLayer: codec.MaxTemporalLayer}
+	if s.hasSegment {
+		s.extendRuns(s.minSourceIndex, s.nextIndex-s.indexOffset)
 	}
 }
 
@@ -68,33 +73,28 @@ func (s *Sender) SwitchSource(minSourceIndex uint64, previous, next ClockReferen
 	}
 }
 
-// startSegment continues the numbers with the keyframe that first starts.
-func (f *layerFilter) startSegment(first Packet) {
+func (f *layerFilter) startSegment() {
 	f.runs, f.maxLayer, f.isDropping = f.runs[:0], f.targetLayer, false
-	if descriptor, _ := ParseVP8Descriptor(first.Payload); f.hasOutput {
-		f.shift = descriptor.ComputeShiftAfter(f.last)
-	}
 }
 
 // filterPacket gives a source packet its output index and shift, or returns false if it has none.
 //
-// The layer of a lost packet is unknown, so it gets an index. If it turns out to belong to a dropped frame, it
-// is sent without its payload, which ends the receiver's NACKs.
+// The layer of a lost packet is unknown, so it gets an index. If it turns out to be padding or to belong to a
+// dropped frame, it is sent without its payload, which ends the receiver's NACKs.
 func (s *Sender) filterPacket(packet *Packet) (hasIndex bool) {
 	sourceIndex := packet.Index
-	descriptor, isFrameData := ParseVP8Descriptor(packet.Payload)
 	if packet.RandomAccess {
-		descriptor.TemporalLayer = 0
+		packet.TemporalLayer = 0
 	}
 	if sourceIndex >= s.nextIndex-s.indexOffset {
-		s.assignIndexes(*packet, descriptor, isFrameData)
+		s.assignIndexes(packet)
 	}
 	for _, r := range slices.Backward(s.filter.runs) {
 		if sourceIndex < r.firstIndex {
 			continue
 		}
 		packet.Index, packet.Shift = sourceIndex+r.indexOffset, r.shift
-		if descriptor.TemporalLayer > r.maxLayer {
+		if packet.TemporalLayer > r.maxLayer {
 			packet.Payload, packet.Marker = nil, false
 		}
 		return sourceIndex < r.endIndex
@@ -103,40 +103,43 @@ func (s *Sender) filterPacket(packet *Packet) (hasIndex bool) {
 }
 
 // assignIndexes decides on a source packet above all earlier ones, and on the gap before it.
-func (s *Sender) assignIndexes(source Packet, descriptor VP8Descriptor, isFrameData bool) {
+func (s *Sender) assignIndexes(source *Packet) {
 	f, firstIndex := s.filter, s.nextIndex-s.indexOffset
-	if source.Index == firstIndex && descriptor.StartsFrame {
-		f.approachTarget(source.RandomAccess, descriptor)
+	if source.Index == firstIndex && source.StartsFrame() {
+		f.approachTarget(source.Info)
 	}
-	isDropped := descriptor.TemporalLayer > f.maxLayer
+	isDropped := source.Part == codec.Padding || source.TemporalLayer > f.maxLayer
 	switch {
 	case !isDropped:
-		f.extendRuns(firstIndex, source.Index+1, s.indexOffset)
+		s.extendRuns(firstIndex, source.Index+1)
 	case !f.isDropping || source.Timestamp != f.droppedTimestamp:
-		f.extendRuns(firstIndex, source.Index, s.indexOffset)
+		s.extendRuns(firstIndex, source.Index)
 		s.nextIndex += source.Index - firstIndex
-		f.shift.PictureID--
+		if source.HasNumbers {
+			s.shift.PictureID--
+		}
 	}
 	if isDropped {
 		s.indexOffset = s.nextIndex - (source.Index + 1)
 	}
-	if isFrameData {
-		f.isDropping, f.droppedTimestamp = isDropped, source.Timestamp
-		f.last, f.hasOutput = descriptor.AddShift(f.shift), true
+	if source.HasData() {
+		f.isDropping, f.droppedTimestamp, s.frameNumbers = isDropped, source.Timestamp, source.AddShift(s.shift)
 	}
 }
 
 // approachTarget runs at the start of a frame. A frame may refer to earlier ones of its own layer unless it is a layer sync.
-func (f *layerFilter) approachTarget(isKeyframe bool, descriptor VP8Descriptor) {
-	if isKeyframe || f.targetLayer < f.maxLayer {
+func (f *layerFilter) approachTarget(frame codec.Info) {
+	if frame.StartsKeyframe() || f.targetLayer < f.maxLayer {
 		f.maxLayer = f.targetLayer
-	} else if f.targetLayer > f.maxLayer && descriptor.IsLayerSync && descriptor.TemporalLayer == f.maxLayer+1 {
+	} else if f.targetLayer > f.maxLayer && frame.IsLayerSync && frame.TemporalLayer == f.maxLayer+1 {
 		f.maxLayer++
 	}
 }
 
-func (f *layerFilter) extendRuns(firstIndex, endIndex, indexOffset uint64) {
-	mapping := runMapping{indexOffset, f.shift, f.maxLayer}
+// extendRuns gives the source indexes from firstIndex up to endIndex the current offsets.
+func (s *Sender) extendRuns(firstIndex, endIndex uint64) {
+	f := s.filter
+	mapping := runMapping{s.indexOffset, s.shift, f.maxLayer}
 	switch count := len(f.runs); {
 	case firstIndex == endIndex:
 	case count > 0 && f.runs[count-1].endIndex == firstIndex && f.runs[count-1].runMapping == mapping:

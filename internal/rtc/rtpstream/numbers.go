@@ -14,8 +14,8 @@ type NumberHistory struct {
 	// ring holds the numbers from firstIndex up to nextIndex. Its length is a power of two.
 	ring                  []uint16
 	firstIndex, nextIndex uint64
-	// halfStartedAt is when the current half of ring got its first number.
-	halfStartedAt time.Time
+	// halfStartedAt is when the current half of ring got its first number, in nanoseconds of Unix time.
+	halfStartedAt int64
 }
 
 // IsNew reports whether index is above all that were added.
@@ -28,10 +28,10 @@ func (h *NumberHistory) AddNumber(now time.Time, index uint64, number uint16) {
 	}
 	for ; h.nextIndex <= index; h.nextIndex++ {
 		if h.nextIndex&uint64(len(h.ring)/2-1) == 0 {
-			if len(h.ring) < maxCachedPackets && now.Sub(h.halfStartedAt) < MaxRepairAge/2 {
+			if len(h.ring) < maxCachedPackets && time.Duration(now.UnixNano()-h.halfStartedAt) < MaxRepairAge/2 {
 				h.ring = append(h.ring, h.ring...)
 			}
-			h.halfStartedAt = now
+			h.halfStartedAt = now.UnixNano()
 		}
 		if h.nextIndex-h.firstIndex == uint64(len(h.ring)) {
 			h.firstIndex++

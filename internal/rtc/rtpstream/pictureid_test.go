@@ -3,8 +3,11 @@ package rtpstream
 import (
 	"testing"
 
+	"github.com/pion/rtp"
 	"github.com/pion/rtp/codecs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 )
 
 func TestPictureIDOfASingleLayerContinuesAcrossAPauseAndAReopening(t *testing.T) {
@@ -17,9 +20,9 @@ func TestPictureIDOfASingleLayerContinuesAcrossAPauseAndAReopening(t *testing.T)
 		}
 		sender.Restart(uint64(sourceNumber))
 		payload := []byte{0x90, 0xe0, 0x80 | byte(sourceNumber>>8), byte(sourceNumber), byte(sourceNumber), 0, 0}
-		packet, ok := sender.Rewrite(startTime, Packet{Index: uint64(sourceNumber), RandomAccess: true, Payload: payload})
+		packet, ok := sender.Rewrite(startTime, ParsePacket(codec.VP8, uint64(sourceNumber), &rtp.Packet{Payload: payload}))
 		require.True(t, ok)
-		packet.Shift.ApplyShift(payload)
+		codec.VP8.ShiftNumbers(payload, packet.Shift)
 		var actual codecs.VP8Packet
 		_, err := actual.Unmarshal(payload)
 		require.NoError(t, err)

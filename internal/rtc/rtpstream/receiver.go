@@ -6,6 +6,7 @@ import (
 
 	"github.com/pion/rtcp"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 )
 
@@ -114,7 +115,7 @@ func (r *Receiver) Receive(now time.Time, packet Packet) {
 	}
 	if packet.Index >= r.nextIndex {
 		r.nextIndex, r.arrivedAt, r.isRestarting = packet.Index+1, now, false
-		r.isInKeyframe, r.hasMarker = r.stream.Video && (packet.RandomAccess || continuesKeyframe), packet.Marker
+		r.isInKeyframe, r.hasMarker = r.stream.IsVideo() && (packet.RandomAccess || continuesKeyframe), packet.Marker
 	} else {
 		r.recordRepair(packet.Index)
 	}
@@ -125,7 +126,7 @@ func (r *Receiver) Receive(now time.Time, packet Packet) {
 
 // RequestKeyframe makes a video receiver ask for a keyframe until one starts. It merges with a pending request.
 func (r *Receiver) RequestKeyframe() {
-	if r.stream.Video {
+	if r.stream.IsVideo() {
 		r.keyframes.requestKeyframe()
 	}
 }
@@ -157,7 +158,7 @@ func (r *Receiver) IsSilent(now time.Time) bool { return now.Sub(r.arrivedAt) >=
 
 // awaitKeyframe continues as if a keyframe request had been sent at now.
 func (r *Receiver) awaitKeyframe(now time.Time) {
-	r.keyframes = keyframeRequester{isPending: r.stream.Video, attemptCount: 1, sentAt: now}
+	r.keyframes = keyframeRequester{isPending: r.stream.IsVideo(), attemptCount: 1, sentAt: now}
 }
 
 // IsInStartFrame reports whether a packet that was received at now belongs to the frame with which the stream
@@ -238,7 +239,7 @@ func (r *Receiver) recordGap(now time.Time, next Packet) {
 	}
 	if isOutage || gap > uint64(maxCount-len(r.missing)) {
 		r.missing = nil
-		if !isOutage || !r.stream.Video || !continuesVP8Frame(next.Payload) {
+		if !isOutage || !r.stream.IsVideo() || next.Part != codec.Continuation {
 			r.abandonPacket(endIndex - 1)
 			return
 		}
@@ -251,7 +252,7 @@ func (r *Receiver) recordGap(now time.Time, next Packet) {
 
 func (r *Receiver) addMissing(now time.Time, firstIndex, endIndex uint64) {
 	missing := missingPacket{dueAt: now.Add(FeedbackInterval)}
-	if r.stream.Video && now.Sub(r.keyframeAt) < keyframePeriod {
+	if r.stream.IsVideo() && now.Sub(r.keyframeAt) < keyframePeriod {
 		missing = missingPacket{dueAt: now, isDoubled: len(r.missing)+int(endIndex-firstIndex) <= maxDoubledCount}
 	}
 	for missing.index = firstIndex; missing.index < endIndex; missing.index++ {

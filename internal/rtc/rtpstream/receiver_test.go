@@ -10,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 )
 
@@ -127,32 +128,6 @@ func TestReplayWindowMatchesSet(t *testing.T) {
 	})
 }
 
-func TestStartsVP8Keyframe(t *testing.T) {
-	for payload, expected := range map[string]bool{
-		"":                             false,
-		"\x10":                         false,
-		"\x10\x00":                     true,
-		"\x10\x01":                     false,
-		"\x00\x00":                     false,
-		"\x11\x00":                     false,
-		"\x90\x80\x01\x00":             true,
-		"\x90\xf0\x81\x01\x01\x01\x00": true,
-		"\x90\xf0\x80\x00\x00\x00\x01": false,
-		"\x90\xf0\x80\x00":             false,
-	} {
-		require.Equal(t, expected, StartsVP8Keyframe([]byte(payload)), "payload %x", payload)
-	}
-}
-
-func FuzzStartsVP8Keyframe(f *testing.F) {
-	f.Add([]byte("\x90\xf0\x81\x01\x01\x01\x00"))
-	f.Fuzz(func(t *testing.T, payload []byte) {
-		if StartsVP8Keyframe(payload) {
-			require.EqualValues(t, 0x10, payload[0]&0x17, "the packet does not start partition 0")
-		}
-	})
-}
-
 func TestSuspendedKeyframeRequestContinuesWithTheNextPacket(t *testing.T) {
 	receiver := NewReceiver(videoStream)
 	receiver.Receive(startTime, Packet{RandomAccess: true})
@@ -198,9 +173,9 @@ func TestOutageThatEndsInsideAFrameRepairsOnlyItsLastPackets(t *testing.T) {
 		"inside a frame":     {payload: []byte{0x00, 0xff}, expected: []uint16{18, 19}},
 		"at a frame's start": {payload: []byte{0x10, 0x01}},
 	} {
-		receiver, now := NewReceiver(table.Stream{Video: true}), time.Now()
+		receiver, now := NewReceiver(table.Stream{Codec: codec.VP8}), time.Now()
 		receiver.Receive(now, Packet{RandomAccess: true, Marker: true})
-		receiver.Receive(now.Add(minOutageDuration), Packet{Index: 20, Timestamp: 36_000, Payload: test.payload})
+		receiver.Receive(now.Add(minOutageDuration), Packet{Index: 20, Timestamp: 36_000, Info: codec.VP8.ParsePayload(test.payload)})
 		require.Equal(t, test.expected, receiver.pollMissing(now.Add(minOutageDuration+FeedbackInterval), 0), name)
 		require.True(t, receiver.keyframes.isPending, name)
 	}

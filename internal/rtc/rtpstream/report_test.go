@@ -18,15 +18,15 @@ func TestForwardedReportKeepsPublisherCaptureTime(t *testing.T) {
 		uplink.ReceiveSenderReport(now, &rtcp.SenderReport{NTPTime: publisherTime, RTPTime: reportedTimestamp})
 		sender.Restart(0)
 		// The frame is captured 1 s after the publisher's report, and takes 300 ms longer to arrive.
-		frame, _ := sender.Rewrite(now.Add(1300*time.Millisecond), Packet{Timestamp: reportedTimestamp + vp8ClockRate, RandomAccess: true})
+		frame, _ := sender.Rewrite(now.Add(1300*time.Millisecond), Packet{Timestamp: reportedTimestamp + videoClockRate, RandomAccess: true})
 		report := sender.BuildReport(now.Add(3*time.Second), uplink.ClockReference())
-		frameAge := time.Duration(report.RTPTime-frame.Timestamp) * time.Second / vp8ClockRate
+		frameAge := time.Duration(report.RTPTime-frame.Timestamp) * time.Second / videoClockRate
 		require.Equal(t, publisherTime+convertToNTP(time.Second), report.NTPTime-convertToNTP(frameAge), "uplink %d", index)
 	}
 }
 
 func TestRestartKeepsTimestampOffsetOfContinuingClock(t *testing.T) {
-	const ticksPerMs = vp8ClockRate / 1000
+	const ticksPerMs = videoClockRate / 1000
 	for name, test := range map[string]struct{ pauseMs, sourceStepMs, expectedStepMs int }{
 		"the delay grew":          {3000, 2700, 2700},
 		"the delay shrank":        {20, 1000, 1000},

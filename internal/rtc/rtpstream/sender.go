@@ -3,6 +3,7 @@ package rtpstream
 import (
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/parity"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 )
@@ -20,8 +21,8 @@ type position struct {
 	nextIndex uint64
 	// timestamp and sentAt describe the packet before nextIndex. sentAt is zero if there is none.
 	timestamp uint32
-	// frameNumbers are the picture id and TL0 index of the last frame of a Sender without layers.
-	frameNumbers VP8Shift
+	// frameNumbers are the highest that the output has taken.
+	frameNumbers codec.FrameNumbers
 	sentAt       time.Time
 }
 
@@ -39,13 +40,13 @@ type Sender struct {
 	// The offsets use modular arithmetic.
 	indexOffset     uint64
 	timestampOffset uint32
-	// shift applies to a Sender without layers.
-	shift      VP8Shift
+	// shift is added to the frame numbers of new packets.
+	shift      codec.FrameNumbers
 	protected  protectedFrame
 	hasSegment bool
 	// needsClockCheck lasts from ExpectStoppedClock until the next new packet.
 	needsClockCheck bool
-	// filter is nil until EnableLayers. It lowers indexOffset for each packet that it drops.
+	// filter is nil until EnableLayers or the first padding. It lowers indexOffset for each packet that it drops.
 	filter *layerFilter
 
 	stream table.Stream
@@ -88,6 +89,9 @@ func (s *Sender) Rewrite(now time.Time, source Packet) (Packet, bool) {
 	if !s.hasSegment {
 		s.startSegment(now, source)
 	}
+	if source.Part == codec.Padding && s.filter == nil {
+		s.startFilter()
+	}
 	packet := source
 	if s.filter == nil {
 		packet.Index, packet.Shift = packet.Index+s.indexOffset, s.shift
@@ -95,25 +99,18 @@ func (s *Sender) Rewrite(now time.Time, source Packet) (Packet, bool) {
 		return Packet{}, false
 	}
 	packet.Timestamp += s.timestampOffset
-	if s.stream.Video {
+	if s.stream.IsVideo() {
 		packet.Protection = s.selectProtection(now, packet)
 	}
 	if packet.Index >= s.nextIndex {
 		s.nextIndex, s.timestamp, s.sentAt = packet.Index+1, packet.Timestamp, now
-		s.recordFrameNumbers(packet)
+		if packet.HasData() {
+			s.frameNumbers = packet.AddShift(packet.Shift)
+		}
 	}
 	s.statistics.packetCount++
 	s.statistics.octetCount += uint32(len(packet.Payload))
 	return packet, true
-}
-
-func (s *Sender) recordFrameNumbers(packet Packet) {
-	if !s.stream.Video || s.filter != nil {
-		return
-	}
-	if descriptor, isFrameData := ParseVP8Descriptor(packet.Payload); isFrameData {
-		s.frameNumbers = descriptor.AddShift(s.shift)
-	}
 }
 
 // Retransmit returns the packet that has sequenceNumber in the current segment, if the source's cache
@@ -154,14 +151,12 @@ func (s *Sender) startSegment(now time.Time, first Packet) {
 	s.hasSegment, s.minSourceIndex, s.indexOffset = true, first.Index, s.nextIndex-first.Index
 	s.needsClockCheck = false
 	if s.filter != nil {
-		s.filter.startSegment(first)
+		s.filter.startSegment()
 	}
 	if s.ProtectNextKeyframe(); s.sentAt.IsZero() {
 		return
 	}
-	if descriptor, _ := ParseVP8Descriptor(first.Payload); s.stream.Video {
-		s.shift = descriptor.ComputeShiftAfter(s.frameNumbers)
-	}
+	s.shift = first.ComputeShiftAfter(s.frameNumbers)
 	elapsedTicks, sourceTicks := s.measurePause(now, first)
 	deviation := max(sourceTicks-elapsedTicks, elapsedTicks-sourceTicks)
 	if first.ID.IsValid() {

@@ -9,12 +9,15 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 )
 
+const videoClockRate = 90_000
+
 var (
 	startTime   = time.Unix(1_800_000_000, 0)
-	videoStream = table.Stream{TrackID: "camera", Video: true, SSRC: 7, PayloadType: 96}
+	videoStream = table.Stream{TrackID: "camera", Codec: codec.VP8, SSRC: 7, PayloadType: 96}
 	audioStream = table.Stream{TrackID: "microphone", SSRC: 8, PayloadType: 111}
 )
 
@@ -48,7 +51,7 @@ func TestSenderContinuesAcrossRestart(t *testing.T) {
 	_, ok := sender.Rewrite(startTime, Packet{Index: 19, RandomAccess: true})
 	require.False(t, ok, "the packet precedes minSourceIndex")
 	packet, _ := sender.Rewrite(addMilliseconds(2000), Packet{Index: 25, Timestamp: 4_000_000_000, RandomAccess: true})
-	require.Equal(t, Packet{Index: 1, Timestamp: 1000 + 2*vp8ClockRate, RandomAccess: true, Protection: ProtectedFirst}, packet)
+	require.Equal(t, Packet{Index: 1, Timestamp: 1000 + 2*videoClockRate, RandomAccess: true, Protection: ProtectedFirst}, packet)
 }
 
 func TestSenderBoundsGapsOfJumpingSource(t *testing.T) {

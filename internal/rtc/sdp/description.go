@@ -1,9 +1,10 @@
-// Package sdp reads and writes the subset of SDP that a bundled Opus and VP8 transport needs.
+// Package sdp reads and writes the subset of SDP that a bundled transport needs.
 // Streams are identified by SSRC, except for a browser's simulcast layers.
 // The package is pure.
 package sdp
 
 import (
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -11,12 +12,6 @@ import (
 // maxSections limits the sections of a parsed description. A section keeps its kind, so a full
 // room can need one audio and one video section per track. The rest is for rejected sections.
 const maxSections = 2*protocol.MaxParticipants*protocol.MaxTracksPerParticipant + 400
-
-// The payload types that Chromium and pion assign by default.
-const (
-	OpusPayloadType uint8 = 111
-	VP8PayloadType  uint8 = 96
-)
 
 // ProtocolSRTP is the transport protocol of an audio or video section in a JSEP offer.
 const ProtocolSRTP = "UDP/TLS/RTP/SAVPF"
@@ -43,11 +38,12 @@ type Section struct {
 	// SendsUnsupportedCodec is set by Parse on a section that it rejects although the author sends on it.
 	SendsUnsupportedCodec bool
 	// Rejected means port 0; the fields below are then unused. Parse also sets it on a section that
-	// an answer must reject: one outside the BUNDLE group, or without Opus or VP8.
+	// an answer must reject: one outside the BUNDLE group, or without a supported codec.
 	Rejected bool
 	// Sends and Receives are the direction, as seen by the author of the description.
 	Sends, Receives bool
-	// PayloadType is that of Opus in an audio section and of VP8 in a video section.
+	// Codec is the first supported one of the section's kind, and has PayloadType.
+	Codec       codec.Codec
 	PayloadType uint8
 	// RTXPayloadType is that of retransmissions, or 0. Marshal does not write RTXSSRCs, because only browsers and
 	// other stacks send RTX.
@@ -87,8 +83,13 @@ const (
 	SetupActpass Setup = "actpass"
 )
 
-// encodings holds the rtpmap value of the one codec of each supported kind.
-var encodings = map[Kind]string{Audio: "opus/48000/2", Video: "VP8/90000"}
+// GetKind returns the media type of the sections that carry c.
+func GetKind(c codec.Codec) Kind {
+	if c.IsVideo() {
+		return Video
+	}
+	return Audio
+}
 
 // Direction returns the name of the section's direction attribute.
 func (s Section) Direction() string {

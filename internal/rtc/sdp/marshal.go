@@ -89,13 +89,14 @@ func (w *writer) writeSection(s Section) {
 	w.writeLine("a=mid:", s.Mid)
 	w.writeLine("a=", s.Direction())
 	w.writeLine("a=rtcp-mux")
-	w.writeLine("a=rtpmap:", payloadType, " ", encodings[s.Kind])
+	w.writeLine("a=rtpmap:", payloadType, " ", s.Codec.GetEncoding())
 	w.writeExtensions(s.Extensions, payloadType)
 	if s.Kind == Video {
 		w.writeLine("a=rtcp-fb:", payloadType, " nack")
 		w.writeLine("a=rtcp-fb:", payloadType, " nack pli")
-	} else {
-		w.writeLine("a=fmtp:", payloadType, " minptime=10;useinbandfec=1")
+	}
+	if parameters := s.Codec.GetParameters(); parameters != "" {
+		w.writeLine("a=fmtp:", payloadType, " ", parameters)
 	}
 	w.writeRTX(s)
 	w.writeSource(s)

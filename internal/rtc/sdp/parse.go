@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 )
 
 // Parse reads and validates an offer or an answer, in time linear in len(text). The result is safe
@@ -113,7 +115,7 @@ func (d *Description) parseTransport(attributes attributeList) (err error) {
 
 // parseMedia clears Rejected and sets the remaining fields, if media is enabled and supported.
 func (s *Section) parseMedia(media media, defaultDirection string) (err error) {
-	payloadType, found := findPayloadType(media)
+	selected, payloadType, found := findCodec(media)
 	direction := media.attributes.findDirection(defaultDirection)
 	sends := direction == "sendrecv" || direction == "sendonly"
 	if !found || !media.isEnabled() {
@@ -121,7 +123,7 @@ func (s *Section) parseMedia(media media, defaultDirection string) (err error) {
 		return nil
 	}
 	s.Rejected = false
-	s.PayloadType = payloadType
+	s.Codec, s.PayloadType = selected, payloadType
 	s.Extensions = parseExtensions(media.attributes)
 	s.Sends = sends
 	s.Receives = direction == "sendrecv" || direction == "recvonly"
@@ -134,19 +136,19 @@ func (s *Section) parseMedia(media media, defaultDirection string) (err error) {
 	return s.parseRTX(media)
 }
 
-// findPayloadType returns the payload type of the first rtpmap for the codec of media's kind,
-// provided that the "m=" line lists it.
-func findPayloadType(media media) (payloadType uint8, found bool) {
-	expected, supported := encodings[Kind(media.kind)]
-	if !supported || !strings.Contains(media.protocol, "RTP/") {
-		return 0, false
+// findCodec returns the first rtpmap of a supported codec of media's kind, provided that the "m=" line lists it.
+func findCodec(media media) (selected codec.Codec, payloadType uint8, found bool) {
+	if !strings.Contains(media.protocol, "RTP/") {
+		return 0, 0, false
 	}
 	for value := range media.attributes.findAll("rtpmap") {
-		if format, encoding, _ := strings.Cut(value, " "); strings.EqualFold(encoding, expected) {
-			return media.parsePayloadType(format)
+		format, encoding, _ := strings.Cut(value, " ")
+		if selected, found = codec.FindByEncoding(encoding); found && GetKind(selected) == Kind(media.kind) {
+			payloadType, found = media.parsePayloadType(format)
+			return selected, payloadType, found
 		}
 	}
-	return 0, false
+	return 0, 0, false
 }
 
 // conflictsWithRTCP reports whether payloadType with the marker bit is an RTCP packet type (RFC 5761, section 4).

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 )
 
@@ -25,10 +26,10 @@ func buildDescription(sectionCount int) Description {
 	for index := range sectionCount {
 		section := Section{
 			Mid: fmt.Sprint("s", index), Kind: Audio, Protocol: ProtocolSRTP, Sends: true,
-			PayloadType: OpusPayloadType, SSRC: uint32(1000 + index), SyncGroup: uint32(1 + index/2), TrackID: fmt.Sprint("track", index),
+			PayloadType: 111, SSRC: uint32(1000 + index), SyncGroup: uint32(1 + index/2), TrackID: fmt.Sprint("track", index),
 		}
 		if index%2 == 1 {
-			section.Kind, section.PayloadType = Video, VP8PayloadType
+			section.Kind, section.Codec, section.PayloadType = Video, codec.VP8, 96
 		}
 		description.Sections = append(description.Sections, section)
 	}
@@ -77,7 +78,7 @@ func TestParseReadsChromiumOffer(t *testing.T) {
 	assert.Equal(t, []Section{
 		{Mid: "0", Kind: Audio, Protocol: ProtocolSRTP, Sends: true, PayloadType: 111, SSRC: 3944429383, Extensions: table.Extensions{TransportSequence: 3, AudioLevel: 1, MID: 4}},
 		{
-			Mid: "1", Kind: Video, Protocol: ProtocolSRTP, Sends: true, PayloadType: 96, SSRC: 3721254149, RTXPayloadType: 97, RTXSSRCs: RTXSSRCs{14068367},
+			Mid: "1", Kind: Video, Codec: codec.VP8, Protocol: ProtocolSRTP, Sends: true, PayloadType: 96, SSRC: 3721254149, RTXPayloadType: 97, RTXSSRCs: RTXSSRCs{14068367},
 			Extensions: table.Extensions{TransportSequence: 3, MID: 4, RID: 10, RepairedRID: 11},
 		},
 	}, offer.Sections)
@@ -117,7 +118,7 @@ func TestParseReadsSectionVariants(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			expected := Section{Mid: "s1", Kind: Video, Protocol: ProtocolSRTP, Sends: true, PayloadType: 96, SSRC: 1001}
+			expected := Section{Mid: "s1", Kind: Video, Codec: codec.VP8, Protocol: ProtocolSRTP, Sends: true, PayloadType: 96, SSRC: 1001}
 			test.editExpected(&expected)
 			actual, err := parseEdited(t, test.oldNew...)
 			require.NoError(t, err)

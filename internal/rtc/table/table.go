@@ -1,9 +1,13 @@
 // Package table defines the forwarding table: the complete, immutable description of one room's
-// media that its owner hands to the forwarding engine. It has no dependencies, so that the pure
+// media that its owner hands to the forwarding engine. It is pure, so that the pure
 // packages can build it.
 package table
 
-import "time"
+import (
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
+)
 
 // ActivityInterval is the shortest time between two reports of the engine that a transport has received a packet.
 const ActivityInterval = 500 * time.Millisecond
@@ -77,8 +81,7 @@ type InheritedLimit struct {
 // Stream is the RTP stream of one track, or of one of its spatial layers, on one transport.
 type Stream struct {
 	TrackID string
-	// Video is true for VP8 and false for Opus.
-	Video bool
+	Codec   codec.Codec
 	// Layer counts from the smallest of LayerCount spatial layers. Both are 0 unless the track is simulcast.
 	Layer, LayerCount uint8
 	// SSRC is 0 in an uplink that has a Label.
@@ -88,6 +91,9 @@ type Stream struct {
 	PayloadType, RTXPayloadType uint8
 	Extensions                  Extensions
 }
+
+// IsVideo reports whether s has a video codec.
+func (s Stream) IsVideo() bool { return s.Codec.IsVideo() }
 
 // Extensions holds the ids of the negotiated RTP header extensions, from 1 to 14, or 0 for an absent one.
 type Extensions struct {

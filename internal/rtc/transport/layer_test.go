@@ -6,16 +6,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pion/rtp"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/rtc/udp"
 	"github.com/wovenleaf/rsfu/internal/rtc/vp8test"
 )
 
-var layeredStream = table.Stream{TrackID: "camera", Video: true, SSRC: 9, PayloadType: 96, Extensions: table.Extensions{TransportSequence: 3}}
+var layeredStream = table.Stream{TrackID: "camera", Codec: codec.VP8, SSRC: 9, PayloadType: 96, Extensions: table.Extensions{TransportSequence: 3}}
 
 // layerSource is one spatial layer as a node receives it.
 type layerSource struct {
@@ -26,7 +28,8 @@ type layerSource struct {
 	delayed, arrived []rtpstream.Packet
 }
 
-// layerModel forwards one of three layers through a Sender, under random changes of the layer.
+// layerModel forwards one of three layers through a Sender, under random changes of the layer. The Sender gets its
+// filter at the first padding or change of the frame rate.
 type layerModel struct {
 	t       *rapid.T
 	session *Session
@@ -46,7 +49,6 @@ func newLayerModel(t *rapid.T, session *Session) *layerModel {
 		}
 		m.sources[layer].nextIndex = rapid.Uint64Range(0, 100).Draw(t, "first index")
 	}
-	m.sender.EnableLayers()
 	return m
 }
 
@@ -81,16 +83,19 @@ func (m *layerModel) receivePacket(layer int, packet rtpstream.Packet) {
 // advanceFrame encodes a frame of every layer. isDelayed selects the packets that do not arrive yet.
 func (m *layerModel) advanceFrame(isDelayed func() bool) {
 	if m.drawChance("changes the frame rate", 6) {
-		m.sender.SetTemporalLayer(rapid.Uint8Range(0, rtpstream.MaxTemporalLayer).Draw(m.t, "temporal layer"))
+		m.sender.EnableLayers()
+		m.sender.SetTemporalLayer(rapid.Uint8Range(0, codec.MaxTemporalLayer).Draw(m.t, "temporal layer"))
 	}
 	for layer := range m.sources {
 		source := &m.sources[layer]
 		isKeyframe := m.now.Equal(startTime) || m.drawChance("is a keyframe", 30)
 		timestamp := uint32(layer)<<30 + uint32(m.now.Sub(startTime).Milliseconds()*90)
-		for index, encoded := range source.encoder.EncodeFrame(timestamp, isKeyframe, layer+1, vp8test.MinPayloadBytes) {
-			packet := rtpstream.Packet{
-				Index: source.nextIndex, Timestamp: timestamp, Marker: encoded.Marker, RandomAccess: isKeyframe && index == 0, Payload: encoded.Payload,
-			}
+		packets := source.encoder.EncodeFrame(timestamp, isKeyframe, layer+1, vp8test.MinPayloadBytes)
+		for m.drawChance("has padding", 12) {
+			packets = append(packets, rtp.Packet{Header: rtp.Header{Timestamp: timestamp}})
+		}
+		for _, encoded := range packets {
+			packet := rtpstream.ParsePacket(codec.VP8, source.nextIndex, &encoded)
 			if source.nextIndex++; isDelayed() {
 				source.delayed = append(source.delayed, packet)
 			} else {
@@ -135,7 +140,6 @@ func TestOneNonceNeverProtectsTwoDifferentRewrittenPackets(t *testing.T) {
 			if m.drawChance("reopens", 50) {
 				m.session.CloseSender(m.sender)
 				m.sender = m.session.OpenSender(layeredStream)
-				m.sender.EnableLayers()
 			}
 		}
 	})
@@ -162,11 +166,12 @@ func TestRepairedSourceLossesLeaveNoGapBetweenDroppedFrames(t *testing.T) {
 	rapid.Check(t, func(property *rapid.T) {
 		m, sent := newLayerModel(property, newLoopbackSession(t)), map[uint64]bool{}
 		m.onDatagram = func(index uint64, _ []byte) { sent[index] = true }
+		m.sender.EnableLayers()
 		m.sender.SetTemporalLayer(rapid.Uint8Range(0, 1).Draw(property, "temporal layer"))
 		source, lost := &m.sources[0], []rtpstream.Packet{}
 		for frame := range uint32(33) {
-			for index, encoded := range source.encoder.EncodeFrame(3000*frame, frame == 0, 3, vp8test.MinPayloadBytes) {
-				packet := rtpstream.Packet{Index: source.nextIndex, Timestamp: encoded.Timestamp, RandomAccess: frame == 0 && index == 0, Payload: encoded.Payload}
+			for _, encoded := range source.encoder.EncodeFrame(3000*frame, frame == 0, 3, vp8test.MinPayloadBytes) {
+				packet := rtpstream.ParsePacket(codec.VP8, source.nextIndex, &encoded)
 				if source.nextIndex++; frame%32 != 0 && m.drawChance("is lost", 3) {
 					lost = append(lost, packet)
 				} else {
@@ -203,7 +208,7 @@ func countRewriteAllocations(t *testing.T) float64 {
 	index, sentCount := uint64(0), 0
 	allocationCount := testing.AllocsPerRun(1, func() {
 		for range 10_000 {
-			source := rtpstream.Packet{Index: index, Timestamp: 3000 * uint32(index), RandomAccess: index == 0, Payload: payloads[index%8]}
+			source := rtpstream.ParsePacket(codec.VP8, index, &rtp.Packet{Header: rtp.Header{Timestamp: 3000 * uint32(index)}, Payload: payloads[index%8]})
 			if packet, ok := sender.Rewrite(now, source); ok && session.EncryptRTP(now, buffer, sender, packet) != nil {
 				sentCount++
 			}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pion/rtp"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/rtc/udp"
@@ -64,10 +65,10 @@ func (s *Session) EncryptRTP(now time.Time, buffer []byte, sender *rtpstream.Sen
 	if packet.ID.IsValid() && s.UsesPacketIDs {
 		buffer = appendPacketID(buffer, packet.ID)
 	}
-	if packet.Shift != (rtpstream.VP8Shift{}) {
+	if packet.Shift != (codec.FrameNumbers{}) {
 		// Other subscribers share the payload, so its copy is rewritten and then encrypted in place.
 		packet.Payload = append(buffer, packet.Payload...)[len(buffer):]
-		packet.Shift.ApplyShift(packet.Payload)
+		stream.Codec.ShiftNumbers(packet.Payload, packet.Shift)
 	}
 	return s.keys.localRTP.sealRTP(buffer, packet.Payload, stream.SSRC, packet.Index)
 }
@@ -122,10 +123,10 @@ func (s *Session) ReceiveRTP(now time.Time, datagram []byte, inbound *Inbound, p
 		return err
 	}
 	plaintext.IsNewest = index+1 == inbound.window.NextIndex()
-	if s.UsesPacketIDs && !stream.Video {
+	if s.UsesPacketIDs && !stream.IsVideo() {
 		plaintext.Packet.ID = ReadPacketID(packet)
 	}
-	if s.UsesParity && stream.Video {
+	if s.UsesParity && stream.IsVideo() {
 		inbound.retainDatagram(now, plaintext.Packet, datagram)
 	}
 	inbound.Receive(now, plaintext.Packet)
@@ -137,10 +138,7 @@ func (p *Plaintext) readPacket(stream table.Stream, index uint64) error {
 	if p.RTP.PayloadType != stream.PayloadType || len(p.RTP.Payload) > MaxPayloadBytes {
 		return ErrMalformed
 	}
-	p.Packet = rtpstream.Packet{
-		Index: index, Timestamp: p.RTP.Timestamp, Marker: p.RTP.Marker, Payload: p.RTP.Payload,
-		RandomAccess: !stream.Video || rtpstream.StartsVP8Keyframe(p.RTP.Payload),
-	}
+	p.Packet = rtpstream.ParsePacket(stream.Codec, index, &p.RTP)
 	return nil
 }
 

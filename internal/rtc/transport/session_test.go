@@ -10,6 +10,7 @@ import (
 	"github.com/pion/srtp/v3"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/rtc/udp"
@@ -174,7 +175,7 @@ func FuzzReceive(f *testing.F) {
 	f.Add(compound)
 	f.Fuzz(func(t *testing.T, input []byte) {
 		session := newLoopbackSession(t)
-		inbound := session.OpenInbound(table.Stream{Video: true, PayloadType: 96, Extensions: table.Extensions{TransportSequence: 1}})
+		inbound := session.OpenInbound(table.Stream{Codec: codec.VP8, PayloadType: 96, Extensions: table.Extensions{TransportSequence: 1}})
 		receiveDatagram := func(datagram []byte) error {
 			switch Classify(datagram) {
 			case SRTP:

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/negotiation"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -37,7 +38,7 @@ func (c *Client) newNegotiator() *negotiation.Negotiator {
 func (c *Client) setIntent(negotiator *negotiation.Negotiator) {
 	var intent []negotiation.Track
 	for _, track := range c.listIntendedTracks() {
-		intent = append(intent, negotiation.Track{ID: track.ID, Video: track.Kind.IsVideo(), LayerCount: c.getLayerCount(track.ID)})
+		intent = append(intent, negotiation.Track{ID: track.ID, Codec: codec.GetDefault(track.Kind.IsVideo()), LayerCount: c.getLayerCount(track.ID)})
 	}
 	negotiator.SetIntent(intent)
 }

@@ -12,7 +12,7 @@ func (c *Conn) FilterPacket(ssrc uint32, isAllowed bool) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	inbound := c.receivers[ssrc]
-	if inbound == nil || !inbound.Stream().Video {
+	if inbound == nil || !inbound.Stream().IsVideo() {
 		return isAllowed
 	}
 	if isAllowed && inbound.RandomAccessIndex() >= c.minKeyframeIndexes[inbound] {
@@ -50,7 +50,7 @@ func (c *Conn) ReportPictureLoss(trackID string) {
 
 // reportPictureLoss requires the mutex.
 func (c *Conn) reportPictureLoss(inbound *transport.Inbound) {
-	if inbound.Stream().Video && !inbound.IsAwaitingKeyframe() {
+	if inbound.Stream().IsVideo() && !inbound.IsAwaitingKeyframe() {
 		inbound.RequestKeyframe()
 		c.feedbackAt = time.Now()
 		c.wakeControlLoop()

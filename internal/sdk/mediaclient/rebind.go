@@ -3,7 +3,7 @@ package mediaclient
 import (
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 )
 
 // earlyKeyframe is the keyframe that a video stream sends on a new socket, without waiting a round trip for
@@ -16,13 +16,13 @@ type earlyKeyframe struct {
 // requestEarlyKeyframes follows the replacement of a socket. The caller holds the mutex.
 func (c *Conn) requestEarlyKeyframes() {
 	for _, s := range c.senders {
-		s.earlyKeyframe.isPending = s.Stream().Video && c.state == Connected
+		s.earlyKeyframe.isPending = s.Stream().IsVideo() && c.state == Connected
 		c.requestKeyframe(s)
 	}
 }
 
-func (k *earlyKeyframe) recordPacket(now time.Time, payload []byte) {
-	if k.isPending && rtpstream.StartsVP8Keyframe(payload) {
+func (k *earlyKeyframe) recordPacket(now time.Time, frame codec.Info) {
+	if k.isPending && frame.StartsKeyframe() {
 		*k = earlyKeyframe{sentAt: now}
 	}
 }

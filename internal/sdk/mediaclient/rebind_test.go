@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 )
 
 func TestEarlyKeyframeSatisfiesOnlyTheRequestsThatCrossedIt(t *testing.T) {
 	const roundTripTime = 100 * time.Millisecond
-	interframe, keyframe, now := []byte{0x10, 0x01}, []byte{0x10, 0x00}, time.Now()
+	interframe, keyframe, now := codec.VP8.ParsePayload([]byte{0x10, 0x01}), codec.VP8.ParsePayload([]byte{0x10, 0x00}), time.Now()
 	early := earlyKeyframe{isPending: true}
 	early.recordPacket(now, interframe)
 	require.False(t, early.satisfiesRequest(now, roundTripTime))

@@ -36,13 +36,13 @@ type sender struct {
 }
 
 func (s *sender) recordDroppedPacket() {
-	s.needsKeyframe = s.Stream().Video && s.nextSourceIndex > 0
+	s.needsKeyframe = s.Stream().IsVideo() && s.nextSourceIndex > 0
 }
 
 // mayRepeatTail reports whether s is a video whose last packet is still of use.
 func (s *sender) mayRepeatTail(now time.Time) bool {
 	_, sentAt, found := s.GetLastPacket()
-	return found && s.Stream().Video && !s.needsKeyframe && now.Sub(sentAt) < rtpstream.TailRepairTime
+	return found && s.Stream().IsVideo() && !s.needsKeyframe && now.Sub(sentAt) < rtpstream.TailRepairTime
 }
 
 // RecordDroppedPacket tells c that the caller withheld a packet of trackID, such as a muted one.
@@ -68,23 +68,26 @@ func (c *Conn) writeRTP(trackID string, packet *rtp.Packet, id rtpstream.PacketI
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	s, now := c.sendersByTrack[trackID], time.Now()
-	if s == nil || !c.admitPacket(now, s, packet.Payload) {
+	if s == nil {
 		return ErrNotSending
 	}
-	// An uplink may start on any packet, so Rewrite drops none. The server waits for the keyframe.
-	source := rtpstream.Packet{
-		Index: s.nextSourceIndex, Timestamp: packet.Timestamp, Marker: packet.Marker, RandomAccess: true, ID: id, Payload: packet.Payload,
+	source := rtpstream.ParsePacket(s.Stream().Codec, s.nextSourceIndex, packet)
+	if !c.admitPacket(now, s, source.StartsKeyframe()) {
+		return ErrNotSending
 	}
+	// An uplink may start on any packet. The server waits for the keyframe.
+	source.RandomAccess, source.ID = true, id
 	s.nextSourceIndex++
 	c.recordMedia(now)
-	s.earlyKeyframe.recordPacket(now, packet.Payload)
+	s.earlyKeyframe.recordPacket(now, source.Info)
 	s.cache.Add(now, source)
 	s.clock = rtpstream.NewClockReference(now, packet.Timestamp)
-	if s.Stream().Video && rtpstream.StartsVP8Keyframe(packet.Payload) {
+	if source.StartsKeyframe() {
 		s.ProtectNextKeyframe() // Its loss here would delay every subscriber.
 	}
-	outgoing, _ := s.Rewrite(now, source)
-	c.sendPacket(now, s, outgoing)
+	if outgoing, ok := s.Rewrite(now, source); ok { // It drops only padding.
+		c.sendPacket(now, s, outgoing)
+	}
 	c.sendMeter.AddDatagram(now, len(packet.Payload))
 	return nil
 }
@@ -136,13 +139,13 @@ func (c *Conn) GetSendLimit() float64 {
 
 // The callers of the following methods hold the mutex.
 
-// admitPacket reports whether s can send payload now. It requests the keyframe that s needs.
-func (c *Conn) admitPacket(now time.Time, s *sender, payload []byte) bool {
+// admitPacket reports whether s can send a packet now. It requests the keyframe that s needs.
+func (c *Conn) admitPacket(now time.Time, s *sender, startsKeyframe bool) bool {
 	if c.state != Connected {
 		s.recordDroppedPacket()
 		return false
 	}
-	s.needsKeyframe = s.needsKeyframe && !rtpstream.StartsVP8Keyframe(payload)
+	s.needsKeyframe = s.needsKeyframe && !startsKeyframe
 	if s.needsKeyframe {
 		c.requestKeyframeIfDue(now, s)
 	}
@@ -190,7 +193,7 @@ func (c *Conn) closeSender(s *sender) {
 
 // requestKeyframe schedules OnKeyframeRequest if s is a video stream that can send.
 func (c *Conn) requestKeyframe(s *sender) {
-	if stream := s.Stream(); stream.Video && c.state == Connected && !slices.Contains(c.keyframeTrackIDs, stream.GetName()) {
+	if stream := s.Stream(); stream.IsVideo() && c.state == Connected && !slices.Contains(c.keyframeTrackIDs, stream.GetName()) {
 		c.keyframeTrackIDs = append(c.keyframeTrackIDs, stream.GetName())
 		s.keyframeRequestedAt = time.Now()
 		c.wakeControlLoop()

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/pion/rtp"
-
-	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 )
 
 const (
@@ -42,8 +40,8 @@ func (s *Splicer) MayOvertake(now time.Time, transportID uint64, packet *rtp.Pac
 		return true
 	}
 	skipsTime := step > maxStepRatio*float64(s.timestampStep)
-	if descriptor, isFrameData := rtpstream.ParseVP8Descriptor(packet.Payload); isFrameData && s.frameSource != nil {
-		pictureStep := (descriptor.AddShift(next.shift).PictureID - s.frameNumbers.PictureID) & pictureIDMask
+	if frame := s.codec.ParsePayload(packet.Payload); frame.HasNumbers && s.frameSource != nil {
+		pictureStep := (frame.AddShift(next.shift).PictureID - s.frameNumbers.PictureID) & pictureIDMask
 		if pictureStep > 0 && pictureStep <= maxSkippedFrames && canSpanFrames(uint32(step), pictureStep) {
 			// Two nodes can number frames differently, so consecutive ids do not outweigh a source that still delivers.
 			return pictureStep > 1 || skipsTime && !s.isSilent(now)
@@ -72,5 +70,5 @@ func (s *Splicer) DropIfSuperseded(now time.Time, transportID uint64, packet *rt
 // retransmitted. A long gap gets no numbers.
 func (s *Splicer) isSuperseded(now time.Time, replaced *source, packet *rtp.Packet) bool {
 	gap := replaced.extendSequenceNumber(packet.SequenceNumber) - replaced.highestIndex - 1
-	return s.frameSource != nil && (gap == 0 || gap > maxInitialLoss) && !replaced.isLate(now, &packet.Header) && !rtpstream.StartsVP8Keyframe(packet.Payload)
+	return s.frameSource != nil && (gap == 0 || gap > maxInitialLoss) && !replaced.isLate(now, &packet.Header) && !s.codec.ParsePayload(packet.Payload).StartsKeyframe()
 }

@@ -7,11 +7,12 @@ import (
 	"github.com/pion/rtp"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/sdk/splice"
 )
 
 func TestPictureIDContinuesAcrossSourcesThatNumberDifferently(t *testing.T) {
-	splicer, sequenceNumbers := splice.New(true), map[uint64]uint16{}
+	splicer, sequenceNumbers := splice.New(codec.VP8), map[uint64]uint16{}
 	for frame, transportID := range []uint64{0, 0, 1, 1, 0, 0} {
 		number := byte(frame) + 100*byte(transportID)
 		packet := rtp.Packet{
@@ -26,7 +27,7 @@ func TestPictureIDContinuesAcrossSourcesThatNumberDifferently(t *testing.T) {
 
 func TestPictureIDSkipsOnlyAsManyFramesAsTheTimestampsAllow(t *testing.T) {
 	for timestamp, expectedID := range map[uint32]byte{3000: 1, 22 * 3000: 22} {
-		splicer := splice.New(true)
+		splicer := splice.New(codec.VP8)
 		splicer.RewritePacket(time.Unix(0, 0), 1, &rtp.Packet{Payload: []byte{0x90, 0x80, 0x80, 0, 0}})
 		packet := rtp.Packet{Header: rtp.Header{Timestamp: timestamp}, Payload: []byte{0x90, 0x80, 0x80, 22, 0}}
 		splicer.RewritePacket(time.UnixMilli(int64(timestamp/90)), 2, &packet)
@@ -40,7 +41,7 @@ func TestTL0IndexContinuesIfOnlyThePictureIDsAgree(t *testing.T) {
 		"the next frame of an upper layer":  {1, 1, 0, 0},
 		"a frame that follows skipped ones": {5, 0, 2, 2},
 	} {
-		splicer := splice.New(true)
+		splicer := splice.New(codec.VP8)
 		splicer.RewritePacket(time.UnixMilli(0), 1, &rtp.Packet{Payload: []byte{0x90, 0xe0, 0x80, 0, 0, 0, 0}})
 		packet := rtp.Packet{Header: rtp.Header{Timestamp: 3600}, Payload: []byte{0x90, 0xe0, 0x80, test.pictureID, test.tl0Index, test.temporalLayer << 6, 0}}
 		splicer.RewritePacket(time.UnixMilli(40), 2, &packet)

@@ -7,11 +7,12 @@ import (
 	"github.com/pion/rtp"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/sdk/splice"
 )
 
 func TestMoveContinuesTheTimestampsOfARestartedEncoder(t *testing.T) {
-	splicer := splice.New(false)
+	splicer := splice.New(codec.Opus)
 	splicer.RewriteHeader(time.UnixMilli(0), 1, &rtp.Header{SequenceNumber: 0, Timestamp: 1e8})
 	splicer.RewriteHeader(time.UnixMilli(20), 1, &rtp.Header{SequenceNumber: 1, Timestamp: 0})
 	header := rtp.Header{Timestamp: 960}
@@ -22,7 +23,7 @@ func TestMoveContinuesTheTimestampsOfARestartedEncoder(t *testing.T) {
 func TestLostStartOfTheNextNodesVideoLeavesAGap(t *testing.T) {
 	const keyframe, interframe = 0, 1
 	for kind, expectedSequenceNumber := range map[byte]uint16{keyframe: 1, interframe: 2} {
-		splicer := splice.New(true)
+		splicer := splice.New(codec.VP8)
 		splicer.RewritePacket(time.Unix(0, 0), 1, &rtp.Packet{Payload: []byte{0x10, keyframe, 0, 0}})
 		for index := range uint16(2) {
 			packet := rtp.Packet{Header: rtp.Header{SequenceNumber: 50 + index, Timestamp: 180_000}, Payload: []byte{0x10, kind, 0, 0}}
@@ -33,7 +34,7 @@ func TestLostStartOfTheNextNodesVideoLeavesAGap(t *testing.T) {
 }
 
 func TestPacketFromBeforeALostStartReusesNoSequenceNumber(t *testing.T) {
-	splicer := splice.New(false)
+	splicer := splice.New(codec.Opus)
 	require.True(t, splicer.RewriteHeader(time.Unix(0, 0), 1, &rtp.Header{}))
 	require.True(t, splicer.RewriteHeader(time.Unix(2, 0), 2, &rtp.Header{SequenceNumber: 50, Timestamp: 96_000}))
 	require.False(t, splicer.RewriteHeader(time.Unix(2, 0), 2, &rtp.Header{SequenceNumber: 49, Timestamp: 95_040}))
@@ -41,7 +42,7 @@ func TestPacketFromBeforeALostStartReusesNoSequenceNumber(t *testing.T) {
 
 // Every other node has a path that is 300 ms longer. Each outage omits 400 ms of the publisher's audio.
 func TestCrashesBetweenANearAndADistantNodeAccumulateNoDrift(t *testing.T) {
-	splicer := splice.New(false)
+	splicer := splice.New(codec.Opus)
 	for nodeIndex := range int64(8) {
 		for packetIndex := range int64(2) {
 			sentMilliseconds := 1400*nodeIndex + 1000*packetIndex
@@ -54,7 +55,7 @@ func TestCrashesBetweenANearAndADistantNodeAccumulateNoDrift(t *testing.T) {
 
 // The publisher repeats a clip of 4 s with the clip's own timestamps.
 func TestReturnWithARepeatedTimestampIsNoBacklog(t *testing.T) {
-	splicer := splice.New(false)
+	splicer := splice.New(codec.Opus)
 	splicer.RewriteHeader(time.UnixMilli(0), 1, &rtp.Header{Timestamp: 48 * 1000})
 	splicer.RewriteHeader(time.UnixMilli(100), 2, &rtp.Header{Timestamp: 48 * 1100})
 	splicer.RewriteHeader(time.UnixMilli(3000), 2, &rtp.Header{SequenceNumber: 1})

@@ -2,8 +2,6 @@ package splice
 
 import (
 	"github.com/pion/rtp"
-
-	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 )
 
 // ExpectReturn tells s that the node of ownerTransportID plans a move. If that node has not become the current source
@@ -38,7 +36,7 @@ func (s *Splicer) FollowsHeldPackets(packet *rtp.Packet, lastHeld *rtp.Header) b
 }
 
 func (s *Splicer) canStartSource(packet *rtp.Packet) bool {
-	return s.frameSource == nil || rtpstream.StartsVP8Keyframe(packet.Payload)
+	return s.frameSource == nil || s.codec.ParsePayload(packet.Payload).StartsKeyframe()
 }
 
 // isInGap takes the timestamp of an incoming packet. One of another RTP clock is almost never in the gap.

@@ -9,11 +9,10 @@ import (
 
 	"github.com/pion/rtp"
 
-	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 )
 
 const (
-	audioClockRate, videoClockRate = 48_000, 90_000
 	// maxTimestampStep keeps the timestamp after a pause of many hours from appearing to go backward.
 	maxTimestampStep = 1 << 30
 	// maxInitialLoss is the highest first sequence number that implies lost packets, which may still be
@@ -35,6 +34,7 @@ const (
 // Splicer rewrites the headers of one track. Its output has the SSRC and payload type of the first packet.
 // Loss and reordering within a source stay visible, and no two packets get the same index.
 type Splicer struct {
+	codec     codec.Codec
 	clockRate float64
 	// sources end with the current one, and begin with the one that was replaced first.
 	sources []*source
@@ -51,7 +51,7 @@ type Splicer struct {
 	// hasMarker is that of the current source's newest packet, and usesMarkers tells that any packet had one.
 	hasMarker, usesMarkers bool
 	// frameNumbers are the output picture id and TL0 index of the newest frame, which came from frameSource.
-	frameNumbers rtpstream.VP8Shift
+	frameNumbers codec.FrameNumbers
 	frameSource  *source
 	// expectsReturn lasts from ExpectReturn until OpenGap or the next source.
 	expectsReturn bool
@@ -79,7 +79,7 @@ type source struct {
 	isStale bool
 	// segments are sorted by firstIndex. A new one starts after packets of another source.
 	segments []segment
-	shift    rtpstream.VP8Shift
+	shift    codec.FrameNumbers
 }
 
 type segment struct {
@@ -87,12 +87,9 @@ type segment struct {
 	timestampOffset         uint32
 }
 
-// New returns a Splicer for a VP8 track if isVideo, and otherwise for an Opus track.
-func New(isVideo bool) *Splicer {
-	if isVideo {
-		return &Splicer{clockRate: videoClockRate}
-	}
-	return &Splicer{clockRate: audioClockRate}
+// New returns a Splicer for a track with this codec.
+func New(format codec.Codec) *Splicer {
+	return &Splicer{codec: format, clockRate: float64(format.GetClockRate())}
 }
 
 // RewriteHeader rewrites the header of a packet that arrived at now on the transport transportID. It returns false
@@ -131,7 +128,7 @@ func (s *Splicer) RewriteHeader(now time.Time, transportID uint64, header *rtp.H
 
 // IsInFrame reports whether the next output number is inside a video frame of the current source.
 func (s *Splicer) IsInFrame() bool {
-	return s.clockRate == videoClockRate && s.usesMarkers && !s.hasMarker
+	return s.codec.IsVideo() && s.usesMarkers && !s.hasMarker
 }
 
 // IsLate reports whether a packet is from a replaced source, precedes the replacement, and would get the next output number.

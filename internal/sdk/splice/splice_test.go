@@ -7,6 +7,7 @@ import (
 	"github.com/pion/rtp"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/sdk/splice"
 )
 
@@ -58,7 +59,7 @@ func TestSplicerJoinsSourcesIntoOneStream(t *testing.T) {
 			{0, 1, 0, 0, 0, 0}, {86_400_000, 2, 5000, 0, 1, 1 << 30},
 		},
 	} {
-		splicer := splice.New(false)
+		splicer := splice.New(codec.Opus)
 		for index, p := range packets {
 			header := rtp.Header{SSRC: uint32(p.transportID), SequenceNumber: p.sequenceNumber, Timestamp: p.timestamp}
 			splicer.RewriteHeader(time.UnixMilli(p.arrivalMilliseconds), p.transportID, &header)
@@ -70,7 +71,7 @@ func TestSplicerJoinsSourcesIntoOneStream(t *testing.T) {
 
 func TestVideoStaysContinuousThroughManyMoves(t *testing.T) {
 	const packetsPerSource = 1000
-	splicer := splice.New(true)
+	splicer := splice.New(codec.VP8)
 	for index := range int64(100 * packetsPerSource) {
 		header := rtp.Header{SequenceNumber: uint16(index % packetsPerSource), Timestamp: uint32(index % packetsPerSource * 45_000)}
 		splicer.RewriteHeader(time.UnixMilli(index*500), uint64(index/packetsPerSource), &header)
@@ -79,7 +80,7 @@ func TestVideoStaysContinuousThroughManyMoves(t *testing.T) {
 }
 
 func TestASourceThatKeepsReturningIsNotEvicted(t *testing.T) {
-	splicer := splice.New(false)
+	splicer := splice.New(codec.Opus)
 	for index := range int64(40) {
 		header, transportID := rtp.Header{SequenceNumber: uint16(index / 2), Timestamp: uint32(index * 960)}, uint64(0)
 		if index%2 == 1 {
@@ -91,7 +92,7 @@ func TestASourceThatKeepsReturningIsNotEvicted(t *testing.T) {
 }
 
 func TestReturningSourceDoesNotShowWhatItSentWhileReplacedAsLoss(t *testing.T) {
-	splicer, start := splice.New(false), time.Unix(1_800_000_000, 0)
+	splicer, start := splice.New(codec.Opus), time.Unix(1_800_000_000, 0)
 	rewrite := func(seconds int, transportID uint64, sequenceNumber uint16) (uint16, bool) {
 		header := rtp.Header{SequenceNumber: sequenceNumber, Timestamp: uint32(seconds) * 48_000}
 		isNumbered := splicer.RewriteHeader(start.Add(time.Duration(seconds)*time.Second), transportID, &header)
