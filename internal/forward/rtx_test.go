@@ -43,18 +43,23 @@ type browserRoom struct {
 func createBrowserUplink() table.Uplink {
 	return table.Uplink{Stream: table.Stream{
 		TrackID: camera, Codec: codec.VP8, SSRC: browserSSRC, PayloadType: 96, RTXSSRC: browserRTXSSRC, RTXPayloadType: rtxPayloadType,
-		Extensions: table.Extensions{TransportSequence: transportSequenceID},
+		Extensions: table.Extensions{TransportSequence: transportSequenceID, Orientation: 13, ColorSpace: 8},
 	}}
 }
 
 // newBrowserRoom delivers a keyframe with the sequence number 1000.
 func newBrowserRoom(t *testing.T, uplink table.Uplink) *browserRoom {
+	return newBrowserRoomWithExtensions(t, uplink, table.Extensions{})
+}
+
+// newBrowserRoomWithExtensions gives the subscriber's stream extensions.
+func newBrowserRoomWithExtensions(t *testing.T, uplink table.Uplink, extensions table.Extensions) *browserRoom {
 	r := &browserRoom{
 		steppedRoom: newSteppedRoom(t, 2), uplink: uplink, publisher: createStandardContext(t), subscriber: createStandardContext(t),
 		datagrams: map[uint16][]byte{},
 	}
 	r.entries[0] = table.Transport{Uplinks: []table.Uplink{uplink}}
-	r.entries[1] = table.Transport{ID: 1, Downlinks: []table.Stream{{TrackID: camera, Codec: codec.VP8, SSRC: 200, PayloadType: 96}}}
+	r.entries[1] = table.Transport{ID: 1, Downlinks: []table.Stream{{TrackID: camera, Codec: codec.VP8, SSRC: 200, PayloadType: 96, Extensions: extensions}}}
 	r.installKeys()
 	r.router.activation = table.Activation{Epoch: 1}
 	for _, p := range r.router.peers {

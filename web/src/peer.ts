@@ -2,6 +2,7 @@
 
 import type { OutgoingTrack } from "./encodings.js";
 import type { SdpEndpoint } from "./negotiator.js";
+import { selectUplinkOrientation } from "./orientation.js";
 import type { JitterBufferStats, ReceiverSample } from "./playout-delay.js";
 import type { Offer, TrackInfo, TrackKind } from "./protocol.js";
 import { recordOfferedSsrc } from "./reused-receiver.js";
@@ -59,7 +60,7 @@ export class Peer implements SdpEndpoint {
     for (const { transceiver, offeredTrackId } of this.#uplinks) {
       if (transceiver.mid !== null && offeredTrackId) trackIds[transceiver.mid] = offeredTrackId;
     }
-    return { sdp, tracks: trackIds };
+    return { sdp: selectUplinkOrientation(sdp, navigator.userAgent), tracks: trackIds };
   }
 
   async applyAnswer(sdp: string): Promise<void> {

@@ -39,7 +39,7 @@ func TestRecordedChromiumOfferAndAnswer(t *testing.T) {
 		{TrackID: "microphone", SSRC: 3944429383, PayloadType: 111, Extensions: table.Extensions{AudioLevel: 1}},
 		{
 			TrackID: "camera", Codec: codec.VP8, SSRC: 3721254149, PayloadType: 96, RTXSSRC: 14068367, RTXPayloadType: 97,
-			Extensions: table.Extensions{TransportSequence: 3, MID: 4, RID: 10, RepairedRID: 11},
+			Extensions: table.Extensions{TransportSequence: 3, Orientation: 13, ColorSpace: 8, MID: 4, RID: 10, RepairedRID: 11},
 		},
 	}
 	assert.Equal(t, expected, server.Receiving())

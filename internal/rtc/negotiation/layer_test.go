@@ -35,7 +35,7 @@ func TestRIDsAreAcceptedAndRepeated(t *testing.T) {
 	stream := server.Receiving()[1]
 	require.Equal(t, table.Stream{
 		TrackID: "camera", Codec: codec.VP8, Layer: 1, LayerCount: 3, PayloadType: 96, RTXPayloadType: 97,
-		Extensions: table.Extensions{TransportSequence: 3, MID: 4, RID: 10, RepairedRID: 11},
+		Extensions: table.Extensions{TransportSequence: 3, Orientation: 13, ColorSpace: 8, MID: 4, RID: 10, RepairedRID: 11},
 	}, stream)
 	require.Equal(t, table.Label{MID: "1", RID: "h"}, server.GetLabel(stream))
 

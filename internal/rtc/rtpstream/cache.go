@@ -49,6 +49,7 @@ type cacheEntry struct {
 	id                       PacketID
 	payloadStart, payloadEnd uint16
 	info                     codec.Info
+	display                  Display
 	marker, randomAccess     bool
 	// isLate is true if a packet with a higher index was added first.
 	isLate bool
@@ -70,7 +71,7 @@ func (c *Cache) Add(now time.Time, packet Packet) {
 	page.entries = append(page.entries, cacheEntry{
 		addedAt: addedAt, index: packet.Index, timestamp: packet.Timestamp, marker: packet.Marker, randomAccess: packet.RandomAccess,
 		payloadStart: uint16(len(page.payloads)), payloadEnd: uint16(len(page.payloads) + len(packet.Payload)),
-		isLate: packet.Index < c.nextIndex, id: packet.ID, info: packet.Info,
+		isLate: packet.Index < c.nextIndex, id: packet.ID, info: packet.Info, display: packet.Display,
 	})
 	c.nextIndex = max(c.nextIndex, packet.Index+1)
 	page.payloads = append(page.payloads, packet.Payload...)
@@ -114,7 +115,7 @@ func (c *Cache) findPacket(now time.Time, index uint64, minLateAge, maxAge time.
 			if age := sinceEpoch - entry.addedAt; entry.index == index && age < maxAge && (!entry.isLate || age >= minLateAge) {
 				return Packet{
 					Index: index, Timestamp: entry.timestamp, Marker: entry.marker, RandomAccess: entry.randomAccess,
-					ID: entry.id, Info: entry.info, Payload: page.payloads[entry.payloadStart:entry.payloadEnd],
+					ID: entry.id, Info: entry.info, Display: entry.display, Payload: page.payloads[entry.payloadStart:entry.payloadEnd],
 				}, true
 			}
 		}

@@ -95,7 +95,7 @@ func (s *Sender) filterPacket(packet *Packet) (hasIndex bool) {
 		}
 		packet.Index, packet.Shift = sourceIndex+r.indexOffset, r.shift
 		if packet.TemporalLayer > r.maxLayer {
-			packet.Payload, packet.Marker = nil, false
+			packet.Payload, packet.Marker, packet.Display = nil, false, Display{}
 		}
 		return sourceIndex < r.endIndex
 	}

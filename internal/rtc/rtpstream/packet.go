@@ -27,6 +27,7 @@ type Packet struct {
 	RandomAccess bool
 	// Info describes Payload. It is parsed once, when the packet enters the process.
 	codec.Info
+	Display Display
 	// IsSpeculative marks a retransmission that no NACK has requested, and which is therefore no evidence of a loss.
 	IsSpeculative bool
 	// Protection is set by a Sender.

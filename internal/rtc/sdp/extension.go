@@ -14,6 +14,7 @@ import (
 const (
 	AudioLevelID        uint8 = 1
 	TransportSequenceID uint8 = 3
+	OrientationID       uint8 = 13
 )
 
 const (
@@ -33,13 +34,15 @@ var extensionTypes = [...]struct {
 }{
 	{uri: pionsdp.TransportCCURI, defaultID: TransportSequenceID},
 	{uri: pionsdp.AudioLevelURI, defaultID: AudioLevelID},
+	{uri: "urn:3gpp:video-orientation", defaultID: OrientationID},
+	{uri: "http://www.webrtc.org/experiments/rtp-hdrext/color-space", defaultID: 8},
 	{uri: pionsdp.SDESMidURI, defaultID: 4, isLabel: true},
 	{uri: pionsdp.SDESRTPStreamIDURI, defaultID: 10, isLabel: true},
 	{uri: pionsdp.SDESRepairRTPStreamIDURI, defaultID: 11, isLabel: true},
 }
 
 func listExtensionIDs(e *table.Extensions) [len(extensionTypes)]*uint8 {
-	return [...]*uint8{&e.TransportSequence, &e.AudioLevel, &e.MID, &e.RID, &e.RepairedRID}
+	return [...]*uint8{&e.TransportSequence, &e.AudioLevel, &e.Orientation, &e.ColorSpace, &e.MID, &e.RID, &e.RepairedRID}
 }
 
 // MergeExtensions returns base, and for each extension that base lacks the id in other, unless base uses that id.

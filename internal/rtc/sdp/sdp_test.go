@@ -79,7 +79,7 @@ func TestParseReadsChromiumOffer(t *testing.T) {
 		{Mid: "0", Kind: Audio, Protocol: ProtocolSRTP, Sends: true, PayloadType: 111, SSRC: 3944429383, Extensions: table.Extensions{TransportSequence: 3, AudioLevel: 1, MID: 4}},
 		{
 			Mid: "1", Kind: Video, Codec: codec.VP8, Protocol: ProtocolSRTP, Sends: true, PayloadType: 96, SSRC: 3721254149, RTXPayloadType: 97, RTXSSRCs: RTXSSRCs{14068367},
-			Extensions: table.Extensions{TransportSequence: 3, MID: 4, RID: 10, RepairedRID: 11},
+			Extensions: table.Extensions{TransportSequence: 3, Orientation: 13, ColorSpace: 8, MID: 4, RID: 10, RepairedRID: 11},
 		},
 	}, offer.Sections)
 	assert.Equal(t, SetupActpass, offer.Setup)

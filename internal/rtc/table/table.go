@@ -98,6 +98,8 @@ func (s Stream) IsVideo() bool { return s.Codec.IsVideo() }
 // Extensions holds the ids of the negotiated RTP header extensions, from 1 to 14, or 0 for an absent one.
 type Extensions struct {
 	TransportSequence, AudioLevel uint8
+	// Orientation and ColorSpace are used only by video.
+	Orientation, ColorSpace uint8
 	// MID, RID and RepairedRID are used only by uplinks with a Label.
 	MID, RID, RepairedRID uint8
 }

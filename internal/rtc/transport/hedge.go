@@ -42,17 +42,11 @@ func (e packetIDEcho) AddTo(response *stun.Message) error {
 	return nil
 }
 
-// appendPacketID adds id to header, which has either no extensions or only the transport-wide sequence number.
+// appendPacketID is appendExtension for id.
 func appendPacketID(header []byte, id rtpstream.PacketID) []byte {
-	const wordCountIndex = rtpHeaderBytes + 3
-	if header[0]&extensionBit == 0 {
-		header[0] |= extensionBit
-		// The three bytes of padding stand for the element with the sequence number.
-		header = append(binary.BigEndian.AppendUint16(header, rtp.ExtensionProfileOneByte), 0, 1, 0, 0, 0, 0)
-	}
-	header[wordCountIndex]++
-	header[len(header)-1] = packetIDExtension<<4 | (packetIDBytes - 1)
-	return binary.BigEndian.AppendUint32(header, uint32(id))
+	var value [packetIDBytes]byte
+	binary.BigEndian.PutUint32(value[:], uint32(id))
+	return appendExtension(header, packetIDExtension, value[:]...)
 }
 
 // ReadPacketID returns the identity of an audio packet of a Session that UsesPacketIDs, or 0 if it has no valid one.

@@ -55,16 +55,14 @@ func (s *Session) EncryptRTP(now time.Time, buffer []byte, sender *rtpstream.Sen
 		if !found {
 			return nil
 		}
-		buffer[0] |= extensionBit
-		// One word with one element of two bytes, and a byte of padding (RFC 8285, section 4.2).
-		buffer = binary.BigEndian.AppendUint16(buffer, rtp.ExtensionProfileOneByte)
-		buffer = append(buffer, 0, 1, id<<4|1, byte(number>>8), byte(number), 0)
+		buffer = appendExtension(buffer, id, byte(number>>8), byte(number))
 	} else {
 		s.Estimator.RecordUnnumberedSend(now, rtpHeaderBytes+len(packet.Payload)+authTagBytes)
 	}
 	if packet.ID.IsValid() && s.UsesPacketIDs {
 		buffer = appendPacketID(buffer, packet.ID)
 	}
+	buffer = finishExtensions(appendDisplay(buffer, packet.Display, stream.Extensions))
 	if packet.Shift != (codec.FrameNumbers{}) {
 		// Other subscribers share the payload, so its copy is rewritten and then encrypted in place.
 		packet.Payload = append(buffer, packet.Payload...)[len(buffer):]
@@ -139,6 +137,9 @@ func (p *Plaintext) readPacket(stream table.Stream, index uint64) error {
 		return ErrMalformed
 	}
 	p.Packet = rtpstream.ParsePacket(stream.Codec, index, &p.RTP)
+	if stream.IsVideo() {
+		p.Packet.Display = readDisplay(&p.RTP, stream.Extensions)
+	}
 	return nil
 }
 

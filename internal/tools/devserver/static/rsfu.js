@@ -297,6 +297,17 @@ function haveSameIds(first, second) {
   return first.length === second.length && first.every(({ id }) => second.some((track) => track.id === id));
 }
 
+// src/orientation.ts
+var ORIENTATION_PATTERN = /^a=extmap:\S+ urn:3gpp:video-orientation\r\n/m;
+function turnsPixels(userAgent) {
+  return userAgent.includes("Android") || userAgent.includes("AppleWebKit") && !userAgent.includes("Chrome/");
+}
+function selectUplinkOrientation(sdp, userAgent) {
+  if (!turnsPixels(userAgent)) return sdp;
+  const isUplink = (section) => /^a=sendonly/m.test(section);
+  return sdp.split(/^(?=m=)/m).map((section) => isUplink(section) ? section.replace(ORIENTATION_PATTERN, "") : section).join("");
+}
+
 // src/reused-receiver.ts
 var AUDIO_DRAIN_MS = 1e3;
 var offeredSsrcs = /* @__PURE__ */ new WeakMap();
@@ -552,7 +563,7 @@ var Peer = class {
     for (const { transceiver, offeredTrackId } of this.#uplinks) {
       if (transceiver.mid !== null && offeredTrackId) trackIds[transceiver.mid] = offeredTrackId;
     }
-    return { sdp, tracks: trackIds };
+    return { sdp: selectUplinkOrientation(sdp, navigator.userAgent), tracks: trackIds };
   }
   async applyAnswer(sdp) {
     await this.#applyRemoteDescription("answer", sdp);
