@@ -6,6 +6,9 @@ import puppeteer from "puppeteer-core";
 const BROWSER_COMMAND = process.env.RSFU_BROWSER ?? "chromium-headless-shell";
 export const IS_FIREFOX = /firefox/i.test(BROWSER_COMMAND);
 
+/** Replaces the fake devices, with which Chromium would capture a moving test pattern instead of the tab. */
+export const TAB_CAPTURE_ARGUMENT = "--auto-accept-this-tab-capture";
+
 const CHROMIUM_OPTIONS = {
   args: [
     "--use-fake-device-for-media-stream=fps=30",
@@ -33,9 +36,11 @@ const FIREFOX_OPTIONS = {
 /** Starts a headless browser with a fake camera and microphone. */
 export function launchBrowser(chromiumArguments = []) {
   const executablePath = execFileSync("which", [BROWSER_COMMAND], { encoding: "utf8" }).trim();
+  const capturesTab = chromiumArguments.includes(TAB_CAPTURE_ARGUMENT);
+  const defaultArguments = CHROMIUM_OPTIONS.args.filter((argument) => !capturesTab || !argument.startsWith("--use-fake-"));
   return puppeteer.launch({
     executablePath,
-    ...(IS_FIREFOX ? FIREFOX_OPTIONS : { args: [...CHROMIUM_OPTIONS.args, ...chromiumArguments] }),
+    ...(IS_FIREFOX ? FIREFOX_OPTIONS : { args: [...defaultArguments, ...chromiumArguments] }),
   });
 }
 
