@@ -37,11 +37,12 @@ var errZeroKey = errors.New("key is not set")
 // Grants are what a participant may do.
 type Grants = protocol.Grants
 
-// AllGrants allows publishing every kind of track, and subscribing.
+// AllGrants allows publishing every kind of track, subscribing, and sending on every topic.
 func AllGrants() Grants {
 	return Grants{
 		Publish:   []protocol.TrackKind{protocol.KindAudio, protocol.KindVideo, protocol.KindScreen, protocol.KindScreenAudio},
 		Subscribe: true,
+		Send:      []string{protocol.AnyTopic},
 	}
 }
 

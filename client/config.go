@@ -39,6 +39,9 @@ type Config struct {
 	// OnEvent receives every change of the room after the join, once and in the room's order.
 	OnEvent       func(protocol.Event)
 	OnStateChange func(State)
+	// OnMessage receives the durable messages after the join, the session's own included, each once and after its OnEvent.
+	// OnLossyMessage receives the lossy messages of other participants. Neither may modify a message's To.
+	OnMessage, OnLossyMessage func(protocol.Message)
 	// OnTrackRejected reports a track that the server refused to negotiate, or whose grant a moderator
 	// withdrew. It is unpublished.
 	OnTrackRejected func(trackID string, err error)

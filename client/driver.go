@@ -49,7 +49,9 @@ func (d *driver) run(machine *clientstate.Client) {
 			d.executeSocketEffect(effect)
 			d.executeMediaEffect(effect)
 			if !d.hasReportedEnd {
+				s.messages.recordEffect(effect)
 				d.notifyApplication(effect)
+				s.deliverMessages(effect)
 			}
 			_, d.hasEnded = effect.(clientstate.Ended)
 		}

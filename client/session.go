@@ -36,6 +36,7 @@ type Session struct {
 	// isAbandoned tells that Join has given up, so the application does not wait for the leave.
 	isAbandoned     atomic.Bool
 	remoteTracks    remoteTracks
+	messages        messageState
 	silenceReporter silenceReporter
 
 	mutex    sync.Mutex

@@ -36,7 +36,7 @@ const (
 	CodeSessionNotFound  ErrorCode = "session_not_found"
 	// CodeTokenRevoked refuses a token that was issued before its identity was removed or its room closed.
 	CodeTokenRevoked ErrorCode = "token_revoked"
-	// CodeRateLimited rejects a publish by an identity that has exceeded its change rate.
+	// CodeRateLimited rejects a publish by an identity that has exceeded its change rate, or a message above its rate.
 	CodeRateLimited ErrorCode = "rate_limited"
 	// CodeMutedByModerator rejects an unmute that was requested before the client applied a moderator's mute.
 	CodeMutedByModerator ErrorCode = "muted_by_moderator"

@@ -33,6 +33,9 @@ type ClientMessage struct {
 	Negotiation *Negotiation `json:"negotiation,omitzero"`
 	Ping        *Ping        `json:"ping,omitzero"`
 	Preferences *Preferences `json:"preferences,omitzero"`
+	// Lossy and History are only for an owner that has announced CapabilityMessages.
+	Lossy   *MessageContent `json:"lossy,omitzero"`
+	History *HistoryQuery   `json:"history,omitzero"`
 }
 
 // ServerMessage is one message from a node. Exactly one field besides Epoch is set.
@@ -46,6 +49,8 @@ type ServerMessage struct {
 	Heartbeat   *Heartbeat   `json:"heartbeat,omitzero"`
 	Paused      *Paused      `json:"paused,omitzero"`
 	Layers      *Layers      `json:"layers,omitzero"`
+	Lossy       []*Message   `json:"lossy,omitempty"`
+	History     *HistoryPage `json:"history,omitzero"`
 	// NewOwner tells that the room has moved. The connection stays open as a link to a replica.
 	NewOwner *Redirect `json:"new_owner,omitzero"`
 	// Redirect and Error are the last message of a connection.
@@ -204,6 +209,8 @@ type Heartbeat struct {
 	FallbackURLs []string `json:"fallback_urls,omitempty"`
 	// Link, if set, replaces the previous one.
 	Link *Link `json:"link,omitzero"`
+	// Capabilities, if not empty, replace those of the Welcome.
+	Capabilities []string `json:"capabilities,omitempty"`
 	// Activation is set by a standby that has asked the publishers to send to it.
 	Activation Activation `json:"activation,omitzero"`
 }

@@ -42,6 +42,9 @@ func formatRejection(trackCount int) string {
 
 // The limits in both tables are literals, because docs/protocol.md specifies their values.
 var validMessages = []string{
+	`{"request":{"id":1,"action":"send","message":{"topic":"chat","data":"<b>\u0000é","to":["ada"]}}}`,
+	`{"lossy":{"topic":"cursor","data":""}}`,
+	`{"history":{"id":1,"topic":"chat","after":2,"before":9}}`,
 	formatHello(128, joinField),
 	formatHello(22, joinField+`,"epoch":9,"redirected":true,"suspects":`+formatList(`"i"`, 16)),
 	formatJoin(trackJSON, 8),
@@ -65,7 +68,7 @@ var invalidMessages = map[string]string{
 	`duplicate object member name "ping"`: `{"ping":{},"ping":{}}`,
 	"invalid UTF-8":                       "{\"ping\":{},\"unknown\":\"\xff\"}",
 	"invalid surrogate pair":              `{"ping":{"ready_url":"\ud800......"}}`,
-	"negotiation, ping and preferences":   `{"Ping":{}}`,
+	"negotiation, ping, preferences":      `{"Ping":{}}`,
 	"number -1":                           `{"ping":{"sequence":-1}}`,
 	"message must have exactly one":       `null`,
 	"exactly one of hello":                `{"ping":{},"request":` + requestJSON + `}`,
@@ -77,6 +80,14 @@ var invalidMessages = map[string]string{
 	`track id ""`:                         formatRequest("mute", ""),
 	`track id "t\n"`:                      formatRequest("mute", "t\n"),
 	`track id "ttt`:                       formatRequest("mute", strings.Repeat("t", 65)),
+	"send request has no message":         formatRequest("send", "t"),
+	`topic "a b"`:                         `{"request":{"id":1,"action":"send","message":{"topic":"a b"}}}`,
+	`topic "*"`:                           `{"history":{"topic":"*"}}`,
+	"to has 0 identities":                 `{"lossy":{"topic":"t","to":[]}}`,
+	"to has 101 identities":               `{"lossy":{"topic":"t","to":` + formatList(`"i"`, 101) + `}}`,
+	"recipient has 0 bytes":               `{"lossy":{"topic":"t","to":[""]}}`,
+	"have 2049 bytes together":            `{"lossy":{"topic":"t","data":"` + strings.Repeat("x", 2048) + `"}}`,
+	"have 16385 bytes together":           `{"request":{"id":1,"action":"send","message":{"topic":"t","data":"` + strings.Repeat("x", 16384) + `"}}}`,
 	"secret has 21 bytes":                 formatHello(21, joinField),
 	"secret has 129 bytes":                formatHello(129, joinField),
 	"generation must be at least 1":       strings.Replace(formatHello(22, joinField), ":1,", ":0,", 1),

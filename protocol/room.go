@@ -59,6 +59,8 @@ const (
 	ActionSubscribe   Action = "subscribe"
 	ActionUnsubscribe Action = "unsubscribe"
 	ActionLeave       Action = "leave"
+	// ActionSend is only for a node with CapabilityMessages, and is not part of a Resume.
+	ActionSend Action = "send"
 )
 
 // Request asks for one change. It takes effect at most once, however often it is sent. An accepted
@@ -69,6 +71,8 @@ type Request struct {
 	Action Action `json:"action"`
 	// Track is set for ActionPublish.
 	Track *Track `json:"track,omitzero"`
+	// Message is set for ActionSend.
+	Message *MessageContent `json:"message,omitzero"`
 	// TrackID is set for every other action except ActionLeave.
 	TrackID string `json:"track_id,omitempty"`
 	// Sequence is set for ActionUnmute: the last event that the client had applied when its user asked.
@@ -107,13 +111,17 @@ const (
 	// EventGrantsChanged removes the participant's tracks that Grants does not allow and sets its
 	// AutoSubscribe. Without Grants.Subscribe it also clears the participant's Exceptions.
 	EventGrantsChanged EventType = "grants_changed"
+	// EventMessage is a durable message. Its Identity is the sender, or empty for the application's backend.
+	EventMessage EventType = "message"
+	// EventSkipped takes the sequence of an event that is not for the receiver. It has no Identity.
+	EventSkipped EventType = "skipped"
 )
 
 // IsKnown reports whether this version defines t. A client applies an event of any other type as no change.
 func (t EventType) IsKnown() bool {
 	switch t {
 	case EventJoined, EventReplaced, EventLeft, EventPresence, EventPublished, EventUnpublished, EventMuted, EventUnmuted,
-		EventSubscribed, EventUnsubscribed, EventModeratorMuted, EventGrantsChanged:
+		EventSubscribed, EventUnsubscribed, EventModeratorMuted, EventGrantsChanged, EventMessage, EventSkipped:
 		return true
 	default:
 		return false
@@ -139,5 +147,6 @@ type Event struct {
 	Kinds         []TrackKind  `json:"kinds,omitempty"`         // moderator_muted
 	Grants        *Grants      `json:"grants,omitzero"`         // grants_changed
 	AutoSubscribe bool         `json:"auto_subscribe,omitzero"` // grants_changed
+	Message       *Message     `json:"message,omitzero"`        // message
 	TrackID       string       `json:"track_id,omitempty"`      // all other types
 }

@@ -130,6 +130,8 @@ func (r Request) ValidateChange() error {
 		return r.Track.Validate()
 	case ActionUnpublish, ActionMute, ActionUnmute, ActionSubscribe, ActionUnsubscribe:
 		return ValidateTrackID(r.TrackID)
+	case ActionSend:
+		return validateContent(r.Message, MaxContentBytes)
 	case ActionLeave:
 		return nil
 	default:
@@ -139,14 +141,18 @@ func (r Request) ValidateChange() error {
 
 func (m ClientMessage) validate() error {
 	switch {
-	case countTrue(m.Hello != nil, m.Request != nil, m.Negotiation != nil, m.Ping != nil, m.Preferences != nil) != 1:
-		return errors.New("message must have exactly one of hello, request, negotiation, ping and preferences")
+	case countTrue(m.Hello != nil, m.Request != nil, m.Negotiation != nil, m.Ping != nil, m.Preferences != nil, m.Lossy != nil, m.History != nil) != 1:
+		return errors.New("message must have exactly one of hello, request, negotiation, ping, preferences, lossy and history")
 	case m.Hello != nil:
 		return m.Hello.validate()
 	case m.Request != nil:
 		return m.Request.Validate()
 	case m.Preferences != nil:
 		return m.Preferences.Validate()
+	case m.Lossy != nil:
+		return validateContent(m.Lossy, MaxLossyContentBytes)
+	case m.History != nil:
+		return m.History.Validate()
 	case m.Negotiation != nil && m.Negotiation.Reply == nil && m.Negotiation.Offer == nil:
 		return errors.New("negotiation has neither reply nor offer")
 	default:

@@ -14,6 +14,7 @@ type tokenCommand struct {
 	Name      string               `help:"Display name."`
 	Publish   []protocol.TrackKind `default:"audio,video,screen,screen_audio" help:"Kinds of track that may be published; empty for none."`
 	Subscribe bool                 `default:"true" negatable:"" help:"Allow subscribing."`
+	Send      []string             `default:"*" placeholder:"TOPIC" help:"Topics on which messages may be sent; empty for none. Default: * for all."`
 	ValidFor  time.Duration        `default:"1h" help:"Time in which the token can join. A session outlives it."`
 	KeyFile   string               `env:"RSFU_KEY_FILE" default:".rsfu-dev/key" help:"File with an HS256 secret or a PEM private key."`
 	KeyID     string               `placeholder:"KID" help:"Name of that key in the nodes' --token-keys directory."`
@@ -29,7 +30,7 @@ func (c *tokenCommand) Run() error {
 	}
 	token, err := signer.Sign(auth.Claims{
 		Room: c.Room, Identity: c.Identity, Name: c.Name,
-		Grants:    auth.Grants{Publish: c.Publish, Subscribe: c.Subscribe},
+		Grants:    auth.Grants{Publish: c.Publish, Subscribe: c.Subscribe, Send: c.Send},
 		ExpiresAt: time.Now().Add(c.ValidFor),
 	})
 	if err != nil {

@@ -68,14 +68,17 @@ func formatKinds(kinds []protocol.TrackKind, suffixes ...string) string {
 }
 
 func formatGrants(grants *protocol.Grants) string {
-	switch {
-	case grants == nil:
+	if grants == nil {
 		return ""
-	case grants.Subscribe:
-		return formatKinds(grants.Publish, "subscribe")
-	default:
-		return cmp.Or(formatKinds(grants.Publish), "none")
 	}
+	var others []string
+	if grants.Subscribe {
+		others = append(others, "subscribe")
+	}
+	for _, topic := range grants.Send {
+		others = append(others, "send:"+topic)
+	}
+	return cmp.Or(formatKinds(grants.Publish, others...), "none")
 }
 
 func formatTracks(tracks []protocol.Track) string {

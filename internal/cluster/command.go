@@ -115,6 +115,11 @@ func (a *Agent) handleModerateRoom(command ModerateRoom) error {
 		return fmt.Errorf("%w: node %q, room %q", ErrNotOwner, a.self.Name, command.Room)
 	}
 	moderation := command.Moderate.Command
+	// A message undoes no command, so only its age counts. The room remembers its key for longer.
+	if moderation.Action == room.ModerationSend && !a.isExpired(commandAttempt{revision: command.Revision}) {
+		a.emit(SendToRoom{Room: command.Room, Input: command.Moderate})
+		return nil
+	}
 	key, attempt := moderation.IdempotencyKey, commandAttempt{moderation.Identity, command.Revision, moderation.Action == room.ModerationMute}
 	if running.reservations.blocksAttempt(a.uptime, key, attempt) {
 		return fmt.Errorf("%w: node %q awaits the next attempt of a conflicting command", ErrStaleCommand, a.self.Name)

@@ -47,6 +47,10 @@ type Record struct {
 	Receipt        *Receipt
 	Webhook        *Webhook
 	DeliveryCursor uint64
+	// ArchivedThrough is the LastSequence of the segment in the batch's commit.
+	ArchivedThrough        uint64
+	MessagesDeletedThrough uint64
+	MessageReceipt         *Receipt
 }
 
 // Rejection stores the final outcome of a request that produced no event.

@@ -13,6 +13,10 @@ type BatchBuilder struct {
 	// Batch has the records so far, and State is the state after them.
 	Batch Batch
 	State State
+	// MessageByteCount is the size of the batch's messages.
+	MessageByteCount int
+	// WebhookTopics are those whose messages get a webhook.
+	WebhookTopics []string
 	// changes are the events that have no webhooks yet.
 	changes []rosterChange
 }

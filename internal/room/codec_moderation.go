@@ -9,11 +9,11 @@ import (
 )
 
 func encodeGrants(grants *protocol.Grants) *roompb.Grants {
-	return &roompb.Grants{PublishKinds: convertStrings[string](grants.Publish), Subscribe: grants.Subscribe}
+	return &roompb.Grants{PublishKinds: convertStrings[string](grants.Publish), Subscribe: grants.Subscribe, SendTopics: grants.Send}
 }
 
 func decodeGrants(stored *roompb.Grants) *protocol.Grants {
-	return &protocol.Grants{Publish: convertStrings[protocol.TrackKind](stored.PublishKinds), Subscribe: stored.Subscribe}
+	return &protocol.Grants{Publish: convertStrings[protocol.TrackKind](stored.PublishKinds), Subscribe: stored.Subscribe, Send: stored.SendTopics}
 }
 
 func encodeRestriction(restriction *Restriction) *roompb.Restriction {

@@ -1,6 +1,7 @@
 package room
 
 import (
+	"github.com/wovenleaf/rsfu/internal/room/messages"
 	"github.com/wovenleaf/rsfu/internal/room/roompb"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -15,6 +16,9 @@ func encodeWebhook(webhook *Webhook) *roompb.Webhook {
 		SessionId:  webhook.SessionID,
 		Name:       webhook.Name,
 		Reason:     string(webhook.Reason),
+
+		Message:              convertOptional(webhook.Message, messages.EncodeMessage),
+		MessagesExpireUnixMs: encodeTime(webhook.MessagesExpireAt),
 	}
 	if webhook.Track != nil {
 		stored.Track = encodeTrack(*webhook.Track)
@@ -32,6 +36,9 @@ func decodeWebhook(stored *roompb.Webhook) *Webhook {
 		SessionID: stored.SessionId,
 		Name:      stored.Name,
 		Reason:    protocol.ErrorCode(stored.Reason),
+
+		Message:          convertOptional(stored.Message, messages.DecodeMessage),
+		MessagesExpireAt: decodeTime(stored.MessagesExpireUnixMs),
 	}
 	if stored.Track != nil {
 		webhook.Track = new(decodeTrack(stored.Track))

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/room/messages"
 	"github.com/wovenleaf/rsfu/internal/room/roompb"
 	"github.com/wovenleaf/rsfu/internal/room/roster"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -42,6 +43,9 @@ func decodeSnapshot(data []byte) (State, error) {
 		restrictions:   convertAll(snapshot.Restrictions, decodeRestriction),
 		closure:        *decodeClosure(snapshot.Closure),
 		receipts:       convertAll(snapshot.Receipts, decodeReceipt),
+
+		History:         messages.DecodeHistory(snapshot.History),
+		messageReceipts: convertAll(snapshot.MessageReceipts, decodeReceipt),
 	}
 	var participants []protocol.Participant
 	for _, session := range snapshot.Sessions {
@@ -76,6 +80,10 @@ func decodeRecord(stored *roompb.Record) Record {
 		Receipt:        convertOptional(stored.Receipt, decodeReceipt),
 		Webhook:        convertOptional(stored.Webhook, decodeWebhook),
 		DeliveryCursor: stored.DeliveryCursor,
+
+		ArchivedThrough:        stored.ArchivedThrough,
+		MessagesDeletedThrough: stored.MessagesDeletedThrough,
+		MessageReceipt:         convertOptional(stored.MessageReceipt, decodeReceipt),
 	}
 	if stored.Rejection != nil {
 		record.Rejection = &Rejection{Identity: stored.Rejection.Identity, Outcome: decodeOutcome(stored.Rejection.Outcome)}
@@ -96,6 +104,7 @@ func decodeEvent(stored *roompb.Event) *protocol.Event {
 		Kinds:         convertStrings[protocol.TrackKind](stored.Kinds),
 		Grants:        convertOptional(stored.Grants, decodeGrants),
 		AutoSubscribe: stored.AutoSubscribe,
+		Message:       convertOptional(stored.Message, messages.DecodeMessage),
 	}
 	if stored.Track != nil {
 		event.Track = new(decodeTrack(stored.Track))
@@ -123,6 +132,7 @@ func decodeCredentials(stored *roompb.Credentials) *Credentials {
 		Grants: auth.Grants{
 			Publish:   convertStrings[protocol.TrackKind](stored.GetPublishKinds()),
 			Subscribe: stored.GetSubscribe(),
+			Send:      stored.GetSendTopics(),
 		},
 		TokenExpiry:            time.UnixMilli(stored.GetTokenExpiryUnixMs()),
 		TokenIssuedAt:          decodeTime(stored.GetTokenIssuedUnixMs()),

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wovenleaf/rsfu/internal/room/messages"
 	"github.com/wovenleaf/rsfu/internal/room/roompb"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -38,6 +39,9 @@ func (s State) EncodeSnapshot() []byte {
 		Receipts:       convertAll(s.receipts, encodeReceipt),
 		LastWebhook:    s.LastWebhook,
 		DeliveryCursor: s.DeliveryCursor,
+
+		History:         s.History.Encode(),
+		MessageReceipts: convertAll(s.messageReceipts, encodeReceipt),
 	}
 	for index, participant := range participants {
 		snapshot.Sessions = append(snapshot.Sessions, &roompb.Session{
@@ -69,6 +73,10 @@ func encodeRecord(record Record) *roompb.Record {
 		Receipt:        convertOptional(record.Receipt, encodeReceipt),
 		Webhook:        convertOptional(record.Webhook, encodeWebhook),
 		DeliveryCursor: record.DeliveryCursor,
+
+		ArchivedThrough:        record.ArchivedThrough,
+		MessagesDeletedThrough: record.MessagesDeletedThrough,
+		MessageReceipt:         convertOptional(record.MessageReceipt, encodeReceipt),
 	}
 	if record.Rejection != nil {
 		stored.Rejection = &roompb.Rejection{Identity: record.Rejection.Identity, Outcome: encodeOutcome(record.Rejection.Outcome)}
@@ -89,6 +97,7 @@ func encodeEvent(event *protocol.Event) *roompb.Event {
 		Kinds:         convertStrings[string](event.Kinds),
 		Grants:        convertOptional(event.Grants, encodeGrants),
 		AutoSubscribe: event.AutoSubscribe,
+		Message:       convertOptional(event.Message, messages.EncodeMessage),
 	}
 	if event.Track != nil {
 		stored.Track = encodeTrack(*event.Track)
@@ -117,6 +126,7 @@ func encodeCredentials(credentials *Credentials) *roompb.Credentials {
 		SecretHash:             credentials.SecretHash[:],
 		PublishKinds:           convertStrings[string](credentials.Grants.Publish),
 		Subscribe:              credentials.Grants.Subscribe,
+		SendTopics:             credentials.Grants.Send,
 		TokenExpiryUnixMs:      credentials.TokenExpiry.UnixMilli(),
 		TokenIssuedUnixMs:      encodeTime(credentials.TokenIssuedAt),
 		JoinedUnixMs:           encodeTime(credentials.JoinedAt),

@@ -15,7 +15,8 @@ const (
 	finalizedFormat = 3
 )
 
-var errNotFinalized = protocol.Errorf(protocol.CodeNotFinalized, "the cluster's upgrade is not finalized; its operator must run `rsfu upgrade finalize`")
+// ErrNotFinalized rejects a command whose result needs format 3.
+var ErrNotFinalized = protocol.Errorf(protocol.CodeNotFinalized, "the cluster's upgrade is not finalized; its operator must run `rsfu upgrade finalize`")
 
 // MarkFinalized lets the batch, and every later one of the room, store format 3.
 func (b *BatchBuilder) MarkFinalized() {
@@ -25,7 +26,7 @@ func (b *BatchBuilder) MarkFinalized() {
 // CheckFinalized returns the rejection of a command whose result needs format 3, or nil if s can store that.
 func (s State) CheckFinalized() *protocol.Error {
 	if !s.IsFinalized {
-		return errNotFinalized
+		return ErrNotFinalized
 	}
 	return nil
 }

@@ -66,6 +66,7 @@ func (r *Restriction) resolveGrants(claims auth.Claims) protocol.Grants {
 		return protocol.Grants{
 			Publish:   copyWithout(r.Grants.Publish, func(kind protocol.TrackKind) bool { return !claims.Grants.CanPublish(kind) }),
 			Subscribe: r.Grants.Subscribe && claims.Grants.Subscribe,
+			Send:      intersectTopics(r.Grants.Send, claims.Grants.Send),
 		}
 	}
 }

@@ -36,17 +36,21 @@ const (
 	ModerationBan       ModerationAction = "ban"
 	ModerationUnban     ModerationAction = "unban"
 	ModerationClose     ModerationAction = "close"
+
+	// ModerationSend and ModerationDeleteMessages are for a finalized cluster only.
+	ModerationSend           ModerationAction = "send"
+	ModerationDeleteMessages ModerationAction = "delete_messages"
 )
 
 // OpensRoom reports whether a matters before a room's first join: it restricts an identity's tokens or, as an unban,
-// must stop a late ban.
+// must stop a late ban, or it is a message for those who join.
 func (a ModerationAction) OpensRoom() bool {
-	return a != ModerationMute && a != ModerationClose
+	return a != ModerationMute && a != ModerationClose && a != ModerationDeleteMessages
 }
 
 // getReceiptRetention returns how long the idempotency key of a command keeps an empty room stored.
 func (a ModerationAction) getReceiptRetention() time.Duration {
-	if a == ModerationMute {
+	if a == ModerationMute || a == ModerationDeleteMessages {
 		return muteReceiptRetention
 	}
 	return auth.MaxTokenLifetime
@@ -57,10 +61,12 @@ type Moderation struct {
 	// IdempotencyKey makes a repetition return the first result and change nothing.
 	IdempotencyKey string           `json:"idempotency_key"`
 	Action         ModerationAction `json:"action"`
-	// Identity is set for every action except ModerationClose.
-	Identity string               `json:"identity,omitempty"`
-	Kinds    []protocol.TrackKind `json:"kinds,omitempty"` // ModerationMute
-	Grants   protocol.Grants      `json:"grants,omitzero"` // ModerationSetGrants
+	// Identity is set for the actions that concern one participant.
+	Identity        string                   `json:"identity,omitempty"`
+	Kinds           []protocol.TrackKind     `json:"kinds,omitempty"`            // ModerationMute
+	Grants          protocol.Grants          `json:"grants,omitzero"`            // ModerationSetGrants
+	Message         *protocol.MessageContent `json:"message,omitempty"`          // ModerationSend
+	ThroughSequence uint64                   `json:"through_sequence,omitempty"` // ModerationDeleteMessages
 	// IsUnordered tells that the request had no precondition, so it may have been sent before any saved command.
 	IsUnordered bool `json:"unordered,omitempty"`
 }
@@ -79,6 +85,13 @@ func (m Moderation) Validate() error {
 	case ModerationRemove, ModerationBan, ModerationUnban:
 		return identityErr
 	case ModerationClose:
+		return nil
+	case ModerationSend:
+		return protocol.Request{Action: protocol.ActionSend, Message: m.Message}.ValidateChange()
+	case ModerationDeleteMessages:
+		if m.ThroughSequence == 0 {
+			return errors.New("through is missing or 0, expected the sequence of the last message to delete")
+		}
 		return nil
 	default:
 		return fmt.Errorf("moderation has unknown action %.80q", m.Action)
@@ -105,7 +118,15 @@ func computeDigest(text string) digest {
 
 // computeDigest tells commands with the same idempotency key apart. Its result is stored.
 func (m Moderation) computeDigest() digest {
-	return computeDigest(fmt.Sprintf("%s\n%s\n%s\n%s\n%t", m.Action, m.Identity, m.Kinds, m.Grants.Publish, m.Grants.Subscribe))
+	text := fmt.Sprintf("%s\n%s\n%s\n%s\n%t", m.Action, m.Identity, m.Kinds, m.Grants.Publish, m.Grants.Subscribe)
+	// A command that the previous release knows keeps its digest.
+	if len(m.Grants.Send) > 0 || m.ThroughSequence != 0 {
+		text += fmt.Sprintf("\n%s\n%d", m.Grants.Send, m.ThroughSequence)
+	}
+	if m.Message != nil {
+		text += fmt.Sprintf("\n%q", *m.Message)
+	}
+	return computeDigest(text)
 }
 
 // Receipt stores the result of a Moderation under its idempotency key.
@@ -137,7 +158,20 @@ func (s State) DescribeVersion() string {
 }
 
 func (s State) findReceipt(keyDigest digest) (*Receipt, bool) {
-	return findFirst(s.receipts, func(receipt *Receipt) bool { return receipt.keyDigest == keyDigest })
+	return findFirst(slices.Concat(s.receipts, s.messageReceipts), func(receipt *Receipt) bool { return receipt.keyDigest == keyDigest })
+}
+
+// findResult returns the answer to the command of receipt if its idempotency key is known.
+func (s State) findResult(receipt *Receipt) (result ModerationResult, found bool) {
+	stored, found := s.findReceipt(receipt.keyDigest)
+	switch {
+	case !found:
+		return ModerationResult{}, false
+	case stored.commandDigest != receipt.commandDigest:
+		return ModerationResult{Error: protocol.Errorf(CodeIdempotencyKeyReused, "idempotency key was used for a different command")}, true
+	default:
+		return stored.result, true
+	}
 }
 
 // couldUndoUnban reports whether command bans an identity whose unban the room remembers and that is not banned again.
@@ -155,19 +189,19 @@ func (b *BatchBuilder) Moderate(command Moderation) ModerationResult {
 		keyDigest: computeDigest(command.IdempotencyKey), commandDigest: command.computeDigest(),
 		expiresAt: b.Batch.Time.Add(command.Action.getReceiptRetention()),
 	}
-	if stored, found := b.State.findReceipt(receipt.keyDigest); found {
-		if stored.commandDigest != receipt.commandDigest {
-			return ModerationResult{Error: protocol.Errorf(CodeIdempotencyKeyReused, "idempotency key was used for a different command")}
-		}
-		return stored.result
+	if result, found := b.State.findResult(receipt); found {
+		return result
 	}
 	if command.IsUnordered && b.State.couldUndoUnban(command) {
 		return ModerationResult{Error: protocol.Errorf(CodePreconditionRequired, "ban may have been sent before an unban of its identity")}
 	}
 	previousSequence := b.State.Sequence
-	if command.Action == ModerationClose {
+	switch command.Action {
+	case ModerationClose:
 		b.closeRoom()
-	} else {
+	case ModerationDeleteMessages:
+		receipt.result.Error = b.deleteMessages(command.ThroughSequence)
+	default:
 		receipt.result.Error = b.moderateIdentity(command)
 	}
 	receipt.result.Sequence, receipt.result.SessionCount = b.State.Sequence, b.State.Sequence-previousSequence
@@ -186,6 +220,9 @@ func (b *BatchBuilder) moderateIdentity(command Moderation) *protocol.Error {
 	case ModerationMute:
 		b.muteKinds(&restriction, addScreenKinds(command.Kinds))
 	case ModerationSetGrants:
+		if err := b.State.checkGrantedTopics(command); err != nil {
+			return err
+		}
 		restriction.Grants, restriction.widenedTokens = new(withdrawScreenKinds(command.Grants)), b.selectCurrentTokens(command.Identity)
 		b.changeGrants(command.Identity, restriction.Grants)
 	case ModerationRemove:

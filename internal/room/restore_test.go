@@ -36,14 +36,41 @@ func applyRandomModeration(t *rapid.T, builder *BatchBuilder) {
 		Action:         rapid.SampledFrom([]ModerationAction{"mute", "set_grants", "remove", "ban", "unban", "close"}).Draw(t, "action"),
 		Identity:       rapid.SampledFrom([]string{"alice", "anna", "bob"}).Draw(t, "identity"),
 		Kinds:          kinds,
-		Grants:         protocol.Grants{Publish: kinds[1:], Subscribe: rapid.Bool().Draw(t, "subscribe")},
+		Grants:         protocol.Grants{Publish: kinds[1:], Subscribe: rapid.Bool().Draw(t, "subscribe"), Send: rapid.SampledFrom([][]string{nil, {"chat"}, {"*"}}).Draw(t, "send")},
 	})
 	builder.AdvanceDeliveryCursor(builder.State.LastWebhook)
 }
 
+func applyRandomMessageCommand(t *rapid.T, builder *BatchBuilder) {
+	builder.MarkFinalized()
+	builder.WebhookTopics = []string{"chat"}
+	admit := func() *protocol.Error { return nil }
+	content := &protocol.MessageContent{
+		Topic: rapid.SampledFrom([]string{"chat", "hand"}).Draw(t, "topic"), Data: rapid.String().Draw(t, "data"),
+		To: rapid.SampledFrom([][]string{nil, {"bob"}}).Draw(t, "to"),
+	}
+	key := rapid.StringMatching(`[a-z]`).Draw(t, "key")
+	switch choice, sessions := rapid.IntRange(0, 4).Draw(t, "choice"), builder.State.Sessions(); {
+	case choice == 0:
+		builder.ArchiveMessages()
+	case choice == 1:
+		through := rapid.Uint64Range(1, builder.State.Sequence+1).Draw(t, "through")
+		builder.Moderate(Moderation{IdempotencyKey: key, Action: ModerationDeleteMessages, ThroughSequence: through})
+	case choice == 2 || len(sessions) == 0:
+		builder.SendAsBackend(Moderation{IdempotencyKey: key, Action: ModerationSend, Message: content}, admit)
+	default:
+		sender := rapid.SampledFrom(sessions).Draw(t, "sender")
+		builder.Send(sender.SecretHash, protocol.Request{ID: sender.LastRequestID() + 1, Action: protocol.ActionSend, Message: content}, admit)
+	}
+}
+
 func applyRandomCommand(t *rapid.T, builder *BatchBuilder) {
 	defer builder.AppendWebhooks()
-	command := rapid.IntRange(0, 14).Draw(t, "command")
+	command := rapid.IntRange(0, 18).Draw(t, "command")
+	if command >= 15 {
+		applyRandomMessageCommand(t, builder)
+		return
+	}
 	if command >= 12 {
 		applyRandomModeration(t, builder)
 		return
@@ -170,6 +197,9 @@ func TestLargestCommitFitsTheStoreRequestLimit(t *testing.T) {
 	snapshotBytes, batchBytes := len(state.EncodeSnapshot()), len(builder.Batch.Encode())
 	t.Logf("snapshot has %d bytes, batch has %d bytes", snapshotBytes, batchBytes)
 	require.Less(t, snapshotBytes+batchBytes, maxRequestBytes)
+	// With messages, an owner may have to postpone the snapshot to a small batch. These are their largest parts of it.
+	const grantBytes, receiptBytes, recentBytes = 2 * protocol.MaxTopicListBytes, 64, 19 << 10
+	require.Less(t, snapshotBytes+protocol.MaxParticipants*grantBytes+maxGrantedTopicBytes+maxReceipts*receiptBytes+recentBytes, store.MaxCommitBytes)
 }
 
 // readFormat1Log returns a log of two batches with a snapshot at index 2. The file represents
@@ -204,6 +234,7 @@ func TestFormat1RemainsReadable(t *testing.T) {
 	for _, session := range expected.State.sessions {
 		// These are the grants of the fixture's tokens.
 		session.Grants.Publish = []protocol.TrackKind{protocol.KindAudio, protocol.KindVideo, protocol.KindScreen}
+		session.Grants.Send = nil
 	}
 	for _, snapshotIndex := range []uint64{0, 2} {
 		log.SnapshotIndex = snapshotIndex

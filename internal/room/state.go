@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/room/messages"
 	"github.com/wovenleaf/rsfu/internal/room/roster"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -31,12 +32,15 @@ type State struct {
 	IsFinalized bool
 	// LastWebhook is the number of the last Webhook. Those up to DeliveryCursor are delivered or dropped.
 	LastWebhook, DeliveryCursor uint64
+	History                     messages.History
 
 	sessions     []*Session // parallel to Roster.Participants
 	ended        []*EndedSession
 	restrictions []*Restriction
 	closure      Closure
 	receipts     []*Receipt // oldest first
+	// messageReceipts are those of the backend's messages, oldest first.
+	messageReceipts []*Receipt
 }
 
 // Sessions returns the live sessions sorted by identity. They must not be modified.
@@ -59,15 +63,16 @@ func (s State) IsExpired(now time.Time) bool {
 	return len(s.sessions) == 0 && !s.GetExpiry().After(now)
 }
 
-// HasOnlyClosure reports whether the room would be expired but for its receipts and a closure that is no longer recent.
+// HasOnlyClosure reports whether the room would be expired but for its receipts, its messages and a closure that is no longer recent.
 func (s State) HasOnlyClosure(now time.Time) bool {
 	s.closure.ExpiresAt, s.receipts = s.closure.ClosedAt.Add(minEndedRetention), nil
+	s.History, s.messageReceipts = messages.History{}, nil
 	return !s.closure.ClosedAt.IsZero() && s.IsExpired(now)
 }
 
 // GetExpiry returns the time until which the room must be stored once it has no session.
 func (s State) GetExpiry() time.Time {
-	expiries := []time.Time{s.closure.ExpiresAt}
+	expiries := []time.Time{s.closure.ExpiresAt, s.History.GetExpiry()}
 	for _, ended := range s.ended {
 		expiries = append(expiries, ended.ExpiresAt)
 	}
@@ -76,7 +81,7 @@ func (s State) GetExpiry() time.Time {
 			expiries = append(expiries, restriction.ExpiresAt)
 		}
 	}
-	for _, receipt := range s.receipts {
+	for _, receipt := range slices.Concat(s.receipts, s.messageReceipts) {
 		expiries = append(expiries, receipt.expiresAt)
 	}
 	return getLatestTime(expiries...)
@@ -98,6 +103,7 @@ func (s *State) startBatch(batch Batch) {
 	s.IsFinalized = s.IsFinalized || batch.IsFinalized
 	s.ended = copyWithout(s.ended, func(ended *EndedSession) bool { return !ended.ExpiresAt.After(batch.Time) })
 	s.forgetExpiredModeration(batch.Time)
+	s.forgetExpiredMessages(batch.Time)
 }
 
 // applyRecord replaces the slices of s that change, and never modifies their elements.
@@ -113,12 +119,19 @@ func (s *State) applyRecord(now time.Time, record Record) error {
 		s.storeRestriction(record.Restriction)
 	case record.Closure != nil:
 		s.storeClosure(*record.Closure)
+		s.History = s.History.MarkClosed(s.Sequence)
 	case record.Receipt != nil:
 		s.receipts = appendBounded(s.receipts, record.Receipt, maxReceipts)
 	case record.Webhook != nil:
 		s.LastWebhook = record.Webhook.Number
 	case record.DeliveryCursor != 0:
 		s.DeliveryCursor = record.DeliveryCursor
+	case record.ArchivedThrough != 0:
+		s.History = s.History.MarkArchived(record.ArchivedThrough)
+	case record.MessagesDeletedThrough != 0:
+		s.History = s.History.DeleteThrough(record.MessagesDeletedThrough)
+	case record.MessageReceipt != nil:
+		s.messageReceipts = appendBounded(s.messageReceipts, record.MessageReceipt, maxReceipts)
 	default:
 		return errors.New("record is empty")
 	}
@@ -130,6 +143,7 @@ func (s *State) applyEvent(now time.Time, event protocol.Event, credentials *Cre
 	if s.Roster, err = s.Apply(event); err != nil {
 		return err
 	}
+	s.updateHistory(now, event)
 	if event.Type == protocol.EventLeft || event.Type == protocol.EventReplaced {
 		s.storeEnded(now, EndedSession{
 			SecretHash:   s.sessions[index].SecretHash,

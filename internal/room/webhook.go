@@ -21,6 +21,7 @@ const (
 	TrackUnpublished  WebhookType = "track.unpublished"
 	TrackMuted        WebhookType = "track.muted"
 	TrackUnmuted      WebhookType = "track.unmuted"
+	MessageSent       WebhookType = "message.sent"
 )
 
 // Webhook is one message for the application's backend. It is stored in the batch of its event, so any later
@@ -37,12 +38,18 @@ type Webhook struct {
 	Name                string             // ParticipantJoined
 	Reason              protocol.ErrorCode // ParticipantLeft, RoomFinished
 	Track               *protocol.Track    // track types
+	Message             *protocol.Message  // MessageSent
+	// MessagesExpireAt is set in RoomFinished if the room has a message history.
+	MessagesExpireAt time.Time
 }
 
 // AppendWebhooks adds the webhooks for the events that were decided since its last call.
 func (b *BatchBuilder) AppendWebhooks() {
 	for _, change := range b.changes {
-		for _, webhook := range change.listWebhooks() {
+		for _, webhook := range change.listWebhooks(b.WebhookTopics) {
+			if webhook.Type == RoomFinished {
+				webhook.MessagesExpireAt = b.State.History.GetExpiry()
+			}
 			webhook.Number, webhook.Sequence, webhook.Time = b.State.LastWebhook+1, change.event.Sequence, b.Batch.Time
 			b.appendRecord(Record{Webhook: &webhook})
 		}
@@ -76,8 +83,11 @@ type rosterChange struct {
 
 // listWebhooks orders the webhooks so that a track's lie between those of its session, and a
 // session's between those of the room.
-func (c rosterChange) listWebhooks() []Webhook {
+func (c rosterChange) listWebhooks(topics []string) []Webhook {
 	before, existed := c.before.FindParticipant(c.event.Identity)
+	if message := c.event.Message; message != nil && protocol.MatchesTopic(topics, message.Topic) {
+		return []Webhook{{Type: MessageSent, Identity: before.Identity, SessionID: before.SessionID, Message: message}}
+	}
 	after, exists := c.after.FindParticipant(c.event.Identity)
 	if before.SessionID == after.SessionID {
 		return compareTracks(after, before.Tracks, after.Tracks)

@@ -64,6 +64,10 @@ type Store interface {
 	GetOwnership(ctx context.Context, room string) (Ownership, error)
 	// ReadLog reads a room's log without claiming it.
 	ReadLog(ctx context.Context, room string) (Log, error)
+	// ReadSegments reads a part of a room's message history, linearizably and in order.
+	ReadSegments(ctx context.Context, selection SegmentRange) ([]Segment, error)
+	// IsNearlyFull reports, without a request, whether the store's remaining space must be kept from messages.
+	IsNearlyFull() bool
 
 	// RenewLease writes the lease of an incarnation and returns the revision of that write.
 	RenewLease(ctx context.Context, incarnation string) (revision int64, err error)
@@ -269,6 +273,10 @@ type Commit struct {
 	TrimBelow uint64
 	// ChangesVersion tells that the batch outdates every RoomUnchanged, also one with IgnoresCommits.
 	ChangesVersion bool
+	// Segment, if it has Data, is added to the message history.
+	Segment Segment
+	// DeleteSegmentsThrough deletes the segments whose LastSequence is at most this. It is below that of Segment.
+	DeleteSegmentsThrough uint64
 }
 
 // Release leaves a room without an owner.
@@ -276,6 +284,8 @@ type Release struct {
 	Fence
 	// ExpiresAt is when the store may delete the log, unless the room has been claimed again.
 	ExpiresAt time.Time
+	// SegmentsExpireAt, if set, is when the store may delete the segments, on the same condition.
+	SegmentsExpireAt time.Time
 }
 
 // Update reports the owner and node records that changed up to Revision. One without records reports only

@@ -2,13 +2,18 @@ package store
 
 import "fmt"
 
-// MaxCommitBytes limits a commit's Data and Snapshot together. It leaves 16 KiB of etcd's default
+// MaxCommitBytes limits a commit's CountBytes. It leaves 16 KiB of etcd's default
 // --max-request-bytes for keys and framing.
 const MaxCommitBytes = 1520 << 10
 
-// Validate checks the size and the constraints on TrimBelow. Its errors wrap ErrInvalidCommit.
+// CountBytes returns the size of Data, Snapshot and Segment together.
+func (c Commit) CountBytes() int {
+	return len(c.Data) + len(c.Snapshot) + len(c.Segment.Data)
+}
+
+// Validate checks the size and the constraints on TrimBelow and Segment. Its errors wrap ErrInvalidCommit.
 func (c Commit) Validate() error {
-	if size := len(c.Data) + len(c.Snapshot); size > MaxCommitBytes {
+	if size := c.CountBytes(); size > MaxCommitBytes {
 		return fmt.Errorf("%w: commit to room %q has %d bytes, and the limit is %d", ErrInvalidCommit, c.Room, size, MaxCommitBytes)
 	}
 	if c.TrimBelow > 0 && len(c.Snapshot) == 0 {
@@ -16,6 +21,9 @@ func (c Commit) Validate() error {
 	}
 	if c.TrimBelow > c.NextIndex {
 		return fmt.Errorf("%w: commit to room %q has TrimBelow %d above NextIndex %d", ErrInvalidCommit, c.Room, c.TrimBelow, c.NextIndex)
+	}
+	if len(c.Segment.Data) > 0 && c.Segment.LastSequence <= c.DeleteSegmentsThrough {
+		return fmt.Errorf("%w: commit to room %q adds segment %d and deletes those through %d", ErrInvalidCommit, c.Room, c.Segment.LastSequence, c.DeleteSegmentsThrough)
 	}
 	return nil
 }

@@ -2,7 +2,7 @@ import { RsfuError } from "./error.js";
 import type { Outcome } from "./protocol.js";
 
 interface Call {
-  resolve: () => void;
+  resolve: (sequence: number) => void;
   reject: (error: RsfuError) => void;
 }
 
@@ -11,16 +11,16 @@ export class PendingCalls {
   #lastRequestId = 0;
   readonly #calls = new Map<number, Call>();
 
-  /** Returns the promise of the session's next request. */
-  addCall(): Promise<void> {
+  /** Returns the promise of the session's next request, which resolves with the sequence of its event. */
+  addCall(): Promise<number> {
     return new Promise((resolve, reject) => this.#calls.set(++this.#lastRequestId, { resolve, reject }));
   }
 
-  completeCall({ request_id: requestId, error }: Outcome): void {
+  completeCall({ request_id: requestId, sequence = 0, error }: Outcome): void {
     const call = this.#calls.get(requestId);
     this.#calls.delete(requestId);
     if (error) call?.reject(new RsfuError(error));
-    else call?.resolve();
+    else call?.resolve(sequence);
   }
 
   failAllCalls(cause: RsfuError): void {

@@ -14,6 +14,9 @@ export const MAX_PREFERENCES = 800;
 /** Tells that the client keeps links to several replicas. */
 export const CAPABILITY_LINKS = "links";
 
+/** Tells that the client takes messages, or that the owner accepts them. */
+export const CAPABILITY_MESSAGES = "messages";
+
 export type TrackKind = "audio" | "video" | "screen" | "screen_audio";
 
 /** Returns the kind of the `MediaStreamTrack` that carries a track of `kind`. */
@@ -40,6 +43,46 @@ export interface ParticipantInfo {
   exceptions?: string[];
 }
 
+export interface Grants {
+  publish?: TrackKind[];
+  subscribe?: boolean;
+  /** The topics on which messages may be sent. `*` stands for all. */
+  send?: string[];
+}
+
+/** The part of a message that its sender chooses. */
+export interface MessageContent {
+  topic: string;
+  data: string;
+  to?: string[];
+}
+
+/** A message as its audience receives it. A lossy one adds only `from`, which one of the backend lacks. */
+export interface MessageInfo extends MessageContent {
+  sequence?: number;
+  from?: string;
+  name?: string;
+  time_unix_ms?: number;
+}
+
+/** `after` and `before` are exclusive bounds of the sequence. */
+export interface HistoryQuery {
+  id?: number;
+  topic?: string;
+  after?: number;
+  before?: number;
+}
+
+export interface HistoryPage {
+  id: number;
+  messages?: MessageInfo[];
+  /** The page continues in another signaling message. */
+  partial?: boolean;
+  /** The `after` of the next page, if there is one. */
+  next?: number;
+  error?: ErrorInfo;
+}
+
 /** One committed change of the room. */
 export type RoomEvent = { sequence: number; epoch: number; identity: string; request_id?: number } & (
   | { type: "joined" | "replaced"; participant: ParticipantInfo }
@@ -47,7 +90,10 @@ export type RoomEvent = { sequence: number; epoch: number; identity: string; req
   | { type: "presence"; presence: Presence }
   | { type: "published"; track: TrackInfo }
   | { type: "moderator_muted"; kinds: TrackKind[] }
-  | { type: "grants_changed"; grants: { publish?: TrackKind[]; subscribe?: boolean }; auto_subscribe?: boolean }
+  | { type: "grants_changed"; grants: Grants; auto_subscribe?: boolean }
+  | { type: "message"; message: MessageInfo }
+  // This takes the sequence of an event that is not for the receiver.
+  | { type: "skipped" }
   | { type: "unpublished"; track_id: string; reason?: string }
   | { type: "muted" | "unmuted" | "subscribed" | "unsubscribed"; track_id: string }
 );
@@ -55,6 +101,7 @@ export type RoomEvent = { sequence: number; epoch: number; identity: string; req
 export type Change =
   | { action: "publish"; track: TrackInfo }
   | { action: "unpublish" | "mute" | "unmute" | "subscribe" | "unsubscribe"; track_id: string }
+  | { action: "send"; message: MessageContent }
   | { action: "leave" };
 
 /** `sequence` is set for an unmute: the last event that the client had applied when its user asked. */
@@ -142,7 +189,13 @@ export interface Preferences {
 }
 
 export type ClientMessage =
-  { preferences: Preferences } | { hello: Hello } | { request: Request } | { negotiation: Negotiation } | { ping: Ping };
+  | { preferences: Preferences }
+  | { hello: Hello }
+  | { request: Request }
+  | { negotiation: Negotiation }
+  | { ping: Ping }
+  | { lossy: MessageContent }
+  | { history: HistoryQuery };
 
 export interface NodeInfo {
   name: string;
@@ -170,6 +223,7 @@ export function compareActivations(first: Activation, second: Activation): numbe
 }
 
 export interface Heartbeat {
+  capabilities?: string[];
   degraded?: boolean;
   fallback_urls?: string[];
   link?: LinkInfo;
@@ -181,6 +235,7 @@ export interface Welcome {
   room: string;
   identity: string;
   session_id: string;
+  grants?: Grants;
   transport_id: number;
   node: NodeInfo;
   fallback_urls?: string[];
@@ -205,6 +260,8 @@ export interface ServerMessage {
   outcome?: Outcome;
   negotiation?: Negotiation;
   heartbeat?: Heartbeat;
+  lossy?: MessageInfo[];
+  history?: HistoryPage;
   paused?: { track_ids?: string[] };
   /** How many layers of each of the client's tracks the replica needs, from the smallest. */
   layers?: { counts?: Record<string, number> };

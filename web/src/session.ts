@@ -3,6 +3,7 @@ import { Driver } from "./driver.js";
 import { Emitter } from "./emitter.js";
 import { RsfuError } from "./error.js";
 import { assertLocalTrack, describeTrack, type LocalTrack } from "./local-track.js";
+import { type HistoryOptions, type Message, type MessageEvents, Messages, type SendOptions } from "./messages.js";
 import { type JoinOptions, resolveJoinOptions } from "./options.js";
 import type { Change, ErrorInfo, RoomEvent, Welcome } from "./protocol.js";
 import { type PublicationEvents, Publications } from "./publications.js";
@@ -28,7 +29,7 @@ export interface Attachment {
   transportId: number;
 }
 
-export interface SessionEvents extends RoomEvents, PublicationEvents {
+export interface SessionEvents extends RoomEvents, PublicationEvents, MessageEvents {
   stateChanged: [state: ConnectionState];
   /** A node has accepted the join or a resume. */
   attached: [attachment: Attachment];
@@ -57,6 +58,7 @@ export class Session extends Emitter<SessionEvents> {
     submitChange: (change) => this.#submitChange(change),
     setSources: (sources) => this.#driver?.media.setSources(sources),
   });
+  readonly #messages = new Messages(this.emit, (input) => this.#getActiveDriver("send").queueInput(input));
   /** Aborted, with an `RsfuError`, when `leave` is called or the session ends. */
   readonly #lifetime = new AbortController();
   readonly #ended = new Promise((resolve) => this.on("ended", resolve));
@@ -144,6 +146,32 @@ export class Session extends Emitter<SessionEvents> {
   }
 
   /**
+   * Sends a durable message, and resolves with its sequence once it is saved. Everyone in its audience who is then in the
+   * room gets one `message` event for it, this session too. Those who join later find it with `readHistory`.
+   */
+  async send(topic: string, data: string, options: SendOptions = {}): Promise<number> {
+    const driver = this.#getActiveDriver("send");
+    driver.queueInput({ type: "submit", change: { action: "send", message: this.#messages.buildContent(topic, data, options) } });
+    return this.#calls.addCall();
+  }
+
+  /**
+   * Sends a message that is not stored, acknowledged or repeated, such as the position of a cursor. It is lost while the
+   * sender or a receiver is reconnecting or congested. It returns false if it drops the message for exceeding the rate.
+   */
+  sendLossy(topic: string, data: string, options: SendOptions = {}): boolean {
+    return this.#messages.sendLossy(topic, data, options);
+  }
+
+  /**
+   * Yields the retained messages from before the join that this identity may read, oldest first. With the `message`
+   * events, that is each message once. It continues across reconnects.
+   */
+  readHistory(options: HistoryOptions = {}): AsyncGenerator<Message, void> {
+    return this.#messages.readHistory(options);
+  }
+
+  /**
    * Stops sending and playing at once, and ends the session after the pending changes. It resolves when the session
    * has ended for any reason, and after 3 s at the latest. The SDK then goes on trying to tell a node.
    */
@@ -175,7 +203,7 @@ export class Session extends Emitter<SessionEvents> {
 
   async #submitChange(change: Change): Promise<void> {
     this.#getActiveDriver(change.action).queueInput({ type: "submit", change });
-    return this.#calls.addCall();
+    await this.#calls.addCall();
   }
 
   /** Stops all sending and playback, and rejects a pending join and every later change with `reason`. */
@@ -195,6 +223,7 @@ export class Session extends Emitter<SessionEvents> {
     }
     this.#stopMedia(reason);
     this.#calls.failAllCalls(reason);
+    this.#messages.failAllReads(reason);
     this.emit("stateChanged", "ended");
     this.emit("ended", reason);
     this.removeAllListeners();
@@ -203,6 +232,7 @@ export class Session extends Emitter<SessionEvents> {
   #handleEffect(effect: SessionEffect): void {
     // A listener may have ended the session between two effects of one step.
     if (this.#state === "ended") return;
+    this.#messages.recordEffect(effect);
     switch (effect.type) {
       case "attached":
         return this.#handleAttached(effect.welcome, effect.epoch, effect.roster);
@@ -212,7 +242,12 @@ export class Session extends Emitter<SessionEvents> {
           for (const kind of effect.event.kinds) saveMute(kind, true);
         }
         this.#room.applyEvent(effect.event, effect.roster);
-        return this.emit("roomEvent", effect.event);
+        this.emit("roomEvent", effect.event);
+        return this.#messages.deliverEffect(effect);
+      case "messagesEnabled":
+      case "lossyReceived":
+      case "historyRead":
+        return this.#messages.deliverEffect(effect);
       case "completed":
         return this.#calls.completeCall(effect.outcome);
       case "paused":

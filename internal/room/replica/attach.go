@@ -73,6 +73,7 @@ func (r *Replica) attachSession(session *session, attach Attach) {
 	isFirstAttach, resume := session.generation == 0, hello.Resume
 	session.generation, session.absentFor, r.attached[id] = hello.Generation, 0, session
 	session.connection = &connection{id: id, receivedAt: r.uptime, keepsLinks: hello.HasCapability(protocol.CapabilityLinks)}
+	session.connection.takesMessages = hello.HasCapability(protocol.CapabilityMessages)
 	keepsTransport := resume != nil && session.transport != nil && session.transport.generation == resume.TransportID
 	if !keepsTransport {
 		r.replaceTransport(session, isFirstAttach && resume != nil && r.isActive())
@@ -119,7 +120,7 @@ func (r *Replica) buildWelcome(session *session) *protocol.Welcome {
 		TransportID:  session.transport.generation,
 		Node:         r.config.Node,
 		Sequence:     r.state.Sequence,
-		Capabilities: capabilities,
+		Capabilities: r.listCapabilities(),
 	}
 	if r.writer != nil {
 		welcome.FallbackURLs, welcome.Link = r.writer.status.FallbackURLs, r.writer.nameStandby(session)

@@ -60,10 +60,15 @@ func (w *writer) startWrite() {
 		w.answerCommands(commands)
 		return
 	}
+	addHistoryChanges(&commit, batch, w.state.History, false)
 	commit.Data, commit.ChangesVersion = batch.Batch.Encode(), batch.State.DescribeVersion() != w.state.DescribeVersion()
 	if w.log.isSnapshotDue() {
 		commit.Snapshot = batch.State.EncodeSnapshot()
 		commit.TrimBelow = w.log.findTrimIndex(w.getTrimmableSequence(batch.State))
+	}
+	if commit.CountBytes() > store.MaxCommitBytes {
+		// The snapshot stays due, and goes with a smaller batch.
+		commit.Snapshot, commit.TrimBelow = nil, 0
 	}
 	w.write = &write{commit: commit, batch: batch, commands: commands, startedAt: w.uptime}
 	w.emitWrite()
@@ -116,6 +121,7 @@ func (w *writer) handleWriteResult(err error) {
 
 // publishCommit makes a saved batch visible: events first, then outcomes, then ends and joins.
 func (w *writer) publishCommit(saved *write) {
+	w.messenger.flushLossy()
 	events := saved.batch.Batch.Events()
 	w.state, w.hasUrgentMessages = saved.batch.State, true
 	w.position.Index, w.awaitsFirstCommit = saved.commit.NextIndex, false

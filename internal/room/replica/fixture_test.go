@@ -47,6 +47,8 @@ type fixture struct {
 
 	// sendsMedia adds a MediaReceived to each ping. It is off by default, because packets alone keep a session present.
 	sendsMedia bool
+	// takesMessages gives every Hello protocol.CapabilityMessages.
+	takesMessages bool
 	// keepsLinks gives every Hello protocol.CapabilityLinks.
 	keepsLinks       bool
 	lastConnectionID replica.ConnectionID
@@ -69,6 +71,7 @@ type fixture struct {
 	// sessionTransitions have the form "kind: reason".
 	sessionTransitions []string
 	moderationResults  []room.ModerationResult
+	historyReads       []replica.HistoryRead
 	deliveries         []replica.Delivery
 	mediaOnlySessions  []room.SecretHash
 }
@@ -161,6 +164,7 @@ func (f *fixture) stepOwner(inputs ...replica.Input) {
 	for _, reply := range effects.ModerationReplies {
 		f.moderationResults = append(f.moderationResults, reply.Result)
 	}
+	f.historyReads = append(f.historyReads, effects.HistoryReads...)
 	if effects.Delivery != nil {
 		f.deliveries = append(f.deliveries, *effects.Delivery)
 	}
@@ -249,6 +253,9 @@ func (f *fixture) openConnection(identity string, hello protocol.Hello) *connect
 	hello.Secret = cmp.Or(hello.Secret, identity)
 	if f.keepsLinks {
 		hello.Capabilities = []string{protocol.CapabilityLinks}
+	}
+	if f.takesMessages {
+		hello.Capabilities = append(hello.Capabilities, protocol.CapabilityMessages)
 	}
 	claims := auth.Claims{Room: roomName, Identity: identity, Grants: auth.AllGrants(), IssuedAt: f.tokenIssuedAt, ExpiresAt: f.now.Add(tokenLifetime)}
 	f.stepOwner(replica.Attach{Connection: c.id, Hello: hello, Claims: claims, AcceptedAt: f.now.Add(-f.helloDelay), HelloDelay: f.helloDelay})

@@ -17,6 +17,9 @@ const claimGrace = time.Second
 // takes several reads of the store and, with a precondition, a round trip to its sender.
 const openGrace = 5 * time.Second
 
+// segmentExpiryMargin keeps a node whose clock is ahead from deleting segments that the next owner still lists.
+const segmentExpiryMargin = 5 * time.Minute
+
 func (w *writer) isIdle() bool {
 	if w.awaitsFirstCommit && w.uptime-w.startedAt < openGrace {
 		return false
@@ -36,12 +39,18 @@ func (w *writer) startIdleWrite(fence store.Fence) (started bool) {
 		w.write = &write{commit: store.Commit{Fence: fence}}
 	case w.uptime-w.busyAt < IdleTimeout && !w.state.HasOnlyClosure(w.now):
 		return false
-	case w.log.snapshotIndex != w.log.lastIndex:
+	case w.log.snapshotIndex != w.log.lastIndex || w.state.History.HasRecentMessages():
 		batch := w.beginBatch()
-		commit := store.Commit{Fence: fence, Data: batch.Batch.Encode(), Snapshot: batch.State.EncodeSnapshot(), TrimBelow: fence.NextIndex}
+		commit := store.Commit{Fence: fence, TrimBelow: fence.NextIndex}
+		// The log outlasts the history, so its snapshot must have no message.
+		addHistoryChanges(&commit, batch, w.state.History, true)
+		commit.Data, commit.Snapshot = batch.Batch.Encode(), batch.State.EncodeSnapshot()
 		w.write = &write{commit: commit, batch: batch}
 	default:
 		w.write = &write{release: &store.Release{Fence: fence, ExpiresAt: w.state.GetExpiry()}}
+		if expiry := w.state.History.GetExpiry(); !expiry.IsZero() {
+			w.write.release.SegmentsExpireAt = expiry.Add(segmentExpiryMargin)
+		}
 	}
 	w.write.startedAt = w.uptime
 	w.emitWrite()

@@ -175,10 +175,13 @@ type Effects struct {
 	// ModerationReplies must go out after Table is installed.
 	ModerationReplies []ModerationReply
 	// Delivery, if set, is a webhook to send. It needs exactly one DeliveryResult.
-	Delivery    *Delivery
-	Transitions []Transition
+	Delivery     *Delivery
+	HistoryReads []HistoryRead
+	Transitions  []Transition
 	// NeedsStep asks for another Step as soon as these effects are carried out.
 	NeedsStep bool
+	// NextStepDelay, unless it is 0, asks for another Step after at most that time.
+	NextStepDelay time.Duration
 	// Failure, if set, is the permanent error at which the replica has stopped.
 	Failure error
 	// Stopped tells that the replica has nothing left to do, except to refuse an Attach.

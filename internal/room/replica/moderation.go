@@ -22,6 +22,10 @@ type ModerationReply struct {
 
 // queueModeration answers a repetition of a saved command at once. Behind slow writes, each one would time out.
 func (w *writer) queueModeration(input *Moderate) {
+	if input.Command.Action == room.ModerationSend {
+		w.queue = append(w.queue, command{identity: backendIdentity, moderation: input, queuedAt: w.uptime})
+		return
+	}
 	if w.write != nil && w.write.batch != nil {
 		trial := w.beginBatch()
 		recordCount := len(trial.Batch.Records)
@@ -41,7 +45,7 @@ func (w *writer) abandonModerations(err *protocol.Error) {
 }
 
 func (w *writer) replyToModeration(input *Moderate, result room.ModerationResult) {
-	if result.Error == nil {
+	if result.Error == nil && input.Command.Action != room.ModerationSend {
 		w.addTransition(Transition{Kind: TransitionModerationSaved, Identity: input.Command.Identity, Reason: string(input.Command.Action)})
 	}
 	w.effects.ModerationReplies = append(w.effects.ModerationReplies, ModerationReply{Result: result, Position: w.position, Tag: input.Tag})

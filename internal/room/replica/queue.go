@@ -14,7 +14,7 @@ const maxBatchRecords = 128
 
 // command is a join, a request or a moderation that has not committed.
 type command struct {
-	// hash and identity are those of a join or a request.
+	// hash and identity are those of a join or a request. A message of the backend has backendIdentity.
 	hash     room.SecretHash
 	identity string
 
@@ -72,7 +72,7 @@ func (w *writer) handleRequest(session *session, request protocol.Request) {
 func (w *writer) decideCommands(batch *room.BatchBuilder) (decided []command) {
 	blockedIdentities := map[string]bool{}
 	w.queue = slices.DeleteFunc(w.queue, func(command command) bool {
-		if len(batch.Batch.Records) >= maxBatchRecords || blockedIdentities[command.identity] ||
+		if len(batch.Batch.Records) >= maxBatchRecords || blockedIdentities[command.identity] || command.needsLaterBatch(batch) ||
 			w.limiter.isExhausted(command.identity, w.uptime) || w.isHeldForHandover(batch.State, command) || w.outbox.isBacklogged(command.identity, w.now) {
 			blockedIdentities[command.identity] = true
 			return false
@@ -87,6 +87,11 @@ func (w *writer) decideCommands(batch *room.BatchBuilder) (decided []command) {
 
 func (w *writer) decideCommand(batch *room.BatchBuilder, command *command) {
 	switch {
+	case command.getMessage() != nil:
+		// An accepted message has its own rate. A rejection costs a commit, like that of any request.
+		if w.messenger.decideMessage(batch, command); command.outcome != nil && command.outcome.Error != nil {
+			w.limiter.chargeCost(command.identity, minimumCost, w.uptime)
+		}
 	case command.moderation != nil:
 		command.result = batch.Moderate(command.moderation.Command)
 	case command.join != nil:

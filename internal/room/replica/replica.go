@@ -39,7 +39,9 @@ type Config struct {
 	ChangeRate    int
 	// Webhooks enables recording and delivering webhooks.
 	Webhooks bool
-	Endpoint MediaEndpoint
+	// WebhookTopics are those whose messages get a webhook.
+	WebhookTopics []string
+	Endpoint      MediaEndpoint
 	// Random generates ICE credentials, so outside a simulation it must be unpredictable.
 	Random *rand.Rand
 }

@@ -1,13 +1,9 @@
 package replica
 
 import (
-	"slices"
-
+	"github.com/wovenleaf/rsfu/internal/room/messages"
 	"github.com/wovenleaf/rsfu/protocol"
 )
-
-// maxEventsPerMessage splits a long replay.
-const maxEventsPerMessage = 256
 
 func (r *Replica) sendMessage(id ConnectionID, message protocol.ServerMessage) {
 	if r.writer != nil {
@@ -29,7 +25,7 @@ func (r *Replica) sendToSession(session *session, message protocol.ServerMessage
 }
 
 func (r *Replica) sendEvents(session *session, events []protocol.Event) {
-	for chunk := range slices.Chunk(events, maxEventsPerMessage) {
+	for chunk := range messages.SplitEvents(session.getReader().RedactEvents(events)) {
 		r.sendToSession(session, protocol.ServerMessage{Events: chunk})
 	}
 }

@@ -38,6 +38,8 @@ type session struct {
 	// appliedSequence is the last event that the client has reported as applied.
 	appliedSequence uint64
 	detachedAt      time.Duration
+	// closedThrough is messages.History.ClosedThrough at the join.
+	closedThrough uint64
 	// signaledAt is the arrival of the previous connection's last message, and mediaReceivedAt that of the last MediaReceived.
 	signaledAt, mediaReceivedAt time.Duration
 	// roundTripTime is the last Attach.HelloDelay other than 0, and at most the time from a Welcome to the next Ping.
@@ -79,6 +81,9 @@ type connection struct {
 	isLinkUrgent bool
 	// isPromoted tells that the connection is older than the writer.
 	isPromoted bool
+	// takesMessages tells that the client has protocol.CapabilityMessages.
+	takesMessages bool
+	history       historyQueries
 }
 
 func (r *Replica) findSession(hash room.SecretHash) *session {
@@ -108,7 +113,7 @@ func (r *Replica) reconcileSessions(appliedSequence uint64) {
 			r.lastSessionNumber++
 			r.sessions = append(r.sessions, &session{
 				hash: stored.SecretHash, identity: stored.Identity, joinedAt: stored.JoinedAt, knownSince: r.now, number: r.lastSessionNumber,
-				appliedSequence: appliedSequence, ownerState: ownerState{lastQueuedID: stored.LastRequestID()},
+				appliedSequence: appliedSequence, closedThrough: r.state.History.ClosedThrough, ownerState: ownerState{lastQueuedID: stored.LastRequestID()},
 			})
 		}
 	}
@@ -132,8 +137,12 @@ func (r *Replica) handleMessage(id ConnectionID, message protocol.ClientMessage)
 	}
 	session.connection.receivedAt, session.hasResponded, session.waiting = r.uptime, true, nil
 	switch {
-	case message.Request != nil && r.writer == nil:
-		// The client sends it again after the next owner's Welcome.
+	case (message.Request != nil || message.History != nil || message.Lossy != nil) && r.writer == nil:
+		// The client sends a request or a query again after the next owner's Welcome.
+	case message.Lossy != nil:
+		r.writer.messenger.relayLossy(session, *message.Lossy)
+	case message.History != nil:
+		session.connection.history.waiting = message.History
 	case message.Request != nil:
 		r.writer.handleRequest(session, *message.Request)
 	case message.Negotiation != nil:

@@ -74,7 +74,7 @@ func (r *Replica) refreshMedia(events []protocol.Event) {
 	for _, session := range r.sessions {
 		affectsSession := func(event protocol.Event) bool {
 			switch event.Type {
-			case protocol.EventPresence:
+			case protocol.EventPresence, protocol.EventMessage:
 				return false
 			case protocol.EventMuted, protocol.EventUnmuted, protocol.EventSubscribed, protocol.EventUnsubscribed:
 				return event.Identity == session.identity

@@ -26,6 +26,8 @@ type writer struct {
 	// refusalLimiter is separate from limiter, so that an expired token cannot delay its identity's session.
 	refusalLimiter changeLimiter
 	outbox         outbox
+	messenger      messenger
+	historyServer  historyServer
 	handover       handover
 	relocation     relocation
 	reporters      []*reporter
@@ -62,6 +64,7 @@ func newWriter(r *Replica, restored *room.Restored, promote Promote) *writer {
 	return &writer{
 		Replica: r, startedAt: r.uptime, unsplitAt: r.uptime, busyAt: r.uptime, log: newEventLog(restored), outbox: newOutbox(restored, r.uptime),
 		limiter: newChangeLimiter(r.config.ChangeRate), refusalLimiter: newChangeLimiter(r.config.ChangeRate), awaitsFirstCommit: promote.IsOpened,
+		messenger: newMessenger(r), historyServer: newHistoryServer(r),
 		relocation: relocation{previousCount: promote.RelocationCount, abandonedURLs: promote.AbandonedURLs, backoffs: r.attemptBackoffs},
 	}
 }
@@ -82,6 +85,8 @@ func (w *writer) advance(elapsed time.Duration) {
 	w.advanceHandover()
 	w.reverseActivationIfDue()
 	w.advanceOutbox()
+	w.messenger.flushLossyIfDue()
+	w.historyServer.startReads()
 	w.startWrite()
 	w.retryWrite()
 }

@@ -106,6 +106,12 @@ type Record struct {
 	Receipt        *Receipt      `protobuf:"bytes,7,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Webhook        *Webhook      `protobuf:"bytes,8,opt,name=webhook,proto3" json:"webhook,omitempty"`
 	DeliveryCursor uint64        `protobuf:"varint,9,opt,name=delivery_cursor,json=deliveryCursor,proto3" json:"delivery_cursor,omitempty"`
+	// Format 3: the last sequence of the segment in this commit.
+	ArchivedThrough uint64 `protobuf:"varint,30,opt,name=archived_through,json=archivedThrough,proto3" json:"archived_through,omitempty"`
+	// Format 3: the backend has deleted the messages up to this sequence.
+	MessagesDeletedThrough uint64 `protobuf:"varint,31,opt,name=messages_deleted_through,json=messagesDeletedThrough,proto3" json:"messages_deleted_through,omitempty"`
+	// Format 3: the receipt of a message from the backend.
+	MessageReceipt *Receipt `protobuf:"bytes,32,opt,name=message_receipt,json=messageReceipt,proto3" json:"message_receipt,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -203,6 +209,27 @@ func (x *Record) GetDeliveryCursor() uint64 {
 	return 0
 }
 
+func (x *Record) GetArchivedThrough() uint64 {
+	if x != nil {
+		return x.ArchivedThrough
+	}
+	return 0
+}
+
+func (x *Record) GetMessagesDeletedThrough() uint64 {
+	if x != nil {
+		return x.MessagesDeletedThrough
+	}
+	return 0
+}
+
+func (x *Record) GetMessageReceipt() *Receipt {
+	if x != nil {
+		return x.MessageReceipt
+	}
+	return nil
+}
+
 // Event takes its epoch from the batch.
 type Event struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -218,6 +245,8 @@ type Event struct {
 	Kinds         []string               `protobuf:"bytes,10,rep,name=kinds,proto3" json:"kinds,omitempty"`
 	Grants        *Grants                `protobuf:"bytes,11,opt,name=grants,proto3" json:"grants,omitempty"`
 	AutoSubscribe bool                   `protobuf:"varint,12,opt,name=auto_subscribe,json=autoSubscribe,proto3" json:"auto_subscribe,omitempty"`
+	// Format 3.
+	Message       *Message `protobuf:"bytes,30,opt,name=message,proto3" json:"message,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +365,13 @@ func (x *Event) GetAutoSubscribe() bool {
 	return false
 }
 
+func (x *Event) GetMessage() *Message {
+	if x != nil {
+		return x.Message
+	}
+	return nil
+}
+
 type Rejection struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Identity      string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
@@ -402,8 +438,11 @@ type Snapshot struct {
 	Receipts       []*Receipt      `protobuf:"bytes,8,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	LastWebhook    uint64          `protobuf:"varint,9,opt,name=last_webhook,json=lastWebhook,proto3" json:"last_webhook,omitempty"`
 	DeliveryCursor uint64          `protobuf:"varint,10,opt,name=delivery_cursor,json=deliveryCursor,proto3" json:"delivery_cursor,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Format 3.
+	History         *History   `protobuf:"bytes,30,opt,name=history,proto3" json:"history,omitempty"`
+	MessageReceipts []*Receipt `protobuf:"bytes,31,rep,name=message_receipts,json=messageReceipts,proto3" json:"message_receipts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -504,6 +543,20 @@ func (x *Snapshot) GetDeliveryCursor() uint64 {
 		return x.DeliveryCursor
 	}
 	return 0
+}
+
+func (x *Snapshot) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *Snapshot) GetMessageReceipts() []*Receipt {
+	if x != nil {
+		return x.MessageReceipts
+	}
+	return nil
 }
 
 type Session struct {
@@ -729,8 +782,10 @@ type Credentials struct {
 	JoinedUnixMs           int64                  `protobuf:"varint,5,opt,name=joined_unix_ms,json=joinedUnixMs,proto3" json:"joined_unix_ms,omitempty"`
 	RequestedAutoSubscribe bool                   `protobuf:"varint,6,opt,name=requested_auto_subscribe,json=requestedAutoSubscribe,proto3" json:"requested_auto_subscribe,omitempty"`
 	TokenIssuedUnixMs      int64                  `protobuf:"varint,7,opt,name=token_issued_unix_ms,json=tokenIssuedUnixMs,proto3" json:"token_issued_unix_ms,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// A reader that erases these only withdraws the grant.
+	SendTopics    []string `protobuf:"bytes,30,rep,name=send_topics,json=sendTopics,proto3" json:"send_topics,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Credentials) Reset() {
@@ -810,6 +865,13 @@ func (x *Credentials) GetTokenIssuedUnixMs() int64 {
 		return x.TokenIssuedUnixMs
 	}
 	return 0
+}
+
+func (x *Credentials) GetSendTopics() []string {
+	if x != nil {
+		return x.SendTopics
+	}
+	return nil
 }
 
 type Outcome struct {
@@ -1030,6 +1092,7 @@ type Grants struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	PublishKinds  []string               `protobuf:"bytes,1,rep,name=publish_kinds,json=publishKinds,proto3" json:"publish_kinds,omitempty"`
 	Subscribe     bool                   `protobuf:"varint,2,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
+	SendTopics    []string               `protobuf:"bytes,30,rep,name=send_topics,json=sendTopics,proto3" json:"send_topics,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1076,6 +1139,13 @@ func (x *Grants) GetSubscribe() bool {
 		return x.Subscribe
 	}
 	return false
+}
+
+func (x *Grants) GetSendTopics() []string {
+	if x != nil {
+		return x.SendTopics
+	}
+	return nil
 }
 
 type Restriction struct {
@@ -1378,18 +1448,21 @@ func (x *Receipt) GetExpiryUnixMs() int64 {
 }
 
 type Webhook struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	TimeUnixMs    int64                  `protobuf:"varint,3,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
-	Type          string                 `protobuf:"bytes,4,opt,name=type,proto3" json:"type,omitempty"`
-	Identity      string                 `protobuf:"bytes,5,opt,name=identity,proto3" json:"identity,omitempty"`
-	SessionId     string                 `protobuf:"bytes,6,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
-	Name          string                 `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`
-	Reason        string                 `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
-	Track         *Track                 `protobuf:"bytes,9,opt,name=track,proto3" json:"track,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Number     uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Sequence   uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	TimeUnixMs int64                  `protobuf:"varint,3,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	Type       string                 `protobuf:"bytes,4,opt,name=type,proto3" json:"type,omitempty"`
+	Identity   string                 `protobuf:"bytes,5,opt,name=identity,proto3" json:"identity,omitempty"`
+	SessionId  string                 `protobuf:"bytes,6,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	Name       string                 `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`
+	Reason     string                 `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
+	Track      *Track                 `protobuf:"bytes,9,opt,name=track,proto3" json:"track,omitempty"`
+	// Format 3.
+	Message              *Message `protobuf:"bytes,30,opt,name=message,proto3" json:"message,omitempty"`
+	MessagesExpireUnixMs int64    `protobuf:"varint,31,opt,name=messages_expire_unix_ms,json=messagesExpireUnixMs,proto3" json:"messages_expire_unix_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Webhook) Reset() {
@@ -1485,6 +1558,304 @@ func (x *Webhook) GetTrack() *Track {
 	return nil
 }
 
+func (x *Webhook) GetMessage() *Message {
+	if x != nil {
+		return x.Message
+	}
+	return nil
+}
+
+func (x *Webhook) GetMessagesExpireUnixMs() int64 {
+	if x != nil {
+		return x.MessagesExpireUnixMs
+	}
+	return 0
+}
+
+// Message is a durable message of the application.
+type Message struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	From          string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	TimeUnixMs    int64                  `protobuf:"varint,4,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	Topic         string                 `protobuf:"bytes,5,opt,name=topic,proto3" json:"topic,omitempty"`
+	Data          string                 `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
+	To            []string               `protobuf:"bytes,7,rep,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Message) Reset() {
+	*x = Message{}
+	mi := &file_room_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Message) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Message) ProtoMessage() {}
+
+func (x *Message) ProtoReflect() protoreflect.Message {
+	mi := &file_room_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Message.ProtoReflect.Descriptor instead.
+func (*Message) Descriptor() ([]byte, []int) {
+	return file_room_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Message) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Message) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Message) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Message) GetTimeUnixMs() int64 {
+	if x != nil {
+		return x.TimeUnixMs
+	}
+	return 0
+}
+
+func (x *Message) GetTopic() string {
+	if x != nil {
+		return x.Topic
+	}
+	return ""
+}
+
+func (x *Message) GetData() string {
+	if x != nil {
+		return x.Data
+	}
+	return ""
+}
+
+func (x *Message) GetTo() []string {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+// History describes the retained messages.
+type History struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	ArchivedThrough  uint64                 `protobuf:"varint,1,opt,name=archived_through,json=archivedThrough,proto3" json:"archived_through,omitempty"`
+	DeletedThrough   uint64                 `protobuf:"varint,2,opt,name=deleted_through,json=deletedThrough,proto3" json:"deleted_through,omitempty"`
+	ClosedThrough    uint64                 `protobuf:"varint,3,opt,name=closed_through,json=closedThrough,proto3" json:"closed_through,omitempty"`
+	EmptySinceUnixMs int64                  `protobuf:"varint,4,opt,name=empty_since_unix_ms,json=emptySinceUnixMs,proto3" json:"empty_since_unix_ms,omitempty"`
+	// The messages after archived_through.
+	Recent        []*Message `protobuf:"bytes,5,rep,name=recent,proto3" json:"recent,omitempty"`
+	Spans         []*Span    `protobuf:"bytes,6,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_room_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_room_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_room_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *History) GetArchivedThrough() uint64 {
+	if x != nil {
+		return x.ArchivedThrough
+	}
+	return 0
+}
+
+func (x *History) GetDeletedThrough() uint64 {
+	if x != nil {
+		return x.DeletedThrough
+	}
+	return 0
+}
+
+func (x *History) GetClosedThrough() uint64 {
+	if x != nil {
+		return x.ClosedThrough
+	}
+	return 0
+}
+
+func (x *History) GetEmptySinceUnixMs() int64 {
+	if x != nil {
+		return x.EmptySinceUnixMs
+	}
+	return 0
+}
+
+func (x *History) GetRecent() []*Message {
+	if x != nil {
+		return x.Recent
+	}
+	return nil
+}
+
+func (x *History) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+type Span struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LastSequence  uint64                 `protobuf:"varint,1,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	ByteCount     uint32                 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	StartedUnixMs int64                  `protobuf:"varint,3,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Span) Reset() {
+	*x = Span{}
+	mi := &file_room_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Span) ProtoMessage() {}
+
+func (x *Span) ProtoReflect() protoreflect.Message {
+	mi := &file_room_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Span.ProtoReflect.Descriptor instead.
+func (*Span) Descriptor() ([]byte, []int) {
+	return file_room_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Span) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
+func (x *Span) GetByteCount() uint32 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *Span) GetStartedUnixMs() int64 {
+	if x != nil {
+		return x.StartedUnixMs
+	}
+	return 0
+}
+
+// Segment is the data of a part of the history that is stored outside the log. Its store record has the format version.
+type Segment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Messages      []*Message             `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Segment) Reset() {
+	*x = Segment{}
+	mi := &file_room_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Segment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Segment) ProtoMessage() {}
+
+func (x *Segment) ProtoReflect() protoreflect.Message {
+	mi := &file_room_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Segment.ProtoReflect.Descriptor instead.
+func (*Segment) Descriptor() ([]byte, []int) {
+	return file_room_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Segment) GetMessages() []*Message {
+	if x != nil {
+		return x.Messages
+	}
+	return nil
+}
+
 var File_room_proto protoreflect.FileDescriptor
 
 const file_room_proto_rawDesc = "" +
@@ -1496,7 +1867,7 @@ const file_room_proto_rawDesc = "" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
 	"timeUnixMs\x12+\n" +
 	"\arecords\x18\x03 \x03(\v2\x11.rsfu.room.RecordR\arecords\x12+\n" +
-	"\x11finished_webhooks\x18\x04 \x03(\x04R\x10finishedWebhooks\"\xbe\x03\n" +
+	"\x11finished_webhooks\x18\x04 \x03(\x04R\x10finishedWebhooks\"\xe0\x04\n" +
 	"\x06Record\x12&\n" +
 	"\x05event\x18\x01 \x01(\v2\x10.rsfu.room.EventR\x05event\x128\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x16.rsfu.room.CredentialsR\vcredentials\x122\n" +
@@ -1506,7 +1877,10 @@ const file_room_proto_rawDesc = "" +
 	"\aclosure\x18\x06 \x01(\v2\x12.rsfu.room.ClosureR\aclosure\x12,\n" +
 	"\areceipt\x18\a \x01(\v2\x12.rsfu.room.ReceiptR\areceipt\x12,\n" +
 	"\awebhook\x18\b \x01(\v2\x12.rsfu.room.WebhookR\awebhook\x12'\n" +
-	"\x0fdelivery_cursor\x18\t \x01(\x04R\x0edeliveryCursor\"\x8b\x03\n" +
+	"\x0fdelivery_cursor\x18\t \x01(\x04R\x0edeliveryCursor\x12)\n" +
+	"\x10archived_through\x18\x1e \x01(\x04R\x0farchivedThrough\x128\n" +
+	"\x18messages_deleted_through\x18\x1f \x01(\x04R\x16messagesDeletedThrough\x12;\n" +
+	"\x0fmessage_receipt\x18  \x01(\v2\x12.rsfu.room.ReceiptR\x0emessageReceipt\"\xb9\x03\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x1a\n" +
@@ -1521,10 +1895,11 @@ const file_room_proto_rawDesc = "" +
 	"\x05kinds\x18\n" +
 	" \x03(\tR\x05kinds\x12)\n" +
 	"\x06grants\x18\v \x01(\v2\x11.rsfu.room.GrantsR\x06grants\x12%\n" +
-	"\x0eauto_subscribe\x18\f \x01(\bR\rautoSubscribe\"U\n" +
+	"\x0eauto_subscribe\x18\f \x01(\bR\rautoSubscribe\x12,\n" +
+	"\amessage\x18\x1e \x01(\v2\x12.rsfu.room.MessageR\amessage\"U\n" +
 	"\tRejection\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12,\n" +
-	"\aoutcome\x18\x02 \x01(\v2\x12.rsfu.room.OutcomeR\aoutcome\"\xbf\x03\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x12.rsfu.room.OutcomeR\aoutcome\"\xac\x04\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\x03R\binstance\x12\x1a\n" +
@@ -1536,7 +1911,9 @@ const file_room_proto_rawDesc = "" +
 	"\breceipts\x18\b \x03(\v2\x12.rsfu.room.ReceiptR\breceipts\x12!\n" +
 	"\flast_webhook\x18\t \x01(\x04R\vlastWebhook\x12'\n" +
 	"\x0fdelivery_cursor\x18\n" +
-	" \x01(\x04R\x0edeliveryCursor\"\xda\x01\n" +
+	" \x01(\x04R\x0edeliveryCursor\x12,\n" +
+	"\ahistory\x18\x1e \x01(\v2\x12.rsfu.room.HistoryR\ahistory\x12=\n" +
+	"\x10message_receipts\x18\x1f \x03(\v2\x12.rsfu.room.ReceiptR\x0fmessageReceipts\"\xda\x01\n" +
 	"\aSession\x128\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x16.rsfu.room.ParticipantR\vparticipant\x128\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x16.rsfu.room.CredentialsR\vcredentials\x12.\n" +
@@ -1553,7 +1930,7 @@ const file_room_proto_rawDesc = "" +
 	"\x05Track\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
-	"\x05muted\x18\x03 \x01(\bR\x05muted\"\xb3\x02\n" +
+	"\x05muted\x18\x03 \x01(\bR\x05muted\"\xd4\x02\n" +
 	"\vCredentials\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12#\n" +
@@ -1562,7 +1939,9 @@ const file_room_proto_rawDesc = "" +
 	"\x14token_expiry_unix_ms\x18\x04 \x01(\x03R\x11tokenExpiryUnixMs\x12$\n" +
 	"\x0ejoined_unix_ms\x18\x05 \x01(\x03R\fjoinedUnixMs\x128\n" +
 	"\x18requested_auto_subscribe\x18\x06 \x01(\bR\x16requestedAutoSubscribe\x12/\n" +
-	"\x14token_issued_unix_ms\x18\a \x01(\x03R\x11tokenIssuedUnixMs\"\x88\x01\n" +
+	"\x14token_issued_unix_ms\x18\a \x01(\x03R\x11tokenIssuedUnixMs\x12\x1f\n" +
+	"\vsend_topics\x18\x1e \x03(\tR\n" +
+	"sendTopics\"\x88\x01\n" +
 	"\aOutcome\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1a\n" +
@@ -1582,10 +1961,12 @@ const file_room_proto_rawDesc = "" +
 	"\rclock_lead_ms\x18\a \x01(\x03R\vclockLeadMs\"\\\n" +
 	"\vFutureToken\x12'\n" +
 	"\x0fidentity_digest\x18\x01 \x01(\fR\x0eidentityDigest\x12$\n" +
-	"\x0eissued_unix_ms\x18\x02 \x01(\x03R\fissuedUnixMs\"K\n" +
+	"\x0eissued_unix_ms\x18\x02 \x01(\x03R\fissuedUnixMs\"l\n" +
 	"\x06Grants\x12#\n" +
 	"\rpublish_kinds\x18\x01 \x03(\tR\fpublishKinds\x12\x1c\n" +
-	"\tsubscribe\x18\x02 \x01(\bR\tsubscribe\"\xf9\x02\n" +
+	"\tsubscribe\x18\x02 \x01(\bR\tsubscribe\x12\x1f\n" +
+	"\vsend_topics\x18\x1e \x03(\tR\n" +
+	"sendTopics\"\xf9\x02\n" +
 	"\vRestriction\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12%\n" +
 	"\x05mutes\x18\x02 \x03(\v2\x0f.rsfu.room.MuteR\x05mutes\x12)\n" +
@@ -1609,7 +1990,7 @@ const file_room_proto_rawDesc = "" +
 	"\x0ecommand_digest\x18\x02 \x01(\fR\rcommandDigest\x12,\n" +
 	"\aoutcome\x18\x03 \x01(\v2\x12.rsfu.room.OutcomeR\aoutcome\x12#\n" +
 	"\rsession_count\x18\x04 \x01(\x04R\fsessionCount\x12$\n" +
-	"\x0eexpiry_unix_ms\x18\x05 \x01(\x03R\fexpiryUnixMs\"\x82\x02\n" +
+	"\x0eexpiry_unix_ms\x18\x05 \x01(\x03R\fexpiryUnixMs\"\xe7\x02\n" +
 	"\aWebhook\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12 \n" +
@@ -1621,7 +2002,32 @@ const file_room_proto_rawDesc = "" +
 	"session_id\x18\x06 \x01(\tR\tsessionId\x12\x12\n" +
 	"\x04name\x18\a \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\b \x01(\tR\x06reason\x12&\n" +
-	"\x05track\x18\t \x01(\v2\x10.rsfu.room.TrackR\x05trackB0Z.github.com/wovenleaf/rsfu/internal/room/roompbb\x06proto3"
+	"\x05track\x18\t \x01(\v2\x10.rsfu.room.TrackR\x05track\x12,\n" +
+	"\amessage\x18\x1e \x01(\v2\x12.rsfu.room.MessageR\amessage\x125\n" +
+	"\x17messages_expire_unix_ms\x18\x1f \x01(\x03R\x14messagesExpireUnixMs\"\xa9\x01\n" +
+	"\aMessage\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\tR\x04from\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12 \n" +
+	"\ftime_unix_ms\x18\x04 \x01(\x03R\n" +
+	"timeUnixMs\x12\x14\n" +
+	"\x05topic\x18\x05 \x01(\tR\x05topic\x12\x12\n" +
+	"\x04data\x18\x06 \x01(\tR\x04data\x12\x0e\n" +
+	"\x02to\x18\a \x03(\tR\x02to\"\x86\x02\n" +
+	"\aHistory\x12)\n" +
+	"\x10archived_through\x18\x01 \x01(\x04R\x0farchivedThrough\x12'\n" +
+	"\x0fdeleted_through\x18\x02 \x01(\x04R\x0edeletedThrough\x12%\n" +
+	"\x0eclosed_through\x18\x03 \x01(\x04R\rclosedThrough\x12-\n" +
+	"\x13empty_since_unix_ms\x18\x04 \x01(\x03R\x10emptySinceUnixMs\x12*\n" +
+	"\x06recent\x18\x05 \x03(\v2\x12.rsfu.room.MessageR\x06recent\x12%\n" +
+	"\x05spans\x18\x06 \x03(\v2\x0f.rsfu.room.SpanR\x05spans\"r\n" +
+	"\x04Span\x12#\n" +
+	"\rlast_sequence\x18\x01 \x01(\x04R\flastSequence\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x02 \x01(\rR\tbyteCount\x12&\n" +
+	"\x0fstarted_unix_ms\x18\x03 \x01(\x03R\rstartedUnixMs\"9\n" +
+	"\aSegment\x12.\n" +
+	"\bmessages\x18\x01 \x03(\v2\x12.rsfu.room.MessageR\bmessagesB0Z.github.com/wovenleaf/rsfu/internal/room/roompbb\x06proto3"
 
 var (
 	file_room_proto_rawDescOnce sync.Once
@@ -1635,7 +2041,7 @@ func file_room_proto_rawDescGZIP() []byte {
 	return file_room_proto_rawDescData
 }
 
-var file_room_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_room_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_room_proto_goTypes = []any{
 	(*Batch)(nil),        // 0: rsfu.room.Batch
 	(*Record)(nil),       // 1: rsfu.room.Record
@@ -1655,6 +2061,10 @@ var file_room_proto_goTypes = []any{
 	(*Closure)(nil),      // 15: rsfu.room.Closure
 	(*Receipt)(nil),      // 16: rsfu.room.Receipt
 	(*Webhook)(nil),      // 17: rsfu.room.Webhook
+	(*Message)(nil),      // 18: rsfu.room.Message
+	(*History)(nil),      // 19: rsfu.room.History
+	(*Span)(nil),         // 20: rsfu.room.Span
+	(*Segment)(nil),      // 21: rsfu.room.Segment
 }
 var file_room_proto_depIdxs = []int32{
 	1,  // 0: rsfu.room.Batch.records:type_name -> rsfu.room.Record
@@ -1666,29 +2076,37 @@ var file_room_proto_depIdxs = []int32{
 	15, // 6: rsfu.room.Record.closure:type_name -> rsfu.room.Closure
 	16, // 7: rsfu.room.Record.receipt:type_name -> rsfu.room.Receipt
 	17, // 8: rsfu.room.Record.webhook:type_name -> rsfu.room.Webhook
-	6,  // 9: rsfu.room.Event.participant:type_name -> rsfu.room.Participant
-	7,  // 10: rsfu.room.Event.track:type_name -> rsfu.room.Track
-	12, // 11: rsfu.room.Event.grants:type_name -> rsfu.room.Grants
-	9,  // 12: rsfu.room.Rejection.outcome:type_name -> rsfu.room.Outcome
-	5,  // 13: rsfu.room.Snapshot.sessions:type_name -> rsfu.room.Session
-	10, // 14: rsfu.room.Snapshot.ended_sessions:type_name -> rsfu.room.EndedSession
-	13, // 15: rsfu.room.Snapshot.restrictions:type_name -> rsfu.room.Restriction
-	15, // 16: rsfu.room.Snapshot.closure:type_name -> rsfu.room.Closure
-	16, // 17: rsfu.room.Snapshot.receipts:type_name -> rsfu.room.Receipt
-	6,  // 18: rsfu.room.Session.participant:type_name -> rsfu.room.Participant
-	8,  // 19: rsfu.room.Session.credentials:type_name -> rsfu.room.Credentials
-	9,  // 20: rsfu.room.Session.outcomes:type_name -> rsfu.room.Outcome
-	7,  // 21: rsfu.room.Participant.tracks:type_name -> rsfu.room.Track
-	11, // 22: rsfu.room.EndedSession.future_token:type_name -> rsfu.room.FutureToken
-	14, // 23: rsfu.room.Restriction.mutes:type_name -> rsfu.room.Mute
-	12, // 24: rsfu.room.Restriction.grants:type_name -> rsfu.room.Grants
-	9,  // 25: rsfu.room.Receipt.outcome:type_name -> rsfu.room.Outcome
-	7,  // 26: rsfu.room.Webhook.track:type_name -> rsfu.room.Track
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	16, // 9: rsfu.room.Record.message_receipt:type_name -> rsfu.room.Receipt
+	6,  // 10: rsfu.room.Event.participant:type_name -> rsfu.room.Participant
+	7,  // 11: rsfu.room.Event.track:type_name -> rsfu.room.Track
+	12, // 12: rsfu.room.Event.grants:type_name -> rsfu.room.Grants
+	18, // 13: rsfu.room.Event.message:type_name -> rsfu.room.Message
+	9,  // 14: rsfu.room.Rejection.outcome:type_name -> rsfu.room.Outcome
+	5,  // 15: rsfu.room.Snapshot.sessions:type_name -> rsfu.room.Session
+	10, // 16: rsfu.room.Snapshot.ended_sessions:type_name -> rsfu.room.EndedSession
+	13, // 17: rsfu.room.Snapshot.restrictions:type_name -> rsfu.room.Restriction
+	15, // 18: rsfu.room.Snapshot.closure:type_name -> rsfu.room.Closure
+	16, // 19: rsfu.room.Snapshot.receipts:type_name -> rsfu.room.Receipt
+	19, // 20: rsfu.room.Snapshot.history:type_name -> rsfu.room.History
+	16, // 21: rsfu.room.Snapshot.message_receipts:type_name -> rsfu.room.Receipt
+	6,  // 22: rsfu.room.Session.participant:type_name -> rsfu.room.Participant
+	8,  // 23: rsfu.room.Session.credentials:type_name -> rsfu.room.Credentials
+	9,  // 24: rsfu.room.Session.outcomes:type_name -> rsfu.room.Outcome
+	7,  // 25: rsfu.room.Participant.tracks:type_name -> rsfu.room.Track
+	11, // 26: rsfu.room.EndedSession.future_token:type_name -> rsfu.room.FutureToken
+	14, // 27: rsfu.room.Restriction.mutes:type_name -> rsfu.room.Mute
+	12, // 28: rsfu.room.Restriction.grants:type_name -> rsfu.room.Grants
+	9,  // 29: rsfu.room.Receipt.outcome:type_name -> rsfu.room.Outcome
+	7,  // 30: rsfu.room.Webhook.track:type_name -> rsfu.room.Track
+	18, // 31: rsfu.room.Webhook.message:type_name -> rsfu.room.Message
+	18, // 32: rsfu.room.History.recent:type_name -> rsfu.room.Message
+	20, // 33: rsfu.room.History.spans:type_name -> rsfu.room.Span
+	18, // 34: rsfu.room.Segment.messages:type_name -> rsfu.room.Message
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_room_proto_init() }
@@ -1702,7 +2120,7 @@ func file_room_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_room_proto_rawDesc), len(file_room_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -113,6 +113,9 @@ func (r Roster) Apply(event protocol.Event) (Roster, error) {
 	if event.Sequence != r.Sequence+1 {
 		return r, fmt.Errorf("event has sequence %d, expected %d", event.Sequence, r.Sequence+1)
 	}
+	if event.Type == protocol.EventMessage || event.Type == protocol.EventSkipped {
+		return Roster{Sequence: event.Sequence, participants: r.participants}, nil
+	}
 	next := Roster{Sequence: event.Sequence, participants: slices.Clone(r.participants)}
 	if !next.applyInPlace(event) {
 		return r, fmt.Errorf("%s event %d for identity %q does not fit the roster", event.Type, event.Sequence, event.Identity)

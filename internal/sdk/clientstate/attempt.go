@@ -129,7 +129,7 @@ func (c *Client) handleOpened(generation uint64) {
 func (c *Client) buildHello(opened *attempt) *protocol.Hello {
 	hello := &protocol.Hello{
 		Secret: c.config.Secret, Generation: opened.generation, Epoch: c.epoch,
-		Passive: opened.isPassive, Capabilities: []string{protocol.CapabilityLinks},
+		Passive: opened.isPassive, Capabilities: []string{protocol.CapabilityLinks, protocol.CapabilityMessages},
 	}
 	if c.search != nil && !opened.isPassive {
 		hello.Suspects = slices.Clone(c.search.suspects)
@@ -166,6 +166,9 @@ func (c *Client) buildResume(opened *attempt) *protocol.Resume {
 	}
 	if !opened.isPassive {
 		for _, pending := range c.getSendableRequests() {
+			if pending.Action == protocol.ActionSend {
+				break // Messages could exceed the size of a Hello. They follow the Welcome, as do the requests behind them.
+			}
 			resume.Requests, opened.lastSentID = append(resume.Requests, pending.Request), pending.ID
 		}
 	}

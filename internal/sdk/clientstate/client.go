@@ -92,6 +92,8 @@ type Client struct {
 	preferences     *protocol.Preferences
 	simulcastTracks []simulcastTrack
 
+	messenger messenger
+
 	effects []Effect
 }
 
@@ -122,6 +124,7 @@ func (c *Client) Step(now time.Time, inputs ...Input) []Effect {
 	}
 	if c.state != StateEnded {
 		c.sendRequests() // Requests precede the offer that reflects them.
+		c.messenger.sendQueryIfDue(c)
 		c.advanceLinks()
 		c.selectActiveLink()
 		c.reportLayerDemand()

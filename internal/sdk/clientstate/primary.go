@@ -39,6 +39,7 @@ func (c *Client) acceptOwner(l *link, epoch int64, welcome protocol.Welcome, las
 	c.welcome, c.epoch, c.search, c.promotionDeadline = &welcome, epoch, nil, 0
 	c.primary, l.activation = &attachment{lastSentID: lastSentID}, protocol.Activation{Epoch: epoch}
 	l.connection.nextPingAt = min(l.connection.nextPingAt, c.uptime+protocol.PingInterval)
+	c.messenger.recordCapabilities(c, welcome.Capabilities)
 	c.emit(Attached{Generation: l.connection.generation, Epoch: epoch, Welcome: welcome})
 	c.setOwnerLink(l)
 	c.nameStandby(welcome.Link)
@@ -59,7 +60,12 @@ func (c *Client) handleOwnerMessage(message protocol.ServerMessage) {
 	case message.Outcome != nil:
 		c.handleOutcome(*message.Outcome)
 	case message.Heartbeat != nil:
+		c.messenger.recordCapabilities(c, message.Heartbeat.Capabilities)
 		c.handleHeartbeat(*message.Heartbeat)
+	case message.Lossy != nil:
+		c.messenger.handleLossy(c, message.Lossy)
+	case message.History != nil:
+		c.messenger.handlePage(c, *message.History)
 	case message.Error != nil && message.Error.IsFinal():
 		c.handleFinalError(message.Error)
 	case message.Error != nil:

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -90,7 +91,13 @@ func attemptCall[T any](ctx context.Context, client Client, call Call, precondit
 
 // ListAll returns the items of every page of the list at path.
 func ListAll[T any](ctx context.Context, client Client, path ...string) ([]T, error) {
+	return ListMatching[T](ctx, client, nil, path...)
+}
+
+// ListMatching is ListAll with the query parameters in filter.
+func ListMatching[T any](ctx context.Context, client Client, filter url.Values, path ...string) ([]T, error) {
 	items, query := []T{}, url.Values{"limit": {strconv.Itoa(maxPageSize)}}
+	maps.Copy(query, filter)
 	for {
 		page, err := SendCall[Page[T]](ctx, client, Call{Method: http.MethodGet, Path: path, Query: query})
 		if items = append(items, page.Items...); err != nil || page.Next == "" {

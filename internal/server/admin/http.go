@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// maxBodyBytes is far above the largest valid body, a list of four kinds.
-	maxBodyBytes         = 64 << 10
+	// maxBodyBytes holds the largest message with every character escaped.
+	maxBodyBytes         = 128 << 10
 	idempotencyKeyHeader = "Idempotency-Key"
 )
 
@@ -37,11 +37,17 @@ const (
 
 func getStatus(code protocol.ErrorCode) int {
 	switch code {
-	case CodeInvalidRequest:
+	case CodeInvalidRequest, room.CodeInvalidSequence:
 		return http.StatusBadRequest
+	case protocol.CodeMessageTooLarge:
+		return http.StatusRequestEntityTooLarge
+	case protocol.CodeRateLimited:
+		return http.StatusTooManyRequests
+	case protocol.CodeStoreFull:
+		return http.StatusInsufficientStorage
 	case CodeNotFound:
 		return http.StatusNotFound
-	case CodeNoTarget, CodeSuperseded, CodeAmbiguousNode, CodeOldNodes, room.CodeTooManyRestrictions:
+	case CodeNoTarget, CodeSuperseded, CodeAmbiguousNode, CodeOldNodes, room.CodeTooManyRestrictions, protocol.CodeNotFinalized, protocol.CodeHistoryFull:
 		return http.StatusConflict
 	case room.CodeIdempotencyKeyReused:
 		return http.StatusUnprocessableEntity
@@ -118,9 +124,14 @@ func decodeBody(request *http.Request, body any) error {
 func validateRequest(request *http.Request) error {
 	resource := path.Base(request.Pattern)
 	query, err := url.ParseQuery(request.URL.RawQuery)
-	isList := slices.Contains([]string{"rooms", "participants", "restrictions", "nodes"}, resource)
+	var parameters []string
+	if slices.Contains([]string{"rooms", "participants", "restrictions", "nodes"}, resource) {
+		parameters = []string{"limit", "after"}
+	} else if resource == "messages" && request.Method == http.MethodGet {
+		parameters = messageParameters
+	}
 	for name, values := range query {
-		if !isList || name != "limit" && name != "after" || len(values) > 1 {
+		if !slices.Contains(parameters, name) || len(values) > 1 {
 			err = fmt.Errorf("query parameter %.80q is unknown or repeated", name)
 		}
 	}
@@ -130,7 +141,7 @@ func validateRequest(request *http.Request) error {
 	if err != nil {
 		return protocol.Errorf(CodeInvalidRequest, "%v", err)
 	}
-	if !slices.Contains([]string{"mute", "grants", "move"}, resource) {
+	if !slices.Contains([]string{"mute", "grants", "move", "messages", "delete-messages"}, resource) || request.Method == http.MethodGet {
 		err = decodeOptionalBody(request, &struct{}{})
 	}
 	return cmp.Or(validatePath(request), err)

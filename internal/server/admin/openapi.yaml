@@ -156,6 +156,41 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/ModerationResult"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}/messages:
+    get:
+      operationId: listMessages
+      summary: List the retained messages, private ones included, sorted by sequence. A short or empty page may have a next one.
+      parameters:
+        - $ref: "#/components/parameters/room"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/after"
+        - {name: topic, in: query, schema: {type: string}}
+      responses:
+        "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/MessagePage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: sendMessage
+      summary: Send a durable message. The room need not exist.
+      parameters:
+        - $ref: "#/components/parameters/room"
+        - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/precondition"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/MessageContent"}}}}
+      responses:
+        "200": {description: The message is saved., content: {application/json: {schema: {$ref: "#/components/schemas/SentMessage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}/delete-messages:
+    post:
+      operationId: deleteMessages
+      summary: Delete the retained messages up to a sequence.
+      parameters:
+        - $ref: "#/components/parameters/room"
+        - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/precondition"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/DeleteMessagesRequest"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/ModerationResult"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/nodes:
     get:
       operationId: listNodes
@@ -274,6 +309,36 @@ components:
       properties:
         publish: {type: array, uniqueItems: true, items: {$ref: "#/components/schemas/TrackKind"}}
         subscribe: {type: boolean, default: false}
+        send: {type: array, items: {type: string}, description: "The topics on which messages may be sent, or * for all."}
+    MessageContent:
+      type: object
+      required: [topic, data]
+      description: The three fields have at most 16 KiB together.
+      properties:
+        topic: {type: string, pattern: "^[A-Za-z0-9_.-]{1,64}$"}
+        data: {type: string}
+        to: {type: array, minItems: 1, maxItems: 100, items: {type: string}, description: Makes the message private to these identities.}
+    Message:
+      type: object
+      required: [sequence, time_unix_ms, topic, data]
+      properties:
+        sequence: {type: integer, format: int64}
+        from: {type: string, description: The sender's identity. Absent if the backend is the sender.}
+        name: {type: string, description: The sender's display name.}
+        time_unix_ms: {type: integer, format: int64}
+        topic: {type: string}
+        data: {type: string}
+        to: {type: array, items: {type: string}, description: The recipients of a private message.}
+    SentMessage:
+      type: object
+      required: [sequence]
+      properties:
+        sequence: {type: integer, format: int64}
+    DeleteMessagesRequest:
+      type: object
+      required: [through]
+      properties:
+        through: {type: integer, format: int64, minimum: 1, description: The sequence of the last message to delete. It is at most the room's.}
     Room:
       type: object
       required: [name, instance, node, epoch, claim_reason, sequence, participant_count]
@@ -346,7 +411,7 @@ components:
       properties:
         code:
           type: string
-          enum: [invalid_request, not_found, no_target, superseded, ambiguous_node, old_nodes, too_many_restrictions, idempotency_key_reused, unreadable_room, precondition_required, retry, unconfirmed]
+          enum: [invalid_request, not_found, no_target, superseded, ambiguous_node, old_nodes, too_many_restrictions, idempotency_key_reused, unreadable_room, precondition_required, retry, unconfirmed, not_finalized, message_too_large, rate_limited, history_full, store_full, invalid_sequence]
         message: {type: string}
     RoomPage:
       type: object
@@ -365,6 +430,12 @@ components:
       required: [items]
       properties:
         items: {type: array, items: {$ref: "#/components/schemas/Restriction"}}
+        next: {type: string, description: Absent on the last page.}
+    MessagePage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Message"}}
         next: {type: string, description: Absent on the last page.}
     NodePage:
       type: object

@@ -31,6 +31,7 @@ var unorderedRoutes = map[string]bool{
 	"POST /v1/rooms/{room}/participants/{identity}/mute": true,
 	"DELETE /v1/rooms/{room}/participants/{identity}":    true,
 	"PUT /v1/rooms/{room}/bans/{identity}":               true,
+	"POST /v1/rooms/{room}/messages":                     true,
 	"POST /v1/upgrade/finalize":                          true,
 }
 

@@ -31,6 +31,8 @@ var openAPIDocument []byte
 type Store interface {
 	GetOwnership(ctx context.Context, room string) (store.Ownership, error)
 	ReadLog(ctx context.Context, room string) (store.Log, error)
+	ReadSegments(ctx context.Context, selection store.SegmentRange) ([]store.Segment, error)
+	IsFinalized() bool
 	ForceDeleteRoom(ctx context.Context, room string, receipt store.Receipt) error
 	PutReceipt(ctx context.Context, receipt store.Receipt) error
 	GetReceipt(ctx context.Context, id string) (string, error)
@@ -98,6 +100,9 @@ func (s *Server) listRoutes() map[string]handler {
 		"GET /v1/rooms/{room}/restrictions":                   s.listRestrictions,
 		"PUT /v1/rooms/{room}/bans/{identity}":                s.newModerationHandler(room.ModerationBan),
 		"DELETE /v1/rooms/{room}/bans/{identity}":             s.newModerationHandler(room.ModerationUnban),
+		"GET /v1/rooms/{room}/messages":                       s.listMessages,
+		"POST /v1/rooms/{room}/messages":                      s.sendMessage,
+		"POST /v1/rooms/{room}/delete-messages":               s.deleteMessages,
 		"GET /v1/nodes":                                       s.listNodes,
 		"GET /v1/nodes/{node}":                                s.getNode,
 		"DELETE /v1/nodes/{node}":                             s.removeNode,

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/server/admin"
 	"github.com/wovenleaf/rsfu/internal/server/webhook"
@@ -60,7 +61,8 @@ func (n *node) moderateRoom(ctx context.Context, command admin.Command) admin.Co
 	}
 	select {
 	case reply := <-results:
-		if reply.Result.Error != nil {
+		// A message restricts no forwarding, so it needs no confirmation.
+		if reply.Result.Error != nil || command.Moderation.Action == room.ModerationSend {
 			return admin.CommandResult{ModerationResult: reply.Result}
 		}
 		return n.confirmModeration(ctx, command.Room, reply)

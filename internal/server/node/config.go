@@ -17,6 +17,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/forward"
 	"github.com/wovenleaf/rsfu/internal/platform/config"
 	"github.com/wovenleaf/rsfu/internal/server/webhook"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 const (
@@ -130,11 +131,15 @@ type RoomSettings struct {
 	MaxSessionAge time.Duration `default:"24h" help:"How long after its join a session is ended. 0 disables the limit."`
 	ChangeRate    uint16        `default:"${change_rate}" help:"Cost units a second that one participant may spend on changes; see docs/protocol.md. 0 disables the limit."`
 	WebhookURL    string        `placeholder:"URL" help:"URL to which webhooks are posted. Default: none are sent."`
+	WebhookTopics []string      `placeholder:"TOPIC" help:"Topics whose durable messages are posted as webhooks, or * for all. Default: none."`
 }
 
 func (s RoomSettings) validateRoomSettings() error {
 	if s.MaxSessionAge < 0 {
 		return fmt.Errorf("max-session-age is %s, expected a positive duration or 0", s.MaxSessionAge)
+	}
+	if err := protocol.ValidateTopicList("webhook-topics", s.WebhookTopics); err != nil {
+		return err
 	}
 	if err := webhook.ValidateURL(s.WebhookURL); s.WebhookURL != "" && err != nil {
 		return fmt.Errorf("webhook-url: %w", err)

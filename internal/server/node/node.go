@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/forward"
 	"github.com/wovenleaf/rsfu/internal/platform/gcpolicy"
@@ -47,6 +49,8 @@ type node struct {
 	heartbeats  *heartbeat.Monitor
 	webhooks    *webhook.Sender
 	gcPolicy    *gcpolicy.Policy
+	// historyReads has maxConcurrentHistoryReads slots.
+	historyReads *semaphore.Weighted
 
 	agentInbox  *mailbox.Mailbox[cluster.Input]
 	agentStatus atomic.Pointer[cluster.Status]
@@ -156,8 +160,9 @@ func newNode(config Config, credentials *credentials, roomStore *etcdstore.Store
 			Node:    protocol.Node{Name: config.Name, Incarnation: rand.Text(), URL: config.AdvertisedURL},
 			PeerURL: config.AdvertisedPeerURL,
 		},
-		gcPolicy:   gcpolicy.New(),
-		agentInbox: mailbox.New[cluster.Input](),
+		gcPolicy:     gcpolicy.New(),
+		historyReads: semaphore.NewWeighted(maxConcurrentHistoryReads),
+		agentInbox:   mailbox.New[cluster.Input](),
 	}
 	n.agentStatus.Store(&cluster.Status{Capacity: config.Capacity})
 	n.ctx, n.stop = context.WithCancelCause(context.Background())

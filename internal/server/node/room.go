@@ -94,7 +94,7 @@ func (d *roomDriver) runReplica() (err error) {
 	return d.stepUntilStopped(replica.New(replica.Config{
 		Room: d.id.Room, Node: d.node.self.Node, ResumeWindow: config.ResumeWindow, Random: securerand.New(),
 		Endpoint:      replica.MediaEndpoint{Fingerprint: d.media.Fingerprint(), Candidates: d.media.Candidates()},
-		MaxSessionAge: config.MaxSessionAge, ChangeRate: int(config.ChangeRate), Webhooks: config.WebhookURL != "",
+		MaxSessionAge: config.MaxSessionAge, ChangeRate: int(config.ChangeRate), Webhooks: config.WebhookURL != "", WebhookTopics: config.WebhookTopics,
 	}))
 }
 
@@ -124,6 +124,8 @@ func (d *roomDriver) stepUntilStopped(machine *replica.Replica) error {
 		}
 		if effects.NeedsStep {
 			d.inbox.Wake()
+		} else if effects.NextStepDelay > 0 {
+			timer.Reset(min(effects.NextStepDelay, getTickTimeout()))
 		}
 	}
 }
@@ -154,7 +156,7 @@ func (d *roomDriver) takeInputs() []replica.Input {
 
 // prependStoreStatus adds the store's status to inputs if it has changed.
 func (d *roomDriver) prependStoreStatus(inputs []replica.Input) []replica.Input {
-	status := replica.StoreStatus{IsFinalized: d.node.store.IsFinalized()}
+	status := replica.StoreStatus{IsFinalized: d.node.store.IsFinalized(), IsNearlyFull: d.node.store.IsNearlyFull()}
 	if status == d.storeStatus {
 		return inputs
 	}
@@ -184,7 +186,10 @@ func (d *roomDriver) executeEffects(effects replica.Effects) {
 			welcome.StoreID, welcome.ICEServers = string(n.storeID), n.credentials.issueICEServers(welcome.SessionID)
 		}
 	}
-	n.signaling.Send(effects.Sends...)
+	n.signaling.Send(d.dropUnpermittedLossy(effects.Sends)...)
+	for _, read := range effects.HistoryReads {
+		d.startHistoryRead(read)
+	}
 	d.executeBackendEffects(effects)
 	for _, transition := range effects.Transitions {
 		d.reportTransition(d.epoch, transition)

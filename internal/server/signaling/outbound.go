@@ -18,6 +18,8 @@ const (
 	// maxQueuedMessages closes the connection of a client that does not read. The longest replay
 	// takes a fifth of it.
 	maxQueuedMessages = 2048
+	// maxQueuedBeforeLossy is the backlog at which a connection drops lossy messages.
+	maxQueuedBeforeLossy = 16
 	// minWriteBytes is the size up to which queued messages share one write. It is that of a TLS record.
 	minWriteBytes = 16 << 10
 )
@@ -38,9 +40,13 @@ func newOutboundMessage(message protocol.ServerMessage) *outboundMessage {
 	return &outboundMessage{ServerMessage: message, queuedAt: time.Now(), byteCount: estimateBytes(&message)}
 }
 
-// isSameBroadcast reports whether message has the same slice of events. m may be nil.
+// isSameBroadcast reports whether message has the same slice of events or of lossy messages. m may be nil.
 func (m *outboundMessage) isSameBroadcast(message protocol.ServerMessage) bool {
-	return m != nil && len(m.Events) > 0 && len(m.Events) == len(message.Events) && &m.Events[0] == &message.Events[0]
+	return m != nil && (isSameSlice(m.Events, message.Events) || isSameSlice(m.Lossy, message.Lossy))
+}
+
+func isSameSlice[T any](first, second []T) bool {
+	return len(first) > 0 && len(first) == len(second) && &first[0] == &second[0]
 }
 
 // getFrame returns bytes that the caller must not modify.
@@ -83,7 +89,7 @@ func (c *connection) enqueue(message *outboundMessage) {
 	c.outboundMutex.Lock()
 	defer c.outboundMutex.Unlock()
 	switch {
-	case c.writeClosed:
+	case c.writeClosed, len(message.Lossy) > 0 && len(c.outbound) >= maxQueuedBeforeLossy:
 		return
 	case len(c.outbound) == maxQueuedMessages:
 		c.writeClosed = true

@@ -5,8 +5,8 @@ import "github.com/wovenleaf/rsfu/protocol"
 // elementBytes is the assumed size of a message without its SDP, and of a participant, track or id within one.
 const elementBytes = protocol.MaxNameBytes
 
-// estimateBytes returns the memory that a queued message retains. Events are shared with the room's log, and
-// count only while they are encoded.
+// estimateBytes returns the memory that a queued message retains. Events and lossy messages are shared with
+// the room's other clients, and count only while they are encoded.
 func estimateBytes(message *protocol.ServerMessage) int {
 	byteCount := elementBytes
 	if negotiation := message.Negotiation; negotiation != nil {
@@ -25,6 +25,11 @@ func estimateBytes(message *protocol.ServerMessage) int {
 	}
 	if message.Layers != nil {
 		byteCount += elementBytes * len(message.Layers.Counts)
+	}
+	if message.History != nil {
+		for _, stored := range message.History.Messages {
+			byteCount += elementBytes + stored.CountBytes()
+		}
 	}
 	return byteCount
 }

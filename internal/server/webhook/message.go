@@ -28,6 +28,9 @@ type Data struct {
 	Name      string             `json:"name,omitempty"`
 	Reason    protocol.ErrorCode `json:"reason,omitempty"`
 	Track     *protocol.Track    `json:"track,omitempty"`
+
+	Message          *protocol.Message `json:"message,omitempty"`
+	MessagesExpireAt time.Time         `json:"messages_expire_at,omitzero"`
 }
 
 // NewMessage returns the message for a webhook of one instance of a room.
@@ -35,7 +38,7 @@ func NewMessage(roomName string, instance int64, webhook room.Webhook) Message {
 	return Message{Type: webhook.Type, Timestamp: webhook.Time.UTC(), Data: Data{
 		Room: roomName, RoomInstance: instance, Number: webhook.Number, Sequence: webhook.Sequence,
 		Identity: webhook.Identity, SessionID: webhook.SessionID, Name: webhook.Name,
-		Reason: webhook.Reason, Track: webhook.Track,
+		Reason: webhook.Reason, Track: webhook.Track, Message: webhook.Message, MessagesExpireAt: webhook.MessagesExpireAt.UTC(),
 	}}
 }
 

@@ -18,9 +18,10 @@ const compactionInterval = compactor.NodeInterval
 // ctx ends. Any number of nodes may run it: each costs a few small requests per interval, and one of
 // them does the work.
 func (s *Store) RunCompaction(ctx context.Context) {
-	var history sync.WaitGroup
-	defer history.Wait()
-	history.Go(func() { s.newCompactor().Run(ctx) })
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { s.newCompactor().Run(ctx) })
+	tasks.Go(func() { s.monitorUsage(ctx) })
 	for {
 		previous, err := s.getKnownRevision()
 		if err != nil || !sleep(ctx, compactionInterval) {

@@ -69,6 +69,8 @@ type Store struct {
 	followsLoss atomic.Bool
 	// isFinalized tells that identityKey has been read with finalizedFormat.
 	isFinalized atomic.Bool
+	// isNearlyFull is the last result of monitorUsage.
+	isNearlyFull atomic.Bool
 	// renewals has the knownRevision of each incarnation's last renewal.
 	renewals sync.Map
 

@@ -18,18 +18,33 @@ import (
 // expiryPageSize is the number of logs that one transaction deletes.
 const expiryPageSize = 32
 
+// expiryIndex is a set of keys, each of which names a time and a released room whose data expires then.
+type expiryIndex struct {
+	prefix        string
+	listDeletions func(roomKeys) []clientv3.Op
+}
+
+var (
+	logExpiries     = expiryIndex{prefix: expiryPrefix, listDeletions: listLogDeletions}
+	segmentExpiries = expiryIndex{prefix: segmentExpiryPrefix, listDeletions: listSegmentDeletions}
+)
+
 // ReleaseRoom implements store.Store.
 func (s *Store) ReleaseRoom(ctx context.Context, release store.Release) error {
 	keys := newRoomKeys(release.Room)
 	lastBatchKey := keys.formatBatchKey(release.NextIndex - 1)
-	merge, err := executeAndDecode(ctx, s, requestTimeout,
+	writes, err := executeAndDecode(ctx, s, requestTimeout,
 		func(result outcome) ([]clientv3.Op, error) { return buildSnapshotMerge(keys, result) },
 		clientv3.OpGet(identityKey), clientv3.OpGet(lastBatchKey), clientv3.OpGet(keys.snapshot))
 	// An unreadable log is released as it is.
 	if err != nil && !errors.Is(err, store.ErrUnreadableRecord) {
 		return err
 	}
-	return s.deleteOwnership(ctx, release.Fence, append(merge, clientv3.OpPut(formatExpiryPrefix(release.ExpiresAt)+release.Room, ""))...)
+	writes = append(writes, clientv3.OpPut(logExpiries.formatPrefix(release.ExpiresAt)+release.Room, ""))
+	if !release.SegmentsExpireAt.IsZero() && release.SegmentsExpireAt.Before(release.ExpiresAt) {
+		writes = append(writes, clientv3.OpPut(segmentExpiries.formatPrefix(release.SegmentsExpireAt)+release.Room, ""))
+	}
+	return s.deleteOwnership(ctx, release.Fence, writes...)
 }
 
 // buildSnapshotMerge returns the operations that move a snapshot into the last batch, because each key
@@ -49,7 +64,7 @@ func buildSnapshotMerge(keys roomKeys, result outcome) ([]clientv3.Op, error) {
 	return []clientv3.Op{clientv3.OpPut(batchKey, merged), clientv3.OpDelete(keys.snapshot)}, err
 }
 
-// sweepExpiredLogs runs deleteExpiredLogs, unless a node has begun a sweep since previousRevision.
+// sweepExpiredLogs deletes the expired logs and segments, unless a node has begun a sweep since previousRevision.
 func (s *Store) sweepExpiredLogs(ctx context.Context, previousRevision int64) error {
 	callID := rand.Text()
 	election, err := s.execute(ctx, transaction{
@@ -60,17 +75,17 @@ func (s *Store) sweepExpiredLogs(ctx context.Context, previousRevision int64) er
 	if err != nil || (!election.succeeded && !election.hasValue(callID)) {
 		return err
 	}
-	return s.deleteExpiredLogs(ctx, time.Now())
+	return errors.Join(s.deleteExpiredData(ctx, logExpiries, time.Now()), s.deleteExpiredData(ctx, segmentExpiries, time.Now()))
 }
 
-// formatExpiryPrefix returns prefixes that sort in the order of expiresAt.
-func formatExpiryPrefix(expiresAt time.Time) string {
-	return fmt.Sprintf("%s%016x/", expiryPrefix, expiresAt.Unix())
+// formatPrefix returns prefixes that sort in the order of expiresAt.
+func (i expiryIndex) formatPrefix(expiresAt time.Time) string {
+	return fmt.Sprintf("%s%016x/", i.prefix, expiresAt.Unix())
 }
 
-// deleteExpiredLogs deletes the logs of the released rooms that expired in a second before now.
-func (s *Store) deleteExpiredLogs(ctx context.Context, now time.Time) error {
-	readPage := clientv3.OpGet(expiryPrefix, clientv3.WithRange(formatExpiryPrefix(now)), clientv3.WithLimit(expiryPageSize))
+// deleteExpiredData deletes the data of index that expired in a second before now.
+func (s *Store) deleteExpiredData(ctx context.Context, index expiryIndex, now time.Time) error {
+	readPage := clientv3.OpGet(index.prefix, clientv3.WithRange(index.formatPrefix(now)), clientv3.WithLimit(expiryPageSize))
 	for {
 		page, err := s.executeOperations(ctx, requestTimeout, readPage)
 		if err != nil || len(page.getEntries(0)) == 0 {
@@ -78,7 +93,7 @@ func (s *Store) deleteExpiredLogs(ctx context.Context, now time.Time) error {
 		}
 		var deletions []clientv3.Op
 		for _, expiry := range page.getEntries(0) {
-			deletions = append(deletions, buildLogDeletion(expiry))
+			deletions = append(deletions, index.buildDeletion(expiry))
 		}
 		if _, err := s.executeOperations(ctx, requestTimeout, deletions...); err != nil {
 			return err
@@ -86,18 +101,18 @@ func (s *Store) deleteExpiredLogs(ctx context.Context, now time.Time) error {
 	}
 }
 
-// buildLogDeletion deletes the key of expiry unless a later release has rewritten it. It keeps the log if
+// buildDeletion deletes the key of expiry unless a later release has rewritten it. It keeps the data if
 // the room has an owner or a later commit, because that owner deletes or releases the room itself.
-func buildLogDeletion(expiry *mvccpb.KeyValue) clientv3.Op {
+func (i expiryIndex) buildDeletion(expiry *mvccpb.KeyValue) clientv3.Op {
 	expiryKey := string(expiry.Key)
-	_, room, _ := strings.Cut(strings.TrimPrefix(expiryKey, expiryPrefix), "/")
+	_, room, _ := strings.Cut(strings.TrimPrefix(expiryKey, i.prefix), "/")
 	keys := newRoomKeys(room)
-	deleteLog := transaction{
+	deleteData := transaction{
 		conditions: []clientv3.Cmp{requireMissing(keys.owner), requireRevision(keys.logPrefix, "<", expiry.ModRevision+1).WithPrefix()},
-		onSuccess:  []clientv3.Op{clientv3.OpDelete(keys.logPrefix, clientv3.WithPrefix())},
+		onSuccess:  i.listDeletions(keys),
 	}
 	return transaction{
 		conditions: []clientv3.Cmp{requireRevision(expiryKey, "=", expiry.ModRevision)},
-		onSuccess:  []clientv3.Op{clientv3.OpDelete(expiryKey), deleteLog.toOperation()},
+		onSuccess:  []clientv3.Op{clientv3.OpDelete(expiryKey), deleteData.toOperation()},
 	}.toOperation()
 }

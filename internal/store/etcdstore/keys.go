@@ -15,17 +15,19 @@ const (
 	lossReportKey = "rsfu/loss-report"
 	sweepKey      = "rsfu/expiry-sweep"
 	// recordPrefix is the only watched range.
-	recordPrefix   = "rsfu/records/"
-	ownerPrefix    = recordPrefix + "owners/"
-	nodePrefix     = recordPrefix + "nodes/"
-	leasePrefix    = "rsfu/leases/"
-	renewalPrefix  = "rsfu/renewals/"
-	logPrefix      = "rsfu/logs/"
-	versionPrefix  = "rsfu/versions/"
-	expiryPrefix   = "rsfu/expiries/"
-	reportPrefix   = "rsfu/reports/"
-	receiptPrefix  = "rsfu/receipts/"
-	deletionPrefix = "rsfu/deletions/"
+	recordPrefix        = "rsfu/records/"
+	ownerPrefix         = recordPrefix + "owners/"
+	nodePrefix          = recordPrefix + "nodes/"
+	leasePrefix         = "rsfu/leases/"
+	renewalPrefix       = "rsfu/renewals/"
+	logPrefix           = "rsfu/logs/"
+	versionPrefix       = "rsfu/versions/"
+	expiryPrefix        = "rsfu/expiries/"
+	reportPrefix        = "rsfu/reports/"
+	segmentPrefix       = "rsfu/messages/"
+	segmentExpiryPrefix = "rsfu/message-expiries/"
+	receiptPrefix       = "rsfu/receipts/"
+	deletionPrefix      = "rsfu/deletions/"
 )
 
 // formatRenewalCounterKey returns one of 65,536 keys. None is ever deleted, so only a rollback lowers its version.
@@ -43,6 +45,8 @@ type roomKeys struct {
 	logPrefix   string
 	snapshot    string
 	batchPrefix string
+	// segmentPrefix is outside logPrefix.
+	segmentPrefix string
 }
 
 // newRoomKeys escapes room wherever it is part of a prefix, so that no room's range contains a key
@@ -50,15 +54,21 @@ type roomKeys struct {
 func newRoomKeys(room string) roomKeys {
 	prefix := logPrefix + url.PathEscape(room) + "/"
 	return roomKeys{
-		owner:       ownerPrefix + room,
-		version:     versionPrefix + room,
-		logPrefix:   prefix,
-		snapshot:    prefix + "snapshot",
-		batchPrefix: prefix + "batches/",
+		owner:         ownerPrefix + room,
+		version:       versionPrefix + room,
+		logPrefix:     prefix,
+		snapshot:      prefix + "snapshot",
+		batchPrefix:   prefix + "batches/",
+		segmentPrefix: segmentPrefix + url.PathEscape(room) + "/",
 	}
 }
 
 // formatBatchKey returns keys that sort in the order of index.
 func (k roomKeys) formatBatchKey(index uint64) string {
 	return fmt.Sprintf("%s%016x", k.batchPrefix, index)
+}
+
+// formatSegmentKey returns keys that sort in the order of lastSequence.
+func (k roomKeys) formatSegmentKey(lastSequence uint64) string {
+	return fmt.Sprintf("%s%016x", k.segmentPrefix, lastSequence)
 }

@@ -19,7 +19,7 @@ import (
 
 // A commit names at most maxCommitKeyCount keys, each with less than maxKeyOverhead bytes of framing.
 const (
-	maxCommitKeyCount = 9
+	maxCommitKeyCount = 12
 	maxKeyOverhead    = 48
 )
 
@@ -110,7 +110,11 @@ func buildCommit(commit store.Commit) (roomTransaction, error) {
 	if err != nil {
 		return roomTransaction{}, err
 	}
-	writes := []clientv3.Op{clientv3.OpPut(batchKey, batch)}
+	writes, err := buildSegmentWrites(keys, commit)
+	if err != nil {
+		return roomTransaction{}, err
+	}
+	writes = append(writes, clientv3.OpPut(batchKey, batch))
 	if len(commit.Snapshot) > 0 {
 		snapshot, err := encodeRecord(keys.snapshot, &recordpb.Snapshot{Format: baseFormat, Index: commit.NextIndex, Data: commit.Snapshot})
 		if err != nil {
@@ -131,7 +135,7 @@ func buildCommit(commit store.Commit) (roomTransaction, error) {
 			onFailure:  []clientv3.Op{clientv3.OpGet(batchKey)},
 		},
 		room: commit.Room,
-		size: len(commit.Data) + len(commit.Snapshot) + maxCommitKeyCount*(len(batchKey)+maxKeyOverhead),
+		size: commit.CountBytes() + maxCommitKeyCount*(len(batchKey)+maxKeyOverhead),
 	}, nil
 }
 
@@ -180,7 +184,7 @@ func requireFence(keys roomKeys, fence store.Fence) []clientv3.Cmp {
 
 // DeleteRoom implements store.Store.
 func (s *Store) DeleteRoom(ctx context.Context, fence store.Fence) error {
-	return s.deleteOwnership(ctx, fence, clientv3.OpDelete(newRoomKeys(fence.Room).logPrefix, clientv3.WithPrefix()))
+	return s.deleteOwnership(ctx, fence, listLogDeletions(newRoomKeys(fence.Room))...)
 }
 
 // ForceDeleteRoom implements store.Store. The deletion requires that the room has not been claimed
@@ -189,7 +193,7 @@ func (s *Store) ForceDeleteRoom(ctx context.Context, room string, receipt store.
 	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
 	defer cancel()
 	keys, receiptKey := newRoomKeys(room), receiptPrefix+receipt.ID
-	writes := []clientv3.Op{clientv3.OpDelete(keys.owner), clientv3.OpDelete(keys.version), clientv3.OpDelete(keys.logPrefix, clientv3.WithPrefix())}
+	writes := append(listLogDeletions(keys), clientv3.OpDelete(keys.owner), clientv3.OpDelete(keys.version))
 	if receipt.ID != "" {
 		if err := s.trimReceipts(ctx); err != nil {
 			return err

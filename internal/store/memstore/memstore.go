@@ -37,6 +37,7 @@ var _ store.Store = (*Store)(nil)
 type room struct {
 	ownership store.Ownership
 	log       store.Log
+	segments  []store.Segment
 	nextIndex uint64
 	// commitRevision is that of the last commit, and versionRevision that of the last one with ChangesVersion.
 	commitRevision, versionRevision int64
@@ -101,6 +102,7 @@ func (r *room) hasBatch(index uint64, epoch int64) bool {
 
 func (r *room) applyCommit(commit store.Commit) {
 	r.nextIndex++
+	r.updateSegments(commit)
 	r.log.Batches = append(r.log.Batches, store.Batch{Index: commit.NextIndex, Epoch: commit.Epoch, Data: bytes.Clone(commit.Data)})
 	if len(commit.Snapshot) > 0 {
 		r.log.Snapshot, r.log.SnapshotIndex = bytes.Clone(commit.Snapshot), commit.NextIndex

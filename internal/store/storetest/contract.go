@@ -32,6 +32,8 @@ func RunContract(t *testing.T, s store.Store) {
 		{"release", testRelease},
 		{"release with a snapshot", testReleaseWithSnapshot},
 		{"forced deletion", testForcedDeletion},
+		{"segments", testSegments},
+		{"segments are deleted with the room", testSegmentsAreDeletedWithTheRoom},
 		{"receipts", testReceipts},
 		{"receipt conditions", testReceiptConditions},
 		{"commit size limit", testCommitSizeLimit},

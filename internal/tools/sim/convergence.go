@@ -45,6 +45,9 @@ func compareClient(c *client, state room.State) error {
 	case roster.Sequence != state.Sequence || !reflect.DeepEqual(roster.Participants(), state.Participants()):
 		return fmt.Errorf("roster at %d differs from the store's at %d", roster.Sequence, state.Sequence)
 	}
+	if c.pendingQueryCount > 0 {
+		return fmt.Errorf("%d queries of the history have no page", c.pendingQueryCount)
+	}
 	for id := range uint64(len(c.requests)) {
 		if !c.requests[id+1].completed {
 			return fmt.Errorf("request %d has no outcome", id+1)

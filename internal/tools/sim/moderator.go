@@ -26,7 +26,7 @@ type moderationCall struct {
 
 // getEffectiveGrants returns the call's grants, in which screen_audio requires audio and screen requires video.
 func (c *moderationCall) getEffectiveGrants() *protocol.Grants {
-	grants := &protocol.Grants{Subscribe: c.Grants.Subscribe}
+	grants := &protocol.Grants{Subscribe: c.Grants.Subscribe, Send: c.Grants.Send}
 	for _, kind := range c.Grants.Publish {
 		if kind.IsVideo() && c.Grants.CanPublish(protocol.KindVideo) || !kind.IsVideo() && c.Grants.CanPublish(protocol.KindAudio) {
 			grants.Publish = append(grants.Publish, kind)
@@ -58,7 +58,7 @@ func (w *world) moderateClient(c *client) {
 	case 0:
 		command.Action = room.ModerationRemove
 	case 1, 2:
-		command.Action, command.Grants = room.ModerationSetGrants, protocol.Grants{Publish: kinds[index:], Subscribe: w.random.IntN(3) > 0}
+		command.Action, command.Grants = room.ModerationSetGrants, protocol.Grants{Publish: kinds[index:], Subscribe: w.random.IntN(3) > 0, Send: w.drawSendGrant()}
 	default:
 		command.Kinds = kinds[:index+1]
 	}
@@ -112,6 +112,11 @@ func (r *runningRoom) handleModerationReply(reply replica.ModerationReply) {
 		call.laterCallIndex = len(w.moderationCalls)
 	} else if *call.result != reply.Result {
 		failf("%+v had the results %+v and %+v", call.Moderation, *call.result, reply.Result)
+	}
+	if call.Message != nil {
+		w.messages.checkBackendResult(call.Moderation, reply.Result)
+		call.result, call.isConfirmed = &reply.Result, true
+		return
 	}
 	call.result, r.confirmedSequence = &reply.Result, max(r.confirmedSequence, reply.Result.Sequence)
 	w.oracle.checkTable(r)

@@ -28,6 +28,7 @@ type observations struct {
 	attachedEpoch      int64
 	appliedSequence    uint64
 	collisionTimer
+	messageUser
 
 	awayFor, onlineFor, longestAbsence time.Duration
 	// leaveDeliverableFor is how long canReachCommittingNode has held since the leave, without interruption.
@@ -103,6 +104,9 @@ func (c *client) canReachCommittingNode() bool {
 func (o *oracle) checkClientEffect(c *client, effect clientstate.Effect) {
 	history := o.getRoom(c.claims.Room)
 	c.checkCollision(effect)
+	if o.world.messages != nil {
+		o.world.messages.checkClientEffect(c, effect)
+	}
 	switch effect := effect.(type) {
 	case clientstate.Attached:
 		if effect.Epoch < c.attachedEpoch || effect.Welcome.SessionID != c.secretHash.DeriveSessionID() {
@@ -132,7 +136,7 @@ func (o *oracle) checkClientEffect(c *client, effect clientstate.Effect) {
 			o.world.counts["rejected: "+string(err.Code)]++
 			if request.Track != nil && err.Code == protocol.CodePermissionDenied {
 				c.forgetDeniedTrack(request.Track.ID, err.Message)
-			} else if err.Code == protocol.CodeRateLimited {
+			} else if request.Track != nil && err.Code == protocol.CodeRateLimited {
 				o.checkRateLimited(c, request.ID)
 				c.forgetTrack(request.Track.ID)
 			}
@@ -169,6 +173,7 @@ func (o *oracle) checkEndReason(c *client, reason *protocol.Error) {
 		}
 	case reason.Code == protocol.CodeTokenExpired && !c.joined:
 	case reason.Code == protocol.CodeTokenRevoked && o.world.wasModerated(c.claims.Room, c.claims.Identity, room.ModerationRemove):
+	case reason.Code == protocol.CodeBanned && o.world.wasModerated(c.claims.Room, c.claims.Identity, room.ModerationBan):
 	default:
 		failf("%s was ended with %v, but the log has %q", c, reason, c.endReason)
 	}

@@ -94,6 +94,9 @@ func (o *oracle) checkNewEvent(history *roomHistory, event protocol.Event) {
 		joiner.joined, history.clients[event.Identity] = true, joiner
 		o.adoptStoredGrants(history, joiner, event)
 	}
+	if event.Message != nil {
+		o.world.messages.checkCommitted(history, event)
+	}
 	history.trackChangedAt[event.TrackID] = o.world.now
 	c := history.clients[event.Identity]
 	o.updateRestrictions(history, c, event)
@@ -114,6 +117,7 @@ func (o *oracle) checkNewEvent(history *roomHistory, event protocol.Event) {
 		o.world.counts["left: "+string(event.Reason)]++
 		wasRequested := event.Reason == protocol.CodeSessionLeft ||
 			event.Reason == protocol.CodeSessionRemoved && o.world.wasModerated(c.claims.Room, event.Identity, room.ModerationRemove) ||
+			event.Reason == protocol.CodeBanned && o.world.wasModerated(c.claims.Room, event.Identity, room.ModerationBan) ||
 			event.Reason == protocol.CodeRoomClosed && o.world.wasModerated(c.claims.Room, "", room.ModerationClose)
 		if !wasRequested && c.longestAbsence < resumeWindow {
 			failf("%s was removed (%s) without having been away for %s", c, event.Reason, resumeWindow)
@@ -131,11 +135,12 @@ func (o *oracle) checkServerMessage(conn *connection, message protocol.ServerMes
 	if message.Epoch == 0 && (message.Events != nil || message.Outcome != nil || message.Error != nil && message.Error.IsFinal() && conn.room != nil) {
 		failf("%s sent %+v without owning the room", sender, message)
 	}
+	o.world.messages.checkPrivacy(c, message)
 	if message.Epoch < history.state.Instance {
 		return // The sender owned an instance that has been deleted.
 	}
 	for _, event := range message.Events {
-		history.checkCommitted(event)
+		history.checkCommitted(o.world.messages.restoreSkipped(history, c, event))
 	}
 	if outcome := message.Outcome; outcome != nil && (outcome.Error == nil || outcome.Error.IsFinal()) {
 		request := c.requests[outcome.RequestID]

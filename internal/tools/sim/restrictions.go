@@ -20,7 +20,7 @@ type restriction struct {
 }
 
 func isModeratorRemoval(event protocol.Event) bool {
-	return event.Reason == protocol.CodeSessionRemoved || event.Reason == protocol.CodeRoomClosed
+	return event.Reason == protocol.CodeSessionRemoved || event.Reason == protocol.CodeBanned || event.Reason == protocol.CodeRoomClosed
 }
 
 func (r restriction) forbidsSending(kind protocol.TrackKind) bool {

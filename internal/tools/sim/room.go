@@ -34,8 +34,9 @@ type runningRoom struct {
 	// report describes table.
 	report replica.Report
 	// deadline is that of the last cluster.LimitForwarding.
-	deadline time.Time
-	stopped  bool
+	deadline          time.Time
+	stopped           bool
+	knowsFinalization bool
 	// confirmedSequence is the last event in the result of any moderation that this replica has answered.
 	confirmedSequence uint64
 }
@@ -81,11 +82,16 @@ func (r *runningRoom) scheduleStep() {
 }
 
 func (r *runningRoom) step() {
-	n, inputs := r.node, r.inbox
+	n, inputs := r.node, r.prependStoreStatus(r.inbox)
 	r.inbox = nil
 	effects := r.replica.Step(n.readClock(), inputs...)
 	if effects.NeedsStep {
 		r.scheduleStep()
+	} else if effects.NextStepDelay > 0 {
+		n.world.schedule(effects.NextStepDelay, r.scheduleStep)
+	}
+	for _, read := range effects.HistoryReads {
+		n.execute(func() { r.startHistoryRead(read) })
 	}
 	if effects.Failure != nil {
 		failf("replica %v on %s failed: %v", r.id, n.self.Incarnation, effects.Failure)

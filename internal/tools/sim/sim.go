@@ -54,6 +54,8 @@ type world struct {
 	// blocksHeartbeats leaves every failure to the clients and the leases, as a firewall for UDP does.
 	blocksHeartbeats bool
 	moderationCalls  []*moderationCall
+	// messages is nil in a run without messages.
+	messages *messageOracle
 }
 
 // Run simulates seed. If trace is not nil, it receives a line for every fault and message.
@@ -116,7 +118,11 @@ func (w *world) runPhases(scheduleEvents eventScheduler) {
 			client.leaveRoom()
 		}
 		w.closeModeratedRooms()
-		w.runUntil("clean up", tokenLifetime+convergenceTimeout, w.oracle.findLeakedRecord)
+		timeout := tokenLifetime + convergenceTimeout
+		if w.messages != nil {
+			timeout += replica.IdleTimeout // A ban or a history keeps a room until it is released.
+		}
+		w.runUntil("clean up", timeout, w.oracle.findLeakedRecord)
 	}
 }
 

@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"flag"
+	"io"
 	"maps"
 	"os"
 	"runtime"
@@ -42,13 +43,18 @@ func TestSeedsKeepPromises(t *testing.T) {
 		require.NoError(t, sim.Run(*firstSeed, os.Stdout).Violation)
 		return
 	}
+	runSeeds(t, sim.Run, *seedCount, expectedCounts)
+}
+
+// runSeeds runs seedCount seeds from -first-seed.
+func runSeeds(t *testing.T, run func(uint64, io.Writer) sim.Result, seedCount uint64, expectedCounts []string) {
 	var mutex sync.Mutex
 	counts, violationCount := map[string]int{}, 0
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+seedCount; seed++ {
 		group.Go(func() error {
-			result := sim.Run(seed, nil)
+			result := run(seed, nil)
 			mutex.Lock()
 			defer mutex.Unlock()
 			for name, count := range result.Counts {
@@ -67,7 +73,7 @@ func TestSeedsKeepPromises(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%9d %s", counts[name], name)
 	}
-	t.Logf("%d of %d seeds had a violation", violationCount, *seedCount)
+	t.Logf("%d of %d seeds had a violation", violationCount, seedCount)
 	for _, name := range expectedCounts {
 		assert.Positive(t, counts[name], name)
 	}

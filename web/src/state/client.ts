@@ -15,6 +15,7 @@ import type { ConnectionState, Effect, Input, TransportSelection } from "./io.js
 import { hasUnsentPreferences, reportLayerDemand } from "./layers.js";
 import { advanceLeave, endSession, type Leave, startLeave } from "./leave.js";
 import { closeConnection, findLink, findLinkByGeneration, hasReceivedWithin, isOpen, type Link } from "./link.js";
+import { createMessenger, type Messenger, sendLossy, sendQueryIfDue } from "./messages.js";
 import { sendPings } from "./ping.js";
 import { type Attachment, isAttached, sendRequests } from "./primary.js";
 import { handleNetworkChanged } from "./probe.js";
@@ -41,6 +42,7 @@ export interface ClientConfig {
 export interface Client {
   readonly config: ClientConfig;
   readonly requests: RequestQueue;
+  readonly messenger: Messenger;
   readonly effects: Effect[];
   state: ConnectionState;
   now: number;
@@ -91,6 +93,7 @@ export function createClient(config: ClientConfig, now: number): Client {
   return {
     config,
     requests: new RequestQueue(),
+    messenger: createMessenger(),
     effects: [],
     state: "connecting",
     now,
@@ -124,6 +127,7 @@ export function stepClient(client: Client, now: number, inputs: readonly Input[]
   if (client.state !== "ended") {
     // Requests precede the offer that reflects them.
     sendRequests(client);
+    sendQueryIfDue(client);
     advanceLinks(client);
     selectActiveLink(client);
     reportLayerDemand(client);
@@ -166,6 +170,10 @@ function handleInput(client: Client, input: Input): void {
     case "setPreferences":
       client.preferences = input.preferences;
       return;
+    case "sendLossy":
+      return sendLossy(client, input.message);
+    case "readHistory":
+      return void client.messenger.queries.push(input.query);
     case "networkChanged":
       return handleNetworkChanged(client);
     case "negotiated":

@@ -2,6 +2,7 @@
 
 import {
   CAPABILITY_LINKS,
+  CAPABILITY_MESSAGES,
   type ErrorInfo,
   type Hello,
   isFinalError,
@@ -44,7 +45,7 @@ function buildHello(client: Client, opened: Attempt): Hello {
     pending_generations: client.attempts.map((other) => other.generation).filter((other) => other < generation),
     epoch,
     passive: isPassive,
-    capabilities: [CAPABILITY_LINKS],
+    capabilities: [CAPABILITY_LINKS, CAPABILITY_MESSAGES],
     suspects: search?.suspects,
     standby_url: search ? welcome?.link?.url : undefined,
     redirected: search?.targets.get(url)?.incarnation !== undefined,
@@ -56,7 +57,7 @@ function buildHello(client: Client, opened: Attempt): Hello {
 function buildResume(client: Client, { isPassive, url }: Attempt): Hello["resume"] {
   // A URL without a link may be a load balancer's, which leads to the owner after a redirect at most.
   const kept = client.links.get(url) ?? client.ownerLink;
-  const requests = isPassive ? [] : client.requests.listSendable();
+  const requests = isPassive ? [] : client.requests.listForHello();
   return { room: getRoomName(client), sequence: client.roster.sequence, transport_id: kept?.transport.id, requests };
 }
 

@@ -5,6 +5,10 @@ import type {
   Change,
   ClientMessage,
   ErrorInfo,
+  HistoryPage,
+  HistoryQuery,
+  MessageContent,
+  MessageInfo,
   Negotiation,
   Outcome,
   Preferences,
@@ -37,6 +41,9 @@ export type Input =
   | { type: "submit"; change: Change }
   // `preferences` must not be modified afterward.
   | { type: "setPreferences"; preferences: Preferences }
+  // These two, and a change with the action `send`, may only follow the effect `messagesEnabled`.
+  | { type: "sendLossy"; message: MessageContent }
+  | { type: "readHistory"; query: HistoryQuery }
   | { type: "networkChanged" }
   // `hasQueuedMessage` tells that a `negotiate` effect has no output yet.
   | { type: "negotiated"; transportId: number; output: NegotiationOutput; hasQueuedMessage?: boolean }
@@ -66,6 +73,10 @@ export type SessionEffect =
   | { type: "attached"; epoch: number; welcome: Welcome; roster: Roster }
   | { type: "applied"; event: RoomEvent; roster: Roster }
   | { type: "completed"; outcome: Outcome }
+  | { type: "messagesEnabled" }
+  | { type: "lossyReceived"; message: MessageInfo }
+  // Each `readHistory` gets one, in their order.
+  | { type: "historyRead"; page: HistoryPage }
   | { type: "paused"; trackIds: string[] }
   // Subscribers need only the `layerCount` smallest layers of the track.
   | { type: "layerDemandChanged"; trackId: string; layerCount: number }

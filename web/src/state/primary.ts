@@ -13,13 +13,11 @@ import { closeAttempts } from "./attempt.js";
 import type { Client } from "./client.js";
 import { endSession, handleFinalError, isJoinCanceled } from "./leave.js";
 import { closeConnection, hasReceivedWithin, type Link, type OpenLink, sendOnLink } from "./link.js";
+import { handleLossy, handlePage, recordCapabilities } from "./messages.js";
 import { reportModeratedJoin, reportModeration } from "./moderation.js";
 import { applyEvent, createRoster, listTracks } from "./roster.js";
 import { nameStandby } from "./standby.js";
-import { RECONNECTING_TIMEOUT_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
-
-/** Follows a `retry` outcome. */
-const RESEND_DELAY_MS = 1000;
+import { RECONNECTING_TIMEOUT_MS, RESEND_DELAY_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
 
 /** Exists while the owner's link has a connection that was welcomed under the highest known epoch. That link is then the primary one. */
 export interface Attachment {
@@ -62,6 +60,7 @@ export function acceptOwner(client: Client, link: OpenLink, epoch: number, welco
     link.transport.stableAt = Math.min(link.transport.stableAt, client.ownerStableAt ?? Infinity);
   link.activation = { epoch };
   connection.nextPingAt = Math.min(connection.nextPingAt, client.uptime + PING_INTERVAL_MS);
+  recordCapabilities(client, welcome.capabilities);
   client.effects.push({ session: { type: "attached", epoch, welcome, roster: client.roster } });
   nameStandby(client, welcome, welcome.link);
 }
@@ -74,11 +73,16 @@ export function observeEpoch(client: Client, epoch: number): void {
 }
 
 /** Handles what counts only on the primary link. */
-export function handleOwnerMessage(client: AttachedClient, { events, outcome, heartbeat, error }: ServerMessage): void {
+export function handleOwnerMessage(
+  client: AttachedClient,
+  { events, outcome, heartbeat, lossy, history, error }: ServerMessage,
+): void {
   // A canceled join may have no roster.
   if (events && !isJoinCanceled(client)) applyEvents(client, events);
   else if (outcome) handleOutcome(client, outcome);
   else if (heartbeat) handleHeartbeat(client, heartbeat);
+  else if (lossy) handleLossy(client, lossy);
+  else if (history) handlePage(client, history);
   else if (error && isFinalError(error)) handleFinalError(client, error);
   else if (error) closeConnection(client, client.ownerLink);
 }
@@ -126,6 +130,7 @@ function handleOutcome(client: AttachedClient, outcome: Outcome): void {
 }
 
 function handleHeartbeat(client: AttachedClient, heartbeat: Heartbeat): void {
+  recordCapabilities(client, heartbeat.capabilities);
   client.primary.isDegraded = heartbeat.degraded;
   if (heartbeat.fallback_urls) client.welcome.fallback_urls = heartbeat.fallback_urls;
   if (heartbeat.link) nameStandby(client, client.welcome, heartbeat.link);

@@ -23,6 +23,13 @@ export class RequestQueue {
     return this.#pending.slice(0, endIndex < 0 ? undefined : Math.max(endIndex, 1));
   }
 
+  /** Messages could exceed the size of a hello. They follow the welcome, as do the requests behind them. */
+  listForHello(): Request[] {
+    const sendable = this.listSendable();
+    const endIndex = sendable.findIndex((request) => request.action === "send");
+    return sendable.slice(0, endIndex < 0 ? undefined : endIndex);
+  }
+
   /** Returns the tracks that a session with `committedTracks` will have if its sendable requests succeed. */
   predictTracks(committedTracks: readonly TrackInfo[]): TrackInfo[] {
     const tracks = new Map(committedTracks.map((track) => [track.id, track]));

@@ -1,7 +1,7 @@
 import type { ParticipantInfo, RoomEvent, TrackInfo } from "../protocol.js";
 
-/** An event of any other type comes from a newer node, and changes nothing. */
-const KNOWN_EVENT_TYPES: Record<RoomEvent["type"], true> = {
+/** An event of any other type is a message or comes from a newer node, and changes nothing. */
+const ROSTER_EVENT_TYPES: Record<Exclude<RoomEvent["type"], "message" | "skipped">, true> = {
   joined: true,
   replaced: true,
   left: true,
@@ -30,7 +30,7 @@ export function createRoster(sequence: number, participants: readonly Participan
 export function applyEvent(roster: Roster, event: RoomEvent): Roster | undefined {
   const previous = roster.participants.get(event.identity);
   if (event.sequence !== roster.sequence + 1) return undefined;
-  if (!Object.hasOwn(KNOWN_EVENT_TYPES, event.type)) return { ...roster, sequence: event.sequence };
+  if (!Object.hasOwn(ROSTER_EVENT_TYPES, event.type)) return { ...roster, sequence: event.sequence };
   if ((event.type === "joined") !== (previous === undefined)) return undefined;
   const participants = new Map(roster.participants);
   if (event.type === "joined" || event.type === "replaced") participants.set(event.identity, event.participant);

@@ -22,3 +22,5 @@ export const RACE_DELAY_MS = 300;
 export const REDIAL_INTERVAL_MS = 500;
 /** Cancels a dial while an older one of its URL is pending, and thus bounds their number. */
 export const DIAL_TIMEOUT_MS = 2500;
+/** Follows the reply `retry` to a request or to a query of the history. */
+export const RESEND_DELAY_MS = 1000;

@@ -42,8 +42,8 @@ async function createDialingRunner(link = { url: STANDBY.url }) {
   assert.deepEqual(
     hellos.map(({ passive = false, capabilities }) => [passive, ...capabilities]),
     [
-      [false, "links"],
-      [true, "links"],
+      [false, "links", "messages"],
+      [true, "links", "messages"],
     ],
   );
   return runner;

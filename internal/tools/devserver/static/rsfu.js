@@ -123,15 +123,15 @@ function describeTrack({ id, kind, muted }) {
 var PendingCalls = class {
   #lastRequestId = 0;
   #calls = /* @__PURE__ */ new Map();
-  /** Returns the promise of the session's next request. */
+  /** Returns the promise of the session's next request, which resolves with the sequence of its event. */
   addCall() {
     return new Promise((resolve, reject) => this.#calls.set(++this.#lastRequestId, { resolve, reject }));
   }
-  completeCall({ request_id: requestId, error }) {
+  completeCall({ request_id: requestId, sequence = 0, error }) {
     const call = this.#calls.get(requestId);
     this.#calls.delete(requestId);
     if (error) call?.reject(new RsfuError(error));
-    else call?.resolve();
+    else call?.resolve(sequence);
   }
   failAllCalls(cause) {
     const error = new RsfuError({
@@ -399,6 +399,7 @@ var MAX_SUSPECTS = 16;
 var MAX_LAYERS = 3;
 var MAX_PREFERENCES = 800;
 var CAPABILITY_LINKS = "links";
+var CAPABILITY_MESSAGES = "messages";
 function getMediaKind(kind) {
   return kind === "video" || kind === "screen" ? "video" : "audio";
 }
@@ -1023,6 +1024,7 @@ var FIRST_RETRY_DELAY_MS = 50;
 var RACE_DELAY_MS = 300;
 var REDIAL_INTERVAL_MS = 500;
 var DIAL_TIMEOUT_MS = 2500;
+var RESEND_DELAY_MS = 1e3;
 
 // src/sockets.ts
 var PROBING_PERIOD_MS = 5e3;
@@ -1298,6 +1300,44 @@ function getRoomName({ config, welcome }) {
   return welcome?.room ?? readRoomClaim(config.join.token);
 }
 
+// src/state/messages.ts
+function createMessenger() {
+  return { queries: [], lastQueryId: 0, received: [], resendAt: 0 };
+}
+function recordCapabilities({ messenger, effects }, capabilities = []) {
+  if (messenger.isEnabled || !capabilities.includes(CAPABILITY_MESSAGES)) return;
+  messenger.isEnabled = true;
+  effects.push({ session: { type: "messagesEnabled" } });
+}
+function sendLossy(client, lossy) {
+  if (client.primary && isOpen(client.ownerLink)) sendOnLink(client, client.ownerLink, { lossy });
+}
+function handleLossy({ effects, welcome }, messages) {
+  for (const message of messages) {
+    if (message.from !== welcome?.identity) effects.push({ session: { type: "lossyReceived", message } });
+  }
+}
+function sendQueryIfDue(client) {
+  const { messenger, ownerLink, primary } = client;
+  const [query] = messenger.queries;
+  if (!query || !primary || !isOpen(ownerLink) || messenger.sentTo === primary || client.uptime < messenger.resendAt) return;
+  messenger.sentTo = primary;
+  messenger.received = [];
+  sendOnLink(client, ownerLink, { history: { ...query, id: ++messenger.lastQueryId } });
+}
+function handlePage({ effects, messenger, uptime }, page) {
+  if (!messenger.sentTo || page.id !== messenger.lastQueryId) return;
+  messenger.received.push(...page.messages ?? []);
+  if (page.partial) return;
+  messenger.sentTo = void 0;
+  if (page.error && !isFinalError(page.error)) {
+    messenger.resendAt = uptime + RESEND_DELAY_MS;
+  } else {
+    messenger.queries.shift();
+    effects.push({ session: { type: "historyRead", page: { ...page, messages: messenger.received.splice(0) } } });
+  }
+}
+
 // src/state/moderation.ts
 function reportModeratedJoin(client, joinedTracks) {
   for (const requested of client.config.join.tracks) {
@@ -1326,7 +1366,7 @@ function reportRevokedTrack(client, track) {
 }
 
 // src/state/roster.ts
-var KNOWN_EVENT_TYPES = {
+var ROSTER_EVENT_TYPES = {
   joined: true,
   replaced: true,
   left: true,
@@ -1346,7 +1386,7 @@ function createRoster(sequence, participants) {
 function applyEvent(roster, event) {
   const previous = roster.participants.get(event.identity);
   if (event.sequence !== roster.sequence + 1) return void 0;
-  if (!Object.hasOwn(KNOWN_EVENT_TYPES, event.type)) return { ...roster, sequence: event.sequence };
+  if (!Object.hasOwn(ROSTER_EVENT_TYPES, event.type)) return { ...roster, sequence: event.sequence };
   if (event.type === "joined" !== (previous === void 0)) return void 0;
   const participants = new Map(roster.participants);
   if (event.type === "joined" || event.type === "replaced") participants.set(event.identity, event.participant);
@@ -1413,7 +1453,6 @@ function removeException(participants, trackId) {
 }
 
 // src/state/primary.ts
-var RESEND_DELAY_MS = 1e3;
 function isAttached(client) {
   return client.primary !== void 0;
 }
@@ -1437,6 +1476,7 @@ function acceptOwner(client, link, epoch, welcome, lastSentId) {
     link.transport.stableAt = Math.min(link.transport.stableAt, client.ownerStableAt ?? Infinity);
   link.activation = { epoch };
   connection.nextPingAt = Math.min(connection.nextPingAt, client.uptime + PING_INTERVAL_MS);
+  recordCapabilities(client, welcome.capabilities);
   client.effects.push({ session: { type: "attached", epoch, welcome, roster: client.roster } });
   nameStandby(client, welcome, welcome.link);
 }
@@ -1445,10 +1485,12 @@ function observeEpoch(client, epoch) {
   client.epoch = epoch;
   client.primary = void 0;
 }
-function handleOwnerMessage(client, { events, outcome, heartbeat, error }) {
+function handleOwnerMessage(client, { events, outcome, heartbeat, lossy, history, error }) {
   if (events && !isJoinCanceled(client)) applyEvents(client, events);
   else if (outcome) handleOutcome(client, outcome);
   else if (heartbeat) handleHeartbeat(client, heartbeat);
+  else if (lossy) handleLossy(client, lossy);
+  else if (history) handlePage(client, history);
   else if (error && isFinalError(error)) handleFinalError(client, error);
   else if (error) closeConnection(client, client.ownerLink);
 }
@@ -1483,6 +1525,7 @@ function handleOutcome(client, outcome) {
   }
 }
 function handleHeartbeat(client, heartbeat) {
+  recordCapabilities(client, heartbeat.capabilities);
   client.primary.isDegraded = heartbeat.degraded;
   if (heartbeat.fallback_urls) client.welcome.fallback_urls = heartbeat.fallback_urls;
   if (heartbeat.link) nameStandby(client, client.welcome, heartbeat.link);
@@ -1855,7 +1898,7 @@ function buildHello(client, opened) {
     pending_generations: client.attempts.map((other) => other.generation).filter((other) => other < generation),
     epoch,
     passive: isPassive,
-    capabilities: [CAPABILITY_LINKS],
+    capabilities: [CAPABILITY_LINKS, CAPABILITY_MESSAGES],
     suspects: search?.suspects,
     standby_url: search ? welcome?.link?.url : void 0,
     redirected: search?.targets.get(url)?.incarnation !== void 0
@@ -1865,7 +1908,7 @@ function buildHello(client, opened) {
 }
 function buildResume(client, { isPassive, url }) {
   const kept = client.links.get(url) ?? client.ownerLink;
-  const requests = isPassive ? [] : client.requests.listSendable();
+  const requests = isPassive ? [] : client.requests.listForHello();
   return { room: getRoomName(client), sequence: client.roster.sequence, transport_id: kept?.transport.id, requests };
 }
 function handleAttemptMessage(client, attempt, message) {
@@ -2036,6 +2079,12 @@ var RequestQueue = class {
     const endIndex = this.#pending.findIndex((request) => request.action === "leave" || request.id >= idLimit);
     return this.#pending.slice(0, endIndex < 0 ? void 0 : Math.max(endIndex, 1));
   }
+  /** Messages could exceed the size of a hello. They follow the welcome, as do the requests behind them. */
+  listForHello() {
+    const sendable = this.listSendable();
+    const endIndex = sendable.findIndex((request) => request.action === "send");
+    return sendable.slice(0, endIndex < 0 ? void 0 : endIndex);
+  }
   /** Returns the tracks that a session with `committedTracks` will have if its sendable requests succeed. */
   predictTracks(committedTracks) {
     const tracks = new Map(committedTracks.map((track) => [track.id, track]));
@@ -2067,6 +2116,7 @@ function createClient(config, now) {
   return {
     config,
     requests: new RequestQueue(),
+    messenger: createMessenger(),
     effects: [],
     state: "connecting",
     now,
@@ -2097,6 +2147,7 @@ function stepClient(client, now, inputs) {
   if (client.state !== "ended") advanceLeave(client);
   if (client.state !== "ended") {
     sendRequests(client);
+    sendQueryIfDue(client);
     advanceLinks(client);
     selectActiveLink(client);
     reportLayerDemand(client);
@@ -2134,6 +2185,10 @@ function handleInput(client, input) {
     case "setPreferences":
       client.preferences = input.preferences;
       return;
+    case "sendLossy":
+      return sendLossy(client, input.message);
+    case "readHistory":
+      return void client.messenger.queries.push(input.query);
     case "networkChanged":
       return handleNetworkChanged(client);
     case "negotiated":
@@ -2248,6 +2303,150 @@ var Emitter = class {
     }
   };
 };
+
+// src/messages.ts
+var MAX_CONTENT_BYTES = 16 << 10;
+var MAX_LOSSY_CONTENT_BYTES = 2 << 10;
+var MAX_RECIPIENTS = 100;
+var MAX_NAME_BYTES = 256;
+var BYTES_PER_COST_UNIT = 256;
+var LOSSY_COST_PER_SECOND = 150;
+var TOPIC_PATTERN = /^[\w.-]{1,64}$/;
+var UNPAIRED_SURROGATE = /\p{Cs}/u;
+var INVALID_NAME_CHARACTER = /[\p{Cc}\p{Cs}]/u;
+var Messages = class {
+  #emit;
+  #queueInput;
+  /** In the order of their queries. */
+  #reads = [];
+  #isEnabled = false;
+  #identity;
+  #grantedTopics = [];
+  /** The last event that the session does not receive. */
+  #joinSequence = 0;
+  /** When the token bucket of lossy messages is full again. */
+  #lossyFullAt = 0;
+  /** `queueInput` throws unless the session accepts inputs. */
+  constructor(emit, queueInput) {
+    this.#emit = emit;
+    this.#queueInput = queueInput;
+  }
+  /** Returns the content of a durable message, or throws. */
+  buildContent(topic, data, options) {
+    const content = buildContent(topic, data, options, MAX_CONTENT_BYTES);
+    this.#assertEnabled();
+    return content;
+  }
+  /** Makes the checks of the owner, which would drop the message without a reply. */
+  sendLossy(topic, data, options) {
+    const content = buildContent(topic, data, options, MAX_LOSSY_CONTENT_BYTES);
+    this.#assertEnabled();
+    if (!this.#grantedTopics.some((granted) => granted === topic || granted === "*")) {
+      throw new RsfuError({ code: "permission_denied", message: `grants do not allow sending on topic ${topic}` });
+    }
+    const now = performance.now();
+    const cost = 1 + Math.floor(countBytes(content) / BYTES_PER_COST_UNIT);
+    const fullAt = Math.max(this.#lossyFullAt, now) + cost * 1e3 / LOSSY_COST_PER_SECOND;
+    if (fullAt - now > 1e3) return false;
+    this.#lossyFullAt = fullAt;
+    this.#queueInput({ type: "sendLossy", message: content });
+    return true;
+  }
+  async *readHistory({ topic, after = 0, includeLive = false }) {
+    if (topic !== void 0) assertTopic(topic);
+    if (!Number.isSafeInteger(after) || after < 0) throw new TypeError(`after is ${after}, expected a sequence`);
+    this.#assertEnabled();
+    const before = includeLive ? void 0 : this.#joinSequence + 1;
+    for (let next = after; next !== void 0; ) {
+      const page = await this.#readPage({ topic, after: next, before });
+      if (page.error) throw new RsfuError(page.error);
+      yield* (page.messages ?? []).map(toMessage);
+      next = page.next;
+    }
+  }
+  /** Must precede the listeners of `effect`, which may send. */
+  recordEffect(effect) {
+    if (effect.type === "messagesEnabled") {
+      this.#isEnabled = true;
+    } else if (effect.type === "attached" && this.#identity === void 0) {
+      this.#identity = effect.welcome.identity;
+      this.#grantedTopics = effect.welcome.grants?.send ?? [];
+      this.#joinSequence = effect.welcome.sequence;
+    } else if (effect.type === "applied" && effect.event.type === "grants_changed" && effect.event.identity === this.#identity) {
+      this.#grantedTopics = effect.event.grants.send ?? [];
+    }
+  }
+  /** Passes what `effect` has of messages to the application. */
+  deliverEffect(effect) {
+    if (effect.type === "applied" && effect.event.type === "message") {
+      this.#emit("message", toMessage(effect.event.message));
+    } else if (effect.type === "lossyReceived") {
+      const { from = "", topic, data, to } = effect.message;
+      this.#emit("lossyMessage", { from, topic, data, to });
+    } else if (effect.type === "historyRead") {
+      this.#reads.shift()?.resolve(effect.page);
+    }
+  }
+  failAllReads(reason) {
+    for (const read of this.#reads.splice(0)) read.reject(reason);
+  }
+  #readPage(query) {
+    this.#queueInput({ type: "readHistory", query });
+    return new Promise((resolve, reject) => this.#reads.push({ resolve, reject }));
+  }
+  #assertEnabled() {
+    if (this.#identity === void 0) throw new Error("messages are available once join has resolved");
+    if (this.#isEnabled) return;
+    throw new RsfuError({ code: "not_finalized", message: "the cluster takes messages only after `rsfu upgrade finalize`" });
+  }
+};
+function toMessage({ sequence = 0, from, name = from, time_unix_ms: unixMs = 0, topic, data, to }) {
+  return { sequence, from, name, time: new Date(unixMs), topic, data, to };
+}
+function buildContent(topic, data, options, maxBytes) {
+  assertTopic(topic);
+  if (typeof data !== "string") throw new TypeError(`data has the type ${typeof data}, expected a string`);
+  if (UNPAIRED_SURROGATE.test(data)) throw createInvalidMessageError("data has an unpaired surrogate");
+  const content = { topic, data, to: copyRecipients(options) };
+  const byteCount = countBytes(content);
+  if (byteCount > maxBytes) {
+    const message = `topic, data and to have ${byteCount} bytes together, the limit is ${maxBytes}`;
+    throw new RsfuError({ code: "message_too_large", message });
+  }
+  return content;
+}
+function copyRecipients(options) {
+  if (typeof options !== "object" || Array.isArray(options) || Object.keys(options).some((key) => key !== "to")) {
+    throw new TypeError("options must be an object with no other property than to");
+  }
+  if (options.to === void 0) return void 0;
+  if (!Array.isArray(options.to)) throw new TypeError(`to has the type ${typeof options.to}, expected an array of identities`);
+  const to = Array.from(options.to);
+  if (to.length === 0 || to.length > MAX_RECIPIENTS) {
+    throw createInvalidMessageError(`to has ${to.length} identities, expected 1 to ${MAX_RECIPIENTS}`);
+  }
+  if (!to.every(isValidIdentity)) {
+    throw createInvalidMessageError(`each recipient must be 1 to ${MAX_NAME_BYTES} bytes of text without control characters`);
+  }
+  return to;
+}
+function isValidIdentity(identity) {
+  if (typeof identity !== "string") return false;
+  return identity !== "" && countTextBytes(identity) <= MAX_NAME_BYTES && !INVALID_NAME_CHARACTER.test(identity);
+}
+function assertTopic(topic) {
+  if (typeof topic === "string" && TOPIC_PATTERN.test(topic)) return;
+  throw createInvalidMessageError(`topic ${JSON.stringify(topic)} is not 1 to 64 of A-Z a-z 0-9 _ . -`);
+}
+function createInvalidMessageError(message) {
+  return new RsfuError({ code: "invalid_message", message });
+}
+function countBytes({ topic, data, to = [] }) {
+  return countTextBytes([topic, data, ...to].join(""));
+}
+function countTextBytes(text) {
+  return new TextEncoder().encode(text).length;
+}
 
 // src/options.ts
 var DEFAULT_JOIN_TIMEOUT_MS = 15e3;
@@ -2894,6 +3093,7 @@ var Session = class extends Emitter {
     submitChange: (change) => this.#submitChange(change),
     setSources: (sources) => this.#driver?.media.setSources(sources)
   });
+  #messages = new Messages(this.emit, (input) => this.#getActiveDriver("send").queueInput(input));
   /** Aborted, with an `RsfuError`, when `leave` is called or the session ends. */
   #lifetime = new AbortController();
   #ended = new Promise((resolve) => this.on("ended", resolve));
@@ -2971,6 +3171,29 @@ var Session = class extends Emitter {
     return subscribed ? outcome : this.#room.suspendTrackUntil(track.id, outcome);
   }
   /**
+   * Sends a durable message, and resolves with its sequence once it is saved. Everyone in its audience who is then in the
+   * room gets one `message` event for it, this session too. Those who join later find it with `readHistory`.
+   */
+  async send(topic, data, options = {}) {
+    const driver = this.#getActiveDriver("send");
+    driver.queueInput({ type: "submit", change: { action: "send", message: this.#messages.buildContent(topic, data, options) } });
+    return this.#calls.addCall();
+  }
+  /**
+   * Sends a message that is not stored, acknowledged or repeated, such as the position of a cursor. It is lost while the
+   * sender or a receiver is reconnecting or congested. It returns false if it drops the message for exceeding the rate.
+   */
+  sendLossy(topic, data, options = {}) {
+    return this.#messages.sendLossy(topic, data, options);
+  }
+  /**
+   * Yields the retained messages from before the join that this identity may read, oldest first. With the `message`
+   * events, that is each message once. It continues across reconnects.
+   */
+  readHistory(options = {}) {
+    return this.#messages.readHistory(options);
+  }
+  /**
    * Stops sending and playing at once, and ends the session after the pending changes. It resolves when the session
    * has ended for any reason, and after 3 s at the latest. The SDK then goes on trying to tell a node.
    */
@@ -2999,7 +3222,7 @@ var Session = class extends Emitter {
   }
   async #submitChange(change) {
     this.#getActiveDriver(change.action).queueInput({ type: "submit", change });
-    return this.#calls.addCall();
+    await this.#calls.addCall();
   }
   /** Stops all sending and playback, and rejects a pending join and every later change with `reason`. */
   #stopMedia(reason) {
@@ -3016,12 +3239,14 @@ var Session = class extends Emitter {
     }
     this.#stopMedia(reason);
     this.#calls.failAllCalls(reason);
+    this.#messages.failAllReads(reason);
     this.emit("stateChanged", "ended");
     this.emit("ended", reason);
     this.removeAllListeners();
   }
   #handleEffect(effect) {
     if (this.#state === "ended") return;
+    this.#messages.recordEffect(effect);
     switch (effect.type) {
       case "attached":
         return this.#handleAttached(effect.welcome, effect.epoch, effect.roster);
@@ -3030,7 +3255,12 @@ var Session = class extends Emitter {
           for (const kind of effect.event.kinds) saveMute(kind, true);
         }
         this.#room.applyEvent(effect.event, effect.roster);
-        return this.emit("roomEvent", effect.event);
+        this.emit("roomEvent", effect.event);
+        return this.#messages.deliverEffect(effect);
+      case "messagesEnabled":
+      case "lossyReceived":
+      case "historyRead":
+        return this.#messages.deliverEffect(effect);
       case "completed":
         return this.#calls.completeCall(effect.outcome);
       case "paused":

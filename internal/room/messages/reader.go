@@ -1,0 +1,101 @@
+package messages
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+const (
+	// maxFrameBytes and maxFrameElements end a signaling message with events or history. On a slow link a longer one
+	// would look like silence.
+	maxFrameBytes    = 32 << 10
+	maxFrameElements = 256
+)
+
+// Reader is someone to whom messages may be shown. Every path from the log, the history or a sender to a reader
+// asks MayRead.
+type Reader struct {
+	Identity string
+	// After hides the durable messages up to that sequence.
+	After uint64
+	// IsBackend tells that the reader is the application's backend, which reads private messages too.
+	IsBackend bool
+	// SkipsMessages tells that the client lacks protocol.CapabilityMessages.
+	SkipsMessages bool
+}
+
+// MayRead reports whether r is in the audience of message.
+func (r Reader) MayRead(message *protocol.Message) bool {
+	if r.SkipsMessages || message.Sequence != 0 && message.Sequence <= r.After {
+		return false
+	}
+	return r.IsBackend || message.To == nil || message.From == r.Identity || slices.Contains(message.To, r.Identity)
+}
+
+// RedactEvents returns events with a protocol.EventSkipped in place of each message that r may not read. If there is
+// none it returns the same slice, so that all such readers share one encoding.
+func (r Reader) RedactEvents(events []protocol.Event) []protocol.Event {
+	isHidden := func(event protocol.Event) bool { return event.Message != nil && !r.MayRead(event.Message) }
+	if !slices.ContainsFunc(events, isHidden) {
+		return events
+	}
+	redacted := slices.Clone(events)
+	for index, event := range events {
+		if isHidden(event) {
+			redacted[index] = protocol.Event{Sequence: event.Sequence, Epoch: event.Epoch, Type: protocol.EventSkipped}
+		}
+	}
+	return redacted
+}
+
+// SelectLossy returns the messages to send to r. It keeps r's own among those of others, and returns the same slice
+// if it removes nothing, for the same reason as RedactEvents.
+func (r Reader) SelectLossy(messages []*protocol.Message) []*protocol.Message {
+	isHidden := func(message *protocol.Message) bool { return !r.MayRead(message) }
+	if slices.ContainsFunc(messages, isHidden) {
+		messages = slices.DeleteFunc(slices.Clone(messages), isHidden)
+	}
+	if !slices.ContainsFunc(messages, func(message *protocol.Message) bool { return message.From != r.Identity }) {
+		return nil
+	}
+	return messages
+}
+
+// SplitEvents yields the parts of events that each fit one signaling message.
+func SplitEvents(events []protocol.Event) iter.Seq[[]protocol.Event] {
+	return splitIntoFrames(events, func(event protocol.Event) int {
+		if event.Message == nil {
+			return 0
+		}
+		return CountBytes(event.Message)
+	})
+}
+
+// SplitPage returns the signaling messages that carry page.
+func SplitPage(page protocol.HistoryPage) []protocol.HistoryPage {
+	var parts []protocol.HistoryPage
+	for part := range splitIntoFrames(page.Messages, CountBytes) {
+		parts = append(parts, protocol.HistoryPage{ID: page.ID, Messages: part, Partial: true})
+	}
+	if len(parts) > 0 {
+		page.Messages, parts = parts[len(parts)-1].Messages, parts[:len(parts)-1]
+	}
+	return append(parts, page)
+}
+
+func splitIntoFrames[T any](items []T, countBytes func(T) int) iter.Seq[[]T] {
+	return func(yield func([]T) bool) {
+		start, byteCount := 0, 0
+		for index, item := range items {
+			if byteCount += countBytes(item); byteCount < maxFrameBytes && index+1-start < maxFrameElements && index+1 < len(items) {
+				continue
+			}
+			if !yield(items[start : index+1 : index+1]) {
+				return
+			}
+			start, byteCount = index+1, 0
+		}
+	}
+}

@@ -1,0 +1,124 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/room/messages"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+const (
+	// A batch takes no further message from maxRecordsBeforeMessage records or maxBatchMessageBytes on. The rest of
+	// it is left to moderation and the other changes, which therefore never wait for more than one batch of messages.
+	maxRecordsBeforeMessage = maxBatchRecords * 3 / 4
+	maxBatchMessageBytes    = 32 << 10
+	// backendIdentity queues and limits the backend's messages apart from its moderation. No participant can have it.
+	backendIdentity = "\x00backend"
+	// minBackendCost limits the backend to 25 messages a second, so that the room's last 1,000 idempotency keys cover
+	// twice the time for which the admin API repeats a command.
+	minBackendCost = 8
+	// lossyFlushInterval separates the signaling messages that carry lossy ones to a client. A busy room then costs one
+	// write per client and interval, instead of one per client and message.
+	lossyFlushInterval = 4 * time.Millisecond
+)
+
+var errStoreFull = protocol.Errorf(protocol.CodeStoreFull, "the cluster's store is too full to take messages")
+
+// messenger is the part of a writer that admits durable messages and relays lossy ones.
+type messenger struct {
+	replica                      *Replica
+	durableLimiter, lossyLimiter messages.Limiter
+	// lossy are the messages since the last flush, and nextFlushAt is the earliest uptime of the next one.
+	lossy       []*protocol.Message
+	nextFlushAt time.Duration
+}
+
+func newMessenger(r *Replica) messenger {
+	return messenger{replica: r, durableLimiter: messages.NewLimiter(messages.DurableRates), lossyLimiter: messages.NewLimiter(messages.LossyRates)}
+}
+
+// getMessage returns the message that c sends, or nil.
+func (c command) getMessage() *protocol.MessageContent {
+	switch {
+	case c.request != nil && c.request.Action == protocol.ActionSend:
+		return c.request.Message
+	case c.moderation != nil && c.moderation.Command.Action == room.ModerationSend:
+		return c.moderation.Command.Message
+	default:
+		return nil
+	}
+}
+
+// needsLaterBatch reports whether c is a message for which batch has no space.
+func (c command) needsLaterBatch(batch *room.BatchBuilder) bool {
+	return c.getMessage() != nil && (len(batch.Batch.Records) >= maxRecordsBeforeMessage || batch.MessageByteCount >= maxBatchMessageBytes)
+}
+
+// decideMessage decides a command that has a message. A message above its rate is rejected and not delayed, because
+// the sender's other requests would wait behind it.
+func (m *messenger) decideMessage(batch *room.BatchBuilder, c *command) {
+	cost := c.getMessage().GetCost()
+	if c.moderation != nil {
+		cost = max(cost, minBackendCost)
+	}
+	admit := func() *protocol.Error {
+		if m.replica.storeStatus.IsNearlyFull {
+			return errStoreFull
+		}
+		return m.durableLimiter.Spend(c.identity, cost, m.replica.now)
+	}
+	if c.moderation != nil {
+		c.result = batch.SendAsBackend(c.moderation.Command, admit)
+	} else if outcome, decided := batch.Send(c.hash, *c.request, admit); decided {
+		c.outcome = &outcome
+	}
+}
+
+// relayLossy drops a message that its sender's grants or rate do not allow.
+func (m *messenger) relayLossy(sender *session, content protocol.MessageContent) {
+	r := m.replica
+	if stored, _ := r.state.FindSession(sender.hash); stored.Grants.CanSend(content.Topic) && m.lossyLimiter.Spend(sender.identity, content.GetCost(), r.now) == nil {
+		m.lossy = append(m.lossy, &protocol.Message{From: sender.identity, MessageContent: content})
+	}
+}
+
+// flushLossyIfDue sends the waiting lossy messages, or asks for the Step that will.
+func (m *messenger) flushLossyIfDue() {
+	if r := m.replica; len(m.lossy) > 0 && r.uptime < m.nextFlushAt {
+		r.effects.NextStepDelay = m.nextFlushAt - r.uptime
+	} else {
+		m.flushLossy()
+	}
+}
+
+// flushLossy must precede the events of a commit, so that no message follows its sender's ban or reaches a later session.
+func (m *messenger) flushLossy() {
+	if len(m.lossy) == 0 {
+		return
+	}
+	r := m.replica
+	for _, session := range r.sessions {
+		// This leaves connection.sentAt, because the driver may drop the message.
+		if selected := session.getReader().SelectLossy(m.lossy); len(selected) > 0 {
+			r.sendMessage(session.connection.id, protocol.ServerMessage{Lossy: selected})
+		}
+	}
+	m.lossy, m.nextFlushAt = nil, r.uptime+lossyFlushInterval
+}
+
+// getReader returns a reader of nothing if s has no connection.
+func (s *session) getReader() messages.Reader {
+	return messages.Reader{Identity: s.identity, After: s.closedThrough, SkipsMessages: s.connection == nil || !s.connection.takesMessages}
+}
+
+// addHistoryChanges completes the commit of batch, which follows previous. It must precede the encoding of the batch.
+func addHistoryChanges(commit *store.Commit, batch *room.BatchBuilder, previous messages.History, archivesAll bool) {
+	if archivesAll || batch.State.History.IsSegmentDue() {
+		commit.Segment = batch.ArchiveMessages()
+	}
+	if deletedThrough := batch.State.History.DeletedThrough; deletedThrough > previous.DeletedThrough {
+		commit.DeleteSegmentsThrough = deletedThrough
+	}
+}

@@ -1,0 +1,142 @@
+package room
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/room/messages"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// messageReceiptRetention is how long a room remembers the idempotency key of a message from the backend. These keys
+// have their own list, so that messages cannot displace those of moderation.
+const messageReceiptRetention = time.Hour
+
+// maxGrantedTopicBytes limits the send grants in all of a room's restrictions, which bounds a snapshot. Each topic
+// counts topicFramingBytes more than its length.
+const (
+	maxGrantedTopicBytes = 32 << 10
+	topicFramingBytes    = 3
+)
+
+// CodeInvalidSequence rejects a deletion of messages that do not exist yet.
+const CodeInvalidSequence protocol.ErrorCode = "invalid_sequence"
+
+// Admit is the owner's last check of a message that the room's state allows. Its error rejects the message.
+type Admit func() *protocol.Error
+
+// Send takes the place of Request for protocol.ActionSend.
+func (b *BatchBuilder) Send(hash SecretHash, request protocol.Request, admit Admit) (outcome protocol.Outcome, decided bool) {
+	session, isNext := b.findRequester(hash, request.ID)
+	if !isNext {
+		return protocol.Outcome{}, false
+	}
+	participant, _ := b.State.FindParticipant(session.Identity)
+	message := &protocol.Message{From: session.Identity, Name: participant.Name, MessageContent: *request.Message}
+	err := b.State.CheckFinalized()
+	if err == nil && !session.Grants.CanSend(message.Topic) {
+		err = protocol.Errorf(protocol.CodePermissionDenied, "grants do not allow sending on topic %s", message.Topic)
+	}
+	if err == nil {
+		err = b.appendMessage(message, request.ID, admit)
+	}
+	if err != nil {
+		return b.appendRejection(session, request.ID, err), true
+	}
+	return protocol.Outcome{RequestID: request.ID, Sequence: b.State.Sequence}, true
+}
+
+// SendAsBackend takes the place of Moderate for ModerationSend. A rejection stores no receipt, because its cause
+// passes and the backend then repeats the command with the same key.
+func (b *BatchBuilder) SendAsBackend(command Moderation, admit Admit) ModerationResult {
+	receipt := &Receipt{
+		keyDigest: computeDigest(command.IdempotencyKey), commandDigest: command.computeDigest(), expiresAt: b.Batch.Time.Add(messageReceiptRetention),
+	}
+	if result, found := b.State.findResult(receipt); found {
+		return result
+	}
+	if !b.State.IsFinalized {
+		// The admin API sends this command only after the finalization, and its receipt needs format 3.
+		return ModerationResult{Error: protocol.Errorf(protocol.CodeRetry, "owner has not yet learned of the finalization")}
+	}
+	if err := b.appendMessage(&protocol.Message{MessageContent: *command.Message}, 0, admit); err != nil {
+		return ModerationResult{Error: err}
+	}
+	receipt.result.Sequence = b.State.Sequence
+	b.appendRecord(Record{MessageReceipt: receipt})
+	return receipt.result
+}
+
+// appendMessage completes message and appends its event, or returns why it cannot be stored.
+func (b *BatchBuilder) appendMessage(message *protocol.Message, requestID uint64, admit Admit) *protocol.Error {
+	if err := b.State.History.CheckCapacity(message); err != nil {
+		return err
+	}
+	if err := admit(); err != nil {
+		return err
+	}
+	b.MessageByteCount += messages.CountBytes(message)
+	message.Sequence, message.TimeUnixMs = b.State.Sequence+1, b.Batch.Time.UnixMilli()
+	b.appendEvent(protocol.Event{Type: protocol.EventMessage, Identity: message.From, RequestID: requestID, Message: message}, nil)
+	return nil
+}
+
+// deleteMessages decides a command with ModerationDeleteMessages.
+func (b *BatchBuilder) deleteMessages(throughSequence uint64) *protocol.Error {
+	if throughSequence > b.State.Sequence {
+		return protocol.Errorf(CodeInvalidSequence, "through is %d, but the room's last sequence is %d", throughSequence, b.State.Sequence)
+	}
+	if !b.State.History.IsEmpty() {
+		b.appendRecord(Record{MessagesDeletedThrough: throughSequence})
+	}
+	return nil
+}
+
+// ArchiveMessages moves the recent messages, if there are any, from the state into the returned segment. That must be
+// committed with the batch.
+func (b *BatchBuilder) ArchiveMessages() (segment store.Segment) {
+	if b.State.History.HasRecentMessages() {
+		segment = b.State.History.BuildSegment()
+		b.appendRecord(Record{ArchivedThrough: segment.LastSequence})
+	}
+	return segment
+}
+
+// updateHistory follows the roster's change by event.
+func (s *State) updateHistory(now time.Time, event protocol.Event) {
+	if event.Message != nil {
+		s.History = s.History.Append(event.Message)
+	}
+	s.History = s.History.SetOccupancy(!s.IsEmpty(), now)
+}
+
+func (s *State) forgetExpiredMessages(now time.Time) {
+	s.History = s.History.Expire(now)
+	if len(s.messageReceipts) > 0 && !s.messageReceipts[0].expiresAt.After(now) {
+		s.messageReceipts = copyWithout(s.messageReceipts, func(receipt *Receipt) bool { return !receipt.expiresAt.After(now) })
+	}
+}
+
+// checkGrantedTopics rejects a command whose send grants the room cannot store. Grants without any always pass.
+func (s State) checkGrantedTopics(command Moderation) *protocol.Error {
+	topics := slices.Clone(command.Grants.Send)
+	for _, restriction := range s.restrictions {
+		if restriction.Grants != nil && restriction.Identity != command.Identity {
+			topics = append(topics, restriction.Grants.Send...)
+		}
+	}
+	if len(strings.Join(topics, ""))+len(topics)*topicFramingBytes > maxGrantedTopicBytes {
+		return protocol.Errorf(CodeTooManyRestrictions, "the room's changed grants would have more than %d bytes of topics", maxGrantedTopicBytes)
+	}
+	return nil
+}
+
+// intersectTopics returns the topics that both lists allow.
+func intersectTopics(first, second []string) []string {
+	if slices.Contains(first, protocol.AnyTopic) {
+		return second
+	}
+	return copyWithout(first, func(topic string) bool { return !protocol.MatchesTopic(second, topic) })
+}

@@ -1,0 +1,219 @@
+/** The application's side of messages: it checks them before they are sent, and pages through the history. */
+
+import type { Emit } from "./emitter.js";
+import { RsfuError } from "./error.js";
+import type { HistoryPage, HistoryQuery, MessageContent, MessageInfo } from "./protocol.js";
+import type { Input, SessionEffect } from "./state/io.js";
+
+/** These equal the limits of Go's package `protocol`. */
+const MAX_CONTENT_BYTES = 16 << 10;
+const MAX_LOSSY_CONTENT_BYTES = 2 << 10;
+const MAX_RECIPIENTS = 100;
+const MAX_NAME_BYTES = 256;
+const BYTES_PER_COST_UNIT = 256;
+const LOSSY_COST_PER_SECOND = 150;
+
+const TOPIC_PATTERN = /^[\w.-]{1,64}$/;
+/** With the `u` flag, only an unpaired surrogate has the category Cs. UTF-8 cannot encode one. */
+const UNPAIRED_SURROGATE = /\p{Cs}/u;
+const INVALID_NAME_CHARACTER = /[\p{Cc}\p{Cs}]/u;
+
+export interface LossyMessage {
+  /** The sender's identity. */
+  from: string;
+  topic: string;
+  /** The sender's text. Insert it into a page as text, never as HTML. */
+  data: string;
+  /** The recipients of a private message. */
+  to?: string[];
+}
+
+export interface Message extends Omit<LossyMessage, "from"> {
+  /** The message's position among the room's events. */
+  sequence: number;
+  /** The sender's identity, or undefined if the application's backend is the sender. */
+  from?: string;
+  /** The sender's display name, or else `from`. */
+  name?: string;
+  /** The server's clock when the message was saved. */
+  time: Date;
+}
+
+export interface SendOptions {
+  /** Makes the message private to these identities and its sender. It must not be empty. */
+  to?: readonly string[];
+}
+
+export interface HistoryOptions {
+  topic?: string;
+  /** Omits the messages up to this sequence. */
+  after?: number;
+  /** Adds the messages since the join, which the `message` event reports too. */
+  includeLive?: boolean;
+}
+
+export interface MessageEvents {
+  /** A durable message, the session's own included: exactly once, and in the order of `roomEvent`. */
+  message: [message: Message];
+  /** A lossy message of another participant. */
+  lossyMessage: [message: LossyMessage];
+}
+
+interface PendingRead {
+  resolve: (page: HistoryPage) => void;
+  reject: (reason: RsfuError) => void;
+}
+
+export class Messages {
+  readonly #emit: Emit<MessageEvents>;
+  readonly #queueInput: (input: Input) => void;
+  /** In the order of their queries. */
+  readonly #reads: PendingRead[] = [];
+  #isEnabled = false;
+  #identity?: string;
+  #grantedTopics: readonly string[] = [];
+  /** The last event that the session does not receive. */
+  #joinSequence = 0;
+  /** When the token bucket of lossy messages is full again. */
+  #lossyFullAt = 0;
+
+  /** `queueInput` throws unless the session accepts inputs. */
+  constructor(emit: Emit<MessageEvents>, queueInput: (input: Input) => void) {
+    this.#emit = emit;
+    this.#queueInput = queueInput;
+  }
+
+  /** Returns the content of a durable message, or throws. */
+  buildContent(topic: string, data: string, options: SendOptions): MessageContent {
+    const content = buildContent(topic, data, options, MAX_CONTENT_BYTES);
+    this.#assertEnabled();
+    return content;
+  }
+
+  /** Makes the checks of the owner, which would drop the message without a reply. */
+  sendLossy(topic: string, data: string, options: SendOptions): boolean {
+    const content = buildContent(topic, data, options, MAX_LOSSY_CONTENT_BYTES);
+    this.#assertEnabled();
+    if (!this.#grantedTopics.some((granted) => granted === topic || granted === "*")) {
+      throw new RsfuError({ code: "permission_denied", message: `grants do not allow sending on topic ${topic}` });
+    }
+    const now = performance.now();
+    const cost = 1 + Math.floor(countBytes(content) / BYTES_PER_COST_UNIT);
+    const fullAt = Math.max(this.#lossyFullAt, now) + (cost * 1000) / LOSSY_COST_PER_SECOND;
+    if (fullAt - now > 1000) return false;
+    this.#lossyFullAt = fullAt;
+    this.#queueInput({ type: "sendLossy", message: content });
+    return true;
+  }
+
+  async *readHistory({ topic, after = 0, includeLive = false }: HistoryOptions): AsyncGenerator<Message, void> {
+    if (topic !== undefined) assertTopic(topic);
+    if (!Number.isSafeInteger(after) || after < 0) throw new TypeError(`after is ${after}, expected a sequence`);
+    this.#assertEnabled();
+    const before = includeLive ? undefined : this.#joinSequence + 1;
+    for (let next: number | undefined = after; next !== undefined;) {
+      const page: HistoryPage = await this.#readPage({ topic, after: next, before });
+      if (page.error) throw new RsfuError(page.error);
+      yield* (page.messages ?? []).map(toMessage);
+      next = page.next;
+    }
+  }
+
+  /** Must precede the listeners of `effect`, which may send. */
+  recordEffect(effect: SessionEffect): void {
+    if (effect.type === "messagesEnabled") {
+      this.#isEnabled = true;
+    } else if (effect.type === "attached" && this.#identity === undefined) {
+      // The replay of a resume has every later change of the grants.
+      this.#identity = effect.welcome.identity;
+      this.#grantedTopics = effect.welcome.grants?.send ?? [];
+      this.#joinSequence = effect.welcome.sequence;
+    } else if (effect.type === "applied" && effect.event.type === "grants_changed" && effect.event.identity === this.#identity) {
+      this.#grantedTopics = effect.event.grants.send ?? [];
+    }
+  }
+
+  /** Passes what `effect` has of messages to the application. */
+  deliverEffect(effect: SessionEffect): void {
+    if (effect.type === "applied" && effect.event.type === "message") {
+      this.#emit("message", toMessage(effect.event.message));
+    } else if (effect.type === "lossyReceived") {
+      const { from = "", topic, data, to } = effect.message;
+      this.#emit("lossyMessage", { from, topic, data, to });
+    } else if (effect.type === "historyRead") {
+      this.#reads.shift()?.resolve(effect.page);
+    }
+  }
+
+  failAllReads(reason: RsfuError): void {
+    for (const read of this.#reads.splice(0)) read.reject(reason);
+  }
+
+  #readPage(query: HistoryQuery): Promise<HistoryPage> {
+    this.#queueInput({ type: "readHistory", query });
+    return new Promise((resolve, reject) => this.#reads.push({ resolve, reject }));
+  }
+
+  #assertEnabled(): void {
+    if (this.#identity === undefined) throw new Error("messages are available once join has resolved");
+    if (this.#isEnabled) return;
+    throw new RsfuError({ code: "not_finalized", message: "the cluster takes messages only after `rsfu upgrade finalize`" });
+  }
+}
+
+function toMessage({ sequence = 0, from, name = from, time_unix_ms: unixMs = 0, topic, data, to }: MessageInfo): Message {
+  return { sequence, from, name, time: new Date(unixMs), topic, data, to };
+}
+
+/** Refuses whatever a node would, because a node ends the connection on an invalid message. */
+function buildContent(topic: string, data: string, options: SendOptions, maxBytes: number): MessageContent {
+  assertTopic(topic);
+  if (typeof data !== "string") throw new TypeError(`data has the type ${typeof data}, expected a string`);
+  if (UNPAIRED_SURROGATE.test(data)) throw createInvalidMessageError("data has an unpaired surrogate");
+  const content = { topic, data, to: copyRecipients(options) };
+  const byteCount = countBytes(content);
+  if (byteCount > maxBytes) {
+    const message = `topic, data and to have ${byteCount} bytes together, the limit is ${maxBytes}`;
+    throw new RsfuError({ code: "message_too_large", message });
+  }
+  return content;
+}
+
+/** Refuses every form of `options` that looks private but names nobody, because everyone would receive the message. */
+function copyRecipients(options: SendOptions): string[] | undefined {
+  if (typeof options !== "object" || Array.isArray(options) || Object.keys(options).some((key) => key !== "to")) {
+    throw new TypeError("options must be an object with no other property than to");
+  }
+  if (options.to === undefined) return undefined;
+  if (!Array.isArray(options.to)) throw new TypeError(`to has the type ${typeof options.to}, expected an array of identities`);
+  const to = Array.from(options.to as readonly string[]);
+  if (to.length === 0 || to.length > MAX_RECIPIENTS) {
+    throw createInvalidMessageError(`to has ${to.length} identities, expected 1 to ${MAX_RECIPIENTS}`);
+  }
+  if (!to.every(isValidIdentity)) {
+    throw createInvalidMessageError(`each recipient must be 1 to ${MAX_NAME_BYTES} bytes of text without control characters`);
+  }
+  return to;
+}
+
+function isValidIdentity(identity: unknown): boolean {
+  if (typeof identity !== "string") return false;
+  return identity !== "" && countTextBytes(identity) <= MAX_NAME_BYTES && !INVALID_NAME_CHARACTER.test(identity);
+}
+
+function assertTopic(topic: string): void {
+  if (typeof topic === "string" && TOPIC_PATTERN.test(topic)) return;
+  throw createInvalidMessageError(`topic ${JSON.stringify(topic)} is not 1 to 64 of A-Z a-z 0-9 _ . -`);
+}
+
+function createInvalidMessageError(message: string): RsfuError {
+  return new RsfuError({ code: "invalid_message", message });
+}
+
+function countBytes({ topic, data, to = [] }: MessageContent): number {
+  return countTextBytes([topic, data, ...to].join(""));
+}
+
+function countTextBytes(text: string): number {
+  return new TextEncoder().encode(text).length;
+}
