@@ -67,6 +67,8 @@ const CodeTrackRejected ErrorCode = "track_rejected"
 type Error struct {
 	Code    ErrorCode `json:"code"`
 	Message string    `json:"message,omitempty"`
+	// RetryAfterMilliseconds, in the reply to a Hello, is the least delay before the next Hello at that node.
+	RetryAfterMilliseconds int64 `json:"retry_after_ms,omitzero"`
 }
 
 // Errorf returns an Error with a formatted message.

@@ -23,6 +23,8 @@ const (
 	// NegotiationTimeout is how long an offer may be unanswered on a working connection before its
 	// sender discards the transport.
 	NegotiationTimeout = 3 * time.Second
+	// DefaultResumeWindow is how long a client may be away and keep its session, unless its Welcome names another time.
+	DefaultResumeWindow = 30 * time.Second
 )
 
 // ClientMessage is one message from a client. Exactly one field is set. The first message of a
@@ -146,6 +148,8 @@ type Welcome struct {
 	// Link and Activation are as in Heartbeat.
 	Link       *Link      `json:"link,omitzero"`
 	Activation Activation `json:"activation,omitzero"`
+	// ResumeWindowMilliseconds is the sender's resume window, or 0 for DefaultResumeWindow.
+	ResumeWindowMilliseconds int64 `json:"resume_window_ms,omitzero"`
 	// Sequence is the room's last committed event.
 	Sequence uint64 `json:"sequence"`
 	// Participants is the roster at Sequence, the receiver included. Only a join gets it.
@@ -203,8 +207,13 @@ type Ping struct {
 // Heartbeat proves that a node is alive when it has nothing else to send. A node that holds a Hello
 // sends empty ones.
 type Heartbeat struct {
-	// Degraded tells that the owner cannot commit, or tests which nodes the client reaches. It holds until a heartbeat without it.
+	// CannotCommit tells that the owner lacks the store, and asks nothing of the client. Like Degraded and SearchURL,
+	// it holds until a heartbeat without it.
+	CannotCommit bool `json:"cannot_commit,omitzero"`
+	// Degraded tells that the sender may be cut off from other nodes. A client without media asks those for the owner.
 	Degraded bool `json:"degraded,omitzero"`
+	// SearchURL, with Degraded, is a node that the owner cannot call. The client asks only that node, even if it has media.
+	SearchURL string `json:"search_url,omitempty"`
 	// FallbackURLs, if not empty, replace those of the Welcome.
 	FallbackURLs []string `json:"fallback_urls,omitempty"`
 	// Link, if set, replaces the previous one.

@@ -82,6 +82,7 @@ type Agent struct {
 	drainCommands     drainHistory
 	unreported        unreportedSessions
 	reports           reportState
+	isolation         isolation
 	// degraded, hasReportLag and nodesChanged track what the running rooms have been told.
 	degraded, hasReportLag, nodesChanged bool
 	// degradedChangedAt is when degraded last changed.
@@ -138,6 +139,7 @@ func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 		a.advanceReplicas()
 		a.advanceRoutes()
 		a.investigateSuspects()
+		a.detectIsolation()
 		a.publishStatus()
 		a.extendPermit()
 		a.advanceFormerNodes()

@@ -23,6 +23,9 @@ type EndedSession struct {
 	Sequence uint64          `json:"sequence"`
 }
 
+// drainRetryDelay, with a client's jitter, is below indirectReportLifetime.
+const drainRetryDelay = time.Second
+
 // endedSessionRetention covers a client's delay between two Hellos, and its slowest dial.
 const endedSessionRetention = 15 * time.Second
 
@@ -82,7 +85,7 @@ func (a *Agent) getDrainRefusal(roomName string, held *heldHello) *protocol.Erro
 	if err := a.endedSessions[waitingSession{roomName, held.secretHash}].findRefusal(held); err != nil {
 		return err
 	}
-	return protocol.Errorf(protocol.CodeRetry, "node is draining")
+	return &protocol.Error{Code: protocol.CodeRetry, Message: "node is draining", RetryAfterMilliseconds: drainRetryDelay.Milliseconds()}
 }
 
 // findRefusal returns the final error for held, or nil. A state that is older than what the client has seen may

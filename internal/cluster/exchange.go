@@ -134,6 +134,7 @@ func (a *Agent) handleExchange(exchange Exchange) {
 func (a *Agent) handleExchangeResult(result ExchangeResult) {
 	target := a.exchangeTargets[result.Request.Target.Incarnation]
 	target.call.finish()
+	a.isolation.recordOutcome(a.uptime, target.node.Incarnation, result.Outcome)
 	// Outside a vote this node relies on its watch: an earlier owner may have revisions from before a rollback of the store.
 	if result.Outcome == ProbeAlive && !target.voteRequestedAt.IsZero() {
 		a.mergeOwnerships(result.Reply.Ownerships...)

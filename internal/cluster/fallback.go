@@ -120,6 +120,7 @@ func (a *Agent) publishStatus() {
 func (a *Agent) sendStatus(running *runningRoom) {
 	a.updateStandby(running)
 	status := replica.Status{Degraded: a.degraded, MayHaveUnreadReports: a.hasReportLag, FallbackURLs: a.listFallbackURLs(running)}
+	status.IsIsolated, status.SearchURL = a.isolation.isIsolated, a.isolation.searchURL
 	status.StandbyURL, status.CandidateURL = running.standby.getLinkURL(), running.candidate.getLinkURL()
 	for _, url := range status.FallbackURLs {
 		status.FallbackNodes = append(status.FallbackNodes, a.peersByURL[url].Node)
@@ -132,6 +133,7 @@ func (a *Agent) sendStatus(running *runningRoom) {
 		}
 	}
 	if previous := running.status; status.Degraded != previous.Degraded || status.MayHaveUnreadReports != previous.MayHaveUnreadReports ||
+		status.IsIsolated != previous.IsIsolated || status.SearchURL != previous.SearchURL ||
 		status.CandidateURL != previous.CandidateURL || !slices.Equal(status.OtherNodes, previous.OtherNodes) ||
 		status.StandbyURL != previous.StandbyURL || !slices.Equal(status.FallbackNodes, previous.FallbackNodes) {
 		running.status = status

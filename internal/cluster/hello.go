@@ -131,7 +131,7 @@ func (a *Agent) keepHolding(held *heldHello) (holding bool) {
 	}
 	if a.uptime >= held.nextHeartbeatAt {
 		held.nextHeartbeatAt = a.uptime + protocol.HelloHeartbeatInterval
-		a.replyToHello(held, protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{}})
+		a.replyToHello(held, protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{Degraded: a.isolation.isIsolated}})
 	}
 	return true
 }

@@ -198,8 +198,7 @@ func (a *Agent) sendReports(reports map[string][]WaitingRoom, localRooms []Waiti
 		a.emit(SendWaitingReport{Target: a.directory.getOwner(rooms[0].Room).Owner, Report: WaitingReport{Waiting: rooms, Relayed: true}})
 	}
 	if len(localRooms) > 0 {
-		peers := slices.DeleteFunc(slices.SortedFunc(maps.Values(a.directory.nodes), orderByHash(a.self.Incarnation)), a.isSelf)
-		for _, relay := range a.reports.selectRelays(peers, a.config.ResumeWindow) {
+		for _, relay := range a.reports.selectRelays(a.listOtherNodes(), a.config.ResumeWindow) {
 			a.emit(SendWaitingReport{Target: relay, Report: WaitingReport{Waiting: localRooms}})
 		}
 	}

@@ -18,7 +18,9 @@ const defaultResumeWindow = 30 * time.Second
 // newReportFixture returns an agent with the default resume window, whose peers read their reports.
 func newReportFixture(t *testing.T, peers ...store.Node) *fixture {
 	f := newFixture(t, peers...)
+	f.exchangeOutcomes = map[store.Node]cluster.ProbeOutcome{}
 	for _, peer := range peers {
+		f.exchangeOutcomes[peer] = cluster.ProbeAlive
 		f.putNode(store.NodeRecord{Node: peer, ReadsReports: true})
 	}
 	f.agent = cluster.New(cluster.Config{Node: localNode, Capacity: capacity, ResumeWindow: defaultResumeWindow})

@@ -3,6 +3,7 @@
 export const SIGNAL_PATH = "/signal";
 export const SUBPROTOCOL = "rsfu.v1";
 export const PING_INTERVAL_MS = 500;
+export const DEFAULT_RESUME_WINDOW_MS = 30_000;
 /** The time between two pings, and two heartbeats, on a link that is not in use. */
 export const PASSIVE_INTERVAL_MS = 2000;
 export const NEGOTIATION_TIMEOUT_MS = 3000;
@@ -110,6 +111,7 @@ export type Request = Change & { id: number; sequence?: number };
 export interface ErrorInfo {
   code: string;
   message?: string;
+  retry_after_ms?: number;
 }
 
 export interface Outcome {
@@ -225,6 +227,7 @@ export function compareActivations(first: Activation, second: Activation): numbe
 export interface Heartbeat {
   capabilities?: string[];
   degraded?: boolean;
+  search_url?: string;
   fallback_urls?: string[];
   link?: LinkInfo;
   activation?: Activation;
@@ -239,6 +242,7 @@ export interface Welcome {
   transport_id: number;
   node: NodeInfo;
   fallback_urls?: string[];
+  resume_window_ms?: number;
   link?: LinkInfo;
   activation?: Activation;
   ice_servers?: RTCIceServer[];

@@ -122,6 +122,7 @@ func (r *Replica) buildWelcome(session *session) *protocol.Welcome {
 		Sequence:     r.state.Sequence,
 		Capabilities: r.listCapabilities(),
 	}
+	welcome.ResumeWindowMilliseconds = r.config.ResumeWindow.Milliseconds()
 	if r.writer != nil {
 		welcome.FallbackURLs, welcome.Link = r.writer.status.FallbackURLs, r.writer.nameStandby(session)
 	} else {

@@ -54,6 +54,10 @@ type WriteResult struct {
 type Status struct {
 	// Degraded tells that the node's lease renewals are not committing.
 	Degraded bool
+	// IsIsolated adds that the node reaches too few nodes to forward media. SearchURL, if set, is a node that it cannot call
+	// either, and that may have taken the room.
+	IsIsolated bool
+	SearchURL  string
 	// FallbackURLs are the nodes at which clients without a second link resume.
 	FallbackURLs []string
 	// FallbackNodes is parallel to FallbackURLs.

@@ -36,7 +36,7 @@ func (r *Replica) sendOutcome(session *session, outcome protocol.Outcome) {
 
 func (r *Replica) sendHeartbeat(session *session, heartbeat protocol.Heartbeat) {
 	if r.writer != nil {
-		heartbeat.Degraded = r.writer.status.Degraded
+		heartbeat.CannotCommit = r.writer.status.Degraded
 		r.writer.addSearchRequest(session, &heartbeat)
 	} else {
 		heartbeat.Activation = r.activation

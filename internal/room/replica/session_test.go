@@ -27,6 +27,25 @@ func (f *fixture) reportWaiting(identity string, duration time.Duration) {
 	}
 }
 
+func TestOwnerAsksForASearchOnlyIfOneCanHelp(t *testing.T) {
+	for name, test := range map[string]struct {
+		status   replica.Status
+		expected protocol.Heartbeat
+	}{
+		"late store": {replica.Status{Degraded: true}, protocol.Heartbeat{CannotCommit: true}},
+		"isolated":   {replica.Status{Degraded: true, IsIsolated: true}, protocol.Heartbeat{CannotCommit: true, Degraded: true}},
+		"silent node": {
+			replica.Status{Degraded: true, SearchURL: thirdNode.URL},
+			protocol.Heartbeat{CannotCommit: true, Degraded: true, SearchURL: thirdNode.URL, FallbackURLs: []string{thirdNode.URL}},
+		},
+	} {
+		f := newFixture(t)
+		alice := f.joinRoom("alice")
+		f.stepOwner(test.status)
+		require.Equal(t, &test.expected, alice.messages[len(alice.messages)-1].Heartbeat, name)
+	}
+}
+
 func TestPresenceFollowsTheConnection(t *testing.T) {
 	f := newFixture(t)
 	f.closeSocket(f.joinRoom("alice"))

@@ -124,7 +124,7 @@ func (w *writer) countUnverifiedClients(target store.Node) (count int) {
 	return count
 }
 
-// isUnfed reports whether target has accepted no feed by its second attempt. It is of the previous release, or cannot be called.
+// isUnfed reports whether target has accepted no feed by its second attempt. This node cannot call it.
 func (w *writer) isUnfed(target store.Node) bool {
 	return !w.isFollowing(target) && w.relocation.backoffs[target].delay > minAttemptBackoff && w.uptime-w.relocation.startedAt >= ClaimTimeout
 }
@@ -134,8 +134,7 @@ func (w *writer) cannotLink(session *session, target store.Node) bool {
 	return w.isResponsive(session) && !w.lacksMedia(session) && (!session.connection.keepsLinks || w.isUnfed(target))
 }
 
-// isAskedToSearch reports whether the session's heartbeats are degraded, although the node is not. Every SDK then
-// keeps its connection and sends a Hello to its fallback nodes, which report it.
+// isAskedToSearch reports whether the session's client is to send a Hello to the handover's target, which then reports it.
 func (w *writer) isAskedToSearch(session *session) bool {
 	target := w.handover.target
 	return target != nil && !w.handover.isPlanned && w.relocation.involvesColdClients && w.uptime < w.relocation.deadline && w.cannotLink(session, *target)
@@ -149,12 +148,14 @@ func (w *writer) hasReachedTarget(session *session) (isReported bool) {
 	return isReported
 }
 
-// addSearchRequest makes heartbeat ask for a search that includes the handover's target, if that is due.
+// addSearchRequest makes heartbeat ask for a search, if one can help. An SDK of the previous release ignores SearchURL, and
+// searches all of its nodes and FallbackURLs.
 func (w *writer) addSearchRequest(session *session, heartbeat *protocol.Heartbeat) {
-	if !w.isAskedToSearch(session) {
-		return
+	if heartbeat.SearchURL = w.status.SearchURL; w.isAskedToSearch(session) {
+		heartbeat.SearchURL = w.handover.target.URL
 	}
-	if heartbeat.Degraded = true; !slices.Contains(w.status.FallbackURLs, w.handover.target.URL) {
-		heartbeat.FallbackURLs = append(slices.Clone(w.status.FallbackURLs), w.handover.target.URL)
+	heartbeat.Degraded = w.status.IsIsolated || heartbeat.SearchURL != ""
+	if heartbeat.SearchURL != "" && !slices.Contains(w.status.FallbackURLs, heartbeat.SearchURL) {
+		heartbeat.FallbackURLs = append(slices.Clone(w.status.FallbackURLs), heartbeat.SearchURL)
 	}
 }

@@ -76,7 +76,7 @@ func TestClientThatCannotLinkMustReachTheTargetWithAHello(t *testing.T) {
 		f.closeSocket(f.joinRoom("bob"))
 		f.repeatInputs(time.Minute, buildWaiting(thirdNode, "bob"))
 		require.Nil(t, f.handover)
-		request := &protocol.Heartbeat{Degraded: true, FallbackURLs: []string{thirdNode.URL}}
+		request := &protocol.Heartbeat{Degraded: true, SearchURL: thirdNode.URL, FallbackURLs: []string{thirdNode.URL}}
 		require.Contains(t, alice.messages, protocol.ServerMessage{Epoch: f.epoch, Heartbeat: request})
 
 		f.repeatInputs(tick, buildWaiting(thirdNode, "bob"), buildWaiting(thirdNode, "alice"))

@@ -27,7 +27,7 @@ type attempt struct {
 	receivedAt time.Duration
 	// replied is set by any message from the node.
 	replied bool
-	// isSweep counts the attempt toward maxSweepAttemptCount.
+	// isSweep counts the attempt toward the limits of a sweep.
 	isSweep bool
 	// isPassive tells that the attempt opens the link to the standby, and is not part of a search.
 	isPassive bool
@@ -85,10 +85,11 @@ func (c *Client) closeAttempt(closed *attempt) {
 	c.closeAttempts(func(attempt *attempt) bool { return attempt == closed })
 }
 
-func (c *Client) failAttempt(failed *attempt) {
+// failAttempt ends failed. refusal is the error with which its node has replied, or nil.
+func (c *Client) failAttempt(failed *attempt, refusal *protocol.Error) {
 	c.closeAttempt(failed)
 	if !failed.isPassive {
-		c.recordFailure(failed.url)
+		c.recordFailure(failed, refusal)
 	}
 }
 
@@ -120,6 +121,10 @@ func (c *Client) handleOpened(generation uint64) {
 	if opened == nil {
 		return
 	}
+	if opened.isSweep && c.search != nil && !c.maySendSweepHello() {
+		c.closeAttempt(opened)
+		return
+	}
 	opened.receivedAt, opened.negotiator = c.uptime, c.newNegotiator()
 	// One URL has at most one Hello. If two URLs lead to one node, Hello.PendingGenerations makes it refuse the second.
 	c.closeAttempts(func(other *attempt) bool { return other != opened && other.url == opened.url })
@@ -133,7 +138,7 @@ func (c *Client) buildHello(opened *attempt) *protocol.Hello {
 	}
 	if c.search != nil && !opened.isPassive {
 		hello.Suspects = slices.Clone(c.search.suspects)
-		hello.Redirected = c.search.addTarget(opened.url, c.uptime).incarnation != ""
+		hello.Redirected = c.search.addTarget(opened.url).incarnation != ""
 		if c.welcome != nil && c.welcome.Link != nil {
 			hello.StandbyURL = c.welcome.Link.URL
 		}
@@ -181,7 +186,7 @@ func (c *Client) handleAttemptMessage(attempt *attempt, message protocol.ServerM
 	case message.Welcome != nil && c.canAcceptWelcome(attempt, message):
 		c.acceptWelcome(attempt, message.Epoch, *message.Welcome)
 	case message.Welcome != nil, attempt.isPassive:
-		c.failAttempt(attempt)
+		c.failAttempt(attempt, nil)
 	case message.Error != nil:
 		c.handleAttemptError(attempt, message)
 	case message.Redirect != nil:
@@ -202,7 +207,7 @@ func (c *Client) handleAttemptError(refused *attempt, message protocol.ServerMes
 	case message.Error.Code == protocol.CodeNoCapacity:
 		c.postponeSearch()
 	default:
-		c.failAttempt(refused)
+		c.failAttempt(refused, message.Error)
 	}
 }
 

@@ -64,6 +64,8 @@ type Client struct {
 	lastGeneration uint64
 	attempts       []*attempt
 	search         *search
+	// keptAliveAt is the last time at which the session's resume window is known to have restarted.
+	keptAliveAt time.Time
 	// promotionDeadline ends the wait for a replica that is taking the room over.
 	promotionDeadline time.Duration
 	// probeStartedAt is the time of the last NetworkChanged at which the owner was responsive, or nil.
@@ -158,11 +160,13 @@ func (c *Client) Roster() roster.Roster {
 
 func (c *Client) handleReceived(received Received) {
 	c.emit(received)
+	attempt := c.findAttempt(received.Generation)
 	if !isWrongClusterRefusal(received.Message) {
 		clear(c.refusedSince)
+		c.recordAnswer(attempt, received.Message)
 	}
 	// A connection that is neither an attempt nor a link is one that the client has closed.
-	if attempt := c.findAttempt(received.Generation); attempt != nil {
+	if attempt != nil {
 		c.handleAttemptMessage(attempt, received.Message)
 	} else if l := c.findLinkByGeneration(received.Generation); l != nil {
 		c.handleLinkMessage(l, received.Message)
@@ -171,7 +175,7 @@ func (c *Client) handleReceived(received Received) {
 
 func (c *Client) handleClosed(generation uint64) {
 	if attempt := c.findAttempt(generation); attempt != nil {
-		c.failAttempt(attempt)
+		c.failAttempt(attempt, nil)
 	} else if l := c.findLinkByGeneration(generation); l != nil {
 		c.closeConnection(l)
 	}

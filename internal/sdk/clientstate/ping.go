@@ -33,7 +33,7 @@ func (c *Client) sendPings() {
 // buildPing returns the ping for l, without its sequence.
 func (c *Client) buildPing(l *link) (ping protocol.Ping) {
 	if !c.isPrimary(l) {
-		ping.NeedsOwner = c.search != nil
+		ping.NeedsOwner = c.needsOwner()
 		ping.OwnerSilent = ping.NeedsOwner && !c.isOwnerResponsive() && !c.isMediaFlowing()
 		return ping
 	}

@@ -11,7 +11,9 @@ import (
 // attachment is the session's state at the owner. It exists while the owner's link has a connection that was
 // welcomed under the highest known epoch. That link is then the primary one.
 type attachment struct {
-	degraded bool
+	// isDegraded and searchURL are those of the last heartbeat. isIsolated adds that media has stopped since.
+	isDegraded, isIsolated bool
+	searchURL              string
 	// predatesProbe is set by a NetworkChanged.
 	predatesProbe bool
 	// lastSentID is the last request sent since the Welcome.
@@ -92,13 +94,22 @@ func (c *Client) applyEvents(events []protocol.Event) {
 }
 
 func (c *Client) handleHeartbeat(heartbeat protocol.Heartbeat) {
-	c.primary.degraded = heartbeat.Degraded
+	// A node of the previous release is degraded whenever its store is late, which says nothing about the other nodes.
+	// The first such heartbeat only makes a driver report the age of the media.
+	hasMedia := c.uptime < c.mediaDeadline+mediaSilenceTimeout
+	c.primary.isIsolated = c.primary.isDegraded && heartbeat.Degraded && heartbeat.SearchURL == "" && (c.primary.isIsolated || !hasMedia)
+	c.primary.isDegraded, c.primary.searchURL = heartbeat.Degraded, heartbeat.SearchURL
 	if len(heartbeat.FallbackURLs) > 0 {
 		c.welcome.FallbackURLs = heartbeat.FallbackURLs
 	}
 	if heartbeat.Link != nil {
 		c.nameStandby(heartbeat.Link)
 	}
+}
+
+// hasUsableOwner reports whether the client need not look for another owner.
+func (c *Client) hasUsableOwner() bool {
+	return c.isOwnerResponsive() && !c.primary.isIsolated && !c.isProbing()
 }
 
 // isOwnerResponsive reports whether the primary link works, even if the owner cannot commit. While media

@@ -29,7 +29,7 @@ func (c *Client) handleRefusal(refused *attempt, err *protocol.Error) {
 	hasTimedOut := c.uptime-c.refusedSince[err.Code] >= refusalTimeouts[err.Code]
 	isTokenRefusal := err.Code == protocol.CodeInvalidToken
 	if isTokenRefusal && c.search != nil {
-		c.search.addTarget(refused.url, c.uptime).refusedToken = true
+		c.search.addTarget(refused.url).refusedToken = true
 	}
 	switch {
 	case isTokenRefusal && (hasTimedOut || c.hasEveryTargetRefusedToken()):
@@ -37,7 +37,7 @@ func (c *Client) handleRefusal(refused *attempt, err *protocol.Error) {
 	case hasTimedOut:
 		c.endSession(protocol.Errorf(protocol.CodeStoreLost, "only nodes of another store reply"))
 	default:
-		c.failAttempt(refused)
+		c.failAttempt(refused, err)
 	}
 }
 

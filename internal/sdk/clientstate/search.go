@@ -8,23 +8,29 @@ import (
 )
 
 const (
-	// raceDelay is the head start of the nodes that are most likely to have the room.
-	raceDelay = 300 * time.Millisecond
-	// raceWidth is how many more nodes join the race after each raceDelay.
-	raceWidth = 3
-	// redialInterval separates the dials of one node. They overlap, so that a slow handshake can
+	// redialInterval separates the dials of a node that is silent. They overlap, so that a slow handshake can
 	// finish and yet a network that has just come back is noticed at once.
 	redialInterval = 500 * time.Millisecond
-	// firstRetryDelay doubles with each failure of a node, up to redialInterval.
+	// The time between two dials of a likely target doubles from firstRetryDelay to maxRetryDelay, plus jitter. For an
+	// owner that has not answered it ends at redialInterval.
 	firstRetryDelay = 50 * time.Millisecond
+	maxRetryDelay   = 1600 * time.Millisecond
+	// maxRetryAfter limits protocol.Error.RetryAfterMilliseconds, so that a resume window has several Hellos.
+	maxRetryAfter = 10 * time.Second
 	// capacityRetryDelay, plus up to twice as much, follows protocol.CodeNoCapacity. Refused joins would
 	// otherwise take the processors from the rooms that a full cluster has.
 	capacityRetryDelay = 1500 * time.Millisecond
 )
 
-// search looks for the room's owner while the client has none that responds and that can commit.
+// search looks for the room's owner while the client has none that responds.
 type search struct {
 	targets []*target
+	sweep   sweep
+	// onlyURL is the protocol.Heartbeat.SearchURL for which the search runs beside a working link to the owner, or empty.
+	onlyURL string
+	// contactURL is a node that answers, and thus keeps the session alive. It has last done so at contactAt.
+	contactURL string
+	contactAt  time.Duration
 	// suspects are the incarnations that failed the client, oldest first.
 	suspects []string
 	// hasHelloExpired selects maxHelloTimeout.
@@ -33,37 +39,78 @@ type search struct {
 
 // target is a node, or a load balancer, to which the search sends Hellos.
 type target struct {
-	url          string
-	nextDialAt   time.Duration
-	retryDelay   time.Duration
-	dialed       bool
-	refusedToken bool
-	// sweepInterval replaces redialInterval and retryDelay for an unlikely target that no redirect has named.
-	sweepInterval time.Duration
-	// incarnation and redirectedAt are set when a redirect names the target.
-	incarnation  string
-	redirectedAt time.Duration
+	url                  string
+	role                 targetRole
+	dialCount            int
+	dialedAt, nextDialAt time.Duration
+	refusedToken         bool
+	// incarnation is set when a redirect names the target. It becomes a suspect if it is silent from awaitedAt on.
+	incarnation string
+	awaitedAt   time.Duration
+	// hasAnsweredAsOwner holds until the next dial.
+	hasAnsweredAsOwner bool
 }
 
-// startSearch schedules the first dials: firstURLs now, and every other known node in waves.
-func (c *Client) startSearch(firstURLs ...string) {
-	c.search = &search{}
-	otherURLs := slices.Clone(c.config.URLs)
-	c.config.Random.Shuffle(len(otherURLs), func(i, j int) { otherURLs[i], otherURLs[j] = otherURLs[j], otherURLs[i] })
-	if c.welcome != nil {
+type targetRole int
+
+const (
+	roleOther targetRole = iota
+	roleStandby
+	// roleOwner is the last owner, a node that a redirect has named, or the first seed of a join.
+	roleOwner
+)
+
+// getRetryDelay returns the time from the last dial of t to the next, without jitter.
+func (t *target) getRetryDelay(hasAnswered bool) time.Duration {
+	limit := maxRetryDelay
+	if t.role == roleOwner && !hasAnswered {
+		limit = redialInterval
+	}
+	delay := firstRetryDelay
+	for count := 1; count < t.dialCount && delay < limit; count++ {
+		delay *= 2
+	}
+	return min(delay, limit)
+}
+
+// startSearch dials the standby and the owner first, because the client cannot tell whether the owner failed or its own
+// address changed. A standby with a connection is asked by a ping instead. If a redirect follows, both wait for sweepDelay.
+func (c *Client) startSearch(isRedirected bool) {
+	c.search = &search{sweep: newSweep(c.uptime, c.addJitter(answeredSweepSpacing))}
+	urls := slices.Clone(c.config.URLs)
+	c.config.Random.Shuffle(len(urls), func(i, j int) { urls[i], urls[j] = urls[j], urls[i] })
+	addLikelyTarget := func(url string, role targetRole, isDelayed bool) {
+		target := c.search.addTarget(url)
+		if target.role, target.nextDialAt = role, c.uptime; isDelayed {
+			target.nextDialAt += sweepDelay
+		}
+	}
+	if c.welcome == nil {
+		addLikelyTarget(urls[0], roleOwner, isRedirected)
+	} else {
+		for _, url := range c.welcome.FallbackURLs[:min(len(c.welcome.FallbackURLs), 1)] {
+			addLikelyTarget(url, roleStandby, isRedirected || c.hasReceivedWithin(c.findLinkByURL(url), abandonTimeout))
+		}
+		addLikelyTarget(c.welcome.Node.URL, roleOwner, isRedirected)
 		c.search.addSuspect(c.welcome.Node.Incarnation)
-		otherURLs = slices.Concat(c.welcome.FallbackURLs, []string{c.welcome.Node.URL}, otherURLs)
+		urls = slices.Concat(c.welcome.FallbackURLs, urls)
 	}
-	if len(firstURLs) == 0 {
-		firstURLs = otherURLs[:1]
+	for _, url := range urls {
+		c.search.addTarget(url)
 	}
-	for _, url := range firstURLs {
-		c.search.addTarget(url, c.uptime)
-	}
-	for index, url := range otherURLs {
-		c.search.addTarget(url, c.uptime+time.Duration(1+index/raceWidth)*raceDelay)
-	}
-	c.scheduleSweep()
+}
+
+// startLimitedSearch sends Hellos only to url. That node holds them, because they suspect the owner.
+func (c *Client) startLimitedSearch(url string) {
+	c.search = &search{onlyURL: url, sweep: newSweep(c.uptime, c.addJitter(answeredSweepSpacing))}
+	c.search.sweep.isDue = true
+	c.search.addTarget(url)
+	c.search.addSuspect(c.welcome.Node.Incarnation)
+}
+
+// addJitter returns delay plus up to half as much.
+func (c *Client) addJitter(delay time.Duration) time.Duration {
+	return delay + time.Duration(c.config.Random.Int64N(int64(delay/2)+1))
 }
 
 func (s *search) findTarget(url string) *target {
@@ -76,13 +123,17 @@ func (s *search) findTarget(url string) *target {
 }
 
 // addTarget returns the target with url, which it creates if there is none.
-func (s *search) addTarget(url string, firstDialAt time.Duration) *target {
+func (s *search) addTarget(url string) *target {
 	found := s.findTarget(url)
 	if found == nil {
-		found = &target{url: url, nextDialAt: firstDialAt, retryDelay: firstRetryDelay}
+		found = &target{url: url}
 		s.targets = append(s.targets, found)
 	}
 	return found
+}
+
+func (s *search) isLikely(t *target) bool {
+	return t.role != roleOther || t.url == s.contactURL
 }
 
 func (s *search) addSuspect(incarnation string) {
@@ -91,30 +142,40 @@ func (s *search) addSuspect(incarnation string) {
 	}
 }
 
-func (c *Client) advanceSearch() {
-	if c.isOwnerResponsive() && !c.primary.degraded && !c.isProbing() || c.isAwaitingPromotion() {
-		c.cancelSearch()
-		c.expireAttempts()
-		return
-	}
-	if c.search == nil {
-		c.startSearch(c.listFirstURLs()...)
-	}
-	c.expireAttempts()
-	if !c.isCanceledJoinPending() {
-		c.dialDueTargets()
-	}
+// needsOwner reports whether the client has a search other than a limited one.
+func (c *Client) needsOwner() bool {
+	return c.search != nil && c.search.onlyURL == ""
 }
 
-// listFirstURLs returns the owner and its standby, because the client cannot tell whether the owner failed or
-// its own address changed. A standby with a connection is asked by a ping instead.
-func (c *Client) listFirstURLs() []string {
-	if c.welcome == nil {
-		return nil
+// isServed reports whether a replica that is not cut off from the cluster sends media or messages.
+func (c *Client) isServed() bool {
+	return (c.isMediaFlowing() || c.hasReceivedWithin(c.activeLink, silenceTimeout)) && (c.primary == nil || !c.primary.isDegraded)
+}
+
+func (c *Client) advanceSearch() {
+	if c.isServed() {
+		c.keptAliveAt = c.now
 	}
-	urls := slices.Clone(c.welcome.FallbackURLs[:min(len(c.welcome.FallbackURLs), 1)])
-	urls = slices.DeleteFunc(urls, func(url string) bool { return c.hasReceivedWithin(c.findLinkByURL(url), abandonTimeout) })
-	return append(urls, c.welcome.Node.URL)
+	hasOwner, onlyURL := c.hasUsableOwner(), ""
+	if hasOwner {
+		onlyURL = c.primary.searchURL
+	}
+	isIdle := hasOwner && onlyURL == "" || c.isAwaitingPromotion()
+	if c.search != nil && (isIdle || c.search.onlyURL != onlyURL) {
+		c.cancelSearch()
+	}
+	switch {
+	case isIdle || c.search != nil:
+	case hasOwner:
+		c.startLimitedSearch(onlyURL)
+	default:
+		c.startSearch(false)
+	}
+	c.expireAttempts()
+	if c.search != nil && !c.isCanceledJoinPending() {
+		c.dialLikelyTargets()
+		c.advanceSweep()
+	}
 }
 
 // needsHello reports whether the node at url has neither a Hello nor a link that is known to work.
@@ -126,22 +187,21 @@ func (c *Client) needsHello(url string) bool {
 	return !c.hasHelloAt(url) && (!c.hasReceivedWithin(l, silenceTimeout) || c.isPrimary(l) && c.isProbing())
 }
 
-func (c *Client) dialDueTargets() {
+func (c *Client) dialLikelyTargets() {
 	for _, target := range c.search.targets {
-		if !c.needsHello(target.url) {
+		if !c.search.isLikely(target) || !c.needsHello(target.url) {
 			continue
 		}
-		if c.uptime-target.redirectedAt >= silenceTimeout {
+		if c.uptime-target.awaitedAt >= silenceTimeout && !target.hasAnsweredAsOwner {
 			c.search.addSuspect(target.incarnation)
 		}
-		if c.uptime < target.nextDialAt {
-			continue
-		}
-		target.dialed, target.nextDialAt = true, c.uptime+max(redialInterval, target.sweepInterval)
-		if target.sweepInterval == 0 {
+		if c.uptime >= target.nextDialAt {
+			if target.hasAnsweredAsOwner {
+				target.hasAnsweredAsOwner, target.awaitedAt = false, c.uptime
+			}
+			target.dialCount++
+			target.dialedAt, target.nextDialAt = c.uptime, c.uptime+max(redialInterval, target.getRetryDelay(false))
 			c.startAttempt(target.url)
-		} else {
-			c.startSweepAttempt(target.url)
 		}
 	}
 }
@@ -149,17 +209,38 @@ func (c *Client) dialDueTargets() {
 // cancelSearch withdraws the Hellos at other nodes. One that may have reached the owner may have
 // displaced the primary connection already, so it runs to its end.
 func (c *Client) cancelSearch() {
-	if c.search != nil {
-		c.search = nil
-		c.closeAttempts(func(attempt *attempt) bool {
-			return !attempt.isPassive && (!attempt.sentHello() || !c.isAwaitingPromotion() && (attempt.replied || c.isOtherNode(attempt.url)))
-		})
-	}
+	c.search = nil
+	c.closeAttempts(func(attempt *attempt) bool {
+		return !attempt.isPassive && (!attempt.sentHello() || !c.isAwaitingPromotion() && (attempt.replied || c.isOtherNode(attempt.url)))
+	})
 }
 
 // isOtherNode reports whether url is known not to lead to the owner. A seed may be a load balancer.
 func (c *Client) isOtherNode(url string) bool {
 	return slices.Contains(c.welcome.FallbackURLs, url) || c.welcome.Link != nil && c.welcome.Link.URL == url
+}
+
+// recordAnswer takes a message of the session's cluster. answered is its attempt, which has yet to handle it, or nil.
+func (c *Client) recordAnswer(answered *attempt, message protocol.ServerMessage) {
+	s := c.search
+	if s == nil {
+		return
+	}
+	if s.sweep.answeredUntil = c.uptime + answerRetention; answered == nil {
+		return
+	}
+	// A node that holds a Hello, or refuses it at once, reports the session to the owner.
+	if message.Heartbeat != nil && !message.Heartbeat.Degraded || message.Error != nil && !answered.replied {
+		c.keptAliveAt = c.now
+	}
+	if s.contactURL == "" || s.contactURL == answered.url || c.uptime-s.contactAt >= answerRetention {
+		s.contactURL, s.contactAt = answered.url, c.uptime
+	}
+	// Only an owner sends an epoch. One that answers cannot commit yet, and another node would only hold the Hello.
+	if target := s.findTarget(answered.url); target != nil && message.Epoch >= max(c.epoch, 1) {
+		s.suspects = slices.DeleteFunc(s.suspects, func(incarnation string) bool { return incarnation == target.incarnation })
+		target.hasAnsweredAsOwner = true
+	}
 }
 
 func (c *Client) followRedirect(redirect protocol.Redirect) {
@@ -168,38 +249,48 @@ func (c *Client) followRedirect(redirect protocol.Redirect) {
 	if hasNewEpoch {
 		c.promotionDeadline = 0
 	}
+	if c.search != nil && c.search.onlyURL != "" && hasNewEpoch {
+		c.cancelSearch()
+	}
 	if c.search == nil {
-		c.startSearch(redirect.Node.URL)
+		c.startSearch(true)
 	}
 	// A repeated redirect keeps the schedule, so that nodes with outdated caches cause no tight loop.
-	if target := c.search.addTarget(redirect.Node.URL, c.uptime); hasNewEpoch || target.incarnation != redirect.Node.Incarnation {
-		target.incarnation, target.redirectedAt, target.nextDialAt = redirect.Node.Incarnation, c.uptime, c.uptime
-		target.sweepInterval = 0
+	if target := c.search.addTarget(redirect.Node.URL); hasNewEpoch || target.incarnation != redirect.Node.Incarnation {
+		target.incarnation, target.awaitedAt, target.nextDialAt = redirect.Node.Incarnation, c.uptime, c.uptime
+		target.role, target.dialCount = roleOwner, 0
 	}
 }
 
-// recordFailure schedules the next dial of the node at url, and suspects it if a redirect named it.
-func (c *Client) recordFailure(url string) {
+// recordFailure schedules the next dial of the node of failed, which refusal may have ended.
+func (c *Client) recordFailure(failed *attempt, refusal *protocol.Error) {
 	if c.search == nil {
 		return
 	}
-	if target := c.search.findTarget(url); target != nil && target.sweepInterval == 0 {
-		c.search.addSuspect(target.incarnation)
-		jitter := time.Duration(c.config.Random.Int64N(int64(target.retryDelay / 2)))
-		target.nextDialAt, target.retryDelay = c.uptime+target.retryDelay+jitter, min(2*target.retryDelay, redialInterval)
+	if target := c.search.findTarget(failed.url); target != nil {
+		if refusal == nil || !target.hasAnsweredAsOwner {
+			c.search.addSuspect(target.incarnation)
+		}
+		if c.search.isLikely(target) {
+			target.nextDialAt = max(target.dialedAt+c.addJitter(target.getRetryDelay(failed.replied)), c.uptime+firstRetryDelay)
+		}
+		if refusal != nil && refusal.RetryAfterMilliseconds > 0 {
+			retryAfter := time.Duration(min(refusal.RetryAfterMilliseconds, maxRetryAfter.Milliseconds())) * time.Millisecond
+			target.nextDialAt = max(target.nextDialAt, c.uptime+c.addJitter(retryAfter))
+		}
 	}
-	// With nothing else under way, the next node does not wait for its turn.
-	if index := slices.IndexFunc(c.search.targets, func(target *target) bool { return !target.dialed }); index >= 0 && !c.hasResumePending() && c.findLink((*link).isReady) == nil {
-		c.search.targets[index].nextDialAt = c.uptime
+	// With nothing else under way, an untried node does not wait for its turn.
+	hasUntriedTarget := slices.ContainsFunc(c.search.targets, func(t *target) bool { return t.role == roleOther && t.dialCount == 0 })
+	if hasUntriedTarget && c.uptime >= c.search.sweep.answeredUntil && !c.hasResumePending() && c.findLink((*link).isReady) == nil {
+		c.search.sweep.isDue = true
 	}
 }
 
 // postponeSearch starts again with one node, after capacityRetryDelay.
 func (c *Client) postponeSearch() {
 	c.closeAttempts(func(*attempt) bool { return true })
-	c.startSearch()
+	c.startSearch(false)
 	delay := capacityRetryDelay + time.Duration(c.config.Random.Int64N(int64(2*capacityRetryDelay)))
-	for _, target := range c.search.targets {
-		target.nextDialAt += delay
-	}
+	c.search.targets[0].nextDialAt += delay
+	c.search.sweep = newSweep(c.uptime+delay, c.search.sweep.answeredSpacing)
 }

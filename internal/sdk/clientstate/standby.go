@@ -45,10 +45,10 @@ func (c *Client) scheduleStandby(urgentDelay time.Duration) {
 	}
 }
 
-// keepsStandbyInSearch reports whether the owner responds but cannot commit. The standby would hold an ordinary
+// keepsStandbyInSearch reports whether the owner responds but is degraded. The standby would hold an ordinary
 // Hello without making a link.
 func (c *Client) keepsStandbyInSearch() bool {
-	return c.isOwnerResponsive() && c.primary.degraded
+	return c.isOwnerResponsive() && c.primary.isDegraded
 }
 
 // dialStandbyIfDue leaves the standby to a search for an owner that does not respond.

@@ -28,7 +28,7 @@ func TestStandbyConnectionFromBeforeANetworkChangeIsReplacedBeforeAMove(t *testi
 
 func TestClientLinksToItsStandbyWhileTheOwnerIsDegraded(t *testing.T) {
 	f := newFixture(t)
-	degraded := buildReceived(joinGeneration, firstEpoch, protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{Degraded: true}})
+	degraded := buildReceived(joinGeneration, firstEpoch, protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{Degraded: true, SearchURL: standbyURL}})
 	f.stepClient(degraded)
 	held := f.completeDial(standbyURL)
 	f.effects = nil

@@ -1,49 +1,128 @@
 package clientstate
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// A search dials its first few targets often. It sweeps the others: it dials them in turn, so that a long
-// seed list does not multiply the traffic on a congested network.
+// A search redials only its likely targets. It sweeps the others: it dials one at a time, at a pace that does not depend
+// on their number, and that slows once the cluster has answered.
 const (
-	// likelyTargetCount covers the owner, its fallbacks and a seed.
-	likelyTargetCount = 6
-	// sweepDelay is the head start of the likely targets.
-	sweepDelay = 2 * raceDelay
-	// sweepSpacing separates two dials of a sweep, unless maxResumeSweepDuration requires less.
-	sweepSpacing = 100 * time.Millisecond
-	// maxResumeSweepDuration, plus sweepDelay and a handshake, fits in the 3 s by which the owner extends
-	// the resume window. A client that returns at the end of the window thus finds the one node that it reaches.
-	maxResumeSweepDuration = 2 * time.Second
-	// maxSweepAttemptCount bounds the sockets of a sweep. With more targets, each dial gets less time.
+	// sweepDelay is the head start of the likely targets. servedSweepDelay replaces it while a replica serves the client.
+	sweepDelay       = 300 * time.Millisecond
+	servedSweepDelay = 3 * time.Second
+	// The time between two dials grows from minSweepSpacing to maxSweepSpacing, by one part in sweepGrowthDivisor.
+	minSweepSpacing    = 100 * time.Millisecond
+	maxSweepSpacing    = 500 * time.Millisecond
+	sweepGrowthDivisor = 20
+	// answeredSweepSpacing, with jitter, applies for answerRetention after a node has answered.
+	answeredSweepSpacing = time.Second
+	answerRetention      = 3 * time.Second
+	// maxSweepHelloCount bounds the Hellos that nodes hold, and report to the owner, for one sweep.
+	maxSweepHelloCount = 2
+	// maxSweepAttemptCount bounds the sockets of a sweep. With more targets, each dial of the final pass gets less time.
 	maxSweepAttemptCount = 128
+
+	// If no node has kept the session alive for almost a resume window, the sweep dials every target in each passDuration,
+	// until the owner's extension of that window ends. A client that returns at its end thus finds the one node that it reaches.
+	passDuration       = 2 * time.Second
+	finalPassLead      = time.Second
+	finalPassExtension = 3 * time.Second
 )
 
-// scheduleSweep spreads the dials of the unlikely targets evenly over one sweep.
-func (c *Client) scheduleSweep() {
-	targets := c.search.targets[min(likelyTargetCount, len(c.search.targets)):]
-	duration := time.Duration(len(targets)) * sweepSpacing
-	if c.welcome != nil {
-		duration = min(duration, maxResumeSweepDuration)
-	}
-	for index, target := range targets {
-		target.nextDialAt = c.uptime + sweepDelay + duration*time.Duration(index)/time.Duration(len(targets))
-		target.sweepInterval = max(duration, redialInterval)
+// sweep paces the dials of the unlikely targets.
+type sweep struct {
+	startedAt time.Duration
+	// dialedAt is the time of the last dial, or startedAt.
+	dialedAt time.Duration
+	// spacing follows that dial if no node answers. answeredSpacing follows it until answeredUntil.
+	spacing, answeredSpacing time.Duration
+	answeredUntil            time.Duration
+	// isDue skips the wait for the next dial.
+	isDue bool
+}
+
+func newSweep(now, answeredSpacing time.Duration) sweep {
+	return sweep{startedAt: now, dialedAt: now, spacing: sweepDelay, answeredSpacing: answeredSpacing}
+}
+
+func (s *sweep) getNextDialTime(now time.Duration, isServed bool) time.Duration {
+	switch {
+	case s.isDue:
+		return now
+	case isServed:
+		return max(s.startedAt+servedSweepDelay, s.dialedAt+s.answeredSpacing)
+	case now < s.answeredUntil:
+		return s.dialedAt + s.answeredSpacing
+	default:
+		return s.dialedAt + s.spacing
 	}
 }
 
-// startSweepAttempt dials url. At maxSweepAttemptCount it cancels the sweep's oldest dial, or does nothing
-// if all have connected.
-func (c *Client) startSweepAttempt(url string) {
+func (s *sweep) recordDial(now time.Duration) {
+	if s.spacing = min(s.spacing+s.spacing/sweepGrowthDivisor, maxSweepSpacing); s.dialedAt == s.startedAt {
+		s.spacing = minSweepSpacing
+	}
+	s.dialedAt, s.isDue = now, false
+}
+
+func (c *Client) advanceSweep() {
+	sweep := &c.search.sweep
+	if c.isInFinalPass() {
+		// The dials of one Step make up for the resolution of the timer.
+		spacing := passDuration / time.Duration(len(c.search.targets))
+		for sweep.dialedAt = max(sweep.dialedAt, c.uptime-searchTickInterval-spacing); sweep.dialedAt+spacing <= c.uptime && c.dialNextTarget(); {
+			sweep.dialedAt += spacing
+		}
+	} else if c.uptime >= sweep.getNextDialTime(c.uptime, c.isServed()) && c.maySendSweepHello() && c.dialNextTarget() {
+		sweep.recordDial(c.uptime)
+	}
+}
+
+// isInFinalPass uses the real clock, because the owner's resume window also runs while the client is paused.
+func (c *Client) isInFinalPass() bool {
+	if c.welcome == nil || c.search.onlyURL != "" {
+		return false
+	}
+	window := cmp.Or(time.Duration(c.welcome.ResumeWindowMilliseconds)*time.Millisecond, protocol.DefaultResumeWindow)
+	absence := c.now.Sub(c.keptAliveAt)
+	return absence >= max(window-finalPassLead, sweepDelay) && absence < window+finalPassExtension
+}
+
+func (c *Client) maySendSweepHello() bool {
+	count := 0
+	for _, attempt := range c.attempts {
+		if attempt.isSweep && attempt.sentHello() && attempt.url != c.search.contactURL {
+			count++
+		}
+	}
+	return count < maxSweepHelloCount || c.isInFinalPass()
+}
+
+// dialNextTarget dials the unlikely target that has been due for longest, and reports whether there was one. At
+// maxSweepAttemptCount it cancels the sweep's oldest dial.
+func (c *Client) dialNextTarget() bool {
+	var next *target
+	for _, target := range c.search.targets {
+		if target.nextDialAt <= c.uptime && (next == nil || target.nextDialAt < next.nextDialAt) && !c.search.isLikely(target) && c.needsHello(target.url) {
+			next = target
+		}
+	}
+	if next == nil {
+		return false
+	}
 	sweeping := slices.DeleteFunc(slices.Clone(c.attempts), func(attempt *attempt) bool { return !attempt.isSweep })
 	if len(sweeping) >= maxSweepAttemptCount {
 		index := slices.IndexFunc(sweeping, func(attempt *attempt) bool { return !attempt.sentHello() })
 		if index < 0 {
-			return
+			return false
 		}
 		c.closeAttempt(sweeping[index])
 	}
-	c.startAttempt(url).isSweep = true
+	next.dialCount, next.dialedAt, next.nextDialAt = 1, c.uptime, c.uptime+redialInterval
+	c.startAttempt(next.url).isSweep = true
+	return true
 }

@@ -36,6 +36,7 @@ type traceStep struct {
 	PathConnected            uint64 `json:"path_connected"`
 	PathDisconnected         uint64 `json:"path_disconnected"`
 	NetworkChanged           bool   `json:"network_changed"`
+	HasMedia                 bool   `json:"has_media"`
 	ForMilliseconds          int    `json:"for_ms"`
 	Expect, Roster           any
 }
@@ -97,10 +98,14 @@ func (r *traceRunner) runTrace(fileName string) {
 
 func (r *traceRunner) runStep(step traceStep, includesNegotiation bool) (descriptions []jsonObject) {
 	r.effects = nil
+	inputs := r.buildInputs(step)
+	if step.HasMedia {
+		inputs = append(inputs, clientstate.MediaReceived{})
+	}
 	if step.ForMilliseconds == 0 {
-		r.stepClient(r.buildInputs(step)...)
+		r.stepClient(inputs...)
 	} else {
-		r.advanceTime(time.Duration(step.ForMilliseconds)*time.Millisecond, r.buildInputs(step)...)
+		r.advanceTime(time.Duration(step.ForMilliseconds)*time.Millisecond, inputs...)
 	}
 	for _, effect := range r.effects {
 		description := describeEffect(effect)

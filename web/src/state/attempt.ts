@@ -22,7 +22,7 @@ export interface Attempt {
   /** Set by any message from the node. */
   hasReplied: boolean;
   isJoin?: boolean;
-  /** Counts the attempt toward the limit of a sweep. */
+  /** Counts the attempt toward the limits of a sweep. */
   isSweep?: boolean;
   /** The attempt opens the link to the standby, and is not part of a search. */
   isPassive?: boolean;

@@ -23,8 +23,9 @@ import { isWrongClusterRefusal } from "./refusal.js";
 import { advanceLinks, dialStandbyIfDue, handleLinkMessage } from "./replica.js";
 import { RequestQueue } from "./requests.js";
 import { createRoster, type Roster } from "./roster.js";
-import { advanceSearch, failAttempt, type Search } from "./search.js";
+import { advanceSearch, failAttempt, recordAnswer } from "./search.js";
 import { publishState } from "./state.js";
+import type { Search } from "./targets.js";
 import { MAX_CLOCK_STEP_MS, MEDIA_SILENCE_TIMEOUT_MS, SEARCH_TICK_INTERVAL_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
 import { handleNegotiated, handlePathChanged, recordStableStates } from "./transport.js";
 
@@ -56,6 +57,8 @@ export interface Client {
   lastGeneration: number;
   attempts: Attempt[];
   search?: Search;
+  /** The last value of `now` at which the session's resume window is known to have restarted. */
+  keptAliveTime: number;
   /** Ends the wait for a replica that is taking the room over. */
   promotionDeadline: number;
   /** The time of the last `networkChanged` at which the owner was responsive. */
@@ -102,6 +105,7 @@ export function createClient(config: ClientConfig, now: number): Client {
     epoch: 0,
     lastGeneration: 0,
     attempts: [],
+    keptAliveTime: now,
     probeStartedAt: -Infinity,
     refusedSince: new Map(),
     promotionDeadline: 0,
@@ -151,9 +155,11 @@ export function getNextTimeout(client: Client): number {
   return Math.min(MAX_CLOCK_STEP_MS, receivedAt + SILENCE_TIMEOUT_MS - client.uptime, nextPingAt - client.uptime);
 }
 
-/** Reports whether the owner may count as silent at the next step, which then needs a `mediaReceived`. */
+/** Reports whether the owner is degraded or may count as silent at the next step, which then needs a `mediaReceived`. */
 export function needsMediaAge(client: Client, now: number): boolean {
-  return !hasReceivedWithin(client, client.ownerLink, SILENCE_TIMEOUT_MS - (now - client.now));
+  return (
+    client.primary?.isDegraded === true || !hasReceivedWithin(client, client.ownerLink, SILENCE_TIMEOUT_MS - (now - client.now))
+  );
 }
 
 function handleInput(client: Client, input: Input): void {
@@ -190,8 +196,11 @@ function handleInput(client: Client, input: Input): void {
 
 /** A connection that is neither an attempt nor a link is one that the client has closed. */
 function handleReceived(client: Client, generation: number, message: ServerMessage): void {
-  if (!isWrongClusterRefusal(message)) client.refusedSince.clear();
   const [attempt, link] = [findAttempt(client, generation), findLinkByGeneration(client, generation)];
+  if (!isWrongClusterRefusal(message)) {
+    client.refusedSince.clear();
+    recordAnswer(client, attempt, message);
+  }
   if (attempt) handleAttemptMessage(client, attempt, message);
   else if (link) handleLinkMessage(client, link, message);
 }

@@ -19,12 +19,14 @@ import { closeConnection, closeLink, type OpenLink } from "./link.js";
 import { acceptOwner } from "./primary.js";
 import { handleRefusal, isWrongClusterRefusal } from "./refusal.js";
 import { failAttempt, followRedirect, isAwaitingPromotion, postponeSearch } from "./search.js";
+import { maySendSweepHello } from "./sweep.js";
 import { continueTransport, openTransport } from "./transport.js";
 
 /** Unlike the Go SDK's, the hello has no offer, so that only an attempt that is welcomed costs an RTCPeerConnection. */
 export function handleOpened(client: Client, generation: number): void {
   const opened = findAttempt(client, generation);
   if (!opened) return;
+  if (opened.isSweep && client.search && !maySendSweepHello(client, client.search)) return closeAttempt(client, opened);
   // One URL has at most one hello. If two URLs lead to one node, `pending_generations` makes it refuse the second.
   closeAttempts(client, (other) => other !== opened && other.url === opened.url);
   const hello = buildHello(client, opened);
@@ -84,7 +86,7 @@ function handleAttemptError(client: Client, refused: Attempt, error: ErrorInfo):
   if (isWrongClusterRefusal({ error })) handleRefusal(client, refused, error);
   else if (isFinalError(error)) handleFinalError(client, error);
   else if (error.code === "no_capacity") postponeSearch(client);
-  else failAttempt(client, refused);
+  else failAttempt(client, refused, error);
 }
 
 function canAcceptWelcome(client: Client, welcomed: Attempt, epoch: number, welcome: Welcome): boolean {

@@ -5,6 +5,7 @@ import { hasResumePending } from "./attempt.js";
 import type { Client } from "./client.js";
 import { hasCurrentConnection, hasReceivedWithin, isOpen, isReady, type Link, sendOnLink } from "./link.js";
 import { isMediaFlowing, isOwnerResponsive, isPrimary } from "./primary.js";
+import { needsOwner } from "./search.js";
 import { MIN_HELLO_TIMEOUT_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
 
 /** Does not wait for the interval with a change, for which a move may be waiting. */
@@ -26,7 +27,7 @@ export function sendPings(client: Client): void {
 
 function buildPing(client: Client, link: Link): Omit<Ping, "sequence"> {
   if (!isPrimary(client, link)) {
-    return client.search ? { needs_owner: true, owner_silent: !isOwnerResponsive(client) && !isMediaFlowing(client) } : {};
+    return needsOwner(client) ? { needs_owner: true, owner_silent: !isOwnerResponsive(client) && !isMediaFlowing(client) } : {};
   }
   const { activeLink, links, welcome } = client;
   const target = welcome?.link?.urgent ? links.get(welcome.link.url) : undefined;

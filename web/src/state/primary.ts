@@ -17,11 +17,15 @@ import { handleLossy, handlePage, recordCapabilities } from "./messages.js";
 import { reportModeratedJoin, reportModeration } from "./moderation.js";
 import { applyEvent, createRoster, listTracks } from "./roster.js";
 import { nameStandby } from "./standby.js";
-import { RECONNECTING_TIMEOUT_MS, RESEND_DELAY_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
+import { MEDIA_SILENCE_TIMEOUT_MS, RECONNECTING_TIMEOUT_MS, RESEND_DELAY_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
 
 /** Exists while the owner's link has a connection that was welcomed under the highest known epoch. That link is then the primary one. */
 export interface Attachment {
+  /** This and `searchUrl` are those of the last heartbeat. */
   isDegraded?: boolean;
+  searchUrl?: string;
+  /** Adds that media has stopped since. */
+  isIsolated?: boolean;
   /** Set by a `networkChanged`. */
   predatesProbe?: boolean;
   /** The last request sent since the welcome. */
@@ -131,7 +135,14 @@ function handleOutcome(client: AttachedClient, outcome: Outcome): void {
 
 function handleHeartbeat(client: AttachedClient, heartbeat: Heartbeat): void {
   recordCapabilities(client, heartbeat.capabilities);
-  client.primary.isDegraded = heartbeat.degraded;
+  const { primary } = client;
+  // A node of the previous release is degraded whenever its store is late, which says nothing about the other nodes.
+  // The first such heartbeat only makes a driver report the age of the media.
+  const hasMedia = client.uptime < client.mediaDeadline + MEDIA_SILENCE_TIMEOUT_MS;
+  primary.isIsolated =
+    primary.isDegraded && heartbeat.degraded && !heartbeat.search_url && (primary.isIsolated === true || !hasMedia);
+  primary.isDegraded = heartbeat.degraded;
+  primary.searchUrl = heartbeat.search_url;
   if (heartbeat.fallback_urls) client.welcome.fallback_urls = heartbeat.fallback_urls;
   if (heartbeat.link) nameStandby(client, client.welcome, heartbeat.link);
 }

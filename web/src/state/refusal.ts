@@ -4,7 +4,8 @@ import type { ErrorInfo, ServerMessage } from "../protocol.js";
 import type { Attempt } from "./attempt.js";
 import type { Client } from "./client.js";
 import { endSession } from "./leave.js";
-import { addTarget, failAttempt } from "./search.js";
+import { failAttempt } from "./search.js";
+import { addTarget } from "./targets.js";
 
 /** A code ends the session only if it has been repeated for its timeout with no ordinary message between. */
 const REFUSAL_TIMEOUTS_MS = new Map<string | undefined, number>([
@@ -26,10 +27,10 @@ export function handleRefusal(client: Client, refused: Attempt, error: ErrorInfo
   refusedSince.set(error.code, firstRefusedAt);
   const hasTimedOut = uptime - firstRefusedAt >= (REFUSAL_TIMEOUTS_MS.get(error.code) ?? Infinity);
   const isTokenRefusal = error.code === "invalid_token";
-  if (isTokenRefusal && search) addTarget(search, refused.url, uptime).hasRefusedToken = true;
+  if (isTokenRefusal && search) addTarget(search, refused.url).hasRefusedToken = true;
   if (isTokenRefusal && (hasTimedOut || hasEveryTargetRefusedToken(client))) endSession(client, error);
   else if (hasTimedOut) endSession(client, { code: "store_lost", message: "only nodes of another store reply" });
-  else failAttempt(client, refused);
+  else failAttempt(client, refused, error);
 }
 
 function hasEveryTargetRefusedToken({ search }: Client): boolean {

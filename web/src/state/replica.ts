@@ -15,8 +15,9 @@ import {
   type OpenLink,
 } from "./link.js";
 import { acceptOwner, handleOwnerMessage, isAttached, isPrimary } from "./primary.js";
-import { followRedirect, keepsStandbyInSearch } from "./search.js";
+import { followRedirect } from "./search.js";
 import { getExpectedStandbyUrl } from "./standby.js";
+import { keepsStandbyInSearch } from "./targets.js";
 import { ABANDON_TIMEOUT_MS, DIAL_TIMEOUT_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
 import { advanceNegotiation } from "./transport.js";
 

@@ -1,87 +1,131 @@
-/** Looks for the room's owner while the client has none that responds and can commit. */
+/** Looks for the room's owner while the client has none that responds. */
 
-import { MAX_SUSPECTS, type Redirect } from "../protocol.js";
-import {
-  type Attempt,
-  closeAttempt,
-  closeAttempts,
-  expireAttempts,
-  hasHelloAt,
-  hasResumePending,
-  startAttempt,
-} from "./attempt.js";
+import type { ErrorInfo, Redirect, ServerMessage } from "../protocol.js";
+import { type Attempt, closeAttempt, closeAttempts, expireAttempts, hasResumePending, startAttempt } from "./attempt.js";
 import type { Client } from "./client.js";
 import { isCanceledJoinPending } from "./leave.js";
 import { findLink, hasReceivedWithin, isReady } from "./link.js";
-import { isOwnerResponsive, isPrimary, observeEpoch } from "./primary.js";
+import { isOwnerResponsive, observeEpoch } from "./primary.js";
 import { isProbing } from "./probe.js";
-import { scheduleSweep, startSweepAttempt } from "./sweep.js";
-import { ABANDON_TIMEOUT_MS, FIRST_RETRY_DELAY_MS, RACE_DELAY_MS, REDIAL_INTERVAL_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
+import { advanceSweep, ANSWER_RETENTION_MS, createSweep, SWEEP_DELAY_MS } from "./sweep.js";
+import { addJitter, addSuspect, addTarget, isLikely, isServed, needsHello, type Search, type Target } from "./targets.js";
+import { ABANDON_TIMEOUT_MS, FIRST_RETRY_DELAY_MS, REDIAL_INTERVAL_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
 
-/** How many more nodes join the race after each `RACE_DELAY_MS`. */
-const RACE_WIDTH = 3;
+/**
+ * The time between two dials of a likely target doubles from `FIRST_RETRY_DELAY_MS` to this, plus jitter. For an owner
+ * that has not answered it ends at `REDIAL_INTERVAL_MS`.
+ */
+const MAX_RETRY_DELAY_MS = 1600;
+/** Limits `retry_after_ms`, so that a resume window has several hellos. */
+const MAX_RETRY_AFTER_MS = 10_000;
 /** This, plus up to twice as much, follows `no_capacity`, so that refused joins do not load a full cluster. */
 const CAPACITY_RETRY_DELAY_MS = 1500;
 
-export interface Search {
-  /** The nodes or load balancers to which hellos are sent, by URL. */
-  readonly targets: Map<string, Target>;
-  /** The incarnations that failed the client, oldest first. */
-  suspects: string[];
-  hasDialExpired?: boolean;
-  hasHelloExpired?: boolean;
-}
-
-interface Target {
-  nextDialAt: number;
-  /** Doubles with each failure, up to `REDIAL_INTERVAL_MS`. */
-  retryDelay: number;
-  isDialed: boolean;
-  hasRefusedToken?: boolean;
-  /** Replaces `REDIAL_INTERVAL_MS` and `retryDelay` for an unlikely target that no redirect has named. */
-  sweepInterval?: number;
-  /** Set, with `redirectedAt`, when a redirect names the target. */
-  incarnation?: string;
-  redirectedAt: number;
-}
-
 export function advanceSearch(client: Client): void {
-  if ((isOwnerResponsive(client) && !client.primary?.isDegraded && !isProbing(client)) || isAwaitingPromotion(client)) {
-    cancelSearch(client);
-    return expireAttempts(client);
-  }
-  const search = (client.search ??= createSearch(client, listFirstUrls(client)));
+  if (isServed(client)) client.keptAliveTime = client.now;
+  const hasOwner = isOwnerResponsive(client) && !client.primary?.isIsolated && !isProbing(client);
+  const onlyUrl = hasOwner ? client.primary?.searchUrl : undefined;
+  const isIdle = (hasOwner && !onlyUrl) || isAwaitingPromotion(client);
+  if (client.search && (isIdle || client.search.onlyUrl !== onlyUrl)) cancelSearch(client);
+  if (!isIdle) client.search ??= onlyUrl ? createLimitedSearch(client, onlyUrl) : createSearch(client);
   expireAttempts(client);
-  if (!isCanceledJoinPending(client)) dialDueTargets(client, search);
+  if (client.search && !isCanceledJoinPending(client)) {
+    dialLikelyTargets(client, client.search);
+    advanceSweep(client, client.search);
+  }
 }
 
 export function isAwaitingPromotion({ promotionDeadline, uptime }: Client): boolean {
   return uptime < promotionDeadline;
 }
 
-/** Reports whether the owner responds but cannot commit. The standby would hold an ordinary hello without making a link. */
-export function keepsStandbyInSearch(client: Client): boolean {
-  return isOwnerResponsive(client) && client.primary?.isDegraded === true;
+/** Reports whether the client has a search other than a limited one. */
+export function needsOwner({ search }: Client): boolean {
+  return search !== undefined && !search.onlyUrl;
 }
 
-/** Reports whether the node at `url` has neither a hello nor a link that is known to work. */
-function needsHello(client: Client, url: string): boolean {
-  const link = client.links.get(url);
-  if (hasHelloAt(client, url)) return false;
-  if (keepsStandbyInSearch(client) && client.attempts.some((attempt) => attempt.isPassive && attempt.url === url)) return false;
-  return !hasReceivedWithin(client, link, SILENCE_TIMEOUT_MS) || (isPrimary(client, link) && isProbing(client));
+/**
+ * Schedules the standby and the owner first, because the client cannot tell whether the owner failed or its own address
+ * changed. A standby with a connection is asked by a ping instead. If a redirect follows, both wait for `SWEEP_DELAY_MS`.
+ */
+function createSearch(client: Client, { isRedirected = false, delay = 0 } = {}): Search {
+  const { config, links, welcome } = client;
+  const startAt = client.uptime + delay;
+  const search: Search = { targets: new Map(), sweep: createSweep(client, startAt), suspects: [] };
+  const seeds = config.urls
+    .map((url) => ({ url, rank: config.getRandom() }))
+    .sort((first, second) => first.rank - second.rank)
+    .map(({ url }) => url);
+  const addLikelyTarget = (url: string | undefined, role: Target["role"], isDelayed: boolean): void => {
+    if (url) Object.assign(addTarget(search, url), { role, nextDialAt: startAt + (isDelayed ? SWEEP_DELAY_MS : 0) });
+  };
+  const standbyUrl = welcome?.fallback_urls?.[0];
+  addLikelyTarget(
+    standbyUrl,
+    "standby",
+    isRedirected || hasReceivedWithin(client, links.get(standbyUrl ?? ""), ABANDON_TIMEOUT_MS),
+  );
+  addLikelyTarget(welcome?.node.url ?? seeds[0], "owner", isRedirected);
+  addSuspect(search, welcome?.node.incarnation);
+  for (const url of [...(welcome?.fallback_urls ?? []), ...seeds]) addTarget(search, url);
+  return search;
 }
 
-function dialDueTargets(client: Client, search: Search): void {
-  for (const [url, target] of search.targets) {
-    if (!needsHello(client, url)) continue;
-    if (client.uptime - target.redirectedAt >= SILENCE_TIMEOUT_MS) addSuspect(search, target.incarnation);
-    if (client.uptime >= target.nextDialAt) {
-      target.isDialed = true;
-      target.nextDialAt = client.uptime + (target.sweepInterval ?? REDIAL_INTERVAL_MS);
-      if (target.sweepInterval === undefined) startAttempt(client, url);
-      else startSweepAttempt(client, url);
-    }
+/** Sends hellos only to `onlyUrl`. That node holds them, because they suspect the owner. */
+function createLimitedSearch(client: Client, onlyUrl: string): Search {
+  const search: Search = {
+    targets: new Map(),
+    sweep: { ...createSweep(client, client.uptime), isDue: true },
+    onlyUrl,
+    suspects: [],
+  };
+  addTarget(search, onlyUrl);
+  addSuspect(search, client.welcome?.node.incarnation);
+  return search;
+}
+
+/** Returns the time from the last dial of `target` to the next, without jitter. */
+function getRetryDelay({ dialCount, role }: Target, hasAnswered: boolean): number {
+  const limit = role === "owner" && !hasAnswered ? REDIAL_INTERVAL_MS : MAX_RETRY_DELAY_MS;
+  return Math.min(FIRST_RETRY_DELAY_MS * 2 ** Math.max(dialCount - 1, 0), limit);
+}
+
+function dialLikelyTargets(client: Client, search: Search): void {
+  const { uptime } = client;
+  for (const target of search.targets.values()) {
+    if (!isLikely(search, target) || !needsHello(client, target.url)) continue;
+    if (uptime - target.awaitedAt >= SILENCE_TIMEOUT_MS && !target.hasAnsweredAsOwner) addSuspect(search, target.incarnation);
+    if (uptime < target.nextDialAt) continue;
+    if (target.hasAnsweredAsOwner) target.awaitedAt = uptime;
+    target.hasAnsweredAsOwner = false;
+    target.dialCount++;
+    target.dialedAt = uptime;
+    target.nextDialAt = uptime + Math.max(REDIAL_INTERVAL_MS, getRetryDelay(target, false));
+    startAttempt(client, target.url);
+  }
+}
+
+/** Takes a message of the session's cluster. `answered` is its attempt, if any, which has yet to handle it. */
+export function recordAnswer(
+  client: Client,
+  answered: Attempt | undefined,
+  { epoch = 0, error, heartbeat }: ServerMessage,
+): void {
+  const { search, uptime } = client;
+  if (!search) return;
+  search.sweep.answeredUntil = uptime + ANSWER_RETENTION_MS;
+  if (!answered) return;
+  // A node that holds a hello, or refuses it at once, reports the session to the owner.
+  if (heartbeat ? !heartbeat.degraded : error && !answered.hasReplied) client.keptAliveTime = client.now;
+  const { contact } = search;
+  if (!contact || contact.url === answered.url || uptime - contact.answeredAt >= ANSWER_RETENTION_MS) {
+    search.contact = { url: answered.url, answeredAt: uptime };
+  }
+  // Only an owner sends an epoch. One that answers cannot commit yet, and another node would only hold the hello.
+  const target = search.targets.get(answered.url);
+  if (target && epoch >= Math.max(client.epoch, 1)) {
+    search.suspects = search.suspects.filter((incarnation) => incarnation !== target.incarnation);
+    target.hasAnsweredAsOwner = true;
   }
 }
 
@@ -89,90 +133,48 @@ export function followRedirect(client: Client, { node, epoch = 0 }: Redirect): v
   const isNewEpoch = epoch > client.epoch;
   observeEpoch(client, epoch);
   if (isNewEpoch) client.promotionDeadline = 0;
-  client.search ??= createSearch(client, [node.url]);
-  const target = addTarget(client.search, node.url, client.uptime);
+  if (isNewEpoch && client.search?.onlyUrl) cancelSearch(client);
+  client.search ??= createSearch(client, { isRedirected: true });
+  const target = addTarget(client.search, node.url);
   // A repeated redirect keeps the schedule, so that nodes with outdated caches cause no tight loop.
   if (isNewEpoch || target.incarnation !== node.incarnation) {
     target.incarnation = node.incarnation;
-    target.redirectedAt = target.nextDialAt = client.uptime;
-    target.sweepInterval = undefined;
+    target.awaitedAt = target.nextDialAt = client.uptime;
+    target.role = "owner";
+    target.dialCount = 0;
   }
 }
 
-export function failAttempt(client: Client, failed: Attempt): void {
+/** Ends `failed`. `refusal` is the error with which its node has replied. */
+export function failAttempt(client: Client, failed: Attempt, refusal?: ErrorInfo): void {
   closeAttempt(client, failed);
-  if (!failed.isPassive) recordFailure(client, failed.url);
-}
-
-/** Schedules the next dial of the node at `url`, and suspects it if a redirect named it. */
-function recordFailure(client: Client, url: string): void {
   const { search, uptime } = client;
-  if (!search) return;
-  const target = search.targets.get(url);
-  if (target && target.sweepInterval === undefined) {
-    addSuspect(search, target.incarnation);
-    target.nextDialAt = uptime + target.retryDelay * (1 + client.config.getRandom() / 2);
-    target.retryDelay = Math.min(2 * target.retryDelay, REDIAL_INTERVAL_MS);
+  if (failed.isPassive || !search) return;
+  const target = search.targets.get(failed.url);
+  if (target) {
+    if (!refusal || !target.hasAnsweredAsOwner) addSuspect(search, target.incarnation);
+    if (isLikely(search, target)) {
+      const retryAt = target.dialedAt + addJitter(client, getRetryDelay(target, failed.hasReplied));
+      target.nextDialAt = Math.max(retryAt, uptime + FIRST_RETRY_DELAY_MS);
+    }
+    const retryAfterMs = Math.min(refusal?.retry_after_ms ?? 0, MAX_RETRY_AFTER_MS);
+    if (retryAfterMs > 0) target.nextDialAt = Math.max(target.nextDialAt, uptime + addJitter(client, retryAfterMs));
   }
-  // With no other attempt pending and no working link, the next node does not wait for its turn.
-  const nextTarget = [...search.targets.values()].find(({ isDialed }) => !isDialed);
-  if (nextTarget && !hasResumePending(client) && !findLink(client, isReady)) nextTarget.nextDialAt = uptime;
+  // With no other attempt pending and no working link, an untried node does not wait for its turn.
+  const hasUntriedTarget = [...search.targets.values()].some(({ dialCount, role }) => !role && dialCount === 0);
+  if (hasUntriedTarget && uptime >= search.sweep.answeredUntil && !hasResumePending(client) && !findLink(client, isReady)) {
+    search.sweep.isDue = true;
+  }
 }
 
 /** Starts again with one node, after `CAPACITY_RETRY_DELAY_MS`. */
 export function postponeSearch(client: Client): void {
   closeAttempts(client, () => true);
-  client.search = createSearch(client, []);
-  const delay = CAPACITY_RETRY_DELAY_MS * (1 + 2 * client.config.getRandom());
-  for (const target of client.search.targets.values()) target.nextDialAt += delay;
-}
-
-/**
- * Returns the owner and its standby, because the client cannot tell whether the owner failed or its own address
- * changed. A standby with a connection is asked by a ping instead.
- */
-function listFirstUrls(client: Client): string[] {
-  const { links, welcome } = client;
-  if (!welcome) return [];
-  const standbyUrls = welcome.fallback_urls?.slice(0, 1) ?? [];
-  return [...standbyUrls.filter((url) => !hasReceivedWithin(client, links.get(url), ABANDON_TIMEOUT_MS)), welcome.node.url];
-}
-
-/** Schedules the first dials: `firstUrls` now, and every other known node in waves. */
-function createSearch(client: Client, firstUrls: string[]): Search {
-  const { config, uptime, welcome } = client;
-  const search: Search = { targets: new Map(), suspects: welcome ? [welcome.node.incarnation] : [] };
-  const shuffledSeeds = config.urls
-    .map((url) => ({ url, rank: config.getRandom() }))
-    .sort((first, second) => first.rank - second.rank)
-    .map(({ url }) => url);
-  const otherUrls = welcome ? [...(welcome.fallback_urls ?? []), welcome.node.url, ...shuffledSeeds] : shuffledSeeds;
-  for (const url of firstUrls.length > 0 ? firstUrls : otherUrls.slice(0, 1)) addTarget(search, url, uptime);
-  otherUrls.forEach((url, index) => addTarget(search, url, uptime + (1 + Math.floor(index / RACE_WIDTH)) * RACE_DELAY_MS));
-  scheduleSweep(client, search);
-  return search;
-}
-
-/** Returns the target with `url`, which it creates if there is none. */
-export function addTarget(search: Search, url: string, firstDialAt: number): Target {
-  const target = search.targets.get(url) ?? {
-    nextDialAt: firstDialAt,
-    retryDelay: FIRST_RETRY_DELAY_MS,
-    isDialed: false,
-    redirectedAt: 0,
-  };
-  search.targets.set(url, target);
-  return target;
-}
-
-function addSuspect(search: Search, incarnation: string | undefined): void {
-  if (incarnation && !search.suspects.includes(incarnation))
-    search.suspects = [...search.suspects, incarnation].slice(-MAX_SUSPECTS);
+  client.search = createSearch(client, { delay: CAPACITY_RETRY_DELAY_MS * (1 + 2 * client.config.getRandom()) });
 }
 
 /** A hello that may have reached the owner may have displaced the primary connection already, so it runs to its end. */
 function cancelSearch(client: Client): void {
-  if (!client.search) return;
   client.search = undefined;
   closeAttempts(client, ({ hasReplied, hasSentHello, isPassive, url }) => {
     return !isPassive && (!hasSentHello || (!isAwaitingPromotion(client) && (hasReplied || isOtherNode(client, url))));

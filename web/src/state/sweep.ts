@@ -1,44 +1,112 @@
 /**
- * A search dials its first few targets often. It sweeps the others: it dials them in turn, so that a long seed list
- * does not multiply the traffic on a congested network.
+ * A search redials only its likely targets. It sweeps the others: it dials one at a time, at a pace that does not
+ * depend on their number, and that slows once the cluster has answered.
  */
 
+import { DEFAULT_RESUME_WINDOW_MS } from "../protocol.js";
 import { closeAttempt, startAttempt } from "./attempt.js";
 import type { Client } from "./client.js";
-import type { Search } from "./search.js";
-import { RACE_DELAY_MS, REDIAL_INTERVAL_MS } from "./timers.js";
+import { addJitter, isLikely, isServed, needsHello, type Search, type Target } from "./targets.js";
+import { REDIAL_INTERVAL_MS, SEARCH_TICK_INTERVAL_MS } from "./timers.js";
 
-/** Covers the owner, its fallbacks and a seed. */
-const LIKELY_TARGET_COUNT = 6;
 /** The head start of the likely targets. */
-const SWEEP_DELAY_MS = 2 * RACE_DELAY_MS;
-/** Separates two dials of a sweep, unless `MAX_RESUME_SWEEP_DURATION_MS` requires less. */
-const SWEEP_SPACING_MS = 100;
-/**
- * This, plus `SWEEP_DELAY_MS` and a handshake, fits in the 3 s by which the owner extends the resume window. A client
- * that returns at the end of the window thus finds the one node that it reaches.
- */
-const MAX_RESUME_SWEEP_DURATION_MS = 2000;
-/** Bounds the sockets of a sweep. With more targets, each dial gets less time. */
+export const SWEEP_DELAY_MS = 300;
+/** Replaces `SWEEP_DELAY_MS` while a replica serves the client. */
+const SERVED_SWEEP_DELAY_MS = 3000;
+/** The time between two dials grows from this to `MAX_SWEEP_SPACING_MS`, by `SWEEP_GROWTH` each. */
+const MIN_SWEEP_SPACING_MS = 100;
+const MAX_SWEEP_SPACING_MS = 500;
+const SWEEP_GROWTH = 1.05;
+/** This, with jitter, applies for `ANSWER_RETENTION_MS` after a node has answered. */
+const ANSWERED_SWEEP_SPACING_MS = 1000;
+export const ANSWER_RETENTION_MS = 3000;
+/** Bounds the hellos that nodes hold, and report to the owner, for one sweep. */
+const MAX_SWEEP_HELLO_COUNT = 2;
+/** Bounds the sockets of a sweep. With more targets, each dial of the final pass gets less time. */
 const MAX_SWEEP_ATTEMPT_COUNT = 128;
+/**
+ * If no node has kept the session alive for almost a resume window, the sweep dials every target in each such period, until
+ * the owner's extension of that window ends. A client that returns at its end thus finds the one node that it reaches.
+ */
+const PASS_DURATION_MS = 2000;
+const FINAL_PASS_LEAD_MS = 1000;
+const FINAL_PASS_EXTENSION_MS = 3000;
 
-/** Spreads the dials of the unlikely targets evenly over one sweep. */
-export function scheduleSweep({ uptime, welcome }: Client, search: Search): void {
-  const targets = [...search.targets.values()].slice(LIKELY_TARGET_COUNT);
-  const duration = Math.min(targets.length * SWEEP_SPACING_MS, welcome ? MAX_RESUME_SWEEP_DURATION_MS : Infinity);
-  targets.forEach((target, index) => {
-    target.nextDialAt = uptime + SWEEP_DELAY_MS + (duration * index) / targets.length;
-    target.sweepInterval = Math.max(duration, REDIAL_INTERVAL_MS);
-  });
+/** Paces the dials of the unlikely targets. */
+export interface Sweep {
+  readonly startedAt: number;
+  /** The time of the last dial, or `startedAt`. */
+  dialedAt: number;
+  /** Follows that dial if no node answers. */
+  spacing: number;
+  /** Follows it until `answeredUntil`. */
+  readonly answeredSpacing: number;
+  answeredUntil: number;
+  /** Skips the wait for the next dial. */
+  isDue?: boolean;
 }
 
-/** Dials `url`. At `MAX_SWEEP_ATTEMPT_COUNT` it cancels the sweep's oldest dial, or does nothing if all have connected. */
-export function startSweepAttempt(client: Client, url: string): void {
+export function createSweep(client: Client, startedAt: number): Sweep {
+  const answeredSpacing = addJitter(client, ANSWERED_SWEEP_SPACING_MS);
+  return { startedAt, dialedAt: startedAt, spacing: SWEEP_DELAY_MS, answeredSpacing, answeredUntil: 0 };
+}
+
+export function advanceSweep(client: Client, search: Search): void {
+  const { uptime } = client;
+  const { sweep } = search;
+  if (isInFinalPass(client, search)) {
+    // The dials of one step make up for the resolution of the timer.
+    const spacing = PASS_DURATION_MS / search.targets.size;
+    sweep.dialedAt = Math.max(sweep.dialedAt, uptime - SEARCH_TICK_INTERVAL_MS - spacing);
+    while (sweep.dialedAt + spacing <= uptime && dialNextTarget(client, search)) sweep.dialedAt += spacing;
+  } else if (uptime >= getNextDialTime(client, sweep) && maySendSweepHello(client, search) && dialNextTarget(client, search)) {
+    const isFirstDial = sweep.dialedAt === sweep.startedAt;
+    sweep.spacing = isFirstDial ? MIN_SWEEP_SPACING_MS : Math.min(sweep.spacing * SWEEP_GROWTH, MAX_SWEEP_SPACING_MS);
+    sweep.dialedAt = uptime;
+    sweep.isDue = false;
+  }
+}
+
+function getNextDialTime(client: Client, sweep: Sweep): number {
+  if (sweep.isDue) return client.uptime;
+  if (isServed(client)) return Math.max(sweep.startedAt + SERVED_SWEEP_DELAY_MS, sweep.dialedAt + sweep.answeredSpacing);
+  return sweep.dialedAt + (client.uptime < sweep.answeredUntil ? sweep.answeredSpacing : sweep.spacing);
+}
+
+/** Uses the real clock, because the owner's resume window also runs while the page is frozen. */
+function isInFinalPass({ keptAliveTime, now, welcome }: Client, { onlyUrl }: Search): boolean {
+  if (!welcome || onlyUrl) return false;
+  const [windowMs, absenceMs] = [welcome.resume_window_ms ?? DEFAULT_RESUME_WINDOW_MS, now - keptAliveTime];
+  return absenceMs >= Math.max(windowMs - FINAL_PASS_LEAD_MS, SWEEP_DELAY_MS) && absenceMs < windowMs + FINAL_PASS_EXTENSION_MS;
+}
+
+export function maySendSweepHello(client: Client, search: Search): boolean {
+  const hellos = client.attempts.filter(
+    ({ hasSentHello, isSweep, url }) => isSweep && hasSentHello && url !== search.contact?.url,
+  );
+  return hellos.length < MAX_SWEEP_HELLO_COUNT || isInFinalPass(client, search);
+}
+
+/**
+ * Dials the unlikely target that has been due for longest, and reports whether there was one. At
+ * `MAX_SWEEP_ATTEMPT_COUNT` it cancels the sweep's oldest dial.
+ */
+function dialNextTarget(client: Client, search: Search): boolean {
+  let next: Target | undefined;
+  for (const target of search.targets.values()) {
+    const isEarlier = target.nextDialAt <= client.uptime && target.nextDialAt < (next?.nextDialAt ?? Infinity);
+    if (isEarlier && !isLikely(search, target) && needsHello(client, target.url)) next = target;
+  }
+  if (!next) return false;
   const sweeping = client.attempts.filter((attempt) => attempt.isSweep);
   if (sweeping.length >= MAX_SWEEP_ATTEMPT_COUNT) {
     const oldest = sweeping.find((attempt) => !attempt.hasSentHello);
-    if (!oldest) return;
+    if (!oldest) return false;
     closeAttempt(client, oldest);
   }
-  startAttempt(client, url).isSweep = true;
+  next.dialCount = 1;
+  next.dialedAt = client.uptime;
+  next.nextDialAt = client.uptime + REDIAL_INTERVAL_MS;
+  startAttempt(client, next.url).isSweep = true;
+  return true;
 }

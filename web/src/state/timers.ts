@@ -16,9 +16,7 @@ export const MAX_CLOCK_STEP_MS = 250;
 export const SEARCH_TICK_INTERVAL_MS = 50;
 /** The delay after the first failure of a node. */
 export const FIRST_RETRY_DELAY_MS = 50;
-/** The head start of the nodes that are most likely to have the room. */
-export const RACE_DELAY_MS = 300;
-/** Separates the dials of one node. They overlap, so that a slow handshake can finish. */
+/** Separates the dials of a node that is silent. They overlap, so that a slow handshake can finish. */
 export const REDIAL_INTERVAL_MS = 500;
 /** Cancels a dial while an older one of its URL is pending, and thus bounds their number. */
 export const DIAL_TIMEOUT_MS = 2500;

@@ -20,7 +20,8 @@ export class TraceRunner {
     const effects = [];
     for (let tickIndex = 0; tickIndex < (step.for_ms ?? TICK_MS) / TICK_MS; tickIndex++) {
       if (step.for_ms) this.#now += TICK_MS;
-      effects.push(...(await this.#runUntilIdle(buildInputs(structuredClone(step)))));
+      const mediaInputs = step.has_media ? [{ type: "mediaReceived", ageMs: 0 }] : [];
+      effects.push(...(await this.#runUntilIdle([...buildInputs(structuredClone(step)), ...mediaInputs])));
     }
     return effects
       .map(({ socket, media, session }) => describeEffect(socket ?? media ?? session))

@@ -167,7 +167,7 @@ test("a standby connection from before a network change is replaced before a mov
 
 test("a client links to its standby while the owner is degraded", async () => {
   const runner = await createLinkedRunner();
-  const degraded = { received: 1, message: { epoch: 10, heartbeat: { degraded: true } } };
+  const degraded = { received: 1, message: { epoch: 10, heartbeat: { degraded: true, search_url: STANDBY.url } } };
   const [held] = await collectEffects(runner, "dial", { closed: 2 }, degraded);
   await collectEffects(runner, "hello", { opened: held }, { received: held, message: { heartbeat: {} } });
   const dial = (await runner.runStep({ ...degraded, for_ms: 500 })).find((effect) => effect.url === STANDBY.url)?.dial;

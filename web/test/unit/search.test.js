@@ -23,12 +23,12 @@ function collectDials(client, startMs, endMs, seedsRefuse = false) {
 }
 
 for (const seedsRefuse of [false, true]) {
-  test(`a long list of ${seedsRefuse ? "refusing" : "silent"} seeds is dialed in repeated waves`, () => {
+  test(`a long list of ${seedsRefuse ? "refusing" : "silent"} seeds is dialed in turn`, () => {
     const client = createSearchingClient();
     collectDials(client, 0, 10_000, seedsRefuse);
-    const dials = collectDials(client, 10_000, 16_000, seedsRefuse);
+    const dials = collectDials(client, 10_000, 40_000, seedsRefuse);
     assert.equal(new Set(dials.map(({ url }) => url)).size, SEED_URLS.length);
-    assert.ok(dials.length <= 6 * 22, `${dials.length} dials`);
+    assert.ok(dials.length <= 30 * 4 + SEED_URLS.length, `${dials.length} dials`);
   });
 }
 
@@ -84,7 +84,7 @@ test("the second hello of a search waits longer", () => {
 
 for (const [otherCode, expectedMs] of [
   ["invalid_token", 0],
-  [undefined, 30_500],
+  [undefined, 31_200],
   ["retry", 60_000],
 ]) {
   test(`a join lasts ${expectedMs} ms if one node refuses its token and the others reply ${otherCode ?? "nothing"}`, () => {
@@ -99,7 +99,7 @@ for (const [otherCode, expectedMs] of [
           : [];
       });
     }
-    assert.ok(Math.abs(now - expectedMs) <= 700, `ended at ${now} ms`);
+    assert.ok(Math.abs(now - expectedMs) <= 700 + expectedMs / 60, `ended at ${now} ms`);
   });
 }
 
@@ -115,7 +115,7 @@ function createDisconnectedClient(urls) {
   return client;
 }
 
-for (const seedCount of [7, 57, 500]) {
+for (const seedCount of [7, 57, 200, 500]) {
   for (const inputs of [[], [{ type: "networkChanged" }]]) {
     test(`a client that returns at 29 s with ${inputs.length} hints dials ${seedCount} seeds in 2.6 s`, () => {
       const urls = Array.from({ length: seedCount }, (_, index) => `ws://seed-${index}`);

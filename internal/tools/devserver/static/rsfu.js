@@ -391,6 +391,7 @@ function limitLayers(layers, maxBitrate) {
 var SIGNAL_PATH = "/signal";
 var SUBPROTOCOL = "rsfu.v1";
 var PING_INTERVAL_MS = 500;
+var DEFAULT_RESUME_WINDOW_MS = 3e4;
 var PASSIVE_INTERVAL_MS = 2e3;
 var NEGOTIATION_TIMEOUT_MS = 3e3;
 var MAX_PENDING_REQUESTS = 32;
@@ -1021,7 +1022,6 @@ var MIN_HELLO_TIMEOUT_MS = 1500;
 var MAX_CLOCK_STEP_MS = 250;
 var SEARCH_TICK_INTERVAL_MS = 50;
 var FIRST_RETRY_DELAY_MS = 50;
-var RACE_DELAY_MS = 300;
 var REDIAL_INTERVAL_MS = 500;
 var DIAL_TIMEOUT_MS = 2500;
 var RESEND_DELAY_MS = 1e3;
@@ -1526,7 +1526,11 @@ function handleOutcome(client, outcome) {
 }
 function handleHeartbeat(client, heartbeat) {
   recordCapabilities(client, heartbeat.capabilities);
-  client.primary.isDegraded = heartbeat.degraded;
+  const { primary } = client;
+  const hasMedia2 = client.uptime < client.mediaDeadline + MEDIA_SILENCE_TIMEOUT_MS;
+  primary.isIsolated = primary.isDegraded && heartbeat.degraded && !heartbeat.search_url && (primary.isIsolated === true || !hasMedia2);
+  primary.isDegraded = heartbeat.degraded;
+  primary.searchUrl = heartbeat.search_url;
   if (heartbeat.fallback_urls) client.welcome.fallback_urls = heartbeat.fallback_urls;
   if (heartbeat.link) nameStandby(client, client.welcome, heartbeat.link);
 }
@@ -1565,44 +1569,18 @@ function isProbeRecent({ probeStartedAt, uptime }) {
   return uptime - probeStartedAt < RECONNECTING_TIMEOUT_MS;
 }
 
-// src/state/sweep.ts
-var LIKELY_TARGET_COUNT = 6;
-var SWEEP_DELAY_MS = 2 * RACE_DELAY_MS;
-var SWEEP_SPACING_MS = 100;
-var MAX_RESUME_SWEEP_DURATION_MS = 2e3;
-var MAX_SWEEP_ATTEMPT_COUNT = 128;
-function scheduleSweep({ uptime, welcome }, search) {
-  const targets = [...search.targets.values()].slice(LIKELY_TARGET_COUNT);
-  const duration = Math.min(targets.length * SWEEP_SPACING_MS, welcome ? MAX_RESUME_SWEEP_DURATION_MS : Infinity);
-  targets.forEach((target, index) => {
-    target.nextDialAt = uptime + SWEEP_DELAY_MS + duration * index / targets.length;
-    target.sweepInterval = Math.max(duration, REDIAL_INTERVAL_MS);
-  });
+// src/state/targets.ts
+function addTarget(search, url) {
+  const target = search.targets.get(url) ?? { url, dialCount: 0, dialedAt: 0, nextDialAt: 0, awaitedAt: 0 };
+  search.targets.set(url, target);
+  return target;
 }
-function startSweepAttempt(client, url) {
-  const sweeping = client.attempts.filter((attempt) => attempt.isSweep);
-  if (sweeping.length >= MAX_SWEEP_ATTEMPT_COUNT) {
-    const oldest = sweeping.find((attempt) => !attempt.hasSentHello);
-    if (!oldest) return;
-    closeAttempt(client, oldest);
-  }
-  startAttempt(client, url).isSweep = true;
+function isLikely({ contact }, { role, url }) {
+  return role !== void 0 || url === contact?.url;
 }
-
-// src/state/search.ts
-var RACE_WIDTH = 3;
-var CAPACITY_RETRY_DELAY_MS = 1500;
-function advanceSearch(client) {
-  if (isOwnerResponsive(client) && !client.primary?.isDegraded && !isProbing(client) || isAwaitingPromotion(client)) {
-    cancelSearch(client);
-    return expireAttempts(client);
-  }
-  const search = client.search ??= createSearch(client, listFirstUrls(client));
-  expireAttempts(client);
-  if (!isCanceledJoinPending(client)) dialDueTargets(client, search);
-}
-function isAwaitingPromotion({ promotionDeadline, uptime }) {
-  return uptime < promotionDeadline;
+function addSuspect(search, incarnation) {
+  if (incarnation && !search.suspects.includes(incarnation))
+    search.suspects = [...search.suspects, incarnation].slice(-MAX_SUSPECTS);
 }
 function keepsStandbyInSearch(client) {
   return isOwnerResponsive(client) && client.primary?.isDegraded === true;
@@ -1613,84 +1591,205 @@ function needsHello(client, url) {
   if (keepsStandbyInSearch(client) && client.attempts.some((attempt) => attempt.isPassive && attempt.url === url)) return false;
   return !hasReceivedWithin(client, link, SILENCE_TIMEOUT_MS) || isPrimary(client, link) && isProbing(client);
 }
-function dialDueTargets(client, search) {
-  for (const [url, target] of search.targets) {
-    if (!needsHello(client, url)) continue;
-    if (client.uptime - target.redirectedAt >= SILENCE_TIMEOUT_MS) addSuspect(search, target.incarnation);
-    if (client.uptime >= target.nextDialAt) {
-      target.isDialed = true;
-      target.nextDialAt = client.uptime + (target.sweepInterval ?? REDIAL_INTERVAL_MS);
-      if (target.sweepInterval === void 0) startAttempt(client, url);
-      else startSweepAttempt(client, url);
-    }
+function isServed(client) {
+  return (isMediaFlowing(client) || hasReceivedWithin(client, client.activeLink, SILENCE_TIMEOUT_MS)) && !client.primary?.isDegraded;
+}
+function addJitter({ config }, delay) {
+  return delay * (1 + config.getRandom() / 2);
+}
+
+// src/state/sweep.ts
+var SWEEP_DELAY_MS = 300;
+var SERVED_SWEEP_DELAY_MS = 3e3;
+var MIN_SWEEP_SPACING_MS = 100;
+var MAX_SWEEP_SPACING_MS = 500;
+var SWEEP_GROWTH = 1.05;
+var ANSWERED_SWEEP_SPACING_MS = 1e3;
+var ANSWER_RETENTION_MS = 3e3;
+var MAX_SWEEP_HELLO_COUNT = 2;
+var MAX_SWEEP_ATTEMPT_COUNT = 128;
+var PASS_DURATION_MS = 2e3;
+var FINAL_PASS_LEAD_MS = 1e3;
+var FINAL_PASS_EXTENSION_MS = 3e3;
+function createSweep(client, startedAt) {
+  const answeredSpacing = addJitter(client, ANSWERED_SWEEP_SPACING_MS);
+  return { startedAt, dialedAt: startedAt, spacing: SWEEP_DELAY_MS, answeredSpacing, answeredUntil: 0 };
+}
+function advanceSweep(client, search) {
+  const { uptime } = client;
+  const { sweep } = search;
+  if (isInFinalPass(client, search)) {
+    const spacing = PASS_DURATION_MS / search.targets.size;
+    sweep.dialedAt = Math.max(sweep.dialedAt, uptime - SEARCH_TICK_INTERVAL_MS - spacing);
+    while (sweep.dialedAt + spacing <= uptime && dialNextTarget(client, search)) sweep.dialedAt += spacing;
+  } else if (uptime >= getNextDialTime(client, sweep) && maySendSweepHello(client, search) && dialNextTarget(client, search)) {
+    const isFirstDial = sweep.dialedAt === sweep.startedAt;
+    sweep.spacing = isFirstDial ? MIN_SWEEP_SPACING_MS : Math.min(sweep.spacing * SWEEP_GROWTH, MAX_SWEEP_SPACING_MS);
+    sweep.dialedAt = uptime;
+    sweep.isDue = false;
+  }
+}
+function getNextDialTime(client, sweep) {
+  if (sweep.isDue) return client.uptime;
+  if (isServed(client)) return Math.max(sweep.startedAt + SERVED_SWEEP_DELAY_MS, sweep.dialedAt + sweep.answeredSpacing);
+  return sweep.dialedAt + (client.uptime < sweep.answeredUntil ? sweep.answeredSpacing : sweep.spacing);
+}
+function isInFinalPass({ keptAliveTime, now, welcome }, { onlyUrl }) {
+  if (!welcome || onlyUrl) return false;
+  const [windowMs, absenceMs] = [welcome.resume_window_ms ?? DEFAULT_RESUME_WINDOW_MS, now - keptAliveTime];
+  return absenceMs >= Math.max(windowMs - FINAL_PASS_LEAD_MS, SWEEP_DELAY_MS) && absenceMs < windowMs + FINAL_PASS_EXTENSION_MS;
+}
+function maySendSweepHello(client, search) {
+  const hellos = client.attempts.filter(
+    ({ hasSentHello, isSweep, url }) => isSweep && hasSentHello && url !== search.contact?.url
+  );
+  return hellos.length < MAX_SWEEP_HELLO_COUNT || isInFinalPass(client, search);
+}
+function dialNextTarget(client, search) {
+  let next;
+  for (const target of search.targets.values()) {
+    const isEarlier = target.nextDialAt <= client.uptime && target.nextDialAt < (next?.nextDialAt ?? Infinity);
+    if (isEarlier && !isLikely(search, target) && needsHello(client, target.url)) next = target;
+  }
+  if (!next) return false;
+  const sweeping = client.attempts.filter((attempt) => attempt.isSweep);
+  if (sweeping.length >= MAX_SWEEP_ATTEMPT_COUNT) {
+    const oldest = sweeping.find((attempt) => !attempt.hasSentHello);
+    if (!oldest) return false;
+    closeAttempt(client, oldest);
+  }
+  next.dialCount = 1;
+  next.dialedAt = client.uptime;
+  next.nextDialAt = client.uptime + REDIAL_INTERVAL_MS;
+  startAttempt(client, next.url).isSweep = true;
+  return true;
+}
+
+// src/state/search.ts
+var MAX_RETRY_DELAY_MS = 1600;
+var MAX_RETRY_AFTER_MS = 1e4;
+var CAPACITY_RETRY_DELAY_MS = 1500;
+function advanceSearch(client) {
+  if (isServed(client)) client.keptAliveTime = client.now;
+  const hasOwner = isOwnerResponsive(client) && !client.primary?.isIsolated && !isProbing(client);
+  const onlyUrl = hasOwner ? client.primary?.searchUrl : void 0;
+  const isIdle = hasOwner && !onlyUrl || isAwaitingPromotion(client);
+  if (client.search && (isIdle || client.search.onlyUrl !== onlyUrl)) cancelSearch(client);
+  if (!isIdle) client.search ??= onlyUrl ? createLimitedSearch(client, onlyUrl) : createSearch(client);
+  expireAttempts(client);
+  if (client.search && !isCanceledJoinPending(client)) {
+    dialLikelyTargets(client, client.search);
+    advanceSweep(client, client.search);
+  }
+}
+function isAwaitingPromotion({ promotionDeadline, uptime }) {
+  return uptime < promotionDeadline;
+}
+function needsOwner({ search }) {
+  return search !== void 0 && !search.onlyUrl;
+}
+function createSearch(client, { isRedirected = false, delay = 0 } = {}) {
+  const { config, links, welcome } = client;
+  const startAt = client.uptime + delay;
+  const search = { targets: /* @__PURE__ */ new Map(), sweep: createSweep(client, startAt), suspects: [] };
+  const seeds = config.urls.map((url) => ({ url, rank: config.getRandom() })).sort((first, second) => first.rank - second.rank).map(({ url }) => url);
+  const addLikelyTarget = (url, role, isDelayed) => {
+    if (url) Object.assign(addTarget(search, url), { role, nextDialAt: startAt + (isDelayed ? SWEEP_DELAY_MS : 0) });
+  };
+  const standbyUrl = welcome?.fallback_urls?.[0];
+  addLikelyTarget(
+    standbyUrl,
+    "standby",
+    isRedirected || hasReceivedWithin(client, links.get(standbyUrl ?? ""), ABANDON_TIMEOUT_MS)
+  );
+  addLikelyTarget(welcome?.node.url ?? seeds[0], "owner", isRedirected);
+  addSuspect(search, welcome?.node.incarnation);
+  for (const url of [...welcome?.fallback_urls ?? [], ...seeds]) addTarget(search, url);
+  return search;
+}
+function createLimitedSearch(client, onlyUrl) {
+  const search = {
+    targets: /* @__PURE__ */ new Map(),
+    sweep: { ...createSweep(client, client.uptime), isDue: true },
+    onlyUrl,
+    suspects: []
+  };
+  addTarget(search, onlyUrl);
+  addSuspect(search, client.welcome?.node.incarnation);
+  return search;
+}
+function getRetryDelay({ dialCount, role }, hasAnswered) {
+  const limit = role === "owner" && !hasAnswered ? REDIAL_INTERVAL_MS : MAX_RETRY_DELAY_MS;
+  return Math.min(FIRST_RETRY_DELAY_MS * 2 ** Math.max(dialCount - 1, 0), limit);
+}
+function dialLikelyTargets(client, search) {
+  const { uptime } = client;
+  for (const target of search.targets.values()) {
+    if (!isLikely(search, target) || !needsHello(client, target.url)) continue;
+    if (uptime - target.awaitedAt >= SILENCE_TIMEOUT_MS && !target.hasAnsweredAsOwner) addSuspect(search, target.incarnation);
+    if (uptime < target.nextDialAt) continue;
+    if (target.hasAnsweredAsOwner) target.awaitedAt = uptime;
+    target.hasAnsweredAsOwner = false;
+    target.dialCount++;
+    target.dialedAt = uptime;
+    target.nextDialAt = uptime + Math.max(REDIAL_INTERVAL_MS, getRetryDelay(target, false));
+    startAttempt(client, target.url);
+  }
+}
+function recordAnswer(client, answered, { epoch = 0, error, heartbeat }) {
+  const { search, uptime } = client;
+  if (!search) return;
+  search.sweep.answeredUntil = uptime + ANSWER_RETENTION_MS;
+  if (!answered) return;
+  if (heartbeat ? !heartbeat.degraded : error && !answered.hasReplied) client.keptAliveTime = client.now;
+  const { contact } = search;
+  if (!contact || contact.url === answered.url || uptime - contact.answeredAt >= ANSWER_RETENTION_MS) {
+    search.contact = { url: answered.url, answeredAt: uptime };
+  }
+  const target = search.targets.get(answered.url);
+  if (target && epoch >= Math.max(client.epoch, 1)) {
+    search.suspects = search.suspects.filter((incarnation) => incarnation !== target.incarnation);
+    target.hasAnsweredAsOwner = true;
   }
 }
 function followRedirect(client, { node, epoch = 0 }) {
   const isNewEpoch = epoch > client.epoch;
   observeEpoch(client, epoch);
   if (isNewEpoch) client.promotionDeadline = 0;
-  client.search ??= createSearch(client, [node.url]);
-  const target = addTarget(client.search, node.url, client.uptime);
+  if (isNewEpoch && client.search?.onlyUrl) cancelSearch(client);
+  client.search ??= createSearch(client, { isRedirected: true });
+  const target = addTarget(client.search, node.url);
   if (isNewEpoch || target.incarnation !== node.incarnation) {
     target.incarnation = node.incarnation;
-    target.redirectedAt = target.nextDialAt = client.uptime;
-    target.sweepInterval = void 0;
+    target.awaitedAt = target.nextDialAt = client.uptime;
+    target.role = "owner";
+    target.dialCount = 0;
   }
 }
-function failAttempt(client, failed) {
+function failAttempt(client, failed, refusal) {
   closeAttempt(client, failed);
-  if (!failed.isPassive) recordFailure(client, failed.url);
-}
-function recordFailure(client, url) {
   const { search, uptime } = client;
-  if (!search) return;
-  const target = search.targets.get(url);
-  if (target && target.sweepInterval === void 0) {
-    addSuspect(search, target.incarnation);
-    target.nextDialAt = uptime + target.retryDelay * (1 + client.config.getRandom() / 2);
-    target.retryDelay = Math.min(2 * target.retryDelay, REDIAL_INTERVAL_MS);
+  if (failed.isPassive || !search) return;
+  const target = search.targets.get(failed.url);
+  if (target) {
+    if (!refusal || !target.hasAnsweredAsOwner) addSuspect(search, target.incarnation);
+    if (isLikely(search, target)) {
+      const retryAt = target.dialedAt + addJitter(client, getRetryDelay(target, failed.hasReplied));
+      target.nextDialAt = Math.max(retryAt, uptime + FIRST_RETRY_DELAY_MS);
+    }
+    const retryAfterMs = Math.min(refusal?.retry_after_ms ?? 0, MAX_RETRY_AFTER_MS);
+    if (retryAfterMs > 0) target.nextDialAt = Math.max(target.nextDialAt, uptime + addJitter(client, retryAfterMs));
   }
-  const nextTarget = [...search.targets.values()].find(({ isDialed }) => !isDialed);
-  if (nextTarget && !hasResumePending(client) && !findLink(client, isReady)) nextTarget.nextDialAt = uptime;
+  const hasUntriedTarget = [...search.targets.values()].some(({ dialCount, role }) => !role && dialCount === 0);
+  if (hasUntriedTarget && uptime >= search.sweep.answeredUntil && !hasResumePending(client) && !findLink(client, isReady)) {
+    search.sweep.isDue = true;
+  }
 }
 function postponeSearch(client) {
   closeAttempts(client, () => true);
-  client.search = createSearch(client, []);
-  const delay = CAPACITY_RETRY_DELAY_MS * (1 + 2 * client.config.getRandom());
-  for (const target of client.search.targets.values()) target.nextDialAt += delay;
-}
-function listFirstUrls(client) {
-  const { links, welcome } = client;
-  if (!welcome) return [];
-  const standbyUrls = welcome.fallback_urls?.slice(0, 1) ?? [];
-  return [...standbyUrls.filter((url) => !hasReceivedWithin(client, links.get(url), ABANDON_TIMEOUT_MS)), welcome.node.url];
-}
-function createSearch(client, firstUrls) {
-  const { config, uptime, welcome } = client;
-  const search = { targets: /* @__PURE__ */ new Map(), suspects: welcome ? [welcome.node.incarnation] : [] };
-  const shuffledSeeds = config.urls.map((url) => ({ url, rank: config.getRandom() })).sort((first, second) => first.rank - second.rank).map(({ url }) => url);
-  const otherUrls = welcome ? [...welcome.fallback_urls ?? [], welcome.node.url, ...shuffledSeeds] : shuffledSeeds;
-  for (const url of firstUrls.length > 0 ? firstUrls : otherUrls.slice(0, 1)) addTarget(search, url, uptime);
-  otherUrls.forEach((url, index) => addTarget(search, url, uptime + (1 + Math.floor(index / RACE_WIDTH)) * RACE_DELAY_MS));
-  scheduleSweep(client, search);
-  return search;
-}
-function addTarget(search, url, firstDialAt) {
-  const target = search.targets.get(url) ?? {
-    nextDialAt: firstDialAt,
-    retryDelay: FIRST_RETRY_DELAY_MS,
-    isDialed: false,
-    redirectedAt: 0
-  };
-  search.targets.set(url, target);
-  return target;
-}
-function addSuspect(search, incarnation) {
-  if (incarnation && !search.suspects.includes(incarnation))
-    search.suspects = [...search.suspects, incarnation].slice(-MAX_SUSPECTS);
+  client.search = createSearch(client, { delay: CAPACITY_RETRY_DELAY_MS * (1 + 2 * client.config.getRandom()) });
 }
 function cancelSearch(client) {
-  if (!client.search) return;
   client.search = void 0;
   closeAttempts(client, ({ hasReplied, hasSentHello, isPassive, url }) => {
     return !isPassive && (!hasSentHello || !isAwaitingPromotion(client) && (hasReplied || isOtherNode(client, url)));
@@ -1867,10 +1966,10 @@ function handleRefusal(client, refused, error) {
   refusedSince.set(error.code, firstRefusedAt);
   const hasTimedOut2 = uptime - firstRefusedAt >= (REFUSAL_TIMEOUTS_MS.get(error.code) ?? Infinity);
   const isTokenRefusal = error.code === "invalid_token";
-  if (isTokenRefusal && search) addTarget(search, refused.url, uptime).hasRefusedToken = true;
+  if (isTokenRefusal && search) addTarget(search, refused.url).hasRefusedToken = true;
   if (isTokenRefusal && (hasTimedOut2 || hasEveryTargetRefusedToken(client))) endSession(client, error);
   else if (hasTimedOut2) endSession(client, { code: "store_lost", message: "only nodes of another store reply" });
-  else failAttempt(client, refused);
+  else failAttempt(client, refused, error);
 }
 function hasEveryTargetRefusedToken({ search }) {
   return search !== void 0 && [...search.targets.values()].every((target) => target.hasRefusedToken);
@@ -1880,6 +1979,7 @@ function hasEveryTargetRefusedToken({ search }) {
 function handleOpened(client, generation) {
   const opened = findAttempt(client, generation);
   if (!opened) return;
+  if (opened.isSweep && client.search && !maySendSweepHello(client, client.search)) return closeAttempt(client, opened);
   closeAttempts(client, (other) => other !== opened && other.url === opened.url);
   const hello = buildHello(client, opened);
   opened.receivedAt = client.uptime;
@@ -1932,7 +2032,7 @@ function handleAttemptError(client, refused, error) {
   if (isWrongClusterRefusal({ error })) handleRefusal(client, refused, error);
   else if (isFinalError(error)) handleFinalError(client, error);
   else if (error.code === "no_capacity") postponeSearch(client);
-  else failAttempt(client, refused);
+  else failAttempt(client, refused, error);
 }
 function canAcceptWelcome(client, welcomed, epoch, welcome) {
   const existing = client.links.get(welcome.node.url);
@@ -1984,7 +2084,7 @@ function sendPings(client) {
 }
 function buildPing(client, link) {
   if (!isPrimary(client, link)) {
-    return client.search ? { needs_owner: true, owner_silent: !isOwnerResponsive(client) && !isMediaFlowing(client) } : {};
+    return needsOwner(client) ? { needs_owner: true, owner_silent: !isOwnerResponsive(client) && !isMediaFlowing(client) } : {};
   }
   const { activeLink, links, welcome } = client;
   const target = welcome?.link?.urgent ? links.get(welcome.link.url) : void 0;
@@ -2099,12 +2199,12 @@ var RequestQueue = class {
 // src/state/state.ts
 function publishState(client) {
   const { activeLink: link } = client;
-  const isServed = isOpen(link) && hasReceivedWithin(client, link, RECONNECTING_TIMEOUT_MS) && link.activation.epoch === client.epoch && isReady(link);
-  if (isServed) client.servedAt = Math.max(client.servedAt, link.connection.receivedAt);
+  const isServed2 = isOpen(link) && hasReceivedWithin(client, link, RECONNECTING_TIMEOUT_MS) && link.activation.epoch === client.epoch && isReady(link);
+  if (isServed2) client.servedAt = Math.max(client.servedAt, link.connection.receivedAt);
   const wasConnected = client.state === "connected";
-  if (isServed === wasConnected || isJoinCanceled(client)) return;
+  if (isServed2 === wasConnected || isJoinCanceled(client)) return;
   if (wasConnected && (isChangingLinks(client) || isProbeRecent(client))) return;
-  client.state = isServed ? "connected" : "reconnecting";
+  client.state = isServed2 ? "connected" : "reconnecting";
   client.effects.push({ session: { type: "stateChanged", state: client.state } });
 }
 function isChangingLinks(client) {
@@ -2125,6 +2225,7 @@ function createClient(config, now) {
     epoch: 0,
     lastGeneration: 0,
     attempts: [],
+    keptAliveTime: now,
     probeStartedAt: -Infinity,
     refusedSince: /* @__PURE__ */ new Map(),
     promotionDeadline: 0,
@@ -2169,7 +2270,7 @@ function getNextTimeout(client) {
   return Math.min(MAX_CLOCK_STEP_MS, receivedAt + SILENCE_TIMEOUT_MS - client.uptime, nextPingAt - client.uptime);
 }
 function needsMediaAge(client, now) {
-  return !hasReceivedWithin(client, client.ownerLink, SILENCE_TIMEOUT_MS - (now - client.now));
+  return client.primary?.isDegraded === true || !hasReceivedWithin(client, client.ownerLink, SILENCE_TIMEOUT_MS - (now - client.now));
 }
 function handleInput(client, input) {
   switch (input.type) {
@@ -2203,8 +2304,11 @@ function handleInput(client, input) {
   }
 }
 function handleReceived(client, generation, message) {
-  if (!isWrongClusterRefusal(message)) client.refusedSince.clear();
   const [attempt, link] = [findAttempt(client, generation), findLinkByGeneration(client, generation)];
+  if (!isWrongClusterRefusal(message)) {
+    client.refusedSince.clear();
+    recordAnswer(client, attempt, message);
+  }
   if (attempt) handleAttemptMessage(client, attempt, message);
   else if (link) handleLinkMessage(client, link, message);
 }

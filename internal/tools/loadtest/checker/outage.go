@@ -191,7 +191,7 @@ func (r *room) findDegradedPeriods(c *client) []interval {
 	for _, record := range slices.Backward(c.received) {
 		switch message := record.Received; {
 		case message.Heartbeat == nil:
-		case message.Heartbeat.Degraded:
+		case message.Heartbeat.Degraded || message.Heartbeat.CannotCommit:
 			periods = append(periods, interval{record.Time, min(end, getTime(r.findLaterEpoch(message.Epoch)))})
 		default:
 			end = record.Time

@@ -91,7 +91,8 @@ func (c *Client) RecordReceived(generation uint64, _ string, message protocol.Se
 }
 
 func (c *Client) applyHeartbeat(heartbeat *protocol.Heartbeat) (hasChanged bool) {
-	hasChanged, c.degraded = c.degraded != heartbeat.Degraded, heartbeat.Degraded
+	isDegraded := heartbeat.Degraded || heartbeat.CannotCommit
+	hasChanged, c.degraded = c.degraded != isDegraded, isDegraded
 	if link := heartbeat.Link; link != nil && link.URL != c.standbyURL {
 		hasChanged, c.standbyURL = true, link.URL
 	}

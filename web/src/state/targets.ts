@@ -1,0 +1,80 @@
+/** The nodes of a search, and which of them it redials. */
+
+import { MAX_SUSPECTS } from "../protocol.js";
+import { hasHelloAt } from "./attempt.js";
+import type { Client } from "./client.js";
+import { hasReceivedWithin } from "./link.js";
+import { isMediaFlowing, isOwnerResponsive, isPrimary } from "./primary.js";
+import { isProbing } from "./probe.js";
+import type { Sweep } from "./sweep.js";
+import { SILENCE_TIMEOUT_MS } from "./timers.js";
+
+export interface Search {
+  /** The nodes or load balancers to which hellos are sent, by URL. */
+  readonly targets: Map<string, Target>;
+  sweep: Sweep;
+  /** The `search_url` for which the search runs beside a working link to the owner. */
+  onlyUrl?: string;
+  /** A node that answers, and thus keeps the session alive. */
+  contact?: { url: string; answeredAt: number };
+  /** The incarnations that failed the client, oldest first. */
+  suspects: string[];
+  hasDialExpired?: boolean;
+  hasHelloExpired?: boolean;
+}
+
+export interface Target {
+  readonly url: string;
+  /** An `owner` is the last owner, a node that a redirect has named, or the first seed of a join. */
+  role?: "owner" | "standby";
+  dialCount: number;
+  dialedAt: number;
+  nextDialAt: number;
+  hasRefusedToken?: boolean;
+  /** Set when a redirect names the target. It becomes a suspect if it is silent from `awaitedAt` on. */
+  incarnation?: string;
+  awaitedAt: number;
+  /** Holds until the next dial. */
+  hasAnsweredAsOwner?: boolean;
+}
+
+/** Returns the target with `url`, which it creates if there is none. */
+export function addTarget(search: Search, url: string): Target {
+  const target = search.targets.get(url) ?? { url, dialCount: 0, dialedAt: 0, nextDialAt: 0, awaitedAt: 0 };
+  search.targets.set(url, target);
+  return target;
+}
+
+export function isLikely({ contact }: Search, { role, url }: Target): boolean {
+  return role !== undefined || url === contact?.url;
+}
+
+export function addSuspect(search: Search, incarnation: string | undefined): void {
+  if (incarnation && !search.suspects.includes(incarnation))
+    search.suspects = [...search.suspects, incarnation].slice(-MAX_SUSPECTS);
+}
+
+/** Reports whether the owner responds but is degraded. The standby would hold an ordinary hello without making a link. */
+export function keepsStandbyInSearch(client: Client): boolean {
+  return isOwnerResponsive(client) && client.primary?.isDegraded === true;
+}
+
+/** Reports whether the node at `url` has neither a hello nor a link that is known to work. */
+export function needsHello(client: Client, url: string): boolean {
+  const link = client.links.get(url);
+  if (hasHelloAt(client, url)) return false;
+  if (keepsStandbyInSearch(client) && client.attempts.some((attempt) => attempt.isPassive && attempt.url === url)) return false;
+  return !hasReceivedWithin(client, link, SILENCE_TIMEOUT_MS) || (isPrimary(client, link) && isProbing(client));
+}
+
+/** Reports whether a replica that is not cut off from the cluster sends media or messages. */
+export function isServed(client: Client): boolean {
+  return (
+    (isMediaFlowing(client) || hasReceivedWithin(client, client.activeLink, SILENCE_TIMEOUT_MS)) && !client.primary?.isDegraded
+  );
+}
+
+/** Returns `delay` plus up to half as much. */
+export function addJitter({ config }: Client, delay: number): number {
+  return delay * (1 + config.getRandom() / 2);
+}
