@@ -35,7 +35,7 @@ const BITRATE_EXPONENT = 0.8125;
 const MIN_CAMERA_BITRATE = 100_000;
 /** Both layers of a screen have its full resolution, which keeps text readable. The first one fits a link of 1 Mbit/s. */
 const SCREEN_LAYERS: Layer[] = [
-  { scaleResolutionDownBy: 1, maxBitrate: 400_000, maxFramerate: 5 },
+  { scaleResolutionDownBy: 1, maxBitrate: 500_000, maxFramerate: 5 },
   { scaleResolutionDownBy: 1, maxBitrate: 2_500_000 },
 ];
 /** The largest layer is not encoded if the application's limit leaves it less than this fraction of its bitrate. */

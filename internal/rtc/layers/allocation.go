@@ -51,10 +51,13 @@ func Allocate(limit, audioBitrate float64, streams []Stream, maxPlayingCount int
 		}
 		if len(rest) > 0 {
 			a.upgradeClass(class, min(classLimit, limit))
+			a.reserveBursts(class, min(classLimit, limit))
 		}
 	}
 	for class, rest := splitClass(streams); len(class) > 0; class, rest = splitClass(rest) {
+		reserve := a.releaseBursts(class)
 		a.upgradeClass(class, limit)
+		a.reserveBursts(class, min(a.used+reserve, limit))
 	}
 	return a.Requirements
 }
@@ -70,7 +73,7 @@ func splitClass(streams []Stream) (class, rest []Stream) {
 // admitStream gives s its lowest level, and reports whether it plays.
 func (a *allocation) admitStream(s *Stream, freeCount int) bool {
 	a.FullBitrate += s.getBitrate(Level{s.getLargestUseful(), FullFrameRate})
-	s.wasPaused, s.previousLevel = s.IsPaused, s.Level
+	s.wasPaused, s.previousLevel, s.burstReserve = s.IsPaused, s.Level, 0
 	s.Level = s.findLowestLevel()
 	s.Bitrate, s.Demand = s.getBitrate(s.Level), s.Level.Spatial
 	s.exceedsLimit = a.used+s.Bitrate > a.limit
@@ -98,6 +101,27 @@ func (a *allocation) upgradeClass(class []Stream, limit float64) {
 			}
 		}
 	}
+}
+
+// reserveBursts keeps what the bursts of class need, up to limit, from the lower classes. The pacer sends all streams
+// in turns, so a slide would otherwise get only what the cameras leave.
+func (a *allocation) reserveBursts(class []Stream, limit float64) {
+	for index := range class {
+		s := &class[index]
+		if s.burstReserve = s.getBurstReserve(); s.burstReserve > 0 {
+			s.burstReserve = max(min(s.burstReserve, limit-a.used), 0)
+		}
+		a.used += s.burstReserve
+	}
+}
+
+// releaseBursts returns the reserve of class, which its own upgrades may use.
+func (a *allocation) releaseBursts(class []Stream) (reserve float64) {
+	for index := range class {
+		reserve += class[index].burstReserve
+	}
+	a.used -= reserve
+	return reserve
 }
 
 // upgradeStream reserves nothing for a layer that is not live, because its publisher may be unable to send it.

@@ -37,6 +37,7 @@ type pauseRecord struct {
 // AllocateStreams is Allocate with a backoff for each paused stream, which ends early if nothing limits the streams.
 // A stream that has fitted throughout maxPauseDuration resumes without upgradeMargin.
 func (b *PauseBackoff) AllocateStreams(now time.Time, limit, audioBitrate float64, streams []Stream, maxPlayingCount int) Requirements {
+	markSpeakers(streams)
 	isLimited := !math.IsInf(limit, 1) || maxPlayingCount < len(streams)
 	totalBitrate, maxDuration := audioBitrate, maxPauseDuration
 	for index := range streams {

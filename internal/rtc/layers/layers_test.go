@@ -17,7 +17,9 @@ var startTime = time.Unix(1_800_000_000, 0)
 func buildCamera(ssrc uint32, liveCount int, preference table.Preference) Stream {
 	stream := Stream{SSRC: ssrc, Preference: preference}
 	for spatial, bitrate := range []float64{150e3, 500e3, 1700e3} {
-		stream.Layers = append(stream.Layers, Layer{180 << spatial, [...]float64{0.4 * bitrate, 0.6 * bitrate, bitrate}, spatial < liveCount})
+		stream.Layers = append(stream.Layers, Layer{
+			Height: 180 << spatial, Bitrates: [...]float64{0.4 * bitrate, 0.6 * bitrate, bitrate}, IsLive: spatial < liveCount,
+		})
 	}
 	return stream
 }

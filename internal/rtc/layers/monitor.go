@@ -27,6 +27,16 @@ const (
 	// These values give Chromium's 150, 490 and 1,580 kbit/s for 180, 360 and 720 rows.
 	nominalHeight, nominalBitrate = 180, 150e3
 	bitrateExponent               = 1.7
+
+	// A screen is idle between bursts, such as a new slide. Its smallest layer is averaged over screenAverageTime, so that
+	// a burst does not pause it. The others rise as a camera's do and fall over screenDecayTime, so that a subscriber
+	// does not move up between two bursts.
+	screenAverageTime = 4 * time.Second
+	screenDecayTime   = 30 * time.Second
+	// burstDuration is the time in which a subscriber should receive a new slide, which is about as large as a keyframe.
+	burstDuration = time.Second
+	// These limit the estimates of a screen's smallest layer and of its others, because its height says little.
+	maxScreenBaseBitrate, maxScreenBitrate = 500e3, 2500e3
 )
 
 // Sample is one packet with frame data.
@@ -46,6 +56,7 @@ type Monitor struct {
 	Layers       []Layer
 	states       [table.MaxLayers]layerState
 	stallTimeout time.Duration
+	isScreen     bool
 	// interframeAt is the time of the last packet that was not part of a keyframe.
 	receivedAt, interframeAt time.Time
 }
@@ -57,6 +68,7 @@ type layerState struct {
 	// isInKeyframe is true if the frame of the last packet, which had frameTimestamp, is a keyframe.
 	isInKeyframe   bool
 	frameTimestamp uint32
+	keyframeBytes  int
 
 	windowStartedAt   time.Time
 	byteCounts        [FullFrameRate + 1]int
@@ -67,7 +79,7 @@ type layerState struct {
 // NewMonitor returns a Monitor that has seen no packet of its layerCount layers.
 func NewMonitor(layerCount int, isScreen bool) Monitor {
 	if isScreen {
-		return Monitor{Layers: make([]Layer, layerCount), stallTimeout: screenStallTimeout}
+		return Monitor{Layers: make([]Layer, layerCount), stallTimeout: screenStallTimeout, isScreen: true}
 	}
 	return Monitor{Layers: make([]Layer, layerCount), stallTimeout: cameraStallTimeout}
 }
@@ -88,6 +100,8 @@ func (m *Monitor) AddSample(now time.Time, sample Sample) {
 	state.isInKeyframe = sample.StartsKeyframe || state.isInKeyframe && sample.Timestamp == state.frameTimestamp
 	if state.frameTimestamp = sample.Timestamp; !state.isInKeyframe {
 		m.detectStalls(now)
+	} else if m.isScreen {
+		m.measureBurst(sample)
 	}
 	layer.IsLive, state.isStalled, state.missedAt, m.receivedAt = true, false, time.Time{}, now
 	if sample.Height != 0 {
@@ -103,6 +117,16 @@ func (m *Monitor) AddSample(now time.Time, sample Sample) {
 	if sample.Timestamp != state.keyframeTimestamp || now.Sub(state.keyframeAt) >= windowDuration {
 		state.byteCounts[sample.Level.Temporal] += sample.ByteCount
 	}
+}
+
+// measureBurst takes a packet of a keyframe. The larger of the last two keyframes counts, because the last may be incomplete.
+func (m *Monitor) measureBurst(sample Sample) {
+	layer, state := &m.Layers[sample.Level.Spatial], &m.states[sample.Level.Spatial]
+	if sample.StartsKeyframe {
+		layer.BurstBitrate, state.keyframeBytes = 8*float64(state.keyframeBytes)/burstDuration.Seconds(), 0
+	}
+	state.keyframeBytes += sample.ByteCount
+	layer.BurstBitrate = max(layer.BurstBitrate, 8*float64(state.keyframeBytes)/burstDuration.Seconds())
 }
 
 // AdvanceTime lowers the bitrates of a track that sends nothing, such as a static screen.
@@ -129,19 +153,31 @@ func (m *Monitor) detectStalls(now time.Time) {
 }
 
 func (m *Monitor) closeWindow(now time.Time, spatial int) {
-	state, weight, byteCount := &m.states[spatial], windowWeight, 0
-	if !state.isMeasured {
-		weight = 1
-	}
+	state, byteCount := &m.states[spatial], 0
 	if duration := now.Sub(state.windowStartedAt); duration < maxWindowDuration {
 		for temporal := range state.byteCounts {
 			byteCount += state.byteCounts[temporal]
 			average := &m.Layers[spatial].Bitrates[temporal]
-			*average += weight * (8*float64(byteCount)/duration.Seconds() - *average)
+			change := 8*float64(byteCount)/duration.Seconds() - *average
+			*average += m.computeWeight(spatial, duration, change > 0) * change
 		}
 		state.isMeasured = true
 	}
 	state.windowStartedAt, state.byteCounts = now, [FullFrameRate + 1]int{}
+}
+
+// computeWeight returns the weight of a window of duration in the average of a layer.
+func (m *Monitor) computeWeight(spatial int, duration time.Duration, isRising bool) float64 {
+	switch {
+	case !m.states[spatial].isMeasured:
+		return 1
+	case m.isScreen && spatial == 0:
+		return duration.Seconds() / screenAverageTime.Seconds()
+	case m.isScreen && !isRising:
+		return duration.Seconds() / screenDecayTime.Seconds()
+	default:
+		return windowWeight
+	}
 }
 
 // estimateLayers assumes that each layer is twice as high as the previous one.
@@ -153,6 +189,11 @@ func (m *Monitor) estimateLayers(knownSpatial int) {
 		}
 		if !state.isMeasured {
 			bitrate := nominalBitrate * math.Pow(float64(layer.Height)/nominalHeight, bitrateExponent)
+			if m.isScreen && spatial == 0 {
+				bitrate = min(bitrate, maxScreenBaseBitrate)
+			} else if m.isScreen {
+				bitrate = min(bitrate, maxScreenBitrate)
+			}
 			layer.Bitrates = [...]float64{bitrate, bitrate, bitrate}
 		}
 	}

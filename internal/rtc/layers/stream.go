@@ -14,7 +14,7 @@ const (
 	// FullFrameRate is the highest Level.Temporal.
 	FullFrameRate = 2
 	// speakerHoldTime is how much later a paused camera's publisher must have spoken than a playing
-	// one's to displace it.
+	// one's to displace it. Everyone who spoke within this time of the last speaker is a speaker too.
 	speakerHoldTime = 3 * time.Second
 )
 
@@ -26,6 +26,8 @@ type Layer struct {
 	Bitrates [FullFrameRate + 1]float64
 	// IsLive tells that the publisher sends the layer.
 	IsLive bool
+	// BurstBitrate is the rate at which a new slide of a screen arrives in time. It is 0 for a camera.
+	BurstBitrate float64
 }
 
 // Level is a spatial layer, and the highest of its temporal layers that is sent.
@@ -50,8 +52,11 @@ type Stream struct {
 	// Demand is the spatial layer that the stream would get if the publisher sent all.
 	Demand uint8
 
+	// isSpeaker is set by markSpeakers.
+	isSpeaker     bool
 	wasPaused     bool
 	previousLevel Level
+	burstReserve  float64
 	// PauseBackoff sets isBackingOff, which keeps the stream paused, and hasStableFit, which waives upgradeMargin for
 	// its lowest level. It reads exceedsLimit, which is true if that level does not fit even without the margin.
 	isBackingOff, hasStableFit, exceedsLimit bool
@@ -69,17 +74,38 @@ func FindLargestUseful(layers []Layer, maxHeight uint16) uint8 {
 
 // SortByPriority orders streams by the subscriber's priority, then screens first, and then by who spoke last.
 func SortByPriority(streams []Stream) {
+	markSpeakers(streams)
 	slices.SortFunc(streams, func(a, b Stream) int {
 		return cmp.Or(cmp.Compare(b.getClass(), a.getClass()), b.getRankTime().Compare(a.getRankTime()), cmp.Compare(a.SSRC, b.SSRC))
 	})
 }
 
-// getClass is equal for streams that share their bandwidth evenly.
-func (s *Stream) getClass() int {
-	if s.IsScreen {
-		return 2*int(s.Preference.Priority) + 1
+// markSpeakers needs no clock: the last speaker stays one through a silence, until somebody else has spoken.
+func markSpeakers(streams []Stream) {
+	var lastSpokeAt time.Time
+	for index := range streams {
+		if s := &streams[index]; !s.IsScreen && s.SpokeAt.After(lastSpokeAt) {
+			lastSpokeAt = s.SpokeAt
+		}
 	}
-	return 2 * int(s.Preference.Priority)
+	for index := range streams {
+		s := &streams[index]
+		s.isSpeaker = !s.SpokeAt.IsZero() && lastSpokeAt.Sub(s.SpokeAt) < speakerHoldTime
+	}
+}
+
+// getClass is equal for streams that share their bandwidth evenly: the screens, the speakers' cameras or the other
+// cameras of one priority.
+func (s *Stream) getClass() int {
+	class := 3 * int(s.Preference.Priority)
+	switch {
+	case s.IsScreen:
+		return class + 2
+	case s.isSpeaker:
+		return class + 1
+	default:
+		return class
+	}
 }
 
 func (s *Stream) getRankTime() time.Time {
@@ -93,7 +119,19 @@ func (s *Stream) getBitrate(level Level) float64 {
 	if len(s.Layers) == 0 {
 		return s.Bitrate
 	}
-	return s.Layers[level.Spatial].Bitrates[level.Temporal]
+	layer := &s.Layers[level.Spatial]
+	if level.Spatial > 0 {
+		return max(layer.Bitrates[level.Temporal], layer.BurstBitrate)
+	}
+	return layer.Bitrates[level.Temporal]
+}
+
+// getBurstReserve returns the bitrate that a playing stream needs for its bursts, beyond Bitrate.
+func (s *Stream) getBurstReserve() float64 {
+	if s.IsPaused || len(s.Layers) == 0 {
+		return 0
+	}
+	return max(s.Layers[s.Level.Spatial].BurstBitrate-s.Bitrate, 0)
 }
 
 func (s *Stream) getLargestUseful() uint8 {
