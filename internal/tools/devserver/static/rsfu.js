@@ -358,7 +358,7 @@ var NOMINAL_BITRATE = 15e4;
 var BITRATE_EXPONENT = 0.8125;
 var MIN_CAMERA_BITRATE = 1e5;
 var SCREEN_LAYERS = [
-  { scaleResolutionDownBy: 1, maxBitrate: 4e5, maxFramerate: 5 },
+  { scaleResolutionDownBy: 1, maxBitrate: 5e5, maxFramerate: 5 },
   { scaleResolutionDownBy: 1, maxBitrate: 25e5 }
 ];
 var MIN_BITRATE_SHARE = 0.4;
