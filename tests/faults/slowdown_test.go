@@ -47,6 +47,10 @@ func TestFaultsFindTheirNodeByRoleAndTheReportCountsTheReaction(t *testing.T) {
 	assert.NotEmpty(t, result.MovesByReason)
 	assert.GreaterOrEqual(t, result.Counters[report.ClientDials].Total, 2.0)
 	assert.NotZero(t, result.Counters[report.StoreBytes].Steady)
+	assert.NotZero(t, result.Counters[report.PeerBytes].Total)
+	assert.Contains(t, result.Counters, report.PeerDials)
+	assert.NotZero(t, result.LongestAgentStep)
+	assert.NotZero(t, result.LongestAgentQueue)
 	assert.Len(t, result.SteadyAfter, 1)
 }
 

@@ -18,6 +18,8 @@ type actor struct {
 	actorIndex int
 	random     *rand.Rand
 	counts     counts
+	// pastCost is that of all work before counts.
+	pastCost time.Duration
 	// calls are indexed by tick. spareCalls are empty slices for reuse.
 	calls      map[int]*[]func()
 	spareCalls []*[]func()

@@ -16,8 +16,6 @@ const (
 	storeBytes
 	watchBytes
 	stuckAgents
-	suspicions
-	saturatedLinks
 	endedSessions
 	// The next four are sampled samplesPerSecond times a second, among the clients whose own link works.
 	samplesWithoutMedia
@@ -48,6 +46,7 @@ func (c *counts) add(other *counts) {
 func (w *world) takeCounts() (sum counts) {
 	for _, a := range w.actors {
 		sum.add(&a.counts)
+		a.pastCost += a.counts.work.getCost()
 		a.counts = counts{}
 	}
 	return sum

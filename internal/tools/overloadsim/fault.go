@@ -13,8 +13,6 @@ const (
 	// joinedRoomFraction gives a twentieth more clients.
 	joinedRoomFraction = 0.19
 	zoneLossDelay      = 2 * time.Second
-	// starvedCores is about what a full node needs when nothing happens.
-	starvedCores = 0.35
 
 	// A link is saturated while its node forwards to saturationFactor times the mean number of clients. It then stalls
 	// for as long as the gaps in the lease renewals of such nodes at the peak, and loses saturatedLossRate of its packets.
@@ -66,7 +64,7 @@ var faults = []fault{
 	{"crash", "one node crashes", 0, crashNode, failoverAllowance},
 	{"pause", "one node stops, and continues", 3 * time.Second, pauseNode, failoverAllowance},
 	{"zone-loss", "a third of the nodes never answer again", 0, loseZone, failoverAllowance},
-	{"starved-node", "one node has just the CPU time that it needs when nothing happens", 10 * time.Second, starveNode, failoverAllowance},
+	{"starved-node", "one node has half of the CPU time that it needs", 10 * time.Second, starveNode, failoverAllowance},
 	{"slow-clients", "the links of the clients of 4% of the rooms stop for 1.5 s in every 6 s", 18 * time.Second, slowDownClients,
 		allowance{dialsPerClient: 15, timeWithoutMedia: 50 * time.Millisecond}},
 	{"network-switch", "every client changes its address", 0, switchNetworks, allowance{dialsPerClient: 4, timeWithoutMedia: 50 * time.Millisecond}},
@@ -143,7 +141,6 @@ func saturateLinks(w *world, duration time.Duration) []*node {
 		var checkLink func()
 		checkLink = func() {
 			if w.tick >= n.stallEndTick && n.countForwardedClients() > maxClientCount {
-				n.counts.events[saturatedLinks]++
 				n.stallStoreLink(minSaturationStall+time.Duration(w.random.Int64N(int64(maxSaturationStall-minSaturationStall))), saturatedLossRate)
 			}
 			w.scheduleAction(saturationCheckInterval, checkLink)
@@ -186,7 +183,7 @@ func loseZone(w *world, _ time.Duration) (nodes []*node) {
 
 func starveNode(w *world, duration time.Duration) []*node {
 	nodes := w.drawNodes(1)
-	nodes[0].cores = starvedCores * w.roomScale
+	nodes[0].cores = w.slowdown * nodes[0].pastCost.Seconds() / baselineSeconds / 2
 	w.scheduleAction(duration, func() { nodes[0].cores = controlCores })
 	return nodes
 }

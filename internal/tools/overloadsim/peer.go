@@ -2,14 +2,15 @@ package main
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
 const (
-	// maxIdleConnections is http.DefaultMaxIdleConnsPerHost, which peer.Client uses.
-	maxIdleConnections = 2
+	// peerIdleTimeout equals that of package peer.
+	peerIdleTimeout = 50 * time.Second
 	// headerBytes approximates the HTTP headers and TLS framing of a request or a response.
 	headerBytes = 200
 )
@@ -18,15 +19,21 @@ const (
 type peerClient struct {
 	node *node
 	link rateLimit
-	// idleCounts has the number of idle connections to each node, by its index.
-	idleCounts []int
+	// closeTicks has the end of each open connection, unless another call uses it.
+	closeTicks map[peerConnection]int
+}
+
+// peerConnection is an HTTP/2 connection. Feeds have one of their own.
+type peerConnection struct {
+	peer   *node
+	isFeed bool
 }
 
 // replyFunc is the Tag of a request that the receiver's agent answers.
 type replyFunc func(reply any, byteCount int)
 
 func newPeerClient(n *node) *peerClient {
-	return &peerClient{node: n, link: rateLimit{unitsPerSecond: peerBytesPerSecond}, idleCounts: make([]int, n.world.nodeCount)}
+	return &peerClient{node: n, link: rateLimit{unitsPerSecond: peerBytesPerSecond}, closeTicks: map[peerConnection]int{}}
 }
 
 // countPeerBytes returns the size of the body that effect sends to a peer, or 0 if it sends none.
@@ -63,7 +70,7 @@ func (c *peerClient) executeEffect(effect cluster.Effect, byteCount int) {
 		c.notifyPeer(effect.Target, effect.Handover, byteCount, nil)
 	case cluster.SendExchange:
 		c.node.counts.events[voteCalls]++
-		c.callPeer(effect.Target, byteCount, func(sendReply replyFunc) cluster.Input {
+		c.callPeer(effect.Target, false, byteCount, func(sendReply replyFunc) cluster.Input {
 			exchange := effect.Exchange
 			exchange.Tag = sendReply
 			return exchange
@@ -72,7 +79,7 @@ func (c *peerClient) executeEffect(effect cluster.Effect, byteCount int) {
 			return cluster.ExchangeResult{Request: effect, Outcome: outcome, Reply: reply}
 		})
 	case cluster.SendFeed:
-		c.callPeer(effect.Target, byteCount, func(sendReply replyFunc) cluster.Input {
+		c.callPeer(effect.Target, true, byteCount, func(sendReply replyFunc) cluster.Input {
 			feed := effect.Feed
 			feed.Tag = sendReply
 			return feed
@@ -94,24 +101,21 @@ type resultFunc func(outcome cluster.ProbeOutcome, reply any) cluster.Input
 
 // notifyPeer makes a call that the peer answers without waiting for its agent.
 func (c *peerClient) notifyPeer(target store.Node, input cluster.Input, byteCount int, buildResult resultFunc) {
-	c.callPeer(target, byteCount, func(sendReply replyFunc) cluster.Input {
+	c.callPeer(target, false, byteCount, func(sendReply replyFunc) cluster.Input {
 		sendReply(nil, 0)
 		return input
 	}, buildResult)
 }
 
 // callPeer passes the result of buildRequest to the agent of target. buildResult may be nil.
-func (c *peerClient) callPeer(target store.Node, byteCount int, buildRequest func(replyFunc) cluster.Input, buildResult resultFunc) {
+func (c *peerClient) callPeer(target store.Node, isFeed bool, byteCount int, buildRequest func(replyFunc) cluster.Input, buildResult resultFunc) {
 	n, w := c.node, c.node.world
 	peer, deadlineTick, isFinished := w.nodesByURL[target.PeerURL], w.tick+toTicks(cluster.ProbeTimeout), false
 	finishCall := func(outcome cluster.ProbeOutcome, reply any, replyByteCount int) {
 		if isFinished {
 			return
 		}
-		// Only a call that is answered in time keeps its connection.
-		if isFinished = true; outcome == cluster.ProbeAlive {
-			c.idleCounts[peer.index] = min(c.idleCounts[peer.index]+1, maxIdleConnections)
-		}
+		isFinished = true
 		if n.chargeWork(jsonByte, replyByteCount); buildResult != nil {
 			n.agent.deliverPeerInput(buildResult(outcome, reply), replyByteCount)
 		}
@@ -126,7 +130,7 @@ func (c *peerClient) callPeer(target store.Node, byteCount int, buildRequest fun
 		if w.tick >= deadlineTick {
 			return
 		}
-		handshakeCount := c.acquireConnection(peer)
+		handshakeCount := c.acquireConnection(peerConnection{peer, isFeed})
 		n.chargeWork(peerCall, 1)
 		c.transmitMessage(peer, byteCount, deadlineTick, func() {
 			peer.chargeWork(peerHandshake, handshakeCount)
@@ -139,15 +143,22 @@ func (c *peerClient) callPeer(target store.Node, byteCount int, buildRequest fun
 	})
 }
 
-// acquireConnection returns the number of handshakes that a call to peer needs.
-func (c *peerClient) acquireConnection(peer *node) (handshakeCount int) {
-	if c.idleCounts[peer.index] > 0 {
-		c.idleCounts[peer.index]--
+// acquireConnection returns the number of handshakes that a call needs. A connection to a node that does not run is never
+// kept, which overstates the dials: a real one stays open for 3 s, and a failed dial delays the next.
+func (c *peerClient) acquireConnection(connection peerConnection) (handshakeCount int) {
+	n := c.node
+	if connection.peer.state != nodeRunning {
+		n.counts.events[peerDials]++
+		delete(c.closeTicks, connection)
 		return 0
 	}
-	c.node.counts.events[peerDials]++
-	c.node.chargeWork(peerHandshake, 1)
-	return 1
+	if n.world.tick >= c.closeTicks[connection] {
+		n.counts.events[peerDials]++
+		handshakeCount = 1
+	}
+	c.closeTicks[connection] = n.world.tick + toTicks(peerIdleTimeout)
+	n.chargeWork(peerHandshake, handshakeCount)
+	return handshakeCount
 }
 
 // transmitMessage encodes byteCount bytes, and runs job on peer when they arrive, unless the link is busy until deadlineTick.

@@ -27,6 +27,7 @@ const (
 var counterKeys = map[string]string{
 	"rsfu_peer_dials_total":                         report.PeerDials,
 	"rsfu_peer_sent_bytes_total":                    report.PeerBytes,
+	"rsfu_peer_received_bytes_total":                report.PeerBytes,
 	"etcd_network_client_grpc_sent_bytes_total":     report.StoreBytes,
 	"etcd_network_client_grpc_received_bytes_total": report.StoreBytes,
 }
