@@ -110,6 +110,8 @@ const (
 	FromStore   = "store"
 	FromPeers   = "peers"
 	FromClients = "clients"
+	// FromClientsByUDP stops only the node's datagrams, so its clients can stay, with media over TCP.
+	FromClientsByUDP = "clients by UDP"
 )
 
 // Fault is one injected fault with one target: Node, StoreMember, or Room and Client. An action on

@@ -48,6 +48,9 @@ func (i *injection) findReplicaNode() (index int, err error) {
 func (i *injection) newNodeFault(name string) history.Fault {
 	fault := history.Fault{Node: name}
 	for _, side := range i.From {
+		if side == scenario.SideClients && i.Direction == scenario.Outgoing {
+			side = history.FromClientsByUDP
+		}
 		fault.From = append(fault.From, string(side))
 	}
 	return fault
