@@ -128,7 +128,6 @@ func (c *loadRunCommand) buildOptions() (runner.Options, error) {
 	executable, err := os.Executable()
 	return runner.Options{
 		ServerBinary: cmp.Or(c.ServerBinary, executable), UpgradeBinary: c.UpgradeBinary, Remote: remote,
-		IsOtherRelease:   c.ServerBinary != "" || remote != nil,
 		HistoryDirectory: c.History, Progress: os.Stderr, StartTime: c.Remote.StartTime,
 		Workers: worker.Options{
 			Command: []string{executable, "load", "worker"}, Shard: c.Remote.Shard,

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
 	"github.com/wovenleaf/rsfu/protocol"
-	"github.com/wovenleaf/rsfu/tests/promises/history"
 )
 
 // adminTimeout is shorter than a node's own retries, so that attempts with one key overlap.
@@ -37,7 +37,7 @@ var commandRequests = map[history.CommandKind]adminRequest{
 func (r *room) callAdminAPI(ctx context.Context, node *localcluster.Node, call adminRequest, reply any) (status int) {
 	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, call.method, node.AdminURL+"/v1/rooms/"+r.record.Name+call.path, strings.NewReader(call.body))
+	request, err := http.NewRequestWithContext(ctx, call.method, node.AdminURL+"/v1/rooms/"+r.name+call.path, strings.NewReader(call.body))
 	if err != nil {
 		return 0
 	}
@@ -65,14 +65,13 @@ func (r *room) callAdminAPI(ctx context.Context, node *localcluster.Node, call a
 // sendCommand tries random nodes until the reply is final. An empty key selects a new one.
 func (r *room) sendCommand(ctx context.Context, random generator, kind history.CommandKind, identity, key string) history.Command {
 	if key == "" {
-		key = fmt.Sprintf("key-%d", len(r.record.Commands))
+		key = fmt.Sprintf("key-%d", len(r.commands))
 	}
-	command := history.Command{Kind: kind, Identity: identity, Key: key, RetriedReplies: map[string]int{}}
+	command := history.Command{Kind: kind, Identity: identity, Key: key}
 	call := commandRequests[kind]
 	call.path, call.key = fmt.Sprintf(call.path, identity), key
 	for command.Start = r.run.readClock(); ctx.Err() == nil; sleepFor(ctx, pollInterval) {
 		var reply struct {
-			Code         string
 			Sequence     uint64
 			SessionCount int `json:"session_count"`
 		}
@@ -81,10 +80,9 @@ func (r *room) sendCommand(ctx context.Context, random generator, kind history.C
 			command.Status, command.Sequence, command.SessionCount = status, reply.Sequence, reply.SessionCount
 			break
 		}
-		command.RetriedReplies[strings.TrimSpace(fmt.Sprint(status, " ", reply.Code))]++
 	}
-	command.End = r.run.readClock()
-	r.record.Commands = append(r.record.Commands, command)
+	r.run.recorder.RecordCommand(r.name, command)
+	r.commands = append(r.commands, command)
 	return command
 }
 
@@ -99,8 +97,8 @@ func (r *run) drawAdminNode(random generator) *localcluster.Node {
 }
 
 // readState records the room as node reports it. A room that is not found counts as empty.
-func (r *room) readState(ctx context.Context, node *localcluster.Node, isAudit bool) (succeeded bool) {
-	read := history.Read{Interval: history.Interval{Start: r.run.readClock()}, Node: node.Name, IsAudit: isAudit}
+func (r *room) readState(ctx context.Context, node *localcluster.Node, isFinal bool) (succeeded bool) {
+	read := history.Read{Start: r.run.readClock(), Node: node.Name, IsFinal: isFinal}
 	var summary struct{ Sequence uint64 }
 	var participants struct{ Items []protocol.Participant }
 	var restrictions struct {
@@ -110,43 +108,51 @@ func (r *room) readState(ctx context.Context, node *localcluster.Node, isAudit b
 		}
 	}
 	replies := map[string]any{"": &summary, "/restrictions?limit=1000": &restrictions}
-	if isAudit {
+	if isFinal {
 		replies["/participants?limit=1000"] = &participants
 	}
 	for path, reply := range replies {
 		status := r.callAdminAPI(ctx, node, adminRequest{method: http.MethodGet, path: path}, reply)
 		if status == http.StatusInternalServerError {
-			r.run.recordRecoveryError(fmt.Errorf("%s reports %s as unreadable", node.Name, r.record.Name))
+			r.run.reportRecoveryError(fmt.Errorf("%s reports %s as unreadable", node.Name, r.name))
 		}
 		if status != http.StatusOK && status != http.StatusNotFound {
 			return false
 		}
 	}
-	read.End, read.Sequence, read.Participants = r.run.readClock(), summary.Sequence, participants.Items
+	read.Sequence, read.Participants = summary.Sequence, participants.Items
 	for _, restriction := range restrictions.Items {
 		if restriction.Banned {
 			read.Banned = append(read.Banned, restriction.Identity)
 		}
 	}
-	r.record.Reads = append(r.record.Reads, read)
+	r.run.recorder.RecordRead(r.name, read)
 	return true
 }
 
 func (r *room) pollState(active context.Context) {
-	random := newGenerator(r.record.Name + "/reader")
+	random := newGenerator(r.name + "/reader")
 	for sleepFor(active, random.drawDuration(0.2, 1.5)) {
 		r.readState(active, drawElement(random, r.run.cluster.Nodes), false)
 	}
 }
 
-// auditState reads the room through every node, and then takes each client's roster.
-func (r *room) auditState() {
+// auditState reads the room through every node, takes each client's roster, and then lets an observer join.
+func (r *room) auditState(calls context.Context) {
 	for _, node := range r.run.cluster.Nodes {
 		if !r.readState(r.run.t.Context(), node, true) {
-			r.run.recordRecoveryError(fmt.Errorf("%s cannot read %s after the quiet period", node.Name, r.record.Name))
+			r.run.reportRecoveryError(fmt.Errorf("%s cannot read %s after the quiet period", node.Name, r.name))
 		}
 	}
 	for _, p := range r.participants {
 		p.recordFinalRoster()
 	}
+	if len(r.participants) > 0 {
+		observer := newParticipant(r, len(r.participants))
+		observer.isObserver, r.participants = true, append(r.participants, observer)
+		observer.joinRoom(calls, true)
+		observer.recordFinalRoster()
+	}
+	// The final reads stand for a read of the store.
+	r.run.recorder.RecordAudit(r.name, history.Audit{Skipped: true})
 }

@@ -2,9 +2,11 @@ package promises_test
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wovenleaf/rsfu/client"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 )
 
 // longestOutage is just within the resume window.
@@ -64,22 +66,48 @@ func (p *participant) unlockWhenResumed() {
 	p.faultLock.Unlock()
 }
 
-func (i *injection) recordClientFault(p *participant, reachableNodeIndexes []int) (endFault func()) {
-	fault := i.newFault(reachableNodeIndexes)
+func (i *injection) recordClientFault(p *participant, action string) (endFault func()) {
+	i.logFault(p.room.name + "/" + p.identity)
+	return p.faults.startFault(action)
+}
+
+// clientFaultLog records a participant's fault for its current session, and for each one that it starts meanwhile.
+type clientFaultLog struct {
+	mutex   sync.Mutex
+	current *history.Client
+	// action is empty between faults.
+	action string
+	ends   []func()
+}
+
+func (l *clientFaultLog) startFault(action string) (endFault func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.action, l.ends = action, []func(){l.current.StartFault(action)}
 	return func() {
-		fault.End = i.readClock()
-		p.faults = append(p.faults, fault)
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		chainFunctions(l.ends...)()
+		l.action, l.ends = "", nil
+	}
+}
+
+func (l *clientFaultLog) setSession(record *history.Client) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.current = record; l.action != "" {
+		l.ends = append(l.ends, record.StartFault(l.action))
 	}
 }
 
 func (i *injection) disconnectParticipant(p *participant, outage time.Duration) {
-	defer i.recordClientFault(p, nil)()
+	defer i.recordClientFault(p, history.DisconnectClients)()
 	defer blockGates(&p.link.Gate)()
 	sleepFor(i.active, outage)
 }
 
 func (i *injection) switchNetwork(p *participant, gap time.Duration) {
-	defer i.recordClientFault(p, nil)()
+	defer i.recordClientFault(p, history.SwitchNetwork)()
 	p.link.Detach(false)
 	sleepFor(i.active, gap)
 	p.link.Attach()
@@ -90,7 +118,7 @@ func (i *injection) switchNetwork(p *participant, gap time.Duration) {
 
 // pinParticipant lets p reach only one node.
 func (i *injection) pinParticipant(p *participant, nodeIndex int) (unpinParticipant func()) {
-	endFault := i.recordClientFault(p, []int{nodeIndex})
+	endFault := i.recordClientFault(p, history.PartitionClient)
 	unblockGates := blockGates(slices.Concat(p.nodeGates[:nodeIndex], p.nodeGates[nodeIndex+1:])...)
 	return func() {
 		unblockGates()

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/tests/promises/history"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 )
 
 // injection is one fault in progress.
@@ -20,6 +20,8 @@ type injection struct {
 	random generator
 	// active ends when no further fault may start.
 	active context.Context
+	// isHarmless is the history.Fault.IsHarmless of the faults that start from now on.
+	isHarmless bool
 }
 
 // faultSet maps each kind of fault to a function that injects and repairs it.
@@ -40,7 +42,7 @@ func (r *run) injectFaults(active context.Context) {
 					if !sleepFor(active, random.drawDuration(1, maxGapSeconds)) {
 						return
 					}
-					faults[kinds[index]](&injection{r, kinds[index], newGenerator(fmt.Sprint(random.Uint64())), active})
+					faults[kinds[index]](&injection{run: r, kind: kinds[index], random: newGenerator(fmt.Sprint(random.Uint64())), active: active})
 				}
 			}
 		})
@@ -57,7 +59,7 @@ func (r *run) injectFaults(active context.Context) {
 	// Other faults can prevent an interception, so each of these also occurs before they start.
 	for _, kind := range slices.Sorted(maps.Keys(lateFaults)) {
 		if pattern.MatchString(kind) {
-			lateFaults[kind](&injection{r, kind, newGenerator(kind), active})
+			lateFaults[kind](&injection{run: r, kind: kind, random: newGenerator(kind), active: active})
 		}
 	}
 	startSeries("late", lateFaults, 3)
@@ -66,25 +68,32 @@ func (r *run) injectFaults(active context.Context) {
 }
 
 // recordFault returns the function that ends the fault.
-func (i *injection) recordFault(nodeIndexes, memberIndexes []int) (endFault func()) {
-	fault := i.newFault(nodeIndexes)
+func (i *injection) recordFault(fault history.Fault) (endFault func()) {
+	fault.IsHarmless = i.isHarmless
+	i.logFault(fault.Node + fault.StoreMember)
+	return i.recorder.StartFault(fault)
+}
+
+func (i *injection) recordNodeFault(action string, nodeIndex int, from ...string) (endFault func()) {
+	return i.recordFault(history.Fault{Action: action, Node: i.cluster.Nodes[nodeIndex].Name, From: from})
+}
+
+func (i *injection) recordMemberFaults(action string, memberIndexes []int) (endFaults func()) {
+	var ends []func()
 	for _, index := range memberIndexes {
-		fault.Members = append(fault.Members, i.cluster.Members[index].Name)
+		ends = append(ends, i.recordFault(history.Fault{Action: action, StoreMember: i.cluster.Members[index].Name}))
 	}
-	return func() { i.endFault(&fault) }
+	return chainFunctions(ends...)
 }
 
-func (i *injection) endFault(fault *history.Fault) {
-	fault.End = i.readClock()
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	i.record.Faults = append(i.record.Faults, *fault)
+func (i *injection) logFault(target string) {
+	i.t.Logf("%.2fs: %s %s", i.readClock().Seconds(), i.kind, target)
 }
 
-func (i *injection) newFault(nodeIndexes []int) history.Fault {
-	fault := history.Fault{Kind: i.kind, Interval: history.Interval{Start: i.readClock()}}
-	for _, index := range nodeIndexes {
-		fault.Nodes = append(fault.Nodes, i.cluster.Nodes[index].Name)
+func chainFunctions(functions ...func()) func() {
+	return func() {
+		for _, function := range functions {
+			function()
+		}
 	}
-	return fault
 }

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/client"
-	"github.com/wovenleaf/rsfu/tests/promises/history"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 )
 
 // lateRequestTimeout bounds the interception of a request, and the wait for the reply to its delivery.
@@ -34,23 +34,17 @@ var lateFaults = faultSet{
 	},
 }
 
-func (i *injection) recordLateFault() (endFault func()) {
-	fault := i.newFault(nil)
-	fault.IsHarmless = true
-	return func() { i.endFault(&fault) }
-}
-
 // newLateUnban bans a new identity between the abandonment and the delivery of its unban. abandonUnban returns nil if it fails.
 func newLateUnban(abandonUnban func(*injection, adminRequest) (deliverRequest func())) func(*injection) {
 	return func(i *injection) {
 		calls, cancel := context.WithTimeout(i.t.Context(), *duration+recoveryTimeout)
 		defer cancel()
 		ledger := i.lateLedger
-		identity, unban := fmt.Sprintf("visitor-%d", len(ledger.record.Commands)), commandRequests[history.Unban]
+		identity, unban := fmt.Sprintf("visitor-%d", len(ledger.commands)), commandRequests[history.Unban]
 		unban.path, unban.key, unban.precondition = fmt.Sprintf(unban.path, identity), fmt.Sprint("abandoned-", i.random.Uint64()), new("0")
 		ledger.callAdminAPI(i.active, i.drawAdminNode(i.random), unban, &struct{}{})
 		if deliverRequest := abandonUnban(i, unban); deliverRequest != nil {
-			defer i.recordLateFault()()
+			i.logFault(identity)
 			ledger.sendCommand(calls, i.random, history.Ban, identity, "")
 			deliverRequest()
 		}
@@ -117,7 +111,7 @@ func (p *participant) joinAfterReload(calls context.Context) {
 			defer func() {
 				defer connection.Close()
 				if p.session.Load() != nil {
-					defer i.recordLateFault()()
+					i.logFault(p.identity)
 					sendLateRequest(connection, hello)
 				}
 			}()

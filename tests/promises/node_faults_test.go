@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/netem"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
 )
@@ -37,31 +38,34 @@ var ownerFaults = faultSet{
 	"owner-paused":        newOwnerFault(1, pauseNode),
 }
 
-// nodeDisruption starts a fault of a group of nodes.
+// nodeDisruption starts and records a fault of a group of nodes.
 type nodeDisruption func(i *injection, group []int) (repairFault func())
 
 func killNode(i *injection, group []int) func() {
 	node := i.cluster.Nodes[group[0]]
+	endFault := i.recordNodeFault(history.KillNode, group[0])
 	node.Kill()
-	return func() { i.recordRecoveryError(node.Start(i.t.Context())) }
+	return chainFunctions(func() { i.reportRecoveryError(node.Start(i.t.Context())) }, endFault)
 }
 
 func terminateNode(i *injection, group []int) func() {
 	node := i.cluster.Nodes[group[0]]
+	endFault := i.recordNodeFault(history.RestartNode, group[0])
 	i.terminateProcess(node.Process)
-	return func() { i.recordRecoveryError(node.Start(i.t.Context())) }
+	return chainFunctions(func() { i.reportRecoveryError(node.Start(i.t.Context())) }, endFault)
 }
 
 func (i *injection) terminateProcess(process *localcluster.Process) {
 	ctx, cancel := context.WithTimeout(i.t.Context(), recoveryTimeout)
 	defer cancel()
-	i.recordRecoveryError(process.Terminate(ctx))
+	i.reportRecoveryError(process.Terminate(ctx))
 }
 
 func pauseNode(i *injection, group []int) func() {
 	node := i.cluster.Nodes[group[0]]
+	endFault := i.recordNodeFault(history.PauseNode, group[0])
 	node.Pause()
-	return node.Resume
+	return chainFunctions(node.Resume, endFault)
 }
 
 func newPartition(links int) nodeDisruption {
@@ -79,8 +83,22 @@ func newPartition(links int) nodeDisruption {
 				gates = append(gates, p.nodeGates[group[0]])
 			}
 		}
-		return blockGates(gates...)
+		var ends []func()
+		for _, index := range group {
+			ends = append(ends, i.recordNodeFault(history.PartitionNode, index, listPartitionSides(links)...))
+		}
+		return chainFunctions(blockGates(gates...), chainFunctions(ends...))
 	}
+}
+
+// listPartitionSides returns the history.Fault.From of links.
+func listPartitionSides(links int) (sides []string) {
+	for side, mask := range map[string]int{history.FromStore: toStore, history.FromPeers: toPeers | fromPeers, history.FromClients: fromClients} {
+		if links&mask != 0 {
+			sides = append(sides, side)
+		}
+	}
+	return sides
 }
 
 // lockOwner returns a room whose owner has no fault yet, or nil. It prefers the large rooms.
@@ -101,7 +119,6 @@ func newNodeFault(disruptNodes nodeDisruption) func(*injection) {
 			return
 		}
 		defer i.nodeLocks[index].Unlock()
-		defer i.recordFault([]int{index}, nil)()
 		defer disruptNodes(i, []int{index})()
 		time.Sleep(i.random.drawDuration(0.2, 8))
 	}
@@ -132,7 +149,6 @@ func newOwnerFault(groupSize int, disruptNodes nodeDisruption) func(*injection) 
 				pinned = append(pinned, p)
 			}
 		}
-		defer i.recordFault(group, nil)()
 		defer disruptNodes(i, group)()
 		time.Sleep(takeoverDelay)
 		if len(pinned) > 0 {

@@ -13,9 +13,9 @@ import (
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/client"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/netem"
 	"github.com/wovenleaf/rsfu/protocol"
-	"github.com/wovenleaf/rsfu/tests/promises/history"
 )
 
 const (
@@ -31,7 +31,9 @@ type participant struct {
 	room     *room
 	index    int
 	identity string
-	link     *netem.Link
+	// isObserver marks the participant that joins after the quiet period, without tracks and subscriptions.
+	isObserver bool
+	link       *netem.Link
 	// nodeGates block the signaling to each node, and mediaGates its media.
 	nodeGates, mediaGates []*netem.Gate
 	session               atomic.Pointer[client.Session]
@@ -42,31 +44,30 @@ type participant struct {
 	// lateHello is the fault, if any, that the next reload carries out.
 	lateHello atomic.Pointer[injection]
 
-	// faultLock is held during a fault of the participant's network, and guards faults.
+	// faultLock is held during a fault of the participant's network.
 	faultLock sync.Mutex
-	faults    []history.Fault
+	faults    clientFaultLog
 
 	// The other fields belong to the goroutine of the workload.
-	random                  generator
-	token                   string
-	tokenID                 int
-	recorders               []*recorder
-	sources, stoppedSources []*source
-	lastCall                *client.Call
+	random  generator
+	token   string
+	tokenID int
+	// record is that of the last session.
+	record   *sessionRecorder
+	sources  []*source
+	lastCall *client.Call
 }
 
 func newParticipant(room *room, index int) *participant {
 	p := &participant{room: room, index: index, identity: fmt.Sprintf("user-%d", index), reloadRequests: make(chan struct{}, 1)}
-	name := room.record.Name + "/" + p.identity
+	name := room.name + "/" + p.identity
 	p.random = newGenerator(name)
 	gatesByURL := map[string]*netem.Gate{}
 	for _, url := range room.run.cluster.URLs() {
 		gatesByURL[url] = appendGate(&p.nodeGates)
 		appendGate(&p.mediaGates)
 	}
-	// A round trip time makes offers cross.
-	profile := netem.Profile{RTT: time.Duration(index%3) * 40 * time.Millisecond}
-	p.link = netem.NewLink(profile, newGenerator(name+"/link").Rand, func(_, address string) *netem.Gate {
+	p.link = netem.NewLink(netem.Profile{RTT: p.getRTT()}, newGenerator(name+"/link").Rand, func(_, address string) *netem.Gate {
 		if gate := gatesByURL["ws://"+address]; gate != nil {
 			return gate
 		}
@@ -79,8 +80,13 @@ func newParticipant(room *room, index int) *participant {
 	return p
 }
 
+// getRTT is above 0 for most participants, which makes offers cross.
+func (p *participant) getRTT() time.Duration {
+	return time.Duration(p.index%3) * 40 * time.Millisecond
+}
+
 func (p *participant) signToken() {
-	claims := auth.Claims{Room: p.room.record.Name, Identity: p.identity, Grants: auth.AllGrants(), IssuedAt: time.Now(), ExpiresAt: time.Now().Add(*duration + time.Hour)}
+	claims := auth.Claims{Room: p.room.name, Identity: p.identity, Grants: auth.AllGrants(), IssuedAt: time.Now(), ExpiresAt: time.Now().Add(*duration + time.Hour)}
 	if p.index%3 == 2 {
 		claims.IssuedAt = claims.IssuedAt.Add(backendClockSkew)
 	}
@@ -97,36 +103,32 @@ func (p *participant) joinRoom(calls context.Context, needsNewToken bool) {
 	if needsNewToken {
 		p.signToken()
 	}
-	r := &recorder{run: run, record: history.Session{Identity: p.identity, TokenID: p.tokenID, Streams: map[string][]history.PacketRun{}}}
-	p.recorders = append(p.recorders, r)
+	info := history.ClientInfo{Identity: p.identity, TokenID: p.tokenID, RTT: p.getRTT(), Observer: p.isObserver}
+	r := &sessionRecorder{Client: run.recorder.AddClient(p.room.name, info), run: run}
+	p.record = r
+	p.faults.setSession(r.Client)
 	setStandby := func(url string) { p.standbyIndex.Store(int64(slices.Index(run.cluster.URLs(), url))) }
 	config := r.newConfig(func(welcome protocol.Welcome) {
 		p.nodeIndex.Store(int64(slices.Index(run.cluster.URLs(), welcome.Node.URL)))
 		setStandby(cmp.Or(welcome.Link, &protocol.Link{}).URL)
 	}, setStandby)
-	config.Token, config.Dial, config.NoStandby, config.ManualSubscribe = p.token, p.link.Dial, p.index%4 == 3, p.index%6 == 5
+	config.Token, config.Dial, config.NoStandby, config.ManualSubscribe = p.token, p.link.Dial, p.index%4 == 3, p.index%6 == 5 || p.isObserver
 	for _, index := range p.random.Perm(*nodeCount) {
 		config.URLs = append(config.URLs, run.cluster.Nodes[index].URL)
 	}
-	config.Tracks = []*client.LocalTrack{p.addSource(protocol.KindAudio)}
-	r.record.Join.Start = run.readClock()
-	session, err := client.Join(calls, config)
-	r.updateRecord(func(record *history.Session, now time.Duration) {
-		record.Join.End, record.JoinError = now, describeError(err)
-	})
-	if err == nil {
-		p.session.Store(session)
-		go r.recordEnd(session)
+	if !p.isObserver {
+		config.Tracks = []*client.LocalTrack{p.addSource(protocol.KindAudio)}
 	}
-}
-
-func (p *participant) updateRecord(update func(record *history.Session, now time.Duration)) {
-	p.recorders[len(p.recorders)-1].updateRecord(update)
+	r.RecordJoinCall()
+	session, err := client.Join(calls, config)
+	r.session.Store(session)
+	r.RecordJoinReturn(err)
+	p.session.Store(session)
 }
 
 func (p *participant) closeSession() {
 	if session := p.session.Swap(nil); session != nil && session.Err() == nil {
-		p.updateRecord(func(record *history.Session, now time.Duration) { record.ClosedAt = now })
+		p.record.RecordClose()
 		session.Close()
 	}
 	for len(p.sources) > 0 {
@@ -136,13 +138,12 @@ func (p *participant) closeSession() {
 
 func (p *participant) recordFinalRoster() {
 	if session := p.session.Load(); session != nil && session.Err() == nil {
-		roster := session.Participants()
-		p.updateRecord(func(record *history.Session, _ time.Duration) { record.FinalRoster = roster })
+		p.record.RecordRoster(session.Participants())
 	}
 }
 
 func (p *participant) addSource(kind protocol.TrackKind) *client.LocalTrack {
-	added := startSource(p.room.run, kind)
+	added := startSource(p.record, kind)
 	p.sources = append(p.sources, added)
 	return added.LocalTrack
 }
@@ -150,7 +151,7 @@ func (p *participant) addSource(kind protocol.TrackKind) *client.LocalTrack {
 func (p *participant) removeLastSource() {
 	last := len(p.sources) - 1
 	p.sources[last].stopWriting()
-	p.sources, p.stoppedSources = p.sources[:last], append(p.stoppedSources, p.sources[last])
+	p.sources = p.sources[:last]
 }
 
 // runWorkload does not wait for outcomes, so changes also queue up during an outage. Every fifth
@@ -182,7 +183,7 @@ func (p *participant) runWorkload(active, calls context.Context) {
 		case p.index == 0 || choice >= 5:
 			p.changeTracks(session)
 		case choice >= 3:
-			p.updateRecord(func(record *history.Session, now time.Duration) { record.LeftAt = now })
+			p.record.RecordLeaveCall()
 			_ = session.Leave(calls) // The history has the outcome.
 		case p.faultLock.TryLock():
 			p.closeSession()

@@ -3,21 +3,15 @@
 package promises_test
 
 import (
-	"cmp"
-	"compress/gzip"
-	"encoding/json"
 	"flag"
-	"maps"
-	"os"
-	"path/filepath"
-	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/tests/promises/checker"
-	"github.com/wovenleaf/rsfu/tests/promises/history"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/checker"
 )
 
 var (
@@ -29,66 +23,28 @@ var (
 	largestRoomSize  = flag.Int("largest-room", 6, "participants in the largest room; the nth room has an nth of them, and at least 3")
 	faultPattern     = flag.String("faults", "", "regular expression that selects the kinds of fault (default: all)")
 	binaryPath       = flag.String("binary", "", "rsfu executable (default: built from this checkout)")
-	outputDirectory  = flag.String("output-directory", "", "directory that keeps the logs and history.json.gz (default: a temporary one)")
-	savedHistoryPath = flag.String("history", "", "check this history.json.gz instead of running a cluster")
+	outputDirectory  = flag.String("output-directory", "", "directory that keeps the logs and the history (default: a temporary one)")
+	historyDirectory = flag.String("history", "", "check the history in this directory instead of running a cluster")
 )
 
-// maxListedViolations applies to each promise.
-const maxListedViolations = 8
+// requiredChecks must have examined a case in every run. The others need a particular fault or coincidence.
+var requiredChecks = []int{1, 6, 7, 8, 9, 11, 12, 13, 14, 17, 18, 19, 21, 22, 23}
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	var record *history.History
-	if *savedHistoryPath != "" {
-		record = loadHistory(t, *savedHistoryPath)
-	} else {
-		record = startRun(t).recordHistory()
-		if *outputDirectory != "" {
-			saveHistory(t, filepath.Join(*outputDirectory, "history.json.gz"), record)
-		}
+	directory := *historyDirectory
+	if directory == "" {
+		directory = startRun(t).recordHistory()
 	}
-	result := checker.CheckHistory(record)
-	for _, fault := range record.Faults {
-		t.Logf("fault %.2fs to %.2fs: %s %v", fault.Start.Seconds(), fault.End.Seconds(), fault.Kind, slices.Concat(fault.Nodes, fault.Members))
-	}
-	reportResult(t, result)
-	for _, promise := range []checker.Promise{
-		checker.Resume, checker.GaplessEvents, checker.ExactlyOnce, checker.Durability, checker.SingleOrder, checker.SingleOwner, checker.Fencing,
-		checker.OfferOutcome, checker.RequestOutcome, checker.PacketIntegrity, checker.PacketPrivacy, checker.Moderation, checker.Webhooks,
-	} {
-		require.NotZero(t, result.CaseCounts[promise], "the run did not test %s", promise)
-	}
-}
-
-func reportResult(t *testing.T, result checker.Result) {
-	slices.SortStableFunc(result.Violations, func(a, b checker.Violation) int { return cmp.Compare(a.At, b.At) })
-	violationCounts := map[checker.Promise]int{}
+	result, err := checker.Check(directory)
+	require.NoError(t, err)
 	for _, violation := range result.Violations {
-		if violationCounts[violation.Promise]++; violationCounts[violation.Promise] <= maxListedViolations {
-			t.Errorf("violation of %v", violation)
-		}
+		t.Errorf("violation of check %d in %s, %s: %s\n%s", violation.Check, violation.Room, violation.Participant, violation.Detail, strings.Join(violation.Timeline, "\n"))
 	}
-	for _, promise := range slices.Sorted(maps.Keys(violationCounts)) {
-		t.Logf("%d violations of %s", violationCounts[promise], promise)
+	for _, check := range result.Checks {
+		t.Logf("check %2d: %6d cases, %d violations: %s", check.Check, check.CaseCount, check.ViolationCount, check.Title)
 	}
-	t.Logf("cases: %v", result.CaseCounts)
-	t.Logf("totals: %v", result.Totals)
-}
-
-func saveHistory(t *testing.T, path string, record *history.History) {
-	file, err := os.Create(path)
-	require.NoError(t, err)
-	defer file.Close()
-	compressed := gzip.NewWriter(file)
-	require.NoError(t, json.NewEncoder(compressed).Encode(record))
-	require.NoError(t, compressed.Close())
-}
-
-func loadHistory(t *testing.T, path string) (record *history.History) {
-	file, err := os.Open(path)
-	require.NoError(t, err)
-	defer file.Close()
-	decompressed, err := gzip.NewReader(file)
-	require.NoError(t, err)
-	require.NoError(t, json.NewDecoder(decompressed).Decode(&record))
-	return record
+	t.Logf("exemptions: %v", result.Exemptions)
+	for _, check := range requiredChecks {
+		assert.NotZero(t, result.Checks[check-1].CaseCount, "the run did not test check %d", check)
+	}
 }

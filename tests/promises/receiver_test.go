@@ -5,14 +5,13 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"sync"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/tests/promises/history"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 )
 
 // webhookFailureRate is the fraction of webhooks that the receiver answers with 500.
@@ -24,13 +23,13 @@ type receiver struct {
 	server   *httptest.Server
 	verifier *standardwebhooks.Webhook
 
-	mutex          sync.Mutex
-	random         generator
-	webhooksByRoom map[string][]history.Webhook
+	mutex            sync.Mutex
+	random           generator
+	acceptedTrackIDs map[string]bool
 }
 
 func newReceiver(run *run) *receiver {
-	r := &receiver{run: run, random: newGenerator("receiver"), webhooksByRoom: map[string][]history.Webhook{}}
+	r := &receiver{run: run, random: newGenerator("receiver"), acceptedTrackIDs: map[string]bool{}}
 	r.server = httptest.NewUnstartedServer(r)
 	run.t.Cleanup(r.server.Close)
 	return r
@@ -53,22 +52,31 @@ func (r *receiver) ServeHTTP(response http.ResponseWriter, request *http.Request
 		response.WriteHeader(http.StatusInternalServerError)
 		return
 	}
-	var message struct{ Data struct{ Room string } }
-	assert.NoError(r.run.t, json.Unmarshal(body, &message))
+	var message struct {
+		Data struct {
+			Room  string
+			Track struct{ ID string }
+		}
+	}
+	if !assert.NoError(r.run.t, json.Unmarshal(body, &message)) || !assert.NotEmpty(r.run.t, message.Data.Room, "%s", body) {
+		return
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	webhook := history.Webhook{
-		At: r.run.readClock(), ID: request.Header.Get("Webhook-Id"), Body: string(body),
+		ID: request.Header.Get("Webhook-Id"), Body: string(body),
 		IsAuthentic: r.verifier.Verify(body, request.Header) == nil, IsAccepted: r.random.Float64() >= webhookFailureRate,
 	}
-	r.webhooksByRoom[message.Data.Room] = append(r.webhooksByRoom[message.Data.Room], webhook)
-	if !webhook.IsAccepted {
+	r.run.recorder.RecordWebhook(message.Data.Room, webhook)
+	if webhook.IsAccepted {
+		r.acceptedTrackIDs[message.Data.Track.ID] = true
+	} else {
 		response.WriteHeader(http.StatusInternalServerError)
 	}
 }
 
-func (r *receiver) listWebhooks(roomName string) []history.Webhook {
+func (r *receiver) hasAcceptedTrack(trackID string) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return slices.Clone(r.webhooksByRoom[roomName])
+	return r.acceptedTrackIDs[trackID]
 }

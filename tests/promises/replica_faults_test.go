@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wovenleaf/rsfu/tests/promises/history"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 )
 
 // Each of these faults targets the two replicas of one room, and moderates one of its students meanwhile.
@@ -59,13 +59,6 @@ func (s *replicaSet) moderateStudent(maxDelaySeconds float64) {
 	time.AfterFunc(s.random.drawDuration(0, maxDelaySeconds), func() { s.room.requestModeration(target) })
 }
 
-// recordHarmlessFault returns the function that ends the fault.
-func (s *replicaSet) recordHarmlessFault(nodeIndexes ...int) (endFault func()) {
-	fault := s.newFault(nodeIndexes)
-	fault.IsHarmless = true
-	return func() { s.endFault(&fault) }
-}
-
 // failNode kills or pauses the node.
 func (s *replicaSet) failNode(index int) (repairFault func()) {
 	return drawElement(s.random, []nodeDisruption{killNode, pauseNode})(s.injection, []int{index})
@@ -73,14 +66,14 @@ func (s *replicaSet) failNode(index int) (repairFault func()) {
 
 // cutReplicas names only the standby in its record, so that it excuses no loss of media.
 func (s *replicaSet) cutReplicas() {
-	defer s.recordHarmlessFault(s.standby)()
+	s.isHarmless = true
+	defer s.recordNodeFault(history.PartitionNode, s.standby, history.FromPeers)()
 	defer blockGates(s.network.peerGates[s.owner][s.standby], s.network.peerGates[s.standby][s.owner])()
 	s.moderateStudent(2)
 	time.Sleep(s.random.drawDuration(3, 8))
 }
 
 func (s *replicaSet) failBothReplicas() {
-	defer s.recordFault([]int{s.owner, s.standby}, nil)()
 	s.moderateStudent(1)
 	defer s.failNode(s.owner)()
 	time.Sleep(s.random.drawDuration(0, 0.15))
@@ -89,7 +82,7 @@ func (s *replicaSet) failBothReplicas() {
 }
 
 func (s *replicaSet) pauseStandby() {
-	defer s.recordHarmlessFault(s.standby)()
+	s.isHarmless = true
 	defer pauseNode(s.injection, []int{s.standby})()
 	s.moderateStudent(1)
 	time.Sleep(s.random.drawDuration(0.5, 8))
@@ -105,7 +98,6 @@ func (s *replicaSet) isolateStandbyWithStudents() {
 			defer blockGates(slices.Concat(p.mediaGates[:s.standby], p.mediaGates[s.standby+1:])...)()
 		}
 	}
-	defer s.recordFault([]int{s.owner, s.standby}, nil)()
 	defer newPartition(toStore|toPeers|fromPeers)(s.injection, []int{s.standby})()
 	s.moderateStudent(1.5)
 	time.Sleep(s.random.drawDuration(5, 9))
@@ -116,22 +108,16 @@ func (s *replicaSet) isolateStandbyWithStudents() {
 func (s *replicaSet) crashInStoreOutage(hasSecondFailure bool) {
 	s.storeLock.Lock()
 	defer s.storeLock.Unlock()
-	defer s.recordFault(nil, s.random.Perm(*memberCount))()
+	defer s.recordMemberFaults(history.PauseStoreMember, s.random.Perm(*memberCount))()
 	s.moderateStudent(1)
 	time.Sleep(s.random.drawDuration(0, 0.5))
 	for _, member := range s.cluster.Members {
 		member.Pause()
 	}
 	time.Sleep(s.random.drawDuration(0, 1))
-	crash := s.newFault([]int{s.owner})
-	defer s.endFault(&crash)
 	defer killNode(s.injection, []int{s.owner})()
 	time.Sleep(s.random.drawDuration(7, 9))
-	crash.Failover = &history.Failover{
-		Interval: history.Interval{Start: crash.Start, End: s.readClock()}, Room: s.room.record.Name, StandbyURL: s.cluster.Nodes[s.standby].URL,
-	}
 	if hasSecondFailure {
-		defer s.recordFault([]int{s.standby}, nil)()
 		defer s.failNode(s.standby)()
 		time.Sleep(s.random.drawDuration(0.2, 3))
 	}
@@ -143,7 +129,7 @@ func (s *replicaSet) crashInStoreOutage(hasSecondFailure bool) {
 
 // pauseOwnerBriefly exceeds the time after which the owner's partners suspect it.
 func (s *replicaSet) pauseOwnerBriefly() {
-	defer s.recordHarmlessFault(s.owner)()
+	s.isHarmless = true
 	s.moderateStudent(0.4)
 	defer pauseNode(s.injection, []int{s.owner})()
 	time.Sleep(s.random.drawDuration(0.1, 0.35))
@@ -151,7 +137,6 @@ func (s *replicaSet) pauseOwnerBriefly() {
 
 // failOwnerDuring runs action within the 200 ms in which the standby activates.
 func (s *replicaSet) failOwnerDuring(action func(student *participant)) {
-	defer s.recordFault([]int{s.owner}, nil)()
 	s.moderateStudent(0.3)
 	defer s.failNode(s.owner)()
 	time.Sleep(s.random.drawDuration(0, 0.2))

@@ -3,14 +3,12 @@ package promises_test
 import (
 	"context"
 	"fmt"
-	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/wovenleaf/rsfu/client"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 	"github.com/wovenleaf/rsfu/protocol"
-	"github.com/wovenleaf/rsfu/tests/promises/history"
 )
 
 const (
@@ -24,17 +22,18 @@ const (
 
 // room drives the participants and the backend of one room.
 type room struct {
-	run *run
+	run  *run
+	name string
 	// participants begins with the tutor, who never leaves and is never moderated.
 	participants []*participant
 	// urgentTargets receives identities that the moderator silences at once.
 	urgentTargets chan string
-	// record.Commands belongs to the moderator's goroutine, and record.Reads to the reader's.
-	record history.Room
+	// commands belongs to the moderator's goroutine.
+	commands []history.Command
 }
 
 func newRoom(run *run, name string, size int) *room {
-	r := &room{run: run, urgentTargets: make(chan string, 1), record: history.Room{Name: name, Writes: map[string][]history.Write{}}}
+	r := &room{run: run, urgentTargets: make(chan string, 1), name: name}
 	for index := range size {
 		r.participants = append(r.participants, newParticipant(r, index))
 	}
@@ -59,7 +58,7 @@ func (r *room) runWorkload(active, calls context.Context) {
 
 // moderateParticipants lifts each ban or withdrawn grant with its next routine command.
 func (r *room) moderateParticipants(active, calls context.Context) {
-	random := newGenerator(r.record.Name + "/moderator")
+	random := newGenerator(r.name + "/moderator")
 	kinds := []history.CommandKind{history.Mute, history.Mute, history.Ban, history.Remove, history.WithdrawGrant}
 	liftingKinds := map[history.CommandKind]history.CommandKind{history.Ban: history.Unban, history.WithdrawGrant: history.RestoreGrant}
 	var unlifted []history.Command
@@ -79,7 +78,7 @@ func (r *room) moderateParticipants(active, calls context.Context) {
 			case len(unlifted) > 0:
 				r.sendCommand(calls, random, liftingKinds[unlifted[0].Kind], unlifted[0].Identity, "")
 				unlifted = unlifted[1:]
-			case len(r.record.Commands) > 0 && random.IntN(3) == 0:
+			case len(r.commands) > 0 && random.IntN(3) == 0:
 				r.retryOldCommand(calls, random)
 			default:
 				restrictIdentity(drawElement(random, r.participants[1:]).identity)
@@ -98,7 +97,7 @@ func (r *room) requestModeration(target *participant) {
 
 // changeBans writes continuously, so that every store fault has confirmed changes to lose.
 func (r *room) changeBans(active, calls context.Context) {
-	random := newGenerator(r.record.Name + "/moderator")
+	random := newGenerator(r.name + "/moderator")
 	r.sendCommand(calls, random, history.Ban, permanentlyBanned, "")
 	for sleepFor(active, random.drawDuration(0.05, 0.2)) {
 		kind := drawElement(random, []history.CommandKind{history.Ban, history.Unban})
@@ -110,7 +109,7 @@ func (r *room) changeBans(active, calls context.Context) {
 }
 
 func (r *room) retryOldCommand(calls context.Context, random generator) {
-	old := drawElement(random, r.record.Commands[max(0, len(r.record.Commands)-maxRetryAge):])
+	old := drawElement(random, r.commands[max(0, len(r.commands)-maxRetryAge):])
 	r.sendCommand(calls, random, old.Kind, old.Identity, old.Key)
 }
 
@@ -122,27 +121,6 @@ func (r *room) waitForWebhooks(calls context.Context) {
 	}
 	marker := client.NewLocalTrack(client.TrackConfig{Kind: protocol.KindAudio, Muted: true})
 	if _, err := tutor.Publish(marker).Wait(calls); err == nil {
-		waitUntil(recoveryTimeout, func() bool {
-			return slices.ContainsFunc(r.run.receiver.listWebhooks(r.record.Name), func(webhook history.Webhook) bool {
-				return webhook.IsAccepted && strings.Contains(webhook.Body, marker.ID())
-			})
-		})
+		waitUntil(recoveryTimeout, func() bool { return r.run.receiver.hasAcceptedTrack(marker.ID()) })
 	}
-}
-
-// finishRecord stops all recording before it closes a session, which the others would observe.
-func (r *room) finishRecord() *history.Room {
-	r.record.Webhooks = r.run.receiver.listWebhooks(r.record.Name)
-	for _, p := range r.participants {
-		for _, recorder := range p.recorders {
-			r.record.Sessions = append(r.record.Sessions, recorder.finishRecord(p.faults))
-		}
-	}
-	for _, p := range r.participants {
-		p.closeSession()
-		for _, source := range p.stoppedSources {
-			r.record.Writes[source.ID()] = source.writes
-		}
-	}
-	return &r.record
 }

@@ -7,37 +7,40 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 	"os/exec"
-	"slices"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/nodelog"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
-	"github.com/wovenleaf/rsfu/tests/promises/history"
 )
 
 const (
+	resumeWindow = 30 * time.Second
 	// recoveryTimeout bounds each wait for the cluster after a fault has ended.
 	recoveryTimeout = time.Minute
 	// settleDuration precedes the quiet period. It is the promised time to settle a negotiation.
 	settleDuration = 5 * time.Second
-	quietDuration  = 3 * time.Second
 	pollInterval   = 50 * time.Millisecond
 )
 
 // run is one cluster with its workload.
 type run struct {
-	t         *testing.T
-	startedAt time.Time
-	cluster   *localcluster.Cluster
-	network   *network
-	receiver  *receiver
-	nodeLogs  *nodelog.Scanner
+	t *testing.T
+	// recorder writes to historyDirectory.
+	recorder         *history.Recorder
+	historyDirectory string
+	cluster          *localcluster.Cluster
+	network          *network
+	receiver         *receiver
+	nodeLogs         *nodelog.Scanner
 	// adminToken authorizes requests to the admin API.
 	adminToken string
 	rooms      []*room
@@ -47,9 +50,6 @@ type run struct {
 	nodeLocks []sync.RWMutex
 	// storeLock is held during each fault of the store.
 	storeLock sync.Mutex
-
-	mutex  sync.Mutex
-	record history.History
 }
 
 func startRun(t *testing.T) *run {
@@ -59,8 +59,15 @@ func startRun(t *testing.T) *run {
 	if *binaryPath == "" {
 		*binaryPath = clustertest.BuildBinary(t)
 	}
-	r := &run{t: t, startedAt: time.Now(), network: newNetwork(t), nodeLocks: make([]sync.RWMutex, *nodeCount)}
-	t.Logf("seed %d, started at %s", *seed, r.startedAt.Format(time.RFC3339Nano))
+	r := &run{t: t, historyDirectory: filepath.Join(cmp.Or(*outputDirectory, t.TempDir()), "history"), network: newNetwork(t), nodeLocks: make([]sync.RWMutex, *nodeCount)}
+	settings := history.Settings{
+		Scenario: "promises", Seed: int64(*seed), ResumeWindow: resumeWindow, StoreMemberCount: *memberCount, NodeCount: *nodeCount,
+		HasWebhooks: true, MayLoseVotes: true,
+	}
+	var err error
+	r.recorder, err = history.Create(r.historyDirectory, settings, &history.Marks{})
+	require.NoError(t, err)
+	t.Logf("seed %d, started at %s", *seed, time.Now().Format(time.RFC3339Nano))
 	r.receiver = newReceiver(r)
 	r.cluster = clustertest.Start(t, localcluster.Config{
 		Binary: *binaryPath, Directory: *outputDirectory, NodeCount: *nodeCount, StoreMemberCount: *memberCount,
@@ -86,7 +93,7 @@ func (r *run) readSecret(purpose string) string {
 	return strings.TrimSpace(string(output))
 }
 
-func (r *run) recordHistory() *history.History {
+func (r *run) recordHistory() (directory string) {
 	// Joins, requests and commands are retried until calls ends.
 	calls, cancelCalls := context.WithCancel(r.t.Context())
 	defer cancelCalls()
@@ -95,6 +102,7 @@ func (r *run) recordHistory() *history.History {
 	r.lateLedger.sendCommand(calls, newGenerator("late-ledger"), history.Ban, permanentlyBanned, "")
 	require.True(r.t, callTimer.Stop(), "the first joins took longer than %v", recoveryTimeout)
 
+	r.recorder.MarkPhase(history.MeasureStart)
 	active, cancel := context.WithTimeout(calls, *duration)
 	defer cancel()
 	var workload sync.WaitGroup
@@ -106,17 +114,20 @@ func (r *run) recordHistory() *history.History {
 	workload.Wait()
 	r.visitRooms(func(room *room) { room.waitForWebhooks(calls) })
 
+	r.recorder.MarkPhase(history.MeasureEnd)
 	time.Sleep(settleDuration)
-	r.record.Quiet.Start = r.readClock()
-	time.Sleep(quietDuration)
-	r.record.Quiet.End = r.readClock()
+	r.recorder.MarkPhase(history.QuietStart)
+	time.Sleep(history.MinQuietPeriod)
+	r.recorder.MarkPhase(history.QuietEnd)
+	callTimer.Reset(recoveryTimeout)
 	r.rooms = append(r.rooms, r.ledger, r.lateLedger)
-	r.visitRooms((*room).auditState)
-	for _, room := range r.rooms {
-		r.record.Rooms = append(r.record.Rooms, room.finishRecord())
+	r.visitRooms(func(room *room) { room.auditState(calls) })
+	// The recording ends before any session does, which the others would observe.
+	require.NoError(r.t, r.recorder.Close())
+	for _, p := range r.listParticipants() {
+		p.closeSession()
 	}
-	slices.SortFunc(r.record.Faults, func(a, b history.Fault) int { return cmp.Compare(a.Start, b.Start) })
-	return &r.record
+	return r.historyDirectory
 }
 
 // visitRooms calls visit for all rooms concurrently.
@@ -129,16 +140,12 @@ func (r *run) visitRooms(visit func(*room)) {
 }
 
 func (r *run) readClock() time.Duration {
-	return time.Since(r.startedAt)
+	return r.recorder.Now()
 }
 
-// recordRecoveryError ignores nil.
-func (r *run) recordRecoveryError(err error) {
-	if err != nil {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.record.RecoveryErrors = append(r.record.RecoveryErrors, fmt.Sprintf("at %v: %v", r.readClock(), err))
-	}
+// reportRecoveryError takes the error of a process that did not stop, become ready or answer, or nil.
+func (r *run) reportRecoveryError(err error) {
+	assert.NoError(r.t, err, "at %v", r.readClock())
 }
 
 // generator is the random source of one goroutine.

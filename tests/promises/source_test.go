@@ -3,21 +3,26 @@ package promises_test
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/pion/rtp"
+	"github.com/stretchr/testify/assert"
 
 	"github.com/wovenleaf/rsfu/client"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 	"github.com/wovenleaf/rsfu/protocol"
-	"github.com/wovenleaf/rsfu/tests/promises/history"
 )
 
 const packetInterval = 40 * time.Millisecond
 
-// A payload is a codec header, the track id and the packet's number, which has numberBytes.
-const numberBytes = 4
+// payloadSuffix follows a payload's codec header and its track id.
+type payloadSuffix struct {
+	Number uint64
+	Sent   time.Duration
+}
 
 var (
 	opusHeader          = []byte{0x50} // one wideband frame of 40 ms
@@ -29,25 +34,26 @@ var (
 // keyframe only at the start and on request.
 type source struct {
 	*client.LocalTrack
+	record        *sessionRecorder
 	kind          protocol.TrackKind
 	needsKeyframe atomic.Bool
 	stop          chan struct{}
 
 	// mutex orders each write with the user's mutes.
-	mutex   sync.Mutex
-	isMuted bool
-	writes  []history.Write
+	mutex      sync.Mutex
+	isMuted    bool
+	nextNumber uint64
 }
 
-func startSource(run *run, kind protocol.TrackKind) *source {
-	s := &source{kind: kind, stop: make(chan struct{})}
+func startSource(record *sessionRecorder, kind protocol.TrackKind) *source {
+	s := &source{record: record, kind: kind, stop: make(chan struct{})}
 	s.needsKeyframe.Store(true)
 	s.LocalTrack = client.NewLocalTrack(client.TrackConfig{Kind: kind, OnKeyframeRequest: func() { s.needsKeyframe.Store(true) }})
 	go func() {
 		for ticks := time.Tick(packetInterval); ; {
 			select {
 			case <-ticks:
-				s.writePacket(run.readClock())
+				s.writePacket(record.run.readClock())
 			case <-s.stop:
 				return
 			}
@@ -71,25 +77,31 @@ func (s *source) setMuted(session *client.Session, isMuted bool) *client.Call {
 func (s *source) writePacket(now time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	packet := history.Packet{Number: s.nextNumber, Sent: now, Count: 1, IsMuted: s.isMuted, Write: history.WriteAccepted}
+	s.nextNumber++
 	header := opusHeader
 	if s.kind.IsVideo() {
 		header = vp8InterframeHeader
-		if s.needsKeyframe.Swap(false) {
+		if packet.Keyframe = s.needsKeyframe.Swap(false); packet.Keyframe {
 			header = vp8KeyframeHeader
 		}
 	}
-	err := s.WriteRTP(&rtp.Packet{
-		Header:  rtp.Header{Marker: s.kind.IsVideo(), Timestamp: uint32(now.Milliseconds() * int64(history.GetClockRate(s.kind.IsVideo())/1000))},
-		Payload: binary.BigEndian.AppendUint32(append(bytes.Clone(header), s.ID()...), uint32(len(s.writes))),
-	})
-	s.writes = append(s.writes, history.Write{At: now, IsAccepted: err == nil, IsMuted: s.isMuted})
+	payload, err := binary.Append(append(bytes.Clone(header), s.ID()...), binary.BigEndian, payloadSuffix{packet.Number, now})
+	assert.NoError(s.record.run.t, err)
+	timestamp := uint32(now.Milliseconds() * int64(history.GetClockRate(s.kind.IsVideo())/1000))
+	if s.WriteRTP(&rtp.Packet{Header: rtp.Header{Marker: s.kind.IsVideo(), Timestamp: timestamp}, Payload: payload}) != nil {
+		packet.Write = history.WriteRejected
+	}
+	s.record.RecordPacketSent(s.ID(), packet)
 }
 
-func parsePayload(trackID string, payload []byte) (number int, isIntact bool) {
-	header, suffix, _ := bytes.Cut(payload, []byte(trackID))
-	if len(suffix) != numberBytes {
-		return 0, false
+func parsePayload(trackID string, payload []byte) (history.Packet, error) {
+	header, encodedSuffix, _ := bytes.Cut(payload, []byte(trackID))
+	var suffix payloadSuffix
+	isKeyframe := bytes.Equal(header, vp8KeyframeHeader)
+	if byteCount, err := binary.Decode(encodedSuffix, binary.BigEndian, &suffix); err != nil || byteCount != len(encodedSuffix) ||
+		!isKeyframe && !bytes.Equal(header, opusHeader) && !bytes.Equal(header, vp8InterframeHeader) {
+		return history.Packet{}, fmt.Errorf("payload %x is not one of track %s", payload, trackID)
 	}
-	isKnownHeader := bytes.Equal(header, opusHeader) || bytes.Equal(header, vp8InterframeHeader) || bytes.Equal(header, vp8KeyframeHeader)
-	return int(binary.BigEndian.Uint32(suffix)), isKnownHeader
+	return history.Packet{Number: suffix.Number, Sent: suffix.Sent, Keyframe: isKeyframe, Count: 1}, nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
 )
 
@@ -72,7 +73,8 @@ func newStoreFault(countMembers func() int, disruptMembers func(*injection, []*l
 		for _, index := range indexes {
 			members = append(members, i.cluster.Members[index])
 		}
-		defer i.recordFault(nil, indexes)()
+		// The checker treats every fault of a member alike, except that check 10 counts the changes before a kill.
+		defer i.recordMemberFaults(history.KillStoreMember, indexes)()
 		disruptMembers(i, members)
 		i.launchMembers(i.cluster.Members)
 		i.waitForMembers()
@@ -81,7 +83,7 @@ func newStoreFault(countMembers func() int, disruptMembers func(*injection, []*l
 
 func (i *injection) waitForMembers() {
 	if !waitUntil(recoveryTimeout, func() bool { return !slices.ContainsFunc(i.cluster.Members, isMemberUnready) }) {
-		i.recordRecoveryError(fmt.Errorf("a member is not ready %v after the fault %s", recoveryTimeout, i.kind))
+		i.reportRecoveryError(fmt.Errorf("a member is not ready %v after the fault %s", recoveryTimeout, i.kind))
 	}
 }
 

@@ -18,6 +18,8 @@ type source struct {
 	needsKeyframe bool
 	// height is that of the simulcast layer that the subscribers get, or 0.
 	height int
+	// editPacket, if set, changes each packet before it is recorded.
+	editPacket func(*history.Packet)
 }
 
 // section is one media section of a member's transport.
@@ -57,6 +59,11 @@ func (m *member) sendPacket(track protocol.Track) {
 	source := m.sources[track.ID]
 	packet := history.Packet{Number: source.number, Sent: m.now, Keyframe: source.needsKeyframe && track.Kind != protocol.KindAudio, Count: 1}
 	source.number, source.lastSent, source.needsKeyframe = source.number+1, packet.Sent, false
+	if source.editPacket != nil {
+		edited := packet // keeps packet off the heap
+		source.editPacket(&edited)
+		packet = edited
+	}
 	m.record.RecordPacketSent(track.ID, packet)
 	for _, subscriber := range m.members {
 		participant := m.state[subscriber.identity]
@@ -134,7 +141,11 @@ func (m *member) createAnswer(author side) *protocol.Negotiation {
 }
 
 func (m *member) recordTransition(from, operation, to string) {
-	m.record.RecordTransition(history.Transition{TransportID: m.transportID, From: from, Operation: operation, To: to, OfferID: m.offerIDs[clientSide]})
+	transition := history.Transition{TransportID: m.transportID, From: from, Operation: operation, To: to, OfferID: m.offerIDs[clientSide]}
+	if operation == operationRollback {
+		transition.Cause = protocol.OfferCollided
+	}
+	m.record.RecordTransition(transition)
 }
 
 func (m *member) recordAnswer(from, operation string, isSettled bool) {

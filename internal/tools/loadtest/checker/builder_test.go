@@ -324,9 +324,11 @@ func (m *member) sendRequest(action protocol.Action, trackID string) protocol.Re
 }
 
 func (m *member) commitRequest(request protocol.Request) protocol.Outcome {
-	return protocol.Outcome{RequestID: request.ID, Sequence: m.commit(protocol.Event{
-		Type: eventTypesByAction[request.Action], Identity: m.identity, RequestID: request.ID, Track: request.Track, TrackID: request.TrackID,
-	})}
+	event := protocol.Event{Type: eventTypesByAction[request.Action], Identity: m.identity, RequestID: request.ID, Track: request.Track, TrackID: request.TrackID}
+	if request.Action == protocol.ActionLeave {
+		event.Reason = protocol.CodeSessionLeft
+	}
+	return protocol.Outcome{RequestID: request.ID, Sequence: m.commit(event)}
 }
 
 func (m *member) completeRequest(outcome protocol.Outcome) {

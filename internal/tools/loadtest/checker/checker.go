@@ -28,6 +28,8 @@ const (
 	// expiryTimeout is how long after the resume window a stable owner may take to expire a session: the promised
 	// 7 s, and a margin each for the node's detection of the absence and for the event.
 	expiryTimeout = 7*time.Second + 2*observationMargin
+	// leaveTimeout is how long an SDK tries to get its leave confirmed.
+	leaveTimeout = 30 * time.Second
 )
 
 // ErrMissingAudit is the only error with which Check also returns a valid Result.
@@ -77,24 +79,34 @@ func Check(directory string) (Result, error) {
 
 // runChecks replays the logs first, because that links events, tracks and streams to the clients.
 func (r *room) runChecks() Result {
+	r.webhookSummaries = r.checkWebhookOrder()
 	for _, log := range r.buildLogs() {
 		r.replayLog(log)
 		r.checkDurability(log)
 		r.checkRealTimeOrder(log)
+		r.checkReadSequences(log)
 	}
+	r.checkCommands()
+	r.checkReadBans()
+	r.checkUnclaimedJoins()
 	r.checkEpochOwners()
+	r.moves = r.findMoves()
 	for _, c := range r.clients {
+		c.explainedOutages = r.findExplainedOutages(c)
 		r.resolveStreams(c)
 		c.saturated, c.congested = c.findCongestedPeriods()
 	}
 	for _, c := range r.clients {
 		r.checkJoinOutcome(c)
+		r.checkAdmission(c)
+		r.checkLocalChoices(c)
 		if !c.hasJoined() {
 			continue
 		}
 		r.checkEventDelivery(c)
 		r.checkRequests(c)
 		r.checkSession(c)
+		r.checkQuietConnection(c)
 		r.checkPresence(c)
 		r.checkNegotiation(c)
 		r.checkStreams(c)

@@ -20,6 +20,9 @@ type client struct {
 	joinCall, joinReturn, firstHello, departure, closed, ended, roster *history.Record
 	received, applied, states, corruptPackets                          []*history.Record
 
+	// acceptedRuns are the sent runs that the SDK is known to have accepted.
+	acceptedRuns []*history.Record
+
 	connections map[uint64]*connection
 	// attachments are the welcomes of owners that the SDK accepted, in order.
 	attachments []*attachment
@@ -32,13 +35,17 @@ type client struct {
 	signaling    signaling
 
 	// findOutages sets these. Each includes the one before it.
-	offline          intervalSet // its own network was down
+	disconnected     intervalSet // its own network was down
+	offline          intervalSet // or it reached only some nodes, or was starved
 	signalingOutages intervalSet // or its node had a fault, or it reconnected other than to rebuild a transport
 	outages          intervalSet // or it rebuilt a transport, or the SDK reported "reconnecting"
 	// mediaOutages are the outages without the time for which an activated replica served the client.
 	mediaOutages intervalSet
 	// interruptions are the media outages without the time for which a restarting node still served the client.
 	interruptions intervalSet
+
+	// explainedOutages are the times around the injected faults that can affect the client.
+	explainedOutages intervalSet
 
 	// pauseRecords have the paused tracks of the selected link after each change. A welcome has none.
 	pauseRecords []*history.Record
@@ -197,6 +204,14 @@ func (c *client) hasJoined() bool {
 // isOpenAt reports whether the SDK still ran the session at the given time, if only to leave.
 func (c *client) isOpenAt(at history.Time) bool {
 	return min(getTime(c.closed), getTime(c.ended)) >= at
+}
+
+// getEndCode returns the reason with which the SDK ended the session, or "" if that is unknown.
+func (c *client) getEndCode() protocol.ErrorCode {
+	if c.ended == nil || c.ended.Error == nil {
+		return ""
+	}
+	return c.ended.Error.Code
 }
 
 func (c *client) getLastAttachment() *attachment {

@@ -101,7 +101,7 @@ func (r *room) checkStreamDeadline(s *stream, subscription subscription, fault h
 	idle := interval{0, never}.subtract(s.track.sending)
 	// checkSession reports an end that never resumed.
 	restored = min(restored, c.findOutageStart(never), s.track.publisher.findOutageStart(never))
-	if r.checkRestoreDeadline(fault, restored, c.offline, s.track.publisher.offline, s.findJustifiedPauses(), unsubscribed, idle, r.findStoreObstacles(fault, c, s.track.publisher)) {
+	if r.checkRestoreDeadline(fault, restored, c.offline, s.track.publisher.offline, s.findJustifiedPauses(), s.withheld, unsubscribed, idle, r.findStoreObstacles(fault, c, s.track.publisher)) {
 		return
 	}
 	c.unrecovered = c.unrecovered || restored >= r.quiet.end

@@ -8,7 +8,6 @@ const (
 	exemptGapInOutage       Exemption = "gap in an outage"
 	exemptGapOnLossyLink    Exemption = "gap on a lossy link"
 	exemptHandoverLink      Exemption = "handover with a lossy link"
-	exemptHandoverCold      Exemption = "handover from another release that names no standby link"
 	exemptHandoverDisturbed Exemption = "handover beside another fault, join or leave"
 	exemptPauseByLink       Exemption = "pause on a link without the capacity"
 	exemptPauseInAllowance  Exemption = "pause within the allowance for overload"

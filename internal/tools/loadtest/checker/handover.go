@@ -24,8 +24,6 @@ func (r *room) findLosslessHandovers() (handovers []interval) {
 			return !hasMoved || !c.getLifetime().contains(vicinity)
 		}
 		switch {
-		case r.run.Settings.MayLackLinks && !slices.ContainsFunc(present, func(c *client) bool { return c.hasNamedStandby(fault) }):
-			r.countExemption(exemptHandoverCold)
 		case slices.ContainsFunc(present, func(c *client) bool { return c.Lossy }):
 			r.countExemption(exemptHandoverLink)
 		case slices.ContainsFunc(present, isTransient) || !r.isIsolated(period, index):
@@ -47,12 +45,6 @@ func (r *room) findHandover(fault history.Fault) (period interval, found bool) {
 		}
 	}
 	return period, found
-}
-
-// hasNamedStandby reports whether the owner named a standby link before c moved because of fault.
-func (c *client) hasNamedStandby(fault history.Fault) bool {
-	recovered, _ := c.findRecovery(fault)
-	return recovered.selection != nil && c.findNamedStandby(recovered.getEvidence(c).Time-1) != ""
 }
 
 // findLastReply returns when every offer sent within period on the transport that was primary at its end had its reply, or never.

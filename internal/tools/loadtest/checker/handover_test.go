@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
-	"github.com/wovenleaf/rsfu/protocol"
 )
 
 func TestLossInAPlannedRestartIsAViolationUnlessAnotherFaultOverlaps(t *testing.T) {
@@ -43,32 +42,15 @@ func TestLossInAPlannedRestartIsAViolationUnlessAnotherFaultOverlaps(t *testing.
 	}
 }
 
-func TestOnlyTheScenarioExemptsAHandover(t *testing.T) {
-	for name, test := range map[string]struct {
-		rtt                        time.Duration
-		mayLackLinks, namesStandby bool
-		isViolation                bool
-	}{
-		"slow link":                        {rtt: 400 * time.Millisecond, isViolation: true},
-		"this release names no standby":    {isViolation: true},
-		"another release names a standby":  {mayLackLinks: true, namesStandby: true, isViolation: true},
-		"another release names no standby": {mayLackLinks: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			b := newBuilderWithSettings(t, history.Settings{MayLackLinks: test.mayLackLinks})
-			b.join(history.ClientInfo{Identity: "carol", RTT: test.rtt})
-			b.advance(3 * time.Second)
-			b.recorder.StartFault(history.Fault{Action: history.RestartNode, Node: b.node.Name})
-			if test.namesStandby {
-				b.bob.receive(protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{Link: &protocol.Link{URL: b.getNextNode().URL, Urgent: true}}})
-			}
-			b.moveRoom()
-			b.advance(2 * packetInterval)
-			b.resumeAll()
-			result := b.finishRun()
-
-			assert.Equal(t, test.isViolation, result.Checks[checkPackets-1].ViolationCount > 0)
-			assert.Equal(t, test.isViolation, result.Exemptions[exemptHandoverCold] == 0)
-		})
+func TestSlowLinkDoesNotExemptAHandover(t *testing.T) {
+	for _, rtt := range []time.Duration{0, 400 * time.Millisecond} {
+		b := newBuilder(t)
+		b.join(history.ClientInfo{Identity: "carol", RTT: rtt})
+		b.advance(3 * time.Second)
+		b.recorder.StartFault(history.Fault{Action: history.RestartNode, Node: b.node.Name})
+		b.moveRoom()
+		b.advance(2 * packetInterval)
+		b.resumeAll()
+		assert.Positive(t, b.finishRun().Checks[checkPackets-1].ViolationCount, "RTT %v", rtt)
 	}
 }

@@ -98,6 +98,14 @@ func (s intervalSet) subtract(removed intervalSet) (remainder intervalSet) {
 	return remainder
 }
 
+func (s intervalSet) expand(margin time.Duration) intervalSet {
+	expanded := make([]interval, len(s))
+	for i, element := range s {
+		expanded[i] = element.expand(margin)
+	}
+	return mergeIntervals(expanded...)
+}
+
 func (s intervalSet) overlaps(other interval) bool {
 	return slices.ContainsFunc(s, other.overlaps)
 }

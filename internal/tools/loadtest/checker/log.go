@@ -27,6 +27,33 @@ type logEntry struct {
 	// replayLog sets these. client is nil if no client holds the event's session.
 	client  *client
 	request *request
+	command *command
+	// sessionEnd is set for one of room.unclaimedJoins. It is the event that removed or replaced that session.
+	sessionEnd *logEntry
+}
+
+// getRequestTime returns when the application or the backend asked for the event, or 0 if that is unknown.
+func (e *logEntry) getRequestTime() history.Time {
+	switch {
+	case e.request != nil:
+		return e.request.requested.Time
+	case e.command != nil:
+		return e.command.Start
+	case e.client != nil && e.Participant != nil:
+		return e.client.joinCall.Time
+	default:
+		return 0
+	}
+}
+
+// findLastSeenBefore returns the event with the highest sequence that a client had received before the given time, or nil.
+func (l *eventLog) findLastSeenBefore(at history.Time) (last *logEntry) {
+	for _, entry := range l.entries {
+		if entry.seen.Time < at && (last == nil || entry.Sequence > last.Sequence) {
+			last = entry
+		}
+	}
+	return last
 }
 
 func (l *eventLog) listEntries() []*logEntry {
@@ -197,22 +224,26 @@ func (r *room) selectDurabilityCheck(saved history.Time) checkID {
 // checkEpochOwners checks that one node incarnation sent all welcomes, events and outcomes of an epoch, and that
 // only owners sent events and final outcomes.
 func (r *room) checkEpochOwners() {
-	owners := map[int64]*connection{}
+	r.epochOwners = map[int64]*connection{}
 	for _, c := range r.clients {
 		for _, record := range c.received {
 			message, sender := record.Received, c.connections[record.Generation]
-			if sender.firstWelcome == nil || message.Welcome == nil && message.Outcome == nil && message.Events == nil {
+			if message.Welcome == nil && message.Outcome == nil && message.Events == nil {
 				continue
 			}
 			r.countCase(checkOneOwner)
+			if getTime(sender.firstWelcome) > record.Time {
+				r.reportViolation(checkOneOwner, c, evidence{sender.hello, record}, "%s sent an event or an outcome without a welcome", sender.hello.URL)
+				continue
+			}
 			if message.Epoch == 0 {
 				if outcome := message.Outcome; message.Events != nil || outcome != nil && (outcome.Error == nil || outcome.Error.IsFinal()) {
 					r.reportViolation(checkOneOwner, c, evidence{sender.lastWelcome, record}, "%s sent an event or a final outcome without an epoch", sender.getNode().Name)
 				}
 				continue
 			}
-			owner := cmp.Or(owners[message.Epoch], sender)
-			owners[message.Epoch] = owner
+			owner := cmp.Or(r.epochOwners[message.Epoch], sender)
+			r.epochOwners[message.Epoch] = owner
 			if a, b := owner.getNode(), sender.getNode(); a.Name != b.Name || a.Incarnation != b.Incarnation {
 				r.reportViolation(checkOneOwner, c, evidence{owner.firstWelcome, sender.firstWelcome, record},
 					"epoch %d has two owners: %s (%s) and %s (%s)", message.Epoch, a.Name, a.Incarnation, b.Name, b.Incarnation)

@@ -4,16 +4,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-
-	"github.com/wovenleaf/rsfu/protocol"
 )
 
 // resumeAtStaleOwner commits an event in epoch 1, which alice has received by the time she is attached
 // in epoch 2. The owner of epoch 1 then welcomes bob with a sequence that excludes the event.
 func (b *builder) resumeAtStaleOwner() {
 	staleNode := b.node
-	b.bob.closeConnection()
-	b.bob.setPresence(protocol.PresenceReconnecting)
+	b.bob.stayOffline(0)
 	b.moveRoom()
 	b.alice.resume()
 

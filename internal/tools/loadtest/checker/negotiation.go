@@ -18,7 +18,7 @@ const (
 	operationSupersede = "supersede"
 )
 
-// legalTransitions is the JSEP state machine without provisional answers, as {from, operation, to}.
+// legalTransitions is the JSEP state machine without provisional answers, for a client that answers an offer at once, as {from, operation, to}.
 var legalTransitions = [][3]string{
 	{stateStable, "local-offer", stateHaveLocalOffer},
 	{stateStable, "remote-offer", stateHaveRemoteOffer},
@@ -27,8 +27,6 @@ var legalTransitions = [][3]string{
 	{stateHaveLocalOffer, operationRollback, stateStable},
 	{stateHaveLocalOffer, operationSupersede, stateClosed},
 	{stateHaveRemoteOffer, "local-answer", stateStable},
-	{stateHaveRemoteOffer, operationRollback, stateStable},
-	{stateHaveRemoteOffer, operationSupersede, stateClosed},
 }
 
 func (r *room) checkNegotiation(c *client) {
@@ -60,6 +58,9 @@ func (r *room) checkTransitions(c *client) {
 		}
 		if transition.Operation == operationRollback {
 			r.result.Measurements.Rollbacks++
+			if transition.Cause != protocol.OfferCollided && transition.Cause != protocol.OfferRejected {
+				r.reportViolation(checkTransitions, c, evidence{record}, "the rollback of offer %d has the cause %q", transition.OfferID, transition.Cause)
+			}
 		}
 		lastByTransport[transition.TransportID] = record
 	}
@@ -92,11 +93,12 @@ func (r *room) checkOfferOutcome(c *client, o *offer) {
 	if o.mismatch != "" {
 		r.reportViolation(checkCollision, c, evidence{o.sent, o.reply}, "the answer to the %v's offer %d does not match: %s", o.side, o.id, o.mismatch)
 	}
-	if !o.isOutstanding() {
-		return
-	}
-	if pending, found := (interval{o.sent.Time, c.end}).subtract(c.outages, r.findUnusablePeriods(o.transport)).findLasting(settleTimeout); found {
+	outstanding := interval{o.sent.Time, min(getTime(o.reply), getTime(o.rollback), c.end)}
+	pending, found := outstanding.subtract(c.outages, r.findUnusablePeriods(o.transport)).findLasting(settleTimeout)
+	if found && o.isOutstanding() {
 		r.reportViolation(checkOffers, c, evidence{o.sent, o.superseded}, "the %v's offer %d had no outcome after %v", o.side, o.id, pending.end-o.sent.Time)
+	} else if o.side == clientSide && o.collided == nil && slices.ContainsFunc(o.transport.primaryPeriods.intersect(outstanding), c.exceedsSettleTimeout) {
+		r.reportViolation(checkOffers, c, evidence{o.sent, o.reply, o.superseded}, "the client's offer %d had no outcome for over %v without a fault", o.id, settleTimeout)
 	}
 }
 
@@ -181,7 +183,7 @@ func (r *room) checkCollision(c *client, o *offer) {
 	if o.isPassiveCollision {
 		unusable = r.findUnusablePeriods(o.transport)
 	}
-	if pending.subtract(c.signalingOutages, unusable).reachesSettleTimeout() {
+	if pending.subtract(c.signalingOutages, unusable).reachesSettleTimeout() || !o.isPassiveCollision && c.exceedsSettleTimeout(pending) {
 		r.reportViolation(checkCollision, c, evidence{o.sent, o.collided, o.rollback, o.reply, o.settled},
 			"the collision of offer %d was unsettled for %v", o.id, pending.duration())
 	} else if pending.subtract(unusable).reachesSettleTimeout() {

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/anishathalye/porcupine"
@@ -12,23 +13,27 @@ import (
 // checkRealTimeOrder checks that the log is a linearization of the joins and requests. Each accepted
 // change names its own position, so one backward pass decides that without a search.
 func (r *room) checkRealTimeOrder(log *eventLog) {
-	var earliest *history.Record // the first acknowledgement of any later sequence
+	var earliest *history.Record // the first copy or acknowledgement of any later sequence
 	nextByClient := map[*client]*logEntry{}
 	for _, entry := range slices.Backward(log.listEntries()) {
 		sent, acknowledgement := entry.getOperation()
-		if sent == nil {
-			continue
+		if sent != nil {
+			r.countCase(checkRealTime)
+			if getTime(earliest) < sent.Time {
+				r.reportViolation(checkRealTime, entry.client, evidence{earliest, sent, entry.seen},
+					"the change at sequence %d was first sent after a later one had been acknowledged or seen", entry.Sequence)
+			}
+			// checkAcknowledgement covers the requests that have one.
+			if entry.request == nil || acknowledgement == nil {
+				r.checkFenced(entry.client, sent, cmp.Or(acknowledgement, entry.seen), entry.Epoch)
+			}
 		}
-		r.countCase(checkRealTime)
-		if getTime(earliest) < sent.Time {
-			r.reportViolation(checkRealTime, entry.client, evidence{earliest, sent, entry.seen},
-				"the change at sequence %d was first sent after a later one had been acknowledged", entry.Sequence)
-		}
-		if getTime(acknowledgement) < getTime(earliest) {
-			earliest = acknowledgement
+		for _, record := range []*history.Record{entry.seen, acknowledgement} {
+			if getTime(record) < getTime(earliest) {
+				earliest = record
+			}
 		}
 		if entry.request == nil {
-			r.checkFenced(entry.client, sent, acknowledgement, entry.Epoch)
 			continue
 		}
 		if next := nextByClient[entry.client]; next != nil && next.RequestID < entry.RequestID {
@@ -38,18 +43,24 @@ func (r *room) checkRealTimeOrder(log *eventLog) {
 		nextByClient[entry.client] = entry
 	}
 	for _, c := range log.clients {
+		if last := log.findLastSeenBefore(c.joinCall.Time); last != nil && last.Sequence >= c.getJoinWelcome().Sequence && !c.Observer {
+			r.reportViolation(checkRealTime, c, evidence{last.seen, c.joinCall, c.attachments[0].welcome},
+				"it joined at sequence %d after a client had seen %d", c.getJoinWelcome().Sequence, last.Sequence)
+		}
 		for _, q := range c.listRequests() {
 			r.checkRefusalOrder(c, q)
 		}
 	}
 }
 
-// getOperation returns the first send and the first acknowledgement of the join or request that
+// getOperation returns the first send and the first acknowledgement of the join, request or command that
 // caused the event. Either may be nil.
 func (e *logEntry) getOperation() (sent, acknowledgement *history.Record) {
 	switch {
 	case e.request != nil:
 		return e.request.firstSent, e.request.findOutcome(true)
+	case e.command != nil:
+		return &history.Record{Time: e.command.Start, Kind: history.KindCommand, Command: e.command.Command}, e.command.reply
 	case e.client != nil && e.Participant != nil && e.Sequence <= e.client.getJoinWelcome().Sequence:
 		return e.client.firstHello, e.client.attachments[0].welcome
 	default:

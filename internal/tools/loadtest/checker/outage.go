@@ -4,14 +4,19 @@ import (
 	"slices"
 
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 // findOutages sets the outage sets of a client that has joined.
 func (r *room) findOutages(c *client) {
 	var offline []interval
 	for _, fault := range r.faults {
-		if fault.Client == c.number {
-			offline = append(offline, interval{fault.Start, fault.End})
+		if fault.Client != c.number {
+			continue
+		}
+		offline = append(offline, interval{fault.Start, fault.End})
+		if fault.Action != history.PartitionClient && !history.IsSlowdown(fault.Action) {
+			c.disconnected = mergeIntervals(append(c.disconnected, interval{fault.Start, fault.End})...)
 		}
 	}
 	reconnecting := c.findReconnectingStates()
@@ -22,9 +27,25 @@ func (r *room) findOutages(c *client) {
 	c.outages = mergeIntervals(slices.Concat(c.signalingOutages, rebuilds, reconnecting)...)
 	unplannedFaults := r.findNodeFaults(c, func(fault history.Fault) bool { return !history.IsPlannedRestart(fault.Action) })
 	activated, replicaOutages := r.findActivatedPeriods(c)
-	replicaOutages = slices.Concat(replicaOutages, offline, reconnecting)
+	replicaOutages = slices.Concat(replicaOutages, offline, reconnecting, r.findLostVotes())
 	c.mediaOutages = mergeIntervals(slices.Concat(c.outages.subtract(activated), replicaOutages)...)
 	c.interruptions = mergeIntervals(slices.Concat(mergeIntervals(slices.Concat(unplannedFaults, reconnects, rebuilds)...).subtract(activated), replicaOutages)...)
+}
+
+// findLostVotes returns the store outages during which two nodes had a fault, if the run's settings allow for that.
+// A node that has restarted still counts as absent until the store has recorded that.
+func (r *room) findLostVotes() (periods intervalSet) {
+	if !r.run.Settings.MayLoseVotes {
+		return nil
+	}
+	for i, first := range r.faults {
+		for _, second := range r.faults[:i] {
+			if first.Node != "" && second.Node != "" && first.Node != second.Node {
+				periods = append(periods, addRecoveryTime(first.Start, first.End).intersect(addRecoveryTime(second.Start, second.End)))
+			}
+		}
+	}
+	return mergeIntervals(periods...).intersect(mergeIntervals(r.findStoreOutages()...).expand(observationMargin)...)
 }
 
 // findActivatedPeriods returns when c used a replica without an attachment to it, and the parts of that time
@@ -202,16 +223,21 @@ func (r *room) findDegradedPeriods(c *client) []interval {
 
 // findAbsences returns the periods after its join in which c certainly sent nothing.
 func (r *room) findAbsences(c *client) intervalSet {
-	var absences []interval
-	for _, fault := range r.faults {
-		if fault.Client == c.number && !history.IsSlowdown(fault.Action) {
-			absences = append(absences, interval{fault.Start, fault.End})
-		}
-	}
+	absences := slices.Clone(c.disconnected)
 	if c.closed != nil {
 		absences = append(absences, interval{c.closed.Time, never})
 	}
+	if c.getEndCode() == protocol.CodeLeaveTimeout {
+		absences = append(absences, interval{c.ended.Time, never})
+	}
 	return mergeIntervals(absences...).intersect(interval{c.attachments[0].attached.Time, r.audit.Time})
+}
+
+// hasLastingWitness reports whether another client of the same log was in the room from before the end of c until the given time.
+func (c *client) hasLastingWitness(until history.Time) bool {
+	return slices.ContainsFunc(c.log.clients, func(other *client) bool {
+		return other != c && other.getLifetime().contains(interval{c.findOutageStart(c.end), until}) && !other.outages.contains(interval{until, until})
+	})
 }
 
 // hasWitness reports whether another client of the same log was connected throughout period.

@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
@@ -20,6 +19,7 @@ func (r *room) checkStreams(c *client) {
 			continue
 		}
 		r.checkLayerSwitches(s)
+		r.checkRTPContinuity(s)
 		var active, connected intervalSet
 		for _, subscription := range s.subscriptions {
 			if subscription.active.duration() > 0 {
@@ -64,52 +64,47 @@ func (r *room) checkDuplicates(s *stream) {
 }
 
 // checkPacketOrigins checks that each received run was sent and lies within a subscription. A lagging
-// replica may forward until the subscriber has learned that the subscription ended, but not past a confirmed mute.
+// replica may forward for observationMargin after its end, but not past a confirmed mute or command.
 func (r *room) checkPacketOrigins(s *stream) {
 	periods := make([]interval, len(s.subscriptions))
 	for i, subscription := range s.subscriptions {
-		periods[i] = interval{subscription.start.requested, s.subscriber.findApplied(subscription.end) + observationMargin}
+		periods[i] = interval{subscription.start.requested, subscription.end.seen + observationMargin}
+		if confirmation := subscription.end.confirmation; confirmation != nil {
+			periods[i].end = max(periods[i].end, confirmation.Time)
+		}
 	}
 	permitted := mergeIntervals(periods...)
 	for _, record := range s.runs {
 		run := record.Packets
-		if !s.track.hasSent(run.First, run.FirstSent) || !s.track.hasSent(run.Last, run.LastSent) {
+		if !s.track.hasSent(run.First, run.FirstSent) || !s.track.hasSent(run.Last, run.LastSent) || s.track.hasRejected(run) {
 			r.reportViolation(checkPackets, s.subscriber, evidence{record}, "numbers %d to %d of track %s were not all sent", run.First, run.Last, s.track.id)
+		} else if confirmation := s.findIgnoredConfirmation(run); confirmation != nil && confirmation.Command != nil {
+			r.reportViolation(checkModeration, s.subscriber, evidence{confirmation, record},
+				"%s forwarded a packet of track %s that was sent after the command %s had been confirmed", run.Node, s.track.id, confirmation.Command.Kind)
+		} else if confirmation != nil {
+			r.reportViolation(checkPackets, s.subscriber, evidence{confirmation, record},
+				"%s forwarded a packet of track %s that was sent after its mute had been confirmed", run.Node, s.track.id)
 		} else if !permitted.contains(interval{run.FirstArrival, run.LastSent}) {
 			r.reportViolation(checkPackets, s.subscriber, evidence{record},
 				"numbers %d to %d of track %s extend beyond its unmuted subscription", run.First, run.Last, s.track.id)
-		} else if mute, found := s.findIgnoredMute(run); found {
-			r.reportViolation(checkPackets, s.subscriber, evidence{s.subscriber.log.entries[mute.sequence].seen, record},
-				"%s forwarded a packet of track %s that was sent after its mute had been confirmed", run.Node, s.track.id)
 		}
 	}
 }
 
-// findIgnoredMute returns a mute such that a packet of run was sent after its confirmation, and arrived before the
-// request that ended it. Only the times of the first and the last packet are recorded.
-func (s *stream) findIgnoredMute(run *history.PacketRun) (commit, bool) {
+// findIgnoredConfirmation returns the confirmation of a subscription's end such that a packet of run was sent after it, and arrived
+// before the request that started the next subscription, or nil. Only the times of the first and the last packet are recorded.
+func (s *stream) findIgnoredConfirmation(run *history.PacketRun) *history.Record {
 	for i, subscription := range s.subscriptions {
-		muted := interval{subscription.end.seen, never}
+		forbidden := interval{getTime(subscription.end.confirmation), never}
 		if i+1 < len(s.subscriptions) {
-			muted.end = s.subscriptions[i+1].start.requested
+			forbidden.end = s.subscriptions[i+1].start.requested
 		}
-		if subscription.end.isMute && (muted.contains(interval{run.FirstSent, run.FirstArrival}) || muted.contains(interval{run.LastSent, run.LastArrival}) ||
-			muted.intersect(interval{run.FirstSent, run.LastSent}).duration() > 2*history.MaxPacketGap) {
-			return subscription.end, true
+		if forbidden.contains(interval{run.FirstSent, run.FirstArrival}) || forbidden.contains(interval{run.LastSent, run.LastArrival}) ||
+			forbidden.intersect(interval{run.FirstSent, run.LastSent}).duration() > 2*history.MaxPacketGap {
+			return subscription.end.confirmation
 		}
 	}
-	return commit{}, false
-}
-
-// findApplied returns when c applied the event of target, or never.
-func (c *client) findApplied(target commit) history.Time {
-	i, found := slices.BinarySearchFunc(c.applied, target.sequence, func(record *history.Record, sequence uint64) int {
-		return cmp.Compare(record.Event.Sequence, sequence)
-	})
-	if !found {
-		return never
-	}
-	return c.applied[i].Time
+	return nil
 }
 
 // checkGap judges and counts one gap. active is when the stream was subscribed, and connected is the
@@ -123,7 +118,7 @@ func (r *room) checkGap(s *stream, missing gap, active, connected intervalSet) {
 	isTooLong := connected.intersect(missing.sent).intersect(s.track.sending...).reachesSettleTimeout()
 	lostCount := r.countMissing(s.track, missing, active)
 	switch {
-	case !isInterior && !isTooLong:
+	case !isInterior && !isTooLong && !r.isGapUnexplained(s, missing):
 		missingCount := lostCount
 		if lostCount = r.countOutageLoss(s, missing, vicinity); lostCount > 0 {
 			r.countExemption(exemptGapInOutage)

@@ -128,7 +128,7 @@ func (r *room) checkPauses(s *stream, reachable intervalSet) {
 // room, which a lack of CPU time causes, nor an outage of the subscriber, which loses packets. It omits the pause
 // of a stream that did not deliver baselineLead before it, because no packet may have shown a delay.
 func (r *room) findNeedlessPauses(s *stream) intervalSet {
-	if s.subscriber.Lossy || !r.run.HasDelayRecords {
+	if s.subscriber.Lossy {
 		return nil
 	}
 	causes := slices.Concat(r.delayed, s.subscriber.mediaOutages)

@@ -19,6 +19,7 @@ func (r *room) checkPresence(c *client) {
 			period := interval{entry.seen.Time, cleared}
 			shown = append(shown, period)
 			r.checkPresenceCleared(c, entry, period)
+			r.checkPresenceCause(c, entry)
 		}
 	}
 	if end := c.findEndEvent(); end != nil {
@@ -34,7 +35,12 @@ func (r *room) checkPresence(c *client) {
 			continue
 		}
 		r.countCase(checkPresence)
-		if !mergeIntervals(shown...).overlaps(interval{absence.start, stable.end + observationMargin + c.RTT}) {
+		// A new owner, or a store that has returned, needs its recovery time first.
+		deadline := stable.end
+		if recovered, found := stable.subtract(r.unstable.expand(settleTimeout)).findLasting(settleTimeout); found {
+			deadline = recovered.start + settleTimeout
+		}
+		if !mergeIntervals(shown...).overlaps(interval{absence.start, deadline + observationMargin + c.RTT}) {
 			r.reportViolation(checkPresence, c, evidence{c.getLastAttachment().welcome, c.closed},
 				"nobody saw it as reconnecting during its absence from %v to %v", absence.start, absence.end)
 		}

@@ -18,8 +18,9 @@ type commit struct {
 	seen history.Time
 	// client made the change. It is nil if that is unknown.
 	client *client
-	// isMute tells that the event is a mute.
-	isMute bool
+	// confirmation, unless it is nil, is the record after which a node forwards no packet that the event forbids:
+	// the first copy of a user's mute, or the reply to a command.
+	confirmation *history.Record
 }
 
 // noCommit ends a period that never ended.
@@ -33,12 +34,14 @@ type replay struct {
 	// exact is false from a missing event until the next snapshot.
 	exact    bool
 	previous *logEntry
+	// moderatorMutes has the last mute of each identity that its user has not lifted.
+	moderatorMutes map[string]*logEntry
 }
 
 // replayLog checks each event and each view against the state at its sequence. It links the events
 // to clients and requests, and derives the periods in which each stream should deliver.
 func (r *room) replayLog(log *eventLog) {
-	p := &replay{room: r, log: log, state: roster{}, exact: true}
+	p := &replay{room: r, log: log, state: roster{}, exact: true, moderatorMutes: map[string]*logEntry{}}
 	snapshots, views := r.listSnapshots(log), r.listQuietViews(log)
 	var last uint64
 	for _, current := range listCommits(log, snapshots) {
@@ -94,6 +97,8 @@ func (p *replay) applyEntry(entry *logEntry, current commit) {
 	p.previous = entry
 	p.linkClient(entry)
 	p.linkRequest(entry)
+	p.linkCommand(entry)
+	before := p.state.copyParticipant(entry.Identity)
 	if err := p.state.applyEvent(entry.Event); err != nil && p.exact {
 		check := checkOneOrder
 		if errors.Is(err, errDuplicateSession) {
@@ -103,9 +108,15 @@ func (p *replay) applyEntry(entry *logEntry, current commit) {
 		}
 		p.reportViolation(check, entry.client, evidence{entry.seen}, "event %s is impossible: %v", formatJSON(entry.Event), err)
 	}
-	current.client, current.isMute = entry.client, entry.Type == protocol.EventMuted
-	if entry.request != nil {
-		current.requested = entry.request.requested.Time
+	p.checkRestrictions(entry)
+	p.checkEventWebhooks(entry, before)
+	if current.client = entry.client; entry.Participant == nil {
+		current.requested = entry.getRequestTime()
+	}
+	if entry.command != nil {
+		current.confirmation = entry.command.reply
+	} else if entry.Type == protocol.EventMuted {
+		current.confirmation = entry.seen
 	}
 	if trackID := getTrackID(entry.Event); trackID != "" {
 		p.updateTrack(trackID, current)
@@ -125,6 +136,13 @@ func (r *room) findClient(participant *protocol.Participant) *client {
 // linkClient needs the state before entry.
 func (p *replay) linkClient(entry *logEntry) {
 	entry.client = p.findClient(p.state[entry.Identity])
+	if current := p.state[entry.Identity]; current != nil && (entry.Type == protocol.EventLeft || entry.Participant != nil) {
+		for _, join := range p.unclaimedJoins {
+			if join.Participant.SessionID == current.SessionID {
+				join.sessionEnd = entry
+			}
+		}
+	}
 	if entry.Participant != nil {
 		if replaced := entry.client; replaced != nil && entry.Type == protocol.EventReplaced {
 			replaced.lifecycle = append(replaced.lifecycle, entry)

@@ -24,9 +24,11 @@ func (c *client) listRequests() []*request {
 	return slices.SortedFunc(maps.Values(c.requests), func(a, b *request) int { return cmp.Compare(a.ID, b.ID) })
 }
 
-func (q *request) matchesEvent(event *protocol.Event) bool {
-	if q.Action == protocol.ActionPublish {
-		return event.Type == protocol.EventPublished && reflect.DeepEqual(q.Track, event.Track)
+func (q *request) matchesEvent(event *protocol.Event, isMutedByModerator bool) bool {
+	if q.Action == protocol.ActionPublish && q.Track != nil {
+		expected := *q.Track
+		expected.Muted = expected.Muted || isMutedByModerator && event.Track != nil && event.Track.Muted
+		return event.Type == protocol.EventPublished && reflect.DeepEqual(&expected, event.Track)
 	}
 	return event.Type == eventTypesByAction[q.Action] && event.TrackID == q.TrackID
 }
@@ -55,7 +57,7 @@ func (r *room) linkRequest(entry *logEntry) {
 	}
 	r.countCase(checkNoDuplicate)
 	switch q := c.requests[entry.RequestID]; {
-	case q == nil || getTime(q.firstSent) > entry.seen.Time || !q.matchesEvent(entry.Event):
+	case q == nil || getTime(q.firstSent) > entry.seen.Time || !q.matchesEvent(entry.Event, r.commands.hasCommand(c.Identity, history.Mute, interval{0, entry.seen.Time})):
 		r.reportViolation(checkAcknowledged, c, evidence{entry.seen}, "event %s matches no request that was sent", formatJSON(entry.Event))
 	case q.entry != nil:
 		r.reportViolation(checkNoDuplicate, c, evidence{q.firstSent, q.entry.seen, entry.seen},
@@ -133,39 +135,4 @@ func (r *room) checkReportedOutcome(c *client, q *request) {
 	if !isConfirmed {
 		r.reportViolation(checkOutcomes, c, records, "request %d was reported as saved at sequence %d, but no node acknowledged that", q.ID, reported.Sequence)
 	}
-}
-
-func (r *room) checkJoinOutcome(c *client) {
-	r.countCase(checkOutcomes)
-	records := evidence{c.joinCall, c.joinReturn}
-	switch {
-	case getTime(c.departure) <= min(getTime(c.joinReturn), r.quiet.start):
-	case c.joinReturn == nil:
-		r.reportViolation(checkOutcomes, c, records, "the join never returned")
-	case c.joinReturn.Error == nil:
-		if !c.hasJoined() {
-			r.reportViolation(checkOutcomes, c, records, "the join succeeded without a welcome")
-		}
-	case c.findFinalError() == nil:
-		r.reportViolation(checkOutcomes, c, records, "the join failed without a final refusal: %v", c.joinReturn.Error)
-	default:
-		if entry := r.findUnclaimedJoin(c); entry != nil {
-			r.reportViolation(checkOutcomes, c, append(records, entry.seen),
-				"the join was refused with %s but took effect at sequence %d", c.joinReturn.Error.Code, entry.Sequence)
-		}
-	}
-}
-
-// findUnclaimedJoin returns an event that gave the identity of the refused client c a session that no
-// client holds, or nil. A retried join may be told that its session has ended meanwhile.
-func (r *room) findUnclaimedJoin(c *client) *logEntry {
-	if code := c.joinReturn.Error.Code; code == protocol.CodeSessionExpired || code == protocol.CodeSessionReplaced {
-		return nil
-	}
-	for _, entry := range r.unclaimedJoins {
-		if entry.Identity == c.Identity && entry.seen.Time >= c.joinCall.Time {
-			return entry
-		}
-	}
-	return nil
 }

@@ -1,11 +1,11 @@
-// Package checker judges a recorded history against the 20 checks of docs/checks.md and derives the
+// Package checker judges a recorded history against the checks of docs/checks.md and derives the
 // measurements of a run from it. It shares no logic with the server or the SDK.
 package checker
 
 import "time"
 
 // CheckCount is the number of checks. They are numbered from 1.
-const CheckCount = 20
+const CheckCount = 23
 
 // Result is the verdict on one history.
 type Result struct {
@@ -125,10 +125,10 @@ type PromiseResult struct {
 func (r *Result) SummarizePromises() []PromiseResult {
 	promises := []PromiseResult{
 		{Promise: "A session resumes within 30 s with nothing dropped or duplicated", Checks: []int{1, 2, 3, 4, 5, 6, 7, 8, 20}},
-		{Promise: "Acknowledged changes survive a crash and everyone sees one order", Checks: []int{9, 10, 11, 12}},
+		{Promise: "Acknowledged changes survive a crash and everyone sees one order", Checks: []int{9, 10, 11, 12, 21, 23}},
 		{Promise: "One owner at a time: a stale owner's writes are refused", Checks: []int{13, 14}},
 		{Promise: "Every collision settles within 5 s and no offer is lost", Checks: []int{15, 16, 17}},
-		{Promise: "Joins and changes are never half-applied", Checks: []int{18, 19}},
+		{Promise: "Joins and changes are never half-applied", Checks: []int{18, 19, 22}},
 	}
 	for i := range promises {
 		for _, check := range promises[i].Checks {

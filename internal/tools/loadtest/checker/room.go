@@ -15,11 +15,19 @@ type room struct {
 	run             *history.Run
 	measured, quiet interval
 	// faults are those of the cluster and of this room's clients, by start time.
-	faults   []history.Fault
-	clients  []*client
-	sessions map[string]*client
-	tracks   map[string]*track
-	audit    *history.Record
+	faults          []history.Fault
+	clients         []*client
+	sessions        map[string]*client
+	tracks          map[string]*track
+	audit           *history.Record
+	commands        commandList
+	reads, webhooks []*history.Record
+	// webhookSummaries are those of the accepted webhooks, by sequence.
+	webhookSummaries map[uint64][]string
+	// epochOwners has the first welcomed connection of each epoch. checkEpochOwners sets it.
+	epochOwners map[int64]*connection
+	// moves are the changes of owner, each with its recovery time.
+	moves intervalSet
 	// epochRises are the messages that showed a higher epoch than any before them.
 	epochRises []*history.Record
 	// unstable is when the owner may have been unable to commit.
@@ -31,8 +39,8 @@ type room struct {
 	losslessHandovers []interval
 	// delayed is when the packets of any stream may have waited in a queue.
 	delayed []interval
-	// unclaimedJoins are the join events of sessions that no client holds. replayLog sets them.
-	unclaimedJoins []*logEntry
+	// replayLog sets these: the join events of sessions that no client holds, and the events of commands.
+	unclaimedJoins, commandEntries []*logEntry
 
 	result Result
 }
@@ -83,10 +91,22 @@ func (r *room) addRecord(record *history.Record) error {
 		}
 		r.audit = record
 		return nil
+	case history.KindCommand:
+		r.commands.addRecord(record)
+		return nil
+	case history.KindRead:
+		r.reads = append(r.reads, record)
+		return nil
+	case history.KindWebhook:
+		r.webhooks = append(r.webhooks, record)
+		return nil
 	case history.KindDelayed:
 		r.delayed = append(r.delayed, interval{record.Time, record.Time + history.DelayRecordInterval})
 		return nil
 	case history.KindPacketsSent:
+		if publisher := r.clients[record.Client-1]; record.Packets.Write == history.WriteAccepted {
+			publisher.acceptedRuns = append(publisher.acceptedRuns, record)
+		}
 		return r.getTrack(record.TrackID).addSentRun(record.Packets)
 	case history.KindReceived:
 		if count := len(r.epochRises); count == 0 || getShownEpoch(record) > getShownEpoch(r.epochRises[count-1]) {

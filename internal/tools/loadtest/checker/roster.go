@@ -46,10 +46,36 @@ func (r roster) applyEvent(event *protocol.Event) error {
 			return errors.New("the track is missing or already exists")
 		}
 		participant.Tracks = append(participant.Tracks, *event.Track)
+	case event.Type == protocol.EventModeratorMuted:
+		for i, track := range participant.Tracks {
+			participant.Tracks[i].Muted = track.Muted || slices.Contains(event.Kinds, track.Kind)
+		}
+	case event.Type == protocol.EventGrantsChanged && event.Grants != nil:
+		r.applyGrants(participant, event)
 	default:
 		return r.applyTrackChange(participant, event)
 	}
 	return nil
+}
+
+func (r roster) applyGrants(participant *protocol.Participant, event *protocol.Event) {
+	for _, track := range slices.Clone(participant.Tracks) {
+		if !slices.Contains(event.Grants.Publish, track.Kind) {
+			r.removeTrack(participant, track.ID)
+		}
+	}
+	if participant.AutoSubscribe = event.AutoSubscribe; !event.Grants.Subscribe {
+		participant.Exceptions = nil
+	}
+}
+
+// copyParticipant returns the zero value if identity is not in the room. Later events do not change the copy's tracks.
+func (r roster) copyParticipant(identity string) (participant protocol.Participant) {
+	if r[identity] != nil {
+		participant = *r[identity]
+		participant.Tracks = slices.Clone(participant.Tracks)
+	}
+	return participant
 }
 
 func (r roster) applyJoin(event *protocol.Event) error {

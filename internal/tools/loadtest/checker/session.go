@@ -12,6 +12,7 @@ func (r *room) checkSession(c *client) {
 	r.checkResumes(c)
 	r.checkLifecycleEvents(c)
 	r.checkSessionEnd(c)
+	r.checkEndReason(c)
 	for _, absence := range r.findAbsences(c) {
 		r.checkExpiryDeadline(c, absence)
 	}
@@ -66,12 +67,12 @@ func (r *room) checkLifecycleEvents(c *client) {
 		}
 	}
 	end := c.findEndEvent()
-	if end == nil || end.request != nil || r.isReplacedBy(c, end.seen.Time) {
+	if end == nil || end.request != nil || end.command != nil || r.isReplacedBy(c, end.seen.Time) && (end.Type == protocol.EventReplaced || c.closed == nil) {
 		return
 	}
 	absence := r.findFinalAbsence(c)
 	records := evidence{c.getLastAttachment().welcome, end.seen}
-	if absence.duration() < r.run.Settings.ResumeWindow {
+	if absence.duration() < r.run.Settings.ResumeWindow || end.Reason != protocol.CodeSessionExpired {
 		r.reportViolation(checkNoRejoin, c, records, "event %s ended a session that was absent for only %v", formatJSON(end.Event), absence.duration())
 		return
 	}
@@ -103,7 +104,7 @@ func (r *room) findFinalAbsence(c *client) interval {
 	if getTime(c.departure) <= window.end {
 		return interval{absence.start, never}
 	}
-	unreachable := slices.Clone(c.offline)
+	unreachable := slices.Clone(c.disconnected)
 	if !c.hasReplyIn(window) {
 		unreachable = append(unreachable, r.findNodeFaults(c, isClientPartition)...)
 	}
@@ -132,7 +133,9 @@ func (r *room) checkSessionEnd(c *client) {
 	refusal := c.findFinalError()
 	terminated := min(getTime(refusal), getTime(c.ended))
 	isStuck := c.end >= r.quiet.end && c.outages.contains(interval{r.quiet.start, c.end})
-	if terminated >= getTime(c.departure) && !isStuck || r.isReplacedBy(c, min(terminated, c.end)) {
+	end := c.findEndEvent()
+	isModerated := end != nil && end.command != nil && end.command.Start <= terminated
+	if (terminated >= getTime(c.departure) || isModerated) && !isStuck || r.isReplacedBy(c, min(terminated, c.end)) {
 		return
 	}
 	absence := r.findFinalAbsence(c)
@@ -146,6 +149,29 @@ func (r *room) checkSessionEnd(c *client) {
 	case absence.end > r.quiet.start:
 	case refusal == nil || !slices.Contains([]protocol.ErrorCode{protocol.CodeSessionExpired, protocol.CodeSessionNotFound}, refusal.Received.Error.Code):
 		r.reportViolation(checkExpiry, c, records, "after an absence of %v the session was neither resumed nor refused as expired", absence.duration())
+	}
+}
+
+// checkEndReason checks that the SDK reported the reason that the log has for the end of the session.
+func (r *room) checkEndReason(c *client) {
+	code, end := c.getEndCode(), c.findEndEvent()
+	if code == protocol.CodeLeaveTimeout {
+		r.checkLeaveTimeout(c)
+		return
+	}
+	if code == "" || getTime(c.closed) <= c.ended.Time {
+		return
+	}
+	if end == nil {
+		// checkSessionEnd reports a session that ended without a leave.
+		if getTime(c.departure) <= c.ended.Time && c.ended.Time < r.quiet.start && c.hasLastingWitness(r.quiet.end) {
+			r.reportViolation(checkOutcomes, c, evidence{c.ended}, "the SDK ended the session with %s, but no event ended it", code)
+		}
+		return
+	}
+	// A room forgets an expired session after some time.
+	if expected := end.getEndReason(); code != expected && (code != protocol.CodeSessionNotFound || expected != protocol.CodeSessionExpired) {
+		r.reportViolation(checkOutcomes, c, evidence{end.seen, c.ended}, "the SDK ended the session with %s, but the log has the reason %s", code, expected)
 	}
 }
 

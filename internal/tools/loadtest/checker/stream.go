@@ -8,14 +8,17 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 // track is one published track and the packets that its publisher generated.
 type track struct {
 	id string
-	// sentRuns are ordered by number, and sending is the time that they cover.
+	// sentRuns are ordered by number, and sending is the time that they cover without a mute by the user.
 	sentRuns []*history.PacketRun
 	sending  intervalSet
+	// muted is when the publisher wrote packets although its user had muted the track.
+	muted intervalSet
 
 	// replayLog sets these. log is nil if the track was never in a roster, and publisher is nil if no
 	// client holds its session.
@@ -37,6 +40,10 @@ func (t *track) addSentRun(run *history.PacketRun) error {
 		return fmt.Errorf("track %s sent number %d after %d", t.id, run.First, t.sentRuns[count-1].Last)
 	}
 	t.sentRuns = append(t.sentRuns, run)
+	if run.IsMuted {
+		t.muted = mergeIntervals(append(t.muted, interval{run.FirstSent, run.LastSent})...)
+		return nil
+	}
 	if last := len(t.sending) - 1; last >= 0 && run.FirstSent-t.sending[last].end <= history.MaxPacketGap {
 		t.sending[last].end = run.LastSent
 	} else {
@@ -87,12 +94,16 @@ type stream struct {
 	// runs are the records of the received runs. resolveStreams orders them by number.
 	runs          []*history.Record
 	subscriptions []subscription
+	// requests are the subscriber's requests to subscribe and unsubscribe, in order.
+	requests []*request
 
 	// resolveStreams sets these.
 	track      *track
 	subscriber *client
 	// pauses is empty for audio, which no announcement excuses.
 	pauses intervalSet
+	// withheld is when an SDK dropped the stream, whatever the room's state was.
+	withheld intervalSet
 }
 
 // subscription is a part of the log in which the track is live, unmuted and subscribed.
@@ -140,6 +151,11 @@ func (s *stream) endSubscription(end commit) {
 
 // resolveStreams completes the streams of c after the logs have been replayed.
 func (r *room) resolveStreams(c *client) {
+	for _, q := range c.listRequests() {
+		if s := c.streams[q.TrackID]; s != nil && (q.Action == protocol.ActionSubscribe || q.Action == protocol.ActionUnsubscribe) {
+			s.requests = append(s.requests, q)
+		}
+	}
 	for trackID, s := range c.streams {
 		s.track, s.subscriber = r.getTrack(trackID), c
 		slices.SortStableFunc(s.runs, func(a, b *history.Record) int { return cmp.Compare(a.Packets.First, b.Packets.First) })
@@ -154,12 +170,13 @@ func (r *room) resolveStreams(c *client) {
 			committed := interval{subscription.start.seen, cmp.Or(subscription.end.requested, subscription.end.seen)}
 			s.subscriptions[i].active = committed.intersect(c.getLifetime()).intersect(s.track.publisher.getLifetime())
 		}
+		s.withheld = s.findWithheldPeriods()
 	}
 }
 
-// findConnectedPeriods returns the parts of period in which the stream was not paused and neither end had an outage.
+// findConnectedPeriods returns the parts of period in which the stream was neither paused nor withheld, and neither end had an outage.
 func (s *stream) findConnectedPeriods(period interval) intervalSet {
-	return period.subtract(s.subscriber.mediaOutages, s.track.publisher.mediaOutages, s.pauses)
+	return period.subtract(s.subscriber.mediaOutages, s.track.publisher.mediaOutages, s.pauses, s.withheld)
 }
 
 // listGaps returns the gaps in number order.

@@ -13,15 +13,18 @@ import (
 )
 
 func TestEveryCheckExaminesACase(t *testing.T) {
-	b := newBuilder(t)
+	b := newBuilderWithSettings(t, withWebhooks)
 	b.crossOffers()
 	b.alice.resolveCollision(time.Second)
+	b.retryCommand(b.moderate(history.Mute, b.bob))
+	b.readRoom(nil)
 	b.killOwner()
 	b.resumeAll()
 	b.alice.stayOffline(10 * time.Second)
 	b.alice.resume()
 	b.bob.expire(33*time.Second, 50*time.Second)
 	b.bob.refuseResume(protocol.CodeSessionExpired)
+	b.deliverWebhooks(nil)
 	result := b.finishRun()
 
 	require.Empty(t, result.Violations)

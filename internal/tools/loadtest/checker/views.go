@@ -8,7 +8,7 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// snapshot is the cluster's roster at a known sequence: a join's welcome or the audit.
+// snapshot is the cluster's roster at a known sequence: a join's welcome, the audit or a final read.
 type snapshot struct {
 	record       *history.Record
 	participants []protocol.Participant
@@ -28,6 +28,11 @@ func (r *room) listSnapshots(log *eventLog) map[uint64][]snapshot {
 	}
 	if audit := r.audit.Audit; audit.Instance == log.instance {
 		snapshots[audit.Sequence] = append(snapshots[audit.Sequence], snapshot{r.audit, audit.Participants, r.selectDurabilityCheck(0)})
+	}
+	for _, record := range r.reads {
+		if record.Read.IsFinal && slices.ContainsFunc(log.clients, func(c *client) bool { return c.end >= record.Time }) {
+			snapshots[record.Read.Sequence] = append(snapshots[record.Read.Sequence], snapshot{record, record.Read.Participants, r.selectDurabilityCheck(0)})
+		}
 	}
 	return snapshots
 }

@@ -41,6 +41,9 @@ const (
 	checkOutcomes
 	checkQuiet
 	checkExpiry
+	checkModeration
+	checkIdempotency
+	checkWebhooks
 )
 
 var checkTitles = [...]string{
@@ -64,6 +67,9 @@ var checkTitles = [...]string{
 	checkOutcomes:        "Every join and change has a true outcome",
 	checkQuiet:           "Everyone agrees when quiet",
 	checkExpiry:          "An absent session expires once, on time",
+	checkModeration:      "A confirmed moderation holds",
+	checkIdempotency:     "A repeated command changes nothing",
+	checkWebhooks:        "Each change has its webhooks, in order",
 }
 
 // evidence lists the records that show a violation. Nil elements are ignored.
@@ -126,7 +132,7 @@ func (r *room) formatTimeline(participant *client, records evidence) []string {
 }
 
 func (r *room) describeRecord(record *history.Record) timelineEntry {
-	author := "store"
+	author := "backend"
 	if record.Client > 0 {
 		author = r.clients[record.Client-1].Identity
 	}

@@ -22,10 +22,11 @@ type invalidHistory struct {
 	detail string
 	// build runs in the measured phase and afterQuiet before the observer joins. Either may be nil.
 	build, afterQuiet func(b *builder)
+	settings          history.Settings
 }
 
 func (h invalidHistory) runTest(t *testing.T) {
-	b := newBuilder(t)
+	b := newBuilderWithSettings(t, h.settings)
 	for _, step := range []func(*builder){h.build, (*builder).runQuietPeriod, h.afterQuiet, (*builder).auditAndClose} {
 		if step != nil {
 			step(b)
@@ -169,7 +170,8 @@ var singleCheckHistories = []invalidHistory{
 	}},
 	{checks: []int{15}, detail: "unsettled for 5.1s", build: func(b *builder) {
 		b.crossOffers()
-		b.alice.resolveCollision(5100 * time.Millisecond)
+		b.advance(time.Second)
+		b.alice.resolveCollision(4100 * time.Millisecond)
 	}},
 	{checks: []int{15}, detail: "unsettled for 6s", build: func(b *builder) {
 		b.crossOffers()
@@ -235,7 +237,7 @@ var singleCheckHistories = []invalidHistory{
 	{checks: []int{18}, detail: "the join failed without a final refusal", build: func(b *builder) {
 		b.startJoin(history.ClientInfo{Identity: "carol"}).record.RecordJoinReturn(context.DeadlineExceeded)
 	}},
-	{checks: []int{18}, detail: "the join was refused with room_full but took effect", build: func(b *builder) {
+	{checks: []int{18}, detail: "no call of Join returned that session", build: func(b *builder) {
 		carol := b.startJoin(history.ClientInfo{Identity: "carol"})
 		b.commit(protocol.Event{Type: protocol.EventJoined, Identity: "carol", Participant: &protocol.Participant{Identity: "carol"}})
 		carol.refuseJoin()
@@ -276,7 +278,7 @@ var singleCheckHistories = []invalidHistory{
 
 func TestEachCheckFailsByItself(t *testing.T) {
 	covered := map[int]bool{}
-	for _, h := range singleCheckHistories {
+	for _, h := range slices.Concat(singleCheckHistories, backendHistories, causeHistories, localHistories) {
 		require.Len(t, h.checks, 1)
 		covered[h.checks[0]] = true
 		t.Run(fmt.Sprint(h.checks[0], " ", h.detail), h.runTest)

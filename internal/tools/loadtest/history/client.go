@@ -27,7 +27,7 @@ func (c *Client) record(record Record) {
 	c.room.appendRecord(c.recorder.clock, record)
 }
 
-// StartFault records SwitchNetwork, DisconnectClients or StarveClients. Call it immediately before the client's
+// StartFault records a fault whose target is a client. Call it immediately before the client's
 // traffic stops, and call end immediately before its network works again.
 func (c *Client) StartFault(action string) (end func()) {
 	return c.recorder.startFault(Fault{Action: action, Room: c.room.name, Client: c.number}, &c.boundary)

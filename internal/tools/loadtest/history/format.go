@@ -44,8 +44,11 @@ type Settings struct {
 	StoreMemberCount int `json:"store_members"`
 	// NodeCount tells whether a node without a fault remains. It is 0 if that is unknown.
 	NodeCount int `json:"nodes,omitempty"`
-	// MayLackLinks tells that the nodes may run a release that names no standby link to this SDK.
-	MayLackLinks bool `json:"may_lack_links,omitempty"`
+	// HasWebhooks tells that the history has every webhook of the events before the quiet period.
+	HasWebhooks bool `json:"has_webhooks,omitempty"`
+	// MayLoseVotes tells that the run combines faults of several nodes with a store outage, in which a node
+	// that reaches too few others must stop forwarding.
+	MayLoseVotes bool `json:"may_lose_votes,omitempty"`
 }
 
 // Phase names an instant of a run.
@@ -67,8 +70,6 @@ type Run struct {
 	End      Time           `json:"end"`
 	Faults   []Fault        `json:"faults"`
 	Rooms    []RoomFile     `json:"rooms"`
-	// HasDelayRecords is false for a history of a release that wrote no records of KindDelayed.
-	HasDelayRecords bool `json:"has_delay_records,omitempty"`
 	// FilteredDuplicateCount is the number of duplicate packets that the SDKs dropped in the measured phase.
 	FilteredDuplicateCount uint64 `json:"filtered_duplicates"`
 }
@@ -93,6 +94,8 @@ const (
 	StarveNode        = "starve_node"
 	LimitNodeLink     = "limit_node_link"
 	StarveClients     = "starve_clients"
+	// PartitionClient lets a client reach only some nodes. No scenario has this action.
+	PartitionClient = "partition_client"
 )
 
 // IsPlannedRestart reports whether action lets the node hand its rooms over.
@@ -123,6 +126,8 @@ type Fault struct {
 	// From lists what a partitioned Node cannot reach.
 	From        []string `json:"from,omitempty"`
 	StoreMember string   `json:"store_member,omitempty"`
+	// IsHarmless tells that every owner kept its clients and the store, apart from a pause of under 400 ms.
+	IsHarmless bool `json:"harmless,omitempty"`
 	// ScheduledAt is the offset of the scenario's event in the measured phase, for a process fault. Unlike
 	// Start, it is the same in every generator and for all targets of simultaneous events.
 	ScheduledAt time.Duration `json:"scheduled_at,omitempty"`
@@ -139,6 +144,8 @@ type Fault struct {
 // ClientInfo describes one SDK session.
 type ClientInfo struct {
 	Identity string `json:"identity"`
+	// TokenID, unless it is 0, is equal for the sessions of an identity that used the same token.
+	TokenID int `json:"token_id,omitempty"`
 	// Group is the scenario's name for the rooms that are like this client's.
 	Group string `json:"group,omitempty"`
 	// Observer marks the fresh observer that joins after the quiet period.
@@ -213,7 +220,10 @@ const (
 	KindPacketsReceived Kind = "packets_received" // TrackID, Packets
 	KindCorruptPacket   Kind = "corrupt_packet"   // TrackID, Error
 	KindDelayed         Kind = "delayed"          // TrackID
-	KindAudit           Kind = "audit"            // Audit; Client is 0
+	KindAudit           Kind = "audit"            // Audit; Client is 0, as for the following kinds
+	KindCommand         Kind = "command"          // Command
+	KindRead            Kind = "read"             // Read
+	KindWebhook         Kind = "webhook"          // Webhook
 )
 
 // Record is one line of a room's file. The records of a file are in time order.
@@ -242,4 +252,7 @@ type Record struct {
 	Packets  *PacketRun             `json:"packets,omitempty"`
 	DownKbps float64                `json:"down_kbps,omitempty"`
 	Audit    *Audit                 `json:"audit,omitempty"`
+	Command  *Command               `json:"command,omitempty"`
+	Read     *Read                  `json:"read,omitempty"`
+	Webhook  *Webhook               `json:"webhook,omitempty"`
 }

@@ -16,12 +16,41 @@ const (
 	maxDelayIncrease = 100 * time.Millisecond
 	// maxIncompleteKeyframes is how many keyframes of one stream can wait for a retransmission.
 	maxIncompleteKeyframes = 8
+	// maxTimestampStep is the largest step of the RTP timestamp within a PacketRun.
+	maxTimestampStep = 48_000
 )
+
+// WriteResult is what WriteRTP returned. It is empty if the publisher does not record that.
+type WriteResult string
+
+// The results of WriteRTP.
+const (
+	WriteAccepted WriteResult = "accepted"
+	WriteRejected WriteResult = "rejected"
+)
+
+// RTPPosition is a part of a received packet's header. It is zero if the subscriber does not record that.
+type RTPPosition struct {
+	SequenceNumber uint16 `json:"sequence_number"`
+	Timestamp      uint32 `json:"timestamp"`
+}
+
+func (p RTPPosition) isFollowedBy(next RTPPosition) bool {
+	return p == RTPPosition{} || next.SequenceNumber == p.SequenceNumber+1 && next.Timestamp-p.Timestamp <= maxTimestampStep
+}
+
+// GetClockRate returns the RTP timestamp units per second of video or audio.
+func GetClockRate(isVideo bool) int {
+	if isVideo {
+		return 90_000
+	}
+	return 48_000
+}
 
 // Packet is the content of one synthetic packet.
 type Packet struct {
-	// Number is consecutive over the packets that the publisher generated for the track while it
-	// was unmuted, whether or not a transport was up.
+	// Number is consecutive over the packets that the publisher generated for the track, whether
+	// or not a transport was up.
 	Number uint64
 	// Sent is Recorder.Now when the packet or its frame was generated.
 	Sent Time
@@ -31,10 +60,18 @@ type Packet struct {
 	PayloadBytes int
 	// Height is that of a simulcast layer, or 0. Number then counts frames, and a history has whole frames as its packets.
 	Height int
+
+	// The remaining fields are optional, and are not in the payload.
+
+	// Write and IsMuted are for a sent packet. IsMuted tells that it was written although the user had muted the track.
+	Write   WriteResult
+	IsMuted bool
+	// RTP is for a received packet.
+	RTP RTPPosition
 }
 
 // PacketRun stands for the packets First to Last of one track, sent or received in that order.
-// A run also ends at a change of Node or Height, at MaxPacketGap, at maxDelayIncrease, and before the first
+// A run also ends at a change of Node, Height, Write or IsMuted, at a jump of the RTP headers, at MaxPacketGap, at maxDelayIncrease, and before the first
 // packet that was sent after a phase or after the start or end of a fault.
 type PacketRun struct {
 	First     uint64 `json:"first"`
@@ -42,17 +79,21 @@ type PacketRun struct {
 	FirstSent Time   `json:"first_sent"`
 	LastSent  Time   `json:"last_sent"`
 	// FrameCount is the number of frames that start in the run. It and PayloadBytes are set for sent packets only.
-	FrameCount   uint64 `json:"frames,omitempty"`
-	PayloadBytes uint64 `json:"bytes,omitempty"`
+	FrameCount   uint64      `json:"frames,omitempty"`
+	PayloadBytes uint64      `json:"bytes,omitempty"`
+	Write        WriteResult `json:"write,omitempty"`
+	IsMuted      bool        `json:"muted,omitempty"`
 	// KeyframeTimes are the send times of the keyframes that start in the run, for sent packets only.
 	KeyframeTimes []Time `json:"keyframes,omitempty"`
 
 	// The remaining fields are set for received packets only.
 
-	FirstArrival Time   `json:"first_arrival,omitempty"`
-	LastArrival  Time   `json:"last_arrival,omitempty"`
-	Node         string `json:"node,omitempty"`
-	Height       int    `json:"height,omitempty"`
+	FirstArrival Time        `json:"first_arrival,omitempty"`
+	LastArrival  Time        `json:"last_arrival,omitempty"`
+	Node         string      `json:"node,omitempty"`
+	Height       int         `json:"height,omitempty"`
+	FirstRTP     RTPPosition `json:"first_rtp,omitzero"`
+	LastRTP      RTPPosition `json:"last_rtp,omitzero"`
 	// KeyframeArrival is the arrival of the run's first packet that completed a keyframe.
 	KeyframeArrival Time `json:"keyframe_arrival,omitempty"`
 	// LongestGap is the longest time between two arrivals of the run. The second one was at LongestGapEnd.
@@ -60,7 +101,7 @@ type PacketRun struct {
 	LongestGapEnd Time          `json:"longest_gap_end,omitempty"`
 }
 
-// RecordPacketSent precedes WriteRTP for every generated packet, whatever WriteRTP then returns.
+// RecordPacketSent is called for every generated packet, whatever WriteRTP returns.
 // It allocates only for a keyframe and when a run ends, and takes only a lock of this client.
 func (c *Client) RecordPacketSent(trackID string, packet Packet) {
 	c.sent.addPacket(c, trackID, "", packet, 0)
@@ -137,12 +178,15 @@ func (s *streamSet) addPacket(client *Client, trackID, node string, packet Packe
 		run.isSplitAt(Time(client.boundary.Load()), packet) ||
 		run.isSplitAt(Time(client.recorder.marks.boundary.Load()), packet) {
 		s.recordRun(client, trackID, stream)
-		*run = PacketRun{First: packet.Number, FirstSent: packet.Sent, FirstArrival: arrival, Node: node, Height: packet.Height}
+		*run = PacketRun{
+			First: packet.Number, FirstSent: packet.Sent, FirstArrival: arrival, Node: node, Height: packet.Height,
+			Write: packet.Write, IsMuted: packet.IsMuted, FirstRTP: packet.RTP,
+		}
 		stream.open = true
 	} else if gap := arrival - run.LastArrival; gap > run.LongestGap {
 		run.LongestGap, run.LongestGapEnd = gap, arrival
 	}
-	run.Last, run.LastSent, run.LastArrival = packet.Number, packet.Sent, arrival
+	run.Last, run.LastSent, run.LastArrival, run.LastRTP = packet.Number, packet.Sent, arrival, packet.RTP
 	if s.kind == KindPacketsSent {
 		run.PayloadBytes += uint64(packet.PayloadBytes)
 		if packet.Index == 0 {
@@ -173,6 +217,7 @@ func (s *streamSet) close(client *Client) {
 
 func (r *PacketRun) isContinuedBy(packet Packet, node string, arrival Time) bool {
 	return packet.Number == r.Last+1 && node == r.Node && packet.Height == r.Height && packet.Sent >= r.LastSent &&
+		packet.Write == r.Write && packet.IsMuted == r.IsMuted && r.LastRTP.isFollowedBy(packet.RTP) &&
 		packet.Sent-r.LastSent <= MaxPacketGap && arrival-r.LastArrival <= min(MaxPacketGap, packet.Sent-r.LastSent+maxDelayIncrease)
 }
 

@@ -82,7 +82,7 @@ func (r *Run) validateFaults() error {
 			hasTarget = fault.Node != ""
 		case KillStoreMember, PauseStoreMember:
 			hasTarget = fault.StoreMember != ""
-		case SwitchNetwork, DisconnectClients, StarveClients:
+		case SwitchNetwork, DisconnectClients, StarveClients, PartitionClient:
 			hasTarget = fault.Room != "" && fault.Client > 0
 		}
 		if !hasTarget || fault.End < fault.Start {
@@ -122,7 +122,7 @@ func (r *Record) validate(previous Time, clientCount int) error {
 	switch r.Kind {
 	case KindClient:
 		minClient = clientCount
-	case KindAudit:
+	case KindAudit, KindCommand, KindRead, KindWebhook:
 		minClient, maxClient = 0, 0
 	}
 	switch {
@@ -163,6 +163,12 @@ func (r *Record) hasRequiredFields() bool {
 		return r.Packets != nil && r.Packets.First <= r.Packets.Last && r.Packets.FirstSent <= r.Packets.LastSent
 	case KindAudit:
 		return r.Audit != nil
+	case KindCommand:
+		return r.Command != nil
+	case KindRead:
+		return r.Read != nil
+	case KindWebhook:
+		return r.Webhook != nil
 	default:
 		return false
 	}

@@ -131,14 +131,6 @@ func (r *Recorder) AddClient(room string, info ClientInfo) *Client {
 	return client
 }
 
-// RecordAudit records the store's state of room, read after the observer's RecordRoster. Every room
-// needs exactly one, also if the store has no such room.
-func (r *Recorder) RecordAudit(room string, audit Audit) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.getRoom(room).appendRecord(r.clock, Record{Kind: KindAudit, Audit: &audit})
-}
-
 // getRoom requires r.mutex.
 func (r *Recorder) getRoom(name string) *roomBuffer {
 	room := r.roomsByName[name]
@@ -159,7 +151,7 @@ func (r *Recorder) Close(parts ...Part) error {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	run := Run{Version: Version, Settings: r.run.Settings, Phases: r.run.Phases, End: r.Now(), HasDelayRecords: true}
+	run := Run{Version: Version, Settings: r.run.Settings, Phases: r.run.Phases, End: r.Now()}
 	for _, part := range append([]Part{ownPart}, parts...) {
 		if err := run.addPart(r.directory, part); err != nil {
 			return err

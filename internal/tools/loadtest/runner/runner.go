@@ -27,8 +27,6 @@ const defaultResumeWindow = 30 * time.Second
 type Options struct {
 	// ServerBinary runs the nodes and store members.
 	ServerBinary string
-	// IsOtherRelease tells that the nodes may run another release than the clients.
-	IsOtherRelease bool
 	// UpgradeBinary, if set, is what a node runs after a planned restart.
 	UpgradeBinary string
 	// Remote, if set, replaces the cluster that the run would start.
@@ -112,7 +110,7 @@ func (r *run) recordHistory(ctx context.Context, target worker.Target, resumeWin
 	directory := r.options.HistoryDirectory
 	r.settings = history.Settings{
 		Scenario: r.scenario.Name, Seed: r.scenario.Seed, ResumeWindow: resumeWindow, StoreMemberCount: r.scenario.Cluster.StoreMemberCount,
-		NodeCount: len(r.cluster.nodes), MayLackLinks: r.options.IsOtherRelease,
+		NodeCount: len(r.cluster.nodes),
 	}
 	if r.recorder, err = history.Create(directory, r.settings, &r.workers.Shared.Marks); err != nil {
 		return err

@@ -1,0 +1,130 @@
+package checker
+
+import (
+	"net/http"
+	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// command is the record of a moderation request.
+type command struct {
+	*history.Command
+	reply *history.Record
+}
+
+func (c command) getPeriod() interval {
+	return interval{c.Start, c.reply.Time}
+}
+
+// commandList has a room's commands in time order.
+type commandList struct {
+	// originals are the first commands with their keys. retries are the others, which must have no effect.
+	originals, retries []command
+}
+
+func (l *commandList) addRecord(record *history.Record) {
+	added := command{record.Command, record}
+	if l.findOriginal(added.Key) != nil {
+		l.retries = append(l.retries, added)
+	} else {
+		l.originals = append(l.originals, added)
+	}
+}
+
+func (l *commandList) find(matches func(command) bool) *command {
+	if index := slices.IndexFunc(l.originals, matches); index >= 0 {
+		return &l.originals[index]
+	}
+	return nil
+}
+
+func (l *commandList) findOriginal(key string) *command {
+	return l.find(func(c command) bool { return c.Key == key })
+}
+
+// findCause returns the command whose reply names event, or nil.
+func (l *commandList) findCause(event *protocol.Event) *command {
+	return l.find(func(c command) bool {
+		return c.Sequence == event.Sequence && c.Identity == event.Identity && c.Kind == getCommandKind(event)
+	})
+}
+
+// hasCommand reports whether a command of kind was in progress during period.
+func (l *commandList) hasCommand(identity string, kind history.CommandKind, period interval) bool {
+	return l.find(func(c command) bool {
+		return c.Identity == identity && c.Kind == kind && c.getPeriod().overlaps(period)
+	}) != nil
+}
+
+// findInEffect returns the last command of kind that was confirmed before period, unless one of the opposite
+// kind was sent after it and before the end of period. It returns nil otherwise.
+func (l *commandList) findInEffect(identity string, period interval, kind, opposite history.CommandKind) (reply *history.Record) {
+	for _, c := range l.originals {
+		switch {
+		case c.Identity != identity:
+		case c.Kind == kind && c.reply.Time < period.start:
+			reply = c.reply
+		case c.Kind == opposite && c.Start < period.end:
+			reply = nil
+		}
+	}
+	return reply
+}
+
+// getCommandKind returns the kind of command that causes event, or "".
+func getCommandKind(event *protocol.Event) history.CommandKind {
+	switch {
+	case event.Type == protocol.EventModeratorMuted:
+		return history.Mute
+	case event.Type == protocol.EventGrantsChanged && event.Grants != nil && slices.Contains(event.Grants.Publish, protocol.KindAudio):
+		return history.RestoreGrant
+	case event.Type == protocol.EventGrantsChanged:
+		return history.WithdrawGrant
+	case event.Reason == protocol.CodeSessionRemoved:
+		return history.Remove
+	case event.Reason == protocol.CodeBanned:
+		return history.Ban
+	}
+	return ""
+}
+
+// linkCommand checks that a moderator's event is the effect of a command.
+func (r *room) linkCommand(entry *logEntry) {
+	if getCommandKind(entry.Event) == "" {
+		return
+	}
+	r.countCase(checkIdempotency)
+	if entry.command = r.commands.findCause(entry.Event); entry.command == nil {
+		r.reportViolation(checkIdempotency, entry.client, evidence{entry.seen}, "event %s is the result of no command", formatJSON(entry.Event))
+	} else {
+		r.commandEntries = append(r.commandEntries, entry)
+	}
+}
+
+// checkCommands checks that each command was confirmed and has its event, and that a retry got the same reply.
+func (r *room) checkCommands() {
+	for _, c := range slices.Concat(r.commands.originals, r.commands.retries) {
+		r.countCase(checkOutcomes)
+		if c.Status != http.StatusOK {
+			r.reportViolation(checkOutcomes, nil, evidence{c.reply}, "the command %s of %q was never confirmed", c.Kind, c.Identity)
+		}
+	}
+	for _, c := range r.commands.originals {
+		if c.SessionCount == 0 || c.Kind == history.Unban {
+			continue
+		}
+		r.countCase(checkAcknowledged)
+		if !slices.ContainsFunc(r.commandEntries, func(entry *logEntry) bool { return entry.command.reply == c.reply }) {
+			r.reportViolation(checkAcknowledged, nil, evidence{c.reply},
+				"the command %s of %q was confirmed at sequence %d, where the final order has no such event", c.Kind, c.Identity, c.Sequence)
+		}
+	}
+	for _, retry := range r.commands.retries {
+		r.countCase(checkIdempotency)
+		if original := r.commands.findOriginal(retry.Key); retry.Sequence != original.Sequence || retry.SessionCount != original.SessionCount {
+			r.reportViolation(checkIdempotency, nil, evidence{original.reply, retry.reply}, "the retry with key %q got another result", retry.Key)
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package checker
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// webhookBody follows docs/webhooks.md.
+type webhookBody struct {
+	Type string
+	Data struct {
+		Number, Sequence uint64
+		SessionID        string `json:"session_id"`
+		Track            protocol.Track
+	}
+}
+
+// checkWebhookOrder checks the signatures, numbers and repetitions of the webhooks of a room that had one instance.
+// It returns the sorted summaries of the accepted ones by the sequence of their event.
+func (r *room) checkWebhookOrder() (summaries map[uint64][]string) {
+	firstCopies, summaries := map[uint64]*history.Record{}, map[uint64][]string{}
+	var lastAcceptedNumber uint64
+	for _, record := range r.webhooks {
+		r.countCase(checkWebhooks)
+		webhook := record.Webhook
+		var body webhookBody
+		if err := json.Unmarshal([]byte(webhook.Body), &body); err != nil || !webhook.IsAuthentic {
+			r.reportViolation(checkWebhooks, nil, evidence{record}, "webhook %q is malformed or has an invalid signature", webhook.ID)
+		}
+		number, sequence := body.Data.Number, body.Data.Sequence
+		if first := firstCopies[number]; first == nil {
+			firstCopies[number] = record
+			if number != lastAcceptedNumber+1 {
+				r.reportViolation(checkWebhooks, nil, evidence{record}, "webhook %d arrived when %d was the last one accepted", number, lastAcceptedNumber)
+			}
+		} else if first.Webhook.ID != webhook.ID || first.Webhook.Body != webhook.Body {
+			r.reportViolation(checkWebhooks, nil, evidence{first, record}, "two different webhooks have the number %d", number)
+		}
+		if webhook.IsAccepted && number > lastAcceptedNumber {
+			lastAcceptedNumber = number
+			summaries[sequence] = append(summaries[sequence], summarizeWebhook(body.Type, body.Data.SessionID, body.Data.Track.ID))
+			slices.Sort(summaries[sequence])
+		}
+	}
+	return summaries
+}
+
+// checkEventWebhooks takes the participant of entry before it, and needs the state after it.
+func (p *replay) checkEventWebhooks(entry *logEntry, before protocol.Participant) {
+	if !p.run.Settings.HasWebhooks || !p.exact || entry.seen.Time > p.quiet.start {
+		return
+	}
+	p.countCase(checkWebhooks)
+	if expected, actual := listWebhooks(before, p.state.copyParticipant(entry.Identity)), p.webhookSummaries[entry.Sequence]; !slices.Equal(actual, expected) {
+		p.reportViolation(checkWebhooks, entry.client, evidence{entry.seen}, "event %d has the webhooks %q, expected %q", entry.Sequence, actual, expected)
+	}
+}
+
+func summarizeWebhook(webhookType, sessionID, trackID string) string {
+	return fmt.Sprintf("%s %s %s", webhookType, sessionID, trackID)
+}
+
+// listWebhooks returns the sorted summaries for a participant's change. An absent participant is the zero value.
+func listWebhooks(before, after protocol.Participant) (summaries []string) {
+	if before.SessionID != after.SessionID && before.SessionID != "" {
+		summaries = append(summaries, summarizeWebhook("participant.left", before.SessionID, ""))
+	}
+	if before.SessionID != after.SessionID && after.SessionID != "" {
+		summaries = append(summaries, summarizeWebhook("participant.joined", after.SessionID, ""))
+	}
+	removed := map[string]protocol.Track{}
+	for _, track := range before.Tracks {
+		removed[track.ID] = track
+	}
+	for _, track := range after.Tracks {
+		switch previous, existed := removed[track.ID]; {
+		case !existed:
+			summaries = append(summaries, summarizeWebhook("track.published", after.SessionID, track.ID))
+		case track.Muted && !previous.Muted:
+			summaries = append(summaries, summarizeWebhook("track.muted", after.SessionID, track.ID))
+		case !track.Muted && previous.Muted:
+			summaries = append(summaries, summarizeWebhook("track.unmuted", after.SessionID, track.ID))
+		}
+		delete(removed, track.ID)
+	}
+	for trackID := range removed {
+		summaries = append(summaries, summarizeWebhook("track.unpublished", before.SessionID, trackID))
+	}
+	slices.Sort(summaries)
+	return summaries
+}

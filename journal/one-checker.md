@@ -1,0 +1,41 @@
+# One history format and one checker
+
+## Problem
+The load tool (4,820 lines of checker) and `tests/promises` (1,662) judged the same promises with two history formats, two roster reducers and two notions of an outage. Every new feature had to be checked twice.
+Each was stricter than the other in places, so neither could simply be deleted.
+
+## Options
+| Option | Verdict |
+| --- | --- |
+| Keep both | Their independence was real when they were written, and by now the same changes edit both |
+| Keep the small one | It holds every write in memory, has no lossy links, and measures nothing |
+| Convert one history into the other | A third format, and the conversion would need its own checks |
+| Record `tests/promises` in the load tool's format, and move its rules | Built |
+
+## Rules that became stricter for load tests
+| Rule | Before |
+| --- | --- |
+| On a lossless link, only an injected fault or a move excuses a gap, a slow offer or `reconnecting` | Any outage that the SDK reported did |
+| The parts of a wait for an offer add up | Only one uninterrupted part counted, and an offer that was answered late passed |
+| `reconnecting` is due 6 s into an absence | Any time before the absence ended passed, although the manual said otherwise |
+| Real-time order and the fence use the first copy of an event | Only acknowledgements |
+| A packet is forbidden 1 s after anyone saw its subscription end | 1 s after the subscriber had applied that |
+| Every join event belongs to a call of `Join`; the SDK's reason for an end equals the log's; a rollback names its cause | Not checked |
+| A client is connected throughout the quiet period | At any moment of it |
+
+`tests/promises` gained the restore deadlines, the SDP checks, lossless handovers, the checks of standby links and a fresh observer. Its workload, seeds and faults are unchanged, except that the quiet period lasts 5 s instead of 3.
+It now records each fault where it is injected, so a fault names only the nodes that it hits.
+
+## Where the load tool's rule was wrong for overlapping faults
+Six runs of 90 s against 22e1635 gave nine violations of check 8, all false:
+
+| Cause | Rule |
+| --- | --- |
+| A mute or unsubscribe took effect locally during a store outage, long before its commit | The stream counts as withheld. A load test has the same case, but no scenario had provoked it |
+| A track was published just before the owner crashed in a store outage, and the subscriber could not learn of it | The same, until the subscriber has applied that event |
+| Two of three nodes were out during a store outage, and the third had to stop forwarding | An exemption only for histories that set `may_lose_votes`. `soak --seed 701` fails for this reason, and still does |
+
+After that, those six histories and eight new runs of 120 s had no violation.
+
+The former `failover` rule, all audio from 5 s after a crash in a store outage, is covered by checks 3 and 8: an activated standby without a fault excuses no gap. Its precondition is slightly narrower, because a standby link counts only 5 s after a fault of its node, where it was 1 s.
+The former counts of retried admin replies were only logged, and are gone.
