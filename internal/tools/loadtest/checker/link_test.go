@@ -107,9 +107,9 @@ var linkDefectHistories = map[string]invalidHistory{
 	}},
 	"two subscribers get the copies of different links": {checks: []int{8}, detail: "came through both node-0 and node-1", build: func(b *builder) {
 		carol := b.join(history.ClientInfo{Identity: "carol"})
-		carol.droppedTrackID = "microphone"
+		carol.droppedTrackID = "camera"
 		b.advance(packetInterval)
-		carol.receiveCopy("microphone", "node-1")
+		carol.receiveCopy("camera", "node-1")
 		carol.droppedTrackID = ""
 	}},
 	"a replica ignores a mute": {checks: []int{8}, detail: "node-1 forwarded a packet of track microphone that was sent after its mute", build: func(b *builder) {
