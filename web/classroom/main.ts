@@ -2,6 +2,7 @@
 
 import { LocalTrack, RsfuError, Session } from "../src/index.js";
 import { fetchToken, type Login } from "./api.js";
+import { enableChat, showChatHistory } from "./chat.js";
 import { runClusterPanel } from "./cluster-panel.js";
 import { enableScreenSharing, showLocalParticipant } from "./controls.js";
 import { formatError, getElement, setBadge, setClickHandler, showError } from "./dom.js";
@@ -44,6 +45,7 @@ async function joinClass(login: Login): Promise<void> {
   showLocalParticipant(session, login.name, tracks);
   showRemoteParticipants(session);
   enableScreenSharing(session);
+  enableChat(session);
   setClickHandler(getElement("leave"), () => {
     sessionStorage.removeItem(LOGIN_STORAGE_KEY);
     return session.leave();
@@ -53,6 +55,7 @@ async function joinClass(login: Login): Promise<void> {
   sessionStorage.setItem(LOGIN_STORAGE_KEY, JSON.stringify(login));
   getElement("room-name").textContent = login.room;
   getElement("grid").hidden = getElement("controls").hidden = false;
+  showChatHistory(session).catch((error: unknown) => session.state !== "ended" && showError(error));
 }
 
 /** Does not reload the page, because the SDK may still be delivering a leave. */

@@ -33,11 +33,13 @@ type traceStep struct {
 	Message                  protocol.ServerMessage
 	Submit                   *protocol.Request
 	Preferences              *protocol.Preferences
-	PathConnected            uint64 `json:"path_connected"`
-	PathDisconnected         uint64 `json:"path_disconnected"`
-	NetworkChanged           bool   `json:"network_changed"`
-	HasMedia                 bool   `json:"has_media"`
-	ForMilliseconds          int    `json:"for_ms"`
+	SendLossy                *protocol.MessageContent `json:"send_lossy"`
+	ReadHistory              *protocol.HistoryQuery   `json:"read_history"`
+	PathConnected            uint64                   `json:"path_connected"`
+	PathDisconnected         uint64                   `json:"path_disconnected"`
+	NetworkChanged           bool                     `json:"network_changed"`
+	HasMedia                 bool                     `json:"has_media"`
+	ForMilliseconds          int                      `json:"for_ms"`
 	Expect, Roster           any
 }
 
@@ -135,6 +137,10 @@ func (r *traceRunner) buildInputs(step traceStep) []clientstate.Input {
 		return []clientstate.Input{submit}
 	case step.Preferences != nil:
 		return []clientstate.Input{clientstate.SetPreferences{Preferences: step.Preferences}}
+	case step.SendLossy != nil:
+		return []clientstate.Input{clientstate.SendLossy{Message: *step.SendLossy}}
+	case step.ReadHistory != nil:
+		return []clientstate.Input{clientstate.ReadHistory{Query: *step.ReadHistory}}
 	case step.PathConnected != 0:
 		return []clientstate.Input{clientstate.PathChanged{TransportID: step.PathConnected, State: clientstate.PathConnected}}
 	case step.PathDisconnected != 0:
@@ -213,6 +219,12 @@ func describeEffect(effect clientstate.Effect) jsonObject {
 		return jsonObject{"layer_demand": effect.TrackID, "count": effect.LayerCount}
 	case clientstate.TrackRejected:
 		return jsonObject{"track_removed": effect.TrackID}
+	case clientstate.MessagesEnabled:
+		return jsonObject{"messages_enabled": true}
+	case clientstate.LossyReceived:
+		return jsonObject{"lossy": effect.Message}
+	case clientstate.HistoryRead:
+		return jsonObject{"history": effect.Page}
 	case clientstate.StateChanged:
 		return jsonObject{"state": effect.State}
 	case clientstate.Ended:

@@ -45,6 +45,23 @@ test("markup in a display name or a room name is shown as text", async () => {
   }
 });
 
+test("the chat shows markup as text, and a late joiner sees the earlier messages", async () => {
+  const listMessages = (page) => page.$$eval("#chat-messages li", (items) => items.map(({ textContent }) => textContent));
+  const sendMessage = async (page, text) => {
+    await page.type("#chat-input", `${text}\n`);
+    await waitForText(page, "#chat-messages", text);
+  };
+  const first = await joinClassroom("Grace", fixture.room);
+  await sendMessage(first, NAME_WITH_MARKUP);
+  const late = await joinClassroom("Ada", fixture.room);
+  await sendMessage(late, "Hello");
+  for (const page of [first, late]) {
+    await waitUntil("both messages are shown", async () => (await listMessages(page)).length === 2);
+    assert.deepEqual(await listMessages(page), [`Grace${NAME_WITH_MARKUP}`, "AdaHello"]);
+    assert.equal(await page.$("img, b"), null);
+  }
+});
+
 test("a tile hides its video while the subscribe grant is withdrawn", async () => {
   const tutor = await fixture.joinRoom("tutor", { kinds: ["video"] });
   const student = await joinClassroom("Ada", fixture.room);

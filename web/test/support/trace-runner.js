@@ -59,6 +59,8 @@ function buildInputs(step) {
   if (step.received) return [{ type: "received", generation: step.received, message: step.message }];
   if (step.submit) return [{ type: "submit", change: step.submit }];
   if (step.preferences) return [{ type: "setPreferences", preferences: step.preferences }];
+  if (step.send_lossy) return [{ type: "sendLossy", message: step.send_lossy }];
+  if (step.read_history) return [{ type: "readHistory", query: step.read_history }];
   if (step.path_connected) return [{ type: "pathChanged", transportId: step.path_connected, state: "connected" }];
   if (step.path_disconnected) return [{ type: "pathChanged", transportId: step.path_disconnected, state: "disconnected" }];
   return step.network_changed ? [{ type: "networkChanged" }] : [];
@@ -86,6 +88,12 @@ function describeEffect(effect) {
       return { moderator_mute: effect.trackId, muted: effect.muted };
     case "trackRevoked":
       return { track_removed: effect.trackId };
+    case "messagesEnabled":
+      return { messages_enabled: true };
+    case "lossyReceived":
+      return { lossy: effect.message };
+    case "historyRead":
+      return { history: effect.page };
     case "stateChanged":
       return { state: effect.state };
     case "ended":

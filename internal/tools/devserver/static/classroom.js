@@ -48,6 +48,45 @@ function setClickHandler(button, action) {
   };
 }
 
+// classroom/chat.ts
+var TOPIC = "chat";
+function enableChat(session) {
+  const form = getElement("chat-form");
+  const input = getElement("chat-input");
+  getElement("chat-messages").replaceChildren();
+  session.on("message", (message) => message.topic === TOPIC && showMessage(message));
+  session.on("ended", () => getElement("chat").hidden = true);
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    const text = input.value;
+    const pendingItem = getElement("chat-pending").appendChild(createElement("li", "", text));
+    input.value = "";
+    session.send(TOPIC, text).catch((error) => {
+      input.value ||= text;
+      showError(error);
+    }).finally(() => pendingItem.remove());
+  };
+}
+async function showChatHistory(session) {
+  getElement("chat").hidden = false;
+  for await (const message of session.readHistory({ topic: TOPIC })) showMessage(message);
+}
+function showMessage({ sequence, name = "Notice", data, to }) {
+  const list = getElement("chat-messages");
+  const item = createElement(
+    "li",
+    "",
+    createElement("strong", "", to ? `${name} (private)` : name),
+    createElement("bdi", "", data)
+  );
+  item.value = sequence;
+  let next = null;
+  let previous = list.lastElementChild;
+  while (previous && previous.value > sequence)
+    [next, previous] = [previous, previous.previousElementSibling];
+  list.insertBefore(item, next);
+}
+
 // classroom/cluster-panel.ts
 var POLL_INTERVAL_MS = 400;
 async function runClusterPanel() {
@@ -291,6 +330,7 @@ async function joinClass(login) {
   showLocalParticipant(session, login.name, tracks);
   showRemoteParticipants(session);
   enableScreenSharing(session);
+  enableChat(session);
   setClickHandler(getElement("leave"), () => {
     sessionStorage.removeItem(LOGIN_STORAGE_KEY);
     return session.leave();
@@ -300,6 +340,7 @@ async function joinClass(login) {
   sessionStorage.setItem(LOGIN_STORAGE_KEY, JSON.stringify(login));
   getElement("room-name").textContent = login.room;
   getElement("grid").hidden = getElement("controls").hidden = false;
+  showChatHistory(session).catch((error) => session.state !== "ended" && showError(error));
 }
 function showJoinForm({ name, room }, notice) {
   sessionStorage.removeItem(LOGIN_STORAGE_KEY);
