@@ -84,6 +84,7 @@ linters:
             - "**/internal/cluster/*.go"
             - "**/internal/cluster/budget/**"
             - "**/internal/cluster/health/**"
+            - "**/internal/cluster/permit/**"
             - "**/internal/sdk/clientstate/**"
             - "**/internal/sdk/splice/**"
             - "**/internal/rtc/negotiation/**"

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/cluster/budget"
+	"github.com/wovenleaf/rsfu/internal/cluster/permit"
 	"github.com/wovenleaf/rsfu/internal/platform/runclock"
 	"github.com/wovenleaf/rsfu/internal/platform/socketid"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -75,14 +76,15 @@ type Agent struct {
 	startedReplicaCount       uint64
 	feedTargets               map[string]*feedTarget // by incarnation
 	// exchangeTargets are indexed by incarnation.
-	exchangeTargets   map[string]*exchangeTarget
-	permit            permit
-	heldConfirmations []heldConfirmation
-	former            formerCluster
-	drainCommands     drainHistory
-	unreported        unreportedSessions
-	reports           reportState
-	isolation         isolation
+	exchangeTargets      map[string]*exchangeTarget
+	permit               *permit.Permit
+	nextVoterSelectionAt time.Duration
+	heldConfirmations    []heldConfirmation
+	former               formerCluster
+	drainCommands        drainHistory
+	unreported           unreportedSessions
+	reports              reportState
+	isolation            isolation
 	// degraded, hasReportLag and nodesChanged track what the running rooms have been told.
 	degraded, hasReportLag, nodesChanged bool
 	// degradedChangedAt is when degraded last changed.
@@ -116,7 +118,7 @@ func New(config Config) *Agent {
 		running: map[string]*runningRoom{}, routes: map[string]*route{}, suspects: map[string]*suspect{},
 		failures: map[string]roomFailure{}, relocations: map[string]relocationHistory{}, endedSessions: map[waitingSession]endedSessionReport{},
 		canceledJoins: canceledJoins{published: map[string]*publishedCancellation{}},
-		permit:        permit{votes: map[string]time.Time{}}, unreported: unreportedSessions{}, reports: reportState{published: map[string][]WaitingRoom{}},
+		permit:        permit.New(), unreported: unreportedSessions{}, reports: reportState{published: map[string][]WaitingRoom{}},
 	}
 }
 

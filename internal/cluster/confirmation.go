@@ -3,10 +3,12 @@ package cluster
 import (
 	"slices"
 	"time"
+
+	"github.com/wovenleaf/rsfu/internal/cluster/permit"
 )
 
 // A saved mute or ban is confirmed once no replica can bypass it. Any node may have one from an earlier epoch, so
-// the owner tells all of them of its claim. Those that do not answer lose their permit (permit.go) if they are
+// the owner tells all of them of its claim. Those that do not answer lose their permit (package permit) if they are
 // too few to form a quorum. The followers of the current epoch must install the change. If one does not, the
 // owner claims the room again, which makes that replica one from an earlier epoch.
 const (
@@ -87,7 +89,7 @@ func (c *confirmation) advance(now time.Duration, uninformed []*nodeEntry) {
 		return
 	}
 	if c.completesAt == 0 {
-		c.completesAt = now + addClockDrift(permitDuration)
+		c.completesAt = now + addClockDrift(permit.Duration)
 	}
 	c.isComplete = len(uninformed) == 0 || now >= c.completesAt
 }

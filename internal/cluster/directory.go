@@ -24,6 +24,7 @@ type directory struct {
 	roomsByOwner map[string]map[string]struct{}
 	// ahead has the results of reads, claims and exchanges that the watch has not delivered yet.
 	ahead map[string]ownerEntry
+	log   changeLog
 }
 
 type ownerEntry struct {
@@ -78,6 +79,7 @@ func (d *directory) applyRead(now time.Duration, ownership store.Ownership) {
 // applyUpdate merges an update of the watch, and reports whether a node came, left, or began or ended a drain.
 func (d *directory) applyUpdate(now time.Duration, update store.Update) (nodesChanged bool) {
 	d.applyOwnerships(now, update)
+	d.log.recordUpdate(update)
 	d.revision = update.Revision
 	maps.DeleteFunc(d.ahead, func(_ string, entry ownerEntry) bool { return entry.Revision <= d.revision })
 	return d.applyNodes(now, update)

@@ -21,6 +21,8 @@ type Exchange struct {
 	// Sender is the caller's incarnation, and Revision that of its watch.
 	Sender   string `json:"sender"`
 	Revision int64  `json:"revision"`
+	// ListsChanges asks for the records of all rooms that have changed since Revision. A vote then needs no Ownerships.
+	ListsChanges bool `json:"lists_changes,omitzero"`
 	// Tag belongs to the receiver's driver.
 	Tag any `json:"-"`
 }
@@ -29,6 +31,9 @@ type Exchange struct {
 type ExchangeReply struct {
 	// Ownerships are the receiver's records of the rooms for which it knows a different epoch.
 	Ownerships []store.Ownership `json:"ownerships"`
+	// HasAllChanges tells that Ownerships includes what Exchange.ListsChanges asks for. It is not set if that is
+	// too much, or by the release 22e1635.
+	HasAllChanges bool `json:"has_all_changes,omitzero"`
 	// Forwarding lists the receiver's replicas that may still forward under an earlier epoch.
 	Forwarding []RoomID `json:"forwarding"`
 	// IsVoteRefused tells that the sender has been swept, and needs the store to extend its permit.
@@ -65,10 +70,12 @@ type exchangeTarget struct {
 	call poll
 	// rooms are those of the next exchange.
 	rooms map[string]bool
-	// isVoteDue adds every room that this node forwards to the next exchange.
+	// isVoteDue makes the next exchange request a vote.
 	isVoteDue bool
-	// voteRequestedAt is when the exchange in flight started, or zero if it has only some rooms.
+	// voteRequestedAt is when the exchange in flight started, or zero if it requests no vote.
 	voteRequestedAt time.Time
+	// hasNamedVotedRooms tells that the exchange in flight has every room that this node forwards.
+	hasNamedVotedRooms bool
 }
 
 func (a *Agent) getExchangeTarget(node store.Node) *exchangeTarget {
@@ -84,25 +91,16 @@ func (a *Agent) sendExchanges() {
 		if target.call.tryStart(a.uptime, exchangeInterval) {
 			a.sendExchange(target)
 		}
-		// The next Step asks for a vote again if the permit still needs one.
-		target.isVoteDue = false
 	}
 }
 
 // sendExchange forgets target if nothing is due.
 func (a *Agent) sendExchange(target *exchangeTarget) {
-	target.voteRequestedAt = time.Time{}
-	if target.isVoteDue {
-		target.voteRequestedAt = a.now
-		for name := range a.replicas {
-			target.rooms[name] = true
-		}
-		for name := range a.permit.unverifiedRooms {
-			target.rooms[name] = true
-		}
-		// A claim may have committed long before its result arrives.
-		for name, route := range a.routes {
-			if route.operation.inFlight {
+	target.voteRequestedAt, target.hasNamedVotedRooms = time.Time{}, false
+	if voter := a.directory.nodes[target.node.Incarnation]; voter != nil && target.isVoteDue {
+		target.voteRequestedAt, target.hasNamedVotedRooms = a.now, voter.needsVotedRooms
+		if voter.needsVotedRooms {
+			for _, name := range a.listVotedRooms() {
 				target.rooms[name] = true
 			}
 		}
@@ -111,6 +109,7 @@ func (a *Agent) sendExchange(target *exchangeTarget) {
 		return
 	}
 	exchange := Exchange{Incarnation: target.node.Incarnation, Sender: a.self.Incarnation, Revision: a.directory.revision}
+	exchange.ListsChanges, target.isVoteDue = !target.voteRequestedAt.IsZero(), false
 	for _, name := range slices.Sorted(maps.Keys(target.rooms)) {
 		exchange.Ownerships = append(exchange.Ownerships, a.directory.getOwnership(name))
 	}
@@ -123,6 +122,9 @@ func (a *Agent) handleExchange(exchange Exchange) {
 		a.mergeOwnerships(exchange.Ownerships...)
 	}
 	reply := ExchangeReply{Forwarding: a.listRetiringRooms(), IsVoteRefused: a.directory.refusesVote(exchange.Sender, exchange.Revision)}
+	if exchange.ListsChanges {
+		reply.Ownerships, reply.HasAllChanges = a.directory.listChanges(exchange.Revision)
+	}
 	for _, received := range exchange.Ownerships {
 		if known := a.directory.getOwnership(received.Room); known.Epoch != received.Epoch {
 			reply.Ownerships = append(reply.Ownerships, known)
@@ -136,11 +138,8 @@ func (a *Agent) handleExchangeResult(result ExchangeResult) {
 	target.call.finish()
 	a.isolation.recordOutcome(a.uptime, target.node.Incarnation, result.Outcome)
 	// Outside a vote this node relies on its watch: an earlier owner may have revisions from before a rollback of the store.
-	if result.Outcome == ProbeAlive && !target.voteRequestedAt.IsZero() {
-		a.mergeOwnerships(result.Reply.Ownerships...)
-		if !result.Reply.IsVoteRefused {
-			a.countVote(target.node.Incarnation, target.voteRequestedAt)
-		}
+	if !target.voteRequestedAt.IsZero() {
+		a.handleVoteResult(target, result)
 	}
 	for _, sent := range result.Request.Exchange.Ownerships {
 		if running := a.findRunning(RoomID{Name: sent.Room, Epoch: sent.Epoch}); running != nil {

@@ -56,6 +56,8 @@ type fixture struct {
 	isWatchStalled bool
 	// exchangeOutcomes answers the exchanges with its nodes. The test answers all others.
 	exchangeOutcomes map[store.Node]cluster.ProbeOutcome
+	// votersListChanges is cleared for voters that need the rooms named, as those of the release 22e1635 do.
+	votersListChanges bool
 
 	// feedOutcomes overrides the answer to the feeds of its nodes. isStandbyStuck makes standbys install nothing.
 	feedOutcomes                        map[store.Node]cluster.ProbeOutcome
@@ -138,7 +140,7 @@ func (f *fixture) executeEffect(effect cluster.Effect) cluster.Input {
 		return cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: f.probeOutcome}
 	case cluster.SendExchange:
 		if outcome, found := f.exchangeOutcomes[effect.Target]; found {
-			return cluster.ExchangeResult{Request: effect, Outcome: outcome}
+			return cluster.ExchangeResult{Request: effect, Outcome: outcome, Reply: cluster.ExchangeReply{HasAllChanges: f.votersListChanges}}
 		}
 		return nil
 	default:

@@ -216,7 +216,7 @@ func (input ReverseActivation) applyTo(a *Agent) {
 	local.reclaimableAt, local.trustsReportsAt = a.uptime+minReversalInterval, a.uptime+unverifiedReversalInterval
 	if !a.degraded {
 		a.reclaimRoom(running)
-	} else if running.standby != nil && a.now.Before(a.permit.deadline) {
+	} else if running.standby != nil && a.permit.IsValid(a.now) {
 		running.standby.needsReversal = true
 		running.standby.markDue()
 	}

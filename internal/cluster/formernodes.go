@@ -3,6 +3,7 @@ package cluster
 import (
 	"slices"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/permit"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -38,7 +39,7 @@ func (a *Agent) advanceFormerNodes() {
 		isSuccessor := func(node *nodeEntry) bool {
 			return node.URL == former.URL && !node.renewedAt.IsZero()
 		}
-		return a.uptime > addClockDrift(maxStorelessDuration) || slices.ContainsFunc(a.directory.listKnownNodes(), isSuccessor)
+		return a.uptime > addClockDrift(permit.MaxStorelessDuration) || slices.ContainsFunc(a.directory.listKnownNodes(), isSuccessor)
 	})
 	if a.former.confirmation.advance(a.uptime, a.former.nodes); a.former.confirmation.isComplete {
 		a.former.nodes = nil

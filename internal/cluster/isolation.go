@@ -87,7 +87,7 @@ func (a *Agent) detectIsolation() {
 			a.getExchangeTarget(node.Node).isVoteDue = true
 		}
 	}
-	if a.isolation.isIsolated = a.degraded && !a.now.Before(a.permit.deadline); a.isolation.isIsolated {
+	if a.isolation.isIsolated = a.degraded && !a.permit.IsValid(a.now); a.isolation.isIsolated {
 		a.isolation.searchURL = ""
 	}
 	a.nodesChanged = a.nodesChanged || a.isolation.isolationStatus != previous

@@ -17,7 +17,7 @@ func (a *Agent) recoverLostClaim(local *localReplica) {
 		route.requestedClaim = a.buildClaim(RoomID{Name: name, Epoch: local.knownEpoch}, store.ClaimOrphan, nil)
 	}
 	switch {
-	case !a.now.Before(a.permit.deadline):
+	case !a.permit.IsValid(a.now):
 		// Clients that have a link here would not ask another node to claim.
 		a.retireReplica(local, false)
 	case a.degraded && local.precedesOwnClaim && local.claimReason == "":

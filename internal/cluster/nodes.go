@@ -29,6 +29,8 @@ type nodeEntry struct {
 	isSuspected bool
 	// isHeard is the value of the last NodeHeard.
 	isHeard bool
+	// needsVotedRooms tells that the node's last vote lacked ExchangeReply.HasAllChanges, so a request must name the rooms.
+	needsVotedRooms bool
 }
 
 func newNodeEntry(record store.NodeRecord, now time.Duration) *nodeEntry {

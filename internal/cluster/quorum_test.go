@@ -178,7 +178,7 @@ func TestNodeWithoutTheStoreStartsAStandbyOnlyAfterAVoteOnItsRoom(t *testing.T) 
 
 	f.effects = nil
 	f.advanceTime(time.Second)
-	require.Equal(t, id.Name, filterEffects[cluster.SendExchange](f)[0].Exchange.Ownerships[0].Room)
+	require.Equal(t, id.Name, f.getLastExchange().Exchange.Ownerships[0].Room)
 	f.stepAgent(feed)
 	require.Len(t, filterEffects[cluster.StartReplica](f), 1)
 }

@@ -146,8 +146,8 @@ func (a *Agent) retireReplica(local *localReplica, mayLinger bool) {
 	}
 	local.isRetiring, local.standbyRole = true, standbyRole{}
 	deadline := a.now
-	if mayLinger && a.permit.deadline.After(deadline) {
-		deadline = a.permit.deadline
+	if mayLinger && a.permit.Deadline().After(deadline) {
+		deadline = a.permit.Deadline()
 	}
 	if local.deadline.IsZero() || deadline.Before(local.deadline) {
 		local.deadline, a.pendingReplicas[local.id.Room] = deadline, local

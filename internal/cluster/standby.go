@@ -70,7 +70,7 @@ func (a *Agent) followRoom(owner store.Node, fed FeedRoom) (progress FeedProgres
 		}
 	case isStandby && (fed.Number < local.number || fed.Follow.Position.Index < local.receivedIndex):
 		// A later feed has overtaken this one.
-	case local == nil && !a.verifyFedRoom(fed.Room):
+	case local == nil && !a.permit.VerifyRoom(a.now, fed.Room):
 	case fed.Follow.Snapshot != nil, isStandby && fed.Follow.Position.Index == local.receivedIndex+uint64(len(fed.Follow.Batches)):
 		local = a.getReplica(fed.Room)
 		if local.makeCurrent(epoch); !isStandby {
@@ -159,7 +159,7 @@ func (a *Agent) advanceTakeover(local *localReplica) {
 // shouldYieldToOwner reports whether an activated standby may not forward, while all of its clients hear the owner.
 // They return there once it has stopped.
 func (a *Agent) shouldYieldToOwner(local *localReplica) bool {
-	if local.claimReason == "" || a.now.Before(a.permit.deadline) || len(local.report.Waiting) == 0 || local.report.SilentCount > 0 {
+	if local.claimReason == "" || a.permit.IsValid(a.now) || len(local.report.Waiting) == 0 || local.report.SilentCount > 0 {
 		local.yieldsAt = 0
 		return false
 	}

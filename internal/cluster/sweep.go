@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/permit"
 	"github.com/wovenleaf/rsfu/internal/platform/socketid"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
@@ -84,9 +85,9 @@ func (a *Agent) isSuccessorOf(lapsed *nodeEntry) bool {
 func (a *Agent) advanceRemoval(swept *nodeEntry) bool {
 	if swept.canJoinQuorum(a.directory.listKnownNodes()) {
 		swept.removableAt = 0
-		return a.uptime-swept.firstSeenAt > addClockDrift(maxStorelessDuration)
+		return a.uptime-swept.firstSeenAt > addClockDrift(permit.MaxStorelessDuration)
 	}
-	swept.removableAt = cmp.Or(swept.removableAt, a.uptime+addClockDrift(permitDuration))
+	swept.removableAt = cmp.Or(swept.removableAt, a.uptime+addClockDrift(permit.Duration))
 	return a.uptime >= swept.removableAt
 }
 

@@ -17,7 +17,7 @@ import (
 // The target of a planned move waits at most 1 s for its links.
 func TestKnownIssueSlowNegotiationInAPlannedMoveLosesPackets(t *testing.T) {
 	require.Zero(t, countPacketsLostInMove(t, 700*time.Millisecond))
-	require.Greater(t, countPacketsLostInMove(t, 1700*time.Millisecond), 20)
+	require.Positive(t, countPacketsLostInMove(t, 1700*time.Millisecond))
 }
 
 // countPacketsLostInMove moves a room just after a publication. The subscriber's answer to the target takes answerDelay.

@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -85,6 +86,7 @@ func TestNodeWithALaggingWatchHasAPermitBeforeItsFirstRoom(t *testing.T) {
 
 func TestVoteCoversARoomWhoseClaimIsUnanswered(t *testing.T) {
 	f := newFixture(t, peerA, peerB)
+	f.setReachablePeers([]store.Node{peerA, peerB}, 2)
 	f.isWatchStalled = true
 	f.advanceTime(500 * time.Millisecond)
 	// The claim's effect is not executed.
@@ -92,7 +94,7 @@ func TestVoteCoversARoomWhoseClaimIsUnanswered(t *testing.T) {
 		Hello: protocol.Hello{Join: &protocol.Join{}, Redirected: true}, Claims: auth.Claims{Room: roomName, ExpiresAt: f.now.Add(time.Hour)},
 	}})
 	f.advanceTime(500 * time.Millisecond)
-	require.Len(t, filterEffects[cluster.SendExchange](f)[0].Exchange.Ownerships, 1)
+	require.Len(t, f.getLastExchange().Exchange.Ownerships, 1)
 }
 
 // The survivor cannot tell this from its own isolation behind a rejecting firewall, in which the others confirm a ban.
@@ -109,4 +111,76 @@ func TestKnownIssueOnlySurvivorOfThreeStopsForwardingInAStoreOutage(t *testing.T
 	f.renewalsFail = false
 	f.advanceTime(time.Second)
 	require.True(t, f.hasPermit())
+}
+
+func (f *fixture) getLastExchange() cluster.SendExchange {
+	sends := filterEffects[cluster.SendExchange](f)
+	return sends[len(sends)-1]
+}
+
+func TestVotesAreFewAndNameNoRooms(t *testing.T) {
+	var peers []store.Node
+	for index := range 59 {
+		peers = append(peers, buildNode(fmt.Sprint("peer-", index)))
+	}
+	for _, reachableCount := range []int{59, 40, 29} {
+		f := newFixture(t, peers...)
+		f.createRooms(1, 1)
+		f.setReachablePeers(peers, reachableCount)
+		f.votersListChanges, f.renewalsFail = true, true
+		f.advanceTime(2 * time.Second)
+		skippedCount := len(filterEffects[cluster.SendExchange](f))
+		for range 6 * time.Second / tick {
+			f.advanceTime(tick)
+			require.True(t, f.hasPermit())
+		}
+		sends := filterEffects[cluster.SendExchange](f)[skippedCount:]
+		// A quorum is asked ten times. The search for silent nodes adds up to 6 calls a second.
+		require.LessOrEqual(t, len(sends), 10*29+6*6)
+		for _, send := range sends {
+			require.Empty(t, send.Exchange.Ownerships)
+		}
+	}
+}
+
+func TestVoteWithoutAllChangesCountsOnlyIfItsRequestNamedTheRooms(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	id := f.createRooms(1)[0]
+	f.renewalsFail = true
+	f.advanceTime(700 * time.Millisecond)
+	answerVote := func() (isExtended bool) {
+		count := len(filterEffects[cluster.PermitForwarding](f))
+		f.stepAgent(cluster.ExchangeResult{Request: f.getLastExchange(), Outcome: cluster.ProbeAlive})
+		return len(filterEffects[cluster.PermitForwarding](f)) > count
+	}
+	require.False(t, answerVote())
+	require.Equal(t, id.Name, f.getLastExchange().Exchange.Ownerships[0].Room)
+	require.True(t, answerVote())
+}
+
+func TestVoterListsWhatItKnowsBeyondTheSendersWatch(t *testing.T) {
+	f := newFixture(t, peerA)
+	requestVote := func(revision int64) (rooms []string, hasAllChanges bool) {
+		f.stepAgent(cluster.Exchange{Incarnation: localNode.Incarnation, Sender: peerA.Incarnation, Revision: revision, ListsChanges: true})
+		replies := filterEffects[cluster.SendExchangeReply](f)
+		for _, ownership := range replies[len(replies)-1].Reply.Ownerships {
+			rooms = append(rooms, ownership.Room)
+		}
+		return rooms, replies[len(replies)-1].Reply.HasAllChanges
+	}
+	revision := f.claimRoom(cluster.RoomID{Name: "earlier"}, peerA).Epoch
+	f.claimRoom(cluster.RoomID{Name: "watched"}, peerA)
+	f.deliverExchange(localNode.Incarnation, f.buildLaterClaim(cluster.RoomID{Name: "announced"}))
+	rooms, hasAllChanges := requestVote(revision)
+	require.Equal(t, []string{"announced", "watched"}, rooms)
+	require.True(t, hasAllChanges)
+
+	for index := range 64 {
+		f.claimRoom(cluster.RoomID{Name: fmt.Sprint("later-", index)}, peerA)
+	}
+	_, hasAllChanges = requestVote(revision)
+	require.False(t, hasAllChanges)
+	rooms, hasAllChanges = requestVote(f.watchRevision)
+	require.Equal(t, []string{"announced"}, rooms)
+	require.True(t, hasAllChanges)
 }
