@@ -115,6 +115,10 @@ func (a *Agent) answerConfirmations() {
 func (a *Agent) awaitFollowers(running *runningRoom, held heldConfirmation) (names []string) {
 	names = a.pollFollowers(running, held.ConfirmRoom)
 	if running.hasLostFollower || len(names) > 0 && a.uptime-held.arrivedAt >= followerTimeout {
+		// The next epoch must not wait for the same node again.
+		for _, f := range running.followers {
+			f.target.delaysConfirmation = true
+		}
 		a.reclaimRoom(running)
 		names = append(names, a.self.Name)
 	}

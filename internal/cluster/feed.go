@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -18,6 +19,9 @@ const (
 	feedPollInterval = 5 * time.Millisecond
 	// feedRetryInterval separates the empty feeds to a node that has not answered.
 	feedRetryInterval = 500 * time.Millisecond
+	// feedFailureTimeout is how long the feeds to a node that sends heartbeats may fail before its standbys are replaced,
+	// which costs each of their clients a handshake. It is well below standbyTimeout.
+	feedFailureTimeout = 3 * time.Second
 	// maxFeedBytes leaves further rooms to the next call.
 	maxFeedBytes = 512 << 10
 )
@@ -95,7 +99,11 @@ type feedTarget struct {
 	isReachable, hasFailed bool
 	// canClaim is FeedReply.CanClaim of the last call. isPollDue requests a call even if no room is due.
 	canClaim, isPollDue bool
-	refreshAt           time.Duration
+	// failingSince is the first result of the calls that have timed out since the last success, or 0.
+	failingSince time.Duration
+	// delaysConfirmation tells that a moderation has waited for the node since the last success.
+	delaysConfirmation bool
+	refreshAt          time.Duration
 	// followers and due are indexed by room. inFlight is parallel to the rooms of the call.
 	followers, due map[string]*follower
 	inFlight       []*follower
@@ -152,8 +160,29 @@ func (a *Agent) sendFeed(target *feedTarget) {
 	a.emit(SendFeed{Target: target.node, Feed: feed})
 }
 
+// tryRepeatFeed takes a call that has timed out, and reports whether the target keeps its standbys.
+func (t *feedTarget) tryRepeatFeed(now time.Duration) bool {
+	t.failingSince = cmp.Or(t.failingSince, now)
+	if !t.isReachable || t.delaysConfirmation || now-t.failingSince >= feedFailureTimeout {
+		return false
+	}
+	for _, f := range t.inFlight {
+		if t.followers[f.room.id.Name] == f {
+			// The call may still arrive, even after the follower has been released.
+			f.room.hasLostFollower, f.sentIndex = true, 0
+			f.markDue()
+		}
+	}
+	t.inFlight, t.isPollDue, t.call = nil, true, poll{nextAt: now + probeInterval}
+	return true
+}
+
 func (input FeedResult) applyTo(a *Agent) {
 	target := a.feedTargets[input.Incarnation]
+	if node := a.directory.nodes[input.Incarnation]; input.Outcome == ProbeSilent && node != nil && node.isHeard && target.tryRepeatFeed(a.uptime) {
+		return
+	}
+	target.failingSince, target.delaysConfirmation = 0, false
 	sent, hadFailed := target.inFlight, target.hasFailed
 	target.inFlight, target.hasFailed = nil, input.Outcome != ProbeAlive || input.Reply.IsRefused || len(input.Reply.Rooms) != len(sent)
 	target.isReachable, target.canClaim = !target.hasFailed, !target.hasFailed && input.Reply.CanClaim

@@ -101,3 +101,40 @@ func TestModerationFencesAStandbyThatDoesNotInstallIt(t *testing.T) {
 	require.Equal(t, store.ClaimReclaim, filterEffects[cluster.RoomClaimed](f)[0].Reason)
 	require.NotEmpty(t, filterEffects[cluster.SendConfirmation](f)[0].ForwardingNodes)
 }
+
+func TestStandbyThatSendsHeartbeatsSurvivesFeedTimeouts(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	id := f.createRooms(1)[0]
+	f.commitBatch(id, 1)
+	first := f.getLastFeed().Target
+	f.stepAgent(cluster.NodeHeard{Incarnation: first.Incarnation, IsHeard: true})
+	failFeeds := func(index uint64, duration time.Duration) {
+		f.feedOutcomes, f.effects = map[store.Node]cluster.ProbeOutcome{first: cluster.ProbeSilent}, nil
+		f.commitBatch(id, index)
+		f.advanceTime(duration)
+		f.feedOutcomes = nil
+	}
+	failFeeds(2, 2900*time.Millisecond)
+	f.advanceTime(100 * time.Millisecond)
+	require.Empty(t, filterRoomInputs[replica.Status](f))
+	follow := f.getLastFeed().Feed.Rooms[0].Follow
+	require.NotNil(t, follow.Snapshot)
+	require.EqualValues(t, 2, follow.Position.Index)
+
+	failFeeds(3, 3*time.Second)
+	require.NotContains(t, []string{"", first.URL}, f.getNamedStandbyURL())
+}
+
+func TestModerationEndsTheWaitForAStandbyWhoseFeedsTimeOut(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	id := f.createRooms(1)[0]
+	f.commitBatch(id, 1)
+	first := f.getLastFeed().Target
+	f.stepAgent(cluster.NodeHeard{Incarnation: first.Incarnation, IsHeard: true})
+	f.feedOutcomes = map[store.Node]cluster.ProbeOutcome{first: cluster.ProbeSilent}
+	f.commitBatch(id, 2)
+	f.stepAgent(cluster.ConfirmRoom{Room: id, Index: 2, Sequence: 1})
+	f.advanceTime(100 * time.Millisecond)
+	f.commitBatch(cluster.RoomID{Name: id.Name, Epoch: filterEffects[cluster.RoomClaimed](f)[1].Room.Epoch}, 2)
+	require.NotContains(t, []string{"", first.URL}, f.getNamedStandbyURL())
+}
