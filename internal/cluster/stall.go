@@ -21,10 +21,32 @@ const (
 	evacuationWindow     = 4 * time.Second
 )
 
-// WorkStuck is the Input that the driver repeats while one of the node's goroutines does not finish its work.
+// WorkStuck is the Input that the driver repeats while the agent or the media engine makes no progress.
 type WorkStuck struct{}
 
 func (WorkStuck) applyTo(a *Agent) { a.stalls.stallingUntil = a.now.Add(stallWindow) }
+
+// ReplicaStuck is the Input that the driver repeats while a Step of Replica does not finish.
+type ReplicaStuck struct{ Replica ReplicaID }
+
+// applyTo gives up only that replica. The room's backoff keeps one that is slow on every node from moving continuously.
+func (input ReplicaStuck) applyTo(a *Agent) {
+	local, running := a.findReplica(input.Replica), a.running[input.Replica.Room]
+	switch {
+	case local == nil || local.isRetiring:
+	case running == nil:
+		// The owner's next feed starts another replica.
+		if local.claimReason == "" && a.tryOptionalClaim(local.id.Room) {
+			a.retireReplica(local, false)
+		}
+	case running.standby != nil && a.uptime >= running.claimDeadline:
+		// The replica cannot prepare a handover, but its clients have links to the standby.
+		target := running.standby.target.node
+		if a.budget.TryMove(a.uptime, budget.Move{Room: running.id.Name, Target: target.Incarnation}) {
+			a.requestClaim(running, target, store.ClaimEvacuation, running.linkLimits)
+		}
+	}
+}
 
 // stallHistory is on the real clock, because the run clock skips stalls.
 type stallHistory struct {

@@ -58,3 +58,34 @@ func TestSuspectedPeerGetsNoNewRoom(t *testing.T) {
 	f.stepAgent(cluster.NodeSuspected{Incarnation: peerA.Incarnation})
 	require.NotContains(t, f.placeRooms(""), peerA.Name)
 }
+
+func TestStuckRoomMovesAlone(t *testing.T) {
+	f := newFixture(t, peerA)
+	ids := f.createRooms(1, 1)
+	f.stepAgent(cluster.ReplicaStuck{Replica: f.replicaIDs[ids[0].Name]})
+	f.advanceTime(time.Second)
+	require.Len(t, filterEffects[cluster.SendHandover](f), 1)
+	f.requireHandoverRequest(ids[0], peerA, store.ClaimEvacuation)
+	require.False(t, f.getPublishedRecord().Stalling)
+}
+
+func TestRoomThatIsStuckOnItsNextNodeTooWaitsForItsBackoff(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.stepAgent(cluster.Handover{Rooms: []cluster.RoomID{f.setOwner(peerA, store.ClaimCreate)}, Reason: store.ClaimEvacuation})
+	id, stuck := f.requireClaim(store.ClaimEvacuation).Room, cluster.ReplicaStuck{Replica: f.replicaIDs[roomName]}
+	f.advanceTime(4*time.Second - tick)
+	f.stepAgent(stuck)
+	require.Empty(t, filterEffects[cluster.SendHandover](f))
+	f.advanceTime(tick)
+	f.stepAgent(stuck)
+	f.requireHandoverRequest(id, peerA, store.ClaimEvacuation)
+}
+
+func TestStuckStandbyIsStartedAgain(t *testing.T) {
+	f := newFixture(t, peerA)
+	id := f.becomeStandby(roomName, peerA)
+	f.stepAgent(cluster.ReplicaStuck{Replica: f.replicaIDs[roomName]})
+	require.Contains(t, f.effects, cluster.LimitForwarding{Room: roomName, Deadline: f.now})
+	f.deliverFeed(peerA, id, 1, replica.Follow{Position: replica.Position{Index: 1}, Snapshot: []byte("state")})
+	require.Len(t, filterEffects[cluster.StartReplica](f), 2)
+}

@@ -65,6 +65,7 @@ func (d *dispatcher) run() {
 	}
 	probe := d.engine.config.Watchdog.AddProbe("media dispatcher")
 	defer probe.Close()
+	d.worker.probe = probe
 	for poller := udp.NewPoller(d.engine.port.sockets); d.engine.ctx.Err() == nil; {
 		probe.Begin()
 		now, isBusy := time.Now(), false

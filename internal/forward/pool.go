@@ -83,6 +83,7 @@ func (p *pool) close() {
 func (p *pool) runWorker(w *worker) {
 	probe := p.engine.config.Watchdog.AddProbe("media worker")
 	defer probe.Close()
+	w.probe = probe
 	for j := range w.jobs {
 		for start := time.Now(); j != nil; j = p.finishJob(w) {
 			probe.Begin()

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/platform/watchdog"
 	"github.com/wovenleaf/rsfu/internal/rtc/icetcp"
 	"github.com/wovenleaf/rsfu/internal/rtc/layers"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
@@ -15,6 +16,8 @@ import (
 type worker struct {
 	engine *Engine
 	jobs   chan job
+	// probe is that of the goroutine that uses the worker.
+	probe *watchdog.Probe
 
 	batches [familyCount]*udp.Batch
 	// destination is where WriteDatagram sends, and sentCount how often it did since the last flush.
@@ -91,5 +94,8 @@ func (w *worker) flushDatagrams() {
 }
 
 func (w *worker) allowWrite(datagramCount int) bool {
+	// The batch of a room that is too large for the node can last for seconds.
+	w.probe.RecordProgress()
+	w.engine.config.ReportProgress()
 	return w.rtpRoom == nil || w.rtpRoom.allowSend(w.permitStart, datagramCount)
 }

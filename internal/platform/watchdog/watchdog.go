@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// Work is stuck once it has lasted for stuckCheckCount intervals between checks, which is 1 s. Checks are
+	// Work is stuck once it has made no progress for stuckCheckCount intervals between checks, which is 1 s. Checks are
 	// counted instead of time, so that a pause of the whole process is one interval.
 	checkInterval   = 200 * time.Millisecond
 	stuckCheckCount = 5
@@ -17,12 +17,15 @@ const (
 
 // Watchdog checks a set of probes. The zero value is empty. A nil Watchdog checks nothing.
 type Watchdog struct {
-	probes sync.Map // from *Probe to its name
+	probes sync.Map // The keys are *Probe.
 }
 
 // Probe records the progress of one goroutine.
 type Probe struct {
 	watchdog *Watchdog
+	name     string
+	// reportStuck is set for a separate probe.
+	reportStuck func(isFirstReport bool)
 	// count is odd between Begin and End.
 	count atomic.Uint64
 
@@ -33,11 +36,27 @@ type Probe struct {
 
 // AddProbe returns a probe that is checked until its Close.
 func (w *Watchdog) AddProbe(name string) *Probe {
-	probe := &Probe{watchdog: w}
+	return w.addProbe(&Probe{watchdog: w, name: name})
+}
+
+// AddSeparateProbe is AddProbe for work that no other work depends on. Each check that finds it stuck calls
+// reportStuck, and does not name it to the caller of Run.
+func (w *Watchdog) AddSeparateProbe(reportStuck func(isFirstReport bool)) *Probe {
+	return w.addProbe(&Probe{watchdog: w, reportStuck: reportStuck})
+}
+
+func (w *Watchdog) addProbe(probe *Probe) *Probe {
 	if w != nil {
-		w.probes.Store(probe, name)
+		w.probes.Store(probe, nil)
 	}
 	return probe
+}
+
+// RecordProgress tells that long work is slow, but not stuck. A nil Probe ignores it.
+func (p *Probe) RecordProgress() {
+	if p != nil {
+		p.count.Add(2)
+	}
 }
 
 // Begin precedes work that does not wait for input.
@@ -66,12 +85,19 @@ func (w *Watchdog) Run(ctx context.Context, reportCheck func(stuckName string)) 
 }
 
 func (w *Watchdog) checkProbes() (stuckName string) {
-	for key, name := range w.probes.Range {
+	for key := range w.probes.Range {
 		probe := key.(*Probe)
 		if count := probe.count.Load(); count != probe.checkedCount || count%2 == 0 {
 			probe.checkedCount, probe.unchangedCount = count, 0
-		} else if probe.unchangedCount++; probe.unchangedCount >= stuckCheckCount {
-			stuckName = name.(string)
+			continue
+		}
+		probe.unchangedCount++
+		switch {
+		case probe.unchangedCount < stuckCheckCount:
+		case probe.reportStuck != nil:
+			probe.reportStuck(probe.unchangedCount == stuckCheckCount)
+		default:
+			stuckName = probe.name
 		}
 	}
 	return stuckName

@@ -28,3 +28,23 @@ func TestOnlyUnfinishedWorkIsStuck(t *testing.T) {
 		}
 	}
 }
+
+func TestLongWorkThatMakesProgressIsNotStuck(t *testing.T) {
+	var watchdog Watchdog
+	probe := watchdog.AddProbe("slow")
+	probe.Begin()
+	for range 2 * stuckCheckCount {
+		probe.RecordProgress()
+		require.Empty(t, watchdog.checkProbes())
+	}
+}
+
+func TestSeparateProbeIsReportedOnlyToItsOwnCallback(t *testing.T) {
+	var watchdog Watchdog
+	var reports []bool
+	watchdog.AddSeparateProbe(func(isFirstReport bool) { reports = append(reports, isFirstReport) }).Begin()
+	for range stuckCheckCount + 2 {
+		require.Empty(t, watchdog.checkProbes())
+	}
+	require.Equal(t, []bool{true, false}, reports)
+}

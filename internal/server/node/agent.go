@@ -12,7 +12,7 @@ import (
 )
 
 func (n *node) sendToAgent(input cluster.Input) {
-	n.agentInbox.Put(input)
+	n.agentInbox.putInput(input)
 }
 
 func (n *node) watchStore() {
@@ -43,7 +43,7 @@ func (n *node) runAgent(drainSignal <-chan struct{}) *cluster.Agent {
 			drainSignal = nil
 			n.logger.Info("node draining", "rooms", agent.Status().Rooms)
 			n.sendToAgent(cluster.Drain{Exit: true})
-		case <-n.agentInbox.Ready():
+		case <-n.agentInbox.ready:
 		case <-ticker.C:
 			if current := n.engine.IsOverloaded(); current != isOverloaded {
 				isOverloaded = current
@@ -53,7 +53,8 @@ func (n *node) runAgent(drainSignal <-chan struct{}) *cluster.Agent {
 		}
 		n.heartbeats.SendIfDue()
 		probe.Begin()
-		start, inputs := time.Now(), n.agentInbox.TakeAll()
+		start := time.Now()
+		inputs, queueLength := n.agentInbox.takeInputs()
 		for _, effect := range agent.Step(time.Now(), inputs...) {
 			n.executeAgentEffect(effect)
 		}
@@ -63,7 +64,7 @@ func (n *node) runAgent(drainSignal <-chan struct{}) *cluster.Agent {
 			}
 		}
 		probe.End()
-		n.metrics.RecordAgentStep(time.Since(start), len(inputs))
+		n.metrics.RecordAgentStep(time.Since(start), queueLength)
 		if status := agent.Status(); status != *n.agentStatus.Load() {
 			n.setAgentStatus(status)
 		}

@@ -18,7 +18,7 @@ func (n *node) reportHealthEvent(event health.Event) {
 	n.logger.Info("node suspected", "incarnation", event.Incarnation, "port_closed", event.Verdict == health.Refused)
 }
 
-// runWatchdog makes the node's partners take its rooms while any of its work is stuck.
+// runWatchdog makes the node's partners take its rooms while its agent or its media engine is stuck.
 func (n *node) runWatchdog() {
 	wasStuck := false
 	n.config.Media.Watchdog.Run(n.ctx, func(stuckName string) {
@@ -32,4 +32,11 @@ func (n *node) runWatchdog() {
 		}
 		wasStuck = isStuck
 	})
+}
+
+func (n *node) reportStuckReplica(id cluster.ReplicaID, isFirstReport bool) {
+	n.sendToAgent(cluster.ReplicaStuck{Replica: id})
+	if isFirstReport {
+		n.logger.Error("room stuck", "room", id.Room)
+	}
 }

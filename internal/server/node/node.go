@@ -19,7 +19,6 @@ import (
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/forward"
 	"github.com/wovenleaf/rsfu/internal/platform/gcpolicy"
-	"github.com/wovenleaf/rsfu/internal/platform/mailbox"
 	"github.com/wovenleaf/rsfu/internal/platform/watchdog"
 	"github.com/wovenleaf/rsfu/internal/server/heartbeat"
 	"github.com/wovenleaf/rsfu/internal/server/metrics"
@@ -52,7 +51,7 @@ type node struct {
 	// historyReads has maxConcurrentHistoryReads slots.
 	historyReads *semaphore.Weighted
 
-	agentInbox  *mailbox.Mailbox[cluster.Input]
+	agentInbox  *agentInbox
 	agentStatus atomic.Pointer[cluster.Status]
 	moves       pendingMoves
 	roomDrivers sync.Map // from room name to the latest *roomDriver
@@ -162,7 +161,7 @@ func newNode(config Config, credentials *credentials, roomStore *etcdstore.Store
 		},
 		gcPolicy:     gcpolicy.New(),
 		historyReads: semaphore.NewWeighted(maxConcurrentHistoryReads),
-		agentInbox:   mailbox.New[cluster.Input](),
+		agentInbox:   newAgentInbox(),
 	}
 	n.agentStatus.Store(&cluster.Status{Capacity: config.Capacity})
 	n.ctx, n.stop = context.WithCancelCause(context.Background())

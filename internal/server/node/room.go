@@ -101,7 +101,7 @@ func (d *roomDriver) runReplica() (err error) {
 func (d *roomDriver) stepUntilStopped(machine *replica.Replica) error {
 	timer := time.NewTimer(getTickTimeout())
 	defer timer.Stop()
-	probe := d.node.config.Media.Watchdog.AddProbe("room " + d.id.Room)
+	probe := d.node.config.Media.Watchdog.AddSeparateProbe(func(isFirstReport bool) { d.node.reportStuckReplica(d.id, isFirstReport) })
 	defer probe.Close()
 	for {
 		select {

@@ -23,7 +23,7 @@ const (
 type agentDriver struct {
 	node    *node
 	machine *cluster.Agent
-	inbox   []cluster.Input
+	inbox   cluster.Inbox
 	// inboxWork is what the inputs in inbox add to the cost of their step.
 	inboxWork work
 	isTickDue bool
@@ -46,7 +46,7 @@ func newAgentDriver(n *node) *agentDriver {
 }
 
 func (d *agentDriver) deliverInput(input cluster.Input) {
-	d.inbox = append(d.inbox, input)
+	d.inbox.Put(input)
 	switch input := input.(type) {
 	case cluster.WatchResult:
 		d.inboxWork[agentRecord] += len(input.Update.Ownerships) + len(input.Update.Nodes)
@@ -68,7 +68,7 @@ func (d *agentDriver) isStuck() bool {
 // runTick spends credit on steps, and returns the rest.
 func (d *agentDriver) runTick(credit time.Duration) time.Duration {
 	d.isTickDue = d.isTickDue || d.node.world.isDue(cluster.TickInterval, d.node.index)
-	for d.step != nil || d.isTickDue || len(d.inbox) > 0 {
+	for d.step != nil || d.isTickDue || d.inbox.Len() > 0 {
 		if d.step == nil {
 			d.startStep()
 		}
@@ -94,8 +94,8 @@ func (d *agentDriver) runWatchdog() {
 
 func (d *agentDriver) startStep() {
 	n, w := d.node, d.node.world
-	step, stepWork := &pendingStep{inputs: d.inbox}, d.inboxWork
-	d.step, d.inbox, d.inboxWork, d.isTickDue = step, nil, work{}, false
+	step, stepWork := &pendingStep{inputs: d.inbox.Take()}, d.inboxWork
+	d.step, d.inboxWork, d.isTickDue = step, work{}, false
 	cpuTime := w.calibration.measureCPUTime(func() { step.effects = d.machine.Step(w.readClock(), step.inputs...) })
 
 	stepWork[agentStep], stepWork[agentInput], stepWork[agentEffect] = 1, len(step.inputs), len(step.effects)
