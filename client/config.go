@@ -48,6 +48,9 @@ type Config struct {
 	// OnPausedChange receives the subscribed video tracks that the server does not send, because the link
 	// or the server lacks the capacity. They continue by themselves, at a keyframe.
 	OnPausedChange func(trackIDs []string)
+	// OnSpeakersChange receives the sorted identities of those who speak, which may include the session's own.
+	// They must not be modified.
+	OnSpeakersChange func(identities []string)
 	// OnPacket receives the packets of subscribed tracks as they arrive, on a media goroutine. Calls
 	// for different tracks can overlap.
 	OnPacket func(Packet)

@@ -82,10 +82,13 @@ func (d *driver) notifyApplication(effect clientstate.Effect) {
 	switch effect := effect.(type) {
 	case clientstate.Attached:
 		s.mutex.Lock()
-		s.identity = effect.Welcome.Identity
+		if s.identity == "" { // The events that a resume replays may precede its grants.
+			s.identity, s.grants = effect.Welcome.Identity, effect.Welcome.Grants
+		}
 		s.mutex.Unlock()
 		d.reportJoined()
 	case clientstate.Applied:
+		s.recordGrants(effect.Event)
 		callIfSet(s.config.OnEvent, effect.Event)
 	case clientstate.Completed:
 		if call, hasCall := effect.Tag.(*Call); hasCall {
@@ -105,6 +108,8 @@ func (d *driver) notifyApplication(effect clientstate.Effect) {
 		}
 	case clientstate.LayerDemandChanged:
 		s.applyLayerDemand(effect)
+	case clientstate.SpeakersChanged:
+		callIfSet(s.config.OnSpeakersChange, effect.Identities)
 	case clientstate.PausedChanged:
 		callIfSet(s.config.OnPausedChange, effect.TrackIDs)
 	case clientstate.StateChanged:

@@ -43,6 +43,7 @@ type Session struct {
 	state    State
 	roster   roster.Roster
 	identity string
+	grants   protocol.Grants
 	tracks   map[string]*LocalTrack
 	calls    map[*Call]bool
 	// err is the last connection error until the session ends, and then the reason.
@@ -104,9 +105,9 @@ func startSession(config Config) (*Session, error) {
 		}
 	}
 	machineConfig := clientstate.Config{
-		LayerCounts: map[string]int{},
-		Join:        protocol.Join{Token: strings.TrimSpace(config.Token), AutoSubscribe: !config.ManualSubscribe},
-		Secret:      rand.Text(), NoStandby: config.NoStandby, Fingerprint: certificate.Fingerprint(), Random: securerand.New(),
+		LayerCounts: map[string]int{}, ReportsSpeakers: config.OnSpeakersChange != nil,
+		Join:   protocol.Join{Token: strings.TrimSpace(config.Token), AutoSubscribe: !config.ManualSubscribe},
+		Secret: rand.Text(), NoStandby: config.NoStandby, Fingerprint: certificate.Fingerprint(), Random: securerand.New(),
 	}
 	for _, url := range config.URLs {
 		machineConfig.URLs = append(machineConfig.URLs, strings.TrimSuffix(url, "/"))
@@ -134,6 +135,25 @@ func (s *Session) Participants() []protocol.Participant {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.roster.Participants()
+}
+
+// Grants returns what the session may do: its token's grants, unless a moderator has replaced them. OnEvent reports
+// a change as protocol.EventGrantsChanged. The result's slices must not be modified.
+func (s *Session) Grants() protocol.Grants {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.grants
+}
+
+func (s *Session) recordGrants(event protocol.Event) {
+	if event.Type != protocol.EventGrantsChanged || event.Grants == nil {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if event.Identity == s.identity {
+		s.grants = *event.Grants
+	}
 }
 
 // State returns the current state.

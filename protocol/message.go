@@ -51,6 +51,7 @@ type ServerMessage struct {
 	Heartbeat   *Heartbeat   `json:"heartbeat,omitzero"`
 	Paused      *Paused      `json:"paused,omitzero"`
 	Layers      *Layers      `json:"layers,omitzero"`
+	Speakers    *Speakers    `json:"speakers,omitzero"`
 	Lossy       []*Message   `json:"lossy,omitempty"`
 	History     *HistoryPage `json:"history,omitzero"`
 	// NewOwner tells that the room has moved. The connection stays open as a link to a replica.

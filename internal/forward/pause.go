@@ -60,7 +60,7 @@ func (p *peer) measureDownlinks(streams []layers.Stream) (audioBitrate float64, 
 			stream.MayExceedLimit = canQueuePeak
 		}
 		if source != nil {
-			stream.IsScreen, stream.SpokeAt = source.isScreen, source.peer.spokeAt
+			stream.IsScreen, stream.SpokeAt = source.isScreen, source.peer.speech.GetSpokeAt()
 		}
 		if !d.Stream().IsVideo() {
 			audioBitrate += stream.Bitrate

@@ -49,7 +49,7 @@ type peer struct {
 	pauseBackoff   layers.PauseBackoff
 	// hasUnhiddenVideo lasts from a change of the preferences until the next allocation.
 	hasUnhiddenVideo         bool
-	spokeAt                  time.Time
+	speech                   layers.SpeechDetector
 	audioBudget, videoBudget rtpstream.BitrateBudget
 
 	announcement announcement

@@ -30,6 +30,7 @@ type Room struct {
 	pauseHandler    atomic.Pointer[PauseHandler]
 	limitHandler    atomic.Pointer[LimitHandler]
 	demandHandler   atomic.Pointer[DemandHandler]
+	speakerHandler  atomic.Pointer[SpeakerHandler]
 	activityHandler atomic.Pointer[ActivityHandler]
 	transportCount  atomic.Int64
 	permit          permit

@@ -36,8 +36,9 @@ type router struct {
 	isPacing          bool
 	output            output
 	shedder           congestion.Shedder
+	speakers          announcedSpeakers
 	nextMaintenanceAt time.Time
-	// Until tailProbesEndAt, maintenance runs even if nothing follows a screen's packet or a deactivation.
+	// Until tailProbesEndAt, maintenance runs even if nothing follows a screen's packet, speech or a deactivation.
 	tailProbesEndAt time.Time
 	// isPermitted is true if the current batch may forward, in the period that began at permitStart.
 	isPermitted bool
@@ -79,6 +80,7 @@ func (r *router) processBatch(w *worker, now time.Time, batch *inputBatch) {
 			}
 		}
 		r.updateLayerDemand()
+		r.announceSpeakers()
 		r.closeSilenceReports()
 	}
 	r.receiveDatagrams(batch.datagrams)

@@ -7,19 +7,12 @@ import (
 	"time"
 
 	"github.com/pion/rtcp"
-	"github.com/pion/rtp"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/congestion"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
-)
-
-const (
-	// maxSpeechLevel is the quietest audio level that counts as speech, in -dBov (RFC 6464).
-	maxSpeechLevel = 50
-	audioLevelMask = 0x7f
 )
 
 // uplink is a stream from a publisher. Its cache serves all of the track's downlinks.
@@ -97,7 +90,7 @@ func (p *peer) receiveRTP(datagram *datagram) error {
 		u.track.restartDownlinks() // A gap would make the subscribers ask for the packet.
 	default:
 		u.measureBitrate(plaintext.Packet, len(datagram.data))
-		u.detectSpeech(&plaintext.RTP.Header)
+		u.detectSpeech(&plaintext.RTP.Header, len(plaintext.Packet.Payload))
 		u.forwardPacket(p.router.worker.retainPacket(plaintext.Packet))
 	}
 	return nil
@@ -139,15 +132,6 @@ func (p *peer) receiveParity(parity *datagram) (err error) {
 		err = cmp.Or(p.receiveRTP(&recovered), err)
 	}
 	return err
-}
-
-// detectSpeech counts audio without a level as speech.
-func (u *uplink) detectSpeech(header *rtp.Header) {
-	if stream := u.Stream(); !stream.IsVideo() {
-		if level := header.GetExtension(stream.Extensions.AudioLevel); len(level) == 0 || level[0]&audioLevelMask <= maxSpeechLevel {
-			u.peer.spokeAt = u.peer.router.now
-		}
-	}
 }
 
 func (u *uplink) forwardPacket(packet rtpstream.Packet) {

@@ -8,6 +8,16 @@ const TRACK_ID_BYTES = 10;
 const MIN_KBPS = 6;
 const MAX_KBPS = 1_000_000;
 
+/** What a track needs from the session that has published it last. */
+export interface Publisher {
+  handleSourceReplaced: () => void;
+  findSender: () => RTCRtpSender | undefined;
+}
+
+const publishers = new WeakMap<LocalTrack, Publisher>();
+/** The number of each track's `replaceSource` calls that wait for their source. */
+const pendingSourceCounts = new WeakMap<LocalTrack, number>();
+
 export interface LocalTrackOptions {
   /** Defaults to the kind of the source. Use `screen` and `screen_audio` for the tracks of `getDisplayMedia`. */
   kind?: TrackKind;
@@ -25,8 +35,10 @@ export class LocalTrack {
   /** The id under which other participants see the track. */
   readonly id = generateRandomId(TRACK_ID_BYTES);
   readonly kind: TrackKind;
-  /** The application owns the source and stops it. One that is not `enabled` is published muted. */
-  readonly source: MediaStreamTrack;
+  #source: MediaStreamTrack;
+  /** The number of `replaceSource` calls, and the index of the one whose source is used. */
+  #replacementCount = 0;
+  #sourceIndex = 0;
   #maxKbps?: number;
 
   constructor(source: MediaStreamTrack, { kind = source.kind as TrackKind, muted, maxKbps }: LocalTrackOptions = {}) {
@@ -36,13 +48,44 @@ export class LocalTrack {
     }
     this.maxKbps = maxKbps;
     this.kind = kind;
-    this.source = source;
-    // The encoder then lowers the frame rate instead of the resolution or the quality of text.
-    if (kind === "screen") source.contentHint ||= "detail";
+    this.#source = prepareSource(source, kind);
     source.enabled = !(muted ?? (!source.enabled || loadMute(kind)));
     recordTrackState(this, typeof muted === "boolean");
     // An unmute is saved at the publish, which knows the session's other tracks.
     if (muted) saveMute(kind, true);
+  }
+
+  /** The application owns the source and stops it. One that is not `enabled` is published muted. */
+  get source(): MediaStreamTrack {
+    return this.#source;
+  }
+
+  /**
+   * Sends `source` instead of the current one, which it does not stop. The track keeps its id and its subscribers, and
+   * `source.enabled` is set to the track's mute. It needs no node, so it works in every state. While a promise of
+   * a source is pending, the current one may end, as a phone requires before it opens its other camera. Of calls
+   * that overlap, the last one's source stays.
+   */
+  async replaceSource(source: MediaStreamTrack | PromiseLike<MediaStreamTrack>): Promise<void> {
+    const sourceIndex = ++this.#replacementCount;
+    addPendingSources(this, 1);
+    let next: MediaStreamTrack;
+    try {
+      next = await source;
+    } finally {
+      addPendingSources(this, -1);
+    }
+    assertLiveSource(next, this.#source.kind);
+    if (sourceIndex < this.#sourceIndex) return;
+    next.enabled = this.#source.enabled;
+    this.#source = prepareSource(next, this.kind);
+    this.#sourceIndex = sourceIndex;
+    publishers.get(this)?.handleSourceReplaced();
+  }
+
+  /** Returns the statistics of the current sender, with one `outbound-rtp` for each layer, if there is one. Each link has its own. */
+  async getStats(): Promise<RTCStatsReport | undefined> {
+    return publishers.get(this)?.findSender()?.getStats();
   }
 
   /** The bitrate of all layers together, or undefined for a default that suits the source. A change applies within 0.5 s. */
@@ -61,6 +104,33 @@ export class LocalTrack {
   get muted(): boolean {
     return !this.source.enabled;
   }
+}
+
+function assertLiveSource(source: Partial<MediaStreamTrack> | undefined, expectedKind: string): void {
+  const { kind, readyState } = source ?? {};
+  if (kind !== expectedKind || readyState !== "live") {
+    throw new TypeError(
+      `source has the kind "${kind}" and the readyState "${readyState}", expected a live ${expectedKind} track`,
+    );
+  }
+}
+
+function prepareSource(source: MediaStreamTrack, kind: TrackKind): MediaStreamTrack {
+  // The encoder then lowers the frame rate instead of the resolution or the quality of text.
+  if (kind === "screen") source.contentHint ||= "detail";
+  return source;
+}
+
+function addPendingSources(track: LocalTrack, count: number): void {
+  pendingSourceCounts.set(track, (pendingSourceCounts.get(track) ?? 0) + count);
+}
+
+export function isSourcePending(track: LocalTrack): boolean {
+  return (pendingSourceCounts.get(track) ?? 0) > 0;
+}
+
+export function setPublisher(track: LocalTrack, publisher: Publisher): void {
+  publishers.set(track, publisher);
 }
 
 /** Checks an argument from JavaScript, before it changes any state. */

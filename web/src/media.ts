@@ -152,6 +152,11 @@ export class MediaDriver {
     return receivers.length === 0 && superseded ? [superseded] : receivers;
   }
 
+  /** Returns the sender of the link on which a track is encoded. */
+  findSender(trackId: string): RTCRtpSender | undefined {
+    return this.#choosePeer(trackId)?.findSender(trackId);
+  }
+
   readonly closeSupersededPeer = (): void => {
     if (!this.#superseded) return;
     const { peer, timer } = this.#superseded;

@@ -144,6 +144,10 @@ export class Peer implements SdpEndpoint {
     return this.#connection.getStats();
   }
 
+  findSender(trackId: string): RTCRtpSender | undefined {
+    return this.#uplinks.find((uplink) => uplink.negotiatedTrackId === trackId)?.transceiver.sender;
+  }
+
   findReceiver(trackId: string): RTCRtpReceiver | undefined {
     return this.#receivers.get(trackId);
   }

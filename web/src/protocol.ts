@@ -17,6 +17,8 @@ export const CAPABILITY_LINKS = "links";
 
 /** Tells that the client takes messages, or that the owner accepts them. */
 export const CAPABILITY_MESSAGES = "messages";
+/** Asks for `speakers` messages. */
+export const CAPABILITY_SPEAKERS = "speakers";
 
 export type TrackKind = "audio" | "video" | "screen" | "screen_audio";
 
@@ -269,6 +271,7 @@ export interface ServerMessage {
   paused?: { track_ids?: string[] };
   /** How many layers of each of the client's tracks the replica needs, from the smallest. */
   layers?: { counts?: Record<string, number> };
+  speakers?: { identities?: string[] };
   /** The room has moved. The connection stays open as a link to a replica. */
   new_owner?: Redirect;
   redirect?: Redirect;

@@ -3,7 +3,7 @@
 import type { Emit } from "./emitter.js";
 import type { OutgoingTrack } from "./encodings.js";
 import { RsfuError } from "./error.js";
-import { describeTrack, type LocalTrack } from "./local-track.js";
+import { describeTrack, isSourcePending, type LocalTrack, setPublisher } from "./local-track.js";
 import { findLaterMute, isStateChosen, recordMute, recordTrackState } from "./mute-order.js";
 import type { Change } from "./protocol.js";
 import { getSavedMuteCount, isDeviceKind, loadMute, saveMute } from "./saved-mute.js";
@@ -22,6 +22,7 @@ export interface PublicationHost {
   submitChange: (change: Change) => Promise<void>;
   /** Sets the media to send, by track id. */
   setSources: (sources: ReadonlyMap<string, OutgoingTrack>) => void;
+  findSender: (trackId: string) => RTCRtpSender | undefined;
 }
 
 /** The session that added each source last. An earlier session must not disable it. */
@@ -64,6 +65,14 @@ export class Publications {
     this.#tracks.set(track.id, track);
     this.#usedTrackIds.add(track.id);
     sessionKeysBySource.set(track.source, this.#sessionKey);
+    setPublisher(track, {
+      handleSourceReplaced: () => {
+        if (!this.#tracks.has(track.id)) return;
+        sessionKeysBySource.set(track.source, this.#sessionKey);
+        this.#routeSources();
+      },
+      findSender: () => (this.#tracks.has(track.id) ? this.#host.findSender(track.id) : undefined),
+    });
     this.#saveChoice(track);
     this.#routeSources();
   }
@@ -104,8 +113,8 @@ export class Publications {
 
   /** Must be called periodically, because neither `MediaStreamTrack.stop` nor a change of size fires an event. */
   pollSources(): void {
-    for (const { id, source } of this.#tracks.values()) {
-      if (source.readyState === "ended") this.withdrawTrack(id);
+    for (const track of this.#tracks.values()) {
+      if (track.source.readyState === "ended" && !isSourcePending(track)) this.withdrawTrack(track.id);
     }
     const settings = this.#describeSettings();
     if (settings === this.#routedSettings) return;

@@ -5,7 +5,7 @@ import { RsfuError } from "./error.js";
 import { assertLocalTrack, describeTrack, type LocalTrack } from "./local-track.js";
 import { type HistoryOptions, type Message, type MessageEvents, Messages, type SendOptions } from "./messages.js";
 import { type JoinOptions, resolveJoinOptions } from "./options.js";
-import type { Change, ErrorInfo, RoomEvent, Welcome } from "./protocol.js";
+import type { Change, ErrorInfo, Grants, RoomEvent, Welcome } from "./protocol.js";
 import { type PublicationEvents, Publications } from "./publications.js";
 import { generateRandomId } from "./random.js";
 import { type RemoteParticipant, type RemoteTrack, RemoteTrackHandle } from "./remote-track.js";
@@ -35,6 +35,9 @@ export interface SessionEvents extends RoomEvents, PublicationEvents, MessageEve
   attached: [attachment: Attachment];
   /** Every committed change of the room, in order and exactly once. */
   roomEvent: [event: RoomEvent];
+  /** A moderator has replaced this session's grants. */
+  grantsChanged: [grants: Grants];
+  speakersChanged: [identities: readonly string[]];
   /** The last event. The session never rejoins by itself. */
   ended: [reason: RsfuError];
 }
@@ -57,6 +60,7 @@ export class Session extends Emitter<SessionEvents> {
     emit: this.emit,
     submitChange: (change) => this.#submitChange(change),
     setSources: (sources) => this.#driver?.media.setSources(sources),
+    findSender: (trackId) => this.#driver?.media.findSender(trackId),
   });
   readonly #messages = new Messages(this.emit, (input) => this.#getActiveDriver("send").queueInput(input));
   /** Aborted, with an `RsfuError`, when `leave` is called or the session ends. */
@@ -64,6 +68,8 @@ export class Session extends Emitter<SessionEvents> {
   readonly #ended = new Promise((resolve) => this.on("ended", resolve));
   #state: ConnectionState = "connecting";
   #attachment?: Attachment;
+  #grants: Grants = {};
+  #speakers: readonly string[] = [];
   #driver?: Driver;
 
   get state(): ConnectionState {
@@ -73,6 +79,16 @@ export class Session extends Emitter<SessionEvents> {
   /** Undefined until the join has been accepted. */
   get attachment(): Attachment | undefined {
     return this.#attachment;
+  }
+
+  /** What the session may do: its token's grants, unless a moderator has replaced them. It is empty until the join is accepted. */
+  get grants(): Readonly<Grants> {
+    return this.#grants;
+  }
+
+  /** The sorted identities of those who speak, which may include this session's. */
+  get speakers(): readonly string[] {
+    return this.#speakers;
   }
 
   /** The other participants, by identity. */
@@ -90,7 +106,7 @@ export class Session extends Emitter<SessionEvents> {
     for (const track of tracks) this.#publications.applyMissedMute(track);
     const join = { token, auto_subscribe: autoSubscribe, tracks: tracks.map(describeTrack) };
     this.#driver = new Driver(
-      { urls, join, secret: generateRandomId(SECRET_BYTES), keepStandby: standby, getRandom: Math.random },
+      { urls, join, secret: generateRandomId(SECRET_BYTES), keepStandby: standby, reportsSpeakers: true, getRandom: Math.random },
       {
         handleEffect: (effect) => this.#handleEffect(effect),
         pollSources: () => this.#publications.pollSources(),
@@ -210,6 +226,7 @@ export class Session extends Emitter<SessionEvents> {
   #stopMedia(reason: RsfuError): void {
     this.#lifetime.abort(reason);
     this.#publications.removeAllTracks();
+    this.#setSpeakers([]);
     this.#room.close();
   }
 
@@ -237,10 +254,7 @@ export class Session extends Emitter<SessionEvents> {
       case "attached":
         return this.#handleAttached(effect.welcome, effect.epoch, effect.roster);
       case "applied":
-        // This covers the kinds without a track, such as those of a session that is leaving.
-        if (effect.event.type === "moderator_muted" && effect.event.identity === this.#attachment?.identity) {
-          for (const kind of effect.event.kinds) saveMute(kind, true);
-        }
+        if (effect.event.identity === this.#attachment?.identity) this.#applyModeration(effect.event);
         this.#room.applyEvent(effect.event, effect.roster);
         this.emit("roomEvent", effect.event);
         return this.#messages.deliverEffect(effect);
@@ -252,6 +266,8 @@ export class Session extends Emitter<SessionEvents> {
         return this.#calls.completeCall(effect.outcome);
       case "paused":
         return this.#room.setPausedTracks(effect.trackIds);
+      case "speakersChanged":
+        return this.#setSpeakers(effect.identities);
       case "layerDemandChanged":
         return this.#publications.setLayerDemand(effect.trackId, effect.layerCount);
       case "trackRejected":
@@ -269,11 +285,25 @@ export class Session extends Emitter<SessionEvents> {
     }
   }
 
+  #applyModeration(event: RoomEvent): void {
+    // This covers the kinds without a track, such as those of a session that is leaving.
+    if (event.type === "moderator_muted") event.kinds.forEach((kind) => saveMute(kind, true));
+    if (event.type === "grants_changed") this.emit("grantsChanged", (this.#grants = event.grants));
+  }
+
+  #setSpeakers(identities: readonly string[]): void {
+    const previousCount = this.#speakers.length;
+    this.#speakers = this.#lifetime.signal.aborted ? [] : identities;
+    if (previousCount + this.#speakers.length > 0) this.emit("speakersChanged", this.#speakers);
+  }
+
   #handleAttached(
-    { room, identity, session_id: sessionId, node, transport_id: transportId }: Welcome,
+    { room, identity, session_id: sessionId, node, transport_id: transportId, grants = {} }: Welcome,
     epoch: number,
     roster: Roster,
   ): void {
+    // The events that a resume replays may precede its grants.
+    if (!this.#attachment) this.#grants = grants;
     this.#attachment = { room, identity, sessionId, owner: node.name, epoch, transportId };
     this.emit("attached", this.#attachment);
     this.#room.loadRoster(roster, identity);

@@ -73,6 +73,7 @@ func (r *Replica) attachSession(session *session, attach Attach) {
 	isFirstAttach, resume := session.generation == 0, hello.Resume
 	session.generation, session.absentFor, r.attached[id] = hello.Generation, 0, session
 	session.connection = &connection{id: id, receivedAt: r.uptime, keepsLinks: hello.HasCapability(protocol.CapabilityLinks)}
+	session.connection.takesSpeakers = hello.HasCapability(protocol.CapabilitySpeakers)
 	session.connection.takesMessages = hello.HasCapability(protocol.CapabilityMessages)
 	keepsTransport := resume != nil && session.transport != nil && session.transport.generation == resume.TransportID
 	if !keepsTransport {

@@ -22,6 +22,7 @@ const (
 
 // startNegotiation continues or begins negotiation on a connection that was just welcomed.
 func (r *Replica) startNegotiation(session *session, keptTransport bool, firstOffer *protocol.Offer) {
+	r.sendSpeakers(session)
 	switch {
 	case session.connection == nil:
 	case keptTransport:

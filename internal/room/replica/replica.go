@@ -68,6 +68,8 @@ type Replica struct {
 	activation protocol.Activation
 	// ownerLimits are the last ones that an owner has sent. The next activation applies them.
 	ownerLimits LinkLimits
+	// speakers is immutable, because messages share it.
+	speakers []string
 	// mergesOffersAt is the uptime from which a replica that is not active may delay offers again.
 	mergesOffersAt time.Duration
 	// isStopped makes the replica refuse every input but MediaReceived. It may keep sessions until lingerDeadline.

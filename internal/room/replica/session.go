@@ -83,6 +83,9 @@ type connection struct {
 	isPromoted bool
 	// takesMessages tells that the client has protocol.CapabilityMessages.
 	takesMessages bool
+	// takesSpeakers tells that the client has protocol.CapabilitySpeakers.
+	takesSpeakers bool
+	sentSpeakers  []string
 	history       historyQueries
 }
 

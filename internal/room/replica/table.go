@@ -48,7 +48,8 @@ func (r *Replica) buildTableEntry(session *session) *table.Transport {
 		for _, track := range participant.Tracks {
 			if track.ID == stream.TrackID && track.Kind.IsVideo() == stream.IsVideo() {
 				entry.Uplinks = append(entry.Uplinks, table.Uplink{
-					Stream: stream, Label: negotiator.GetLabel(stream), Muted: track.Muted, Screen: track.Kind == protocol.KindScreen,
+					Stream: stream, Label: negotiator.GetLabel(stream), Muted: track.Muted,
+					Screen: track.Kind == protocol.KindScreen || track.Kind == protocol.KindScreenAudio,
 				})
 			}
 		}

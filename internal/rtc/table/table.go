@@ -109,6 +109,6 @@ type Uplink struct {
 	Stream
 	Label Label
 	Muted bool
-	// Screen gives a video stream priority over cameras on a congested downlink.
+	// Screen gives a video stream priority over cameras on a congested downlink. Audio with it never counts as speech.
 	Screen bool
 }

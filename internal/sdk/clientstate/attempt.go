@@ -136,6 +136,9 @@ func (c *Client) buildHello(opened *attempt) *protocol.Hello {
 		Secret: c.config.Secret, Generation: opened.generation, Epoch: c.epoch,
 		Passive: opened.isPassive, Capabilities: []string{protocol.CapabilityLinks, protocol.CapabilityMessages},
 	}
+	if c.config.ReportsSpeakers {
+		hello.Capabilities = append(hello.Capabilities, protocol.CapabilitySpeakers)
+	}
 	if c.search != nil && !opened.isPassive {
 		hello.Suspects = slices.Clone(c.search.suspects)
 		hello.Redirected = c.search.addTarget(opened.url).incarnation != ""

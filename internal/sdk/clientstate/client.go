@@ -36,6 +36,8 @@ type Config struct {
 	LayerCounts map[string]int
 	// NoStandby keeps a link to the standby only for the moment of a planned move.
 	NoStandby bool
+	// ReportsSpeakers asks the replicas for the messages that cause SpeakersChanged.
+	ReportsSpeakers bool
 	// Fingerprint is that of the client's DTLS certificate.
 	Fingerprint string
 	// Random generates ICE credentials, so outside a simulation it must be unpredictable.
@@ -90,6 +92,8 @@ type Client struct {
 	selection      SelectTransports
 	pausedTrackIDs []string
 
+	// speakers are the last ones that were reported.
+	speakers []string
 	// preferences is nil until the first SetPreferences.
 	preferences     *protocol.Preferences
 	simulcastTracks []simulcastTrack
@@ -130,6 +134,7 @@ func (c *Client) Step(now time.Time, inputs ...Input) []Effect {
 		c.advanceLinks()
 		c.selectActiveLink()
 		c.reportLayerDemand()
+		c.reportSpeakers()
 		c.advanceSearch()
 		c.dialStandbyIfDue()
 		c.sendPings()

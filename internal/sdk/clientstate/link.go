@@ -37,6 +37,7 @@ type connection struct {
 	// replyDeadline, if not 0, closes the connection unless a message arrives before it.
 	replyDeadline time.Duration
 	preferences   preferenceState
+	speakers      []string
 }
 
 // findLink returns the first link that matches, or nil.
@@ -107,6 +108,8 @@ func (c *Client) handleLinkMessage(l *link, message protocol.ServerMessage) {
 		c.handleNegotiation(l, *message.Negotiation)
 	case message.Paused != nil:
 		l.pausedTrackIDs = message.Paused.TrackIDs
+	case message.Speakers != nil:
+		l.connection.speakers = message.Speakers.Identities
 	case message.Layers != nil:
 		l.layerCounts = message.Layers.Counts
 	case message.NewOwner != nil:

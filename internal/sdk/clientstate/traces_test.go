@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -215,6 +216,8 @@ func describeEffect(effect clientstate.Effect) jsonObject {
 		return jsonObject{"completed": effect.Outcome}
 	case clientstate.ModeratorMuteChanged:
 		return jsonObject{"moderator_mute": effect.TrackID, "muted": effect.Muted}
+	case clientstate.SpeakersChanged:
+		return jsonObject{"speakers": "[" + strings.Join(effect.Identities, " ") + "]"}
 	case clientstate.LayerDemandChanged:
 		return jsonObject{"layer_demand": effect.TrackID, "count": effect.LayerCount}
 	case clientstate.TrackRejected:

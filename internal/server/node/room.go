@@ -87,6 +87,7 @@ func (d *roomDriver) runReplica() (err error) {
 	d.media.SetLimitHandler(func(transportID uint64, bitrate float64) {
 		d.deliver(replica.LinkLimit{TransportID: transportID, Bitrate: bitrate})
 	})
+	d.media.SetSpeakerHandler(func(transportIDs []uint64) { d.deliver(replica.Speakers{TransportIDs: transportIDs}) })
 	d.media.SetDemandHandler(func(transportID uint64, layerCounts map[string]int) {
 		d.deliver(replica.LayerDemand{TransportID: transportID, Counts: layerCounts})
 	})

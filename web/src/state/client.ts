@@ -24,6 +24,7 @@ import { advanceLinks, dialStandbyIfDue, handleLinkMessage } from "./replica.js"
 import { RequestQueue } from "./requests.js";
 import { createRoster, type Roster } from "./roster.js";
 import { advanceSearch, failAttempt, recordAnswer } from "./search.js";
+import { reportSpeakers } from "./speakers.js";
 import { publishState } from "./state.js";
 import type { Search } from "./targets.js";
 import { MAX_CLOCK_STEP_MS, MEDIA_SILENCE_TIMEOUT_MS, SEARCH_TICK_INTERVAL_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
@@ -36,6 +37,8 @@ export interface ClientConfig {
   secret: string;
   /** If false, the client has a link to the standby only for the moment of a planned move. */
   keepStandby: boolean;
+  /** Asks the replicas for the messages that cause `speakersChanged`. */
+  reportsSpeakers?: boolean;
   /** Returns a number from 0 up to 1, for jitter. */
   getRandom: () => number;
 }
@@ -85,10 +88,11 @@ export interface Client {
   mediaDeadline: number;
   /** Undefined until the first `setPreferences`. */
   preferences?: Preferences;
-  /** This, `pausedTrackIds` and `layerDemand` are the last ones that were reported. */
+  /** This and the following fields are the last ones that were reported. */
   selection: TransportSelection;
   pausedTrackIds: string[];
   layerDemand: Map<string, number>;
+  speakers: string[];
 }
 
 /** Returns a client that starts joining at its first step. */
@@ -116,6 +120,7 @@ export function createClient(config: ClientConfig, now: number): Client {
     selection: {},
     pausedTrackIds: [],
     layerDemand: new Map(),
+    speakers: [],
   };
 }
 
@@ -135,6 +140,7 @@ export function stepClient(client: Client, now: number, inputs: readonly Input[]
     advanceLinks(client);
     selectActiveLink(client);
     reportLayerDemand(client);
+    reportSpeakers(client);
     advanceSearch(client);
     dialStandbyIfDue(client);
     sendPings(client);

@@ -3,6 +3,7 @@
 import {
   CAPABILITY_LINKS,
   CAPABILITY_MESSAGES,
+  CAPABILITY_SPEAKERS,
   type ErrorInfo,
   type Hello,
   isFinalError,
@@ -47,7 +48,7 @@ function buildHello(client: Client, opened: Attempt): Hello {
     pending_generations: client.attempts.map((other) => other.generation).filter((other) => other < generation),
     epoch,
     passive: isPassive,
-    capabilities: [CAPABILITY_LINKS, CAPABILITY_MESSAGES],
+    capabilities: [CAPABILITY_LINKS, CAPABILITY_MESSAGES, ...(config.reportsSpeakers ? [CAPABILITY_SPEAKERS] : [])],
     suspects: search?.suspects,
     standby_url: search ? welcome?.link?.url : undefined,
     redirected: search?.targets.get(url)?.incarnation !== undefined,

@@ -80,6 +80,7 @@ export type SessionEffect =
   | { type: "paused"; trackIds: string[] }
   // Subscribers need only the `layerCount` smallest layers of the track.
   | { type: "layerDemandChanged"; trackId: string; layerCount: number }
+  | { type: "speakersChanged"; identities: string[] }
   | { type: "trackRejected"; trackId: string; reason: string }
   | { type: "trackRevoked"; trackId: string }
   | { type: "moderatorMuteChanged"; trackId: string; muted: boolean }

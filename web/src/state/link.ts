@@ -28,6 +28,8 @@ export interface Connection {
   reported: string;
   /** The last preferences since the last welcome, and the earliest time for the next ones. */
   sentPreferences?: { preferences: Preferences; nextSendAt: number };
+  /** The identities in the last `speakers` message. */
+  speakers?: string[];
   /** The connection, which was not the primary one, may use an address that is about to fail. */
   predatesNetworkChange?: boolean;
   /** Closes the connection unless a message arrives before it. */

@@ -41,6 +41,8 @@ export function handleLinkMessage(client: Client, link: OpenLink, message: Serve
     client.effects.push({ media: { type: "negotiate", transportId: link.transport.id, message: message.negotiation } });
   } else if (message.paused) {
     link.pausedTrackIds = message.paused.track_ids ?? [];
+  } else if (message.speakers) {
+    link.connection.speakers = message.speakers.identities;
   } else if (message.layers) {
     link.layerCounts = message.layers.counts;
   } else if (message.new_owner) {

@@ -17,6 +17,10 @@ function listSentKinds({ page }) {
   );
 }
 
+function getPublishGrant({ page }) {
+  return page.evaluate(() => application.session.grants.publish);
+}
+
 test("a moderator's mute, change of grants and ban stop the browser from sending", async () => {
   const [tutor, student] = await fixture.joinPair();
   const moderateStudent = (action, ...flags) => fixture.cluster.moderateRoom(action, fixture.room, "student", ...flags);
@@ -29,6 +33,8 @@ test("a moderator's mute, change of grants and ban stop the browser from sending
 
   await moderateStudent("grant", "--publish=audio");
   await student.waitForEvent({ type: "grants_changed" });
+  assert.deepEqual(await getPublishGrant(student), ["audio"]);
+  assert.deepEqual(await getPublishGrant(tutor), ["audio", "video", "screen", "screen_audio"]);
   assert.deepEqual(await listSentKinds(student), ["audio"]);
   await tutor.waitForPlayback(1);
 

@@ -80,6 +80,8 @@ function describeEffect(effect) {
       return { select: { send: effect.selection.sendId, primary: effect.selection.primaryId } };
     case "layerDemandChanged":
       return { layer_demand: effect.trackId, count: effect.layerCount };
+    case "speakersChanged":
+      return { speakers: `[${effect.identities.join(" ")}]` };
     case "applied":
       return { applied: effect.event.sequence };
     case "completed":

@@ -264,3 +264,40 @@ for (const isAccepted of [true, false]) {
     assert.deepEqual([track.muted, publications.sources.size], [!isAccepted, Number(isAccepted)]);
   });
 }
+
+function createSource(kind = "audio") {
+  return { kind, enabled: true, readyState: "live", getSettings: () => ({}) };
+}
+
+test("a mute while a replacement is pending covers the new source, and the last replacement stays", async () => {
+  const [track, slowSource, lastSource] = [new LocalTrack(createSource()), createSource(), createSource()];
+  const publications = createPublications(track);
+  let resolveSlowSource;
+  const slow = track.replaceSource(new Promise((resolve) => (resolveSlowSource = resolve)));
+  const last = track.replaceSource(lastSource);
+  publications.setMutedLocally(track, true);
+  await last;
+  await Promise.all([resolveSlowSource(slowSource), slow]);
+  assert.equal(track.source, lastSource);
+  assert.deepEqual([lastSource.enabled, publications.sources.size], [false, 0]);
+});
+
+test("a source that cannot replace the current one is rejected without an effect", async () => {
+  const track = new LocalTrack(createSource());
+  const [publications, { source }] = [createPublications(track), track];
+  for (const invalid of [undefined, createSource("video"), { ...createSource(), readyState: "ended" }]) {
+    await assert.rejects(track.replaceSource(invalid), /TypeError: .*expected a live audio track/);
+  }
+  assert.equal(publications.sources.get(track.id).source, source);
+});
+
+test("an ended source is unpublished only once its replacement has failed", async () => {
+  const track = new LocalTrack({ ...createSource(), readyState: "ended" });
+  const publications = createPublications(track);
+  const replaced = track.replaceSource(Promise.reject(new Error("NotAllowedError")));
+  publications.pollSources();
+  assert.equal(publications.changes.length, 0);
+  await assert.rejects(replaced, /NotAllowedError/);
+  publications.pollSources();
+  assert.equal(publications.changes[0].action, "unpublish");
+});

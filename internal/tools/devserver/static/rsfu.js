@@ -77,12 +77,16 @@ function isDeviceKind(kind) {
 var TRACK_ID_BYTES = 10;
 var MIN_KBPS = 6;
 var MAX_KBPS = 1e6;
+var publishers = /* @__PURE__ */ new WeakMap();
+var pendingSourceCounts = /* @__PURE__ */ new WeakMap();
 var LocalTrack = class {
   /** The id under which other participants see the track. */
   id = generateRandomId(TRACK_ID_BYTES);
   kind;
-  /** The application owns the source and stops it. One that is not `enabled` is published muted. */
-  source;
+  #source;
+  /** The number of `replaceSource` calls, and the index of the one whose source is used. */
+  #replacementCount = 0;
+  #sourceIndex = 0;
   #maxKbps;
   constructor(source, { kind = source.kind, muted, maxKbps } = {}) {
     const allowedKinds = source.kind === "audio" ? ["audio", "screen_audio"] : ["video", "screen"];
@@ -91,11 +95,40 @@ var LocalTrack = class {
     }
     this.maxKbps = maxKbps;
     this.kind = kind;
-    this.source = source;
-    if (kind === "screen") source.contentHint ||= "detail";
+    this.#source = prepareSource(source, kind);
     source.enabled = !(muted ?? (!source.enabled || loadMute(kind)));
     recordTrackState(this, typeof muted === "boolean");
     if (muted) saveMute(kind, true);
+  }
+  /** The application owns the source and stops it. One that is not `enabled` is published muted. */
+  get source() {
+    return this.#source;
+  }
+  /**
+   * Sends `source` instead of the current one, which it does not stop. The track keeps its id and its subscribers, and
+   * `source.enabled` is set to the track's mute. It needs no node, so it works in every state. While a promise of
+   * a source is pending, the current one may end, as a phone requires before it opens its other camera. Of calls
+   * that overlap, the last one's source stays.
+   */
+  async replaceSource(source) {
+    const sourceIndex = ++this.#replacementCount;
+    addPendingSources(this, 1);
+    let next;
+    try {
+      next = await source;
+    } finally {
+      addPendingSources(this, -1);
+    }
+    assertLiveSource(next, this.#source.kind);
+    if (sourceIndex < this.#sourceIndex) return;
+    next.enabled = this.#source.enabled;
+    this.#source = prepareSource(next, this.kind);
+    this.#sourceIndex = sourceIndex;
+    publishers.get(this)?.handleSourceReplaced();
+  }
+  /** Returns the statistics of the current sender, with one `outbound-rtp` for each layer, if there is one. Each link has its own. */
+  async getStats() {
+    return publishers.get(this)?.findSender()?.getStats();
   }
   /** The bitrate of all layers together, or undefined for a default that suits the source. A change applies within 0.5 s. */
   get maxKbps() {
@@ -112,6 +145,27 @@ var LocalTrack = class {
     return !this.source.enabled;
   }
 };
+function assertLiveSource(source, expectedKind) {
+  const { kind, readyState } = source ?? {};
+  if (kind !== expectedKind || readyState !== "live") {
+    throw new TypeError(
+      `source has the kind "${kind}" and the readyState "${readyState}", expected a live ${expectedKind} track`
+    );
+  }
+}
+function prepareSource(source, kind) {
+  if (kind === "screen") source.contentHint ||= "detail";
+  return source;
+}
+function addPendingSources(track, count) {
+  pendingSourceCounts.set(track, (pendingSourceCounts.get(track) ?? 0) + count);
+}
+function isSourcePending(track) {
+  return (pendingSourceCounts.get(track) ?? 0) > 0;
+}
+function setPublisher(track, publisher) {
+  publishers.set(track, publisher);
+}
 function assertLocalTrack(track) {
   if (!(track instanceof LocalTrack)) throw new TypeError(`track is ${String(track)}, expected a LocalTrack`);
 }
@@ -401,6 +455,7 @@ var MAX_LAYERS = 3;
 var MAX_PREFERENCES = 800;
 var CAPABILITY_LINKS = "links";
 var CAPABILITY_MESSAGES = "messages";
+var CAPABILITY_SPEAKERS = "speakers";
 function getMediaKind(kind) {
   return kind === "video" || kind === "screen" ? "video" : "audio";
 }
@@ -635,6 +690,9 @@ var Peer = class {
   }
   getStats() {
     return this.#connection.getStats();
+  }
+  findSender(trackId) {
+    return this.#uplinks.find((uplink) => uplink.negotiatedTrackId === trackId)?.transceiver.sender;
   }
   findReceiver(trackId) {
     return this.#receivers.get(trackId);
@@ -912,6 +970,10 @@ var MediaDriver = class {
     const receivers = [...ids].flatMap((id) => this.#transports.get(id)?.peer.findReceiver(trackId) ?? []);
     const superseded = isMuted ? void 0 : this.#superseded?.peer.findReceiver(trackId);
     return receivers.length === 0 && superseded ? [superseded] : receivers;
+  }
+  /** Returns the sender of the link on which a track is encoded. */
+  findSender(trackId) {
+    return this.#choosePeer(trackId)?.findSender(trackId);
   }
   closeSupersededPeer = () => {
     if (!this.#superseded) return;
@@ -1998,7 +2060,7 @@ function buildHello(client, opened) {
     pending_generations: client.attempts.map((other) => other.generation).filter((other) => other < generation),
     epoch,
     passive: isPassive,
-    capabilities: [CAPABILITY_LINKS, CAPABILITY_MESSAGES],
+    capabilities: [CAPABILITY_LINKS, CAPABILITY_MESSAGES, ...config.reportsSpeakers ? [CAPABILITY_SPEAKERS] : []],
     suspects: search?.suspects,
     standby_url: search ? welcome?.link?.url : void 0,
     redirected: search?.targets.get(url)?.incarnation !== void 0
@@ -2114,6 +2176,8 @@ function handleLinkMessage(client, link, message) {
     client.effects.push({ media: { type: "negotiate", transportId: link.transport.id, message: message.negotiation } });
   } else if (message.paused) {
     link.pausedTrackIds = message.paused.track_ids ?? [];
+  } else if (message.speakers) {
+    link.connection.speakers = message.speakers.identities;
   } else if (message.layers) {
     link.layerCounts = message.layers.counts;
   } else if (message.new_owner) {
@@ -2196,6 +2260,15 @@ var RequestQueue = class {
   }
 };
 
+// src/state/speakers.ts
+function reportSpeakers(client) {
+  const identities = client.activeLink?.connection?.speakers ?? [];
+  if (identities.length === client.speakers.length && identities.every((identity, index) => identity === client.speakers[index]))
+    return;
+  client.speakers = identities;
+  client.effects.push({ session: { type: "speakersChanged", identities } });
+}
+
 // src/state/state.ts
 function publishState(client) {
   const { activeLink: link } = client;
@@ -2235,7 +2308,8 @@ function createClient(config, now) {
     mediaDeadline: 0,
     selection: {},
     pausedTrackIds: [],
-    layerDemand: /* @__PURE__ */ new Map()
+    layerDemand: /* @__PURE__ */ new Map(),
+    speakers: []
   };
 }
 function stepClient(client, now, inputs) {
@@ -2252,6 +2326,7 @@ function stepClient(client, now, inputs) {
     advanceLinks(client);
     selectActiveLink(client);
     reportLayerDemand(client);
+    reportSpeakers(client);
     advanceSearch(client);
     dialStandbyIfDue(client);
     sendPings(client);
@@ -2612,6 +2687,14 @@ var Publications = class {
     this.#tracks.set(track.id, track);
     this.#usedTrackIds.add(track.id);
     sessionKeysBySource.set(track.source, this.#sessionKey);
+    setPublisher(track, {
+      handleSourceReplaced: () => {
+        if (!this.#tracks.has(track.id)) return;
+        sessionKeysBySource.set(track.source, this.#sessionKey);
+        this.#routeSources();
+      },
+      findSender: () => this.#tracks.has(track.id) ? this.#host.findSender(track.id) : void 0
+    });
     this.#saveChoice(track);
     this.#routeSources();
   }
@@ -2648,8 +2731,8 @@ var Publications = class {
   }
   /** Must be called periodically, because neither `MediaStreamTrack.stop` nor a change of size fires an event. */
   pollSources() {
-    for (const { id, source } of this.#tracks.values()) {
-      if (source.readyState === "ended") this.withdrawTrack(id);
+    for (const track of this.#tracks.values()) {
+      if (track.source.readyState === "ended" && !isSourcePending(track)) this.withdrawTrack(track.id);
     }
     const settings = this.#describeSettings();
     if (settings === this.#routedSettings) return;
@@ -3195,7 +3278,8 @@ var Session = class extends Emitter {
   #publications = new Publications({
     emit: this.emit,
     submitChange: (change) => this.#submitChange(change),
-    setSources: (sources) => this.#driver?.media.setSources(sources)
+    setSources: (sources) => this.#driver?.media.setSources(sources),
+    findSender: (trackId) => this.#driver?.media.findSender(trackId)
   });
   #messages = new Messages(this.emit, (input) => this.#getActiveDriver("send").queueInput(input));
   /** Aborted, with an `RsfuError`, when `leave` is called or the session ends. */
@@ -3203,6 +3287,8 @@ var Session = class extends Emitter {
   #ended = new Promise((resolve) => this.on("ended", resolve));
   #state = "connecting";
   #attachment;
+  #grants = {};
+  #speakers = [];
   #driver;
   get state() {
     return this.#state;
@@ -3210,6 +3296,14 @@ var Session = class extends Emitter {
   /** Undefined until the join has been accepted. */
   get attachment() {
     return this.#attachment;
+  }
+  /** What the session may do: its token's grants, unless a moderator has replaced them. It is empty until the join is accepted. */
+  get grants() {
+    return this.#grants;
+  }
+  /** The sorted identities of those who speak, which may include this session's. */
+  get speakers() {
+    return this.#speakers;
   }
   /** The other participants, by identity. */
   get participants() {
@@ -3225,7 +3319,7 @@ var Session = class extends Emitter {
     for (const track of tracks) this.#publications.applyMissedMute(track);
     const join = { token, auto_subscribe: autoSubscribe, tracks: tracks.map(describeTrack) };
     this.#driver = new Driver(
-      { urls, join, secret: generateRandomId(SECRET_BYTES), keepStandby: standby, getRandom: Math.random },
+      { urls, join, secret: generateRandomId(SECRET_BYTES), keepStandby: standby, reportsSpeakers: true, getRandom: Math.random },
       {
         handleEffect: (effect) => this.#handleEffect(effect),
         pollSources: () => this.#publications.pollSources(),
@@ -3332,6 +3426,7 @@ var Session = class extends Emitter {
   #stopMedia(reason) {
     this.#lifetime.abort(reason);
     this.#publications.removeAllTracks();
+    this.#setSpeakers([]);
     this.#room.close();
   }
   #endSession(error) {
@@ -3355,9 +3450,7 @@ var Session = class extends Emitter {
       case "attached":
         return this.#handleAttached(effect.welcome, effect.epoch, effect.roster);
       case "applied":
-        if (effect.event.type === "moderator_muted" && effect.event.identity === this.#attachment?.identity) {
-          for (const kind of effect.event.kinds) saveMute(kind, true);
-        }
+        if (effect.event.identity === this.#attachment?.identity) this.#applyModeration(effect.event);
         this.#room.applyEvent(effect.event, effect.roster);
         this.emit("roomEvent", effect.event);
         return this.#messages.deliverEffect(effect);
@@ -3369,6 +3462,8 @@ var Session = class extends Emitter {
         return this.#calls.completeCall(effect.outcome);
       case "paused":
         return this.#room.setPausedTracks(effect.trackIds);
+      case "speakersChanged":
+        return this.#setSpeakers(effect.identities);
       case "layerDemandChanged":
         return this.#publications.setLayerDemand(effect.trackId, effect.layerCount);
       case "trackRejected":
@@ -3385,7 +3480,17 @@ var Session = class extends Emitter {
         return this.#endSession(effect.error);
     }
   }
-  #handleAttached({ room, identity, session_id: sessionId, node, transport_id: transportId }, epoch, roster) {
+  #applyModeration(event) {
+    if (event.type === "moderator_muted") event.kinds.forEach((kind) => saveMute(kind, true));
+    if (event.type === "grants_changed") this.emit("grantsChanged", this.#grants = event.grants);
+  }
+  #setSpeakers(identities) {
+    const previousCount = this.#speakers.length;
+    this.#speakers = this.#lifetime.signal.aborted ? [] : identities;
+    if (previousCount + this.#speakers.length > 0) this.emit("speakersChanged", this.#speakers);
+  }
+  #handleAttached({ room, identity, session_id: sessionId, node, transport_id: transportId, grants = {} }, epoch, roster) {
+    if (!this.#attachment) this.#grants = grants;
     this.#attachment = { room, identity, sessionId, owner: node.name, epoch, transportId };
     this.emit("attached", this.#attachment);
     this.#room.loadRoster(roster, identity);

@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// Speakers is the Input that names the table.Transport of each participant who speaks.
+type Speakers struct{ TransportIDs []uint64 }
+
+func (input Speakers) applyTo(r *Replica) {
+	r.speakers = nil
+	for _, session := range r.sessions {
+		if session.transport != nil && slices.Contains(input.TransportIDs, uint64(session.transport.connection)) {
+			r.speakers = append(r.speakers, session.identity)
+		}
+	}
+	slices.Sort(r.speakers)
+	for _, session := range r.sessions {
+		r.sendSpeakers(session)
+	}
+}
+
+// sendSpeakers tells nothing to a session that may not hear the room.
+func (r *Replica) sendSpeakers(session *session) {
+	if session.connection == nil || !session.connection.takesSpeakers {
+		return
+	}
+	speakers := r.speakers
+	if stored, isLive := r.state.FindSession(session.hash); !isLive || !stored.Grants.Subscribe {
+		speakers = nil
+	}
+	if !slices.Equal(speakers, session.connection.sentSpeakers) {
+		session.connection.sentSpeakers = speakers
+		r.sendToSession(session, protocol.ServerMessage{Speakers: &protocol.Speakers{Identities: speakers}})
+	}
+}
