@@ -92,11 +92,11 @@ func (r *result) checkCost() []check {
 	if r.fault.needsVotes {
 		votes = nodes * float64(r.nodeCount*votesPerSecond*(r.fault.getSeconds()+voteTailSeconds))
 	}
-	dials := clients * r.fault.dialsPerClient
+	connections := clients * r.fault.connectionsPerClient
 	voteCost := 2 * (peerCall.getCost(1) + agentStep.getCost(1) + jsonByte.getCost(bytesPerVote))
-	extraSeconds := clients*cpuTimePerClient.Seconds() + dials*clientHandshake.getCost(1).Seconds() + votes*voteCost.Seconds()
+	extraSeconds := clients*cpuTimePerClient.Seconds() + connections*clientHandshake.getCost(1).Seconds() + votes*voteCost.Seconds()
 	return []check{
-		checkCounter("client dials", clientDials, dials),
+		checkCounter("client connections", clientConnections, connections),
 		checkCounter("peer calls", peerCalls, votes+clients*peerCallsPerClient+nodes*peerCallsPerNode),
 		checkCounter("peer bytes", peerBytes, votes*bytesPerVote+clients*peerBytesPerClient),
 		checkCounter("store bytes", storeBytes, clients*storeBytesPerClient+nodes*storeBytesPerNode),

@@ -12,7 +12,8 @@ import (
 
 const (
 	// handshakeRoundTrips covers TCP, TLS and the upgrade, or ICE and DTLS.
-	handshakeRoundTrips = 3
+	handshakeRoundTrips      = 3
+	synRetransmissionTimeout = time.Second
 	// acceptQueueCapacity is the default of Linux. A dial that finds the queue full gets no answer.
 	acceptQueueCapacity = 4096
 )
@@ -37,20 +38,22 @@ type connection struct {
 	downTick           int
 }
 
-// startDial does nothing if the client cancels the dial before its link has carried the first round trips.
-func (conn *connection) startDial() {
+// sendSYN repeats itself until the client's link is up. A dial that the client cancels before its third round trip costs the node nothing.
+func (conn *connection) sendSYN() {
 	c := conn.client
-	c.shard.counts.events[clientDials]++
-	delayTicks := c.getSendTick() - c.shard.world.tick + 2*c.latencyTicks
-	if conn.node.state == nodeCrashed {
-		c.shard.scheduleCall(delayTicks, func() { conn.receiveInput(clientstate.Closed{Generation: conn.generation}) })
-		return
+	switch s := c.shard; {
+	case conn.isClosedAtClient:
+	case c.getSendTick() > s.world.tick:
+		s.scheduleCall(toTicks(synRetransmissionTimeout), conn.sendSYN)
+	case conn.node.state == nodeCrashed:
+		s.scheduleCall(2*c.latencyTicks, func() { conn.receiveInput(clientstate.Closed{Generation: conn.generation}) })
+	default:
+		s.scheduleCall(2*(handshakeRoundTrips-1)*c.latencyTicks, func() {
+			if conn.hasReachedServer = !conn.isClosedAtClient; conn.hasReachedServer {
+				conn.transmitToServer(conn.queueAccept)
+			}
+		})
 	}
-	c.shard.scheduleCall(delayTicks+2*(handshakeRoundTrips-2)*c.latencyTicks, func() {
-		if conn.hasReachedServer = !conn.isClosedAtClient; conn.hasReachedServer {
-			conn.transmitToServer(conn.queueAccept)
-		}
-	})
 }
 
 func (conn *connection) closeAtClient() {
@@ -93,6 +96,9 @@ func (conn *connection) receiveInput(input clientstate.Input) {
 
 func (conn *connection) queueAccept() {
 	n := conn.node
+	if n.state != nodeLost {
+		n.counts.events[clientConnections]++
+	}
 	if conn.isAdmitted = n.acceptQueueLength < acceptQueueCapacity; conn.isAdmitted {
 		n.acceptQueueLength++
 		n.queueJob(conn.acceptConnection)

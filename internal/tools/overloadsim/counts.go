@@ -7,6 +7,8 @@ type counter int
 
 const (
 	clientDials counter = iota
+	// clientConnections are the dials that reach a node.
+	clientConnections
 	peerDials
 	peerCalls
 	voteCalls

@@ -40,35 +40,35 @@ type allowance struct {
 	// needsVotes tells that those nodes keep forwarding without the store.
 	needsVotes bool
 	// These two are means over the affected clients.
-	dialsPerClient   float64
-	timeWithoutMedia time.Duration
+	connectionsPerClient float64
+	timeWithoutMedia     time.Duration
 }
 
 // A client whose owner or standby is replaced dials the new standby, and may have dialed the failed node and one other.
 var (
-	isolationAllowance = allowance{mayMoveRooms: true, needsVotes: true, dialsPerClient: 2}
-	failoverAllowance  = allowance{mayMoveRooms: true, dialsPerClient: 3, timeWithoutMedia: 50 * time.Millisecond}
+	isolationAllowance = allowance{mayMoveRooms: true, needsVotes: true, connectionsPerClient: 2}
+	failoverAllowance  = allowance{mayMoveRooms: true, connectionsPerClient: 3, timeWithoutMedia: 50 * time.Millisecond}
 )
 
 var faults = []fault{
 	{"none", "nothing fails", 0, func(*world, time.Duration) []*node { return nil }, allowance{}},
 	{"store-stall", "the whole store stops", 6 * time.Second, stallStore, allowance{needsVotes: true}},
 	{"store-stall-joins", "the whole store stops, and a twentieth more clients join", 6 * time.Second, stallStoreWithJoins,
-		allowance{needsVotes: true, dialsPerClient: 0.6, timeWithoutMedia: 100 * time.Millisecond}},
+		allowance{needsVotes: true, connectionsPerClient: 0.6, timeWithoutMedia: 100 * time.Millisecond}},
 	{"store-stall-zone-loss", "the whole store stops, and 2 s later a third of the nodes are lost", 6 * time.Second, stallStoreAndLoseZone,
-		allowance{mayMoveRooms: true, needsVotes: true, dialsPerClient: 3, timeWithoutMedia: 50 * time.Millisecond}},
+		allowance{mayMoveRooms: true, needsVotes: true, connectionsPerClient: 3, timeWithoutMedia: 50 * time.Millisecond}},
 	{"store-loss", "a fifth of the nodes lose the store", 3 * time.Second, stallStoreLinks, isolationAllowance},
 	{"store-loss-one", "one node loses the store", 6 * time.Second, stallOneStoreLink, isolationAllowance},
 	{"full-links", "a fifth of the nodes' links fill, and so does that of any node that inherits too many clients", 3 * time.Second, saturateLinks,
-		allowance{mayMoveRooms: true, needsVotes: true, dialsPerClient: 3, timeWithoutMedia: 50 * time.Millisecond}},
+		allowance{mayMoveRooms: true, needsVotes: true, connectionsPerClient: 3, timeWithoutMedia: 50 * time.Millisecond}},
 	{"crash", "one node crashes", 0, crashNode, failoverAllowance},
 	{"pause", "one node stops, and continues", 3 * time.Second, pauseNode, failoverAllowance},
 	{"zone-loss", "a third of the nodes never answer again", 0, loseZone, failoverAllowance},
 	{"starved-node", "one node has half of the CPU time that it needs", 10 * time.Second, starveNode, failoverAllowance},
 	{"slow-clients", "the links of the clients of 4% of the rooms stop for 1.5 s in every 6 s", 18 * time.Second, slowDownClients,
-		allowance{dialsPerClient: 15, timeWithoutMedia: 50 * time.Millisecond}},
-	{"network-switch", "every client changes its address", 0, switchNetworks, allowance{dialsPerClient: 4, timeWithoutMedia: 50 * time.Millisecond}},
-	{"client-outage", "every client is offline", 10 * time.Second, disconnectClients, allowance{dialsPerClient: 25, timeWithoutMedia: 700 * time.Millisecond}},
+		allowance{connectionsPerClient: 12, timeWithoutMedia: 50 * time.Millisecond}},
+	{"network-switch", "every client changes its address", 0, switchNetworks, allowance{connectionsPerClient: 4, timeWithoutMedia: 50 * time.Millisecond}},
+	{"client-outage", "every client is offline", 10 * time.Second, disconnectClients, allowance{connectionsPerClient: 6, timeWithoutMedia: 700 * time.Millisecond}},
 }
 
 func findFault(name string) (found fault, exists bool) {

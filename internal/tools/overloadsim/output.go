@@ -10,6 +10,8 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
+const minColumnWidth = 6
+
 // columns are those of the table with one row per second.
 var columns = []struct {
 	title     string
@@ -23,7 +25,8 @@ var columns = []struct {
 	{"step_ms", 1, func(s *second) float64 { return 1e3 * s.longestStep.Seconds() }},
 	{"stuck", 0, divideCount(stuckAgents, 1)},
 	{"stalling", 0, func(s *second) float64 { return float64(s.stallingCount) }},
-	{"client_dials", 0, divideCount(clientDials, 1)},
+	{"dials", 0, divideCount(clientDials, 1)},
+	{"connections", 0, divideCount(clientConnections, 1)},
 	{"peer_dials", 0, divideCount(peerDials, 1)},
 	{"peer_calls", 0, divideCount(peerCalls, 1)},
 	{"votes", 0, divideCount(voteCalls, 1)},
@@ -41,7 +44,7 @@ func divideCount(c counter, divisor float64) func(*second) float64 {
 func writeHeader(output io.Writer) {
 	fmt.Fprint(output, " time")
 	for _, column := range columns {
-		fmt.Fprint(output, " ", column.title)
+		fmt.Fprintf(output, " %*s", minColumnWidth, column.title)
 	}
 	fmt.Fprintln(output, " claims")
 }
@@ -49,7 +52,7 @@ func writeHeader(output io.Writer) {
 func writeRow(output io.Writer, label any, s *second) {
 	fmt.Fprintf(output, "%5v", label)
 	for _, column := range columns {
-		fmt.Fprintf(output, " %*.*f", len(column.title), column.precision, column.getValue(s))
+		fmt.Fprintf(output, " %*.*f", max(len(column.title), minColumnWidth), column.precision, column.getValue(s))
 	}
 	fmt.Fprintln(output, " "+formatClaims(s.claims))
 }
