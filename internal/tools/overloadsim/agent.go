@@ -21,11 +21,9 @@ const (
 
 // agentDriver runs a cluster.Agent. The effects of a step wait until the processor has paid for it.
 type agentDriver struct {
-	node    *node
-	machine *cluster.Agent
-	inbox   cluster.Inbox
-	// inboxWork is what the inputs in inbox add to the cost of their step.
-	inboxWork work
+	node      *node
+	machine   *cluster.Agent
+	inbox     cluster.Inbox
 	isTickDue bool
 	step      *pendingStep
 }
@@ -47,18 +45,22 @@ func newAgentDriver(n *node) *agentDriver {
 
 func (d *agentDriver) deliverInput(input cluster.Input) {
 	d.inbox.Put(input)
-	switch input := input.(type) {
-	case cluster.WatchResult:
-		d.inboxWork[agentRecord] += len(input.Update.Ownerships) + len(input.Update.Nodes)
-	case cluster.ListLeasesResult:
-		d.inboxWork[agentRecord] += len(input.Leases)
-	}
 }
 
-// deliverPeerInput delivers an input that was decoded from byteCount bytes.
-func (d *agentDriver) deliverPeerInput(input cluster.Input, byteCount int) {
-	d.inboxWork[agentPeerByte] += byteCount
-	d.deliverInput(input)
+// countInputWork returns what inputs add to the cost of a step.
+func countInputWork(inputs []cluster.Input) (total work) {
+	total[agentInput] = len(inputs)
+	for _, input := range inputs {
+		switch input := input.(type) {
+		case cluster.WatchResult:
+			total[agentRecord] += len(input.Update.Ownerships) + len(input.Update.Nodes)
+		case cluster.ListLeasesResult:
+			total[agentRecord] += len(input.Leases)
+		case cluster.Probe, cluster.WaitingReport, cluster.TakeReportsResult, cluster.Handover, cluster.Exchange, cluster.Feed, cluster.FeedResult:
+			total[agentPeerByte] += countJSONBytes(input)
+		}
+	}
+	return total
 }
 
 func (d *agentDriver) isStuck() bool {
@@ -94,11 +96,12 @@ func (d *agentDriver) runWatchdog() {
 
 func (d *agentDriver) startStep() {
 	n, w := d.node, d.node.world
-	step, stepWork := &pendingStep{inputs: d.inbox.Take()}, d.inboxWork
-	d.step, d.inboxWork, d.isTickDue = step, work{}, false
+	step := &pendingStep{inputs: d.inbox.Take()}
+	d.step, d.isTickDue = step, false
+	stepWork := countInputWork(step.inputs)
 	cpuTime := w.calibration.measureCPUTime(func() { step.effects = d.machine.Step(w.readClock(), step.inputs...) })
 
-	stepWork[agentStep], stepWork[agentInput], stepWork[agentEffect] = 1, len(step.inputs), len(step.effects)
+	stepWork[agentStep], stepWork[agentEffect] = 1, len(step.effects)
 	for _, effect := range step.effects {
 		byteCount := countPeerBytes(effect)
 		step.peerByteCounts = append(step.peerByteCounts, byteCount)

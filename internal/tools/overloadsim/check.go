@@ -24,8 +24,8 @@ const (
 	storeBytesPerNode = 1_000_000
 	// Every node may receive these on its watch, for a claim and for the changes of load that follow from it.
 	watchBytesPerClaim = 1000
-	// watchBytesPerNode is the same for the changes of a faulty node's record.
-	watchBytesPerNode = 10_000
+	// watchBytesPerNode is the same for the changes of a faulty node's record, and for its sweep, which every record confirms.
+	watchBytesPerNode = 30_000
 	// maxRecordGrowth limits the size of the node records, and steadyFactor any steady cost, relative to the baseline.
 	maxRecordGrowth = 1.5
 	steadyFactor    = 1.25

@@ -14,9 +14,8 @@ const (
 	agentStep workUnit = iota
 	agentInput
 	agentEffect
-	agentRecord      // an owner record, node record or lease that it receives from the store
-	agentPeerByte    // a byte of a peer message that it handles or builds
-	agentDecodedByte // a byte of the JSON inside a node record
+	agentRecord   // an owner record, node record or lease that it receives from the store
+	agentPeerByte // a byte of a peer message that it handles or builds
 
 	// The replicas' work.
 	replicaStep
@@ -49,7 +48,6 @@ var unitCosts = [workUnitCount]struct {
 	agentEffect:      {"agent: effects", 6_500},
 	agentRecord:      {"agent: store records", 1_700},
 	agentPeerByte:    {"agent: peer bytes", 1.5},
-	agentDecodedByte: {"agent: record bytes decoded", 43},
 	replicaStep:      {"replica: steps", 2_900},
 	replicaTransport: {"replica: transports visited", 450},
 	replicaInput:     {"replica: inputs", 800},

@@ -41,6 +41,17 @@ func divideCount(c counter, divisor float64) func(*second) float64 {
 	return func(s *second) float64 { return float64(s.events[c]) / divisor }
 }
 
+// runAndDescribe is runFault, with a row for each second as it ends, and then the totals and the checks.
+func runAndDescribe(output io.Writer, config config, f fault, afterSeconds int) *result {
+	fmt.Fprintf(output, "\n%s\n", f)
+	writeHeader(output)
+	r := runFault(config, f, afterSeconds, func(endSeconds int, s *second) { writeRow(output, endSeconds, s) })
+	writeRow(output, "total", new(sumSeconds(r.seconds)))
+	fmt.Fprintf(output, "%d nodes, %d clients, %d of them affected\n", r.nodeCount, r.clientCount, r.affectedClientCount)
+	writeChecks(output, r.listChecks())
+	return r
+}
+
 func writeHeader(output io.Writer) {
 	fmt.Fprint(output, " time")
 	for _, column := range columns {

@@ -117,7 +117,7 @@ func (c *peerClient) callPeer(target store.Node, isFeed bool, byteCount int, bui
 		}
 		isFinished = true
 		if n.chargeWork(jsonByte, replyByteCount); buildResult != nil {
-			n.agent.deliverPeerInput(buildResult(outcome, reply), replyByteCount)
+			n.agent.deliverInput(buildResult(outcome, reply))
 		}
 	}
 	n.counts.events[peerCalls]++
@@ -136,9 +136,9 @@ func (c *peerClient) callPeer(target store.Node, isFeed bool, byteCount int, bui
 			peer.chargeWork(peerHandshake, handshakeCount)
 			peer.chargeWork(peerCall, 1)
 			peer.chargeWork(jsonByte, byteCount)
-			peer.agent.deliverPeerInput(buildRequest(func(reply any, replyByteCount int) {
+			peer.agent.deliverInput(buildRequest(func(reply any, replyByteCount int) {
 				peer.peers.transmitMessage(n, replyByteCount, deadlineTick, func() { finishCall(cluster.ProbeAlive, reply, replyByteCount) })
-			}), byteCount)
+			}))
 		})
 	})
 }
