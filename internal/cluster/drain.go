@@ -138,7 +138,7 @@ func (a *Agent) assignDrainTarget(running *runningRoom, plan drainPlan) {
 		failedTargets = failedTargets[len(failedTargets)-1:]
 	}
 	keepsMediaOnlyClients := func(node *nodeEntry) bool { return running.isOnlyTargetOfBlockedPage(node.Node) }
-	nodes := preferNodes(a.peers, a.matchBestRejectedTarget(running), isUntried, keepsMediaOnlyClients, isNotStalling, func(node *nodeEntry) bool { return !node.Overloaded })
+	nodes := preferNodes(a.peers, a.leases.isCurrent, a.matchBestRejectedTarget(running), isUntried, keepsMediaOnlyClients, isNotStalling, func(node *nodeEntry) bool { return !node.Overloaded })
 	if balanced := filterNodes(nodes, func(node *nodeEntry) bool { return plan.staysBalanced(node, running.load) }); len(balanced) > 0 {
 		nodes = preferNodes(balanced, a.hasNewerVersion, a.hasStartedRecently, func(node *nodeEntry) bool { return node.URL == running.standbyURL })
 	}

@@ -169,9 +169,7 @@ func (a *Agent) handleListLeasesResult(result ListLeasesResult) {
 		if node.refusal.recordRenewal(renewedAt); !renewedAt.IsZero() {
 			node.renewedAt = renewedAt
 		}
-		// A lapse replaces every standby on the node, so a short one counts only with a second sign of a failure.
-		age := a.leases.getLease(incarnation).age
-		if hasLapsed := age >= liveLeaseTimeout || age >= leaseTimeout && node.isSuspected && !node.isHeard; hasLapsed != node.hasLapsed {
+		if hasLapsed := a.leases.getLease(incarnation).age >= node.getLapseTimeout(); hasLapsed != node.hasLapsed {
 			node.hasLapsed, hasChanged = hasLapsed, true
 		}
 	}
@@ -179,6 +177,25 @@ func (a *Agent) handleListLeasesResult(result ListLeasesResult) {
 		a.handleNodesChange()
 	}
 	a.claimFromIsolatedOwners()
+}
+
+// getLapseTimeout returns the lease age from which the node takes no rooms. That replaces every standby on it, so a
+// short gap counts only with a second sign of a failure.
+func (n *nodeEntry) getLapseTimeout() time.Duration {
+	switch {
+	case n.isHeard:
+		return maxIsolationDuration
+	case n.isSuspected:
+		return leaseTimeout
+	default:
+		return liveLeaseTimeout
+	}
+}
+
+// isCurrent reports whether the lease of node was younger than leaseTimeout, or had not been written yet. Only such
+// a node is a good target for a room.
+func (l *leaseList) isCurrent(node *nodeEntry) bool {
+	return l.byIncarnation[node.Incarnation].age < leaseTimeout
 }
 
 func (l *leaseList) getLease(incarnation string) otherLease {

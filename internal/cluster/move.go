@@ -80,7 +80,7 @@ func (a *Agent) findMoveTarget(name string) (*nodeEntry, error) {
 		return nil, fmt.Errorf("%w: node %q is unknown, draining or not renewing its lease", ErrNoTarget, name)
 	}
 	if nodes := filterNodes(a.peers, hasSpareCapacity); len(nodes) > 0 {
-		return slices.MinFunc(nodes, compareUtilization), nil
+		return slices.MinFunc(preferNodes(nodes, a.leases.isCurrent), compareUtilization), nil
 	}
 	return nil, fmt.Errorf("%w: no other node has spare capacity", ErrNoTarget)
 }

@@ -3,6 +3,7 @@ package cluster
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/wovenleaf/rsfu/internal/cluster/budget"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -14,6 +15,10 @@ const (
 	commonLatenessDivisor = 10
 	// An owner may be unreachable if clients report its silence in one of every silentRoomDivisor rooms.
 	silentRoomDivisor = 4
+	// A client whose own link has stalled sends its report when the stall ends, and withdraws it one round trip later.
+	// A report therefore has to last for silenceConfirmationDelay, unless minIndependentRoomCount rooms have one at once.
+	silenceConfirmationDelay = 300 * time.Millisecond
+	minIndependentRoomCount  = 4
 )
 
 func isOptionalClaim(reason store.ClaimReason) bool {
@@ -72,9 +77,10 @@ func (a *Agent) isLatenessCommon() bool {
 	return lateCount > max(1, len(nodes)/commonLatenessDivisor)
 }
 
-// shouldReplaceSilentOwner takes a room in which most clients receive nothing from the owner in entry. If the owner serves
-// other rooms, the cause is probably at the clients, and the owner relocates the room if it does not hear them either.
-func (a *Agent) shouldReplaceSilentOwner(entry ownerEntry) bool {
+// shouldReplaceSilentOwner takes a room in which most clients have reported for reportDuration that they receive nothing
+// from the owner in entry. If the owner serves other rooms, the cause is probably at the clients, and the owner
+// relocates the room if it does not hear them either.
+func (a *Agent) shouldReplaceSilentOwner(entry ownerEntry, reportDuration time.Duration) bool {
 	if !a.isOwnerRunning(entry.Owner.Incarnation) {
 		return true
 	}
@@ -85,5 +91,6 @@ func (a *Agent) shouldReplaceSilentOwner(entry ownerEntry) bool {
 			silentRoomCount += min(local.report.SilentCount, 1)
 		}
 	}
-	return silentRoomCount*silentRoomDivisor >= roomCount && a.tryOptionalClaim(entry.Room)
+	isConfirmed := silentRoomCount >= minIndependentRoomCount || reportDuration >= silenceConfirmationDelay
+	return isConfirmed && silentRoomCount*silentRoomDivisor >= roomCount && a.tryOptionalClaim(entry.Room)
 }

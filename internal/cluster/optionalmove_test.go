@@ -142,6 +142,8 @@ func TestClientsOfOneRoomDoNotReplaceAnOwnerThatServesOthers(t *testing.T) {
 	for _, id := range ids[2:] {
 		f.sendReport(id, silenceReport)
 	}
+	require.GreaterOrEqual(t, f.countClaims(store.ClaimUnreachable), len(ids)/2)
+	f.advanceTime(300 * time.Millisecond)
 	require.Equal(t, len(ids), f.countClaims(store.ClaimUnreachable))
 }
 
@@ -200,4 +202,28 @@ func TestNodeOffersNoClaimWhileLatenessIsCommon(t *testing.T) {
 		f.advanceTime(1900 * time.Millisecond)
 		require.Equal(t, expected, f.deliverFeed(peerA, id, 1, replica.Follow{}).CanClaim)
 	}
+}
+
+func TestReportThatIsWithdrawnAfterARoundTripMovesNoRoom(t *testing.T) {
+	f := newFixture(t, peerA)
+	id := f.becomeStandby(roomName, peerA)
+	for range 3 {
+		f.advanceTime(2 * time.Second)
+		f.sendReport(id, silenceReport)
+		f.advanceTime(250 * time.Millisecond)
+		f.sendReport(id, replica.Report{})
+	}
+	require.Empty(t, filterRoomInputs[replica.Activate](f))
+}
+
+func TestRunningNodeWithoutTheStoreKeepsItsStandbysButGetsNoNewRoom(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	ids := f.createRooms(1, 1)
+	f.stepAgent(cluster.NodeHeard{Incarnation: peerA.Incarnation, IsHeard: true})
+	f.renewingPeers = []store.Node{peerB}
+	f.advanceTime(3900 * time.Millisecond)
+	require.Equal(t, 1, f.countStandbys(ids)[peerA.URL])
+	require.NotContains(t, f.placeRooms(""), peerA.Name)
+	f.advanceTime(1200 * time.Millisecond)
+	require.Zero(t, f.countStandbys(ids)[peerA.URL])
 }

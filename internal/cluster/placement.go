@@ -23,7 +23,7 @@ func (a *Agent) placeRoom(name string, join replica.Attach) (store.Node, *protoc
 		if err := a.checkAdmission(active); err != nil {
 			return store.Node{}, err
 		}
-		nodes = preferNodes(filterNodes(nodes, hasSpareCapacity), isNotStalling, isUnsuspected)
+		nodes = preferNodes(filterNodes(nodes, hasSpareCapacity), a.leases.isCurrent, isNotStalling, isUnsuspected)
 	}
 	switch {
 	case join.Hello.Redirected && slices.ContainsFunc(nodes, a.isSelf):

@@ -94,7 +94,7 @@ func (a *Agent) findRebalanceTarget(round int64, meanUtilization float64) *nodeE
 	if rotatedCount := min(outlierCount+1, max(len(sources), len(targets))); round%2 == 1 && index >= 0 && index < rotatedCount {
 		index = int((int64(index) + round/2) % int64(rotatedCount))
 	}
-	if index < 0 || index >= len(targets) || a.leases.findLapse(targets[index].Incarnation, leaseTimeout) != nil {
+	if index < 0 || index >= len(targets) || !a.leases.isCurrent(targets[index]) {
 		return nil
 	}
 	return targets[index]

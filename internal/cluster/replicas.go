@@ -88,8 +88,8 @@ type localReplica struct {
 	reclaimableAt time.Duration
 	// Before trustsReportsAt, a follower must confirm that activation.
 	trustsReportsAt time.Duration
-	// waitingSince is when report.Waiting was last empty.
-	waitingSince time.Duration
+	// waitingSince is when report.Waiting was last empty, and ownerSilentSince when report.IsOwnerSilent was last clear.
+	waitingSince, ownerSilentSince time.Duration
 	standbyRole
 }
 
@@ -178,6 +178,9 @@ func (input ReplicaReport) applyTo(a *Agent) {
 	}
 	if len(local.report.Waiting) == 0 {
 		local.waitingSince = a.uptime
+	}
+	if !local.report.IsOwnerSilent {
+		local.ownerSilentSince = a.uptime
 	}
 	local.report, a.pendingReplicas[local.id.Room] = input.Report, local
 	if input.Report.Position.Epoch != local.epoch || local.isRetiring {

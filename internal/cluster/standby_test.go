@@ -63,6 +63,7 @@ func TestStandbyActivatesWhenMostClientsReportSilence(t *testing.T) {
 
 	report.IsOwnerSilent, report.SilentCount = true, 2
 	f.sendReport(id, report)
+	f.advanceTime(300 * time.Millisecond)
 	require.Equal(t, []replica.Activate{{Activation: protocol.Activation{Epoch: id.Epoch, Number: 1}}}, filterRoomInputs[replica.Activate](f))
 	f.requireClaim(store.ClaimUnreachable)
 }
