@@ -126,7 +126,7 @@ export class MediaDriver {
         return this.#reportOutput(id, negotiator.resumeNegotiation());
       case "restartIce":
         // Firefox gives up the previous path at a restart, and fails sooner than that path may recover.
-        if (isFirefox()) return;
+        if (isFirefox() && !peer.lacksCandidates()) return;
         return this.#reportOutput(id, negotiator.resumeNegotiation());
       case "closeTransport":
         return this.#closeTransport(id, peer);
@@ -196,6 +196,7 @@ export class MediaDriver {
         this.#host.handleInput({ type: "pathChanged", transportId: id, state });
         this.#routeSources();
       },
+      handleGatheringFailed: () => this.#host.handleInput({ type: "gatheringFailed", transportId: id }),
       handleMediaArrived: this.#host.handleReceiversChanged,
     });
     this.#transports.set(id, { id, peer, negotiator: new Negotiator(peer) });

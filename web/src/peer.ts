@@ -1,6 +1,7 @@
 /** The driver of one RTCPeerConnection. */
 
 import type { OutgoingTrack } from "./encodings.js";
+import { GatheringWatchdog, lacksCandidates } from "./gathering-watchdog.js";
 import type { SdpEndpoint } from "./negotiator.js";
 import { selectUplinkOrientation } from "./orientation.js";
 import type { JitterBufferStats, ReceiverSample } from "./playout-delay.js";
@@ -23,6 +24,8 @@ type ValuesByMid = Map<string | null | undefined, string | undefined>;
 
 export interface PeerListener {
   handlePathChanged: (state: PathState) => void;
+  /** Called repeatedly while there is neither a path nor a local candidate. */
+  handleGatheringFailed: () => void;
   /** Called when a receiver gets its first packet. */
   handleMediaArrived: () => void;
 }
@@ -33,6 +36,7 @@ export class Peer implements SdpEndpoint {
   readonly #transportId: number;
   #connection: RTCPeerConnection;
   readonly #listener: PeerListener;
+  readonly #watchdog: GatheringWatchdog;
   readonly #uplinks: Uplink[] = [];
   #receivers = new Map<string, RTCRtpReceiver>();
   #groupIds: ValuesByMid = new Map();
@@ -42,6 +46,7 @@ export class Peer implements SdpEndpoint {
     this.startKbps = startKbps;
     this.#transportId = transportId;
     this.#listener = listener;
+    this.#watchdog = new GatheringWatchdog(listener.handleGatheringFailed);
     this.#connection = createConnection(configuration, listener);
   }
 
@@ -51,6 +56,10 @@ export class Peer implements SdpEndpoint {
 
   isConnected(): boolean {
     return this.#connection.connectionState === "connected";
+  }
+
+  lacksCandidates(): boolean {
+    return lacksCandidates(this.#connection);
   }
 
   async createOffer(tracks: readonly TrackInfo[], restartsIce: boolean): Promise<Omit<Offer, "id">> {
@@ -183,6 +192,7 @@ export class Peer implements SdpEndpoint {
   }
 
   close(): void {
+    this.#watchdog.stop();
     this.#connection.close();
   }
 
@@ -201,7 +211,9 @@ export class Peer implements SdpEndpoint {
 
   async #applyLocalDescription(description: RTCSessionDescriptionInit): Promise<string> {
     await this.#connection.setLocalDescription(description);
-    return description.sdp ?? "";
+    const { sdp = "" } = description;
+    this.#watchdog.watchGathering(this.#connection, sdp);
+    return sdp;
   }
 
   #assignUplinks(tracks: readonly TrackInfo[]): void {

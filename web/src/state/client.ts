@@ -28,7 +28,7 @@ import { reportSpeakers } from "./speakers.js";
 import { publishState } from "./state.js";
 import type { Search } from "./targets.js";
 import { MAX_CLOCK_STEP_MS, MEDIA_SILENCE_TIMEOUT_MS, SEARCH_TICK_INTERVAL_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
-import { handleNegotiated, handlePathChanged, recordStableStates } from "./transport.js";
+import { handleGatheringFailed, handleNegotiated, handlePathChanged, recordStableStates } from "./transport.js";
 
 export interface ClientConfig {
   /** The seeds: any nodes, or a load balancer. There is at least one. */
@@ -192,6 +192,8 @@ function handleInput(client: Client, input: Input): void {
       return handleNegotiated(client, input.transportId, input.output, input.hasQueuedMessage);
     case "pathChanged":
       return handlePathChanged(client, input.transportId, input.state);
+    case "gatheringFailed":
+      return handleGatheringFailed(client, input.transportId);
     case "mediaReceived":
       client.mediaDeadline = client.uptime + MEDIA_SILENCE_TIMEOUT_MS - input.ageMs;
       return;

@@ -48,6 +48,8 @@ export type Input =
   // `hasQueuedMessage` tells that a `negotiate` effect has no output yet.
   | { type: "negotiated"; transportId: number; output: NegotiationOutput; hasQueuedMessage?: boolean }
   | { type: "pathChanged"; transportId: number; state: PathState }
+  // The transport has neither a path nor a local candidate. This repeats until it has one.
+  | { type: "gatheringFailed"; transportId: number }
   // The age of the last packet on the transport `sendId`. It is needed while `needsMediaAge` is true.
   | { type: "mediaReceived"; ageMs: number }
   | { type: "abort"; error: ErrorInfo };

@@ -25,7 +25,7 @@ export interface Transport {
   isReady: boolean;
   /** The last state of the path was `disconnected`. */
   isSilent?: boolean;
-  /** When the path became `disconnected`, until ICE has been restarted for that. */
+  /** When the path became `disconnected` or gathering failed, until ICE has been restarted for that. */
   disconnectedAt?: number;
   hasPendingOffer: boolean;
   /** The browser has yet to apply a message of the replica, which may end the pending offer. That can take seconds. */
@@ -139,4 +139,10 @@ export function handlePathChanged(client: Client, transportId: number, state: Pa
   else if (!link.transport.isSilent) link.transport.disconnectedAt = client.uptime;
   link.transport.isSilent = state === "disconnected";
   if (state === "failed") closeLink(client, link);
+}
+
+/** Only an ICE restart gathers candidates again. */
+export function handleGatheringFailed(client: Client, transportId: number): void {
+  const link = findLinkByTransport(client, transportId);
+  if (link) link.transport.disconnectedAt ??= client.uptime;
 }

@@ -9,9 +9,13 @@ import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { MEDIA_IP } from "../support/cluster.js";
-import { Fixture } from "../support/fixture.js";
+import { measureGaps } from "../support/faults.js";
+import { Fixture, waitForPairPlayback } from "../support/fixture.js";
+
+const OUTAGE_MS = 5000;
 
 async function findFreePort() {
   const server = createServer().listen(0, MEDIA_IP);
@@ -21,8 +25,8 @@ async function findFreePort() {
   return port;
 }
 
-/** Starts coturn on `MEDIA_IP`, and returns the flags with which a node names it. */
-async function startCoturn(context) {
+/** Starts coturn on `MEDIA_IP`, and returns the flags with which a node names it, and a function that stops it for a time. */
+async function startCoturn(context, protocol) {
   const directory = await mkdtemp(join(tmpdir(), "rsfu-coturn-"));
   const [port, secret, secretPath] = [await findFreePort(), randomUUID(), join(directory, "secret")];
   await writeFile(secretPath, secret, { mode: 0o600 });
@@ -31,17 +35,37 @@ async function startCoturn(context) {
     [`--listening-ip=${MEDIA_IP}`, `--listening-port=${port}`, `--relay-ip=${MEDIA_IP}`, "--allow-loopback-peers"],
     ["--realm=rsfu.test", "--use-auth-secret", `--static-auth-secret=${secret}`],
   ].flat();
-  const coturn = spawn("turnserver", commandArguments, { stdio: "ignore" });
+  let coturn;
+  const startProcess = () => once((coturn = spawn("turnserver", commandArguments, { stdio: "ignore" })), "spawn");
   context.after(() => coturn.kill("SIGKILL"));
   context.after(() => rm(directory, { recursive: true }));
-  await once(coturn, "spawn");
-  return [`--turn-urls=turn:${MEDIA_IP}:${port}?transport=tcp`, `--turn-secret-file=${secretPath}`];
+  await startProcess();
+  return {
+    nodeFlags: [`--turn-urls=turn:${MEDIA_IP}:${port}?transport=${protocol}`, `--turn-secret-file=${secretPath}`],
+    async stopFor(durationMs) {
+      coturn.kill("SIGKILL");
+      await sleep(durationMs);
+      await startProcess();
+    },
+  };
 }
 
-test("media flows through coturn, with the credentials of the welcome", async (context) => {
-  const fixture = new Fixture();
-  context.after(() => fixture.stop());
-  await fixture.start(...(await startCoturn(context)));
-  const [, student] = await fixture.joinPair({ iceTransportPolicy: "relay" });
-  assert.equal((await student.page.evaluate(() => application.getSelectedCandidate())).candidateType, "relay");
-});
+for (const protocol of ["tcp", "udp"]) {
+  test(`media flows through coturn over ${protocol}, and again after coturn was stopped for 5 s`, async (context) => {
+    const [fixture, coturn] = [new Fixture(), await startCoturn(context, protocol)];
+    context.after(() => fixture.stop());
+    await fixture.start(...coturn.nodeFlags);
+    const pair = await fixture.joinPair({ iceTransportPolicy: "relay" });
+    assert.equal((await pair[1].page.evaluate(() => application.getSelectedCandidate())).candidateType, "relay");
+    // A move of the room would give the student new transports, and hide that it does not repair its own.
+    const { owner } = await fixture.cluster.getRoom(fixture.room);
+    for (const node of await fixture.cluster.listNodeNames())
+      if (node !== owner) await fixture.cluster.runNodeAction(node, "kill");
+    const startTime = Date.now();
+    await coturn.stopFor(OUTAGE_MS);
+    await waitForPairPlayback(pair);
+    const { videoMs, audioMs } = await measureGaps(pair, startTime);
+    context.diagnostic(`media played ${Math.max(videoMs, audioMs) - OUTAGE_MS} ms after coturn had returned`);
+    for (const participant of pair) await participant.assertContinuity();
+  });
+}

@@ -48,6 +48,10 @@ export class DevCluster {
     return waitUntil(`room ${name} exists`, findRoom);
   }
 
+  async listNodeNames() {
+    return JSON.parse(await this.#callApi("cluster")).nodes.map(({ name }) => name);
+  }
+
   runNodeAction(node, action) {
     return this.#callApi(`nodes/${node}/${action}`, { method: "POST" });
   }

@@ -351,6 +351,54 @@ function haveSameIds(first, second) {
   return first.length === second.length && first.every(({ id }) => second.some((track) => track.id === id));
 }
 
+// src/gathering-watchdog.ts
+var TIMEOUT_MS = 2500;
+var LONG_TIMEOUT_MS = 12e3;
+var LONG_ATTEMPT_INTERVAL = 4;
+function lacksCandidates(connection) {
+  return connection.localDescription?.sdp.includes("\na=candidate:") === false;
+}
+var GatheringWatchdog = class {
+  #handleFailure;
+  #ufrag;
+  #startTime = 0;
+  #failureCount = 0;
+  #timer;
+  constructor(handleFailure) {
+    this.#handleFailure = handleFailure;
+  }
+  /** Must follow each local description `sdp`. One with new ICE credentials starts gathering. */
+  watchGathering(connection, sdp) {
+    const ufrag = /^a=ice-ufrag:(\S+)/m.exec(sdp)?.[1];
+    if (ufrag === this.#ufrag) return;
+    this.#ufrag = ufrag;
+    this.#startTime = performance.now();
+    this.#scheduleCheck(connection);
+  }
+  stop() {
+    clearTimeout(this.#timer);
+  }
+  #mayContinue({ iceGatheringState }) {
+    const isLongAttempt = (this.#failureCount + 1) % LONG_ATTEMPT_INTERVAL === 0;
+    return isLongAttempt && iceGatheringState === "gathering" && performance.now() - this.#startTime < LONG_TIMEOUT_MS;
+  }
+  #scheduleCheck(connection) {
+    const checkCandidates = () => {
+      if (connection.signalingState === "closed" || !lacksCandidates(connection)) {
+        this.#failureCount = 0;
+        return;
+      }
+      if (connection.connectionState !== "connected" && !this.#mayContinue(connection)) {
+        this.#failureCount++;
+        this.#handleFailure();
+      }
+      this.#scheduleCheck(connection);
+    };
+    this.stop();
+    this.#timer = setTimeout(checkCandidates, TIMEOUT_MS);
+  }
+};
+
 // src/orientation.ts
 var ORIENTATION_PATTERN = /^a=extmap:\S+ urn:3gpp:video-orientation\r\n/m;
 function turnsPixels(userAgent) {
@@ -597,6 +645,7 @@ var Peer = class {
   #transportId;
   #connection;
   #listener;
+  #watchdog;
   #uplinks = [];
   #receivers = /* @__PURE__ */ new Map();
   #groupIds = /* @__PURE__ */ new Map();
@@ -605,6 +654,7 @@ var Peer = class {
     this.startKbps = startKbps;
     this.#transportId = transportId;
     this.#listener = listener;
+    this.#watchdog = new GatheringWatchdog(listener.handleGatheringFailed);
     this.#connection = createConnection(configuration, listener);
   }
   get isClosed() {
@@ -612,6 +662,9 @@ var Peer = class {
   }
   isConnected() {
     return this.#connection.connectionState === "connected";
+  }
+  lacksCandidates() {
+    return lacksCandidates(this.#connection);
   }
   async createOffer(tracks, restartsIce) {
     this.#assignUplinks(tracks);
@@ -725,6 +778,7 @@ var Peer = class {
     this.#connection.setConfiguration({ ...this.#connection.getConfiguration(), iceServers });
   }
   close() {
+    this.#watchdog.stop();
     this.#connection.close();
   }
   /** Gives each link's receivers their own track ids, because Chromium ignores an added track whose id is in the stream. */
@@ -741,7 +795,9 @@ var Peer = class {
   }
   async #applyLocalDescription(description) {
     await this.#connection.setLocalDescription(description);
-    return description.sdp ?? "";
+    const { sdp = "" } = description;
+    this.#watchdog.watchGathering(this.#connection, sdp);
+    return sdp;
   }
   #assignUplinks(tracks) {
     for (const uplink of this.#uplinks) {
@@ -948,7 +1004,7 @@ var MediaDriver = class {
         peer.verifyPath().catch((error) => this.#failTransport(id, error));
         return this.#reportOutput(id, negotiator.resumeNegotiation());
       case "restartIce":
-        if (isFirefox()) return;
+        if (isFirefox() && !peer.lacksCandidates()) return;
         return this.#reportOutput(id, negotiator.resumeNegotiation());
       case "closeTransport":
         return this.#closeTransport(id, peer);
@@ -1011,6 +1067,7 @@ var MediaDriver = class {
         this.#host.handleInput({ type: "pathChanged", transportId: id, state });
         this.#routeSources();
       },
+      handleGatheringFailed: () => this.#host.handleInput({ type: "gatheringFailed", transportId: id }),
       handleMediaArrived: this.#host.handleReceiversChanged
     });
     this.#transports.set(id, { id, peer, negotiator: new Negotiator(peer) });
@@ -1983,6 +2040,10 @@ function handlePathChanged(client, transportId, state) {
   link.transport.isSilent = state === "disconnected";
   if (state === "failed") closeLink(client, link);
 }
+function handleGatheringFailed(client, transportId) {
+  const link = findLinkByTransport(client, transportId);
+  if (link) link.transport.disconnectedAt ??= client.uptime;
+}
 
 // src/state/layers.ts
 var PREFERENCES_INTERVAL_MS = 100;
@@ -2371,6 +2432,8 @@ function handleInput(client, input) {
       return handleNegotiated(client, input.transportId, input.output, input.hasQueuedMessage);
     case "pathChanged":
       return handlePathChanged(client, input.transportId, input.state);
+    case "gatheringFailed":
+      return handleGatheringFailed(client, input.transportId);
     case "mediaReceived":
       client.mediaDeadline = client.uptime + MEDIA_SILENCE_TIMEOUT_MS - input.ageMs;
       return;
