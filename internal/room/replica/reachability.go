@@ -19,11 +19,11 @@ const (
 	unreachableHandoverDelay = 500 * time.Millisecond
 	// dialRoundTripCount covers TCP, TLS, the upgrade and the Hello.
 	dialRoundTripCount = 4
-	// joinHandoverDelay replaces unreachableHandoverDelay for a join, whose client may still be dialing this node.
+	// joinHandoverDelay replaces unreachableHandoverDelay for a client that may still be dialing this node: one that joins,
+	// or that has reached no node for silenceTimeout.
 	joinHandoverDelay = 2 * time.Second
-	// degradedHandoverDelay is how long another node must have had the store while this one has not. It exceeds
-	// the difference between two nodes' recoveries from a store outage.
-	degradedHandoverDelay = 2 * time.Second
+	// mediaHandoverDelay replaces it for a client whose packets still arrive here, so that it is more likely slow than cut off.
+	mediaHandoverDelay = 5 * time.Second
 	// senderSilenceTimeout is how long a responsive client with an unmuted track may send no packet. It covers
 	// the fallback to TCP. mediaPresenceTimeout applies to any other client.
 	senderSilenceTimeout = 4 * time.Second
@@ -53,9 +53,8 @@ type waitingPeriod struct {
 	startedAt, reportedAt time.Duration
 }
 
-// reporter is a node that can claim the room. Its waitingPeriod is the time during which it has reported any client.
+// reporter is a node that can claim the room.
 type reporter struct {
-	waitingPeriod
 	node    store.Node
 	clients map[room.SecretHash]waitingPeriod
 }
@@ -124,10 +123,9 @@ func (w *writer) refuseWaitingJoins(batch *room.BatchBuilder) {
 func (w *writer) recordReporter(node store.Node, hashes []room.SecretHash) {
 	known := w.findReporter(node)
 	if known == nil {
-		known = &reporter{waitingPeriod: waitingPeriod{startedAt: w.uptime}, node: node, clients: map[room.SecretHash]waitingPeriod{}}
+		known = &reporter{node: node, clients: map[room.SecretHash]waitingPeriod{}}
 		w.reporters = append(w.reporters, known)
 	}
-	known.reportedAt = w.uptime
 	for _, hash := range hashes {
 		period, isKnown := known.clients[hash]
 		if !isKnown {
@@ -163,9 +161,6 @@ func (w *writer) advanceReachability(elapsed time.Duration) {
 			session.downlinkSilentFor += elapsed
 		}
 	}
-	if w.degradedFor += elapsed; !w.status.Degraded {
-		w.degradedFor = 0
-	}
 }
 
 // lacksMedia reports whether the session's client reaches this node by signaling, but not by media in both directions.
@@ -184,11 +179,6 @@ func (w *writer) hasClientWithoutMedia() bool {
 	return slices.ContainsFunc(w.sessions, func(session *session) bool { return w.lacksMedia(session) && session.connection.keepsLinks })
 }
 
-// isOnlyReporterCommitting reports whether known has had the store for degradedHandoverDelay, and this node has not.
-func (w *writer) isOnlyReporterCommitting(known *reporter) bool {
-	return known != nil && min(w.degradedFor, known.reportedAt-known.startedAt) >= degradedHandoverDelay
-}
-
 // countWaitingClients counts the unserved clients that node has reported within maxAge.
 func (w *writer) countWaitingClients(node store.Node, maxAge time.Duration) (count int) {
 	known := w.findReporter(node)
@@ -196,25 +186,36 @@ func (w *writer) countWaitingClients(node store.Node, maxAge time.Duration) (cou
 		return 0
 	}
 	for hash, period := range known.clients {
-		if w.uptime-period.reportedAt < maxAge && (w.isOnlyReporterCommitting(known) || w.isClientDisconnected(hash, period)) {
+		if w.uptime-period.reportedAt < maxAge && w.isClientDisconnected(hash, period) {
 			count++
 		}
 	}
 	return count
 }
 
+// getHandoverDelay returns how long the client of a session that waits elsewhere may take to resume here.
+func (w *writer) getHandoverDelay(session *session) time.Duration {
+	delay := unreachableHandoverDelay
+	switch {
+	case session.mediaReceivedAt > session.waiting.startedAt:
+		delay = mediaHandoverDelay
+	case session.connection == nil && session.waiting.startedAt-max(session.signaledAt, w.startedAt) >= silenceTimeout+session.roundTripTime:
+		delay = joinHandoverDelay
+	}
+	hasClosed := session.connection == nil && session.detachedAt-session.signaledAt < silenceTimeout
+	hasClosedBeforeMedia := hasClosed && session.transport != nil && !session.transport.hasConnected
+	if session.mediaSilentFor >= senderSilenceTimeout || hasClosedBeforeMedia {
+		// A client without media closes its connection and dials again, as does one whose Welcome is too late.
+		// Another node may have its Hello first.
+		delay = max(delay, dialRoundTripCount*session.roundTripTime)
+	}
+	return delay
+}
+
 // isClientDisconnected reports whether the client that one node has held for period cannot reach this one.
 func (w *writer) isClientDisconnected(hash room.SecretHash, period waitingPeriod) bool {
 	if session := w.findSession(hash); session != nil {
-		delay := unreachableHandoverDelay
-		hasClosed := session.connection == nil && session.detachedAt-session.signaledAt < silenceTimeout
-		hasClosedBeforeMedia := hasClosed && session.transport != nil && !session.transport.hasConnected
-		if session.mediaSilentFor >= senderSilenceTimeout || hasClosedBeforeMedia {
-			// A client without media closes its connection and dials again, as does one whose Welcome is too late.
-			// Another node may have its Hello first.
-			delay = max(delay, dialRoundTripCount*session.roundTripTime)
-		}
-		return w.isWaitingElsewhere(session) && session.waiting.reportedAt-session.waiting.startedAt >= delay
+		return w.isWaitingElsewhere(session) && session.waiting.reportedAt-session.waiting.startedAt >= w.getHandoverDelay(session)
 	}
 	hasHash := func(pending command) bool { return pending.hash == hash }
 	hasArrived := slices.ContainsFunc(w.queue, hasHash) || w.write != nil && slices.ContainsFunc(w.write.commands, hasHash)

@@ -86,8 +86,7 @@ func (w *writer) listCandidates() (nodes []store.Node) {
 		nodes = slices.DeleteFunc(slices.Concat(w.status.FallbackNodes, w.status.OtherNodes), func(node store.Node) bool { return !w.mayRelocateTo(node) })
 	}
 	for _, known := range w.reporters {
-		if !slices.Contains(nodes, known.node) && w.countWaitingClients(known.node, waitingReportTimeout) > 0 &&
-			(w.isOnlyReporterCommitting(known) || w.mayRelocateTo(known.node)) {
+		if !slices.Contains(nodes, known.node) && w.countWaitingClients(known.node, waitingReportTimeout) > 0 && w.mayRelocateTo(known.node) {
 			nodes = append(nodes, known.node)
 		}
 	}
@@ -231,12 +230,9 @@ func (w *writer) countUnservedClients(node store.Node) int {
 }
 
 // isRelocationPrepared reports whether target serves a client that this node does not, and every one that it does.
-// A node without the store serves none. The clients that can make no link must reach target, or be outnumbered.
+// The clients that can make no link must reach target, or be outnumbered.
 func (w *writer) isRelocationPrepared(target store.Node) bool {
 	gainCount := w.countWaitingClients(target, maxRequestReportAge)
-	if gainCount > 0 && w.isOnlyReporterCommitting(w.findReporter(target)) {
-		return w.areClientsLinked() || !w.isStandbyUnreached(target)
-	}
 	for _, session := range w.sessions {
 		// A distant client's report of a ready link outlasts the loss of that link by up to a round trip more.
 		if w.gainsMedia(session, target) && w.uptime-w.relocation.startedAt >= mediaRecoveryDelay+session.roundTripTime {
@@ -244,12 +240,4 @@ func (w *writer) isRelocationPrepared(target store.Node) bool {
 		}
 	}
 	return gainCount > w.countUnverifiedClients(target) && (w.isUnfed(target) || w.areClientsLinked())
-}
-
-// isStandbyUnreached reports whether target is the default standby, and no client has reported a ready link to it in this attempt.
-func (w *writer) isStandbyUnreached(target store.Node) bool {
-	isLinked := func(session *session) bool {
-		return w.isResponsive(session) && session.connection.lastPing.ReadyURL == target.URL
-	}
-	return w.isDefaultStandby(target) && w.uptime-w.relocation.startedAt < linkWaitTimeout && !slices.ContainsFunc(w.sessions, isLinked)
 }

@@ -66,21 +66,6 @@ func TestRoomMovesForAWaitingJoinUnlessItIsBanned(t *testing.T) {
 	}
 }
 
-func TestDegradedOwnerHandsOverToANodeThatHasHadTheStoreForTwoSeconds(t *testing.T) {
-	f := newLinkFixture(t)
-	f.sendsMedia = true
-	f.joinRoom("alice")
-	f.stepOwner(replica.Status{Degraded: true})
-	report := buildWaiting(otherNode, "alice")
-	for range 10 {
-		report.Draining = !report.Draining
-		f.repeatInputs(1500*time.Millisecond, report)
-	}
-	require.Nil(t, f.handover)
-	f.repeatInputs(time.Second, report)
-	require.Equal(t, &otherNode, f.handover)
-}
-
 func TestIntervalBetweenRelocationsGrows(t *testing.T) {
 	for count, expected := range map[int]time.Duration{1: 3 * time.Second, 2: 6 * time.Second, 100: 15 * time.Second} {
 		f := newFixture(t)
@@ -284,6 +269,27 @@ func TestRoomDoesNotMoveBeforeADistantClientCanAnswerItsWelcome(t *testing.T) {
 	f.reportWaiting("alice", f.helloDelay+protocol.PingInterval)
 	require.Nil(t, f.attemptTarget)
 	f.reportWaiting("alice", 1500*time.Millisecond)
+	require.Equal(t, &otherNode, f.handover)
+}
+
+func TestClientThatReturnsFromAnOutageHasTimeToDialItsOwner(t *testing.T) {
+	f := newFixture(t)
+	f.joinRoom("alice").silent = true
+	f.advanceTime(10 * time.Second)
+	f.reportWaiting("alice", 1900*time.Millisecond)
+	require.Nil(t, f.attemptTarget)
+	f.reportWaiting("alice", 300*time.Millisecond)
+	require.Equal(t, &otherNode, f.handover)
+}
+
+func TestClientWhosePacketsStillArriveHasTimeToDialItsOwner(t *testing.T) {
+	f := newFixture(t)
+	alice := f.joinRoom("alice")
+	f.closeSocket(alice)
+	inputs := []replica.Input{buildWaiting(otherNode, "alice"), replica.MediaReceived{TransportID: uint64(alice.id)}}
+	f.repeatInputs(4900*time.Millisecond, inputs...)
+	require.Nil(t, f.attemptTarget)
+	f.repeatInputs(300*time.Millisecond, inputs...)
 	require.Equal(t, &otherNode, f.handover)
 }
 

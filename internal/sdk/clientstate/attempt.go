@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// maxDialTimeout applies to the oldest dial of each URL. It allows six round trips of 2 s: DNS, TCP, TLS and
-	// the upgrade, with retransmissions. dialTimeout applies to the later ones, and thus bounds their number.
+	// maxDialTimeout applies to the oldest dial of a sweep, and of each other URL. It allows six round trips of 2 s: DNS, TCP,
+	// TLS and the upgrade, with retransmissions. dialTimeout applies to the later ones. It thus bounds the handshakes that
+	// the cluster gets at once when the client's network returns.
 	maxDialTimeout = 12 * time.Second
 	dialTimeout    = 2500 * time.Millisecond
 	// minHelloTimeout is three heartbeats of a node that holds the Hello. Once it has passed in a search,
@@ -103,9 +104,13 @@ func (c *Client) expireAttempts() {
 	c.closeAttempts(func(attempt *attempt) bool {
 		silence := c.uptime - attempt.receivedAt
 		if !attempt.sentHello() {
-			isExpired := silence >= maxDialTimeout || silence >= dialTimeout && dialedURLs[attempt.url]
+			url := attempt.url
+			if attempt.isSweep {
+				url = ""
+			}
+			isExpired := silence >= maxDialTimeout || silence >= dialTimeout && dialedURLs[url]
 			if !isExpired {
-				dialedURLs[attempt.url] = true
+				dialedURLs[url] = true
 			}
 			return isExpired
 		}

@@ -11,10 +11,13 @@ const (
 	// redialInterval separates the dials of a node that is silent. They overlap, so that a slow handshake can
 	// finish and yet a network that has just come back is noticed at once.
 	redialInterval = 500 * time.Millisecond
-	// The time between two dials of a likely target doubles from firstRetryDelay to maxRetryDelay, plus jitter. For an
-	// owner that has not answered it ends at redialInterval.
+	// The time between two dials of a likely target doubles from firstRetryDelay to maxRetryDelay. After a failed
+	// connection, which costs a node nothing, it ends at redialInterval. So it does for the silent target of a join,
+	// because far fewer clients join at once than can lose their connections.
 	firstRetryDelay = 50 * time.Millisecond
-	maxRetryDelay   = 1600 * time.Millisecond
+	maxRetryDelay   = time.Second
+	// maxStandbyDialCount is the number of dials after which the standby is no longer a likely target.
+	maxStandbyDialCount = 4
 	// maxRetryAfter limits protocol.Error.RetryAfterMilliseconds, so that a resume window has several Hellos.
 	maxRetryAfter = 10 * time.Second
 	// capacityRetryDelay, plus up to twice as much, follows protocol.CodeNoCapacity. Refused joins would
@@ -61,11 +64,7 @@ const (
 )
 
 // getRetryDelay returns the time from the last dial of t to the next, without jitter.
-func (t *target) getRetryDelay(hasAnswered bool) time.Duration {
-	limit := maxRetryDelay
-	if t.role == roleOwner && !hasAnswered {
-		limit = redialInterval
-	}
+func (t *target) getRetryDelay(limit time.Duration) time.Duration {
 	delay := firstRetryDelay
 	for count := 1; count < t.dialCount && delay < limit; count++ {
 		delay *= 2
@@ -76,7 +75,7 @@ func (t *target) getRetryDelay(hasAnswered bool) time.Duration {
 // startSearch dials the standby and the owner first, because the client cannot tell whether the owner failed or its own
 // address changed. A standby with a connection is asked by a ping instead. If a redirect follows, both wait for sweepDelay.
 func (c *Client) startSearch(isRedirected bool) {
-	c.search = &search{sweep: newSweep(c.uptime, c.addJitter(answeredSweepSpacing))}
+	c.search = &search{sweep: c.newSweep(c.uptime)}
 	urls := slices.Clone(c.config.URLs)
 	c.config.Random.Shuffle(len(urls), func(i, j int) { urls[i], urls[j] = urls[j], urls[i] })
 	addLikelyTarget := func(url string, role targetRole, isDelayed bool) {
@@ -102,7 +101,7 @@ func (c *Client) startSearch(isRedirected bool) {
 
 // startLimitedSearch sends Hellos only to url. That node holds them, because they suspect the owner.
 func (c *Client) startLimitedSearch(url string) {
-	c.search = &search{onlyURL: url, sweep: newSweep(c.uptime, c.addJitter(answeredSweepSpacing))}
+	c.search = &search{onlyURL: url, sweep: c.newSweep(c.uptime)}
 	c.search.sweep.isDue = true
 	c.search.addTarget(url)
 	c.search.addSuspect(c.welcome.Node.Incarnation)
@@ -200,8 +199,28 @@ func (c *Client) dialLikelyTargets() {
 				target.hasAnsweredAsOwner, target.awaitedAt = false, c.uptime
 			}
 			target.dialCount++
-			target.dialedAt, target.nextDialAt = c.uptime, c.uptime+max(redialInterval, target.getRetryDelay(false))
+			if target.dialedAt, target.nextDialAt = c.uptime, c.uptime+redialInterval; c.welcome != nil {
+				target.nextDialAt = c.uptime + max(redialInterval, target.getRetryDelay(maxRetryDelay))
+			}
 			c.startAttempt(target.url)
+		}
+		if target.role == roleStandby && target.dialCount >= maxStandbyDialCount {
+			target.role = roleOther
+		}
+	}
+}
+
+// redialOwner runs when a silent transport works again, as after an outage of the client's network. The owner then
+// has a new head start, and the dials of other nodes end before they cost a handshake.
+func (c *Client) redialOwner() {
+	if !c.needsOwner() {
+		return
+	}
+	c.closeAttempts(func(attempt *attempt) bool { return attempt.isSweep && !attempt.sentHello() })
+	c.search.sweep = c.newSweep(c.uptime)
+	for _, target := range c.search.targets {
+		if target.role == roleOwner {
+			target.nextDialAt = c.uptime
 		}
 	}
 }
@@ -272,7 +291,11 @@ func (c *Client) recordFailure(failed *attempt, refusal *protocol.Error) {
 			c.search.addSuspect(target.incarnation)
 		}
 		if c.search.isLikely(target) {
-			target.nextDialAt = max(target.dialedAt+c.addJitter(target.getRetryDelay(failed.replied)), c.uptime+firstRetryDelay)
+			limit := redialInterval
+			if failed.replied {
+				limit = maxRetryDelay
+			}
+			target.nextDialAt = max(target.dialedAt+c.addJitter(target.getRetryDelay(limit)), c.uptime+firstRetryDelay)
 		}
 		if refusal != nil && refusal.RetryAfterMilliseconds > 0 {
 			retryAfter := time.Duration(min(refusal.RetryAfterMilliseconds, maxRetryAfter.Milliseconds())) * time.Millisecond
@@ -292,5 +315,5 @@ func (c *Client) postponeSearch() {
 	c.startSearch(false)
 	delay := capacityRetryDelay + time.Duration(c.config.Random.Int64N(int64(2*capacityRetryDelay)))
 	c.search.targets[0].nextDialAt += delay
-	c.search.sweep = newSweep(c.uptime+delay, c.search.sweep.answeredSpacing)
+	c.search.sweep = c.newSweep(c.uptime + delay)
 }

@@ -135,7 +135,7 @@ func TestSessionEndsAfterRepliesOnlyFromAnotherStore(t *testing.T) {
 	for code, timeout := range map[protocol.ErrorCode]time.Duration{protocol.CodeOtherStore: 30 * time.Second, protocol.CodeOtherCluster: time.Hour} {
 		f := newFixture(t)
 		f.refuseDials(20*time.Second, code)
-		f.refuseDials(time.Second, protocol.CodeRetry)
+		f.refuseDials(2*time.Second, protocol.CodeRetry)
 		require.Empty(t, f.refuseDials(timeout-time.Second, code), code)
 
 		ended := f.refuseDials(3*time.Second, code)

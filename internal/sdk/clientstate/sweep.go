@@ -14,11 +14,11 @@ const (
 	// sweepDelay is the head start of the likely targets. servedSweepDelay replaces it while a replica serves the client.
 	sweepDelay       = 300 * time.Millisecond
 	servedSweepDelay = 3 * time.Second
-	// The time between two dials grows from minSweepSpacing to maxSweepSpacing, by one part in sweepGrowthDivisor.
+	// The time between two dials grows by one part in sweepGrowthDivisor, from minSweepSpacing to twice answeredSweepSpacing,
+	// or to redialInterval in a join.
 	minSweepSpacing    = 100 * time.Millisecond
-	maxSweepSpacing    = 500 * time.Millisecond
-	sweepGrowthDivisor = 20
-	// answeredSweepSpacing, with jitter, applies for answerRetention after a node has answered.
+	sweepGrowthDivisor = 4
+	// answeredSweepSpacing, with jitter, is the least spacing for answerRetention after a node has answered.
 	answeredSweepSpacing = time.Second
 	answerRetention      = 3 * time.Second
 	// maxSweepHelloCount bounds the Hellos that nodes hold, and report to the owner, for one sweep.
@@ -38,15 +38,19 @@ type sweep struct {
 	startedAt time.Duration
 	// dialedAt is the time of the last dial, or startedAt.
 	dialedAt time.Duration
-	// spacing follows that dial if no node answers. answeredSpacing follows it until answeredUntil.
-	spacing, answeredSpacing time.Duration
-	answeredUntil            time.Duration
+	// spacing follows that dial if no node answers. answeredSpacing is the minimum until answeredUntil.
+	spacing, maxSpacing, answeredSpacing time.Duration
+	answeredUntil                        time.Duration
 	// isDue skips the wait for the next dial.
 	isDue bool
 }
 
-func newSweep(now, answeredSpacing time.Duration) sweep {
-	return sweep{startedAt: now, dialedAt: now, spacing: sweepDelay, answeredSpacing: answeredSpacing}
+func (c *Client) newSweep(startedAt time.Duration) sweep {
+	s := sweep{startedAt: startedAt, dialedAt: startedAt, spacing: sweepDelay, maxSpacing: redialInterval, answeredSpacing: c.addJitter(answeredSweepSpacing)}
+	if c.welcome != nil {
+		s.maxSpacing = 2 * s.answeredSpacing
+	}
+	return s
 }
 
 func (s *sweep) getNextDialTime(now time.Duration, isServed bool) time.Duration {
@@ -54,16 +58,16 @@ func (s *sweep) getNextDialTime(now time.Duration, isServed bool) time.Duration 
 	case s.isDue:
 		return now
 	case isServed:
-		return max(s.startedAt+servedSweepDelay, s.dialedAt+s.answeredSpacing)
+		return max(s.startedAt+servedSweepDelay, s.dialedAt+max(s.spacing, s.answeredSpacing))
 	case now < s.answeredUntil:
-		return s.dialedAt + s.answeredSpacing
+		return s.dialedAt + max(s.spacing, s.answeredSpacing)
 	default:
 		return s.dialedAt + s.spacing
 	}
 }
 
 func (s *sweep) recordDial(now time.Duration) {
-	if s.spacing = min(s.spacing+s.spacing/sweepGrowthDivisor, maxSweepSpacing); s.dialedAt == s.startedAt {
+	if s.spacing = min(s.spacing+s.spacing/sweepGrowthDivisor, s.maxSpacing); s.dialedAt == s.startedAt {
 		s.spacing = minSweepSpacing
 	}
 	s.dialedAt, s.isDue = now, false

@@ -95,7 +95,7 @@ func TestCostOfASearchDoesNotGrowWithTheCluster(t *testing.T) {
 		f = newFixtureWithSeeds(t, buildSeedURLs(seedCount))
 		f.stepClient(clientstate.Closed{Generation: joinGeneration})
 		_, dialCount, _ := f.holdHellos(28*time.Second, func(string) bool { return false })
-		require.LessOrEqual(t, dialCount, 28*6, "%d silent seeds", seedCount)
+		require.LessOrEqual(t, dialCount, 28*2+10, "%d silent seeds", seedCount)
 	}
 }
 

@@ -143,6 +143,9 @@ func (c *Client) handlePathChanged(change PathChanged) {
 	case change.State == PathFailed:
 		c.closeLink(l)
 	default:
+		if l.transport.isSilent && change.State == PathConnected {
+			c.redialOwner()
+		}
 		l.transport.ready, l.transport.isSilent = change.State == PathConnected, change.State == PathDisconnected
 	}
 }

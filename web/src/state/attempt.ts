@@ -4,7 +4,7 @@ import type { Client } from "./client.js";
 import { scheduleStandby } from "./standby.js";
 import { DIAL_TIMEOUT_MS, FIRST_RETRY_DELAY_MS, MIN_HELLO_TIMEOUT_MS } from "./timers.js";
 
-/** Applies to the oldest dial of each URL. It allows six round trips of 2 s, for an HTTP probe, TCP, TLS and the upgrade. */
+/** Applies to the oldest dial of a sweep, and of each other URL. It allows six round trips of 2 s, for an HTTP probe, TCP, TLS and the upgrade. */
 const MAX_DIAL_TIMEOUT_MS = 12_000;
 /**
  * Replaces `MAX_DIAL_TIMEOUT_MS` until a dial of the search has timed out. A browser runs one handshake per address at a
@@ -67,7 +67,8 @@ export function expireAttempts(client: Client): void {
   const helloTimeout = search && !search.hasHelloExpired ? MIN_HELLO_TIMEOUT_MS : MAX_HELLO_TIMEOUT_MS;
   const hasDialExpired = search?.hasDialExpired;
   const dialedUrls = new Set<string>();
-  closeAttempts(client, ({ receivedAt, hasSentHello, isPassive, url }) => {
+  closeAttempts(client, ({ receivedAt, hasSentHello, isPassive, isSweep, url: dialedUrl }) => {
+    const url = isSweep ? "" : dialedUrl;
     const oldestDialTimeout = search && (!hasDialExpired || isPassive) ? FIRST_DIAL_TIMEOUT_MS : MAX_DIAL_TIMEOUT_MS;
     const dialTimeout = dialedUrls.has(url) ? DIAL_TIMEOUT_MS : oldestDialTimeout;
     const isExpired = client.uptime - receivedAt >= (hasSentHello ? helloTimeout : dialTimeout);

@@ -12,10 +12,13 @@ import { addJitter, addSuspect, addTarget, isLikely, isServed, needsHello, type 
 import { ABANDON_TIMEOUT_MS, FIRST_RETRY_DELAY_MS, REDIAL_INTERVAL_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
 
 /**
- * The time between two dials of a likely target doubles from `FIRST_RETRY_DELAY_MS` to this, plus jitter. For an owner
- * that has not answered it ends at `REDIAL_INTERVAL_MS`.
+ * The time between two dials of a likely target doubles from `FIRST_RETRY_DELAY_MS` to this. After a failed connection,
+ * which costs a node nothing, it ends at `REDIAL_INTERVAL_MS`. So it does for the silent target of a join, because far fewer
+ * clients join at once than can lose their connections.
  */
-const MAX_RETRY_DELAY_MS = 1600;
+const MAX_RETRY_DELAY_MS = 1000;
+/** The number of dials after which the standby is no longer a likely target. */
+const MAX_STANDBY_DIAL_COUNT = 4;
 /** Limits `retry_after_ms`, so that a resume window has several hellos. */
 const MAX_RETRY_AFTER_MS = 10_000;
 /** This, plus up to twice as much, follows `no_capacity`, so that refused joins do not load a full cluster. */
@@ -85,8 +88,7 @@ function createLimitedSearch(client: Client, onlyUrl: string): Search {
 }
 
 /** Returns the time from the last dial of `target` to the next, without jitter. */
-function getRetryDelay({ dialCount, role }: Target, hasAnswered: boolean): number {
-  const limit = role === "owner" && !hasAnswered ? REDIAL_INTERVAL_MS : MAX_RETRY_DELAY_MS;
+function getRetryDelay({ dialCount }: Target, limit: number): number {
   return Math.min(FIRST_RETRY_DELAY_MS * 2 ** Math.max(dialCount - 1, 0), limit);
 }
 
@@ -100,8 +102,9 @@ function dialLikelyTargets(client: Client, search: Search): void {
     target.hasAnsweredAsOwner = false;
     target.dialCount++;
     target.dialedAt = uptime;
-    target.nextDialAt = uptime + Math.max(REDIAL_INTERVAL_MS, getRetryDelay(target, false));
+    target.nextDialAt = uptime + Math.max(REDIAL_INTERVAL_MS, client.welcome ? getRetryDelay(target, MAX_RETRY_DELAY_MS) : 0);
     startAttempt(client, target.url);
+    if (target.role === "standby" && target.dialCount >= MAX_STANDBY_DIAL_COUNT) target.role = undefined;
   }
 }
 
@@ -154,7 +157,8 @@ export function failAttempt(client: Client, failed: Attempt, refusal?: ErrorInfo
   if (target) {
     if (!refusal || !target.hasAnsweredAsOwner) addSuspect(search, target.incarnation);
     if (isLikely(search, target)) {
-      const retryAt = target.dialedAt + addJitter(client, getRetryDelay(target, failed.hasReplied));
+      const delay = getRetryDelay(target, failed.hasReplied ? MAX_RETRY_DELAY_MS : REDIAL_INTERVAL_MS);
+      const retryAt = target.dialedAt + addJitter(client, delay);
       target.nextDialAt = Math.max(retryAt, uptime + FIRST_RETRY_DELAY_MS);
     }
     const retryAfterMs = Math.min(refusal?.retry_after_ms ?? 0, MAX_RETRY_AFTER_MS);

@@ -4,7 +4,7 @@
  */
 
 import { DEFAULT_RESUME_WINDOW_MS } from "../protocol.js";
-import { closeAttempt, startAttempt } from "./attempt.js";
+import { closeAttempt, closeAttempts, startAttempt } from "./attempt.js";
 import type { Client } from "./client.js";
 import { addJitter, isLikely, isServed, needsHello, type Search, type Target } from "./targets.js";
 import { REDIAL_INTERVAL_MS, SEARCH_TICK_INTERVAL_MS } from "./timers.js";
@@ -13,11 +13,10 @@ import { REDIAL_INTERVAL_MS, SEARCH_TICK_INTERVAL_MS } from "./timers.js";
 export const SWEEP_DELAY_MS = 300;
 /** Replaces `SWEEP_DELAY_MS` while a replica serves the client. */
 const SERVED_SWEEP_DELAY_MS = 3000;
-/** The time between two dials grows from this to `MAX_SWEEP_SPACING_MS`, by `SWEEP_GROWTH` each. */
+/** The time between two dials grows by `SWEEP_GROWTH`, from this to twice `ANSWERED_SWEEP_SPACING_MS`, or less in a join. */
 const MIN_SWEEP_SPACING_MS = 100;
-const MAX_SWEEP_SPACING_MS = 500;
-const SWEEP_GROWTH = 1.05;
-/** This, with jitter, applies for `ANSWER_RETENTION_MS` after a node has answered. */
+const SWEEP_GROWTH = 1.25;
+/** This, with jitter, is the least spacing for `ANSWER_RETENTION_MS` after a node has answered. */
 const ANSWERED_SWEEP_SPACING_MS = 1000;
 export const ANSWER_RETENTION_MS = 3000;
 /** Bounds the hellos that nodes hold, and report to the owner, for one sweep. */
@@ -39,7 +38,8 @@ export interface Sweep {
   dialedAt: number;
   /** Follows that dial if no node answers. */
   spacing: number;
-  /** Follows it until `answeredUntil`. */
+  readonly maxSpacing: number;
+  /** The minimum until `answeredUntil`. */
   readonly answeredSpacing: number;
   answeredUntil: number;
   /** Skips the wait for the next dial. */
@@ -48,7 +48,20 @@ export interface Sweep {
 
 export function createSweep(client: Client, startedAt: number): Sweep {
   const answeredSpacing = addJitter(client, ANSWERED_SWEEP_SPACING_MS);
-  return { startedAt, dialedAt: startedAt, spacing: SWEEP_DELAY_MS, answeredSpacing, answeredUntil: 0 };
+  const maxSpacing = client.welcome ? 2 * answeredSpacing : REDIAL_INTERVAL_MS;
+  return { startedAt, dialedAt: startedAt, spacing: SWEEP_DELAY_MS, maxSpacing, answeredSpacing, answeredUntil: 0 };
+}
+
+/**
+ * Runs when a silent transport works again, as after an outage of the client's network. The owner then has a new head
+ * start, and the dials of other nodes end before they cost a handshake.
+ */
+export function redialOwner(client: Client): void {
+  const { search, uptime } = client;
+  if (!search || search.onlyUrl) return;
+  closeAttempts(client, ({ hasSentHello, isSweep = false }) => isSweep && !hasSentHello);
+  search.sweep = createSweep(client, uptime);
+  for (const target of search.targets.values()) if (target.role === "owner") target.nextDialAt = uptime;
 }
 
 export function advanceSweep(client: Client, search: Search): void {
@@ -61,7 +74,7 @@ export function advanceSweep(client: Client, search: Search): void {
     while (sweep.dialedAt + spacing <= uptime && dialNextTarget(client, search)) sweep.dialedAt += spacing;
   } else if (uptime >= getNextDialTime(client, sweep) && maySendSweepHello(client, search) && dialNextTarget(client, search)) {
     const isFirstDial = sweep.dialedAt === sweep.startedAt;
-    sweep.spacing = isFirstDial ? MIN_SWEEP_SPACING_MS : Math.min(sweep.spacing * SWEEP_GROWTH, MAX_SWEEP_SPACING_MS);
+    sweep.spacing = isFirstDial ? MIN_SWEEP_SPACING_MS : Math.min(sweep.spacing * SWEEP_GROWTH, sweep.maxSpacing);
     sweep.dialedAt = uptime;
     sweep.isDue = false;
   }
@@ -69,8 +82,9 @@ export function advanceSweep(client: Client, search: Search): void {
 
 function getNextDialTime(client: Client, sweep: Sweep): number {
   if (sweep.isDue) return client.uptime;
-  if (isServed(client)) return Math.max(sweep.startedAt + SERVED_SWEEP_DELAY_MS, sweep.dialedAt + sweep.answeredSpacing);
-  return sweep.dialedAt + (client.uptime < sweep.answeredUntil ? sweep.answeredSpacing : sweep.spacing);
+  const answeredDialAt = sweep.dialedAt + Math.max(sweep.spacing, sweep.answeredSpacing);
+  if (isServed(client)) return Math.max(sweep.startedAt + SERVED_SWEEP_DELAY_MS, answeredDialAt);
+  return client.uptime < sweep.answeredUntil ? answeredDialAt : sweep.dialedAt + sweep.spacing;
 }
 
 /** Uses the real clock, because the owner's resume window also runs while the page is frozen. */

@@ -7,6 +7,7 @@ import type { PathState } from "./io.js";
 import { isJoinCanceled } from "./leave.js";
 import { closeLink, findLinkByTransport, isOpen, type OpenLink, sendOnLink } from "./link.js";
 import { countSubscriptions, listTracks } from "./roster.js";
+import { redialOwner } from "./sweep.js";
 
 /**
  * How long each answer may be followed by the next offer at once. After it the client becomes stable before it offers
@@ -134,6 +135,7 @@ export function handleNegotiated(
 export function handlePathChanged(client: Client, transportId: number, state: PathState): void {
   const link = findLinkByTransport(client, transportId);
   if (!link) return;
+  if (link.transport.isSilent && state === "connected") redialOwner(client);
   link.transport.isReady = state === "connected";
   if (state !== "disconnected") link.transport.disconnectedAt = undefined;
   else if (!link.transport.isSilent) link.transport.disconnectedAt = client.uptime;

@@ -1354,7 +1354,8 @@ function expireAttempts(client) {
   const helloTimeout = search && !search.hasHelloExpired ? MIN_HELLO_TIMEOUT_MS : MAX_HELLO_TIMEOUT_MS;
   const hasDialExpired = search?.hasDialExpired;
   const dialedUrls = /* @__PURE__ */ new Set();
-  closeAttempts(client, ({ receivedAt, hasSentHello, isPassive, url }) => {
+  closeAttempts(client, ({ receivedAt, hasSentHello, isPassive, isSweep, url: dialedUrl }) => {
+    const url = isSweep ? "" : dialedUrl;
     const oldestDialTimeout = search && (!hasDialExpired || isPassive) ? FIRST_DIAL_TIMEOUT_MS : MAX_DIAL_TIMEOUT_MS;
     const dialTimeout = dialedUrls.has(url) ? DIAL_TIMEOUT_MS : oldestDialTimeout;
     const isExpired = client.uptime - receivedAt >= (hasSentHello ? helloTimeout : dialTimeout);
@@ -1721,8 +1722,7 @@ function addJitter({ config }, delay) {
 var SWEEP_DELAY_MS = 300;
 var SERVED_SWEEP_DELAY_MS = 3e3;
 var MIN_SWEEP_SPACING_MS = 100;
-var MAX_SWEEP_SPACING_MS = 500;
-var SWEEP_GROWTH = 1.05;
+var SWEEP_GROWTH = 1.25;
 var ANSWERED_SWEEP_SPACING_MS = 1e3;
 var ANSWER_RETENTION_MS = 3e3;
 var MAX_SWEEP_HELLO_COUNT = 2;
@@ -1732,7 +1732,15 @@ var FINAL_PASS_LEAD_MS = 1e3;
 var FINAL_PASS_EXTENSION_MS = 3e3;
 function createSweep(client, startedAt) {
   const answeredSpacing = addJitter(client, ANSWERED_SWEEP_SPACING_MS);
-  return { startedAt, dialedAt: startedAt, spacing: SWEEP_DELAY_MS, answeredSpacing, answeredUntil: 0 };
+  const maxSpacing = client.welcome ? 2 * answeredSpacing : REDIAL_INTERVAL_MS;
+  return { startedAt, dialedAt: startedAt, spacing: SWEEP_DELAY_MS, maxSpacing, answeredSpacing, answeredUntil: 0 };
+}
+function redialOwner(client) {
+  const { search, uptime } = client;
+  if (!search || search.onlyUrl) return;
+  closeAttempts(client, ({ hasSentHello, isSweep = false }) => isSweep && !hasSentHello);
+  search.sweep = createSweep(client, uptime);
+  for (const target of search.targets.values()) if (target.role === "owner") target.nextDialAt = uptime;
 }
 function advanceSweep(client, search) {
   const { uptime } = client;
@@ -1743,15 +1751,16 @@ function advanceSweep(client, search) {
     while (sweep.dialedAt + spacing <= uptime && dialNextTarget(client, search)) sweep.dialedAt += spacing;
   } else if (uptime >= getNextDialTime(client, sweep) && maySendSweepHello(client, search) && dialNextTarget(client, search)) {
     const isFirstDial = sweep.dialedAt === sweep.startedAt;
-    sweep.spacing = isFirstDial ? MIN_SWEEP_SPACING_MS : Math.min(sweep.spacing * SWEEP_GROWTH, MAX_SWEEP_SPACING_MS);
+    sweep.spacing = isFirstDial ? MIN_SWEEP_SPACING_MS : Math.min(sweep.spacing * SWEEP_GROWTH, sweep.maxSpacing);
     sweep.dialedAt = uptime;
     sweep.isDue = false;
   }
 }
 function getNextDialTime(client, sweep) {
   if (sweep.isDue) return client.uptime;
-  if (isServed(client)) return Math.max(sweep.startedAt + SERVED_SWEEP_DELAY_MS, sweep.dialedAt + sweep.answeredSpacing);
-  return sweep.dialedAt + (client.uptime < sweep.answeredUntil ? sweep.answeredSpacing : sweep.spacing);
+  const answeredDialAt = sweep.dialedAt + Math.max(sweep.spacing, sweep.answeredSpacing);
+  if (isServed(client)) return Math.max(sweep.startedAt + SERVED_SWEEP_DELAY_MS, answeredDialAt);
+  return client.uptime < sweep.answeredUntil ? answeredDialAt : sweep.dialedAt + sweep.spacing;
 }
 function isInFinalPass({ keptAliveTime, now, welcome }, { onlyUrl }) {
   if (!welcome || onlyUrl) return false;
@@ -1785,7 +1794,8 @@ function dialNextTarget(client, search) {
 }
 
 // src/state/search.ts
-var MAX_RETRY_DELAY_MS = 1600;
+var MAX_RETRY_DELAY_MS = 1e3;
+var MAX_STANDBY_DIAL_COUNT = 4;
 var MAX_RETRY_AFTER_MS = 1e4;
 var CAPACITY_RETRY_DELAY_MS = 1500;
 function advanceSearch(client) {
@@ -1837,8 +1847,7 @@ function createLimitedSearch(client, onlyUrl) {
   addSuspect(search, client.welcome?.node.incarnation);
   return search;
 }
-function getRetryDelay({ dialCount, role }, hasAnswered) {
-  const limit = role === "owner" && !hasAnswered ? REDIAL_INTERVAL_MS : MAX_RETRY_DELAY_MS;
+function getRetryDelay({ dialCount }, limit) {
   return Math.min(FIRST_RETRY_DELAY_MS * 2 ** Math.max(dialCount - 1, 0), limit);
 }
 function dialLikelyTargets(client, search) {
@@ -1851,8 +1860,9 @@ function dialLikelyTargets(client, search) {
     target.hasAnsweredAsOwner = false;
     target.dialCount++;
     target.dialedAt = uptime;
-    target.nextDialAt = uptime + Math.max(REDIAL_INTERVAL_MS, getRetryDelay(target, false));
+    target.nextDialAt = uptime + Math.max(REDIAL_INTERVAL_MS, client.welcome ? getRetryDelay(target, MAX_RETRY_DELAY_MS) : 0);
     startAttempt(client, target.url);
+    if (target.role === "standby" && target.dialCount >= MAX_STANDBY_DIAL_COUNT) target.role = void 0;
   }
 }
 function recordAnswer(client, answered, { epoch = 0, error, heartbeat }) {
@@ -1893,7 +1903,8 @@ function failAttempt(client, failed, refusal) {
   if (target) {
     if (!refusal || !target.hasAnsweredAsOwner) addSuspect(search, target.incarnation);
     if (isLikely(search, target)) {
-      const retryAt = target.dialedAt + addJitter(client, getRetryDelay(target, failed.hasReplied));
+      const delay = getRetryDelay(target, failed.hasReplied ? MAX_RETRY_DELAY_MS : REDIAL_INTERVAL_MS);
+      const retryAt = target.dialedAt + addJitter(client, delay);
       target.nextDialAt = Math.max(retryAt, uptime + FIRST_RETRY_DELAY_MS);
     }
     const retryAfterMs = Math.min(refusal?.retry_after_ms ?? 0, MAX_RETRY_AFTER_MS);
@@ -2034,6 +2045,7 @@ function handleNegotiated(client, transportId, output, hasQueuedMessage) {
 function handlePathChanged(client, transportId, state) {
   const link = findLinkByTransport(client, transportId);
   if (!link) return;
+  if (link.transport.isSilent && state === "connected") redialOwner(client);
   link.transport.isReady = state === "connected";
   if (state !== "disconnected") link.transport.disconnectedAt = void 0;
   else if (!link.transport.isSilent) link.transport.disconnectedAt = client.uptime;
