@@ -119,6 +119,7 @@ func (r *room) checkGap(s *stream, missing gap, active, connected intervalSet) {
 	lostCount := r.countMissing(s.track, missing, active)
 	switch {
 	case !isInterior && !isTooLong && !r.isGapUnexplained(s, missing):
+		r.checkHedgedAudio(s, missing, active)
 		missingCount := lostCount
 		if lostCount = r.countOutageLoss(s, missing, vicinity); lostCount > 0 {
 			r.countExemption(exemptGapInOutage)

@@ -41,6 +41,11 @@ type Options struct {
 	Progress io.Writer
 }
 
+// runsOwnBuild reports whether every node runs the build that the participants' SDK is from.
+func (o *Options) runsOwnBuild() bool {
+	return o.Remote == nil && o.UpgradeBinary == "" && o.ServerBinary == o.Workers.Command[0]
+}
+
 // Run returns the report of one run, violations included. An error means that the run could not be
 // made, or that a node or store member exited by itself. After the measured phase, every error is a
 // report.ErrIncomplete and comes with the report. Also when ctx ends, Run leaves no process behind, and no
@@ -110,7 +115,7 @@ func (r *run) recordHistory(ctx context.Context, target worker.Target, resumeWin
 	directory := r.options.HistoryDirectory
 	r.settings = history.Settings{
 		Scenario: r.scenario.Name, Seed: r.scenario.Seed, ResumeWindow: resumeWindow, StoreMemberCount: r.scenario.Cluster.StoreMemberCount,
-		NodeCount: len(r.cluster.nodes),
+		NodeCount: len(r.cluster.nodes), HedgesAudio: r.options.runsOwnBuild(),
 	}
 	if r.recorder, err = history.Create(directory, r.settings, &r.workers.Shared.Marks); err != nil {
 		return err
