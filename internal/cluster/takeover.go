@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/health"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -267,6 +268,7 @@ func (a *Agent) handleProbeResult(result ProbeResult) {
 		suspect.aliveAt, suspect.answered = a.uptime, suspect.probed
 	case ProbeCrashed:
 		suspect.crashed = true
+		NodeLate{Incarnation: result.Incarnation, Silence: health.LateTimeout}.applyTo(a)
 		a.activateStandbys(result.Incarnation, store.ClaimCrash)
 	}
 }
