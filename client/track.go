@@ -34,8 +34,8 @@ type TrackConfig struct {
 	Kind protocol.TrackKind
 	// Muted publishes the track muted.
 	Muted bool
-	// OnKeyframeRequest asks a video encoder to make its next frame a keyframe. It runs on a media
-	// goroutine and must not block.
+	// OnKeyframeRequest asks a video encoder for a keyframe. Subscribers wait for it, so encode the last picture again
+	// at once if the next one is not ready. It runs on a media goroutine and must not block.
 	OnKeyframeRequest func()
 
 	// LayerCount is the number of spatial layers of simulcast video, up to protocol.MaxLayers. Layer 0 is the

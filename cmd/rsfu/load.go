@@ -36,7 +36,7 @@ type loadRunCommand struct {
 	HTML          string     `placeholder:"FILE" help:"Also write the result to this file as a self-contained page with plots."`
 	History       string     `placeholder:"DIRECTORY" help:"Keep the history and the process logs in this directory."`
 	Seed          *int64     `placeholder:"N" help:"Override the scenario's seed."`
-	Encoder       string     `placeholder:"MODEL" enum:",ideal,browser" default:"" help:"Override the encoder model of every group: ideal or browser."`
+	Encoder       string     `placeholder:"MODEL" enum:",ideal,immediate,browser" default:"" help:"Override the encoder model of every group: ideal, immediate or browser."`
 	Runs          int        `placeholder:"N" default:"1" help:"Make this many runs with consecutive seeds and pool their samples."`
 	ServerBinary  string     `placeholder:"FILE" type:"existingfile" help:"Run the nodes and the store from this rsfu binary."`
 	UpgradeBinary string     `placeholder:"FILE" type:"existingfile" help:"Let restart_node and rolling_restart start this rsfu binary."`
@@ -105,7 +105,7 @@ func (c *loadRunCommand) loadScenario() (*scenario.Scenario, error) {
 	}
 	for index := range loaded.Groups {
 		if c.Encoder != "" {
-			loaded.Groups[index].Media.IsBrowser = c.Encoder == "browser"
+			loaded.Groups[index].Media.Encoder = c.Encoder
 		}
 	}
 	loaded.RoomPrefix = c.Remote.chooseRoomPrefix()

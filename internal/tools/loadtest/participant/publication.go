@@ -56,9 +56,10 @@ func (p *Participant) addPublication(kind protocol.TrackKind) *publication {
 }
 
 func selectEncoder(media scenario.Media, kind protocol.TrackKind, rate scenario.Rate) (encoder synthetic.Encoder) {
-	if media.IsBrowser && kind.IsVideo() {
+	if media.Encoder == "browser" && kind.IsVideo() {
 		encoder = synthetic.NewBrowserEncoder(rate.Kbps, rate.FramesPerSecond, kind == protocol.KindScreen)
 	}
+	encoder.IsImmediate = media.Encoder == "immediate"
 	encoder.KeyframeBytes = cmp.Or(rate.KeyframeBytes, encoder.KeyframeBytes)
 	return encoder
 }

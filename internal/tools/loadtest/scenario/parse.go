@@ -129,7 +129,7 @@ func (m *Media) parse(v value) {
 		optional("video", m.Video.parseVideo),
 		optional("screen", m.Screen.parseVideo),
 		optional("size_variation", func(v value) { m.SizeVariation = v.parseFraction() }),
-		optional("encoder", func(v value) { m.IsBrowser = parseChoice(v, []string{"ideal", "browser"}) == "browser" }),
+		optional("encoder", func(v value) { m.Encoder = parseChoice(v, []string{"ideal", "immediate", "browser"}) }),
 	)
 	if size := m.Audio.Kbps * 1000 / 8 / m.Audio.FramesPerSecond; size > maxAudioPacketBytes {
 		v.failf("audio with kbps %g and packets_per_second %g has packets of %.0f bytes, the limit is %d",

@@ -63,8 +63,8 @@ type Media struct {
 	Audio, Video, Screen Rate
 	// SizeVariation is the fraction of the mean within which frame sizes are uniform.
 	SizeVariation float64
-	// IsBrowser selects the browser's encoder model for video and screens.
-	IsBrowser bool
+	// Encoder is the model for video and screens: "browser", "immediate", or else the ideal one.
+	Encoder string
 }
 
 // GetRate returns the rate of a track of that kind.

@@ -11,6 +11,8 @@ type Encoder struct {
 	MinRequestInterval time.Duration
 	// PacingKbps is the rate at which the packets of a frame leave, unless it is 0. No frame is captured meanwhile.
 	PacingKbps float64
+	// IsImmediate encodes the last picture again when a keyframe is requested, instead of waiting for the next one.
+	IsImmediate bool
 }
 
 // These describe Chromium's VP8 encoder and pacer. docs/load-testing.md has their sources.

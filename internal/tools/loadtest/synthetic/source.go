@@ -61,6 +61,8 @@ type Source struct {
 	layers []layer
 	// stoppedLayerCount is the number of largest layers that are not generated.
 	stoppedLayerCount atomic.Int32
+	// keyframeRequested wakes Run. It is nil unless the encoder IsImmediate.
+	keyframeRequested chan struct{}
 	nextNumber        uint64
 	packet            rtp.Packet
 	buffer            [maxPayloadBytes]byte
@@ -79,6 +81,9 @@ type layer struct {
 // NewSource returns a Source whose packets, or with simulcast whose frames, are numbered from 1.
 func NewSource(config Config) *Source {
 	s := &Source{config: config, nextNumber: 1, layers: make([]layer, max(config.LayerCount, 1))}
+	if config.Encoder.IsImmediate {
+		s.keyframeRequested = make(chan struct{}, 1)
+	}
 	for index := range s.layers {
 		s.layers[index].scale = layerRates[index] / layerRates[len(s.layers)-1]
 	}
@@ -94,6 +99,10 @@ func (s *Source) RequestLayerKeyframe(index int) {
 	if now, requested := s.config.Now(), &s.layers[index]; int64(now) >= requested.nextRequestAt.Load() {
 		requested.nextRequestAt.Store(int64(now + s.config.Encoder.MinRequestInterval))
 		requested.isKeyframeRequested.Store(true)
+		select {
+		case s.keyframeRequested <- struct{}{}:
+		default:
+		}
 	}
 }
 
@@ -113,6 +122,8 @@ func (s *Source) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
+		case <-s.keyframeRequested:
+			due = min(due, s.config.Now())
 		}
 		now := s.config.Now()
 		s.config.RecordLag(now - due)

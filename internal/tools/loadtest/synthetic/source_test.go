@@ -114,6 +114,19 @@ func TestBrowserEncoderPacesKeyframesAndDiscardsEarlyRequests(t *testing.T) {
 	})
 }
 
+func TestImmediateEncoderSendsAKeyframeAtTheRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestedAt = 1234567 * time.Microsecond
+		video := newCapture(Config{IsVideo: true, Kbps: 8, FramesPerSecond: 10, Encoder: Encoder{IsImmediate: true}})
+		time.AfterFunc(requestedAt, video.RequestKeyframe)
+		video.runFor(requestedAt + 150*time.Millisecond)
+
+		keyframe, next := video.contents[len(video.contents)-2], video.contents[len(video.contents)-1]
+		assert.Equal(t, []bool{true, false}, []bool{keyframe.Keyframe, next.Keyframe})
+		assert.Equal(t, []time.Duration{requestedAt, requestedAt + 100*time.Millisecond}, []time.Duration{keyframe.Sent, next.Sent})
+	})
+}
+
 func TestStalledSourceReportsLagAndLimitsItsBurst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		audio := newCapture(Config{Kbps: 32, FramesPerSecond: 50})
