@@ -65,7 +65,8 @@ func TestSlowdownsHitOnlyTheirTargets(t *testing.T) {
 			{at: 1s, action: starve_node, node: 1, cores: 0.005, for: 3s},
 			{at: 1s, action: starve_clients, rooms: starved-clients, cores: 0.002, for: 3s}]}`)
 	assert.Greater(t, result.Groups["limited"].PacketsLost, uint64(50))
-	assert.Greater(t, result.Groups["starved-node"].Delay.Max, 50.0)
+	// Its standby hedges the audio, so the delay can stay below 50 ms if the room moves.
+	assert.True(t, result.Groups["starved-node"].Delay.Max > 50 || result.Restore["starve_node"].Count == 2, "the starved node delayed or lost its room")
 	assert.Greater(t, result.Groups["starved-clients"].Delay.Max, 50.0)
 	assert.Less(t, result.Groups["healthy"].PacketsLost, uint64(50))
 }
