@@ -24,9 +24,12 @@ func (r *Room) SetDemandHandler(handle DemandHandler) { r.demandHandler.Store(&h
 // the one that it receives or waits for.
 type simulcast struct {
 	simulcastConfig
-	tracks  []*track
-	monitor layers.Monitor
-	demand  layers.Demand
+	// tracks is ordered by size. firstTrack is the one that the SDP lists first, which a single-layer uplink would feed.
+	tracks     []*track
+	firstTrack *track
+	order      layers.Order
+	monitor    layers.Monitor
+	demand     layers.Demand
 }
 
 type simulcastConfig struct {
@@ -65,19 +68,20 @@ func (r *router) openSimulcast(trackID string, config simulcastConfig) *simulcas
 		t := r.getTrack(table.Stream{TrackID: trackID, Codec: config.codec, Layer: layer})
 		t.simulcast, t.layer, s.tracks = s, layer, append(s.tracks, t)
 	}
-	for _, d := range slices.Clone(s.tracks[0].downlinks) {
+	s.firstTrack = s.tracks[0]
+	for _, d := range slices.Clone(s.firstTrack.downlinks) {
 		d.selectFirstLayer()
 		d.restartFromSource()
 	}
 	return s
 }
 
-// close leaves every downlink on the track of layer 0, which a single-layer uplink would feed.
+// close leaves every downlink on firstTrack.
 func (s *simulcast) close() {
 	for _, t := range s.tracks {
 		for _, d := range slices.Clone(t.downlinks) {
 			d.SetTemporalLayer(layers.FullFrameRate)
-			d.moveToTrack(s.tracks[0])
+			d.moveToTrack(s.firstTrack)
 			d.restartFromSource()
 		}
 		t.simulcast = nil
@@ -107,8 +111,23 @@ func (s *simulcast) receivePacket(u *uplink, packet rtpstream.Packet) {
 		sample.Height = s.codec.ReadSize(packet.Payload).Height
 	}
 	s.monitor.AddSample(u.peer.router.now, sample)
+	if other, needsSwap := s.order.AddSample(u.peer.router.now, sample); needsSwap {
+		s.swapLayers(u.track.layer, other)
+	}
 	if packet.RandomAccess && packet.Index == u.RandomAccessIndex() && packet.Index >= u.track.firstIndex {
 		s.switchDownlinks(u, packet.Index)
+	}
+}
+
+// swapLayers leaves every downlink on its source. The next allocation chooses among the new numbers.
+func (s *simulcast) swapLayers(first, second uint8) {
+	s.monitor.SwapLayers(first, second)
+	s.tracks[first], s.tracks[second] = s.tracks[second], s.tracks[first]
+	for layer, t := range s.tracks {
+		t.layer = uint8(layer)
+		for _, d := range t.downlinks {
+			d.level.Spatial = t.layer
+		}
 	}
 }
 

@@ -57,6 +57,11 @@ func createStandardContext(t testing.TB) *srtp.Context {
 
 // newSimulcastRoom has one subscriber for each of maxHeights.
 func newSimulcastRoom(t *testing.T, maxHeights ...uint16) *simulcastRoom {
+	return newSimulcastRoomWithOrder(t, [...]uint8{0, 1, 2}, maxHeights...)
+}
+
+// newSimulcastRoomWithOrder lists each layer, from the smallest, at its element of sdpIndexes.
+func newSimulcastRoomWithOrder(t *testing.T, sdpIndexes [table.MaxLayers]uint8, maxHeights ...uint16) *simulcastRoom {
 	r := &simulcastRoom{steppedRoom: newSteppedRoom(t, 1+len(maxHeights)), publisher: createStandardContext(t), demand: 3, maxLayerCount: 3}
 	r.SetDemandHandler(func(_ uint64, layerCounts map[string]int) { r.demand = layerCounts[camera] })
 	r.entries[0] = table.Transport{}
@@ -64,7 +69,7 @@ func newSimulcastRoom(t *testing.T, maxHeights ...uint16) *simulcastRoom {
 		r.layers[layer] = browserLayer{ssrc: uint32(50 + layer), sequenceNumber: 1000, hasLabel: true}
 		r.layers[layer].encoder = vp8test.Encoder{Height: 180 << layer, PictureID: uint16(999 * layer), TL0Index: uint8(77 * layer)}
 		r.entries[0].Uplinks = append(r.entries[0].Uplinks, table.Uplink{Label: table.Label{MID: publisherMID, RID: rid}, Stream: table.Stream{
-			TrackID: camera, Codec: codec.VP8, Layer: uint8(layer), LayerCount: 3, PayloadType: 96,
+			TrackID: camera, Codec: codec.VP8, Layer: sdpIndexes[layer], LayerCount: 3, PayloadType: 96,
 			Extensions: table.Extensions{MID: midExtensionID, RID: ridExtensionID},
 		}})
 	}
@@ -247,4 +252,15 @@ func TestUnauthenticatedLabelBindsNothing(t *testing.T) {
 	room.sendPacket(0, rtp.Packet{Payload: []byte{0x10, 0}})
 	room.forwardFrames(0)
 	require.Contains(t, room.router.peers[peerKey{}].uplinks, uint32(50))
+}
+
+func TestLayersAreOrderedByTheirSize(t *testing.T) {
+	for _, sdpIndexes := range [][table.MaxLayers]uint8{{2, 1, 0}, {1, 2, 0}, {2, 0, 1}, {0, 2, 1}, {1, 0, 2}} {
+		room := newSimulcastRoomWithOrder(t, sdpIndexes, 100, 360, 0)
+		require.Equal(t, []uint16{180, 360, 720}, room.listHeights(), "order %v", sdpIndexes)
+
+		room.entries[0].Uplinks = nil
+		room.applyEntries()
+		require.Len(t, room.router.tracks[trackKey{camera, codec.VP8, 0}].downlinks, 3, "a single layer would reach every subscriber")
+	}
 }
