@@ -2,18 +2,11 @@ package main
 
 import (
 	"slices"
-	"time"
 
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
-)
-
-// The model has no packets. A transport works while a running node has it in a forwarding table and the client's link is up.
-const (
-	// These two equal the timeouts of package mediaclient.
-	pathDisconnectTimeout = 2500 * time.Millisecond
-	pathFailureTimeout    = pathDisconnectTimeout + 10*time.Second
+	"github.com/wovenleaf/rsfu/internal/tools/simenv"
 )
 
 type transportKey struct{ serverUfrag, clientUfrag string }
@@ -55,15 +48,17 @@ func (d *replicaDriver) isForwarding() bool {
 	return d.activation.Epoch != 0 && now.Before(d.node.permitDeadline) && (d.deadline.IsZero() || now.Before(d.deadline))
 }
 
-// mediaPath is a client's end of a transport.
+// mediaPath is a client's end of a transport. The model has no packets: a transport works while a running node has it in a
+// forwarding table and the client's link is up.
 type mediaPath struct {
 	transportID uint64
 	node        *node
 	key         transportKey
 	server      *serverTransport
 
-	hasStartedHandshake, hasKeys, isConnected bool
-	receivedTick, reportedTick                int
+	simenv.PathMonitor
+	hasStartedHandshake, hasKeys bool
+	reportedTick                 int
 }
 
 func (c *client) findPath(transportID uint64) *mediaPath {
@@ -77,7 +72,7 @@ func (c *client) configurePath(configure clientstate.ConfigureTransport) {
 	if w := c.shard.world; c.findPath(configure.TransportID) == nil {
 		c.paths = append(c.paths, &mediaPath{
 			transportID: configure.TransportID, node: w.nodesByURL[configure.Node.URL],
-			key: transportKey{configure.Remote.Ufrag, configure.Local.Ufrag}, receivedTick: w.tick,
+			key: transportKey{configure.Remote.Ufrag, configure.Local.Ufrag}, PathMonitor: simenv.PathMonitor{ReceivedAt: w.getUptime()},
 		})
 	}
 }
@@ -115,7 +110,6 @@ func (c *client) startHandshake(path *mediaPath) {
 // receivePackets also tells the replica that the client's packets arrive, as package forward does.
 func (c *client) receivePackets(path *mediaPath) {
 	tick, server := c.shard.world.tick, path.server
-	path.receivedTick = tick
 	if tick-path.reportedTick >= toTicks(table.ActivityInterval) {
 		path.reportedTick = tick
 		c.shard.sendMessage(path.node.actor, tick+c.latencyTicks, func() { server.driver.deliverInput(replica.MediaReceived{TransportID: server.id}) })
@@ -132,17 +126,8 @@ func (c *client) pollPaths() {
 		if isWorking {
 			c.receivePackets(path)
 		}
-		change := clientstate.PathChanged{TransportID: path.transportID}
-		switch silence := toDuration(c.shard.world.tick - path.receivedTick); {
-		case isWorking && !path.isConnected:
-			change.State = clientstate.PathConnected
-		case silence >= pathFailureTimeout:
-			change.State = clientstate.PathFailed
-		case silence >= pathDisconnectTimeout && path.isConnected:
-			change.State = clientstate.PathDisconnected
-		default:
-			continue
+		if state, isDue := path.Update(c.shard.world.getUptime(), isWorking); isDue {
+			c.inbox = append(c.inbox, clientstate.PathChanged{TransportID: path.transportID, State: state})
 		}
-		path.isConnected, c.inbox = isWorking, append(c.inbox, change)
 	}
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"encoding/base64"
 	"fmt"
 	"slices"
 	"time"
@@ -23,11 +22,6 @@ type application struct {
 	trackKinds    map[string]protocol.TrackKind
 	leaving       bool
 	minTrackCount int
-}
-
-// buildToken returns an unsigned token, from which a client that cancels its join reads roomName.
-func buildToken(roomName string) string {
-	return "." + base64.RawURLEncoding.EncodeToString(fmt.Appendf(nil, `{"room":%q}`, roomName)) + "."
 }
 
 // cancelJoin starts a session of a new identity, which leaves while its join may be pending.

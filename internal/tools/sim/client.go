@@ -9,6 +9,7 @@ import (
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
+	"github.com/wovenleaf/rsfu/internal/tools/simenv"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -51,7 +52,7 @@ func (w *world) startClient(roomName, identity string) {
 	}
 	config := clientstate.Config{
 		Secret: fmt.Sprint("secret-", c.index), Fingerprint: fingerprint, Random: w.forkRandom(),
-		Join: protocol.Join{Token: buildToken(roomName), AutoSubscribe: w.random.IntN(4) > 0}, NoStandby: w.random.IntN(5) == 0,
+		Join: protocol.Join{Token: simenv.BuildToken(roomName), AutoSubscribe: w.random.IntN(4) > 0}, NoStandby: w.random.IntN(5) == 0,
 	}
 	for range w.random.IntN(3) {
 		config.Join.Tracks = append(config.Join.Tracks, c.createTrack())
@@ -118,7 +119,7 @@ func (c *client) executeEffect(effect clientstate.Effect) {
 		c.configurePath(effect)
 	case clientstate.VerifyTransport:
 		if path := c.findPath(effect.TransportID); path != nil {
-			path.connected = false
+			path.IsConnected = false
 		}
 	case clientstate.CloseTransport:
 		c.paths = slices.DeleteFunc(c.paths, func(path *mediaPath) bool { return path.TransportID == effect.TransportID })

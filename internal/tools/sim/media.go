@@ -7,21 +7,15 @@ import (
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
+	"github.com/wovenleaf/rsfu/internal/tools/simenv"
 	"github.com/wovenleaf/rsfu/protocol"
-)
-
-// These equal the timeouts of package mediaclient.
-const (
-	pathDisconnectTimeout = 2500 * time.Millisecond
-	pathFailureTimeout    = pathDisconnectTimeout + 10*time.Second
 )
 
 // mediaPath models a transport without its packets: it works while a running, reachable node has it
 // in a forwarding table.
 type mediaPath struct {
 	clientstate.ConfigureTransport
-	connected  bool
-	receivedAt time.Duration
+	simenv.PathMonitor
 	// reportedAt is when the path's owner was last told of a packet.
 	reportedAt time.Duration
 }
@@ -37,7 +31,7 @@ func (c *client) findPath(transportID uint64) *mediaPath {
 
 func (c *client) configurePath(configure clientstate.ConfigureTransport) {
 	if path := c.findPath(configure.TransportID); path == nil {
-		c.paths = append(c.paths, &mediaPath{ConfigureTransport: configure, receivedAt: c.world.now})
+		c.paths = append(c.paths, &mediaPath{ConfigureTransport: configure, PathMonitor: simenv.PathMonitor{ReceivedAt: c.world.now}})
 	} else {
 		// A connected transport keeps its endpoints.
 		path.Sending, path.Receiving = configure.Sending, configure.Receiving
@@ -101,25 +95,14 @@ func (c *client) appendPathChanges(inputs []clientstate.Input) []clientstate.Inp
 	for _, path := range c.paths {
 		_, entry := c.findServerEnd(path)
 		if entry != nil {
-			path.receivedAt = c.world.now
 			c.reportActivity(path)
 			if path.TransportID == c.selection.SendID && len(path.Receiving) > 0 && c.index%3 == 0 {
 				inputs = append(inputs, clientstate.MediaReceived{})
 			}
 		}
-		change := clientstate.PathChanged{TransportID: path.TransportID}
-		switch silence := c.world.now - path.receivedAt; {
-		case entry != nil && !path.connected:
-			change.State = clientstate.PathConnected
-		case silence >= pathFailureTimeout:
-			change.State = clientstate.PathFailed
-		case silence >= pathDisconnectTimeout && path.connected:
-			change.State = clientstate.PathDisconnected
-		default:
-			continue
+		if state, isDue := path.Update(c.world.now, entry != nil); isDue {
+			inputs = append(inputs, clientstate.PathChanged{TransportID: path.TransportID, State: state})
 		}
-		path.connected = entry != nil
-		inputs = append(inputs, change)
 	}
 	return inputs
 }

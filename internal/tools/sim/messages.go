@@ -130,7 +130,3 @@ func (r *runningRoom) startHistoryRead(read replica.HistoryRead) {
 		return func() { r.deliver(replica.HistoryResult{Read: read, Page: page, Err: err}) }
 	})
 }
-
-func (timeoutStore) ReadSegments(context.Context, store.SegmentRange) ([]store.Segment, error) {
-	return nil, errStoreTimeout
-}

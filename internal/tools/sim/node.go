@@ -11,6 +11,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/cluster/storecall"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/internal/tools/simenv"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -100,7 +101,7 @@ func (h *host) startNode() {
 	w.logf("%s starts", self.Incarnation)
 	n.startMonitor()
 	n.sendWatchUpdate(w.store.ListRecords())
-	n.startTicker(watchProgressInterval, func() bool {
+	n.startTicker(simenv.WatchProgressInterval, func() bool {
 		n.sendWatchProgress()
 		return true
 	})

@@ -74,7 +74,7 @@ func (c *client) isDelivered(key flow) bool {
 	hasTrack := func(stream table.Stream) bool { return stream.TrackID == key.trackID }
 	paths := []*mediaPath{c.findPath(c.selection.SendID), c.findPath(c.trackTransportIDs[key.trackID])}
 	index := slices.IndexFunc(paths, func(path *mediaPath) bool {
-		return path != nil && path.connected && slices.ContainsFunc(path.Sending, hasTrack)
+		return path != nil && path.IsConnected && slices.ContainsFunc(path.Sending, hasTrack)
 	})
 	if index < 0 {
 		return false
@@ -88,7 +88,7 @@ func (c *client) isDelivered(key flow) bool {
 	subscriber := key.subscriber
 	return slices.ContainsFunc(subscriber.paths, func(path *mediaPath) bool {
 		entry := path.findEntry(running.table)
-		return entry != nil && path.connected && slices.ContainsFunc(entry.Downlinks, hasTrack) && slices.ContainsFunc(path.Receiving, hasTrack) &&
+		return entry != nil && path.IsConnected && slices.ContainsFunc(entry.Downlinks, hasTrack) && slices.ContainsFunc(path.Receiving, hasTrack) &&
 			(path.TransportID == subscriber.selection.PrimaryID || subscriber.machine.Roster().AllowsMedia(subscriber.claims.Identity, key.trackID))
 	})
 }

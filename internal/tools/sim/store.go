@@ -8,17 +8,14 @@ import (
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/internal/store/memstore"
+	"github.com/wovenleaf/rsfu/internal/tools/simenv"
 )
 
 const (
 	storeTimeout = time.Second
-	// watchProgressInterval equals that of package etcdstore.
-	watchProgressInterval = 150 * time.Millisecond
 	// maxLateDelay is how long after its timeout a write may still commit.
 	maxLateDelay = 6 * time.Second
 )
-
-var errStoreTimeout = errors.New("store request timed out")
 
 // simulatedStore puts latency and failures in front of a memstore.
 type simulatedStore struct {
@@ -31,7 +28,7 @@ type simulatedStore struct {
 }
 
 // call runs request against the store, and then the function that it returns on the node. If the
-// request times out, it runs against a timeoutStore instead, and the store itself executes it at
+// request times out, it runs against a simenv.TimeoutStore instead, and the store itself executes it at
 // once, later or never.
 func (s *simulatedStore) call(n *node, request func(store.Store) (deliver func())) {
 	w := s.world
@@ -42,7 +39,7 @@ func (s *simulatedStore) call(n *node, request func(store.Store) (deliver func()
 	w.schedule(w.drawDuration(0, clusterLatency), func() {
 		if n.host.storeReplyLosses > 0 {
 			execute()
-			w.schedule(storeTimeout, func() { n.execute(request(timeoutStore{})) })
+			w.schedule(storeTimeout, func() { n.execute(request(simenv.TimeoutStore{})) })
 			return
 		}
 		if !s.isUnreachable(n) && (s.flakyFaults == 0 || w.random.IntN(3) > 0) {
@@ -50,7 +47,7 @@ func (s *simulatedStore) call(n *node, request func(store.Store) (deliver func()
 			w.schedule(w.drawDuration(0, clusterLatency), func() { n.execute(deliver) })
 			return
 		}
-		w.schedule(storeTimeout, func() { n.execute(request(timeoutStore{})) })
+		w.schedule(storeTimeout, func() { n.execute(request(simenv.TimeoutStore{})) })
 		switch choice := w.random.IntN(3); {
 		case choice == 0 && !s.isUnreachable(n):
 			w.counts["store: reply lost"]++
@@ -74,7 +71,7 @@ func (s *simulatedStore) isUnreachable(n *node) bool {
 func (s *simulatedStore) Claim(ctx context.Context, claim store.Claim) (store.ClaimResult, error) {
 	result, err := s.Store.Claim(ctx, claim)
 	if result.Claimed && s.losesClaimReply != nil && s.losesClaimReply(claim) {
-		return store.ClaimResult{}, errStoreTimeout
+		return store.ClaimResult{}, simenv.ErrStoreTimeout
 	}
 	return result, err
 }
@@ -119,38 +116,4 @@ func (n *node) sendWatchUpdate(update store.Update) {
 		n.hasDirectory = true
 		n.sendToAgent(cluster.DecodeWatchUpdate(update))
 	})
-}
-
-// timeoutStore fails every call that a node makes with an unknown outcome.
-type timeoutStore struct{ store.Store }
-
-func (timeoutStore) Commit(context.Context, store.Commit) error       { return errStoreTimeout }
-func (timeoutStore) DeleteRoom(context.Context, store.Fence) error    { return errStoreTimeout }
-func (timeoutStore) ReleaseRoom(context.Context, store.Release) error { return errStoreTimeout }
-func (timeoutStore) PutNode(context.Context, store.NodeRecord) error  { return errStoreTimeout }
-func (timeoutStore) SweepNode(context.Context, store.Lapse) error     { return errStoreTimeout }
-func (timeoutStore) RemoveNode(context.Context, store.Lapse) error    { return errStoreTimeout }
-
-func (timeoutStore) Claim(context.Context, store.Claim) (store.ClaimResult, error) {
-	return store.ClaimResult{}, errStoreTimeout
-}
-
-func (timeoutStore) GetOwnership(context.Context, string) (store.Ownership, error) {
-	return store.Ownership{}, errStoreTimeout
-}
-
-func (timeoutStore) RenewLease(context.Context, string) (int64, error) {
-	return 0, errStoreTimeout
-}
-
-func (timeoutStore) PutReports(context.Context, string, map[string][]byte) error {
-	return errStoreTimeout
-}
-
-func (timeoutStore) TakeReports(context.Context, string) ([][]byte, error) {
-	return nil, errStoreTimeout
-}
-
-func (timeoutStore) ListLeases(context.Context) (map[string]int64, error) {
-	return nil, errStoreTimeout
 }
