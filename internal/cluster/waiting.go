@@ -15,8 +15,8 @@ import (
 const (
 	// indirectReportDelay leaves time for a probe, or for the takeover of a failed owner.
 	indirectReportDelay = 600 * time.Millisecond
-	// indirectReportLifetime counts from a client's last Hello. It covers indirectReportDelay and several reports.
-	indirectReportLifetime = 3 * time.Second
+	// indirectReportLifetime counts from a client's last Hello. It covers indirectReportDelay and two reports.
+	indirectReportLifetime = 2 * time.Second
 	// maxIndirectSessions bounds one report to about 500 kB. It is above the participants of a full node.
 	maxIndirectSessions = 2000
 )

@@ -3,8 +3,9 @@ package storecall
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -45,6 +46,7 @@ func Execute(ctx context.Context, target store.Store, effect cluster.Effect) (cl
 	}
 }
 
+// putReports writes a hash in base64. Package encoding/json would write an array of numbers, which is almost three times as long.
 func putReports(ctx context.Context, target store.Store, effect cluster.PutReports) (err error) {
 	reports := make(map[string][]byte, len(effect.Reports))
 	for recipient, rooms := range effect.Reports {
