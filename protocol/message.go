@@ -113,6 +113,15 @@ type Join struct {
 	AutoSubscribe bool `json:"auto_subscribe,omitzero"`
 	// Tracks are published by the same event as the join.
 	Tracks []Track `json:"tracks,omitempty"`
+	// Rejoin is set if the client joins without a user's action, because its previous session has expired.
+	Rejoin *Rejoin `json:"rejoin,omitzero"`
+}
+
+// Rejoin makes a join fail with whatever would have ended the previous session: CodeSessionReplaced if the identity is
+// in the room, and CodeTokenRevoked if a removal or a closing has revoked that session's token.
+type Rejoin struct {
+	// PreviousIssuedAt is the iat of the previous session's token, in Unix seconds.
+	PreviousIssuedAt float64 `json:"previous_iat"`
 }
 
 // Resume continues a session on a new connection.

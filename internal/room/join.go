@@ -67,6 +67,9 @@ func (b *BatchBuilder) checkJoin(claims auth.Claims, grants auth.Grants, join pr
 	if err := b.State.checkRestrictions(claims, b.Batch.Time); err != nil {
 		return err
 	}
+	if err := b.State.checkRejoin(claims.Identity, join.Rejoin); err != nil {
+		return err
+	}
 	if _, replaces := b.State.FindParticipant(claims.Identity); !replaces && len(b.State.sessions) >= protocol.MaxParticipants {
 		return protocol.Errorf(protocol.CodeRoomFull, "room has %d participants", protocol.MaxParticipants)
 	}
@@ -77,6 +80,22 @@ func (b *BatchBuilder) checkJoin(claims auth.Claims, grants auth.Grants, join pr
 		if err := b.checkNewTrack(claims.Identity, grants, join.Tracks[:index], track); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// checkRejoin implements protocol.Rejoin, and accepts nil.
+func (s State) checkRejoin(identity string, rejoin *protocol.Rejoin) *protocol.Error {
+	if rejoin == nil {
+		return nil
+	}
+	restriction, _ := s.findRestriction(identity)
+	limit := getLatestTime(restriction.getRevocation().limit, s.closure.getRevocation().limit)
+	if !limit.IsZero() && rejoin.PreviousIssuedAt <= float64(limit.UnixMicro())/1e6 {
+		return protocol.Errorf(protocol.CodeTokenRevoked, "the previous session's token precedes the removal or closing at %s", limit.UTC().Format(time.RFC3339Nano))
+	}
+	if _, isPresent := s.FindParticipant(identity); isPresent {
+		return protocol.Errorf(protocol.CodeSessionReplaced, "another session of the identity is in the room")
 	}
 	return nil
 }

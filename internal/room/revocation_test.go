@@ -98,3 +98,21 @@ func TestKnownIssueTokenFromAnUnseenFastClockSurvivesIfItWaits(t *testing.T) {
 	r.advanceTime(r.lead)
 	require.True(t, r.joinRoom(unused))
 }
+
+func TestRejoinIsRefusedOnlyByARevocationAfterThePreviousToken(t *testing.T) {
+	for _, action := range revokingActions {
+		r := newSkewedRoom(t, 0)
+		rejoinAfter := func(previous auth.Claims) (isAdmitted bool) {
+			rejoin := &protocol.Rejoin{PreviousIssuedAt: float64(previous.IssuedAt.UnixMicro()) / 1e6}
+			claims := r.signToken("alice")
+			return r.batch.Join(room.HashSecret(rand.Text()), claims, protocol.Join{Rejoin: rejoin})
+		}
+		revoked := r.signToken("alice")
+		require.True(t, r.joinRoom(revoked))
+		r.revokeTokens(action)
+		later := r.signToken("alice")
+		require.False(t, rejoinAfter(revoked), action)
+		require.True(t, rejoinAfter(later), action)
+		require.False(t, rejoinAfter(later), "the identity is in the room")
+	}
+}

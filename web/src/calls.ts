@@ -23,6 +23,7 @@ export class PendingCalls {
     else call?.resolve(sequence);
   }
 
+  /** The next call is the first request of another session. */
   failAllCalls(cause: RsfuError): void {
     const error = new RsfuError({
       code: "outcome_unknown",
@@ -30,5 +31,6 @@ export class PendingCalls {
     });
     for (const call of this.#calls.values()) call.reject(error);
     this.#calls.clear();
+    this.#lastRequestId = 0;
   }
 }

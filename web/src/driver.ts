@@ -22,11 +22,18 @@ export class Driver {
   readonly #inputs: Input[] = [];
   readonly #listeners = new AbortController();
   #timer?: number;
+  #isStarted = false;
 
   constructor(config: ClientConfig, host: DriverHost, iceTransportPolicy?: RTCIceTransportPolicy) {
     this.media = new MediaDriver({ ...host, handleInput: (input) => this.queueInput(input) }, iceTransportPolicy);
     this.#client = createClient(config, performance.now());
     this.#host = host;
+  }
+
+  /** Joins with `token`. The inputs that have been queued follow the join. */
+  start(token: string): void {
+    this.#client.config.join.token = token;
+    this.#isStarted = true;
     const { signal } = this.#listeners;
     addEventListener("online", () => this.queueInput({ type: "networkChanged" }), { signal });
     // A tab that wakes up acts at once on what became due while its timers were throttled.
@@ -39,7 +46,7 @@ export class Driver {
    * pings stay on schedule in a background tab whose timers are throttled.
    */
   queueInput(input: Input): void {
-    if (this.#inputs.push(input) === 1) queueMicrotask(this.#runStep);
+    if (this.#inputs.push(input) === 1 && this.#isStarted) queueMicrotask(this.#runStep);
   }
 
   /** Only a join without any usable URL cannot succeed. A session has other nodes to dial. */

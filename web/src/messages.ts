@@ -71,6 +71,7 @@ export class Messages {
   readonly #reads: PendingRead[] = [];
   #isEnabled = false;
   #identity?: string;
+  #sessionId?: string;
   #grantedTopics: readonly string[] = [];
   /** The last event that the session does not receive. */
   #joinSequence = 0;
@@ -123,8 +124,9 @@ export class Messages {
   recordEffect(effect: SessionEffect): void {
     if (effect.type === "messagesEnabled") {
       this.#isEnabled = true;
-    } else if (effect.type === "attached" && this.#identity === undefined) {
+    } else if (effect.type === "attached" && this.#sessionId !== effect.welcome.session_id) {
       // The replay of a resume has every later change of the grants.
+      this.#sessionId = effect.welcome.session_id;
       this.#identity = effect.welcome.identity;
       this.#grantedTopics = effect.welcome.grants?.send ?? [];
       this.#joinSequence = effect.welcome.sequence;

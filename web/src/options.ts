@@ -3,8 +3,13 @@ import { assertLocalTrack, type LocalTrack } from "./local-track.js";
 export interface JoinOptions {
   /** The ws:// or wss:// URLs of any nodes, or of a load balancer. */
   urls: string[];
-  /** A JWT from the application's backend. */
-  token: string;
+  /** A JWT from the application's backend. Without it, the join calls `getToken`. */
+  token?: string;
+  /**
+   * Returns a new JWT. With it, a session that has expired, as on a locked phone, joins again with its tracks, mutes and
+   * subscriptions. If it throws, the session ends with `token_unavailable`.
+   */
+  getToken?: () => string | PromiseLike<string>;
   /** Tracks to publish together with the join. */
   tracks?: LocalTrack[];
   /** Subscribes to every track that is not explicitly unsubscribed. Default: true. */
@@ -17,15 +22,18 @@ export interface JoinOptions {
   timeoutMs?: number;
 }
 
+export type ResolvedJoinOptions = JoinOptions & Required<Omit<JoinOptions, "token" | "getToken">>;
+
 const DEFAULT_JOIN_TIMEOUT_MS = 15_000;
 /** A longer delay overflows `setTimeout`. */
 const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 
 /** Returns `options` with the defaults filled in, or throws a TypeError. */
-export function resolveJoinOptions(options: JoinOptions): Required<JoinOptions> {
+export function resolveJoinOptions(options: JoinOptions): ResolvedJoinOptions {
   const {
     urls,
     token,
+    getToken,
     tracks = [],
     autoSubscribe = true,
     standby = true,
@@ -35,12 +43,22 @@ export function resolveJoinOptions(options: JoinOptions): Required<JoinOptions> 
   if (!Array.isArray(urls) || urls.length === 0 || !urls.every((url) => /^wss?:\/\//.test(url))) {
     throw new TypeError(`urls is ${JSON.stringify(urls)}, expected an array of one or more ws:// or wss:// URLs`);
   }
-  if (typeof token !== "string") throw new TypeError(`token has the type ${typeof token}, expected a string`);
+  if (getToken !== undefined && typeof getToken !== "function")
+    throw new TypeError(`getToken has the type ${typeof getToken}, expected a function`);
+  if (typeof (token ?? (getToken && "")) !== "string")
+    throw new TypeError(`token has the type ${typeof token}, expected a string`);
   tracks.forEach(assertLocalTrack);
   if (!["all", "relay"].includes(iceTransportPolicy)) {
     throw new TypeError(`iceTransportPolicy is ${JSON.stringify(iceTransportPolicy)}, expected "all" or "relay"`);
   }
   if (!(timeoutMs > 0 && timeoutMs <= MAX_TIMEOUT_MS))
     throw new TypeError(`timeoutMs is ${timeoutMs}, expected 1 to ${MAX_TIMEOUT_MS}`);
-  return { urls, token: token.trim(), tracks, autoSubscribe, standby, iceTransportPolicy, timeoutMs };
+  return { urls, token: token?.trim(), getToken, tracks, autoSubscribe, standby, iceTransportPolicy, timeoutMs };
+}
+
+/** Returns the result of `getToken`, or rejects. */
+export async function fetchToken({ getToken }: JoinOptions): Promise<string> {
+  const token = await getToken?.();
+  if (typeof token !== "string") throw new TypeError(`the result of getToken has the type ${typeof token}, expected a string`);
+  return token.trim();
 }

@@ -160,6 +160,8 @@ export interface Join {
   token: string;
   auto_subscribe: boolean;
   tracks: TrackInfo[];
+  /** Makes the join fail with whatever would have ended the previous session, whose token had `previous_iat`. */
+  rejoin?: { previous_iat: number };
 }
 
 export interface Ping {

@@ -5,7 +5,7 @@ import type { OutgoingTrack } from "./encodings.js";
 import { RsfuError } from "./error.js";
 import { describeTrack, isSourcePending, type LocalTrack, setPublisher } from "./local-track.js";
 import { findLaterMute, isStateChosen, recordMute, recordTrackState } from "./mute-order.js";
-import type { Change } from "./protocol.js";
+import type { Change, TrackInfo } from "./protocol.js";
 import { getSavedMuteCount, isDeviceKind, loadMute, saveMute } from "./saved-mute.js";
 
 export interface PublicationEvents {
@@ -40,7 +40,7 @@ export class Publications {
   readonly #pendingUnmutes = new Map<LocalTrack, { restored: { isEnabled: boolean } }>();
   /** The unpublish requests that the SDK made by itself. The application's own `unpublish` shares their outcome. */
   readonly #withdrawals = new WeakMap<LocalTrack, Promise<void>>();
-  readonly #layerDemands = new WeakMap<LocalTrack, number>();
+  #layerDemands = new WeakMap<LocalTrack, number>();
   /** The result of `#describeSettings` at the last poll. */
   #routedSettings = "";
 
@@ -69,12 +69,24 @@ export class Publications {
       handleSourceReplaced: () => {
         if (!this.#tracks.has(track.id)) return;
         sessionKeysBySource.set(track.source, this.#sessionKey);
-        this.#routeSources();
+        this.routeSources();
       },
       findSender: () => (this.#tracks.has(track.id) ? this.#host.findSender(track.id) : undefined),
     });
     this.#saveChoice(track);
-    this.#routeSources();
+    this.routeSources();
+  }
+
+  /**
+   * Returns the tracks for the join that follows an expired session, as they are once every pending change has failed.
+   * `routeSources` must follow.
+   */
+  prepareRejoin(): TrackInfo[] {
+    this.#layerDemands = new WeakMap();
+    const tracks = [...this.#tracks.values()].filter((track) => !this.#pendingPublishes.has(track));
+    const staysMuted = (track: LocalTrack): boolean =>
+      track.muted || this.#pendingUnmutes.get(track)?.restored.isEnabled === false;
+    return tracks.map((track) => ({ ...describeTrack(track), muted: staysMuted(track) }));
   }
 
   async publishTrack(track: LocalTrack): Promise<void> {
@@ -119,7 +131,7 @@ export class Publications {
     const settings = this.#describeSettings();
     if (settings === this.#routedSettings) return;
     this.#routedSettings = settings;
-    this.#routeSources();
+    this.routeSources();
   }
 
   #describeSettings(): string {
@@ -130,7 +142,7 @@ export class Publications {
   setLayerDemand(trackId: string, layerCount: number): void {
     const track = this.#tracks.get(trackId);
     if (track) this.#layerDemands.set(track, layerCount);
-    this.#routeSources();
+    this.routeSources();
   }
 
   /** Removes a track without a request. */
@@ -138,14 +150,14 @@ export class Publications {
     const track = this.#tracks.get(trackId);
     if (!track) return;
     this.#tracks.delete(trackId);
-    this.#routeSources();
+    this.routeSources();
     this.#host.emit("localTrackUnpublished", track);
   }
 
   /** Emits no event, so that an application that stops unpublished sources can still use them in its next session. */
   removeAllTracks(): void {
     this.#tracks.clear();
-    this.#routeSources();
+    this.routeSources();
   }
 
   /** Applies and saves the user's choice without a request for `track`. */
@@ -226,7 +238,7 @@ export class Publications {
 
   #setEnabled(track: LocalTrack, enabled: boolean): void {
     track.source.enabled = enabled;
-    this.#routeSources();
+    this.routeSources();
   }
 
   /** A kind counts as muted while any of its tracks is, because a new page cannot tell which track is which. */
@@ -235,7 +247,7 @@ export class Publications {
     saveMute(track.kind, isMuted);
   }
 
-  #routeSources(): void {
+  routeSources(): void {
     const unmutedTracks = [...this.#tracks.values()].filter((track) => !track.muted && !this.#moderatedTracks.has(track));
     const describeSource = (track: LocalTrack): OutgoingTrack => {
       const { source, kind, maxKbps } = track;

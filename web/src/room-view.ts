@@ -57,6 +57,10 @@ export class RoomView {
 
   loadRoster(roster: Roster, localIdentity: string): void {
     this.#localIdentity = localIdentity;
+    // Only the roster of a rejoin can lack a participant.
+    for (const participant of this.participants.values()) {
+      if (!roster.participants.has(participant.identity)) this.#removeParticipant(participant, "absent_at_rejoin");
+    }
     for (const info of roster.participants.values()) {
       if (info.identity !== localIdentity) this.#reconcileParticipant(info, roster);
     }
@@ -74,6 +78,13 @@ export class RoomView {
     } else if (participant && event.type === "left") {
       this.#removeParticipant(participant, event.reason);
     }
+  }
+
+  /** Discards what the nodes of an expired session have said or were told. */
+  prepareRejoin(): void {
+    this.#preferencesJson = "";
+    this.#queuePreferenceUpdate();
+    this.setPausedTracks([]);
   }
 
   /** Removes every participant and track, and ignores all later changes. */

@@ -4,8 +4,8 @@ import { Emitter } from "./emitter.js";
 import { RsfuError } from "./error.js";
 import { assertLocalTrack, describeTrack, type LocalTrack } from "./local-track.js";
 import { type HistoryOptions, type Message, type MessageEvents, Messages, type SendOptions } from "./messages.js";
-import { type JoinOptions, resolveJoinOptions } from "./options.js";
-import type { Change, ErrorInfo, Grants, RoomEvent, Welcome } from "./protocol.js";
+import { fetchToken, type JoinOptions, type ResolvedJoinOptions, resolveJoinOptions } from "./options.js";
+import type { Change, ErrorInfo, Grants, Join, RoomEvent, Welcome } from "./protocol.js";
 import { type PublicationEvents, Publications } from "./publications.js";
 import { generateRandomId } from "./random.js";
 import { type RemoteParticipant, type RemoteTrack, RemoteTrackHandle } from "./remote-track.js";
@@ -13,12 +13,15 @@ import { type RoomEvents, RoomView } from "./room-view.js";
 import { saveMute } from "./saved-mute.js";
 import type { ConnectionState, SessionEffect } from "./state/io.js";
 import type { Roster } from "./state/roster.js";
+import { readIssueTime } from "./token.js";
 
 const SECRET_BYTES = 20;
 /** How long `leave` waits for its outcome. It exceeds the duration of a failover. */
 const LEAVE_TIMEOUT_MS = 3000;
+/** The reasons for which a session ends only because its client was absent. */
+const REJOIN_CODES = ["session_expired", "session_lagging", "session_not_found"];
 
-/** Where a session is attached. Only `room`, `identity` and `sessionId` are constant. */
+/** Where a session is attached. `room` and `identity` are constant, and `sessionId` changes only at a rejoin. */
 export interface Attachment {
   room: string;
   identity: string;
@@ -38,7 +41,9 @@ export interface SessionEvents extends RoomEvents, PublicationEvents, MessageEve
   /** A moderator has replaced this session's grants. */
   grantsChanged: [grants: Grants];
   speakersChanged: [identities: readonly string[]];
-  /** The last event. The session never rejoins by itself. */
+  /** The session had expired, and has joined again with a token of `getToken`. It has missed the events in between. */
+  rejoined: [];
+  /** The last event. */
   ended: [reason: RsfuError];
 }
 
@@ -71,12 +76,15 @@ export class Session extends Emitter<SessionEvents> {
   #grants: Grants = {};
   #speakers: readonly string[] = [];
   #driver?: Driver;
+  #options?: ResolvedJoinOptions;
+  /** The join of `#driver`. */
+  #join?: Join;
 
   get state(): ConnectionState {
     return this.#state;
   }
 
-  /** Undefined until the join has been accepted. */
+  /** Undefined until the join has been accepted, and during a rejoin. */
   get attachment(): Attachment | undefined {
     return this.#attachment;
   }
@@ -99,22 +107,13 @@ export class Session extends Emitter<SessionEvents> {
   /** Resolves when the join is saved. Media follows, and the state becomes `connected`. `leave` and `close` cancel it. */
   async join(options: JoinOptions): Promise<void> {
     if (this.#driver) throw new Error("join was already called on this Session; create a new Session");
-    const { urls, token, tracks, autoSubscribe, standby, iceTransportPolicy, timeoutMs } = resolveJoinOptions(options);
+    const resolved = (this.#options = resolveJoinOptions(options));
+    const { urls, token, tracks, autoSubscribe, timeoutMs } = resolved;
     if (!("RTCPeerConnection" in globalThis)) this.#endSession({ code: "browser_error", message: "WebRTC is unavailable" });
     const { signal } = this.#lifetime;
     signal.throwIfAborted();
     for (const track of tracks) this.#publications.applyMissedMute(track);
-    const join = { token, auto_subscribe: autoSubscribe, tracks: tracks.map(describeTrack) };
-    this.#driver = new Driver(
-      { urls, join, secret: generateRandomId(SECRET_BYTES), keepStandby: standby, reportsSpeakers: true, getRandom: Math.random },
-      {
-        handleEffect: (effect) => this.#handleEffect(effect),
-        pollSources: () => this.#publications.pollSources(),
-        handleReceiversChanged: () => this.#room.routeReceivers(),
-        handleError: (error) => this.emit("warning", error),
-      },
-      iceTransportPolicy,
-    );
+    this.#startDriver(resolved, { auto_subscribe: autoSubscribe, tracks: tracks.map(describeTrack) }, token);
     // Safari can leave elements paused after the page was in the background.
     document.addEventListener("visibilitychange", () => this.#room.resumePlayback(), { signal });
     for (const track of tracks) this.#publications.addTrack(track);
@@ -210,6 +209,69 @@ export class Session extends Emitter<SessionEvents> {
     this.#endSession({ code: "closed" });
   }
 
+  /** Without `token`, the driver queues the changes until `getToken` has returned one. */
+  #startDriver(options: ResolvedJoinOptions, join: Omit<Join, "token">, token?: string): void {
+    const { urls, standby, iceTransportPolicy } = options;
+    this.#join = { ...join, token: "" };
+    const driver = new Driver(
+      {
+        urls,
+        join: this.#join,
+        secret: generateRandomId(SECRET_BYTES),
+        keepStandby: standby,
+        reportsSpeakers: true,
+        getRandom: Math.random,
+      },
+      {
+        handleEffect: (effect) => this.#handleEffect(effect),
+        pollSources: () => this.#publications.pollSources(),
+        handleReceiversChanged: () => this.#room.routeReceivers(),
+        handleError: (error) => this.emit("warning", error),
+      },
+      iceTransportPolicy,
+    );
+    this.#driver = driver;
+    if (token !== undefined) return driver.start(token);
+    // The callback runs in a microtask, so that it finds the session complete.
+    Promise.resolve(options)
+      .then(fetchToken)
+      .then(
+        (newToken) => {
+          if (!this.#lifetime.signal.aborted) driver.start(newToken);
+        },
+        (error: unknown) => this.#endSession({ code: "token_unavailable", message: `getToken failed: ${String(error)}` }),
+      );
+  }
+
+  /** Joins again, or else ends the session with `error`. */
+  #handleEnded(error: ErrorInfo): void {
+    const [options, previousJoin] = [this.#options, this.#join];
+    const isExpiry = this.#attachment !== undefined && !this.#lifetime.signal.aborted && REJOIN_CODES.includes(error.code);
+    if (!isExpiry || !options?.getToken || !previousJoin) return this.#endSession(error);
+    const rejoin = { previous_iat: readIssueTime(previousJoin.token) };
+    const choices = [...this.#room.tracks.values()].filter(({ subscribed }) => subscribed !== options.autoSubscribe);
+    this.#attachment = undefined;
+    this.#failPendingCalls(new RsfuError(error));
+    this.#startDriver(options, { ...previousJoin, tracks: this.#publications.prepareRejoin(), rejoin });
+    this.#publications.routeSources();
+    // A track may have been unpublished meanwhile.
+    for (const track of choices) this.setSubscribed(track, track.subscribed).catch(() => undefined);
+    this.#room.prepareRejoin();
+    this.#setSpeakers([]);
+    this.#setState("reconnecting");
+  }
+
+  #failPendingCalls(reason: RsfuError): void {
+    this.#calls.failAllCalls(reason);
+    this.#messages.failAllReads(reason);
+  }
+
+  #setState(state: ConnectionState): void {
+    if (this.#state === state || this.#state === "ended") return;
+    this.#state = state;
+    this.emit("stateChanged", state);
+  }
+
   /** Throws unless the session accepts changes. */
   #getActiveDriver(action: Change["action"]): Driver {
     this.#lifetime.signal.throwIfAborted();
@@ -239,8 +301,7 @@ export class Session extends Emitter<SessionEvents> {
       this.#driver?.queueInput(this.#attachment ? { type: "abort", error } : { type: "submit", change: { action: "leave" } });
     }
     this.#stopMedia(reason);
-    this.#calls.failAllCalls(reason);
-    this.#messages.failAllReads(reason);
+    this.#failPendingCalls(reason);
     this.emit("stateChanged", "ended");
     this.emit("ended", reason);
     this.removeAllListeners();
@@ -278,10 +339,9 @@ export class Session extends Emitter<SessionEvents> {
       case "moderatorMuteChanged":
         return this.#publications.applyModeratorMute(effect.trackId, effect.muted);
       case "stateChanged":
-        this.#state = effect.state;
-        return this.emit("stateChanged", effect.state);
+        return this.#setState(effect.state);
       case "ended":
-        return this.#endSession(effect.error);
+        return this.#handleEnded(effect.error);
     }
   }
 
@@ -302,10 +362,12 @@ export class Session extends Emitter<SessionEvents> {
     epoch: number,
     roster: Roster,
   ): void {
+    const isJoin = !this.#attachment;
     // The events that a resume replays may precede its grants.
-    if (!this.#attachment) this.#grants = grants;
+    if (isJoin) this.#grants = grants;
     this.#attachment = { room, identity, sessionId, owner: node.name, epoch, transportId };
     this.emit("attached", this.#attachment);
     this.#room.loadRoster(roster, identity);
+    if (isJoin && this.#join?.rejoin) this.emit("rejoined");
   }
 }

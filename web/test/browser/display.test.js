@@ -9,7 +9,8 @@ import { waitUntil } from "../support/wait.js";
 
 const [RED, BLUE] = ["red", "blue"];
 
-const fixture = useFixture();
+// Without a test, the runner would start the fixture and never stop it.
+const fixture = IS_FIREFOX ? undefined : useFixture();
 
 /** Publishes a track whose frames come from `globalThis.createFrame`, after the tutor has subscribed to a video. */
 async function publishGeneratedFrames(defineFrames) {

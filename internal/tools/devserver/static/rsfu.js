@@ -187,6 +187,7 @@ var PendingCalls = class {
     if (error) call?.reject(new RsfuError(error));
     else call?.resolve(sequence);
   }
+  /** The next call is the first request of another session. */
   failAllCalls(cause) {
     const error = new RsfuError({
       code: "outcome_unknown",
@@ -194,6 +195,7 @@ var PendingCalls = class {
     });
     for (const call of this.#calls.values()) call.reject(error);
     this.#calls.clear();
+    this.#lastRequestId = 0;
   }
 };
 
@@ -1368,13 +1370,20 @@ function expireAttempts(client) {
 
 // src/token.ts
 function readRoomClaim(token) {
+  const { room } = readClaims(token);
+  return typeof room === "string" ? room : "";
+}
+function readIssueTime(token) {
+  const { iat } = readClaims(token);
+  return typeof iat === "number" ? iat : 0;
+}
+function readClaims(token) {
   try {
     const payload = atob((token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/"));
     const bytes = Uint8Array.from(payload, (character) => character.charCodeAt(0));
-    const { room } = JSON.parse(new TextDecoder().decode(bytes));
-    return typeof room === "string" ? room : "";
+    return { ...JSON.parse(new TextDecoder().decode(bytes)) };
   } catch {
-    return "";
+    return {};
   }
 }
 
@@ -2480,10 +2489,16 @@ var Driver = class {
   #inputs = [];
   #listeners = new AbortController();
   #timer;
+  #isStarted = false;
   constructor(config, host, iceTransportPolicy) {
     this.media = new MediaDriver({ ...host, handleInput: (input) => this.queueInput(input) }, iceTransportPolicy);
     this.#client = createClient(config, performance.now());
     this.#host = host;
+  }
+  /** Joins with `token`. The inputs that have been queued follow the join. */
+  start(token) {
+    this.#client.config.join.token = token;
+    this.#isStarted = true;
     const { signal } = this.#listeners;
     addEventListener("online", () => this.queueInput({ type: "networkChanged" }), { signal });
     document.addEventListener("visibilitychange", this.#runStep, { signal });
@@ -2494,7 +2509,7 @@ var Driver = class {
    * pings stay on schedule in a background tab whose timers are throttled.
    */
   queueInput(input) {
-    if (this.#inputs.push(input) === 1) queueMicrotask(this.#runStep);
+    if (this.#inputs.push(input) === 1 && this.#isStarted) queueMicrotask(this.#runStep);
   }
   /** Only a join without any usable URL cannot succeed. A session has other nodes to dial. */
   #handleRefusedUrl(error) {
@@ -2575,6 +2590,7 @@ var Messages = class {
   #reads = [];
   #isEnabled = false;
   #identity;
+  #sessionId;
   #grantedTopics = [];
   /** The last event that the session does not receive. */
   #joinSequence = 0;
@@ -2622,7 +2638,8 @@ var Messages = class {
   recordEffect(effect) {
     if (effect.type === "messagesEnabled") {
       this.#isEnabled = true;
-    } else if (effect.type === "attached" && this.#identity === void 0) {
+    } else if (effect.type === "attached" && this.#sessionId !== effect.welcome.session_id) {
+      this.#sessionId = effect.welcome.session_id;
       this.#identity = effect.welcome.identity;
       this.#grantedTopics = effect.welcome.grants?.send ?? [];
       this.#joinSequence = effect.welcome.sequence;
@@ -2709,6 +2726,7 @@ function resolveJoinOptions(options) {
   const {
     urls,
     token,
+    getToken,
     tracks = [],
     autoSubscribe = true,
     standby = true,
@@ -2718,14 +2736,22 @@ function resolveJoinOptions(options) {
   if (!Array.isArray(urls) || urls.length === 0 || !urls.every((url) => /^wss?:\/\//.test(url))) {
     throw new TypeError(`urls is ${JSON.stringify(urls)}, expected an array of one or more ws:// or wss:// URLs`);
   }
-  if (typeof token !== "string") throw new TypeError(`token has the type ${typeof token}, expected a string`);
+  if (getToken !== void 0 && typeof getToken !== "function")
+    throw new TypeError(`getToken has the type ${typeof getToken}, expected a function`);
+  if (typeof (token ?? (getToken && "")) !== "string")
+    throw new TypeError(`token has the type ${typeof token}, expected a string`);
   tracks.forEach(assertLocalTrack);
   if (!["all", "relay"].includes(iceTransportPolicy)) {
     throw new TypeError(`iceTransportPolicy is ${JSON.stringify(iceTransportPolicy)}, expected "all" or "relay"`);
   }
   if (!(timeoutMs > 0 && timeoutMs <= MAX_TIMEOUT_MS))
     throw new TypeError(`timeoutMs is ${timeoutMs}, expected 1 to ${MAX_TIMEOUT_MS}`);
-  return { urls, token: token.trim(), tracks, autoSubscribe, standby, iceTransportPolicy, timeoutMs };
+  return { urls, token: token?.trim(), getToken, tracks, autoSubscribe, standby, iceTransportPolicy, timeoutMs };
+}
+async function fetchToken({ getToken }) {
+  const token = await getToken?.();
+  if (typeof token !== "string") throw new TypeError(`the result of getToken has the type ${typeof token}, expected a string`);
+  return token.trim();
 }
 
 // src/publications.ts
@@ -2766,12 +2792,22 @@ var Publications = class {
       handleSourceReplaced: () => {
         if (!this.#tracks.has(track.id)) return;
         sessionKeysBySource.set(track.source, this.#sessionKey);
-        this.#routeSources();
+        this.routeSources();
       },
       findSender: () => this.#tracks.has(track.id) ? this.#host.findSender(track.id) : void 0
     });
     this.#saveChoice(track);
-    this.#routeSources();
+    this.routeSources();
+  }
+  /**
+   * Returns the tracks for the join that follows an expired session, as they are once every pending change has failed.
+   * `routeSources` must follow.
+   */
+  prepareRejoin() {
+    this.#layerDemands = /* @__PURE__ */ new WeakMap();
+    const tracks = [...this.#tracks.values()].filter((track) => !this.#pendingPublishes.has(track));
+    const staysMuted = (track) => track.muted || this.#pendingUnmutes.get(track)?.restored.isEnabled === false;
+    return tracks.map((track) => ({ ...describeTrack(track), muted: staysMuted(track) }));
   }
   async publishTrack(track) {
     if (this.#usedTrackIds.has(track.id)) {
@@ -2812,7 +2848,7 @@ var Publications = class {
     const settings = this.#describeSettings();
     if (settings === this.#routedSettings) return;
     this.#routedSettings = settings;
-    this.#routeSources();
+    this.routeSources();
   }
   #describeSettings() {
     const settings = [...this.#tracks.values()].map(({ source, maxKbps }) => ({ ...source.getSettings(), maxKbps }));
@@ -2821,20 +2857,20 @@ var Publications = class {
   setLayerDemand(trackId, layerCount) {
     const track = this.#tracks.get(trackId);
     if (track) this.#layerDemands.set(track, layerCount);
-    this.#routeSources();
+    this.routeSources();
   }
   /** Removes a track without a request. */
   removeTrack(trackId) {
     const track = this.#tracks.get(trackId);
     if (!track) return;
     this.#tracks.delete(trackId);
-    this.#routeSources();
+    this.routeSources();
     this.#host.emit("localTrackUnpublished", track);
   }
   /** Emits no event, so that an application that stops unpublished sources can still use them in its next session. */
   removeAllTracks() {
     this.#tracks.clear();
-    this.#routeSources();
+    this.routeSources();
   }
   /** Applies and saves the user's choice without a request for `track`. */
   setMutedLocally(track, muted) {
@@ -2905,14 +2941,14 @@ var Publications = class {
   }
   #setEnabled(track, enabled) {
     track.source.enabled = enabled;
-    this.#routeSources();
+    this.routeSources();
   }
   /** A kind counts as muted while any of its tracks is, because a new page cannot tell which track is which. */
   #saveChoice(track) {
     const isMuted = [track, ...this.#tracks.values()].some(({ kind, source }) => kind === track.kind && !source.enabled);
     saveMute(track.kind, isMuted);
   }
-  #routeSources() {
+  routeSources() {
     const unmutedTracks = [...this.#tracks.values()].filter((track) => !track.muted && !this.#moderatedTracks.has(track));
     const describeSource = (track) => {
       const { source, kind, maxKbps } = track;
@@ -3228,6 +3264,9 @@ var RoomView = class {
   }
   loadRoster(roster, localIdentity) {
     this.#localIdentity = localIdentity;
+    for (const participant of this.participants.values()) {
+      if (!roster.participants.has(participant.identity)) this.#removeParticipant(participant, "absent_at_rejoin");
+    }
     for (const info of roster.participants.values()) {
       if (info.identity !== localIdentity) this.#reconcileParticipant(info, roster);
     }
@@ -3243,6 +3282,12 @@ var RoomView = class {
     } else if (participant && event.type === "left") {
       this.#removeParticipant(participant, event.reason);
     }
+  }
+  /** Discards what the nodes of an expired session have said or were told. */
+  prepareRejoin() {
+    this.#preferencesJson = "";
+    this.#queuePreferenceUpdate();
+    this.setPausedTracks([]);
   }
   /** Removes every participant and track, and ignores all later changes. */
   close() {
@@ -3343,6 +3388,7 @@ var RoomView = class {
 // src/session.ts
 var SECRET_BYTES = 20;
 var LEAVE_TIMEOUT_MS2 = 3e3;
+var REJOIN_CODES = ["session_expired", "session_lagging", "session_not_found"];
 var Session = class extends Emitter {
   #calls = new PendingCalls();
   #room = new RoomView(
@@ -3365,10 +3411,13 @@ var Session = class extends Emitter {
   #grants = {};
   #speakers = [];
   #driver;
+  #options;
+  /** The join of `#driver`. */
+  #join;
   get state() {
     return this.#state;
   }
-  /** Undefined until the join has been accepted. */
+  /** Undefined until the join has been accepted, and during a rejoin. */
   get attachment() {
     return this.#attachment;
   }
@@ -3387,22 +3436,13 @@ var Session = class extends Emitter {
   /** Resolves when the join is saved. Media follows, and the state becomes `connected`. `leave` and `close` cancel it. */
   async join(options) {
     if (this.#driver) throw new Error("join was already called on this Session; create a new Session");
-    const { urls, token, tracks, autoSubscribe, standby, iceTransportPolicy, timeoutMs } = resolveJoinOptions(options);
+    const resolved = this.#options = resolveJoinOptions(options);
+    const { urls, token, tracks, autoSubscribe, timeoutMs } = resolved;
     if (!("RTCPeerConnection" in globalThis)) this.#endSession({ code: "browser_error", message: "WebRTC is unavailable" });
     const { signal } = this.#lifetime;
     signal.throwIfAborted();
     for (const track of tracks) this.#publications.applyMissedMute(track);
-    const join = { token, auto_subscribe: autoSubscribe, tracks: tracks.map(describeTrack) };
-    this.#driver = new Driver(
-      { urls, join, secret: generateRandomId(SECRET_BYTES), keepStandby: standby, reportsSpeakers: true, getRandom: Math.random },
-      {
-        handleEffect: (effect) => this.#handleEffect(effect),
-        pollSources: () => this.#publications.pollSources(),
-        handleReceiversChanged: () => this.#room.routeReceivers(),
-        handleError: (error2) => this.emit("warning", error2)
-      },
-      iceTransportPolicy
-    );
+    this.#startDriver(resolved, { auto_subscribe: autoSubscribe, tracks: tracks.map(describeTrack) }, token);
     document.addEventListener("visibilitychange", () => this.#room.resumePlayback(), { signal });
     for (const track of tracks) this.#publications.addTrack(track);
     const error = { code: "join_timeout", message: `no node of ${urls.join(", ")} accepted the join within ${timeoutMs} ms` };
@@ -3487,6 +3527,61 @@ var Session = class extends Emitter {
   close() {
     this.#endSession({ code: "closed" });
   }
+  /** Without `token`, the driver queues the changes until `getToken` has returned one. */
+  #startDriver(options, join, token) {
+    const { urls, standby, iceTransportPolicy } = options;
+    this.#join = { ...join, token: "" };
+    const driver = new Driver(
+      {
+        urls,
+        join: this.#join,
+        secret: generateRandomId(SECRET_BYTES),
+        keepStandby: standby,
+        reportsSpeakers: true,
+        getRandom: Math.random
+      },
+      {
+        handleEffect: (effect) => this.#handleEffect(effect),
+        pollSources: () => this.#publications.pollSources(),
+        handleReceiversChanged: () => this.#room.routeReceivers(),
+        handleError: (error) => this.emit("warning", error)
+      },
+      iceTransportPolicy
+    );
+    this.#driver = driver;
+    if (token !== void 0) return driver.start(token);
+    Promise.resolve(options).then(fetchToken).then(
+      (newToken) => {
+        if (!this.#lifetime.signal.aborted) driver.start(newToken);
+      },
+      (error) => this.#endSession({ code: "token_unavailable", message: `getToken failed: ${String(error)}` })
+    );
+  }
+  /** Joins again, or else ends the session with `error`. */
+  #handleEnded(error) {
+    const [options, previousJoin] = [this.#options, this.#join];
+    const isExpiry = this.#attachment !== void 0 && !this.#lifetime.signal.aborted && REJOIN_CODES.includes(error.code);
+    if (!isExpiry || !options?.getToken || !previousJoin) return this.#endSession(error);
+    const rejoin = { previous_iat: readIssueTime(previousJoin.token) };
+    const choices = [...this.#room.tracks.values()].filter(({ subscribed }) => subscribed !== options.autoSubscribe);
+    this.#attachment = void 0;
+    this.#failPendingCalls(new RsfuError(error));
+    this.#startDriver(options, { ...previousJoin, tracks: this.#publications.prepareRejoin(), rejoin });
+    this.#publications.routeSources();
+    for (const track of choices) this.setSubscribed(track, track.subscribed).catch(() => void 0);
+    this.#room.prepareRejoin();
+    this.#setSpeakers([]);
+    this.#setState("reconnecting");
+  }
+  #failPendingCalls(reason) {
+    this.#calls.failAllCalls(reason);
+    this.#messages.failAllReads(reason);
+  }
+  #setState(state) {
+    if (this.#state === state || this.#state === "ended") return;
+    this.#state = state;
+    this.emit("stateChanged", state);
+  }
   /** Throws unless the session accepts changes. */
   #getActiveDriver(action) {
     this.#lifetime.signal.throwIfAborted();
@@ -3512,8 +3607,7 @@ var Session = class extends Emitter {
       this.#driver?.queueInput(this.#attachment ? { type: "abort", error } : { type: "submit", change: { action: "leave" } });
     }
     this.#stopMedia(reason);
-    this.#calls.failAllCalls(reason);
-    this.#messages.failAllReads(reason);
+    this.#failPendingCalls(reason);
     this.emit("stateChanged", "ended");
     this.emit("ended", reason);
     this.removeAllListeners();
@@ -3549,10 +3643,9 @@ var Session = class extends Emitter {
       case "moderatorMuteChanged":
         return this.#publications.applyModeratorMute(effect.trackId, effect.muted);
       case "stateChanged":
-        this.#state = effect.state;
-        return this.emit("stateChanged", effect.state);
+        return this.#setState(effect.state);
       case "ended":
-        return this.#endSession(effect.error);
+        return this.#handleEnded(effect.error);
     }
   }
   #applyModeration(event) {
@@ -3565,10 +3658,12 @@ var Session = class extends Emitter {
     if (previousCount + this.#speakers.length > 0) this.emit("speakersChanged", this.#speakers);
   }
   #handleAttached({ room, identity, session_id: sessionId, node, transport_id: transportId, grants = {} }, epoch, roster) {
-    if (!this.#attachment) this.#grants = grants;
+    const isJoin = !this.#attachment;
+    if (isJoin) this.#grants = grants;
     this.#attachment = { room, identity, sessionId, owner: node.name, epoch, transportId };
     this.emit("attached", this.#attachment);
     this.#room.loadRoster(roster, identity);
+    if (isJoin && this.#join?.rejoin) this.emit("rejoined");
   }
 };
 export {
