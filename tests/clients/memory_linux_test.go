@@ -25,7 +25,7 @@ func buildLargeOffer(t *testing.T, sectionCount int) *protocol.Offer {
 	endpoint := sdp.Endpoint{Ufrag: "ufrag", Password: "0123456789012345678901", Fingerprint: certificate.Fingerprint()}
 	description := sdp.Description{BundleTag: "0", Setup: sdp.SetupActpass, Endpoint: endpoint}
 	for index := range sectionCount {
-		section := sdp.Section{Mid: fmt.Sprint(index), Kind: sdp.Video, Protocol: sdp.ProtocolSRTP, PayloadType: codec.VP8.GetDefaultPayloadType()}
+		section := sdp.Section{Mid: fmt.Sprint(index), Kind: sdp.Video, Protocol: sdp.ProtocolSRTP, Codec: codec.VP8, PayloadType: 96}
 		description.Sections = append(description.Sections, section)
 	}
 	return &protocol.Offer{ID: 1, SDP: description.Marshal()}

@@ -36,6 +36,10 @@ func (d Description) Marshal() string {
 			w.writeCandidates(d.Endpoint.Candidates)
 		}
 	}
+	// A send queue counts a message by its length, so the result must not retain a much larger buffer.
+	if w.Cap() > w.Len()+w.Len()/4 {
+		return strings.Clone(w.String())
+	}
 	return w.String()
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -58,6 +59,25 @@ func TestMarshalWritesCompactSDP(t *testing.T) {
 		Section{Mid: "1", Kind: Audio, Protocol: ProtocolSRTP, Receives: true, PayloadType: 109})
 	expected := strings.ReplaceAll(readTestdata(t, "server-offer.sdp"), "\n", "\r\n")
 	assert.Equal(t, expected, description.Marshal())
+}
+
+func TestMarshaledTextRetainsLittleMoreThanItsLength(t *testing.T) {
+	measureHeapBytes := func() int {
+		var memory runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&memory)
+		return int(memory.HeapAlloc)
+	}
+	description := buildDescription(maxSections)
+	for index := range description.Sections {
+		description.Sections[index].Rejected = true
+	}
+	texts, heapBytes := make([]string, 50), measureHeapBytes()
+	for index := range texts {
+		texts[index] = description.Marshal()
+	}
+	assert.Less(t, measureHeapBytes()-heapBytes, 2*len(texts)*len(texts[0]))
+	runtime.KeepAlive(texts)
 }
 
 func TestParseReadsMarshaledDescription(t *testing.T) {
