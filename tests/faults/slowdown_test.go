@@ -56,17 +56,16 @@ func TestFaultsFindTheirNodeByRoleAndTheReportCountsTheReaction(t *testing.T) {
 
 func TestSlowdownsHitOnlyTheirTargets(t *testing.T) {
 	t.Parallel()
-	// Each of the limited node's two streams needs 77 kbit/s.
+	// Each of the limited node's two streams needs 77 kbit/s. A link to the standby would hide the slowdowns by hedged audio.
 	result, _ := runScenarioText(t, `{duration: 5s, cluster: {nodes: 3, store_members: 1},
-		rooms: [&call {name: limited, size: 2, node: 0, join_over: 0s, publish: {audio: 1}},
+		rooms: [&call {name: limited, size: 2, node: 0, join_over: 0s, publish: {audio: 1}, standby: false},
 			{<<: *call, name: starved-node, node: 1}, {<<: *call, name: starved-clients, node: 2}, {<<: *call, name: healthy, node: 2}],
 		events: [
 			{at: 1s, action: limit_node_link, node: 0, down_kbps: 40, for: 3s},
 			{at: 1s, action: starve_node, node: 1, cores: 0.005, for: 3s},
 			{at: 1s, action: starve_clients, rooms: starved-clients, cores: 0.002, for: 3s}]}`)
 	assert.Greater(t, result.Groups["limited"].PacketsLost, uint64(50))
-	// Its standby hedges the audio, so the delay can stay below 50 ms if the room moves.
-	assert.True(t, result.Groups["starved-node"].Delay.Max > 50 || result.Restore["starve_node"].Count == 2, "the starved node delayed or lost its room")
+	assert.Greater(t, result.Groups["starved-node"].Delay.Max, 50.0)
 	assert.Greater(t, result.Groups["starved-clients"].Delay.Max, 50.0)
 	assert.Less(t, result.Groups["healthy"].PacketsLost, uint64(50))
 }
