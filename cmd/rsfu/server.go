@@ -24,6 +24,7 @@ type serverCommand struct {
 	KeyFile string   `required:"" help:"File with the cluster's key: at least 32 bytes of random text."`
 
 	SecondaryKeyFile string `placeholder:"FILE" help:"File with another key that is accepted while the cluster's key is replaced."`
+	StateDirectory   string `placeholder:"DIRECTORY" help:"Directory for the small file with which a restarted node notices a lost or restored store. Default: systemd's StateDirectory, or ~/.local/state/rsfu."`
 
 	Host string `placeholder:"NAME" help:"Machine that runs this node. Standbys are on another one. Default: the host name."`
 	Zone string `placeholder:"NAME" help:"Availability zone of this node. Standbys are in another one, and admission reserves the largest. Default: none."`
@@ -82,6 +83,7 @@ func (c *serverCommand) Run(ctx context.Context) error {
 		StoreEndpoints:     c.Store,
 		Key:                key,
 		KeyPath:            c.KeyFile,
+		StateDirectory:     c.StateDirectory,
 		Media: forward.Config{
 			BindIPs: c.MediaIP, AdvertisedIPs: c.AdvertiseMediaIP, Port: c.MediaPort,
 			MaxWorkerCount: int(c.MediaWorkers), MaxAudioKbps: c.MaxAudioKbps, MaxVideoKbps: c.MaxVideoKbps,

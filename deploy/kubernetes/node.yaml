@@ -14,7 +14,7 @@ spec:
   maxUnavailable: 1
   selector: {matchLabels: {app: rsfu-node}}
 ---
-# Nodes have no disk. The StatefulSet gives each a DNS name that the certificate covers.
+# The StatefulSet gives each node a DNS name that the certificate covers.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: {name: node}
@@ -61,6 +61,7 @@ spec:
           env:
             - {name: RSFU_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: MACHINE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+            - {name: RSFU_STATE_DIRECTORY, value: /var/lib/rsfu-node}
             # The default capacity follows this, which would otherwise count all of the machine's cores.
             - {name: GOMAXPROCS, valueFrom: {resourceFieldRef: {resource: requests.cpu}}}
           ports:
@@ -86,7 +87,10 @@ spec:
             - {name: public-tls, mountPath: /etc/rsfu/public}
             # It shows that a pod from before the machine's reboot has stopped.
             - {name: machine-id, mountPath: /etc/machine-id, readOnly: true}
+            # It shows that the store was lost or restored while no node ran.
+            - {name: state, mountPath: /var/lib/rsfu-node}
       volumes:
+        - {name: state, hostPath: {path: /var/lib/rsfu-node, type: Directory}}
         - {name: machine-id, hostPath: {path: /etc/machine-id, type: File}}
         - {name: machines, configMap: {name: machines}}
         - {name: cluster-key, secret: {secretName: cluster-key}}

@@ -2,6 +2,7 @@ package admin_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/server/webhook"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -64,4 +66,43 @@ func TestStoreThatKnowsOfNoLossRefusesEarlierTokens(t *testing.T) {
 	c := startCluster(t)
 	c.requireRefusedJoin(c.signToken("banned", time.Now().Add(-30*time.Minute)), protocol.CodeInvalidToken)
 	c.joinParticipant("tutor")
+}
+
+func TestLossIsReportedAlthoughEveryNodeRestarts(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		t.Run(fmt.Sprint("restored=", isRestored), func(t *testing.T) {
+			r := startReceiver(t)
+			c := startCluster(t, "--webhook-url", r.url)
+			restoreDisk, token := clustertest.BackUpDisk(t, c.Members[0]), c.signToken("student", time.Now().Add(-2*time.Second))
+			c.runCommand("room", "ban", roomName, "student")
+			for _, node := range c.Nodes {
+				node.Kill()
+			}
+			if restoreDisk(); !isRestored {
+				require.NoError(t, c.Members[0].Wipe())
+			}
+			require.NoError(t, c.Members[0].Start(newContext(t)))
+			for _, node := range c.Nodes {
+				require.NoError(t, node.Start(newContext(t)))
+			}
+			r.receiveType(c, webhook.StoreLost, http.StatusOK)
+			c.requireRefusedJoin(token, protocol.CodeInvalidToken)
+			c.joinParticipant("tutor")
+		})
+	}
+}
+
+func TestRestartOfEveryProcessIsNoLoss(t *testing.T) {
+	c := startCluster(t)
+	token := c.signToken("student", time.Now().Add(-2*time.Second))
+	c.runCommand("room", "ban", roomName, "student")
+	for _, node := range c.Nodes {
+		node.Kill()
+	}
+	c.Members[0].Kill()
+	require.NoError(t, c.Members[0].Start(newContext(t)))
+	for _, node := range c.Nodes {
+		require.NoError(t, node.Start(newContext(t)))
+	}
+	c.requireRefusedJoin(token, protocol.CodeBanned)
 }

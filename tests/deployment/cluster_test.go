@@ -70,7 +70,7 @@ func startCluster(t *testing.T) *securedCluster {
 			" --media-ip 127.0.0.1 --advertise-media-ip 127.0.0.1 --media-port 0" +
 			" --signaling-certificate-file " + tlsDirectory + "/cert.pem --signaling-key-file " + tlsDirectory + "/key.pem" +
 			" --key-file rsfu-secrets/shared/cluster.key --token-keys rsfu-secrets/shared/token-keys" +
-			" --turn-urls turn:turn.invalid --turn-secret-file turn.key"
+			" --state-directory state --turn-urls turn:turn.invalid --turn-secret-file turn.key"
 	}
 	for _, h := range c.hosts {
 		c.waitForMember(h)

@@ -32,6 +32,15 @@ func TestKubernetesManifestRequiresThreeZonesForTheStore(t *testing.T) {
 	}})
 }
 
+func TestNodesHaveAStateDirectoryApartFromTheStore(t *testing.T) {
+	requireSettings(t, map[string][]string{
+		"systemd/rsfu@.service": {`^StateDirectory=rsfu rsfu-node$`, `^Environment=RSFU_STATE_DIRECTORY=/var/lib/rsfu-node$`},
+		"kubernetes/node.yaml": {
+			`\{name: RSFU_STATE_DIRECTORY, value: /var/lib/rsfu-node\}`, `\{name: state, mountPath: /var/lib/rsfu-node\}`, `\{name: state, hostPath: `,
+		},
+	})
+}
+
 func TestSysctlFileRaisesTheLimitOnICMPErrors(t *testing.T) {
 	requireSettings(t, map[string][]string{
 		"systemd/rsfu-sysctl.conf": {`^net\.ipv4\.icmp_msgs_per_sec = \d{5,}$`, `^net\.ipv4\.icmp_msgs_burst = \d{5,}$`},

@@ -136,6 +136,7 @@ func (d *deployment) startServices(t *testing.T, service string, hosts ...*host)
 	for _, h := range hosts {
 		name := h.namespace + "-" + service
 		h.services[service] = newCommand(d.t, h.namespace, d.binary, service, "--config", name+".yaml")
+		h.services[service].Env = append(h.services[service].Environ(), "STATE_DIRECTORY=state")
 		d.startDaemon(name, h.services[service])
 	}
 	for _, h := range hosts {

@@ -65,6 +65,8 @@ func (n *node) moderateRoom(ctx context.Context, command admin.Command) admin.Co
 		if reply.Result.Error != nil || command.Moderation.Action == room.ModerationSend {
 			return admin.CommandResult{ModerationResult: reply.Result}
 		}
+		// A restore of the store must not drop an answered moderation unnoticed.
+		n.checkpoints.Flush(ctx)
 		return n.confirmModeration(ctx, command.Room, reply)
 	case <-ctx.Done():
 		return admin.NewRetryResult("node %q does not run the room", n.self.Name)

@@ -53,6 +53,7 @@ type Config struct {
 	StoreEndpoints []string
 	Key            auth.Key
 	KeyPath        string // optional; locked while the node runs
+	StateDirectory string // optional; holds the checkpoint file
 	Media          forward.Config
 	ResumeWindow   time.Duration
 	Logger         *slog.Logger

@@ -20,6 +20,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/forward"
 	"github.com/wovenleaf/rsfu/internal/platform/gcpolicy"
 	"github.com/wovenleaf/rsfu/internal/platform/watchdog"
+	"github.com/wovenleaf/rsfu/internal/server/checkpoint"
 	"github.com/wovenleaf/rsfu/internal/server/heartbeat"
 	"github.com/wovenleaf/rsfu/internal/server/metrics"
 	"github.com/wovenleaf/rsfu/internal/server/peer"
@@ -50,6 +51,7 @@ type node struct {
 	gcPolicy    *gcpolicy.Policy
 	// historyReads has maxConcurrentHistoryReads slots.
 	historyReads *semaphore.Weighted
+	checkpoints  *checkpoint.File
 
 	agentInbox  *agentInbox
 	agentStatus atomic.Pointer[cluster.Status]
@@ -76,6 +78,9 @@ func Run(ctx context.Context, config Config) error {
 	defer cancel()
 	go credentials.files.Run(ctx, config.Logger)
 	var previous incarnationState
+	if previous.checkpoints, err = checkpoint.NewFile(config.StateDirectory, config.Key, config.AdvertisedURL, config.Logger); err != nil {
+		return err
+	}
 	for ctx.Err() == nil {
 		err := runIncarnation(ctx, config, credentials, &previous)
 		if errors.Is(err, store.ErrStoreLost) {
@@ -89,10 +94,11 @@ func Run(ctx context.Context, config Config) error {
 
 // incarnationState is what an incarnation whose store is lost passes to the next.
 type incarnationState struct {
-	hasRun     bool
-	generation etcdstore.Generation
-	isDraining bool
-	nodes      cluster.FormerNodes
+	hasRun      bool
+	generation  etcdstore.Generation
+	isDraining  bool
+	nodes       cluster.FormerNodes
+	checkpoints *checkpoint.File
 }
 
 // runIncarnation replaces previous with its own state.
@@ -115,13 +121,15 @@ func runIncarnation(ctx context.Context, config Config, credentials *credentials
 		return fmt.Errorf("open the store: %w", err)
 	}
 	defer etcd.Close()
-	previous.generation = etcd.Generation()
+	if err := previous.adoptStore(ctx, etcd); err != nil {
+		return err
+	}
 
 	n, err := newNode(config, credentials, etcd, engine)
 	if err != nil {
 		return err
 	}
-	n.heartbeats = ports.heartbeats
+	n.heartbeats, n.checkpoints = ports.heartbeats, previous.checkpoints
 	stopServing, err := n.servePorts(ports)
 	if err != nil {
 		return err
@@ -137,6 +145,7 @@ func runIncarnation(ctx context.Context, config Config, credentials *credentials
 	previous.hasRun = true
 	n.tasks.Go(func() { etcd.RunCompaction(n.ctx) })
 	n.tasks.Go(func() { n.reportStoreLoss(etcd) })
+	go n.checkpoints.Run(n.ctx, etcd)
 	n.tasks.Go(n.watchStore)
 	n.tasks.Go(n.runWatchdog)
 	n.heartbeats.ReportLateness, n.heartbeats.CountMediaPackets = n.reportLateness, n.countMediaPackets

@@ -10,6 +10,17 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store/etcdstore"
 )
 
+// adoptStore returns store.ErrStoreLost if the process's first store does not continue the node's checkpoint.
+func (s *incarnationState) adoptStore(ctx context.Context, roomStore *etcdstore.Store) (err error) {
+	if s.generation == "" {
+		if s.generation, err = s.checkpoints.Verify(ctx, roomStore); err != nil {
+			return err
+		}
+	}
+	s.generation = roomStore.Generation()
+	return nil
+}
+
 // reportStoreLoss takes part in telling the backend, if roomStore replaces a lost store.
 func (n *node) reportStoreLoss(roomStore *etcdstore.Store) {
 	if n.config.WebhookURL == "" {
@@ -27,7 +38,7 @@ type tokenVerifier = func(token string, now time.Time) (auth.Claims, error)
 const creationLeeway = time.Minute
 
 // refuseEarlierTokens refuses the tokens from before the second of a loss, because the lost store may have revoked them.
-// A loss that no node survives looks like a first installation, so any store also refuses the tokens from before
+// A loss of every node's checkpoint too looks like a first installation, so any store also refuses the tokens from before
 // startTime, less creationLeeway.
 func refuseEarlierTokens(startTime time.Time, getLossTime func() time.Time, verify tokenVerifier) tokenVerifier {
 	return func(token string, now time.Time) (auth.Claims, error) {

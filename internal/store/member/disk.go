@@ -1,7 +1,6 @@
 package member
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,6 +12,8 @@ import (
 	"go.etcd.io/etcd/pkg/v3/ioutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"golang.org/x/sys/unix"
+
+	"github.com/wovenleaf/rsfu/internal/platform/jsonfile"
 )
 
 // disk holds the paths in a member's data directory.
@@ -76,14 +77,14 @@ func openDisk(directory string) (*disk, error) {
 // readState returns nil for an empty disk.
 func (d *disk) readState() (*savedState, error) {
 	var state savedState
-	err := readJSONFile(d.manifestPath, &state.manifest)
+	err := jsonfile.Read(d.manifestPath, &state.manifest)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	if err != nil {
 		return nil, err
 	}
-	if err := readJSONFile(d.exclusionsPath, &state.exclusions); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := jsonfile.Read(d.exclusionsPath, &state.exclusions); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	if state.raftState, err = readRaftState(d.walDirectory); err != nil {
@@ -106,38 +107,7 @@ func (d *disk) writeManifest(m *manifest) error {
 		}
 		m.SealChangeTime = seal.Ctim.Nano()
 	}
-	return writeJSONFile(d.manifestPath, m)
-}
-
-func readJSONFile(path string, value any) error {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	if err := json.Unmarshal(content, value); err != nil {
-		return fmt.Errorf("decode %q: %w", path, err)
-	}
-	return nil
-}
-
-// writeJSONFile replaces the file at path atomically and durably.
-func writeJSONFile(path string, value any) error {
-	content, err := json.Marshal(value)
-	if err != nil {
-		return err
-	}
-	temporaryPath := path + ".new"
-	if err := ioutil.WriteAndSyncFile(temporaryPath, content, 0o600); err != nil {
-		return err
-	}
-	if err := os.Rename(temporaryPath, path); err != nil {
-		return err
-	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return jsonfile.Write(d.manifestPath, m)
 }
 
 // erase deletes the manifest first, so that an interrupted call leaves a disk that counts as empty.

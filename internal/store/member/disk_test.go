@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/wovenleaf/rsfu/internal/platform/jsonfile"
 )
 
 func TestManifestKeepsTheChangeTimeOfItsSeal(t *testing.T) {
@@ -24,7 +26,7 @@ func TestManifestKeepsTheChangeTimeOfItsSeal(t *testing.T) {
 		var saved struct {
 			SealChangeTime int64 `json:"seal_change_time"`
 		}
-		require.NoError(t, readJSONFile(storage.manifestPath, &saved))
+		require.NoError(t, jsonfile.Read(storage.manifestPath, &saved))
 		require.Equal(t, seal.Ctim.Nano(), saved.SealChangeTime)
 	}
 }

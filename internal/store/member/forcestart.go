@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/wovenleaf/rsfu/internal/platform/jsonfile"
 )
 
 // forcedTermKey holds the Raft term that followed the last forced start. The leader declares any log stale that ends
@@ -66,7 +68,7 @@ func (m *member) addExclusions(added Exclusions) (Exclusions, error) {
 		return saved, nil
 	}
 	merged := saved.merge(added)
-	if err := writeJSONFile(m.disk.exclusionsPath, merged); err != nil {
+	if err := jsonfile.Write(m.disk.exclusionsPath, merged); err != nil {
 		return saved, fmt.Errorf("save the exclusions of a forced start: %w", err)
 	}
 	m.updateStatus(func(s *Status) { s.Exclusions = merged })

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"github.com/wovenleaf/rsfu/internal/platform/jsonfile"
 )
 
 // A member retains the data that it replaces in replacedDirectory, and marks a snapshot as a copy, until a
@@ -42,11 +44,11 @@ func (d *disk) markCopy(isRepaired bool) error {
 	defer d.copyMutex.Unlock()
 	d.replacementCount++
 	if isRepaired {
-		if err := writeJSONFile(d.repairMarkerPath, true); err != nil {
+		if err := jsonfile.Write(d.repairMarkerPath, true); err != nil {
 			return err
 		}
 	}
-	return writeJSONFile(d.copyMarkerPath, true)
+	return jsonfile.Write(d.copyMarkerPath, true)
 }
 
 func (d *disk) isRepaired() bool {

@@ -60,7 +60,7 @@ func (c *Cluster) newNode(index int, addresses listenAddresses) (*Node, error) {
 	isReady := func(ctx context.Context) bool { return isNodeReady(ctx, addresses.client) }
 	process := newProcess(c.config, name, arguments, isReady)
 	coreCount := cmp.Or(c.config.NodeCoreCount, computeFairCoreCount(runtime.GOMAXPROCS(0), c.config.NodeCount))
-	process.environment = append(process.environment, fmt.Sprintf("GOMAXPROCS=%d", coreCount))
+	process.environment = append(process.environment, fmt.Sprintf("GOMAXPROCS=%d", coreCount), "RSFU_STATE_DIRECTORY="+c.config.Directory)
 	if c.config.ZoneCount > 0 {
 		// Unlike a flag, the variable is ignored by a release without zones.
 		process.environment = append(process.environment, fmt.Sprintf("RSFU_ZONE=zone-%d", index*c.config.ZoneCount/c.config.NodeCount))
