@@ -1,12 +1,37 @@
-# A damaged key of a tombstone is copied (open)
+# Damage outside the checksums was copied by a snapshot
 
-**Found by** the independent tester of the store's damage checks. bbc96e9 has it too.
+**Found by** the independent tester of the store's damage checks.
 
-**Symptom.** One bit of the key in a leader's tombstone was inverted, and a member needed a snapshot while the third was down. The deleted key existed again in the receiver, as etcd's client showed for filler keys.
-When the third member returned, only the leader was ready. All were ready within 23 s, after the next compaction. With `--history-retention 1h`, which [now takes effect](bug-nodes-ignore-history-retention.md), two were still not ready after 115 s. No ban was lost.
+**Symptom.** One bit of the key in a leader's tombstone was inverted, and a member needed a snapshot while the third was down. The deleted key existed again in the receiver.
+When the third member returned, only the leader was ready. All were ready within 23 s, after the next compaction. With `--history-retention 1h`, two were still not ready after 115 s. No ban was lost.
 
-**Cause.** Checksums are part of a record's value, and etcd writes a tombstone without one.
+**Cause.** Checksums are part of a record's value. etcd writes a tombstone without one, and neither a revision nor the key of an empty value has one. The logs of 7e82ea8 and the idempotency receipts had none either.
 
-**Options, not tried.** The scan could require that each tombstone follows a live record of its key. It would have to hold every key, and a compaction can leave a tombstone without that record.
+## Deletions and revisions
+| Option | Verdict |
+| --- | --- |
+| Replace deletions with writes of a marker | Every key would stay forever, and each compaction scans all keys |
+| Require that each tombstone follows a record of its key | Built. The scan already holds a hash of every key. Alone, it misses a bit that turns one batch index into another existing one |
+| Compare the file's keys, revisions and versions with etcd's index in memory | Built. A running member builds that index from the Raft log, so it is independent of the disk. Alone, it misses damage from before a restart |
+| Repair the tombstone | Not built. Such a member is replaced, like any other whose damage cannot be repaired |
 
-**Test.** `TestKnownIssueDamagedKeyOfATombstoneIsNotDetected`.
+A compaction leaves tombstones without their records, so only those after its revision count. That revision must come from etcd's memory after the scan, because a cached read buffer can have an older one than the file.
+The sender checks itself after the transfer, by when a compaction can have removed its damage. The receiver therefore checks the tombstones of the file too, and refuses it unless the sender has reported damage and is the only source.
+
+The comparison with the index also finds a [raised revision](bug-store-unordered-revision.md) that stays in order.
+
+## Older records
+After the finalization, the node that sweeps rewrites each log record that has no checksum, and keeps a cursor in the store.
+
+- It reads the value from a majority. A value from one member would give that member's damage a valid checksum on all of them.
+- The write makes a released room's expiry obsolete, which would keep its log forever. Rewriting the existing expiry keys was rejected, because an obsolete one would then delete a later lesson's bans. The write adds an expiry 48 hours ahead instead.
+- Owner records are not rewritten, because their revision is the epoch. Those of 7e82ea8 end with the first claim.
+- Doing all of it inside the request was rejected: it reads every stored room once, which can exceed the request's 15 s.
+
+## What remains
+Damage to the key of an empty value, or a revision that stays in order, on a member that restarts before its next scan. And [divergence without any damaged record](bug-store-overwritten-damage.md), which no check of one member can find.
+
+## Fail-stop instead of repair
+Stopping every damaged member would delete the repair of snapshots and its marks, about 500 lines. It was not done here: members of 22e1635 still exchange those marks, and the store would need an operator whenever a second member is down. No new kind of damage is repaired.
+
+**Tests.** `liveset_test.go`, `TestLeaderWithADamagedDeletionDoesNotSpreadItBySnapshot` on processes, and `oldrecords_test.go`.

@@ -10,7 +10,7 @@ A member that has damaged records and loses a comparison gives itself the durabl
 Until the third member returns, it has no vote and withholds its snapshot, even if the damage was harmless.
 
 ## What stays open
-Damage that no scan has seen leaves no evidence: the record was overwritten first, or has no checksum because the previous release wrote it. A snapshot copies such a database. If the intact member is current,
+Damage that no scan has seen leaves no evidence: the record was overwritten first. A snapshot copies such a database. If the intact member is current,
 no member is ready until an operator chooses. If it needs a snapshot too, it loses its data. Two databases without evidence are symmetric, so only refusing every snapshot while a member is absent could prevent that, and then three members would not tolerate one failure.
 
 ## Tests

@@ -19,10 +19,10 @@ All three members became ready in 10 of 10 runs with a damaged key. In 3,209 che
 
 **Cost.** A second pass over the keys: 0.15 s of a scan of 1.2 s with 500,000 records, on a loaded machine.
 
-**Still open.** A damaged revision that stays in order may not be counted, such as a raised one of the last record, which is beyond the scan. The receiver installs that snapshot.
+**What this left,** until the scan [compared the file with etcd's index](bug-store-damaged-tombstone.md). A damaged revision that stays in order may not be counted, such as a raised one of the last record, which is beyond the scan. The receiver installs that snapshot.
 A check for keys above etcd's revision would race with writes, and could take an intact database for damaged, so it was not built.
-The independent tester of this fix found that the scan misses a raised revision that ends a batch, 1 of 338 damaged keys in a sweep. The leader then keeps leading, and the receiver refuses its snapshot without a log line (`TestKnownIssueRaisedRevisionAtTheEndOfABatchIsNotCounted`).
+The independent tester of this fix found that the scan misses a raised revision that ends a batch, 1 of 338 damaged keys in a sweep. The leader then keeps leading, and the receiver refuses its snapshot without a log line.
 Starting each batch one key earlier was not tried. If the third member's disk is lost too, the other two refuse the only snapshot and stay not ready; they used to crash.
 By reading, neither check sees the keys of bbolt's inner pages, whose order bbolt also verifies.
 
-**Tests.** `TestUnorderedRevisionIsDamageAndItsSnapshotIsRefused`, `TestBufferedRevisionsThatRepeatTheFileAreNotUnordered` and `TestKnownIssueRaisedRevisionOfTheLastRecordIsNotDetected`.
+**Tests.** `TestUnorderedRevisionIsDamageAndItsSnapshotIsRefused` and `TestBufferedRevisionsThatRepeatTheFileAreNotUnordered`.

@@ -28,7 +28,7 @@ func (s *Store) RunCompaction(ctx context.Context) {
 			return
 		}
 		if err := s.sweepExpiredLogs(ctx, previous.revision); err != nil && ctx.Err() == nil && !errors.Is(err, store.ErrStoreLost) {
-			s.logger.Warn("deletion of expired rooms failed", "error", err)
+			s.logger.Warn("sweep of the stored rooms failed", "error", err)
 		}
 	}
 }

@@ -64,7 +64,7 @@ func buildSnapshotMerge(keys roomKeys, result outcome) ([]clientv3.Op, error) {
 	return []clientv3.Op{clientv3.OpPut(batchKey, merged), clientv3.OpDelete(keys.snapshot)}, err
 }
 
-// sweepExpiredLogs deletes the expired logs and segments, unless a node has begun a sweep since previousRevision.
+// sweepExpiredLogs deletes the expired logs and segments and runs a step of addChecksums, unless a node has begun a sweep since previousRevision.
 func (s *Store) sweepExpiredLogs(ctx context.Context, previousRevision int64) error {
 	callID := rand.Text()
 	election, err := s.execute(ctx, transaction{
@@ -75,7 +75,11 @@ func (s *Store) sweepExpiredLogs(ctx context.Context, previousRevision int64) er
 	if err != nil || (!election.succeeded && !election.hasValue(callID)) {
 		return err
 	}
-	return errors.Join(s.deleteExpiredData(ctx, logExpiries, time.Now()), s.deleteExpiredData(ctx, segmentExpiries, time.Now()))
+	err = errors.Join(s.deleteExpiredData(ctx, logExpiries, time.Now()), s.deleteExpiredData(ctx, segmentExpiries, time.Now()))
+	if err != nil || !s.IsFinalized() {
+		return err
+	}
+	return s.addChecksums(ctx, compactionInterval/3)
 }
 
 // formatPrefix returns prefixes that sort in the order of expiresAt.

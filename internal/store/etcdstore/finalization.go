@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -45,6 +46,10 @@ func (s *Store) FinalizeUpgrade(ctx context.Context) (store.Upgrade, error) {
 	defer cancel()
 	for {
 		records, err := s.readUpgradeRecords(ctx)
+		if err == nil && records.Finalized {
+			// RunCompaction continues this in a large store, and reports its errors.
+			_ = s.addChecksums(ctx, time.Second)
+		}
 		if err != nil || records.Finalized || len(records.OldNodes) > 0 {
 			return records.Upgrade, err
 		}

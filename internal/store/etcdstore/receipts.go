@@ -2,15 +2,37 @@ package etcdstore
 
 import (
 	"context"
+	"fmt"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/internal/store/checksum"
 )
 
 // GetReceipt implements store.Store.
 func (s *Store) GetReceipt(ctx context.Context, id string) (string, error) {
-	return executeAndDecode(ctx, s, requestTimeout, func(result outcome) (string, error) { return result.getValue(0), nil }, clientv3.OpGet(receiptPrefix+id))
+	return executeAndDecode(ctx, s, requestTimeout, decodeReceipt, clientv3.OpGet(receiptPrefix+id))
+}
+
+// encodeReceipt adds a checksum only in a finalized store, because 22e1635 expects none.
+func (s *Store) encodeReceipt(receipt store.Receipt) string {
+	if !s.IsFinalized() {
+		return receipt.Value
+	}
+	return string(checksum.EncodeField([]byte(receiptPrefix+receipt.ID), []byte(receipt.Value))) + receipt.Value
+}
+
+func decodeReceipt(result outcome) (string, error) {
+	for _, entry := range result.getEntries(0) {
+		if checksum.IsDamaged(entry.Key, entry.Value) {
+			return "", fmt.Errorf("%w: key %q fails its checksum", store.ErrUnreadableRecord, entry.Key)
+		}
+		if value, hasChecksum := verifyChecksum(entry); hasChecksum {
+			return string(value), nil
+		}
+	}
+	return result.getValue(0), nil
 }
 
 // PutReceipt implements store.Store.
@@ -19,7 +41,7 @@ func (s *Store) PutReceipt(ctx context.Context, receipt store.Receipt) error {
 		return err
 	}
 	key := receiptPrefix + receipt.ID
-	write := transaction{onSuccess: []clientv3.Op{clientv3.OpPut(key, receipt.Value)}}
+	write := transaction{onSuccess: []clientv3.Op{clientv3.OpPut(key, s.encodeReceipt(receipt))}}
 	if receipt.Condition != nil {
 		write.conditions = requireUnchanged(*receipt.Condition)
 	}

@@ -43,9 +43,13 @@ func encodeRecord(key string, record versionedRecord) (string, error) {
 	return string(checksum.EncodeField([]byte(key), fields)) + string(fields), nil
 }
 
+func lacksChecksum(entry *mvccpb.KeyValue) bool {
+	return len(entry.Value) > 0 && entry.Value[0] == formatTag
+}
+
 // verifyChecksum returns the fields of entry that follow its checksum, if it has one.
 func verifyChecksum(entry *mvccpb.KeyValue) (fields []byte, isIntact bool) {
-	if len(entry.Value) > 0 && entry.Value[0] == formatTag {
+	if lacksChecksum(entry) {
 		return entry.Value, true
 	}
 	fields = entry.Value[min(checksum.FieldSize, len(entry.Value)):]

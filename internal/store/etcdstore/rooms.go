@@ -198,7 +198,7 @@ func (s *Store) ForceDeleteRoom(ctx context.Context, room string, receipt store.
 		if err := s.trimReceipts(ctx); err != nil {
 			return err
 		}
-		writes = append(writes, clientv3.OpPut(receiptKey, receipt.Value))
+		writes = append(writes, clientv3.OpPut(receiptKey, s.encodeReceipt(receipt)))
 	}
 	current, err := s.executeOperations(ctx, requestTimeout,
 		clientv3.OpGet(keys.owner, clientv3.WithKeysOnly()), clientv3.OpGet(receiptKey), clientv3.OpGet(keys.version))

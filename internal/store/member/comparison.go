@@ -25,8 +25,6 @@ type databaseReport struct {
 type comparison struct {
 	reports     []databaseReport
 	memberCount int
-	// unsupportedCount is the number of running members of the previous release, which send no report.
-	unsupportedCount int
 }
 
 // countVotes returns the number of reports with summary, and how many of those are no copies.
@@ -95,7 +93,7 @@ func (c comparison) checkAgreement(own databaseReport) error {
 // canReplace reports whether own is corrupt and its member may stop now. Corrupt members stop in the order of their
 // names, because each needs a running majority to rejoin.
 func (c comparison) canReplace(own databaseReport) bool {
-	return c.isCorrupt(own) && len(c.reports)+c.unsupportedCount-1 > c.memberCount/2 &&
+	return c.isCorrupt(own) && len(c.reports)-1 > c.memberCount/2 &&
 		!slices.ContainsFunc(c.reports, func(other databaseReport) bool { return other.Name < own.Name && c.isCorrupt(other) })
 }
 

@@ -54,11 +54,3 @@ func TestComparisonRules(t *testing.T) {
 		})
 	}
 }
-
-func TestMemberOfPreviousReleaseCountsTowardRunningMajority(t *testing.T) {
-	intact := databaseReport{Name: "a", databaseSummary: databaseSummary{HasRevision: true, Digest: 1}}
-	damaged := databaseReport{Name: "b", databaseSummary: databaseSummary{HasRevision: true, Digest: 2, DamagedCount: 1}}
-	c := comparison{reports: []databaseReport{intact, damaged}, memberCount: 3, unsupportedCount: 1}
-	require.True(t, c.canReplace(damaged))
-	require.False(t, c.canReplace(intact))
-}

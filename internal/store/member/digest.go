@@ -3,8 +3,6 @@ package member
 import (
 	"bytes"
 	"encoding/binary"
-	"hash/crc32"
-	"hash/maphash"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/storage/backend"
@@ -33,59 +31,64 @@ type databaseSummary struct {
 	DamagedCount int `json:"damaged_count"`
 }
 
-// summarizeDatabase scans the database of keyStore at revision. The result does not depend on compaction, and the
-// only error is mvcc.ErrCompacted.
+// summarizeDatabase scans the database of keyStore at revision. The result for an intact database does not depend on
+// compaction, and the only error is mvcc.ErrCompacted.
 func summarizeDatabase(keyStore mvcc.KV, database backend.Backend, revision int64) (databaseSummary, error) {
-	summary, scheduledRevision := summarizeRecords(database, revision, min(revision, keyStore.Rev()))
-	// scheduledRevision has no checksum. etcd sets FirstRev before it, and only that refuses reads.
-	if scheduledRevision > uint64(revision) && keyStore.FirstRev() > revision {
+	lastRevision := min(revision, keyStore.Rev())
+	indexSum, err := sumIndex(keyStore, lastRevision)
+	if err != nil {
 		return databaseSummary{}, mvcc.ErrCompacted
 	}
-	return summary, nil
+	scan := summarizeRecords(database, revision, lastRevision)
+	// scheduledRevision has no checksum. etcd sets FirstRev before it, and only that refuses reads.
+	firstRevision := max(keyStore.FirstRev(), 0)
+	if scan.scheduledRevision > uint64(revision) && firstRevision > revision {
+		return databaseSummary{}, mvcc.ErrCompacted
+	}
+	// A compaction beyond lastRevision may have removed records that the index still had.
+	if scan.lastOrphanRevision > firstRevision || scan.indexSum != indexSum && firstRevision <= lastRevision {
+		scan.DamagedCount = max(scan.DamagedCount, 1)
+	}
+	return scan.databaseSummary, nil
 }
 
-// summarizeRecords scans database up to lastRevision. It also returns the revision of the last compaction that had begun by then.
+// recordScan is the result of summarizeRecords.
+type recordScan struct {
+	databaseSummary
+	// scheduledRevision is that of the last compaction that had begun before the scan.
+	scheduledRevision  uint64
+	lastOrphanRevision int64
+	indexSum           uint32
+}
+
+// summarizeRecords scans database up to lastRevision.
 //
 // The scan blocks no write. It must not call the key store's Commit, which deadlocks outside etcd's apply goroutine, nor
 // take a lock of etcd's while its transaction is open, because a defragmentation holds them and waits for it.
-func summarizeRecords(database backend.Backend, revision, lastRevision int64) (summary databaseSummary, scheduledRevision uint64) {
-	summary.HasRevision = lastRevision == revision
+func summarizeRecords(database backend.Backend, revision, lastRevision int64) (scan recordScan) {
+	scan.HasRevision = lastRevision == revision
 	transaction := database.ConcurrentReadTx()
 	transaction.RLock()
 	defer transaction.RUnlock()
 	// mvcc.UnsafeReadScheduledCompact panics on damaged input.
 	if _, values := transaction.UnsafeRange(schema.Meta, schema.ScheduledCompactKeyName, nil, 0); len(values) > 0 && len(values[0]) >= 8 {
-		scheduledRevision = binary.BigEndian.Uint64(values[0])
+		scan.scheduledRevision = binary.BigEndian.Uint64(values[0])
 	}
-	type keyState struct {
-		sum       uint32
-		isDamaged bool
-	}
-	// Indexing by a hash of the key saves a copy of every key.
-	states, seed := make(map[uint64]keyState), maphash.MakeSeed()
-	visitRecords(transaction, lastRevision, func(revision, record []byte) {
-		pair, isDamaged := decodeRecord(revision, record)
-		if isDamaged && !canRestoreRecord(revision, record) {
-			// Such a record stops etcd even after its key has been overwritten.
-			states[maphash.Bytes(seed, revision)] = keyState{isDamaged: true}
-		} else if key := maphash.Bytes(seed, pair.Key); mvcc.IsTombstone(revision) {
-			delete(states, key)
-		} else {
-			states[key] = keyState{crc32.ChecksumIEEE(record), isDamaged}
+	live := liveSet{keys: map[uint64]liveKey{}}
+	visitRecords(transaction, lastRevision, live.applyRecord)
+	scan.lastOrphanRevision = live.lastOrphanRevision
+	for _, key := range live.keys {
+		if scan.indexSum += key.indexSum; scan.HasRevision {
+			scan.Digest += uint64(key.recordSum)
 		}
-	})
-	for _, state := range states {
-		if summary.HasRevision {
-			summary.Digest += uint64(state.sum)
-		}
-		if state.isDamaged {
-			summary.DamagedCount++
+		if key.isDamaged {
+			scan.DamagedCount++
 		}
 	}
 	if hasUnorderedRevisions(transaction, orderCheckBatchSize) {
-		summary.DamagedCount++
+		scan.DamagedCount++
 	}
-	return summary, scheduledRevision
+	return scan
 }
 
 // hasUnorderedRevisions reports whether the encoded revisions in the file do not ascend. bbolt panics when it opens such a file,

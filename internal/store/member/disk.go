@@ -9,9 +9,7 @@ import (
 	"sync"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
-	"go.etcd.io/etcd/pkg/v3/ioutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"golang.org/x/sys/unix"
 
 	"github.com/wovenleaf/rsfu/internal/platform/jsonfile"
 )
@@ -41,8 +39,6 @@ type manifest struct {
 	Founders map[string]string `json:"founders,omitempty"`
 	// TLS is fixed when the cluster is created, because the Raft log holds the scheme of each peer URL.
 	TLS bool `json:"tls"`
-	// SealChangeTime is set by the first writeManifest, and is read only after a rollback.
-	SealChangeTime int64 `json:"seal_change_time,omitempty"`
 }
 
 // savedState describes a disk that is not empty.
@@ -95,18 +91,6 @@ func (d *disk) readState() (*savedState, error) {
 
 // writeManifest replaces the manifest atomically and durably.
 func (d *disk) writeManifest(m *manifest) error {
-	// Release 7e82ea8 exits if this file is missing, and treats the disk as a copy if its change time is not the recorded one.
-	sealPath := filepath.Join(filepath.Dir(d.manifestPath), "seal")
-	if !hasPath(sealPath) {
-		if err := ioutil.WriteAndSyncFile(sealPath, nil, 0o600); err != nil {
-			return err
-		}
-		var seal unix.Stat_t
-		if err := unix.Stat(sealPath, &seal); err != nil {
-			return fmt.Errorf("stat %q: %w", sealPath, err)
-		}
-		m.SealChangeTime = seal.Ctim.Nano()
-	}
 	return jsonfile.Write(d.manifestPath, m)
 }
 

@@ -53,10 +53,9 @@ func (f *fence) selectLinks(v view) ([]Status, error) {
 	return slices.DeleteFunc(v.selectSafePeers(f.requiredEntry), func(peer Status) bool { return f.isMissingAt(peer, v) }), err
 }
 
-// isMissingAt reports whether peer runs Raft without the fence term or the exclusions of self. The previous
-// release, which reports no ClusterID, can adopt neither.
+// isMissingAt reports whether peer runs Raft without the fence term or the exclusions of self.
 func (f *fence) isMissingAt(peer Status, v view) bool {
-	return peer.MemberID != 0 && peer.ClusterID != 0 && (peer.Term < f.term || !peer.Exclusions.contains(v.self.Exclusions))
+	return peer.MemberID != 0 && (peer.Term < f.term || !peer.Exclusions.contains(v.self.Exclusions))
 }
 
 // checkAdoption succeeds if no term below the fence term can commit an entry that the logs in v lack.
@@ -71,7 +70,7 @@ func (f *fence) checkAdoption(v view) error {
 			idleCount++
 		case !f.isMissingAt(peer, v):
 			adoptedCount++
-			if peer.savedTerm >= f.term || peer.ClusterID == 0 {
+			if peer.savedTerm >= f.term {
 				savedCount++
 			}
 		}

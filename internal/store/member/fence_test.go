@@ -179,8 +179,6 @@ func TestMemberThatStopsWhileItCatchesUpIsNotStale(t *testing.T) {
 		s.deliverMessage(false)
 	}
 	require.Less(t, stopped.disk.getLastEntry().Term, leader.getStatus().Term)
-	previousRelease := applicant{MemberID: 1, LastEntry: stopped.disk.getLastEntry()}
-	require.NotEmpty(t, verifyLog(leader.node.Status(), previousRelease).StaleReason)
 
 	s.restartUnderLeader(stopped.disk)
 	s.deliverAmong([]uint64{1, 2, 3, 4, 5})

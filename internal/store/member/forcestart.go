@@ -14,7 +14,7 @@ import (
 )
 
 // forcedTermKey holds the Raft term that followed the last forced start. The leader declares any log stale that ends
-// in an earlier term. That covers members of the previous release, which ignore Exclusions.
+// in an earlier term.
 const forcedTermKey = "rsfu/forced-term"
 
 // ForceStart tells the member at peerAddress, and through it the others, to stop waiting for absent members.

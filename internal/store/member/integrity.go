@@ -43,8 +43,6 @@ type databaseProgress struct {
 type progressPoll struct {
 	peers               map[string]databaseProgress
 	ownBefore, ownAfter databaseProgress
-	// unsupportedCount is the number of members that run the previous release. A scan can deadlock them.
-	unsupportedCount int
 }
 
 // hasDifference reports whether a peer's revision has diverged, or its hash of a compaction after checkedRevision.
@@ -91,7 +89,7 @@ func (m *member) pollProgress(ctx context.Context, running *server) (poll progre
 	if poll.ownBefore, err = running.readProgress(ctx); err != nil {
 		return poll, err
 	}
-	poll.peers, poll.unsupportedCount = fetchFromPeers[databaseProgress](ctx, m.security, m.listPeerAddresses(running), progressPath, healthCheckTimeout)
+	poll.peers = fetchFromPeers[databaseProgress](ctx, m.security, m.listPeerAddresses(running), progressPath, healthCheckTimeout)
 	poll.ownAfter, err = running.readProgress(ctx)
 	return poll, err
 }
@@ -102,8 +100,8 @@ func (m *member) listPeerAddresses(running *server) []string {
 	return slices.Collect(maps.Values(peers))
 }
 
-// fetchFromPeers returns the answers that arrive within timeout by address, and the number of peers that do not serve path.
-func fetchFromPeers[T any](ctx context.Context, s Security, addresses []string, path string, timeout time.Duration) (answers map[string]T, unsupportedCount int) {
+// fetchFromPeers returns the answers that arrive within timeout by address.
+func fetchFromPeers[T any](ctx context.Context, s Security, addresses []string, path string, timeout time.Duration) (answers map[string]T) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	answers = make(map[string]T)
@@ -116,13 +114,11 @@ func fetchFromPeers[T any](ctx context.Context, s Security, addresses []string, 
 			defer mutex.Unlock()
 			if err == nil {
 				answers[address] = answer
-			} else if errors.Is(err, errors.ErrUnsupported) {
-				unsupportedCount++
 			}
 		})
 	}
 	requests.Wait()
-	return answers, unsupportedCount
+	return answers
 }
 
 // reportDatabase scans the database at revision. Some member has reached that, so every intact one has after a linearizable read.
@@ -151,15 +147,14 @@ func (m *member) fetchComparison(ctx context.Context, running *server, poll prog
 	var scan sync.WaitGroup
 	scan.Go(func() { own, err = m.reportDatabase(ctx, running, revision) })
 	path := fmt.Sprintf("%s?revision=%d", reportPath, revision)
-	reports, _ := fetchFromPeers[databaseReport](ctx, m.security, slices.Collect(maps.Keys(poll.peers)), path, comparisonTimeout)
+	reports := fetchFromPeers[databaseReport](ctx, m.security, slices.Collect(maps.Keys(poll.peers)), path, comparisonTimeout)
 	scan.Wait()
 	c = comparison{
-		reports:          append(slices.Collect(maps.Values(reports)), own),
-		memberCount:      max(len(m.config.Members), len(running.listMembers())),
-		unsupportedCount: poll.unsupportedCount,
+		reports:     append(slices.Collect(maps.Values(reports)), own),
+		memberCount: max(len(m.config.Members), len(running.listMembers())),
 	}
 	slices.SortFunc(c.reports, func(a, b databaseReport) int { return strings.Compare(a.Name, b.Name) })
-	if answerCount := len(c.reports) + poll.unsupportedCount; err == nil && answerCount <= c.memberCount/2 {
+	if answerCount := len(c.reports); err == nil && answerCount <= c.memberCount/2 {
 		err = fmt.Errorf("comparing the databases needs %d members, and %d answered", c.memberCount/2+1, answerCount)
 	}
 	return own, c, err

@@ -1,12 +1,11 @@
 package member
 
 import (
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/server/v3/lease"
-	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.uber.org/zap"
 )
 
@@ -40,39 +39,12 @@ func TestKnownIssueReplacementAtANewAddressDoesNotReleaseAWithheldSnapshot(t *te
 	require.ErrorContains(t, v.checkOnlySource(8000), "1 of the 2 other members answered")
 }
 
-// The raised revision is still in order, and beyond the range of the scan.
-func TestKnownIssueRaisedRevisionOfTheLastRecordIsNotDetected(t *testing.T) {
-	leader, database := openKeyStore(t)
-	revision := leader.Put([]byte("key"), addChecksum("key", "value"), lease.NoLease)
-	path := saveDamagedSnapshot(t, database, string(encodeRevision(revision)), string(encodeRevision(revision|1<<32)))
-	_, err := repairSnapshot(path, database)
-	require.NoError(t, err, "the receiver accepts the snapshot")
-
-	damaged := backend.NewDefaultBackend(zap.NewNop(), path)
-	summary, _ := summarizeRecords(damaged, revision, revision)
-	require.NoError(t, damaged.Close())
-	require.Equal(t, databaseSummary{HasRevision: true}, summary, "the scan finds neither the record nor damage")
-}
-
-// The next batch starts at the raised revision, which is beyond its successors.
-func TestKnownIssueRaisedRevisionAtTheEndOfABatchIsNotCounted(t *testing.T) {
-	reader := bufferedReader{file: [][]byte{encodeRevision(0), encodeRevision(1), encodeRevision(2), encodeRevision(3 | 1<<32), encodeRevision(4)}}
-	require.True(t, hasUnorderedRevisions(reader, 5))
-	require.False(t, hasUnorderedRevisions(reader, 4))
-}
-
-// A tombstone has no value, and so no checksum that covers its key.
-func TestKnownIssueDamagedKeyOfATombstoneIsNotDetected(t *testing.T) {
-	leader, database := openKeyStore(t)
-	leader.Put([]byte("deleted"), addChecksum("deleted", "value"), lease.NoLease)
-	_, revision := leader.DeleteRange([]byte("deleted"), nil)
-	// The file has the revision, its tombstone mark, and then the record, whose only field is the key.
-	tombstone := string(encodeRevision(revision)) + "t\x0a\x07"
-	path := saveDamagedSnapshot(t, database, tombstone+"deleted", tombstone+"damaged")
-	content, err := os.ReadFile(path)
-	require.NoError(t, err)
-	require.Contains(t, string(content), tombstone+"damaged")
-	damagedRecords, err := readDamagedRecords(path)
-	require.NoError(t, err)
-	require.Empty(t, damagedRecords)
+// etcd builds its index from the damaged file, and an empty value has no checksum that covers its key.
+func TestKnownIssueDamagedKeyOfAnEmptyValueIsNotDetectedAfterARestart(t *testing.T) {
+	keyStore, database := openKeyStore(t)
+	keyStore.Put([]byte("lease"), nil, lease.NoLease)
+	damaged := openDamagedCopy(t, database, "\x05lease\x10", "\x05leasd\x10")
+	restarted := mvcc.NewStore(zap.NewNop(), damaged, &lease.FakeLessor{}, mvcc.StoreConfig{})
+	defer restarted.Close()
+	require.Zero(t, requireSummary(t, restarted, damaged, restarted.Rev()).DamagedCount)
 }

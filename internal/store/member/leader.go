@@ -21,12 +21,12 @@ type applicant struct {
 	Name        string `json:"name"`
 	PeerAddress string `json:"peer_address"`
 	Nonce       string `json:"nonce"`
-	// MemberNames are those of its Config.Members, which it saves when it joins. The previous release omits them.
+	// MemberNames are those of its Config.Members, which it saves when it joins.
 	MemberNames []string `json:"member_names,omitempty"`
 	// The remaining fields describe its disk, if that is not empty.
 	MemberID  uint64      `json:"member_id,string"`
 	LastEntry LogPosition `json:"last_entry"`
-	// SkipsTerm tells that the applicant takes part only in terms after the leader's. The previous release omits it.
+	// SkipsTerm is always set: an applicant takes part only in terms after the leader's. A leader of 22e1635 requires it.
 	SkipsTerm bool `json:"skips_term,omitempty"`
 }
 
@@ -34,7 +34,7 @@ type applicant struct {
 type verdict struct {
 	// StaleReason is empty if the applicant may vote with its disk.
 	StaleReason string `json:"stale_reason,omitempty"`
-	// Term is the leader's. The previous release omits it.
+	// Term is the leader's.
 	Term uint64 `json:"term,omitempty"`
 }
 
@@ -102,10 +102,9 @@ func (s *server) verifyDisk(ctx context.Context, a applicant, exclusionTerm uint
 
 // verifyLog checks that the applicant still has the entries that it acknowledged to the leader with this status.
 func verifyLog(status raft.Status, a applicant) verdict {
-	// acknowledgedIndex is 0 if the applicant has not run under this leader. A log that ends in an earlier term is that of a
-	// member that stopped while it caught up, or holds other entries up to that index, which a heartbeat of this term would commit.
+	// acknowledgedIndex is 0 if the applicant has not run under this leader.
 	acknowledgedIndex := status.Progress[a.MemberID].Match
-	if acknowledgedIndex > a.LastEntry.Index || acknowledgedIndex > 0 && a.LastEntry.Term < status.GetTerm() && !a.SkipsTerm {
+	if acknowledgedIndex > a.LastEntry.Index {
 		return verdict{StaleReason: fmt.Sprintf("the member acknowledged Raft index %d in term %d, and its log ends at %d in term %d",
 			acknowledgedIndex, status.GetTerm(), a.LastEntry.Index, a.LastEntry.Term)}
 	}

@@ -45,8 +45,6 @@ type member struct {
 	status Status
 	// exclusionMutex serializes the writes of addExclusions.
 	exclusionMutex sync.Mutex
-	// predecessorAddress is set while requestInvitation waits for a leader of the previous release.
-	predecessorAddress atomic.Pointer[string]
 }
 
 // Run runs the member until ctx ends, and then returns nil. A process can run only one member, and

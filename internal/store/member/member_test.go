@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -271,37 +270,6 @@ func TestRespelledMemberThatRestartsWithoutALeaderIsReady(t *testing.T) {
 	f.launchUntilWaiting(first, respelled)
 	f.startMembers(second)
 	f.requireRecovery(f.Members...)
-}
-
-// The fake leader acts as one of the previous release, which refuses a join while anything answers at the old address.
-func TestRespelledMemberDoesNotAnswerThePreviousReleaseAtItsOldAddress(t *testing.T) {
-	f := newFixture(t)
-	leader, respelled, other := f.listByRole()
-	leaderStatus := f.fetchStatus(leader)
-	leaderStatus.ClusterID, leaderStatus.LeaderID = 0, leaderStatus.MemberID
-	for _, m := range f.Members {
-		require.NoError(t, m.Wipe())
-	}
-	address := strings.Replace(respelled.PeerAddress, "127.0.0.1", "localhost", 1)
-	results := make(chan error, 1)
-	f.serveFakePeer(leader, map[string]http.HandlerFunc{
-		"/rsfu/status": newJSONHandler(leaderStatus),
-		"/rsfu/join": func(w http.ResponseWriter, r *http.Request) {
-			_, newAddressError := member.FetchStatus(r.Context(), address)
-			_, oldAddressError := member.FetchStatus(r.Context(), respelled.PeerAddress)
-			if newAddressError == nil && !errors.Is(oldAddressError, context.DeadlineExceeded) && r.Context().Err() == nil {
-				select {
-				case results <- oldAddressError:
-				default:
-				}
-			}
-			w.WriteHeader(http.StatusServiceUnavailable)
-		},
-	})
-	f.replaceMembers(respelled, respelled.Name+"="+address+","+leader.Name+"="+leader.PeerAddress+","+other.Name+"="+other.PeerAddress)
-	require.NoError(t, respelled.Launch())
-	f.waitUntil(func() bool { return len(results) > 0 })
-	require.ErrorContains(t, <-results, "has moved")
 }
 
 func TestMemberThatRestartsWithoutALeaderAtANewAddressIsNotReadyUntilItRejoins(t *testing.T) {

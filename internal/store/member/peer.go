@@ -46,11 +46,8 @@ func (m *member) servePeerPort() (*http.Server, error) {
 	mux.Handle("POST "+reelectionPath, m.requireServer((*server).handleReelection))
 	mux.HandleFunc("GET "+lastEntryPath, m.handleLastEntry)
 	mux.Handle("GET "+progressPath, m.requireServer(m.handleProgress))
-	mux.Handle("GET "+reportPath, m.newReportHandler(func(report databaseReport) any { return report }))
+	mux.Handle("GET "+reportPath, m.requireServer(m.handleReport))
 	mux.Handle("GET "+snapshotCheckPath, m.requireServer(m.handleSnapshotCheck))
-	// Only the previous release requests these two.
-	mux.Handle("GET "+digestPath, m.newReportHandler(func(report databaseReport) any { return report.Digest }))
-	mux.Handle("GET "+hashesPath, m.requireServer((*server).handleHashes))
 	mux.Handle("/metrics", m.newMetricsHandler())
 	mux.Handle("POST "+rafthttp.RaftSnapshotPrefix, m.requireServer(m.handleSnapshot))
 	mux.Handle("GET /members", m.requireServer((*server).handleMembers))
@@ -60,12 +57,8 @@ func (m *member) servePeerPort() (*http.Server, error) {
 	return httpServer, nil
 }
 
-func (m *member) handleStatus(w http.ResponseWriter, r *http.Request) {
-	var err error
-	if address := m.predecessorAddress.Load(); address != nil && r.Host == *address {
-		err = fmt.Errorf("member %q has moved from %s to %s", m.config.Name, r.Host, m.config.Members[m.config.Name])
-	}
-	writeResult(w, m.getStatus(), err)
+func (m *member) handleStatus(w http.ResponseWriter, _ *http.Request) {
+	writeResult(w, m.getStatus(), nil)
 }
 
 // requireServer returns a handler that fails while etcd is not running.
@@ -125,10 +118,6 @@ func (m *member) handleLastEntry(w http.ResponseWriter, _ *http.Request) {
 	writeResult(w, lastEntry, err)
 }
 
-func (s *server) handleHashes(w http.ResponseWriter, _ *http.Request) {
-	writeResult(w, s.KV().HashStorage().Hashes(), nil)
-}
-
 func (m *member) handleProgress(running *server, w http.ResponseWriter, r *http.Request) {
 	progress, err := running.readProgress(r.Context())
 	progress.IsRepaired = m.disk.isRepaired()
@@ -140,16 +129,14 @@ func (m *member) handleSnapshotCheck(running *server, w http.ResponseWriter, r *
 	writeResult(w, source, err)
 }
 
-func (m *member) newReportHandler(selectResult func(databaseReport) any) http.HandlerFunc {
-	return m.requireServer(func(running *server, w http.ResponseWriter, r *http.Request) {
-		revision, err := strconv.ParseInt(r.FormValue("revision"), 10, 64)
-		if err != nil {
-			http.Error(w, "revision: "+err.Error(), http.StatusBadRequest)
-			return
-		}
-		report, err := m.reportDatabase(r.Context(), running, revision)
-		writeResult(w, selectResult(report), err)
-	})
+func (m *member) handleReport(running *server, w http.ResponseWriter, r *http.Request) {
+	revision, err := strconv.ParseInt(r.FormValue("revision"), 10, 64)
+	if err != nil {
+		http.Error(w, "revision: "+err.Error(), http.StatusBadRequest)
+		return
+	}
+	report, err := m.reportDatabase(r.Context(), running, revision)
+	writeResult(w, report, err)
 }
 
 func newLeaderHandler[T any](m *member, decide func(*server, context.Context, applicant) (T, error)) http.HandlerFunc {
@@ -245,9 +232,6 @@ func (m *member) updateLastEntry(ctx context.Context, peer *Status) {
 	case peer.IsLeader():
 		// A leader has an entry of its own term.
 		peer.LastEntry, peer.isLastEntryUnknown = LogPosition{Term: peer.Term}, true
-	case !peer.Ready && peer.Reason == "" && peer.LeaderID == 0:
-		// This is the previous release, which serves neither lastEntryPath nor Reason, and never clears Ready.
-		// It has not caught up with a leader since its start, so LastEntry still applies.
 	default:
 		peer.isLastEntryUnknown = true
 	}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -102,7 +101,7 @@ func TestForcedStartOfAFullStoreCoversOneStart(t *testing.T) {
 		})
 	}
 
-	// A member of the previous release ignores exclusions, and relies on the leader's verdict.
+	// The leader's verdict does not depend on the forced term in the full store.
 	applicant := fmt.Sprintf(`{"name": %q, "peer_address": %q, "member_id": "%d", "last_entry": {"term": %d}}`,
 		absent.Name, absent.PeerAddress, absentStatus.MemberID, absentStatus.Term)
 	var verdict string
@@ -138,16 +137,4 @@ func TestRejoinedMemberOfAFullStoreExcludesEveryEarlierImage(t *testing.T) {
 		exclusions := f.fetchStatus(absent).Exclusions
 		return exclusions[present[0].Name] != 0 && exclusions[present[1].Name] != 0
 	})
-}
-
-// The test acts as a member of the previous release, which raises the alarm whenever its file has the size of the quota.
-func TestKnownIssueAlarmOfThePreviousReleaseIsClearedRepeatedly(t *testing.T) {
-	t.Parallel()
-	f := openFixture(t, clustertest.StartStore(t, 1))
-	maintenance := etcdserverpb.NewMaintenanceClient(f.openClient(f.Members[0]).ActiveConnection())
-	for range 2 {
-		_, err := maintenance.Alarm(f.ctx, &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: etcdserverpb.AlarmType_NOSPACE})
-		require.NoError(t, err)
-		f.waitUntilWritable()
-	}
 }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
 
@@ -82,6 +83,31 @@ func readDamagedRecords(path string) (map[string][]byte, error) {
 			return nil
 		})
 	})
+}
+
+// hasDamagedDeletion reports whether the database file at path, which has passed repairSnapshot, deletes a key that does not exist.
+func hasDamagedDeletion(path string) (isDamaged bool, err error) {
+	snapshot, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true})
+	if err != nil {
+		return false, err
+	}
+	defer snapshot.Close()
+	err = snapshot.View(func(transaction *bbolt.Tx) error {
+		var compactedRevision int64
+		if metadata := transaction.Bucket(schema.Meta.Name()); metadata != nil {
+			if encoded := metadata.Get(schema.ScheduledCompactKeyName); isValidRevision(encoded) {
+				compactedRevision = mvcc.BytesToRev(encoded).Main
+			}
+		}
+		live := liveSet{keys: map[uint64]liveKey{}}
+		err := transaction.Bucket(schema.Key.Name()).ForEach(func(revision, record []byte) error {
+			live.applyRecord(revision, record)
+			return nil
+		})
+		isDamaged = live.lastOrphanRevision > compactedRevision
+		return err
+	})
+	return isDamaged, err
 }
 
 // readOriginals returns the intact versions that database has of the records in damaged.

@@ -123,6 +123,12 @@ func TestDamagedLeaderYieldsToARunningVoterThatHasItsCommit(t *testing.T) {
 
 // receiveSnapshot admits the file at path from a sender that answers with source, and returns the receiver's disk.
 func receiveSnapshot(t *testing.T, source snapshotSource, path string, database backend.Backend) *disk {
+	storage, err := attemptSnapshot(t, source, path, database)
+	require.NoError(t, err)
+	return storage
+}
+
+func attemptSnapshot(t *testing.T, source snapshotSource, path string, database backend.Backend) (*disk, error) {
 	sender := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { writeResult(w, source, nil) }))
 	defer sender.Close()
 	storage, err := openDisk(t.TempDir())
@@ -130,14 +136,13 @@ func receiveSnapshot(t *testing.T, source snapshotSource, path string, database 
 	defer storage.lock.Close()
 	require.NoError(t, os.MkdirAll(storage.walDirectory, 0o700))
 	receiver := member{disk: storage, logger: slog.New(slog.DiscardHandler)}
-	require.NoError(t, receiver.admitSnapshot(t.Context(), sender.URL, path, database))
-	return storage
+	return storage, receiver.admitSnapshot(t.Context(), sender.URL, path, database)
 }
 
 func TestSnapshotInheritsTheRepairMarkOfItsSender(t *testing.T) {
 	_, database := openKeyStore(t)
 	for _, isRepaired := range []bool{false, true} {
-		storage := receiveSnapshot(t, snapshotSource{isRepaired}, saveDamagedSnapshot(t, database, "", ""), database)
+		storage := receiveSnapshot(t, snapshotSource{IsRepaired: isRepaired}, saveDamagedSnapshot(t, database, "", ""), database)
 		require.True(t, storage.isCopy())
 		require.Equal(t, isRepaired, storage.isRepaired())
 	}
@@ -195,7 +200,7 @@ func TestUnorderedRevisionIsDamageAndItsSnapshotIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, "out of order", "revision %x", revision)
 
 		damaged := backend.NewDefaultBackend(zap.NewNop(), path)
-		summary, _ := summarizeRecords(damaged, sender.Rev(), sender.Rev())
+		summary := summarizeRecords(damaged, sender.Rev(), sender.Rev())
 		require.NoError(t, damaged.Close())
 		require.Positive(t, summary.DamagedCount, "revision %x", revision)
 	}

@@ -35,23 +35,20 @@ func (m *member) restartVerified(ctx context.Context, leader Status, leaderTerm 
 	if err != nil {
 		return nil, err
 	}
-	// After a failed request, the higher term ends leaderTerm at the cost of an election timeout. Under a leader of the
-	// previous release, each step of an upgrade would have that cost.
-	if err := m.requestReelection(ctx, leader, leaderTerm); !errors.Is(err, errors.ErrUnsupported) {
-		if err := running.advanceTerm(ctx, leaderTerm+1); err != nil {
-			running.stop()
-			return nil, fmt.Errorf("advance the Raft term: %w", err)
-		}
+	// After a failed request, the higher term ends leaderTerm at the cost of an election timeout.
+	m.requestReelection(ctx, leader, leaderTerm)
+	if err := running.advanceTerm(ctx, leaderTerm+1); err != nil {
+		running.stop()
+		return nil, fmt.Errorf("advance the Raft term: %w", err)
 	}
 	running.openAllLinks()
 	return running, nil
 }
 
-func (m *member) requestReelection(ctx context.Context, leader Status, leaderTerm uint64) error {
+func (m *member) requestReelection(ctx context.Context, leader Status, leaderTerm uint64) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	_, err := postToPeer[struct{}](ctx, m.security, leader.getPeerAddress(), reelectionPath, reelectionRequest{leader.MemberID, leaderTerm})
-	return err
+	_, _ = postToPeer[struct{}](ctx, m.security, leader.getPeerAddress(), reelectionPath, reelectionRequest{leader.MemberID, leaderTerm})
 }
 
 // restartUnverified starts etcd on a disk that may be old, if enough members answer. openSafeLinks then opens its

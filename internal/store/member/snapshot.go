@@ -19,6 +19,7 @@ const snapshotChunkSize = 1 << 20
 
 var (
 	errSnapshotObsolete = errors.New("this member has committed the index of the snapshot")
+	errDamagedDeletion  = errors.New("the snapshot deletes a key that does not exist")
 	errSnapshotWithheld = errors.New("the member withholds the snapshot of its damaged database, and nothing has committed since; start any absent member")
 )
 
@@ -97,7 +98,7 @@ func (m *member) admitSnapshot(ctx context.Context, senderURL, path string, data
 	defer cancel()
 	_, address, _ := strings.Cut(senderURL, "://")
 	source, err := callPeer[snapshotSource](ctx, m.security, http.MethodGet, address, snapshotCheckPath, nil)
-	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
+	if err != nil {
 		return fmt.Errorf("check the sender of the snapshot: %w", err)
 	}
 	if err := m.repairDatabaseFile(path); err != nil {
@@ -106,6 +107,11 @@ func (m *member) admitSnapshot(ctx context.Context, senderURL, path string, data
 	repairedCount, err := repairSnapshot(path, database)
 	if err != nil {
 		return fmt.Errorf("repair the snapshot: %w", err)
+	}
+	// A compaction can have removed the sender's damage between the transfer and its check. Its next snapshot is then intact.
+	if isDamaged, err := hasDamagedDeletion(path); err != nil || isDamaged && !source.IsDamaged {
+		m.logger.Warn("refused a snapshot with a damaged deletion", "sender", address, "error", err)
+		return errors.Join(errDamagedDeletion, err)
 	}
 	if repairedCount > 0 {
 		m.logger.Warn("repaired damaged records of a snapshot", "count", repairedCount, "sender", address)
@@ -122,6 +128,8 @@ func (m *member) admitSnapshot(ctx context.Context, senderURL, path string, data
 type snapshotSource struct {
 	// IsRepaired is that of databaseReport. The receiver inherits it.
 	IsRepaired bool `json:"is_repaired,omitempty"`
+	// IsDamaged tells that the database has damage, and that no other member has a better one.
+	IsDamaged bool `json:"is_damaged,omitempty"`
 }
 
 // checkSnapshotSource fails if this member has or had damaged records, and another one may have a better database. An intact member
@@ -138,7 +146,7 @@ func (m *member) checkSnapshotSource(ctx context.Context, running *server) (snap
 	} else if running.withheldIndex.Swap(commitIndex) != commitIndex {
 		m.logger.Error("store member withholds its snapshot", "error", err)
 	}
-	return snapshotSource{own.IsRepaired}, err
+	return snapshotSource{IsRepaired: own.IsRepaired, IsDamaged: own.DamagedCount > 0}, err
 }
 
 // checkOtherSources fails if another member is to send the snapshot. If that member runs, it gets the leadership.
@@ -160,7 +168,7 @@ func (m *member) checkOtherSources(ctx context.Context, running *server) error {
 	// A later commit index could exceed the answer of a member that is catching up.
 	commitIndex := getRaftStatus().GetCommit()
 	v := view{self: m.getStatus(), memberCount: max(len(m.config.Members), len(running.listMembers()))}
-	statuses, _ := fetchFromPeers[Status](ctx, m.security, m.listPeerAddresses(running), statusPath, statusTimeout)
+	statuses := fetchFromPeers[Status](ctx, m.security, m.listPeerAddresses(running), statusPath, statusTimeout)
 	for address, peer := range statuses {
 		peer.polledAddress = address
 		v.peers = append(v.peers, peer)

@@ -325,3 +325,30 @@ func TestDamagedRevisionKeyOfTheLeaderDoesNotStopTheSnapshotReceiver(t *testing.
 	f.waitUntilReplaced(damaged, damagedID)
 	f.requireRecovery(f.Members...)
 }
+
+func TestLeaderWithADamagedDeletionDoesNotSpreadItBySnapshot(t *testing.T) {
+	const deletedKey = "deleted-key"
+	f := newFixture(t, "--history-retention", "1h")
+	damaged, intact, lagging := f.listByRole()
+	lagging.Kill()
+	f.exceedRetainedEntries()
+	damagedID, client := f.fetchStatus(damaged).MemberID, f.openClient(damaged)
+	_, err := client.Put(f.ctx, deletedKey, "")
+	require.NoError(t, err)
+	_, err = client.Delete(f.ctx, deletedKey)
+	require.NoError(t, err)
+	// A defragmentation commits the database, and the write then discards the cached read buffer.
+	_, err = client.Defragment(f.ctx, damaged.Address)
+	require.NoError(t, err)
+	f.invertBit(damaged, "t\x0a\x0b"+deletedKey, 3)
+	_, err = client.Put(f.ctx, "probe", "")
+	require.NoError(t, err)
+	f.moveLeadership(intact, damaged)
+
+	f.startMembers(lagging)
+	response, err := f.openClient(lagging).Get(f.ctx, deletedKey)
+	require.NoError(t, err)
+	require.Empty(t, response.Kvs)
+	f.waitUntilReplaced(damaged, damagedID)
+	f.requireRecovery(f.Members...)
+}

@@ -51,7 +51,7 @@ func (s *server) checkQuota(ctx context.Context, addedSize int) error {
 	return rpctypes.ErrGRPCNoSpace
 }
 
-// enforceQuota is a gRPC interceptor that applies checkQuota to each request that adds data.
+// enforceQuota is a gRPC interceptor that applies checkQuota to each request that adds data, and reports the quota without etcdQuotaFactor.
 func (s *server) enforceQuota(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 	switch request.(type) {
 	case *etcdserverpb.PutRequest, *etcdserverpb.TxnRequest:
@@ -61,7 +61,11 @@ func (s *server) enforceQuota(ctx context.Context, request any, _ *grpc.UnarySer
 			}
 		}
 	}
-	return handle(ctx, request)
+	response, err := handle(ctx, request)
+	if status, isStatus := response.(*etcdserverpb.StatusResponse); isStatus && err == nil {
+		status.DbSizeQuota = s.getQuota()
+	}
+	return response, err
 }
 
 // resetQuotaMetric makes etcd_server_quota_backend_bytes report the quota without etcdQuotaFactor. Only this constructor sets it.

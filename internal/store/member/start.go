@@ -158,18 +158,8 @@ func (m *member) checkNotReplaced(ctx context.Context, leader Status) error {
 		m.config.Name, address, m.config.DataDirectory)
 }
 
-// requestInvitation asks leader to add this member. A leader of the previous release refuses while anything answers at the
-// address of the member's predecessor, which may be another spelling of its own, so handleStatus does not answer there.
-func (m *member) requestInvitation(ctx context.Context, leader Status) (invitation, error) {
-	if address := leader.Members[m.config.Name]; leader.ClusterID == 0 && address != m.config.Members[m.config.Name] {
-		m.predecessorAddress.Store(&address)
-		defer m.predecessorAddress.Store(nil)
-	}
-	return callLeader[invitation](ctx, m.security, leader.Members[leader.Name], joinPath, m.describeApplicant())
-}
-
 func (m *member) joinAsLearner(ctx context.Context, leader Status) (*server, error) {
-	invited, err := m.requestInvitation(ctx, leader)
+	invited, err := callLeader[invitation](ctx, m.security, leader.Members[leader.Name], joinPath, m.describeApplicant())
 	if err != nil {
 		return postponeStart(err)
 	}
@@ -191,8 +181,7 @@ func (m *member) joinAsLearner(ctx context.Context, leader Status) (*server, err
 	return postponeStart(startError)
 }
 
-// startLearner can fail transiently, because etcd fetches the membership from any one peer, which may
-// be down or, in the previous release, may not have applied the invitation yet.
+// startLearner can fail transiently, because etcd fetches the membership from any one peer, which may be down.
 func (m *member) startLearner(invited invitation) (*server, error) {
 	running, err := m.startServer(m.newEtcdConfig(invited.Members))
 	if err != nil {

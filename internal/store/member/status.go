@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -22,8 +21,6 @@ const (
 	progressPath      = "/rsfu/database-progress"
 	reportPath        = "/rsfu/database-report"
 	snapshotCheckPath = "/rsfu/snapshot-check"
-	digestPath        = "/rsfu/digest"
-	hashesPath        = "/rsfu/compaction-hashes"
 	reelectionPath    = "/rsfu/reelection"
 	fencePath         = "/rsfu/fence"
 	forceStartPath    = "/rsfu/force-start"
@@ -65,7 +62,7 @@ type Status struct {
 	WithholdsSnapshot bool `json:"withholds_snapshot,omitempty"`
 	// Exclusions are those that the member has saved.
 	Exclusions Exclusions `json:"exclusions,omitempty"`
-	// ClusterID is etcd's. It is 0 for an empty disk, and in the previous release.
+	// ClusterID is etcd's. It is 0 for an empty disk.
 	ClusterID uint64 `json:"cluster_id,string"`
 	// MemberID, LeaderID and Term are Raft's. The ids are 0 while etcd is not running.
 	MemberID uint64 `json:"member_id,string"`
@@ -160,9 +157,6 @@ func callPeer[T any](ctx context.Context, s Security, method, peerAddress, path 
 	content, err := io.ReadAll(io.LimitReader(response.Body, maxBodySize))
 	if err != nil {
 		return result, err
-	}
-	if response.StatusCode == http.StatusNotFound {
-		return result, fmt.Errorf("%s returned %s: %w", request.URL, response.Status, errors.ErrUnsupported)
 	}
 	if response.StatusCode != http.StatusOK {
 		return result, fmt.Errorf("%s returned %s: %s", request.URL, response.Status, bytes.TrimSpace(content))

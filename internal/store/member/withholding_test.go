@@ -117,35 +117,3 @@ func TestDamagedLeaderOfFiveTransfersLeadershipWithoutAComparison(t *testing.T) 
 	})
 	f.requireBan(lagging)
 }
-
-// The fake receiver never requests /rsfu/snapshot-check, like a member of the previous release.
-func TestKnownIssueDamagedLeaderSendsItsSnapshotToThePreviousRelease(t *testing.T) {
-	f := newFixture(t, "--history-retention", "1h")
-	intact, damaged, lagging := f.listByRole()
-	laggingID := f.fetchStatus(lagging).MemberID
-	lagging.Kill()
-	f.exceedRetainedEntries()
-	f.corruptServedRecord(damaged)
-	record, err := f.openClient(damaged).Get(f.ctx, recordKey)
-	require.NoError(t, err)
-	require.NotContains(t, string(record.Kvs[0].Value), banValue)
-
-	snapshots := make(chan []byte, 1)
-	f.serveFakePeer(lagging, map[string]http.HandlerFunc{rafthttp.RaftSnapshotPrefix: func(w http.ResponseWriter, r *http.Request) {
-		if snapshot, err := io.ReadAll(r.Body); err == nil {
-			select {
-			case snapshots <- snapshot:
-			default:
-			}
-		}
-		w.WriteHeader(http.StatusNoContent)
-	}})
-	f.waitUntil(func() bool {
-		f.moveLeadership(intact, damaged)
-		// After an acknowledgement of index 0, a new leader continues at index 1, which is compacted.
-		f.postRaftMessage(damaged, &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &laggingID, Term: new(f.fetchStatus(damaged).Term)})
-		return len(snapshots) > 0
-	})
-	require.True(t, bytes.Contains(<-snapshots, record.Kvs[0].Value), "the snapshot lacks the damaged record")
-	require.Contains(t, f.fetchText(damaged, "/rsfu/snapshot-check"), "damaged records")
-}
