@@ -15,7 +15,7 @@ A commit per delivery would at least double the commits of the changes that have
 The price is repetitions after a move.
 
 ## Limits
-The specification suggests retrying for days. Here an undelivered webhook holds its room and the rest of its log in etcd, where a full store would stop every room. So the limit is one hour.
+The specification suggests retrying for days. Here an undelivered webhook holds its room and the rest of its log in etcd, where a full store would stop every room. So the limit was one hour, until they got [a backlog outside the log](webhook-backlog.md).
 
 ## Findings
 - One request at a time is slow against a burst. In a simulated run, 437 webhooks of one room at about 100 ms each and 5% failures drained at 8 a second, and missed the simulator's

@@ -36,7 +36,7 @@ type storeRunCommand struct {
 	TLSDirectory     string            `placeholder:"DIRECTORY" help:"Directory with ca.pem, cert.pem and key.pem for mutual TLS on both ports. Required off loopback."`
 	ElectionTimeout  time.Duration     `default:"500ms" help:"Silence of the leader after which an election may begin. Use the same value on all members."`
 	HistoryRetention time.Duration     `default:"10s" help:"Age after which overwritten values are compacted. Nodes shorten it to 30s while half of the quota is in use."`
-	QuotaMiB         int64             `name:"quota-mib" default:"2048" help:"Database size at which the store refuses writes. Use the same value on all members."`
+	QuotaMiB         int64             `name:"quota-mib" default:"4096" help:"Database size at which the store refuses writes. Use the same value on all members."`
 }
 
 // Help is the text that kong adds to --help.

@@ -85,7 +85,7 @@ groups:
         # A room counts only the first of its consecutive failures.
         expr: sum(increase(rsfu_transitions_total{kind="webhook failed"}[5m])) > 0
         labels: {severity: warning}
-        annotations: {summary: "A webhook delivery failed. Check the receiver: undelivered webhooks are dropped after an hour."}
+        annotations: {summary: "A webhook delivery failed. Check the receiver: undelivered webhooks fill the store, and are dropped after about three days."}
       - alert: RsfuWebhooksDropped
         expr: increase(rsfu_transitions_total{kind="webhooks dropped"}[5m]) > 0
         labels: {severity: warning}

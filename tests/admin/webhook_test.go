@@ -9,11 +9,14 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/server/admin"
 	"github.com/wovenleaf/rsfu/internal/server/webhook"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 )
 
 // delivery is one request to the receiver, which waits for the test to choose its status.
@@ -30,13 +33,16 @@ type receiver struct {
 	bodiesByID map[string]string
 	// lines summarize the distinct webhooks, in the order of their first arrival.
 	lines []string
+	// isDown answers every request with 503.
+	isDown atomic.Bool
 }
 
 func startReceiver(t *testing.T) *receiver {
 	r := &receiver{deliveries: make(chan delivery), bodiesByID: map[string]string{}}
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		body, err := io.ReadAll(request.Body)
-		if err != nil {
+		if err != nil || r.isDown.Load() {
+			response.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}
 		received := delivery{header: request.Header, body: body, status: make(chan int, 1)}
@@ -118,4 +124,27 @@ func TestRefusedWebhookDoesNotBlockLaterOnes(t *testing.T) {
 	t.Cleanup(server.Close)
 	startCluster(t, "--webhook-url", server.URL).joinParticipant("tutor")
 	waitUntil(t, "the join's last webhook arrives", func() bool { return lastNumber.Load() == 3 })
+}
+
+func TestWebhooksOfAnEndedLessonOutlastItsRoomAndEveryNode(t *testing.T) {
+	r := startReceiver(t)
+	r.isDown.Store(true)
+	c := startCluster(t, "--webhook-url", r.url)
+	tutor := c.joinWithToken(clustertest.SignToken(t, c.Cluster, "tutor", time.Now(), time.Minute))
+	require.NoError(t, tutor.Leave(newContext(t)))
+	// An empty room archives its webhooks after a minute. Its token has expired by then, so it is deleted.
+	clustertest.Waiter{Timeout: 3 * time.Minute, PollInterval: time.Second}.WaitUntil(t, "the room has no owner", func() bool {
+		return len(runJSONCommand[[]admin.Room](c, "room", "list")) == 0
+	})
+	for _, node := range c.Nodes {
+		node.Kill()
+		require.NoError(t, node.Start(newContext(t)))
+	}
+
+	r.isDown.Store(false)
+	r.receiveUntil(c, 6, http.StatusOK)
+	require.Equal(t, []string{
+		"1 room.started", "2 participant.joined tutor", "3 track.published tutor",
+		"4 track.unpublished tutor", "5 participant.left tutor session_left", "6 room.finished session_left",
+	}, r.lines)
 }

@@ -55,7 +55,7 @@ func (w *writer) startWrite() {
 	w.decideSessionChanges(batch)
 	w.refuseWaitingJoins(batch)
 	w.appendWebhooks(batch)
-	w.saveDeliveryCursor(batch)
+	w.outbox.SaveCursor(batch, w.uptime)
 	if len(batch.Batch.Records) == 0 && len(batch.Batch.FinishedWebhooks) == 0 {
 		w.answerCommands(commands)
 		return
@@ -78,8 +78,8 @@ func (w *writer) startWrite() {
 // next still needs.
 func (w *writer) getTrimmableSequence(next room.State) uint64 {
 	sequence := w.state.Sequence
-	if len(w.outbox.pending) > 0 {
-		sequence = w.outbox.pending[0].Sequence - 1
+	if oldest, found := w.outbox.FindOldest(); found {
+		sequence = oldest.Sequence - 1
 	}
 	for _, session := range w.sessions {
 		if _, live := next.FindSession(session.hash); live {
@@ -127,7 +127,7 @@ func (w *writer) publishCommit(saved *write) {
 	w.position.Index, w.awaitsFirstCommit = saved.commit.NextIndex, false
 	w.effects.Committed = &Committed{Position: w.position, State: w.state, Batch: saved.commit.Data}
 	w.log.appendCommit(saved.commit, events)
-	w.outbox.pending = append(w.outbox.pending, saved.batch.Batch.Webhooks()...)
+	w.outbox.Append(saved.batch.Batch.Webhooks())
 	for _, session := range w.sessions {
 		visibleCount := uint64(len(events))
 		if ended, hasEnded := w.state.FindEndedSession(session.hash); hasEnded {

@@ -89,7 +89,7 @@ func TestNeitherASessionNorAWebhookKeepsTheLogAboveItsLimits(t *testing.T) {
 			f, alice := newWebhookFixture(t)
 			f.closeSocket(f.joinRoom("bob"))
 			f.commitRejections(alice, size.batchCount, size.batchSize)
-			require.Contains(t, f.transitions, replica.TransitionWebhooksDropped)
+			require.Contains(t, f.transitions, replica.TransitionWebhooksArchived)
 
 			f.startOwner(replica.Config{})
 			alice = f.resumeSession("alice", 2, protocol.Resume{}) // Its pings report no event as applied.

@@ -73,7 +73,10 @@ type fixture struct {
 	moderationResults  []room.ModerationResult
 	historyReads       []replica.HistoryRead
 	deliveries         []replica.Delivery
-	mediaOnlySessions  []room.SecretHash
+	// archives are those that were saved. Each fails instead while archiveErr is set.
+	archives          []replica.Archive
+	archiveErr        error
+	mediaOnlySessions []room.SecretHash
 }
 
 // connection records what one client received. It sends ping on every tick unless it is silent.
@@ -186,6 +189,9 @@ func (f *fixture) stepOwner(inputs ...replica.Input) {
 		f.stepOwner(replica.WriteResult{Err: f.executeWrite()})
 	} else if effects.NeedsStep {
 		f.stepOwner()
+	}
+	if effects.Archive != nil {
+		f.saveArchive(*effects.Archive)
 	}
 }
 

@@ -24,7 +24,8 @@ func (w *writer) isIdle() bool {
 	if w.awaitsFirstCommit && w.uptime-w.startedAt < openGrace {
 		return false
 	}
-	return len(w.sessions) == 0 && len(w.queue) == 0 && len(w.outbox.pending) == 0 && w.uptime-w.startedAt >= claimGrace
+	_, hasWebhook := w.outbox.FindOldest()
+	return len(w.sessions) == 0 && len(w.queue) == 0 && !hasWebhook && w.uptime-w.startedAt >= claimGrace
 }
 
 // startIdleWrite deletes an idle room that has nothing to remember. After IdleTimeout it reduces any other

@@ -179,7 +179,9 @@ type Effects struct {
 	// ModerationReplies must go out after Table is installed.
 	ModerationReplies []ModerationReply
 	// Delivery, if set, is a webhook to send. It needs exactly one DeliveryResult.
-	Delivery     *Delivery
+	Delivery *Delivery
+	// Archive, if set, has webhooks to save in the backlog. It needs exactly one ArchiveResult.
+	Archive      *Archive
 	HistoryReads []HistoryRead
 	Transitions  []Transition
 	// NeedsStep asks for another Step as soon as these effects are carried out.

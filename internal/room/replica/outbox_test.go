@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -28,6 +29,20 @@ func (f *fixture) toggleMute(c *connection, count int) {
 		c.ping.Sequence = c.events[len(c.events)-1].Sequence
 		f.stepOwner(c.buildPing())
 	}
+}
+
+func (f *fixture) saveArchive(archive replica.Archive) {
+	if f.archiveErr == nil {
+		f.archives = append(f.archives, archive)
+	}
+	f.stepOwner(replica.ArchiveResult{Epoch: archive.Epoch, Err: f.archiveErr})
+}
+
+func listNumbers(webhooks []room.Webhook) (numbers []uint64) {
+	for _, webhook := range webhooks {
+		numbers = append(numbers, webhook.Number)
+	}
+	return numbers
 }
 
 func (f *fixture) confirmDeliveries(count int) {
@@ -88,23 +103,48 @@ func TestBacklogWithinTheLogLimitsIsDeliveredWhole(t *testing.T) {
 	require.LessOrEqual(t, len(f.readStoredRoom().EventCounts), 32)
 }
 
-func TestWebhooksAreDroppedAboveTheEventLagLimit(t *testing.T) {
+func TestWebhooksAreArchivedAboveTheEventLagLimit(t *testing.T) {
 	f, alice := newWebhookFixture(t)
 	f.commitMutes(alice, 10_000, protocol.MaxPendingRequests) // only the first has a webhook
-	require.NotContains(t, f.transitions, replica.TransitionWebhooksDropped)
+	require.Empty(t, f.archives)
 	f.commitMutes(alice, 1, 1)
-	f.confirmDeliveries(1)
-	require.Equal(t, []uint64{1, 4}, f.listDeliveryNumbers())
+	require.Len(t, f.archives, 1)
+	require.Equal(t, []uint64{1, 2, 3, 4}, listNumbers(f.archives[0].Waiting))
 }
 
-func TestUndeliveredWebhooksKeepAnEmptyRoomForAtMostTwoHours(t *testing.T) {
+func TestEmptyRoomArchivesItsWebhooksAfterAMinuteAndThenEnds(t *testing.T) {
 	f, alice := newWebhookFixture(t)
 	f.stepOwner(alice.buildRequest(protocol.Request{ID: 1, Action: protocol.ActionLeave}))
-	f.now = f.now.Add(2*time.Hour - 2*time.Second)
-	f.advanceTime(2 * time.Second)
+	f.now = f.now.Add(time.Hour)
+	f.advanceTime(55 * time.Second)
+	require.Empty(t, f.archives)
+
+	f.archiveErr = errors.New("no store member answered")
+	f.advanceTime(time.Hour)
 	require.NotContains(t, f.transitions, replica.TransitionRoomDeleted)
-	f.advanceTime(tick)
+	f.archiveErr = nil
+	f.advanceTime(2 * time.Second)
+	require.Equal(t, []uint64{1, 2, 3, 4, 5, 6}, listNumbers(f.archives[0].Waiting))
 	require.Contains(t, f.transitions, replica.TransitionRoomDeleted)
+}
+
+func TestWebhookAfterAnArchivalOrAClaimFollowsTheBacklog(t *testing.T) {
+	f, alice := newWebhookFixture(t)
+	require.False(t, f.deliveries[0].FollowsBacklog)
+	f.now = f.now.Add(2 * time.Hour)
+	f.advanceTime(tick)
+	require.Len(t, f.archives, 1)
+
+	f.toggleMute(alice, 3)
+	f.confirmDeliveries(1) // number 1 was in flight
+	f.stepOwner(replica.DeliveryResult{Err: errors.New("earlier webhook: status 503")})
+	f.advanceTime(time.Second)
+	f.confirmDeliveries(1)
+	f.startOwner(replica.Config{Webhooks: true})
+	require.Equal(t, []uint64{1, 4, 4, 5, 4}, f.listDeliveryNumbers())
+	for index, expected := range []bool{false, true, true, false, true} {
+		require.Equal(t, expected, f.deliveries[index].FollowsBacklog, "delivery %d", index)
+	}
 }
 
 // runReceiver answers every delivery after the first answeredCount for duration, and returns the numbers that it accepted.
@@ -130,11 +170,12 @@ func TestRefusedWebhooksArePostponedOnceALaterOneIsAccepted(t *testing.T) {
 	require.Equal(t, []uint64{1, 102, 102, 103}, f.runReceiver(&answeredCount, 10*time.Second, refuses))
 
 	f.runReceiver(&answeredCount, 59*time.Minute, refuses)
-	require.NotContains(t, f.transitions, replica.TransitionWebhooksDropped)
-	f.runReceiver(&answeredCount, 13*time.Minute, refuses)
-	require.Contains(t, f.transitions, replica.TransitionWebhooksDropped)
-	require.Empty(t, f.readStoredRoom().Webhooks)
+	require.Empty(t, f.archives)
 	require.Less(t, answeredCount, 100*16)
+	f.runReceiver(&answeredCount, 63*time.Minute, refuses)
+	require.Len(t, f.archives, 1)
+	require.Len(t, f.archives[0].Postponed, 100)
+	require.Empty(t, f.readStoredRoom().Webhooks)
 }
 
 func TestReceiverWithOneRefusingReplicaLosesNothing(t *testing.T) {
@@ -156,16 +197,21 @@ func TestReceiverWithOneRefusingReplicaLosesNothing(t *testing.T) {
 	}
 }
 
-func TestWebhooksBehindAPermanentFailureAreDeliveredAfterItIsDropped(t *testing.T) {
-	f, _ := newWebhookFixture(t)
-	for range 62 {
-		if f.deliveries[len(f.deliveries)-1].Number == 1 {
-			f.stepOwner(replica.DeliveryResult{Err: errors.New("status 500")})
+func TestWebhooksBehindAPermanentFailureAreDeliveredAfterAnHourIfTheReceiverWorks(t *testing.T) {
+	for isReceiverWorking, expected := range map[bool][]uint64{true: {1, 2, 3}, false: {1}} {
+		f, _ := newWebhookFixture(t)
+		failureCount := 0
+		for ; failureCount < 62 && f.deliveries[len(f.deliveries)-1].Number == 1; failureCount++ {
+			f.stepOwner(replica.DeliveryResult{Err: errors.New("status 500"), IsReceiverWorking: isReceiverWorking})
 			f.advanceTime(time.Minute)
 		}
+		require.Greater(t, failureCount, 60)
+		if isReceiverWorking {
+			f.confirmDeliveries(1)
+		}
+		require.Equal(t, expected, slices.Compact(f.listDeliveryNumbers()))
+		require.EqualValues(t, 1, f.readStoredRoom().Webhooks[0].Number)
 	}
-	f.confirmDeliveries(2)
-	require.Equal(t, []uint64{1, 2, 3}, slices.Compact(f.listDeliveryNumbers()))
 }
 
 func TestReceiverThatRefusesEverythingLosesNothingWithinAnHour(t *testing.T) {
@@ -173,7 +219,7 @@ func TestReceiverThatRefusesEverythingLosesNothingWithinAnHour(t *testing.T) {
 		f, _ := newWebhookFixture(t)
 		answeredCount := 0
 		f.runReceiver(&answeredCount, 58*time.Minute, func(replica.Delivery) bool { return true })
-		require.NotContains(t, f.transitions, replica.TransitionWebhooksDropped)
+		require.Empty(t, f.archives)
 		require.Less(t, answeredCount, 200)
 
 		accepted := f.runReceiver(&answeredCount, time.Minute+tick, func(delivery replica.Delivery) bool { return delivery.Number == refusedNumber })

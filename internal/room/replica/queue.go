@@ -73,7 +73,7 @@ func (w *writer) decideCommands(batch *room.BatchBuilder) (decided []command) {
 	blockedIdentities := map[string]bool{}
 	w.queue = slices.DeleteFunc(w.queue, func(command command) bool {
 		if len(batch.Batch.Records) >= maxBatchRecords || blockedIdentities[command.identity] || command.needsLaterBatch(batch) ||
-			w.limiter.isExhausted(command.identity, w.uptime) || w.isHeldForHandover(batch.State, command) || w.outbox.isBacklogged(command.identity, w.now) {
+			w.limiter.isExhausted(command.identity, w.uptime) || w.isHeldForHandover(batch.State, command) || w.outbox.IsThrottled(command.identity, w.now) {
 			blockedIdentities[command.identity] = true
 			return false
 		}

@@ -17,7 +17,9 @@ const (
 	TransitionRoomReleased      TransitionKind = "room released"
 	TransitionModerationSaved   TransitionKind = "moderation saved"
 	TransitionWebhookFailed     TransitionKind = "webhook failed"
-	TransitionWebhooksDropped   TransitionKind = "webhooks dropped"
+	TransitionWebhooksArchived  TransitionKind = "webhooks archived"
+	// TransitionWebhooksDropped comes from the dispatcher of the backlog.
+	TransitionWebhooksDropped TransitionKind = "webhooks dropped"
 )
 
 // Reasons of the session transitions that have no protocol.ErrorCode of their own.

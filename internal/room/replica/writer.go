@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/room/outbox"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -25,7 +26,7 @@ type writer struct {
 	limiter changeLimiter
 	// refusalLimiter is separate from limiter, so that an expired token cannot delay its identity's session.
 	refusalLimiter changeLimiter
-	outbox         outbox
+	outbox         *outbox.Outbox
 	messenger      messenger
 	historyServer  historyServer
 	handover       handover
@@ -60,7 +61,7 @@ func newWriter(r *Replica, restored *room.Restored, promote Promote) *writer {
 		session.appliedSequence = min(session.appliedSequence, r.state.Sequence)
 	}
 	return &writer{
-		Replica: r, startedAt: r.uptime, unsplitAt: r.uptime, busyAt: r.uptime, log: newEventLog(restored), outbox: newOutbox(restored, r.uptime),
+		Replica: r, startedAt: r.uptime, unsplitAt: r.uptime, busyAt: r.uptime, log: newEventLog(restored), outbox: outbox.New(restored, r.config.Random, r.uptime),
 		limiter: newChangeLimiter(r.config.ChangeRate), refusalLimiter: newChangeLimiter(r.config.ChangeRate), awaitsFirstCommit: promote.IsOpened,
 		messenger: newMessenger(r), historyServer: newHistoryServer(r),
 		relocation: relocation{previousCount: promote.RelocationCount, abandonedURLs: promote.AbandonedURLs, backoffs: r.attemptBackoffs},

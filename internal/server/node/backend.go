@@ -9,7 +9,6 @@ import (
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/server/admin"
-	"github.com/wovenleaf/rsfu/internal/server/webhook"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -101,11 +100,5 @@ func (d *roomDriver) executeBackendEffects(effects replica.Effects) {
 	for _, reply := range effects.ModerationReplies {
 		reply.Tag.(chan replica.ModerationReply) <- reply
 	}
-	if delivery := effects.Delivery; delivery != nil {
-		d.node.tasks.Go(func() {
-			message := webhook.NewMessage(d.id.Room, delivery.RoomInstance, delivery.Webhook)
-			err := d.node.webhooks.Send(d.node.ctx, message)
-			d.deliver(replica.DeliveryResult{Epoch: delivery.Epoch, Err: err, Refused: webhook.IsRefusal(err), RetryAfter: webhook.GetRetryAfter(err)})
-		})
-	}
+	d.executeWebhookEffects(effects)
 }

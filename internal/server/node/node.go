@@ -26,6 +26,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/server/peer"
 	"github.com/wovenleaf/rsfu/internal/server/signaling"
 	"github.com/wovenleaf/rsfu/internal/server/webhook"
+	"github.com/wovenleaf/rsfu/internal/server/webhook/backlog"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/internal/store/etcdstore"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -48,6 +49,7 @@ type node struct {
 	peers       *peer.Client
 	heartbeats  *heartbeat.Monitor
 	webhooks    *webhook.Sender
+	backlog     *backlog.Backlog
 	gcPolicy    *gcpolicy.Policy
 	// historyReads has maxConcurrentHistoryReads slots.
 	historyReads *semaphore.Weighted
@@ -146,6 +148,7 @@ func runIncarnation(ctx context.Context, config Config, credentials *credentials
 	n.tasks.Go(func() { etcd.RunCompaction(n.ctx) })
 	n.tasks.Go(func() { n.reportStoreLoss(etcd) })
 	go n.checkpoints.Run(n.ctx, etcd)
+	n.startBacklog(etcd.GetBacklog())
 	n.tasks.Go(n.watchStore)
 	n.tasks.Go(n.runWatchdog)
 	n.heartbeats.ReportLateness, n.heartbeats.CountMediaPackets = n.reportLateness, n.countMediaPackets

@@ -22,6 +22,8 @@ type Data struct {
 	RoomInstance int64  `json:"room_instance"`
 	Number       uint64 `json:"number"`
 	Sequence     uint64 `json:"sequence"`
+	// Losses is set in a WebhooksLost message.
+	Losses []Loss `json:"losses,omitempty"`
 
 	Identity  string             `json:"identity,omitempty"`
 	SessionID string             `json:"session_id,omitempty"`

@@ -1,5 +1,5 @@
 // Package webhook sends a room's webhooks in the Standard Webhooks format. What to send, and when
-// to try again, is decided by package replica.
+// to try again, is decided by package outbox.
 package webhook
 
 import (
@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/platform/config"
+	"github.com/wovenleaf/rsfu/internal/room/outbox"
 )
 
 const (
@@ -44,6 +46,8 @@ type Sender struct {
 	client  *http.Client
 	// attempts queues requests outside the client, whose timeout would include the wait for a connection.
 	attempts *semaphore.Weighted
+	// acceptedAt is the time of the last 2xx response, or nil.
+	acceptedAt atomic.Pointer[time.Time]
 }
 
 // ValidateURL checks a receiver's URL. It may contain a credential, so no error of this package quotes it.
@@ -106,7 +110,23 @@ func (s *Sender) Send(ctx context.Context, message Message) error {
 	if response.StatusCode < http.StatusOK || response.StatusCode >= http.StatusMultipleChoices {
 		return &statusError{status: response.StatusCode, retryAfter: parseRetryAfter(response.Header.Get("Retry-After"))}
 	}
+	// A receiver can accept the types that it ignores while it fails on all others.
+	if message.Data.Room != "" {
+		s.acceptedAt.Store(new(time.Now()))
+	}
 	return nil
+}
+
+// Attempt is Send with the details of its outcome.
+func (s *Sender) Attempt(ctx context.Context, message Message) outbox.Result {
+	err := s.Send(ctx, message)
+	return outbox.Result{Err: err, Refused: IsRefusal(err), RetryAfter: GetRetryAfter(err), IsReceiverWorking: s.IsReceiverWorking()}
+}
+
+// IsReceiverWorking reports whether the receiver has accepted a room's webhook within outbox.WorkingDuration.
+func (s *Sender) IsReceiverWorking() bool {
+	acceptedAt := s.acceptedAt.Load()
+	return acceptedAt != nil && time.Since(*acceptedAt) < outbox.WorkingDuration
 }
 
 func (s *Sender) buildRequest(ctx context.Context, message Message, now time.Time) (*http.Request, error) {

@@ -103,6 +103,9 @@ func (r *runningRoom) step() {
 	for _, reply := range effects.ModerationReplies {
 		n.execute(func() { r.handleModerationReply(reply) })
 	}
+	if effects.Archive != nil {
+		n.execute(func() { r.archiveWebhooks(*effects.Archive) })
+	}
 	if effects.Delivery != nil {
 		n.execute(func() { r.sendWebhook(*effects.Delivery) })
 	}

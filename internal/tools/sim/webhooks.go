@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/room/outbox"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 )
 
@@ -28,6 +29,14 @@ func (r *runningRoom) sendWebhook(delivery replica.Delivery) {
 		}
 		r.node.execute(func() { r.deliver(result) })
 	})
+}
+
+// archiveWebhooks stands for a backlog that delivers at once. The simulated receiver refuses none, so none is postponed.
+func (r *runningRoom) archiveWebhooks(archive replica.Archive) {
+	for _, webhook := range archive.Waiting {
+		r.node.world.oracle.recordWebhook(replica.Delivery{RoomInstance: archive.RoomInstance, Attempt: outbox.Attempt{Webhook: webhook}})
+	}
+	r.node.execute(func() { r.deliver(replica.ArchiveResult{Epoch: archive.Epoch}) })
 }
 
 // recordWebhook checks that a webhook is the next one of its room instance, or an identical repetition.
