@@ -413,6 +413,7 @@ components:
           type: string
           enum: [invalid_request, not_found, no_target, superseded, ambiguous_node, old_nodes, too_many_restrictions, idempotency_key_reused, unreadable_room, precondition_required, retry, unconfirmed, not_finalized, message_too_large, rate_limited, history_full, store_full, invalid_sequence]
         message: {type: string}
+        retry_after_ms: {type: integer, description: Only the signaling protocol sets this field.}
     RoomPage:
       type: object
       required: [items]
