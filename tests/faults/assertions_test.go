@@ -56,7 +56,7 @@ func assertPromisesHeld(t *testing.T, run *completedRun) {
 
 func assertFaultsInjected(t *testing.T, run *completedRun) {
 	expectedCount := 0
-	for _, event := range run.input.Events {
+	for _, event := range run.input.ExpandEvents() {
 		if event.Action != scenario.ChangeBurst {
 			expectedCount++
 		}
@@ -78,6 +78,11 @@ func assertStaleWritesRefused(t *testing.T, run *completedRun) {
 
 func assertDurabilityChecked(t *testing.T, run *completedRun) {
 	assert.Positive(t, run.countCases(durabilityCheck), "changes acknowledged before the kill")
+}
+
+func assertMessagesChecked(t *testing.T, run *completedRun) {
+	const messageCheck = 24
+	assert.Greater(t, run.countCases(messageCheck), 500, "messages and pages of the history")
 }
 
 // assertAllRestored applies to a scenario whose only fault with that action affects every participant.

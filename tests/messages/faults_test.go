@@ -127,6 +127,28 @@ func TestNoMessageFollowsItsSendersBan(t *testing.T) {
 	require.Equal(t, "last", wire[len(wire)-1])
 }
 
+// The previous owner reaches neither the store nor its peers, and still has the sender and the receiver.
+func TestOwnerThatIsCutOffRelaysNoLossyMessageAfterAConfirmedBan(t *testing.T) {
+	gates := clustertest.NewGates(t)
+	c := startCluster(t, localcluster.Config{Router: gates})
+	tutor, sender, receiver := c.joinRoom("tutor"), c.joinRoom("sender"), c.joinRoom("receiver")
+	sender.BlockSignaling(c.Nodes[1:]...)
+	receiver.BlockSignaling(c.Nodes[1:]...)
+	require.NoError(t, sender.SendLossy(newChat("before")))
+	waiter.WaitUntil(t, "a lossy message arrives", func() bool { return len(copyRecords(receiver, &receiver.wire)) > 0 })
+
+	gates.ToPeers.Block()
+	gates.FromPeers.Block()
+	gates.Store.Block()
+	waiter.WaitUntil(t, "the room has moved", func() bool { return tutor.findOwner(c) != c.Nodes[0] })
+	require.NoError(t, c.callRoom(http.MethodPut, nil, "bans", "sender"))
+	for range 20 {
+		require.NoError(t, sender.SendLossy(newChat("after")))
+		time.Sleep(25 * time.Millisecond)
+	}
+	require.Equal(t, []string{"before"}, copyRecords(receiver, &receiver.wire))
+}
+
 func TestStoreOutageDelaysDurableMessagesButNotLossyOnes(t *testing.T) {
 	c := startCluster(t, localcluster.Config{})
 	ada, bob := c.joinRoom("ada"), c.joinRoom("bob")

@@ -27,7 +27,7 @@ type adminRequest struct {
 var commandRequests = map[history.CommandKind]adminRequest{
 	history.Mute:          {method: http.MethodPost, path: "/participants/%s/mute", body: `{"kinds": ["audio"]}`},
 	history.WithdrawGrant: {method: http.MethodPut, path: "/participants/%s/grants", body: `{"publish": ["video", "screen"], "subscribe": true}`},
-	history.RestoreGrant:  {method: http.MethodPut, path: "/participants/%s/grants", body: `{"publish": ["audio", "video", "screen", "screen_audio"], "subscribe": true}`},
+	history.RestoreGrant:  {method: http.MethodPut, path: "/participants/%s/grants", body: `{"publish": ["audio", "video", "screen", "screen_audio"], "subscribe": true, "send": ["*"]}`},
 	history.Remove:        {method: http.MethodDelete, path: "/participants/%s"},
 	history.Ban:           {method: http.MethodPut, path: "/bans/%s"},
 	history.Unban:         {method: http.MethodDelete, path: "/bans/%s"},

@@ -28,7 +28,7 @@ var (
 )
 
 // requiredChecks must have examined a case in every run. The others need a particular fault or coincidence.
-var requiredChecks = []int{1, 6, 7, 8, 9, 11, 12, 13, 14, 17, 18, 19, 21, 22, 23}
+var requiredChecks = []int{1, 6, 7, 8, 9, 11, 12, 13, 14, 17, 18, 19, 21, 22, 23, 24}
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	directory := *historyDirectory

@@ -50,6 +50,7 @@ func (r *room) runWorkload(active, calls context.Context) {
 	var actors sync.WaitGroup
 	for _, p := range r.participants {
 		actors.Go(func() { p.runWorkload(active, calls) })
+		actors.Go(func() { p.sendMessages(active, calls) })
 	}
 	actors.Go(func() { r.pollState(active) })
 	r.moderateParticipants(active, calls)

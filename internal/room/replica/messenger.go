@@ -21,7 +21,7 @@ const (
 	minBackendCost = 8
 	// lossyFlushInterval separates the signaling messages that carry lossy ones to a client. A busy room then costs one
 	// write per client and interval, instead of one per client and message.
-	lossyFlushInterval = 4 * time.Millisecond
+	lossyFlushInterval = 2 * time.Millisecond
 )
 
 var errStoreFull = protocol.Errorf(protocol.CodeStoreFull, "the cluster's store is too full to take messages")

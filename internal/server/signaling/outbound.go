@@ -19,7 +19,7 @@ const (
 	// takes a fifth of it.
 	maxQueuedMessages = 2048
 	// maxQueuedBeforeLossy is the backlog at which a connection drops lossy messages.
-	maxQueuedBeforeLossy = 16
+	maxQueuedBeforeLossy = 32
 	// minWriteBytes is the size up to which queued messages share one write. It is that of a TLS record.
 	minWriteBytes = 16 << 10
 )

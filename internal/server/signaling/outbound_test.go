@@ -2,6 +2,7 @@ package signaling
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/coder/websocket"
@@ -42,4 +43,23 @@ func TestEmptyObjectsAreSent(t *testing.T) {
 		f.server.Send(replica.Send{Connection: id, Message: expected})
 		require.Equal(t, expected, f.readMessage())
 	}
+}
+
+func TestLossyMessagesAreDroppedForAClientThatDoesNotRead(t *testing.T) {
+	f := newFixture(t, protocol.Subprotocol, websocket.CompressionDisabled, DefaultLimits)
+	id := f.sendResume()
+	lossy := []*protocol.Message{{From: "alice", MessageContent: protocol.MessageContent{Topic: "cursor", Data: strings.Repeat("x", 2000)}}}
+	const sentCount = 10 * maxQueuedMessages
+	for range sentCount {
+		f.server.Send(replica.Send{Connection: id, Message: protocol.ServerMessage{Lossy: lossy}})
+	}
+	f.server.Send(replica.Send{Connection: id, Message: protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{}}})
+
+	receivedCount := 0
+	for f.readMessage().Heartbeat == nil {
+		receivedCount++
+	}
+	require.Positive(t, receivedCount)
+	require.Less(t, receivedCount, sentCount)
+	require.Zero(t, f.server.Stats().QueueOverflows)
 }

@@ -47,6 +47,8 @@ type member struct {
 	generation, transportID, requestID, appliedSequence uint64
 	transportEpoch                                      int64
 	isConnected, hasEnded                               bool
+	// hasInvertedAudience makes the cluster send this client exactly the messages that are not for it.
+	hasInvertedAudience bool
 	// droppedTrackID names a track whose packets do not reach this client.
 	droppedTrackID string
 	// queueDelay is added to the arrival times of its packets.
@@ -304,7 +306,7 @@ func (m *member) endSession(code protocol.ErrorCode) {
 
 func (m *member) deliverEvents() {
 	for m.isConnected && m.appliedSequence < m.getSequence() {
-		event := m.events[m.appliedSequence]
+		event := m.redactEvent(m.events[m.appliedSequence])
 		m.receive(protocol.ServerMessage{Events: []protocol.Event{event}})
 		m.record.RecordApplied(event)
 		m.appliedSequence++

@@ -104,6 +104,7 @@ func (r *room) runChecks() Result {
 			continue
 		}
 		r.checkEventDelivery(c)
+		r.checkReceivedMessages(c)
 		r.checkRequests(c)
 		r.checkSession(c)
 		r.checkQuietConnection(c)

@@ -31,8 +31,10 @@ type client struct {
 	// standbyNames are the welcomes of its attachments, and the heartbeats on them that named a standby.
 	standbyNames []*history.Record
 	requests     map[uint64]*request
-	streams      map[string]*stream
-	signaling    signaling
+	// historyQueries are the records that sent one, by its id.
+	historyQueries map[uint64]*history.Record
+	streams        map[string]*stream
+	signaling      signaling
 
 	// findOutages sets these. Each includes the one before it.
 	disconnected     intervalSet // its own network was down
@@ -74,13 +76,14 @@ type request struct {
 
 func newClient(record *history.Record, runEnd history.Time) *client {
 	return &client{
-		ClientInfo:  *record.Info,
-		number:      record.Client,
-		end:         runEnd,
-		connections: map[uint64]*connection{},
-		requests:    map[uint64]*request{},
-		streams:     map[string]*stream{},
-		signaling:   signaling{transports: map[uint64]*transport{}},
+		ClientInfo:     *record.Info,
+		number:         record.Client,
+		end:            runEnd,
+		connections:    map[uint64]*connection{},
+		requests:       map[uint64]*request{},
+		historyQueries: map[uint64]*history.Record{},
+		streams:        map[string]*stream{},
+		signaling:      signaling{transports: map[uint64]*transport{}},
 	}
 }
 
@@ -156,6 +159,8 @@ func (c *client) addSent(record *history.Record) (err error) {
 				err = errors.Join(err, c.updateRequest(pending.ID, markSent))
 			}
 		}
+	case message.History != nil:
+		c.historyQueries[message.History.ID] = record
 	case message.Request != nil:
 		err = c.updateRequest(message.Request.ID, markSent)
 	case message.Negotiation != nil:

@@ -86,7 +86,7 @@ func (r *room) buildLogs() []*eventLog {
 	return slices.SortedFunc(maps.Values(logs), func(a, b *eventLog) int { return cmp.Compare(a.instance, b.instance) })
 }
 
-// addEvents checks that all copies of an event are equal. Of two that differ, the final order has
+// addEvents checks that all copies of an event are equal, or placeholders of a message. Of two that differ, the final order has
 // the audit's, or else the one with the higher epoch.
 func (r *room) addEvents(log *eventLog, receiver *client, record *history.Record, events ...protocol.Event) {
 	for i := range events {
@@ -104,7 +104,10 @@ func (r *room) addEvents(log *eventLog, receiver *client, record *history.Record
 			continue
 		}
 		r.countCase(checkOneOrder)
-		if !reflect.DeepEqual(entry.Event, event) {
+		if isPlaceholderOf(entry.Event, event) {
+			entry.Event = event
+		}
+		if !reflect.DeepEqual(entry.Event, event) && !isPlaceholderOf(event, entry.Event) {
 			r.reportViolation(checkOneOrder, receiver, evidence{entry.seen, record},
 				"sequence %d is both %s and %s", event.Sequence, formatJSON(entry.Event), formatJSON(event))
 			if record == r.audit || event.Epoch > entry.Epoch {

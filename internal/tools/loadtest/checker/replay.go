@@ -95,6 +95,10 @@ func (p *replay) applyEntry(entry *logEntry, current commit) {
 			"the epoch falls from %d to %d at sequence %d", p.previous.Epoch, entry.Epoch, entry.Sequence)
 	}
 	p.previous = entry
+	if isMessageOrSkipped(entry.Event) {
+		p.applyMessageEntry(entry)
+		return
+	}
 	p.linkClient(entry)
 	p.linkRequest(entry)
 	p.linkCommand(entry)

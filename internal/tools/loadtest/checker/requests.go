@@ -25,6 +25,9 @@ func (c *client) listRequests() []*request {
 }
 
 func (q *request) matchesEvent(event *protocol.Event, isMutedByModerator bool) bool {
+	if q.Action == protocol.ActionSend {
+		return q.matchesMessage(event)
+	}
 	if q.Action == protocol.ActionPublish && q.Track != nil {
 		expected := *q.Track
 		expected.Muted = expected.Muted || isMutedByModerator && event.Track != nil && event.Track.Muted

@@ -22,6 +22,8 @@ type room struct {
 	audit           *history.Record
 	commands        commandList
 	reads, webhooks []*history.Record
+	// lossyMessages are the records that sent one, by its data.
+	lossyMessages map[string]*history.Record
 	// webhookSummaries are those of the accepted webhooks, by sequence.
 	webhookSummaries map[uint64][]string
 	// epochOwners has the first welcomed connection of each epoch. checkEpochOwners sets it.
@@ -56,6 +58,8 @@ func buildRoom(name string, run *history.Run, faults []history.Fault, records []
 		faults:   faults,
 		sessions: map[string]*client{},
 		tracks:   map[string]*track{},
+
+		lossyMessages: map[string]*history.Record{},
 	}
 	for i := range records {
 		if err := r.addRecord(&records[i]); err != nil {
@@ -108,6 +112,10 @@ func (r *room) addRecord(record *history.Record) error {
 			publisher.acceptedRuns = append(publisher.acceptedRuns, record)
 		}
 		return r.getTrack(record.TrackID).addSentRun(record.Packets)
+	case history.KindSent:
+		if lossy := record.Sent.Lossy; lossy != nil {
+			r.lossyMessages[lossy.Data] = record
+		}
 	case history.KindReceived:
 		if count := len(r.epochRises); count == 0 || getShownEpoch(record) > getShownEpoch(r.epochRises[count-1]) {
 			r.epochRises = append(r.epochRises, record)

@@ -17,6 +17,7 @@ func TestEveryCheckExaminesACase(t *testing.T) {
 	b.crossOffers()
 	b.alice.resolveCollision(time.Second)
 	b.retryCommand(b.moderate(history.Mute, b.bob))
+	b.alice.saveMessage()
 	b.readRoom(nil)
 	b.killOwner()
 	b.resumeAll()

@@ -44,6 +44,7 @@ const (
 	checkModeration
 	checkIdempotency
 	checkWebhooks
+	checkMessages
 )
 
 var checkTitles = [...]string{
@@ -70,6 +71,7 @@ var checkTitles = [...]string{
 	checkModeration:      "A confirmed moderation holds",
 	checkIdempotency:     "A repeated command changes nothing",
 	checkWebhooks:        "Each change has its webhooks, in order",
+	checkMessages:        "Messages reach exactly their audience",
 }
 
 // evidence lists the records that show a violation. Nil elements are ignored.

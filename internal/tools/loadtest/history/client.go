@@ -64,7 +64,7 @@ func (c *Client) RecordSent(generation uint64, url string, message protocol.Clie
 	if message.Ping != nil {
 		return
 	}
-	reduced := protocol.ClientMessage{Request: message.Request, Negotiation: reduceNegotiation(message.Negotiation)}
+	reduced := protocol.ClientMessage{Request: message.Request, Negotiation: reduceNegotiation(message.Negotiation), Lossy: message.Lossy, History: message.History}
 	record := Record{Kind: KindSent, Generation: generation, Sent: &reduced}
 	if message.Hello != nil {
 		reduced.Hello, record.URL = reduceHello(*message.Hello), url
@@ -81,7 +81,7 @@ func (c *Client) RecordReceived(generation uint64, _ string, message protocol.Se
 	if message.Welcome != nil && message.Epoch != 0 {
 		c.standbyURL = "" // the next heartbeat that names one is recorded
 	}
-	if message.Events != nil {
+	if message.Events != nil || message.Lossy != nil || message.History != nil {
 		c.room.appendEventRecord(c.recorder.clock, Record{Client: c.number, Kind: KindReceived, Generation: generation, Received: new(message)})
 		return
 	}

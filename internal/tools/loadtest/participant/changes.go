@@ -12,8 +12,8 @@ import (
 // subscriptionChangeShare is the fraction of random changes that subscribe or unsubscribe.
 const subscriptionChangeShare = 0.25
 
-// MakeRandomChanges makes changes at the plan's Poisson rate until ctx ends.
-func (p *Participant) MakeRandomChanges(ctx context.Context) {
+// makeRandomChanges makes changes at the plan's Poisson rate until ctx ends.
+func (p *Participant) makeRandomChanges(ctx context.Context) {
 	random := p.newRandom("changes")
 	for {
 		// The limit keeps the interval finite at a rate of 0.

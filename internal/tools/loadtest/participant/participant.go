@@ -140,7 +140,7 @@ func (p *Participant) prepareJoin() (client.Config, error) {
 
 func (p *Participant) signToken() (string, error) {
 	claims := auth.Claims{
-		Room: p.Plan.Room, Identity: p.Plan.Identity, Grants: protocol.Grants{Publish: p.Plan.Kinds, Subscribe: true},
+		Room: p.Plan.Room, Identity: p.Plan.Identity, Grants: protocol.Grants{Publish: p.Plan.Kinds, Subscribe: true, Send: []string{protocol.AnyTopic}},
 		ExpiresAt: time.Now().Add(p.environment.TokenLifetime),
 	}
 	if index := p.Plan.Group.Node; index != scenario.AnyNode {

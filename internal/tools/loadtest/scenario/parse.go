@@ -188,6 +188,7 @@ func (g *Group) parse(v value, s *Scenario) {
 		optional("max_height", func(v value) { g.MaxHeight = v.parseInteger(1, math.MaxUint16) }),
 		optional("pin_first", func(v value) { g.IsFirstPinned = v.parseBool() }),
 		optional("changes_per_minute", func(v value) { g.ChangesPerMinute = v.parseNumber(0, maxChangesPerMinute) }),
+		optional("messages", g.Messages.parse),
 		optional("change_skew", func(v value) { g.ChangeSkew = v.parseNumber(0, maxChangeSkew) }),
 		optional("media", g.Media.parse),
 		optional("network", g.Network.parse),

@@ -120,6 +120,7 @@ type Group struct {
 	ChangesPerMinute float64
 	// ChangeSkew is the Zipf exponent of the change rate across the group's rooms.
 	ChangeSkew float64
+	Messages   Messages
 	Media      Media
 	Network    Network
 	// Networks, unless it is empty, replaces Network. The participants of a room take its elements in turn.

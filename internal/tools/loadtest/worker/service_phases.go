@@ -76,12 +76,12 @@ func (m *measuredPhase) driveParticipant(p *participant.Participant, deadline ti
 		p.PublishTracks()
 	}
 	if group.EndAt == nil {
-		p.MakeRandomChanges(m.active)
+		p.RunWorkload(m.active)
 		return
 	}
 	presence, cancel := context.WithDeadline(m.active, m.start.Add(*group.EndAt+p.Plan.Offset))
 	defer cancel()
-	p.MakeRandomChanges(presence)
+	p.RunWorkload(presence)
 	if m.active.Err() == nil {
 		m.runCall(p.Leave, deadline)
 	}

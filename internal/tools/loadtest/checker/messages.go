@@ -1,0 +1,164 @@
+package checker
+
+import (
+	"reflect"
+	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// A durable message is an event, so the other checks cover its order, its durability and its single delivery. This
+// file checks its audience and its sender, the pages of the history, and lossy messages.
+
+func isMessageOrSkipped(event *protocol.Event) bool {
+	return event.Type == protocol.EventMessage || event.Type == protocol.EventSkipped
+}
+
+// isPlaceholderOf reports whether event is what a client outside the audience of message gets for it.
+func isPlaceholderOf(event, message *protocol.Event) bool {
+	return message.Message != nil && reflect.DeepEqual(*event, protocol.Event{Sequence: message.Sequence, Epoch: message.Epoch, Type: protocol.EventSkipped})
+}
+
+func (c *client) isInAudience(message *protocol.Message) bool {
+	return len(message.To) == 0 || message.From == c.Identity || slices.Contains(message.To, c.Identity)
+}
+
+// matchesMessage reports whether event carries the content of q unchanged, under its true sender and sequence.
+func (q *request) matchesMessage(event *protocol.Event) bool {
+	message := event.Message
+	return event.Type == protocol.EventMessage && message != nil && reflect.DeepEqual(q.Message, &message.MessageContent) &&
+		message.From == event.Identity && message.Sequence == event.Sequence
+}
+
+// applyMessageEntry replaces the rest of applyEntry, because a message changes no state. One that nobody in its
+// audience has received stays a placeholder.
+func (p *replay) applyMessageEntry(entry *logEntry) {
+	if entry.Identity == "" {
+		return
+	}
+	p.countCase(checkMessages)
+	if p.state[entry.Identity] == nil && p.exact {
+		p.reportViolation(checkMessages, nil, evidence{entry.seen}, "message %d follows the end of the session of its sender %q", entry.Sequence, entry.Identity)
+	}
+	entry.client = p.findClient(p.state[entry.Identity])
+	p.linkRequest(entry)
+}
+
+// checkReceivedMessages checks everything on c's connections, whether or not its SDK has accepted it.
+func (r *room) checkReceivedMessages(c *client) {
+	pages := map[uint64][]*protocol.Message{}
+	lossy := lossyReceiver{room: r, client: c, received: map[string]*history.Record{}, sequenceByGeneration: map[uint64]uint64{}}
+	for _, record := range c.received {
+		for _, event := range record.Received.Events {
+			r.checkEventAudience(c, record, event)
+		}
+		lossy.checkRecord(record)
+		if page := record.Received.History; page != nil {
+			r.checkAudience(c, record, page.Messages...)
+			if pages[page.ID] = append(pages[page.ID], page.Messages...); !page.Partial && page.Error == nil {
+				r.checkPage(c, record, pages[page.ID])
+			}
+		}
+	}
+}
+
+func (r *room) checkAudience(c *client, record *history.Record, messages ...*protocol.Message) {
+	for _, message := range messages {
+		r.countCase(checkMessages)
+		if !c.isInAudience(message) {
+			r.reportViolation(checkMessages, c, evidence{record}, "it was sent a private message from %q to %q", message.From, message.To)
+		}
+	}
+}
+
+func (r *room) checkEventAudience(c *client, record *history.Record, event protocol.Event) {
+	if event.Message != nil {
+		r.checkAudience(c, record, event.Message)
+	} else if entry := c.log.entries[event.Sequence]; event.Type == protocol.EventSkipped && entry.Message != nil && c.isInAudience(entry.Message) {
+		r.reportViolation(checkMessages, c, evidence{entry.seen, record}, "it was sent a placeholder for message %d, although it is in the audience", event.Sequence)
+	}
+}
+
+// checkPage requires exactly the selected messages of the log, up to the page's end. The last page reaches at least
+// the last event that c had applied when it asked.
+func (r *room) checkPage(c *client, record *history.Record, messages []*protocol.Message) {
+	page := record.Received.History
+	sent := c.historyQueries[page.ID]
+	if sent == nil {
+		r.reportViolation(checkMessages, c, evidence{record}, "it was sent page %d without a query", page.ID)
+		return
+	}
+	r.countCase(checkMessages)
+	query, end := sent.Sent.History, page.Next
+	if end == 0 {
+		end = c.getAppliedSequence(sent.Time)
+	}
+	bySequence := map[uint64]*protocol.Message{}
+	for _, message := range messages {
+		bySequence[message.Sequence], end = message, max(end, message.Sequence)
+	}
+	var expected []*protocol.Message
+	for sequence := query.After + 1; sequence <= end && (query.Before == 0 || sequence < query.Before); sequence++ {
+		// Only the page shows a message that nobody in its audience has received as an event.
+		message := bySequence[sequence]
+		if entry := c.log.entries[sequence]; entry != nil && entry.Type != protocol.EventSkipped {
+			message = entry.Message
+		}
+		if message != nil && (c.isInAudience(message) || bySequence[sequence] != nil) && (query.Topic == "" || query.Topic == message.Topic) {
+			expected = append(expected, message)
+		}
+	}
+	if !reflect.DeepEqual(expected, messages) {
+		r.reportViolation(checkMessages, c, evidence{sent, record}, "its page of the history has the messages %v, expected %v and their events' content",
+			listSequences(messages), listSequences(expected))
+	}
+}
+
+func listSequences(messages []*protocol.Message) (sequences []uint64) {
+	for _, message := range messages {
+		sequences = append(sequences, message.Sequence)
+	}
+	return sequences
+}
+
+// lossyReceiver follows the records of one client. The workload gives each message its own data.
+type lossyReceiver struct {
+	*room
+	client *client
+	// received is keyed by data.
+	received map[string]*history.Record
+	// sequenceByGeneration has the last event on each connection.
+	sequenceByGeneration map[uint64]uint64
+}
+
+func (l *lossyReceiver) checkRecord(record *history.Record) {
+	if events := record.Received.Events; len(events) > 0 {
+		l.sequenceByGeneration[record.Generation] = events[len(events)-1].Sequence
+	}
+	l.checkAudience(l.client, record, record.Received.Lossy...)
+	for _, message := range record.Received.Lossy {
+		sent := l.lossyMessages[message.Data]
+		if sent == nil || !reflect.DeepEqual(*message, protocol.Message{From: l.clients[sent.Client-1].Identity, MessageContent: *sent.Sent.Lossy}) {
+			l.reportViolation(checkMessages, l.client, evidence{sent, record}, "it was sent a lossy message that %q has not sent", message.From)
+			continue
+		}
+		if first := l.received[message.Data]; first != nil {
+			l.reportViolation(checkMessages, l.client, evidence{sent, first, record}, "it was sent a lossy message twice")
+		}
+		l.received[message.Data] = record
+		if end := l.clients[sent.Client-1].findSessionEnd(); end != nil && end.Sequence <= l.sequenceByGeneration[record.Generation] {
+			l.reportViolation(checkMessages, l.client, evidence{sent, end.seen, record}, "it was sent a lossy message of %q after the end of that session", message.From)
+		}
+	}
+}
+
+// findSessionEnd returns the event that removed or replaced c's session, or nil.
+func (c *client) findSessionEnd() *logEntry {
+	for _, entry := range c.lifecycle {
+		if entry.Type == protocol.EventLeft || entry.Type == protocol.EventReplaced && entry.client != c {
+			return entry
+		}
+	}
+	return nil
+}

@@ -1,0 +1,26 @@
+package promises_test
+
+import (
+	"context"
+
+	"github.com/wovenleaf/rsfu/client"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/chat"
+)
+
+// sendMessages runs beside runWorkload, through whichever session the participant has, so messages meet its bans and reloads.
+func (p *participant) sendMessages(active, calls context.Context) {
+	var lastCall *client.Call
+	chat.User{
+		Settings: chat.Settings{DurablePerMinute: 30, LossyPerMinute: 60, PrivateShare: 0.3, DataBytes: 400},
+		Random:   newGenerator(p.room.name + "/" + p.identity + "/messages").Rand,
+		RunWithSession: func(action func(*client.Session)) {
+			if session := p.session.Load(); session != nil {
+				action(session)
+			}
+		},
+		WatchCall: func(call *client.Call) { lastCall = call },
+	}.Run(active)
+	if lastCall != nil {
+		_, _ = lastCall.Wait(calls) // The history has the outcome.
+	}
+}
