@@ -56,7 +56,7 @@ func assertPromisesHeld(t *testing.T, run *completedRun) {
 
 func assertFaultsInjected(t *testing.T, run *completedRun) {
 	expectedCount := 0
-	for _, event := range run.input.ExpandEvents() {
+	for _, event := range run.input.Events {
 		if event.Action != scenario.ChangeBurst {
 			expectedCount++
 		}

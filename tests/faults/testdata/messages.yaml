@@ -1,4 +1,4 @@
-# Public, private and lossy messages and reads of the history, under random faults and a crash of every room's first owner.
+# Public, private and lossy messages and reads of the history, through a fault of each kind.
 name: messages
 duration: 15s
 media:
@@ -16,4 +16,7 @@ rooms:
   - {name: drop-in, size: 4, node: 0, start_at: 0s, join_over: 6s, end_at: 8s, messages: {durable_per_minute: 180, private: 0.3, bytes: 600}}
 events:
   - {at: 1s, action: kill_node, node: 0, restart_after: 500ms}
-  - {at: 4s, action: random_faults, for: 10s, mean_interval: 2s}
+  - {at: 4s, action: disconnect_clients, rooms: seminar, fraction: 0.3, for: 4s}
+  - {at: 5s, action: pause_node, node: busiest, for: 2s}
+  - {at: 9s, action: kill_store_member, member: leader, restart_after: 1s}
+  - {at: 11s, action: switch_network, rooms: seminar, fraction: 0.5}
