@@ -43,6 +43,7 @@ type testCase struct {
 // testCases start in this order. The longest come first, which minimizes the total time.
 var testCases = []testCase{
 	{name: "interrupted-moves", isBuiltIn: true, assertions: []assertion{assertTakeover, assertHandover, assertDurabilityChecked}},
+	{name: "stale-owner-with-quorum", assertions: []assertion{assertTakeover, assertMoveBeforePartitionEnds}},
 	{name: "session-expiry", assertions: []assertion{assertTakeover, assertSingleLeftEvent}},
 	{name: "store-outage", assertions: []assertion{assertNoInterruption}, extend: extendStoreOutage},
 	{name: "repeated-restarts", assertions: []assertion{assertTakeover, assertHandover, assertRestoreSamplesCoverFaults}, extend: repeatRestarts},

@@ -77,3 +77,16 @@ func assertPreferredLayers(t *testing.T, run *completedRun) {
 func assertAllPublicationsTimed(t *testing.T, run *completedRun) {
 	assert.EqualValues(t, 2*run.Participants*(run.Participants-1), run.Publish.Count, "publish samples")
 }
+
+// assertMoveBeforePartitionEnds applies to one room and one fault, which every client must leave behind while it lasts.
+func assertMoveBeforePartitionEnds(t *testing.T, run *completedRun) {
+	recorded, records := run.readFirstRoom(t)
+	movedClients := map[int]bool{}
+	for _, record := range records {
+		if fault := recorded.Faults[0]; record.Received != nil && record.Received.Welcome != nil && record.Received.Epoch != 0 &&
+			record.Received.Welcome.Node.Name != fault.Node && record.Time < fault.End {
+			movedClients[record.Client] = true
+		}
+	}
+	assert.Len(t, movedClients, run.Participants, "clients that the new owner welcomed")
+}

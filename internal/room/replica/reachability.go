@@ -22,6 +22,9 @@ const (
 	// joinHandoverDelay replaces unreachableHandoverDelay for a client that may still be dialing this node: one that joins,
 	// or that has reached no node for silenceTimeout.
 	joinHandoverDelay = 2 * time.Second
+	// stalledJoinTimeout exceeds the time for which another node holds a Hello. A client that has canceled its join waits
+	// for that node's reply before it dials this one again.
+	stalledJoinTimeout = 6 * time.Second
 	// mediaHandoverDelay replaces it for a client whose packets still arrive here, so that it is more likely slow than cut off.
 	mediaHandoverDelay = 5 * time.Second
 	// senderSilenceTimeout is how long a responsive client with an unmuted track may send no packet. It covers
@@ -145,6 +148,9 @@ func (w *writer) findReporter(node store.Node) *reporter {
 
 // advanceReachability drops outdated reports, and counts elapsed against the transports that should deliver packets.
 func (w *writer) advanceReachability(elapsed time.Duration) {
+	if w.isWriteStalled() {
+		w.ignoresJoinsUntil = w.uptime + stalledJoinTimeout
+	}
 	w.reporters = slices.DeleteFunc(w.reporters, func(known *reporter) bool {
 		maps.DeleteFunc(known.clients, func(_ room.SecretHash, period waitingPeriod) bool {
 			return w.uptime-period.reportedAt >= waitingReportTimeout
@@ -214,7 +220,11 @@ func (w *writer) getHandoverDelay(session *session) time.Duration {
 
 // isClientDisconnected reports whether the client that one node has held for period cannot reach this one.
 func (w *writer) isClientDisconnected(hash room.SecretHash, period waitingPeriod) bool {
-	if session := w.findSession(hash); session != nil {
+	session := w.findSession(hash)
+	if isJoining := session == nil || !session.isInherited && !session.hasResponded; isJoining && w.uptime < w.ignoresJoinsUntil {
+		return false
+	}
+	if session != nil {
 		return w.isWaitingElsewhere(session) && session.waiting.reportedAt-session.waiting.startedAt >= w.getHandoverDelay(session)
 	}
 	hasHash := func(pending command) bool { return pending.hash == hash }

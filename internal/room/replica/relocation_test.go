@@ -272,6 +272,18 @@ func TestRoomDoesNotMoveBeforeADistantClientCanAnswerItsWelcome(t *testing.T) {
 	require.Equal(t, &otherNode, f.handover)
 }
 
+func TestJoinThatWaitsElsewhereAfterAStalledWriteMovesTheRoomOnlyIfItStays(t *testing.T) {
+	f := newFixture(t)
+	f.writesBlocked = true
+	f.joinRoom("alice")
+	f.advanceTime(3 * time.Second)
+	f.unblockWrites()
+	f.reportWaiting("alice", 5900*time.Millisecond)
+	require.Nil(t, f.attemptTarget)
+	f.reportWaiting("alice", 300*time.Millisecond)
+	require.Equal(t, &otherNode, f.handover)
+}
+
 func TestClientThatReturnsFromAnOutageHasTimeToDialItsOwner(t *testing.T) {
 	f := newFixture(t)
 	f.joinRoom("alice").silent = true

@@ -36,6 +36,8 @@ type writer struct {
 	refusableJoins []WaitingJoin
 	// usualWriteDuration is a decaying maximum of the durations of the saved writes.
 	usualWriteDuration time.Duration
+	// ignoresJoinsUntil follows a stall of the store, during which a joining client may have turned to other nodes.
+	ignoresJoinsUntil time.Duration
 	// reclaimAt is when the writer reverses the activation that its clients report, or 0.
 	reclaimAt time.Duration
 	// unsplitAt is the last uptime at which the clients were not split between this degraded node and the standby.
