@@ -45,7 +45,6 @@ func (r *router) applyActivation(activation table.Activation) {
 			p.session.Estimator.CancelProbe()
 		}
 	}
-	r.hedgeAfterActivation()
 }
 
 // expectKeyframes requests none yet, because a publisher that switches to this node sends them unasked.

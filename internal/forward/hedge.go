@@ -22,19 +22,24 @@ func (r *Room) HedgeAudio(silence time.Duration) {
 func (r *router) hedgeAudio(silence time.Duration) {
 	if silence == 0 {
 		r.hedgeWindow.Close(r.now)
-	} else if !r.isActivated() {
+	} else {
 		r.replayCopies(r.hedgeWindow.Open(r.now, silence))
 	}
 }
 
-// hedgeAfterActivation covers the time until the publishers follow the activation. Only a standby's activation has a
-// number. It follows a failure, whose start the standby may have missed.
+// hedgeAfterActivation covers the time until the publishers follow a new activation. Only a standby's activation has a
+// number. It follows a failure, whose start is unknown unless hedgeAudio, which precedes it in a batch, has replayed from there.
 func (r *router) hedgeAfterActivation() {
-	r.hedgeWindow.Close(r.now)
-	if r.activation.Number != 0 {
+	if r.activation == r.hedgedActivation {
+		return
+	}
+	switch r.hedgedActivation = r.activation; {
+	case r.activation.Number != 0:
 		r.replayCopies(hedge.MaxReplayAge)
-	} else if r.isActivated() {
+	case r.isActivated():
 		r.replayCopies(hedge.ReplayMargin)
+	default:
+		r.hedgeWindow.Close(r.now)
 	}
 }
 

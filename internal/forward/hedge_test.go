@@ -215,6 +215,13 @@ func TestActivationReplaysTheCopiesAndContinuesWithTheOriginals(t *testing.T) {
 	}
 }
 
+func TestActivationAfterAKnownSilenceReplaysOnlyThat(t *testing.T) {
+	r := newStandbyRoom(t)
+	r.activation = table.Activation{Epoch: 1, Number: 1}
+	r.reportOwnerSilence(40 * time.Millisecond)
+	require.Equal(t, listNumbers(43, 49), r.numbers[listenerIndex])
+}
+
 func TestReplayOmitsWhatWasForbiddenWhenItArrived(t *testing.T) {
 	for name, interrupt := range map[string]func(r *standbyRoom){
 		"mute": func(r *standbyRoom) {

@@ -46,6 +46,7 @@ type router struct {
 	// hedgeWindow is opened by the owner's late heartbeats. hasSilenceReports is true if a peer's window may be open.
 	hedgeWindow       hedge.Window
 	hasSilenceReports bool
+	hedgedActivation  table.Activation
 
 	// worker runs the current batch, which started at now.
 	worker *worker
@@ -72,6 +73,7 @@ func (r *router) processBatch(w *worker, now time.Time, batch *inputBatch) {
 	for _, task := range batch.tasks {
 		task()
 	}
+	r.hedgeAfterActivation()
 	if !now.Before(r.nextMaintenanceAt) {
 		r.nextMaintenanceAt = now.Add(maintenanceInterval)
 		for _, p := range r.peers {
