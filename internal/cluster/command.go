@@ -27,7 +27,6 @@ var ErrSupersededRequest = errors.New("a later request has set the opposite stat
 type ModerateRoom struct {
 	Room     string
 	Moderate replica.Moderate
-	// Revision is 0 in the commands of the previous release, which are not ordered.
 	Revision int64
 	// HasPrecondition tells that each attempt takes a round trip to the request's sender.
 	HasPrecondition bool
@@ -39,7 +38,7 @@ type ModerateRoom struct {
 // an error until the node has begun to write the state to its record.
 type SetDraining struct {
 	Draining bool
-	// Incarnation is the expected receiver. It and Revision are zero in the commands of the previous release.
+	// Incarnation is the expected receiver.
 	Incarnation string
 	Revision    int64
 	// FirstRevision is the Revision of the request's first attempt.
@@ -97,9 +96,6 @@ func (a *Agent) isExpired(attempt commandAttempt) bool {
 
 // admitCommand adds attempt to history, which starts at the revision firstRevision, or returns ErrStaleCommand.
 func (a *Agent) admitCommand(history *commandHistory, firstRevision int64, attempt commandAttempt) error {
-	if attempt.revision == 0 {
-		return nil
-	}
 	if attempt.revision < firstRevision || a.isExpired(attempt) || slices.ContainsFunc(*history, attempt.isSupersededBy) {
 		return fmt.Errorf("%w: node %q, store revision %d", ErrStaleCommand, a.self.Name, attempt.revision)
 	}
@@ -136,13 +132,13 @@ func (a *Agent) handleModerateRoom(command ModerateRoom) error {
 }
 
 func (a *Agent) handleSetDraining(command SetDraining) error {
-	if command.Incarnation != "" && command.Incarnation != a.self.Incarnation {
+	if command.Incarnation != a.self.Incarnation {
 		return fmt.Errorf("%w: incarnation is %q, expected %q", ErrStaleCommand, a.self.Incarnation, command.Incarnation)
 	}
 	if err := a.admitCommand(&a.drainCommands.attempts, 0, commandAttempt{revision: command.Revision}); err != nil {
 		return err
 	}
-	if command.FirstRevision != 0 && command.FirstRevision < a.drainCommands.firstRevision && command.Draining != a.drain.active {
+	if command.FirstRevision < a.drainCommands.firstRevision && command.Draining != a.drain.active {
 		return ErrSupersededRequest
 	}
 	a.drainCommands.firstRevision = max(a.drainCommands.firstRevision, command.FirstRevision)

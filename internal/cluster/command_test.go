@@ -24,6 +24,14 @@ func (f *fixture) buildModeration(id cluster.RoomID, identity string) cluster.Mo
 	return cluster.ModerateRoom{Room: id.Name, Moderate: replica.Moderate{Command: room.Moderation{Identity: identity}}, Revision: f.readOwnership().Revision}
 }
 
+// addRevision returns request as an attempt that follows every earlier one.
+func (f *fixture) addRevision(request cluster.MoveRoom) cluster.MoveRoom {
+	var err error
+	request.Revision, err = f.store.RenewLease(f.t.Context(), "sender")
+	require.NoError(f.t, err)
+	return request
+}
+
 func TestOvertakenModerationIsRefusedIfItConflicts(t *testing.T) {
 	for _, test := range []struct {
 		earlier, later string
@@ -96,7 +104,7 @@ func TestLateMoveIsRefusedAfterAMoveToTheOwner(t *testing.T) {
 func TestFailedMoveFencesTheClaimThatItRequested(t *testing.T) {
 	f := newFixture(t, peerA)
 	id := f.createRooms(10)[0]
-	f.stepAgent(cluster.MoveRoom{RequestID: 1, Room: id.Name})
+	f.stepAgent(f.addRevision(cluster.MoveRoom{RequestID: 1, Room: id.Name}))
 	f.stepAgent(buildPrepared(id, peerA))
 	f.advanceTime(4 * time.Second)
 	f.requireMoveError(1, cluster.ErrMoveFailed)
@@ -115,9 +123,10 @@ func TestFullClusterOpensARoomForAModeration(t *testing.T) {
 
 func TestNewAttemptOfASupersededDrainIsRefused(t *testing.T) {
 	f := newFixture(t, peerA)
-	drain := cluster.SetDraining{Draining: true, FirstRevision: f.readOwnership().Revision}
+	drain := cluster.SetDraining{Draining: true, Incarnation: localNode.Incarnation, FirstRevision: f.readOwnership().Revision}
 	f.advanceTime(time.Second)
-	require.NoError(t, f.sendCommand(cluster.SetDraining{Revision: f.readOwnership().Revision, FirstRevision: f.readOwnership().Revision}))
+	revision := f.readOwnership().Revision
+	require.NoError(t, f.sendCommand(cluster.SetDraining{Incarnation: localNode.Incarnation, Revision: revision, FirstRevision: revision}))
 	f.advanceTime(10 * time.Second)
 	drain.Revision = f.readOwnership().Revision
 	require.ErrorIs(t, f.sendCommand(drain), cluster.ErrSupersededRequest)

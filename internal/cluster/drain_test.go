@@ -57,7 +57,7 @@ func TestDrainedNodeRecoversAndHandsOverItsOwnOrphan(t *testing.T) {
 
 func TestDrainReplacesAnOptionalMove(t *testing.T) {
 	f := newFixture(t, peerA)
-	f.stepAgent(cluster.MoveRoom{RequestID: 1, Room: f.createRooms(10)[0].Name})
+	f.stepAgent(f.addRevision(cluster.MoveRoom{RequestID: 1, Room: f.createRooms(10)[0].Name}))
 	f.stepAgent(cluster.Drain{})
 	require.Equal(t, []replica.PrepareHandover{{Target: peerA, Optional: true}, {Target: peerA}}, filterRoomInputs[replica.PrepareHandover](f))
 	f.requireMoveError(1, cluster.ErrMoveFailed)

@@ -24,7 +24,7 @@ func TestMoveHandsOneRoomOverAndReportsTheNewOwner(t *testing.T) {
 		f := newFixture(t, peerA, peerB)
 		f.putNode(store.NodeRecord{Node: peerA, Load: 100})
 		id := f.createRooms(10, 10)[0]
-		f.stepAgent(cluster.MoveRoom{RequestID: 7, Room: id.Name, TargetName: targetName})
+		f.stepAgent(f.addRevision(cluster.MoveRoom{RequestID: 7, Room: id.Name, TargetName: targetName}))
 		require.Equal(t, []replica.PrepareHandover{{Target: target, Optional: true}}, filterRoomInputs[replica.PrepareHandover](f))
 		f.stepAgent(buildPrepared(id, target))
 		f.requireHandoverRequest(id, target, store.ClaimHandover)
@@ -40,24 +40,24 @@ func TestInvalidMovesAreRefused(t *testing.T) {
 	f := newFixture(t, peerA, peerB)
 	f.putNode(store.NodeRecord{Node: peerB, Draining: true})
 	name := f.createRooms(10)[0].Name
-	f.stepAgent(cluster.MoveRoom{RequestID: 1, Room: "unknown"})
+	f.stepAgent(f.addRevision(cluster.MoveRoom{RequestID: 1, Room: "unknown"}))
 	f.requireMoveError(1, cluster.ErrNotOwner)
-	f.stepAgent(cluster.MoveRoom{RequestID: 2, Room: name, TargetName: "unknown"})
+	f.stepAgent(f.addRevision(cluster.MoveRoom{RequestID: 2, Room: name, TargetName: "unknown"}))
 	f.requireMoveError(2, cluster.ErrNoTarget)
-	f.stepAgent(cluster.MoveRoom{RequestID: 3, Room: name, TargetName: peerB.Name})
+	f.stepAgent(f.addRevision(cluster.MoveRoom{RequestID: 3, Room: name, TargetName: peerB.Name}))
 	f.requireMoveError(3, cluster.ErrNoTarget)
-	f.stepAgent(cluster.MoveRoom{RequestID: 4, Room: name, TargetName: localNode.Name})
+	f.stepAgent(f.addRevision(cluster.MoveRoom{RequestID: 4, Room: name, TargetName: localNode.Name}))
 	f.requireMoveError(4, nil)
 	require.Empty(t, filterRoomInputs[replica.PrepareHandover](f))
 
-	f.stepAgent(cluster.MoveRoom{RequestID: 5, Room: name}, cluster.MoveRoom{RequestID: 6, Room: name})
+	f.stepAgent(f.addRevision(cluster.MoveRoom{RequestID: 5, Room: name}), f.addRevision(cluster.MoveRoom{RequestID: 6, Room: name}))
 	f.requireMoveError(6, cluster.ErrMoveInProgress)
 }
 
 func TestMoveIsCanceledAfterItsTimeout(t *testing.T) {
 	f := newFixture(t, peerA)
 	id := f.createRooms(10)[0]
-	f.stepAgent(cluster.MoveRoom{RequestID: 1, Room: id.Name})
+	f.stepAgent(f.addRevision(cluster.MoveRoom{RequestID: 1, Room: id.Name}))
 	f.advanceTime(4*time.Second - tick)
 	require.Empty(t, filterRoomInputs[replica.CancelHandover](f))
 
@@ -71,7 +71,7 @@ func TestMoveIsCanceledAfterItsTimeout(t *testing.T) {
 func TestMoveFailsIfAnotherNodeClaimsTheRoom(t *testing.T) {
 	f := newFixture(t, peerA, peerB)
 	id := f.createRooms(10)[0]
-	f.stepAgent(cluster.MoveRoom{RequestID: 1, Room: id.Name, TargetName: peerA.Name})
+	f.stepAgent(f.addRevision(cluster.MoveRoom{RequestID: 1, Room: id.Name, TargetName: peerA.Name}))
 	f.claimRoom(id, peerB)
 	f.requireMoveError(1, cluster.ErrMoveFailed)
 }
@@ -80,15 +80,15 @@ func TestMoveStaysRefusedUnderItsReceiptID(t *testing.T) {
 	f := newFixture(t)
 	name := f.createRooms(1)[0].Name
 	for _, id := range []string{"", "first"} {
-		f.stepAgent(cluster.MoveRoom{Room: name, TargetName: peerA.Name, ReceiptID: id})
+		f.stepAgent(f.addRevision(cluster.MoveRoom{Room: name, TargetName: peerA.Name, ReceiptID: id}))
 	}
 	f.addPeer(peerA)
-	f.stepAgent(cluster.MoveRoom{Room: name, TargetName: peerA.Name, ReceiptID: "first"})
+	f.stepAgent(f.addRevision(cluster.MoveRoom{Room: name, TargetName: peerA.Name, ReceiptID: "first"}))
 	results := filterEffects[cluster.MoveFinished](f)
 	require.Len(t, results, 3)
 	require.ErrorIs(t, results[2].Err, cluster.ErrNoTarget)
 	require.Empty(t, filterRoomInputs[replica.PrepareHandover](f))
 
-	f.stepAgent(cluster.MoveRoom{Room: name, TargetName: peerA.Name})
+	f.stepAgent(f.addRevision(cluster.MoveRoom{Room: name, TargetName: peerA.Name}))
 	require.Len(t, filterRoomInputs[replica.PrepareHandover](f), 1)
 }

@@ -134,7 +134,7 @@ func TestOwnerHoldsNewStreamsOnlyForAPlannedClaim(t *testing.T) {
 	f.stepAgent(buildPrepared(id, peerA))
 	require.Len(t, filterEffects[cluster.SendHandover](f), 1, "a relocation")
 	f.advanceTime(replica.ClaimTimeout)
-	f.stepAgent(cluster.MoveRoom{Room: id.Name, TargetName: peerA.Name})
+	f.stepAgent(f.addRevision(cluster.MoveRoom{Room: id.Name, TargetName: peerA.Name}))
 	require.Empty(t, filterRoomInputs[replica.HoldNewStreams](f))
 	f.stepAgent(buildPrepared(id, peerA))
 	require.Len(t, filterRoomInputs[replica.HoldNewStreams](f), 1)

@@ -55,32 +55,14 @@ func TestForcedDeletionOmitsAnOptionalReceiptInAFullStore(t *testing.T) {
 	require.Zero(t, ownership.Epoch)
 }
 
-func TestForcedDeletionIgnoresNoCommitOfThePreviousRelease(t *testing.T) {
+func TestForcedDeletionIgnoresNoCommitUnderAnOwnerRecordWithoutAVersionKey(t *testing.T) {
 	s := startSingleMember(t)
 	fence := storetest.ClaimRoom(t, s, "room", 0)
-	// A claim of the previous release writes only the owner record.
+	// A claim of a57428b wrote only the owner record.
 	claim, err := s.pool.newKVClient(0).Put(t.Context(), newRoomKeys("room").owner, "", clientv3.WithIgnoreValue())
 	require.NoError(t, err)
 	fence.Epoch = claim.Header.Revision
 	storetest.AppendBatches(t, s, &fence, 1)
 	deletion := store.Receipt{Condition: &store.RoomUnchanged{Room: "room", Revision: fence.Epoch, IgnoresCommits: true}}
 	require.ErrorIs(t, s.ForceDeleteRoom(t.Context(), "room", deletion), store.ErrFenced)
-}
-
-func TestKnownIssuePreviousReleaseLeavesTheVersionKeyOfADeletedRoom(t *testing.T) {
-	s := startSingleMember(t)
-	client, keys := s.pool.newKVClient(0), newRoomKeys("room")
-	countVersionKeys := func() int64 {
-		response, err := client.Get(t.Context(), keys.version)
-		require.NoError(t, err)
-		return response.Count
-	}
-	storetest.ClaimRoom(t, s, "room", 0)
-	// The previous release deletes only the owner record and the log.
-	_, err := client.Delete(t.Context(), keys.owner)
-	require.NoError(t, err)
-	require.EqualValues(t, 1, countVersionKeys())
-
-	require.NoError(t, s.ForceDeleteRoom(t.Context(), "room", store.Receipt{}))
-	require.Zero(t, countVersionKeys(), "a deletion by this release removes the key")
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
 	"github.com/wovenleaf/rsfu/internal/store/memstore"
@@ -39,7 +38,7 @@ func countPacketsLostInMove(t *testing.T, answerDelay time.Duration) (lostCount 
 		require.Less(t, w.now, delayEnd, "the owner delivers the track first")
 	}
 	owner.pendingMoveCount++
-	owner.sendToAgent(cluster.MoveRoom{Room: "room"})
+	owner.sendToAgent(w.buildMove("room", ""))
 	for range 200 {
 		if w.runFor(packetInterval); !publisher.isDelivered(key) {
 			lostCount++

@@ -49,7 +49,7 @@ func (w *world) causeClaim(name string) {
 		owner.exit()
 	case 1:
 		owner.pendingMoveCount++
-		owner.sendToAgent(cluster.MoveRoom{Room: name})
+		owner.sendToAgent(w.buildMove(name, ""))
 	default:
 		owner.sendToAgent(cluster.ReverseActivation{Room: name})
 	}

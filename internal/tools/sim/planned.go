@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -52,12 +53,18 @@ func (f fault) drainAndUndrain() {
 
 // moveRoom asks every node to move the client's room, to the fault's host or to one of its own choice.
 func (f fault) moveRoom() {
-	request := cluster.MoveRoom{Room: f.client.claims.Room, TargetName: drawItem(f.world, []string{f.host.name, ""})}
+	request := f.buildMove(f.client.claims.Room, drawItem(f.world, []string{f.host.name, ""}))
 	f.logf("operator requests %+v", request)
 	for _, host := range f.hosts {
 		host.node.pendingMoveCount++
 		host.node.sendToAgent(request)
 	}
+}
+
+// buildMove returns an attempt that has just read the store.
+func (w *world) buildMove(roomName, targetName string) cluster.MoveRoom {
+	ownership, _ := w.store.GetOwnership(context.Background(), roomName)
+	return cluster.MoveRoom{Room: roomName, TargetName: targetName, Revision: ownership.Revision}
 }
 
 func (n *node) recordMoveResult(result cluster.MoveFinished) {
