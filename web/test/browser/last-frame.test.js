@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { IS_FIREFOX } from "../support/browser.js";
 import { useFixture } from "../support/fixture.js";
 import { waitUntil } from "../support/wait.js";
 
@@ -28,10 +29,10 @@ test("a canvas that was drawn before its capture is sent, and one without a cont
   );
 });
 
-test("a displayed, transferred canvas that was drawn before its capture is sent", async () => {
+test("a displayed, transferred canvas that was drawn before its capture is sent, unless the browser refuses the capture", async () => {
   const options = { kinds: [], standby: false };
   const [tutor, student] = [await fixture.joinRoom("tutor", options), await fixture.joinRoom("student", options)];
-  await tutor.page.evaluate(async () => {
+  const published = tutor.page.evaluate(async () => {
     const { LocalTrack } = await import("@wovenleaf/rsfu");
     const slide = document.body.appendChild(document.createElement("canvas"));
     slide.context = Object.assign(slide.transferControlToOffscreen().getContext("2d"), { fillStyle: "#00ff00" });
@@ -39,6 +40,8 @@ test("a displayed, transferred canvas that was drawn before its capture is sent"
     for (let count = 0; count < 30; count++) await new Promise(requestAnimationFrame);
     await application.session.publish(new LocalTrack(slide.captureStream().getTracks()[0], { kind: "screen" }));
   });
+  if (IS_FIREFOX) return assert.rejects(published, /Capture stream not supported/);
+  await published;
   await student.waitForEvent({ type: "published" });
   await waitUntil("the element shows the slide", () =>
     student.page.evaluate(() => application.findPlayer("screen").readPixel()[1] > 200),

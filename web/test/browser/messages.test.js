@@ -85,7 +85,11 @@ test("a lossy message reaches the others only, within its rate and grants", asyn
   );
   assert.ok(sentCount >= 149 && sentCount < 400, `${sentCount} were sent`);
   await tutor.page.waitForFunction(() => received.lossy.length > 0);
-  assert.deepEqual(await tutor.page.evaluate(() => received.lossy[0]), { from: "student", topic: "cursor", data: "[1,2]" });
+  assert.deepEqual(await tutor.page.evaluate(() => JSON.parse(JSON.stringify(received.lossy[0]))), {
+    from: "student",
+    topic: "cursor",
+    data: "[1,2]",
+  });
   assert.deepEqual(await readHistory(tutor, { includeLive: true }), []);
 
   await fixture.cluster.moderateRoom("grant", fixture.room, "student", "--publish=", "--send=hand");

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { IS_FIREFOX } from "../support/browser.js";
 import { useFixture } from "../support/fixture.js";
 import { waitUntil } from "../support/wait.js";
 
@@ -51,13 +52,19 @@ function getInboundStats(tracks, identity) {
   }, identity);
 }
 
-/** Chromium measures the energy after it has applied the volume. */
+/** Chromium measures the energy after it has applied the volume, and Firefox before. */
 async function assertSpeakerSilent(tracks, identity) {
   const start = await getInboundStats(tracks, identity);
   const hasBeeped = async () =>
     (await getInboundStats(tracks, identity)).totalSamplesReceived > start.totalSamplesReceived + BEEP_SAMPLE_COUNT;
   await waitUntil(`${identity} is decoded`, hasBeeped);
-  assert.equal((await getInboundStats(tracks, identity)).totalAudioEnergy, start.totalAudioEnergy);
+  if (IS_FIREFOX) assert.equal(await fixture.browser.speaker.detectSound(), false);
+  else assert.equal((await getInboundStats(tracks, identity)).totalAudioEnergy, start.totalAudioEnergy);
+}
+
+function waitForSpeakerSound(tracks, identity) {
+  const hasEnergy = async () => (await getInboundStats(tracks, identity)).totalAudioEnergy > 0.001;
+  return waitUntil(`${identity} is audible`, IS_FIREFOX ? () => fixture.browser.speaker.detectSound() : hasEnergy);
 }
 
 test("mediaStreamTrack has audio without an element, and the speaker has none", async () => {
@@ -72,8 +79,10 @@ test("the next track of a reused section reaches neither the speaker nor the pre
   const ada = await fixture.joinRoom("ada", PUBLISHER_OPTIONS);
   const tracks = await joinWithoutElements();
   await tracks.evaluate(({ tutor, ada }) => document.body.append(tutor.attach(), ada.attach()));
+  // Firefox's only speaker would mix the tutor into what the test records.
+  if (IS_FIREFOX) await tracks.evaluate(() => (document.querySelector("audio").muted = true));
   const adaTrack = await waitForSignal(tracks, "ada");
-  await waitUntil("ada is audible", async () => (await getInboundStats(tracks, "ada")).totalAudioEnergy > 0.001);
+  await waitForSpeakerSound(tracks, "ada");
   await ada.page.evaluate(() => application.session.leave());
   await fixture.joinRoom("bob", PUBLISHER_OPTIONS);
   await waitUntil("bob is decoded", async () => (await getInboundStats(tracks, "bob")).totalSamplesReceived > 0);
@@ -83,5 +92,5 @@ test("the next track of a reused section reaches neither the speaker nor the pre
 
   await waitForSignal(tracks, "bob");
   await tracks.evaluate(({ bob }) => document.body.append(bob.attach()));
-  await waitUntil("bob is audible", async () => (await getInboundStats(tracks, "bob")).totalAudioEnergy > 0.001);
+  await waitForSpeakerSound(tracks, "bob");
 });

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { IS_FIREFOX } from "../support/browser.js";
 import { measureOwnerFault } from "../support/faults.js";
 import { useFixture } from "../support/fixture.js";
 import { waitUntil } from "../support/wait.js";
@@ -92,8 +93,15 @@ test("maxKbps and a change of the source's size choose the layers", async () => 
   await waitForRids(tutor, "q,h,f");
   await tutor.page.evaluate(() => (application.localTracks.video.maxKbps = 500));
   await Promise.all([waitForRids(tutor, "q,h"), waitForHeight(student, 360)]);
-  await tutor.page.evaluate(() => application.localTracks.video.source.applyConstraints({ width: 320, height: 240 }));
-  await Promise.all([waitForRids(tutor, "q"), waitForHeight(student, 240)]);
+  await tutor.page.evaluate((isFirefox) => {
+    const [{ video }, size] = [application.localTracks, { width: 320, height: 180 }];
+    if (!isFirefox) return video.source.applyConstraints(size);
+    // Firefox's fake camera keeps its first size.
+    const context = Object.assign(document.createElement("canvas"), size).getContext("2d");
+    setInterval(() => context.fillRect(0, 0, 1, 1), 100);
+    return video.replaceSource(context.canvas.captureStream().getTracks()[0]);
+  }, IS_FIREFOX);
+  await Promise.all([waitForRids(tutor, "q"), waitForHeight(student, 180)]);
 });
 
 test("a 1080p canvas that is published as a screen arrives with 1,080 rows from its first frame", async () => {

@@ -7,6 +7,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 
+import { IS_FIREFOX } from "../support/browser.js";
 import { RSFU_BINARY } from "../support/cluster.js";
 import { useFixture } from "../support/fixture.js";
 import { waitUntil } from "../support/wait.js";
@@ -18,13 +19,24 @@ const PACKET_INTERVAL_MS = 1000;
 
 const fixture = useFixture();
 
-/** Returns the packet count of every unmuted track, by id. The simulated payloads cannot be decoded. */
+/**
+ * Returns the packet count of every unmuted track, by id. The simulated payloads cannot be decoded, and in Firefox a
+ * track takes a reused receiver only at its first decoded frame. There the receivers come from the owner's offer.
+ */
 function countPackets(participant) {
-  return participant.page.evaluate(async () => {
+  return participant.page.evaluate(async (isFirefox) => {
+    const getOfferedStats = async ({ id }) => {
+      const transceiver = application.connections[0]
+        .getTransceivers()
+        .find(({ mid }) => application.ownerOffer.tracks[mid] === id);
+      return [...((await transceiver?.receiver.getStats())?.values() ?? [])].find(({ type }) => type === "inbound-rtp") ?? {};
+    };
+    const getStats = (player) =>
+      isFirefox && player.element.localName === "video" ? getOfferedStats(player.track) : player.getInboundStats();
     const players = [...application.players.values()].filter(({ track }) => !track.muted);
-    const entries = players.map(async (player) => [player.track.id, (await player.getInboundStats()).packetsReceived ?? 0]);
+    const entries = players.map(async (player) => [player.track.id, (await getStats(player)).packetsReceived ?? 0]);
     return Object.fromEntries(await Promise.all(entries));
-  });
+  }, IS_FIREFOX);
 }
 
 test("a browser in a room of 40 follows a change storm and then receives every track", async (context) => {

@@ -86,7 +86,7 @@ export class Application {
       }
     };
     this.#reportOverlappingSenders();
-    this.#recordStandby();
+    this.#recordSignaling();
     session.on("stateChanged", (state) => record.states.push(state));
     session.on("roomEvent", (event) => record.events.push(event));
     session.on("attached", (attachment) => record.attachments.push(attachment));
@@ -125,10 +125,11 @@ export class Application {
     return this.connections.filter((connection) => connection.getSenders().some(isSending));
   }
 
-  /** Sets `standbyName` to the last node that sent a welcome without an epoch. */
-  #recordStandby() {
+  /** Sets `standbyName` to the last node that sent a welcome without an epoch, and `ownerOffer` to an owner's last offer. */
+  #recordSignaling() {
     const handleMessage = ({ data }) => {
-      const { epoch, welcome } = JSON.parse(data);
+      const { epoch, welcome, negotiation } = JSON.parse(data);
+      if (negotiation?.offer && epoch) this.ownerOffer = negotiation.offer;
       if (welcome && !epoch) this.standbyName = welcome.node.name;
     };
     globalThis.WebSocket = class extends WebSocket {

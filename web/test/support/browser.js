@@ -2,6 +2,8 @@ import { execFileSync } from "node:child_process";
 
 import puppeteer from "puppeteer-core";
 
+import { Speaker } from "./speaker.js";
+
 /** The name or path of a Chromium or Firefox executable. */
 const BROWSER_COMMAND = process.env.RSFU_BROWSER ?? "chromium-headless-shell";
 export const IS_FIREFOX = /firefox/i.test(BROWSER_COMMAND);
@@ -33,15 +35,20 @@ const FIREFOX_OPTIONS = {
   },
 };
 
-/** Starts a headless browser with a fake camera and microphone. */
-export function launchBrowser(chromiumArguments = []) {
+/** Starts a headless browser with a fake camera and microphone. Firefox also has a `speaker`. */
+export async function launchBrowser(chromiumArguments = []) {
   const executablePath = execFileSync("which", [BROWSER_COMMAND], { encoding: "utf8" }).trim();
-  const capturesTab = chromiumArguments.includes(TAB_CAPTURE_ARGUMENT);
-  const defaultArguments = CHROMIUM_OPTIONS.args.filter((argument) => !capturesTab || !argument.startsWith("--use-fake-"));
-  return puppeteer.launch({
-    executablePath,
-    ...(IS_FIREFOX ? FIREFOX_OPTIONS : { args: [...defaultArguments, ...chromiumArguments] }),
-  });
+  if (!IS_FIREFOX) return puppeteer.launch({ executablePath, args: [...CHROMIUM_OPTIONS.args, ...chromiumArguments] });
+  const speaker = new Speaker();
+  await speaker.start();
+  try {
+    const browser = await puppeteer.launch({ executablePath, env: speaker.environment, ...FIREFOX_OPTIONS });
+    browser.process().once("exit", () => speaker.stop());
+    return Object.assign(browser, { speaker });
+  } catch (error) {
+    speaker.stop();
+    throw error;
+  }
 }
 
 /** Opens `url` in a window of its own, so that the page is visible. It collects uncaught errors in `page.errors`. */
