@@ -84,6 +84,10 @@ func (a *Agent) shouldReplaceSilentOwner(entry ownerEntry, reportDuration time.D
 	if !a.isOwnerRunning(entry.Owner.Incarnation) {
 		return true
 	}
+	// An overloaded owner is late for everyone, and a room that has overloaded it would do the same here.
+	if owner := a.directory.nodes[entry.Owner.Incarnation]; owner != nil && owner.Overloaded {
+		return false
+	}
 	roomCount, silentRoomCount := 0, 0
 	for name := range a.directory.roomsByOwner[entry.Owner.Incarnation] {
 		if local := a.replicas[name]; local != nil && local.number != 0 {

@@ -227,3 +227,14 @@ func TestRunningNodeWithoutTheStoreKeepsItsStandbysButGetsNoNewRoom(t *testing.T
 	f.advanceTime(1200 * time.Millisecond)
 	require.Zero(t, f.countStandbys(ids)[peerA.URL])
 }
+
+func TestClientsReportsTakeNoRoomFromAnOverloadedOwner(t *testing.T) {
+	f := newFixture(t, peerA)
+	id := f.becomeStandby(roomName, peerA)
+	f.putNode(store.NodeRecord{Node: peerA, Overloaded: true})
+	f.sendReport(id, silenceReport)
+	f.advanceTime(3 * time.Second)
+	f.requireNoClaim()
+	f.putNode(store.NodeRecord{Node: peerA})
+	f.requireClaim(store.ClaimUnreachable)
+}
