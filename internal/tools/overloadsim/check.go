@@ -10,22 +10,23 @@ import (
 // The limits that hold for every fault. docs/overload-model.md explains them.
 const (
 	maxStepCost = 10 * time.Millisecond
-	// A node without the store may ask every node for votesPerSecond votes of bytesPerVote, until voteTailSeconds after the fault.
-	votesPerSecond  = 2
-	bytesPerVote    = 1000
-	voteTailSeconds = 1
-	// An affected client may cause these, as its room's log and standby move and as other nodes report it.
-	peerCallsPerClient  = 1
-	peerBytesPerClient  = 3000
-	storeBytesPerClient = 2000
-	cpuTimePerClient    = 10 * time.Millisecond
-	// A faulty node may cause these, as the others probe it and read the leases.
-	peerCallsPerNode  = 300
-	storeBytesPerNode = 1_000_000
-	// Every node may receive these on its watch, for a claim and for the changes of load that follow from it.
-	watchBytesPerClaim = 1000
-	// watchBytesPerNode is the same for the changes of a faulty node's record, and for its sweep, which every record confirms.
-	watchBytesPerNode = 30_000
+	// A node without the store may ask half of the nodes for a vote four times per permit, until voteTailSeconds after the fault.
+	votesPerSecondAndNode = 1
+	bytesPerVote          = 1000
+	voteTailSeconds       = 1
+	// Each connection that the fault allows may cause these, as a room's log and standby move and as other nodes report a client.
+	peerCallsPerConnection  = 0.25
+	peerBytesPerConnection  = 1000
+	storeBytesPerConnection = 1000
+	cpuTimePerConnection    = 3 * time.Millisecond
+	// A node that loses its rooms may cause these, as the others probe it and read the leases.
+	peerCallsPerNode  = 200
+	storeBytesPerNode = 200_000
+	// Each watch may carry these for a claim and the changes of load that follow from it, for a node that loses its rooms,
+	// and for every node, which rewrites its record when another is swept.
+	watchBytesPerClaim      = 1000
+	watchBytesPerFaultyNode = 10_000
+	watchBytesPerNode       = 600
 	// maxRecordGrowth limits the size of the node records, and steadyFactor any steady cost, relative to the baseline.
 	maxRecordGrowth = 1.5
 	steadyFactor    = 1.25
@@ -88,19 +89,23 @@ func (r *result) checkCost() []check {
 	checkCounter := func(name string, c counter, extra float64) check {
 		return check{name, float64(total.events[c]), steadyScale*float64(baseline.events[c]) + extra}
 	}
-	clients, nodes, votes := float64(r.affectedClientCount), float64(len(r.faultyNodes)), 0.0
+	connections, nodes, votes := float64(r.affectedClientCount)*r.fault.connectionsPerClient, float64(len(r.faultyNodes)), 0.0
 	if r.fault.needsVotes {
-		votes = nodes * float64(r.nodeCount*votesPerSecond*(r.fault.getSeconds()+voteTailSeconds))
+		votes = nodes * float64(r.nodeCount*votesPerSecondAndNode*(r.fault.getSeconds()+voteTailSeconds))
 	}
-	connections := clients * r.fault.connectionsPerClient
-	voteCost := 2 * (peerCall.getCost(1) + agentStep.getCost(1) + jsonByte.getCost(bytesPerVote))
-	extraSeconds := clients*cpuTimePerClient.Seconds() + connections*clientHandshake.getCost(1).Seconds() + votes*voteCost.Seconds()
+	if !r.fault.mayMoveRooms {
+		nodes = 0
+	}
+	// The first vote between two nodes needs a handshake.
+	voteCost := 2 * (peerCall.getCost(1) + agentStep.getCost(1) + jsonByte.getCost(bytesPerVote) + peerHandshake.getCost(1)/time.Duration(r.fault.getSeconds()+voteTailSeconds))
+	extraSeconds := connections*cpuTimePerConnection.Seconds() + votes*voteCost.Seconds()
+	bytesPerWatch := float64((len(total.claims)+total.events[createdRooms])*watchBytesPerClaim+r.nodeCount*watchBytesPerNode) + nodes*watchBytesPerFaultyNode
 	return []check{
 		checkCounter("client connections", clientConnections, connections),
-		checkCounter("peer calls", peerCalls, votes+clients*peerCallsPerClient+nodes*peerCallsPerNode),
-		checkCounter("peer bytes", peerBytes, votes*bytesPerVote+clients*peerBytesPerClient),
-		checkCounter("store bytes", storeBytes, clients*storeBytesPerClient+nodes*storeBytesPerNode),
-		checkCounter("watch bytes", watchBytes, float64(r.nodeCount)*(float64(len(total.claims))*watchBytesPerClaim+nodes*watchBytesPerNode)),
+		checkCounter("peer calls", peerCalls, votes+connections*peerCallsPerConnection+nodes*peerCallsPerNode),
+		checkCounter("peer bytes", peerBytes, votes*bytesPerVote+connections*peerBytesPerConnection),
+		checkCounter("store bytes", storeBytes, connections*storeBytesPerConnection+nodes*storeBytesPerNode),
+		checkCounter("watch bytes", watchBytes, float64(r.nodeCount)*bytesPerWatch),
 		{"bytes in node records", float64(total.recordByteCount), maxRecordGrowth * float64(baseline.recordByteCount)},
 		{"CPU seconds", total.work.getCost().Seconds(), steadyScale*baseline.work.getCost().Seconds() + extraSeconds},
 	}

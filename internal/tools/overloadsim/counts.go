@@ -18,6 +18,7 @@ const (
 	storeBytes
 	watchBytes
 	stuckAgents
+	createdRooms
 	endedSessions
 	// The next four are sampled samplesPerSecond times a second, among the clients whose own link works.
 	samplesWithoutMedia

@@ -1,0 +1,115 @@
+package main
+
+import (
+	"flag"
+	"os"
+	"runtime/debug"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// smallRoomScale gives each of the 60 nodes 14 rooms and 121 clients, with rooms of every size.
+const smallRoomScale = 0.125
+
+var (
+	isFull   = flag.Bool("full", false, "run every fault with 45,000 clients, which takes about 15 minutes on 4 cores")
+	testSeed = flag.Uint64("seed", peakConfig.seed, "seed of all runs")
+)
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(gcPercent)
+	os.Exit(m.Run())
+}
+
+func getTestConfig() config {
+	config := peakConfig
+	if config.seed = *testSeed; !*isFull {
+		config.roomScale = smallRoomScale
+	}
+	return config
+}
+
+type runKey struct {
+	config    config
+	faultName string
+}
+
+// checkedRun is a result without its world, and the tables that the command prints for it.
+type checkedRun struct {
+	checks []check
+	// firstSeconds has the totals of as many seconds as a run without a fault has.
+	firstSeconds  counts
+	affectedCount int
+	tables        string
+}
+
+// checkedRuns lets several tests share a run. The tests are not parallel, because each run uses all cores.
+var checkedRuns = map[runKey]*checkedRun{}
+
+func getRun(t *testing.T, config config, faultName string) *checkedRun {
+	key := runKey{config, faultName}
+	if checkedRuns[key] == nil {
+		f, exists := findFault(faultName)
+		require.True(t, exists, faultName)
+		var tables strings.Builder
+		const afterSeconds = recoverySeconds + baselineSeconds
+		r := runAndDescribe(&tables, config, f, afterSeconds)
+		checkedRuns[key] = &checkedRun{r.listChecks(), sumSeconds(r.seconds[:afterSeconds]).counts, r.affectedClientCount, tables.String()}
+	}
+	return checkedRuns[key]
+}
+
+func TestReactionIsSmallerThanTheFault(t *testing.T) {
+	for _, f := range faults {
+		config := getTestConfig()
+		if f.name == "full-links" {
+			// This is how the release 22e1635 collapsed at the peak.
+			config.roomScale = 1
+		}
+		t.Run(f.name, func(t *testing.T) {
+			run := getRun(t, config, f.name)
+			assert.Empty(t, listFailedChecks(run.checks), run.tables)
+		})
+	}
+}
+
+// measureExtraCost returns what a fault adds to each count of the same cluster without one, per affected client.
+// It omits the votes, because each needs half of the nodes.
+func measureExtraCost(t *testing.T, config config, faultName string) (extra [counterCount]float64) {
+	run, steady := getRun(t, config, faultName), getRun(t, config, "none")
+	for c, count := range run.firstSeconds.events {
+		extra[c] = float64(count-steady.firstSeconds.events[c]) / float64(run.affectedCount)
+	}
+	extra[peerCalls] -= extra[voteCalls]
+	extra[peerBytes] -= extra[voteCalls] * bytesPerVote
+	// Every node has a watch.
+	extra[watchBytes] /= float64(config.nodeCount)
+	return extra
+}
+
+func TestCostPerAffectedClientDoesNotGrowWithTheCluster(t *testing.T) {
+	const maxGrowth = 1.5
+	large, small := getTestConfig(), getTestConfig()
+	small.nodeCount /= 3
+	for _, faultName := range []string{"crash", "store-loss"} {
+		largeCost, smallCost := measureExtraCost(t, large, faultName), measureExtraCost(t, small, faultName)
+		for _, limit := range []struct {
+			name    string
+			counter counter
+			noise   float64
+		}{
+			{"client connections", clientConnections, 0.2},
+			{"peer calls", peerCalls, 0.5},
+			{"peer bytes", peerBytes, 500},
+			{"store bytes", storeBytes, 300},
+			{"bytes on each watch", watchBytes, 100},
+		} {
+			actual, expected := largeCost[limit.counter], smallCost[limit.counter]
+			t.Logf("%s: %s per affected client are %.1f with %d nodes and %.1f with %d", faultName, limit.name, actual, large.nodeCount, expected, small.nodeCount)
+			assert.LessOrEqual(t, actual, maxGrowth*max(expected, 0)+limit.noise, "%s: %s", faultName, limit.name)
+		}
+	}
+}
