@@ -2,6 +2,8 @@
 
 ## Many seeds
 
+The pace below now applies only at the end of the resume window; see [search-budget.md](search-budget.md).
+
 At ten dials a second, a pass over 57 URLs took 6 s, and the owner waits 3 s beyond the resume window. Dialing all at once is unbounded, and a longer allowance
 only moves the limit. A resume now spreads a pass over at most 2 s, with 128 open dials. With 60 silent URLs that is about 39 dials a second instead of 22. A join keeps the slower pace.
 

@@ -25,7 +25,8 @@ const (
 	// stalledJoinTimeout exceeds the time for which another node holds a Hello. A client that has canceled its join waits
 	// for that node's reply before it dials this one again.
 	stalledJoinTimeout = 6 * time.Second
-	// mediaHandoverDelay replaces it for a client whose packets still arrive here, so that it is more likely slow than cut off.
+	// mediaHandoverDelay replaces it for a client whose packets still arrive here, as do another client's messages. It is
+	// more likely slow than cut off.
 	mediaHandoverDelay = 5 * time.Second
 	// senderSilenceTimeout is how long a responsive client with an unmuted track may send no packet. It covers
 	// the fallback to TCP. mediaPresenceTimeout applies to any other client.
@@ -203,7 +204,7 @@ func (w *writer) countWaitingClients(node store.Node, maxAge time.Duration) (cou
 func (w *writer) getHandoverDelay(session *session) time.Duration {
 	delay := unreachableHandoverDelay
 	switch {
-	case session.mediaReceivedAt > session.waiting.startedAt:
+	case session.mediaReceivedAt > session.waiting.startedAt && slices.ContainsFunc(w.sessions, w.isResponsive):
 		delay = mediaHandoverDelay
 	case session.connection == nil && session.waiting.startedAt-max(session.signaledAt, w.startedAt) >= silenceTimeout+session.roundTripTime:
 		delay = joinHandoverDelay

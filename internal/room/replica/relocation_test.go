@@ -294,15 +294,21 @@ func TestClientThatReturnsFromAnOutageHasTimeToDialItsOwner(t *testing.T) {
 	require.Equal(t, &otherNode, f.handover)
 }
 
-func TestClientWhosePacketsStillArriveHasTimeToDialItsOwner(t *testing.T) {
-	f := newFixture(t)
-	alice := f.joinRoom("alice")
-	f.closeSocket(alice)
-	inputs := []replica.Input{buildWaiting(otherNode, "alice"), replica.MediaReceived{TransportID: uint64(alice.id)}}
-	f.repeatInputs(4900*time.Millisecond, inputs...)
-	require.Nil(t, f.attemptTarget)
-	f.repeatInputs(300*time.Millisecond, inputs...)
-	require.Equal(t, &otherNode, f.handover)
+func TestClientWhosePacketsStillArriveHasTimeToDialAnOwnerThatOthersReach(t *testing.T) {
+	for isBobConnected, delay := range map[bool]time.Duration{true: 5 * time.Second, false: 500 * time.Millisecond} {
+		f := newLinkFixture(t)
+		f.sendsMedia = true
+		alice, bob := f.joinRoom("alice"), f.joinRoom("bob")
+		if f.closeSocket(alice); !isBobConnected {
+			f.closeSocket(bob)
+		}
+		inputs := []replica.Input{buildWaiting(otherNode, "alice"), replica.MediaReceived{TransportID: uint64(alice.id)}}
+		f.stepOwner(replica.MediaReceived{TransportID: uint64(alice.id)})
+		f.repeatInputs(delay-tick, inputs...)
+		require.Nil(t, f.attemptTarget)
+		f.repeatInputs(3*tick, inputs...)
+		require.Equal(t, &otherNode, f.attemptTarget)
+	}
 }
 
 func TestRoomDoesNotMoveWhileADistantClientWithoutMediaDialsAgain(t *testing.T) {
