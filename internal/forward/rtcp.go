@@ -36,6 +36,9 @@ func (p *peer) receiveReports(feedback transport.Feedback) {
 	}
 	for _, report := range feedback.ReceptionReports {
 		if d := p.downlinks[report.SSRC]; d != nil {
+			if source := d.track.source; source != nil && !source.Stream().IsVideo() {
+				source.subscriberLoss.AddReport(p.router.now, report.FractionLost)
+			}
 			if roundTripTime, ok := d.MeasureRoundTrip(p.router.now, report); ok {
 				p.session.RoundTripTime = roundTripTime
 				p.session.RetransmissionBudget.RecordRoundTrip(roundTripTime)
@@ -63,7 +66,7 @@ func (p *peer) sendReports() {
 	now := p.router.now
 	var receptionReports []rtcp.ReceptionReport
 	for _, u := range p.uplinks {
-		receptionReports = u.AppendReport(receptionReports, now)
+		receptionReports = u.appendReport(receptionReports)
 	}
 	packets := p.session.AppendReceiverReports(nil, receptionReports)
 	for _, d := range p.downlinks {
@@ -78,4 +81,14 @@ func (p *peer) sendReports() {
 		packets = p.appendBitrateLimit(packets)
 	}
 	p.queueRTCP(packets)
+}
+
+// appendReport raises the fraction lost to that of u's subscribers, which makes an Opus encoder protect them. The total
+// stays the uplink's own, because a browser's bandwidth estimate uses that.
+func (u *uplink) appendReport(reports []rtcp.ReceptionReport) []rtcp.ReceptionReport {
+	now, index := u.peer.router.now, len(reports)
+	if reports = u.AppendReport(reports, now); len(reports) > index {
+		reports[index].FractionLost = max(reports[index].FractionLost, u.subscriberLoss.GetFractionLost(now))
+	}
+	return reports
 }

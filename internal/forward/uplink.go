@@ -25,6 +25,7 @@ type uplink struct {
 	keyframeMeter  congestion.BurstMeter
 	isScreen       bool
 	keyframeFilter rtpstream.KeyframeFilter
+	subscriberLoss rtpstream.PeakLoss
 	// tailProbes is nil unless the stream has recently become silent.
 	tailProbes map[*downlink]rtpstream.TailProbe
 	// isQueued is true while the uplink is in router.feedbackQueue.

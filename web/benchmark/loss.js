@@ -1,4 +1,4 @@
-// Measures what random packet loss costs: the audio that a listener's browser conceals, and the keyframes of a still screen.
+// Measures what random packet loss costs: concealed audio, freezes of a camera, and keyframes of a still screen.
 
 /* global application */
 
@@ -10,7 +10,7 @@ import { TAB_CAPTURE_ARGUMENT } from "../test/support/browser.js";
 import { Fixture } from "../test/support/fixture.js";
 
 const AUDIO_WARM_UP_MS = 15_000;
-const SCREEN_WARM_UP_MS = 10_000;
+const VIDEO_WARM_UP_MS = 10_000;
 
 const { values: options, positionals } = parseArgs({
   allowPositionals: true,
@@ -50,6 +50,10 @@ async function measureGrowth(student, kind, warmUpMs) {
   return (name) => end[name] - start[name];
 }
 
+function getJitterBufferMs(getGrowth) {
+  return Math.round((1000 * getGrowth("jitterBufferDelay")) / getGrowth("jitterBufferEmittedCount"));
+}
+
 async function measureAudio(fixture) {
   const [tutor, student] = [await joinMember(fixture, "tutor", 40), await joinMember(fixture, "student", rttMs)];
   await tutor.page.evaluate(async () => {
@@ -61,8 +65,26 @@ async function measureAudio(fixture) {
   const getGrowth = await measureGrowth(student, "audio", AUDIO_WARM_UP_MS);
   return {
     concealedPercent: Number(((100 * getGrowth("concealedSamples")) / getGrowth("totalSamplesReceived")).toFixed(2)),
-    jitterBufferMs: Math.round((1000 * getGrowth("jitterBufferDelay")) / getGrowth("jitterBufferEmittedCount")),
+    jitterBufferMs: getJitterBufferMs(getGrowth),
     fecPacketCount: getGrowth("fecPacketsReceived"),
+    downloadKbps: Math.round((8 * getGrowth("bytes")) / durationMs),
+  };
+}
+
+async function measureCamera(fixture, lossySender) {
+  const [tutor, student] = [await joinMember(fixture, "tutor", rttMs), await joinMember(fixture, "student", rttMs)];
+  await tutor.page.evaluate(async () => {
+    await application.session.publish(await application.captureTrack("video", { width: 640, height: 360, frameRate: 30 }));
+  });
+  await student.waitForPlayback(1);
+  await sleep(VIDEO_WARM_UP_MS);
+  startLoss(lossySender === "node" ? student : tutor, lossySender);
+  const getGrowth = await measureGrowth(student, "video", 0);
+  return {
+    framesPerSecond: Number(((1000 * getGrowth("framesDecoded")) / durationMs).toFixed(1)),
+    frozenPercent: Number(((100_000 * getGrowth("totalFreezesDuration")) / durationMs).toFixed(1)),
+    keyframeCount: getGrowth("keyFramesDecoded"),
+    jitterBufferMs: getJitterBufferMs(getGrowth),
     downloadKbps: Math.round((8 * getGrowth("bytes")) / durationMs),
   };
 }
@@ -79,7 +101,7 @@ async function measureStillScreen(fixture) {
     await application.session.publish(new LocalTrack(source, { kind: "screen" }));
   });
   await student.waitForEvent({ type: "published" });
-  await sleep(SCREEN_WARM_UP_MS);
+  await sleep(VIDEO_WARM_UP_MS);
   startLoss(tutor, "browser");
   const getGrowth = await measureGrowth(student, "screen", 0);
   return {
@@ -90,7 +112,12 @@ async function measureStillScreen(fixture) {
   };
 }
 
-const CASES = { audio: measureAudio, "still-screen": measureStillScreen };
+const CASES = {
+  audio: measureAudio,
+  "camera-downlink": (fixture) => measureCamera(fixture, "node"),
+  "camera-uplink": (fixture) => measureCamera(fixture, "browser"),
+  "still-screen": measureStillScreen,
+};
 if (positionals.length !== 1 || !Object.hasOwn(CASES, positionals[0])) {
   throw new RangeError(`the arguments are "${positionals.join(" ")}", expected one of ${Object.keys(CASES).join(", ")}`);
 }

@@ -4,8 +4,10 @@ import { LocalTrack, type Session } from "../src/index.js";
 import { getElement, setClickHandler, showError } from "./dom.js";
 import { Tile } from "./tile.js";
 
+/** With any of the filters for speech, Chromium captures one channel. */
+const MUSIC_CONSTRAINTS = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };
 /** Offers the audio of a tab only: that of the whole system would send the call back to its participants. */
-const DISPLAY_OPTIONS = { audio: true, systemAudio: "exclude", windowAudio: "exclude" };
+const DISPLAY_OPTIONS = { audio: MUSIC_CONSTRAINTS, systemAudio: "exclude", windowAudio: "exclude" };
 
 export function showLocalParticipant(session: Session, name: string, tracks: LocalTrack[]): void {
   const microphone = tracks.find((track) => track.kind === "audio");

@@ -3,6 +3,7 @@
 import type { OutgoingTrack } from "./encodings.js";
 import { GatheringWatchdog, lacksCandidates } from "./gathering-watchdog.js";
 import type { SdpEndpoint } from "./negotiator.js";
+import { configureOpusEncoder, configureStereoDecoder } from "./opus.js";
 import { selectUplinkOrientation } from "./orientation.js";
 import type { JitterBufferStats, ReceiverSample } from "./playout-delay.js";
 import type { Offer, TrackInfo, TrackKind } from "./protocol.js";
@@ -40,6 +41,8 @@ export class Peer implements SdpEndpoint {
   readonly #uplinks: Uplink[] = [];
   #receivers = new Map<string, RTCRtpReceiver>();
   #groupIds: ValuesByMid = new Map();
+  /** Has a value for the sections on which the node sends stereo. */
+  #stereoParameters: ValuesByMid = new Map();
   #verificationCount = 0;
 
   constructor(transportId: number, configuration: RTCConfiguration, startKbps: number, listener: PeerListener) {
@@ -81,6 +84,7 @@ export class Peer implements SdpEndpoint {
     await this.#applyRemoteDescription("offer", sdp);
     this.#receivers = new Map();
     this.#groupIds = matchSections(sdp, /^a=msid:(\S+)/m);
+    this.#stereoParameters = matchSections(sdp, /;(sprop-stereo=1)/);
     const ssrcs = matchSections(sdp, /^a=ssrc:(\d+)/m);
     for (const { mid, receiver } of this.#connection.getTransceivers()) {
       const trackId = mid === null ? undefined : tracks[mid];
@@ -200,7 +204,8 @@ export class Peer implements SdpEndpoint {
   #applyRemoteDescription(type: RTCSdpType, nodeSdp: string): Promise<void> {
     const sections = nodeSdp.split(SECTION_SEPARATOR).map((section) => {
       const mid = readMid(section);
-      return this.#uplinks.find(({ transceiver }) => transceiver.mid === mid)?.pauseInactiveLayers(section) ?? section;
+      const uplink = this.#uplinks.find(({ transceiver }) => transceiver.mid === mid);
+      return configureOpusEncoder(uplink?.pauseInactiveLayers(section) ?? section, uplink?.canCarryKind("screen_audio") ?? false);
     });
     const sdp = insertStartBitrate(sections.join(SECTION_SEPARATOR), this.startKbps).replace(
       /^a=msid:\S+ \S+/gm,
@@ -209,9 +214,12 @@ export class Peer implements SdpEndpoint {
     return this.#connection.setRemoteDescription({ type, sdp });
   }
 
-  async #applyLocalDescription(description: RTCSessionDescriptionInit): Promise<string> {
-    await this.#connection.setLocalDescription(description);
-    const { sdp = "" } = description;
+  async #applyLocalDescription({ type, sdp: createdSdp = "" }: RTCSessionDescriptionInit): Promise<string> {
+    const sdp = createdSdp
+      .split(SECTION_SEPARATOR)
+      .map((section) => (this.#stereoParameters.get(readMid(section)) ? configureStereoDecoder(section) : section))
+      .join(SECTION_SEPARATOR);
+    await this.#connection.setLocalDescription({ type, sdp });
     this.#watchdog.watchGathering(this.#connection, sdp);
     return sdp;
   }

@@ -8,6 +8,11 @@ import { getMediaKind, type TrackKind } from "./protocol.js";
 const RESOLUTION_HOLD_MS = 1000;
 /** A negotiation that ends between `getParameters` and `setParameters` makes the second fail. */
 const MAX_PARAMETER_ATTEMPT_COUNT = 3;
+/**
+ * Chromium's default is three temporal layers. A still screen then has a base frame only every 4 s, and a receiver that
+ * cannot resolve the other frames' references requests a keyframe after 3 s. See journal/uplink-rtx.md.
+ */
+const SCREEN_SCALABILITY_MODE = "L1T2";
 /** Matches the header extensions that identify a simulcast layer and its retransmissions. */
 const LAYER_EXTENSION_PATTERN = /:sdes:(mid|(repaired-)?rtp-stream-id)$/;
 
@@ -24,6 +29,7 @@ export class Uplink {
   offeredTrackId?: string;
   /** The track that the node attributes this section's packets to. */
   negotiatedTrackId?: string;
+  readonly #trackKind: TrackKind;
   readonly #rids: string[];
   #track?: OutgoingTrack;
   /** The number of active encodings in the last parameters. */
@@ -37,14 +43,16 @@ export class Uplink {
   /** Uses `addTransceiver`, because `addTrack` would take one of the node's sections. */
   constructor(connection: RTCPeerConnection, kind: TrackKind) {
     this.#rids = listRids(kind);
-    const sendEncodings = this.#rids.length > 0 ? this.#rids.map((rid) => ({ rid, active: false })) : [{ active: false }];
+    this.#trackKind = kind;
+    const encoding = { active: false, ...(kind === "screen" && { scalabilityMode: SCREEN_SCALABILITY_MODE }) };
+    const sendEncodings = this.#rids.length > 0 ? this.#rids.map((rid) => ({ rid, ...encoding })) : [encoding];
     this.transceiver = connection.addTransceiver(getMediaKind(kind), { direction: "sendonly", sendEncodings });
     if (this.#rids.length > 0) enableLayerExtensions(this.transceiver as HeaderExtensionControl);
   }
 
-  /** The layers of a section cannot change. */
+  /** A section keeps its layers, and the parameters of its encoder. */
   canCarryKind(kind: TrackKind): boolean {
-    return listRids(kind).join() === this.#rids.join();
+    return kind === this.#trackKind;
   }
 
   /** Marks the inactive layers as paused in a node's `section`. Chromium would otherwise start them with each description. */

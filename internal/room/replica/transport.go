@@ -93,7 +93,9 @@ func (r *Replica) refreshSubscriptions(session *session) {
 	transport.entry, r.tableChanged = nil, true
 	r.trackBuffer = r.trackBuffer[:0]
 	for track := range r.state.Subscriptions(session.identity) {
-		r.trackBuffer = append(r.trackBuffer, negotiation.Track{ID: track.ID, Codec: codec.GetDefault(track.Kind.IsVideo()), SyncGroup: r.syncGroups[track.ID]})
+		r.trackBuffer = append(r.trackBuffer, negotiation.Track{
+			ID: track.ID, Codec: codec.GetDefault(track.Kind.IsVideo()), IsStereo: track.Kind == protocol.KindScreenAudio, SyncGroup: r.syncGroups[track.ID],
+		})
 	}
 	if slices.Equal(r.trackBuffer, transport.subscriptions) {
 		return

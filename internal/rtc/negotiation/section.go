@@ -42,12 +42,13 @@ type source struct {
 	upperSSRCs sdp.UpperSSRCs
 	rtxSSRCs   sdp.RTXSSRCs
 	rids       sdp.RIDList
-	// syncGroup is 0 in a remote source.
+	// syncGroup and isStereo are zero in a remote source.
 	syncGroup uint32
+	isStereo  bool
 }
 
 func (s *section) getLocalTrack() Track {
-	return Track{ID: s.local.trackID, Codec: s.codec, LayerCount: s.local.countLayers(), SyncGroup: s.local.syncGroup}
+	return Track{ID: s.local.trackID, Codec: s.codec, LayerCount: s.local.countLayers(), IsStereo: s.local.isStereo, SyncGroup: s.local.syncGroup}
 }
 
 // describe returns the section as it appears in a LocalOffer or a LocalAnswer.
@@ -69,6 +70,7 @@ func (s *section) describe(operation Operation, role Role) sdp.Section {
 		SSRC:           s.local.ssrc,
 		UpperSSRCs:     s.local.upperSSRCs,
 		RIDs:           s.rids,
+		SendsStereo:    s.local.isStereo,
 		SyncGroup:      s.local.syncGroup,
 		TrackID:        s.local.trackID,
 	}

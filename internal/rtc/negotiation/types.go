@@ -55,6 +55,8 @@ type Track struct {
 	Codec codec.Codec
 	// LayerCount is 0, or 2 to table.MaxLayers for simulcast video.
 	LayerCount uint8
+	// IsStereo tells the peer that the audio may have two channels.
+	IsStereo bool
 	// SyncGroup is equal for the tracks that the peer is to play in synchronization. A track whose group
 	// changes gets a new SSRC, because Chromium reads the group only when it creates a receive stream.
 	SyncGroup uint32

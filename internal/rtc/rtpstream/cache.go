@@ -39,6 +39,8 @@ type Cache struct {
 type cachePage struct {
 	entries  []cacheEntry
 	payloads []byte
+	// displays is separate because few packets have one.
+	displays []Display
 }
 
 type cacheEntry struct {
@@ -49,8 +51,9 @@ type cacheEntry struct {
 	id                       PacketID
 	payloadStart, payloadEnd uint16
 	info                     codec.Info
-	display                  Display
-	marker, randomAccess     bool
+	// displayNumber is 0 without a Display, and otherwise 1 more than its index in the page's displays.
+	displayNumber        uint8
+	marker, randomAccess bool
 	// isLate is true if a packet with a higher index was added first.
 	isLate bool
 }
@@ -68,10 +71,11 @@ func (c *Cache) Add(now time.Time, packet Packet) {
 		c.appendPage(addedAt - cmp.Or(c.retention, MaxRepairAge))
 	}
 	page := &c.pages[len(c.pages)-1]
+	displayNumber := page.addDisplay(packet.Display)
 	page.entries = append(page.entries, cacheEntry{
 		addedAt: addedAt, index: packet.Index, timestamp: packet.Timestamp, marker: packet.Marker, randomAccess: packet.RandomAccess,
 		payloadStart: uint16(len(page.payloads)), payloadEnd: uint16(len(page.payloads) + len(packet.Payload)),
-		isLate: packet.Index < c.nextIndex, id: packet.ID, info: packet.Info, display: packet.Display,
+		isLate: packet.Index < c.nextIndex, id: packet.ID, info: packet.Info, displayNumber: displayNumber,
 	})
 	c.nextIndex = max(c.nextIndex, packet.Index+1)
 	page.payloads = append(page.payloads, packet.Payload...)
@@ -115,7 +119,7 @@ func (c *Cache) findPacket(now time.Time, index uint64, minLateAge, maxAge time.
 			if age := sinceEpoch - entry.addedAt; entry.index == index && age < maxAge && (!entry.isLate || age >= minLateAge) {
 				return Packet{
 					Index: index, Timestamp: entry.timestamp, Marker: entry.marker, RandomAccess: entry.randomAccess,
-					ID: entry.id, Info: entry.info, Display: entry.display, Payload: page.payloads[entry.payloadStart:entry.payloadEnd],
+					ID: entry.id, Info: entry.info, Display: page.getDisplay(entry.displayNumber), Payload: page.payloads[entry.payloadStart:entry.payloadEnd],
 				}, true
 			}
 		}
@@ -140,10 +144,26 @@ func (c *Cache) appendPage(expiry time.Duration) {
 	for _, page := range c.pages[:removedCount] {
 		c.packetCount -= len(page.entries)
 	}
-	c.pages = append(slices.Delete(c.pages, 0, removedCount), cachePage{oldest.entries[:0], oldest.payloads[:0]})
+	c.pages = append(slices.Delete(c.pages, 0, removedCount), cachePage{oldest.entries[:0], oldest.payloads[:0], oldest.displays[:0]})
 }
 
 func (p *cachePage) hasSpace(payloadBytes int) bool {
 	const maxEntryCount = 64
 	return len(p.entries) < maxEntryCount && len(p.payloads)+payloadBytes <= pageBytes
+}
+
+// addDisplay returns a cacheEntry.displayNumber.
+func (p *cachePage) addDisplay(display Display) uint8 {
+	if display == (Display{}) {
+		return 0
+	}
+	p.displays = append(p.displays, display)
+	return uint8(len(p.displays))
+}
+
+func (p *cachePage) getDisplay(displayNumber uint8) Display {
+	if displayNumber == 0 {
+		return Display{}
+	}
+	return p.displays[displayNumber-1]
 }

@@ -57,6 +57,8 @@ type Section struct {
 	// RIDs name the layers that the client sends instead, smallest first (RFC 8853). Parse reads those that the author
 	// sends, and Marshal writes them as received.
 	RIDs RIDList
+	// SendsStereo is written as sprop-stereo (RFC 7587, section 6.1). Parse leaves it false.
+	SendsStereo bool
 	// SyncGroup is written as the msid's stream id and as the CNAME, and TrackID as the msid's track id.
 	// Parse leaves both zero, because a browser cannot choose its msid.
 	SyncGroup uint32

@@ -95,11 +95,15 @@ func (w *writer) writeSection(s Section) {
 	w.writeLine("a=rtcp-mux")
 	w.writeLine("a=rtpmap:", payloadType, " ", s.Codec.GetEncoding())
 	w.writeExtensions(s.Extensions, payloadType)
+	// Chromium requests lost audio if the remote description has this line, although its own descriptions omit it.
+	w.writeLine("a=rtcp-fb:", payloadType, " nack")
 	if s.Kind == Video {
-		w.writeLine("a=rtcp-fb:", payloadType, " nack")
 		w.writeLine("a=rtcp-fb:", payloadType, " nack pli")
 	}
 	if parameters := s.Codec.GetParameters(); parameters != "" {
+		if s.SendsStereo {
+			parameters += ";sprop-stereo=1"
+		}
 		w.writeLine("a=fmtp:", payloadType, " ", parameters)
 	}
 	w.writeRTX(s)

@@ -2,6 +2,7 @@ import { execFileSync } from "node:child_process";
 
 import puppeteer from "puppeteer-core";
 
+import { writeMicrophoneFile } from "./microphone.js";
 import { Speaker } from "./speaker.js";
 
 /** The name or path of a Chromium or Firefox executable. */
@@ -14,6 +15,7 @@ export const TAB_CAPTURE_ARGUMENT = "--auto-accept-this-tab-capture";
 const CHROMIUM_OPTIONS = {
   args: [
     "--use-fake-device-for-media-stream=fps=30",
+    `--use-file-for-fake-audio-capture=${writeMicrophoneFile()}`,
     "--use-fake-ui-for-media-stream",
     "--autoplay-policy=no-user-gesture-required",
     "--allow-loopback-in-peer-connection",

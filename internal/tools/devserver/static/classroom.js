@@ -171,7 +171,8 @@ function layOutGrid() {
 }
 
 // classroom/controls.ts
-var DISPLAY_OPTIONS = { audio: true, systemAudio: "exclude", windowAudio: "exclude" };
+var MUSIC_CONSTRAINTS = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };
+var DISPLAY_OPTIONS = { audio: MUSIC_CONSTRAINTS, systemAudio: "exclude", windowAudio: "exclude" };
 function showLocalParticipant(session, name, tracks) {
   const microphone = tracks.find((track) => track.kind === "audio");
   const camera = tracks.find((track) => track.kind === "video");

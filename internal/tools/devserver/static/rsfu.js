@@ -401,6 +401,22 @@ var GatheringWatchdog = class {
   }
 };
 
+// src/opus.ts
+var SPEECH_PARAMETERS = "usedtx=1";
+var MUSIC_PARAMETERS = "stereo=1;maxaveragebitrate=128000";
+var STEREO_PARAMETER = "stereo=1";
+function configureOpusEncoder(section, isMusic) {
+  return appendParameters(section, isMusic ? MUSIC_PARAMETERS : SPEECH_PARAMETERS);
+}
+function configureStereoDecoder(section) {
+  return /[ ;]stereo=1/.test(section) ? section : appendParameters(section, STEREO_PARAMETER);
+}
+function appendParameters(section, parameters) {
+  const payloadType = /^a=rtpmap:(\d+) opus\//m.exec(section)?.[1];
+  if (payloadType === void 0) return section;
+  return section.replace(new RegExp(`^a=fmtp:${payloadType} [^\\r\\n]+`, "m"), `$&;${parameters}`);
+}
+
 // src/orientation.ts
 var ORIENTATION_PATTERN = /^a=extmap:\S+ urn:3gpp:video-orientation\r\n/m;
 function turnsPixels(userAgent) {
@@ -519,6 +535,7 @@ function isFinalError(error) {
 // src/uplink.ts
 var RESOLUTION_HOLD_MS = 1e3;
 var MAX_PARAMETER_ATTEMPT_COUNT = 3;
+var SCREEN_SCALABILITY_MODE = "L1T2";
 var LAYER_EXTENSION_PATTERN = /:sdes:(mid|(repaired-)?rtp-stream-id)$/;
 var Uplink = class {
   transceiver;
@@ -526,6 +543,7 @@ var Uplink = class {
   offeredTrackId;
   /** The track that the node attributes this section's packets to. */
   negotiatedTrackId;
+  #trackKind;
   #rids;
   #track;
   /** The number of active encodings in the last parameters. */
@@ -538,13 +556,15 @@ var Uplink = class {
   /** Uses `addTransceiver`, because `addTrack` would take one of the node's sections. */
   constructor(connection, kind) {
     this.#rids = listRids(kind);
-    const sendEncodings = this.#rids.length > 0 ? this.#rids.map((rid) => ({ rid, active: false })) : [{ active: false }];
+    this.#trackKind = kind;
+    const encoding = { active: false, ...kind === "screen" && { scalabilityMode: SCREEN_SCALABILITY_MODE } };
+    const sendEncodings = this.#rids.length > 0 ? this.#rids.map((rid) => ({ rid, ...encoding })) : [encoding];
     this.transceiver = connection.addTransceiver(getMediaKind(kind), { direction: "sendonly", sendEncodings });
     if (this.#rids.length > 0) enableLayerExtensions(this.transceiver);
   }
-  /** The layers of a section cannot change. */
+  /** A section keeps its layers, and the parameters of its encoder. */
   canCarryKind(kind) {
-    return listRids(kind).join() === this.#rids.join();
+    return kind === this.#trackKind;
   }
   /** Marks the inactive layers as paused in a node's `section`. Chromium would otherwise start them with each description. */
   pauseInactiveLayers(section) {
@@ -651,6 +671,8 @@ var Peer = class {
   #uplinks = [];
   #receivers = /* @__PURE__ */ new Map();
   #groupIds = /* @__PURE__ */ new Map();
+  /** Has a value for the sections on which the node sends stereo. */
+  #stereoParameters = /* @__PURE__ */ new Map();
   #verificationCount = 0;
   constructor(transportId, configuration, startKbps, listener) {
     this.startKbps = startKbps;
@@ -685,6 +707,7 @@ var Peer = class {
     await this.#applyRemoteDescription("offer", sdp);
     this.#receivers = /* @__PURE__ */ new Map();
     this.#groupIds = matchSections(sdp, /^a=msid:(\S+)/m);
+    this.#stereoParameters = matchSections(sdp, /;(sprop-stereo=1)/);
     const ssrcs = matchSections(sdp, /^a=ssrc:(\d+)/m);
     for (const { mid, receiver } of this.#connection.getTransceivers()) {
       const trackId = mid === null ? void 0 : tracks[mid];
@@ -787,7 +810,8 @@ var Peer = class {
   #applyRemoteDescription(type, nodeSdp) {
     const sections = nodeSdp.split(SECTION_SEPARATOR).map((section) => {
       const mid = readMid(section);
-      return this.#uplinks.find(({ transceiver }) => transceiver.mid === mid)?.pauseInactiveLayers(section) ?? section;
+      const uplink = this.#uplinks.find(({ transceiver }) => transceiver.mid === mid);
+      return configureOpusEncoder(uplink?.pauseInactiveLayers(section) ?? section, uplink?.canCarryKind("screen_audio") ?? false);
     });
     const sdp = insertStartBitrate(sections.join(SECTION_SEPARATOR), this.startKbps).replace(
       /^a=msid:\S+ \S+/gm,
@@ -795,9 +819,9 @@ var Peer = class {
     );
     return this.#connection.setRemoteDescription({ type, sdp });
   }
-  async #applyLocalDescription(description) {
-    await this.#connection.setLocalDescription(description);
-    const { sdp = "" } = description;
+  async #applyLocalDescription({ type, sdp: createdSdp = "" }) {
+    const sdp = createdSdp.split(SECTION_SEPARATOR).map((section) => this.#stereoParameters.get(readMid(section)) ? configureStereoDecoder(section) : section).join(SECTION_SEPARATOR);
+    await this.#connection.setLocalDescription({ type, sdp });
     this.#watchdog.watchGathering(this.#connection, sdp);
     return sdp;
   }
