@@ -8,7 +8,7 @@ import { parseArgs } from "node:util";
 
 import { Fixture } from "../test/support/fixture.js";
 import { writeClip } from "./clip.js";
-import { computeAudioLossPercent, getMedian, measureTimeToHeight, summarizeFrames } from "./playback.js";
+import { computeAudioLossPercent, getMedian, measureRestore, summarizeFrames } from "./playback.js";
 
 const WARM_UP_MS = 15_000;
 const MEASUREMENT_MS = 45_000;
@@ -84,7 +84,15 @@ async function measurePhase(student, durationMs, startPhase = () => {}) {
       framesPerSecond: getPlayingMedian("framesPerSecond"),
       medianHeight: getPlayingMedian("medianHeight"),
     },
-    getTimeToHeight: (height) => measureTimeToHeight(players["tutor video"].frames, startTime, height),
+    /** Returns the time until every camera plays, and the tutor's has `tutorHeight`. */
+    getRestoreMs: (tutorHeight) => {
+      const cameras = Object.entries(players).filter(([name]) => name.endsWith(" video"));
+      return Math.max(
+        ...cameras.map(([name, { frames }]) =>
+          measureRestore(frames, startTime, endTime, name === "tutor video" ? tutorHeight : 0),
+        ),
+      );
+    },
   };
 }
 
@@ -99,15 +107,18 @@ async function measureSmallClass(fixture, tutorKinds, sizes) {
   return measureSteadyState(await joinMember(fixture, "student", { kbps: 20_000, rttMs: 40 }, { sizes }));
 }
 
-/** The link's rate changes without notice, and its address stays. */
-async function measureSwitch(fixture) {
+/** The page gets no `online` event. */
+async function measureSwitch(fixture, changesAddress) {
   const student = await joinLargeClass(fixture, { kbps: 20_000, rttMs: 40 });
-  const switchLink = (kbps) => student.relay.link.setConditions({ kbps, rttMs: 40 });
+  const switchLink = (kbps) => {
+    student.relay.link.setConditions({ kbps, rttMs: 40 });
+    if (changesAddress) student.relay.changeAddress();
+  };
   await sleep(WARM_UP_MS);
   const before = await measurePhase(student, SWITCH_PHASE_MS);
   const slow = await measurePhase(student, SWITCH_PHASE_MS, () => switchLink(1500));
   const after = await measurePhase(student, SWITCH_PHASE_MS, () => switchLink(20_000));
-  return { before, slow, after, fullHeightAfterMs: after.getTimeToHeight(before.tutor.medianHeight) };
+  return { before, slow, after, fullQualityAfterMs: after.getRestoreMs(before.tutor.medianHeight) };
 }
 
 async function measureFault(fixture, action) {
@@ -117,7 +128,7 @@ async function measureFault(fixture, action) {
   const { owner } = await fixture.cluster.getRoom(fixture.room);
   const phase = await measurePhase(student, FAULT_PHASE_MS, () => fixture.cluster.runNodeAction(owner, action));
   if (action !== "restart") await fixture.cluster.runNodeAction(owner, action === "pause" ? "resume" : "restart");
-  return { before, after: phase.tutor, fullHeightAfterMs: phase.getTimeToHeight(before.medianHeight) };
+  return { before, after: phase.tutor, fullQualityAfterMs: phase.getRestoreMs(before.medianHeight) };
 }
 
 const CASES = {
@@ -125,7 +136,8 @@ const CASES = {
   "class-tiles": (fixture) => measureSmallClass(fixture, ["audio", "video"], { default: TILE }),
   "class-tiles-screen": (fixture) => measureSmallClass(fixture, ["audio", "video", "screen"], CLASS_SIZES),
   "class-weak": async (fixture) => measureSteadyState(await joinLargeClass(fixture, { kbps: 1000, rttMs: 40 })),
-  "class-switch": measureSwitch,
+  "class-throttle": (fixture) => measureSwitch(fixture, false),
+  "class-switch": (fixture) => measureSwitch(fixture, true),
   "pair-crash": (fixture) => measureFault(fixture, "kill"),
   "pair-pause": (fixture) => measureFault(fixture, "pause"),
   "pair-restart": (fixture) => measureFault(fixture, "restart"),

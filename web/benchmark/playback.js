@@ -25,10 +25,13 @@ export function summarizeFrames(allFrames, startTime, endTime) {
   };
 }
 
-/** Returns the time from `startTime` until the first of the frames that all have `height`, or Infinity. */
-export function measureTimeToHeight(frames, startTime, height) {
-  const firstFrame = frames[frames.findLastIndex((frame) => frame.height < height) + 1];
-  return Math.max(0, Math.round((firstFrame?.time ?? Infinity) - startTime));
+/** Returns the time from `startTime` until the video plays on with at least `height` and no gap, or Infinity. */
+export function measureRestore(frames, startTime, endTime, height) {
+  const times = [...frames.map(({ time }) => time), endTime];
+  const lastDegradedIndex = frames.findLastIndex(
+    (frame, index) => frame.height < height || times[index + 1] - frame.time > MAX_FRAME_GAP_MS,
+  );
+  return Math.max(0, Math.round((frames[lastDegradedIndex + 1]?.time ?? Infinity) - startTime));
 }
 
 /** Compares two results of `describePlayers` that have the same link. */
