@@ -51,7 +51,7 @@ An idle room moves its last messages into a segment before it is released, so th
 **A full history refuses; it does not drop the oldest.** Dropping would corrupt a whiteboard for late joiners, and would let a sender flush what it had written. The cost is that one participant can fill the room's 32 MiB in 10 minutes.
 A quota per identity would need state for every identity that has ever sent, and was left out.
 
-**The store's quota.** 6,000 rooms of 32 MiB are far above it, and a full store stops joins and bans. Nodes therefore read the database's size every 5 s, and refuse messages from 60% of the quota.
+**The store's quota.** 6,000 rooms of 32 MiB are far above it, and a full store stops joins and bans. Nodes therefore read the database's size every 5 s, and refuse messages from 73% of the quota: after the alert at 70%, and before the webhook backlog evicts at 75%.
 
 ## Not delaying moderation
 A message above its rate is rejected, not delayed, because requests are ordered and the sender's mute would wait behind it. A batch takes at most 96 records or 32 KiB of messages, and other commands overtake the rest.

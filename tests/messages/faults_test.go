@@ -169,20 +169,22 @@ func TestStoreOutageDelaysDurableMessagesButNotLossyOnes(t *testing.T) {
 
 func TestNearlyFullStoreRefusesMessagesButNotJoinsOrBans(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 1, MemberArguments: []string{"--quota-mib=16"}})
-	// Each message is stored in its room's log and in a segment, so these take about 70% of the quota.
-	for index := range 320 {
-		call := admin.Call{Method: http.MethodPost, Path: []string{"rooms", fmt.Sprint(index % 32), "messages"}, Body: newChat(strings.Repeat("x", 16_370))}
+	ada := c.joinRoom("ada")
+	// Each message is stored in its room's log and in a segment, so this many take about 60% of the quota.
+	const minAcceptedCount = 275
+	acceptedCount := 0
+	for ; ; acceptedCount++ {
+		call := admin.Call{Method: http.MethodPost, Path: []string{"rooms", fmt.Sprint(acceptedCount % 32), "messages"}, Body: newChat(strings.Repeat("x", 16_370))}
 		if _, err := admin.SendCall[any](t.Context(), c.api, call); err != nil {
 			clustertest.RequireErrorCode(t, protocol.CodeStoreFull, err)
+			break
+		}
+		if acceptedCount >= minAcceptedCount-75 {
+			time.Sleep(80 * time.Millisecond) // The node reads the store's size every 5 s.
 		}
 	}
-	ada := c.joinRoom("ada")
-	var err error
-	waiter.WaitUntil(t, "the node has read the store's size", func() bool {
-		time.Sleep(200 * time.Millisecond)
-		_, err = ada.sendAndWait(newChat("hello"))
-		return err != nil
-	})
+	require.GreaterOrEqual(t, acceptedCount, minAcceptedCount)
+	_, err := ada.sendAndWait(newChat("hello"))
 	clustertest.RequireErrorCode(t, protocol.CodeStoreFull, err)
 	c.joinRoom("bob")
 	require.NoError(t, c.callRoom(http.MethodPut, nil, "bans", "ada"))

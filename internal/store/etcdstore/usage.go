@@ -3,16 +3,13 @@ package etcdstore
 import (
 	"context"
 	"time"
-
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
 const (
 	// usageInterval separates a node's requests for the size of the database.
 	usageInterval = 5 * time.Second
-	// nearlyFullDivisor gives the part of etcd's quota at which the store is nearly full. That is 60% of --quota-mib,
-	// because a member gives etcd three times that quota.
-	nearlyFullDivisor = 5
+	// nearlyFullUsage is above the usage at which RsfuStoreFilling fires, and below that at which the backlog evicts webhooks.
+	nearlyFullUsage = 0.73
 )
 
 // IsNearlyFull implements store.Store. It is updated while RunCompaction runs.
@@ -23,22 +20,13 @@ func (s *Store) IsNearlyFull() bool {
 // monitorUsage keeps the last result while no member answers, because nothing is written then.
 func (s *Store) monitorUsage(ctx context.Context) {
 	for {
-		if status, err := s.readStatus(ctx); err == nil {
-			isNearlyFull := status.DbSizeQuota > 0 && status.DbSizeInUse >= status.DbSizeQuota/nearlyFullDivisor
-			if s.isNearlyFull.Swap(isNearlyFull) != isNearlyFull {
-				s.logger.Warn("store usage changed", "refuses_messages", isNearlyFull, "used_mib", status.DbSizeInUse>>20)
+		if usage, err := (Backlog{store: s}).ReadQuotaUsage(ctx); err == nil {
+			if isNearlyFull := usage >= nearlyFullUsage; s.isNearlyFull.Swap(isNearlyFull) != isNearlyFull {
+				s.logger.Warn("store usage changed", "refuses_messages", isNearlyFull, "quota_percent", int(100*usage))
 			}
 		}
 		if !sleep(ctx, usageInterval) {
 			return
 		}
 	}
-}
-
-// readStatus does not hedge. A member answers it without a quorum, so an answer must not make it the preferred one.
-func (s *Store) readStatus(ctx context.Context) (*etcdserverpb.StatusResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	memberIndex, _ := s.pool.hedger.getPreferredMember()
-	return etcdserverpb.NewMaintenanceClient(s.pool.connections[memberIndex]).Status(ctx, &etcdserverpb.StatusRequest{})
 }
