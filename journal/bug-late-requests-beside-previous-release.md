@@ -1,6 +1,6 @@
 # A node of a57428b executes late requests
 
-**Found by** the independent testers of the admin API and of the recorded histories. It is open.
+**Found by** the independent testers of the admin API and of the recorded histories. It ended when that release could no longer share a cluster with the current one.
 
 **Symptom.** While such a node runs, it accepts an outdated precondition as a room's owner, executes a request with `Rsfu-Precondition: 0` or with a key that has got a 404, and admits a join that another node has canceled.
 

@@ -1,6 +1,6 @@
 # A member of the previous release installs a damaged leader's snapshot
 
-Found by the independent tester of [the withheld snapshot](bug-store-diverged-snapshot.md), in 2 of 2 runs. It is open.
+Found by the independent tester of [the withheld snapshot](bug-store-diverged-snapshot.md), in 2 of 2 runs. It ended when that release, a57428b, could no longer share a cluster with the current one. Its test is deleted.
 With a bit of `rsfu/generation` inverted and the third member dead, the node logged `store lost` and exited. No confirmed ban was missing once the third had returned.
 
 ## Cause

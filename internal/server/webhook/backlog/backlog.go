@@ -186,6 +186,9 @@ func (b *Backlog) sendPostponed(ctx context.Context, stored entry) (visited visi
 
 // sleep reports whether duration passed before ctx ended.
 func sleep(ctx context.Context, duration time.Duration) bool {
+	if duration <= 0 {
+		return ctx.Err() == nil
+	}
 	select {
 	case <-time.After(duration):
 		return ctx.Err() == nil

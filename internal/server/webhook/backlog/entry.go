@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/room"
@@ -141,9 +142,17 @@ func describeUnreadableLoss(key string) webhook.Loss {
 	return webhook.Loss{RoomInstance: int64(parseSegment(4)), Numbers: [][2]uint64{{parseSegment(2), parseSegment(1)}}}
 }
 
+// compressors has *flate.Writer values, each of which takes about 1 MB.
+var compressors = sync.Pool{New: func() any {
+	writer, _ := flate.NewWriter(nil, flate.DefaultCompression)
+	return writer
+}}
+
 func compress(data []byte) []byte {
 	var compressed bytes.Buffer
-	writer, _ := flate.NewWriter(&compressed, flate.DefaultCompression)
+	writer := compressors.Get().(*flate.Writer)
+	defer compressors.Put(writer)
+	writer.Reset(&compressed)
 	_, _ = writer.Write(data)
 	_ = writer.Close()
 	return compressed.Bytes()
