@@ -38,7 +38,7 @@ Six runs of 90 s against 22e1635 gave nine violations of check 8, all false:
 After that, those six histories and eight new runs of 120 s had no violation.
 
 One of 14 later runs failed check 3: a node had lost only its clients' WebSockets for 5.8 s, just after both other nodes had been paused, and its rooms did not move in that time. Media flowed throughout.
-The deadline of 5 s is for a partition that blocks media too, so this fault is now recorded as one from `signaling`. Its former checker had no deadline for it either.
+The first guess was that the deadline does not fit such a fault, and 99f20f5 exempted it. That was wrong: a new delay for clients whose media still arrives had caused it, and b68c272 fixed that. The exemption is gone again.
 
 The former `failover` rule, all audio from 5 s after a crash in a store outage, is covered by checks 3 and 8: an activated standby without a fault excuses no gap. Its precondition is slightly narrower, because a standby link counts only 5 s after a fault of its node, where it was 1 s.
 The former counts of retried admin replies were only logged, and are gone.

@@ -93,7 +93,7 @@ func newPartition(links int) nodeDisruption {
 
 // listPartitionSides returns the history.Fault.From of links.
 func listPartitionSides(links int) (sides []string) {
-	for side, mask := range map[string]int{history.FromStore: toStore, history.FromPeers: toPeers | fromPeers, history.FromSignaling: fromClients} {
+	for side, mask := range map[string]int{history.FromStore: toStore, history.FromPeers: toPeers | fromPeers, history.FromClients: fromClients} {
 		if links&mask != 0 {
 			sides = append(sides, side)
 		}

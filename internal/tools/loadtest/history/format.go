@@ -115,8 +115,6 @@ const (
 	FromStore   = "store"
 	FromPeers   = "peers"
 	FromClients = "clients"
-	// FromSignaling blocks only the clients' WebSockets. Their media continues, so no restore deadline applies.
-	FromSignaling = "signaling"
 	// FromClientsByUDP stops only the node's datagrams, so its clients can stay, with media over TCP.
 	FromClientsByUDP = "clients by UDP"
 )
