@@ -1,4 +1,4 @@
-// CI has no Firefox, so these tests model the behavior that was observed in Firefox 153.
+// These tests model the behavior that was observed in Firefox 153.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
