@@ -37,3 +37,11 @@ whereas the previous path recovers by itself for about 20 s. If signaling then f
 The SDK could watch the counters of the candidate pair, but a transport without media receives only every few seconds, so that needs timeouts measured for each browser.
 
 **Tests.** web/test/unit/transport.test.js, whose known-issue test shows what remains.
+
+## An ICE session without a candidate
+
+Under the policy `relay`, the one restart could fall into an outage of the TURN server. It then gathered no candidate, so no pair could fail, and Chromium stayed `disconnected`.
+My first test passed without a fix (media after 3.4 s over TCP and 1.4 s over UDP): the owner had moved the room, which gave the page new transports. With one node, TURN over TCP had no media after 30 s.
+
+The SDK now restarts ICE every 2.5 s while there is neither a path nor a candidate. Replacing the transport would also work, but it closes the WebSocket and changes the presence each time. Only a client without any
+candidate pays, with one offer per link. On a busy machine, media played 0.2 to 0.4 s after coturn's return from an outage of 5 s, 1.0 to 1.2 s after one of 8 s (14.1 s and 1.5 s before), and 0.8 to 3.8 s after one of 20 s (6.6 s and 1.1 s before).
