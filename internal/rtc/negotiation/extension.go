@@ -16,7 +16,7 @@ func selectExtensions(available table.Extensions, kind sdp.Kind, isUplink bool) 
 		// Audio has no RTX. With a transport-wide number, a browser would repeat a packet's nonce with another header.
 		return table.Extensions{AudioLevel: available.AudioLevel}
 	default:
-		return table.Extensions{AudioLevel: available.AudioLevel, TransportSequence: available.TransportSequence}
+		return table.Extensions{AudioLevel: available.AudioLevel, TransportSequence: available.TransportSequence, MID: available.MID}
 	}
 }
 
@@ -33,6 +33,11 @@ func (n *Negotiator) allocateExtensions(l *layout, kind sdp.Kind, acceptsSimulca
 	extensions := selectExtensions(l.extensions, kind, false)
 	if !acceptsSimulcast {
 		extensions.MID, extensions.RID, extensions.RepairedRID = 0, 0, 0
+	}
+	// Without this, Chromium gives the MID another id in its first video offer. If that offer crosses the server's first
+	// video section, Chromium refuses the latter.
+	if len(l.sections) == 1 && n.config.Role == Impolite {
+		extensions.MID = l.extensions.MID
 	}
 	return extensions
 }

@@ -54,9 +54,10 @@ func TestLayerWithAnotherStreamsSSRCIsRejected(t *testing.T) {
 }
 
 // Chromium gives a later transceiver only the extensions of the first one, and refuses a simulcast offer without these.
+// The first section fixes the id of the MID, whatever its kind.
 func TestOnlyTheFirstVideoSectionOffersSimulcastAndRTX(t *testing.T) {
 	sections := parseSDP(t, newHarness(t).setIntent(Impolite, "a1", "v1", "v2").Message.Offer.SDP).Sections
-	for index, expectedIDs := range [][]uint8{{0, 0, 0, 0}, {4, 10, 11, 97}, {0, 0, 0, 0}} {
+	for index, expectedIDs := range [][]uint8{{4, 0, 0, 0}, {4, 10, 11, 97}, {0, 0, 0, 0}} {
 		extensions := sections[index].Extensions
 		require.Equal(t, expectedIDs, []uint8{extensions.MID, extensions.RID, extensions.RepairedRID, sections[index].RTXPayloadType})
 	}

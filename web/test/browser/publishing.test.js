@@ -18,6 +18,26 @@ test("a track whose publish preceded the join can be published after it", async 
   await tutor.waitForPlayback(1);
 });
 
+test("a first camera whose offer crosses the node's first video keeps a transport that began with audio", async () => {
+  const tutor = await fixture.joinRoom("tutor", { kinds: ["audio", "screen_audio"], standby: false });
+  const relay = await fixture.startRelay();
+  const student = await fixture.joinRoom("student", { kinds: [], standby: false, relay });
+  await student.waitForPlayback(2);
+  const publishCamera = ({ page }) =>
+    page.evaluate(async () => application.session.publish(await application.captureTrack("video")));
+  let releaseOffers;
+  const [offerSenders, released] = [new Set(), new Promise((resolve) => (releaseOffers = resolve))];
+  relay.inspectMessage = (sender, { negotiation }) => {
+    if (!negotiation?.offer) return undefined;
+    if (offerSenders.add(sender).size === 2) releaseOffers();
+    return released;
+  };
+  await Promise.all([student, tutor].map(publishCamera));
+  await Promise.all([student.waitForPlayback(3), tutor.waitForPlayback(1)]);
+  await student.assertContinuity();
+  assert.equal(await student.countTransports(), 1);
+});
+
 test("a stopped source is unpublished, and the application may still unpublish it", async () => {
   const student = await fixture.joinRoom("student", { kinds: ["audio"] });
   await student.page.evaluate(() => application.localTracks.audio.source.stop());
