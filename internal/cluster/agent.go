@@ -75,6 +75,7 @@ type Agent struct {
 	replicas, pendingReplicas map[string]*localReplica
 	startedReplicaCount       uint64
 	feedTargets               map[string]*feedTarget // by incarnation
+	links                     linkPacer
 	// exchangeTargets are indexed by incarnation.
 	exchangeTargets      map[string]*exchangeTarget
 	permit               *permit.Permit
@@ -114,7 +115,7 @@ func New(config Config) *Agent {
 	return &Agent{
 		self: config.Node, config: config, directory: newDirectory(), feedTargets: map[string]*feedTarget{},
 		replicas: map[string]*localReplica{}, pendingReplicas: map[string]*localReplica{},
-		budget: budget.New(), moves: map[string]*move{}, standbyShares: map[string]int64{}, exchangeTargets: map[string]*exchangeTarget{},
+		budget: budget.New(), links: newLinkPacer(), moves: map[string]*move{}, standbyShares: map[string]int64{}, exchangeTargets: map[string]*exchangeTarget{},
 		running: map[string]*runningRoom{}, routes: map[string]*route{}, suspects: map[string]*suspect{},
 		failures: map[string]roomFailure{}, relocations: map[string]relocationHistory{}, endedSessions: map[waitingSession]endedSessionReport{},
 		canceledJoins: canceledJoins{published: map[string]*publishedCancellation{}},
@@ -147,6 +148,7 @@ func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 		a.advanceFormerNodes()
 		a.answerConfirmations()
 		a.sendExchanges()
+		a.paceLinks()
 		a.sendFeeds()
 		a.drainRooms()
 		a.expireMoves()

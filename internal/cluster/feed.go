@@ -103,7 +103,8 @@ type feedTarget struct {
 	failingSince time.Duration
 	// delaysConfirmation tells that a moderation has waited for the node since the last success.
 	delaysConfirmation bool
-	refreshAt          time.Duration
+	// sentAt is the start of the last call.
+	sentAt, refreshAt time.Duration
 	// followers and due are indexed by room. inFlight is parallel to the rooms of the call.
 	followers, due map[string]*follower
 	inFlight       []*follower
@@ -144,7 +145,7 @@ func (a *Agent) sendFeeds() {
 
 func (a *Agent) sendFeed(target *feedTarget) {
 	feed, byteCount := Feed{Incarnation: target.node.Incarnation, Owner: a.self}, 0
-	target.isPollDue = false
+	target.isPollDue, target.sentAt = false, a.uptime
 	for _, name := range slices.Sorted(maps.Keys(target.due)) {
 		if !target.isReachable || byteCount >= maxFeedBytes {
 			break
@@ -197,6 +198,7 @@ func (input FeedResult) applyTo(a *Agent) {
 		return
 	}
 	target.call.nextAt = 0
+	a.links.recordFeedDuration(a.uptime - target.sentAt)
 	for index, follower := range sent {
 		if target.followers[follower.room.id.Name] == follower {
 			a.recordProgress(follower, input.Reply.Rooms[index])

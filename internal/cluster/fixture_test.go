@@ -63,6 +63,7 @@ type fixture struct {
 	feedOutcomes                        map[store.Node]cluster.ProbeOutcome
 	isStandbyStuck                      bool
 	canStandbyClaim, isStandbyActivated bool
+	areFeedsUnanswered                  bool
 	// degradedPeers cannot claim, whatever canStandbyClaim is.
 	degradedPeers []store.Node
 	replicaIDs    map[string]cluster.ReplicaID
@@ -135,6 +136,9 @@ func (f *fixture) executeEffect(effect cluster.Effect) cluster.Input {
 		f.replicaIDs[effect.Replica.Room] = effect.Replica
 		return nil
 	case cluster.SendFeed:
+		if f.areFeedsUnanswered {
+			return nil
+		}
 		return f.answerFeed(effect)
 	case cluster.SendProbe:
 		return cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: f.probeOutcome}

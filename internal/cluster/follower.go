@@ -36,7 +36,9 @@ type follower struct {
 	unsent          [][]byte
 	unsentByteCount int
 	// wasSent tells that the node may have a replica, and isFollowing that it has confirmed one.
-	wasSent, isFollowing       bool
+	wasSent, isFollowing bool
+	// mayLink tells that the pace of new links allows the clients to link to the node.
+	mayLink                    bool
 	isActivated, needsReversal bool
 	installedIndex             uint64
 	polledAt                   time.Duration
@@ -101,6 +103,13 @@ func (a *Agent) updateStandby(running *runningRoom) {
 	}
 	a.assignFollower(running, &running.standby, standby)
 	a.assignFollower(running, &running.candidate, candidate)
+	// A handover waits for the links, and has its own pace.
+	for _, f := range running.followers {
+		f.mayLink = f.mayLink || running.handoverTarget != nil
+	}
+	if url := running.standby.getLinkURL(); url != "" {
+		a.replicas[running.id.Name].linkedURL = url
+	}
 }
 
 // assignFollower gives role, which is a field of running, to the node expected, or to none if that is nil.
@@ -119,6 +128,7 @@ func (a *Agent) assignFollower(running *runningRoom, role **follower, expected *
 	named.clearRole()
 	running.standbyCount++
 	*role, named.number, named.sentIndex, named.isFollowing = named, running.standbyCount, 0, false
+	named.mayLink = expected.URL == a.replicas[running.id.Name].linkedURL
 	named.markDue()
 }
 
@@ -133,7 +143,7 @@ func (f *follower) clearRole() {
 
 // getLinkURL returns the node of f, which may be nil, once clients may link to it. Otherwise it returns "".
 func (f *follower) getLinkURL() string {
-	if f == nil || !f.isFollowing {
+	if f == nil || !f.isFollowing || !f.mayLink {
 		return ""
 	}
 	return f.target.node.URL
@@ -153,8 +163,8 @@ func (a *Agent) recordProgress(f *follower, progress FeedProgress) {
 		if f.isFollowing = isFollowing; !isFollowing {
 			f.sentIndex = 0
 			f.markDue()
-		} else if f.room.standby == f {
-			a.replicas[f.room.id.Name].linkedURL = f.target.node.URL
+		} else if f.isAwaitingLinks() {
+			a.links.queue = append(a.links.queue, f)
 		}
 		a.sendStatus(f.room)
 	case !isFollowing:
