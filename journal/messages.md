@@ -75,6 +75,17 @@ The first guess was 4 ms, which missed a p99 of 10 ms in two of five runs. At 0 
 A lossy message needs no commit, so the fence does not stop a stale owner from relaying one after its sender's ban is confirmed. They therefore need the forwarding permit, as media does.
 Without that check, `TestOwnerThatIsCutOffRelaysNoLossyMessageAfterAConfirmedBan` fails.
 
+**Weak links.** At first only a full socket dropped lossy messages. In the scenario `cursors` they then displaced the media of the students with 1 Mbit/s.
+The owner already knows each link's limit, so lossy messages now get a tenth of it. Single runs of 20 s, per participant-hour of the whole class:
+
+| | Frozen video | Missing audio | Violations |
+| --- | --- | --- | --- |
+| No lossy messages (two seeds) | 146 s, 21 s | 1.2 s, 1.0 s | 0 |
+| Lossy messages without the budget | 1,171 s | 30 s | 8: video paused on a link that could carry it |
+| With the budget (two seeds) | 3 s, 114 s | 8.0 s, 4.7 s | 0 |
+
+The budget only applies once congestion has been detected, and drops a quiet sender's messages as often as a busy one's.
+
 A data channel would avoid TCP's head-of-line blocking, and would put them under the media's congestion control. The transport has no SCTP, so that was not tried.
 The SDKs report lossy messages through their own callback. With one callback, a student could have sent chat as lossy messages, which the page shows and the history lacks.
 

@@ -100,8 +100,12 @@ func (m *messenger) flushLossy() {
 	}
 	r := m.replica
 	for _, session := range r.sessions {
-		// This leaves connection.sentAt, because the driver may drop the message.
-		if selected := session.getReader().SelectLossy(m.lossy); len(selected) > 0 {
+		linkLimit := 0.0
+		if session.transport != nil {
+			linkLimit = session.transport.linkLimit
+		}
+		if selected := session.getReader().SelectLossy(m.lossy); len(selected) > 0 && session.lossyBudget.Spend(selected, linkLimit, r.uptime) {
+			// This leaves connection.sentAt, because the driver may drop the message.
 			r.sendMessage(session.connection.id, protocol.ServerMessage{Lossy: selected})
 		}
 	}

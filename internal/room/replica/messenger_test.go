@@ -202,6 +202,21 @@ func TestBackendMessageIsSentOncePerKeyAndDisplacesNoModerationKey(t *testing.T)
 	require.True(t, f.readStoredRoom().State.HasReceipt("mute"))
 }
 
+func TestOnlyAClientWithALimitedLinkLosesLossyMessages(t *testing.T) {
+	f := newMessageFixture(t)
+	bob := f.joinRoom("bob")
+	f.stepOwner(replica.LinkLimit{TransportID: f.table.Transports[0].ID, Bitrate: 100e3})
+	ada, eve := f.joinRoom("ada"), f.joinRoom("eve")
+	for range 100 {
+		f.stepOwner(ada.buildLossy(newChat("cursor")))
+		f.now = f.now.Add(10 * time.Millisecond)
+	}
+	require.Empty(t, f.sendChat(ada, newChat("durable")))
+	require.Len(t, eve.listLossy(), 100)
+	require.InDelta(t, 12, len(bob.listLossy()), 2)
+	require.Equal(t, []string{"durable"}, bob.describeMessageEvents())
+}
+
 func TestGrantsSelectTheTopics(t *testing.T) {
 	f := newMessageFixture(t)
 	ada, bob := f.joinRoom("ada"), f.joinRoom("bob")

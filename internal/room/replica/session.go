@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/room/messages"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -40,6 +41,7 @@ type session struct {
 	detachedAt      time.Duration
 	// closedThrough is messages.History.ClosedThrough at the join.
 	closedThrough uint64
+	lossyBudget   messages.LinkBudget
 	// signaledAt is the arrival of the previous connection's last message, and mediaReceivedAt that of the last MediaReceived.
 	signaledAt, mediaReceivedAt time.Duration
 	// roundTripTime is the last Attach.HelloDelay other than 0, and at most the time from a Welcome to the next Ping.
