@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/http"
+	"net/url"
 	"slices"
 	"time"
 
@@ -12,7 +14,9 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/wovenleaf/rsfu/client"
+	"github.com/wovenleaf/rsfu/internal/server/admin"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 // A typical lesson has lessonSize participants, who send lessonMessageCount messages in an hour: one a minute each.
@@ -20,6 +24,9 @@ const lessonSize, lessonMessageCount = 8, 480
 
 // deliveryTimeout lets the last messages arrive.
 const deliveryTimeout = 200 * time.Millisecond
+
+// backendSendInterval keeps the backend within its rate.
+const backendSendInterval = 40 * time.Millisecond
 
 // startCPUMeter returns a function that describes the CPU time since this call.
 func (b *benchmark) startCPUMeter() (describe func() string) {
@@ -85,7 +92,38 @@ func (b *benchmark) measureHistory(ctx context.Context) error {
 	close(stop)
 	err = errors.Join(err, <-sendErrors)
 	fmt.Fprintf(b.output, "  a late joiner read %d or more in %s\n  meanwhile acknowledged %s\n", b.HistorySize, reads.takeSummary(), c.acknowledgements.takeSummary())
-	return err
+	if err != nil {
+		return err
+	}
+	return c.measureBackend(ctx)
+}
+
+// measureBackend exports the history and sends messages through the admin API of each node in turn.
+func (c *class) measureBackend(ctx context.Context) error {
+	token, err := admin.DeriveToken(c.cluster.Key)
+	if err != nil {
+		return err
+	}
+	var exports, sends latencies
+	for index := range c.Repeats {
+		api := admin.Client{URL: c.cluster.Nodes[index%len(c.cluster.Nodes)].AdminURL, Token: token, HTTP: http.DefaultClient}
+		path, startedAt := []string{"rooms", c.room, "messages"}, time.Now()
+		exported, err := admin.ListMatching[protocol.Message](ctx, api, url.Values{}, path...)
+		if err != nil || len(exported) < c.HistorySize {
+			return errors.Join(err, fmt.Errorf("export has %d messages, expected at least %d", len(exported), c.HistorySize))
+		}
+		exports.addSample(time.Since(startedAt))
+		for range 10 {
+			startedAt = time.Now()
+			if _, err := admin.SendCall[any](ctx, api, admin.Call{Method: http.MethodPost, Path: path, Body: c.newContent()}); err != nil {
+				return err
+			}
+			sends.addSample(time.Since(startedAt))
+			time.Sleep(backendSendInterval)
+		}
+	}
+	fmt.Fprintf(c.output, "  the backend exported them in %s\n  and sent one in %s\n", exports.takeSummary(), sends.takeSummary())
+	return nil
 }
 
 func (c *class) readAsLateJoiner(ctx context.Context, reads *latencies) error {

@@ -19,7 +19,7 @@ import (
 )
 
 type options struct {
-	Cases        []string      `arg:"" optional:"" default:"durable,lossy,history,takeover,storage" enum:"durable,lossy,history,takeover,storage" help:"Cases to run: durable, lossy, history, takeover, storage."`
+	Cases        []string      `arg:"" optional:"" sep:"," default:"durable,lossy,history,takeover,storage" enum:"durable,lossy,history,takeover,storage" help:"Cases to run: durable, lossy, history, takeover, storage."`
 	Duration     time.Duration `default:"20s" help:"Length of each measurement of latency."`
 	Participants int           `default:"40" help:"Size of the class."`
 	DurableRate  int           `default:"100" help:"Durable messages a second, in the whole class."`
