@@ -37,10 +37,15 @@ const FIREFOX_OPTIONS = {
   },
 };
 
+function listChromiumArguments(extraArguments) {
+  const capturesTab = extraArguments.includes(TAB_CAPTURE_ARGUMENT);
+  return [...CHROMIUM_OPTIONS.args.filter((argument) => !capturesTab || !argument.startsWith("--use-fake-")), ...extraArguments];
+}
+
 /** Starts a headless browser with a fake camera and microphone. Firefox also has a `speaker`. */
 export async function launchBrowser(chromiumArguments = []) {
   const executablePath = execFileSync("which", [BROWSER_COMMAND], { encoding: "utf8" }).trim();
-  if (!IS_FIREFOX) return puppeteer.launch({ executablePath, args: [...CHROMIUM_OPTIONS.args, ...chromiumArguments] });
+  if (!IS_FIREFOX) return puppeteer.launch({ executablePath, args: listChromiumArguments(chromiumArguments) });
   const speaker = new Speaker();
   await speaker.start();
   try {
