@@ -38,7 +38,7 @@ type router struct {
 	shedder           congestion.Shedder
 	speakers          announcedSpeakers
 	nextMaintenanceAt time.Time
-	// Until tailProbesEndAt, maintenance runs even if nothing follows a screen's packet, speech or a deactivation.
+	// Until tailProbesEndAt, maintenance runs even if nothing follows a screen's packet or a deactivation.
 	tailProbesEndAt time.Time
 	// isPermitted is true if the current batch may forward, in the period that began at permitStart.
 	isPermitted bool

@@ -41,6 +41,7 @@ func (u *uplink) detectSpeech(header *rtp.Header, payloadBytes int) {
 	}
 }
 
+// announceSpeakers asks for no timer. In a room that falls silent, a client's next report or check causes a batch.
 func (r *router) announceSpeakers() {
 	handle := r.room.speakerHandler.Load()
 	if handle == nil || r.now.Sub(r.speakers.announcedAt) < speakersInterval {
@@ -51,10 +52,6 @@ func (r *router) announceSpeakers() {
 		if p.speech.IsSpeaking(r.now) {
 			transportIDs = append(transportIDs, p.entry.ID)
 		}
-	}
-	// No packet may follow the last speech.
-	if endAt := r.now.Add(speakersInterval + 2*maintenanceInterval); len(transportIDs) > 0 && endAt.After(r.tailProbesEndAt) {
-		r.tailProbesEndAt = endAt
 	}
 	if slices.Sort(transportIDs); !slices.Equal(transportIDs, r.speakers.transportIDs) {
 		r.speakers = announcedSpeakers{transportIDs: slices.Clone(transportIDs), announcedAt: r.now}

@@ -152,7 +152,7 @@ func (u *uplink) forwardPacket(packet rtpstream.Packet) {
 		}
 	}
 	u.cachePacket(packet, repairHorizon)
-	if r := u.peer.router; u.isScreen {
+	if r := u.peer.router; u.isScreen && u.Stream().IsVideo() {
 		r.tailProbesEndAt = r.now.Add(rtpstream.MaxRepairAge)
 	}
 	u.scheduleFeedback()

@@ -1,0 +1,27 @@
+package forward
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A timer for each room with speech cost nearly idle nodes a quarter more CPU time.
+func TestSpeechIsAnnouncedOnceAndNeedsNoTimer(t *testing.T) {
+	r := newRouter(&Room{})
+	var announced [][]uint64
+	r.room.SetSpeakerHandler(func(transportIDs []uint64) { announced = append(announced, transportIDs) })
+	speaker := &peer{}
+	speaker.entry.ID = 7
+	r.peers, r.now = map[peerKey]*peer{{transportID: 7}: speaker, {transportID: 8}: {}}, time.Now()
+	for range 50 {
+		r.now = r.now.Add(20 * time.Millisecond)
+		speaker.speech.AddLevel(r.now, 0)
+		r.announceSpeakers()
+		require.False(t, r.needsTimer())
+	}
+	r.now = r.now.Add(time.Second)
+	r.announceSpeakers()
+	require.Equal(t, [][]uint64{{7}, {}}, announced)
+}
