@@ -95,6 +95,7 @@ func (r *room) runChecks() Result {
 		c.explainedOutages = r.findExplainedOutages(c)
 		r.resolveStreams(c)
 		c.saturated, c.congested = c.findCongestedPeriods()
+		r.addNodeLinkLimits(c)
 	}
 	for _, c := range r.clients {
 		r.checkJoinOutcome(c)

@@ -63,6 +63,17 @@ func (c *client) findCongestedPeriods() (saturated, congested intervalSet) {
 	return mergeIntervals(saturated...), mergeIntervals(congested...)
 }
 
+// addNodeLinkLimits counts the link of c as too small while that of its node is limited.
+func (r *room) addNodeLinkLimits(c *client) {
+	if len(c.attachments) == 0 {
+		return
+	}
+	for _, period := range r.findNodeFaults(c, func(fault history.Fault) bool { return fault.Action == history.LimitNodeLink }) {
+		c.saturated = mergeIntervals(append(c.saturated, period)...)
+		c.congested = mergeIntervals(append(c.congested, interval{period.start, period.end + probeAllowance})...)
+	}
+}
+
 // computeKbps returns the mean rate on the wire while the track was sending.
 func (t *track) computeKbps() float64 {
 	var byteCount uint64

@@ -61,6 +61,18 @@ func TestPausedPacketsAndExemptionsAreCounted(t *testing.T) {
 	assert.EqualValues(t, 2, result.Measurements.PacketsLost)
 }
 
+func TestPauseMayOutlastOnlyALimitOfTheNodesLink(t *testing.T) {
+	for action, isExcused := range map[string]bool{history.LimitNodeLink: true, history.StarveNode: false} {
+		b := newBuilder(t)
+		carol := b.joinWithDownlink(largeLinkKbps)
+		endFault := b.recorder.StartFault(history.Fault{Action: action, Node: b.node.Name})
+		b.advance(time.Second)
+		endFault()
+		carol.pauseTrack("camera", 2*lossyPauseAllowance)
+		assert.Equal(t, isExcused, len(b.finishRun().Violations) == 0, action)
+	}
+}
+
 func TestAnnouncedPauseExcusesMissingVideo(t *testing.T) {
 	for name, build := range map[string]func(b *builder){
 		"within the allowance after a delay": func(b *builder) {
