@@ -129,7 +129,11 @@ func (d *agentDriver) finishStep() {
 
 func (d *agentDriver) executeEffect(effect cluster.Effect, peerByteCount int) {
 	switch n := d.node; effect := effect.(type) {
-	case cluster.RoomClaimed, cluster.HedgeAudio:
+	case cluster.RoomClaimed:
+	case cluster.HedgeAudio:
+		if effect.Silence > 0 {
+			n.counts.events[hedgedRooms] += len(effect.Rooms)
+		}
 	case cluster.StartReplica:
 		n.startReplica(effect.Replica)
 	case cluster.LimitForwarding:

@@ -19,6 +19,8 @@ const (
 	watchBytes
 	stuckAgents
 	createdRooms
+	// hedgedRooms counts each time that a standby is told to forward copies of audio.
+	hedgedRooms
 	endedSessions
 	// The next four are sampled samplesPerSecond times a second, among the clients whose own link works.
 	samplesWithoutMedia

@@ -24,6 +24,7 @@ var columns = []struct {
 	{"cores", 1, func(s *second) float64 { return s.work.getCost().Seconds() }},
 	{"step_ms", 1, func(s *second) float64 { return 1e3 * s.longestStep.Seconds() }},
 	{"stuck", 0, divideCount(stuckAgents, 1)},
+	{"hedged", 0, divideCount(hedgedRooms, 1)},
 	{"stalling", 0, func(s *second) float64 { return float64(s.stallingCount) }},
 	{"dials", 0, divideCount(clientDials, 1)},
 	{"connections", 0, divideCount(clientConnections, 1)},
