@@ -9,6 +9,10 @@ import "cmp"
 // without it is redirected when the room moves, and resumes with a new transport.
 const CapabilityLinks = "links"
 
+// CapabilityAudioCopies in Hello.Capabilities tells that the client's audio toward a replica that is not active is a copy,
+// and that the client plays copies without merging them. In Welcome.Capabilities it tells that the node honors that.
+const CapabilityAudioCopies = "audio_copies"
+
 // CapabilityPreviousCredentials in Welcome.Capabilities tells that the node still answers checks with the
 // credentials that an ICE restart has replaced.
 const CapabilityPreviousCredentials = "previous_credentials"

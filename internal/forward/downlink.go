@@ -142,9 +142,9 @@ func (d *downlink) retransmitPacket(sequenceNumber uint16, isSpeculative bool) {
 	}
 }
 
-// queueCachedPacket drops a copy that the subscriber could not tell from its original.
+// queueCachedPacket drops a copy that the subscriber does not expect.
 func (d *downlink) queueCachedPacket(packet rtpstream.Packet) {
-	if !packet.ID.IsCopy() || d.peer.session.UsesPacketIDs {
+	if !packet.ID.IsCopy() || d.peer.mergesCopy(packet.ID) || d.peer.entry.UsesAudioCopies {
 		d.peer.queueRTP(&d.Sender, d.peer.router.worker.retainPacket(packet))
 	}
 }

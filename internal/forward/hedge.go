@@ -22,8 +22,15 @@ func (r *Room) HedgeAudio(silence time.Duration) {
 func (r *router) hedgeAudio(silence time.Duration) {
 	if silence == 0 {
 		r.hedgeWindow.Close(r.now)
-	} else {
-		r.replayCopies(r.hedgeWindow.Open(r.now, silence))
+		return
+	}
+	replayAge := r.hedgeWindow.Open(r.now, silence)
+	r.replayCopies(replayAge)
+	for _, p := range r.peers {
+		// Such a client would play a margin twice.
+		if p.entry.UsesAudioCopies && replayAge > 0 {
+			p.replayDownlinks(func(*uplink) time.Duration { return min(replayAge, silence) })
+		}
 	}
 }
 
@@ -36,6 +43,9 @@ func (r *router) hedgeAfterActivation() {
 	switch r.hedgedActivation = r.activation; {
 	case r.activation.Number != 0:
 		r.replayCopies(hedge.MaxReplayAge)
+		if r.hedgeWindow.IsOpen(r.now) {
+			r.hedgeWindow.Open(r.now, 0) // The clients that play copies need them until the originals arrive.
+		}
 	case r.isActivated():
 		r.replayCopies(hedge.ReplayMargin)
 	default:
@@ -54,10 +64,16 @@ func (p *peer) receiveSilenceReport(silence time.Duration) {
 	r.hasSilenceReports = true
 }
 
-// isHedged reports whether p receives the copies that arrive now.
-func (p *peer) isHedged() bool {
+// mergesCopy reports whether p can tell the copy id from its original.
+func (p *peer) mergesCopy(id rtpstream.PacketID) bool { return p.session.UsesPacketIDs && id.IsValid() }
+
+// isHedged reports whether p receives the copy id if that arrives now.
+func (p *peer) isHedged(id rtpstream.PacketID) bool {
 	r := p.router
-	return p.session.UsesPacketIDs && (r.isActivated() || r.hedgeWindow.IsOpen(r.now) || p.hedgeWindow.IsOpen(r.now))
+	if p.mergesCopy(id) {
+		return r.isActivated() || r.hedgeWindow.IsOpen(r.now) || p.hedgeWindow.IsOpen(r.now)
+	}
+	return p.entry.UsesAudioCopies && r.hedgeWindow.IsOpenAndIsolated(r.now)
 }
 
 // closeSilenceReports lets receiveCopy skip the downlinks again once no peer's window is open.
@@ -79,15 +95,21 @@ func (r *router) replayCopies(maxAge time.Duration) {
 	}
 }
 
-// replayCopies sends the copies that are younger than maxAge plus a round trip, and that p has not been sent.
+// replayCopies sends the copies that p merges, from the age maxAge on. It adds a round trip, because the owner may not
+// have finished the repair of a loss on either link.
 func (p *peer) replayCopies(maxAge time.Duration) {
-	if maxAge == 0 || !p.session.UsesPacketIDs {
-		return
+	if maxAge > 0 && p.session.UsesPacketIDs {
+		p.replayDownlinks(func(u *uplink) time.Duration {
+			return min(maxAge+max(p.session.RoundTripTime, u.peer.session.RoundTripTime), hedge.MaxReplayAge)
+		})
 	}
+}
+
+// replayDownlinks sends the copies that are younger than the result of getMaxAge, and that p has not been sent.
+func (p *peer) replayDownlinks(getMaxAge func(*uplink) time.Duration) {
 	for _, d := range p.downlinks {
-		if u := d.track.source; u != nil && u.isCopying && d.canSend() {
-			// The owner may not have finished the repair of a loss on either link.
-			d.replayCopies(min(maxAge+max(p.session.RoundTripTime, u.peer.session.RoundTripTime), hedge.MaxReplayAge))
+		if u := d.track.source; u != nil && u.newestCopyID.IsCopy() && d.canSend() && p.isHedged(u.newestCopyID) {
+			d.replayCopies(getMaxAge(u))
 		}
 	}
 }
@@ -119,15 +141,23 @@ func (u *uplink) findFirstRecentIndex(minIndex uint64, maxAge time.Duration) uin
 	return max(minIndex, u.NextIndex())
 }
 
+// identifyPacket returns the id of packet, which it marks as a copy for a client that cannot.
+func (u *uplink) identifyPacket(packet rtpstream.Packet) rtpstream.PacketID {
+	if p := u.peer; p.entry.UsesAudioCopies && !p.router.isActivated() && !u.Stream().IsVideo() {
+		return packet.ID.ToCopy()
+	}
+	return packet.ID
+}
+
 // receiveCopy is forwardPacket for a copy.
 func (u *uplink) receiveCopy(packet rtpstream.Packet) {
 	r := u.peer.router
 	if packet.Index+1 == u.NextIndex() {
-		u.isCopying = true
+		u.newestCopyID = packet.ID
 	}
 	if r.isActivated() || r.hedgeWindow.IsOpen(r.now) || r.hasSilenceReports {
 		for _, d := range u.track.downlinks {
-			if d.canSend() && d.peer.isHedged() {
+			if d.canSend() && d.peer.isHedged(packet.ID) {
 				r.engine.incrementCounter(hedgedPackets)
 				d.forwardPacket(packet)
 			}
@@ -139,12 +169,13 @@ func (u *uplink) receiveCopy(packet rtpstream.Packet) {
 
 // endCopying precedes the forwarding of an original. The downlinks from which copies were withheld continue at that packet.
 func (u *uplink) endCopying(original rtpstream.Packet) {
-	if !u.isCopying || original.Index+1 != u.NextIndex() {
+	copyID := u.newestCopyID
+	if !copyID.IsCopy() || original.Index+1 != u.NextIndex() {
 		return
 	}
-	u.isCopying = false
+	u.newestCopyID = 0
 	for _, d := range u.track.downlinks {
-		if !d.peer.isHedged() {
+		if !d.peer.isHedged(copyID) {
 			d.Restart(original.Index)
 		}
 	}

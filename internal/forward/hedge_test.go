@@ -27,8 +27,9 @@ const (
 // standbyRoom is a replica that is not active, and has a round-trip time of 0 to its clients.
 type standbyRoom struct {
 	*steppedRoom
-	activation table.Activation
-	stream     table.Stream
+	activation       table.Activation
+	stream           table.Stream
+	isSpeakerBrowser bool
 	// number is that of the next packet.
 	number int
 	// numbers and datagrams have what each participant has received. datagrams is keyed by the sequence number.
@@ -147,7 +148,7 @@ func (r *standbyRoom) receiveDatagram(participantIndex int, data []byte) {
 	var packet rtp.Packet
 	require.NoError(r.t, packet.Unmarshal(plaintext))
 	number, id := binary.BigEndian.Uint32(packet.Payload), transport.ReadPacketID(&packet)
-	require.Equal(r.t, participantIndex != releasedListenerIndex, id.IsValid())
+	require.Equal(r.t, participantIndex != releasedListenerIndex && !r.isSpeakerBrowser, id.IsValid())
 	require.True(r.t, !id.IsValid() || id.GetNumber() == number, "packet %d has the id %x", number, id)
 	require.Equal(r.t, 960*number, packet.Timestamp)
 	r.numbers[participantIndex] = append(r.numbers[participantIndex], int(number))
@@ -220,6 +221,37 @@ func TestActivationAfterAKnownSilenceReplaysOnlyThat(t *testing.T) {
 	r.activation = table.Activation{Epoch: 1, Number: 1}
 	r.reportOwnerSilence(40 * time.Millisecond)
 	require.Equal(t, listNumbers(43, 49), r.numbers[listenerIndex])
+}
+
+// newBrowserStandbyRoom has a speaker and a releasedListenerIndex that are browsers with hedged audio.
+func newBrowserStandbyRoom(t *testing.T) *standbyRoom {
+	r := newStandbyRoom(t)
+	r.entries[speakerIndex].UsesAudioCopies, r.entries[releasedListenerIndex].UsesAudioCopies = true, true
+	r.router.peers[peerKey{transportID: speakerIndex}].session.UsesPacketIDs, r.isSpeakerBrowser = false, true
+	r.sendOriginals(50)
+	return r
+}
+
+func TestBrowsersAudioIsACopyUntilTheActivation(t *testing.T) {
+	r := newBrowserStandbyRoom(t)
+	r.reportOwnerSilence(40 * time.Millisecond)
+	r.reportSilence(listenerIndex, 100*time.Millisecond)
+	r.sendOriginals(10)
+	r.activation = table.Activation{Epoch: 1, Number: 1}
+	r.sendOriginals(30)
+	r.requestAllPackets(listenerIndex)
+	require.Equal(t, listNumbers(98, 139), r.numbers[releasedListenerIndex], "a browser gets the silence without a margin")
+	require.Equal(t, listNumbers(110, 139), r.numbers[listenerIndex], "the Go SDK could not merge these copies")
+}
+
+func TestBrowserIsHedgedOnlyInTheFirstOfRecurringStalls(t *testing.T) {
+	r := newBrowserStandbyRoom(t)
+	for _, quietCount := range []int{50, 1400, 1600, 0} {
+		r.reportOwnerSilence(40 * time.Millisecond)
+		r.reportOwnerSilence(0)
+		r.sendOriginals(quietCount)
+	}
+	require.Equal(t, listNumbers(98, 99, 3148, 3149), r.numbers[releasedListenerIndex])
 }
 
 func TestReplayOmitsWhatWasForbiddenWhenItArrived(t *testing.T) {

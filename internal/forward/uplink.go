@@ -30,8 +30,8 @@ type uplink struct {
 	tailProbes map[*downlink]rtpstream.TailProbe
 	// isQueued is true while the uplink is in router.feedbackQueue.
 	isQueued bool
-	// isCopying is true if the newest packet is a copy; see hedge.go.
-	isCopying bool
+	// newestCopyID is that of the newest packet if that is a copy, and otherwise 0; see hedge.go.
+	newestCopyID rtpstream.PacketID
 	// retentionExtendedUntil is zero until the first extendRetention.
 	retentionExtendedUntil time.Time
 }
@@ -136,7 +136,7 @@ func (p *peer) receiveParity(parity *datagram) (err error) {
 }
 
 func (u *uplink) forwardPacket(packet rtpstream.Packet) {
-	if packet.ID.IsCopy() {
+	if packet.ID = u.identifyPacket(packet); packet.ID.IsCopy() {
 		u.receiveCopy(packet)
 		return
 	}

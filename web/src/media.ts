@@ -235,21 +235,26 @@ export class MediaDriver {
     this.#host.handleReceiversChanged();
   }
 
-  /** Every transport has the sources. Each is encoded by one, which starts only when the others have stopped. */
+  /** Every transport has the sources. Except for copies of audio, each is encoded by one, once the others have stopped. */
   #routeSources(): void {
     const routeIndex = ++this.#routeCount;
     for (const { id, peer } of this.#transports.values()) {
       peer.setSources(this.#sources).catch((error: unknown) => this.#failTransport(id, error));
     }
-    const stopped = this.#setActiveTracks((peer, trackId) => peer.isTrackActive(trackId) && peer === this.#choosePeer(trackId));
+    const stopped = this.#setActiveTracks((peer, trackId) => peer.isTrackActive(trackId) && this.#isSender(peer, trackId));
     Promise.all([stopped, this.#superseded?.stopped])
       .then(async () => {
         if (routeIndex !== this.#routeCount) return;
-        await this.#setActiveTracks((peer, trackId) => peer === this.#choosePeer(trackId));
+        await this.#setActiveTracks((peer, trackId) => this.#isSender(peer, trackId));
         this.#repeater.repeatFrames();
       })
       // The transport that failed is closed, which routes the sources again.
       .catch(() => undefined);
+  }
+
+  #isSender(peer: Peer, trackId: string): boolean {
+    const isAudio = this.#sources.get(trackId)?.source.kind === "audio";
+    return peer === this.#choosePeer(trackId) || (isAudio && peer === this.#transports.get(this.#selection.copyId)?.peer);
   }
 
   /** A track stays on its transport until the selected one can carry it. */

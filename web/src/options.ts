@@ -16,6 +16,12 @@ export interface JoinOptions {
   autoSubscribe?: boolean;
   /** Keeps a second, idle link to the node that takes the room next. Default: true. */
   standby?: boolean;
+  /**
+   * Sends each open microphone to the standby too, and plays the standby's copies while the room's node is late.
+   * That shortens the gap after a silent failure from 370 to 60 ms, and repeats the sound of a short stall.
+   * Default: false, until the measurements in journal/hedged-audio.md cover every browser.
+   */
+  hedgedAudio?: boolean;
   /** `relay` sends media only through the cluster's TURN servers. Default: `all`. */
   iceTransportPolicy?: RTCIceTransportPolicy;
   /** How long to try until a node accepts the join. Default: 15,000. */
@@ -37,6 +43,7 @@ export function resolveJoinOptions(options: JoinOptions): ResolvedJoinOptions {
     tracks = [],
     autoSubscribe = true,
     standby = true,
+    hedgedAudio = false,
     iceTransportPolicy = "all",
     timeoutMs = DEFAULT_JOIN_TIMEOUT_MS,
   } = options;
@@ -53,7 +60,7 @@ export function resolveJoinOptions(options: JoinOptions): ResolvedJoinOptions {
   }
   if (!(timeoutMs > 0 && timeoutMs <= MAX_TIMEOUT_MS))
     throw new TypeError(`timeoutMs is ${timeoutMs}, expected 1 to ${MAX_TIMEOUT_MS}`);
-  return { urls, token: token?.trim(), getToken, tracks, autoSubscribe, standby, iceTransportPolicy, timeoutMs };
+  return { urls, token: token?.trim(), getToken, tracks, autoSubscribe, standby, hedgedAudio, iceTransportPolicy, timeoutMs };
 }
 
 /** Returns the result of `getToken`, or rejects. */

@@ -15,6 +15,9 @@ export const MAX_PREFERENCES = 800;
 /** Tells that the client keeps links to several replicas. */
 export const CAPABILITY_LINKS = "links";
 
+/** In a hello, the client's audio toward a replica that is not active is a copy. In a welcome, the node honors that. */
+export const CAPABILITY_AUDIO_COPIES = "audio_copies";
+
 /** Tells that the client takes messages, or that the owner accepts them. */
 export const CAPABILITY_MESSAGES = "messages";
 /** Asks for `speakers` messages. */

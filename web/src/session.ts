@@ -211,7 +211,7 @@ export class Session extends Emitter<SessionEvents> {
 
   /** Without `token`, the driver queues the changes until `getToken` has returned one. */
   #startDriver(options: ResolvedJoinOptions, join: Omit<Join, "token">, token?: string): void {
-    const { urls, standby, iceTransportPolicy } = options;
+    const { urls, standby, hedgedAudio, iceTransportPolicy } = options;
     this.#join = { ...join, token: "" };
     const driver = new Driver(
       {
@@ -219,6 +219,7 @@ export class Session extends Emitter<SessionEvents> {
         join: this.#join,
         secret: generateRandomId(SECRET_BYTES),
         keepStandby: standby,
+        hedgesAudio: standby && hedgedAudio,
         reportsSpeakers: true,
         getRandom: Math.random,
       },

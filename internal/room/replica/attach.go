@@ -78,6 +78,7 @@ func (r *Replica) attachSession(session *session, attach Attach) {
 	keepsTransport := resume != nil && session.transport != nil && session.transport.generation == resume.TransportID
 	if !keepsTransport {
 		r.replaceTransport(session, isFirstAttach && resume != nil && r.isActive())
+		session.transport.usesAudioCopies = hello.HasCapability(protocol.CapabilityAudioCopies)
 	}
 	if resume != nil {
 		r.recordAppliedSequence(session, resume.Sequence)

@@ -6,7 +6,7 @@ import (
 )
 
 // capabilities is the value of protocol.Welcome.Capabilities.
-var capabilities = []string{protocol.CapabilityLayers, protocol.CapabilityPreviousCredentials}
+var capabilities = []string{protocol.CapabilityLayers, protocol.CapabilityPreviousCredentials, protocol.CapabilityAudioCopies}
 
 // LayerDemand reports how many layers of a table.Transport's simulcast tracks the forwarding engine needs.
 type LayerDemand struct {

@@ -39,6 +39,7 @@ func (r *Replica) buildTableEntry(session *session) *table.Transport {
 		ID: uint64(session.transport.connection), Resumed: session.transport.resumed, Preferences: session.preferences,
 		LocalUfrag: local.Ufrag, LocalPassword: local.Password, RemoteUfrag: remote.Ufrag, RemoteFingerprint: remote.Fingerprint,
 		PreviousCredentials: negotiator.GetPreviousCredentials(), InheritedLimit: session.transport.inheritedLimit,
+		UsesAudioCopies: session.transport.usesAudioCopies,
 	}
 	participant, _ := r.state.FindParticipant(session.identity)
 	for _, stream := range negotiator.Receiving() {

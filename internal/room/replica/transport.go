@@ -18,9 +18,9 @@ type transport struct {
 	connection ConnectionID
 	generation uint64
 	createdAt  time.Duration
-	// resumed is table.Transport.Resumed.
-	resumed    bool
-	negotiator *negotiation.Negotiator
+	// resumed and usesAudioCopies are the fields of table.Transport.
+	resumed, usesAudioCopies bool
+	negotiator               *negotiation.Negotiator
 	// subscriptions are the committed ones, which the negotiated streams follow with a delay.
 	subscriptions  []negotiation.Track
 	pausedTrackIDs []string

@@ -22,6 +22,9 @@ const (
 	// a room's audio, however many nodes have them.
 	costFactor = 20
 	maxBurst   = 2 * time.Second
+
+	// minQuietPeriod is the time without a Window after which the next one is isolated.
+	minQuietPeriod = 30 * time.Second
 )
 
 // Window is the period in which a standby forwards copies, to a room or to one subscriber. The zero value is closed,
@@ -30,7 +33,14 @@ type Window struct {
 	closesAt time.Time
 	// budgetFullAt is when the time that has been charged will have been earned again.
 	budgetFullAt time.Time
+	// triggeredAt is the last call of Open that found w closed. followsTrigger tells that another one preceded it within minQuietPeriod.
+	triggeredAt    time.Time
+	followsTrigger bool
 }
+
+// IsOpenAndIsolated is IsOpen for a subscriber that plays copies without merging them. It hears each false alarm as
+// an echo, whereas its jitter buffer adapts to stalls that recur.
+func (w *Window) IsOpenAndIsolated(now time.Time) bool { return w.IsOpen(now) && !w.followsTrigger }
 
 // IsOpen reports whether copies are forwarded at now.
 func (w *Window) IsOpen(now time.Time) bool { return now.Before(w.closesAt) }
@@ -41,6 +51,7 @@ func (w *Window) Open(now time.Time, silence time.Duration) (replayAge time.Dura
 	closesAt := now.Add(WindowDuration)
 	duration := closesAt.Sub(w.closesAt)
 	if !w.IsOpen(now) {
+		w.triggeredAt, w.followsTrigger = now, now.Sub(w.triggeredAt) < minQuietPeriod
 		replayAge = min(silence+ReplayMargin, MaxReplayAge, now.Sub(w.closesAt))
 		duration = replayAge + WindowDuration
 	}

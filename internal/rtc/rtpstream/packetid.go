@@ -3,7 +3,7 @@ package rtpstream
 // PacketID is the identity that a publisher gives an audio packet. It is the same on every link, so a subscriber
 // can merge what several nodes forward. The zero value means that the packet has none.
 //
-// Bit 31 is set in every other value, bit 30 marks a copy, and the remaining bits are the packet's number.
+// Bit 31 is set in an identity, bit 30 marks a copy, and the remaining bits are the packet's number. A browser's copy has only bit 30.
 type PacketID uint32
 
 const (
@@ -17,7 +17,7 @@ const (
 // NewPacketID returns the identity of the original of a track's packet with this number.
 func NewPacketID(number uint64) PacketID { return presentBit | PacketID(number%PacketNumberCount) }
 
-// IsValid reports whether id is the result of NewPacketID or ToCopy.
+// IsValid reports whether id derives from NewPacketID.
 func (id PacketID) IsValid() bool { return id&presentBit != 0 }
 
 // ToCopy returns the identity with which the packet is sent to the replicas that are not active.

@@ -43,6 +43,9 @@ type Transport struct {
 	// Resumed tells that the client had its first downlinks at the room's previous owner and has
 	// received nothing here. They may therefore start from a keyframe that has already arrived.
 	Resumed bool
+	// UsesAudioCopies tells that the client cannot mark or merge copies of audio, as a browser cannot. Its audio is a
+	// copy while the table has no Activation, and it receives copies only while the owner is late.
+	UsesAudioCopies bool
 
 	// Uplinks are the streams from the client. One whose track is not committed is muted.
 	Uplinks []Uplink

@@ -42,8 +42,9 @@ export function selectActiveLink(client: Client): void {
   }
   const sendId = client.activeLink?.transport.id;
   const primaryId = isAttached(client) ? client.ownerLink.transport.id : undefined;
-  if (sendId !== client.selection.sendId || primaryId !== client.selection.primaryId) {
-    client.selection = { sendId, primaryId };
+  const copyId = sendId === primaryId ? findCopyLink(client)?.transport.id : undefined;
+  if (sendId !== client.selection.sendId || primaryId !== client.selection.primaryId || copyId !== client.selection.copyId) {
+    client.selection = { sendId, primaryId, ...(copyId !== undefined && { copyId }) };
     client.effects.push({ media: { type: "selectTransports", selection: client.selection } });
   }
   const trackIds = client.activeLink?.pausedTrackIds ?? [];
@@ -51,6 +52,12 @@ export function selectActiveLink(client: Client): void {
     client.pausedTrackIds = trackIds;
     client.effects.push({ session: { type: "paused", trackIds } });
   }
+}
+
+/** Only the standby that the owner names is known not to be active. A previous owner may still forward what it receives. */
+function findCopyLink(client: Client): Link | undefined {
+  const link = client.config.hedgesAudio && isAttached(client) ? client.links.get(client.welcome.link?.url ?? "") : undefined;
+  return link?.takesAudioCopies && link !== client.activeLink ? link : undefined;
 }
 
 function isPreferred(client: Client, link: Link, other: Link): boolean {

@@ -37,6 +37,8 @@ export interface ClientConfig {
   secret: string;
   /** If false, the client has a link to the standby only for the moment of a planned move. */
   keepStandby: boolean;
+  /** Is `JoinOptions.hedgedAudio`. */
+  hedgesAudio?: boolean;
   /** Asks the replicas for the messages that cause `speakersChanged`. */
   reportsSpeakers?: boolean;
   /** Returns a number from 0 up to 1, for jitter. */

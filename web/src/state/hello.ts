@@ -1,6 +1,7 @@
 /** Sends the hello of an attempt, and handles the reply. */
 
 import {
+  CAPABILITY_AUDIO_COPIES,
   CAPABILITY_LINKS,
   CAPABILITY_MESSAGES,
   CAPABILITY_SPEAKERS,
@@ -48,7 +49,12 @@ function buildHello(client: Client, opened: Attempt): Hello {
     pending_generations: client.attempts.map((other) => other.generation).filter((other) => other < generation),
     epoch,
     passive: isPassive,
-    capabilities: [CAPABILITY_LINKS, CAPABILITY_MESSAGES, ...(config.reportsSpeakers ? [CAPABILITY_SPEAKERS] : [])],
+    capabilities: [
+      CAPABILITY_LINKS,
+      CAPABILITY_MESSAGES,
+      ...(config.reportsSpeakers ? [CAPABILITY_SPEAKERS] : []),
+      ...(config.hedgesAudio ? [CAPABILITY_AUDIO_COPIES] : []),
+    ],
     suspects: search?.suspects,
     standby_url: search ? welcome?.link?.url : undefined,
     redirected: search?.targets.get(url)?.incarnation !== undefined,
@@ -124,7 +130,8 @@ function attachLink(client: Client, { generation }: Attempt, welcome: Welcome, i
     activation: { epoch: 0 },
   };
   const connection = { generation, receivedAt: uptime, nextPingAt: uptime + PING_INTERVAL_MS, reported: "{}" };
-  const attached = Object.assign(link, { connection, pausedTrackIds: [], usedAt: uptime });
+  const takesAudioCopies = welcome.capabilities?.includes(CAPABILITY_AUDIO_COPIES);
+  const attached = Object.assign(link, { takesAudioCopies, connection, pausedTrackIds: [], usedAt: uptime });
   links.set(node.url, attached);
   restartPreferences(client, attached);
   return attached;

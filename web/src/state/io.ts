@@ -31,6 +31,8 @@ export interface TransportSelection {
   sendId?: number;
   /** The transport to the owner. Any other one may lag behind the roster. */
   primaryId?: number;
+  /** The transport to the standby, if it carries the audio too. */
+  copyId?: number;
 }
 
 export type Input =

@@ -17,6 +17,8 @@ export interface Link {
   /** The counts of the replica's last `layers` message, by track id. */
   layerCounts?: Record<string, number>;
   usedAt: number;
+  /** Its node has `CAPABILITY_AUDIO_COPIES`. Any other one would forward a copy as it does an original. */
+  takesAudioCopies?: boolean;
 }
 
 /** A WebSocket that has been welcomed. */

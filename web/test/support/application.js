@@ -2,6 +2,8 @@
 
 import { LocalTrack, Session } from "@wovenleaf/rsfu";
 
+import { buildSignal, SAMPLE_RATE } from "./tone-sequence.js";
+
 const AUDIO_POLL_INTERVAL_MS = 50;
 /** Is not affected when a test throttles the timers of the SDK. */
 const setExactTimeout = setTimeout;
@@ -76,6 +78,7 @@ export class Application {
 
   /** Every RTCPeerConnection that the SDK has created. */
   connections = [];
+  #hedgesAudio = false;
 
   constructor() {
     const { session, players, record, connections } = this;
@@ -103,6 +106,7 @@ export class Application {
   }
 
   async join({ kinds, camera, ...options }) {
+    this.#hedgesAudio = options.hedgedAudio;
     await this.session.join({ ...options, tracks: await Promise.all(kinds.map((kind) => this.captureTrack(kind, camera))) });
   }
 
@@ -110,6 +114,21 @@ export class Application {
     const device = kind.endsWith("audio") ? "audio" : "video";
     const stream = await navigator.mediaDevices.getUserMedia({ [device]: device === "video" ? camera : CONSTRAINTS.audio });
     return (this.localTracks[kind] = new LocalTrack(stream.getTracks()[0], { kind }));
+  }
+
+  /** Publishes the signal of tone-sequence.js as the microphone. */
+  publishTones() {
+    const context = new AudioContext({ sampleRate: SAMPLE_RATE });
+    const signal = buildSignal();
+    const buffer = new AudioBuffer({ length: signal.length, sampleRate: SAMPLE_RATE });
+    buffer.copyToChannel(signal, 0);
+    const [source, destination] = [
+      new AudioBufferSourceNode(context, { buffer, loop: true }),
+      context.createMediaStreamDestination(),
+    ];
+    source.connect(destination);
+    source.start();
+    return this.session.publish((this.localTracks.audio = new LocalTrack(destination.stream.getTracks()[0], { muted: false })));
   }
 
   /** Publishes a canvas that is drawn once. */
@@ -140,14 +159,16 @@ export class Application {
     };
   }
 
-  /** Records a warning if a sender is started before the others of its source have stopped. */
+  /** Records a warning if a sender is started before the others of its source have stopped, except for one copy of audio. */
   #reportOverlappingSenders() {
     const { setParameters } = RTCRtpSender.prototype;
     const { connections, record } = this;
+    const hedgesAudio = () => this.#hedgesAudio;
     RTCRtpSender.prototype.setParameters = function (parameters) {
       const senders = connections.map((connection) => connection.getSenders()).flatMap((own) => (own.includes(this) ? [] : own));
-      const isSentByOther = (other) => other.track === this.track && isSending(other);
-      if (parameters.encodings[0].active && senders.some(isSentByOther)) record.warnings.push("a track is sent on two links");
+      const otherCount = senders.filter((other) => other.track === this.track && isSending(other)).length;
+      const copyCount = this.track?.kind === "audio" && hedgesAudio() ? 1 : 0;
+      if (parameters.encodings[0].active && otherCount > copyCount) record.warnings.push("a track is sent on two links");
       return setParameters.call(this, parameters);
     };
   }

@@ -42,14 +42,19 @@ function listChromiumArguments(extraArguments) {
   return [...CHROMIUM_OPTIONS.args.filter((argument) => !capturesTab || !argument.startsWith("--use-fake-")), ...extraArguments];
 }
 
-/** Starts a headless browser with a fake camera and microphone. Firefox also has a `speaker`. */
+/** Replaces the argument with which puppeteer mutes a headless Chromium. */
+export const SOUND_ARGUMENT = "--no-mute-audio";
+
+/** Starts a headless browser with a fake camera and microphone. Firefox also has a `speaker`, as Chromium has with `SOUND_ARGUMENT`. */
 export async function launchBrowser(chromiumArguments = []) {
   const executablePath = execFileSync("which", [BROWSER_COMMAND], { encoding: "utf8" }).trim();
-  if (!IS_FIREFOX) return puppeteer.launch({ executablePath, args: listChromiumArguments(chromiumArguments) });
+  const args = listChromiumArguments(chromiumArguments);
+  if (!IS_FIREFOX && !args.includes(SOUND_ARGUMENT)) return puppeteer.launch({ executablePath, args });
   const speaker = new Speaker();
   await speaker.start();
   try {
-    const browser = await puppeteer.launch({ executablePath, env: speaker.environment, ...FIREFOX_OPTIONS });
+    const options = IS_FIREFOX ? FIREFOX_OPTIONS : { args, ignoreDefaultArgs: ["--mute-audio"] };
+    const browser = await puppeteer.launch({ executablePath, env: speaker.environment, ...options });
     browser.process().once("exit", () => speaker.stop());
     return Object.assign(browser, { speaker });
   } catch (error) {

@@ -3,6 +3,7 @@ import { once } from "node:events";
 import { existsSync, mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { buffer } from "node:stream/consumers";
 
 import { waitUntil } from "./wait.js";
 
@@ -20,7 +21,7 @@ export class Speaker {
 
   async start() {
     const directory = this.#directory;
-    const modules = ["module-null-sink", `module-native-protocol-unix auth-anonymous=1 socket=${directory}/socket`];
+    const modules = ["module-null-sink rate=48000", `module-native-protocol-unix auth-anonymous=1 socket=${directory}/socket`];
     const commandArguments = ["-n", "--exit-idle-time=-1", "--disable-shm", ...modules.map((module) => `--load=${module}`)];
     const env = { ...process.env, HOME: directory, XDG_RUNTIME_DIR: directory };
     this.#server = spawn("pulseaudio", commandArguments, { env, stdio: "ignore" });
@@ -35,8 +36,7 @@ export class Speaker {
 
   /** Reports whether any sample that the speaker plays in the next second differs from 0. */
   async detectSound() {
-    const commandArguments = ["--device=null.monitor", "--format=s16le", "--rate=8000", "--channels=1", "--latency-msec=50"];
-    const recorder = spawn("parec", commandArguments, { env: this.environment, stdio: ["ignore", "pipe", "inherit"] });
+    const recorder = this.#spawnRecorder("s16le", 8000);
     let samples = Buffer.alloc(0);
     for await (const chunk of recorder.stdout) {
       samples = Buffer.concat([samples, chunk]);
@@ -45,5 +45,27 @@ export class Speaker {
       return samples.some((byte) => byte !== 0);
     }
     throw new Error(`parec exited after ${samples.length} bytes, expected ${BYTES_PER_SECOND}`);
+  }
+
+  /** Returns a function that ends the recording, and returns its mono samples. */
+  startRecording(sampleRate) {
+    const recorder = this.#spawnRecorder("float32le", sampleRate);
+    const recorded = buffer(recorder.stdout);
+    return async () => {
+      recorder.kill();
+      const data = await recorded;
+      return Float32Array.from({ length: Math.floor(data.length / 4) }, (_, index) => data.readFloatLE(4 * index));
+    };
+  }
+
+  #spawnRecorder(format, sampleRate) {
+    const commandArguments = [
+      "--device=null.monitor",
+      `--format=${format}`,
+      `--rate=${sampleRate}`,
+      "--channels=1",
+      "--latency-msec=20",
+    ];
+    return spawn("parec", commandArguments, { env: this.environment, stdio: ["ignore", "pipe", "inherit"] });
   }
 }

@@ -77,7 +77,7 @@ function describeEffect(effect) {
     case "closeTransport":
       return { close_transport: effect.transportId };
     case "selectTransports":
-      return { select: { send: effect.selection.sendId, primary: effect.selection.primaryId } };
+      return { select: { send: effect.selection.sendId, primary: effect.selection.primaryId, copy: effect.selection.copyId } };
     case "layerDemandChanged":
       return { layer_demand: effect.trackId, count: effect.layerCount };
     case "speakersChanged":

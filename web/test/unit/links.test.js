@@ -57,6 +57,19 @@ async function createLinkedRunner() {
   return runner;
 }
 
+for (const [capabilities, expected] of [
+  [["audio_copies"], [{ send: 1, primary: 1, copy: 2 }]],
+  [[], []],
+]) {
+  test(`a standby with the capabilities [${capabilities}] gets ${expected.length} copies of the audio until it activates`, async () => {
+    const runner = await createDialingRunner();
+    runner.client.config.hedgesAudio = true;
+    const welcome = { received: 2, message: { welcome: buildWelcome(STANDBY, 2, { capabilities }) } };
+    assert.deepEqual(await collectEffects(runner, "select", welcome, buildAnswer(2), { path_connected: 2 }), expected);
+    assert.deepEqual(await collectEffects(runner, "select", ACTIVATING_HEARTBEAT), [{ send: 2, primary: 1 }]);
+  });
+}
+
 test("an activation switches links in the step that delivers it, without time passing", async () => {
   const runner = await createLinkedRunner();
   const effects = await runner.runStep(ACTIVATING_HEARTBEAT);

@@ -520,6 +520,7 @@ var MAX_SUSPECTS = 16;
 var MAX_LAYERS = 3;
 var MAX_PREFERENCES = 800;
 var CAPABILITY_LINKS = "links";
+var CAPABILITY_AUDIO_COPIES = "audio_copies";
 var CAPABILITY_MESSAGES = "messages";
 var CAPABILITY_SPEAKERS = "speakers";
 function getMediaKind(kind) {
@@ -1127,18 +1128,22 @@ var MediaDriver = class {
     this.#carryPlayoutDelays();
     this.#host.handleReceiversChanged();
   }
-  /** Every transport has the sources. Each is encoded by one, which starts only when the others have stopped. */
+  /** Every transport has the sources. Except for copies of audio, each is encoded by one, once the others have stopped. */
   #routeSources() {
     const routeIndex = ++this.#routeCount;
     for (const { id, peer } of this.#transports.values()) {
       peer.setSources(this.#sources).catch((error) => this.#failTransport(id, error));
     }
-    const stopped = this.#setActiveTracks((peer, trackId) => peer.isTrackActive(trackId) && peer === this.#choosePeer(trackId));
+    const stopped = this.#setActiveTracks((peer, trackId) => peer.isTrackActive(trackId) && this.#isSender(peer, trackId));
     Promise.all([stopped, this.#superseded?.stopped]).then(async () => {
       if (routeIndex !== this.#routeCount) return;
-      await this.#setActiveTracks((peer, trackId) => peer === this.#choosePeer(trackId));
+      await this.#setActiveTracks((peer, trackId) => this.#isSender(peer, trackId));
       this.#repeater.repeatFrames();
     }).catch(() => void 0);
+  }
+  #isSender(peer, trackId) {
+    const isAudio = this.#sources.get(trackId)?.source.kind === "audio";
+    return peer === this.#choosePeer(trackId) || isAudio && peer === this.#transports.get(this.#selection.copyId)?.peer;
   }
   /** A track stays on its transport until the selected one can carry it. */
   #choosePeer(trackId) {
@@ -1988,8 +1993,9 @@ function selectActiveLink(client) {
   }
   const sendId = client.activeLink?.transport.id;
   const primaryId = isAttached(client) ? client.ownerLink.transport.id : void 0;
-  if (sendId !== client.selection.sendId || primaryId !== client.selection.primaryId) {
-    client.selection = { sendId, primaryId };
+  const copyId = sendId === primaryId ? findCopyLink(client)?.transport.id : void 0;
+  if (sendId !== client.selection.sendId || primaryId !== client.selection.primaryId || copyId !== client.selection.copyId) {
+    client.selection = { sendId, primaryId, ...copyId !== void 0 && { copyId } };
     client.effects.push({ media: { type: "selectTransports", selection: client.selection } });
   }
   const trackIds = client.activeLink?.pausedTrackIds ?? [];
@@ -1997,6 +2003,10 @@ function selectActiveLink(client) {
     client.pausedTrackIds = trackIds;
     client.effects.push({ session: { type: "paused", trackIds } });
   }
+}
+function findCopyLink(client) {
+  const link = client.config.hedgesAudio && isAttached(client) ? client.links.get(client.welcome.link?.url ?? "") : void 0;
+  return link?.takesAudioCopies && link !== client.activeLink ? link : void 0;
 }
 function isPreferred(client, link, other) {
   const isAlive = isReplicaAlive(client, link);
@@ -2166,7 +2176,12 @@ function buildHello(client, opened) {
     pending_generations: client.attempts.map((other) => other.generation).filter((other) => other < generation),
     epoch,
     passive: isPassive,
-    capabilities: [CAPABILITY_LINKS, CAPABILITY_MESSAGES, ...config.reportsSpeakers ? [CAPABILITY_SPEAKERS] : []],
+    capabilities: [
+      CAPABILITY_LINKS,
+      CAPABILITY_MESSAGES,
+      ...config.reportsSpeakers ? [CAPABILITY_SPEAKERS] : [],
+      ...config.hedgesAudio ? [CAPABILITY_AUDIO_COPIES] : []
+    ],
     suspects: search?.suspects,
     standby_url: search ? welcome?.link?.url : void 0,
     redirected: search?.targets.get(url)?.incarnation !== void 0
@@ -2230,7 +2245,8 @@ function attachLink(client, { generation }, welcome, iceServers) {
     activation: { epoch: 0 }
   };
   const connection = { generation, receivedAt: uptime, nextPingAt: uptime + PING_INTERVAL_MS, reported: "{}" };
-  const attached = Object.assign(link, { connection, pausedTrackIds: [], usedAt: uptime });
+  const takesAudioCopies = welcome.capabilities?.includes(CAPABILITY_AUDIO_COPIES);
+  const attached = Object.assign(link, { takesAudioCopies, connection, pausedTrackIds: [], usedAt: uptime });
   links.set(node.url, attached);
   restartPreferences(client, attached);
   return attached;
@@ -2754,6 +2770,7 @@ function resolveJoinOptions(options) {
     tracks = [],
     autoSubscribe = true,
     standby = true,
+    hedgedAudio = false,
     iceTransportPolicy = "all",
     timeoutMs = DEFAULT_JOIN_TIMEOUT_MS
   } = options;
@@ -2770,7 +2787,7 @@ function resolveJoinOptions(options) {
   }
   if (!(timeoutMs > 0 && timeoutMs <= MAX_TIMEOUT_MS))
     throw new TypeError(`timeoutMs is ${timeoutMs}, expected 1 to ${MAX_TIMEOUT_MS}`);
-  return { urls, token: token?.trim(), getToken, tracks, autoSubscribe, standby, iceTransportPolicy, timeoutMs };
+  return { urls, token: token?.trim(), getToken, tracks, autoSubscribe, standby, hedgedAudio, iceTransportPolicy, timeoutMs };
 }
 async function fetchToken({ getToken }) {
   const token = await getToken?.();
@@ -3553,7 +3570,7 @@ var Session = class extends Emitter {
   }
   /** Without `token`, the driver queues the changes until `getToken` has returned one. */
   #startDriver(options, join, token) {
-    const { urls, standby, iceTransportPolicy } = options;
+    const { urls, standby, hedgedAudio, iceTransportPolicy } = options;
     this.#join = { ...join, token: "" };
     const driver = new Driver(
       {
@@ -3561,6 +3578,7 @@ var Session = class extends Emitter {
         join: this.#join,
         secret: generateRandomId(SECRET_BYTES),
         keepStandby: standby,
+        hedgesAudio: standby && hedgedAudio,
         reportsSpeakers: true,
         getRandom: Math.random
       },
