@@ -2,6 +2,8 @@
 // WebSocket. docs/protocol.md specifies their order, the retry rules and the timers.
 package protocol
 
+//go:generate go run ../internal/tools/typescript
+
 import (
 	"slices"
 	"time"

@@ -2,16 +2,19 @@
 
 import type { Emit } from "./emitter.js";
 import { RsfuError } from "./error.js";
-import type { HistoryPage, HistoryQuery, MessageContent, MessageInfo } from "./protocol.js";
+import {
+  BYTES_PER_COST_UNIT,
+  type HistoryPage,
+  type HistoryQuery,
+  LOSSY_RATE,
+  MAX_CONTENT_BYTES,
+  MAX_LOSSY_CONTENT_BYTES,
+  MAX_NAME_BYTES,
+  MAX_RECIPIENTS,
+  type MessageContent,
+  type MessageInfo,
+} from "./protocol.js";
 import type { Input, SessionEffect } from "./state/io.js";
-
-/** These equal the limits of Go's package `protocol`. */
-const MAX_CONTENT_BYTES = 16 << 10;
-const MAX_LOSSY_CONTENT_BYTES = 2 << 10;
-const MAX_RECIPIENTS = 100;
-const MAX_NAME_BYTES = 256;
-const BYTES_PER_COST_UNIT = 256;
-const LOSSY_COST_PER_SECOND = 150;
 
 const TOPIC_PATTERN = /^[\w.-]{1,64}$/;
 /** With the `u` flag, only an unpaired surrogate has the category Cs. UTF-8 cannot encode one. */
@@ -100,7 +103,7 @@ export class Messages {
     }
     const now = performance.now();
     const cost = 1 + Math.floor(countBytes(content) / BYTES_PER_COST_UNIT);
-    const fullAt = Math.max(this.#lossyFullAt, now) + (cost * 1000) / LOSSY_COST_PER_SECOND;
+    const fullAt = Math.max(this.#lossyFullAt, now) + (cost * 1000) / LOSSY_RATE;
     if (fullAt - now > 1000) return false;
     this.#lossyFullAt = fullAt;
     this.#queueInput({ type: "sendLossy", message: content });
@@ -128,7 +131,7 @@ export class Messages {
       // The replay of a resume has every later change of the grants.
       this.#sessionId = effect.welcome.session_id;
       this.#identity = effect.welcome.identity;
-      this.#grantedTopics = effect.welcome.grants?.send ?? [];
+      this.#grantedTopics = effect.welcome.grants.send ?? [];
       this.#joinSequence = effect.welcome.sequence;
     } else if (effect.type === "applied" && effect.event.type === "grants_changed" && effect.event.identity === this.#identity) {
       this.#grantedTopics = effect.event.grants.send ?? [];
@@ -151,7 +154,7 @@ export class Messages {
     for (const read of this.#reads.splice(0)) read.reject(reason);
   }
 
-  #readPage(query: HistoryQuery): Promise<HistoryPage> {
+  #readPage(query: Omit<HistoryQuery, "id">): Promise<HistoryPage> {
     this.#queueInput({ type: "readHistory", query });
     return new Promise((resolve, reject) => this.#reads.push({ resolve, reject }));
   }

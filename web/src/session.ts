@@ -359,7 +359,7 @@ export class Session extends Emitter<SessionEvents> {
   }
 
   #handleAttached(
-    { room, identity, session_id: sessionId, node, transport_id: transportId, grants = {} }: Welcome,
+    { room, identity, session_id: sessionId, node, transport_id: transportId, grants }: Welcome,
     epoch: number,
     roster: Roster,
   ): void {

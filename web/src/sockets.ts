@@ -1,7 +1,7 @@
 /** Carries out the socket effects of the state machine. */
 
 import { isFirefox } from "./firefox.js";
-import { type ServerMessage, SIGNAL_PATH, SUBPROTOCOL } from "./protocol.js";
+import { type ServerMessage, PATH, SUBPROTOCOL } from "./protocol.js";
 import type { Input, SocketEffect } from "./state/io.js";
 import { DIAL_TIMEOUT_MS } from "./state/timers.js";
 
@@ -123,7 +123,7 @@ export class SocketDriver {
 
   #createSocket(url: string): WebSocket | undefined {
     try {
-      return new WebSocket(url + SIGNAL_PATH, SUBPROTOCOL);
+      return new WebSocket(url + PATH, SUBPROTOCOL);
     } catch (error) {
       if (this.#refusedUrls.has(url)) return undefined;
       this.#refusedUrls.add(url);

@@ -35,7 +35,7 @@ export function handleOpened(client: Client, generation: number): void {
   opened.receivedAt = client.uptime;
   opened.hasSentHello = true;
   if (hello.join) opened.isJoin = client.hasSentJoin = true;
-  opened.lastSentId = hello.resume?.requests.at(-1)?.id ?? 0;
+  opened.lastSentId = hello.resume?.requests?.at(-1)?.id ?? 0;
   client.effects.push({ socket: { type: "send", generation, message: { hello } } });
 }
 

@@ -45,7 +45,7 @@ export type Input =
   | { type: "setPreferences"; preferences: Preferences }
   // These two, and a change with the action `send`, may only follow the effect `messagesEnabled`.
   | { type: "sendLossy"; message: MessageContent }
-  | { type: "readHistory"; query: HistoryQuery }
+  | { type: "readHistory"; query: Omit<HistoryQuery, "id"> }
   | { type: "networkChanged" }
   // `hasQueuedMessage` tells that a `negotiate` effect has no output yet.
   | { type: "negotiated"; transportId: number; output: NegotiationOutput; hasQueuedMessage?: boolean }

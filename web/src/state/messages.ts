@@ -15,7 +15,7 @@ import { RESEND_DELAY_MS } from "./timers.js";
 export interface Messenger {
   isEnabled?: boolean;
   /** The queries without a page. The first one is in progress, under the id `lastQueryId`. */
-  readonly queries: HistoryQuery[];
+  readonly queries: Omit<HistoryQuery, "id">[];
   lastQueryId: number;
   /** The attachment to which the first query was sent. */
   sentTo?: Client["primary"];

@@ -5,7 +5,7 @@ import type { Client } from "./client.js";
 
 /** `joinedTracks` are the session's tracks in the welcome of its join. */
 export function reportModeratedJoin(client: Client, joinedTracks: readonly TrackInfo[]): void {
-  for (const requested of client.config.join.tracks) {
+  for (const requested of client.config.join.tracks ?? []) {
     const joined = joinedTracks.find(({ id }) => id === requested.id);
     if (!joined) reportRevokedTrack(client, requested);
     else if (joined.muted && !requested.muted) reportModeratorMute(client, joined.id, true);

@@ -40,7 +40,7 @@ export function handleLinkMessage(client: Client, link: OpenLink, message: Serve
     link.transport.hasQueuedMessage = true;
     client.effects.push({ media: { type: "negotiate", transportId: link.transport.id, message: message.negotiation } });
   } else if (message.paused) {
-    link.pausedTrackIds = message.paused.track_ids ?? [];
+    link.pausedTrackIds = message.paused.track_ids;
   } else if (message.speakers) {
     link.connection.speakers = message.speakers.identities;
   } else if (message.layers) {

@@ -507,22 +507,30 @@ function limitLayers(layers, maxBitrate) {
   return [...lowerLayers, { ...largest, maxBitrate: Math.round(remainder) }];
 }
 
-// src/protocol.ts
-var SIGNAL_PATH = "/signal";
-var SUBPROTOCOL = "rsfu.v1";
-var PING_INTERVAL_MS = 500;
-var DEFAULT_RESUME_WINDOW_MS = 3e4;
-var PASSIVE_INTERVAL_MS = 2e3;
-var NEGOTIATION_TIMEOUT_MS = 3e3;
-var MAX_PENDING_REQUESTS = 32;
-var MAX_TRACKS_PER_PARTICIPANT = 8;
-var MAX_SUSPECTS = 16;
-var MAX_LAYERS = 3;
-var MAX_PREFERENCES = 800;
-var CAPABILITY_LINKS = "links";
+// src/wire.ts
+var BYTES_PER_COST_UNIT = 256;
 var CAPABILITY_AUDIO_COPIES = "audio_copies";
+var CAPABILITY_LINKS = "links";
 var CAPABILITY_MESSAGES = "messages";
 var CAPABILITY_SPEAKERS = "speakers";
+var DEFAULT_RESUME_WINDOW_MS = 3e4;
+var LOSSY_RATE = 150;
+var MAX_CONTENT_BYTES = 16384;
+var MAX_LAYERS = 3;
+var MAX_LOSSY_CONTENT_BYTES = 2048;
+var MAX_NAME_BYTES = 256;
+var MAX_PENDING_REQUESTS = 32;
+var MAX_PREFERENCES = 800;
+var MAX_RECIPIENTS = 100;
+var MAX_SUSPECTS = 16;
+var MAX_TRACKS_PER_PARTICIPANT = 8;
+var NEGOTIATION_TIMEOUT_MS = 3e3;
+var PASSIVE_INTERVAL_MS = 2e3;
+var PATH = "/signal";
+var PING_INTERVAL_MS = 500;
+var SUBPROTOCOL = "rsfu.v1";
+
+// src/protocol.ts
 function getMediaKind(kind) {
   return kind === "video" || kind === "screen" ? "video" : "audio";
 }
@@ -1263,7 +1271,7 @@ var SocketDriver = class {
   }
   #createSocket(url) {
     try {
-      return new WebSocket(url + SIGNAL_PATH, SUBPROTOCOL);
+      return new WebSocket(url + PATH, SUBPROTOCOL);
     } catch (error) {
       if (this.#refusedUrls.has(url)) return void 0;
       this.#refusedUrls.add(url);
@@ -1498,7 +1506,7 @@ function handlePage({ effects, messenger, uptime }, page) {
 
 // src/state/moderation.ts
 function reportModeratedJoin(client, joinedTracks) {
-  for (const requested of client.config.join.tracks) {
+  for (const requested of client.config.join.tracks ?? []) {
     const joined = joinedTracks.find(({ id }) => id === requested.id);
     if (!joined) reportRevokedTrack(client, requested);
     else if (joined.muted && !requested.muted) reportModeratorMute(client, joined.id, true);
@@ -2163,7 +2171,7 @@ function handleOpened(client, generation) {
   opened.receivedAt = client.uptime;
   opened.hasSentHello = true;
   if (hello.join) opened.isJoin = client.hasSentJoin = true;
-  opened.lastSentId = hello.resume?.requests.at(-1)?.id ?? 0;
+  opened.lastSentId = hello.resume?.requests?.at(-1)?.id ?? 0;
   client.effects.push({ socket: { type: "send", generation, message: { hello } } });
 }
 function buildHello(client, opened) {
@@ -2297,7 +2305,7 @@ function handleLinkMessage(client, link, message) {
     link.transport.hasQueuedMessage = true;
     client.effects.push({ media: { type: "negotiate", transportId: link.transport.id, message: message.negotiation } });
   } else if (message.paused) {
-    link.pausedTrackIds = message.paused.track_ids ?? [];
+    link.pausedTrackIds = message.paused.track_ids;
   } else if (message.speakers) {
     link.connection.speakers = message.speakers.identities;
   } else if (message.layers) {
@@ -2614,12 +2622,6 @@ var Emitter = class {
 };
 
 // src/messages.ts
-var MAX_CONTENT_BYTES = 16 << 10;
-var MAX_LOSSY_CONTENT_BYTES = 2 << 10;
-var MAX_RECIPIENTS = 100;
-var MAX_NAME_BYTES = 256;
-var BYTES_PER_COST_UNIT = 256;
-var LOSSY_COST_PER_SECOND = 150;
 var TOPIC_PATTERN = /^[\w.-]{1,64}$/;
 var UNPAIRED_SURROGATE = /\p{Cs}/u;
 var INVALID_NAME_CHARACTER = /[\p{Cc}\p{Cs}]/u;
@@ -2656,7 +2658,7 @@ var Messages = class {
     }
     const now = performance.now();
     const cost = 1 + Math.floor(countBytes(content) / BYTES_PER_COST_UNIT);
-    const fullAt = Math.max(this.#lossyFullAt, now) + cost * 1e3 / LOSSY_COST_PER_SECOND;
+    const fullAt = Math.max(this.#lossyFullAt, now) + cost * 1e3 / LOSSY_RATE;
     if (fullAt - now > 1e3) return false;
     this.#lossyFullAt = fullAt;
     this.#queueInput({ type: "sendLossy", message: content });
@@ -2681,7 +2683,7 @@ var Messages = class {
     } else if (effect.type === "attached" && this.#sessionId !== effect.welcome.session_id) {
       this.#sessionId = effect.welcome.session_id;
       this.#identity = effect.welcome.identity;
-      this.#grantedTopics = effect.welcome.grants?.send ?? [];
+      this.#grantedTopics = effect.welcome.grants.send ?? [];
       this.#joinSequence = effect.welcome.sequence;
     } else if (effect.type === "applied" && effect.event.type === "grants_changed" && effect.event.identity === this.#identity) {
       this.#grantedTopics = effect.event.grants.send ?? [];
@@ -3699,7 +3701,7 @@ var Session = class extends Emitter {
     this.#speakers = this.#lifetime.signal.aborted ? [] : identities;
     if (previousCount + this.#speakers.length > 0) this.emit("speakersChanged", this.#speakers);
   }
-  #handleAttached({ room, identity, session_id: sessionId, node, transport_id: transportId, grants = {} }, epoch, roster) {
+  #handleAttached({ room, identity, session_id: sessionId, node, transport_id: transportId, grants }, epoch, roster) {
     const isJoin = !this.#attachment;
     if (isJoin) this.#grants = grants;
     this.#attachment = { room, identity, sessionId, owner: node.name, epoch, transportId };
