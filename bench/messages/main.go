@@ -19,7 +19,7 @@ import (
 )
 
 type options struct {
-	Cases        []string      `arg:"" optional:"" sep:"," default:"durable,lossy,history,takeover,storage" enum:"durable,lossy,history,takeover,storage" help:"Cases to run: durable, lossy, history, takeover, storage."`
+	Cases        []string      `arg:"" optional:"" enum:"durable,lossy,history,takeover,storage" help:"Cases to run: durable, lossy, history, takeover, storage. The default is all."`
 	Duration     time.Duration `default:"20s" help:"Length of each measurement of latency."`
 	Participants int           `default:"40" help:"Size of the class."`
 	DurableRate  int           `default:"100" help:"Durable messages a second, in the whole class."`
@@ -75,6 +75,9 @@ func runBenchmark(ctx context.Context, o options, output io.Writer) error {
 		return err
 	}
 	defer cluster.Close()
+	if len(o.Cases) == 0 {
+		o.Cases = []string{"durable", "lossy", "history", "takeover", "storage"}
+	}
 	for _, name := range o.Cases {
 		if err := runByCase[name](&benchmark{options: o, cluster: cluster, output: output}, ctx); err != nil {
 			return fmt.Errorf("case %s: %w", name, err)
