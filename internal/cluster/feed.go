@@ -54,7 +54,7 @@ type FeedReply struct {
 	// IsRefused tells that the node is another incarnation, or is starting. Otherwise Rooms is parallel to Feed.Rooms.
 	IsRefused bool           `json:"refused"`
 	Rooms     []FeedProgress `json:"rooms"`
-	// CanClaim tells that the node is ready, has had the store for degradedOwnerTimeout, and finds that few others lack it.
+	// CanClaim tells that the node is ready, and has had the store for degradedOwnerTimeout.
 	CanClaim bool `json:"can_claim"`
 }
 

@@ -60,8 +60,8 @@ func (a *Agent) sendHandovers() {
 
 func (a *Agent) handleHandover(handover Handover) {
 	for _, id := range handover.Rooms {
-		// The sender lacks the store, so its own budget is outdated. It repeats the request.
-		if handover.Reason == store.ClaimIsolated && !a.tryOptionalClaim(id.Name) {
+		// The sender lacks the store, so it cannot judge the lateness or the budget. It repeats the request.
+		if handover.Reason == store.ClaimIsolated && (a.isLatenessCommon() || !a.tryOptionalClaim(id.Name)) {
 			continue
 		}
 		route := a.getRoute(id.Name)

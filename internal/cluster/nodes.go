@@ -25,8 +25,8 @@ type nodeEntry struct {
 	// hasLapsed tells that the last read of the leases found the node's lease too old for it to take rooms.
 	hasLapsed bool
 	refusal   refusal
-	// isSuspected lasts from a NodeSuspected to the NodeRecovered.
-	isSuspected bool
+	// isSuspected lasts from a NodeSuspected to the NodeRecovered. isStuttering is that of the last NodeSuspected.
+	isSuspected, isStuttering bool
 	// isHeard is the value of the last NodeHeard.
 	isHeard bool
 	// needsVotedRooms tells that the node's last vote lacked ExchangeReply.HasAllChanges, so a request must name the rooms.

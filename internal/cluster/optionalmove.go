@@ -70,6 +70,19 @@ func (a *Agent) decideIsolationTakeover(entry ownerEntry) *store.Claim {
 	return a.buildClaim(RoomID{Name: entry.Room, Epoch: entry.Epoch}, store.ClaimIsolated, lapse)
 }
 
+// evacuateStutteringOwners activates the standbys of the owners that stutter.
+func (a *Agent) evacuateStutteringOwners() {
+	if a.isStalling() {
+		return
+	}
+	for _, name := range slices.Sorted(maps.Keys(a.replicas)) {
+		local, owner := a.replicas[name], a.directory.nodes[a.directory.getOwner(name).Owner.Incarnation]
+		if owner != nil && owner.isStuttering && local.canActivate() && !a.maySplitRoom(local) && a.tryOptionalClaim(name) {
+			a.activateStandby(local, store.ClaimEvacuation)
+		}
+	}
+}
+
 // isLatenessCommon reports whether so many leases are late that the cause is probably in the store or the network.
 func (a *Agent) isLatenessCommon() bool {
 	nodes := a.directory.nodes

@@ -81,13 +81,6 @@ func TestIsolatedOwnersKeepTheirRoomsUntilJustBeforeTheSweep(t *testing.T) {
 	for name, prepare := range map[string]func(*fixture){
 		"common lateness":    func(f *fixture) { f.renewingPeers = []store.Node{peerC} },
 		"overloaded standby": func(f *fixture) { f.stepAgent(cluster.MediaOverload{Overloaded: true}) },
-		"spent budget": func(f *fixture) {
-			for index := range 200 {
-				claim := store.Claim{Room: fmt.Sprint("moved-", index), Owner: []store.Node{peerB, peerC}[index%2], Reason: store.ClaimUnreachable}
-				_, err := f.store.Claim(t.Context(), claim)
-				require.NoError(t, err)
-			}
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, peerA, peerB, peerC)
@@ -193,14 +186,15 @@ func TestDegradedOwnerReplacesAStandbyThatCannotClaim(t *testing.T) {
 	f.requireHandoverRequest(id, other, store.ClaimIsolated)
 }
 
-func TestNodeOffersNoClaimWhileLatenessIsCommon(t *testing.T) {
-	for renewingCount, expected := range map[int]bool{2: true, 1: false} {
+func TestDegradedOwnersRequestWaitsWhileLatenessIsCommon(t *testing.T) {
+	for renewingCount, expected := range map[int]int{2: 1, 1: 0} {
 		peers := []store.Node{peerC, peerB, peerA}
 		f := newFixture(t, peers...)
 		id := f.becomeStandby(roomName, peerA)
 		f.renewingPeers = peers[:renewingCount]
 		f.advanceTime(1900 * time.Millisecond)
-		require.Equal(t, expected, f.deliverFeed(peerA, id, 1, replica.Follow{}).CanClaim)
+		f.stepAgent(cluster.Handover{Rooms: []cluster.RoomID{id}, Reason: store.ClaimIsolated})
+		require.Equal(t, expected, f.countClaims(store.ClaimIsolated))
 	}
 }
 
@@ -237,4 +231,32 @@ func TestClientsReportsTakeNoRoomFromAnOverloadedOwner(t *testing.T) {
 	f.requireNoClaim()
 	f.putNode(store.NodeRecord{Node: peerA})
 	f.requireClaim(store.ClaimUnreachable)
+}
+
+func TestStutteringOwnerLosesItsRoomsWithinTheBudgetUntilItStops(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.followRooms(peerA, 50) // The budget allows 32 at once, and 1.6 a second, until it is resized.
+	f.stepAgent(cluster.NodeSuspected{Incarnation: peerA.Incarnation, IsStuttering: true})
+	require.Equal(t, 32, f.countClaims(store.ClaimEvacuation))
+	f.advanceTime(2 * time.Second)
+	require.Greater(t, f.countClaims(store.ClaimEvacuation), 32)
+	f.stepAgent(cluster.NodeSuspected{Incarnation: peerA.Incarnation})
+	require.Positive(t, f.countClaims(store.ClaimSuspected))
+	require.Len(t, filterEffects[cluster.RoomClaimed](f), 50)
+}
+
+func TestMovesOfOtherNodesSlowTheTakeoverFromAnIsolatedOwner(t *testing.T) {
+	f := newFixture(t, peerA, peerB, peerC)
+	f.followRooms(peerA, 10)
+	f.renewingPeers = []store.Node{peerB, peerC}
+	f.advanceTime(1900 * time.Millisecond)
+	for index := range 64 {
+		claim := store.Claim{Room: fmt.Sprint("moved-", index), Owner: []store.Node{peerB, peerC}[index%2], Reason: store.ClaimUnreachable}
+		_, err := f.store.Claim(t.Context(), claim)
+		require.NoError(t, err)
+	}
+	f.advanceTime(1300 * time.Millisecond)
+	require.InDelta(t, 3, f.countClaims(store.ClaimIsolated), 2)
+	f.advanceTime(2 * time.Second)
+	require.Equal(t, 10, f.countClaims(store.ClaimIsolated))
 }

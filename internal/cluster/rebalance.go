@@ -12,7 +12,7 @@ const (
 	// rebalanceInterval lets a round's handovers finish and show in the node records before the next.
 	rebalanceInterval = 4 * time.Second
 	maxMovesPerRound  = 8
-	// rebalanceDelay follows a change of the peers or a gap in the node's own renewals. It outlasts a
+	// rebalanceDelay follows a change of the peers or an outage of the store. It outlasts a
 	// takeover and the handshakes of the new standbys.
 	rebalanceDelay = 3 * time.Second
 	// drainRebalanceDelay follows the start of a peer's drain. It outlasts one step of a rolling restart,
@@ -58,8 +58,9 @@ func (a *Agent) postponeRebalancing(previousPeers []*nodeEntry) {
 	}
 }
 
+// canRebalance allows short gaps in the renewals, because a full network link causes them, and only fewer rooms end them.
 func (a *Agent) canRebalance() bool {
-	return a.lease.hasBeenStable(a.now, a.uptime, rebalanceDelay) && a.uptime >= a.rebalanceAt &&
+	return a.isDirectoryCurrent() && a.uptime >= max(a.rebalanceAt, a.storeOutageAt+rebalanceDelay) &&
 		len(a.moves) == 0 && !a.drain.active && a.canTakeRooms(a.self.Incarnation)
 }
 

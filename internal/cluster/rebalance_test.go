@@ -77,9 +77,9 @@ func TestRebalancingIsPostponed(t *testing.T) {
 			f.renewingPeers = []store.Node{peerA}
 			f.stepAgent(cluster.NodeSuspected{Incarnation: peerB.Incarnation})
 		}, rebalanceDelay},
-		"store stall": {func(f *fixture) {
+		"store outage": {func(f *fixture) {
 			f.renewalsFail = true
-			f.advanceTime(500 * time.Millisecond)
+			f.advanceTime(4 * time.Second)
 			f.renewalsFail = false
 		}, rebalanceDelay},
 		"drain and its end": {func(f *fixture) {
@@ -123,4 +123,16 @@ func TestBusiestNodeHasATargetInEveryRound(t *testing.T) {
 		f.advanceTime(rebalanceInterval)
 		require.NotEmpty(t, f.countDrainTargets(), "after %d rounds", roundCount)
 	}
+}
+
+func TestNodeWithRepeatedRenewalGapsRebalances(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.createRooms(2000, 2000)
+	for range 8 {
+		f.renewalsFail = true
+		f.advanceTime(700 * time.Millisecond)
+		f.renewalsFail = false
+		f.advanceTime(800 * time.Millisecond)
+	}
+	require.NotEmpty(t, f.countDrainTargets())
 }

@@ -45,7 +45,7 @@ func (s *standbyRole) canActivate() bool {
 // handleFeed answers at once, so a reply shows the installation of an earlier feed.
 func (a *Agent) handleFeed(feed Feed) {
 	reply := FeedReply{IsRefused: feed.Incarnation != a.self.Incarnation || !a.directory.isLoaded()}
-	reply.CanClaim = a.IsReady() && a.uptime-a.degradedChangedAt >= degradedOwnerTimeout && !a.isLatenessCommon()
+	reply.CanClaim = a.IsReady() && a.uptime-a.degradedChangedAt >= degradedOwnerTimeout
 	for _, room := range feed.Rooms {
 		if !reply.IsRefused {
 			reply.Rooms = append(reply.Rooms, a.followRoom(feed.Owner, room))
@@ -102,14 +102,17 @@ func (a *Agent) expireStandbys() {
 // activateStandbys activates every standby of the failed node incarnation.
 func (a *Agent) activateStandbys(incarnation string, reason store.ClaimReason) {
 	for _, name := range slices.Sorted(maps.Keys(a.replicas)) {
-		// Without the store no claim can follow a wrong guess, so a client with one link would stay cut off.
-		// activateIfWitnessed follows if the silence lasts.
 		local := a.replicas[name]
-		maySplitRoom := reason != store.ClaimCrash && a.degraded && local.report.HasSingleLinkClient
-		if a.directory.getOwner(name).Owner.Incarnation == incarnation && !maySplitRoom {
+		if a.directory.getOwner(name).Owner.Incarnation == incarnation && (reason == store.ClaimCrash || !a.maySplitRoom(local)) {
 			a.activateStandby(local, reason)
 		}
 	}
+}
+
+// maySplitRoom reports whether an activation for an owner that still runs would cut off a client with one link, because
+// no claim can follow without the store. activateIfWitnessed applies if the owner's silence lasts.
+func (a *Agent) maySplitRoom(local *localReplica) bool {
+	return a.degraded && local.report.HasSingleLinkClient
 }
 
 // activateStandby makes the publishers send here, which needs neither the store nor SDP. The claim follows.

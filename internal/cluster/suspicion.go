@@ -11,11 +11,14 @@ import (
 // MonitorNodes is the Effect that passes Members to the node's health.Detector.
 type MonitorNodes struct{ Members []health.Member }
 
-// NodeSuspected is the Input for a node whose heartbeats have stopped. It is not repeated before a NodeRecovered.
+// NodeSuspected is the Input for a node whose heartbeats have stopped. Before a NodeRecovered, only one with
+// IsStuttering is followed by another.
 type NodeSuspected struct {
 	Incarnation string
 	// HasCrashed tells that the node's host has reported its port closed.
 	HasCrashed bool
+	// IsStuttering tells that the heartbeats have stopped repeatedly, but each time only briefly.
+	IsStuttering bool
 }
 
 // NodeRecovered is the Input for a suspected node that has been heard again for a while.
@@ -35,7 +38,7 @@ func ConvertHealthEvent(event health.Event) Input {
 	case health.Recovered:
 		return NodeRecovered{Incarnation: event.Incarnation}
 	default:
-		return NodeSuspected{Incarnation: event.Incarnation, HasCrashed: event.Verdict == health.Refused}
+		return NodeSuspected{Incarnation: event.Incarnation, HasCrashed: event.Verdict == health.Refused, IsStuttering: event.Verdict == health.Stuttering}
 	}
 }
 
@@ -52,7 +55,10 @@ func (input NodeSuspected) applyTo(a *Agent) {
 	if node == nil {
 		return
 	}
-	node.isSuspected = true
+	if node.isSuspected, node.isStuttering = true, input.IsStuttering; input.IsStuttering {
+		a.evacuateStutteringOwners()
+		return
+	}
 	reason := store.ClaimSuspected
 	if input.HasCrashed && !node.refusal.isDisproved {
 		reason = store.ClaimCrash
@@ -63,7 +69,7 @@ func (input NodeSuspected) applyTo(a *Agent) {
 func (input NodeRecovered) applyTo(a *Agent) {
 	if node := a.directory.nodes[input.Incarnation]; node != nil {
 		// The node may be a better standby than those that were chosen meanwhile.
-		node.isSuspected, a.nodesChanged = false, true
+		node.isSuspected, node.isStuttering, a.nodesChanged = false, false, true
 	}
 }
 

@@ -26,6 +26,7 @@ func (a *Agent) sweepOrphans() {
 	}
 	a.nextSweepAt = a.uptime + sweepInterval
 	a.budget.Resize(a.uptime, len(a.directory.nodes), a.directory.getLargestRoomCount())
+	a.evacuateStutteringOwners()
 	a.expireStandbys()
 	a.readLeases()
 	for incarnation, rooms := range a.directory.roomsByOwner {

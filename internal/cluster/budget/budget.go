@@ -17,6 +17,8 @@ import (
 const (
 	// refillDuration is the time in which an empty token bucket becomes full.
 	refillDuration = 20 * time.Second
+	// deferrableReserve is the part of a bucket, as its refill time, that a deferrable move cannot use.
+	deferrableReserve = refillDuration / 4
 	// minClusterBurst is the size of the cluster's bucket if no node owns half as many rooms.
 	minClusterBurst = 64
 	// maxTargetDivisor limits how much smaller a target's bucket is than the cluster's. A node's rooms go to up to
@@ -37,7 +39,7 @@ type Move struct {
 	Room string
 	// Target identifies the node that receives the room.
 	Target string
-	// IsDeferrable marks a move that helps no client, such as rebalancing. It leaves half of each bucket to the others.
+	// IsDeferrable marks a move that helps no client, such as rebalancing. It leaves a quarter of each bucket to the others.
 	IsDeferrable bool
 }
 
@@ -52,9 +54,9 @@ type Budget struct {
 // bucket is the time at which a token bucket is full again.
 type bucket time.Duration
 
-// takeToken returns b after the removal of one of its burst tokens. It may be overdrawn by at most its size.
+// takeToken returns b after the removal of one of its burst tokens. The result may be overdrawn.
 func (b bucket) takeToken(now time.Duration, burst int) bucket {
-	return bucket(min(max(time.Duration(b), now)+refillDuration/time.Duration(burst), now+2*refillDuration))
+	return bucket(max(time.Duration(b), now) + refillDuration/time.Duration(burst))
 }
 
 type roomHistory struct {
@@ -89,7 +91,7 @@ func (b *Budget) TryMove(now time.Duration, move Move) bool {
 	}
 	limit := bucket(now + refillDuration)
 	if move.IsDeferrable {
-		limit = bucket(now + refillDuration/2)
+		limit = bucket(now + refillDuration - deferrableReserve)
 	}
 	if now < history.movedAt+history.backoff ||
 		b.cluster.takeToken(now, b.clusterBurst) > limit || b.targets[move.Target].takeToken(now, b.targetBurst) > limit {
@@ -110,8 +112,10 @@ func (b *Budget) RecordMove(now time.Duration, move Move) {
 }
 
 func (b *Budget) chargeMove(now time.Duration, move Move, isGranted bool) {
-	b.cluster = b.cluster.takeToken(now, b.clusterBurst)
-	b.targets[move.Target] = b.targets[move.Target].takeToken(now, b.targetBurst)
+	// A debt would postpone the rebalancing that a mass move needs.
+	empty := bucket(now + refillDuration)
+	b.cluster = min(b.cluster.takeToken(now, b.clusterBurst), empty)
+	b.targets[move.Target] = min(b.targets[move.Target].takeToken(now, b.targetBurst), empty)
 	backoff := min(max(2*b.rooms[move.Room].backoff, minBackoff), maxBackoff)
 	b.rooms[move.Room] = roomHistory{movedAt: now, backoff: backoff, isGranted: isGranted}
 }

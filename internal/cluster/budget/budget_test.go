@@ -44,19 +44,19 @@ func TestAllRoomsOfOneNodeFitInASmallCluster(t *testing.T) {
 	}
 }
 
-func TestDeferrableMovesLeaveHalfOfTheBudget(t *testing.T) {
+func TestDeferrableMovesLeaveAQuarterOfTheBudget(t *testing.T) {
 	b := newPeakBudget()
-	require.Equal(t, 100, countGrants(b, 0, 60, true))
-	require.Equal(t, 100, countGrants(b, 0, 60, false))
+	require.Equal(t, 150, countGrants(b, 0, 60, true))
+	require.Equal(t, 50, countGrants(b, 0, 60, false))
 }
 
-func TestMovesOfOtherNodesSpendTheBudgetWithABoundedDebt(t *testing.T) {
+func TestMovesOfOtherNodesSpendTheBudgetWithoutADebt(t *testing.T) {
 	b := newPeakBudget()
 	for index := range 6000 {
 		b.RecordMove(0, budget.Move{Room: fmt.Sprint("other-", index), Target: "other"})
 	}
-	require.Zero(t, countGrants(b, 20*time.Second, 60, false))
-	require.Equal(t, 10, countGrants(b, 21*time.Second, 60, false))
+	require.Zero(t, countGrants(b, 0, 60, false))
+	require.Equal(t, 10, countGrants(b, time.Second, 60, false))
 }
 
 func TestBackoffOfARoomDoublesAndEnds(t *testing.T) {

@@ -53,7 +53,9 @@ const (
 	Silent Verdict = iota
 	// Refused means that the node's host has reported its port closed.
 	Refused
-	// Recovered follows either, once the node has been heard for its backoff.
+	// Stuttering means that the node has had stallLimit short silences within stallWindow. Silent or Refused may follow.
+	Stuttering
+	// Recovered follows any of those, once the node has been heard for its backoff.
 	Recovered
 	// Heard means that a new heartbeat of the node has been known within SilenceTimeout. It alternates with
 	// Unheard, independently of the other verdicts. Unheard alone is no suspicion: the cause may be at this node.
@@ -61,12 +63,12 @@ const (
 	Unheard
 )
 
-// IsSuspicion reports whether v is Silent or Refused.
+// IsSuspicion reports whether v is Silent, Refused or Stuttering.
 func (v Verdict) IsSuspicion() bool {
-	return v == Silent || v == Refused
+	return v == Silent || v == Refused || v == Stuttering
 }
 
-// Event reports a change. Silent or Refused alternates with Recovered, and needs earlier heartbeats in both directions.
+// Event reports a change. A suspicion alternates with Recovered, and needs earlier heartbeats in both directions.
 type Event struct {
 	Incarnation string
 	Verdict     Verdict
@@ -100,7 +102,9 @@ type peer struct {
 	isStalled  bool
 	lateness   lateness
 
-	isSuspected          bool
+	isSuspected bool
+	// suspicion is the last verdict that IsSuspicion.
+	suspicion            Verdict
 	suspectedAt, backoff time.Duration
 	// recoversAt is when a suspected node will have been heard for backoff.
 	recoversAt time.Duration
@@ -210,22 +214,29 @@ func (p *peer) updateHeard(now time.Duration) (verdict Verdict, hasChanged bool)
 func (p *peer) updateSuspicion(now time.Duration) (verdict Verdict, hasChanged bool) {
 	// Silence grows in steps of about Interval, so it is rounded to the nearest.
 	silence := p.silence + Interval/2
-	isSilent := p.countStalls(now, silence >= minStallDuration) >= stallLimit || silence >= SilenceTimeout
-	hasFailed := isSilent || p.isRefusing
+	stallCount := p.countStalls(now, silence >= minStallDuration)
 	switch {
-	case p.isSuspected && hasFailed:
-		p.recoversAt = now + p.backoff
+	case p.isRefusing:
+		verdict = Refused
+	case silence >= SilenceTimeout:
+		verdict = Silent
+	case stallCount >= stallLimit:
+		verdict = Stuttering
 	case p.isSuspected && p.hasProgressed && now >= p.recoversAt:
 		p.isSuspected = false
 		return Recovered, true
-	case !p.isSuspected && hasFailed && now < p.monitorUntil:
-		p.startSuspicion(now)
-		if p.isRefusing {
-			return Refused, true
-		}
-		return Silent, true
+	default:
+		return 0, false
 	}
-	return 0, false
+	if p.isSuspected {
+		p.recoversAt, hasChanged = now+p.backoff, p.suspicion == Stuttering && verdict != Stuttering
+	} else if hasChanged = now < p.monitorUntil; hasChanged {
+		p.startSuspicion(now)
+	}
+	if hasChanged {
+		p.suspicion = verdict
+	}
+	return verdict, hasChanged
 }
 
 // countStalls returns the number of stalls within stallWindow, or 0 unless the node isStalled now.

@@ -30,7 +30,7 @@ type testNode struct {
 	received         []health.Heartbeat
 }
 
-var verdictNames = map[health.Verdict]string{health.Silent: "silent", health.Refused: "refused", health.Recovered: "recovered"}
+var verdictNames = map[health.Verdict]string{health.Silent: "silent", health.Stuttering: "stuttering", health.Refused: "refused", health.Recovered: "recovered"}
 
 // newNetwork returns nodes that are all partners, and have not exchanged a heartbeat.
 func newNetwork(nodeCount int) *network {
@@ -248,7 +248,7 @@ func TestSchedulingDelayIsNoFailure(t *testing.T) {
 }
 
 func TestFrequentShortStallsAreAFailure(t *testing.T) {
-	for runDuration, expected := range map[time.Duration][]string{health.Interval: {"b: a silent", "c: a silent"}, time.Second: nil} {
+	for runDuration, expected := range map[time.Duration][]string{health.Interval: {"b: a stuttering", "c: a stuttering"}, time.Second: nil} {
 		n := startNetwork(3)
 		for range 50 {
 			n.nodes["a"].isPaused = true
@@ -258,4 +258,16 @@ func TestFrequentShortStallsAreAFailure(t *testing.T) {
 		}
 		require.Equal(t, expected, n.events)
 	}
+}
+
+func TestStutteringNodeThatStopsIsSilent(t *testing.T) {
+	n := startNetwork(3)
+	for range 5 {
+		n.nodes["a"].isPaused = false
+		n.advanceTime(health.Interval)
+		n.nodes["a"].isPaused = true
+		n.advanceTime(140 * time.Millisecond)
+	}
+	n.advanceTime(time.Second)
+	require.Equal(t, []string{"b: a stuttering", "c: a stuttering", "b: a silent", "c: a silent"}, n.events)
 }

@@ -11,7 +11,8 @@ import (
 const socketBufferCapacity = 64
 
 var verdictNames = map[health.Verdict]string{
-	health.Silent: "silent", health.Refused: "refused", health.Recovered: "recovered", health.Heard: "heard", health.Unheard: "unheard",
+	health.Silent: "silent", health.Refused: "refused", health.Stuttering: "stuttering",
+	health.Recovered: "recovered", health.Heard: "heard", health.Unheard: "unheard",
 }
 
 // monitor does what package heartbeat does for one incarnation. Its steps do not count toward a

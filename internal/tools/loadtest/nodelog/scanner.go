@@ -100,11 +100,11 @@ func (s *Scanner) scanLine(nodeIndex int, line []byte) {
 		s.ownership.StaleWritesRefused++
 	case "room claimed":
 		switch entry.Reason {
-		case store.ClaimLapse, store.ClaimCrash, store.ClaimSuspected, store.ClaimUnreachable, store.ClaimIsolated, store.ClaimOrphan:
+		case store.ClaimLapse, store.ClaimCrash, store.ClaimSuspected, store.ClaimUnreachable, store.ClaimIsolated, store.ClaimEvacuation, store.ClaimOrphan:
 			s.ownership.Takeovers++
 		case store.ClaimRebalance:
 			s.ownership.Rebalances++
-		case store.ClaimHandover, store.ClaimEvacuation:
+		case store.ClaimHandover:
 			s.ownership.Handovers++
 		}
 	}
