@@ -33,7 +33,8 @@ const (
 // the same records. Clock skew can only make two sources choose the same target.
 func (a *Agent) rebalanceRooms() {
 	round := a.now.UnixNano() / int64(rebalanceInterval)
-	if round == a.rebalanceRound {
+	// A full network link causes short gaps in the renewals, and only fewer rooms end them. They postpone a round, but do not skip it.
+	if round == a.rebalanceRound || !a.isDirectoryCurrent() {
 		return
 	}
 	a.rebalanceRound = round
@@ -58,9 +59,8 @@ func (a *Agent) postponeRebalancing(previousPeers []*nodeEntry) {
 	}
 }
 
-// canRebalance allows short gaps in the renewals, because a full network link causes them, and only fewer rooms end them.
 func (a *Agent) canRebalance() bool {
-	return a.isDirectoryCurrent() && a.uptime >= max(a.rebalanceAt, a.storeOutageAt+rebalanceDelay) &&
+	return a.uptime >= max(a.rebalanceAt, a.storeOutageAt+rebalanceDelay) &&
 		len(a.moves) == 0 && !a.drain.active && a.canTakeRooms(a.self.Incarnation)
 }
 
