@@ -51,7 +51,7 @@ func findUnsupportedKey(group scenario.Group) string {
 		return "max_height"
 	case group.IsFirstPinned:
 		return "pin_first"
-	case group.Media.IsBrowser:
+	case group.Media.Encoder == "browser" || group.Media.Encoder == "immediate":
 		return "media.encoder"
 	case group.Media.Video.KeyframeBytes > 0:
 		return "media.video.keyframe_kb"
