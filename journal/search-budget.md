@@ -62,6 +62,27 @@ The node should limit its concurrent handshakes, and drop those that the client 
 Two guesses about those moves were wrong. Neither a longer delay for clients whose packets still arrive, nor deleting the relocation by an owner without the store, changed one figure.
 Both stayed. The first keeps a slow client from moving a room that others reach, and the second is a rule less.
 
+**The final pass is still too expensive for a mass return.** If all 45,000 clients return after 29.5 s, they make 5.5 million connections, and nobody has media for 9 s. No session is lost.
+Pausing the pass while the owner has a `hello` was built, and saved 1.4% of the connections at an eighth of the size, so it was removed. Most of them are SYNs from before the return.
+
+A join that waits at its owner no longer redials the node that has redirected it. In `store-stall-joins` at that size, this lowered the connections from 3,435 to 2,541.
+
+## On real processes
+
+Three runs of each commit in turn, on an idle machine with 32 cores, without TLS. The new commits also have the other changes since 22e1635, such as the cheaper votes.
+
+| | 22e1635 | b68c272 or 68ebd05 |
+| --- | --- | --- |
+| `everyone-reconnects`: takeovers among 69 rooms | 21, 9, 19 | 0, 0, 0 |
+| The same: p99 of the restore after 10 s offline, ms | 2,651; 1,790; 1,490 | 536; 552; 463 |
+| The same: p99 of the restore after a network switch, ms | 635; 404; 378 | 465; 413; 407 |
+| `store-stall`: moves | 269, 420, 386 | 0, 0, 0 |
+| The same: packets lost | 3,068; 39,870; 33,834 | 0, 0, 0 |
+| The same: the nodes' highest memory, from about 900 or 960 MiB | 4,229; 7,600; 7,827 | 1,016; 1,015; 1,014 |
+| The same: the nodes' CPU time in the busiest second, over the steady one | Not reported | 1.35, 1.22, 1.31 |
+
+With the SDK of 22e1635 and the new nodes, `store-stall` also had no move and no loss in three runs. That release's load tool could not audit the new store.
+
 ## A join that times out in a store pause
 
 The owner answered the join with `retry`, so the client suspected it and left the join at other nodes. A canceled join waits for their replies, up to 5 s, before it dials again.

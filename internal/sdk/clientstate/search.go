@@ -255,10 +255,13 @@ func (c *Client) recordAnswer(answered *attempt, message protocol.ServerMessage)
 	if s.contactURL == "" || s.contactURL == answered.url || c.uptime-s.contactAt >= answerRetention {
 		s.contactURL, s.contactAt = answered.url, c.uptime
 	}
-	// Only an owner sends an epoch. One that answers cannot commit yet, and another node would only hold the Hello.
+	// Only an owner sends an epoch. One that answers cannot commit yet, and another node would only redirect or hold the Hello.
 	if target := s.findTarget(answered.url); target != nil && message.Epoch >= max(c.epoch, 1) {
 		s.suspects = slices.DeleteFunc(s.suspects, func(incarnation string) bool { return incarnation == target.incarnation })
-		target.hasAnsweredAsOwner = true
+		for _, other := range s.targets {
+			other.role = roleOther
+		}
+		target.role, target.hasAnsweredAsOwner, s.contactURL, s.contactAt = roleOwner, true, target.url, c.uptime
 	}
 }
 

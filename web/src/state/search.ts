@@ -124,11 +124,13 @@ export function recordAnswer(
   if (!contact || contact.url === answered.url || uptime - contact.answeredAt >= ANSWER_RETENTION_MS) {
     search.contact = { url: answered.url, answeredAt: uptime };
   }
-  // Only an owner sends an epoch. One that answers cannot commit yet, and another node would only hold the hello.
+  // Only an owner sends an epoch. One that answers cannot commit yet, and another node would only redirect or hold the hello.
   const target = search.targets.get(answered.url);
   if (target && epoch >= Math.max(client.epoch, 1)) {
     search.suspects = search.suspects.filter((incarnation) => incarnation !== target.incarnation);
+    for (const other of search.targets.values()) other.role = other === target ? "owner" : undefined;
     target.hasAnsweredAsOwner = true;
+    search.contact = { url: target.url, answeredAt: uptime };
   }
 }
 

@@ -1924,7 +1924,9 @@ function recordAnswer(client, answered, { epoch = 0, error, heartbeat }) {
   const target = search.targets.get(answered.url);
   if (target && epoch >= Math.max(client.epoch, 1)) {
     search.suspects = search.suspects.filter((incarnation) => incarnation !== target.incarnation);
+    for (const other of search.targets.values()) other.role = other === target ? "owner" : void 0;
     target.hasAnsweredAsOwner = true;
+    search.contact = { url: target.url, answeredAt: uptime };
   }
 }
 function followRedirect(client, { node, epoch = 0 }) {
