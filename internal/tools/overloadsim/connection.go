@@ -141,8 +141,19 @@ func (conn *connection) receiveMessage(message protocol.ClientMessage) {
 		attach := replica.Attach{Connection: conn.id, Hello: *message.Hello, HelloDelay: n.world.readClock().Sub(conn.acceptedAt)}
 		if message.Hello.Join != nil {
 			attach.Claims, attach.AcceptedAt = conn.client.claims, conn.acceptedAt
+			steerJoin(&attach, n, conn.client.shard.homeName)
 		}
 		n.agent.deliverInput(cluster.Route{Room: conn.client.claims.Room, Attach: attach})
+	}
+}
+
+// steerJoin makes the node homeName create the room, so that the cluster starts balanced. The room must not be
+// pinned there, or it would never be rebalanced.
+func steerJoin(join *replica.Attach, receiver *node, homeName string) {
+	if receiver.self.Name == homeName {
+		join.Hello.Redirected = true
+	} else {
+		join.Claims.Node = homeName
 	}
 }
 

@@ -1,8 +1,13 @@
 package main
 
 import (
+	"context"
+	"math"
 	"slices"
 	"time"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/store"
 )
 
 const (
@@ -12,6 +17,7 @@ const (
 	slowRoomFraction = 0.04
 	// joinedRoomFraction gives a twentieth more clients.
 	joinedRoomFraction = 0.19
+	restartDelay       = time.Second
 	zoneLossDelay      = 2 * time.Second
 
 	// A link is saturated while its node forwards to saturationFactor times the mean number of clients. It then stalls
@@ -64,6 +70,8 @@ var faults = []fault{
 	{"crash", "one node crashes", 0, crashNode, failoverAllowance},
 	{"pause", "one node stops, and continues", 3 * time.Second, pauseNode, failoverAllowance},
 	{"zone-loss", "a third of the nodes never answer again", 0, loseZone, failoverAllowance},
+	{"zone-restart", "a third of the nodes crash, and start again", 6 * time.Second, restartZone, failoverAllowance},
+	{"drain", "one node drains, exits and starts again", 0, drainNode, allowance{mayMoveRooms: true, connectionsPerClient: 3}},
 	{"starved-node", "one node has half of the CPU time that it needs", 10 * time.Second, starveNode,
 		allowance{mayMoveRooms: true, connectionsPerClient: 3, timeWithoutMedia: 500 * time.Millisecond}},
 	{"slow-clients", "the links of the clients of 4% of the rooms stop for 1.5 s in every 6 s", 18 * time.Second, slowDownClients,
@@ -179,6 +187,34 @@ func loseZone(w *world, _ time.Duration) (nodes []*node) {
 			n.state, nodes = nodeLost, append(nodes, n)
 		}
 	}
+	return nodes
+}
+
+func restartZone(w *world, duration time.Duration) []*node {
+	nodes := loseZone(w, 0)
+	for _, n := range nodes {
+		n.crash()
+		w.scheduleAction(duration, func() { startNode(n.actor, n.index) })
+	}
+	return nodes
+}
+
+func drainNode(w *world, _ time.Duration) []*node {
+	nodes := w.drawNodes(1)
+	n := nodes[0]
+	n.agent.deliverInput(cluster.Drain{Exit: true})
+	var exitIfDrained func()
+	exitIfDrained = func() {
+		if !n.agent.machine.CanExit() {
+			w.scheduleAction(cluster.TickInterval, exitIfDrained)
+			return
+		}
+		// The memory store does not fail.
+		_ = w.store.records.RemoveNode(context.Background(), store.Lapse{Incarnation: n.self.Incarnation, Revision: math.MaxInt64})
+		n.crash()
+		w.scheduleAction(restartDelay, func() { startNode(n.actor, n.index) })
+	}
+	exitIfDrained()
 	return nodes
 }
 

@@ -121,7 +121,7 @@ func (c *peerClient) callPeer(target store.Node, isFeed bool, byteCount int, bui
 		}
 	}
 	n.counts.events[peerCalls]++
-	if peer.state == nodeCrashed {
+	if peer.state == nodeCrashed || peer.self != target {
 		n.scheduleCall(1, func() { n.queueJob(func() { finishCall(cluster.ProbeCrashed, nil, 0) }) })
 		return
 	}

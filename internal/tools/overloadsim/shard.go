@@ -28,10 +28,10 @@ var oneWayLatencies = []time.Duration{
 	20 * time.Millisecond, 20 * time.Millisecond, 20 * time.Millisecond, 40 * time.Millisecond, 40 * time.Millisecond, 80 * time.Millisecond,
 }
 
-// shard runs the clients of the rooms that are pinned to one node.
+// shard runs the clients of the rooms that start on one node.
 type shard struct {
 	*actor
-	home     *node
+	homeName string
 	seedURLs []string
 	// rooms has the clients of each room.
 	rooms                  [][]*client
@@ -39,7 +39,7 @@ type shard struct {
 }
 
 func newShard(w *world, home *node) *shard {
-	s := &shard{actor: w.addActor(), home: home, seedURLs: []string{home.self.URL}}
+	s := &shard{actor: w.addActor(), homeName: home.self.Name, seedURLs: []string{home.self.URL}}
 	for _, index := range s.random.Perm(w.nodeCount) {
 		if index != home.index && len(s.seedURLs) != w.seedURLCount {
 			s.seedURLs = append(s.seedURLs, w.nodes[index].self.URL)

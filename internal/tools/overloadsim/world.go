@@ -8,7 +8,8 @@ import (
 	"time"
 )
 
-var wallClockStart = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+// wallClockStart puts the rounds of rebalancing at 2.5 s and 6.5 s, so that none sees the loads during the joins.
+var wallClockStart = time.Date(2030, time.January, 1, 0, 0, 1, 500_000_000, time.UTC)
 
 // config describes the simulated cluster.
 type config struct {
@@ -47,12 +48,11 @@ type world struct {
 func newWorld(config config) *world {
 	w := &world{
 		config: config, random: rand.New(rand.NewPCG(config.seed, 0)), actions: map[int][]func(){},
-		nodesByURL: map[string]*node{},
+		nodes: make([]*node, config.nodeCount), nodesByURL: map[string]*node{},
 	}
 	w.store = newStoreActor(w)
 	for index := range config.nodeCount {
-		n := newNode(w, index)
-		w.nodes, w.nodesByURL[n.self.URL] = append(w.nodes, n), n
+		startNode(w.addActor(), index)
 	}
 	for _, home := range w.nodes {
 		w.shards = append(w.shards, newShard(w, home))
