@@ -79,34 +79,37 @@ type silenceReporter struct {
 	timer   *time.Timer
 }
 
-// recordAudio notes an identified packet from the active link of s.
-func (r *silenceReporter) recordAudio(s *Session) {
+// recordActiveAudio notes an identified packet from the active link of s.
+func (r *silenceReporter) recordActiveAudio(s *Session) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch {
-	case !r.monitor.RecordAudio(time.Now()):
+	case !r.monitor.RecordActiveAudio(time.Now()):
 	case r.timer == nil:
-		r.timer = time.AfterFunc(hedge.SilenceTimeout, func() { r.pollMonitor(s) })
+		r.timer = time.AfterFunc(hedge.SilenceTimeout, func() { r.pollMonitor(s.route.Load()) })
 	default:
 		r.timer.Reset(hedge.SilenceTimeout)
 	}
 }
 
-func (r *silenceReporter) pollMonitor(s *Session) {
-	current, silence := s.route.Load(), time.Duration(0)
-	// A packet that waits in the socket shows a stall of this process, and not of the node.
-	if current.active != nil && !current.active.HasBacklog() {
-		silence = current.active.GetSilence()
-	}
+func (r *silenceReporter) recordStandbyAudio() {
 	r.mutex.Lock()
-	isReported, timeout := r.monitor.Poll(time.Now(), silence)
+	defer r.mutex.Unlock()
+	r.monitor.RecordStandbyAudio(time.Now())
+}
+
+func (r *silenceReporter) pollMonitor(current *route) {
+	r.mutex.Lock()
+	silence, timeout := r.monitor.Poll(time.Now())
 	if timeout > 0 {
 		r.timer.Reset(timeout)
 	}
 	r.mutex.Unlock()
-	if isReported {
-		for _, standby := range current.standbys {
-			standby.ReportSilence(silence)
-		}
+	// A packet that waits in the socket shows a stall of this process, and not of the node.
+	if silence == 0 || current.active == nil || current.active.HasBacklog() {
+		return
+	}
+	for _, standby := range current.standbys {
+		standby.ReportSilence(silence)
 	}
 }

@@ -250,11 +250,16 @@ func (r *remoteTracks) admitPacket(now time.Time, transportID uint64, trackID st
 }
 
 func (s *Session) receivePacket(source *mediaTransport, transportID uint64, packet Packet) {
-	if transport.ReadPacketID(packet.RTP).IsValid() && source == s.route.Load().active {
-		s.silenceReporter.recordAudio(s)
+	isIdentified, isActive := transport.ReadPacketID(packet.RTP).IsValid(), source == s.route.Load().active
+	if isIdentified && isActive {
+		s.silenceReporter.recordActiveAudio(s)
 	}
-	if source.FilterPacket(packet.RTP.SSRC, s.acceptsTrack(source, packet.TrackID)) {
-		s.acceptPacket(transportID, packet)
+	if !source.FilterPacket(packet.RTP.SSRC, s.acceptsTrack(source, packet.TrackID)) {
+		return
+	}
+	isNew := s.acceptPacket(transportID, packet)
+	if isNew && isIdentified && !isActive {
+		s.silenceReporter.recordStandbyAudio()
 	}
 }
 
@@ -275,21 +280,23 @@ func (s *Session) requestFilteredKeyframes() {
 	}
 }
 
-func (s *Session) acceptPacket(transportID uint64, packet Packet) {
+// acceptPacket returns false for a duplicate, and for a packet of an unknown track.
+func (s *Session) acceptPacket(transportID uint64, packet Packet) (isNew bool) {
 	track := s.remoteTracks.findTrack(packet.TrackID)
 	if track == nil {
-		return
+		return false
 	}
 	track.deliveryMutex.Lock()
 	defer track.deliveryMutex.Unlock()
-	transportID, isNew := s.remoteTracks.mergePacket(track, transportID, packet.RTP)
+	transportID, isNew = s.remoteTracks.mergePacket(track, transportID, packet.RTP)
 	if !isNew {
 		s.config.Trace.reportDuplicate(packet.TrackID)
-		return
+		return false
 	}
 	var buffer [1]Packet
 	output, hasLatePacket := s.remoteTracks.splicePacket(buffer[:0], transportID, packet)
 	s.deliverPackets(packet.TrackID, track, output, hasLatePacket)
+	return true
 }
 
 // deliverPackets requires track.deliveryMutex.

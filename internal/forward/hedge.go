@@ -53,15 +53,27 @@ func (r *router) hedgeAfterActivation() {
 	}
 }
 
-// receiveSilenceReport handles the report that p's link to the active replica has delivered nothing for silence.
+// receiveSilenceReport handles the report that p's link to the active replica has delivered no audio for silence.
 func (p *peer) receiveSilenceReport(silence time.Duration) {
 	r := p.router
-	if silence == 0 || r.isActivated() {
+	if silence == 0 || r.isActivated() || !p.hasContinuousCopies() {
 		return
 	}
 	// The silence began at the other replica one round trip earlier than the report suggests.
 	p.replayCopies(p.hedgeWindow.Open(r.now, silence+p.session.RoundTripTime))
 	r.hasSilenceReports = true
+}
+
+// hasContinuousCopies reports whether a track of p is still sending. Otherwise the silence is the publishers'.
+func (p *peer) hasContinuousCopies() bool {
+	for _, d := range p.downlinks {
+		if u := d.track.source; u != nil && u.newestCopyID.IsCopy() {
+			if _, found := u.cache.FindRecent(p.router.now, u.NextIndex()-2, hedge.SilenceTimeout); found {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // mergesCopy reports whether p can tell the copy id from its original.

@@ -195,6 +195,19 @@ func TestSilenceReportHedgesOnlyItsSender(t *testing.T) {
 	require.Empty(t, r.numbers[releasedListenerIndex])
 }
 
+func TestSilenceOfThePublisherTakesNoBudget(t *testing.T) {
+	r := newStandbyRoom(t)
+	for range 20 {
+		r.now = r.now.Add(380 * time.Millisecond)
+		r.sendCopies(1)
+		r.reportSilence(listenerIndex, 400*time.Millisecond)
+	}
+	require.Empty(t, r.numbers[listenerIndex])
+	r.sendCopies(20)
+	r.reportSilence(listenerIndex, 100*time.Millisecond)
+	require.Equal(t, listNumbers(80, 89), r.numbers[listenerIndex])
+}
+
 func TestActivationReplaysTheCopiesAndContinuesWithTheOriginals(t *testing.T) {
 	for name, test := range map[string]struct {
 		activation  table.Activation

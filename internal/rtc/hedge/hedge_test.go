@@ -73,24 +73,24 @@ func TestMergerDeliversEachPacketOnceWithItsOwnNumber(t *testing.T) {
 	}
 }
 
-// listReportTimes delivers audio until 1 s, and other packets until otherEnd. It returns milliseconds.
-func listReportTimes(audioInterval, otherEnd time.Duration) (times []int) {
+// listReportTimes delivers audio through the active replica until 1 s, and through the standby until standbyEnd. It returns milliseconds.
+func listReportTimes(audioInterval, standbyEnd time.Duration) (times []int) {
 	var monitor hedge.SilenceMonitor
-	var receivedAt, pollAt time.Duration
+	var pollAt time.Duration
 	for elapsed := time.Duration(0); elapsed < 10*time.Second; elapsed += packetInterval {
-		hasAudio := elapsed <= time.Second && elapsed%audioInterval == 0
-		if hasAudio && monitor.RecordAudio(startTime.Add(elapsed)) {
+		now := startTime.Add(elapsed)
+		if elapsed <= time.Second && elapsed%audioInterval == 0 && monitor.RecordActiveAudio(now) {
 			pollAt = elapsed + hedge.SilenceTimeout
 		}
-		if hasAudio || elapsed <= otherEnd {
-			receivedAt = elapsed
+		if elapsed > 1300*time.Millisecond && elapsed <= standbyEnd {
+			monitor.RecordStandbyAudio(now)
 		}
 		if pollAt > 0 && elapsed >= pollAt {
-			isReported, timeout := monitor.Poll(startTime.Add(elapsed), elapsed-receivedAt)
+			silence, timeout := monitor.Poll(now)
 			if pollAt = elapsed + timeout; timeout == 0 {
 				pollAt = 0
 			}
-			if isReported {
+			if silence > 0 {
 				times = append(times, int(elapsed.Milliseconds()))
 			}
 		}
@@ -98,9 +98,9 @@ func listReportTimes(audioInterval, otherEnd time.Duration) (times []int) {
 	return times
 }
 
-func TestSilenceIsReportedOnlyIfItInterruptsAudio(t *testing.T) {
-	times := listReportTimes(packetInterval, 0)
-	require.Equal(t, []int{1100, 1200, 3000}, []int{times[0], times[1], times[len(times)-1]})
-	require.Empty(t, listReportTimes(packetInterval, 2*time.Second), "the speaker has muted")
+func TestSilenceIsReportedWhileTheStandbyFillsIt(t *testing.T) {
+	require.Equal(t, []int{1100, 1200, 1300, 1400}, listReportTimes(packetInterval, 0), "the speaker has stopped")
+	times := listReportTimes(packetInterval, 2*time.Second)
+	require.Equal(t, []int{1100, 2400, 14}, []int{times[0], times[len(times)-1], len(times)})
 	require.Empty(t, listReportTimes(400*time.Millisecond, 0), "discontinuous transmission")
 }

@@ -37,7 +37,7 @@ type Feedback struct {
 	MaxBitrate float64
 	// Activation is the one that the server announces, or zero.
 	Activation table.Activation
-	// Silence is how long the client has received nothing from the active replica, or 0.
+	// Silence is how long the client has received no audio from the active replica, or 0.
 	Silence time.Duration
 	nacks   []*rtcp.TransportLayerNack
 }

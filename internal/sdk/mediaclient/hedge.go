@@ -37,7 +37,7 @@ func (c *Conn) HasBacklog() bool {
 	return c.reader.hasBacklog(c.path.socket)
 }
 
-// ReportSilence asks the server to forward its copies of the audio, because the active replica has delivered nothing for silence.
+// ReportSilence asks the server to forward its copies of the audio, because the active replica has delivered no audio for silence.
 func (c *Conn) ReportSilence(silence time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

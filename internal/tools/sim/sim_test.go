@@ -29,7 +29,7 @@ const maxReportedViolations = 50
 var expectedCounts = append(sim.ListFaultNames(),
 	"claim: create", "claim: crash", "claim: lease_lapsed", "claim: isolated", "claim: unreachable", "claim: handover", "claim: orphan",
 	"claim: rebalance", "claim: reclaim", "move succeeded", "move failed",
-	"claim: suspected", "suspicion: silent", "suspicion: refused", "standby activated", "packet checked during a move",
+	"claim: suspected", "suspicion: silent", "suspicion: refused", "audio hedged", "standby activated", "packet checked during a move",
 	"fault during a move", "packet checked after a mute", "stale write refused", "store: reply lost", "store: request landed late",
 	"resume", "rollback", "log trimmed", "left: session_expired", "left: session_left", "room deleted", "room released",
 	"left: session_removed", "rejected: muted_by_moderator", "rejected: rate_limited",
