@@ -13,7 +13,7 @@ import (
 // maxReplayCount bounds the copies that one replay sends per stream. It is hedge.MaxReplayAge in packets of 10 ms.
 const maxReplayCount = 60
 
-// HedgeAudio tells the room of a standby that its owner's heartbeats have been missing for silence. The room forwards
+// HedgeAudio tells the room of a standby that its owner may not have forwarded for silence. The room forwards
 // the publishers' copies for hedge.WindowDuration, or until a call with a silence of 0.
 func (r *Room) HedgeAudio(silence time.Duration) {
 	r.submitTask(func() { r.router.hedgeAudio(silence) })

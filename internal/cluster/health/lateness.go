@@ -6,6 +6,8 @@ const (
 	// LateTimeout is how long no new heartbeat of a node may be known before its standbys hedge its audio. Silence grows
 	// in steps of about Interval, so this is the second step without a heartbeat.
 	LateTimeout = Interval * 7 / 4
+	// lateReportInterval is the time between two reports of a node that stays late. It is below hedge.WindowDuration.
+	lateReportInterval = 200 * time.Millisecond
 	// While more than maxLateShare of the monitored nodes are late, the cause is this node or the network between the nodes.
 	// The lost one of three zones is below that share for 96% of the nodes.
 	maxLateShare = 0.75
@@ -26,6 +28,7 @@ type lateness struct {
 	// isMediaSilent is that of the node's last heartbeat, and isRefusing tells that its port was closed in the last Step.
 	isMediaSilent, isRefusing bool
 	isReported                bool
+	nextReportAt              time.Duration
 }
 
 func (l *lateness) recordStep(countedStep time.Duration, hasProgressed, isRefusing bool) {
@@ -36,7 +39,7 @@ func (l *lateness) recordStep(countedStep time.Duration, hasProgressed, isRefusi
 
 func (l *lateness) isLate() bool { return l.silence >= LateTimeout || l.isMediaSilent || l.isRefusing }
 
-// PollLateness returns the changes since its last call. The driver calls it after each Step.
+// PollLateness returns the changes since its last call, and repeats a lateness while the node is monitored. The driver calls it after each Step.
 func (d *Detector) PollLateness() (changes []Lateness) {
 	isCommon := d.isLatenessCommon()
 	for _, p := range d.peers {
@@ -44,8 +47,8 @@ func (d *Detector) PollLateness() (changes []Lateness) {
 		case l.isReported && l.silence == 0 && !l.isLate():
 			l.isReported = false
 			changes = append(changes, Lateness{Incarnation: p.Incarnation})
-		case !l.isReported && l.isLate() && d.now < p.monitorUntil && !isCommon:
-			l.isReported = true
+		case (!l.isReported || d.now >= l.nextReportAt) && l.isLate() && d.now < p.monitorUntil && !isCommon:
+			l.isReported, l.nextReportAt = true, d.now+lateReportInterval
 			changes = append(changes, Lateness{Incarnation: p.Incarnation, Silence: max(l.silence, LateTimeout)})
 		}
 	}

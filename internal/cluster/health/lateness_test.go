@@ -37,7 +37,7 @@ func TestClosedPortIsLateAtOnce(t *testing.T) {
 	n := startNetwork(3)
 	n.nodes["b"].isDead = true
 	require.Equal(t, []health.Lateness{{Incarnation: "b", Silence: health.LateTimeout}}, n.pollLateness(1))
-	require.Empty(t, n.pollLateness(100))
+	require.Len(t, n.pollLateness(100), 4, "the report is repeated for a second")
 }
 
 func TestCommonLatenessIsNotReported(t *testing.T) {
@@ -52,7 +52,7 @@ func TestCommonLatenessIsNotReported(t *testing.T) {
 	require.Empty(t, n.pollLateness(10), "the node itself has stalled")
 
 	n.nodes["b"].isPaused, n.nodes["c"].isPaused = true, true
-	require.Len(t, n.pollLateness(10), 2, "two of three partners have failed together")
+	require.Len(t, n.pollLateness(5), 2, "two of three partners have failed together")
 }
 
 func TestSilentMediaPortMakesANodeLate(t *testing.T) {

@@ -14,8 +14,8 @@ const (
 	// MaxReplayAge is the age from which a copy is no longer forwarded.
 	MaxReplayAge = 600 * time.Millisecond
 
-	// WindowDuration is how long one trigger keeps a Window open. It exceeds the time from a late heartbeat to the
-	// activation, and three intervals between silence reports.
+	// WindowDuration is how long one trigger keeps a Window open. It exceeds the interval at which a late owner is
+	// reported, and three intervals between silence reports.
 	WindowDuration = 350 * time.Millisecond
 
 	// A Window covers at most one second in costFactor, after a burst of maxBurst. That bounds what false alarms add to
