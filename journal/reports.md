@@ -44,6 +44,8 @@ The [overload model](overload-model.md) as of c2665db, with `-room-scale 0.25 -s
 The last row needs [the other change](search-budget.md), because the clients' TLS handshakes alone saturate the nodes. The 235 MB were reports for clients that should not have searched.
 Since then a hash in a stored report takes 47 bytes instead of about 115, and a report ends after 2 s instead of 3.
 
+A step of an agent that holds 2,000 hellos takes 0.8 ms, and 12 ms at the 16,384 that a node admits (`BenchmarkStepWithHeldHellos`, on a busy machine). A lower limit would only let fewer invented resumes exclude the real ones.
+
 ## What remains in node records
 
 - **Reports for nodes of 22e1635,** which read nothing else. A mixed cluster can therefore still overload as that release does, in proportion to the rooms on such nodes.

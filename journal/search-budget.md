@@ -20,6 +20,8 @@ One of two nodes is such a half. It never hears of the takeover, and the new own
 
 In that test the clients now move after 5.7 s. Their media flows meanwhile. The SDKs of 22e1635 ignore `search_url`, so they still search everywhere in a store outage of over 5 s with a silent node.
 
+A node that is only overloaded, and silent for 3 s in such an outage, gets a dial a second from each client, which can keep it silent until the store returns.
+
 The same field replaces `degraded` in the test of a relocation's target that accepts no feed. Deleting that test for clients without links was tried, and undone:
 the protocol still allows such clients, and two with opposite views then moved their room back and forth (`TestClientsWithoutLinksCannotMoveARoomBackAndForth`).
 

@@ -7,7 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 // newPeakFixture returns one of 60 nodes, each with 100 rooms.
@@ -48,4 +51,29 @@ func BenchmarkAgentAtPeak(b *testing.B) {
 	runOperation("NodesChange", func(f *fixture, iteration int) {
 		f.putNode(store.NodeRecord{Node: f.renewingPeers[iteration/2%len(f.renewingPeers)], Draining: iteration%2 == 0})
 	})
+}
+
+// BenchmarkStepWithHeldHellos measures a Step while the owner of the room does not answer, and the store is down.
+func BenchmarkStepWithHeldHellos(b *testing.B) {
+	for _, helloCount := range []int{2000, 16384} {
+		b.Run(fmt.Sprint(helloCount), func(b *testing.B) {
+			f := newFixture(b, peerA, peerB)
+			f.probeOutcome, f.renewalsFail = cluster.ProbeSilent, true
+			var resumes []cluster.Input
+			for index := range helloCount {
+				name := fmt.Sprint("room-", index/8)
+				if index%8 == 0 {
+					f.claimRoom(cluster.RoomID{Name: name}, peerA)
+				}
+				hello := protocol.Hello{Resume: &protocol.Resume{Sequence: 1}, Secret: fmt.Sprint(index), Suspects: []string{peerA.Incarnation}}
+				resumes = append(resumes, cluster.Route{Room: name, Attach: replica.Attach{Connection: replica.ConnectionID(index), Hello: hello}})
+			}
+			f.advanceTime(time.Second)
+			f.stepAgent(resumes...)
+			f.advanceTime(time.Second)
+			for b.Loop() {
+				f.agent.Step(f.now)
+			}
+		})
+	}
 }

@@ -117,3 +117,11 @@ func TestKnownIssueLongAttemptsStartLateInALargeCluster(t *testing.T) {
 	}
 	require.Greater(t, elapsed, 3*time.Minute)
 }
+
+// An SDK of the previous release searches every node on Degraded.
+func TestKnownIssueSilentNodeInAStoreOutageMakesReleasedSDKsSearch(t *testing.T) {
+	f := newLinkFixture(t)
+	alice := f.joinRoom("alice")
+	f.stepOwner(replica.Status{Degraded: true, SearchURL: thirdNode.URL})
+	require.True(t, alice.heartbeat.Degraded)
+}

@@ -33,3 +33,11 @@ func TestKnownIssueCollisionDoesNotSettleDuringAnOutage(t *testing.T) {
 	}
 	require.True(t, hasRolledBack)
 }
+
+func TestKnownIssueOnlyReachableNodeOfManyIsFoundLate(t *testing.T) {
+	urls := buildSeedURLs(60)
+	f := newFixtureWithSeeds(t, urls)
+	f.stepClient(clientstate.Closed{Generation: joinGeneration})
+	f.advanceTime(28 * time.Second)
+	require.NotSubset(t, f.listDialedURLs(), urls)
+}

@@ -11,8 +11,8 @@ const (
 	// redialInterval separates the dials of a node that is silent. They overlap, so that a slow handshake can
 	// finish and yet a network that has just come back is noticed at once.
 	redialInterval = 500 * time.Millisecond
-	// The time between two dials of a likely target doubles from firstRetryDelay to maxRetryDelay. After a failed
-	// connection, which costs a node nothing, it ends at redialInterval. So it does for the silent target of a join,
+	// The time between two dials of a likely target doubles from firstRetryDelay to maxRetryDelay. After a
+	// failure while no node of the cluster answers, it ends at redialInterval. So it does for the silent target of a join,
 	// because far fewer clients join at once than can lose their connections.
 	firstRetryDelay = 50 * time.Millisecond
 	maxRetryDelay   = time.Second
@@ -295,7 +295,7 @@ func (c *Client) recordFailure(failed *attempt, refusal *protocol.Error) {
 		}
 		if c.search.isLikely(target) {
 			limit := redialInterval
-			if failed.replied {
+			if c.uptime < c.search.sweep.answeredUntil {
 				limit = maxRetryDelay
 			}
 			target.nextDialAt = max(target.dialedAt+c.addJitter(target.getRetryDelay(limit)), c.uptime+firstRetryDelay)

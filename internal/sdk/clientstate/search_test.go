@@ -135,7 +135,7 @@ func TestSessionEndsAfterRepliesOnlyFromAnotherStore(t *testing.T) {
 	for code, timeout := range map[protocol.ErrorCode]time.Duration{protocol.CodeOtherStore: 30 * time.Second, protocol.CodeOtherCluster: time.Hour} {
 		f := newFixture(t)
 		f.refuseDials(20*time.Second, code)
-		f.refuseDials(2*time.Second, protocol.CodeRetry)
+		f.refuseDials(time.Second, protocol.CodeRetry)
 		require.Empty(t, f.refuseDials(timeout-time.Second, code), code)
 
 		ended := f.refuseDials(3*time.Second, code)
@@ -190,7 +190,7 @@ func TestRefusedTokenEndsAJoinOnlyIfNoOtherNodeCanAcceptIt(t *testing.T) {
 		// otherCode is the reply of every node but one, or "" for silence.
 		otherCode       protocol.ErrorCode
 		expectedSeconds float64
-	}{"all refuse": {protocol.CodeInvalidToken, 0}, "others are silent": {"", 31.2}, "others accept the token": {protocol.CodeRetry, 60}} {
+	}{"all refuse": {protocol.CodeInvalidToken, 0}, "others are silent": {"", 31}, "others accept the token": {protocol.CodeRetry, 60}} {
 		start := time.Unix(1_800_000_000, 0)
 		f := &fixture{t: t, now: start, client: clientstate.New(clientstate.Config{URLs: []string{ownerURL, standbyURL, thirdURL}, Random: rand.New(rand.NewPCG(1, 1))})}
 		for ; f.now.Sub(start) < time.Minute && len(filterEffects[clientstate.Ended](f)) == 0; f.advanceTime(tick) {
@@ -202,7 +202,7 @@ func TestRefusedTokenEndsAJoinOnlyIfNoOtherNodeCanAcceptIt(t *testing.T) {
 				}
 			}
 		}
-		require.InDelta(t, test.expectedSeconds, f.now.Sub(start).Seconds(), 0.7+test.expectedSeconds/60, name)
+		require.InDelta(t, test.expectedSeconds, f.now.Sub(start).Seconds(), 0.7, name)
 	}
 }
 

@@ -12,8 +12,8 @@ import { addJitter, addSuspect, addTarget, isLikely, isServed, needsHello, type 
 import { ABANDON_TIMEOUT_MS, FIRST_RETRY_DELAY_MS, REDIAL_INTERVAL_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
 
 /**
- * The time between two dials of a likely target doubles from `FIRST_RETRY_DELAY_MS` to this. After a failed connection,
- * which costs a node nothing, it ends at `REDIAL_INTERVAL_MS`. So it does for the silent target of a join, because far fewer
+ * The time between two dials of a likely target doubles from `FIRST_RETRY_DELAY_MS` to this. After a failure while
+ * no node of the cluster answers, it ends at `REDIAL_INTERVAL_MS`. So it does for the silent target of a join, because far fewer
  * clients join at once than can lose their connections.
  */
 const MAX_RETRY_DELAY_MS = 1000;
@@ -159,7 +159,7 @@ export function failAttempt(client: Client, failed: Attempt, refusal?: ErrorInfo
   if (target) {
     if (!refusal || !target.hasAnsweredAsOwner) addSuspect(search, target.incarnation);
     if (isLikely(search, target)) {
-      const delay = getRetryDelay(target, failed.hasReplied ? MAX_RETRY_DELAY_MS : REDIAL_INTERVAL_MS);
+      const delay = getRetryDelay(target, uptime < search.sweep.answeredUntil ? MAX_RETRY_DELAY_MS : REDIAL_INTERVAL_MS);
       const retryAt = target.dialedAt + addJitter(client, delay);
       target.nextDialAt = Math.max(retryAt, uptime + FIRST_RETRY_DELAY_MS);
     }

@@ -84,7 +84,7 @@ test("the second hello of a search waits longer", () => {
 
 for (const [otherCode, expectedMs] of [
   ["invalid_token", 0],
-  [undefined, 31_200],
+  [undefined, 30_500],
   ["retry", 60_000],
 ]) {
   test(`a join lasts ${expectedMs} ms if one node refuses its token and the others reply ${otherCode ?? "nothing"}`, () => {
@@ -99,7 +99,7 @@ for (const [otherCode, expectedMs] of [
           : [];
       });
     }
-    assert.ok(Math.abs(now - expectedMs) <= 700 + expectedMs / 60, `ended at ${now} ms`);
+    assert.ok(Math.abs(now - expectedMs) <= 700, `ended at ${now} ms`);
   });
 }
 

@@ -1951,7 +1951,7 @@ function failAttempt(client, failed, refusal) {
   if (target) {
     if (!refusal || !target.hasAnsweredAsOwner) addSuspect(search, target.incarnation);
     if (isLikely(search, target)) {
-      const delay = getRetryDelay(target, failed.hasReplied ? MAX_RETRY_DELAY_MS : REDIAL_INTERVAL_MS);
+      const delay = getRetryDelay(target, uptime < search.sweep.answeredUntil ? MAX_RETRY_DELAY_MS : REDIAL_INTERVAL_MS);
       const retryAt = target.dialedAt + addJitter(client, delay);
       target.nextDialAt = Math.max(retryAt, uptime + FIRST_RETRY_DELAY_MS);
     }
