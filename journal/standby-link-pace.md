@@ -31,6 +31,4 @@ A handover keeps its own pace. The constants are the first ones tried.
 
 The price: an idle owner takes 1.8 s to name the standbys of 1,000 clients, and 0.5 s for 200. A room that loses its new owner meanwhile moves by a cold resume.
 
-## Open
-
-The state that the burst led to still exists. Nothing limits the TLS handshakes that a node works on at once, so a node that is seconds late for another reason can stay busy with those of clients that have already given up.
+The state that the burst led to had other triggers too. [The gate for TLS handshakes](tls-handshake-gate.md) ends it.

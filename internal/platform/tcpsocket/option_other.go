@@ -5,3 +5,5 @@ package tcpsocket
 func setUnsentLimit(int, int) {}
 
 func isWritable(uintptr) bool { return true }
+
+func isAtEnd(int) bool { return false }

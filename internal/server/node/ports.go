@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/wovenleaf/rsfu/internal/platform/fdtable"
+	"github.com/wovenleaf/rsfu/internal/platform/tlsgate"
 	"github.com/wovenleaf/rsfu/internal/server/heartbeat"
 )
 
@@ -39,7 +40,7 @@ func (p *ports) open(config Config, credentials *credentials) error {
 		return fmt.Errorf("open the peer port for heartbeats: %w", err)
 	}
 	p.cleanups = append(p.cleanups, p.heartbeats.Close)
-	p.client, p.peer = wrapWithTLS(client, credentials.signalingTLS), wrapWithTLS(peer, credentials.peerTLS)
+	p.client, p.peer = wrapWithTLS(client, tlsgate.WrapConfig(credentials.signalingTLS)), wrapWithTLS(peer, credentials.peerTLS)
 	if config.AdminListenAddress.IsValid() {
 		admin, err := p.listen("admin", config.AdminListenAddress)
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/platform/tlsgate"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -33,9 +34,12 @@ type connection struct {
 	// These belong to the node.
 	id                 replica.ConnectionID
 	isAdmitted, isOpen bool
-	driver             *replicaDriver
-	acceptedAt         time.Time
-	downTick           int
+	hasReceivedFIN     bool
+	// handshakeDeadline is the tick at which the connection stops waiting for its TLS handshake.
+	handshakeDeadline int
+	driver            *replicaDriver
+	acceptedAt        time.Time
+	downTick          int
 }
 
 // sendSYN repeats itself until the client's link is up. A dial that the client cancels before its third round trip costs the node nothing.
@@ -58,7 +62,11 @@ func (conn *connection) sendSYN() {
 
 func (conn *connection) closeAtClient() {
 	if conn.isClosedAtClient = true; conn.hasReachedServer {
-		conn.sendToServer(conn.receiveClose)
+		conn.transmitToServer(func() {
+			if conn.hasReceivedFIN = true; conn.isAdmitted {
+				conn.node.queueJob(conn.receiveClose)
+			}
+		})
 	}
 }
 
@@ -108,6 +116,32 @@ func (conn *connection) queueAccept() {
 func (conn *connection) acceptConnection() {
 	n := conn.node
 	n.acceptQueueLength--
+	n.chargeWork(clientAccept, 1)
+	conn.handshakeDeadline, n.waitingHandshakes = n.world.tick+toTicks(tlsgate.MaxWait), append(n.waitingHandshakes, conn)
+	if len(n.waitingHandshakes) == 1 {
+		n.queueJob(n.runNewestHandshake)
+	}
+}
+
+// runNewestHandshake does what package tlsgate does: only one handshake at a time waits among the other jobs.
+func (n *node) runNewestHandshake() {
+	for hasRun := false; !hasRun && len(n.waitingHandshakes) > 0; {
+		last := len(n.waitingHandshakes) - 1
+		conn := n.waitingHandshakes[last]
+		n.waitingHandshakes = n.waitingHandshakes[:last]
+		if hasRun = !conn.hasReceivedFIN && n.world.tick < conn.handshakeDeadline; hasRun {
+			conn.finishHandshake()
+		} else {
+			conn.sendInputToClient(clientstate.Closed{Generation: conn.generation})
+		}
+	}
+	if len(n.waitingHandshakes) > 0 {
+		n.queueJob(n.runNewestHandshake)
+	}
+}
+
+func (conn *connection) finishHandshake() {
+	n := conn.node
 	n.chargeWork(clientHandshake, 1)
 	conn.id, conn.isOpen, conn.acceptedAt = replica.ConnectionID(len(n.connections)), true, n.world.readClock()
 	n.connections = append(n.connections, conn)
@@ -158,6 +192,9 @@ func steerJoin(join *replica.Attach, receiver *node, homeName string) {
 }
 
 func (conn *connection) receiveClose() {
+	if conn.acceptedAt.IsZero() {
+		return
+	}
 	conn.isOpen, conn.node.connections[conn.id] = false, nil
 	if conn.driver != nil {
 		conn.driver.deliverInput(replica.Detach{Connection: conn.id})

@@ -27,6 +27,7 @@ const (
 
 	// The drivers' work, which the model does not execute.
 	clientMessage
+	clientAccept // a connection that is accepted, and whose ClientHello is read
 	clientHandshake
 	dtlsHandshake
 	peerCall
@@ -55,6 +56,7 @@ var unitCosts = [workUnitCount]struct {
 	replicaSDPByte:   {"replica: SDP bytes", 19},
 	replicaLogByte:   {"replica: log bytes", 53},
 	clientMessage:    {"driver: client messages", 15_000},
+	clientAccept:     {"driver: client connections", 60_000},
 	clientHandshake:  {"driver: client TLS handshakes", 750_000},
 	dtlsHandshake:    {"driver: DTLS handshakes", 1_000_000},
 	peerCall:         {"driver: peer calls", 37_000},
