@@ -36,10 +36,10 @@ func TestAudioPublisherIsToldItsSubscribersLoss(t *testing.T) {
 	}
 	exchangeReports(0, 2*time.Second)
 	reports := exchangeReports(13, 2*time.Second)
-	require.EqualValues(t, 13, reports[room.audioStream.SSRC].FractionLost)
+	require.EqualValues(t, 39, reports[room.audioStream.SSRC].FractionLost)
 	require.Zero(t, reports[room.audioStream.SSRC].TotalLost, "the publisher's bandwidth estimate uses this count")
 	require.Zero(t, reports[room.screenStream.SSRC].FractionLost)
-	require.EqualValues(t, 13, exchangeReports(2, 2*time.Second)[room.audioStream.SSRC].FractionLost, "the worst subscriber counts")
+	require.EqualValues(t, 39, exchangeReports(2, 2*time.Second)[room.audioStream.SSRC].FractionLost, "the worst subscriber counts")
 	require.EqualValues(t, 51, exchangeReports(255, 2*time.Second)[room.audioStream.SSRC].FractionLost)
 	require.Zero(t, exchangeReports(0, 10*time.Second)[room.audioStream.SSRC].FractionLost)
 }

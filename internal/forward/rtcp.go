@@ -83,7 +83,7 @@ func (p *peer) sendReports() {
 	p.queueRTCP(packets)
 }
 
-// appendReport raises the fraction lost to that of u's subscribers, which makes an Opus encoder protect them. The total
+// appendReport raises the fraction lost according to u's subscribers, which makes an Opus encoder protect them. The total
 // stays the uplink's own, because a browser's bandwidth estimate uses that.
 func (u *uplink) appendReport(reports []rtcp.ReceptionReport) []rtcp.ReceptionReport {
 	now, index := u.peer.router.now, len(reports)

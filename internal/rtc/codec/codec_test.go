@@ -91,10 +91,13 @@ func TestCodecsDoNotAllocate(t *testing.T) {
 	}
 }
 
-// FuzzPayload checks that a shift changes nothing but the numbers, for every codec.
+// FuzzPayload parses its input with every codec, and checks that a shift changes nothing but the numbers.
 func FuzzPayload(f *testing.F) {
 	f.Add(vp8Keyframe)
 	f.Fuzz(func(t *testing.T, payload []byte) {
+		if VP8.ParsePayload(payload).StartsKeyframe() {
+			require.EqualValues(t, 0x10, payload[0]&0x17, "the packet does not start partition 0")
+		}
 		for index := range formats {
 			c, shifted := Codec(index), bytes.Clone(payload)
 			c.ShiftNumbers(shifted, FrameNumbers{3, 7})

@@ -134,7 +134,7 @@ func TestPionAnswersFirst(t *testing.T) {
 	c.exchangeClientOffer(nil)
 	c.exchangeServerOffer()
 	c.exchangeServerOffer("v2")
-	camera.Extensions = c.server.sections[0].extensions
+	camera.Extensions = table.Extensions{TransportSequence: 3, MID: 4, RID: 10, RepairedRID: 11}
 	assert.Equal(t, []table.Stream{camera}, c.server.Receiving())
 	assert.Equal(t, []string{"s0", "0"}, c.server.listMids())
 }
