@@ -24,8 +24,8 @@ The owner reads its keys twice a second, and deletes those that it has read. A n
 Polling costs 120 empty reads a second at 60 nodes, beside 600 renewals. A second watch would cost nothing while idle, but it would need its own test for lag. A read that has not succeeded for 2 s is that test here.
 
 A node without the store does not know which peer has a path, so it takes them in turn, and all within half a resume window. A relay merges reports into its own table and sends each owner only its rooms.
-Replies from relays would find the one useful relay no sooner. Preferring the peers that answer votes was dropped, because a quorum need not include that relay.
-**The cost:** a client that returns in the last seconds of its window, to a node with neither the store nor a path to the owner, can now expire if the first few relays have no path either. The broadcast reached all of them at once.
+Replies from relays would find the one useful relay no sooner. Votes do: each says whether its node has the store, and the last such node is one of the relays. The turns remain, because a quorum need not include it.
+**The cost:** a client that returns in the last seconds of its window, to a node with neither the store nor a path to the owner, can now expire if none of that node's voters has the store and the first few relays have no path. The broadcast reached all of them at once.
 
 A relay for clients can replace relocation without a change here. A node that reaches no replica still needs these reports.
 

@@ -38,6 +38,8 @@ type ExchangeReply struct {
 	Forwarding []RoomID `json:"forwarding"`
 	// IsVoteRefused tells that the sender has been swept, and needs the store to extend its permit.
 	IsVoteRefused bool `json:"vote_refused"`
+	// HasStore tells that the receiver can write the sender's reports. The release 22e1635 does not set it.
+	HasStore bool `json:"has_store,omitzero"`
 }
 
 // ExchangeResult answers SendExchange. Reply counts only if Outcome is ProbeAlive.
@@ -122,6 +124,7 @@ func (a *Agent) handleExchange(exchange Exchange) {
 		a.mergeOwnerships(exchange.Ownerships...)
 	}
 	reply := ExchangeReply{Forwarding: a.listRetiringRooms(), IsVoteRefused: a.directory.refusesVote(exchange.Sender, exchange.Revision)}
+	reply.HasStore = a.isDirectoryCurrent()
 	if exchange.ListsChanges {
 		reply.Ownerships, reply.HasAllChanges = a.directory.listChanges(exchange.Revision)
 	}
@@ -137,6 +140,7 @@ func (a *Agent) handleExchangeResult(result ExchangeResult) {
 	target := a.exchangeTargets[result.Request.Target.Incarnation]
 	target.call.finish()
 	a.isolation.recordOutcome(a.uptime, target.node.Incarnation, result.Outcome)
+	a.reports.recordExchange(a.uptime, result)
 	// Outside a vote this node relies on its watch: an earlier owner may have revisions from before a rollback of the store.
 	if !target.voteRequestedAt.IsZero() {
 		a.handleVoteResult(target, result)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/permit"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -19,6 +20,8 @@ const (
 	maxReportLag = 2 * time.Second
 	// minRelayCount is the number of relays of one report, unless more are needed to try every node in half a resume window.
 	minRelayCount = 2
+	// knownRelayLifetime covers the time between two votes of one node.
+	knownRelayLifetime = permit.Duration
 )
 
 // WaitingReport is the Input with which a peer reports sessions outside a Probe.
@@ -82,6 +85,9 @@ type reportState struct {
 	readAt time.Duration
 	// relayIndex is the position of the next relay in this node's order of its peers.
 	relayIndex int
+	// knownRelay is the last peer that has said that it has the store. It is the first relay until knownRelayUntil.
+	knownRelay      store.Node
+	knownRelayUntil time.Duration
 	// published has the decoded store.NodeRecord.WaitingSessions of each node, and encoded is that of this one.
 	published map[string][]WaitingRoom
 	encoded   string
@@ -102,12 +108,22 @@ func (r *reportState) publishRooms(rooms []WaitingRoom) {
 	}
 }
 
-// selectRelays returns the next few of peers, in turn.
-func (r *reportState) selectRelays(peers []*nodeEntry, resumeWindow time.Duration) (relays []store.Node) {
+func (r *reportState) recordExchange(now time.Duration, result ExchangeResult) {
+	if result.Outcome == ProbeAlive && result.Reply.HasStore {
+		r.knownRelay, r.knownRelayUntil = result.Request.Target, now+knownRelayLifetime
+	}
+}
+
+// selectRelays returns the next few of peers, in turn. A peer that is known to have the store replaces one of them.
+func (r *reportState) selectRelays(now time.Duration, peers []*nodeEntry, resumeWindow time.Duration) (relays []store.Node) {
+	if now < r.knownRelayUntil {
+		relays = append(relays, r.knownRelay)
+	}
 	roundCount := max(int(resumeWindow/2/reportInterval), 1)
-	for range min(max(minRelayCount, (len(peers)+roundCount-1)/roundCount), len(peers)) {
-		r.relayIndex = (r.relayIndex + 1) % len(peers)
-		relays = append(relays, peers[r.relayIndex].Node)
+	for range min(max(minRelayCount, (len(peers)+roundCount-1)/roundCount)-len(relays), len(peers)) {
+		if r.relayIndex = (r.relayIndex + 1) % len(peers); !slices.Contains(relays, peers[r.relayIndex].Node) {
+			relays = append(relays, peers[r.relayIndex].Node)
+		}
 	}
 	return relays
 }
@@ -198,7 +214,7 @@ func (a *Agent) sendReports(reports map[string][]WaitingRoom, localRooms []Waiti
 		a.emit(SendWaitingReport{Target: a.directory.getOwner(rooms[0].Room).Owner, Report: WaitingReport{Waiting: rooms, Relayed: true}})
 	}
 	if len(localRooms) > 0 {
-		for _, relay := range a.reports.selectRelays(a.listOtherNodes(), a.config.ResumeWindow) {
+		for _, relay := range a.reports.selectRelays(a.uptime, a.listOtherNodes(), a.config.ResumeWindow) {
 			a.emit(SendWaitingReport{Target: relay, Report: WaitingReport{Waiting: localRooms}})
 		}
 	}

@@ -127,6 +127,32 @@ func TestNodeWithoutTheStoreTriesEveryRelayInHalfAResumeWindow(t *testing.T) {
 	}
 }
 
+func TestFirstReportGoesToAVoterThatHasTheStore(t *testing.T) {
+	voter := newReportFixture(t, peerA)
+	voter.stepAgent(cluster.Exchange{})
+	reply := filterEffects[cluster.SendExchangeReply](voter)[0].Reply
+
+	peers := buildPeers(59)
+	for _, reachable := range peers[1:5] {
+		f := newReportFixture(t, peers...)
+		f.setOwner(peers[0], store.ClaimCreate)
+		for _, peer := range peers {
+			f.exchangeOutcomes[peer] = cluster.ProbeSilent
+		}
+		delete(f.exchangeOutcomes, reachable)
+		f.probeOutcome, f.renewalsFail, f.renewingPeers, f.effects = cluster.ProbeSilent, true, nil, nil
+		f.advanceTime(2 * time.Second)
+		for _, send := range filterEffects[cluster.SendExchange](f) {
+			if send.Target == reachable {
+				f.stepAgent(cluster.ExchangeResult{Request: send, Outcome: cluster.ProbeAlive, Reply: reply})
+			}
+		}
+		f.sendResume(peers[0].Incarnation)
+		f.advanceTime(1100 * time.Millisecond)
+		require.Equal(t, reachable, listRelayCalls(f)[0].Target)
+	}
+}
+
 func TestOwnerThatCannotReadItsReportsSuspendsExpiry(t *testing.T) {
 	f := newReportFixture(t, peerA)
 	f.sendJoin(roomName, localNode.Name)
