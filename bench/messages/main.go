@@ -19,7 +19,7 @@ import (
 )
 
 type options struct {
-	Cases        []string      `arg:"" optional:"" enum:"durable,lossy,history,takeover,storage" help:"Cases to run: durable, lossy, history, takeover, storage. The default is all."`
+	Cases        []string      `arg:"" optional:"" enum:"durable,lossy,history,flood,takeover,storage" help:"Cases to run: durable, lossy, history, flood, takeover, storage. The default is all."`
 	Duration     time.Duration `default:"20s" help:"Length of each measurement of latency."`
 	Participants int           `default:"40" help:"Size of the class."`
 	DurableRate  int           `default:"100" help:"Durable messages a second, in the whole class."`
@@ -47,7 +47,7 @@ type benchmark struct {
 
 var runByCase = map[string]func(*benchmark, context.Context) error{
 	"durable": (*benchmark).measureDurable, "lossy": (*benchmark).measureLossy, "history": (*benchmark).measureHistory,
-	"takeover": (*benchmark).measureTakeover, "storage": (*benchmark).measureStorage,
+	"flood": (*benchmark).measureFlood, "takeover": (*benchmark).measureTakeover, "storage": (*benchmark).measureStorage,
 }
 
 func main() {
@@ -76,7 +76,7 @@ func runBenchmark(ctx context.Context, o options, output io.Writer) error {
 	}
 	defer cluster.Close()
 	if len(o.Cases) == 0 {
-		o.Cases = []string{"durable", "lossy", "history", "takeover", "storage"}
+		o.Cases = []string{"durable", "lossy", "history", "flood", "takeover", "storage"}
 	}
 	for _, name := range o.Cases {
 		if err := runByCase[name](&benchmark{options: o, cluster: cluster, output: output}, ctx); err != nil {
