@@ -40,10 +40,7 @@ A segment of 8 KiB would double the keys. One of 32 KiB would double what every 
 
 The state has no index of segments, because that would grow with the history. It has at most 90 spans of up to an hour or 512 KiB, which is enough to expire and to account for bytes.
 
-| After a crash of the owner, 10 runs each | Next acknowledgement, p50; max |
-| --- | --- |
-| No history | 17.5; 30.5 ms |
-| 10,000 messages | 22.4; 31.3 ms |
+A takeover therefore [takes as long](../docs/performance.md#messages) with 10,000 messages as with none.
 
 **Retention.** A room's log lives for up to 48 hours after its lesson. Keeping the history that long would be 17 GB at the peak, so segments have their own expiry, an hour after the room empties.
 An idle room moves its last messages into a segment before it is released, so that its snapshot has none.
