@@ -42,3 +42,35 @@ The first guess was that the deadline does not fit such a fault, and 99f20f5 exe
 
 The former `failover` rule, all audio from 5 s after a crash in a store outage, is covered by checks 3 and 8: an activated standby without a fault excuses no gap. Its precondition is slightly narrower, because a standby link counts only 5 s after a fault of its node, where it was 1 s.
 The former counts of retried admin replies were only logged, and are gone.
+
+## Rules that the merge had loosened
+A comparison with the former checker, rule by rule, found these. Each now has a history in the checker's tests that passed before.
+
+| Rule | What passed after the merge |
+| --- | --- |
+| The `failover` rule is back, with its margin of 1 s | A standby that forwarded at first and then stopped, if the SDK reported `reconnecting`. Checks 3 and 8 did not cover that, as assumed above |
+| Only a user's choice withholds a stream outside explained time | A subscriber that was `reconnecting` without a fault and so missed a new track |
+| A refused unsubscribe withholds a stream only until its outcome | Any later gap beside a reported outage |
+| `reconnecting` is shown at its deadline | `reconnecting` and then `connected`, while the client stayed away |
+| A witness must be connected only before that deadline | No `reconnecting` at all, after a move early in the absence |
+| `degraded` and `cannot_commit` delay presence and expiry only near a fault of the cluster | An owner that excused itself |
+| `room_full` needs more clients than a room holds | Any join could be refused with it |
+
+The moderation rule also covers `screen_audio` again. 58 saved histories got the same number of violations as before.
+
+What remains looser: a second `reconnecting` deadline within one absence is not checked, and neither are the webhooks of events in the quiet period.
+For load tests, a withheld stream is a new exemption, and audio may now come through two nodes even from a client that sends no copies.
+
+## Mutations of the product
+Each ran under the default `go test ./tests/promises`.
+
+| Mutation | Verdict |
+| --- | --- |
+| A moderator's mute does nothing | Passed, and would have passed the former checker: the reply said that no session had changed. Check 21 now compares that with the log |
+| A moderator's mute is forgotten for later tracks | Check 21 |
+| A ban is not read back from the store | Check 21 |
+| A removal revokes no token | Check 21 |
+| Some `track.unmuted` webhooks are skipped | Check 23 |
+| The SDK delivers one packet in 1,000 twice | Check 8 |
+| The SDK drops the eighth packet of every 1,000 | Passed. The default seed has a fault of the cluster from second 5 to 39, so few packets are due |
+| The SDK drops one packet in 200 | Check 8 |

@@ -99,6 +99,7 @@ func newWebhookHistory(detail string, editWebhooks func([]history.Webhook) []his
 }
 
 var backendHistories = []invalidHistory{
+	{checks: []int{21}, detail: "without an event for its session", build: func(b *builder) { b.moderateAbsent(history.Mute, "bob") }},
 	{checks: []int{6}, detail: "read sequence 5, which no client received", afterQuiet: func(b *builder) {
 		b.readRoom(func(read *history.Read) { read.IsFinal, read.Sequence = true, 5 })
 	}},

@@ -34,6 +34,58 @@ var causeHistories = []invalidHistory{
 		end()
 		b.bob.resume()
 	}},
+	{checks: []int{5}, detail: "nobody saw it as reconnecting during its absence from 6s", build: func(b *builder) {
+		b.advance(3 * time.Second)
+		end := b.bob.goOffline()
+		b.bob.setPresence(protocol.PresenceReconnecting)
+		b.advance(time.Second)
+		b.bob.setPresence(protocol.PresenceConnected)
+		b.advance(13 * time.Second)
+		end()
+		b.bob.reattach()
+	}},
+	{checks: []int{5}, detail: "nobody saw it as reconnecting during its absence from 6s", build: func(b *builder) {
+		b.advance(3 * time.Second)
+		end := b.bob.goOffline()
+		b.alice.receive(protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{CannotCommit: true}})
+		b.advance(14 * time.Second)
+		b.alice.receive(protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{}})
+		end()
+		b.bob.reattach()
+	}},
+	{checks: []int{5}, detail: "nobody saw it as reconnecting during its absence from 6s", build: func(b *builder) {
+		b.advance(3 * time.Second)
+		end := b.bob.goOffline()
+		b.killOwner()
+		b.alice.resume()
+		b.advance(14 * time.Second)
+		end()
+		b.bob.reattach()
+	}},
+	{checks: []int{8}, detail: "of track music", build: func(b *builder) {
+		b.bob.record.RecordState(history.StateReconnecting, nil)
+		b.bob.isConnected, b.sources["voice"].editPacket = false, func(packet *history.Packet) { packet.IsMuted = true }
+		b.alice.makeChange(protocol.ActionPublish, "music")
+		b.advance(7 * time.Second)
+		b.bob.record.RecordState(history.StateConnected, nil)
+		b.bob.isConnected = true
+		b.bob.deliverEvents()
+		b.negotiateAll()
+	}},
+	{checks: []int{8}, detail: "of track microphone", build: func(b *builder) {
+		b.bob.refuseRequest(b.bob.sendRequest(protocol.ActionUnsubscribe, "microphone"), protocol.CodeRateLimited)
+		b.advance(3 * time.Second)
+		b.bob.droppedTrackID = "microphone"
+		b.advance(6 * time.Second)
+		b.bob.record.RecordState(history.StateReconnecting, nil)
+		b.bob.record.RecordState(history.StateConnected, nil)
+		b.bob.droppedTrackID = ""
+	}},
+	{checks: []int{18}, detail: "refused with room_full", build: func(b *builder) {
+		carol, refusal := b.startJoin(history.ClientInfo{Identity: "carol"}), &protocol.Error{Code: protocol.CodeRoomFull}
+		carol.receive(protocol.ServerMessage{Error: refusal})
+		carol.record.RecordJoinReturn(refusal)
+	}},
 	{checks: []int{8}, detail: "numbers 60 to 69 of track voice", build: func(b *builder) {
 		b.advance(3 * time.Second)
 		b.bob.reconnectWithoutFault(time.Second)

@@ -112,7 +112,11 @@ func (r *room) checkCommands() {
 		}
 	}
 	for _, c := range r.commands.originals {
-		if c.SessionCount == 0 || c.Kind == history.Unban {
+		if c.Kind == history.Unban {
+			continue
+		}
+		if c.SessionCount == 0 {
+			r.checkCommandWithoutEvent(c)
 			continue
 		}
 		r.countCase(checkAcknowledged)
@@ -125,6 +129,19 @@ func (r *room) checkCommands() {
 		r.countCase(checkIdempotency)
 		if original := r.commands.findOriginal(retry.Key); retry.Sequence != original.Sequence || retry.SessionCount != original.SessionCount {
 			r.reportViolation(checkIdempotency, nil, evidence{original.reply, retry.reply}, "the retry with key %q got another result", retry.Key)
+		}
+	}
+}
+
+// checkCommandWithoutEvent checks that the identity of a command that has changed no session had none.
+func (r *room) checkCommandWithoutEvent(c command) {
+	for _, target := range r.clients {
+		if c.Status != http.StatusOK || target.Identity != c.Identity || !target.hasJoined() || target.attachments[0].attached.Time >= c.Start {
+			continue
+		}
+		r.countCase(checkModeration)
+		if end := target.findEndEvent(); end == nil && target.end > c.reply.Time || end != nil && end.seen.Time > c.Start && end.Sequence > c.Sequence {
+			r.reportViolation(checkModeration, target, evidence{c.reply}, "the command %s was confirmed at sequence %d without an event for its session", c.Kind, c.Sequence)
 		}
 	}
 }

@@ -20,13 +20,16 @@ func (r *room) checkJoinOutcome(c *client) {
 		}
 	case c.findFinalError() == nil:
 		r.reportViolation(checkOutcomes, c, records, "the join failed without a final refusal: %v", c.joinReturn.Error)
-	case !r.hasJoinEndedEarly(c) && !slices.Contains(joinRefusals, c.joinReturn.Error.Code):
+	case !r.hasJoinEndedEarly(c) && !r.mayRefuseJoin(c):
 		r.reportViolation(checkOutcomes, c, records, "the join with a valid token was refused with %s", c.joinReturn.Error.Code)
 	}
 }
 
-// joinRefusals can answer a valid token. checkAdmission judges the last two.
-var joinRefusals = []protocol.ErrorCode{protocol.CodeRoomFull, protocol.CodeBanned, protocol.CodeTokenRevoked}
+// mayRefuseJoin reports whether the error of the join of c can answer a valid token. checkAdmission judges a moderator's refusals.
+func (r *room) mayRefuseJoin(c *client) bool {
+	code := c.joinReturn.Error.Code
+	return code == protocol.CodeBanned || code == protocol.CodeTokenRevoked || code == protocol.CodeRoomFull && len(r.clients) > protocol.MaxParticipants
+}
 
 func (r *room) isJoinAbandoned(c *client) bool {
 	return getTime(c.departure) <= min(getTime(c.joinReturn), r.quiet.start)

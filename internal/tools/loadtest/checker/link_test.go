@@ -139,7 +139,7 @@ var linkDefectHistories = map[string]invalidHistory{
 		b.promoteAll()
 		b.bob.setPresence(protocol.PresenceConnected)
 	}},
-	"the standby waits for the store": {checks: []int{3}, detail: "served again only 6s after kill_node", build: func(b *builder) {
+	"the standby waits for the store": {checks: []int{3, 8}, detail: "served again only 6s after kill_node", build: func(b *builder) {
 		b.crashInStoreOutage(func() { b.advance(6 * time.Second) })
 		b.setKeyframeRequests(true)
 	}},

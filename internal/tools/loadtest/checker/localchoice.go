@@ -29,18 +29,25 @@ func (r *room) checkLocalChoices(c *client) {
 	}
 }
 
-// findWithheldPeriods returns when a user's mute or unsubscribe was in effect, which does not wait for its commit, and
-// when the subscriber had no owner from which to learn of a new subscription.
-func (s *stream) findWithheldPeriods() intervalSet {
-	c, periods := s.subscriber, slices.Clone(s.track.muted)
-	resubscribed := never
+// findDeclinedPeriods returns when a user's mute or unsubscribe was in effect, which does not wait for its commit.
+func (s *stream) findDeclinedPeriods() intervalSet {
+	periods, resubscribed := slices.Clone(s.track.muted), never
 	for _, q := range slices.Backward(s.requests) {
-		if q.Action == protocol.ActionSubscribe {
+		switch {
+		case q.Action == protocol.ActionSubscribe:
 			resubscribed = getTime(q.completed)
-		} else {
+		case q.completed != nil && q.completed.Outcome.Error != nil:
+			periods = append(periods, interval{q.requested.Time, q.completed.Time})
+		default:
 			periods = append(periods, interval{q.requested.Time, resubscribed})
 		}
 	}
+	return mergeIntervals(periods...)
+}
+
+// findWithheldPeriods returns s.declined, and when the subscriber had no owner from which to learn of a new subscription.
+func (s *stream) findWithheldPeriods() intervalSet {
+	c, periods := s.subscriber, slices.Clone(s.declined)
 	for _, subscription := range s.subscriptions {
 		if start := subscription.start; start.sequence > c.getJoinWelcome().Sequence {
 			periods = append(periods, c.outages.intersect(interval{start.seen, c.findApplied(start.sequence)})...)

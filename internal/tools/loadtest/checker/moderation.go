@@ -17,7 +17,7 @@ func (p *replay) checkRestrictions(entry *logEntry) {
 		return
 	}
 	for _, track := range participant.Tracks {
-		if track.Kind != protocol.KindAudio {
+		if track.Kind.IsVideo() {
 			continue
 		}
 		p.countCase(checkModeration)

@@ -178,14 +178,15 @@ func (r *room) findQuorumLosses(fault history.Fault) intervalSet {
 }
 
 // findUnstablePeriods returns the store outages, the faults of the room's nodes, the changes of owner
-// and the periods in which an owner said that it could not commit.
+// and the parts of any fault of the cluster in which an owner said that it could not commit.
 func (r *room) findUnstablePeriods() intervalSet {
 	periods := append(r.findStoreOutages(), r.findOwnerFaults()...)
 	for _, record := range r.epochRises {
 		periods = append(periods, interval{record.Time, record.Time})
 	}
+	clusterFaults := r.findFaultPeriods(func(fault history.Fault) bool { return fault.Client == 0 })
 	for _, c := range r.clients {
-		periods = append(periods, r.findDegradedPeriods(c)...)
+		periods = append(periods, clusterFaults.intersect(r.findDegradedPeriods(c)...)...)
 	}
 	return mergeIntervals(periods...)
 }
@@ -242,7 +243,12 @@ func (c *client) hasLastingWitness(until history.Time) bool {
 
 // hasWitness reports whether another client of the same log was connected throughout period.
 func (c *client) hasWitness(period interval) bool {
+	return c.hasWitnessSince(period.start, period)
+}
+
+// hasWitnessSince is hasWitness for a client that had joined by the earlier time since.
+func (c *client) hasWitnessSince(since history.Time, period interval) bool {
 	return slices.ContainsFunc(c.log.clients, func(other *client) bool {
-		return other != c && other.getLifetime().contains(period) && !other.outages.overlaps(period)
+		return other != c && other.getLifetime().contains(interval{since, period.end}) && !other.outages.overlaps(period)
 	})
 }

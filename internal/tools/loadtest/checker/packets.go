@@ -118,7 +118,7 @@ func (r *room) checkGap(s *stream, missing gap, active, connected intervalSet) {
 	isTooLong := connected.intersect(missing.sent).intersect(s.track.sending...).reachesSettleTimeout()
 	lostCount := r.countMissing(s.track, missing, active)
 	switch {
-	case !isInterior && !isTooLong && !r.isGapUnexplained(s, missing):
+	case !isInterior && !isTooLong && !r.isGapUnexplained(s, missing) && !r.isGapInFailover(s, missing):
 		r.checkHedgedAudio(s, missing, active)
 		missingCount := lostCount
 		if lostCount = r.countOutageLoss(s, missing, vicinity); lostCount > 0 {

@@ -27,20 +27,21 @@ func (r *room) checkPresence(c *client) {
 	}
 	for _, absence := range r.findAbsences(c) {
 		stable, found := absence.subtract(r.unstable).findLasting(settleTimeout)
-		// The witness must be there from before the absence, or the event may be missing from the log.
-		if !found || !c.hasWitness(interval{c.findOutageStart(absence.start), stable.end}) {
+		witnessed, due := stable, interval{absence.start, stable.end}
+		// A new owner, or a store that has returned, needs its recovery time first.
+		if recovered, isRecovered := stable.subtract(r.unstable.expand(settleTimeout)).findLasting(settleTimeout); isRecovered {
+			witnessed = interval{recovered.start, recovered.start + settleTimeout}
+			due = interval{witnessed.end, witnessed.end}
+		}
+		// The witness must be in the room from before the absence, or the event may be missing from the log.
+		if !found || !c.hasWitnessSince(c.findOutageStart(absence.start), witnessed) {
 			if absence.duration() >= settleTimeout {
 				r.countExemption(exemptPresence)
 			}
 			continue
 		}
 		r.countCase(checkPresence)
-		// A new owner, or a store that has returned, needs its recovery time first.
-		deadline := stable.end
-		if recovered, found := stable.subtract(r.unstable.expand(settleTimeout)).findLasting(settleTimeout); found {
-			deadline = recovered.start + settleTimeout
-		}
-		if !mergeIntervals(shown...).overlaps(interval{absence.start, deadline + observationMargin + c.RTT}) {
+		if !mergeIntervals(shown...).overlaps(interval{due.start, due.end + observationMargin + c.RTT}) {
 			r.reportViolation(checkPresence, c, evidence{c.getLastAttachment().welcome, c.closed},
 				"nobody saw it as reconnecting during its absence from %v to %v", absence.start, absence.end)
 		}

@@ -102,8 +102,9 @@ type stream struct {
 	subscriber *client
 	// pauses is empty for audio, which no announcement excuses.
 	pauses intervalSet
-	// withheld is when an SDK dropped the stream, whatever the room's state was.
-	withheld intervalSet
+	// declined is when an SDK dropped the stream for its user, whatever the room's state was. withheld adds the time in
+	// which the subscriber had no owner from which to learn of the stream.
+	declined, withheld intervalSet
 }
 
 // subscription is a part of the log in which the track is live, unmuted and subscribed.
@@ -170,6 +171,7 @@ func (r *room) resolveStreams(c *client) {
 			committed := interval{subscription.start.seen, cmp.Or(subscription.end.requested, subscription.end.seen)}
 			s.subscriptions[i].active = committed.intersect(c.getLifetime()).intersect(s.track.publisher.getLifetime())
 		}
+		s.declined = s.findDeclinedPeriods()
 		s.withheld = s.findWithheldPeriods()
 	}
 }

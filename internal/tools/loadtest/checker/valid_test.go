@@ -90,6 +90,7 @@ var validHistories = map[string]func(b *builder){
 		b.bob.resume()
 	},
 	"a degraded owner delays presence": func(b *builder) {
+		defer b.recorder.StartFault(history.Fault{Action: history.PauseNode, Node: "standby"})()
 		b.alice.receive(protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{Degraded: true}})
 		end := b.bob.goOffline()
 		b.advance(10 * time.Second)
@@ -185,7 +186,8 @@ func (m *member) dropPackets(trackID string) {
 }
 
 func (m *member) refuseJoin() {
-	refusal := &protocol.Error{Code: protocol.CodeRoomFull}
+	m.moderateAbsent(history.Ban, m.identity)
+	refusal := &protocol.Error{Code: protocol.CodeBanned}
 	m.receive(protocol.ServerMessage{Error: refusal})
 	m.record.RecordJoinReturn(refusal)
 }
