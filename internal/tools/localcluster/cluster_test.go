@@ -3,7 +3,9 @@ package localcluster_test
 import (
 	"bufio"
 	"net"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"syscall"
@@ -72,9 +74,12 @@ func TestDirectoryServesOneClusterAtATime(t *testing.T) {
 	require.False(t, isListening(first.Members[0].Address))
 	require.ErrorContains(t, first.Members[0].Start(t.Context()), "closed")
 
+	checkpointPath := filepath.Join(config.Directory, "checkpoint-0123456789abcdef.json")
+	require.NoError(t, os.WriteFile(checkpointPath, nil, 0o600))
 	second, err := localcluster.Start(t.Context(), config)
 	require.NoError(t, err)
 	defer second.Close()
+	require.NoFileExists(t, checkpointPath, "a node would report the deleted store as lost")
 	require.Equal(t, first.Key, second.Key)
 }
 
