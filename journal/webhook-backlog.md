@@ -17,7 +17,7 @@ At 6,000 rooms an hour, three days are 432,000 rooms and 51 million webhooks. As
 The owner writes the entries first and advances its cursor afterward, as after a delivery. A crash in between only archives them twice. A key names its range of numbers, so a late write cannot replace a longer entry with a shorter one.
 22e1635 ignores the keys, so a rollback leaves them in place.
 
-Two senders that each go in order deliver first copies in order, so nothing is locked. The first webhook of each epoch, and the first after an archival, delivers its room's entries itself. That costs one read for each claim of a room that has sent a webhook.
+Two senders that each go in order deliver first copies in order, so nothing is locked. The first webhook of each epoch, and the first after an archival, delivers its room's entries itself. That costs one read for each claim, and for each repetition of that webhook: about 130 a second while 6,000 new rooms retry.
 The dispatcher runs the same `outbox.Outbox` on an entry as the owner does on the log.
 
 ## A webhook that always fails
@@ -45,6 +45,13 @@ A large archival is therefore refused at once above half of the quota, with a no
 
 ## Requests
 While the receiver is down, the backlog sends 2 requests a minute, or 16 if they are refused, and each running room 1 or 2. Afterward, 128 rooms at 100 ms each drain 1,280 webhooks a second, so three days at the peak rate take about 11 hours. New rooms do not wait for that.
+
+## What a review found
+| Defect | Fix |
+| --- | --- |
+| The next lesson in a room with the same name is a new instance, and did not wait. Its `room.started` preceded the earlier lesson's `room.finished`. In 22e1635 the undelivered webhooks had kept the instance alive | The key has the name's hash before the instance. An eviction now lists all keys to find the oldest, which by the rate above is about 2 s of reads a minute, and only beyond a bound. An index by age would double the keys |
+| A refused webhook at the end of an entry had no later one to try, so it blocked its room for an hour, and without other traffic until its eviction | After eight refusals, the next entry or the running room supplies the later webhook |
+| A rollback to 22e1635 left the webhooks of rooms that had been empty for a minute undelivered, although that release keeps them for an hour | Until the finalization, only the limits at which 22e1635 drops them cause an archival |
 
 ## Tests
 `internal/server/webhook/backlog` runs days on a virtual clock. `TestWebhooksOfAnEndedLessonOutlastItsRoomAndEveryNode` uses processes.

@@ -79,7 +79,8 @@ type Outbox struct {
 // New returns the outbox of a restored room. It postpones each webhook that a finished one has passed.
 func New(restored *room.Restored, random *rand.Rand, uptime time.Duration) *Outbox {
 	b := &Outbox{random: random, pending: restored.Webhooks, lastNumber: restored.State.LastWebhook, cursorSavedAt: uptime}
-	b.archival = archival{occupiedAt: uptime, mayHaveBacklog: b.getCursor() > 0}
+	// Even a new room may have an earlier instance in the backlog.
+	b.archival = archival{occupiedAt: uptime, mayHaveBacklog: true}
 	isFinished := map[uint64]bool{}
 	for _, number := range restored.FinishedWebhooks {
 		b.passedNumber, isFinished[number] = max(b.passedNumber, number), true

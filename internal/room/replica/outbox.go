@@ -60,7 +60,9 @@ func (w *writer) handleDeliveryResult(input DeliveryResult) {
 func (w *writer) advanceOutbox() {
 	oldest, hasUndelivered := w.outbox.FindOldest()
 	isLogTooLong := hasUndelivered && (w.state.Sequence-oldest.Sequence > maxWebhookEventLag || w.log.retainsExcess(oldest.Sequence-1))
-	if undelivered, isStarted := w.outbox.StartArchival(outbox.Time{Now: w.now, Uptime: w.uptime}, len(w.sessions) == 0, isLogTooLong); isStarted {
+	// 22e1635 does not read the backlog, so until the finalization a room archives only what that release would drop.
+	mayEnd := len(w.sessions) == 0 && w.isFinalized()
+	if undelivered, isStarted := w.outbox.StartArchival(outbox.Time{Now: w.now, Uptime: w.uptime}, mayEnd, isLogTooLong); isStarted {
 		w.effects.Archive = &Archive{Epoch: w.position.Epoch, RoomInstance: w.state.Instance, Undelivered: undelivered}
 	}
 	if !w.config.Webhooks {

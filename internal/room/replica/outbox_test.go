@@ -114,6 +114,7 @@ func TestWebhooksAreArchivedAboveTheEventLagLimit(t *testing.T) {
 
 func TestEmptyRoomArchivesItsWebhooksAfterAMinuteAndThenEnds(t *testing.T) {
 	f, alice := newWebhookFixture(t)
+	f.stepOwner(finalized)
 	f.stepOwner(alice.buildRequest(protocol.Request{ID: 1, Action: protocol.ActionLeave}))
 	f.now = f.now.Add(time.Hour)
 	f.advanceTime(55 * time.Second)
@@ -128,9 +129,21 @@ func TestEmptyRoomArchivesItsWebhooksAfterAMinuteAndThenEnds(t *testing.T) {
 	require.Contains(t, f.transitions, replica.TransitionRoomDeleted)
 }
 
+// After a rollback, the previous release would deliver only what is in the log.
+func TestEmptyRoomKeepsItsWebhooksInTheLogForTwoHoursUntilTheFinalization(t *testing.T) {
+	f, alice := newWebhookFixture(t)
+	f.stepOwner(alice.buildRequest(protocol.Request{ID: 1, Action: protocol.ActionLeave}))
+	f.advanceTime(2 * time.Minute)
+	require.Empty(t, f.archives)
+	require.Len(t, f.readStoredRoom().Webhooks, 6)
+
+	f.now = f.now.Add(2 * time.Hour)
+	f.advanceTime(tick)
+	require.Len(t, f.archives, 1)
+}
+
 func TestWebhookAfterAnArchivalOrAClaimFollowsTheBacklog(t *testing.T) {
 	f, alice := newWebhookFixture(t)
-	require.False(t, f.deliveries[0].FollowsBacklog)
 	f.now = f.now.Add(2 * time.Hour)
 	f.advanceTime(tick)
 	require.Len(t, f.archives, 1)
@@ -142,7 +155,7 @@ func TestWebhookAfterAnArchivalOrAClaimFollowsTheBacklog(t *testing.T) {
 	f.confirmDeliveries(1)
 	f.startOwner(replica.Config{Webhooks: true})
 	require.Equal(t, []uint64{1, 4, 4, 5, 4}, f.listDeliveryNumbers())
-	for index, expected := range []bool{false, true, true, false, true} {
+	for index, expected := range []bool{true, true, true, false, true} {
 		require.Equal(t, expected, f.deliveries[index].FollowsBacklog, "delivery %d", index)
 	}
 }

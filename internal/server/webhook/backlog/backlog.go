@@ -74,7 +74,7 @@ func (b *Backlog) Archive(ctx context.Context, owner Room, webhooks outbox.Undel
 }
 
 func encodeUndelivered(owner Room, webhooks outbox.Undelivered) map[string][]byte {
-	values := entry{owner, webhooks.Waiting}.encode(owner.formatWaitingPrefix())
+	values := entry{owner, webhooks.Waiting}.encode(formatShardPrefix(waitingPrefix, owner.computeHash()%shardCount) + owner.formatPath())
 	if postponed := (entry{owner, webhooks.Postponed}); len(postponed.webhooks) > 0 {
 		retryTime := time.Now().Add(min(max(postponed.getAge(), minPostponement), maxPostponement))
 		maps.Copy(values, postponed.encode(formatRetryPrefix(owner.computeHash()%shardCount, retryTime)+owner.formatPath()))
@@ -84,27 +84,68 @@ func encodeUndelivered(owner Room, webhooks outbox.Undelivered) map[string][]byt
 
 // Deliver makes the attempt of a room's own outbox. If that follows the backlog, it first delivers the room's waiting entries.
 func (b *Backlog) Deliver(ctx context.Context, owner Room, attempt outbox.Attempt) outbox.Result {
+	message := webhook.NewMessage(owner.Name, owner.Instance, attempt.Webhook)
 	if attempt.FollowsBacklog {
-		if result := b.deliverRoom(ctx, owner.formatWaitingPrefix()); result.Err != nil {
-			// The other fields describe another webhook, and must not postpone this one.
-			return outbox.Result{Err: fmt.Errorf("earlier webhook: %w", result.Err), RetryAfter: result.RetryAfter}
+		if result := b.deliverRoom(ctx, owner.formatWaitingPrefix(), &message); result.Err != nil {
+			// IsReceiverWorking describes another webhook, and must not postpone this one. Refused lets the outbox try a later one.
+			return outbox.Result{Err: fmt.Errorf("earlier webhook: %w", result.Err), Refused: result.Refused, RetryAfter: result.RetryAfter}
 		}
 	}
-	return b.Sender.Attempt(ctx, webhook.NewMessage(owner.Name, owner.Instance, attempt.Webhook))
+	return b.Sender.Attempt(ctx, message)
 }
 
 // deliverRoom delivers or postpones the waiting entries under roomPrefix, or returns the failure at which it has stopped.
-func (b *Backlog) deliverRoom(ctx context.Context, roomPrefix string) outbox.Result {
+// following is the webhook that waits for them, or nil.
+func (b *Backlog) deliverRoom(ctx context.Context, roomPrefix string, following *webhook.Message) outbox.Result {
 	for {
 		// Another sender may replace an entry with its remainder, so each is chosen from a new list.
-		keys, _, err := b.Store.ListKeys(ctx, roomPrefix, getPrefixEnd(roomPrefix), 1)
+		keys, _, err := b.Store.ListKeys(ctx, roomPrefix, getPrefixEnd(roomPrefix), 2)
 		if err != nil || len(keys) == 0 {
 			return outbox.Result{Err: err}
 		}
-		if result := b.visitEntry(ctx, keys[0], b.sendWaiting); result.Err != nil {
+		result := b.visitEntry(ctx, keys[0], func(ctx context.Context, stored entry) (visit, outbox.Result) {
+			visited, result := b.sendWaiting(ctx, stored)
+			if result.Refused {
+				return b.probeAfterEntry(ctx, stored.room, visited, result, b.selectProbe(ctx, keys[1:], following))
+			}
+			return visited, result
+		})
+		if result.Err != nil {
 			return result
 		}
 	}
+}
+
+// selectProbe returns a random webhook of the entry in nextKeys, if there is one, and otherwise following.
+func (b *Backlog) selectProbe(ctx context.Context, nextKeys []string, following *webhook.Message) *webhook.Message {
+	if len(nextKeys) == 0 {
+		return following
+	}
+	next, err := b.readEntry(ctx, nextKeys[0])
+	if err != nil || len(next.webhooks) == 0 {
+		return following
+	}
+	return new(webhook.NewMessage(next.room.Name, next.room.Instance, next.webhooks[rand.IntN(len(next.webhooks))]))
+}
+
+// probeAfterEntry continues a visit that has ended with refusal, because the entry may have no later webhook that the
+// receiver accepts. If it accepts probe, which may be nil, each webhook of the entry that it refuses again is postponed.
+func (b *Backlog) probeAfterEntry(ctx context.Context, owner Room, visited visit, refusal outbox.Result, probe *webhook.Message) (visit, outbox.Result) {
+	if probe == nil {
+		return visited, refusal
+	}
+	if result := b.Sender.Attempt(ctx, *probe); result.Err != nil {
+		return visited, result
+	}
+	for ; len(visited.Waiting) > 0; visited.Waiting = visited.Waiting[1:] {
+		switch result := b.Sender.Attempt(ctx, webhook.NewMessage(owner.Name, owner.Instance, visited.Waiting[0])); {
+		case result.Refused:
+			visited.Postponed = append(visited.Postponed, visited.Waiting[0])
+		case result.Err != nil:
+			return visited, result
+		}
+	}
+	return visited, outbox.Result{}
 }
 
 // visitEntry replaces the entry at key with the webhooks that send leaves undelivered.

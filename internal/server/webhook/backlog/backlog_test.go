@@ -227,3 +227,56 @@ func TestUnreadableEntryIsReportedAndBlocksNoOther(t *testing.T) {
 		require.Equal(t, listNumbers(4, 5), f.numbers[newRoom(1).Name])
 	})
 }
+
+func TestNextInstanceOfARoomWaitsForTheBacklogOfTheEarlierOnes(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var instances []int64
+		for instance := range int64(3) {
+			require.NoError(t, f.backlog.Archive(t.Context(), Room{Name: "algebra", Instance: instance + 1}, outbox.Undelivered{Waiting: buildWebhooks(1, 2)}))
+		}
+		f.answer = func(message webhook.Message) outbox.Result {
+			instances = append(instances, message.Data.RoomInstance)
+			return accepted
+		}
+		attempt := outbox.Attempt{Webhook: buildWebhooks(1, 1)[0], FollowsBacklog: true}
+		require.NoError(t, f.backlog.Deliver(t.Context(), Room{Name: "algebra", Instance: 4}, attempt).Err)
+		require.Equal(t, []int64{1, 1, 2, 2, 3, 3, 4}, instances)
+	})
+}
+
+// refuseNumber returns the answer of a receiver that accepts every other webhook.
+func refuseNumber(number uint64) func(webhook.Message) outbox.Result {
+	return func(message webhook.Message) outbox.Result {
+		if message.Data.Number == number {
+			return refused
+		}
+		return accepted
+	}
+}
+
+func TestRefusedLastWebhookOfAnEntryDoesNotBlockTheRunningRoom(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.archiveRoom(1, 1, 3)
+		attempt := outbox.Attempt{Webhook: buildWebhooks(4, 4)[0], FollowsBacklog: true}
+		f.answerAll(refused)
+		require.True(t, f.backlog.Deliver(t.Context(), newRoom(1), attempt).Refused)
+
+		f.answer = refuseNumber(3)
+		require.NoError(t, f.backlog.Deliver(t.Context(), newRoom(1), attempt).Err)
+		require.Equal(t, []uint64{1, 2, 4}, f.numbers[newRoom(1).Name])
+
+		f.answerAll(accepted)
+		f.runDispatchers(1, 5*time.Minute)
+		require.Equal(t, []uint64{1, 2, 4, 3}, f.numbers[newRoom(1).Name])
+	})
+}
+
+func TestRefusedLastWebhookOfAnEntryDoesNotBlockTheNextEntry(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.archiveRoom(1, 1, 3)
+		f.archiveRoom(1, 4, 6)
+		f.answer = refuseNumber(3)
+		f.runDispatchers(1, 2*time.Minute)
+		require.ElementsMatch(t, []uint64{1, 2, 4, 5, 6}, f.numbers[newRoom(1).Name])
+	})
+}

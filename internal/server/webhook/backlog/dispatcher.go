@@ -74,7 +74,7 @@ func (b *Backlog) listVisits(ctx context.Context, shard uint32) iter.Seq[func() 
 		shardPrefix, previousPrefix := formatShardPrefix(waitingPrefix, shard), ""
 		for key := range b.listKeys(ctx, shardPrefix, getPrefixEnd(shardPrefix)) {
 			roomPrefix := getRoomPrefix(key)
-			if roomPrefix != previousPrefix && !yield(func() outbox.Result { return b.deliverRoom(ctx, roomPrefix) }) {
+			if roomPrefix != previousPrefix && !yield(func() outbox.Result { return b.deliverRoom(ctx, roomPrefix, nil) }) {
 				return
 			}
 			previousPrefix = roomPrefix

@@ -22,8 +22,8 @@ import (
 
 // The keys of the backlog. All numbers are hexadecimal, and have a fixed width.
 //
-//	waiting/SHARD/INSTANCE/HASH/FIRST/LAST         webhooks that later ones of the room wait for
-//	postponed/SHARD/TIME/INSTANCE/HASH/FIRST/LAST  webhooks that are repeated from TIME on
+//	waiting/SHARD/HASH/INSTANCE/FIRST/LAST         webhooks that later ones of any instance of the room wait for
+//	postponed/SHARD/TIME/HASH/INSTANCE/FIRST/LAST  webhooks that are repeated from TIME on
 //	notices/TIME/RANDOM                            a webhooks.lost message
 //
 // A key names its range of numbers, so two writes of one key have the same webhooks, and neither loses any.
@@ -61,13 +61,14 @@ func (r Room) computeHash() uint32 {
 	return crc32.ChecksumIEEE([]byte(r.Name))
 }
 
-// formatPath includes the hash, because rooms that are claimed in one transaction have the same Instance.
+// formatPath starts with the hash, so that the instances of one name are adjacent and in order.
 func (r Room) formatPath() string {
-	return fmt.Sprintf("%016x/%08x/", r.Instance, r.computeHash())
+	return fmt.Sprintf("%08x/%016x/", r.computeHash(), r.Instance)
 }
 
+// formatWaitingPrefix returns the prefix of the waiting entries of all instances with the name of r.
 func (r Room) formatWaitingPrefix() string {
-	return formatShardPrefix(waitingPrefix, r.computeHash()%shardCount) + r.formatPath()
+	return fmt.Sprintf("%s%08x/", formatShardPrefix(waitingPrefix, r.computeHash()%shardCount), r.computeHash())
 }
 
 // getRoomPrefix returns the formatWaitingPrefix of the room that has the waiting entry at key.
@@ -139,7 +140,7 @@ func describeUnreadableLoss(key string) webhook.Loss {
 		value, _ := strconv.ParseUint(segments[max(len(segments)-offset, 0)], 16, 63)
 		return value
 	}
-	return webhook.Loss{RoomInstance: int64(parseSegment(4)), Numbers: [][2]uint64{{parseSegment(2), parseSegment(1)}}}
+	return webhook.Loss{RoomInstance: int64(parseSegment(3)), Numbers: [][2]uint64{{parseSegment(2), parseSegment(1)}}}
 }
 
 // compressors has *flate.Writer values, each of which takes about 1 MB.

@@ -57,33 +57,48 @@ func (b *Backlog) hasSpaceFor(ctx context.Context, values map[string][]byte) (bo
 }
 
 func (b *Backlog) enforceBounds(ctx context.Context) error {
-	postponedKeys, postponedCount, postponedErr := b.listOldestKeys(ctx, postponedPrefix)
-	waitingKeys, waitingCount, waitingErr := b.listOldestKeys(ctx, waitingPrefix)
-	if err := cmp.Or(postponedErr, waitingErr); err != nil || postponedCount+waitingCount == 0 {
+	entryCount, err := b.countEntries(ctx)
+	if err != nil || entryCount == 0 {
 		return cmp.Or(err, b.mergeNotices(ctx))
 	}
 	usage, err := b.Store.ReadQuotaUsage(ctx)
-	evictedCount := min(postponedCount+waitingCount-maxEntryCount, maxEvictedCount)
+	evictedCount := min(entryCount-maxEntryCount, maxEvictedCount)
 	if usage > maxQuotaUsage {
 		evictedCount = maxEvictedCount
 	}
-	// The receiver has already failed on the postponed webhooks while it accepted others.
-	return errors.Join(err, b.evictEntries(ctx, slices.Concat(postponedKeys, waitingKeys), evictedCount), b.mergeNotices(ctx))
+	if evictedCount > 0 {
+		// The receiver has already failed on the postponed webhooks while it accepted others.
+		keys := slices.Concat(
+			b.listOldestKeys(ctx, postponedPrefix, len(formatShardPrefix(postponedPrefix, 0))),
+			b.listOldestKeys(ctx, waitingPrefix, len(Room{}.formatWaitingPrefix())))
+		err = errors.Join(err, b.evictEntries(ctx, keys, evictedCount))
+	}
+	return errors.Join(err, b.mergeNotices(ctx))
 }
 
-// listOldestKeys returns the first keys of each shard of prefix, in their order without the shard, and the number of all keys.
-func (b *Backlog) listOldestKeys(ctx context.Context, prefix string) (keys []string, totalCount int, err error) {
+func (b *Backlog) countEntries(ctx context.Context) (entryCount int, err error) {
+	for _, prefix := range []string{postponedPrefix, waitingPrefix} {
+		for shard := range uint32(shardCount) {
+			shardPrefix := formatShardPrefix(prefix, shard)
+			_, keyCount, err := b.Store.ListKeys(ctx, shardPrefix, getPrefixEnd(shardPrefix), 1)
+			if err != nil {
+				return 0, err
+			}
+			entryCount += keyCount
+		}
+	}
+	return entryCount, nil
+}
+
+// listOldestKeys reads all keys of prefix, and returns the first ones in the order of their bytes from ageOffset on.
+func (b *Backlog) listOldestKeys(ctx context.Context, prefix string, ageOffset int) (keys []string) {
 	for shard := range uint32(shardCount) {
 		shardPrefix := formatShardPrefix(prefix, shard)
-		shardKeys, shardKeyCount, err := b.Store.ListKeys(ctx, shardPrefix, getPrefixEnd(shardPrefix), 2*maxEvictedCount/shardCount)
-		if err != nil {
-			return nil, 0, err
-		}
-		keys, totalCount = append(keys, shardKeys...), totalCount+shardKeyCount
+		keys = slices.AppendSeq(keys, b.listKeys(ctx, shardPrefix, getPrefixEnd(shardPrefix)))
+		slices.SortFunc(keys, func(x, y string) int { return cmp.Compare(x[min(ageOffset, len(x)):], y[min(ageOffset, len(y)):]) })
+		keys = keys[:min(len(keys), 2*maxEvictedCount)]
 	}
-	prefixLength := len(formatShardPrefix(prefix, 0))
-	slices.SortFunc(keys, func(x, y string) int { return cmp.Compare(x[prefixLength:], y[prefixLength:]) })
-	return keys, totalCount, nil
+	return keys
 }
 
 // evictEntries replaces the first maxCount entries of keys that are older than minRetention with notices.
