@@ -74,3 +74,8 @@ Each ran under the default `go test ./tests/promises`.
 | The SDK delivers one packet in 1,000 twice | Check 8 |
 | The SDK drops the eighth packet of every 1,000 | Passed. The default seed has a fault of the cluster from second 5 to 39, so few packets are due |
 | The SDK drops one packet in 200 | Check 8 |
+
+## A false violation of check 3
+One default run on a busy machine reported that a session had an owner again only 11.6 s after its standby was paused. The client had been using that standby, and returned after 1 s
+to its owner, whose log shows it as attached throughout. The check waited for a new welcome, which came with the next move. Such a return now counts, unless that owner had demoted the client.
+A failed run now keeps its history.

@@ -1,11 +1,11 @@
 package promises_test
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -59,7 +59,11 @@ func startRun(t *testing.T) *run {
 	if *binaryPath == "" {
 		*binaryPath = clustertest.BuildBinary(t)
 	}
-	r := &run{t: t, historyDirectory: filepath.Join(cmp.Or(*outputDirectory, t.TempDir()), "history"), network: newNetwork(t), nodeLocks: make([]sync.RWMutex, *nodeCount)}
+	if *outputDirectory == "" {
+		*outputDirectory = createOutputDirectory(t)
+		t.Cleanup(func() { *outputDirectory = "" })
+	}
+	r := &run{t: t, historyDirectory: filepath.Join(*outputDirectory, "history"), network: newNetwork(t), nodeLocks: make([]sync.RWMutex, *nodeCount)}
 	settings := history.Settings{
 		Scenario: "promises", Seed: int64(*seed), ResumeWindow: resumeWindow, StoreMemberCount: *memberCount, NodeCount: *nodeCount,
 		HasWebhooks: true, MayLoseVotes: true,
@@ -85,6 +89,20 @@ func startRun(t *testing.T) *run {
 	}
 	r.ledger, r.lateLedger = newRoom(r, "ledger", 0), newRoom(r, "late-ledger", 0)
 	return r
+}
+
+// createOutputDirectory returns a temporary directory that is kept if the test fails.
+func createOutputDirectory(t *testing.T) string {
+	directory, err := os.MkdirTemp("", "rsfu-promises-")
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("the logs and the history are in %s", directory)
+		} else {
+			assert.NoError(t, os.RemoveAll(directory))
+		}
+	})
+	return directory
 }
 
 func (r *run) readSecret(purpose string) string {

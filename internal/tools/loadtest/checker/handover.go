@@ -40,7 +40,7 @@ func (r *room) findHandover(fault history.Fault) (period interval, found bool) {
 	period.start = fault.Start
 	for _, c := range r.clients {
 		if recovered, hasMoved := c.findRecovery(fault); hasMoved && recovered.attachment != nil && recovered.attachment.getNode().Name != fault.Node {
-			following := interval{recovered.attachment.welcome.Time, recovered.attached + observationMargin}
+			following := interval{max(recovered.attachment.welcome.Time, fault.Start), recovered.attached + observationMargin}
 			period.end, found = max(period.end, following.end, min(c.signaling.findLastReply(following), c.end)), true
 		}
 	}

@@ -58,6 +58,8 @@ type selection struct {
 	record *history.Record
 	// attachment is nil for an activation.
 	attachment *attachment
+	// owner is attachment, or the one to whose transport an activation has returned while it lasted.
+	owner *attachment
 }
 
 // getStart returns when the client first acted on the failure that the selection ended.
@@ -83,7 +85,7 @@ func (c *client) addAttached(record *history.Record) error {
 	}
 	added := &attachment{connection: link, welcome: link.lastWelcome, attached: record}
 	c.attachments, c.standbyNames = append(c.attachments, added), append(c.standbyNames, added.welcome)
-	c.selectLink(&selection{link, record, added})
+	c.selectLink(&selection{link, record, added, added})
 	c.signaling.setPrimary(link.transport, record)
 	return nil
 }
@@ -95,7 +97,11 @@ func (c *client) addActivated(record *history.Record) error {
 		return fmt.Errorf("activated transport %d has no welcome", record.TransportID)
 	}
 	if c.hasJoined() && activated != c.signaling.selected {
-		c.selectLink(&selection{connection: activated.getLink(), record: record})
+		selected := &selection{connection: activated.getLink(), record: record}
+		if last := c.getLastAttachment(); c.isAttachedTo(selected.connection) && last.demoted == nil {
+			selected.owner = last
+		}
+		c.selectLink(selected)
 		c.signaling.selectTransport(activated, record)
 	}
 	return nil

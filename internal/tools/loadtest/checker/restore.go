@@ -135,7 +135,7 @@ func findResume(fault history.Fault, later []*selection) recovery {
 func (r *recovery) setSelections(selections []*selection) {
 	r.selection, r.resumed, r.attached = selections[0], selections[0].record.Time, never
 	for _, selected := range selections {
-		if r.attachment = selected.attachment; r.attachment != nil {
+		if r.attachment = selected.owner; r.attachment != nil {
 			r.attached = selected.record.Time
 			return
 		}
