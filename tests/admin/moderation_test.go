@@ -152,3 +152,14 @@ func TestRateLimitedPublishLeavesTheSessionIntact(t *testing.T) {
 	clustertest.Waiter{Timeout: time.Minute, PollInterval: time.Second}.WaitUntil(t, "a later publish is saved", publishScreen)
 	require.False(t, student.trackRejected.Load())
 }
+
+func TestRemovalRevokesAnUnusedTokenOfAClockThatIsAheadOnEveryOwner(t *testing.T) {
+	const lead = time.Minute
+	c := startCluster(t)
+	c.joinWithToken(c.signToken("tutor", time.Now().Add(lead)))
+	unusedToken := c.signToken("student", time.Now().Add(lead))
+	c.runCommand("room", "remove", roomName, "student")
+	c.Nodes[0].Kill()
+	c.requireRefusedJoin(unusedToken, protocol.CodeTokenRevoked)
+	c.joinWithToken(c.signToken("student", time.Now().Add(lead+time.Second)))
+}
