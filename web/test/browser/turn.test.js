@@ -11,11 +11,14 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { IS_FIREFOX } from "../support/browser.js";
 import { MEDIA_IP } from "../support/cluster.js";
 import { measureGaps } from "../support/faults.js";
-import { Fixture, waitForPairPlayback } from "../support/fixture.js";
+import { Fixture } from "../support/fixture.js";
 
 const OUTAGE_MS = 5000;
+/** Firefox reports the broken path only when its consent expires, after 30 s. */
+const FIREFOX_TIMEOUT_MS = 60_000;
 
 async function findFreePort() {
   const server = createServer().listen(0, MEDIA_IP);
@@ -63,7 +66,7 @@ for (const protocol of ["tcp", "udp"]) {
       if (node !== owner) await fixture.cluster.runNodeAction(node, "kill");
     const startTime = Date.now();
     await coturn.stopFor(OUTAGE_MS);
-    await waitForPairPlayback(pair);
+    await Promise.all(pair.map((participant) => participant.waitForPlayback(2, IS_FIREFOX ? FIREFOX_TIMEOUT_MS : undefined)));
     const { videoMs, audioMs } = await measureGaps(pair, startTime);
     context.diagnostic(`media played ${Math.max(videoMs, audioMs) - OUTAGE_MS} ms after coturn had returned`);
     for (const participant of pair) await participant.assertContinuity();

@@ -68,8 +68,8 @@ export async function openPage(browser, url) {
   const page = await (await browser.createBrowserContext()).newPage({ type: "window" });
   page.errors = [];
   page.on("pageerror", ({ message }) => {
-    // Firefox reports a WebSocket that did not open as an error of the page.
-    if (!/connection to .*\/signal/.test(message)) page.errors.push(message);
+    // Firefox reports a WebSocket that did not open, and the state `failed` of a peer connection, as errors of the page.
+    if (!/connection to .*\/signal|^WebRTC: ICE failed/.test(message)) page.errors.push(message);
   });
   await page.goto(url);
   return page;

@@ -81,14 +81,18 @@ export class Participant {
   }
 
   /** Waits until the session is connected and exactly `trackCount` elements play new media. */
-  async waitForPlayback(trackCount) {
+  async waitForPlayback(trackCount, timeoutMs) {
     const startTime = Date.now();
     let playback, record;
-    await waitUntil(`${trackCount} tracks play`, async () => {
-      [playback, record] = [await this.describePlayback(startTime), await this.getRecord()];
-      const isPlaying = playback.length === trackCount && playback.every((track) => track.progressCount >= MIN_PROGRESS_COUNT);
-      return isPlaying && record.states.at(-1) === "connected";
-    }).catch((error) => assert.fail(`${error.message}: ${JSON.stringify({ playback, errors: this.page.errors, ...record })}`));
+    await waitUntil(
+      `${trackCount} tracks play`,
+      async () => {
+        [playback, record] = [await this.describePlayback(startTime), await this.getRecord()];
+        const isPlaying = playback.length === trackCount && playback.every((track) => track.progressCount >= MIN_PROGRESS_COUNT);
+        return isPlaying && record.states.at(-1) === "connected";
+      },
+      timeoutMs,
+    ).catch((error) => assert.fail(`${error.message}: ${JSON.stringify({ playback, errors: this.page.errors, ...record })}`));
   }
 
   waitForStandby() {

@@ -21,7 +21,11 @@ export class Speaker {
 
   async start() {
     const directory = this.#directory;
-    const modules = ["module-null-sink rate=48000", `module-native-protocol-unix auth-anonymous=1 socket=${directory}/socket`];
+    // Without `norewinds`, an idle sink renders blocks of 2 s, and a new stream stalls until the current one ends.
+    const modules = [
+      "module-null-sink rate=48000 norewinds=1",
+      `module-native-protocol-unix auth-anonymous=1 socket=${directory}/socket`,
+    ];
     const commandArguments = ["-n", "--exit-idle-time=-1", "--disable-shm", ...modules.map((module) => `--load=${module}`)];
     const env = { ...process.env, HOME: directory, XDG_RUNTIME_DIR: directory };
     this.#server = spawn("pulseaudio", commandArguments, { env, stdio: "ignore" });
