@@ -77,3 +77,23 @@ func BenchmarkStepWithHeldHellos(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkStepWithLateLeases measures a Step that holds the Hellos of a full node, while 12 of 60 nodes lack the store.
+func BenchmarkStepWithLateLeases(b *testing.B) {
+	f := newPeakFixture(b)
+	late := f.renewingPeers[:12]
+	f.renewingPeers = f.renewingPeers[12:]
+	f.advanceTime(2 * time.Second)
+	var resumes []cluster.Input
+	for index := range 2000 {
+		owner := late[index%len(late)]
+		hello := protocol.Hello{Resume: &protocol.Resume{Sequence: 1}, Secret: fmt.Sprint(index), Suspects: []string{owner.Incarnation}, StandbyURL: late[0].URL}
+		attach := replica.Attach{Connection: replica.ConnectionID(1000 + index), Hello: hello}
+		resumes = append(resumes, cluster.Route{Room: fmt.Sprint(owner.Name, "/", index%100), Attach: attach})
+	}
+	f.stepAgent(resumes...)
+	f.advanceTime(time.Second)
+	for b.Loop() {
+		f.agent.Step(f.now)
+	}
+}

@@ -61,7 +61,7 @@ func (a *Agent) sendHandovers() {
 func (a *Agent) handleHandover(handover Handover) {
 	for _, id := range handover.Rooms {
 		// The sender lacks the store, so it cannot judge the lateness or the budget. It repeats the request.
-		if handover.Reason == store.ClaimIsolated && (a.isLatenessCommon() || !a.tryOptionalClaim(id.Name)) {
+		if handover.Reason == store.ClaimIsolated && (a.leases.isLatenessCommon || !a.tryOptionalClaim(id.Name)) {
 			continue
 		}
 		route := a.getRoute(id.Name)

@@ -28,6 +28,9 @@ const (
 	// renewalRetention also covers the duration of a read of the leases.
 	renewalRetention = 2 * orphanTimeout
 
+	// Late leases are common if more than one node, and more than one in commonLatenessDivisor, has one.
+	commonLatenessDivisor = 10
+
 	// degradedTimeout is how long the node's own renewals may fail before the node counts as degraded.
 	degradedTimeout = 600 * time.Millisecond
 )
@@ -132,6 +135,8 @@ type leaseList struct {
 	// byIncarnation is empty after a failed read. absent stands for every lease that the read did not find.
 	byIncarnation map[string]otherLease
 	absent        otherLease
+	// isLatenessCommon tells that so many leases were late that the cause is probably in the store or the network.
+	isLatenessCommon bool
 }
 
 type otherLease struct {
@@ -147,7 +152,7 @@ func (a *Agent) readLeases() {
 	}
 }
 
-func (l *leaseList) recordRead(result ListLeasesResult, own *ownLease) {
+func (l *leaseList) recordRead(result ListLeasesResult, own *ownLease, nodes map[string]*nodeEntry) {
 	l.read.finish()
 	l.byIncarnation, l.absent = make(map[string]otherLease, len(result.Leases)), otherLease{}
 	if result.Err != nil {
@@ -157,10 +162,12 @@ func (l *leaseList) recordRead(result ListLeasesResult, own *ownLease) {
 	for incarnation, revision := range result.Leases {
 		l.byIncarnation[incarnation] = otherLease{revision: revision, age: own.getAge(revision, l.requestedAt)}
 	}
+	lateCount := l.countLapsed(nodes, leaseTimeout) - l.countLapsed(nodes, orphanTimeout)
+	l.isLatenessCommon = lateCount > max(1, len(nodes)/commonLatenessDivisor)
 }
 
 func (a *Agent) handleListLeasesResult(result ListLeasesResult) {
-	if a.leases.recordRead(result, &a.lease); result.Err != nil {
+	if a.leases.recordRead(result, &a.lease, a.directory.nodes); result.Err != nil {
 		return
 	}
 	hasChanged := false

@@ -11,8 +11,6 @@ import (
 
 // A move away from a node that still runs is optional, and needs a grant of the budget.
 const (
-	// Late leases are common if more than one node, and more than one in commonLatenessDivisor, has one.
-	commonLatenessDivisor = 10
 	// An owner may be unreachable if clients report its silence in one of every silentRoomDivisor rooms.
 	silentRoomDivisor = 4
 	// A client whose own link has stalled sends its report when the stall ends, and withdraws it one round trip later.
@@ -63,7 +61,7 @@ func (a *Agent) decideIsolationTakeover(entry ownerEntry) *store.Claim {
 	}
 	if a.leases.findLapse(owner, maxIsolationDuration) == nil {
 		hasSpareCapacity := !a.overloaded && a.load < a.config.Capacity && !a.isStalling()
-		if !hasSpareCapacity || a.isLatenessCommon() || !a.tryOptionalClaim(entry.Room) {
+		if !hasSpareCapacity || a.leases.isLatenessCommon || !a.tryOptionalClaim(entry.Room) {
 			return nil
 		}
 	}
@@ -81,13 +79,6 @@ func (a *Agent) evacuateStutteringOwners() {
 			a.activateStandby(local, store.ClaimEvacuation)
 		}
 	}
-}
-
-// isLatenessCommon reports whether so many leases are late that the cause is probably in the store or the network.
-func (a *Agent) isLatenessCommon() bool {
-	nodes := a.directory.nodes
-	lateCount := a.leases.countLapsed(nodes, leaseTimeout) - a.leases.countLapsed(nodes, orphanTimeout)
-	return lateCount > max(1, len(nodes)/commonLatenessDivisor)
 }
 
 // shouldReplaceSilentOwner takes a room in which most clients have reported for reportDuration that they receive nothing
