@@ -22,8 +22,7 @@ func (HedgeAudio) isEffect() {}
 func (input NodeLate) applyTo(a *Agent) {
 	var rooms []string
 	for name, local := range a.replicas {
-		isWaiting := local.number != 0 && !local.isCandidate && local.claimReason == ""
-		if isWaiting && a.directory.getOwner(name).Owner.Incarnation == input.Incarnation {
+		if local.canActivate() && a.directory.getOwner(name).Owner.Incarnation == input.Incarnation {
 			rooms = append(rooms, name)
 		}
 	}

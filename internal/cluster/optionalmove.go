@@ -17,6 +17,8 @@ const (
 	// A report therefore has to last for silenceConfirmationDelay, unless minIndependentRoomCount rooms have one at once.
 	silenceConfirmationDelay = 300 * time.Millisecond
 	minIndependentRoomCount  = 4
+	// reportedSilence is how long an SDK waits at most before it reports its owner as silent.
+	reportedSilence = 500 * time.Millisecond
 )
 
 func isOptionalClaim(reason store.ClaimReason) bool {

@@ -207,6 +207,7 @@ func TestReportThatIsWithdrawnAfterARoundTripMovesNoRoom(t *testing.T) {
 		f.advanceTime(250 * time.Millisecond)
 		f.sendReport(id, replica.Report{})
 	}
+	require.Len(t, filterEffects[cluster.HedgeAudio](f), 3, "the audio does not wait for the confirmation")
 	require.Empty(t, filterRoomInputs[replica.Activate](f))
 }
 

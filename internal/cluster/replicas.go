@@ -181,6 +181,10 @@ func (input ReplicaReport) applyTo(a *Agent) {
 	}
 	if !local.report.IsOwnerSilent {
 		local.ownerSilentSince = a.uptime
+		// The activation may wait for a confirmation, by which time the first copies would be too old.
+		if input.Report.IsOwnerSilent && local.canActivate() {
+			a.emit(HedgeAudio{Rooms: []string{local.id.Room}, Silence: reportedSilence})
+		}
 	}
 	local.report, a.pendingReplicas[local.id.Room] = input.Report, local
 	if input.Report.Position.Epoch != local.epoch || local.isRetiring {
