@@ -110,6 +110,23 @@ func TestRefusedMessagesHaveAClearErrorAndNoEffect(t *testing.T) {
 	ada.WaitForCall(ada.Send(largest))
 	require.NoError(t, c.callRoom(http.MethodPost, largest, "messages"))
 	require.Equal(t, []string{largest.Data, largest.Data}, listData(ada.readHistory(client.HistoryQuery{IncludesLive: true})))
+
+	require.NoError(t, ada.SendLossy(protocol.MessageContent{Topic: "hand"}))
+	for _, expected := range []string{`"durable",result="accepted"} 2`, `"durable",result="permission_denied"} 1`, `"lossy",result="accepted"} 1`} {
+		waiter.WaitUntil(t, "the metrics have "+expected, func() bool { return strings.Contains(c.readMetrics(), "rsfu_messages_total{kind="+expected+"\n") })
+	}
+}
+
+func (c *cluster) readMetrics() string {
+	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, c.api.URL+"/metrics", nil)
+	require.NoError(c.t, err)
+	request.Header.Set("Authorization", "Bearer "+c.api.Token)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(c.t, err)
+	defer response.Body.Close()
+	page, err := io.ReadAll(response.Body)
+	require.NoError(c.t, err)
+	return string(page)
 }
 
 func (c *cluster) sendRawRequest(method, path, body string) (status int, responseBody string) {

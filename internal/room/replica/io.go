@@ -184,6 +184,8 @@ type Effects struct {
 	Archive      *Archive
 	HistoryReads []HistoryRead
 	Transitions  []Transition
+	// MessageResults are for the metrics.
+	MessageResults []MessageResult
 	// NeedsStep asks for another Step as soon as these effects are carried out.
 	NeedsStep bool
 	// NextStepDelay, unless it is 0, asks for another Step after at most that time.

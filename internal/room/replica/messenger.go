@@ -26,6 +26,13 @@ const (
 
 var errStoreFull = protocol.Errorf(protocol.CodeStoreFull, "the cluster's store is too full to take messages")
 
+// MessageResult is the owner's decision on one message. An accepted durable one still needs its commit.
+type MessageResult struct {
+	IsLossy bool
+	// Rejection is empty if the message was accepted.
+	Rejection protocol.ErrorCode
+}
+
 // messenger is the part of a writer that admits durable messages and relays lossy ones.
 type messenger struct {
 	replica                      *Replica
@@ -71,17 +78,32 @@ func (m *messenger) decideMessage(batch *room.BatchBuilder, c *command) {
 	}
 	if c.moderation != nil {
 		c.result = batch.SendAsBackend(c.moderation.Command, admit)
+		m.reportResult(MessageResult{}, c.result.Error)
 	} else if outcome, decided := batch.Send(c.hash, *c.request, admit); decided {
 		c.outcome = &outcome
+		m.reportResult(MessageResult{}, outcome.Error)
 	}
+}
+
+func (m *messenger) reportResult(result MessageResult, rejection *protocol.Error) {
+	if rejection != nil {
+		result.Rejection = rejection.Code
+	}
+	m.replica.effects.MessageResults = append(m.replica.effects.MessageResults, result)
 }
 
 // relayLossy drops a message that its sender's grants or rate do not allow.
 func (m *messenger) relayLossy(sender *session, content protocol.MessageContent) {
 	r := m.replica
-	if stored, _ := r.state.FindSession(sender.hash); stored.Grants.CanSend(content.Topic) && m.lossyLimiter.Spend(sender.identity, content.GetCost(), r.now) == nil {
+	if stored, _ := r.state.FindSession(sender.hash); !stored.Grants.CanSend(content.Topic) {
+		m.reportResult(MessageResult{IsLossy: true}, &protocol.Error{Code: protocol.CodePermissionDenied})
+		return
+	}
+	rejection := m.lossyLimiter.Spend(sender.identity, content.GetCost(), r.now)
+	if rejection == nil {
 		m.lossy = append(m.lossy, &protocol.Message{From: sender.identity, MessageContent: content})
 	}
+	m.reportResult(MessageResult{IsLossy: true}, rejection)
 }
 
 // flushLossyIfDue sends the waiting lossy messages, or asks for the Step that will.

@@ -3,6 +3,7 @@
 package metrics
 
 import (
+	"cmp"
 	"net/http"
 	"time"
 
@@ -21,6 +22,7 @@ type Metrics struct {
 	roomFailures, suspicions              prometheus.Counter
 	registry                              *prometheus.Registry
 	claims, transitions, storeErrors      *prometheus.CounterVec
+	messages                              *prometheus.CounterVec
 	storeDurations                        *prometheus.HistogramVec
 	agentStepDurations, agentQueueLengths prometheus.Histogram
 }
@@ -39,6 +41,7 @@ func New(takeSnapshot func() Snapshot) *Metrics {
 		suspicions:   newCounters("rsfu_node_suspicions_total", "Times that this node suspected another by its heartbeats.").WithLabelValues(),
 		claims:       newCounters("rsfu_room_claims_total", "Rooms that this node claimed.", "reason"),
 		transitions:  newCounters("rsfu_transitions_total", "Session and room transitions, by their log message.", "kind", "reason"),
+		messages:     newCounters("rsfu_messages_total", "Messages that the rooms of this node accepted or rejected.", "kind", "result"),
 		storeErrors:  newCounters("rsfu_store_errors_total", "Store operations whose outcome is unknown.", "operation"),
 		storeDurations: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "rsfu_store_duration_seconds", Help: "Latency of store operations, failed ones included.",
@@ -68,6 +71,9 @@ func (m *Metrics) createSeries() {
 	m.transitions.WithLabelValues(string(replica.TransitionSessionEnded), string(protocol.CodeSessionExpired))
 	m.transitions.WithLabelValues(string(replica.TransitionWebhookFailed), "")
 	m.transitions.WithLabelValues(string(replica.TransitionWebhooksDropped), "")
+	for _, code := range []protocol.ErrorCode{protocol.CodeHistoryFull, protocol.CodeStoreFull} {
+		m.messages.WithLabelValues("durable", string(code))
+	}
 	for _, operation := range []string{operationClaim, operationCommit, operationRenewal} {
 		m.storeErrors.WithLabelValues(operation)
 		m.storeDurations.WithLabelValues(operation)
@@ -98,6 +104,17 @@ func (m *Metrics) CountSuspicion() {
 // CountRoomFailure records that a room stopped with an error.
 func (m *Metrics) CountRoomFailure() {
 	m.roomFailures.Inc()
+}
+
+// CountMessages records results.
+func (m *Metrics) CountMessages(results []replica.MessageResult) {
+	for _, result := range results {
+		kind := "durable"
+		if result.IsLossy {
+			kind = "lossy"
+		}
+		m.messages.WithLabelValues(kind, cmp.Or(string(result.Rejection), "accepted")).Inc()
+	}
 }
 
 // CountTransition records transition.

@@ -195,6 +195,7 @@ func (d *roomDriver) executeEffects(effects replica.Effects) {
 	for _, transition := range effects.Transitions {
 		d.reportTransition(d.epoch, transition)
 	}
+	n.metrics.CountMessages(effects.MessageResults)
 }
 
 func (d *roomDriver) commitBatch(commit store.Commit) error {
