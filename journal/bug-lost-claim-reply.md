@@ -27,3 +27,7 @@ On real processes, the store's replies to the standby were dropped, and the stor
 | --- | --- | --- |
 | Crash, 3 runs | 10.7 to 10.8 s | 0.13 to 0.24 s |
 | Move, 3 runs | 10.4 s in one. The other two did not lose their owner | At most 0.17 s |
+
+## A write that the claim fences
+
+Seed 737 of 1,000 found another order: an owner claims its room again, the store refuses a write of the old epoch, and only then does the node learn whose claim that was. The refusal had already retired the replica, so it did not count as current until its own claim, and the room had no media for the outage. It now does, unless the claim turns out to be another node's.

@@ -60,3 +60,16 @@ func TestReplicaStopsWithItsPermitAfterALostClaimReply(t *testing.T) {
 	f.advanceTime(2 * time.Second)
 	require.Len(t, filterRoomInputs[replica.Stop](f), 1)
 }
+
+func TestOwnerForwardsAfterALostReplyToAClaimThatHasFencedItsOwnWrite(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.setReachablePeers([]store.Node{peerA, peerB}, 2)
+	f.sendJoin(roomName, localNode.Name)
+	id := f.requireClaim(store.ClaimCreate).Room
+	f.setRoomSize(id, replica.Size{ParticipantCount: 2})
+	f.sendReport(id, replica.Report{})
+	f.loseClaimReply(localNode)
+	f.advanceTime(5 * time.Second)
+	require.Empty(t, filterRoomInputs[replica.Stop](f))
+	require.Len(t, filterRoomInputs[replica.Activate](f), 1)
+}

@@ -192,7 +192,8 @@ func (input ReplicaReport) applyTo(a *Agent) {
 	}
 	switch running := a.running[local.id.Room]; {
 	case running != nil && !input.Report.IsOwner:
-		// The fence has refused a write, or the room was deleted.
+		// The fence has refused a write, or the room was deleted. retireIfOutdated finds out whose claim that was.
+		local.precedesOwnClaim = local.deadline.IsZero()
 		a.retireReplica(local, running.size.ParticipantCount > 0)
 		return
 	case running != nil:
