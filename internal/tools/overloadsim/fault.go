@@ -15,6 +15,9 @@ const (
 	slowLinkPeriod   = 6 * time.Second
 	slowLinkStall    = 1500 * time.Millisecond
 	slowRoomFraction = 0.04
+	// A noisy host stops its node and lets it run for these times.
+	minNoisyPause, maxNoisyPause = 50 * time.Millisecond, 350 * time.Millisecond
+	minNoisyRun, maxNoisyRun     = time.Second, 6 * time.Second
 	// joinedRoomFraction gives a twentieth more clients.
 	joinedRoomFraction = 0.19
 	restartDelay       = time.Second
@@ -74,6 +77,9 @@ var faults = []fault{
 	{"drain", "one node drains, exits and starts again", 0, drainNode, allowance{mayMoveRooms: true, connectionsPerClient: 3}},
 	{"starved-node", "one node has half of the CPU time that it needs", 10 * time.Second, starveNode,
 		allowance{mayMoveRooms: true, connectionsPerClient: 3, timeWithoutMedia: 500 * time.Millisecond}},
+	{"busy-zone-loss", "a third of the nodes are lost while the others have three times the CPU time that they needed", 12 * time.Second, loseZoneWhileBusy, failoverAllowance},
+	{"noisy-hosts", "every node stops for 50 to 350 ms, every 1 to 6 s", 20 * time.Second, pauseNodesRepeatedly,
+		allowance{mayMoveRooms: true, needsVotes: true, connectionsPerClient: 3, timeWithoutMedia: 500 * time.Millisecond}},
 	{"slow-clients", "the links of the clients of 4% of the rooms stop for 1.5 s in every 6 s", 18 * time.Second, slowDownClients,
 		allowance{connectionsPerClient: 12, timeWithoutMedia: 50 * time.Millisecond}},
 	{"network-switch", "every client changes its address", 0, switchNetworks, allowance{connectionsPerClient: 4, timeWithoutMedia: 50 * time.Millisecond}},
@@ -92,6 +98,10 @@ func (w *world) drawNodes(count int) (nodes []*node) {
 		nodes = append(nodes, w.nodes[index])
 	}
 	return nodes
+}
+
+func (w *world) drawDuration(minimum, maximum time.Duration) time.Duration {
+	return minimum + time.Duration(w.random.Int64N(int64(maximum-minimum)))
 }
 
 func (w *world) listClients() (clients []*client) {
@@ -150,7 +160,7 @@ func saturateLinks(w *world, duration time.Duration) []*node {
 		var checkLink func()
 		checkLink = func() {
 			if w.tick >= n.stallEndTick && n.countForwardedClients() > maxClientCount {
-				n.stallStoreLink(minSaturationStall+time.Duration(w.random.Int64N(int64(maxSaturationStall-minSaturationStall))), saturatedLossRate)
+				n.stallStoreLink(w.drawDuration(minSaturationStall, maxSaturationStall), saturatedLossRate)
 			}
 			w.scheduleAction(saturationCheckInterval, checkLink)
 		}
@@ -218,11 +228,41 @@ func drainNode(w *world, _ time.Duration) []*node {
 	return nodes
 }
 
-func starveNode(w *world, duration time.Duration) []*node {
-	nodes := w.drawNodes(1)
-	nodes[0].cores = w.slowdown * nodes[0].pastCost.Seconds() / baselineSeconds / 2
-	w.scheduleAction(duration, func() { nodes[0].cores = controlCores })
+// limitProcessors gives each node factor times the CPU time that it needed in the baseline.
+func limitProcessors(nodes []*node, factor float64, duration time.Duration) []*node {
+	for _, n := range nodes {
+		n.cores = factor * n.world.slowdown * n.pastCost.Seconds() / baselineSeconds
+		n.world.scheduleAction(duration, func() { n.cores = controlCores })
+	}
 	return nodes
+}
+
+func starveNode(w *world, duration time.Duration) []*node {
+	return limitProcessors(w.drawNodes(1), 0.5, duration)
+}
+
+func loseZoneWhileBusy(w *world, duration time.Duration) []*node {
+	limitProcessors(w.nodes, 3, duration)
+	return loseZone(w, 0)
+}
+
+func pauseNodesRepeatedly(w *world, duration time.Duration) []*node {
+	endTick := w.tick + toTicks(duration)
+	for _, n := range w.nodes {
+		var startPause func()
+		startPause = func() {
+			if w.tick >= endTick {
+				return
+			}
+			n.state = nodePaused
+			w.scheduleAction(w.drawDuration(minNoisyPause, maxNoisyPause), func() {
+				n.state = nodeRunning
+				w.scheduleAction(w.drawDuration(minNoisyRun, maxNoisyRun), startPause)
+			})
+		}
+		w.scheduleAction(w.drawDuration(0, maxNoisyRun), startPause)
+	}
+	return w.nodes
 }
 
 func slowDownClients(w *world, duration time.Duration) []*node {
