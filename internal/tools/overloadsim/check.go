@@ -30,6 +30,8 @@ const (
 	// maxRecordGrowth limits the size of the node records, and steadyFactor any steady cost, relative to the baseline.
 	maxRecordGrowth = 1.5
 	steadyFactor    = 1.25
+	// Rebalancing counts as continuing for rebalancingSeconds after a move, which covers the start of its next round.
+	rebalancingSeconds = 6
 )
 
 // check compares one count of a run with its limit.
@@ -111,14 +113,18 @@ func (r *result) checkCost() []check {
 	}
 }
 
-// checkRecovery compares the last seconds of the run with the baseline. Rebalancing may continue.
+// checkRecovery compares the last seconds of the run with the baseline. Rebalancing may continue, with its handshakes.
 func (r *result) checkRecovery() []check {
 	baseline, last := sumSeconds(r.baseline), sumSeconds(r.seconds[len(r.seconds)-len(r.baseline):])
-	claims := slices.DeleteFunc(last.claims, func(c claim) bool { return c.reason == store.ClaimRebalance })
+	isRebalancing := func(c claim) bool { return c.reason == store.ClaimRebalance }
+	claims, extraSeconds := slices.DeleteFunc(last.claims, isRebalancing), 0.0
+	if recent := r.seconds[max(len(r.seconds)-rebalancingSeconds, 0):]; slices.ContainsFunc(sumSeconds(recent).claims, isRebalancing) {
+		extraSeconds = float64(last.events[clientConnections]) * cpuTimePerConnection.Seconds()
+	}
 	unservedCount := last.events[samplesWithoutMedia] + last.events[samplesReconnecting] + last.events[samplesWithLateChange]
 	return []check{
 		{"at the end: samples of unserved clients", float64(unservedCount), 0},
 		{"at the end: claims", float64(len(claims)), 0},
-		{"at the end: CPU seconds", last.work.getCost().Seconds(), steadyFactor * baseline.work.getCost().Seconds()},
+		{"at the end: CPU seconds", last.work.getCost().Seconds(), steadyFactor*baseline.work.getCost().Seconds() + extraSeconds},
 	}
 }

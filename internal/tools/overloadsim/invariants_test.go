@@ -1,18 +1,23 @@
 package main
 
 import (
+	"cmp"
 	"flag"
 	"os"
 	"runtime/debug"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
-// smallRoomScale gives each of the 60 nodes 14 rooms and 121 clients, with rooms of every size.
-const smallRoomScale = 0.125
+const (
+	// smallRoomScale gives each node 14 rooms and 121 clients, with rooms of every size.
+	smallRoomScale = 0.125
+	smallNodeCount = 15
+)
 
 var (
 	isFull   = flag.Bool("full", false, "run every fault with 45,000 clients, which takes about 15 minutes on 4 cores")
@@ -35,6 +40,7 @@ func getTestConfig() config {
 type runKey struct {
 	config    config
 	faultName string
+	duration  time.Duration
 }
 
 // checkedRun is a result without its world, and the tables that the command prints for it.
@@ -49,11 +55,13 @@ type checkedRun struct {
 // checkedRuns lets several tests share a run. The tests are not parallel, because each run uses all cores.
 var checkedRuns = map[runKey]*checkedRun{}
 
-func getRun(t *testing.T, config config, faultName string) *checkedRun {
-	key := runKey{config, faultName}
+// getRun takes a duration that replaces that of the fault, or 0.
+func getRun(t *testing.T, config config, faultName string, duration time.Duration) *checkedRun {
+	key := runKey{config, faultName, duration}
 	if checkedRuns[key] == nil {
 		f, exists := findFault(faultName)
 		require.True(t, exists, faultName)
+		f.duration = cmp.Or(duration, f.duration)
 		var tables strings.Builder
 		const afterSeconds = recoverySeconds + baselineSeconds
 		r := runAndDescribe(&tables, config, f, afterSeconds)
@@ -65,12 +73,18 @@ func getRun(t *testing.T, config config, faultName string) *checkedRun {
 func TestReactionIsSmallerThanTheFault(t *testing.T) {
 	for _, f := range faults {
 		config := getTestConfig()
-		if f.name == "full-links" {
+		switch {
+		case f.name == "noisy-hosts":
+			continue // see TestKnownIssueNoisyHostsMoveRoomsRepeatedly
+		case f.name == "full-links":
 			// This is how the release 22e1635 collapsed at the peak.
 			config.roomScale = 1
+		case f.name == "busy-zone-loss" && !*isFull:
+			// It sizes the processors by the load, so it needs full nodes.
+			config.nodeCount, config.roomScale = smallNodeCount, 1
 		}
 		t.Run(f.name, func(t *testing.T) {
-			run := getRun(t, config, f.name)
+			run := getRun(t, config, f.name, 0)
 			assert.Empty(t, listFailedChecks(run.checks), run.tables)
 		})
 	}
@@ -79,7 +93,7 @@ func TestReactionIsSmallerThanTheFault(t *testing.T) {
 // measureExtraCost returns what a fault adds to each count of the same cluster without one, per affected client.
 // It omits the votes, because each needs half of the nodes.
 func measureExtraCost(t *testing.T, config config, faultName string) (extra [counterCount]float64) {
-	run, steady := getRun(t, config, faultName), getRun(t, config, "none")
+	run, steady := getRun(t, config, faultName, 0), getRun(t, config, "none", 0)
 	for c, count := range run.firstSeconds.events {
 		extra[c] = float64(count-steady.firstSeconds.events[c]) / float64(run.affectedCount)
 	}

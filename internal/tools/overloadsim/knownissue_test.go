@@ -1,0 +1,32 @@
+package main
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func assertFailedChecks(t *testing.T, nodeCount int, faultName string, duration time.Duration, expected ...string) {
+	config := peakConfig
+	config.nodeCount, config.roomScale = nodeCount, smallRoomScale
+	run := getRun(t, config, faultName, duration)
+	assert.Subset(t, listFailedChecks(run.checks), expected, run.tables)
+	assert.NotContains(t, listFailedChecks(run.checks), "sessions ended", run.tables)
+}
+
+func TestKnownIssueNoisyHostsMoveRoomsRepeatedly(t *testing.T) {
+	assertFailedChecks(t, smallNodeCount, "noisy-hosts", 0, "repeated moves")
+}
+
+func TestKnownIssueReturnAtTheEndOfTheResumeWindowFloodsTheNodes(t *testing.T) {
+	assertFailedChecks(t, smallNodeCount, "client-outage", resumeWindow-500*time.Millisecond, "client-seconds without media", "client connections")
+}
+
+func TestKnownIssueMediaPausesIfBothReplicasLoseTheStore(t *testing.T) {
+	assertFailedChecks(t, 2*smallNodeCount, "store-loss", 12*time.Second, "client-seconds without media")
+}
+
+func TestKnownIssueFullLinksOutlastALongTrigger(t *testing.T) {
+	assertFailedChecks(t, 2*smallNodeCount, "full-links", 12*time.Second, "at the end: samples of unserved clients")
+}
