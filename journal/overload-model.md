@@ -7,3 +7,6 @@ The collapse needs both size and cost: lateness causes work, and that work cause
 ## First version
 `internal/tools/overloadsim` runs the real agents, replicas, failure detectors and SDK state machines of 60 nodes and 45,000 clients on a virtual clock.
 An agent's step lasts three times its measured thread CPU time. After 12 nodes lose the store for 3 s, 43,900 clients are unserved at 12 s, and the cluster recovers at 22 s.
+
+## What still fails
+The known issues list the longer faults that exceed the limits.

@@ -21,11 +21,11 @@ const (
 
 // agentDriver runs a cluster.Agent. The effects of a step wait until the processor has paid for it.
 type agentDriver struct {
-	node      *node
-	machine   *cluster.Agent
-	inbox     cluster.Inbox
-	isTickDue bool
-	step      *pendingStep
+	node                    *node
+	machine                 *cluster.Agent
+	inbox                   cluster.Inbox
+	isTickDue, hasDirectory bool
+	step                    *pendingStep
 }
 
 type pendingStep struct {
@@ -109,9 +109,13 @@ func (d *agentDriver) startStep() {
 	}
 	if w.chargesWork {
 		step.remainingCost = stepWork.getCost()
-		n.counts.add(&counts{work: stepWork, longestStep: step.remainingCost})
+		// The first list of all rooms is loaded in one step, before the node serves anyone.
+		if n.counts.work.add(&stepWork); d.hasDirectory {
+			n.counts.longestStep = max(n.counts.longestStep, step.remainingCost)
+		}
 		w.calibration.recordStep(&stepWork, cpuTime)
 	}
+	d.hasDirectory = d.hasDirectory || stepWork[agentRecord] > 0
 }
 
 func (d *agentDriver) finishStep() {

@@ -2,15 +2,14 @@ package sim
 
 import (
 	"context"
-	"net/netip"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/internal/tools/simenv"
 )
 
 // maxSchedulingDelay lets inputs accumulate into one Step, as they do on a busy node.
@@ -18,11 +17,6 @@ const maxSchedulingDelay = 2 * time.Millisecond
 
 // subscriptionScale makes the few simulated subscriptions heavy enough for rebalancing.
 const subscriptionScale = 300
-
-var (
-	fingerprint   = "sha-256 " + strings.Repeat("AB:", 31) + "AB"
-	mediaEndpoint = replica.MediaEndpoint{Fingerprint: fingerprint, Candidates: []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7900")}}
-)
 
 // runningRoom drives one replica.Replica.
 type runningRoom struct {
@@ -43,7 +37,7 @@ type runningRoom struct {
 
 func (n *node) startReplica(id cluster.ReplicaID) {
 	running := &runningRoom{node: n, id: id, replica: replica.New(replica.Config{
-		Room: id.Room, Node: n.self.Node, ResumeWindow: resumeWindow, Endpoint: mediaEndpoint, Random: n.world.forkRandom(),
+		Room: id.Room, Node: n.self.Node, ResumeWindow: resumeWindow, Endpoint: simenv.MediaEndpoint, Random: n.world.forkRandom(),
 		ChangeRate: replica.DefaultChangeRate, Webhooks: n.world.hasBackend,
 	})}
 	n.rooms = append(n.rooms, running)
