@@ -16,7 +16,7 @@ These tests stop at the SDP, so they do not show pion's handshake after a server
 
 ## Other choices
 
-- No header extensions and no RTX. Every stream has an `a=ssrc`, and both clients accept that. It also avoids Chromium's
+- At first there were no header extensions and no [RTX](uplink-rtx.md). Every stream has an `a=ssrc`, and both clients accept that. It also avoids Chromium's
   extension id conflicts after a rollback. Simulcast declares no SSRC, so such a track is rejected.
 - Connection, ICE and DTLS attributes appear once, at the session level. `a=setup` is repeated in the BUNDLE tag's section,
   because pion reads it only from sections.
