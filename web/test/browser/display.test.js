@@ -77,6 +77,19 @@ if (!IS_FIREFOX) {
     await waitForPicture(student, true, BLUE, RED);
   });
 
+  // With three, a still screen's base frames are 4 s apart, and a receiver requests a keyframe after 3 s.
+  test("a screen has two temporal layers", async () => {
+    const tutor = await fixture.joinRoom("tutor", { kinds: ["screen"], standby: false });
+    const mode = await waitUntil("the screen is encoded", () =>
+      tutor.page.evaluate(async () => {
+        const report = await application.connections[0].getStats();
+        return [...report.values()].find(({ type, framesEncoded }) => type === "outbound-rtp" && framesEncoded > 0)
+          ?.scalabilityMode;
+      }),
+    );
+    assert.equal(mode, "L1T2");
+  });
+
   test("BT.709 frames keep their colors", async () => {
     const { student } = await publishGeneratedFrames(() => {
       const [codedWidth, codedHeight] = [320, 180];
