@@ -59,13 +59,14 @@ That last fault with 12 nodes and 9,000 clients. The model changed between some 
 | The model repeats a lost SYN after 1 s, instead of delivering all when the link returns | 297,807 | 0 | 0 |
 
 The last row is no gain of the product. It shows that the margin is small: on a network that buffers the SYNs, five handshakes for each client still starve a node with 1.3 spare cores for about 4 s.
-The node should limit its concurrent handshakes, and drop those that the client has canceled.
+The node has since got a [limit on its concurrent handshakes](tls-handshake-gate.md).
 
 Two guesses about those moves were wrong. Neither a longer delay for clients whose packets still arrive, nor deleting the relocation by an owner without the store, changed one figure.
 Both stayed. The first keeps a slow client from moving a room that others reach, and the second is a rule less.
 
 **The final pass is still too expensive for a mass return.** If all 45,000 clients return after 29.5 s, they make 5.5 million connections, and nobody has media for 9 s. No session is lost.
 Pausing the pass while the owner has a `hello` was built, and saved 1.4% of the connections at an eighth of the size, so it was removed. Most of them are SYNs from before the return.
+Those figures precede the limit on handshakes. At an eighth of the size, the client-seconds without media were 13,196 before it, and 9,149 at 323f0e2, which has it.
 
 A join that waits at its owner no longer redials the node that has redirected it. In `store-stall-joins` at that size, this lowered the connections from 3,435 to 2,541.
 
