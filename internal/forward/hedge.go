@@ -11,7 +11,7 @@ import (
 // subscription and a lapsed permit therefore make the earlier copies unreachable, and no index is sent with two contents.
 
 // maxReplayCount bounds the copies that one replay sends per stream. It is hedge.MaxReplayAge in packets of 10 ms.
-const maxReplayCount = 60
+const maxReplayCount = 120
 
 // HedgeAudio tells the room of a standby that its owner may not have forwarded for silence. The room forwards
 // the publishers' copies for hedge.WindowDuration, or until a call with a silence of 0.
@@ -68,12 +68,23 @@ func (p *peer) receiveSilenceReport(silence time.Duration) {
 func (p *peer) hasContinuousCopies() bool {
 	for _, d := range p.downlinks {
 		if u := d.track.source; u != nil && u.newestCopyID.IsCopy() {
-			if _, found := u.cache.FindRecent(p.router.now, u.NextIndex()-2, hedge.SilenceTimeout); found {
+			if u.isSendingContinuously() {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// isSendingContinuously reports whether the next audio packet is not overdue, at the interval of the last two.
+func (u *uplink) isSendingContinuously() bool {
+	const ticksPerMillisecond, jitterMargin = 48, 60 * time.Millisecond
+	now := u.peer.router.now
+	previous, hasPrevious := u.cache.Find(now, u.NextIndex()-2)
+	newest, _ := u.cache.Find(now, u.NextIndex()-1)
+	interval := time.Duration(newest.Timestamp-previous.Timestamp) / ticksPerMillisecond * time.Millisecond
+	_, isRecent := u.cache.FindRecent(now, newest.Index, interval+jitterMargin)
+	return hasPrevious && isRecent && interval < hedge.MaxAudioInterval
 }
 
 // mergesCopy reports whether p can tell the copy id from its original.

@@ -30,6 +30,8 @@ type standbyRoom struct {
 	activation       table.Activation
 	stream           table.Stream
 	isSpeakerBrowser bool
+	// skippedTicks is the duration of the speaker's silences.
+	skippedTicks uint32
 	// number is that of the next packet.
 	number int
 	// numbers and datagrams have what each participant has received. datagrams is keyed by the sequence number.
@@ -66,7 +68,7 @@ func (r *standbyRoom) sendToNode(participantIndex int, data []byte) {
 func (r *standbyRoom) queuePacket(number int, isCopy bool) {
 	speaker := r.participants[speakerIndex]
 	packet := rtpstream.Packet{
-		Index: uint64(number), Timestamp: 960 * uint32(number), ID: rtpstream.NewPacketID(uint64(number)), Payload: binary.BigEndian.AppendUint32(nil, uint32(number)),
+		Index: uint64(number), Timestamp: 960*uint32(number) + r.skippedTicks, ID: rtpstream.NewPacketID(uint64(number)), Payload: binary.BigEndian.AppendUint32(nil, uint32(number)),
 	}
 	if isCopy {
 		packet.ID = packet.ID.ToCopy()
@@ -150,7 +152,7 @@ func (r *standbyRoom) receiveDatagram(participantIndex int, data []byte) {
 	number, id := binary.BigEndian.Uint32(packet.Payload), transport.ReadPacketID(&packet)
 	require.Equal(r.t, participantIndex != releasedListenerIndex && !r.isSpeakerBrowser, id.IsValid())
 	require.True(r.t, !id.IsValid() || id.GetNumber() == number, "packet %d has the id %x", number, id)
-	require.Equal(r.t, 960*number, packet.Timestamp)
+	require.Equal(r.t, 960*number+r.skippedTicks, packet.Timestamp)
 	r.numbers[participantIndex] = append(r.numbers[participantIndex], int(number))
 }
 
@@ -198,7 +200,7 @@ func TestSilenceReportHedgesOnlyItsSender(t *testing.T) {
 func TestSilenceOfThePublisherTakesNoBudget(t *testing.T) {
 	r := newStandbyRoom(t)
 	for range 20 {
-		r.now = r.now.Add(380 * time.Millisecond)
+		r.now, r.skippedTicks = r.now.Add(380*time.Millisecond), r.skippedTicks+380*48
 		r.sendCopies(1)
 		r.reportSilence(listenerIndex, 400*time.Millisecond)
 	}
@@ -213,7 +215,7 @@ func TestActivationReplaysTheCopiesAndContinuesWithTheOriginals(t *testing.T) {
 		activation  table.Activation
 		firstNumber int
 	}{
-		"failure":      {table.Activation{Epoch: 1, Number: 1}, 20},
+		"failure":      {table.Activation{Epoch: 1, Number: 1}, 0},
 		"planned move": {table.Activation{Epoch: 2}, 45},
 	} {
 		t.Run(name, func(t *testing.T) {

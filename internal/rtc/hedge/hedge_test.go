@@ -102,5 +102,6 @@ func TestSilenceIsReportedWhileTheStandbyFillsIt(t *testing.T) {
 	require.Equal(t, []int{1100, 1200, 1300, 1400}, listReportTimes(packetInterval, 0), "the speaker has stopped")
 	times := listReportTimes(packetInterval, 2*time.Second)
 	require.Equal(t, []int{1100, 2400, 14}, []int{times[0], times[len(times)-1], len(times)})
+	require.Equal(t, 1160, listReportTimes(100*time.Millisecond, 0)[0], "long packets")
 	require.Empty(t, listReportTimes(400*time.Millisecond, 0), "discontinuous transmission")
 }

@@ -11,8 +11,8 @@ const (
 	// ReplayMargin is how much earlier than its last sign of life the owner may have stopped delivering. It covers
 	// the owner's batch interval, and the difference between the delays of a publisher's two links.
 	ReplayMargin = 100 * time.Millisecond
-	// MaxReplayAge is the age from which a copy is no longer forwarded.
-	MaxReplayAge = 600 * time.Millisecond
+	// MaxReplayAge is the age from which a copy is no longer forwarded. It covers a takeover of one second without a Window.
+	MaxReplayAge = 1200 * time.Millisecond
 
 	// WindowDuration is how long one trigger keeps a Window open. It exceeds the interval at which a late owner is
 	// reported, and three intervals between silence reports.
@@ -52,7 +52,8 @@ func (w *Window) Open(now time.Time, silence time.Duration) (replayAge time.Dura
 	duration := closesAt.Sub(w.closesAt)
 	if !w.IsOpen(now) {
 		w.triggeredAt, w.followsTrigger = now, now.Sub(w.triggeredAt) < minQuietPeriod
-		replayAge = min(silence+ReplayMargin, MaxReplayAge, now.Sub(w.closesAt))
+		// A long silence is an estimate, and may have begun much earlier.
+		replayAge = min(silence+max(ReplayMargin, silence), MaxReplayAge, now.Sub(w.closesAt))
 		duration = replayAge + WindowDuration
 	}
 	debt := max(w.budgetFullAt.Sub(now), 0) + costFactor*duration

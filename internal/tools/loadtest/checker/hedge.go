@@ -2,20 +2,12 @@ package checker
 
 import (
 	"slices"
-	"time"
 
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 )
 
-const (
-	// An earlier fault can use up the standby's budget for hedgeBudgetPeriod. It then only replays at its activation, which
-	// covers a client that moves within maxUnhedgedMove.
-	hedgeBudgetPeriod = 40 * time.Second
-	maxUnhedgedMove   = 500 * time.Millisecond
-)
-
 // findHedgedFault returns the fault in which the audio of s must lose nothing, if missing lies in one. That is a failure of
-// the owner that both ends of a lossless stream leave in time, over standby links to one node.
+// the owner that both ends of a lossless stream leave within observationMargin, over standby links to one node.
 func (r *room) findHedgedFault(s *stream, missing gap, active intervalSet) (_ history.Fault, found bool) {
 	if !r.run.Settings.HedgesAudio || s.track.isVideo || s.subscriber.Lossy || s.track.publisher.Lossy {
 		return history.Fault{}, false
@@ -35,15 +27,11 @@ func (r *room) findHedgedFault(s *stream, missing gap, active intervalSet) (_ hi
 	return fault, !mayLackCopies && standbyName != "" && standbyName == r.findUsedStandby(s.track.publisher, fault)
 }
 
-// findUsedStandby returns the node of the standby link to which c moved in time after fault, or "".
+// findUsedStandby returns the node of the standby link to which c moved within observationMargin of fault, or "".
 func (r *room) findUsedStandby(c *client, fault history.Fault) string {
 	link := r.findStandbyLink(c, fault.Start)
 	recovered, hasMoved := c.findRecovery(fault)
-	deadline := fault.Start + observationMargin
-	if r.hasNodeFault(interval{fault.Start - hedgeBudgetPeriod, fault.Start - 1}) {
-		deadline = fault.Start + maxUnhedgedMove
-	}
-	if link == nil || !hasMoved || recovered.selection == nil || recovered.selection.connection != link || recovered.resumed > deadline {
+	if link == nil || !hasMoved || recovered.selection == nil || recovered.selection.connection != link || recovered.resumed > fault.Start+observationMargin {
 		return ""
 	}
 	return link.getNode().Name
