@@ -39,6 +39,28 @@ These are single runs of a tenth of the field load (84 participants) on four cor
 - **A wrong guess:** that the heartbeats notice a crash first. A client's resume made the standby probe the owner, and activate, before that in about half of the rooms. The activation then replayed 600 ms of
   every stream: 37,000 to 57,000 duplicates on the field load, against 22,000 to 25,000 after a pause, and the median restore of video rose from 166 to 190 ms. A refused probe now starts the short replay first.
 
+- **A window of 350 ms was too short** for an owner that only receives nothing, which is replaced after 800 ms. Lateness is now repeated for a second.
+- **Silence reports first required a link without any packet.** They now require a link without audio, and the standby ignores them unless it has copies, so a mute costs no budget.
+  That change at first excluded audio of 10 packets a second, which the fault test `owner-unreachable-by-clients` found through the checker's new rule.
+- **The replay first reached back 600 ms,** so a slow takeover lost audio whenever no trigger had worked. It now reaches 1.2 s. Triggers decide only the gap, and no longer the loss.
+
+## At full size
+
+The field load on a 32-core machine, in three alternating runs of the commit that added copies to the SDK and its parent. Each cell is the range over the runs.
+
+| | Crash before | After | Pause before | After |
+| --- | --- | --- | --- | --- |
+| Longest audio gap, p50 | 117–129 | 65–75 | 344–361 | 50–77 |
+| p99 | 260–271 | 124–142 | 473–502 | 79–113 |
+| Audio packets lost | 11,568–13,493 | 0–1 | 38,597–39,453 | 1–2 |
+| Nodes' CPU-seconds | 62–68 | 65–69 | 63–69 | 64–68 |
+
+With the short replay after a refused probe, a crash has 27,000 duplicates and a p99 of 84 to 109 ms. [docs/performance.md](../docs/performance.md#the-field-load) has those runs.
+The gap is within twice its limit of 60 ms, and what remains is the packet interval, the jitter, and a detector that reads heartbeats every 20 ms.
+
+Still open: the median restore of video after a crash was 174 to 183 ms, against 157 to 186 without hedging, and the replay may compete with the keyframes. One run of `field-unreachable` had a gap of 606 ms
+and lost 100 packets on the slowest links, with the replay of 600 ms; the cause was not traced. A subscriber's budget lasts 2 s, so a second one-way partition within 40 s had a gap of 766 ms on a node too quiet to report its silent port.
+
 ## Cost
 
 A publisher's uplink, with one microphone of 32 kbit/s and no video, rose from 62 to 122 kbit/s and from 52 to 104 datagrams a second, IP headers included.
@@ -63,6 +85,9 @@ the listener's real output from a virtual speaker.
 - **The previous link's concealment plays over the new link** for up to 500 ms, as it otherwise plays alone. With pure tones it was loud in 4 of 15 runs, and first looked like two nodes that both forwarded.
 - **Not built:** an owner that drops its backlog for hedged browsers. It cannot know that the standby has forwarded it.
 
+**The default is off in browsers.** [The measurements](../docs/performance.md#audio-in-a-browser) gain 100 ms in a crash and 320 ms in a pause. But a single short stall and a planned move are worse than without it,
+and both are probably more frequent than failures. The worst of five planned restarts had a gap of 144 ms and repeated 160 ms, against 44 and 20. A default needs a receiver that can drop duplicates, such as one transport that moves between the nodes.
+
 ## What the packet ids do not replace
 
 No special case of `internal/sdk/splice` could go. Video, browsers' audio and nodes of 22e1635 still need each of them. A Go publisher's audio enters the splicer as one source, and five known issues no longer apply to it.
@@ -70,4 +95,5 @@ No special case of `internal/sdk/splice` could go. Video, browsers' audio and no
 ## An immediate keyframe
 
 Neither SDK encodes video. A Go application does, so `TrackConfig.OnKeyframeRequest` now advises encoding the last picture again, and the load tool's encoder model `immediate` measures that.
+It took the p99 of `field-crash` from 389–491 to 341–346 ms, and the median from 174–183 to 135–174.
 The default model is unchanged, so that old and new figures compare. The browser SDK already repeats a canvas's last frame when it changes links.
