@@ -1,4 +1,4 @@
-# node-0 gets about half of the CPU time that it needs. Its rooms should leave at a pace, and the others lose nothing.
+# node-0 gets about a third of the CPU time that it needs. Its rooms should leave at a pace, and the others lose nothing.
 name: starved-node
 duration: 30s
 cluster: {nodes: 4, store_members: 3, node_cores: 2}
