@@ -69,7 +69,7 @@ Nodes exchange no new message, and a heartbeat has one more bit.
 **False alarms.** A room's window covers at most a twentieth of the time after a burst of 2 s, which a test asserts. The replay's round trip is not charged, so on 190 ms links the shortest alarms forward about twice that.
 A node reports no lateness while more than three quarters of its partners are late.
 
-**A lost zone of 15,000 people.** In the overload model (60 nodes, `-fault zone-loss`), the standbys hedged all 2,000 of the zone's rooms, each once. A stall of the whole store hedged none.
+**A lost zone of 15,000 people.** In the overload model (60 nodes, `-fault zone-loss`), the standbys hedged all 2,000 of the zone's rooms, with one report and one repetition each, and every check of the model held. A stall of the whole store hedged none.
 The model has no packets, so those are calculated. The field load has 2.6 audio streams per participant, and a pause replays about 11 packets of each, so the zone costs 430,000 duplicates: 10,700 for each of the 40 survivors.
 At 12 µs a packet that is 0.13 CPU-seconds, once. The copies that follow replace what the zone would have forwarded.
 
