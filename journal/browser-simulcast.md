@@ -43,6 +43,17 @@ so the student moved up; its keyframe of 130 to 170 kB then measured 1,000, so t
 Together, and with the layer raised from 400 to 500 kbit/s, the screen's share of gaps fell to 14.5% and its longest gap to 1.5 s, and the tutor rose from 10 to 24 frames/s. I did not measure the rules one by one.
 What remains is the slide itself: about 110 kB take 0.9 s on 1 Mbit/s, while the previous slide stays visible.
 
+**The second layer costs frames on a slow CPU.** With one student on a fast link, the screen had 3.9 frames/s; with only the large layer 5.5, and with a small layer of half the size 4.9 (one run of 10 s each).
+In the class of 25, whose browsers shared four cores, Chromium reported a CPU limitation and sent 1.1 to 1.9. The demand is a count from the smallest layer, so the publisher cannot stop that one while everyone takes the large one.
+A set of layers instead of a count would remove this cost, and a third of a camera's uplink in a 1:1 lesson. Its price is a round trip and an encoder start whenever a subscriber must move down. It is not built.
+
+## Failover
+
+docs/performance.md has the gaps. They equal the release's, but with one layer today's SDK is 30 ms faster after a crash and 130 ms after a pause at the median, in three noisy runs. Its gaps without a fault were about 50 ms shorter too,
+and Chromium had lowered it to 540p, so the encoder's CPU time is the likely cause. A trace of two crashes showed one keyframe on each layer, and 720p from the first frame.
+
+After a silent change of address from 20 to 1.5 Mbit/s, a trace showed the first picture after 1.2 s, and the node's limit 0.1 s later. The browser's reconnect is thus most of that gap. The screen took 4 s, with a keyframe of each layer.
+
 ## The element's size
 
 A `<video>` without a style has the size of its video. Following that size would keep it on whichever layer came first, and the manual's example has such an element. Ignoring every element that has the video's size would make a tile
