@@ -54,6 +54,16 @@ They also made the first copies of [hedged audio](../docs/media.md#hedged-audio)
 
 A media worker now counts as stuck only if it has sent nothing for 1 s. For a stuck room, the heartbeats could have named it. But the agent still runs, so it sends the standby an ordinary handover request, which a node of 22e1635 understands.
 
+`oversized-room` had 104 takeovers at 22e1635. In one run on 32 cores the large room still moved once, probably because its clients reported the overloaded owner as silent. Such reports now move nothing while the owner publishes that it is overloaded. Three runs at 7d397ca, on a host that withheld much CPU time:
+
+| vCPU-seconds withheld, and seconds of the job | Moves | Packets lost: the large room; its neighbors | The large room's delay, p99 |
+| --- | --- | --- | --- |
+| 198 in 68 | 0 | 0.4%; 0 | 2.9 s |
+| 762 in 179 | 0 | 11%; 0 | 5.6 s |
+| 2,512 in 176 | 4 `suspected`, 1 `unreachable` | 51%; 0 | 12 s |
+
+The last two jobs included a second scenario. The large room fails the checks in every run, because nothing sheds audio. The last two runs also violated the checks of joins and changes, whose details were not kept.
+
 ## Stutter
 
 Five silences of 100 ms within 2 s moved all of a node's rooms as a death does. We let all 30 nodes of the model stop for 80 to 180 ms after every 100 to 300 ms, for 10 s, with 900 rooms: that moved 530 rooms, 153 of them again. Within the budget it moves 119, 10 of them again, and the time without media is about the same (414 and 375 client-seconds).

@@ -30,5 +30,6 @@ A handover keeps its own pace. The constants are the first ones tried.
 | 2.5, for 20 s | Not run; 16 | 7,742 | 0 |
 
 The price: an idle owner takes 1.8 s to name the standbys of 1,000 clients, and 0.5 s for 200. A room that loses its new owner meanwhile moves by a cold resume.
+`second-fault`, whose nodes have about 20 clients, is within the burst: the p99 after its second pause was 1.6 s before and 1.3 s after, in one run each.
 
 The state that the burst led to had other triggers too. [The gate for TLS handshakes](tls-handshake-gate.md) ends it.
