@@ -5,6 +5,7 @@ import (
 	"flag"
 	"os"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,7 +21,7 @@ const (
 )
 
 var (
-	isFull   = flag.Bool("full", false, "run every fault with 45,000 clients, which takes about 15 minutes on 4 cores")
+	isFull   = flag.Bool("full", false, "run every fault with 45,000 clients, which takes about 20 minutes on 4 cores")
 	testSeed = flag.Uint64("seed", peakConfig.seed, "seed of all runs")
 )
 
@@ -70,6 +71,9 @@ func getRun(t *testing.T, config config, faultName string, duration time.Duratio
 	return checkedRuns[key]
 }
 
+// faultVariants run on fewer nodes, because a similar fault runs on all.
+var faultVariants = []string{"store-stall-joins", "store-stall-zone-loss", "store-loss-one", "pause", "zone-restart", "drain", "starved-node"}
+
 func TestReactionIsSmallerThanTheFault(t *testing.T) {
 	for _, f := range faults {
 		config := getTestConfig()
@@ -82,6 +86,8 @@ func TestReactionIsSmallerThanTheFault(t *testing.T) {
 		case f.name == "busy-zone-loss" && !*isFull:
 			// It sizes the processors by the load, so it needs full nodes.
 			config.nodeCount, config.roomScale = smallNodeCount, 1
+		case slices.Contains(faultVariants, f.name) && !*isFull:
+			config.nodeCount = 2 * smallNodeCount
 		}
 		t.Run(f.name, func(t *testing.T) {
 			run := getRun(t, config, f.name, 0)
