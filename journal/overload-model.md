@@ -73,7 +73,7 @@ Now they are mostly idle, and the last clients wait for TCP's retransmissions on
 In `zone-loss`, 56 clients lack media for over 500 ms in the first second, and none later. The remaining cost is 33,000 TLS and DTLS handshakes for new standbys, which peak at 30 cores.
 
 ## Do the tests fail on the old code?
-At 22e1635, each check fails for at least one fault, except three: "sessions ended", "rebalancing moves" and "at the end: claims". `check_test.go` makes those fail.
+At 22e1635, each check fails for at least one fault, except two: "sessions ended" and "at the end: claims". `check_test.go` makes those fail.
 So do all five comparisons of 20 with 60 nodes in `store-loss`. Per affected client, peer bytes grew from 4.0 to 62 kB, and the bytes on each watch from 145 to 3,137. `crash` and `zone-loss` pass on the old code too.
 
 ## What the model found, and where it was wrong
@@ -103,4 +103,4 @@ After a sweep, every node rewrites its record, which every node watches. A crash
 
 ## Speed
 A virtual second at full size takes about 5 s of CPU time, and the warmup 75 s. Nearly half is the product's own state machines, which mostly wait for memory: each client's step touches a cold part of a heap of 1 GB.
-Polling the transports took 28% of the first version's time, with a lookup by name, and takes 15% with a cached pointer. We found no large gain beyond that, so most tests use an eighth of the clients and all 60 nodes.
+Polling the transports took 28% of the first version's time, with a lookup by name, and takes 15% with a cached pointer. We found no large gain beyond that, so most tests use an eighth of the clients per node. The package's tests take 590 s of CPU time and 3.5 GB, which was 200 s on four cores of a busy machine.
