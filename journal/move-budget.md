@@ -24,7 +24,8 @@ A lease's age is now the time for which the judging node has renewed since. Gaps
 We first expected that rule to cover every owner without the store. Once clients no longer searched, 15 of 1,000 seeds of the simulator's persistent faults failed: a node whose renewals commit while their replies are lost never lapses, and is a useless standby.
 The owner's own request after 8 s therefore stayed, moved to 2 s, and now replaces such a standby.
 
-The same 400 ms also removed a node from every other node's peers, which replaced all standbys on it. With 2 s for that, a loss of the store by 12 nodes for 3 s still cost 1,425 client dials in the model at a quarter of the full size. With 4 s for a node that sends heartbeats, it costs none.
+The same 400 ms also removed a node from every other node's peers, which replaced all standbys on it. With 2 s for that, a loss of the store by 12 nodes for 3 s still cost 1,425 client dials in the model at a quarter of the full size. With 4 s for a node that sends heartbeats, it cost none.
+Letting a degraded owner replace a standby without the store, also while lateness is common, added 2,133 dials at full size. In return, a loss for 12 s no longer leaves such rooms to the sweep.
 
 ## The budget
 
