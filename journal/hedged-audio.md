@@ -55,11 +55,11 @@ The field load on a 32-core machine, in three alternating runs of the commit tha
 | Audio packets lost | 11,568–13,493 | 0–1 | 38,597–39,453 | 1–2 |
 | Nodes' CPU-seconds | 62–68 | 65–69 | 63–69 | 64–68 |
 
-With the short replay after a refused probe, a crash has 27,000 duplicates and a p99 of 84 to 109 ms. [docs/performance.md](../docs/performance.md#the-field-load) has those runs.
+With the short replay after a refused probe, a crash has 27,000 duplicates and a p99 of 84 to 118 ms in six runs. [docs/performance.md](../docs/performance.md#the-field-load) has the last three, in which the nodes used 69 to 75 CPU-seconds against 65 to 70 for 22e1635.
 The gap is within twice its limit of 60 ms, and what remains is the packet interval, the jitter, and a detector that reads heartbeats every 20 ms.
 
-Still open: the median restore of video after a crash was 174 to 183 ms, against 157 to 186 without hedging, and the replay may compete with the keyframes. One run of `field-unreachable` had a gap of 606 ms
-and lost 100 packets on the slowest links, with the replay of 600 ms; the cause was not traced. A subscriber's budget lasts 2 s, so a second one-way partition within 40 s had a gap of 766 ms on a node too quiet to report its silent port.
+Still open: the median restore of video after a crash was 190 to 211 ms in those runs, against 152 to 189 for 22e1635. The first comparison shows the same, so hedging is the likely cause: the replay may delay the activations or the keyframes. One run of `field-unreachable` had a gap of 606 ms
+and lost 100 packets on the slowest links, with the replay of 600 ms; the cause was not traced, and three runs with the longer replay lost one packet each. A subscriber's budget lasts 2 s, so a second one-way partition within 40 s had a gap of 766 ms on a node too quiet to report its silent port.
 
 ## Cost
 
