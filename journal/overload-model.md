@@ -90,7 +90,7 @@ At full size and 323f0e2, unless noted:
 
 | Run | Result | Cause |
 | --- | --- | --- |
-| `-fault client-outage -for 29500ms` | 5.9 million connections, about 5 s without media for everyone, 392 moves, and **489 sessions expire** | Near the end of its window, each client dials every node. Before the [gate for handshakes](tls-handshake-gate.md), the saturated nodes lost the store, so media took 9 s but nothing expired. Expiry should pause while that gate has a backlog |
+| `-fault client-outage -for 29500ms` | 5.9 million connections, about 5 s without media for everyone, and 392 moves | Near the end of its window, each client dials every node. Before the [gate for handshakes](tls-handshake-gate.md), the saturated nodes lost the store, so media took 9 s but nothing expired. With the gate, 489 sessions expired until late handshakes [suspended expiry](tls-handshake-gate.md#sessions-that-expired-behind-the-gate) |
 | `-fault full-links -for 12s -after 20` | 1,198 forced moves and 297 of rebalancing. About 100 clients are still reconnecting 20 s after the trigger | Placement does not know a link's load, and rebalancing moves a few rooms per round |
 | `-fault noisy-hosts`, at 4538029 | 12,083 moves of 6,000 rooms in 20 s, and 5,453 client-seconds without media. It ends with the noise | A silence of 260 ms cannot be told from a crash |
 | `-fault store-loss -for 12s`, on 30 nodes with an eighth of the clients | 5 client-seconds without media | The rooms whose two replicas both lack the store |

@@ -29,6 +29,14 @@ The newest handshake goes first, because in a queue that is always full the olde
 
 The model charges 60 µs for accepting a connection and reading its ClientHello. That figure is an estimate.
 
+## Sessions that expired behind the gate
+
+The gate had a cost that showed only at full size. When all 45,000 clients returned after 29.5 s (`-fault client-outage -for 29500ms`), 489 sessions expired while their handshakes waited.
+Before the gate, the flood had made the nodes lose the store, which suspended expiry by accident. With 8, 15 or 30 nodes none expired.
+
+A node cannot know whose handshake waits, so it now suspends all expiry until 3 s after the last one that waited for 250 ms. The same run then ended no session, with the same load. Removing the gate would have brought the collapse back.
+A lasting flood of handshakes delays `left` events, and nothing else.
+
 ## Open
 
 While the trigger lasts, a node with a third of the CPU time that its signaling needs still loses its permit, because its renewals wait behind the messages of its sessions. A node behind a proxy that ends TLS has no handshakes to gate.

@@ -86,8 +86,8 @@ type Agent struct {
 	unreported           unreportedSessions
 	reports              reportState
 	isolation            isolation
-	// degraded, hasReportLag and nodesChanged track what the running rooms have been told.
-	degraded, hasReportLag, nodesChanged bool
+	// degraded, mayHaveUnseenClients and nodesChanged track what the running rooms have been told.
+	degraded, mayHaveUnseenClients, nodesChanged bool
 	// degradedChangedAt is when degraded last changed.
 	degradedChangedAt time.Duration
 	// storeOutageAt is the last uptime at which no renewal had committed for storeOutageTimeout.

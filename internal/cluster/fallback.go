@@ -101,16 +101,16 @@ func (a *Agent) listFallbackURLs(running *runningRoom) (urls []string) {
 	return urls
 }
 
-// publishStatus tells the rooms when the lease or the read of the reports starts or stops failing, or their fallbacks change.
+// publishStatus tells the rooms when the lease fails or recovers, clients may start or stop going unseen, or their fallbacks change.
 func (a *Agent) publishStatus() {
-	degraded, hasReportLag := a.isLeaseFailing(), a.mayHaveUnreadReports()
-	if degraded == a.degraded && hasReportLag == a.hasReportLag && !a.nodesChanged {
+	degraded, mayHaveUnseenClients := a.isLeaseFailing(), a.mayMissClients()
+	if degraded == a.degraded && mayHaveUnseenClients == a.mayHaveUnseenClients && !a.nodesChanged {
 		return
 	}
 	if degraded != a.degraded {
 		a.degradedChangedAt = a.uptime
 	}
-	a.degraded, a.hasReportLag, a.nodesChanged = degraded, hasReportLag, false
+	a.degraded, a.mayHaveUnseenClients, a.nodesChanged = degraded, mayHaveUnseenClients, false
 	for _, running := range a.listRunning() {
 		a.assignStandby(running)
 		a.sendStatus(running)
@@ -119,7 +119,7 @@ func (a *Agent) publishStatus() {
 
 func (a *Agent) sendStatus(running *runningRoom) {
 	a.updateStandby(running)
-	status := replica.Status{Degraded: a.degraded, MayHaveUnreadReports: a.hasReportLag, FallbackURLs: a.listFallbackURLs(running)}
+	status := replica.Status{Degraded: a.degraded, MayHaveUnseenClients: a.mayHaveUnseenClients, FallbackURLs: a.listFallbackURLs(running)}
 	status.IsIsolated, status.SearchURL = a.isolation.isIsolated, a.isolation.searchURL
 	status.StandbyURL, status.CandidateURL = running.standby.getLinkURL(), running.candidate.getLinkURL()
 	for _, url := range status.FallbackURLs {
@@ -132,7 +132,7 @@ func (a *Agent) sendStatus(running *runningRoom) {
 			}
 		}
 	}
-	if previous := running.status; status.Degraded != previous.Degraded || status.MayHaveUnreadReports != previous.MayHaveUnreadReports ||
+	if previous := running.status; status.Degraded != previous.Degraded || status.MayHaveUnseenClients != previous.MayHaveUnseenClients ||
 		status.IsIsolated != previous.IsIsolated || status.SearchURL != previous.SearchURL ||
 		status.CandidateURL != previous.CandidateURL || !slices.Equal(status.OtherNodes, previous.OtherNodes) ||
 		status.StandbyURL != previous.StandbyURL || !slices.Equal(status.FallbackNodes, previous.FallbackNodes) {

@@ -45,7 +45,7 @@ func (i *Inbox) Put(input Input) {
 		i.urgent.put(feedKey{typed.Owner.Incarnation}, input)
 	case Exchange:
 		i.urgent.put(exchangeKey{typed.Sender}, input)
-	case WorkStuck, ReplicaStuck:
+	case WorkStuck, ReplicaStuck, LateHandshake:
 		i.urgent.put(input, input)
 	default:
 		i.urgent.put(nil, input)

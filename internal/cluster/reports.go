@@ -83,6 +83,8 @@ type reportState struct {
 	write, read  poll
 	// readAt is the arrival of the last successful read.
 	readAt time.Duration
+	// handshakesLateUntil follows the last LateHandshake by lateHandshakeHold.
+	handshakesLateUntil time.Duration
 	// relayIndex is the position of the next relay in this node's order of its peers.
 	relayIndex int
 	// knownRelay is the last peer that has said that it has the store. It is the first relay until knownRelayUntil.
@@ -161,9 +163,19 @@ func (a *Agent) recordAnsweredProbe(probed []WaitingRoom) {
 	}
 }
 
-// mayHaveUnreadReports includes the watch, which delivers the reports of the previous release.
-func (a *Agent) mayHaveUnreadReports() bool {
-	return a.uptime-a.reports.readAt >= maxReportLag || a.directory.revision < a.lease.getRevisionAt(a.uptime-maxReportLag)
+// lateHandshakeHold is how long after a late handshake its client may need for its next attempt.
+const lateHandshakeHold = 3 * time.Second
+
+// LateHandshake tells that a client's TLS handshake has waited for CPU time. The node cannot know whose session it resumes.
+type LateHandshake struct{}
+
+func (LateHandshake) applyTo(a *Agent) { a.reports.handshakesLateUntil = a.uptime + lateHandshakeHold }
+
+// mayMissClients reports whether a client may wait in an unread report or in a handshake. The watch delivers the
+// reports of the previous release.
+func (a *Agent) mayMissClients() bool {
+	return a.uptime < a.reports.handshakesLateUntil ||
+		a.uptime-a.reports.readAt >= maxReportLag || a.directory.revision < a.lease.getRevisionAt(a.uptime-maxReportLag)
 }
 
 // exchangeReports sends this node's reports, and reads those for it.

@@ -160,7 +160,18 @@ func TestOwnerThatCannotReadItsReportsSuspendsExpiry(t *testing.T) {
 		f.reportReadsFail = readsFail
 		f.advanceTime(2 * time.Second)
 		statuses := filterRoomInputs[replica.Status](f)
-		require.Equal(t, readsFail, statuses[len(statuses)-1].MayHaveUnreadReports)
+		require.Equal(t, readsFail, statuses[len(statuses)-1].MayHaveUnseenClients)
+	}
+}
+
+func TestLateHandshakeSuspendsExpiryForAFewSeconds(t *testing.T) {
+	f := newReportFixture(t, peerA)
+	f.sendJoin(roomName, localNode.Name)
+	f.stepAgent(cluster.LateHandshake{})
+	for _, expected := range []bool{true, false} {
+		f.advanceTime(2 * time.Second)
+		statuses := filterRoomInputs[replica.Status](f)
+		require.Equal(t, expected, statuses[len(statuses)-1].MayHaveUnseenClients)
 	}
 }
 
@@ -172,6 +183,6 @@ func TestMalformedReportDoesNotSuspendExpiry(t *testing.T) {
 		f.advanceTime(500 * time.Millisecond)
 	}
 	for _, status := range filterRoomInputs[replica.Status](f) {
-		require.False(t, status.MayHaveUnreadReports)
+		require.False(t, status.MayHaveUnseenClients)
 	}
 }

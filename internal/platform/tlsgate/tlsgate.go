@@ -13,23 +13,41 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/platform/tcpsocket"
 )
 
-// MaxWait ends a handshake that newer ones keep overtaking. It exceeds the SDKs' first dial timeout.
-const MaxWait = 3 * time.Second
+const (
+	// MaxWait ends a handshake that newer ones keep overtaking. It exceeds the SDKs' first dial timeout.
+	MaxWait = 3 * time.Second
+	// LateWait is the wait from which a handshake is late. An idle process never reaches it.
+	LateWait = 250 * time.Millisecond
+)
 
 var errClientClosed = errors.New("client closed the connection before its TLS handshake")
 
-// WrapConfig returns a copy of the server configuration config whose handshakes pass a new gate, or nil if config is nil.
+// Gate is a mutex that serves its waiters in LIFO order. The zero value is open.
+type Gate struct {
+	mutex      sync.Mutex
+	isOccupied bool
+	// waiters has a chan struct{} for each, the newest first.
+	waiters list.List
+	wasLate atomic.Bool
+}
+
+// TakeLateness reports whether a handshake has waited for LateWait since the previous call.
+func (g *Gate) TakeLateness() bool {
+	return g.wasLate.Swap(false)
+}
+
+// WrapConfig returns a copy of the server configuration config whose handshakes pass g, or nil if config is nil.
 // config must not have a GetConfigForClient.
-func WrapConfig(config *tls.Config) *tls.Config {
+func (g *Gate) WrapConfig(config *tls.Config) *tls.Config {
 	if config = config.Clone(); config == nil {
 		return nil
 	}
-	var g gate
 	// This runs after the ClientHello has arrived, and before the key exchange and the signature.
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if !g.enter(MaxWait) {
@@ -46,16 +64,8 @@ func WrapConfig(config *tls.Config) *tls.Config {
 	return config
 }
 
-// gate is a mutex that serves its waiters in LIFO order.
-type gate struct {
-	mutex      sync.Mutex
-	isOccupied bool
-	// waiters has a chan struct{} for each, the newest first.
-	waiters list.List
-}
-
 // enter reports whether the caller has entered within timeout. If so, it must call leave.
-func (g *gate) enter(timeout time.Duration) bool {
+func (g *Gate) enter(timeout time.Duration) bool {
 	g.mutex.Lock()
 	if !g.isOccupied {
 		g.isOccupied = true
@@ -65,6 +75,7 @@ func (g *gate) enter(timeout time.Duration) bool {
 	entered := make(chan struct{})
 	element := g.waiters.PushFront(entered)
 	g.mutex.Unlock()
+	defer time.AfterFunc(LateWait, func() { g.wasLate.Store(true) }).Stop()
 	select {
 	case <-entered:
 		return true
@@ -81,7 +92,7 @@ func (g *gate) enter(timeout time.Duration) bool {
 	}
 }
 
-func (g *gate) leave() {
+func (g *Gate) leave() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if newest := g.waiters.Front(); newest != nil {

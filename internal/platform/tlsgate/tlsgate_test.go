@@ -16,7 +16,7 @@ import (
 
 func TestNewestWaiterEntersFirstAndOldOnesTimeOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var g gate
+		var g Gate
 		require.True(t, g.enter(MaxWait))
 		entered := make(chan int, 3)
 		for index := range 3 {
@@ -34,6 +34,19 @@ func TestNewestWaiterEntersFirstAndOldOnesTimeOut(t *testing.T) {
 		require.Len(t, entered, 2)
 		require.Equal(t, []int{2, 1}, []int{<-entered, <-entered})
 		require.True(t, g.enter(0))
+	})
+}
+
+func TestOnlyALongWaitIsLateness(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var g Gate
+		require.True(t, g.enter(MaxWait))
+		require.False(t, g.enter(LateWait/2))
+		time.Sleep(LateWait)
+		require.False(t, g.TakeLateness())
+		require.False(t, g.enter(2*LateWait))
+		require.True(t, g.TakeLateness())
+		require.False(t, g.TakeLateness())
 	})
 }
 
@@ -72,7 +85,7 @@ func connectPairs(t testing.TB, count int) (clients, servers []net.Conn) {
 }
 
 func TestConcurrentHandshakesAllSucceed(t *testing.T) {
-	config := WrapConfig(newServerConfig())
+	config := new(Gate).WrapConfig(newServerConfig())
 	clients, servers := connectPairs(t, 10)
 	var handshakes sync.WaitGroup
 	for index := range clients {
@@ -88,12 +101,12 @@ func TestHandshakeOfAClosedConnectionIsSkipped(t *testing.T) {
 	_, err := clients[0].Write(recordClientHello(t))
 	require.NoError(t, err)
 	require.NoError(t, clients[0].Close())
-	require.ErrorIs(t, tls.Server(servers[0], WrapConfig(newServerConfig())).HandshakeContext(t.Context()), errClientClosed)
+	require.ErrorIs(t, tls.Server(servers[0], new(Gate).WrapConfig(newServerConfig())).HandshakeContext(t.Context()), errClientClosed)
 }
 
 // BenchmarkFlood sends 2,000 ClientHellos at once, and reports the longest round trip of another connection meanwhile.
 func BenchmarkFlood(b *testing.B) {
-	for name, config := range map[string]*tls.Config{"plain": newServerConfig(), "gate": WrapConfig(newServerConfig())} {
+	for name, config := range map[string]*tls.Config{"plain": newServerConfig(), "gate": new(Gate).WrapConfig(newServerConfig())} {
 		b.Run(name, func(b *testing.B) {
 			var longest time.Duration
 			for b.Loop() {

@@ -21,7 +21,7 @@ func (w *writer) advanceExpiry(elapsed time.Duration) {
 		} else if canCommit {
 			session.laggingFor += elapsed
 		}
-		if (session.connection == nil || w.hasOnlyMedia(session)) && canCommit && !w.status.MayHaveUnreadReports && !w.isWaitingElsewhere(session) {
+		if (session.connection == nil || w.hasOnlyMedia(session)) && canCommit && !w.status.MayHaveUnseenClients && !w.isWaitingElsewhere(session) {
 			session.absentFor += min(elapsed, max(w.uptime-session.getAbsenceStart(), 0))
 		}
 	}

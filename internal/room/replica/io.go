@@ -62,8 +62,8 @@ type Status struct {
 	FallbackURLs []string
 	// FallbackNodes is parallel to FallbackURLs.
 	FallbackNodes []store.Node
-	// MayHaveUnreadReports tells that the node may not have read the reports of waiting clients that the store has for it.
-	MayHaveUnreadReports bool
+	// MayHaveUnseenClients tells that clients may wait in reports that the node has not read, or in late TLS handshakes.
+	MayHaveUnseenClients bool
 	// StandbyURL is the node that follows the room, or empty.
 	StandbyURL string
 	// CandidateURL is the target of a relocation that follows the room beside the standby, or empty.

@@ -109,7 +109,7 @@ func TestResumeWindowContinuesOnlyIfNoOtherNodeHasOwnedTheRoom(t *testing.T) {
 func TestNoSessionExpiresWhileTheWatchLags(t *testing.T) {
 	f := newFixture(t)
 	f.closeSocket(f.joinRoom("alice"))
-	f.stepOwner(replica.Status{MayHaveUnreadReports: true})
+	f.stepOwner(replica.Status{MayHaveUnseenClients: true})
 	f.advanceTime(2 * expiryTimeout)
 	require.Len(t, f.readStoredRoom().State.Sessions(), 1)
 }

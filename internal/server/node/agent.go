@@ -50,6 +50,9 @@ func (n *node) runAgent(drainSignal <-chan struct{}) *cluster.Agent {
 				n.logger.Info("media load changed", "overloaded", current)
 				n.sendToAgent(cluster.MediaOverload{Overloaded: current})
 			}
+			if n.handshakes.TakeLateness() {
+				n.sendToAgent(cluster.LateHandshake{})
+			}
 		}
 		n.heartbeats.SendIfDue()
 		probe.Begin()

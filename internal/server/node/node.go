@@ -19,6 +19,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/forward"
 	"github.com/wovenleaf/rsfu/internal/platform/gcpolicy"
+	"github.com/wovenleaf/rsfu/internal/platform/tlsgate"
 	"github.com/wovenleaf/rsfu/internal/platform/watchdog"
 	"github.com/wovenleaf/rsfu/internal/server/checkpoint"
 	"github.com/wovenleaf/rsfu/internal/server/heartbeat"
@@ -48,6 +49,7 @@ type node struct {
 	signaling   *signaling.Server
 	peers       *peer.Client
 	heartbeats  *heartbeat.Monitor
+	handshakes  *tlsgate.Gate
 	webhooks    *webhook.Sender
 	backlog     *backlog.Backlog
 	gcPolicy    *gcpolicy.Policy
@@ -131,7 +133,7 @@ func runIncarnation(ctx context.Context, config Config, credentials *credentials
 	if err != nil {
 		return err
 	}
-	n.heartbeats, n.checkpoints = ports.heartbeats, previous.checkpoints
+	n.heartbeats, n.handshakes, n.checkpoints = ports.heartbeats, ports.handshakes, previous.checkpoints
 	stopServing, err := n.servePorts(ports)
 	if err != nil {
 		return err

@@ -17,7 +17,9 @@ import (
 type ports struct {
 	client, peer, admin net.Listener
 	heartbeats          *heartbeat.Monitor
-	cleanups            []func()
+	// handshakes orders the TLS handshakes of client.
+	handshakes *tlsgate.Gate
+	cleanups   []func()
 }
 
 // open binds the listeners. The caller must call close, also after an error.
@@ -40,7 +42,8 @@ func (p *ports) open(config Config, credentials *credentials) error {
 		return fmt.Errorf("open the peer port for heartbeats: %w", err)
 	}
 	p.cleanups = append(p.cleanups, p.heartbeats.Close)
-	p.client, p.peer = wrapWithTLS(client, tlsgate.WrapConfig(credentials.signalingTLS)), wrapWithTLS(peer, credentials.peerTLS)
+	p.handshakes = &tlsgate.Gate{}
+	p.client, p.peer = wrapWithTLS(client, p.handshakes.WrapConfig(credentials.signalingTLS)), wrapWithTLS(peer, credentials.peerTLS)
 	if config.AdminListenAddress.IsValid() {
 		admin, err := p.listen("admin", config.AdminListenAddress)
 		if err != nil {

@@ -125,6 +125,10 @@ func (conn *connection) acceptConnection() {
 
 // runNewestHandshake does what package tlsgate does: only one handshake at a time waits among the other jobs.
 func (n *node) runNewestHandshake() {
+	if n.waitingHandshakes[0].handshakeDeadline-n.world.tick <= toTicks(tlsgate.MaxWait-tlsgate.LateWait) && n.world.tick >= n.nextLatenessTick {
+		n.nextLatenessTick = n.world.tick + toTicks(cluster.TickInterval)
+		n.agent.deliverInput(cluster.LateHandshake{})
+	}
 	for hasRun := false; !hasRun && len(n.waitingHandshakes) > 0; {
 		last := len(n.waitingHandshakes) - 1
 		conn := n.waitingHandshakes[last]
