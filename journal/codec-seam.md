@@ -24,7 +24,7 @@ Token buckets and the history of transport-wide numbers now keep Unix nanosecond
 | With the codec package | 253 (229 to 264) | 441 (391 to 481) | 529 (501 to 590) |
 
 ## Does H.264 fit?
-A trial made H.264 the default video codec, with one file of about 85 lines, one table row, and another MIME type in the browser SDK. Nothing else changed.
+A trial, commit 72689c1, made H.264 the default video codec, with one file of about 85 lines, one table row, and another MIME type in the browser SDK. Nothing else changed.
 In Chromium it passed all 13 tests of failover, simulcast, nonces, rotation and color. It took the packet with the SPS as the start of a keyframe, and left the temporal layer and the frame numbers zero.
 
 The trial did not have to solve these, which supporting both codecs does:

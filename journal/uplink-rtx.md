@@ -58,3 +58,4 @@ A prototype of 40 lines sent every repeated or late packet as RTX, with its own 
 | 15% | 6.0 to 12.0% | 8.0 to 11.3% | 19.4 to 20.8 | 19.0 to 20.5 |
 
 Neither needed a keyframe, and the jitter buffer was the same. RTX would add an SSRC, an index and three SDP lines to every video downlink, so it was not kept. A limited link was not measured.
+Commit 3a2d6f8 has the trial.
