@@ -13,7 +13,7 @@ import type { PathState } from "./state/io.js";
 import { Uplink } from "./uplink.js";
 
 /** The codecs of a node. Offering only these keeps the SDP of a large room small. */
-const MIME_TYPES = ["audio/opus", "video/VP8"];
+const MIME_TYPES = ["audio/opus", "video/H264"];
 /** Without it, a node requests no lost video: the browser would repeat the packet's AES-GCM nonce with another header. */
 const RTX_MIME_TYPE = "video/rtx";
 const VERIFICATION_POLL_INTERVAL_MS = 100;
@@ -269,7 +269,10 @@ async function readReceivedCounts(connection: RTCPeerConnection): Promise<Map<st
 
 function restrictCodecs(transceiver: RTCRtpTransceiver, mimeTypes: string[]): void {
   const codecs = RTCRtpReceiver.getCapabilities(transceiver.receiver.track.kind)?.codecs ?? [];
-  transceiver.setCodecPreferences(codecs.filter((codec) => mimeTypes.includes(codec.mimeType)));
+  transceiver.setCodecPreferences(codecs.filter(
+      ({ mimeType, sdpFmtpLine }) =>
+        mimeTypes.includes(mimeType) && (mimeType !== "video/H264" || sdpFmtpLine?.includes("packetization-mode=1;profile-level-id=42e01f")),
+    ));
 }
 
 /** Returns the first group of `pattern` in each section of `sdp`. */

@@ -14,6 +14,7 @@ type Codec uint8
 const (
 	Opus Codec = iota
 	VP8
+	H264
 )
 
 // MaxTemporalLayer is the highest temporal layer. A higher one counts as this one.
@@ -42,6 +43,10 @@ var formats = [...]format{
 	VP8: {
 		encoding: "VP8/90000", payloadType: 96, isVideo: true,
 		parsePayload: parseVP8, readSize: readVP8Size, shiftNumbers: shiftVP8Numbers,
+	},
+	H264: {
+		encoding: "H264/90000", parameters: "level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=42e01f", payloadType: 108, isVideo: true,
+		parsePayload: parseH264, readSize: readH264Size,
 	},
 }
 
@@ -86,7 +91,7 @@ type Size struct{ Width, Height int }
 // GetDefault returns the codec of a track that names none.
 func GetDefault(isVideo bool) Codec {
 	if isVideo {
-		return VP8
+		return H264
 	}
 	return Opus
 }

@@ -656,7 +656,7 @@ function enableLayerExtensions(transceiver) {
 }
 
 // src/peer.ts
-var MIME_TYPES = ["audio/opus", "video/VP8"];
+var MIME_TYPES = ["audio/opus", "video/H264"];
 var RTX_MIME_TYPE = "video/rtx";
 var VERIFICATION_POLL_INTERVAL_MS = 100;
 var VERIFICATION_TIMEOUT_MS = 2500;
@@ -865,7 +865,9 @@ async function readReceivedCounts(connection) {
 }
 function restrictCodecs(transceiver, mimeTypes) {
   const codecs = RTCRtpReceiver.getCapabilities(transceiver.receiver.track.kind)?.codecs ?? [];
-  transceiver.setCodecPreferences(codecs.filter((codec) => mimeTypes.includes(codec.mimeType)));
+  transceiver.setCodecPreferences(codecs.filter(
+    ({ mimeType, sdpFmtpLine }) => mimeTypes.includes(mimeType) && (mimeType !== "video/H264" || sdpFmtpLine?.includes("packetization-mode=1;profile-level-id=42e01f"))
+  ));
 }
 function matchSections(sdp, pattern) {
   return new Map(sdp.split(SECTION_SEPARATOR).map((section) => [readMid(section), pattern.exec(section)?.[1]]));
