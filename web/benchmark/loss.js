@@ -83,6 +83,7 @@ async function measureCamera(fixture, lossySender) {
   return {
     framesPerSecond: Number(((1000 * getGrowth("framesDecoded")) / durationMs).toFixed(1)),
     frozenPercent: Number(((100_000 * getGrowth("totalFreezesDuration")) / durationMs).toFixed(1)),
+    rtxPacketCount: getGrowth("retransmittedPacketsReceived"),
     keyframeCount: getGrowth("keyFramesDecoded"),
     jitterBufferMs: getJitterBufferMs(getGrowth),
     downloadKbps: Math.round((8 * getGrowth("bytes")) / durationMs),

@@ -253,7 +253,7 @@ function createConnection(configuration: RTCConfiguration, listener: PeerListene
   };
   connection.ontrack = ({ track, transceiver }) => {
     track.onunmute = listener.handleMediaArrived;
-    restrictCodecs(transceiver, MIME_TYPES);
+    restrictCodecs(transceiver, [...MIME_TYPES, RTX_MIME_TYPE]);
   };
   return connection;
 }

@@ -9,6 +9,9 @@ func (n *Negotiator) GetLabel(stream table.Stream) table.Label { return n.labels
 
 func (n *Negotiator) allocateSource(track Track) source {
 	allocated := source{trackID: track.ID, ssrc: n.ssrcs.allocateLocal(n.config.Random), syncGroup: track.SyncGroup, isStereo: track.IsStereo}
+	if n.config.Role == Impolite && track.Codec.IsVideo() {
+		allocated.rtxSSRCs[0] = n.ssrcs.allocateLocal(n.config.Random)
+	}
 	for layer := 1; layer < int(track.LayerCount); layer++ {
 		allocated.upperSSRCs[layer-1] = n.ssrcs.allocateLocal(n.config.Random)
 	}

@@ -166,7 +166,7 @@ func (n *Negotiator) allocateSection(l *layout, track Track) (index int) {
 		localPayloadType: l.allocatePayloadType(payloadFormat{codec: track.Codec}, payloadType),
 		extensions:       n.allocateExtensions(l, kind, isFirstVideo),
 	}
-	if isFirstVideo {
+	if kind == sdp.Video && n.config.Role == Impolite {
 		l.hasVideo, l.sections[index].rtxPayloadType = true, l.allocatePayloadType(payloadFormat{codec: track.Codec, isRTX: true}, payloadType+1)
 	}
 	return index

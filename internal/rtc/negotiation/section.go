@@ -68,6 +68,7 @@ func (s *section) describe(operation Operation, role Role) sdp.Section {
 		RTXPayloadType: s.rtxPayloadType,
 		Extensions:     s.extensions,
 		SSRC:           s.local.ssrc,
+		RTXSSRCs:       s.local.rtxSSRCs,
 		UpperSSRCs:     s.local.upperSSRCs,
 		RIDs:           s.rids,
 		SendsStereo:    s.local.isStereo,

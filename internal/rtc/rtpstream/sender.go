@@ -51,6 +51,7 @@ type Sender struct {
 
 	stream table.Stream
 	// TransportNumbers and Parity belong to the caller that encrypts the output.
+	NextRTXIndex                 uint64
 	TransportNumbers             NumberHistory
 	Parity                       *parity.Encoder
 	statistics                   senderStatistics

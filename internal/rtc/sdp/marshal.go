@@ -108,6 +108,10 @@ func (w *writer) writeSection(s Section) {
 	}
 	w.writeRTX(s)
 	w.writeSource(s)
+	if ssrc := s.RTXSSRCs[0]; ssrc != 0 && s.RTXPayloadType != 0 {
+		w.writeLine("a=ssrc:", formatDecimal(ssrc), " cname:", formatDecimal(s.SyncGroup))
+		w.writeLine("a=ssrc-group:FID ", formatDecimal(s.SSRC), " ", formatDecimal(ssrc))
+	}
 	w.writeLayers(s)
 }
 

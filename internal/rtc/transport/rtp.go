@@ -42,6 +42,9 @@ type Plaintext struct {
 // One index always yields the same bytes, or nil once it is too old for that.
 func (s *Session) EncryptRTP(now time.Time, buffer []byte, sender *rtpstream.Sender, packet rtpstream.Packet) []byte {
 	stream := sender.Stream()
+	if stream.RTXPayloadType != 0 && !sender.TransportNumbers.IsNew(packet.Index) {
+		return s.encryptRTX(now, buffer, sender, packet)
+	}
 	buffer = append(buffer[:0], versionBits, stream.PayloadType)
 	if packet.Marker {
 		buffer[1] |= markerBit
@@ -207,4 +210,22 @@ func removePadding(packet *rtp.Packet) (isValid bool) {
 	}
 	packet.Padding, packet.Payload = false, packet.Payload[:length-int(packet.Payload[length-1])]
 	return true
+}
+
+// encryptRTX sends a repeated or late packet on the RTX SSRC, with its own transport-wide number.
+func (s *Session) encryptRTX(now time.Time, buffer []byte, sender *rtpstream.Sender, packet rtpstream.Packet) []byte {
+	stream, index := sender.Stream(), sender.NextRTXIndex
+	sender.NextRTXIndex++
+	buffer = append(buffer[:0], versionBits, stream.RTXPayloadType)
+	if packet.Marker {
+		buffer[1] |= markerBit
+	}
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(index))
+	buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, packet.Timestamp), stream.RTXSSRC)
+	number := s.Estimator.RecordSend(now, rtpHeaderBytes+sequenceExtensionBytes+originalSequenceBytes+len(packet.Payload)+authTagBytes)
+	buffer = appendExtension(buffer, stream.Extensions.TransportSequence, byte(number>>8), byte(number))
+	buffer = finishExtensions(appendDisplay(buffer, packet.Display, stream.Extensions))
+	payload := append(binary.BigEndian.AppendUint16(buffer, uint16(packet.Index)), packet.Payload...)[len(buffer):]
+	stream.Codec.ShiftNumbers(payload[originalSequenceBytes:], packet.Shift)
+	return s.keys.localRTP.sealRTP(buffer, payload, stream.RTXSSRC, index)
 }

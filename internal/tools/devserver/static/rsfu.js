@@ -852,7 +852,7 @@ function createConnection(configuration, listener) {
   };
   connection.ontrack = ({ track, transceiver }) => {
     track.onunmute = listener.handleMediaArrived;
-    restrictCodecs(transceiver, MIME_TYPES);
+    restrictCodecs(transceiver, [...MIME_TYPES, RTX_MIME_TYPE]);
   };
   return connection;
 }
