@@ -15,6 +15,7 @@ Someone who wrote none of this code checked the promises that changed after 22e1
 | --- | --- | --- |
 | `tests/promises`, seeds 9101, 9102 and 9104 to 9106 | 150 or 180 s, 4 to 9 nodes, 3 or 5 members, 6 or 8 rooms | No violation |
 | The same, seed 9103 | 7 nodes, `-faults 'replica-\|late-\|owner-'` | [Three violations of check 8](#an-uninjected-store-outage) |
+| The same, seed 9107, on b3e65ae | 120 s, 6 nodes, 5 members, 12 rooms of up to 24 | No violation |
 | `messages`, seed 9204 | Built in | No violation |
 | Pauses of 110 ms to 3.5 s, kills and partitions of owners and standbys, one in about 3 s | 100 s, 60 changes and messages a minute per participant, up to 200 ms RTT and 5% loss | No violation |
 | For 45 s the clients reach only two nodes of five, which lack the store; then random faults | Once with all nodes new, and once with two nodes and the store of 22e1635 | No violation and no expiry |
