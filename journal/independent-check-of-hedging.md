@@ -28,6 +28,9 @@ In 308 restrictions and 139,133 SRTP packets from nodes, it found no duplicate, 
 It fails if the router ignores mutes, or if the merger accepts duplicates. It does not fail without the `Restart` in `restartFromSource`, because a muted uplink caches nothing.
 Its nonce check has not been seen to fail, and does not cover SRTCP, TCP or a client's packets.
 
+The reports then changed again, so these were repeated on 072c293, without a violation: `tests/promises` with seeds 9323 to 9325 (100 s, 4 to 6 nodes), the four mixed clusters of four nodes,
+the five new nodes with seed 9303, and 24 restrictions with `-hedge-seed 12`.
+
 ## Audio from before a resubscription
 
 In 2 of 77 unsubscribes, the subscriber received about 100 ms of audio that had been spoken after its unsubscribe was saved. Each time a node was paused from before the unsubscribe until it subscribed again.
