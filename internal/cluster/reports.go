@@ -171,11 +171,14 @@ type LateHandshake struct{}
 
 func (LateHandshake) applyTo(a *Agent) { a.reports.handshakesLateUntil = a.uptime + lateHandshakeHold }
 
-// mayMissClients reports whether a client may wait in an unread report or in a handshake. The watch delivers the
-// reports of the previous release.
+// mayMissClients reports whether a client may wait in an unread report or in a handshake.
 func (a *Agent) mayMissClients() bool {
-	return a.uptime < a.reports.handshakesLateUntil ||
-		a.uptime-a.reports.readAt >= maxReportLag || a.directory.revision < a.lease.getRevisionAt(a.uptime-maxReportLag)
+	return a.uptime < a.reports.handshakesLateUntil || a.mayHaveUnreadReports()
+}
+
+// mayHaveUnreadReports includes the watch, which delivers the reports of the previous release.
+func (a *Agent) mayHaveUnreadReports() bool {
+	return a.uptime-a.reports.readAt >= maxReportLag || a.directory.revision < a.lease.getRevisionAt(a.uptime-maxReportLag)
 }
 
 // exchangeReports sends this node's reports, and reads those for it.

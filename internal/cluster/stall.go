@@ -73,7 +73,7 @@ func (a *Agent) isStalling() bool {
 func (a *Agent) evacuateRooms() {
 	endTimes := a.stalls.endTimes
 	// A node without the store, or with a late watch, cannot tell whether its standbys stall too.
-	if a.drain.active || a.degraded || a.mayHaveUnseenClients || len(endTimes) < evacuationStallCount || a.now.Sub(endTimes[len(endTimes)-evacuationStallCount]) > evacuationWindow {
+	if a.drain.active || a.degraded || len(endTimes) < evacuationStallCount || a.now.Sub(endTimes[len(endTimes)-evacuationStallCount]) > evacuationWindow || a.mayHaveUnreadReports() {
 		return
 	}
 	for _, running := range a.listRunning() {

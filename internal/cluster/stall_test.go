@@ -89,3 +89,14 @@ func TestStuckStandbyIsStartedAgain(t *testing.T) {
 	f.deliverFeed(peerA, id, 1, replica.Follow{Position: replica.Position{Index: 1}, Snapshot: []byte("state")})
 	require.Len(t, filterEffects[cluster.StartReplica](f), 2)
 }
+
+func TestNodeThatKeepsStallingHandsItsRoomsOverAlthoughItsHandshakesAreLate(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.createRooms(1)
+	for range 6 {
+		f.stepAgent(cluster.LateHandshake{})
+		f.now = f.now.Add(220 * time.Millisecond)
+		f.advanceTime(200 * time.Millisecond)
+	}
+	require.NotEmpty(t, filterRoomInputs[replica.PrepareHandover](f))
+}
