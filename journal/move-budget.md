@@ -65,6 +65,8 @@ A media worker now counts as stuck only if it has sent nothing for 1 s. For a st
 
 The last two jobs included a second scenario. The large room fails the checks in every run, because nothing sheds audio. The last two runs also violated the checks of joins and changes, whose details were not kept.
 
+A fourth run, at 2400fdc on 8 cores of a shared machine, violated that promise too, without any move. All 294 violations were of check 19: the owner stayed overloaded and kept the room's 3 videos paused for their 98 subscribers through the quiet period. Check 18 held, as did the checks of rosters, events and negotiation. The large room lost 9% of its packets, and its neighbors none.
+
 ## Stutter
 
 Five silences of 100 ms within 2 s moved all of a node's rooms as a death does. We let all 30 nodes of the model stop for 80 to 180 ms after every 100 to 300 ms, for 10 s, with 900 rooms: that moved 530 rooms, 153 of them again. Within the budget it moves 119, 10 of them again, and the time without media is about the same (414 and 375 client-seconds).
