@@ -153,6 +153,7 @@ func TestStoreOutageDelaysDurableMessagesButNotLossyOnes(t *testing.T) {
 	c := startCluster(t, localcluster.Config{})
 	ada, bob := c.joinRoom("ada"), c.joinRoom("bob")
 	c.Members[0].Pause()
+	time.Sleep(200 * time.Millisecond) // SIGSTOP is asynchronous.
 	call := ada.Send(newChat("durable"))
 	time.Sleep(2 * time.Second)
 	waiter.WaitUntil(t, "a lossy message arrives", func() bool {
