@@ -28,3 +28,6 @@ The first `.ci/quick` took 147 s, because all unit tests were one serial job. Th
 ## The data of older releases
 The upgrade test built 7e82ea8 and a57428b. Each has now left a cluster directory of 200 kB in `tests/upgrade/testdata`.
 Bans expire after 48 hours, so those releases wrote them with a clock that is 100 years ahead, through a build overlay of `time.Now`. A member's data holds its peer address, so that test uses fixed ports under a file lock.
+
+## On two cores
+With two cores per job, the 68 jobs added up to 60 minutes, without the build. That run found a real regression [in Firefox](browser-redialing.md), and a test that relied on SIGSTOP being synchronous.

@@ -19,11 +19,15 @@ const OFFLINE_PROBING_PERIOD_MS = 15_000;
 const PROBE_PATH = "/livez";
 /** DNS, TCP, TLS and the upgrade. A probe takes at least one. */
 const HANDSHAKE_ROUND_TRIP_COUNT = 4;
+/** Ends an unprobed redial once a probe of any port of its host name succeeds. It began in the outage, and Firefox queues all ports behind it. */
+const UNPROBED_REDIAL_TIMEOUT_MS = 250;
 
 interface SocketEntry {
   socket: WebSocket;
   url: string;
   startTime: number;
+  /** An earlier WebSocket of `url` did not open, and no probe preceded this one. */
+  isUnprobedRedial: boolean;
 }
 
 interface ProbeResult {
@@ -77,7 +81,7 @@ export class SocketDriver {
     const periodMs = this.#wasFirefoxOnline && !navigator.onLine ? OFFLINE_PROBING_PERIOD_MS : PROBING_PERIOD_MS;
     const needsProbe = startTime < (this.#probingStartTimes.get(url) ?? -Infinity) + periodMs;
     const hasHandshake = this.#listHandshakes().some((handshake) => handshake.url === url);
-    if (!needsProbe && !hasHandshake) return this.#openSocket(generation, url);
+    if (!needsProbe && !hasHandshake) return this.#openSocket(generation, url, this.#probingStartTimes.has(url));
     const result = this.#probeResults.get(url);
     if (hasHandshake && result && startTime < result.expiryTime) return this.#openProbedSocket(generation, url, result);
     const probe = new AbortController();
@@ -111,12 +115,15 @@ export class SocketDriver {
    */
   #openProbedSocket(generation: number, url: string, { durationMs }: ProbeResult): void {
     const timeoutMs = Math.max(DIAL_TIMEOUT_MS, HANDSHAKE_ROUND_TRIP_COUNT * durationMs);
+    const redialTimeoutMs = Math.max(UNPROBED_REDIAL_TIMEOUT_MS, HANDSHAKE_ROUND_TRIP_COUNT * durationMs);
     const [handshakes, now] = [this.#listHandshakes(), performance.now()];
     // The state machine may cancel each handshake of `url` before it reaches `timeoutMs`.
     const isBlocked = handshakes.some((handshake) => handshake.url === url && now - handshake.startTime >= timeoutMs / 2);
     for (const handshake of handshakes) {
-      const isStalled = now - handshake.startTime >= timeoutMs;
-      if (isStalled && (isBlocked || getHost(handshake.url) === getHost(url))) handshake.socket.close();
+      const ageMs = now - handshake.startTime;
+      const isStalled = ageMs >= timeoutMs && (isBlocked || getHost(handshake.url) === getHost(url));
+      const isFromOutage = handshake.isUnprobedRedial && ageMs >= redialTimeoutMs;
+      if (isStalled || (isFromOutage && new URL(handshake.url).hostname === new URL(url).hostname)) handshake.socket.close();
     }
     this.#openSocket(generation, url);
   }
@@ -132,7 +139,7 @@ export class SocketDriver {
     }
   }
 
-  #openSocket(generation: number, url: string): void {
+  #openSocket(generation: number, url: string, isUnprobedRedial = false): void {
     const socket = this.#createSocket(url);
     if (!socket) return this.#handleInput({ type: "closed", generation });
     socket.onopen = () => {
@@ -144,7 +151,7 @@ export class SocketDriver {
     socket.onclose = () => this.#handleInput({ type: "closed", generation });
     socket.onmessage = ({ data }: MessageEvent<string>) =>
       this.#handleInput({ type: "received", generation, message: JSON.parse(data) as ServerMessage });
-    this.#sockets.set(generation, { socket, url, startTime: performance.now() });
+    this.#sockets.set(generation, { socket, url, startTime: performance.now(), isUnprobedRedial });
     this.#probingStartTimes.set(url, performance.now());
   }
 }

@@ -44,6 +44,26 @@ for (const [probeMs, expectedStates] of [
   });
 }
 
+for (const [otherUrl, expectedState] of [
+  ["wss://node:2", 3],
+  ["wss://other:1", 0],
+]) {
+  test(`an unprobed redial of ${otherUrl} is ${expectedState ? "closed" : "kept"} once a probe of wss://node:1 succeeds`, async (t) => {
+    const fixture = createFixture(t, 20);
+    fixture.dialNode(1, otherUrl);
+    fixture.sockets[0].close();
+    fixture.now = 5000;
+    fixture.dialNode(2, otherUrl);
+    fixture.dialNode(3, "wss://node:1");
+    fixture.sockets[2].close();
+    fixture.now = 5500;
+    fixture.dialNode(4, "wss://node:1");
+    await setImmediate();
+    assert.equal(fixture.sockets.length, 4);
+    assert.equal(fixture.sockets[1].readyState, expectedState);
+  });
+}
+
 test("a URL that the WebSocket constructor refuses fails its dials, with one warning", (t) => {
   const { dialNode, inputs } = createFixture(t, 0);
   dialNode(1, "ws://node");

@@ -1189,6 +1189,7 @@ var PROBING_PERIOD_MS = 5e3;
 var OFFLINE_PROBING_PERIOD_MS = 15e3;
 var PROBE_PATH = "/livez";
 var HANDSHAKE_ROUND_TRIP_COUNT = 4;
+var UNPROBED_REDIAL_TIMEOUT_MS = 250;
 var SocketDriver = class {
   #handleInput;
   #handleRefusedUrl;
@@ -1231,7 +1232,7 @@ var SocketDriver = class {
     const periodMs = this.#wasFirefoxOnline && !navigator.onLine ? OFFLINE_PROBING_PERIOD_MS : PROBING_PERIOD_MS;
     const needsProbe = startTime < (this.#probingStartTimes.get(url) ?? -Infinity) + periodMs;
     const hasHandshake = this.#listHandshakes().some((handshake) => handshake.url === url);
-    if (!needsProbe && !hasHandshake) return this.#openSocket(generation, url);
+    if (!needsProbe && !hasHandshake) return this.#openSocket(generation, url, this.#probingStartTimes.has(url));
     const result = this.#probeResults.get(url);
     if (hasHandshake && result && startTime < result.expiryTime) return this.#openProbedSocket(generation, url, result);
     const probe = new AbortController();
@@ -1261,11 +1262,14 @@ var SocketDriver = class {
    */
   #openProbedSocket(generation, url, { durationMs }) {
     const timeoutMs = Math.max(DIAL_TIMEOUT_MS, HANDSHAKE_ROUND_TRIP_COUNT * durationMs);
+    const redialTimeoutMs = Math.max(UNPROBED_REDIAL_TIMEOUT_MS, HANDSHAKE_ROUND_TRIP_COUNT * durationMs);
     const [handshakes, now] = [this.#listHandshakes(), performance.now()];
     const isBlocked = handshakes.some((handshake) => handshake.url === url && now - handshake.startTime >= timeoutMs / 2);
     for (const handshake of handshakes) {
-      const isStalled = now - handshake.startTime >= timeoutMs;
-      if (isStalled && (isBlocked || getHost(handshake.url) === getHost(url))) handshake.socket.close();
+      const ageMs = now - handshake.startTime;
+      const isStalled = ageMs >= timeoutMs && (isBlocked || getHost(handshake.url) === getHost(url));
+      const isFromOutage = handshake.isUnprobedRedial && ageMs >= redialTimeoutMs;
+      if (isStalled || isFromOutage && new URL(handshake.url).hostname === new URL(url).hostname) handshake.socket.close();
     }
     this.#openSocket(generation, url);
   }
@@ -1279,7 +1283,7 @@ var SocketDriver = class {
       return void 0;
     }
   }
-  #openSocket(generation, url) {
+  #openSocket(generation, url, isUnprobedRedial = false) {
     const socket = this.#createSocket(url);
     if (!socket) return this.#handleInput({ type: "closed", generation });
     socket.onopen = () => {
@@ -1290,7 +1294,7 @@ var SocketDriver = class {
     };
     socket.onclose = () => this.#handleInput({ type: "closed", generation });
     socket.onmessage = ({ data }) => this.#handleInput({ type: "received", generation, message: JSON.parse(data) });
-    this.#sockets.set(generation, { socket, url, startTime: performance.now() });
+    this.#sockets.set(generation, { socket, url, startTime: performance.now(), isUnprobedRedial });
     this.#probingStartTimes.set(url, performance.now());
   }
 };
