@@ -20,10 +20,11 @@ Everything is compiled first, with all cores, so that a job mostly links and run
 | --- | --- | --- | --- |
 | The release's tests | 48 | 5 min 38 s | Load of about 50 from other work |
 | With the overload model, messages and ten files in Firefox | 67 | 8 min 20 s | Load of about 60 |
+| b48b347 | 68 | 7 min 4 s | Idle, with a warm build cache |
 
 The overload model is the longest job, with 700 s of CPU time. In a third run it shared its four cores with other work, and had not ended after 9 minutes.
 
-The first `.ci/quick` took 147 s, because all unit tests were one serial job. They are five jobs now.
+The first `.ci/quick` took 147 s, because all unit tests were one serial job. As five jobs they take 60 s on the idle machine, with a warm lint cache.
 
 ## The data of older releases
 The upgrade test built 7e82ea8 and a57428b. Each has now left a cluster directory of 200 kB in `tests/upgrade/testdata`.
