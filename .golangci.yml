@@ -93,6 +93,7 @@ linters:
             - "**/internal/rtc/rtpstream/**"
             - "**/internal/rtc/congestion/**"
             - "**/internal/rtc/layers/**"
+            - "**/internal/rtc/overload/**"
             - "!**/*.pb.go"
             - "!$test"
           deny:

@@ -84,6 +84,7 @@ func (d *dispatcher) run() {
 		d.engine.config.ReportProgress()
 		d.collectReads(now)
 		d.runDueRooms(now, isBusy)
+		d.engine.usage.addBusyTime(time.Since(now))
 		probe.End()
 		if !d.hasBacklog.Swap(false) {
 			d.waitForNextRead(now)

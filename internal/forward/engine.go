@@ -28,6 +28,7 @@ type Engine struct {
 	index            index
 	pool             pool
 	overload         overloadMonitor
+	usage            usageCounters
 	inputBudget      inputBudget
 	tcpGroup         icetcp.Group
 	permit           permit

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/pion/rtcp"
 
@@ -26,6 +27,7 @@ type queuedPacket struct {
 
 // output is the job that empties the send queues of a room.
 type output struct {
+	room        *Room
 	peers       []*peer
 	packetCount int
 	// takenCount is the number of peers that workers have taken.
@@ -82,7 +84,9 @@ func (o *output) flush(w *worker) {
 
 func (o *output) run(w *worker) {
 	defer o.extraWorkers.Done()
+	start := time.Now()
 	o.sendQueues(w)
+	o.room.usage.addBusyTime(time.Since(start))
 }
 
 func (o *output) sendQueues(w *worker) {
@@ -92,6 +96,7 @@ func (o *output) sendQueues(w *worker) {
 			p.disable()
 		}
 	}
+	o.room.countOutput(w)
 	w.flushDatagrams()
 }
 

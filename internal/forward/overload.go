@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/overload"
 )
 
 const (
@@ -30,6 +32,14 @@ type overloadMonitor struct {
 // in the last period between calls. The caller polls it.
 func (e *Engine) IsOverloaded() bool {
 	return e.overload.update(time.Now(), e.config.nominalWorkerCount)
+}
+
+// GetOverload tells whether the node withholds media, and for lack of which resource.
+func (e *Engine) GetOverload() (status overload.Status) {
+	if e.IsOverloaded() {
+		status.Cause = overload.CPU
+	}
+	return status
 }
 
 // readCPUTimePerWorker does not advance while the process is stalled, unlike busyTime.

@@ -92,6 +92,7 @@ func (p *pool) runWorker(w *worker) {
 			p.engine.config.ReportProgress()
 			duration := time.Since(start)
 			p.engine.overload.busyTime.Add(int64(duration))
+			p.engine.usage.addBusyTime(duration)
 			start = start.Add(duration)
 		}
 	}

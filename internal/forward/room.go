@@ -35,6 +35,7 @@ type Room struct {
 	transportCount  atomic.Int64
 	permit          permit
 	dispatch        dispatchState
+	usage           usageCounters
 
 	mutex      sync.Mutex
 	transports []table.Transport
@@ -152,6 +153,7 @@ func (r *Room) run(w *worker) {
 	}
 	r.router.processBatch(w, now, batch)
 	r.recordDelay(batch)
+	r.countInput(batch)
 	r.engine.inputBudget.releaseBatch(batch)
 	batch.reset()
 	if r.router.needsTimer() {
@@ -181,7 +183,8 @@ func (r *Room) takeBatch() *inputBatch {
 
 func (r *Room) recordDelay(batch *inputBatch) {
 	now := time.Now()
-	if duration := now.Sub(r.router.now); duration >= minReportedBatchDuration {
+	duration := now.Sub(r.router.now)
+	if r.usage.addBusyTime(duration); duration >= minReportedBatchDuration {
 		for _, p := range r.router.peers {
 			p.session.Estimator.RecordSendDelay(duration)
 		}

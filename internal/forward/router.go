@@ -60,7 +60,7 @@ type peerKey struct {
 }
 
 func newRouter(room *Room) *router {
-	return &router{engine: room.engine, room: room, tracks: map[trackKey]*track{}, simulcasts: map[string]*simulcast{}}
+	return &router{engine: room.engine, room: room, output: output{room: room}, tracks: map[trackKey]*track{}, simulcasts: map[string]*simulcast{}}
 }
 
 // processBatch handles all that has arrived since the last batch, and sends the result.

@@ -20,9 +20,9 @@ type worker struct {
 	probe *watchdog.Probe
 
 	batches [familyCount]*udp.Batch
-	// destination is where WriteDatagram sends, and sentCount how often it did since the last flush.
-	destination clientAddress
-	sentCount   int
+	// destination is where WriteDatagram sends, and sentCount and sentBytes are what it has sent since the last flush.
+	destination          clientAddress
+	sentCount, sentBytes int
 	// rtpRoom is the room whose RTP packets await flushDatagrams, or nil. They belong to the period that began
 	// at permitStart.
 	rtpRoom     *Room
@@ -58,19 +58,23 @@ func (w *worker) Reserve() []byte { return w.batches[getFamily(w.destination.Add
 
 // WriteDatagram implements transport.DatagramWriter.
 func (w *worker) WriteDatagram(datagram []byte) {
-	w.sentCount++
+	w.countDatagram(datagram)
 	w.sendDatagram(datagram, w.destination)
 }
 
 // writeRTP is WriteDatagram for a packet of the batch that r runs.
 func (w *worker) writeRTP(r *router, class icetcp.Class, datagram []byte) {
 	if w.destination.tcp != nil {
-		w.sentCount++
+		w.countDatagram(datagram)
 		w.destination.tcp.QueueDatagram(r.now, class, datagram)
 		return
 	}
 	w.rtpRoom, w.permitStart = r.room, r.permitStart
 	w.WriteDatagram(datagram)
+}
+
+func (w *worker) countDatagram(datagram []byte) {
+	w.sentCount, w.sentBytes = w.sentCount+1, w.sentBytes+len(datagram)
 }
 
 // sendDatagram sends a copy of datagram by the next flushDatagrams.
@@ -84,7 +88,8 @@ func (w *worker) sendDatagram(datagram []byte, address clientAddress) {
 
 func (w *worker) flushDatagrams() {
 	w.engine.counters[packetsOut].Add(int64(w.sentCount))
-	w.sentCount = 0
+	w.engine.usage.bytesOut.Add(uint64(w.sentBytes))
+	w.sentCount, w.sentBytes = 0, 0
 	for _, batch := range w.batches {
 		if batch != nil {
 			w.engine.counters[sendFailures].Add(int64(batch.Flush()))

@@ -1,0 +1,24 @@
+// Package overload decides how much media a node forwards when its processors or its network link cannot carry all of
+// it. It is pure. No type is safe for concurrent use.
+package overload
+
+// Cause is the resource that a node lacks.
+type Cause uint8
+
+// The causes of an overload.
+const (
+	None Cause = iota
+	CPU
+	Link
+)
+
+func (c Cause) String() string { return [...]string{"none", "cpu", "link"}[c] }
+
+// Status describes a node's overload.
+type Status struct {
+	// Cause is None unless the node withholds media.
+	Cause Cause
+	// LinkPacketRate and LinkBitrate are the packets and bits per second that reached the subscribers when the node's link
+	// was last full. Both are 0 if it has never been full, or has carried more since.
+	LinkPacketRate, LinkBitrate float64
+}
