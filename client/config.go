@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"time"
 
 	"github.com/pion/rtp"
 
@@ -82,6 +83,13 @@ const (
 // Packet is one received RTP packet.
 type Packet struct {
 	TrackID string
+	// Identity is the participant that publishes the track.
+	Identity string
+	Kind     protocol.TrackKind
+	// CaptureTime is when the publisher captured the media, by the publisher's own clock, which can differ from the
+	// local one by any amount. It synchronizes the tracks of one publisher. It is zero until the track's first
+	// sender report, which takes up to 2 s from the Go SDK and several seconds for a browser's audio.
+	CaptureTime time.Time
 	// Node is the name of the node that forwarded it.
 	Node string
 	// RTP is valid only during the call of OnPacket. A track keeps its SSRC, and its sequence numbers and

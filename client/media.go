@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"time"
 
 	"github.com/pion/rtp"
 
@@ -124,6 +125,7 @@ func (d *driver) configureTransport(configure clientstate.ConfigureTransport) {
 		configured.Conn = mediaclient.Connect(d.buildMediaConfig(configured, configure))
 	}
 	d.session.remoteTracks.addStreams(configure.Receiving)
+	d.session.describeTracks(configure.Receiving)
 	configured.sending, configured.receiving = configure.Sending, configure.Receiving
 	configured.SetStreams(configure.Sending, configure.Receiving)
 	d.forgetRemovedTracks()
@@ -149,8 +151,8 @@ func (d *driver) buildMediaConfig(configured *mediaTransport, configure clientst
 	s, transportID := d.session, configure.TransportID
 	return mediaclient.Config{
 		Certificate: d.certificate, Local: configure.Local, Remote: configure.Remote, Dial: s.config.Dial,
-		OnPacket: func(trackID string, packet *rtp.Packet) {
-			s.receivePacket(configured, transportID, Packet{TrackID: trackID, Node: configured.nodeName, RTP: packet})
+		OnPacket: func(trackID string, packet *rtp.Packet, captureTime time.Time) {
+			s.receivePacket(configured, transportID, Packet{TrackID: trackID, Node: configured.nodeName, CaptureTime: captureTime, RTP: packet})
 		},
 		OnDuplicate: s.config.Trace.reportDuplicate,
 		OnKeyframeRequest: func(trackID string) {

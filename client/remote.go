@@ -44,6 +44,7 @@ type remoteTrack struct {
 	isMuted, hasMuteGap bool
 	// hasPauseGap lasts from an unsubscribe, or from hiding the video, until the first packet after that has ended.
 	isVideo, hasPauseGap bool
+	metadata             trackMetadata
 
 	// deliveryMutex keeps the OnPacket calls in the order of the splicer's output, and guards the following fields.
 	// It is locked before remoteTracks.mutex.
@@ -155,7 +156,10 @@ func (r *remoteTracks) recordMutes(current roster.Roster) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for trackID, track := range r.tracks {
-		published, _, _ := current.FindTrack(trackID)
+		published, identity, found := current.FindTrack(trackID)
+		if found {
+			track.metadata.identity, track.metadata.kind = identity, published.Kind
+		}
 		track.isMuted, track.hasMuteGap = published.Muted, track.hasMuteGap || published.Muted
 	}
 }
@@ -223,14 +227,14 @@ func (r *remoteTracks) appendPacket(output []Packet, now time.Time, transportID 
 		packet.RTP = packet.RTP.Clone()
 		track.deferred = append(track.deferred, deferredPacket{packet, transportID, now})
 	case r.admitPacket(now, transportID, packet.TrackID, packet.RTP):
-		output, hasLatePacket = append(output, packet), isLate
+		output, hasLatePacket = append(output, track.metadata.annotatePacket(packet)), isLate
 	}
 	if track.splicer.IsInFrame() {
 		return output, hasLatePacket
 	}
 	for _, late := range track.deferred {
 		if track.splicer.IsLate(now, late.transportID, &late.RTP.Header) && r.admitPacket(now, late.transportID, late.TrackID, late.RTP) {
-			output, hasLatePacket = append(output, late.Packet), true
+			output, hasLatePacket = append(output, track.metadata.annotatePacket(late.Packet)), true
 		}
 	}
 	track.deferred = nil

@@ -198,7 +198,7 @@ func (c *testClient) startConn() {
 			}
 			return &filteredSocket{socket, c}, err
 		},
-		OnPacket: func(_ string, packet *rtp.Packet) {
+		OnPacket: func(_ string, packet *rtp.Packet, _ time.Time) {
 			time.Sleep(c.packetDelay)
 			c.mutex.Lock()
 			defer c.mutex.Unlock()

@@ -43,8 +43,8 @@ type Config struct {
 	// Dial returns a connected socket for the network "udp" or "tcp". The default is a net.Dialer.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// OnPacket gets each packet at most once, in arrival order, one call at a time. packet is valid
-	// only during the call.
-	OnPacket func(trackID string, packet *rtp.Packet)
+	// only during the call. captureTime is that of rtpstream.Receiver.ComputeCaptureTime.
+	OnPacket func(trackID string, packet *rtp.Packet, captureTime time.Time)
 	// OnDuplicate is called instead of OnPacket for an authentic packet that has arrived before.
 	OnDuplicate func(trackID string)
 	// The remaining callbacks are invoked one at a time, on the control goroutine.
