@@ -131,7 +131,7 @@ func (c *loadRunCommand) buildOptions() (runner.Options, error) {
 		HistoryDirectory: c.History, Progress: os.Stderr, StartTime: c.Remote.StartTime,
 		Workers: worker.Options{
 			Command: []string{executable, "load", "worker"}, Shard: c.Remote.Shard,
-			Count: int(c.Workers), CoreCount: int(c.WorkerCores), CPUProfilePath: c.CPUProfile,
+			Count: int(c.Workers), CoreCount: int(c.WorkerCores), CPUProfilePath: c.CPUProfile, SettleTimeout: c.Remote.SettleTimeout,
 		},
 	}, err
 }

@@ -20,6 +20,8 @@ const (
 	maxRoomPrefixBytes = 64
 	// randomPrefixLength gives 40 random bits.
 	randomPrefixLength = 8
+	// minSettleTimeout is what the checks assume; see package history.
+	minSettleTimeout = 20 * time.Second
 )
 
 // remoteFlags direct `load run` at a cluster that is already running.
@@ -34,7 +36,8 @@ type remoteFlags struct {
 	RoomPrefix        string        `placeholder:"TEXT" help:"Precedes each room's name. Default: random, so that no two runs share a room."`
 	ResumeWindow      time.Duration `placeholder:"DURATION" help:"The nodes' --resume-window, unless it is the default."`
 	Shard             worker.Shard  `placeholder:"INDEX/COUNT" help:"Run only this share of the rooms. INDEX counts from 0."`
-	StartTime         time.Time     `placeholder:"RFC3339" help:"Start the measured phase at this time."`
+	StartTime         time.Time     `placeholder:"RFC3339" help:"Start the measured phase at this time. Rooms that are not ready by then are reported apart."`
+	SettleTimeout     time.Duration `placeholder:"DURATION" help:"Limit each of the three waits after the measured phase: for joins, for the rooms to settle, and for the audit. At least 20s. Default: 1m."`
 	ExternalFaults    bool          `help:"Record the node and store events, which another program injects on the same schedule."`
 	Samples           string        `placeholder:"FILE" help:"Write the raw samples to this file, for load merge."`
 }
@@ -61,6 +64,8 @@ func (f remoteFlags) checkValues() error {
 		return errors.New("--start-time and --node-names are required with --external-faults")
 	case f.ResumeWindow < 0:
 		return fmt.Errorf("--resume-window is %s, expected a positive duration", f.ResumeWindow)
+	case f.SettleTimeout != 0 && f.SettleTimeout < minSettleTimeout:
+		return fmt.Errorf("--settle-timeout is %s, expected at least %s", f.SettleTimeout, minSettleTimeout)
 	case len(f.RoomPrefix) > maxRoomPrefixBytes:
 		return fmt.Errorf("--room-prefix has %d bytes, expected at most %d", len(f.RoomPrefix), maxRoomPrefixBytes)
 	case f.RoomPrefix != "":
@@ -89,15 +94,16 @@ func (f remoteFlags) writeSamples(result *report.Report) error {
 }
 
 type loadMergeCommand struct {
-	Files  []string   `arg:"" help:"Files written by load run --samples."`
-	Output reportFlag `embed:""`
+	Files      []string   `arg:"" help:"Files written by load run --samples. One that is absent or damaged is reported as missing."`
+	Generators int        `placeholder:"N" help:"The number of generators that ran. Fewer files make the report incomplete."`
+	Output     reportFlag `embed:""`
 }
 
 func (c *loadMergeCommand) Run() error {
 	if err := prepareOutputPath("--report", c.Output.Report); err != nil {
 		return err
 	}
-	merged, err := report.MergeShards(c.Files)
+	merged, err := report.MergeShards(c.Files, c.Generators)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -50,6 +51,22 @@ func TestGeneratorsShareARunningCluster(t *testing.T) {
 			assert.NotZero(t, result.Groups["call"].Delay.Count)
 		})
 	}
+}
+
+func TestLateGeneratorReportsItsUnreadyRooms(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 1, StoreMemberCount: 1})
+	input := parseSmallScenario(t, "")
+	input.Duration = time.Minute
+	// The measured phase has 10 s left, and nobody has started to join.
+	result, err := runner.Run(t.Context(), input, runner.Options{
+		Workers: newWorkerOptions(clustertest.BuildBinary(t)), Progress: t.Output(), StartTime: time.Now().Add(10*time.Second - input.Duration),
+		Remote: &runner.Remote{Target: worker.Target{URLs: cluster.URLs(), KeyPath: cluster.KeyPath}},
+	})
+	require.NoError(t, err)
+	assert.Empty(t, result.Violations)
+	assert.Equal(t, []string{"call-0", "call-1"}, result.Generator.NotReadyRooms)
+	assert.Equal(t, []int{4, 4}, []int{result.Generator.NotReadyParticipants, result.Participants})
 }
 
 func TestPlannedRestartStartsTheUpgradeUnlessItIsARollback(t *testing.T) {

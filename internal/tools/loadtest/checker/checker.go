@@ -126,6 +126,7 @@ func (r *room) runChecks() Result {
 	r.checkActivations()
 	r.measureIfUnaffected()
 	r.measureGroup()
+	r.measureImpact()
 	return r.result
 }
 
@@ -161,6 +162,8 @@ func (m *Measurements) add(other Measurements) {
 	m.RestoreAudio.merge(other.RestoreAudio)
 	m.RestoreChange.merge(other.RestoreChange)
 	m.Interruptions.merge(other.Interruptions)
+	m.Exposures.merge(other.Exposures)
+	m.Rooms = append(m.Rooms, other.Rooms...)
 	m.Playout.add(other.Playout)
 	m.Publish = append(m.Publish, other.Publish...)
 	m.Join = append(m.Join, other.Join...)

@@ -11,6 +11,14 @@ type PacketCounts struct {
 	AudioPacketsLost      uint64 `json:"audio_packets_lost"`
 }
 
+// AddPackets adds the counts of other.
+func (p *PacketCounts) AddPackets(other PacketCounts) {
+	p.PacketsDelivered += other.PacketsDelivered
+	p.PacketsLost += other.PacketsLost
+	p.AudioPacketsDelivered += other.AudioPacketsDelivered
+	p.AudioPacketsLost += other.AudioPacketsLost
+}
+
 // GroupMeasurements covers the rooms of one group of the scenario.
 type GroupMeasurements struct {
 	PacketCounts
@@ -46,10 +54,7 @@ func (m *Measurements) addGroup(name string, other GroupMeasurements) {
 		m.Groups = map[string]GroupMeasurements{}
 	}
 	total := m.Groups[name]
-	total.PacketsDelivered += other.PacketsDelivered
-	total.PacketsLost += other.PacketsLost
-	total.AudioPacketsDelivered += other.AudioPacketsDelivered
-	total.AudioPacketsLost += other.AudioPacketsLost
+	total.AddPackets(other.PacketCounts)
 	total.Participants += other.Participants
 	total.Playout.add(other.Playout)
 	total.Join = append(total.Join, other.Join...)

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -10,11 +11,13 @@ import (
 
 // Interruption is what one participant noticed of one fault, from its start until observationMargin after the restore.
 type Interruption struct {
-	// RTT is that of the participant's history.ClientInfo, and Restore its sample of Measurements.Restore.
-	RTT, Restore time.Duration
+	Exposure
+	// Restore is the participant's sample of Measurements.Restore.
+	Restore time.Duration
 	// AudioGap is the longest time between two packets that advanced one audio stream, or 0 if no audio was due.
-	AudioGap         time.Duration
-	AudioPacketsLost uint64
+	AudioGap time.Duration
+	// AudioPacketsLost is part of AudioPacketsDue.
+	AudioPacketsLost, AudioPacketsDue uint64
 	// VideoCount is the number of video tracks that the participant was sending. KeyframeCount covers all of them.
 	VideoCount, KeyframeCount int
 }
@@ -22,16 +25,18 @@ type Interruption struct {
 // measureInterruption takes the time at which c was restored after fault.
 func (r *room) measureInterruption(c *client, fault history.Fault, restored history.Time) {
 	period := interval{fault.Start, restored + observationMargin}
-	sample := Interruption{RTT: c.RTT, Restore: restored - getRestoreStart(fault)}
+	sample := Interruption{Exposure: r.newExposure(c, fault), Restore: restored - getRestoreStart(fault)}
 	for _, s := range c.streams {
 		if s.track.isVideo || len(s.subscriptions) == 0 {
 			continue
 		}
 		due := s.findPlayoutPeriods()
 		sample.AudioGap = max(sample.AudioGap, s.findLongestArrivalGap(due, period))
+		// A packet that was sent just before the fault may still have been on its way.
+		sendTimes := due.intersect(interval{period.start - s.getTransitTime(), period.end})
+		sample.AudioPacketsDue += r.countMissing(s.track, gap{last: math.MaxUint64}, sendTimes)
 		for _, missing := range s.listGaps() {
-			// A packet that was sent just before the fault may still have been on its way.
-			sample.AudioPacketsLost += r.countMissing(s.track, missing, due.intersect(interval{period.start - s.getTransitTime(), period.end}))
+			sample.AudioPacketsLost += r.countMissing(s.track, missing, sendTimes)
 		}
 	}
 	for _, t := range r.tracks {

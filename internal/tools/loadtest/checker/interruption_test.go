@@ -16,12 +16,14 @@ func TestInterruptionCountsTheGapTheLossAndTheKeyframes(t *testing.T) {
 	b.killOwner()
 	b.advance(500 * time.Millisecond)
 	b.resumeAll()
+	b.advance(2 * observationMargin)
 
 	samples := measureRun(b).Interruptions[history.KillNode]
 	require.Len(t, samples, 2)
 	alice, bob := samples[0], samples[1]
 	assert.Equal(t, 500*time.Millisecond+packetInterval, bob.AudioGap.Round(time.Millisecond))
 	assert.EqualValues(t, 500*time.Millisecond/packetInterval, bob.AudioPacketsLost)
+	assert.InDelta(t, int((bob.Restore+observationMargin)/packetInterval), bob.AudioPacketsDue, 1)
 	assert.Equal(t, []int{1, 1}, []int{alice.VideoCount, alice.KeyframeCount})
 }
 

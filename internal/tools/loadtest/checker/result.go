@@ -57,7 +57,10 @@ type Measurements struct {
 	RestoreAudio, RestoreChange SamplesByAction[time.Duration]
 	// Interruptions has one sample for each of Restore.
 	Interruptions SamplesByAction[Interruption]
-	Playout       Playout
+	// Exposures has one sample per node fault and participant of that node, restored or not.
+	Exposures SamplesByAction[Exposure]
+	Rooms     []RoomSummary
+	Playout   Playout
 
 	Join []time.Duration
 	// Publish has, per subscriber, the time from a publish call until the track delivered usable media.

@@ -28,7 +28,7 @@ func TestMergedShardsHaveRestoreTimesPerEvent(t *testing.T) {
 		).WriteSamples(path))
 		return path
 	}
-	merged, err := MergeShards([]string{writeShard("full", 50*ms), writeShard("thinned", 400*ms)})
+	merged, err := MergeShards([]string{writeShard("full", 50*ms), writeShard("thinned", 400*ms)}, 0)
 	require.NoError(t, err)
 
 	require.Len(t, merged.EventRestores, 2)

@@ -12,11 +12,21 @@ import (
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/distribution"
 )
 
-// linkClasses divide the participants by their RTT plus jitter. The last class has all of them.
-var linkClasses = []struct {
+type linkClass struct {
 	name           string
 	minRTT, maxRTT time.Duration
-}{
+}
+
+func (c linkClass) contains(rtt time.Duration) bool {
+	return c.minRTT <= rtt && rtt <= c.maxRTT
+}
+
+func (c linkClass) selectSamples(samples []checker.Interruption) []checker.Interruption {
+	return slices.DeleteFunc(slices.Clone(samples), func(sample checker.Interruption) bool { return !c.contains(sample.RTT) })
+}
+
+// linkClasses divide the participants by their RTT plus jitter. The last class has all of them.
+var linkClasses = []linkClass{
 	{"RTT up to 50 ms", 0, 50 * time.Millisecond},
 	{"RTT 50 to 120 ms", 50*time.Millisecond + 1, 120 * time.Millisecond},
 	{"RTT over 120 ms", 120*time.Millisecond + 1, math.MaxInt64},
@@ -29,6 +39,7 @@ type Interruption struct {
 	Restore          distribution.Summary `json:"restore_ms"`
 	AudioGap         distribution.Summary `json:"audio_gap_ms"`
 	AudioPacketsLost uint64               `json:"audio_packets_lost"`
+	AudioPacketsDue  uint64               `json:"audio_packets_due"`
 	Videos           int                  `json:"videos"`
 	Keyframes        int                  `json:"keyframes"`
 }
@@ -38,10 +49,7 @@ func summarizeInterruptions(measured checker.SamplesByAction[checker.Interruptio
 	summaries := map[string][]Interruption{}
 	for action, samples := range measured {
 		for _, class := range linkClasses {
-			members := slices.DeleteFunc(slices.Clone(samples), func(sample checker.Interruption) bool {
-				return sample.RTT < class.minRTT || sample.RTT > class.maxRTT
-			})
-			if len(members) > 0 {
+			if members := class.selectSamples(samples); len(members) > 0 {
 				summaries[action] = append(summaries[action], summarizeLinkClass(class.name, members))
 			}
 		}
@@ -57,6 +65,7 @@ func summarizeLinkClass(name string, samples []checker.Interruption) Interruptio
 			audioGaps = append(audioGaps, sample.AudioGap)
 		}
 		summary.AudioPacketsLost += sample.AudioPacketsLost
+		summary.AudioPacketsDue += sample.AudioPacketsDue
 		summary.Videos += sample.VideoCount
 		summary.Keyframes += sample.KeyframeCount
 	}

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -31,11 +32,11 @@ func poolVerdicts(reports []Report) Verdict {
 		result := *verdict.result
 		result.Violations = slices.Clone(result.Violations)
 		for index, violation := range result.Violations {
-			result.Violations[index].Detail = verdict.prefixSeed(violation.Detail)
+			result.Violations[index].Detail = verdict.prefixLabel(violation.Detail)
 		}
 		results = append(results, result)
 		for _, failure := range verdict.Failures {
-			failures = append(failures, verdict.prefixSeed(failure))
+			failures = append(failures, verdict.prefixLabel(failure))
 		}
 	}
 	merged := checker.MergeResults(results)
@@ -44,8 +45,8 @@ func poolVerdicts(reports []Report) Verdict {
 	return pooled
 }
 
-func (v *Verdict) prefixSeed(text string) string {
-	return fmt.Sprintf("seed %d: %s", v.Seed, text)
+func (v *Verdict) prefixLabel(text string) string {
+	return cmp.Or(v.label, fmt.Sprintf("seed %d", v.Seed)) + ": " + text
 }
 
 func (r *Report) addLiveResults(other *Report) {
@@ -65,7 +66,7 @@ func (r *Report) addLiveResults(other *Report) {
 		r.FaultsByAction[action] += count
 	}
 	for _, warning := range other.Warnings {
-		if warning = other.prefixSeed(warning); !slices.Contains(r.Warnings, warning) {
+		if warning = other.prefixLabel(warning); !slices.Contains(r.Warnings, warning) {
 			r.Warnings = append(r.Warnings, warning)
 		}
 	}

@@ -70,6 +70,8 @@ type Verdict struct {
 	Unaffected UnaffectedRooms  `json:"unaffected_rooms"`
 	Groups     map[string]Group `json:"groups"`
 
+	// label, if set, replaces the seed as the name of the run in a pooled report.
+	label string
 	// run and result are the arguments of NewVerdict.
 	run    *history.Run
 	result *checker.Result
@@ -89,6 +91,9 @@ type Report struct {
 	Usage
 	Coordination
 	Samples Samples `json:"-"`
+	// Generator is zero in a pooled or merged report.
+	Generator Generator `json:"generator,omitzero"`
+	*Merge
 
 	AddedGap distribution.Summary `json:"added_gap_ms"`
 	Delay    distribution.Summary `json:"delay_ms"`
@@ -118,6 +123,9 @@ type Samples struct {
 	PacketCounts  []PacketCount
 	delaysByGroup map[string]distribution.Histogram
 }
+
+// MaxPacingLagMilliseconds is one audio frame. With a higher p99 of PacingLag, the generator has fallen behind.
+const MaxPacingLagMilliseconds = 20
 
 // PacketCountInterval is the time between the elements of Samples.PacketCounts.
 const PacketCountInterval = 50 * time.Millisecond

@@ -47,6 +47,9 @@ func (r *Report) FormatSummary() string {
 		fmt.Fprintf(&text, "Warning: %s\n", warning)
 	}
 	r.writeConclusion(&text)
+	if r.Merge != nil {
+		r.writeSummary(&text)
+	}
 	return text.String()
 }
 
@@ -72,7 +75,7 @@ func (v *Verdict) FormatLine() string {
 		}
 	}
 	fmt.Fprintf(&text, "%d packets lost, %d violations", v.PacketsLost, v.CountViolations())
-	return v.prefixSeed(text.String())
+	return v.prefixLabel(text.String())
 }
 
 // FormatSeeds names the seed, or the range of seeds of a pooled report.

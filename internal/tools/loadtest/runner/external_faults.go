@@ -7,7 +7,6 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
-	"github.com/wovenleaf/rsfu/internal/tools/loadtest/wait"
 )
 
 // assumedRestartTime stands for the drain and the start of a process that the run cannot observe.
@@ -21,9 +20,10 @@ func (i *injection) recordExternalFault() {
 	}
 	for rank, fault := range i.listExternalTargets() {
 		i.startTask(func() {
-			if i.waitUntil(i.At + time.Duration(rank)*i.Interval) {
+			// A run that started late omits the faults that had ended by then.
+			if offset := i.At + time.Duration(rank)*i.Interval; offset+duration > i.lateness && i.waitUntil(offset) {
 				defer i.newFaultStarter(fault, cmp.Or(fault.Node, fault.StoreMember)+" (injected externally)")()()
-				wait.For(i.phase, duration)
+				i.waitUntil(offset + duration)
 			}
 		})
 	}

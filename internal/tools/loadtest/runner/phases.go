@@ -54,6 +54,9 @@ func (r *run) executePhases(ctx context.Context) error {
 
 func (r *run) joinInitialRooms(ctx context.Context) error {
 	r.progress.printf("Simulating %s; the initial rooms are joining", r.workers.DescribeLoad())
+	if !r.options.StartTime.IsZero() {
+		return r.joinUntilStartTime(ctx)
+	}
 	if err := r.workers.JoinInitialRooms(ctx); err != nil {
 		return err
 	}
@@ -61,9 +64,6 @@ func (r *run) joinInitialRooms(ctx context.Context) error {
 }
 
 func (r *run) runMeasuredPhase(ctx context.Context) error {
-	if err := r.waitForStartTime(ctx); err != nil {
-		return err
-	}
 	r.progress.printf("Measuring for %s", r.scenario.Duration)
 	baseline, err := r.takeReading(ctx)
 	if err != nil {
@@ -84,19 +84,6 @@ func (r *run) runMeasuredPhase(ctx context.Context) error {
 
 	r.progress.printf("Ending all faults and waiting for the rooms to settle")
 	return cmp.Or(timeline.finish(ctx), err)
-}
-
-func (r *run) waitForStartTime(ctx context.Context) error {
-	if r.options.StartTime.IsZero() {
-		return nil
-	}
-	delay := time.Until(r.options.StartTime)
-	if delay < 0 {
-		return fmt.Errorf("the initial rooms were ready %s after the start time %s", -delay.Round(time.Millisecond), r.options.StartTime.Format(time.RFC3339))
-	}
-	r.progress.printf("Waiting %s for the start time", delay.Round(time.Second))
-	wait.For(ctx, delay)
-	return ctx.Err()
 }
 
 func (r *run) runQuietPeriod(ctx context.Context) error {
@@ -123,8 +110,8 @@ func (r *run) waitUntilSettled(ctx context.Context, occasion string) error {
 		if err != nil || reason == "" {
 			return err
 		}
-		if r.recorder.Now()-start > wait.SettleTimeout {
-			r.warnf("the rooms did not settle within %s %s: %s", wait.SettleTimeout, occasion, reason)
+		if r.recorder.Now()-start > r.options.Workers.GetSettleTimeout() {
+			r.warnf("the rooms did not settle within %s %s: %s", r.options.Workers.GetSettleTimeout(), occasion, reason)
 			return nil
 		}
 	}

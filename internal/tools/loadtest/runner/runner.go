@@ -31,7 +31,7 @@ type Options struct {
 	UpgradeBinary string
 	// Remote, if set, replaces the cluster that the run would start.
 	Remote *Remote
-	// StartTime, if set, is when the measured phase starts. The run fails if it is not ready by then.
+	// StartTime, if set, is when the measured phase starts. The initial joins may continue beyond it.
 	StartTime time.Time
 	// Workers run the participants.
 	Workers worker.Options
@@ -63,6 +63,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (report.Rep
 	}
 
 	r := &run{scenario: s, options: options, progress: newProgressLog(options.Progress)}
+	r.result.Generator = report.Generator{StartTime: options.StartTime, Schedule: digestSchedule(s)}
 	if err = r.recordRun(ctx, temporaryDirectory); err != nil && !r.hasMeasured {
 		return report.Report{}, err
 	}

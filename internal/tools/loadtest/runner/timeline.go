@@ -19,7 +19,9 @@ import (
 type timeline struct {
 	*run
 	start time.Time
-	tasks *errgroup.Group
+	// lateness is the part of the measured phase that had passed when the timeline started.
+	lateness time.Duration
+	tasks    *errgroup.Group
 	// phase ends with the measured phase.
 	phase    context.Context
 	endPhase context.CancelFunc
@@ -41,7 +43,7 @@ type timeline struct {
 }
 
 func startTimeline(ctx context.Context, r *run, start time.Time) *timeline {
-	t := &timeline{run: r, start: start, faultsByAction: map[string]int{}}
+	t := &timeline{run: r, start: start, lateness: time.Since(start), faultsByAction: map[string]int{}}
 	ctx, t.endRecovery = context.WithTimeout(ctx, r.scenario.Duration+wait.SettleTimeout)
 	t.tasks, t.recovery = errgroup.WithContext(ctx)
 	t.phase, t.endPhase = context.WithCancel(t.recovery)

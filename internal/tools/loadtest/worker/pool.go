@@ -8,10 +8,12 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/wait"
 )
 
 // Options tell how to run the workers.
@@ -25,6 +27,13 @@ type Options struct {
 	Shard Shard
 	// CPUProfilePath, if set, receives a profile of the first worker.
 	CPUProfilePath string
+	// SettleTimeout, if set, replaces wait.SettleTimeout for the waits after the measured phase.
+	SettleTimeout time.Duration
+}
+
+// GetSettleTimeout returns the limit of each wait after the measured phase.
+func (o Options) GetSettleTimeout() time.Duration {
+	return cmp.Or(o.SettleTimeout, wait.SettleTimeout)
 }
 
 // Pool is the workers of one run. Its methods are safe for concurrent use. Each applies to all

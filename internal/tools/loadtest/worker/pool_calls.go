@@ -3,6 +3,7 @@ package worker
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,7 +15,7 @@ func (p *Pool) Configure(ctx context.Context, target Target, historyDirectory st
 	_, err := callEach[none](ctx, p, "Configure", func(index int) any {
 		setup := Setup{
 			Index: index, Scenario: p.scenario, Rooms: p.shares[index].rooms, Target: target,
-			SharedStatePath: p.sharedStatePath, HistoryDirectory: historyDirectory,
+			SharedStatePath: p.sharedStatePath, HistoryDirectory: historyDirectory, SettleTimeout: p.options.GetSettleTimeout(),
 		}
 		if index == 0 {
 			setup.CPUProfilePath = p.options.CPUProfilePath
@@ -27,6 +28,27 @@ func (p *Pool) Configure(ctx context.Context, target Target, historyDirectory st
 // JoinInitialRooms returns when the groups without a start time have joined, or one join has failed.
 func (p *Pool) JoinInitialRooms(ctx context.Context) error {
 	return p.runAll(ctx, "JoinInitialRooms", none{})
+}
+
+// StartInitialJoins replaces JoinInitialRooms and returns at once, with the result of ListUnreadyRooms before
+// the first join. The joins may continue into period. EndMeasuredPhase waits for them and returns their errors.
+func (p *Pool) StartInitialJoins(ctx context.Context, period Period) (map[string]int, error) {
+	unready, err := p.ListUnreadyRooms(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return unready, p.runAll(ctx, "StartInitialJoins", period)
+}
+
+// ListUnreadyRooms returns the rooms in which an initial participant is not connected, each with its number of
+// initial participants.
+func (p *Pool) ListUnreadyRooms(ctx context.Context) (map[string]int, error) {
+	results, err := callAll[map[string]int](ctx, p, "ListUnreadyRooms", none{})
+	rooms := map[string]int{}
+	for _, result := range results {
+		maps.Copy(rooms, result)
+	}
+	return rooms, err
 }
 
 // StartMeasuredPhase schedules the joins, leaves and random changes.

@@ -4,6 +4,7 @@
 package worker
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"maps"
@@ -62,6 +63,7 @@ type Setup struct {
 	SharedStatePath  string
 	HistoryDirectory string
 	CPUProfilePath   string
+	SettleTimeout    time.Duration
 }
 
 // none is the argument or the result of a call that has none.
@@ -69,9 +71,10 @@ type none = struct{}
 
 // service has the exported methods that net/rpc calls. The Pool methods of the same names state their contracts.
 type service struct {
-	target      Target
-	environment *participant.Environment
-	recorder    *history.Recorder
+	target        Target
+	settleTimeout time.Duration
+	environment   *participant.Environment
+	recorder      *history.Recorder
 	// participants is keyed by the index in Scenario.ExpandParticipants.
 	participants map[int]*participant.Participant
 	observers    []*participant.Participant
@@ -92,7 +95,8 @@ func (s *service) Configure(setup Setup, _ *none) error {
 	if err != nil {
 		return err
 	}
-	s.target = setup.Target
+	s.target, s.settleTimeout = setup.Target, setup.SettleTimeout
+	s.phase.active, s.phase.end = context.WithCancel(context.Background())
 	s.recorder = history.CreatePart(setup.HistoryDirectory, setup.Index, &shared.Marks)
 	s.environment = &participant.Environment{
 		URLs: s.target.URLs, TLS: tlsConfig, Signer: signer, TokenLifetime: tokenLifetime + setup.Scenario.FindLongestFault(),

@@ -26,7 +26,7 @@ const timeoutPerAudit = time.Second
 
 func (s *service) AuditRooms(concurrency int, _ *none) error {
 	s.observers = s.newObservers()
-	sessionContext, cancel := context.WithTimeout(context.Background(), wait.SettleTimeout+timeoutPerAudit*time.Duration(len(s.observers)/concurrency))
+	sessionContext, cancel := context.WithTimeout(context.Background(), s.settleTimeout+timeoutPerAudit*time.Duration(len(s.observers)/concurrency))
 	defer cancel()
 	var source store.Store
 	if len(s.target.StoreEndpoints) > 0 {

@@ -3,6 +3,7 @@ package worker
 import (
 	"cmp"
 	"context"
+	"maps"
 	"sync"
 	"time"
 
@@ -32,6 +33,39 @@ func (s *service) JoinInitialRooms(none, *none) error {
 	return joins.Wait()
 }
 
+func (s *service) StartInitialJoins(period Period, _ *none) error {
+	phase := &s.phase
+	deadline := time.Now().Add(period.Start - s.recorder.Now() + period.Duration + s.settleTimeout)
+	phase.initialJoins = map[*participant.Participant]chan struct{}{}
+	for _, p := range s.participants {
+		if p.Plan.Group.StartAt == nil {
+			done := make(chan struct{})
+			phase.initialJoins[p] = done
+			phase.tasks.Go(func() {
+				defer close(done)
+				if wait.For(phase.active, p.Plan.Offset) {
+					phase.runCall(p.Join, deadline)
+				}
+			})
+		}
+	}
+	return nil
+}
+
+func (s *service) ListUnreadyRooms(_ none, rooms *map[string]int) error {
+	participantCounts := map[string]int{}
+	isUnready := map[string]bool{}
+	for _, p := range s.participants {
+		if status, room := p.GetStatus(), p.Plan.Room; p.Plan.Group.StartAt == nil {
+			participantCounts[room]++
+			isUnready[room] = isUnready[room] || status.Stage != participant.StageJoined || !status.IsConnected
+		}
+	}
+	maps.DeleteFunc(participantCounts, func(room string, _ int) bool { return !isUnready[room] })
+	*rooms = participantCounts
+	return nil
+}
+
 // Period is the planned extent of the measured phase.
 type Period struct {
 	Start    history.Time
@@ -45,6 +79,8 @@ type measuredPhase struct {
 	active context.Context
 	end    context.CancelFunc
 	tasks  sync.WaitGroup
+	// initialJoins has a channel for each join of StartInitialJoins, which is closed when the join returns.
+	initialJoins map[*participant.Participant]chan struct{}
 
 	mutex       sync.Mutex
 	failedCalls []string
@@ -58,8 +94,7 @@ func (m *measuredPhase) waitUntil(offset time.Duration) bool {
 func (s *service) StartMeasuredPhase(period Period, _ *none) error {
 	phase := &s.phase
 	phase.start = time.Now().Add(period.Start - s.recorder.Now())
-	phase.active, phase.end = context.WithCancel(context.Background())
-	deadline := phase.start.Add(period.Duration + wait.SettleTimeout)
+	deadline := phase.start.Add(period.Duration + s.settleTimeout)
 	for _, p := range s.participants {
 		phase.tasks.Go(func() { phase.driveParticipant(p, deadline) })
 	}
@@ -68,6 +103,9 @@ func (s *service) StartMeasuredPhase(period Period, _ *none) error {
 
 // driveParticipant lets a join or leave continue after the phase, until deadline.
 func (m *measuredPhase) driveParticipant(p *participant.Participant, deadline time.Time) {
+	if done := m.initialJoins[p]; done != nil {
+		<-done
+	}
 	group := p.Plan.Group
 	if group.StartAt != nil && m.waitUntil(*group.StartAt+p.Plan.Offset) {
 		m.runCall(p.Join, deadline)
