@@ -162,6 +162,8 @@ type NodeRecord struct {
 	WaitingSessions string
 	// ReadsReports tells that the node calls TakeReports. The previous release does not.
 	ReadsReports bool
+	// MediaAddresses are those at which the node relays media, separated by spaces. The previous release has none.
+	MediaAddresses string
 	// Swept tells that the node's lease has lapsed and it is no longer registered. The record remains because the
 	// node may be isolated and still forward. It has Draining, so that the previous release gives it no room,
 	// and no Capacity, so that a drained node of that release sees a difference and writes its record again.

@@ -131,8 +131,8 @@ func decodeNodeRecord(entry *mvccpb.KeyValue) (store.NodeRecord, error) {
 		Zone:            record.Zone,
 		Quorum:          record.Quorum,
 		WaitingSessions: record.WaitingSessions,
-		ReadsReports:    record.ReadsReports,
-		Swept:           record.Swept,
+		ReadsReports:    record.ReadsReports, MediaAddresses: record.MediaAddresses,
+		Swept: record.Swept,
 
 		KnownSweepRevision: record.KnownSweepRevision,
 		PeerSocket:         socketid.ID{Machine: record.MachineId, Boot: record.BootId, Address: record.SocketAddress, Lock: record.SocketLock},

@@ -305,6 +305,7 @@ type Node struct {
 	DrainingRoomCount int64  `protobuf:"varint,20,opt,name=draining_room_count,json=drainingRoomCount,proto3" json:"draining_room_count,omitempty"`
 	HasFormerNodes    bool   `protobuf:"varint,22,opt,name=has_former_nodes,json=hasFormerNodes,proto3" json:"has_former_nodes,omitempty"`
 	ReadsReports      bool   `protobuf:"varint,30,opt,name=reads_reports,json=readsReports,proto3" json:"reads_reports,omitempty"`
+	MediaAddresses    string `protobuf:"bytes,40,opt,name=media_addresses,json=mediaAddresses,proto3" json:"media_addresses,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -491,6 +492,13 @@ func (x *Node) GetReadsReports() bool {
 		return x.ReadsReports
 	}
 	return false
+}
+
+func (x *Node) GetMediaAddresses() string {
+	if x != nil {
+		return x.MediaAddresses
+	}
+	return ""
 }
 
 type Report struct {
@@ -705,7 +713,7 @@ const file_store_record_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\vincarnation\x18\x02 \x01(\v2\x17.rsfu.store.IncarnationR\vincarnation\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x17\n" +
-	"\acall_id\x18\x04 \x01(\tR\x06callId\"\xcc\x05\n" +
+	"\acall_id\x18\x04 \x01(\tR\x06callId\"\xf5\x05\n" +
 	"\x04Node\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\vincarnation\x18\x02 \x01(\v2\x17.rsfu.store.IncarnationR\vincarnation\x12\x18\n" +
@@ -734,7 +742,8 @@ const file_store_record_proto_rawDesc = "" +
 	"socketLock\x12.\n" +
 	"\x13draining_room_count\x18\x14 \x01(\x03R\x11drainingRoomCount\x12(\n" +
 	"\x10has_former_nodes\x18\x16 \x01(\bR\x0ehasFormerNodes\x12#\n" +
-	"\rreads_reports\x18\x1e \x01(\bR\freadsReports\"4\n" +
+	"\rreads_reports\x18\x1e \x01(\bR\freadsReports\x12'\n" +
+	"\x0fmedia_addresses\x18( \x01(\tR\x0emediaAddresses\"4\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"{\n" +
