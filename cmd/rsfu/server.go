@@ -45,9 +45,11 @@ type serverCommand struct {
 	MaxAudioKbps     int          `placeholder:"KBPS" help:"Limit on the audio of one publisher. Default: 1000."`
 	MaxVideoKbps     int          `placeholder:"KBPS" help:"Limit on the video of one publisher. Default: 10000."`
 
-	Capacity     int64         `placeholder:"LOAD" help:"Load that this node can carry: its subscriptions plus 2 per participant. Default: 3000 per core, at least 12000."`
-	ResumeWindow time.Duration `default:"30s" help:"How long a participant may be away and keep its session."`
-	LogLevel     slog.Level    `default:"info" help:"debug, info, warn or error."`
+	Capacity       int64         `placeholder:"LOAD" help:"Most load that this node takes. A load of 4500 keeps one core busy. Default: 3000 per core, at least 12000."`
+	LinkMbps       uint32        `placeholder:"MBPS" help:"Megabits a second that the network link carries in each direction. Default: learned when the link fills."`
+	LinkPacketRate uint32        `placeholder:"COUNT" help:"Packets a second that the network link carries in both directions together. Default: learned when the link fills."`
+	ResumeWindow   time.Duration `default:"30s" help:"How long a participant may be away and keep its session."`
+	LogLevel       slog.Level    `default:"info" help:"debug, info, warn or error."`
 }
 
 func (c *serverCommand) Run(ctx context.Context) error {
@@ -88,9 +90,11 @@ func (c *serverCommand) Run(ctx context.Context) error {
 			BindIPs: c.MediaIP, AdvertisedIPs: c.AdvertiseMediaIP, Port: c.MediaPort,
 			MaxWorkerCount: int(c.MediaWorkers), MaxAudioKbps: c.MaxAudioKbps, MaxVideoKbps: c.MaxVideoKbps,
 		},
-		Capacity:     c.Capacity,
-		ResumeWindow: c.ResumeWindow,
-		Logger:       slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})),
+		Capacity:       c.Capacity,
+		LinkMbps:       c.LinkMbps,
+		LinkPacketRate: c.LinkPacketRate,
+		ResumeWindow:   c.ResumeWindow,
+		Logger:         slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})),
 
 		GetDroppedLogLineCount: logs.droppedCount.Load,
 	})

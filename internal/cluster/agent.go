@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/cluster/budget"
+	"github.com/wovenleaf/rsfu/internal/cluster/capacity"
 	"github.com/wovenleaf/rsfu/internal/cluster/permit"
 	"github.com/wovenleaf/rsfu/internal/platform/runclock"
 	"github.com/wovenleaf/rsfu/internal/platform/socketid"
@@ -28,8 +29,9 @@ type Config struct {
 	Version string
 	// Host and Zone are the failure domains of the node. Either may be empty.
 	Host, Zone string
-	// Capacity is the load that the node can carry, in the unit of EstimateLoad.
-	Capacity int64
+	// Capacity is the most load that the node takes. The link's limits are as in capacity.Limits.
+	Capacity                    int64
+	LinkPacketRate, LinkBitrate float64
 	// ResumeWindow is that of the node's rooms.
 	ResumeWindow time.Duration
 	// PeerSocket is held for the life of the Agent.
@@ -96,6 +98,11 @@ type Agent struct {
 	// load and participantCount are sums over the running rooms.
 	load             int64
 	participantCount int
+	// pendingLoad is that of the claims in flight.
+	pendingLoad int64
+	meter       *capacity.Meter
+	// sampledAt is the last UsageSample.Uptime.
+	sampledAt time.Duration
 	// standbyShares has, by URL, the load that each other node inherits if this one fails.
 	standbyShares map[string]int64
 	overloaded    bool
@@ -115,6 +122,7 @@ func New(config Config) *Agent {
 	return &Agent{
 		self: config.Node, config: config, directory: newDirectory(), feedTargets: map[string]*feedTarget{},
 		replicas: map[string]*localReplica{}, pendingReplicas: map[string]*localReplica{},
+		meter:  capacity.NewMeter(capacity.Limits{Capacity: config.Capacity, LinkPacketRate: config.LinkPacketRate, LinkBitrate: config.LinkBitrate}),
 		budget: budget.New(), links: newLinkPacer(), moves: map[string]*move{}, standbyShares: map[string]int64{}, exchangeTargets: map[string]*exchangeTarget{},
 		running: map[string]*runningRoom{}, routes: map[string]*route{}, suspects: map[string]*suspect{},
 		failures: map[string]roomFailure{}, relocations: map[string]relocationHistory{}, endedSessions: map[waitingSession]endedSessionReport{},
@@ -186,7 +194,7 @@ type Status struct {
 func (a *Agent) Status() Status {
 	return Status{
 		Ready: a.IsReady(), Draining: a.drain.active, Overloaded: a.overloaded, Stalling: a.isStalling(),
-		Rooms: int64(len(a.running) + a.countForwardingRetirees()), Participants: int64(a.participantCount), Load: a.load, Capacity: a.config.Capacity,
+		Rooms: int64(len(a.running) + a.countForwardingRetirees()), Participants: int64(a.participantCount), Load: a.load, Capacity: a.meter.GetCapacity(),
 	}
 }
 

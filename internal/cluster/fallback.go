@@ -15,8 +15,9 @@ const (
 	standbyChangeRatio = 1.25
 	// standbyChangeUtilization is the least fraction of the capacity of the standby by which it must lower that load.
 	standbyChangeUtilization = 0.06
-	// sharePerRoom is added to each room's load in a share, because a new room's size is still unknown.
-	sharePerRoom = 50
+	// Standbys are spread in proportion to their nodes' spare capacity, within these shares of the capacity. Without the upper
+	// bound, all nodes would name the same empty one.
+	minSpareShare, maxSpareShare = 0.1, 0.5
 )
 
 // assignStandby gives running the standby with the smallest share. A change costs every client a handshake,
@@ -52,12 +53,17 @@ func (a *Agent) spreadStandby(running *runningRoom) (changed bool) {
 	return best != current
 }
 
-// findSmallestShare ignores the partners' own loads, or all nodes would name the same empty one.
+// findSmallestShare returns the candidate whose share is the smallest part of its spare capacity.
 func (a *Agent) findSmallestShare(roomName string) *nodeEntry {
 	compareHash := orderByHash(roomName)
 	return slices.MinFunc(a.listStandbyCandidates(), func(x, y *nodeEntry) int {
-		return cmp.Or(cmp.Compare(x.getUtilization(a.standbyShares[x.URL]), y.getUtilization(a.standbyShares[y.URL])), compareHash(x, y))
+		return cmp.Or(cmp.Compare(x.weighShare(a.standbyShares[x.URL]), y.weighShare(a.standbyShares[y.URL])), compareHash(x, y))
 	})
+}
+
+// weighShare returns share as a fraction of the node's capacity, or more if the node has less than maxSpareShare of that left.
+func (n *nodeEntry) weighShare(share int64) float64 {
+	return n.getUtilization(share) * maxSpareShare / min(max(1-n.getUtilization(n.Load), minSpareShare), maxSpareShare)
 }
 
 // shouldChangeStandby expects that the room with roomLoad is in no share.
@@ -67,10 +73,11 @@ func (a *Agent) shouldChangeStandby(roomLoad int64, current, best *nodeEntry) bo
 	return atCurrent >= max(standbyChangeRatio*atBest, atBest+max(current.getUtilization(significantLoad), standbyChangeUtilization))
 }
 
-// setStandby moves running to the share of url, or to none if that is empty.
+// setStandby moves running to the share of url, or to none if that is empty. A share has newRoomLoad more for each room,
+// because a standby is chosen before the room has filled.
 func (a *Agent) setStandby(running *runningRoom, url string) {
-	a.addToShare(running.standbyURL, -running.load-sharePerRoom)
-	a.addToShare(url, running.load+sharePerRoom)
+	a.addToShare(running.standbyURL, -running.load-newRoomLoad)
+	a.addToShare(url, running.load+newRoomLoad)
 	running.standbyURL = url
 }
 

@@ -43,6 +43,8 @@ type FeedRoom struct {
 	// Number counts the standbys that the owner has named under its epoch. 0 releases the receiver.
 	Number uint64         `json:"number"`
 	Follow replica.Follow `json:"follow"`
+	// Load is the room's. A node of 22e1635 sends none.
+	Load int64 `json:"load,omitzero"`
 	// IsReversal stops the standby of Number if it has activated. An owner without the store cannot start a new epoch instead.
 	IsReversal bool `json:"reversal,omitzero"`
 	// IsCandidate tells that the receiver is the target of a relocation, and that another node takes the room if the owner fails.

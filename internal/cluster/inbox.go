@@ -26,6 +26,7 @@ type (
 	feedKey     struct{ sender string }
 	exchangeKey struct{ sender string }
 	probeKey    struct{ sender string }
+	usageKey    struct{}
 )
 
 // Put adds input.
@@ -45,6 +46,8 @@ func (i *Inbox) Put(input Input) {
 		i.urgent.put(feedKey{typed.Owner.Incarnation}, input)
 	case Exchange:
 		i.urgent.put(exchangeKey{typed.Sender}, input)
+	case UsageSample:
+		i.urgent.put(usageKey{}, input)
 	case WorkStuck, ReplicaStuck, LateHandshake:
 		i.urgent.put(input, input)
 	default:

@@ -62,7 +62,7 @@ func (a *Agent) decideIsolationTakeover(entry ownerEntry) *store.Claim {
 		return nil
 	}
 	if a.leases.findLapse(owner, maxIsolationDuration) == nil {
-		hasSpareCapacity := !a.overloaded && a.load < a.config.Capacity && !a.isStalling()
+		hasSpareCapacity := !a.overloaded && a.load+a.pendingLoad+a.predictRoomLoad(entry.Room) <= a.meter.GetCapacity() && !a.isStalling()
 		if !hasSpareCapacity || a.leases.isLatenessCommon || !a.tryOptionalClaim(entry.Room) {
 			return nil
 		}

@@ -66,7 +66,7 @@ func (a *Agent) checkAdmission(active []*nodeEntry) *protocol.Error {
 		return nil
 	}
 	// The rooms of draining and lapsed nodes count, because they are about to arrive at the others.
-	load := a.load
+	load := a.load + a.pendingLoad
 	for _, node := range a.directory.nodes {
 		if !a.isSelf(node) {
 			load += node.Load

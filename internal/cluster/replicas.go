@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/capacity"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -82,6 +83,9 @@ type localReplica struct {
 	precedesOwnClaim bool
 	// hasForwarded tells that it has been active, so packets may still reach it.
 	hasForwarded bool
+	// traffic is that of the last UsageSample. fedLoad is the room's load at its last owner, or 0.
+	traffic capacity.Traffic
+	fedLoad int64
 	// linkedURL is the other node to which its clients last had links.
 	linkedURL string
 	// reclaimableAt limits how often clients can make the owner reverse an activation.

@@ -14,8 +14,10 @@ import (
 type runningRoom struct {
 	id     RoomID
 	reason store.ClaimReason
-	load   int64
 	size   replica.Size
+	// load is an estimate from size until isMeasured is set.
+	load       int64
+	isMeasured bool
 	// standbyURL is empty while no other node can take rooms.
 	standbyURL string
 	status     replica.Status
@@ -74,6 +76,9 @@ func (a *Agent) startRoom(name string, claim store.ClaimResult, previous ownerEn
 	}
 	local := a.getReplica(name)
 	local.makeCurrent(running.id.Epoch)
+	if running.isMeasured = local.fedLoad > 0 && a.meter.HasSample(); running.isMeasured {
+		a.setRoomLoad(running, local.fedLoad)
+	}
 	local.hasForwarded, local.standbyRole, a.running[name] = true, standbyRole{}, running
 	a.recordRelocation(claim.Ownership, previous.Owner)
 	a.emit(SendToRoom{Room: name, Input: replica.Promote{
@@ -119,7 +124,11 @@ func (a *Agent) listLargestRooms(matches func(*runningRoom) bool) (rooms []*runn
 
 func (a *Agent) removeRunning(running *runningRoom) {
 	a.finishMove(running.id.Name, "had not claimed when the room stopped or moved elsewhere")
+	if local := a.replicas[running.id.Name]; local != nil {
+		local.fedLoad = running.load
+	}
 	a.setRoomSize(running, replica.Size{})
+	a.setRoomLoad(running, 0)
 	a.setStandby(running, "")
 	for _, follower := range slices.Clone(running.followers) {
 		a.removeFollower(follower)

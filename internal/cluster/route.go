@@ -22,6 +22,8 @@ type route struct {
 	operation           poll
 	// operationEntry is what the directory had when the operation started.
 	operationEntry ownerEntry
+	// pendingLoad is the predicted load of the room while the operation is a claim.
+	pendingLoad int64
 }
 
 // routeNeeds collects what the held Hellos of a room wait for.
@@ -52,6 +54,7 @@ func (a *Agent) advanceRoutes() {
 		}
 		switch {
 		case needs.claim != nil && a.canClaim(a.directory.getOwner(name)) && !a.hasStoreOutage():
+			a.setPendingLoad(route, a.predictRoomLoad(name))
 			a.startOperation(route, Claim{Claim: *needs.claim})
 		case needs.read:
 			a.startOperation(route, GetOwnership{Room: name})
@@ -95,6 +98,7 @@ func (a *Agent) startOperation(route *route, effect Effect) {
 // finishOperation records the result of a read or a claim.
 func (a *Agent) finishOperation(route *route, ownership store.Ownership, err error) {
 	route.operation.finish()
+	a.setPendingLoad(route, 0)
 	if store.IsPermanent(err) {
 		a.delayFailedRoom(route.room)
 		return

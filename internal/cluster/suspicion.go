@@ -80,14 +80,20 @@ func isUnsuspected(node *nodeEntry) bool {
 // selectPartners runs after every change of a.peers. A former partner that is still a standby stays monitored.
 func (a *Agent) selectPartners() {
 	previousCount := len(a.partners)
-	a.partners = health.SelectPartners(a.self.URL, a.peers, func(node *nodeEntry) string { return node.URL }, a.matchHighestRank(a.peers))
+	zones := map[string]string{}
+	nodes := slices.SortedFunc(maps.Values(a.directory.nodes), compareIncarnation)
+	for _, node := range nodes {
+		zones[node.URL] = node.Zone
+	}
+	zones[a.self.URL] = a.config.Zone
+	a.partners = health.SelectPartners(health.NewRing(zones), a.self.URL, a.peers, func(node *nodeEntry) string { return node.URL }, a.matchHighestRank(a.peers))
 	if len(a.partners) > previousCount {
 		for _, running := range a.listRunning() {
 			a.spreadStandby(running)
 		}
 	}
 	var members []health.Member
-	for _, node := range slices.SortedFunc(maps.Values(a.directory.nodes), compareIncarnation) {
+	for _, node := range nodes {
 		if node.URL != a.self.URL {
 			isPartner := slices.Contains(a.partners, node) || a.standbyShares[node.URL] > 0 && a.peersByURL[node.URL] == node
 			members = append(members, health.Member{Incarnation: node.Incarnation, PeerURL: node.PeerURL, IsPartner: isPartner})

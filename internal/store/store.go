@@ -147,7 +147,7 @@ type NodeRecord struct {
 	Node
 	Version  string
 	Draining bool
-	// Load is the expected forwarding cost of the node's rooms, and Capacity the load that it can carry.
+	// Load is the measured forwarding cost of the node's rooms, and Capacity the load that it can carry.
 	Load, Capacity int64
 	// Overloaded tells that the node's measured utilization is too high for more rooms.
 	Overloaded bool

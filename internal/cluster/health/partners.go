@@ -2,6 +2,8 @@ package health
 
 import (
 	"cmp"
+	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 )
@@ -14,17 +16,40 @@ const (
 	maxPreferredCount = PartnerCount - 2
 )
 
+// Ring has the position of each node, by a key that outlasts its restarts.
+type Ring map[string]uint64
+
+// NewRing takes the zone of each key. It orders the nodes of a zone by a hash of their keys, and spaces them evenly, so that
+// the zones alternate. Each node is then the partner of equally many nodes of another zone, and inherits an equal share
+// if that zone is lost.
+func NewRing(zones map[string]string) Ring {
+	keysByZone := map[string][]string{}
+	for key, zone := range zones {
+		keysByZone[zone] = append(keysByZone[zone], key)
+	}
+	ring := make(Ring, len(zones))
+	for zoneIndex, zone := range slices.Sorted(maps.Keys(keysByZone)) {
+		keys := keysByZone[zone]
+		slices.SortFunc(keys, func(x, y string) int { return cmp.Compare(hashKey(x), hashKey(y)) })
+		spacing := math.MaxUint64 / uint64(len(keys))
+		for index, key := range keys {
+			ring[key] = uint64(index)*spacing + uint64(zoneIndex)*(spacing/uint64(len(keysByZone)))
+		}
+	}
+	return ring
+}
+
 // SelectPartners returns the partners of the node with the key selfKey among the other nodes.
 //
-// They are its nearest neighbors on a hash ring of the keys. A node that joins or leaves thus changes at most
-// two partners of a few nodes, and partners have partners in common, whose reports reveal a cut between the two.
-func SelectPartners[Node comparable](selfKey string, nodes []Node, getKey func(Node) string, isPreferred func(Node) bool) []Node {
+// They are its nearest neighbors on positions, so partners have partners in common, whose reports reveal a cut between
+// the two. A node that joins or leaves moves each node of its zone by less than one of their positions.
+func SelectPartners[Node comparable](positions Ring, selfKey string, nodes []Node, getKey func(Node) string, isPreferred func(Node) bool) []Node {
 	if len(nodes) <= PartnerCount {
 		return nodes
 	}
 	offsets := make(map[Node]uint64, len(nodes))
 	for _, node := range nodes {
-		offsets[node] = computeRingPosition(getKey(node)) - computeRingPosition(selfKey)
+		offsets[node] = positions[getKey(node)] - positions[selfKey]
 	}
 	ring := slices.Clone(nodes)
 	slices.SortStableFunc(ring, func(x, y Node) int { return cmp.Compare(offsets[x], offsets[y]) })
@@ -32,7 +57,7 @@ func SelectPartners[Node comparable](selfKey string, nodes []Node, getKey func(N
 	return appendNearest(appendNearest(nil, preferred, maxPreferredCount), ring, PartnerCount)
 }
 
-func computeRingPosition(key string) uint64 {
+func hashKey(key string) uint64 {
 	return rand.NewPCG(uint64(ComputeNodeID(key)), 0).Uint64()
 }
 

@@ -13,6 +13,10 @@ import (
 // selectAllPartners returns the partners of each of nodeCount nodes, which prefer those in another of zoneCount zones.
 func selectAllPartners(nodeCount, zoneCount int) (partners [][]int) {
 	getKey := func(node int) string { return fmt.Sprint("ws://node-", node) }
+	zones := map[string]string{}
+	for node := range nodeCount {
+		zones[getKey(node)] = fmt.Sprint(node % zoneCount)
+	}
 	for self := range nodeCount {
 		var others []int
 		for node := range nodeCount {
@@ -20,7 +24,7 @@ func selectAllPartners(nodeCount, zoneCount int) (partners [][]int) {
 				others = append(others, node)
 			}
 		}
-		partners = append(partners, health.SelectPartners(getKey(self), others, getKey, func(node int) bool { return node%zoneCount != self%zoneCount }))
+		partners = append(partners, health.SelectPartners(health.NewRing(zones), getKey(self), others, getKey, func(node int) bool { return node%zoneCount != self%zoneCount }))
 	}
 	return partners
 }
@@ -50,6 +54,25 @@ func TestMostPartnersAreInAnotherZone(t *testing.T) {
 		for self, partners := range selectAllPartners(60, zoneCount) {
 			require.Len(t, partners, health.PartnerCount)
 			require.GreaterOrEqual(t, len(slices.DeleteFunc(partners, func(node int) bool { return node%zoneCount == self%zoneCount })), 6)
+		}
+	}
+}
+
+func TestEachNodeIsThePartnerOfEquallyManyNodesOfAnotherZone(t *testing.T) {
+	const zoneCount = 3
+	for _, nodeCount := range []int{30, 59, 60, 61, 200} {
+		counts := make([]int, nodeCount)
+		for self, partners := range selectAllPartners(nodeCount, zoneCount) {
+			for _, partner := range partners {
+				if self%zoneCount == 0 && partner%zoneCount != 0 {
+					counts[partner]++
+				}
+			}
+		}
+		for node, count := range counts {
+			if node%zoneCount != 0 {
+				require.InDelta(t, 3, count, float64(min(nodeCount%zoneCount, 1)), "node %d of %d", node, nodeCount)
+			}
 		}
 	}
 }

@@ -387,7 +387,7 @@ components:
         draining: {type: boolean}
         overloaded: {type: boolean}
         stalling: {type: boolean, description: "It has recently stopped running several times, or has work that is stuck."}
-        load: {type: integer, format: int64, description: "The expected forwarding cost of its rooms, in the unit of capacity."}
+        load: {type: integer, format: int64, description: "The measured forwarding cost of its rooms, in the unit of capacity."}
         capacity: {type: integer, format: int64}
         room_count: {type: integer}
     MuteRequest:

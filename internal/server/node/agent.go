@@ -28,7 +28,7 @@ func (n *node) runAgent(drainSignal <-chan struct{}) *cluster.Agent {
 	peerSocket.Lock = lock
 	agent := cluster.New(cluster.Config{
 		Node: n.self, Host: n.config.Host, Zone: n.config.Zone, Version: ReadVersion(), Capacity: n.config.Capacity, ResumeWindow: n.config.ResumeWindow,
-		PeerSocket: peerSocket,
+		LinkPacketRate: float64(n.config.LinkPacketRate), LinkBitrate: 1e6 * float64(n.config.LinkMbps), PeerSocket: peerSocket,
 	})
 	ticker := time.NewTicker(cluster.TickInterval)
 	defer ticker.Stop()

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/cluster/capacity"
 	"github.com/wovenleaf/rsfu/internal/forward"
 	"github.com/wovenleaf/rsfu/internal/platform/config"
 	"github.com/wovenleaf/rsfu/internal/server/webhook"
@@ -21,8 +22,8 @@ import (
 )
 
 const (
-	// capacityPerCore leaves a third of each core free at the reference load's cost per subscription.
-	capacityPerCore = 3000
+	// capacityPerCore leaves a third of each core free.
+	capacityPerCore = capacity.LoadPerCore * 2 / 3
 	// minDefaultCapacity keeps a small development machine from refusing rooms.
 	minDefaultCapacity = 12_000
 	maxCapacity        = 1_000_000_000
@@ -47,8 +48,10 @@ type Config struct {
 	Security
 	RoomSettings
 
-	// Capacity is the load that the node can carry, in subscriptions. If 0, it is derived from the cores.
+	// Capacity is the most load that the node takes. If 0, it is derived from the cores.
 	Capacity int64
+	// LinkPacketRate and LinkMbps are the limits of the node's network link, or 0 if they are unknown.
+	LinkPacketRate, LinkMbps uint32
 
 	StoreEndpoints []string
 	Key            auth.Key

@@ -153,6 +153,7 @@ func runIncarnation(ctx context.Context, config Config, credentials *credentials
 	n.startBacklog(etcd.GetBacklog())
 	n.tasks.Go(n.watchStore)
 	n.tasks.Go(n.runWatchdog)
+	n.tasks.Go(n.sampleUsage)
 	n.heartbeats.ReportLateness, n.heartbeats.CountMediaPackets = n.reportLateness, n.countMediaPackets
 	n.tasks.Go(func() { n.heartbeats.Run(n.ctx, n.self.Node, n.reportHealthEvent) })
 	n.tasks.Go(func() { n.gcPolicy.Run(n.ctx) })

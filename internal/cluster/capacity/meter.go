@@ -1,0 +1,155 @@
+package capacity
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// SampleInterval is the time between two samples of a node.
+	SampleInterval = 500 * time.Millisecond
+
+	// These shares of the cores and of the link are usable. The rest absorbs bursts.
+	usableCPUShare  = 0.85
+	usableLinkShare = 0.9
+	// The capacity is the highest that the last windowLength samples have shown, so that the handshakes of a takeover or
+	// the keyframes after it do not lower it.
+	windowLength = 10
+	// minChangeRatio is the least relative change of the capacity. Every change is sent to all nodes.
+	minChangeRatio = 0.05
+	// A measurement of the processors or an overload lowers the capacity to no less than this share of the configured
+	// one. A node that is late for another reason than its load would otherwise refuse rooms while it is nearly empty.
+	minCapacityShare = 0.25
+
+	// Shedding that has lasted for minSheddingDuration shows the node's capacity. That holds for learnedDuration after the
+	// shedding, and then doubles in every learnedDuration.
+	minSheddingDuration = 2 * time.Second
+	learnedDuration     = time.Minute
+
+	// fullPacketBits and minPacketLoad describe the cheapest traffic, which bounds the load that a link can carry.
+	fullPacketBits = 8 * 1200
+	minPacketLoad  = sentPacketCost * LoadPerCore
+	// headerBytes are those of UDP, IPv4 and Ethernet.
+	headerBytes = 8 + 20 + 14
+)
+
+// Limits are a node's settings.
+type Limits struct {
+	// Capacity is the most load that the node takes, whatever it measures.
+	Capacity int64
+	// LinkPacketRate is the sum of both directions per second, and LinkBitrate applies to each direction. 0 is no limit.
+	LinkPacketRate, LinkBitrate float64
+}
+
+// NodeSample is the state of a node's resources.
+type NodeSample struct {
+	Traffic Traffic
+	// CPUTime is cumulative, for the whole process.
+	CPUTime time.Duration
+	// Cores is the CPU time per second that the process can get.
+	Cores float64
+	// IsShedding tells that the media engine withholds packets for lack of CPU time or of link capacity.
+	IsShedding bool
+	// DeliveredPacketRate is the number of packets a second that reach the subscribers while the link is full, or 0.
+	DeliveredPacketRate float64
+}
+
+// Meter derives a node's capacity from its samples: the load at which its first resource is exhausted.
+type Meter struct {
+	limits   Limits
+	previous NodeSample
+	// window has the capacity that each of the last samples has shown.
+	window     []float64
+	capacity   int64
+	spareCores float64
+
+	sheddingDuration time.Duration
+	// learnedLoad is what the node carried when it was last shedding, learnedAge ago. It is 0 if it never was.
+	learnedLoad float64
+	learnedAge  time.Duration
+}
+
+// NewMeter returns the Meter of a process whose counters are 0.
+func NewMeter(limits Limits) *Meter {
+	return &Meter{limits: limits, capacity: limits.Capacity, spareCores: math.Inf(1)}
+}
+
+// HasSample reports whether RecordSample has been called.
+func (m *Meter) HasSample() bool { return len(m.window) > 0 }
+
+// GetCapacity returns the load that the node can carry. It is at least 1.
+func (m *Meter) GetCapacity() int64 { return m.capacity }
+
+// IsExhausted reports whether load reaches a capacity that the node's resources limit, and not Limits.Capacity.
+func (m *Meter) IsExhausted(load int64) bool {
+	return m.capacity < m.limits.Capacity && load >= m.capacity
+}
+
+// GetSpareCores returns the usable CPU time per second that the last sample left unused. It is 0 while the node sheds.
+func (m *Meter) GetSpareCores() float64 { return m.spareCores }
+
+// GetExcessLoad returns the part of load that the node's resources do not carry.
+func (m *Meter) GetExcessLoad(load int64) int64 {
+	switch {
+	case m.sheddingDuration >= minSheddingDuration:
+		return max(load-min(int64(m.learnedLoad), m.capacity), 0)
+	case m.IsExhausted(load):
+		return load - m.capacity
+	default:
+		return 0
+	}
+}
+
+// RecordSample takes the sample that follows the previous one after elapsed, and the load of the node's rooms.
+func (m *Meter) RecordSample(sample NodeSample, elapsed time.Duration, load int64) {
+	traffic := computeRates(m.previous.Traffic, sample.Traffic, elapsed)
+	spareCores := usableCPUShare*sample.Cores - float64(sample.CPUTime-m.previous.CPUTime)/float64(elapsed)
+	if m.previous, m.spareCores = sample, max(spareCores, 0); sample.IsShedding {
+		m.spareCores = 0
+	}
+	m.learnFromShedding(sample, traffic, elapsed, float64(load))
+
+	maxCapacity := float64(m.limits.Capacity)
+	minCapacity := minCapacityShare * maxCapacity
+	shown := min(max(float64(load)+spareCores*LoadPerCore, minCapacity), m.computeLinkCapacity(traffic.addShedPackets(), float64(load)))
+	m.window = append(m.window[max(len(m.window)+1-windowLength, 0):], shown)
+	capacity := min(maxCapacity, slices.Max(m.window))
+	if m.learnedLoad > 0 {
+		capacity = min(capacity, max(m.learnedLoad, minCapacity)*math.Exp2(max(float64(m.learnedAge)/float64(learnedDuration)-1, 0)))
+	}
+	if capacity == maxCapacity || math.Abs(capacity-float64(m.capacity)) >= minChangeRatio*float64(m.capacity) {
+		m.capacity = max(int64(capacity), 1)
+	}
+}
+
+func (m *Meter) learnFromShedding(sample NodeSample, traffic rates, elapsed time.Duration, load float64) {
+	m.learnedAge += elapsed
+	if m.sheddingDuration += elapsed; !sample.IsShedding {
+		m.sheddingDuration = 0
+	}
+	if m.sheddingDuration < minSheddingDuration || traffic.packetsOut == 0 {
+		return
+	}
+	carriedRate := traffic.packetsOut
+	if sample.DeliveredPacketRate > 0 {
+		carriedRate = sample.DeliveredPacketRate
+	}
+	m.learnedLoad, m.learnedAge = max(usableLinkShare*load*min(carriedRate/traffic.addShedPackets().packetsOut, 1), 1), 0
+}
+
+// computeLinkCapacity returns the load at which traffic like demand reaches one of the configured limits of the link.
+func (m *Meter) computeLinkCapacity(demand rates, load float64) float64 {
+	// A node without rooms still has the traffic of its standbys, so load/rate can be far too low.
+	extrapolate := func(rate, limit, minUnitLoad float64) float64 {
+		if limit == 0 {
+			return math.Inf(1)
+		}
+		return load + (usableLinkShare*limit-rate)*max(load/max(rate, 1), minUnitLoad)
+	}
+	bitrate := 8 * max(demand.bytesOut+headerBytes*demand.packetsOut, demand.bytesIn+headerBytes*demand.packetsIn)
+	return min(
+		extrapolate(demand.packetsIn+demand.packetsOut, m.limits.LinkPacketRate, minPacketLoad),
+		extrapolate(bitrate, m.limits.LinkBitrate, minPacketLoad/fullPacketBits),
+	)
+}

@@ -1,0 +1,134 @@
+package capacity_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/cluster/capacity"
+)
+
+const maxCapacity = 24_000
+
+// node has the rates of a node, per second.
+type node struct {
+	*capacity.Meter
+	sample                                       capacity.NodeSample
+	load                                         int64
+	usedCores                                    float64
+	packetsIn, packetsOut, shedPackets, bytesOut uint64
+}
+
+// newNode returns a node of the peak, at a third of its capacity.
+func newNode(limits capacity.Limits) *node {
+	limits.Capacity = maxCapacity
+	return &node{
+		Meter: capacity.NewMeter(limits), sample: capacity.NodeSample{Cores: 8},
+		load: 8000, usedCores: 1.8, packetsIn: 20_000, packetsOut: 100_000, bytesOut: 50e6,
+	}
+}
+
+func (n *node) advanceTime(duration time.Duration) {
+	const samplesPerSecond = uint64(time.Second / capacity.SampleInterval)
+	for range duration / capacity.SampleInterval {
+		traffic := &n.sample.Traffic
+		traffic.PacketsIn += n.packetsIn / samplesPerSecond
+		traffic.PacketsOut += n.packetsOut / samplesPerSecond
+		traffic.ShedPackets += n.shedPackets / samplesPerSecond
+		traffic.BytesOut += n.bytesOut / samplesPerSecond
+		n.sample.CPUTime += time.Duration(n.usedCores * float64(capacity.SampleInterval))
+		n.RecordSample(n.sample, capacity.SampleInterval, n.load)
+	}
+}
+
+func TestCapacityFollowsTheCoresThatTheNodeGets(t *testing.T) {
+	n := newNode(capacity.Limits{})
+	n.advanceTime(10 * time.Second)
+	require.EqualValues(t, maxCapacity, n.GetCapacity())
+
+	n.sample.Cores = 4
+	n.advanceTime(5 * time.Second)
+	require.InEpsilon(t, 8000+(0.85*4-1.8)*capacity.LoadPerCore, n.GetCapacity(), 0.01)
+	require.Zero(t, n.GetExcessLoad(n.load))
+
+	n.sample.Cores = 1.9
+	n.advanceTime(5 * time.Second)
+	require.True(t, n.IsExhausted(n.load))
+	require.InEpsilon(t, (1.8-0.85*1.9)*capacity.LoadPerCore, n.GetExcessLoad(n.load), 0.01)
+
+	n.sample.Cores = 8
+	n.advanceTime(capacity.SampleInterval)
+	require.EqualValues(t, maxCapacity, n.GetCapacity())
+	require.False(t, n.IsExhausted(2*maxCapacity))
+}
+
+func TestBurstOfHandshakesLeavesNoSpareCoresButKeepsTheCapacity(t *testing.T) {
+	n := newNode(capacity.Limits{})
+	n.advanceTime(time.Second)
+	n.usedCores = 8
+	n.advanceTime(4 * time.Second)
+	require.Zero(t, n.GetSpareCores())
+	require.EqualValues(t, maxCapacity, n.GetCapacity())
+}
+
+func TestConfiguredLinkLimitsTheCapacity(t *testing.T) {
+	byPackets, byBits := newNode(capacity.Limits{LinkPacketRate: 200_000}), newNode(capacity.Limits{LinkBitrate: 1e9})
+	byPackets.advanceTime(time.Second)
+	byBits.advanceTime(time.Second)
+	require.InEpsilon(t, 8000*0.9*200_000/120_000, byPackets.GetCapacity(), 0.01)
+	require.InEpsilon(t, 8000*0.9*1e9/(8*(50e6+42*100_000)), byBits.GetCapacity(), 0.01)
+}
+
+func TestNodeWithOnlyStandbysHasCapacityOnItsLink(t *testing.T) {
+	n := newNode(capacity.Limits{LinkPacketRate: 200_000})
+	n.load, n.packetsOut = 0, 2000
+	n.advanceTime(time.Second)
+	require.Greater(t, n.GetCapacity(), int64(3000))
+}
+
+func TestSheddingShowsTheCapacityForAWhile(t *testing.T) {
+	n := newNode(capacity.Limits{})
+	n.load, n.packetsOut, n.shedPackets = 16_000, 160_000, 40_000
+	n.sample.IsShedding, n.sample.DeliveredPacketRate = true, 150_000
+	n.advanceTime(1500 * time.Millisecond)
+	require.EqualValues(t, maxCapacity, n.GetCapacity())
+	require.Zero(t, n.GetExcessLoad(n.load))
+
+	const expected = 0.9 * 16_000 * 150_000 / 200_000
+	n.advanceTime(capacity.SampleInterval)
+	require.InEpsilon(t, expected, n.GetCapacity(), 0.01)
+	require.InEpsilon(t, 16_000-expected, n.GetExcessLoad(n.load), 0.01)
+
+	n.load, n.shedPackets, n.sample.IsShedding = 10_000, 0, false
+	n.advanceTime(time.Minute)
+	require.InEpsilon(t, expected, n.GetCapacity(), 0.01)
+	n.advanceTime(90 * time.Second)
+	require.EqualValues(t, maxCapacity, n.GetCapacity())
+}
+
+func TestNearlyEmptyNodeThatShedsKeepsAQuarterOfItsCapacity(t *testing.T) {
+	n := newNode(capacity.Limits{})
+	n.load, n.packetsOut, n.shedPackets, n.sample.IsShedding = 100, 500, 500, true
+	n.advanceTime(10 * time.Second)
+	require.EqualValues(t, maxCapacity/4, n.GetCapacity())
+	require.EqualValues(t, 55, n.GetExcessLoad(n.load))
+}
+
+func measureRoom(load int64, duration time.Duration, sample capacity.RoomSample) int64 {
+	sample.Elapsed = time.Second
+	for range duration / time.Second {
+		load = capacity.UpdateRoomLoad(load, sample)
+	}
+	return load
+}
+
+func TestRoomLoadCountsShedPacketsAndOutlastsAShortGap(t *testing.T) {
+	served := capacity.RoomSample{Current: capacity.Traffic{PacketsIn: 500, PacketsOut: 10_000, BytesOut: 8e6}}
+	shed := capacity.RoomSample{Current: capacity.Traffic{PacketsIn: 500, PacketsOut: 2500, BytesOut: 2e6, ShedPackets: 7500}}
+	load := measureRoom(0, time.Minute, served)
+	require.Equal(t, load, measureRoom(0, time.Minute, shed))
+	require.Greater(t, measureRoom(0, 3*time.Second, served), load*9/10)
+	require.Greater(t, measureRoom(load, time.Second, capacity.RoomSample{}), load*2/3)
+	require.Zero(t, measureRoom(load, time.Minute, capacity.RoomSample{}))
+}

@@ -1,0 +1,116 @@
+package cluster_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	nodecapacity "github.com/wovenleaf/rsfu/internal/cluster/capacity"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// packetsPerLoad is the number of sent packets a second that have a load of 1.
+const packetsPerLoad = 1 / (5.5e-6 * nodecapacity.LoadPerCore)
+
+// usageSampler delivers the samples of a fixture's node.
+type usageSampler struct {
+	*fixture
+	sample cluster.UsageSample
+	// loads has the traffic of each room, by name.
+	loads     map[string]float64
+	usedCores float64
+	// shedShare is the part of that traffic that the node withholds.
+	shedShare float64
+}
+
+func newUsageSampler(f *fixture) *usageSampler {
+	sample := cluster.UsageSample{Node: nodecapacity.NodeSample{Cores: 16}, Rooms: map[cluster.ReplicaID]nodecapacity.Traffic{}}
+	return &usageSampler{fixture: f, sample: sample, loads: map[string]float64{}}
+}
+
+func (u *usageSampler) sampleFor(duration time.Duration) {
+	const interval = nodecapacity.SampleInterval
+	for range duration / interval {
+		u.advanceTime(interval)
+		for name, load := range u.loads {
+			room, packetCount := u.sample.Rooms[u.replicaIDs[name]], load*packetsPerLoad*interval.Seconds()
+			for _, traffic := range []*nodecapacity.Traffic{&room, &u.sample.Node.Traffic} {
+				traffic.PacketsOut += uint64(packetCount * (1 - u.shedShare))
+				traffic.ShedPackets += uint64(packetCount * u.shedShare)
+			}
+			u.sample.Rooms[u.replicaIDs[name]] = room
+		}
+		u.sample.Uptime += interval
+		u.sample.Node.CPUTime += time.Duration(u.usedCores * float64(interval))
+		u.sample.Node.IsShedding = u.shedShare > 0
+		u.stepAgent(u.sample)
+	}
+}
+
+func TestMeasuredLoadReplacesTheEstimate(t *testing.T) {
+	u := newUsageSampler(newFixture(t, peerA))
+	quiet, busy := u.createRooms(2000)[0], u.createRooms(4)[0]
+	u.loads[quiet.Name], u.loads[busy.Name] = 0, 1000
+	u.sampleFor(20 * time.Second)
+	const expected = 1000 + 2004*35e-6*nodecapacity.LoadPerCore
+	require.InEpsilon(t, expected, u.getPublishedRecord().Load, 0.05)
+
+	u.setRoomLoad(quiet, 2100)
+	require.InEpsilon(t, expected, u.agent.Status().Load, 0.05)
+}
+
+func TestSteadyTrafficRarelyRewritesTheRecord(t *testing.T) {
+	u := newUsageSampler(newFixture(t, peerA))
+	name := u.createRooms(1)[0].Name
+	u.loads[name] = 8000
+	u.sampleFor(10 * time.Second)
+	u.effects = nil
+	for index := range 60 {
+		u.loads[name], u.usedCores = float64(7600+index%3*400), float64(2+index%5)
+		u.sampleFor(time.Second)
+	}
+	require.LessOrEqual(t, len(filterEffects[cluster.PutNode](u.fixture)), 3)
+}
+
+func TestNodePublishesTheCapacityThatItsCoresAllow(t *testing.T) {
+	u := newUsageSampler(newFixture(t, peerA))
+	u.sample.Node.Cores = 4
+	u.sampleFor(2 * time.Second)
+	require.InEpsilon(t, 0.85*4*nodecapacity.LoadPerCore, u.getPublishedRecord().Capacity, 0.01)
+}
+
+func TestRoomArrivesWithTheLoadThatItsOwnerMeasured(t *testing.T) {
+	u := newUsageSampler(newFixture(t, peerA))
+	u.sampleFor(time.Second)
+	id := u.setOwner(peerA, store.ClaimCreate)
+	follow := replica.Follow{Position: replica.Position{Epoch: id.Epoch, Index: 1}, Snapshot: []byte("state")}
+	u.stepAgent(cluster.Feed{Incarnation: localNode.Incarnation, Owner: peerA, Rooms: []cluster.FeedRoom{{Room: roomName, Number: 1, Follow: follow, Load: 700}}})
+	u.stepAgent(cluster.NodeSuspected{Incarnation: peerA.Incarnation, HasCrashed: true})
+	u.setRoomSize(u.requireClaim(store.ClaimCrash).Room, buildSize(40))
+	require.EqualValues(t, 700, u.agent.Status().Load)
+}
+
+func TestNodeCountsItsClaimsThatAreInFlight(t *testing.T) {
+	f := newFixture(t)
+	f.createRooms(capacity - 500)
+	f.effects, f.claimsFail = nil, true
+	for index := range 50 {
+		f.sendHello(protocol.Hello{Join: &protocol.Join{}}, auth.Claims{Room: fmt.Sprint("new-", index)})
+	}
+	require.Len(t, filterEffects[cluster.Claim](f), 10)
+	f.requireError(f.lastConnectionID, protocol.CodeNoCapacity)
+}
+
+func TestNearlyFullPartnerGetsFewerStandbys(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.putNode(store.NodeRecord{Node: peerA, Load: capacity * 9 / 10})
+	f.putNode(store.NodeRecord{Node: peerB, Load: capacity / 2})
+	counts := f.countStandbys(f.createRooms(make([]int, 60)...))
+	require.InDelta(t, 10, counts[peerA.URL], 1)
+}
