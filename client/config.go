@@ -30,6 +30,9 @@ type Config struct {
 	ManualSubscribe bool
 	// VideoPreferences, if set, apply from the join until Session.SetVideoPreferences.
 	VideoPreferences *protocol.Preferences
+	// VideoCodecs are those that OnPacket handles besides VP8. Browsers change to VP8 for a subscriber that lacks
+	// theirs, so a track's codec can change once, from H.264 to VP8. Its sequence numbers and timestamps then start anew.
+	VideoCodecs []protocol.Codec
 	// NoStandby saves the link to a second node. Restoring the call after a server's
 	// crash then takes about four more round trips; see docs/performance.md.
 	NoStandby bool
@@ -46,6 +49,9 @@ type Config struct {
 	// OnTrackRejected reports a track that the server refused to negotiate, or whose grant a moderator
 	// withdrew. It is unpublished.
 	OnTrackRejected func(trackID string, err error)
+	// OnUndecodableTrack reports each track of the room whose codec is not in VideoCodecs, and whose publisher cannot
+	// change it. OnPacket receives nothing of it, even while it is subscribed.
+	OnUndecodableTrack func(protocol.Track)
 	// OnPausedChange receives the subscribed video tracks that the server does not send, because the link
 	// or the server lacks the capacity. They continue by themselves, at a keyframe.
 	OnPausedChange func(trackIDs []string)
@@ -90,6 +96,8 @@ type Packet struct {
 	// local one by any amount. It synchronizes the tracks of one publisher. It is zero until the track's first
 	// sender report, which takes up to 2 s from the Go SDK and several seconds for a browser's audio.
 	CaptureTime time.Time
+	// Codec is the format of the payload.
+	Codec protocol.Codec
 	// Node is the name of the node that forwarded it.
 	Node string
 	// RTP is valid only during the call of OnPacket. A track keeps its SSRC, and its sequence numbers and
@@ -108,5 +116,5 @@ func (c *Config) validate() error {
 			return fmt.Errorf("URL %q is not of the form ws://HOST:PORT or wss://HOST:PORT", rawURL)
 		}
 	}
-	return nil
+	return c.validateVideoCodecs()
 }

@@ -86,10 +86,14 @@ func (d *driver) notifyApplication(effect clientstate.Effect) {
 			s.identity, s.grants = effect.Welcome.Identity, effect.Welcome.Grants
 		}
 		s.mutex.Unlock()
+		for _, participant := range effect.Welcome.Participants {
+			d.checkCodecs(participant.Tracks...)
+		}
 		d.reportJoined()
 	case clientstate.Applied:
 		s.recordGrants(effect.Event)
 		callIfSet(s.config.OnEvent, effect.Event)
+		d.checkEventCodecs(effect.Event)
 	case clientstate.Completed:
 		if call, hasCall := effect.Tag.(*Call); hasCall {
 			s.completeCall(call, effect.Outcome)

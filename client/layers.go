@@ -5,6 +5,7 @@ import (
 	"maps"
 	"sync/atomic"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -15,6 +16,7 @@ type localLayer struct {
 	// name is the result of table.Stream.GetName.
 	name    string
 	isVideo bool
+	codec   codec.Codec
 	// isStopped is true while nobody needs the layer.
 	isStopped atomic.Bool
 	// transport is the one on which the layer's last packet was written.
@@ -27,6 +29,7 @@ func newLocalLayers(trackID string, config TrackConfig) []localLayer {
 	for index := range layers {
 		layers[index].name = table.Stream{TrackID: trackID, Layer: uint8(index)}.GetName()
 		layers[index].isVideo = config.Kind.IsVideo()
+		layers[index].codec = codec.GetForTrack(protocol.Track{Kind: config.Kind, Codec: config.Codec})
 	}
 	return layers
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/pion/rtp"
 
-	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
@@ -24,6 +23,7 @@ var pathStates = map[mediaclient.State]clientstate.PathState{
 type mediaTransport struct {
 	*mediaclient.Conn
 	nodeName string
+	codecs   codecTable
 	// The streams belong to the driver's goroutine.
 	sending, receiving []table.Stream
 }
@@ -45,7 +45,7 @@ func (r *route) writeRTP(layer *localLayer, packet *rtp.Packet, id rtpstream.Pac
 		r.recordDroppedPacket(layer)
 		return false, ErrNotSending
 	case previous == r.active:
-	case previous != nil && layer.isVideo && !codec.GetDefault(layer.isVideo).ParsePayload(packet.Payload).StartsKeyframe():
+	case previous != nil && layer.isVideo && !layer.codec.ParsePayload(packet.Payload).StartsKeyframe():
 		r.active.RequestKeyframe(layer.name)
 	default:
 		if isIdentified, err := r.active.WriteIdentifiedRTP(layer.name, packet, id); previous == nil || !errors.Is(err, ErrNotSending) {
@@ -124,6 +124,7 @@ func (d *driver) configureTransport(configure clientstate.ConfigureTransport) {
 		d.transports[configure.TransportID] = configured
 		configured.Conn = mediaclient.Connect(d.buildMediaConfig(configured, configure))
 	}
+	configured.codecs.addStreams(configure.Receiving)
 	d.session.remoteTracks.addStreams(configure.Receiving)
 	d.session.describeTracks(configure.Receiving)
 	configured.sending, configured.receiving = configure.Sending, configure.Receiving
@@ -152,7 +153,9 @@ func (d *driver) buildMediaConfig(configured *mediaTransport, configure clientst
 	return mediaclient.Config{
 		Certificate: d.certificate, Local: configure.Local, Remote: configure.Remote, Dial: s.config.Dial,
 		OnPacket: func(trackID string, packet *rtp.Packet, captureTime time.Time) {
-			s.receivePacket(configured, transportID, Packet{TrackID: trackID, Node: configured.nodeName, CaptureTime: captureTime, RTP: packet})
+			s.receivePacket(configured, transportID, Packet{
+				TrackID: trackID, Codec: configured.codecs.getCodec(packet).GetName(), Node: configured.nodeName, CaptureTime: captureTime, RTP: packet,
+			})
 		},
 		OnDuplicate: s.config.Trace.reportDuplicate,
 		OnKeyframeRequest: func(trackID string) {

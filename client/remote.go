@@ -52,6 +52,8 @@ type remoteTrack struct {
 	reorder       reorderBuffer
 	// hasDiscardedPacket is set for a packet that its transport has received, and so does not repair.
 	hasDiscardedPacket bool
+	// deliveredCodec is that of splicer.
+	deliveredCodec protocol.Codec
 }
 
 type deferredPacket struct {
@@ -82,7 +84,7 @@ func (r *remoteTracks) addStreams(streams []table.Stream) {
 	defer r.mutex.Unlock()
 	for _, stream := range streams {
 		if track := r.getTrack(stream.TrackID); track.splicer == nil {
-			track.splicer, track.isVideo = splice.New(stream.Codec), stream.IsVideo()
+			track.splicer, track.isVideo, track.deliveredCodec = splice.New(stream.Codec), stream.IsVideo(), stream.Codec.GetName()
 		}
 	}
 }
@@ -258,7 +260,7 @@ func (s *Session) receivePacket(source *mediaTransport, transportID uint64, pack
 	if isIdentified && isActive {
 		s.silenceReporter.recordActiveAudio(s)
 	}
-	if !source.FilterPacket(packet.RTP.SSRC, s.acceptsTrack(source, packet.TrackID)) {
+	if !source.FilterPacket(packet.RTP.SSRC, s.acceptsTrack(source, packet.TrackID) && s.hasCurrentCodec(packet)) {
 		return
 	}
 	isNew := s.acceptPacket(transportID, packet)
@@ -292,6 +294,7 @@ func (s *Session) acceptPacket(transportID uint64, packet Packet) (isNew bool) {
 	}
 	track.deliveryMutex.Lock()
 	defer track.deliveryMutex.Unlock()
+	s.remoteTracks.followCodec(track, packet.Codec)
 	transportID, isNew = s.remoteTracks.mergePacket(track, transportID, packet.RTP)
 	if !isNew {
 		s.config.Trace.reportDuplicate(packet.TrackID)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -86,6 +87,7 @@ func startSession(config Config) (*Session, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
+	config.VideoCodecs = slices.Clone(config.VideoCodecs)
 	if config.Dial == nil {
 		config.Dial = dialer.New(&dialer.SystemNetwork{}).DialContext
 	}
@@ -105,7 +107,7 @@ func startSession(config Config) (*Session, error) {
 		}
 	}
 	machineConfig := clientstate.Config{
-		LayerCounts: map[string]int{}, ReportsSpeakers: config.OnSpeakersChange != nil,
+		LayerCounts: map[string]int{}, Codecs: config.VideoCodecs, ReportsSpeakers: config.OnSpeakersChange != nil,
 		Join:   protocol.Join{Token: strings.TrimSpace(config.Token), AutoSubscribe: !config.ManualSubscribe},
 		Secret: rand.Text(), NoStandby: config.NoStandby, Fingerprint: certificate.Fingerprint(), Random: securerand.New(),
 	}

@@ -32,6 +32,9 @@ var ErrNotSending = mediaclient.ErrNotSending
 // TrackConfig describes a LocalTrack.
 type TrackConfig struct {
 	Kind protocol.TrackKind
+	// Codec is the format of the payloads. The default is Opus for audio and VP8 for video. Only subscribers that list
+	// protocol.CodecH264 receive such a track, and a cluster rejects it until its upgrade is finalized.
+	Codec protocol.Codec
 	// Muted publishes the track muted.
 	Muted bool
 	// OnKeyframeRequest asks a video encoder for a keyframe. Subscribers wait for it, so encode the last picture again
@@ -111,7 +114,7 @@ func (t *LocalTrack) ID() string {
 	return t.id
 }
 
-// WriteRTP sends the payload, timestamp and marker of packet: Opus for an audio track, else VP8. The
+// WriteRTP sends the payload, timestamp and marker of packet, in the format of TrackConfig.Codec. The
 // SDK assigns the SSRC, payload type and sequence number. A payload above MaxPayloadBytes is lost on a
 // path with a small MTU. One that does not fit a datagram of 1,500 bytes is an error.
 func (t *LocalTrack) WriteRTP(packet *rtp.Packet) error { return t.WriteLayerRTP(0, packet) }
@@ -146,7 +149,7 @@ func (t *LocalTrack) isWithheld(layer *localLayer) bool {
 }
 
 func (t *LocalTrack) describe() protocol.Track {
-	return protocol.Track{ID: t.id, Kind: t.config.Kind, Muted: t.muted.Load()}
+	return protocol.Track{ID: t.id, Kind: t.config.Kind, Muted: t.muted.Load(), Codec: t.config.Codec}
 }
 
 // addTrack and removeTrack require s.mutex.

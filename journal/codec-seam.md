@@ -27,7 +27,7 @@ Token buckets and the history of transport-wide numbers now keep Unix nanosecond
 A trial, commit 72689c1, made H.264 the default video codec, with one file of about 85 lines, one table row, and another MIME type in the browser SDK. Nothing else changed.
 In Chromium it passed all 13 tests of failover, simulcast, nonces, rotation and color. It took the packet with the SPS as the start of a keyframe, and left the temporal layer and the frame numbers zero.
 
-The trial did not have to solve these, which supporting both codecs does:
+The trial did not have to solve these, which [supporting both codecs](h264.md) does:
 - A subscriber's offer needs the track's codec. Either the room's state records it, or every video section lists all codecs and the node chooses the payload type.
 - `sdp.Parse` takes the first supported `rtpmap` of a section. H.264 has several, which differ in `packetization-mode` and the profile.
 - The Go SDK's `TrackConfig` has no codec, so `client/media.go` uses the default.

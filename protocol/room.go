@@ -1,6 +1,6 @@
 package protocol
 
-// TrackKind is the source of a track. It determines the codec: VP8 if IsVideo, else Opus.
+// TrackKind is the source of a track.
 type TrackKind string
 
 // Track kinds.
@@ -22,6 +22,10 @@ type Track struct {
 	ID    string    `json:"id"`
 	Kind  TrackKind `json:"kind"`
 	Muted bool      `json:"muted,omitzero"`
+	// Codec is empty for the default of Kind. Use GetCodec.
+	Codec Codec `json:"codec,omitempty"`
+	// CanFallBack tells that the publisher changes to the default codec at an EventCodecFallback.
+	CanFallBack bool `json:"can_fall_back,omitzero"`
 }
 
 // Presence tells whether a live session has a connection.
@@ -113,6 +117,8 @@ const (
 	EventGrantsChanged EventType = "grants_changed"
 	// EventMessage is a durable message. Its Identity is the sender, or empty for the application's backend.
 	EventMessage EventType = "message"
+	// EventCodecFallback clears the Codec and CanFallBack of a track that a subscriber cannot decode.
+	EventCodecFallback EventType = "codec_fallback"
 	// EventSkipped takes the sequence of an event that is not for the receiver. It has no Identity.
 	EventSkipped EventType = "skipped"
 )
@@ -121,7 +127,7 @@ const (
 func (t EventType) IsKnown() bool {
 	switch t {
 	case EventJoined, EventReplaced, EventLeft, EventPresence, EventPublished, EventUnpublished, EventMuted, EventUnmuted,
-		EventSubscribed, EventUnsubscribed, EventModeratorMuted, EventGrantsChanged, EventMessage, EventSkipped:
+		EventCodecFallback, EventSubscribed, EventUnsubscribed, EventModeratorMuted, EventGrantsChanged, EventMessage, EventSkipped:
 		return true
 	default:
 		return false

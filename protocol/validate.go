@@ -107,9 +107,9 @@ func (k TrackKind) Validate() error {
 	return nil
 }
 
-// Validate checks the track's id and kind.
+// Validate checks the track's id, kind and codec.
 func (t Track) Validate() error {
-	return errors.Join(ValidateTrackID(t.ID), t.Kind.Validate())
+	return errors.Join(ValidateTrackID(t.ID), t.Kind.Validate(), t.validateCodec())
 }
 
 // Validate checks the request's id and change.

@@ -63,6 +63,10 @@ func requireEnded(t *testing.T, state State, hash SecretHash, code protocol.Erro
 	require.Equal(t, lastSequence, ended.LastSequence)
 }
 
+func formatTracks(tracks []protocol.Track) string {
+	return fmt.Sprint(convertAll(tracks, func(track protocol.Track) string { return fmt.Sprintf("{%s %s %t}", track.ID, track.Kind, track.Muted) }))
+}
+
 func TestAcceptedRequestProducesOneEvent(t *testing.T) {
 	builder := newRoom()
 	for index, step := range []struct {
@@ -89,8 +93,8 @@ func TestAcceptedRequestProducesOneEvent(t *testing.T) {
 		require.Equal(t, step.eventType, events[0].Type)
 		require.EqualValues(t, 9, events[0].Epoch)
 		participant, _ := builder.State.FindParticipant("alice")
-		require.Equal(t, step.tracks, fmt.Sprint(participant.Tracks))
-		require.Equal(t, step.subscriptions, fmt.Sprint(slices.Collect(builder.State.Subscriptions("alice"))))
+		require.Equal(t, step.tracks, formatTracks(participant.Tracks))
+		require.Equal(t, step.subscriptions, formatTracks(slices.Collect(builder.State.Subscriptions("alice"))))
 	}
 	requireEnded(t, builder.State, alice, protocol.CodeSessionLeft, 12)
 	require.EqualValues(t, 7, builder.State.Instance)

@@ -124,7 +124,9 @@ func decodeParticipant(stored *roompb.Participant) *protocol.Participant {
 }
 
 func decodeTrack(stored *roompb.Track) protocol.Track {
-	return protocol.Track{ID: stored.Id, Kind: protocol.TrackKind(stored.Kind), Muted: stored.Muted}
+	return protocol.Track{
+		ID: stored.Id, Kind: protocol.TrackKind(stored.Kind), Muted: stored.Muted, Codec: protocol.Codec(stored.Codec), CanFallBack: stored.CanFallBack,
+	}
 }
 
 func decodeCredentials(stored *roompb.Credentials) *Credentials {

@@ -118,7 +118,7 @@ func encodeParticipant(participant *protocol.Participant) *roompb.Participant {
 }
 
 func encodeTrack(track protocol.Track) *roompb.Track {
-	return &roompb.Track{Id: track.ID, Kind: string(track.Kind), Muted: track.Muted}
+	return &roompb.Track{Id: track.ID, Kind: string(track.Kind), Muted: track.Muted, Codec: string(track.Codec), CanFallBack: track.CanFallBack}
 }
 
 func encodeCredentials(credentials *Credentials) *roompb.Credentials {

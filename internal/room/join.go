@@ -24,7 +24,7 @@ func (b *BatchBuilder) Join(hash SecretHash, claims auth.Claims, join protocol.J
 		SessionID:     hash.DeriveSessionID(),
 		Name:          claims.Name,
 		Presence:      protocol.PresenceConnected,
-		Tracks:        convertAll(join.Tracks, restriction.applyMutes),
+		Tracks:        convertAll(convertAll(join.Tracks, b.State.resolveCodec), restriction.applyMutes),
 		AutoSubscribe: join.AutoSubscribe && grants.Subscribe,
 	}}
 	if _, exists := b.State.FindParticipant(claims.Identity); exists {

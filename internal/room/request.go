@@ -26,7 +26,7 @@ func (b *BatchBuilder) Request(hash SecretHash, request protocol.Request) (outco
 	switch request.Action {
 	case protocol.ActionPublish:
 		restriction, _ := b.State.findRestriction(session.Identity)
-		event.Track = new(restriction.applyMutes(*request.Track))
+		event.Track = new(restriction.applyMutes(b.State.resolveCodec(*request.Track)))
 	case protocol.ActionLeave:
 		event.Reason = protocol.CodeSessionLeft
 	case protocol.ActionUnmute:

@@ -1,3 +1,4 @@
+export type { VideoCodec } from "./codecs.js";
 export { RsfuError } from "./error.js";
 export { LocalTrack, type LocalTrackOptions } from "./local-track.js";
 export type { HistoryOptions, LossyMessage, Message, SendOptions } from "./messages.js";

@@ -1,3 +1,4 @@
+import { chooseCodec, type CodecChoice, type VideoCodec } from "./codecs.js";
 import { recordTrackState } from "./mute-order.js";
 import type { TrackInfo, TrackKind } from "./protocol.js";
 import { generateRandomId } from "./random.js";
@@ -15,6 +16,7 @@ export interface Publisher {
 }
 
 const publishers = new WeakMap<LocalTrack, Publisher>();
+const codecChoices = new WeakMap<LocalTrack, CodecChoice>();
 /** The number of each track's `replaceSource` calls that wait for their source. */
 const pendingSourceCounts = new WeakMap<LocalTrack, number>();
 
@@ -28,6 +30,11 @@ export interface LocalTrackOptions {
   muted?: boolean;
   /** The initial value of `LocalTrack.maxKbps`. */
   maxKbps?: number;
+  /**
+   * Defaults to `h264` for the camera of a phone or tablet, and otherwise to `vp8`. The track uses VP8 instead of H.264 if
+   * this browser lacks it, and from the time at which a subscriber does.
+   */
+  preferredCodec?: VideoCodec;
 }
 
 /** A microphone, a camera, or the video or audio of a screen share. It can be published once, and stays valid across reconnects. */
@@ -41,13 +48,17 @@ export class LocalTrack {
   #sourceIndex = 0;
   #maxKbps?: number;
 
-  constructor(source: MediaStreamTrack, { kind = source.kind as TrackKind, muted, maxKbps }: LocalTrackOptions = {}) {
+  constructor(
+    source: MediaStreamTrack,
+    { kind = source.kind as TrackKind, muted, maxKbps, preferredCodec }: LocalTrackOptions = {},
+  ) {
     const allowedKinds = source.kind === "audio" ? ["audio", "screen_audio"] : ["video", "screen"];
     if (!allowedKinds.includes(kind)) {
       throw new TypeError(`kind is "${kind}" for a source of kind "${source.kind}", expected ${allowedKinds.join(" or ")}`);
     }
     this.maxKbps = maxKbps;
     this.kind = kind;
+    codecChoices.set(this, chooseCodec(kind, preferredCodec));
     this.#source = prepareSource(source, kind);
     source.enabled = !(muted ?? (!source.enabled || loadMute(kind)));
     recordTrackState(this, typeof muted === "boolean");
@@ -138,6 +149,7 @@ export function assertLocalTrack(track: unknown): void {
   if (!(track instanceof LocalTrack)) throw new TypeError(`track is ${String(track)}, expected a LocalTrack`);
 }
 
-export function describeTrack({ id, kind, muted }: LocalTrack): TrackInfo {
-  return { id, kind, muted };
+export function describeTrack(track: LocalTrack): TrackInfo {
+  const { id, kind, muted } = track;
+  return { id, kind, muted, ...codecChoices.get(track) };
 }

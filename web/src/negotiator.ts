@@ -134,7 +134,7 @@ export class Negotiator {
     const restartsIce = restartCount > this.#negotiatedRestartCount;
     // A transport without a section has no ICE session to restart, and nothing to offer again.
     const isForced = (restartsIce || this.#isOfferRequested) && (this.#lastOfferId > 0 || this.#lastReply !== undefined);
-    if (this.#pending || (!isForced && haveSameIds(tracks, this.#negotiatedTracks))) return undefined;
+    if (this.#pending || (!isForced && haveSameTracks(tracks, this.#negotiatedTracks))) return undefined;
     this.#isOfferRequested = false;
     const offer = { id: ++this.#lastOfferId, ...(await this.#endpoint.createOffer(tracks, restartsIce)) };
     this.#pending = { offer, tracks, restartCount };
@@ -142,6 +142,9 @@ export class Negotiator {
   }
 }
 
-function haveSameIds(first: readonly TrackInfo[], second: readonly TrackInfo[]): boolean {
-  return first.length === second.length && first.every(({ id }) => second.some((track) => track.id === id));
+function haveSameTracks(first: readonly TrackInfo[], second: readonly TrackInfo[]): boolean {
+  return (
+    first.length === second.length &&
+    first.every(({ id, codec }) => second.some((track) => track.id === id && track.codec === codec))
+  );
 }

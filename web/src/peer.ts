@@ -1,21 +1,18 @@
 /** The driver of one RTCPeerConnection. */
 
+import { getCodec, readCodec, restrictCodecs } from "./codecs.js";
 import type { OutgoingTrack } from "./encodings.js";
 import { GatheringWatchdog, lacksCandidates } from "./gathering-watchdog.js";
 import type { SdpEndpoint } from "./negotiator.js";
 import { configureOpusEncoder, configureStereoDecoder } from "./opus.js";
 import { selectUplinkOrientation } from "./orientation.js";
 import type { JitterBufferStats, ReceiverSample } from "./playout-delay.js";
-import type { Offer, TrackInfo, TrackKind } from "./protocol.js";
+import type { Offer, TrackInfo } from "./protocol.js";
 import { recordOfferedSsrc } from "./reused-receiver.js";
 import { FULL_RESOLUTION_KBPS, insertStartBitrate, readEstimateKbps } from "./start-bitrate.js";
 import type { PathState } from "./state/io.js";
 import { Uplink } from "./uplink.js";
 
-/** The codecs of a node. Offering only these keeps the SDP of a large room small. */
-const MIME_TYPES = ["audio/opus", "video/VP8"];
-/** Without it, a node requests no lost video: the browser would repeat the packet's AES-GCM nonce with another header. */
-const RTX_MIME_TYPE = "video/rtx";
 const VERIFICATION_POLL_INTERVAL_MS = 100;
 /** Covers the ICE restart that follows a resume. */
 const VERIFICATION_TIMEOUT_MS = 2500;
@@ -40,6 +37,7 @@ export class Peer implements SdpEndpoint {
   readonly #watchdog: GatheringWatchdog;
   readonly #uplinks: Uplink[] = [];
   #receivers = new Map<string, RTCRtpReceiver>();
+  readonly #restrictedTransceivers = new WeakSet<RTCRtpTransceiver>();
   #groupIds: ValuesByMid = new Map();
   /** Has a value for the sections on which the node sends stereo. */
   #stereoParameters: ValuesByMid = new Map();
@@ -86,9 +84,15 @@ export class Peer implements SdpEndpoint {
     this.#groupIds = matchSections(sdp, /^a=msid:(\S+)/m);
     this.#stereoParameters = matchSections(sdp, /;(sprop-stereo=1)/);
     const ssrcs = matchSections(sdp, /^a=ssrc:(\d+)/m);
-    for (const { mid, receiver } of this.#connection.getTransceivers()) {
+    const sections = new Map(sdp.split(SECTION_SEPARATOR).map((section) => [readMid(section), section]));
+    for (const transceiver of this.#connection.getTransceivers()) {
+      const { mid, receiver } = transceiver;
       const trackId = mid === null ? undefined : tracks[mid];
       if (trackId) this.#receivers.set(trackId, receiver);
+      if (trackId && !this.#restrictedTransceivers.has(transceiver)) {
+        this.#restrictedTransceivers.add(transceiver);
+        restrictCodecs(transceiver, readCodec(sections.get(mid ?? "") ?? ""), false);
+      }
       recordOfferedSsrc(receiver, Number(ssrcs.get(mid)));
     }
     return this.#applyLocalDescription(await this.#connection.createAnswer());
@@ -205,7 +209,7 @@ export class Peer implements SdpEndpoint {
     const sections = nodeSdp.split(SECTION_SEPARATOR).map((section) => {
       const mid = readMid(section);
       const uplink = this.#uplinks.find(({ transceiver }) => transceiver.mid === mid);
-      return configureOpusEncoder(uplink?.pauseInactiveLayers(section) ?? section, uplink?.canCarryKind("screen_audio") ?? false);
+      return configureOpusEncoder(uplink?.pauseInactiveLayers(section) ?? section, uplink?.trackKind === "screen_audio");
     });
     const sdp = insertStartBitrate(sections.join(SECTION_SEPARATOR), this.startKbps).replace(
       /^a=msid:\S+ \S+/gm,
@@ -226,20 +230,21 @@ export class Peer implements SdpEndpoint {
 
   #assignUplinks(tracks: readonly TrackInfo[]): void {
     for (const uplink of this.#uplinks) {
-      if (!tracks.some(({ id }) => id === uplink.offeredTrackId)) uplink.offeredTrackId = undefined;
+      if (!tracks.some((track) => track.id === uplink.offeredTrackId && uplink.canCarryTrack(track)))
+        uplink.offeredTrackId = undefined;
     }
-    for (const { id, kind } of tracks) {
-      if (this.#uplinks.some((uplink) => uplink.offeredTrackId === id)) continue;
-      this.#allocateUplink(kind).offeredTrackId = id;
+    for (const track of tracks) {
+      if (this.#uplinks.some((uplink) => uplink.offeredTrackId === track.id)) continue;
+      this.#allocateUplink(track).offeredTrackId = track.id;
     }
     for (const { transceiver, offeredTrackId } of this.#uplinks) transceiver.direction = offeredTrackId ? "sendonly" : "inactive";
   }
 
-  #allocateUplink(kind: TrackKind): Uplink {
-    const idle = this.#uplinks.find((uplink) => !uplink.offeredTrackId && uplink.canCarryKind(kind));
+  #allocateUplink(track: TrackInfo): Uplink {
+    const idle = this.#uplinks.find((uplink) => !uplink.offeredTrackId && uplink.canCarryTrack(track));
     if (idle) return idle;
-    const uplink = new Uplink(this.#connection, kind);
-    restrictCodecs(uplink.transceiver, [...MIME_TYPES, RTX_MIME_TYPE]);
+    const uplink = new Uplink(this.#connection, track.kind, getCodec(track));
+    restrictCodecs(uplink.transceiver, getCodec(track), true);
     this.#uplinks.push(uplink);
     return uplink;
   }
@@ -251,10 +256,7 @@ function createConnection(configuration: RTCConfiguration, listener: PeerListene
     const state = connection.connectionState;
     if (state === "connected" || state === "disconnected" || state === "failed") listener.handlePathChanged(state);
   };
-  connection.ontrack = ({ track, transceiver }) => {
-    track.onunmute = listener.handleMediaArrived;
-    restrictCodecs(transceiver, MIME_TYPES);
-  };
+  connection.ontrack = ({ track }) => (track.onunmute = listener.handleMediaArrived);
   return connection;
 }
 
@@ -265,11 +267,6 @@ async function readReceivedCounts(connection: RTCPeerConnection): Promise<Map<st
     if (type === "candidate-pair") counts.set(id, bytesReceived + responsesReceived);
   });
   return counts;
-}
-
-function restrictCodecs(transceiver: RTCRtpTransceiver, mimeTypes: string[]): void {
-  const codecs = RTCRtpReceiver.getCapabilities(transceiver.receiver.track.kind)?.codecs ?? [];
-  transceiver.setCodecPreferences(codecs.filter((codec) => mimeTypes.includes(codec.mimeType)));
 }
 
 /** Returns the first group of `pattern` in each section of `sdp`. */

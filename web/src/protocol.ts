@@ -26,7 +26,7 @@ export type RoomEvent = Pick<RoomEventFields, "sequence" | "epoch" | "identity" 
     // This takes the sequence of an event that is not for the receiver.
     | Variant<RoomEventFields, "type", "skipped">
     | Variant<RoomEventFields, "type", "unpublished", "track_id", "reason">
-    | Variant<RoomEventFields, "type", "muted" | "unmuted" | "subscribed" | "unsubscribed", "track_id">
+    | Variant<RoomEventFields, "type", "muted" | "unmuted" | "codec_fallback" | "subscribed" | "unsubscribed", "track_id">
   );
 
 export type Change =

@@ -26,6 +26,8 @@ export interface RemoteTrack {
   readonly subscribed: boolean;
   /** The node withholds this video because the client's link is congested. It resumes by itself. */
   readonly paused: boolean;
+  /** False if this browser lacks the track's codec, and its publisher cannot change that. The track then has no media. */
+  readonly decodable: boolean;
   /** 0 to 255, initially 0. A limited link serves videos by priority, then screens, then the cameras of those who speak. */
   priority: number;
   /**
@@ -49,6 +51,7 @@ const receiverOwners = new WeakMap<RTCRtpReceiver, RemoteTrack>();
 export class RemoteTrackHandle implements RemoteTrack {
   muted = false;
   paused = false;
+  decodable = true;
   /** The subscription that the room has saved. */
   hasSubscription = false;
   pendingUnsubscribeCount = 0;

@@ -1,5 +1,6 @@
 /** Keeps the application's participant and track objects in step with the roster. */
 
+import { isDecodable } from "./codecs.js";
 import type { Emit } from "./emitter.js";
 import { buildPreferences } from "./preferences.js";
 import {
@@ -164,14 +165,15 @@ export class RoomView {
       this.#reconcileTrack(participant, track, isSubscribed(roster.participants.get(this.#localIdentity), track.id));
   }
 
-  #reconcileTrack(participant: ParticipantHandle, { id, kind, muted = false }: TrackInfo, hasSubscription: boolean): void {
+  #reconcileTrack(participant: ParticipantHandle, info: TrackInfo, hasSubscription: boolean): void {
+    const { id, kind, muted = false } = info;
     const existing = participant.tracks.get(id);
     if (this.#isClosed || (existing?.muted === muted && existing.hasSubscription === hasSubscription)) return;
     const track = Object.assign(existing ?? new RemoteTrackHandle(id, kind, participant, this.#queuePreferenceUpdate), {
       muted,
       hasSubscription,
     });
-    if (!existing) track.paused = this.#pausedTrackIds.includes(id);
+    if (!existing) Object.assign(track, { paused: this.#pausedTrackIds.includes(id), decodable: isDecodable(info) });
     participant.tracks.set(id, track);
     this.tracks.set(id, track);
     this.#routeReceiver(track);

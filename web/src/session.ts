@@ -1,4 +1,5 @@
 import { PendingCalls } from "./calls.js";
+import { listDecodableCodecs } from "./codecs.js";
 import { Driver } from "./driver.js";
 import { Emitter } from "./emitter.js";
 import { RsfuError } from "./error.js";
@@ -221,6 +222,7 @@ export class Session extends Emitter<SessionEvents> {
         keepStandby: standby,
         hedgesAudio: standby && hedgedAudio,
         reportsSpeakers: true,
+        codecs: listDecodableCodecs(),
         getRandom: Math.random,
       },
       {

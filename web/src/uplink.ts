@@ -1,8 +1,9 @@
 /** The driver of one sending section. */
 
+import { getCodec } from "./codecs.js";
 import { listRids, type OutgoingTrack, planLayers } from "./encodings.js";
 import { isFirefox } from "./firefox.js";
-import { getMediaKind, type TrackKind } from "./protocol.js";
+import { type Codec, getMediaKind, type TrackInfo, type TrackKind } from "./protocol.js";
 
 /** Covers the first frames, which an encoder scales down by its start bitrate alone. It takes 28 s to scale up again. */
 const RESOLUTION_HOLD_MS = 1000;
@@ -22,14 +23,15 @@ interface HeaderExtensionControl {
   setHeaderExtensionsToNegotiate?: (extensions: { uri: string; direction: RTCRtpTransceiverDirection }[]) => void;
 }
 
-/** It is reused for another track of its kind and never stopped: stopping the first section stops the bundle. */
+/** It is reused for another track of its kind and codec, and never stopped: stopping the first section stops the bundle. */
 export class Uplink {
   readonly transceiver: RTCRtpTransceiver;
+  readonly trackKind: TrackKind;
   /** The track in the last offer, which may have been rolled back. */
   offeredTrackId?: string;
   /** The track that the node attributes this section's packets to. */
   negotiatedTrackId?: string;
-  readonly #trackKind: TrackKind;
+  readonly #codec: Codec;
   readonly #rids: string[];
   #track?: OutgoingTrack;
   /** The number of active encodings in the last parameters. */
@@ -41,18 +43,19 @@ export class Uplink {
   #lastUpdate: Promise<void> = Promise.resolve();
 
   /** Uses `addTransceiver`, because `addTrack` would take one of the node's sections. */
-  constructor(connection: RTCPeerConnection, kind: TrackKind) {
+  constructor(connection: RTCPeerConnection, kind: TrackKind, codec: Codec) {
     this.#rids = listRids(kind);
-    this.#trackKind = kind;
-    const encoding = { active: false, ...(kind === "screen" && { scalabilityMode: SCREEN_SCALABILITY_MODE }) };
+    this.trackKind = kind;
+    this.#codec = codec;
+    const encoding = { active: false, ...(kind === "screen" && codec === "vp8" && { scalabilityMode: SCREEN_SCALABILITY_MODE }) };
     const sendEncodings = this.#rids.length > 0 ? this.#rids.map((rid) => ({ rid, ...encoding })) : [encoding];
     this.transceiver = connection.addTransceiver(getMediaKind(kind), { direction: "sendonly", sendEncodings });
     if (this.#rids.length > 0) enableLayerExtensions(this.transceiver as HeaderExtensionControl);
   }
 
   /** A section keeps its layers, and the parameters of its encoder. */
-  canCarryKind(kind: TrackKind): boolean {
-    return kind === this.#trackKind;
+  canCarryTrack(track: TrackInfo): boolean {
+    return track.kind === this.trackKind && getCodec(track) === this.#codec;
   }
 
   /** Marks the inactive layers as paused in a node's `section`. Chromium would otherwise start them with each description. */

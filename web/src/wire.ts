@@ -5,6 +5,7 @@ import type { OfferReply, Request, RoomEvent } from "./protocol.js";
 export const ANY_TOPIC = "*";
 export const BYTES_PER_COST_UNIT = 256;
 export const CAPABILITY_AUDIO_COPIES = "audio_copies";
+export const CAPABILITY_CODECS = "codecs";
 export const CAPABILITY_LAYERS = "layers";
 export const CAPABILITY_LINKS = "links";
 export const CAPABILITY_MESSAGES = "messages";
@@ -68,6 +69,7 @@ export interface Hello {
   resume?: Resume;
   passive?: boolean;
   capabilities?: string[];
+  codecs?: Codec[];
   store_id?: string;
   secret: string;
   generation: number;
@@ -227,6 +229,8 @@ export interface Resume {
   requests?: Request[];
 }
 
+export type Codec = "h264" | "opus" | "vp8";
+
 export interface Offer {
   id: number;
   sdp: string;
@@ -239,6 +243,8 @@ export interface TrackInfo {
   id: string;
   kind: TrackKind;
   muted?: boolean;
+  codec?: Codec;
+  can_fall_back?: boolean;
 }
 
 export interface OfferReplyFields {
@@ -293,7 +299,7 @@ export interface ICEServer {
   credential: string;
 }
 
-export type EventType = "grants_changed" | "joined" | "left" | "message" | "moderator_muted" | "muted" | "presence" | "published" | "replaced" | "skipped" | "subscribed" | "unmuted" | "unpublished" | "unsubscribed";
+export type EventType = "codec_fallback" | "grants_changed" | "joined" | "left" | "message" | "moderator_muted" | "muted" | "presence" | "published" | "replaced" | "skipped" | "subscribed" | "unmuted" | "unpublished" | "unsubscribed";
 
 export type ErrorCode = string;
 

@@ -77,7 +77,7 @@ func (r *Replica) attachSession(session *session, attach Attach) {
 	session.connection.takesMessages = hello.HasCapability(protocol.CapabilityMessages)
 	keepsTransport := resume != nil && session.transport != nil && session.transport.generation == resume.TransportID
 	if !keepsTransport {
-		r.replaceTransport(session, isFirstAttach && resume != nil && r.isActive())
+		r.replaceTransport(session, isFirstAttach && resume != nil && r.isActive(), hello.Codecs)
 		session.transport.usesAudioCopies = hello.HasCapability(protocol.CapabilityAudioCopies)
 	}
 	if resume != nil {

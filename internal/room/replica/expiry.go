@@ -51,7 +51,9 @@ func (w *writer) reportEndedSessions() {
 
 // decideSessionChanges adds the events that reconcile stored sessions with actual attachment.
 func (w *writer) decideSessionChanges(batch *room.BatchBuilder) {
+	decideCodecFallbacks(batch, w.sessions)
 	for _, session := range w.sessions {
+		session.rejected.recordCodecs(w.uptime, batch.State, session, w.isResponsive(session))
 		session.rejected.unpublishExpired(w.uptime, batch, session.identity)
 		switch {
 		case session.absentFor >= w.config.ResumeWindow+reconnectAllowance:

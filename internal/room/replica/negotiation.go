@@ -104,14 +104,14 @@ func (r *Replica) sendOfferIfDue(session *session) {
 	}
 }
 
-// offerIdleSectionIfDue connects the transport of a subscriber in a room without tracks, so that the first
+// offerIdleSectionIfDue connects the transport of a subscriber that has no track to receive, so that the first
 // track does not wait for ICE and DTLS.
 func (r *Replica) offerIdleSectionIfDue(session *session) {
 	negotiator := session.transport.negotiator
 	if _, negotiated := negotiator.Remote(); negotiated || r.uptime-session.transport.createdAt < idleOfferDelay {
 		return
 	}
-	if participant, _ := r.state.FindParticipant(session.identity); participant.AutoSubscribe {
+	if participant, _ := r.state.FindParticipant(session.identity); participant.AutoSubscribe || len(participant.Exceptions) > 0 {
 		r.applyNegotiation(session, negotiator.OfferIdleSection())
 	}
 }

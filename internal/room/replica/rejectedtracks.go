@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/negotiation"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -16,12 +18,15 @@ const (
 	maxRejectedTracks = 2 * protocol.MaxTracksPerParticipant
 )
 
-// rejectedTracks are the tracks of one session whose last offer was rejected. Without media they must not stay published.
+// rejectedTracks are the tracks of one session whose last offer was rejected, or has another codec than the stored one.
+// Without media they must not stay published.
 type rejectedTracks []rejectedTrack
 
 type rejectedTrack struct {
 	id         string
 	rejectedAt time.Duration
+	// hasWrongCodec tells that the offer was answered.
+	hasWrongCodec bool
 }
 
 // recordNegotiation applies the output with which negotiator has answered a message of the client.
@@ -30,13 +35,35 @@ func (t *rejectedTracks) recordNegotiation(now time.Duration, negotiator *negoti
 		return
 	}
 	for _, id := range output.Message.Reply.TrackIDs {
-		isKnown := slices.ContainsFunc(*t, func(track rejectedTrack) bool { return track.id == id })
-		if !isKnown && len(*t) < maxRejectedTracks {
-			*t = append(*t, rejectedTrack{id, now})
-		}
+		t.addTrack(rejectedTrack{id: id, rejectedAt: now})
 	}
 	for _, stream := range negotiator.Receiving() {
 		*t = slices.DeleteFunc(*t, func(track rejectedTrack) bool { return track.id == stream.TrackID })
+	}
+}
+
+func (t *rejectedTracks) addTrack(added rejectedTrack) {
+	isKnown := slices.ContainsFunc(*t, func(track rejectedTrack) bool { return track.id == added.id })
+	if !isKnown && len(*t) < maxRejectedTracks {
+		*t = append(*t, added)
+	}
+}
+
+// recordCodecs adds the uplinks of s whose codec is not the stored one. After a fallback that lasts until the client's next offer,
+// so the timeout runs only while the client responds.
+func (t *rejectedTracks) recordCodecs(now time.Duration, state room.State, s *session, isResponsive bool) {
+	if !isResponsive {
+		*t = slices.DeleteFunc(*t, func(track rejectedTrack) bool { return track.hasWrongCodec })
+		return
+	}
+	participant, _ := state.FindParticipant(s.identity)
+	for _, track := range participant.Tracks {
+		hasWrongCodec := slices.ContainsFunc(s.transport.negotiator.Receiving(), func(stream table.Stream) bool {
+			return stream.TrackID == track.ID && stream.IsVideo() && track.Kind.IsVideo() && stream.Codec != codec.GetForTrack(track)
+		})
+		if hasWrongCodec {
+			t.addTrack(rejectedTrack{id: track.ID, rejectedAt: now, hasWrongCodec: true})
+		}
 	}
 }
 

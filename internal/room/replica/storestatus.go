@@ -31,7 +31,7 @@ func (r *Replica) isFinalized() bool {
 // listCapabilities announces messages only after the finalization, so that no client has one pending at a node of the previous release.
 func (r *Replica) listCapabilities() []string {
 	if r.isFinalized() {
-		return append(slices.Clip(capabilities), protocol.CapabilityMessages)
+		return append(slices.Clip(capabilities), protocol.CapabilityMessages, protocol.CapabilityCodecs)
 	}
 	return capabilities
 }

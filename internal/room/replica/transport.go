@@ -21,7 +21,9 @@ type transport struct {
 	// resumed and usesAudioCopies are the fields of table.Transport.
 	resumed, usesAudioCopies bool
 	negotiator               *negotiation.Negotiator
-	// subscriptions are the committed ones, which the negotiated streams follow with a delay.
+	// codecs is protocol.Hello.Codecs.
+	codecs []protocol.Codec
+	// subscriptions are the committed ones that the client decodes, which the negotiated streams follow with a delay.
 	subscriptions  []negotiation.Track
 	pausedTrackIDs []string
 	linkLimit      float64
@@ -59,11 +61,12 @@ type MediaEndpoint struct {
 	Candidates  []netip.AddrPort
 }
 
-func (r *Replica) replaceTransport(session *session, resumed bool) {
+func (r *Replica) replaceTransport(session *session, resumed bool, codecs []protocol.Codec) {
 	negotiator := negotiation.New(negotiation.Config{
 		Role: negotiation.Impolite, Fingerprint: r.config.Endpoint.Fingerprint, Candidates: r.config.Endpoint.Candidates, Random: r.config.Random,
 	})
 	session.transport = &transport{connection: session.connection.id, generation: session.generation, createdAt: r.uptime, negotiator: negotiator}
+	session.transport.codecs = selectKnownCodecs(codecs)
 	r.refreshSubscriptions(session)
 	session.transport.resumed = resumed && len(session.transport.subscriptions) > 0
 }
@@ -93,8 +96,11 @@ func (r *Replica) refreshSubscriptions(session *session) {
 	transport.entry, r.tableChanged = nil, true
 	r.trackBuffer = r.trackBuffer[:0]
 	for track := range r.state.Subscriptions(session.identity) {
+		if !track.IsDecodable(transport.codecs) {
+			continue
+		}
 		r.trackBuffer = append(r.trackBuffer, negotiation.Track{
-			ID: track.ID, Codec: codec.GetDefault(track.Kind.IsVideo()), IsStereo: track.Kind == protocol.KindScreenAudio, SyncGroup: r.syncGroups[track.ID],
+			ID: track.ID, Codec: codec.GetForTrack(track), IsStereo: track.Kind == protocol.KindScreenAudio, SyncGroup: r.syncGroups[track.ID],
 		})
 	}
 	if slices.Equal(r.trackBuffer, transport.subscriptions) {

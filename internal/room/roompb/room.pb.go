@@ -714,10 +714,13 @@ func (x *Participant) GetAutoSubscribe() bool {
 }
 
 type Track struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Kind          string                 `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
-	Muted         bool                   `protobuf:"varint,3,opt,name=muted,proto3" json:"muted,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Kind  string                 `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	Muted bool                   `protobuf:"varint,3,opt,name=muted,proto3" json:"muted,omitempty"`
+	// Format 3.
+	Codec         string `protobuf:"bytes,30,opt,name=codec,proto3" json:"codec,omitempty"`
+	CanFallBack   bool   `protobuf:"varint,31,opt,name=can_fall_back,json=canFallBack,proto3" json:"can_fall_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -769,6 +772,20 @@ func (x *Track) GetKind() string {
 func (x *Track) GetMuted() bool {
 	if x != nil {
 		return x.Muted
+	}
+	return false
+}
+
+func (x *Track) GetCodec() string {
+	if x != nil {
+		return x.Codec
+	}
+	return ""
+}
+
+func (x *Track) GetCanFallBack() bool {
+	if x != nil {
+		return x.CanFallBack
 	}
 	return false
 }
@@ -1926,11 +1943,13 @@ const file_room_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1a\n" +
 	"\bpresence\x18\x04 \x01(\tR\bpresence\x12(\n" +
 	"\x06tracks\x18\x05 \x03(\v2\x10.rsfu.room.TrackR\x06tracks\x12%\n" +
-	"\x0eauto_subscribe\x18\x06 \x01(\bR\rautoSubscribe\"A\n" +
+	"\x0eauto_subscribe\x18\x06 \x01(\bR\rautoSubscribe\"{\n" +
 	"\x05Track\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
-	"\x05muted\x18\x03 \x01(\bR\x05muted\"\xd4\x02\n" +
+	"\x05muted\x18\x03 \x01(\bR\x05muted\x12\x14\n" +
+	"\x05codec\x18\x1e \x01(\tR\x05codec\x12\"\n" +
+	"\rcan_fall_back\x18\x1f \x01(\bR\vcanFallBack\"\xd4\x02\n" +
 	"\vCredentials\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12#\n" +

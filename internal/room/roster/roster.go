@@ -61,6 +61,11 @@ func (r Roster) FindTrack(trackID string) (track protocol.Track, publisher strin
 	return protocol.Track{}, "", false
 }
 
+// HasTrack reports whether any track satisfies matches.
+func (r Roster) HasTrack(matches func(protocol.Track) bool) bool {
+	return slices.ContainsFunc(r.participants, func(publisher *protocol.Participant) bool { return slices.ContainsFunc(publisher.Tracks, matches) })
+}
+
 // Subscriptions yields the tracks that identity subscribes to, muted ones included.
 func (r Roster) Subscriptions(identity string) iter.Seq[protocol.Track] {
 	subscriber, _ := r.FindParticipant(identity)
@@ -172,13 +177,17 @@ func updateParticipant(participant *protocol.Participant, event protocol.Event) 
 		participant.Tracks = append(slices.Clip(participant.Tracks), *event.Track)
 	case protocol.EventUnpublished:
 		participant.Tracks = copyWithout(participant.Tracks, func(track protocol.Track) bool { return track.ID == event.TrackID })
-	case protocol.EventMuted, protocol.EventUnmuted:
+	case protocol.EventMuted, protocol.EventUnmuted, protocol.EventCodecFallback:
 		index := IndexTrack(participant.Tracks, event.TrackID)
 		if index < 0 {
 			return false
 		}
 		participant.Tracks = slices.Clone(participant.Tracks)
-		participant.Tracks[index].Muted = event.Type == protocol.EventMuted
+		if track := &participant.Tracks[index]; event.Type == protocol.EventCodecFallback {
+			track.Codec, track.CanFallBack = "", false
+		} else {
+			track.Muted = event.Type == protocol.EventMuted
+		}
 	case protocol.EventModeratorMuted:
 		participant.Tracks = slices.Clone(participant.Tracks)
 		for index, track := range participant.Tracks {

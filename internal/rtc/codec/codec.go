@@ -5,15 +5,20 @@
 // forwarded, and its payloads are not modified.
 package codec
 
-import "strings"
+import (
+	"strings"
+
+	"github.com/wovenleaf/rsfu/protocol"
+)
 
 // Codec is a payload format.
 type Codec uint8
 
-// The supported codecs.
+// The supported codecs. Of those that a new section lists, it gets the first in this order.
 const (
 	Opus Codec = iota
 	VP8
+	H264
 )
 
 // MaxTemporalLayer is the highest temporal layer. A higher one counts as this one.
@@ -24,24 +29,31 @@ const (
 	videoClockRate = 90_000
 )
 
-// format describes one Codec. readSize and shiftNumbers may be nil.
+// format describes one Codec. readSize, shiftNumbers and acceptsParameters may be nil.
 type format struct {
+	name protocol.Codec
 	// encoding and parameters are the values of the rtpmap and fmtp attributes.
 	encoding, parameters string
 	// payloadType is the one that Chromium and pion assign by default.
 	payloadType uint8
 	isVideo     bool
 	// parsePayload takes a payload that is not empty, and readSize one that starts a keyframe.
-	parsePayload func(payload []byte) Info
-	readSize     func(payload []byte) Size
-	shiftNumbers func(payload []byte, shift FrameNumbers)
+	parsePayload      func(payload []byte) Info
+	readSize          func(payload []byte) Size
+	shiftNumbers      func(payload []byte, shift FrameNumbers)
+	acceptsParameters func(getParameter func(name string) string) bool
 }
 
 var formats = [...]format{
-	Opus: {encoding: "opus/48000/2", parameters: "minptime=10;useinbandfec=1", payloadType: 111, parsePayload: parseOpus},
+	Opus: {name: protocol.CodecOpus, encoding: "opus/48000/2", parameters: "minptime=10;useinbandfec=1", payloadType: 111, parsePayload: parseOpus},
 	VP8: {
-		encoding: "VP8/90000", payloadType: 96, isVideo: true,
+		name: protocol.CodecVP8, encoding: "VP8/90000", payloadType: 96, isVideo: true,
 		parsePayload: parseVP8, readSize: readVP8Size, shiftNumbers: shiftVP8Numbers,
+	},
+	H264: {
+		name: protocol.CodecH264, encoding: "H264/90000", payloadType: 108, isVideo: true,
+		parameters:   "level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=42e01f",
+		parsePayload: parseH264, readSize: readH264Size, acceptsParameters: acceptsH264Parameters,
 	},
 }
 
@@ -91,6 +103,16 @@ func GetDefault(isVideo bool) Codec {
 	return Opus
 }
 
+// GetForTrack returns the codec of a valid track.
+func GetForTrack(track protocol.Track) Codec {
+	for index := range formats {
+		if formats[index].name == track.Codec {
+			return Codec(index)
+		}
+	}
+	return GetDefault(track.Kind.IsVideo())
+}
+
 // FindByEncoding returns the codec that the value of an rtpmap attribute names.
 func FindByEncoding(encoding string) (c Codec, found bool) {
 	for index := range formats {
@@ -99,6 +121,15 @@ func FindByEncoding(encoding string) (c Codec, found bool) {
 		}
 	}
 	return 0, false
+}
+
+// GetName returns the name of c in the signaling protocol.
+func (c Codec) GetName() protocol.Codec { return formats[c].name }
+
+// AcceptsParameters reports whether a format with c's encoding is c. getParameter returns a value of its fmtp attribute, or "".
+func (c Codec) AcceptsParameters(getParameter func(name string) string) bool {
+	accepts := formats[c].acceptsParameters
+	return accepts == nil || accepts(getParameter)
 }
 
 // IsVideo reports whether c is a video codec.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/sdp"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -27,7 +28,7 @@ func (n *Negotiator) prepareExchange(operation Operation, base []section, text s
 	if len(n.ssrcs) > maxSSRCs {
 		return exchange{}, fmt.Errorf("transport has used %d SSRCs, the limit is %d", len(n.ssrcs), maxSSRCs)
 	}
-	remote, err := sdp.Parse(text)
+	remote, err := sdp.ParseUpdate(text, listCodecs(base))
 	if err != nil {
 		return exchange{}, err
 	}
@@ -47,9 +48,20 @@ func (n *Negotiator) prepareExchange(operation Operation, base []section, text s
 	return e, nil
 }
 
+// listCodecs returns the codec of each section. A rejected one, which an offer may recycle, has the zero value.
+func listCodecs(sections []section) []codec.Codec {
+	codecs := make([]codec.Codec, len(sections))
+	for index := range sections {
+		if !sections[index].rejected {
+			codecs[index] = sections[index].codec
+		}
+	}
+	return codecs
+}
+
 // mergeSection returns s updated by the peer's section at the same index.
 func (e *exchange) mergeSection(s section, remote sdp.Section, trackIDs map[string]string) (section, error) {
-	isOffer := e.operation == RemoteOffer
+	isOffer, acceptsLocal := e.operation == RemoteOffer, remote.Receives && remote.Codec == s.codec
 	remote.Mid = cmp.Or(remote.Mid, s.mid) // Only its index identifies a rejected section without a mid.
 	if s.mid != remote.Mid || s.kind != remote.Kind {
 		// Only an offer may append a section or recycle a rejected one.
@@ -80,7 +92,7 @@ func (e *exchange) mergeSection(s section, remote sdp.Section, trackIDs map[stri
 	if s.hasRemoteTrack() && s.rtxPayloadType != 0 {
 		s.remote.rtxSSRCs = remote.RTXSSRCs
 	}
-	if s.local.ssrc != 0 && !remote.Receives {
+	if s.local.ssrc != 0 && !acceptsLocal {
 		e.declined[s.local.trackID] = true
 		s.local = source{}
 	}
@@ -109,7 +121,7 @@ func (s *section) hasRemoteTrack() bool {
 func checkCodecs(offer sdp.Description, trackIDByMid map[string]string) (trackIDs []string, firstErr error) {
 	for _, s := range offer.Sections {
 		if id, isNamed := trackIDByMid[s.Mid]; isNamed && s.SendsUnsupportedCodec {
-			err := fmt.Errorf("track %.256q on mid %q has no supported codec, expected Opus for audio or VP8 for video", id, s.Mid)
+			err := fmt.Errorf("track %.256q on mid %q has no supported codec, expected Opus for audio, and VP8 or H.264 (constrained baseline, packetization mode 1) for video", id, s.Mid)
 			trackIDs, firstErr = append(trackIDs, id), cmp.Or(firstErr, err)
 		}
 	}

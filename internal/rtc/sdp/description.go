@@ -42,7 +42,7 @@ type Section struct {
 	Rejected bool
 	// Sends and Receives are the direction, as seen by the author of the description.
 	Sends, Receives bool
-	// Codec is the first supported one of the section's kind, and has PayloadType.
+	// Codec has PayloadType. See ParseUpdate for the choice among several.
 	Codec       codec.Codec
 	PayloadType uint8
 	// RTXPayloadType is that of retransmissions, or 0. Marshal does not write RTXSSRCs, because only browsers and

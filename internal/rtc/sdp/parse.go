@@ -10,9 +10,17 @@ import (
 	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 )
 
+// maxCandidateFormats limits the formats of one section that findCodec examines, which keeps its time linear. Chromium
+// lists up to ten variants of H.264.
+const maxCandidateFormats = 32
+
 // Parse reads and validates an offer or an answer, in time linear in len(text). The result is safe
 // to pass to Marshal and shares no memory with text.
-func Parse(text string) (Description, error) {
+func Parse(text string) (Description, error) { return ParseUpdate(text, nil) }
+
+// ParseUpdate is Parse for a description whose first sections already have currentCodecs. Such a section keeps its codec
+// if it lists it. Any other gets VP8 if it lists that, as at a node of 22e1635, and otherwise H.264.
+func ParseUpdate(text string, currentCodecs []codec.Codec) (Description, error) {
 	session, err := parseDocument(text)
 	if err != nil {
 		return Description{}, fmt.Errorf("invalid SDP syntax: %w", err)
@@ -28,6 +36,9 @@ func Parse(text string) (Description, error) {
 	indexByMid, err := description.parseSectionHeaders(&session)
 	if err != nil {
 		return Description{}, err
+	}
+	for index, current := range currentCodecs[:min(len(currentCodecs), len(description.Sections))] {
+		description.Sections[index].Codec = current
 	}
 	if err := description.parseBundle(&session, indexByMid); err != nil {
 		return Description{}, err
@@ -115,7 +126,7 @@ func (d *Description) parseTransport(attributes attributeList) (err error) {
 
 // parseMedia clears Rejected and sets the remaining fields, if media is enabled and supported.
 func (s *Section) parseMedia(media media, defaultDirection string) (err error) {
-	selected, payloadType, found := findCodec(media)
+	selected, payloadType, found := findCodec(media, s.Codec)
 	direction := media.attributes.findDirection(defaultDirection)
 	sends := direction == "sendrecv" || direction == "sendonly"
 	if !found || !media.isEnabled() {
@@ -136,19 +147,40 @@ func (s *Section) parseMedia(media media, defaultDirection string) (err error) {
 	return s.parseRTX(media)
 }
 
-// findCodec returns the first rtpmap of a supported codec of media's kind, provided that the "m=" line lists it.
-func findCodec(media media) (selected codec.Codec, payloadType uint8, found bool) {
+// findCodec returns current if media lists it, and otherwise the first that it lists in the order of package codec.
+func findCodec(media media, current codec.Codec) (selected codec.Codec, payloadType uint8, found bool) {
 	if !strings.Contains(media.protocol, "RTP/") {
 		return 0, 0, false
 	}
+	candidateCount := 0
 	for value := range media.attributes.findAll("rtpmap") {
 		format, encoding, _ := strings.Cut(value, " ")
-		if selected, found = codec.FindByEncoding(encoding); found && GetKind(selected) == Kind(media.kind) {
-			payloadType, found = media.parsePayloadType(format)
-			return selected, payloadType, found
+		candidate, isKnown := codec.FindByEncoding(encoding)
+		if !isKnown || GetKind(candidate) != Kind(media.kind) || found && candidate != current && candidate >= selected {
+			continue
+		}
+		if candidateCount++; candidateCount > maxCandidateFormats {
+			break
+		}
+		if number, isValid := media.parsePayloadType(format); isValid && media.hasParametersOf(candidate, format) {
+			if selected, payloadType, found = candidate, number, true; candidate == current {
+				break
+			}
 		}
 	}
-	return 0, 0, false
+	return selected, payloadType, found
+}
+
+// hasParametersOf reports whether the fmtp attribute of format, which may be absent, describes c.
+func (m *media) hasParametersOf(c codec.Codec, format string) bool {
+	return c.AcceptsParameters(func(name string) string {
+		for value := range m.attributes.findAll("fmtp") {
+			if described, parameters, _ := strings.Cut(value, " "); described == format {
+				return findParameter(parameters, name)
+			}
+		}
+		return ""
+	})
 }
 
 // conflictsWithRTCP reports whether payloadType with the marker bit is an RTCP packet type (RFC 5761, section 4).

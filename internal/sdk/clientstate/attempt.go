@@ -138,7 +138,7 @@ func (c *Client) handleOpened(generation uint64) {
 
 func (c *Client) buildHello(opened *attempt) *protocol.Hello {
 	hello := &protocol.Hello{
-		Secret: c.config.Secret, Generation: opened.generation, Epoch: c.epoch,
+		Secret: c.config.Secret, Generation: opened.generation, Epoch: c.epoch, Codecs: c.config.Codecs,
 		Passive: opened.isPassive, Capabilities: []string{protocol.CapabilityLinks, protocol.CapabilityMessages},
 	}
 	if c.config.ReportsSpeakers {

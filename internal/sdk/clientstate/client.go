@@ -36,6 +36,8 @@ type Config struct {
 	LayerCounts map[string]int
 	// NoStandby keeps a link to the standby only for the moment of a planned move.
 	NoStandby bool
+	// Codecs is protocol.Hello.Codecs.
+	Codecs []protocol.Codec
 	// ReportsSpeakers asks the replicas for the messages that cause SpeakersChanged.
 	ReportsSpeakers bool
 	// Fingerprint is that of the client's DTLS certificate.

@@ -38,7 +38,7 @@ func (c *Client) newNegotiator() *negotiation.Negotiator {
 func (c *Client) setIntent(negotiator *negotiation.Negotiator) {
 	var intent []negotiation.Track
 	for _, track := range c.listIntendedTracks() {
-		intent = append(intent, negotiation.Track{ID: track.ID, Codec: codec.GetDefault(track.Kind.IsVideo()), LayerCount: c.getLayerCount(track.ID)})
+		intent = append(intent, negotiation.Track{ID: track.ID, Codec: codec.GetForTrack(track), LayerCount: c.getLayerCount(track.ID)})
 	}
 	negotiator.SetIntent(intent)
 }

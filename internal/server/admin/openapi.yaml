@@ -303,6 +303,8 @@ components:
         id: {type: string}
         kind: {$ref: "#/components/schemas/TrackKind"}
         muted: {type: boolean, default: false}
+        codec: {type: string, enum: [h264], description: Absent for Opus and VP8.}
+        can_fall_back: {type: boolean, default: false, description: The track changes to VP8 if a subscriber lacks its codec.}
     Grants:
       type: object
       description: What is omitted is denied.

@@ -7,7 +7,7 @@
  * `getNextTimeout`, and carries out the returned effects in order. All times are in milliseconds.
  */
 
-import type { Join, Preferences, ServerMessage, Welcome } from "../protocol.js";
+import type { Codec, Join, Preferences, ServerMessage, Welcome } from "../protocol.js";
 import { selectActiveLink } from "./activation.js";
 import { type Attempt, findAttempt } from "./attempt.js";
 import { handleAttemptMessage, handleOpened } from "./hello.js";
@@ -39,6 +39,8 @@ export interface ClientConfig {
   keepStandby: boolean;
   /** Is `JoinOptions.hedgedAudio`. */
   hedgesAudio?: boolean;
+  /** Is `Hello.codecs`. */
+  codecs?: Codec[];
   /** Asks the replicas for the messages that cause `speakersChanged`. */
   reportsSpeakers?: boolean;
   /** Returns a number from 0 up to 1, for jitter. */

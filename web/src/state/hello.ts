@@ -55,6 +55,7 @@ function buildHello(client: Client, opened: Attempt): Hello {
       ...(config.reportsSpeakers ? [CAPABILITY_SPEAKERS] : []),
       ...(config.hedgesAudio ? [CAPABILITY_AUDIO_COPIES] : []),
     ],
+    codecs: config.codecs,
     suspects: search?.suspects,
     standby_url: search ? welcome?.link?.url : undefined,
     redirected: search?.targets.get(url)?.incarnation !== undefined,

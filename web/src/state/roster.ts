@@ -10,6 +10,7 @@ const ROSTER_EVENT_TYPES: Record<Exclude<RoomEvent["type"], "message" | "skipped
   unpublished: true,
   muted: true,
   unmuted: true,
+  codec_fallback: true,
   subscribed: true,
   unsubscribed: true,
   moderator_muted: true,
@@ -73,6 +74,10 @@ function updateParticipant(participant: ParticipantInfo, event: RoomEvent): Part
     case "unmuted": {
       const muted = event.type === "muted";
       return { ...participant, tracks: tracks.map((track) => (track.id === event.track_id ? { ...track, muted } : track)) };
+    }
+    case "codec_fallback": {
+      const fallBack = (track: TrackInfo): TrackInfo => ({ ...track, codec: undefined, can_fall_back: false });
+      return { ...participant, tracks: tracks.map((track) => (track.id === event.track_id ? fallBack(track) : track)) };
     }
     case "moderator_muted":
       return {

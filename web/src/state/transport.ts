@@ -1,7 +1,7 @@
 /** The signaling side of a link's media transport. */
 
 import type { NegotiationOutput } from "../negotiator.js";
-import { NEGOTIATION_TIMEOUT_MS, type TrackInfo } from "../protocol.js";
+import { CAPABILITY_CODECS, NEGOTIATION_TIMEOUT_MS, type TrackInfo } from "../protocol.js";
 import type { Client } from "./client.js";
 import type { PathState } from "./io.js";
 import { isJoinCanceled } from "./leave.js";
@@ -17,7 +17,7 @@ const MAX_OFFER_CHAIN_DURATION_MS = 1000;
 
 export interface Transport {
   readonly id: number;
-  /** The joined track ids of the last `setIntent`. */
+  /** The joined track ids and codecs of the last `setIntent`. */
   intentKey?: string;
   /** The intent has changed, but waits until the chain of offers has ended. */
   isIntentHeld?: boolean;
@@ -65,10 +65,18 @@ export function recordStableStates(client: Client): void {
   else if (ownerLink) client.ownerStableAt = ownerLink.transport.stableAt;
 }
 
+/** An owner without `CAPABILITY_CODECS` stores a pending track with the default codec, and may reject an offer of another. */
+function predictCodec({ roster, welcome }: Client, track: TrackInfo): TrackInfo {
+  if (!track.codec || !welcome) return track;
+  const stored = listTracks(roster, welcome.identity).find(({ id }) => id === track.id);
+  const { codec } = stored ?? (welcome.capabilities?.includes(CAPABILITY_CODECS) ? track : {});
+  return { ...track, codec };
+}
+
 /** Passes the intent to `transport`, unless its chain of offers must end first. */
 function updateIntent(client: Client, transport: Transport): void {
-  const tracks = listIntendedTracks(client);
-  const intentKey = tracks.map(({ id }) => id).join();
+  const tracks = listIntendedTracks(client).map((track) => predictCodec(client, track));
+  const intentKey = tracks.map(({ id, codec = "" }) => `${id}/${codec}`).join();
   const hasChanged = intentKey !== transport.intentKey;
   transport.isIntentHeld = hasChanged && client.uptime - transport.stableAt >= MAX_OFFER_CHAIN_DURATION_MS;
   if (!hasChanged || transport.isIntentHeld) return;

@@ -11,6 +11,50 @@ var RsfuError = class extends Error {
   }
 };
 
+// src/codecs.ts
+var MIME_TYPES = { opus: "audio/opus", vp8: "video/VP8", h264: "video/H264" };
+var RTX_MIME_TYPE = "video/rtx";
+var H264_PATTERNS = [/\bprofile-level-id=42e0/i, /\bpacketization-mode=1\b/];
+function isFormatOf(codec, { mimeType, sdpFmtpLine = "" }) {
+  return mimeType === MIME_TYPES[codec] && (codec !== "h264" || H264_PATTERNS.every((pattern) => pattern.test(sdpFmtpLine)));
+}
+function supportsH264(side) {
+  return side?.getCapabilities("video")?.codecs.some((format) => isFormatOf("h264", format)) ?? false;
+}
+function listDecodableCodecs() {
+  return supportsH264(globalThis.RTCRtpReceiver) ? ["h264"] : [];
+}
+function isMobileDevice({ userAgent, maxTouchPoints }) {
+  return /Android|iPhone|iPad/.test(userAgent) || userAgent.includes("Macintosh") && maxTouchPoints > 1;
+}
+function chooseCodec(kind, preferred) {
+  if (preferred !== void 0 && !(["video", "screen"].includes(kind) && ["vp8", "h264"].includes(preferred))) {
+    throw new TypeError(
+      `preferredCodec is ${JSON.stringify(preferred)} for the kind ${kind}, expected "vp8" or "h264" for a video`
+    );
+  }
+  const prefersH264 = preferred ? preferred === "h264" : kind === "video" && "navigator" in globalThis && isMobileDevice(navigator);
+  const canUseH264 = prefersH264 && supportsH264(globalThis.RTCRtpSender) && supportsH264(globalThis.RTCRtpReceiver);
+  return canUseH264 ? { codec: "h264", can_fall_back: true } : {};
+}
+function getCodec({ kind, codec }) {
+  return codec ?? (kind === "video" || kind === "screen" ? "vp8" : "opus");
+}
+function isDecodable(track) {
+  const codec = getCodec(track);
+  return codec === "opus" || codec === "vp8" || track.can_fall_back === true || listDecodableCodecs().includes(codec);
+}
+function readCodec(section) {
+  if (section.startsWith("audio")) return "opus";
+  return /^a=rtpmap:\d+ H264\//m.test(section) ? "h264" : "vp8";
+}
+function restrictCodecs(transceiver, codec, sendsRtx) {
+  const formats = RTCRtpReceiver.getCapabilities(transceiver.receiver.track.kind)?.codecs ?? [];
+  transceiver.setCodecPreferences(
+    formats.filter((format) => isFormatOf(codec, format) || sendsRtx && format.mimeType === RTX_MIME_TYPE)
+  );
+}
+
 // src/mute-order.ts
 var lastMutes = /* @__PURE__ */ new Map();
 var trackStates = /* @__PURE__ */ new WeakMap();
@@ -78,6 +122,7 @@ var TRACK_ID_BYTES = 10;
 var MIN_KBPS = 6;
 var MAX_KBPS = 1e6;
 var publishers = /* @__PURE__ */ new WeakMap();
+var codecChoices = /* @__PURE__ */ new WeakMap();
 var pendingSourceCounts = /* @__PURE__ */ new WeakMap();
 var LocalTrack = class {
   /** The id under which other participants see the track. */
@@ -88,13 +133,14 @@ var LocalTrack = class {
   #replacementCount = 0;
   #sourceIndex = 0;
   #maxKbps;
-  constructor(source, { kind = source.kind, muted, maxKbps } = {}) {
+  constructor(source, { kind = source.kind, muted, maxKbps, preferredCodec } = {}) {
     const allowedKinds = source.kind === "audio" ? ["audio", "screen_audio"] : ["video", "screen"];
     if (!allowedKinds.includes(kind)) {
       throw new TypeError(`kind is "${kind}" for a source of kind "${source.kind}", expected ${allowedKinds.join(" or ")}`);
     }
     this.maxKbps = maxKbps;
     this.kind = kind;
+    codecChoices.set(this, chooseCodec(kind, preferredCodec));
     this.#source = prepareSource(source, kind);
     source.enabled = !(muted ?? (!source.enabled || loadMute(kind)));
     recordTrackState(this, typeof muted === "boolean");
@@ -169,8 +215,9 @@ function setPublisher(track, publisher) {
 function assertLocalTrack(track) {
   if (!(track instanceof LocalTrack)) throw new TypeError(`track is ${String(track)}, expected a LocalTrack`);
 }
-function describeTrack({ id, kind, muted }) {
-  return { id, kind, muted };
+function describeTrack(track) {
+  const { id, kind, muted } = track;
+  return { id, kind, muted, ...codecChoices.get(track) };
 }
 
 // src/calls.ts
@@ -342,15 +389,15 @@ var Negotiator = class {
     const restartCount = this.#requestedRestartCount;
     const restartsIce = restartCount > this.#negotiatedRestartCount;
     const isForced = (restartsIce || this.#isOfferRequested) && (this.#lastOfferId > 0 || this.#lastReply !== void 0);
-    if (this.#pending || !isForced && haveSameIds(tracks, this.#negotiatedTracks)) return void 0;
+    if (this.#pending || !isForced && haveSameTracks(tracks, this.#negotiatedTracks)) return void 0;
     this.#isOfferRequested = false;
     const offer = { id: ++this.#lastOfferId, ...await this.#endpoint.createOffer(tracks, restartsIce) };
     this.#pending = { offer, tracks, restartCount };
     return offer;
   }
 };
-function haveSameIds(first, second) {
-  return first.length === second.length && first.every(({ id }) => second.some((track) => track.id === id));
+function haveSameTracks(first, second) {
+  return first.length === second.length && first.every(({ id, codec }) => second.some((track) => track.id === id && track.codec === codec));
 }
 
 // src/gathering-watchdog.ts
@@ -510,6 +557,7 @@ function limitLayers(layers, maxBitrate) {
 // src/wire.ts
 var BYTES_PER_COST_UNIT = 256;
 var CAPABILITY_AUDIO_COPIES = "audio_copies";
+var CAPABILITY_CODECS = "codecs";
 var CAPABILITY_LINKS = "links";
 var CAPABILITY_MESSAGES = "messages";
 var CAPABILITY_SPEAKERS = "speakers";
@@ -548,11 +596,12 @@ var SCREEN_SCALABILITY_MODE = "L1T2";
 var LAYER_EXTENSION_PATTERN = /:sdes:(mid|(repaired-)?rtp-stream-id)$/;
 var Uplink = class {
   transceiver;
+  trackKind;
   /** The track in the last offer, which may have been rolled back. */
   offeredTrackId;
   /** The track that the node attributes this section's packets to. */
   negotiatedTrackId;
-  #trackKind;
+  #codec;
   #rids;
   #track;
   /** The number of active encodings in the last parameters. */
@@ -563,17 +612,18 @@ var Uplink = class {
   #holdTimer;
   #lastUpdate = Promise.resolve();
   /** Uses `addTransceiver`, because `addTrack` would take one of the node's sections. */
-  constructor(connection, kind) {
+  constructor(connection, kind, codec) {
     this.#rids = listRids(kind);
-    this.#trackKind = kind;
-    const encoding = { active: false, ...kind === "screen" && { scalabilityMode: SCREEN_SCALABILITY_MODE } };
+    this.trackKind = kind;
+    this.#codec = codec;
+    const encoding = { active: false, ...kind === "screen" && codec === "vp8" && { scalabilityMode: SCREEN_SCALABILITY_MODE } };
     const sendEncodings = this.#rids.length > 0 ? this.#rids.map((rid) => ({ rid, ...encoding })) : [encoding];
     this.transceiver = connection.addTransceiver(getMediaKind(kind), { direction: "sendonly", sendEncodings });
     if (this.#rids.length > 0) enableLayerExtensions(this.transceiver);
   }
   /** A section keeps its layers, and the parameters of its encoder. */
-  canCarryKind(kind) {
-    return kind === this.#trackKind;
+  canCarryTrack(track) {
+    return track.kind === this.trackKind && getCodec(track) === this.#codec;
   }
   /** Marks the inactive layers as paused in a node's `section`. Chromium would otherwise start them with each description. */
   pauseInactiveLayers(section) {
@@ -665,8 +715,6 @@ function enableLayerExtensions(transceiver) {
 }
 
 // src/peer.ts
-var MIME_TYPES = ["audio/opus", "video/VP8"];
-var RTX_MIME_TYPE = "video/rtx";
 var VERIFICATION_POLL_INTERVAL_MS = 100;
 var VERIFICATION_TIMEOUT_MS = 2500;
 var SECTION_SEPARATOR = "\nm=";
@@ -679,6 +727,7 @@ var Peer = class {
   #watchdog;
   #uplinks = [];
   #receivers = /* @__PURE__ */ new Map();
+  #restrictedTransceivers = /* @__PURE__ */ new WeakSet();
   #groupIds = /* @__PURE__ */ new Map();
   /** Has a value for the sections on which the node sends stereo. */
   #stereoParameters = /* @__PURE__ */ new Map();
@@ -718,9 +767,15 @@ var Peer = class {
     this.#groupIds = matchSections(sdp, /^a=msid:(\S+)/m);
     this.#stereoParameters = matchSections(sdp, /;(sprop-stereo=1)/);
     const ssrcs = matchSections(sdp, /^a=ssrc:(\d+)/m);
-    for (const { mid, receiver } of this.#connection.getTransceivers()) {
+    const sections = new Map(sdp.split(SECTION_SEPARATOR).map((section) => [readMid(section), section]));
+    for (const transceiver of this.#connection.getTransceivers()) {
+      const { mid, receiver } = transceiver;
       const trackId = mid === null ? void 0 : tracks[mid];
       if (trackId) this.#receivers.set(trackId, receiver);
+      if (trackId && !this.#restrictedTransceivers.has(transceiver)) {
+        this.#restrictedTransceivers.add(transceiver);
+        restrictCodecs(transceiver, readCodec(sections.get(mid ?? "") ?? ""), false);
+      }
       recordOfferedSsrc(receiver, Number(ssrcs.get(mid)));
     }
     return this.#applyLocalDescription(await this.#connection.createAnswer());
@@ -820,7 +875,7 @@ var Peer = class {
     const sections = nodeSdp.split(SECTION_SEPARATOR).map((section) => {
       const mid = readMid(section);
       const uplink = this.#uplinks.find(({ transceiver }) => transceiver.mid === mid);
-      return configureOpusEncoder(uplink?.pauseInactiveLayers(section) ?? section, uplink?.canCarryKind("screen_audio") ?? false);
+      return configureOpusEncoder(uplink?.pauseInactiveLayers(section) ?? section, uplink?.trackKind === "screen_audio");
     });
     const sdp = insertStartBitrate(sections.join(SECTION_SEPARATOR), this.startKbps).replace(
       /^a=msid:\S+ \S+/gm,
@@ -836,19 +891,20 @@ var Peer = class {
   }
   #assignUplinks(tracks) {
     for (const uplink of this.#uplinks) {
-      if (!tracks.some(({ id }) => id === uplink.offeredTrackId)) uplink.offeredTrackId = void 0;
+      if (!tracks.some((track) => track.id === uplink.offeredTrackId && uplink.canCarryTrack(track)))
+        uplink.offeredTrackId = void 0;
     }
-    for (const { id, kind } of tracks) {
-      if (this.#uplinks.some((uplink) => uplink.offeredTrackId === id)) continue;
-      this.#allocateUplink(kind).offeredTrackId = id;
+    for (const track of tracks) {
+      if (this.#uplinks.some((uplink) => uplink.offeredTrackId === track.id)) continue;
+      this.#allocateUplink(track).offeredTrackId = track.id;
     }
     for (const { transceiver, offeredTrackId } of this.#uplinks) transceiver.direction = offeredTrackId ? "sendonly" : "inactive";
   }
-  #allocateUplink(kind) {
-    const idle = this.#uplinks.find((uplink2) => !uplink2.offeredTrackId && uplink2.canCarryKind(kind));
+  #allocateUplink(track) {
+    const idle = this.#uplinks.find((uplink2) => !uplink2.offeredTrackId && uplink2.canCarryTrack(track));
     if (idle) return idle;
-    const uplink = new Uplink(this.#connection, kind);
-    restrictCodecs(uplink.transceiver, [...MIME_TYPES, RTX_MIME_TYPE]);
+    const uplink = new Uplink(this.#connection, track.kind, getCodec(track));
+    restrictCodecs(uplink.transceiver, getCodec(track), true);
     this.#uplinks.push(uplink);
     return uplink;
   }
@@ -859,10 +915,7 @@ function createConnection(configuration, listener) {
     const state = connection.connectionState;
     if (state === "connected" || state === "disconnected" || state === "failed") listener.handlePathChanged(state);
   };
-  connection.ontrack = ({ track, transceiver }) => {
-    track.onunmute = listener.handleMediaArrived;
-    restrictCodecs(transceiver, MIME_TYPES);
-  };
+  connection.ontrack = ({ track }) => track.onunmute = listener.handleMediaArrived;
   return connection;
 }
 async function readReceivedCounts(connection) {
@@ -871,10 +924,6 @@ async function readReceivedCounts(connection) {
     if (type === "candidate-pair") counts.set(id, bytesReceived + responsesReceived);
   });
   return counts;
-}
-function restrictCodecs(transceiver, mimeTypes) {
-  const codecs = RTCRtpReceiver.getCapabilities(transceiver.receiver.track.kind)?.codecs ?? [];
-  transceiver.setCodecPreferences(codecs.filter((codec) => mimeTypes.includes(codec.mimeType)));
 }
 function matchSections(sdp, pattern) {
   return new Map(sdp.split(SECTION_SEPARATOR).map((section) => [readMid(section), pattern.exec(section)?.[1]]));
@@ -1545,6 +1594,7 @@ var ROSTER_EVENT_TYPES = {
   unpublished: true,
   muted: true,
   unmuted: true,
+  codec_fallback: true,
   subscribed: true,
   unsubscribed: true,
   moderator_muted: true,
@@ -1591,6 +1641,10 @@ function updateParticipant(participant, event) {
     case "unmuted": {
       const muted = event.type === "muted";
       return { ...participant, tracks: tracks.map((track) => track.id === event.track_id ? { ...track, muted } : track) };
+    }
+    case "codec_fallback": {
+      const fallBack = (track) => ({ ...track, codec: void 0, can_fall_back: false });
+      return { ...participant, tracks: tracks.map((track) => track.id === event.track_id ? fallBack(track) : track) };
     }
     case "moderator_muted":
       return {
@@ -2056,9 +2110,15 @@ function recordStableStates(client) {
   if (!client.welcome) client.ownerStableAt = uptime;
   else if (ownerLink) client.ownerStableAt = ownerLink.transport.stableAt;
 }
+function predictCodec({ roster, welcome }, track) {
+  if (!track.codec || !welcome) return track;
+  const stored = listTracks(roster, welcome.identity).find(({ id }) => id === track.id);
+  const { codec } = stored ?? (welcome.capabilities?.includes(CAPABILITY_CODECS) ? track : {});
+  return { ...track, codec };
+}
 function updateIntent(client, transport) {
-  const tracks = listIntendedTracks(client);
-  const intentKey = tracks.map(({ id }) => id).join();
+  const tracks = listIntendedTracks(client).map((track) => predictCodec(client, track));
+  const intentKey = tracks.map(({ id, codec = "" }) => `${id}/${codec}`).join();
   const hasChanged = intentKey !== transport.intentKey;
   transport.isIntentHeld = hasChanged && client.uptime - transport.stableAt >= MAX_OFFER_CHAIN_DURATION_MS;
   if (!hasChanged || transport.isIntentHeld) return;
@@ -2196,6 +2256,7 @@ function buildHello(client, opened) {
       ...config.reportsSpeakers ? [CAPABILITY_SPEAKERS] : [],
       ...config.hedgesAudio ? [CAPABILITY_AUDIO_COPIES] : []
     ],
+    codecs: config.codecs,
     suspects: search?.suspects,
     standby_url: search ? welcome?.link?.url : void 0,
     redirected: search?.targets.get(url)?.incarnation !== void 0
@@ -3132,6 +3193,7 @@ var RemoteTrackHandle = class {
   participant;
   muted = false;
   paused = false;
+  decodable = true;
   /** The subscription that the room has saved. */
   hasSubscription = false;
   pendingUnsubscribeCount = 0;
@@ -3406,14 +3468,15 @@ var RoomView = class {
     for (const track of tracks)
       this.#reconcileTrack(participant, track, isSubscribed(roster.participants.get(this.#localIdentity), track.id));
   }
-  #reconcileTrack(participant, { id, kind, muted = false }, hasSubscription) {
+  #reconcileTrack(participant, info, hasSubscription) {
+    const { id, kind, muted = false } = info;
     const existing = participant.tracks.get(id);
     if (this.#isClosed || existing?.muted === muted && existing.hasSubscription === hasSubscription) return;
     const track = Object.assign(existing ?? new RemoteTrackHandle(id, kind, participant, this.#queuePreferenceUpdate), {
       muted,
       hasSubscription
     });
-    if (!existing) track.paused = this.#pausedTrackIds.includes(id);
+    if (!existing) Object.assign(track, { paused: this.#pausedTrackIds.includes(id), decodable: isDecodable(info) });
     participant.tracks.set(id, track);
     this.tracks.set(id, track);
     this.#routeReceiver(track);
@@ -3588,6 +3651,7 @@ var Session = class extends Emitter {
         keepStandby: standby,
         hedgesAudio: standby && hedgedAudio,
         reportsSpeakers: true,
+        codecs: listDecodableCodecs(),
         getRandom: Math.random
       },
       {
