@@ -1,0 +1,204 @@
+package indexgrant
+
+import "slices"
+
+// Stream is a Holder's right to send on one SSRC.
+type Stream[M comparable] struct {
+	layout         *layout
+	ssrc           uint32
+	rolloverOffset uint64
+	// The indexes of the numbers from firstNumber up to endNumber belong to this replica alone.
+	firstNumber, endNumber uint64
+	// nextNumber is above all numbers that this replica has used. Those from firstRunNumber on have runMapping.
+	nextNumber, firstRunNumber uint64
+	runMapping                 M
+	isPinningDisabled          bool
+
+	// reservations are the numbers that the other replica of an earlier grant may have used. They last until the
+	// receiver's newest packet is this replica's, and the stream is part of no grant until then.
+	reservations   []reservation[M]
+	advanceIndexes []uint64
+
+	// While isGranted, the standby holds acknowledged or proposed, or has not got the stream yet.
+	isGranted              bool
+	acknowledged, proposed Checkpoint[M]
+}
+
+// reservation allows only mapping for the numbers from firstNumber up to endNumber. The zero mapping allows none.
+type reservation[M comparable] struct {
+	firstNumber, endNumber uint64
+	mapping                M
+}
+
+func (r reservation[M]) forbids(number uint64, mapping M) bool {
+	return number >= r.firstNumber && number < r.endNumber && !r.allowsMapping(mapping)
+}
+
+func (r reservation[M]) allowsMapping(mapping M) bool {
+	return mapping == r.mapping && !isZero(mapping)
+}
+
+func isZero[M comparable](mapping M) bool {
+	var zero M
+	return mapping == zero
+}
+
+// SSRC returns the stream's SSRC.
+func (s *Stream[M]) SSRC() uint32 { return s.ssrc }
+
+// AssignIndex returns the index under which to encrypt the packet that mapping gives number, or false if the packet must
+// not be sent. A number may be repeated within the current run of one mapping. The caller must then build the same datagram.
+func (s *Stream[M]) AssignIndex(number uint64, mapping M) (index uint64, isAllowed bool) {
+	if usableNumber, found := s.FindUsableNumber(number, mapping); !found || usableNumber != number {
+		return 0, false
+	}
+	if mapping != s.runMapping {
+		s.runMapping, s.firstRunNumber = mapping, number
+	}
+	s.nextNumber = max(s.nextNumber, number+1)
+	return number + s.rolloverOffset, true
+}
+
+// FindUsableNumber returns the lowest number from minNumber on that AssignIndex allows for mapping. If there is none, the
+// stream needs an acknowledgement, the remainder or a new SSRC.
+func (s *Stream[M]) FindUsableNumber(minNumber uint64, mapping M) (number uint64, found bool) {
+	number = max(minNumber, s.firstNumber, s.firstRunNumber)
+	if mapping != s.runMapping {
+		number = max(number, s.nextNumber)
+	}
+	for previous := uint64(unlimited); number != previous; {
+		previous = number
+		for r := range s.listReservations {
+			if r.forbids(number, mapping) {
+				number = r.endNumber
+			}
+		}
+	}
+	return number, number < s.endNumber
+}
+
+func (s *Stream[M]) listReservations(yield func(reservation[M]) bool) {
+	for _, r := range s.reservations {
+		if !yield(r) {
+			return
+		}
+	}
+	if s.isGranted && yield(s.getPinnedRange(&s.acknowledged)) {
+		yield(s.getPinnedRange(&s.proposed))
+	}
+}
+
+// getPinnedRange returns an empty range if checkpoint has no pin.
+func (s *Stream[M]) getPinnedRange(checkpoint *Checkpoint[M]) reservation[M] {
+	if isZero(checkpoint.Pin) {
+		return reservation[M]{}
+	}
+	return reservation[M]{checkpoint.FirstPinnedNumber, checkpoint.Base + s.layout.pinEnd, checkpoint.Pin}
+}
+
+// CountRemainingNumbers returns how many numbers follow the highest used one before the stream's range ends.
+func (s *Stream[M]) CountRemainingNumbers() uint64 { return s.endNumber - s.nextNumber }
+
+// SetPinning tells whether checkpoints pin the current mapping, as they do at first. Another mapping can continue without
+// a gap in the numbers only once the standby has acknowledged a checkpoint without a pin.
+func (s *Stream[M]) SetPinning(isEnabled bool) { s.isPinningDisabled = !isEnabled }
+
+// AdvanceIndexes returns the indexes of the advance packets that must precede the next packet, in that order. The bytes of
+// an advance packet must depend on nothing but its SSRC and index, because two replicas may send it.
+func (s *Stream[M]) AdvanceIndexes() []uint64 { return s.advanceIndexes }
+
+// ReceiveReport takes the receiver's feedback.
+func (s *Stream[M]) ReceiveReport(report Report) {
+	if report.AcceptedIndex < s.firstNumber+s.rolloverOffset || report.AcceptedIndex >= s.nextNumber+s.rolloverOffset {
+		return
+	}
+	s.advanceIndexes = nil
+	if s.endNumber != unlimited {
+		return // The other replica may still win the remainder, and would then be accepted again.
+	}
+	// The receiver accepts nothing more from the other replica, so all higher numbers are unused.
+	for i := range s.reservations {
+		r := &s.reservations[i]
+		r.endNumber = max(r.firstNumber, min(r.endNumber, report.HighestNumber+1))
+	}
+	if report.AcceptedIndex == report.HighestNumber+s.rolloverOffset {
+		s.discardReservations()
+	}
+}
+
+// discardReservations requires that all reserved numbers are below nextNumber. It keeps the current run out of them.
+func (s *Stream[M]) discardReservations() {
+	for _, r := range s.reservations {
+		if r.firstNumber < r.endNumber && !r.allowsMapping(s.runMapping) {
+			s.firstRunNumber = max(s.firstRunNumber, r.endNumber)
+		}
+	}
+	s.reservations = nil
+}
+
+// proposeCheckpoint returns the checkpoint for the next update, or false if that needs none.
+func (s *Stream[M]) proposeCheckpoint() (checkpoint Checkpoint[M], isNeeded bool) {
+	if s.reservations != nil {
+		return checkpoint, false
+	}
+	checkpoint = Checkpoint[M]{SSRC: s.ssrc, Base: s.nextNumber, RolloverOffset: s.rolloverOffset}
+	if !s.isPinningDisabled && !isZero(s.runMapping) {
+		checkpoint.Pin, checkpoint.FirstPinnedNumber = s.runMapping, max(s.firstRunNumber, s.firstNumber)
+	}
+	if !s.isGranted {
+		s.isGranted, s.proposed = true, checkpoint
+		s.acknowledgeCheckpoint() // It only restricts the grantor, so it applies before the standby has it.
+		return checkpoint, true
+	}
+	if checkpoint.Base = s.acknowledged.Base; s.nextNumber >= checkpoint.Base+s.layout.slide {
+		checkpoint.Base += s.layout.slide
+	}
+	s.proposed = checkpoint
+	return checkpoint, checkpoint != s.acknowledged
+}
+
+func (s *Stream[M]) acknowledgeCheckpoint() {
+	if s.isGranted {
+		s.acknowledged, s.endNumber = s.proposed, s.proposed.Base+s.layout.grantorEnd
+	}
+}
+
+// takeRemainder ends the stream's part in a grant whose standby has sent nothing, or is this replica.
+func (s *Stream[M]) takeRemainder() {
+	s.isGranted, s.endNumber = false, unlimited
+	s.acknowledged, s.proposed = Checkpoint[M]{}, Checkpoint[M]{}
+}
+
+// reclaimRemainder moves a granted stream above every index that its standby may use.
+func (s *Stream[M]) reclaimRemainder() {
+	if !s.isGranted {
+		return
+	}
+	base := s.acknowledged.Base
+	standbyNumbers := reservation[M]{firstNumber: base + s.layout.grantorEnd, endNumber: base + s.layout.slide + s.layout.standbyEnd}
+	s.reservations = append(slices.Collect(s.listReservations), standbyNumbers)
+	s.advanceRollover(base, s.layout.reclaimAdvances, 2)
+	s.takeRemainder()
+}
+
+// newInheritedStream returns the standby's part of the stream of checkpoint.
+func newInheritedStream[M comparable](l *layout, checkpoint Checkpoint[M]) *Stream[M] {
+	s := &Stream[M]{
+		layout: l, ssrc: checkpoint.SSRC, rolloverOffset: checkpoint.RolloverOffset, endNumber: checkpoint.Base + l.standbyEnd,
+		runMapping: checkpoint.Pin, firstRunNumber: checkpoint.FirstPinnedNumber,
+	}
+	pinned := s.getPinnedRange(&checkpoint)
+	s.reservations = []reservation[M]{pinned, {firstNumber: pinned.endNumber, endNumber: checkpoint.Base + l.grantorEnd}}
+	s.advanceRollover(checkpoint.Base, l.takeoverAdvances, 1)
+	s.nextNumber = s.firstNumber
+	return s
+}
+
+func (s *Stream[M]) advanceRollover(base uint64, advances []uint64, rolloverCount uint64) {
+	s.advanceIndexes = make([]uint64, len(advances))
+	for i, distance := range advances {
+		s.advanceIndexes[i] = base + s.rolloverOffset + distance
+	}
+	s.rolloverOffset += rolloverCount * s.layout.rollover
+	s.firstNumber = max(s.firstNumber, base-min(base, s.layout.history))
+}

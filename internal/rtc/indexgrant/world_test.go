@@ -1,0 +1,277 @@
+package indexgrant
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// world is one transport with its replicas, the store's epoch and the messages in flight. A message stays in flight after
+// its delivery, so it may arrive late, repeatedly or never. A pause or a partition is a series of actions that omits some.
+type world struct {
+	layout   *layout
+	unit     uint64
+	flaw     flaw
+	audit    audit
+	replicas []replica
+	epoch    int64
+	// lastID is that of the newest replica.
+	lastID   int
+	messages []message
+	// highestOffsets has, for each SSRC, the highest rollover offset under which a replica has sent.
+	highestOffsets map[uint32]uint64
+}
+
+// replica is the process at one address. It is a standby, a holder, or both if a flaw keeps its standby.
+type replica struct {
+	id                      int
+	standby                 *Standby[int]
+	holder                  *Holder[int]
+	epoch                   int64
+	feedbackSSRC, rtcpIndex uint32
+	// grantorAddress and standbyAddress are indexes of world.replicas.
+	grantorAddress, standbyAddress int
+	// deliveredNumbers bound the loss: see mayLosePacket.
+	deliveredNumbers map[uint32]uint64
+}
+
+type messageKind uint8
+
+const (
+	updateMessage messageKind = iota
+	acknowledgementMessage
+	releaseMessage
+	claimMessage
+	reportMessage
+	datagramMessage
+)
+
+// message has the fields of its kind. An update is shared, and identified by its acknowledgement.
+type message struct {
+	kind            messageKind
+	address         int
+	update          *Update[int]
+	acknowledgement Acknowledgement
+	release         Release
+	previousEpoch   int64
+	// recipientID is the replica that gets the reply to its claim.
+	recipientID int
+	report      Report
+	datagram    datagram
+}
+
+func newWorld(unit, windowSize uint64, f flaw) *world {
+	w := &world{layout: newLayout(unit), unit: unit, flaw: f, epoch: 1, lastID: 1, highestOffsets: map[uint32]uint64{}}
+	f.changeLayout(w.layout, unit)
+	w.audit = newAudit(receiverModel{rollover: w.layout.rollover, windowSize: windowSize})
+	w.audit.filtersByIndex = f == filtersDuplicatesByIndex
+	holder := NewHolder[int](0xFFFF0000)
+	holder.layout = w.layout
+	w.replicas = []replica{{id: 1, holder: holder, epoch: 1, deliveredNumbers: map[uint32]uint64{}}}
+	w.replicas[0].feedbackSSRC, _ = holder.AllocateSSRC()
+	return w
+}
+
+func (w *world) clone() *world {
+	c := *w
+	c.audit, c.replicas, c.messages, c.highestOffsets = w.audit.clone(), slices.Clone(w.replicas), slices.Clone(w.messages), maps.Clone(w.highestOffsets)
+	for i := range c.replicas {
+		r := &c.replicas[i]
+		r.deliveredNumbers = maps.Clone(r.deliveredNumbers)
+		if r.standby != nil {
+			r.standby = new(*r.standby)
+			r.standby.checkpoints = maps.Clone(r.standby.checkpoints)
+		}
+		if r.holder != nil {
+			r.holder = new(*r.holder)
+			r.holder.streams, r.holder.closedSSRCs = slices.Clone(r.holder.streams), slices.Clone(r.holder.closedSSRCs)
+			for j, stream := range r.holder.streams {
+				r.holder.streams[j] = new(*stream)
+				r.holder.streams[j].reservations = slices.Clone(stream.reservations)
+			}
+		}
+	}
+	return &c
+}
+
+func (m message) withoutUpdate() message {
+	m.update = nil
+	return m
+}
+
+func (w *world) sendMessage(m message) {
+	if !slices.ContainsFunc(w.messages, func(other message) bool { return other.withoutUpdate() == m.withoutUpdate() }) {
+		w.messages = append(w.messages, m)
+	}
+}
+
+// startStandby puts a new replica at address, which may be that of a crashed one or the next unused one.
+func (w *world) startStandby(address, grantorAddress int) {
+	w.lastID++
+	token := Token{byte(w.lastID), byte(w.lastID >> 8)}
+	if w.flaw == identifiesStandbyByNode {
+		token = Token{byte(address)}
+	}
+	if address == len(w.replicas) {
+		w.replicas = append(w.replicas, replica{})
+	}
+	w.replicas[address] = replica{id: w.lastID, standby: NewStandby[int](token), grantorAddress: grantorAddress, deliveredNumbers: map[uint32]uint64{}}
+	w.replicas[address].standby.layout = w.layout
+}
+
+func (w *world) openGrant(address, standbyAddress int) {
+	if w.replicas[address].holder.role != remainderOwner {
+		return
+	}
+	w.startStandby(standbyAddress, address)
+	r := &w.replicas[address]
+	r.standbyAddress = standbyAddress
+	if w.flaw == grantsUnconfirmedStreams {
+		for _, stream := range r.holder.streams {
+			stream.reservations = nil
+		}
+	}
+	if err := r.holder.OpenGrant(w.replicas[standbyAddress].standby.token, r.epoch); err != nil {
+		panic(err)
+	}
+	w.sendUpdate(address)
+}
+
+func (w *world) sendUpdate(address int) {
+	r := &w.replicas[address]
+	update, isNeeded := r.holder.GetUpdate()
+	if !isNeeded {
+		return
+	}
+	w.sendMessage(message{kind: updateMessage, address: r.standbyAddress, update: &update, acknowledgement: Acknowledgement{update.Grant, update.Sequence}})
+	if w.flaw == changesMappingAfterDelay {
+		for _, stream := range r.holder.streams {
+			stream.acknowledged.Pin = stream.proposed.Pin
+		}
+	}
+}
+
+func (w *world) activateStandby(address int) error {
+	r := &w.replicas[address]
+	if r.holder != nil {
+		return nil
+	}
+	if r.holder = r.standby.Activate(); r.holder == nil {
+		return nil
+	}
+	r.epoch = r.holder.grant.Epoch
+	r.feedbackSSRC, _ = r.holder.AllocateSSRC()
+	for _, stream := range r.holder.streams {
+		r.deliveredNumbers[stream.ssrc] = r.standby.checkpoints[stream.ssrc].Base
+	}
+	w.applyActivationFlaw(r)
+	return w.sendRTCP(address)
+}
+
+func (w *world) releaseStandby(address int) {
+	r := &w.replicas[address]
+	if release, isReleased := r.standby.Release(); isReleased {
+		w.sendMessage(message{kind: releaseMessage, address: r.grantorAddress, release: release})
+	}
+}
+
+// claimRoom is the store's compare-and-swap, which any replica may win at any time.
+func (w *world) claimRoom(address int) {
+	r := &w.replicas[address]
+	if w.flaw == takesRemainderAfterTimeout && r.holder != nil {
+		r.holder.ReceiveClaim(r.holder.grant.Epoch)
+	}
+	w.sendMessage(message{kind: claimMessage, address: address, recipientID: r.id, previousEpoch: w.epoch})
+	w.epoch++
+}
+
+func (w *world) sendReport(address int, ssrc uint32) {
+	if receiver := w.audit.receivers[ssrc]; receiver.hasMedia {
+		w.sendMessage(message{kind: reportMessage, address: address, datagram: datagram{ssrc: ssrc}, report: Report{receiver.newestIndex, receiver.highestNumber}})
+	}
+}
+
+func (w *world) deliverMessage(m message) error {
+	r := &w.replicas[m.address]
+	switch {
+	case m.kind == datagramMessage:
+		_, err := w.audit.receiveDatagram(m.datagram)
+		return err
+	case m.kind == updateMessage && r.standby != nil:
+		if acknowledgement, isAccepted := r.standby.ReceiveUpdate(*m.update); isAccepted {
+			w.sendMessage(message{kind: acknowledgementMessage, address: r.grantorAddress, acknowledgement: acknowledgement})
+		}
+	case r.holder == nil:
+	case m.kind == acknowledgementMessage:
+		r.holder.ReceiveAcknowledgement(m.acknowledgement)
+	case m.kind == releaseMessage:
+		r.holder.ReceiveRelease(m.release)
+	case m.kind == claimMessage && m.recipientID == r.id:
+		if w.flaw == reversesTakeoverWithoutAdvance && r.holder.role == grantor && r.holder.grant.Epoch == m.previousEpoch {
+			r.holder.closeGrant((*Stream[int]).takeRemainder)
+		}
+		r.holder.ReceiveClaim(m.previousEpoch)
+		r.epoch = max(r.epoch, m.previousEpoch+1)
+	case m.kind == reportMessage && r.holder.FindStream(m.datagram.ssrc) != nil:
+		r.holder.FindStream(m.datagram.ssrc).ReceiveReport(m.report)
+	}
+	return nil
+}
+
+func (w *world) sendRTCP(address int) error {
+	r := &w.replicas[address]
+	r.rtcpIndex++
+	return w.audit.recordEncryption(datagram{ssrc: r.feedbackSSRC, index: uint64(r.rtcpIndex), isRTCP: true, sender: r.id})
+}
+
+// mayLosePacket keeps a receiver within 3 units, which are 6,144 packets on the wire, of its sender. A longer loss can
+// stall a stream with a single sender too.
+func (w *world) mayLosePacket(r *replica, ssrc uint32, number uint64) bool {
+	return number <= r.deliveredNumbers[ssrc]+3*w.unit
+}
+
+// sendPacket sends the lowest usable number from minNumber on, behind the stream's advance packets. The datagrams for which
+// isDelayed holds stay in flight. It returns false if the stream has no usable number.
+func (w *world) sendPacket(address int, stream *Stream[int], minNumber uint64, mapping int, isDelayed func() bool) (isSent bool, err error) {
+	r := &w.replicas[address]
+	number, found := stream.FindUsableNumber(minNumber, mapping)
+	isNew := number >= stream.nextNumber
+	index, isAllowed := stream.AssignIndex(number, mapping)
+	if found != isAllowed {
+		return false, fmt.Errorf("FindUsableNumber returned %t for number %d, and AssignIndex %t", found, number, isAllowed)
+	} else if !found {
+		return false, nil
+	}
+	var flight []datagram
+	for _, advanceIndex := range stream.AdvanceIndexes() {
+		flight = append(flight, datagram{ssrc: stream.ssrc, index: advanceIndex})
+	}
+	media := datagram{ssrc: stream.ssrc, index: index, sender: r.id, content: content{mapping: mapping, number: number}}
+	if mapping == 0 {
+		media.author = r.id
+	}
+	if w.flaw == acceptsUplinkIndexTwice && !isNew {
+		media.author = -1
+	}
+	offset := index - number
+	w.highestOffsets[stream.ssrc] = max(w.highestOffsets[stream.ssrc], offset)
+	mustBeAccepted := isNew && (offset == w.highestOffsets[stream.ssrc] || stream.endNumber == unlimited)
+	isAccepted := false
+	for _, d := range append(flight, media) {
+		if err := w.audit.recordEncryption(d); err != nil {
+			return true, err
+		}
+		if w.mayLosePacket(r, stream.ssrc, number) && isDelayed() {
+			w.sendMessage(message{kind: datagramMessage, datagram: d})
+			mustBeAccepted, isAccepted = false, false
+		} else if isAccepted, err = w.audit.receiveDatagram(d); err != nil {
+			return true, err
+		}
+	}
+	if isAccepted {
+		r.deliveredNumbers[stream.ssrc] = max(r.deliveredNumbers[stream.ssrc], number)
+	} else if mustBeAccepted && !w.audit.ignoresContents {
+		return true, fmt.Errorf("%w: %+v", errStreamStalled, media)
+	}
+	return true, nil
+}
