@@ -71,4 +71,4 @@ A fourth run, at 2400fdc on 8 cores of a shared machine, violated that promise t
 
 Five silences of 100 ms within 2 s moved all of a node's rooms as a death does. We let all 30 nodes of the model stop for 80 to 180 ms after every 100 to 300 ms, for 10 s, with 900 rooms: that moved 530 rooms, 153 of them again. Within the budget it moves 119, 10 of them again, and the time without media is about the same (414 and 375 client-seconds).
 
-A silence of 260 ms still needs no budget, because it cannot be told from a death. When all nodes stop for 50 to 350 ms every 1 to 6 s, that moves 1,228 rooms in 20 s. The cluster's CPU time rose by half, and returned to normal with the last stop.
+A silence of 260 ms still needs no budget, because it cannot be told from a death. When all nodes stop for 50 to 350 ms every 1 to 6 s, that moves 1,228 rooms in 20 s. The cluster's CPU time rose by half, and returned to normal with the last stop. [Longer timeouts for some rooms](noisy-hosts.md) have since ended that.

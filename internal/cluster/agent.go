@@ -136,7 +136,7 @@ func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 	a.now = now
 	uptime, gap := a.clock.Advance(now)
 	a.uptime = uptime
-	a.stalls.recordStep(now, gap)
+	a.stalls.recordStep(now)
 	for _, input := range inputs {
 		input.applyTo(a)
 	}

@@ -18,8 +18,10 @@ type directory struct {
 	// sweepRevision is the highest SweepRevision that the watch has delivered.
 	sweepRevision int64
 	// quorum is half of the nodes' addresses, rounded up.
-	quorum  int64
-	watched map[string]ownerEntry
+	quorum int64
+	// stallingCount is the number of nodes that publish Stalling.
+	stallingCount int
+	watched       map[string]ownerEntry
 	// roomsByOwner indexes watched by incarnation.
 	roomsByOwner map[string]map[string]struct{}
 	// ahead has the results of reads, claims and exchanges that the watch has not delivered yet.
@@ -31,6 +33,16 @@ type ownerEntry struct {
 	store.Ownership
 	// seenAt is when this node learned of the epoch.
 	seenAt time.Duration
+	// previousOwner is the incarnation that last owned the room before Owner, as far as this node has seen.
+	previousOwner string
+}
+
+// buildSuccessor returns the entry for the next epoch of e's room.
+func (e ownerEntry) buildSuccessor(now time.Duration, ownership store.Ownership) ownerEntry {
+	if ownership.Owner != e.Owner {
+		e.previousOwner = e.Owner.Incarnation
+	}
+	return ownerEntry{Ownership: ownership, seenAt: now, previousOwner: e.previousOwner}
 }
 
 func newDirectory() directory {
@@ -73,7 +85,7 @@ func (d *directory) applyRead(now time.Duration, ownership store.Ownership) {
 	if ownership.Revision <= max(d.revision, d.ahead[room].Revision) || ownership.Epoch == d.getOwner(room).Epoch {
 		return
 	}
-	d.ahead[room] = ownerEntry{Ownership: ownership, seenAt: now}
+	d.ahead[room] = d.getOwner(room).buildSuccessor(now, ownership)
 }
 
 // applyUpdate merges an update of the watch, and reports whether a node came, left, or began or ended a drain.
@@ -97,7 +109,7 @@ func (d *directory) applyOwnerships(now time.Duration, update store.Update) {
 	for _, ownership := range update.Ownerships {
 		entry := previous[ownership.Room]
 		if entry.Epoch != ownership.Epoch {
-			entry = ownerEntry{Ownership: ownership, seenAt: now}
+			entry = entry.buildSuccessor(now, ownership)
 		}
 		d.removeWatched(ownership.Room)
 		if entry.Epoch != 0 {
@@ -146,7 +158,8 @@ func (d *directory) applyNodes(now time.Duration, update store.Update) (nodesCha
 		target[record.Incarnation].NodeRecord, d.sweepRevision = record, max(d.sweepRevision, record.SweepRevision)
 	}
 	if nodesChanged {
-		d.quorum = max((countURLs(slices.Collect(maps.Values(d.nodes)))+1)/2, 1)
+		nodes := slices.Collect(maps.Values(d.nodes))
+		d.quorum, d.stallingCount = max((countURLs(nodes)+1)/2, 1), len(slices.DeleteFunc(nodes, isNotStalling))
 	}
 	return nodesChanged
 }

@@ -6,7 +6,7 @@ func (a *Agent) rankStandby(node *nodeEntry) (rank int) {
 	isOtherHost := node.Host == "" || node.Host != a.config.Host
 	isOtherZone := node.Zone != "" && a.config.Zone != "" && node.Zone != a.config.Zone
 	// Each condition outweighs all later ones.
-	for _, holds := range [...]bool{a.acceptsFeeds(node), !node.Stalling, isOtherHost, isOtherZone} {
+	for _, holds := range [...]bool{a.acceptsFeeds(node), !node.Stalling || a.directory.isStallingCommon(), isOtherHost, isOtherZone} {
 		if rank *= 2; holds {
 			rank++
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/cluster/health"
+	"github.com/wovenleaf/rsfu/internal/store"
 )
 
 // NodeLate is the Input for a node whose heartbeats have become late, or are on time again.
@@ -20,6 +21,13 @@ type HedgeAudio struct {
 func (HedgeAudio) isEffect() {}
 
 func (input NodeLate) applyTo(a *Agent) {
+	// A silent media port is reported with health.LateTimeout, however long it lasts.
+	if node := a.directory.nodes[input.Incarnation]; node != nil && input.Silence > health.LateTimeout {
+		node.lateSince = a.uptime - input.Silence
+		if node.isSuspected && input.Silence >= movedRoomSilenceTimeout {
+			a.activateStandbys(input.Incarnation, store.ClaimSuspected, input.Silence)
+		}
+	}
 	var rooms []string
 	for name, local := range a.replicas {
 		if local.canActivate() && a.directory.getOwner(name).Owner.Incarnation == input.Incarnation {

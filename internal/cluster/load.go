@@ -124,8 +124,9 @@ func (a *Agent) buildRecord() store.NodeRecord {
 // publishRecord writes the node's record if the stored one is outdated, or was removed by a sweep
 // while the node was paused.
 func (a *Agent) publishRecord() {
-	// An outdated quorum would prevent the confirmation of moderation if this node failed now.
-	if a.directory.quorum > a.writtenRecord.Quorum {
+	// An outdated quorum would prevent the confirmation of moderation if this node failed now. The rooms that a
+	// stall has just moved are protected from the next one only once the other nodes know of it.
+	if a.directory.quorum > a.writtenRecord.Quorum || a.isStalling() && !a.writtenRecord.Stalling {
 		a.record.nextAt = 0
 	}
 	if a.isRecordOutdated() && a.record.tryStart(a.uptime, recordInterval) {

@@ -27,6 +27,8 @@ type nodeEntry struct {
 	refusal   refusal
 	// isSuspected lasts from a NodeSuspected to the NodeRecovered. isStuttering is that of the last NodeSuspected.
 	isSuspected, isStuttering bool
+	// lateSince is the start of the last silence that a NodeLate has reported.
+	lateSince time.Duration
 	// isHeard is the value of the last NodeHeard.
 	isHeard bool
 	// needsVotedRooms tells that the node's last vote lacked ExchangeReply.HasAllChanges, so a request must name the rooms.

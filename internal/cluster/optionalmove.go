@@ -39,6 +39,11 @@ func (a *Agent) tryOptionalClaim(name string) bool {
 	return a.budget.TryMove(a.uptime, budget.Move{Room: name, Target: a.self.Incarnation})
 }
 
+// canTakeOptionalRoom reports whether this node is steady, and has spare capacity for the room name.
+func (a *Agent) canTakeOptionalRoom(name string) bool {
+	return !a.overloaded && !a.isStalling() && a.load+a.pendingLoad+a.predictRoomLoad(name) <= a.meter.GetCapacity()
+}
+
 // claimFromIsolatedOwners takes the rooms whose standby this node is from the owners that have lost the store.
 // Their media continues under votes, so no client asks for that.
 func (a *Agent) claimFromIsolatedOwners() {
@@ -62,8 +67,7 @@ func (a *Agent) decideIsolationTakeover(entry ownerEntry) *store.Claim {
 		return nil
 	}
 	if a.leases.findLapse(owner, maxIsolationDuration) == nil {
-		hasSpareCapacity := !a.overloaded && a.load+a.pendingLoad+a.predictRoomLoad(entry.Room) <= a.meter.GetCapacity() && !a.isStalling()
-		if !hasSpareCapacity || a.leases.isLatenessCommon || !a.tryOptionalClaim(entry.Room) {
+		if !a.canTakeOptionalRoom(entry.Room) || a.leases.isLatenessCommon || !a.tryOptionalClaim(entry.Room) {
 			return nil
 		}
 	}
@@ -72,12 +76,9 @@ func (a *Agent) decideIsolationTakeover(entry ownerEntry) *store.Claim {
 
 // evacuateStutteringOwners activates the standbys of the owners that stutter.
 func (a *Agent) evacuateStutteringOwners() {
-	if a.isStalling() {
-		return
-	}
 	for _, name := range slices.Sorted(maps.Keys(a.replicas)) {
 		local, owner := a.replicas[name], a.directory.nodes[a.directory.getOwner(name).Owner.Incarnation]
-		if owner != nil && owner.isStuttering && local.canActivate() && !a.maySplitRoom(local) && a.tryOptionalClaim(name) {
+		if owner != nil && owner.isStuttering && local.canActivate() && !a.maySplitRoom(local) && a.canTakeOptionalRoom(name) && a.tryOptionalClaim(name) {
 			a.activateStandby(local, store.ClaimEvacuation)
 		}
 	}

@@ -134,6 +134,9 @@ func (a *Agent) retireIfOutdated(name string) {
 	if local == nil || local.knownEpoch == entry.Epoch {
 		return
 	}
+	if entry.previousOwner == a.self.Incarnation {
+		a.stalls.recordLostRoom(a.now, entry.Reason)
+	}
 	var demote replica.Demote
 	if local.knownEpoch = entry.Epoch; entry.Epoch != 0 {
 		demote.NewOwner = &protocol.Redirect{Node: entry.Owner.Node, Epoch: entry.Epoch}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/cluster/health"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
@@ -99,4 +100,78 @@ func TestNodeThatKeepsStallingHandsItsRoomsOverAlthoughItsHandshakesAreLate(t *t
 		f.advanceTime(200 * time.Millisecond)
 	}
 	require.NotEmpty(t, filterRoomInputs[replica.PrepareHandover](f))
+}
+
+func TestStallThatCostsARoomMakesANodeStallingUntilItHasBeenSteady(t *testing.T) {
+	for gap, expected := range map[time.Duration]bool{0: false, 300 * time.Millisecond: true, 5 * time.Second: false} {
+		f := newFixture(t, peerA)
+		f.sendJoin(roomName, localNode.Name)
+		f.now = f.now.Add(gap)
+		f.setOwner(peerA, store.ClaimSuspected)
+		require.Equal(t, expected, f.getPublishedRecord().Stalling, gap)
+
+		f.advanceTime(25 * time.Second)
+		f.now = f.now.Add(250 * time.Millisecond)
+		f.advanceTime(25 * time.Second)
+		require.Equal(t, expected, f.getPublishedRecord().Stalling, gap)
+		f.advanceTime(7 * time.Second)
+		require.False(t, f.getPublishedRecord().Stalling, gap)
+	}
+}
+
+// measureSilenceTimeout returns the silence of owner after which the agent takes the room, as a health.Detector reports it.
+func (f *fixture) measureSilenceTimeout(owner store.Node) time.Duration {
+	f.effects = nil
+	f.stepAgent(cluster.NodeSuspected{Incarnation: owner.Incarnation})
+	silence := health.SilenceTimeout
+	for next := 440 * time.Millisecond; next < time.Second && len(filterEffects[cluster.Claim](f)) == 0; next += 200 * time.Millisecond {
+		silence = next
+		f.stepAgent(cluster.NodeLate{Incarnation: owner.Incarnation, Silence: silence})
+	}
+	f.requireClaim(store.ClaimSuspected)
+	return silence
+}
+
+func TestRoomWaitsLongerForItsOwnerWhereAMoveWouldNotEndTheStalls(t *testing.T) {
+	for name, test := range map[string]struct {
+		stallingPeers     []store.Node
+		isStandbyStalling bool
+		expected          time.Duration
+	}{
+		"the previous owner has failed":   {nil, false, 260 * time.Millisecond},
+		"only the owner stalls":           {[]store.Node{peerA}, false, 260 * time.Millisecond},
+		"only the standby stalls":         {nil, true, 260 * time.Millisecond},
+		"the previous owner stalls":       {[]store.Node{peerB}, false, 440 * time.Millisecond},
+		"the standby and others stall":    {[]store.Node{peerC}, true, 440 * time.Millisecond},
+		"both owners stall":               {[]store.Node{peerA, peerB}, false, 840 * time.Millisecond},
+		"the owner and the standby stall": {[]store.Node{peerA}, true, 840 * time.Millisecond},
+	} {
+		f := newFixture(t, peerA, peerB, peerC)
+		f.setOwner(peerB, store.ClaimCreate)
+		f.deliverFeed(peerA, f.setOwner(peerA, store.ClaimSuspected), 1, replica.Follow{Position: replica.Position{Index: 1}, Snapshot: []byte("state")})
+		for _, peer := range test.stallingPeers {
+			f.putNode(store.NodeRecord{Node: peer, Stalling: true})
+		}
+		if test.isStandbyStalling {
+			f.now = f.now.Add(250 * time.Millisecond)
+			f.stepAgent(cluster.WorkStuck{})
+		}
+		require.Equal(t, test.expected, f.measureSilenceTimeout(peerA), name)
+	}
+}
+
+func TestCrashOfAStallingOwnerNeedsNoWait(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.becomeStandby(roomName, peerA)
+	f.putNode(store.NodeRecord{Node: peerA, Stalling: true})
+	f.stepAgent(cluster.WorkStuck{}, cluster.NodeSuspected{Incarnation: peerA.Incarnation, HasCrashed: true})
+	f.requireClaim(store.ClaimCrash)
+}
+
+func TestStandbysStayOnceManyNodesAreStalling(t *testing.T) {
+	f := newFixture(t, peerA, peerB, peerC)
+	ids := f.createRooms(make([]int, 6)...)
+	f.putNode(store.NodeRecord{Node: peerA, Stalling: true})
+	f.putNode(store.NodeRecord{Node: peerB, Stalling: true})
+	require.Equal(t, map[string]int{peerB.URL: 3, peerC.URL: 3}, f.countStandbys(ids))
 }

@@ -99,11 +99,11 @@ func (a *Agent) expireStandbys() {
 	}
 }
 
-// activateStandbys activates every standby of the failed node incarnation.
-func (a *Agent) activateStandbys(incarnation string, reason store.ClaimReason) {
+// activateStandbys activates the standbys of the node incarnation, which has crashed or has been silent for silence.
+func (a *Agent) activateStandbys(incarnation string, reason store.ClaimReason, silence time.Duration) {
 	for _, name := range slices.Sorted(maps.Keys(a.replicas)) {
-		local := a.replicas[name]
-		if a.directory.getOwner(name).Owner.Incarnation == incarnation && (reason == store.ClaimCrash || !a.maySplitRoom(local)) {
+		local, entry := a.replicas[name], a.directory.getOwner(name)
+		if entry.Owner.Incarnation == incarnation && (reason == store.ClaimCrash || !a.maySplitRoom(local) && silence >= a.getSilenceTimeout(entry)) {
 			a.activateStandby(local, reason)
 		}
 	}
@@ -148,7 +148,7 @@ func (a *Agent) advanceTakeover(local *localReplica) {
 		claim = a.decideTakeover(entry, waitingClient{secretHash: hash, arrivedAt: local.waitingSince})
 	}
 	if local.report.IsOwnerSilent && local.report.Position.Epoch == local.epoch && a.uptime-local.namedAt >= minStandbyAge &&
-		local.canActivate() && a.shouldReplaceSilentOwner(entry, a.uptime-local.ownerSilentSince) {
+		local.canActivate() && !a.mayBeStalled(entry) && a.shouldReplaceSilentOwner(entry, a.uptime-local.ownerSilentSince) {
 		a.activateStandby(local, store.ClaimUnreachable)
 	}
 	if local.claimReason != "" {

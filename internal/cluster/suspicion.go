@@ -63,7 +63,7 @@ func (input NodeSuspected) applyTo(a *Agent) {
 	if input.HasCrashed && !node.refusal.isDisproved {
 		reason = store.ClaimCrash
 	}
-	a.activateStandbys(input.Incarnation, reason)
+	a.activateStandbys(input.Incarnation, reason, health.SilenceTimeout)
 }
 
 func (input NodeRecovered) applyTo(a *Agent) {

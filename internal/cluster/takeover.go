@@ -140,7 +140,7 @@ func (a *Agent) decideTakeover(entry ownerEntry, waiting waitingClient) *store.C
 // another node that is its running standby, which hears the owner's heartbeats and has the clients' links.
 func (a *Agent) decideLeaseTakeover(entry ownerEntry, waiting waitingClient) *store.Claim {
 	owner := entry.Owner.Incarnation
-	lapse := a.leases.findLapse(owner, leaseTimeout)
+	lapse := a.leases.findLapse(owner, leaseTimeout+a.getSilenceTimeout(entry)-health.SilenceTimeout)
 	if lapse == nil {
 		return nil
 	}
@@ -269,6 +269,6 @@ func (a *Agent) handleProbeResult(result ProbeResult) {
 	case ProbeCrashed:
 		suspect.crashed = true
 		NodeLate{Incarnation: result.Incarnation, Silence: health.LateTimeout}.applyTo(a)
-		a.activateStandbys(result.Incarnation, store.ClaimCrash)
+		a.activateStandbys(result.Incarnation, store.ClaimCrash, 0)
 	}
 }

@@ -72,14 +72,12 @@ func getRun(t *testing.T, config config, faultName string, duration time.Duratio
 }
 
 // faultVariants run on fewer nodes, because a similar fault runs on all.
-var faultVariants = []string{"store-stall-joins", "store-stall-zone-loss", "store-loss-one", "pause", "zone-restart", "drain", "starved-node"}
+var faultVariants = []string{"store-stall-joins", "store-stall-zone-loss", "store-loss-one", "pause", "zone-restart", "drain", "starved-node", "noisy-hosts"}
 
 func TestReactionIsSmallerThanTheFault(t *testing.T) {
 	for _, f := range faults {
 		config := getTestConfig()
 		switch {
-		case f.name == "noisy-hosts":
-			continue // see TestKnownIssueNoisyHostsMoveRoomsRepeatedly
 		case f.name == "full-links":
 			// This is how the release 22e1635 collapsed at the peak.
 			config.roomScale = 1

@@ -15,10 +15,6 @@ func assertFailedChecks(t *testing.T, nodeCount int, faultName string, duration 
 	assert.NotContains(t, listFailedChecks(run.checks), "sessions ended", run.tables)
 }
 
-func TestKnownIssueNoisyHostsMoveRoomsRepeatedly(t *testing.T) {
-	assertFailedChecks(t, smallNodeCount, "noisy-hosts", 0, "repeated moves")
-}
-
 func TestKnownIssueReturnAtTheEndOfTheResumeWindowFloodsTheNodes(t *testing.T) {
 	assertFailedChecks(t, smallNodeCount, "client-outage", resumeWindow-500*time.Millisecond, "client-seconds without media", "client connections")
 }
