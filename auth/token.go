@@ -37,7 +37,8 @@ var errZeroKey = errors.New("key is not set")
 // Grants are what a participant may do.
 type Grants = protocol.Grants
 
-// AllGrants allows publishing every kind of track, subscribing, and sending on every topic.
+// AllGrants allows publishing every kind of track, subscribing, and sending on every topic. It allows no change of
+// an attribute, because those grants have no wildcard.
 func AllGrants() Grants {
 	return Grants{
 		Publish:   []protocol.TrackKind{protocol.KindAudio, protocol.KindVideo, protocol.KindScreen, protocol.KindScreenAudio},
@@ -53,6 +54,12 @@ type Claims struct {
 	// Name is an optional display name.
 	Name   string
 	Grants Grants
+	// Attributes are the participant's at its join. It can change only those that Grants.Attributes lists.
+	Attributes protocol.Attributes
+	// Kind, if set, makes the participant hidden. Grants.Publish must then be empty.
+	Kind protocol.ParticipantKind
+	// Record asks that the room be recorded, from this join until the room is empty.
+	Record bool
 	// Node optionally names the node on which the room is placed if it does not exist yet.
 	Node string
 	// ExpiresAt is the end of the time in which the token can join. It does not end a session.
@@ -74,6 +81,10 @@ type jwtClaims struct {
 	Name   string `json:"name,omitempty"`
 	Grants Grants `json:"grants"`
 	Node   string `json:"node,omitempty"`
+
+	Attributes protocol.Attributes      `json:"attributes,omitempty"`
+	Kind       protocol.ParticipantKind `json:"participant_kind,omitempty"`
+	Record     bool                     `json:"record,omitempty"`
 }
 
 // UnmarshalJSON matches claim names by case (RFC 7519, section 7.3), which the parser's encoding/json does not.
@@ -118,11 +129,18 @@ func (s *Signer) Sign(claims Claims) (string, error) {
 		Name:             claims.Name,
 		Grants:           claims.Grants,
 		Node:             claims.Node,
+		Attributes:       claims.Attributes,
+		Kind:             claims.Kind,
+		Record:           claims.Record,
 	})
 	if s.keyID != "" {
 		token.Header["kid"] = s.keyID
 	}
-	return token.SignedString(material)
+	signed, err := token.SignedString(material)
+	if err == nil && len(signed) > MaxTokenBytes {
+		return "", fmt.Errorf("token would have %d bytes, the limit is %d", len(signed), MaxTokenBytes)
+	}
+	return signed, err
 }
 
 // Verify checks token at the time now. With ErrTokenExpired it also returns the authentic claims,
@@ -156,6 +174,7 @@ func verifyToken(token string, now time.Time, findKey jwt.Keyfunc) (Claims, erro
 	claims := Claims{
 		Room: parsed.Room, Identity: parsed.Subject, Name: parsed.Name,
 		Grants: parsed.Grants, Node: parsed.Node, ExpiresAt: parsed.ExpiresAt.Time,
+		Attributes: parsed.Attributes, Kind: parsed.Kind, Record: parsed.Record,
 		IssuedAt: time.UnixMilli(int64(math.Round(parsed.IssuedAtSeconds * 1000))),
 	}
 	if err := errors.Join(claims.validate(now), parsed.validateAudience(), parsed.validateNotBefore(now, claims.IssuedAt)); err != nil {
@@ -187,7 +206,20 @@ func (c Claims) validate(now time.Time) error {
 	if c.Name != "" {
 		errs = append(errs, protocol.ValidateName("name", c.Name))
 	}
-	return errors.Join(append(errs, c.validateTimes(now), c.Grants.Validate())...)
+	if c.Kind.IsHidden() && len(c.Grants.Publish) > 0 {
+		errs = append(errs, errors.New("a hidden participant cannot have a publish grant"))
+	}
+	return errors.Join(append(errs, c.validateTimes(now), c.Grants.Validate(), c.Kind.Validate(), c.validateAttributes())...)
+}
+
+func (c Claims) validateAttributes() error {
+	if _, hasName := c.Attributes[protocol.NameKey]; hasName {
+		return fmt.Errorf("attributes claim has the key %s, which is reserved; use the name claim", protocol.NameKey)
+	}
+	if err := c.Attributes.CheckParticipantLimits(); err != nil {
+		return errors.New(err.Message)
+	}
+	return c.Attributes.Validate()
 }
 
 // validateTimes ensures that a token expires before any removal or closing that revokes it does.

@@ -3,11 +3,14 @@ package auth
 import (
 	"encoding/base64"
 	"maps"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 // signUnvalidated signs a token as an application's own JWT library would.
@@ -149,4 +152,32 @@ func TestIssuerAndIDOfAnyTypeAreIgnored(t *testing.T) {
 	require.NoError(t, err)
 	require.NotContains(t, signed, "iss")
 	require.NotContains(t, signed, "jti")
+}
+
+func TestAttributesAndKindAreSignedAndValidated(t *testing.T) {
+	key, now := GenerateKey(), time.Unix(time.Now().Unix(), 0)
+	valid := Claims{
+		Room: "algebra", Identity: "alice", IssuedAt: now, ExpiresAt: now.Add(time.Hour), Attributes: protocol.Attributes{"role": "tutor"},
+		Kind: protocol.ParticipantRecorder, Record: true, Grants: Grants{Attributes: protocol.AttributeGrants{Own: []string{"hand"}}},
+	}
+	token, err := key.Sign(valid)
+	require.NoError(t, err)
+	verified, err := key.Verify(token, now)
+	require.NoError(t, err)
+	require.Equal(t, valid, verified)
+
+	for expected, edit := range map[string]func(*Claims){
+		"is not hidden or recorder":   func(c *Claims) { c.Kind = "spy" },
+		"cannot have a publish grant": func(c *Claims) { c.Grants = AllGrants() },
+		"use the name claim":          func(c *Claims) { c.Attributes = protocol.Attributes{"name": "Alice"} },
+		"the limit is 2048":           func(c *Claims) { c.Attributes = protocol.Attributes{"note": strings.Repeat("x", 2045)} },
+		"without control characters":  func(c *Claims) { c.Attributes = protocol.Attributes{"note": "\x1b"} },
+		`attribute key "*"`:           func(c *Claims) { c.Grants.Attributes.Own = []string{"*"} },
+		"the limit is 8192":           func(c *Claims) { c.Attributes = protocol.Attributes{"note": strings.Repeat("<", 2000)} },
+	} {
+		invalid := valid
+		edit(&invalid)
+		_, err := key.Sign(invalid)
+		require.ErrorContains(t, err, expected)
+	}
 }

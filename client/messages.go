@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	errNotFinalized = protocol.Errorf(protocol.CodeNotFinalized, "the cluster takes messages only after `rsfu upgrade finalize`")
+	errNotFinalized = protocol.Errorf(protocol.CodeNotFinalized, "the cluster takes messages and attributes only after `rsfu upgrade finalize`")
 	errLossyRate    = protocol.Errorf(protocol.CodeRateLimited, "lossy messages exceed %d cost units a second", protocol.LossyRate)
 )
 
@@ -108,6 +108,10 @@ func (m *messageState) checkContent(content protocol.MessageContent, maxBytes in
 	if err := content.Validate(maxBytes); err != nil {
 		return err
 	}
+	return m.checkEnabled()
+}
+
+func (m *messageState) checkEnabled() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if !m.isEnabled {

@@ -76,7 +76,7 @@ func Join(ctx context.Context, config Config) (*Session, error) {
 		err = errors.Join(ctx.Err(), session.err)
 		session.mutex.Unlock()
 		session.isAbandoned.Store(true)
-		session.submitLeave()
+		session.submitLeave(nil)
 	}
 	<-session.done
 	session.releaseTracks(config.Tracks)
@@ -131,8 +131,8 @@ func startSession(config Config) (*Session, error) {
 	return session, nil
 }
 
-// Participants returns everyone in the room, this session included, sorted by identity. The result
-// can be ahead of the events that OnEvent has received. Its Tracks and Exceptions must not be modified.
+// Participants returns this session and every visible participant, sorted by identity. The result
+// can be ahead of the events that OnEvent has received. Its slices and maps must not be modified.
 func (s *Session) Participants() []protocol.Participant {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -184,7 +184,11 @@ func (s *Session) NotifyNetworkChange() {
 // first, it returns that error, and the leave continues until Done is closed or Close is called. If no node
 // confirms the leave within 30 s, it returns an error, and the session expires instead.
 func (s *Session) Leave(ctx context.Context) error {
-	s.submitLeave()
+	s.submitLeave(nil)
+	return s.waitForLeave(ctx)
+}
+
+func (s *Session) waitForLeave(ctx context.Context) error {
 	if err := waitForClose(ctx, s.ended); err != nil {
 		return err
 	}
@@ -194,10 +198,11 @@ func (s *Session) Leave(ctx context.Context) error {
 	return s.Err()
 }
 
-func (s *Session) submitLeave() {
+// submitLeave takes a nil failure for an ordinary leave.
+func (s *Session) submitLeave(failure *protocol.RecordingFailure) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.submitRequestLocked(protocol.Request{Action: protocol.ActionLeave})
+	s.submitRequestLocked(protocol.Request{Action: protocol.ActionLeave, Failure: failure})
 	s.markStopped(protocol.Errorf(protocol.CodeSessionLeft, "Leave was called"))
 }
 

@@ -11,7 +11,8 @@ import (
 // A lossy one is relayed by the owner, and is never stored.
 
 // CapabilityMessages in Hello.Capabilities tells that the client takes messages. In Welcome.Capabilities or
-// Heartbeat.Capabilities it tells that the node accepts ActionSend, ClientMessage.Lossy and ClientMessage.History.
+// Heartbeat.Capabilities it tells that the node accepts ActionSend, ActionSetAttributes, ClientMessage.Lossy and
+// ClientMessage.History.
 const CapabilityMessages = "messages"
 
 // Limits of messages.

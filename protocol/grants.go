@@ -21,6 +21,8 @@ type Grants struct {
 	Subscribe bool        `json:"subscribe,omitzero"`
 	// Send lists the topics on which the participant may send messages, durable or lossy. It may have AnyTopic.
 	Send []string `json:"send,omitempty"`
+	// Attributes lists the keys that the participant may change.
+	Attributes AttributeGrants `json:"attributes,omitzero"`
 }
 
 // CanSend reports whether g allows sending on topic.
@@ -38,9 +40,9 @@ func (g Grants) CanPublish(kind TrackKind) bool {
 	return slices.Contains(g.Publish, kind)
 }
 
-// Validate checks the kinds in Publish and the topics in Send.
+// Validate checks the kinds in Publish, the topics in Send and the keys in Attributes.
 func (g Grants) Validate() error {
-	return errors.Join(ValidateKinds("publish grant", g.Publish), ValidateTopicList("send grant", g.Send))
+	return errors.Join(ValidateKinds("publish grant", g.Publish), ValidateTopicList("send grant", g.Send), g.Attributes.Validate())
 }
 
 // ValidateTopicList checks the size of topics, and that each is a topic or AnyTopic. field names them in the error.

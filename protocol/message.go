@@ -166,8 +166,9 @@ type Welcome struct {
 	ResumeWindowMilliseconds int64 `json:"resume_window_ms,omitzero"`
 	// Sequence is the room's last committed event.
 	Sequence uint64 `json:"sequence"`
-	// Participants is the roster at Sequence, the receiver included. Only a join gets it.
+	// Participants is the roster at Sequence, the receiver included. Only a join gets it and RoomInfo.
 	Participants []Participant `json:"participants,omitempty"`
+	RoomInfo     RoomInfo      `json:"room_info,omitzero"`
 	// ICEServers relay media for a client that cannot reach the nodes. They replace those of an earlier Welcome.
 	ICEServers []ICEServer `json:"ice_servers,omitempty"`
 	// Capabilities name the optional parts of the protocol that the node implements.

@@ -43,6 +43,11 @@ type Participant struct {
 	SessionID string   `json:"session_id"`
 	Name      string   `json:"name,omitempty"`
 	Presence  Presence `json:"presence"`
+	// Kind is set for a hidden participant, which only that participant and the backend see.
+	Kind       ParticipantKind `json:"kind,omitempty"`
+	Attributes Attributes      `json:"attributes,omitempty"`
+	// AttributeSequences has the event that gave each attribute, and NameKey, its value, unless the token did.
+	AttributeSequences map[string]uint64 `json:"attribute_sequences,omitempty"`
 	// Tracks are in publication order.
 	Tracks []Track `json:"tracks,omitempty"`
 	// AutoSubscribe is the subscription rule for the tracks of other participants.
@@ -51,21 +56,36 @@ type Participant struct {
 	Exceptions []string `json:"exceptions,omitempty"`
 }
 
+// RoomInfo is the part of a room's own state that every participant sees.
+type RoomInfo struct {
+	// StartedAtUnixMs is the owner's clock when the room last got its first participant.
+	StartedAtUnixMs int64 `json:"started_at_unix_ms,omitzero"`
+	// IsRecording tells that the room has the session of a ParticipantRecorder, connected or not.
+	IsRecording bool       `json:"recording,omitzero"`
+	Attributes  Attributes `json:"attributes,omitempty"`
+}
+
 // Action is the change that a Request asks for.
 type Action string
 
 // Actions.
 const (
-	ActionPublish     Action = "publish"
-	ActionUnpublish   Action = "unpublish"
-	ActionMute        Action = "mute"
-	ActionUnmute      Action = "unmute"
-	ActionSubscribe   Action = "subscribe"
-	ActionUnsubscribe Action = "unsubscribe"
-	ActionLeave       Action = "leave"
-	// ActionSend is only for a node with CapabilityMessages, and is not part of a Resume.
-	ActionSend Action = "send"
+	ActionPublish       Action = "publish"
+	ActionUnpublish     Action = "unpublish"
+	ActionMute          Action = "mute"
+	ActionUnmute        Action = "unmute"
+	ActionSubscribe     Action = "subscribe"
+	ActionUnsubscribe   Action = "unsubscribe"
+	ActionLeave         Action = "leave"
+	ActionSend          Action = "send"
+	ActionSetAttributes Action = "set_attributes"
 )
+
+// CarriesData reports whether a request with a has the application's data. Such a request is only for a node with
+// CapabilityMessages, and is not part of a Resume, whose size it could exceed.
+func (a Action) CarriesData() bool {
+	return a == ActionSend || a == ActionSetAttributes
+}
 
 // Request asks for one change. It takes effect at most once, however often it is sent. An accepted
 // request produces exactly one event, even if that event leaves the state as it was.
@@ -77,7 +97,11 @@ type Request struct {
 	Track *Track `json:"track,omitzero"`
 	// Message is set for ActionSend.
 	Message *MessageContent `json:"message,omitzero"`
-	// TrackID is set for every other action except ActionLeave.
+	// Attributes is set for ActionSetAttributes.
+	Attributes *AttributeChange `json:"attributes,omitzero"`
+	// Failure may be set for the ActionLeave of a recorder.
+	Failure *RecordingFailure `json:"failure,omitzero"`
+	// TrackID is set for every other action.
 	TrackID string `json:"track_id,omitempty"`
 	// Sequence is set for ActionUnmute: the last event that the client had applied when its user asked.
 	// A request that is sent again keeps it.
@@ -119,6 +143,10 @@ const (
 	EventMessage EventType = "message"
 	// EventCodecFallback clears the Codec and CanFallBack of a track that a subscriber cannot decode.
 	EventCodecFallback EventType = "codec_fallback"
+	// EventAttributes changes attributes. Its Identity is the author, or empty for the application's backend.
+	EventAttributes EventType = "attributes"
+	// EventRecording sets RoomInfo.IsRecording. It has no Identity.
+	EventRecording EventType = "recording"
 	// EventSkipped takes the sequence of an event that is not for the receiver. It has no Identity.
 	EventSkipped EventType = "skipped"
 )
@@ -127,7 +155,8 @@ const (
 func (t EventType) IsKnown() bool {
 	switch t {
 	case EventJoined, EventReplaced, EventLeft, EventPresence, EventPublished, EventUnpublished, EventMuted, EventUnmuted,
-		EventCodecFallback, EventSubscribed, EventUnsubscribed, EventModeratorMuted, EventGrantsChanged, EventMessage, EventSkipped:
+		EventCodecFallback, EventSubscribed, EventUnsubscribed, EventModeratorMuted, EventGrantsChanged,
+		EventMessage, EventAttributes, EventRecording, EventSkipped:
 		return true
 	default:
 		return false
@@ -145,14 +174,18 @@ type Event struct {
 	Identity string `json:"identity"`
 	// RequestID is that participant's request, or 0 if no request caused the event.
 	RequestID uint64 `json:"request_id,omitzero"`
+	// IsHidden tells that Identity is a hidden participant. No other participant gets an event with it.
+	IsHidden bool `json:"hidden,omitzero"`
 
-	Participant   *Participant `json:"participant,omitzero"`    // joined, replaced
-	Reason        ErrorCode    `json:"reason,omitempty"`        // left, unpublished by the server
-	Presence      Presence     `json:"presence,omitempty"`      // presence
-	Track         *Track       `json:"track,omitzero"`          // published
-	Kinds         []TrackKind  `json:"kinds,omitempty"`         // moderator_muted
-	Grants        *Grants      `json:"grants,omitzero"`         // grants_changed
-	AutoSubscribe bool         `json:"auto_subscribe,omitzero"` // grants_changed
-	Message       *Message     `json:"message,omitzero"`        // message
-	TrackID       string       `json:"track_id,omitempty"`      // all other types
+	Participant   *Participant     `json:"participant,omitzero"`    // joined, replaced
+	Reason        ErrorCode        `json:"reason,omitempty"`        // left, unpublished by the server
+	Presence      Presence         `json:"presence,omitempty"`      // presence
+	Track         *Track           `json:"track,omitzero"`          // published
+	Kinds         []TrackKind      `json:"kinds,omitempty"`         // moderator_muted
+	Grants        *Grants          `json:"grants,omitzero"`         // grants_changed
+	AutoSubscribe bool             `json:"auto_subscribe,omitzero"` // grants_changed
+	Message       *Message         `json:"message,omitzero"`        // message
+	Attributes    *AttributeChange `json:"attributes,omitzero"`     // attributes
+	IsRecording   bool             `json:"recording,omitzero"`      // recording
+	TrackID       string           `json:"track_id,omitempty"`      // all other types
 }

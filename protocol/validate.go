@@ -22,7 +22,7 @@ const (
 	// MaxPendingRequests is how many requests a client may have sent without a final outcome,
 	// and how many outcomes a session stores.
 	MaxPendingRequests = 32
-	// MaxParticipants limits the live sessions of a room.
+	// MaxParticipants limits the live sessions of a room's visible participants.
 	MaxParticipants = 100
 	// MaxTracksPerParticipant limits the live tracks of a session.
 	MaxTracksPerParticipant = 8
@@ -132,7 +132,12 @@ func (r Request) ValidateChange() error {
 		return ValidateTrackID(r.TrackID)
 	case ActionSend:
 		return validateContent(r.Message, MaxContentBytes)
+	case ActionSetAttributes:
+		return validateAttributeChange(r.Attributes)
 	case ActionLeave:
+		if r.Failure != nil {
+			return r.Failure.Validate()
+		}
 		return nil
 	default:
 		return fmt.Errorf("request %d has unknown action %.80q", r.ID, r.Action)

@@ -38,9 +38,9 @@ var messageView = view[protocol.Message]{
 	},
 }
 
-var sentMessageView = view[admin.SentMessage]{
+var savedEventView = view[admin.SavedEvent]{
 	headings:  []string{"SEQUENCE"},
-	listCells: func(sent admin.SentMessage) []any { return []any{sent.Sequence} },
+	listCells: func(sent admin.SavedEvent) []any { return []any{sent.Sequence} },
 }
 
 // Run prints nothing unless it has read every page, so that a failed export cannot pass for a complete one.
@@ -67,7 +67,7 @@ func (c *roomSendCommand) Run(ctx context.Context, parent *roomCommand) error {
 		return err
 	}
 	call := admin.Call{Method: http.MethodPost, Path: []string{"rooms", c.Room, "messages"}, Body: content, IdempotencyKey: parent.getIdempotencyKey()}
-	return sentMessageView.printResponse(ctx, &parent.Flags, call)
+	return savedEventView.printResponse(ctx, &parent.Flags, call)
 }
 
 func (c *roomDeleteMessagesCommand) Run(ctx context.Context, parent *roomCommand) error {

@@ -14,21 +14,25 @@ type roomCommand struct {
 	Flags          adminFlags `embed:""`
 	IdempotencyKey string     `placeholder:"KEY" help:"Makes a repetition of a command change nothing."`
 
-	List           roomListCommand           `cmd:"" help:"List the rooms."`
-	Show           roomShowCommand           `cmd:"" help:"Show one room."`
-	Participants   roomParticipantsCommand   `cmd:"" help:"List a room's participants."`
-	Restrictions   roomRestrictionsCommand   `cmd:"" help:"List a room's mutes, changed grants, removals and bans."`
-	Mute           roomMuteCommand           `cmd:"" help:"Mute a participant's tracks. Only the participant can unmute them."`
-	Grant          roomGrantCommand          `cmd:"" help:"Replace a participant's grants."`
-	Remove         roomRemoveCommand         `cmd:"" help:"End a participant's session and revoke its tokens."`
-	Ban            roomBanCommand            `cmd:"" help:"End a participant's session and refuse its joins."`
-	Unban          roomUnbanCommand          `cmd:"" help:"Lift a ban."`
-	Close          roomCloseCommand          `cmd:"" help:"End every session of a room and revoke its tokens."`
-	Messages       roomMessagesCommand       `cmd:"" help:"List a room's retained messages, private ones included. With --json, export them."`
-	Send           roomSendCommand           `cmd:"" help:"Send a durable message to a room."`
-	DeleteMessages roomDeleteMessagesCommand `cmd:"" help:"Delete the oldest of a room's retained messages."`
-	Move           roomMoveCommand           `cmd:"" help:"Hand a room over to another node."`
-	ForceDelete    roomForceDeleteCommand    `cmd:"" help:"Erase a room that cannot run, with its sessions, bans and undelivered webhooks."`
+	List              roomListCommand              `cmd:"" help:"List the rooms."`
+	Show              roomShowCommand              `cmd:"" help:"Show one room."`
+	Participants      roomParticipantsCommand      `cmd:"" help:"List a room's participants."`
+	Restrictions      roomRestrictionsCommand      `cmd:"" help:"List a room's mutes, changed grants, removals and bans."`
+	Mute              roomMuteCommand              `cmd:"" help:"Mute a participant's tracks. Only the participant can unmute them."`
+	Grant             roomGrantCommand             `cmd:"" help:"Replace a participant's grants."`
+	Remove            roomRemoveCommand            `cmd:"" help:"End a participant's session and revoke its tokens."`
+	Ban               roomBanCommand               `cmd:"" help:"End a participant's session and refuse its joins."`
+	Unban             roomUnbanCommand             `cmd:"" help:"Lift a ban."`
+	Close             roomCloseCommand             `cmd:"" help:"End every session of a room and revoke its tokens."`
+	Messages          roomMessagesCommand          `cmd:"" help:"List a room's retained messages, private ones included. With --json, export them."`
+	Send              roomSendCommand              `cmd:"" help:"Send a durable message to a room."`
+	DeleteMessages    roomDeleteMessagesCommand    `cmd:"" help:"Delete the oldest of a room's retained messages."`
+	SetAttributes     roomSetAttributesCommand     `cmd:"" help:"Set attributes of a room or of its participants."`
+	StartRecording    roomStartRecordingCommand    `cmd:"" help:"Ask that a room be recorded."`
+	StopRecording     roomStopRecordingCommand     `cmd:"" help:"End a room's recording, and refuse its recorders."`
+	PendingRecordings roomPendingRecordingsCommand `cmd:"" help:"List the rooms that wait for a recorder."`
+	Move              roomMoveCommand              `cmd:"" help:"Hand a room over to another node."`
+	ForceDelete       roomForceDeleteCommand       `cmd:"" help:"Erase a room that cannot run, with its sessions, bans and undelivered webhooks."`
 }
 
 type roomArgument struct {
@@ -62,6 +66,7 @@ type roomGrantCommand struct {
 	Publish   []protocol.TrackKind `required:"" placeholder:"KIND" help:"Kinds of track that may be published; empty for none."`
 	Subscribe bool                 `default:"true" negatable:"" help:"Allow subscribing."`
 	Send      []string             `placeholder:"TOPIC" help:"Topics on which messages may be sent, or * for all. Default: none."`
+	attributeGrantFlags
 }
 
 type roomMoveCommand struct {
@@ -101,7 +106,7 @@ func (c *roomMuteCommand) Run(ctx context.Context, parent *roomCommand) error {
 }
 
 func (c *roomGrantCommand) Run(ctx context.Context, parent *roomCommand) error {
-	grants := protocol.Grants{Publish: c.Publish, Subscribe: c.Subscribe, Send: c.Send}
+	grants := protocol.Grants{Publish: c.Publish, Subscribe: c.Subscribe, Send: c.Send, Attributes: c.buildGrants()}
 	return parent.sendModeration(ctx, http.MethodPut, grants, c.Room, "participants", c.Identity, "grants")
 }
 

@@ -18,13 +18,13 @@ var nodeView = view[admin.Node]{
 }
 
 var roomView = view[admin.Room]{
-	headings: []string{"ROOM", "PARTICIPANTS", "NODE", "EPOCH", "CLAIM REASON"},
+	headings: []string{"ROOM", "PARTICIPANTS", "NODE", "EPOCH", "CLAIM REASON", "RECORDING", "ATTRIBUTES"},
 	listCells: func(r admin.Room) []any {
 		var participants any = r.ParticipantCount
 		if r.Unreadable {
 			participants = "unreadable"
 		}
-		return []any{r.Name, participants, r.Node, r.Epoch, r.ClaimReason}
+		return []any{r.Name, participants, r.Node, r.Epoch, r.ClaimReason, formatRecording(r), formatAttributes(r.Attributes)}
 	},
 }
 
@@ -34,9 +34,9 @@ var deletedRoomView = view[admin.DeletedRoom]{
 }
 
 var participantView = view[admin.Participant]{
-	headings: []string{"IDENTITY", "NAME", "PRESENCE", "JOINED", "GRANTS", "TRACKS"},
+	headings: []string{"IDENTITY", "NAME", "PRESENCE", "JOINED", "GRANTS", "TRACKS", "KIND", "ATTRIBUTES"},
 	listCells: func(p admin.Participant) []any {
-		return []any{p.Identity, p.Name, p.Presence, formatTime(p.JoinedAt), formatGrants(&p.Grants), formatTracks(p.Tracks)}
+		return []any{p.Identity, p.Name, p.Presence, formatTime(p.JoinedAt), formatGrants(&p.Grants), formatTracks(p.Tracks), p.Kind, formatAttributes(p.Attributes)}
 	},
 }
 
@@ -59,6 +59,17 @@ func formatTime(t time.Time) string {
 	return t.Format(time.RFC3339)
 }
 
+func formatRecording(r admin.Room) string {
+	switch {
+	case r.IsRecording:
+		return "running"
+	case r.IsRecordingRequested:
+		return "requested"
+	default:
+		return ""
+	}
+}
+
 func formatKinds(kinds []protocol.TrackKind, suffixes ...string) string {
 	var names []string
 	for _, kind := range kinds {
@@ -75,9 +86,15 @@ func formatGrants(grants *protocol.Grants) string {
 	if grants.Subscribe {
 		others = append(others, "subscribe")
 	}
-	for _, topic := range grants.Send {
-		others = append(others, "send:"+topic)
+	addKeys := func(prefix string, keys []string) {
+		for _, key := range keys {
+			others = append(others, prefix+key)
+		}
 	}
+	addKeys("send:", grants.Send)
+	addKeys("own:", grants.Attributes.Own)
+	addKeys("others:", grants.Attributes.Others)
+	addKeys("room:", grants.Attributes.Room)
 	return cmp.Or(formatKinds(grants.Publish, others...), "none")
 }
 

@@ -79,6 +79,19 @@ type commandAttempt struct {
 	revision int64
 	// isMute marks an attempt that supersedes only mutes and closes, because no other command forgets a mute.
 	isMute bool
+	// isAttributeChange marks an attempt that supersedes only others of its kind, so that attributes cannot delay a moderation.
+	isAttributeChange bool
+}
+
+func newModerationAttempt(moderation room.Moderation, revision int64) commandAttempt {
+	attempt := commandAttempt{identity: moderation.Identity, revision: revision, isMute: moderation.Action == room.ModerationMute}
+	if moderation.Action == room.ModerationSetAttributes {
+		attempt.isAttributeChange = true
+		if change := moderation.Attributes; len(change.Room) == 0 && len(change.Participants) == 1 {
+			attempt.identity = change.ListIdentities()[0]
+		}
+	}
+	return attempt
 }
 
 func (c commandAttempt) isSupersededBy(other commandAttempt) bool {
@@ -86,6 +99,10 @@ func (c commandAttempt) isSupersededBy(other commandAttempt) bool {
 }
 
 func (c commandAttempt) canUndo(other commandAttempt) bool {
+	if c.isAttributeChange != other.isAttributeChange {
+		// A late attribute change would outlast the closing of its room.
+		return c.isAttributeChange && other.identity == ""
+	}
 	return c.identity == "" || other.identity == "" || c.identity == other.identity && (c.isMute || !other.isMute)
 }
 
@@ -100,7 +117,8 @@ func (a *Agent) admitCommand(history *commandHistory, firstRevision int64, attem
 		return fmt.Errorf("%w: node %q, store revision %d", ErrStaleCommand, a.self.Name, attempt.revision)
 	}
 	*history = append(slices.DeleteFunc(*history, func(earlier commandAttempt) bool {
-		return earlier.identity == attempt.identity && earlier.isMute == attempt.isMute || a.isExpired(earlier)
+		return earlier.identity == attempt.identity && earlier.isMute == attempt.isMute && earlier.isAttributeChange == attempt.isAttributeChange ||
+			a.isExpired(earlier)
 	}), attempt)
 	return nil
 }
@@ -116,7 +134,7 @@ func (a *Agent) handleModerateRoom(command ModerateRoom) error {
 		a.emit(SendToRoom{Room: command.Room, Input: command.Moderate})
 		return nil
 	}
-	key, attempt := moderation.IdempotencyKey, commandAttempt{moderation.Identity, command.Revision, moderation.Action == room.ModerationMute}
+	key, attempt := moderation.IdempotencyKey, newModerationAttempt(moderation, command.Revision)
 	if running.reservations.blocksAttempt(a.uptime, key, attempt) {
 		return fmt.Errorf("%w: node %q awaits the next attempt of a conflicting command", ErrStaleCommand, a.self.Name)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 // sendCommand returns the error of the SendCommandResult for input.
@@ -52,6 +53,37 @@ func TestOvertakenModerationIsRefusedIfItConflicts(t *testing.T) {
 			require.ErrorIs(t, f.sendCommand(earlier), test.expected, "%+v", test)
 			require.Equal(t, test.expected == nil, len(filterRoomInputs[replica.Moderate](f)) == 1)
 		}
+	}
+}
+
+func TestAttributeChangesSupersedeOnlyEachOther(t *testing.T) {
+	newChange := func(change protocol.AttributeChange) room.Moderation {
+		return room.Moderation{Action: room.ModerationSetAttributes, Attributes: &change}
+	}
+	values := protocol.Attributes{"hand": "up"}
+	ofRoom := newChange(protocol.AttributeChange{Room: values})
+	ofAlice := newChange(protocol.AttributeChange{Participants: map[string]protocol.Attributes{"alice": values}})
+	ofBob := newChange(protocol.AttributeChange{Participants: map[string]protocol.Attributes{"bob": values}})
+	ban, closing := room.Moderation{Action: room.ModerationBan, Identity: "alice"}, room.Moderation{Action: room.ModerationClose}
+	for index, test := range []struct {
+		earlier, later room.Moderation
+		expected       error
+	}{
+		{ofAlice, ofAlice, cluster.ErrStaleCommand},
+		{ofRoom, ofRoom, cluster.ErrStaleCommand},
+		{ofRoom, closing, cluster.ErrStaleCommand},
+		{ofAlice, ofBob, nil},
+		{ofRoom, ban, nil},
+		{ban, ofAlice, nil},
+		{ban, ofRoom, nil},
+		{closing, ofRoom, nil},
+	} {
+		f := newFixture(t)
+		id := f.createRooms(1)[0]
+		earlier, later := f.buildModeration(id, ""), f.buildModeration(id, "")
+		earlier.Moderate.Command, later.Moderate.Command = test.earlier, test.later
+		require.NoError(t, f.sendCommand(later))
+		require.ErrorIs(t, f.sendCommand(earlier), test.expected, "case %d", index)
 	}
 }
 

@@ -38,7 +38,8 @@ type reservations []reservation
 
 func (r *reservations) blocksAttempt(uptime time.Duration, key string, attempt commandAttempt) bool {
 	return slices.ContainsFunc(*r, func(other reservation) bool {
-		return uptime < other.blocksUntil && other.key != key && other.attempt.canUndo(attempt)
+		return uptime < other.blocksUntil && other.key != key && other.attempt.canUndo(attempt) &&
+			(attempt.isAttributeChange || !other.attempt.isAttributeChange)
 	})
 }
 
@@ -54,15 +55,15 @@ func (r *reservations) recordRefusal(uptime time.Duration, key string, attempt c
 		}
 	}
 	r.removeKey(uptime, key)
-	if r.countContenders(attempt.identity) > maxContenderCount {
+	if r.countContenders(attempt) > maxContenderCount {
 		refused.blocksUntil = 0
 	}
 	*r = append(*r, refused)
 }
 
-func (r *reservations) countContenders(identity string) (contenderCount int) {
+func (r *reservations) countContenders(attempt commandAttempt) (contenderCount int) {
 	for _, other := range *r {
-		if other.attempt.identity == identity {
+		if other.attempt.identity == attempt.identity && other.attempt.isAttributeChange == attempt.isAttributeChange {
 			contenderCount++
 		}
 	}

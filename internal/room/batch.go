@@ -51,6 +51,7 @@ type Record struct {
 	ArchivedThrough        uint64
 	MessagesDeletedThrough uint64
 	MessageReceipt         *Receipt
+	RecordingChoice        *RecordingChoice
 }
 
 // Rejection stores the final outcome of a request that produced no event.

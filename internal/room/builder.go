@@ -13,10 +13,9 @@ type BatchBuilder struct {
 	// Batch has the records so far, and State is the state after them.
 	Batch Batch
 	State State
-	// MessageByteCount is the size of the batch's messages.
-	MessageByteCount int
-	// WebhookTopics are those whose messages get a webhook.
-	WebhookTopics []string
+	// DataByteCount is the size of the batch's messages and attribute changes.
+	DataByteCount int
+	WebhookFilter WebhookFilter
 	// changes are the events that have no webhooks yet.
 	changes []rosterChange
 }
@@ -57,13 +56,26 @@ func (b *BatchBuilder) EndTrack(identity, trackID string, reason protocol.ErrorC
 
 func (b *BatchBuilder) removeParticipant(identity string, reason protocol.ErrorCode) {
 	if _, live := b.State.FindParticipant(identity); live {
-		b.appendEvent(protocol.Event{Type: protocol.EventLeft, Identity: identity, Reason: reason}, nil)
+		b.appendLeave(protocol.Event{Type: protocol.EventLeft, Identity: identity, Reason: reason}, nil)
 	}
+}
+
+// appendLeave appends a protocol.EventLeft and the events that follow from it. failure may be nil.
+func (b *BatchBuilder) appendLeave(event protocol.Event, failure *protocol.RecordingFailure) {
+	b.appendEvent(event, nil)
+	b.getLastChange().failure = failure
+	b.endHiddenSessionsIfAlone(event.Reason)
+	b.announceRecording()
+}
+
+func (b *BatchBuilder) getLastChange() *rosterChange {
+	return &b.changes[len(b.changes)-1]
 }
 
 func (b *BatchBuilder) appendEvent(event protocol.Event, credentials *Credentials) {
 	before := b.State.Roster
 	event.Sequence = before.Sequence + 1
+	event.IsHidden = b.State.isHidden(event.Identity) || event.Participant != nil && event.Participant.Kind.IsHidden()
 	b.appendRecord(Record{Event: &event, Credentials: credentials})
 	b.changes = append(b.changes, rosterChange{event: &event, before: before, after: b.State.Roster})
 }

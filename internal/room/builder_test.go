@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/auth"
-	"github.com/wovenleaf/rsfu/internal/room/roster"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -238,8 +237,10 @@ func TestRosterRejectsInconsistentEvents(t *testing.T) {
 		{Sequence: 4, Type: "replaced", Identity: "alice", Participant: &protocol.Participant{Identity: "bob"}},
 		{Sequence: 4, Type: "published", Identity: "alice"},
 		{Sequence: 4, Type: "muted", Identity: "alice", TrackID: "b0"},
+		{Sequence: 4, Type: "attributes"},
+		{Sequence: 4, Type: "attributes", Attributes: &protocol.AttributeChange{Participants: byIdentity{"alice": {"a": "b"}, "carol": {"a": "b"}}}},
 	} {
-		applied, err := roster.New(3, newRoom().State.Participants()).Apply(event)
+		applied, err := newRoom().State.Apply(event)
 		require.Error(t, err, "%+v", event)
 		require.Equal(t, newRoom().State.Roster, applied)
 	}

@@ -9,11 +9,17 @@ import (
 )
 
 func encodeGrants(grants *protocol.Grants) *roompb.Grants {
-	return &roompb.Grants{PublishKinds: convertStrings[string](grants.Publish), Subscribe: grants.Subscribe, SendTopics: grants.Send}
+	return &roompb.Grants{
+		PublishKinds: convertStrings[string](grants.Publish), Subscribe: grants.Subscribe, SendTopics: grants.Send,
+		Attributes: encodeAttributeGrants(grants.Attributes),
+	}
 }
 
 func decodeGrants(stored *roompb.Grants) *protocol.Grants {
-	return &protocol.Grants{Publish: convertStrings[protocol.TrackKind](stored.PublishKinds), Subscribe: stored.Subscribe, Send: stored.SendTopics}
+	return &protocol.Grants{
+		Publish: convertStrings[protocol.TrackKind](stored.PublishKinds), Subscribe: stored.Subscribe, Send: stored.SendTopics,
+		Attributes: decodeAttributeGrants(stored.Attributes),
+	}
 }
 
 func encodeRestriction(restriction *Restriction) *roompb.Restriction {

@@ -19,6 +19,10 @@ func encodeWebhook(webhook *Webhook) *roompb.Webhook {
 
 		Message:              convertOptional(webhook.Message, messages.EncodeMessage),
 		MessagesExpireUnixMs: encodeTime(webhook.MessagesExpireAt),
+		Kind:                 string(webhook.Kind),
+		Attributes:           convertOptional(webhook.Attributes, encodeAttributeChange),
+		Detail:               webhook.Detail,
+		MutedBy:              string(webhook.MutedBy),
 	}
 	if webhook.Track != nil {
 		stored.Track = encodeTrack(*webhook.Track)
@@ -39,6 +43,10 @@ func decodeWebhook(stored *roompb.Webhook) *Webhook {
 
 		Message:          convertOptional(stored.Message, messages.DecodeMessage),
 		MessagesExpireAt: decodeTime(stored.MessagesExpireUnixMs),
+		Kind:             protocol.ParticipantKind(stored.Kind),
+		Attributes:       convertOptional(stored.Attributes, decodeAttributeChange),
+		Detail:           stored.Detail,
+		MutedBy:          MuteSource(stored.MutedBy),
 	}
 	if stored.Track != nil {
 		webhook.Track = new(decodeTrack(stored.Track))

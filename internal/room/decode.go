@@ -27,7 +27,7 @@ func unmarshalMessage(data []byte, message versionedMessage) error {
 
 func decodeSnapshot(data []byte) (State, error) {
 	var snapshot roompb.Snapshot
-	if err := unmarshalMessage(data, &snapshot); err != nil {
+	if err := unmarshalSnapshot(data, &snapshot); err != nil {
 		return State{}, err
 	}
 	var tracks []*roompb.Track
@@ -46,6 +46,10 @@ func decodeSnapshot(data []byte) (State, error) {
 
 		History:         messages.DecodeHistory(snapshot.History),
 		messageReceipts: convertAll(snapshot.MessageReceipts, decodeReceipt),
+
+		attributesExpireAt: decodeTime(snapshot.AttributesExpireUnixMs),
+		hasRecordingToken:  snapshot.HasRecordingToken,
+		recordingChoice:    convertOptional(snapshot.RecordingChoice, decodeRecordingChoice),
 	}
 	var participants []protocol.Participant
 	for _, session := range snapshot.Sessions {
@@ -67,7 +71,16 @@ func decodeSnapshot(data []byte) (State, error) {
 		})
 	}
 	state.Roster = roster.New(snapshot.Sequence, participants)
+	state.Room = decodeRoomInfo(&snapshot, state.sessions)
 	return state, nil
+}
+
+func decodeRoomInfo(snapshot *roompb.Snapshot, sessions []*Session) protocol.RoomInfo {
+	info := protocol.RoomInfo{StartedAtUnixMs: snapshot.StartedUnixMs, IsRecording: snapshot.Recording, Attributes: snapshot.Attributes}
+	if info.StartedAtUnixMs == 0 && len(sessions) > 0 {
+		info.StartedAtUnixMs = encodeTime(findOldestSession(sessions).JoinedAt)
+	}
+	return info
 }
 
 func decodeRecord(stored *roompb.Record) Record {
@@ -84,6 +97,7 @@ func decodeRecord(stored *roompb.Record) Record {
 		ArchivedThrough:        stored.ArchivedThrough,
 		MessagesDeletedThrough: stored.MessagesDeletedThrough,
 		MessageReceipt:         convertOptional(stored.MessageReceipt, decodeReceipt),
+		RecordingChoice:        convertOptional(stored.RecordingChoice, decodeRecordingChoice),
 	}
 	if stored.Rejection != nil {
 		record.Rejection = &Rejection{Identity: stored.Rejection.Identity, Outcome: decodeOutcome(stored.Rejection.Outcome)}
@@ -105,6 +119,9 @@ func decodeEvent(stored *roompb.Event) *protocol.Event {
 		Grants:        convertOptional(stored.Grants, decodeGrants),
 		AutoSubscribe: stored.AutoSubscribe,
 		Message:       convertOptional(stored.Message, messages.DecodeMessage),
+		IsHidden:      stored.Hidden,
+		Attributes:    convertOptional(stored.Attributes, decodeAttributeChange),
+		IsRecording:   stored.Recording,
 	}
 	if stored.Track != nil {
 		event.Track = new(decodeTrack(stored.Track))
@@ -120,6 +137,10 @@ func decodeParticipant(stored *roompb.Participant) *protocol.Participant {
 		Presence:      protocol.Presence(stored.GetPresence()),
 		Tracks:        convertAll(stored.GetTracks(), decodeTrack),
 		AutoSubscribe: stored.GetAutoSubscribe(),
+
+		Kind:               protocol.ParticipantKind(stored.GetKind()),
+		Attributes:         stored.GetAttributes(),
+		AttributeSequences: stored.GetAttributeSequences(),
 	}
 }
 
@@ -132,14 +153,16 @@ func decodeTrack(stored *roompb.Track) protocol.Track {
 func decodeCredentials(stored *roompb.Credentials) *Credentials {
 	credentials := &Credentials{
 		Grants: auth.Grants{
-			Publish:   convertStrings[protocol.TrackKind](stored.GetPublishKinds()),
-			Subscribe: stored.GetSubscribe(),
-			Send:      stored.GetSendTopics(),
+			Publish:    convertStrings[protocol.TrackKind](stored.GetPublishKinds()),
+			Subscribe:  stored.GetSubscribe(),
+			Send:       stored.GetSendTopics(),
+			Attributes: decodeAttributeGrants(stored.GetAttributeGrants()),
 		},
 		TokenExpiry:            time.UnixMilli(stored.GetTokenExpiryUnixMs()),
 		TokenIssuedAt:          decodeTime(stored.GetTokenIssuedUnixMs()),
 		JoinedAt:               decodeTime(stored.GetJoinedUnixMs()),
 		RequestedAutoSubscribe: stored.GetRequestedAutoSubscribe(),
+		RequestsRecording:      stored.GetRequestsRecording(),
 	}
 	copy(credentials.SecretHash[:], stored.GetSecretHash())
 	return credentials

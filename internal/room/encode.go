@@ -42,6 +42,13 @@ func (s State) EncodeSnapshot() []byte {
 
 		History:         s.History.Encode(),
 		MessageReceipts: convertAll(s.messageReceipts, encodeReceipt),
+
+		StartedUnixMs:          s.Room.StartedAtUnixMs,
+		Attributes:             s.Room.Attributes,
+		AttributesExpireUnixMs: encodeTime(s.attributesExpireAt),
+		Recording:              s.Room.IsRecording,
+		HasRecordingToken:      s.hasRecordingToken,
+		RecordingChoice:        convertOptional(s.recordingChoice, encodeRecordingChoice),
 	}
 	for index, participant := range participants {
 		snapshot.Sessions = append(snapshot.Sessions, &roompb.Session{
@@ -51,11 +58,15 @@ func (s State) EncodeSnapshot() []byte {
 			ExceptionIndexes: convertAll(participant.Exceptions, func(trackID string) uint32 { return trackIndexes[trackID] }),
 		})
 	}
-	return marshalMessage(snapshot)
+	data := marshalMessage(snapshot)
+	if s.IsFinalized && len(data) > maxPlainSnapshotBytes {
+		return compressSnapshot(data)
+	}
+	return data
 }
 
 func marshalMessage(message proto.Message) []byte {
-	data, err := proto.Marshal(message)
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
 	if err != nil {
 		// Only invalid UTF-8 fails, and every string was validated on entry.
 		panic(fmt.Sprintf("room: encode %T: %v", message, err))
@@ -77,6 +88,7 @@ func encodeRecord(record Record) *roompb.Record {
 		ArchivedThrough:        record.ArchivedThrough,
 		MessagesDeletedThrough: record.MessagesDeletedThrough,
 		MessageReceipt:         convertOptional(record.MessageReceipt, encodeReceipt),
+		RecordingChoice:        convertOptional(record.RecordingChoice, encodeRecordingChoice),
 	}
 	if record.Rejection != nil {
 		stored.Rejection = &roompb.Rejection{Identity: record.Rejection.Identity, Outcome: encodeOutcome(record.Rejection.Outcome)}
@@ -98,6 +110,9 @@ func encodeEvent(event *protocol.Event) *roompb.Event {
 		Grants:        convertOptional(event.Grants, encodeGrants),
 		AutoSubscribe: event.AutoSubscribe,
 		Message:       convertOptional(event.Message, messages.EncodeMessage),
+		Hidden:        event.IsHidden,
+		Attributes:    convertOptional(event.Attributes, encodeAttributeChange),
+		Recording:     event.IsRecording,
 	}
 	if event.Track != nil {
 		stored.Track = encodeTrack(*event.Track)
@@ -114,6 +129,10 @@ func encodeParticipant(participant *protocol.Participant) *roompb.Participant {
 		Presence:      string(participant.Presence),
 		Tracks:        convertAll(participant.Tracks, encodeTrack),
 		AutoSubscribe: participant.AutoSubscribe,
+
+		Kind:               string(participant.Kind),
+		Attributes:         participant.Attributes,
+		AttributeSequences: participant.AttributeSequences,
 	}
 }
 
@@ -127,6 +146,8 @@ func encodeCredentials(credentials *Credentials) *roompb.Credentials {
 		PublishKinds:           convertStrings[string](credentials.Grants.Publish),
 		Subscribe:              credentials.Grants.Subscribe,
 		SendTopics:             credentials.Grants.Send,
+		AttributeGrants:        encodeAttributeGrants(credentials.Grants.Attributes),
+		RequestsRecording:      credentials.RequestsRecording,
 		TokenExpiryUnixMs:      credentials.TokenExpiry.UnixMilli(),
 		TokenIssuedUnixMs:      encodeTime(credentials.TokenIssuedAt),
 		JoinedUnixMs:           encodeTime(credentials.JoinedAt),

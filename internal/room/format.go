@@ -18,6 +18,8 @@ const (
 // ErrNotFinalized rejects a command whose result needs format 3.
 var ErrNotFinalized = protocol.Errorf(protocol.CodeNotFinalized, "the cluster's upgrade is not finalized; its operator must run `rsfu upgrade finalize`")
 
+var errClaimsNotFinalized = protocol.Errorf(protocol.CodeNotFinalized, "claims attributes, participant_kind and record need `rsfu upgrade finalize`")
+
 // MarkFinalized lets the batch, and every later one of the room, store format 3.
 func (b *BatchBuilder) MarkFinalized() {
 	b.Batch.IsFinalized, b.State.IsFinalized = true, true

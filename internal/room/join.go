@@ -19,21 +19,26 @@ func (b *BatchBuilder) Join(hash SecretHash, claims auth.Claims, join protocol.J
 		b.appendRecord(Record{Refusal: b.newRefusal(hash, claims, *err)})
 		return false
 	}
+	b.endDisplacedSessions(claims)
 	event := protocol.Event{Type: protocol.EventJoined, Identity: claims.Identity, Participant: &protocol.Participant{
 		Identity:      claims.Identity,
 		SessionID:     hash.DeriveSessionID(),
 		Name:          claims.Name,
 		Presence:      protocol.PresenceConnected,
 		Tracks:        convertAll(convertAll(join.Tracks, b.State.resolveCodec), restriction.applyMutes),
+		Kind:          claims.Kind,
+		Attributes:    roster.MergeAttributes(nil, claims.Attributes),
 		AutoSubscribe: join.AutoSubscribe && grants.Subscribe,
 	}}
-	if _, exists := b.State.FindParticipant(claims.Identity); exists {
-		event.Type = protocol.EventReplaced
+	if replaced, exists := b.State.FindParticipant(claims.Identity); exists {
+		event.Type, event.Participant = protocol.EventReplaced, new(inheritAttributes(*event.Participant, replaced))
 	}
 	b.appendEvent(event, &Credentials{
 		SecretHash: hash, Grants: grants, TokenExpiry: roundToStored(claims.ExpiresAt),
 		TokenIssuedAt: roundToStored(claims.IssuedAt), JoinedAt: b.Batch.Time, RequestedAutoSubscribe: join.AutoSubscribe,
+		RequestsRecording: claims.Record,
 	})
+	b.announceRecording()
 	return true
 }
 
@@ -53,7 +58,7 @@ func (s State) isKnownSecret(hash SecretHash) bool {
 // restrictJoin returns the session's grants, and join without the tracks that only its token allows. A client
 // cannot know that a moderator has withdrawn a grant of its token, so that does not refuse it.
 func (r *Restriction) restrictJoin(claims auth.Claims, join protocol.Join) (protocol.Grants, protocol.Join) {
-	grants := r.resolveGrants(claims)
+	grants := restrictToKind(r.resolveGrants(claims), claims.Kind)
 	join.Tracks = copyWithout(join.Tracks, func(track protocol.Track) bool {
 		return claims.Grants.CanPublish(track.Kind) && !grants.CanPublish(track.Kind)
 	})
@@ -64,14 +69,17 @@ func (b *BatchBuilder) checkJoin(claims auth.Claims, grants auth.Grants, join pr
 	if !claims.ExpiresAt.After(b.Batch.Time) {
 		return NewTokenExpiredError(claims)
 	}
+	if needsFinalization := claims.Kind.IsHidden() || claims.Record || len(claims.Attributes) > 0; needsFinalization && !b.State.IsFinalized {
+		return errClaimsNotFinalized
+	}
 	if err := b.State.checkRestrictions(claims, b.Batch.Time); err != nil {
 		return err
 	}
 	if err := b.State.checkRejoin(claims.Identity, join.Rejoin); err != nil {
 		return err
 	}
-	if _, replaces := b.State.FindParticipant(claims.Identity); !replaces && len(b.State.sessions) >= protocol.MaxParticipants {
-		return protocol.Errorf(protocol.CodeRoomFull, "room has %d participants", protocol.MaxParticipants)
+	if err := b.State.checkCapacity(claims); err != nil {
+		return err
 	}
 	if !b.State.isKnownIdentity(claims.Identity) && b.State.countKnownIdentities() >= maxKnownIdentities {
 		return protocol.Errorf(protocol.CodeRoomFull, "room has %d present or restricted identities", maxKnownIdentities)

@@ -37,13 +37,21 @@ const (
 	ModerationUnban     ModerationAction = "unban"
 	ModerationClose     ModerationAction = "close"
 
-	// ModerationSend and ModerationDeleteMessages are for a finalized cluster only.
+	// These are for a finalized cluster only.
 	ModerationSend           ModerationAction = "send"
 	ModerationDeleteMessages ModerationAction = "delete_messages"
+	ModerationSetAttributes  ModerationAction = "set_attributes"
+	ModerationStartRecording ModerationAction = "start_recording"
+	ModerationStopRecording  ModerationAction = "stop_recording"
 )
 
+// CarriesData reports whether a command with a has the application's data. It restricts nobody, and BatchBuilder.SendAsBackend decides it.
+func (a ModerationAction) CarriesData() bool {
+	return a == ModerationSend || a == ModerationSetAttributes
+}
+
 // OpensRoom reports whether a matters before a room's first join: it restricts an identity's tokens or, as an unban,
-// must stop a late ban, or it is a message for those who join.
+// must stop a late ban, or it prepares the room for those who join.
 func (a ModerationAction) OpensRoom() bool {
 	return a != ModerationMute && a != ModerationClose && a != ModerationDeleteMessages
 }
@@ -62,11 +70,12 @@ type Moderation struct {
 	IdempotencyKey string           `json:"idempotency_key"`
 	Action         ModerationAction `json:"action"`
 	// Identity is set for the actions that concern one participant.
-	Identity        string                   `json:"identity,omitempty"`
-	Kinds           []protocol.TrackKind     `json:"kinds,omitempty"`            // ModerationMute
-	Grants          protocol.Grants          `json:"grants,omitzero"`            // ModerationSetGrants
-	Message         *protocol.MessageContent `json:"message,omitempty"`          // ModerationSend
-	ThroughSequence uint64                   `json:"through_sequence,omitempty"` // ModerationDeleteMessages
+	Identity        string                    `json:"identity,omitempty"`
+	Kinds           []protocol.TrackKind      `json:"kinds,omitempty"`            // ModerationMute
+	Grants          protocol.Grants           `json:"grants,omitzero"`            // ModerationSetGrants
+	Message         *protocol.MessageContent  `json:"message,omitempty"`          // ModerationSend
+	ThroughSequence uint64                    `json:"through_sequence,omitempty"` // ModerationDeleteMessages
+	Attributes      *protocol.AttributeChange `json:"attributes,omitempty"`       // ModerationSetAttributes
 	// IsUnordered tells that the request had no precondition, so it may have been sent before any saved command.
 	IsUnordered bool `json:"unordered,omitempty"`
 }
@@ -84,8 +93,10 @@ func (m Moderation) Validate() error {
 		return errors.Join(identityErr, m.Grants.Validate())
 	case ModerationRemove, ModerationBan, ModerationUnban:
 		return identityErr
-	case ModerationClose:
+	case ModerationClose, ModerationStartRecording, ModerationStopRecording:
 		return nil
+	case ModerationSetAttributes:
+		return protocol.Request{Action: protocol.ActionSetAttributes, Attributes: m.Attributes}.ValidateChange()
 	case ModerationSend:
 		return protocol.Request{Action: protocol.ActionSend, Message: m.Message}.ValidateChange()
 	case ModerationDeleteMessages:
@@ -126,6 +137,12 @@ func (m Moderation) computeDigest() digest {
 	if m.Message != nil {
 		text += fmt.Sprintf("\n%q", *m.Message)
 	}
+	if len(m.Grants.Attributes.ListKeys()) > 0 {
+		text += fmt.Sprintf("\n%q", m.Grants.Attributes)
+	}
+	if m.Attributes != nil {
+		text += fmt.Sprintf("\n%q", *m.Attributes) // Package fmt sorts the keys of a map.
+	}
 	return computeDigest(text)
 }
 
@@ -152,7 +169,7 @@ func (s State) DescribeVersion() string {
 	}
 	var occupancy any = s.Sequence
 	if len(s.sessions) > 0 {
-		occupancy = slices.MinFunc(s.sessions, func(x, y *Session) int { return x.JoinedAt.Compare(y.JoinedAt) }).SecretHash
+		occupancy = findOldestSession(s.sessions).SecretHash
 	}
 	return fmt.Sprint(s.Instance, lastReceipt.keyDigest, lastReceipt.expiresAt.UnixMilli(), occupancy)
 }
@@ -195,16 +212,26 @@ func (b *BatchBuilder) Moderate(command Moderation) ModerationResult {
 	if command.IsUnordered && b.State.couldUndoUnban(command) {
 		return ModerationResult{Error: protocol.Errorf(CodePreconditionRequired, "ban may have been sent before an unban of its identity")}
 	}
-	previousSequence := b.State.Sequence
+	previousChangeCount := len(b.changes)
 	switch command.Action {
 	case ModerationClose:
 		b.closeRoom()
 	case ModerationDeleteMessages:
 		receipt.result.Error = b.deleteMessages(command.ThroughSequence)
+	case ModerationStartRecording, ModerationStopRecording:
+		if !b.State.IsFinalized {
+			return ModerationResult{Error: errFinalizationUnknown}
+		}
+		b.chooseRecording(command.Action == ModerationStartRecording)
 	default:
 		receipt.result.Error = b.moderateIdentity(command)
 	}
-	receipt.result.Sequence, receipt.result.SessionCount = b.State.Sequence, b.State.Sequence-previousSequence
+	receipt.result.Sequence = b.State.Sequence
+	for _, change := range b.changes[previousChangeCount:] {
+		if change.event.Identity != "" {
+			receipt.result.SessionCount++
+		}
+	}
 	b.appendRecord(Record{Receipt: receipt})
 	return receipt.result
 }
@@ -262,8 +289,9 @@ func (b *BatchBuilder) liftMute(trackID string) {
 
 func (b *BatchBuilder) changeGrants(identity string, grants *protocol.Grants) {
 	if index, live := b.State.SearchIdentity(identity); live {
+		participant, _ := b.State.FindParticipant(identity)
 		b.appendEvent(protocol.Event{
-			Type: protocol.EventGrantsChanged, Identity: identity, Grants: grants,
+			Type: protocol.EventGrantsChanged, Identity: identity, Grants: new(restrictToKind(*grants, participant.Kind)),
 			AutoSubscribe: grants.Subscribe && b.State.sessions[index].RequestedAutoSubscribe,
 		}, nil)
 	}
@@ -282,5 +310,6 @@ func (b *BatchBuilder) closeRoom() {
 	for _, session := range b.State.sessions {
 		b.removeParticipant(session.Identity, protocol.CodeRoomClosed)
 	}
+	b.deleteRoomAttributes()
 	b.appendRecord(Record{Closure: &Closure{ClosedAt: closing.limit, ExpiresAt: closing.limit.Add(auth.MaxTokenLifetime), knownLead: closing.knownLead}})
 }

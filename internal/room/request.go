@@ -23,12 +23,15 @@ func (b *BatchBuilder) Request(hash SecretHash, request protocol.Request) (outco
 		return b.appendRejection(session, request.ID, err), true
 	}
 	event := protocol.Event{Type: eventTypeByAction[request.Action], Identity: session.Identity, RequestID: request.ID}
+	outcome = protocol.Outcome{RequestID: request.ID, Sequence: b.State.Sequence + 1}
 	switch request.Action {
 	case protocol.ActionPublish:
 		restriction, _ := b.State.findRestriction(session.Identity)
 		event.Track = new(restriction.applyMutes(b.State.resolveCodec(*request.Track)))
 	case protocol.ActionLeave:
 		event.Reason = protocol.CodeSessionLeft
+		b.appendLeave(event, request.Failure)
+		return outcome, true
 	case protocol.ActionUnmute:
 		event.TrackID = request.TrackID
 		b.liftMute(request.TrackID)
@@ -36,7 +39,7 @@ func (b *BatchBuilder) Request(hash SecretHash, request protocol.Request) (outco
 		event.TrackID = request.TrackID
 	}
 	b.appendEvent(event, nil)
-	return protocol.Outcome{RequestID: request.ID, Sequence: b.State.Sequence}, true
+	return outcome, true
 }
 
 // RejectRequest is Request with the outcome err.

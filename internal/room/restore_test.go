@@ -21,7 +21,9 @@ import (
 
 // normalizeState makes the participants of an empty room nil.
 func normalizeState(state State) State {
+	info := state.Room
 	state.Roster = roster.New(state.Sequence, state.Participants())
+	state.Room = info
 	return state
 }
 
@@ -33,7 +35,7 @@ func applyRandomModeration(t *rapid.T, builder *BatchBuilder) {
 	kinds := rapid.SliceOfNDistinct(rapid.SampledFrom(auth.AllGrants().Publish), 1, 3, rapid.ID).Draw(t, "kinds")
 	builder.Moderate(Moderation{
 		IdempotencyKey: rapid.StringMatching(`[a-z]`).Draw(t, "key"),
-		Action:         rapid.SampledFrom([]ModerationAction{"mute", "set_grants", "remove", "ban", "unban", "close"}).Draw(t, "action"),
+		Action:         rapid.SampledFrom([]ModerationAction{"mute", "set_grants", "remove", "ban", "unban", "close", "start_recording", "stop_recording"}).Draw(t, "action"),
 		Identity:       rapid.SampledFrom([]string{"alice", "anna", "bob"}).Draw(t, "identity"),
 		Kinds:          kinds,
 		Grants:         protocol.Grants{Publish: kinds[1:], Subscribe: rapid.Bool().Draw(t, "subscribe"), Send: rapid.SampledFrom([][]string{nil, {"chat"}, {"*"}}).Draw(t, "send")},
@@ -43,7 +45,7 @@ func applyRandomModeration(t *rapid.T, builder *BatchBuilder) {
 
 func applyRandomMessageCommand(t *rapid.T, builder *BatchBuilder) {
 	builder.MarkFinalized()
-	builder.WebhookTopics = []string{"chat"}
+	builder.WebhookFilter.Topics = []string{"chat"}
 	admit := func() *protocol.Error { return nil }
 	content := &protocol.MessageContent{
 		Topic: rapid.SampledFrom([]string{"chat", "hand"}).Draw(t, "topic"), Data: rapid.String().Draw(t, "data"),
@@ -64,9 +66,31 @@ func applyRandomMessageCommand(t *rapid.T, builder *BatchBuilder) {
 	}
 }
 
+func drawAttributes(t *rapid.T) protocol.Attributes {
+	return rapid.MapOfN(rapid.SampledFrom([]string{"hand", "role", "name"}), rapid.SampledFrom([]string{"", "a", "b"}), 1, 3).Draw(t, "attributes")
+}
+
+func applyRandomAttributeChange(t *rapid.T, builder *BatchBuilder) {
+	builder.MarkFinalized()
+	builder.WebhookFilter.AttributeKeys = []string{"hand"}
+	change := protocol.AttributeChange{Participants: byIdentity{rapid.SampledFrom([]string{"alice", "bob"}).Draw(t, "target"): drawAttributes(t)}}
+	if rapid.Bool().Draw(t, "changesRoom") {
+		change.Room = drawAttributes(t)
+	}
+	if sessions := builder.State.Sessions(); len(sessions) > 0 && rapid.Bool().Draw(t, "isRequest") {
+		_ = requestChange(builder, rapid.SampledFrom(sessions).Draw(t, "author").SecretHash, change)
+	} else {
+		_ = commandChange(builder, change)
+	}
+}
+
 func applyRandomCommand(t *rapid.T, builder *BatchBuilder) {
 	defer builder.AppendWebhooks()
-	command := rapid.IntRange(0, 18).Draw(t, "command")
+	command := rapid.IntRange(0, 21).Draw(t, "command")
+	if command >= 19 {
+		applyRandomAttributeChange(t, builder)
+		return
+	}
 	if command >= 15 {
 		applyRandomMessageCommand(t, builder)
 		return
@@ -79,6 +103,12 @@ func applyRandomCommand(t *rapid.T, builder *BatchBuilder) {
 		claims := newClaims(rapid.SampledFrom([]string{"alice", "anna", "bob", "carol"}).Draw(t, "identity"))
 		claims.ExpiresAt = builder.Batch.Time.Add(time.Duration(rapid.Int64Range(0, int64(time.Hour)).Draw(t, "lifetime")))
 		claims.IssuedAt = builder.Batch.Time.Add(time.Duration(rapid.IntRange(-1, 2).Draw(t, "clockLead")) * 15 * time.Second)
+		if rapid.Bool().Draw(t, "hasNewClaims") {
+			keys := []string{"hand", "name"}
+			claims.Kind = rapid.SampledFrom([]protocol.ParticipantKind{"", protocol.ParticipantHidden, protocol.ParticipantRecorder}).Draw(t, "kind")
+			claims.Record, claims.Attributes = rapid.Bool().Draw(t, "record"), protocol.Attributes{"role": "student"}
+			claims.Grants.Attributes = protocol.AttributeGrants{Own: keys, Others: keys, Room: keys}
+		}
 		builder.Join(SecretHash{rapid.Byte().Draw(t, "hash")}, claims, protocol.Join{
 			AutoSubscribe: rapid.Bool().Draw(t, "autoSubscribe"),
 			Tracks:        newTracks(claims.Identity[:1], rapid.IntRange(0, 3).Draw(t, "trackCount")),
@@ -197,9 +227,9 @@ func TestLargestCommitFitsTheStoreRequestLimit(t *testing.T) {
 	snapshotBytes, batchBytes := len(state.EncodeSnapshot()), len(builder.Batch.Encode())
 	t.Logf("snapshot has %d bytes, batch has %d bytes", snapshotBytes, batchBytes)
 	require.Less(t, snapshotBytes+batchBytes, maxRequestBytes)
-	// With messages, an owner may have to postpone the snapshot to a small batch. These are their largest parts of it.
-	const grantBytes, receiptBytes, recentBytes = 2 * protocol.MaxTopicListBytes, 64, 19 << 10
-	require.Less(t, snapshotBytes+protocol.MaxParticipants*grantBytes+maxGrantedTopicBytes+maxReceipts*receiptBytes+recentBytes, store.MaxCommitBytes)
+	// With topics and attribute keys in the grants, an owner may have to postpone the snapshot to a small batch.
+	const grantBytes = 2 * (protocol.MaxTopicListBytes + protocol.MaxAttributeGrantBytes)
+	require.Less(t, snapshotBytes+protocol.MaxParticipants*grantBytes+maxGrantedTopicBytes, store.MaxCommitBytes)
 }
 
 // readFormat1Log returns a log of two batches with a snapshot at index 2. The file represents
@@ -244,6 +274,7 @@ func TestFormat1RemainsReadable(t *testing.T) {
 			// The fixture has neither of these optional fields.
 			session.JoinedAt, session.RequestedAutoSubscribe = startTime, expected.State.sessions[index].RequestedAutoSubscribe
 		}
+		restored.State.Room.StartedAtUnixMs = startTime.UnixMilli() // Its snapshot has no time from which to derive this.
 		require.Equal(t, expected.State, restored.State)
 		require.Equal(t, append(newRoom().Batch.Events(), expected.Batch.Events()...), restored.Events)
 		require.Equal(t, []int{3, 9}, restored.EventCounts)

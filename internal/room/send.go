@@ -14,8 +14,8 @@ import (
 // have their own list, so that messages cannot displace those of moderation.
 const messageReceiptRetention = time.Hour
 
-// maxGrantedTopicBytes limits the send grants in all of a room's restrictions, which bounds a snapshot. Each topic
-// counts topicFramingBytes more than its length.
+// maxGrantedTopicBytes limits the topics and attribute keys in the grants of all of a room's restrictions, which bounds a
+// snapshot. Each counts topicFramingBytes more than its length.
 const (
 	maxGrantedTopicBytes = 32 << 10
 	topicFramingBytes    = 3
@@ -24,32 +24,42 @@ const (
 // CodeInvalidSequence rejects a deletion of messages that do not exist yet.
 const CodeInvalidSequence protocol.ErrorCode = "invalid_sequence"
 
-// Admit is the owner's last check of a message that the room's state allows. Its error rejects the message.
+// errFinalizationUnknown answers a command that the admin API sends only after the finalization.
+var errFinalizationUnknown = protocol.Errorf(protocol.CodeRetry, "owner has not yet learned of the finalization")
+
+// Admit is the owner's last check of a message or an attribute change that the room's state allows. Its error rejects it.
 type Admit func() *protocol.Error
 
-// Send takes the place of Request for protocol.ActionSend.
+// Send takes the place of Request for an action with protocol.Action.CarriesData.
 func (b *BatchBuilder) Send(hash SecretHash, request protocol.Request, admit Admit) (outcome protocol.Outcome, decided bool) {
 	session, isNext := b.findRequester(hash, request.ID)
 	if !isNext {
 		return protocol.Outcome{}, false
 	}
-	participant, _ := b.State.FindParticipant(session.Identity)
-	message := &protocol.Message{From: session.Identity, Name: participant.Name, MessageContent: *request.Message}
-	err := b.State.CheckFinalized()
-	if err == nil && !session.Grants.CanSend(message.Topic) {
-		err = protocol.Errorf(protocol.CodePermissionDenied, "grants do not allow sending on topic %s", message.Topic)
-	}
-	if err == nil {
-		err = b.appendMessage(message, request.ID, admit)
-	}
-	if err != nil {
+	if err := b.appendSessionData(session, request, admit); err != nil {
 		return b.appendRejection(session, request.ID, err), true
 	}
 	return protocol.Outcome{RequestID: request.ID, Sequence: b.State.Sequence}, true
 }
 
-// SendAsBackend takes the place of Moderate for ModerationSend. A rejection stores no receipt, because its cause
-// passes and the backend then repeats the command with the same key.
+func (b *BatchBuilder) appendSessionData(session *Session, request protocol.Request, admit Admit) *protocol.Error {
+	if err := b.State.CheckFinalized(); err != nil {
+		return err
+	}
+	if request.Action == protocol.ActionSetAttributes {
+		if err := checkAttributeGrants(session, *request.Attributes); err != nil {
+			return err
+		}
+		return b.appendAttributeChange(session.Identity, request.ID, *request.Attributes, admit)
+	}
+	if topic := request.Message.Topic; !session.Grants.CanSend(topic) {
+		return protocol.Errorf(protocol.CodePermissionDenied, "grants do not allow sending on topic %s", topic)
+	}
+	return b.appendMessage(session.Identity, request.ID, *request.Message, admit)
+}
+
+// SendAsBackend takes the place of Moderate for an action with ModerationAction.CarriesData. A rejection stores no
+// receipt, because its cause passes and the backend then repeats the command with the same key.
 func (b *BatchBuilder) SendAsBackend(command Moderation, admit Admit) ModerationResult {
 	receipt := &Receipt{
 		keyDigest: computeDigest(command.IdempotencyKey), commandDigest: command.computeDigest(), expiresAt: b.Batch.Time.Add(messageReceiptRetention),
@@ -57,11 +67,16 @@ func (b *BatchBuilder) SendAsBackend(command Moderation, admit Admit) Moderation
 	if result, found := b.State.findResult(receipt); found {
 		return result
 	}
-	if !b.State.IsFinalized {
-		// The admin API sends this command only after the finalization, and its receipt needs format 3.
-		return ModerationResult{Error: protocol.Errorf(protocol.CodeRetry, "owner has not yet learned of the finalization")}
+	var err *protocol.Error
+	switch {
+	case !b.State.IsFinalized:
+		err = errFinalizationUnknown
+	case command.Action == ModerationSetAttributes:
+		err = b.appendAttributeChange("", 0, *command.Attributes, admit)
+	default:
+		err = b.appendMessage("", 0, *command.Message, admit)
 	}
-	if err := b.appendMessage(&protocol.Message{MessageContent: *command.Message}, 0, admit); err != nil {
+	if err != nil {
 		return ModerationResult{Error: err}
 	}
 	receipt.result.Sequence = b.State.Sequence
@@ -69,17 +84,28 @@ func (b *BatchBuilder) SendAsBackend(command Moderation, admit Admit) Moderation
 	return receipt.result
 }
 
-// appendMessage completes message and appends its event, or returns why it cannot be stored.
-func (b *BatchBuilder) appendMessage(message *protocol.Message, requestID uint64, admit Admit) *protocol.Error {
+// DescribeSender returns the protocol.Message.From and Name of a message by identity. A hidden participant has neither,
+// so its messages look like the backend's.
+func (s State) DescribeSender(identity string) (from, name string) {
+	if sender, _ := s.FindParticipant(identity); !sender.Kind.IsHidden() {
+		return sender.Identity, sender.Name
+	}
+	return "", ""
+}
+
+// appendMessage appends the event of a message by sender, which is empty for the backend, or returns why it cannot be stored.
+func (b *BatchBuilder) appendMessage(sender string, requestID uint64, content protocol.MessageContent, admit Admit) *protocol.Error {
+	message := &protocol.Message{MessageContent: content}
+	message.From, message.Name = b.State.DescribeSender(sender)
 	if err := b.State.History.CheckCapacity(message); err != nil {
 		return err
 	}
 	if err := admit(); err != nil {
 		return err
 	}
-	b.MessageByteCount += messages.CountBytes(message)
+	b.DataByteCount += messages.CountBytes(message)
 	message.Sequence, message.TimeUnixMs = b.State.Sequence+1, b.Batch.Time.UnixMilli()
-	b.appendEvent(protocol.Event{Type: protocol.EventMessage, Identity: message.From, RequestID: requestID, Message: message}, nil)
+	b.appendEvent(protocol.Event{Type: protocol.EventMessage, Identity: sender, RequestID: requestID, Message: message}, nil)
 	return nil
 }
 
@@ -119,21 +145,21 @@ func (s *State) forgetExpiredMessages(now time.Time) {
 	}
 }
 
-// checkGrantedTopics rejects a command whose send grants the room cannot store. Grants without any always pass.
+// checkGrantedTopics rejects a command whose topics and attribute keys the room cannot store. Grants without any always pass.
 func (s State) checkGrantedTopics(command Moderation) *protocol.Error {
-	topics := slices.Clone(command.Grants.Send)
+	topics := slices.Concat(command.Grants.Send, command.Grants.Attributes.ListKeys())
 	for _, restriction := range s.restrictions {
 		if restriction.Grants != nil && restriction.Identity != command.Identity {
-			topics = append(topics, restriction.Grants.Send...)
+			topics = append(append(topics, restriction.Grants.Send...), restriction.Grants.Attributes.ListKeys()...)
 		}
 	}
 	if len(strings.Join(topics, ""))+len(topics)*topicFramingBytes > maxGrantedTopicBytes {
-		return protocol.Errorf(CodeTooManyRestrictions, "the room's changed grants would have more than %d bytes of topics", maxGrantedTopicBytes)
+		return protocol.Errorf(CodeTooManyRestrictions, "the room's changed grants would have more than %d bytes of topics and keys", maxGrantedTopicBytes)
 	}
 	return nil
 }
 
-// intersectTopics returns the topics that both lists allow.
+// intersectTopics returns the topics, or attribute keys, that both lists allow.
 func intersectTopics(first, second []string) []string {
 	if slices.Contains(first, protocol.AnyTopic) {
 		return second

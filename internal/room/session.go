@@ -3,6 +3,7 @@ package room
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/auth"
@@ -33,6 +34,8 @@ type Credentials struct {
 	JoinedAt      time.Time
 	// RequestedAutoSubscribe is the join's subscription rule, which applies while Grants allow subscribing.
 	RequestedAutoSubscribe bool
+	// RequestsRecording is auth.Claims.Record.
+	RequestsRecording bool
 }
 
 // Session is the private part of a live session.
@@ -54,6 +57,11 @@ func (s *Session) LastRequestID() uint64 {
 // FindOutcome returns the stored outcome of requestID.
 func (s *Session) FindOutcome(requestID uint64) (protocol.Outcome, bool) {
 	return findFirst(s.Outcomes, func(outcome protocol.Outcome) bool { return outcome.RequestID == requestID })
+}
+
+// findOldestSession needs at least one session.
+func findOldestSession(sessions []*Session) *Session {
+	return slices.MinFunc(sessions, func(x, y *Session) int { return x.JoinedAt.Compare(y.JoinedAt) })
 }
 
 // EndedSession remembers why a secret is no longer valid, so that a retried join cannot revive it.

@@ -39,8 +39,13 @@ type State struct {
 	restrictions []*Restriction
 	closure      Closure
 	receipts     []*Receipt // oldest first
-	// messageReceipts are those of the backend's messages, oldest first.
+	// messageReceipts are those of the backend's messages and attribute changes, oldest first.
 	messageReceipts []*Receipt
+	// attributesExpireAt is set while the room has attributes and no participant.
+	attributesExpireAt time.Time
+	// hasRecordingToken tells that a token has asked for a recording since the room was last empty.
+	hasRecordingToken bool
+	recordingChoice   *RecordingChoice
 }
 
 // Sessions returns the live sessions sorted by identity. They must not be modified.
@@ -72,7 +77,10 @@ func (s State) HasOnlyClosure(now time.Time) bool {
 
 // GetExpiry returns the time until which the room must be stored once it has no session.
 func (s State) GetExpiry() time.Time {
-	expiries := []time.Time{s.closure.ExpiresAt, s.History.GetExpiry()}
+	expiries := []time.Time{s.closure.ExpiresAt, s.History.GetExpiry(), s.attributesExpireAt}
+	if s.recordingChoice != nil {
+		expiries = append(expiries, s.recordingChoice.ExpiresAt)
+	}
 	for _, ended := range s.ended {
 		expiries = append(expiries, ended.ExpiresAt)
 	}
@@ -104,6 +112,8 @@ func (s *State) startBatch(batch Batch) {
 	s.ended = copyWithout(s.ended, func(ended *EndedSession) bool { return !ended.ExpiresAt.After(batch.Time) })
 	s.forgetExpiredModeration(batch.Time)
 	s.forgetExpiredMessages(batch.Time)
+	s.forgetExpiredAttributes(batch.Time)
+	s.forgetExpiredRecordingChoice(batch.Time)
 }
 
 // applyRecord replaces the slices of s that change, and never modifies their elements.
@@ -119,7 +129,7 @@ func (s *State) applyRecord(now time.Time, record Record) error {
 		s.storeRestriction(record.Restriction)
 	case record.Closure != nil:
 		s.storeClosure(*record.Closure)
-		s.History = s.History.MarkClosed(s.Sequence)
+		s.History, s.recordingChoice = s.History.MarkClosed(s.Sequence), nil
 	case record.Receipt != nil:
 		s.receipts = appendBounded(s.receipts, record.Receipt, maxReceipts)
 	case record.Webhook != nil:
@@ -132,6 +142,8 @@ func (s *State) applyRecord(now time.Time, record Record) error {
 		s.History = s.History.DeleteThrough(record.MessagesDeletedThrough)
 	case record.MessageReceipt != nil:
 		s.messageReceipts = appendBounded(s.messageReceipts, record.MessageReceipt, maxReceipts)
+	case record.RecordingChoice != nil:
+		s.recordingChoice = record.RecordingChoice
 	default:
 		return errors.New("record is empty")
 	}
@@ -144,6 +156,8 @@ func (s *State) applyEvent(now time.Time, event protocol.Event, credentials *Cre
 		return err
 	}
 	s.updateHistory(now, event)
+	s.updateAttributeExpiry(now)
+	s.updateOccupancy(now, credentials)
 	if event.Type == protocol.EventLeft || event.Type == protocol.EventReplaced {
 		s.storeEnded(now, EndedSession{
 			SecretHash:   s.sessions[index].SecretHash,

@@ -66,6 +66,8 @@ type Store interface {
 	ReadLog(ctx context.Context, room string) (Log, error)
 	// ReadSegments reads a part of a room's message history, linearizably and in order.
 	ReadSegments(ctx context.Context, selection SegmentRange) ([]Segment, error)
+	// ListPendingRecordings reads up to limit entries of the rooms whose names follow afterRoom, linearizably and in order.
+	ListPendingRecordings(ctx context.Context, afterRoom string, limit int) ([]PendingRecording, error)
 	// IsNearlyFull reports, without a request, whether the store's remaining space must be kept from messages.
 	IsNearlyFull() bool
 
@@ -279,6 +281,9 @@ type Commit struct {
 	Segment Segment
 	// DeleteSegmentsThrough deletes the segments whose LastSequence is at most this. It is below that of Segment.
 	DeleteSegmentsThrough uint64
+	// PendingRecording, if not empty, becomes the Data of the room's PendingRecording. Otherwise DeletesPendingRecording may delete that.
+	PendingRecording        []byte
+	DeletesPendingRecording bool
 }
 
 // Release leaves a room without an owner.

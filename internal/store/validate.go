@@ -6,9 +6,9 @@ import "fmt"
 // --max-request-bytes for keys and framing.
 const MaxCommitBytes = 1520 << 10
 
-// CountBytes returns the size of Data, Snapshot and Segment together.
+// CountBytes returns the size of Data, Snapshot, Segment and PendingRecording together.
 func (c Commit) CountBytes() int {
-	return len(c.Data) + len(c.Snapshot) + len(c.Segment.Data)
+	return len(c.Data) + len(c.Snapshot) + len(c.Segment.Data) + len(c.PendingRecording)
 }
 
 // Validate checks the size and the constraints on TrimBelow and Segment. Its errors wrap ErrInvalidCommit.

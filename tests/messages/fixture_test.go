@@ -1,4 +1,4 @@
-// Package messages_test tests the application's messages on real clusters, through the Go SDK, the admin API and the CLI.
+// Package messages_test tests the application's messages and attributes, and hidden participants, on real clusters, through the Go SDK, the admin API and the CLI.
 package messages_test
 
 import (
@@ -53,6 +53,12 @@ func startCluster(t *testing.T, config localcluster.Config) *cluster {
 }
 
 func (c *cluster) joinRoom(identity string) *participant {
+	p, err := c.joinWithToken(clustertest.SignToken(c.t, c.Cluster, identity, time.Now(), time.Hour))
+	require.NoError(c.t, err)
+	return p
+}
+
+func (c *cluster) joinWithToken(token string) (*participant, error) {
 	p := &participant{Participant: clustertest.NewParticipant(c.t, c.Cluster, waiter), t: c.t}
 	record := func(update func()) {
 		p.mutex.Lock()
@@ -60,7 +66,7 @@ func (c *cluster) joinRoom(identity string) *participant {
 		update()
 	}
 	session, err := client.Join(waiter.NewContext(c.t), client.Config{
-		URLs: c.URLs(), Token: clustertest.SignToken(c.t, c.Cluster, identity, time.Now(), time.Hour), Dial: p.Link.Dial,
+		URLs: c.URLs(), Token: token, Dial: p.Link.Dial,
 		OnEvent:        func(event protocol.Event) { record(func() { p.events = append(p.events, event) }) },
 		OnMessage:      func(message protocol.Message) { record(func() { p.messages = append(p.messages, message) }) },
 		OnLossyMessage: func(message protocol.Message) { record(func() { p.lossy = append(p.lossy, message) }) },
@@ -71,10 +77,12 @@ func (c *cluster) joinRoom(identity string) *participant {
 			},
 		},
 	})
-	require.NoError(c.t, err)
+	if err != nil {
+		return nil, err
+	}
 	c.t.Cleanup(session.Close)
 	p.Session = session
-	return p
+	return p, nil
 }
 
 func listDisclosedData(message protocol.ServerMessage) (data []string) {

@@ -1,4 +1,5 @@
 export type { VideoCodec } from "./codecs.js";
+export type { Attributes, AttributeUpdate, AttributeUpdates, ParticipantProfile } from "./attributes.js";
 export { RsfuError } from "./error.js";
 export { LocalTrack, type LocalTrackOptions } from "./local-track.js";
 export type { HistoryOptions, LossyMessage, Message, SendOptions } from "./messages.js";

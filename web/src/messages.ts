@@ -9,20 +9,18 @@ import {
   LOSSY_RATE,
   MAX_CONTENT_BYTES,
   MAX_LOSSY_CONTENT_BYTES,
-  MAX_NAME_BYTES,
   MAX_RECIPIENTS,
   type MessageContent,
   type MessageInfo,
 } from "./protocol.js";
 import type { Input, SessionEffect } from "./state/io.js";
+import { assertKey, assertName, countTextBytes, createInvalidMessageError } from "./text.js";
 
-const TOPIC_PATTERN = /^[\w.-]{1,64}$/;
 /** With the `u` flag, only an unpaired surrogate has the category Cs. UTF-8 cannot encode one. */
 const UNPAIRED_SURROGATE = /\p{Cs}/u;
-const INVALID_NAME_CHARACTER = /[\p{Cc}\p{Cs}]/u;
 
 export interface LossyMessage {
-  /** The sender's identity. */
+  /** The sender's identity, or the empty string for a hidden participant. */
   from: string;
   topic: string;
   /** The sender's text. Insert it into a page as text, never as HTML. */
@@ -34,7 +32,7 @@ export interface LossyMessage {
 export interface Message extends Omit<LossyMessage, "from"> {
   /** The message's position among the room's events. */
   sequence: number;
-  /** The sender's identity, or undefined if the application's backend is the sender. */
+  /** The sender's identity, or undefined if the application's backend or a hidden participant is the sender. */
   from?: string;
   /** The sender's display name, or else `from`. */
   name?: string;
@@ -90,14 +88,14 @@ export class Messages {
   /** Returns the content of a durable message, or throws. */
   buildContent(topic: string, data: string, options: SendOptions): MessageContent {
     const content = buildContent(topic, data, options, MAX_CONTENT_BYTES);
-    this.#assertEnabled();
+    this.assertEnabled();
     return content;
   }
 
   /** Makes the checks of the owner, which would drop the message without a reply. */
   sendLossy(topic: string, data: string, options: SendOptions): boolean {
     const content = buildContent(topic, data, options, MAX_LOSSY_CONTENT_BYTES);
-    this.#assertEnabled();
+    this.assertEnabled();
     if (!this.#grantedTopics.some((granted) => granted === topic || granted === "*")) {
       throw new RsfuError({ code: "permission_denied", message: `grants do not allow sending on topic ${topic}` });
     }
@@ -111,9 +109,9 @@ export class Messages {
   }
 
   async *readHistory({ topic, after = 0, includeLive = false }: HistoryOptions): AsyncGenerator<Message, void> {
-    if (topic !== undefined) assertTopic(topic);
+    if (topic !== undefined) assertKey("topic", topic);
     if (!Number.isSafeInteger(after) || after < 0) throw new TypeError(`after is ${after}, expected a sequence`);
-    this.#assertEnabled();
+    this.assertEnabled();
     const before = includeLive ? undefined : this.#joinSequence + 1;
     for (let next: number | undefined = after; next !== undefined;) {
       const page: HistoryPage = await this.#readPage({ topic, after: next, before });
@@ -159,10 +157,20 @@ export class Messages {
     return new Promise((resolve, reject) => this.#reads.push({ resolve, reject }));
   }
 
-  #assertEnabled(): void {
-    if (this.#identity === undefined) throw new Error("messages are available once join has resolved");
+  /** Throws before the first join. Unlike `Session.attachment`, the result is kept during a rejoin. */
+  getIdentity(): string {
+    if (this.#identity === undefined) throw new Error("messages and attributes are available once join has resolved");
+    return this.#identity;
+  }
+
+  /** Throws unless the cluster takes messages and attributes. */
+  assertEnabled(): void {
+    this.getIdentity();
     if (this.#isEnabled) return;
-    throw new RsfuError({ code: "not_finalized", message: "the cluster takes messages only after `rsfu upgrade finalize`" });
+    throw new RsfuError({
+      code: "not_finalized",
+      message: "the cluster takes messages and attributes only after `rsfu upgrade finalize`",
+    });
   }
 }
 
@@ -172,7 +180,7 @@ function toMessage({ sequence = 0, from, name = from, time_unix_ms: unixMs = 0, 
 
 /** Refuses whatever a node would, because a node ends the connection on an invalid message. */
 function buildContent(topic: string, data: string, options: SendOptions, maxBytes: number): MessageContent {
-  assertTopic(topic);
+  assertKey("topic", topic);
   if (typeof data !== "string") throw new TypeError(`data has the type ${typeof data}, expected a string`);
   if (UNPAIRED_SURROGATE.test(data)) throw createInvalidMessageError("data has an unpaired surrogate");
   const content = { topic, data, to: copyRecipients(options) };
@@ -195,30 +203,10 @@ function copyRecipients(options: SendOptions): string[] | undefined {
   if (to.length === 0 || to.length > MAX_RECIPIENTS) {
     throw createInvalidMessageError(`to has ${to.length} identities, expected 1 to ${MAX_RECIPIENTS}`);
   }
-  if (!to.every(isValidIdentity)) {
-    throw createInvalidMessageError(`each recipient must be 1 to ${MAX_NAME_BYTES} bytes of text without control characters`);
-  }
+  for (const identity of to) assertName("each recipient", identity);
   return to;
-}
-
-function isValidIdentity(identity: unknown): boolean {
-  if (typeof identity !== "string") return false;
-  return identity !== "" && countTextBytes(identity) <= MAX_NAME_BYTES && !INVALID_NAME_CHARACTER.test(identity);
-}
-
-function assertTopic(topic: string): void {
-  if (typeof topic === "string" && TOPIC_PATTERN.test(topic)) return;
-  throw createInvalidMessageError(`topic ${JSON.stringify(topic)} is not 1 to 64 of A-Z a-z 0-9 _ . -`);
-}
-
-function createInvalidMessageError(message: string): RsfuError {
-  return new RsfuError({ code: "invalid_message", message });
 }
 
 function countBytes({ topic, data, to = [] }: MessageContent): number {
   return countTextBytes([topic, data, ...to].join(""));
-}
-
-function countTextBytes(text: string): number {
-  return new TextEncoder().encode(text).length;
 }

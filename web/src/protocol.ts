@@ -23,6 +23,8 @@ export type RoomEvent = Pick<RoomEventFields, "sequence" | "epoch" | "identity" 
     | Variant<RoomEventFields, "type", "moderator_muted", "kinds">
     | Variant<RoomEventFields, "type", "grants_changed", "grants", "auto_subscribe">
     | Variant<RoomEventFields, "type", "message", "message">
+    | Variant<RoomEventFields, "type", "attributes", "attributes">
+    | Variant<RoomEventFields, "type", "recording", never, "recording">
     // This takes the sequence of an event that is not for the receiver.
     | Variant<RoomEventFields, "type", "skipped">
     | Variant<RoomEventFields, "type", "unpublished", "track_id", "reason">
@@ -33,6 +35,7 @@ export type Change =
   | Variant<RequestFields, "action", "publish", "track">
   | Variant<RequestFields, "action", "unpublish" | "mute" | "unmute" | "subscribe" | "unsubscribe", "track_id">
   | Variant<RequestFields, "action", "send", "message">
+  | Variant<RequestFields, "action", "set_attributes", "attributes">
   | Variant<RequestFields, "action", "leave">;
 
 /** `sequence` is set for an unmute: the last event that the client had applied when its user asked. */

@@ -1,3 +1,4 @@
+import type { ParticipantProfile } from "./attributes.js";
 import { ElementWatcher } from "./element-watcher.js";
 import { isFirefox } from "./firefox.js";
 import { getMediaKind, type Presence, type TrackKind } from "./protocol.js";
@@ -7,10 +8,8 @@ import { pollStaleMedia, recordReuse } from "./reused-receiver.js";
 const MAX_PRIORITY = 255;
 
 /** Another member of the room. The object stays the same from `participantJoined` to `participantLeft`. */
-export interface RemoteParticipant {
+export interface RemoteParticipant extends ParticipantProfile {
   readonly identity: string;
-  /** The display name, or the identity if the token has none. It is untrusted text. */
-  readonly name: string;
   /** Changes when the participant joins again, as after a page reload. */
   readonly sessionId: string;
   readonly presence: Presence;

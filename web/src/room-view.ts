@@ -1,6 +1,7 @@
 /** Keeps the application's participant and track objects in step with the roster. */
 
 import { isDecodable } from "./codecs.js";
+import { type Attributes, buildProfile, copyRecord, hasEqualValues, type ParticipantProfile } from "./attributes.js";
 import type { Emit } from "./emitter.js";
 import { buildPreferences } from "./preferences.js";
 import {
@@ -17,7 +18,7 @@ import { isSubscribed, type Roster } from "./state/roster.js";
 export interface RoomEvents {
   /** Also emitted for each participant that is in the room at the join. */
   participantJoined: [participant: RemoteParticipant];
-  /** The presence has changed, or a new session has replaced the previous one. */
+  /** The presence, the name or an attribute has changed, or a new session has replaced the previous one. */
   participantUpdated: [participant: RemoteParticipant];
   /** Also emitted for each participant when this session ends, with the reason `local_session_ended`. */
   participantLeft: [participant: RemoteParticipant, reason: string];
@@ -25,10 +26,15 @@ export interface RoomEvents {
   /** `muted`, `subscribed`, `paused` or `mediaStreamTrack` has changed. */
   trackUpdated: [track: RemoteTrack];
   trackUnpublished: [track: RemoteTrack];
+  /** This session's own name or attributes have changed. Also emitted at the join. */
+  profileChanged: [profile: ParticipantProfile];
+  /** Also emitted at the join if the room has any. */
+  roomAttributesChanged: [attributes: Attributes];
+  /** Also emitted at the join if the room is being recorded. */
+  recordingChanged: [isRecording: boolean];
 }
 
 interface ParticipantHandle extends RemoteParticipant {
-  name: string;
   sessionId: string;
   presence: Presence;
   readonly tracks: Map<string, RemoteTrackHandle>;
@@ -39,6 +45,9 @@ type ListReceivers = (trackId: string, isMuted: boolean) => RTCRtpReceiver[];
 export class RoomView {
   readonly participants = new Map<string, ParticipantHandle>();
   readonly tracks = new Map<string, RemoteTrackHandle>();
+  profile: ParticipantProfile = { name: "", attributes: copyRecord(), attributeSequences: copyRecord() };
+  attributes: Attributes = copyRecord();
+  isRecording = false;
   readonly #emit: Emit<RoomEvents>;
   readonly #listReceivers: ListReceivers;
   readonly #setPreferences: (preferences: Preferences) => void;
@@ -65,13 +74,16 @@ export class RoomView {
     for (const info of roster.participants.values()) {
       if (info.identity !== localIdentity) this.#reconcileParticipant(info, roster);
     }
+    this.#reconcileRoom(roster);
   }
 
   /** `roster` is the state after `event`. */
   applyEvent(event: RoomEvent, roster: Roster): void {
     const info = roster.participants.get(event.identity);
     const participant = this.participants.get(event.identity);
-    if (event.identity === this.#localIdentity) {
+    if (event.type === "attributes" || event.type === "recording") {
+      this.#applyAttributeChange(event.type === "attributes" ? Object.keys(event.attributes.participants ?? {}) : [], roster);
+    } else if (event.identity === this.#localIdentity) {
       // A subscription change updates another participant's track.
       if (info) this.loadRoster(roster, event.identity);
     } else if (info) {
@@ -149,16 +161,44 @@ export class RoomView {
     return track.setReceivers(track.subscribed ? this.#listReceivers(track.id, track.muted) : []);
   }
 
+  /** Updates every object before the first listener runs, so that none sees a part of the change. */
+  #applyAttributeChange(identities: readonly string[], roster: Roster): void {
+    const changedParticipants = identities.flatMap((identity) => {
+      const [participant, info] = [this.participants.get(identity), roster.participants.get(identity)];
+      const profile = info && buildProfile(info);
+      return participant && profile && !hasEqualProfile(participant, profile) ? [Object.assign(participant, profile)] : [];
+    });
+    this.#reconcileRoom(roster);
+    for (const participant of changedParticipants) if (!this.#isClosed) this.#emit("participantUpdated", participant);
+  }
+
+  #reconcileRoom({ participants, room }: Roster): void {
+    const [previousProfile, previousAttributes, wasRecording] = [this.profile, this.attributes, this.isRecording];
+    const local = participants.get(this.#localIdentity);
+    if (local) this.profile = buildProfile(local);
+    this.attributes = copyRecord(room.attributes);
+    this.isRecording = room.recording ?? false;
+    if (!this.#isClosed && !hasEqualProfile(previousProfile, this.profile)) this.#emit("profileChanged", this.profile);
+    if (!this.#isClosed && !hasEqualValues(previousAttributes, this.attributes))
+      this.#emit("roomAttributesChanged", this.attributes);
+    if (!this.#isClosed && wasRecording !== this.isRecording) this.#emit("recordingChanged", this.isRecording);
+  }
+
   #reconcileParticipant(info: ParticipantInfo, roster: Roster): void {
     if (this.#isClosed) return;
-    const { identity, name = identity, session_id: sessionId, presence, tracks = [] } = info;
+    const { identity, session_id: sessionId, presence, tracks = [] } = info;
+    const profile = buildProfile(info);
     let participant = this.participants.get(identity);
     if (!participant) {
-      participant = { identity, name, sessionId, presence, tracks: new Map() };
+      participant = { identity, ...profile, sessionId, presence, tracks: new Map() };
       this.participants.set(identity, participant);
       this.#emit("participantJoined", participant);
-    } else if (participant.sessionId !== sessionId || participant.presence !== presence) {
-      this.#emit("participantUpdated", Object.assign(participant, { name, sessionId, presence }));
+    } else if (
+      participant.sessionId !== sessionId ||
+      participant.presence !== presence ||
+      !hasEqualProfile(participant, profile)
+    ) {
+      this.#emit("participantUpdated", Object.assign(participant, profile, { sessionId, presence }));
     }
     this.#removeTracksExcept(participant, tracks);
     for (const track of tracks)
@@ -194,4 +234,12 @@ export class RoomView {
       this.#emit("trackUnpublished", track);
     }
   }
+}
+
+function hasEqualProfile(first: ParticipantProfile, second: ParticipantProfile): boolean {
+  return (
+    first.name === second.name &&
+    hasEqualValues(first.attributes, second.attributes) &&
+    hasEqualValues(first.attributeSequences, second.attributeSequences)
+  );
 }

@@ -1,3 +1,10 @@
+import {
+  type Attributes,
+  type AttributeUpdate,
+  type AttributeUpdates,
+  buildAttributeChange,
+  type ParticipantProfile,
+} from "./attributes.js";
 import { PendingCalls } from "./calls.js";
 import { listDecodableCodecs } from "./codecs.js";
 import { Driver } from "./driver.js";
@@ -105,6 +112,20 @@ export class Session extends Emitter<SessionEvents> {
     return this.#room.participants;
   }
 
+  /** This session's own name and attributes. They are empty until the join is accepted. */
+  get profile(): ParticipantProfile {
+    return this.#room.profile;
+  }
+
+  get roomAttributes(): Attributes {
+    return this.#room.attributes;
+  }
+
+  /** Whether the room has a recorder, connected or not. */
+  get isRecording(): boolean {
+    return this.#room.isRecording;
+  }
+
   /** Resolves when the join is saved. Media follows, and the state becomes `connected`. `leave` and `close` cancel it. */
   async join(options: JoinOptions): Promise<void> {
     if (this.#driver) throw new Error("join was already called on this Session; create a new Session");
@@ -185,6 +206,23 @@ export class Session extends Emitter<SessionEvents> {
    */
   readHistory(options: HistoryOptions = {}): AsyncGenerator<Message, void> {
     return this.#messages.readHistory(options);
+  }
+
+  /** Is `changeAttributes` for this session's own participant. */
+  async setAttributes(update: AttributeUpdate): Promise<number> {
+    this.#getActiveDriver("set_attributes");
+    return this.changeAttributes({ participants: { [this.#messages.getIdentity()]: update } });
+  }
+
+  /**
+   * Sets attributes of the room and of participants in one event, and resolves with its sequence once it is saved. The
+   * session's grants must list each key.
+   */
+  async changeAttributes(updates: AttributeUpdates): Promise<number> {
+    const driver = this.#getActiveDriver("set_attributes");
+    this.#messages.assertEnabled();
+    driver.queueInput({ type: "submit", change: { action: "set_attributes", attributes: buildAttributeChange(updates) } });
+    return this.#calls.addCall();
   }
 
   /**

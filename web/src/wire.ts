@@ -15,22 +15,31 @@ export const DEFAULT_RESUME_WINDOW_MS = 30000;
 export const EARLY_SUBPROTOCOL = "rsfu.v1.early";
 export const HELLO_HEARTBEAT_INTERVAL_MS = 500;
 export const LOSSY_RATE = 150;
+export const MAX_ATTRIBUTE_CHANGE_BYTES = 32768;
+export const MAX_ATTRIBUTE_CHANGE_KEYS = 512;
+export const MAX_ATTRIBUTE_GRANT_BYTES = 256;
 export const MAX_CONTENT_BYTES = 16384;
 export const MAX_EARLY_CONNECTIONS = 2;
 export const MAX_EARLY_HELLO_BYTES = 3072;
+export const MAX_HIDDEN_PARTICIPANTS = 4;
 export const MAX_LAYERS = 3;
 export const MAX_LOSSY_CONTENT_BYTES = 2048;
 export const MAX_MESSAGE_BYTES = 1048576;
 export const MAX_NAME_BYTES = 256;
+export const MAX_PARTICIPANT_ATTRIBUTE_BYTES = 2048;
+export const MAX_PARTICIPANT_ATTRIBUTES = 32;
 export const MAX_PARTICIPANTS = 100;
 export const MAX_PENDING_REQUESTS = 32;
 export const MAX_PREFERENCES = 800;
 export const MAX_RECIPIENTS = 100;
+export const MAX_ROOM_ATTRIBUTE_BYTES = 32768;
+export const MAX_ROOM_ATTRIBUTES = 128;
 export const MAX_SECRET_BYTES = 128;
 export const MAX_SUSPECTS = 16;
 export const MAX_TOPIC_LIST_BYTES = 256;
 export const MAX_TRACKS_PER_PARTICIPANT = 8;
 export const MIN_SECRET_BYTES = 22;
+export const NAME_KEY = "name";
 export const NEGOTIATION_TIMEOUT_MS = 3000;
 export const PASSIVE_INTERVAL_MS = 2000;
 export const PATH = "/signal";
@@ -86,6 +95,8 @@ export interface RequestFields {
   action: Action;
   track?: TrackInfo;
   message?: MessageContent;
+  attributes?: AttributeChange;
+  failure?: RecordingFailure;
   track_id?: string;
   sequence?: number;
 }
@@ -137,6 +148,7 @@ export interface Welcome {
   resume_window_ms?: number;
   sequence: number;
   participants?: ParticipantInfo[];
+  room_info?: RoomInfo;
   ice_servers?: ICEServer[];
   capabilities?: string[];
 }
@@ -147,6 +159,7 @@ export interface RoomEventFields {
   type: EventType;
   identity: string;
   request_id?: number;
+  hidden?: boolean;
   participant?: ParticipantInfo;
   reason?: ErrorCode;
   presence?: Presence;
@@ -155,6 +168,8 @@ export interface RoomEventFields {
   grants?: Grants;
   auto_subscribe?: boolean;
   message?: MessageInfo;
+  attributes?: AttributeChange;
+  recording?: boolean;
   track_id?: string;
 }
 
@@ -237,7 +252,7 @@ export interface Offer {
   tracks?: Record<string, string>;
 }
 
-export type Action = "leave" | "mute" | "publish" | "send" | "subscribe" | "unmute" | "unpublish" | "unsubscribe";
+export type Action = "leave" | "mute" | "publish" | "send" | "set_attributes" | "subscribe" | "unmute" | "unpublish" | "unsubscribe";
 
 export interface TrackInfo {
   id: string;
@@ -245,6 +260,16 @@ export interface TrackInfo {
   muted?: boolean;
   codec?: Codec;
   can_fall_back?: boolean;
+}
+
+export interface AttributeChange {
+  room?: AttributeValues;
+  participants?: Record<string, AttributeValues>;
+}
+
+export interface RecordingFailure {
+  cause: string;
+  detail?: string;
 }
 
 export interface OfferReplyFields {
@@ -270,6 +295,7 @@ export interface Grants {
   publish?: TrackKind[];
   subscribe?: boolean;
   send?: string[];
+  attributes?: AttributeGrants;
 }
 
 export interface NodeInfo {
@@ -288,9 +314,18 @@ export interface ParticipantInfo {
   session_id: string;
   name?: string;
   presence: Presence;
+  kind?: ParticipantKind;
+  attributes?: AttributeValues;
+  attribute_sequences?: Record<string, number>;
   tracks?: TrackInfo[];
   auto_subscribe?: boolean;
   exceptions?: string[];
+}
+
+export interface RoomInfo {
+  started_at_unix_ms?: number;
+  recording?: boolean;
+  attributes?: AttributeValues;
 }
 
 export interface ICEServer {
@@ -299,7 +334,7 @@ export interface ICEServer {
   credential: string;
 }
 
-export type EventType = "codec_fallback" | "grants_changed" | "joined" | "left" | "message" | "moderator_muted" | "muted" | "presence" | "published" | "replaced" | "skipped" | "subscribed" | "unmuted" | "unpublished" | "unsubscribed";
+export type EventType = "attributes" | "codec_fallback" | "grants_changed" | "joined" | "left" | "message" | "moderator_muted" | "muted" | "presence" | "published" | "recording" | "replaced" | "skipped" | "subscribed" | "unmuted" | "unpublished" | "unsubscribed";
 
 export type ErrorCode = string;
 
@@ -311,4 +346,14 @@ export interface Rejoin {
   previous_iat: number;
 }
 
+export type AttributeValues = Record<string, string>;
+
 export type OfferOutcome = "answered" | "collided" | "rejected" | "superseded";
+
+export interface AttributeGrants {
+  own?: string[];
+  others?: string[];
+  room?: string[];
+}
+
+export type ParticipantKind = "hidden" | "recorder";

@@ -37,9 +37,9 @@ func decodeMessages(stored []*roompb.Message) (messages []*protocol.Message) {
 	return messages
 }
 
-// Encode returns the stored form of h, or nil if the room has never had a message.
+// Encode returns the stored form of h, or nil if the room has never had a message or been closed.
 func (h History) Encode() *roompb.History {
-	if h.IsEmpty() && h.DeletedThrough == 0 {
+	if h.IsEmpty() && h.DeletedThrough == 0 && h.ClosedThrough == 0 {
 		return nil
 	}
 	stored := &roompb.History{
@@ -51,6 +51,7 @@ func (h History) Encode() *roompb.History {
 	for _, span := range h.spans {
 		stored.Spans = append(stored.Spans, &roompb.Span{
 			LastSequence: span.lastSequence, ByteCount: uint32(span.byteCount), StartedUnixMs: span.startedAt.UnixMilli(),
+			Senders: span.senders.encode(),
 		})
 	}
 	return stored
@@ -66,7 +67,9 @@ func DecodeHistory(stored *roompb.History) History {
 		h.EmptySince = time.UnixMilli(unixMs)
 	}
 	for _, item := range stored.GetSpans() {
-		h.spans = append(h.spans, span{lastSequence: item.LastSequence, byteCount: int(item.ByteCount), startedAt: time.UnixMilli(item.StartedUnixMs)})
+		h.spans = append(h.spans, span{
+			lastSequence: item.LastSequence, byteCount: int(item.ByteCount), startedAt: time.UnixMilli(item.StartedUnixMs), senders: decodeSenderUsages(item.Senders),
+		})
 	}
 	return h
 }

@@ -54,6 +54,7 @@ type span struct {
 	lastSequence uint64
 	byteCount    int
 	startedAt    time.Time
+	senders      senderUsages
 }
 
 // CountBytes returns what message counts toward MaxHistoryBytes.
@@ -66,14 +67,19 @@ func (h History) IsEmpty() bool {
 	return len(h.spans) == 0
 }
 
-// CheckCapacity returns the rejection of message if h cannot retain it.
+// CheckCapacity returns the rejection of message if h cannot retain it. A participant may hold as many bytes as remain
+// free, so one sender takes at most half of the history, and those who have sent less can still send.
 func (h History) CheckCapacity(message *protocol.Message) *protocol.Error {
-	byteCount := CountBytes(message)
+	byteCount, senderByteCount, senderHash := CountBytes(message), CountBytes(message), hashIdentity(message.From)
 	for _, span := range h.spans {
 		byteCount += span.byteCount
+		senderByteCount += span.senders.getByteCount(senderHash)
 	}
 	if byteCount > MaxHistoryBytes {
 		return protocol.Errorf(protocol.CodeHistoryFull, "the room's message history has reached its limit of %d MiB", MaxHistoryBytes>>20)
+	}
+	if message.From != "" && senderByteCount > MaxHistoryBytes-byteCount {
+		return protocol.Errorf(protocol.CodeHistoryFull, "sender has used its share of the room's message history, %d KiB", senderByteCount>>10)
 	}
 	return nil
 }
@@ -86,6 +92,7 @@ func (h History) Append(message *protocol.Message) History {
 		last, earlierCount = h.spans[index], index
 	}
 	last.lastSequence, last.byteCount = message.Sequence, last.byteCount+CountBytes(message)
+	last.senders = last.senders.add(hashIdentity(message.From), CountBytes(message))
 	h.spans, h.recent = append(slices.Clip(h.spans[:earlierCount]), last), append(slices.Clip(h.recent), message)
 	return h
 }
@@ -100,9 +107,7 @@ func (h History) SetOccupancy(hasParticipants bool, now time.Time) History {
 
 // MarkClosed returns h after the closing of the room at sequence.
 func (h History) MarkClosed(sequence uint64) History {
-	if !h.IsEmpty() || h.DeletedThrough != 0 {
-		h.ClosedThrough = sequence
-	}
+	h.ClosedThrough = sequence
 	return h
 }
 

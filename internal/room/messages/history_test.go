@@ -3,6 +3,7 @@ package messages_test
 import (
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -105,15 +106,51 @@ func TestScanIgnoresSegmentsThatItsHistoryDoesNotHave(t *testing.T) {
 
 func TestFullHistoryRefusesMessagesUntilSomeAreDeleted(t *testing.T) {
 	var a archive
+	newNotice := func(sequence uint64) *protocol.Message {
+		notice := newMessage(sequence, startTime.Add(time.Duration(sequence)*20*time.Second), 8003)
+		notice.From = "" // The backend has no share of its own.
+		return notice
+	}
 	sequence := uint64(1)
-	for ; a.history.CheckCapacity(newMessage(sequence, startTime, 8000)) == nil; sequence++ {
-		a.addMessage(newMessage(sequence, startTime.Add(time.Duration(sequence)*20*time.Second), 8000))
+	for ; a.history.CheckCapacity(newNotice(sequence)) == nil; sequence++ {
+		a.addMessage(newNotice(sequence))
 		require.Less(t, proto.Size(a.history.Encode()), 19<<10)
 	}
 	require.InDelta(t, messages.MaxHistoryBytes/8031, sequence, 2)
-	next := newMessage(sequence, startTime, 8000)
+	next := newNotice(sequence)
 	require.Equal(t, protocol.CodeHistoryFull, a.history.CheckCapacity(next).Code)
 	require.Nil(t, a.history.DeleteThrough(100).CheckCapacity(next))
+}
+
+func TestSendersAtTheirShareLeaveSpaceForOthers(t *testing.T) {
+	var a archive
+	sequence := uint64(0)
+	send := func(sender string, byteCount int) (isAccepted bool) {
+		message := newMessage(sequence+1, startTime, byteCount)
+		if message.From = sender; a.history.CheckCapacity(message) != nil {
+			return false
+		}
+		sequence++
+		a.addMessage(message)
+		return true
+	}
+	// The other senders outnumber those that a span accounts for.
+	flood := func(sender string) (byteCount int) {
+		for ; send(sender, 4000); byteCount += 4000 {
+			require.True(t, send("student-"+strconv.Itoa(int(sequence%97)), 100))
+		}
+		return byteCount
+	}
+	require.InEpsilon(t, messages.MaxHistoryBytes/2, flood("first"), 0.05)
+	firstEnd := sequence
+	require.InEpsilon(t, messages.MaxHistoryBytes/4, flood("second"), 0.08)
+	require.Less(t, proto.Size(a.history.Encode()), (19+30)<<10)
+
+	a.history = messages.DecodeHistory(a.history.Encode())
+	require.False(t, send("first", 10))
+	require.True(t, send("tutor", protocol.MaxContentBytes))
+	a.history = a.history.DeleteThrough(firstEnd)
+	require.True(t, send("first", 10))
 }
 
 func TestMessagesExpireByAgeAndInAnEmptyRoom(t *testing.T) {

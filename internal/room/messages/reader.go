@@ -14,11 +14,11 @@ const (
 	maxFrameElements = 256
 )
 
-// Reader is someone to whom messages may be shown. Every path from the log, the history or a sender to a reader
-// asks MayRead.
+// Reader is someone to whom messages and events may be shown. Every path from the log, the history or a sender to a
+// reader asks MayRead or RedactEvents.
 type Reader struct {
 	Identity string
-	// After hides the durable messages up to that sequence.
+	// After hides the durable messages and the attribute changes up to that sequence.
 	After uint64
 	// IsBackend tells that the reader is the application's backend, which reads private messages too.
 	IsBackend bool
@@ -34,20 +34,38 @@ func (r Reader) MayRead(message *protocol.Message) bool {
 	return r.IsBackend || message.To == nil || message.From == r.Identity || slices.Contains(message.To, r.Identity)
 }
 
-// RedactEvents returns events with a protocol.EventSkipped in place of each message that r may not read. If there is
-// none it returns the same slice, so that all such readers share one encoding.
+// RedactEvents returns events as r may see them. If that changes none it returns the same slice, so that all such
+// readers share one encoding.
 func (r Reader) RedactEvents(events []protocol.Event) []protocol.Event {
-	isHidden := func(event protocol.Event) bool { return event.Message != nil && !r.MayRead(event.Message) }
-	if !slices.ContainsFunc(events, isHidden) {
+	if !slices.ContainsFunc(events, func(event protocol.Event) bool { return !r.mayReadContent(event) || !r.mayKnowIdentity(event) }) {
 		return events
 	}
 	redacted := slices.Clone(events)
 	for index, event := range events {
-		if isHidden(event) {
+		switch hasData := event.Message != nil || event.Attributes != nil; {
+		case !r.mayReadContent(event) || !r.mayKnowIdentity(event) && !hasData:
 			redacted[index] = protocol.Event{Sequence: event.Sequence, Epoch: event.Epoch, Type: protocol.EventSkipped}
+		case !r.mayKnowIdentity(event):
+			// The data of a hidden participant looks like the backend's.
+			redacted[index].Identity, redacted[index].RequestID, redacted[index].IsHidden = "", 0, false
 		}
 	}
 	return redacted
+}
+
+func (r Reader) mayReadContent(event protocol.Event) bool {
+	switch {
+	case event.Message != nil:
+		return r.MayRead(event.Message)
+	case event.Attributes != nil:
+		return event.Sequence > r.After
+	default:
+		return true
+	}
+}
+
+func (r Reader) mayKnowIdentity(event protocol.Event) bool {
+	return !event.IsHidden || event.Identity == r.Identity
 }
 
 // SelectLossy returns the messages to send to r. It keeps r's own among those of others, and returns the same slice
@@ -66,10 +84,16 @@ func (r Reader) SelectLossy(messages []*protocol.Message) []*protocol.Message {
 // SplitEvents yields the parts of events that each fit one signaling message.
 func SplitEvents(events []protocol.Event) iter.Seq[[]protocol.Event] {
 	return splitIntoFrames(events, func(event protocol.Event) int {
-		if event.Message == nil {
+		switch {
+		case event.Message != nil:
+			return CountBytes(event.Message)
+		case event.Attributes != nil:
+			return event.Attributes.GetCost() * protocol.BytesPerCostUnit
+		case event.Participant != nil:
+			return event.Participant.Attributes.CountBytes()
+		default:
 			return 0
 		}
-		return CountBytes(event.Message)
 	})
 }
 

@@ -95,7 +95,7 @@ func (w *writer) welcomeSession(session *session, hello protocol.Hello) {
 	session.hasResponded, session.waiting, session.connection.welcomedAt = true, nil, w.uptime
 	welcome, reason := w.buildWelcome(session), reasonResumed
 	if hello.Join != nil {
-		welcome.Participants, reason = w.state.Participants(), reasonJoined
+		welcome.Participants, welcome.RoomInfo, reason = w.state.ListParticipantsFor(session.identity), w.state.Room, reasonJoined
 	}
 	w.addSessionTransition(session, TransitionSessionAttached, reason, "")
 	w.sendToSession(session, protocol.ServerMessage{Welcome: welcome})

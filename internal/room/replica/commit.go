@@ -61,6 +61,7 @@ func (w *writer) startWrite() {
 		return
 	}
 	addHistoryChanges(&commit, batch, w.state.History, false)
+	batch.UpdatePendingRecording(&commit, w.state)
 	commit.Data, commit.ChangesVersion = batch.Batch.Encode(), batch.State.DescribeVersion() != w.state.DescribeVersion()
 	if w.log.isSnapshotDue() {
 		commit.Snapshot = batch.State.EncodeSnapshot()

@@ -42,6 +42,8 @@ type fixture struct {
 	epoch int64
 	// tokenIssuedAt is the iat of every join.
 	tokenIssuedAt time.Time
+	// editClaims, if set, changes the claims of every join.
+	editClaims func(*auth.Claims)
 	// helloDelay is the age of each connection when its Hello arrives.
 	helloDelay time.Duration
 
@@ -264,6 +266,9 @@ func (f *fixture) openConnection(identity string, hello protocol.Hello) *connect
 		hello.Capabilities = append(hello.Capabilities, protocol.CapabilityMessages)
 	}
 	claims := auth.Claims{Room: roomName, Identity: identity, Grants: auth.AllGrants(), IssuedAt: f.tokenIssuedAt, ExpiresAt: f.now.Add(tokenLifetime)}
+	if f.editClaims != nil {
+		f.editClaims(&claims)
+	}
 	f.stepOwner(replica.Attach{Connection: c.id, Hello: hello, Claims: claims, AcceptedAt: f.now.Add(-f.helloDelay), HelloDelay: f.helloDelay})
 	return c
 }

@@ -24,16 +24,26 @@ const (
 	lossyFlushInterval = 2 * time.Millisecond
 )
 
-var errStoreFull = protocol.Errorf(protocol.CodeStoreFull, "the cluster's store is too full to take messages")
+var errStoreFull = protocol.Errorf(protocol.CodeStoreFull, "the cluster's store is too full to take messages and attributes")
 
-// MessageResult is the owner's decision on one message. An accepted durable one still needs its commit.
+// DataKind is a kind of the application's data.
+type DataKind string
+
+// Kinds of data. The first two are messages.
+const (
+	DataDurable    DataKind = "durable"
+	DataLossy      DataKind = "lossy"
+	DataAttributes DataKind = "attributes"
+)
+
+// MessageResult is the owner's decision on one message or attribute change. Unless it is lossy, an accepted one still needs its commit.
 type MessageResult struct {
-	IsLossy bool
+	Kind DataKind
 	// Rejection is empty if the message was accepted.
 	Rejection protocol.ErrorCode
 }
 
-// messenger is the part of a writer that admits durable messages and relays lossy ones.
+// messenger is the part of a writer that admits durable messages and attribute changes, and relays lossy messages.
 type messenger struct {
 	replica                      *Replica
 	durableLimiter, lossyLimiter messages.Limiter
@@ -46,30 +56,34 @@ func newMessenger(r *Replica) messenger {
 	return messenger{replica: r, durableLimiter: messages.NewLimiter(messages.DurableRates), lossyLimiter: messages.NewLimiter(messages.LossyRates)}
 }
 
-// getMessage returns the message that c sends, or nil.
-func (c command) getMessage() *protocol.MessageContent {
+// carriesData reports whether c is a durable message or an attribute change.
+func (c command) carriesData() bool {
+	return c.request != nil && c.request.Action.CarriesData() || c.moderation != nil && c.moderation.Command.Action.CarriesData()
+}
+
+// describeData returns the kind and the cost of a command that carries data.
+func (c command) describeData() (kind DataKind, cost int) {
 	switch {
 	case c.request != nil && c.request.Action == protocol.ActionSend:
-		return c.request.Message
-	case c.moderation != nil && c.moderation.Command.Action == room.ModerationSend:
-		return c.moderation.Command.Message
+		return DataDurable, c.request.Message.GetCost()
+	case c.request != nil:
+		return DataAttributes, c.request.Attributes.GetCost()
+	case c.moderation.Command.Action == room.ModerationSend:
+		return DataDurable, max(c.moderation.Command.Message.GetCost(), minBackendCost)
 	default:
-		return nil
+		return DataAttributes, max(c.moderation.Command.Attributes.GetCost(), minBackendCost)
 	}
 }
 
-// needsLaterBatch reports whether c is a message for which batch has no space.
+// needsLaterBatch reports whether c carries data for which batch has no space.
 func (c command) needsLaterBatch(batch *room.BatchBuilder) bool {
-	return c.getMessage() != nil && (len(batch.Batch.Records) >= maxRecordsBeforeMessage || batch.MessageByteCount >= maxBatchMessageBytes)
+	return c.carriesData() && (len(batch.Batch.Records) >= maxRecordsBeforeMessage || batch.DataByteCount >= maxBatchMessageBytes)
 }
 
-// decideMessage decides a command that has a message. A message above its rate is rejected and not delayed, because
-// the sender's other requests would wait behind it.
-func (m *messenger) decideMessage(batch *room.BatchBuilder, c *command) {
-	cost := c.getMessage().GetCost()
-	if c.moderation != nil {
-		cost = max(cost, minBackendCost)
-	}
+// decideData decides a command that carries data. One above its rate is rejected and not delayed, because the sender's
+// other requests would wait behind it.
+func (m *messenger) decideData(batch *room.BatchBuilder, c *command) {
+	kind, cost := c.describeData()
 	admit := func() *protocol.Error {
 		if m.replica.storeStatus.IsNearlyFull {
 			return errStoreFull
@@ -78,14 +92,15 @@ func (m *messenger) decideMessage(batch *room.BatchBuilder, c *command) {
 	}
 	if c.moderation != nil {
 		c.result = batch.SendAsBackend(c.moderation.Command, admit)
-		m.reportResult(MessageResult{}, c.result.Error)
+		m.reportResult(kind, c.result.Error)
 	} else if outcome, decided := batch.Send(c.hash, *c.request, admit); decided {
 		c.outcome = &outcome
-		m.reportResult(MessageResult{}, outcome.Error)
+		m.reportResult(kind, outcome.Error)
 	}
 }
 
-func (m *messenger) reportResult(result MessageResult, rejection *protocol.Error) {
+func (m *messenger) reportResult(kind DataKind, rejection *protocol.Error) {
+	result := MessageResult{Kind: kind}
 	if rejection != nil {
 		result.Rejection = rejection.Code
 	}
@@ -96,14 +111,15 @@ func (m *messenger) reportResult(result MessageResult, rejection *protocol.Error
 func (m *messenger) relayLossy(sender *session, content protocol.MessageContent) {
 	r := m.replica
 	if stored, _ := r.state.FindSession(sender.hash); !stored.Grants.CanSend(content.Topic) {
-		m.reportResult(MessageResult{IsLossy: true}, &protocol.Error{Code: protocol.CodePermissionDenied})
+		m.reportResult(DataLossy, &protocol.Error{Code: protocol.CodePermissionDenied})
 		return
 	}
 	rejection := m.lossyLimiter.Spend(sender.identity, content.GetCost(), r.now)
 	if rejection == nil {
-		m.lossy = append(m.lossy, &protocol.Message{From: sender.identity, MessageContent: content})
+		from, _ := r.state.DescribeSender(sender.identity)
+		m.lossy = append(m.lossy, &protocol.Message{From: from, MessageContent: content})
 	}
-	m.reportResult(MessageResult{IsLossy: true}, rejection)
+	m.reportResult(DataLossy, rejection)
 }
 
 // flushLossyIfDue sends the waiting lossy messages, or asks for the Step that will.

@@ -389,7 +389,7 @@ func TestHistoryReadsArePacedAndEndWithTheSession(t *testing.T) {
 
 func TestSelectedTopicsAndTheEndOfTheRoomHaveWebhooks(t *testing.T) {
 	f := newMessageFixture(t)
-	f.startOwner(replica.Config{Webhooks: true, WebhookTopics: []string{"chat"}})
+	f.startOwner(replica.Config{Webhooks: true, WebhookFilter: room.WebhookFilter{Topics: []string{"chat"}}})
 	f.stepOwner(finalized)
 	ada := f.joinRoom("ada")
 	require.Empty(t, f.sendChat(ada, &protocol.MessageContent{Topic: "board"}))

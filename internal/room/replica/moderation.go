@@ -22,7 +22,7 @@ type ModerationReply struct {
 
 // queueModeration answers a repetition of a saved command at once. Behind slow writes, each one would time out.
 func (w *writer) queueModeration(input *Moderate) {
-	if input.Command.Action == room.ModerationSend {
+	if input.Command.Action.CarriesData() {
 		w.queue = append(w.queue, command{identity: backendIdentity, moderation: input, queuedAt: w.uptime})
 		return
 	}
@@ -45,7 +45,7 @@ func (w *writer) abandonModerations(err *protocol.Error) {
 }
 
 func (w *writer) replyToModeration(input *Moderate, result room.ModerationResult) {
-	if result.Error == nil && input.Command.Action != room.ModerationSend {
+	if result.Error == nil && !input.Command.Action.CarriesData() {
 		w.addTransition(Transition{Kind: TransitionModerationSaved, Identity: input.Command.Identity, Reason: string(input.Command.Action)})
 	}
 	w.effects.ModerationReplies = append(w.effects.ModerationReplies, ModerationReply{Result: result, Position: w.position, Tag: input.Tag})

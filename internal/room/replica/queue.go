@@ -14,7 +14,7 @@ const maxBatchRecords = 128
 
 // command is a join, a request or a moderation that has not committed.
 type command struct {
-	// hash and identity are those of a join or a request. A message of the backend has backendIdentity.
+	// hash and identity are those of a join or a request. The backend's data has backendIdentity.
 	hash     room.SecretHash
 	identity string
 
@@ -87,9 +87,9 @@ func (w *writer) decideCommands(batch *room.BatchBuilder) (decided []command) {
 
 func (w *writer) decideCommand(batch *room.BatchBuilder, command *command) {
 	switch {
-	case command.getMessage() != nil:
-		// An accepted message has its own rate. A rejection costs a commit, like that of any request.
-		if w.messenger.decideMessage(batch, command); command.outcome != nil && command.outcome.Error != nil {
+	case command.carriesData():
+		// Accepted data has its own rate. A rejection costs a commit, like that of any request.
+		if w.messenger.decideData(batch, command); command.outcome != nil && command.outcome.Error != nil {
 			w.limiter.chargeCost(command.identity, minimumCost, w.uptime)
 		}
 	case command.moderation != nil:

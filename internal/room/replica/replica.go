@@ -38,9 +38,8 @@ type Config struct {
 	MaxSessionAge time.Duration
 	ChangeRate    int
 	// Webhooks enables recording and delivering webhooks.
-	Webhooks bool
-	// WebhookTopics are those whose messages get a webhook.
-	WebhookTopics []string
+	Webhooks      bool
+	WebhookFilter room.WebhookFilter
 	Endpoint      MediaEndpoint
 	// Random generates ICE credentials, so outside a simulation it must be unpredictable.
 	Random *rand.Rand

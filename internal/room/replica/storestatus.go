@@ -39,7 +39,7 @@ func (r *Replica) listCapabilities() []string {
 // beginBatch starts the batch that follows the committed state, in the highest format that the store allows.
 func (r *Replica) beginBatch() *room.BatchBuilder {
 	batch := r.state.BeginBatch(r.position.Epoch, r.now)
-	batch.WebhookTopics = r.config.WebhookTopics
+	batch.WebhookFilter = r.config.WebhookFilter
 	if r.storeStatus.IsFinalized {
 		batch.MarkFinalized()
 	}

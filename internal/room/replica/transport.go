@@ -77,7 +77,7 @@ func (r *Replica) refreshMedia(events []protocol.Event) {
 	for _, session := range r.sessions {
 		affectsSession := func(event protocol.Event) bool {
 			switch event.Type {
-			case protocol.EventPresence, protocol.EventMessage:
+			case protocol.EventPresence, protocol.EventMessage, protocol.EventAttributes, protocol.EventRecording:
 				return false
 			case protocol.EventMuted, protocol.EventUnmuted, protocol.EventSubscribed, protocol.EventUnsubscribed:
 				return event.Identity == session.identity

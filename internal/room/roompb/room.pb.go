@@ -112,8 +112,10 @@ type Record struct {
 	MessagesDeletedThrough uint64 `protobuf:"varint,31,opt,name=messages_deleted_through,json=messagesDeletedThrough,proto3" json:"messages_deleted_through,omitempty"`
 	// Format 3: the receipt of a message from the backend.
 	MessageReceipt *Receipt `protobuf:"bytes,32,opt,name=message_receipt,json=messageReceipt,proto3" json:"message_receipt,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Format 3.
+	RecordingChoice *RecordingChoice `protobuf:"bytes,33,opt,name=recording_choice,json=recordingChoice,proto3" json:"recording_choice,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -230,6 +232,13 @@ func (x *Record) GetMessageReceipt() *Receipt {
 	return nil
 }
 
+func (x *Record) GetRecordingChoice() *RecordingChoice {
+	if x != nil {
+		return x.RecordingChoice
+	}
+	return nil
+}
+
 // Event takes its epoch from the batch.
 type Event struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -246,7 +255,10 @@ type Event struct {
 	Grants        *Grants                `protobuf:"bytes,11,opt,name=grants,proto3" json:"grants,omitempty"`
 	AutoSubscribe bool                   `protobuf:"varint,12,opt,name=auto_subscribe,json=autoSubscribe,proto3" json:"auto_subscribe,omitempty"`
 	// Format 3.
-	Message       *Message `protobuf:"bytes,30,opt,name=message,proto3" json:"message,omitempty"`
+	Message       *Message         `protobuf:"bytes,30,opt,name=message,proto3" json:"message,omitempty"`
+	Hidden        bool             `protobuf:"varint,31,opt,name=hidden,proto3" json:"hidden,omitempty"`
+	Attributes    *AttributeChange `protobuf:"bytes,32,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Recording     bool             `protobuf:"varint,33,opt,name=recording,proto3" json:"recording,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +384,27 @@ func (x *Event) GetMessage() *Message {
 	return nil
 }
 
+func (x *Event) GetHidden() bool {
+	if x != nil {
+		return x.Hidden
+	}
+	return false
+}
+
+func (x *Event) GetAttributes() *AttributeChange {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+func (x *Event) GetRecording() bool {
+	if x != nil {
+		return x.Recording
+	}
+	return false
+}
+
 type Rejection struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Identity      string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
@@ -439,10 +472,19 @@ type Snapshot struct {
 	LastWebhook    uint64          `protobuf:"varint,9,opt,name=last_webhook,json=lastWebhook,proto3" json:"last_webhook,omitempty"`
 	DeliveryCursor uint64          `protobuf:"varint,10,opt,name=delivery_cursor,json=deliveryCursor,proto3" json:"delivery_cursor,omitempty"`
 	// Format 3.
-	History         *History   `protobuf:"bytes,30,opt,name=history,proto3" json:"history,omitempty"`
-	MessageReceipts []*Receipt `protobuf:"bytes,31,rep,name=message_receipts,json=messageReceipts,proto3" json:"message_receipts,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	History                *History          `protobuf:"bytes,30,opt,name=history,proto3" json:"history,omitempty"`
+	MessageReceipts        []*Receipt        `protobuf:"bytes,31,rep,name=message_receipts,json=messageReceipts,proto3" json:"message_receipts,omitempty"`
+	Attributes             map[string]string `protobuf:"bytes,32,rep,name=attributes,proto3" json:"attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	AttributesExpireUnixMs int64             `protobuf:"varint,33,opt,name=attributes_expire_unix_ms,json=attributesExpireUnixMs,proto3" json:"attributes_expire_unix_ms,omitempty"`
+	Recording              bool              `protobuf:"varint,34,opt,name=recording,proto3" json:"recording,omitempty"`
+	HasRecordingToken      bool              `protobuf:"varint,35,opt,name=has_recording_token,json=hasRecordingToken,proto3" json:"has_recording_token,omitempty"`
+	RecordingChoice        *RecordingChoice  `protobuf:"bytes,36,opt,name=recording_choice,json=recordingChoice,proto3" json:"recording_choice,omitempty"`
+	// A large Snapshot, compressed with gzip. The only other field is then format_version.
+	Compressed []byte `protobuf:"bytes,37,opt,name=compressed,proto3" json:"compressed,omitempty"`
+	// If a reader has erased this, the join of the oldest session takes its place.
+	StartedUnixMs int64 `protobuf:"varint,38,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -559,6 +601,55 @@ func (x *Snapshot) GetMessageReceipts() []*Receipt {
 	return nil
 }
 
+func (x *Snapshot) GetAttributes() map[string]string {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+func (x *Snapshot) GetAttributesExpireUnixMs() int64 {
+	if x != nil {
+		return x.AttributesExpireUnixMs
+	}
+	return 0
+}
+
+func (x *Snapshot) GetRecording() bool {
+	if x != nil {
+		return x.Recording
+	}
+	return false
+}
+
+func (x *Snapshot) GetHasRecordingToken() bool {
+	if x != nil {
+		return x.HasRecordingToken
+	}
+	return false
+}
+
+func (x *Snapshot) GetRecordingChoice() *RecordingChoice {
+	if x != nil {
+		return x.RecordingChoice
+	}
+	return nil
+}
+
+func (x *Snapshot) GetCompressed() []byte {
+	if x != nil {
+		return x.Compressed
+	}
+	return nil
+}
+
+func (x *Snapshot) GetStartedUnixMs() int64 {
+	if x != nil {
+		return x.StartedUnixMs
+	}
+	return 0
+}
+
 type Session struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Participant *Participant           `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
@@ -637,8 +728,12 @@ type Participant struct {
 	Presence      string                 `protobuf:"bytes,4,opt,name=presence,proto3" json:"presence,omitempty"`
 	Tracks        []*Track               `protobuf:"bytes,5,rep,name=tracks,proto3" json:"tracks,omitempty"`
 	AutoSubscribe bool                   `protobuf:"varint,6,opt,name=auto_subscribe,json=autoSubscribe,proto3" json:"auto_subscribe,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Format 3.
+	Kind               string            `protobuf:"bytes,30,opt,name=kind,proto3" json:"kind,omitempty"`
+	Attributes         map[string]string `protobuf:"bytes,31,rep,name=attributes,proto3" json:"attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	AttributeSequences map[string]uint64 `protobuf:"bytes,32,rep,name=attribute_sequences,json=attributeSequences,proto3" json:"attribute_sequences,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Participant) Reset() {
@@ -711,6 +806,27 @@ func (x *Participant) GetAutoSubscribe() bool {
 		return x.AutoSubscribe
 	}
 	return false
+}
+
+func (x *Participant) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Participant) GetAttributes() map[string]string {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+func (x *Participant) GetAttributeSequences() map[string]uint64 {
+	if x != nil {
+		return x.AttributeSequences
+	}
+	return nil
 }
 
 type Track struct {
@@ -799,10 +915,13 @@ type Credentials struct {
 	JoinedUnixMs           int64                  `protobuf:"varint,5,opt,name=joined_unix_ms,json=joinedUnixMs,proto3" json:"joined_unix_ms,omitempty"`
 	RequestedAutoSubscribe bool                   `protobuf:"varint,6,opt,name=requested_auto_subscribe,json=requestedAutoSubscribe,proto3" json:"requested_auto_subscribe,omitempty"`
 	TokenIssuedUnixMs      int64                  `protobuf:"varint,7,opt,name=token_issued_unix_ms,json=tokenIssuedUnixMs,proto3" json:"token_issued_unix_ms,omitempty"`
-	// A reader that erases these only withdraws the grant.
-	SendTopics    []string `protobuf:"bytes,30,rep,name=send_topics,json=sendTopics,proto3" json:"send_topics,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A reader that erases these only withdraws the grants.
+	SendTopics      []string         `protobuf:"bytes,30,rep,name=send_topics,json=sendTopics,proto3" json:"send_topics,omitempty"`
+	AttributeGrants *AttributeGrants `protobuf:"bytes,31,opt,name=attribute_grants,json=attributeGrants,proto3" json:"attribute_grants,omitempty"`
+	// Format 3.
+	RequestsRecording bool `protobuf:"varint,32,opt,name=requests_recording,json=requestsRecording,proto3" json:"requests_recording,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Credentials) Reset() {
@@ -889,6 +1008,20 @@ func (x *Credentials) GetSendTopics() []string {
 		return x.SendTopics
 	}
 	return nil
+}
+
+func (x *Credentials) GetAttributeGrants() *AttributeGrants {
+	if x != nil {
+		return x.AttributeGrants
+	}
+	return nil
+}
+
+func (x *Credentials) GetRequestsRecording() bool {
+	if x != nil {
+		return x.RequestsRecording
+	}
+	return false
 }
 
 type Outcome struct {
@@ -1110,6 +1243,7 @@ type Grants struct {
 	PublishKinds  []string               `protobuf:"bytes,1,rep,name=publish_kinds,json=publishKinds,proto3" json:"publish_kinds,omitempty"`
 	Subscribe     bool                   `protobuf:"varint,2,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
 	SendTopics    []string               `protobuf:"bytes,30,rep,name=send_topics,json=sendTopics,proto3" json:"send_topics,omitempty"`
+	Attributes    *AttributeGrants       `protobuf:"bytes,31,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1165,6 +1299,306 @@ func (x *Grants) GetSendTopics() []string {
 	return nil
 }
 
+func (x *Grants) GetAttributes() *AttributeGrants {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+type AttributeGrants struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Own           []string               `protobuf:"bytes,1,rep,name=own,proto3" json:"own,omitempty"`
+	Others        []string               `protobuf:"bytes,2,rep,name=others,proto3" json:"others,omitempty"`
+	Room          []string               `protobuf:"bytes,3,rep,name=room,proto3" json:"room,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttributeGrants) Reset() {
+	*x = AttributeGrants{}
+	mi := &file_room_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttributeGrants) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttributeGrants) ProtoMessage() {}
+
+func (x *AttributeGrants) ProtoReflect() protoreflect.Message {
+	mi := &file_room_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttributeGrants.ProtoReflect.Descriptor instead.
+func (*AttributeGrants) Descriptor() ([]byte, []int) {
+	return file_room_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *AttributeGrants) GetOwn() []string {
+	if x != nil {
+		return x.Own
+	}
+	return nil
+}
+
+func (x *AttributeGrants) GetOthers() []string {
+	if x != nil {
+		return x.Others
+	}
+	return nil
+}
+
+func (x *AttributeGrants) GetRoom() []string {
+	if x != nil {
+		return x.Room
+	}
+	return nil
+}
+
+type AttributeChange struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Room          map[string]string        `protobuf:"bytes,1,rep,name=room,proto3" json:"room,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Participants  []*ParticipantAttributes `protobuf:"bytes,2,rep,name=participants,proto3" json:"participants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttributeChange) Reset() {
+	*x = AttributeChange{}
+	mi := &file_room_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttributeChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttributeChange) ProtoMessage() {}
+
+func (x *AttributeChange) ProtoReflect() protoreflect.Message {
+	mi := &file_room_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttributeChange.ProtoReflect.Descriptor instead.
+func (*AttributeChange) Descriptor() ([]byte, []int) {
+	return file_room_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *AttributeChange) GetRoom() map[string]string {
+	if x != nil {
+		return x.Room
+	}
+	return nil
+}
+
+func (x *AttributeChange) GetParticipants() []*ParticipantAttributes {
+	if x != nil {
+		return x.Participants
+	}
+	return nil
+}
+
+type ParticipantAttributes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Identity      string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	Attributes    map[string]string      `protobuf:"bytes,2,rep,name=attributes,proto3" json:"attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ParticipantAttributes) Reset() {
+	*x = ParticipantAttributes{}
+	mi := &file_room_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParticipantAttributes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParticipantAttributes) ProtoMessage() {}
+
+func (x *ParticipantAttributes) ProtoReflect() protoreflect.Message {
+	mi := &file_room_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParticipantAttributes.ProtoReflect.Descriptor instead.
+func (*ParticipantAttributes) Descriptor() ([]byte, []int) {
+	return file_room_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ParticipantAttributes) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *ParticipantAttributes) GetAttributes() map[string]string {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+type RecordingChoice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Enabled       bool                   `protobuf:"varint,1,opt,name=enabled,proto3" json:"enabled,omitempty"`
+	ExpiryUnixMs  int64                  `protobuf:"varint,2,opt,name=expiry_unix_ms,json=expiryUnixMs,proto3" json:"expiry_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordingChoice) Reset() {
+	*x = RecordingChoice{}
+	mi := &file_room_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordingChoice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordingChoice) ProtoMessage() {}
+
+func (x *RecordingChoice) ProtoReflect() protoreflect.Message {
+	mi := &file_room_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordingChoice.ProtoReflect.Descriptor instead.
+func (*RecordingChoice) Descriptor() ([]byte, []int) {
+	return file_room_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RecordingChoice) GetEnabled() bool {
+	if x != nil {
+		return x.Enabled
+	}
+	return false
+}
+
+func (x *RecordingChoice) GetExpiryUnixMs() int64 {
+	if x != nil {
+		return x.ExpiryUnixMs
+	}
+	return 0
+}
+
+// PendingRecording is a room's entry in the store's index of the rooms that wait for a recorder.
+type PendingRecording struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion        uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Instance             int64                  `protobuf:"varint,2,opt,name=instance,proto3" json:"instance,omitempty"`
+	StartedUnixMs        int64                  `protobuf:"varint,3,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
+	SinceUnixMs          int64                  `protobuf:"varint,4,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	RecorderReconnecting bool                   `protobuf:"varint,5,opt,name=recorder_reconnecting,json=recorderReconnecting,proto3" json:"recorder_reconnecting,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *PendingRecording) Reset() {
+	*x = PendingRecording{}
+	mi := &file_room_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingRecording) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingRecording) ProtoMessage() {}
+
+func (x *PendingRecording) ProtoReflect() protoreflect.Message {
+	mi := &file_room_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingRecording.ProtoReflect.Descriptor instead.
+func (*PendingRecording) Descriptor() ([]byte, []int) {
+	return file_room_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *PendingRecording) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *PendingRecording) GetInstance() int64 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
+func (x *PendingRecording) GetStartedUnixMs() int64 {
+	if x != nil {
+		return x.StartedUnixMs
+	}
+	return 0
+}
+
+func (x *PendingRecording) GetSinceUnixMs() int64 {
+	if x != nil {
+		return x.SinceUnixMs
+	}
+	return 0
+}
+
+func (x *PendingRecording) GetRecorderReconnecting() bool {
+	if x != nil {
+		return x.RecorderReconnecting
+	}
+	return false
+}
+
 type Restriction struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Identity      string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
@@ -1184,7 +1618,7 @@ type Restriction struct {
 
 func (x *Restriction) Reset() {
 	*x = Restriction{}
-	mi := &file_room_proto_msgTypes[13]
+	mi := &file_room_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1630,7 @@ func (x *Restriction) String() string {
 func (*Restriction) ProtoMessage() {}
 
 func (x *Restriction) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[13]
+	mi := &file_room_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1643,7 @@ func (x *Restriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restriction.ProtoReflect.Descriptor instead.
 func (*Restriction) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{13}
+	return file_room_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Restriction) GetIdentity() string {
@@ -1285,7 +1719,7 @@ type Mute struct {
 
 func (x *Mute) Reset() {
 	*x = Mute{}
-	mi := &file_room_proto_msgTypes[14]
+	mi := &file_room_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1731,7 @@ func (x *Mute) String() string {
 func (*Mute) ProtoMessage() {}
 
 func (x *Mute) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[14]
+	mi := &file_room_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1744,7 @@ func (x *Mute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mute.ProtoReflect.Descriptor instead.
 func (*Mute) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{14}
+	return file_room_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Mute) GetKind() string {
@@ -1339,7 +1773,7 @@ type Closure struct {
 
 func (x *Closure) Reset() {
 	*x = Closure{}
-	mi := &file_room_proto_msgTypes[15]
+	mi := &file_room_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1785,7 @@ func (x *Closure) String() string {
 func (*Closure) ProtoMessage() {}
 
 func (x *Closure) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[15]
+	mi := &file_room_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1798,7 @@ func (x *Closure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closure.ProtoReflect.Descriptor instead.
 func (*Closure) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{15}
+	return file_room_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Closure) GetClosedUnixMs() int64 {
@@ -1401,7 +1835,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_room_proto_msgTypes[16]
+	mi := &file_room_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1847,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[16]
+	mi := &file_room_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1860,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{16}
+	return file_room_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Receipt) GetKeyDigest() []byte {
@@ -1476,15 +1910,20 @@ type Webhook struct {
 	Reason     string                 `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
 	Track      *Track                 `protobuf:"bytes,9,opt,name=track,proto3" json:"track,omitempty"`
 	// Format 3.
-	Message              *Message `protobuf:"bytes,30,opt,name=message,proto3" json:"message,omitempty"`
-	MessagesExpireUnixMs int64    `protobuf:"varint,31,opt,name=messages_expire_unix_ms,json=messagesExpireUnixMs,proto3" json:"messages_expire_unix_ms,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	Message              *Message         `protobuf:"bytes,30,opt,name=message,proto3" json:"message,omitempty"`
+	MessagesExpireUnixMs int64            `protobuf:"varint,31,opt,name=messages_expire_unix_ms,json=messagesExpireUnixMs,proto3" json:"messages_expire_unix_ms,omitempty"`
+	Kind                 string           `protobuf:"bytes,32,opt,name=kind,proto3" json:"kind,omitempty"`
+	Attributes           *AttributeChange `protobuf:"bytes,33,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Detail               string           `protobuf:"bytes,34,opt,name=detail,proto3" json:"detail,omitempty"`
+	// A reader that erases this sends the webhook without it.
+	MutedBy       string `protobuf:"bytes,35,opt,name=muted_by,json=mutedBy,proto3" json:"muted_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Webhook) Reset() {
 	*x = Webhook{}
-	mi := &file_room_proto_msgTypes[17]
+	mi := &file_room_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1935,7 @@ func (x *Webhook) String() string {
 func (*Webhook) ProtoMessage() {}
 
 func (x *Webhook) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[17]
+	mi := &file_room_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1948,7 @@ func (x *Webhook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhook.ProtoReflect.Descriptor instead.
 func (*Webhook) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{17}
+	return file_room_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Webhook) GetNumber() uint64 {
@@ -1589,6 +2028,34 @@ func (x *Webhook) GetMessagesExpireUnixMs() int64 {
 	return 0
 }
 
+func (x *Webhook) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Webhook) GetAttributes() *AttributeChange {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+func (x *Webhook) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+func (x *Webhook) GetMutedBy() string {
+	if x != nil {
+		return x.MutedBy
+	}
+	return ""
+}
+
 // Message is a durable message of the application.
 type Message struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1605,7 +2072,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_room_proto_msgTypes[18]
+	mi := &file_room_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +2084,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[18]
+	mi := &file_room_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +2097,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{18}
+	return file_room_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Message) GetSequence() uint64 {
@@ -1698,7 +2165,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_room_proto_msgTypes[19]
+	mi := &file_room_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +2177,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[19]
+	mi := &file_room_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +2190,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{19}
+	return file_room_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *History) GetArchivedThrough() uint64 {
@@ -1773,13 +2240,14 @@ type Span struct {
 	LastSequence  uint64                 `protobuf:"varint,1,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	ByteCount     uint32                 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	StartedUnixMs int64                  `protobuf:"varint,3,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
+	Senders       []*SenderUsage         `protobuf:"bytes,4,rep,name=senders,proto3" json:"senders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_room_proto_msgTypes[20]
+	mi := &file_room_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +2259,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[20]
+	mi := &file_room_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +2272,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{20}
+	return file_room_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Span) GetLastSequence() uint64 {
@@ -1828,6 +2296,65 @@ func (x *Span) GetStartedUnixMs() int64 {
 	return 0
 }
 
+func (x *Span) GetSenders() []*SenderUsage {
+	if x != nil {
+		return x.Senders
+	}
+	return nil
+}
+
+type SenderUsage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IdentityHash  uint64                 `protobuf:"fixed64,1,opt,name=identity_hash,json=identityHash,proto3" json:"identity_hash,omitempty"`
+	ByteCount     uint32                 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SenderUsage) Reset() {
+	*x = SenderUsage{}
+	mi := &file_room_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SenderUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SenderUsage) ProtoMessage() {}
+
+func (x *SenderUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_room_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SenderUsage.ProtoReflect.Descriptor instead.
+func (*SenderUsage) Descriptor() ([]byte, []int) {
+	return file_room_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *SenderUsage) GetIdentityHash() uint64 {
+	if x != nil {
+		return x.IdentityHash
+	}
+	return 0
+}
+
+func (x *SenderUsage) GetByteCount() uint32 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
 // Segment is the data of a part of the history that is stored outside the log. Its store record has the format version.
 type Segment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1838,7 +2365,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_room_proto_msgTypes[21]
+	mi := &file_room_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +2377,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[21]
+	mi := &file_room_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +2390,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{21}
+	return file_room_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Segment) GetMessages() []*Message {
@@ -1884,7 +2411,7 @@ const file_room_proto_rawDesc = "" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
 	"timeUnixMs\x12+\n" +
 	"\arecords\x18\x03 \x03(\v2\x11.rsfu.room.RecordR\arecords\x12+\n" +
-	"\x11finished_webhooks\x18\x04 \x03(\x04R\x10finishedWebhooks\"\xe0\x04\n" +
+	"\x11finished_webhooks\x18\x04 \x03(\x04R\x10finishedWebhooks\"\xa7\x05\n" +
 	"\x06Record\x12&\n" +
 	"\x05event\x18\x01 \x01(\v2\x10.rsfu.room.EventR\x05event\x128\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x16.rsfu.room.CredentialsR\vcredentials\x122\n" +
@@ -1897,7 +2424,8 @@ const file_room_proto_rawDesc = "" +
 	"\x0fdelivery_cursor\x18\t \x01(\x04R\x0edeliveryCursor\x12)\n" +
 	"\x10archived_through\x18\x1e \x01(\x04R\x0farchivedThrough\x128\n" +
 	"\x18messages_deleted_through\x18\x1f \x01(\x04R\x16messagesDeletedThrough\x12;\n" +
-	"\x0fmessage_receipt\x18  \x01(\v2\x12.rsfu.room.ReceiptR\x0emessageReceipt\"\xb9\x03\n" +
+	"\x0fmessage_receipt\x18  \x01(\v2\x12.rsfu.room.ReceiptR\x0emessageReceipt\x12E\n" +
+	"\x10recording_choice\x18! \x01(\v2\x1a.rsfu.room.RecordingChoiceR\x0frecordingChoice\"\xab\x04\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x1a\n" +
@@ -1913,10 +2441,15 @@ const file_room_proto_rawDesc = "" +
 	" \x03(\tR\x05kinds\x12)\n" +
 	"\x06grants\x18\v \x01(\v2\x11.rsfu.room.GrantsR\x06grants\x12%\n" +
 	"\x0eauto_subscribe\x18\f \x01(\bR\rautoSubscribe\x12,\n" +
-	"\amessage\x18\x1e \x01(\v2\x12.rsfu.room.MessageR\amessage\"U\n" +
+	"\amessage\x18\x1e \x01(\v2\x12.rsfu.room.MessageR\amessage\x12\x16\n" +
+	"\x06hidden\x18\x1f \x01(\bR\x06hidden\x12:\n" +
+	"\n" +
+	"attributes\x18  \x01(\v2\x1a.rsfu.room.AttributeChangeR\n" +
+	"attributes\x12\x1c\n" +
+	"\trecording\x18! \x01(\bR\trecording\"U\n" +
 	"\tRejection\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12,\n" +
-	"\aoutcome\x18\x02 \x01(\v2\x12.rsfu.room.OutcomeR\aoutcome\"\xac\x04\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x12.rsfu.room.OutcomeR\aoutcome\"\xc8\a\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\x03R\binstance\x12\x1a\n" +
@@ -1930,12 +2463,26 @@ const file_room_proto_rawDesc = "" +
 	"\x0fdelivery_cursor\x18\n" +
 	" \x01(\x04R\x0edeliveryCursor\x12,\n" +
 	"\ahistory\x18\x1e \x01(\v2\x12.rsfu.room.HistoryR\ahistory\x12=\n" +
-	"\x10message_receipts\x18\x1f \x03(\v2\x12.rsfu.room.ReceiptR\x0fmessageReceipts\"\xda\x01\n" +
+	"\x10message_receipts\x18\x1f \x03(\v2\x12.rsfu.room.ReceiptR\x0fmessageReceipts\x12C\n" +
+	"\n" +
+	"attributes\x18  \x03(\v2#.rsfu.room.Snapshot.AttributesEntryR\n" +
+	"attributes\x129\n" +
+	"\x19attributes_expire_unix_ms\x18! \x01(\x03R\x16attributesExpireUnixMs\x12\x1c\n" +
+	"\trecording\x18\" \x01(\bR\trecording\x12.\n" +
+	"\x13has_recording_token\x18# \x01(\bR\x11hasRecordingToken\x12E\n" +
+	"\x10recording_choice\x18$ \x01(\v2\x1a.rsfu.room.RecordingChoiceR\x0frecordingChoice\x12\x1e\n" +
+	"\n" +
+	"compressed\x18% \x01(\fR\n" +
+	"compressed\x12&\n" +
+	"\x0fstarted_unix_ms\x18& \x01(\x03R\rstartedUnixMs\x1a=\n" +
+	"\x0fAttributesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xda\x01\n" +
 	"\aSession\x128\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x16.rsfu.room.ParticipantR\vparticipant\x128\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x16.rsfu.room.CredentialsR\vcredentials\x12.\n" +
 	"\boutcomes\x18\x03 \x03(\v2\x12.rsfu.room.OutcomeR\boutcomes\x12+\n" +
-	"\x11exception_indexes\x18\x04 \x03(\rR\x10exceptionIndexes\"\xc9\x01\n" +
+	"\x11exception_indexes\x18\x04 \x03(\rR\x10exceptionIndexes\"\x8c\x04\n" +
 	"\vParticipant\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1d\n" +
 	"\n" +
@@ -1943,13 +2490,24 @@ const file_room_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1a\n" +
 	"\bpresence\x18\x04 \x01(\tR\bpresence\x12(\n" +
 	"\x06tracks\x18\x05 \x03(\v2\x10.rsfu.room.TrackR\x06tracks\x12%\n" +
-	"\x0eauto_subscribe\x18\x06 \x01(\bR\rautoSubscribe\"{\n" +
+	"\x0eauto_subscribe\x18\x06 \x01(\bR\rautoSubscribe\x12\x12\n" +
+	"\x04kind\x18\x1e \x01(\tR\x04kind\x12F\n" +
+	"\n" +
+	"attributes\x18\x1f \x03(\v2&.rsfu.room.Participant.AttributesEntryR\n" +
+	"attributes\x12_\n" +
+	"\x13attribute_sequences\x18  \x03(\v2..rsfu.room.Participant.AttributeSequencesEntryR\x12attributeSequences\x1a=\n" +
+	"\x0fAttributesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aE\n" +
+	"\x17AttributeSequencesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"{\n" +
 	"\x05Track\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05muted\x18\x03 \x01(\bR\x05muted\x12\x14\n" +
 	"\x05codec\x18\x1e \x01(\tR\x05codec\x12\"\n" +
-	"\rcan_fall_back\x18\x1f \x01(\bR\vcanFallBack\"\xd4\x02\n" +
+	"\rcan_fall_back\x18\x1f \x01(\bR\vcanFallBack\"\xca\x03\n" +
 	"\vCredentials\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12#\n" +
@@ -1960,7 +2518,9 @@ const file_room_proto_rawDesc = "" +
 	"\x18requested_auto_subscribe\x18\x06 \x01(\bR\x16requestedAutoSubscribe\x12/\n" +
 	"\x14token_issued_unix_ms\x18\a \x01(\x03R\x11tokenIssuedUnixMs\x12\x1f\n" +
 	"\vsend_topics\x18\x1e \x03(\tR\n" +
-	"sendTopics\"\x88\x01\n" +
+	"sendTopics\x12E\n" +
+	"\x10attribute_grants\x18\x1f \x01(\v2\x1a.rsfu.room.AttributeGrantsR\x0fattributeGrants\x12-\n" +
+	"\x12requests_recording\x18  \x01(\bR\x11requestsRecording\"\x88\x01\n" +
 	"\aOutcome\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1a\n" +
@@ -1980,12 +2540,42 @@ const file_room_proto_rawDesc = "" +
 	"\rclock_lead_ms\x18\a \x01(\x03R\vclockLeadMs\"\\\n" +
 	"\vFutureToken\x12'\n" +
 	"\x0fidentity_digest\x18\x01 \x01(\fR\x0eidentityDigest\x12$\n" +
-	"\x0eissued_unix_ms\x18\x02 \x01(\x03R\fissuedUnixMs\"l\n" +
+	"\x0eissued_unix_ms\x18\x02 \x01(\x03R\fissuedUnixMs\"\xa8\x01\n" +
 	"\x06Grants\x12#\n" +
 	"\rpublish_kinds\x18\x01 \x03(\tR\fpublishKinds\x12\x1c\n" +
 	"\tsubscribe\x18\x02 \x01(\bR\tsubscribe\x12\x1f\n" +
 	"\vsend_topics\x18\x1e \x03(\tR\n" +
-	"sendTopics\"\xf9\x02\n" +
+	"sendTopics\x12:\n" +
+	"\n" +
+	"attributes\x18\x1f \x01(\v2\x1a.rsfu.room.AttributeGrantsR\n" +
+	"attributes\"O\n" +
+	"\x0fAttributeGrants\x12\x10\n" +
+	"\x03own\x18\x01 \x03(\tR\x03own\x12\x16\n" +
+	"\x06others\x18\x02 \x03(\tR\x06others\x12\x12\n" +
+	"\x04room\x18\x03 \x03(\tR\x04room\"\xca\x01\n" +
+	"\x0fAttributeChange\x128\n" +
+	"\x04room\x18\x01 \x03(\v2$.rsfu.room.AttributeChange.RoomEntryR\x04room\x12D\n" +
+	"\fparticipants\x18\x02 \x03(\v2 .rsfu.room.ParticipantAttributesR\fparticipants\x1a7\n" +
+	"\tRoomEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc4\x01\n" +
+	"\x15ParticipantAttributes\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\x12P\n" +
+	"\n" +
+	"attributes\x18\x02 \x03(\v20.rsfu.room.ParticipantAttributes.AttributesEntryR\n" +
+	"attributes\x1a=\n" +
+	"\x0fAttributesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"Q\n" +
+	"\x0fRecordingChoice\x12\x18\n" +
+	"\aenabled\x18\x01 \x01(\bR\aenabled\x12$\n" +
+	"\x0eexpiry_unix_ms\x18\x02 \x01(\x03R\fexpiryUnixMs\"\xd6\x01\n" +
+	"\x10PendingRecording\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
+	"\binstance\x18\x02 \x01(\x03R\binstance\x12&\n" +
+	"\x0fstarted_unix_ms\x18\x03 \x01(\x03R\rstartedUnixMs\x12\"\n" +
+	"\rsince_unix_ms\x18\x04 \x01(\x03R\vsinceUnixMs\x123\n" +
+	"\x15recorder_reconnecting\x18\x05 \x01(\bR\x14recorderReconnecting\"\xf9\x02\n" +
 	"\vRestriction\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12%\n" +
 	"\x05mutes\x18\x02 \x03(\v2\x0f.rsfu.room.MuteR\x05mutes\x12)\n" +
@@ -2009,7 +2599,7 @@ const file_room_proto_rawDesc = "" +
 	"\x0ecommand_digest\x18\x02 \x01(\fR\rcommandDigest\x12,\n" +
 	"\aoutcome\x18\x03 \x01(\v2\x12.rsfu.room.OutcomeR\aoutcome\x12#\n" +
 	"\rsession_count\x18\x04 \x01(\x04R\fsessionCount\x12$\n" +
-	"\x0eexpiry_unix_ms\x18\x05 \x01(\x03R\fexpiryUnixMs\"\xe7\x02\n" +
+	"\x0eexpiry_unix_ms\x18\x05 \x01(\x03R\fexpiryUnixMs\"\xea\x03\n" +
 	"\aWebhook\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12 \n" +
@@ -2023,7 +2613,13 @@ const file_room_proto_rawDesc = "" +
 	"\x06reason\x18\b \x01(\tR\x06reason\x12&\n" +
 	"\x05track\x18\t \x01(\v2\x10.rsfu.room.TrackR\x05track\x12,\n" +
 	"\amessage\x18\x1e \x01(\v2\x12.rsfu.room.MessageR\amessage\x125\n" +
-	"\x17messages_expire_unix_ms\x18\x1f \x01(\x03R\x14messagesExpireUnixMs\"\xa9\x01\n" +
+	"\x17messages_expire_unix_ms\x18\x1f \x01(\x03R\x14messagesExpireUnixMs\x12\x12\n" +
+	"\x04kind\x18  \x01(\tR\x04kind\x12:\n" +
+	"\n" +
+	"attributes\x18! \x01(\v2\x1a.rsfu.room.AttributeChangeR\n" +
+	"attributes\x12\x16\n" +
+	"\x06detail\x18\" \x01(\tR\x06detail\x12\x19\n" +
+	"\bmuted_by\x18# \x01(\tR\amutedBy\"\xa9\x01\n" +
 	"\aMessage\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x12\n" +
@@ -2039,12 +2635,17 @@ const file_room_proto_rawDesc = "" +
 	"\x0eclosed_through\x18\x03 \x01(\x04R\rclosedThrough\x12-\n" +
 	"\x13empty_since_unix_ms\x18\x04 \x01(\x03R\x10emptySinceUnixMs\x12*\n" +
 	"\x06recent\x18\x05 \x03(\v2\x12.rsfu.room.MessageR\x06recent\x12%\n" +
-	"\x05spans\x18\x06 \x03(\v2\x0f.rsfu.room.SpanR\x05spans\"r\n" +
+	"\x05spans\x18\x06 \x03(\v2\x0f.rsfu.room.SpanR\x05spans\"\xa4\x01\n" +
 	"\x04Span\x12#\n" +
 	"\rlast_sequence\x18\x01 \x01(\x04R\flastSequence\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\rR\tbyteCount\x12&\n" +
-	"\x0fstarted_unix_ms\x18\x03 \x01(\x03R\rstartedUnixMs\"9\n" +
+	"\x0fstarted_unix_ms\x18\x03 \x01(\x03R\rstartedUnixMs\x120\n" +
+	"\asenders\x18\x04 \x03(\v2\x16.rsfu.room.SenderUsageR\asenders\"Q\n" +
+	"\vSenderUsage\x12#\n" +
+	"\ridentity_hash\x18\x01 \x01(\x06R\fidentityHash\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x02 \x01(\rR\tbyteCount\"9\n" +
 	"\aSegment\x12.\n" +
 	"\bmessages\x18\x01 \x03(\v2\x12.rsfu.room.MessageR\bmessagesB0Z.github.com/wovenleaf/rsfu/internal/room/roompbb\x06proto3"
 
@@ -2060,30 +2661,41 @@ func file_room_proto_rawDescGZIP() []byte {
 	return file_room_proto_rawDescData
 }
 
-var file_room_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_room_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_room_proto_goTypes = []any{
-	(*Batch)(nil),        // 0: rsfu.room.Batch
-	(*Record)(nil),       // 1: rsfu.room.Record
-	(*Event)(nil),        // 2: rsfu.room.Event
-	(*Rejection)(nil),    // 3: rsfu.room.Rejection
-	(*Snapshot)(nil),     // 4: rsfu.room.Snapshot
-	(*Session)(nil),      // 5: rsfu.room.Session
-	(*Participant)(nil),  // 6: rsfu.room.Participant
-	(*Track)(nil),        // 7: rsfu.room.Track
-	(*Credentials)(nil),  // 8: rsfu.room.Credentials
-	(*Outcome)(nil),      // 9: rsfu.room.Outcome
-	(*EndedSession)(nil), // 10: rsfu.room.EndedSession
-	(*FutureToken)(nil),  // 11: rsfu.room.FutureToken
-	(*Grants)(nil),       // 12: rsfu.room.Grants
-	(*Restriction)(nil),  // 13: rsfu.room.Restriction
-	(*Mute)(nil),         // 14: rsfu.room.Mute
-	(*Closure)(nil),      // 15: rsfu.room.Closure
-	(*Receipt)(nil),      // 16: rsfu.room.Receipt
-	(*Webhook)(nil),      // 17: rsfu.room.Webhook
-	(*Message)(nil),      // 18: rsfu.room.Message
-	(*History)(nil),      // 19: rsfu.room.History
-	(*Span)(nil),         // 20: rsfu.room.Span
-	(*Segment)(nil),      // 21: rsfu.room.Segment
+	(*Batch)(nil),                 // 0: rsfu.room.Batch
+	(*Record)(nil),                // 1: rsfu.room.Record
+	(*Event)(nil),                 // 2: rsfu.room.Event
+	(*Rejection)(nil),             // 3: rsfu.room.Rejection
+	(*Snapshot)(nil),              // 4: rsfu.room.Snapshot
+	(*Session)(nil),               // 5: rsfu.room.Session
+	(*Participant)(nil),           // 6: rsfu.room.Participant
+	(*Track)(nil),                 // 7: rsfu.room.Track
+	(*Credentials)(nil),           // 8: rsfu.room.Credentials
+	(*Outcome)(nil),               // 9: rsfu.room.Outcome
+	(*EndedSession)(nil),          // 10: rsfu.room.EndedSession
+	(*FutureToken)(nil),           // 11: rsfu.room.FutureToken
+	(*Grants)(nil),                // 12: rsfu.room.Grants
+	(*AttributeGrants)(nil),       // 13: rsfu.room.AttributeGrants
+	(*AttributeChange)(nil),       // 14: rsfu.room.AttributeChange
+	(*ParticipantAttributes)(nil), // 15: rsfu.room.ParticipantAttributes
+	(*RecordingChoice)(nil),       // 16: rsfu.room.RecordingChoice
+	(*PendingRecording)(nil),      // 17: rsfu.room.PendingRecording
+	(*Restriction)(nil),           // 18: rsfu.room.Restriction
+	(*Mute)(nil),                  // 19: rsfu.room.Mute
+	(*Closure)(nil),               // 20: rsfu.room.Closure
+	(*Receipt)(nil),               // 21: rsfu.room.Receipt
+	(*Webhook)(nil),               // 22: rsfu.room.Webhook
+	(*Message)(nil),               // 23: rsfu.room.Message
+	(*History)(nil),               // 24: rsfu.room.History
+	(*Span)(nil),                  // 25: rsfu.room.Span
+	(*SenderUsage)(nil),           // 26: rsfu.room.SenderUsage
+	(*Segment)(nil),               // 27: rsfu.room.Segment
+	nil,                           // 28: rsfu.room.Snapshot.AttributesEntry
+	nil,                           // 29: rsfu.room.Participant.AttributesEntry
+	nil,                           // 30: rsfu.room.Participant.AttributeSequencesEntry
+	nil,                           // 31: rsfu.room.AttributeChange.RoomEntry
+	nil,                           // 32: rsfu.room.ParticipantAttributes.AttributesEntry
 }
 var file_room_proto_depIdxs = []int32{
 	1,  // 0: rsfu.room.Batch.records:type_name -> rsfu.room.Record
@@ -2091,41 +2703,54 @@ var file_room_proto_depIdxs = []int32{
 	8,  // 2: rsfu.room.Record.credentials:type_name -> rsfu.room.Credentials
 	3,  // 3: rsfu.room.Record.rejection:type_name -> rsfu.room.Rejection
 	10, // 4: rsfu.room.Record.refusal:type_name -> rsfu.room.EndedSession
-	13, // 5: rsfu.room.Record.restriction:type_name -> rsfu.room.Restriction
-	15, // 6: rsfu.room.Record.closure:type_name -> rsfu.room.Closure
-	16, // 7: rsfu.room.Record.receipt:type_name -> rsfu.room.Receipt
-	17, // 8: rsfu.room.Record.webhook:type_name -> rsfu.room.Webhook
-	16, // 9: rsfu.room.Record.message_receipt:type_name -> rsfu.room.Receipt
-	6,  // 10: rsfu.room.Event.participant:type_name -> rsfu.room.Participant
-	7,  // 11: rsfu.room.Event.track:type_name -> rsfu.room.Track
-	12, // 12: rsfu.room.Event.grants:type_name -> rsfu.room.Grants
-	18, // 13: rsfu.room.Event.message:type_name -> rsfu.room.Message
-	9,  // 14: rsfu.room.Rejection.outcome:type_name -> rsfu.room.Outcome
-	5,  // 15: rsfu.room.Snapshot.sessions:type_name -> rsfu.room.Session
-	10, // 16: rsfu.room.Snapshot.ended_sessions:type_name -> rsfu.room.EndedSession
-	13, // 17: rsfu.room.Snapshot.restrictions:type_name -> rsfu.room.Restriction
-	15, // 18: rsfu.room.Snapshot.closure:type_name -> rsfu.room.Closure
-	16, // 19: rsfu.room.Snapshot.receipts:type_name -> rsfu.room.Receipt
-	19, // 20: rsfu.room.Snapshot.history:type_name -> rsfu.room.History
-	16, // 21: rsfu.room.Snapshot.message_receipts:type_name -> rsfu.room.Receipt
-	6,  // 22: rsfu.room.Session.participant:type_name -> rsfu.room.Participant
-	8,  // 23: rsfu.room.Session.credentials:type_name -> rsfu.room.Credentials
-	9,  // 24: rsfu.room.Session.outcomes:type_name -> rsfu.room.Outcome
-	7,  // 25: rsfu.room.Participant.tracks:type_name -> rsfu.room.Track
-	11, // 26: rsfu.room.EndedSession.future_token:type_name -> rsfu.room.FutureToken
-	14, // 27: rsfu.room.Restriction.mutes:type_name -> rsfu.room.Mute
-	12, // 28: rsfu.room.Restriction.grants:type_name -> rsfu.room.Grants
-	9,  // 29: rsfu.room.Receipt.outcome:type_name -> rsfu.room.Outcome
-	7,  // 30: rsfu.room.Webhook.track:type_name -> rsfu.room.Track
-	18, // 31: rsfu.room.Webhook.message:type_name -> rsfu.room.Message
-	18, // 32: rsfu.room.History.recent:type_name -> rsfu.room.Message
-	20, // 33: rsfu.room.History.spans:type_name -> rsfu.room.Span
-	18, // 34: rsfu.room.Segment.messages:type_name -> rsfu.room.Message
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	18, // 5: rsfu.room.Record.restriction:type_name -> rsfu.room.Restriction
+	20, // 6: rsfu.room.Record.closure:type_name -> rsfu.room.Closure
+	21, // 7: rsfu.room.Record.receipt:type_name -> rsfu.room.Receipt
+	22, // 8: rsfu.room.Record.webhook:type_name -> rsfu.room.Webhook
+	21, // 9: rsfu.room.Record.message_receipt:type_name -> rsfu.room.Receipt
+	16, // 10: rsfu.room.Record.recording_choice:type_name -> rsfu.room.RecordingChoice
+	6,  // 11: rsfu.room.Event.participant:type_name -> rsfu.room.Participant
+	7,  // 12: rsfu.room.Event.track:type_name -> rsfu.room.Track
+	12, // 13: rsfu.room.Event.grants:type_name -> rsfu.room.Grants
+	23, // 14: rsfu.room.Event.message:type_name -> rsfu.room.Message
+	14, // 15: rsfu.room.Event.attributes:type_name -> rsfu.room.AttributeChange
+	9,  // 16: rsfu.room.Rejection.outcome:type_name -> rsfu.room.Outcome
+	5,  // 17: rsfu.room.Snapshot.sessions:type_name -> rsfu.room.Session
+	10, // 18: rsfu.room.Snapshot.ended_sessions:type_name -> rsfu.room.EndedSession
+	18, // 19: rsfu.room.Snapshot.restrictions:type_name -> rsfu.room.Restriction
+	20, // 20: rsfu.room.Snapshot.closure:type_name -> rsfu.room.Closure
+	21, // 21: rsfu.room.Snapshot.receipts:type_name -> rsfu.room.Receipt
+	24, // 22: rsfu.room.Snapshot.history:type_name -> rsfu.room.History
+	21, // 23: rsfu.room.Snapshot.message_receipts:type_name -> rsfu.room.Receipt
+	28, // 24: rsfu.room.Snapshot.attributes:type_name -> rsfu.room.Snapshot.AttributesEntry
+	16, // 25: rsfu.room.Snapshot.recording_choice:type_name -> rsfu.room.RecordingChoice
+	6,  // 26: rsfu.room.Session.participant:type_name -> rsfu.room.Participant
+	8,  // 27: rsfu.room.Session.credentials:type_name -> rsfu.room.Credentials
+	9,  // 28: rsfu.room.Session.outcomes:type_name -> rsfu.room.Outcome
+	7,  // 29: rsfu.room.Participant.tracks:type_name -> rsfu.room.Track
+	29, // 30: rsfu.room.Participant.attributes:type_name -> rsfu.room.Participant.AttributesEntry
+	30, // 31: rsfu.room.Participant.attribute_sequences:type_name -> rsfu.room.Participant.AttributeSequencesEntry
+	13, // 32: rsfu.room.Credentials.attribute_grants:type_name -> rsfu.room.AttributeGrants
+	11, // 33: rsfu.room.EndedSession.future_token:type_name -> rsfu.room.FutureToken
+	13, // 34: rsfu.room.Grants.attributes:type_name -> rsfu.room.AttributeGrants
+	31, // 35: rsfu.room.AttributeChange.room:type_name -> rsfu.room.AttributeChange.RoomEntry
+	15, // 36: rsfu.room.AttributeChange.participants:type_name -> rsfu.room.ParticipantAttributes
+	32, // 37: rsfu.room.ParticipantAttributes.attributes:type_name -> rsfu.room.ParticipantAttributes.AttributesEntry
+	19, // 38: rsfu.room.Restriction.mutes:type_name -> rsfu.room.Mute
+	12, // 39: rsfu.room.Restriction.grants:type_name -> rsfu.room.Grants
+	9,  // 40: rsfu.room.Receipt.outcome:type_name -> rsfu.room.Outcome
+	7,  // 41: rsfu.room.Webhook.track:type_name -> rsfu.room.Track
+	23, // 42: rsfu.room.Webhook.message:type_name -> rsfu.room.Message
+	14, // 43: rsfu.room.Webhook.attributes:type_name -> rsfu.room.AttributeChange
+	23, // 44: rsfu.room.History.recent:type_name -> rsfu.room.Message
+	25, // 45: rsfu.room.History.spans:type_name -> rsfu.room.Span
+	26, // 46: rsfu.room.Span.senders:type_name -> rsfu.room.SenderUsage
+	23, // 47: rsfu.room.Segment.messages:type_name -> rsfu.room.Message
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_room_proto_init() }
@@ -2139,7 +2764,7 @@ func file_room_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_room_proto_rawDesc), len(file_room_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -15,6 +15,7 @@ import (
 // that it returns are shared and must not be modified.
 type Roster struct {
 	Sequence     uint64
+	Room         protocol.RoomInfo
 	participants []*protocol.Participant // sorted by identity
 }
 
@@ -35,6 +36,17 @@ func (r Roster) Participants() []protocol.Participant {
 		participants[index] = *participant
 	}
 	return participants
+}
+
+// ParticipantsOfKind yields the participants of kind, sorted by identity.
+func (r Roster) ParticipantsOfKind(kind protocol.ParticipantKind) iter.Seq[protocol.Participant] {
+	return func(yield func(protocol.Participant) bool) {
+		for _, participant := range r.participants {
+			if participant.Kind == kind && !yield(*participant) {
+				return
+			}
+		}
+	}
 }
 
 // IsEmpty reports whether r has no participant.
@@ -118,11 +130,18 @@ func (r Roster) Apply(event protocol.Event) (Roster, error) {
 	if event.Sequence != r.Sequence+1 {
 		return r, fmt.Errorf("event has sequence %d, expected %d", event.Sequence, r.Sequence+1)
 	}
-	if event.Type == protocol.EventMessage || event.Type == protocol.EventSkipped {
-		return Roster{Sequence: event.Sequence, participants: r.participants}, nil
+	next, isValid := Roster{Sequence: event.Sequence, Room: r.Room, participants: r.participants}, true
+	switch event.Type {
+	case protocol.EventMessage, protocol.EventSkipped:
+	case protocol.EventRecording:
+		next.Room.IsRecording = event.IsRecording
+	case protocol.EventAttributes:
+		isValid = event.Attributes != nil && next.applyAttributes(*event.Attributes)
+	default:
+		next.participants = slices.Clone(r.participants)
+		isValid = next.applyInPlace(event)
 	}
-	next := Roster{Sequence: event.Sequence, participants: slices.Clone(r.participants)}
-	if !next.applyInPlace(event) {
+	if !isValid {
 		return r, fmt.Errorf("%s event %d for identity %q does not fit the roster", event.Type, event.Sequence, event.Identity)
 	}
 	return next, nil

@@ -179,8 +179,8 @@ func (c *Client) buildResume(opened *attempt) *protocol.Resume {
 	}
 	if !opened.isPassive {
 		for _, pending := range c.getSendableRequests() {
-			if pending.Action == protocol.ActionSend {
-				break // Messages could exceed the size of a Hello. They follow the Welcome, as do the requests behind them.
+			if pending.Action.CarriesData() {
+				break // It follows the Welcome, as do the requests behind it.
 			}
 			resume.Requests, opened.lastSentID = append(resume.Requests, pending.Request), pending.ID
 		}

@@ -8,7 +8,7 @@ import (
 )
 
 // SendLossy is the Input that sends a valid lossy message if the session is attached, and otherwise drops it. Like
-// ReadHistory and a Submit of protocol.ActionSend, it may only follow MessagesEnabled.
+// ReadHistory and a Submit with protocol.Action.CarriesData, it may only follow MessagesEnabled.
 type SendLossy struct{ Message protocol.MessageContent }
 
 // ReadHistory is the Input that queues a valid query, whose ID the client assigns. Tag is returned in HistoryRead.

@@ -34,6 +34,7 @@ func (c *Client) acceptOwner(l *link, epoch int64, welcome protocol.Welcome, las
 	})
 	if c.welcome == nil {
 		c.roster = roster.New(welcome.Sequence, welcome.Participants)
+		c.roster.Room = welcome.RoomInfo
 	}
 	if c.welcome == nil && !c.isJoinCanceled() {
 		c.reportModeratedJoin()

@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// maxBodyBytes holds the largest message with every character escaped.
-	maxBodyBytes         = 128 << 10
+	// maxBodyBytes holds the largest message or attribute change with every character escaped.
+	maxBodyBytes         = 256 << 10
 	idempotencyKeyHeader = "Idempotency-Key"
 )
 
@@ -39,13 +39,13 @@ func getStatus(code protocol.ErrorCode) int {
 	switch code {
 	case CodeInvalidRequest, room.CodeInvalidSequence:
 		return http.StatusBadRequest
-	case protocol.CodeMessageTooLarge:
+	case protocol.CodeMessageTooLarge, protocol.CodeAttributesTooLarge:
 		return http.StatusRequestEntityTooLarge
 	case protocol.CodeRateLimited:
 		return http.StatusTooManyRequests
 	case protocol.CodeStoreFull:
 		return http.StatusInsufficientStorage
-	case CodeNotFound:
+	case CodeNotFound, protocol.CodeParticipantNotFound:
 		return http.StatusNotFound
 	case CodeNoTarget, CodeSuperseded, CodeAmbiguousNode, CodeOldNodes, room.CodeTooManyRestrictions, protocol.CodeNotFinalized, protocol.CodeHistoryFull:
 		return http.StatusConflict
@@ -125,7 +125,7 @@ func validateRequest(request *http.Request) error {
 	resource := path.Base(request.Pattern)
 	query, err := url.ParseQuery(request.URL.RawQuery)
 	var parameters []string
-	if slices.Contains([]string{"rooms", "participants", "restrictions", "nodes"}, resource) {
+	if slices.Contains([]string{"rooms", "participants", "restrictions", "nodes", "pending-recordings"}, resource) {
 		parameters = []string{"limit", "after"}
 	} else if resource == "messages" && request.Method == http.MethodGet {
 		parameters = messageParameters
@@ -141,7 +141,7 @@ func validateRequest(request *http.Request) error {
 	if err != nil {
 		return protocol.Errorf(CodeInvalidRequest, "%v", err)
 	}
-	if !slices.Contains([]string{"mute", "grants", "move", "messages", "delete-messages"}, resource) || request.Method == http.MethodGet {
+	if !slices.Contains([]string{"mute", "grants", "move", "messages", "delete-messages", "attributes"}, resource) || request.Method == http.MethodGet {
 		err = decodeOptionalBody(request, &struct{}{})
 	}
 	return cmp.Or(validatePath(request), err)

@@ -18,8 +18,8 @@ import (
 // messageParameters are the query parameters of listMessages.
 var messageParameters = []string{"limit", "after", "topic"}
 
-// SentMessage answers the backend's own message.
-type SentMessage struct {
+// SavedEvent answers the backend's own message or attribute change.
+type SavedEvent struct {
 	Sequence uint64 `json:"sequence"`
 }
 
@@ -63,20 +63,31 @@ func parseScan(request *http.Request) (scan messages.Scan, err error) {
 	return scan, err
 }
 
-func (s *Server) sendMessage(request *http.Request) (any, error) {
-	// Unlike decodeBody, this decoder refuses invalid UTF-8 and unpaired surrogates instead of replacing them.
-	var content protocol.MessageContent
-	if err := json.UnmarshalRead(request.Body, &content, json.RejectUnknownMembers(true)); err != nil {
-		return nil, protocol.Errorf(CodeInvalidRequest, "body is not the expected JSON object: %.256s", err.Error())
+// decodeUserData decodes and validates the request's body. Unlike decodeBody, it refuses invalid UTF-8 and unpaired
+// surrogates instead of replacing them.
+func decodeUserData[T any](request *http.Request, validate func(T) *protocol.Error) (body T, _ error) {
+	if err := json.UnmarshalRead(request.Body, &body, json.RejectUnknownMembers(true)); err != nil {
+		return body, protocol.Errorf(CodeInvalidRequest, "body is not the expected JSON object: %.256s", err.Error())
 	}
-	if err := content.Validate(protocol.MaxContentBytes); err != nil {
-		if err.Code != protocol.CodeMessageTooLarge {
-			err.Code = CodeInvalidRequest
-		}
+	err := validate(body)
+	if err == nil {
+		return body, nil
+	}
+	if err.Code == protocol.CodeInvalidMessage {
+		err.Code = CodeInvalidRequest
+	}
+	return body, err
+}
+
+func (s *Server) sendMessage(request *http.Request) (any, error) {
+	content, err := decodeUserData(request, func(content protocol.MessageContent) *protocol.Error {
+		return content.Validate(protocol.MaxContentBytes)
+	})
+	if err != nil {
 		return nil, err
 	}
-	result, err := s.executeMessageCommand(request, room.Moderation{Action: room.ModerationSend, Message: &content})
-	return SentMessage{Sequence: result.Sequence}, err
+	result, err := s.executeFinalizedCommand(request, room.Moderation{Action: room.ModerationSend, Message: &content})
+	return SavedEvent{Sequence: result.Sequence}, err
 }
 
 // DeleteMessagesRequest is the body of a deletion of messages.
@@ -90,11 +101,11 @@ func (s *Server) deleteMessages(request *http.Request) (any, error) {
 	if err := decodeBody(request, &body); err != nil {
 		return nil, err
 	}
-	return s.executeMessageCommand(request, room.Moderation{Action: room.ModerationDeleteMessages, ThroughSequence: body.Through})
+	return s.executeFinalizedCommand(request, room.Moderation{Action: room.ModerationDeleteMessages, ThroughSequence: body.Through})
 }
 
-// executeMessageCommand sends nothing before the finalization, when the owner may run the previous release.
-func (s *Server) executeMessageCommand(request *http.Request, command room.Moderation) (room.ModerationResult, error) {
+// executeFinalizedCommand sends nothing before the finalization, when the owner may run the previous release.
+func (s *Server) executeFinalizedCommand(request *http.Request, command room.Moderation) (room.ModerationResult, error) {
 	command.IdempotencyKey = getModerationKey(request)
 	if err := command.Validate(); err != nil {
 		return room.ModerationResult{}, protocol.Errorf(CodeInvalidRequest, "%v", err)

@@ -177,7 +177,7 @@ paths:
         - $ref: "#/components/parameters/precondition"
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/MessageContent"}}}}
       responses:
-        "200": {description: The message is saved., content: {application/json: {schema: {$ref: "#/components/schemas/SentMessage"}}}}
+        "200": {description: The message is saved., content: {application/json: {schema: {$ref: "#/components/schemas/SavedEvent"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/rooms/{room}/delete-messages:
     post:
@@ -190,6 +190,49 @@ paths:
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/DeleteMessagesRequest"}}}}
       responses:
         "200": {$ref: "#/components/responses/ModerationResult"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}/attributes:
+    patch:
+      operationId: setAttributes
+      summary: Set attributes of the room and of participants in one event. The room need not exist.
+      parameters:
+        - $ref: "#/components/parameters/room"
+        - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/precondition"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/AttributeChange"}}}}
+      responses:
+        "200": {description: The change is saved., content: {application/json: {schema: {$ref: "#/components/schemas/SavedEvent"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}/recording:
+    put:
+      operationId: startRecording
+      summary: Ask that the room be recorded whenever it has participants. The room need not exist.
+      parameters:
+        - $ref: "#/components/parameters/room"
+        - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/precondition"
+      responses:
+        "200": {$ref: "#/components/responses/ModerationResult"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: stopRecording
+      summary: End the session of the room's recorder and refuse further ones, whatever the tokens ask.
+      parameters:
+        - $ref: "#/components/parameters/room"
+        - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/precondition"
+      responses:
+        "200": {$ref: "#/components/responses/ModerationResult"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/pending-recordings:
+    get:
+      operationId: listPendingRecordings
+      summary: List the rooms that have participants, ask to be recorded and have no connected recorder, sorted by name.
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/after"
+      responses:
+        "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/PendingRecordingPage"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/nodes:
     get:
@@ -312,6 +355,30 @@ components:
         publish: {type: array, uniqueItems: true, items: {$ref: "#/components/schemas/TrackKind"}}
         subscribe: {type: boolean, default: false}
         send: {type: array, items: {type: string}, description: "The topics on which messages may be sent, or * for all."}
+        attributes: {$ref: "#/components/schemas/AttributeGrants"}
+    AttributeGrants:
+      type: object
+      description: The keys that a participant may change. The three lists have at most 256 bytes together.
+      properties:
+        own: {type: array, items: {type: string}}
+        others: {type: array, items: {type: string}}
+        room: {type: array, items: {type: string}}
+    Attributes: {type: object, additionalProperties: {type: string, nullable: true}, description: "A key has 1 to 64 of A-Z a-z 0-9 _ . -. In a change, null or an empty value deletes its key."}
+    AttributeChange:
+      type: object
+      description: It has 1 to 512 keys and at most 32 KiB.
+      properties:
+        room: {$ref: "#/components/schemas/Attributes"}
+        participants: {type: object, additionalProperties: {$ref: "#/components/schemas/Attributes"}, description: By identity. The key name sets the display name.}
+    PendingRecording:
+      type: object
+      required: [room, instance, started_at, since, recorder_reconnecting]
+      properties:
+        room: {type: string}
+        instance: {type: integer, format: int64}
+        started_at: {type: string, format: date-time}
+        since: {type: string, format: date-time, description: When this entry last changed.}
+        recorder_reconnecting: {type: boolean, description: "A recorder has a session, which the join of another one would end."}
     MessageContent:
       type: object
       required: [topic, data]
@@ -331,7 +398,7 @@ components:
         topic: {type: string}
         data: {type: string}
         to: {type: array, items: {type: string}, description: The recipients of a private message.}
-    SentMessage:
+    SavedEvent:
       type: object
       required: [sequence]
       properties:
@@ -343,7 +410,7 @@ components:
         through: {type: integer, format: int64, minimum: 1, description: The sequence of the last message to delete. It is at most the room's.}
     Room:
       type: object
-      required: [name, instance, node, epoch, claim_reason, sequence, participant_count]
+      required: [name, instance, node, epoch, claim_reason, sequence, participant_count, recording, recording_requested]
       properties:
         name: {type: string}
         instance: {type: integer, format: int64, description: Distinguishes rooms that had the same name at different times.}
@@ -351,7 +418,11 @@ components:
         epoch: {type: integer, format: int64, description: Rises with every change of owner.}
         claim_reason: {type: string, description: Why the owner claimed the room.}
         sequence: {type: integer, format: int64, description: The last event.}
-        participant_count: {type: integer}
+        participant_count: {type: integer, description: Without the hidden participants.}
+        started_at: {type: string, format: date-time, description: When the room last got its first participant. Absent while it is empty.}
+        attributes: {$ref: "#/components/schemas/Attributes"}
+        recording: {type: boolean, description: The room has a recorder's session.}
+        recording_requested: {type: boolean}
         unreadable: {type: boolean, default: false, description: "In a list, marks a room whose log cannot be read. Its instance, sequence and participant_count are 0."}
     Participant:
       type: object
@@ -361,6 +432,9 @@ components:
         session_id: {type: string}
         name: {type: string}
         presence: {type: string, enum: [connected, reconnecting]}
+        kind: {type: string, enum: [hidden, recorder], description: Absent for a visible participant.}
+        attributes: {$ref: "#/components/schemas/Attributes"}
+        attribute_sequences: {type: object, additionalProperties: {type: integer, format: int64}, description: "The event that gave each attribute its value, unless the token did."}
         tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
         auto_subscribe: {type: boolean, default: false}
         exceptions: {type: array, items: {type: string}, description: The ids of the tracks for which auto_subscribe is inverted.}
@@ -413,7 +487,7 @@ components:
       properties:
         code:
           type: string
-          enum: [invalid_request, not_found, no_target, superseded, ambiguous_node, old_nodes, too_many_restrictions, idempotency_key_reused, unreadable_room, precondition_required, retry, unconfirmed, not_finalized, message_too_large, rate_limited, history_full, store_full, invalid_sequence]
+          enum: [invalid_request, not_found, no_target, superseded, ambiguous_node, old_nodes, too_many_restrictions, idempotency_key_reused, unreadable_room, precondition_required, retry, unconfirmed, not_finalized, message_too_large, rate_limited, history_full, store_full, invalid_sequence, attributes_too_large, participant_not_found]
         message: {type: string}
         retry_after_ms: {type: integer, description: Only the signaling protocol sets this field.}
     RoomPage:
@@ -439,6 +513,12 @@ components:
       required: [items]
       properties:
         items: {type: array, items: {$ref: "#/components/schemas/Message"}}
+        next: {type: string, description: Absent on the last page.}
+    PendingRecordingPage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/PendingRecording"}}
         next: {type: string, description: Absent on the last page.}
     NodePage:
       type: object

@@ -54,6 +54,7 @@ func TestDocumentSchemasHaveTheFieldsOfTheirTypes(t *testing.T) {
 	_, document := fetchDocument(t)
 	for _, value := range []any{
 		Room{}, Participant{}, Restriction{}, Node{}, Upgrade{}, MuteRequest{}, MoveRequest{}, protocol.Grants{}, protocol.Track{}, protocol.Error{},
+		PendingRecording{}, protocol.AttributeChange{}, protocol.AttributeGrants{},
 	} {
 		var names []string
 		for _, field := range reflect.VisibleFields(reflect.TypeOf(value)) {

@@ -15,11 +15,18 @@ type Room struct {
 	Name     string `json:"name"`
 	Instance int64  `json:"instance"`
 	// Node is the name of the owner, which claimed the room under Epoch for ClaimReason.
-	Node             string            `json:"node"`
-	Epoch            int64             `json:"epoch"`
-	ClaimReason      store.ClaimReason `json:"claim_reason"`
-	Sequence         uint64            `json:"sequence"`
-	ParticipantCount int               `json:"participant_count"`
+	Node        string            `json:"node"`
+	Epoch       int64             `json:"epoch"`
+	ClaimReason store.ClaimReason `json:"claim_reason"`
+	Sequence    uint64            `json:"sequence"`
+	// ParticipantCount omits the hidden participants.
+	ParticipantCount int `json:"participant_count"`
+	// StartedAt is when the room last got its first participant. It is zero while the room is empty.
+	StartedAt  time.Time           `json:"started_at,omitzero"`
+	Attributes protocol.Attributes `json:"attributes,omitempty"`
+	// IsRecording tells that the room has a recorder's session.
+	IsRecording          bool `json:"recording"`
+	IsRecordingRequested bool `json:"recording_requested"`
 	// Unreadable marks a listed room whose log cannot be read. Its Instance, Sequence and ParticipantCount are 0.
 	Unreadable bool `json:"unreadable,omitempty"`
 }
@@ -66,10 +73,15 @@ type MoveRequest struct {
 }
 
 func describeRoom(ownership store.Ownership, state room.State) Room {
-	return Room{
+	described := Room{
 		Name: ownership.Room, Instance: state.Instance, Node: ownership.Owner.Name, Epoch: ownership.Epoch,
-		ClaimReason: ownership.Reason, Sequence: state.Sequence, ParticipantCount: len(state.Sessions()),
+		ClaimReason: ownership.Reason, Sequence: state.Sequence, ParticipantCount: state.CountVisibleParticipants(),
+		Attributes: state.GetRoomAttributes(time.Now()), IsRecording: state.Room.IsRecording, IsRecordingRequested: state.IsRecordingRequested(),
 	}
+	if state.Room.StartedAtUnixMs != 0 {
+		described.StartedAt = time.UnixMilli(state.Room.StartedAtUnixMs).UTC()
+	}
+	return described
 }
 
 // describeParticipants returns the participants by identity.

@@ -32,6 +32,7 @@ type Store interface {
 	GetOwnership(ctx context.Context, room string) (store.Ownership, error)
 	ReadLog(ctx context.Context, room string) (store.Log, error)
 	ReadSegments(ctx context.Context, selection store.SegmentRange) ([]store.Segment, error)
+	ListPendingRecordings(ctx context.Context, afterRoom string, limit int) ([]store.PendingRecording, error)
 	IsFinalized() bool
 	ForceDeleteRoom(ctx context.Context, room string, receipt store.Receipt) error
 	PutReceipt(ctx context.Context, receipt store.Receipt) error
@@ -103,6 +104,10 @@ func (s *Server) listRoutes() map[string]handler {
 		"GET /v1/rooms/{room}/messages":                       s.listMessages,
 		"POST /v1/rooms/{room}/messages":                      s.sendMessage,
 		"POST /v1/rooms/{room}/delete-messages":               s.deleteMessages,
+		"PATCH /v1/rooms/{room}/attributes":                   s.setAttributes,
+		"PUT /v1/rooms/{room}/recording":                      s.newRecordingHandler(room.ModerationStartRecording),
+		"DELETE /v1/rooms/{room}/recording":                   s.newRecordingHandler(room.ModerationStopRecording),
+		"GET /v1/pending-recordings":                          s.listPendingRecordings,
 		"GET /v1/nodes":                                       s.listNodes,
 		"GET /v1/nodes/{node}":                                s.getNode,
 		"DELETE /v1/nodes/{node}":                             s.removeNode,

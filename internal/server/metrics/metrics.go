@@ -41,7 +41,7 @@ func New(takeSnapshot func() Snapshot) *Metrics {
 		suspicions:   newCounters("rsfu_node_suspicions_total", "Times that this node suspected another by its heartbeats.").WithLabelValues(),
 		claims:       newCounters("rsfu_room_claims_total", "Rooms that this node claimed.", "reason"),
 		transitions:  newCounters("rsfu_transitions_total", "Session and room transitions, by their log message.", "kind", "reason"),
-		messages:     newCounters("rsfu_messages_total", "Messages that the rooms of this node accepted or rejected.", "kind", "result"),
+		messages:     newCounters("rsfu_messages_total", "Messages and attribute changes that the rooms of this node accepted or rejected.", "kind", "result"),
 		storeErrors:  newCounters("rsfu_store_errors_total", "Store operations whose outcome is unknown.", "operation"),
 		storeDurations: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "rsfu_store_duration_seconds", Help: "Latency of store operations, failed ones included.",
@@ -109,11 +109,7 @@ func (m *Metrics) CountRoomFailure() {
 // CountMessages records results.
 func (m *Metrics) CountMessages(results []replica.MessageResult) {
 	for _, result := range results {
-		kind := "durable"
-		if result.IsLossy {
-			kind = "lossy"
-		}
-		m.messages.WithLabelValues(kind, cmp.Or(string(result.Rejection), "accepted")).Inc()
+		m.messages.WithLabelValues(string(result.Kind), cmp.Or(string(result.Rejection), "accepted")).Inc()
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
-	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/server/admin"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -60,8 +59,8 @@ func (n *node) moderateRoom(ctx context.Context, command admin.Command) admin.Co
 	}
 	select {
 	case reply := <-results:
-		// A message restricts no forwarding, so it needs no confirmation.
-		if reply.Result.Error != nil || command.Moderation.Action == room.ModerationSend {
+		// The application's data restricts no forwarding, so it needs no confirmation.
+		if reply.Result.Error != nil || command.Moderation.Action.CarriesData() {
 			return admin.CommandResult{ModerationResult: reply.Result}
 		}
 		// A restore of the store must not drop an answered moderation unnoticed.

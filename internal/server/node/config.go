@@ -17,6 +17,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/cluster/capacity"
 	"github.com/wovenleaf/rsfu/internal/forward"
 	"github.com/wovenleaf/rsfu/internal/platform/config"
+	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/server/webhook"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -132,10 +133,15 @@ func resolveURL(setting, advertised string, listenAddress netip.AddrPort, scheme
 
 // RoomSettings apply to every room that a node owns. Their tags define their flags.
 type RoomSettings struct {
-	MaxSessionAge time.Duration `default:"24h" help:"How long after its join a session is ended. 0 disables the limit."`
-	ChangeRate    uint16        `default:"${change_rate}" help:"Cost units a second that one participant may spend on changes; see docs/protocol.md. 0 disables the limit."`
-	WebhookURL    string        `placeholder:"URL" help:"URL to which webhooks are posted. Default: none are sent."`
-	WebhookTopics []string      `placeholder:"TOPIC" help:"Topics whose durable messages are posted as webhooks, or * for all. Default: none."`
+	MaxSessionAge     time.Duration `default:"24h" help:"How long after its join a session is ended. 0 disables the limit."`
+	ChangeRate        uint16        `default:"${change_rate}" help:"Cost units a second that one participant may spend on changes; see docs/protocol.md. 0 disables the limit."`
+	WebhookURL        string        `placeholder:"URL" help:"URL to which webhooks are posted. Default: none are sent."`
+	WebhookTopics     []string      `placeholder:"TOPIC" help:"Topics whose durable messages are posted as webhooks, or * for all. Default: none."`
+	WebhookAttributes []string      `default:"name" placeholder:"KEY" help:"Attributes whose changes are posted as webhooks, or * for all. Default: name."`
+}
+
+func (s RoomSettings) getWebhookFilter() room.WebhookFilter {
+	return room.WebhookFilter{Topics: s.WebhookTopics, AttributeKeys: s.WebhookAttributes}
 }
 
 func (s RoomSettings) validateRoomSettings() error {
@@ -143,6 +149,9 @@ func (s RoomSettings) validateRoomSettings() error {
 		return fmt.Errorf("max-session-age is %s, expected a positive duration or 0", s.MaxSessionAge)
 	}
 	if err := protocol.ValidateTopicList("webhook-topics", s.WebhookTopics); err != nil {
+		return err
+	}
+	if err := protocol.ValidateTopicList("webhook-attributes", s.WebhookAttributes); err != nil {
 		return err
 	}
 	if err := webhook.ValidateURL(s.WebhookURL); s.WebhookURL != "" && err != nil {

@@ -95,7 +95,7 @@ func (d *roomDriver) runReplica() (err error) {
 	return d.stepUntilStopped(replica.New(replica.Config{
 		Room: d.id.Room, Node: d.node.self.Node, ResumeWindow: config.ResumeWindow, Random: securerand.New(),
 		Endpoint:      replica.MediaEndpoint{Fingerprint: d.media.Fingerprint(), Candidates: d.media.Candidates()},
-		MaxSessionAge: config.MaxSessionAge, ChangeRate: int(config.ChangeRate), Webhooks: config.WebhookURL != "", WebhookTopics: config.WebhookTopics,
+		MaxSessionAge: config.MaxSessionAge, ChangeRate: int(config.ChangeRate), Webhooks: config.WebhookURL != "", WebhookFilter: config.getWebhookFilter(),
 	}))
 }
 

@@ -25,11 +25,16 @@ type Data struct {
 	// Losses is set in a WebhooksLost message.
 	Losses []Loss `json:"losses,omitempty"`
 
-	Identity  string             `json:"identity,omitempty"`
-	SessionID string             `json:"session_id,omitempty"`
-	Name      string             `json:"name,omitempty"`
-	Reason    protocol.ErrorCode `json:"reason,omitempty"`
-	Track     *protocol.Track    `json:"track,omitempty"`
+	Identity  string                   `json:"identity,omitempty"`
+	SessionID string                   `json:"session_id,omitempty"`
+	Name      string                   `json:"name,omitempty"`
+	Reason    protocol.ErrorCode       `json:"reason,omitempty"`
+	Track     *protocol.Track          `json:"track,omitempty"`
+	MutedBy   room.MuteSource          `json:"muted_by,omitempty"`
+	Kind      protocol.ParticipantKind `json:"kind,omitempty"`
+	Detail    string                   `json:"detail,omitempty"`
+
+	Attributes *protocol.AttributeChange `json:"attributes,omitempty"`
 
 	Message          *protocol.Message `json:"message,omitempty"`
 	MessagesExpireAt time.Time         `json:"messages_expire_at,omitzero"`
@@ -41,6 +46,7 @@ func NewMessage(roomName string, instance int64, webhook room.Webhook) Message {
 		Room: roomName, RoomInstance: instance, Number: webhook.Number, Sequence: webhook.Sequence,
 		Identity: webhook.Identity, SessionID: webhook.SessionID, Name: webhook.Name,
 		Reason: webhook.Reason, Track: webhook.Track, Message: webhook.Message, MessagesExpireAt: webhook.MessagesExpireAt.UTC(),
+		MutedBy: webhook.MutedBy, Kind: webhook.Kind, Detail: webhook.Detail, Attributes: webhook.Attributes,
 	}}
 }
 

@@ -26,6 +26,7 @@ const (
 	reportPrefix        = "rsfu/reports/"
 	segmentPrefix       = "rsfu/messages/"
 	segmentExpiryPrefix = "rsfu/message-expiries/"
+	recordingPrefix     = "rsfu/pending-recordings/"
 	receiptPrefix       = "rsfu/receipts/"
 	deletionPrefix      = "rsfu/deletions/"
 )
@@ -45,20 +46,22 @@ type roomKeys struct {
 	snapshot    string
 	batchPrefix string
 	// segmentPrefix is outside logPrefix.
-	segmentPrefix string
+	segmentPrefix    string
+	pendingRecording string
 }
 
 // newRoomKeys escapes room wherever it is part of a prefix, so that no room's range contains a key
-// of another. The owner and version keys are only ever matched exactly.
+// of another. The other keys are only ever matched exactly.
 func newRoomKeys(room string) roomKeys {
 	prefix := logPrefix + url.PathEscape(room) + "/"
 	return roomKeys{
-		owner:         ownerPrefix + room,
-		version:       versionPrefix + room,
-		logPrefix:     prefix,
-		snapshot:      prefix + "snapshot",
-		batchPrefix:   prefix + "batches/",
-		segmentPrefix: segmentPrefix + url.PathEscape(room) + "/",
+		owner:            ownerPrefix + room,
+		version:          versionPrefix + room,
+		logPrefix:        prefix,
+		snapshot:         prefix + "snapshot",
+		batchPrefix:      prefix + "batches/",
+		segmentPrefix:    segmentPrefix + url.PathEscape(room) + "/",
+		pendingRecording: recordingPrefix + room,
 	}
 }
 

@@ -19,7 +19,7 @@ import (
 
 // A commit names at most maxCommitKeyCount keys, each with less than maxKeyOverhead bytes of framing.
 const (
-	maxCommitKeyCount = 12
+	maxCommitKeyCount = 13
 	maxKeyOverhead    = 48
 )
 
@@ -114,7 +114,11 @@ func buildCommit(commit store.Commit) (roomTransaction, error) {
 	if err != nil {
 		return roomTransaction{}, err
 	}
-	writes = append(writes, clientv3.OpPut(batchKey, batch))
+	recordingWrites, err := buildRecordingWrites(keys, commit)
+	if err != nil {
+		return roomTransaction{}, err
+	}
+	writes = append(append(writes, recordingWrites...), clientv3.OpPut(batchKey, batch))
 	if len(commit.Snapshot) > 0 {
 		snapshot, err := encodeRecord(keys.snapshot, &recordpb.Snapshot{Format: baseFormat, Index: commit.NextIndex, Data: commit.Snapshot})
 		if err != nil {

@@ -47,7 +47,7 @@ func listSegmentDeletions(keys roomKeys) []clientv3.Op {
 	return []clientv3.Op{clientv3.OpDelete(keys.segmentPrefix, clientv3.WithPrefix())}
 }
 
-// listLogDeletions returns the operations that delete a room's log with its segments.
+// listLogDeletions returns the operations that delete a room's log with its segments and its pending recording.
 func listLogDeletions(keys roomKeys) []clientv3.Op {
-	return append(listSegmentDeletions(keys), clientv3.OpDelete(keys.logPrefix, clientv3.WithPrefix()))
+	return append(listSegmentDeletions(keys), clientv3.OpDelete(keys.logPrefix, clientv3.WithPrefix()), clientv3.OpDelete(keys.pendingRecording))
 }

@@ -35,10 +35,11 @@ type Store struct {
 var _ store.Store = (*Store)(nil)
 
 type room struct {
-	ownership store.Ownership
-	log       store.Log
-	segments  []store.Segment
-	nextIndex uint64
+	ownership        store.Ownership
+	log              store.Log
+	segments         []store.Segment
+	nextIndex        uint64
+	pendingRecording []byte
 	// commitRevision is that of the last commit, and versionRevision that of the last one with ChangesVersion.
 	commitRevision, versionRevision int64
 }
@@ -103,6 +104,7 @@ func (r *room) hasBatch(index uint64, epoch int64) bool {
 func (r *room) applyCommit(commit store.Commit) {
 	r.nextIndex++
 	r.updateSegments(commit)
+	r.updatePendingRecording(commit)
 	r.log.Batches = append(r.log.Batches, store.Batch{Index: commit.NextIndex, Epoch: commit.Epoch, Data: bytes.Clone(commit.Data)})
 	if len(commit.Snapshot) > 0 {
 		r.log.Snapshot, r.log.SnapshotIndex = bytes.Clone(commit.Snapshot), commit.NextIndex

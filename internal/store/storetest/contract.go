@@ -32,6 +32,7 @@ func RunContract(t *testing.T, s store.Store) {
 		{"release", testRelease},
 		{"release with a snapshot", testReleaseWithSnapshot},
 		{"forced deletion", testForcedDeletion},
+		{"pending recordings", testPendingRecordings},
 		{"segments", testSegments},
 		{"segments are deleted with the room", testSegmentsAreDeletedWithTheRoom},
 		{"receipts", testReceipts},

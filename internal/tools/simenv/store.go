@@ -70,3 +70,8 @@ func (TimeoutStore) ListLeases(context.Context) (map[string]int64, error) {
 func (TimeoutStore) ReadSegments(context.Context, store.SegmentRange) ([]store.Segment, error) {
 	return nil, ErrStoreTimeout
 }
+
+// ListPendingRecordings implements store.Store.
+func (TimeoutStore) ListPendingRecordings(context.Context, string, int) ([]store.PendingRecording, error) {
+	return nil, ErrStoreTimeout
+}

@@ -20,7 +20,7 @@ import type { OfferReply, Request, RoomEvent } from "./protocol.js";
 
 // typeNames renames the types whose names a browser or the SDK's interface already has.
 var typeNames = map[string]string{
-	"Error": "ErrorInfo", "Event": "RoomEvent", "Link": "LinkInfo", "Message": "MessageInfo", "Node": "NodeInfo",
+	"Attributes": "AttributeValues", "Error": "ErrorInfo", "Event": "RoomEvent", "Link": "LinkInfo", "Message": "MessageInfo", "Node": "NodeInfo",
 	"Participant": "ParticipantInfo", "Track": "TrackInfo",
 }
 

@@ -50,7 +50,7 @@ export function acceptOwner(client: Client, link: OpenLink, epoch: number, welco
   // A later hello at the same node may already have displaced this connection, so it runs to its end.
   closeAttempts(client, (other) => other.url !== node.url || !other.hasSentHello || other.generation < connection.generation);
   if (!client.welcome) {
-    client.roster = createRoster(welcome.sequence, welcome.participants ?? []);
+    client.roster = createRoster(welcome.sequence, welcome.participants ?? [], welcome.room_info);
     if (!isJoinCanceled(client)) reportModeratedJoin(client, listTracks(client.roster, welcome.identity));
   }
   client.welcome = welcome;

@@ -23,10 +23,10 @@ export class RequestQueue {
     return this.#pending.slice(0, endIndex < 0 ? undefined : Math.max(endIndex, 1));
   }
 
-  /** Messages could exceed the size of a hello. They follow the welcome, as do the requests behind them. */
+  /** Messages and attributes could exceed the size of a hello. They follow the welcome, as do the requests behind them. */
   listForHello(): Request[] {
     const sendable = this.listSendable();
-    const endIndex = sendable.findIndex((request) => request.action === "send");
+    const endIndex = sendable.findIndex((request) => request.action === "send" || request.action === "set_attributes");
     return sendable.slice(0, endIndex < 0 ? undefined : endIndex);
   }
 

@@ -1,7 +1,8 @@
-import type { ParticipantInfo, RoomEvent, TrackInfo } from "../protocol.js";
+import type { AttributeChange, ParticipantInfo, RoomEvent, RoomInfo, TrackInfo } from "../protocol.js";
+import { mergeAttributes, setAttributes } from "./attributes.js";
 
-/** An event of any other type is a message or comes from a newer node, and changes nothing. */
-const ROSTER_EVENT_TYPES: Record<Exclude<RoomEvent["type"], "message" | "skipped">, true> = {
+/** The events that change one participant. One of a type that this version does not know changes nothing. */
+const ROSTER_EVENT_TYPES: Record<Exclude<RoomEvent["type"], "message" | "skipped" | "attributes" | "recording">, true> = {
   joined: true,
   replaced: true,
   left: true,
@@ -21,16 +22,20 @@ const ROSTER_EVENT_TYPES: Record<Exclude<RoomEvent["type"], "message" | "skipped
 export interface Roster {
   readonly sequence: number;
   readonly participants: ReadonlyMap<string, ParticipantInfo>;
+  readonly room: Readonly<RoomInfo>;
 }
 
-export function createRoster(sequence: number, participants: readonly ParticipantInfo[]): Roster {
-  return { sequence, participants: new Map(participants.map((participant) => [participant.identity, participant])) };
+export function createRoster(sequence: number, participants: readonly ParticipantInfo[], room: RoomInfo = {}): Roster {
+  return { sequence, room, participants: new Map(participants.map((participant) => [participant.identity, participant])) };
 }
 
 /** Returns the roster after `event`, or undefined if `event` cannot follow `roster`. */
 export function applyEvent(roster: Roster, event: RoomEvent): Roster | undefined {
   const previous = roster.participants.get(event.identity);
   if (event.sequence !== roster.sequence + 1) return undefined;
+  if (event.type === "attributes") return applyAttributeChange(roster, event.attributes, event.sequence);
+  if (event.type === "recording")
+    return { ...roster, sequence: event.sequence, room: { ...roster.room, recording: event.recording } };
   if (!Object.hasOwn(ROSTER_EVENT_TYPES, event.type)) return { ...roster, sequence: event.sequence };
   if ((event.type === "joined") !== (previous === undefined)) return undefined;
   const participants = new Map(roster.participants);
@@ -42,7 +47,18 @@ export function applyEvent(roster: Roster, event: RoomEvent): Roster | undefined
   for (const { id } of previous?.tracks ?? []) {
     if (!remainingTracks.some((track) => track.id === id)) removeException(participants, id);
   }
-  return { sequence: event.sequence, participants };
+  return { ...roster, sequence: event.sequence, participants };
+}
+
+function applyAttributeChange(roster: Roster, change: AttributeChange, sequence: number): Roster | undefined {
+  const participants = new Map(roster.participants);
+  for (const [identity, values] of Object.entries(change.participants ?? {})) {
+    const previous = participants.get(identity);
+    if (!previous) return undefined;
+    participants.set(identity, setAttributes(previous, values, sequence));
+  }
+  const room = change.room ? { ...roster.room, attributes: mergeAttributes(roster.room.attributes, change.room) } : roster.room;
+  return { sequence, participants, room };
 }
 
 export function listTracks(roster: Roster, identity: string): TrackInfo[] {

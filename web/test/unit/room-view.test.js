@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { RoomView } from "../../dist/src/room-view.js";
+import { applyEvent, createRoster } from "../../dist/src/state/roster.js";
 
 let streamTracks;
 globalThis.MediaStream = class {
@@ -19,7 +20,7 @@ function createReceiver(kind) {
 function buildRoster({ kind, isSubscribed = true, muted = false, isPublished = true }) {
   const alice = { identity: "alice", auto_subscribe: isSubscribed };
   const bob = { identity: "bob", tracks: isPublished ? [{ id: "device", kind, muted }] : [] };
-  return { participants: new Map(Object.entries({ alice, bob })) };
+  return { participants: new Map(Object.entries({ alice, bob })), room: {} };
 }
 
 test("a track has its receiver only while subscribed, and other events do not reroute it", (context) => {
@@ -67,3 +68,38 @@ for (const laterPausedIds of [["device"], []]) {
     assert.equal(view.tracks.get("device").paused, laterPausedIds.length > 0);
   });
 }
+
+test("listeners see all of an attribute change, and the recording mark", () => {
+  const seen = [];
+  const view = new RoomView((name) =>
+    seen.push([name, view.participants.get("bob")?.attributes.hand, view.attributes.spotlight]),
+  );
+  const participants = [
+    { identity: "alice", attributes: { role: "tutor" } },
+    { identity: "bob", attributes: { hand: "up" } },
+  ];
+  let roster = createRoster(1, participants, { recording: true });
+  view.loadRoster(roster, "alice");
+  assert.deepEqual(
+    seen.splice(0).map(([name]) => name),
+    ["participantJoined", "profileChanged", "recordingChanged"],
+  );
+  assert.equal(view.profile.attributes.role, "tutor");
+  assert.equal(view.profile.attributes.constructor, undefined);
+
+  const change = { room: { spotlight: "bob" }, participants: { bob: { hand: "", name: "Robert" } } };
+  for (const fields of [
+    { type: "attributes", attributes: change },
+    { type: "attributes", attributes: change },
+    { type: "recording" },
+  ]) {
+    const event = { sequence: roster.sequence + 1, identity: "", ...fields };
+    view.applyEvent(event, (roster = applyEvent(roster, event)));
+  }
+  assert.deepEqual(
+    seen,
+    ["roomAttributesChanged", "participantUpdated", "recordingChanged"].map((name) => [name, undefined, "bob"]),
+  );
+  assert.equal(view.participants.get("bob").name, "Robert");
+  assert.equal(view.isRecording, false);
+});

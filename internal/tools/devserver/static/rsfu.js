@@ -220,6 +220,120 @@ function describeTrack(track) {
   return { id, kind, muted, ...codecChoices.get(track) };
 }
 
+// src/wire.ts
+var BYTES_PER_COST_UNIT = 256;
+var CAPABILITY_AUDIO_COPIES = "audio_copies";
+var CAPABILITY_CODECS = "codecs";
+var CAPABILITY_LINKS = "links";
+var CAPABILITY_MESSAGES = "messages";
+var CAPABILITY_SPEAKERS = "speakers";
+var DEFAULT_RESUME_WINDOW_MS = 3e4;
+var LOSSY_RATE = 150;
+var MAX_ATTRIBUTE_CHANGE_BYTES = 32768;
+var MAX_ATTRIBUTE_CHANGE_KEYS = 512;
+var MAX_CONTENT_BYTES = 16384;
+var MAX_LAYERS = 3;
+var MAX_LOSSY_CONTENT_BYTES = 2048;
+var MAX_NAME_BYTES = 256;
+var MAX_PENDING_REQUESTS = 32;
+var MAX_PREFERENCES = 800;
+var MAX_RECIPIENTS = 100;
+var MAX_SUSPECTS = 16;
+var MAX_TRACKS_PER_PARTICIPANT = 8;
+var NAME_KEY = "name";
+var NEGOTIATION_TIMEOUT_MS = 3e3;
+var PASSIVE_INTERVAL_MS = 2e3;
+var PATH = "/signal";
+var PING_INTERVAL_MS = 500;
+var SUBPROTOCOL = "rsfu.v1";
+
+// src/protocol.ts
+function getMediaKind(kind) {
+  return kind === "video" || kind === "screen" ? "video" : "audio";
+}
+function compareActivations(first, second) {
+  return first.epoch - second.epoch || (first.number ?? 0) - (second.number ?? 0);
+}
+function isFinalError(error) {
+  return !["retry", "no_capacity", "transport_failed", "other_store", "other_cluster"].includes(error.code);
+}
+
+// src/text.ts
+var KEY_PATTERN = /^[\w.-]{1,64}$/;
+var INVALID_NAME_CHARACTER = /[\p{Cc}\p{Cs}]/u;
+function assertKey(field, key) {
+  if (typeof key === "string" && KEY_PATTERN.test(key)) return;
+  throw createInvalidMessageError(`${field} ${JSON.stringify(key)} is not 1 to 64 of A-Z a-z 0-9 _ . -`);
+}
+function assertName(field, name) {
+  if (typeof name === "string" && name !== "" && countTextBytes(name) <= MAX_NAME_BYTES && !INVALID_NAME_CHARACTER.test(name))
+    return;
+  throw createInvalidMessageError(`${field} must be 1 to ${MAX_NAME_BYTES} bytes of text without control characters`);
+}
+function createInvalidMessageError(message) {
+  return new RsfuError({ code: "invalid_message", message });
+}
+function countTextBytes(text) {
+  return new TextEncoder().encode(text).length;
+}
+
+// src/attributes.ts
+var INVALID_VALUE_CHARACTER = /(?![\t\n\r])[\p{Cc}\p{Cs}]/u;
+function buildProfile({
+  identity,
+  name = identity,
+  attributes,
+  attribute_sequences: sequences
+}) {
+  return { name, attributes: copyRecord(attributes), attributeSequences: copyRecord(sequences) };
+}
+function copyRecord(record) {
+  return Object.freeze(Object.assign(/* @__PURE__ */ Object.create(null), record));
+}
+function hasEqualValues(first, second) {
+  const keys = Object.keys(first);
+  return keys.length === Object.keys(second).length && keys.every((key) => first[key] === second[key]);
+}
+function buildAttributeChange(updates) {
+  if (listEntries("change", updates).some(([key]) => key !== "room" && key !== "participants")) {
+    throw new TypeError("change must have no other properties than room and participants");
+  }
+  const room = buildValues(updates.room ?? {});
+  const participants = listEntries("participants", updates.participants ?? {}).map(([identity, update]) => [identity, buildValues(update)]).filter(([, values]) => Object.keys(values).length > 0);
+  for (const [identity, { [NAME_KEY]: name }] of participants) {
+    assertName("identity", identity);
+    if (name) assertName(NAME_KEY, name);
+  }
+  const entries = [room, ...participants.map(([, values]) => values)].flatMap((values) => Object.entries(values));
+  if (entries.length === 0)
+    throw createInvalidMessageError("change has no attribute, expected at least one in room or participants");
+  const byteCount = countTextBytes([...entries.flat(), ...participants.map(([identity]) => identity)].join(""));
+  if (entries.length > MAX_ATTRIBUTE_CHANGE_KEYS || byteCount > MAX_ATTRIBUTE_CHANGE_BYTES) {
+    const message = `change has ${entries.length} keys and ${byteCount} bytes, the limits are ${MAX_ATTRIBUTE_CHANGE_KEYS} and ${MAX_ATTRIBUTE_CHANGE_BYTES}`;
+    throw new RsfuError({ code: "attributes_too_large", message });
+  }
+  return { room, participants: Object.fromEntries(participants) };
+}
+function buildValues(update) {
+  const entries = listEntries("attributes", update).map(([key, value]) => {
+    assertKey("attribute key", key);
+    if (value === null) return [key, ""];
+    if (typeof value !== "string")
+      throw new TypeError(`attribute ${key} has the type ${typeof value}, expected a string or null`);
+    if (INVALID_VALUE_CHARACTER.test(value)) {
+      throw createInvalidMessageError(
+        `attribute ${key} has an unpaired surrogate, or a control character other than a tab or a line break`
+      );
+    }
+    return [key, value];
+  });
+  return Object.fromEntries(entries);
+}
+function listEntries(field, record) {
+  if (Object.prototype.toString.call(record) !== "[object Object]") throw new TypeError(`${field} must be a plain object`);
+  return Object.entries(record);
+}
+
 // src/calls.ts
 var PendingCalls = class {
   #lastRequestId = 0;
@@ -552,41 +666,6 @@ function limitLayers(layers, maxBitrate) {
   if (lowerLayers.length > 0 && remainder < MIN_BITRATE_SHARE * (largest?.maxBitrate ?? 0))
     return limitLayers(lowerLayers, maxBitrate);
   return [...lowerLayers, { ...largest, maxBitrate: Math.round(remainder) }];
-}
-
-// src/wire.ts
-var BYTES_PER_COST_UNIT = 256;
-var CAPABILITY_AUDIO_COPIES = "audio_copies";
-var CAPABILITY_CODECS = "codecs";
-var CAPABILITY_LINKS = "links";
-var CAPABILITY_MESSAGES = "messages";
-var CAPABILITY_SPEAKERS = "speakers";
-var DEFAULT_RESUME_WINDOW_MS = 3e4;
-var LOSSY_RATE = 150;
-var MAX_CONTENT_BYTES = 16384;
-var MAX_LAYERS = 3;
-var MAX_LOSSY_CONTENT_BYTES = 2048;
-var MAX_NAME_BYTES = 256;
-var MAX_PENDING_REQUESTS = 32;
-var MAX_PREFERENCES = 800;
-var MAX_RECIPIENTS = 100;
-var MAX_SUSPECTS = 16;
-var MAX_TRACKS_PER_PARTICIPANT = 8;
-var NEGOTIATION_TIMEOUT_MS = 3e3;
-var PASSIVE_INTERVAL_MS = 2e3;
-var PATH = "/signal";
-var PING_INTERVAL_MS = 500;
-var SUBPROTOCOL = "rsfu.v1";
-
-// src/protocol.ts
-function getMediaKind(kind) {
-  return kind === "video" || kind === "screen" ? "video" : "audio";
-}
-function compareActivations(first, second) {
-  return first.epoch - second.epoch || (first.number ?? 0) - (second.number ?? 0);
-}
-function isFinalError(error) {
-  return !["retry", "no_capacity", "transport_failed", "other_store", "other_cluster"].includes(error.code);
 }
 
 // src/uplink.ts
@@ -1584,6 +1663,29 @@ function reportRevokedTrack(client, track) {
   client.effects.push({ session: { type: "trackRevoked", trackId: track.id } });
 }
 
+// src/state/attributes.ts
+function setAttributes(participant, values, sequence) {
+  const currentValues = new Map(Object.entries({ ...participant.attributes, [NAME_KEY]: participant.name }));
+  const sequences = new Map(Object.entries(participant.attribute_sequences ?? {}));
+  for (const [key, value] of Object.entries(values)) {
+    if (value === "") sequences.delete(key);
+    else if (value !== currentValues.get(key)) sequences.set(key, sequence);
+  }
+  const { [NAME_KEY]: name = participant.name, ...otherValues } = values;
+  return {
+    ...participant,
+    name: name === "" ? void 0 : name,
+    attributes: mergeAttributes(participant.attributes, otherValues),
+    attribute_sequences: toRecord([...sequences])
+  };
+}
+function mergeAttributes(current, values) {
+  return toRecord(Object.entries({ ...current, ...values }).filter(([, value]) => value !== ""));
+}
+function toRecord(entries) {
+  return entries.length > 0 ? Object.fromEntries(entries) : void 0;
+}
+
 // src/state/roster.ts
 var ROSTER_EVENT_TYPES = {
   joined: true,
@@ -1600,12 +1702,15 @@ var ROSTER_EVENT_TYPES = {
   moderator_muted: true,
   grants_changed: true
 };
-function createRoster(sequence, participants) {
-  return { sequence, participants: new Map(participants.map((participant) => [participant.identity, participant])) };
+function createRoster(sequence, participants, room = {}) {
+  return { sequence, room, participants: new Map(participants.map((participant) => [participant.identity, participant])) };
 }
 function applyEvent(roster, event) {
   const previous = roster.participants.get(event.identity);
   if (event.sequence !== roster.sequence + 1) return void 0;
+  if (event.type === "attributes") return applyAttributeChange(roster, event.attributes, event.sequence);
+  if (event.type === "recording")
+    return { ...roster, sequence: event.sequence, room: { ...roster.room, recording: event.recording } };
   if (!Object.hasOwn(ROSTER_EVENT_TYPES, event.type)) return { ...roster, sequence: event.sequence };
   if (event.type === "joined" !== (previous === void 0)) return void 0;
   const participants = new Map(roster.participants);
@@ -1616,7 +1721,17 @@ function applyEvent(roster, event) {
   for (const { id } of previous?.tracks ?? []) {
     if (!remainingTracks.some((track) => track.id === id)) removeException(participants, id);
   }
-  return { sequence: event.sequence, participants };
+  return { ...roster, sequence: event.sequence, participants };
+}
+function applyAttributeChange(roster, change, sequence) {
+  const participants = new Map(roster.participants);
+  for (const [identity, values] of Object.entries(change.participants ?? {})) {
+    const previous = participants.get(identity);
+    if (!previous) return void 0;
+    participants.set(identity, setAttributes(previous, values, sequence));
+  }
+  const room = change.room ? { ...roster.room, attributes: mergeAttributes(roster.room.attributes, change.room) } : roster.room;
+  return { sequence, participants, room };
 }
 function listTracks(roster, identity) {
   return roster.participants.get(identity)?.tracks ?? [];
@@ -1687,7 +1802,7 @@ function acceptOwner(client, link, epoch, welcome, lastSentId) {
   const { connection, node } = link;
   closeAttempts(client, (other) => other.url !== node.url || !other.hasSentHello || other.generation < connection.generation);
   if (!client.welcome) {
-    client.roster = createRoster(welcome.sequence, welcome.participants ?? []);
+    client.roster = createRoster(welcome.sequence, welcome.participants ?? [], welcome.room_info);
     if (!isJoinCanceled(client)) reportModeratedJoin(client, listTracks(client.roster, welcome.identity));
   }
   client.welcome = welcome;
@@ -2440,10 +2555,10 @@ var RequestQueue = class {
     const endIndex = this.#pending.findIndex((request) => request.action === "leave" || request.id >= idLimit);
     return this.#pending.slice(0, endIndex < 0 ? void 0 : Math.max(endIndex, 1));
   }
-  /** Messages could exceed the size of a hello. They follow the welcome, as do the requests behind them. */
+  /** Messages and attributes could exceed the size of a hello. They follow the welcome, as do the requests behind them. */
   listForHello() {
     const sendable = this.listSendable();
-    const endIndex = sendable.findIndex((request) => request.action === "send");
+    const endIndex = sendable.findIndex((request) => request.action === "send" || request.action === "set_attributes");
     return sendable.slice(0, endIndex < 0 ? void 0 : endIndex);
   }
   /** Returns the tracks that a session with `committedTracks` will have if its sendable requests succeed. */
@@ -2689,9 +2804,7 @@ var Emitter = class {
 };
 
 // src/messages.ts
-var TOPIC_PATTERN = /^[\w.-]{1,64}$/;
 var UNPAIRED_SURROGATE = /\p{Cs}/u;
-var INVALID_NAME_CHARACTER = /[\p{Cc}\p{Cs}]/u;
 var Messages = class {
   #emit;
   #queueInput;
@@ -2713,13 +2826,13 @@ var Messages = class {
   /** Returns the content of a durable message, or throws. */
   buildContent(topic, data, options) {
     const content = buildContent(topic, data, options, MAX_CONTENT_BYTES);
-    this.#assertEnabled();
+    this.assertEnabled();
     return content;
   }
   /** Makes the checks of the owner, which would drop the message without a reply. */
   sendLossy(topic, data, options) {
     const content = buildContent(topic, data, options, MAX_LOSSY_CONTENT_BYTES);
-    this.#assertEnabled();
+    this.assertEnabled();
     if (!this.#grantedTopics.some((granted) => granted === topic || granted === "*")) {
       throw new RsfuError({ code: "permission_denied", message: `grants do not allow sending on topic ${topic}` });
     }
@@ -2732,9 +2845,9 @@ var Messages = class {
     return true;
   }
   async *readHistory({ topic, after = 0, includeLive = false }) {
-    if (topic !== void 0) assertTopic(topic);
+    if (topic !== void 0) assertKey("topic", topic);
     if (!Number.isSafeInteger(after) || after < 0) throw new TypeError(`after is ${after}, expected a sequence`);
-    this.#assertEnabled();
+    this.assertEnabled();
     const before = includeLive ? void 0 : this.#joinSequence + 1;
     for (let next = after; next !== void 0; ) {
       const page = await this.#readPage({ topic, after: next, before });
@@ -2774,17 +2887,26 @@ var Messages = class {
     this.#queueInput({ type: "readHistory", query });
     return new Promise((resolve, reject) => this.#reads.push({ resolve, reject }));
   }
-  #assertEnabled() {
-    if (this.#identity === void 0) throw new Error("messages are available once join has resolved");
+  /** Throws before the first join. Unlike `Session.attachment`, the result is kept during a rejoin. */
+  getIdentity() {
+    if (this.#identity === void 0) throw new Error("messages and attributes are available once join has resolved");
+    return this.#identity;
+  }
+  /** Throws unless the cluster takes messages and attributes. */
+  assertEnabled() {
+    this.getIdentity();
     if (this.#isEnabled) return;
-    throw new RsfuError({ code: "not_finalized", message: "the cluster takes messages only after `rsfu upgrade finalize`" });
+    throw new RsfuError({
+      code: "not_finalized",
+      message: "the cluster takes messages and attributes only after `rsfu upgrade finalize`"
+    });
   }
 };
 function toMessage({ sequence = 0, from, name = from, time_unix_ms: unixMs = 0, topic, data, to }) {
   return { sequence, from, name, time: new Date(unixMs), topic, data, to };
 }
 function buildContent(topic, data, options, maxBytes) {
-  assertTopic(topic);
+  assertKey("topic", topic);
   if (typeof data !== "string") throw new TypeError(`data has the type ${typeof data}, expected a string`);
   if (UNPAIRED_SURROGATE.test(data)) throw createInvalidMessageError("data has an unpaired surrogate");
   const content = { topic, data, to: copyRecipients(options) };
@@ -2805,27 +2927,11 @@ function copyRecipients(options) {
   if (to.length === 0 || to.length > MAX_RECIPIENTS) {
     throw createInvalidMessageError(`to has ${to.length} identities, expected 1 to ${MAX_RECIPIENTS}`);
   }
-  if (!to.every(isValidIdentity)) {
-    throw createInvalidMessageError(`each recipient must be 1 to ${MAX_NAME_BYTES} bytes of text without control characters`);
-  }
+  for (const identity of to) assertName("each recipient", identity);
   return to;
-}
-function isValidIdentity(identity) {
-  if (typeof identity !== "string") return false;
-  return identity !== "" && countTextBytes(identity) <= MAX_NAME_BYTES && !INVALID_NAME_CHARACTER.test(identity);
-}
-function assertTopic(topic) {
-  if (typeof topic === "string" && TOPIC_PATTERN.test(topic)) return;
-  throw createInvalidMessageError(`topic ${JSON.stringify(topic)} is not 1 to 64 of A-Z a-z 0-9 _ . -`);
-}
-function createInvalidMessageError(message) {
-  return new RsfuError({ code: "invalid_message", message });
 }
 function countBytes({ topic, data, to = [] }) {
   return countTextBytes([topic, data, ...to].join(""));
-}
-function countTextBytes(text) {
-  return new TextEncoder().encode(text).length;
 }
 
 // src/options.ts
@@ -3358,6 +3464,9 @@ function buildPreference(video) {
 var RoomView = class {
   participants = /* @__PURE__ */ new Map();
   tracks = /* @__PURE__ */ new Map();
+  profile = { name: "", attributes: copyRecord(), attributeSequences: copyRecord() };
+  attributes = copyRecord();
+  isRecording = false;
   #emit;
   #listReceivers;
   #setPreferences;
@@ -3381,12 +3490,15 @@ var RoomView = class {
     for (const info of roster.participants.values()) {
       if (info.identity !== localIdentity) this.#reconcileParticipant(info, roster);
     }
+    this.#reconcileRoom(roster);
   }
   /** `roster` is the state after `event`. */
   applyEvent(event, roster) {
     const info = roster.participants.get(event.identity);
     const participant = this.participants.get(event.identity);
-    if (event.identity === this.#localIdentity) {
+    if (event.type === "attributes" || event.type === "recording") {
+      this.#applyAttributeChange(event.type === "attributes" ? Object.keys(event.attributes.participants ?? {}) : [], roster);
+    } else if (event.identity === this.#localIdentity) {
       if (info) this.loadRoster(roster, event.identity);
     } else if (info) {
       this.#reconcileParticipant(info, roster);
@@ -3453,16 +3565,38 @@ var RoomView = class {
   #routeReceiver(track) {
     return track.setReceivers(track.subscribed ? this.#listReceivers(track.id, track.muted) : []);
   }
+  /** Updates every object before the first listener runs, so that none sees a part of the change. */
+  #applyAttributeChange(identities, roster) {
+    const changedParticipants = identities.flatMap((identity) => {
+      const [participant, info] = [this.participants.get(identity), roster.participants.get(identity)];
+      const profile = info && buildProfile(info);
+      return participant && profile && !hasEqualProfile(participant, profile) ? [Object.assign(participant, profile)] : [];
+    });
+    this.#reconcileRoom(roster);
+    for (const participant of changedParticipants) if (!this.#isClosed) this.#emit("participantUpdated", participant);
+  }
+  #reconcileRoom({ participants, room }) {
+    const [previousProfile, previousAttributes, wasRecording] = [this.profile, this.attributes, this.isRecording];
+    const local = participants.get(this.#localIdentity);
+    if (local) this.profile = buildProfile(local);
+    this.attributes = copyRecord(room.attributes);
+    this.isRecording = room.recording ?? false;
+    if (!this.#isClosed && !hasEqualProfile(previousProfile, this.profile)) this.#emit("profileChanged", this.profile);
+    if (!this.#isClosed && !hasEqualValues(previousAttributes, this.attributes))
+      this.#emit("roomAttributesChanged", this.attributes);
+    if (!this.#isClosed && wasRecording !== this.isRecording) this.#emit("recordingChanged", this.isRecording);
+  }
   #reconcileParticipant(info, roster) {
     if (this.#isClosed) return;
-    const { identity, name = identity, session_id: sessionId, presence, tracks = [] } = info;
+    const { identity, session_id: sessionId, presence, tracks = [] } = info;
+    const profile = buildProfile(info);
     let participant = this.participants.get(identity);
     if (!participant) {
-      participant = { identity, name, sessionId, presence, tracks: /* @__PURE__ */ new Map() };
+      participant = { identity, ...profile, sessionId, presence, tracks: /* @__PURE__ */ new Map() };
       this.participants.set(identity, participant);
       this.#emit("participantJoined", participant);
-    } else if (participant.sessionId !== sessionId || participant.presence !== presence) {
-      this.#emit("participantUpdated", Object.assign(participant, { name, sessionId, presence }));
+    } else if (participant.sessionId !== sessionId || participant.presence !== presence || !hasEqualProfile(participant, profile)) {
+      this.#emit("participantUpdated", Object.assign(participant, profile, { sessionId, presence }));
     }
     this.#removeTracksExcept(participant, tracks);
     for (const track of tracks)
@@ -3496,6 +3630,9 @@ var RoomView = class {
     }
   }
 };
+function hasEqualProfile(first, second) {
+  return first.name === second.name && hasEqualValues(first.attributes, second.attributes) && hasEqualValues(first.attributeSequences, second.attributeSequences);
+}
 
 // src/session.ts
 var SECRET_BYTES = 20;
@@ -3544,6 +3681,17 @@ var Session = class extends Emitter {
   /** The other participants, by identity. */
   get participants() {
     return this.#room.participants;
+  }
+  /** This session's own name and attributes. They are empty until the join is accepted. */
+  get profile() {
+    return this.#room.profile;
+  }
+  get roomAttributes() {
+    return this.#room.attributes;
+  }
+  /** Whether the room has a recorder, connected or not. */
+  get isRecording() {
+    return this.#room.isRecording;
   }
   /** Resolves when the join is saved. Media follows, and the state becomes `connected`. `leave` and `close` cancel it. */
   async join(options) {
@@ -3617,6 +3765,21 @@ var Session = class extends Emitter {
    */
   readHistory(options = {}) {
     return this.#messages.readHistory(options);
+  }
+  /** Is `changeAttributes` for this session's own participant. */
+  async setAttributes(update) {
+    this.#getActiveDriver("set_attributes");
+    return this.changeAttributes({ participants: { [this.#messages.getIdentity()]: update } });
+  }
+  /**
+   * Sets attributes of the room and of participants in one event, and resolves with its sequence once it is saved. The
+   * session's grants must list each key.
+   */
+  async changeAttributes(updates) {
+    const driver = this.#getActiveDriver("set_attributes");
+    this.#messages.assertEnabled();
+    driver.queueInput({ type: "submit", change: { action: "set_attributes", attributes: buildAttributeChange(updates) } });
+    return this.#calls.addCall();
   }
   /**
    * Stops sending and playing at once, and ends the session after the pending changes. It resolves when the session
