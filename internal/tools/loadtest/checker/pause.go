@@ -63,8 +63,12 @@ func (c *client) findCongestedPeriods() (saturated, congested intervalSet) {
 	return mergeIntervals(saturated...), mergeIntervals(congested...)
 }
 
-// addNodeLinkLimits counts the link of c as too small while that of its node is limited.
+// addNodeLinkLimits counts the link of c as too small while that of its node is limited, and throughout if its
+// room exceeds any node.
 func (r *room) addNodeLinkLimits(c *client) {
+	if c.ExceedsNode {
+		c.saturated, c.congested = intervalSet{{0, never}}, intervalSet{{0, never}}
+	}
 	if len(c.attachments) == 0 {
 		return
 	}
@@ -178,9 +182,9 @@ func (s *stream) findJustifiedPauses() intervalSet {
 	return s.pauses
 }
 
-// isQuietPauseExcused reports whether a link that is still too small left s no time to deliver in the quiet period.
+// isQuietPauseExcused reports whether a link or a node that is still too small left s no time to deliver in the quiet period.
 func (r *room) isQuietPauseExcused(s *stream) bool {
 	c, pauses := s.subscriber, s.findJustifiedPauses()
 	_, wasDue := r.quiet.subtract(pauses).findLasting(observationMargin + c.RTT + s.track.publisher.RTT)
-	return c.Lossy && !c.LosslessWhenQuiet && pauses.overlaps(r.quiet) && !wasDue
+	return (c.Lossy && !c.LosslessWhenQuiet || c.ExceedsNode) && pauses.overlaps(r.quiet) && !wasDue
 }

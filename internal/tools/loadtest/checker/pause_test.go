@@ -118,6 +118,32 @@ func TestAnnouncedPauseExcusesMissingVideo(t *testing.T) {
 	}
 }
 
+// joinSpeakers gives bob three more microphones beside that of alice.
+func (b *builder) joinSpeakers() {
+	for _, identity := range []string{"second", "third", "fourth"} {
+		b.join(history.ClientInfo{Identity: identity}, protocol.Track{ID: identity, Kind: protocol.KindAudio})
+	}
+	b.advance(2 * baselineLead)
+}
+
+func TestAnnouncedAudioSheddingIsAccepted(t *testing.T) {
+	b := newBuilder(t)
+	b.joinSpeakers()
+	b.bob.queuePackets(time.Second)
+	b.bob.pauseTrack("microphone", 2*time.Second)
+	measurements := measureRun(b)
+	assert.Positive(t, measurements.PacketsPaused)
+	assert.Zero(t, measurements.PacketsLost)
+}
+
+func TestRoomThatExceedsItsNodeMayStayPaused(t *testing.T) {
+	b := newBuilder(t)
+	b.joinSpeakers()
+	b.join(history.ClientInfo{Identity: "carol", ExceedsNode: true}).startPause("microphone")
+	b.advance(time.Minute)
+	assert.Empty(t, b.finishRun().Violations)
+}
+
 var invalidPauseHistories = map[string]invalidHistory{
 	"random loss": {checks: []int{8}, detail: "on a link that could carry it", build: func(b *builder) {
 		b.joinWithDownlink(0).pauseTrack("camera", 10*time.Second)
@@ -134,6 +160,23 @@ var invalidPauseHistories = map[string]invalidHistory{
 	}},
 	"audio": {checks: []int{8}, detail: "are missing", build: func(b *builder) {
 		b.bob.pauseTrack("microphone", time.Second)
+	}},
+	"audio without an overload": {checks: []int{8}, detail: "without a delay or an outage", build: func(b *builder) {
+		b.joinSpeakers()
+		b.bob.pauseTrack("microphone", 2*time.Second)
+	}},
+	"audio with only two others playing": {checks: []int{8}, detail: "are missing", build: func(b *builder) {
+		b.joinSpeakers()
+		b.bob.queuePackets(time.Second)
+		b.bob.announcePauses("microphone", "second")
+		b.bob.dropPackets("microphone")
+		b.bob.announcePauses()
+	}},
+	"unannounced audio in a room that exceeds its node": {checks: []int{8}, detail: "are missing", build: func(b *builder) {
+		b.joinSpeakers()
+		carol := b.join(history.ClientInfo{Identity: "carol", ExceedsNode: true})
+		b.advance(3 * time.Second)
+		carol.dropPackets("microphone")
 	}},
 	"another track": {checks: []int{8}, detail: "are missing", build: func(b *builder) {
 		b.bob.announcePauses("screen")

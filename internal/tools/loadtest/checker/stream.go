@@ -100,7 +100,7 @@ type stream struct {
 	// resolveStreams sets these.
 	track      *track
 	subscriber *client
-	// pauses is empty for audio, which no announcement excuses.
+	// pauses are the announced periods in which the node withheld the stream.
 	pauses intervalSet
 	// declined is when an SDK dropped the stream for its user, whatever the room's state was. withheld adds the time in
 	// which the subscriber had no owner from which to learn of the stream.
@@ -174,6 +174,7 @@ func (r *room) resolveStreams(c *client) {
 		s.declined = s.findDeclinedPeriods()
 		s.withheld = s.findWithheldPeriods()
 	}
+	c.resolveAudioPauses()
 }
 
 // findConnectedPeriods returns the parts of period in which the stream was neither paused nor withheld, and neither end had an outage.

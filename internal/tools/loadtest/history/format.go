@@ -156,6 +156,8 @@ type ClientInfo struct {
 	Lossy bool `json:"lossy,omitempty"`
 	// LosslessWhenQuiet tells that the link is Lossy only by a limit that ends with the measured phase.
 	LosslessWhenQuiet bool `json:"lossless_when_quiet,omitempty"`
+	// ExceedsNode tells that the scenario expects the room to be too large for a node.
+	ExceedsNode bool `json:"exceeds_node,omitempty"`
 	// RTT is the link's emulated round-trip time plus its jitter.
 	RTT time.Duration `json:"rtt,omitempty"`
 	// PinnedIdentity is the participant whose camera has priority for this client, if any.

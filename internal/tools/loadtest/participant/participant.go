@@ -116,7 +116,7 @@ func (p *Participant) prepareJoin() (client.Config, error) {
 	p.record = p.environment.Recorder.AddClient(p.Plan.Room, history.ClientInfo{
 		Identity: p.Plan.Identity, Group: p.Plan.Group.Name, Observer: p.Plan.IsObserver,
 		Lossy: network.IsLossy() || p.Plan.IsRateLimited, LosslessWhenQuiet: !network.IsLossy() && p.Plan.IsRateLimited,
-		RTT: network.RTT + network.Jitter, PinnedIdentity: p.Plan.PinnedIdentity,
+		RTT: network.RTT + network.Jitter, PinnedIdentity: p.Plan.PinnedIdentity, ExceedsNode: p.Plan.Group.ExceedsNode,
 	})
 	if kbps := p.link.GetDownlinkKbps(); kbps > 0 {
 		p.record.RecordDownlink(kbps)

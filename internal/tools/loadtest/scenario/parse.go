@@ -182,6 +182,7 @@ func (g *Group) parse(v value, s *Scenario) {
 		optional("publish_at", func(v value) { g.PublishAt = new(v.parseDuration(startAt, *cmp.Or(g.EndAt, &s.Duration))) }),
 		optional("repeat_every", g.parseRepeatInterval),
 		optional("publish", g.Publish.parse),
+		optional("exceeds_node", func(v value) { g.ExceedsNode = v.parseBool() }),
 		optional("muted_audio", func(v value) { g.MutedAudio = v.parseFraction() }),
 		optional("silent", func(v value) { g.Silent = v.parseFraction() }),
 		optional("video_subscriptions", func(v value) { g.VideoSubscriptions = v.parseInteger(0, protocol.MaxParticipants) }),

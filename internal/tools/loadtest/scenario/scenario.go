@@ -109,6 +109,8 @@ type Group struct {
 	Publish     Publish
 	// MutedAudio is the fraction of audio tracks that start muted.
 	MutedAudio float64
+	// ExceedsNode tells the checker that a node cannot forward all media of one such room.
+	ExceedsNode bool
 	// Silent is the fraction of participants whose tracks stay muted.
 	Silent float64
 	// VideoSubscriptions caps each participant's camera subscriptions, or is Unlimited.
