@@ -52,8 +52,8 @@ type Config struct {
 	// OnUndecodableTrack reports each track of the room whose codec is not in VideoCodecs, and whose publisher cannot
 	// change it. OnPacket receives nothing of it, even while it is subscribed.
 	OnUndecodableTrack func(protocol.Track)
-	// OnPausedChange receives the subscribed video tracks that the server does not send, because the link
-	// or the server lacks the capacity. They continue by themselves, at a keyframe.
+	// OnPausedChange receives the subscribed tracks that the server does not send, because the link
+	// or the server lacks the capacity. They continue by themselves, a video at a keyframe.
 	OnPausedChange func(trackIDs []string)
 	// OnSpeakersChange receives the sorted identities of those who speak, which may include the session's own.
 	// They must not be modified.

@@ -115,6 +115,7 @@ func (d *driver) notifyApplication(effect clientstate.Effect) {
 	case clientstate.SpeakersChanged:
 		callIfSet(s.config.OnSpeakersChange, effect.Identities)
 	case clientstate.PausedChanged:
+		s.remoteTracks.recordPauses(effect.TrackIDs)
 		callIfSet(s.config.OnPausedChange, effect.TrackIDs)
 	case clientstate.StateChanged:
 		s.mutex.Lock()

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -44,7 +45,9 @@ type remoteTrack struct {
 	isMuted, hasMuteGap bool
 	// hasPauseGap lasts from an unsubscribe, or from hiding the video, until the first packet after that has ended.
 	isVideo, hasPauseGap bool
-	metadata             trackMetadata
+	// isShed is true while the server has announced audio as paused, which also sets hasPauseGap.
+	isShed   bool
+	metadata trackMetadata
 
 	// deliveryMutex keeps the OnPacket calls in the order of the splicer's output, and guards the following fields.
 	// It is locked before remoteTracks.mutex.
@@ -114,6 +117,16 @@ func (r *remoteTracks) recordPreferences(preferences protocol.Preferences) {
 	r.preferences = preferences
 	for trackID, track := range r.tracks {
 		track.hasPauseGap = track.hasPauseGap || r.isHidden(trackID)
+	}
+}
+
+// recordPauses takes the tracks that the server withholds.
+func (r *remoteTracks) recordPauses(trackIDs []string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for trackID, track := range r.tracks {
+		track.isShed = !track.isVideo && slices.Contains(trackIDs, trackID)
+		track.hasPauseGap = track.hasPauseGap || track.isShed
 	}
 }
 
@@ -204,7 +217,7 @@ func (r *remoteTracks) splicePacket(output []Packet, transportID uint64, packet 
 		return output, false
 	}
 	mayWait := now.Before(r.plannedMoveEndsAt) && !r.isOwnerSuspected && !track.hasPauseGap
-	track.hasPauseGap = track.hasPauseGap && r.isHidden(packet.TrackID)
+	track.hasPauseGap = track.hasPauseGap && (track.isShed || r.isHidden(packet.TrackID))
 	var hasLateHeldPacket bool
 	if track.followsHeldPackets(transportID, packet) {
 		track.reorder.deadline = now

@@ -239,7 +239,7 @@ type Heartbeat struct {
 	Activation Activation `json:"activation,omitzero"`
 }
 
-// Paused names the subscribed video tracks that the owner does not send, because the client's link or
+// Paused names the subscribed tracks that the owner does not send, because the client's link or
 // the node lacks the capacity. It holds until the next Paused or Welcome.
 type Paused struct {
 	TrackIDs []string `json:"track_ids"`

@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"runtime"
 	"slices"
-	"time"
 
 	"github.com/wovenleaf/rsfu/internal/platform/watchdog"
 )
@@ -41,8 +40,6 @@ type Config struct {
 
 	// nominalWorkerCount is the number of workers to which their utilization refers.
 	nominalWorkerCount int
-	// readCPUTime returns the CPU time of the process. Tests replace it.
-	readCPUTime func() time.Duration
 }
 
 // resolveWorkerCounts gives 2 or 3 cores a second worker by default. The dispatcher runs no large batch, so a node
@@ -58,7 +55,6 @@ func (c *Config) resolve() error {
 		c.AdvertisedIPs = c.BindIPs
 	}
 	c.resolveWorkerCounts(runtime.GOMAXPROCS(0))
-	c.readCPUTime = readProcessCPUTime
 	c.MaxAudioKbps = cmp.Or(c.MaxAudioKbps, defaultMaxAudioKbps)
 	c.MaxVideoKbps = cmp.Or(c.MaxVideoKbps, defaultMaxVideoKbps)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))

@@ -69,6 +69,7 @@ func (d *dispatcher) run() {
 	for poller := udp.NewPoller(d.engine.port.sockets); d.engine.ctx.Err() == nil; {
 		probe.Begin()
 		now, isBusy := time.Now(), false
+		d.engine.pollOverload(now)
 		for index, isReadable := range poller.PollSockets {
 			reader := readers[index]
 			if !isReadable {

@@ -19,7 +19,7 @@ const maxCachedKeyframeAge = time.Second
 type downlink struct {
 	peer  *peer
 	track *track
-	// isPaused withholds a video stream that is hidden, or for which the subscriber's link or this node has no capacity.
+	// isPaused withholds a stream that is hidden, or for which the subscriber's link or this node has no capacity.
 	isPaused bool
 	// mayStartFromCache holds for the first downlinks of a resumed transport, until they can send.
 	mayStartFromCache bool

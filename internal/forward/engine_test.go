@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 )
 
 func TestStartRejectsInvalidConfig(t *testing.T) {
@@ -25,19 +24,17 @@ func TestStartRejectsInvalidConfig(t *testing.T) {
 	}
 }
 
-func TestOverloadFollowsUtilizationAndShedding(t *testing.T) {
+func TestOverloadFollowsUtilization(t *testing.T) {
 	now := time.Now()
 	monitor := overloadMonitor{measuredAt: now}
 	measurePeriod := func(utilization float64) bool {
 		monitor.busyTime.Add(int64(4 * utilization * float64(minUtilizationPeriod)))
 		now = now.Add(minUtilizationPeriod)
-		return monitor.update(now, 4)
+		return monitor.updateUtilization(now, 4)
 	}
 	require.False(t, measurePeriod(0.7))
 	require.True(t, measurePeriod(0.9))
 	require.False(t, measurePeriod(0.1))
-	monitor.hasSaturatedRoom.Store(true)
-	require.True(t, measurePeriod(0.1))
 }
 
 func TestTwoCoresGetASecondWorkerWithoutAHigherOverloadThreshold(t *testing.T) {
@@ -48,21 +45,4 @@ func TestTwoCoresGetASecondWorkerWithoutAHigherOverloadThreshold(t *testing.T) {
 		config.resolveWorkerCounts(test.coreCount)
 		require.Equal(t, []int{test.expectedMax, test.expectedNominal}, []int{config.MaxWorkerCount, config.nominalWorkerCount}, "%+v", test)
 	}
-}
-
-func TestCPUTimePerWorkerFollowsTheProcessClock(t *testing.T) {
-	const tolerance = 10 * time.Millisecond
-	readProcessClock := func() time.Duration {
-		var value unix.Timespec
-		require.NoError(t, unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &value))
-		return time.Duration(value.Nano())
-	}
-	engine := newSteppedRoom(t, 0).engine
-	before := readProcessClock()
-	for before < 20*tolerance {
-		before = readProcessClock()
-	}
-	total := time.Duration(engine.config.nominalWorkerCount) * engine.readCPUTimePerWorker()
-	require.Greater(t, total, before-tolerance)
-	require.Less(t, total, readProcessClock()+tolerance)
 }

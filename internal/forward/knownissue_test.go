@@ -46,12 +46,8 @@ func TestKnownIssueMuteDropsThePacketsThatAreQueuedBeforeIt(t *testing.T) {
 
 // A node that is over a second late even without video drops packets, although no link has lost any.
 func TestKnownIssueSaturatedNodeDropsPackets(t *testing.T) {
-	room := newSteppedRoom(t, 2)
-	room.connectPeers()
-	for range 5 {
-		room.now = room.now.Add(time.Second)
-		room.router.shedder.RecordBatch(room.now, time.Second)
-	}
+	room := newOverloadedRoom(t, 2, 1)
+	room.runWithDelay(3*time.Second, time.Second)
 	client := room.participants[0]
 	data := client.session.EncryptRTP(room.now, client.buffers[0][:0], client.sender, rtpstream.Packet{Index: client.nextIndex, Payload: room.payload})
 	source := clientAddress{Route: udp.Route{AddrPort: client.socket.LocalAddress()}}

@@ -44,36 +44,6 @@ func TestCongestionPausesOnlyVideoAndItReturnsOnAKeyframe(t *testing.T) {
 	require.Empty(t, *paused.Load())
 }
 
-func TestDelayedRoomShedsVideo(t *testing.T) {
-	for delay, pausesPerSubscriber := range map[time.Duration]int{200 * time.Millisecond: 4, 300 * time.Millisecond: 10} {
-		room := newSteppedRoom(t, 11)
-		room.connectPeers()
-		for range 5 {
-			room.now = room.now.Add(300 * time.Millisecond)
-			room.router.shedder.RecordBatch(room.now, delay)
-		}
-		room.forwardFrames(11)
-		require.EqualValues(t, 11*pausesPerSubscriber, room.engine.Stats().VideoPauses)
-	}
-}
-
-func TestRoomShedsVideoAtItsSecondLateBatch(t *testing.T) {
-	t.Parallel()
-	room := newSteppedRoom(t, 0)
-	var cpuTime time.Duration
-	room.engine.config.readCPUTime = func() time.Duration {
-		cpuTime += time.Hour
-		return cpuTime
-	}
-	for index, wait := range []time.Duration{time.Second, time.Hour} {
-		time.Sleep(time.Duration(index) * 300 * time.Millisecond)
-		require.True(t, room.queueDatagram(datagram{arrivedAt: time.Now().Add(-wait), data: []byte{0}}))
-		room.run(room.worker)
-		require.Equal(t, index == 1, room.router.shedder.IsShedding())
-	}
-	require.True(t, room.engine.IsOverloaded())
-}
-
 func TestPublisherAboveItsBitrateLimitIsNotForwarded(t *testing.T) {
 	room := newSteppedRoom(t, 2)
 	room.connectPeers()

@@ -107,6 +107,7 @@ func (p *peer) sendQueue(w *worker) {
 	} else {
 		p.sendPackets(w, &p.queue.video)
 		p.sendPackets(w, &p.queue.audio)
+		p.sendPadding(w)
 	}
 	if p.session.SendRTCP(p.queue.rtcp, w.selectRTCPWriter(p.queue.rtcp)) != nil {
 		p.engine.incrementCounter(sendFailures)

@@ -3,7 +3,6 @@ package forward
 import (
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/overload"
@@ -17,48 +16,79 @@ const (
 	minUtilizationPeriod = 2 * time.Second
 )
 
-// overloadMonitor measures the engine's load between calls of IsOverloaded.
+// overloadMonitor connects the rooms to the node's overload.Controller. It is safe for concurrent use.
 type overloadMonitor struct {
-	// busyTime is the sum over the workers, in nanoseconds.
-	busyTime         atomic.Int64
-	hasSaturatedRoom atomic.Bool
+	// busyTime is the sum over the workers since measuredAt, in nanoseconds.
+	busyTime   atomic.Int64
+	lastRoomID atomic.Uint64
 
-	mutex        sync.Mutex
-	measuredAt   time.Time
-	isOverloaded bool
+	mutex      sync.Mutex
+	controller overload.Controller
+	measuredAt time.Time
+	isBusy     bool
+
+	// The remaining fields belong to the dispatcher.
+	spareTime              time.Duration
+	polledAt, nextUpdateAt time.Time
 }
 
-// IsOverloaded reports whether the workers were nearly saturated, or a room's packets waited too long for them,
-// in the last period between calls. The caller polls it.
+// IsOverloaded reports whether the node sheds media, or its workers were nearly saturated in the last period
+// between calls. The caller polls it.
 func (e *Engine) IsOverloaded() bool {
-	return e.overload.update(time.Now(), e.config.nominalWorkerCount)
+	return e.overload.updateUtilization(time.Now(), e.config.nominalWorkerCount) || e.GetOverload().Cause != overload.None
 }
 
 // GetOverload tells whether the node withholds media, and for lack of which resource.
-func (e *Engine) GetOverload() (status overload.Status) {
-	if e.IsOverloaded() {
-		status.Cause = overload.CPU
-	}
-	return status
+func (e *Engine) GetOverload() overload.Status {
+	e.overload.mutex.Lock()
+	defer e.overload.mutex.Unlock()
+	return e.overload.controller.GetStatus()
 }
 
-// readCPUTimePerWorker does not advance while the process is stalled, unlike busyTime.
-func (e *Engine) readCPUTimePerWorker() time.Duration {
-	return e.config.readCPUTime() / time.Duration(e.config.nominalWorkerCount)
-}
-
-func readProcessCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for invalid arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
-func (m *overloadMonitor) update(now time.Time, workerCount int) (isOverloaded bool) {
+func (m *overloadMonitor) updateUtilization(now time.Time, workerCount int) (isBusy bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if elapsed := now.Sub(m.measuredAt); elapsed >= minUtilizationPeriod {
 		utilization := float64(m.busyTime.Swap(0)) / float64(elapsed) / float64(workerCount)
-		m.measuredAt, m.isOverloaded = now, m.hasSaturatedRoom.Swap(false) || utilization > maxUtilization
+		m.measuredAt, m.isBusy = now, utilization > maxUtilization
 	}
-	return m.isOverloaded
+	return m.isBusy
+}
+
+// pollOverload precedes each read of the port. Time is spare if a worker is idle and the read is punctual, so the
+// time that the host or other goroutines have taken is not.
+func (e *Engine) pollOverload(now time.Time) {
+	m := &e.overload
+	if e.pool.hasIdleWorker() {
+		m.spareTime += min(now.Sub(m.polledAt), readInterval+readInterval/2)
+	}
+	if m.polledAt = now; !now.Before(m.nextUpdateAt) {
+		m.nextUpdateAt = now.Add(overload.UpdateInterval)
+		e.updateOverload(now)
+	}
+}
+
+func (e *Engine) updateOverload(now time.Time) {
+	m, usage := &e.overload, e.GetUsage()
+	m.mutex.Lock()
+	previous := m.controller.GetStatus()
+	m.controller.Update(now, overload.NodeSample{SentPackets: usage.PacketsOut, SentBytes: usage.BytesOut, SpareTime: m.spareTime})
+	status := m.controller.GetStatus()
+	m.mutex.Unlock()
+	if status.Cause != previous.Cause {
+		e.config.Logger.Info("media overload changed", "cause", status.Cause.String(),
+			"link_packets_per_second", int(status.LinkPacketRate), "link_kbps", int(status.LinkBitrate/1000))
+	}
+}
+
+func (m *overloadMonitor) getDirective() overload.Directive {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.controller.GetDirective()
+}
+
+func (m *overloadMonitor) reportRoom(now time.Time, roomID uint64, report overload.RoomReport) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.controller.ReportRoom(now, roomID, report)
 }

@@ -47,6 +47,7 @@ type peer struct {
 	pausedTrackIDs []string
 	reportedLimit  float64
 	pauseBackoff   layers.PauseBackoff
+	shedding       peerShedding
 	// hasUnhiddenVideo lasts from a change of the preferences until the next allocation.
 	hasUnhiddenVideo         bool
 	speech                   layers.SpeechDetector
@@ -181,7 +182,8 @@ func (p *peer) runTimers() {
 	}
 	if p.isActive {
 		p.repairHorizon = p.session.Estimator.UpdateRepairHorizon(now)
-		p.allocateBandwidth()
+		p.reportFeedback()
+		p.router.shedding.addSubscriber(p.allocateBandwidth())
 		p.reportLimit()
 	}
 	if p.pacer != nil {

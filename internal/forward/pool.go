@@ -57,6 +57,13 @@ func (p *pool) tryStartJob(j job) bool {
 	return w != nil
 }
 
+// hasIdleWorker reports whether a job would start at once.
+func (p *pool) hasIdleWorker() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.idle) > 0 || p.workerCount < p.engine.config.MaxWorkerCount
+}
+
 // assignQueuedJob returns nil if no job is queued or every worker is busy.
 func (p *pool) assignQueuedJob() (*worker, job) {
 	p.mutex.Lock()

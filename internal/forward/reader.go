@@ -25,7 +25,7 @@ type socketReader struct {
 }
 
 // run passes a socket that is not empty after maxReadDuration to an idle worker, or else back to the dispatcher.
-// It never waits in the pool's queue: no Shedder sees the delay in the kernel's buffer, which also drops audio.
+// It never waits in the pool's queue: a full buffer in the kernel would drop audio too.
 func (r *socketReader) run(*worker) {
 	start := time.Now()
 	for now := start; now.Sub(start) < maxReadDuration; now = time.Now() {

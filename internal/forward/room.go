@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"sync"
@@ -14,13 +15,15 @@ import (
 const (
 	// maxInputCount bounds the datagrams in one batch from each peer's addresses, and from all others together.
 	maxInputCount = 1024
+	// maxBatchOutputCount is about 50 ms of work.
+	maxBatchOutputCount = 20_000
 	// maxRetainedBytes is the largest buffer that an inputBatch keeps for reuse.
 	maxRetainedBytes = 128 << 10
 	// The send time of a batch's packets is its start. From minReportedBatchDuration on, the estimators get that error.
 	minReportedBatchDuration = 15 * time.Millisecond
 )
 
-// PauseHandler takes the complete, sorted set of a transport's paused video tracks whenever it changes.
+// PauseHandler takes the complete, sorted set of a transport's paused tracks whenever it changes.
 // It must not block or modify trackIDs.
 type PauseHandler func(transportID uint64, trackIDs []string)
 
@@ -65,6 +68,7 @@ type inputBatch struct {
 func (e *Engine) OpenRoom() *Room {
 	room := &Room{engine: e}
 	room.router = newRouter(room)
+	room.router.shedding.roomID = e.overload.lastRoomID.Add(1)
 	return room
 }
 
@@ -147,12 +151,7 @@ func (r *Room) markScheduled() bool {
 
 func (r *Room) run(w *worker) {
 	batch := r.takeBatch()
-	now := time.Now()
-	if len(batch.datagrams) > 0 && r.router.shedder.RecordWait(now, now.Sub(batch.datagrams[0].arrivedAt), r.engine.readCPUTimePerWorker) {
-		r.engine.overload.hasSaturatedRoom.Store(true)
-	}
-	r.router.processBatch(w, now, batch)
-	r.recordDelay(batch)
+	r.processInParts(w, *batch)
 	r.countInput(batch)
 	r.engine.inputBudget.releaseBatch(batch)
 	batch.reset()
@@ -166,6 +165,20 @@ func (r *Room) run(w *worker) {
 	r.mutex.Unlock()
 	if isRepeated {
 		r.engine.pool.submitJobs(1, r)
+	}
+}
+
+// processInParts divides a backlog, so that the maintenance can shed its remainder. Each batch of a room that has fallen
+// behind would otherwise take longer than the previous one.
+func (r *Room) processInParts(w *worker, rest inputBatch) {
+	maxDatagramCount := max(maxBatchOutputCount/max(int(r.transportCount.Load()), 1), 1)
+	for {
+		part, count := rest, min(len(rest.datagrams), maxDatagramCount)
+		part.datagrams, rest = rest.datagrams[:count], inputBatch{datagrams: rest.datagrams[count:]}
+		r.router.processBatch(w, time.Now(), &part)
+		if r.recordDelay(&part); len(rest.datagrams) == 0 {
+			return
+		}
 	}
 }
 
@@ -189,8 +202,10 @@ func (r *Room) recordDelay(batch *inputBatch) {
 			p.session.Estimator.RecordSendDelay(duration)
 		}
 	}
-	if len(batch.datagrams) > 0 && r.router.shedder.RecordBatch(now, now.Sub(batch.datagrams[0].arrivedAt)) {
-		r.engine.overload.hasSaturatedRoom.Store(true)
+	if len(batch.datagrams) > 0 {
+		// The time in the socket's buffer counts too. A datagram from TCP has no socketEmptyAt.
+		oldest := &batch.datagrams[0]
+		r.router.recordBatchDelay(now, now.Sub(cmp.Or(oldest.socketEmptyAt, oldest.arrivedAt)))
 	}
 }
 

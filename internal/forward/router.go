@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/rtc/congestion"
 	"github.com/wovenleaf/rsfu/internal/rtc/hedge"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 )
@@ -35,7 +34,7 @@ type router struct {
 	pacedPeers        []*peer
 	isPacing          bool
 	output            output
-	shedder           congestion.Shedder
+	shedding          shedding
 	speakers          announcedSpeakers
 	nextMaintenanceAt time.Time
 	// Until tailProbesEndAt, maintenance runs even if nothing follows a screen's packet or a deactivation.
@@ -75,15 +74,7 @@ func (r *router) processBatch(w *worker, now time.Time, batch *inputBatch) {
 	}
 	r.hedgeAfterActivation()
 	if !now.Before(r.nextMaintenanceAt) {
-		r.nextMaintenanceAt = now.Add(maintenanceInterval)
-		for _, p := range r.peers {
-			if r.engine.callGuarded(p.runTimers) {
-				p.disable()
-			}
-		}
-		r.updateLayerDemand()
-		r.announceSpeakers()
-		r.closeSilenceReports()
+		r.runMaintenance()
 	}
 	r.receiveDatagrams(batch.datagrams)
 	r.advanceReplays()
@@ -96,7 +87,22 @@ func (r *router) processBatch(w *worker, now time.Time, batch *inputBatch) {
 	})
 	r.sendAnnouncements()
 	r.schedulePacers()
+	r.schedulePadding()
 	r.output.flush(w)
+}
+
+func (r *router) runMaintenance() {
+	r.nextMaintenanceAt = r.now.Add(maintenanceInterval)
+	r.beginReport()
+	for _, p := range r.peers {
+		if r.engine.callGuarded(p.runTimers) {
+			p.disable()
+		}
+	}
+	r.finishReport()
+	r.updateLayerDemand()
+	r.announceSpeakers()
+	r.closeSilenceReports()
 }
 
 // needsTimer reports whether a batch must run within rtpstream.FeedbackInterval even if nothing arrives.
@@ -106,7 +112,9 @@ func (r *router) needsTimer() bool {
 
 // applyTable makes the room match next. Streams that did not change keep their state.
 func (r *router) applyTable(next table.Table) {
-	r.table = next
+	if r.table = next; len(next.Transports) == 0 {
+		r.nextMaintenanceAt = r.now // The last report frees the room's share of the node.
+	}
 	r.reconcileSimulcasts(next)
 	previousPeers := r.peers
 	r.peers = make(map[peerKey]*peer, len(next.Transports))

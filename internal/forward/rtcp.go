@@ -23,7 +23,6 @@ func (p *peer) receiveRTCP(datagram *datagram) error {
 	p.receiveReports(feedback)
 	if p.isActive {
 		p.serveRequests(feedback)
-		p.receiveSilenceReport(feedback.Silence)
 	}
 	return nil
 }
@@ -47,13 +46,19 @@ func (p *peer) receiveReports(feedback transport.Feedback) {
 	}
 }
 
-// serveRequests handles the NACKs and keyframe requests that name p's own downlinks.
+// serveRequests handles the silence report, and the NACKs and keyframe requests that name p's own downlinks. While the
+// node's link overflows, it only repairs audio.
 func (p *peer) serveRequests(feedback transport.Feedback) {
+	isSuspended := p.router.shedding.directive.SuspendsRepairs
 	for ssrc, sequenceNumber := range feedback.LostPackets {
-		if d := p.downlinks[ssrc]; d != nil {
+		if d := p.downlinks[ssrc]; d != nil && (!isSuspended || !d.Stream().IsVideo()) {
 			d.retransmitPacket(sequenceNumber, false)
 		}
 	}
+	if isSuspended {
+		return
+	}
+	p.receiveSilenceReport(feedback.Silence)
 	for _, ssrc := range feedback.KeyframeSSRCs {
 		if d := p.downlinks[ssrc]; d != nil && !d.isCatchingUp() {
 			d.requestKeyframe()

@@ -179,9 +179,9 @@ func (d *downlink) selectFirstLayer() {
 	}
 	streams := []layers.Stream{{Layers: d.track.simulcast.monitor.Layers, Preference: d.preference}}
 	if d.peer.session.Estimator.IsLimited() {
-		layers.Allocate(0, 0, streams, 1)
+		layers.Allocate(0, 0, streams)
 	} else {
-		layers.Allocate(math.Inf(1), 0, streams, 1)
+		layers.Allocate(math.Inf(1), 0, streams)
 	}
 	d.level, d.demand = streams[0].Level, streams[0].Demand
 	d.moveToTrack(d.track.simulcast.tracks[d.level.Spatial])

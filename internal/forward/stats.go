@@ -25,6 +25,8 @@ type Stats struct {
 	AddressChanges    uint64 `json:"address_changes"`
 	// VideoPauses counts the video streams paused for a congested link or an overloaded node.
 	VideoPauses uint64 `json:"video_pauses"`
+	// AudioPauses counts the audio streams paused for the same reasons.
+	AudioPauses uint64 `json:"audio_pauses"`
 	// LayerSwitches counts the moves of a subscriber to another spatial layer.
 	LayerSwitches uint64 `json:"layer_switches"`
 	// Panics counts the internal errors that each ended one transport or dropped one datagram.
@@ -69,6 +71,7 @@ const (
 	handshakeFailures
 	addressChanges
 	videoPauses
+	audioPauses
 	layerSwitches
 	panics
 	malformedDrops
@@ -103,6 +106,7 @@ func (e *Engine) Stats() Stats {
 		handshakeFailures:    &stats.HandshakeFailures,
 		addressChanges:       &stats.AddressChanges,
 		videoPauses:          &stats.VideoPauses,
+		audioPauses:          &stats.AudioPauses,
 		layerSwitches:        &stats.LayerSwitches,
 		panics:               &stats.Panics,
 		malformedDrops:       &stats.Drops.Malformed,

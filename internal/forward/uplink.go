@@ -86,11 +86,11 @@ func (p *peer) receiveRTP(datagram *datagram) error {
 		u.track.discardReceivedPackets()
 	case !p.allowDatagram(u, len(datagram.data)):
 		p.engine.incrementCounter(rateLimitedDrops)
-	case p.router.shedder.IsTooLate(p.router.now.Sub(datagram.arrivedAt)):
+	case p.router.shedding.isExpired(p.router.now.Sub(datagram.arrivedAt)):
 		p.engine.incrementCounter(overloadDrops)
 		u.track.restartDownlinks() // A gap would make the subscribers ask for the packet.
 	default:
-		u.measureBitrate(plaintext.Packet, len(datagram.data))
+		u.measureBitrate(plaintext.Packet, datagram)
 		u.detectSpeech(&plaintext.RTP.Header, len(plaintext.Packet.Payload))
 		u.forwardPacket(p.router.worker.retainPacket(plaintext.Packet))
 	}
@@ -111,14 +111,15 @@ func (p *peer) decryptRTP(datagram *datagram, plaintext *transport.Plaintext) (*
 
 // measureBitrate omits padding, the first frame and occasional keyframes. They would overstate the rate, and so pause a
 // stream that a pacer can deliver. For the same reason, further keyframes are averaged over a longer time.
-func (u *uplink) measureBitrate(packet rtpstream.Packet, datagramBytes int) {
-	now := u.peer.router.now
+func (u *uplink) measureBitrate(packet rtpstream.Packet, datagram *datagram) {
+	now, datagramBytes := u.peer.router.now, len(datagram.data)
 	switch {
 	case packet.Part == codec.Padding, u.Stream().IsVideo() && u.keyframeFilter.IsOccasional(now, packet), u.IsInStartFrame(now, packet):
 	case u.keyframeFilter.IsKeyframe(now, packet):
 		u.keyframeMeter.AddDatagram(now, datagramBytes)
 	default:
-		u.meter.AddFrameDatagram(now, packet.Timestamp, datagramBytes)
+		// A late batch would make the rate too high.
+		u.meter.AddFrameDatagram(datagram.arrivedAt, packet.Timestamp, datagramBytes)
 	}
 }
 

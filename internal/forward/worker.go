@@ -6,7 +6,6 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/platform/watchdog"
 	"github.com/wovenleaf/rsfu/internal/rtc/icetcp"
-	"github.com/wovenleaf/rsfu/internal/rtc/layers"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 	"github.com/wovenleaf/rsfu/internal/rtc/udp"
@@ -28,10 +27,10 @@ type worker struct {
 	rtpRoom     *Room
 	permitStart time.Time
 	// payloads holds the payloads of the current batch's queued packets.
-	payloads     []byte
-	videoStreams []layers.Stream
-	responder    transport.Responder
-	plaintext    transport.Plaintext
+	payloads  []byte
+	streams   subscriberStreams
+	responder transport.Responder
+	plaintext transport.Plaintext
 }
 
 func newWorker(engine *Engine) *worker {

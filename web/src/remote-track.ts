@@ -23,7 +23,7 @@ export interface RemoteTrack {
   readonly participant: RemoteParticipant;
   readonly muted: boolean;
   readonly subscribed: boolean;
-  /** The node withholds this video because the client's link is congested. It resumes by itself. */
+  /** The node withholds this track because the client's link or the node lacks the capacity. It resumes by itself. */
   readonly paused: boolean;
   /** False if this browser lacks the track's codec, and its publisher cannot change that. The track then has no media. */
   readonly decodable: boolean;

@@ -99,6 +99,14 @@ func (d *detector) discardEvidence() {
 	d.stalls, d.busy = stallMeter{stallDelay: d.stalls.stallDelay}, busyMeter{}
 }
 
+// getQueueDelay returns the excess of a one-way delay over the base delay, or 0 if that is unknown.
+func (d *detector) getQueueDelay(delay wrappedTime) time.Duration {
+	if !d.hasBaseDelay() {
+		return 0
+	}
+	return max(delay.subtract(selectEarlier(d.baseDelays[0], d.baseDelays[1])), 0)
+}
+
 func (d *detector) hasBaseDelay() bool { return !d.periodEndsAt.IsZero() }
 
 func (d *detector) updateBaseDelay(now time.Time, delay wrappedTime) (baseDelay wrappedTime) {

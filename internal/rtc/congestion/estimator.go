@@ -24,15 +24,19 @@ const (
 type Estimator struct {
 	// CanPad is set by a sender that follows GetPacingBitrate.
 	CanPad bool
+	// IgnoresCongestion is set by a sender whose own link may be full. Feedback then lowers no limit.
+	IgnoresCongestion bool
 
 	epoch time.Time
 	// sentAt is the time of the last packet since epoch.
-	sentAt   time.Duration
-	history  sendHistory
-	detector detector
-	backlog  backlogDetector
-	verifier limitVerifier
-	horizon  repairHorizon
+	sentAt    time.Duration
+	history   sendHistory
+	detector  detector
+	backlog   backlogDetector
+	verifier  limitVerifier
+	horizon   repairHorizon
+	delivery  deliveryMeter
+	revocable revocableLimit
 	// feedbackDelay is the age of the newest packet in the last feedback.
 	feedbackDelay time.Duration
 
@@ -89,7 +93,7 @@ func (e *Estimator) ReceiveFeedback(now time.Time, message []byte) {
 	if !isStale {
 		e.backlog, e.feedbackDelay = backlogDetector{}, wrapTime(now.Sub(e.epoch)).subtract(newest.sentAt)
 	} else if packetsPerSecond, isCongested := e.backlog.addFeedback(now, staleCount, e.history.nextIndex); isCongested {
-		e.lowerLimit(now, 8*packetsPerSecond*e.history.computeMeanBytes(), backlogFraction)
+		e.handleCongestion(now, 8*packetsPerSecond*e.history.computeMeanBytes(), backlogFraction)
 	}
 	// Behind a long queue, a probe would succeed before its feedback could arrive.
 	isLate := isStale || e.feedbackDelay > lateFeedbackAge
@@ -100,17 +104,16 @@ func (e *Estimator) ReceiveFeedback(now time.Time, message []byte) {
 
 func (e *Estimator) addReport(now time.Time, sent sentPacket, report packetReport) {
 	report.isLost = report.isLost || sent.byteCount == 0
+	e.recordDelivery(sent, report)
 	if e.probe.isRunning() {
 		if e.probe.addReport(sent, report) {
 			e.finishProbe(now)
 		}
-	} else if capacity, isCongested := e.detector.addReport(now, sent, report, e.isLimited); isCongested {
-		e.lowerLimit(now, capacity, capacityFraction)
+	} else if capacity, isCongested := e.detector.addReport(now, sent, report, e.isLimited); isCongested && e.handleCongestion(now, capacity, capacityFraction) {
 		// The packets in flight tell nothing about the new limit.
 		e.history.discardPackets()
 		e.verifier = limitVerifier{isPending: !e.detector.hasLosslessWindow && e.detector.queueDelay < maxQueueDelay}
-	} else if capacity, isTooHigh := e.verifier.addReport(sent, report, e.Limit()); isTooHigh {
-		e.lowerLimit(now, capacity, capacityFraction)
+	} else if capacity, isTooHigh := e.verifier.addReport(sent, report, e.Limit()); isTooHigh && e.handleCongestion(now, capacity, capacityFraction) {
 		e.history.discardPackets()
 		e.detector.loss = lossMeter{}
 	}
@@ -118,6 +121,11 @@ func (e *Estimator) addReport(now time.Time, sent sentPacket, report packetRepor
 
 // IsQueueing reports whether a limited path has a queue, to which retransmissions would add.
 func (e *Estimator) IsQueueing() bool { return e.isLimited && e.detector.queueDelay >= maxQueueDelay }
+
+// IsExceededBy reports whether a limited path cannot carry bitrate, and confirms that by a queue.
+func (e *Estimator) IsExceededBy(bitrate float64) bool {
+	return e.isLimited && bitrate > e.limit/capacityFraction && e.detector.queueDelay >= shallowQueueDelay
+}
 
 // GetRoundTrip returns the recent time from sending a packet until feedback on it, including queues.
 func (e *Estimator) GetRoundTrip() time.Duration {

@@ -12,23 +12,6 @@ func TestKnownIssueReceiverThatStaysSecondsBehindIsLimited(t *testing.T) {
 	require.True(t, limitsLateReader(1))
 }
 
-// Check 8 of a load test allows 21 s of pauses. Two overloads of under 2 s each exceed that.
-func TestKnownIssueReturningOverloadPausesVideoForOver21Seconds(t *testing.T) {
-	var shedder Shedder
-	now := startTime
-	for range 2 {
-		for !shedder.IsShedding() {
-			now = now.Add(maxVideoDelay)
-			shedder.RecordBatch(now, maxVideoDelay)
-		}
-		for shedder.IsShedding() {
-			now = now.Add(5 * time.Millisecond)
-			shedder.RecordBatch(now, 5*time.Millisecond)
-		}
-	}
-	require.Greater(t, now.Sub(startTime), 25*time.Second)
-}
-
 // The packets that a frame lost are retransmitted in the middle of the next one. The copies occupy the link but have
 // no feedback, so the estimate counts their time and omits most of their bytes.
 func TestKnownIssueRetransmissionsLowerTheFirstLimit(t *testing.T) {

@@ -60,7 +60,7 @@ func (e *Estimator) IsLimited() bool { return e.isLimited }
 
 // AdoptLimit replaces the limit with one that another sender has found on the same link.
 func (e *Estimator) AdoptLimit(now time.Time, limit float64) {
-	e.limitState = limitState{}
+	e.limitState, e.revocable = limitState{}, revocableLimit{}
 	e.lowerLimit(now, limit/capacityFraction, capacityFraction)
 }
 

@@ -48,29 +48,6 @@ func TestNothingIsPausedWithoutCongestion(t *testing.T) {
 	}
 }
 
-func TestShedderIgnoresAStallAndRecovers(t *testing.T) {
-	var shedder Shedder
-	now := startTime
-	runBatches := func(count int, delay time.Duration) (wasSaturated bool) {
-		for range count {
-			now = now.Add(delay)
-			wasSaturated = shedder.RecordBatch(now, delay) || wasSaturated
-		}
-		return wasSaturated
-	}
-	require.False(t, runBatches(1, 5*time.Second))
-	require.False(t, runBatches(400, 6*time.Millisecond))
-	require.False(t, shedder.IsShedding())
-	require.True(t, runBatches(25, 100*time.Millisecond))
-	require.Less(t, shedder.LimitCount(24), 15)
-	require.False(t, shedder.IsTooLate(time.Second))
-	runBatches(10, time.Second)
-	require.Zero(t, shedder.LimitCount(24))
-	require.True(t, shedder.IsTooLate(time.Second))
-	require.False(t, runBatches(4000, 6*time.Millisecond), "a recovering room must not keep new rooms out")
-	require.Equal(t, 24, shedder.LimitCount(24))
-}
-
 func TestRateMeterFollowsAStreamAndItsEnd(t *testing.T) {
 	var meter RateMeter
 	now := startTime

@@ -25,27 +25,6 @@ func TestSlowRecoveryFromALongStallIsNoCongestion(t *testing.T) {
 	}
 }
 
-func TestShedderRecoversQuicklyUnlessTheOverloadReturns(t *testing.T) {
-	var shedder Shedder
-	now := startTime
-	measureRecoveryTime := func() time.Duration {
-		for shedder.LimitCount(24) > 0 {
-			now = now.Add(300 * time.Millisecond)
-			shedder.RecordBatch(now, 300*time.Millisecond)
-		}
-		shedAt := now
-		for shedder.LimitCount(24) < 24 {
-			now = now.Add(5 * time.Millisecond)
-			shedder.RecordBatch(now, 5*time.Millisecond)
-		}
-		return now.Sub(shedAt).Round(time.Second)
-	}
-	require.Equal(t, 5*time.Second, measureRecoveryTime())
-	require.Equal(t, 20*time.Second, measureRecoveryTime())
-	now = now.Add(time.Minute)
-	require.Equal(t, 5*time.Second, measureRecoveryTime())
-}
-
 func TestProbeAfterAStallDoesNotFloodALimitedLink(t *testing.T) {
 	for phase := range 10 {
 		link := newLoadedLink(groupLoad, 1e6, 2*time.Second)

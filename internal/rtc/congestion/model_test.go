@@ -157,7 +157,7 @@ func (l *modelLink) allocateBandwidth() {
 	for i := range l.cameras {
 		streams[i] = layers.Stream{SSRC: uint32(i), Bitrate: l.load.computeCameraBitrate(), IsPaused: l.cameras[i].isPaused}
 	}
-	requirements := l.backoff.AllocateStreams(l.now, l.getLimit(), l.load.computeAudioBitrate(), streams, len(streams))
+	requirements := l.backoff.AllocateStreams(l.now, l.getLimit(), l.load.computeAudioBitrate(), streams)
 	for _, stream := range streams {
 		camera := &l.cameras[stream.SSRC]
 		if stream.IsPaused && !camera.isPaused {

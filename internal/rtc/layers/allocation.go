@@ -27,27 +27,24 @@ type Requirements struct {
 // allocation is the state of one call of Allocate.
 type allocation struct {
 	limit, used float64
-	// These are reserved for the streams that would play without their backoff. A later one that resumed in their place
+	// reservedBitrate is for the streams that would play without their backoff. A later one that resumed in their place
 	// would be paused again when that ends.
 	reservedBitrate float64
-	reservedCount   int
 	Requirements
 }
 
-// Allocate sorts streams by priority, and chooses their levels so that at most maxPlayingCount play, within limit
-// beside audioBitrate. limit may be infinite.
+// Allocate sorts streams by priority, and chooses their levels within limit beside audioBitrate.
+// limit may be infinite.
 //
 // In each class of equal priority, every stream gets its lowest level before any gets more. A stream is paused only
 // if not even that fits.
-func Allocate(limit, audioBitrate float64, streams []Stream, maxPlayingCount int) Requirements {
+func Allocate(limit, audioBitrate float64, streams []Stream) Requirements {
 	SortByPriority(streams)
 	a := allocation{limit: limit, used: audioBitrate, Requirements: Requirements{FullBitrate: audioBitrate}}
 	for class, rest := splitClass(streams); len(class) > 0; class, rest = splitClass(rest) {
 		classLimit := a.used + classShare*(limit-a.used)
 		for index := range class {
-			if a.admitStream(&class[index], maxPlayingCount) {
-				maxPlayingCount--
-			}
+			a.admitStream(&class[index])
 		}
 		if len(rest) > 0 {
 			a.upgradeClass(class, min(classLimit, limit))
@@ -70,25 +67,24 @@ func splitClass(streams []Stream) (class, rest []Stream) {
 	return streams[:count], streams[count:]
 }
 
-// admitStream gives s its lowest level, and reports whether it plays.
-func (a *allocation) admitStream(s *Stream, freeCount int) bool {
+// admitStream gives s its lowest level, or pauses it.
+func (a *allocation) admitStream(s *Stream) {
 	a.FullBitrate += s.getBitrate(Level{s.getLargestUseful(), FullFrameRate})
 	s.wasPaused, s.previousLevel, s.burstReserve = s.IsPaused, s.Level, 0
 	s.Level = s.findLowestLevel()
 	s.Bitrate, s.Demand = s.getBitrate(s.Level), s.Level.Spatial
 	s.exceedsLimit = a.used+s.Bitrate > a.limit
 	isPeak := s.MayExceedLimit && !s.wasPaused && a.used+(1-peakMargin)*s.Bitrate <= a.limit
-	canPlay := (s.hasStableFit && !s.exceedsLimit || a.fitsLevel(s, s.Level, 0, a.limit) || isPeak) && freeCount > 0
+	canPlay := s.hasStableFit && !s.exceedsLimit || a.fitsLevel(s, s.Level, 0, a.limit) || isPeak
 	if s.wasPaused {
-		canPlay = canPlay && freeCount > a.reservedCount && a.used+a.reservedBitrate+s.Bitrate <= a.limit
+		canPlay = canPlay && a.used+a.reservedBitrate+s.Bitrate <= a.limit
 	}
 	if canPlay && s.isBackingOff {
-		a.reservedBitrate, a.reservedCount = a.reservedBitrate+s.Bitrate, a.reservedCount+1
+		a.reservedBitrate += s.Bitrate
 	}
 	if s.IsPaused = !canPlay || s.isBackingOff; !s.IsPaused {
 		a.used += s.Bitrate
 	}
-	return !s.IsPaused
 }
 
 // upgradeClass raises the streams of class by one level at a time, in turn.

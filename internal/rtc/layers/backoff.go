@@ -36,14 +36,14 @@ type pauseRecord struct {
 
 // AllocateStreams is Allocate with a backoff for each paused stream, which ends early if nothing limits the streams.
 // A stream that has fitted throughout maxPauseDuration resumes without upgradeMargin.
-func (b *PauseBackoff) AllocateStreams(now time.Time, limit, audioBitrate float64, streams []Stream, maxPlayingCount int) Requirements {
+func (b *PauseBackoff) AllocateStreams(now time.Time, limit, audioBitrate float64, streams []Stream) Requirements {
 	markSpeakers(streams)
-	isLimited := !math.IsInf(limit, 1) || maxPlayingCount < len(streams)
+	isLimited := !math.IsInf(limit, 1)
 	totalBitrate, maxDuration := audioBitrate, maxPauseDuration
 	for index := range streams {
 		totalBitrate += streams[index].Bitrate
 	}
-	if totalBitrate <= idleShare*limit && maxPlayingCount >= len(streams) {
+	if totalBitrate <= idleShare*limit {
 		maxDuration = maxIdlePauseDuration
 	}
 	for index := range streams {
@@ -52,7 +52,7 @@ func (b *PauseBackoff) AllocateStreams(now time.Time, limit, audioBitrate float6
 		s.isBackingOff = isLimited && s.IsPaused && now.Sub(record.pausedAt) < min(record.duration, maxDuration) && s.getClass() <= record.class
 		s.hasStableFit = found && s.IsPaused && now.Sub(record.exceededAt) >= maxPauseDuration
 	}
-	requirements := Allocate(limit, audioBitrate, streams, maxPlayingCount)
+	requirements := Allocate(limit, audioBitrate, streams)
 	b.recordPauses(now, streams)
 	return requirements
 }

@@ -31,8 +31,8 @@ func TestScreensPrecedeRecentSpeakersAndPlayingStreamsAreKept(t *testing.T) {
 		{SSRC: 3, Bitrate: 100, SpokeAt: startTime.Add(-time.Second)},
 		{SSRC: 4, Bitrate: 100, IsScreen: true, IsPaused: true},
 	}
-	listPlaying := func(audioBitrate float64, maxPlayingCount int) (ssrcs []uint32) {
-		Allocate(350, audioBitrate, streams, maxPlayingCount)
+	listPlaying := func(audioBitrate float64) (ssrcs []uint32) {
+		Allocate(350, audioBitrate, streams)
 		for _, stream := range streams {
 			if !stream.IsPaused {
 				ssrcs = append(ssrcs, stream.SSRC)
@@ -40,12 +40,12 @@ func TestScreensPrecedeRecentSpeakersAndPlayingStreamsAreKept(t *testing.T) {
 		}
 		return ssrcs
 	}
-	require.Equal(t, []uint32{4, 3}, listPlaying(100, 4))
-	require.Equal(t, []uint32{4, 3, 2}, listPlaying(0, 4))
-	require.Equal(t, []uint32{4}, listPlaying(0, 1))
-	require.Empty(t, listPlaying(400, 4))
+	require.Equal(t, []uint32{4, 3}, listPlaying(100))
+	require.Equal(t, []uint32{4, 3, 2}, listPlaying(0))
+	require.Equal(t, []uint32{4}, listPlaying(200))
+	require.Empty(t, listPlaying(400))
 	streams[3].Preference.Priority = 1
-	require.Equal(t, []uint32{1}, listPlaying(0, 1))
+	require.Equal(t, []uint32{1}, listPlaying(200))
 }
 
 func TestCameraDropsThroughItsLayersBeforeItIsPaused(t *testing.T) {
@@ -57,11 +57,11 @@ func TestCameraDropsThroughItsLayersBeforeItIsPaused(t *testing.T) {
 		{math.Inf(1), Level{2, 2}}, {1700e3, Level{2, 2}}, {1100e3, Level{2, 1}}, {1000e3, Level{1, 2}}, {2000e3, Level{1, 2}},
 		{400e3, Level{1, 1}}, {200e3, Level{0, 2}}, {100e3, Level{0, 1}}, {60e3, Level{0, 0}},
 	} {
-		Allocate(step.limit, 0, streams, 1)
+		Allocate(step.limit, 0, streams)
 		require.False(t, streams[0].IsPaused, "limit %.0f", step.limit)
 		require.Equal(t, step.expected, streams[0].Level, "limit %.0f", step.limit)
 	}
-	require.Equal(t, Requirements{NextBitrate: 84e3, FullBitrate: 1700e3}, Allocate(59e3, 0, streams, 1))
+	require.Equal(t, Requirements{NextBitrate: 84e3, FullBitrate: 1700e3}, Allocate(59e3, 0, streams))
 	require.True(t, streams[0].IsPaused)
 }
 
@@ -71,7 +71,7 @@ func TestClassOfFortyOnFiveMegabitsShowsTheTutorAndThumbnails(t *testing.T) {
 		for ssrc := range uint32(38) {
 			streams = append(streams, buildCamera(ssrc, 3, table.Preference{MaxHeight: 180}))
 		}
-		Allocate(4500e3, audioBitrate, streams, len(streams))
+		Allocate(4500e3, audioBitrate, streams)
 		require.EqualValues(t, 40, streams[0].SSRC)
 		require.GreaterOrEqual(t, streams[0].Level.Spatial, uint8(1))
 		require.False(t, streams[20].IsPaused)
@@ -81,7 +81,7 @@ func TestClassOfFortyOnFiveMegabitsShowsTheTutorAndThumbnails(t *testing.T) {
 func TestStoppedLayerIsDemandedOnlyIfItWouldBeSent(t *testing.T) {
 	for expected, limit := range []float64{500e3, 1000e3, 3000e3} {
 		streams := []Stream{buildCamera(1, 1, table.Preference{}), buildCamera(2, 1, table.Preference{MaxHeight: 180})}
-		Allocate(limit, 0, streams, 2)
+		Allocate(limit, 0, streams)
 		require.Equal(t, []uint8{uint8(expected), 0}, []uint8{streams[0].Demand, streams[1].Demand})
 		require.Equal(t, Level{0, FullFrameRate}, streams[0].Level)
 	}
@@ -95,13 +95,13 @@ func TestAllocationStaysWithinItsLimitsAndSettles(t *testing.T) {
 				Priority: rapid.Uint8Range(0, 2).Draw(t, "priority"), MaxHeight: 180 * rapid.Uint16Range(0, 2).Draw(t, "height"),
 			}))
 		}
-		Allocate(rapid.Float64Range(0, 20e6).Draw(t, "earlier limit"), 0, streams, len(streams))
+		Allocate(rapid.Float64Range(0, 20e6).Draw(t, "earlier limit"), 0, streams)
 		limit, total := 1000*float64(rapid.IntRange(0, 10_000).Draw(t, "limit")), 0.0
 		for range len(streams) + 2 {
-			Allocate(limit, 0, streams, len(streams))
+			Allocate(limit, 0, streams)
 		}
 		settled := append([]Stream{}, streams...)
-		Allocate(limit, 0, streams, len(streams))
+		Allocate(limit, 0, streams)
 		for index, stream := range streams {
 			require.Equal(t, settled[index].Level, stream.Level)
 			require.Equal(t, settled[index].IsPaused, stream.IsPaused)
@@ -158,7 +158,7 @@ func TestDemandRisesAtOnceAndFallsAfterTheHoldTime(t *testing.T) {
 func TestStreamWithAPeakPlaysOnlyWhileEightyPercentOfItFits(t *testing.T) {
 	for limit, isPaused := range map[float64]bool{910e3: false, 890e3: true} {
 		streams := []Stream{{SSRC: 1, Bitrate: 1e6, MayExceedLimit: true}}
-		Allocate(limit, 100e3, streams, 1)
+		Allocate(limit, 100e3, streams)
 		require.Equal(t, isPaused, streams[0].IsPaused, "limit %.0f", limit)
 	}
 }

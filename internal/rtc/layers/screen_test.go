@@ -33,7 +33,7 @@ func TestScreenKeepsOneLayerThroughItsSlides(t *testing.T) {
 		streams := []Stream{{Layers: monitor.Layers, IsScreen: true}}
 		for frameIndex := range 600 {
 			sendSlideFrame(&monitor, frameIndex)
-			Allocate(limit, 60e3, streams, 1)
+			Allocate(limit, 60e3, streams)
 			require.False(t, streams[0].IsPaused, "limit %.0f, frame %d", limit, frameIndex)
 			require.Equal(t, expectedSpatial, streams[0].Level.Spatial, "limit %.0f, frame %d", limit, frameIndex)
 		}
@@ -51,7 +51,7 @@ func TestClassOnOneMegabitLeavesRoomForSlidesAndShowsTheSpeakerAtItsFullFrameRat
 		streams = append(streams, buildCamera(ssrc, 1, table.Preference{MaxHeight: 180}))
 		streams[len(streams)-1].SpokeAt = startTime.Add(time.Duration(ssrc/speakerSSRC) * time.Minute)
 	}
-	Allocate(limit, audioBitrate, streams, len(streams))
+	Allocate(limit, audioBitrate, streams)
 	screen, speaker, cameraBitrate := streams[0], streams[1], 0.0
 	for _, camera := range streams[1:] {
 		if !camera.IsPaused {

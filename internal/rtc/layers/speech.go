@@ -10,15 +10,25 @@ const (
 	maxSoundGap       = 150 * time.Millisecond
 	// speechHoldTime spans the pauses between words.
 	speechHoldTime = 800 * time.Millisecond
+	// The loudness covers attackWeight of the way to a louder packet's level, so a click counts less than a word. It falls
+	// by loudnessDecay dB per second, down to minLoudness dBov.
+	attackWeight  = 0.25
+	loudnessDecay = 10
+	minLoudness   = -70
 )
 
 // SpeechDetector finds speech in the audio levels of one participant. The zero value is ready to use.
 type SpeechDetector struct {
 	soundStartedAt, soundAt, spokeAt time.Time
+	// loudness is that at loudnessAt.
+	loudness   float64
+	loudnessAt time.Time
 }
 
 // AddLevel takes the level of a packet that arrived at now, in -dBov.
 func (d *SpeechDetector) AddLevel(now time.Time, level uint8) {
+	loudness := d.GetLoudness(now)
+	d.loudness, d.loudnessAt = loudness+attackWeight*max(-float64(level)-loudness, 0), now
 	if level > maxSpeechLevel {
 		return
 	}
@@ -28,6 +38,11 @@ func (d *SpeechDetector) AddLevel(now time.Time, level uint8) {
 	if d.soundAt = now; now.Sub(d.soundStartedAt) >= minSpeechDuration {
 		d.spokeAt = now
 	}
+}
+
+// GetLoudness returns the envelope of the audio level, in dBov.
+func (d *SpeechDetector) GetLoudness(now time.Time) float64 {
+	return max(d.loudness-loudnessDecay*now.Sub(d.loudnessAt).Seconds(), minLoudness)
 }
 
 // GetSpokeAt returns the time of the last speech, or the zero time.

@@ -20,6 +20,6 @@ func TestKeyframesOfOneLayerDoNotStallTheOthers(t *testing.T) {
 
 func TestLimitedLinkDemandsNoLayerOfUnknownBitrate(t *testing.T) {
 	streams := []Stream{{Layers: NewMonitor(3, false).Layers}}
-	Allocate(400e3, 0, streams, 1)
+	Allocate(400e3, 0, streams)
 	require.Zero(t, streams[0].Demand)
 }

@@ -1,0 +1,126 @@
+package forward
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/overload"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+)
+
+// overloadedRoom is a steppedRoom whose node's controller runs on the virtual clock.
+type overloadedRoom struct {
+	*steppedRoom
+	// pausedTrackIDs is keyed by transport id.
+	pausedTrackIDs map[uint64][]string
+}
+
+// newOverloadedRoom gives the first microphoneCount participants a microphone instead of a camera.
+func newOverloadedRoom(t *testing.T, participantCount, microphoneCount int) *overloadedRoom {
+	r := &overloadedRoom{newSteppedRoom(t, participantCount), map[uint64][]string{}}
+	r.SetPauseHandler(func(transportID uint64, trackIDs []string) { r.pausedTrackIDs[transportID] = trackIDs })
+	convertStream := func(stream *table.Stream) {
+		if int(stream.SSRC) < microphoneCount {
+			*stream = table.Stream{TrackID: fmt.Sprint(microphone, stream.SSRC), SSRC: 100 + stream.SSRC, PayloadType: 111, Extensions: stream.Extensions}
+		}
+	}
+	for i := range r.entries {
+		convertStream(&r.entries[i].Uplinks[0].Stream)
+		client := r.participants[i]
+		if i < microphoneCount {
+			client.sender = client.session.OpenSender(r.entries[i].Uplinks[0].Stream)
+		}
+		for j := range r.entries[i].Downlinks {
+			convertStream(&r.entries[i].Downlinks[j])
+		}
+	}
+	r.connectPeers()
+	return r
+}
+
+// runWithDelay runs for duration with batches that take delay. The node has spare time if that is 0.
+func (r *overloadedRoom) runWithDelay(duration, delay time.Duration) {
+	for range duration / (2 * frameInterval) {
+		r.advanceTime(2 * frameInterval)
+		r.drainSockets()
+		if r.router.recordBatchDelay(r.now, delay); delay == 0 {
+			r.engine.overload.spareTime += 2 * frameInterval
+		}
+		r.engine.updateOverload(r.now)
+	}
+}
+
+// countDeliveries returns how many streams the last participant receives.
+func (r *overloadedRoom) countDeliveries() int {
+	r.router.nextMaintenanceAt = r.now.Add(frameInterval + time.Millisecond)
+	r.drainSockets()
+	r.forwardFrames(len(r.participants))
+	return r.drainSockets()[len(r.participants)-1] / packetsPerFrame
+}
+
+func TestOverloadedNodeShedsVideoThenAudioAndAnnouncesBoth(t *testing.T) {
+	const participantCount, microphoneCount, subscriberID = 10, 6, 9
+	room := newOverloadedRoom(t, participantCount, microphoneCount)
+	for room.engine.Stats().VideoPauses == 0 {
+		room.runWithDelay(2*frameInterval, 150*time.Millisecond)
+	}
+	require.Equal(t, overload.CPU, room.engine.GetOverload().Cause)
+	require.True(t, room.engine.IsOverloaded())
+
+	room.runWithDelay(3*time.Second, 150*time.Millisecond)
+	require.Equal(t, []string{"camera6", "camera7", "camera8"}, room.pausedTrackIDs[subscriberID])
+	require.Zero(t, room.engine.Stats().AudioPauses, "this delay harms less than missing microphones")
+	require.Equal(t, microphoneCount, room.countDeliveries())
+
+	room.runWithDelay(3*time.Second, 300*time.Millisecond)
+	require.Len(t, room.pausedTrackIDs[subscriberID], participantCount-1-3)
+	require.Equal(t, 3, room.countDeliveries())
+	require.Positive(t, room.GetUsage().ShedPackets)
+
+	room.runWithDelay(5*time.Second, 0)
+	require.Empty(t, room.pausedTrackIDs[subscriberID])
+	require.Equal(t, participantCount-1, room.countDeliveries())
+	require.Equal(t, overload.None, room.engine.GetOverload().Cause)
+}
+
+func TestShedMicrophoneReturnsWhenItIsTheLoudest(t *testing.T) {
+	const participantCount, subscriberID, speakerID = 8, 7, 6
+	room := newOverloadedRoom(t, participantCount, participantCount)
+	room.runWithDelay(3*time.Second, 300*time.Millisecond)
+	require.Contains(t, room.pausedTrackIDs[subscriberID], "microphone6")
+	room.payload = room.payload[:maxSilentPayloadBytes]
+	for range 10 {
+		room.router.peers[peerKey{transportID: speakerID}].speech.AddLevel(room.now, 0)
+		room.runWithDelay(2*frameInterval, 300*time.Millisecond)
+	}
+	require.NotContains(t, room.pausedTrackIDs[subscriberID], "microphone6")
+	require.Len(t, room.pausedTrackIDs[subscriberID], participantCount-1-3)
+}
+
+func TestSheddingDoesNotAllocate(t *testing.T) {
+	room := newOverloadedRoom(t, 8, 6)
+	room.runWithDelay(4*time.Second, 300*time.Millisecond)
+	for _, p := range room.router.peers {
+		p.nextReportAt = room.now.Add(time.Hour) // Reports allocate, once per second.
+	}
+	require.Zero(t, testing.AllocsPerRun(20, func() {
+		room.advanceTime(2 * frameInterval)
+		room.engine.updateOverload(room.now)
+	}))
+}
+
+func TestBacklogIsProcessedInParts(t *testing.T) {
+	const participantCount, partCount = 40, 3
+	room := newSteppedRoom(t, participantCount)
+	room.transportCount.Store(participantCount)
+	for range partCount * maxBatchOutputCount / participantCount {
+		room.next.datagrams = append(room.next.datagrams, datagram{arrivedAt: time.Now().Add(-time.Minute), data: []byte{0}})
+	}
+	room.next.datagrams[len(room.next.datagrams)-maxBatchOutputCount/participantCount].arrivedAt = time.Now().Add(time.Minute)
+	room.run(room.worker)
+	require.EqualValues(t, partCount*maxBatchOutputCount/participantCount, room.engine.Stats().Drops.Unauthenticated)
+	require.False(t, room.router.shedding.backlog.IsLate(), "the last part was on time")
+}

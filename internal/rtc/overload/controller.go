@@ -1,0 +1,137 @@
+package overload
+
+import (
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/layers"
+)
+
+const (
+	// UpdateInterval is the time between two calls of Controller.Update, and between two reports of a busy room.
+	UpdateInterval = 100 * time.Millisecond
+	// reportLifetime exceeds the duration of a late batch.
+	reportLifetime = 10 * time.Second
+	// packetOverheadBytes is the size of the IPv4 and UDP headers, which all bitrates here include.
+	packetOverheadBytes = 28
+	minAudioCount       = layers.MinAudioCount
+)
+
+// RoomReport is the state of one room.
+type RoomReport struct {
+	// Allocation is the part of Demand that plays. Both may be zero unless the Directive has NeedsDemand, or the room IsLate.
+	Demand     Demand
+	Allocation Traffic
+	// PacketRate is the room's output per second since its previous report, and Feedback what has arrived since then.
+	PacketRate float64
+	Feedback   Feedback
+	// IsLate and Backlog come from the room's BacklogMeter.
+	IsLate  bool
+	Backlog Backlog
+}
+
+// NodeSample has the totals of a node.
+type NodeSample struct {
+	// SentBytes are UDP payload.
+	SentPackets, SentBytes uint64
+	// SpareTime is the time for which the node could have started more work at once.
+	SpareTime time.Duration
+}
+
+type timedReport struct {
+	RoomReport
+	reportedAt time.Time
+}
+
+// Controller finds the one Limit at which all subscribers of a node fit its CPU time and its link. The zero value is ready to use.
+type Controller struct {
+	reports   map[uint64]timedReport
+	rooms     demands
+	cpu       cpuGovernor
+	link      linkGovernor
+	sample    NodeSample
+	updatedAt time.Time
+	directive Directive
+}
+
+// ReportRoom replaces the report of the room with roomID.
+func (c *Controller) ReportRoom(now time.Time, roomID uint64, report RoomReport) {
+	if c.reports == nil {
+		c.reports = map[uint64]timedReport{}
+	}
+	c.reports[roomID] = timedReport{report, now}
+	c.link.window.addFeedback(roomID, report.Feedback)
+}
+
+// GetDirective returns the result of the last Update.
+func (c *Controller) GetDirective() Directive { return c.directive }
+
+// GetStatus describes the result of the last Update.
+func (c *Controller) GetStatus() Status {
+	status := Status{LinkPacketRate: c.link.capacity.packets, LinkBitrate: c.link.capacity.bits}
+	switch {
+	case !c.directive.IsActive:
+	case c.directive.Limit == c.link.limit:
+		status.Cause = Link
+	default:
+		status.Cause = CPU
+	}
+	return status
+}
+
+// Update is due every UpdateInterval. A call that is late because the process has stalled is harmless.
+func (c *Controller) Update(now time.Time, sample NodeSample) {
+	previous, elapsed := c.sample, now.Sub(c.updatedAt)
+	c.sample, c.updatedAt = sample, now
+	packetCount := float64(sample.SentPackets - previous.SentPackets)
+	sent := rate{packetCount, 8 * (float64(sample.SentBytes-previous.SentBytes) + packetOverheadBytes*packetCount)}.scale(1 / elapsed.Seconds())
+
+	allocation := c.collectDemands(now)
+	load := c.measureLateness()
+	load.elapsed, load.spareShare = elapsed, min(float64(sample.SpareTime-previous.SpareTime)/float64(elapsed), 1)
+	c.cpu.update(now, load, c.rooms, allocation)
+	c.link.update(now, sent, c.rooms, allocation)
+
+	limit, isLossShared := c.cpu.limit.intersect(c.link.limit), c.link.isLossShared(now)
+	c.directive = Directive{
+		Limit: limit, NeedsDemand: limit.IsActive || load.lateShare >= minLateShare || isLossShared || c.link.congestedWindowCount > 0,
+		ReducedAt: c.cpu.reducedAt, DropsExpiredPackets: c.cpu.isWithoutVideo(),
+		IsLossShared: isLossShared, HasReducedForLink: c.link.limit.IsActive && c.link.isSettling(now), SuspendsRepairs: c.link.isOverflowing(now),
+	}
+	if !c.cpu.limit.IsActive {
+		c.directive.PaddingShare = c.link.probe.getPaddingShare(now)
+	}
+}
+
+func (c *Controller) collectDemands(now time.Time) (allocation Traffic) {
+	c.rooms = c.rooms[:0]
+	for roomID, report := range c.reports {
+		if now.Sub(report.reportedAt) >= reportLifetime {
+			delete(c.reports, roomID)
+		} else if report.Demand.SubscriberCount > 0 {
+			c.rooms, allocation = append(c.rooms, report.Demand), allocation.Add(report.Allocation)
+		}
+	}
+	return allocation
+}
+
+// measureLateness weights the rooms by their output, because small rooms run on time beside one that is too large.
+func (c *Controller) measureLateness() (sample cpuSample) {
+	var total, delaySum float64
+	for _, report := range c.reports {
+		if total += report.PacketRate; report.IsLate {
+			sample.lateShare += report.PacketRate
+		}
+		if backlog := report.Backlog; backlog.StartedAt.After(c.cpu.reducedAt) {
+			sample.backlogShare += report.PacketRate
+			sample.serviceRatio += report.PacketRate * backlog.ServiceRatio
+			delaySum += report.PacketRate * float64(backlog.Delay)
+		}
+	}
+	if sample.backlogShare > 0 {
+		sample.serviceRatio, sample.backlogDelay = sample.serviceRatio/sample.backlogShare, time.Duration(delaySum/sample.backlogShare)
+	}
+	if total > 0 {
+		sample.lateShare, sample.backlogShare = sample.lateShare/total, sample.backlogShare/total
+	}
+	return sample
+}

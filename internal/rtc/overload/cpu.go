@@ -1,0 +1,86 @@
+package overload
+
+import (
+	"math"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/layers"
+)
+
+const (
+	// cpuAudioWeight is the CPU time of a bit of audio relative to one of video, whose packets are larger.
+	cpuAudioWeight = 5
+	// minLateShare is the share of the node's output from which late rooms show a lack of CPU time.
+	minLateShare = 0.25
+	// A reduction leaves cpuReductionFactor of the work that the node completed, so that it catches up. It assumes a service
+	// ratio of at least minServiceRatio, because a stall within a backlog lowers that.
+	cpuReductionFactor = 0.75
+	minServiceRatio    = 0.6
+	// minAudioSheddingDelay is the delay that harms a conversation more than the loss of its quietest microphones.
+	minAudioSheddingDelay = 200 * time.Millisecond
+	// The budget starts to grow firstHoldTime after a reduction, or repeatedHoldTime if another overload has ended within
+	// recurrenceWindow before it.
+	firstHoldTime    = 500 * time.Millisecond
+	repeatedHoldTime = 2500 * time.Millisecond
+	recurrenceWindow = 20 * time.Second
+	// The budget grows by up to maxGrowthRate per second. That rate falls quadratically with the spare share, and is 0 at
+	// minSpareShare. The growth therefore ends before the node falls behind.
+	maxGrowthRate = 2
+	minSpareShare = 0.2
+	// spareShareWeight smooths the spare share, whose noise would otherwise add up to growth.
+	spareShareWeight = 0.3
+	// minDemandShare bounds the time in which the budget grows back.
+	minDemandShare = 0.05
+)
+
+// cpuGovernor keeps the work of a node within its CPU time.
+type cpuGovernor struct {
+	budget
+	// The budget last grew at grownAt, and may grow again at growsAt.
+	reducedAt, grownAt, growsAt time.Time
+	spareShare                  float64
+}
+
+// cpuSample describes the time since the previous sample.
+type cpuSample struct {
+	elapsed    time.Duration
+	spareShare float64
+	// The other fields are sums over the rooms, weighted by their output. backlogDelay and serviceRatio are means.
+	lateShare, backlogShare, serviceRatio float64
+	backlogDelay                          time.Duration
+}
+
+func (g *cpuGovernor) update(now time.Time, sample cpuSample, rooms demands, allocation Traffic) {
+	g.spareShare += spareShareWeight * (sample.spareShare - g.spareShare)
+	switch {
+	case sample.backlogShare >= minLateShare:
+		cost := allocation.computeCost(cpuAudioWeight)
+		if g.limit.IsActive {
+			cost = min(cost, g.cost)
+		}
+		if g.reducedAt, g.growsAt = now, now.Add(firstHoldTime); now.Sub(g.grownAt) < recurrenceWindow {
+			g.growsAt = now.Add(repeatedHoldTime)
+		}
+		g.reduceCost(cpuReductionFactor*max(sample.serviceRatio, minServiceRatio)*cost, sample.backlogDelay >= minAudioSheddingDelay)
+	case sample.lateShare >= minLateShare:
+		return // Late rooms measure their streams' bitrates too low.
+	case g.limit.IsActive && !now.Before(g.growsAt):
+		g.grownAt = now
+		g.growCost(sample, rooms)
+	}
+	g.updateLimit(rooms, cpuAudioWeight)
+}
+
+func (g *cpuGovernor) growCost(sample cpuSample, rooms demands) {
+	headroom := max(min(sample.spareShare, g.spareShare)-minSpareShare, 0) / (1 - minSpareShare)
+	if headroom == 0 {
+		return
+	}
+	// The growth starts at what the node carries now, which a budget below the audio that always plays understates.
+	minLimit := Limit{IsActive: true, AudioCount: protectedAudioCount}
+	if g.mayShedProtectedAudio {
+		minLimit.AudioCount = layers.MinAudioCount
+	}
+	g.cost = max(g.cost, rooms.predictCost(minLimit, cpuAudioWeight), minDemandShare*rooms.predictCost(Limit{}, 0))
+	g.cost *= math.Exp(maxGrowthRate * headroom * headroom * min(sample.elapsed, 2*UpdateInterval).Seconds())
+}
