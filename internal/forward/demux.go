@@ -13,6 +13,8 @@ type datagram struct {
 	source   clientAddress
 	// The datagram reached this host after socketEmptyAt, and was read at arrivedAt.
 	socketEmptyAt, arrivedAt time.Time
+	// isBacklog is true if the datagram may have waited in a UDP socket for over maxVideoBacklog.
+	isBacklog bool
 	// peer is the one at source, or nil. If isTrial is set, it is instead one that uses the datagram's SSRC.
 	peer    *peer
 	isTrial bool

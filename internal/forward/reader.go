@@ -9,6 +9,11 @@ import (
 	"github.com/wovenleaf/rsfu/internal/rtc/udp"
 )
 
+// maxVideoBacklog is the longest stall whose video is still forwarded. The publishers have left for the standby by then, so
+// the backlog ends with late frames. A browser takes their delay for the path's, and later holds punctual frames for as
+// long; see journal/bug-backlog-freezes-a-return.md.
+const maxVideoBacklog = 750 * time.Millisecond
+
 // socketReader is the job that empties one UDP socket.
 type socketReader struct {
 	engine *Engine
@@ -67,7 +72,7 @@ func (r *socketReader) dispatchDatagrams(now time.Time, datagrams []udp.Datagram
 	dispatcher := &r.engine.dispatcher
 	for _, received := range datagrams {
 		incoming := newDatagram(now, clientAddress{Route: received.Source}, received.Data)
-		incoming.socketEmptyAt = r.emptyAt
+		incoming.socketEmptyAt, incoming.isBacklog = r.emptyAt, now.Sub(r.emptyAt) > maxVideoBacklog
 		switch incoming.protocol {
 		case transport.SRTP:
 			dispatcher.hasMedia.Store(true)

@@ -84,6 +84,9 @@ func (p *peer) receiveRTP(datagram *datagram) error {
 	case !p.router.mayForward(datagram):
 		p.engine.incrementCounter(notPermittedDrops)
 		u.track.discardReceivedPackets()
+	case datagram.isBacklog && u.Stream().IsVideo():
+		p.engine.incrementCounter(overloadDrops)
+		u.track.discardReceivedPackets()
 	case !p.allowDatagram(u, len(datagram.data)):
 		p.engine.incrementCounter(rateLimitedDrops)
 	case p.router.shedding.isExpired(p.router.now.Sub(datagram.arrivedAt)):
