@@ -1,0 +1,161 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+)
+
+const (
+	timelineStep = 5 * time.Second
+	// starvedShare is the share of its CPU time that a host must lose to its hypervisor to count as starved.
+	starvedShare = 0.15
+)
+
+type summarizeCommand struct {
+	Directory string `arg:"" type:"existingdir" help:"Directory that has every host's results below it."`
+}
+
+// Run is called by kong.
+func (c *summarizeCommand) Run() error {
+	results, err := readResults(c.Directory)
+	if err != nil {
+		return err
+	}
+	return writeSummary(os.Stdout, results)
+}
+
+func writeSummary(output io.Writer, results []hostResult) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	writeCPUShares(table, results)
+	writeTimeline(table, results)
+	writeMoveCounts(table, results)
+	return table.Flush()
+}
+
+// cpuColumns are the columns of writeCPUShares. They add up to all of a host's time, and the last is what it loses.
+var cpuColumns = []func(usage) float64{
+	func(u usage) float64 { return u.CPU.User + u.CPU.Nice },
+	func(u usage) float64 { return u.CPU.System + u.CPU.IRQ + u.CPU.SoftIRQ },
+	func(u usage) float64 { return u.CPU.Iowait },
+	func(u usage) float64 { return u.CPU.Idle },
+	func(u usage) float64 { return u.CPU.Steal },
+}
+
+func writeCPUShares(table io.Writer, results []hostResult) {
+	fmt.Fprintln(table, "hosts\tseconds\tcomputing\tkernel\tdisk\tidle\twithheld\tstarved hosts")
+	for _, role := range []role{storeRole, nodeRole, clientRole} {
+		hosts := filterByRole(results, role)
+		for _, phase := range [][2]time.Duration{{0, firstFaultAt}, {firstFaultAt, zoneLossAt}, {zoneLossAt, zoneLossAt + zoneLossLength}} {
+			totals, starvedCount := make([]float64, len(cpuColumns)), 0
+			for _, host := range hosts {
+				seconds := make([]float64, len(cpuColumns))
+				for index, readCounter := range cpuColumns {
+					seconds[index] = host.sumIncrease(phase[0].Seconds(), phase[1].Seconds(), readCounter)
+					totals[index] += seconds[index]
+				}
+				if seconds[len(seconds)-1] > starvedShare*sumValues(seconds) {
+					starvedCount++
+				}
+			}
+			fmt.Fprintf(table, "%s\t%v to %v\t", role, phase[0].Seconds(), phase[1].Seconds())
+			for _, total := range totals {
+				fmt.Fprintf(table, "%.0f%%\t", 100*total/sumValues(totals))
+			}
+			fmt.Fprintf(table, "%d of %d\n", starvedCount, len(hosts))
+		}
+	}
+}
+
+func writeTimeline(table io.Writer, results []hostResult) {
+	fmt.Fprintln(table, "\nsecond\tsent Mpackets/s\tnode cores p50; p90; max\tnode kpackets/s p50; p90; max\tstore MB/s p50\tpeer MB/s\tvideo pauses\tsuspicions\tmoves")
+	nodes, stores, step := filterByRole(results, nodeRole), filterByRole(results, storeRole), timelineStep.Seconds()
+	for from := generatorsAt.Seconds(); from < endAt.Seconds(); from += step {
+		listRates := func(hosts []hostResult, unit float64, readCounter func(usage) float64) []float64 {
+			rates := make([]float64, len(hosts))
+			for index, host := range hosts {
+				rates[index] = host.sumIncrease(from, from+step, readCounter) / step / unit
+			}
+			return rates
+		}
+		countByReason := make(map[string]int)
+		for _, m := range listMoves(nodes) {
+			if m.seconds >= from && m.seconds < from+step {
+				countByReason[m.reason]++
+			}
+		}
+		fmt.Fprintf(table, "%v\t%.2f\t%s\t%s\t%s\t%.1f\t%.0f\t%.0f\t%s\n", from,
+			sumValues(listRates(nodes, 1e6, sumSeries("media_sent_packets_total"))),
+			formatQuantiles(listRates(nodes, 1, func(u usage) float64 { return u.ServerCPUSeconds }), "%.1f", 0.5, 0.9, 1),
+			formatQuantiles(listRates(nodes, 1e3, func(u usage) float64 { return float64(u.NetworkPackets) }), "%.0f", 0.5, 0.9, 1),
+			formatQuantiles(listRates(stores, 1e6, func(u usage) float64 { return float64(u.NetworkBytes) }), "%.1f", 0.5),
+			sumValues(listRates(nodes, 1e6, sumSeries("peer_sent_bytes_total"))),
+			step*sumValues(listRates(nodes, 1, sumSeries("media_video_pauses_total"))),
+			step*sumValues(listRates(nodes, 1, sumSeries("node_suspicions_total"))),
+			formatCounts(countByReason))
+	}
+}
+
+func writeMoveCounts(table io.Writer, results []hostResult) {
+	countByReason, countByRoom, earlyCountByRoom := make(map[string]int), make(map[string]int), make(map[string]int)
+	for _, m := range listMoves(results) {
+		if m.seconds >= endAt.Seconds() {
+			continue
+		}
+		countByReason[m.reason]++
+		countByRoom[m.room]++
+		if m.seconds < firstFaultAt.Seconds() {
+			earlyCountByRoom[m.room]++
+		}
+	}
+	fmt.Fprintf(table, "\nmoves by reason: %s\n", formatCounts(countByReason))
+	fmt.Fprintf(table, "rooms by their number of moves: %s\n", formatCounts(countRoomsByMoves(countByRoom)))
+	fmt.Fprintf(table, "the same before the first fault: %s\n", formatCounts(countRoomsByMoves(earlyCountByRoom)))
+}
+
+func listMoves(results []hostResult) (moves []move) {
+	for _, result := range results {
+		moves = append(moves, result.moves...)
+	}
+	return moves
+}
+
+func countRoomsByMoves(countByRoom map[string]int) map[int]int {
+	roomCounts := make(map[int]int)
+	for _, moveCount := range countByRoom {
+		roomCounts[moveCount]++
+	}
+	return roomCounts
+}
+
+func formatCounts[Key string | int](counts map[Key]int) string {
+	var texts []string
+	for _, key := range slices.Sorted(maps.Keys(counts)) {
+		texts = append(texts, fmt.Sprintf("%v: %d", key, counts[key]))
+	}
+	return strings.Join(texts, ", ")
+}
+
+func formatQuantiles(values []float64, format string, quantiles ...float64) string {
+	if len(values) == 0 {
+		return "-"
+	}
+	slices.Sort(values)
+	texts := make([]string, len(quantiles))
+	for index, quantile := range quantiles {
+		texts[index] = fmt.Sprintf(format, values[min(len(values)-1, int(quantile*float64(len(values))))])
+	}
+	return strings.Join(texts, "; ")
+}
+
+func sumValues(values []float64) (sum float64) {
+	for _, value := range values {
+		sum += value
+	}
+	return sum
+}

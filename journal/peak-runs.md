@@ -1,0 +1,40 @@
+# The peak on many machines
+
+The starting point is [the collapse of 22e1635](peak-with-media.md). These runs use `bench/peak`, with the same rooms, faults and kind of machines, and add one durable
+message per person and minute.
+
+## Run 1: the loops are broken, and load is not yet measured
+
+**Question.** The [overload model](overload-model.md) says that the collapse is gone, but 32 cores carry only 20 real nodes with 1,000 people. Does it hold with
+real media on 60 nodes, and which of full links, stalling hosts and starved clients does the most harm? The answer decides what
+measured load and the relay must handle first. No smaller cluster answers it: the amplification grew with the number of nodes, and the links fill only at the real rate.
+
+**Rule, fixed before the run.** A machine is starved if its host withholds over 15% of its CPU time during the measured phase.
+
+One run of 45bbd32, 114 core-hours. All 180 generators reported. 37 were on starved machines; the restore times are those of the other 35,910 people, in seconds.
+
+| Phase | Limit | Measured | Why the last were last |
+| --- | --- | --- | --- |
+| One join: p50; p99 | 0.2 to 1.0 | 0.74; 2.2 | |
+| Crash at 15 s: p50; p99 | 0.15; 0.37 | 0.25; 1.02 | |
+| Crash at 30 s | 0.15; 0.37 | 5.6; 32 | Its rooms filled the links of their new nodes, and video was paused |
+| Pauses at 45 and 75 s | 0.38; 0.60 | 0.53; 43 and 0.46; 41 | The same |
+| A zone is lost | 0.38; 0.60 | 0.66; 44 | Every survivor's link was full. 27% of the audio was lost |
+
+| CPU time of the nodes' machines | Computing | Kernel | Disk | Idle | Withheld |
+| --- | --- | --- | --- | --- | --- |
+| Before the faults | 29% | 29% | 0% | 31% | 11% |
+| While the zone was lost | 33% | 37% | 0% | 23% | 7% |
+
+The coordination no longer collapsed: 7,260 moves against 28,700, 227 suspicions against 3,500, and store traffic 4 times its steady rate against 25.
+Every acknowledged change and message survived. The median node used 1.8 cores before the faults and 3.5 at most, so the machines waited for their links. The causes, worst first:
+
+1. **Retransmissions amplify a full link.** The survivors were asked for about 300,000 packets a second and sent 350,000 to 535,000, of which 30 to 45% were retransmissions.
+   Lease renewals, peer dials and signaling shared that queue. That also explains the violations of check 17: all 14 were offers that had no outcome within 5 to 8 s, 13 of them during or just after the zone's loss.
+2. **Subscribers' limits fell for loss that was the node's,** and stayed low. There were 429,000 video pauses, on links without a bandwidth limit.
+3. **3,944 moves were `unreachable`,** 180 of them before any fault. Clients took loss, or their own lack of CPU time, for the owner's silence.
+4. **Standbys were concentrated.** One node's rooms went to 6 or 7 nodes. In the zone's loss, one survivor got 113 rooms and another 6. Nodes that returned stayed nearly empty.
+
+**Wrong guesses.** I expected stalling hosts to do the most harm. Hosts that lost 20 to 39% of their CPU time were slow, but caused only two or three false suspicions.
+I also took the workload for constant. Its random changes open muted microphones, so it grows from 7.7 to about 12 million packets a second by the time that the zone is lost.
+That is more than 40 of these links carry, so this test cannot be passed without shedding. The run of 22e1635 had the same growth.
