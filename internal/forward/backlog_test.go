@@ -1,39 +1,57 @@
 package forward
 
 import (
+	"net"
+	"sync"
+	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-// sendDuringLongStall stalls the reader with packet 1, and leaves the packets 2 to 10 in the socket.
-func sendDuringLongStall(room *testRoom, publisher *testClient) {
-	room.delayRead(&room.mutex, func() {
-		publisher.sendPacket(false)
-		time.Sleep(2 * maxVideoBacklog)
-		for range 9 {
-			publisher.sendPacket(false)
+// suspendableSocket does not read while readMutex is held.
+type suspendableSocket struct {
+	*net.UDPConn
+	readMutex *sync.Mutex
+}
+
+func (s suspendableSocket) Read(buffer []byte) (int, error) {
+	byteCount, err := s.UDPConn.Read(buffer)
+	s.readMutex.Lock()
+	defer s.readMutex.Unlock()
+	return byteCount, err
+}
+
+func TestClientWithUnreadPacketsKeepsItsSocket(t *testing.T) {
+	t.Parallel()
+	for _, isInCallback := range []bool{false, true} {
+		room := startRoom(t)
+		publisher, subscriber := room.addPublisher(microphone), room.addSubscriber(microphone)
+		var readMutex sync.Mutex
+		var socketCount atomic.Int32
+		subscriber.wrapSocket = func(socket *net.UDPConn) net.Conn {
+			if socketCount.Add(1) > 1 {
+				return socket
+			}
+			return suspendableSocket{socket, &readMutex}
 		}
-	})
-}
-
-func TestVideoBacklogOfALongStallIsDropped(t *testing.T) {
-	t.Parallel()
-	room := startRoom(t)
-	publisher, subscriber := room.startTrack(camera)
-	sendDuringLongStall(room, publisher)
-	room.waitForStats("the backlog is dropped", func(s Stats) bool { return s.Drops.Overload > 0 })
-	publisher.sendUntilKeyframe(subscriber)
-	for _, packet := range subscriber.getPackets() {
-		require.True(t, packet.number < 2 || packet.number > 10, "packet %d was forwarded", packet.number)
+		room.connectClients()
+		publisher.sendPacket(false)
+		subscriber.waitForPackets(1)
+		getAddress := func() (address clientAddress) {
+			room.runOnWorker(func() { address = room.router.peersByUfrag[subscriber.entry.LocalUfrag].address })
+			return address
+		}
+		address, blockingMutex := getAddress(), &readMutex
+		if isInCallback {
+			blockingMutex = &subscriber.mutex
+		}
+		blockingMutex.Lock()
+		waitUntil(t, "the subscriber probes a second time, or moves", func() bool {
+			publisher.sendPacket(false)
+			return socketCount.Load() > 2 || getAddress() != address
+		})
+		blockingMutex.Unlock()
+		require.Equal(t, address, getAddress(), "isInCallback %t", isInCallback)
 	}
-}
-
-func TestAudioBacklogOfALongStallIsForwarded(t *testing.T) {
-	t.Parallel()
-	room := startRoom(t)
-	publisher, subscriber := room.startTrack(microphone)
-	sendDuringLongStall(room, publisher)
-	subscriber.waitForPackets(11)
 }
