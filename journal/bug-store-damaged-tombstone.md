@@ -28,8 +28,13 @@ After the finalization, the node that sweeps rewrites each log record that has n
 - Owner records are not rewritten, because their revision is the epoch. Those of 7e82ea8 end with the first claim.
 - Doing all of it inside the request was rejected: it reads every stored room once, which can exceed the request's 15 s.
 
+## Keys without data
+Leases, renewal counters, versions and expiries had empty values, so after a restart nothing covered their keys. An expiry's key holds its time, and a wrong one deletes a room's bans early.
+Their value is now the checksum of the key, which costs 5 bytes. No release reads these values, and the members of 22e1635 verify them like any record.
+
 ## What remains
-Damage to the key of an empty value, or a revision that stays in order, on a member that restarts before its next scan. And [divergence without any damaged record](bug-store-overwritten-damage.md), which no check of one member can find.
+A deletion whose key turns into another existing key, or whose revision changes and stays in order, on a member that restarts before its next scan. That file is one that a valid history could have produced:
+etcd writes only the key and the revision of a tombstone, and rebuilds its index from them. No check of that member alone can refuse it, short of never deleting or of changing etcd. Likewise for [divergence without any damaged record](bug-store-overwritten-damage.md), which no check of one member can find.
 
 ## Fail-stop instead of repair
 Stopping every damaged member would delete the repair of snapshots and its marks, about 500 lines. It was not done here: members of 22e1635 still exchange those marks, and the store would need an operator whenever a second member is down. No new kind of damage is repaired.

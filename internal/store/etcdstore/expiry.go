@@ -40,9 +40,9 @@ func (s *Store) ReleaseRoom(ctx context.Context, release store.Release) error {
 	if err != nil && !errors.Is(err, store.ErrUnreadableRecord) {
 		return err
 	}
-	writes = append(writes, clientv3.OpPut(logExpiries.formatPrefix(release.ExpiresAt)+release.Room, ""))
+	writes = append(writes, buildMarkerPut(logExpiries.formatPrefix(release.ExpiresAt)+release.Room))
 	if !release.SegmentsExpireAt.IsZero() && release.SegmentsExpireAt.Before(release.ExpiresAt) {
-		writes = append(writes, clientv3.OpPut(segmentExpiries.formatPrefix(release.SegmentsExpireAt)+release.Room, ""))
+		writes = append(writes, buildMarkerPut(segmentExpiries.formatPrefix(release.SegmentsExpireAt)+release.Room))
 	}
 	return s.deleteOwnership(ctx, release.Fence, writes...)
 }

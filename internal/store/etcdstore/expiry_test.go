@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/internal/store/checksum"
 	"github.com/wovenleaf/rsfu/internal/store/storetest"
 )
 
@@ -41,4 +42,24 @@ func TestCompactionDeletesOnlyTheExpiredLogsOfReleasedRooms(t *testing.T) {
 	expiries, _, err := s.readPrefix(t.Context(), expiryPrefix, bulkTimeout)
 	require.NoError(t, err)
 	require.Len(t, expiries, 2)
+}
+
+func TestKeysWithoutDataHaveAChecksum(t *testing.T) {
+	s := startSingleMember(t)
+	storetest.ClaimRoom(t, s, "running", 0)
+	fence := storetest.ClaimRoom(t, s, "released", 0)
+	storetest.AppendBatches(t, s, &fence, 1)
+	release := store.Release{Fence: fence, ExpiresAt: time.Now().Add(2 * time.Hour), SegmentsExpireAt: time.Now().Add(time.Hour)}
+	require.NoError(t, s.ReleaseRoom(t.Context(), release))
+	_, err := s.RenewLease(t.Context(), "incarnation")
+	require.NoError(t, err)
+	for _, prefix := range []string{expiryPrefix, segmentExpiryPrefix, versionPrefix, leasePrefix, renewalPrefix} {
+		entries, _, err := s.readPrefix(t.Context(), prefix, bulkTimeout)
+		require.NoError(t, err)
+		require.NotEmpty(t, entries, prefix)
+		for _, entry := range entries {
+			require.False(t, checksum.IsDamaged(entry.Key, entry.Value), prefix)
+			require.True(t, checksum.IsDamaged(append(entry.Key, 'x'), entry.Value), prefix)
+		}
+	}
 }

@@ -39,7 +39,7 @@ func formatRenewalCounterKey(incarnation string) string {
 // roomKeys holds the keys of one room.
 type roomKeys struct {
 	owner string
-	// version is empty, and is deleted with owner. Each claim and each commit with ChangesVersion writes it.
+	// version has no data, and is deleted with owner. Each claim and each commit with ChangesVersion writes it.
 	version string
 	// logPrefix covers snapshot and batchPrefix.
 	logPrefix   string

@@ -80,7 +80,7 @@ func (s *Store) addChecksum(ctx context.Context, key string) error {
 	// The write makes the expiry of a released room obsolete; see buildDeletion.
 	renewExpiry := transaction{
 		conditions: []clientv3.Cmp{requireMissing(newRoomKeys(room).owner)},
-		onSuccess:  []clientv3.Op{clientv3.OpPut(logExpiries.formatPrefix(time.Now().Add(maxOldLogRetention))+room, "")},
+		onSuccess:  []clientv3.Op{buildMarkerPut(logExpiries.formatPrefix(time.Now().Add(maxOldLogRetention)) + room)},
 	}
 	_, err = s.execute(ctx, transaction{
 		conditions: []clientv3.Cmp{requireRevision(key, "=", entry.ModRevision)},

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -41,6 +42,11 @@ func encodeRecord(key string, record versionedRecord) (string, error) {
 		return "", fmt.Errorf("encode %s: %w", proto.MessageName(record), err)
 	}
 	return string(checksum.EncodeField([]byte(key), fields)) + string(fields), nil
+}
+
+// buildMarkerPut writes a key of which only the name and the revision are read. Its value lets a member detect a damaged name.
+func buildMarkerPut(key string) clientv3.Op {
+	return clientv3.OpPut(key, string(checksum.EncodeField([]byte(key), nil)))
 }
 
 func lacksChecksum(entry *mvccpb.KeyValue) bool {

@@ -22,7 +22,7 @@ func (s *Store) RenewLease(ctx context.Context, incarnation string) (int64, erro
 	key, counterKey := leasePrefix+incarnation, formatRenewalCounterKey(incarnation)
 	isLeaseRolledBack := transaction{
 		conditions: []clientv3.Cmp{requireRevision(key, ">", 0), requireRevision(key, "<", last.revision)},
-		onFailure:  []clientv3.Op{clientv3.OpPut(key, ""), clientv3.OpPut(counterKey, "")},
+		onFailure:  []clientv3.Op{buildMarkerPut(key), buildMarkerPut(counterKey)},
 	}
 	isCounterRolledBack := transaction{
 		conditions: []clientv3.Cmp{requireRevision(counterKey, "<", last.revision)},

@@ -42,7 +42,7 @@ func (s *Store) Claim(ctx context.Context, claim store.Claim) (store.ClaimResult
 	// log if the record is this call's. In the failure branch, a duplicate of this call wrote it.
 	readLog := []clientv3.Op{clientv3.OpGet(keys.logPrefix, clientv3.WithPrefix(), clientv3.WithLimit(claimPageSize))}
 	readOwner := clientv3.OpGet(keys.owner)
-	write.onSuccess = []clientv3.Op{clientv3.OpPut(keys.owner, record), clientv3.OpPut(keys.version, ""), readOwner, clientv3.OpTxn(nil, readLog, nil)}
+	write.onSuccess = []clientv3.Op{clientv3.OpPut(keys.owner, record), buildMarkerPut(keys.version), readOwner, clientv3.OpTxn(nil, readLog, nil)}
 	write.onFailure = []clientv3.Op{readOwner, clientv3.OpTxn([]clientv3.Cmp{requireValue(keys.owner, record)}, readLog, nil)}
 	// A majority that cannot read the log still reports the owner record.
 	var claimed atomic.Pointer[store.Ownership]
@@ -127,7 +127,7 @@ func buildCommit(commit store.Commit) (roomTransaction, error) {
 		writes = append(writes, clientv3.OpPut(keys.snapshot, snapshot))
 	}
 	if commit.ChangesVersion {
-		writes = append(writes, clientv3.OpPut(keys.version, ""))
+		writes = append(writes, buildMarkerPut(keys.version))
 	}
 	if commit.TrimBelow > 0 {
 		writes = append(writes, clientv3.OpDelete(keys.batchPrefix, clientv3.WithRange(keys.formatBatchKey(commit.TrimBelow))))

@@ -39,11 +39,14 @@ func TestKnownIssueReplacementAtANewAddressDoesNotReleaseAWithheldSnapshot(t *te
 	require.ErrorContains(t, v.checkOnlySource(8000), "1 of the 2 other members answered")
 }
 
-// etcd builds its index from the damaged file, and an empty value has no checksum that covers its key.
-func TestKnownIssueDamagedKeyOfAnEmptyValueIsNotDetectedAfterARestart(t *testing.T) {
+// etcd builds its index from the damaged file, and writes a tombstone without a value that could hold a checksum.
+func TestKnownIssueDeletionOfAnotherKeyIsNotDetectedAfterARestart(t *testing.T) {
 	keyStore, database := openKeyStore(t)
-	keyStore.Put([]byte("lease"), nil, lease.NoLease)
-	damaged := openDamagedCopy(t, database, "\x05lease\x10", "\x05leasd\x10")
+	for _, key := range []string{"batch-1", "batch-3"} {
+		keyStore.Put([]byte(key), addChecksum(key, "value"), lease.NoLease)
+	}
+	tombstone := deleteKey(keyStore, "batch-1")
+	damaged := openDamagedCopy(t, database, tombstone+"batch-1", tombstone+"batch-3")
 	restarted := mvcc.NewStore(zap.NewNop(), damaged, &lease.FakeLessor{}, mvcc.StoreConfig{})
 	defer restarted.Close()
 	require.Zero(t, requireSummary(t, restarted, damaged, restarted.Rev()).DamagedCount)
