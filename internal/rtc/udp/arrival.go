@@ -11,6 +11,18 @@ type ArrivalReader interface {
 	ReadWithArrival(buffer []byte) (byteCount int, arrivedAt time.Time, err error)
 }
 
+// Pusher is a connected socket whose datagrams can be handled without a goroutine that reads them.
+type Pusher interface {
+	// PushDatagrams passes each datagram that has not been read to handle, one at a time, until the socket is closed.
+	// The socket must not be read afterward. handle must neither block nor retain datagram.
+	PushDatagrams(handle func(datagram []byte, arrivedAt time.Time))
+}
+
+// BacklogReporter is a socket that knows better than the kernel whether a datagram is waiting for its reader.
+type BacklogReporter interface {
+	HasUnreadDatagram() bool
+}
+
 // NewArrivalReader returns conn itself if it is an ArrivalReader, and uses the kernel's timestamps for a *net.UDPConn.
 // Where neither is possible, the arrival time is the time of the read.
 func NewArrivalReader(conn net.Conn) ArrivalReader {

@@ -36,14 +36,15 @@ func (r *timestampReader) ReadWithArrival(buffer []byte) (byteCount int, arrived
 	if err != nil {
 		return 0, arrivedAt, err
 	}
-	if timestamp, found := parseTimestamp(r.control[:controlBytes]); found {
+	if timestamp, found := ParseTimestamp(r.control[:controlBytes]); found {
 		arrivedAt = arrivedAt.Add(-min(max(arrivedAt.Sub(timestamp), 0), arrivedAt.Sub(r.arrivedAt)))
 	}
 	r.arrivedAt = arrivedAt
 	return byteCount, arrivedAt, nil
 }
 
-func parseTimestamp(control []byte) (timestamp time.Time, found bool) {
+// ParseTimestamp returns the wall-clock time in the control message of a socket with SO_TIMESTAMP.
+func ParseTimestamp(control []byte) (timestamp time.Time, found bool) {
 	var value unix.Timeval
 	if len(control) < unix.CmsgLen(int(unsafe.Sizeof(value))) {
 		return time.Time{}, false

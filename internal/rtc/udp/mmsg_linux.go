@@ -14,10 +14,10 @@ import (
 // datagramsPerRead is the most datagrams in one recvmmsg call.
 const datagramsPerRead = 32
 
-// messageHeader is struct mmsghdr.
-type messageHeader struct {
+// MessageHeader is struct mmsghdr.
+type MessageHeader struct {
 	unix.Msghdr
-	byteCount uint32
+	ByteCount uint32
 }
 
 // segmentControl is a UDP_SEGMENT control message.
@@ -83,7 +83,7 @@ type messageCall struct {
 	errno                     syscall.Errno
 }
 
-func newMessageCall(rawConn syscall.RawConn, number uintptr, headers *messageHeader) *messageCall {
+func newMessageCall(rawConn syscall.RawConn, number uintptr, headers *MessageHeader) *messageCall {
 	c := &messageCall{rawConn: rawConn}
 	c.invoke = func(fd uintptr) {
 		c.messageCount, _, c.errno = unix.RawSyscall6(number, fd, uintptr(unsafe.Pointer(headers)), c.headerCount, unix.MSG_DONTWAIT, 0, 0)
@@ -107,7 +107,7 @@ func (c *messageCall) transferMessages(headerCount int) (messageCount int, errno
 type batchReader struct {
 	call      *messageCall
 	routes    routeCache
-	headers   [datagramsPerRead]messageHeader
+	headers   [datagramsPerRead]MessageHeader
 	vectors   [datagramsPerRead]unix.Iovec
 	addresses [datagramsPerRead]socketAddress
 	controls  [datagramsPerRead][maxAddressControlBytes]byte
@@ -136,7 +136,7 @@ func (r *batchReader) readBatch() (datagrams []Datagram, hasMore bool, err error
 	for i := range count {
 		header := &r.headers[i]
 		route := r.routes.getRoute(r.addresses[i].decode(), r.controls[i][:header.Controllen])
-		r.datagrams[i] = Datagram{Source: route, Data: r.buffers[i][:header.byteCount]}
+		r.datagrams[i] = Datagram{Source: route, Data: r.buffers[i][:header.ByteCount]}
 		header.Controllen = maxAddressControlBytes // The kernel has overwritten it.
 	}
 	return r.datagrams[:count], count == datagramsPerRead, nil
@@ -146,7 +146,7 @@ type batchWriter struct {
 	call      *messageCall
 	plain     plainWriter
 	useGSO    bool
-	headers   [messagesPerFlush]messageHeader
+	headers   [messagesPerFlush]MessageHeader
 	addresses [messagesPerFlush]socketAddress
 	controls  [messagesPerFlush]sendControl
 	vectors   [messagesPerFlush]unix.Iovec

@@ -10,8 +10,11 @@ import (
 )
 
 // HasUnreadDatagram reports whether the kernel holds a datagram for conn. It may be called during a read, and is
-// false unless conn is a syscall.Conn.
+// false unless conn is a syscall.Conn or a BacklogReporter.
 func HasUnreadDatagram(conn net.Conn) bool {
+	if reporter, isReporter := conn.(BacklogReporter); isReporter {
+		return reporter.HasUnreadDatagram()
+	}
 	socket, hasDescriptor := conn.(syscall.Conn)
 	if !hasDescriptor {
 		return false

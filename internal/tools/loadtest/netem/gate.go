@@ -30,15 +30,34 @@ func (g *Gate) Unblock() {
 // Filter is one direction of a Gate. It has no pointers, so processes can share it.
 type Filter struct {
 	blockCount atomic.Int32
+	// blockedAt and unblockedAt are the Unix times in nanoseconds of the last changes of blockCount from and to 0.
+	blockedAt, unblockedAt atomic.Int64
 	// kbps is the rate limit or 0, and idleAt the Unix time in nanoseconds at which its queue is empty.
 	kbps, idleAt atomic.Int64
 }
 
 // Block drops traffic until the matching Unblock. Calls nest, so that faults can overlap.
-func (f *Filter) Block() { f.blockCount.Add(1) }
+func (f *Filter) Block() {
+	if f.blockCount.Add(1) == 1 {
+		f.blockedAt.Store(time.Now().UnixNano())
+	}
+}
 
 // Unblock ends one Block.
-func (f *Filter) Unblock() { f.blockCount.Add(-1) }
+func (f *Filter) Unblock() {
+	if f.blockCount.Add(-1) == 0 {
+		f.unblockedAt.Store(time.Now().UnixNano())
+	}
+}
+
+// wasOpenAt is exact unless f has changed more than twice since the Unix time, which is in nanoseconds.
+func (f *Filter) wasOpenAt(time int64) bool {
+	blockedAt, unblockedAt := f.blockedAt.Load(), f.unblockedAt.Load()
+	if f.blockCount.Load() > 0 {
+		return unblockedAt <= time && time < blockedAt
+	}
+	return time < blockedAt || unblockedAt <= time
+}
 
 // SetRateLimit limits the datagrams that all Links together receive through f. 0 removes the limit.
 func (f *Filter) SetRateLimit(kbps int64) { f.kbps.Store(kbps) }
@@ -67,6 +86,15 @@ type path []*Filter
 func (p path) isOpen() bool {
 	for _, filter := range p {
 		if filter.blockCount.Load() > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (p path) wasOpenAt(instant time.Time) bool {
+	for _, filter := range p {
+		if !filter.wasOpenAt(instant.UnixNano()) {
 			return false
 		}
 	}

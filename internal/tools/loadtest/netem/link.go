@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/udp"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/eventloop"
 )
 
 // Profile describes a client link. The zero value is a perfect link.
@@ -24,6 +25,9 @@ type Profile struct {
 	IsRateVariable bool
 	// IsUDPBlocked drops all UDP packets of the first network.
 	IsUDPBlocked bool
+	// PushesDatagrams makes the UDP sockets of a link that is not perfect implement udp.Pusher. That saves a goroutine
+	// switch per packet, but a handler that blocks stalls other links.
+	PushesDatagrams bool
 }
 
 // GateFinder returns the gate in front of a destination, or nil if it has none.
@@ -32,6 +36,8 @@ type GateFinder func(network, address string) *Gate
 // Link is one client's access network. Blocking its Gate disconnects the client.
 type Link struct {
 	Gate
+	profile          Profile
+	loop             *eventloop.Loop
 	isPerfect        bool
 	uplink, downlink *shaper
 	findGate         GateFinder
@@ -48,8 +54,9 @@ type Link struct {
 // NewLink returns a connected link. It takes ownership of random.
 func NewLink(profile Profile, random *rand.Rand, findGate GateFinder) *Link {
 	link := &Link{
-		isPerfect: profile == Profile{IsUDPBlocked: profile.IsUDPBlocked}, findGate: findGate, random: random,
-		uplink: newShaper(profile, profile.UpKbps, random), downlink: newShaper(profile, profile.DownKbps, random),
+		profile: profile, loop: eventloop.Select(), findGate: findGate, random: random,
+		isPerfect: profile == Profile{IsUDPBlocked: profile.IsUDPBlocked, PushesDatagrams: profile.PushesDatagrams},
+		uplink:    newShaper(profile, profile.UpKbps, random), downlink: newShaper(profile, profile.DownKbps, random),
 	}
 	link.source = newSource(random, profile.IsUDPBlocked)
 	link.lifetime, link.cancel = context.WithCancel(context.Background())
@@ -109,14 +116,21 @@ func (l *Link) Dial(ctx context.Context, network, address string) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
-	gated := &gatedDatagramConn{
-		datagramConn: socket.(datagramConn), arrivals: udp.NewArrivalReader(socket), remoteLink: &destination.Outgoing,
+	filters := datagramRoute{
+		remoteLink: &destination.Outgoing,
 		writeRoute: append(route, &current.datagramFilter), readRoute: path{&l.Incoming, &current.filter, &destination.Outgoing, &current.datagramFilter},
 	}
 	if l.isPerfect {
-		return gated, nil
+		return &gatedDatagramConn{socket.(datagramConn), udp.NewArrivalReader(socket), filters}, nil
 	}
-	return newShapedDatagramConn(gated, l.uplink, l.downlink), nil
+	shaped, err := newShapedDatagramConn(l, socket.(datagramConn), filters)
+	if err != nil {
+		return nil, &net.OpError{Op: "dial", Net: network, Err: err}
+	}
+	if l.profile.PushesDatagrams {
+		return pushingDatagramConn{shaped}, nil
+	}
+	return shaped, nil
 }
 
 // dialStream spends the handshake's round trip before it connects, so a refusal takes one too.

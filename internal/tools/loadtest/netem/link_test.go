@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/udp"
 )
 
 const (
@@ -222,7 +224,7 @@ func TestRateLimitOfADestinationIsSharedByAllLinks(t *testing.T) {
 	// One datagram fills the link for 8 s.
 	destination.Outgoing.SetRateLimit(1)
 	writeText(t, firstServer, string(make([]byte, 1000)))
-	_, err := first.Read(make([]byte, maxDatagramBytes))
+	_, err := first.Read(make([]byte, udp.MaxDatagramBytes))
 	require.NoError(t, err)
 	writeText(t, secondServer, "lost")
 	_, err = readText(second, silenceTimeout)

@@ -10,7 +10,7 @@ func newLinkProfile(plan scenario.Participant) netem.Profile {
 	network := plan.Network
 	return netem.Profile{
 		RTT: network.RTT, Jitter: network.Jitter, Loss: network.Loss, DownKbps: network.DownKbps, UpKbps: network.UpKbps,
-		IsRateVariable: plan.IsRateLimited, IsUDPBlocked: network.UDPBlocked,
+		IsRateVariable: plan.IsRateLimited, IsUDPBlocked: network.UDPBlocked, PushesDatagrams: true,
 	}
 }
 
