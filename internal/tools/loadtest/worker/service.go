@@ -29,6 +29,8 @@ const (
 	tokenLifetime = 2 * time.Minute
 	// gcPercent makes garbage collections rare. Each stalls all of a worker's participants, and adds to the measured times.
 	gcPercent = 300
+	// heapBytesPerParticipant covers the field load. The limit keeps the request within the memory of a small machine.
+	heapBytesPerParticipant, maxHugePageBytes = 4 << 20, 2 << 30
 )
 
 // Serve answers a Pool's calls until the standard input ends, which it also does when the runner is
@@ -105,10 +107,15 @@ func (s *service) Configure(setup Setup, _ *none) error {
 	}
 	s.participants = map[int]*participant.Participant{}
 	slices.Sort(setup.Rooms)
+	plans := map[int]scenario.Participant{}
 	for index, plan := range setup.Scenario.ExpandParticipants() {
 		if _, isAssigned := slices.BinarySearch(setup.Rooms, plan.Room); isAssigned {
-			s.participants[index] = participant.New(plan, s.environment)
+			plans[index] = plan
 		}
+	}
+	requestHugePages(min(len(plans)*heapBytesPerParticipant, maxHugePageBytes))
+	for index, plan := range plans {
+		s.participants[index] = participant.New(plan, s.environment)
 	}
 	return startCPUProfile(setup.CPUProfilePath)
 }
