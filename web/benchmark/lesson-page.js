@@ -2,6 +2,8 @@
 
 import { LocalTrack, Session } from "@wovenleaf/rsfu";
 
+import { joinLiveKit } from "./livekit-page.js";
+
 const SLIDE_DURATION_MS = 10_000;
 const POINTER_INTERVAL_MS = 100;
 const WORDS = "the derivative of a product is the sum of two terms in which one factor stays 3x² + 7x − 12 = 0".split(" ");
@@ -71,9 +73,11 @@ async function captureSource(kind, cameraConstraints) {
 }
 
 /** `sizes` has the size of each video's element. A member without it subscribes to nothing, and a page may have many such. */
-export async function joinLesson({ kinds, camera: cameraConstraints, sizes, ...options }) {
-  const tracks = [];
-  for (const kind of kinds) tracks.push(new LocalTrack(await captureSource(kind, cameraConstraints), { kind }));
+export async function joinLesson({ kinds, camera: cameraConstraints, sizes, livekit, ...options }) {
+  const sources = new Map();
+  for (const kind of kinds) sources.set(kind, await captureSource(kind, cameraConstraints));
+  if (livekit) return joinLiveKit(livekit, sources, sizes && ((track) => playTrack(track, sizes)));
+  const tracks = [...sources].map(([kind, source]) => new LocalTrack(source, { kind }));
   const session = new Session();
   if (sizes) session.on("trackPublished", (track) => playTrack(track, sizes));
   await session.join({ ...options, tracks, autoSubscribe: sizes !== undefined, timeoutMs: 60_000 });

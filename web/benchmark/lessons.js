@@ -8,10 +8,11 @@ import { parseArgs } from "node:util";
 
 import { Fixture } from "../test/support/fixture.js";
 import { writeClip } from "./clip.js";
+import { LiveKitPlatform, readCpuTimeMs, RsfuPlatform } from "./platforms.js";
 import { computeAudioLossPercent, getMedian, measureRestore, summarizeFrames } from "./playback.js";
 
 const WARM_UP_MS = 15_000;
-const MEASUREMENT_MS = 45_000;
+const IDLE_MS = 5000;
 const SWITCH_PHASE_MS = 20_000;
 /** Covers the restore, and the second gap that a wrong bandwidth estimate would cause. */
 const FAULT_PHASE_MS = 5000;
@@ -25,41 +26,52 @@ const TILE = [160, 90];
 const PAIR_SIZES = { default: [1280, 720] };
 const CLASS_SIZES = { "tutor screen": [960, 540], "tutor video": [640, 360], default: TILE };
 
+async function openLessonPage(platform) {
+  const page = await platform.fixture.openPage(platform.fixture.site.url);
+  await Promise.all([page.setViewport({ width: 1700, height: 1100 }), platform.preparePage(page)]);
+  return page.evaluateHandle(() => import("/benchmark/lesson-page.js"));
+}
+
 /** Joins in a page of its own, behind a link with `conditions`. */
-async function joinMember(fixture, identity, conditions, options) {
-  const [relay, page] = [await fixture.startRelay(), await fixture.openPage(fixture.site.url)];
-  await page.setViewport({ width: 1700, height: 1100 });
+async function joinMember(platform, identity, conditions, overrides) {
+  const [{ relay, options }, module] = [await platform.admitMember(identity, true), await openLessonPage(platform)];
   relay.link.setConditions(conditions);
-  const { token, urls } = await fixture.cluster.fetchCredentials(fixture.room, identity);
-  const module = await page.evaluateHandle(() => import("/benchmark/lesson-page.js"));
-  const member = { kinds: ["audio", "video"], camera: CAMERAS[identity] ?? CAMERAS.student, ...options };
-  await module.evaluate((module, member) => module.joinLesson(member), {
-    ...member,
-    token,
-    urls: urls.map((url) => relay.rewriteUrls(url)),
-  });
-  return { relay, describePlayers: () => module.evaluate((module) => module.describePlayers()) };
+  const member = { kinds: ["audio", "video"], camera: CAMERAS[identity] ?? CAMERAS.student, ...options, ...overrides };
+  await module.evaluate((module, member) => module.joinLesson(member), member);
+  return { platform, relay, describePlayers: () => module.evaluate((module) => module.describePlayers()) };
 }
 
 /** To fit one machine, the classmates share a page, subscribe to nothing, and have no microphone, standby or emulated link. */
-async function joinClassmates(fixture, count) {
-  const module = await (await fixture.openPage(fixture.site.url)).evaluateHandle(() => import("/benchmark/lesson-page.js"));
+async function joinClassmates(platform, count) {
+  const module = await openLessonPage(platform);
   for (let index = 0; index < count; index++) {
-    const credentials = await fixture.cluster.fetchCredentials(fixture.room, `classmate-${index}`);
-    const member = { ...credentials, kinds: ["video"], camera: CAMERAS.classmate, standby: false };
+    const { options } = await platform.admitMember(`classmate-${index}`, false);
+    const member = { ...options, kinds: ["video"], camera: CAMERAS.classmate, standby: false };
     await module.evaluate((module, member) => module.joinLesson(member), member);
   }
 }
 
-async function joinPair(fixture, studentConditions) {
-  await joinMember(fixture, "tutor", { rttMs: studentConditions.rttMs }, { sizes: { default: [640, 360] } });
-  return joinMember(fixture, "student", studentConditions, { sizes: PAIR_SIZES });
+/** Returns a function that gives the CPU time of each role since this call, in percent of one core. */
+async function startCpuMeter(platform) {
+  const roles = Object.entries(await platform.listProcesses());
+  const readTimesMs = () => Promise.all(roles.map(([, processIds]) => readCpuTimeMs(processIds)));
+  const [startTimesMs, startTime] = [await readTimesMs(), Date.now()];
+  return async () => {
+    const computePercent = (timeMs, index) =>
+      Number(((100 * (timeMs - startTimesMs[index])) / (Date.now() - startTime)).toFixed(1));
+    return Object.fromEntries((await readTimesMs()).map((timeMs, index) => [roles[index][0], computePercent(timeMs, index)]));
+  };
 }
 
-async function joinLargeClass(fixture, studentConditions) {
-  await joinMember(fixture, "tutor", { rttMs: 40 }, { kinds: ["audio", "video", "screen"] });
-  await joinClassmates(fixture, Number(options.classmates));
-  return joinMember(fixture, "student", studentConditions, { kinds: [], sizes: CLASS_SIZES });
+async function joinPair(platform, studentConditions) {
+  await joinMember(platform, "tutor", { rttMs: studentConditions.rttMs }, { sizes: { default: [640, 360] } });
+  return joinMember(platform, "student", studentConditions, { sizes: PAIR_SIZES });
+}
+
+async function joinLargeClass(platform, studentConditions) {
+  await joinMember(platform, "tutor", { rttMs: 40 }, { kinds: ["audio", "video", "screen"] });
+  await joinClassmates(platform, Number(options.classmates));
+  return joinMember(platform, "student", studentConditions, { kinds: [], sizes: CLASS_SIZES });
 }
 
 /** Runs `startPhase`, and returns what `student` plays and downloads in the following `durationMs`. */
@@ -98,18 +110,20 @@ async function measurePhase(student, durationMs, startPhase = () => {}) {
 
 async function measureSteadyState(student) {
   await sleep(WARM_UP_MS);
-  return measurePhase(student, MEASUREMENT_MS);
+  const readCpuPercent = await startCpuMeter(student.platform);
+  return { ...(await measurePhase(student, 1000 * options.seconds)), cpuPercent: await readCpuPercent() };
 }
 
-async function measureSmallClass(fixture, tutorKinds, sizes) {
-  await joinMember(fixture, "tutor", { rttMs: 40 }, { kinds: tutorKinds });
-  for (const index of [0, 1, 2]) await joinMember(fixture, `classmate-${index}`, { rttMs: 40 });
-  return measureSteadyState(await joinMember(fixture, "student", { kbps: 20_000, rttMs: 40 }, { sizes }));
+/** The others subscribe only if they have `otherSizes`. */
+async function measureSmallClass(platform, tutorKinds, sizes, otherSizes) {
+  await joinMember(platform, "tutor", { rttMs: 40 }, { kinds: tutorKinds, sizes: otherSizes });
+  for (const index of [0, 1, 2]) await joinMember(platform, `classmate-${index}`, { rttMs: 40 }, { sizes: otherSizes });
+  return measureSteadyState(await joinMember(platform, "student", { kbps: 20_000, rttMs: 40 }, { sizes }));
 }
 
 /** The page gets no `online` event. */
-async function measureSwitch(fixture, changesAddress) {
-  const student = await joinLargeClass(fixture, { kbps: 20_000, rttMs: 40 });
+async function measureSwitch(platform, changesAddress) {
+  const student = await joinLargeClass(platform, { kbps: 20_000, rttMs: 40 });
   const switchLink = (kbps) => {
     student.relay.link.setConditions({ kbps, rttMs: 40 });
     if (changesAddress) student.relay.changeAddress();
@@ -121,34 +135,52 @@ async function measureSwitch(fixture, changesAddress) {
   return { before, slow, after, fullQualityAfterMs: after.getRestoreMs(before.tutor.medianHeight) };
 }
 
-async function measureFault(fixture, action) {
-  const student = await joinPair(fixture, { kbps: 20_000, rttMs: 80 });
+async function measureFault(platform, action) {
+  const student = await joinPair(platform, { kbps: 20_000, rttMs: 80 });
   await sleep(WARM_UP_MS);
   const { tutor: before } = await measurePhase(student, FAULT_PHASE_MS);
-  const { owner } = await fixture.cluster.getRoom(fixture.room);
-  const phase = await measurePhase(student, FAULT_PHASE_MS, () => fixture.cluster.runNodeAction(owner, action));
-  if (action !== "restart") await fixture.cluster.runNodeAction(owner, action === "pause" ? "resume" : "restart");
+  const { owner } = await platform.fixture.cluster.getRoom(platform.fixture.room);
+  const phase = await measurePhase(student, FAULT_PHASE_MS, () => platform.fixture.cluster.runNodeAction(owner, action));
+  if (action !== "restart") await platform.fixture.cluster.runNodeAction(owner, action === "pause" ? "resume" : "restart");
   return { before, after: phase.tutor, fullQualityAfterMs: phase.getRestoreMs(before.medianHeight) };
 }
 
-const CASES = {
-  "pair-weak": async (fixture) => measureSteadyState(await joinPair(fixture, { kbps: 1000, rttMs: 40 })),
-  "class-tiles": (fixture) => measureSmallClass(fixture, ["audio", "video"], { default: TILE }),
-  "class-tiles-screen": (fixture) => measureSmallClass(fixture, ["audio", "video", "screen"], CLASS_SIZES),
-  "class-weak": async (fixture) => measureSteadyState(await joinLargeClass(fixture, { kbps: 1000, rttMs: 40 })),
-  "class-throttle": (fixture) => measureSwitch(fixture, false),
-  "class-switch": (fixture) => measureSwitch(fixture, true),
-  "pair-crash": (fixture) => measureFault(fixture, "kill"),
-  "pair-pause": (fixture) => measureFault(fixture, "pause"),
-  "pair-restart": (fixture) => measureFault(fixture, "restart"),
+const COMMON_CASES = {
+  "pair-weak": async (platform) => measureSteadyState(await joinPair(platform, { kbps: 1000, rttMs: 40 })),
+  "class-tiles": (platform) => measureSmallClass(platform, ["audio", "video"], { default: TILE }),
+  "class-full": (platform) => measureSmallClass(platform, ["audio", "video"], CLASS_SIZES, CLASS_SIZES),
+  "class-tiles-screen": (platform) => measureSmallClass(platform, ["audio", "video", "screen"], CLASS_SIZES),
+  "class-weak": async (platform) => measureSteadyState(await joinLargeClass(platform, { kbps: 1000, rttMs: 40 })),
+  "class-throttle": (platform) => measureSwitch(platform, false),
 };
+
+/** These need rsfu's relay or its cluster. */
+const RSFU_CASES = {
+  "class-switch": (platform) => measureSwitch(platform, true),
+  "pair-crash": (platform) => measureFault(platform, "kill"),
+  "pair-pause": (platform) => measureFault(platform, "pause"),
+  "pair-restart": (platform) => measureFault(platform, "restart"),
+};
+
+const CASES = { ...COMMON_CASES, ...RSFU_CASES };
 
 const { values: options, positionals } = parseArgs({
   allowPositionals: true,
-  options: { runs: { type: "string", default: "3" }, classmates: { type: "string", default: "23" }, clip: { type: "string" } },
+  options: {
+    runs: { type: "string", default: "3" },
+    classmates: { type: "string", default: "23" },
+    clip: { type: "string" },
+    seconds: { type: "string", default: "45" },
+    livekit: { type: "string" },
+    "livekit-client": { type: "string" },
+    "livekit-port": { type: "string", default: "17880" },
+  },
 });
-for (const name of ["runs", "classmates"]) {
+for (const name of ["runs", "classmates", "seconds", "livekit-port"]) {
   if (!/^[1-9]\d*$/.test(options[name])) throw new RangeError(`--${name} is "${options[name]}", expected a positive integer`);
+}
+if (Boolean(options.livekit) !== Boolean(options["livekit-client"])) {
+  throw new RangeError("expected both or neither of --livekit and --livekit-client");
 }
 const unknownCase = positionals.find((name) => !Object.hasOwn(CASES, name));
 if (unknownCase) throw new RangeError(`the case is "${unknownCase}", expected one of ${Object.keys(CASES).join(", ")}`);
@@ -156,16 +188,32 @@ if (unknownCase) throw new RangeError(`the case is "${unknownCase}", expected on
 const directory = await mkdtemp(join(tmpdir(), "rsfu-lessons-"));
 const clipPath = options.clip ?? join(directory, "clip.y4m");
 const fixture = new Fixture([`--use-file-for-fake-video-capture=${clipPath}`]);
+const livekit = options.livekit
+  ? new LiveKitPlatform(fixture, options["livekit-client"], Number(options["livekit-port"]))
+  : undefined;
+const platforms = [new RsfuPlatform(fixture), ...(livekit ? [livekit] : [])];
 try {
   if (!options.clip) await writeClip(clipPath);
   await fixture.start();
+  await livekit?.start(options.livekit);
   console.log(await fixture.browser.version());
+  const idleMeters = await Promise.all(platforms.map(startCpuMeter));
+  await sleep(IDLE_MS);
+  for (const [index, { name }] of platforms.entries())
+    console.log("idle", name, JSON.stringify({ cpuPercent: await idleMeters[index]() }));
   for (const name of positionals.length > 0 ? positionals : Object.keys(CASES)) {
     for (let runIndex = 0; runIndex < Number(options.runs); runIndex++) {
-      console.log(name, JSON.stringify({ ...(await CASES[name](fixture)), loadAverage: Math.round(loadavg()[0]) }));
-      await fixture.resetRoom();
+      for (const platform of Object.hasOwn(RSFU_CASES, name) ? platforms.slice(0, 1) : platforms) {
+        console.log(
+          name,
+          platform.name,
+          JSON.stringify({ ...(await CASES[name](platform)), loadAverage: Math.round(loadavg()[0]) }),
+        );
+        await fixture.resetRoom();
+      }
     }
   }
 } finally {
+  livekit?.stop();
   await Promise.all([fixture.stop(), rm(directory, { recursive: true })]);
 }
