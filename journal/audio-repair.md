@@ -30,7 +30,29 @@ They had 3 cores of a shared machine with a load average of 15 to 100. A cell is
 - Only the report's fraction is raised. By its source, libwebrtc's bandwidth estimate uses the cumulative count.
 - **RED** was not built or measured. Firefox does not offer it for audio, so it would help only Chromium on long paths. It doubles a listener's audio bitrate, and a retransmission would have to repeat the same redundant frames.
 
-The targets are met in Chromium at 40 ms, and missed at 150 ms and in Firefox.
+With these two mechanisms, the targets are met in Chromium at 40 ms, and missed at 150 ms and in Firefox.
+
+## Repetition
+What remained was every case in which a browser does not ask. The node now sends the previous packet again, as the identical datagram, ahead of each new one.
+
+| Option | Verdict |
+| --- | --- |
+| RED | Not built. It has the same redundancy with fewer packets, but not in Firefox, and each subscriber would need its own payload |
+| A larger `jitterBufferTarget`, so that Chromium asks | Not built. It adds a round trip of delay to the conversation, and does nothing in Firefox |
+| Both copies at once | Not built. Wireless loss comes in bursts |
+| **The copy 20 ms later** | Built. It needs no negotiation, and the receiver's replay window drops a needless one |
+
+Three runs of 30 s each, on four cores of a shared machine with a load average of 24 to 31. Loss is independent, which favors any redundancy.
+
+| Concealed | 5% loss | 20% loss | Jitter buffer |
+| --- | --- | --- | --- |
+| Chromium, 150 ms | 0, 0.05, 0.22% | 0.86, 1.08, 1.31% | 51 to 88 ms |
+| Firefox, 40 ms | 0.11, 0.23, 0.34% | 0.87, 1.14, **14.3%** | 51 to 75 ms |
+
+The run with 14.3% had almost no error correction either, a download between those with and without copies, and a jitter buffer of 8 ms. It was not traced.
+
+The trigger is the subscriber's reception report, which counts a retransmitted packet as received. A Chromium whose NACKs work therefore gets no copies.
+The copies also hide the loss that they repair, so any loss extends them by 30 s. One report's fraction would be no trigger: a single loss is 2% of a speaker's second, and 40% of a silent microphone's.
 
 ## Silence suppression
 With `usedtx=1`, a silent microphone sends a packet every 400 ms. The SDK sets it and not the node, because only the SDK knows which section carries music.

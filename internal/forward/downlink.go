@@ -111,6 +111,7 @@ func (d *downlink) forwardPacket(source rtpstream.Packet) {
 		}
 		return
 	}
+	d.repeatPreviousAudio(packet)
 	d.peer.queueRTP(&d.Sender, packet)
 	if wasWaiting {
 		d.backfillPackets(source.Index + 1)

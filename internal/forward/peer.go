@@ -26,6 +26,8 @@ type peer struct {
 	// pacer is nil unless the link is limited, or was until recently.
 	pacer *pacing.Pacer
 	queue sendQueue
+	// audioRepeater is nil unless the client has recently reported lost audio.
+	audioRepeater *rtpstream.AudioRepeater
 
 	// engine and router do not change, so any goroutine may read them.
 	engine *Engine
@@ -183,6 +185,7 @@ func (p *peer) runTimers() {
 	if p.isActive {
 		p.repairHorizon = p.session.Estimator.UpdateRepairHorizon(now)
 		p.reportFeedback()
+		p.detectTCPCongestion()
 		p.router.shedding.addSubscriber(p.allocateBandwidth())
 		p.reportLimit()
 	}

@@ -37,6 +37,7 @@ func (p *peer) receiveReports(feedback transport.Feedback) {
 		if d := p.downlinks[report.SSRC]; d != nil {
 			if source := d.track.source; source != nil && !source.Stream().IsVideo() {
 				source.subscriberLoss.AddReport(p.router.now, report.FractionLost)
+				p.recordAudioLoss(report)
 			}
 			if roundTripTime, ok := d.MeasureRoundTrip(p.router.now, report); ok {
 				p.session.RoundTripTime = roundTripTime

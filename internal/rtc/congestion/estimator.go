@@ -27,6 +27,9 @@ type Estimator struct {
 	// IgnoresCongestion is set by a sender whose own link may be full. Feedback then lowers no limit.
 	IgnoresCongestion bool
 
+	// isReliable is set by RecordReliablePath.
+	isReliable bool
+
 	epoch time.Time
 	// sentAt is the time of the last packet since epoch.
 	sentAt    time.Duration
@@ -104,6 +107,9 @@ func (e *Estimator) ReceiveFeedback(now time.Time, message []byte) {
 
 func (e *Estimator) addReport(now time.Time, sent sentPacket, report packetReport) {
 	report.isLost = report.isLost || sent.byteCount == 0
+	if report.isLost && e.isReliable && !e.probe.isRunning() {
+		return
+	}
 	e.recordDelivery(sent, report)
 	if e.probe.isRunning() {
 		if e.probe.addReport(sent, report) {

@@ -35,6 +35,7 @@ type Conn struct {
 	mutex       sync.Mutex
 	queues      [classCount]queue
 	queuedBytes int
+	drain       drainMeter
 	// frames is the buffer of the current write.
 	frames              []byte
 	isWriting, isClosed bool

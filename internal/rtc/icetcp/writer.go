@@ -47,6 +47,7 @@ func (c *Conn) QueueDatagram(now time.Time, class Class, datagram []byte) {
 	c.queues[class].addDatagram(now.Sub(c.createdAt), datagram)
 	if !c.isWriting {
 		c.isWriting = true
+		c.drain.restart(now)
 		go c.writeQueues()
 	}
 }
@@ -90,6 +91,7 @@ func (c *Conn) takeFrames(now time.Time) []byte {
 			}
 		}
 	}
+	c.drain.addWrite(now, len(c.frames))
 	c.isWriting = len(c.frames) > 0
 	return c.frames
 }

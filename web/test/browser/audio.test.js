@@ -91,7 +91,7 @@ test("a silent microphone sends few packets, and is heard again when it speaks",
 if (!IS_FIREFOX) {
   test("a listener requests lost audio, and the node repeats it", async () => {
     const relay = await fixture.startRelay();
-    await joinWithVoice(relay);
+    const { student } = await joinWithVoice(relay);
     const lostNumbers = new Set();
     let repeatedCount = 0;
     relay.filterPacket = (sender, packet) => {
@@ -102,5 +102,6 @@ if (!IS_FIREFOX) {
       return false;
     };
     await waitUntil("10 packets are repeated", () => repeatedCount >= 10);
+    await waitUntil("the listener has sent a NACK", async () => (await student.getInboundStats("audio")).nackCount > 0);
   });
 }
