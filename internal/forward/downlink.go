@@ -133,11 +133,14 @@ func (d *downlink) backfillPackets(firstIndex uint64) {
 
 func (d *downlink) retransmitPacket(sequenceNumber uint16, isSpeculative bool) {
 	p := d.peer
-	if d.track.source == nil || !p.router.isPermitted || !d.Stream().IsVideo() && p.session.Estimator.IsQueueing() || d.repairFromPacer(sequenceNumber) {
+	if d.track.source == nil || !p.router.isPermitted || !d.Stream().IsVideo() && p.session.Estimator.IsQueueing() {
+		return
+	}
+	if !p.shedding.repairs.AllowsRepair(&p.router.shedding.directive, d.Stream().IsVideo()) || d.repairFromPacer(sequenceNumber) {
 		return
 	}
 	if packet, ok := d.Retransmit(p.router.now, sequenceNumber, &d.track.source.cache, &p.session.RetransmissionBudget); ok {
-		p.engine.incrementCounter(retransmissions)
+		p.countRetransmission()
 		packet.IsSpeculative = isSpeculative
 		d.queueCachedPacket(packet)
 	}

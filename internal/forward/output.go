@@ -102,6 +102,7 @@ func (o *output) sendQueues(w *worker) {
 
 // sendQueue sends in descending size, which makes the fewest GSO messages, unless the link is limited.
 func (p *peer) sendQueue(w *worker) {
+	sentCount := w.sentCount
 	if w.destination = p.address; p.pacer != nil {
 		p.sendPacedQueue(w)
 	} else {
@@ -109,6 +110,7 @@ func (p *peer) sendQueue(w *worker) {
 		p.sendPackets(w, &p.queue.audio)
 		p.sendPadding(w)
 	}
+	p.shedding.sentCount += w.sentCount - sentCount
 	if p.session.SendRTCP(p.queue.rtcp, w.selectRTCPWriter(p.queue.rtcp)) != nil {
 		p.engine.incrementCounter(sendFailures)
 	}

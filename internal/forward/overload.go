@@ -70,9 +70,10 @@ func (e *Engine) pollOverload(now time.Time) {
 
 func (e *Engine) updateOverload(now time.Time) {
 	m, usage := &e.overload, e.GetUsage()
+	repairCount := e.counters[retransmissions].Load() + e.counters[hedgedPackets].Load()
 	m.mutex.Lock()
 	previous := m.controller.GetStatus()
-	m.controller.Update(now, overload.NodeSample{SentPackets: usage.PacketsOut, SentBytes: usage.BytesOut, SpareTime: m.spareTime})
+	m.controller.Update(now, overload.NodeSample{SentPackets: usage.PacketsOut, SentBytes: usage.BytesOut, RepairPackets: uint64(repairCount), SpareTime: m.spareTime})
 	status := m.controller.GetStatus()
 	m.mutex.Unlock()
 	if status.Cause != previous.Cause {

@@ -101,7 +101,7 @@ func (d *downlink) repairFromPacer(sequenceNumber uint16) bool {
 	}
 	isHandled, isRepeated := p.pacer.RepairPacket(p.router.now, &d.Sender, sequenceNumber, p.session.Estimator.GetRoundTrip())
 	if isRepeated {
-		p.engine.incrementCounter(retransmissions)
+		p.countRetransmission()
 	}
 	return isHandled
 }

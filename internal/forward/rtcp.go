@@ -47,21 +47,19 @@ func (p *peer) receiveReports(feedback transport.Feedback) {
 	}
 }
 
-// serveRequests handles the silence report, and the NACKs and keyframe requests that name p's own downlinks. While the
-// node's link overflows, it only repairs audio.
+// serveRequests handles the silence report, and the NACKs and keyframe requests that name p's own downlinks.
 func (p *peer) serveRequests(feedback transport.Feedback) {
-	isSuspended := p.router.shedding.directive.SuspendsRepairs
 	for ssrc, sequenceNumber := range feedback.LostPackets {
-		if d := p.downlinks[ssrc]; d != nil && (!isSuspended || !d.Stream().IsVideo()) {
+		if d := p.downlinks[ssrc]; d != nil {
 			d.retransmitPacket(sequenceNumber, false)
 		}
 	}
-	if isSuspended {
-		return
+	directive := &p.router.shedding.directive
+	if !directive.RationsRepairs {
+		p.receiveSilenceReport(feedback.Silence)
 	}
-	p.receiveSilenceReport(feedback.Silence)
 	for _, ssrc := range feedback.KeyframeSSRCs {
-		if d := p.downlinks[ssrc]; d != nil && !d.isCatchingUp() {
+		if d := p.downlinks[ssrc]; d != nil && !directive.SuspendsVideoRepairs && !d.isCatchingUp() {
 			d.requestKeyframe()
 		}
 	}

@@ -8,10 +8,9 @@ import (
 )
 
 const (
-	// Usage.ShedPackets assumes these sizes.
-	typicalAudioPacketBits = 8 * 140
-	typicalVideoPacketBits = 8 * 1000
-	paddingPacketBits      = 8 * (transport.PaddingPayloadBytes + headerBytes)
+	// Usage.ShedPackets and the padding that replaces withheld streams have these sizes.
+	audioPacketBits = 8 * (transport.SmallPaddingPayloadBytes + headerBytes)
+	videoPacketBits = 8 * (transport.PaddingPayloadBytes + headerBytes)
 	// maxPaddingInterval bounds the burst of padding after a stall.
 	maxPaddingInterval = 50 * time.Millisecond
 )
@@ -31,8 +30,11 @@ type shedding struct {
 
 // peerShedding is a subscriber's part.
 type peerShedding struct {
-	// withheldBitrate is what the subscriber lacks because of the node's limit. paddingBits of it are due as padding.
-	withheldBitrate, paddingBits float64
+	// withheld is what the subscriber lacks because of the node's limit. duePadding is in bits.
+	withheld, duePadding overload.Traffic
+	// sentCount is the number of RTP packets since the last maintenance.
+	sentCount int
+	repairs   overload.RepairRation
 }
 
 func (s *shedding) needsDemand() bool { return s.directive.NeedsDemand || s.backlog.IsLate() }
@@ -54,9 +56,16 @@ func (r *router) beginReport() {
 func (p *peer) reportFeedback() {
 	s, estimator := &p.router.shedding, &p.session.Estimator
 	s.report.Feedback = s.report.Feedback.Add(overload.Feedback(estimator.TakeDelivery(p.router.now)))
+	p.shedding.repairs.AddPackets(p.shedding.sentCount)
+	p.shedding.sentCount = 0
 	if estimator.IgnoresCongestion = s.directive.IsLossShared; s.directive.HasReducedForLink {
 		estimator.RevokeLimit(p.router.now)
 	}
+}
+
+func (p *peer) countRetransmission() {
+	p.shedding.repairs.RecordRepair()
+	p.engine.incrementCounter(retransmissions)
 }
 
 func (s *shedding) addSubscriber(demand overload.Demand, allocation overload.Traffic) {
@@ -69,7 +78,7 @@ func (r *router) finishReport() {
 	seconds := r.now.Sub(s.reportedAt).Seconds()
 	s.report.PacketRate = float64(packetsOut-s.packetsOut) / max(seconds, maintenanceInterval.Seconds())
 	if demand, allocation := s.report.Demand, s.report.Allocation; s.directive.IsActive {
-		packetRate := (demand.Audio-allocation.Audio)/typicalAudioPacketBits + (demand.Video-allocation.Video)/typicalVideoPacketBits
+		packetRate := (demand.Audio-allocation.Audio)/audioPacketBits + (demand.Video-allocation.Video)/videoPacketBits
 		shedCount := uint64(max(packetRate, 0) * min(seconds, 1))
 		r.room.usage.shedPackets.Add(shedCount)
 		r.engine.usage.shedPackets.Add(shedCount)
@@ -102,16 +111,22 @@ func (r *router) schedulePadding() {
 	}
 	for _, p := range r.peers {
 		if p.isActive && p.address.tcp == nil && p.pacer == nil {
-			p.shedding.paddingBits += s.directive.PaddingShare * p.shedding.withheldBitrate * elapsed.Seconds()
-			if p.shedding.paddingBits >= paddingPacketBits {
+			due, seconds := &p.shedding.duePadding, s.directive.PaddingShare*elapsed.Seconds()
+			*due = due.Add(overload.Traffic{Audio: seconds * p.shedding.withheld.Audio, Video: seconds * p.shedding.withheld.Video})
+			if due.Audio >= audioPacketBits || due.Video >= videoPacketBits {
 				p.scheduleSend()
 			}
 		}
 	}
 }
 
+// sendPadding imitates the packet sizes of the withheld streams, because a link can end at a packet rate or at a bitrate.
 func (p *peer) sendPadding(w *worker) {
-	for s := &p.shedding; s.paddingBits >= paddingPacketBits; s.paddingBits -= paddingPacketBits {
+	due := &p.shedding.duePadding
+	for ; due.Video >= videoPacketBits; due.Video -= videoPacketBits {
 		w.WriteDatagram(p.session.AppendPadding(p.router.now, w.Reserve()[:0]))
+	}
+	for ; due.Audio >= audioPacketBits; due.Audio -= audioPacketBits {
+		w.WriteDatagram(p.session.AppendSmallPadding(p.router.now, w.Reserve()[:0]))
 	}
 }

@@ -33,6 +33,8 @@ type RoomReport struct {
 type NodeSample struct {
 	// SentBytes are UDP payload.
 	SentPackets, SentBytes uint64
+	// RepairPackets are the retransmissions and the hedged audio among SentPackets.
+	RepairPackets uint64
 	// SpareTime is the time for which the node could have started more work at once.
 	SpareTime time.Duration
 }
@@ -48,6 +50,7 @@ type Controller struct {
 	rooms     demands
 	cpu       cpuGovernor
 	link      linkGovernor
+	repairs   repairGovernor
 	sample    NodeSample
 	updatedAt time.Time
 	directive Directive
@@ -89,13 +92,16 @@ func (c *Controller) Update(now time.Time, sample NodeSample) {
 	load := c.measureLateness()
 	load.elapsed, load.spareShare = elapsed, min(float64(sample.SpareTime-previous.SpareTime)/float64(elapsed), 1)
 	c.cpu.update(now, load, c.rooms, allocation)
-	c.link.update(now, sent, c.rooms, allocation)
+	repairRate := float64(sample.RepairPackets-previous.RepairPackets) / elapsed.Seconds()
+	c.link.update(now, linkSample{sent, repairRate}, c.rooms, allocation)
 
 	limit, isLossShared := c.cpu.limit.intersect(c.link.limit), c.link.isLossShared(now)
 	c.directive = Directive{
 		Limit: limit, NeedsDemand: limit.IsActive || load.lateShare >= minLateShare || isLossShared || c.link.congestedWindowCount > 0,
 		ReducedAt: c.cpu.reducedAt, DropsExpiredPackets: c.cpu.isWithoutVideo(),
-		IsLossShared: isLossShared, HasReducedForLink: c.link.limit.IsActive && c.link.isSettling(now), SuspendsRepairs: c.link.isOverflowing(now),
+		IsLossShared: isLossShared, HasReducedForLink: c.link.limit.IsActive && c.link.isSettling(now),
+		SuspendsVideoRepairs: c.link.isOverflowing(now),
+		RationsRepairs:       c.repairs.update(now, sent.packets-repairRate, repairRate) || c.link.limit.IsActive || c.link.isOverflowing(now),
 	}
 	if !c.cpu.limit.IsActive {
 		c.directive.PaddingShare = c.link.probe.getPaddingShare(now)

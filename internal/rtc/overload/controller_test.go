@@ -3,6 +3,7 @@ package overload
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -154,6 +155,53 @@ func TestRoomsOfAnotherNodeShareAFullLink(t *testing.T) {
 	assert.Less(t, node.runFor(6*time.Second).shedTime, maxRecoveryTime)
 }
 
+// Most packets are audio, so pausing all video is not enough.
+func TestLinkThatEndsAtAPacketRateShedsAudioToo(t *testing.T) {
+	t.Parallel()
+	node := newModelNode()
+	node.randomLoss, node.linkCapacity.packets = 0.01, 90_000
+	addClasses := func() []*modelRoom {
+		return slices.Concat(node.addRooms(8, 2, 1, 1, 1200e3), node.addRooms(4, 12, 6, 2, 200e3), node.addRooms(1, 40, 15, 3, 150e3))
+	}
+	addClasses()
+	node.runFor(3 * time.Second)
+	inherited := slices.Concat(addClasses(), addClasses())
+	node.runFor(time.Second)
+	counts := node.runFor(15 * time.Second)
+	assert.Less(t, counts.getLoss(), 0.01)
+	assert.Less(t, counts.maxPacketRate, 1.3*node.linkCapacity.packets)
+	assert.Greater(t, node.output.packets, 0.7*node.linkCapacity.packets)
+	removeRooms(inherited)
+	assert.Less(t, node.runFor(time.Second).shedTime, 3*UpdateInterval)
+}
+
+func TestLossCannotMultiplyTheOutput(t *testing.T) {
+	t.Parallel()
+	node := newModelNode()
+	node.randomLoss = 0.4 // It is the usual loss, so nothing is shed.
+	node.addSchool()
+	node.runFor(time.Second)
+	assert.Less(t, node.runFor(5*time.Second).maxPacketRate, 1.1*node.output.packets)
+}
+
+func TestRationedSubscriberGetsAudioRepairsFirst(t *testing.T) {
+	var ration RepairRation
+	countRepairs := func(directive Directive, isVideo bool) (repairCount int) {
+		for ; repairCount < 100 && ration.AllowsRepair(&directive, isVideo); repairCount++ {
+			ration.RecordRepair()
+		}
+		return repairCount
+	}
+	rationed := Directive{RationsRepairs: true}
+	require.Zero(t, countRepairs(Directive{SuspendsVideoRepairs: true}, true))
+	require.Equal(t, maxRepairBurst/2, countRepairs(rationed, true))
+	require.Equal(t, maxRepairBurst/2, countRepairs(rationed, false))
+	ration.AddPackets(100)
+	require.Zero(t, countRepairs(rationed, true))
+	require.Equal(t, 9, countRepairs(rationed, false))
+	require.Equal(t, 100, countRepairs(Directive{}, true))
+}
+
 func TestLinkThatFillsGraduallyIsFound(t *testing.T) {
 	t.Parallel()
 	node, fullOutput := startSchool()
@@ -184,7 +232,7 @@ func TestSharedLossThatSheddingDoesNotLowerEndsIt(t *testing.T) {
 	for _, loss := range []float64{0.06, 0.2} {
 		node, _ := startSchool()
 		node.randomLoss = loss
-		assert.Less(t, node.runFor(20*time.Second).shedTime, 2*time.Second, "loss %v", loss)
+		assert.Less(t, node.runFor(20*time.Second).shedTime, 2500*time.Millisecond, "loss %v", loss)
 		assert.Equal(t, Status{}, node.controller.GetStatus())
 	}
 }

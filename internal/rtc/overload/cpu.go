@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// cpuAudioWeight is the CPU time of a bit of audio relative to one of video, whose packets are larger.
-	cpuAudioWeight = 5
 	// minLateShare is the share of the node's output from which late rooms show a lack of CPU time.
 	minLateShare = 0.25
 	// A reduction leaves cpuReductionFactor of the work that the node completed, so that it catches up. It assumes a service
@@ -54,21 +52,21 @@ func (g *cpuGovernor) update(now time.Time, sample cpuSample, rooms demands, all
 	g.spareShare += spareShareWeight * (sample.spareShare - g.spareShare)
 	switch {
 	case sample.backlogShare >= minLateShare:
-		cost := allocation.computeCost(cpuAudioWeight)
+		cost := allocation.computeCost(packetAudioWeight)
 		if g.limit.IsActive {
 			cost = min(cost, g.cost)
 		}
 		if g.reducedAt, g.growsAt = now, now.Add(firstHoldTime); now.Sub(g.grownAt) < recurrenceWindow {
 			g.growsAt = now.Add(repeatedHoldTime)
 		}
-		g.reduceCost(cpuReductionFactor*max(sample.serviceRatio, minServiceRatio)*cost, sample.backlogDelay >= minAudioSheddingDelay)
+		g.reduceCost(cpuReductionFactor*max(sample.serviceRatio, minServiceRatio)*cost, g.isWithoutVideo() && sample.backlogDelay >= minAudioSheddingDelay)
 	case sample.lateShare >= minLateShare:
 		return // Late rooms measure their streams' bitrates too low.
 	case g.limit.IsActive && !now.Before(g.growsAt):
 		g.grownAt = now
 		g.growCost(sample, rooms)
 	}
-	g.updateLimit(rooms, cpuAudioWeight)
+	g.updateLimit(rooms, packetAudioWeight)
 }
 
 func (g *cpuGovernor) growCost(sample cpuSample, rooms demands) {
@@ -81,6 +79,6 @@ func (g *cpuGovernor) growCost(sample cpuSample, rooms demands) {
 	if g.mayShedProtectedAudio {
 		minLimit.AudioCount = layers.MinAudioCount
 	}
-	g.cost = max(g.cost, rooms.predictCost(minLimit, cpuAudioWeight), minDemandShare*rooms.predictCost(Limit{}, 0))
+	g.cost = max(g.cost, rooms.predictCost(minLimit, packetAudioWeight), minDemandShare*rooms.predictCost(Limit{}, 0))
 	g.cost *= math.Exp(maxGrowthRate * headroom * headroom * min(sample.elapsed, 2*UpdateInterval).Seconds())
 }

@@ -8,6 +8,8 @@ import (
 )
 
 const (
+	// packetAudioWeight makes a cost follow the packet rate, because a packet of video is that much larger than one of audio.
+	packetAudioWeight = 6
 	// protectedAudioCount audio streams of each subscriber play until the node has shed all video. A class with that many
 	// open microphones is not the cause of an overload.
 	protectedAudioCount = 12
@@ -37,14 +39,16 @@ type Directive struct {
 	ReducedAt time.Time
 	// DropsExpiredPackets is true if the node lacks CPU time even without video.
 	DropsExpiredPackets bool
-	// PaddingShare is the multiple of its withheld bitrate that each subscriber gets as padding, which probes the node's link.
+	// PaddingShare is the multiple of its withheld Traffic that each subscriber gets as padding, which probes the node's link.
 	PaddingShare float64
 	// IsLossShared is true while the subscribers' feedback may describe the node's link instead of their own.
 	IsLossShared bool
 	// HasReducedForLink is true from the detection of a full link until the reduction has taken effect.
 	HasReducedForLink bool
-	// SuspendsRepairs withholds retransmissions of video, keyframes and hedged audio, which would add to the loss of a full link.
-	SuspendsRepairs bool
+	// SuspendsVideoRepairs withholds retransmissions of video and keyframes, which would add to the loss of a full link.
+	SuspendsVideoRepairs bool
+	// RationsRepairs limits each subscriber to its RepairRation, and withholds the hedged audio that a subscriber asks for.
+	RationsRepairs bool
 }
 
 // GetSubscriberBitrate returns the limit of the subscriber with subscriberID, whose playing streams have playingBitrate.
@@ -144,9 +148,9 @@ type budget struct {
 	isReduced bool
 }
 
-// reduceCost lowers b to cost. It passes the cost of the protected audio only if mayShedAudio, and if b was already there.
+// reduceCost lowers b to cost. It passes the cost of the protected audio only if mayShedAudio.
 func (b *budget) reduceCost(cost float64, mayShedAudio bool) {
-	b.mayShedProtectedAudio = b.mayShedProtectedAudio || mayShedAudio && b.isWithoutVideo()
+	b.mayShedProtectedAudio = b.mayShedProtectedAudio || mayShedAudio
 	if b.cost, b.isReduced = cost, true; !b.limit.IsActive {
 		b.limit = Limit{IsActive: true, AudioCount: protectedAudioCount}
 	}

@@ -44,7 +44,8 @@ type modelNode struct {
 	remainingPackets                             float64
 	queueDelay                                   time.Duration
 	// transits has one element for each step that no feedback has covered yet.
-	transits []modelTransit
+	transits     []modelTransit
+	reportedLoss float64
 	modelCounts
 }
 
@@ -56,6 +57,7 @@ type modelTransit struct {
 type modelCounts struct {
 	// lossSum adds up the link's loss over stepCount steps.
 	lossSum, stepCount float64
+	maxPacketRate      float64
 	maxDelay           time.Duration
 	shedTime           time.Duration
 }
@@ -179,15 +181,15 @@ func (n *modelNode) reportRooms() {
 	for _, transit := range n.transits[:reportedCount] {
 		mean = modelTransit{mean.loss + transit.loss/float64(reportedCount), mean.queueDelay + transit.queueDelay/time.Duration(reportedCount)}
 	}
-	n.transits = n.transits[reportedCount:]
+	n.transits, n.reportedLoss = n.transits[reportedCount:], min(mean.loss+n.randomLoss, 0.99)
 	for id, room := range n.rooms {
 		report := RoomReport{IsLate: n.backlog.IsLate(), Backlog: n.backlog.GetBacklog()}
 		for _, s := range room.subscribers {
 			report.Demand = report.Demand.Add(s.allocate(n.directive.Limit))
 			report.Allocation = report.Allocation.Add(s.allocation)
 		}
-		padding := n.directive.PaddingShare * (report.Demand.computeCost(1) - report.Allocation.computeCost(1))
-		output := computeRate(report.Allocation.Add(Traffic{Video: padding}))
+		share, allocation := n.directive.PaddingShare, report.Allocation
+		output := computeRate(allocation.Add(Traffic{share * (report.Demand.Audio - allocation.Audio), share * (report.Demand.Video - allocation.Video)}))
 		n.output, report.PacketRate = rate{n.output.packets + output.packets, n.output.bits + output.bits}, output.packets
 		for range int(computeRate(report.Allocation).packets * (time.Duration(reportedCount) * modelStep).Seconds()) {
 			if n.random.Float64() < mean.loss+n.randomLoss+room.ownLoss {
@@ -231,11 +233,23 @@ func (n *modelNode) runProcess() {
 	}
 }
 
+// computeRepairShare assumes that a lost packet is requested until it arrives, up to six times.
+func (n *modelNode) computeRepairShare() float64 {
+	share := min(n.reportedLoss/(1-n.reportedLoss), 6)
+	if n.directive.RationsRepairs {
+		return min(share, subscriberRepairShare)
+	}
+	return share
+}
+
 func (n *modelNode) runLink() {
-	sent := n.output.scale(modelStep.Seconds())
+	output := n.output.scale(1 + n.computeRepairShare())
+	sent := output.scale(modelStep.Seconds())
+	n.sample.RepairPackets += uint64(sent.packets - n.output.packets*modelStep.Seconds())
+	n.maxPacketRate = max(n.maxPacketRate, output.packets)
 	n.sample.SentPackets += uint64(sent.packets)
 	n.sample.SentBytes += uint64(sent.bits/8 - packetOverheadBytes*sent.packets)
-	offered := time.Duration(float64(modelStep) * max(n.output.packets/n.linkCapacity.packets, n.output.bits/n.linkCapacity.bits))
+	offered := time.Duration(float64(modelStep) * max(output.packets/n.linkCapacity.packets, output.bits/n.linkCapacity.bits))
 	n.queueDelay = max(n.queueDelay+offered-modelStep, 0)
 	var loss float64
 	if n.queueDelay > n.maxQueueDelay {

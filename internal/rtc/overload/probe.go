@@ -32,27 +32,27 @@ var (
 // linkProbe finds out whether the node's link carries more than before. It uses padding, because video that is resumed
 // on trial would cost keyframes and be paused again.
 type linkProbe struct {
-	// allowedBitrate is what the streams may use.
-	allowedBitrate float64
-	dueAt          time.Time
+	// allowedCost is what the streams may use.
+	allowedCost float64
+	dueAt       time.Time
 
-	// bitrate is 0 unless a probe is running. The last one started at startedAt, after successCount successes.
-	bitrate, paddingShare float64
-	startedAt             time.Time
-	successCount          int
-	step                  probeStep
-	isPoliced             bool
+	// cost is that of the streams and the padding. It is 0 unless a probe is running. The last one started at startedAt, after successCount successes.
+	cost, paddingShare float64
+	startedAt          time.Time
+	successCount       int
+	step               probeStep
+	isPoliced          bool
 	// baseQueueDelay is that of the last window without a probe.
 	baseQueueDelay time.Duration
 	hasFeedback    bool
 }
 
 func (p *linkProbe) isInEffect(now time.Time) bool {
-	return p.bitrate > 0 || now.Sub(p.startedAt) < probeEffectDuration
+	return p.cost > 0 || now.Sub(p.startedAt) < probeEffectDuration
 }
 
 func (p *linkProbe) getPaddingShare(now time.Time) float64 {
-	if p.bitrate == 0 || now.Sub(p.startedAt) >= p.step.duration-UpdateInterval/2 {
+	if p.cost == 0 || now.Sub(p.startedAt) >= p.step.duration-UpdateInterval/2 {
 		return 0
 	}
 	return p.paddingShare
@@ -67,28 +67,28 @@ func (p *linkProbe) addWindow(now time.Time, queueDelay time.Duration, hasExcess
 	p.hasFeedback = now.Sub(p.startedAt) >= p.step.duration+feedbackTime-UpdateInterval/2
 	switch hasQueue := queueDelay >= p.baseQueueDelay+maxProbeQueueDelay; {
 	case hasExcessiveLoss:
-		p.bitrate, p.successCount, p.dueAt, p.isPoliced = 0, 0, p.startedAt.Add(lossyProbeInterval), !hasQueue
-	case hasQueue && p.bitrate > 0:
-		p.bitrate, p.successCount, p.dueAt, p.isPoliced = 0, 0, p.startedAt.Add(probeInterval), false
+		p.cost, p.successCount, p.dueAt, p.isPoliced = 0, 0, p.startedAt.Add(lossyProbeInterval), !hasQueue
+	case hasQueue && p.cost > 0:
+		p.cost, p.successCount, p.dueAt, p.isPoliced = 0, 0, p.startedAt.Add(probeInterval), false
 	}
 	return true
 }
 
-// advance ends a successful probe, and starts the next one that is due. The streams have allocatedBitrate, and
-// would have demandBitrate without a limit.
-func (p *linkProbe) advance(now time.Time, allocatedBitrate, demandBitrate float64) {
+// advance ends a successful probe, and starts the next one that is due. The streams have allocatedCost, and
+// would have demandCost without a limit.
+func (p *linkProbe) advance(now time.Time, allocatedCost, demandCost float64) {
 	// Too few rooms may be left to give feedback. Their subscribers' own limits then apply.
-	if p.bitrate > 0 && (p.hasFeedback || now.Sub(p.startedAt) >= probeEffectDuration+maxLossWindow) {
-		p.allowedBitrate, p.bitrate, p.successCount = max(p.allowedBitrate, linkUsage*p.bitrate), 0, p.successCount+1
+	if p.cost > 0 && (p.hasFeedback || now.Sub(p.startedAt) >= probeEffectDuration+maxLossWindow) {
+		p.allowedCost, p.cost, p.successCount = max(p.allowedCost, linkUsage*p.cost), 0, p.successCount+1
 	}
-	if p.bitrate > 0 || now.Before(p.dueAt) || p.allowedBitrate >= demandBitrate || allocatedBitrate >= demandBitrate {
+	if p.cost > 0 || now.Before(p.dueAt) || p.allowedCost >= demandCost || allocatedCost >= demandCost {
 		return
 	}
 	if p.step = probeSteps[min(p.successCount, len(probeSteps)-1)]; p.isPoliced && p.successCount == 0 {
 		p.step = policerStep
 	}
 	// The last probe exceeds the demand, so that its success ends the limit although the demand fluctuates.
-	bitrate := p.step.gain * max(p.allowedBitrate, minDemandShare*demandBitrate) / linkUsage
-	p.bitrate, p.startedAt, p.hasFeedback = min(bitrate, maxFillRatio*demandBitrate/linkUsage), now, false
-	p.paddingShare = min(max(p.bitrate-allocatedBitrate, 0)/(demandBitrate-allocatedBitrate), maxPaddingShare)
+	cost := p.step.gain * max(p.allowedCost, minDemandShare*demandCost) / linkUsage
+	p.cost, p.startedAt, p.hasFeedback = min(cost, maxFillRatio*demandCost/linkUsage), now, false
+	p.paddingShare = min(max(p.cost-allocatedCost, 0)/(demandCost-allocatedCost), maxPaddingShare)
 }
