@@ -69,7 +69,7 @@ func (d *dispatcher) run() {
 	for poller := udp.NewPoller(d.engine.port.sockets); d.engine.ctx.Err() == nil; {
 		probe.Begin()
 		now, isBusy := time.Now(), false
-		d.engine.pollOverload(now)
+		d.engine.pollOverload(now, d.getReadInterval(now))
 		for index, isReadable := range poller.PollSockets {
 			reader := readers[index]
 			if !isReadable {
@@ -106,8 +106,15 @@ func (d *dispatcher) collectReads(now time.Time) {
 	d.added = slices.Delete(d.added, 0, len(d.added))
 }
 
+func (d *dispatcher) getReadInterval(now time.Time) time.Duration {
+	if now.Sub(d.mediaAt) < mediaIdleTimeout || now.Sub(d.setupAt) < setupIdleTimeout {
+		return readInterval
+	}
+	return idleReadInterval
+}
+
 func (d *dispatcher) waitForNextRead(readAt time.Time) {
-	if readAt.Sub(d.mediaAt) < mediaIdleTimeout || readAt.Sub(d.setupAt) < setupIdleTimeout {
+	if d.getReadInterval(readAt) == readInterval {
 		d.sleeper.sleepUntil(readAt.Add(readInterval))
 		return
 	}

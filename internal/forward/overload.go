@@ -55,12 +55,12 @@ func (m *overloadMonitor) updateUtilization(now time.Time, workerCount int) (isB
 	return m.isBusy
 }
 
-// pollOverload precedes each read of the port. Time is spare if a worker is idle and the read is punctual, so the
-// time that the host or other goroutines have taken is not.
-func (e *Engine) pollOverload(now time.Time) {
+// pollOverload precedes each read of the port, which was due after interval. Time is spare if a worker is idle and
+// the read is punctual, so the time that the host or other goroutines have taken is not.
+func (e *Engine) pollOverload(now time.Time, interval time.Duration) {
 	m := &e.overload
 	if e.pool.hasIdleWorker() {
-		m.spareTime += min(now.Sub(m.polledAt), readInterval+readInterval/2)
+		m.spareTime += min(now.Sub(m.polledAt), interval+interval/2)
 	}
 	if m.polledAt = now; !now.Before(m.nextUpdateAt) {
 		m.nextUpdateAt = now.Add(overload.UpdateInterval)

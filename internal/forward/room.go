@@ -1,7 +1,6 @@
 package forward
 
 import (
-	"cmp"
 	"net/netip"
 	"slices"
 	"sync"
@@ -203,9 +202,7 @@ func (r *Room) recordDelay(batch *inputBatch) {
 		}
 	}
 	if len(batch.datagrams) > 0 {
-		// The time in the socket's buffer counts too. A datagram from TCP has no socketEmptyAt.
-		oldest := &batch.datagrams[0]
-		r.router.recordBatchDelay(now, now.Sub(cmp.Or(oldest.socketEmptyAt, oldest.arrivedAt)))
+		r.router.recordBatchDelay(now, batch.datagrams[0].getAge(now))
 	}
 }
 

@@ -94,6 +94,15 @@ func (r *router) sendReport() {
 	s.report.Feedback = overload.Feedback{}
 }
 
+// getAge includes the time in the buffer of a UDP socket. A TCP connection's socketEmptyAt is its previous read, however
+// long it has been idle since.
+func (d *datagram) getAge(now time.Time) time.Duration {
+	if d.source.tcp != nil || d.socketEmptyAt.IsZero() {
+		return now.Sub(d.arrivedAt)
+	}
+	return now.Sub(d.socketEmptyAt)
+}
+
 // recordBatchDelay takes the time that the oldest packet of the batch that ends at now has spent on this host.
 func (r *router) recordBatchDelay(now time.Time, delay time.Duration) {
 	// The next maintenance follows the wait of the next batch, which can be long.

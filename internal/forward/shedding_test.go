@@ -124,3 +124,22 @@ func TestBacklogIsProcessedInParts(t *testing.T) {
 	require.EqualValues(t, partCount*maxBatchOutputCount/participantCount, room.engine.Stats().Drops.Unauthenticated)
 	require.False(t, room.router.shedding.backlog.IsLate(), "the last part was on time")
 }
+
+func TestIdleTCPConnectionIsNoBacklog(t *testing.T) {
+	now := time.Now()
+	received := datagram{arrivedAt: now, socketEmptyAt: now.Add(-time.Second)}
+	require.Equal(t, time.Second, received.getAge(now))
+	received.source.tcp = &tcpConnection{}
+	require.Zero(t, received.getAge(now))
+}
+
+// The dispatcher reads the port less often while all media uses TCP.
+func TestIdleDispatcherHasSpareTime(t *testing.T) {
+	engine, now := newSteppedRoom(t, 0).engine, time.Now()
+	const readCount = 40
+	for range readCount {
+		now = now.Add(idleReadInterval)
+		engine.pollOverload(now, engine.dispatcher.getReadInterval(now))
+	}
+	require.GreaterOrEqual(t, engine.overload.spareTime, readCount*idleReadInterval)
+}
