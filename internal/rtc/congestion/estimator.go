@@ -119,6 +119,9 @@ func (e *Estimator) addReport(now time.Time, sent sentPacket, report packetRepor
 		// The packets in flight tell nothing about the new limit.
 		e.history.discardPackets()
 		e.verifier = limitVerifier{isPending: !e.detector.hasLosslessWindow && e.detector.queueDelay < maxQueueDelay}
+		if !e.revocable.isLimited && !e.verifier.isPending && e.CanPad {
+			e.probeAt = now.Add(firstProbeTimeout)
+		}
 	} else if capacity, isTooHigh := e.verifier.addReport(sent, report, e.Limit()); isTooHigh && e.handleCongestion(now, capacity, capacityFraction) {
 		e.history.discardPackets()
 		e.detector.loss = lossMeter{}

@@ -18,8 +18,10 @@ const (
 	minProbeTimeout = 2 * time.Second
 	maxProbeTimeout = 8 * time.Second
 	raiseTrialTime  = 2 * maxProbeTimeout
+	// firstProbeTimeout applies instead to a path that had no limit, because most such congestion is brief.
+	firstProbeTimeout = 700 * time.Millisecond
 	// maxProbeStallDelay bounds the queue that probes can build unnoticed after a stall.
-	maxProbeStallDelay = 100 * time.Millisecond
+	maxProbeStallDelay = 80 * time.Millisecond
 	// minCapacityGain keeps the error of a measurement from raising the limit.
 	minCapacityGain = 1.08
 
@@ -149,7 +151,8 @@ func (e *Estimator) computeStallAllowance() time.Duration {
 }
 
 func (e *Estimator) lowerLimit(now time.Time, capacity, fraction float64) {
-	hasRaiseFailed := now.Sub(e.raisedAt) < raiseTrialTime
+	// A limit that probes have ended was no mistake, so the next congestion is a new one.
+	hasRaiseFailed := now.Sub(e.raisedAt) < raiseTrialTime && (e.isLimited || !e.CanPad)
 	if !hasRaiseFailed && !e.raisedAt.IsZero() {
 		e.probeTimeout = 0
 	}

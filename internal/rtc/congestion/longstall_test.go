@@ -26,9 +26,9 @@ func TestSlowRecoveryFromALongStallIsNoCongestion(t *testing.T) {
 }
 
 func TestProbeAfterAStallDoesNotFloodALimitedLink(t *testing.T) {
-	for phase := range 10 {
+	for phase := range 30 {
 		link := newLoadedLink(groupLoad, 1e6, 2*time.Second)
-		link.runFor(10*time.Second + time.Duration(phase)*200*time.Millisecond)
+		link.runFor(10*time.Second + time.Duration(phase)*100*time.Millisecond)
 		link.stalledUntil = link.now.Add(800 * time.Millisecond)
 		for range 80 {
 			link.runFor(100 * time.Millisecond)
