@@ -30,7 +30,7 @@ type subscriberStreams struct {
 func (p *peer) allocateBandwidth() (demand overload.Demand, allocation overload.Traffic) {
 	r, estimator := p.router, &p.session.Estimator
 	if !estimator.IsLimited() && !r.shedding.needsDemand() && len(p.pausedTrackIDs) == 0 && len(r.simulcasts) == 0 && !p.hasUnhiddenVideo {
-		p.shedding.withheld = overload.Traffic{}
+		p.shedding.withheldBitrate = 0
 		return demand, allocation
 	}
 	streams := &r.worker.streams
@@ -58,7 +58,7 @@ func (p *peer) allocateBandwidth() (demand overload.Demand, allocation overload.
 	if demand.Audio+demand.Video > 0 {
 		demand.SubscriberCount = 1
 	}
-	p.shedding.withheld = overload.Traffic{Audio: demand.Audio - allocation.Audio, Video: demand.Video - allocation.Video}
+	p.shedding.withheldBitrate = demand.Audio + demand.Video - allocation.Audio - allocation.Video
 	clear(streams.video) // The worker must not retain the room's layers.
 	p.hasUnhiddenVideo = false
 	p.announcePauses(streams.pausedTrackIDs)

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// Usage.ShedPackets and the padding that replaces withheld streams have these sizes.
+	// Usage.ShedPackets and the padding have these sizes.
 	audioPacketBits = 8 * (transport.SmallPaddingPayloadBytes + headerBytes)
 	videoPacketBits = 8 * (transport.PaddingPayloadBytes + headerBytes)
 	// maxPaddingInterval bounds the burst of padding after a stall.
@@ -30,8 +30,9 @@ type shedding struct {
 
 // peerShedding is a subscriber's part.
 type peerShedding struct {
-	// withheld is what the subscriber lacks because of the node's limit. duePadding is in bits.
-	withheld, duePadding overload.Traffic
+	// withheldBitrate is what the subscriber lacks because of the node's limit. duePadding is in bits.
+	withheldBitrate float64
+	duePadding      overload.Traffic
 	// sentCount is the number of RTP packets since the last maintenance.
 	sentCount int
 	repairs   overload.RepairRation
@@ -115,13 +116,13 @@ func (r *router) recordBatchDelay(now time.Time, delay time.Duration) {
 func (r *router) schedulePadding() {
 	s := &r.shedding
 	elapsed := min(r.now.Sub(s.paddedAt), maxPaddingInterval)
-	if s.paddedAt = r.now; s.directive.PaddingShare == 0 || !r.isPermitted || r.isDeactivated() {
+	if s.paddedAt = r.now; s.directive.PaddingShares == (overload.Traffic{}) || !r.isPermitted || r.isDeactivated() {
 		return
 	}
 	for _, p := range r.peers {
 		if p.isActive && p.address.tcp == nil && p.pacer == nil {
-			due, seconds := &p.shedding.duePadding, s.directive.PaddingShare*elapsed.Seconds()
-			*due = due.Add(overload.Traffic{Audio: seconds * p.shedding.withheld.Audio, Video: seconds * p.shedding.withheld.Video})
+			due, shares, withheldBits := &p.shedding.duePadding, s.directive.PaddingShares, p.shedding.withheldBitrate*elapsed.Seconds()
+			*due = due.Add(overload.Traffic{Audio: shares.Audio * withheldBits, Video: shares.Video * withheldBits})
 			if due.Audio >= audioPacketBits || due.Video >= videoPacketBits {
 				p.scheduleSend()
 			}
@@ -129,7 +130,6 @@ func (r *router) schedulePadding() {
 	}
 }
 
-// sendPadding imitates the packet sizes of the withheld streams, because a link can end at a packet rate or at a bitrate.
 func (p *peer) sendPadding(w *worker) {
 	due := &p.shedding.duePadding
 	for ; due.Video >= videoPacketBits; due.Video -= videoPacketBits {

@@ -93,7 +93,7 @@ func (c *Controller) Update(now time.Time, sample NodeSample) {
 	load.elapsed, load.spareShare = elapsed, min(float64(sample.SpareTime-previous.SpareTime)/float64(elapsed), 1)
 	c.cpu.update(now, load, c.rooms, allocation)
 	repairRate := float64(sample.RepairPackets-previous.RepairPackets) / elapsed.Seconds()
-	c.link.update(now, linkSample{sent, repairRate}, c.rooms, allocation)
+	c.link.update(now, linkSample{sent, repairRate}, c.rooms, allocation, c.directive.Limit)
 
 	limit, isLossShared := c.cpu.limit.intersect(c.link.limit), c.link.isLossShared(now)
 	c.directive = Directive{
@@ -103,9 +103,7 @@ func (c *Controller) Update(now time.Time, sample NodeSample) {
 		SuspendsVideoRepairs: c.link.isOverflowing(now),
 		RationsRepairs:       c.repairs.update(now, sent.packets-repairRate, repairRate) || c.link.limit.IsActive || c.link.isOverflowing(now),
 	}
-	if !c.cpu.limit.IsActive {
-		c.directive.PaddingShare = c.link.probe.getPaddingShare(now)
-	}
+	c.directive.PaddingShares = c.link.probe.getPaddingShares(now)
 }
 
 func (c *Controller) collectDemands(now time.Time) (allocation Traffic) {

@@ -126,7 +126,11 @@ func TestFullLinkIsFoundAndVideoReturnsAfterIt(t *testing.T) {
 					capacity := rate{share.packets * fullOutput.packets, share.bits * fullOutput.bits}
 					node.linkCapacity, node.maxQueueDelay = capacity, maxQueueDelay
 					node.runFor(2 * time.Second)
-					assert.Less(t, node.runFor(15*time.Second+time.Duration(phase)*time.Second).getLoss(), 0.01)
+					maxLoss := 0.001
+					if maxQueueDelay == 0 {
+						maxLoss = 0.015 // Each probe loses packets, which the subscribers can request again.
+					}
+					assert.Less(t, node.runFor(15*time.Second+time.Duration(phase)*time.Second).getLoss(), maxLoss)
 					status := node.controller.GetStatus()
 					assert.Equal(t, Link, status.Cause)
 					assert.InDelta(t, 1, max(status.LinkPacketRate/capacity.packets, status.LinkBitrate/capacity.bits), 0.2)
@@ -166,13 +170,30 @@ func TestLinkThatEndsAtAPacketRateShedsAudioToo(t *testing.T) {
 	addClasses()
 	node.runFor(3 * time.Second)
 	inherited := slices.Concat(addClasses(), addClasses())
-	node.runFor(time.Second)
+	node.runFor(2 * time.Second)
 	counts := node.runFor(15 * time.Second)
 	assert.Less(t, counts.getLoss(), 0.01)
 	assert.Less(t, counts.maxPacketRate, 1.3*node.linkCapacity.packets)
 	assert.Greater(t, node.output.packets, 0.7*node.linkCapacity.packets)
 	removeRooms(inherited)
 	assert.Less(t, node.runFor(time.Second).shedTime, 3*UpdateInterval)
+}
+
+func TestLargeLinkThatEndsAtABitrateIsUsed(t *testing.T) {
+	t.Parallel()
+	node := newModelNode()
+	node.addSchool()
+	node.addRooms(2, 40, 10, 3, 150e3)
+	node.runFor(3 * time.Second)
+	node.linkCapacity.bits = 0.7 * node.output.bits
+	node.runFor(2 * time.Second)
+	assert.Less(t, node.runFor(5*time.Second).getLoss(), 0.01)
+	assert.Greater(t, node.output.bits, 0.7*node.linkCapacity.bits)
+	assert.Less(t, node.runFor(15*time.Second).getLoss(), 0.01)
+	audioCount, _, _ := countPauses(node.rooms)
+	assert.Zero(t, audioCount)
+	node.linkCapacity.bits *= 10
+	assert.Less(t, node.runFor(6*time.Second).shedTime, maxRecoveryTime)
 }
 
 func TestLossCannotMultiplyTheOutput(t *testing.T) {

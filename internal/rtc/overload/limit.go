@@ -39,8 +39,9 @@ type Directive struct {
 	ReducedAt time.Time
 	// DropsExpiredPackets is true if the node lacks CPU time even without video.
 	DropsExpiredPackets bool
-	// PaddingShare is the multiple of its withheld Traffic that each subscriber gets as padding, which probes the node's link.
-	PaddingShare float64
+	// PaddingShares are the multiples of its withheld bitrate that each subscriber gets as padding, in packets of the size of
+	// audio and of video. The padding probes the node's link.
+	PaddingShares Traffic
 	// IsLossShared is true while the subscribers' feedback may describe the node's link instead of their own.
 	IsLossShared bool
 	// HasReducedForLink is true from the detection of a full link until the reduction has taken effect.
@@ -63,6 +64,7 @@ func (l Limit) GetSubscriberBitrate(subscriberID uint64, playingBitrate float64)
 	return max(bitrate, min(playingBitrate+1, (1+limitHysteresis)*bitrate))
 }
 
+// intersect returns the lower limit. One that has fewer than protectedAudioCount streams has no Bitrate.
 func (l Limit) intersect(other Limit) Limit {
 	switch {
 	case !l.IsActive:
@@ -107,6 +109,13 @@ func (d Demand) predictTraffic(limit Limit) Traffic {
 
 // demands has one element for each room.
 type demands []Demand
+
+func (d demands) sumTraffic() (sum Traffic) {
+	for _, demand := range d {
+		sum = sum.Add(demand.Traffic)
+	}
+	return sum
+}
 
 func (d demands) predictCost(limit Limit, audioWeight float64) (cost float64) {
 	for _, demand := range d {

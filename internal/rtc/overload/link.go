@@ -5,8 +5,6 @@ import "time"
 const (
 	// One window with excessive loss may be a burst.
 	minCongestedWindowCount = 2
-	// linkUsage is the fraction of the link's capacity that the streams get. The rest carries keyframes, repairs and reports.
-	linkUsage = 0.85
 	// settleTime is the time from a reduction until the feedback describes its effect.
 	settleTime = 500 * time.Millisecond
 	// drainTime is the part of it in which the link is still full. Repairs are suspended then, and from minOverflowLoss on.
@@ -21,17 +19,13 @@ const (
 	maxFutileCount       = 2
 	reducedDeliveryRatio = 0.85
 	toleranceTime        = 30 * time.Second
-	// From minPacketLimitedRate on, a link may end at a packet rate instead of a bitrate, as those of virtual machines do. A reduction
-	// of the packet rate fits both, but sheds more than a small link needs.
+	// From minPacketLimitedRate on, or if a reduction of the bitrate was not enough, the packet rate is reduced too. No smaller
+	// link is likely to end at one.
 	minPacketLimitedRate = 30_000
+	// Protected audio is shed together with the video if more than a fifth of it does not fit.
+	minProtectedRatio = 0.8
 	// One reduction keeps at least minReductionFactor.
 	minReductionFactor = 0.3
-	// Streams are indivisible, so they leave a part of a limit unused. The budget gains fillGain of that in each update
-	// while they use less than minFillRatio of it. Once they have exceeded it, it gains nothing for fillBackoff.
-	fillGain     = 0.1
-	minFillRatio = 0.9
-	maxFillRatio = 1.05
-	fillBackoff  = 4 * time.Second
 	// capacityLifetime is how long Status has a capacity after the last shedding for it.
 	capacityLifetime = 5 * time.Minute
 )
@@ -69,9 +63,11 @@ type linkSample struct {
 // linkGovernor keeps the output of a node within its network link. That link can end beyond the socket, so its only
 // evidence is loss that most rooms share.
 type linkGovernor struct {
-	budget
-	window    feedbackWindow
-	usualLoss usualLoss
+	// limit is the lower one of the two budgets.
+	limit         Limit
+	bits, packets linkBudget
+	window        feedbackWindow
+	usualLoss     usualLoss
 	// originals is sent without the repairs, and has no bitrate.
 	sent, originals      sendHistory
 	congestedWindowCount int
@@ -79,31 +75,35 @@ type linkGovernor struct {
 	suspectedAt   time.Time
 	suspectedLoss float64
 
-	// capacity is what the link delivered when it was last full, and audioWeight the weight of audio in the budget since then.
+	// capacity is what the link delivered when it was last full.
 	capacity             rate
-	audioWeight          float64
 	reducedAt, limitedAt time.Time
 	// futileCount reductions have not lowered the loss from reducedLoss.
 	reducedLoss    float64
 	futileCount    int
 	toleratedUntil time.Time
-	overfilledAt   time.Time
 	probe          linkProbe
 }
 
-func (g *linkGovernor) update(now time.Time, sample linkSample, rooms demands, allocation Traffic) {
+// update takes the node's limit, under which the rooms have made allocation.
+func (g *linkGovernor) update(now time.Time, sample linkSample, rooms demands, allocation Traffic, nodeLimit Limit) {
+	g.bits.audioWeight, g.packets.audioWeight = 1, packetAudioWeight
 	g.sent.addRate(sample.sent)
 	g.originals.addRate(rate{packets: sample.sent.packets - sample.repairRate})
 	if g.isSettling(now) {
 		g.window.restart(now)
-	} else if shared, isComplete := g.window.takeMedians(now); isComplete {
-		g.addWindow(now, shared, allocation)
+	} else if shared, isComplete := g.window.takeMedians(now); isComplete && g.addWindow(now, shared) {
+		g.handleCongestion(now, shared.loss, rooms, allocation)
 	}
-	if g.limit.IsActive && !g.isSettling(now) && g.congestedWindowCount == 0 {
-		g.fillBudget(now, allocation)
-		g.advanceProbe(now, rooms, allocation)
+	if g.limit.IsActive && g.limit == nodeLimit && !g.isSettling(now) && g.congestedWindowCount == 0 {
+		g.getLimitingBudget().fillBudget(now, allocation)
+		g.advanceProbe(now, rooms.sumTraffic(), allocation)
+	} else {
+		g.probe.cancel()
 	}
-	if g.updateLimit(rooms, g.audioWeight); g.limit.IsActive {
+	g.bits.updateLimit(rooms, g.bits.audioWeight)
+	g.packets.updateLimit(rooms, g.packets.audioWeight)
+	if g.limit = g.bits.limit.intersect(g.packets.limit); g.limit.IsActive {
 		g.limitedAt = now
 		return
 	}
@@ -125,77 +125,67 @@ func (g *linkGovernor) isLossShared(now time.Time) bool {
 	return g.isSettling(now) || now.Sub(g.suspectedAt) < suspicionTime || g.probe.isInEffect(now)
 }
 
-func (g *linkGovernor) addWindow(now time.Time, shared sharedFeedback, allocation Traffic) {
+// addWindow reports whether shared completes the evidence of a full link.
+func (g *linkGovernor) addWindow(now time.Time, shared sharedFeedback) (isCongested bool) {
 	usual := g.usualLoss
 	if now.Before(g.toleratedUntil) {
 		usual.fraction = max(usual.fraction, g.reducedLoss)
 	}
 	isExcessive := usual.isExcessive(shared, g.limit.IsActive)
 	if g.probe.addWindow(now, shared.queueDelay, isExcessive) {
-		return
+		return false
 	}
 	if !isExcessive {
 		g.congestedWindowCount, g.futileCount = 0, 0
 		g.usualLoss.addWindow(shared.loss)
-		return
+		return false
 	}
 	g.suspectedAt, g.suspectedLoss = now, shared.loss
-	if g.congestedWindowCount++; g.congestedWindowCount >= minCongestedWindowCount {
-		g.congestedWindowCount = 0
-		g.handleCongestion(now, shared.loss, allocation)
-	}
+	g.congestedWindowCount = (g.congestedWindowCount + 1) % minCongestedWindowCount
+	return g.congestedWindowCount == 0
 }
 
-func (g *linkGovernor) handleCongestion(now time.Time, loss float64, allocation Traffic) {
+func (g *linkGovernor) handleCongestion(now time.Time, loss float64, rooms demands, allocation Traffic) {
 	delivered := g.sent.getReportedRate().scale((1 - loss) / (1 - g.usualLoss.fraction))
 	switch {
 	case g.futileCount == 0 || loss < persistentLossRatio*g.reducedLoss:
 		g.capacity, g.reducedLoss, g.futileCount = delivered, loss, 0
 	case g.futileCount >= maxFutileCount && delivered.packets < reducedDeliveryRatio*g.capacity.packets && delivered.bits < reducedDeliveryRatio*g.capacity.bits:
-		g.budget, g.capacity, g.toleratedUntil = budget{}, rate{}, now.Add(toleranceTime)
+		g.bits.budget, g.packets.budget, g.capacity, g.toleratedUntil = budget{}, budget{}, rate{}, now.Add(toleranceTime)
 		return
 	}
-	if g.futileCount++; g.isWithoutVideo() && g.limit.AudioCount <= minAudioCount {
+	isWithoutVideo := g.limit.IsActive && g.limit.Bitrate == 0
+	if g.futileCount++; isWithoutVideo && g.limit.AudioCount <= minAudioCount {
 		return // Nothing is left to shed.
 	}
-	cost := g.computeReducedCost(delivered, allocation)
-	g.reduceCost(cost, g.audioWeight == packetAudioWeight || g.isWithoutVideo())
-	g.reducedAt, g.probe = now, linkProbe{dueAt: now.Add(probeInterval), allowedCost: cost}
-}
-
-// computeReducedCost also chooses g.audioWeight.
-func (g *linkGovernor) computeReducedCost(delivered rate, allocation Traffic) float64 {
-	if !g.limit.IsActive || g.audioWeight != packetAudioWeight {
-		if g.audioWeight = 1; delivered.packets >= minPacketLimitedRate {
-			g.audioWeight = packetAudioWeight
-		}
-	}
-	allocated, cost := allocation.computeCost(g.audioWeight), linkUsage*delivered.bits
-	if g.audioWeight == packetAudioWeight {
+	if delivered.packets >= minPacketLimitedRate || g.packets.limit.IsActive || g.futileCount > 1 {
 		factor := linkUsage * delivered.packets / max(computeMean(g.originals[:2]).packets, 1)
-		cost = max(factor, minReductionFactor) * allocated
+		cost := max(factor, minReductionFactor) * allocation.computeCost(packetAudioWeight)
+		g.packets.reduceAllowedCost(cost, allocation, isWithoutVideo || cost < minProtectedRatio*rooms.predictProtectedCost(packetAudioWeight))
 	}
-	if g.limit.IsActive {
-		return min(cost, linkUsage*allocated)
-	}
-	return cost
+	g.bits.reduceAllowedCost(linkUsage*delivered.bits, allocation, isWithoutVideo)
+	g.reducedAt, g.probe = now, linkProbe{dueAt: now.Add(probeInterval)}
 }
 
-func (g *linkGovernor) fillBudget(now time.Time, allocation Traffic) {
-	allowed, allocated := g.probe.allowedCost, allocation.computeCost(g.audioWeight)
-	switch {
-	case allocated > maxFillRatio*allowed && g.cost > allowed:
-		g.cost, g.overfilledAt = max(g.cost-(allocated-allowed)/2, allowed), now
-	case allocated < minFillRatio*allowed && now.Sub(g.overfilledAt) >= fillBackoff && !g.mayShedProtectedAudio:
-		g.cost += fillGain * (allowed - allocated)
+func (g *linkGovernor) getLimitingBudget() *linkBudget {
+	if g.limit == g.packets.limit {
+		return &g.packets
 	}
+	return &g.bits
 }
 
-func (g *linkGovernor) advanceProbe(now time.Time, rooms demands, allocation Traffic) {
-	allocated, demand := allocation.computeCost(g.audioWeight), rooms.predictCost(Limit{}, g.audioWeight)
-	previous := g.probe.allowedCost
-	if g.probe.advance(now, allocated, demand); g.probe.allowedCost > previous {
-		g.cost += g.probe.allowedCost - previous
-		g.capacity = g.capacity.scale(g.probe.allowedCost / max(previous, 1))
+// advanceProbe uses large padding for the bitrate, and small padding for what that leaves of the packet rate.
+func (g *linkGovernor) advanceProbe(now time.Time, demand, allocation Traffic) {
+	if g.probe.takeSuccess(now) {
+		g.capacity = rate{g.capacity.packets * g.packets.acceptProbe(), g.capacity.bits * g.bits.acceptProbe()}
+		return // The next update shows which budget limits the streams now.
 	}
+	withheldBitrate := demand.computeCost(1) - allocation.computeCost(1)
+	if !g.probe.isDue(now) || withheldBitrate <= 0 {
+		return
+	}
+	gain, limiting := g.probe.start(now), g.getLimitingBudget()
+	largeBitrate := g.bits.planProbe(gain, limiting == &g.bits, allocation, demand)
+	smallBitrate := max(g.packets.planProbe(gain, limiting == &g.packets, allocation, demand)-largeBitrate, 0) / packetAudioWeight
+	g.probe.paddingShares = Traffic{min(smallBitrate/withheldBitrate, maxPaddingShare), min(largeBitrate/withheldBitrate, maxPaddingShare)}
 }

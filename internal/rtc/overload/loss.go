@@ -14,7 +14,10 @@ const (
 	minRoomCount       = 4
 	minRoomPacketCount = 20
 	// Loss is excessive at minExcessLoss plus excessLossDeviations standard deviations above usualLossFactor times the usual
-	// loss. Half of that margin applies to a link that is known to be full.
+	// loss. Half of that margin applies to a link that is known to be full, or has a queue of minFullQueueDelay.
+	minFullQueueDelay = 40 * time.Millisecond
+	// minUsualLoss covers a median that moves between kinds of links.
+	minUsualLoss         = 0.01
 	usualLossFactor      = 1.5
 	minExcessLoss        = 0.015
 	excessLossDeviations = 4
@@ -101,12 +104,13 @@ type usualLoss struct {
 }
 
 func (u *usualLoss) isExcessive(shared sharedFeedback, isLinkFull bool) bool {
-	deviation := math.Sqrt((u.fraction + minExcessLoss) / float64(shared.packetCount))
-	margin := (usualLossFactor-1)*u.fraction + minExcessLoss + excessLossDeviations*deviation
-	if isLinkFull {
+	usual := max(u.fraction, minUsualLoss)
+	deviation := math.Sqrt((usual + minExcessLoss) / float64(shared.packetCount))
+	margin := (usualLossFactor-1)*usual + minExcessLoss + excessLossDeviations*deviation
+	if isLinkFull || shared.queueDelay >= minFullQueueDelay {
 		margin /= 2
 	}
-	return u.windowCount >= calibrationWindowCount && shared.loss >= u.fraction+margin
+	return u.windowCount >= calibrationWindowCount && shared.loss >= usual+margin
 }
 
 func (u *usualLoss) addWindow(loss float64) {

@@ -188,8 +188,8 @@ func (n *modelNode) reportRooms() {
 			report.Demand = report.Demand.Add(s.allocate(n.directive.Limit))
 			report.Allocation = report.Allocation.Add(s.allocation)
 		}
-		share, allocation := n.directive.PaddingShare, report.Allocation
-		output := computeRate(allocation.Add(Traffic{share * (report.Demand.Audio - allocation.Audio), share * (report.Demand.Video - allocation.Video)}))
+		shares, withheld := n.directive.PaddingShares, report.Demand.computeCost(1)-report.Allocation.computeCost(1)
+		output := computeRate(report.Allocation.Add(Traffic{shares.Audio * withheld, shares.Video * withheld}))
 		n.output, report.PacketRate = rate{n.output.packets + output.packets, n.output.bits + output.bits}, output.packets
 		for range int(computeRate(report.Allocation).packets * (time.Duration(reportedCount) * modelStep).Seconds()) {
 			if n.random.Float64() < mean.loss+n.randomLoss+room.ownLoss {

@@ -32,30 +32,28 @@ var (
 // linkProbe finds out whether the node's link carries more than before. It uses padding, because video that is resumed
 // on trial would cost keyframes and be paused again.
 type linkProbe struct {
-	// allowedCost is what the streams may use.
-	allowedCost float64
-	dueAt       time.Time
-
-	// cost is that of the streams and the padding. It is 0 unless a probe is running. The last one started at startedAt, after successCount successes.
-	cost, paddingShare float64
-	startedAt          time.Time
-	successCount       int
-	step               probeStep
-	isPoliced          bool
+	dueAt time.Time
+	// The last probe started at startedAt, after successCount successes.
+	isRunning     bool
+	paddingShares Traffic
+	startedAt     time.Time
+	successCount  int
+	step          probeStep
+	isPoliced     bool
 	// baseQueueDelay is that of the last window without a probe.
 	baseQueueDelay time.Duration
 	hasFeedback    bool
 }
 
 func (p *linkProbe) isInEffect(now time.Time) bool {
-	return p.cost > 0 || now.Sub(p.startedAt) < probeEffectDuration
+	return p.isRunning || now.Sub(p.startedAt) < probeEffectDuration
 }
 
-func (p *linkProbe) getPaddingShare(now time.Time) float64 {
-	if p.cost == 0 || now.Sub(p.startedAt) >= p.step.duration-UpdateInterval/2 {
-		return 0
+func (p *linkProbe) getPaddingShares(now time.Time) Traffic {
+	if !p.isRunning || now.Sub(p.startedAt) >= p.step.duration-UpdateInterval/2 {
+		return Traffic{}
 	}
-	return p.paddingShare
+	return p.paddingShares
 }
 
 // addWindow reports whether the window belongs to a probe, and so tells nothing about the streams alone.
@@ -67,28 +65,31 @@ func (p *linkProbe) addWindow(now time.Time, queueDelay time.Duration, hasExcess
 	p.hasFeedback = now.Sub(p.startedAt) >= p.step.duration+feedbackTime-UpdateInterval/2
 	switch hasQueue := queueDelay >= p.baseQueueDelay+maxProbeQueueDelay; {
 	case hasExcessiveLoss:
-		p.cost, p.successCount, p.dueAt, p.isPoliced = 0, 0, p.startedAt.Add(lossyProbeInterval), !hasQueue
-	case hasQueue && p.cost > 0:
-		p.cost, p.successCount, p.dueAt, p.isPoliced = 0, 0, p.startedAt.Add(probeInterval), false
+		p.isRunning, p.successCount, p.dueAt, p.isPoliced = false, 0, p.startedAt.Add(lossyProbeInterval), !hasQueue
+	case hasQueue && p.isRunning:
+		p.isRunning, p.successCount, p.dueAt, p.isPoliced = false, 0, p.startedAt.Add(probeInterval), false
 	}
 	return true
 }
 
-// advance ends a successful probe, and starts the next one that is due. The streams have allocatedCost, and
-// would have demandCost without a limit.
-func (p *linkProbe) advance(now time.Time, allocatedCost, demandCost float64) {
+// takeSuccess ends a probe that has succeeded.
+func (p *linkProbe) takeSuccess(now time.Time) (hasSucceeded bool) {
 	// Too few rooms may be left to give feedback. Their subscribers' own limits then apply.
-	if p.cost > 0 && (p.hasFeedback || now.Sub(p.startedAt) >= probeEffectDuration+maxLossWindow) {
-		p.allowedCost, p.cost, p.successCount = max(p.allowedCost, linkUsage*p.cost), 0, p.successCount+1
+	if hasSucceeded = p.isRunning && (p.hasFeedback || now.Sub(p.startedAt) >= probeEffectDuration+maxLossWindow); hasSucceeded {
+		p.isRunning, p.successCount = false, p.successCount+1
 	}
-	if p.cost > 0 || now.Before(p.dueAt) || p.allowedCost >= demandCost || allocatedCost >= demandCost {
-		return
-	}
+	return hasSucceeded
+}
+
+func (p *linkProbe) isDue(now time.Time) bool { return !p.isRunning && !now.Before(p.dueAt) }
+
+// start returns the multiple of the capacity to which the caller must set paddingShares.
+func (p *linkProbe) start(now time.Time) (gain float64) {
 	if p.step = probeSteps[min(p.successCount, len(probeSteps)-1)]; p.isPoliced && p.successCount == 0 {
 		p.step = policerStep
 	}
-	// The last probe exceeds the demand, so that its success ends the limit although the demand fluctuates.
-	cost := p.step.gain * max(p.allowedCost, minDemandShare*demandCost) / linkUsage
-	p.cost, p.startedAt, p.hasFeedback = min(cost, maxFillRatio*demandCost/linkUsage), now, false
-	p.paddingShare = min(max(p.cost-allocatedCost, 0)/(demandCost-allocatedCost), maxPaddingShare)
+	p.isRunning, p.startedAt, p.hasFeedback = true, now, false
+	return p.step.gain
 }
+
+func (p *linkProbe) cancel() { p.isRunning, p.successCount = false, 0 }
