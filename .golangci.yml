@@ -85,6 +85,7 @@ linters:
             - "**/internal/cluster/budget/**"
             - "**/internal/cluster/health/**"
             - "**/internal/cluster/permit/**"
+            - "**/internal/cluster/reachability/**"
             - "**/internal/sdk/clientstate/**"
             - "**/internal/sdk/splice/**"
             - "**/internal/rtc/negotiation/**"

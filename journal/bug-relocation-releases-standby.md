@@ -12,7 +12,7 @@
 | Two standbys that both activate | The later naming wins, which is the unverified one |
 | A follower that never activates, named only to the clients in doubt | Chosen |
 
-**Fix.** The owner feeds the candidate beside the standby ([rules](../docs/architecture.md#relocation)). An attempt now costs one client's handshake, so every node is a candidate and the backoff ends at 8 s.
+**Fix.** The owner feeds the candidate beside the standby (until the [relay](relay.md) replaced relocation). An attempt now costs one client's handshake, so every node is a candidate and the backoff ends at 8 s.
 With that backoff the first four nodes would always be due, so the node that has been due for longest is tried first.
 The first version failed 3 of 2,500 further simulator seeds: each additional unserved client put a standby without the store ahead of the untried nodes. A reclaim, as for a moderation, restarted the search too.
 

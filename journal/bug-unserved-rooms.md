@@ -19,7 +19,7 @@ The independent testers of the core, the operator's tools, field conditions and 
 - **Let the owner try each candidate as its standby.** Chosen: a ready link proves signaling and media at once, and the move loses no packet.
 
 ## Fix
-`replica/reachability.go` finds the unserved clients, and `replica/relocation.go` tries the candidates ([rules](../docs/architecture.md#relocation)). A probe carries the claims of held joins, and tells that its sender
+`replica/reachability.go` finds the unserved clients, and `replica/relocation.go` tries the candidates (until the [relay](relay.md) replaced relocation). A probe carries the claims of held joins, and tells that its sender
 lacks the store. A drain tries up to three targets. Heartbeats had already fixed the stalling node in clusters of three. A node now also hands over by itself, for clusters of two or without UDP.
 
 Reading found two twins. A node that is not the standby claimed nothing, even after a crash, while the store stalled every second. A degraded owner kept a room for which no client waits, so its bans failed.

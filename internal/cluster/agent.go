@@ -10,6 +10,7 @@
 package cluster
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/cluster/budget"
@@ -34,6 +35,8 @@ type Config struct {
 	LinkPacketRate, LinkBitrate float64
 	// ResumeWindow is that of the node's rooms.
 	ResumeWindow time.Duration
+	// MediaAddresses are those at which the node relays datagrams.
+	MediaAddresses []netip.AddrPort
 	// PeerSocket is held for the life of the Agent.
 	PeerSocket socketid.ID
 }
@@ -67,12 +70,9 @@ type Agent struct {
 	routes   map[string]*route
 	failures map[string]roomFailure
 	suspects map[string]*suspect // by incarnation
-	// relocations are indexed by room.
-	relocations map[string]relocationHistory
+	relays   relayState
 	// canceledJoins are refused if they arrive late.
 	canceledJoins canceledJoins
-	// endedSessions has the owners' recent reports to a draining node.
-	endedSessions map[waitingSession]endedSessionReport
 	// replicas are indexed by room. pendingReplicas are those that advanceReplicas must visit.
 	replicas, pendingReplicas map[string]*localReplica
 	startedReplicaCount       uint64
@@ -125,7 +125,7 @@ func New(config Config) *Agent {
 		meter:  capacity.NewMeter(capacity.Limits{Capacity: config.Capacity, LinkPacketRate: config.LinkPacketRate, LinkBitrate: config.LinkBitrate}),
 		budget: budget.New(), links: newLinkPacer(), moves: map[string]*move{}, standbyShares: map[string]int64{}, exchangeTargets: map[string]*exchangeTarget{},
 		running: map[string]*runningRoom{}, routes: map[string]*route{}, suspects: map[string]*suspect{},
-		failures: map[string]roomFailure{}, relocations: map[string]relocationHistory{}, endedSessions: map[waitingSession]endedSessionReport{},
+		failures: map[string]roomFailure{}, relays: newRelayState(config.MediaAddresses),
 		canceledJoins: canceledJoins{published: map[string]*publishedCancellation{}},
 		permit:        permit.New(), unreported: unreportedSessions{}, reports: reportState{published: map[string][]WaitingRoom{}},
 	}
@@ -163,6 +163,7 @@ func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 		if gap >= minStallDuration {
 			a.evacuateRooms()
 		}
+		a.moveRelayedRooms()
 		a.rebalanceRooms()
 		a.sendHandovers()
 	}

@@ -35,6 +35,8 @@ type ownerEntry struct {
 	seenAt time.Duration
 	// previousOwner is the incarnation that last owned the room before Owner, as far as this node has seen.
 	previousOwner string
+	// unreachableCount is the number of consecutive claims with store.ClaimUnreachable that end with this one.
+	unreachableCount int
 }
 
 // buildSuccessor returns the entry for the next epoch of e's room.
@@ -42,7 +44,10 @@ func (e ownerEntry) buildSuccessor(now time.Duration, ownership store.Ownership)
 	if ownership.Owner != e.Owner {
 		e.previousOwner = e.Owner.Incarnation
 	}
-	return ownerEntry{Ownership: ownership, seenAt: now, previousOwner: e.previousOwner}
+	if e.unreachableCount++; ownership.Reason != store.ClaimUnreachable {
+		e.unreachableCount = 0
+	}
+	return ownerEntry{Ownership: ownership, seenAt: now, previousOwner: e.previousOwner, unreachableCount: e.unreachableCount}
 }
 
 func newDirectory() directory {

@@ -56,14 +56,3 @@ func TestDrainPrefersTheStandbyForARoomWithABlockedPage(t *testing.T) {
 	require.Equal(t, peerA, f.finishPreparation(id, 1))
 	f.requireHandoverRequest(id, peerA, store.ClaimHandover)
 }
-
-func TestRelocationCountIncludesRecentClaimsOfOtherNodes(t *testing.T) {
-	for idleDuration, expected := range map[time.Duration]int{0: 3, 31 * time.Second: 1} {
-		f := newFixture(t, peerA, peerB)
-		f.setOwner(peerA, store.ClaimUnreachable)
-		id := f.setOwner(peerB, store.ClaimUnreachable)
-		f.advanceTime(idleDuration)
-		f.stepAgent(cluster.Handover{Rooms: []cluster.RoomID{id}, Reason: store.ClaimUnreachable})
-		require.Equal(t, expected, filterRoomInputs[replica.Promote](f)[0].RelocationCount)
-	}
-}

@@ -128,21 +128,10 @@ func (a *Agent) sendStatus(running *runningRoom) {
 	a.updateStandby(running)
 	status := replica.Status{Degraded: a.degraded, MayHaveUnseenClients: a.mayHaveUnseenClients, FallbackURLs: a.listFallbackURLs(running)}
 	status.IsIsolated, status.SearchURL = a.isolation.isIsolated, a.isolation.searchURL
-	status.StandbyURL, status.CandidateURL = running.standby.getLinkURL(), running.candidate.getLinkURL()
-	for _, url := range status.FallbackURLs {
-		status.FallbackNodes = append(status.FallbackNodes, a.peersByURL[url].Node)
-	}
-	if running.size.HasClientWithoutMedia {
-		for _, node := range slices.SortedFunc(slices.Values(a.peers), orderByHash(running.id.Name)) {
-			if !slices.Contains(status.FallbackURLs, node.URL) {
-				status.OtherNodes = append(status.OtherNodes, node.Node)
-			}
-		}
-	}
+	status.StandbyURL = running.standby.getLinkURL()
 	if previous := running.status; status.Degraded != previous.Degraded || status.MayHaveUnseenClients != previous.MayHaveUnseenClients ||
 		status.IsIsolated != previous.IsIsolated || status.SearchURL != previous.SearchURL ||
-		status.CandidateURL != previous.CandidateURL || !slices.Equal(status.OtherNodes, previous.OtherNodes) ||
-		status.StandbyURL != previous.StandbyURL || !slices.Equal(status.FallbackNodes, previous.FallbackNodes) {
+		status.StandbyURL != previous.StandbyURL || !slices.Equal(status.FallbackURLs, previous.FallbackURLs) {
 		running.status = status
 		a.emit(SendToRoom{Room: running.id.Name, Input: status})
 	}

@@ -47,7 +47,7 @@ type FeedRoom struct {
 	Load int64 `json:"load,omitzero"`
 	// IsReversal stops the standby of Number if it has activated. An owner without the store cannot start a new epoch instead.
 	IsReversal bool `json:"reversal,omitzero"`
-	// IsCandidate tells that the receiver is the target of a relocation, and that another node takes the room if the owner fails.
+	// IsCandidate is set only by the previous release. It tells that another node takes the room if the owner fails.
 	IsCandidate bool `json:"candidate,omitzero"`
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/cluster/reachability"
 	"github.com/wovenleaf/rsfu/internal/cluster/storecall"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -44,6 +45,7 @@ type fixture struct {
 
 	renewingPeers []store.Node
 	probeOutcome  cluster.ProbeOutcome
+	probeReply    *reachability.Reply
 	// renewalsFail drops the renewals of localNode.
 	renewalsFail bool
 	// readsFail drops its reads of owner records.
@@ -84,7 +86,7 @@ func startAgent(t testing.TB, roomStore *memstore.Store, peers ...store.Node) *f
 	f := &fixture{
 		t: t, now: time.Unix(1_800_000_000, 0), store: roomStore, watchRevision: roomStore.ListRecords().Revision,
 		replicaIDs: map[string]cluster.ReplicaID{}, renewingPeers: peers, probeOutcome: cluster.ProbeAlive,
-		agent: cluster.New(cluster.Config{Node: localNode, Host: localHost, Zone: localZone, Version: "v1.9.0", Capacity: capacity}),
+		agent: cluster.New(cluster.Config{Node: localNode, Host: localHost, Zone: localZone, Version: "v1.9.0", Capacity: capacity, ResumeWindow: protocol.DefaultResumeWindow}),
 	}
 	f.stepAgent(cluster.DecodeWatchUpdate(f.store.ListRecords()))
 	for _, peer := range peers {
@@ -141,7 +143,7 @@ func (f *fixture) executeEffect(effect cluster.Effect) cluster.Input {
 		}
 		return f.answerFeed(effect)
 	case cluster.SendProbe:
-		return cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: f.probeOutcome}
+		return cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: f.probeOutcome, Reply: f.probeReply}
 	case cluster.SendExchange:
 		if outcome, found := f.exchangeOutcomes[effect.Target]; found {
 			return cluster.ExchangeResult{Request: effect, Outcome: outcome, Reply: cluster.ExchangeReply{HasAllChanges: f.votersListChanges}}

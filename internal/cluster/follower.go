@@ -66,7 +66,7 @@ func (f *follower) takeFeed() FeedRoom {
 	}
 	f.sentIndex, f.unsent, f.unsentByteCount, f.wasSent = committed.Position.Index, nil, 0, true
 	fed := FeedRoom{Room: f.room.id.Name, Reason: f.room.reason, Number: f.number, Follow: follow, Load: f.room.load, IsReversal: f.needsReversal}
-	fed.IsCandidate, f.needsReversal = f.room.candidate == f, false
+	f.needsReversal = false
 	return fed
 }
 
@@ -95,14 +95,13 @@ func (r *runningRoom) setLinkLimits(limits replica.LinkLimits) {
 	r.linkLimits = limits
 }
 
-// updateStandby feeds the target of the room's handover, and the node that placement has chosen unless the handover is planned.
+// updateStandby feeds the target of the room's handover, or else the node that placement has chosen.
 func (a *Agent) updateStandby(running *runningRoom) {
-	standby, candidate := running.handoverTarget, (*store.Node)(nil)
-	if chosen := a.peersByURL[running.standbyURL]; chosen != nil && (standby == nil || running.isRelocation && *standby != chosen.Node) {
-		standby, candidate = &chosen.Node, standby
+	standby := running.handoverTarget
+	if chosen := a.peersByURL[running.standbyURL]; chosen != nil && standby == nil {
+		standby = &chosen.Node
 	}
-	a.assignFollower(running, &running.standby, standby)
-	a.assignFollower(running, &running.candidate, candidate)
+	a.assignFollower(running, standby)
 	// A handover waits for the links, and has its own pace.
 	for _, f := range running.followers {
 		f.mayLink = f.mayLink || running.handoverTarget != nil
@@ -112,12 +111,12 @@ func (a *Agent) updateStandby(running *runningRoom) {
 	}
 }
 
-// assignFollower gives role, which is a field of running, to the node expected, or to none if that is nil.
-func (a *Agent) assignFollower(running *runningRoom, role **follower, expected *store.Node) {
-	if previous := *role; previous != nil && (expected == nil || previous.target.node != *expected) {
+// assignFollower makes the node expected the standby of running, or none if that is nil.
+func (a *Agent) assignFollower(running *runningRoom, expected *store.Node) {
+	if previous := running.standby; previous != nil && (expected == nil || previous.target.node != *expected) {
 		a.releaseFollower(previous)
 	}
-	if *role != nil || expected == nil {
+	if running.standby != nil || expected == nil {
 		return
 	}
 	target := a.getFeedTarget(*expected)
@@ -125,9 +124,8 @@ func (a *Agent) assignFollower(running *runningRoom, role **follower, expected *
 	if target.followers[running.id.Name] == nil {
 		target.followers[running.id.Name], running.followers = named, append(running.followers, named)
 	}
-	named.clearRole()
 	running.standbyCount++
-	*role, named.number, named.sentIndex, named.isFollowing = named, running.standbyCount, 0, false
+	running.standby, named.number, named.sentIndex, named.isFollowing = named, running.standbyCount, 0, false
 	named.mayLink = expected.URL == a.replicas[running.id.Name].linkedURL
 	named.markDue()
 }
@@ -135,9 +133,6 @@ func (a *Agent) assignFollower(running *runningRoom, role **follower, expected *
 func (f *follower) clearRole() {
 	if f.room.standby == f {
 		f.room.standby = nil
-	}
-	if f.room.candidate == f {
-		f.room.candidate = nil
 	}
 }
 

@@ -20,13 +20,11 @@ func (a *Agent) handleRoomHandover(input RoomHandover) {
 	if running == nil {
 		return
 	}
-	running.handoverTarget, running.isRelocation = target, input.Handover.IsRelocation
+	running.handoverTarget = target
 	a.sendStatus(running)
 	switch {
 	case !input.Handover.IsPrepared || a.uptime < running.claimDeadline:
-	case move == nil:
-		a.requestClaim(running, *target, store.ClaimUnreachable, input.Handover.LinkLimits)
-	case *target != move.target:
+	case move == nil || *target != move.target:
 	case a.drain.active && a.rejectDrainTarget(running, move, input.Handover.UnlinkedCount):
 	case a.drain.active && a.tryStartDrainClaim(running, move), !a.drain.active && a.uptime < move.deadline:
 		a.emit(SendToRoom{Room: running.id.Name, Input: replica.HoldNewStreams{}})

@@ -27,17 +27,6 @@ func TestHandoverIsClaimedOnlyForTheCurrentEpoch(t *testing.T) {
 	f.requireClaim(store.ClaimHandover)
 }
 
-func TestHandoverWithoutADrainHasTheReasonUnreachable(t *testing.T) {
-	f := newFixture(t, peerA)
-	f.sendJoin(roomName, localNode.Name)
-	id := f.requireClaim(store.ClaimCreate).Room
-	f.stepAgent(cluster.Probe{Sender: peerA, Waiting: []cluster.WaitingRoom{{Room: roomName}}})
-	require.Equal(t, []replica.Waiting{{Node: peerA}}, filterRoomInputs[replica.Waiting](f))
-
-	f.stepAgent(buildPrepared(id, peerA))
-	f.requireHandoverRequest(id, peerA, store.ClaimUnreachable)
-}
-
 func TestDrainTriesTheStandbyAndThenTheNextTarget(t *testing.T) {
 	f := newFixture(t, peerA, peerB)
 	f.sendJoin(roomName, localNode.Name)

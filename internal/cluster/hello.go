@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,8 +11,12 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// holdTimeout is how long a Hello is held. It exceeds every wait of the ownership rules.
-const holdTimeout = 5 * time.Second
+const (
+	// holdTimeout is how long a Hello is held. It exceeds every wait of the ownership rules.
+	holdTimeout = 5 * time.Second
+	// drainRetryDelay, with a client's jitter, is below indirectReportLifetime.
+	drainRetryDelay = time.Second
+)
 
 type heldHello struct {
 	replica.Attach
@@ -25,18 +30,13 @@ type heldHello struct {
 }
 
 func (a *Agent) handleRoute(input Route) {
+	input.Attach.Relays = a.relays.nodes
 	if input.Attach.Hello.Passive {
 		a.routePassiveHello(input)
 		return
 	}
 	route := a.getRoute(input.Room)
 	waiting := waitingClient{secretHash: room.HashSecret(input.Attach.Hello.Secret), arrivedAt: a.uptime, standbyURL: input.Attach.Hello.StandbyURL}
-	if claims := input.Attach.Claims; input.Attach.Hello.Join != nil {
-		waiting.join = &replica.WaitingJoin{
-			SecretHash: waiting.secretHash, Identity: claims.Identity,
-			IssuedAtMicroseconds: claims.IssuedAt.UnixMicro(), ExpiresAtMicroseconds: claims.ExpiresAt.UnixMicro(),
-		}
-	}
 	route.hellos = append(route.hellos, &heldHello{Attach: input.Attach, waitingClient: waiting})
 }
 
@@ -73,7 +73,7 @@ func (a *Agent) routeHello(name string, held *heldHello, needs *routeNeeds) (don
 		if a.degraded {
 			a.unreported.addSession(a.uptime, waitingSession{name, held.secretHash})
 		}
-		return false
+		return a.degraded && a.tunnelToSuspect(name, held)
 	case entry.Epoch == 0 && isCancellationPending:
 		return false
 	case a.running[name] != nil && held.Hello.Join != nil && a.directory.revision < entry.Epoch:
@@ -92,15 +92,14 @@ func (a *Agent) routeHello(name string, held *heldHello, needs *routeNeeds) (don
 	case entry.Owner.URL != a.self.URL && !slices.Contains(held.Hello.Suspects, entry.Owner.Incarnation):
 		a.replyToHello(held, buildRedirect(entry.Ownership))
 	case !a.canClaim(entry):
-		if !a.drain.exiting {
-			a.addWaitingSession(entry.Ownership, held.waitingClient)
+		if !a.drain.exiting && a.addWaitingSession(entry.Ownership, held.waitingClient).mayAnswer(a.uptime) {
+			return a.tunnelIfUnheard(entry.Owner, held)
 		}
-		a.refuseHello(held, a.getDrainRefusal(name, held))
+		a.refuseHello(held, &protocol.Error{Code: protocol.CodeRetry, Message: "node is draining", RetryAfterMilliseconds: drainRetryDelay.Milliseconds()})
 	default:
-		if claim := a.decideTakeover(entry, held.waitingClient); claim != nil {
-			needs.claim = claim
-		}
-		return false
+		claim := a.decideTakeover(entry, held.waitingClient)
+		needs.claim = cmp.Or(claim, needs.claim)
+		return claim == nil && a.tunnelIfUnheard(entry.Owner, held)
 	}
 	return true
 }

@@ -3,6 +3,7 @@ package cluster
 import (
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/reachability"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -17,21 +18,23 @@ type RoomID struct {
 // Probe asks a node for its incarnation, and reports the sessions that wait for it at the sender.
 type Probe struct {
 	Sender store.Node `json:"sender"`
-	// Draining tells that Sender claims no room, because it drains or lacks the store.
+	// Draining tells an owner of the previous release that Sender claims no room, because it drains or lacks the store.
 	Draining bool          `json:"draining"`
 	Waiting  []WaitingRoom `json:"waiting"`
+}
+
+// ListSessions returns the sessions of all rooms in input.
+func (input Probe) ListSessions() (sessions []room.SecretHash) {
+	for _, waiting := range input.Waiting {
+		sessions = append(sessions, waiting.Sessions...)
+	}
+	return sessions
 }
 
 // WaitingRoom lists the sessions of one room whose Hellos a node holds.
 type WaitingRoom struct {
 	Room     string            `json:"room"`
 	Sessions []room.SecretHash `json:"sessions"`
-	// Joins describes those of Sessions whose Hellos are joins. Only a Probe has it.
-	Joins []replica.WaitingJoin `json:"joins,omitempty"`
-	// DefersClaim asks the owner to try other nodes first. Only a Probe has it.
-	DefersClaim bool `json:"defers_claim,omitzero"`
-	// ClaimRequest is set only in a report of the room's owner.
-	ClaimRequest *ClaimRequest `json:"claim_request,omitempty"`
 	// Cancellations is set only in a node record, in an element without a Room.
 	Cancellations Cancellations `json:"cancellations,omitempty"`
 }
@@ -144,9 +147,11 @@ const (
 type ProbeResult struct {
 	Incarnation string
 	Outcome     ProbeOutcome
+	// Reply is nil without an answer, and from a node of the previous release, which accepts no tunnel.
+	Reply *reachability.Reply
 }
 
-func (input Probe) applyTo(a *Agent)         { a.handleProbe(input) }
+func (input Probe) applyTo(a *Agent)         { a.deliverWaitingRooms(input.Waiting, false) }
 func (input Handover) applyTo(a *Agent)      { a.handleHandover(input) }
 func (input Route) applyTo(a *Agent)         { a.handleRoute(input) }
 func (input Disconnect) applyTo(a *Agent)    { a.withdrawHello(input.Room, input.Connection) }

@@ -24,16 +24,6 @@ func TestKnownIssueActivatedStandbyNamesNoSuccessorInAStoreOutage(t *testing.T) 
 	require.Empty(t, filterEffects[cluster.SendFeed](f))
 }
 
-func TestKnownIssueNodeWithoutTheStoreGivesItsOnlyClientNoMedia(t *testing.T) {
-	f := newFixture(t, peerA)
-	f.setOwner(peerA, store.ClaimCreate)
-	f.renewalsFail = true
-	f.sendResume(peerA.Incarnation)
-	f.advanceTime(time.Minute)
-	require.NotEmpty(t, filterEffects[cluster.SendProbe](f))
-	require.Empty(t, filterRoomInputs[replica.Attach](f))
-}
-
 // Video stays on the previous owner until its next keyframe, so a later keyframe loses the packets before it.
 func TestKnownIssueDrainedOwnerForwardsForAtMostTwoSeconds(t *testing.T) {
 	f := newFixture(t, peerA)
@@ -43,14 +33,6 @@ func TestKnownIssueDrainedOwnerForwardsForAtMostTwoSeconds(t *testing.T) {
 	require.Empty(t, filterRoomInputs[replica.Stop](f))
 	f.advanceTime(2 * time.Second)
 	require.Len(t, filterRoomInputs[replica.Stop](f), 1)
-}
-
-// The class then has no media until that node has relocated the room.
-func TestKnownIssueStandbyWithoutAMediaPathTakesACrashedOwnersRoom(t *testing.T) {
-	f := newFixture(t, peerA, peerB)
-	f.sendReport(f.becomeStandby(roomName, peerA), replica.Report{LacksMediaPath: true})
-	f.stepAgent(cluster.NodeSuspected{Incarnation: peerA.Incarnation, HasCrashed: true})
-	f.requireClaim(store.ClaimCrash)
 }
 
 // No node of the lost store has reached the new one, so nothing tells the started node of them.

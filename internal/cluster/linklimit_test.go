@@ -14,6 +14,7 @@ func TestHandoverCarriesTheLinkLimits(t *testing.T) {
 	f := newFixture(t, peerA)
 	f.sendJoin(roomName, localNode.Name)
 	prepared := buildPrepared(f.requireClaim(store.ClaimCreate).Room, peerA)
+	f.stepAgent(cluster.Drain{})
 	prepared.Handover.LinkLimits = replica.LinkLimits{"alice": 400e3}
 	f.stepAgent(prepared)
 	require.Equal(t, prepared.Handover.LinkLimits, filterEffects[cluster.SendHandover](f)[0].Handover.LinkLimits[roomName])

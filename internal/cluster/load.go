@@ -68,12 +68,11 @@ func (a *Agent) handleRoomSize(running *runningRoom, size replica.Size) {
 	if size == running.size {
 		return
 	}
-	changesCandidates := size.HasClientWithoutMedia != running.size.HasClientWithoutMedia
 	a.setRoomSize(running, size)
 	if !running.isMeasured {
 		a.setRoomLoad(running, EstimateLoad(size))
 	}
-	if a.spreadStandby(running) || changesCandidates {
+	if a.spreadStandby(running) {
 		a.sendStatus(running)
 	}
 }
@@ -81,6 +80,7 @@ func (a *Agent) handleRoomSize(running *runningRoom, size replica.Size) {
 func (a *Agent) setRoomSize(running *runningRoom, size replica.Size) {
 	a.participantCount += size.ParticipantCount - running.size.ParticipantCount
 	running.size = size
+	a.relays.recordRoomSize(a.uptime, running.id.Name, size)
 }
 
 func (a *Agent) setRoomLoad(running *runningRoom, load int64) {
@@ -112,7 +112,7 @@ func (a *Agent) buildRecord() store.NodeRecord {
 		Node: a.self, Version: a.config.Version, Draining: a.drain.active,
 		Load: a.load + a.pendingLoad, Capacity: a.meter.GetCapacity(), Overloaded: a.overloaded, Stalling: a.isStalling(),
 		Host: a.config.Host, Zone: a.config.Zone,
-		Quorum: a.directory.quorum, WaitingSessions: a.reports.encoded, ReadsReports: true,
+		Quorum: a.directory.quorum, WaitingSessions: a.reports.encoded, ReadsReports: true, MediaAddresses: a.relays.ownAddresses,
 		KnownSweepRevision: a.directory.sweepRevision, PeerSocket: a.config.PeerSocket, HasFormerNodes: len(a.former.nodes) > 0,
 	}
 	if a.drain.active {

@@ -114,7 +114,7 @@ func (a *Agent) expireMoves() {
 // cancelMove cannot recall a Handover. If one was sent, the move ends with the next claim: the target's, or this node's.
 func (a *Agent) cancelMove(running *runningRoom, targetProblem string) {
 	a.emit(SendToRoom{Room: running.id.Name, Input: replica.CancelHandover{}})
-	// A RoomHandover that crosses the cancellation must not start a handover for unreachable clients.
+	// A RoomHandover that crosses the cancellation must request no claim.
 	running.claimDeadline = a.uptime + handoverTimeout
 	if running.isClaimRequested {
 		a.moves[running.id.Name].cancelReason = targetProblem

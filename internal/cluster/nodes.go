@@ -132,6 +132,7 @@ func (a *Agent) handleNodesChange() {
 	for _, node := range a.peers {
 		a.peersByURL[node.URL] = node
 	}
+	a.relays.setNodes(a.listOtherNodes(), a.self.URL)
 	a.selectPartners()
 	a.postponeRebalancing(previousPeers)
 }

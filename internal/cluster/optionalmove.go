@@ -6,13 +6,12 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/cluster/budget"
+	"github.com/wovenleaf/rsfu/internal/cluster/reachability"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
 // A move away from a node that still runs is optional, and needs a grant of the budget.
 const (
-	// An owner may be unreachable if clients report its silence in one of every silentRoomDivisor rooms.
-	silentRoomDivisor = 4
 	// A client whose own link has stalled sends its report when the stall ends, and withdraws it one round trip later.
 	// A report therefore has to last for silenceConfirmationDelay, unless minIndependentRoomCount rooms have one at once.
 	silenceConfirmationDelay = 300 * time.Millisecond
@@ -84,24 +83,23 @@ func (a *Agent) evacuateStutteringOwners() {
 	}
 }
 
-// shouldReplaceSilentOwner takes a room in which most clients have reported for reportDuration that they receive nothing
-// from the owner in entry. If the owner serves other rooms, the cause is probably at the clients, and the owner
-// relocates the room if it does not hear them either.
-func (a *Agent) shouldReplaceSilentOwner(entry ownerEntry, reportDuration time.Duration) bool {
+// shouldReplaceSilentOwner takes a room in which most clients have reported since reportedAt that they receive nothing
+// from the owner in entry. A running owner must confirm that it has heard no client at all since before that. Otherwise the
+// cause is at these clients, which need a relay or only time.
+func (a *Agent) shouldReplaceSilentOwner(entry ownerEntry, reportedAt time.Duration) bool {
 	if !a.isOwnerRunning(entry.Owner.Incarnation) {
 		return true
 	}
-	// An overloaded owner is late for everyone, and a room that has overloaded it would do the same here.
-	if owner := a.directory.nodes[entry.Owner.Incarnation]; owner != nil && owner.Overloaded {
+	owner := a.suspects[entry.Owner.Incarnation]
+	if !owner.isAnswering || owner.silentSince > min(reportedAt, owner.aliveAt)-reachability.NodeSilenceTimeout {
 		return false
 	}
-	roomCount, silentRoomCount := 0, 0
+	silentRoomCount := 0
 	for name := range a.directory.roomsByOwner[entry.Owner.Incarnation] {
 		if local := a.replicas[name]; local != nil && local.number != 0 {
-			roomCount++
 			silentRoomCount += min(local.report.SilentCount, 1)
 		}
 	}
-	isConfirmed := silentRoomCount >= minIndependentRoomCount || reportDuration >= silenceConfirmationDelay
-	return isConfirmed && silentRoomCount*silentRoomDivisor >= roomCount && a.tryOptionalClaim(entry.Room)
+	isConfirmed := silentRoomCount >= minIndependentRoomCount || owner.aliveAt-reportedAt >= silenceConfirmationDelay
+	return isConfirmed && a.tryOptionalClaim(entry.Room)
 }

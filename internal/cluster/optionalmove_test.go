@@ -10,6 +10,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/cluster/reachability"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -123,16 +124,31 @@ func TestShortLeaseGapReplacesOnlyASuspectedStandby(t *testing.T) {
 	}
 }
 
-func TestClientsOfOneRoomDoNotReplaceAnOwnerThatServesOthers(t *testing.T) {
+func TestClientsDoNotReplaceAnOwnerThatHearsAnyClient(t *testing.T) {
 	f := newFixture(t, peerA)
 	ids := f.followRooms(peerA, 12)
 	f.advanceTime(2 * time.Second)
-	f.sendReport(ids[0], silenceReport)
-	f.sendReport(ids[1], silenceReport)
+	f.probeReply = &reachability.Reply{NodeSilence: 200 * time.Millisecond}
+	for _, id := range ids {
+		f.sendReport(id, silenceReport)
+	}
 	f.advanceTime(3 * time.Second)
 	require.Empty(t, filterRoomInputs[replica.Activate](f))
 
-	for _, id := range ids[2:] {
+	f.probeReply.NodeSilence = 3 * time.Second
+	f.advanceTime(2 * tick)
+	require.Empty(t, filterRoomInputs[replica.Activate](f), "the clients reached the owner when they sent their reports")
+	f.probeReply.NodeSilence = 4 * time.Second
+	f.advanceTime(2 * tick)
+	require.Equal(t, len(ids), f.countClaims(store.ClaimUnreachable))
+}
+
+func TestOwnerThatHearsNoClientLosesSeveralRoomsWithoutADelay(t *testing.T) {
+	f := newFixture(t, peerA)
+	ids := f.followRooms(peerA, 12)
+	f.advanceTime(2 * time.Second)
+	f.probeReply = &reachability.Reply{NodeSilence: 300 * time.Millisecond}
+	for _, id := range ids {
 		f.sendReport(id, silenceReport)
 	}
 	require.GreaterOrEqual(t, f.countClaims(store.ClaimUnreachable), len(ids)/2)
@@ -221,17 +237,6 @@ func TestRunningNodeWithoutTheStoreKeepsItsStandbysButGetsNoNewRoom(t *testing.T
 	require.NotContains(t, f.placeRooms(""), peerA.Name)
 	f.advanceTime(1200 * time.Millisecond)
 	require.Zero(t, f.countStandbys(ids)[peerA.URL])
-}
-
-func TestClientsReportsTakeNoRoomFromAnOverloadedOwner(t *testing.T) {
-	f := newFixture(t, peerA)
-	id := f.becomeStandby(roomName, peerA)
-	f.putNode(store.NodeRecord{Node: peerA, Overloaded: true})
-	f.sendReport(id, silenceReport)
-	f.advanceTime(3 * time.Second)
-	f.requireNoClaim()
-	f.putNode(store.NodeRecord{Node: peerA})
-	f.requireClaim(store.ClaimUnreachable)
 }
 
 func TestStutteringOwnerLosesItsRoomsWithinTheBudgetUntilItStops(t *testing.T) {

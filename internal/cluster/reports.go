@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/cluster/permit"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -29,8 +30,6 @@ type WaitingReport struct {
 	Waiting []WaitingRoom `json:"waiting"`
 	// Relayed tells that the report is addressed to the owner of its rooms. Any other one is passed on.
 	Relayed bool `json:"relayed"`
-	// Ended is set, instead of Waiting, by an owner that answers a Probe.
-	Ended []EndedSession `json:"ended,omitempty"`
 }
 
 // SendWaitingReport is the Effect that calls a peer. The call may be lost.
@@ -135,14 +134,13 @@ func (PutReportsResult) applyTo(a *Agent) { a.reports.write.finish() }
 func (input TakeReportsResult) applyTo(a *Agent) {
 	if a.reports.read.finish(); input.Err == nil {
 		a.reports.readAt = a.uptime
-		a.deliverWaitingRooms(input.Waiting)
+		a.deliverWaitingRooms(input.Waiting, true)
 	}
 }
 
 // applyTo keeps only the newest report of each session, for the next reportInterval.
 func (input WaitingReport) applyTo(a *Agent) {
-	a.refuseEndedSessions(input.Ended)
-	a.deliverWaitingRooms(input.Waiting)
+	a.deliverWaitingRooms(input.Waiting, true)
 	for _, waiting := range input.Waiting {
 		if !input.Relayed && a.directory.getOwner(waiting.Room).Epoch != 0 {
 			a.unreported.addPeerSessions(a.uptime, waiting)
@@ -190,13 +188,12 @@ func (a *Agent) exchangeReports() {
 		return
 	}
 	a.reports.nextReportAt = a.uptime + reportInterval
-	maps.DeleteFunc(a.endedSessions, func(_ waitingSession, report endedSessionReport) bool { return a.uptime >= report.expiresAt })
 	for _, incarnation := range slices.Sorted(maps.Keys(a.reports.published)) {
 		// A node that does not renew its lease cannot withdraw its report either.
 		if node := a.directory.nodes[incarnation]; node == nil {
 			delete(a.reports.published, incarnation)
 		} else if !node.hasLapsed {
-			a.deliverWaitingRooms(a.reports.published[incarnation])
+			a.deliverWaitingRooms(a.reports.published[incarnation], true)
 		}
 	}
 	maps.DeleteFunc(a.unreported, func(session waitingSession, _ waitingPeriod) bool { return a.running[session.room] != nil })
@@ -204,9 +201,6 @@ func (a *Agent) exchangeReports() {
 	reports := a.directory.groupByOwner(rooms)
 	if delete(reports, a.self.Incarnation); len(rooms) > 0 && !a.isDirectoryCurrent() {
 		a.sendReports(reports, localRooms)
-	}
-	for _, request := range a.listClaimRequests() {
-		reports[request.ClaimRequest.Incarnation] = append(reports[request.ClaimRequest.Incarnation], request)
 	}
 	a.writeReports(reports)
 }
@@ -250,9 +244,11 @@ func (a *Agent) writeReports(reports map[string][]WaitingRoom) {
 	}
 }
 
-// deliverWaitingRooms suspends the expiry of sessions whose node is unknown, and therefore cannot take the room.
-// It also applies the claim requests among rooms.
-func (a *Agent) deliverWaitingRooms(rooms []WaitingRoom) {
-	a.handleProbe(Probe{Draining: true, Waiting: rooms})
-	a.applyClaimRequests(rooms)
+// deliverWaitingRooms suspends the expiry of the sessions in rooms. isIndirect is as in replica.Waiting.
+func (a *Agent) deliverWaitingRooms(rooms []WaitingRoom, isIndirect bool) {
+	for _, waiting := range rooms {
+		if a.running[waiting.Room] != nil {
+			a.emit(SendToRoom{Room: waiting.Room, Input: replica.Waiting{Sessions: waiting.Sessions, IsIndirect: isIndirect}})
+		}
+	}
 }

@@ -37,13 +37,12 @@ type runningRoom struct {
 
 	committed  replica.Committed
 	linkLimits replica.LinkLimits
-	// handoverTarget, if set, is fed instead of the node at standbyURL, or beside it if isRelocation is set.
+	// handoverTarget, if set, is fed instead of the node at standbyURL.
 	handoverTarget *store.Node
-	isRelocation   bool
-	// standby and candidate, which may be nil, are among followers. standbyCount counts the namings.
-	standby, candidate *follower
-	followers          []*follower
-	standbyCount       uint64
+	// standby, which may be nil, is among followers. standbyCount counts the namings.
+	standby      *follower
+	followers    []*follower
+	standbyCount uint64
 	// rejectedTargets are the nodes to which not every client could link in the current drain.
 	rejectedTargets []rejectedTarget
 	// hasLostFollower tells that a feed of this epoch had an unknown outcome.
@@ -80,10 +79,8 @@ func (a *Agent) startRoom(name string, claim store.ClaimResult, previous ownerEn
 		a.setRoomLoad(running, local.fedLoad)
 	}
 	local.hasForwarded, local.standbyRole, a.running[name] = true, standbyRole{}, running
-	a.recordRelocation(claim.Ownership, previous.Owner)
 	a.emit(SendToRoom{Room: name, Input: replica.Promote{
-		Epoch: running.id.Epoch, Log: claim.Log, RelocationCount: a.countRelocations(name), PreviousEpoch: previous.Epoch,
-		IsOpened: running.reason == store.ClaimCreate, AbandonedURLs: a.getRelocations(name).abandonedURLs,
+		Epoch: running.id.Epoch, Log: claim.Log, PreviousEpoch: previous.Epoch, IsOpened: running.reason == store.ClaimCreate,
 	}})
 	// A node to which the clients already have links is the cheapest standby.
 	if running.reason != store.ClaimCrash && running.reason != store.ClaimLapse && running.reason != store.ClaimIsolated {
@@ -137,7 +134,6 @@ func (a *Agent) removeRunning(running *runningRoom) {
 }
 
 func (a *Agent) handleWatchResult(update store.Update) {
-	a.recordRelocations(update)
 	a.chargeOptionalClaims(update)
 	if a.directory.applyUpdate(a.uptime, update) {
 		a.handleNodesChange()

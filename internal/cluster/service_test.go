@@ -2,7 +2,6 @@ package cluster_test
 
 import (
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -96,42 +95,4 @@ func TestSessionsThatDoNotFitInAReportAreInTheNext(t *testing.T) {
 		}
 	}
 	require.Zero(t, len(resumes)-len(reported))
-}
-
-func TestOwnerThatCannotCallTheTargetRequestsTheClaimThroughTheStore(t *testing.T) {
-	for _, readsReports := range []bool{true, false} {
-		owner := newFixture(t, peerA)
-		owner.putNode(store.NodeRecord{Node: peerA, ReadsReports: readsReports})
-		owner.feedOutcomes = map[store.Node]cluster.ProbeOutcome{peerA: cluster.ProbeSilent}
-		owner.sendJoin(roomName, localNode.Name)
-		id := owner.requireClaim(store.ClaimCreate).Room
-		owner.stepAgent(buildPrepared(id, peerA))
-		owner.advanceTime(time.Second)
-
-		target := newFixture(t, peerA)
-		epoch := target.setOwner(peerA, store.ClaimCreate).Epoch
-		target.sendResume(peerA.Incarnation)
-		replacer := strings.NewReplacer(peerA.Incarnation, localNode.Incarnation, `"epoch":`+strconv.FormatInt(id.Epoch, 10), `"epoch":`+strconv.FormatInt(epoch, 10))
-		if readsReports {
-			target.putReport(replacer.Replace(owner.takeReport(peerA)))
-		} else {
-			target.putNode(store.NodeRecord{Node: peerA, WaitingSessions: replacer.Replace(owner.getPublishedRecord().WaitingSessions)})
-		}
-		target.advanceTime(time.Second)
-		target.requireClaim(store.ClaimUnreachable)
-	}
-}
-
-func TestStandbyWithoutAMediaPathLeavesTheRoomToOtherNodesAtFirst(t *testing.T) {
-	standby := newFixture(t, peerA)
-	standby.sendReport(standby.becomeStandby(roomName, peerA), replica.Report{Waiting: waitingRooms[0].Sessions, LacksMediaPath: true})
-	standby.advanceTime(5 * time.Second)
-	probes := filterEffects[cluster.SendProbe](standby)
-
-	owner := newFixture(t, peerA)
-	owner.sendJoin(roomName, localNode.Name)
-	owner.stepAgent(probes[0].Probe, probes[len(probes)-1].Probe)
-	reports := filterRoomInputs[replica.Waiting](owner)
-	require.True(t, reports[0].Draining)
-	require.False(t, reports[1].Draining)
 }

@@ -148,7 +148,7 @@ func (a *Agent) advanceTakeover(local *localReplica) {
 		claim = a.decideTakeover(entry, waitingClient{secretHash: hash, arrivedAt: local.waitingSince})
 	}
 	if local.report.IsOwnerSilent && local.report.Position.Epoch == local.epoch && a.uptime-local.namedAt >= minStandbyAge &&
-		local.canActivate() && !a.mayBeStalled(entry) && a.shouldReplaceSilentOwner(entry, a.uptime-local.ownerSilentSince) {
+		local.canActivate() && !a.mayBeStalled(entry) && a.shouldReplaceSilentOwner(entry, local.ownerSilentSince) {
 		a.activateStandby(local, store.ClaimUnreachable)
 	}
 	if local.claimReason != "" {

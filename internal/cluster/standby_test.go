@@ -132,8 +132,7 @@ func TestOwnerHoldsNewStreamsOnlyForAPlannedClaim(t *testing.T) {
 	f := newFixture(t, peerA)
 	id := f.createRooms(1)[0]
 	f.stepAgent(buildPrepared(id, peerA))
-	require.Len(t, filterEffects[cluster.SendHandover](f), 1, "a relocation")
-	f.advanceTime(replica.ClaimTimeout)
+	require.Empty(t, filterEffects[cluster.SendHandover](f), "no move is planned")
 	f.stepAgent(f.addRevision(cluster.MoveRoom{Room: id.Name, TargetName: peerA.Name}))
 	require.Empty(t, filterRoomInputs[replica.HoldNewStreams](f))
 	f.stepAgent(buildPrepared(id, peerA))

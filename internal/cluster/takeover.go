@@ -2,12 +2,13 @@ package cluster
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/cluster/health"
+	"github.com/wovenleaf/rsfu/internal/cluster/reachability"
 	"github.com/wovenleaf/rsfu/internal/room"
-	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -23,13 +24,13 @@ const (
 	// crashHeadStart is the same after a crash, for a node at which no client waited before. A standby that is later
 	// would be suspected itself.
 	crashHeadStart = 300 * time.Millisecond
-	// deferredClaimDelay is how long a standby that a waiting client's media does not reach leaves the room to other nodes.
-	deferredClaimDelay = 4 * time.Second
 	// storeOutageTimeout is the gap in the renewals that distinguishes an outage of the store from a stall.
 	storeOutageTimeout = 2 * time.Second
 	// unreachableMoveInterval keeps clients with opposite views from moving a room back and forth. A move restarts
 	// the resume window, whose default must also cover a repeated Hello, unreachableTimeout and a lagging watch.
 	unreachableMoveInterval = 20 * time.Second
+	// From the unreachableMoveBurst-th such move in a row, the room stays until its absent sessions have expired.
+	unreachableMoveBurst = 3
 	// expiryAllowance, plus the resume window, is the time after a claim by which an absent session has expired.
 	expiryAllowance = 8 * time.Second
 )
@@ -46,6 +47,25 @@ type suspect struct {
 	waiting, probed []WaitingRoom
 	// answered is what the last answered probe carried.
 	answered []WaitingRoom
+	// unheard has the sessions that the last answer named, and silentSince is its NodeSilence as an uptime.
+	unheard     map[room.SecretHash]bool
+	silentSince time.Duration
+}
+
+// recordReply takes a ProbeResult.Reply. A node of the previous release does not tell whether its clients reach it.
+func (s *suspect) recordReply(now time.Duration, reply *reachability.Reply) {
+	if s.unheard, s.silentSince = map[room.SecretHash]bool{}, math.MinInt64; reply == nil {
+		return
+	}
+	s.silentSince = now - reply.NodeSilence
+	for _, hash := range reply.Unheard {
+		s.unheard[hash] = true
+	}
+}
+
+// mayAnswer reports whether the node answers probes, or has had little time to.
+func (s *suspect) mayAnswer(now time.Duration) bool {
+	return !s.crashed && now-s.aliveAt < leaseTimeout
 }
 
 func (s *suspect) hasAnsweredForRoom(name string) bool {
@@ -85,8 +105,6 @@ type waitingClient struct {
 	arrivedAt  time.Duration
 	// standbyURL is protocol.Hello.StandbyURL.
 	standbyURL string
-	// join is nil for a resume.
-	join *replica.WaitingJoin
 }
 
 // decideTakeover returns the claim that the ownership rules allow for a client that cannot use the
@@ -97,17 +115,15 @@ func (a *Agent) decideTakeover(entry ownerEntry, waiting waitingClient) *store.C
 		return a.buildClaim(previous, store.ClaimOrphan, nil)
 	}
 	suspect := a.addWaitingSession(entry.Ownership, waiting)
-	// A candidate or another node at which a client waited before the owner's failure could overtake the standby.
-	isCandidate := a.isStandby(entry.Room) && a.replicas[entry.Room].isCandidate
-	hasWaitedBeforeCrash := suspect.crashed && !a.isStandby(entry.Room) && suspect.hasAnsweredForRoom(entry.Room)
-	if isCandidate || hasWaitedBeforeCrash {
+	// A node at which a client waited before the owner's failure could overtake the standby.
+	if suspect.crashed && !a.isStandby(entry.Room) && suspect.hasAnsweredForRoom(entry.Room) {
 		if a.uptime-suspect.aliveAt < standbyHeadStart {
 			return nil
 		}
 		// The wait before the failure is no part of the standby's head start.
 		waiting.arrivedAt = max(waiting.arrivedAt, suspect.aliveAt)
 	}
-	if (isCandidate || !a.isStandby(entry.Room)) && !a.hasStandbyHadHeadStart(waiting) {
+	if !a.isStandby(entry.Room) && !a.hasStandbyHadHeadStart(waiting) {
 		return a.decideEarlyTakeover(previous, suspect, waiting)
 	}
 	if suspect.crashed {
@@ -199,7 +215,7 @@ func (a *Agent) recordStoreOutage() {
 // A standby has reached it, so the owner's silence there is a new failure.
 func (a *Agent) wouldReverseMove(entry ownerEntry) bool {
 	interval := unreachableMoveInterval
-	if a.countRelocations(entry.Room) >= replica.RelocationBurst {
+	if entry.unreachableCount >= unreachableMoveBurst {
 		interval = max(interval, a.config.ResumeWindow+expiryAllowance)
 	}
 	isRecent := entry.Reason == store.ClaimUnreachable && a.uptime-entry.seenAt < interval
@@ -214,11 +230,6 @@ func (a *Agent) addWaitingSession(ownership store.Ownership, waiting waitingClie
 	}
 	session := waitingSession{ownership.Room, waiting.secretHash}
 	found.waiting = appendWaitingSession(found.waiting, session)
-	last, local := &found.waiting[len(found.waiting)-1], a.replicas[ownership.Room]
-	last.DefersClaim = local != nil && local.report.LacksMediaPath && a.uptime-local.waitingSince < deferredClaimDelay
-	if waiting.join != nil {
-		last.Joins = append(last.Joins, *waiting.join)
-	}
 	a.unreported.addSession(a.uptime, session)
 	return found
 }
@@ -244,17 +255,6 @@ func (a *Agent) investigateSuspects() {
 	}
 }
 
-func (a *Agent) handleProbe(probe Probe) {
-	a.reportEndedSessions(probe)
-	for _, waiting := range probe.Waiting {
-		if running := a.running[waiting.Room]; running != nil {
-			a.emit(SendToRoom{Room: running.id.Name, Input: replica.Waiting{
-				Node: probe.Sender, Draining: probe.Draining || waiting.DefersClaim, Sessions: waiting.Sessions, Joins: waiting.Joins,
-			}})
-		}
-	}
-}
-
 func (a *Agent) handleProbeResult(result ProbeResult) {
 	suspect := a.suspects[result.Incarnation]
 	suspect.probe.finish()
@@ -262,10 +262,12 @@ func (a *Agent) handleProbeResult(result ProbeResult) {
 		result.Outcome = node.refusal.recordOutcome(a.now, result.Outcome)
 	}
 	suspect.isAnswering = result.Outcome == ProbeAlive
+	suspect.recordReply(a.uptime, result.Reply)
 	switch result.Outcome {
 	case ProbeAlive:
 		a.recordAnsweredProbe(suspect.probed)
 		suspect.aliveAt, suspect.answered = a.uptime, suspect.probed
+		a.referLinksToRelay(suspect)
 	case ProbeCrashed:
 		suspect.crashed = true
 		NodeLate{Incarnation: result.Incarnation, Silence: health.LateTimeout}.applyTo(a)

@@ -153,18 +153,16 @@ func TestDeadOwnerIsReplacedAfterAnUnreachableMoveAndAStoreStall(t *testing.T) {
 	f.requireClaim(store.ClaimLapse)
 }
 
-func TestOwnerHandsOverToWaitingClientsRightAfterAnUnreachableMove(t *testing.T) {
-	f := newFixture(t, peerA)
-	f.stepAgent(cluster.Handover{Rooms: []cluster.RoomID{f.setOwner(peerA, store.ClaimCreate)}, Reason: store.ClaimUnreachable})
-	id := f.requireClaim(store.ClaimUnreachable).Room
-	f.stepAgent(buildPrepared(id, peerA))
-	f.requireHandoverRequest(id, peerA, store.ClaimUnreachable)
-}
-
-func TestNewOwnerKnowsTheNodesThatTheRoomHasLeft(t *testing.T) {
+func TestThirdUnreachableMoveInARowLastsUntilAbsentSessionsHaveExpired(t *testing.T) {
 	f := newFixture(t, peerA, peerB)
-	f.setOwner(peerA, store.ClaimCreate)
-	f.setOwner(peerB, store.ClaimUnreachable)
-	f.stepAgent(cluster.Handover{Rooms: []cluster.RoomID{f.setOwner(peerA, store.ClaimUnreachable)}, Reason: store.ClaimUnreachable})
-	require.Equal(t, []string{peerB.URL, peerA.URL}, filterRoomInputs[replica.Promote](f)[0].AbandonedURLs)
+	for _, owner := range []store.Node{peerA, peerB, peerA} {
+		f.setOwner(owner, store.ClaimUnreachable)
+	}
+	f.probeOutcome = cluster.ProbeSilent
+	f.advanceTime(34 * time.Second)
+	f.sendResume(peerA.Incarnation)
+	f.advanceTime(4*time.Second - tick)
+	f.requireNoClaim()
+	f.advanceTime(tick)
+	f.requireClaim(store.ClaimUnreachable)
 }

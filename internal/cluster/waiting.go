@@ -28,7 +28,7 @@ type MediaOnlyReport struct {
 }
 
 func (input MediaOnlyReport) applyTo(a *Agent) {
-	a.deliverWaitingRooms([]WaitingRoom{{Room: input.Room, Sessions: input.Sessions}})
+	a.deliverWaitingRooms([]WaitingRoom{{Room: input.Room, Sessions: input.Sessions}}, true)
 	for _, hash := range input.Sessions {
 		a.unreported.addSession(a.uptime, waitingSession{input.Room, hash})
 	}

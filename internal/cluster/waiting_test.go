@@ -23,7 +23,7 @@ func requireReportReachesOwner(t testing.TB, deliver func(*fixture)) {
 	f.sendJoin(roomName, localNode.Name)
 	deliver(f)
 	f.advanceTime(500 * time.Millisecond)
-	require.Contains(t, filterRoomInputs[replica.Waiting](f), replica.Waiting{Draining: true, Sessions: waitingRooms[0].Sessions})
+	require.Contains(t, filterRoomInputs[replica.Waiting](f), replica.Waiting{IsIndirect: true, Sessions: waitingRooms[0].Sessions})
 }
 
 func requireRecordReachesOwner(t *testing.T, record store.NodeRecord) {

@@ -2,8 +2,9 @@ package forward
 
 import "github.com/wovenleaf/rsfu/internal/rtc/table"
 
-// ActivityHandler is told that a transport has received an authenticated packet after its handshake. It must not block.
-type ActivityHandler func(transportID uint64)
+// ActivityHandler is told that a transport has received an authenticated packet after its handshake. relayURL is the node
+// through which its selected path leads, or empty. It must not block.
+type ActivityHandler func(transportID uint64, relayURL string)
 
 // SetActivityHandler replaces the room's handler. A room without one reports nothing.
 func (r *Room) SetActivityHandler(handle ActivityHandler) { r.activityHandler.Store(&handle) }
@@ -15,6 +16,6 @@ func (p *peer) reportActivity() {
 	}
 	p.nextActivityAt = p.router.now.Add(table.ActivityInterval)
 	if handle := p.router.room.activityHandler.Load(); handle != nil {
-		(*handle)(p.entry.ID)
+		(*handle)(p.entry.ID, p.address.getRelayURL())
 	}
 }

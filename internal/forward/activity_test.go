@@ -12,7 +12,7 @@ func TestTransportWhoseRepliesAreDroppedReportsNoActivity(t *testing.T) {
 	r := startRoom(t)
 	var hasActivity, acceptsReplies atomic.Bool
 	var replyCount atomic.Int64
-	r.SetActivityHandler(func(uint64) { hasActivity.Store(true) })
+	r.SetActivityHandler(func(uint64, string) { hasActivity.Store(true) })
 	r.addClient().setFilter(func(_ net.Conn, isOutgoing bool, _ []byte) bool {
 		if !isOutgoing {
 			replyCount.Add(1)

@@ -12,8 +12,10 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/icetcp"
+	"github.com/wovenleaf/rsfu/internal/rtc/relay"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 	"github.com/wovenleaf/rsfu/internal/rtc/udp"
 )
@@ -32,7 +34,11 @@ type Engine struct {
 	inputBudget      inputBudget
 	tcpGroup         icetcp.Group
 	permit           permit
-	counters         [counterCount]atomic.Int64
+	relay            relayPort
+	// lastReadAt is the result of GetLastReadTime, as a time.Duration from startedAt.
+	startedAt  time.Time
+	lastReadAt atomic.Int64
+	counters   [counterCount]atomic.Int64
 
 	// ctx ends in Close, and with it the handshakes and TCP connections.
 	ctx    context.Context
@@ -74,6 +80,7 @@ func newEngine(config Config, listen listenFunc) (e *Engine, err error) {
 	}
 	e = &Engine{config: config, handshakeLimiter: transport.NewHandshakeLimiter(max(runtime.GOMAXPROCS(0)/2, 1))}
 	e.index.initialize()
+	e.relay.flows, e.startedAt = relay.New[clientAddress](relay.DefaultLimits), time.Now()
 	e.pool.engine = e
 	if e.certificate, err = transport.NewCertificate(); err != nil {
 		return nil, err

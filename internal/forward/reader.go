@@ -70,6 +70,9 @@ func (r *socketReader) recordEmptyPoll(start time.Time) {
 
 func (r *socketReader) dispatchDatagrams(now time.Time, datagrams []udp.Datagram) {
 	dispatcher := &r.engine.dispatcher
+	if len(datagrams) > 0 {
+		r.engine.recordRead(now)
+	}
 	for _, received := range datagrams {
 		incoming := newDatagram(now, clientAddress{Route: received.Source}, received.Data)
 		incoming.socketEmptyAt, incoming.isBacklog = r.emptyAt, now.Sub(r.emptyAt) > maxVideoBacklog
@@ -79,7 +82,7 @@ func (r *socketReader) dispatchDatagrams(now time.Time, datagrams []udp.Datagram
 		case transport.DTLS:
 			dispatcher.hasSetup.Store(true)
 		}
-		r.engine.routeDatagram(incoming, func(room *Room) {
+		r.engine.receiveDatagram(incoming, func(room *Room) {
 			outputCount := int64(1)
 			if incoming.protocol == transport.SRTP {
 				outputCount += room.transportCount.Load()

@@ -3,6 +3,7 @@ package forward
 import (
 	"errors"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/relay"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 )
 
@@ -32,6 +33,8 @@ type Stats struct {
 	// Panics counts the internal errors that each ended one transport or dropped one datagram.
 	Panics uint64 `json:"panics"`
 	Drops  Drops  `json:"drops"`
+	// Relay counts what the engine passes on for other nodes.
+	Relay relay.Stats `json:"relay"`
 }
 
 // Drops counts dropped datagrams by cause.
@@ -122,7 +125,7 @@ func (e *Engine) Stats() Stats {
 	for i, field := range fields {
 		*field = uint64(e.counters[i].Load())
 	}
-	stats.Drops.TCPBacklog = e.tcpGroup.DropCount.Load()
+	stats.Drops.TCPBacklog, stats.Relay = e.tcpGroup.DropCount.Load(), e.relay.flows.Stats()
 	return stats
 }
 

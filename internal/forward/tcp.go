@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -23,13 +24,25 @@ const (
 	acceptRetryInterval = 100 * time.Millisecond
 )
 
-// tcpConnection is an accepted ICE-TCP connection.
+// tcpConnection is an accepted ICE-TCP connection, or the stream of a relay.
 type tcpConnection struct {
 	*icetcp.Conn
 	// isPending is true until the connection is authenticated or closed.
 	isPending atomic.Bool
-	// room is set before any RTP is queued.
+	// room is set before any RTP of this node is queued.
 	room atomic.Pointer[Room]
+	// relayURL is the node that has opened the stream, or empty.
+	relayURL string
+}
+
+func (e *Engine) newTCPConnection(stream net.Conn) *tcpConnection {
+	connection := &tcpConnection{Conn: icetcp.NewConn(stream, &e.tcpGroup)}
+	connection.AllowMedia = func(queuedAt time.Time) bool {
+		room := connection.room.Load()
+		return room == nil || room.allowSend(queuedAt, 1)
+	}
+	connection.isPending.Store(true)
+	return connection
 }
 
 func (c *tcpConnection) WriteDatagram(datagram []byte) {
@@ -52,11 +65,9 @@ func (e *Engine) acceptConnections(listener net.Listener) {
 		if len(pending) >= maxUnauthenticatedCount {
 			pending[0].closeIfPending()
 		}
-		connection := &tcpConnection{Conn: icetcp.NewConn(stream, &e.tcpGroup)}
-		connection.AllowMedia = func(queuedAt time.Time) bool { return connection.room.Load().allowSend(queuedAt, 1) }
-		connection.isPending.Store(true)
+		connection := e.newTCPConnection(stream)
 		pending = append(pending, connection)
-		e.goroutines.Go(func() { e.readConnection(connection) })
+		e.goroutines.Go(func() { e.readConnection(connection, stream.RemoteAddr().(*net.TCPAddr).AddrPort()) })
 	}
 }
 
@@ -66,13 +77,14 @@ func (c *tcpConnection) closeIfPending() {
 	}
 }
 
-func (e *Engine) readConnection(connection *tcpConnection) {
+func (e *Engine) readConnection(connection *tcpConnection, client netip.AddrPort) {
 	defer connection.Close()
 	defer connection.isPending.Store(false)
 	defer context.AfterFunc(e.ctx, func() { _ = connection.Close() })()
 	defer time.AfterFunc(authenticationTimeout, connection.closeIfPending).Stop()
 
-	source := clientAddress{udp.Route{AddrPort: connection.RemoteAddr().(*net.TCPAddr).AddrPort()}, connection}
+	source := clientAddress{udp.Route{AddrPort: client}, connection}
+	defer e.relay.flows.CloseFlow(source)
 	buffer := make([]byte, udp.MaxDatagramBytes)
 	for connection.SetReadDeadline(time.Now().Add(tcpIdleTimeout)) == nil {
 		byteCount, err := connection.Read(buffer)
@@ -81,6 +93,9 @@ func (e *Engine) readConnection(connection *tcpConnection) {
 		}
 		incoming := newDatagram(time.Now(), source, buffer[:byteCount])
 		incoming.socketEmptyAt = connection.GetEarliestArrival()
-		e.routeDatagram(incoming, (*Room).schedule)
+		if connection.relayURL == "" {
+			e.recordRead(incoming.arrivedAt)
+		}
+		e.receiveDatagram(incoming, (*Room).schedule)
 	}
 }

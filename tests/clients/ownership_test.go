@@ -121,18 +121,6 @@ func (p *participant) assertSameEvents(reference *participant) {
 	assert.Equal(p.t, reference.getEvents()[offset:offset+len(events)], events)
 }
 
-func TestRoomMovesForOneClientThatCannotReachItsOwner(t *testing.T) {
-	c := startCluster(t)
-	tutor, student := c.joinParticipant("tutor"), c.joinParticipant("student")
-	student.BlockSignaling(c.Nodes[0])
-
-	student.waitForMove(c.Nodes[0])
-	tutor.waitForMove(c.Nodes[0])
-	c.waitForLog(`"reason":"unreachable"`, c.Nodes[1:]...)
-	tutor.waitForMediaFrom(student)
-	assert.Equal(t, []protocol.EventType{protocol.EventJoined}, tutor.listEventTypes("student"))
-}
-
 func TestSweepExpiresTheSessionsOfAnOrphanedRoom(t *testing.T) {
 	c := startCluster(t, "--resume-window", "1s")
 	// A standby would claim the room before the sweep does.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/wovenleaf/rsfu/internal/room"
@@ -68,36 +67,41 @@ func (r *Replica) checkAttach(session *session, hello protocol.Hello) *protocol.
 
 func (r *Replica) attachSession(session *session, attach Attach) {
 	id, hello := attach.Connection, attach.Hello
-	session.roundTripTime = cmp.Or(attach.HelloDelay, session.roundTripTime)
 	r.closeConnectionForReason(session, reasonDisplaced, protocol.Errorf(protocol.CodeRetry, "displaced by generation %d", hello.Generation))
 	isFirstAttach, resume := session.generation == 0, hello.Resume
 	session.generation, session.absentFor, r.attached[id] = hello.Generation, 0, session
 	session.connection = &connection{id: id, receivedAt: r.uptime, keepsLinks: hello.HasCapability(protocol.CapabilityLinks)}
 	session.connection.takesSpeakers = hello.HasCapability(protocol.CapabilitySpeakers)
 	session.connection.takesMessages = hello.HasCapability(protocol.CapabilityMessages)
-	keepsTransport := resume != nil && session.transport != nil && session.transport.generation == resume.TransportID
+	keepsTransport := resume != nil && session.transport != nil && session.transport.generation == resume.TransportID &&
+		r.mayKeepTransport(session, attach.Tunnel.URL)
 	if !keepsTransport {
-		r.replaceTransport(session, isFirstAttach && resume != nil && r.isActive(), hello.Codecs)
+		r.replaceTransport(session, attach, isFirstAttach && resume != nil && r.isActive())
 		session.transport.usesAudioCopies = hello.HasCapability(protocol.CapabilityAudioCopies)
 	}
+	session.connection.hasRelays, session.transport.awaitedAt = len(attach.Relays) > 0, r.uptime
 	if resume != nil {
 		r.recordAppliedSequence(session, resume.Sequence)
 	}
 	if r.writer != nil {
-		r.writer.welcomeSession(session, hello)
+		r.writer.welcomeSession(session, attach)
 	} else {
 		r.sendToSession(session, protocol.ServerMessage{Welcome: r.buildWelcome(session)})
 	}
 	r.startNegotiation(session, keepsTransport, hello.Offer)
 }
 
-func (w *writer) welcomeSession(session *session, hello protocol.Hello) {
-	session.hasResponded, session.waiting, session.connection.welcomedAt = true, nil, w.uptime
+func (w *writer) welcomeSession(session *session, attach Attach) {
+	hello := attach.Hello
+	session.hasResponded, session.waitsElsewhereUntil = true, 0
 	welcome, reason := w.buildWelcome(session), reasonResumed
 	if hello.Join != nil {
 		welcome.Participants, welcome.RoomInfo, reason = w.state.ListParticipantsFor(session.identity), w.state.Room, reasonJoined
 	}
-	w.addSessionTransition(session, TransitionSessionAttached, reason, "")
+	if attach.Tunnel.URL != "" {
+		reason = reasonTunneled
+	}
+	w.addSessionTransition(session, TransitionSessionAttached, reason, attach.Tunnel.URL)
 	w.sendToSession(session, protocol.ServerMessage{Welcome: welcome})
 	if w.status.Degraded {
 		w.sendHeartbeat(session, protocol.Heartbeat{})

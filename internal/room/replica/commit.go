@@ -53,7 +53,6 @@ func (w *writer) startWrite() {
 	batch := w.beginBatch()
 	commands := w.decideCommands(batch)
 	w.decideSessionChanges(batch)
-	w.refuseWaitingJoins(batch)
 	w.appendWebhooks(batch)
 	w.outbox.SaveCursor(batch, w.uptime)
 	if len(batch.Batch.Records) == 0 && len(batch.Batch.FinishedWebhooks) == 0 {

@@ -46,6 +46,9 @@ type fixture struct {
 	editClaims func(*auth.Claims)
 	// helloDelay is the age of each connection when its Hello arrives.
 	helloDelay time.Duration
+	// tunnel and relays are those of every Attach.
+	tunnel replica.Relay
+	relays []replica.Relay
 
 	// sendsMedia adds a MediaReceived to each ping. It is off by default, because packets alone keep a session present.
 	sendsMedia bool
@@ -59,16 +62,15 @@ type fixture struct {
 	writesBlocked bool
 	pendingWrite  func() error
 
-	commits       []store.Commit
-	releases      []store.Release
-	transitions   []replica.TransitionKind
-	table         table.Table
-	handover      *store.Node
-	attemptTarget *store.Node
-	report        replica.Report
-	committed     replica.Committed
-	needsReclaim  bool
-	isStopped     bool
+	commits      []store.Commit
+	releases     []store.Release
+	transitions  []replica.TransitionKind
+	table        table.Table
+	handover     *store.Node
+	report       replica.Report
+	committed    replica.Committed
+	needsReclaim bool
+	isStopped    bool
 
 	// sessionTransitions have the form "kind: reason".
 	sessionTransitions []string
@@ -83,12 +85,10 @@ type fixture struct {
 
 // connection records what one client received. It sends ping on every tick unless it is silent.
 type connection struct {
-	// firstPingAt is one round trip after the Hello arrived.
-	firstPingAt time.Time
-	id          replica.ConnectionID
-	identity    string
-	ping        protocol.Ping
-	silent      bool
+	id       replica.ConnectionID
+	identity string
+	ping     protocol.Ping
+	silent   bool
 	// isMediaBlocked withholds the MediaReceived of fixture.sendsMedia.
 	isMediaBlocked bool
 
@@ -126,6 +126,7 @@ func (f *fixture) startOwner(config replica.Config) {
 func (f *fixture) startReplica(config replica.Config) {
 	config.Room, config.ResumeWindow = roomName, 30*time.Second
 	config.Endpoint = replica.MediaEndpoint{Fingerprint: fingerprint, Candidates: []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:5000")}}
+	config.Endpoint.SignUfrag = func(ufrag string) string { return ufrag + "/signed" }
 	config.Random = rand.New(rand.NewPCG(1, uint64(f.epoch)))
 	f.owner, f.connections = replica.New(config), map[replica.ConnectionID]*connection{}
 	f.writesBlocked, f.pendingWrite = false, nil
@@ -153,9 +154,6 @@ func (f *fixture) stepOwner(inputs ...replica.Input) {
 	}
 	if effects.Table != nil {
 		f.table = *effects.Table
-	}
-	if effects.Handover != nil {
-		f.attemptTarget = effects.Handover.Target
 	}
 	if effects.Handover != nil && effects.Handover.IsPrepared {
 		f.handover = effects.Handover.Target
@@ -234,7 +232,7 @@ func (f *fixture) advanceTime(duration time.Duration) {
 		f.now = f.now.Add(tick)
 		var pings []replica.Input
 		for _, id := range slices.Sorted(maps.Keys(f.connections)) {
-			if c := f.connections[id]; !c.silent && c.welcome != nil && !f.now.Before(c.firstPingAt) {
+			if c := f.connections[id]; !c.silent && c.welcome != nil {
 				pings = append(pings, c.buildPing())
 				if f.sendsMedia && !c.isMediaBlocked {
 					pings = append(pings, replica.MediaReceived{TransportID: uint64(c.id)})
@@ -256,7 +254,7 @@ func (f *fixture) sendHello(identity string, hello protocol.Hello) *connection {
 // openConnection sends hello, whose default secret is the identity.
 func (f *fixture) openConnection(identity string, hello protocol.Hello) *connection {
 	f.lastConnectionID++
-	c := &connection{id: f.lastConnectionID, identity: identity, firstPingAt: f.now.Add(f.helloDelay)}
+	c := &connection{id: f.lastConnectionID, identity: identity}
 	f.connections[c.id] = c
 	hello.Secret = cmp.Or(hello.Secret, identity)
 	if f.keepsLinks {
@@ -269,7 +267,7 @@ func (f *fixture) openConnection(identity string, hello protocol.Hello) *connect
 	if f.editClaims != nil {
 		f.editClaims(&claims)
 	}
-	f.stepOwner(replica.Attach{Connection: c.id, Hello: hello, Claims: claims, AcceptedAt: f.now.Add(-f.helloDelay), HelloDelay: f.helloDelay})
+	f.stepOwner(replica.Attach{Connection: c.id, Hello: hello, Claims: claims, AcceptedAt: f.now.Add(-f.helloDelay), Tunnel: f.tunnel, Relays: f.relays})
 	return c
 }
 

@@ -30,8 +30,6 @@ type Handover struct {
 	Epoch int64
 	// Target is nil if the room is to stay.
 	Target *store.Node
-	// IsRelocation tells that the clients may not reach Target, so it must not replace the standby.
-	IsRelocation bool
 	// IsPrepared tells that Target should be asked to claim now. It is repeated until the room has moved.
 	IsPrepared bool
 	// UnlinkedCount is the number of clients that have not linked to Target within linkWaitTimeout.
@@ -42,9 +40,9 @@ type Handover struct {
 type handover struct {
 	// target is nil while no handover is prepared.
 	target *store.Node
-	// isPlanned is set by a PrepareHandover, which arrived at plannedAt. Otherwise the handover is a relocation.
-	isPlanned, isOptional bool
-	plannedAt             time.Duration
+	// isOptional is that of the PrepareHandover, which arrived at plannedAt.
+	isOptional bool
+	plannedAt  time.Duration
 	// requestedAt is when the target was last asked to claim, if requested is set.
 	requested   bool
 	requestedAt time.Duration
@@ -64,10 +62,10 @@ func (HoldNewStreams) applyTo(r *Replica) {
 }
 
 func (w *writer) prepareHandover(request PrepareHandover) {
-	if !w.handover.isPlanned || w.handover.isOptional || *w.handover.target != request.Target {
+	if w.handover.target == nil || w.handover.isOptional || *w.handover.target != request.Target {
 		w.handover.plannedAt = w.uptime
 	}
-	w.handover.isPlanned, w.handover.isOptional = true, request.Optional
+	w.handover.isOptional = request.Optional
 	w.setHandoverTarget(&request.Target)
 }
 
@@ -77,7 +75,7 @@ func (w *writer) cancelHandover() {
 }
 
 func (w *writer) setHandoverTarget(target *store.Node) {
-	w.handover.target, w.effects.Handover = target, &Handover{Epoch: w.position.Epoch, Target: target, IsRelocation: !w.handover.isPlanned}
+	w.handover.target, w.effects.Handover = target, &Handover{Epoch: w.position.Epoch, Target: target}
 	for _, session := range w.sessions {
 		w.sendHeartbeat(session, protocol.Heartbeat{Link: w.nameStandby(session)})
 	}
@@ -85,8 +83,7 @@ func (w *writer) setHandoverTarget(target *store.Node) {
 
 func (w *writer) advanceHandover() {
 	switch {
-	case !w.handover.isPlanned:
-		w.advanceRelocation()
+	case w.handover.target == nil:
 	case w.areClientsLinked(), !w.handover.isOptional && w.uptime-w.handover.plannedAt >= linkWaitTimeout:
 		w.requestHandover()
 	}
@@ -118,7 +115,7 @@ func (w *writer) requestHandover() {
 	if !w.handover.requested || w.uptime-w.handover.requestedAt >= TickInterval/2 {
 		w.handover.requested, w.handover.requestedAt = true, w.uptime
 		w.effects.Handover = &Handover{Epoch: w.position.Epoch, Target: w.handover.target, IsPrepared: true, UnlinkedCount: w.countUnlinkedClients()}
-		w.effects.Handover.IsRelocation, w.effects.Handover.LinkLimits = !w.handover.isPlanned, w.collectLinkLimits()
+		w.effects.Handover.LinkLimits = w.collectLinkLimits()
 	}
 }
 

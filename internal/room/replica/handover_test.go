@@ -140,19 +140,6 @@ func TestOptionalHandoverWaitsForLinksUntilItIsCanceled(t *testing.T) {
 	require.Nil(t, f.handover)
 }
 
-func TestPartlyUnreachableRoomMovesOnlyWhenConnectedClientsHaveALink(t *testing.T) {
-	f := newLinkFixture(t)
-	f.sendsMedia = true
-	alice := f.joinRoom("alice")
-	f.closeSocket(f.joinRoom("bob"))
-	f.reportWaiting("bob", 5*time.Second)
-	require.Nil(t, f.handover)
-
-	alice.ping.ReadyURL = otherNode.URL
-	f.reportWaiting("bob", 2*tick)
-	require.Equal(t, &otherNode, f.handover)
-}
-
 func TestOwnerReversesAnActivationOnlyIfItCanCommit(t *testing.T) {
 	f := newLinkFixture(t)
 	f.sendsMedia = true

@@ -24,8 +24,10 @@ type Attach struct {
 	Claims auth.Claims
 	// AcceptedAt is when the node received the upgrade request of a join. Its client sent the Hello after that.
 	AcceptedAt time.Time
-	// HelloDelay is the time from the upgrade request to the Hello, which is one round trip. It is 0 for an early hello.
-	HelloDelay time.Duration
+	// Tunnel is the node through which the connection comes, or zero for a direct one.
+	Tunnel Relay
+	// Relays are all the other nodes that can relay media. It is immutable.
+	Relays []Relay
 }
 
 // Receive delivers a validated message that followed the Hello.
@@ -60,26 +62,10 @@ type Status struct {
 	SearchURL  string
 	// FallbackURLs are the nodes at which clients without a second link resume.
 	FallbackURLs []string
-	// FallbackNodes is parallel to FallbackURLs.
-	FallbackNodes []store.Node
 	// MayHaveUnseenClients tells that clients may wait in reports that the node has not read, or in late TLS handshakes.
 	MayHaveUnseenClients bool
 	// StandbyURL is the node that follows the room, or empty.
 	StandbyURL string
-	// CandidateURL is the target of a relocation that follows the room beside the standby, or empty.
-	CandidateURL string
-	// OtherNodes can take the room, and are not in FallbackNodes. It is empty without Size.HasClientWithoutMedia.
-	OtherNodes []store.Node
-}
-
-// Waiting reports that another node holds resumes of these sessions because they cannot reach this one.
-type Waiting struct {
-	Node store.Node
-	// Draining tells that Node cannot take the room.
-	Draining bool
-	Sessions []room.SecretHash
-	// Joins describes those of Sessions whose Hellos are joins.
-	Joins []WaitingJoin
 }
 
 // PrepareHandover asks to prepare a handover to Target, instead of any earlier target.
@@ -128,12 +114,6 @@ func (input Moderate) applyTo(r *Replica) {
 func (input Status) applyTo(r *Replica) {
 	if r.writer != nil {
 		r.writer.handleStatus(input)
-	}
-}
-
-func (input Waiting) applyTo(r *Replica) {
-	if r.writer != nil {
-		r.writer.handleWaiting(input)
 	}
 }
 

@@ -15,7 +15,7 @@ func relayMediaOnlySessions(source, owner *fixture, duration time.Duration, pack
 	for range duration / tick {
 		source.mediaOnlySessions = nil
 		source.repeatInputs(tick, packets...)
-		owner.repeatInputs(tick, replica.Waiting{Draining: true, Sessions: source.mediaOnlySessions})
+		owner.repeatInputs(tick, replica.Waiting{IsIndirect: true, Sessions: source.mediaOnlySessions})
 	}
 }
 

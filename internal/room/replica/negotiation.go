@@ -51,7 +51,7 @@ func (r *Replica) handleNegotiation(session *session, message protocol.Negotiati
 	}
 	output, err := session.transport.negotiator.Receive(message)
 	if err != nil {
-		r.discardTransport(session, err)
+		r.discardTransport(session, string(protocol.CodeTransportFailed), err)
 		return
 	}
 	session.rejected.recordNegotiation(r.uptime, session.transport.negotiator, output)
@@ -65,7 +65,7 @@ func (r *Replica) advanceNegotiation(session *session) {
 	r.offerIdleSectionIfDue(session)
 	// A silent client is not stuck: it may come back and answer.
 	if transport.negotiator.PendingOfferID() != 0 && session.connection.receivedAt-transport.offeredAt >= transport.answerTimeout {
-		r.discardTransport(session, fmt.Errorf("offer was not answered within %s", transport.answerTimeout))
+		r.discardTransport(session, string(protocol.CodeTransportFailed), fmt.Errorf("offer was not answered within %s", transport.answerTimeout))
 	}
 }
 

@@ -11,14 +11,19 @@ const (
 
 // MediaReceived is the Input that reports an authenticated packet on a table.Transport. A driver repeats it at
 // least once a second while packets arrive.
-type MediaReceived struct{ TransportID uint64 }
+type MediaReceived struct {
+	TransportID uint64
+	// RelayURL is the node through which the transport's selected path leads, or empty.
+	RelayURL string
+}
 
 // applyTo restarts the resume window. A browser keeps sending media while its page is blocked and cannot signal.
 func (input MediaReceived) applyTo(r *Replica) {
 	for _, session := range r.sessions {
 		if session.transport != nil && uint64(session.transport.connection) == input.TransportID {
 			session.mediaReceivedAt, session.absentFor, session.mediaSilentFor = r.uptime, 0, 0
-			session.transport.hasConnected = true
+			session.transport.hasConnected, session.transport.relayURL = true, input.RelayURL
+			session.relaySearch.isActive = session.relaySearch.isActive && input.RelayURL != ""
 			r.reportIfMediaOnly(session)
 		}
 	}

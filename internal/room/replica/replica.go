@@ -15,7 +15,6 @@ import (
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/negotiation"
-	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -61,8 +60,6 @@ type Replica struct {
 	writer *writer
 	// ownedEpoch is the epoch of the last writer.
 	ownedEpoch int64
-	// attemptBackoffs are those of the last writer. A reclaim keeps them, or it would restart the search for a target.
-	attemptBackoffs map[store.Node]attemptBackoff
 	// activation is zero while publishers send to another replica.
 	activation protocol.Activation
 	// ownerLimits are the last ones that an owner has sent. The next activation applies them.

@@ -3,10 +3,14 @@ package replica
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/protocol"
 )
+
+// connectTimeout is how long a new transport counts as connecting.
+const connectTimeout = time.Second
 
 // Report is what the node's agent needs to know about a replica. It holds until the next one.
 type Report struct {
@@ -29,8 +33,6 @@ type Report struct {
 	Waiting       []room.SecretHash
 	SilentCount   int
 	IsOwnerSilent bool
-	// LacksMediaPath tells that a client in Waiting reaches this node by signaling only.
-	LacksMediaPath bool
 }
 
 func (r *Replica) publishReport() {
@@ -43,7 +45,7 @@ func (r *Replica) publishReport() {
 	previous := r.reported
 	if report.Position != previous.Position || report.IsOwner != previous.IsOwner || report.Size != previous.Size ||
 		report.IsNegotiating != previous.IsNegotiating || report.HasSingleLinkClient != previous.HasSingleLinkClient ||
-		report.LacksMediaPath != previous.LacksMediaPath || !maps.Equal(report.LinkLimits, previous.LinkLimits) ||
+		!maps.Equal(report.LinkLimits, previous.LinkLimits) ||
 		report.SilentCount != previous.SilentCount || report.IsOwnerSilent != previous.IsOwnerSilent || !slices.Equal(report.Waiting, previous.Waiting) {
 		r.reported, r.effects.Report = report, &report
 	}
@@ -61,7 +63,6 @@ func (r *Replica) describeLinks(report *Report) {
 		}
 		if ping := session.connection.lastPing; ping.NeedsOwner && r.isResponsive(session) {
 			report.Waiting = append(report.Waiting, session.hash)
-			report.LacksMediaPath = report.LacksMediaPath || !r.mayHaveMediaPath(session)
 			if ping.OwnerSilent {
 				report.SilentCount++
 				canServeSilentClient = canServeSilentClient || r.mayHaveMediaPath(session)
@@ -74,7 +75,7 @@ func (r *Replica) describeLinks(report *Report) {
 
 // mayHaveMediaPath reports whether the session's transport delivers packets, has none to deliver, or is still connecting.
 func (r *Replica) mayHaveMediaPath(session *session) bool {
-	return r.hasRecentMedia(session) || !session.transport.hasStreams || r.uptime-session.transport.createdAt < mediaRecoveryDelay
+	return r.hasRecentMedia(session) || !session.transport.hasStreams || r.uptime-session.transport.createdAt < connectTimeout
 }
 
 // countPresentSessions counts the sessions that are connected to the owner, or among waiting.

@@ -18,10 +18,6 @@ type Position struct {
 type Promote struct {
 	Epoch int64
 	Log   store.Log
-	// RelocationCount is the number of the room's recent claims with store.ClaimUnreachable, including this one.
-	RelocationCount int
-	// AbandonedURLs are the owners that those claims have replaced, the latest last.
-	AbandonedURLs []string
 	// PreviousEpoch is the epoch that the claim has replaced.
 	PreviousEpoch int64
 	// IsOpened tells that the room had no owner, and was claimed for a join or a command.

@@ -37,7 +37,7 @@ func (r *Replica) sendOutcome(session *session, outcome protocol.Outcome) {
 func (r *Replica) sendHeartbeat(session *session, heartbeat protocol.Heartbeat) {
 	if r.writer != nil {
 		heartbeat.CannotCommit = r.writer.status.Degraded
-		r.writer.addSearchRequest(session, &heartbeat)
+		r.writer.addSearchRequest(&heartbeat)
 	} else {
 		heartbeat.Activation = r.activation
 	}

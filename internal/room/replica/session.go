@@ -44,8 +44,7 @@ type session struct {
 	lossyBudget   messages.LinkBudget
 	// signaledAt is the arrival of the previous connection's last message, and mediaReceivedAt that of the last MediaReceived.
 	signaledAt, mediaReceivedAt time.Duration
-	// roundTripTime is the last Attach.HelloDelay other than 0, and at most the time from a Welcome to the next Ping.
-	roundTripTime time.Duration
+	relaySearch                 relaySearch
 	ownerState
 }
 
@@ -65,22 +64,21 @@ type ownerState struct {
 	mediaSilentFor time.Duration
 	// downlinkSilentFor is how long the client has sent protocol.Ping.MediaSilent while its own packets arrived.
 	downlinkSilentFor time.Duration
-	waiting           *waitingPeriod
-	rejected          rejectedTracks
+	// waitsElsewhereUntil is the uptime at which the last Waiting expires.
+	waitsElsewhereUntil time.Duration
+	rejected            rejectedTracks
 }
 
 type connection struct {
 	id                 ConnectionID
 	receivedAt, sentAt time.Duration
-	// welcomedAt is when the owner sent its Welcome.
-	welcomedAt time.Duration
-	lastPing   protocol.Ping
+	lastPing           protocol.Ping
 	// repliedOfferID is the last offer of the client whose reply was sent on this connection.
 	repliedOfferID uint64
 	// keepsLinks tells that the client has protocol.CapabilityLinks.
 	keepsLinks bool
-	// isLinkUrgent is the last protocol.Link.Urgent that was sent.
-	isLinkUrgent bool
+	// hasRelays tells that Attach.Relays was not empty.
+	hasRelays bool
 	// isPromoted tells that the connection is older than the writer.
 	isPromoted bool
 	// takesMessages tells that the client has protocol.CapabilityMessages.
@@ -140,7 +138,7 @@ func (r *Replica) handleMessage(id ConnectionID, message protocol.ClientMessage)
 	if r.writer != nil && !r.writer.hasSignaling(session) {
 		session.absentFor = 0 // The end of the silence counts as a resume.
 	}
-	session.connection.receivedAt, session.hasResponded, session.waiting = r.uptime, true, nil
+	session.connection.receivedAt, session.hasResponded, session.waitsElsewhereUntil = r.uptime, true, 0
 	switch {
 	case (message.Request != nil || message.History != nil || message.Lossy != nil) && r.writer == nil:
 		// The client sends a request or a query again after the next owner's Welcome.
@@ -156,7 +154,6 @@ func (r *Replica) handleMessage(id ConnectionID, message protocol.ClientMessage)
 		r.handlePreferences(session, *message.Preferences)
 	case message.Ping != nil:
 		r.recordAppliedSequence(session, message.Ping.Sequence)
-		r.limitRoundTripTime(session)
 		if session.connection.lastPing = *message.Ping; message.Ping.NeedsOwner {
 			r.sendHeartbeat(session, protocol.Heartbeat{})
 		}
@@ -185,6 +182,9 @@ func (r *Replica) advanceLinks() {
 		case r.uptime-session.connection.receivedAt >= timeout && (r.writer == nil || !r.writer.hasOnlyMedia(session)):
 			r.closeConnectionForReason(session, reasonSilenceTimeout, protocol.Errorf(protocol.CodeRetry, "no message for %s", timeout))
 		default:
+			if !session.transport.hasStreams {
+				session.transport.awaitedAt = r.uptime
+			}
 			r.advanceNegotiation(session)
 			r.sendHeartbeatIfDue(session)
 		}

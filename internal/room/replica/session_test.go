@@ -22,7 +22,7 @@ func (f *fixture) readPresence(identity string) protocol.Presence {
 // reportWaiting has otherNode report a held resume of identity on every tick of duration.
 func (f *fixture) reportWaiting(identity string, duration time.Duration) {
 	for range duration / tick {
-		f.stepOwner(replica.Waiting{Node: otherNode, Sessions: []room.SecretHash{room.HashSecret(identity)}})
+		f.stepOwner(replica.Waiting{Sessions: []room.SecretHash{room.HashSecret(identity)}})
 		f.advanceTime(tick)
 	}
 }
@@ -144,7 +144,7 @@ func TestDrainingNodeKeepsAWaitingSessionAliveWithoutGettingTheRoom(t *testing.T
 	f := newFixture(t)
 	f.closeSocket(f.joinRoom("alice"))
 	for range 2 * expiryTimeout / tick {
-		f.stepOwner(replica.Waiting{Node: otherNode, Draining: true, Sessions: []room.SecretHash{room.HashSecret("alice")}})
+		f.stepOwner(replica.Waiting{Sessions: []room.SecretHash{room.HashSecret("alice")}})
 		f.advanceTime(tick)
 	}
 	require.Equal(t, protocol.PresenceReconnecting, f.readPresence("alice"))

@@ -13,8 +13,8 @@ type Size struct {
 	ReconnectingCount int
 	// HasMediaOnlyClient tells that a client cannot signal, so it can make no new link.
 	HasMediaOnlyClient bool
-	// HasClientWithoutMedia tells that a client that can make links reaches the owner by signaling only.
-	HasClientWithoutMedia bool
+	// RelayURL is set while most sessions have their media relayed. It is the node that relays the most.
+	RelayURL string
 }
 
 // measureSize takes time proportional to the number of subscriptions in state.
@@ -35,7 +35,7 @@ func (w *writer) getSize() Size {
 		w.size, w.sizeSequence = measureSize(w.state), w.state.Sequence
 	}
 	size := w.size
-	size.HasClientWithoutMedia = w.hasClientWithoutMedia()
+	size.RelayURL = w.findMainRelay()
 	for _, session := range w.sessions {
 		if w.hasOnlyMedia(session) {
 			size.HasMediaOnlyClient = true

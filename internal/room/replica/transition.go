@@ -26,11 +26,15 @@ const (
 const (
 	reasonJoined         = "joined"
 	reasonResumed        = "resumed"
+	reasonTunneled       = "tunneled"
 	reasonSocketClosed   = "socket_closed"
 	reasonSilenceTimeout = "silence_timeout"
 	reasonDisplaced      = "displaced"
 	reasonRoomMoved      = "room_moved"
 )
+
+// ReasonNoMedia is that of a TransitionTransportDiscarded after which the client gets relays.
+const ReasonNoMedia = "no_media"
 
 // Transition is a change of a session or the room that the node logs and counts. Any field but Kind may be
 // empty. A session's Reason is a code from a fixed set; Detail is free text.

@@ -42,6 +42,10 @@ type transport struct {
 	hasStreams, hasUnmutedUplink bool
 	// hasConnected is set by the first MediaReceived.
 	hasConnected bool
+	// awaitedAt is the uptime since which the transport has had both streams and its current connection.
+	awaitedAt time.Duration
+	// tunnelURL is Attach.Tunnel.URL of the connection that created it, and relayURL is that of the last MediaReceived.
+	tunnelURL, relayURL string
 }
 
 // isNegotiating reports whether the transport cannot carry one of its streams yet. A client reports a link as
@@ -59,14 +63,20 @@ func (t *transport) setEntry(entry *table.Transport) {
 type MediaEndpoint struct {
 	Fingerprint string
 	Candidates  []netip.AddrPort
+	// SignUfrag returns the form of an ICE ufrag for which other nodes relay datagrams to this one.
+	SignUfrag func(ufrag string) string
 }
 
-func (r *Replica) replaceTransport(session *session, resumed bool, codecs []protocol.Codec) {
-	negotiator := negotiation.New(negotiation.Config{
-		Role: negotiation.Impolite, Fingerprint: r.config.Endpoint.Fingerprint, Candidates: r.config.Endpoint.Candidates, Random: r.config.Random,
-	})
-	session.transport = &transport{connection: session.connection.id, generation: session.generation, createdAt: r.uptime, negotiator: negotiator}
-	session.transport.codecs = selectKnownCodecs(codecs)
+func (r *Replica) replaceTransport(session *session, attach Attach, resumed bool) {
+	endpoint := r.config.Endpoint
+	config := negotiation.Config{Role: negotiation.Impolite, Fingerprint: endpoint.Fingerprint, Candidates: r.listCandidates(session, attach), Random: r.config.Random}
+	if len(config.Candidates) > len(endpoint.Candidates) {
+		config.SignUfrag = endpoint.SignUfrag
+	}
+	session.transport = &transport{
+		connection: session.connection.id, generation: session.generation, createdAt: r.uptime, negotiator: negotiation.New(config), tunnelURL: attach.Tunnel.URL,
+	}
+	session.transport.codecs = selectKnownCodecs(attach.Hello.Codecs)
 	r.refreshSubscriptions(session)
 	session.transport.resumed = resumed && len(session.transport.subscriptions) > 0
 }
@@ -113,8 +123,8 @@ func (r *Replica) refreshSubscriptions(session *session) {
 	}
 }
 
-func (r *Replica) discardTransport(session *session, cause error) {
+func (r *Replica) discardTransport(session *session, reason string, cause error) {
 	session.transport, r.tableChanged = nil, true
-	r.addSessionTransition(session, TransitionTransportDiscarded, string(protocol.CodeTransportFailed), cause.Error())
+	r.addSessionTransition(session, TransitionTransportDiscarded, reason, cause.Error())
 	r.closeConnection(session, protocol.Errorf(protocol.CodeTransportFailed, "%v", cause))
 }

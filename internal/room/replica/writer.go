@@ -5,7 +5,6 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/outbox"
-	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -30,14 +29,8 @@ type writer struct {
 	messenger      messenger
 	historyServer  historyServer
 	handover       handover
-	relocation     relocation
-	reporters      []*reporter
-	// refusableJoins wait at other nodes, and would not be admitted.
-	refusableJoins []WaitingJoin
 	// usualWriteDuration is a decaying maximum of the durations of the saved writes.
 	usualWriteDuration time.Duration
-	// ignoresJoinsUntil follows a stall of the store, during which a joining client may have turned to other nodes.
-	ignoresJoinsUntil time.Duration
 	// reclaimAt is when the writer reverses the activation that its clients report, or 0.
 	reclaimAt time.Duration
 	// unsplitAt is the last uptime at which the clients were not split between this degraded node and the standby.
@@ -49,9 +42,6 @@ type writer struct {
 
 func newWriter(r *Replica, restored *room.Restored, promote Promote) *writer {
 	isReclaim := promote.PreviousEpoch != 0 && promote.PreviousEpoch == r.ownedEpoch
-	if !isReclaim {
-		r.attemptBackoffs = map[store.Node]attemptBackoff{}
-	}
 	for _, session := range r.sessions {
 		stored, _ := r.state.FindSession(session.hash)
 		previous := session.ownerState
@@ -66,7 +56,6 @@ func newWriter(r *Replica, restored *room.Restored, promote Promote) *writer {
 		Replica: r, startedAt: r.uptime, unsplitAt: r.uptime, busyAt: r.uptime, log: newEventLog(restored), outbox: outbox.New(restored, r.config.Random, r.uptime),
 		limiter: newChangeLimiter(r.config.ChangeRate), refusalLimiter: newChangeLimiter(r.config.ChangeRate), awaitsFirstCommit: promote.IsOpened,
 		messenger: newMessenger(r), historyServer: newHistoryServer(r),
-		relocation: relocation{previousCount: promote.RelocationCount, abandonedURLs: promote.AbandonedURLs, backoffs: r.attemptBackoffs},
 	}
 }
 
@@ -81,7 +70,7 @@ func (r *Replica) getWriter(epoch int64) *writer {
 func (w *writer) advance(elapsed time.Duration) {
 	elapsed = min(elapsed, w.uptime-w.startedAt)
 	w.advanceExpiry(elapsed)
-	w.advanceReachability(elapsed)
+	w.replaceSilentTransports(elapsed)
 	w.sendJoinHeartbeats()
 	w.advanceHandover()
 	w.reverseActivationIfDue()
@@ -99,7 +88,7 @@ func (w *writer) welcomeLinks() {
 			continue
 		}
 		// The client has been sending pings at the passive interval.
-		session.connection.receivedAt, session.connection.welcomedAt, session.transport.offeredAt = w.uptime, w.uptime, w.uptime
+		session.connection.receivedAt, session.transport.offeredAt = w.uptime, w.uptime
 		session.connection.lastPing, session.connection.isPromoted = protocol.Ping{}, true
 		w.addSessionTransition(session, TransitionSessionAttached, reasonResumed, "")
 		w.sendToSession(session, protocol.ServerMessage{Welcome: w.buildWelcome(session)})
@@ -113,9 +102,6 @@ func (w *writer) welcomeLinks() {
 // abandonClients runs once the replica has dropped w. Nothing is acknowledged any more, although a write in
 // flight may be saved. newOwner may be nil.
 func (w *writer) abandonClients(newOwner *protocol.Redirect) {
-	if w.handover.target != nil && !w.relocation.hasRequestedClaim {
-		delete(w.attemptBackoffs, *w.handover.target) // The attempt has no result.
-	}
 	lastMessage := protocol.ServerMessage{Error: errNotOwner}
 	if newOwner != nil {
 		lastMessage = protocol.ServerMessage{Redirect: newOwner}
@@ -149,8 +135,5 @@ func (w *writer) nameStandby(session *session) *protocol.Link {
 	if session.connection == nil || !session.connection.keepsLinks {
 		return nil
 	}
-	if session.connection.isLinkUrgent = w.isAskedToLink(session); session.connection.isLinkUrgent {
-		return &protocol.Link{URL: w.handover.target.URL, Urgent: true}
-	}
-	return &protocol.Link{URL: w.status.StandbyURL}
+	return &protocol.Link{URL: w.status.StandbyURL, Urgent: w.handover.target != nil && w.handover.target.URL == w.status.StandbyURL}
 }

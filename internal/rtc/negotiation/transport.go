@@ -22,6 +22,9 @@ const (
 
 func (n *Negotiator) generateCredentials() {
 	n.local.Ufrag = generateCredential(n.config.Random, ufragLength)
+	if n.config.SignUfrag != nil {
+		n.local.Ufrag = n.config.SignUfrag(n.local.Ufrag)
+	}
 	n.local.Password = generateCredential(n.config.Random, passwordLength)
 }
 

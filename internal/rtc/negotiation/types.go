@@ -68,6 +68,8 @@ type Config struct {
 	// Fingerprint and Candidates are as in sdp.Endpoint.
 	Fingerprint string
 	Candidates  []netip.AddrPort
+	// SignUfrag, if set, transforms each local ICE ufrag.
+	SignUfrag func(ufrag string) string
 	// Random generates the ICE credentials, the SSRCs and the SDP session id. Outside tests its
 	// source must be unpredictable, such as a securely seeded rand.ChaCha8.
 	Random *rand.Rand

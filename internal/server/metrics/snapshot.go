@@ -67,6 +67,7 @@ func (s sink) addNode(snapshot Snapshot) {
 func (s sink) addSignaling(snapshot Snapshot) {
 	stats, tcp, webSocket := snapshot.Signaling, snapshot.TCPAdmission, snapshot.WebSocketAdmission
 	s.addGauge("rsfu_signaling_connections", "Open WebSockets, standbys included.", int64(stats.Connections))
+	s.addGauge("rsfu_relay_tunnels", "WebSockets that this node relays to another.", stats.Tunnels)
 	s.addCounter("rsfu_signaling_early_hellos_total", "Resumes that arrived in an upgrade request.", uint64(stats.EarlyHellos))
 	for stage, units := range map[string]int{"tcp": tcp.Units, "websocket": webSocket.Units} {
 		s.addGauge("rsfu_signaling_unauthenticated_units", "Use of the limit on unauthenticated connections.", int64(units), "stage", stage)
@@ -90,6 +91,8 @@ func (s sink) addMedia(stats forward.Stats) {
 	s.addCounter("rsfu_media_sent_packets_total", "SRTP and SRTCP packets sent.", stats.PacketsOut)
 	s.addCounter("rsfu_media_retransmissions_total", "Packets sent again for a subscriber's NACK.", stats.Retransmissions)
 	s.addCounter("rsfu_media_hedged_packets_total", "Audio packets forwarded in place of another node.", stats.HedgedPackets)
+	s.addGauge("rsfu_relay_flows", "Client addresses whose datagrams this node relays to another.", stats.Relay.FlowCount)
+	s.addCounter("rsfu_relay_packets_total", "Packets relayed, in both directions.", stats.Relay.DatagramCount)
 	s.addCounter("rsfu_media_nacks_total", "NACKs sent to publishers.", stats.NACKs)
 	s.addCounter("rsfu_media_keyframe_requests_total", "Keyframe requests sent to publishers.", stats.KeyframeRequests)
 	s.addCounter("rsfu_media_handshakes_total", "Completed DTLS handshakes.", stats.Handshakes)
@@ -108,6 +111,7 @@ func (s sink) addMedia(stats forward.Stats) {
 		"overload":        stats.Drops.Overload,
 		"not_permitted":   stats.Drops.NotPermitted,
 		"tcp_backlog":     stats.Drops.TCPBacklog,
+		"relay_limit":     stats.Relay.DropCount,
 		"send_failed":     stats.Drops.SendFailed,
 	} {
 		s.addCounter("rsfu_media_dropped_packets_total", "Packets dropped.", count, "reason", reason)

@@ -29,6 +29,7 @@ func (n *node) runAgent(drainSignal <-chan struct{}) *cluster.Agent {
 	agent := cluster.New(cluster.Config{
 		Node: n.self, Host: n.config.Host, Zone: n.config.Zone, Version: ReadVersion(), Capacity: n.config.Capacity, ResumeWindow: n.config.ResumeWindow,
 		LinkPacketRate: float64(n.config.LinkPacketRate), LinkBitrate: 1e6 * float64(n.config.LinkMbps), PeerSocket: peerSocket,
+		MediaAddresses: n.engine.Addresses(),
 	})
 	ticker := time.NewTicker(cluster.TickInterval)
 	defer ticker.Stop()
@@ -51,6 +52,7 @@ func (n *node) runAgent(drainSignal <-chan struct{}) *cluster.Agent {
 				n.sendToAgent(cluster.MediaOverload{Overloaded: current})
 			}
 			if n.handshakes.TakeLateness() {
+				n.relay.recordLateHandshake()
 				n.sendToAgent(cluster.LateHandshake{})
 			}
 		}
@@ -105,6 +107,7 @@ func (n *node) executeAgentEffect(effect cluster.Effect) {
 		effect.Tag.(chan error) <- effect.Err
 	case cluster.MonitorNodes:
 		n.heartbeats.SetMembers(effect.Members)
+		n.relay.targets.Store(&effect.Members)
 	case cluster.PermitForwarding:
 		n.engine.PermitForwardingUntil(effect.Deadline)
 	default:
@@ -117,7 +120,9 @@ func (n *node) executeAgentCall(effect cluster.Effect) {
 	switch effect := effect.(type) {
 	case cluster.SendProbe:
 		n.gcPolicy.ReportBurst()
-		n.sendToAgent(cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: n.peers.SendProbe(n.ctx, effect)})
+		n.sendToAgent(n.peers.SendProbe(n.ctx, effect))
+	case cluster.OpenTunnel:
+		n.relay.runTunnel(effect)
 	case cluster.SendExchange:
 		n.sendToAgent(n.peers.SendExchange(n.ctx, effect))
 	case cluster.SendFeed:

@@ -67,7 +67,10 @@ func (n *node) newClientServer() *http.Server {
 
 // servePorts serves each listener of ports until stop is called.
 func (n *node) servePorts(ports ports) (stop func(), err error) {
-	peerHandler, err := peer.NewHandler(n.config.Key, n.self.Incarnation, string(n.storeID), n.sendToAgent, n.getStatus, n.executeCommand)
+	peerHandler, err := peer.NewHandler(n.config.Key, n.self.Incarnation, string(n.storeID), peer.Services{
+		Deliver: n.sendToAgent, AnswerProbe: n.relay.answerProbe, GetStatus: n.getStatus, Execute: n.executeCommand,
+		ServeTunnel: n.signaling.ServeTunnel, ServeMediaStream: n.engine.ServeRelayStream,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +79,7 @@ func (n *node) servePorts(ports ports) (stop func(), err error) {
 		return nil, err
 	}
 	servers := []*http.Server{
-		n.startHTTPServer(ports.peer, &http.Server{Handler: peerHandler}, slog.LevelWarn),
+		n.startHTTPServer(ports.peer, &http.Server{Handler: peerHandler, HTTP2: &peer.ServerHTTP2Config}, slog.LevelWarn),
 		// Anyone can fail a TLS handshake on the client port, which must not fill the log.
 		n.startHTTPServer(ports.client, n.newClientServer(), slog.LevelDebug),
 	}

@@ -48,6 +48,7 @@ type node struct {
 	engine      *forward.Engine
 	signaling   *signaling.Server
 	peers       *peer.Client
+	relay       *relayDriver
 	heartbeats  *heartbeat.Monitor
 	handshakes  *tlsgate.Gate
 	webhooks    *webhook.Sender
@@ -134,6 +135,7 @@ func runIncarnation(ctx context.Context, config Config, credentials *credentials
 		return err
 	}
 	n.heartbeats, n.handshakes, n.checkpoints = ports.heartbeats, ports.handshakes, previous.checkpoints
+	engine.SetRelayResolver(n.relay.resolveUfrag)
 	stopServing, err := n.servePorts(ports)
 	if err != nil {
 		return err
@@ -185,8 +187,11 @@ func newNode(config Config, credentials *credentials, roomStore *etcdstore.Store
 	if n.storeID, err = signaling.NewStoreID(config.Key, roomStore.ID()); err != nil {
 		return nil, err
 	}
+	if n.relay, err = newRelayDriver(n); err != nil {
+		return nil, err
+	}
 	n.signaling = signaling.NewServer(signaling.Config{
-		StoreID:     n.storeID,
+		StoreID: n.storeID, RecordMessage: n.relay.recordMessage,
 		VerifyToken: refuseEarlierTokens(roomStore.GetStartTime(), roomStore.GetLossTime, credentials.verifyToken), Route: n.sendToAgent, Logger: n.logger,
 		AllowedOrigins: config.AllowedOrigins, TrustedProxies: config.TrustedProxies, Limits: signaling.DefaultLimits,
 	})

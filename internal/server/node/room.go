@@ -80,7 +80,9 @@ func (d *roomDriver) runReplica() (err error) {
 			err = fmt.Errorf("panic: %v\n%s", value, debug.Stack())
 		}
 	}()
-	d.media.SetActivityHandler(func(transportID uint64) { d.inbox.Append(replica.MediaReceived{TransportID: transportID}) })
+	d.media.SetActivityHandler(func(transportID uint64, relayURL string) {
+		d.inbox.Append(replica.MediaReceived{TransportID: transportID, RelayURL: relayURL})
+	})
 	d.media.SetPauseHandler(func(transportID uint64, trackIDs []string) {
 		d.deliver(replica.Paused{TransportID: transportID, TrackIDs: trackIDs})
 	})
@@ -94,7 +96,7 @@ func (d *roomDriver) runReplica() (err error) {
 	config := d.node.config
 	return d.stepUntilStopped(replica.New(replica.Config{
 		Room: d.id.Room, Node: d.node.self.Node, ResumeWindow: config.ResumeWindow, Random: securerand.New(),
-		Endpoint:      replica.MediaEndpoint{Fingerprint: d.media.Fingerprint(), Candidates: d.media.Candidates()},
+		Endpoint:      replica.MediaEndpoint{Fingerprint: d.media.Fingerprint(), Candidates: d.media.Candidates(), SignUfrag: d.node.relay.signUfrag},
 		MaxSessionAge: config.MaxSessionAge, ChangeRate: int(config.ChangeRate), Webhooks: config.WebhookURL != "", WebhookFilter: config.getWebhookFilter(),
 	}))
 }

@@ -35,9 +35,9 @@ var ErrKeyRefused = errors.New("cluster key refused")
 // Client calls the peer API of other nodes.
 type Client struct {
 	// Each class of calls has its own connections, so that a vote or a probe never waits behind a snapshot or a command.
-	control, feeds, admin *http.Client
-	counters              *counters
-	header                http.Header
+	control, feeds, admin, tunnels, media *http.Client
+	counters                              *counters
+	header                                http.Header
 	// timeout bounds a call that the target answers without waiting.
 	timeout time.Duration
 }
@@ -50,10 +50,17 @@ func NewClient(key auth.Key, name, storeID string, tlsConfig *tls.Config) (*Clie
 		return nil, err
 	}
 	counters := new(counters)
+	// Without TLS, each stream needs a connection. Their number is bounded by the limits of the relay.
+	streamConnectionLimit := 0
+	if tlsConfig != nil {
+		streamConnectionLimit = 1
+	}
 	return &Client{
 		control:  newPool(maxControlConnections, tlsConfig, counters),
 		feeds:    newPool(maxFeedConnections, tlsConfig, counters),
 		admin:    newPool(maxAdminConnections, tlsConfig, counters),
+		tunnels:  newPool(streamConnectionLimit, tlsConfig, counters),
+		media:    newPool(streamConnectionLimit, tlsConfig, counters),
 		counters: counters,
 		header:   http.Header{"Authorization": {"Bearer " + token}, "User-Agent": {"rsfu/" + name}, storeHeader: {storeID}},
 		timeout:  cluster.ProbeTimeout,
@@ -66,8 +73,12 @@ func (c *Client) Stats() Stats {
 }
 
 // SendProbe finds out whether the target incarnation is running.
-func (c *Client) SendProbe(ctx context.Context, send cluster.SendProbe) cluster.ProbeOutcome {
-	return c.callIncarnation(ctx, send.Target, probePath, send.Probe, nil)
+func (c *Client) SendProbe(ctx context.Context, send cluster.SendProbe) cluster.ProbeResult {
+	result := cluster.ProbeResult{Incarnation: send.Target.Incarnation}
+	if result.Outcome = c.callIncarnation(ctx, send.Target, probePath, send.Probe, &result.Reply); result.Outcome != cluster.ProbeAlive {
+		result.Reply = nil
+	}
+	return result
 }
 
 // callIncarnation makes an idempotent call, and returns what its outcome tells about target.
@@ -168,7 +179,7 @@ func (c *Client) call(ctx context.Context, timeout time.Duration, method, peerUR
 		}
 		return incarnation, err
 	}
-	if output != nil {
+	if output != nil && response.StatusCode != http.StatusNoContent {
 		err = json.NewDecoder(response.Body).Decode(output)
 	}
 	// HTTP/1.1 reuses a connection only if the body has been read to its end.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/cluster/reachability"
 	"github.com/wovenleaf/rsfu/internal/platform/mailbox"
 	"github.com/wovenleaf/rsfu/internal/server/admin"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -22,11 +23,18 @@ const clusterStoreID = "store-1"
 
 var clusterKey = auth.GenerateKey()
 
+func newServices(deliver func(cluster.Input)) Services {
+	return Services{
+		Deliver: deliver, GetStatus: func() any { return "ready" },
+		AnswerProbe: func(probe cluster.Probe) reachability.Reply { return reachability.Reply{Unheard: probe.ListSessions()} },
+	}
+}
+
 // startPeer serves the API of the incarnation "current".
 func startPeer(t *testing.T) (*httptest.Server, *mailbox.Mailbox[cluster.Input]) {
 	t.Helper()
 	inputs := mailbox.New[cluster.Input]()
-	handler, err := NewHandler(clusterKey, "current", clusterStoreID, func(input cluster.Input) { inputs.Put(input) }, func() any { return "ready" }, nil)
+	handler, err := NewHandler(clusterKey, "current", clusterStoreID, newServices(func(input cluster.Input) { inputs.Put(input) }))
 	require.NoError(t, err)
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
@@ -57,15 +65,15 @@ func newProbe(peerURL, incarnation string) cluster.SendProbe {
 func TestProbeIsAliveOnlyForTheRunningIncarnation(t *testing.T) {
 	server, inputs := startPeer(t)
 	client, send := newTestClient(t, clusterKey), newProbe(server.URL, "current")
-	require.Equal(t, cluster.ProbeAlive, client.SendProbe(t.Context(), send))
+	require.Equal(t, cluster.ProbeAlive, client.SendProbe(t.Context(), send).Outcome)
 	require.Equal(t, []cluster.Input{send.Probe}, inputs.TakeAll())
-	require.Equal(t, cluster.ProbeCrashed, client.SendProbe(t.Context(), newProbe(server.URL, "previous")))
+	require.Equal(t, cluster.ProbeCrashed, client.SendProbe(t.Context(), newProbe(server.URL, "previous")).Outcome)
 }
 
 func TestProbeOfClosedPortIsCrashed(t *testing.T) {
 	server, _ := startPeer(t)
 	server.Close()
-	require.Equal(t, cluster.ProbeCrashed, newTestClient(t, clusterKey).SendProbe(t.Context(), newProbe(server.URL, "current")))
+	require.Equal(t, cluster.ProbeCrashed, newTestClient(t, clusterKey).SendProbe(t.Context(), newProbe(server.URL, "current")).Outcome)
 }
 
 func TestProbeThatTimesOutIsSilent(t *testing.T) {
@@ -73,7 +81,7 @@ func TestProbeThatTimesOutIsSilent(t *testing.T) {
 	defer server.Close()
 	client, err := NewClient(clusterKey, "node-1", clusterStoreID, nil)
 	require.NoError(t, err)
-	require.Equal(t, cluster.ProbeSilent, client.SendProbe(t.Context(), newProbe("http://"+server.Listener.Addr().String(), "current")))
+	require.Equal(t, cluster.ProbeSilent, client.SendProbe(t.Context(), newProbe("http://"+server.Listener.Addr().String(), "current")).Outcome)
 }
 
 func TestHandoverAndStatusRoundTrip(t *testing.T) {
@@ -90,7 +98,7 @@ func TestHandoverAndStatusRoundTrip(t *testing.T) {
 func TestWrongKeyIsUnauthorized(t *testing.T) {
 	server, inputs := startPeer(t)
 	client, send := newTestClient(t, auth.GenerateKey()), newProbe(server.URL, "current")
-	require.Equal(t, cluster.ProbeSilent, client.SendProbe(t.Context(), send))
+	require.Equal(t, cluster.ProbeSilent, client.SendProbe(t.Context(), send).Outcome)
 	require.ErrorContains(t, client.SendHandover(t.Context(), cluster.SendHandover{Target: send.Target}), "401 Unauthorized")
 	require.ErrorContains(t, client.GetStatus(t.Context(), server.URL, new(string)), "does not match this node's key")
 	require.Empty(t, inputs.TakeAll())
@@ -101,7 +109,7 @@ func TestEveryMessageFromAnotherStoreIsRefused(t *testing.T) {
 	for _, storeID := range []string{"store-2", ""} {
 		client, probe := newTestClient(t, clusterKey), newProbe(server.URL, "previous")
 		client.header.Set(storeHeader, storeID)
-		require.Equal(t, cluster.ProbeCrashed, client.SendProbe(t.Context(), probe))
+		require.Equal(t, cluster.ProbeCrashed, client.SendProbe(t.Context(), probe).Outcome)
 		expected := `store id "` + storeID + `" differs`
 		require.ErrorContains(t, client.SendHandover(t.Context(), cluster.SendHandover{Target: probe.Target}), expected)
 		require.Equal(t, cluster.ProbeCrashed, client.SendExchange(t.Context(), cluster.SendExchange{Target: probe.Target}).Outcome)

@@ -1,15 +1,19 @@
-// Package peer is the HTTP API between nodes: feeds, probes, handover requests, owner records, admin commands and a status document.
+// Package peer is the HTTP API between nodes: feeds, probes, handover requests, owner records, admin commands, the streams of relayed
+// clients and a status document.
 // Every request carries a bearer token that is derived from the cluster's key, and the id of the sender's store.
 package peer
 
 import (
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
+	"net/netip"
 	"strings"
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/cluster/reachability"
 	"github.com/wovenleaf/rsfu/internal/server/bearer"
 )
 
@@ -28,24 +32,46 @@ const (
 	maxRequestBytes = 4 << 20
 )
 
-// NewHandler returns the peer API of incarnation, which uses the store storeID. It passes requests to deliver,
-// which must not block, and serves the result of getStatus as JSON.
-func NewHandler(key auth.Key, incarnation, storeID string, deliver func(cluster.Input), getStatus func() any, execute CommandExecutor) (http.Handler, error) {
+// Services are the parts of a node that serve its peers.
+type Services struct {
+	// Deliver passes a request to the agent. AnswerProbe does not wait for the agent, whose lateness must not look like a crash.
+	// Neither may block.
+	Deliver     func(cluster.Input)
+	AnswerProbe func(cluster.Probe) reachability.Reply
+	// GetStatus returns the status document.
+	GetStatus func() any
+	Execute   CommandExecutor
+	// ServeTunnel and ServeMediaStream return when they have finished with their stream.
+	ServeTunnel      func(stream net.Conn)
+	ServeMediaStream func(stream net.Conn, relayURL string, client netip.AddrPort)
+}
+
+// NewHandler returns the peer API of incarnation, which uses the store storeID.
+func NewHandler(key auth.Key, incarnation, storeID string, services Services) (http.Handler, error) {
 	tokens, err := key.DeriveSecrets(tokenPurpose)
 	if err != nil {
 		return nil, err
 	}
-	messages := http.NewServeMux()
-	messages.Handle(probePath, newInputHandler[cluster.Probe](deliver))
+	messages, deliver := http.NewServeMux(), services.Deliver
+	messages.HandleFunc(probePath, func(response http.ResponseWriter, request *http.Request) {
+		if probe, valid := decodeRequest[cluster.Probe](response, request); valid {
+			deliver(probe)
+			writeJSON(response, services.AnswerProbe(probe))
+		}
+	})
+	messages.HandleFunc(tunnelPath, func(response http.ResponseWriter, request *http.Request) {
+		serveStream(response, request, services.ServeTunnel)
+	})
+	messages.Handle(mediaPath, newMediaHandler(services.ServeMediaStream))
 	messages.Handle(handoverPath, newInputHandler[cluster.Handover](deliver))
 	messages.Handle(waitingPath, newInputHandler[cluster.WaitingReport](deliver))
 	messages.Handle(exchangePath, newCallHandler(deliver, addExchangeTag))
 	messages.Handle(feedPath, newCallHandler(deliver, addFeedTag))
-	messages.Handle(commandPath, execute)
+	messages.Handle(commandPath, services.Execute)
 	mux := http.NewServeMux()
 	mux.Handle("POST /", requireStore(storeID, messages))
 	mux.HandleFunc("GET "+statusPath, func(response http.ResponseWriter, _ *http.Request) {
-		writeJSON(response, getStatus())
+		writeJSON(response, services.GetStatus())
 	})
 	return bearer.RequireToken(tokens, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		response.Header().Set(incarnationHeader, incarnation)

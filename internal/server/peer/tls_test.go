@@ -27,14 +27,14 @@ func generateHost(t *testing.T) *certificate.Host {
 
 func TestCertificateErrorIsNotACrash(t *testing.T) {
 	host, foreignHost := generateHost(t), generateHost(t)
-	handler, err := NewHandler(clusterKey, "current", clusterStoreID, func(cluster.Input) {}, nil, nil)
+	handler, err := NewHandler(clusterKey, "current", clusterStoreID, newServices(func(cluster.Input) {}))
 	require.NoError(t, err)
 	server := httptest.NewUnstartedServer(handler)
 	server.Listener = tls.NewListener(server.Listener, EnableHTTP2(host.NewServerConfig()))
 	server.Start()
 	defer server.Close()
 	sendProbe := func(config *tls.Config, incarnation string) cluster.ProbeOutcome {
-		return newTLSClient(t, clusterKey, config).SendProbe(t.Context(), newProbe("https://"+server.Listener.Addr().String(), incarnation))
+		return newTLSClient(t, clusterKey, config).SendProbe(t.Context(), newProbe("https://"+server.Listener.Addr().String(), incarnation)).Outcome
 	}
 
 	require.Equal(t, cluster.ProbeAlive, sendProbe(host.NewClientConfig(), "current"))

@@ -28,11 +28,11 @@ type tlsPeer struct {
 // startTLSPeer serves only HTTP/1.1, as the release 22e1635 does, unless hasHTTP2 is set.
 func startTLSPeer(t *testing.T, hasHTTP2 bool) *tlsPeer {
 	host, p := generateHost(t), &tlsPeer{unanswered: make(chan cluster.Input, 100)}
-	handler, err := NewHandler(clusterKey, "current", clusterStoreID, func(input cluster.Input) {
+	handler, err := NewHandler(clusterKey, "current", clusterStoreID, newServices(func(input cluster.Input) {
 		if _, isProbe := input.(cluster.Probe); !isProbe {
 			p.unanswered <- input
 		}
-	}, nil, nil)
+	}))
 	require.NoError(t, err)
 	config := host.NewServerConfig()
 	if hasHTTP2 {
@@ -47,7 +47,7 @@ func startTLSPeer(t *testing.T, hasHTTP2 bool) *tlsPeer {
 }
 
 func (p *tlsPeer) sendProbe(t *testing.T) cluster.ProbeOutcome {
-	return p.client.SendProbe(t.Context(), cluster.SendProbe{Target: p.node})
+	return p.client.SendProbe(t.Context(), cluster.SendProbe{Target: p.node}).Outcome
 }
 
 func TestConcurrentAndCanceledCallsShareOneConnection(t *testing.T) {
@@ -119,6 +119,7 @@ func TestResetsOfIdleConnectionsAreNoCrash(t *testing.T) {
 			return
 		}
 		response.Header().Set(incarnationHeader, "current")
+		response.WriteHeader(http.StatusNoContent) // This is the answer of the release 22e1635.
 	}))
 	defer server.Close()
 	client := newTestClient(t, clusterKey)
@@ -127,7 +128,7 @@ func TestResetsOfIdleConnectionsAreNoCrash(t *testing.T) {
 		calls.Go(func() { client.SendProbe(t.Context(), newProbe(server.URL, "current")) })
 	}
 	calls.Wait()
-	require.Equal(t, cluster.ProbeAlive, client.SendProbe(t.Context(), newProbe(server.URL, "current")))
+	require.Equal(t, cluster.ProbeAlive, client.SendProbe(t.Context(), newProbe(server.URL, "current")).Outcome)
 	require.EqualValues(t, maxControlConnections, resetCount.Load())
 }
 
@@ -142,7 +143,7 @@ func TestProxyThatResetsEveryConnectionShowsACrash(t *testing.T) {
 		}
 	}()
 	for _, scheme := range []string{"http://", "https://"} {
-		require.Equal(t, cluster.ProbeCrashed, newTestClient(t, clusterKey).SendProbe(t.Context(), newProbe(scheme+listener.Addr().String(), "current")))
+		require.Equal(t, cluster.ProbeCrashed, newTestClient(t, clusterKey).SendProbe(t.Context(), newProbe(scheme+listener.Addr().String(), "current")).Outcome)
 	}
 }
 

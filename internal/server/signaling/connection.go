@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,6 +46,9 @@ type connection struct {
 	secret     string
 	generation uint64
 	acceptedAt time.Time
+	// source is the client's address for the limits. tunnel is the value of replica.Attach.Tunnel.
+	source netip.Addr
+	tunnel replica.Relay
 
 	mutex      sync.Mutex
 	deliver    func(replica.Input)

@@ -9,6 +9,7 @@ import (
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/platform/recovery"
+	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -28,7 +29,7 @@ func (s *Server) readMessages(id replica.ConnectionID, connection *connection) {
 	})
 	if err == nil {
 		id = route.Attach.Connection
-		err = recovery.Call(func() error { return forwardMessages(id, connection) })
+		err = recovery.Call(func() error { return s.forwardMessages(id, connection) })
 		if !connection.reportClosed(id) {
 			s.config.Route(cluster.Disconnect{Room: route.Room, Connection: id})
 		}
@@ -58,8 +59,9 @@ func (s *Server) readMessages(id replica.ConnectionID, connection *connection) {
 }
 
 // forwardMessages passes on the messages that follow the Hello, until one cannot be read.
-func forwardMessages(id replica.ConnectionID, connection *connection) error {
-	for {
+func (s *Server) forwardMessages(id replica.ConnectionID, connection *connection) error {
+	for hash := room.HashSecret(connection.secret); ; {
+		s.config.RecordMessage(hash, connection.tunnel.URL != "")
 		message, byteCount, err := connection.readMessage()
 		if err != nil {
 			return err
@@ -88,7 +90,7 @@ func (s *Server) readHello(id replica.ConnectionID, connection *connection) (clu
 		return cluster.Route{}, err
 	}
 	connection.chargeDelivery(byteCount)
-	attach := replica.Attach{Connection: id, Hello: *message.Hello, HelloDelay: time.Since(connection.acceptedAt)}
+	attach := replica.Attach{Connection: id, Hello: *message.Hello, Tunnel: connection.tunnel}
 	if resume := message.Hello.Resume; resume != nil {
 		return cluster.Route{Room: resume.Room, Attach: attach}, nil
 	}

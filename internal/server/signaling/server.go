@@ -17,6 +17,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/server/admission"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -31,6 +32,8 @@ type Config struct {
 	// Route receives each Hello as a cluster.Route, and the close of a connection that is not bound
 	// yet as a cluster.Disconnect.
 	Route func(cluster.Input)
+	// RecordMessage, if set, gets the session of each client message. It must not block.
+	RecordMessage func(hash room.SecretHash, isTunneled bool)
 	// AllowedOrigins may connect. So may a client that sends no Origin header, which is not a browser.
 	AllowedOrigins []Origin
 	// TrustedProxies may connect without TLS, as loopback clients may.
@@ -52,7 +55,7 @@ type Server struct {
 	// tcpPermits maps each net.Conn that is not a WebSocket yet to its *admission.Permit.
 	tcpPermits sync.Map
 
-	refusedUpgradeCount, invalidMessageCount, invalidTokenCount, earlyHelloCount atomic.Int64
+	refusedUpgradeCount, invalidMessageCount, invalidTokenCount, earlyHelloCount, tunnelCount atomic.Int64
 
 	tickets ticketTable
 
@@ -70,11 +73,16 @@ type Stats struct {
 	InvalidTokens   int64 `json:"invalid_tokens"`
 	QueueOverflows  int64 `json:"queue_overflows"`
 	EarlyHellos     int64 `json:"early_hellos"`
+	// Tunnels is the number of connections that this node passes on to another.
+	Tunnels int64 `json:"tunnels"`
 }
 
 // NewServer returns a server without connections.
 func NewServer(config Config) *Server {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.RecordMessage == nil {
+		config.RecordMessage = func(room.SecretHash, bool) {}
+	}
 	return &Server{
 		budget: newBudget(cmp.Or(config.BufferLimits, DefaultBufferLimits)),
 		config: config, connections: map[replica.ConnectionID]*connection{}, relays: map[replica.ConnectionID]*earlyRelay{},
@@ -96,7 +104,17 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 	}
 
 	connection := newConnection(socket, permit, s.budget)
-	connection.acceptedAt = acceptedAt
+	connection.acceptedAt, connection.source = acceptedAt, s.config.TrustedProxies.findSource(request.RemoteAddr, request.Header)
+	id := s.registerConnection(connection)
+	if relay != nil {
+		relay.addMember(connection)
+	}
+	// Returning releases the request, the HTTP server's buffers and the stack of the TLS handshake.
+	go s.readMessages(id, connection)
+}
+
+// registerConnection gives connection an id, which is valid until it closes.
+func (s *Server) registerConnection(connection *connection) replica.ConnectionID {
 	s.mutex.Lock()
 	s.lastID++
 	id := s.lastID
@@ -108,11 +126,7 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 		defer s.mutex.Unlock()
 		delete(s.connections, id)
 	})
-	if relay != nil {
-		relay.addMember(connection)
-	}
-	// Returning releases the request, the HTTP server's buffers and the stack of the TLS handshake.
-	go s.readMessages(id, connection)
+	return id
 }
 
 // upgradeRequest returns a nil socket after it has refused the request, and a relay for an early hello.
@@ -197,6 +211,7 @@ func (s *Server) Stats() Stats {
 		InvalidTokens:   s.invalidTokenCount.Load(),
 		QueueOverflows:  s.budget.overflowCount.Load(),
 		EarlyHellos:     s.earlyHelloCount.Load(),
+		Tunnels:         s.tunnelCount.Load(),
 	}
 }
 

@@ -3,11 +3,13 @@ package main
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/cluster/storecall"
 	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/internal/tools/simenv"
 )
 
 const (
@@ -40,6 +42,7 @@ type pendingStep struct {
 func newAgentDriver(n *node) *agentDriver {
 	return &agentDriver{node: n, machine: cluster.New(cluster.Config{
 		Node: n.self, Host: n.self.Name, Zone: fmt.Sprint("zone-", n.zone), Capacity: nodeCapacity, ResumeWindow: resumeWindow,
+		MediaAddresses: []netip.AddrPort{simenv.GetMediaAddress(n.index)},
 	})}
 }
 
@@ -146,6 +149,8 @@ func (d *agentDriver) executeEffect(effect cluster.Effect, peerByteCount int) {
 		n.replicas[effect.Room].deliverInput(effect.Input)
 	case cluster.SendToClient:
 		n.sendToClient(effect.Connection, effect.Message)
+	case cluster.OpenTunnel:
+		n.openTunnel(effect)
 	case cluster.PermitForwarding:
 		n.permitDeadline = effect.Deadline
 	case cluster.MonitorNodes:

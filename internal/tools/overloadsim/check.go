@@ -101,6 +101,9 @@ func (r *result) checkCost() []check {
 	// The first vote between two nodes needs a handshake.
 	voteCost := 2 * (peerCall.getCost(1) + agentStep.getCost(1) + jsonByte.getCost(bytesPerVote) + peerHandshake.getCost(1)/time.Duration(r.fault.getSeconds()+voteTailSeconds))
 	extraSeconds := connections*cpuTimePerConnection.Seconds() + votes*voteCost.Seconds()
+	if r.fault.needsRelays {
+		extraSeconds += relayedPacket.getCost(total.work[relayedPacket]).Seconds()
+	}
 	bytesPerWatch := float64((len(total.claims)+total.events[createdRooms])*watchBytesPerClaim+r.nodeCount*watchBytesPerNode) + nodes*watchBytesPerFaultyNode
 	return []check{
 		checkCounter("client connections", clientConnections, connections),
@@ -120,6 +123,9 @@ func (r *result) checkRecovery() []check {
 	claims, extraSeconds := slices.DeleteFunc(last.claims, isRebalancing), 0.0
 	if recent := r.seconds[max(len(r.seconds)-rebalancingSeconds, 0):]; slices.ContainsFunc(sumSeconds(recent).claims, isRebalancing) {
 		extraSeconds = float64(last.events[clientConnections]) * cpuTimePerConnection.Seconds()
+	}
+	if r.fault.needsRelays {
+		extraSeconds += relayedPacket.getCost(last.work[relayedPacket]).Seconds()
 	}
 	unservedCount := last.events[samplesWithoutMedia] + last.events[samplesReconnecting] + last.events[samplesWithLateChange]
 	return []check{

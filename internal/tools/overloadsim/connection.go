@@ -40,6 +40,9 @@ type connection struct {
 	driver            *replicaDriver
 	acceptedAt        time.Time
 	downTick          int
+	// near and far are the other leg of a tunnel. The far one is on the serving node. tunnelTick is like downTick.
+	near, far  *connection
+	tunnelTick int
 }
 
 // sendSYN repeats itself until the client's link is up. A dial that the client cancels before its third round trip costs the node nothing.
@@ -47,7 +50,7 @@ func (conn *connection) sendSYN() {
 	c := conn.client
 	switch s := c.shard; {
 	case conn.isClosedAtClient:
-	case c.getSendTick() > s.world.tick:
+	case c.getSendTick() > s.world.tick || conn.node == c.blockedNode:
 		s.scheduleCall(toTicks(synRetransmissionTimeout), conn.sendSYN)
 	case conn.node.state == nodeCrashed:
 		s.scheduleCall(2*c.latencyTicks, func() { conn.receiveInput(clientstate.Closed{Generation: conn.generation}) })
@@ -91,7 +94,9 @@ func (conn *connection) sendToServer(job func()) {
 }
 
 func (conn *connection) sendInputToClient(input clientstate.Input) {
-	if n := conn.node; !conn.isSevered {
+	if near := conn.near; near != nil {
+		conn.sendThroughTunnel(near, func() { near.sendInputToClient(input) })
+	} else if n := conn.node; !conn.isSevered {
 		n.sendMessage(conn.client.shard.actor, conn.drawArrivalTick(&conn.downTick, n.random), func() { conn.receiveInput(input) })
 	}
 }
@@ -127,6 +132,7 @@ func (conn *connection) acceptConnection() {
 func (n *node) runNewestHandshake() {
 	if n.waitingHandshakes[0].handshakeDeadline-n.world.tick <= toTicks(tlsgate.MaxWait-tlsgate.LateWait) && n.world.tick >= n.nextLatenessTick {
 		n.nextLatenessTick = n.world.tick + toTicks(cluster.TickInterval)
+		n.reachability.RecordLateHandshake(n.world.readClock())
 		n.agent.deliverInput(cluster.LateHandshake{})
 	}
 	for hasRun := false; !hasRun && len(n.waitingHandshakes) > 0; {
@@ -171,12 +177,15 @@ func (conn *connection) closeAtServer() {
 
 func (conn *connection) receiveMessage(message protocol.ClientMessage) {
 	n := conn.node
+	n.reachability.RecordMessage(n.world.readClock(), conn.client.secretHash, conn.near != nil)
 	switch n.chargeWork(clientMessage, 1); {
 	case !conn.isOpen:
+	case conn.far != nil:
+		conn.sendThroughTunnel(conn.far, func() { conn.far.receiveMessage(message) })
 	case conn.driver != nil:
 		conn.driver.deliverInput(replica.Receive{Connection: conn.id, Message: message})
 	case message.Hello != nil:
-		attach := replica.Attach{Connection: conn.id, Hello: *message.Hello, HelloDelay: n.world.readClock().Sub(conn.acceptedAt)}
+		attach := replica.Attach{Connection: conn.id, Hello: *message.Hello, Tunnel: conn.describeTunnel()}
 		if message.Hello.Join != nil {
 			attach.Claims, attach.AcceptedAt = conn.client.claims, conn.acceptedAt
 			steerJoin(&attach, n, conn.client.shard.homeName)
@@ -200,7 +209,7 @@ func (conn *connection) receiveClose() {
 		return
 	}
 	conn.isOpen, conn.node.connections[conn.id] = false, nil
-	if conn.driver != nil {
+	if conn.closeFarLeg(); conn.driver != nil {
 		conn.driver.deliverInput(replica.Detach{Connection: conn.id})
 	} else {
 		conn.node.agent.deliverInput(cluster.Disconnect{Room: conn.client.claims.Room, Connection: conn.id})

@@ -32,6 +32,7 @@ const (
 	dtlsHandshake
 	peerCall
 	peerHandshake
+	relayedPacket // at either end of a media stream
 	storeCall
 	jsonByte // a byte that is encoded or decoded for a peer or the store
 
@@ -61,6 +62,7 @@ var unitCosts = [workUnitCount]struct {
 	dtlsHandshake:    {"driver: DTLS handshakes", 1_000_000},
 	peerCall:         {"driver: peer calls", 37_000},
 	peerHandshake:    {"driver: peer TLS handshakes", 750_000},
+	relayedPacket:    {"driver: relayed packets", 15_000},
 	storeCall:        {"driver: store calls", 43_000},
 	jsonByte:         {"driver: JSON bytes", 10},
 }

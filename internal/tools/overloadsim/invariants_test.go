@@ -72,7 +72,7 @@ func getRun(t *testing.T, config config, faultName string, duration time.Duratio
 }
 
 // faultVariants run on fewer nodes, because a similar fault runs on all.
-var faultVariants = []string{"store-stall-joins", "store-stall-zone-loss", "store-loss-one", "pause", "zone-restart", "drain", "starved-node", "noisy-hosts"}
+var faultVariants = []string{"store-stall-joins", "store-stall-zone-loss", "store-loss-one", "pause", "zone-restart", "drain", "starved-node", "noisy-hosts", "relayed-clients", "relayed-zone"}
 
 func TestReactionIsSmallerThanTheFault(t *testing.T) {
 	for _, f := range faults {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"net/netip"
 	"slices"
 
 	"github.com/wovenleaf/rsfu/internal/room/replica"
@@ -55,6 +56,9 @@ type mediaPath struct {
 	node        *node
 	key         transportKey
 	server      *serverTransport
+	// route is the node among candidates through which the packets last passed.
+	candidates []netip.AddrPort
+	route      *node
 
 	simenv.PathMonitor
 	hasStartedHandshake, hasKeys bool
@@ -71,7 +75,7 @@ func (c *client) findPath(transportID uint64) *mediaPath {
 func (c *client) configurePath(configure clientstate.ConfigureTransport) {
 	if w := c.shard.world; c.findPath(configure.TransportID) == nil {
 		c.paths = append(c.paths, &mediaPath{
-			transportID: configure.TransportID, node: w.nodesByURL[configure.Node.URL],
+			transportID: configure.TransportID, node: w.nodesByURL[configure.Node.URL], candidates: configure.Remote.Candidates,
 			key: transportKey{configure.Remote.Ufrag, configure.Local.Ufrag}, PathMonitor: simenv.PathMonitor{ReceivedAt: w.getUptime()},
 		})
 	}
@@ -79,7 +83,7 @@ func (c *client) configurePath(configure clientstate.ConfigureTransport) {
 
 // isPathWorking also starts the handshake of a path whose packets have begun to arrive.
 func (c *client) isPathWorking(path *mediaPath) bool {
-	if path.node.state != nodeRunning || c.getSendTick() > c.shard.world.tick {
+	if path.route = c.findMediaRoute(path); path.route == nil || path.node.state != nodeRunning || c.getSendTick() > c.shard.world.tick {
 		return false
 	}
 	if path.server == nil || path.server.isRemoved {
@@ -112,7 +116,18 @@ func (c *client) receivePackets(path *mediaPath) {
 	tick, server := c.shard.world.tick, path.server
 	if tick-path.reportedTick >= toTicks(table.ActivityInterval) {
 		path.reportedTick = tick
-		c.shard.sendMessage(path.node.actor, tick+c.latencyTicks, func() { server.driver.deliverInput(replica.MediaReceived{TransportID: server.id}) })
+		target, received := path.node, replica.MediaReceived{TransportID: server.id}
+		if path.route != target {
+			received.RelayURL = path.route.self.URL
+		}
+		if path.route != target && path.transportID == c.sendID {
+			c.chargeRelayedMedia(path, table.ActivityInterval)
+		}
+		c.shard.sendMessage(target.actor, tick+c.latencyTicks, func() {
+			if server.driver.deliverInput(received); received.RelayURL == "" {
+				target.reachability.RecordDatagram(target.world.readClock())
+			}
+		})
 	}
 	if path.transportID == c.sendID && server.driver.isForwarding() {
 		c.mediaTick, c.inbox = tick, append(c.inbox, clientstate.MediaReceived{})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/cluster/reachability"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -61,13 +62,19 @@ func countPeerBytes(effect cluster.Effect) int {
 func (c *peerClient) executeEffect(effect cluster.Effect, byteCount int) {
 	switch effect := effect.(type) {
 	case cluster.SendProbe:
-		c.notifyPeer(effect.Target, effect.Probe, byteCount, func(outcome cluster.ProbeOutcome, _ any) cluster.Input {
-			return cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: outcome}
+		peer := c.node.world.nodesByURL[effect.Target.PeerURL]
+		c.callPeer(effect.Target, false, byteCount, func(sendReply replyFunc) cluster.Input {
+			reply := peer.reachability.AnswerProbe(peer.world.readClock(), effect.Probe.ListSessions())
+			sendReply(&reply, countJSONBytes(reply))
+			return effect.Probe
+		}, func(outcome cluster.ProbeOutcome, body any) cluster.Input {
+			reply, _ := body.(*reachability.Reply)
+			return cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: outcome, Reply: reply}
 		})
 	case cluster.SendWaitingReport:
-		c.notifyPeer(effect.Target, effect.Report, byteCount, nil)
+		c.notifyPeer(effect.Target, effect.Report, byteCount)
 	case cluster.SendHandover:
-		c.notifyPeer(effect.Target, effect.Handover, byteCount, nil)
+		c.notifyPeer(effect.Target, effect.Handover, byteCount)
 	case cluster.SendExchange:
 		c.node.counts.events[voteCalls]++
 		c.callPeer(effect.Target, false, byteCount, func(sendReply replyFunc) cluster.Input {
@@ -100,11 +107,11 @@ func (c *peerClient) executeEffect(effect cluster.Effect, byteCount int) {
 type resultFunc func(outcome cluster.ProbeOutcome, reply any) cluster.Input
 
 // notifyPeer makes a call that the peer answers without waiting for its agent.
-func (c *peerClient) notifyPeer(target store.Node, input cluster.Input, byteCount int, buildResult resultFunc) {
+func (c *peerClient) notifyPeer(target store.Node, input cluster.Input, byteCount int) {
 	c.callPeer(target, false, byteCount, func(sendReply replyFunc) cluster.Input {
 		sendReply(nil, 0)
 		return input
-	}, buildResult)
+	}, nil)
 }
 
 // callPeer passes the result of buildRequest to the agent of target. buildResult may be nil.

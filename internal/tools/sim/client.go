@@ -51,7 +51,7 @@ func (w *world) startClient(roomName, identity string) {
 		observations: observations{requests: map[uint64]*observedRequest{}},
 	}
 	config := clientstate.Config{
-		Secret: fmt.Sprint("secret-", c.index), Fingerprint: simenv.MediaEndpoint.Fingerprint, Random: w.forkRandom(),
+		Secret: fmt.Sprint("secret-", c.index), Fingerprint: simenv.Fingerprint, Random: w.forkRandom(),
 		Join: protocol.Join{Token: simenv.BuildToken(roomName), AutoSubscribe: w.random.IntN(4) > 0}, NoStandby: w.random.IntN(5) == 0,
 	}
 	for range w.random.IntN(3) {

@@ -68,3 +68,20 @@ func startLinkedRoom(seed uint64) *world {
 	}
 	return w
 }
+
+func TestKnownIssueOwnerThatNoNodeCanCallGetsNoRelayedMedia(t *testing.T) {
+	w := startLinkedRoom(1)
+	c := w.clients[0]
+	c.publishPermanentTrack()
+	w.runFor(time.Second)
+	owner := w.findHost(c.selection.URL)
+	owner.heartbeatPartitions++
+	w.runFor(2 * time.Second)
+	w.oracle.mayChangePresence, c.mediaPartitions = true, []*host{owner}
+	owner.peerPartitions++
+	w.runFor(time.Minute)
+	require.False(t, c.hasWorkingPaths())
+	owner.peerPartitions--
+	w.runFor(10 * time.Second)
+	require.True(t, c.hasWorkingPaths())
+}

@@ -44,7 +44,7 @@ func (c *client) findServerEnd(path *mediaPath) (*runningRoom, *table.Transport)
 		return nil, nil
 	}
 	host := c.world.findHost(path.Node.URL)
-	if !c.canReach(host) || !host.isRunning() || slices.Contains(c.mediaPartitions, host) {
+	if !host.isRunning() || c.findMediaRoute(path, host) == nil {
 		return nil, nil
 	}
 	for _, running := range slices.Backward(host.node.rooms) {
@@ -80,13 +80,18 @@ func (p *mediaPath) findEntry(forwarding table.Table) *table.Transport {
 
 // reportActivity tells the owner at the end of a working path that packets arrive, as package forward does.
 func (c *client) reportActivity(path *mediaPath) {
-	if c.world.now-path.reportedAt < table.ActivityInterval {
+	target, relayURL := c.world.findHost(path.Node.URL), ""
+	route := c.findMediaRoute(path, target)
+	if route.node.reachability.RecordDatagram(route.node.readClock()); c.world.now-path.reportedAt < table.ActivityInterval {
 		return
 	}
-	path.reportedAt = c.world.now
-	for _, running := range c.world.findHost(path.Node.URL).node.rooms {
+	if path.reportedAt = c.world.now; route != target {
+		relayURL = route.url
+		c.world.counts["media relayed"]++
+	}
+	for _, running := range target.node.rooms {
 		if entry := path.findEntry(running.table); entry != nil {
-			running.deliver(replica.MediaReceived{TransportID: entry.ID})
+			running.deliver(replica.MediaReceived{TransportID: entry.ID, RelayURL: relayURL})
 		}
 	}
 }

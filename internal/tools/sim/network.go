@@ -59,6 +59,8 @@ type connection struct {
 	client     *client
 	generation uint64
 	up, down   pipe
+	// near and far are the other leg of a tunnel. The far one leads from the relay to the serving node.
+	near, far *connection
 
 	// The remaining fields are the server's end.
 	node         *node
@@ -87,12 +89,16 @@ func (c *client) dialHost(generation uint64, target *host) *connection {
 }
 
 func (conn *connection) deliverToClient(input clientstate.Input) {
-	conn.down.send(func() { conn.client.step(input) })
+	if near := conn.near; near != nil {
+		conn.down.send(func() { near.node.execute(func() { near.deliverToClient(input) }) })
+	} else {
+		conn.down.send(func() { conn.client.step(input) })
+	}
 }
 
 func (conn *connection) sendToServer(message protocol.ClientMessage) {
 	conn.logMessage("client sends", message, message.Ping != nil)
-	if message.Hello != nil && conn.client.joinDelay > 0 {
+	if message.Hello != nil && conn.client.joinDelay > 0 && conn.near == nil {
 		conn.client.abandonJoin()
 	}
 	conn.up.send(func() { conn.node.execute(func() { conn.node.receiveMessage(conn, message) }) })

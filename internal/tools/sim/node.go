@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/netip"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/cluster/reachability"
 	"github.com/wovenleaf/rsfu/internal/cluster/storecall"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -20,10 +22,11 @@ const nodeCapacity = 1_000_000
 
 // host is a machine on which nodes run, one after another.
 type host struct {
-	world *world
-	name  string
-	url   string
-	node  *node // the latest, which may be dead
+	world        *world
+	name         string
+	url          string
+	node         *node // the latest, which may be dead
+	mediaAddress netip.AddrPort
 
 	pairPartitions                                                 map[*host]*faultCount
 	startCount                                                     int
@@ -35,7 +38,7 @@ type host struct {
 
 func newHost(w *world, index int) *host {
 	name := fmt.Sprint("node-", index)
-	return &host{world: w, name: name, url: "ws://" + name, pairPartitions: map[*host]*faultCount{}}
+	return &host{world: w, name: name, url: "ws://" + name, mediaAddress: simenv.GetMediaAddress(index), pairPartitions: map[*host]*faultCount{}}
 }
 
 func (w *world) findHost(url string) *host {
@@ -79,6 +82,7 @@ type node struct {
 	// hasDirectory is set by the first update of the watch. Until then the node is still starting.
 	hasDirectory bool
 	monitor      *monitor
+	reachability reachability.Monitor
 
 	operatorDrains faultCount
 	// pendingMoveCount is the number of MoveRoom inputs without a result.
@@ -94,7 +98,7 @@ func (h *host) startNode() {
 	self := store.Node{Node: protocol.Node{Name: h.name, Incarnation: fmt.Sprint(h.name, ".", h.startCount), URL: h.url}, PeerURL: h.url}
 	n := &node{
 		process: newProcess(w), host: h, self: self,
-		agent: cluster.New(cluster.Config{Node: self, Capacity: nodeCapacity, ResumeWindow: resumeWindow}),
+		agent: cluster.New(cluster.Config{Node: self, Capacity: nodeCapacity, ResumeWindow: resumeWindow, MediaAddresses: []netip.AddrPort{h.mediaAddress}}),
 	}
 	n.watch = pipe{world: w, maxLatency: clusterLatency, isBlocked: func() bool { return w.store.isUnreachable(n) || h.watchStalls > 0 }}
 	h.node = n
@@ -119,7 +123,9 @@ func (n *node) exit() {
 	n.world.logf("%s exits", n.self.Incarnation)
 	n.dead, n.watch.severed = true, true
 	for _, conn := range n.connections {
-		conn.closeAtServer()
+		if conn.closeAtServer(); conn.far != nil {
+			conn.far.closeAtClient()
+		}
 	}
 	if n.world.restartsImmediately {
 		n.world.schedule(0, n.host.startNode)
@@ -164,8 +170,14 @@ func (n *node) executeAgentEffect(effect cluster.Effect) {
 		n.recordMoveResult(effect)
 	case cluster.SendProbe:
 		n.callPeer(effect.Target, effect.Probe, func(outcome cluster.ProbeOutcome) {
-			n.sendToAgent(cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: outcome})
+			result := cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: outcome}
+			if peer := n.world.findHost(effect.Target.PeerURL).node; outcome == cluster.ProbeAlive {
+				result.Reply = new(peer.reachability.AnswerProbe(peer.readClock(), effect.Probe.ListSessions()))
+			}
+			n.sendToAgent(result)
 		})
+	case cluster.OpenTunnel:
+		n.openTunnel(effect)
 	case cluster.SendExchange:
 		n.sendExchange(effect)
 	case cluster.SendFeed:
@@ -231,12 +243,15 @@ func (n *node) callPeer(target store.Node, input cluster.Input, report func(clus
 }
 
 func (n *node) receiveMessage(conn *connection, message protocol.ClientMessage) {
+	n.reachability.RecordMessage(n.readClock(), conn.client.secretHash, conn.near != nil)
 	switch {
 	case conn.serverClosed:
+	case conn.far != nil:
+		conn.far.sendToServer(message)
 	case conn.room != nil:
 		conn.room.deliver(replica.Receive{Connection: conn.id, Message: message})
 	case message.Hello != nil:
-		attach := replica.Attach{Connection: conn.id, Hello: *message.Hello}
+		attach := replica.Attach{Connection: conn.id, Hello: *message.Hello, Tunnel: conn.describeTunnel()}
 		if message.Hello.Join != nil {
 			attach.Claims, attach.AcceptedAt = conn.client.claims, conn.acceptedAt
 		}
@@ -248,9 +263,12 @@ func (n *node) receiveMessage(conn *connection, message protocol.ClientMessage) 
 
 func (n *node) receiveClose(conn *connection) {
 	conn.serverClosed = true
-	if conn.room != nil {
+	switch {
+	case conn.far != nil:
+		conn.far.closeAtClient()
+	case conn.room != nil:
 		conn.room.deliver(replica.Detach{Connection: conn.id})
-	} else {
+	default:
 		n.sendToAgent(cluster.Disconnect{Room: conn.client.claims.Room, Connection: conn.id})
 	}
 }

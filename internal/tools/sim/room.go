@@ -37,7 +37,7 @@ type runningRoom struct {
 
 func (n *node) startReplica(id cluster.ReplicaID) {
 	running := &runningRoom{node: n, id: id, replica: replica.New(replica.Config{
-		Room: id.Room, Node: n.self.Node, ResumeWindow: resumeWindow, Endpoint: simenv.MediaEndpoint, Random: n.world.forkRandom(),
+		Room: id.Room, Node: n.self.Node, ResumeWindow: resumeWindow, Endpoint: simenv.BuildMediaEndpoint(n.host.mediaAddress), Random: n.world.forkRandom(),
 		ChangeRate: replica.DefaultChangeRate, Webhooks: n.world.hasBackend,
 	})}
 	n.rooms = append(n.rooms, running)
@@ -118,7 +118,7 @@ func (r *runningRoom) step() {
 	for _, transition := range effects.Transitions {
 		n.world.logf("%s %v: %v", n.self.Incarnation, r.id, transition)
 		n.world.counts[string(transition.Kind)]++
-		if transition.Kind == replica.TransitionTransportDiscarded {
+		if transition.Kind == replica.TransitionTransportDiscarded && transition.Reason != replica.ReasonNoMedia {
 			failf("%s discarded the transport of %s: %s", n.self.Incarnation, transition.Identity, transition.Detail)
 		}
 	}

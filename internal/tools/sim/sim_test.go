@@ -35,7 +35,7 @@ var expectedCounts = append(sim.ListFaultNames(),
 	"left: session_removed", "rejected: muted_by_moderator", "rejected: rate_limited",
 	"moderation: retry", "transport checked against a restriction", "webhook repeated",
 	"standby checked", "retiring replica checked", "stream restored in a store outage", "handover requested: unreachable",
-	"stale transport without a permit", "moderation: unconfirmed",
+	"tunnel opened", "media relayed", "stale transport without a permit", "moderation: unconfirmed",
 )
 
 func TestSeedsKeepPromises(t *testing.T) {

@@ -2,6 +2,7 @@ package clustertest
 
 import (
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -41,6 +42,8 @@ type Participant struct {
 	t              *testing.T
 	waiter         Waiter
 	signalingGates map[string]*netem.Gate // by node URL
+	// mediaGates replace MediaGate for the nodes of SplitMediaGate, by media address.
+	mediaGates sync.Map
 }
 
 // NewParticipant returns a participant of cluster that has not joined yet.
@@ -53,10 +56,19 @@ func NewParticipant(t *testing.T, cluster *localcluster.Cluster, waiter Waiter) 
 		if gate := p.signalingGates["ws://"+address]; gate != nil && network != "udp" {
 			return gate
 		}
+		if gate, isSplit := p.mediaGates.Load(address); isSplit {
+			return gate.(*netem.Gate)
+		}
 		return &p.MediaGate
 	})
 	t.Cleanup(p.Link.Close)
 	return p
+}
+
+// SplitMediaGate returns a gate that replaces MediaGate for the sockets that the participant opens to mediaAddress from now on.
+func (p *Participant) SplitMediaGate(mediaAddress string) *netem.Gate {
+	gate, _ := p.mediaGates.LoadOrStore(mediaAddress, &netem.Gate{})
+	return gate.(*netem.Gate)
 }
 
 // BlockSignaling drops the participant's WebSocket traffic to nodes.

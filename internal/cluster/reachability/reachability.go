@@ -1,0 +1,121 @@
+// Package reachability records when a node has last heard from its clients. From that it answers the probes of other nodes,
+// at which those clients wait: which of them need a relay, and whether any client still reaches the node.
+//
+// The owner decides this, because a client's own report cannot tell a broken path from its lack of CPU time.
+// journal/relay.md has the design.
+//
+// It is pure. The caller serializes the calls, and passes the time of a monotonic clock.
+package reachability
+
+import (
+	"maps"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+const (
+	// NodeSilenceTimeout is the time without input from any client after which the node may be unreachable for all.
+	NodeSilenceTimeout = 250 * time.Millisecond
+	// sessionSilenceTimeout is the silence in which a client has missed a ping.
+	sessionSilenceTimeout = protocol.PingInterval + 100*time.Millisecond
+	// relayDelay is how long a client must wait at another node. It covers one repeated SYN to this one.
+	relayDelay = 200 * time.Millisecond
+	// silentNodeDelay replaces relayDelay after NodeSilenceTimeout, so that the standbys take the rooms first.
+	silentNodeDelay = 500 * time.Millisecond
+	// dialDelay replaces it for a client that joins, or has been silent for slowClientTimeout, and may still be dialing this node.
+	// It also follows a late TLS handshake.
+	dialDelay = time.Second
+	// slowClientTimeout replaces sessionSilenceTimeout for a client that has reached this node while it waited at another.
+	slowClientTimeout = 2 * time.Second
+	// reportGap ends a client's wait. It exceeds the time in which a client replaces its Hello.
+	reportGap = 1500 * time.Millisecond
+)
+
+// Reply answers a probe.
+type Reply struct {
+	// NodeSilence is the time since any client's message or datagram has arrived without a relay.
+	NodeSilence time.Duration `json:"node_silence"`
+	// Unheard are the probe's sessions that need a relay.
+	Unheard []room.SecretHash `json:"unheard,omitempty"`
+}
+
+// Monitor is the record of one node. The zero value has heard nothing.
+type Monitor struct {
+	sessions                            map[room.SecretHash]sessionRecord
+	heardAt, handshakeLateAt, trimmedAt time.Time
+}
+
+type sessionRecord struct {
+	heardAt time.Time
+	// Other nodes have reported the session from waitingSince to reportedAt.
+	waitingSince, reportedAt time.Time
+}
+
+// RecordMessage takes a message of the session with hash. isTunneled tells that another node has relayed it.
+func (m *Monitor) RecordMessage(now time.Time, hash room.SecretHash, isTunneled bool) {
+	m.trimSessions(now)
+	record := m.sessions[hash]
+	record.heardAt = now
+	if m.sessions[hash] = record; !isTunneled {
+		m.heardAt = now
+	}
+}
+
+// RecordDatagram takes the time at which the media port has last read a datagram.
+func (m *Monitor) RecordDatagram(readAt time.Time) {
+	if readAt.After(m.heardAt) {
+		m.heardAt = readAt
+	}
+}
+
+// RecordLateHandshake notes that a client's TLS handshake has waited for CPU time. It may belong to any session.
+func (m *Monitor) RecordLateHandshake(now time.Time) {
+	m.handshakeLateAt, m.heardAt = now, now
+}
+
+// AnswerProbe takes the sessions that wait at the probe's sender.
+func (m *Monitor) AnswerProbe(now time.Time, waiting []room.SecretHash) Reply {
+	m.trimSessions(now)
+	reply := Reply{NodeSilence: min(now.Sub(m.heardAt), time.Hour)}
+	for _, hash := range waiting {
+		record := m.sessions[hash]
+		if now.Sub(record.reportedAt) >= reportGap {
+			record.waitingSince = now
+		}
+		record.reportedAt = now
+		if m.sessions[hash] = record; record.needsRelay(now, reply.NodeSilence) && now.Sub(m.handshakeLateAt) >= dialDelay {
+			reply.Unheard = append(reply.Unheard, hash)
+		}
+	}
+	return reply
+}
+
+func (r sessionRecord) needsRelay(now time.Time, nodeSilence time.Duration) bool {
+	silence, wait := now.Sub(r.heardAt), now.Sub(r.waitingSince)
+	switch {
+	case silence < wait:
+		return silence >= slowClientTimeout
+	case silence-wait >= slowClientTimeout:
+		return wait >= dialDelay
+	case nodeSilence >= NodeSilenceTimeout:
+		return silence >= sessionSilenceTimeout && wait >= silentNodeDelay
+	default:
+		return silence >= sessionSilenceTimeout && wait >= relayDelay
+	}
+}
+
+// trimSessions deletes the records that no longer differ in effect from an absent one.
+func (m *Monitor) trimSessions(now time.Time) {
+	if m.sessions == nil {
+		m.sessions = map[room.SecretHash]sessionRecord{}
+	}
+	if now.Sub(m.trimmedAt) < slowClientTimeout {
+		return
+	}
+	m.trimmedAt = now
+	maps.DeleteFunc(m.sessions, func(_ room.SecretHash, record sessionRecord) bool {
+		return now.Sub(record.heardAt) >= slowClientTimeout && now.Sub(record.reportedAt) >= reportGap
+	})
+}

@@ -1,0 +1,66 @@
+package reachability_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/cluster/reachability"
+	"github.com/wovenleaf/rsfu/internal/room"
+)
+
+const (
+	step  = 50 * time.Millisecond
+	never = time.Duration(-1)
+)
+
+var start, alice = time.Unix(1_800_000_000, 0), room.HashSecret("alice")
+
+func TestTimeUntilAWaitingClientNeedsARelay(t *testing.T) {
+	const ms = time.Millisecond
+	// The times count from the first report.
+	for name, test := range map[string]struct {
+		heardUntil, lateUntil time.Duration
+		isNodeSilent          bool
+		expected              time.Duration
+	}{
+		"path broke":                 {heardUntil: -500 * ms, expected: 200 * ms},
+		"path broke after a ping":    {heardUntil: -100 * ms, expected: 500 * ms},
+		"no client reaches the node": {heardUntil: -500 * ms, isNodeSilent: true, expected: 500 * ms},
+		"join or return":             {heardUntil: -time.Hour, expected: time.Second},
+		"slow client":                {heardUntil: 100 * ms, expected: 2100 * ms},
+		"late handshakes":            {heardUntil: -500 * ms, lateUntil: 3 * time.Second, expected: 4 * time.Second},
+		"client still pings":         {heardUntil: time.Hour, expected: never},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var monitor reachability.Monitor
+			actual := never
+			for offset := -5 * time.Second; offset < 10*time.Second && actual == never; offset += step {
+				now := start.Add(offset)
+				if offset <= test.heardUntil {
+					monitor.RecordMessage(now, alice, false)
+				}
+				if test.lateUntil > 0 && offset <= test.lateUntil {
+					monitor.RecordLateHandshake(now)
+				}
+				if !test.isNodeSilent {
+					monitor.RecordDatagram(now)
+				}
+				if offset >= 0 && len(monitor.AnswerProbe(now, []room.SecretHash{alice}).Unheard) > 0 {
+					actual = offset
+				}
+			}
+			require.Equal(t, test.expected, actual)
+		})
+	}
+}
+
+func TestTunneledMessageCountsOnlyForItsSession(t *testing.T) {
+	var monitor reachability.Monitor
+	monitor.RecordMessage(start, alice, false)
+	for offset := step; offset < 5*time.Second; offset += step {
+		monitor.RecordMessage(start.Add(offset), alice, true)
+		require.Equal(t, reachability.Reply{NodeSilence: offset}, monitor.AnswerProbe(start.Add(offset), []room.SecretHash{alice}))
+	}
+}

@@ -1,0 +1,105 @@
+package cluster_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/cluster/reachability"
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/room/replica"
+	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+var unheardReply = &reachability.Reply{Unheard: []room.SecretHash{room.HashSecret(secret)}}
+
+func TestHelloIsTunneledOnceItsOwnerNamesIt(t *testing.T) {
+	for name, prepare := range map[string]func(*fixture){
+		"healthy":  func(*fixture) {},
+		"draining": func(f *fixture) { f.stepAgent(cluster.Drain{}) },
+		"without the store": func(f *fixture) {
+			f.renewalsFail, f.readsFail = true, true
+			f.advanceTime(time.Minute)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, peerA)
+			f.setOwner(peerA, store.ClaimCreate)
+			prepare(f)
+			f.probeReply = &reachability.Reply{}
+			id := f.sendResume(peerA.Incarnation)
+			f.advanceTime(2 * time.Second)
+			require.Empty(t, filterEffects[cluster.OpenTunnel](f))
+
+			f.probeReply = unheardReply
+			f.advanceTime(time.Minute)
+			tunnels := filterEffects[cluster.OpenTunnel](f)
+			require.Len(t, tunnels, 1)
+			require.Equal(t, peerA, tunnels[0].Target)
+			require.Equal(t, id, tunnels[0].Attach.Connection)
+			require.Nil(t, f.getLastMessage(id).Error)
+			f.requireNoClaim()
+		})
+	}
+}
+
+func TestNodeWithAnOutdatedDirectoryTunnelsToTheClientsSuspect(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	id := f.setOwner(peerA, store.ClaimCreate)
+	f.renewalsFail, f.readsFail, f.probeReply = true, true, unheardReply
+	f.advanceTime(time.Second)
+	hello := protocol.Hello{Resume: &protocol.Resume{Sequence: 1}, Epoch: id.Epoch + 100, Suspects: []string{peerA.Incarnation, peerB.Incarnation, "unregistered"}}
+	f.sendHello(hello, auth.Claims{Room: roomName})
+	tunnels := filterEffects[cluster.OpenTunnel](f)
+	require.Len(t, tunnels, 1)
+	require.Equal(t, peerB, tunnels[0].Target)
+}
+
+func TestTunneledHelloPassesNoSecondTunnel(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.setOwner(peerA, store.ClaimCreate)
+	f.probeReply = unheardReply
+	hello := protocol.Hello{Resume: &protocol.Resume{Sequence: 1}, Secret: secret, Suspects: []string{peerA.Incarnation}}
+	f.stepAgent(cluster.Route{Room: roomName, Attach: replica.Attach{Connection: 1, Hello: hello, Tunnel: replica.Relay{URL: peerB.URL}}})
+	f.advanceTime(6 * time.Second)
+	require.Empty(t, filterEffects[cluster.OpenTunnel](f))
+	f.requireError(1, protocol.CodeRetry)
+}
+
+func TestStandbyRefersTheLinksThatTheOwnerDoesNotHear(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.probeReply = unheardReply
+	f.sendReport(f.becomeStandby(roomName, peerA), replica.Report{Waiting: []room.SecretHash{room.HashSecret("heard"), room.HashSecret(secret)}})
+	require.Equal(t, []replica.ReferToRelay{{Sessions: unheardReply.Unheard}}, filterRoomInputs[replica.ReferToRelay](f))
+}
+
+func TestAttachListsTheNodesThatCanRelay(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.putNode(store.NodeRecord{Node: peerB, Draining: true, MediaAddresses: "192.0.2.1:7900 [2001:db8::1]:7900"})
+	f.sendJoin(roomName, localNode.Name)
+	addresses := []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7900"), netip.MustParseAddrPort("[2001:db8::1]:7900")}
+	require.Equal(t, []replica.Relay{{URL: peerB.URL, MediaAddresses: addresses}}, filterRoomInputs[replica.Attach](f)[0].Relays)
+}
+
+func TestMostlyRelayedRoomGetsOnePlannedMove(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	id, relayed := f.createRooms(1)[0], replica.Size{RelayURL: peerB.URL}
+	f.setRoomSize(id, relayed)
+	f.advanceTime(2 * time.Second)
+	f.setRoomSize(id, replica.Size{})
+	f.setRoomSize(id, relayed)
+	f.advanceTime(3*time.Second - tick)
+	require.Empty(t, filterRoomInputs[replica.PrepareHandover](f))
+
+	f.advanceTime(29 * time.Second)
+	require.Equal(t, []replica.PrepareHandover{{Target: peerB, Optional: true}}, filterRoomInputs[replica.PrepareHandover](f))
+	require.Len(t, filterRoomInputs[replica.CancelHandover](f), 1, "a client did not link to the target")
+	f.advanceTime(2 * time.Second)
+	f.stepAgent(buildPrepared(id, peerB))
+	f.requireHandoverRequest(id, peerB, store.ClaimUnreachable)
+}

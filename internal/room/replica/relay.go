@@ -1,0 +1,161 @@
+package replica
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// A client whose media does not reach this node gets a new transport, whose ICE candidates include other nodes. Those relay
+// its datagrams. ICE chooses among them, so the client needs no knowledge of relays.
+const (
+	// senderSilenceTimeout is how long a responsive client with an unmuted track may send no packet. It covers
+	// the fallback to TCP. mediaPresenceTimeout applies to any other client.
+	senderSilenceTimeout = 4 * time.Second
+	// downlinkSilenceTimeout is the same from a protocol.Ping.MediaSilent, which follows 2.5 s of silence or more.
+	downlinkSilenceTimeout = 1500 * time.Millisecond
+	// maxLivePacketAge is the age of the last MediaReceived up to which a transport's packets still arrive.
+	maxLivePacketAge = table.ActivityInterval + TickInterval
+	// maxRelayCount limits the relays of one transport. The next one gets others.
+	maxRelayCount = 8
+)
+
+// Relay is another node that can relay a client's connection and datagrams to this one.
+type Relay struct {
+	URL            string           `json:"url"`
+	MediaAddresses []netip.AddrPort `json:"media_addresses"`
+}
+
+// ReferToRelay is the Input that tells a standby which of the clients in Report.Waiting the owner does not hear. It closes
+// their connections, so that they send a Hello, which the node then tunnels. Their transports stay.
+type ReferToRelay struct{ Sessions []room.SecretHash }
+
+func (input ReferToRelay) applyTo(r *Replica) {
+	for _, hash := range input.Sessions {
+		if session := r.findSession(hash); session != nil && !r.isActive() && r.isResponsive(session) && session.connection.lastPing.NeedsOwner {
+			r.closeConnection(session, protocol.Errorf(protocol.CodeRetry, "send a hello to reach the owner through this node"))
+		}
+	}
+}
+
+// relaySearch is a session's progress through the relays, which lasts until its packets arrive without one.
+type relaySearch struct {
+	isActive bool
+	// nextIndex is the position in Attach.Relays, modulo its length, of the next untried one.
+	nextIndex int
+}
+
+// selectRelays returns the relays that a new transport gets besides that of its tunnel. The standby is among them, because
+// the client is likely to have a link there.
+func (s *relaySearch) selectRelays(relays []Relay, standbyURL string) (selected []Relay) {
+	if !s.isActive {
+		return nil
+	}
+	if index := slices.IndexFunc(relays, func(relay Relay) bool { return relay.URL == standbyURL }); index >= 0 {
+		selected = append(selected, relays[index])
+	}
+	for count := 0; count < len(relays) && len(selected) < maxRelayCount; count++ {
+		if relay := relays[s.nextIndex%len(relays)]; relay.URL != standbyURL {
+			selected = append(selected, relay)
+		}
+		s.nextIndex++
+	}
+	return selected
+}
+
+// mayKeepTransport reports whether the candidates of the session's transport suit a connection through the tunnel of
+// tunnelURL, or a direct one if that is empty.
+func (r *Replica) mayKeepTransport(session *session, tunnelURL string) bool {
+	return session.transport.tunnelURL == tunnelURL || session.transport.tunnelURL == "" && r.hasLivePackets(session)
+}
+
+func (r *Replica) hasLivePackets(session *session) bool {
+	return session.mediaReceivedAt != 0 && r.uptime-session.mediaReceivedAt <= maxLivePacketAge
+}
+
+// listCandidates returns the candidates of the transport that attach creates, in order of preference.
+func (r *Replica) listCandidates(session *session, attach Attach) (candidates []netip.AddrPort) {
+	candidates = slices.Concat(r.config.Endpoint.Candidates, attach.Tunnel.MediaAddresses)
+	if !r.hasLivePackets(session) {
+		candidates = slices.Concat(attach.Tunnel.MediaAddresses, r.config.Endpoint.Candidates)
+	}
+	if r.writer == nil {
+		return candidates
+	}
+	for _, relay := range session.relaySearch.selectRelays(attach.Relays, r.writer.status.StandbyURL) {
+		if relay.URL != attach.Tunnel.URL {
+			candidates = append(candidates, relay.MediaAddresses...)
+		}
+	}
+	return candidates
+}
+
+// replaceSilentTransports counts elapsed against the transports that should deliver packets, and discards those that do not.
+func (w *writer) replaceSilentTransports(elapsed time.Duration) {
+	for _, session := range w.sessions {
+		if !w.isResponsive(session) {
+			session.downlinkSilentFor = 0
+			continue
+		}
+		if session.transport.hasStreams {
+			session.mediaSilentFor += elapsed
+		}
+		if !session.connection.lastPing.MediaSilent {
+			session.downlinkSilentFor = 0
+		} else if w.uptime-session.mediaReceivedAt < trailingMediaDuration {
+			session.downlinkSilentFor += elapsed
+		}
+		if w.needsRelay(session) {
+			if !session.relaySearch.isActive {
+				session.relaySearch = relaySearch{isActive: true, nextIndex: w.config.Random.IntN(1 << 30)}
+			}
+			w.discardTransport(session, ReasonNoMedia, fmt.Errorf("no media for %s or more", senderSilenceTimeout))
+		}
+	}
+}
+
+// needsRelay takes a responsive session. A transport that replaces a silent one gets twice the time, so that a slow client can connect.
+func (w *writer) needsRelay(session *session) bool {
+	timeout := senderSilenceTimeout
+	if session.relaySearch.isActive {
+		timeout *= 2
+	}
+	isDue := session.connection.hasRelays && w.uptime-session.transport.awaitedAt >= timeout
+	return isDue && (!session.transport.hasConnected || w.lacksMedia(session))
+}
+
+// lacksMedia reports whether the session's client reaches this node by signaling, but not by media in both directions.
+func (w *writer) lacksMedia(session *session) bool {
+	if session.downlinkSilentFor >= downlinkSilenceTimeout {
+		return w.isResponsive(session)
+	}
+	if session.mediaSilentFor < senderSilenceTimeout || !w.isResponsive(session) {
+		return false
+	}
+	return session.mediaSilentFor >= mediaPresenceTimeout || session.transport.hasUnmutedUplink
+}
+
+// findMainRelay returns Size.RelayURL.
+func (w *writer) findMainRelay() (mainURL string) {
+	var urls []string
+	for _, session := range w.sessions {
+		if session.transport != nil && session.transport.relayURL != "" && w.hasRecentMedia(session) {
+			urls = append(urls, session.transport.relayURL)
+		}
+	}
+	if 2*len(urls) <= len(w.sessions) {
+		return ""
+	}
+	counts := map[string]int{}
+	for _, url := range urls {
+		if counts[url]++; counts[url] > counts[mainURL] {
+			mainURL = url
+		}
+	}
+	return mainURL
+}

@@ -1,0 +1,26 @@
+# A relay instead of relocation
+
+## Problem
+
+A room moved to serve a client that did not reach its owner. The owner fed one candidate node at a time, asked the clients to link there, and handed over if the move served more clients.
+That took about 900 lines and 25 timers, and had nine known issues: minutes without media in a large cluster, rooms that kept moving, and no service through a drained node.
+It also could not tell a broken path from a client without CPU time. In `starved-clients`, all 12 moves were such relocations.
+
+## Design
+
+[The manual](../docs/relay.md) has the rules. These are the choices behind them.
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| Who decides that a client needs a relay? | The client; the node at which it waits; the owner | The owner, in its reply to the probe. A starved client reports silence just as a cut-off one does, but its pings still reach the owner. The reply needs no call by the owner, so it also works if the owner cannot dial |
+| Where is that decided? | In the replica; in the agent; beside the sockets | In a small record beside the sockets. A reply that waited for the agent would make a busy owner look unreachable |
+| How does a client learn of a relay? | A new message; relay candidates in every transport; in those that need them | Only in those that need them, by replacing the transport. Every SDK already handles that. In every transport, a browser could select a relay by chance, and a paused owner would scatter its Go clients over other nodes |
+| How does a relay know where to send a datagram? | The owner registers each ufrag; the ufrag names the owner | A signed ufrag. It needs no message and no state before the first check, so offering eight relays costs nothing |
+| What carries media between the nodes? | UDP between the media ports; UDP at the heartbeats' port; a stream at the peer port | A stream for each client address, which the owner serves as ICE-TCP. It has authentication, priority queues and the permit's check already, needs no firewall rule, and adds no header to a datagram of full size. It costs more CPU time for each packet |
+| One connection for each client, or HTTP/2? | | HTTP/2. Otherwise an owner that is late with its clients' TLS handshakes would get a second handshake for each |
+| Raw frames or parsed messages in the tunnel? | | Parsed. The relay then sees the `welcome`, which ends its limits for unauthenticated clients. The cost: it drops fields that a later release adds |
+| A client that waits on its standby link | The SDKs send a `hello` beside the link; the standby closes the connection | The standby closes it, once the owner has named the session. That needs no change of an SDK, and a client that the owner still hears keeps its link |
+
+The standby's takeover from an owner that no client reaches had three guesses about the cause: a quarter of the rooms, the owner's overload, and a delay. The owner's own silence replaces the first two.
+
+The tunnel also replaces the reports of ended sessions and refused joins, because the owner now gives its final answer itself.
