@@ -69,9 +69,10 @@ func (s *relaySearch) selectRelays(relays []Relay, standbyURL string) (selected 
 }
 
 // mayKeepTransport reports whether the candidates of the session's transport suit a connection through the tunnel of
-// tunnelURL, or a direct one if that is empty.
+// tunnelURL, or a direct one if that is empty. Packets that merely trail the last message may have ended with it.
 func (r *Replica) mayKeepTransport(session *session, tunnelURL string) bool {
-	return session.transport.tunnelURL == tunnelURL || session.transport.tunnelURL == "" && r.hasLivePackets(session)
+	hasOutlastedSignaling := r.hasLivePackets(session) && session.mediaReceivedAt-session.signaledAt > maxLivePacketAge
+	return session.transport.tunnelURL == tunnelURL || session.transport.tunnelURL == "" && hasOutlastedSignaling
 }
 
 func (r *Replica) hasLivePackets(session *session) bool {

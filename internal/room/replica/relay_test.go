@@ -52,10 +52,12 @@ func (f *fixture) requirePorts(c *connection, expected ...int) {
 
 func TestTunneledClientKeepsOnlyATransportWhosePacketsArrive(t *testing.T) {
 	f := newRelayFixture(t, 3)
-	f.requirePorts(f.joinRoom("alice"), ownPort)
-	f.advanceTime(time.Second)
+	alice := f.joinRoom("alice")
+	f.requirePorts(alice, ownPort)
+	alice.silent = true
+	f.repeatInputs(time.Second, replica.MediaReceived{TransportID: uint64(alice.id)})
 	f.tunnel = buildRelay(2)
-	alice := f.resumeSession("alice", 2, protocol.Resume{Sequence: 1, TransportID: 1})
+	alice = f.resumeSession("alice", 2, protocol.Resume{Sequence: 1, TransportID: 1})
 	require.EqualValues(t, 1, alice.welcome.TransportID)
 
 	alice.isMediaBlocked = true
@@ -69,12 +71,12 @@ func TestTunneledClientKeepsOnlyATransportWhosePacketsArrive(t *testing.T) {
 	f.requirePorts(f.resumeSession("alice", 5, protocol.Resume{Sequence: 1, TransportID: 3}), ownPort)
 }
 
-func TestTunneledClientWhosePacketsArrivePrefersTheDirectPath(t *testing.T) {
+func TestTunneledClientWhosePacketsMayStillArriveGetsBothPaths(t *testing.T) {
 	f := newRelayFixture(t, 3)
 	f.joinRoom("alice")
 	f.advanceTime(time.Second)
 	f.tunnel = buildRelay(2)
-	f.requirePorts(f.resumeSession("alice", 2, protocol.Resume{Sequence: 1}), ownPort, 2)
+	f.requirePorts(f.resumeSession("alice", 2, protocol.Resume{Sequence: 1, TransportID: 1}), ownPort, 2)
 }
 
 func TestClientWithoutMediaIsOfferedEveryRelayInTurn(t *testing.T) {

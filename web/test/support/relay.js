@@ -20,6 +20,8 @@ export class Relay {
   isDown = false;
   /** Drops WebSocket and HTTP traffic only. */
   isSignalingDown = false;
+  /** Drops the WebSocket traffic of the nodes with these URLs. */
+  unreachableUrls = new Set();
   /** Drops UDP, and reveals the nodes' TCP candidates, which would otherwise bypass the relay. */
   isTcpOnly = false;
   /** Gets the sender, the message and the URL of the node, and may return a replacement. It is awaited, and thus delays the later ones in the same direction. */
@@ -63,17 +65,17 @@ export class Relay {
     for (const { udpRelay } of this.#udpRelays.values()) udpRelay.dropExistingFlows();
   }
 
-  get #dropsSignaling() {
-    return this.isDown || this.isSignalingDown;
+  #dropsSignaling(nodeUrl) {
+    return this.isDown || this.isSignalingDown || this.unreachableUrls.has(nodeUrl);
   }
 
   async #listenForNode(nodeUrl) {
-    const server = createServer((_, response) => this.#dropsSignaling || response.end());
+    const server = createServer((_, response) => this.#dropsSignaling(nodeUrl) || response.end());
     server.on("connection", (socket) => {
       socket.on("error", () => socket.destroy());
       this.#cleanups.push(() => socket.destroy());
     });
-    server.on("upgrade", (...upgrade) => this.#dropsSignaling || this.#connectToNode(nodeUrl, ...upgrade));
+    server.on("upgrade", (...upgrade) => this.#dropsSignaling(nodeUrl) || this.#connectToNode(nodeUrl, ...upgrade));
     await once(server.listen(0, "127.0.0.1"), "listening");
     this.#cleanups.push(() => server.close());
     const relayUrl = `ws://127.0.0.1:${server.address().port}`;
@@ -99,7 +101,7 @@ export class Relay {
     const addressIndex = this.#addressIndex;
     let lastDelivery = Promise.resolve();
     const queueDelivery = (deliver) => {
-      if (this.#dropsSignaling || addressIndex !== this.#addressIndex) return;
+      if (this.#dropsSignaling(nodeUrl) || addressIndex !== this.#addressIndex) return;
       const delayMs = this.link[sender === "node" ? "downlink" : "uplink"].getMessageDelayMs();
       lastDelivery = Promise.all([lastDelivery, delayMs > 0 && sleep(delayMs)]).then(deliver);
     };
@@ -114,8 +116,14 @@ export class Relay {
   }
 
   async #rewriteCandidates(text) {
-    const [nodePort] = text.match(UDP_CANDIDATE_PORT_PATTERN) ?? [];
-    if (!nodePort) return text;
+    const ports = new Map();
+    for (const nodePort of text.match(UDP_CANDIDATE_PORT_PATTERN) ?? []) ports.set(nodePort, await this.#getUdpPort(nodePort));
+    const rewrittenText = text.replace(UDP_CANDIDATE_PORT_PATTERN, (nodePort) => ports.get(nodePort));
+    return this.isTcpOnly ? rewrittenText : rewrittenText.replace(TCP_CANDIDATE_PATTERN, "");
+  }
+
+  /** Returns the port that leads to `nodePort`. */
+  #getUdpPort(nodePort) {
     if (!this.#udpRelays.has(nodePort)) {
       const udpRelay = new UdpRelay();
       const port = udpRelay.listen(Number(nodePort), {
@@ -127,7 +135,6 @@ export class Relay {
       this.#udpRelays.set(nodePort, { udpRelay, port });
       this.#cleanups.push(() => udpRelay.stop());
     }
-    const rewrittenText = text.replace(UDP_CANDIDATE_PORT_PATTERN, await this.#udpRelays.get(nodePort).port);
-    return this.isTcpOnly ? rewrittenText : rewrittenText.replace(TCP_CANDIDATE_PATTERN, "");
+    return this.#udpRelays.get(nodePort).port;
   }
 }
